@@ -286,3 +286,16 @@ func TestPullIsAnsweredWithTheRequestedItemAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestHeadOfASteadySlotForwardsALaterCertificateOfThatSlot(t *testing.T) {
+	f := newFixture(findHead)
+	decide := componenttest.NewDecide(slot, 100, f.Topology.Initial)
+	decide.IsSteady = true
+	f.HandleCandidate(newVerdict(slot - 1))
+	f.Forward(0, f.Learn(decide))
+	componenttest.TakeSent[*wire.Verdict](f.Fixture)
+	f.HandleCandidate(newVerdict(slot))
+	if sent := componenttest.TakeSent[*wire.Verdict](f.Fixture); len(sent.To) == 0 || sent.Messages[0].Certificate.Anchor != slot {
+		t.Errorf("verdicts=%+v, expected the certificate of slot %d", sent.Messages, slot)
+	}
+}

@@ -100,7 +100,8 @@ func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
 		return
 	}
 	// Other groups can have received a certificate that reaches this head late, so it is forwarded even after the boundary.
-	if state.issued == nil && state.isCandidateFinal(slot) || state.issued != nil && !entry.IsSteady {
+	// Certifiers that do not take the slot for a steady one offer its certificate for no other verdict.
+	if state.issued == nil && state.isCandidateFinal(slot) || state.issued != nil && (!entry.IsSteady || candidate.Certificate.Anchor == slot) {
 		b.issueVerdict(slot, state)
 	}
 }

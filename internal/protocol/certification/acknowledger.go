@@ -232,7 +232,7 @@ func (a *Acknowledger) addCondition(statement *knowledge.Statement, members *ros
 		return
 	}
 	measured := a.reporter.GetCondition()
-	if request, isNeeded := members.GetRequest(a.ctx.ID, measured, a.schedule.Topology.Cluster.CountMembers(), a.schedule.Topology.IsAcceptor(a.ctx.ID)); isNeeded {
+	if request, isNeeded := members.GetRequest(a.ctx.ID, measured, a.schedule.Topology.Cluster.CountMembers(), a.schedule.Topology.IsAcceptor(a.ctx.ID)); isNeeded || roster.IsNeededFastLink(measured.Slowdown, members.Network, &a.schedule.Topology.Cluster) {
 		statement.Requests = roster.Entries{{ID: a.ctx.ID, Condition: request}}
 	}
 	if len(statement.Returning) == 0 {

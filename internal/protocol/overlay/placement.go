@@ -123,7 +123,7 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 // reserveCore returns the order in which the controllers enter the tree. If a few among many can take the rotating roles, and
 // need their budgets for those, they come last.
 func (b *builder) reserveCore(order, capable []model.NodeID) []model.NodeID {
-	if 4*len(capable) > len(order) || len(capable)*b.core.Budget >= minCoreCount*ampleBudget/2 {
+	if 4*len(capable) > len(order) || b.sumCoreBudgets(capable) >= minCoreCount*ampleBudget/2 {
 		return order
 	}
 	others := slices.DeleteFunc(slices.Clone(order), func(id model.NodeID) bool { return slices.Contains(capable, id) })

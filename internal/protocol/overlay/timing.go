@@ -35,7 +35,7 @@ type Timing struct {
 	Spread time.Duration
 	// HasTightBudget is set if the links of the rotating roles have no room for the gathers of several slots: each is too narrow, or they are too few.
 	HasTightBudget bool
-	// RingBudget is the least sum of the budgets of those links.
+	// RingBudget is the sum of the budgets of those links, as far as their trunks carry it.
 	RingBudget int
 	// HasSlack is set if a slot that takes one more hop, with a verdict in its datagrams, still meets the deadline after a repair.
 	HasSlack bool
@@ -67,7 +67,7 @@ func (b *builder) deriveTiming() {
 	timing := &b.Timing
 	timing.Core, timing.Hop = b.core, b.core.GetHop(b.core)
 	timing.RoundTrip = 2 * timing.Hop
-	timing.RingBudget = len(b.ring) * b.core.Budget
+	timing.RingBudget = b.sumCoreBudgets(b.ring)
 	timing.HasTightBudget = b.core.HasTightBudget() || timing.RingBudget < maxConcurrentGathers*consensus.CoordinatorsPerRound*len(b.Committee)
 	for index := range b.Positions {
 		b.Positions[index].Receivers = slices.Clone(b.Positions[index].Children)

@@ -44,3 +44,15 @@ func (b *builder) getTrunkCost() time.Duration {
 	}
 	return trunkCost
 }
+
+// sumCoreBudgets returns how many datagrams ids, which are in the core, can receive in a slot together.
+func (b *builder) sumCoreBudgets(ids []model.NodeID) (sum int) {
+	budgetsByZone := map[int]int{}
+	for _, id := range ids {
+		budgetsByZone[b.Cluster.Zones[id]] += b.core.Budget
+	}
+	for _, budget := range budgetsByZone {
+		sum += min(budget, int(model.SlotDuration/max(1, b.core.trunkDelay)))
+	}
+	return sum
+}

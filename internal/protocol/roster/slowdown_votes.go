@@ -54,10 +54,15 @@ func newComponentVote(measured, network uint8) (vote ComponentVotes) {
 // The others vote against a rate at which nobody could coordinate, because their links may be the only ones that can.
 func NewVote(measured, network Slowdown, cluster *model.Cluster, isAcceptor bool) Votes {
 	vote := Votes{Delay: newComponentVote(measured.Delay, network.Delay)}
-	if isAcceptor || measured.Serialization < network.Serialization && needsFastLinks(cluster, network.Serialization) {
+	if isAcceptor || IsNeededFastLink(measured, network, cluster) {
 		vote.Serialization = newComponentVote(measured.Serialization, network.Serialization)
 	}
 	return vote
+}
+
+// IsNeededFastLink reports whether a link is clearly faster than network, under which nobody could coordinate.
+func IsNeededFastLink(measured, network Slowdown, cluster *model.Cluster) bool {
+	return measured.Serialization < network.Serialization/2 && NeedsFastLinks(cluster, network.Serialization)
 }
 
 // ListGroups returns the four groups, in the order of the wire format.
@@ -91,13 +96,13 @@ func (v ComponentVotes) selectValue(current uint8, voterCount, memberCount int) 
 // needsEntries reports that the lowered value leaves many uncovered.
 func (v ComponentVotes) selectSerialization(current uint8, voterCount int, cluster *model.Cluster) (value uint8, needsEntries bool) {
 	memberCount := cluster.CountMembers()
-	if v.Faster.Count >= minFastCount && needsFastLinks(cluster, current) {
+	if v.Faster.Count >= minFastCount && NeedsFastLinks(cluster, current) {
 		return v.Faster.getMean(), true
 	}
 	switch value = v.selectValue(current, voterCount, memberCount); {
 	case memberCount > MaxRequests || value < narrowSerialization:
 	case value > current && 100*int(v.Slower.Count) <= minRaisingPercent*voterCount,
-		value > current && memberCount-int(v.Slower.Count) >= minFastCount && needsFastLinks(cluster, value):
+		value > current && memberCount-int(v.Slower.Count) >= minFastCount && NeedsFastLinks(cluster, value):
 		return current, false
 	case value == current && 100*int(v.Faster.Count) > (100-maxLoweringPercent)*voterCount:
 		return v.Faster.getMean(), true
@@ -105,8 +110,8 @@ func (v ComponentVotes) selectSerialization(current uint8, voterCount int, clust
 	return value, false
 }
 
-// needsFastLinks reports whether entries must state a slowdown by serialization, so that the links without it get the roles.
-func needsFastLinks(cluster *model.Cluster, serialization uint8) bool {
+// NeedsFastLinks reports whether entries must state a slowdown by serialization, so that the links without it get the roles.
+func NeedsFastLinks(cluster *model.Cluster, serialization uint8) bool {
 	return cluster.CountMembers() <= MaxRequests && serialization >= narrowSerialization && !canCoordinate(cluster, serialization)
 }
 
@@ -169,7 +174,12 @@ func draftLinks(base *Roster, cluster *model.Cluster, reports *LinkReports) (Slo
 	network := Slowdown{reports.Votes.Delay.selectValue(base.Network.Delay, memberCount-len(base.Unlisted), memberCount), serialization}
 	// The votes do not name the slow links. So each acceptor keeps its slowdown as an entry, until it withdraws that.
 	var kept Entries
-	for _, id := range reports.Committee {
+	keepers := reports.Committee
+	// Where only the fast links can take the roles, their requests name them. The others may not have measured their rates.
+	if needsEntries && NeedsFastLinks(cluster, base.Network.Serialization) {
+		keepers = cluster.ListMembers()
+	}
+	for _, id := range keepers {
 		if needsEntries {
 			kept = append(kept, Entry{id, Condition{Slowdown: base.GetSlowdown(id), Defects: base.Conditions.Find(id).Defects}})
 		}

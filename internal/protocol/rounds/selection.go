@@ -283,6 +283,10 @@ func (c *Coordinator) isScheduleWrong(slot model.Slot, members *roster.Roster, m
 				recorded = append(recorded, members.GetSlowdown(id))
 			}
 		}
+		// An initial roster would take the roles from the only links that can carry them.
+		if roster.NeedsFastLinks(&c.schedule.Topology.Cluster, c.getCommitteeSlowdown(recorded).Serialization) && members.Network.Serialization < measured.Serialization/2 {
+			return false
+		}
 		return measured.Exceeds(c.getCommitteeSlowdown(recorded)) && getRound(&roster.Roster{Network: measured}) > getRound(members)*3/2
 	}
 	timing := &c.schedule.Topology.GetTree(slot, members).Timing

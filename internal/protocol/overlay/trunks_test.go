@@ -1,0 +1,26 @@
+package overlay_test
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+)
+
+func TestTrunkLimitsTheBudgetOfARingInOneZone(t *testing.T) {
+	for trunkKbitPerSecond, expectsTightBudget := range map[float64]bool{0: false, 1000: true} {
+		cluster := model.NewCluster(93, 27, 9)
+		cluster.Link.BudgetPerSlot, cluster.TrunkKbitPerSecond = 512, trunkKbitPerSecond
+		topology := overlay.NewTopology(cluster)
+		members := &roster.Roster{ID: roster.Name{Anchor: slot, ActionDelay: 1, Lookback: 1}.GetID(), Digest: topology.Initial.Digest}
+		for _, id := range cluster.ListMembers() {
+			if cluster.Zones[id] != 0 {
+				members.Conditions = append(members.Conditions, roster.Entry{ID: id, Condition: roster.Condition{Slowdown: roster.Slowdown{Serialization: 72}}})
+			}
+		}
+		if timing := topology.GetTree(slot, members).Timing; timing.HasTightBudget != expectsTightBudget {
+			t.Errorf("trunk_kbit_s=%v: HasTightBudget=%v with RingBudget=%d", trunkKbitPerSecond, timing.HasTightBudget, timing.RingBudget)
+		}
+	}
+}
