@@ -95,6 +95,6 @@ new one none in 7,600, of 3 to 36 controllers. A first generator with more fault
 | Verification | A copy is unverified after a start, and a replica's also after it was unlisted. It needs the copy of every other listed member, and among them a verified one, the site's, or two replicas' that are not both stale. While there is a floor, a copy from an empty disk does not count. A release also verifies |
 | Stale replicas | While there is a floor, the state names the replicas of a site that were unlisted together while its record could change, until they are verified. Beyond 16 sites, any two count as stale until the floor is 0 |
 | Census | An acknowledgement states the site's active requests, and its recorded ones limited to the floor. Replicas state those of an unlisted site. Relays keep the highest k. Requests below the setpoint are left out, so most acknowledgements have no census |
-| Fall | From its anchor's due slot, a certificate's census lowers the floor to the k-th value, but not below a standing setpoint since. It needs a verified statement about every site that is not blocked or waived by a release. Earlier censuses since the floor last changed can supply those that it lacks |
+| Fall | From its anchor's due slot, a certificate's census lowers the floor to the k-th value, but not below a standing setpoint since. It needs a verified statement about every site that is not blocked or waived by a release. The censuses of the directly preceding slots, since the floor last changed, can supply those that it lacks |
 | Late offers | A head passes standing requests that missed the decision to the next slot's coordinators, where they raise the floor. So do k active requests in any census |
 | Suppression | A sample of 4(k+2) sites are spares. While k+2 of them offer, other sites do not repeat an unchanged request that ranks below the setpoint |

@@ -160,7 +160,18 @@ func (r *Registry) isServed(anchor *Anchor) bool {
 		found, _ := writer.findWrite(anchor.Slot, state)
 		isAwaited := writer.writeID != 0 && (anchor.Slot-found.from).GetStart() < confirmationTimeout
 		isHold := found.request.IsStanding() && found.request.Kilowatts > 0 && found.request.Last >= anchor.Slot && !state.HasEnded(found.request)
-		return isAwaited && isHold && (state.IsWaived(r.config.ID) || !state.IsRegistered(r.config.ID) || r.doesFloorCoverHolds() && !state.ProtectsRequest(found.request, actionDelay))
+		return isAwaited && isHold && (state.IsWaived(r.config.ID) || !state.IsRegistered(r.config.ID) || r.doesFloorCoverHolds() && !state.ProtectsRequest(found.request, actionDelay, r.isStatedSince(found.request.First)))
+	})
+}
+
+// isStatedSince reports whether a certificate whose anchor is at least first has the statement of this controller.
+func (r *Registry) isStatedSince(first model.Slot) bool {
+	return slices.ContainsFunc(r.certificates[:], func(certificate Certificate) bool {
+		if certificate.Anchor < first {
+			return false
+		}
+		members := r.config.FindAnchor(certificate.Anchor).Roster
+		return members != nil && members.Lists(r.config.ID) != certificate.Toggles.Contains(r.config.ID)
 	})
 }
 

@@ -475,3 +475,27 @@ func TestOneSlotProposalAtAnUnverifiedSiteWaitsOnlyIfThatIsAHolder(t *testing.T)
 		g.requireOutputAfterEmergency(outsider, 0)
 	}
 }
+
+// One census lacks another site, and the next lacks site 0, whose offers are lost. Together they state every site, but not the write between them.
+func TestCensusFromBeforeAConfirmedWriteDoesNotStateItsSite(t *testing.T) {
+	for _, isDisarmed := range []bool{false, true} {
+		g, outsider := newGridInEmergency(t)
+		g.isListed, g.controllers[0].losesOffers = func(model.NodeID) bool { return true }, true
+		g.setCutOff(true, g.groups[outsider][1])
+		g.proposeLoad(outsider, 0, shedding.MaxStandingSlots)
+		g.requireOutput(2, 90_000)
+		// Only site 0, the first learner, gets the certificates.
+		verdictSlot := model.Slot(0)
+		g.isDisarmed, g.isLost = isDisarmed, func() (isLost bool) {
+			isLost, verdictSlot = g.slotOffset == 0 && verdictSlot == g.slot, g.slot
+			return isLost
+		}
+		g.writeRegister(0, 60_000)
+		isConfirmed := g.runUntilConfirmed(0, relay)
+		g.isDisarmed, g.controllers[0].isDown, g.isLost = false, true, func() bool { return false }
+		g.setCutOff(false, g.groups[outsider][1])
+		if g.runSlots(4); isConfirmed && g.getOutput() < 60_000 || !isConfirmed && !isDisarmed {
+			t.Errorf("isDisarmed=%t: isConfirmed=%t output=%d, expected a confirmation if armed, and then at least 60000 kW", isDisarmed, isConfirmed, g.getOutput())
+		}
+	}
+}

@@ -97,10 +97,13 @@ func (r *Registry) buildCertifiedCensus(anchor *Anchor, certificate *Certificate
 func (r *Registry) listEarlierCensuses(newest *shedding.CertifiedCensus, slot model.Slot) (censuses []shedding.CertifiedCensus) {
 	for last, earlier := newest, newest.Anchor-1; earlier > slot-keptRounds && last.Census.IsPresent() && len(last.Unstated) > 0; earlier-- {
 		anchor := r.config.FindAnchor(earlier)
-		if certificate := r.findCertificate(&anchor); certificate != nil {
-			censuses = append(censuses, r.buildCertifiedCensus(&anchor, certificate))
-			last = &censuses[len(censuses)-1]
+		certificate := r.findCertificate(&anchor)
+		// A site can have confirmed a write by a certificate that this controller has missed.
+		if certificate == nil {
+			break
 		}
+		censuses = append(censuses, r.buildCertifiedCensus(&anchor, certificate))
+		last = &censuses[len(censuses)-1]
 	}
 	return censuses
 }

@@ -22,3 +22,9 @@ func TestKnownIssueTwoCurrentReplicasAllowNoFallAfterARestartOfTheCluster(t *tes
 func TestKnownIssueFaultsJustAfterTheFirstStartPreventAFall(t *testing.T) {
 	testutil.ExpectFailure(t, "N26", "output", runFaultsAfterTheFirstStart(newGridWithOutsider(t)), 90_000, 0)
 }
+
+func TestKnownIssueOmittedWriteThatOnlyItsSiteHasIsLost(t *testing.T) {
+	g := newGridWithOmittedWrites(t, 1)
+	g.runSlots(40)
+	testutil.ExpectFailure(t, "H1", "output is below the hold", g.getOutput() < 80_000, true, false)
+}

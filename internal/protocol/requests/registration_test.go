@@ -100,12 +100,14 @@ func TestAdoptedWriteEndsTheWaitUnlessItsSiteHasAnotherHold(t *testing.T) {
 	}
 }
 
-func TestUnconfirmedHoldOutlastsItsSiteBeyondTheListedWrites(t *testing.T) {
+// newGridWithOmittedWrites returns a grid in which ten sites have written without a quorum. Site 0 holds 80,000 kW,
+// and the currentCount members that have that write are cut off. The other sites have just lowered theirs from 90,000 kW.
+func newGridWithOmittedWrites(t *testing.T, currentCount int) *grid {
 	g := newGrid(t, 40, model.Policy{})
 	var writers, stale []model.NodeID
 	for _, group := range g.groups {
 		if slices.Min(group) == group[0] {
-			writers, stale = append(writers, group[0]), append(stale, group[2:]...)
+			writers, stale = append(writers, group[0]), append(stale, group[currentCount:]...)
 		}
 	}
 	writeRegisters := func(kilowatts uint32) {
@@ -119,9 +121,14 @@ func TestUnconfirmedHoldOutlastsItsSiteBeyondTheListedWrites(t *testing.T) {
 	writeRegisters(90_000)
 	g.requireOutput(12, 90_000)
 	testutil.RequireEqual(t, "the state omits writes", g.getState().GetHolders().OmitsUnstoredWrites(), true)
-	g.setCutOff(true, g.groups[0][:2]...)
+	g.setCutOff(true, g.groups[0][:currentCount]...)
 	g.setCutOff(false, stale...)
 	writeRegisters(0)
+	return g
+}
+
+func TestUnconfirmedHoldOutlastsItsSiteBeyondTheListedWrites(t *testing.T) {
+	g := newGridWithOmittedWrites(t, 2)
 	g.requireOutput(40, 90_000)
 	g.setCutOff(false, g.groups[0][1])
 	g.runSlots(8)

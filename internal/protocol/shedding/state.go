@@ -117,8 +117,9 @@ func (s *State) IsPinRecovered() bool { return s.isPinned && s.isPinRecovered }
 func (s *State) IsWaived(site model.NodeID) bool { return slices.Contains(s.waived, site) }
 
 // ProtectsRequest reports whether the floor has reached request, and no census from before its first slot can lower the floor below it.
-func (s *State) ProtectsRequest(request Request, actionDelay model.Slot) bool {
-	return s.floor >= request.Kilowatts && (s.peak >= request.Kilowatts || max(s.censusFrom, s.slot+2-actionDelay-evidenceLifetimeSlots) >= request.First)
+// isStated means that a certificate has the request. Until then, a census of any age can be merged with a newer one that lacks the site.
+func (s *State) ProtectsRequest(request Request, actionDelay model.Slot, isStated bool) bool {
+	return s.floor >= request.Kilowatts && (s.peak >= request.Kilowatts || s.censusFrom >= request.First || isStated && s.slot+2-actionDelay-evidenceLifetimeSlots >= request.First)
 }
 
 // IsUnblocked reports whether the state still ends the requests that site had at an unblock.
