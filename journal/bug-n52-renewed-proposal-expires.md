@@ -5,8 +5,9 @@
 - **Cause:** the reply waited 3 s for a confirmation, whatever the proposal's lifetime.
 - **Fix:** the reply to an expiring proposal above 0 kW waits at most for half of its slots. A field protocol's hold does not expire, so it needs no such limit.
 - **Wrong guess:** the first limit had no minimum, and the audit then got 504 for proposals of one or two slots without a fault. The limit is now at least 0.8 s while the roster lists a write quorum.
-- **Not chosen:** 504 at once while the roster shows no write quorum. That misses the time before the roster changes, and a client that repeats at once would spin.
-- **Tests:** `TestUnconfirmedShortProposalIsAnsweredBeforeAnEarlierLongOne`, `TestConfirmationTimeoutFollowsTheLifetime`; repro/clients/renewed_proposal_expires_during_wait.py.
+- **Second fix:** the tester then showed that the example's relay, which waits for each reply, still shed its later stages 3 s late. Without a write quorum that is listed and answers, every reply now comes
+  when the write's first slot begins. An earlier one would make a client that repeats at once spin.
+- **Tests:** `TestConfirmationTimeoutFollowsTheLifetime`; repro/clients/renewed_proposal_expires_during_wait.py and example_relay_waits_for_unconfirmed_write.py.
 - **Cost:** on slow links, a proposal of a few slots can get 504 without a fault, as in N48. One of under four slots can still lapse once, before its dead replicas are unlisted.
 
-A client that waits for each reply still sends its next value up to 3 s late, or 0.8 s over Modbus, while no write quorum runs.
+A client that waits for each reply still sends its next value up to 3 s late, or 0.8 s over Modbus, until the absence of its replicas is noticed.

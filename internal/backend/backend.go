@@ -16,12 +16,12 @@ var ErrUnsynced = errors.New("the disk has not synced a requested decision in ti
 // ErrUnstored is ErrUnsynced for a disk that has failed or is full.
 var ErrUnstored = errors.New("the disk has failed or is full, and has not stored a requested decision; use another controller")
 
-// WriteTimeout is how long a Confirmation waits for the site's replicas.
+// WriteTimeout is the longest that a Confirmation waits for the site's replicas.
 const WriteTimeout = 3 * time.Second
 
 // Confirmation delivers one result of a proposal or withdrawal that is in force, and need not be read. The result is nil once the
 // site and a quorum of its replicas have synced the write or a later one of its source, or at once if no hold is at stake. If
-// WriteTimeout passes or the controller stops first, it wraps ErrOutcomeUnknown: the write stays in force, but a crash can lose it.
+// its timeout passes or the controller stops first, it wraps ErrOutcomeUnknown: the write stays in force, but a crash can lose it.
 type Confirmation <-chan error
 
 // NewConfirmation returns a Confirmation that already has its result.

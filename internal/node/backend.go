@@ -63,7 +63,7 @@ func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (fi
 		first, last, err = n.engine.SetProposal(now, request, &n.output)
 		n.auditLog.ForgetEndedRequest(request.Source, n.engine.HasEndedRequest)
 		if n.auditLog.RecordProposal(now.Wall, request, first, err); err == nil {
-			confirmation = n.trackWrite(now, request, getConfirmationTimeout(now, request, first, n.engine.CanStoreWrites()))
+			confirmation = n.trackWrite(now, request, first)
 		}
 	})
 	return first, last, confirmation, cmp.Or(stopError, err)
@@ -76,7 +76,7 @@ func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last mo
 			n.auditLog.RecordRefusedWithdrawal(now.Wall, source, err)
 			return
 		}
-		confirmation = n.trackWrite(now, model.ProposalRequest{Source: source}, backend.WriteTimeout)
+		confirmation = n.trackWrite(now, model.ProposalRequest{Source: source}, last+1)
 		n.auditLog.RecordWithdrawal(now.Wall, source, last)
 	})
 	return last, confirmation, cmp.Or(stopError, err)

@@ -18,11 +18,12 @@ func TestConfirmationTimeoutFollowsTheLifetime(t *testing.T) {
 		expected       time.Duration
 	}{
 		{model.ProposalRequest{Kilowatts: 1, SlotCount: 2}, true, 800 * time.Millisecond},
-		{model.ProposalRequest{Kilowatts: 1, SlotCount: 2}, false, 350 * time.Millisecond},
+		{model.ProposalRequest{Kilowatts: 1, SlotCount: 2}, false, 100 * time.Millisecond},
 		{model.ProposalRequest{Kilowatts: 1, SlotCount: 8}, true, 1100 * time.Millisecond},
 		{model.ProposalRequest{Kilowatts: 1, SlotCount: 100}, true, 3 * time.Second},
-		{model.ProposalRequest{SlotCount: 2}, false, 3 * time.Second},
-		{model.ProposalRequest{Kilowatts: 1, SlotCount: 2, HoldsUntilLowered: true}, false, 3 * time.Second},
+		{model.ProposalRequest{SlotCount: 2}, true, 3 * time.Second},
+		{model.ProposalRequest{}, false, 100 * time.Millisecond},
+		{model.ProposalRequest{Kilowatts: 1, SlotCount: 2, HoldsUntilLowered: true}, true, 3 * time.Second},
 	} {
 		testutil.RequireEqual(t, fmt.Sprintf("timeout of %+v", test), getConfirmationTimeout(now, test.request, first, test.hasWriteQuorum), test.expected)
 	}

@@ -21,20 +21,21 @@ type unconfirmedWrite struct {
 // faultFreeConfirmationTimeout covers a confirmation on ordinary links.
 const faultFreeConfirmationTimeout = 800 * time.Millisecond
 
-// getConfirmationTimeout lets a client that waits for each reply renew request, whose first slot is first, before it expires.
+// getConfirmationTimeout lets a client that waits for each reply send its next value soon, and renew request, whose first slot is first, before it expires.
 func getConfirmationTimeout(now model.Instant, request model.ProposalRequest, first model.Slot, hasWriteQuorum bool) time.Duration {
-	if request.HoldsUntilLowered || request.Kilowatts == 0 {
+	switch {
+	case !hasWriteQuorum:
+		return min(first.GetStart()-now.Wall, backend.WriteTimeout)
+	case request.HoldsUntilLowered || request.Kilowatts == 0:
 		return backend.WriteTimeout
+	default:
+		return min(max((first+model.Slot(request.SlotCount+1)/2).GetStart()-now.Wall, faultFreeConfirmationTimeout), backend.WriteTimeout)
 	}
-	timeout := (first + model.Slot(request.SlotCount+1)/2).GetStart() - now.Wall
-	if hasWriteQuorum {
-		timeout = max(timeout, faultFreeConfirmationTimeout)
-	}
-	return min(timeout, backend.WriteTimeout)
 }
 
 // trackWrite returns the confirmation of the write that the engine has just accepted. It requires the mutex.
-func (n *Node) trackWrite(now model.Instant, request model.ProposalRequest, timeout time.Duration) backend.Confirmation {
+func (n *Node) trackWrite(now model.Instant, request model.ProposalRequest, first model.Slot) backend.Confirmation {
+	timeout := getConfirmationTimeout(now, request, first, n.engine.CanStoreWrites())
 	write := unconfirmedWrite{n.engine.GetUnconfirmedWrite(request.Source), request, now.Monotonic + timeout, make(chan error, 1)}
 	if write.id == 0 {
 		return backend.NewConfirmation(nil)

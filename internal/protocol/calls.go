@@ -107,6 +107,7 @@ func (e *Engine) SetProposal(now model.Instant, request model.ProposalRequest, e
 func (e *Engine) WithdrawProposal(now model.Instant, source model.Source, effects *Effects) (last model.Slot, err error) {
 	defer e.beginCall(now, effects).endCall()
 	if err := e.checkDeliverable(); err != nil {
+		e.ctx.Emit(model.Event{Kind: model.EventProposalUndeliverable, Slot: e.ctx.Slot, Request: &model.ProposalRequest{Source: source}})
 		return 0, err
 	}
 	return e.collection.WithdrawProposal(source), nil

@@ -70,9 +70,9 @@ func (r *Replicas) isReachable(peer *member) bool {
 	return r.members.Lists(peer.id) || r.members.GetAbsence(peer.id) == roster.DefectMaintenance
 }
 
-// HasReachableWriteQuorum reports whether a write quorum of the site's own group is likely to run.
+// HasReachableWriteQuorum reports whether a write quorum of the site's own group is likely to run, and has not stopped answering.
 func (r *Replicas) HasReachableWriteQuorum() bool {
-	return r.getOwn().hasWriteQuorum(true, r.isReachable)
+	return r.getOwn().hasWriteQuorum(true, func(peer *member) bool { return r.isReachable(peer) && peer.attemptCount <= maxUnansweredAttempts })
 }
 
 // getFirstQueryTime returns the monotonic time from which the answer to a query counts. See ackLifetime. The site itself has every write that it can still confirm.

@@ -1,0 +1,17 @@
+#!/usr/bin/python3
+"""A site is cut off. An HTTP client proposes 90,000 kW for 10,000 slots, and withdraws 1 s later. Both get 503, so no proposal stands.
+Expected: no unserved request 12 s later. The control proposes 0 kW instead of withdrawing."""
+from harness import *
+
+cluster = Cluster(7, 2)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+time.sleep(2)
+cluster.isolate_nodes([0])
+time.sleep(4)
+assert cluster.put_proposal(0, 90000)[0] == 503
+time.sleep(1)
+assert (cluster.put_proposal(0, 0) if IS_CONTROL else cluster.send_request(0, 'DELETE', '/v1/proposal'))[0] == 503
+time.sleep(12)
+request = cluster.get_json(0, '/v1/status')['unserved_request']
+report_result(request is not None, f'unserved_request: expected None, got {request}')
