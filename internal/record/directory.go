@@ -93,5 +93,5 @@ func (d *Directory) CheckCorruption() error {
 	if slot := d.lostSlot.Load(); slot != 0 {
 		return fmt.Errorf("decided slots around slot=%d read as pending: a history file is truncated or missing, or power failed before its sync", slot)
 	}
-	return nil
+	return d.RestoreFailure
 }

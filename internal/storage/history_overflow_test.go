@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -81,4 +82,32 @@ func TestRewindDropsTheLaterDecisionsOfTheOverflow(t *testing.T) {
 	requireDecisions(t, store, keptCount)
 	_, found := store.GetDecision(identity.RewindSlot + 1)
 	testutil.RequireEqual(t, "has a rewound slot", found, false)
+}
+
+func TestReaderHasTheDecisionsOfTheOverflowAndTheVoteLog(t *testing.T) {
+	const overflowCount, rewoundCount = 20, 5
+	const last = baseSlot + overflowCount
+	disk, store := createOverflowingStore(t, overflowCount)
+	testutil.RequireNoError(t, errors.Join(store.AppendVotes(last, makeOutputVotes(last, 1)), store.BufferRecords(makeRecords(last, 1)), store.AppendVotes(last+1, makeOutputVotes(last+1, 1))))
+	disk.LosePower()
+	requireRecordCount := func(path string, first model.Slot) {
+		reader, err := storage.OpenReader(disk, path)
+		testutil.RequireNoError(t, err)
+		_, newest, _ := reader.GetSlotRange()
+		testutil.RequireEqual(t, "newest slot", newest, last)
+		records := slices.Collect(reader.ListRecords(first, last))
+		testutil.RequireEqual(t, "record count", len(records), int(last-first+1))
+		for _, record := range records {
+			testutil.RequireEqual(t, "decision", record.Decision, makeRecord(record.Slot).Decision)
+		}
+		testutil.RequireNoError(t, reader.Close())
+	}
+	requireRecordCount(dataDirectory, baseSlot)
+
+	disk.SetFull(false)
+	identity := testIdentity
+	identity.RewindSlot = last - rewoundCount
+	report, err := storage.Rewind(disk, dataDirectory, identity, []model.Slot{identity.RewindSlot}, identity.RewindSlot, true)
+	testutil.RequireNoError(t, err)
+	requireRecordCount(report.ArchivePath, identity.RewindSlot)
 }

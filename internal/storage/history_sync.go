@@ -37,6 +37,19 @@ func (h *history) scheduleSyncIfWritten(slot model.Slot) bool {
 	return true
 }
 
+// syncUnlistedSegments syncs each segment that has a slot outside synced. A killed process can have left its cell in the page cache, where it reads like a durable one.
+// It requires exclusive access.
+func (h *history) syncUnlistedSegments(synced slotSet) error {
+	for _, start := range h.segments.starts {
+		if synced.intersectRange(start, start+h.segments.segmentSlots-1).countSlots() < h.segments.segmentSlots {
+			h.pending.addSegment(start)
+			h.pending.hasDirectoryChanged = true
+		}
+	}
+	_, err := h.syncSegments()
+	return err
+}
+
 // syncSegments returns the newest slot written since the last sync, or 0.
 // Calls must not overlap each other or deleteExpiredSegments.
 func (h *history) syncSegments() (model.Slot, error) {

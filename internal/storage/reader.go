@@ -16,6 +16,8 @@ type Reader struct {
 	records      *history
 	journal      *outputJournal
 	syncedSlots  slotSet
+	// RestoreFailure is set if decisions of the vote log or the overflow file can be missing. The history is still readable.
+	RestoreFailure error
 }
 
 // OpenReader refuses a directory that a controller has locked. It keeps no lock, so the controller can start.
@@ -43,7 +45,19 @@ func openReader(fs FS, path string) (*Reader, error) {
 	if reader.journal, err = openOutputJournal(directory, reader.records); err != nil {
 		return nil, errors.Join(err, reader.Close())
 	}
+	reader.RestoreFailure = reader.restoreDecisions(fs, path)
 	return reader, nil
+}
+
+// restoreDecisions is Store.restoreDecisions.
+func (r *Reader) restoreDecisions(fs FS, path string) error {
+	votes, _, err := readVoteLog(fs, path)
+	if err != nil {
+		return err
+	}
+	overflow, err := readOverflowFile(fs, path)
+	overflowed, _ := decodeOverflowEntries(overflow.entries)
+	return errors.Join(err, r.records.bufferMissingDecisions(votes.decisions, overflowed))
 }
 
 func readExistingDirectory(fs FS, path string) (*dataDirectory, error) {
@@ -57,7 +71,7 @@ func readExistingDirectory(fs FS, path string) (*dataDirectory, error) {
 // GetSlotRange returns the oldest stored slot and the last written one, or false if the history is empty.
 func (r *Reader) GetSlotRange() (oldest, newest model.Slot, found bool) {
 	oldest, found = r.records.GetOldestSlot()
-	return oldest, r.records.endSlot - 1, found
+	return oldest, max(r.records.endSlot-1, r.records.FindNewestWritten(0, noSlot)), found
 }
 
 // GetPrunedEnd is Store.GetPrunedEnd.

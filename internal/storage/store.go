@@ -120,6 +120,9 @@ func lockAndOpenStore(fs FS, path string, identity Identity, retentionSlots int6
 	if err != nil {
 		return nil, Recovered{}, errors.Join(err, lock.Close())
 	}
+	if err := store.syncUnlistedSegments(store.synced.slots); err != nil {
+		store.syncFailure = fmt.Errorf("%w: %w", errSyncFailed, err)
+	}
 	if err := store.prepareWrites(); err != nil {
 		store.prepareFailure = fmt.Errorf("write data directory %s: %w", path, err)
 		recovered.WriteFailure = store.votes.recordFailure(err)

@@ -109,3 +109,17 @@ func TestClosedStoreDoesNotRecover(t *testing.T) {
 	testutil.RequireNoError(t, store.Close())
 	testutil.RequireEqual(t, "error is ErrClosed", errors.Is(store.Recover(), os.ErrClosed), true)
 }
+
+func TestOpenSyncsTheRecordsOfAKilledProcess(t *testing.T) {
+	const slotCount = 2*shortSegmentSlots + 10
+	disk, store := createStore(t)
+	// The oldest segment is written last, as by a fetch.
+	writeAndSyncRecords(t, store, makeRecords(baseSlot+5, shortSegmentSlots))
+	testutil.RequireNoError(t, store.WriteRecords(makeRecords(baseSlot, slotCount)))
+	disk.KillProcess()
+	store, _ = openStore(t, disk)
+	testutil.RequireEqual(t, "has an unsynced decision", store.HasUnsyncedDecision(baseSlot), false)
+	disk.LosePower()
+	store, _ = openStore(t, disk)
+	requireDecisions(t, store, slotCount)
+}

@@ -113,14 +113,19 @@ func (s *Store) restoreDecisions() error {
 	s.syncMutex.Lock()
 	overflowed, _ := decodeOverflowEntries(s.overflow.entries)
 	s.syncMutex.Unlock()
+	return s.bufferMissingDecisions(decisions, overflowed)
+}
+
+// bufferMissingDecisions adds overflowed to decisions, and buffers each one that is neither stored nor pruned.
+func (h *history) bufferMissingDecisions(decisions map[model.Slot]model.Decision, overflowed []model.SlotRecord) error {
 	for index := range overflowed {
 		decisions[overflowed[index].Slot] = overflowed[index].Decision
 	}
 	var records []model.SlotRecord
 	for _, slot := range slices.Sorted(maps.Keys(decisions)) {
-		if _, isStored := s.GetDecision(slot); !isStored && slot >= s.GetPrunedEnd() {
+		if _, isStored := h.GetDecision(slot); !isStored && slot >= h.GetPrunedEnd() {
 			records = append(records, model.SlotRecord{Slot: slot, Decision: decisions[slot]})
 		}
 	}
-	return s.bufferRecords(records)
+	return h.bufferRecords(records)
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -213,4 +214,20 @@ func TestDiskCountsAsEmptyUntilTheFirstAppend(t *testing.T) {
 	_, recovered = openStore(t, disk)
 	testutil.RequireEqual(t, "disk state", recovered.Disk, model.DiskUnconfirmed)
 	testutil.RequireEqual(t, "votes", recovered.Votes, votes)
+}
+
+func TestTornAppendRevivesNoVoteOfThePreviousGeneration(t *testing.T) {
+	disk, store := createStore(t)
+	votes := makeVotes(baseSlot, storage.MaxVotesPerAppend)
+	testutil.RequireNoError(t, errors.Join(store.AppendVotes(baseSlot, votes), store.BufferRecords(makeRecords(baseSlot, 1))))
+	// This append compacts the log into votes-0, where the decision replaces the vote of baseSlot.
+	votes[0].Promised++
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, votes))
+	tailOffset := strings.Index(readAllFiles(t, disk)["votes-0"], "gridpact vote log")
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, votes[1:3]))
+	disk.LosePower()
+	flipBit(t, disk, "votes-0", int64(tailOffset))
+	store, recovered := openStore(t, disk)
+	requireDecisions(t, store, 1)
+	testutil.RequireEqual(t, "vote count and oldest vote", []any{len(recovered.Votes), recovered.Votes[0]}, []any{len(votes) - 1, votes[1]})
 }

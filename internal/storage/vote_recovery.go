@@ -88,6 +88,15 @@ func (s *voteFileScan) hasAppend() bool {
 	return len(s.entries) > 0 && s.entries[len(s.entries)-1].batchStart > 0
 }
 
+// hasCompleteSnapshot reports whether every entry of the snapshot is intact.
+func (s *voteFileScan) hasCompleteSnapshot() bool {
+	if len(s.entries) == 0 {
+		return false
+	}
+	entryCount := int(s.entries[0].batchEnd)
+	return 0 < entryCount && entryCount <= len(s.entries) && int(s.entries[entryCount-1].index) == entryCount-1
+}
+
 // readVoteLog writes nothing. What it returns is durable only after rewriteLog.
 func readVoteLog(fs FS, directory string) (*voteLog, Recovered, error) {
 	log := &voteLog{fs: fs, directory: directory, votes: map[model.Slot]model.Vote{}, decisions: map[model.Slot]model.Decision{}}
@@ -136,8 +145,8 @@ func (l *voteLog) replayFiles(contents [2][]byte) Recovered {
 		older, newer = newer, older
 	}
 	recovered.TornTail = newer.isTorn
-	// The previous generation supplies what a torn or corrupt snapshot lacks.
-	if newer.isTorn || newer.corruptCount > 0 {
+	// The previous generation supplies what a torn or corrupt snapshot lacks. Beside a complete one, it would only revive released votes, some of them outdated.
+	if !newer.hasCompleteSnapshot() {
 		l.replayEntries(older.entries)
 	}
 	l.replayEntries(newer.entries)
