@@ -17,7 +17,8 @@ import (
 var ErrOutcomeUnknown = errors.New("the command may still take effect")
 
 // CommandSlotHeader is the request header with the slot in which a command was issued. The
-// cluster applies commands in the order of these slots, and none later than 4 s after its slot.
+// cluster applies commands in the order of these slots, and each in a slot that starts less than 4 s after its own.
+// If the quorum is lost during the vote, that slot is decided, and the command takes effect, when the quorum returns.
 const CommandSlotHeader = "Gridpact-Command-Slot"
 
 // CurrentSlot is the reply of GET /v1/status?only=slot.
@@ -46,7 +47,7 @@ func (c *Client) ResumeCluster(ctx context.Context) (CommandResult, error) {
 	return c.executeCommand(ctx, http.MethodPost, "/v1/resume", nil)
 }
 
-// OrderSetpoint sets the output for slotCount slots, or until a release if slotCount is 0.
+// OrderSetpoint replaces the order, which keeps the output at or above kilowatts for slotCount slots, or until a release if slotCount is 0.
 // It succeeds only once the controller has applied the order.
 func (c *Client) OrderSetpoint(ctx context.Context, kilowatts, slotCount int64) (CommandResult, error) {
 	order := map[string]int64{"setpoint_kw": kilowatts}
