@@ -165,10 +165,9 @@ func (i *injector) applyConcurrently() {
 	i.recordNewEpochs(sites[0])
 }
 
-// missEpochs raises the confirmation count, lets one site ask alone, and lowers the count again. Meanwhile two acceptors and the site with the hold are down.
+// missEpochs raises the confirmation count, lets one site ask alone and then two, and lowers the count again. Meanwhile two acceptors and the site with the hold are down.
 func (i *injector) missEpochs() {
-	sites := i.drawOrdinaryControllers(2)
-	// No stages run, so no confirmed rise ends the hold.
+	sites := i.drawOrdinaryControllers(3)
 	defer i.setLoadPattern(patternNone)()
 	i.establishOutput(sites[0], Proposal{SetpointKilowatts: i.createSetpoint(10), Modbus: true})
 	origin, acceptors := sites[1], i.drawTargets("acceptor", 2, sites)
@@ -179,6 +178,12 @@ func (i *injector) missEpochs() {
 		file, _ := i.showConfiguration(origin)
 		i.changeConfiguration(file.setKey("confirmation_count", count), origin)
 		i.submitProposal(origin, Proposal{SetpointKilowatts: i.createSetpoint(80), SlotCount: 4})
+		time.Sleep(5 * slotLength)
+		// The hold must outlast a confirmed rise, and the fall after it.
+		for _, site := range sites[1:] {
+			i.submitProposal(site, Proposal{SetpointKilowatts: i.createSetpoint(50), SlotCount: 8})
+		}
+		time.Sleep(8*slotLength + recoveryLimit)
 	}
 	last := len(targets) - 1
 	i.restartNodes(targets[:last], useDisk(diskKept))

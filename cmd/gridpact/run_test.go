@@ -18,9 +18,7 @@ import (
 func TestRunCountsEveryDatagram(t *testing.T) {
 	t.Parallel()
 	namespace := []string{"--net", "--map-root-user", "sh", "-c"}
-	if output, err := exec.Command("unshare", append(namespace, "ip link set lo up")...).CombinedOutput(); err != nil {
-		t.Skipf("a private network namespace needs unshare, ip and permission: %v: %s", err, output)
-	}
+	testutil.RequireProbeSuccess(t, "unshare", append(namespace, "ip link set lo up")...)
 	directory := t.TempDir()
 	source := writeRunScenario(t, 5, 1, 8, "{at_slot: 2, action: pause, target: {random: 1}, duration_ms: 300}", "{at_slot: 7, action: pause, target: {ids: [4]}}")
 	command := exec.Command("unshare", append(namespace, `ip link set lo up && "$@" && cat /proc/net/snmp`, "sh", os.Args[0], "run", source, "--out", directory)...)

@@ -11,12 +11,11 @@ import (
 // One zone has the best links, but its trunk cannot carry the traffic of all roles.
 func TestRolesDoNotOverloadTheTrunkOfTheFastestZone(t *testing.T) {
 	t.Parallel()
-	result := runSimulation(t, parseScenario(t, `controllers: 500
+	source := parseScenario(t, `controllers: 500
 max_faults: 13
 zones: 16
 depth: 2
 slots: 44
-seed: 5001221
 link: {rate_kbit_s: 512, delay_ms: 1, jitter_ms: 2, loss_percent: 0.1, duplicate_percent: 0, budget_per_slot: 128}
 link_overrides:
   - {target: {random: 50}, declared: true, budget_per_slot: 16, overhead_bytes: 56}
@@ -25,8 +24,10 @@ link_overrides:
 trunk_kbit_s: 2500
 policy: {confirmation_count: 3}
 proposals: {pattern: emergency, per_slot: 500, min_kw: 0, max_kw: 1000000, slot_count: 2, hold_until_lowered: true, active_slots: 5, gap_slots: 79, trend: distinct, repeat_slots: 58}
-simulator: {clock_offset_ms: 0, fsync_ms: 0.1}`), sim.Options{})
-	result.checkMarked(0, 44)
+simulator: {clock_offset_ms: 0, fsync_ms: 0.1}`)
+	for _, source.Seed = range []int64{5001220, 5001221} {
+		runSimulation(t, source, sim.Options{}).checkMarked(0, 44)
+	}
 }
 
 func TestChangesActWhileFastSitesAreCutOff(t *testing.T) {

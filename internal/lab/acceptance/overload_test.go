@@ -50,10 +50,12 @@ func TestLossyRelaysLoseTheirRolesWithinTwoSeconds(t *testing.T) {
 				relays = append(relays, layout.GetOccupant(layout.Positions[head].Children[0]))
 			}
 			slices.Sort(relays)
-			result := runSimulationWithStatuses(t, parseScenario(t, cluster+"faults: [{at_slot: %d, action: link_change, target: {ids: %s}, link: {loss_percent: 50}}]",
-				limitSlot+1, seed, faultSlot, strings.ReplaceAll(fmt.Sprint(relays), " ", ", ")), sim.Options{})
-			if weak := result.statuses[topology.Committee[0]][limitSlot].Weak; !slices.Equal(weak, relays) {
-				t.Errorf("weak=%v, expected the relays %v", weak, relays)
+			for _, relays := range [][]model.NodeID{relays[:1], relays} {
+				result := runSimulationWithStatuses(t, parseScenario(t, cluster+"faults: [{at_slot: %d, action: link_change, target: {ids: %s}, link: {loss_percent: 50}}]",
+					limitSlot+1, seed, faultSlot, strings.ReplaceAll(fmt.Sprint(relays), " ", ", ")), sim.Options{})
+				if weak := result.statuses[topology.Committee[0]][limitSlot].Weak; !slices.Equal(weak, relays) {
+					t.Errorf("weak=%v, expected the relays %v", weak, relays)
+				}
 			}
 		})
 	}
