@@ -44,21 +44,23 @@ func (c *Certifier) countLateMarks(slotCount model.Slot) (count int) {
 	return count
 }
 
-// countLapses returns how many runs of late marks within congestionSlots have ended with no more controllers counted out than before.
-func (c *Certifier) countLapses() (count int) {
+// countLapses returns how many runs of late marks within congestionSlots have ended without a new controller counted out.
+// lateCount is the length of those runs, and of one that has not ended.
+func (c *Certifier) countLapses() (lapseCount, lateCount int) {
 	var lastOnTime *decisions.Entry
-	hasLapsed := false
+	runLength := 0
 	for slot := c.ctx.Slot - congestionSlots; slot <= c.ctx.Slot; slot++ {
 		if entry := c.decisions.FindDecided(slot); c.isMarkLate(slot) {
-			hasLapsed = true
-		} else if entry != nil && entry.Level > 0 {
-			if hasLapsed && lastOnTime != nil && roster.Set(lastOnTime.Record.Excluded).Includes(entry.Record.Excluded) {
-				count++
+			runLength++
+		} else if entry != nil && entry.Level > 0 && entry.Roster != nil {
+			// The mark of the slot before the run can count the crashed controller out already, but its roster lists it.
+			if runLength > 0 && lastOnTime != nil && lastOnTime.Roster.Unlisted.Includes(entry.Record.Excluded) {
+				lapseCount, lateCount = lapseCount+1, lateCount+runLength
 			}
-			lastOnTime, hasLapsed = entry, false
+			lastOnTime, runLength = entry, 0
 		}
 	}
-	return count
+	return lapseCount, lateCount + runLength
 }
 
 // getCongestedDelay returns the least action delay of draft that the recent marks call for, or 0.
@@ -75,17 +77,25 @@ func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.
 	addedDelay := delay - c.schedule.Topology.GetTree(anchor, base).Timing.ActionDelay
 	canBuildBacklog := timing.HasTightBudget || timing.Announce+timing.Spread > model.DecisionDeadline
 	mayFall := addedDelay > timeconst.MinAddedDelay || anchor%marginPeriodSlots <= timeconst.ConditionPeriod
-	switch hasRecentLateMark := c.countLateMarks(delay+timeconst.ReactionSlots) > 0; {
-	case hasRecentLateMark && canBuildBacklog && c.countLateMarks(congestionSlots) >= minLateMarkCount:
+	lag := model.GetSlot(max(0, round.announcedAt-anchor.GetStart()-round.layout.Timing.Announce))
+	var lapseCount, lateCount int
+	if c.countLateMarks(delay+timeconst.ReactionSlots) > 0 {
+		// Queues count controllers out too, so those are no evidence of crashes.
+		if lapseCount, lateCount = c.countLapses(); timing.HasTightBudget || lag > 0 {
+			lateCount = c.countLateMarks(congestionSlots)
+		}
+	}
+	switch {
+	case canBuildBacklog && lateCount >= minLateMarkCount:
 		addedDelay = max(addedDelay+max(0, round.anchor.Roster.GetName().ActionDelay+1-delay), timeconst.MinAddedDelay)
-	case hasRecentLateMark && c.countLapses() >= minLapseCount:
+	case lapseCount >= minLapseCount:
 		addedDelay = max(addedDelay, timeconst.MinAddedDelay)
 	case addedDelay < timeconst.MinAddedDelay:
 		addedDelay = 0
 	case mayFall && anchor%timeconst.ConditionPeriod == 0 && c.countLateMarks(delay+timeconst.ConditionPeriod) == 0:
 		addedDelay--
 	}
-	switch lag := model.GetSlot(max(0, round.announcedAt-anchor.GetStart()-round.layout.Timing.Announce)); {
+	switch {
 	case lag >= timeconst.ReturningSlots && timing.HasTightBudget:
 		// Leases must outlast the stall that ends such a backlog, and its gather.
 		addedDelay = max(addedDelay, 3*(lag-1))
