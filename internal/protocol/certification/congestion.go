@@ -45,8 +45,8 @@ func (c *Certifier) countLateMarks(slotCount model.Slot) (count int) {
 }
 
 // countLapses returns how many runs of late marks within congestionSlots have ended without a new controller counted out.
-// lateCount is the length of those runs, and of one that has not ended.
-func (c *Certifier) countLapses() (lapseCount, lateCount int) {
+// lateCount is the length of those runs, and of one that has not ended. crashCount is the number of the other runs that took one slot.
+func (c *Certifier) countLapses() (lapseCount, lateCount, crashCount int) {
 	var lastOnTime *decisions.Entry
 	runLength := 0
 	for slot := c.ctx.Slot - congestionSlots; slot <= c.ctx.Slot; slot++ {
@@ -56,11 +56,13 @@ func (c *Certifier) countLapses() (lapseCount, lateCount int) {
 			// The mark of the slot before the run can count the crashed controller out already, but its roster lists it.
 			if runLength > 0 && lastOnTime != nil && lastOnTime.Roster.Unlisted.Includes(entry.Record.Excluded) {
 				lapseCount, lateCount = lapseCount+1, lateCount+runLength
+			} else if runLength == 1 {
+				crashCount++
 			}
 			lastOnTime, runLength = entry, 0
 		}
 	}
-	return lapseCount, lateCount + runLength
+	return lapseCount, lateCount + runLength, crashCount
 }
 
 // getCongestedDelay returns the least action delay of draft that the recent marks call for, or 0.
@@ -78,11 +80,11 @@ func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.
 	canBuildBacklog := timing.HasTightBudget || timing.Announce+timing.Spread > model.DecisionDeadline
 	mayFall := addedDelay > timeconst.MinAddedDelay || anchor%marginPeriodSlots <= timeconst.ConditionPeriod
 	lag := model.GetSlot(max(0, round.announcedAt-anchor.GetStart()-round.layout.Timing.Announce))
-	var lapseCount, lateCount int
+	var lapseCount, lateCount, crashCount int
 	if c.countLateMarks(delay+timeconst.ReactionSlots) > 0 {
-		// Queues count controllers out too, so those are no evidence of crashes.
-		if lapseCount, lateCount = c.countLapses(); timing.HasTightBudget || lag > 0 {
-			lateCount = c.countLateMarks(congestionSlots)
+		// Queues count controllers out too, so longer runs are no evidence of crashes.
+		if lapseCount, lateCount, crashCount = c.countLapses(); timing.HasTightBudget || lag > 0 {
+			lateCount = c.countLateMarks(congestionSlots) - crashCount
 		}
 	}
 	switch {
