@@ -27,3 +27,6 @@ Round 1 timed out while the proposals were still being sent. The late slot then 
 So does 5006825, since the fixes of [backlogs](skipped-slots.md); which of those cured it was not isolated.
 
 **Cost:** requests act 500 ms later for up to 256 s, or 250 ms later while the loss lasts. With a scheduled delay of one slot, lapses still raise nothing, so that pauses do not slow the reference link.
+
+The first version took some crashes for lapses, and two acceptance tests failed. A mark can count a controller out a slot before the late one, so the comparison now uses the roster.
+On tight links too, the single late mark of a crash no longer counts (`TestSingleLateMarksOfCrashesRaiseNoActionDelayOnTightLinks`).

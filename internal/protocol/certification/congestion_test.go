@@ -75,3 +75,19 @@ func TestRelaysAreUnlistedIfTheirSubtreesExceedMaxExcluded(t *testing.T) {
 		t.Errorf("unlisted=%v of %d silent controllers, expected the relays %v", unlisted, len(silent), relays)
 	}
 }
+
+func TestSingleLateMarksOfCrashesRaiseNoActionDelayOnTightLinks(t *testing.T) {
+	const markedCount = 60
+	f := newSlowCertifier(200, roster.Slowdown{Serialization: 72}, markedCount)
+	for age := model.Slot(markedCount); age > 0; age-- {
+		actSlot := slot - age + f.layout.Timing.ActionDelay
+		if age%3 == 0 {
+			actSlot++
+		}
+		f.Decisions.Mark(&wire.Certificate{Anchor: slot - age, Levels: knowledge.Levels{1}}, roster.Set{model.NodeID(age)}, actSlot)
+	}
+	f.acknowledgeGroups(0)
+	if actual := f.takeNextRoster().GetName().ActionDelay; actual != f.layout.Timing.ActionDelay {
+		t.Errorf("actionDelay=%d, expected %d", actual, f.layout.Timing.ActionDelay)
+	}
+}

@@ -62,6 +62,10 @@ func (c *Certifier) isObsolete(pending *sentDraft) bool {
 			return true
 		}
 	}
+	// The repetitions can keep the controller's link too busy for it to get the roster that has replaced their base.
+	if entry := c.decisions.FindDecided(c.decisions.NewestDecided); entry != nil && entry.HasValue() && entry.Roster == nil && roster.ParseID(entry.Value.Roster).Anchor > pending.draft.Anchor {
+		return true
+	}
 	newest, _ := c.decisions.GetNewestRoster()
 	return newest.ID != pending.baseID || c.ctx.Slot > pending.draft.Anchor+maxDraftAge
 }
@@ -71,6 +75,8 @@ func (c *Certifier) repeatDraft() {
 	switch target := c.ctx.Slot + 1; {
 	case c.isObsolete(c.pending):
 		c.pending = nil
+	case c.schedule.GetLinkBacklog() > model.SlotDuration/2:
+		// The previous repetition has not left yet.
 	case target > c.pending.draft.Slot && c.schedule.AreRolesFailing() && c.schedule.GathersInStall(target):
 		c.pending.draft.Slot = target
 		c.sendPendingDraft(nil)

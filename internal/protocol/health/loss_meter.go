@@ -65,9 +65,14 @@ func (m *LossMeter) StartSlot() {
 	threshold := max(minLossyScore, 3*model.SlotsPerAllowedMiss*max(m.schedule.GetOwnPath().LossPercent, m.schedule.GetTiming().Core.LossPercent)/100)
 	m.score *= 1 - 1.0/model.SlotsPerAllowedMiss
 	dueSlot := m.ctx.Slot - m.schedule.Decisions.GetActionDelay()
+	// Exhausted budgets drop datagrams on any link. If those counted, the roles would concentrate on ever fewer links.
+	isCongested := m.schedule.HasTightBudget() && m.schedule.GetAddedDelay() > timeconst.MinAddedDelay
+	if isCongested {
+		m.silences = nil
+	}
 	m.expireSilences(dueSlot)
 	// Losses delay the marks too, so a slot can get its mark after later ones.
-	for slot := dueSlot - timeconst.ReactionSlots; slot <= dueSlot; slot++ {
+	for slot := dueSlot - timeconst.ReactionSlots; slot <= dueSlot && !isCongested; slot++ {
 		entry := m.schedule.Decisions.FindDecided(slot)
 		if entry != nil && entry.Roster != nil && entry.Level > 0 && m.schedule.IsActive(slot) && !m.slots.Get(slot).isObserved {
 			if m.slots.Get(slot).isObserved = true; m.observeMarkedSlot(entry) && m.isLossyRelay(slot) {

@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -57,6 +58,26 @@ func TestRelayIsLossyIfItKeepsMissingSeveralChildrenThatAreUp(t *testing.T) {
 		}
 		if meter.IsLossy() != test.expected {
 			t.Errorf("%+v: isLossy=%t", test, meter.IsLossy())
+		}
+	}
+}
+
+func TestLossesUnderExhaustedBudgetsDoNotMakeALinkLossy(t *testing.T) {
+	cluster := model.NewCluster(200, 6, 5)
+	cluster.Link.BudgetPerSlot = 32
+	topology := overlay.NewTopology(cluster)
+	for addedDelay, expected := range map[model.Slot]bool{0: true, 4: false} {
+		f := componenttest.New(topology, 100)
+		meter, members := health.NewLossMeter(f.Context, f.Schedule), f.NewRoster(slot-50, topology.Initial.GetName().ActionDelay+addedDelay, roster.Roster{})
+		f.Decisions.RememberRoster(members)
+		for anchor := slot; anchor < slot+60; anchor++ {
+			f.SetTime(anchor.GetStart())
+			meter.StartSlot()
+			f.Learn(componenttest.NewDecide(anchor, 0, members))
+			f.Decisions.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, nil, anchor+1)
+		}
+		if meter.IsLossy() != expected {
+			t.Errorf("addedDelay=%d: isLossy=%t, expected %t", addedDelay, meter.IsLossy(), expected)
 		}
 	}
 }

@@ -1,0 +1,31 @@
+package certification_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+func TestDraftIsNotRepeatedBehindABacklogOrAfterAnUnknownRoster(t *testing.T) {
+	for _, test := range []struct {
+		backlog                           time.Duration
+		hasNewerRoster, expectsRepetition bool
+	}{{0, false, true}, {time.Second, false, false}, {0, true, false}} {
+		f := newCertifier(roster.Set{5}, nil)
+		f.Schedule.GetLinkBacklog = func() time.Duration { return test.backlog }
+		f.acknowledgeGroups(0)
+		if f.RunUntil((slot + 3).GetStart(), f); test.hasNewerRoster {
+			decide := componenttest.NewDecide(slot+2, 100, f.Topology.Initial)
+			decide.Value.Roster = roster.Name{Anchor: slot + 1, ActionDelay: 1, Lookback: 1}.GetID()
+			f.Learn(decide)
+		}
+		componenttest.TakeSent[*wire.Draft](f.Fixture)
+		f.RunUntil((slot + 30).GetStart(), f)
+		if sent := componenttest.TakeSent[*wire.Draft](f.Fixture); (len(sent.To) > 0) != test.expectsRepetition {
+			t.Errorf("%+v: %d drafts were sent", test, len(sent.To))
+		}
+	}
+}
