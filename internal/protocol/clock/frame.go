@@ -154,6 +154,11 @@ func (f *Frame) Contests(now model.Instant, tolerance time.Duration) bool {
 	return inner.Refutes(now, tolerance)
 }
 
+// GetDisagreement returns by how much the insets overlap. Unless that is 0, further samples can make the frame contest fewer clocks.
+func (f *Frame) GetDisagreement() time.Duration {
+	return max(0, f.Insets.Low+f.Insets.High-f.GetWidth())
+}
+
 // EstimateTime returns the committee's time, at the middle of the frame.
 func (f *Frame) EstimateTime(now model.Instant) time.Duration {
 	return now.Monotonic + f.GetMiddle()

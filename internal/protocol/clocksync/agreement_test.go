@@ -13,9 +13,22 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
+// newDependentFixture returns a dependent that gets the current frame of acceptor, and whose clock is offset ahead of the acceptor's.
+func newDependentFixture(acceptor *fixture, offset time.Duration) *fixture {
+	dependent := newFixture(false)
+	acceptor.HandleProbe(dependent.ID, &wire.Probe{ForCommittee: true})
+	sent := componenttest.TakeSent[*wire.ProbeReply](acceptor.Fixture).Messages[0]
+	dependent.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply {
+		reply := *sent
+		reply.Time += now - acceptor.Now - offset
+		return &reply
+	}
+	return dependent
+}
+
 func TestWideBoundVerifiesNoClockWithoutAnAgreeingMajority(t *testing.T) {
 	for difference, expected := range map[time.Duration]bool{10 * time.Millisecond: true, 51 * time.Millisecond: false, -51 * time.Millisecond: false} {
-		acceptor, dependent := newFixture(true), newFixture(false)
+		acceptor := newFixture(true)
 		// Exactly a majority runs. One other acceptor, and the dependent, have the clock of this one.
 		acceptor.getReply = func(from model.NodeID, now time.Duration) *wire.ProbeReply {
 			switch index := slices.Index(acceptor.Topology.Committee, from); {
@@ -30,13 +43,7 @@ func TestWideBoundVerifiesNoClockWithoutAnAgreeingMajority(t *testing.T) {
 		acceptor.runFor(2 * time.Second)
 		testutil.RequireEqual(t, "acceptor is verified at "+difference.String(), acceptor.IsVerifiedAt(acceptor.Instant), expected)
 
-		acceptor.HandleProbe(dependent.ID, &wire.Probe{ForCommittee: true})
-		sent := componenttest.TakeSent[*wire.ProbeReply](acceptor.Fixture).Messages[0]
-		dependent.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply {
-			reply := *sent
-			reply.Time += now - acceptor.Now
-			return &reply
-		}
+		dependent := newDependentFixture(acceptor, 0)
 		dependent.setAgreedDelay(50)
 		dependent.runFor(2 * time.Second)
 		testutil.RequireEqual(t, "dependent is verified at "+difference.String(), dependent.IsVerifiedAt(dependent.Instant), expected)
@@ -80,5 +87,23 @@ func TestAcceptorRenewsItsFrameFromTheFastSamplesOfSeveralReads(t *testing.T) {
 	}
 	if unverified := f.runFor(3 * clock.Validity); unverified > 0 {
 		t.Errorf("unverified for %v, expected 0", unverified)
+	}
+}
+
+func TestMinorityOffsetFencesNoDependentWithinTheToleranceOfAMajority(t *testing.T) {
+	// The acceptor's own index is even, as are those of a majority.
+	for offset, expected := range map[time.Duration]bool{-9 * time.Millisecond: true, -14 * time.Millisecond: false} {
+		acceptor := newFixture(true)
+		acceptor.roundTrip = 200 * time.Microsecond
+		acceptor.getReply = func(from model.NodeID, now time.Duration) *wire.ProbeReply {
+			return newReply(now + time.Duration(slices.Index(acceptor.Topology.Committee, from)%2)*11*time.Millisecond)
+		}
+		for _, duration := range []time.Duration{3 * time.Second, clock.Validity} {
+			acceptor.runFor(duration)
+			dependent := newDependentFixture(acceptor, offset)
+			dependent.roundTrip = acceptor.roundTrip
+			dependent.runFor(2 * time.Second)
+			testutil.RequireEqual(t, "dependent is verified at "+offset.String(), dependent.IsVerifiedAt(dependent.Instant), expected)
+		}
 	}
 }

@@ -153,7 +153,8 @@ func (v *verifier) isBetterFrame(frame *clock.Frame, now model.Instant, bound, t
 		return frame.Term > current.Term
 	case wasRefuted:
 	case max(targetUntil, currentTargetUntil) > now.Monotonic:
-		return targetUntil > currentTargetUntil || isExpiring(current, now) && until > current.ExpiresAt
+		extendsRead := frame.UpdatedAt == current.UpdatedAt && frame.GetDisagreement() < current.GetDisagreement() && targetUntil > now.Monotonic+clock.RefreshAge
+		return extendsRead || targetUntil > currentTargetUntil || isExpiring(current, now) && until > current.ExpiresAt
 	case max(until, currentUntil) > now.Monotonic:
 		return until > currentUntil
 	}

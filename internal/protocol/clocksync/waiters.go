@@ -88,10 +88,10 @@ func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	}
 	result.frame = clock.Frame{Interval: interval, Measured: true, UpdatedAt: w.arrivedAt, ExpiresAt: w.arrivedAt + clock.Validity}
 	result.frame.Term, result.frame.Insets = s.term.ID, clock.FindInsets(interval, intervals, s.term.Quorums.Majority)
-	// More answers can narrow the frame, until each member has had the time to answer.
+	// More answers can narrow the frame, or show a majority that agrees with a dependent, until each member has had the time to answer.
 	monotonic, memberCount := s.ctx.Instant.Monotonic, len(s.read.members)
 	timeout := min(time.Duration(memberCount)*s.getProbeInterval(), timeconst.ProbeTimeout/2) + timeconst.MaxProbeDelay
-	isFinal := s.isSufficient(&result.frame) || count == memberCount || monotonic-w.arrivedAt > timeout
+	isFinal := s.isSufficient(&result.frame) && result.frame.GetDisagreement() == 0 || count == memberCount || monotonic-w.arrivedAt > timeout
 	if isFinal || s.isSearching() {
 		s.adoptReading(&result)
 	}
