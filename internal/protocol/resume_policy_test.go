@@ -55,3 +55,25 @@ func TestResumeForgetsTheConfirmationCountOfAnEndedEvent(t *testing.T) {
 	c.writeRegisters(0, sites[:2]...)
 	c.requireOutputs(2*time.Second, 0)
 }
+
+// As after an upgrade from a release without checkpoints.
+func TestResumeWithoutACheckpointHasTheLowestConfirmationCountOfAllEpochs(t *testing.T) {
+	t.Parallel()
+	for firstCount, expectedKilowatts := range map[int]uint32{1: 600, 2: 0} {
+		c := watchChanges(startClusterWithPolicy(t, 12, model.Policy{ConfirmationCount: 3}))
+		sites := c.listPlainMembers()
+		for _, count := range []int{firstCount, 3} {
+			c.applyChange(0, func(next *model.Cluster) { next.Policy.ConfirmationCount = count })
+			c.requireConvergence(6 * time.Second)
+		}
+		c.onEvent = nil
+		c.writeRegisters(600, sites[:3]...)
+		c.stopMembers(c.listRunning()...)
+		for _, member := range c.members {
+			testutil.RequireNoError(t, member.files.RemoveFile("data"+"/checkpoint"))
+		}
+		c.resumeWithoutVotes(600)
+		c.writeRegisters(0, sites[1], sites[2], 0)
+		c.requireOutputs(2*time.Second, expectedKilowatts)
+	}
+}

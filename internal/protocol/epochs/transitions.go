@@ -55,11 +55,14 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 	isDurable := len(readiness.SyncedHolders) > topology.Cluster.MaxFaults
 	lacksHolders := len(readiness.SyncedHolders) == 0 || !isDurable && !readiness.HasUnready
 	// The age is negative after the time has gone back.
+	isPreparationOverdue := age < 0 || age >= preparationSlots
 	switch isReady := isDurable && !readiness.HasUnready; {
 	case state.Stage == model.StageScheduled:
 		return t.concludeScheduledRound(state, &topology.Cluster, target, target-anchor.GetSlot(), draft)
 	case state.Stage == model.StagePreparing && isReady:
 		switch next := t.tracker.Catalog.FindByHash(state.Hash); {
+		case isPreparationOverdue && (next == nil || !next.BeginsTerm() && !t.canStartEpoch(&topology.Cluster, next, base)):
+			return model.EpochState{ChangeCount: state.ChangeCount}
 		case next == nil:
 		case checkAbsences(&topology.Cluster, &next.Cluster, draft) != nil:
 			return model.EpochState{ChangeCount: state.ChangeCount}
@@ -69,7 +72,7 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 			return model.EpochState{ChangeCount: state.ChangeCount + 1, Stage: model.StageStarting, Hash: state.Hash, Origin: state.Origin}
 		}
 	case state.Stage == model.StageChecking && (age < 0 || age >= checkSlots),
-		state.Stage == model.StagePreparing && (age < 0 || age >= preparationSlots || readiness.HasOutdatedBuild || age >= holderTimeoutSlots && lacksHolders),
+		state.Stage == model.StagePreparing && (isPreparationOverdue || readiness.HasOutdatedBuild || age >= holderTimeoutSlots && lacksHolders),
 		state.Stage == model.StageStarting && isReady && (age < 0 || age >= minStartingSlots):
 		return model.EpochState{ChangeCount: state.ChangeCount}
 	}
@@ -79,14 +82,17 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 // adaptRoster makes draft the first roster of next, in which the new members are unlisted. If base still lists a member that next
 // removes, it only unlists those and reports false, because the roles of an epoch's first slot follow the roster before it.
 func (t *Transitions) adaptRoster(current *model.Cluster, next *catalog.Item, base, draft *roster.Roster) (isFirstRoster bool) {
-	// A certifier that next removes has no topology, and all certifiers can be such.
-	removed, topology := listRemoved(current, &next.Cluster), t.tracker.FindTopologyOf(next)
-	if topology == nil || slices.ContainsFunc(removed, base.Lists) {
-		draft.UnlistForTransition(removed)
+	if !t.canStartEpoch(current, next, base) {
+		draft.UnlistForTransition(listRemoved(current, &next.Cluster))
 		return false
 	}
-	*draft = *topology.ConvertRoster(current, draft)
+	*draft = *t.tracker.FindTopologyOf(next).ConvertRoster(current, draft)
 	return true
+}
+
+func (t *Transitions) canStartEpoch(current *model.Cluster, next *catalog.Item, base *roster.Roster) bool {
+	// A certifier that next removes has no topology, and all certifiers can be such.
+	return t.tracker.FindTopologyOf(next) != nil && !slices.ContainsFunc(listRemoved(current, &next.Cluster), base.Lists)
 }
 
 func listRemoved(current, next *model.Cluster) roster.Set {
@@ -119,18 +125,26 @@ type Selection struct {
 	Cluster *model.Cluster
 	// IsDraftUsable is set if the coordinator's draft is a roster of Topology.
 	IsDraftUsable bool
-	// BaseConfirmationCount is that of the predecessor's epoch, or 1 if the controller lacks that.
+	// BaseConfirmationCount is the lowest one from the predecessor's epoch on, or 1 if the controller lacks one of those epochs.
 	BaseConfirmationCount int
 }
 
 // SelectEpoch is the one transition of the epoch state. base is that of the predecessor of slot. draftID is the roster that the coordinator would propose, or roster.UnknownID.
 func (t *Transitions) SelectEpoch(slot model.Slot, base model.EpochState, draftID model.RosterID) Selection {
 	selection := t.selectState(slot, base, draftID)
-	selection.BaseConfirmationCount = 1
-	if item := t.tracker.findItem(base); item != nil {
-		selection.BaseConfirmationCount = item.Cluster.GetConfirmationCount()
+	selection.BaseConfirmationCount = getConfirmationCount(t.tracker.findItem(base))
+	for epoch := base.GetEpoch() + 1; epoch < selection.State.GetEpoch(); epoch++ {
+		selection.BaseConfirmationCount = min(selection.BaseConfirmationCount, getConfirmationCount(t.tracker.Catalog.FindCommitted(epoch)))
 	}
 	return selection
+}
+
+// getConfirmationCount returns 1 if item is nil.
+func getConfirmationCount(item *catalog.Item) int {
+	if item == nil {
+		return 1
+	}
+	return item.Cluster.GetConfirmationCount()
 }
 
 func (t *Transitions) selectState(slot model.Slot, base model.EpochState, draftID model.RosterID) Selection {

@@ -34,6 +34,8 @@ type trial struct {
 	// isVerified is set for the members of a site's group that have had time to verify their copies since their start. hasLostDisk is set until then.
 	isVerified, hasLostDisk [siteCount][siteCount]bool
 	calmSlotCount           int
+	// orderSlot and setpointSlot are the last slots with an order and with a setpoint.
+	orderSlot, setpointSlot model.Slot
 }
 
 func (r *trial) drawBool(probability float64) bool { return r.random.Float64() < probability }
@@ -175,7 +177,7 @@ func (r *trial) applyCommand(slot model.Slot, command model.Command) {
 		}
 		r.upper, r.active, r.lastSetpoint, r.order = 0, nil, 0, 0
 	case model.CommandOrder:
-		r.lastSetpoint, r.order = 0, command.Kilowatts
+		r.lastSetpoint, r.order, r.orderSlot = 0, command.Kilowatts, slot
 	case model.CommandBlock:
 		r.visitWrites(command.Target, endWrite)
 		r.isBlocked[command.Target], r.healthySlotCount = true, min(r.healthySlotCount, r.repairSlots-1)
@@ -291,8 +293,11 @@ func (r *trial) runCheckedSlot() error {
 	r.observeRoster(slot)
 	var standingSetpoint uint32
 	setpoint := r.base.Value.Proposal
+	if r.setpointSlot == r.orderSlot {
+		r.lastSetpoint = 0
+	}
 	if r.mayDropSetpoint = !setpoint.Present; setpoint.Present {
-		r.lastSetpoint, standingSetpoint = setpoint.Kilowatts, r.observeSetpoint(slot, setpoint)
+		r.lastSetpoint, r.setpointSlot, standingSetpoint = setpoint.Kilowatts, slot, r.observeSetpoint(slot, setpoint)
 	}
 	r.advanceBounds(slot, standingSetpoint)
 	return cmp.Or(r.violation, r.checkOutput(r.getOutput()))

@@ -356,3 +356,13 @@ func TestLoadKeepsWaitingForAReleaseIfThePolicyChangesInARefusedSlot(t *testing.
 	g.submitCommand(2, releaseCommand)
 	g.requireOutput(1, 0)
 }
+
+func TestOrderEndsTheSetpointOfItsOwnSlotAfterThatSlot(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{})
+	g.proposeLoad(3, 700, 1)
+	g.submitCommand(2, newOrder(100, 0))
+	g.requireOutput(1, 700)
+	g.requireOutput(4, 100)
+	g.proposeLoad(3, 600, 1)
+	g.requireOutput(4, 600)
+}

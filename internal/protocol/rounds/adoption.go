@@ -49,7 +49,7 @@ func repeatsSetpoint(vote, decided consensus.Predecessor) bool {
 		return false
 	}
 	voteState, decidedState := shedding.DecodeState(vote.Slot, vote.Value), shedding.DecodeState(decided.Slot, decided.Value)
-	return voteState.GetLastCommandSlot() <= decidedState.GetLastCommandSlot()
+	return decidedState.RetainsSetpoint() && voteState.GetLastCommandSlot() <= decidedState.GetLastCommandSlot()
 }
 
 // getLastPromiseTime returns until when further promises of the current round can arrive.

@@ -69,10 +69,10 @@ func (s *State) checkCommand(cluster *model.Cluster, slot model.Slot, c command)
 }
 
 // applyOldestCommand applies at most one of commands, so that each applied command is the lastCommand of one slot.
-func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, evidence *Evidence) {
+func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, evidence *Evidence) (isOrder bool) {
 	index := slices.IndexFunc(commands, func(c command) bool { return s.checkCommand(cluster, s.slot, c) == nil })
 	if index < 0 {
-		return
+		return false
 	}
 	c := commands[index]
 	s.lastCommand, s.lastCommandDelay, s.isPinned = c.receipt, s.slot-c.issued-1, false
@@ -95,6 +95,7 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, e
 	case model.CommandUnblock:
 		s.unblockSite(c.target)
 	}
+	return c.kind == model.CommandOrder
 }
 
 // waiveSites makes the union of lists the waived sites, as far as there is room.

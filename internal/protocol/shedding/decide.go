@@ -15,7 +15,7 @@ type Base struct {
 	Progress Progress
 	// MayHaveOtherPolicy states that the policy can have changed since Slot.
 	MayHaveOtherPolicy bool
-	// ConfirmationCount is that of the epoch of Value, or 0 if it is that of the slot to decide.
+	// ConfirmationCount is the lowest one from the epoch of Value on, or 0 if it is that of the slot to decide.
 	ConfirmationCount int
 }
 
@@ -34,7 +34,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.advanceTo(slot)
 	s.startMissingTimers(&cluster.Policy, base.MayHaveOtherPolicy)
 	s.observeProgress(&base.Progress, evidence)
-	s.applyOldestCommand(cluster, offer.commands, evidence)
+	hasNewOrder := s.applyOldestCommand(cluster, offer.commands, evidence)
 	s.deleteNamedRequests(func(r Request) bool {
 		return s.HasEnded(r) || evidence.isUsableIn(slot) && slices.Contains(evidence.Adopted, r)
 	})
@@ -48,7 +48,10 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	confirming := offer.candidates[:min(len(offer.candidates), confirmationCount)]
 	if len(confirming) == confirmationCount {
 		s.setpoint = confirming[confirmationCount-1].GetProposal()
-		s.retained, s.isPinned = s.setpoint.Kilowatts, false
+		// The proposals can precede the order, which ends the last setpoint.
+		if s.isPinned = false; !hasNewOrder {
+			s.retained = s.setpoint.Kilowatts
+		}
 		s.isStanding = !slices.ContainsFunc(confirming, func(r Request) bool { return !r.IsStanding() })
 		s.hasSpares = s.isStanding && offer.hasEnoughSpares(cluster)
 	}

@@ -152,7 +152,12 @@ func (s *State) getStandingSetpoint() uint32 {
 }
 
 // getDemand returns what the output would be without a restoration policy.
-func (s *State) getDemand() uint32 { return max(s.floor, s.retained, s.order.kilowatts) }
+func (s *State) getDemand() uint32 {
+	return max(s.setpoint.Kilowatts, s.floor, s.retained, s.order.kilowatts)
+}
+
+// RetainsSetpoint reports whether refused slots keep the setpoint of the state.
+func (s *State) RetainsSetpoint() bool { return s.retained == s.setpoint.Kilowatts }
 
 // HasSameEarlierFloors reports whether other has the same floors that fewer than confirmationCount sites keep.
 func (s *State) HasSameEarlierFloors(other *State, confirmationCount int) bool {
@@ -208,14 +213,14 @@ func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputStat
 	s.restoration = restoration{minHold: change, step: change, isAwaitingRelease: s.isAwaitingRelease && isOutputEqual}
 	s.output, s.withholding = kilowatts, withholding{}
 	if !base.Value.Output.Present {
-		// The cause can also be an order, which no census states, or a hold under any earlier confirmation count.
-		s.confirmationCount, s.isPinRecovered = 1, false
+		// The cause can also be an order, which no census states.
+		s.isPinRecovered = false
 	}
 	return s.encode()
 }
 
 // recoverFloor sets the floor to kilowatts until a census lowers it. The floor of s keeps its confirmation count.
-// Every epoch with a decision has a checkpoint, so any excess has the count of that epoch, to which the next slot lowers MaxConfirmationCount.
+// Any excess can stem from any epoch since that of s. It has MaxConfirmationCount, which the next slot lowers to Base.ConfirmationCount.
 func (s *State) recoverFloor(kilowatts uint32) {
 	switch {
 	case kilowatts > s.floor:

@@ -168,6 +168,7 @@ func (m *Model) Advance(seen *Observation) Expectation {
 		m.observeOutput(output.High, &expected)
 	}
 	m.advanceRestoration(seen, demand, output)
+	m.endSetpointByOrder(seen.Slot)
 	if m.nextAdmission != nil {
 		m.adoptAdmission()
 	}

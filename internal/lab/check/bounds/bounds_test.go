@@ -347,3 +347,12 @@ func TestTwoReplicasOfWhichOneIsStaleMustKeepARequest(t *testing.T) {
 	f.killSites(0, 1)
 	f.requireBounds(f.decideSlots(100, 7, 80_000), 80_000, 80_000)
 }
+
+func TestOrderMustEndTheSetpointOfItsOwnSlot(t *testing.T) {
+	f := newFixture(t, model.Policy{})
+	f.proposals[0] = model.Proposal{Kilowatts: 70_000, Present: true}
+	f.executeCommand(model.Command{Kind: model.CommandOrder, Kilowatts: 1000})
+	f.requireBounds(f.decideSlots(1, 0, 70_000), 70_000, 70_000)
+	f.proposals[0] = model.Proposal{}
+	f.requireBounds(f.decideSlots(1, refused, 1000), 1000, 1000)
+}

@@ -116,6 +116,18 @@ func (m *Model) applyBlocks(slot model.Slot) {
 	}
 }
 
+// endSetpointByOrder follows slot. If that has applied an order, no later slot keeps its setpoint.
+func (m *Model) endSetpointByOrder(slot model.Slot) {
+	for _, c := range m.commands.pending {
+		if c.request.Command != model.CommandOrder || c.applied.earliest > slot {
+			continue
+		}
+		if m.lastSetpoint.Low = 0; c.hasSucceeded && c.applied.earliest == c.applied.latest {
+			m.lastSetpoint.High = 0
+		}
+	}
+}
+
 // allowReset takes a release or an order that the slot can have applied.
 func (m *Model) allowReset(c *command, seen *Observation) {
 	m.lastSetpoint.Low = 0

@@ -1,0 +1,38 @@
+package epochs
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func TestPreparationTimesOutAtACertifierThatCannotStartTheEpoch(t *testing.T) {
+	const size = 7
+	// The certifier either lacks the configuration, or is removed by it.
+	for _, hasConfiguration := range []bool{false, true} {
+		topology := overlay.NewTopology(model.NewCluster(size, 1, 2))
+		ctx := componenttest.New(topology, topology.Cluster.ListMembers()[size-1]).Context
+		tracker := NewTracker(ctx, catalog.New(ctx.ID, topology, nil, nil), model.ProtocolVersion)
+		next := *tracker.Catalog.GetCurrent().Configuration
+		next.Epoch, next.Cluster.Removed = 2, []model.NodeID{ctx.ID}
+		item := catalog.NewItem(next)
+		if hasConfiguration {
+			tracker.Catalog.AddItem(item)
+		}
+		anchor := &decisions.Entry{Record: model.SlotRecord{Slot: ctx.Slot}, IsTimely: true}
+		for age, expected := range map[model.Slot]model.EpochStage{preparationSlots - 1: model.StagePreparing, preparationSlots: model.StageStable, -1: model.StageStable} {
+			anchor.Value.Epoch = model.EpochState{Stage: model.StagePreparing, Hash: item.Hash, Since: ctx.Slot - age}
+			draft := *topology.Initial
+			state := NewTransitions(tracker).ConcludeRound(anchor, ctx.Slot+1, knowledge.Readiness{SyncedHolders: roster.Set{0, 1, 2}}, size, topology.Initial, &draft)
+			testutil.RequireEqual(t, "stage", state.Stage, expected)
+			testutil.RequireEqual(t, "certifier is listed", draft.Lists(ctx.ID), !hasConfiguration || expected == model.StageStable)
+		}
+	}
+}
