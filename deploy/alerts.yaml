@@ -96,7 +96,7 @@ groups:
         for: 8h
         labels: {severity: warning}
         annotations:
-          summary: "Sites have been in maintenance for 8 hours, and shed no load. gridpact status names them."
+          summary: "Sites have been in maintenance for 8 hours, with invalid outputs. gridpact status names them."
       - alert: GridpactShadowModeLeftOn
         expr: max by (job) (gridpact_shadow_mode) == 1
         for: 1h

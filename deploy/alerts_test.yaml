@@ -285,7 +285,7 @@ tests:
         eval_time: 520m
         exp_alerts:
           - exp_labels: {severity: warning, job: gridpact}
-            exp_annotations: {summary: "Sites have been in maintenance for 8 hours, and shed no load. gridpact status names them."}
+            exp_annotations: {summary: "Sites have been in maintenance for 8 hours, with invalid outputs. gridpact status names them."}
   # Controller a enters maintenance and is switched off. Only the duration raises an alert.
   - interval: 1m
     input_series:
@@ -303,4 +303,4 @@ tests:
         eval_time: 520m
         exp_alerts:
           - exp_labels: {severity: warning, job: gridpact}
-            exp_annotations: {summary: "Sites have been in maintenance for 8 hours, and shed no load. gridpact status names them."}
+            exp_annotations: {summary: "Sites have been in maintenance for 8 hours, with invalid outputs. gridpact status names them."}

@@ -314,3 +314,18 @@ func TestOutputFromBeforeTheStartKeepsItsStoredDepth(t *testing.T) {
 		t.Errorf("output=%+v, expected slot=%d with depth 1", output, slot)
 	}
 }
+
+func TestFallOfTheActionDelaySkipsOnlyOutputsThatANewerSlotHasReplaced(t *testing.T) {
+	const fallSlot = slot + 11
+	for _, newestKilowatts := range []uint32{100, 200} {
+		f := newFixture(t)
+		for decided := slot + 1; decided < fallSlot; decided++ {
+			f.decideSlot(decided, 200, 11)
+			f.certifySlot(decided, decided+11)
+			f.readOutput(decided + 1)
+		}
+		f.decideSlot(fallSlot, newestKilowatts, 1)
+		f.certifySlot(fallSlot, fallSlot+1)
+		f.checkOutput(fallSlot+1, newestKilowatts, true)
+	}
+}

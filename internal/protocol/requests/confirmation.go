@@ -183,16 +183,22 @@ func (r *Registry) ExplainUnconfirmedWrite() string {
 	if r.Replicas.isOwnRecordStored() {
 		return "the write is stored, but no decision that reflects it has arrived"
 	}
+	// A healthy member can lack only the newest record, which a later write has changed.
 	var lacking []model.NodeID
-	if !r.Replicas.isSynced(own) {
-		lacking = append(lacking, r.config.ID)
-	}
-	for _, peer := range own.members {
-		if peer.syncedChecksum != own.checksum {
+	for index := range own.members {
+		if peer := &own.members[index]; !r.Replicas.expectsSync(peer) {
 			lacking = append(lacking, peer.id)
 		}
 	}
-	return fmt.Sprintf("the write is in force, but a crash can lose it, because the controllers %v of this site's replica group have not stored it", lacking)
+	const consequence = "the write is in force, but a crash can lose it, because "
+	switch {
+	case len(lacking) > 0 && (r.Replicas.isSynced(own) || !r.Replicas.expectsWriteQuorum()):
+		return fmt.Sprintf(consequence+"the controllers %v of this site's replica group have not stored it", lacking)
+	case !r.Replicas.isSynced(own):
+		return consequence + "this site's disk has not synced it yet"
+	default:
+		return consequence + "too few controllers of this site's replica group have stored it yet"
+	}
 }
 
 func (r *Replicas) getNewestPublication() publication {

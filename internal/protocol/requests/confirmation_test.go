@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -497,5 +498,22 @@ func TestCensusFromBeforeAConfirmedWriteDoesNotStateItsSite(t *testing.T) {
 		if g.runSlots(4); isConfirmed && g.getOutput() < 60_000 || !isConfirmed && !isDisarmed {
 			t.Errorf("isDisarmed=%t: isConfirmed=%t output=%d, expected a confirmation if armed, and then at least 60000 kW", isDisarmed, isConfirmed, g.getOutput())
 		}
+	}
+}
+
+func TestExplanationOfAnUnconfirmedWriteNamesNoHealthyReplica(t *testing.T) {
+	g, _ := newGridInEmergency(t)
+	g.writeConfirmed(0, 1000)
+	absent := g.groups[0][1:3]
+	g.setCutOff(true, absent...)
+	for kilowatts := range uint32(12) {
+		g.writeRegister(0, 2000+kilowatts)
+		g.runSlots(1)
+	}
+	// The newest record has not left the site yet.
+	g.writeRegister(0, 3000)
+	g.collectOffers()
+	if actual, expected := g.controllers[0].ExplainUnconfirmedWrite(), fmt.Sprint(absent); !strings.Contains(actual, expected) {
+		t.Errorf("explanation=%q, expected the controllers %s", actual, expected)
 	}
 }

@@ -13,10 +13,12 @@ const maxUnansweredAttempts = 2
 
 // expectsWriteQuorum reports whether a write quorum has synced the site's record, or is listed and answers.
 func (r *Replicas) expectsWriteQuorum() bool {
-	own := r.getOwn()
-	return own.hasWriteQuorum(true, func(peer *member) bool {
-		return peer.syncedChecksum == own.checksum || r.members.Lists(peer.id) && peer.attemptCount <= maxUnansweredAttempts
-	})
+	return r.getOwn().hasWriteQuorum(true, r.expectsSync)
+}
+
+// expectsSync reports whether peer has synced the site's record, or is listed and answers.
+func (r *Replicas) expectsSync(peer *member) bool {
+	return peer.syncedChecksum == r.getOwn().checksum || r.members.Lists(peer.id) && peer.attemptCount <= maxUnansweredAttempts
 }
 
 // buildOwnHolder returns what the state must have about this site in slot.

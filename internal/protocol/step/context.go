@@ -27,8 +27,10 @@ type Bundle struct {
 	// AdmittedSlot is the slot in which a datagram was first deferred, and 0 for any other.
 	AdmittedSlot model.Slot
 	messages     [maxBundleLength + 1]wire.Message
-	length       int
-	isClosed     bool
+	// classes holds that of each message. An echo has that of the first.
+	classes  [maxBundleLength + 1]budget.Class
+	length   int
+	isClosed bool
 }
 
 // GetMessages returns the messages in order.
@@ -36,7 +38,13 @@ func (b *Bundle) GetMessages() []wire.Message { return b.messages[:b.length] }
 
 // AppendEcho adds the last message.
 func (b *Bundle) AppendEcho(echo *wire.Echo) {
-	b.messages[b.length], b.length, b.isClosed = echo, b.length+1, true
+	b.appendMessage(b.classes[0], echo)
+	b.isClosed = true
+}
+
+func (b *Bundle) appendMessage(class budget.Class, message wire.Message) {
+	b.messages[b.length], b.classes[b.length] = message, class
+	b.length++
 }
 
 // Context belongs to one controller. The engine updates it before each call of a component.
@@ -95,13 +103,18 @@ func (c *Context) CloseBundles() {
 }
 
 // SplitBundle appends each message of the bundle with index to the outbox, as a datagram of its own. It reports false if there is only one.
+// The governor has admitted one datagram, and can withhold the others.
 func (c *Context) SplitBundle(index int) bool {
 	bundle := c.Outbox[index]
 	if bundle.length == 1 {
 		return false
 	}
 	for rank, message := range bundle.GetMessages() {
-		c.Outbox = append(c.Outbox, Bundle{To: bundle.To, IsReply: bundle.IsReply || rank > 0, messages: [maxBundleLength + 1]wire.Message{message}, length: 1})
+		if rank == 0 || c.Governor.Admit(bundle.classes[rank]) {
+			part := Bundle{To: bundle.To, IsReply: bundle.IsReply || rank > 0}
+			part.appendMessage(bundle.classes[rank], message)
+			c.Outbox = append(c.Outbox, part)
+		}
 	}
 	return true
 }
@@ -114,15 +127,14 @@ func (c *Context) enqueue(bundle Bundle, class budget.Class, message wire.Messag
 	bundle.isClosed = bundle.isClosed || !wire.CanBundle(message)
 	for index := 0; index < len(c.Outbox) && !bundle.isClosed; index++ {
 		if open := &c.Outbox[index]; open.To == bundle.To && !open.isClosed && open.length < maxBundleLength {
-			open.messages[open.length] = message
-			open.length++
+			open.appendMessage(class, message)
 			return true
 		}
 	}
 	if !c.Governor.Admit(class) {
 		return false
 	}
-	bundle.messages[0], bundle.length = message, 1
+	bundle.appendMessage(class, message)
 	c.Outbox = append(c.Outbox, bundle)
 	return true
 }

@@ -30,7 +30,11 @@ func TestMessagesThatExceedOneDatagramAreSentSeparatelyAndCounted(t *testing.T) 
 		ctx.Send(1, budget.Current, message)
 	}
 	sender, receiver := New(0, clusterSize, keyring, 0), New(1, clusterSize, keyring, 0)
+	remainingCount := ctx.Governor.GetRemaining(budget.Current)
 	sender.Flush(ctx, componenttest.NullMeter{})
+	if actual := ctx.Governor.GetRemaining(budget.Current); actual != remainingCount-1 {
+		t.Errorf("remaining budget=%d, expected %d after the second datagram", actual, remainingCount-1)
+	}
 
 	var actual []wire.Message
 	for _, datagram := range ctx.Effects.Datagrams {
