@@ -91,8 +91,9 @@ func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	// More answers can narrow the frame, or show a majority that agrees with a dependent, until each member has had the time to answer.
 	monotonic, memberCount := s.ctx.Instant.Monotonic, len(s.read.members)
 	timeout := min(time.Duration(memberCount)*s.getProbeInterval(), timeconst.ProbeTimeout/2) + timeconst.MaxProbeDelay
-	isFinal := s.isSufficient(&result.frame) && result.frame.GetDisagreement() == 0 || count == memberCount || monotonic-w.arrivedAt > timeout
-	if isFinal || s.isSearching() {
+	isSufficient := s.isSufficient(&result.frame)
+	isFinal := isSufficient && result.frame.GetDisagreement() == 0 || count == memberCount || monotonic-w.arrivedAt > timeout
+	if isSufficient || isFinal || s.isSearching() {
 		s.adoptReading(&result)
 	}
 	if isDone = isFinal && s.log.Guard.HasFloor(); isDone {
