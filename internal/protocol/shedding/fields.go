@@ -76,13 +76,6 @@ func appendList[T any](buffer []byte, list []T, appendElement func([]byte, T) []
 	return buffer
 }
 
-func appendSites(buffer []byte, sites []model.NodeID) []byte {
-	if len(sites) == 0 {
-		return buffer
-	}
-	return appendSiteDeltas(appendVarint(buffer, len(sites)), sites)
-}
-
 func appendSiteDeltas(buffer []byte, sites []model.NodeID) []byte {
 	var previous model.NodeID
 	for _, site := range sites {
@@ -154,10 +147,6 @@ func (r *fieldReader) readKilowatts() uint32 { return uint32(r.readVarint(math.M
 
 func (r *fieldReader) readController() model.NodeID {
 	return model.NodeID(r.readVarint(uint64(r.clusterSize - 1)))
-}
-
-func (r *fieldReader) readSites(limit int) []model.NodeID {
-	return r.readSiteDeltas(r.readCount(limit))
 }
 
 func (r *fieldReader) readSiteDeltas(count int) []model.NodeID {

@@ -55,7 +55,7 @@ func buildLargestState() State {
 		holders: Holders{omitsSites: true},
 	}
 	for index := range model.NodeID(MaxBlockedControllers) {
-		s.unblocked = append(s.unblocked, unblock{9000 + index, testSlot - maxUnblockAge + 1})
+		s.unblocked = append(s.unblocked, unblock{312 * (index + 1), testSlot - model.Slot(1-index%2)*(maxUnblockAge-1)})
 	}
 	return s
 }
@@ -64,7 +64,7 @@ func TestLargestStateFitsByOmittingOnlyUnreplicatedRequestsAndWaivers(t *testing
 	s := buildLargestState()
 	s.unreplicated = []Request{{9999, 1, 5, 1, testSlot + 9}}
 	for index := range model.NodeID(maxWaivedSites) {
-		s.waived = append(s.waived, index)
+		s.waived = append(s.waived, 70*index)
 	}
 	output := s.encode()
 	decoded := DecodeState(testSlot, model.Value{Output: output})
@@ -77,9 +77,9 @@ func TestLargestWithheldStateFits(t *testing.T) {
 	s := buildLargestState()
 	s.earlierFloor, s.lastCommandDelay = earlierFloor{s.floor - 1, 7}, -1
 	s.withholding = withholding{testSlot + 16, testSlot, 0}
-	expected := s
 	s.holders, s.areHoldersExpiring = Holders{sites: []model.NodeID{9999}, unstored: []UnstoredWrite{{9999, 1, true}}}, true
-	s.unapplied, s.withholding.requestedKilowatts, s.suspended = unappliedRise{s.floor, 1, 1}, s.floor, suspendedRelease{1, true}
+	s.unapplied, s.withholding.requestedKilowatts, s.suspended = unappliedRise{s.floor, 1, testSlot - maxTimerSlots}, s.floor, suspendedRelease{testSlot - maxTimerSlots, true}
+	expected := s
 	output := s.encode()
 	testutil.RequireEqual(t, "fits", len(output.Encoded) <= model.MaxOutputStateBytes, true)
 	testutil.RequireEqual(t, "state", DecodeState(testSlot, model.Value{Output: output}), expected)

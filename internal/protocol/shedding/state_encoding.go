@@ -41,7 +41,7 @@ const (
 	flagOrder
 	// flagCommand: origin, age.
 	flagCommand
-	// flagBlocked and flagWaived: sites.
+	// flagBlocked and flagWaived: sites. packed_lists.go has a second form of these and of flagUnblocked.
 	flagBlocked
 	flagAuthorized
 	flagShadow
@@ -86,12 +86,8 @@ const (
 // holdersExpiringMarker follows the holders if State.areHoldersExpiring is set.
 const holdersExpiringMarker = "\x01"
 
-// maxThreeByteAge is the highest age whose varint has 3 bytes.
-const maxThreeByteAge = 1<<21 - 1
-
 // encode returns the state. Beside a long block list, it omits holders, unreplicated requests, waivers and unstored writes, and then shrinks the inherited holds, until the encoding fits.
 // Then it takes the whole output for applied, and none of it for requested. Both only delay a change.
-// Last, an unblock whose site has not returned for 6 days counts as only that old.
 func (s *State) encode() model.OutputState {
 	var storage [model.MaxOutputStateBytes]byte
 	encoded := s.appendSections(storage[:0])
@@ -109,10 +105,6 @@ func (s *State) encode() model.OutputState {
 		} else if s.unapplied != (unappliedRise{}) || s.withholding.requestedKilowatts > 0 || s.suspended.riseSlot != 0 {
 			s.unapplied, s.withholding.requestedKilowatts, s.suspended = unappliedRise{}, 0, suspendedRelease{}
 		} else {
-			for index := range s.unblocked {
-				s.unblocked[index].through = max(s.unblocked[index].through, s.slot-maxThreeByteAge)
-			}
-			encoded = s.appendSections(storage[:0])
 			break
 		}
 	}
@@ -163,9 +155,7 @@ func (s *State) appendSections(buffer []byte) []byte {
 	}
 	appendIfSet(flagCommand, int64(s.lastCommand.origin))
 	appendIfSet(flagCommand, int64(s.slot-s.lastCommand.issued))
-	buffer = appendList(appendSites(appendSites(buffer, s.blocked), s.waived), s.unblocked, func(buffer []byte, u unblock) []byte {
-		return appendVarint(appendVarint(buffer, u.site), s.slot-u.through)
-	})
+	buffer = appendUnblocks(appendSites(appendSites(buffer, s.blocked), s.waived), s.slot, s.unblocked)
 	appendIfSet(flagMinHoldStart, s.packTimer(s.minHold))
 	appendIfSet(flagStepStart, s.packTimer(s.step))
 	appendIfSet(flagUnapplied, int64(s.unapplied.kilowatts))
@@ -287,7 +277,7 @@ func (s *State) readCommandSections(r *fieldReader, flags uint64) {
 		s.waived = r.readSites(maxWaivedSites)
 	}
 	if flags&flagUnblocked != 0 {
-		s.unblocked = readSortedList(r, MaxBlockedControllers-len(s.blocked), func() unblock { return unblock{r.readController(), r.readAge(maxUnblockAge)} }, compareUnblocks)
+		s.unblocked = r.readUnblocks(MaxBlockedControllers - len(s.blocked))
 	}
 }
 

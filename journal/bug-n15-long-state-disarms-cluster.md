@@ -1,0 +1,18 @@
+# N15: blocks and unblocks made the state too long for narrow links
+
+- **Found by** a model tester of the core.
+- **Symptom:** after 32 blocks and unblocks, 40 controllers on 96 kbit/s had mostly invalid outputs, and commands failed.
+- **Cause:** every vote carries the state, which took 3 bytes for each unblock. A slot then took longer than 250 ms, and the backlog grew. [Skipped slots](skipped-slots.md) only softened that.
+- **Fix:** the blocked, unblocked and waived sites have exponential Golomb codes where that is shorter. A leading zero byte, which no earlier list has, marks that form, so stored states need no migration. The longest state now fits without shortening the age of an unblock.
+- **Tests:** `TestStateStaysShortWhileTheMostSitesAreBlockedAndUnblocked`, in which the longest state falls from 101 to 33 bytes; repro/knowledge/large_state_disarms_cluster.py.
+- **Cost:** a second form of three lists.
+
+| Valid outputs, simulated with one seed | Before | After |
+|---|--:|--:|
+| No command | 99.8% | 99.8% |
+| 32 sites in ascending order | 91.4% | 99.8% |
+| 32 sites in random order | 88.7% | 99.8% |
+
+Sites that are scattered over a large cluster, or unblocked days apart and still absent, compress less. That was not measured.
+
+Forgetting an unblock sooner than after a minute would not help for absent sites. One slot for several unblocks would end requests from after the earlier ones, as in [N13](bug-n13-late-block-deletes-proposal.md).
