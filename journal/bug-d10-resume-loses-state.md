@@ -1,9 +1,9 @@
-# D10, N1, N3 and N4: `resume` ignored what running controllers had
+# D10: `resume` ignored what running controllers had
 
 - **Found by** a model tester of the operator's tools.
-- **Symptom:** after `resume`, an order and the blocks were gone, or ended ones stood again. One stale acceptor won over two running sites. The cluster went back to epoch 1, and so into or out of shadow mode. An expired request made the state unreadable, and so a permanent order.
-- **Cause:** only votes stored more than the kilowatts. The other controllers were asked only if no acceptor had data, and never for their epoch.
-- **Fix:** each controller stores a checkpoint of the decided value after a command or a change of the epoch. A resume always asks the others, and first fetches the newest epoch that one names. A recovered state drops expired requests.
+- **Symptom:** after `resume`, an order and the blocks were gone. An expired request made the state unreadable, and so a permanent order.
+- **Cause:** only votes stored more than the kilowatts.
+- **Fix:** each controller stores a checkpoint of the decided value after a command or a change of the epoch. A recovered state drops expired requests.
 - **Tests:** `TestResumeKeepsTheOrderBlocksAndEpochOfAnyRunningController`, `TestRecoveredStateDropsExpiredRequestsAndKeepsTheBlocks`; repro/operator/resume_*.py, repro/leads/recovered_state_becomes_permanent_order.py.
 - **Cost:** one replaced file per command and controller. A resume takes up to 4 s while any controller is down.
 

@@ -1,12 +1,11 @@
-# D2 and N7: empty disks started a second cluster
+# D2: empty disks started a second cluster
 
-- **Found by** model testers of configuration changes and of the tools.
-- **Symptom:** three original sites of a grown cluster were valid at 0 kW beside six at 50,000 kW. After t was raised, four cut-off sites did the same to the history. Restored tokens dropped a running site from 70,000 kW to 0.
-- **Cause:** the evidence for a first start came from the cluster file: its members, and its t. With tokens, only acceptors were asked.
-- **Fix:** from epoch 2 on, members take turns to announce the cluster to each absent one, once per second. A first start without tokens needs a majority of the controllers, waits 3 s for announcements, and reads again. One with tokens polls the other controllers first.
-- **Tests:** `TestOriginalSitesOfAGrownClusterStartNoSecondCluster`, `TestEmptyDisksStartNoSecondClusterAfterMaxFaultsHasRisen`, `TestRestoredTokensStartNoClusterBesideControllersWithData`; repro/changes/*_second_cluster.py, repro/operator/first_start_ignores_running_sites.py.
-- **Cost:** without tokens, 501 of 1,000 controllers must run instead of 91, and real processes were valid after 4.3 s instead of 0.7 with 3 controllers, and 6.3 s instead of 2.0 with 100 (one run each). With tokens it takes up to one slot longer.
+- **Found by** a model tester of configuration changes.
+- **Symptom:** three original sites of a grown cluster were valid at 0 kW beside six at 50,000 kW. After t was raised, four cut-off sites did the same to the history.
+- **Cause:** the evidence for a first start came from the cluster file: its members, and its t.
+- **Fix:** from epoch 2 on, members take turns to announce the cluster to each absent one, once per second. A first start without tokens needs a majority of the controllers, waits 3 s for announcements, and reads again. For one with tokens, see [N7](bug-n7-first-start-ignores-running-sites.md).
+- **Tests:** `TestOriginalSitesOfAGrownClusterStartNoSecondCluster`, `TestEmptyDisksStartNoSecondClusterAfterMaxFaultsHasRisen`; repro/changes/*_second_cluster.py.
+- **Cost:** without tokens, 501 of 1,000 controllers must run instead of 91, and real processes were valid after 4.3 s instead of 0.7 with 3 controllers, and 6.3 s instead of 2.0 with 100 (one run each).
 
 Impossible: if most of the first sites of a grown cluster are empty and cut off from all others, they see exactly what they saw at their first start. Only a used token or a newer cluster file tells them.
-A start with restored tokens does not wait for announcements, which would add 3 s to every new cluster.
 `TestKnownIssueEmptyCutOffFirstSitesStartASecondCluster` shows the impossible case: four empty sites of the first five hear nobody else. In a new cluster of five with one site down, the same four must start.
