@@ -19,3 +19,5 @@
 - **Cost:** three clock reads per datagram. A send that spans a boundary makes the counts of two to four slots incomplete.
 
 The kernel's transmit timestamps would resolve such a send too. They need a read of the error queue for every datagram, and were not built.
+
+Under that load, the script failed in 8 of 12 runs before the fix, with 42 of 1,452 complete totals wrong. After it, none of 1,434 was wrong in 12 runs, and 18 more totals were incomplete.

@@ -121,7 +121,7 @@ func (e *Engine) handleReport(from model.NodeID, report *wire.Report) {
 func (e *Engine) announceDecisions() {
 	for _, announcement := range e.coordinator.Announcements {
 		if entry := e.decisions.Load(announcement.Decide.Slot); e.learnValue(e.ctx.ID, announcement.Decide) {
-			e.broadcast.Announce(entry, announcement.Index)
+			e.broadcast.Announce(entry, announcement.Index, announcement.DirectReceivers...)
 			e.advanceSlot(e.ctx.ID, entry)
 		}
 	}

@@ -73,6 +73,10 @@ func (b *Broadcast) StartSlot() {
 	if previous := b.decisions.GetPredecessor(slot); layout.Timing.HasSlack && b.decisions.HasSteadyOutput(slot, previous.Value.Output.Kilowatts) {
 		dueAt += layout.Timing.Hop + 2*timeconst.SkewAllowance
 	}
+	// Round 1 can wait for offers until CollectLimit without any fault, and tight budgets have no room for a pull by every controller.
+	if layout.Timing.Core.HasTightBudget() {
+		dueAt += layout.Timing.CollectLimit - layout.Timing.Collect
+	}
 	// A long value lengthens the votes as much as the broadcast, and the next one is probably as long.
 	if previous := b.decisions.FindDecided(b.decisions.NewestDecided); previous != nil && previous.Value.Output.Encoded != "" {
 		dueAt += 2 * GetExtraDelay(b.schedule, previous)
@@ -123,11 +127,26 @@ func (b *Broadcast) sendDecision(entry *decisions.Entry, members *wire.Roster, r
 	if len(receivers) == 0 {
 		return
 	}
-	class := b.schedule.GetClass(entry.GetSlot())
-	if members != nil {
-		b.ctx.SendToAll(receivers, class, members)
+	class, decide := b.schedule.GetClass(entry.GetSlot()), BuildDecide(entry)
+	for _, id := range receivers {
+		if b.isInOutbox(id, decide) {
+			continue
+		}
+		if members != nil {
+			b.ctx.Send(id, class, members)
+		}
+		b.ctx.Send(id, class, decide)
 	}
-	b.ctx.SendToAll(receivers, class, BuildDecide(entry))
+}
+
+// isInOutbox reports whether this call already sends decide to receiver. In a small cluster, up to four roles address the same controller.
+func (b *Broadcast) isInOutbox(receiver model.NodeID, decide *wire.Decide) bool {
+	return slices.ContainsFunc(b.ctx.Outbox, func(bundle step.Bundle) bool {
+		return bundle.To == receiver && slices.ContainsFunc(bundle.GetMessages(), func(message wire.Message) bool {
+			queued, isDecide := message.(*wire.Decide)
+			return isDecide && *queued == *decide
+		})
+	})
 }
 
 // listReceivers returns the occupants of positions that a decision is sent to. A steady slot has time for repairs, and needs no copies.
@@ -142,7 +161,7 @@ func listReceivers(entry *decisions.Entry, layout *overlay.Layout, sender int) (
 }
 
 // Announce starts the broadcast of a decision that this controller has found, as the receiver with index in its round.
-func (b *Broadcast) Announce(entry *decisions.Entry, index int) {
+func (b *Broadcast) Announce(entry *decisions.Entry, index int, directReceivers ...model.NodeID) {
 	slot, layout, state := entry.GetSlot(), b.schedule.GetLayout(entry.GetSlot()), b.slots.Get(entry.GetSlot())
 	heads := b.schedule.GetRoles(slot).Heads
 	var receivers []model.NodeID
@@ -178,6 +197,11 @@ func (b *Broadcast) Announce(entry *decisions.Entry, index int) {
 		state.isHead, state.group = true, index
 	}
 	short, long := b.classifyRoster(entry, layout)
+	for _, id := range directReceivers {
+		if !slices.Contains(receivers, id) {
+			receivers = append(receivers, id)
+		}
+	}
 	b.sendDecision(entry, short, receivers)
 	b.sendLongRoster(slot, long, receivers)
 }

@@ -39,20 +39,40 @@ type repair struct {
 
 // latenessEstimator keeps a schedule that is too tight, or a clock that is ahead, from causing a repair in every slot.
 type latenessEstimator struct {
-	// newest and previous are how long after they were due the tree delivered the last two decisions.
-	newest, previous time.Duration
+	// samples are how long after they were due the tree delivered the last decisions, newest first.
+	samples [16]time.Duration
 }
 
 func (e *latenessEstimator) addSample(lateness time.Duration) {
-	e.newest, e.previous = lateness, e.newest
+	copy(e.samples[1:], e.samples[:])
+	e.samples[0] = lateness
 }
 
-// getDelay returns how long after a decision is due the first attempt is made. One late decision does not start the delay, and one on time ends it.
-func (e *latenessEstimator) getDelay(hop time.Duration) time.Duration {
-	if lateness := min(e.newest, e.previous); lateness > 0 {
+// getDelay returns how long after a decision is due the first attempt is made. One late decision does not start a long delay, and one on time ends it.
+func (e *latenessEstimator) getDelay(hop time.Duration, getsCopies bool) time.Duration {
+	if lateness := min(e.samples[0], e.samples[1]); lateness > 0 {
 		return lateness + hop
 	}
-	return 0
+	// Without copies, a late decision is often a lost one, whose repair must meet the deadline.
+	if !getsCopies {
+		return 0
+	}
+	return e.getJitter(hop)
+}
+
+// getJitter returns the longest lateness of up to three hops, if that is frequent. The collection's duration varies by as much when many sites offer.
+func (e *latenessEstimator) getJitter(hop time.Duration) (longest time.Duration) {
+	const minLateCount = 3
+	lateCount := 0
+	for _, lateness := range e.samples {
+		if lateness > 0 && lateness <= 3*hop {
+			lateCount, longest = lateCount+1, max(longest, lateness)
+		}
+	}
+	if lateCount < minLateCount {
+		return 0
+	}
+	return longest
 }
 
 func (b *Broadcast) scheduleRepair(slot model.Slot, item wire.Item, dueAt time.Duration) {
@@ -60,7 +80,7 @@ func (b *Broadcast) scheduleRepair(slot model.Slot, item wire.Item, dueAt time.D
 		state.dueAt = dueAt
 		// A later repair of the verdict would make the outputs differ.
 		if item == wire.ItemDecision {
-			dueAt += b.lateness.getDelay(b.schedule.GetTiming().Hop)
+			dueAt += b.lateness.getDelay(b.schedule.GetTiming().Hop, b.schedule.GetLayout(slot).GetPosition(b.ctx.ID).IsLossy)
 		}
 		b.SetTimer(step.TimerKind(item), slot, dueAt)
 	}
@@ -211,6 +231,11 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	// The slot waits for an earlier one. The first attempt has subscribed, and more would take the budget of that slot's rounds.
 	if item == wire.ItemDecision && state.attemptCount > 0 && b.schedule.IsInGatherChain(slot) && !b.schedule.MayGather(slot) {
 		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+model.SlotDuration)
+		return
+	}
+	// Others lack the decision too, so round 1 may have waited for offers. The first attempt has subscribed.
+	if limit := state.dueAt + layout.Timing.CollectLimit - layout.Timing.Collect; item == wire.ItemDecision && state.attemptCount > 0 && state.requestCount > 0 && b.ctx.Now < limit {
+		b.SetTimer(step.TimerKind(item), slot, limit)
 		return
 	}
 	scheduledAttempts, policy := layout.Timing.RepairAttempts, b.ctx.Backoff

@@ -162,7 +162,7 @@ func (c *Certifier) sendDraft(round *certifierSlot) {
 	round.hasSent = true
 	// The coordinators of a later slot than the next may lack the newest roster, but they hold the anchor's.
 	c.pending = &sentDraft{
-		members: decisions.DescribeRoster(round.draft, round.anchor.Roster), baseID: round.baseID,
+		members: decisions.DescribeRoster(round.draft, round.anchor.Roster), baseID: round.baseID, content: round.draft,
 		draft: wire.Draft{Slot: round.target, Anchor: round.anchor.GetSlot(), ID: round.draft.ID, BaseEpoch: round.anchor.Value.Epoch, NextEpoch: round.nextEpoch},
 	}
 	c.sendPendingDraft(c.schedule.GetRoles(round.anchor.GetSlot() + 1).GetCertifiers())
@@ -173,7 +173,7 @@ func (c *Certifier) sendPendingDraft(certifiers []model.NodeID) {
 	members, draft := c.pending.members, new(c.pending.draft)
 	roles, class := c.schedule.GetRoles(draft.Slot), c.schedule.GetClass(draft.Slot)
 	receivers := roles.Coordinators
-	for later := 2; later <= c.schedule.GetLastDraftRound(draft.Anchor); later++ {
+	for later := 2; later <= c.schedule.GetLastDraftRound(draft.Slot, draft.Anchor, c.pending.content); later++ {
 		receivers = slices.Concat(receivers, roles.GetCoordinators(later))
 	}
 	// A draft that overtook its roster in another datagram would be ignored.

@@ -53,6 +53,7 @@ type sentDraft struct {
 	members *wire.Roster
 	draft   wire.Draft
 	baseID  model.RosterID
+	content *roster.Roster
 }
 
 // isObsolete reports whether pending is too old, the roster has changed since, or a later round has had a certificate.

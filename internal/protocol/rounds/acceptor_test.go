@@ -75,7 +75,7 @@ func TestAcceptorRefusesProposals(t *testing.T) {
 		"from a sender without the role": func(f *acceptorFixture) {
 			f.roles = componenttest.GetRoles(f.Topology, slot+1)
 		},
-		"after a promise": func(f *acceptorFixture) { f.takeReports(f.Schedule.GetTiming().GetRoundStart(slot, 2)) },
+		"after a promise": func(f *acceptorFixture) { f.takeReports(f.getFirstPromiseTime()) },
 	} {
 		f := newAcceptor(true)
 		if prepare(f); f.receiveMatchingProposals() {

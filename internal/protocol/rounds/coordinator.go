@@ -29,10 +29,15 @@ const (
 	timerBroadcast
 )
 
+// maxDirectReceivers is the largest committee of which a coordinator addresses every member while slots are late.
+const maxDirectReceivers = 16
+
 // Announcement is a decision that this controller has found, as the receiver with Index in round Decide.Round.
 type Announcement struct {
 	Decide *wire.Decide
 	Index  int
+	// DirectReceivers get the decision from this controller, whatever their position in the tree.
+	DirectReceivers []model.NodeID
 }
 
 type coordinatorSlot struct {
@@ -44,6 +49,8 @@ type coordinatorSlot struct {
 	lastReport    *wire.Report
 	lastReportAt  time.Duration
 	hasReproposed bool
+	// firstVoteAt is when the first vote arrived, or 0.
+	firstVoteAt time.Duration
 	// reproposalQueue holds the acceptors to which the reproposal has not been sent yet.
 	reproposalQueue []model.NodeID
 	// withheld is the last broadcast, and withheldReceivers are those for whom the budget had no room.
@@ -155,7 +162,9 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 		// A forwarded vote is no promise, because the addressee has not named this controller as its coordinator.
 		state.HandleReport(committee[report.Addressee-1], consensus.Report{Round: report.Round, Accepted: report.Accepted, Value: report.Value})
 	}
-	state.lastReport, state.lastReportAt = report, c.ctx.Now
+	if state.lastReport, state.lastReportAt = report, c.ctx.Now; report.Accepted != 0 {
+		state.firstVoteAt = cmp.Or(state.firstVoteAt, c.ctx.Now)
+	}
 	if _, isTimely, isChosen := state.GetChosen(); isTimely {
 		c.announceDecision(slot, state)
 		return
@@ -192,10 +201,22 @@ func (c *Coordinator) announceDecision(slot model.Slot, state *coordinatorSlot) 
 	}
 	report := state.lastReport
 	decide := &wire.Decide{Slot: slot, Value: value, Round: uint8(report.Round), IsTimely: isTimely, IsSteady: report.IsSteady, SkippedCount: state.CountSkippedSlots()}
-	c.Announcements = append(c.Announcements, Announcement{decide, report.Index})
+	c.Announcements = append(c.Announcements, Announcement{decide, report.Index, c.listDirectReceivers(slot, state)})
 	if report.Index < consensus.CoordinatorsPerRound {
 		c.recordTurn(slot, report.Round, report.Index)
 	}
+}
+
+// listDirectReceivers returns the reporters of a small committee if round 1 has not ended on schedule. The tree is then
+// probably broken, and a bare quorum cannot decide the next slot until each of its members has this decision.
+func (c *Coordinator) listDirectReceivers(slot model.Slot, state *coordinatorSlot) []model.NodeID {
+	timing := c.schedule.GetTiming()
+	// On narrow links lateness alone can be a queue, which these datagrams would lengthen.
+	isLate := c.ctx.Now > timing.GetRoundStart(slot, 2)+timing.VoteHop && !timing.Core.HasTightRate()
+	if !isLate && !state.hasReproposed && state.lastReport.Round <= 2 || len(state.term.Committee) > maxDirectReceivers {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(state.term.Committee), func(id model.NodeID) bool { return !state.HasReported(id) })
 }
 
 // reproposeValue passes the value of the prepared ballot to the acceptors that have not voted, once the votes
@@ -239,12 +260,22 @@ func (c *Coordinator) getGatherEnd(slot model.Slot, state *coordinatorSlot) time
 	}
 }
 
+// getVoteEnd returns until when votes of round 1 can arrive in round 2. Promises of nearby acceptors can complete a
+// quorum before that, but a proposal would then decide in round 3 what the outstanding votes decide in round 2.
+func (c *Coordinator) getVoteEnd(state *coordinatorSlot) time.Duration {
+	if state.round != 2 || state.firstVoteAt == 0 {
+		return 0
+	}
+	timing := c.schedule.GetTiming()
+	return state.firstVoteAt + 2*timing.VoteHop + timing.PartnerHop
+}
+
 // tryPropose sends the round's one proposal as soon as it is allowed.
 func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 	if c.decisions.FindDecided(slot) != nil || state.proposedRound == state.round || state.round >= consensus.MaxRound-1 || !c.log.Guard.Permits(slot) {
 		return
 	}
-	if readyAt := max(c.getGatherEnd(slot, state), c.ctx.Now+min(c.getClockWait(slot), model.SlotDuration)); c.ctx.Now < readyAt {
+	if readyAt := max(c.getGatherEnd(slot, state), c.getVoteEnd(state), c.ctx.Now+min(c.getClockWait(slot), model.SlotDuration)); c.ctx.Now < readyAt {
 		c.SetTimer(timerPropose, slot, readyAt)
 		return
 	}
@@ -268,12 +299,24 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 	c.CancelTimer(timerPropose, slot)
 	propose.Hops, propose.IsSteady = c.decisions.Load(slot).GetNextHops(), c.isSteady(slot, propose.Value)
 	if propose.Ballot == consensus.PreparedBallot {
-		c.ctx.SendToAll(c.schedule.GetRoles(slot).ListProposalReceivers(propose.Index, propose.IsSteady), c.schedule.GetClass(slot), &propose)
+		c.ctx.SendToAll(c.listPreparedReceivers(&propose), c.schedule.GetClass(slot), &propose)
 	} else {
 		c.broadcastToAcceptors(slot, state, &propose)
 	}
 	c.passOnRoster(slot, state, &propose)
 	c.recordTurn(slot, state.round, propose.Index)
+}
+
+// listPreparedReceivers adds the other listed acceptors of a small committee if the previous slot was over a round late. Crashes
+// are the likely cause, and until the roster records them, each slot would add the time of a reproposal to the backlog.
+func (c *Coordinator) listPreparedReceivers(propose *wire.Propose) []model.NodeID {
+	roles, previous := c.schedule.GetRoles(propose.Slot), propose.Slot-1
+	receivers := roles.ListProposalReceivers(propose.Index, propose.IsSteady)
+	hasBacklog := c.decisions.Load(previous).Record.DecidedAt > max(c.schedule.GetTiming().GetRoundStart(previous, 3), propose.Slot.GetStart())
+	if !hasBacklog || len(roles.GetAcceptors()) > maxDirectReceivers || c.schedule.IsStalled() {
+		return receivers
+	}
+	return slices.DeleteFunc(slices.Clone(roles.GetAcceptors()), func(id model.NodeID) bool { return !roles.Source.Roster.Lists(id) && !slices.Contains(receivers, id) })
 }
 
 // isPreparedBallotOpen reports whether the acceptors still wait for that ballot.

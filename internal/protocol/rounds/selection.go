@@ -198,7 +198,7 @@ func (c *Coordinator) selectDraft(slot model.Slot, state *coordinatorSlot, baseS
 		anchor := c.decisions.FindDecided(state.draftAnchor)
 		isCurrent = base.GetInitial().Network == roster.Slowdown{} || anchor != nil && anchor.Value.Roster == baseID
 	}
-	if state.draft != nil && state.round <= c.schedule.GetLastDraftRound(state.draftAnchor) && state.draft.GetName().Lookback >= getMinLookback(slot, baseSlot, baseID) && isCurrent {
+	if state.draft != nil && state.round <= c.schedule.GetLastDraftRound(slot, state.draftAnchor, state.draft) && state.draft.GetName().Lookback >= getMinLookback(slot, baseSlot, baseID) && isCurrent {
 		return state.draft.ID
 	}
 	return roster.UnknownID

@@ -23,6 +23,8 @@ type roundClock struct {
 	timeoutAt time.Duration
 	// hasTimedOut is set once a round after the first has timed out.
 	hasTimedOut bool
+	// secondRoundPromiseCount counts the promises of round 2 that have arrived before the acceptor entered any round.
+	secondRoundPromiseCount int
 }
 
 // StartSlot schedules the first report of the new slot.
@@ -77,10 +79,12 @@ func (a *Acceptor) replanFirstReport(slot model.Slot) {
 // slot late, and refuse the prepared ballot that would follow them. So the gather waits until a round of the previous slot has failed.
 func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round int, dueAt time.Duration) {
 	timing, previous := a.schedule.GetTiming(), a.slots.Get(slot-1)
-	// After a vote in the previous slot's prepared ballot, its decision is at most a round trip away, which no gather can beat.
+	// After a vote in the previous slot, its decision is at most a round trip away, which no gather can beat.
 	waitLimit := state.waitLimit
 	if previous.vote.Accepted == consensus.PreparedBallot {
 		waitLimit = max(waitLimit, previous.firstProposalAt+2*timing.VoteHop+timing.Spread)
+	} else if previous.vote.Accepted != 0 {
+		waitLimit = max(waitLimit, previous.votedAt+2*timing.VoteHop+timing.Spread)
 	}
 	isPreviousPending := a.ctx.Now < waitLimit && !a.schedule.IsStalled() && a.isRunning(slot-1) && !previous.hasTimedOut
 	// A stall, the backoff or the previous committee's handover can end a wait without an event of the previous slot.
@@ -99,7 +103,8 @@ func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round 
 		}
 		return 1, dueAt
 	case a.expectsPreparedBallot(slot):
-		return 2, a.getFirstTimeout(slot, a.decisions.Load(slot-1).Record.DecidedAt)
+		// A proposal at CollectLimit takes the rest of the window, and the clocks of both ends can be off.
+		return 2, a.getFirstTimeout(slot, a.decisions.Load(slot-1).Record.DecidedAt) + 2*timeconst.SkewAllowance
 	default:
 		return 1, 0
 	}
@@ -177,11 +182,14 @@ func (a *Acceptor) ObserveReport(report *wire.Report) {
 	if isVote || !report.Binding || !a.isRunning(slot) {
 		return
 	}
-	// One lost proposal makes an acceptor open round 2 early, so that round is no reason to give up the prepared ballot.
+	// One lost proposal makes an acceptor open round 2 early, so a single such promise is no reason to give up the prepared ballot.
 	isBehind := report.Round > max(state.round, 2)
 	if state.round == 0 {
 		round, _ := a.planFirstReport(slot, state)
-		isBehind = report.Round > round || round == 1 && !a.schedule.GetTiming().AlwaysGathers
+		if report.Round == 2 {
+			state.secondRoundPromiseCount++
+		}
+		isBehind = report.Round > round || report.Round == 2 && state.secondRoundPromiseCount > 1 || round == 1 && !a.schedule.GetTiming().AlwaysGathers
 	} else if isBehind {
 		// The sender's timeout replaces this acceptor's.
 		state.round, state.timeoutAt = report.Round-1, a.ctx.Now

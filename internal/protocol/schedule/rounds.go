@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
@@ -32,10 +33,17 @@ func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
 	}
 	roundTime := 2 * (own.GetHop(core) + time.Duration(len(s.Topology.Committee))*max(own.SerializationDelay, core.SerializationDelay))
 	propagationTime := 2 * (max(own.Delay, core.Delay) + max(own.Jitter, core.Jitter))
-	if roundTime > min(s.timing.Round, timeconst.MaxFastRound+propagationTime) || s.IsStalled() && s.ctx.Backoff.PresumesSlowLinks(s.ctx.Slot) {
+	if roundTime > min(s.timing.Round, timeconst.MaxFastRound+propagationTime) && !s.presumesCrashes() || s.IsStalled() && s.ctx.Backoff.PresumesSlowLinks(s.ctx.Slot) {
 		return backoff.SlotLateOnSlowLinks
 	}
 	return backoff.SlotLate
+}
+
+// presumesCrashes reports whether crashes explain the late slots better than queues do. In a small cluster they stop round 1 of
+// most slots until the roster records them. Longer rounds would only postpone that, and leave those slots to recovery.
+func (s *Schedule) presumesCrashes() bool {
+	const maxMemberCount, maxBackoffLevel = 32, 2
+	return s.Topology.Cluster.CountMembers() <= maxMemberCount && s.measured == roster.Slowdown{} && s.ctx.Backoff.GetLevel() <= maxBackoffLevel
 }
 
 // updateTiming follows the newest roster. In a stall it follows the configuration, because the controllers can hold different rosters, unless keepsNarrowTiming holds.
@@ -114,10 +122,24 @@ func (s *Schedule) RunsRounds(slot model.Slot) bool {
 	return s.hasRoomForRounds(slot, openCount, attemptSlots)
 }
 
-// GetLastDraftRound returns the last round whose coordinators get a draft from the acknowledgements of anchor. Crashes
-// can stop round 1 for good, and then only a later round can decide the roster that takes the roles from them.
-// That is presumed once round 1 has failed in two slots in a row.
-func (s *Schedule) GetLastDraftRound(anchor model.Slot) int {
+// GetLastDraftRound returns the last round of slot whose coordinators get draft, which is from the acknowledgements of anchor.
+// If draft unlists most coordinators of a round, only a later round can decide it and so take the roles from them.
+func (s *Schedule) GetLastDraftRound(slot, anchor model.Slot, draft *roster.Roster) int {
+	roles, round := s.GetRoles(slot), 1
+	for ; round < s.Topology.Cluster.MaxFaults/2+2; round++ {
+		coordinators := roles.GetCoordinators(round)
+		if round == 1 && !s.timing.AlwaysGathers {
+			coordinators = roles.Coordinators
+		}
+		if unlisted := slices.DeleteFunc(slices.Clone(coordinators), draft.Lists); 2*len(unlisted) < len(coordinators) {
+			break
+		}
+	}
+	return max(round, s.predictProposalRound(anchor))
+}
+
+// predictProposalRound returns the round whose proposal probably decides the slots after anchor. It exceeds 1 once round 1 has failed in two slots in a row.
+func (s *Schedule) predictProposalRound(anchor model.Slot) int {
 	if s.AreRolesFailing() {
 		return min(4, s.Topology.Cluster.MaxFaults/2+2)
 	}

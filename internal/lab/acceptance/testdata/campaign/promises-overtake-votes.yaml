@@ -1,4 +1,4 @@
-# T1: with f=0 and no datagram lost or late
+# Promises of nearby acceptors overtook the votes of distant ones, and a slot without faults took 3 rounds.
 name: campaign-5001592
 controllers: 5
 max_faults: 1

@@ -1,0 +1,78 @@
+package rounds_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// getFirstPromiseTime returns when an acceptor without a proposal ends round 1.
+func (f *acceptorFixture) getFirstPromiseTime() time.Duration {
+	return f.Schedule.GetTiming().GetRoundStart(slot, 2) + 2*timeconst.SkewAllowance
+}
+
+func TestAcceptorWhoseClockIsAheadVotesForTheLatestProposal(t *testing.T) {
+	f := newAcceptor(true)
+	f.takeReports(f.getFirstPromiseTime() - 1)
+	testutil.RequireEqual(t, "hasVoted", f.receiveMatchingProposals(), true)
+}
+
+func TestReportThatTheBudgetRefusesIsSentInTheNextSlot(t *testing.T) {
+	f := newAcceptor(true)
+	f.SetTime((slot + 1).GetStart() - 1)
+	for f.Governor.GetRemaining(budget.Current) > 0 {
+		f.Governor.Admit(budget.Current)
+	}
+	f.receiveMatchingProposals()
+	testutil.RequireEqual(t, "report count", len(f.takeReports(f.Now).To), 0)
+	if sent := f.takeReports(f.Now + 1); !slices.Equal(sent.To, f.roles.Heads) {
+		t.Errorf("reports to %v, expected the vote to %v", sent.To, f.roles.Heads)
+	}
+}
+
+func TestAcceptorJoinsRound2AfterTheSecondPromise(t *testing.T) {
+	f := newAcceptor(true)
+	for _, expected := range []int{0, consensus.CoordinatorsPerRound} {
+		f.ObserveReport(&wire.Report{Slot: slot, Report: consensus.Report{Round: 2, Binding: true}})
+		testutil.RequireEqual(t, "report count", len(f.takeReports(f.Now).To), expected)
+	}
+}
+
+func TestQuorumOfPromisesDoesNotOvertakeTheVotesOfRound1(t *testing.T) {
+	f := newCoordinator(2)
+	timing := f.Schedule.GetTiming()
+	f.SetTime(timing.GetRoundStart(slot, 2))
+	voteEnd := f.Now + 2*timing.VoteHop
+	f.receiveReports(f.getQuorum()[:1], f.newVote(2, 200))
+	f.receiveReports(f.getQuorum()[1:], consensus.Report{Round: 2, Binding: true})
+	isGathered := func(propose *wire.Propose) bool { return !propose.IsReproposal }
+	for _, end := range []time.Duration{voteEnd - 1, voteEnd} {
+		testutil.RequireEqual(t, "hasProposed", slices.ContainsFunc(f.takeProposals(end).Messages, isGathered), end == voteEnd)
+	}
+}
+
+func TestOnlyALateDecisionGoesDirectlyToItsVoters(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		f := newCoordinator(2)
+		if isLate {
+			f.SetTime((slot + 1).GetStart())
+		}
+		f.receiveReports(f.getQuorum(), f.newVote(2, 200))
+		if receivers := f.Announcements[0].DirectReceivers; slices.Equal(receivers, f.getQuorum()) != isLate {
+			t.Errorf("isLate=%t: directReceivers=%v", isLate, receivers)
+		}
+	}
+}
+
+func TestProposalInABacklogAddressesTheWholeCommittee(t *testing.T) {
+	f := newCoordinator(1)
+	f.Decisions.Load(slot-1).Record.DecidedAt++
+	f.receiveOffers(1, 0)
+	testutil.RequireEqual(t, "proposal count", len(f.takeProposals(slot.GetStart()+f.Schedule.GetTiming().Collect).To), len(f.Topology.Committee))
+}
