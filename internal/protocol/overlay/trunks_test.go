@@ -2,6 +2,7 @@ package overlay_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
@@ -21,6 +22,23 @@ func TestTrunkLimitsTheBudgetOfARingInOneZone(t *testing.T) {
 		}
 		if timing := topology.GetTree(slot, members).Timing; timing.HasTightBudget != expectsTightBudget {
 			t.Errorf("trunk_kbit_s=%v: HasTightBudget=%v with RingBudget=%d", trunkKbitPerSecond, timing.HasTightBudget, timing.RingBudget)
+		}
+	}
+}
+
+func TestFewGoodLinksThatServeManyNarrowOnesHaveATightBudget(t *testing.T) {
+	for goodPeriod, expected := range map[int]bool{9: true, 1: false} {
+		cluster := model.NewCluster(761, 16, 17)
+		for id := range cluster.GetSize() {
+			link := model.Link{RateKbitPerSecond: 64, Delay: time.Millisecond, BudgetPerSlot: 64}
+			if id%goodPeriod == 0 {
+				link.RateKbitPerSecond = 256
+			}
+			cluster.Links = append(cluster.Links, link)
+		}
+		topology := overlay.NewTopology(cluster)
+		if timing := topology.GetTree(slot, topology.Initial).Timing; timing.HasTightBudget != expected {
+			t.Errorf("goodPeriod=%d: HasTightBudget=%t with RingBudget=%d", goodPeriod, timing.HasTightBudget, timing.RingBudget)
 		}
 	}
 }
