@@ -17,7 +17,7 @@
   One flag covers any number of changes, so limiting how often it is cleared bounds the syncs without opening a gap.
 - **What is left:** if the disk completes no sync between the decision and the power cut, it equals a disk on which nothing changed. That takes a failed or stalled disk, or a decision that
   arrives already due and a cut within one sync. Closing it means the first or the fourth option. A file system that loses writes without a reboot counts as a kill. So the rule for reconnected equipment stays.
-- **Tests:** the script; `TestEveryChangeOfTheOutputIsFlaggedFromItsDecision`, `TestOnlyARebootDuringAChangeOutdatesTheOutput`. The simulator does not set the flag.
+- **Tests:** the script; `TestEveryChangeOfTheOutputIsFlaggedFromItsDecision`, `TestOnlyARebootDuringAChangeOutdatesTheOutput`. The simulator [sets the flag too](bug-n100-simulator-lacks-boot-check.md).
 - **Cost:** two syncs of one page per change, at most 8 in a burst and then 2 per 5 s, and none while the output changes in every slot. A power cut in the slot around a change leaves the site without an output until it rejoins.
 
 `TestKnownIssuePreviousOutputReturnsIfNoWriteReachedTheDisk` shows what is left. In one run the output stays at 500 kW until the cut. In the other it rises to 80,000 kW, and no write is synced. Both start from the same disk.

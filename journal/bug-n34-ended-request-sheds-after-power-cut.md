@@ -11,4 +11,4 @@
 
 Reading found a sibling. If all running sites applied a rise and lost power, the known output of one that had been down since before it overrode theirs, which restored the load without a release.
 An output from an earlier process now counts as known only if it is from after the rise (`TestControllerThatWasDownDuringARiseOverridesNoLostOutput`). The cost: if every site has restarted and one has lost its output, an ended request is shed.
-That was a wrong guess at the cause of campaign seed 13000135, which still restores load. There all eight sites restart with their previous output and take it for known, because the simulator lacks the boot check of [D9](bug-d9-power-cut-restores-output.md).
+That was a wrong guess at the cause of campaign seed 13000135. There all eight sites restarted with their previous output and took it for known, because the simulator [lacked the boot check](bug-n100-simulator-lacks-boot-check.md).

@@ -95,7 +95,7 @@ type Node struct {
 	journaledKilowatts uint32
 	// journaledAt is the last reading of the clocks that the journal has checked for a step.
 	journaledAt   model.Instant
-	outputChanges outputChanges
+	outputChanges OutputChanges
 	// loopReached, unless nil, is closed at the end of the event loop's next iteration.
 	loopReached chan struct{}
 }

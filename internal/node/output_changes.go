@@ -6,6 +6,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 // An output never waits for the disk. Instead, the journal is flagged as changing and synced when a decision with another
@@ -18,8 +19,8 @@ const settleBurst = 4
 // maxApplyDelay bounds the time from the arrival of a decision to its application.
 const maxApplyDelay = (knowledge.WindowSlots + 3) * model.SlotDuration
 
-// outputChanges tracks whether a decision that this controller holds can change its output.
-type outputChanges struct {
+// OutputChanges tracks whether a decision that this controller holds can change its output. The simulator uses it too.
+type OutputChanges struct {
 	// output has the last applied slot.
 	output        model.Actuation
 	newestDecided model.Slot
@@ -31,7 +32,12 @@ type outputChanges struct {
 	burstRefilledAt time.Duration
 }
 
-func (c *outputChanges) observeEvent(now time.Duration, event *model.Event) {
+// NewOutputChanges returns the tracker of a process that starts with lastOutput.
+func NewOutputChanges(lastOutput model.Actuation) OutputChanges {
+	return OutputChanges{output: lastOutput}
+}
+
+func (c *OutputChanges) observeEvent(now time.Duration, event *model.Event) {
 	isApplied := event.Kind == model.EventApplied
 	if !isApplied && (event.Kind != model.EventDecided || !event.Decision.HasOutput || event.Slot <= c.output.Slot) {
 		return
@@ -47,7 +53,7 @@ func (c *outputChanges) observeEvent(now time.Duration, event *model.Event) {
 }
 
 // trySettle clears isChanging if it can, and reports that.
-func (c *outputChanges) trySettle(now time.Duration) bool {
+func (c *OutputChanges) trySettle(now time.Duration) bool {
 	if !c.isChanging || c.output.Slot < c.lastChangeSlot && now < c.expiresAt || c.burstRefilledAt-now > (settleBurst-1)*historySyncInterval {
 		return false
 	}
@@ -55,27 +61,27 @@ func (c *outputChanges) trySettle(now time.Duration) bool {
 	return true
 }
 
-// journalChanging follows the journal's entries for events. It clears the flag only when a decision
-// arrives, because a sync at the slot boundary, where the output changes, would delay the votes.
-func (n *Node) journalChanging(now model.Instant, events []model.Event) {
-	wasChanging, hasDecision := n.outputChanges.isChanging, false
+// JournalEvents follows the journal's entries for events, and reports whether the caller must start store.SyncOutputs. It clears
+// the flag only when a decision arrives, because a sync at the slot boundary, where the output changes, would delay the votes.
+func (c *OutputChanges) JournalEvents(store *storage.Store, now model.Instant, events []model.Event) (needsSync bool) {
+	wasChanging, hasDecision := c.isChanging, false
 	for index := range events {
-		n.outputChanges.observeEvent(now.Monotonic, &events[index])
+		c.observeEvent(now.Monotonic, &events[index])
 		hasDecision = hasDecision || events[index].Kind == model.EventDecided
 	}
-	if n.outputChanges.isChanging && !wasChanging {
-		n.store.BufferChanging(now.Wall, true)
-		sendSignal(n.outputSyncRequested)
-	} else if hasDecision {
-		n.journalSettled(now)
+	if c.isChanging && !wasChanging {
+		store.BufferChanging(now.Wall, true)
+		return true
 	}
+	return hasDecision && c.JournalSettled(store, now)
 }
 
-func (n *Node) journalSettled(now model.Instant) {
-	if n.outputChanges.trySettle(now.Monotonic) {
-		n.store.BufferChanging(now.Wall, false)
-		sendSignal(n.outputSyncRequested)
+// JournalSettled clears the journal's flag if it can, and reports whether the caller must start store.SyncOutputs.
+func (c *OutputChanges) JournalSettled(store *storage.Store, now model.Instant) (needsSync bool) {
+	if needsSync = c.trySettle(now.Monotonic); needsSync {
+		store.BufferChanging(now.Wall, false)
 	}
+	return needsSync
 }
 
 func (n *Node) runOutputSyncs(ctx context.Context) {

@@ -12,7 +12,7 @@ func TestEveryChangeOfTheOutputIsFlaggedFromItsDecision(t *testing.T) {
 	const slotCount = 2000
 	for seed := range uint64(40) {
 		random, actionDelay := rand.New(rand.NewPCG(seed, 0)), model.Slot(1+seed%4)
-		var changes outputChanges
+		var changes OutputChanges
 		decisions, settleCount := make([]model.Event, slotCount), 0
 		decisions[0] = model.Event{Kind: model.EventDecided, Epoch: 1, Decision: model.Decision{HasOutput: true}}
 		for slot := model.Slot(1); slot < slotCount; slot++ {
@@ -42,7 +42,7 @@ func TestEveryChangeOfTheOutputIsFlaggedFromItsDecision(t *testing.T) {
 }
 
 func TestDecisionThatIsNeverAppliedLosesItsFlag(t *testing.T) {
-	var changes outputChanges
+	var changes OutputChanges
 	changes.observeEvent(0, &model.Event{Kind: model.EventDecided, Slot: 1, Decision: model.Decision{HasOutput: true, OutputKilowatts: 5}})
 	if changes.trySettle(time.Second) || !changes.trySettle(time.Minute) {
 		t.Errorf("changes=%+v, expected the flag after 1 s, and none after 1 minute", changes)

@@ -17,7 +17,9 @@ func (n *Node) journalOutputs(now model.Instant, events []model.Event) (hasNewKi
 			n.store.BufferShadowMode(now.Wall+event.At-now.Monotonic, n.GetConfiguration().GetOutputConfiguration(output).Cluster.Policy.IsShadow)
 		}
 	}
-	n.journalChanging(now, events)
+	if n.outputChanges.JournalEvents(n.store, now, events) {
+		sendSignal(n.outputSyncRequested)
+	}
 	if !hasChanged {
 		return false
 	}
@@ -34,7 +36,9 @@ func (n *Node) journalHeartbeat() {
 	_ = n.callEngine(func(now model.Instant) {
 		n.engine.ObserveClock(now, &n.output)
 		n.applyOutput(now)
-		n.journalSettled(now)
+		if n.outputChanges.JournalSettled(n.store, now) {
+			sendSignal(n.outputSyncRequested)
+		}
 		n.store.BufferHeartbeat(now.Wall)
 	})
 }
@@ -45,7 +49,7 @@ func (n *Node) journalStart(lastOutput model.Actuation) model.Actuation {
 		n.logger.Warn("showing no output until a slot is applied: power failed during a change of the output, the disk takes no write, or the end of the output journal is corrupt",
 			"data_directory", n.options.DataDirectory, "stored_kw", lastOutput.Kilowatts)
 	}
-	n.outputChanges = outputChanges{output: lastOutput}
+	n.outputChanges = NewOutputChanges(lastOutput)
 	n.journaledAt = n.readClock()
 	n.store.BufferStart(n.journaledAt.Wall)
 	n.journaledKilowatts = lastOutput.Kilowatts

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"errors"
+	"strconv"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/node"
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
@@ -30,6 +32,8 @@ type disk struct {
 	hasToken bool
 	// persistentFaultCount counts the disk faults whose effect lasts until the next start.
 	persistentFaultCount int
+	// rebootCount counts the power losses, and serves as the kernel's boot ID.
+	rebootCount int
 	// startFault is that of the next KindStarted record.
 	startFault history.Fault
 }
@@ -48,6 +52,7 @@ type diskWriter struct {
 	syncDoneAt       time.Duration
 	requests         requestWriter
 	configurations   configurationWriter
+	outputs          outputWriter
 	// isSyncSlow is set while a sync runs that a slow_disk fault has prolonged.
 	isSyncSlow bool
 	// expiredFaultCount counts the slow_disk faults whose effect lasts until that sync ends.
@@ -88,9 +93,10 @@ func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter
 	}
 	config.Seal, config.RecoveryState, config.Configurations = recovered.Seal, recovered.RecoveryState, recovered.Configurations
 	config.Transitions = recovered.Transitions
+	config.LastOutput.IsOutdated = store.CheckBoot(strconv.Itoa(host.disk.rebootCount))
 	store.BufferStart(host.clock.getInstant(s.now).Wall)
 	s.endDiskFaults(host, &host.disk.persistentFaultCount)
-	return diskWriter{store: store, unreportedFailure: recovered.WriteFailure}, nil
+	return diskWriter{store: store, outputs: outputWriter{changes: node.NewOutputChanges(config.LastOutput)}, unreportedFailure: recovered.WriteFailure}, nil
 }
 
 // endDiskFaults records the end of faultCount disk faults, and resets it.
@@ -107,7 +113,7 @@ func (s *shard) writeRecords(host *controller) {
 	store.BufferTransitions(s.output.Transitions)
 	store.BufferEmptyVoteLog(s.output.EmptyVoteLog)
 	if len(s.output.Events) > 0 {
-		store.BufferOutputs(host.clock.getInstant(s.now), s.output.Events)
+		s.journalOutputs(host)
 	}
 	if len(s.output.Records) > 0 {
 		s.handleDiskError(host, store.BufferRecords(s.output.Records))
@@ -133,6 +139,7 @@ func (s *shard) syncHistory(host *controller) {
 	if (model.GetSlot(s.now)+model.Slot(host.id))%historySyncPeriodSlots != 0 {
 		return
 	}
+	host.process.writer.outputs.changes.JournalSettled(host.process.writer.store, host.clock.getInstant(s.now))
 	s.handleDiskError(host, host.process.writer.store.SyncHistory())
 	if corruptCount, _ := host.process.writer.store.TakeCorruption(); corruptCount > 0 {
 		host.process.engine.HandleCorruption()
@@ -189,6 +196,7 @@ func (s *shard) finishSync(host *controller) {
 	if host.process == nil || host.process.isPaused {
 		return
 	}
+	s.finishOutputSync(host)
 	writer := &host.process.writer
 	batch := writer.syncing
 	if batch.sequence == 0 || writer.syncDoneAt > s.now {
@@ -231,8 +239,10 @@ func (s *shard) crashDisk(host *controller, action scenario.Action) {
 	switch action {
 	case scenario.ActionPowerLoss:
 		files.LosePower()
+		host.disk.rebootCount++
 	case scenario.ActionTornWrite:
 		files.TearWrites(s.random, memfs.SectorSizeBytes>>s.random.IntN(8))
+		host.disk.rebootCount++
 	default:
 		files.KillProcess()
 	}
