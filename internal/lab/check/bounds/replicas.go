@@ -59,9 +59,27 @@ func (l *requestLog) isLongReliable(id uint) bool {
 
 func (l *requestLog) hasRestarted(id uint) bool { return l.replicas[id].isUnverified }
 
+// mayMajorityLackCensus reports whether a listed controller has a fault, and most listed ones are disarmed. In a one-way
+// partition, the side that receives everything marks each slot, but its certificates do not reach the other side's coordinators.
+func (l *requestLog) mayMajorityLackCensus(seen *Observation) bool {
+	listedCount, disarmedCount, hasFault := 0, 0, false
+	for id := range uint(len(l.sites)) {
+		if len(l.sites[id][0].group) > 0 && !seen.Absent.Test(id) {
+			listedCount, hasFault = listedCount+1, hasFault || seen.Impaired.Test(id)
+			if seen.Disarmed.Test(id) {
+				disarmedCount++
+			}
+		}
+	}
+	return hasFault && 2*disarmedCount > listedCount
+}
+
 // canStateAllSites reports as isComplete that each site has verified its record, or is absent and has two listed replicas whose copies are verified, or need only one exchange.
 // isVerifiable also allows sites that have restarted once, and have such replicas and no member with a fault.
 func (l *requestLog) canStateAllSites(seen *Observation) (isComplete, isVerifiable bool) {
+	if l.mayMajorityLackCensus(seen) {
+		return false, false
+	}
 	isComplete = true
 	for id := range l.sites {
 		site, owner := &l.replicas[id], l.sites[id][0]

@@ -1,0 +1,40 @@
+package bounds
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// countSlotsUntilFallIsRequired lowers a hold while the output stays, and passes each later slot to editObservation. It returns 0 if no slot requires the fall.
+func countSlotsUntilFallIsRequired(t *testing.T, editObservation func(*Observation)) int {
+	f := newFixture(t, model.Policy{})
+	f.writeRequest(0, 80_000, daySlots)
+	f.decideSlots(1, 0, 80_000)
+	f.writeRequest(0, 0, daySlots)
+	for index := range 2 * maxResponseSlots {
+		seen := NewObservation(f.slot+model.Slot(index), siteCount)
+		seen.Decision = model.Decision{Proposal: f.proposals[0], HasOutput: true, OutputKilowatts: 80_000}
+		seen.IsDecided, seen.MarkDelay, seen.ActionDelay, seen.Proposals[0] = true, 1, 1, f.proposals[0]
+		if editObservation(&seen); f.model.Advance(&seen).Output.High == 0 {
+			return index + 1
+		}
+	}
+	return 0
+}
+
+func TestFallIsRequiredUnlessAFaultDisarmsMostControllers(t *testing.T) {
+	for _, test := range []struct {
+		disarmedCount     uint
+		hasFault          bool
+		expectedSlotCount int
+	}{{siteCount / 2, true, responseSlots}, {siteCount - 1, false, responseSlots}, {siteCount/2 + 1, true, 0}} {
+		slotCount := countSlotsUntilFallIsRequired(t, func(seen *Observation) {
+			seen.Disarmed.FlipRange(0, test.disarmedCount)
+			seen.Impaired.SetTo(siteCount-1, test.hasFault)
+		})
+		if slotCount != test.expectedSlotCount {
+			t.Errorf("test=%+v: the fall is required after %d slots", test, slotCount)
+		}
+	}
+}
