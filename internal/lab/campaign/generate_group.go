@@ -157,6 +157,7 @@ func (g *groupFaultGenerator) addLastingAbsence() {
 	fault := scenario.Fault{AtSlot: g.random.IntN(lastFaultSlot), Action: scenario.ActionKill, Target: g.drawSubset(g.damagedDiskIDs[1:])}
 	if len(g.scenario.Changes) > 0 {
 		fault.DurationMs = new(float64((faultSlots - 1 - fault.AtSlot) * slotMs))
+		g.scenario.Slots += slotsPerChange
 	}
 	g.scenario.Faults = append(g.scenario.Faults, fault)
 }
