@@ -62,3 +62,13 @@ Delaying only the API's report until the next decision needs no datagram, but no
 They moved the compactions of the vote log, and `TestHistoriesThatAreZeroedBetweenTwoStartsRefuseNoDecidedSlot` failed. A log restores only the slots in which its acceptor has voted,
 and each of the hundreds of short gaps between them took a fetch of its own. With 4 of 15 lengths of that run, the history filled in 43 to 50 s, and 30 s are promised.
 The first fetch of an old gap now also covers the missing ones among the 64 slots up to its end. All 15 take at most 21 s (`TestOneFetchCoversManyShortRunsOfOldSlots`).
+
+## Campaign runs that still find a slot nowhere
+
+In seeds 32000552 and 33000628, all controllers lose power during the broadcast of a decision, and two stay down. A minority of the votes can be read, and recovery lacks one answer.
+Unlike in the case above, a controller that had the decision returns, without it. In the first run it is a head that had not logged it. In the second, the cut comes 0.7 ms after the decision, within its sync.
+
+The checker takes every decision of an engine for a report, whereas the API syncs first. A build of the simulator that synced before each such event passed 33000628, and 60 seeds of 32000552's scenario, of which one fails otherwise.
+So no client would have seen these decisions, unless an event stream had stopped waiting for a slow disk. The slot is `pending`, and its votes are on the disks.
+
+The simulator stays as it is. A reader at every controller would keep power cuts from losing history, which the campaign should exercise. Recovery cannot be narrowed here either: in 33000628, the two absent acceptors, the empty disk and three old ones would be a majority for another value, within t=4.

@@ -46,3 +46,9 @@ This shrinks by 1 ms in 10 s, and ends at 12 ms: after 290 s for a step of 45 ms
 If the output changes in every slot, that fails the lab's recovery check: 1 of 1,170 campaign runs, and `unproven-clock-correction.yaml`, which passed before.
 
 **Left:** if the frames are centered on the wrong reading, the correction looks exactly like a wrong step on a symmetric link, which must stay fenced. That lasts for the same time, or until a restart.
+
+Campaign seeds 14000296, 32000406 and 51000213 show the same cost, and no differing outputs or early marks. A build without the wait for both times passes all three.
+The first two have no step fault: the time source removes the error of a fast or slow oscillator, which is a step against the monotonic clock.
+
+**Tried and dropped:** a new frame every 2 s while a former reading remains. The scenarios of 32000406 and 51000213 still failed with 11 and 15 of 21 seeds, the same ones.
+Their frames reach about 90 and 32 ms to each side, and the steps were 52 and 27 ms. So a link of 10 ms can be too slow to prove a correction.

@@ -1,0 +1,9 @@
+# N103: a change waits for a dead replica after a disk loss and a power cut (open)
+
+- **Found by:** the fault campaign with a permanent kill, seed 7201222.
+- **Symptom:** the change stays in `preparing`, and is abandoned after 2 minutes, at every attempt. The error names this cause and the release that ends it.
+- **Cause:** one controller is dead, another has an empty disk, and most others restart before it has its copies again. Their group is left with two intact disks, and a copy needs three to be verified, because one may be old.
+  The change takes the dead one out of the group, so `IsHandoverComplete` waits for its copy.
+- **Evidence:** 3 of the 18 seeds whose origin runs fail. All three pass if the disk is kept, and also after a `release`.
+- **Why the wait stays:** a confirmed hold can be on the dead member alone, if the other two that stored it have the empty disk and an old one. The guarantees cover that, and it looks the same. Completing the change would lose the hold.
+- **Test:** `campaign-7201222.yaml` in testdata/known.
