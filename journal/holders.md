@@ -13,7 +13,7 @@ what the absent ones have. So the knowledge must be elsewhere, and the decided s
 3. A release empties the list. With k = 1, so does a floor of 0. Otherwise it begins to expire in every 40th slot without a floor. Any registration ends that. If there is none, a census leaves only the holders that it cannot state.
 4. A holder also registers an **unstored write**, by its first slot, if the replicas that are listed and answer are too few for a write quorum. So does the coordinator for a request that it stops naming before its adoption.
    A replica with an older record then does not state the site. The entry ends when a census shows that a write quorum has synced it.
-5. Beyond 8 unstored writes, they are omitted, and an absent holder needs the statements of all its replicas.
+5. Beyond 8 unstored writes, they are omitted, and an absent holder needs the statements of all its replicas, unless it has been [unlisted since before](bug-n116-omitted-writes-prevent-fall.md).
 6. A copy whose process has seen a state in which its site is no holder may be stated. For a replica, that state must be 8 slots after its start. If it has no version either, all answers but one verify it.
 
 A state of an earlier format, or one that `resume` has built, omits the list. `spec/holders.pml` checks 1 to 3, and `spec/quorums.pml` 4 to 6, also for groups of two.

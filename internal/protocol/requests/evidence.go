@@ -11,8 +11,14 @@ import (
 // GetEvidence returns what the newest certificate whose anchor is due by slot shows.
 // After the action delay has fallen, an anchor is due as soon as a later slot is, so that no fall waits for the former delay.
 func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
+	evidence := r.getCertifiedEvidence(slot)
+	r.addRosterEvidence(evidence, slot)
+	return evidence
+}
+
+func (r *Registry) getCertifiedEvidence(slot model.Slot) *shedding.Evidence {
 	var maxLaterFloor uint32
-	absent, dueSlot := r.listAbsentGroups(slot), shedding.Forever
+	dueSlot := shedding.Forever
 	for earlier := slot - 1; earlier > slot-keptRounds; earlier-- {
 		anchor := r.config.FindAnchor(earlier)
 		certificate := r.findCertificate(&anchor)
@@ -26,7 +32,7 @@ func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
 		state, excluded := shedding.DecodeState(earlier, anchor.Value), anchor.Roster.Unlisted.Toggle(certificate.Toggles)
 		evidence := &shedding.Evidence{
 			CertifiedCensus: r.buildCertifiedCensus(&anchor, certificate), DueSlot: dueSlot, MaxLaterFloor: maxLaterFloor,
-			Excluded: excluded, Absent: absent, Adopted: r.listAdopted(&state, anchor.Roster, excluded, &certificate.Census),
+			Excluded: excluded, Adopted: r.listAdopted(&state, anchor.Roster, excluded, &certificate.Census),
 			Stored:                 r.listStoredWrites(state.GetHolders(), anchor.Roster.Unlisted.Union(excluded), &certificate.Census),
 			AreOmittedWritesStored: state.GetHolders().OmitsUnstoredWrites() && !certificate.Census.HasUnsyncedHold(),
 			AreHoldersExpiring:     state.AreHoldersExpiring(),
@@ -35,17 +41,30 @@ func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
 		evidence.Earlier = r.listEarlierCensuses(&evidence.CertifiedCensus, slot)
 		return evidence
 	}
-	return &shedding.Evidence{Absent: absent}
+	return &shedding.Evidence{}
 }
 
-// listAbsentGroups returns shedding.Evidence.Absent for slot.
-func (r *Registry) listAbsentGroups(slot model.Slot) []model.NodeID {
-	for earlier := slot - 1; earlier > slot-keptRounds; earlier-- {
-		if members := r.config.FindAnchor(earlier).Roster; members != nil {
-			return slices.DeleteFunc(slices.Clone(members.Unlisted), func(site model.NodeID) bool { return r.hasReadQuorum(site, r.selectMembers(site, members.Lists)) })
+// addRosterEvidence sets the fields of evidence that the newest roster before slot determines.
+func (r *Registry) addRosterEvidence(evidence *shedding.Evidence, slot model.Slot) {
+	for earlier := slot - 1; earlier > slot-keptRounds && !evidence.HasRoster; earlier-- {
+		members := r.config.FindAnchor(earlier).Roster
+		if members == nil {
+			continue
+		}
+		evidence.Unlisted, evidence.HasRoster = members.Unlisted, true
+		for _, site := range members.Unlisted {
+			if listed := r.selectMembers(site, members.Lists); !r.hasReadQuorum(site, listed) {
+				evidence.Absent = append(evidence.Absent, site)
+			} else if r.lacksReplica(site, listed) {
+				evidence.LackingReplica = append(evidence.LackingReplica, site)
+			}
 		}
 	}
-	return nil
+}
+
+// lacksReplica reports whether members, which must not contain site, are fewer than its replicas.
+func (r *Registry) lacksReplica(site model.NodeID, members shedding.MemberMask) bool {
+	return members.CountMembers() < len(findGroup(r.config.Groups, site))-1
 }
 
 func (r *Registry) hasReadQuorum(site model.NodeID, members shedding.MemberMask) bool {
@@ -87,7 +106,7 @@ func (r *Registry) buildCertifiedCensus(anchor *Anchor, certificate *Certificate
 	state := shedding.DecodeState(anchor.Slot, anchor.Value)
 	unstated := slices.DeleteFunc(candidates, func(site model.NodeID) bool {
 		verified := r.selectVerifiedMembers(site, silent, &certificate.Census)
-		lacksReplica := state.GetHolders().OmitsUnstoredWrites() && verified.CountMembers() < len(findGroup(r.config.Groups, site))-1
+		lacksReplica := state.MayHaveOmittedWrite(site) && r.lacksReplica(site, verified)
 		return verified&shedding.SiteMask != 0 || r.hasReadQuorum(site, verified) && !lacksReplica && !anchor.Roster.Lists(site)
 	})
 	return shedding.CertifiedCensus{Anchor: anchor.Slot, AnchorFloor: state.GetFloor(), Census: certificate.Census, Unstated: unstated}

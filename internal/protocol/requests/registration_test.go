@@ -256,3 +256,70 @@ func TestAbsentGroupIsWaivedAmongManyHoldersUnlessItHasAHold(t *testing.T) {
 		}
 	}
 }
+
+func TestSiteThatWasUnlistedBeforeWritesWereOmittedNeedsOnlyTwoReplicas(t *testing.T) {
+	g := newGrid(t, 48, model.Policy{})
+	g.hasManyHolders = true
+	var writers, replicas []model.NodeID
+	for _, group := range g.groups[1:] {
+		if slices.Min(group) == group[0] {
+			writers, replicas = append(writers, group[0]), append(replicas, group[2:]...)
+		}
+	}
+	writeRegisters := func(kilowatts uint32) {
+		for _, id := range writers {
+			g.writeRegister(id, kilowatts)
+		}
+	}
+	g.setCutOff(true, g.groups[0][:2]...)
+	g.setCutOff(true, replicas...)
+	g.runSlots(4)
+	writeRegisters(90_000)
+	g.requireOutput(12, 90_000)
+	testutil.RequireEqual(t, "the state omits writes", g.getState().GetHolders().OmitsUnstoredWrites(), true)
+	g.setCutOff(false, replicas...)
+	writeRegisters(0)
+	g.runSlots(20)
+	g.requireOutput(1, 0)
+}
+
+func TestReplicaThatMissedAWithdrawalDoesNotReviveTheHold(t *testing.T) {
+	g, outsider := newGridWithFewHolders(t)
+	stale := g.groups[0][3]
+	g.writeRegister(0, 80_000)
+	g.runSlots(12)
+	g.setCutOff(true, stale)
+	g.writeRegister(0, 0)
+	g.runSlots(20)
+	g.setCutOff(true, g.groups[0][:3]...)
+	g.restartController(stale)
+	g.setCutOff(false, stale)
+	g.requireOutput(20, 0)
+	g.requireOutputAfterEmergency(outsider, 0)
+}
+
+func TestLoweredUnstoredWriteOfAnUnverifiedSitePreventsNoFall(t *testing.T) {
+	g, outsider := newGridInEmergency(t)
+	g.setCutOff(true, g.groups[0][2:]...)
+	g.runSlots(4)
+	g.restartController(0)
+	g.runSlots(12)
+	for _, kilowatts := range []uint32{80_000, 0} {
+		g.writeRegister(0, kilowatts)
+		g.runSlots(8)
+	}
+	g.setCutOff(true, 0)
+	g.setCutOff(false, g.groups[0][2:]...)
+	g.runSlots(12)
+	g.requireOutputAfterEmergency(outsider, 0)
+}
+
+func TestOfflineRiseOfTheConfirmationCountAddsNoHolder(t *testing.T) {
+	cluster := model.NewCluster(8, 1, 1)
+	var idle model.Value
+	idle.Proposal, idle.Output = shedding.Decide(&cluster, 1001, shedding.Base{}, shedding.Offer{}, &shedding.Evidence{})
+	cluster.Policy.ConfirmationCount = 2
+	idle.Proposal, idle.Output = shedding.Decide(&cluster, 1002, shedding.Base{Slot: 1001, Value: idle, ConfirmationCount: 1}, shedding.Offer{}, &shedding.Evidence{})
+	state := shedding.DecodeState(1002, idle)
+	testutil.RequireEqual(t, "site 0 may have a hold", state.MayHaveHold(&cluster, 0), false)
+}

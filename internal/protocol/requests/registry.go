@@ -161,6 +161,9 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 	return submission
 }
 
+// publicationTag is that of a tombstone which stands for the version that an unverified record cannot have. See shedding.Holders.IsRecordStale.
+var publicationTag = shedding.ComputeSourceTag(model.Source{Interface: model.InterfaceLab, Name: "publication"})
+
 // publishRecord makes the standing requests of slot the site's record. A new version would end the requests that an old or empty disk
 // lacks. So until the record is verified, the writes are added to it one by one, which fails if it has a later version or no room.
 func (r *Registry) publishRecord(slot model.Slot) (reflectsWrites bool) {
@@ -169,6 +172,10 @@ func (r *Registry) publishRecord(slot model.Slot) (reflectsWrites bool) {
 	if !own.isVerified || r.observed.GetSlot() == 0 {
 		changes := r.sources.listChanges(own.record.Requests, slot, &r.observed)
 		r.Replicas.storeRecord(own, own.record.Merge(shedding.Record{Requests: changes, RewoundSlots: own.record.RewoundSlots}))
+		if r.hasUnpublishedWrite() {
+			marker := shedding.Request{Site: own.site, Source: publicationTag, First: slot, Last: slot}
+			r.Replicas.storeRecord(own, own.record.Merge(shedding.Record{Requests: []shedding.Request{marker}, RewoundSlots: own.record.RewoundSlots}))
+		}
 		return !slices.ContainsFunc(changes, func(change shedding.Request) bool { return !slices.Contains(own.record.Requests, change) })
 	}
 	next := shedding.NewRecord(own.record.GetNextVersion(slot), r.sources.listStanding(own.record.Requests, slot, &r.observed))

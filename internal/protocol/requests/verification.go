@@ -72,6 +72,12 @@ func (r *Replicas) isAwaitingAnswer(held *recordCopy) bool {
 // isUnused reports whether the copy looks like one of a first start: no answer shows that the site has ever published a record, and a state has shown no hold.
 func (c *recordCopy) isUnused() bool { return c.record.Version == 0 && c.lacksNoHold }
 
+// isKnownEnded reports whether request is a hold that a replica has only from old disks, although a state has since shown that its site has none.
+func (c *recordCopy) isKnownEnded(request shedding.Request) bool {
+	site := c.findMember(c.site)
+	return !c.isVerified && c.lacksNoHold && site != nil && !site.hasSentRecord && request.Kilowatts > 0 && request.First < c.heldSince
+}
+
 // hasEnoughAnswers reports whether the copies that were merged into held include one with every confirmed write.
 func (c *recordCopy) hasEnoughAnswers() bool {
 	if c.isFormer() {

@@ -23,7 +23,7 @@ type Base struct {
 // which is always present. It is deterministic. base.Slot must be less than slot.
 func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evidence *Evidence) (model.Proposal, model.OutputState) {
 	s, confirmationCount := DecodeState(base.Slot, base.Value), cluster.GetConfirmationCount()
-	if !base.Value.Output.Present || s.hasImpliedHolders(confirmationCount) {
+	if !base.Value.Output.Present || s.hasImpliedHolders(cmp.Or(base.ConfirmationCount, confirmationCount)) {
 		s.holders = Holders{}
 	}
 	// See recoverFloor.
@@ -68,6 +68,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	}
 	s.updateHolders(&offer, evidence)
 	s.registerDisplacedRequests(named, base.Progress.ActionDelay)
+	s.updateExemptSites(&previousHolders, evidence)
 	s.waiveOmittedSites(&previousHolders, slices.Concat(confirming, offer.overdue, evidence.Census.requests), evidence.Absent)
 	// The next configuration can have a higher confirmation count.
 	if !base.Value.Epoch.Stage.IsPending() {

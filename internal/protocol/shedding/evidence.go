@@ -42,6 +42,9 @@ type Evidence struct {
 	TimingOut []model.NodeID
 	// Absent holds the ascending sites of whose groups the newest roster lists no read quorum. It needs no certificate.
 	Absent []model.NodeID
+	// Unlisted holds the sites that this roster does not list, if HasRoster is set. LackingReplica holds those of them with a read quorum, but an unlisted replica.
+	Unlisted, LackingReplica []model.NodeID
+	HasRoster                bool
 }
 
 func (e *Evidence) isUsableIn(slot model.Slot) bool {

@@ -12,6 +12,8 @@ const (
 	maxHolders = 16
 	// maxUnstoredWrites bounds Holders.unstored. With 30 of 1,000 controllers down, 2.5 sites are expected to lack a write quorum.
 	maxUnstoredWrites = 8
+	// maxExemptSites bounds State.exemptSites. With 80 of 1,000 controllers unlisted, 16 of them are expected to lack one replica.
+	maxExemptSites = 32
 )
 
 // UnstoredWrite identifies the newest hold of a site, which can lack a write quorum. Two replicas may then both have missed it.
@@ -63,8 +65,8 @@ func (h *Holders) containsSite(site model.NodeID) bool {
 	return h.omitsSites || slices.Contains(h.sites, site)
 }
 
-// listsSite reports whether site has an entry of its own.
-func (h *Holders) listsSite(site model.NodeID) bool {
+// ListsSite reports whether site has an entry of its own.
+func (h *Holders) ListsSite(site model.NodeID) bool {
 	_, hasWrite := h.FindUnstoredWrite(site)
 	return hasWrite || slices.Contains(h.sites, site)
 }
@@ -81,6 +83,8 @@ func (h *Holders) FindUnstoredWrite(site model.NodeID) (write UnstoredWrite, isL
 func (h *Holders) IsRecordStale(site model.NodeID, record Record) bool {
 	write, isListed := h.FindUnstoredWrite(site)
 	return isListed && record.Version < write.First &&
+		// No decision names a tombstone, so it has come with all that the site had written by then.
+		!slices.ContainsFunc(record.Requests, func(r Request) bool { return !r.IsStanding() && r.First >= write.First }) &&
 		(write.HasOtherHold || !slices.ContainsFunc(record.Requests, func(r Request) bool { return r.First == write.First && r.Kilowatts > 0 }))
 }
 

@@ -100,10 +100,29 @@ func (s *State) expireHolders(evidence *Evidence) {
 	}
 }
 
+// MayHaveOmittedWrite reports whether site can have an unstored write that the state does not list.
+func (s *State) MayHaveOmittedWrite(site model.NodeID) bool {
+	return s.holders.omitsUnstored && !slices.Contains(s.exemptSites, site)
+}
+
+// updateExemptSites lets two replicas go on stating a site that cannot have made any of the omitted writes.
+func (s *State) updateExemptSites(previous *Holders, evidence *Evidence) {
+	sites := s.exemptSites
+	if !previous.omitsUnstored {
+		sites = evidence.LackingReplica[:min(len(evidence.LackingReplica), maxExemptSites)]
+	}
+	s.exemptSites = nil
+	for _, site := range sites {
+		if _, hasWrite := previous.FindUnstoredWrite(site); s.holders.omitsUnstored && !hasWrite && (!evidence.HasRoster || slices.Contains(evidence.Unlisted, site)) {
+			s.exemptSites = append(s.exemptSites, site)
+		}
+	}
+}
+
 // waiveOmittedSites keeps a fall from waiting for the groups that are absent when the holders exceed their bound, unless they can have a hold.
 func (s *State) waiveOmittedSites(previous *Holders, requests ranking, absent []model.NodeID) {
 	if s.holders.omitsSites && !previous.omitsSites {
-		s.waiveSites(s.waived, slices.DeleteFunc(slices.Clone(absent), func(site model.NodeID) bool { return previous.listsSite(site) || requests.containsSite(site) }))
+		s.waiveSites(s.waived, slices.DeleteFunc(slices.Clone(absent), func(site model.NodeID) bool { return previous.ListsSite(site) || requests.containsSite(site) }))
 	}
-	s.waived = slices.DeleteFunc(s.waived, s.holders.listsSite)
+	s.waived = slices.DeleteFunc(s.waived, s.holders.ListsSite)
 }

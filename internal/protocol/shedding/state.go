@@ -82,6 +82,8 @@ type State struct {
 	// blocked and unblocked are ascending by site, and disjoint.
 	blocked   []model.NodeID
 	unblocked []unblock
+	// exemptSites holds the ascending sites that have been unlisted since before the unstored writes were omitted, and had none then.
+	exemptSites []model.NodeID
 	// rewoundSlots is by how much all rewinds together have moved the state back.
 	rewoundSlots model.Slot
 	// lastCommand is zero once every older command has expired.

@@ -11,6 +11,7 @@ import (
 // OutputState.Encoded is empty if the output is the last setpoint and nothing else is set. Otherwise it is
 // a varint of flags, followed by the section of each set flag, in this order, with the fields of fields.go.
 // The flags of a floor that the slot's setpoint confirms take one byte, and have no section. Any bytes after the sections are the holders of holders.go.
+// If those omit the unstored writes, the count and the deltas of the exempt sites follow.
 const (
 	// formatMarker is a combination of bits that no state of legacy_state.go has.
 	formatMarker = 3
@@ -86,7 +87,7 @@ const (
 // holdersExpiringMarker follows the holders if State.areHoldersExpiring is set.
 const holdersExpiringMarker = "\x01"
 
-// encode returns the state. Beside a long block list, it omits holders, unreplicated requests, waivers and unstored writes, and then shrinks the inherited holds, until the encoding fits.
+// encode returns the state. Beside a long block list, it omits holders, exempt sites, unreplicated requests, waivers and unstored writes, and then shrinks the inherited holds, until the encoding fits.
 // Then it takes the whole output for applied, and none of it for requested. Both only delay a change.
 func (s *State) encode() model.OutputState {
 	var storage [model.MaxOutputStateBytes]byte
@@ -94,6 +95,8 @@ func (s *State) encode() model.OutputState {
 	for ; len(encoded) > model.MaxOutputStateBytes; encoded = s.appendSections(storage[:0]) {
 		if !s.holders.omitsSites || s.areHoldersExpiring {
 			s.registerHolders(Holders{omitsSites: true})
+		} else if len(s.exemptSites) > 0 {
+			s.exemptSites = nil
 		} else if count := len(s.unreplicated); count > 0 {
 			s.unreplicated = s.unreplicated[:count-1]
 		} else if count := len(s.waived); count > 0 {
@@ -171,6 +174,9 @@ func (s *State) appendSections(buffer []byte) []byte {
 	if buffer = s.appendInherited(buffer); s.hasHolderSection() {
 		buffer = appendHolders(buffer, s.slot, &s.holders)
 	}
+	if s.holders.omitsUnstored {
+		buffer = appendSiteDeltas(appendVarint(buffer, len(s.exemptSites)), s.exemptSites)
+	}
 	if s.areHoldersExpiring {
 		buffer = append(buffer, holdersExpiringMarker...)
 	}
@@ -216,7 +222,9 @@ func DecodeState(slot model.Slot, value model.Value) State {
 			s.inherited = reader.readHoldTable(reader.readAge(maxAge), false)
 		}
 		if len(reader.buffer) > 0 {
-			s.holders = reader.readHolders()
+			if s.holders = reader.readHolders(); s.holders.omitsUnstored {
+				s.exemptSites = reader.readSiteDeltas(int(reader.readVarint(maxExemptSites)))
+			}
 			reader.buffer, s.areHoldersExpiring = bytes.CutPrefix(reader.buffer, []byte(holdersExpiringMarker))
 		}
 	} else {

@@ -1,0 +1,9 @@
+# N116: a healed partition prevented every fall
+
+- **Found by** a model tester of the holds, on real processes. The [holders](holders.md) had caused it.
+- **Symptom:** two members of a group without any request were dead. A partition of 4 s left over 8 writes unstored. After it had healed, no load was restored until a `release`.
+- **Cause:** while writes are omitted, an absent holder needs all its replicas. The dead sites could never have that, so the omission never ended.
+- **Fix:** the state keeps up to 32 sites that were unlisted, lacked a replica and had no unstored write when the list overflowed. Two replicas state such a site until a roster lists it again.
+- **Not chosen:** waiving them, which would disregard their confirmed holds too. Letting each replica remember it, which a restart or the partition itself would erase.
+- **Tests:** `TestSiteThatWasUnlistedBeforeWritesWereOmittedNeedsOnlyTwoReplicas`; repro/requests/omitted_writes_prevent_fall.py. No Spin model has this rule; it concerns only unconfirmed writes.
+- **Cost:** about one byte per site while writes are omitted. If such a site registers a write and fails again before it is listed, that unconfirmed hold can be lost.

@@ -1,0 +1,29 @@
+#!/usr/bin/python3
+# Expected failure: N120
+# Upgrades from: bdbd3e2
+"""Usage: BINARY BDBD3E2 [--control]. One controller is down during an upgrade at 0 kW. Afterwards a site of its group has a confirmed hold and
+withdraws it, while another site sheds load. All controllers lose power, and all but that site start, with their disks.
+Expected (docs/policy.md#holds: a wait "lasts until three of them run with their disks"): the output follows the other site to 0 kW.
+--control runs BINARY from the start."""
+from harness import *
+
+cluster = Cluster(12, 2, binary=None if IS_CONTROL else sys.argv[2])
+group = min(compute_replica_groups(cluster.ids).values(), key=lambda group: len(set(group[:2]) & set(cluster.committee)))
+site, replica, other_site = group[0], group[1], cluster.list_others(group)[0]
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+time.sleep(4)
+cluster.kill_nodes(cluster.ids, signal.SIGTERM)
+cluster.binary = os.path.abspath(sys.argv[1])
+cluster.start_nodes(cluster.list_others([replica]))
+cluster.wait_for_output(0)
+time.sleep(4)
+wait_until(lambda: cluster.put_proposal(other_site, 50000)[0] == cluster.put_proposal(site, 30000)[0] == 200)
+wait_until(lambda: cluster.send_request(site, 'DELETE', '/v1/proposal')[0] == 200)
+cluster.kill_nodes(list(cluster.processes))
+cluster.start_nodes(cluster.list_others([site]))
+cluster.wait_for_output(50000)
+wait_until(lambda: cluster.put_proposal(other_site, 0)[0] == 200)
+time.sleep(12)
+summary = cluster.get_summary(other_site)
+report_result(summary['output_kw'] != 0, f'expected output_kw=0, got {summary}')
