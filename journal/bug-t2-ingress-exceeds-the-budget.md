@@ -6,7 +6,9 @@
 - **Fix:** under tight budgets, the first pull allows for `CollectLimit`. The fixes of [T1](bug-t1-slots-exceed-the-round-bound.md) remove third rounds that had no fault either.
 - **Result:** of 300 new fault-free runs with 4 to 40 controllers and mostly budgets of 32 or 48, 10 exceeded a budget before and 2 after.
   The network "a gather fills the budget" failed in 1 of 80 seeds before and in none after, which is too few to show a gain.
-- **Test:** `TestPullOnATightBudgetAllowsForTheLongestCollection`.
+- **Second cause:** after such a late proposal, the acceptors that it had not addressed promised round 2 just before the decision. Under tight budgets they now wait until that is overdue.
+  Run 5005825 then failed in 1 of 24 seeds instead of 6, and T1's 500 crash runs in 23 instead of 24.
+- **Tests:** `TestPullOnATightBudgetAllowsForTheLongestCollection`, and the scenario `reports-after-a-long-collection`.
 - **Cost:** with budgets below 64, a lost decision is repaired later by `CollectLimit` minus `Collect`.
 
 | Tried without gain | Failed runs of 300 |
@@ -17,5 +19,4 @@
 ## What remains
 
 - A head can get more offers than `getHeadLoad` allows for: `offers-exceed-a-heads-budget` in testdata/known.
-- After a proposal at `CollectLimit`, a head gets five more reports just before the decision. They are probably promises of acceptors that were not addressed: run 5005825 with seed 5005827.
 - Where every slot gathers, the roles of three slots can overlap on one link. Fetches of history after a restart add to that.

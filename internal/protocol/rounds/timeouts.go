@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
@@ -103,11 +104,21 @@ func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round 
 		}
 		return 1, dueAt
 	case a.expectsPreparedBallot(slot):
-		// A proposal at CollectLimit takes the rest of the window, and the clocks of both ends can be off.
-		return 2, a.getFirstTimeout(slot, a.decisions.Load(slot-1).Record.DecidedAt) + 2*timeconst.SkewAllowance
+		return 2, a.getPreparedBallotEnd(slot)
 	default:
 		return 1, 0
 	}
+}
+
+// getPreparedBallotEnd returns when an acceptor without a vote stops waiting for the prepared ballot.
+func (a *Acceptor) getPreparedBallotEnd(slot model.Slot) time.Duration {
+	timing, end := a.schedule.GetTiming(), a.getFirstTimeout(slot, a.decisions.Load(slot-1).Record.DecidedAt)
+	// A tight budget has room only for the addressees' reports, so the others wait until the decision is overdue.
+	if timing.Core.HasTightBudget() && !slices.Contains(a.schedule.GetRoles(slot).ListAddressees(false), a.ctx.ID) {
+		end = max(end, slot.GetStart()+timing.CollectLimit+timing.VoteTime+timing.Spread)
+	}
+	// A proposal at CollectLimit takes the rest of the window, and the clocks of both ends can be off.
+	return end + 2*timeconst.SkewAllowance
 }
 
 // expectsPreparedBallot reports whether the previous decision allows that ballot. A roster that this acceptor

@@ -1,11 +1,11 @@
-# T2: expected at most the budget of 32
+# Round 1 waited for offers, and pulls and the promises of unaddressed acceptors exceeded a budget of 32.
 name: campaign-5005825
 controllers: 25
 max_faults: 1
 zones: 6
 depth: 2
 slots: 520
-seed: 5005827
+seed: 5005825
 link: {rate_kbit_s: 1000, delay_ms: 5, jitter_ms: 2, loss_percent: 0.1, duplicate_percent: 2, budget_per_slot: 128}
 proposals: {pattern: standing, min_kw: 0, max_kw: 1000000, hold_until_lowered: true, active_slots: 15, gap_slots: 39}
 faults:
