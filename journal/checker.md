@@ -76,7 +76,7 @@ report only embeds its data. The first latency chart scaled to the slowest slot,
 
 A slot is **undisturbed** if, from the slot before it until its last decision, no datagram was lost, no host ran more
 than 5 ms late, no link is slower than configured, no fault other than a crash was active or ended in the last 2 s, and
-at most t controllers are down. Within 10 s of the start or end of any fault, no datagram may have spent over 150 ms in one link's queue either.
+at most t controllers are down. A queue that the controllers have filled excuses nothing.
 A restarted controller counts as down for 1 s and for L+1 slots after its first lease. If the acceptors that are up are a bare majority, each that has
 restarted must also have decided an output since. f counts the
 crashes before the last decision, and the controllers that were down at the slot's start and are listed in the roster
@@ -84,4 +84,4 @@ that chose its coordinators: that of the newest slot decided by then. A restarte
 decision counts too. With 0.1% loss and 1,000 controllers almost no slot is undisturbed, so test this promise without loss.
 The bound is the same at every size, including the small clusters for which [guarantees.md](../docs/guarantees.md) promises less.
 
-Each reported total, also one that is improved later, equals the link records of all controllers but its uncounted, and matches their decisions' rounds. No controller sends more than its declared budget. Slots without faults, with at most 2% loss and 25 ms of host delay, take at most 7n + 4p + b datagrams on average (over 20 slots or more) and 20n + 8p + b each; p is 3(2t+3), and b the smaller of 8n and the largest budget. If nothing was lost or late either, a slot takes at most 10n + 8p + b, and no controller is sent more than its budget. These two limits double while the backlog of a start, fault or loss is worked off: until three slots in a row are decided at most half a slot later than the fastest of the next 40. Other overloads show in `over_budget_slots`.
+Each reported total, also one that is improved later, equals the link records of all controllers but its uncounted, and matches their decisions' rounds. No controller sends more than its declared budget. Slots without faults, with at most 2% loss and 25 ms of host delay, take at most 7n + 4p + b datagrams on average (over 20 slots or more) and 20n + 8p + b each; p is 3(2t+3), and b the smaller of 8n and the largest budget. If nothing was lost or late either, a slot takes at most 10n + 8p + b, and no controller is sent more than its budget. Other overloads show in `over_budget_slots`.

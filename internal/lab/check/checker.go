@@ -43,15 +43,10 @@ type Checker struct {
 	newestAppliedSlot, newestMarkedSlot model.Slot
 	// actionDelay is that of the last slot that was applied for the first time.
 	actionDelay model.Slot
-	// lastFaultSlot is the newest slot in which a fault started or ended, or 0.
-	lastFaultSlot model.Slot
 	// unappliedRun is the number of consecutive slots without a fault that nobody applied, up to the last closed one.
 	unappliedRun int
 	// faultFreeDatagrams is the traffic of the slots that Coverage.LinearCostSlots counts, and meanCostAllowance the sum of their mean limits.
 	faultFreeDatagrams, meanCostAllowance uint64
-	// These are the state of checkSlotCost.
-	onScheduleSlots int
-	mayHaveBacklog  bool
 
 	result          Result
 	listedByPromise [PromiseCost + 1]int

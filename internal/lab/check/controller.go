@@ -75,9 +75,7 @@ func (c *Checker) updateController(record *history.Record) {
 func (c *Checker) startProcess(record *history.Record) {
 	controller := &c.controllers[record.Controller]
 	controller.faults.ApplyRecord(record)
-	if controller.restartState = newRestartState(controller.startedAt != 0); controller.isCatchingUp {
-		c.lastFaultSlot = c.presentSlot
-	}
+	controller.restartState = newRestartState(controller.startedAt != 0)
 	controller.isRunning, controller.startedAt, controller.lastEventAt = true, record.At, record.At
 	controller.sentDatagrams, controller.appliedSlot = 0, 0
 	c.getOrCreateSlot(c.presentSlot).cost.missing.Set(uint(record.Controller))
@@ -113,8 +111,6 @@ func getSettlingEnd(previousEnd, now time.Duration, isActive bool) time.Duration
 func (c *Checker) updateDisturbance(record *history.Record) {
 	controller := &c.controllers[record.Controller]
 	controller.faults.ApplyRecord(record)
-	c.lastFaultSlot = c.presentSlot
-	c.getOrCreateSlot(c.presentSlot).rounds.followsFault = true
 	controller.disturbedUntil = getSettlingEnd(controller.disturbedUntil, record.At, controller.faults.HasAny(history.FaultPause, history.FaultLink))
 	if record.Fault == history.FaultClock {
 		c.updateClock(record)

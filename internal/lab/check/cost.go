@@ -14,13 +14,11 @@ type costState struct {
 	// These are sums and maximums of the link records.
 	sent                           SentTraffic
 	lostDatagrams, excessDatagrams uint64
-	hostDelay, queueDelay          time.Duration
+	hostDelay                      time.Duration
 	// overloadedReceiver is the controller that was sent the highest multiple of its budget, overloadRatio: overloadedIngress datagrams.
 	overloadRatio      float64
 	overloadedIngress  uint32
 	overloadedReceiver model.NodeID
-	// firstLatency caches slotState.getFirstLatency.
-	firstLatency time.Duration
 	// missing holds the controllers that ran in the slot and have no link record of it.
 	missing *bitset.BitSet
 
@@ -77,7 +75,7 @@ func (c *Checker) addTraffic(record *history.Record) {
 	cost.sent.AddRecord(record)
 	cost.lostDatagrams += uint64(traffic.LostDatagrams)
 	cost.excessDatagrams += uint64(max(traffic.IngressDatagrams, budget) - budget)
-	cost.hostDelay, cost.queueDelay = max(cost.hostDelay, traffic.HostDelay), max(cost.queueDelay, traffic.QueueDelay)
+	cost.hostDelay = max(cost.hostDelay, traffic.HostDelay)
 	if ratio := float64(traffic.IngressDatagrams) / float64(budget); ratio > max(1, cost.overloadRatio) {
 		cost.overloadRatio, cost.overloadedIngress, cost.overloadedReceiver = ratio, traffic.IngressDatagrams, record.Controller
 	}

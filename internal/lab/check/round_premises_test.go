@@ -10,7 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// lateIndex is a measured slot that leaves room for maxBacklogSlots before it.
+// lateIndex is a measured slot that leaves room for a restart and its recovery before it.
 const lateIndex = 60
 
 func newLongRun(controllerCount int) *run {
@@ -27,26 +27,12 @@ func restartController(r *run, id model.NodeID, slotIndex int) {
 	r.AddFault(history.FaultKill, id, getTime(slotIndex, ms), getTime(slotIndex, 2*ms))
 }
 
-func TestQueueExcusesRoundsOnlyShortlyAfterAFault(t *testing.T) {
-	const noFault = -1
-	for _, test := range []struct {
-		faultIndex  int
-		queueDelay  time.Duration
-		isViolation bool
-	}{
-		{lateIndex - maxBacklogSlots, maxQueueDelay + ms, false},
-		{lateIndex - maxBacklogSlots, maxQueueDelay, true},
-		{lateIndex - maxBacklogSlots - 1, time.Second, true},
-		{noFault, time.Second, true},
-	} {
-		r := newLongRun(controllerCount)
-		if test.faultIndex != noFault {
-			restartController(r, 0, test.faultIndex)
-		}
-		editTraffic(lateIndex, func(traffic *history.Traffic) { traffic.QueueDelay = test.queueDelay })(r)
-		if isViolation := exceedsRoundBound(r, 3); isViolation != test.isViolation {
-			t.Errorf("%+v: isViolation=%t", test, isViolation)
-		}
+func TestQueueAfterAFaultExcusesNoRound(t *testing.T) {
+	r := newLongRun(controllerCount)
+	restartController(r, 0, lateIndex-20)
+	editTraffic(lateIndex, func(traffic *history.Traffic) { traffic.QueueDelay = time.Second })(r)
+	if !exceedsRoundBound(r, 3) {
+		t.Error("round=3 is accepted, expected a violation")
 	}
 }
 

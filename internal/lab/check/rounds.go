@@ -14,8 +14,6 @@ const (
 	MinFaultsForRoundCap = 3
 	// maxHostDelay is the longest delay by a real host at which datagrams count as on time.
 	maxHostDelay = 5 * time.Millisecond
-	// maxQueueDelay is the longest time in one queue at which a datagram counts as on time after a fault. Without a fault, no queue excuses a round.
-	maxQueueDelay = model.DecisionDeadline
 	// slotsPerRound is an upper bound on the length of a round. It determines when a slot counts as undecided.
 	slotsPerRound = 2
 	// maxRosterAge is the age in slots beyond which a roster no longer chooses coordinators.
@@ -37,8 +35,6 @@ type roundState struct {
 	// catchingUp holds the controllers with restartState.isCatchingUp at the slot's start.
 	catchingUp *bitset.BitSet
 	maxRound   uint8
-	// followsFault is set within maxBacklogSlots after a fault has started or ended.
-	followsFault bool
 	// followsLateDatagram is set if a datagram of the previous slot was lost or
 	// late. Round 1 depends on that slot's decision and reports.
 	followsLateDatagram bool
@@ -99,7 +95,7 @@ func (c *Checker) hasDecided(id model.NodeID, slot model.Slot) bool {
 }
 
 func (s *slotState) hasLateDatagram() bool {
-	return s.hasDisturbance || s.cost.lostDatagrams > 0 || s.cost.hostDelay > maxHostDelay || s.rounds.followsFault && s.cost.queueDelay > maxQueueDelay
+	return s.hasDisturbance || s.cost.lostDatagrams > 0 || s.cost.hostDelay > maxHostDelay
 }
 
 func (c *Checker) getRoundBound(slot model.Slot, crashCount int) int {

@@ -95,7 +95,6 @@ func (c *Checker) startSlot(state *slotState) {
 		state.hasDisturbance = state.hasDisturbance || start < controller.disturbedUntil
 		state.hasClockFault = state.hasClockFault || start < controller.clock.faultUntil
 	}
-	state.rounds.followsFault = state.slot <= c.lastFaultSlot+maxBacklogSlots
 	c.findListedAtStart(state)
 }
 
@@ -107,7 +106,7 @@ func (c *Checker) closeSlots(last model.Slot) {
 			continue
 		}
 		c.checkRoundBound(state)
-		c.checkSlotCost(state)
+		c.checkFaultFreeCost(state)
 		c.checkCounts(state)
 		c.checkOutputBounds(state)
 		c.checkSlotEpoch(slot)

@@ -7,7 +7,6 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -69,27 +68,12 @@ func (s *simulation) isRecovered(settleSlots int) bool {
 	return gap == "" && s.service.hasPassed
 }
 
-// mayStayPending reports whether none of the running members stores slot, and they include too few acceptors to recover it.
-func (s *simulation) mayStayPending(slot model.Slot, members []model.NodeID) bool {
-	for _, id := range members {
-		if running := s.controllers[id].process; running != nil {
-			if _, isStored := running.writer.store.GetDecision(slot); isStored {
-				return false
-			}
-		}
-	}
-	cluster := s.getFinalCluster()
-	acceptors := slices.DeleteFunc(slices.Clone(membership.GetCommittee(cluster)), s.schedule.IsKilledPermanently)
-	return len(acceptors) <= len(membership.GetCommittee(cluster))/2+cluster.MaxFaults
-}
-
 // findRecoveryGap describes the first missing mark or decision, or returns "".
 func (s *simulation) findRecoveryGap() string {
 	firstIndex, members := s.getFirstRecoveryIndex(), s.listAuditedMembers()
 	for index := s.getOldestAuditedIndex(); index < s.scenario.Slots; index++ {
 		slot := s.firstSlot + model.Slot(index)
 		expected, isReported := s.recovery.reported[slot]
-		isReported = isReported && !s.mayStayPending(slot, members)
 		for _, id := range members {
 			running := s.controllers[id].process
 			if running == nil {

@@ -1,0 +1,44 @@
+package acceptance_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// hasCompleteCounts reports whether any controller has reported complete counts of the slot slotIndex.
+func (r *runResult) hasCompleteCounts(slotIndex model.Slot) bool {
+	return slices.ContainsFunc(r.events, func(traced sim.TracedEvent) bool {
+		return traced.Event.Kind == model.EventCounts && traced.Event.Slot == r.FirstSlot+slotIndex && traced.Event.Counts.Complete
+	})
+}
+
+func TestKnownIssueLateSlotLacksCompleteCounts(t *testing.T) {
+	t.Parallel()
+	result := runSimulationWithEvents(t, parseScenario(t, smallCluster+withoutLoss+
+		"slots: 40\nfaults: [{at_slot: 8, action: isolate, target: {all: true}, duration_ms: 2000}]"), sim.Options{})
+	result.checkNoOpenSlot()
+	testutil.RequireEqual(t, "slot 30 has complete counts", result.hasCompleteCounts(30), true)
+	testutil.ExpectFailure(t, "T5", "slot 9 has complete counts", result.hasCompleteCounts(9), false, true)
+}
+
+func TestKnownIssueCorrectedClockStaysUncounted(t *testing.T) {
+	t.Parallel()
+	result := runSimulationWithEvents(t, parseScenario(t, smallCluster+withoutLoss+`slots: 170
+faults:
+  - {at_slot: 4, action: kill, target: {ids: [1]}, duration_ms: 1000}
+  - {at_slot: 5, action: clock_step, target: {ids: [1]}, step_ms: 60000, duration_ms: 2000}`), sim.Options{})
+	testutil.RequireEqual(t, "slot 160 has complete counts", result.hasCompleteCounts(160), true)
+	testutil.ExpectFailure(t, "T5", "slot 80 has complete counts", result.hasCompleteCounts(80), false, true)
+}
+
+func TestKnownIssueDeepMarksWaitUntilTheCrashesEnd(t *testing.T) {
+	t.Parallel()
+	const markLimitMs = 4000
+	result := runSimulation(t, loadScenario(t, "recovery/crash-every-slot"), sim.Options{})
+	isLate := slices.ContainsFunc(result.slots, func(slot slotRow) bool { return slot.KnownDepth < 2 || slot.KnownMs[1] > markLimitMs })
+	testutil.ExpectFailure(t, "T5", "depth 2 is late", isLate, true, false)
+}
