@@ -111,6 +111,8 @@ type Model struct {
 	commands                         commandLog
 	// recent holds the last recentSlotCount slots, oldest first.
 	recent []slotSummary
+	// lastActionDelay is that of the newest applied slot, or 0.
+	lastActionDelay int
 	// markedRun is the number of consecutive slots, up to the newest, that have an output and a timely mark.
 	// completeRun is the number of those in which also a running controller could state the requests of each site.
 	// verifiableRun also counts those in which a restarted site has yet to verify its record, and can.
@@ -145,6 +147,7 @@ func (m *Model) Advance(seen *Observation) Expectation {
 	m.restoration.applied.slot = cmp.Or(m.restoration.applied.slot, seen.Slot-1)
 	present := m.requests.getLevels(seen)
 	m.recent = append(m.recent[max(0, len(m.recent)+1-recentSlotCount):], slotSummary{levels: present, actionDelay: min(seen.ActionDelay, maxActionDelay)})
+	m.lastActionDelay = cmp.Or(m.recent[len(m.recent)-1].actionDelay, m.lastActionDelay)
 	m.markedRun = extendRun(m.markedRun, isMarked && !m.commands.isPending(seen.Slot))
 	isComplete, isVerifiable := m.requests.canStateAllSites(seen)
 	m.completeRun, m.verifiableRun = extendRun(m.completeRun, m.markedRun > 0 && isComplete), extendRun(m.verifiableRun, m.markedRun > 0 && isVerifiable)
@@ -186,9 +189,9 @@ func extendRun(length int, isExtended bool) int {
 // action delay L, two rounds of acknowledgements take 2L+2 slots. The rest allows for one more round, after a lost certificate.
 func (m *Model) getResponseSlots() int { return 3*m.getActionDelay() + 6 }
 
-// getActionDelay returns the longest of the recent slots.
+// getActionDelay returns the longest of the recent slots and the newest applied one.
 func (m *Model) getActionDelay() int {
-	delay := 1
+	delay := max(1, m.lastActionDelay)
 	for index := max(0, len(m.recent)-maxResponseSlots); index < len(m.recent); index++ {
 		delay = max(delay, m.recent[index].actionDelay)
 	}
