@@ -84,4 +84,4 @@ that chose its coordinators: that of the newest slot decided by then. A restarte
 decision counts too. With 0.1% loss and 1,000 controllers almost no slot is undisturbed, so test this promise without loss.
 The bound is the same at every size, including the small clusters for which [guarantees.md](../docs/guarantees.md) promises less.
 
-Each reported total, also one that is improved later, equals the link records of all controllers but its uncounted, and matches their decisions' rounds. No controller sends more than its declared budget. Slots without faults, with at most 2% loss and 25 ms of host delay, take at most 7n + 4p + b datagrams on average (over 20 slots or more) and 20n + 8p + b each; p is 3(2t+3), and b the smaller of 8n and the largest budget. If nothing was lost or late either, a slot takes at most 10n + 8p + b, and no controller is sent more than its budget. Other overloads show in `over_budget_slots`.
+Each reported total, also one that is improved later, equals the link records of all controllers but its uncounted, and matches their decisions' rounds. No controller sends more than its declared budget. Slots without faults, with at most 2% loss and 25 ms of host delay, take at most 7n + 4p + b datagrams on average (over 20 slots or more) and 20n + 8p + b each; p is 3(2t+3), and b the smaller of 8n and the largest budget. If nothing was lost or late either, a slot takes at most 10n + 8p + b, and no controller is sent more than its budget. That budget doubles while the backlog of a start, fault or loss is worked off: until three slots in a row are decided at most half a slot later than the fastest of the next 40. Other overloads show in `over_budget_slots`.

@@ -1,8 +1,7 @@
 package acceptance_test
 
 import (
-	"fmt"
-	"strings"
+	"slices"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
@@ -10,9 +9,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
+// The checker allows twice the budget during a backlog. This test allows no excess from 2 s after the repair.
 func TestKnownIssueBacklogExceedsTheIngressBudget(t *testing.T) {
 	t.Parallel()
-	const seedCount = 12
+	const seedCount, settledSlot = 12, 66
 	source := parseScenario(t, `controllers: 7
 max_faults: 3
 slots: 100
@@ -21,9 +21,10 @@ faults: [{at_slot: 49, action: isolate, target: {all: true}, duration_ms: 2000}]
 	testutil.RequireNoError(t, overlay.CheckCapacity(new(source.GetCluster())))
 	exceedsBudget := false
 	for source.Seed = 1; source.Seed <= seedCount && !exceedsBudget; source.Seed++ {
-		summary, err := sim.Run(t.Context(), source, sim.Options{})
+		options := sim.Options{OutputDirectory: t.TempDir()}
+		_, err := sim.Run(t.Context(), source, options)
 		testutil.RequireNoError(t, err)
-		exceedsBudget = strings.Contains(fmt.Sprint(summary.Violations), "expected at most the budget")
+		exceedsBudget = slices.ContainsFunc(readSlots(t, options.OutputDirectory, source.Depth)[settledSlot:], func(slot slotRow) bool { return slot.IsOverBudget })
 	}
 	testutil.ExpectFailure(t, "T4", "exceeds the budget", exceedsBudget, true, false)
 }

@@ -47,6 +47,9 @@ type Checker struct {
 	unappliedRun int
 	// faultFreeDatagrams is the traffic of the slots that Coverage.LinearCostSlots counts, and meanCostAllowance the sum of their mean limits.
 	faultFreeDatagrams, meanCostAllowance uint64
+	// These are the state of checkSlotCost.
+	onScheduleSlots int
+	mayHaveBacklog  bool
 
 	result          Result
 	listedByPromise [PromiseCost + 1]int

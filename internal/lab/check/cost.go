@@ -19,6 +19,8 @@ type costState struct {
 	overloadRatio      float64
 	overloadedIngress  uint32
 	overloadedReceiver model.NodeID
+	// firstLatency caches slotState.getFirstLatency.
+	firstLatency time.Duration
 	// missing holds the controllers that ran in the slot and have no link record of it.
 	missing *bitset.BitSet
 

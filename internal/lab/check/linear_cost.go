@@ -1,6 +1,8 @@
 package check
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -13,6 +15,10 @@ const (
 	// minMeanSlots is the fewest fault-free slots whose mean one repair cannot dominate.
 	minMeanSlots         = 20
 	coordinatorsPerRound = 3
+	// settledSlotCount covers a decision, its acknowledgements and its verdict on slow links.
+	settledSlotCount = 3
+	// maxBacklogSlots is how far ahead the checker looks for a slot on schedule.
+	maxBacklogSlots = 40
 )
 
 // costLimit allows datagrams per controller, and per pair of a coordinator and an acceptor.
@@ -56,21 +62,57 @@ func (c *Checker) hasStartingController(state *slotState) bool {
 	return false
 }
 
+// getFirstLatency returns the time from the slot's start to its first decision, or model.Never.
+func (s *slotState) getFirstLatency() time.Duration {
+	if s.cost.firstLatency == 0 {
+		first := slices.MinFunc(s.rounds.decisions, func(a, b decisionTime) int { return cmp.Compare(a.getTime(), b.getTime()) })
+		if first.at == 0 {
+			return model.Never
+		}
+		s.cost.firstLatency = first.at - s.slot.GetStart()
+	}
+	return s.cost.firstLatency
+}
+
+// isBehindSchedule reports whether one of the next slots was decided over half a slot sooner after its start.
+func (c *Checker) isBehindSchedule(state *slotState) bool {
+	for slot := state.slot + 1; slot <= state.slot+maxBacklogSlots; slot++ {
+		if later := c.findSlot(slot); later != nil && later.getFirstLatency() < state.getFirstLatency()-model.SlotDuration/2 {
+			return true
+		}
+	}
+	return false
+}
+
+// checkSlotCost follows the backlog of a start, a fault or a loss. That lasts until settledSlotCount slots in a row are on schedule.
+func (c *Checker) checkSlotCost(state *slotState) {
+	if c.onScheduleSlots++; c.isBehindSchedule(state) {
+		c.onScheduleSlots = 0
+	}
+	hasBacklog := c.mayHaveBacklog && c.onScheduleSlots < settledSlotCount
+	isTimely := c.checkFaultFreeCost(state, hasBacklog)
+	c.mayHaveBacklog = hasBacklog || !isTimely
+}
+
 // checkFaultFreeCost holds a slot without faults to the linear worst case, and,
-// if nothing was lost or late, each ingress to the budget.
-func (c *Checker) checkFaultFreeCost(state *slotState) {
+// if nothing was lost or late, each ingress to the budget. It reports whether that was so.
+// Catching up is not paced, so hasBacklog doubles the limit of an ingress.
+func (c *Checker) checkFaultFreeCost(state *slotState, hasBacklog bool) (isTimely bool) {
 	cost, cluster := &state.cost, c.epochs.GetEpoch(state.slot)
 	// Drops by the budget are caused by the product, so they do not count as loss.
 	lostCount := cost.lostDatagrams - min(cost.lostDatagrams, cost.excessDatagrams)
 	if !c.isMeasured(state.slot) || cost.sent.Datagrams == 0 || c.header.HasSlowLinks || 100*lostCount > maxFaultFreeLossPercent*cost.sent.Datagrams ||
 		cost.hostDelay > maxFaultFreeHostDelay || state.hasDisturbance || c.hasDownParticipant(state) || len(state.crashes) > 0 || c.hasStartingController(state) {
-		return
+		return false
 	}
 	c.result.Coverage.LinearCostSlots++
 	c.faultFreeDatagrams += cost.sent.Datagrams
 	c.meanCostAllowance += c.getCostLimit(meanCostLimit, state.slot)
-	isTimely := lostCount == 0 && cost.hostDelay <= maxHostDelay && !state.rounds.followsLateDatagram
-	limit := c.getCostLimit(slotCostLimit, state.slot)
+	isTimely = lostCount == 0 && cost.hostDelay <= maxHostDelay && !state.rounds.followsLateDatagram
+	limit, slotCount := c.getCostLimit(slotCostLimit, state.slot), 1
+	if hasBacklog {
+		slotCount = 2
+	}
 	if isTimely {
 		limit = c.getCostLimit(timelySlotCostLimit, state.slot)
 	}
@@ -78,11 +120,12 @@ func (c *Checker) checkFaultFreeCost(state *slotState) {
 		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(),
 			"%d controllers sent %d datagrams without any fault, expected at most %d", cluster.CountMembers(), cost.sent.Datagrams, limit))
 	}
-	if budget := cluster.GetLink(cost.overloadedReceiver).BudgetPerSlot; int(cost.overloadedIngress) > budget && isTimely {
+	if budget := cluster.GetLink(cost.overloadedReceiver).BudgetPerSlot; int(cost.overloadedIngress) > slotCount*budget && isTimely {
 		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(cost.overloadedReceiver),
 			"controller %d was sent %d datagrams without any fault, loss or delay, expected at most the budget of %d",
 			cost.overloadedReceiver, cost.overloadedIngress, budget))
 	}
+	return isTimely
 }
 
 func (c *Checker) checkMeanCost() {

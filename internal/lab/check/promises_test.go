@@ -302,8 +302,9 @@ func TestCost(t *testing.T) {
 		{"at the budget of a narrow link", setBudget(16, 16), ""},
 		{"egress over the budget of a narrow link", setBudget(17, 16), "controller 5 sent 17"},
 		{"ingress over the budget of a narrow link", setBudget(16, 17), "controller 5 was sent 17"},
-		{"ingress over the budget in a backlog", delayPreviousSlot(1, 17), "controller 5 was sent 17"},
-		{"overload of a narrow link beside a higher ingress", func(r *run) {
+		{"two slots' ingress in a backlog", delayPreviousSlot(1, 32), ""},
+		{"more than two slots' ingress in a backlog", delayPreviousSlot(1, 33), "controller 5 was sent 33"},
+		{"overload of a narrow link beside a higher ingress that the backlog allows", func(r *run) {
 			delayPreviousSlot(1, 33)(r)
 			r.Edit(matchRecords(history.KindTraffic, targetIndex, 4), func(record *record) { record.Traffic.IngressDatagrams = 129 })
 		}, "controller 5 was sent 33"},

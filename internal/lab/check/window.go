@@ -106,7 +106,7 @@ func (c *Checker) closeSlots(last model.Slot) {
 			continue
 		}
 		c.checkRoundBound(state)
-		c.checkFaultFreeCost(state)
+		c.checkSlotCost(state)
 		c.checkCounts(state)
 		c.checkOutputBounds(state)
 		c.checkSlotEpoch(slot)
