@@ -23,6 +23,7 @@ type FS interface {
 	SyncDirectory(path string) error
 	// OpenFile opens path for reading and writing, without truncation. If path
 	// does not exist and create is false, the error wraps fs.ErrNotExist.
+	// On a read-only mount it can return a file whose every write fails with EROFS.
 	OpenFile(path string, create bool) (File, error)
 	// RenameFile atomically replaces newPath.
 	RenameFile(oldPath, newPath string) error

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -46,6 +47,11 @@ func (h *history) ListRecords(first, last model.Slot) iter.Seq[model.SlotRecord]
 			}
 		}
 	}
+}
+
+// cacheNewestRecords fills the page cache with the slots that the engine reads without TryRead.
+func (h *history) cacheNewestRecords() {
+	_ = slices.Collect(h.ListRecords(h.endSlot-2*knowledge.WindowSlots, h.endSlot-1))
 }
 
 // appendSpanRecords appends the records of one read from first, and returns the next slot to read.

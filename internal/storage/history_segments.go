@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -96,7 +97,12 @@ func (s *segmentSet) useSegment(slot model.Slot, create bool, operation func(*se
 	s.mutex.Unlock()
 	err := operation(target)
 	s.mutex.Lock()
-	return errors.Join(err, target.releaseReference(), s.evictSegments(maxOpenSegments))
+	keptCount := maxOpenSegments
+	// A file that was opened on a read-only mount takes no write after a remount.
+	if errors.Is(err, syscall.EROFS) {
+		keptCount = 0
+	}
+	return errors.Join(err, target.releaseReference(), s.evictSegments(keptCount))
 }
 
 func (s *segmentSet) readCells(first model.Slot, cells []byte) error {

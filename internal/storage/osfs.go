@@ -85,11 +85,24 @@ func (fs OSFS) OpenFile(path string, create bool) (File, error) {
 		// Only the file's owner may set the flag.
 		file, err = os.OpenFile(path, flags, 0o600)
 	}
+	// A failing disk is often remounted read-only, and must not keep its controller from shedding load.
+	if errors.Is(err, unix.EROFS) && !create {
+		if readable, openErr := os.Open(path); openErr == nil {
+			return readOnlyFile{osFile{readable}, err}, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	return osFile{file}, nil
 }
+
+type readOnlyFile struct {
+	File
+	writeErr error
+}
+
+func (f readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, f.writeErr }
 
 // RenameFile implements FS.
 func (OSFS) RenameFile(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }

@@ -129,6 +129,7 @@ func lockAndOpenStore(fs FS, path string, identity Identity, retentionSlots int6
 	} else {
 		recovered.WriteFailure = store.votes.startLog(!recovered.TornTail && recovered.Corruption == nil)
 	}
+	store.cacheNewestRecords()
 	return store, recovered, nil
 }
 
