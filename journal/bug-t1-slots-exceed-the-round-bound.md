@@ -46,7 +46,9 @@ On 500 new runs, 71 failed before and 24 after, and the valid time rose from 96.
 
 - With nearly t crashes on links of 128 kbit/s or less, or of 50 ms or more, the backlog can still reach the stall or the wait limit. The slots that it skips are left to recovery.
 - Some acceptors promise round 1 just before the prepared ballot arrives, and a bare quorum then needs round 2. Counting both ballots together would end that, but changes the safety argument.
-- Campaign run 5014984 passes now, but no change addresses its trace: a stall that outlasts the restarts that caused it. Run 5016372 passes or fails with the draws too.
+- Campaign run 5014984 passes now, but no change addresses its trace: a stall that outlasts the restarts that caused it.
+- Three of the 15 listed runs still fail. In 6003227, one coordinator got the previous decision 65 ms before the others, and the acceptors stopped waiting for a match.
+  5004440 is a backlog on 64 kbit/s, and 5016372 was not traced. Seven of the 15 had passed before these changes only because the draws had moved. None of 600 new campaign runs of up to 70 controllers failed.
 
 **No proof shows that f+2 is impossible for n < 3f.** With one coordinator per round, f crashes stop at most f rounds, so round f+1 proposes and round f+2 decides, for any n > 2f.
 The 5 rounds at n = 5 and f = 2 are a cost of needing two equal proposals among three coordinators. That design keeps a single crash from costing a round at all, and was not changed.

@@ -20,3 +20,4 @@
 
 - A head can get more offers than `getHeadLoad` allows for: `offers-exceed-a-heads-budget` in testdata/known.
 - Where every slot gathers, the roles of three slots can overlap on one link. Fetches of history after a restart add to that.
+- Of the five listed runs, 9405151 and 9600819 still fail, by 4 datagrams and by 1.
