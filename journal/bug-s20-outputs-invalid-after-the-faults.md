@@ -21,6 +21,7 @@ Round 1 timed out while the proposals were still being sent. The late slot then 
 |---|---|---|
 | In large clusters on mixed links, the schedule just fitted its action delay. Long values or polls then made one mark in six late, for good. Only tight budgets raised the delay, and only from 12 late marks in 96 slots | Three lapses in 96 slots without a crash add two slots, unless the links need only one. The cluster tries to do without them once in 1,024 slots | `TestRepeatedLapsesWithoutACrashRaiseTheActionDelay` |
 | A head took a slot for a steady one, and its certifiers did not. The head dropped their certificate, and its whole group was disarmed for 49 ms (14000365) | It forwards a certificate of the slot itself in a second verdict | `TestHeadOfASteadySlotForwardsALaterCertificateOfThatSlot` |
+| Catch-up delivered a slot's record just before its decision. The record has no due slot, so it counted as overdue, and disarmed the controller (13001746, 53000509) | Such a record only clears `valid`. Of 62 runs, 15 had failed; those 15 pass | `TestRecordWithoutItsValueDoesNotDisarmUnderALongActionDelay` |
 | Declared loss lengthens the leases, but discovered loss did not. A burst then ended one site's lease (9602245) | Three lossy links make the action delay at least 2 | `TestLinksThatLoseMoreThanDeclaredLengthenTheLeases` |
 
 **Measured (simulated),** as valid outputs in the last 100 slots: 6002138 rose from 83% to 100%, 6000066 from 85% to 100%, and 9600375 from 86% to 97%. 9602245 passes on 8 of 8 seeds.

@@ -1,7 +1,7 @@
-# S6 and N15: controllers stay fenced after the faults end
+# S6: controllers stay fenced after the faults end
 
 **Found by** the campaign, in 15 seeds. A model tester of the core added N15: 32 blocks and unblocks fence a cluster on declared links of 96 kbit/s.
-Both are **partly fixed**; [stall-rules.md](stall-rules.md) lists what is left. All runs here are simulated.
+S6 is **partly fixed**; [stall-rules.md](stall-rules.md) lists what is left. All runs here are simulated.
 
 | Cause | Seeds | Fix | Test |
 |---|---|---|---|
@@ -43,4 +43,4 @@ Share of the time with a valid output, and the mean action delay in slots, over 
 | Raising it after 3 late marks | One outage left 64 kbit/s at a delay of 11 |
 | A gather beside the late chain, so that no slot is skipped | The emergency rose to 83%, but N15 fell to 21% |
 
-N15 exceeds what the links carry: its slots take about 300 ms for an hour. Only a shorter state can cure it.
+N15 exceeded what the links carry, and needed [a shorter state](bug-n15-long-state-disarms-cluster.md).

@@ -167,10 +167,10 @@ func (a *Actuation) getLastCurrentSlot() model.Slot {
 			last = entry.GetSlot()
 		}
 	}
-	// After a fall of the action delay, a later slot is due first.
+	// After a fall of the action delay, a later slot is due first. A record from catch-up does not show that.
 	lastCurrent := last + actionDelay
 	for later := last + 1; later < lastCurrent; later++ {
-		if entry := a.decisions.FindDecided(later); entry != nil && !a.leavesOutput(entry) {
+		if entry := a.decisions.FindDecided(later); entry != nil && entry.HasValue() && !a.leavesOutput(entry) {
 			lastCurrent = min(lastCurrent, entry.GetDueSlot()-1)
 		}
 	}
