@@ -30,6 +30,8 @@ type overflowFile struct {
 	entries    []byte
 	syncedSize int
 	slots      slotSet
+	// corruption describes the damage that the file had when it was read, or is nil.
+	corruption error
 }
 
 // readOverflowFile returns an error along with an unallocated file if that is unreadable. The vote log records which slots are then lost.
@@ -46,15 +48,28 @@ func readOverflowFile(fs FS, directory string) (*overflowFile, error) {
 		f.slots.addRange(records[index].Slot, records[index].Slot)
 	}
 	f.isAllocated, f.entries = len(contents) == overflowFileSizeBytes, append([]byte(nil), contents[:usedSize]...)
+	corruptCount := -len(records)
+	for entry := range slices.Chunk(f.entries, overflowEntrySizeBytes) {
+		if !isUnwritten(entry) {
+			corruptCount++
+		}
+	}
+	if corruptCount > 0 || !f.isAllocated {
+		f.corruption = fmt.Errorf("%s can have lost decisions: %d entries fail their checksum; size=%d bytes, expected %d", f.path, corruptCount, len(contents), overflowFileSizeBytes)
+	}
 	return f, nil
 }
 
-// decodeOverflowEntries returns the intact entries, and the offset at which the last one ends.
+// decodeOverflowEntries returns the intact entries, and the offset at which the last intact or corrupt one ends.
 func decodeOverflowEntries(contents []byte) (records []model.SlotRecord, usedSize int) {
 	for offset := 0; offset+overflowEntrySizeBytes <= len(contents); offset += overflowEntrySizeBytes {
+		if isUnwritten(contents[offset : offset+overflowEntrySizeBytes]) {
+			continue
+		}
+		usedSize = offset + overflowEntrySizeBytes
 		slot := model.Slot(byteOrder.Uint64(contents[offset:]))
 		if decision, isValid := decodeDecision(contents[offset+8:], slot); isValid && verifyChecksum(contents[offset:offset+overflowEntrySizeBytes], 0) {
-			records, usedSize = append(records, model.SlotRecord{Slot: slot, Decision: decision}), offset+overflowEntrySizeBytes
+			records = append(records, model.SlotRecord{Slot: slot, Decision: decision})
 		}
 	}
 	return records, usedSize
@@ -162,6 +177,7 @@ func (f *overflowFile) clearEntries() error {
 // rewindOverflow drops the decisions that the rewind sets aside.
 func (d *dataDirectory) rewindOverflow(report *RewindReport) error {
 	f, err := readOverflowFile(d.fs, d.path)
+	report.Corruption = errors.Join(report.Corruption, f.corruption)
 	records, _ := decodeOverflowEntries(f.entries)
 	if !f.isAllocated && len(records) == 0 {
 		return err

@@ -111,3 +111,42 @@ func TestReaderHasTheDecisionsOfTheOverflowAndTheVoteLog(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	requireRecordCount(report.ArchivePath, identity.RewindSlot)
 }
+
+func TestDamagedOverflowEntryCountsAsLost(t *testing.T) {
+	const slotCount, entryIndex, entrySizeBytes = 5000, 7, 32
+	const lostSlot = baseSlot + entryIndex
+	full, _ := createOverflowingStore(t, slotCount)
+	full.LosePower()
+	for _, isZeroed := range []bool{false, true} {
+		disk := full.Clone()
+		if flipBit(t, disk, "overflow", entryIndex*entrySizeBytes); isZeroed {
+			editFile(t, disk, "overflow", entryIndex*entrySizeBytes, entrySizeBytes, func(entry []byte) { clear(entry) })
+		}
+		reader, err := storage.OpenReader(disk, dataDirectory)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "reader: was synced, reports corruption", []bool{reader.WasSynced(lostSlot), reader.RestoreFailure != nil}, []bool{true, !isZeroed})
+		testutil.RequireNoError(t, reader.Close())
+
+		store, recovered := openStore(t, disk)
+		testutil.RequireNoError(t, recovered.WriteFailure)
+		testutil.RequireEqual(t, "store reports corruption", recovered.Corruption != nil, !isZeroed)
+		testutil.RequireEqual(t, "newest written slot", store.FindNewestWritten(lostSlot, lostSlot), lostSlot)
+		_, found := store.GetDecision(lostSlot)
+		testutil.RequireEqual(t, "read: found, reports a loss", []bool{found, store.HasCorruption()}, []bool{false, true})
+	}
+}
+
+func TestCorruptLastOverflowEntryIsReportedUntilTheNextSync(t *testing.T) {
+	const slotCount, entrySizeBytes = 20, 32
+	disk, _ := createOverflowingStore(t, slotCount)
+	disk.LosePower()
+	disk.SetFull(false)
+	flipBit(t, disk, "overflow", (slotCount-1)*entrySizeBytes)
+	for _, expected := range []bool{true, false} {
+		store, recovered := openStore(t, disk)
+		testutil.RequireEqual(t, "reports corruption", recovered.Corruption != nil, expected)
+		testutil.RequireNoError(t, store.SyncHistory())
+		requireDecisions(t, store, slotCount-1)
+		disk.LosePower()
+	}
+}

@@ -55,9 +55,13 @@ func (r *Reader) restoreDecisions(fs FS, path string) error {
 	if err != nil {
 		return err
 	}
+	// Only the vote log lists the slots of the overflow file.
+	for _, synced := range votes.syncedSlots.intersectRange(r.records.GetPrunedEnd(), noSlot) {
+		r.syncedSlots.addRange(synced.first, synced.last)
+	}
 	overflow, err := readOverflowFile(fs, path)
 	overflowed, _ := decodeOverflowEntries(overflow.entries)
-	return errors.Join(err, r.records.bufferMissingDecisions(votes.decisions, overflowed))
+	return errors.Join(err, overflow.corruption, r.records.bufferMissingDecisions(votes.decisions, overflowed))
 }
 
 func readExistingDirectory(fs FS, path string) (*dataDirectory, error) {

@@ -129,6 +129,8 @@ func lockAndOpenStore(fs FS, path string, identity Identity, retentionSlots int6
 	} else {
 		recovered.WriteFailure = store.votes.startLog(!recovered.TornTail && recovered.Corruption == nil)
 	}
+	// This damage must not keep a full disk from reusing its vote files.
+	recovered.Corruption = errors.Join(recovered.Corruption, store.overflow.corruption)
 	store.cacheNewestRecords()
 	return store, recovered, nil
 }
