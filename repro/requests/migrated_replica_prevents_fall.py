@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N120
 # Upgrades from: bdbd3e2
 """Usage: BINARY BDBD3E2 [--control]. One controller is down during an upgrade at 0 kW. Afterwards a site of its group has a confirmed hold and
 withdraws it, while another site sheds load. All controllers lose power, and all but that site start, with their disks.

@@ -281,3 +281,31 @@ func TestUpgradeKeepsAHoldThatShedNothing(t *testing.T) {
 		g.requireOutput(8, 60_000)
 	}
 }
+
+func TestReplicaThatMissedTheUpgradeCountsBesideTwoIntactCopies(t *testing.T) {
+	for _, kilowatts := range []uint32{0, 30_000} {
+		g, outsider := newGridInEmergency(t)
+		late := g.groups[0][1]
+		g.controllers[late].isDown = true
+		g.storeHold(late)
+		g.controllers[late].disk[format3Marker.Site] = format3Marker
+		g.writeConfirmed(0, 10_000)
+		g.writeConfirmed(0, kilowatts)
+		g.restartClusterWithout(0)
+		g.runSlots(12)
+		g.requireOutputAfterEmergency(outsider, kilowatts)
+	}
+}
+
+// A directory of data format 2 counts as intact, although it lacks the holds of format 3.
+func TestOneIntactReplicaVerifiesNoMigratedCopy(t *testing.T) {
+	g, outsider := newGridInEmergency(t)
+	g.migrateDisks(format3Marker)
+	g.controllers[g.groups[0][1]].disk[model.MigrationMarkerSite] = model.RequestRecord{Site: model.MigrationMarkerSite, IsIntact: true}
+	g.storeHold(0)
+	g.restartClusterWithout(0)
+	g.runSlots(40)
+	g.requireOutputAfterEmergency(outsider, 90_000)
+	g.restartController(0)
+	g.requireOutputAfterEmergency(outsider, 60_000)
+}

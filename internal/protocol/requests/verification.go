@@ -59,7 +59,7 @@ func (r *Replicas) observeState(state *shedding.State, cluster *model.Cluster) {
 }
 
 // isIntactFor reports whether receiver may count the copy for diskQuorum. A hold of data format 3 can be on its site's
-// disk alone. So a migrated copy counts only beside that disk, until a state shows that the site has no hold.
+// disk alone. So only the site counts another member's migrated copy, until a state shows that the site has no hold.
 func (c *recordCopy) isIntactFor(receiver model.NodeID) bool {
 	return c.isIntact || c.isMigrated && receiver == c.site
 }
@@ -85,7 +85,8 @@ func (c *recordCopy) hasEnoughAnswers() bool {
 	}
 	verified := c.selectMembers(func(peer member) bool { return peer.isVerified })
 	intact := c.selectMembers(func(peer member) bool { return peer.isIntact })
-	if c.isIntact {
+	// A replica's own migrated copy is the only migrated one that it counts. Of the two intact copies beside it, one is not old, and has the holds of data format 3.
+	if c.isIntact || c.isMigrated && c.ownMask != shedding.SiteMask {
 		intact |= c.ownMask
 	}
 	missingCount := c.selectMembers(func(peer member) bool { return !peer.hasAnswered }).CountMembers()
