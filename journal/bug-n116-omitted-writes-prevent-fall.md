@@ -6,4 +6,4 @@
 - **Fix:** the state keeps up to 32 sites that were unlisted, lacked a replica and had no unstored write when the list overflowed. Two replicas state such a site until a roster lists it again.
 - **Not chosen:** waiving them, which would disregard their confirmed holds too. Letting each replica remember it, which a restart or the partition itself would erase.
 - **Tests:** `TestSiteThatWasUnlistedBeforeWritesWereOmittedNeedsOnlyTwoReplicas`; repro/requests/omitted_writes_prevent_fall.py. No Spin model has this rule; it concerns only unconfirmed writes.
-- **Cost:** about one byte per site while writes are omitted. If such a site registers a write and fails again before it is listed, that unconfirmed hold can be lost.
+- **Cost:** about one byte per site while writes are omitted. If such a site registers a write and fails again before it is listed, that unconfirmed hold can be lost (`TestKnownIssueOmittedWriteOfAnUnlistedSiteIsLost`).

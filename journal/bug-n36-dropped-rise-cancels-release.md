@@ -14,7 +14,7 @@
 
 - Under `restore_only_on_release`, a step that was decided while the cluster was disarmed could reach a request, which ended the release although that request ended too. That last step now waits
   until the cluster is armed and a setpoint or a census shows the request (`TestOnlyACurrentRequestWithinOneStepEndsARelease`). Keeping the release until the step is marked was rejected by argument:
-  an armed cluster could then restore load without a release. A step in the first L+4 slots of an outage still ends the release, because the cluster then counts as armed.
+  an armed cluster could then restore load without a release. A step in the first L+4 slots of an outage still ends the release, because the cluster then counts as armed (`TestKnownIssueUnappliedStepEndsARelease`).
 - Without a release, the load below a dropped rise waited for another minimum hold. The unapplied rise now keeps the earlier start of that hold, and an applied part of it
   restarts it (`TestDroppedRiseKeepsTheEndOfTheMinHold`, `TestAppliedPartOfADroppedRiseRestartsTheMinHold`). By the encoding that costs 2 to 4 bytes until a rise is marked.
 

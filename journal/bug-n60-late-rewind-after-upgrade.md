@@ -8,3 +8,4 @@
 - **Tests:** `TestRecordThatMissedARewindOfAnEarlierReleaseReplacesNoHold`, `TestHoldThatIsAheadInEveryCopyLastsUntilARelease`, `TestRequestRecordsKeepTheFirstRewindThatTheyHaveMissed`; repro/operator/late_rewind_after_upgrade.py.
 - **Cost:** one more synced write per rewind.
 - **Left:** without the distance, a hold cannot be ordered against a release. If no copy of it is correct, any release that the state has ends it, and a timed one lasts longer by the clock's error.
+  `TestKnownIssueUnrewoundHoldEndsByAnEarlierRelease` and `TestKnownIssueUnrewoundHoldExceedsItsLifetime` show both.

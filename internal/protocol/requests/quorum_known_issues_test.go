@@ -1,8 +1,10 @@
 package requests_test
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -26,5 +28,65 @@ func TestKnownIssueFaultsJustAfterTheFirstStartPreventAFall(t *testing.T) {
 func TestKnownIssueOmittedWriteThatOnlyItsSiteHasIsLost(t *testing.T) {
 	g := newGridWithOmittedWrites(t, 1)
 	g.runSlots(40)
+	testutil.ExpectFailure(t, "H1", "output is below the hold", g.getOutput() < 80_000, true, false)
+}
+
+// No record of site 0 reaches its replicas, which are listed. It registers the write only after their timeouts.
+func TestKnownIssueUnregisteredHoldIsLostWithItsSite(t *testing.T) {
+	isHoldLost := func(runningSlotCount int, losesOffers bool) bool {
+		g, outsider := newGridInEmergency(t)
+		g.isLost = func() bool { return g.slotOffset > 0 }
+		g.isDisarmed, g.controllers[0].losesOffers = losesOffers, losesOffers
+		g.writeRegister(0, 80_000)
+		g.runSlots(runningSlotCount)
+		g.setCutOff(true, 0)
+		g.isDisarmed, g.isLost = false, func() bool { return false }
+		g.proposeLoad(outsider, 0, 1000)
+		g.runSlots(40)
+		return g.getOutput() < 80_000
+	}
+	testutil.RequireEqual(t, "a registered hold is lost", isHoldLost(12, false), false)
+	testutil.ExpectFailure(t, "H1", "the hold is lost before the timeouts", isHoldLost(4, false), true, false)
+	testutil.ExpectFailure(t, "H1", "the hold is lost without an offer or a census", isHoldLost(12, true), true, false)
+}
+
+func TestKnownIssueUnconfirmedHoldIsLostWithItsDisk(t *testing.T) {
+	g, outsider := newGridInEmergency(t)
+	g.setCutOff(true, g.groups[0][1:]...)
+	g.writeRegister(0, 80_000)
+	g.runSlots(12)
+	g.restartWithEmptyDisk(0)
+	g.setCutOff(false, g.groups[0][1:]...)
+	g.proposeLoad(outsider, 0, 1000)
+	g.runSlots(40)
+	testutil.ExpectFailure(t, "H1", "output is below the hold", g.getOutput() < 80_000, true, false)
+}
+
+// Site 0 and one replica are unlisted since before writes were omitted. They run again, store a write, and fail before a roster lists them.
+func TestKnownIssueOmittedWriteOfAnUnlistedSiteIsLost(t *testing.T) {
+	g := newGrid(t, 48, model.Policy{})
+	var writers, replicas []model.NodeID
+	for _, group := range g.groups[1:] {
+		if slices.Min(group) == group[0] {
+			writers, replicas = append(writers, group[0]), append(replicas, group[2:]...)
+		}
+	}
+	unlisted, isListed := g.groups[0][:2], g.isListed
+	g.isListed = func(id model.NodeID) bool { return isListed(id) && !slices.Contains(unlisted, id) }
+	g.setCutOff(true, slices.Concat(unlisted, replicas)...)
+	g.runSlots(4)
+	for _, id := range writers {
+		g.proposeLoad(id, 90_000, 40)
+	}
+	g.requireOutput(12, 90_000)
+	testutil.RequireEqual(t, "the state omits writes", g.getState().GetHolders().OmitsUnstoredWrites(), true)
+	g.setCutOff(true, g.groups[0]...)
+	g.setCutOff(false, unlisted...)
+	g.writeRegister(0, 80_000)
+	g.runSlots(12)
+	g.setCutOff(false, slices.Concat(g.groups[0], replicas)...)
+	g.setCutOff(true, unlisted...)
+	g.proposeOnOutsiders(1, 0)
+	g.runSlots(60)
 	testutil.ExpectFailure(t, "H1", "output is below the hold", g.getOutput() < 80_000, true, false)
 }
