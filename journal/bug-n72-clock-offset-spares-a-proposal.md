@@ -7,4 +7,7 @@
 - **Rejected:** twice `ClockTolerance` is too little on slow links. One deadline for all commands would outlast a step of the clock, and repeated releases would move it for ever.
 - **Tests:** `TestReleaseEndsAProposalFromAClockThatIsAhead`; repro/knowledge/clock_offset_lets_proposal_survive_release.py.
 - **Cost,** computed from the bounds: a release is on average 76 ms later on 5 ms links, 276 ms on 55 ms links, and 1.3 s on 305 ms links. Proposals from that time are ended too.
-- **Left:** the wait is at most 2 s, half of a command's lifetime. On links above about 430 ms, two verified clocks could differ by more.
+- **The limit** of the wait was 2 s at first, and is 3 s of a command's 4 s (`TestReleaseWaitsForAClockThatIsThreeSecondsAhead`). A release that waits so long has three slots left, and can expire.
+  Computed for 5 sites with 330 ms, 16 kbit/s and a `confirmation_count` of 4, it needs at most 2.4 s.
+- **Left:** with every parameter of the links and that count at its limit, it would need 3.9 s, and 7.2 s with the narrowest trunks (`TestKnownIssueProposalOutlastsTheWaitOfARelease`).
+  A wait without a limit was built and undone: by those figures, every release would expire there, even with correct clocks.

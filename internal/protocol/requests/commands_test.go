@@ -178,3 +178,19 @@ func TestOrderIsAFloorThatOutlastsItsController(t *testing.T) {
 	testutil.RequireEqual(t, "order", g.getStatus().Order, model.Hold{Kilowatts: 500, Owner: 1, HasOwner: true, IsOwnerAbsent: true, LastSlot: firstTestSlot + 9})
 	g.requireOutput(2, 0)
 }
+
+// runDeferredRelease returns the output after a release that follows a proposal of 400 kW, from a site whose clock is leadSlots ahead.
+func runDeferredRelease(t *testing.T, leadSlots model.Slot) (kilowatts uint32) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	id, err := g.controllers[2].SubmitCommand(releaseCommand, g.slot-1)
+	g.requireNoError(err)
+	g.controllers[2].DeferCommand(id, g.slot-1, g.slot-1+leadSlots)
+	g.runSlots(int(leadSlots))
+	g.writeRegister(1, 400)
+	g.runSlots(12)
+	return g.getOutput()
+}
+
+func TestReleaseWaitsForAClockThatIsThreeSecondsAhead(t *testing.T) {
+	testutil.RequireEqual(t, "output", runDeferredRelease(t, 12), 0)
+}

@@ -38,3 +38,7 @@ func TestKnownIssueUnappliedStepEndsARelease(t *testing.T) {
 	testutil.RequireEqual(t, "output after an earlier outage", runOutage(1), 0)
 	testutil.ExpectFailure(t, "N36", "output", runOutage(10), 250, 0)
 }
+
+func TestKnownIssueProposalOutlastsTheWaitOfARelease(t *testing.T) {
+	testutil.ExpectFailure(t, "N72", "output", runDeferredRelease(t, 14), 400, 0)
+}

@@ -98,9 +98,9 @@ func (r *Registry) SubmitCommand(command model.Command, slot model.Slot) (uint64
 	return r.commands.Submit(r.config.Cluster, &r.observed, r.config.ID, slot, command)
 }
 
-// DeferCommand offers a command that has arrived during slot only for slots after through. It leaves the command half of its lifetime.
+// DeferCommand offers a command that has arrived during slot only for slots after through. It leaves the command a quarter of its lifetime.
 func (r *Registry) DeferCommand(id uint64, slot, through model.Slot) {
-	r.commands.DeferCommand(id, min(through, slot+model.CommandLifetimeSlots/2))
+	r.commands.DeferCommand(id, min(through, slot+model.CommandLifetimeSlots*3/4))
 }
 
 // CancelCommand stops offering a command.
