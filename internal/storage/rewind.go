@@ -190,6 +190,8 @@ func (d *dataDirectory) rewindVotes(report *RewindReport) error {
 	log.directory, log.generation, log.horizon, log.isCorrupt = d.path, max(current.generation, 1), min(log.horizon, first), false
 	maps.DeleteFunc(log.votes, func(slot model.Slot, _ model.Vote) bool { return slot >= first })
 	maps.DeleteFunc(log.decisions, func(slot model.Slot, _ model.Decision) bool { return slot >= first })
+	// An accepted change of the committee must still be chosen, so its start moves with the slots.
+	log.seal.Successor.StartSlot = min(log.seal.Successor.StartSlot, first)
 	state := &log.recoveryState
 	log.syncedSlots, state.Promise.Through, state.LostThrough = log.syncedSlots.intersectRange(0, first-1), min(state.Promise.Through, first-1), min(state.LostThrough, first-1)
 	report.PreviousHorizon, report.VoteCount = original.Horizon, len(original.Votes)-len(log.votes)

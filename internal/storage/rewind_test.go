@@ -200,3 +200,20 @@ func TestRewindStoresItsDistanceInADirectoryWithoutACheckpoint(t *testing.T) {
 	state := shedding.DecodeState(checkpoint.Slot, checkpoint.Value)
 	testutil.RequireEqual(t, "slot and distance", []model.Slot{checkpoint.Slot, state.GetRewoundSlots()}, []model.Slot{baseSlot + 10, 29})
 }
+
+func TestRewindMovesTheStartOfAnAcceptedSuccessor(t *testing.T) {
+	for startSlot, expected := range map[model.Slot]model.Slot{futureSlot: rewindSlot, rewindSlot - 5: rewindSlot - 5} {
+		disk := memfs.New()
+		store, _ := openBoundStore(t, disk, testCommittee)
+		seal := model.Seal{Promised: 3, Accepted: 3, Successor: model.Successor{Epoch: 2, Hash: 7, StartSlot: startSlot}}
+		store.BufferSeal(seal)
+		testutil.RequireNoError(t, store.AppendVotes(futureSlot, nil))
+		disk.LosePower()
+		_, err := rewindDisk(disk, rewindSlot)
+		testutil.RequireNoError(t, err)
+		_, recovered, err := storage.Open(disk, dataDirectory, getRewoundIdentity(rewindSlot), shortRetention)
+		testutil.RequireNoError(t, err)
+		seal.Successor.StartSlot = expected
+		testutil.RequireEqual(t, "seal", recovered.Seal, seal)
+	}
+}
