@@ -13,6 +13,9 @@
 | 32 sites in ascending order | 91.4% | 99.8% |
 | 32 sites in random order | 88.7% | 99.8% |
 
+The script passed in 6 of 6 single runs, with at least 97.9% of the reads valid. Of three that shared three cores, one failed with 81%. Those links stay near their limit:
+up to 6 of 64 commands failed in a single run, and the last proposal mostly acted without a reply in time.
+
 Sites that are scattered over a large cluster, or unblocked days apart and still absent, compress less. That was not measured.
 
 Forgetting an unblock sooner than after a minute would not help for absent sites. One slot for several unblocks would end requests from after the earlier ones, as in [N13](bug-n13-late-block-deletes-proposal.md).
