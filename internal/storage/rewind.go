@@ -25,7 +25,7 @@ type RewindReport struct {
 	RecordCount, VoteCount int
 	// Output is the output state that was carried over from a vote that was set aside, or zero.
 	Output model.OutputState
-	// Corruption describes damage to the vote log, or is nil.
+	// Corruption describes damage to the vote log or the overflow file, or is nil.
 	Corruption error
 }
 
@@ -88,7 +88,7 @@ func (d *dataDirectory) rewindDirectory(identity Identity, rewindSlots []model.S
 		return report, err
 	}
 	// These steps read the archive, so that a repeated call has the same result.
-	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindOverflow, requests.markRewind, d.rewindHistory} {
+	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindEmptyLog, d.rewindOverflow, requests.markRewind, d.rewindHistory} {
 		if err := step(&report); err != nil {
 			return report, err
 		}

@@ -62,3 +62,12 @@ func (l *voteLog) removeEmptyLog() error {
 	l.hasEmptyLogFile = err != nil
 	return err
 }
+
+// rewindEmptyLog lowers the lost slots as rewindVotes does. An unreadable file stays, and counts as an empty disk.
+func (d *dataDirectory) rewindEmptyLog(report *RewindReport) error {
+	payload := d.readOptionalFile(emptyLogFileName)
+	if len(payload) != 8 || model.Slot(byteOrder.Uint64(payload)) < report.FirstSlot {
+		return nil
+	}
+	return d.writeCheckedFile(emptyLogFileName, byteOrder.AppendUint64(nil, uint64(report.FirstSlot-1)))
+}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -36,4 +37,23 @@ func TestEmptyVoteLogIsNotStoredAfterAVote(t *testing.T) {
 	store.BufferEmptyVoteLog(baseSlot)
 	testutil.RequireNoError(t, store.AppendVotes(baseSlot+1, makeVotes(baseSlot+1, 1)))
 	testutil.RequireEqual(t, "operations", len(countOperations(disk, func() { testutil.RequireNoError(t, store.SyncOutputs()) })), 0)
+}
+
+func TestRewindLowersTheLostSlotsOfAnEmptyVoteLog(t *testing.T) {
+	const rewindSlot = baseSlot + 10
+	for lostThrough, expected := range map[model.Slot]model.Slot{baseSlot: baseSlot, rewindSlot + 100_000: rewindSlot - 1} {
+		disk, store := createStore(t)
+		store.BufferEmptyVoteLog(lostThrough)
+		testutil.RequireNoError(t, store.SyncOutputs())
+		disk.LosePower()
+		identity := testIdentity
+		identity.RewindSlot = rewindSlot
+		_, err := storage.Rewind(disk, dataDirectory, identity, []model.Slot{rewindSlot}, rewindSlot, true)
+		testutil.RequireNoError(t, err)
+		disk.LosePower()
+		_, recovered, err := storage.Open(disk, dataDirectory, identity, shortRetention)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "disk state", recovered.Disk, model.DiskUnconfirmed)
+		testutil.RequireEqual(t, "lost through", recovered.RecoveryState.LostThrough, expected)
+	}
 }
