@@ -53,7 +53,13 @@ func newDiskTest(t *testing.T) (*testCluster, *memfs.FS) {
 
 func (c *testCluster) startMemoryController(disk *memfs.FS, backgroundWrites bool) *memoryController {
 	c.t.Helper()
-	host, err := node.OpenHost(node.HostOptions{Address: c.config.Controllers[2].Address})
+	var host node.Host
+	var err error
+	// A process that a parallel test has forked keeps the previous controller's socket bound until its exec.
+	testutil.WaitUntil(c.t, conditionTimeout, "the address is free", func() bool {
+		host, err = node.OpenHost(node.HostOptions{Address: c.config.Controllers[2].Address})
+		return !errors.Is(err, syscall.EADDRINUSE)
+	})
 	testutil.RequireNoError(c.t, err)
 	clock := &blockingClock{Clock: host.Clock}
 	host.FS, host.Clock = disk, clock
