@@ -2,6 +2,7 @@ package acceptance_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
@@ -41,4 +42,23 @@ func TestKnownIssueDeepMarksWaitUntilTheCrashesEnd(t *testing.T) {
 	result := runSimulation(t, loadScenario(t, "recovery/crash-every-slot"), sim.Options{})
 	isLate := slices.ContainsFunc(result.slots, func(slot slotRow) bool { return slot.KnownDepth < 2 || slot.KnownMs[1] > markLimitMs })
 	testutil.ExpectFailure(t, "T5", "depth 2 is late", isLate, true, false)
+}
+
+func TestKnownIssueBurstsInvalidateOutputsWithMaxFaultsDead(t *testing.T) {
+	t.Parallel()
+	const seedCount = 60
+	source := parseScenario(t, `controllers: 8
+max_faults: 3
+slots: 400
+link: {rate_kbit_s: 10000, delay_ms: 10, jitter_ms: 0, loss_percent: 1, budget_per_slot: 96, burst_ms: 100}
+link_overrides: [{target: {all: true}, delay_ms: 100}]
+proposals: {pattern: single}
+faults: [{at_slot: 158, offset_ms: random, action: kill, target: {ids: [0, 3, 6]}}]
+simulator: {clock_offset_ms: 1, recovery_slots: 12}`)
+	isInvalid := false
+	for source.Seed = 1; source.Seed <= seedCount && !isInvalid; source.Seed++ {
+		_, err := sim.Run(t.Context(), source, sim.Options{})
+		isInvalid = err != nil && strings.Contains(err.Error(), "was invalid for")
+	}
+	testutil.ExpectFailure(t, "S20", "an output is invalid for over 1% of the time", isInvalid, true, false)
 }
