@@ -39,8 +39,6 @@ type member struct {
 	// acknowledgedSentAt is the monotonic time at which the newest stamped record was sent that the member has synced.
 	acknowledgedSentAt time.Duration
 	answer
-	// hasSentRecord is set once this process has merged the member's copy.
-	hasSentRecord bool
 	// needsRecord, needsConfirmation and needsEcho are set until the member's last message, which had stamp, is answered.
 	needsRecord, needsConfirmation, needsEcho bool
 	stamp                                     uint32
@@ -247,7 +245,9 @@ func (r *Replicas) mergeCopy(held *recordCopy, peer *member, stated *wire.Copy) 
 		// The peer has converted its record too. The distances differ only while one of the two has missed a resume.
 		record.RewoundSlots = r.timeBase.rewoundSlots
 		r.mergeRecord(held, record)
-		peer.hasSentRecord = true
+		if peer.id == held.site {
+			held.siteSilentSince, held.noHoldSlot = 0, 0
+		}
 		peer.needsRecord, peer.needsConfirmation = peer.needsRecord || stated.IsQuery || held.encoded != stated.Record, held.encoded != "" || peer.needsEcho
 	}
 	if sentAt, isOwnStamp := r.clock.parseEcho(stated.Echo); stated.HasEcho && isOwnStamp {

@@ -258,44 +258,53 @@ func TestAbsentGroupIsWaivedAmongManyHoldersUnlessItHasAHold(t *testing.T) {
 }
 
 func TestSiteThatWasUnlistedBeforeWritesWereOmittedNeedsOnlyTwoReplicas(t *testing.T) {
-	g := newGrid(t, 48, model.Policy{})
-	g.hasManyHolders = true
-	var writers, replicas []model.NodeID
-	for _, group := range g.groups[1:] {
-		if slices.Min(group) == group[0] {
-			writers, replicas = append(writers, group[0]), append(replicas, group[2:]...)
+	for _, absentCount := range []int{2, 3} {
+		g := newGrid(t, 48, model.Policy{})
+		g.hasManyHolders = true
+		var writers, replicas []model.NodeID
+		for _, group := range g.groups[1:] {
+			if slices.Min(group) == group[0] {
+				writers, replicas = append(writers, group[0]), append(replicas, group[2:]...)
+			}
 		}
-	}
-	writeRegisters := func(kilowatts uint32) {
-		for _, id := range writers {
-			g.writeRegister(id, kilowatts)
+		writeRegisters := func(kilowatts uint32) {
+			for _, id := range writers {
+				g.writeRegister(id, kilowatts)
+			}
 		}
+		writeRegisters(50_000)
+		g.runSlots(12)
+		g.setCutOff(true, g.groups[0][:2]...)
+		replicas = append(replicas, g.groups[0][2:absentCount]...)
+		g.setCutOff(true, replicas...)
+		g.runSlots(4)
+		writeRegisters(90_000)
+		g.requireOutput(12, 90_000)
+		testutil.RequireEqual(t, "the state omits writes", g.getState().GetHolders().OmitsUnstoredWrites(), true)
+		g.setCutOff(false, replicas...)
+		writeRegisters(0)
+		g.runSlots(20)
+		g.requireOutput(1, 0)
 	}
-	g.setCutOff(true, g.groups[0][:2]...)
-	g.setCutOff(true, replicas...)
-	g.runSlots(4)
-	writeRegisters(90_000)
-	g.requireOutput(12, 90_000)
-	testutil.RequireEqual(t, "the state omits writes", g.getState().GetHolders().OmitsUnstoredWrites(), true)
-	g.setCutOff(false, replicas...)
-	writeRegisters(0)
-	g.runSlots(20)
-	g.requireOutput(1, 0)
 }
 
 func TestReplicaThatMissedAWithdrawalDoesNotReviveTheHold(t *testing.T) {
-	g, outsider := newGridWithFewHolders(t)
-	stale := g.groups[0][3]
-	g.writeRegister(0, 80_000)
-	g.runSlots(12)
-	g.setCutOff(true, stale)
-	g.writeRegister(0, 0)
-	g.runSlots(20)
-	g.setCutOff(true, g.groups[0][:3]...)
-	g.restartController(stale)
-	g.setCutOff(false, stale)
-	g.requireOutput(20, 0)
-	g.requireOutputAfterEmergency(outsider, 0)
+	for _, restarts := range []bool{false, true} {
+		g, outsider := newGridWithFewHolders(t)
+		stale := g.groups[0][3]
+		g.writeRegister(0, 80_000)
+		g.runSlots(12)
+		g.setCutOff(true, stale)
+		g.writeRegister(0, 0)
+		g.runSlots(20)
+		g.setCutOff(true, g.groups[0][:3]...)
+		if restarts {
+			g.restartController(stale)
+		}
+		g.setCutOff(false, stale)
+		g.requireOutput(20, 0)
+		g.requireOutputAfterEmergency(outsider, 0)
+	}
 }
 
 func TestLoweredUnstoredWriteOfAnUnverifiedSitePreventsNoFall(t *testing.T) {

@@ -31,6 +31,9 @@ func (r *Replicas) ObserveRoster(members *roster.Roster, slot model.Slot) {
 		if held.heldSince == 0 && !held.isFormer() && r.clock.HasFrame() {
 			held.heldSince = slot
 		}
+		if held.siteSilentSince == 0 && r.clock.HasFrame() {
+			held.siteSilentSince = slot
+		}
 		if !held.isVerified && held.hasEnoughAnswers() {
 			held.isVerified = true
 			r.setIntact(held, true)
@@ -47,6 +50,9 @@ func (r *Replicas) observeState(state *shedding.State, cluster *model.Cluster) {
 		hasNoHold := !state.MayHaveHold(cluster, held.site)
 		if held.isMigrated && hasNoHold {
 			r.setIntact(held, true)
+		}
+		if hasNoHold && held.site != r.id && held.siteSilentSince != 0 && state.GetSlot() >= held.siteSilentSince+maxConfirmationSlots {
+			held.noHoldSlot = state.GetSlot()
 		}
 		if held.heldSince != 0 {
 			held.isReleased = held.isReleased || state.GetReleaseSlot() >= held.heldSince+maxWriteLeadSlots
@@ -72,10 +78,9 @@ func (r *Replicas) isAwaitingAnswer(held *recordCopy) bool {
 // isUnused reports whether the copy looks like one of a first start: no answer shows that the site has ever published a record, and a state has shown no hold.
 func (c *recordCopy) isUnused() bool { return c.record.Version == 0 && c.lacksNoHold }
 
-// isKnownEnded reports whether request is a hold that a replica has only from old disks, although a state has since shown that its site has none.
+// isKnownEnded reports whether request is a hold, although a later state has shown that its site has none.
 func (c *recordCopy) isKnownEnded(request shedding.Request) bool {
-	site := c.findMember(c.site)
-	return !c.isVerified && c.lacksNoHold && site != nil && !site.hasSentRecord && request.Kilowatts > 0 && request.First < c.heldSince
+	return request.Kilowatts > 0 && request.First+maxConfirmationSlots <= c.noHoldSlot
 }
 
 // hasEnoughAnswers reports whether the copies that were merged into held include one with every confirmed write.

@@ -109,7 +109,8 @@ func (s *State) MayHaveOmittedWrite(site model.NodeID) bool {
 func (s *State) updateExemptSites(previous *Holders, evidence *Evidence) {
 	sites := s.exemptSites
 	if !previous.omitsUnstored {
-		sites = evidence.LackingReplica[:min(len(evidence.LackingReplica), maxExemptSites)]
+		sites = slices.Concat(evidence.LackingReplica, evidence.Absent)
+		sites = slices.Sorted(slices.Values(sites[:min(len(sites), maxExemptSites)]))
 	}
 	s.exemptSites = nil
 	for _, site := range sites {
