@@ -55,6 +55,11 @@ func (r *slotRanges) addSlot(slot int64) {
 	}
 }
 
+func (r *slotRanges) containsSlot(slot int64) bool {
+	boundCount, _ := slices.BinarySearch(*r, slot+1)
+	return boundCount%2 == 1
+}
+
 // NewEvent takes the epochs for their members and sheddable loads.
 func NewEvent(epochs Epochs, first, last int64) *Event {
 	slotCount := last - first + 1
@@ -90,7 +95,7 @@ func (e *Event) AddHistory(history *client.History) {
 		if offset := span.AppliedSlot - e.FirstSlot; span.Armed && offset >= 0 && offset < int64(len(e.outputs)) {
 			e.outputs[offset].addApplication(span.From, span.Kilowatts)
 		}
-		if kilowatts := getEquipmentKilowatts(&span.SiteOutput); span.AppliedSlot != 0 && (site.OutputKilowatts == nil || kilowatts > *site.OutputKilowatts) {
+		if kilowatts := getEquipmentKilowatts(&span.SiteOutput); span.AppliedSlot != 0 && !span.IsTimeUnverified && (site.OutputKilowatts == nil || kilowatts > *site.OutputKilowatts) {
 			site.OutputKilowatts, site.AppliedAt = &kilowatts, new(time.UnixMicro(span.From).UTC())
 			site.TakenKilowatts = getShare(e.epochs.getCluster(span.AppliedSlot), site.ID, kilowatts)
 		}
@@ -156,23 +161,35 @@ func (s *SiteResult) addSlot(slot *client.Slot) bool {
 // countRefutedCrashSlots returns how many of the slots in which site reads as crashed are not after the last marks that include it.
 func (e *Event) countRefutedCrashSlots(site *SiteResult) (count int64) {
 	for bounds := range slices.Chunk(site.crashedRanges, 2) {
-		for slot := bounds[1] - 1; slot >= bounds[0]; slot-- {
-			if outputs := &e.outputs[slot-e.FirstSlot]; outputs.hasMarks && !slices.Contains(outputs.countedOut, site.ID) {
-				count += slot + 1 - bounds[0]
-				break
-			}
-		}
+		count += e.findUnrefutedCrashStart(site.ID, bounds[0], bounds[1]) - bounds[0]
 	}
 	return count
 }
 
+// findUnrefutedCrashStart returns the slot after the last marks in [first, end) that include the site id, or first.
+func (e *Event) findUnrefutedCrashStart(id int, first, end int64) int64 {
+	for slot := end - 1; slot >= first; slot-- {
+		if outputs := &e.outputs[slot-e.FirstSlot]; outputs.hasMarks && !slices.Contains(outputs.countedOut, id) {
+			return slot + 1
+		}
+	}
+	return first
+}
+
+// listUnrefutedCrashes returns, by site, the slots in which it reads as crashed and after which no marks of that outage include it.
+func (e *Event) listUnrefutedCrashes() map[int]slotRanges {
+	crashes := map[int]slotRanges{}
+	for id, site := range e.sites {
+		for bounds := range slices.Chunk(site.crashedRanges, 2) {
+			crashes[id] = append(crashes[id], e.findUnrefutedCrashStart(id, bounds[0], bounds[1]), bounds[1])
+		}
+	}
+	return crashes
+}
+
 // hasRecord accepts a nil site.
 func (s *SiteResult) hasRecord(slot int64) bool {
-	if s == nil {
-		return false
-	}
-	boundCount, _ := slices.BinarySearch(s.recordedRanges, slot+1)
-	return boundCount%2 == 1
+	return s != nil && s.recordedRanges.containsSlot(slot)
 }
 
 // ListSites returns the sites in ascending order.

@@ -50,7 +50,7 @@ type OutputBalance struct {
 	// OutputKilowatts is nil if no site that was read is known to have run. The other values are also nil without sheddable loads.
 	OutputKilowatts *int64 `json:"output_kw"`
 	// UntakenKilowatts sums the shares, or their missing parts, of the sites that did not run, showed
-	// a lower output, or have no record and were counted out.
+	// a lower output, or have no record and were counted out or have disarmed the cluster by their crashes.
 	UntakenKilowatts *int64 `json:"untaken_kw"`
 	// UnconfirmedKilowatts sums the shares of the other sites without a record.
 	UnconfirmedKilowatts *int64 `json:"unconfirmed_kw"`
@@ -125,6 +125,23 @@ func (e *Event) iterateCountedOut() iter.Seq2[int, []int] {
 	}
 }
 
+// listAbsentSites returns countedOut. It adds the crashed sites if no output is valid at offset, and they are too many for any marks to count them out.
+func (e *Event) listAbsentSites(offset int, countedOut []int, crashes map[int]slotRanges) []int {
+	if outputs := &e.outputs[offset]; outputs.hasMarks || outputs.isValid || !e.isOutputKnown(offset) {
+		return countedOut
+	}
+	absent := slices.Clone(countedOut)
+	for id, ranges := range crashes {
+		if ranges.containsSlot(e.FirstSlot+int64(offset)) && !slices.Contains(countedOut, id) {
+			absent = append(absent, id)
+		}
+	}
+	if len(absent) <= e.getOutputCluster(offset).MaxExcluded {
+		return countedOut
+	}
+	return absent
+}
+
 // computeBalance scales sums of loads, so a result can differ from the sum of the rounded shares by less than 1 kW per site.
 func (e *Event) computeBalance(offset int, countedOut []int, totalLoads map[*model.Cluster]int64) OutputBalance {
 	if !e.isOutputKnown(offset) {
@@ -192,8 +209,9 @@ func (e *Event) ListOutputPeriods() (periods []OutputPeriod) {
 			totalLoads[&epoch.Cluster] += int64(load)
 		}
 	}
+	crashes := e.listUnrefutedCrashes()
 	for offset, countedOut := range e.iterateCountedOut() {
-		balance, slot := e.computeBalance(offset, countedOut, totalLoads), e.FirstSlot+int64(offset)
+		balance, slot := e.computeBalance(offset, e.listAbsentSites(offset, countedOut, crashes), totalLoads), e.FirstSlot+int64(offset)
 		if last := len(periods) - 1; last >= 0 && reflect.DeepEqual(periods[last].OutputBalance, balance) {
 			periods[last].SlotCount++
 		} else {

@@ -107,15 +107,15 @@ func (r *Request) mergeEntry(entry *client.AuditEntry) bool {
 	return true
 }
 
-// isEndedBy takes a decided command.
+// isEndedBy takes a decided command. That also ends a proposal which arrived after it, for a slot up to its own.
 func (r *Request) isEndedBy(command *Request) bool {
 	switch {
-	case command.Slot < r.refreshedSlot || !command.Time.After(r.refreshedAt):
+	case command.Slot < r.refreshedSlot:
 		return false
 	case r.Action == client.AuditPropose:
 		return command.Action == client.AuditRelease || command.Action == client.AuditBlock && command.Controller != nil && command.Controller.ID == r.Site.ID
 	}
-	return r.Action == client.AuditOrder && (command.Action == client.AuditRelease || command.Action == client.AuditOrder)
+	return r.Action == client.AuditOrder && command.Time.After(r.refreshedAt) && (command.Action == client.AuditRelease || command.Action == client.AuditOrder)
 }
 
 // SetEffects is SetEffect for the requests of all sites, whose commands end each other's requests.

@@ -198,3 +198,38 @@ func TestCrashCountsOnlyIfTheMarksCountTheSiteOut(t *testing.T) {
 	testutil.RequireEqual(t, "stopped and unknown slots", []int64{sites[1].StoppedSlots, sites[1].UnknownSlots, sites[2].StoppedSlots, sites[2].UnknownSlots}, []int64{0, slotCount, slotCount, 0})
 	testutil.RequireEqual(t, "untaken kW", *event.ListOutputPeriods()[1].UntakenKilowatts, 18_000)
 }
+
+func TestReleaseEndsAProposalThatArrivesWhileItWaits(t *testing.T) {
+	for proposalSlot, isApplied := range map[model.Slot]bool{firstSlot + 4: false, firstSlot + 5: true} {
+		requests := ListRequests(client.Site{}, []client.AuditEntry{
+			{Time: time.Unix(1, 0), Action: client.AuditRelease, Outcome: client.AuditDecided, Slot: int64(firstSlot + 4)},
+			{Time: time.Unix(2, 0), Action: client.AuditPropose, Outcome: client.AuditAccepted, Slot: int64(proposalSlot), SetpointKilowatts: new(int64(50_000))},
+		})
+		newTestEvent().SetEffects(requests)
+		testutil.RequireEqual(t, "isApplied", requests[1].AppliedAt != nil, isApplied)
+	}
+}
+
+func TestSpanOfAnUnverifiedClockGivesASiteNoOutput(t *testing.T) {
+	event, span := newTestEvent(), spanAfterRise
+	span.IsTimeUnverified = true
+	event.AddHistory(newSiteHistory(1, span))
+	testutil.RequireEqual(t, "unconfirmed kW", *event.ListOutputPeriods()[1].UnconfirmedKilowatts, 27_000)
+	testutil.RequireEqual(t, "taken kW", event.ListSites()[1].TakenKilowatts, nil)
+}
+
+func TestCrashesThatDisarmTheClusterAreUntaken(t *testing.T) {
+	for maxExcluded, expected := range map[int]int64{1: 45_000, 2: 0} {
+		event, crashedSpan := NewEvent(newTestEvent().epochs, int64(firstSlot), int64(endSlot-1)), spanAfterRise
+		event.epochs[0].Cluster.MaxExcluded, crashedSpan.State = maxExcluded, model.RunStateCrashed
+		var records []model.SlotRecord
+		for slot := riseSlot; slot < endSlot; slot++ {
+			records = append(records, model.SlotRecord{Slot: slot, Decision: model.Decision{HasOutput: true, OutputKilowatts: 90_000}})
+		}
+		for id, span := range []model.OutputSpan{spanAfterRise, crashedSpan, crashedSpan} {
+			event.AddHistory(NewHistory(&backend.Configuration{ID: model.NodeID(id)}, firstSlot, endSlot-1, slices.Values(records), []model.OutputSpan{span}))
+		}
+		periods := event.ListOutputPeriods()
+		testutil.RequireEqual(t, "balance", periods[len(periods)-1].OutputBalance, OutputBalance{new(int64(90_000)), &expected, new(45_000 - expected)})
+	}
+}
