@@ -99,7 +99,7 @@ func (s *Submitter) CheckItem(item *catalog.Item) error {
 	}
 	current := &s.tracker.Catalog.GetCurrent().Cluster
 	members, _ := s.schedule.Decisions.GetNewestRoster()
-	err := cmp.Or(s.tracker.checkVersion(&item.ConfigurationContent, members), checkAbsences(current, &item.Cluster, members), checkShares(current, &item.Cluster, members))
+	err := cmp.Or(s.tracker.checkVersion(&item.ConfigurationContent, members), s.checkAbsences(item), checkShares(current, &item.Cluster, members))
 	if item.BeginsTerm() {
 		err = cmp.Or(err, checkAcceptors("present", current, current, members), checkAcceptors("new", &item.Cluster, current, members))
 	}
@@ -155,14 +155,20 @@ func (s *Submitter) HandleProbeReply(reply *wire.ProbeReply) {
 	}
 }
 
+// checkAbsences checks item against the configuration in force and the newest roster.
+func (s *Submitter) checkAbsences(item *catalog.Item) error {
+	current := s.tracker.Catalog.GetCurrent()
+	members, _ := s.schedule.Decisions.GetNewestRoster()
+	return checkAbsences(&current.Cluster, current.ReplicaGroups, item.Configuration, members)
+}
+
 // UpdateResult follows the tracker's newest timely slot, from which all later ones derive.
 func (s *Submitter) UpdateResult() {
 	running, state, slot := s.running, s.tracker.newest, s.tracker.newestSlot
 	if running == nil {
 		return
 	}
-	members, _ := s.schedule.Decisions.GetNewestRoster()
-	absenceError := checkAbsences(&s.tracker.Catalog.GetCurrent().Cluster, &running.item.Cluster, members)
+	absenceError := s.checkAbsences(running.item)
 	switch committed := s.tracker.Catalog.FindCommitted(running.item.Epoch); {
 	case committed != nil && committed.Hash != running.item.Hash:
 		s.reportResult(fmt.Errorf("%w: epoch %d is a change through controller %d", model.ErrCommandSuperseded, committed.Epoch, committed.Origin))

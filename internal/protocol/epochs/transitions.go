@@ -64,7 +64,7 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 		case isPreparationOverdue && (next == nil || !next.BeginsTerm() && !t.canStartEpoch(&topology.Cluster, next, base)):
 			return model.EpochState{ChangeCount: state.ChangeCount}
 		case next == nil:
-		case checkAbsences(&topology.Cluster, &next.Cluster, draft) != nil:
+		case checkAbsences(&topology.Cluster, topology.ReplicaGroups, next.Configuration, draft) != nil:
 			return model.EpochState{ChangeCount: state.ChangeCount}
 		case next.BeginsTerm():
 			state.Stage = model.StageChecking

@@ -51,6 +51,14 @@ func (r *Roster) CheckAbsence(id model.NodeID, absence Defects, cluster *model.C
 	return nil
 }
 
+// ListSitesUnknownByMaintenance returns the sites whose replica group has a read quorum only with members that are in maintenance.
+func (r *Roster) ListSitesUnknownByMaintenance(replicaGroups [][]model.NodeID) (sites Set) {
+	for _, id := range r.ListAbsent(DefectMaintenance) {
+		sites = sites.Union(r.listDependentSites(id, replicaGroups))
+	}
+	return sites
+}
+
 // listDependentSites returns the sites whose replica group contains id, and has a read quorum only with id or with members that are in maintenance.
 func (r *Roster) listDependentSites(id model.NodeID, replicaGroups [][]model.NodeID) (sites []model.NodeID) {
 	for _, group := range replicaGroups {
