@@ -165,3 +165,58 @@ func TestResumeWaitsWhileAStateIsAheadOfTheClocks(t *testing.T) {
 	}
 	c.waitForOutputs(shedKilowatts)
 }
+
+func TestResumeKeepsTheWaitForAReleaseOfAnEarlierPolicy(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithPolicy(t, 12, model.Policy{RestoresOnlyOnRelease: true})
+	sites := watchChanges(c).listPlainMembers()
+	c.onEvent = nil
+	c.writeRegisters(700, sites[0])
+	c.writeRegisters(0, sites[0])
+	c.changeOffline(func(next *model.Cluster) { next.Policy.RestoresOnlyOnRelease = false })
+	c.resumeWithoutVotes(700)
+	c.writeRegisters(0, sites[0])
+	c.requireOutputs(10*time.Second, 700)
+	c.executeCommand(sites[0], model.Command{Kind: model.CommandRelease})
+	c.waitForOutputs(0)
+}
+
+func TestResumeKeepsTheSetpointBelowAnOrder(t *testing.T) {
+	t.Parallel()
+	c := startZoneCluster(t, 9, 1)
+	c.executeCommand(8, model.Command{Kind: model.CommandOrder, Kilowatts: 2 * shedKilowatts, SlotCount: 100})
+	c.proposeOnce(shedKilowatts)
+	c.runFor(3 * time.Second)
+	c.stopMembers(listIDs(0, 9)...)
+	c.resumeWithoutVotes(2 * shedKilowatts)
+	c.requireOutputs(25*time.Second, 2*shedKilowatts, shedKilowatts)
+}
+
+func TestResumeWaitsForStoredSlotsThatWereNotApplied(t *testing.T) {
+	t.Parallel()
+	c := startZoneCluster(t, 9, 1)
+	c.writeRegisters(shedKilowatts, 8)
+	c.stopMembers(5, 6, 7)
+	c.runFor(20 * time.Second)
+	storedSlot := c.getStatus(8).NewestDecidedSlot - 8
+	c.stopMembers(0, 1, 2, 3, 4, 8)
+	c.eraseDisks(model.DiskEmpty, listIDs(0, 5)...)
+	c.setClockStep(-20*time.Second, listIDs(0, 9)...)
+	c.startMembers(listIDs(0, 9)...)
+	c.runFor(5 * time.Second)
+	testutil.RequireNoError(t, c.submitResume(0))
+	c.runFor(8 * time.Second)
+	if status := c.getStatus(0); status.Live || !strings.Contains(status.Reason, "ahead of the clock") {
+		t.Fatalf("live=%t reason=%q, expected a wait for the clocks", status.Live, status.Reason)
+	}
+	// Recovery reaches storedSlot before the catch-up does.
+	c.loseMessages(func(_, _ model.NodeID, message wire.Message) bool {
+		_, isFetch := message.(*wire.Fetch)
+		return isFetch
+	})
+	c.runFor(20 * time.Second)
+	c.isLost = nil
+	c.waitForOutputs(shedKilowatts)
+	c.runFor(15 * time.Second)
+	c.requireDecision(storedSlot, listIDs(0, 9)...)
+}

@@ -7,18 +7,21 @@ import (
 )
 
 // updateCheckpoint stores the value of entry if a command, an epoch or a floor of an earlier confirmation count can have changed since the newest known value.
+// It also stores what neither the output nor a census shows: the start of a wait for a release, and the setpoint below an order.
 func (w *Writer) updateCheckpoint(entry *Entry) {
 	slot, previous := entry.GetSlot(), &w.newestValue
 	if slot <= previous.Slot {
 		return
 	}
 	state, previousState := shedding.DecodeState(slot, entry.Value), shedding.DecodeState(previous.Slot, previous.Value)
-	hasChanged := entry.Value.Epoch != previous.Value.Epoch || !state.HasSameEarlierFloors(&previousState, w.Topology.Cluster.GetConfirmationCount())
+	hasChanged := entry.Value.Epoch != previous.Value.Epoch || !state.HasSameEarlierFloors(&previousState, w.Topology.Cluster.GetConfirmationCount()) ||
+		state.IsAwaitingRelease() && !w.isCheckpointAwaitingRelease || state.GetSetpointAfterOrder() != previousState.GetSetpointAfterOrder()
 	// A state names a command for longer than that command's lifetime.
 	if commandSlot := state.GetLastCommandSlot(); commandSlot > w.checkpointCommandSlot || slot-previous.Slot > model.CommandLifetimeSlots || hasChanged {
 		record := entry.Record
 		record.CheckpointValue = new(entry.Value)
 		w.ctx.Effects.Records, w.checkpointCommandSlot = append(w.ctx.Effects.Records, record), commandSlot
+		w.isCheckpointAwaitingRelease = state.IsAwaitingRelease()
 	}
 }
 

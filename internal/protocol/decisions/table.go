@@ -86,6 +86,8 @@ type Table struct {
 	newestValue consensus.Predecessor
 	// checkpointCommandSlot is that of the last command in the checkpoint that this process has stored.
 	checkpointCommandSlot model.Slot
+	// isCheckpointAwaitingRelease is shedding.State.IsAwaitingRelease of that checkpoint.
+	isCheckpointAwaitingRelease bool
 	rosters
 }
 

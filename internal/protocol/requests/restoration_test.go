@@ -366,3 +366,22 @@ func TestOrderEndsTheSetpointOfItsOwnSlotAfterThatSlot(t *testing.T) {
 	g.proposeLoad(3, 600, 1)
 	g.requireOutput(4, 600)
 }
+
+func TestUnappliedRiseKeepsTheWaitForAReleaseOfAnEarlierPolicy(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{RestoresOnlyOnRelease: true})
+	g.proposeLoad(1, 400, 1)
+	g.requireOutput(12, 400)
+	g.cluster.Policy.RestoresOnlyOnRelease = false
+	g.requireOutput(12, 400)
+	g.isDisarmed = true
+	g.proposeLoad(1, 600, 8)
+	g.runSlots(24)
+	g.isDisarmed = false
+	testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(400, 40)), []uint32{400})
+	g.submitCommand(2, releaseCommand)
+	g.requireOutput(4, 0)
+	g.writeRegister(1, 300)
+	g.requireOutput(12, 300)
+	g.writeRegister(1, 0)
+	g.requireFall(0)
+}

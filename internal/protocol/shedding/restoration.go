@@ -46,6 +46,7 @@ type restoration struct {
 	unapplied       unappliedRise
 	suspended       suspendedRelease
 	// isAwaitingRelease means that the output is above the demand, and falls only after a release or an order.
+	// An unapplied rise does not end the wait. Nor does any demand under a later policy that would not start the wait again.
 	isAwaitingRelease bool
 	// isAuthorized means that a release or an order has allowed the fall that is under way.
 	isAuthorized bool
@@ -70,8 +71,8 @@ func countSlots(duration time.Duration) model.Slot {
 	return min(model.Slot((duration-1)/model.SlotDuration)+1, maxTimerSlots)
 }
 
-func delaysFalls(policy *model.Policy) bool {
-	return policy.MinHold > 0 || policy.RestoreStepKilowatts > 0 || policy.RestoresOnlyOnRelease
+func (r *restoration) delaysFalls(policy *model.Policy) bool {
+	return policy.MinHold > 0 || policy.RestoreStepKilowatts > 0 || policy.RestoresOnlyOnRelease || r.isAwaitingRelease
 }
 
 // authorizeFall lifts the minimum hold and the wait for a release. The steps still apply.
@@ -117,7 +118,8 @@ func (s *State) advanceOutput(policy *model.Policy, mayDemandBeStale bool) {
 	}
 	// A pinned output only equals the demand until the fall resumes.
 	isRestoring := s.output > demand || s.isPinned
-	s.isAuthorized, s.isAwaitingRelease = s.isAuthorized && isRestoring, needsRelease && isRestoring
+	keepsWaiting := s.isAwaitingRelease && s.output > 0 && (!policy.RestoresOnlyOnRelease || s.unapplied.kilowatts > 0)
+	s.isAuthorized, s.isAwaitingRelease = s.isAuthorized && isRestoring, needsRelease && (isRestoring || keepsWaiting)
 	s.deleteUnusedTimers(policy, dueSlot)
 }
 
@@ -129,7 +131,7 @@ func (s *State) lowerOutput(kilowatts uint32) {
 
 // deleteUnusedTimers keeps the value small, and independent of the marks unless policy needs them.
 func (s *State) deleteUnusedTimers(policy *model.Policy, dueSlot model.Slot) {
-	if !delaysFalls(policy) || s.output == 0 {
+	if !s.delaysFalls(policy) || s.output == 0 {
 		s.minHold, s.isMinHoldLifted, s.unapplied, s.suspended = timer{}, false, unappliedRise{}, suspendedRelease{}
 	}
 	if policy.RestoreStepKilowatts == 0 || s.output == 0 && s.step.hasElapsed(policy.RestoreInterval, dueSlot) {

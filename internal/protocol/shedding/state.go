@@ -115,6 +115,17 @@ func (s *State) ListUnreplicated() []Request {
 // IsPinRecovered reports whether the output is that of RecoverState, and no census has accounted for it yet.
 func (s *State) IsPinRecovered() bool { return s.isPinned && s.isPinRecovered }
 
+// IsAwaitingRelease reports whether the output falls only after a release or an order, under any policy.
+func (s *State) IsAwaitingRelease() bool { return s.isAwaitingRelease }
+
+// GetSetpointAfterOrder returns the last setpoint if an order that expires hides it and the floor does not cover it, and else 0.
+func (s *State) GetSetpointAfterOrder() uint32 {
+	if !s.order.isPresent() || s.order.last == Forever || s.retained <= s.floor {
+		return 0
+	}
+	return min(s.retained, s.order.kilowatts)
+}
+
 // IsWaived reports whether the floor can fall without a statement about site.
 func (s *State) IsWaived(site model.NodeID) bool { return slices.Contains(s.waived, site) }
 
@@ -212,7 +223,7 @@ func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputStat
 	s.recoverFloor(kilowatts)
 	// The last change can have been a rise or a step, and a controller has applied it.
 	change := timer{start: slot, isPending: true}
-	s.restoration = restoration{minHold: change, step: change, isAwaitingRelease: s.isAwaitingRelease && isOutputEqual}
+	s.restoration = restoration{minHold: change, step: change, isAwaitingRelease: s.isAwaitingRelease && kilowatts >= s.output}
 	s.output, s.withholding = kilowatts, withholding{}
 	if !base.Value.Output.Present {
 		// The cause can also be an order, which no census states.

@@ -10,6 +10,7 @@
 package statetransfer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -50,6 +51,8 @@ type read struct {
 	newest      consensus.Predecessor
 	acceptors   sweep
 	others      sweep
+	// newestStored is the newest slot in the history of any controller that has answered.
+	newestStored model.Slot
 }
 
 // sweep sends a message to many receivers, over as many slots as the budget requires.
@@ -71,6 +74,8 @@ type Transfer struct {
 	slotCount int
 	// startedAt is the monotonic time of the start.
 	startedAt time.Duration
+	// newestStoredAtStart is the newest slot that earlier processes have stored in the history, or 0.
+	newestStoredAtStart model.Slot
 	// read is nil unless one is in progress.
 	read *read
 	// handover is nil unless a read from the previous committee is in progress.
@@ -88,7 +93,8 @@ type Transfer struct {
 
 // New returns the transfer for the acceptor of log. Outside the committee it only answers, and passes commands on.
 func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *Transfer {
-	return &Transfer{ctx: ctx, schedule: slotSchedule, log: log, startedAt: ctx.Instant.Monotonic}
+	newestStored, _ := slotSchedule.Decisions.History.FindNewestStored(0, math.MaxInt64-1)
+	return &Transfer{ctx: ctx, schedule: slotSchedule, log: log, startedAt: ctx.Instant.Monotonic, newestStoredAtStart: newestStored}
 }
 
 // StartSlot starts, continues or drops the read.
@@ -198,7 +204,13 @@ func (t *Transfer) sendReply(to model.NodeID, request *wire.StateRequest) {
 
 func (t *Transfer) sendState(to model.NodeID, request *wire.StateRequest, newest consensus.Predecessor) {
 	origin, _ := t.schedule.Decisions.History.GetOldestSlot()
-	t.ctx.Reply(to, budget.Reply, &wire.StateReply{Token: request.Token, Disk: t.log.GetDiskStatus(), Newest: newest, Origin: origin, Configuration: t.Configuration})
+	t.ctx.Reply(to, budget.Reply, &wire.StateReply{
+		Token: request.Token, Disk: t.log.GetDiskStatus(), Newest: newest, Origin: origin, NewestStored: t.getNewestStoredSlot(), Configuration: t.Configuration,
+	})
+}
+
+func (t *Transfer) getNewestStoredSlot() model.Slot {
+	return max(t.newestStoredAtStart, t.schedule.Decisions.NewestDecided)
 }
 
 // HandleReply counts an answer to the read in progress.
@@ -214,6 +226,7 @@ func (t *Transfer) HandleReply(from model.NodeID, reply *wire.StateReply) {
 		return
 	}
 	r.hasAnswered[from], r.hasData = true, r.hasData || reply.Disk.HasData
+	r.newestStored = max(r.newestStored, reply.NewestStored)
 	if r.newest.Merge(reply.Newest); r.term.IsAcceptor(from) {
 		r.tally.AddAnswer(reply.Disk)
 	}
@@ -223,19 +236,23 @@ func (t *Transfer) HandleReply(from model.NodeID, reply *wire.StateReply) {
 	t.finishIfComplete()
 }
 
-// GetNewestStateSlot returns the slot of the newest state that the controller holds, or has read from others.
+// GetNewestStateSlot returns the slot of the newest state or decision that the controller holds, or has read from others.
 func (t *Transfer) GetNewestStateSlot() model.Slot {
-	newest := t.getNewestState()
+	newest, storedSlot := t.getNewestState(), t.getNewestStoredSlot()
 	if t.read != nil {
 		newest.Merge(t.read.newest)
+		storedSlot = max(storedSlot, t.read.newestStored)
 	}
-	return max(newest.Slot, newest.Applied.Slot)
+	return max(newest.Slot, newest.Applied.Slot, storedSlot)
 }
 
 func (t *Transfer) finishIfComplete() {
 	r, term, state := t.read, t.read.term, t.log.GetDiskStatus().State
 	hasAskedAll := len(r.hasAnswered) >= term.Cluster.CountMembers() || r.acceptors.completedCount > requestsPerPeer && r.tally.CountAnswers() >= term.Quorums.Majority
 	hasAskedOthers := len(r.hasAnswered) >= term.Cluster.CountMembers() || r.others.completedCount > 1 || r.acceptors.completedCount > maxResumeSweeps
+	if t.isResuming {
+		t.log.ExtendLoss(t.GetNewestStateSlot())
+	}
 	switch {
 	case state == model.DiskCurrent:
 	case t.IsFetching || t.log.Terms.IsOutdated():

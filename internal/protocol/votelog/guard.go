@@ -18,7 +18,7 @@ func (l *Log) CompleteHorizonRead(quorumHorizon, startSlot model.Slot) {
 	if !l.guard.HasFloor() {
 		l.startFloor = max(quorumHorizon, l.Terms.GetCurrent().GetInheritedHorizon(), l.Horizon, startSlot)
 		l.guard.SetFloor(l.startFloor)
-		l.lostThrough = min(l.lostThrough, l.startFloor)
+		l.lostThrough = min(l.lostThrough, max(l.startFloor, l.minLostThrough))
 		l.updateDiskState()
 	}
 }

@@ -36,6 +36,13 @@ func (l *Log) HasNoVotes() bool { return l.Acceptor == nil || !l.disk.State.HasV
 // DistrustToken counts a disk with a first-start token as lost. A cluster that resumes from data has had its first start.
 func (l *Log) DistrustToken() {
 	if l.disk.State == model.DiskUnused {
-		l.lostThrough = cmp.Or(l.startFloor, model.UnknownSlot)
+		l.lostThrough = max(l.lostThrough, cmp.Or(l.startFloor, model.UnknownSlot))
+	}
+}
+
+// ExtendLoss counts the votes up to decidedSlot as lost, if the vote log is. After a resume under clocks that have gone back, the floor is below such a slot.
+func (l *Log) ExtendLoss(decidedSlot model.Slot) {
+	if l.HasNoVotes() {
+		l.lostThrough, l.minLostThrough = max(l.lostThrough, decidedSlot), max(l.minLostThrough, decidedSlot)
 	}
 }

@@ -59,6 +59,8 @@ type Log struct {
 	promisesDeferredUntil time.Duration
 	// lostThrough is that of model.RecoveryState. expiredThrough is the newest open slot whose vote this process has dropped as past retention.
 	lostThrough, expiredThrough model.Slot
+	// minLostThrough is the highest argument of ExtendLoss. A floor that is set later does not lower lostThrough below it.
+	minLostThrough model.Slot
 	// writtenRecoveryState is the last one that was passed to the disk.
 	writtenRecoveryState model.RecoveryState
 	ctx                  *step.Context

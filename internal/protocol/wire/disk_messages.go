@@ -66,9 +66,9 @@ type StateReply struct {
 	Token  uint64
 	Disk   model.DiskStatus
 	Newest consensus.Predecessor
-	// Origin is the sender's oldest stored decision, or 0.
-	Origin        model.Slot
-	Configuration ConfigurationID
+	// Origin is the sender's oldest stored decision, and NewestStored its newest one, or 0.
+	Origin, NewestStored model.Slot
+	Configuration        ConfigurationID
 }
 
 func (m *StateReply) code(c *coder) {
@@ -77,6 +77,7 @@ func (m *StateReply) code(c *coder) {
 	c.codePredecessor(&m.Newest)
 	c.codeAppliedOutput(&m.Newest.Applied)
 	c.codeSlot(&m.Origin)
+	c.codeSlot(&m.NewestStored)
 	c.codeUint32(&m.Configuration.Epoch)
 	c.codeUint32(&m.Configuration.ShortHash)
 }

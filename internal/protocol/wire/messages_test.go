@@ -101,7 +101,7 @@ func listExamples() []Message {
 		&RecoverReply{Ballot: recoveryBallot, Reply: consensus.Reply{Restarted: true, LostThrough: testSlot - 5}, First: testSlot - 9, Runs: runs},
 		&ProbeReply{Disk: model.DiskStatus{State: model.DiskLost, HasData: true}, IsWaitingForDisks: true},
 		&StateRequest{Token: 5, Floor: testSlot - 1},
-		&StateReply{Token: 5, Disk: model.DiskStatus{State: model.DiskEmpty}},
+		&StateReply{Token: 5, NewestStored: testSlot + 100, Disk: model.DiskStatus{State: model.DiskEmpty}},
 		&StateReply{Disk: model.DiskStatus{HasData: true}, Newest: consensus.Predecessor{Slot: testSlot - 9000, Ballot: consensus.DecidedBallot, Value: heldValue}},
 		&Adopt{Vote: consensus.Predecessor{Slot: testSlot - 52, Ballot: consensus.PreparedBallot, Value: heldValue}},
 		&Resume{Slot: testSlot},
