@@ -17,7 +17,7 @@ S6 is **partly fixed**; [stall-rules.md](stall-rules.md) lists what is left. All
 | The only fast links shared one trunk, whose limit the ring ignored. Sites that had not measured their rates counted as fast, and a stall reset the roster that named the fast ones | 14000499 | The trunk limits the ring's budget, only a request makes a link fast, and a stall keeps such a roster. Valid outputs rose from 1% to between 16 and 36%: **it still fails** | `TestTrunkLimitsTheBudgetOfARingInOneZone`, `TestOnlyTheLinksThatRequestItBecomeFastWhereNobodyCanCoordinate` |
 | A certifier on a narrow link repeated a long draft in every slot. Its queue then dropped the pulls of the newer roster, for 60 s | 12001371 | It repeats nothing behind a backlog, or after a decision that names a newer roster | `TestDraftIsNotRepeatedBehindABacklogOrAfterAnUnknownRoster` |
 | Datagrams over the budget counted as loss. Lossy links gave up their roles, which exhausted the budgets of the others | 11001141, 11003957 | No loss is counted while congestion has added over two slots. Failures of 11001141 fell from 4 of 14 seeds to none. Giving roles to lossy links instead left 5 | `TestLossesUnderExhaustedBudgetsDoNotMakeALinkLossy` |
-| 85 links with a budget of 64 served 676 narrow ones. That did not count as tight, so every late slot caused 2,000 pulls | 12001491 | A ring with a budget under 8 datagrams per member is tight, unless the action delay is 1 | `TestFewGoodLinksThatServeManyNarrowOnesHaveATightBudget` |
+| 85 links with a budget of 64 served 676 narrow ones. That did not count as tight, so every late slot caused 2,000 pulls | 12001491 | A ring with a budget under 8 datagrams per member is tight, unless the action delay is 1. Most sites then stay armed, but **it still fails** | `TestFewGoodLinksThatServeManyNarrowOnesHaveATightBudget` |
 | A backlog caused the traffic that kept it growing, and each stall broke all leases | 5009488, 1897, 6001110 | See [skipped slots](skipped-slots.md) | |
 | On tight links, long values make each slot take over 250 ms. Decisions fall behind until a stall skips slots. No slot is marked, and without a census the values stay long | 9600619, N15 | While 12 of the last 96 marks are late, the action delay rises, and a stall begins as much later. It falls by one in 16 slots without a late mark | `TestActionDelayRisesWhileMarksOnTightLinksStayLate` |
 

@@ -30,10 +30,18 @@ A cluster beyond its capacity keeps deciding, but with an action delay of 15 slo
 |---|---|
 | Often fenced: 128 kbit/s or less, with 200 to 1,000 controllers or a committee of 61 | 9600619 (S13), 14000499 (S6), 5007572, 11003957 |
 | Often fenced: nearly t are dead, and each quorum needs acceptors on 64 kbit/s | 14001474 |
-| A few are fenced at times, on such links | 5004538, 11003565 |
+| A few are fenced at times, on such links | 5004538, 5008240, 11003565, 12001491 |
+| All stay fenced: every quorum spans 160 ms, and no decision is timely | 13005396 (S6) |
 | Single slots lapse under bursts of 100 ms | 5019651, 42000037 |
+| Single slots lapse. Not traced | 14000296, 14000794 |
 | After a gap under an action delay of 15, outputs stay disarmed for 10 s although every slot is marked. Not traced to its end | An emergency of 150 controllers on 128 kbit/s |
 | Recovers, but exceeds the cost bound | 9603456, 12000044 |
-| Failed earlier, and was not run again | 5008240, 5009327, 5022529, 12000245 |
+| Failed earlier, and was not run again | 12000245 |
 
 Most seeds were run once, so a pass can be a moved draw. **S21 was not reached.**
+
+| New seeds, on builds from the last hour of these fixes | Runs | No recovery |
+|---|--:|--:|
+| Up to 100 controllers | 4,266 | 2, of which 1 is fixed |
+| The same, with permanent kills. Earlier failures among these seeds had guided fixes | 2,000 | 4, of which 1 waits for disks |
+| At least 300 controllers | 34 | 1 (12002399, not traced); earlier builds had 3 in 61 others |
