@@ -96,3 +96,63 @@ All three give the correct result on bdbd3e2 (run), so they are regressions.
 | A wrong clock misdates requests; a new port needs the old address; `up` ends its checks after an addition | Options rejected by argument (R4, S14, R11) |
 
 The test of [S1](bug-s1-t-dead-fence-survivors.md) uses undeclared links, because the round bound fails on 4 of 30 seeds with declared ones. `TestKnownIssueScenariosFail` shows that bug, T1, in other scenarios.
+
+# Second review: from 4eebf39 through 4fd5ffc
+
+This review is model-labelled too. A model that had written none of these changes read each hunk that removed a line from a test, script, scenario or Spin model,
+and the diffs of the checkers and the docs. It did not review its own changes, which [T4](bug-t4-loosened-checks.md) lists. A verdict rests on reading unless its row names a simulated run.
+
+## Weaker, and restored
+
+| Change | Now |
+|---|---|
+| The known scenarios 9501923 and 9602245 were deleted | Regression tests. The first passes on 12 of 12 seeds, and the second on 3 of 3 |
+| The test of W13 changed its seed from 5001220 to 5001221 | It runs both. The first passes, so the change hid nothing |
+
+## Weaker, and left
+
+| Change | Verdict |
+|---|---|
+| The known scenarios 5016372 and 5014984 were deleted when the draws moved | **Not fixed:** they fail on 1 of 12 and 1 of 6 seeds. [T1](bug-t1-slots-exceed-the-round-bound.md) says so, but its expected failure has another trigger |
+| `large_state_disarms_cluster` is marked intermittent | **It accepts either result.** N15 stays open, and only the state's length has a strict test |
+| CI runs `repro/run --small` | **The four scripts of `scale/` no longer run there** |
+| `TestEngineMemoryIsBoundedUnderArbitraryMessages` | **A limit was changed after a failure.** The total may exceed 200 kB, but each part is bounded, and leaks outside the slots' states more tightly |
+| Replica-group runs with a change and a long absence have 120 more slots | **A timing was changed after a failure.** It equals the plain campaign's. Such a change takes about 30 s |
+| No fall is required while a fault disarms most controllers | The old rule was wrong in a one-way partition. The new one is broader than that case |
+| The property test requires no fall while an absent site may have an unstored hold | **It exempts N104.** The lab's checker stays strict, and has the expected failure |
+| `TestFirstStartWithoutOneOrTwoMembersPreventsNoFall` has few holders | With over 16 it would wait, which is N26 |
+| `TestUnconfirmedShortProposalIsAnsweredBeforeAnEarlierLongOne` is deleted | Its premise is gone. A table checks the timeouts, but not the order of the replies |
+| `TestLargestWithheldStateFits` expects that nothing is omitted | Stricter, but it no longer reaches the omission of an unapplied rise |
+| `unconfirmed_write_replies` waits up to 3 s for the output | The reply used to take those 3 s, so the deadline is the same |
+| The known scenario 9600619 expects any failure to recover | It must still fail |
+
+## As strict
+
+| Change | Verdict |
+|---|---|
+| N39: `TestConcurrentMaintenanceStaysWithinTheLimits` has five chosen sites | The same count of admitted sites, and the same reason for the refusal |
+| N39: `TestMaintenanceCountsEveryFailedDisk` has three sites in maintenance | The first failed disk is now the fourth defect, and two more must count beyond that threshold. The assertion is the same |
+| 5000651 runs with seed 2; 9602473 is deleted; 5005825 is a regression test | The originals pass: on its seed, and on 6 of 6 seeds each |
+| The fixture of the request tests has many holders | With few, only five tests differ (run), and each asserts a wait or a waiver that few holders avoid |
+| The lease tests of D14 | They asserted the fixed margin. A test of real synchronizers covers 38 ms |
+| The checker follows N47, N69, N70 and N88 | Stricter for counts and orders; the other rules apply to `up` and shadow mode |
+| The simulator runs the boot check | It now does what the node does |
+| Both `stale_replicas_untracked_*` scripts, and `maintenance_ignores_next_groups` | Stricter |
+| The times of a pull's retry and of a first promise; two tests of registration; a wait for a test's socket | Exact values, and no assertion is lost |
+| The Spin models, fixtures, CSV columns and format versions; expected failures that became regular tests | No variant or assertion is lost |
+
+## Promises that became weaker
+
+- A fall waits while all members that have stored an unconfirmed hold are absent (N104), and after an upgrade until every site has run.
+- A release waits up to 3 s on slow links, and ends the proposals of that time too.
+- A one-slot proposal can be skipped when the action delay falls.
+- Refused slots do not keep the setpoint of an order's own slot. Only an order of at most the output lifts the restoration policy.
+- A read of slots gets 503 from a failed or full disk, and an unwritable disk shows no output after a start.
+- A short proposal's reply can say "outcome unknown" sooner.
+- A slot that nobody has decided in time gets no complete counts, and a stall inside a send makes a controller uncounted.
+- A clock within 12 ms needs a majority of such clocks to stay unfenced. A step that looks like a correction need not fence.
+- On overloaded links, slots are skipped and refused, and the action delay rises to 3.75 s.
+- A change needs more than `max_faults` disks, and can be abandoned because of maintenance.
+- After `resume`, an output that no hold accounts for stays until a new setpoint or a command.
+- The event report calls a crashed site unconfirmed unless it was counted out.
+- An acceptor's flash wear doubles.
