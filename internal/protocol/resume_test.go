@@ -220,3 +220,24 @@ func TestResumeWaitsForStoredSlotsThatWereNotApplied(t *testing.T) {
 	c.runFor(15 * time.Second)
 	c.requireDecision(storedSlot, listIDs(0, 9)...)
 }
+
+func TestResumeCastsNoVoteInTheLateRoundsOfAStoredSlot(t *testing.T) {
+	t.Parallel()
+	// The horizon read is periodic, so only some steps let it end within those rounds.
+	for clockStep := -15 * time.Second; clockStep > -17*time.Second; clockStep -= 130 * time.Millisecond {
+		c := startZoneCluster(t, 9, 1)
+		c.writeRegisters(shedKilowatts, 8)
+		c.runFor(200 * time.Millisecond)
+		storedSlot := c.getStatus(8).NewestDecidedSlot
+		c.stopMembers(listIDs(0, 9)...)
+		c.eraseDisks(model.DiskEmpty, listIDs(0, 5)...)
+		c.runFor(2 * time.Second)
+		c.setClockStep(clockStep, listIDs(0, 9)...)
+		c.startMembers(listIDs(0, 9)...)
+		c.runFor(5 * time.Second)
+		watchChanges(c).runUntil("an accepted resume", 5*time.Second, func() bool { return c.submitResume(0) == nil })
+		c.onEvent = nil
+		c.runFor(20 * time.Second)
+		c.requireDecision(storedSlot, listIDs(0, 9)...)
+	}
+}

@@ -10,12 +10,14 @@ type Guard struct {
 	floor    model.Slot
 	hasFloor bool
 	horizon  model.Slot
+	// minFloor is the highest argument of RaiseFloor.
+	minFloor model.Slot
 }
 
 // SetFloor records the result of the first horizon read. Later reads are ignored.
 func (g *Guard) SetFloor(floor model.Slot) {
 	if !g.hasFloor {
-		g.floor, g.hasFloor = floor, true
+		g.floor, g.hasFloor = max(floor, g.minFloor), true
 	}
 }
 
@@ -23,6 +25,13 @@ func (g *Guard) SetFloor(floor model.Slot) {
 // controller can have acted. It is for a running controller whose time goes
 // back to slots that it has forgotten.
 func (g *Guard) ExcludeThrough(slot model.Slot) { g.floor = max(g.floor, min(slot, g.horizon)) }
+
+// RaiseFloor makes the floor at least slot, also if it is set later. It is for decided slots whose horizons are lost.
+func (g *Guard) RaiseFloor(slot model.Slot) {
+	if g.minFloor = max(g.minFloor, slot); g.hasFloor {
+		g.floor = max(g.floor, slot)
+	}
+}
 
 // HasFloor reports whether a horizon read has completed since the start.
 func (g *Guard) HasFloor() bool { return g.hasFloor }

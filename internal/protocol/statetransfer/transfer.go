@@ -264,6 +264,8 @@ func (t *Transfer) finishIfComplete() {
 		if r.hasData {
 			t.log.DistrustToken()
 		}
+		// The rounds of the newest stored slot can outlast that slot.
+		t.log.RaiseFloor(t.GetNewestStateSlot())
 		t.log.FinishCatchUp(r.newest, model.DiskCurrent)
 	case hasAskedAll && !t.isResuming && t.showsFirstStart(r):
 		if !t.confirmFirstStart(r) {

@@ -28,3 +28,6 @@ func (l *Log) ObserveHorizon(horizon model.Slot) { l.guard.RaiseHorizon(horizon)
 
 // ExcludeThrough keeps the controller from acting again in the slots up to slot, whose state it has dropped or may have lost.
 func (l *Log) ExcludeThrough(slot model.Slot) { l.guard.ExcludeThrough(slot) }
+
+// RaiseFloor keeps the controller from acting in the slots up to decidedSlot, which a resume has found.
+func (l *Log) RaiseFloor(decidedSlot model.Slot) { l.guard.RaiseFloor(decidedSlot) }

@@ -27,7 +27,9 @@ type restoration struct {
 	mayBeAuthorized, isAuthorized, mayBeLifted, isLifted bool
 	// mayAwaitRelease is set while load can wait for the release that an earlier policy required.
 	mayAwaitRelease bool
-	suspended       suspendedRelease
+	// mayKeepWait is set if that wait can have begun in an earlier slot. No demand ends it then.
+	mayKeepWait bool
+	suspended   suspendedRelease
 }
 
 // suspendedRelease holds what a rise above kilowatts has ended, until the next applied slot shows whether the rise was dropped.
@@ -147,7 +149,8 @@ func (m *Model) advanceRestoration(seen *Observation, demand, output Range) {
 		}
 	}
 	mayRestore := output.High > demand.Low || m.mayBePinned
-	r.mayBeAuthorized, r.mayAwaitRelease = r.mayBeAuthorized && mayRestore, r.mayAwaitRelease && mayRestore
+	r.mayKeepWait = !r.isAuthorized && (mayRestore || r.mayKeepWait && output.High > 0 && (r.mayAwaitRelease || output.High > r.applied.kilowatts))
+	r.mayBeAuthorized, r.mayAwaitRelease = r.mayBeAuthorized && mayRestore, r.mayAwaitRelease && (mayRestore || r.mayKeepWait)
 	r.isAuthorized = r.isAuthorized && (output.Low > demand.High || m.isPinned && output.High <= r.output.Low)
 	r.output = output
 	r.applied.advanceSlot(seen, output, m.markedRun > 0)
