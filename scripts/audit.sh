@@ -1,15 +1,15 @@
 #!/usr/bin/env bash
-# Runs every step of the black-box audit on small clusters, in parallel. Usage: scripts/audit.sh [SEED]
+# Runs every step of the black-box audit on small clusters, in parallel. Usage: scripts/audit.sh [FLAG...]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly seed=${1:-1} shard_count=8 exit_inconclusive=3
+readonly shard_count=8 exit_inconclusive=3
 output_directory=$(mktemp -d /dev/shm/gridpact-audit.XXXXXX)
 go build -o "$output_directory" ./cmd/gridpact ./audit
 
 process_ids=()
 for ((index = 0; index < shard_count; index++)); do
-	unshare -rn "$output_directory/audit" --binary "$output_directory/gridpact" --controllers 25 --seed "$seed" \
+	unshare -rn "$output_directory/audit" --binary "$output_directory/gridpact" --controllers 25 "$@" \
 		--shard-count "$shard_count" --shard-index "$index" --out "$output_directory/$index" >"$output_directory/$index.log" 2>&1 &
 	process_ids+=($!)
 done

@@ -20,6 +20,7 @@ cluster.erase_disks(cluster.committee)
 cluster.start_nodes(cluster.ids, -600 if IS_BEHIND and not IS_CONTROL else 0)
 acceptor = cluster.committee[0]
 wait_until(lambda: 'gridpact resume' in cluster.get_status(acceptor).get('reason', ''), 40)
+wait_until(lambda: 'reason' in cluster.get_status(8))
 print(cluster.get_status(8)['reason'])
 cluster.run_client(acceptor, 'resume', check=False)
 time.sleep(10)
