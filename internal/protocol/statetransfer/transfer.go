@@ -204,9 +204,11 @@ func (t *Transfer) sendReply(to model.NodeID, request *wire.StateRequest) {
 
 func (t *Transfer) sendState(to model.NodeID, request *wire.StateRequest, newest consensus.Predecessor) {
 	origin, _ := t.schedule.Decisions.History.GetOldestSlot()
-	t.ctx.Reply(to, budget.Reply, &wire.StateReply{
-		Token: request.Token, Disk: t.log.GetDiskStatus(), Newest: newest, Origin: origin, NewestStored: t.getNewestStoredSlot(), Configuration: t.Configuration,
-	})
+	reply := &wire.StateReply{Token: request.Token, Disk: t.log.GetDiskStatus(), Newest: newest, Origin: origin, Configuration: t.Configuration}
+	if storedSlot := t.getNewestStoredSlot(); !request.IsPoll && storedSlot > max(newest.Slot, newest.Applied.Slot) {
+		reply.NewestStored = storedSlot
+	}
+	t.ctx.Reply(to, budget.Reply, reply)
 }
 
 func (t *Transfer) getNewestStoredSlot() model.Slot {

@@ -66,18 +66,22 @@ type StateReply struct {
 	Token  uint64
 	Disk   model.DiskStatus
 	Newest consensus.Predecessor
-	// Origin is the sender's oldest stored decision, and NewestStored its newest one, or 0.
+	// Origin is the sender's oldest stored decision, and NewestStored its newest one if that is after Newest. Each is 0 otherwise.
 	Origin, NewestStored model.Slot
 	Configuration        ConfigurationID
 }
 
 func (m *StateReply) code(c *coder) {
 	codeUnsigned(c, &m.Token, math.MaxUint64)
-	c.codeDiskStatus(&m.Disk)
+	hasNewestStored := m.NewestStored != 0
+	c.codeDiskStatus(&m.Disk, &hasNewestStored)
 	c.codePredecessor(&m.Newest)
 	c.codeAppliedOutput(&m.Newest.Applied)
 	c.codeSlot(&m.Origin)
-	c.codeSlot(&m.NewestStored)
+	if hasNewestStored {
+		c.codeSlot(&m.NewestStored)
+		c.require(m.NewestStored != 0)
+	}
 	c.codeUint32(&m.Configuration.Epoch)
 	c.codeUint32(&m.Configuration.ShortHash)
 }
