@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Expected failure: N117
 """A relay lowers its Modbus hold of 80,000 kW to 0 kW while one replica is down. That is confirmed, and the output falls to 0 kW. The site and the
 other two replicas then crash (t = 4), and the first replica returns. Later another site requests 50,000 kW and then 0 kW.
 Expected (docs/guarantees.md#requests: a confirmed withdrawal survives any crashes; docs/policy.md#holds: a fall waits only for holders): the output

@@ -83,9 +83,6 @@ func (r *Registry) buildCensus(anchor *Anchor) shedding.Census {
 			stated.AddUnverified(held.site, held.ownMask)
 		}
 		recorded := held.record.Rewind(state.GetRewoundSlots()).Requests
-		if !state.GetHolders().ListsSite(held.site) {
-			recorded = slices.DeleteFunc(slices.Clone(recorded), held.isKnownEnded)
-		}
 		if held.site == r.config.ID {
 			recorded = r.sources.listStanding(recorded, anchor.Slot, &state)
 		} else if state.AreHoldersExpiring() {

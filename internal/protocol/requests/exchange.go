@@ -245,9 +245,6 @@ func (r *Replicas) mergeCopy(held *recordCopy, peer *member, stated *wire.Copy) 
 		// The peer has converted its record too. The distances differ only while one of the two has missed a resume.
 		record.RewoundSlots = r.timeBase.rewoundSlots
 		r.mergeRecord(held, record)
-		if peer.id == held.site {
-			held.siteSilentSince, held.noHoldSlot = 0, 0
-		}
 		peer.needsRecord, peer.needsConfirmation = peer.needsRecord || stated.IsQuery || held.encoded != stated.Record, held.encoded != "" || peer.needsEcho
 	}
 	if sentAt, isOwnStamp := r.clock.parseEcho(stated.Echo); stated.HasEcho && isOwnStamp {

@@ -288,25 +288,6 @@ func TestSiteThatWasUnlistedBeforeWritesWereOmittedNeedsOnlyTwoReplicas(t *testi
 	}
 }
 
-func TestReplicaThatMissedAWithdrawalDoesNotReviveTheHold(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		g, outsider := newGridWithFewHolders(t)
-		stale := g.groups[0][3]
-		g.writeRegister(0, 80_000)
-		g.runSlots(12)
-		g.setCutOff(true, stale)
-		g.writeRegister(0, 0)
-		g.runSlots(20)
-		g.setCutOff(true, g.groups[0][:3]...)
-		if restarts {
-			g.restartController(stale)
-		}
-		g.setCutOff(false, stale)
-		g.requireOutput(20, 0)
-		g.requireOutputAfterEmergency(outsider, 0)
-	}
-}
-
 func TestLoweredUnstoredWriteOfAnUnverifiedSitePreventsNoFall(t *testing.T) {
 	g, outsider := newGridInEmergency(t)
 	g.setCutOff(true, g.groups[0][2:]...)

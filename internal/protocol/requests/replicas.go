@@ -41,9 +41,6 @@ type recordCopy struct {
 type tenure struct {
 	// heldSince is the first slot with a frame and a roster, or 0.
 	heldSince model.Slot
-	// siteSilentSince is the first such slot after the site's last record, or 0. noHoldSlot is that of
-	// the newest state without a hold of the site, if no acknowledgement from this copy could confirm one afterwards.
-	siteSilentSince, noHoldSlot model.Slot
 	// isReleased is set once a release has ended all earlier writes. lacksNoHold is set once a state has shown that none of them is a confirmed hold above 0 kW.
 	// Such a copy can still have an ended hold, so it may be stated, but verifies no other.
 	isReleased, lacksNoHold bool

@@ -31,9 +31,6 @@ func (r *Replicas) ObserveRoster(members *roster.Roster, slot model.Slot) {
 		if held.heldSince == 0 && !held.isFormer() && r.clock.HasFrame() {
 			held.heldSince = slot
 		}
-		if held.siteSilentSince == 0 && r.clock.HasFrame() {
-			held.siteSilentSince = slot
-		}
 		if !held.isVerified && held.hasEnoughAnswers() {
 			held.isVerified = true
 			r.setIntact(held, true)
@@ -50,9 +47,6 @@ func (r *Replicas) observeState(state *shedding.State, cluster *model.Cluster) {
 		hasNoHold := !state.MayHaveHold(cluster, held.site)
 		if held.isMigrated && hasNoHold {
 			r.setIntact(held, true)
-		}
-		if hasNoHold && held.site != r.id && held.siteSilentSince != 0 && state.GetSlot() >= held.siteSilentSince+maxConfirmationSlots {
-			held.noHoldSlot = state.GetSlot()
 		}
 		if held.heldSince != 0 {
 			held.isReleased = held.isReleased || state.GetReleaseSlot() >= held.heldSince+maxWriteLeadSlots
@@ -77,11 +71,6 @@ func (r *Replicas) isAwaitingAnswer(held *recordCopy) bool {
 
 // isUnused reports whether the copy looks like one of a first start: no answer shows that the site has ever published a record, and a state has shown no hold.
 func (c *recordCopy) isUnused() bool { return c.record.Version == 0 && c.lacksNoHold }
-
-// isKnownEnded reports whether request is a hold, although a later state has shown that its site has none.
-func (c *recordCopy) isKnownEnded(request shedding.Request) bool {
-	return request.Kilowatts > 0 && request.First+maxConfirmationSlots <= c.noHoldSlot
-}
 
 // hasEnoughAnswers reports whether the copies that were merged into held include one with every confirmed write.
 func (c *recordCopy) hasEnoughAnswers() bool {
