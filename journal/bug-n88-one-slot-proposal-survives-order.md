@@ -8,5 +8,5 @@
 - **Cost:** one byte in that slot's value.
 
 Dropping the proposal, as a release does, would restore load for a slot under a client that proposes in every slot.
-An order does not wait for early cut-offs, as a [release](bug-n72-clock-offset-spares-a-proposal.md) does, because it sheds load in an emergency. So a proposal whose `first_slot` is after the order's `slot` counts as the later one.
-`spec/requests.pml` still retains the setpoint of an order's slot.
+An order at first did not wait for early cut-offs, which was [N141](bug-n141-proposal-for-next-slot-survives-order.md).
+`spec/requests.pml` has the rule as its property 4, and the former one as the variant `BROKEN_ORDER_RETAINS_SETPOINT`.

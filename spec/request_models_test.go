@@ -31,7 +31,7 @@ func listRequestModelSizes() []modelSize {
 		{name: "requests_commands", file: requests, parameters: formatRequests(1, 1, 1, 2, 1, 1) + allOptions, variants: []string{
 			"BROKEN_NO_RELEASE_MARKER", "BROKEN_UNBLOCK_WITHOUT_MARKER", "BROKEN_ENDED_OFFER_ACCEPTED", "BROKEN_ENDED_OVERDUE_ACCEPTED",
 			"BROKEN_ENDED_REQUEST_STATED", "BROKEN_RISE_FROM_BEFORE_COMMAND", "BROKEN_ORDER_REPLACES_FLOOR", "BROKEN_NO_WAIVER",
-			"BROKEN_WAIVER_OUTLASTS_REQUEST", "BROKEN_BLOCKED_SITE_AWAITED",
+			"BROKEN_WAIVER_OUTLASTS_REQUEST", "BROKEN_BLOCKED_SITE_AWAITED", "BROKEN_ORDER_RETAINS_SETPOINT",
 		}, goals: []string{"RISE_BY_OVERDUE", "FALL_BY_WAIVER", "RISE_AFTER_COMMAND"}},
 		{name: "requests_commands_2_loads", file: requests, parameters: formatRequests(1, 1, 2, 3, 1, 1) + allOptions, large: true},
 		{name: "requests_commands_evidence_for_2_slots", file: requests, parameters: formatRequests(1, 1, 1, 2, 1, 2) + allOptions, large: true},

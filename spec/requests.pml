@@ -10,6 +10,7 @@
  * 2. Only requests that were active in one slot confirm a rise: no dead, lapsed or ended one,
  *    and no older census undoes a fall.
  * 3. From every state, SETTLING_SLOTS slots without loss lower the output to what is still requested.
+ * 4. No refused slot keeps a setpoint from the slot of an order, or from before it.
  *
  * The number of a site's write stands for the request's first slot, and certificates are indexed by age.
  *
@@ -79,6 +80,7 @@ bool has_extra_site, is_extra_site_standing, has_overdue, is_standing, is_listed
 
 #define EVIDENCE certificates[evidence_age]
 #define NEWEST certificates[0]
+/* The output that a refused slot keeps. Only in the slot of an order can the setpoint exceed it. */
 #define OUTPUT MAX(floor, MAX(retained, order_load))
 #define HAS_ENDED(index, first) (HAS(blocked, index) || (first) <= ended_through[index])
 #define CHOOSE(flag) if :: flag = true :: flag = false fi
@@ -347,7 +349,11 @@ inline decide_slot() {
 	for (site : 0 .. SITES) { count = count + HAS(confirming, site) }
 	has_setpoint = count == CONFIRMATIONS;
 	is_standing = has_setpoint && (is_extra_site_standing || !HAS(confirming, SITES));
+#ifdef BROKEN_ORDER_RETAINS_SETPOINT
 	retained = (has_setpoint -> confirmed : retained);
+#else
+	retained = (has_setpoint && command != ORDER -> confirmed : retained);
+#endif
 	standing_setpoint = (is_standing -> confirmed : 0);
 	for (other : 0 .. SITES) {
 		site = SITES - other;
@@ -381,6 +387,7 @@ inline decide_slot() {
 	rank_requests(scratch, 255);
 	owed_output = MIN(owed_output, confirmed);
 	assert(OUTPUT >= owed_output); /* property 1 */
+	assert(command != ORDER || OUTPUT == MAX(floor, order_load)); /* property 4 */
 
 #ifndef BROKEN_RISE_FROM_SUPERSEDED_CENSUS
 	for (age : 1 .. MAX_AGE) { certificates[age].max_floor = (certificates[age].has_census -> MAX(certificates[age].max_floor, floor) : 0) }

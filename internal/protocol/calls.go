@@ -123,8 +123,8 @@ func (e *Engine) SubmitCommand(now model.Instant, command model.Command, effects
 		return 0, err
 	}
 	id, err := e.requests.SubmitCommand(command, e.ctx.Slot)
-	if err == nil && command.Kind == model.CommandRelease {
-		// A site that has passed a cut-off accepts proposals for the slot after it, which a release in that slot would spare.
+	if err == nil && (command.Kind == model.CommandRelease || command.Kind == model.CommandOrder) {
+		// A site that has passed a cut-off accepts proposals for the slot after it, which a release or an order in that slot would spare.
 		e.requests.DeferCommand(id, e.ctx.Slot, e.collection.GetNewestCutOffSlot())
 	}
 	return id, err
