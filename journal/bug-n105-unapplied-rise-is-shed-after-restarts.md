@@ -1,9 +1,17 @@
-# N105: a rise that nobody applied is shed after all sites have restarted (open)
+# N105: a rise that nobody applied is shed after all sites have restarted (partly fixed)
 
 - **Found by:** the fault campaign with permanent kills, seed 58000356.
 - **Symptom:** a rise to 999,447 kW was decided while the cluster was disarmed. It was applied 10 s later, long after its proposal, and stayed for the minimum hold. The scenario fails with 13 of 31 seeds.
 - **Cause:** the cost that [N34](bug-n34-ended-request-sheds-after-power-cut.md) names. A site lost its output in a power cut, so it can have applied the rise. All others then restarted, so none can show that it ran during the rise.
   A build in which a restarted site's older output counts as known passes all 31 seeds.
 - **Rejected:** that build. It restores load without a release if only sites that were down during a rise still know their output.
-- **Not attempted:** storing, at a clean stop, the last slot through which the site was listed and had applied nothing.
-- **Test:** `campaign-58000356.yaml` in testdata/known.
+- **Fix:** a restarted site's output counts as known if the site was running whenever the rise could be applied. Either its earlier process ran beyond the last slot in which the rise
+  could be marked, or its new one has acknowledged slots since before the rise. All 31 seeds pass (simulated).
+  The output journal already has what that takes: the slot of the last armed entry, plus the time from there to the stop or the last heartbeat. A restart or a step of the clock ends that time.
+- **Rejected,** by argument: any stop after the rise's first slot. The others can apply the rise after that stop.
+- **Wrong guess:** the first build changed no result, because the simulator did not journal a clean stop as a controller does. It now journals stops and clock steps. With only that change, 13 seeds still fail.
+- **Encoding:** the state kept the age of the last mark's slot only up to 34 slots, which would have covered restarts of 8 s. It now keeps 6 days. Earlier states decode as before.
+- **Tests:** `TestDowntimeOverlapsARiseUntilItsLastMark`, `TestLastRunningSlotCoversOnlyTheProcessThatAppliedTheOutput`; `unapplied-rise-after-restarts.yaml` in testdata/campaign.
+- **Cost:** by the encoding, up to 2 bytes in a value that has been withheld for over 34 slots. Drift, or a step of under 1 s, which the journal does not record, can overstate how long a site ran.
+- **Left:** if every site stops before that slot, or is killed before its next heartbeat, which takes up to 30 s, the rise is still shed (`unapplied-rise-just-before-restarts.yaml` in testdata/known).
+  Only the newest journal file is searched.

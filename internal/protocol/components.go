@@ -27,6 +27,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/sealing"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/statetransfer"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/terms"
@@ -62,6 +63,8 @@ type Config struct {
 	Disk model.DiskState
 	// LastOutput is the output before the start. It is shown, flagged invalid, until a slot is applied.
 	LastOutput model.Actuation
+	// LastRunningSlot is a slot through which the process that applied LastOutput kept running, or 0.
+	LastRunningSlot model.Slot
 	// Transitions is the last stored Effects.Transitions.
 	Transitions model.Transitions
 	// IsInMaintenance is the stored argument of the last SetMaintenance.
@@ -99,6 +102,7 @@ type Engine struct {
 	lease        *lease.Lease
 	actuation    *actuation.Actuation
 	absence      *absence.Absence
+	downtime     shedding.Downtime
 
 	clock     *clocksync.Synchronizer
 	catchUp   *catchup.CatchUp
@@ -148,6 +152,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.schedule = schedule.New(ctx, e.decisions.Table)
 	e.absence = absence.New(ctx, e.schedule, config.IsInMaintenance)
 	e.decisions.SetLastOutput(config.LastOutput)
+	e.downtime.LastSlotBefore = config.LastRunningSlot
 	e.decisions.RestoreTransitions(config.Transitions)
 	e.log = votelog.New(ctx, termTable, acceptor, config.Horizon, getStartDiskStatus(&config, acceptor))
 	e.log.RestoreRecoveryState(config.RecoveryState)

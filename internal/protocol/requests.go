@@ -83,7 +83,10 @@ func (e *Engine) getCensus(anchor *decisions.Entry) shedding.Census {
 	e.requests.ObserveOutput(&state, output)
 	census := e.requests.GetCensus(e.findAnchor(anchor.GetSlot()))
 	_, applied := e.actuation.GetApplied()
-	census.AddAppliedOutput(&state, output, !applied.Output.Present)
+	if e.downtime.FirstSlotAfter == 0 {
+		e.downtime.FirstSlotAfter = max(e.ctx.Slot, anchor.GetSlot())
+	}
+	census.AddAppliedOutput(&state, output, !applied.Output.Present && e.downtime.OverlapsRise(&state))
 	return census
 }
 

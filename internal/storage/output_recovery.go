@@ -51,13 +51,35 @@ func (j *outputJournal) loadNewestEntry() (isLast bool, err error) {
 		}
 		for index := entries.countEntries() - 1; index >= 0; index-- {
 			if entry := j.decodeEntry(file, entries, index); entry.state != 0 {
-				j.newest = entry
+				j.newest, j.lastRunningSlot = entry, entries.findLastRunningSlot(index)
 				return isLast, err
 			}
 			isLast = false
 		}
 	}
 	return isLast, err
+}
+
+// GetLastRunningSlot returns a slot through which an earlier process ran without interruption after it had applied the last output, or 0.
+func (j *outputJournal) GetLastRunningSlot() model.Slot { return j.lastRunningSlot }
+
+// findLastRunningSlot counts from the slot of the newest armed entry up to lastIndex, so that an offset of the wall clock has no effect.
+// It ignores the time after a restart or a step of the clock, and the estimated time of a crash.
+func (t entryTable) findLastRunningSlot(lastIndex int) model.Slot {
+	var end time.Duration
+	for index := lastIndex; index >= 0; index-- {
+		switch entry := t.getEntry(index); {
+		case entry.state == 0:
+			return 0
+		case entry.isStart || entry.state == model.RunStateCrashed:
+			end = 0
+		case entry.output.Armed:
+			return entry.output.Slot + model.GetSlot(max(end-entry.at, 0))
+		default:
+			end = cmp.Or(end, entry.at)
+		}
+	}
+	return 0
 }
 
 // hasAppliedOtherOutput reports whether one of the last slots was applied after output, and changed it. The journal has then lost its end.

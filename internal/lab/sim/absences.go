@@ -45,6 +45,7 @@ func (s *shard) exitIfShutDown(host *controller) {
 	if running == nil || running.shutdown == nil || !running.engine.CanStop() {
 		return
 	}
+	running.writer.journalStop(host.clock.getInstant(s.now))
 	s.addRecord(history.Record{Kind: history.KindFaultStarted, Controller: host.id, Fault: history.FaultKill, Until: model.Never})
 	s.killProcess(host, scenario.ActionKill)
 	if disk := running.shutdown.restartDisk; disk != "" {

@@ -92,11 +92,11 @@ func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter
 		config.Disk = model.DiskUnused
 	}
 	config.Seal, config.RecoveryState, config.Configurations = recovered.Seal, recovered.RecoveryState, recovered.Configurations
-	config.Transitions = recovered.Transitions
+	config.Transitions, config.LastRunningSlot = recovered.Transitions, store.GetLastRunningSlot()
 	config.LastOutput.IsOutdated = store.CheckBoot(strconv.Itoa(host.disk.rebootCount))
 	store.BufferStart(host.clock.getInstant(s.now).Wall)
 	s.endDiskFaults(host, &host.disk.persistentFaultCount)
-	return diskWriter{store: store, outputs: outputWriter{changes: node.NewOutputChanges(config.LastOutput)}, unreportedFailure: recovered.WriteFailure}, nil
+	return diskWriter{store: store, outputs: outputWriter{journaledAt: host.clock.getInstant(s.now), changes: node.NewOutputChanges(config.LastOutput)}, unreportedFailure: recovered.WriteFailure}, nil
 }
 
 // endDiskFaults records the end of faultCount disk faults, and resets it.

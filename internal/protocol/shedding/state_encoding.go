@@ -60,7 +60,7 @@ const (
 	flagAwaitingRelease
 	// flagUnapplied: kW, age of the first slot.
 	flagUnapplied
-	// flagWithheld: the slots until lastMarkSlot plus MaxCensusAge, age of disarmedSlot, kW.
+	// flagWithheld: the slots until lastMarkSlot plus MaxCensusAge, age of disarmedSlot, kW. From lastMarkAgeOffset on, the first is that offset plus the age of lastMarkSlot.
 	flagWithheld
 	// flagEarlierFloor: varint(kW * 8 + its confirmation count - 1).
 	flagEarlierFloor
@@ -163,7 +163,7 @@ func (s *State) appendSections(buffer []byte) []byte {
 	appendIfSet(flagStepStart, s.packTimer(s.step))
 	appendIfSet(flagUnapplied, int64(s.unapplied.kilowatts))
 	appendIfSet(flagUnapplied, int64(s.slot-s.unapplied.firstSlot))
-	appendIfSet(flagWithheld, int64(max(0, s.withholding.lastMarkSlot-s.slot+MaxCensusAge)))
+	appendIfSet(flagWithheld, int64(s.packLastMarkSlot()))
 	appendIfSet(flagWithheld, int64(s.slot-s.withholding.disarmedSlot))
 	appendIfSet(flagWithheld, int64(s.withholding.requestedKilowatts))
 	appendIfSet(flagEarlierFloor, int64(s.earlierFloor.kilowatts)*model.MaxConfirmationCount+int64(s.earlierFloor.confirmationCount-1))
@@ -181,6 +181,26 @@ func (s *State) appendSections(buffer []byte) []byte {
 		buffer = append(buffer, holdersExpiringMarker...)
 	}
 	return buffer
+}
+
+// An age of up to maxLastMarkAge, 6 days, takes at most 3 bytes.
+const lastMarkAgeOffset, maxLastMarkAge = 1 << 7, 1<<21 - 1 - 1<<7
+
+// packLastMarkSlot keeps an age above MaxCensusAge only for Downtime.OverlapsRise. A later slot than the true one is safe.
+func (s *State) packLastMarkSlot() model.Slot {
+	age := s.slot - s.withholding.lastMarkSlot
+	if age > MaxCensusAge && s.unapplied.kilowatts > 0 {
+		return lastMarkAgeOffset + min(age, maxLastMarkAge)
+	}
+	return max(0, MaxCensusAge-age)
+}
+
+func (r *fieldReader) readLastMarkSlot() model.Slot {
+	packed := model.Slot(r.readVarint(lastMarkAgeOffset + maxLastMarkAge))
+	if packed >= lastMarkAgeOffset {
+		return r.slot - (packed - lastMarkAgeOffset)
+	}
+	return r.slot - MaxCensusAge + packed
 }
 
 func (s *State) packTimer(t timer) int64 {
@@ -311,7 +331,7 @@ func (s *State) readProgressSections(r *fieldReader, flags uint64) {
 		s.unapplied.setKilowatts(uint32(r.readVarint(uint64(s.output))), r.readAge(maxAge))
 	}
 	if flags&flagWithheld != 0 {
-		s.withholding = withholding{s.slot - MaxCensusAge + model.Slot(r.readVarint(math.MaxInt8)), r.readAge(math.MaxInt8), r.readKilowatts()}
+		s.withholding = withholding{r.readLastMarkSlot(), r.readAge(math.MaxInt8), r.readKilowatts()}
 	}
 	if flags&flagEarlierFloor != 0 {
 		packed := r.readVarint(uint64(s.floor) * model.MaxConfirmationCount)

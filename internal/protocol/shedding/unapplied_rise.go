@@ -34,13 +34,24 @@ func (s *State) setExcess(kilowatts uint32, firstSlot model.Slot) {
 // getExcess returns how far the output is above kilowatts.
 func (s *State) getExcess(kilowatts uint32) uint32 { return s.output - min(s.output, kilowatts) }
 
+// Downtime bounds the slots in which a controller did not run, since it applied its last output.
+type Downtime struct {
+	// LastSlotBefore is 0 if it is unknown.
+	LastSlotBefore, FirstSlotAfter model.Slot
+}
+
+// OverlapsRise reports whether other controllers can have applied the unapplied rise of anchor, a withheld state, during d.
+func (d Downtime) OverlapsRise(anchor *State) bool {
+	return d.LastSlotBefore <= anchor.withholding.lastMarkSlot && d.FirstSlotAfter > anchor.unapplied.firstSlot
+}
+
 // AddAppliedOutput states a controller's output in its census of anchor, if anchor is withheld and takes that output for unapplied.
-func (c *Census) AddAppliedOutput(anchor *State, output model.Actuation, isFromEarlierProcess bool) {
+func (c *Census) AddAppliedOutput(anchor *State, output model.Actuation, mayHaveBeenDown bool) {
 	if !anchor.IsWithheld() || anchor.unapplied.kilowatts == 0 {
 		return
 	}
 	// A controller that can have been down during the rise does not know whether the others have applied it.
-	c.limit, c.hasKnownOutput = max(c.limit, 1), !output.IsOutdated && (!isFromEarlierProcess || output.Slot >= anchor.unapplied.firstSlot)
+	c.limit, c.hasKnownOutput = max(c.limit, 1), !output.IsOutdated && (!mayHaveBeenDown || output.Slot >= anchor.unapplied.firstSlot)
 	// The controller's last change is lost, and can have been that rise. Merge prefers any output that is known.
 	if output.IsOutdated {
 		output.Slot, output.Kilowatts = anchor.slot, anchor.output

@@ -17,3 +17,19 @@ func TestControllerThatWasDownDuringARiseOverridesNoLostOutput(t *testing.T) {
 		testutil.RequireEqual(t, "applied kW", lost.appliedKilowatts, expected)
 	}
 }
+
+func TestDowntimeOverlapsARiseUntilItsLastMark(t *testing.T) {
+	for _, age := range []model.Slot{10, MaxCensusAge, MaxCensusAge + 1, 1000, maxLastMarkAge} {
+		firstSlot, lastMarkSlot := testSlot-age-5, testSlot-age
+		state := State{slot: testSlot, output: 800, restoration: restoration{unapplied: unappliedRise{kilowatts: 800, firstSlot: firstSlot}},
+			withholding: withholding{lastMarkSlot: lastMarkSlot, disarmedSlot: testSlot}}
+		anchor := DecodeState(testSlot, model.Value{Output: state.encode()})
+		for downtime, expected := range map[Downtime]bool{
+			{0, testSlot}: true, {lastMarkSlot, testSlot}: true, {lastMarkSlot + 1, testSlot}: false, {0, firstSlot}: false, {0, firstSlot + 1}: true,
+		} {
+			if actual := downtime.OverlapsRise(&anchor); actual != expected {
+				t.Errorf("age=%d downtime=%+v: OverlapsRise=%t, expected %t", age, downtime, actual, expected)
+			}
+		}
+	}
+}

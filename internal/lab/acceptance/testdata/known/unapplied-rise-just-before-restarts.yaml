@@ -1,5 +1,5 @@
 # N105: too much load is shed
-name: campaign-58000356
+name: unapplied-rise-just-before-restarts
 controllers: 9
 max_faults: 1
 zones: 5
@@ -12,5 +12,5 @@ proposals: {pattern: all, min_kw: 0, max_kw: 1000000}
 faults:
     - {at_slot: 6, offset_ms: random, action: kill, target: {ids: [0]}}
     - {at_slot: 116, offset_ms: random, action: torn_write, target: {random: 1}, duration_ms: 2578, every_slots: 5, until_slot: 155}
-    - {at_slot: 146, offset_ms: random, action: shutdown, target: {all: true}, duration_ms: 305, every_slots: 5, until_slot: 149}
+    - {at_slot: 130, offset_ms: random, action: shutdown, target: {all: true}, duration_ms: 305, every_slots: 5, until_slot: 133}
 simulator: {clock_offset_ms: 1, fsync_ms: 4, recovery_slots: 12}

@@ -1,0 +1,16 @@
+# No restarted site could show that it ran during a rise, so one lost output made that rise count as applied.
+name: campaign-58000356
+controllers: 9
+max_faults: 1
+zones: 5
+depth: 3
+slots: 400
+seed: 58000356
+link: {rate_kbit_s: 1000, delay_ms: 5, jitter_ms: 0, loss_percent: 0.1, duplicate_percent: 0, budget_per_slot: 512}
+policy: {min_hold_s: 0.5}
+proposals: {pattern: all, min_kw: 0, max_kw: 1000000}
+faults:
+    - {at_slot: 6, offset_ms: random, action: kill, target: {ids: [0]}}
+    - {at_slot: 116, offset_ms: random, action: torn_write, target: {random: 1}, duration_ms: 2578, every_slots: 5, until_slot: 155}
+    - {at_slot: 146, offset_ms: random, action: shutdown, target: {all: true}, duration_ms: 305, every_slots: 5, until_slot: 149}
+simulator: {clock_offset_ms: 1, fsync_ms: 4, recovery_slots: 12}
