@@ -30,6 +30,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	if s.confirmationCount == model.MaxConfirmationCount {
 		s.confirmationCount = cmp.Or(base.ConfirmationCount, confirmationCount)
 	}
+	wasAuthorizedAtDemand := s.isAuthorizedAtDemand()
 	s.adoptConfiguration(cluster, slot)
 	s.advanceTo(slot)
 	s.startMissingTimers(&cluster.Policy, base.MayHaveOtherPolicy)
@@ -74,7 +75,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	if !base.Value.Epoch.Stage.IsPending() {
 		s.omitImpliedHolders(confirmationCount)
 	}
-	s.advanceOutput(&cluster.Policy, s.mayDemandBeStale(&base.Progress, evidence))
+	s.advanceRestoration(&cluster.Policy, &base.Progress, evidence, hasNewOrder, wasAuthorizedAtDemand)
 	s.updateWithholding(&cluster.Policy, &base.Progress, evidence)
 	return s.setpoint, s.encode()
 }

@@ -170,8 +170,9 @@ func (m *Model) Advance(seen *Observation) Expectation {
 		output, m.restoration.demand = Range{seen.Decision.OutputKilowatts, seen.Decision.OutputKilowatts}, demand
 		m.observeOutput(output.High, &expected)
 	}
+	previousOutput := m.restoration.output
 	m.advanceRestoration(seen, demand, output)
-	m.endSetpointByOrder(seen.Slot)
+	m.endSetpointByOrder(seen, previousOutput)
 	if m.nextAdmission != nil {
 		m.adoptAdmission()
 	}

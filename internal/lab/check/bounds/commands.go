@@ -116,16 +116,28 @@ func (m *Model) applyBlocks(slot model.Slot) {
 	}
 }
 
-// endSetpointByOrder follows slot. If that has applied an order, no later slot keeps its setpoint.
-func (m *Model) endSetpointByOrder(slot model.Slot) {
+// endSetpointByOrder follows the slot of seen. If that has applied an order, no later slot keeps its setpoint.
+func (m *Model) endSetpointByOrder(seen *Observation, previousOutput Range) {
 	for _, c := range m.commands.pending {
-		if c.request.Command != model.CommandOrder || c.applied.earliest > slot {
+		if c.request.Command != model.CommandOrder || c.applied.earliest > seen.Slot {
 			continue
+		}
+		if m.policy.RestoresOnlyOnRelease {
+			m.keepAuthorization(c, seen, previousOutput)
 		}
 		if m.lastSetpoint.Low = 0; c.hasSucceeded && c.applied.earliest == c.applied.latest {
 			m.lastSetpoint.High = 0
 		}
 	}
+}
+
+// keepAuthorization lets the fall of order follow a higher setpoint of its slot that leaves no floor.
+func (m *Model) keepAuthorization(order *command, seen *Observation, previousOutput Range) {
+	r, kilowatts, setpoint := &m.restoration, order.request.Decision.Kilowatts, seen.Decision.Kilowatts
+	r.mayBeAuthorized = r.mayBeAuthorized || kilowatts <= previousOutput.High && setpoint > max(m.floor.Low, kilowatts)
+	// An order for one slot bounds that fall, but not the next slot's demand. An interruption can have dropped part of previousOutput.
+	isCertain := order.hasSucceeded && order.applied.earliest == order.applied.latest && order.request.SlotCount != 1 && seen.Decision.HasOutput && !seen.MayHaveLateMark
+	r.isAuthorized = r.isAuthorized || isCertain && kilowatts <= previousOutput.Low && setpoint > max(m.floor.High, kilowatts)
 }
 
 // allowReset takes a release or an order that the slot can have applied.

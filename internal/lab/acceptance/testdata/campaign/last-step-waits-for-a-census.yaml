@@ -1,4 +1,4 @@
-# N106: too much load is shed
+# The last step of a restoration waited for a census in an armed cluster.
 name: campaign-58000516
 controllers: 8
 max_faults: 1
