@@ -12,7 +12,7 @@ what the absent ones have. So the knowledge must be elsewhere, and the decided s
 2. A fall waits only for holders, and for a site that is timing out. Beyond 16, the list is omitted and every site counts. The groups that are absent at that moment, and were no holders, are waived.
 3. A release empties the list. With k = 1, so does a floor of 0. Otherwise it begins to expire in every 40th slot without a floor. Any registration ends that. If there is none, a census leaves only the holders that it cannot state.
 4. A holder also registers an **unstored write**, by its first slot, if the replicas that are listed and answer are too few for a write quorum. So does the coordinator for a request that it stops naming before its adoption.
-   A replica with an older record then does not state the site. The entry ends when a census shows that a write quorum has synced it.
+   Up to 2 entries have an [upper bound](bug-n104-unstored-hold-prevents-fall.md) on the site's holds. If the read quorum needs a replica with an older record, the site counts with at least that bound. The entry ends when a census shows that a write quorum has synced it.
 5. Beyond 8 unstored writes, they are omitted, and an absent holder needs the statements of all its replicas, unless it has been [unlisted since before](bug-n116-omitted-writes-prevent-fall.md).
 6. A copy whose process has seen a state in which its site is no holder may be stated. For a replica, that state must be 8 slots after its start. If it has no version either, all answers but one verify it.
 
@@ -43,9 +43,9 @@ Falls that need a `release`, of 58 seeds. These are lockstep runs of 1,000 regis
 | Bytes of the state while load is shed | 1 | 4 | 6 | 23 | 1, or 11 with waivers |
 
 With k above 1, the last case used to be like the second. The idle state is unchanged with k = 1, and otherwise has up to 2 bytes more.
-By the encoding, a registration adds about 4 bytes to an offer, and an unstored write about 4 to the state.
+By the encoding, a registration adds about 4 bytes to an offer, and an unstored write about 4, or 7 with its bound, to the state.
 
-A fall now waits for a dead site whose unstored write no running replica has. Before, it restored that load.
+A dead site's unstored write that no running replica has now keeps its load shed. Before, a fall restored that load.
 
 ## Limits
 

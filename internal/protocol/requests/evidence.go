@@ -95,21 +95,29 @@ func (r *Registry) selectVerifiedMembers(site model.NodeID, silent roster.Set, c
 	return r.selectMembers(site, func(id model.NodeID) bool { return !silent.Contains(id) }) &^ census.GetUnverified().GetMembers(site)
 }
 
+// selectCurrentMembers returns those of selectVerifiedMembers whose copy is not stale.
+func (r *Registry) selectCurrentMembers(site model.NodeID, silent roster.Set, census *shedding.Census) shedding.MemberMask {
+	return r.selectVerifiedMembers(site, silent, census) &^ census.GetStaleCopies().GetMembers(site)
+}
+
 // buildCertifiedCensus finds the sites for which the census has no verified statement: their own if they are
 // listed, and else those of two replicas. While the anchor omits unstored writes, it takes those of all replicas.
 func (r *Registry) buildCertifiedCensus(anchor *Anchor, certificate *Certificate) shedding.CertifiedCensus {
-	silent, unverified := anchor.Roster.Unlisted.Union(certificate.Toggles), certificate.Census.GetUnverified()
+	silent, census := anchor.Roster.Unlisted.Union(certificate.Toggles), &certificate.Census
 	candidates := slices.Clone(silent)
-	for _, subset := range unverified {
+	for _, subset := range slices.Concat(census.GetUnverified(), census.GetStaleCopies()) {
 		candidates = candidates.Union(roster.Set{subset.Site})
 	}
 	state := shedding.DecodeState(anchor.Slot, anchor.Value)
-	unstated := slices.DeleteFunc(candidates, func(site model.NodeID) bool {
-		verified := r.selectVerifiedMembers(site, silent, &certificate.Census)
+	canStateSite := func(site model.NodeID, verified shedding.MemberMask) bool {
 		lacksReplica := state.MayHaveOmittedWrite(site) && r.lacksReplica(site, verified)
 		return verified&shedding.SiteMask != 0 || r.hasReadQuorum(site, verified) && !lacksReplica && !anchor.Roster.Lists(site)
+	}
+	unstated := slices.DeleteFunc(candidates, func(site model.NodeID) bool { return canStateSite(site, r.selectCurrentMembers(site, silent, census)) })
+	bounded := slices.DeleteFunc(slices.Clone(unstated), func(site model.NodeID) bool {
+		return !canStateSite(site, r.selectVerifiedMembers(site, silent, census))
 	})
-	return shedding.CertifiedCensus{Anchor: anchor.Slot, AnchorFloor: state.GetFloor(), Census: certificate.Census, Unstated: unstated}
+	return shedding.CertifiedCensus{Anchor: anchor.Slot, AnchorFloor: state.GetFloor(), Census: certificate.Census, Unstated: unstated, Bounded: bounded}
 }
 
 // listEarlierCensuses returns shedding.Evidence.Earlier for slot.

@@ -28,7 +28,22 @@ func (r *Registry) buildOwnHolder(slot model.Slot, state *shedding.State) sheddi
 		request.First = min(request.First, slot)
 		recorded = append(recorded, request)
 	}
-	return shedding.NewHolder(r.sources.listStanding(recorded, slot, state), r.Replicas.expectsWriteQuorum())
+	standing := r.sources.listStanding(recorded, slot, state)
+	return shedding.NewHolder(standing, r.Replicas.expectsWriteQuorum() && !r.hasUnboundedHold(standing, slot, state))
+}
+
+// hasUnboundedHold reports whether one of standing is not stored yet, and exceeds the bound that
+// state lists for this site, or the one that a coordinator would derive from the site's highest active hold in slot.
+func (r *Registry) hasUnboundedHold(standing []shedding.Request, slot model.Slot, state *shedding.State) bool {
+	listed, isListed := state.GetHolders().FindUnstoredWrite(r.config.ID)
+	return slices.ContainsFunc(standing, func(hold shedding.Request) bool {
+		if hold.Kilowatts == 0 || slices.Contains(r.Replicas.getOwn().record.Requests, hold) && r.Replicas.isOwnRecordStored() {
+			return false
+		}
+		active := r.sources.listActive(slot, state)
+		index := slices.IndexFunc(active, func(request shedding.Request) bool { return request.IsStanding() && request.Kilowatts > 0 })
+		return isListed && !listed.Bound.CoversHold(hold) || index >= 0 && hold.Kilowatts > active[index].Kilowatts
+	})
 }
 
 // stateRegistration adds the site's registration to a census of state, and how far the controller's copies reflect the registered writes.
@@ -62,6 +77,6 @@ func (r *Registry) listStoredWrites(holders *shedding.Holders, silent roster.Set
 	}
 	return holders.SelectUnstoredWrites(func(site model.NodeID) bool {
 		groupSize := len(findGroup(r.config.Groups, site))
-		return groupSize == 0 || (r.selectVerifiedMembers(site, silent, census)|shedding.SiteMask).CountMembers() >= shedding.GetWriteQuorum(groupSize)
+		return groupSize == 0 || (r.selectCurrentMembers(site, silent, census)|shedding.SiteMask).CountMembers() >= shedding.GetWriteQuorum(groupSize)
 	})
 }

@@ -44,7 +44,7 @@ func TestUnconfirmedHoldOutlastsTheMembersThatHaveIt(t *testing.T) {
 			g.setCutOff(true, current...)
 			g.setCutOff(false, stale...)
 			g.isDisarmed = false
-			g.requireOutputAfterEmergency(outsider, 90_000)
+			g.requireOutputAfterEmergency(outsider, 80_000)
 			testutil.RequireEqual(t, "absent groups", g.getStatus().AbsentGroups, []model.NodeID{0})
 			g.setCutOff(false, current[currentCount-1])
 			g.requireOutputAfterEmergency(outsider, 80_000)
@@ -61,7 +61,7 @@ func TestHoldThatReachesNoListedReplicaOutlastsItsSite(t *testing.T) {
 		g.runSlots(12)
 		g.setCutOff(true, 0)
 		g.isLost = func() bool { return false }
-		g.requireOutputAfterEmergency(outsider, 90_000)
+		g.requireOutputAfterEmergency(outsider, 80_000)
 		g.submitCommand(outsider, command)
 		g.runSlots(2)
 		g.requireOutputAfterEmergency(outsider, 0)
@@ -78,7 +78,7 @@ func TestRequestThatShedLoadOutlastsItsDisplacement(t *testing.T) {
 	g.proposeLoad(outsider, 90_000, shedding.MaxStandingSlots)
 	g.runSlots(4)
 	g.setCutOff(false, g.groups[0][1:]...)
-	g.requireOutputAfterEmergency(outsider, 90_000)
+	g.requireOutputAfterEmergency(outsider, 80_000)
 	g.setCutOff(false, 0)
 	g.requireOutputAfterEmergency(outsider, 80_000)
 }

@@ -20,12 +20,17 @@ type Census struct {
 	hasKnownOutput bool
 	// unverified holds the members whose copy of a site's record can lack requests.
 	unverified GroupSubsets
+	// stale holds the replicas whose copy lacks the unstored write that the anchor lists.
+	stale GroupSubsets
 	// holders holds the registrations that the anchor lacks.
 	holders Holders
 }
 
 // GetUnverified returns the members whose copy of a site's record can lack requests. If it is full, there can be others.
 func (c *Census) GetUnverified() GroupSubsets { return c.unverified }
+
+// GetStaleCopies returns the replicas whose copy lacks the unstored write that the anchor lists.
+func (c *Census) GetStaleCopies() GroupSubsets { return c.stale }
 
 // HasUnsyncedHold reports whether any controller has stated Statement.AddUnsyncedHold.
 func (c *Census) HasUnsyncedHold() bool { return c.hasUnsyncedHold }
@@ -49,11 +54,14 @@ func (c *Census) Merge(other *Census) {
 	for _, subset := range other.unverified {
 		c.unverified.AddMembers(subset.Site, subset.Members)
 	}
+	for _, subset := range other.stale {
+		c.stale.AddMembers(subset.Site, subset.Members)
+	}
 }
 
 // A census that is present is encoded relative to its anchor, with the fields of fields.go:
 //
-//	census   header varint, [applied kW], [count, varint(site * 16 + unverified members)...], [holders], request...
+//	census   header varint, [applied kW], [count, varint(site * 16 + unverified members)...], [the same for stale members], [holders], request...
 //	header   bits 2-0: the limit minus 1; above them the census flags
 //	request  varint(site * 16 + request flags + interface), kW, lifetime; with its source also tag, age of the first slot
 const (
@@ -66,6 +74,7 @@ const (
 	censusHasUnsyncedHold    = 1 << 8
 	censusHasKnownOutput     = 1 << 9
 	censusHasHolders         = 1 << 10
+	censusHasStale           = 1 << 11
 
 	interfaceMask       = 3
 	requestHasSource    = 1 << 2
@@ -77,11 +86,11 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 	buffer = appendVarint(buffer, uint64(c.limit-1)|packBit(len(c.requests) > 0, censusHasRequests)|
 		packBit(c.hasStandingRequest, censusHasStandingRequest)|packBit(len(c.unverified) > 0, censusHasUnverified)|packBit(c.hasUnpurgedSite, censusHasUnpurgedSite)|
 		packBit(c.appliedKilowatts > 0, censusHasApplied)|packBit(c.hasUnsyncedHold, censusHasUnsyncedHold)|packBit(c.hasKnownOutput, censusHasKnownOutput)|
-		packBit(!c.holders.IsEmpty(), censusHasHolders))
+		packBit(!c.holders.IsEmpty(), censusHasHolders)|packBit(len(c.stale) > 0, censusHasStale))
 	if c.appliedKilowatts > 0 {
 		buffer = appendVarint(buffer, c.appliedKilowatts)
 	}
-	buffer = appendGroupSubsets(buffer, c.unverified)
+	buffer = appendGroupSubsets(appendGroupSubsets(buffer, c.unverified), c.stale)
 	if !c.holders.IsEmpty() {
 		buffer = appendHolders(buffer, anchor, &c.holders)
 	}
@@ -99,7 +108,7 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 // ParseCensus decodes the census of anchor at the start of buffer, and returns the bytes after it. ok is false for malformed input.
 func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Census, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: anchor, clusterSize: clusterSize}
-	header := reader.readVarint(2*censusHasHolders - 1)
+	header := reader.readVarint(2*censusHasStale - 1)
 	census.hasKnownOutput = header&censusHasKnownOutput != 0
 	if header&censusHasApplied != 0 {
 		census.appliedKilowatts = reader.readKilowatts()
@@ -108,6 +117,9 @@ func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Cens
 	census.limit, census.hasStandingRequest = int(header&censusLimitMask)+1, header&censusHasStandingRequest != 0
 	if header&censusHasUnverified != 0 {
 		census.unverified = reader.readGroupSubsets()
+	}
+	if header&censusHasStale != 0 {
+		census.stale = reader.readGroupSubsets()
 	}
 	if header&censusHasHolders != 0 {
 		census.holders = reader.readHolders()

@@ -57,7 +57,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 		s.hasSpares = s.isStanding && offer.hasEnoughSpares(cluster)
 	}
 	if evidence.isUsableIn(slot) {
-		s.applyEvidence(evidence, confirmationCount)
+		s.applyEvidence(evidence, offer.holders, confirmationCount)
 	}
 	s.raiseFloor(offer.overdue, confirmationCount)
 	if s.isStanding {

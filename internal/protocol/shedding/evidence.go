@@ -17,6 +17,8 @@ type CertifiedCensus struct {
 	Census      Census
 	// Unstated holds the ascending sites whose requests neither they nor two replicas have stated in Census from verified copies.
 	Unstated []model.NodeID
+	// Bounded holds those of Unstated whose replicas have stated all their requests except the unstored write that the anchor lists.
+	Bounded []model.NodeID
 }
 
 // Evidence is what the newest certificate shows about the standing requests. The zero value shows nothing.
@@ -68,16 +70,32 @@ func (s *State) listBlockers(evidence *Evidence) (blockers []model.NodeID) {
 
 // mergeCensuses merges the censuses of evidence, newest first, until each site is stated in one of them. So the floor falls even if every
 // round lacks another site. blockers holds the sites that remain unstated, and whose requests could keep the floor.
-func (s *State) mergeCensuses(evidence *Evidence) (requests ranking, blockers []model.NodeID) {
+// A bounded site counts with the bound of its unstored write in s, in the newest census and in offered. bounds holds those requests.
+func (s *State) mergeCensuses(evidence *Evidence, offered Holders) (requests ranking, bounds []Request, blockers []model.NodeID) {
 	requests, blockers = evidence.Census.requests, s.listBlockers(evidence)
+	holders := s.holders
+	holders.merge(offered)
+	holders.merge(evidence.Census.holders)
+	applyBounds := func(certified *CertifiedCensus) {
+		for _, write := range holders.unstored {
+			if index := slices.Index(blockers, write.Site); index >= 0 && slices.Contains(certified.Bounded, write.Site) {
+				if blockers = slices.Delete(blockers, index, index+1); write.Bound.Last >= s.slot {
+					bounds = append(bounds, Request{Site: write.Site, Kilowatts: write.Bound.Kilowatts})
+				}
+			}
+		}
+	}
+	applyBounds(&evidence.CertifiedCensus)
 	for _, earlier := range evidence.Earlier {
 		if len(blockers) == 0 || !s.canLowerFloor(&earlier) {
 			break
 		}
 		requests.merge(earlier.Census.requests, model.MaxConfirmationCount)
 		blockers = slices.DeleteFunc(blockers, func(site model.NodeID) bool { return !slices.Contains(earlier.Unstated, site) })
+		applyBounds(&earlier)
 	}
-	return requests, blockers
+	requests.merge(bounds, model.MaxConfirmationCount)
+	return requests, bounds, blockers
 }
 
 // isRecoveredOutputHeld reports whether the holds in census account for an output that RecoverState has pinned.
@@ -85,8 +103,8 @@ func (s *State) isRecoveredOutputHeld(census *Census) bool {
 	return s.isPinRecovered && min(s.floor, census.requests.getConfirmed(s.confirmationCount)) >= s.retained
 }
 
-// applyEvidence moves the floor to what the census confirms. The setpoint of s must be set.
-func (s *State) applyEvidence(evidence *Evidence, confirmationCount int) {
+// applyEvidence moves the floor to what the census confirms. The setpoint of s must be set. offered holds the registrations in the slot's offer.
+func (s *State) applyEvidence(evidence *Evidence, offered Holders, confirmationCount int) {
 	census := &evidence.Census
 	s.waived = slices.DeleteFunc(s.waived, func(site model.NodeID) bool {
 		return evidence.Anchor >= s.releasedThrough && !slices.Contains(evidence.Unstated, site)
@@ -94,7 +112,7 @@ func (s *State) applyEvidence(evidence *Evidence, confirmationCount int) {
 	s.unblocked = slices.DeleteFunc(s.unblocked, func(u unblock) bool {
 		return evidence.Anchor >= u.through+minUnblockAge && !slices.Contains(evidence.Excluded, u.site) && !census.hasUnpurgedSite
 	})
-	if requests, blockers := s.mergeCensuses(evidence); s.canLowerFloor(&evidence.CertifiedCensus) && len(blockers) == 0 {
+	if requests, _, blockers := s.mergeCensuses(evidence, offered); s.canLowerFloor(&evidence.CertifiedCensus) && len(blockers) == 0 {
 		hadFloor := s.floor > 0
 		// See hasImpliedHolders.
 		if s.lowerFloor(requests); hadFloor && s.floor == 0 && confirmationCount == 1 {

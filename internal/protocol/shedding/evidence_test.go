@@ -9,7 +9,7 @@ import (
 
 func TestEarlierCensusStatesTheSitesThatTheNewestLacks(t *testing.T) {
 	newCensus := func(age model.Slot, anchorFloor, kilowatts uint32, unstated ...model.NodeID) CertifiedCensus {
-		return CertifiedCensus{testSlot - age, anchorFloor, Census{limit: 1, requests: ranking{{Kilowatts: kilowatts, Last: Forever}}}, unstated}
+		return CertifiedCensus{testSlot - age, anchorFloor, Census{limit: 1, requests: ranking{{Kilowatts: kilowatts, Last: Forever}}}, unstated, nil}
 	}
 	truncated := newCensus(2, 900, 500)
 	for site := range model.NodeID(maxGroupSubsets) {

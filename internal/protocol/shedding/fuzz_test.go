@@ -77,7 +77,7 @@ func TestLargestWithheldStateFits(t *testing.T) {
 	s := buildLargestState()
 	s.earlierFloor, s.lastCommandDelay = earlierFloor{s.floor - 1, 7}, -1
 	s.withholding = withholding{testSlot + 16, testSlot, 0}
-	s.holders, s.areHoldersExpiring = Holders{sites: []model.NodeID{9999}, unstored: []UnstoredWrite{{9999, 1, true}}}, true
+	s.holders, s.areHoldersExpiring = Holders{sites: []model.NodeID{9999}, unstored: []UnstoredWrite{{9999, 1, true, HoldBound{s.floor, Forever}}}}, true
 	s.unapplied, s.withholding.requestedKilowatts, s.suspended = unappliedRise{s.floor, 1, testSlot - maxTimerSlots}, s.floor, suspendedRelease{testSlot - maxTimerSlots, true}
 	expected := s
 	output := s.encode()

@@ -53,3 +53,48 @@ func TestStateWithLostSuccessorsTakesEverySiteForAHolder(t *testing.T) {
 		testutil.RequireEqual(t, "holders", DecodeState(testSlot+1, model.Value{Output: output}).holders, Holders{omitsSites: true})
 	}
 }
+
+func TestFallUsesTheRegistrationsSinceItsCensus(t *testing.T) {
+	buildHolder := func(kilowatts uint32) Holders {
+		return NewHolder([]Request{{Site: 7, Kilowatts: kilowatts, First: testSlot - 20, Last: Forever}}, false)
+	}
+	for name, test := range map[string]struct {
+		offered, stated Holders
+		expected        uint32
+	}{
+		"none":    {expected: 300},
+		"lower":   {offered: buildHolder(100), expected: 300},
+		"offer":   {offered: buildHolder(800), expected: 800},
+		"census":  {stated: buildHolder(800), expected: 800},
+		"omitted": {offered: Holders{omitsUnstored: true}, expected: 900},
+	} {
+		state := State{slot: testSlot - 1, output: 900, floor: 900, confirmationCount: 1, holders: buildHolder(300)}
+		evidence := Evidence{DueSlot: testSlot, CertifiedCensus: CertifiedCensus{
+			Anchor: testSlot - 2, AnchorFloor: 900, Census: Census{limit: 1, holders: test.stated}, Unstated: []model.NodeID{7}, Bounded: []model.NodeID{7},
+		}}
+		_, output := Decide(newTestCluster(1), testSlot, Base{Slot: state.slot, Value: model.Value{Output: state.encode()}}, Offer{holders: test.offered}, &evidence)
+		testutil.RequireEqual(t, "floor with registration "+name, DecodeState(testSlot, model.Value{Output: output}).floor, test.expected)
+	}
+}
+
+func TestDisplacedRequestRaisesTheListedBoundAtAnyAge(t *testing.T) {
+	for _, age := range []model.Slot{1, 5, 30} {
+		state := State{slot: testSlot, holders: NewHolder([]Request{{Site: 7, Kilowatts: 300, First: testSlot - 20, Last: testSlot + 9}}, false)}
+		state.registerDisplacedRequests([]Request{{Site: 7, Kilowatts: 800, First: testSlot - age, Last: testSlot + 5}}, 2)
+		testutil.RequireEqual(t, "bound", state.holders.unstored[0].Bound, HoldBound{800, testSlot + 9})
+	}
+}
+
+func TestFallWaitsBeyondMaxBoundedWrites(t *testing.T) {
+	for writeCount, expected := range map[model.NodeID]uint32{maxBoundedWrites: 300, maxBoundedWrites + 1: 900} {
+		state := State{slot: testSlot - 1, output: 900, floor: 900, confirmationCount: 1}
+		for site := range writeCount {
+			state.registerHolders(NewHolder([]Request{{Site: site, Kilowatts: 300, First: testSlot - 20, Last: Forever}}, false))
+		}
+		evidence := Evidence{DueSlot: testSlot, CertifiedCensus: CertifiedCensus{
+			Anchor: testSlot - 2, AnchorFloor: 900, Census: Census{limit: 1}, Unstated: []model.NodeID{0}, Bounded: []model.NodeID{0},
+		}}
+		_, output := Decide(newTestCluster(1), testSlot, Base{Slot: state.slot, Value: model.Value{Output: state.encode()}}, Offer{}, &evidence)
+		testutil.RequireEqual(t, "floor", DecodeState(testSlot, model.Value{Output: output}).floor, expected)
+	}
+}

@@ -62,7 +62,7 @@ func TestRecoveredDemandFollowsTheCensus(t *testing.T) {
 // applyTestCensus applies a complete census of two sites under a confirmation count of 2.
 func applyTestCensus(state *State, firstHold, secondHold uint32) {
 	census := Census{limit: 2, hasStandingRequest: true, requests: ranking{{Site: 1, Kilowatts: firstHold, Last: Forever}, {Site: 2, Kilowatts: secondHold, Last: Forever}}}
-	state.applyEvidence(&Evidence{CertifiedCensus: CertifiedCensus{Anchor: state.slot, AnchorFloor: state.floor, Census: census}}, 2)
+	state.applyEvidence(&Evidence{CertifiedCensus: CertifiedCensus{Anchor: state.slot, AnchorFloor: state.floor, Census: census}}, Holders{}, 2)
 }
 
 func TestRecoveredOutputStaysIfItsHoldsAreLost(t *testing.T) {

@@ -62,12 +62,10 @@ func (s *State) registerHolders(holders Holders) {
 // usual while the cluster is disarmed, so they take only half of the room. A site that still runs also registers its write itself.
 func (s *State) registerDisplacedRequests(named []Request, actionDelay model.Slot) {
 	for _, request := range named {
-		if request.Kilowatts == 0 || s.slot-request.First < actionDelay || slices.ContainsFunc(s.unreplicated, request.hasSameSource) {
+		if request.Kilowatts == 0 || slices.ContainsFunc(s.unreplicated, request.hasSameSource) {
 			continue
 		}
-		if listed, isListed := s.holders.FindUnstoredWrite(request.Site); isListed || len(s.holders.unstored) < maxUnstoredWrites/2 {
-			s.registerHolders(Holders{unstored: []UnstoredWrite{{request.Site, request.First, isListed && listed.First < request.First}}})
-		}
+		s.registerHolders(s.holders.buildDisplacedWrite(request, s.slot-request.First >= actionDelay))
 	}
 }
 
@@ -81,7 +79,7 @@ func (s *State) updateHolders(offer *Offer, evidence *Evidence) {
 		s.expireHolders(evidence)
 	}
 	s.holders.unstored = slices.DeleteFunc(slices.Clone(s.holders.unstored), func(write UnstoredWrite) bool {
-		return write.First <= s.getEndedThrough(write.Site) || isUsable && slices.Contains(evidence.Stored, write)
+		return write.First <= s.getEndedThrough(write.Site) || isUsable && slices.ContainsFunc(evidence.Stored, write.isSameWrite)
 	})
 	s.areHoldersExpiring = s.areHoldersExpiring && !s.holders.IsEmpty()
 }

@@ -53,13 +53,13 @@ func (s *Statement) AddUnsyncedHold() { s.census.hasUnsyncedHold = true }
 // AddUnverified states that member's copy of the record of site, which the statement includes, can lack requests. That matters if the floor can fall, or the holders expire.
 func (s *Statement) AddUnverified(site model.NodeID, member MemberMask) {
 	if (s.anchor.CanFloorFall() || s.anchor.areHoldersExpiring) && !s.anchor.IsBlocked(site) && s.anchor.holders.containsSite(site) {
-		s.AddStaleCopy(site, member)
+		s.census.unverified.AddMembers(site, member)
 	}
 }
 
 // AddStaleCopy states that member's copy of the record of site lacks the unstored write that the anchor lists.
 func (s *Statement) AddStaleCopy(site model.NodeID, member MemberMask) {
-	s.census.unverified.AddMembers(site, member)
+	s.census.stale.AddMembers(site, member)
 }
 
 // AddHolder states a result of State.SelectUnregistered.
@@ -67,7 +67,7 @@ func (s *Statement) AddHolder(holder Holders) { s.census.holders.merge(holder) }
 
 // GetCensus returns the statement.
 func (s *Statement) GetCensus() Census {
-	if len(s.census.requests) == 0 && !s.census.hasStandingRequest && !s.census.hasUnpurgedSite && !s.census.hasUnsyncedHold && len(s.census.unverified) == 0 && s.census.holders.IsEmpty() {
+	if len(s.census.requests) == 0 && !s.census.hasStandingRequest && !s.census.hasUnpurgedSite && !s.census.hasUnsyncedHold && len(s.census.unverified)+len(s.census.stale) == 0 && s.census.holders.IsEmpty() {
 		return Census{}
 	}
 	return s.census
@@ -78,10 +78,10 @@ func (s *Statement) GetCensus() Census {
 func CertifyCensus(cluster *model.Cluster, anchor *State, merged, recent Census) Census {
 	merged.limit = max(merged.limit, cluster.GetConfirmationCount())
 	hasEffect := merged.appliedKilowatts > 0 || merged.hasStandingRequest || merged.hasUnpurgedSite || merged.hasUnsyncedHold || anchor.isRecoveredOutputHeld(&merged) ||
-		!merged.holders.IsEmpty() || (anchor.holders.HasUnstoredWrite() || anchor.areHoldersExpiring) && len(merged.unverified) > 0 ||
+		!merged.holders.IsEmpty() || (anchor.holders.HasUnstoredWrite() || anchor.areHoldersExpiring) && len(merged.unverified)+len(merged.stale) > 0 ||
 		merged.requests.getConfirmed(cluster.GetConfirmationCount()) > anchor.floor ||
 		anchor.CanFloorFall() && (merged.requests.getConfirmed(anchor.confirmationCount) < anchor.floor || anchor.peak > anchor.getStandingSetpoint())
-	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.unverified, recent.unverified)
+	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.unverified, recent.unverified) && slices.Equal(merged.stale, recent.stale)
 	if !hasEffect && (anchor.floor == 0 || isRepetition) {
 		return Census{}
 	}

@@ -23,7 +23,14 @@ func (s *State) Describe(evidence *Evidence) model.SheddingStatus {
 		status.Order.HasOwner, status.Order.IsOwnerAbsent = s.order.hasOrigin, s.order.hasOrigin && status.Order.IsOwnerAbsent
 	}
 	if s.CanFloorFall() {
-		_, status.AbsentGroups = s.mergeCensuses(evidence)
+		_, bounds, blockers := s.mergeCensuses(evidence, Holders{})
+		for _, bound := range bounds {
+			if bound.Kilowatts >= s.floor {
+				blockers = append(blockers, bound.Site)
+			}
+		}
+		slices.Sort(blockers)
+		status.AbsentGroups = blockers
 	}
 	switch census := &evidence.Census; {
 	case s.floor == 0:

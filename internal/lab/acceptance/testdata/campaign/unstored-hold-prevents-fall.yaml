@@ -1,4 +1,4 @@
-# N104: too much load is shed
+# An absent site's unstored write prevented every fall, because the state did not list its value.
 # Site 1 writes a hold in slot 154. Its replicas are 3, 5 and 7.
 name: unstored-hold-prevents-fall
 controllers: 8
