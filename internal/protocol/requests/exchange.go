@@ -137,10 +137,14 @@ func (r *Replicas) SendMessages(maxCount int, send func(to model.NodeID, message
 		peer := own.findMember(id)
 		return peer != nil && r.needsAcknowledgement(own, peer) && r.isRecordDue(own, peer) || r.isAcknowledgementDue(id)
 	})
-	if maxCount -= sentCount; !r.IsVerifying() {
+	remainingCount := maxCount - sentCount
+	if maxCount = remainingCount; !r.IsVerifying() {
 		maxCount = min(maxCount, r.allowance, r.getSendRate()-sentCount)
 	}
-	r.sendInTurn(maxCount, send, func(model.NodeID) bool { return true })
+	// Writes in every slot use the whole allowance, so the record of an unlisted site may exceed that by one datagram.
+	if r.sendInTurn(maxCount, send, func(model.NodeID) bool { return true }) == 0 {
+		r.sendInTurn(min(remainingCount, 1), send, r.isUnlistedRecordDue)
+	}
 }
 
 // SendAcknowledgements is SendMessages for only the sites that wait for an acknowledgement.
@@ -165,6 +169,15 @@ func (r *Replicas) sendInTurn(maxCount int, send func(model.NodeID, *wire.Replic
 func (r *Replicas) isAcknowledgementDue(site model.NodeID) bool {
 	held := r.findCopy(site)
 	return held != nil && !held.isFormer() && held.findMember(site).needsEcho && r.isSynced(held)
+}
+
+// isUnlistedRecordDue reports whether peerID must be sent the record of an unlisted site because its copy can differ.
+// Its census states that copy, so an ended hold in it would prevent a fall.
+func (r *Replicas) isUnlistedRecordDue(peerID model.NodeID) bool {
+	return slices.ContainsFunc(r.copies[1:], func(held *recordCopy) bool {
+		peer := held.findMember(peerID)
+		return peer != nil && peer.syncedChecksum != held.checksum && !r.members.Lists(held.site) && r.isRecordDue(held, peer)
+	})
 }
 
 func (r *Replicas) countDueAcknowledgements() (count int) {
