@@ -141,9 +141,9 @@ func (r *Replicas) SendMessages(maxCount int, send func(to model.NodeID, message
 	if maxCount = remainingCount; !r.IsVerifying() {
 		maxCount = min(maxCount, r.allowance, r.getSendRate()-sentCount)
 	}
-	// Writes in every slot use the whole allowance, so the record of an unlisted site may exceed that by one datagram.
+	// Writes in every slot use the whole allowance, so a record for which a fall or a write quorum waits may exceed that by one datagram.
 	if r.sendInTurn(maxCount, send, func(model.NodeID) bool { return true }) == 0 {
-		r.sendInTurn(min(remainingCount, 1), send, r.isUnlistedRecordDue)
+		r.sendInTurn(min(remainingCount, 1), send, func(id model.NodeID) bool { return r.isUnlistedRecordDue(id) || r.isWriteOverdue(id) })
 	}
 }
 
@@ -178,6 +178,14 @@ func (r *Replicas) isUnlistedRecordDue(peerID model.NodeID) bool {
 		peer := held.findMember(peerID)
 		return peer != nil && peer.syncedChecksum != held.checksum && !r.members.Lists(held.site) && r.isRecordDue(held, peer)
 	})
+}
+
+// isWriteOverdue reports whether peerID must be sent the own record because maxPublications writes are unconfirmed and another replica is unreachable.
+func (r *Replicas) isWriteOverdue(peerID model.NodeID) bool {
+	own := r.getOwn()
+	peer := own.findMember(peerID)
+	return peer != nil && len(r.publications) == maxPublications && r.needsAcknowledgement(own, peer) && r.isRecordDue(own, peer) &&
+		own.selectMembers(func(other member) bool { return !r.isReachable(&other) }) != 0
 }
 
 func (r *Replicas) countDueAcknowledgements() (count int) {
