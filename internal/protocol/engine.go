@@ -154,6 +154,8 @@ func (e *Engine) handleDecide(from model.NodeID, decide *wire.Decide) {
 // learnValue records a decision, ends the slot's rounds, and reports whether there is anything to pass on.
 func (e *Engine) learnValue(from model.NodeID, decide *wire.Decide) bool {
 	if !e.decisions.LearnValue(from, decide) {
+		// A known value can come with a higher SkippedCount, which changes the flags of the output.
+		e.isOutputDirty = e.isOutputDirty || decide.SkippedCount > 0
 		return false
 	}
 	e.observeEpoch(decide)
