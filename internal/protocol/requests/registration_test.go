@@ -313,3 +313,15 @@ func TestOfflineRiseOfTheConfirmationCountAddsNoHolder(t *testing.T) {
 	state := shedding.DecodeState(1002, idle)
 	testutil.RequireEqual(t, "site 0 may have a hold", state.MayHaveHold(&cluster, 0), false)
 }
+
+func TestLowerConfirmationCountKeepsOmittedHolders(t *testing.T) {
+	cluster := model.NewCluster(8, 1, 1)
+	base := shedding.Base{Slot: 1001, Value: model.Value{Output: model.OutputState{Present: true}}, MayHaveOtherPolicy: true, ConfirmationCount: 2}
+	for slot := model.Slot(1002); slot < 1006; slot++ {
+		var value model.Value
+		value.Proposal, value.Output = shedding.Decide(&cluster, slot, base, shedding.Offer{}, &shedding.Evidence{})
+		state := shedding.DecodeState(slot, value)
+		testutil.RequireEqual(t, "site 0 may have a hold", state.MayHaveHold(&cluster, 0), true)
+		base = shedding.Base{Slot: slot, Value: value, ConfirmationCount: 1}
+	}
+}

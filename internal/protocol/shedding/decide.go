@@ -71,6 +71,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.registerDisplacedRequests(named, base.Progress.ActionDelay)
 	s.updateExemptSites(&previousHolders, evidence)
 	s.waiveOmittedSites(&previousHolders, slices.Concat(confirming, offer.overdue, evidence.Census.requests), evidence.Absent)
+	s.keepLoneHolders(base.MayHaveOtherPolicy && base.ConfirmationCount > 1)
 	// The next configuration can have a higher confirmation count.
 	if !base.Value.Epoch.Stage.IsPending() {
 		s.omitImpliedHolders(confirmationCount)

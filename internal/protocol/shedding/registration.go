@@ -31,7 +31,7 @@ func (s *State) MayHaveHold(cluster *model.Cluster, site model.NodeID) bool {
 
 // hasHolderSection is false if any site can be a holder, as in a state of data format 4 or earlier.
 func (s *State) hasHolderSection() bool {
-	return !s.holders.omitsSites || s.holders.HasUnstoredWrite() || s.areHoldersExpiring
+	return !s.holders.omitsSites || s.holders.HasUnstoredWrite() || s.areHoldersExpiring || s.hasLoneHolders
 }
 
 // hasImpliedHolders reports whether the omitted holders are none. With a confirmationCount of 1, no hold
@@ -43,6 +43,11 @@ func (s *State) hasImpliedHolders(confirmationCount int) bool {
 // omitImpliedHolders is the inverse of hasImpliedHolders.
 func (s *State) omitImpliedHolders(confirmationCount int) {
 	s.holders.omitsSites = s.holders.omitsSites || confirmationCount == 1 && s.floor == 0 && s.holders.IsEmpty()
+}
+
+// keepLoneHolders keeps omitted holders from reading as none once the confirmation count is 1. mayLowerCount states that it can be lower than in the previous slot.
+func (s *State) keepLoneHolders(mayLowerCount bool) {
+	s.hasLoneHolders = (s.hasLoneHolders || mayLowerCount) && s.holders.omitsSites && s.floor == 0
 }
 
 // SelectUnregistered returns the part of holder that must be registered. isActive states that its request can raise the floor.

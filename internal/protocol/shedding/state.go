@@ -82,6 +82,8 @@ type State struct {
 	// blocked and unblocked are ascending by site, and disjoint.
 	blocked   []model.NodeID
 	unblocked []unblock
+	// hasLoneHolders means that the omitted holders can have holds from an epoch with a higher confirmation count, although the floor is 0.
+	hasLoneHolders bool
 	// exemptSites holds the ascending sites that have been unlisted since before the unstored writes were omitted, and had none then.
 	exemptSites []model.NodeID
 	// rewoundSlots is by how much all rewinds together have moved the state back.

@@ -84,8 +84,8 @@ const (
 	orderHasOrigin                                         = 4
 )
 
-// holdersExpiringMarker follows the holders if State.areHoldersExpiring is set.
-const holdersExpiringMarker = "\x01"
+// These follow the holders if State.areHoldersExpiring and State.hasLoneHolders are set.
+const holdersExpiringMarker, loneHoldersMarker = "\x01", "\x02"
 
 // encode returns the state. Beside a long block list, it omits holders, exempt sites, unreplicated requests, waivers and unstored writes, and then shrinks the inherited holds, until the encoding fits.
 // Then it takes the whole output for applied, and none of it for requested. Both only delay a change.
@@ -180,6 +180,9 @@ func (s *State) appendSections(buffer []byte) []byte {
 	if s.areHoldersExpiring {
 		buffer = append(buffer, holdersExpiringMarker...)
 	}
+	if s.hasLoneHolders {
+		buffer = append(buffer, loneHoldersMarker...)
+	}
 	return buffer
 }
 
@@ -246,6 +249,7 @@ func DecodeState(slot model.Slot, value model.Value) State {
 				s.exemptSites = reader.readSiteDeltas(int(reader.readVarint(maxExemptSites)))
 			}
 			reader.buffer, s.areHoldersExpiring = bytes.CutPrefix(reader.buffer, []byte(holdersExpiringMarker))
+			reader.buffer, s.hasLoneHolders = bytes.CutPrefix(reader.buffer, []byte(loneHoldersMarker))
 		}
 	} else {
 		s.readLegacySections(reader, flags)
