@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -25,18 +26,23 @@ func TestKnownIssueScenariosFail(t *testing.T) {
 			testutil.RequireNoError(t, err)
 			headline, _, _ := strings.Cut(strings.TrimPrefix(string(contents), "# "), "\n")
 			bugID, expectedFailure, _ := strings.Cut(headline, ": ")
-			summary, err := sim.Run(t.Context(), parseScenario(t, "%s", contents), sim.Options{})
-			var failure string
-			if err != nil {
-				failure = err.Error()
-			}
-			if summary != nil && summary.ViolationCount > 0 {
-				failure += fmt.Sprint(summary.Violations)
-			}
-			if strings.Contains(failure, expectedFailure) {
-				failure = expectedFailure
-			}
-			testutil.ExpectFailure(t, bugID, "failure", failure, expectedFailure, "")
+			expectScenarioFailure(t, parseScenario(t, "%s", contents), bugID, expectedFailure)
 		})
 	}
+}
+
+func expectScenarioFailure(t *testing.T, source *scenario.Scenario, bugID, expectedFailure string) {
+	t.Helper()
+	summary, err := sim.Run(t.Context(), source, sim.Options{})
+	var failure string
+	if err != nil {
+		failure = err.Error()
+	}
+	if summary != nil && summary.ViolationCount > 0 {
+		failure += fmt.Sprint(summary.Violations)
+	}
+	if strings.Contains(failure, expectedFailure) {
+		failure = expectedFailure
+	}
+	testutil.ExpectFailure(t, bugID, "failure", failure, expectedFailure, "")
 }
