@@ -9,3 +9,9 @@
 **Measured (simulated):** 0 of 4 seeds recovered before, and 30 of 30 after. No cost was seen.
 
 **Tests:** `TestOverTwoThirdsThatFailAtOnceAreCountedOut`; `repro/knowledge/mass_outage_never_counted_out.py`.
+
+## Still open
+
+The script passes or fails with the time at which it runs. In a failing run, the survivors stay fenced, nobody is unlisted, and no write is confirmed within 30 s.
+Ten runs at one time all failed. With the clocks set to eight consecutive rotations of the relays, seven runs had no confirmed write after 9 s, and so had seven with the build of 0ed3447.
+A start at the Unix time 1799425812 failed with all three builds that were tried. The cause is not traced, and no fix was attempted.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Expected failure: S16 (intermittent)
 """21 of 30 controllers crash at once, with max_excluded: 29 and all 7 acceptors up. Expected: the other 9 shed a new request.
 
 --control kills the same 21 controllers in three groups, 2 s apart.
@@ -15,7 +16,10 @@ for group in [crashed[index::3] for index in range(3)] if IS_CONTROL else [crash
     sleep_until_offset(200)
     cluster.kill_nodes(group)
     time.sleep(2)
-wait_until(lambda: cluster.put_proposal(survivors[0], 5000)[0] == 200)
+try:
+    wait_until(lambda: cluster.put_proposal(survivors[0], 5000)[0] == 200)
+except TimeoutError:
+    report_result(True, f'expected a confirmed proposal within 30 s; got reason={cluster.get_status(survivors[0]).get("reason")!r}')
 time.sleep(5)
 valid_counts = []
 for _ in range(60):
