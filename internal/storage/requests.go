@@ -85,8 +85,8 @@ func decodeRequestTable(contents []byte) (generation uint64, records map[model.N
 	return byteOrder.Uint64(contents), records
 }
 
-// readRequestTable passes over a file that is corrupt, or cannot be read or synced, because the
-// replica group holds the same records. That file can have been the newer one, so no record is intact then.
+// readRequestTable passes over a file that is corrupt, or cannot be read, because the replica group holds the
+// same records. That file can have been the newer one, so no record is intact then. Nor is any if a file cannot be synced.
 func readRequestTable(fs FS, directory string) (table *requestTable, isComplete bool) {
 	table = &requestTable{fs: fs, directory: directory, records: map[model.NodeID]model.RequestRecord{}}
 	hasUnwrittenFile, hasLostFile := false, false
@@ -96,11 +96,14 @@ func readRequestTable(fs FS, directory string) (table *requestTable, isComplete 
 		switch generation, records := decodeRequestTable(contents); {
 		case errors.Is(err, os.ErrNotExist), err == nil && len(contents) == 0:
 			hasUnwrittenFile = true
-		// A killed process can have left the file unsynced. The engine takes its records for durable, and the next save overwrites the other file.
-		case err != nil, generation == 0, syncFile(fs, path) != nil:
+		case err != nil, generation == 0:
 			hasLostFile = true
-		case generation > table.generation:
-			table.generation, table.records = generation, records
+		default:
+			// A killed process can have left the file unsynced. The engine takes intact records for durable, and the next save overwrites the other file.
+			hasLostFile = syncFile(fs, path) != nil || hasLostFile
+			if generation > table.generation {
+				table.generation, table.records = generation, records
+			}
 		}
 	}
 	isComplete = !hasLostFile && (!hasUnwrittenFile || table.generation <= 1)

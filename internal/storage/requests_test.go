@@ -73,3 +73,23 @@ func TestNoRecordIsIntactAfterTheLossOfEitherRequestFile(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestRecordsAreLoadedFromFilesThatCannotBeSynced(t *testing.T) {
+	disk := memfs.New()
+	store, _ := openBoundStore(t, disk, testCommittee)
+	for _, encoded := range []string{"first", "second", "third", "hold"} {
+		testutil.RequireNoError(t, store.SaveRequests([]model.RequestRecord{{Site: 2, Encoded: encoded, IsIntact: true}}))
+	}
+	disk.KillProcess()
+	disk.SetSyncFailure(true)
+	store, recovered := openBoundStore(t, disk, testCommittee)
+	testutil.RequireEqual(t, "requests while syncs fail", recovered.Requests, []model.RequestRecord{{Site: 2, Encoded: "hold"}})
+
+	disk.SetSyncFailure(false)
+	testutil.RequireNoError(t, store.Recover())
+	expected := []model.RequestRecord{{Site: 2, Encoded: "later hold", IsIntact: true}}
+	testutil.RequireNoError(t, store.SaveRequests(expected))
+	disk.LosePower()
+	_, recovered = openBoundStore(t, disk, testCommittee)
+	testutil.RequireEqual(t, "requests after one more save", recovered.Requests, expected)
+}

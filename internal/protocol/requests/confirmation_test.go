@@ -517,3 +517,18 @@ func TestExplanationOfAnUnconfirmedWriteNamesNoHealthyReplica(t *testing.T) {
 		t.Errorf("explanation=%q, expected the controllers %s", actual, expected)
 	}
 }
+
+func TestLoadedRecordIsWrittenAgainUnlessItIsIntact(t *testing.T) {
+	for _, isIntact := range []bool{true, false} {
+		g, _ := newGridWithOutsider(t)
+		g.writeConfirmed(0, 60_000)
+		g.runSlots(8)
+		replica := g.groups[0][1]
+		stored := g.controllers[replica].disk[0]
+		stored.IsIntact = isIntact
+		g.controllers[replica].disk[0] = stored
+		g.restartController(replica)
+		writes, _ := g.controllers[replica].Replicas.TakeWrites()
+		testutil.RequireEqual(t, fmt.Sprint("is written with isIntact=", isIntact), slices.Contains(writes, stored), !isIntact)
+	}
+}

@@ -113,6 +113,9 @@ func newReplicas(config *Config) *Replicas {
 		case marker.IsMigrated:
 			held.isMigrated = true
 			r.queueWrite(held)
+		case held.encoded != "" && !held.isIntact && !held.isMigrated:
+			// The record can come from a file that could not be synced, and must not be acknowledged as durable.
+			r.queueWrite(held)
 		}
 	}
 	return r

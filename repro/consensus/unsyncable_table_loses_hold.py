@@ -1,0 +1,28 @@
+#!/usr/bin/python3
+"""The file systems of a site and its replicas are aborted, so that reads work and syncs fail, and the four controllers restart.
+
+Expected: the site's confirmed hold of 50,000 kW stands when a higher request ends. The control leaves the file systems writable.
+"""
+from harness import *
+
+GROUP, OTHER_ID = [0, 11, 10, 2], 1
+cluster = Cluster(12, 4)
+for i in GROUP:
+    cluster.mount_ext4(i)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+wait_until(lambda: cluster.put_proposal(OTHER_ID, 90000)[0] == 200)
+cluster.wait_for_output(90000)
+wait_until(lambda: cluster.put_proposal(GROUP[0], 50000)[0] == 200)
+time.sleep(2)
+cluster.kill_nodes(GROUP)
+for i in [] if IS_CONTROL else GROUP:
+    run_command('mount', '-o', 'remount,abort', cluster.get_disk_directory(i))
+cluster.start_nodes(GROUP)
+cluster.wait_for_output(90000)
+time.sleep(3)
+wait_until(lambda: cluster.put_proposal(OTHER_ID, 0)[0] == 200)
+wait_until(lambda: cluster.get_status(OTHER_ID)['output']['setpoint_kw'] != 90000)
+time.sleep(3)
+output_kw = cluster.get_status(OTHER_ID)['output']['setpoint_kw']
+report_result(output_kw != 50000, f'expected output_kw=50000; got output_kw={output_kw}')
