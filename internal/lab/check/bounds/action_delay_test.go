@@ -17,4 +17,7 @@ func TestActionDelayOutlastsALongOutage(t *testing.T) {
 		f.model.Advance(&seen)
 	}
 	testutil.RequireEqual(t, "action delay", f.model.getActionDelay(), 15)
+	f.slot += 2 * recentSlotCount
+	f.decideSlots(1, refused, 0)
+	testutil.RequireEqual(t, "action delay after an applied slot", f.model.getActionDelay(), 1)
 }

@@ -16,3 +16,32 @@ func TestOrderMustLowerTheOutputAfterTheSetpointOfItsOwnSlot(t *testing.T) {
 	f.requireBounds(f.decideSlots(1, refused, 1000), 1000, 1000)
 	f.requireBounds(f.decideSlots(10, refused, 1000), 1000, 1000)
 }
+
+func TestOrderAllowsNoFallAfterTheDemandHasReachedTheOutput(t *testing.T) {
+	for name, test := range map[string]struct {
+		orderKilowatts, setpointKilowatts uint32
+		setpointSlotCount                 int
+	}{
+		"repeated setpoint":      {1000, 70_000, 2},
+		"order above the output": {80_000, 90_000, 1},
+		"order at the setpoint":  {70_000, 70_000, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, model.Policy{RestoresOnlyOnRelease: true})
+			f.decideOneSlotProposals(1, 70_000, 70_000)
+			f.executeCommand(model.Command{Kind: model.CommandOrder, Kilowatts: test.orderKilowatts, SlotCount: 1})
+			output := test.setpointKilowatts
+			f.decideOneSlotProposals(test.setpointSlotCount, output, output)
+			f.requireBounds(f.decideSlots(1, refused, output), output, output)
+		})
+	}
+}
+
+// decideOneSlotProposals is decideSlots for proposals of site 0 that leave no floor.
+func (f *fixture) decideOneSlotProposals(slotCount int, setpointKilowatts, outputKilowatts uint32) Range {
+	f.t.Helper()
+	f.proposals[0] = model.Proposal{Kilowatts: setpointKilowatts, Present: true}
+	bounds := f.decideSlots(slotCount, 0, outputKilowatts)
+	f.proposals[0] = model.Proposal{}
+	return bounds
+}

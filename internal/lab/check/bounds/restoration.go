@@ -148,6 +148,10 @@ func (m *Model) advanceRestoration(seen *Observation, demand, output Range) {
 			limit.latestStart, limit.isPending = slot, false
 		}
 	}
+	// An applied fall shows that the wait has ended, even if the slot of its release is uncertain.
+	if seen.ActionDelay != 0 && !r.applied.isInterrupted(slot) && output.High < min(r.output.Low, r.applied.kilowatts) {
+		r.mayAwaitRelease = false
+	}
 	mayRestore := output.High > demand.Low || m.mayBePinned
 	r.mayKeepWait = !r.isAuthorized && (mayRestore || r.mayKeepWait && output.High > 0 && (r.mayAwaitRelease || output.High > r.applied.kilowatts))
 	r.mayBeAuthorized, r.mayAwaitRelease = r.mayBeAuthorized && mayRestore, r.mayAwaitRelease && (mayRestore || r.mayKeepWait)
