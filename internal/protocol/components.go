@@ -90,6 +90,8 @@ type Engine struct {
 	schedule  *schedule.Schedule
 	log       *votelog.Log
 
+	retirement *votelog.Retirement
+
 	requests     *requests.Registry
 	replicator   *requests.Replicator
 	collection   *collection.Collection
@@ -183,6 +185,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.catchUp = catchup.New(ctx, e.schedule, e.decisions.LearnOutcome)
 	e.recovery = recovery.New(ctx, e.schedule, e.log, e.catchUp)
 	e.transfer = statetransfer.New(ctx, e.schedule, e.log)
+	e.retirement = votelog.NewRetirement(e.log, e.schedule)
 	e.linkMeter = health.NewLinkMeter(ctx, e.schedule)
 	e.broadcast.GetLeaseEnd = func() time.Duration { return ctx.ConvertToProtocolTime(e.lease.GetEnd()) }
 	e.linkMeter.GetFrameOffset = func() time.Duration { return frame.GetWallOffset(ctx.Instant) }
@@ -204,7 +207,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 		{&e.catchUp.Timers, e.catchUp.HandleTimer}, {&e.recovery.Timers, e.recovery.HandleTimer}, {&e.linkMeter.Timers, e.linkMeter.HandleTimer},
 		{&e.peers.Timers, e.peers.HandleTimer}, {&e.transfer.Timers, e.transfer.HandleTimer}, {&e.replicator.Timers, e.replicator.HandleTimer},
 		{&e.submitter.Timers, e.submitter.HandleTimer}, {&e.distributor.Timers, e.distributor.HandleTimer}, {&e.sealing.Timers, e.sealing.HandleTimer},
-		{&e.actuation.Timers, func(step.Timer) { e.isOutputDirty = true }},
+		{&e.actuation.Timers, func(step.Timer) { e.isOutputDirty = true }}, {&e.retirement.Timers, e.retirement.HandleTimer},
 	}
 	return e
 }

@@ -53,7 +53,7 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.submitter.StartSlot()
 	e.distributor.StartSlot()
 	e.sealing.StartSlot()
-	e.log.RetireVotes(e.schedule)
+	e.retirement.StartSlot()
 }
 
 // dispatchMessage routes one message. Those of a slot that is not active are ignored.

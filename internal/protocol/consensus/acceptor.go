@@ -151,6 +151,9 @@ func (a *Acceptor) HasAccepted(slot model.Slot) bool { return a.getVote(slot).Ac
 // ListSlots returns the slots that have a vote or a promise of a round, in ascending order.
 func (a *Acceptor) ListSlots() []model.Slot { return slices.Sorted(maps.Keys(a.instances)) }
 
+// CountSlots returns the length of ListSlots.
+func (a *Acceptor) CountSlots() int { return len(a.instances) }
+
 // Retire drops a slot whose decision is in the caller's history, that has no vote, or that is past retention.
 func (a *Acceptor) Retire(slot model.Slot) {
 	a.newestRetired.Merge(newPredecessor(a.getInstance(slot).vote))

@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
-	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/terms"
 )
@@ -22,10 +20,6 @@ const (
 	maxSlowScore = 8
 	// StalledSync is the age of an unconfirmed sync at which voting stops. It bounds Log.held.
 	StalledSync = time.Second
-	// retirePeriodSlots is how often an acceptor drops the votes of decided slots.
-	retirePeriodSlots = 16
-	// slotsPerRead keeps a read of cached history far below the timeout of model.History.TryRead.
-	slotsPerRead = 128
 )
 
 // heldAction is work that may be done only once a sync is confirmed.
@@ -172,43 +166,5 @@ func (l *Log) GetSlowSync(monotonic time.Duration) time.Duration {
 		return l.slowDuration
 	default:
 		return 0
-	}
-}
-
-// RetireVotes drops the inactive slots that the history can answer for, that have no vote, or that are past retention.
-func (l *Log) RetireVotes(slotSchedule *schedule.Schedule) {
-	if l.Acceptor == nil || l.ctx.Slot%retirePeriodSlots != 0 || !l.Guard.HasFloor() {
-		return
-	}
-	slots := slices.DeleteFunc(l.Acceptor.ListSlots(), func(slot model.Slot) bool { return slot >= l.ctx.Slot || slotSchedule.IsActive(slot) })
-	for batch := range slices.Chunk(slots, slotsPerRead) {
-		l.retireSlots(slotSchedule.Decisions, batch)
-	}
-}
-
-func (l *Log) retireSlots(table *decisions.Table, slots []model.Slot) {
-	history, stored := table.History, make(map[model.Slot]model.Decision, len(slots))
-	if !history.TryRead(func() {
-		for _, slot := range slots {
-			if decision, found := history.GetDecision(slot); found {
-				stored[slot] = decision
-			}
-		}
-	}) {
-		return
-	}
-	for _, slot := range slots {
-		decision, isStored := stored[slot]
-		if isStored {
-			// An earlier process can have stored the decision.
-			l.DiscardOverruledVote(slot, decision.Proposal)
-		}
-		if isStored || !l.Acceptor.HasAccepted(slot) {
-			l.Acceptor.Retire(slot)
-		} else if slot < table.GetRetentionStart() {
-			// The retention can rise, or the clock go back.
-			l.expiredThrough = max(l.expiredThrough, slot)
-			l.Acceptor.Retire(slot)
-		}
 	}
 }

@@ -86,12 +86,26 @@ func TestOnlyVotesWithAStoredDecisionAreRetired(t *testing.T) {
 		log.Acceptor.Accept(voted, consensus.PreparedBallot, model.Value{})
 	}
 	f.History.Store(slot+1, slot+1, 100)
-	for range 100 {
-		f.SetTime(f.Now + model.SlotDuration)
-		log.RetireVotes(f.Schedule)
-	}
+	f.RunUntil(f.Now+100*model.SlotDuration, votelog.NewRetirement(log, f.Schedule))
 	if slots := log.Acceptor.ListSlots(); !slices.Equal(slots, []model.Slot{slot}) {
 		t.Errorf("slots=%v, expected only the undecided %d", slots, slot)
+	}
+}
+
+func TestRecoveredVotesAreRetiredAfterTheNextDecision(t *testing.T) {
+	for start := slot + 100; start < slot+116; start++ {
+		f, log := newLog()
+		const first = slot - consensus.MaxRecoverySlots
+		log.Acceptor.AcceptRange(first, []consensus.Run{{Count: consensus.MaxRecoverySlots}}, log.Acceptor.GetNextRecoveryBallot(slot, f.ID))
+		f.History.Store(first, slot-1, 100)
+		f.SetTime((start - 1).GetStart())
+		retirement, timing := votelog.NewRetirement(log, f.Schedule), f.Schedule.GetTiming()
+		if f.RunUntil(start.GetStart()+timing.Announce+timing.Spread, retirement); log.Acceptor.CountSlots() != consensus.MaxRecoverySlots {
+			t.Errorf("slot=%d: %d votes at the time of the decision, expected all %d", start, log.Acceptor.CountSlots(), consensus.MaxRecoverySlots)
+		}
+		if f.RunUntil((start + 1).GetStart(), retirement); log.Acceptor.CountSlots() != 0 {
+			t.Errorf("slot=%d: %d votes at its end, expected none", start, log.Acceptor.CountSlots())
+		}
 	}
 }
 
