@@ -24,3 +24,20 @@ No finite disk can both save and vote without end. The limit is now that of the 
 
 A start on a full disk did not vote either, because it wrote the vote log to new files. It now writes both files back, syncs them, and compacts in place:
 `TestRestartOnAFullDiskVotesAndLosesNoVoteInACrash`, `TestAcceptorVotesAfterARestartOnAFullDisk`. A torn or corrupt log still needs space, because it can depend on the generation that a compaction overwrites.
+
+## Copy-on-write file systems (partly fixed)
+
+There an overwrite needs free space, so preallocation did not help. The docs stated that as an exception, without an attempt. A model reviewer ran `consensus/full_disks_stop_cluster --btrfs`:
+with three full Btrfs disks of five, the votes failed with ENOSPC, a proposal got 503, and nothing was shed (2 of 2 runs on real processes).
+
+Each start now sets `FS_NOCOW_FL` on the data directory, and new files inherit it. The load was then shed in 12 of 12 runs. A start with free space replaces the vote files, so an existing directory needs no migration.
+`TestFilesOnBtrfsAreOverwrittenInPlace` needs `TMPDIR` on Btrfs, and skips otherwise. CI does not run `--btrfs`.
+
+**Cost,** not measured: Btrfs neither checksums nor compresses those files, and so does not repair them from a mirror. The controller's own checksums remain. A start makes two more `ioctl` calls.
+
+**Left:**
+
+- ZFS has no such flag, and on Btrfs the first overwrite of a block after a snapshot needs space. Neither was run; `TestKnownIssueFullCopyOnWriteDiskStopsVotes` models a disk that refuses every write.
+  Voting without the write would make each such disk an old one after a power cut, and disks of one size fill together.
+- Other files from before the fix, such as `overflow`, keep copy-on-write until they are replaced.
+- In all 12 runs the write acted but got 504, where tmpfs gives 200. That was not traced.

@@ -15,13 +15,34 @@ type OSFS struct {
 	IsReadOnly bool
 }
 
-// MakeDirectory implements FS.
+// MakeDirectory implements FS. On Btrfs, files that are created in path afterwards can be overwritten while the disk is full.
 func (fs OSFS) MakeDirectory(path string) error {
+	if err := fs.createDirectory(path); err != nil {
+		return err
+	}
+	_ = disableCopyOnWrite(path) // Other file systems and read-only mounts refuse the flag.
+	return nil
+}
+
+func disableCopyOnWrite(path string) error {
+	const noCopyOnWriteFlag = 0x00800000 // FS_NOCOW_FL of linux/fs.h
+	directory, err := openDirectory(path)
+	if err != nil {
+		return err
+	}
+	flags, err := unix.IoctlGetUint32(int(directory.Fd()), unix.FS_IOC_GETFLAGS)
+	if err == nil {
+		err = unix.IoctlSetPointerInt(int(directory.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWriteFlag))
+	}
+	return errors.Join(err, directory.Close())
+}
+
+func (fs OSFS) createDirectory(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(filepath.Clean(path))
-	if err := fs.MakeDirectory(parent); err != nil {
+	if err := fs.createDirectory(parent); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(path, 0o700); err != nil {
