@@ -20,6 +20,8 @@ IEC104_GREETING = bytes.fromhex(
     "68 1a 0000 0000 0d 02 1400 0100 e80300 00000000 00 e90300 00000000 00"
     "68 0e 0200 0000 64 01 0a00 0100 000000 14"
 )
+# STARTDT con; the negative confirmation of the interrogation.
+IEC104_REFUSAL = bytes.fromhex("68 04 0b000000 68 0e 0000 0000 64 01 4700 0100 000000 14")
 
 logging.getLogger("pymodbus").setLevel(logging.CRITICAL)
 
@@ -37,6 +39,10 @@ class GatewayTest(unittest.TestCase):
             with self.assertRaises(OSError):
                 while time.monotonic() < deadline:
                     gateway.read_output()
+
+    def test_iec104_gateway_treats_negative_interrogation_as_lost_connection(self) -> None:
+        with self.assertRaisesRegex(ConnectionError, "interrogation"):
+            IEC104Gateway("127.0.0.1", self.start_silent_station(IEC104_REFUSAL)).read_output()
 
     def test_modbus_write_timeout_is_no_refusal(self) -> None:
         with contextlib.closing(ModbusGateway("127.0.0.1", self.start_silent_station(b""))) as gateway, self.assertRaises(OSError):

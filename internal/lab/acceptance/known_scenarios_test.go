@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/lab/check"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -40,6 +41,11 @@ func expectScenarioFailure(t *testing.T, source *scenario.Scenario, bugID, expec
 	}
 	if summary != nil && summary.ViolationCount > 0 {
 		failure += fmt.Sprint(summary.Violations)
+		for _, violation := range summary.Violations {
+			if violation.Promise != check.PromiseRounds && violation.Promise != check.PromiseCost && !strings.Contains(violation.Evidence, expectedFailure) {
+				t.Errorf("%v; expected no safety violation other than %q", violation, expectedFailure)
+			}
+		}
 	}
 	if strings.Contains(failure, expectedFailure) {
 		failure = expectedFailure

@@ -37,7 +37,8 @@ func (c *fixedClock) GetStartSlot() model.Slot      { return c.startSlot }
 func (c *fixedClock) GetLeaseFrame() *clock.Frame   { return &c.frame }
 
 // decisionMasks describes the slots from firstSlot on. Bit i of each mask is about firstSlot+i.
-type decisionMasks struct{ unlisted, slow, late, unknown, skipped int }
+// The holder lacks the roster of an unknown slot, and the decision of a missing one.
+type decisionMasks struct{ unlisted, slow, late, unknown, skipped, missing int }
 
 // newTable returns a table that holds the decisions, each with the least lookback that is permitted.
 func (d decisionMasks) newTable() (*step.Context, *decisions.Table) {
@@ -56,6 +57,10 @@ func (d decisionMasks) newTable() (*step.Context, *decisions.Table) {
 		members := &roster.Roster{ID: name.GetID(), Digest: topology.Initial.Digest, Network: roster.Slowdown{Delay: uint8(20 * (delay - 1))}}
 		if d.unlisted>>index&1 == 1 {
 			members.Unlisted = roster.Set{holderID}
+		}
+		if d.missing>>index&1 == 1 {
+			skippedCount = 0
+			continue
 		}
 		if d.unknown>>index&1 == 0 {
 			slots.RememberRoster(members)

@@ -4,7 +4,7 @@ import "testing"
 
 func TestLeaseOutlastsSkippedSlotsButNotUnknownOnes(t *testing.T) {
 	const allSlots, gap = 1<<slotCount - 1, 0b011000
-	for d, expected := range map[decisionMasks]bool{{slow: allSlots, skipped: gap}: true, {slow: allSlots, unknown: gap}: false} {
+	for d, expected := range map[decisionMasks]bool{{slow: allSlots, skipped: gap}: true, {slow: allSlots, unknown: gap}: false, {slow: allSlots, missing: gap}: false} {
 		leases := d.listLeases(frames[0], firstSlot-1)
 		if isRenewed := len(leases) > 0 && leases[len(leases)-1].end > (firstSlot+slotCount+longDelay-1).GetStart(); isRenewed != expected {
 			t.Errorf("decisions=%+v: isRenewed=%t by the last slot, expected %t", d, isRenewed, expected)
