@@ -19,13 +19,13 @@ Partly fixed. A model's reading of the documents found it. This review is model-
 | A crash loses counts; an earlier committee's slots stay `pending` without its acceptors | The data exists only at the absent controllers |
 | A fall waits for a census; a setpoint can be below the highest proposal; late slots close as `refused` | Within the brief, which allows any proposed value, a delay and a refusal |
 
-No fix was attempted for the three open rows. None affects equipment.
+No fix was attempted for the three open rows. None affects equipment. The corrected texts have no cost, and each fix in the first row states its own.
 
 ## The contradictions
 
 | | Subject | Resolution |
 |--:|---|---|
-| 1 | Agreement and clocks | It needs clocks only if over K disks are lost too. Deployment now says so |
+| 1 | Agreement and clocks | It needs clocks only if over K disks are lost too. Deployment now says so. See [below](#agreement-clocks-and-lost-disks) |
 | 2 | `pending` for a reported slot | The stronger holds since D4, but for a stalled or failed disk (D13). The audit names that exception |
 | 3 | The audit's checks lack exceptions | They stay strict, and its page says so |
 | 4 | t+1 rounds at any size | Both checkers keep the stronger bound. Exceeding it is T1 |
@@ -41,3 +41,22 @@ No fix was attempted for the three open rows. None affects equipment.
 | 14 | 7n or 20n | The mean, and a slot with repairs. The page now has the 10n of a lossless slot too |
 | 15 | Host problems; an order | The client lists all nine, and calls an order a lower limit |
 | 16 | The campaign's lost disks | They can exceed K. The checks stay strict, and the page says so |
+
+## Agreement, clocks and lost disks
+
+No fix exists for over K old disks together with clocks that go back. This argument is a model's. The committee has 2M-1 acceptors, of which M are a majority.
+Divide them into O with K+1 members, D with M-K-1, and C with M-1. D has at most t. At time T, C and all controllers outside the committee lose power. Slot s begins a minute after T.
+
+| Run | Events | Required |
+|---|---|---|
+| Within the assumptions | O and D lose power at T too. All but D start 30 s later, with their disks and correct clocks. A client proposes y for s | Decide y in s, because at most t are down |
+| Beyond them | O's disks are copied at T. O and D, a majority, decide and report x in s, and lose power. O gets the copies. All but D start with clocks that read T + 30 s. A client proposes y for s | Do not decide y |
+
+After the start, every running controller has the same disk, clock and datagrams in both runs. So if a majority decides, and the cluster restarts without an operator, s is decided twice.
+With K old disks, O and C are one short of the M+K answers that a restart needs, and any member of D shows the horizon. With clocks that do not go back, s is in the past.
+Larger quorums only move the limit, and use up the slack or stop the cluster with t down. If all disks are copies, even the answers of all are equal. Only a counter outside the disks could tell.
+`TestAssumptionsAreNecessary/horizon_beyond_slack` finds a second action in Spin.
+
+**Open:** the argument does not cover the controller outside the committee of a cluster of 2t+2. In the Spin model, its horizon read can end with a bare majority. It can then coordinate a slot twice if
+it restarts, one acceptor loses its disk, and most clocks go back. Only that model shows this: `TestKnownIssueControllerOutsideTheCommitteeActsTwice`.
+One more answer for its read, as an acceptor's own read takes, should close the gap. That was not attempted: it changes a safety rule, and would fence that controller after each restart while t acceptors are down.

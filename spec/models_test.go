@@ -173,12 +173,17 @@ func TestGoalsAreReachable(t *testing.T) {
 	}
 }
 
+// T5: with ONLY_ACCEPTORS, the same model has no violation.
+func TestKnownIssueControllerOutsideTheCommitteeActsTwice(t *testing.T) {
+	skipWithoutSpin(t)
+	expectViolation(t, "horizon.pml", formatHorizon(3, 1, 2, 1))
+}
+
 // TestAssumptionsAreNecessary exceeds each documented limit on lost disks by one, and the allowance for skew between two frames.
 // It also drops each assumption about a replica group.
 func TestAssumptionsAreNecessary(t *testing.T) {
 	skipWithoutSpin(t)
 	t.Parallel()
-	t.Run("horizon_without_slack_or_clock", func(t *testing.T) { expectViolation(t, "horizon.pml", formatHorizon(3, 1, 2, 1)) })
 	t.Run("horizon_beyond_slack", func(t *testing.T) { expectViolation(t, "horizon.pml", formatHorizon(5, 1, 2, 2)) })
 	t.Run("chain_without_slack", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(3, 2, 1, 0, 2)) })
 	t.Run("chain_old_and_empty_majority", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(3, 2, 1, 0, 1)+" EMPTY_DISKS=1") })
