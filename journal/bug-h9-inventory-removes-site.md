@@ -7,3 +7,5 @@
 - **Tests:** `TestOutdatedFileIsRefusedOnlyIfItUndoesAChange`, `TestUpdatedInventoryKeepsIDsAndUnstatedValues`; repro/changes/outdated_inventory_removes_site.py and inventory_rename_removes_site.py.
 
 A row whose name and IP address both change in one edit equals a removal and an addition, and is applied as those. `config apply --dry-run` shows them.
+
+**Cost,** derived from the fix and not measured: an inventory that is meant to undo a rename or a removal is refused as outdated too. Only `config apply` does more work.

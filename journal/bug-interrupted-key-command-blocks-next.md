@@ -7,3 +7,5 @@
 - **Tests:** `TestConsecutiveRotationStepsAcceptEachOther`.
 
 Removing the leftover first would let one of two concurrent commands rename the other's partial file.
+
+**Cost,** derived from the fix and not measured: each interrupted command can leave a temporary key file, which nothing deletes.

@@ -5,3 +5,5 @@
 - **Fix:** `Close` unlocks explicitly.
 - **Test:** `TestCloseReleasesALockWhoseDescriptorWasDuplicated` gives the same error without the fix.
 - **Elsewhere:** a child could likewise keep the probe sockets of the tests' `findFreePort` bound. It now holds `syscall.ForkLock`. No failure of that kind was seen.
+
+**Cost,** derived from the fix and not measured: one more system call when a data directory is closed.

@@ -9,3 +9,5 @@
 The first fix missed two adjacent rows that start with `",`. The line break is then the last character of the quoted field, and the record was trimmed before the check. The check now reads the untrimmed record (`TestStrayQuotesBeforeTheAddressHideNoRow`).
 
 Running the whole row parser on title lines would miss a row with a typo. A warning would come after the removal. The lab's proposal files have no value that only data can have, and are not checked.
+
+**Cost,** derived from the fix and not measured: a title or a multi-line note with an IP address in the address column is refused. A running controller is unaffected.

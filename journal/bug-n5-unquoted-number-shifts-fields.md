@@ -8,3 +8,5 @@
 
 Counting every trailing field would refuse harmless trailing separators. `12,500` as the last two fields of a complete row is valid CSV for two values, and is read as those.
 One user means 12,500 kW and omits the empty cap; another means 12 kW with a cap of 500. Their files are equal, so refusing one refuses both: `TestKnownIssueUnquotedThousandsSeparatorFillsTwoFields`.
+
+**Cost,** derived from the fix and not measured: a row with surplus empty fields is refused if it has a number followed by a comma and a digit, even if those were meant as two values.

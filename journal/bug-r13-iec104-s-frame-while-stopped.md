@@ -5,3 +5,5 @@
 - **Cause:** the state machine ignored that frame on purpose.
 - **Fix:** it is a protocol error, as in lib60870. Between STOPDT act and its confirmation, S frames are still expected.
 - **Tests:** `TestAcknowledgementWhileStoppedClosesConnection`.
+
+**Cost,** derived from the fix and not measured: a master that sends such a frame must reconnect.

@@ -8,3 +8,5 @@
 
 A failed write of the maintenance file still got 503, although its rename or removal can precede the failed sync, and then applies at the next start. Every such failure now gets 504 with its cause:
 `TestPartlyStoredMaintenanceChangeHasAnUnknownOutcome`. Undoing the change would need the same disk.
+
+**Cost,** derived from the fix and not measured: some requests that took no effect now have an unknown outcome, so the caller must check the status or repeat them.

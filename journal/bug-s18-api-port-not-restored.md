@@ -5,3 +5,5 @@
 - **Cause:** the previous server still held the port, and a failed bind was not retried.
 - **Fix:** the old socket [closes at the move](bug-x2-removed-token-on-old-port.md), and `followPort` retries every second.
 - **Tests:** `TestAPIFollowsItsPortAndKeepsOneSetOfTokens`; repro/changes/api_port_not_restored.py.
+
+**Cost,** derived from the fix and not measured: one attempt to bind per second while the port is taken. The old port accepts no connection after the move.

@@ -7,3 +7,5 @@
 - **Tests:** `TestTimeTagFromBeforeABackwardClockStepIsIgnored`; repro/clients/iec104_future_time_tag_locks_out.py.
 
 An expiry on the monotonic clock alone would refuse commands for 20 s after every backward step.
+
+**Cost,** derived from the fix and not measured: while the stored tag is ignored, it does not protect against a delayed command.

@@ -9,3 +9,5 @@
 Inferring the mark from the other rows would be a guess for a file that was merged from two sources. Looking only at the other rows would miss a column in which every value has three decimals.
 
 Afterwards, 133 generated variants of two inventories (separators, encodings, number formats, stray rows) gave no silent misreading.
+
+**Cost,** derived from the fix and not measured: an inventory in which `1,250` is ambiguous needs `--decimal-mark`, and a client that sent an ignored query is refused.

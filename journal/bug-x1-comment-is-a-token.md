@@ -8,3 +8,5 @@
 
 `TestSingleTokenCanProposeButIsNoAdmin` asserted that an unnamed token may start with `#`. Nothing tells that from a revoked token, so such a token now needs the form
 `default propose TOKEN`. A refused file keeps the loaded tokens at SIGHUP, and logs that: the last token is revoked by replacing it.
+
+**Cost,** derived from the fix and not measured: a file whose single unnamed token starts with `#` must be rewritten.

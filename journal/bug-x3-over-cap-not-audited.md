@@ -7,3 +7,5 @@
 - **Tests:** `TestProposalAboveTheCapIsAudited`; repro/clients/fieldbus_over_cap_not_audited.py.
 
 Leaving the check to the backend would miss a master that selects first, because it then sends no execute command.
+
+**Cost,** derived from the fix and not measured: entries in the audit log for those refusals.
