@@ -22,7 +22,7 @@ type requestMonitor struct {
 	mutex                            sync.Mutex
 	sinceSlot, lastSlot              model.Slot
 	lowestKilowatts, outputKilowatts uint32
-	// refusedLastSlots holds the end of the lifetime of each source's undeliverable request, until the controller is live again.
+	// refusedLastSlots holds the end of the lifetime of each source's undeliverable request, until the controller gets a new lease.
 	refusedLastSlots map[model.Source]model.Slot
 }
 
@@ -39,7 +39,7 @@ func (m *requestMonitor) addEvent(event *model.Event) {
 		m.addProposal(event.Slot, event.Decision.Kilowatts)
 	case model.EventProposalUndeliverable:
 		m.addRefusedRequest(event.Slot, event.Request)
-	case model.EventLive:
+	case model.EventLive, model.EventLease:
 		m.refusedLastSlots = nil
 	default:
 	}

@@ -74,6 +74,7 @@ func TestUndeliverableRequestIsUnservedForItsLifetime(t *testing.T) {
 		"lapsed":             {newUndeliverableEvent(1012, 80, 20), 1041, false},
 		"lowered":            {newUndeliverableEvent(1012, 0, 20), 1023, false},
 		"live again":         {&model.Event{Kind: model.EventLive}, 1023, false},
+		"lease renewed":      {&model.Event{Kind: model.EventLease}, 1023, false},
 	} {
 		var monitor requestMonitor
 		monitor.addEvent(newUndeliverableEvent(1000, 80, 20))
