@@ -11,8 +11,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// maintenanceTimeout is how long the reply waits for the roster. It is below the timeouts of the API and its client.
-const maintenanceTimeout = 8 * time.Second
+const (
+	// maintenanceTimeout is how long the reply waits for the roster. It is below the timeouts of the API and its client.
+	maintenanceTimeout = 8 * time.Second
+	// maintenanceSaveTimeout is how long it waits for the disk.
+	maintenanceSaveTimeout = 4 * time.Second
+)
 
 // SetMaintenance implements backend.Backend.
 func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Source) error {
@@ -51,14 +55,35 @@ func (n *Node) checkMaintenance(isOn bool) (wasOn bool, err error) {
 
 // storeMaintenance changes the disk first, so that no restart reverts what the cluster has seen.
 func (n *Node) storeMaintenance(isOn bool) error {
-	if err := n.store.SaveMaintenance(isOn); err != nil {
-		// The file can have been renamed or removed before the sync of its directory failed.
+	var err error
+	select {
+	case err = <-n.queueMaintenanceSave(isOn):
+	case <-time.After(maintenanceSaveTimeout):
+		err = fmt.Errorf("the disk has stalled for %s", maintenanceSaveTimeout)
+	}
+	if err != nil {
+		// The file can have changed before the sync of its directory failed, or change when the stall ends.
+		_ = n.callEngine(func(model.Instant) { n.queueMaintenanceSave(n.engine.GetMaintenanceState() != model.MaintenanceOff) })
 		return fmt.Errorf("%w: cannot store the maintenance state, which can still change at the next start; repeat the command: %w", backend.ErrOutcomeUnknown, err)
 	}
 	n.logger.Info("maintenance changed", "on", isOn)
 	// If the controller has stopped meanwhile, the stored state applies at its next start.
 	_ = n.callEngine(func(now model.Instant) { n.engine.SetMaintenance(now, isOn, &n.output) })
 	return nil
+}
+
+// queueMaintenanceSave stores isOn after the earlier saves. It requires maintenanceMutex, and does not block.
+func (n *Node) queueMaintenanceSave(isOn bool) <-chan error {
+	previous, done, result := n.lastMaintenanceSave, make(chan struct{}), make(chan error, 1)
+	n.lastMaintenanceSave = done
+	go func() {
+		defer close(done)
+		if previous != nil {
+			<-previous
+		}
+		result <- n.store.SaveMaintenance(isOn)
+	}()
+	return result
 }
 
 // awaitMaintenance waits until no slot needs the controller. It ends the maintenance if other controllers have reached a limit first.

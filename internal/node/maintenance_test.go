@@ -1,12 +1,15 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
@@ -71,4 +74,34 @@ func TestPartlyStoredMaintenanceChangeHasAnUnknownOutcome(t *testing.T) {
 	if err := controller.SetMaintenance(t.Context(), false, model.Source{}); !errors.Is(err, backend.ErrOutcomeUnknown) || !errors.Is(err, syscall.EIO) {
 		t.Errorf("error=%v, expected an unknown outcome and its cause", err)
 	}
+}
+
+func TestMaintenanceCommandOnAStalledDiskIsAnsweredAndHasNoLaterEffect(t *testing.T) {
+	cluster, disk := newDiskTest(t)
+	controller := cluster.startMemoryController(disk, true)
+	stall, endStall := context.WithCancel(t.Context())
+	disk.SetHook(func(_ memfs.Operation, path string) error {
+		if strings.Contains(path, "maintenance") {
+			<-stall.Done()
+		}
+		return nil
+	})
+	defer time.AfterFunc(conditionTimeout, endStall).Stop()
+	var err error
+	testutil.WaitUntil(t, conditionTimeout, "the cluster admits the maintenance", func() bool {
+		err = controller.SetMaintenance(t.Context(), true, model.Source{})
+		return err == nil || errors.Is(err, backend.ErrOutcomeUnknown)
+	})
+	testutil.RequireEqual(t, "has an unknown outcome during the stall", errors.Is(err, backend.ErrOutcomeUnknown) && stall.Err() == nil, true)
+
+	var isRemoved atomic.Bool
+	disk.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationRemove && path == memoryDirectory+"/maintenance" {
+			isRemoved.Store(true)
+		}
+		return nil
+	})
+	endStall()
+	testutil.WaitUntil(t, conditionTimeout, "the stored state is reverted", isRemoved.Load)
+	controller.waitForStatus("is live", func(status model.Status) bool { return status.Live })
 }

@@ -72,6 +72,8 @@ type Node struct {
 	configuration       atomic.Pointer[backend.Configuration]
 	// maintenanceMutex is held during SetMaintenance.
 	maintenanceMutex sync.Mutex
+	// lastMaintenanceSave is closed when that save has ended. It is nil before the first.
+	lastMaintenanceSave chan struct{}
 
 	// mutex guards all fields below.
 	mutex                 sync.Mutex
