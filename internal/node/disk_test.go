@@ -51,7 +51,7 @@ func newDiskTest(t *testing.T) (*testCluster, *memfs.FS) {
 	return cluster, memfs.New()
 }
 
-func (c *testCluster) startMemoryController(disk *memfs.FS, backgroundWrites bool) *memoryController {
+func (c *testCluster) startMemoryController(disk *memfs.FS, backgroundWrites bool, editHost ...func(*node.Host)) *memoryController {
 	c.t.Helper()
 	var host node.Host
 	var err error
@@ -63,6 +63,9 @@ func (c *testCluster) startMemoryController(disk *memfs.FS, backgroundWrites boo
 	testutil.RequireNoError(c.t, err)
 	clock := &blockingClock{Clock: host.Clock}
 	host.FS, host.Clock = disk, clock
+	for _, edit := range editHost {
+		edit(&host)
+	}
 	opened, err := node.Open(node.Options{
 		Config: c.config, ID: 2, DataDirectory: memoryDirectory, Host: host, Logger: slog.New(slog.DiscardHandler),
 		InlineWrites: !backgroundWrites,

@@ -106,7 +106,4 @@ func (n *Node) addHostStatus(now model.Instant, status *model.Status) {
 		Problems: n.host.problems, UnsentDatagrams: drops.UnsentCount, UnreadDatagrams: drops.UnreadCount,
 		DuplicateIDDatagrams: n.host.duplicateIDCount, ClockRatePPM: n.host.checker.GetClockRatePPM(), Usage: n.usage.meter.GetUsage(now.Wall),
 	}
-	counters := &status.Counters
-	counters.SentDatagrams -= min(counters.SentDatagrams, drops.UnsentCount)
-	counters.SentBytes -= min(counters.SentBytes, drops.UnsentPayloadBytes+drops.UnsentCount*model.HeaderOverheadBytes)
 }

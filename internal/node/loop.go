@@ -169,8 +169,10 @@ func (n *Node) sendDatagram(now model.Instant, datagram *protocol.Datagram) {
 	n.engine.BeginSend(n.readClock().Monotonic, datagram)
 	if address := n.addresses.getDestination(now.Monotonic, datagram.To); address.IsValid() && n.options.Host.Transport.Send(now, address, datagram) {
 		n.usage.sent.addDatagram(datagram.Payload)
+		n.engine.EndSend(n.readClock().Monotonic, datagram)
+	} else {
+		n.engine.CancelSend(datagram)
 	}
-	n.engine.EndSend(n.readClock().Monotonic, datagram)
 }
 
 func (n *Node) updateTimer() { n.options.Host.Transport.SetDeadline(n.engine.GetNextWake()) }

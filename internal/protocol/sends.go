@@ -6,7 +6,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// A driver whose sends take time encloses each in BeginSend and EndSend, before its next engine call. All times are monotonic.
+// A driver whose sends take time encloses each in BeginSend and EndSend or CancelSend, before its next engine call. All times are monotonic.
 
 // maxSendDuration exceeds the duration of a send on a host that does not deschedule the process.
 const maxSendDuration = 100 * time.Microsecond
@@ -26,3 +26,6 @@ func (e *Engine) BeginSend(now time.Duration, datagram *Datagram) {
 func (e *Engine) EndSend(now time.Duration, datagram *Datagram) {
 	e.transport.EndSend(&e.ctx, now, datagram)
 }
+
+// CancelSend removes a datagram that the host has not sent from the counts.
+func (e *Engine) CancelSend(datagram *Datagram) { e.transport.CancelSend(datagram) }

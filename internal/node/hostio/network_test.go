@@ -58,7 +58,7 @@ func TestDatagramsThatTheQueueDropsAreCounted(t *testing.T) {
 		return receivedCount == acceptedCount
 	})
 	unsentCount := uint64(offeredCount - acceptedCount)
-	testutil.RequireEqual(t, "drops", transport.GetDrops(), Drops{unsentCount, unsentCount * payloadBytes, address, unix.ENOBUFS, 0})
+	testutil.RequireEqual(t, "drops", transport.GetDrops(), Drops{unsentCount, address, unix.ENOBUFS, 0})
 }
 
 func TestICMPErrorOfOnePeerCostsOthersNoDatagram(t *testing.T) {

@@ -25,9 +25,9 @@ const (
 // Drops counts the datagrams that the kernel has dropped.
 type Drops struct {
 	// UnsentCount is the number of datagrams that the kernel refused, or that the interface's queue dropped on arrival.
-	UnsentCount, UnsentPayloadBytes uint64
-	LastUnsentAddress               netip.AddrPort
-	LastSendError                   error
+	UnsentCount       uint64
+	LastUnsentAddress netip.AddrPort
+	LastSendError     error
 	// UnreadCount is the number of datagrams that did not fit the receive buffer.
 	UnreadCount uint64
 }
@@ -147,7 +147,6 @@ func (t *Transport) Send(_ model.Instant, address netip.AddrPort, datagram *prot
 	err := t.sockets[0].Send(address, datagram.Payload)
 	if err != nil {
 		t.drops.UnsentCount++
-		t.drops.UnsentPayloadBytes += uint64(len(datagram.Payload))
 		t.drops.LastUnsentAddress, t.drops.LastSendError = address, err
 	}
 	return err == nil

@@ -29,3 +29,10 @@ func (t *Transport) EndSend(ctx *step.Context, endedAt time.Duration, datagram *
 		t.InvalidateCounts(datagram.Slot, slot)
 	}
 }
+
+// CancelSend removes datagram from the counts. It stays charged, so that the budget also limits sends that fail.
+func (t *Transport) CancelSend(datagram *step.Datagram) {
+	t.countDatagram(datagram, -1)
+	t.counters.SentDatagrams--
+	t.counters.SentBytes -= uint64(len(datagram.Payload) + model.HeaderOverheadBytes)
+}

@@ -48,3 +48,14 @@ func TestSendThatSpansABoundaryLeavesBothSlotsUncounted(t *testing.T) {
 		}
 	}
 }
+
+func TestDatagramThatTheHostRefusesIsNotCounted(t *testing.T) {
+	link := startBurst()
+	link.sendDatagram(0, -2, -1)
+	link.CancelSend(&link.ctx.Effects.Datagrams[1])
+	link.ctx.Slot = pacedSlot + 2
+	expected := model.Counts{Datagrams: 1, Calls: 1, Bytes: uint32(len(link.ctx.Effects.Datagrams[0].Payload) + model.HeaderOverheadBytes)}
+	if counts, isExact := link.GetSent(link.ctx, pacedSlot); !isExact || counts != expected {
+		t.Errorf("counts=%+v isExact=%t, expected exactly %+v", counts, isExact, expected)
+	}
+}
