@@ -40,7 +40,6 @@ type options struct {
 	confirmationCounts        []int
 	seed                      uint64
 	duration                  time.Duration
-	unmeasuredHostLag         time.Duration
 	stepNames, nodeFlags      []string
 	recheck, mixedLinks       bool
 	declaredDelayMilliseconds int
@@ -59,7 +58,6 @@ func parseOptions() (options, error) {
 	flag.IntVar(&parsed.declaredDelayMilliseconds, "declared-delay-ms", defaultDelayMilliseconds, "delay_ms of the default link; it is not emulated")
 	flag.BoolVar(&parsed.recheck, "recheck", false, "check the records in --out again, without running a cluster")
 	flag.Int64Var(&parsed.dumpSlot, "dump-slot", 0, "with --recheck, print the faults and events of this slot instead")
-	flag.DurationVar(&parsed.unmeasuredHostLag, "unmeasured-host-lag", 0, "lag of single controllers that the audit's own timers can miss on this host")
 	steps := flag.String("steps", strings.Join(slices.Sorted(maps.Keys(faultSteps)), ","), "fault steps to run")
 	shardCount := flag.Int("shard-count", 1, "number of runs among which the steps are divided")
 	shardIndex := flag.Int("shard-index", 0, "which of those runs this is, from 0")
@@ -129,7 +127,6 @@ func runAudit(parsed options) (exitStatus int, err error) {
 			continue
 		}
 		report := checkRecord(record)
-		report.unmeasuredHostLag = parsed.unmeasuredHostLag
 		fmt.Println(report.formatText(4))
 		if err := os.WriteFile(filepath.Join(directory, "report.txt"), []byte(report.formatText(500)), 0o644); err != nil {
 			return 0, err

@@ -14,9 +14,6 @@ type Finding struct {
 
 // Report is the result of all checks.
 type Report struct {
-	// unmeasuredHostLag is added to the measured lag when a failure is classified.
-	unmeasuredHostLag time.Duration
-
 	record      *Record
 	comparisons map[Check]int
 	findings    map[Check]map[Slot]*Finding
@@ -62,7 +59,7 @@ func (r *Report) getHostLag(check Check, slot Slot) (lag time.Duration) {
 
 func (r *Report) countInconclusive(check Check) (count int) {
 	for slot := range r.findings[check] {
-		if r.getHostLag(check, slot)+r.unmeasuredHostLag > check.LagLimit {
+		if r.getHostLag(check, slot) > check.LagLimit {
 			count++
 		}
 	}
