@@ -7,3 +7,4 @@
 - **Evidence:** 3 of the 18 seeds whose origin runs fail. All three pass if the disk is kept, and also after a `release`.
 - **Why the wait stays:** a confirmed hold can be on the dead member alone, if the other two that stored it have the empty disk and an old one. The guarantees cover that, and it looks the same. Completing the change would lose the hold.
 - **Test:** `campaign-7201222.yaml` in testdata/known.
+- **Cost:** there is no fix, and so no cost of one.

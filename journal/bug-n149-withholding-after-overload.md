@@ -7,3 +7,4 @@
 - **Why the wait stays:** a withheld output stems from ended requests, and would shed load at a controller whose output is lower.
 - **Not attempted:** applying a withheld state where it lowers the output. Controllers with different outputs would then disagree on whether to apply it.
 - **Test:** `withholding-after-overload.yaml` in testdata/known.
+- **Cost:** there is no fix, and so no cost of one.

@@ -1,6 +1,6 @@
 # T4: checks were loosened after failing runs
 
-Partly fixed. A model's reading of the journal found it. This review is model-labelled, by a model that wrote none of the checks; nobody has reviewed its own changes.
+Partly fixed. A model's reading of the journal found it. This review is model-labelled, by a model that wrote none of the checks; [another](review-of-replaced-tests.md#third-review-through-f14e052) has reviewed its own changes.
 All runs are simulated, except those of the audit.
 
 **Cause:** a failing run led to an exemption, and no later run tested whether it was still needed.

@@ -21,10 +21,10 @@ A model reviewer ran each test with 101 to 120 added to its seed. The last two p
 | Seed | Slowest action | Trace |
 |---|--:|---|
 | 105 | 1,750 ms | Slots 77 and 78 were decided after 531 and 500 ms, instead of 281. In slot 77, three of five coordinators proposed, with two values. Both verdicts left without a certificate, so everybody acted with slot 79 |
-| 116 | 1,536 ms | Nobody applied slot 49 by itself. Eight controllers then applied slot 50 only 281 to 286 ms after it was due |
-| 119 | 1,588 ms | Nobody applied slot 50 by itself. One controller then applied slot 51 only 338 ms after it was due |
+| 116 | 1,536 ms | Nobody applied slot 49 by itself. Eight controllers then applied slot 50 only 281 to 286 ms after it was due. The one that was traced got no verdict from its relay in time, and both peers that it asked lacked it too |
+| 119 | 1,588 ms | Nobody applied slot 50 by itself. One controller then applied slot 51 only 338 ms after it was due: it missed that verdict, and its first two pulls were lost |
 
 The action delay is 1,250 ms, so the limit allows for one certificate that misses its verdict, which is common in this scenario. Each failure adds a second delay to that.
-Why those nine controllers were late was not traced, nor why the 72 seeds above had passed. No fix was attempted. A longer action delay would give the certificates more time, but delay every action.
+Whether the rate has risen since the 72 seeds above, and with which change, was not measured. No fix was attempted. A longer action delay would give the certificates more time, but delay every action.
 
 `TestKnownIssueCrashEverySlotActsLate` searches for a failing seed. Killing only coordinators, or only relays, was no better trigger: 8 of 8 seeds passed with each.

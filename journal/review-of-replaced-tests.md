@@ -156,3 +156,60 @@ and the diffs of the checkers and the docs. It did not review its own changes, w
 - After `resume`, an output that no hold accounts for stays until a new setpoint or a command.
 - The event report calls a crashed site unconfirmed unless it was counted out.
 - An acceptor's flash wear doubles.
+
+# Third review: through f14e052
+
+This review is model-labelled too, by a model that had written none of the project. It covers the second reviewer's own edits, the changes since 4fd5ffc, and tests that had never been seen to fail.
+A mutation is a scratch build with one rule removed or widened. Runs are simulated unless they name a script. Nobody has reviewed this reviewer's edits, none of which lets a failing run pass.
+
+## Weaker, and tightened
+
+| Change | Evidence | Now |
+|---|---|---|
+| N126's checker rule | It accepted a missing fall that the previous checker reports | [N180](bug-n180-checker-awaits-a-past-release.md) |
+| A known scenario needs only to contain its expected failure; that came to include a seed of a regression scenario | By reading, a split slot beside that failure would have passed | Any other violation of promise 1, 2 or 4 fails the test |
+| The audit's `--unmeasured-host-lag 10ms` | By reading: it equals the limit of eight checks, so any measured lag made their failures inconclusive | The flag is deleted. Nothing used it any more |
+
+## Weaker, and left
+
+| Change | Verdict |
+|---|---|
+| N117's Go test was deleted with its fix | Two scripts show that bug, and both pass if the fix is put back. No Go test of the requests notices the hold that the fix loses; the script `replicas_omit_stored_hold` does |
+| S16's script became intermittent, and seed 4 of `fast-links-outside-the-committee` an expected failure | They no longer required the correct result. See S16 and S6 |
+| The audit left CI | T6. It had been there for less than an hour |
+
+The checker allows N126's wait, but has never required it. Only that bug's own tests do.
+
+## As strict
+
+| Change | Evidence |
+|---|---|
+| N142's checker rule | Its test fails without it. `TestOrderAllowsNoFallAfterTheDemandHasReachedTheOutput` is new, and fails if either condition of the lower bound is dropped |
+| N104's three assertions | Each fails if the bound is 1 kW too low, if stale copies count as current, and without the fix |
+| N105's simulator change | It journals the same entries at a stop as the node. Without that, `unapplied-rise-after-restarts` fails. The simulator journals no heartbeats |
+| The checker keeps the action delay through an outage | Its test fails without that, and now also if the delay never falls again |
+| The ingress allowance in a backlog was removed and restored | The same rule as before. `TestCost` fails if it is tripled, or applies without a backlog |
+| The second reviewer's other edits | By reading, each removes an exemption or a skip, or adds a seed or a case |
+| `requests.pml`, three wire examples, a wait in `resume_ignores_future_state`, three known scenarios that became regression tests | By reading, no assertion is lost |
+
+## Tests that had never failed
+
+| Fix | Without it | Added |
+|---|---|---|
+| N52 | The table of timeouts fails. No test of the requests noticed that silent replicas counted as reachable | `TestListedReplicasThatDoNotAnswerAreNoReachableWriteQuorum` |
+| N53 | The monitor's test fails. No Go test covered the engine's event | `TestRefusedWithdrawalIsReportedAsAnUndeliverableRequestForNoLoad` |
+| N67, in the example | It had no test | A case of `TestExampleGateways` |
+| N100 | **Its scenario passed** | `power-cut-directly-after-a-rise.yaml`: 23 of 23 seeds fail without the fix, and none with it |
+| N101, N102 | Their tests fail | |
+| N105, as its rejected build, which restores load | **Nine scenarios with a restoration policy passed** | `site-misses-a-rise-before-a-power-cut.yaml`: 20 of 23 seeds fail with that build, and none without it |
+| S3, S5, S6, S10, S13 | Their tests fail for 27 of 30 mutations | The next three rows |
+| A lease outlasts only skipped slots | **The lease tests passed if it outlasted any missing decision** | A case of `TestLeaseOutlastsSkippedSlotsButNotUnknownOnes` |
+| A crash that the previous mark counts out is no lapse | The certification tests passed | `TestCrashesThatThePreviousMarkCountsOutRaiseNoActionDelay` |
+| The only fast links outvote a slower committee | Its test passed | `TestSlowerCommitteeDoesNotOutvoteTheOnlyFastLinks` |
+| S5's detection of an overloaded link | It had no unit test | `TestLinkIsOverloadedOnlyIfEveryRoundTripOfASlotIsQueued` |
+| The roles avoid a narrow trunk | **Its scenario passed,** on both seeds | `TestRelaysLeaveTheFastestZoneIfItsTrunkIsNarrow` |
+| The margin of an acceptor's frame | **Its scenario's results did not change** | `TestNarrowAcceptorLeavesMoreThanTheHopOfTheFastLinksToItsDependents` |
+| S5's order of relays, and its peers of pulls | They had no unit test | `TestFewLinksThatCanCoordinateLeaveMostRelayingToOthers`, `TestPullsBeyondABurstGoToMembersThatAreNoServers` |
+
+Each added test fails with its mutation. No test is known to fail without three other parts: the roster that a stall keeps, the synchronizer's use of that margin,
+and the engine's use of the overload detector, without which `TestClusterStartsOnLinksThatItsOwnRequestsCanOverload` passes.
