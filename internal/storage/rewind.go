@@ -130,8 +130,10 @@ func (d *dataDirectory) archiveFiles(archivePath string, first model.Slot) error
 }
 
 // getRewoundBallot keeps the order of states that move to one slot, because controllers can have stopped at different slots.
-func getRewoundBallot(slot model.Slot, accepted model.Ballot) model.Ballot {
-	return model.Ballot(slot)<<8 | min(accepted, 255)
+// The distance of earlier rewinds orders a state that has had them after an older one that has not.
+func getRewoundBallot(slot model.Slot, value model.Value, accepted model.Ballot) model.Ballot {
+	state := shedding.DecodeState(slot, value)
+	return model.Ballot(slot+state.GetRewoundSlots())<<8 | min(accepted, 255)
 }
 
 // rewindCheckpoint advances the checkpoint to the directory's newest output, and moves it to first unless that output is earlier.
@@ -156,8 +158,9 @@ func (d *dataDirectory) rewindCheckpoint(first, rewindSlot model.Slot) error {
 		if last > checkpoint.Slot {
 			value = model.Value{Output: shedding.RecoverState(shedding.Base{Slot: checkpoint.Slot, Value: value}, last, newest.Kilowatts)}
 		}
+		ballot := getRewoundBallot(last, value, 0)
 		value = model.Value{Output: shedding.DetachState(last, value, first), Epoch: checkpoint.Value.Epoch}
-		checkpoint = model.Checkpoint{Slot: first, Ballot: getRewoundBallot(last, 0), Value: value}
+		checkpoint = model.Checkpoint{Slot: first, Ballot: ballot, Value: value}
 	}
 	return d.writeCheckedFile(checkpointFileName, encodeCheckpoint(rewindSlot, checkpoint))
 }
@@ -197,7 +200,7 @@ func (d *dataDirectory) rewindVotes(report *RewindReport) error {
 	report.PreviousHorizon, report.VoteCount = original.Horizon, len(original.Votes)-len(log.votes)
 	for _, vote := range original.Votes {
 		if vote.Slot >= first && hasOutputState(vote) {
-			ballot := getRewoundBallot(vote.Slot, vote.Accepted)
+			ballot := getRewoundBallot(vote.Slot, vote.Value, vote.Accepted)
 			report.Output = shedding.DetachState(vote.Slot, vote.Value, first)
 			log.votes[first] = model.Vote{Slot: first, Promised: ballot, Accepted: ballot, Value: model.Value{Output: report.Output, Epoch: vote.Value.Epoch}}
 		}

@@ -217,3 +217,23 @@ func TestRewindMovesTheStartOfAnAcceptedSuccessor(t *testing.T) {
 		testutil.RequireEqual(t, "seal", recovered.Seal, seal)
 	}
 }
+
+func TestStateFromBetweenTwoRewindsRanksAboveAnOlderOneThatMissedTheFirst(t *testing.T) {
+	const firstRewindSlot = rewindSlot + 500
+	var voteBallots, checkpointBallots []model.Ballot
+	for _, lastSlot := range []model.Slot{futureSlot + 20, futureSlot + 21} {
+		disk := createFutureDisk(t, lastSlot)
+		store, _ := openBoundStore(t, disk, testCommittee)
+		writeAndSyncRecords(t, store, []model.SlotRecord{{Slot: lastSlot, CheckpointValue: &heldValue}})
+		if disk.LosePower(); len(voteBallots) > 0 {
+			_, err := rewindDisk(disk, firstRewindSlot)
+			testutil.RequireNoError(t, err)
+		}
+		_, err := rewindDisk(disk, firstRewindSlot, rewindSlot)
+		testutil.RequireNoError(t, err)
+		store, recovered, err := storage.Open(disk, dataDirectory, getRewoundIdentity(rewindSlot), shortRetention)
+		testutil.RequireNoError(t, err)
+		voteBallots, checkpointBallots = append(voteBallots, recovered.Votes[len(recovered.Votes)-1].Accepted), append(checkpointBallots, store.GetCheckpoint().Ballot)
+	}
+	testutil.RequireEqual(t, "the newer vote and checkpoint rank higher", []bool{voteBallots[1] > voteBallots[0], checkpointBallots[1] > checkpointBallots[0]}, []bool{true, true})
+}
