@@ -74,13 +74,12 @@ func (h *history) MarkExpired(end model.Slot) {
 // scheduleRetentionChange is SetRetention during Open.
 func (s *Store) scheduleRetentionChange(retentionSlots model.Slot) {
 	header := &s.directory.header
-	if header.retentionSlots == retentionSlots {
+	// A scheduled write needs free space, and precedes the first vote.
+	if s.SetRetention(retentionSlots); header.retentionSlots != 0 {
 		return
 	}
 	// Format versions 1 and 2 recorded neither their retention nor their deletions.
-	if s.SetRetention(retentionSlots); header.retentionSlots == 0 {
-		s.MarkExpired(s.endSlot - model.MinRetentionSlots)
-	}
+	s.MarkExpired(s.endSlot - model.MinRetentionSlots)
 	header.retentionSlots, header.prunedEnd = retentionSlots, s.GetPrunedEnd()
 	s.directory.scheduleWrite(identityFileName, encodeIdentityFile(*header))
 }

@@ -55,3 +55,13 @@ func TestRetentionOfAnOutdatedClusterFilePrunesNothing(t *testing.T) {
 	testutil.RequireEqual(t, "pruned end", store.GetPrunedEnd(), model.Slot(0))
 	requireRecords(t, store, records)
 }
+
+func TestStartWithAnotherRetentionVotesOnAFullDisk(t *testing.T) {
+	disk, store := createStore(t)
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot+8, makeVotes(baseSlot, 1)))
+	disk.LosePower()
+	disk.SetFull(true)
+	store, recovered := openDirectory(t, disk, dataDirectory, 2*shortRetention)
+	testutil.RequireNoError(t, recovered.WriteFailure)
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot+9, makeVotes(baseSlot+1, 1)))
+}
