@@ -1,10 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -53,9 +56,14 @@ func (n *Node) syncConfigurations() error {
 			return err
 		}
 	}
+	committed := storage.FindNewestCommitted(slices.SortedStableFunc(slices.Values(batch.records), func(a, b model.ConfigurationRecord) int { return cmp.Compare(a.Epoch, b.Epoch) }))
 	// The only error of callEngine is errStopped.
 	_ = n.callEngine(func(now model.Instant) {
 		n.pendingConfigurations.records = n.pendingConfigurations.records[len(batch.records):]
+		if committed != nil && committed.Epoch >= n.epochs.stored.Epoch {
+			n.epochs.stored = committed
+			n.journalEpochStorage(now.Wall)
+		}
 		n.engine.HandleConfigurationSync(now, batch.sequence, &n.output)
 	})
 	return nil

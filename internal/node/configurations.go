@@ -18,6 +18,8 @@ type epochState struct {
 	// committed is ascending by epoch. pending is the last configuration that was stored ahead of current, or nil.
 	committed []*backend.Configuration
 	pending   *backend.Configuration
+	// stored is the configuration on which a restart would start.
+	stored *model.Configuration
 	// matchesFile is filled when a configuration is decoded, because the first slot of its epoch has no time for the comparison.
 	matchesFile map[model.ConfigurationHash]bool
 	// fileEpoch is the newest committed epoch that matches the cluster file, or 0.
@@ -66,7 +68,7 @@ func (n *Node) loadConfigurations(now model.Instant, lastOutputSlot model.Slot) 
 		// An unreadable one must not prevent the start, because its change can have been abandoned.
 		n.epochs.pending, _ = n.addConfiguration(successor)
 	}
-	n.epochs.beforeStart = current
+	n.epochs.beforeStart, n.epochs.stored = current, current.Record
 	for _, held := range n.epochs.committed {
 		if held.Record.StartSlot <= lastOutputSlot {
 			n.epochs.beforeStart = held

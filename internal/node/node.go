@@ -93,8 +93,8 @@ type Node struct {
 	usage                 usageState
 	// failure is the error that has stopped the event loop, if any.
 	failure error
-	// journaledKilowatts is the newest output in the journal's buffer.
-	journaledKilowatts uint32
+	// journaledOutput is the newest output in the journal's buffer.
+	journaledOutput model.Actuation
 	// journaledAt is the last reading of the clocks that the journal has checked for a step.
 	journaledAt   model.Instant
 	outputChanges OutputChanges

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // journalOutputs buffers the output changes among events, and reports whether the output's value changed. The
@@ -26,8 +29,22 @@ func (n *Node) journalOutputs(now model.Instant, events []model.Event) (hasNewKi
 	if !output.Armed {
 		sendSignal(n.flushes.requested)
 	}
-	hasNewKilowatts, n.journaledKilowatts = output.Kilowatts != n.journaledKilowatts, output.Kilowatts
+	hasNewKilowatts, n.journaledOutput = output.Kilowatts != n.journaledOutput.Kilowatts, output
+	n.journalEpochStorage(now.Wall)
 	return hasNewKilowatts
+}
+
+// journalEpochStorage records whether a restart would show the output with the share or the shadow mode of an earlier epoch.
+func (n *Node) journalEpochStorage(now time.Duration) {
+	output, stored := n.journaledOutput, n.epochs.stored
+	isSuperseded := false
+	if output.Epoch > stored.Epoch {
+		cluster := &n.GetConfiguration().GetOutputConfiguration(output).Cluster
+		share, _ := shedding.GetShare(cluster, n.options.ID, output.Kilowatts)
+		storedShare, _ := shedding.GetShare(&stored.Cluster, n.options.ID, output.Kilowatts)
+		isSuperseded = share != storedShare || cluster.Policy.IsShadow != stored.Cluster.Policy.IsShadow
+	}
+	n.store.BufferSuperseded(now, isSuperseded)
 }
 
 // journalHeartbeat records that the controller still runs.
@@ -52,6 +69,6 @@ func (n *Node) journalStart(lastOutput model.Actuation) model.Actuation {
 	n.outputChanges = NewOutputChanges(lastOutput)
 	n.journaledAt = n.readClock()
 	n.store.BufferStart(n.journaledAt.Wall)
-	n.journaledKilowatts = lastOutput.Kilowatts
+	n.journaledOutput = lastOutput
 	return lastOutput
 }

@@ -20,7 +20,7 @@ type outputEntry struct {
 	isShadow bool
 	// isChanging is set if equipment may see another output before a later entry is synced.
 	isChanging bool
-	// isSuperseded is set, in the file only, once an entry with another output could not be written after this one.
+	// isSuperseded is set if a restart would show equipment another output: the output's epoch is not stored, or a later entry could not be written.
 	isSuperseded bool
 	output       model.Actuation
 }

@@ -42,9 +42,9 @@ type outputJournal struct {
 	unsynced     []locatedEntry
 	writtenCount int
 	// hasOverflowed is set while entries are dropped.
-	hasOverflowed        bool
-	newest               outputEntry
-	isShadow, isChanging bool
+	hasOverflowed                      bool
+	newest                             outputEntry
+	isShadow, isChanging, isSuperseded bool
 	// lastRunningSlot is the result of GetLastRunningSlot. It is constant once the journal is open.
 	lastRunningSlot model.Slot
 	// steppedAt is the monotonic time at which the last step of the clock was noticed.
@@ -115,6 +115,16 @@ func (j *outputJournal) BufferShadowMode(now time.Duration, isShadow bool) {
 	}
 }
 
+// BufferSuperseded records whether, from the Unix time now on, the next process must not show the output.
+func (j *outputJournal) BufferSuperseded(now time.Duration, isSuperseded bool) {
+	j.journalMutex.Lock()
+	defer j.journalMutex.Unlock()
+	if j.isSuperseded != isSuperseded {
+		j.isSuperseded = isSuperseded
+		j.bufferEntry(outputEntry{at: now, state: model.RunStateRunning, output: j.newest.output})
+	}
+}
+
 // BufferChanging records whether, from the Unix time now on, the output can change before the next sync. See CheckBoot.
 func (j *outputJournal) BufferChanging(now time.Duration, isChanging bool) {
 	j.journalMutex.Lock()
@@ -155,7 +165,7 @@ func (j *outputJournal) BufferHeartbeat(now time.Duration) {
 }
 
 func (j *outputJournal) bufferEntry(entry outputEntry) {
-	entry.isShadow, entry.isChanging = j.isShadow, j.isChanging
+	entry.isShadow, entry.isChanging, entry.isSuperseded = j.isShadow, j.isChanging, j.isSuperseded
 	j.newest = entry
 	if len(j.unsynced) >= maxUnsyncedEntries {
 		j.hasOverflowed = true

@@ -11,7 +11,7 @@ func (j *outputJournal) supersedeLastEntry() {
 	j.journalMutex.Lock()
 	newest := j.newest
 	j.journalMutex.Unlock()
-	if last := j.readLastEntry(); last.state != 0 && !last.isSuperseded && (newest.isChanging || newest.output.Kilowatts != last.output.Kilowatts) {
+	if last := j.readLastEntry(); last.state != 0 && !last.isSuperseded && (newest.isChanging || newest.isSuperseded || newest.output.Kilowatts != last.output.Kilowatts) {
 		last.isSuperseded = true
 		_ = j.overwriteEntry(last)
 	}
