@@ -11,3 +11,8 @@
   `TestHoldThatExpiredDuringAnOutageEndsTheRecoveredOutput` and repro/operator/resume_pins_hold_that_expired_in_outage.py fail without the fix.
 
 The first attempt dropped the pin. It passed every script, but with 8 of 9 disks erased, a hold that nobody had ended did not keep its output in 4 of 5 runs on real processes.
+
+## No fix exists for the remainder
+
+A site's hold keeps 70,000 kW shed, its group's disks are erased, and `resume` recovers that output from another site. In one run the hold had a minute left, and in the other a day.
+The running controllers have the same disks in both. Ending the pin would lose a hold in the second run, so it waits for a new setpoint or a command in both.
