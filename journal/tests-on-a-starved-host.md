@@ -10,3 +10,9 @@ Late rounds may refuse a slot, and the test needs timely ones. It is unchanged. 
 That costs the overlap of the two groups. A plain `go test ./...` still mixes them.
 
 Accepting some refused slots would hide the fault that the test looks for. A higher priority for the controllers needs root.
+
+## One disk for hundreds of controllers
+
+With 16 scripts in parallel, about 200 controllers synced to one disk, and acceptors were flagged as slow every few seconds. That was a fault that no script had asked for.
+It exposed [S16](bug-s16-mass-outage-not-counted-out.md), which now has tests of its own. `.ci/run` puts the scripts' data directories on a tmpfs; those that test disks mount their own file systems.
+Running `repro/run` with `TMPDIR` on a busy disk remains a good search for bugs.
