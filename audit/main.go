@@ -42,6 +42,7 @@ type options struct {
 	duration                  time.Duration
 	stepNames, nodeFlags      []string
 	recheck, mixedLinks       bool
+	omitsRoundChecks          bool
 	declaredDelayMilliseconds int
 	dumpSlot                  int64
 }
@@ -56,6 +57,7 @@ func parseOptions() (options, error) {
 	flag.DurationVar(&parsed.duration, "duration", 0, "time after which no fault step starts (default: one pass through the steps)")
 	flag.BoolVar(&parsed.mixedLinks, "mixed-links", false, "declare and emulate narrow and cellular links for 4% of the controllers")
 	flag.IntVar(&parsed.declaredDelayMilliseconds, "declared-delay-ms", defaultDelayMilliseconds, "delay_ms of the default link; it is not emulated")
+	flag.BoolVar(&parsed.omitsRoundChecks, "omit-round-checks", false, "leave out the checks that a delay of milliseconds on the host can fail")
 	flag.BoolVar(&parsed.recheck, "recheck", false, "check the records in --out again, without running a cluster")
 	flag.Int64Var(&parsed.dumpSlot, "dump-slot", 0, "with --recheck, print the faults and events of this slot instead")
 	steps := flag.String("steps", strings.Join(slices.Sorted(maps.Keys(faultSteps)), ","), "fault steps to run")
@@ -127,6 +129,9 @@ func runAudit(parsed options) (exitStatus int, err error) {
 			continue
 		}
 		report := checkRecord(record)
+		if parsed.omitsRoundChecks {
+			report.omitRoundChecks()
+		}
 		fmt.Println(report.formatText(4))
 		if err := os.WriteFile(filepath.Join(directory, "report.txt"), []byte(report.formatText(500)), 0o644); err != nil {
 			return 0, err

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -40,6 +42,19 @@ func (r *Report) addFinding(check Check, slot Slot, format string, arguments ...
 
 func (r *Report) addSample(name string, value time.Duration) {
 	r.samples[name] = append(r.samples[name], value)
+}
+
+// omitRoundChecks discards the results of the checks that need each round to be on time, and notes their names.
+func (r *Report) omitRoundChecks() {
+	var names []string
+	for _, check := range allChecks {
+		if check.LagLimit == roundLagLimit {
+			delete(r.comparisons, check)
+			delete(r.findings, check)
+			names = append(names, check.Name)
+		}
+	}
+	r.notes = slices.Insert(r.notes, 0, "not checked: "+strings.Join(names, ", "))
 }
 
 // getHostLag returns the longest timer delay in the period that a finding depends on.
