@@ -10,8 +10,27 @@
 
 **Tests:** `TestOverTwoThirdsThatFailAtOnceAreCountedOut`; `repro/knowledge/mass_outage_never_counted_out.py`.
 
-## Still open
+## The second round
 
-The script passes or fails with the time at which it runs. In a failing run, the survivors stay fenced, nobody is unlisted, and no write is confirmed within 30 s.
-Ten runs at one time all failed. With the clocks set to eight consecutive rotations of the relays, seven runs had no confirmed write after 9 s, and so had seven with the build of 0ed3447.
-A start at the Unix time 1799425812 failed with all three builds that were tried. The cause is not traced, and no fix was attempted.
+The script later failed in bursts: the survivors stayed fenced, and nobody was unlisted.
+
+**Wrong guess: the slot number.** Ten runs at one time had failed. But with the clocks set to that time, all runs passed, and so did over 400 simulated runs that started around that slot.
+The failing runs had shared a real disk with many others, and the passing ones had theirs in memory. The simulated test had syncs of 1 ms. With 15 ms, 2 of 15 seeds failed, and with 30 or 60 ms all did.
+
+That is [N160](bug-n160-weak-survivors-stay-fenced.md). We then drew 1,500 mass crashes, with 8 to 97 controllers, t up to 6, six kinds of link and fast disks. Eight had not recovered after 27 s:
+
+| Cause | Fix | Scenario |
+|---|---|---|
+| The committee never took the roles from a ring that included it, however many others the ring had | See N160 | |
+| Survivors that are neighbors in the ring decide single slots on time. Each of those reset the count of late decisions, and halved the backoff, which ended the repetition of drafts | While a mark is overdue, nothing resets the count, and from 2 on the roles count as failing | None alone |
+| A draft went to the coordinators of t/2+2 rounds, and more than t crashes can stop all those | One that unlists more goes to up to 8 rounds | `drafts-miss-the-running-rounds` |
+| Coordinators and heads used up a committee of 5, so the certifiers still came from the ring | Under the committee's roles, the certifiers wrap around it | `certifiers-outside-a-small-committee` |
+| A certifier that no decision reached repeated the roster in force for 60 s, and any draft took precedence over the committee's roles | Not the draft whose ring has failed | `repeated-draft-hides-a-failed-ring` |
+| A running site timed out too, so the timeouts exceeded `max_excluded`. The draft then unlisted only the relays, and returned the roles to the dead | The committee's draft unlists all that have timed out | `partial-draft-under-committee-roles` |
+
+**Tried and dropped:**
+
+- Resetting the count only after 16 regular decisions in a row. With 300 of 1,000 down, no mark is due and every few slots are late. The roster was replaced for nothing, and a link exceeded its budget.
+- No draft from the committee's first rounds while timeouts are outstanding. It changed none of the 122 slowest runs.
+
+**Cost:** a stall decides one slot in about eight, so the committee takes the roles about 8 s after the crash, or 18 s after a start. A cluster that is overloaded for that long now loses its roster's slowdowns at any size, and discovers them again.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S16 (intermittent)
 """21 of 30 controllers crash at once, with max_excluded: 29 and all 7 acceptors up. Expected: the other 9 shed a new request.
 
 --control kills the same 21 controllers in three groups, 2 s apart.

@@ -77,7 +77,10 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 		}
 	}
 	// Where tight links are congested, so many timeouts show queues. Unlisting the controllers would add long rosters to those.
-	if cluster := &c.schedule.Topology.Cluster; len(observation.Failed) > max(cluster.MaxExcluded, cluster.MaxFaults) || len(observation.Failed) > cluster.MaxFaults && round.layout.Timing.Core.HasTightBudget() && c.schedule.AreRolesFailing() {
+	// The draft that ends the committee's roles may exceed max_excluded, because it returns the roles to a ring that has failed.
+	cluster := &c.schedule.Topology.Cluster
+	hasTooManyTimeouts := len(observation.Failed) > max(cluster.MaxExcluded, cluster.MaxFaults) && !round.anchor.Roster.GetName().HasCommitteeRoles()
+	if hasTooManyTimeouts || len(observation.Failed) > cluster.MaxFaults && round.layout.Timing.Core.HasTightBudget() && c.schedule.AreRolesFailing() {
 		observation.Failed = slices.DeleteFunc(observation.Failed, func(id model.NodeID) bool {
 			// No round polls for an inherited timeout, so the relays that silence the others would stay listed for good.
 			index := round.layout.GetIndex(id)

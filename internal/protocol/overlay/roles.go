@@ -66,6 +66,9 @@ func (t *Topology) buildRoles(slot model.Slot, source *Layout) *Roles {
 		candidates = append(candidates, candidates[index])
 	}
 	roles.Coordinators, roles.Heads, roles.certifiers = candidates[:t.PreparedSetSize], candidates[t.PreparedSetSize:headsEnd], candidates[headsEnd:]
+	if source.Roster.GetName().HasCommitteeRoles() {
+		roles.assignCommitteeCertifiers(headsEnd)
+	}
 	return roles
 }
 

@@ -19,7 +19,11 @@ func (t *Topology) listCommitteeCandidates(slot model.Slot) []model.NodeID {
 	})
 }
 
-// RotatesOverCommittee reports whether the ring includes every acceptor of committee that the roster lists.
-func (l *Layout) RotatesOverCommittee(committee []model.NodeID) bool {
-	return !slices.ContainsFunc(committee, func(id model.NodeID) bool { return l.Roster.Lists(id) && !slices.Contains(l.ring, id) })
+// assignCommitteeCertifiers takes the certifiers from the listed committee candidates, from firstRank on. It wraps
+// around, because the coordinators and the heads can use up a small committee, and only a certifier can replace the roster.
+func (r *Roles) assignCommitteeCertifiers(firstRank int) {
+	acceptors := slices.DeleteFunc(slices.Clone(r.balanced), r.Source.Roster.Unlisted.Contains)
+	for index := range min(CertifierCount, len(acceptors)) {
+		r.certifiers[index] = acceptors[(firstRank+index)%len(acceptors)]
+	}
 }

@@ -206,7 +206,8 @@ func (c *Coordinator) selectDraft(slot model.Slot, state *coordinatorSlot, baseS
 
 // selectRoster returns the draft, or else the predecessor's roster, or else an initial one. It belongs to the slot's epoch.
 func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoch *epochs.Selection, base *consensus.Predecessor) model.RosterID {
-	if epoch.IsDraftUsable {
+	// A certifier that no decision reaches repeats a draft that is already in force.
+	if epoch.IsDraftUsable && !c.schedule.HasRingFailed(state.draft) {
 		return state.draft.ID
 	}
 	baseID, lookback := base.Value.Roster, getMinLookback(slot, base.Slot, base.Value.Roster)

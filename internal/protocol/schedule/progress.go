@@ -37,18 +37,20 @@ func (s *Schedule) isRegular(slot model.Slot) bool {
 	return entry != nil && entry.HasValue() && entry.Record.Round <= 2 && s.FindRoundSource(slot) != nil
 }
 
-// countIrregularDecisions counts at most one decision in timeconst.StaleSlots.
+// countIrregularDecisions counts at most one decision in timeconst.StaleSlots. The survivors of a mass crash coordinate single slots in time, in which all
+// certifiers can be down. So while a mark is overdue, no decision resets the count, and one that follows an irregular or open slot counts too.
 func (s *Schedule) countIrregularDecisions() {
-	if newest := s.Decisions.NewestDecided; s.isRegular(newest) {
+	isMarkOverdue := !s.HasRecentMark() && len(s.newest.OmitInTransition(s.newest.Unlisted)) <= s.Topology.Cluster.MaxExcluded
+	if newest := s.Decisions.NewestDecided; s.isRegular(newest) && !isMarkOverdue {
 		s.irregularCount, s.countedSlot = 0, newest
-	} else if newest >= s.countedSlot+timeconst.StaleSlots {
+	} else if newest >= s.countedSlot+timeconst.StaleSlots && (!s.isRegular(newest) || !s.isRegular(newest-1)) {
 		s.irregularCount, s.countedSlot = s.irregularCount+1, newest
 	}
 }
 
 // HasRingFailed reports whether members probably gives all rotating roles to controllers that are down. No certifier is then left to correct it.
 func (s *Schedule) HasRingFailed(members *roster.Roster) bool {
-	return members == s.newest && !members.GetName().HasCommitteeRoles() && s.irregularCount >= maxIrregularCount && s.AreRolesFailing() && !s.Topology.GetLayout(s.ctx.Slot, members).RotatesOverCommittee(s.Topology.Committee)
+	return members == s.newest && !members.GetName().HasCommitteeRoles() && s.irregularCount >= maxIrregularCount && s.AreRolesFailing()
 }
 
 // HasRecentMark reports whether any recent slot is marked.
@@ -63,7 +65,7 @@ func (s *Schedule) HasRecentMark() bool {
 
 // AreRolesFailing reports whether the recent slots are late and none is marked. The acknowledgement rounds and the coordinators of the next slots will then probably fail too.
 func (s *Schedule) AreRolesFailing() bool {
-	return (s.IsStalled() || s.ctx.Backoff.GetLevel() > 0) && !s.HasRecentMark()
+	return (s.IsStalled() || s.ctx.Backoff.GetLevel() > 0 || s.irregularCount > 1) && !s.HasRecentMark()
 }
 
 // GathersInStall reports whether slot runs rounds if the cluster is stalled at its start.

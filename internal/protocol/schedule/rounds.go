@@ -122,11 +122,14 @@ func (s *Schedule) RunsRounds(slot model.Slot) bool {
 	return s.hasRoomForRounds(slot, openCount, attemptSlots)
 }
 
+// maxMassCrashRound limits the rounds that get a draft which unlists more than max_faults. An open slot seldom runs more.
+const maxMassCrashRound = 8
+
 // GetLastDraftRound returns the last round of slot whose coordinators get draft, which is from the acknowledgements of anchor.
 // If draft unlists most coordinators of a round, only a later round can decide it and so take the roles from them.
 func (s *Schedule) GetLastDraftRound(slot, anchor model.Slot, draft *roster.Roster) int {
 	roles, round := s.GetRoles(slot), 1
-	for ; round < s.Topology.Cluster.MaxFaults/2+2; round++ {
+	for ; round < max(s.Topology.Cluster.MaxFaults/2+2, min(len(draft.Unlisted)/2+2, maxMassCrashRound)); round++ {
 		coordinators := roles.GetCoordinators(round)
 		if round == 1 && !s.timing.AlwaysGathers {
 			coordinators = roles.Coordinators
