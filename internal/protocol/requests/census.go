@@ -146,11 +146,7 @@ func (r *Registry) Describe(applied Anchor, slot model.Slot) model.SheddingStatu
 	if len(unstated) > 0 {
 		lasting := roster.Set(evidence.Absent).Union(r.listUnstatedBefore(evidence.Anchor-minUnstatedSlots, slot))
 		for _, site := range unstated {
-			// A running site that waits for an absent member of its group is not the cause.
-			isAbsent := func(id model.NodeID) bool {
-				return slices.Contains(evidence.Excluded, id) && slices.Contains(unstated, id)
-			}
-			if lasting.Contains(site) && (isAbsent(site) || r.selectMembers(site, isAbsent) == 0) {
+			if lasting.Contains(site) {
 				status.AbsentGroups = append(status.AbsentGroups, site)
 			}
 		}

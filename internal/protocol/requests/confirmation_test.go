@@ -247,12 +247,24 @@ func TestRestartWithTwoMembersDownPreventsAFallOnlyIfLoadIsShed(t *testing.T) {
 		g.setCutOff(true, g.groups[0][2:]...)
 		g.runSlots(12)
 		if g.requireOutputAfterEmergency(outsider, expected); expected > 0 {
-			testutil.RequireEqual(t, "absent groups", g.getStatus().AbsentGroups, slices.Sorted(slices.Values(g.groups[0][2:])))
+			testutil.RequireEqual(t, "absent groups", g.getStatus().AbsentGroups, slices.Sorted(slices.Values(g.groups[0])))
 		}
 		g.submitCommand(outsider, releaseCommand)
 		g.runSlots(2)
 		g.requireOutputAfterEmergency(outsider, 0)
 	}
+}
+
+func TestBlockOfEachSiteInTheStatusEndsTheWait(t *testing.T) {
+	g, outsider := newGridInEmergency(t)
+	g.setCutOff(true, g.groups[0][2:]...)
+	g.restartController(0)
+	g.requireOutputAfterEmergency(outsider, 90_000)
+	for _, site := range g.getStatus().AbsentGroups {
+		g.submitCommand(outsider, model.Command{Kind: model.CommandBlock, Target: site})
+		g.runSlots(2)
+	}
+	g.requireOutput(4, 0)
 }
 
 func TestFirstStartWithoutOneOrTwoMembersPreventsNoFall(t *testing.T) {
