@@ -75,3 +75,129 @@ func TestLastStepIsTimelyAndEndsTheAuthorizationOnlyAtACurrentDemand(t *testing.
 		}
 	}
 }
+
+// runOrderAfterRise runs test in the slot of an order of 600 kW for 2 slots, which follows a rise from 400 kW to at least that.
+func runOrderAfterRise(t *testing.T, isDisarmed bool, test func(*testing.T, *grid)) {
+	for name, policy := range map[string]model.Policy{"only on release": {RestoresOnlyOnRelease: true}, "minimum hold": {MinHold: time.Hour}, "earlier policy": {}} {
+		for _, actionDelay := range []model.Slot{1, 4, 15} {
+			for _, riseKilowatts := range []uint32{600, 800} {
+				t.Run(fmt.Sprintf("%s, actionDelay=%d, riseKilowatts=%d", name, actionDelay, riseKilowatts), func(t *testing.T) {
+					g := newGridAwaitingRelease(t, policy, actionDelay)
+					if policy.MinHold > 0 {
+						g.submitCommand(2, releaseCommand)
+						g.runSlots(40)
+					}
+					g.cluster.Policy = policy
+					g.proposeLoad(1, 400, 1)
+					g.requireOutput(40, 400)
+					g.isDisarmed = isDisarmed
+					g.proposeLoad(1, riseKilowatts, 1)
+					g.requireOutput(1, riseKilowatts)
+					g.submitCommand(2, newOrder(600, 2))
+					g.requireOutput(1, 600)
+					test(t, g)
+				})
+			}
+		}
+	}
+}
+
+func TestOrderWithinADroppedRiseRestoresNothing(t *testing.T) {
+	runOrderAfterRise(t, true, func(t *testing.T, g *grid) {
+		g.runSlots(60)
+		g.isDisarmed = false
+		testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(400, 120)), []uint32{400})
+	})
+}
+
+func TestOrderWithinAnAppliedRiseAuthorizesAFall(t *testing.T) {
+	runOrderAfterRise(t, false, func(_ *testing.T, g *grid) {
+		g.runSlots(int(g.actionDelay))
+		g.requireOutput(40, map[bool]uint32{true: 600, false: 0}[g.cluster.Policy.RestoresOnlyOnRelease])
+	})
+}
+
+func TestReleaseAfterAnOrderWithinADroppedRiseRestoresTheLoad(t *testing.T) {
+	runOrderAfterRise(t, true, func(t *testing.T, g *grid) {
+		g.submitCommand(2, releaseCommand)
+		g.runSlots(60)
+		g.isDisarmed = false
+		testutil.RequireEqual(t, "last applied output", g.listAppliedOutputs(400, 120)[119], 0)
+	})
+}
+
+// runWithLapsedHold runs test with a hold of 800 kW that no setpoint shows, and an order of 100 kW that is yet to be submitted.
+func runWithLapsedHold(t *testing.T, test func(*grid, model.Command)) {
+	for stepKilowatts, orderSlotCount := range map[uint32]int64{0: 1, 200: 0} {
+		for _, actionDelay := range []model.Slot{1, 4, 15} {
+			t.Run(fmt.Sprintf("stepKilowatts=%d, actionDelay=%d", stepKilowatts, actionDelay), func(t *testing.T) {
+				g := newGridAwaitingRelease(t, model.Policy{RestoreStepKilowatts: stepKilowatts, RestoreInterval: model.SlotDuration}, actionDelay)
+				g.writeRegister(1, 800)
+				g.runSlots(60)
+				test(g, newOrder(100, orderSlotCount))
+			})
+		}
+	}
+}
+
+func TestOrderLowersTheOutputBelowAHoldThatHasJustEnded(t *testing.T) {
+	for _, values := range [][]uint32{{0}, {500, 0}, {700, 600, 500, 0}} {
+		for distance := range 4 {
+			runWithLapsedHold(t, func(g *grid, order model.Command) {
+				for _, kilowatts := range values {
+					g.writeRegister(1, kilowatts)
+					g.runSlots(distance)
+				}
+				g.submitCommand(2, order)
+				g.runSlots(100)
+				g.requireOutput(4, 100)
+			})
+		}
+	}
+}
+
+func TestOrderAuthorizesNoFallBelowAHoldThatEndsAfterIt(t *testing.T) {
+	for _, outageSlotCount := range []int{0, 60} {
+		runWithLapsedHold(t, func(g *grid, order model.Command) {
+			g.isDisarmed = outageSlotCount > 0
+			g.submitCommand(2, order)
+			g.runSlots(1)
+			g.writeRegister(1, 0)
+			g.runSlots(outageSlotCount)
+			g.isDisarmed = false
+			g.requireOutput(100, 800)
+		})
+	}
+}
+
+// The step that reaches a request of 250 kW is decided in the first slots of an outage, in which the cluster still counts as armed.
+func TestOnlyAnAppliedStepEndsARelease(t *testing.T) {
+	for name, test := range map[string]struct {
+		laterKilowatts     uint32
+		isApplied, areLost bool
+		expected           []uint32
+	}{
+		"unapplied":              {250, false, false, []uint32{300, 250, 150, 50, 0}},
+		"unapplied, then a rise": {800, false, false, []uint32{300, 250, 150, 50, 0}},
+		"applied":                {250, true, false, []uint32{300, 250}},
+		"applied, then a rise":   {800, true, false, []uint32{300, 250}},
+		"all outputs are lost":   {250, false, true, []uint32{300, 250}},
+	} {
+		for _, actionDelay := range []model.Slot{1, 4} {
+			g := newGridAwaitingRelease(t, model.Policy{RestoreStepKilowatts: 100, RestoreInterval: 3 * time.Second}, actionDelay)
+			g.submitCommand(2, releaseCommand)
+			g.requireOutput(9+int(actionDelay), 300)
+			g.isDisarmed = true
+			g.writeRegister(1, 250)
+			g.runSlots(3)
+			if g.requireOutput(1, 250); test.isApplied {
+				g.statedOutput = model.Actuation{Slot: g.base.Slot, Kilowatts: 250}
+			}
+			g.runDisarmedRequest(test.laterKilowatts)
+			for index := range g.controllers {
+				g.controllers[index].hasLostOutput = test.areLost
+			}
+			testutil.RequireEqual(t, fmt.Sprintf("%s, actionDelay=%d: applied outputs", name, actionDelay), slices.Compact(append([]uint32{300}, g.listAppliedOutputs(300, 200)...)), test.expected)
+		}
+	}
+}

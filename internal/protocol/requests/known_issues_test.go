@@ -3,7 +3,6 @@ package requests_test
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -21,22 +20,6 @@ func TestKnownIssueOneSlotProposalIsShedAfterAnOutage(t *testing.T) {
 	g.runSlots(400)
 	g.isDisarmed = false
 	testutil.ExpectFailure(t, "W1", "highest output kW", slices.Max(g.listAppliedOutputs(0, 40)), 800, 0)
-}
-
-// The step that reaches the request is decided in the first slots of the outage, in which the cluster still counts as armed.
-func TestKnownIssueUnappliedStepEndsARelease(t *testing.T) {
-	runOutage := func(armedSlotCount int) (kilowatts uint32) {
-		g := newGridWithZeroProposer(t, model.Policy{RestoresOnlyOnRelease: true, RestoreStepKilowatts: 100, RestoreInterval: 3 * time.Second})
-		g.writeRegister(1, 400)
-		g.requireOutput(40, 400)
-		g.submitCommand(2, releaseCommand)
-		g.requireOutput(armedSlotCount, 300)
-		g.runDisarmedRequest(250)
-		g.runSlots(200)
-		return g.getOutput()
-	}
-	testutil.RequireEqual(t, "output after an earlier outage", runOutage(1), 0)
-	testutil.ExpectFailure(t, "N36", "output", runOutage(10), 250, 0)
 }
 
 func TestKnownIssueProposalOutlastsTheWaitOfARelease(t *testing.T) {

@@ -46,6 +46,11 @@ func compareCommands(a, b command) int {
 // GetLastCommandSlot returns the model.Command.Slot of the last applied command, or 0 once its receipt has expired.
 func (s *State) GetLastCommandSlot() model.Slot { return s.lastCommand.issued }
 
+// getCommandApplySlot returns the slot that applied the last command, or 1 once its receipt has expired.
+func (s *State) getCommandApplySlot() model.Slot {
+	return s.lastCommand.issued + 1 + s.lastCommandDelay
+}
+
 // checkCommand returns why slot cannot apply c to s, or nil.
 func (s *State) checkCommand(cluster *model.Cluster, slot model.Slot, c command) error {
 	switch {
@@ -86,10 +91,7 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, e
 		if c.slotCount > 0 {
 			s.order.last = s.slot + c.slotCount - 1
 		}
-		// A higher order is a rise. If that is dropped, it must leave no fall to resume.
-		if c.kilowatts <= s.output {
-			s.authorizeFall()
-		}
+		s.authorizeOrder()
 	case model.CommandBlock:
 		s.blockSite(c.target)
 	case model.CommandUnblock:

@@ -136,7 +136,7 @@ func (q *CommandQueue) CollectResults(cluster *model.Cluster, observed *State) (
 		}
 		switch err := observed.checkCommand(cluster, slot+1, entry.command); {
 		case observed.lastCommand == entry.receipt && entry.lastOffered != 0:
-			results = append(results, CommandResult{ID: entry.id, Slot: entry.issued + 1 + observed.lastCommandDelay})
+			results = append(results, CommandResult{ID: entry.id, Slot: observed.getCommandApplySlot()})
 		case err == nil || slot < entry.lastOffered:
 			pending = append(pending, entry)
 		case entry.checkedThrough >= entry.lastOffered:

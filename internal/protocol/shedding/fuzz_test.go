@@ -78,7 +78,7 @@ func TestLargestWithheldStateFits(t *testing.T) {
 	s.earlierFloor, s.lastCommandDelay = earlierFloor{s.floor - 1, 7}, -1
 	s.withholding = withholding{testSlot + 16, testSlot, 0}
 	s.holders, s.areHoldersExpiring = Holders{sites: []model.NodeID{9999}, unstored: []UnstoredWrite{{9999, 1, true, HoldBound{s.floor, Forever}}}}, true
-	s.unapplied, s.withholding.requestedKilowatts, s.suspended = unappliedRise{s.floor, 1, testSlot - maxTimerSlots}, s.floor, suspendedRelease{testSlot - maxTimerSlots, true}
+	s.unapplied, s.withholding.requestedKilowatts, s.suspended = unappliedRise{s.floor, 1, testSlot - maxTimerSlots, s.floor}, s.floor, suspendedRelease{testSlot - maxTimerSlots, true}
 	expected := s
 	output := s.encode()
 	testutil.RequireEqual(t, "fits", len(output.Encoded) <= model.MaxOutputStateBytes, true)

@@ -76,7 +76,9 @@ func (r *restoration) delaysFalls(policy *model.Policy) bool {
 }
 
 // authorizeFall lifts the minimum hold and the wait for a release. The steps still apply.
-func (r *restoration) authorizeFall() { r.isMinHoldLifted, r.isAuthorized = true, true }
+func (r *restoration) authorizeFall() {
+	r.isMinHoldLifted, r.isAuthorized, r.unapplied.orderKilowatts, r.suspended = true, true, 0, suspendedRelease{}
+}
 
 // startMissingTimers completes a state that was decided without a restoration policy, or has an earlier format.
 // mayHaveNewPolicy states that the policy can differ from that of the previous state.
@@ -100,7 +102,8 @@ func (s *State) startMissingTimers(policy *model.Policy, mayHaveNewPolicy bool) 
 func (s *State) advanceOutput(policy *model.Policy, mayDemandBeStale bool) {
 	demand, dueSlot, change := s.getDemand(), s.slot+1, timer{start: s.slot, isPending: true}
 	needsRelease := (policy.RestoresOnlyOnRelease || s.isAwaitingRelease) && !s.isAuthorized
-	mayFall := demand < s.output && !needsRelease && (s.isMinHoldLifted || s.minHold.hasElapsed(policy.MinHold, dueSlot))
+	excess := s.getExcess(max(demand, s.unapplied.orderKilowatts))
+	mayFall := excess > 0 && !needsRelease && (s.isMinHoldLifted || s.minHold.hasElapsed(policy.MinHold, dueSlot))
 	switch {
 	case demand > s.output:
 		if s.unapplied.kilowatts == 0 && policy.MinHold > 0 && !s.minHold.isPending {
@@ -110,16 +113,16 @@ func (s *State) advanceOutput(policy *model.Policy, mayDemandBeStale bool) {
 		s.output, s.minHold = demand, change
 		s.suspendRelease()
 	case mayFall && policy.RestoreStepKilowatts == 0:
-		s.lowerOutput(s.output - demand)
-	case mayDemandBeStale && policy.RestoresOnlyOnRelease && s.output-demand <= policy.RestoreStepKilowatts:
+		s.lowerOutput(excess)
+	case mayDemandBeStale && policy.RestoresOnlyOnRelease && excess <= policy.RestoreStepKilowatts:
 	case mayFall && !s.step.isPending && s.step.hasElapsed(policy.RestoreInterval, dueSlot):
-		s.lowerOutput(min(s.output-demand, policy.RestoreStepKilowatts))
+		s.lowerOutput(min(excess, policy.RestoreStepKilowatts))
 		s.step = change
 	}
 	// A pinned output only equals the demand until the fall resumes.
 	isRestoring := s.output > demand || s.isPinned
 	keepsWaiting := s.isAwaitingRelease && s.output > 0 && (!policy.RestoresOnlyOnRelease || s.unapplied.kilowatts > 0)
-	s.isAuthorized, s.isAwaitingRelease = s.isAuthorized && isRestoring, needsRelease && (isRestoring || keepsWaiting)
+	s.isAuthorized, s.isAwaitingRelease = s.isAuthorized && isRestoring, needsRelease && (isRestoring || keepsWaiting) || keepsWaiting && s.unapplied.orderKilowatts != 0
 	s.deleteUnusedTimers(policy, dueSlot)
 }
 

@@ -75,6 +75,8 @@ const (
 	flagPinRecovered
 	// flagEarlierMinHold: age of unappliedRise.minHoldStart. It precedes the section of flagInherited.
 	flagEarlierMinHold
+	// flagUnappliedOrder: unappliedRise.orderKilowatts. It precedes the section of flagInherited.
+	flagUnappliedOrder
 	allFlags = 1<<(7+iota) - 1
 )
 
@@ -129,7 +131,8 @@ func (s *State) getFlags() uint64 {
 		packBit(s.minHold.start != 0, flagMinHoldStart) | packBit(s.step.start != 0, flagStepStart) | packBit(s.isMinHoldLifted, flagMinHoldLifted) |
 		packBit(s.isAwaitingRelease, flagAwaitingRelease) | packBit(s.unapplied.kilowatts > 0, flagUnapplied) | packBit(s.IsWithheld(), flagWithheld) |
 		packBit(s.earlierFloor.kilowatts > 0, flagEarlierFloor) | packBit(s.lastCommandDelay != 0, flagCommandDelay) | packBit(s.rewoundSlots > 0, flagRewound) | packBit(len(s.inherited) > 0, flagInherited) |
-		packBit(s.suspended.riseSlot != 0, flagSuspended) | packBit(s.IsPinRecovered(), flagPinRecovered) | packBit(s.unapplied.minHoldStart != 0, flagEarlierMinHold)
+		packBit(s.suspended.riseSlot != 0, flagSuspended) | packBit(s.IsPinRecovered(), flagPinRecovered) | packBit(s.unapplied.minHoldStart != 0, flagEarlierMinHold) |
+		packBit(s.unapplied.orderKilowatts != 0, flagUnappliedOrder)
 }
 
 func (s *State) appendSections(buffer []byte) []byte {
@@ -171,6 +174,7 @@ func (s *State) appendSections(buffer []byte) []byte {
 	appendIfSet(flagCommandDelay, int64(s.lastCommandDelay+1))
 	appendIfSet(flagSuspended, s.packTimer(timer{start: s.suspended.riseSlot, isPending: s.suspended.wasAuthorized}))
 	appendIfSet(flagEarlierMinHold, int64(min(s.slot-s.unapplied.minHoldStart, maxTimerSlots)))
+	appendIfSet(flagUnappliedOrder, int64(s.unapplied.orderKilowatts))
 	if buffer = s.appendInherited(buffer); s.hasHolderSection() {
 		buffer = appendHolders(buffer, s.slot, &s.holders)
 	}
@@ -348,6 +352,7 @@ func (s *State) readProgressSections(r *fieldReader, flags uint64) {
 		s.suspended = suspendedRelease{packed.start, packed.isPending}
 	}
 	s.unapplied.minHoldStart = s.slot - readIfSet(r, flags, flagEarlierMinHold, maxTimerSlots, s.slot)
+	s.unapplied.orderKilowatts = readIfSet[uint32](r, flags, flagUnappliedOrder, uint64(s.output), 0)
 }
 
 func compareUnblocks(a, b unblock) int { return cmp.Compare(a.site, b.site) }

@@ -2,24 +2,34 @@ package shedding
 
 import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
-// suspendedRelease is a release or an order that a rise has interrupted. It ends once
-// any of the rise is applied, and resumes if the rise is dropped. The zero value is "none".
+// suspendedRelease is a release or an order that a rise has interrupted, or whose last step has reached a request. It ends once
+// any of that change is applied, and resumes once a census shows that none of it was. The zero value is "none".
 type suspendedRelease struct {
-	// riseSlot is the slot of the first rise after the command.
+	// riseSlot is the slot of the first rise after the command, or of that step.
 	riseSlot      model.Slot
 	wasAuthorized bool
 }
 
 // suspendRelease makes the whole restoration policy apply to a rise in the slot of s.
 func (s *State) suspendRelease() {
-	if s.isMinHoldLifted || s.isAuthorized {
+	if (s.isMinHoldLifted && !s.suspended.wasAuthorized || s.isAuthorized) && s.unapplied.orderKilowatts == 0 {
 		s.suspended = suspendedRelease{s.slot, s.isAuthorized}
 	}
 	s.isMinHoldLifted, s.isAuthorized = false, false
 }
 
+// suspendReleaseAtStep follows the end of an authorization without a rise. The request that a pending step has reached can end before that step is applied.
+func (s *State) suspendReleaseAtStep() {
+	if s.step.isPending && s.step.start >= s.getCommandApplySlot() && s.output > s.order.kilowatts && s.unapplied.kilowatts == 0 {
+		s.suspended = suspendedRelease{s.step.start, true}
+	}
+}
+
 // resumeRelease accompanies the drop of the unapplied rise.
 func (s *State) resumeRelease() {
+	if s.unapplied.orderKilowatts != 0 {
+		s.isMinHoldLifted, s.isAuthorized = false, false
+	}
 	if s.suspended.riseSlot != 0 {
 		s.isMinHoldLifted, s.isAuthorized, s.suspended = true, s.isAuthorized || s.suspended.wasAuthorized, suspendedRelease{}
 	}

@@ -14,11 +14,14 @@ type unappliedRise struct {
 	firstSlot model.Slot
 	// minHoldStart is the start of the minimum hold of the load below the rise, or 0 if that is unknown.
 	minHoldStart model.Slot
+	// orderKilowatts is the value of an order that is at most the output only if this rise is applied, or 0.
+	// Until then the output does not fall below it, and dropping the rise revokes the order's authorization.
+	orderKilowatts uint32
 }
 
 // setKilowatts takes firstSlot only for a new rise.
 func (u *unappliedRise) setKilowatts(kilowatts uint32, firstSlot model.Slot) {
-	if *u = (unappliedRise{kilowatts, cmp.Or(u.firstSlot, firstSlot), u.minHoldStart}); kilowatts == 0 {
+	if *u = (unappliedRise{kilowatts, cmp.Or(u.firstSlot, firstSlot), u.minHoldStart, u.orderKilowatts}); kilowatts == 0 {
 		*u = unappliedRise{}
 	}
 }
@@ -28,11 +31,19 @@ func (s *State) setExcess(kilowatts uint32, firstSlot model.Slot) {
 	if s.unapplied.minHoldStart != 0 && kilowatts < s.unapplied.kilowatts {
 		s.unapplied.minHoldStart = s.slot
 	}
+	if s.unapplied.orderKilowatts != 0 && s.unapplied.orderKilowatts <= s.output-kilowatts {
+		s.unapplied.orderKilowatts, s.isAwaitingRelease = 0, false
+	}
 	s.unapplied.setKilowatts(kilowatts, firstSlot)
 }
 
 // getExcess returns how far the output is above kilowatts.
 func (s *State) getExcess(kilowatts uint32) uint32 { return s.output - min(s.output, kilowatts) }
+
+// getFirstUnappliedSlot returns the first slot of the unapplied rise, or else that of a step that has suspended a release, or 0.
+func (s *State) getFirstUnappliedSlot() model.Slot {
+	return cmp.Or(s.unapplied.firstSlot, s.suspended.riseSlot)
+}
 
 // Downtime bounds the slots in which a controller did not run, since it applied its last output.
 type Downtime struct {
@@ -42,22 +53,31 @@ type Downtime struct {
 
 // OverlapsRise reports whether other controllers can have applied the unapplied rise of anchor, a withheld state, during d.
 func (d Downtime) OverlapsRise(anchor *State) bool {
-	return d.LastSlotBefore <= anchor.withholding.lastMarkSlot && d.FirstSlotAfter > anchor.unapplied.firstSlot
+	return d.LastSlotBefore <= anchor.withholding.lastMarkSlot && d.FirstSlotAfter > anchor.getFirstUnappliedSlot()
 }
 
 // AddAppliedOutput states a controller's output in its census of anchor, if anchor is withheld and takes that output for unapplied.
 func (c *Census) AddAppliedOutput(anchor *State, output model.Actuation, mayHaveBeenDown bool) {
-	if !anchor.IsWithheld() || anchor.unapplied.kilowatts == 0 {
+	if !anchor.IsWithheld() || anchor.getFirstUnappliedSlot() == 0 {
 		return
 	}
 	// A controller that can have been down during the rise does not know whether the others have applied it.
-	c.limit, c.hasKnownOutput = max(c.limit, 1), !output.IsOutdated && (!mayHaveBeenDown || output.Slot >= anchor.unapplied.firstSlot)
+	c.limit, c.hasKnownOutput = max(c.limit, 1), !output.IsOutdated && (!mayHaveBeenDown || output.Slot >= anchor.getFirstUnappliedSlot())
 	// The controller's last change is lost, and can have been that rise. Merge prefers any output that is known.
 	if output.IsOutdated {
 		output.Slot, output.Kilowatts = anchor.slot, anchor.output
 	}
-	if output.Slot >= anchor.unapplied.firstSlot && anchor.getExcess(output.Kilowatts) < anchor.unapplied.kilowatts {
+	hasEndedRelease := anchor.suspended.riseSlot != 0 && output.Slot >= anchor.suspended.riseSlot
+	if hasEndedRelease || output.Slot >= anchor.unapplied.firstSlot && anchor.getExcess(output.Kilowatts) < anchor.unapplied.kilowatts {
 		c.appliedKilowatts = min(output.Kilowatts, anchor.output)
+	}
+}
+
+// AddMarkedRise states rise, which was marked before it was due, as applied. The controllers that have applied it can be absent, or have empty disks.
+func (c *Census) AddMarkedRise(anchor *State, rise model.Actuation) {
+	var stated Census
+	if stated.AddAppliedOutput(anchor, rise, false); stated.appliedKilowatts > c.appliedKilowatts {
+		c.Merge(&stated)
 	}
 }
 
@@ -79,6 +99,8 @@ func (s *State) observeProgress(progress *Progress, evidence *Evidence) {
 	}
 	if excess := s.getExcess(evidence.Census.appliedKilowatts); excess < s.unapplied.kilowatts {
 		s.setExcess(excess, s.slot)
+		s.suspended = suspendedRelease{}
+	} else if evidence.Census.appliedKilowatts > 0 && evidence.Anchor >= s.suspended.riseSlot {
 		s.suspended = suspendedRelease{}
 	}
 	// Nobody who has acknowledged the anchor has applied the rest, or still can. The output rises again if the demand has it.

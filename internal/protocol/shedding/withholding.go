@@ -58,7 +58,7 @@ func (s *State) updateWithholding(policy *model.Policy, progress *Progress, evid
 	}
 	isRequested := s.output <= max(run.requestedKilowatts, s.setpoint.Kilowatts, s.order.kilowatts)
 	// Without a restoration policy, the state does not follow which outputs were applied.
-	isApplied := s.delaysFalls(policy) && s.unapplied.kilowatts == 0
+	isApplied := s.delaysFalls(policy) && s.unapplied.kilowatts == 0 && (!policy.RestoresOnlyOnRelease || !s.suspended.wasAuthorized)
 	if isApplied || isRequested || s.slot-run.disarmedSlot > 2*progress.ActionDelay+2+verificationSlots {
 		*run = withholding{}
 	}

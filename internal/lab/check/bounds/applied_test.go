@@ -62,3 +62,48 @@ func TestOnlyAnAppliedRiseEndsARelease(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOutageInItsDueSlotDelaysAMinHold(t *testing.T) {
+	for decidedSlotCount, expected := range []uint32{1000, 0} {
+		f := newFixture(t, model.Policy{MinHold: 2 * time.Second})
+		f.proposals[0] = model.Proposal{Kilowatts: 1000, Present: true}
+		f.decideSlots(1, 0, 1000)
+		f.proposals[0].Kilowatts = 0
+		decision := model.Decision{Proposal: f.proposals[0], HasOutput: true, OutputKilowatts: 1000}
+		for range decidedSlotCount {
+			f.advanceSlot(decision, true)
+		}
+		undecided := NewObservation(f.slot, siteCount)
+		f.slot++
+		f.model.Advance(&undecided)
+		for range 8 {
+			f.advanceSlot(decision, true)
+		}
+		if high := f.advanceSlot(decision, true).Output.High; high != expected {
+			t.Errorf("decidedSlotCount=%d: upper bound=%d kW, expected %d", decidedSlotCount, high, expected)
+		}
+		for range 20 {
+			f.advanceSlot(decision, true)
+		}
+		f.requireBounds(f.advanceSlot(decision, true).Output, 0, 0)
+	}
+}
+
+func TestOnlyAnAppliedStepEndsARelease(t *testing.T) {
+	for isStepApplied, expected := range map[bool]uint32{true: 350, false: 250} {
+		f := newFixture(t, model.Policy{RestoreStepKilowatts: 100, RestoresOnlyOnRelease: true})
+		f.proposals[0] = model.Proposal{Kilowatts: 400, Present: true}
+		f.decideSlots(1, 0, 400)
+		f.model.restoration.authorizeFall(true)
+		if f.proposals[0].Kilowatts = 350; isStepApplied {
+			f.decideSlots(1, 0, 350)
+		}
+		f.decideUnappliedSlots(20, 350)
+		f.proposals[0].Kilowatts = 0
+		decision := model.Decision{Proposal: f.proposals[0], HasOutput: true, OutputKilowatts: 350}
+		f.advanceSlot(decision, true)
+		if low := f.advanceSlot(decision, true).Output.Low; low != expected {
+			t.Errorf("isStepApplied=%t: lower bound=%d kW, expected %d", isStepApplied, low, expected)
+		}
+	}
+}

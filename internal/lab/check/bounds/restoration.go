@@ -11,6 +11,8 @@ type timerLimit struct {
 	// changeSlot is the newest slot that can have made the change. A fall must be decided within the duration from latestStart, unless isPending.
 	changeSlot, latestStart model.Slot
 	isPending               bool
+	// dueSlot is the slot whose decision must start the timer for latestStart to hold, or 0.
+	dueSlot model.Slot
 }
 
 func (t *timerLimit) hasElapsed(duration time.Duration, slot model.Slot) bool {
@@ -142,8 +144,11 @@ func (m *Model) advanceRestoration(seen *Observation, demand, output Range) {
 	}
 	responseSlots := m.getResponseSlots()
 	for _, limit := range []*timerLimit{&r.minHold, &r.step} {
+		// Controllers that an outage stops before the due slot apply the change only afterwards.
+		limit.isPending = limit.isPending || slot == limit.dueSlot && !seen.Decision.HasOutput
 		if limit.isPending && isExact {
-			limit.latestStart, limit.isPending = slot+model.Slot(seen.ActionDelay)-1, false
+			limit.dueSlot = slot + model.Slot(seen.ActionDelay)
+			limit.latestStart, limit.isPending = limit.dueSlot-1, false
 		} else if limit.isPending && seen.ActionDelay > 0 && m.markedRun >= 2*responseSlots && int(slot-limit.changeSlot) >= responseSlots {
 			limit.latestStart, limit.isPending = slot, false
 		}
@@ -153,8 +158,9 @@ func (m *Model) advanceRestoration(seen *Observation, demand, output Range) {
 		r.mayAwaitRelease = false
 	}
 	mayRestore := output.High > demand.Low || m.mayBePinned
+	hasUnappliedStep := m.policy.RestoreStepKilowatts > 0 && seen.ActionDelay == 0 && output.Low < r.applied.kilowatts
 	r.mayKeepWait = !r.isAuthorized && (mayRestore || r.mayKeepWait && output.High > 0 && (r.mayAwaitRelease || output.High > r.applied.kilowatts))
-	r.mayBeAuthorized, r.mayAwaitRelease = r.mayBeAuthorized && mayRestore, r.mayAwaitRelease && (mayRestore || r.mayKeepWait)
+	r.mayBeAuthorized, r.mayAwaitRelease = r.mayBeAuthorized && (mayRestore || hasUnappliedStep), r.mayAwaitRelease && (mayRestore || r.mayKeepWait)
 	r.isAuthorized = r.isAuthorized && (output.Low > demand.High || m.isPinned && output.High <= r.output.Low)
 	r.output = output
 	r.applied.advanceSlot(seen, output, m.markedRun > 0)

@@ -1,5 +1,4 @@
-# N150: too much load is shed
-# Site 3 applies the order in slot 42, but the minimum hold starts only after the outage.
+# The checker counted the minimum hold from slot 42, although all sites but one applied the rise only after the outage.
 name: outage-extends-min-hold
 controllers: 5
 max_faults: 1
