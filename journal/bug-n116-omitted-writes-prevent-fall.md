@@ -8,4 +8,4 @@
 - **Left:** a pair that fails while writes are omitted, or beyond the 32, still prevents a fall. The former may have made one of those writes. crash_during_partition_prevents_fall.py is the expected failure.
 - **Not chosen:** waiving them, which would disregard their confirmed holds too. Letting each replica remember it, which a restart or the partition itself would erase.
 - **Tests:** `TestSiteThatWasUnlistedBeforeWritesWereOmittedNeedsOnlyTwoReplicas`; repro/requests/omitted_writes_prevent_fall.py. No Spin model has this rule; it concerns only unconfirmed writes.
-- **Cost:** about one byte per site while writes are omitted. If such a site registers a write and fails again before it is listed, that unconfirmed hold can be lost (`TestKnownIssueOmittedWriteOfAnUnlistedSiteIsLost`).
+- **Cost:** about one byte per site while writes are omitted. At first, such a site lost an unconfirmed hold if it wrote and failed again before it was listed. It now registers that write, which ends its exemption (`TestOmittedWriteEndsTheExemptionOfAnUnlistedSite`).

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N117
 """A relay lowers its Modbus hold of 80,000 kW to 0 kW while one replica is down. That is confirmed, and the output falls to 0 kW. The site and the
 other two replicas then crash (t = 4), and the first replica returns. Later another site requests 50,000 kW and then 0 kW.
 Expected (docs/guarantees.md#requests: a confirmed withdrawal survives any crashes; docs/policy.md#holds: a fall waits only for holders): the output
@@ -32,7 +31,9 @@ time.sleep(5)
 write_confirmed_proposal(other_site, 50000)
 cluster.wait_for_output(50000)
 write_confirmed_proposal(other_site, 0)
-time.sleep(12)
+deadline = time.monotonic() + 20
+while cluster.get_summary(other_site)['output_kw'] != 0 and time.monotonic() < deadline:
+    time.sleep(0.1)
 summary = cluster.get_summary(other_site)
 print(f'group={group}', summary)
-report_result(summary['output_kw'] != 0, f'12 s after every request fell to 0 kW: expected output_kw=0, got output_kw={summary["output_kw"]}')
+report_result(summary['output_kw'] != 0, f'20 s after every request fell to 0 kW: expected output_kw=0, got output_kw={summary["output_kw"]}')

@@ -83,6 +83,9 @@ func (r *Registry) buildCensus(anchor *Anchor) shedding.Census {
 			stated.AddUnverified(held.site, held.ownMask)
 		}
 		recorded := held.record.Rewind(state.GetRewoundSlots()).Requests
+		if r.isDisregardedWithoutQuorum(held.site, anchor, &state) {
+			recorded = slices.DeleteFunc(slices.Clone(recorded), held.mayHaveBeenRegistered)
+		}
 		if held.site == r.config.ID {
 			recorded = r.sources.listStanding(recorded, anchor.Slot, &state)
 		} else if state.AreHoldersExpiring() {
@@ -93,6 +96,17 @@ func (r *Registry) buildCensus(anchor *Anchor) shedding.Census {
 		}
 	}
 	return stated.GetCensus()
+}
+
+// isDisregardedWithoutQuorum reports whether state shows that site has no confirmed hold, and no listed member need have its last withdrawal.
+// The census of anchor then does not state site, so it lowers no floor if the site has registered meanwhile.
+func (r *Registry) isDisregardedWithoutQuorum(site model.NodeID, anchor *Anchor, state *shedding.State) bool {
+	return anchor.Roster != nil && !r.hasReadQuorum(site, r.selectMembers(site, anchor.Roster.Lists)) && (!state.MayHaveHold(r.config.Cluster, site) || state.IsWaived(site))
+}
+
+// mayHaveBeenRegistered reports whether request began before this process, or by a state in which its site was a holder.
+func (t *tenure) mayHaveBeenRegistered(request shedding.Request) bool {
+	return request.Kilowatts > 0 && request.First <= max(t.heldSince, t.holderSlot)
 }
 
 // hasPurgedEndedRequests reports whether a write quorum has stored a version of the site's record without the requests that state has ended.

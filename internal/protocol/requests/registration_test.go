@@ -325,3 +325,32 @@ func TestLowerConfirmationCountKeepsOmittedHolders(t *testing.T) {
 		base = shedding.Base{Slot: slot, Value: value, ConfirmationCount: 1}
 	}
 }
+
+// Site 0 and one replica are unlisted since before writes were omitted. They run again, store a write, and fail before a roster lists them.
+func TestOmittedWriteEndsTheExemptionOfAnUnlistedSite(t *testing.T) {
+	g := newGrid(t, 48, model.Policy{})
+	var writers, replicas []model.NodeID
+	for _, group := range g.groups[1:] {
+		if slices.Min(group) == group[0] {
+			writers, replicas = append(writers, group[0]), append(replicas, group[2:]...)
+		}
+	}
+	unlisted, isListed := g.groups[0][:2], g.isListed
+	g.isListed = func(id model.NodeID) bool { return isListed(id) && !slices.Contains(unlisted, id) }
+	g.setCutOff(true, slices.Concat(unlisted, replicas)...)
+	g.runSlots(4)
+	for _, id := range writers {
+		g.proposeLoad(id, 90_000, 40)
+	}
+	g.requireOutput(12, 90_000)
+	testutil.RequireEqual(t, "the state omits writes", g.getState().GetHolders().OmitsUnstoredWrites(), true)
+	g.setCutOff(true, g.groups[0]...)
+	g.setCutOff(false, unlisted...)
+	g.writeRegister(0, 80_000)
+	g.runSlots(12)
+	g.setCutOff(false, slices.Concat(g.groups[0], replicas)...)
+	g.setCutOff(true, unlisted...)
+	g.proposeOnOutsiders(1, 0)
+	g.runSlots(60)
+	testutil.RequireEqual(t, "output is below the hold", g.getOutput() < 80_000, false)
+}

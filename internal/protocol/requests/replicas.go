@@ -41,6 +41,8 @@ type recordCopy struct {
 type tenure struct {
 	// heldSince is the first slot with a frame and a roster, or 0.
 	heldSince model.Slot
+	// holderSlot is that of the newest state in which the site was a holder, or 0.
+	holderSlot model.Slot
 	// isReleased is set once a release has ended all earlier writes. lacksNoHold is set once a state has shown that none of them is a confirmed hold above 0 kW.
 	// Such a copy can still have an ended hold, so it may be stated, but verifies no other.
 	isReleased, lacksNoHold bool

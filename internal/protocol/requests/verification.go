@@ -48,6 +48,9 @@ func (r *Replicas) observeState(state *shedding.State, cluster *model.Cluster) {
 		if held.isMigrated && hasNoHold {
 			r.setIntact(held, true)
 		}
+		if !hasNoHold && !held.isDisregarded {
+			held.holderSlot = state.GetSlot()
+		}
 		if held.heldSince != 0 {
 			held.isReleased = held.isReleased || state.GetReleaseSlot() >= held.heldSince+maxWriteLeadSlots
 			// The acknowledgement of a replica's earlier process can still confirm a write. The site's earlier process confirms nothing more.

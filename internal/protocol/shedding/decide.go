@@ -69,7 +69,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	}
 	s.updateHolders(&offer, evidence)
 	s.registerDisplacedRequests(named, base.Progress.ActionDelay)
-	s.updateExemptSites(&previousHolders, evidence)
+	s.updateExemptSites(&previousHolders, &offer.holders, evidence)
 	s.waiveOmittedSites(&previousHolders, slices.Concat(confirming, offer.overdue, evidence.Census.requests), evidence.Absent)
 	s.keepLoneHolders(base.MayHaveOtherPolicy && base.ConfirmationCount > 1)
 	// The next configuration can have a higher confirmation count.

@@ -55,7 +55,11 @@ func (s *State) SelectUnregistered(cluster *model.Cluster, holder Holders, isAct
 	if s.areHoldersExpiring || isActive && s.hasImpliedHolders(cluster.GetConfirmationCount()) {
 		return holder
 	}
-	return s.holders.selectMissing(holder)
+	missing := s.holders.selectMissing(holder)
+	if slices.ContainsFunc(holder.unstored, func(write UnstoredWrite) bool { return slices.Contains(s.exemptSites, write.Site) }) {
+		missing.unstored = holder.unstored
+	}
+	return missing
 }
 
 func (s *State) registerHolders(holders Holders) {
@@ -109,7 +113,7 @@ func (s *State) MayHaveOmittedWrite(site model.NodeID) bool {
 }
 
 // updateExemptSites lets two replicas go on stating a site that cannot have made any of the omitted writes.
-func (s *State) updateExemptSites(previous *Holders, evidence *Evidence) {
+func (s *State) updateExemptSites(previous, offered *Holders, evidence *Evidence) {
 	sites := s.exemptSites
 	if !previous.omitsUnstored {
 		sites = slices.Concat(evidence.LackingReplica, evidence.Absent)
@@ -117,7 +121,8 @@ func (s *State) updateExemptSites(previous *Holders, evidence *Evidence) {
 	}
 	s.exemptSites = nil
 	for _, site := range sites {
-		if _, hasWrite := previous.FindUnstoredWrite(site); s.holders.omitsUnstored && !hasWrite && (!evidence.HasRoster || slices.Contains(evidence.Unlisted, site)) {
+		hasWrite := slices.ContainsFunc(slices.Concat(previous.unstored, offered.unstored, evidence.Census.holders.unstored), func(write UnstoredWrite) bool { return write.Site == site })
+		if s.holders.omitsUnstored && !hasWrite && (!evidence.HasRoster || slices.Contains(evidence.Unlisted, site)) {
 			s.exemptSites = append(s.exemptSites, site)
 		}
 	}
