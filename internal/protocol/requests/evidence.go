@@ -18,7 +18,7 @@ func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
 
 func (r *Registry) getCertifiedEvidence(slot model.Slot) *shedding.Evidence {
 	var maxLaterFloor uint32
-	dueSlot := shedding.Forever
+	dueSlot, hasLaterSetpoint := shedding.Forever, false
 	for earlier := slot - 1; earlier > slot-keptRounds; earlier-- {
 		anchor := r.config.FindAnchor(earlier)
 		certificate := r.findCertificate(&anchor)
@@ -26,12 +26,12 @@ func (r *Registry) getCertifiedEvidence(slot model.Slot) *shedding.Evidence {
 			dueSlot = min(dueSlot, earlier+anchor.Roster.GetName().ActionDelay)
 		}
 		if certificate == nil || dueSlot > slot {
-			maxLaterFloor = max(maxLaterFloor, anchor.getFloor())
+			maxLaterFloor, hasLaterSetpoint = max(maxLaterFloor, anchor.getFloor()), hasLaterSetpoint || anchor.Value.Present
 			continue
 		}
 		state, excluded := shedding.DecodeState(earlier, anchor.Value), anchor.Roster.Unlisted.Toggle(certificate.Toggles)
 		evidence := &shedding.Evidence{
-			CertifiedCensus: r.buildCertifiedCensus(&anchor, certificate), DueSlot: dueSlot, MaxLaterFloor: maxLaterFloor,
+			CertifiedCensus: r.buildCertifiedCensus(&anchor, certificate), DueSlot: dueSlot, MaxLaterFloor: maxLaterFloor, HasLaterSetpoint: hasLaterSetpoint,
 			Excluded: excluded, Adopted: r.listAdopted(&state, anchor.Roster, excluded, &certificate.Census),
 			Stored:                 r.listStoredWrites(state.GetHolders(), anchor.Roster.Unlisted.Union(excluded), &certificate.Census),
 			AreOmittedWritesStored: state.GetHolders().OmitsUnstoredWrites() && !certificate.Census.HasUnsyncedHold(),

@@ -223,3 +223,24 @@ func TestRestartDelaysAFallByOneSlot(t *testing.T) {
 	g.requireOutput(1, 900)
 	g.requireFall(0)
 }
+
+func TestHoldThatHasEndedEndsNoLaterSetpoint(t *testing.T) {
+	for name, endHold := range map[string]func(*grid){
+		"release":    func(g *grid) { g.submitCommand(2, releaseCommand) },
+		"block":      func(g *grid) { g.submitCommand(2, model.Command{Kind: model.CommandBlock, Target: 1}) },
+		"withdrawal": func(g *grid) { g.controllers[1].WithdrawProposal(relay, g.slot) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGrid(t, 5, model.Policy{})
+			g.actionDelay = 6
+			g.writeRegister(1, 0)
+			g.runSlots(40)
+			g.proposeLoad(3, 700, 1)
+			g.requireOutput(2, 700)
+			endHold(g)
+			g.runSlots(1)
+			g.proposeLoad(3, 700, 1)
+			g.requireOutput(40, 700)
+		})
+	}
+}

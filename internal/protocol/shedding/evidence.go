@@ -30,6 +30,8 @@ type Evidence struct {
 	DueSlot model.Slot
 	// MaxLaterFloor is the highest floor decided since. If the floor is lower now, a newer census or a release has lowered it.
 	MaxLaterFloor uint32
+	// HasLaterSetpoint is set if a slot since has a setpoint. The holds in Census can have ended before that.
+	HasLaterSetpoint bool
 	// Excluded holds the ascending controllers that have not acknowledged the anchor.
 	Excluded []model.NodeID
 	// Adopted holds the requests that the anchor names, and whose listed replicas, enough for a write quorum, have all acknowledged it.
@@ -120,7 +122,7 @@ func (s *State) applyEvidence(evidence *Evidence, offered Holders, confirmationC
 		}
 	}
 	s.isPinned = s.isPinned && !s.isRecoveredOutputHeld(census)
-	if census.hasStandingRequest && !s.setpoint.Present && !s.isPinned {
+	if census.hasStandingRequest && !evidence.HasLaterSetpoint && evidence.Anchor >= s.releasedThrough && !s.setpoint.Present && !s.isPinned {
 		s.retained = 0
 	}
 	s.raiseFloor(census.requests.removeFunc(func(r Request) bool {
