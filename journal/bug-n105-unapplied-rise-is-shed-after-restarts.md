@@ -13,5 +13,6 @@
 - **Encoding:** the state kept the age of the last mark's slot only up to 34 slots, which would have covered restarts of 8 s. It now keeps 6 days. Earlier states decode as before.
 - **Tests:** `TestDowntimeOverlapsARiseUntilItsLastMark`, `TestLastRunningSlotCoversOnlyTheProcessThatAppliedTheOutput`; `unapplied-rise-after-restarts.yaml` in testdata/campaign.
 - **Cost:** by the encoding, up to 2 bytes in a value that has been withheld for over 34 slots. Drift, or a step of under 1 s, which the journal does not record, can overstate how long a site ran.
-- **Left:** if every site stops before that slot, or is killed before its next heartbeat, which takes up to 30 s, the rise is still shed (`unapplied-rise-just-before-restarts.yaml` in testdata/known).
-  Only the newest journal file is searched.
+- **After a kill,** the time used to end at the last heartbeat, up to 30 s early. It now ends at the last decision in the history.
+- **Left:** if every site stops before that slot, the rise is still shed (`unapplied-rise-just-before-restarts.yaml` in testdata/known). Only the newest journal file is searched.
+  Two runs leave the same disks. In one, the site that lost power had formed a certificate after the others stopped, and had applied the rise. In the other, it had not. Dropping the rise would restore its load without the policy in the first.

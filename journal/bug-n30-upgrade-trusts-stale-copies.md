@@ -25,6 +25,10 @@ With a `confirmation_count` above 1, a hold that shed nothing at the upgrade was
 becomes intact only by a state in which its site is no [holder](holders.md), and with that count a floor of 0 kW does not show this. `TestUpgradeKeepsAHoldThatShedNothing` covers it.
 The cost: with that count, a site that is dead at any upgrade prevents falls until a `block` or a `release`.
 
-**Left:** a site's disk of format 3 that lacks its own hold, because it is an old copy or had not synced it, still verifies with two replicas that missed it too. The output falls once the
-replica that has the hold, which is down, is blocked (`TestKnownIssueUpgradeTrustsASiteDiskThatLacksItsHold`). Those three disks equal those of any group with a dead member and no hold.
-The only remedy is to require all four. Blocking a dead site would then never end the wait, which `TestBlockOfTheOneDeadSiteEndsTheWaitAfterAnUpgrade` and the script above require.
+A site's disk of format 3 can lack its own hold, because it is an old copy or had not synced it. It then verified with two replicas that had missed the hold too, and the output fell once the
+replica with the hold, which was down, was blocked. Both causes leave a trace in the output journal. So the disk is now intact only if its last process recorded the valid 0 kW, and stopped cleanly.
+The cost: a site that was killed for the upgrade, or restarted during the shed, waits for a dead member of its group, or for a `block` of its own.
+
+**Left:** the old copy is of a cleanly stopped directory, and is put back for the upgrade itself; or the site's disk failed to store only the hold (`TestKnownIssueUpgradeTrustsASiteDiskThatLacksItsHold`).
+The three running members then have the same disks as in a run without that hold, in which the site was stopped from that copy on.
+Requiring all four would cover it, but blocking a dead site would then never end the wait, which `TestBlockOfTheOneDeadSiteEndsTheWaitAfterAnUpgrade` requires.

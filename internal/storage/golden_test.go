@@ -207,12 +207,17 @@ func TestVersion4DirectoryOpensWhole(t *testing.T) {
 }
 
 func TestOwnRecordOfVersion3IsIntactOnlyAfterAValidZeroOutput(t *testing.T) {
-	for _, isValid := range []bool{false, true} {
+	for _, fault := range []string{"none", "invalid output", "restart", "crash"} {
 		disk := loadGoldenDisk(t, "v3")
 		identity := readAllFiles(t, disk)["identity"]
 		store, _ := openBoundStore(t, disk, testCommittee)
-		bufferOutput(store, 30, 0, isValid)
-		bufferOutput(store, 31, 500, true)
+		if bufferOutput(store, 30, 0, fault != "invalid output"); fault == "restart" {
+			store.BufferStop(getTime(30))
+			store.BufferStart(getTime(31))
+		}
+		if bufferOutput(store, 31, 500, true); fault != "crash" {
+			store.BufferStop(getTime(32))
+		}
 		testutil.RequireNoError(t, store.SyncHistory())
 		disk.LosePower()
 		file, err := disk.OpenFile(dataDirectory+"/identity", true)
@@ -220,6 +225,6 @@ func TestOwnRecordOfVersion3IsIntactOnlyAfterAValidZeroOutput(t *testing.T) {
 		_, err = file.WriteAt([]byte(identity), 0)
 		testutil.RequireNoError(t, err)
 		_, recovered := openBoundStore(t, disk, testCommittee)
-		testutil.RequireEqual(t, "requests", recovered.Requests, append(makeRequests(1), model.RequestRecord{Site: model.MigrationMarkerSite, IsIntact: isValid, IsMigrated: true}))
+		testutil.RequireEqual(t, fault+": requests", recovered.Requests, append(makeRequests(1), model.RequestRecord{Site: model.MigrationMarkerSite, IsIntact: fault == "none", IsMigrated: true}))
 	}
 }

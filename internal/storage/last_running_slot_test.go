@@ -15,6 +15,9 @@ func TestLastRunningSlotCoversOnlyTheProcessThatAppliedTheOutput(t *testing.T) {
 	}{
 		"stop":  {func(store *storage.Store) { store.BufferStop(getTime(20)) }, 20},
 		"crash": {func(*storage.Store) {}, 10},
+		"crash after a decision": {func(store *storage.Store) {
+			testutil.RequireNoError(t, store.BufferRecords([]model.SlotRecord{{Slot: model.GetSlot(getTime(18)), DecidedAt: getTime(18) + model.SlotDuration}}))
+		}, 18},
 		"clock step": {func(store *storage.Store) {
 			store.BufferClockStep(model.Instant{Wall: getTime(12)}, model.Instant{Wall: getTime(19)})
 			store.BufferStop(getTime(20))

@@ -13,13 +13,7 @@ import (
 // openOutputJournal finds the newest entry, and buffers the end of a process that did not stop
 // cleanly. An unreadable file gives an error along with a usable journal.
 func openOutputJournal(directory *dataDirectory, records *history) (*outputJournal, error) {
-	j := &outputJournal{fs: directory.fs, path: directory.path, segmentSlots: model.Slot(directory.header.segmentSlots), records: records}
-	for _, name := range directory.names {
-		if file, isJournal := parseJournalFileName(name); isJournal {
-			j.files = append(j.files, file)
-		}
-	}
-	slices.SortFunc(j.files, func(a, b journalFile) int { return cmp.Compare(a.sequence, b.sequence) })
+	j := &outputJournal{fs: directory.fs, path: directory.path, segmentSlots: model.Slot(directory.header.segmentSlots), records: records, files: directory.listJournalFiles()}
 	isLast, err := j.loadNewestEntry()
 	j.isShadow, j.isChanging = j.newest.isShadow, j.newest.isChanging
 	if j.newest.state == 0 {
@@ -33,6 +27,17 @@ func openOutputJournal(directory *dataDirectory, records *history) (*outputJourn
 		j.bufferRunState(max(records.findLastActivity(j.newest.at), j.newest.at+model.SlotDuration), model.RunStateCrashed)
 	}
 	return j, err
+}
+
+// listJournalFiles returns the files in order of creation.
+func (d *dataDirectory) listJournalFiles() (files []journalFile) {
+	for _, name := range d.names {
+		if file, isJournal := parseJournalFileName(name); isJournal {
+			files = append(files, file)
+		}
+	}
+	slices.SortFunc(files, func(a, b journalFile) int { return cmp.Compare(a.sequence, b.sequence) })
+	return files
 }
 
 // loadNewestEntry loads the newest intact entry. isLast is false if a corrupt or unreadable one follows it.
@@ -51,7 +56,11 @@ func (j *outputJournal) loadNewestEntry() (isLast bool, err error) {
 		}
 		for index := entries.countEntries() - 1; index >= 0; index-- {
 			if entry := j.decodeEntry(file, entries, index); entry.state != 0 {
-				j.newest, j.lastRunningSlot = entry, entries.findLastRunningSlot(index)
+				var lastActivity time.Duration
+				if entry.state == model.RunStateRunning {
+					lastActivity = j.records.findLastActivity(entry.at) - model.SlotDuration
+				}
+				j.newest, j.lastRunningSlot = entry, entries.findLastRunningSlot(index, lastActivity)
 				return isLast, err
 			}
 			isLast = false
@@ -64,19 +73,21 @@ func (j *outputJournal) loadNewestEntry() (isLast bool, err error) {
 func (j *outputJournal) GetLastRunningSlot() model.Slot { return j.lastRunningSlot }
 
 // findLastRunningSlot counts from the slot of the newest armed entry up to lastIndex, so that an offset of the wall clock has no effect.
-// It ignores the time after a restart or a step of the clock, and the estimated time of a crash.
-func (t entryTable) findLastRunningSlot(lastIndex int) model.Slot {
-	var end time.Duration
+// It ignores the time after a restart or a step of the clock. end is a time at which the process of lastIndex still ran, or 0.
+func (t entryTable) findLastRunningSlot(lastIndex int, end time.Duration) model.Slot {
 	for index := lastIndex; index >= 0; index-- {
 		switch entry := t.getEntry(index); {
 		case entry.state == 0:
 			return 0
-		case entry.isStart || entry.state == model.RunStateCrashed:
+		case entry.isStart:
 			end = 0
+		case entry.state == model.RunStateCrashed:
+			// The estimated time of a crash is at most one slot after the last activity.
+			end = entry.at - model.SlotDuration
 		case entry.output.Armed:
 			return entry.output.Slot + model.GetSlot(max(end-entry.at, 0))
 		default:
-			end = cmp.Or(end, entry.at)
+			end = max(end, entry.at)
 		}
 	}
 	return 0

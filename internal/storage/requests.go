@@ -120,32 +120,31 @@ func (d *dataDirectory) openRequestTable() *requestTable {
 	if d.header.version <= unflaggedRequestsVersion && isComplete {
 		// A format without a table has acknowledged no record, so it has lost none. Its holds are in the output state.
 		hasTable := d.header.version == unflaggedRequestsVersion
-		table.putRecord(model.RequestRecord{Site: model.MigrationMarkerSite, IsIntact: !hasTable || d.hasRecordedZeroOutput(), IsMigrated: hasTable})
+		table.putRecord(model.RequestRecord{Site: model.MigrationMarkerSite, IsIntact: !hasTable || d.hasRunSinceZeroOutput(), IsMigrated: hasTable})
 		table.generation++
 		d.scheduleWrite(requestFileNames[table.generation%2], encodeRequestTable(table.generation, table.listRecords()))
 	}
 	return table
 }
 
-// hasRecordedZeroOutput reports whether the output journal has a valid output of 0 kW. Otherwise
-// the directory can have replaced a disk with a hold that still keeps load shed.
-func (d *dataDirectory) hasRecordedZeroOutput() bool {
-	return slices.ContainsFunc(d.names, func(name string) bool {
-		if _, isJournal := parseJournalFileName(name); !isJournal {
-			return false
-		}
-		contents, err := readFile(d.fs, filepath.Join(d.path, name))
+// hasRunSinceZeroOutput reports whether the last process has recorded a valid output of 0 kW, and has stopped cleanly. Otherwise the
+// directory can lack a hold that still keeps load shed, because it has replaced another or a crash has preceded the hold's sync.
+func (d *dataDirectory) hasRunSinceZeroOutput() bool {
+	hasZeroOutput, isStopped := false, false
+	for _, file := range d.listJournalFiles() {
+		contents, err := readFile(d.fs, filepath.Join(d.path, file.getName()))
 		if err != nil {
-			return false
+			hasZeroOutput = false
+			continue
 		}
 		entries := entryTable(contents)
 		for index := range entries.countEntries() {
-			if output := entries.getEntry(index).output; output.Valid && output.Kilowatts == 0 {
-				return true
-			}
+			entry := entries.getEntry(index)
+			hasZeroOutput = hasZeroOutput && entry.state != 0 && !entry.isStart || entry.output.Valid && entry.output.Kilowatts == 0
+			isStopped = entry.state == model.RunStateStopped
 		}
-		return false
-	})
+	}
+	return hasZeroOutput && isStopped
 }
 
 // putRecord requires mutex, or exclusive access.
