@@ -6,4 +6,5 @@
 - **Fix:** such a site adds a tombstone under a reserved tag to each publication. Decisions name no tombstones, so a copy with one has everything that the site had written by its slot.
 - **Not chosen:** accepting any later request. One that a replica has adopted from a decision says nothing about the site's other sources.
 - **Tests:** `TestLoweredUnstoredWriteOfAnUnverifiedSitePreventsNoFall`; repro/requests/withdrawn_unstored_write_prevents_fall.py.
+  `spec/unstored.pml` checks the rule, and fails with the option above.
 - **Cost:** about 13 bytes in the record until the site is verified.

@@ -1,6 +1,7 @@
 /*
  * The registration of one site among the holders of the output state, as in shedding/registration.go. Any offer, decision
  * or certificate can be lost. Other sites move the floor, register, and exceed the bound of the holders at will.
+ * The confirmation count can change in any slot.
  *
  * Property: while the site has a confirmed hold, every state has it among its holders, and does not waive it. So no fall disregards it.
  *
@@ -21,7 +22,7 @@ bool needs_one_site;
 
 /* The newest state. phase is its slot modulo PERIOD. */
 mtype entry = UNLISTED;
-bool has_floor, is_expiring, is_waived;
+bool has_floor, is_expiring, is_waived, has_lone_holders;
 byte phase;
 
 /* The census of each recent anchor, the newest first. */
@@ -49,9 +50,9 @@ mtype previous_entry;
 #define IS_SERVED (has_floor || !needs_one_site)
 #endif
 #ifdef BROKEN_IDLE_STATE_HAS_NO_HOLDER
-#define HAS_IMPLIED_HOLDERS (!has_floor)
+#define HAS_IMPLIED_HOLDERS (!has_floor && entry == OMITTED && !is_expiring && !has_lone_holders)
 #else
-#define HAS_IMPLIED_HOLDERS (!has_floor && needs_one_site)
+#define HAS_IMPLIED_HOLDERS (!has_floor && entry == OMITTED && !is_expiring && !has_lone_holders && needs_one_site)
 #endif
 #ifdef BROKEN_UNSTATED_HOLDER_EXPIRES
 #define MAY_EXPIRE (censuses[age].was_expiring && age < phase)
@@ -97,13 +98,20 @@ inline decide_slot() {
 	entry = (HAS_IMPLIED_HOLDERS -> UNLISTED : entry);
 	if
 	:: skip
+	:: needs_one_site = !needs_one_site;
+#ifndef BROKEN_LOWER_COUNT_FORGETS_HOLDERS
+		has_lone_holders = has_lone_holders || needs_one_site
+#endif
+	fi;
+	if
+	:: skip
 	/* A release. */
 	:: hold = NO_HOLD; entry = UNLISTED; is_waived = true
 	fi;
 	previous_entry = entry;
 	if
 	:: has_floor = true
-	:: hold != CONFIRMED || !needs_one_site -> has_floor = false
+	:: hold != CONFIRMED || !needs_one_site -> entry = (has_floor && needs_one_site -> UNLISTED : entry); has_floor = false
 	:: skip
 	fi;
 	is_expiring = (is_expiring || phase == 0) && !has_floor;
@@ -112,7 +120,11 @@ inline decide_slot() {
 	/* The offer rests on any earlier state, so it can register the site in any slot. */
 	:: register_site()
 	:: is_expiring = false
-	:: is_expiring = false; entry = OMITTED
+	:: is_expiring = false;
+#ifndef BROKEN_OVERFLOW_FORGETS_HOLDERS
+		has_lone_holders = has_lone_holders || entry == LISTED;
+#endif
+		entry = OMITTED
 	fi;
 	select(age : 0 .. MAX_AGE - 1);
 	if
@@ -124,6 +136,7 @@ inline decide_slot() {
 	:: entry == OMITTED && MAY_WAIVE -> CHECK_GOAL(WAIVED_AMONG_MANY, !is_waived && !needs_one_site); is_waived = true
 	fi;
 	d_step {
+		has_lone_holders = has_lone_holders && entry == OMITTED && !has_floor;
 		for (age : 1 .. MAX_AGE - 1) {
 			index = MAX_AGE - age;
 			censuses[index].is_certified = censuses[index - 1].is_certified; censuses[index].was_expiring = censuses[index - 1].was_expiring;

@@ -354,3 +354,16 @@ func TestOmittedWriteEndsTheExemptionOfAnUnlistedSite(t *testing.T) {
 	g.runSlots(60)
 	testutil.RequireEqual(t, "output is below the hold", g.getOutput() < 80_000, false)
 }
+
+// The hold of site 0 has lapsed before the count falls, so it raises no floor. A resume then omits the holders.
+func TestLoneHolderOutlastsTheOmissionOfTheHolders(t *testing.T) {
+	g := newGrid(t, 12, model.Policy{ConfirmationCount: 2})
+	g.writeConfirmed(0, 80_000)
+	g.runSlots(12)
+	g.setCutOff(true, g.groups[0]...)
+	g.cluster.Policy.ConfirmationCount = 1
+	g.requireOutput(8, 0)
+	g.base.Value = model.Value{Output: shedding.RecoverState(g.base, g.base.Slot, 0)}
+	g.runEmergency(1)
+	g.requireOutput(4, 90_000)
+}

@@ -45,9 +45,9 @@ func (s *State) omitImpliedHolders(confirmationCount int) {
 	s.holders.omitsSites = s.holders.omitsSites || confirmationCount == 1 && s.floor == 0 && s.holders.IsEmpty()
 }
 
-// keepLoneHolders keeps omitted holders from reading as none once the confirmation count is 1. mayLowerCount states that it can be lower than in the previous slot.
-func (s *State) keepLoneHolders(mayLowerCount bool) {
-	s.hasLoneHolders = (s.hasLoneHolders || mayLowerCount) && s.holders.omitsSites && s.floor == 0
+// keepLoneHolders keeps omitted holders from reading as none once the confirmation count is 1. mayHaveHolds states that the count has fallen, or that they were listed.
+func (s *State) keepLoneHolders(mayHaveHolds bool) {
+	s.hasLoneHolders = (s.hasLoneHolders || mayHaveHolds) && s.holders.omitsSites && s.floor == 0
 }
 
 // SelectUnregistered returns the part of holder that must be registered. isActive states that its request can raise the floor.
@@ -63,7 +63,9 @@ func (s *State) SelectUnregistered(cluster *model.Cluster, holder Holders, isAct
 }
 
 func (s *State) registerHolders(holders Holders) {
+	hadSites := len(s.holders.sites) > 0
 	s.holders.merge(holders)
+	s.keepLoneHolders(hadSites)
 	s.areHoldersExpiring = s.areHoldersExpiring && holders.IsEmpty()
 }
 
