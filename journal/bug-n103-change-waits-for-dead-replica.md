@@ -8,3 +8,13 @@
 - **Why the wait stays:** a confirmed hold can be on the dead member alone, if the other two that stored it have the empty disk and an old one. The guarantees cover that, and it looks the same. Completing the change would lose the hold.
 - **Test:** `campaign-7201222.yaml` in testdata/known.
 - **Cost:** there is no fix, and so no cost of one.
+
+## The attempt
+
+Completing the handover without the outgoing member's answer was built. In `TestHandoverWaitsForTheOnlyDiskThatCanHaveAConfirmedHold` the output then fell to 0 kW below a confirmed hold of 80,000 kW, so it was undone.
+That test also runs these two, and finds equal decisions, and equal disks and censuses on all running controllers:
+
+1. The site and two replicas confirm a hold. One of those dies, the other restarts with an old disk, and the site with an empty one.
+2. The same faults, without the hold. The old disk is then a current one.
+
+`block` of the group's sites ends the wait too. The wait already ends by itself where the state shows that the site has no hold.

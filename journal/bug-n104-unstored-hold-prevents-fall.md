@@ -14,7 +14,7 @@
   - A site registers a hold that is not stored, without waiting for timeouts, if that exceeds its listed bound or its highest active hold.
 - **Tests:** `requests/hold_bound_test.go`, `TestFallUsesTheRegistrationsSinceItsCensus`, and `unstored-hold-prevents-fall.yaml`, which passed with 48 seeds.
   Three tests in `registration_test.go` asserted the wait, and now assert the fall to exactly the hold.
-  `TestOutputStaysWithinTheReferenceBounds` did not notice a bound that was 1 kW too low. `TestOutputCoversRandomUnstoredWritesOfAnAbsentSite` does. The Spin models have no values, and do not check the bound.
+  `TestOutputStaysWithinTheReferenceBounds` did not notice a bound that was 1 kW too low. `TestOutputCoversRandomUnstoredWritesOfAnAbsentSite` does. `spec/unstored.pml` checks the bound.
 - **Cost:** by the encoding, 3 more bytes for each of up to 2 writes of 16 to 2,097 MW that hold until they are lowered, and up to 6 for one of 24 hours. A census with stale and unverified copies has a second list.
   In the simulator, `fast-links-outside-the-committee` does not recover in time with 6 of 48 seeds, against 3 before. That sample cannot show whether the rate has changed.
 
@@ -32,3 +32,4 @@
 - A higher or longer write that no decision has registered is not covered (H1). Before, an earlier listed write of the site happened to protect it.
 - The bound can exceed the site's holds: it keeps a value that was lowered, and combines the value of one hold with the lifetime of another.
 - Once over 2 writes are listed, their bounds are unlimited until they are stored, and with k = 1 a fall waits as before (`TestKnownIssueThirdUnstoredWritePreventsAFall`). Beyond 8, rule 5 applies.
+  `TestThirdUnstoredWriteLeavesNoTraceOfItsValue` runs that with a hold of 1,000 kW and one of 89,000 kW. All decisions are equal, and so are the running controllers' disks. Only the larger state that failed above would tell them apart.

@@ -15,3 +15,5 @@
 - **Tests:** `TestGroupWithoutAHoldPreventsNoFallAfterARestartOfTheCluster`, `TestFaultsJustAfterTheFirstStartPreventNoFallWithFewHolders`, `TestUnregisteredSiteConfirmsNoHold`, `TestOnlyASiteWithoutAHoldExpires`,
   `TestAbsentGroupIsWaivedAmongManyHoldersUnlessItHasAHold`. The script now passes.
 - **Left:** the wait for a group that has a hold, and for any group while more than 16 sites have had one. `TestKnownIssueTwoCurrentReplicas...` and `TestKnownIssueFaultsJustAfterTheFirstStart...` show them.
+  `TestTwoDisksCannotShowThatNoHoldIsConfirmed` runs the first with and without a confirmed hold that one running member has missed, and that the other's old disk lacks. All decisions and both disks are equal.
+  In the second, the three replicas' disks equal those after a confirmed hold that one missed before its first verification, and that two lost with their disks.

@@ -11,3 +11,4 @@
   Computed for 5 sites with 330 ms, 16 kbit/s and a `confirmation_count` of 4, it needs at most 2.4 s.
 - **Left:** with every parameter of the links and that count at its limit, it would need 3.9 s, and 7.2 s with the narrowest trunks (`TestKnownIssueProposalOutlastsTheWaitOfARelease`).
   A wait without a limit was built and undone: by those figures, every release would expire there, even with correct clocks.
+  Beyond the wait, two runs look alike to every controller: a proposal just before the release from a clock that is over 3 s ahead, and one that much later from a correct clock, on a link whose delays differ to match. The second must shed.

@@ -11,3 +11,9 @@ The campaign later found a sibling (seed 31000115). A controller missed a fall, 
 that the others had never applied. Such a state is now withheld from it too (`TestOutputFromBeforeAnUnappliedRiseDoesNotApplyIt`).
 
 Since [the holders](holders.md), an absent group without a hold no longer lets an ended request through (`TestEndedRequestShedsNothingWhileAGroupWithoutAHoldIsAbsent`).
+
+## What is left
+
+- **A group that can have a hold is absent.** `TestHoldOfAnAbsentGroupLooksLikeAnEndedRequest` runs an outage in which another site requests 800 kW and withdraws it. In one run the group confirms a hold of 800 kW before it fails, and in the other none.
+  All decisions, and the disks and censuses of all running controllers, are equal. The first run must shed, so the second does.
+- **A proposal for one slot.** In one run its client relies on the refused slots to keep the load shed, as the manual allows. In the other its need has ended. Both send the same request and nothing after it. Proposing 0 kW tells them apart.
