@@ -7,5 +7,12 @@
 - **Rejected:** comparing with the current slot needs no stored field, and passed the script. But it misses a replica that returns after the wrong time has come. It also lowers versions that H7 left ahead in every copy, to which an absent replica's could then be superior. Deleting the record would lose holds if no copy is correct.
 - **Tests:** `TestRecordThatMissedARewindOfAnEarlierReleaseReplacesNoHold`, `TestHoldThatIsAheadInEveryCopyLastsUntilARelease`, `TestRequestRecordsKeepTheFirstRewindThatTheyHaveMissed`; repro/operator/late_rewind_after_upgrade.py.
 - **Cost:** one more synced write per rewind.
-- **Left:** without the distance, a hold cannot be ordered against a release. If no copy of it is correct, any release that the state has ends it, and a timed one lasts longer by the clock's error.
-  `TestKnownIssueUnrewoundHoldEndsByAnEarlierRelease` and `TestKnownIssueUnrewoundHoldExceedsItsLifetime` show both.
+
+## If no copy is correct
+
+- **Symptom:** any release that the state had ended the hold, and a timed one lasted longer by the clock's error. By the code, a copy from before the clocks ran ahead also replaced it.
+- **Fix:** once a copy is verified, its lowered slots move to the rewind's slot, which the key file has. bdbd3e2 did the same. Until then, a lowered version wins over one from before that slot.
+- **Rejected,** by argument: moving them at once. The copies would lose their order, and the highest value would win instead of the newest.
+- **Tests:** `TestUnrewoundHoldEndsOnlyByAReleaseAfterTheRewind`, `TestLifetimeOfAnUnrewoundHoldCountsFromTheRewind`.
+- **Left:** a hold that a release or its lifetime ended under the wrong clock, while its site was down, counts again (`TestKnownIssueUnrewoundHoldOutlastsAMissedRelease`).
+  Take two runs in which the group stops at the same time. In one the release precedes the hold. In the other it follows, and the cluster runs that much longer. The state has only the release's age, so both leave the same state and records. The load stays shed in both.

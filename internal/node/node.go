@@ -156,6 +156,7 @@ func (n *Node) startEngine(recovered storage.Recovered) error {
 		ID: id, Topology: topology, Attachment: config.Encode(start).Attachment, Configurations: recovered.Configurations, Authenticator: n.keyring, History: &engineHistory{Store: n.store},
 		Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: lastOutput, Seed: rand.Uint64(),
 		RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, IsInMaintenance: n.store.WasInMaintenance(), LastRunningSlot: n.store.GetLastRunningSlot(),
+		RewindSlots: n.keys.ListRewindSlots(),
 	}, now)
 	if err := n.loadConfigurations(now, lastOutput.Slot); err != nil {
 		return err

@@ -59,6 +59,8 @@ type Config struct {
 	RecoveryState model.RecoveryState
 	// Requests holds the newest stored record of each site, in any order.
 	Requests []model.RequestRecord
+	// RewindSlots holds the first slot of each rewind of the cluster.
+	RewindSlots []model.Slot
 	// Disk is the state of the vote log at the start. It is never model.DiskCurrent.
 	Disk model.DiskState
 	// LastOutput is the output before the start. It is shown, flagged invalid, until a slot is applied.
@@ -163,7 +165,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	frame := e.clock.GetFrame()
 
 	e.requests = requests.NewRegistry(requests.Config{
-		Cluster: cluster, ID: config.ID, Groups: topology.ReplicaGroups, Stored: config.Requests, Seed: config.Seed, FindAnchor: e.findEvidenceAnchor,
+		Cluster: cluster, ID: config.ID, Groups: topology.ReplicaGroups, Stored: config.Requests, RewindSlots: config.RewindSlots, Seed: config.Seed, FindAnchor: e.findEvidenceAnchor,
 		Clock: requests.Clock{GetMonotonic: func() time.Duration { return ctx.Instant.Monotonic }, HasFrame: func() bool { return frame.IsCurrent(ctx.Instant) }},
 	})
 	e.replicator = requests.NewReplicator(ctx, e.schedule, e.requests.Replicas)

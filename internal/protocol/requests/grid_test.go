@@ -73,6 +73,7 @@ type grid struct {
 	statedOutput model.Actuation
 	// If hasManyHolders is set, each offer above 0 kW also registers more sites than a state lists. A fall then needs a statement about every site.
 	hasManyHolders bool
+	rewindSlots    []model.Slot
 }
 
 func newGrid(t failer, size int, policy model.Policy) *grid {
@@ -101,7 +102,7 @@ func (g *grid) restartController(id model.NodeID) {
 	stored := slices.SortedFunc(maps.Values(disk), func(a, b model.RequestRecord) int { return cmp.Compare(a.Site, b.Site) })
 	g.controllers[id] = controller{disk: disk, Registry: requests.NewRegistry(requests.Config{
 		Cluster: g.cluster, ID: id, Groups: g.groups, Stored: stored, Seed: uint64(g.readClock()), FindAnchor: func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
-		Clock: requests.Clock{GetMonotonic: g.readClock, HasFrame: func() bool { return !g.controllers[id].lacksFrame }},
+		RewindSlots: g.rewindSlots, Clock: requests.Clock{GetMonotonic: g.readClock, HasFrame: func() bool { return !g.controllers[id].lacksFrame }},
 	})}
 }
 

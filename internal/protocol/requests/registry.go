@@ -27,6 +27,8 @@ type Config struct {
 	Groups [][]model.NodeID
 	Stored []model.RequestRecord
 	Clock  Clock
+	// RewindSlots holds the first slot of each rewind of the cluster.
+	RewindSlots []model.Slot
 	// Seed must differ at each start.
 	Seed uint64
 	// FindAnchor returns a recent decided slot, or the zero value.

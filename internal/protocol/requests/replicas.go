@@ -85,7 +85,7 @@ type Replicas struct {
 func computeChecksum(encoded string) uint32 { return crc32.ChecksumIEEE([]byte(encoded)) }
 
 func newReplicas(config *Config) *Replicas {
-	r := &Replicas{id: config.ID, members: &roster.Roster{}, tick: 1}
+	r := &Replicas{id: config.ID, members: &roster.Roster{}, tick: 1, timeBase: timeBase{rewindSlots: config.RewindSlots}}
 	r.clock = stampClock{config.Clock, config.Clock.GetMonotonic(), uint32(rand.NewPCG(config.Seed, 0).Uint64())}
 	r.setGroups(config.Cluster, config.Groups, nil)
 	var marker model.RequestRecord
@@ -165,7 +165,12 @@ func (r *Replicas) storeRecord(held *recordCopy, record shedding.Record) (hasCha
 
 // mergeRecord adds a record from a peer or a decision. That can supersede the site's writes, which must then be published again.
 func (r *Replicas) mergeRecord(held *recordCopy, record shedding.Record) {
-	if r.storeRecord(held, held.record.Merge(record)) && held.site == r.id {
+	known := held.record
+	if r.timeBase.lacksDistance() {
+		rewindSlot := slices.Min(r.timeBase.rewindSlots)
+		known, record = known.YieldToDemoted(record, rewindSlot), record.YieldToDemoted(known, rewindSlot)
+	}
+	if r.storeRecord(held, known.Merge(record)) && held.site == r.id {
 		r.publications = nil
 	}
 }

@@ -115,3 +115,45 @@ func TestHoldThatIsAheadInEveryCopyLastsUntilARelease(t *testing.T) {
 	g.runSlots(4)
 	g.requireOutputAfterEmergency(outsider, 0)
 }
+
+// storeUnrewoundHold stops ids with a hold of site 0 on their disks: 40,000 kW for slotCount slots, from before a rewind whose distance the state lacks.
+func (g *grid) storeUnrewoundHold(slotCount model.Slot, ids ...model.NodeID) {
+	first := g.slot + clockJumpSlots
+	hold := shedding.Request{Source: shedding.ComputeSourceTag(operator), Kilowatts: 40_000, First: first, Last: first + slotCount - 1}
+	for _, id := range ids {
+		g.controllers[id].disk[0] = model.RequestRecord{Encoded: shedding.Record{Version: first, Requests: []shedding.Request{hold}, RewindSlot: g.slot}.Encode(), IsIntact: true}
+		g.controllers[id].isDown = true
+	}
+	g.rewindSlots = []model.Slot{g.slot}
+}
+
+// The members without the hold have a copy from before the clocks ran ahead.
+func TestUnrewoundHoldEndsOnlyByAReleaseAfterTheRewind(t *testing.T) {
+	for _, ranks := range [][2]int{{0, 4}, {0, 3}, {1, 4}} {
+		for hasLaterRelease, expected := range map[bool]uint32{false: 40_000, true: 0} {
+			g, outsider := newGridInEmergency(t)
+			g.writeConfirmed(0, 10_000)
+			g.submitCommand(outsider, releaseCommand)
+			g.runSlots(8)
+			g.setCutOff(true, g.groups[0]...)
+			if g.storeUnrewoundHold(1000, g.groups[0][ranks[0]:ranks[1]]...); hasLaterRelease {
+				g.submitCommand(outsider, releaseCommand)
+			}
+			g.runSlots(4)
+			g.restartControllers(g.groups[0]...)
+			g.runSlots(12)
+			g.requireOutputAfterEmergency(outsider, expected)
+		}
+	}
+}
+
+func TestLifetimeOfAnUnrewoundHoldCountsFromTheRewind(t *testing.T) {
+	g, outsider := newGridInEmergency(t)
+	endSlot := g.slot + 200
+	g.storeUnrewoundHold(200, g.groups[0]...)
+	g.restartControllers(g.groups[0]...)
+	g.runSlots(12)
+	g.requireOutputAfterEmergency(outsider, 40_000)
+	g.requireOutput(int(endSlot-g.slot), 40_000)
+	g.requireFall(0)
+}

@@ -2,6 +2,7 @@ package requests
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -17,10 +18,27 @@ type timeBase struct {
 	// stateSlot and rewoundSlots are those of the newest timely state.
 	stateSlot, rewoundSlots model.Slot
 	isKnown                 bool
+	// rewindSlots is Config.RewindSlots.
+	rewindSlots []model.Slot
 }
 
 func (b *timeBase) observeSlot(slot model.Slot) {
 	b.firstSlot = min(cmp.Or(b.firstSlot, slot), slot)
+}
+
+// lacksDistance reports whether the cluster has been rewound by a distance that the state lacks, so that records can be demoted.
+func (b *timeBase) lacksDistance() bool {
+	return b.isKnown && b.rewoundSlots == 0 && len(b.rewindSlots) > 0
+}
+
+// restoreDemotedRecord must follow the verification of held at once, because any release would end its demoted requests.
+func (r *Replicas) restoreDemotedRecord(held *recordCopy) {
+	if !held.isVerified || !r.timeBase.lacksDistance() {
+		return
+	}
+	if restored, hasChanged := held.record.RestoreDemoted(slices.Max(r.timeBase.rewindSlots)); hasChanged {
+		r.storeRecord(held, restored)
+	}
 }
 
 // convertRecords brings every copy into the time of the newest state. A state from before the start of this process can precede a rewind.

@@ -35,6 +35,7 @@ func (r *Replicas) ObserveRoster(members *roster.Roster, slot model.Slot) {
 			held.isVerified = true
 			r.setIntact(held, true)
 		}
+		r.restoreDemotedRecord(held)
 	}
 }
 

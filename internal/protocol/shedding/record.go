@@ -118,6 +118,34 @@ func (r Record) ApplyRewind(rewoundSlots model.Slot) Record {
 	return Record{demoteSlot(r.Version), requests, r.RewoundSlots, 0}
 }
 
+func isDemoted(slot model.Slot) bool { return slot > 0 && slot <= demotionSlots }
+
+// RestoreDemoted moves the slots that ApplyRewind has demoted to rewindSlot, as the earlier release moved its own. So only a later release ends
+// such a request, and its lifetime counts from the rewind. That loses the order among demoted copies, so r must have merged a read quorum of them.
+func (r Record) RestoreDemoted(rewindSlot model.Slot) (restored Record, hasChanged bool) {
+	if !isDemoted(r.Version) && !slices.ContainsFunc(r.Requests, func(request Request) bool { return isDemoted(request.First) }) {
+		return r, false
+	}
+	r.Version, r.Requests = max(r.Version, rewindSlot), slices.Clone(r.Requests)
+	for index, request := range r.Requests {
+		if !isDemoted(request.First) {
+			continue
+		}
+		if r.Requests[index].First = rewindSlot; request.Last != Forever {
+			r.Requests[index].Last = rewindSlot + max(0, request.Last-request.First-demotionSlots)
+		}
+	}
+	return r, true
+}
+
+// YieldToDemoted returns r without what precedes rewindSlot, if its version does and that of other is demoted. r is then from before the clocks ran ahead.
+func (r Record) YieldToDemoted(other Record, rewindSlot model.Slot) Record {
+	if isDemoted(other.Version) && r.Version > demotionSlots && r.Version < rewindSlot {
+		r.Version, r.Requests = 0, slices.DeleteFunc(slices.Clone(r.Requests), func(request Request) bool { return request.First < rewindSlot })
+	}
+	return r
+}
+
 // Encode returns the form of the record on the wire and on disk. It is empty for the zero value, and else has the fields of fields.go:
 //
 //	record   version and flags, [rewound slots], [rewind slot], [count, request..., [the extension of each request's tag...]]
