@@ -26,9 +26,10 @@ becomes intact only by a state in which its site is no [holder](holders.md), and
 The cost: with that count, a site that is dead at any upgrade prevents falls until a `block` or a `release`.
 
 A site's disk of format 3 can lack its own hold, because it is an old copy or had not synced it. It then verified with two replicas that had missed the hold too, and the output fell once the
-replica with the hold, which was down, was blocked. Both causes leave a trace in the output journal. So the disk is now intact only if its last process recorded the valid 0 kW, and stopped cleanly.
-The cost: a site that was killed for the upgrade, or restarted during the shed, waits for a dead member of its group, or for a `block` of its own.
+replica with the hold, which was down, was blocked. Both causes usually leave a trace in the output journal. So the disk is now intact only if its last process recorded the valid 0 kW, and did not crash while load was shed.
+The cost: a site that was killed or restarted during the shed, waits for a dead member of its group, or for a `block` of its own.
+Distrusting a crash at 0 kW too was built first. The script above then failed, because blocking the dead site no longer ended the wait.
 
-**Left:** the old copy is of a cleanly stopped directory, and is put back for the upgrade itself; or the site's disk failed to store only the hold (`TestKnownIssueUpgradeTrustsASiteDiskThatLacksItsHold`).
+**Left:** the old copy is from 0 kW or a clean stop, and is put back for the upgrade itself; or the site's disk failed to store only the hold (`TestKnownIssueUpgradeTrustsASiteDiskThatLacksItsHold`).
 The three running members then have the same disks as in a run without that hold, in which the site was stopped from that copy on.
 Requiring all four would cover it, but blocking a dead site would then never end the wait, which `TestBlockOfTheOneDeadSiteEndsTheWaitAfterAnUpgrade` requires.

@@ -127,10 +127,10 @@ func (d *dataDirectory) openRequestTable() *requestTable {
 	return table
 }
 
-// hasRunSinceZeroOutput reports whether the last process has recorded a valid output of 0 kW, and has stopped cleanly. Otherwise the
-// directory can lack a hold that still keeps load shed, because it has replaced another or a crash has preceded the hold's sync.
+// hasRunSinceZeroOutput reports whether the last process has recorded a valid output of 0 kW, and has not crashed
+// while load was shed. Otherwise the directory can lack a hold that still keeps load shed, because it is old or had not synced it.
 func (d *dataDirectory) hasRunSinceZeroOutput() bool {
-	hasZeroOutput, isStopped := false, false
+	hasZeroOutput, hasCrashedInShed := false, false
 	for _, file := range d.listJournalFiles() {
 		contents, err := readFile(d.fs, filepath.Join(d.path, file.getName()))
 		if err != nil {
@@ -141,10 +141,10 @@ func (d *dataDirectory) hasRunSinceZeroOutput() bool {
 		for index := range entries.countEntries() {
 			entry := entries.getEntry(index)
 			hasZeroOutput = hasZeroOutput && entry.state != 0 && !entry.isStart || entry.output.Valid && entry.output.Kilowatts == 0
-			isStopped = entry.state == model.RunStateStopped
+			hasCrashedInShed = entry.state != model.RunStateStopped && entry.output.Kilowatts > 0
 		}
 	}
-	return hasZeroOutput && isStopped
+	return hasZeroOutput && !hasCrashedInShed
 }
 
 // putRecord requires mutex, or exclusive access.
