@@ -15,3 +15,23 @@
 - **Tests:** `TestUnconfirmedHoldOutlastsTheMembersThatHaveIt` and the five that follow it. `TestOutputStaysWithinTheReferenceBounds` now protects every write that has been a standing setpoint, while no disk is lost.
   The two `requests/stale_replicas_untracked_*` scripts had passed on any 504, and now check the output again.
 - **Cost and limits:** those of the holders.
+
+## A registered write whose site loses its disk
+
+- **Symptom:** the site verified its empty record with the replicas that had missed the write, and published a version that ended it, even on an absent replica that had it.
+- **Fix:** until one of its sources writes, such a site publishes nothing, and states its record as stale. It counts with the write's bound, as it did while it was absent.
+- **Test:** `TestUnconfirmedHoldOutlastsTheDiskOfItsSite`.
+- **Cost:** if the source had withdrawn that hold, also without a confirmation, the load stays shed until a write, a `block` or a `release`. `TestUnstoredWithdrawalLeavesNoTraceAfterADiskLoss` shows that the two runs look alike.
+
+## What is left
+
+No client has had a confirmation of any of these writes.
+
+| Case | The run that looks the same |
+|---|---|
+| The site fails before the write is registered | No write (`TestUnregisteredHoldLeavesNoTrace`) |
+| Only the site has it, and the state omits the writes | No write (`TestOmittedWriteLeavesNoTraceOnTheOtherReplicas`) |
+| The site loses its disk, and another source writes or the site restarts again | The lost hold was that source's, since the state names none; or the site had never synced it |
+
+Registering every write until it is stored was built, and undone. It closed the 2 s behind a broken path, though not a loss of the offers. But any three writers then lose their [bounds](bug-n104-unstored-hold-prevents-fall.md), and any nine make the state omit them.
+It kept too much load shed in 1 of 300 simulated campaign runs, against none without it, and the median state of 25 noisy relays grew from 6 to 9 bytes.

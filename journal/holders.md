@@ -51,7 +51,7 @@ A dead site's unstored write that no running replica has now keeps its load shed
 
 - With more than 16 holders, falls wait as before. If they appear within 2 s of a cluster's first start, a site that has never started now causes a wait too.
 - A holder without a read quorum still prevents a fall. Two disks cannot show that neither is old.
-- An unconfirmed hold is lost if its site fails before any offer or census has registered it, or with the disks that have it. Behind a broken path, the site registers it after about 2 s.
+- An unconfirmed hold is lost if its site fails before any offer or census has registered it, or with the disks that have it once the site takes another write. Behind a broken path, the site registers it after about 2 s.
   `TestKnownIssueUnregisteredHoldIsLostWithItsSite` and `TestKnownIssueUnconfirmedHoldIsLostWithItsDisk` show these.
   Under rule 5 it is also lost if only the site had it, and no decision names it (`TestKnownIssueOmittedWriteThatOnlyItsSiteHasIsLost`).
   Requiring the site itself would let any one dead site prevent falls after a partition in a large emergency, so that was not built.

@@ -155,3 +155,28 @@ func TestBoundCoversAHigherHoldThatIsNoLongerOffered(t *testing.T) {
 	g.isLost = func() bool { return false }
 	g.requireOutputAfterEmergency(outsider, 80_000)
 }
+
+// newGridWithLostWrite lets currentCount members store a hold of 80,000 kW of site 0. The site then loses its disk, and the others of them are cut off.
+func newGridWithLostWrite(t *testing.T, currentCount int) *grid {
+	g, outsider := newGridInEmergency(t)
+	g.setCutOff(true, g.groups[0][currentCount:]...)
+	g.writeRegister(0, 80_000)
+	g.runSlots(12)
+	g.setCutOff(true, g.groups[0][:currentCount]...)
+	g.setCutOff(false, g.groups[0][currentCount:]...)
+	g.restartWithEmptyDisk(0)
+	g.requireOutputAfterEmergency(outsider, 80_000)
+	return g
+}
+
+func TestUnconfirmedHoldOutlastsTheDiskOfItsSite(t *testing.T) {
+	for currentCount, expected := range map[int][]model.NodeID{1: {0}, 2: nil} {
+		g := newGridWithLostWrite(t, currentCount)
+		g.setCutOff(false, g.groups[0]...)
+		g.requireOutput(40, 80_000)
+		testutil.RequireEqual(t, "absent groups", g.getStatus().AbsentGroups, expected)
+		g.writeRegister(0, 0)
+		g.runSlots(4)
+		g.requireOutput(4, 0)
+	}
+}

@@ -48,14 +48,10 @@ func TestKnownIssueUnregisteredHoldIsLostWithItsSite(t *testing.T) {
 	testutil.ExpectFailure(t, "H1", "the hold is lost without an offer or a census", isHoldLost(12, true), true, false)
 }
 
+// The state does not name the source of the lost hold.
 func TestKnownIssueUnconfirmedHoldIsLostWithItsDisk(t *testing.T) {
-	g, outsider := newGridInEmergency(t)
-	g.setCutOff(true, g.groups[0][1:]...)
-	g.writeRegister(0, 80_000)
-	g.runSlots(12)
-	g.restartWithEmptyDisk(0)
-	g.setCutOff(false, g.groups[0][1:]...)
-	g.proposeLoad(outsider, 0, 1000)
+	g := newGridWithLostWrite(t, 1)
+	g.proposeLoad(0, 0, 1000)
 	g.runSlots(40)
 	testutil.ExpectFailure(t, "H1", "output is below the hold", g.getOutput() < 80_000, true, false)
 }

@@ -47,14 +47,17 @@ type Registry struct {
 	observed shedding.State
 	// hasPublished is set once this process has published a record.
 	hasPublished bool
-	recovered    recoveredHolds
+	// hasLostRecord is set if this process has started without an intact record.
+	hasLostRecord bool
+	recovered     recoveredHolds
 	censuses
 	confirmations
 }
 
 // NewRegistry returns a registry without active requests.
 func NewRegistry(config Config) *Registry {
-	return &Registry{config: config, Replicas: newReplicas(&config)}
+	replicas := newReplicas(&config)
+	return &Registry{config: config, Replicas: replicas, hasLostRecord: !replicas.getOwn().isIntact}
 }
 
 // GetObserved returns the newest state from which all later slots derive.
@@ -179,6 +182,9 @@ func (r *Registry) publishRecord(slot model.Slot) (reflectsWrites bool) {
 			r.Replicas.storeRecord(own, own.record.Merge(shedding.Record{Requests: []shedding.Request{marker}, RewoundSlots: own.record.RewoundSlots}))
 		}
 		return !slices.ContainsFunc(changes, func(change shedding.Request) bool { return !slices.Contains(own.record.Requests, change) })
+	}
+	if r.mayHaveLostWrite() && r.observed.GetHolders().IsRecordStale(own.site, own.record) {
+		return true
 	}
 	next := shedding.NewRecord(own.record.GetNextVersion(slot), r.sources.listStanding(own.record.Requests, slot, &r.observed))
 	next.RewoundSlots = own.record.RewoundSlots
