@@ -23,10 +23,11 @@ func (t *Transport) BeginSend(ctx *step.Context, startedAt time.Duration, datagr
 	}
 }
 
-// EndSend invalidates the counts if the send has spanned a slot boundary, because the datagram can have left on either side.
+// EndSend invalidates the counts, and charges both slots, if the send has spanned a slot boundary, because the datagram can have left on either side.
 func (t *Transport) EndSend(ctx *step.Context, endedAt time.Duration, datagram *step.Datagram) {
 	if slot := getSendSlot(ctx, endedAt); slot != datagram.Slot {
 		t.InvalidateCounts(datagram.Slot, slot)
+		ctx.Governor.ChargeNextSlot()
 	}
 }
 

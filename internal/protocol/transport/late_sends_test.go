@@ -59,3 +59,10 @@ func TestDatagramThatTheHostRefusesIsNotCounted(t *testing.T) {
 		t.Errorf("counts=%+v isExact=%t, expected exactly %+v", counts, isExact, expected)
 	}
 }
+
+func TestSendThatSpansABoundaryIsChargedInTheNextSlotToo(t *testing.T) {
+	link, unused := startBurst(), budget.NewGovernor(128)
+	link.sendDatagram(0, -1, 0)
+	link.ctx.Governor.StartSlot(0)
+	testutil.RequireEqual(t, "remaining budget", countAdmitted(&link.ctx.Governor), countAdmitted(&unused)-1)
+}
