@@ -18,6 +18,8 @@ type command struct {
 	// applied holds the slots that can have applied it. If hasSucceeded, one of them has.
 	applied      slotRange
 	hasSucceeded bool
+	// riseMarkSlot is the latest slot for the mark of a rise that an order follows. Under a restoration policy, the order bounds falls until then.
+	riseMarkSlot model.Slot
 }
 
 func (c *command) replacesOrder() bool {
@@ -143,6 +145,9 @@ func (m *Model) keepAuthorization(order *command, seen *Observation, previousOut
 // allowReset takes a release or an order that the slot can have applied.
 func (m *Model) allowReset(c *command, seen *Observation) {
 	m.lastSetpoint.Low = 0
+	if r := &m.restoration; delaysFalls(&m.policy) && c.request.Decision.Kilowatts <= r.output.High {
+		c.riseMarkSlot = r.minHold.changeSlot + model.Slot(m.getActionDelay()) + maxMarkDelaySlots
+	}
 	m.restoration.authorizeFall(c.hasSucceeded && c.applied.earliest == c.applied.latest)
 	if c.request.Command == model.CommandRelease {
 		m.floor.Low = 0
@@ -189,7 +194,7 @@ func (l *commandLog) getOrder(slot model.Slot) (order Range) {
 		}
 		candidateCount++
 		end, kilowatts := c.getOrderEnd(), c.request.Decision.Kilowatts
-		if slot < end.latest {
+		if slot < max(end.latest, c.riseMarkSlot) {
 			order.High = max(order.High, kilowatts)
 		}
 		if c.hasSucceeded && c.applied.latest <= slot && slot < end.earliest {
