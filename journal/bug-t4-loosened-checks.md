@@ -68,7 +68,7 @@ CI still has no `-race`, no large Spin sizes and no large campaign runs, and no 
 |---|---|
 | 42000436 | The checker's fault, traced by another model: after 54 slots without an applied one, it took the action delay for 1. It now keeps the last one, which loosens a rule (`TestActionDelayOutlastsALongOutage`) |
 | 43000723 | The output stopped falling with t dead, on 6 of 6 seeds. At ab54443 it passes on 7 of 7; the fix was not identified. `dead-sites-with-expired-requests.yaml` |
-| 44000980 | **Open.** A fall is about 5 s late, on 1 of 7 seeds. Not traced; it resembles N104. It is in testdata/known |
+| 44000980 | **Open,** as N104. A fall is about 5 s late, on 1 of 7 seeds. With two replicas shut down, three writes are unstored in one slot, so their bounds are unlimited. One of those sites is then cut off. It is in testdata/known |
 | 42000037 | **Open,** as S20: `TestKnownIssueBurstsInvalidateOutputsWithMaxFaultsDead`. 44000295 had the same symptom |
 | 43000156 | A site on an undeclared 64 kbit/s link stayed fenced. Not traced, and later commits pass, perhaps only by their draws |
 | 43000661 | T1 |

@@ -33,7 +33,8 @@ A cluster beyond its capacity keeps deciding, but with an action delay of 15 slo
 | A few are fenced at times, on such links | 5004538, 5008240, 11003565, 12001491 |
 | All stay fenced: every quorum spans 160 ms, and no decision is timely | 13005396 (S6) |
 | Single slots lapse under bursts of 100 ms | 5019651, 42000037 |
-| Single slots lapse. Not traced | 14000296, 14000794 |
+| Outputs lapse for 22 ms at each change after a clock's correction ([S15](bug-s15-asymmetric-link-fences-site.md)) | 14000296 |
+| Single slots lapse. Not traced; later builds pass it and the next 5 seeds | 14000794 |
 | After a gap under an action delay of 15, outputs stay disarmed for 10 s although every slot is marked. Not traced to its end | An emergency of 150 controllers on 128 kbit/s |
 | Recovers, but exceeds the cost bound | 9603456, 12000044 |
 | Failed earlier, and was not run again | 12000245 |

@@ -190,6 +190,19 @@ func TestOnlyLinksThatInitRefusesAreRestored(t *testing.T) {
 	}
 }
 
+func TestRestoringLinksKeepsTheDeclaredCluster(t *testing.T) {
+	source := scenario.New(40, 3, SlotsPerRun)
+	source.LinkOverrides = []scenario.LinkOverride{
+		{Target: scenario.Target{All: true}, Link: scenario.Link{RateKbitPerSecond: new(32.0)}},
+		{Target: scenario.Target{Random: new(5)}, IsDeclared: true, Link: scenario.Link{DelayMs: new(50.0)}},
+	}
+	expected := source.GetCluster()
+	restoreCapacity(source)
+	if actual := source.GetCluster(); len(source.Faults) != 1 || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("faults=%+v links=%+v, expected one link change and links=%+v", source.Faults, actual.Links, expected.Links)
+	}
+}
+
 func TestShardsCoverEachSeedOnce(t *testing.T) {
 	const runCount = 25
 	options := Options{FirstSeed: 100, SlotCount: runCount * SlotsPerRun, ShardCount: 7}

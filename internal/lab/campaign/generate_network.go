@@ -77,8 +77,12 @@ func restoreCapacity(generated *scenario.Scenario) {
 		return
 	}
 	var declared []scenario.LinkOverride
-	for _, override := range generated.LinkOverrides {
+	for index, override := range generated.LinkOverrides {
 		if override.IsDeclared {
+			// The index selects a random target, and thus the committee for which the faults were drawn. Overrides without keys preserve it.
+			for len(declared) < index {
+				declared = append(declared, scenario.LinkOverride{Target: scenario.Target{All: true}})
+			}
 			declared = append(declared, override)
 		} else {
 			generated.Faults = append(generated.Faults, scenario.Fault{Action: scenario.ActionLinkChange, Target: &override.Target, Link: override.Link})

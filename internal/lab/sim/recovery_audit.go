@@ -13,6 +13,9 @@ import (
 // maxRecoverySettleSlots is the time after the last measured slot by which every history must be complete.
 const maxRecoverySettleSlots = 240
 
+// historyReadPeriodSlots is how often the audit reads the histories while serviceAudit still observes the outputs. A controller repairs a corrupt record only after a read.
+const historyReadPeriodSlots = maxRecoverySettleSlots / 6
+
 // recoveryAudit checks simulator.recovery_slots: each member marks each of those final slots
 // to the full depth, and in the end stores every decision that anyone reported. serviceAudit checks the outputs.
 type recoveryAudit struct {
@@ -58,7 +61,7 @@ func (s *simulation) auditRecoveryRecords(records []history.Record) {
 }
 
 func (s *simulation) isRecovered(settleSlots int) bool {
-	if !s.service.hasPassed && settleSlots != maxRecoverySettleSlots {
+	if !s.service.hasPassed && settleSlots%historyReadPeriodSlots != 0 {
 		return false
 	}
 	gap := s.findRecoveryGap()

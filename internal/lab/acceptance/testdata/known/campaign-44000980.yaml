@@ -1,4 +1,4 @@
-# T4: too much load is shed
+# N104: too much load is shed
 name: campaign-44000980
 controllers: 7
 max_faults: 3
