@@ -87,10 +87,10 @@ func countListed(ids []model.NodeID, members *roster.Roster) (listedCount int) {
 // getRemainingFaults returns how many further crashes the ring must survive.
 func (b *builder) getRemainingFaults() int { return max(0, b.Cluster.MaxFaults-len(b.links.Unlisted)) }
 
-// removeSmallBudgets returns those of ids that have at least budget, unless they are fewer than minCount, or the rotating roles would concentrate on them.
+// removeSmallBudgets returns those of ids that have at least budget, unless they are fewer than minCount, or the rotating roles would concentrate on them or on their trunk.
 func (b *builder) removeSmallBudgets(ids []model.NodeID, budget, minCount int) []model.NodeID {
 	large := slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return b.paths[id].Budget < budget })
-	if len(large) < max(minCount, min(minCoreCount, len(ids)/2)) {
+	if len(large) < max(minCount, min(minCoreCount, len(ids)/2)) || b.overloadsTrunk(large) && !b.overloadsTrunk(ids) {
 		return ids
 	}
 	return large

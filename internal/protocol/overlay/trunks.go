@@ -16,33 +16,41 @@ func (b *builder) getTrunkCost() time.Duration {
 		return 0
 	}
 	getCost := func(id model.NodeID) time.Duration { return b.paths[id].getCost() }
-	members, zones := sortByDuration(b.Cluster.ListMembers(), getCost), b.Cluster.Zones
-	var trunkTime time.Duration
-	zoneSizes, bestCounts := map[int]int{}, map[int]int{}
-	for _, id := range members {
-		trunkTime += peakDatagramsPerMember * b.paths[id].trunkDelay
-		zoneSizes[zones[id]]++
-	}
-	// A zone that has less than twice its share of the best links gains little from equal ones.
-	isAnyOverloaded := func(bestCount int) bool {
-		for zone, count := range bestCounts {
-			if trunkTime*time.Duration(count) > model.SlotDuration*time.Duration(bestCount) && count*len(members) >= 2*zoneSizes[zone]*bestCount {
-				return true
-			}
-		}
-		return false
-	}
+	members := sortByDuration(b.Cluster.ListMembers(), getCost)
 	var trunkCost time.Duration
 	for rank, id := range members[:len(members)-1] {
-		bestCounts[zones[id]]++
 		if nextCost := getCost(members[rank+1]); nextCost > getCost(id) && rank+1 >= min(minCoreCount, len(members)/4) {
-			if !isAnyOverloaded(rank + 1) {
+			if !b.overloadsTrunk(members[:rank+1]) {
 				break
 			}
 			trunkCost = nextCost
 		}
 	}
 	return trunkCost
+}
+
+// overloadsTrunk reports whether the trunk of some zone would be overloaded if ids shared the roles.
+func (b *builder) overloadsTrunk(ids []model.NodeID) bool {
+	if b.Cluster.TrunkKbitPerSecond == 0 {
+		return false
+	}
+	var trunkTime time.Duration
+	members, zones := b.Cluster.ListMembers(), b.Cluster.Zones
+	zoneSizes, counts := map[int]int{}, map[int]int{}
+	for _, id := range members {
+		trunkTime += peakDatagramsPerMember * b.paths[id].trunkDelay
+		zoneSizes[zones[id]]++
+	}
+	for _, id := range ids {
+		counts[zones[id]]++
+	}
+	for zone, count := range counts {
+		// A zone that has less than twice its share of ids gains little from further links.
+		if trunkTime*time.Duration(count) > model.SlotDuration*time.Duration(len(ids)) && count*len(members) >= 2*zoneSizes[zone]*len(ids) {
+			return true
+		}
+	}
+	return false
 }
 
 // sumCoreBudgets returns how many datagrams ids, which are in the core, can receive in a slot together.

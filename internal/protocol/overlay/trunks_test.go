@@ -26,6 +26,24 @@ func TestTrunkLimitsTheBudgetOfARingInOneZone(t *testing.T) {
 	}
 }
 
+func TestRolesLeaveTheZoneWithLargeBudgetsIfItsTrunkIsNarrow(t *testing.T) {
+	for trunkKbitPerSecond, expectedBudget := range map[float64]int{0: 128, 10_000: 128, 640: 48} {
+		cluster := model.NewCluster(144, 3, 6)
+		cluster.TrunkKbitPerSecond = trunkKbitPerSecond
+		for _, id := range cluster.ListMembers() {
+			link := cluster.Link
+			if cluster.Zones[id] != 0 {
+				link.BudgetPerSlot = 48
+			}
+			cluster.Links = append(cluster.Links, link)
+		}
+		topology := overlay.NewTopology(cluster)
+		if budget := topology.GetTree(slot, topology.Initial).Timing.Core.Budget; budget != expectedBudget {
+			t.Errorf("trunk_kbit_s=%v: the ring's least budget is %d, expected %d", trunkKbitPerSecond, budget, expectedBudget)
+		}
+	}
+}
+
 func TestFewGoodLinksThatServeManyNarrowOnesHaveATightBudget(t *testing.T) {
 	for goodPeriod, expected := range map[int]bool{9: true, 1: false} {
 		cluster := model.NewCluster(761, 16, 17)
