@@ -71,7 +71,10 @@ func (c *CatchUp) HandleBatch(from model.NodeID, batch *wire.Batch) (learned []m
 		}
 		for index := range c.gaps {
 			if g := &c.gaps[index]; g.First <= run.Last && run.Last-model.Slot(run.Count) < g.Last {
-				g.attempts, g.retryAt = 0, 0
+				// While every decision is late, the newest gap grows as fast as it is filled, so it must not precede the others.
+				if g.attempts, g.retryAt = 0, 0; g.Last == c.trackedThrough {
+					g.retryAt = c.slotCount
+				}
 			}
 		}
 		// The next fetch needs these records in the history, so it waits for the next call.
