@@ -41,11 +41,13 @@ func (a *Acceptor) StartSlot() {
 // Slow links cannot carry a gather beside such a backlog, so there it is skipped as a whole, once none of its slots has had a round.
 func (a *Acceptor) getWaitLimit(slot model.Slot) time.Duration {
 	switch endsBacklog, isStretched := slot%timeconst.StaleSlots == 0, a.ctx.Backoff.StretchesRounds(); {
-	case !isStretched && endsBacklog && a.schedule.GetTiming().AlwaysGathers:
-		// Round 1 is as long as the other slots' limit there. With all slots at one limit, each promise would make the previous slot's votes late.
-		return slot.GetStart() + a.schedule.GetTiming().Announce
 	case !isStretched && endsBacklog:
-		return a.schedule.GetRoundEnd(slot, 1)
+		firstRound := a.schedule.GetRoundEnd(slot, 1) - slot.GetStart()
+		if timing := a.schedule.GetTiming(); timing.AlwaysGathers {
+			firstRound = timing.Announce
+		}
+		// The slot's own round must fit before the next slot's limit. With all slots at one limit, each promise would make the previous slot's votes late.
+		return min(slot.GetStart()+firstRound, (slot+timeconst.StaleSlots).GetStart()-firstRound)
 	case !isStretched:
 		return (slot + timeconst.StaleSlots - 1).GetStart()
 	case !endsBacklog:

@@ -1,5 +1,5 @@
-# S6: no recovery
-name: campaign-13005396
+# Every quorum spanned 160 ms. All slots promised at their wait limits, which made every vote late.
+name: round-trip-longer-than-a-slot
 controllers: 8
 max_faults: 2
 zones: 2
