@@ -1,4 +1,4 @@
-# N149: a short overload disarms the outputs for 11 s (open)
+# N149: a short overload disarms the outputs for 11 s
 
 - **Found by:** a simulated emergency of 150 controllers on 128 kbit/s, without a fault. All sites lower their holds in each of 18 slots.
 - **Symptom:** the outputs stay disarmed, with their load shed, long after marks have resumed. With 8 of 12 seeds, one is disarmed over 5 s after the emergency. With 3 of them, no controller applies any of 40 slots.
@@ -6,5 +6,25 @@
   So the withholding lasts until the second, in slot 127. That slot is due in slot 142.
 - **Why the wait stays:** a withheld output stems from ended requests, and would shed load at a controller whose output is lower.
 - **Not attempted:** applying a withheld state where it lowers the output. Controllers with different outputs would then disagree on whether to apply it.
-- **Test:** `withholding-after-overload.yaml` in testdata/known.
+
+## Preventing the gap
+
+Values of 88 bytes made each slot take about 300 ms. The action delay rose only from a backlog of three slots, and a draft takes about eight slots to come into force behind one.
+By then the leases had ended.
+
+**Fix:** the delay rises from a backlog of two slots, by three for each, unless a failed round explains the backlog. The withholding is unchanged, and still follows any longer overload.
+
+| Rule | Valid outputs in the last 50 slots | Mean action delay with three coordinators crashing every 20 s, on 128 kbit/s |
+|---|--:|--:|
+| Before | 47% | 4.2 |
+| From two slots | 93% | 5.7 |
+| The same, with drafts for the oldest slot that can still take one | 93% | Not run |
+| The last, rising to 15 at once | 87% | Not run |
+| **From two slots, without a failed round** (20 seeds; the others had 10) | 96% | 4.2 |
+
+**Cost:** the mean action delay in those 50 slots is 12.2 instead of 10.7.
+
+**Test:** the scenario `withholding-after-overload`, which passes on 20 of 20 seeds. Outputs are still disarmed for 2.5% of those slots.
+
+The reasons of an unlisted or disarmed controller now name overloaded or slow links too (`TestReasonsForLateAcknowledgementsNameTheSlowLinks`).
 - **Cost:** there is no fix, and so no cost of one.

@@ -42,7 +42,7 @@ func (e *Engine) explainFence(now model.Instant) string {
 	case e.decisions.NewestDecided < slot-e.decisions.GetActionDelay()-1:
 		return fmt.Sprintf("the lease has expired: no decision has arrived for %v%s", (slot - e.decisions.NewestDecided - 1).GetStart(), e.explainStall(now))
 	case !members.Lists(e.ctx.ID):
-		return reasonUnlisted
+		return reasonUnlisted + e.explainSlowLinks()
 	case slot <= e.clock.GetStartSlot()+members.GetName().Lookback+2:
 		return "the controller has just started, and waits until certificates from before the start have expired"
 	default:
@@ -57,11 +57,13 @@ func (e *Engine) explainStall(now model.Instant) string {
 
 // explainSlowLinks returns the evidence, if any, that the links do not carry the slots in time.
 func (e *Engine) explainSlowLinks() string {
-	switch {
+	switch members, _ := e.decisions.GetNewestRoster(); {
 	case e.schedule.GetAddedDelay() > 0:
 		return fmt.Sprintf("; also, the links are overloaded, which has raised the action delay by %v", e.schedule.GetAddedDelay().GetStart())
 	case e.linkMeter.GetSlowdown() != roster.Slowdown{}:
 		return "; also, this controller's link is slower than declared"
+	case members.Network != roster.Slowdown{}:
+		return "; also, most links are slower than declared"
 	default:
 		return ""
 	}
@@ -92,9 +94,9 @@ func (e *Engine) explainDisarming() string {
 		return fmt.Sprintf("no setpoint can be applied: %d controllers are down, cut off or configured differently, and max_excluded is %d", len(members.Unlisted), limit)
 	}
 	if e.actuation.IsWithholding() {
-		return "the output rose while no setpoint could be applied, and is applied once a census shows that its requests still stand"
+		return "the output rose while no setpoint could be applied, and is applied once a census shows that its requests still stand" + e.explainSlowLinks()
 	}
-	return "no setpoint can be applied: no recent certificate has arrived, because the acknowledgements of some controllers are missing or late"
+	return "no setpoint can be applied: no recent certificate has arrived, because the acknowledgements of some controllers are missing or late" + e.explainSlowLinks()
 }
 
 func (e *Engine) explainAbstention(now model.Instant, slot model.Slot) string {

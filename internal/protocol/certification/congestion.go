@@ -20,6 +20,8 @@ const (
 	minLapseCount = 3
 	// marginPeriodSlots is how often the cluster tries to do without that margin. The lapses that restore it take under 1% of the time.
 	marginPeriodSlots = 1024
+	// minGrowingLag is the backlog in slots that no single late collection or reproposal causes.
+	minGrowingLag = 2
 	// From minLossyCount links that lose more than declared, leases get the second slot that declared loss gives them.
 	minLossyCount, lossyActionDelay = 3, 2
 )
@@ -65,6 +67,16 @@ func (c *Certifier) countLapses() (lapseCount, lateCount, crashCount int) {
 	return lapseCount, lateCount + runLength, crashCount
 }
 
+// hasRecentFailedRound reports whether round 1 has failed in anchor or in one of the timeconst.ReactionSlots before it.
+func (c *Certifier) hasRecentFailedRound(anchor model.Slot) bool {
+	for slot := anchor - timeconst.ReactionSlots; slot <= anchor; slot++ {
+		if entry := c.decisions.FindDecided(slot); entry == nil || entry.Record.Round > 2 {
+			return true
+		}
+	}
+	return false
+}
+
 // getCongestedDelay returns the least action delay of draft that the recent marks call for, or 0.
 func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.Roster) model.Slot {
 	anchor, delay := round.anchor.GetSlot(), base.GetName().ActionDelay
@@ -98,6 +110,9 @@ func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.
 		addedDelay--
 	}
 	switch {
+	case lag >= minGrowingLag && timing.HasTightBudget && !c.hasRecentFailedRound(anchor):
+		// No crash explains this backlog, so it keeps growing until the draft is decided.
+		addedDelay = max(addedDelay, 3*lag)
 	case lag >= timeconst.ReturningSlots && timing.HasTightBudget:
 		// Leases must outlast the stall that ends such a backlog, and its gather.
 		addedDelay = max(addedDelay, 3*(lag-1))

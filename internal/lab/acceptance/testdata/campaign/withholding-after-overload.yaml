@@ -1,5 +1,4 @@
-# N149: no recovery
-# The emergency ends in slot 100, and outputs are still disarmed after slot 120.
+# Long values built a backlog faster than the action delay rose. The outputs were then withheld for 11 s.
 name: withholding-after-overload
 controllers: 150
 max_faults: 17
