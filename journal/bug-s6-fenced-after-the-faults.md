@@ -45,8 +45,6 @@ Share of the time with a valid output, and the mean action delay in slots, over 
 
 N15 exceeded what the links carry, and needed [a shorter state](bug-n15-long-state-disarms-cluster.md).
 
-## One site fenced on a congested link (open)
+## Later causes
 
-`fast-links-outside-the-committee` ends with a fenced controller in about one seed of eight. In seed 4, an undeclared 64 kbit/s link queues about 400 ms, and its controller is unlisted
-five slots before the end. That seed passed and failed in turn as unrelated fixes moved the draws. It is now an expected failure, with its limits unchanged; no fix was attempted.
-Of 48 seeds, 3 failed before the fix of [N104](bug-n104-unstored-hold-prevents-fall.md) and 6 after it, so longer states may contribute.
+[Recovery fenced single sites](bug-s6-recovery-fills-narrow-links.md) on narrow links, and [no slot was timely](bug-s6-round-trip-longer-than-a-slot.md) on very long ones.

@@ -7,7 +7,7 @@ Roles and timeouts follow the roster, and correcting the roster needs decisions.
 | Rotate the coordinators through the acceptors | Built, in three of five slots: [S3](bug-s3-added-sites-stop-cluster.md) |
 | Keep a draft until it is decided | Built, at the certifier. Alone it left 7 of 8 runs on 64 kbit/s fenced: [S1](bug-s1-t-dead-fence-survivors.md) |
 | Let timeouts expire once a majority of the acceptors has acknowledged | Built: [S16](bug-s16-mass-outage-not-counted-out.md) |
-| Cycle through levels of longer timeouts, and record the successful one | Not built. In the traces, stalls did reach decisions. What failed was the time after them, so the [action delay rises](bug-s6-fenced-after-the-faults.md#the-rising-action-delay), and [leases outlast skipped slots](skipped-slots.md) |
+| Cycle through levels of longer timeouts, and record the successful one | Not built. In the traces, stalls did reach decisions. What failed was the time after them, so the [action delay rises](bug-s6-fenced-after-the-faults.md#the-rising-action-delay), and [leases outlast skipped slots](skipped-slots.md). Fewer attempts were [tried on long links](bug-s6-round-trip-longer-than-a-slot.md) |
 
 ## Tried without gain
 
@@ -31,11 +31,10 @@ A cluster beyond its capacity keeps deciding, but with an action delay of 15 slo
 | Often fenced: 128 kbit/s or less, with 200 to 1,000 controllers or a committee of 61 | 9600619 (S13), 14000499 (S6), 5007572, 11003957 |
 | Often fenced: nearly t are dead, and each quorum needs acceptors on 64 kbit/s | 14001474 |
 | A few are fenced at times, on such links | 5004538, 5008240, 11003565, 12001491 |
-| All stay fenced: every quorum spans 160 ms, and no decision is timely | 13005396 (S6) |
 | Single slots lapse under bursts of 100 ms | 5019651, 42000037 |
 | Outputs lapse for 22 ms at each change after a clock's correction ([S15](bug-s15-asymmetric-link-fences-site.md)) | 14000296 |
 | Single slots lapse. Not traced; later builds pass it and the next 5 seeds | 14000794 |
-| After a gap under an action delay of 15, outputs stay disarmed for 10 s although every slot is marked. Not traced to its end | An emergency of 150 controllers on 128 kbit/s |
+| After a gap under an action delay of 15, outputs stay disarmed for 10 s although every slot is marked. See [N149](bug-n149-withholding-after-overload.md) | 9600619, 12001491 |
 | Recovers, but exceeds the cost bound | 9603456, 12000044 |
 | Failed earlier, and was not run again | 12000245 |
 

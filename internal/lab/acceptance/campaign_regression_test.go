@@ -8,6 +8,8 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 // The declared links let each controller send over ten times what the real ones carry, so the queues stay full until the senders hold back.
@@ -22,6 +24,34 @@ proposals: {pattern: single}
 simulator: {recovery_slots: %d}
 faults: [{at_slot: 4, action: link_change, target: {all: true}, link: {rate_kbit_s: 64}}]`, slotCount, slotCount-settledSlot), sim.Options{})
 	result.checkMarked(settledSlot, slotCount)
+}
+
+func TestReasonsForLateAcknowledgementsNameTheSlowLinks(t *testing.T) {
+	t.Parallel()
+	counts := map[string]int{"the roster does not list": 0, "no recent certificate": 0}
+	runSimulation(t, parseScenario(t, `controllers: 9
+max_faults: 1
+slots: 160
+proposals: {pattern: single}
+faults:
+  - {at_slot: 0, action: link_change, target: {all: true}, link: {delay_ms: 60}}
+  - {at_slot: 60, action: isolate, target: {ids: [8]}, direction: out}`), sim.Options{DropDatagram: func(datagram sim.TracedDatagram) bool {
+		return datagram.SentAt.SlotIndex >= 100 && strings.HasPrefix(wire.Describe(datagram.Payload, datagram.SentAt.Slot.GetStart()), "Verdict")
+	}, OnStatus: func(at sim.Time, status model.Status) {
+		for reason := range counts {
+			if at.IsWarmUp || at.SlotIndex < 60 || !strings.Contains(status.Reason, reason) {
+				continue
+			}
+			if counts[reason]++; !strings.Contains(status.Reason, "slower than declared") && !strings.Contains(status.Reason, "links are overloaded") {
+				t.Errorf("%v: controller=%d has reason=%q, expected it to name the links", at, status.ID, status.Reason)
+			}
+		}
+	}})
+	for reason, count := range counts {
+		if count == 0 {
+			t.Errorf("no status had reason=%q", reason)
+		}
+	}
 }
 
 // Each file in testdata/campaign is a reduced run of the fault campaign, whose first line states the fault that it showed.
@@ -42,11 +72,6 @@ func TestReducedCampaignFailuresPass(t *testing.T) {
 					t.Fatal(err)
 				}
 				source.Seed += seedOffset
-				// About one seed in eight of this scenario shows an open bug.
-				if source.Name == "fast-links-outside-the-committee" && source.Seed == 4 {
-					expectScenarioFailure(t, source, "S6", " 1 of 72 controllers are fenced")
-					return
-				}
 				runSimulation(t, source, sim.Options{})
 			})
 		}

@@ -41,11 +41,13 @@ type Recovery struct {
 	attempt   *consensus.RecoveryLeader
 	term      *terms.Term
 	expiresAt model.Slot
-	// cursor runs through the committee, or through all controllers while the attempt needs witnesses.
+	// receivers is the committee of term, with the unlisted acceptors last.
+	receivers []model.NodeID
+	// cursor runs through receivers, or through all controllers while the attempt needs witnesses.
 	cursor int
 	// requestQuota is how many more requests of the typical size this slot allows.
 	requestQuota int
-	// replyBytes is the size of the runs in the last promise.
+	// replyBytes is the expected size of the runs in a promise. It starts at the most that is likely, and each shorter promise lowers it by a quarter.
 	replyBytes int
 	// holdUntil is when this acceptor may start an attempt, after another's for the slots up to heldLast.
 	holdUntil, heldLast model.Slot
@@ -64,7 +66,7 @@ func (r *Recovery) StartSlot() {
 	if r.slotCount++; r.attempt != nil && (r.slotCount >= r.expiresAt || r.attempt.First < r.decisions.History.GetPrunedEnd()) {
 		r.attempt = nil
 	}
-	if r.attempt == nil && r.slotCount >= r.holdUntil && r.log.CanVote() && r.log.Guard.Permits(slot) && r.schedule.GetRoles(slot).GetAcceptors()[0] == r.ctx.ID {
+	if r.attempt == nil && r.slotCount >= r.holdUntil && r.log.CanVote() && r.log.Guard.Permits(slot) && r.getLeader(slot) == r.ctx.ID {
 		r.startAttempt()
 	}
 	// No new replier has answered for half of the timeout.
@@ -75,7 +77,22 @@ func (r *Recovery) StartSlot() {
 		// The replies to two slots' requests can arrive in one. A leader without spare budget must still make progress.
 		r.requestQuota = max(1, r.schedule.GetSpareBudget(r.ctx.ID)/2)
 		r.SetTimer(timerRequests, 0, r.schedule.DrawQuietTime())
+		if weight, _ := r.estimateRequestCost(); r.requestQuota < weight*len(r.receivers) {
+			r.deferNextLeaders()
+		}
 	}
+}
+
+// getLeader returns the acceptor that may start an attempt in slot.
+func (r *Recovery) getLeader(slot model.Slot) model.NodeID {
+	return r.schedule.GetRoles(slot).GetAcceptors()[0]
+}
+
+// deferNextLeaders sends a request for no slots to those that may soon start an attempt. On a narrow link, one pass over the committee takes
+// longer than timeconst.RecoveryDeferralSlots, so their higher ballots would end every attempt before its quorum. Each is addressed twice.
+func (r *Recovery) deferNextLeaders() {
+	keepalive := &wire.Recover{Ballot: r.attempt.Ballot, First: r.attempt.First + model.Slot(r.attempt.GetCount())}
+	r.ctx.SendToAll(slices.DeleteFunc([]model.NodeID{r.getLeader(r.ctx.Slot + 1), r.getLeader(r.ctx.Slot + 2)}, r.schedule.IsBusyRoot), budget.Reply, keepalive)
 }
 
 func (r *Recovery) startAttempt() {
@@ -98,6 +115,9 @@ func (r *Recovery) startAttempt() {
 	count := chosen.GetFetchCount()
 	r.attempt = consensus.NewRecoveryLeader(r.term.Quorums, r.schedule.Topology.Cluster.CountMembers(), r.log.Acceptor.GetNextRecoveryBallot(r.ctx.Slot, r.ctx.ID), chosen.Last+1-model.Slot(count), count)
 	r.cursor, r.expiresAt = 0, r.slotCount+timeconst.RecoveryTimeoutSlots
+	r.replyBytes = min(count, consensus.MaxRuns) * estimateBytes([]consensus.Run{{Value: r.decisions.GetPredecessor(r.ctx.Slot).Value}})
+	members, _ := r.decisions.GetNewestRoster()
+	r.receivers = slices.Concat(slices.DeleteFunc(slices.Clone(r.term.Committee), members.Unlisted.Contains), slices.DeleteFunc(slices.Clone(r.term.Committee), members.Lists))
 }
 
 // HandleTimer sends the next burst to those that have not answered the current phase.
@@ -105,7 +125,7 @@ func (r *Recovery) HandleTimer(step.Timer) {
 	if r.attempt == nil {
 		return
 	}
-	attempt, committee := r.attempt, r.term.Committee
+	attempt, committee := r.attempt, r.receivers
 	request := &wire.Recover{Ballot: attempt.Ballot, First: attempt.First, Count: attempt.GetCount(), Runs: attempt.Runs}
 	receiverCount, getReceiver := len(committee), func() (model.NodeID, bool) { return committee[r.cursor], !attempt.HasReplied(committee[r.cursor]) }
 	if attempt.NeedsWitnesses() {
@@ -114,10 +134,7 @@ func (r *Recovery) HandleTimer(step.Timer) {
 			return id, !attempt.IsWitness(id) && r.schedule.Topology.Cluster.IsMember(id)
 		}
 	}
-	// A request or a reply with many runs occupies the link like several datagrams.
-	path := r.schedule.GetOwnPath()
-	transmitTime := path.GetSerializationTime(max(r.replyBytes, estimateBytes(attempt.Runs)))
-	weight := max(1, int(2*transmitTime*time.Duration(path.Budget)/model.SlotDuration))
+	weight, transmitTime := r.estimateRequestCost()
 	for sentCount := 0; sentCount < timeconst.RequestBurstDatagrams; r.cursor++ {
 		if r.cursor >= receiverCount {
 			// Those that have not answered are asked again in the next slot.
@@ -136,6 +153,13 @@ func (r *Recovery) HandleTimer(step.Timer) {
 	r.SetTimer(timerRequests, 0, r.ctx.Now+r.ctx.Backoff.GetDelay(max(r.schedule.GetTiming().Hop, 2*transmitTime), 0))
 }
 
+// estimateRequestCost returns for how long a request or its reply occupies the link, and for how many datagrams of requestQuota it counts.
+func (r *Recovery) estimateRequestCost() (weight int, transmitTime time.Duration) {
+	path := r.schedule.GetOwnPath()
+	transmitTime = path.GetSerializationTime(max(r.replyBytes, estimateBytes(r.attempt.Runs)))
+	return max(1, int(2*transmitTime*time.Duration(path.Budget)/model.SlotDuration)), transmitTime
+}
+
 func estimateBytes(runs []consensus.Run) (byteCount int) {
 	for _, run := range runs {
 		byteCount += runHeaderBytes + len(run.Value.Output.Encoded)
@@ -147,12 +171,15 @@ func estimateBytes(runs []consensus.Run) (byteCount int) {
 func (r *Recovery) HandleRequest(from model.NodeID, request *wire.Recover) {
 	first, count := request.First, request.Count
 	// The range must be past its rounds and well within retention. The topology of a removed acceptor does not have the leader's committee.
-	if count <= 0 || first < r.decisions.GetRetentionStart()+retentionMarginSlots || first+model.Slot(count) > r.ctx.Slot || !r.log.Terms.GetCurrent().IsAcceptor(from) {
+	if first < r.decisions.GetRetentionStart()+retentionMarginSlots || first+model.Slot(count) > r.ctx.Slot || !r.log.Terms.GetCurrent().IsAcceptor(from) {
 		return
 	}
 	// A search for witnesses asks every controller, with a quarter of the leader's budget.
 	searchSlots := model.Slot(5 * r.schedule.Topology.Cluster.CountMembers() / r.schedule.Topology.Cluster.GetLink(from).BudgetPerSlot)
 	r.holdUntil, r.heldLast = r.slotCount+timeconst.RecoveryDeferralSlots+searchSlots, first+model.Slot(count)-1
+	if count == 0 {
+		return
+	}
 	// A vote is dropped once its decision is stored, so the decision is the answer, or that it may have been pruned.
 	if r.catchUp.SendHistory(from, r.heldLast, count) {
 		r.holdUntil = r.slotCount + timeconst.RecoveryDeferralSlots
@@ -214,7 +241,7 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 	case !r.term.IsAcceptor(from):
 		isPrepared = attempt.HandleWitness(from, reply.Reply)
 	case len(reply.Runs) > 0:
-		isPrepared, r.replyBytes = attempt.HandlePromise(from, reply.Reply, reply.First, reply.Runs), estimateBytes(reply.Runs)
+		isPrepared, r.replyBytes = attempt.HandlePromise(from, reply.Reply, reply.First, reply.Runs), max(estimateBytes(reply.Runs), r.replyBytes*3/4)
 		for _, vote := range attempt.ListChosen() {
 			runs = append(runs, wire.DecisionRun{Last: vote.Slot, Count: 1, Decision: model.Decision{Proposal: vote.Value.Proposal}})
 		}
@@ -233,7 +260,7 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 }
 
 func (r *Recovery) startAcceptPhase() {
-	r.cursor, r.expiresAt = 0, r.slotCount+timeconst.RecoveryTimeoutSlots*model.Slot(1+len(r.schedule.Topology.Committee)/r.schedule.GetOwnPath().Budget)
+	r.cursor, r.replyBytes, r.expiresAt = 0, 0, r.slotCount+timeconst.RecoveryTimeoutSlots*model.Slot(1+len(r.schedule.Topology.Committee)/r.schedule.GetOwnPath().Budget)
 	r.SetTimer(timerRequests, 0, r.ctx.Now)
 }
 

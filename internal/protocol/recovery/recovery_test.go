@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -40,9 +41,13 @@ type cluster struct {
 
 // newCluster restarts the first restartedCount acceptors after openSlot.
 func newCluster(restartedCount int) *cluster {
-	topology := overlay.NewTopology(model.NewCluster(9, 1, 1))
+	return newClusterFrom(model.NewCluster(9, 1, 1), restartedCount)
+}
+
+func newClusterFrom(configuration model.Cluster, restartedCount int) *cluster {
+	topology := overlay.NewTopology(configuration)
 	c := &cluster{committee: topology.Committee, changeReply: func(*wire.RecoverReply) {}}
-	for id := range model.NodeID(9) {
+	for _, id := range configuration.ListMembers() {
 		f := componenttest.New(topology, id)
 		added := member{Fixture: f, log: f.NewLog(), catchUp: catchup.New(f.Context, f.Schedule, f.Decisions.LearnOutcome)}
 		if !slices.Contains(c.committee[:restartedCount], id) {
@@ -122,6 +127,34 @@ func TestOneVoteIsRecoveredWithoutAnOutput(t *testing.T) {
 	c.members[c.committee[2]].log.Acceptor.Accept(openSlot, consensus.PreparedBallot, value)
 	if decision, _ := c.recoverSlot(); decision != (model.Decision{Proposal: value.Proposal}) {
 		t.Errorf("decision=%+v, expected the voted proposal alone", decision)
+	}
+}
+
+func TestLongPromisesOnNarrowLinksAreRequestedOneAtATimeByOneLeader(t *testing.T) {
+	configuration := model.NewCluster(31, 13, 1)
+	configuration.Link.RateKbitPerSecond = 64
+	c, first := newClusterFrom(configuration, 0), openSlot+1-consensus.MaxRuns
+	for index, id := range c.committee {
+		acceptor := &c.members[id]
+		acceptor.catchUp.ExtendHistory(first)
+		for slot := first; slot <= openSlot; slot++ {
+			// No ballot has a majority, so the attempt needs both phases.
+			acceptor.log.Acceptor.Accept(slot, consensus.GetGatheredBallot(1+index%3), componenttest.NewDecide(slot, uint32(slot-first), acceptor.Topology.Initial).Value)
+		}
+	}
+	ballots, promiseCounts := map[model.Ballot]bool{}, map[model.Slot]int{}
+	c.changeReply = func(reply *wire.RecoverReply) {
+		if len(reply.Runs) == consensus.MaxRuns {
+			ballots[reply.Ballot] = true
+			promiseCounts[c.members[0].Slot]++
+		}
+	}
+	if _, found := c.recoverSlot(); !found || len(ballots) != 1 {
+		t.Errorf("found=%t after %d ballots, expected a decision in the first", found, len(ballots))
+	}
+	// Three promises are 1,200 of the 2,000 bytes that the link carries in a slot.
+	if count := slices.Max(slices.Collect(maps.Values(promiseCounts))); count > 3 {
+		t.Errorf("%d promises in one slot, expected at most 3", count)
 	}
 }
 
