@@ -95,7 +95,7 @@ func (n *Node) removeFirstStartToken() error {
 
 // recoverDisk lets the engine vote again if every write that it has requested is durable.
 func (n *Node) recoverDisk(batch *voteBatch) {
-	if n.diskMonitor.observeOperation(n.store.Recover) != nil || !n.syncPendingVotes(batch) {
+	if n.diskMonitor.observeBufferedWrite(n.store.Recover) != nil || !n.syncPendingVotes(batch) {
 		return
 	}
 	_ = n.callEngine(func(now model.Instant) {

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"syscall"
@@ -130,5 +131,77 @@ func TestRestartOnAFullDiskVotesAndLosesNoVoteInACrash(t *testing.T) {
 		_, recovered := openStore(t, disk)
 		testutil.RequireNoError(t, recovered.Corruption)
 		testutil.RequireEqual(t, "votes", recovered.Votes, votes)
+	}
+}
+
+func bufferDecisionsOf(t *testing.T, store *storage.Store, votes []model.Vote) {
+	t.Helper()
+	for _, vote := range votes {
+		testutil.RequireNoError(t, store.BufferRecords([]model.SlotRecord{{Slot: vote.Slot, Decision: model.Decision{Round: 3}}}))
+	}
+}
+
+// N200: an acceptor can vote for several batches of a recovery before it learns their decisions.
+func TestFullDiskTakesTheVotesOfALongRecovery(t *testing.T) {
+	disk, store := createStore(t)
+	expected := makeVotes(baseSlot-1, 1)
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, expected))
+	disk.SetFull(true)
+	for batch := range model.Slot(30) {
+		votes := makeVotes(baseSlot+batch*storage.MaxVotesPerAppend, storage.MaxVotesPerAppend-int(batch%2))
+		for index := int(batch % 3); index < len(votes); index++ {
+			votes[index].Value, votes[index].Accepted = model.Value{}, model.Ballot(1+batch/5)
+		}
+		testutil.RequireNoError(t, store.AppendVotes(baseSlot+batch, votes))
+		expected = append(expected, votes...)
+	}
+	// The second start reads a snapshot.
+	for range 2 {
+		disk.LosePower()
+		_, recovered := openStore(t, disk)
+		testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{Horizon: baseSlot + 29, Votes: expected})
+	}
+}
+
+func TestFullDiskTakesASnapshotOfOverHalfAVoteFile(t *testing.T) {
+	disk, store := createStore(t)
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, makeVotes(baseSlot-1, 1)))
+	disk.SetFull(true)
+	var votes []model.Vote
+	for batch := range model.Slot(30) {
+		bufferDecisionsOf(t, store, votes)
+		votes = makeVotes(baseSlot+batch*storage.MaxVotesPerAppend, storage.MaxVotesPerAppend)
+		testutil.RequireNoError(t, store.AppendVotes(0, votes))
+	}
+	disk.LosePower()
+	_, recovered := openStore(t, disk)
+	testutil.RequireNoError(t, errors.Join(recovered.Corruption, recovered.WriteFailure))
+	testutil.RequireEqual(t, "votes", recovered.Votes[1:], votes)
+}
+
+func TestVoteLogThatOutgrowsAFullDiskRecoversOnceItsSlotsAreDecided(t *testing.T) {
+	for seed := range uint64(8) {
+		disk, store := createStore(t)
+		first, second := makeVotes(baseSlot, storage.MaxVotesPerAppend), makeVotes(baseSlot+storage.MaxVotesPerAppend, storage.MaxVotesPerAppend)
+		testutil.RequireNoError(t, store.AppendVotes(baseSlot, first))
+		disk.SetFull(true)
+		testutil.RequireEqual(t, "append has failed", store.AppendVotes(0, second) != nil, true)
+		if err := store.Recover(); err == nil || storage.IsOutOfSpace(err) {
+			t.Fatalf("Recover=%v, expected a failure while the votes are not durable", err)
+		}
+		bufferDecisionsOf(t, store, second[1:])
+		expected := first
+		if seed == 0 {
+			testutil.RequireEqual(t, "only the history lacks space", storage.IsOutOfSpace(store.Recover()), true)
+			expected = append(expected, second[0])
+		} else {
+			failWritesFrom(disk, 1)
+			testutil.RequireEqual(t, "only the history lacks space", storage.IsOutOfSpace(store.Recover()), false)
+		}
+		disk.TearWrites(rand.New(rand.NewPCG(1, seed)), entrySizeBytes)
+		disk.SetHook(nil)
+		_, recovered := openStore(t, disk)
+		testutil.RequireNoError(t, recovered.Corruption)
+		testutil.RequireEqual(t, "synced votes", recovered.Votes[:len(expected)], expected)
 	}
 }

@@ -113,3 +113,9 @@ func (h *history) recycleBatch(batch []bufferedRecord) {
 		h.buffer = remaining
 	}
 }
+
+func (h *history) isBufferFull() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return len(h.buffer) >= MaxBufferedRecords
+}

@@ -9,11 +9,14 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-var errSyncFailed = errors.New("sync history")
+var (
+	errSyncFailed     = errors.New("sync history")
+	errRecoveryFailed = errors.New("recover from a disk failure")
+)
 
-// IsOutOfSpace reports whether err, from FlushRecords, SyncOutputs or SyncHistory, only means that data waits in memory for free space. Votes can continue.
+// IsOutOfSpace reports whether err, from FlushRecords, SyncOutputs, SyncHistory or Recover, only means that data waits in memory for free space. Votes can continue.
 func IsOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) && !errors.Is(err, errSyncFailed)
+	return errors.Is(err, syscall.ENOSPC) && !errors.Is(err, errSyncFailed) && !errors.Is(err, errRecoveryFailed)
 }
 
 // FlushRecords writes the records and journal entries buffered before the call, without
@@ -99,11 +102,17 @@ func (s *Store) syncAndRelease() error {
 // never trusts data whose sync has failed, but writes it again. After it returns nil, every vote
 // ever passed to AppendVotes and every buffered record is durable. Records that were
 // written but not synced before a failed sync can be missing, as after a power loss.
+// If its error IsOutOfSpace, the votes are durable too, and the write buffer has room.
 func (s *Store) Recover() error {
 	if err := s.rewriteFailedFiles(); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errRecoveryFailed, err)
 	}
-	return errors.Join(s.restoreDecisions(), s.SyncHistory())
+	restoreErr := s.restoreDecisions()
+	err := errors.Join(restoreErr, s.SyncHistory())
+	if restoreErr != nil || err != nil && s.isBufferFull() {
+		return fmt.Errorf("%w: %w", errRecoveryFailed, err)
+	}
+	return err
 }
 
 func (s *Store) rewriteFailedFiles() error {

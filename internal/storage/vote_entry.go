@@ -32,6 +32,8 @@ const (
 	kindRecoveryState
 	kindDecision
 	kindSyncedSlots
+	// kindRefusals stands for the equal votes without a value with which a recovery closes consecutive slots. It is new in format version 5.
+	kindRefusals
 )
 
 // voteEntry is one record of the vote log. Its checksum is valid without its neighbours.
@@ -64,12 +66,13 @@ func decodeVoteEntry(block []byte, index uint32) (voteEntry, bool) {
 		index: index, generation: byteOrder.Uint32(block), batchStart: byteOrder.Uint32(block[4:]), batchEnd: byteOrder.Uint32(block[8:]),
 		kind: entryKind(block[59]), payload: [payloadSizeBytes]byte(block[12:]),
 	}
-	return entry, entry.kind >= kindHorizon && entry.kind <= kindSyncedSlots && entry.batchStart <= index && index < entry.batchEnd
+	return entry, entry.kind >= kindHorizon && entry.kind <= kindRefusals && entry.batchStart <= index && index < entry.batchEnd
 }
 
 // appendVoteEntries appends the kinds and payloads of one batch. A batch without votes has one entry, for the horizon.
 //
 //	vote: 0 horizon (8) | 8 slot (8) | 16 promised (8) | 24 accepted (8) | 32 roster (8) | 40 proposal (7)
+//	refusals: 0 horizon (8) | 8 first slot (8) | 16 promised (8) | 24 accepted (8) | 32 slot count (8)
 //	output, split over entries: 0 length of encoded (2) | 2 flags (1) | 3 kilowatts (4) | 7 encoded | [epoch]
 //	epoch: 0 change count (4) | 4 stage (1) | 5 origin (2) | 7 hash (8) | 15 since (8)
 func appendVoteEntries(entries []voteEntry, horizon model.Slot, votes []model.Vote) []voteEntry {
@@ -78,13 +81,17 @@ func appendVoteEntries(entries []voteEntry, horizon model.Slot, votes []model.Vo
 	if len(votes) == 0 {
 		return append(entries, entry)
 	}
-	for _, vote := range votes {
+	for index := 0; index < len(votes); index++ {
+		vote, refusalCount := votes[index], countRefusals(votes[index:])
 		byteOrder.PutUint64(entry.payload[8:], uint64(vote.Slot))
 		byteOrder.PutUint64(entry.payload[16:], uint64(vote.Promised))
 		byteOrder.PutUint64(entry.payload[24:], uint64(vote.Accepted))
 		byteOrder.PutUint64(entry.payload[32:], uint64(vote.Value.Roster))
 		encodeProposal(entry.payload[40:], vote.Value.Proposal)
 		switch {
+		case refusalCount > 1:
+			byteOrder.PutUint64(entry.payload[32:], uint64(refusalCount))
+			entry.kind, index = kindRefusals, index+refusalCount-1
 		case vote.IsAdopted:
 			entry.kind = kindAdoptedVote
 		case vote.Value.Output == model.OutputState{} && vote.Value.Epoch == model.EpochState{}:
@@ -97,6 +104,29 @@ func appendVoteEntries(entries []voteEntry, horizon model.Slot, votes []model.Vo
 		}
 	}
 	return entries
+}
+
+// buildRefusal returns the vote at offset in a kindRefusals entry that begins with first.
+func buildRefusal(first *model.Vote, offset int) model.Vote {
+	return model.Vote{Slot: first.Slot + model.Slot(offset), Promised: first.Promised, Accepted: first.Accepted}
+}
+
+// countRefusals returns how many of the first votes one kindRefusals entry can hold.
+func countRefusals(votes []model.Vote) (count int) {
+	for count < min(len(votes), MaxVotesPerAppend) && votes[count] == buildRefusal(&votes[0], count) {
+		count++
+	}
+	return count
+}
+
+// decodeRefusals returns the votes of a kindRefusals entry.
+func decodeRefusals(entry voteEntry) []model.Vote {
+	first, _ := decodeVote([]voteEntry{entry})
+	votes := make([]model.Vote, min(byteOrder.Uint64(entry.payload[32:]), MaxVotesPerAppend))
+	for offset := range votes {
+		votes[offset] = buildRefusal(&first, offset)
+	}
+	return votes
 }
 
 func appendOutputEntries(entries []voteEntry, output model.OutputState, epoch model.EpochState) []voteEntry {
@@ -120,7 +150,7 @@ func appendOutputEntries(entries []voteEntry, output model.OutputState, epoch mo
 
 // getHorizon returns 0 for an entry that has none.
 func (e *voteEntry) getHorizon() model.Slot {
-	if e.kind == kindOutput || e.kind >= kindSeal {
+	if e.kind == kindOutput || e.kind >= kindSeal && e.kind != kindRefusals {
 		return 0
 	}
 	return model.Slot(byteOrder.Uint64(e.payload[:]))

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -23,6 +24,9 @@ const minVoteFileEntries = 2 * MaxVotesPerAppend
 
 // paddingEntry fills the unused part of a file, so that zeros are corruption. Before format version 4, zeros filled it.
 const paddingEntry = "gridpact vote log: this entry is preallocated and not yet used.\n"
+
+// errSnapshotTooLarge is the only failure that leaves both files intact.
+var errSnapshotTooLarge = errors.New("the open votes exceed the preallocated space")
 
 // Generation g is in voteFileNames[g%2].
 var voteFileNames = [2]string{"votes-0", "votes-1"}
@@ -101,7 +105,7 @@ func (l *voteLog) appendVotes(horizon model.Slot, votes []model.Vote) error {
 		// The last entry stays padding, and so marks the format and the end of the file.
 		return l.recordFailure(l.compactLog())
 	default:
-		return l.recordFailure(l.writeBatch(l.entries, 0))
+		return l.recordFailure(l.writeBatch(l.entries))
 	}
 }
 
@@ -124,12 +128,16 @@ func (l *voteLog) recordFailure(err error) error {
 	return l.failure
 }
 
-// recoverLog ends a failure by writing the state in memory to new files.
+// recoverLog ends a failure by writing the state in memory to new files, or in place if the old ones are intact.
 func (l *voteLog) recoverLog() error {
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
 	if l.failure == nil {
 		return nil
+	}
+	if errors.Is(l.failure, errSnapshotTooLarge) {
+		l.failure = nil
+		return l.recordFailure(l.compactLog())
 	}
 	return l.rewriteLog()
 }
@@ -166,9 +174,9 @@ func (l *voteLog) encodeBatch(entries []voteEntry, paddedEntries int) []byte {
 	return batch
 }
 
-func (l *voteLog) writeBatch(entries []voteEntry, paddedEntries int) error {
+func (l *voteLog) writeBatch(entries []voteEntry) error {
 	offset := int64(l.nextIndex) * entrySizeBytes
-	return writeAndSync(l.files[l.generation%2], l.encodeBatch(entries, paddedEntries), offset)
+	return writeAndSync(l.files[l.generation%2], l.encodeBatch(entries, 0), offset)
 }
 
 // startGeneration returns the snapshot with which the new generation must begin.
@@ -179,13 +187,31 @@ func (l *voteLog) startGeneration() []voteEntry {
 	return l.appendStateEntries(appendVoteEntries(nil, l.horizon, l.listVotes()), true)
 }
 
+// compactLog needs free space only for a snapshot that does not fit the file.
 func (l *voteLog) compactLog() error {
 	snapshot := l.startGeneration()
-	if capacity := computeCapacity(snapshot); capacity > l.capacities[l.generation%2] {
-		l.capacities[l.generation%2] = capacity
-		return l.writeBatch(snapshot, capacity)
+	err := l.extendFile(computeCapacity(snapshot))
+	if err != nil && !errors.Is(err, syscall.ENOSPC) {
+		return err
 	}
-	return l.writeBatch(snapshot, 0)
+	if len(snapshot) >= l.capacities[l.generation%2] {
+		l.generation--
+		return fmt.Errorf("%w: %w", errSnapshotTooLarge, err)
+	}
+	return l.writeBatch(snapshot)
+}
+
+// extendFile pads the current generation's file to at least capacity entries, without syncing it.
+func (l *voteLog) extendFile(capacity int) error {
+	parity := l.generation % 2
+	if capacity <= l.capacities[parity] {
+		return nil
+	}
+	_, err := l.files[parity].WriteAt(bytes.Repeat([]byte(paddingEntry), capacity-l.capacities[parity]), int64(l.capacities[parity])*entrySizeBytes)
+	if err == nil {
+		l.capacities[parity] = capacity
+	}
+	return err
 }
 
 // replaceFiles starts a generation in new files. Unlike compactLog it is safe

@@ -164,6 +164,10 @@ func (l *voteLog) replayEntries(entries []voteEntry) {
 			l.recoveryState = decodeRecoveryState(entry.payload[:])
 		case kindDecision, kindSyncedSlots:
 			l.replayDecisionEntry(entry)
+		case kindRefusals:
+			for _, vote := range decodeRefusals(*entry) {
+				l.votes[vote.Slot] = vote
+			}
 		default:
 			if vote, isComplete := decodeVote(entries[index:]); isComplete {
 				l.votes[vote.Slot] = vote

@@ -9,8 +9,10 @@ import (
 
 // startLog is rewriteLog for Open. On a full disk it continues in the existing files, if they were neither torn nor corrupt.
 func (l *voteLog) startLog(isIntact bool) error {
-	if err := l.rewriteLog(); isIntact && errors.Is(err, syscall.ENOSPC) && l.reuseFiles() == nil {
-		l.failure = nil
+	if err := l.rewriteLog(); isIntact && errors.Is(err, syscall.ENOSPC) {
+		if err := l.reuseFiles(); err == nil || errors.Is(err, errSnapshotTooLarge) {
+			l.failure = err
+		}
 	}
 	return l.failure
 }
