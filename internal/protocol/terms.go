@@ -72,6 +72,8 @@ func (e *Engine) explainTermChange() string {
 	switch term := e.log.Terms.GetNewest(); {
 	case e.log.IsSealed(e.ctx.Slot):
 		return fmt.Sprintf("the committee is being changed, and at least %d of its %d present acceptors must answer to complete that%s", term.Quorums.GetHorizonQuorum(), len(term.Committee), remedy)
+	case e.log.IsAcceptor() && !e.log.IsTermSynced(e.ctx.Slot):
+		return "the committee has changed, and this controller does not vote until its disk has stored the new configuration. Check that the disk has free space"
 	case e.transfer.AwaitsHandover():
 		return fmt.Sprintf("the committee has changed, and too few acceptors of epoch %d have handed over the output%s", term.ID, remedy)
 	default:

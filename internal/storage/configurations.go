@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -24,7 +26,17 @@ func parseConfigurationName(name string) (epoch uint32, isConfiguration bool) {
 
 // SaveConfiguration durably and atomically stores record, in place of any other of its epoch.
 func (s *Store) SaveConfiguration(record model.ConfigurationRecord) error {
-	return s.replaceCheckedFile(formatConfigurationName(record.Epoch), record.Encoded)
+	name := formatConfigurationName(record.Epoch)
+	err := s.replaceCheckedFile(name, record.Encoded)
+	if errors.Is(err, syscall.ENOSPC) && s.isWritable.Load() {
+		s.syncMutex.Lock()
+		defer s.syncMutex.Unlock()
+		// A committed record has the size of the pending one, which was stored before the change was decided.
+		if !s.isClosed && overwriteCopies(s.directory.fs, filepath.Join(s.directory.path, name), encodeCheckedFile(name, record.Encoded)) == nil {
+			return nil
+		}
+	}
+	return err
 }
 
 // EpochSelection says which of the stored configurations to read.

@@ -48,6 +48,28 @@ func TestConfigurationIsReplacedAtomically(t *testing.T) {
 	}
 }
 
+// N201: an acceptor does not vote in a new committee until the committed record is stored.
+func TestFullDiskCommitsAStoredConfigurationAtomically(t *testing.T) {
+	item := newPendingItem(2, 1, "operator")
+	pending, committed := getRecord(item), getRecord(item.BuildCommitted(baseSlot))
+	for crashIndex := range 10 {
+		disk, store := createStore(t)
+		testutil.RequireNoError(t, store.SaveConfiguration(pending))
+		disk.SetFull(true)
+		testutil.RequireEqual(t, "a shorter record is refused", store.SaveConfiguration(getRecord(newPendingItem(2, 1, ""))) != nil, true)
+		failWritesFrom(disk, crashIndex)
+		err := store.SaveConfiguration(committed)
+		if crashIndex == 9 {
+			testutil.RequireNoError(t, err)
+		}
+		disk.SetHook(nil)
+		disk.TearWrites(rand.New(rand.NewPCG(1, uint64(crashIndex))), 1)
+		if _, recovered := openStore(t, disk); err == nil || !bytes.Equal(recovered.Configurations[0].Encoded, pending.Encoded) {
+			testutil.RequireEqual(t, "configurations", recovered.Configurations, []model.ConfigurationRecord{committed})
+		}
+	}
+}
+
 func TestCorruptCopyOfCommitteeOrConfigurationIsRepaired(t *testing.T) {
 	for _, name := range []string{"committee", "configuration-1"} {
 		disk := memfs.New()

@@ -108,6 +108,23 @@ func replaceFile(fs FS, path string, contents []byte) error {
 	return fs.SyncDirectory(filepath.Dir(path))
 }
 
+// overwriteCopies replaces a file of the same size as contents, which is two equal copies, without free space.
+// It syncs one copy at a time, so a crash leaves one intact.
+func overwriteCopies(fs FS, path string, contents []byte) error {
+	file, err := fs.OpenFile(path, false)
+	if err != nil {
+		return err
+	}
+	size, err := file.GetSize()
+	if err == nil && size != int64(len(contents)) {
+		err = fmt.Errorf("overwrite %s: size=%d bytes, expected %d", path, size, len(contents))
+	}
+	for offset := int64(0); offset < size && err == nil; offset += size / 2 {
+		err = writeAndSync(file, contents[:size/2], offset)
+	}
+	return errors.Join(err, file.Close())
+}
+
 func removeIfPresent(fs FS, path string) error {
 	if err := fs.RemoveFile(path); !errors.Is(err, os.ErrNotExist) {
 		return err

@@ -39,17 +39,9 @@ func (s *Store) savePrunedEnd(end model.Slot) error {
 	return err
 }
 
-// overwriteHeader needs no free space, so a full disk can delete its expired segments. It writes one copy at a time, so a crash leaves one intact.
+// overwriteHeader needs no free space, so a full disk can delete its expired segments.
 func (d *dataDirectory) overwriteHeader() error {
-	file, err := d.fs.OpenFile(filepath.Join(d.path, identityFileName), false)
-	if err != nil {
-		return err
-	}
-	block := encodeIdentityFile(d.header)[:identitySizeBytes]
-	for index := int64(0); index < identityCopyCount && err == nil; index++ {
-		err = writeAndSync(file, block, index*identitySizeBytes)
-	}
-	return errors.Join(err, file.Close())
+	return overwriteCopies(d.fs, filepath.Join(d.path, identityFileName), encodeIdentityFile(d.header))
 }
 
 func (h *history) getRetention() model.Slot {
