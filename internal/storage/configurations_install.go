@@ -63,6 +63,9 @@ func (d *dataDirectory) checkInstallation(clusterID string, item *catalog.Item, 
 		return nil
 	case newest != nil && newest.Epoch >= item.Epoch:
 		return fmt.Errorf("it holds another configuration as epoch %d, expected an epoch below %d; prepare the change from this directory, and install that record everywhere", newest.Epoch, item.Epoch)
+	case findCommittedEpoch(recovered.Votes) >= item.Epoch:
+		return fmt.Errorf("its votes show epoch %d, which it could not store, expected an epoch below %d; %s, and prepare the change from the directory of any controller that has that epoch",
+			findCommittedEpoch(recovered.Votes), item.Epoch, describeRemoval(item))
 	case recovered.Seal.IsPresent() && recovered.Seal.Term >= item.Term:
 		return fmt.Errorf("a change of the committee to epoch %d is under way; %s, and start the controllers to complete that change first", recovered.Seal.Successor.Epoch, describeRemoval(item))
 	case item.StartSlot > currentSlot+maxInstallLeadSlots:
@@ -73,6 +76,18 @@ func (d *dataDirectory) checkInstallation(clusterID string, item *catalog.Item, 
 		return fmt.Errorf("the record starts at slot %d, expected a slot after all decisions; stop every controller, correct the clocks, %s, and prepare it again", item.StartSlot, describeRemoval(item))
 	}
 	return nil
+}
+
+// findCommittedEpoch returns the newest epoch that votes prove to be stored as committed on more than max_faults controllers, or 0 without votes.
+func findCommittedEpoch(votes []model.Vote) (epoch uint32) {
+	for _, vote := range votes {
+		if state := vote.Value.Epoch; state.Stage == model.StageStarting {
+			epoch = max(epoch, state.GetEpoch()-1)
+		} else {
+			epoch = max(epoch, state.GetEpoch())
+		}
+	}
+	return epoch
 }
 
 func describeRemoval(item *catalog.Item) string {

@@ -164,6 +164,24 @@ func TestInstallRefusesASecondConfigurationOfAnEpoch(t *testing.T) {
 	requireErrorText(t, storage.CheckInstallation(disk, dataDirectory, testIdentity.ClusterID, newPendingItem(3, 0, "").BuildCommitted(baseSlot), baseSlot), `delete the file "configuration-3"`)
 }
 
+// N203: a full disk stores votes, but no new configuration.
+func TestInstallRefusesAnEpochThatTheVotesProveCommitted(t *testing.T) {
+	for state, isRefused := range map[model.EpochState]bool{
+		{Stage: model.StagePreparing}: false, {ChangeCount: 1, Stage: model.StageStarting}: false,
+		{ChangeCount: 1}: true, {ChangeCount: 2, Stage: model.StageStarting}: true,
+	} {
+		disk, store := createStore(t)
+		votes := makeOutputVotes(baseSlot, 1)
+		votes[0].Value.Epoch = state
+		testutil.RequireNoError(t, store.AppendVotes(baseSlot, votes))
+		disk.LosePower()
+		err := storage.CheckInstallation(disk, dataDirectory, testIdentity.ClusterID, newPendingItem(2, 0, "").BuildCommitted(baseSlot+1), baseSlot)
+		if (err != nil) != isRefused {
+			t.Errorf("state=%+v: err=%v, expected isRefused=%t", state, err, isRefused)
+		}
+	}
+}
+
 func TestInstallRefusesAStartThatIsNotBetweenTheDecisionsAndThePresent(t *testing.T) {
 	disk := memfs.New()
 	store, _ := openStore(t, disk)
