@@ -118,22 +118,39 @@ func (r *Request) isEndedBy(command *Request) bool {
 	return r.Action == client.AuditOrder && command.Time.After(r.refreshedAt) && (command.Action == client.AuditRelease || command.Action == client.AuditOrder)
 }
 
+// limitEndSlot ends the request at slot. If mayBeRenewed, the site's log does not show that end, so a proposal that is renewed afterwards counts as a repetition.
+func (r *Request) limitEndSlot(slot int64, mayBeRenewed bool) {
+	if r.recordedEndSlot = min(r.recordedEndSlot, slot); mayBeRenewed && r.Action == client.AuditPropose {
+		slot = max(slot, r.refreshedSlot+refreshSlotCount)
+	}
+	r.endSlot = min(r.endSlot, slot)
+}
+
+// applyEpochs ends a proposal or an order where shadow mode ends, and a proposal where its site is removed.
+func (r *Request) applyEpochs(epochs Epochs) {
+	for index := 1; index < len(epochs); index++ {
+		switch previous, epoch := &epochs[index-1].Cluster, epochs[index]; {
+		case epoch.Slot < r.refreshedSlot:
+		case r.Action == client.AuditPropose && !isMember(&epoch.Cluster, r.Site.ID):
+			// The first slot of an epoch still takes the offers of the previous members.
+			r.limitEndSlot(epoch.Slot+1, false)
+		case (r.Action == client.AuditPropose || r.Action == client.AuditOrder) && previous.Policy.IsShadow && !epoch.Cluster.Policy.IsShadow:
+			r.limitEndSlot(epoch.Slot, true)
+		}
+	}
+}
+
 // SetEffects is SetEffect for the requests of all sites, whose commands end each other's requests.
 func (e *Event) SetEffects(requests []Request) {
 	commands := slices.DeleteFunc(slices.Clone(requests), func(request Request) bool { return request.Outcome != client.AuditDecided })
 	for index := range requests {
 		request := &requests[index]
 		for _, command := range commands {
-			if !request.isEndedBy(&command) {
-				continue
+			if request.isEndedBy(&command) {
+				request.limitEndSlot(command.Slot, command.Action == client.AuditRelease && command.Site.ID != request.Site.ID)
 			}
-			endSlot := command.Slot
-			// A proposal that is renewed after another site's release counts as a repetition in the log.
-			if request.Action == client.AuditPropose && command.Action == client.AuditRelease && command.Site.ID != request.Site.ID {
-				endSlot = request.refreshedSlot + refreshSlotCount
-			}
-			request.recordedEndSlot, request.endSlot = min(request.recordedEndSlot, command.Slot), min(request.endSlot, max(endSlot, command.Slot))
 		}
+		request.applyEpochs(e.epochs)
 		e.SetEffect(request)
 	}
 }

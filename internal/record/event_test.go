@@ -210,6 +210,31 @@ func TestReleaseEndsAProposalThatArrivesWhileItWaits(t *testing.T) {
 	}
 }
 
+func TestChangeOfTheConfigurationEndsRequests(t *testing.T) {
+	const changeSlot = int64(firstSlot + 4)
+	live, shadow, removed := model.NewCluster(5, 1, 1), model.NewCluster(5, 1, 1), model.NewCluster(5, 1, 1)
+	shadow.Policy.IsShadow, removed.Removed = true, []model.NodeID{1}
+	for name, test := range map[string]struct {
+		before, after model.Cluster
+		entry         client.AuditEntry
+		isApplied     bool
+	}{
+		"proposal in shadow mode":    {shadow, live, client.AuditEntry{Action: client.AuditPropose, Slot: changeSlot}, false},
+		"order in shadow mode":       {shadow, live, client.AuditEntry{Action: client.AuditOrder, Slot: changeSlot - 1}, false},
+		"proposal after shadow mode": {shadow, live, client.AuditEntry{Action: client.AuditPropose, Slot: changeSlot + 1}, true},
+		"proposal of a removed site": {live, removed, client.AuditEntry{Action: client.AuditPropose, Slot: changeSlot - 1}, false},
+		"order of a removed site":    {live, removed, client.AuditEntry{Action: client.AuditOrder, Slot: changeSlot - 1}, true},
+		"another change":             {live, live, client.AuditEntry{Action: client.AuditPropose, Slot: changeSlot - 1}, true},
+	} {
+		event := NewEvent(Epochs{{0, &config.Config{Cluster: test.before}}, {changeSlot, &config.Config{Cluster: test.after}}}, int64(firstSlot), int64(endSlot-1))
+		event.AddHistory(newSiteHistory(0, spanBeforeRise, spanAfterRise))
+		test.entry.Outcome, test.entry.SetpointKilowatts = client.AuditAccepted, new(int64(50_000))
+		requests := ListRequests(client.Site{ID: 1}, []client.AuditEntry{test.entry})
+		event.SetEffects(requests)
+		testutil.RequireEqual(t, name, requests[0].AppliedAt != nil, test.isApplied)
+	}
+}
+
 func TestSpanOfAnUnverifiedClockGivesASiteNoOutput(t *testing.T) {
 	event, span := newTestEvent(), spanAfterRise
 	span.IsTimeUnverified = true
