@@ -136,6 +136,14 @@ func getRewoundBallot(slot model.Slot, value model.Value, accepted model.Ballot)
 	return model.Ballot(slot+state.GetRewoundSlots())<<8 | min(accepted, 255)
 }
 
+// rewindEpochState moves the start of an epoch like listRewoundConfigurations, because a controller that holds only the pending record commits it with Since.
+func rewindEpochState(state model.EpochState, first model.Slot) model.EpochState {
+	if state.Stage == model.StageStarting {
+		state.Since = min(state.Since, first)
+	}
+	return state
+}
+
 // rewindCheckpoint advances the checkpoint to the directory's newest output, and moves it to first unless that output is earlier.
 // It must precede the steps that change the journal and the history. A repeated call reads no checkpoint, and does nothing.
 func (d *dataDirectory) rewindCheckpoint(first, rewindSlot model.Slot) error {
@@ -159,7 +167,7 @@ func (d *dataDirectory) rewindCheckpoint(first, rewindSlot model.Slot) error {
 			value = model.Value{Output: shedding.RecoverState(shedding.Base{Slot: checkpoint.Slot, Value: value}, last, newest.Kilowatts)}
 		}
 		ballot := getRewoundBallot(last, value, 0)
-		value = model.Value{Output: shedding.DetachState(last, value, first), Epoch: checkpoint.Value.Epoch}
+		value = model.Value{Output: shedding.DetachState(last, value, first), Epoch: rewindEpochState(checkpoint.Value.Epoch, first)}
 		checkpoint = model.Checkpoint{Slot: first, Ballot: ballot, Value: value}
 	}
 	return d.writeCheckedFile(checkpointFileName, encodeCheckpoint(rewindSlot, checkpoint))
@@ -202,7 +210,7 @@ func (d *dataDirectory) rewindVotes(report *RewindReport) error {
 		if vote.Slot >= first && hasOutputState(vote) {
 			ballot := getRewoundBallot(vote.Slot, vote.Value, vote.Accepted)
 			report.Output = shedding.DetachState(vote.Slot, vote.Value, first)
-			log.votes[first] = model.Vote{Slot: first, Promised: ballot, Accepted: ballot, Value: model.Value{Output: report.Output, Epoch: vote.Value.Epoch}}
+			log.votes[first] = model.Vote{Slot: first, Promised: ballot, Accepted: ballot, Value: model.Value{Output: report.Output, Epoch: rewindEpochState(vote.Value.Epoch, first)}}
 		}
 	}
 	report.Corruption = original.Corruption

@@ -237,3 +237,17 @@ func TestStateFromBetweenTwoRewindsRanksAboveAnOlderOneThatMissedTheFirst(t *tes
 	}
 	testutil.RequireEqual(t, "the newer vote and checkpoint rank higher", []bool{voteBallots[1] > voteBallots[0], checkpointBallots[1] > checkpointBallots[0]}, []bool{true, true})
 }
+
+func TestRewindGivesAStartingEpochOneStartSlot(t *testing.T) {
+	disk, item, value := memfs.New(), newPendingItem(2, 0, "").BuildCommitted(futureSlot), heldValue
+	store, _ := openBoundStore(t, disk, testCommittee)
+	value.Epoch = model.EpochState{ChangeCount: 1, Stage: model.StageStarting, Hash: item.Hash, Since: futureSlot}
+	testutil.RequireNoError(t, store.SaveConfiguration(getRecord(item)))
+	testutil.RequireNoError(t, store.AppendVotes(futureSlot+8, []model.Vote{{Slot: futureSlot + 2, Promised: 3, Accepted: 1, Value: value}}))
+	disk.LosePower()
+	_, err := rewindDisk(disk, rewindSlot)
+	testutil.RequireNoError(t, err)
+	_, recovered, err := storage.Open(disk, dataDirectory, getRewoundIdentity(rewindSlot), shortRetention)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "start slot in the vote", recovered.Votes[0].Value.Epoch.Since, storage.FindNewestCommitted(recovered.Configurations).StartSlot)
+}
