@@ -35,9 +35,13 @@ Each start now sets `FS_NOCOW_FL` on the data directory, and new files inherit i
 
 **Cost,** not measured: Btrfs neither checksums nor compresses those files, and so does not repair them from a mirror. The controller's own checksums remain. A start makes two more `ioctl` calls.
 
+In all 12 runs the write acted but got 504, and a model tester of this fix found that pruning or a new retention still stopped the votes. Btrfs keeps a file of up to 2,048 bytes in its metadata, where the flag has no effect,
+and `identity` and the request files were that small. The second request file could also be missing, on any file system. All three are now padded to 4 KiB, and the first save creates both request files, for two more syncs.
+The write then got 200, and the tester's script shed its load, in 3 of 3 runs each. `TestFullDiskOverwritesTheIdentityAndTheRequestsOutsideInlineFiles` models that limit.
+
 **Left:**
 
 - ZFS has no such flag, and on Btrfs the first overwrite of a block after a snapshot needs space. Neither was run; `TestKnownIssueFullCopyOnWriteDiskStopsVotes` models a disk that refuses every write.
   Voting without the write would make each such disk an old one after a power cut, and disks of one size fill together.
 - Other files from before the fix, such as `overflow`, keep copy-on-write until they are replaced.
-- In all 12 runs the write acted but got 504, where tmpfs gives 200. That was not traced.
+- The configuration of up to about five sites, and a new file of the output journal, are that small too. So the fix of [N201](bug-n201-full-disks-stall-committee-change.md) does not reach such a cluster. That was not run.

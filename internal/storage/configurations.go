@@ -32,7 +32,8 @@ func (s *Store) SaveConfiguration(record model.ConfigurationRecord) error {
 		s.syncMutex.Lock()
 		defer s.syncMutex.Unlock()
 		// A committed record has the size of the pending one, which was stored before the change was decided.
-		if !s.isClosed && overwriteCopies(s.directory.fs, filepath.Join(s.directory.path, name), encodeCheckedFile(name, record.Encoded)) == nil {
+		contents := encodeCheckedFile(name, record.Encoded)
+		if !s.isClosed && overwriteCopies(s.directory.fs, filepath.Join(s.directory.path, name), contents, len(contents)/2) == nil {
 			return nil
 		}
 	}

@@ -48,7 +48,7 @@ func readDirectory(fs FS, path string) (*dataDirectory, error) {
 	if d.header, err = decodeIdentityFile(contents); err != nil {
 		return nil, err
 	}
-	d.scheduleRepair(identityFileName, contents, encodeIdentityFile(d.header))
+	d.scheduleRepair(identityFileName, padForOverwrites(contents), encodeIdentityFile(d.header))
 	return d, nil
 }
 

@@ -3,6 +3,7 @@ package storage_test
 import (
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -204,4 +205,23 @@ func TestVoteLogThatOutgrowsAFullDiskRecoversOnceItsSlotsAreDecided(t *testing.T
 		testutil.RequireNoError(t, recovered.Corruption)
 		testutil.RequireEqual(t, "synced votes", recovered.Votes[:len(expected)], expected)
 	}
+}
+
+// S11: Btrfs needs free space to overwrite a file of up to 2,048 bytes.
+func TestFullDiskOverwritesTheIdentityAndTheRequestsOutsideInlineFiles(t *testing.T) {
+	disk, store := createStore(t)
+	testutil.RequireNoError(t, store.SaveRequests(makeRequests(0)))
+	files := readAllFiles(t, disk)
+	disk.SetFull(true)
+	disk.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationWrite && len(files[filepath.Base(path)]) <= 2048 {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	store.SetRetention(2 * shortRetention)
+	testutil.RequireNoError(t, errors.Join(store.SyncHistory(), store.SaveRequests(makeRequests(1)), store.SaveRequests(makeRequests(2))))
+	disk.LosePower()
+	_, recovered := openStore(t, disk)
+	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{Disk: model.DiskEmpty, Requests: makeRequests(2)})
 }

@@ -11,6 +11,9 @@ import (
 // maxFileSizeBytes bounds a file that is read whole. It fits a 32-bit int.
 const maxFileSizeBytes = 1 << 30
 
+// minOverwrittenFileSizeBytes exceeds the size up to which Btrfs keeps a file in its metadata, where every overwrite needs free space.
+const minOverwrittenFileSizeBytes = 4096
+
 // FS is the file system of a Store. It must be safe for concurrent use.
 type FS interface {
 	// MakeDirectory durably creates path and its parents, unless it exists.
@@ -108,9 +111,14 @@ func replaceFile(fs FS, path string, contents []byte) error {
 	return fs.SyncDirectory(filepath.Dir(path))
 }
 
-// overwriteCopies replaces a file of the same size as contents, which is two equal copies, without free space.
+// padForOverwrites appends zeros to the contents of a file that a full disk must be able to overwrite.
+func padForOverwrites(contents []byte) []byte {
+	return append(contents, make([]byte, max(minOverwrittenFileSizeBytes-len(contents), 0))...)
+}
+
+// overwriteCopies replaces a file of the same size as contents, which begins with two copies of copySize bytes, without free space.
 // It syncs one copy at a time, so a crash leaves one intact.
-func overwriteCopies(fs FS, path string, contents []byte) error {
+func overwriteCopies(fs FS, path string, contents []byte, copySize int) error {
 	file, err := fs.OpenFile(path, false)
 	if err != nil {
 		return err
@@ -119,8 +127,8 @@ func overwriteCopies(fs FS, path string, contents []byte) error {
 	if err == nil && size != int64(len(contents)) {
 		err = fmt.Errorf("overwrite %s: size=%d bytes, expected %d", path, size, len(contents))
 	}
-	for offset := int64(0); offset < size && err == nil; offset += size / 2 {
-		err = writeAndSync(file, contents[:size/2], offset)
+	for index := 0; index < 2 && err == nil; index++ {
+		err = writeAndSync(file, contents[:copySize], int64(index*copySize))
 	}
 	return errors.Join(err, file.Close())
 }

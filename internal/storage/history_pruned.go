@@ -41,7 +41,7 @@ func (s *Store) savePrunedEnd(end model.Slot) error {
 
 // overwriteHeader needs no free space, so a full disk can delete its expired segments.
 func (d *dataDirectory) overwriteHeader() error {
-	return overwriteCopies(d.fs, filepath.Join(d.path, identityFileName), encodeIdentityFile(d.header))
+	return overwriteCopies(d.fs, filepath.Join(d.path, identityFileName), encodeIdentityFile(d.header), identitySizeBytes)
 }
 
 func (h *history) getRetention() model.Slot {

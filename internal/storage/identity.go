@@ -48,7 +48,7 @@ type directoryHeader struct {
 	isRewinding bool
 }
 
-// encodeIdentityFile returns two copies of this block. Every format version
+// encodeIdentityFile returns two copies of this block, and zeros from format version 5 on. Every format version
 // keeps the magic, the version and the checksum at these offsets.
 //
 //	0 magic (8) | 8 version (4) | 12 slots per segment (4) | 16 controller ID (2)
@@ -68,7 +68,7 @@ func encodeIdentityFile(header directoryHeader) []byte {
 	block[499] = encodeBool(header.isRewinding)
 	byteOrder.PutUint64(block[500:], uint64(header.rewindSlot))
 	putChecksum(block, 0)
-	return bytes.Repeat(block, identityCopyCount)
+	return padForOverwrites(bytes.Repeat(block, identityCopyCount))
 }
 
 // decodeIdentityFile decodes the first intact copy.

@@ -40,7 +40,7 @@ type requestTable struct {
 	isClosed       bool
 }
 
-// encodeRequestTable returns the start of a file. The rest of the file is left from a longer table.
+// encodeRequestTable returns the start of a file. The rest of the file is padding, or left from a longer table.
 //
 //	table: 0 generation (8) | 8 size of the table (4) | 12 records | checksum (4)
 //	record: 0 site (2) | 2 length of encoded, requestIntactBit and requestMigratedBit (2) | 4 encoded
@@ -122,7 +122,7 @@ func (d *dataDirectory) openRequestTable() *requestTable {
 		hasTable := d.header.version == unflaggedRequestsVersion
 		table.putRecord(model.RequestRecord{Site: model.MigrationMarkerSite, IsIntact: !hasTable || d.hasRunSinceZeroOutput(), IsMigrated: hasTable})
 		table.generation++
-		d.scheduleWrite(requestFileNames[table.generation%2], encodeRequestTable(table.generation, table.listRecords()))
+		d.scheduleWrite(requestFileNames[table.generation%2], padForOverwrites(encodeRequestTable(table.generation, table.listRecords())))
 	}
 	return table
 }
@@ -172,7 +172,7 @@ func (t *requestTable) writeGeneration() error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(writeAndSync(file, encodeRequestTable(t.generation+1, t.listRecords()), 0), file.Close())
+	err = errors.Join(writeAndSync(file, padForOverwrites(encodeRequestTable(t.generation+1, t.listRecords())), 0), file.Close())
 	if err == nil && !t.hasDurableName[parity] {
 		err = t.fs.SyncDirectory(t.directory)
 	}
@@ -206,6 +206,10 @@ func (s *Store) SaveRequests(records []model.RequestRecord) error {
 	}
 	if err := table.writeGeneration(); err != nil {
 		return fmt.Errorf("write request records in %s: %w", table.directory, err)
+	}
+	if table.generation == 1 {
+		// This creates the second file while there is space. The records are durable without it.
+		_ = table.writeGeneration()
 	}
 	return nil
 }
