@@ -57,6 +57,26 @@ With K old disks, O and C are one short of the M+K answers that a restart needs,
 Larger quorums only move the limit, and use up the slack or stop the cluster with t down. If all disks are copies, even the answers of all are equal. Only a counter outside the disks could tell.
 `TestAssumptionsAreNecessary/horizon_beyond_slack` finds a second action in Spin.
 
-**Open:** the argument does not cover the controller outside the committee of a cluster of 2t+2. In the Spin model, its horizon read can end with a bare majority. It can then coordinate a slot twice if
-it restarts, one acceptor loses its disk, and most clocks go back. Only that model shows this: `TestKnownIssueControllerOutsideTheCommitteeActsTwice`.
-One more answer for its read, as an acceptor's own read takes, should close the gap. That was not attempted: it changes a safety rule, and would fence that controller after each restart while t acceptors are down.
+## The controller outside a committee without slack
+
+That argument does not cover the last controller of a cluster of 2t+2. Its horizon read could end with a bare majority. In the Spin model it then coordinates a slot twice if
+it restarts, one acceptor loses its disk, and most clocks go back. With one more answer, Spin finds no violation in 271,983 states; `BROKEN_NO_RAISE_OUTSIDE_COMMITTEE` is the old rule.
+
+| Option | Verdict |
+|---|---|
+| One more answer only while a replier is recovering | Spin refutes that rule: `BROKEN_QUORUM_RAISED_BY_RECOVERING` |
+| No floor without the further answer | Not built. With t acceptors dead, the controller would stay fenced, and could not join the committee to replace one |
+| The serving acceptor flags a bare majority | Not built. It changes the wire format |
+| **Keep the floor, but do not coordinate until more than a majority has answered directly** | Chosen. Leases assume clocks that do not go back anyway |
+
+The controller probes the listed acceptors in turn. Until enough have answered, it neither proposes nor drafts a roster, but it is live and its output is valid. A new term ends the wait, because no horizon read completes
+after the next term has begun; the model does not cover that step. The test is `TestControllerOutsideACommitteeWithoutSlackCoordinatesOnlyAfterMoreThanAMajorityHasAnswered`.
+
+**Cost:** t+1 more probes and round trips after each of its starts, and one coordinator fewer while t acceptors stay down. Simulated, with one seed, 400 slots and one restart of that controller:
+
+| Controllers | Acceptors down | Slots within 150 ms, before and after | p50 of the decision, before and after |
+|--:|--:|---|---|
+| 4 | 1 | 100%, 100% | 34.3 ms, 35.3 ms |
+| 8 | 3 | 100%, 100% | 44.0 ms, 44.1 ms |
+| 62 | 0 | 100%, 100% | 67.5 ms, 67.5 ms |
+| 62 | 30 | 98.75%, 99% | 65.6 ms, 65.8 ms |

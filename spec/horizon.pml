@@ -7,8 +7,9 @@
  * bit: "at least S". Any acceptor may store a horizon of at least S at any time, which
  * covers every clock. A report that only stores a horizon is non-binding.
  *
- * Controllers 0..ACCEPTORS-1 are acceptors. Controller ACCEPTORS only coordinates, and is absent with ONLY_ACCEPTORS.
- * A read takes the fewest replies that the engine accepts. An acceptor's own disk is never current, which raises them without slack.
+ * Controllers 0..ACCEPTORS-1 are acceptors. Controller ACCEPTORS only coordinates.
+ * A read takes the fewest replies that the engine accepts. Without slack, an acceptor needs one more because its own disk is never current,
+ * and the other controller because it confirms its floor.
  *
  * Parameters: ACCEPTORS, MAX_FAULTS, RESTARTS, LOST_DISKS. Without CLOCK_GUARD the clocks
  * contribute nothing. With it, the committee's clock reaches S once and never goes back.
@@ -63,14 +64,10 @@ byte controller, acceptor, reporter_count, reply_count, recovering_count;
 #define READ_QUORUM (QUORUM + MIN(recovering_count, SLACK))
 #elif defined(BROKEN_NO_RAISE_WITHOUT_SLACK)
 #define READ_QUORUM (QUORUM + SLACK)
-#else
+#elif defined(BROKEN_NO_RAISE_OUTSIDE_COMMITTEE)
 #define READ_QUORUM (QUORUM + (controller < ACCEPTORS -> OLD_DISK_LIMIT : SLACK))
-#endif
-
-#ifdef ONLY_ACCEPTORS
-#define CONTROLLERS ACCEPTORS
 #else
-#define CONTROLLERS (ACCEPTORS + 1)
+#define READ_QUORUM (QUORUM + OLD_DISK_LIMIT)
 #endif
 
 inline report_horizon() {
@@ -149,7 +146,7 @@ inline set_floor() {
 active proctype run_cluster() {
 	do
 	:: atomic {
-		select(controller : 0 .. CONTROLLERS - 1);
+		select(controller : 0 .. ACCEPTORS);
 		skip;
 		d_step {
 			count_acceptors(reporter_count, FIELD(row, REPORTED));

@@ -67,8 +67,8 @@ func listModelSizes() []modelSize {
 			"BROKEN_NO_REWRITE_AFTER_FAILURE", "BROKEN_FORGOTTEN_SLOT_NOT_EXCLUDED",
 		}},
 		{name: "horizon_3_acceptors_clock_guard", file: horizon, parameters: formatHorizon(3, 1, 3, 3) + " CLOCK_GUARD", variants: []string{"BROKEN_ACTING_BEFORE_SLOT"}},
-		{name: "horizon_3_controllers_1_lost_disk", file: horizon, parameters: formatHorizon(3, 1, 3, 1) + " ONLY_ACCEPTORS", variants: []string{
-			"BROKEN_BINDING_ABOVE_HORIZON", "BROKEN_NO_RAISE_WITHOUT_SLACK",
+		{name: "horizon_3_acceptors_1_lost_disk", file: horizon, parameters: formatHorizon(3, 1, 3, 1), variants: []string{
+			"BROKEN_BINDING_ABOVE_HORIZON", "BROKEN_NO_RAISE_WITHOUT_SLACK", "BROKEN_NO_RAISE_OUTSIDE_COMMITTEE",
 		}},
 		{name: "horizon_5_acceptors_1_lost_disk", file: horizon, parameters: formatHorizon(5, 1, 2, 1), variants: []string{
 			"BROKEN_PLAIN_READ_QUORUM", "BROKEN_QUORUM_RAISED_BY_RECOVERING",
@@ -171,12 +171,6 @@ func TestGoalsAreReachable(t *testing.T) {
 			t.Run(goal, func(t *testing.T) { expectViolation(t, size.file, size.parameters+" GOAL="+goal) })
 		}
 	}
-}
-
-// T5: with ONLY_ACCEPTORS, the same model has no violation.
-func TestKnownIssueControllerOutsideTheCommitteeActsTwice(t *testing.T) {
-	skipWithoutSpin(t)
-	expectViolation(t, "horizon.pml", formatHorizon(3, 1, 2, 1))
 }
 
 // TestAssumptionsAreNecessary exceeds each documented limit on lost disks by one, and the allowance for skew between two frames.

@@ -114,6 +114,7 @@ func (s *Synchronizer) StartSlot() {
 		s.retryCount, s.longestHop = 0, 0
 	}
 	s.bound, s.agreedBound, s.longestHop = max(s.bound, bound), bound, max(s.longestHop, ownHop)
+	s.continueFloorConfirmation()
 	switch {
 	case s.isSearching() || len(s.read.waiters) > 0:
 		if !s.HasTimer(timerProbe, 0) {

@@ -67,6 +67,8 @@ type committeeRead struct {
 	// members is indexed like the committee.
 	members []member
 	cursor  int
+	// repliers lists the acceptors that have answered a dependent.
+	repliers []model.NodeID
 }
 
 // resetRead drops all waiters and answers. An acceptor needs members before its first read, because they also hold the answers to its checks.

@@ -92,9 +92,16 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 	s.unansweredCount, s.reportedHorizon = 0, max(s.reportedHorizon, reply.Horizon)
 	if s.isAcceptor {
 		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, interval: frame.Interval, horizon: reply.Horizon, origin: reply.Origin, disk: reply.Disk})
-	} else if s.adoptDiskWait(reply.IsWaitingForDisks); reply.HasClock {
+		return
+	}
+	// A probe after probedAt is from continueFloorConfirmation, and is no attempt.
+	if s.adoptDiskWait(reply.IsWaitingForDisks); reply.HasClock && sentAt <= s.probedAt {
 		frame.Insets = clock.Insets{Low: reply.LowInset, High: reply.HighInset}
 		s.adoptReading(&reading{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin})
 		s.finishAttempt()
 	}
+	if !slices.Contains(s.read.repliers, from) {
+		s.read.repliers = append(s.read.repliers, from)
+	}
+	s.continueFloorConfirmation()
 }

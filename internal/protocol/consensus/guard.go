@@ -12,6 +12,8 @@ type Guard struct {
 	horizon  model.Slot
 	// minFloor is the highest argument of RaiseFloor.
 	minFloor model.Slot
+	// suspendedThrough is the last slot in which an earlier process can have acted although the floor does not cover it.
+	suspendedThrough model.Slot
 }
 
 // SetFloor records the result of the first horizon read. Later reads are ignored.
@@ -33,6 +35,15 @@ func (g *Guard) RaiseFloor(slot model.Slot) {
 	}
 }
 
+// SuspendThrough permits no slot up to slot. It is for a floor from too few answers.
+func (g *Guard) SuspendThrough(slot model.Slot) { g.suspendedThrough = slot }
+
+// LimitSuspension records proof that no earlier process has acted after slot.
+func (g *Guard) LimitSuspension(slot model.Slot) { g.suspendedThrough = min(g.suspendedThrough, slot) }
+
+// IsSuspended reports whether SuspendThrough still covers slot.
+func (g *Guard) IsSuspended(slot model.Slot) bool { return slot <= g.suspendedThrough }
+
 // HasFloor reports whether a horizon read has completed since the start.
 func (g *Guard) HasFloor() bool { return g.hasFloor }
 
@@ -49,4 +60,6 @@ func (g *Guard) RaiseHorizon(horizon model.Slot) { g.horizon = max(g.horizon, ho
 func (g *Guard) LimitHorizon(limit model.Slot) { g.horizon = min(g.horizon, limit) }
 
 // Permits reports whether the controller may promise, vote or coordinate in slot.
-func (g *Guard) Permits(slot model.Slot) bool { return g.IsAboveFloor(slot) && slot <= g.horizon }
+func (g *Guard) Permits(slot model.Slot) bool {
+	return g.IsAboveFloor(slot) && !g.IsSuspended(slot) && slot <= g.horizon
+}

@@ -1,6 +1,10 @@
 package votelog
 
-import "github.com/mistral-grid/gridpact/internal/protocol/model"
+import (
+	"math"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
 
 // The log owns the restart guard. Other components read it through Log.Guard, and report what they observe with the methods of this file.
 
@@ -20,8 +24,28 @@ func (l *Log) CompleteHorizonRead(quorumHorizon, startSlot model.Slot) {
 		l.guard.SetFloor(l.startFloor)
 		l.lostThrough = min(l.lostThrough, max(l.startFloor, l.minLostThrough))
 		l.updateDiskState()
+		l.suspendWithoutSlack()
 	}
 }
+
+// suspendWithoutSlack keeps a controller outside the committee from coordinating if its horizon read can have ended with a bare majority,
+// from which one lost disk can hide a horizon. Its floor still serves for leases, which assume clocks that do not go back.
+func (l *Log) suspendWithoutSlack() {
+	term := l.Terms.GetCurrent()
+	if term.IsAcceptor(l.ctx.ID) || term.Quorums.GetSlack() > 0 || term.Quorums.MaxFaults == 0 {
+		return
+	}
+	l.guard.SuspendThrough(math.MaxInt64)
+	if newest := l.Terms.GetNewest(); newest != term {
+		l.guard.LimitSuspension(newest.FirstSlot - 1)
+	}
+}
+
+// NeedsFloorConfirmation reports whether the controller does not coordinate until ConfirmFloor.
+func (l *Log) NeedsFloorConfirmation() bool { return l.guard.IsSuspended(math.MaxInt64) }
+
+// ConfirmFloor takes the highest horizon of more than a majority of the current committee.
+func (l *Log) ConfirmFloor(horizon model.Slot) { l.guard.LimitSuspension(horizon) }
 
 // ObserveHorizon takes proof that a quorum has stored horizon.
 func (l *Log) ObserveHorizon(horizon model.Slot) { l.guard.RaiseHorizon(horizon) }

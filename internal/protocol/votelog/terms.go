@@ -60,6 +60,8 @@ func (l *Log) AdoptConfigurations(configurations []*model.Configuration) (hasNew
 		l.createAcceptor()
 	}
 	if newest.ID != previous.ID {
+		// No horizon read completes after the next term has begun, so no earlier process has acted in that term.
+		l.guard.LimitSuspension(newest.FirstSlot - 1)
 		if l.guard.LimitHorizon(newest.GetInheritedHorizon()); newest.IsAcceptor(l.ctx.ID) && l.CanVote() {
 			l.CreateVoteLog(func() {})
 		}
