@@ -25,6 +25,7 @@
 | A stale replica states the bound as a request | Its census is L slots old, so it misses a higher registration since then |
 | Keep only the newest write's value | The site can restart with its previous, higher hold |
 | A bound of at least 4 bytes for all 8 writes | Built first. `fast-links-outside-the-committee` then failed with 17 of 48 seeds. The mechanism was not traced |
+| One bound that all writes share beyond 2 | Built and undone. Seed 44000980 still failed, and the known test has other writes as high as the floor. `fast-links-outside-the-committee` failed with 5 of 24 seeds, against 4 |
 | List each hold | A site can have 32 |
 
 ## Limits

@@ -201,3 +201,32 @@ func TestOnlyAnAppliedStepEndsARelease(t *testing.T) {
 		}
 	}
 }
+
+func TestOrderLowersTheOutputWhileAnotherSiteTimesOut(t *testing.T) {
+	runWithLapsedHold(t, func(g *grid, order model.Command) {
+		unlistedSlot := g.slot + g.actionDelay + 2
+		g.isListed = func(id model.NodeID) bool { return id != 3 || g.slot < unlistedSlot }
+		g.setCutOff(true, 3)
+		g.writeRegister(1, 0)
+		g.submitCommand(2, order)
+		g.runSlots(100)
+		g.requireOutput(4, 100)
+	})
+}
+
+// An order for one slot has expired when the rise is dropped, so nothing would end its fall at 100 kW.
+func TestOrderDuringADroppedRiseLowersTheOutputUnlessItHasExpired(t *testing.T) {
+	for _, test := range []struct {
+		stepKilowatts, expected uint32
+		orderSlotCount          int64
+	}{{0, 100, 0}, {100, 100, 0}, {0, 400, 1}} {
+		g := newGridAwaitingRelease(t, model.Policy{RestoreStepKilowatts: test.stepKilowatts, RestoreInterval: time.Second}, 1)
+		g.isDisarmed = true
+		g.writeRegister(1, 800)
+		g.runSlots(1)
+		g.submitCommand(2, newOrder(100, test.orderSlotCount))
+		g.runDisarmedRequest(800)
+		g.runSlots(60)
+		g.requireOutput(4, test.expected)
+	}
+}

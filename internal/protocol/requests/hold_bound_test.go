@@ -180,3 +180,21 @@ func TestUnconfirmedHoldOutlastsTheDiskOfItsSite(t *testing.T) {
 		g.requireOutput(4, 0)
 	}
 }
+
+func TestLostWriteWithoutACurrentBoundPreventsNoFall(t *testing.T) {
+	for _, otherWriteCount := range []int{0, 2} {
+		g := newGrid(t, 16, model.Policy{})
+		others := slices.DeleteFunc(slices.Clone(g.groups[1:]), func(group []model.NodeID) bool { return slices.Min(group) != group[0] })[:otherWriteCount]
+		for _, group := range others {
+			g.setCutOff(true, group[2:]...)
+			g.proposeLoad(group[0], 90_000, 40)
+		}
+		g.runUnstoredWrites(func() { g.proposeLoad(0, 5000, 40) })
+		g.setCutOff(false, slices.Concat(others...)...)
+		g.restartWithEmptyDisk(0)
+		g.proposeOnOutsiders(12, 0)
+		g.runSlots(60)
+		g.requireOutput(4, 0)
+		testutil.RequireEqual(t, "the state has an unstored write", g.getState().GetHolders().HasUnstoredWrite(), false)
+	}
+}

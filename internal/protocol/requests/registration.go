@@ -46,9 +46,13 @@ func (r *Registry) hasUnboundedHold(standing []shedding.Request, slot model.Slot
 	})
 }
 
-// mayHaveLostWrite reports whether the site has started without an intact record, and no source has written since. If
-// the state lists a write that the record lacks, the site then counts with that write's bound, as it does while it is absent.
-func (r *Registry) mayHaveLostWrite() bool { return r.hasLostRecord && len(r.sources) == 0 }
+// mayHaveLostWrite reports whether the site has started without an intact record, and no source has written since. If state lists a write that the
+// record lacks, the site then counts with its bound, as it does while it is absent. With an unknown bound, that lasts only until all replicas have answered.
+func (r *Registry) mayHaveLostWrite(state *shedding.State) bool {
+	write, _ := state.GetHolders().FindUnstoredWrite(r.config.ID)
+	return r.hasLostRecord && len(r.sources) == 0 && write.Bound.Last > state.GetSlot() &&
+		(!write.Bound.IsUnknown() || r.Replicas.getOwn().selectMembers(func(peer member) bool { return !peer.hasAnswered }) != 0)
+}
 
 // stateRegistration adds the site's registration to a census of state, and how far the controller's copies reflect the registered writes.
 func (r *Registry) stateRegistration(stated *shedding.Statement, state *shedding.State) {
@@ -60,7 +64,7 @@ func (r *Registry) stateRegistration(stated *shedding.Statement, state *shedding
 	for _, held := range r.Replicas.copies {
 		switch _, isListed := registered.FindUnstoredWrite(held.site); {
 		case held.ownMask == 0:
-		case (held.site != r.config.ID || r.mayHaveLostWrite()) && registered.IsRecordStale(held.site, held.record.Rewind(state.GetRewoundSlots())):
+		case (held.site != r.config.ID || r.mayHaveLostWrite(state)) && registered.IsRecordStale(held.site, held.record.Rewind(state.GetRewoundSlots())):
 			stated.AddStaleCopy(held.site, held.ownMask)
 		case held.site != r.config.ID && isListed && !r.Replicas.isSynced(held), registered.OmitsUnstoredWrites() && r.Replicas.isSpreadingHold(held):
 			stated.AddUnsyncedHold()

@@ -183,7 +183,7 @@ func (r *Registry) publishRecord(slot model.Slot) (reflectsWrites bool) {
 		}
 		return !slices.ContainsFunc(changes, func(change shedding.Request) bool { return !slices.Contains(own.record.Requests, change) })
 	}
-	if r.mayHaveLostWrite() && r.observed.GetHolders().IsRecordStale(own.site, own.record) {
+	if r.mayHaveLostWrite(&r.observed) && r.observed.GetHolders().IsRecordStale(own.site, own.record) {
 		return true
 	}
 	next := shedding.NewRecord(own.record.GetNextVersion(slot), r.sources.listStanding(own.record.Requests, slot, &r.observed))

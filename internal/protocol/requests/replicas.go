@@ -41,7 +41,7 @@ type recordCopy struct {
 type tenure struct {
 	// heldSince is the first slot with a frame and a roster, or 0.
 	heldSince model.Slot
-	// holderSlot is that of the newest state in which the site was a holder, or 0.
+	// holderSlot is that of the newest state in which the site was a holder, or that follows missed ones, or 0.
 	holderSlot model.Slot
 	// isReleased is set once a release has ended all earlier writes. lacksNoHold is set once a state has shown that none of them is a confirmed hold above 0 kW.
 	// Such a copy can still have an ended hold, so it may be stated, but verifies no other.
@@ -167,8 +167,7 @@ func (r *Replicas) storeRecord(held *recordCopy, record shedding.Record) (hasCha
 func (r *Replicas) mergeRecord(held *recordCopy, record shedding.Record) {
 	known := held.record
 	if r.timeBase.lacksDistance() {
-		rewindSlot := slices.Min(r.timeBase.rewindSlots)
-		known, record = known.YieldToDemoted(record, rewindSlot), record.YieldToDemoted(known, rewindSlot)
+		known, record = known.AlignAcrossRewind(record, r.timeBase.rewindSlots), record.AlignAcrossRewind(known, r.timeBase.rewindSlots)
 	}
 	if r.storeRecord(held, known.Merge(record)) && held.site == r.id {
 		r.publications = nil

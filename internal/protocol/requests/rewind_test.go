@@ -157,3 +157,17 @@ func TestLifetimeOfAnUnrewoundHoldCountsFromTheRewind(t *testing.T) {
 	g.requireOutput(int(endSlot-g.slot), 40_000)
 	g.requireFall(0)
 }
+
+// The earlier release has lowered the version of a stale copy to the rewind's slot.
+func TestUnrewoundHoldOutlastsAStaleCopyThatWasRewound(t *testing.T) {
+	for staleRank := range 4 {
+		g, outsider := newGridInEmergency(t)
+		g.storeUnrewoundHold(1000, g.groups[0]...)
+		stale := shedding.Request{Source: shedding.ComputeSourceTag(operator), First: g.slot, Last: shedding.Forever}
+		g.controllers[g.groups[0][staleRank]].disk[0] = model.RequestRecord{Encoded: shedding.NewRecord(g.slot, []shedding.Request{stale}).Encode(), IsIntact: true}
+		g.runSlots(4)
+		g.restartControllers(g.groups[0]...)
+		g.runSlots(12)
+		g.requireOutputAfterEmergency(outsider, 40_000)
+	}
+}

@@ -72,3 +72,19 @@ func TestStoredHoldOutlastsALateRegistration(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicaThatMissedARegistrationAndAWithdrawalDoesNotReviveTheHold(t *testing.T) {
+	g := newGrid(t, 12, model.Policy{})
+	stale := &g.controllers[g.groups[0][3]]
+	stale.isDeaf = true
+	g.isListed = func(id model.NodeID) bool { return g.controllers[id].isReachable() }
+	g.writeConfirmed(0, 80_000)
+	g.runSlots(12)
+	stale.isCutOff = true
+	g.writeConfirmed(0, 0)
+	g.runSlots(12)
+	g.setCutOff(true, g.groups[0][:3]...)
+	stale.isDeaf, stale.isCutOff = false, false
+	g.runEmergency(1)
+	g.requireOutput(4, 0)
+}

@@ -17,6 +17,8 @@ const (
 	diskQuorum = 3
 	// maxWriteLeadSlots bounds by how many slots a write that a member acknowledges begins after the member's current slot.
 	maxWriteLeadSlots = 2
+	// minHolderSlots is the least number of states that have a site as a holder, from a confirmed hold to its confirmed withdrawal.
+	minHolderSlots = 2
 	// maxConfirmationSlots bounds the slots from an acknowledgement to the decision that confirms its write.
 	maxConfirmationSlots = model.Slot(ackLifetime/model.SlotDuration) + storedLifetimeSlots + maxWriteLeadSlots
 )
@@ -41,6 +43,7 @@ func (r *Replicas) ObserveRoster(members *roster.Roster, slot model.Slot) {
 
 // observeState takes the state of a timely slot.
 func (r *Replicas) observeState(state *shedding.State, cluster *model.Cluster) {
+	hasMissedStates := state.GetSlot()-r.timeBase.stateSlot > minHolderSlots
 	r.timeBase.stateSlot, r.timeBase.rewoundSlots = state.GetSlot(), state.GetRewoundSlots()
 	r.convertRecords()
 	for _, held := range r.copies {
@@ -49,7 +52,7 @@ func (r *Replicas) observeState(state *shedding.State, cluster *model.Cluster) {
 		if held.isMigrated && hasNoHold {
 			r.setIntact(held, true)
 		}
-		if !hasNoHold && !held.isDisregarded {
+		if hasMissedStates || !hasNoHold && !held.isDisregarded {
 			held.holderSlot = state.GetSlot()
 		}
 		if held.heldSince != 0 {

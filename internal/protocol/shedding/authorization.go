@@ -1,6 +1,10 @@
 package shedding
 
-import "github.com/mistral-grid/gridpact/internal/protocol/model"
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
 
 // authorizeOrder takes a new order. One above the applied output is a rise, or part of one. If that is dropped, the order must leave no fall to resume.
 func (s *State) authorizeOrder() {
@@ -27,7 +31,8 @@ func (s *State) isOrderAwaitingCensus(progress *Progress, evidence *Evidence) bo
 	if commandSlot := s.getCommandApplySlot(); evidence.Anchor < commandSlot {
 		return s.slot < commandSlot+progress.ActionDelay+maxMarkDelaySlots
 	}
-	return evidence.isUsableIn(s.slot) && len(s.listBlockers(evidence)) == 0 && max(s.getCertifiedDemand(evidence), s.getOwnerlessKilowatts()) < s.floor
+	hasLastingBlocker := slices.ContainsFunc(s.listBlockers(evidence), func(site model.NodeID) bool { return !slices.Contains(evidence.TimingOut, site) })
+	return evidence.isUsableIn(s.slot) && !hasLastingBlocker && max(s.getCertifiedDemand(evidence), s.getOwnerlessKilowatts()) < s.floor
 }
 
 // advanceRestoration advances the output. Under RestoresOnlyOnRelease, reaching the demand ends the authorization
@@ -49,6 +54,6 @@ func (s *State) advanceRestoration(policy *model.Policy, progress *Progress, evi
 		s.isAuthorized = s.output < previousOutput || wasAuthorizedAtDemand && s.output == previousOutput && s.step.start >= s.getCommandApplySlot()
 	}
 	if policy.RestoresOnlyOnRelease && wasAuthorized && !s.isAuthorized && s.output <= previousOutput {
-		s.suspendReleaseAtStep()
+		s.suspendReleaseAtDemand(policy)
 	}
 }

@@ -51,6 +51,9 @@ func (b HoldBound) mergeBound(other HoldBound) HoldBound {
 
 func (b HoldBound) coversBound(other HoldBound) bool { return b.mergeBound(other) == b }
 
+// IsUnknown reports whether b covers every hold.
+func (b HoldBound) IsUnknown() bool { return b == unknownBound }
+
 // CoversHold reports whether hold exceeds neither b.Kilowatts nor b.Last.
 func (b HoldBound) CoversHold(hold Request) bool { return b.coversBound(newHoldBound(hold)) }
 

@@ -138,10 +138,14 @@ func (r Record) RestoreDemoted(rewindSlot model.Slot) (restored Record, hasChang
 	return r, true
 }
 
-// YieldToDemoted returns r without what precedes rewindSlot, if its version does and that of other is demoted. r is then from before the clocks ran ahead.
-func (r Record) YieldToDemoted(other Record, rewindSlot model.Slot) Record {
-	if isDemoted(other.Version) && r.Version > demotionSlots && r.Version < rewindSlot {
-		r.Version, r.Requests = 0, slices.DeleteFunc(slices.Clone(r.Requests), func(request Request) bool { return request.First < rewindSlot })
+// AlignAcrossRewind prepares r for a merge with other, so that only a version from after the rewinds supersedes a demoted one. One from before them
+// is from before the clocks ran ahead, and so is older. One that an earlier release has lowered to a rewind's slot has lost its order, so both count as equal.
+func (r Record) AlignAcrossRewind(other Record, rewindSlots []model.Slot) Record {
+	switch firstRewind := slices.Min(rewindSlots); {
+	case isDemoted(other.Version) && r.Version > demotionSlots && r.Version < firstRewind:
+		r.Version, r.Requests = 0, slices.DeleteFunc(slices.Clone(r.Requests), func(request Request) bool { return request.First < firstRewind })
+	case isDemoted(r.Version) && slices.Contains(rewindSlots, other.Version):
+		r, _ = r.RestoreDemoted(other.Version)
 	}
 	return r
 }

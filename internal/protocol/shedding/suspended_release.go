@@ -18,9 +18,14 @@ func (s *State) suspendRelease() {
 	s.isMinHoldLifted, s.isAuthorized = false, false
 }
 
-// suspendReleaseAtStep follows the end of an authorization without a rise. The request that a pending step has reached can end before that step is applied.
-func (s *State) suspendReleaseAtStep() {
-	if s.step.isPending && s.step.start >= s.getCommandApplySlot() && s.output > s.order.kilowatts && s.unapplied.kilowatts == 0 {
+// suspendReleaseAtDemand follows the end of an authorization without a rise. The request that the output has reached can
+// end before the rise to it, or the step, is applied. Without steps, the fall of a timed order would resume below its value.
+func (s *State) suspendReleaseAtDemand(policy *model.Policy) {
+	switch {
+	case s.output <= s.order.kilowatts || s.unapplied.orderKilowatts != 0:
+	case s.unapplied.kilowatts > 0 && (policy.RestoreStepKilowatts > 0 || s.order.last == Forever):
+		s.suspended = suspendedRelease{s.unapplied.firstSlot, true}
+	case s.step.isPending && s.step.start >= s.getCommandApplySlot():
 		s.suspended = suspendedRelease{s.step.start, true}
 	}
 }

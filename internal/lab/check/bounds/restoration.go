@@ -158,9 +158,9 @@ func (m *Model) advanceRestoration(seen *Observation, demand, output Range) {
 		r.mayAwaitRelease = false
 	}
 	mayRestore := output.High > demand.Low || m.mayBePinned
-	hasUnappliedStep := m.policy.RestoreStepKilowatts > 0 && seen.ActionDelay == 0 && output.Low < r.applied.kilowatts
+	hasUnappliedChange := seen.ActionDelay == 0 && (m.policy.RestoreStepKilowatts > 0 && output.Low < r.applied.kilowatts || output.High > r.applied.kilowatts && output.Low <= r.output.High)
 	r.mayKeepWait = !r.isAuthorized && (mayRestore || r.mayKeepWait && output.High > 0 && (r.mayAwaitRelease || output.High > r.applied.kilowatts))
-	r.mayBeAuthorized, r.mayAwaitRelease = r.mayBeAuthorized && (mayRestore || hasUnappliedStep), r.mayAwaitRelease && (mayRestore || r.mayKeepWait)
+	r.mayBeAuthorized, r.mayAwaitRelease = r.mayBeAuthorized && (mayRestore || hasUnappliedChange), r.mayAwaitRelease && (mayRestore || r.mayKeepWait)
 	r.isAuthorized = r.isAuthorized && (output.Low > demand.High || m.isPinned && output.High <= r.output.Low)
 	r.output = output
 	r.applied.advanceSlot(seen, output, m.markedRun > 0)
