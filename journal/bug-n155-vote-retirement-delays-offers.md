@@ -13,4 +13,7 @@
 | Retire at most 128 votes per slot | Recovery is faster. The votes of a long outage would pile up, and each report visits all of them |
 | Always retire after the decision | One more wake-up, for a pass over at most 16 votes |
 
+With 115 processes on three cores of a loaded virtual machine, 3 of 66 runs of the script still had a refused slot, none a multiple of 16. Seven such slots were then traced.
+In each, a process was 24 to 133 ms late, and the collection of five controllers ends after about 32 ms. Storing the recovered slots adds to that load.
+
 Wrong guesses: a rotation, a new history segment, and the latency of fsync. The first refused slot was a multiple of 128, on a real disk.

@@ -18,6 +18,8 @@ type delaySample struct {
 	delay, arrivedAt time.Duration
 	// isRoundTrip is set if delay is the mean of both directions. Otherwise it includes the offset between the clocks.
 	isRoundTrip bool
+	// fasterDelay is the delay of the faster direction of a round trip, including the offset between the clocks. It is 0 without an echo.
+	fasterDelay time.Duration
 	// These are the longest delays of the own link as declared, of the own link as measured so far, and of both links.
 	declaredLimit, ownLimit, pathLimit time.Duration
 	// hostDelay is what a busy host adds, when it sends and when it receives.
@@ -29,6 +31,8 @@ type lateRun struct {
 	totalExcess time.Duration
 	// firstRoundTripAt is the monotonic time of the first round trip, or 0, and shortest the least delay of the round trips.
 	firstRoundTripAt, shortest time.Duration
+	// isLateBothWays is set once a round trip was late in both directions. They follow each other, so one stall cannot delay both.
+	isLateBothWays bool
 	// peerChanges counts the late samples of another peer than lastPeer, since any datagram was on time.
 	lastPeer    model.NodeID
 	peerChanges int
@@ -71,9 +75,12 @@ func (e *delayEstimator) observeSample(sample *delaySample) (shortest time.Durat
 	if sample.isRoundTrip {
 		run.firstRoundTripAt, run.shortest = cmp.Or(run.firstRoundTripAt, sample.arrivedAt), min(cmp.Or(run.shortest, sample.delay), sample.delay)
 		run.totalExcess += sample.delay - sample.ownLimit
+		// A reply can wait behind the datagrams that a stall has held, but for a much shorter time.
+		run.isLateBothWays = run.isLateBothWays || sample.fasterDelay > (sample.delay+sample.ownLimit)/2
 	}
 	// A single peer, such as a leaf's parent, has many peers itself, and would have reported its own link by now.
-	isOwnLink := run.peerChanges > 1 || model.GetSlot(sample.arrivedAt-run.firstRoundTripAt) >= timeconst.ReactionSlots
+	// One stall of the network makes one direction late with many peers, and they echo it for timeconst.ReactionSlots.
+	isOwnLink := run.peerChanges > 1 && run.isLateBothWays || model.GetSlot(sample.arrivedAt-run.firstRoundTripAt) >= timeconst.ReactionSlots
 	return run.shortest, isOwnLink && run.totalExcess >= timeconst.MinTotalLateness
 }
 

@@ -249,6 +249,7 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 	// A peer that was sent a datagram and echoes nothing has found that one on time. If this controller is unlisted, it may not have arrived.
 	sample.isRoundTrip = hasEcho || members.Lists(m.ctx.ID) && m.ctx.Slot-peer.sentSlot < timeconst.ReactionSlots && delay <= sample.declaredLimit
 	if hasEcho {
+		sample.fasterDelay = min(delay, echo.Delay)
 		m.observeRoundTrip(transit - overhead + echo.Delay - 2*declared)
 	} else if sample.isRoundTrip {
 		m.observeRoundTrip(0)

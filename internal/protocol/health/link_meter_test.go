@@ -120,6 +120,25 @@ func TestMeterDoesNotBlameTheOwnLinkForOtherCauses(t *testing.T) {
 	}
 }
 
+func TestOneStallOfTheNetworkIsNoSlowdown(t *testing.T) {
+	for _, stall := range []time.Duration{40 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond} {
+		f := newMeter()
+		// The datagrams of several peers arrive at the end of the stall.
+		f.SetTime(f.Now + model.SlotDuration/2)
+		for peer := range model.NodeID(4) {
+			f.receive(peer, 2*time.Millisecond, stall, &wire.Echo{Delay: referenceDelay})
+		}
+		// They echo the datagrams that the stall has held in the other direction: behind its queue, and until the next slot.
+		f.receive(0, 2*time.Millisecond, referenceDelay+stall/5, &wire.Echo{Delay: stall})
+		for peer := range model.NodeID(4) {
+			f.receive(peer, model.SlotDuration/4, referenceDelay, &wire.Echo{Delay: stall})
+		}
+		if f.GetSlowdown() != (roster.Slowdown{}) {
+			t.Errorf("stall=%v: slowdown=%+v, expected none", stall, f.GetSlowdown())
+		}
+	}
+}
+
 func TestMeterFindsTheRateFromAQueue(t *testing.T) {
 	f := newMeter()
 	for _, rate := range []float64{500, 64, 256, 1000} {
