@@ -13,6 +13,7 @@ import (
 type unconfirmedWrite struct {
 	id      uint64
 	request model.ProposalRequest
+	first   model.Slot
 	// deadline is a monotonic time.
 	deadline time.Duration
 	result   chan error
@@ -35,8 +36,8 @@ func getConfirmationTimeout(now model.Instant, request model.ProposalRequest, fi
 
 // trackWrite returns the confirmation of the write that the engine has just accepted. It requires the mutex.
 func (n *Node) trackWrite(now model.Instant, request model.ProposalRequest, first model.Slot) backend.Confirmation {
-	timeout := getConfirmationTimeout(now, request, first, n.engine.CanStoreWrites())
-	write := unconfirmedWrite{n.engine.GetUnconfirmedWrite(request.Source), request, now.Monotonic + timeout, make(chan error, 1)}
+	timeout := getConfirmationTimeout(now, request, first, n.engine.CanStoreWrites(n.diskMonitor.canSyncRequests()))
+	write := unconfirmedWrite{n.engine.GetUnconfirmedWrite(request.Source), request, first, now.Monotonic + timeout, make(chan error, 1)}
 	if write.id == 0 {
 		return backend.NewConfirmation(nil)
 	}
@@ -55,11 +56,13 @@ func (n *Node) resolveWrites(now model.Instant, events []model.Event) {
 			confirmedID = events[index].CommandID
 		}
 	}
+	// The write's own sync can be the first that fails.
+	needsFailedDisk := !n.diskMonitor.canSyncRequests() && !n.engine.CanStoreWrites(false)
 	n.unconfirmedWrites = slices.DeleteFunc(n.unconfirmedWrites, func(write unconfirmedWrite) bool {
 		switch {
 		case write.id <= confirmedID:
 			write.result <- nil
-		case now.Monotonic >= write.deadline || n.isStopped:
+		case now.Monotonic >= write.deadline || needsFailedDisk && now.Wall >= write.first.GetStart() || n.isStopped:
 			err := fmt.Errorf("%w: %s", backend.ErrOutcomeUnknown, n.engine.ExplainUnconfirmedWrite())
 			n.auditLog.RecordUnconfirmedWrite(now.Wall, write.request, err)
 			write.result <- err

@@ -54,7 +54,7 @@ func (n *Node) runRequestSyncs(ctx context.Context) {
 			continue
 		}
 		start := time.Now()
-		err := n.diskMonitor.observeOperation(func() error { return n.store.SaveRequests(batch.Records) })
+		err := n.diskMonitor.observeRequestSync(func() error { return n.store.SaveRequests(batch.Records) })
 		idleUntil = time.Now().Add(min(requestSyncIdleFactor*time.Since(start), maxRequestSyncIdleTime))
 		if err != nil && !hasFailed {
 			n.logger.Warn("cannot save the request records; trying again", "data_directory", n.options.DataDirectory, "error", err)

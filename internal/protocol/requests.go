@@ -22,8 +22,8 @@ func (e *Engine) GetUnconfirmedWrite(source model.Source) uint64 {
 	return e.requests.GetUnconfirmedWrite(source)
 }
 
-// CanStoreWrites reports whether enough of this controller's replicas are likely to run for a confirmation.
-func (e *Engine) CanStoreWrites() bool { return e.requests.Replicas.HasReachableWriteQuorum() }
+// CanStoreWrites reports whether enough members of this controller's replica group are likely to store what a confirmation needs.
+func (e *Engine) CanStoreWrites(canSync bool) bool { return e.requests.CanStoreWrites(canSync) }
 
 // HasEndedRequest reports whether a command has ended this controller's requests with the first slot first.
 func (e *Engine) HasEndedRequest(first model.Slot) bool {

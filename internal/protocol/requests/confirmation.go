@@ -32,6 +32,8 @@ type publication struct {
 	writeID uint64
 	slot    model.Slot
 	at      time.Duration
+	// followsIdleTime is set if the site had published no write for confirmationTimeout.
+	followsIdleTime bool
 }
 
 // storedWrite states that a write quorum had synced the writes up to writeID in slot, which is not before their first slot.
@@ -50,6 +52,8 @@ type rewrite struct {
 type confirmations struct {
 	// lastChangeID is that of the newest write that needs replication.
 	lastWriteID, lastChangeID, confirmedWriteID uint64
+	// idleFrom is the monotonic time from which a publication has followsIdleTime.
+	idleFrom time.Duration
 	// stored has each slot at the index of getRoundIndex.
 	stored   [keptRounds]storedWrite
 	rewrites []rewrite
@@ -89,6 +93,11 @@ func (r *Registry) acceptWrite(name model.Source, next write) {
 	}
 }
 
+// CanStoreWrites reports whether no write needs replication, or a write quorum is likely to store it. canSync states that the site's own disk works.
+func (r *Registry) CanStoreWrites(canSync bool) bool {
+	return r.lastChangeID <= r.confirmedWriteID || r.Replicas.getOwn().hasWriteQuorum(canSync, r.Replicas.isResponsive)
+}
+
 // IsConfirming reports whether ConfirmWrites can confirm a write.
 func (r *Registry) IsConfirming() bool { return len(r.rewrites) > 0 || r.Replicas.IsConfirming() }
 
@@ -111,7 +120,9 @@ func (r *Registry) hasUnpublishedWrite() bool {
 // addPublication follows the cut-off of slot, if the site's record reflects the writes that are in force then.
 func (r *Registry) addPublication(slot model.Slot) {
 	if published := &r.Replicas.publications; r.hasUnpublishedWrite() && !r.sources.hasWriteAfter(slot) {
-		*published = append((*published)[max(0, len(*published)+1-maxPublications):], publication{r.lastWriteID, slot, r.config.Clock.GetMonotonic()})
+		now := r.config.Clock.GetMonotonic()
+		*published = append((*published)[max(0, len(*published)+1-maxPublications):], publication{r.lastWriteID, slot, now, now >= r.idleFrom})
+		r.idleFrom = now + confirmationTimeout
 	}
 }
 

@@ -44,6 +44,10 @@ type member struct {
 	stamp                                     uint32
 	// attemptCount counts the records sent since the member's last message. The last was sent in sentTick, which is 0 if the next need not wait.
 	attemptCount, sentTick int
+	// turnTick is sentTick without its resets.
+	turnTick int
+	// In exemptTick, one acknowledgement may exceed the allowance. It was due at the slot's start, but a newer record can postpone it until the next sync.
+	exemptTick int
 }
 
 // getRetrySlots returns the timeout of the last record that was sent to peer.
@@ -70,9 +74,9 @@ func (r *Replicas) isReachable(peer *member) bool {
 	return r.members.Lists(peer.id) || r.members.GetAbsence(peer.id) == roster.DefectMaintenance
 }
 
-// HasReachableWriteQuorum reports whether a write quorum of the site's own group is likely to run, and has not stopped answering.
-func (r *Replicas) HasReachableWriteQuorum() bool {
-	return r.getOwn().hasWriteQuorum(true, func(peer *member) bool { return r.isReachable(peer) && peer.attemptCount <= maxUnansweredAttempts })
+// isResponsive reports whether peer is likely to run, and has not stopped answering.
+func (r *Replicas) isResponsive(peer *member) bool {
+	return r.isReachable(peer) && peer.attemptCount <= maxUnansweredAttempts
 }
 
 // getFirstQueryTime returns the monotonic time from which the answer to a query counts. See ackLifetime. The site itself has every write that it can still confirm.
@@ -107,9 +111,29 @@ func (r *Replicas) getSendRate() int { return (len(r.peers) + turnSlots - 1) / t
 // StartSlot renews the allowance, and advances the timeouts. They count calls, because the slot number can go back.
 func (r *Replicas) StartSlot(hasSpareCapacity bool) {
 	r.tick++
-	// A site whose writes come faster than their confirmations would send a burst in every slot of an emergency.
-	if r.allowance = r.getSendRate(); hasSpareCapacity && !r.hasBusyReplica && len(r.publications) <= 1 {
+	// A site whose writes come faster than their confirmations would send a burst in every slot of an emergency, which delays the rounds on narrow links.
+	if r.allowance = r.getSendRate(); hasSpareCapacity && len(r.publications) <= 1 {
+		r.allowBurst()
+	}
+}
+
+func (r *Replicas) allowBurst() {
+	if !r.hasBusyReplica {
 		r.allowance = max(burstFactor*r.getSendRate(), r.countDueAcknowledgements())
+	}
+}
+
+// allowSustainedBurst follows StartSlot on a link that can carry a burst in every slot.
+func (r *Replicas) allowSustainedBurst() {
+	// The first two slots of an emergency have the most offers, so a site that was idle sends only one burst in them.
+	if r.hasBusyReplica || len(r.publications) == 2 && r.publications[0].followsIdleTime {
+		return
+	}
+	r.allowBurst()
+	for _, site := range r.peers {
+		if r.isAcknowledgementDue(site) {
+			r.findCopy(site).findMember(site).exemptTick = r.tick
+		}
 	}
 }
 
@@ -149,7 +173,10 @@ func (r *Replicas) SendMessages(maxCount int, send func(to model.NodeID, message
 
 // SendAcknowledgements is SendMessages for only the sites that wait for an acknowledgement.
 func (r *Replicas) SendAcknowledgements(maxCount int, send func(to model.NodeID, message *wire.Replicate)) {
-	r.sendInTurn(min(maxCount, r.allowance), send, r.isAcknowledgementDue)
+	sentCount := r.sendInTurn(min(maxCount, r.allowance), send, r.isAcknowledgementDue)
+	r.sendInTurn(maxCount-sentCount, send, func(site model.NodeID) bool {
+		return r.isAcknowledgementDue(site) && r.findCopy(site).findMember(site).exemptTick == r.tick
+	})
 }
 
 func (r *Replicas) sendInTurn(maxCount int, send func(model.NodeID, *wire.Replicate), isSelected func(model.NodeID) bool) (sentCount int) {
@@ -180,12 +207,13 @@ func (r *Replicas) isUnlistedRecordDue(peerID model.NodeID) bool {
 	})
 }
 
-// isWriteOverdue reports whether peerID must be sent the own record because maxPublications writes are unconfirmed and another replica is unreachable.
+// isWriteOverdue reports whether peerID must be sent the own record because maxPublications writes are unconfirmed and a replica is unlisted or unresponsive.
+// That shows only if it is sent a record, so one that has had no turn for as many slots gets one too.
 func (r *Replicas) isWriteOverdue(peerID model.NodeID) bool {
 	own := r.getOwn()
 	peer := own.findMember(peerID)
 	return peer != nil && len(r.publications) == maxPublications && r.needsAcknowledgement(own, peer) && r.isRecordDue(own, peer) &&
-		own.selectMembers(func(other member) bool { return !r.isReachable(&other) }) != 0
+		(r.tick-peer.turnTick >= maxPublications || own.selectMembers(func(other member) bool { return !r.expectsSync(&other) }) != 0)
 }
 
 func (r *Replicas) countDueAcknowledgements() (count int) {
@@ -214,7 +242,7 @@ func (r *Replicas) BuildMessage(to model.NodeID) *wire.Replicate {
 			if stated.HasStamp = stated.IsQuery || r.needsAcknowledgement(held, peer); stated.HasStamp {
 				stated.Stamp = r.clock.getStamp()
 			}
-			peer.needsRecord, peer.sentTick = false, r.tick
+			peer.needsRecord, peer.sentTick, peer.turnTick = false, r.tick, r.tick
 			peer.attemptCount++
 			recordBytes += len(held.encoded)
 		case peer.needsConfirmation && stated.IsSynced && !peer.needsRecord:
@@ -226,7 +254,7 @@ func (r *Replicas) BuildMessage(to model.NodeID) *wire.Replicate {
 			stated.Echo = peer.stamp
 		}
 		if copies = append(copies, stated); stated.IsSynced {
-			peer.needsConfirmation, peer.needsEcho = false, false
+			peer.needsConfirmation, peer.needsEcho, peer.exemptTick = false, false, 0
 		}
 	}
 	if len(copies) == 0 {

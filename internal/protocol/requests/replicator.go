@@ -26,7 +26,11 @@ func NewReplicator(ctx *step.Context, slotSchedule *schedule.Schedule, replicas 
 
 // StartSlot schedules the slot's messages.
 func (r *Replicator) StartSlot() {
-	if r.replicas.StartSlot(r.hasSpareCapacity()); r.observeRoster() && r.replicas.HasPendingMessages() && r.ctx.Slot%r.getPeriod() == 0 {
+	hasSpareCapacity := r.hasSpareCapacity()
+	if r.replicas.StartSlot(hasSpareCapacity); hasSpareCapacity && r.schedule.GetOwnPath().Budget >= model.GetReferenceLink().BudgetPerSlot {
+		r.replicas.allowSustainedBurst()
+	}
+	if r.observeRoster() && r.replicas.HasPendingMessages() && r.ctx.Slot%r.getPeriod() == 0 {
 		r.SetTimer(timerSend, 0, r.schedule.DrawQuietTime())
 	}
 }
@@ -39,7 +43,18 @@ func (r *Replicator) getPeriod() model.Slot {
 	}
 	layout := r.schedule.GetLayout(r.ctx.Slot)
 	overdueSlots := max(0, model.GetSlot(r.ctx.Now-layout.Timing.GetPullOffset(layout.GetPosition(r.ctx.ID)))-r.schedule.Decisions.NewestDecided)
-	return 1 << min(int(overdueSlots)+r.ctx.Backoff.GetLevel(), timeconst.MaxBackoffLevel)
+	level := r.ctx.Backoff.GetLevel()
+	if r.hasLongLinks() {
+		// One slot in timeconst.StaleSlots ends the backlog and is on time, which keeps the backoff at level 1 or below.
+		overdueSlots, level = max(0, overdueSlots-timeconst.StaleSlots), max(0, level-1)
+	}
+	return 1 << min(int(overdueSlots)+level, timeconst.MaxBackoffLevel)
+}
+
+// hasLongLinks reports whether the round of one slot takes longer than a slot, although the links are not narrow. Decisions are then late without any queue.
+func (r *Replicator) hasLongLinks() bool {
+	timing := r.schedule.GetTiming()
+	return timing.AlwaysGathers && timing.Gather+timing.VoteHop > model.SlotDuration && !timing.Core.HasTightRate() && !r.schedule.GetOwnPath().HasTightRate()
 }
 
 // observeRoster reports false if no roster is current. An old one must verify no copy, and a stalled cluster needs its links.
@@ -53,9 +68,12 @@ func (r *Replicator) observeRoster() bool {
 
 // HandleTimer runs a timer that is due.
 func (r *Replicator) HandleTimer(step.Timer) {
-	r.replicas.SendMessages(r.ctx.Governor.GetRemaining(budget.Replication), func(to model.NodeID, message *wire.Replicate) {
-		r.ctx.Send(to, budget.Replication, message)
-	})
+	class := budget.Replication
+	// Long links count as overloaded, and the recovery of their skipped slots uses up the few requests that the governor then admits.
+	if r.replicas.IsConfirming() && r.hasLongLinks() && r.getPeriod() == 1 {
+		class = budget.Reply
+	}
+	r.replicas.SendMessages(r.ctx.Governor.GetRemaining(class), func(to model.NodeID, message *wire.Replicate) { r.ctx.Send(to, class, message) })
 }
 
 // HandleMessage takes a peer's records.

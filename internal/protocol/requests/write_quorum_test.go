@@ -13,6 +13,6 @@ func TestListedReplicasThatDoNotAnswerAreNoReachableWriteQuorum(t *testing.T) {
 		g.writeRegister(0, 80_000)
 		g.runSlots(12)
 		testutil.RequireEqual(t, "unlisted controllers", len(g.members.Unlisted), 0)
-		testutil.RequireEqual(t, "has a reachable write quorum", g.controllers[0].Replicas.HasReachableWriteQuorum(), !losesRecords)
+		testutil.RequireEqual(t, "has a reachable write quorum", g.controllers[0].CanStoreWrites(true), !losesRecords)
 	}
 }

@@ -1,0 +1,9 @@
+# N217: a reply waited 3 s for the site's own failed disk
+
+- **Found by** a model tester of the clients, on real processes. It is a remainder of [N52](bug-n52-renewed-proposal-expires.md).
+- **Symptom:** with a failed disk and one dead replica, a client that waits for each reply shed its second stage after 3.5 s.
+- **Cause:** the site always counted itself towards a reachable write quorum.
+- **Fix:** it does not while its last sync of the request records has failed, or has run for 2 s. Replies that already wait are then sent too. The tester's script now measures 0.7 s, as its control did. It is not kept, because it asserts a time.
+- **The same mistake in reverse,** found by reading: without a reachable quorum, an unchanged rewrite got the short timeout, although it needs no replica. On slow links its decision comes after that. It now has the usual timeout.
+- **Tests:** `TestReplyDoesNotWaitForAQuorumThatNeedsTheFaultyOwnDisk`, `TestUnchangedRewriteNeedsNoWriteQuorum`.
+- **Cost,** by the rule: with a dead replica, a write whose own sync takes over 2 s gets 504 up to a second sooner.
