@@ -225,3 +225,18 @@ func TestFullDiskOverwritesTheIdentityAndTheRequestsOutsideInlineFiles(t *testin
 	_, recovered := openStore(t, disk)
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{Disk: model.DiskEmpty, Requests: makeRequests(2)})
 }
+
+func TestFullDiskOverwritesAnIdentityWithoutPadding(t *testing.T) {
+	disk, _ := createStore(t)
+	identity := readAllFiles(t, disk)["identity"]
+	disk.LosePower()
+	testutil.RequireNoError(t, disk.RemoveFile(dataDirectory+"/identity"))
+	file, err := disk.OpenFile(dataDirectory+"/identity", true)
+	testutil.RequireNoError(t, err)
+	_, err = file.WriteAt([]byte(identity[:1024]), 0)
+	testutil.RequireNoError(t, err)
+	store, _ := openStore(t, disk)
+	disk.SetFull(true)
+	store.SetRetention(2 * shortRetention)
+	testutil.RequireNoError(t, store.SyncHistory())
+}

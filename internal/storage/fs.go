@@ -117,14 +117,14 @@ func padForOverwrites(contents []byte) []byte {
 }
 
 // overwriteCopies replaces a file of the same size as contents, which begins with two copies of copySize bytes, without free space.
-// It syncs one copy at a time, so a crash leaves one intact.
+// It syncs one copy at a time, so a crash leaves one intact. The file may lack the padding that follows the copies.
 func overwriteCopies(fs FS, path string, contents []byte, copySize int) error {
 	file, err := fs.OpenFile(path, false)
 	if err != nil {
 		return err
 	}
 	size, err := file.GetSize()
-	if err == nil && size != int64(len(contents)) {
+	if err == nil && (size < int64(2*copySize) || size > int64(len(contents))) {
 		err = fmt.Errorf("overwrite %s: size=%d bytes, expected %d", path, size, len(contents))
 	}
 	for index := 0; index < 2 && err == nil; index++ {
