@@ -14,8 +14,7 @@ cluster = Cluster(19, 8) if is_staggered else Cluster(7, 2)
 first_offset_s = -(24 if is_staggered else 6) * HOUR_S
 cluster.start_nodes(cluster.ids, first_offset_s)
 cluster.wait_for_output(0)
-decided_slot = cluster.put_proposal(0, 5000, 8)[1]['first_slot'] + 2
-wait_until(lambda: cluster.get_json(0, f'/v1/slots/{decided_slot}')['state'] == 'decided')
+decided_slot = cluster.decide_slot(0, 5000)
 time.sleep(1)
 cluster.kill_nodes(cluster.ids)
 if is_staggered:

@@ -20,8 +20,7 @@ run_command(cluster.binary, 'config', 'apply', edited_path, '--config', cluster.
 with open(edited_path, 'w') as file:
     file.write(run_command(cluster.binary, 'config', 'show', '--config', cluster.config_path, '--id', '0'))
 time.sleep(10)
-decided_slot = cluster.put_proposal(0, 5000, 8)[1]['first_slot'] + 2
-wait_until(lambda: cluster.get_json(0, f'/v1/slots/{decided_slot}')['state'] == 'decided')
+decided_slot = cluster.decide_slot(0, 5000)
 cluster.cut_power(cluster.ids)
 cluster.erase_disks([REPLACED_ID])
 cluster.start_nodes(cluster.list_others([REPLACED_ID]))

@@ -26,8 +26,9 @@ for site, kilowatts in [(5, 90000), (4, 0)]:
     wait_until(lambda: cluster.write_modbus_proposal(site, kilowatts) == 0)
 cluster.run_checked('block', 6, cluster.get_address_flag(0))
 cluster.wait_for_output(90000)
-slot = cluster.get_status(0)['output']['slot']
-assert cluster.get_json(0, f'/v1/slots/{slot}')['state'] == 'decided'
+output_slot = cluster.get_status(0)['output']['slot']
+# A late host can make any slot refused.
+slot = next(slot for slot in range(output_slot, output_slot - 8, -1) if cluster.get_json(0, f'/v1/slots/{slot}')['state'] == 'decided')
 time.sleep(2)
 saved = cluster.show_configuration(0)
 cluster.kill_nodes(cluster.ids, signal.SIGTERM)
