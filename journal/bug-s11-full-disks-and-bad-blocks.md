@@ -43,5 +43,5 @@ The write then got 200, and the tester's script shed its load, in 3 of 3 runs ea
 
 - ZFS has no such flag, and on Btrfs the first overwrite of a block after a snapshot needs space. Neither was run; `TestKnownIssueFullCopyOnWriteDiskStopsVotes` models a disk that refuses every write.
   Voting without the write would make each such disk an old one after a power cut, and disks of one size fill together.
-- Other files from before the fix, such as `overflow`, keep copy-on-write until they are replaced.
+- Other files from before the fix, such as `overflow`, keep copy-on-write until they are replaced. So after an upgrade from bdbd3e2, a write on full disks acts but still gets 504 (1 run).
 - The configuration of up to about five sites, and a new file of the output journal, are that small too. So the fix of [N201](bug-n201-full-disks-stall-committee-change.md) does not reach such a cluster. That was not run.
