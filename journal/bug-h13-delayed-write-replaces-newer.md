@@ -10,10 +10,19 @@ Byte counts order a request and a reply exactly. The kernel's times cannot, beca
 
 Cost: local programs that share a source and keep their connections open now get the same 307, 409 or exception 6 as remote ones.
 
-What remains:
+## Second fix
 
-- A client that pipelines, or does not wait for STARTDT con, can have the second part held back by its own kernel until the first is acknowledged. It then arrives after the
-  reply, with the same bytes as a new request. Refusing it would refuse every switch to a standby connection.
+A client that pipelines, or does not wait for STARTDT con, can have the second part held back by its own kernel until the first is acknowledged.
+That acknowledgement travelled with the reply, so the write looked new. This file had wrongly called the two cases indistinguishable.
+
+If a request can have been retransmitted, and its host has written on another connection meanwhile, the server now acknowledges it and waits before it replies. The held part then arrives first.
+`TestStaleWriteThatItsKernelHeldBackDoesNotRun` shows that on both protocols, with real retransmissions. Such a read or STARTDT act waits two round trips and 20 ms.
+Answering the next write with 307 instead would cost no wait, but would refuse clients that work today.
+
+## What remains
+
+- The second part can be lost once more. In one run, a client sends a read and a write at second 0, and they arrive at seconds 5 and 5.2. In another, it sends the read at second 5, and the write 0.2 s after the reply.
+  The server receives the same bytes at the same times. Refusing the second would refuse every switch to a standby connection. Two hosts that share a token get no such wait.
 - A higher HTTP proposal can overtake a lower one if it arrives within 200 ms of its connection's last reply, and its client is still connected. Such requests are concurrent.
 
 `TestKnownIssueStaleWriteRunsBehindAPipelinedRequest` and `TestKnownIssueStaleCommandRunsBehindAnUnawaitedStart` deliver the segments of the first case.

@@ -14,5 +14,16 @@ If the FIN or the acknowledgement is lost as well, the write still runs, unless 
 
 The audit permitted a superseded write if host lag delayed its close by 20 ms. That tolerance is gone, because the order of writes no longer depends on the close.
 
+## A lost FIN
+
 In one run, a master sends a write at second 0 and closes at second 2, and only the data arrives, at second 5. In another, it sends the write at second 5 and waits.
-The server receives the same segments, and must run the second. `TestKnownIssueAbandonedWriteRunsIfItsFINIsLost` delivers them.
+Until it sends data, the server receives the same segments, and it must run the second. `TestKnownIssueAbandonedWriteRunsIfItsFINIsLost` delivers them.
+
+A closed socket answers data with a reset, so data that precedes the write can tell the runs apart:
+
+| Probe | Result |
+|---|---|
+| IEC 104: repeat the last S frame, if the master was silent for 3 s | **Built,** within the existing wait. `TestCommandOfAMasterThatHasClosedDoesNotRunIfItsFINIsLost` drops every FIN. If the probe or the reset is lost too, the two runs are equal again |
+| HTTP: an unsolicited `100 Continue` | Tried with a mock server. nginx 1.22 takes it for the final reply, and with upstream keep-alive the client got none |
+| Modbus: the first byte of the reply | Tried with a mock server. mbpoll accepts it. Not built, because it breaks every master that expects its reply in one read |
+| Wait for the probe's acknowledgement, or for the FIN's retransmission | Not built: that delays the first write of an emergency by up to 200 ms, or by more |

@@ -6,7 +6,12 @@
 - **Fix:** they count if a number in the row is followed by a comma and a digit. A value with a unit that is followed by a field such as `000` is refused too, because a row that omits its last comma has the right count.
 - **Tests:** `TestErrorsNameTheCause`; repro/operator/inventory_extra_field_shifts_load.py.
 
-Counting every trailing field would refuse harmless trailing separators. `12,500` as the last two fields of a complete row is valid CSV for two values, and is read as those.
-One user means 12,500 kW and omits the empty cap; another means 12 kW with a cap of 500. Their files are equal, so refusing one refuses both: `TestKnownIssueUnquotedThousandsSeparatorFillsTwoFields`.
+Counting every trailing field would refuse harmless trailing separators.
+
+**Second fix:** `12,500` still fitted if its row omitted an empty field. A short row shows that the file's author omits fields, so such a file is now refused if a load or a cap and the next field
+can be one number. That also refuses an intended `500,800` there, until every row has all its fields. The test is `TestUnquotedThousandsSeparatorIsRefusedIfRowsOmitFields`.
+
+If every row has the right count, the file is valid CSV, as a spreadsheet exports it. One user means 12,500 kW and omits only that row's empty cap; another means 12 kW with a cap of 500.
+Their files are equal, so refusing one refuses both: `TestKnownIssueUnquotedThousandsSeparatorFillsTwoFields`.
 
 **Cost,** derived from the fix and not measured: a row with surplus empty fields is refused if it has a number followed by a comma and a digit, even if those were meant as two values.

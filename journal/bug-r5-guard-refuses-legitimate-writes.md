@@ -9,6 +9,10 @@
 A changed value on the other of two open connections must still be repeated. The server receives the same bytes at the same time whether
 the master has just sent it, or sent it before its last write and TCP has retransmitted it. Accepting the first means accepting [the second](bug-h13-delayed-write-replaces-newer.md).
 
+In one run, a master writes 0 kW on connection A at second 0, which arrives at second 2, and 5,000 kW on B at second 1. In another, it writes 5,000 kW on B at second 1, and 0 kW on A at second 2.
+Both connections stay open, so no probe differs either. HTTP and IEC 104 already accept the write if a reply in between proves its order.
+A Modbus read proves nothing, because masters go on sending after a timeout. Trusting it would extend the remainder of H13 to Modbus, and trade a refusal for restored load.
+
 Reading the send queues of all other connections at each accept would replace the polling, but costs up to 256 system calls for each of 1,000 connections per second.
 
 `TestKnownIssueChangedValueOnTheOtherConnectionIsRefused` shows the remaining refusal.

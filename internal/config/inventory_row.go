@@ -54,8 +54,8 @@ var (
 		columnLoss:        {Name: "loss_percent", Optional: true, Aliases: []string{"loss", "packet loss"}, Units: csvtable.Units{"percent": 1}},
 		columnBudget:      {Name: "budget_per_slot", Optional: true},
 		columnOverhead:    {Name: "overhead_bytes", Optional: true, Aliases: []string{"overhead"}, Units: csvtable.Units{"bytes": 1, "b": 1}},
-		columnSheddable:   {Name: "sheddable_kw", Optional: true, Aliases: []string{"sheddable", "sheddable load"}, Units: csvtable.PowerUnits},
-		columnProposalCap: {Name: "proposal_cap_kw", Optional: true, Aliases: []string{"proposal cap"}, Units: csvtable.PowerUnits},
+		columnSheddable:   {Name: "sheddable_kw", Optional: true, Aliases: []string{"sheddable", "sheddable load"}, Units: csvtable.PowerUnits, HasThousands: true},
+		columnProposalCap: {Name: "proposal_cap_kw", Optional: true, Aliases: []string{"proposal cap"}, Units: csvtable.PowerUnits, HasThousands: true},
 	}
 
 	booleans = map[string]bool{"yes": true, "y": true, "true": true, "1": true, "x": true, "no": false, "n": false, "false": false, "0": false}

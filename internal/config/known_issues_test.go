@@ -7,8 +7,8 @@ import (
 )
 
 func TestKnownIssueUnquotedThousandsSeparatorFillsTwoFields(t *testing.T) {
-	// Site a has 12,500 kW, and its row omits the empty cap.
-	const content = "name,address,zone,sheddable_kw,proposal_cap_kw\na,::1,z,12,500\nb,[::1]:1,z,1\nc,[::1]:2,z,1\n"
+	// Site a has 12,500 kW, and only its row omits the empty cap.
+	const content = "name,address,zone,sheddable_kw,proposal_cap_kw\na,::1,z,12,500\nb,[::1]:1,z,1,\nc,[::1]:2,z,1,\n"
 	config, _, err := LoadInventory(writeTemporaryFile(t, content), newInventoryOptions())
 	testutil.ExpectFailure(t, "N5", "load is read as 12 kW", err == nil && config.Cluster.Policy.SheddableKilowatts[0] == 12, true, false)
 }

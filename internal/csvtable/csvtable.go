@@ -37,6 +37,8 @@ type Column struct {
 	// Units is nil for a column without a unit. Otherwise Name implies the factor 1, and an
 	// alias needs a unit: after it in the header, in a row of units, or after each value.
 	Units Units
+	// HasThousands is set if most values exceed 999, so that users write thousands separators.
+	HasThousands bool
 	// IsData, unless nil, recognizes a value that only a data row has. Read refuses such a row in the title lines or inside a quoted field.
 	IsData func(text string) bool
 }
@@ -100,13 +102,14 @@ func (h *header) readRows(body string, visit func(Row) error) (totalLines []int,
 	// The limit is renewed for each row. It keeps a row of millions of empty fields from being allocated.
 	limited := &io.LimitedReader{R: strings.NewReader(body)}
 	records, row := newRecordReader(limited, h.separator), Row{header: h, Fields: make([]string, len(h.columns))}
+	var splits splitEvidence
 	for rowCount := 0; ; {
 		limited.N = maxRowSizeBytes
 		record, err := records.Read()
 		parseError, isParseError := errors.AsType[*csv.ParseError](err)
 		switch {
 		case errors.Is(err, io.EOF) && limited.N > 0:
-			return totalLines, h.marks.checkConsistency()
+			return totalLines, cmp.Or(h.marks.checkConsistency(), splits.checkAmbiguity())
 		case limited.N == 0:
 			return nil, fmt.Errorf("after line %d: the next row exceeds the limit of %d bytes, or a quote is not closed", max(row.Line, h.line), maxRowSizeBytes)
 		case isParseError:
@@ -124,7 +127,9 @@ func (h *header) readRows(body string, visit func(Row) error) (totalLines []int,
 		case rowCount == 1 && row.holdsUnits():
 			err = h.setUnits(row.Fields)
 		default:
-			if err = visit(row); err != nil && isTotal(record) && len(totalLines) < maxTotalCount {
+			if err = visit(row); err == nil {
+				splits.observeRow(row, record, fieldCount)
+			} else if isTotal(record) && len(totalLines) < maxTotalCount {
 				totalLines, err = append(totalLines, row.Line), nil
 			}
 		}

@@ -16,7 +16,7 @@ func TestKnownIssueStaleCommandRunsBehindAnUnawaitedStart(t *testing.T) {
 	active.sendRequest(newExecute(5000))
 	active.requireMessages(executed)
 	time.Sleep(inbound.MinRetransmissionTimeout)
-	// The master wrote both frames before that command. Its kernel sends the second when the first is acknowledged.
+	// The master wrote both frames before that command. The second is lost once more than the first.
 	requireFrames(t, delayed, startActivation, startConfirmation)
 	delayed.sendRequest(newExecute(0))
 	for isAnswered := false; !isAnswered; {

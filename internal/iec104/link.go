@@ -12,6 +12,7 @@ import (
 	"github.com/otfabric/go-iec104/apci"
 	"github.com/otfabric/go-iec104/asdu"
 
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/inbound"
 )
@@ -25,6 +26,8 @@ const (
 	asduHeaderBytes = 6
 	// apciBytes is the length of a frame without its ASDU.
 	apciBytes = 6
+	// minCommandTimeout is the least time after which a master gives up a command. A confirmation can take as long.
+	minCommandTimeout = backend.WriteTimeout
 )
 
 var (
@@ -42,13 +45,15 @@ const (
 	transferStopping
 )
 
-// receivedFrame is a frame, or the error that ended the input.
+// receivedFrame is a frame, a request for a probe, or the error that ended the input.
 type receivedFrame struct {
 	apci.Frame
 	receivedAt time.Time
 	// offset is the number of bytes that precede the frame on its connection.
 	offset uint64
 	err    error
+	// probeSent is nil unless this is a request for a probe.
+	probeSent chan struct{}
 }
 
 // receivedRequest is the ASDU of an I frame. It has at least asduHeaderBytes.
@@ -94,15 +99,27 @@ func openLink(ctx context.Context, connection *fieldbus.Connection, parameters a
 
 func (l *link) readFrames(ctx context.Context) {
 	reader := bufio.NewReaderSize(l.connection, 2*apci.MaxFrameLength)
+	// resumedAt is when the input last resumed after minCommandTimeout, or zero after the probe for that.
+	previousReceivedAt, resumedAt := time.Now(), time.Time{}
 	for offset := uint64(0); ; {
 		frame, err := apci.ReadFrame(reader)
 		if errors.Is(err, apci.ErrInvalidStart) || errors.Is(err, apci.ErrInvalidLength) || errors.Is(err, apci.ErrInvalidControl) {
 			err = fmt.Errorf("%w: %w", errProtocol, err)
 		}
 		received := receivedFrame{Frame: frame, receivedAt: l.connection.GetReceiveTime(), offset: offset, err: err}
+		if received.receivedAt.Sub(previousReceivedAt) >= minCommandTimeout {
+			resumedAt = received.receivedAt
+		}
+		previousReceivedAt = received.receivedAt
+		// On this goroutine, the waits delay no report.
 		if len(frame.ASDU) > 0 && requestTypes[asdu.TypeID(frame.ASDU[0])].objectAddress == proposalAddress {
-			// On this goroutine, the wait delays no report.
+			if received.receivedAt.Sub(resumedAt) < inbound.MinRetransmissionTimeout {
+				l.requestProbe(ctx)
+				resumedAt = time.Time{}
+			}
 			l.connection.WaitForPendingClose()
+		} else if frame.Function == apci.StartDTAct {
+			l.connection.WaitForHeldInput()
 		}
 		select {
 		case l.frames <- received:
@@ -113,6 +130,16 @@ func (l *link) readFrames(ctx context.Context) {
 			return
 		}
 		offset += apciBytes + uint64(len(frame.ASDU))
+	}
+}
+
+// requestProbe returns once the link has repeated its last acknowledgement. The host of a master that has closed answers that with a reset, even if its FIN is lost.
+func (l *link) requestProbe(ctx context.Context) {
+	probeSent := make(chan struct{})
+	select {
+	case l.frames <- receivedFrame{probeSent: probeSent}:
+		<-probeSent
+	case <-ctx.Done():
 	}
 }
 

@@ -13,6 +13,11 @@ func (l *link) handleFrame(received receivedFrame) {
 	switch {
 	case received.err != nil:
 		l.recordFailure(received.err)
+	case received.probeSent != nil:
+		if l.state == transferStarted {
+			l.writeFrame(apci.NewS(l.acknowledgedSequence))
+		}
+		close(received.probeSent)
 	case received.Format == apci.FormatI:
 		l.handleInformation(received)
 	case received.Format == apci.FormatS && l.state == transferStopped:

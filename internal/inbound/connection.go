@@ -36,6 +36,8 @@ type Conn struct {
 	acceptEvent uint64
 	lastEvent   atomic.Uint64
 	isPinned    atomic.Bool
+	// isOvertaken is set if Host has written on another connection since the last WaitForHeldInput.
+	isOvertaken atomic.Bool
 	// repliedAt is nil before the first Write, closedAt before Close, and probedAt before WaitForPendingClose.
 	repliedAt, closedAt, probedAt atomic.Pointer[time.Time]
 }
@@ -113,6 +115,14 @@ func (c *Conn) WaitForPendingClose() {
 	roundTrip := time.Duration(c.readTCPInfo().Min_rtt) * time.Microsecond
 	time.Sleep(min(2*roundTrip+closeWaitMargin, maxCloseWait))
 	c.probedAt.Store(new(time.Now()))
+}
+
+// WaitForHeldInput must precede a reply that will prove the order of writes. If the request was retransmitted, the client's kernel
+// holds back what follows it until the acknowledgement. That would otherwise arrive after the reply, like a new request.
+func (c *Conn) WaitForHeldInput() {
+	if c.isOvertaken.Swap(false) && time.Since(c.GetReplyTime()) >= MinRetransmissionTimeout {
+		c.WaitForPendingClose()
+	}
 }
 
 // readTCPInfo returns the zero value after Close.

@@ -56,7 +56,7 @@ func TestKnownIssueStaleWriteRunsBehindAPipelinedRequest(t *testing.T) {
 	abandoned := fieldbustest.DialFrom(t, "127.0.0.2", server.GetAddress())
 	deliverRequest(fieldbustest.DialFrom(t, "127.0.0.2", server.GetAddress()), "PUT /v1/proposal", `{"setpoint_kw": 5000}`)
 	time.Sleep(model.SlotDuration)
-	// The client wrote both requests before that one. Its kernel sends the second when the first is acknowledged.
+	// The client wrote both requests before that one. The second is lost once more than the first.
 	deliverRequest(abandoned, "GET /v1/output", "")
 	deliverRequest(abandoned, "PUT /v1/proposal", `{"setpoint_kw": 0}`)
 	testutil.ExpectFailure(t, "H13", "proposed kW", listProposedKilowatts(controller), []uint32{5000, 0}, []uint32{5000})

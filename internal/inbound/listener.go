@@ -99,6 +99,17 @@ func (l *Listener) AcceptConnection() (*Conn, error) {
 	}
 }
 
+// observeWrite sets isOvertaken on the other connections of the writer's host.
+func (l *Listener) observeWrite(writer *Conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, other := range l.connections {
+		if other != writer && other.Host == writer.Host {
+			other.isOvertaken.Store(true)
+		}
+	}
+}
+
 // GetConnectionCount returns the number of open connections.
 func (l *Listener) GetConnectionCount() int {
 	l.mutex.Lock()

@@ -167,6 +167,7 @@ func (g *WriteGuard) RunWrite(source string, write Write, applyWrite func() erro
 		last.timeTag = write.TimeTag
 	}
 	g.storeState(source, last)
+	write.Connection.listener.observeWrite(write.Connection)
 	return applyWrite()
 }
 

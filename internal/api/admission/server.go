@@ -41,6 +41,7 @@ func ConfigureServer(server *http.Server, prepareBody func(http.ResponseWriter, 
 		defer current.leaveLane()
 		repliedAt := current.GetReplyTime()
 		buffered, err := bufferBody(writer, request, prepareBody(writer, request))
+		current.WaitForHeldInput()
 		current.times.observeRequest(repliedAt)
 		current.setServing(true)
 		EnterDefaultLane(request)
