@@ -31,7 +31,7 @@ func (e *Engine) explainFence(now model.Instant) string {
 		return "the clock is not verified: " + e.explainUnverifiedClock(now)
 	case e.hasFutureDecision(slot):
 		return e.explainStepBack(slot)
-	case e.clock.IsWaitingForDisks():
+	case e.clock.HasLastingDiskWait():
 		return cmp.Or(e.explainFutureState(), reasonWaitingForDisks)
 	case e.isStalledInTermChange():
 		return e.explainTermChange()

@@ -238,3 +238,24 @@ func TestOldDiskIsNotArmedWithItsOldOutputWhileOthersStartLate(t *testing.T) {
 	c.startMembers(listIDs(size-3, size)...)
 	c.waitForOutputs(90_000)
 }
+
+func TestStatusKeepsRecommendingResumeOnceItHas(t *testing.T) {
+	c := startZoneCluster(t, 9, 1)
+	acceptors := listIDs(0, 5)
+	c.stopMembers(listIDs(0, 9)...)
+	c.eraseDisks(model.DiskEmpty, acceptors...)
+	c.startMembers(listIDs(0, 9)...)
+	hasRecommended := make([]bool, len(acceptors))
+	for range 200 {
+		c.runFor(20 * time.Millisecond)
+		for _, id := range acceptors {
+			reason := c.getStatus(id).Reason
+			if strings.Contains(reason, "gridpact resume") {
+				hasRecommended[id] = true
+			} else if hasRecommended[id] {
+				t.Fatalf("controller=%d: reason=%q, expected it to keep naming resume", id, reason)
+			}
+		}
+	}
+	testutil.RequireEqual(t, "some acceptor never names resume", slices.Contains(hasRecommended, false), false)
+}

@@ -45,5 +45,10 @@ func (s *Synchronizer) IsWaitingForDisks() bool {
 	return s.schedule.IsStalled() && (s.hasObservedDiskWait() || s.ctx.Instant.Monotonic < s.reportedDiskWaitUntil)
 }
 
+// HasLastingDiskWait is IsWaitingForDisks, once no decision from before the start is recent enough to interrupt that.
+func (s *Synchronizer) HasLastingDiskWait() bool {
+	return s.IsWaitingForDisks() && s.ctx.Instant.Monotonic-s.startedAt >= (s.schedule.GetStaleAge()+1).GetStart()
+}
+
 // EndDiskWait records that enough disks are current, as any decision shows.
 func (s *Synchronizer) EndDiskWait() { s.observedDiskWaitUntil, s.reportedDiskWaitUntil = 0, 0 }
