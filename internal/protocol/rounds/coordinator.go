@@ -45,6 +45,9 @@ type coordinatorSlot struct {
 	term *terms.Term
 	// round is the highest round that this controller was asked to coordinate.
 	round, proposedRound, horizonRound int
+	// horizonRequestRound is the highest round of a report that was no promise. Such a report ends no round, because
+	// its sender may receive nothing, and then counts the rounds by a schedule that can be far faster than the roster's.
+	horizonRequestRound int
 	// lastReport arrived at lastReportAt.
 	lastReport    *wire.Report
 	lastReportAt  time.Duration
@@ -151,8 +154,10 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	}
 	isCoordinator := report.Index < consensus.CoordinatorsPerRound && (report.Binding || report.Accepted == 0)
 	state := c.enterRound(slot, 0)
-	if isCoordinator {
+	if isCoordinator && report.Binding {
 		c.enterRound(slot, report.Round)
+	} else if isCoordinator {
+		state.horizonRequestRound = max(state.horizonRequestRound, report.Round)
 	}
 	if report.Accepted == 0 && !state.HasReported(from) {
 		state.slowdowns = append(state.slowdowns, report.Slowdown)
@@ -328,8 +333,8 @@ func (c *Coordinator) isPreparedBallotOpen(slot model.Slot) bool {
 
 // announceHorizon lets acceptors that know no recent decision give binding promises.
 func (c *Coordinator) announceHorizon(slot model.Slot, state *coordinatorSlot) {
-	if state.HasHorizon() && max(state.proposedRound, state.horizonRound) < state.round && c.schedule.RunsRounds(slot) {
-		state.horizonRound = state.round
+	if round := max(state.round, state.horizonRequestRound); state.HasHorizon() && max(state.proposedRound, state.horizonRound) < round && c.schedule.RunsRounds(slot) {
+		state.horizonRound = round
 		c.broadcastToAcceptors(slot, state, &wire.Horizon{Slot: slot})
 	}
 }
