@@ -7,4 +7,4 @@
 - **Rejected,** by argument: comparing with the applied output alone. In an armed cluster, an order within an action delay of a rise would then lift nothing.
 - **Tests:** `TestOrderWithinADroppedRiseRestoresNothing` and the two that follow it; repro/knowledge/repeated_order_restores_all_load.py.
 - **Cost:** by the encoding, up to 6 bytes in the value until that mark. Such an order that expires sooner keeps its load shed until then.
-  The checker allows that (`order-expires-before-a-mark.yaml` in testdata/campaign).
+  That is [N238](bug-n238-order-outlasts-its-slots.md).

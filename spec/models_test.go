@@ -178,6 +178,7 @@ func TestGoalsAreReachable(t *testing.T) {
 func TestAssumptionsAreNecessary(t *testing.T) {
 	skipWithoutSpin(t)
 	t.Parallel()
+	t.Run("horizon_without_slack", func(t *testing.T) { expectViolation(t, "horizon.pml", formatHorizon(3, 1, 2, 2)) })
 	t.Run("horizon_beyond_slack", func(t *testing.T) { expectViolation(t, "horizon.pml", formatHorizon(5, 1, 2, 2)) })
 	t.Run("chain_without_slack", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(3, 2, 1, 0, 2)) })
 	t.Run("chain_old_and_empty_majority", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(3, 2, 1, 0, 1)+" EMPTY_DISKS=1") })

@@ -31,9 +31,7 @@ time.sleep(5)
 write_confirmed_proposal(other_site, 50000)
 cluster.wait_for_output(50000)
 write_confirmed_proposal(other_site, 0)
-deadline = time.monotonic() + 20
-while cluster.get_summary(other_site)['output_kw'] != 0 and time.monotonic() < deadline:
-    time.sleep(0.1)
+time.sleep(12)
 summary = cluster.get_summary(other_site)
 print(f'group={group}', summary)
-report_result(summary['output_kw'] != 0, f'20 s after every request fell to 0 kW: expected output_kw=0, got output_kw={summary["output_kw"]}')
+report_result(summary['output_kw'] != 0, f'12 s after every request fell to 0 kW: expected output_kw=0, got output_kw={summary["output_kw"]}')

@@ -39,9 +39,12 @@ func (c *Checker) checkApplied(record *history.Record) {
 		c.result.Coverage.Unverifiable++
 		return
 	}
+	actionDelay := model.GetSlot(record.At+model.SlotDuration/2) - slot
 	if seen := &state.observation; seen.ActionDelay == 0 {
-		c.actionDelay = model.GetSlot(record.At+model.SlotDuration/2) - slot
-		seen.ActionDelay = int(c.actionDelay)
+		c.actionDelay, seen.ActionDelay = actionDelay, int(actionDelay)
+	}
+	if int(actionDelay) == state.observation.ActionDelay {
+		state.firstApplierCount++
 	}
 	if c.mayHaveLostEvent(id, slot.GetStart(), record.At) {
 		return

@@ -84,6 +84,7 @@ func (c *Checker) checkOutputBounds(state *slotState) {
 		state.cost.hostDelay <= model.SlotDuration/10
 	seen.IsLossless = seen.IsFaultFree && !state.hasLateDatagram() && !state.rounds.followsLateDatagram
 	seen.MayHaveLateMark = !seen.IsLossless
+	seen.IsAppliedByAll = state.firstApplierCount == c.getParticipants(state.slot).Count()
 	c.checkProgress(seen)
 	seen.Absent.InPlaceUnion(state.rounds.unlisted)
 	seen.Absent.InPlaceIntersection(c.getParticipants(state.slot))

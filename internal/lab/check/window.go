@@ -35,6 +35,8 @@ type slotState struct {
 	crashes       []crash
 	// hasDisturbance is set during, and for settlingTime after, a fault other than a crash.
 	hasDisturbance, hasClockFault bool
+	// firstApplierCount counts the controllers that applied the slot at the same boundary as the first.
+	firstApplierCount uint
 }
 
 type crash struct {

@@ -3,6 +3,7 @@ package requests_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -24,4 +25,20 @@ func TestKnownIssueOneSlotProposalIsShedAfterAnOutage(t *testing.T) {
 
 func TestKnownIssueProposalOutlastsTheWaitOfARelease(t *testing.T) {
 	testutil.ExpectFailure(t, "N72", "output", runDeferredRelease(t, 14), 400, 0)
+}
+
+func TestKnownIssueOrderOutlastsItsSlotsAfterARise(t *testing.T) {
+	runOrder := func(riseAgeSlots int) (kilowatts uint32) {
+		g := newGridWithZeroProposer(t, model.Policy{MinHold: time.Hour})
+		g.actionDelay = 4
+		g.runSlots(40)
+		g.proposeLoad(1, 800, 1)
+		g.requireOutput(riseAgeSlots, 800)
+		g.submitCommand(2, newOrder(600, 1))
+		g.requireOutput(1, 600)
+		g.runSlots(1)
+		return g.getOutput()
+	}
+	testutil.RequireEqual(t, "output after an order that follows the mark", runOrder(10), 0)
+	testutil.ExpectFailure(t, "N238", "output after the order's only slot", runOrder(1), 600, 0)
 }

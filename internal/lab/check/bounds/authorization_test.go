@@ -2,6 +2,7 @@ package bounds
 
 import (
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -44,4 +45,32 @@ func (f *fixture) decideOneSlotProposals(slotCount int, setpointKilowatts, outpu
 	bounds := f.decideSlots(slotCount, 0, outputKilowatts)
 	f.proposals[0] = model.Proposal{}
 	return bounds
+}
+
+func TestOnlyAnOrderWithinARiseMayOutlastItsSlots(t *testing.T) {
+	for orderKilowatts, expected := range map[uint32]uint32{400: 0, 401: 401} {
+		f := newFixture(t, model.Policy{MinHold: time.Hour})
+		f.decideOneSlotProposals(1, 400, 400)
+		f.decideOneSlotProposals(10, 0, 400)
+		f.decideOneSlotProposals(1, 800, 800)
+		f.executeCommand(model.Command{Kind: model.CommandOrder, Kilowatts: orderKilowatts, SlotCount: 1})
+		f.decideOneSlotProposals(1, 0, orderKilowatts)
+		f.requireBounds(f.decideOneSlotProposals(1, 0, expected), 0, expected)
+		f.requireBounds(f.decideOneSlotProposals(1, 0, 0), 0, 0)
+	}
+}
+
+func TestOrderWithinAnUnappliedRiseAllowsNoFall(t *testing.T) {
+	for orderKilowatts, expected := range map[uint32]uint32{400: 0, 800: 400} {
+		f := newFixture(t, model.Policy{RestoresOnlyOnRelease: true})
+		f.decideOneSlotProposals(1, 400, 400)
+		f.proposals[0] = model.Proposal{Kilowatts: 800, Present: true}
+		f.decideUnappliedSlots(1, 800)
+		f.executeCommand(model.Command{Kind: model.CommandOrder, Kilowatts: orderKilowatts, SlotCount: 4})
+		f.decideUnappliedSlots(20, 800)
+		f.proposals[0].Kilowatts = 0
+		if low := f.advanceSlot(model.Decision{Proposal: f.proposals[0], HasOutput: true, OutputKilowatts: 400}, true).Output.Low; low != expected {
+			t.Errorf("orderKilowatts=%d: lower bound=%d kW, expected %d", orderKilowatts, low, expected)
+		}
+	}
 }

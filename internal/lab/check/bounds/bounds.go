@@ -60,6 +60,8 @@ type Observation struct {
 	IsDecided bool
 	// MarkDelay and ActionDelay count the boundaries from the slot's start until it was first marked and first applied. 0 means never.
 	MarkDelay, ActionDelay int
+	// IsAppliedByAll means that every controller is known to have applied the slot after ActionDelay.
+	IsAppliedByAll bool
 	// IsFaultFree means that no fault had an effect, and that no link is slower than declared. IsLossless adds that no datagram was lost or late.
 	IsFaultFree, IsLossless bool
 	// MayHaveLateMark means that the coordinators of the next slots can have got the mark late, or not at all.

@@ -145,8 +145,8 @@ func (m *Model) keepAuthorization(order *command, seen *Observation, previousOut
 // allowReset takes a release or an order that the slot can have applied.
 func (m *Model) allowReset(c *command, seen *Observation) {
 	m.lastSetpoint.Low = 0
-	if r := &m.restoration; delaysFalls(&m.policy) && c.request.Decision.Kilowatts <= r.output.High {
-		c.riseMarkSlot = r.minHold.changeSlot + model.Slot(m.getActionDelay()) + maxMarkDelaySlots
+	if r, kilowatts := &m.restoration, c.request.Decision.Kilowatts; delaysFalls(&m.policy) && r.markedKilowatts < kilowatts && kilowatts <= r.output.High {
+		c.riseMarkSlot = m.getRiseMarkSlot()
 	}
 	m.restoration.authorizeFall(c.hasSucceeded && c.applied.earliest == c.applied.latest)
 	if c.request.Command == model.CommandRelease {

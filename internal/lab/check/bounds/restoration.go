@@ -11,7 +11,7 @@ type timerLimit struct {
 	// changeSlot is the newest slot that can have made the change. A fall must be decided within the duration from latestStart, unless isPending.
 	changeSlot, latestStart model.Slot
 	isPending               bool
-	// dueSlot is the slot whose decision must start the timer for latestStart to hold, or 0.
+	// dueSlot is the slot whose decision must start the timer for latestStart to hold. It is 0 if all controllers have applied the change.
 	dueSlot model.Slot
 }
 
@@ -25,6 +25,8 @@ type restoration struct {
 	output, demand Range
 	applied        appliedOutput
 	minHold, step  timerLimit
+	// markedKilowatts is the part of the output that certainly awaits no mark.
+	markedKilowatts uint32
 	// A release or an order authorizes a fall until the output has reached the demand, and lifts the minimum hold until the next rise.
 	mayBeAuthorized, isAuthorized, mayBeLifted, isLifted bool
 	// mayAwaitRelease is set while load can wait for the release that an earlier policy required.
@@ -126,6 +128,11 @@ func (r *restoration) updateSuspendedRelease(seen *Observation, output Range) {
 	r.suspended = suspendedRelease{}
 }
 
+// getRiseMarkSlot returns the latest slot for a timely mark of the last rise.
+func (m *Model) getRiseMarkSlot() model.Slot {
+	return m.restoration.minHold.changeSlot + model.Slot(m.getActionDelay()) + maxMarkDelaySlots
+}
+
 // advanceRestoration takes the slot's output, which is a range only if the decision has none.
 func (m *Model) advanceRestoration(seen *Observation, demand, output Range) {
 	r, slot := &m.restoration, seen.Slot
@@ -147,8 +154,10 @@ func (m *Model) advanceRestoration(seen *Observation, demand, output Range) {
 		// Controllers that an outage stops before the due slot apply the change only afterwards.
 		limit.isPending = limit.isPending || slot == limit.dueSlot && !seen.Decision.HasOutput
 		if limit.isPending && isExact {
-			limit.dueSlot = slot + model.Slot(seen.ActionDelay)
-			limit.latestStart, limit.isPending = limit.dueSlot-1, false
+			limit.latestStart, limit.isPending = slot+model.Slot(seen.ActionDelay)-1, false
+			if !seen.IsAppliedByAll {
+				limit.dueSlot = limit.latestStart + 1
+			}
 		} else if limit.isPending && seen.ActionDelay > 0 && m.markedRun >= 2*responseSlots && int(slot-limit.changeSlot) >= responseSlots {
 			limit.latestStart, limit.isPending = slot, false
 		}
@@ -158,10 +167,15 @@ func (m *Model) advanceRestoration(seen *Observation, demand, output Range) {
 		r.mayAwaitRelease = false
 	}
 	mayRestore := output.High > demand.Low || m.mayBePinned
-	hasUnappliedChange := seen.ActionDelay == 0 && (m.policy.RestoreStepKilowatts > 0 && output.Low < r.applied.kilowatts || output.High > r.applied.kilowatts && output.Low <= r.output.High)
+	// An order within an unapplied rise is part of it, and leaves no fall to resume.
+	staysAtRise := output.High > r.applied.kilowatts && output.Low <= r.output.High && m.commands.getOrder(slot).Low <= r.applied.kilowatts
+	hasUnappliedChange := seen.ActionDelay == 0 && (m.policy.RestoreStepKilowatts > 0 && output.Low < r.applied.kilowatts || staysAtRise)
 	r.mayKeepWait = !r.isAuthorized && (mayRestore || r.mayKeepWait && output.High > 0 && (r.mayAwaitRelease || output.High > r.applied.kilowatts))
 	r.mayBeAuthorized, r.mayAwaitRelease = r.mayBeAuthorized && (mayRestore || hasUnappliedChange), r.mayAwaitRelease && (mayRestore || r.mayKeepWait)
 	r.isAuthorized = r.isAuthorized && (output.Low > demand.High || m.isPinned && output.High <= r.output.Low)
+	if output.Low < r.markedKilowatts || !r.minHold.isPending && slot > m.getRiseMarkSlot() {
+		r.markedKilowatts = output.Low
+	}
 	r.output = output
 	r.applied.advanceSlot(seen, output, m.markedRun > 0)
 }
