@@ -34,6 +34,7 @@ type Timing struct {
 	// Spread is the time that a decision takes from there to every leaf that is not slow.
 	Spread time.Duration
 	// HasTightBudget is set if the links of the rotating roles have no room for the gathers of several slots: each is too narrow, or they are too few.
+	// It is also set if crashes have made every quorum need a narrow acceptor, whose queue those gathers would fill.
 	HasTightBudget bool
 	// RingBudget is the sum of the budgets of those links, as far as their trunks carry it.
 	RingBudget int
@@ -68,7 +69,7 @@ func (b *builder) deriveTiming() {
 	timing.Core, timing.Hop = b.core, b.core.GetHop(b.core)
 	timing.RoundTrip = 2 * timing.Hop
 	timing.RingBudget = b.sumCoreBudgets(b.ring)
-	timing.HasTightBudget = b.core.HasTightBudget() || timing.RingBudget < maxConcurrentGathers*consensus.CoordinatorsPerRound*len(b.Committee)
+	timing.HasTightBudget = b.core.HasTightBudget() || timing.RingBudget < maxConcurrentGathers*consensus.CoordinatorsPerRound*len(b.Committee) || b.hasLostFastQuorum()
 	for index := range b.Positions {
 		b.Positions[index].Receivers = slices.Clone(b.Positions[index].Children)
 	}
@@ -84,6 +85,12 @@ func (b *builder) deriveTiming() {
 	// Without time to spare, the pulls of one late slot make the ring drop the votes of the next.
 	timing.HasTightBudget = timing.HasTightBudget || timing.ActionDelay > 1 && timing.RingBudget < peakDatagramsPerMember*b.Cluster.CountMembers()
 	timing.ActiveSlots = min(48, countSlots(time.Duration(b.Cluster.MaxFaults/2+6)*timing.Round)+timing.ActionDelay+2)
+}
+
+// hasLostFastQuorum reports whether the acceptors whose links are not narrow are a quorum, but the listed ones among them are not.
+func (b *builder) hasLostFastQuorum() bool {
+	fast := slices.DeleteFunc(slices.Clone(b.Committee), func(id model.NodeID) bool { return b.paths[id].IsNarrow() })
+	return len(fast) >= b.Quorums.Majority && b.paths[b.acceptors[b.Quorums.Majority-1]].IsNarrow()
 }
 
 func (b *builder) deriveRounds() {

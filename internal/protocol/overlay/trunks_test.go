@@ -44,6 +44,19 @@ func TestRolesLeaveTheZoneWithLargeBudgetsIfItsTrunkIsNarrow(t *testing.T) {
 	}
 }
 
+func TestQuorumThatNeedsANarrowAcceptorHasATightBudget(t *testing.T) {
+	for deadCount, expected := range map[int]bool{10: false, 11: true} {
+		topology := overlay.NewTopology(model.NewCluster(27, 13, 1))
+		members := &roster.Roster{ID: roster.Name{Anchor: slot, ActionDelay: 1, Lookback: 1}.GetID(), Digest: topology.Initial.Digest, Unlisted: topology.Cluster.ListMembers()[3 : 3+deadCount]}
+		for id := range model.NodeID(3) {
+			members.Conditions = append(members.Conditions, roster.Entry{ID: id, Condition: roster.Condition{Slowdown: roster.Slowdown{Serialization: 72}}})
+		}
+		if actual := topology.GetTree(slot, members).Timing.HasTightBudget; actual != expected {
+			t.Errorf("deadCount=%d: HasTightBudget=%t, expected %t", deadCount, actual, expected)
+		}
+	}
+}
+
 func TestFewGoodLinksThatServeManyNarrowOnesHaveATightBudget(t *testing.T) {
 	for goodPeriod, expected := range map[int]bool{9: true, 1: false} {
 		cluster := model.NewCluster(761, 16, 17)
