@@ -24,7 +24,10 @@ By then the leases had ended.
 
 **Cost:** the mean action delay in those 50 slots is 12.2 instead of 10.7.
 
-**Test:** the scenario `withholding-after-overload`, which passes on 20 of 20 seeds. Outputs are still disarmed for 2.5% of those slots.
+**Test:** `TestShortOverloadDoesNotDisarmTheCluster`.
+
+**Left:** the backlog takes over 8 s to recede, and single sites are fenced meanwhile. The scenario first passed the whole recovery check on 20 of 20 seeds, by chance.
+After unrelated changes, 3 failed it by 0.3 to 0.6 s (`TestKnownIssueShortOverloadDisarmsSingleSites`).
 
 The reasons of an unlisted or disarmed controller now name overloaded or slow links too (`TestReasonsForLateAcknowledgementsNameTheSlowLinks`).
 - **Cost:** there is no fix, and so no cost of one.
