@@ -21,3 +21,8 @@ Running `repro/run` with `TMPDIR` on a busy disk remains a good search for bugs.
 
 After [N155](bug-n155-vote-retirement-delays-offers.md), one more script failed its set-up on a refused slot, once in eight runs on a loaded host. A late host may cause that.
 Six scripts now look for as many decided slots as before, instead of requiring particular ones. Their checks are unchanged, and the five that show a bug of bdbd3e2 still do.
+
+## A status that counted unsent datagrams
+
+`TestUsageCountsEveryDatagramAndSurvivesRestart` once found 210 bytes in `usage` and 304 in the counters. By reading, a status call that overtakes a late event loop starts the slot itself, and
+read the counters before it sent that slot's datagrams. It now sends them first. The failure was not repeated, and no test forces that order.

@@ -27,6 +27,8 @@ func (n *Node) ObserveEvents(observe func(*model.Event)) (stop func()) {
 func (n *Node) GetStatus(context.Context) (status model.Status, err error) {
 	err = n.callEngine(func(now model.Instant) {
 		n.engine.ObserveClock(now, &n.output)
+		// The counters already include the datagrams that this call has queued.
+		n.applyOutput(now)
 		status = n.engine.GetStatus(now)
 		status.Counters.ConflictingDecisions += n.storedConflictCount.Load()
 		n.addHostStatus(now, &status)
