@@ -1,0 +1,19 @@
+# T6: the audit does not pass (partly fixed)
+
+- **Found by** a model's review of the evidence.
+- **Symptom:** on 1,000 processes, one count differed from the kernel's, and two slots failed timing checks. CI did not run the audit.
+- **Fix:** the count was [R2](bug-r2-deferred-datagrams-miscounted.md). CI now runs every step on clusters of 25, with all checks but the eight that need each round on time.
+- **Cost:** 2.5 minutes of CI.
+- **Test:** `scripts/audit.sh --omit-round-checks`.
+
+## What is left
+
+With eight clusters on 11 busy cores, both of two runs failed one or three slots in those checks (`highest`, `counts-present`, `deadline`) at a measured host lag of 7 to 9 ms. The audit excuses them from 10 ms.
+It measures its own timers, and a round crosses several processes, so lag may explain them; none was traced to its end. They occur by chance, so they have no expected failure.
+
+`repair-time` failed twice, at 2.05 and 2.38 s; the second time a restarted site was late to become live, under 72 ms of lag. That step took 0.83 to 1.32 s in 30 further runs.
+
+| Option | Why not |
+|---|---|
+| Add 10 ms to the measured lag | The eight checks were then reported as run, but could not fail |
+| Keep them in CI | A chance failure would block every change |
