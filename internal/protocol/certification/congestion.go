@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
@@ -77,6 +78,18 @@ func (c *Certifier) hasRecentFailedRound(anchor model.Slot) bool {
 	return false
 }
 
+// areDecisionsLate reports whether half of the slots in the period up to the anchor were decided too late for their verdicts under timing.
+// If currentDelay is already higher than scheduled, a quarter suffices, so that the action delay does not alternate.
+func (c *Certifier) areDecisionsLate(round *certifierSlot, timing *overlay.Timing, currentDelay model.Slot) bool {
+	anchor, arrival, lateCount := round.anchor.GetSlot(), round.layout.GetPosition(c.ctx.ID).Arrival, 0
+	for slot := anchor; slot > anchor-timeconst.ConditionPeriod; slot-- {
+		if entry := c.decisions.FindDecided(slot); entry != nil && entry.IsTimely && entry.Record.DecidedAt-arrival+timing.AckTime > timing.GetVerdictEnd(slot+timing.ActionDelay) {
+			lateCount++
+		}
+	}
+	return lateCount >= timeconst.ConditionPeriod/2 || lateCount >= timeconst.ConditionPeriod/4 && currentDelay > timing.ActionDelay
+}
+
 // getCongestedDelay returns the least action delay of draft that the recent marks call for, or 0.
 func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.Roster) model.Slot {
 	anchor, delay := round.anchor.GetSlot(), base.GetName().ActionDelay
@@ -84,6 +97,9 @@ func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.
 	if timing.ActionDelay == 1 && !timing.HasTightBudget {
 		if len(draft.ListAbsent(roster.DefectLoss)) >= minLossyCount {
 			return lossyActionDelay
+		}
+		if len(draft.ListAbsent(roster.DefectSlowDisk)) > 0 && c.areDecisionsLate(round, timing, delay) {
+			return timing.ActionDelay + 1
 		}
 		return 0
 	}
