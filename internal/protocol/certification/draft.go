@@ -77,15 +77,18 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 		}
 	}
 	// Where tight links are congested, so many timeouts show queues. Unlisting the controllers would add long rosters to those.
-	// The draft that ends the committee's roles may exceed max_excluded, because it returns the roles to a ring that has failed.
 	cluster := &c.schedule.Topology.Cluster
-	hasTooManyTimeouts := len(observation.Failed) > max(cluster.MaxExcluded, cluster.MaxFaults) && !round.anchor.Roster.GetName().HasCommitteeRoles()
-	if hasTooManyTimeouts || len(observation.Failed) > cluster.MaxFaults && round.layout.Timing.Core.HasTightBudget() && c.schedule.AreRolesFailing() {
+	if len(observation.Failed) > max(cluster.MaxExcluded, cluster.MaxFaults) || len(observation.Failed) > cluster.MaxFaults && round.layout.Timing.Core.HasTightBudget() && c.schedule.AreRolesFailing() {
 		observation.Failed = slices.DeleteFunc(observation.Failed, func(id model.NodeID) bool {
 			// No round polls for an inherited timeout, so the relays that silence the others would stay listed for good.
 			index := round.layout.GetIndex(id)
 			return round.polls[index].count == 0 && (round.layout.Positions[index].IsLeaf() || !round.hasParentReported(index))
 		})
+	}
+	// The committee's draft returns the roles to a ring that has failed, and on narrow links no round can poll all of that. So it unlists
+	// every silent controller outside the committee, unless they are far too many for a certificate. One that runs is listed again.
+	if silent := slices.DeleteFunc(slices.Clone(observation.Missing), c.schedule.Topology.IsAcceptor); round.anchor.Roster.GetName().HasCommitteeRoles() && len(silent) <= 2*cluster.MaxExcluded {
+		observation.Failed = observation.Failed.Union(silent)
 	}
 	observation.Requests = c.listSilent(round, base, observation.Missing).Override(observation.Requests)
 	return observation
