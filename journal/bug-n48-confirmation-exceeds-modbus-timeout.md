@@ -23,5 +23,8 @@ Simulated with 24 controllers and four seeds. Each master writes a new value as 
 `TestKnownIssueConfirmationExceedsTheModbusTimeoutWithoutAFault` has the last two rows.
 
 - On a small budget, replication gets one datagram per slot, and a clique in which all four write needs three from each. [Faster replication](hold-quorums.md#what-did-not-work) delayed the shedding itself.
+  Bursts on fast links with small budgets, if the duties of all peers leave room, were tried too. The fourth row fell to 0 of 1,545, but a controller in `reports-after-a-long-collection`
+  was sent 33 datagrams on a budget of 32. In emergencies of 1,000 controllers on that budget, under 99% of the outputs were valid in 8 of 48 runs, against 6. It was not kept.
+- With [several masters per site](bug-n215-several-masters-get-exception-5.md), up to 0.6% of the simulated writes are late on the reference link, and 4.5% at 20 ms. Below the reference budget, such a site still loses its bursts.
 - A confirmation needs the next cut-off, a round trip to the replicas, and the decision that raises the floor. With 90 ms per hop, the replicas had every late write by 0.8 s, and only the decision was missing.
   No rule meets a fixed timeout on every link. A longer timeout would exceed the usual 1 s of masters, which then report a lost controller, and an earlier reply would bring back H3.

@@ -44,8 +44,6 @@ type member struct {
 	stamp                                     uint32
 	// attemptCount counts the records sent since the member's last message. The last was sent in sentTick, which is 0 if the next need not wait.
 	attemptCount, sentTick int
-	// turnTick is sentTick without its resets.
-	turnTick int
 	// In exemptTick, one acknowledgement may exceed the allowance. It was due at the slot's start, but a newer record can postpone it until the next sync.
 	exemptTick int
 }
@@ -207,13 +205,12 @@ func (r *Replicas) isUnlistedRecordDue(peerID model.NodeID) bool {
 	})
 }
 
-// isWriteOverdue reports whether peerID must be sent the own record because maxPublications writes are unconfirmed and a replica is unlisted or unresponsive.
-// That shows only if it is sent a record, so one that has had no turn for as many slots gets one too.
+// isWriteOverdue reports whether peerID must be sent the own record because maxPublications writes are unconfirmed and a replica is unlisted.
 func (r *Replicas) isWriteOverdue(peerID model.NodeID) bool {
 	own := r.getOwn()
 	peer := own.findMember(peerID)
 	return peer != nil && len(r.publications) == maxPublications && r.needsAcknowledgement(own, peer) && r.isRecordDue(own, peer) &&
-		(r.tick-peer.turnTick >= maxPublications || own.selectMembers(func(other member) bool { return !r.expectsSync(&other) }) != 0)
+		own.selectMembers(func(other member) bool { return !r.members.Lists(other.id) }) != 0
 }
 
 func (r *Replicas) countDueAcknowledgements() (count int) {
@@ -242,7 +239,7 @@ func (r *Replicas) BuildMessage(to model.NodeID) *wire.Replicate {
 			if stated.HasStamp = stated.IsQuery || r.needsAcknowledgement(held, peer); stated.HasStamp {
 				stated.Stamp = r.clock.getStamp()
 			}
-			peer.needsRecord, peer.sentTick, peer.turnTick = false, r.tick, r.tick
+			peer.needsRecord, peer.sentTick = false, r.tick
 			peer.attemptCount++
 			recordBytes += len(held.encoded)
 		case peer.needsConfirmation && stated.IsSynced && !peer.needsRecord:
