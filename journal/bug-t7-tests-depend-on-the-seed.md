@@ -25,6 +25,22 @@ A model reviewer ran each test with 101 to 120 added to its seed. The last two p
 | 119 | 1,588 ms | Nobody applied slot 50 by itself. One controller then applied slot 51 only 338 ms after it was due: it missed that verdict, and its first two pulls were lost |
 
 The action delay is 1,250 ms, so the limit allows for one certificate that misses its verdict, which is common in this scenario. Each failure adds a second delay to that.
-Whether the rate has risen since the 72 seeds above, and with which change, was not measured. No fix was attempted. A longer action delay would give the certificates more time, but delay every action.
 
-`TestKnownIssueCrashEverySlotActsLate` searches for a failing seed. Killing only coordinators, or only relays, was no better trigger: 8 of 8 seeds passed with each.
+## No regression, and three attempts
+
+Another model reviewer ran seeds 101 to 220. 0ed3447 fails on 4, with the same two kinds of delay, and 46f8517 on 7. Chance explains that difference, and the 0 of 72 above.
+
+These links leave time for only one attempt to pull a verdict. The figures are for seeds 101 to 160; the last column compares seeds 116, 119 and 126.
+
+| Variant | Failed seeds | Datagrams |
+|---|--:|--:|
+| Unchanged | 4 | |
+| Pull at once when the next slot's verdict arrives | 4 | The same |
+| Pull one round trip sooner, unless the slot is steady | 2 | +12% |
+| Ask four peers instead of two in the only attempt, unless budgets are tight | 1 | +2% |
+
+With four peers, 2 of all 120 seeds fail. Both take 1,750 ms, and one is seed 105: no pull helps if two verdicts lack a certificate.
+That variant is worth finishing. It is not in the code, because the cost bounds and the other scenarios were not run with it.
+A longer action delay would give the certificates more time, but delay every action.
+
+`TestKnownIssueCrashEverySlotActsLate` adds the three lost datagrams of seed 119 to each slot. 6 of 8 seeds then fail, and it stops at the first of at most 10.

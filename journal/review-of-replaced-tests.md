@@ -10,7 +10,7 @@ All three give the correct result on bdbd3e2 (run), so they are regressions.
 
 | Change | Verdict | Strict form |
 |---|---|---|
-| Both `requests/stale_replicas_untracked_*` scripts pass on 504, whatever the output does | **Weaker, and it hides a regression.** With `--control`, bdbd3e2 replies 200 and keeps 80,000 kW. Now the reply is 504 and the output falls to 0 kW (one run each, on real processes). H1 is fixed only for confirmed writes | `TestKnownIssueUnconfirmedHoldIsLostAlthoughTwoDisksHaveIt` |
+| Both `requests/stale_replicas_untracked_*` scripts pass on 504, whatever the output does | **Weaker, and it hides a regression.** With `--control`, bdbd3e2 replies 200 and keeps 80,000 kW. Now the reply is 504 and the output falls to 0 kW (one run each, on real processes). H1 is fixed only for confirmed writes | Since fixed: `TestUnconfirmedHoldOutlastsTheMembersThatHaveIt` |
 | The checker's `isDurable` needs a confirmation or three copies, instead of two copies. `TestTwoStaleReplicasMustKeepARequest` has one stale replica | **Weaker** in the same case. The old rule stated a promise of bdbd3e2 | The same |
 | `TestOutputStaysWithinTheReferenceBounds` protects a confirmed write or three copies, instead of one listed holder | **Weaker** for unconfirmed writes; stricter for absences and lost disks. 12,000 seeds pass at 9f66df6 | The same |
 | `TestTwoReplicasThatHaveCaughtUp...` has three replicas. The checker and the property test expect a fall only with a read quorum | **Weaker.** The old test was right; [N26](bug-n26-two-absent-members.md) argues why the wait is needed | `TestKnownIssueTwoCurrentReplicasAllowNoFallAfterARestartOfTheCluster` |
@@ -213,3 +213,44 @@ The checker allows N126's wait, but has never required it. Only that bug's own t
 
 Each added test fails with its mutation. No test is known to fail without three other parts: the roster that a stall keeps, the synchronizer's use of that margin,
 and the engine's use of the overload detector, without which `TestClusterStartsOnLinksThatItsOwnRequestsCanOverload` passes.
+
+# Fourth review: from f14e052 through f51b6e4
+
+This review is model-labelled too, by a model that had written none of the project. It read each hunk that removed a line from a test, script, scenario or Spin model,
+and the changes to the checkers, the simulator, the campaign, the audit, CI and the docs, including the third reviewer's. Runs are simulated unless they name a script.
+Nobody has reviewed its own edits: the next table, and the trigger of [T7](bug-t7-tests-depend-on-the-seed.md)'s expected failure.
+
+## Weaker, and tightened
+
+| Change | Was the old check wrong? | Now |
+|---|---|---|
+| N150: an undecided due slot voids the latest start of a timer | Only if some site applied the rise late. **The new rule hid a regression:** all sites applied it, and a hold of 20 s lasted 36 s | The old rule holds if all applied it. [N150](bug-n150-outage-extends-min-hold.md) is open again; its scenario fails on 19 of 20 seeds |
+| N185: the upper bound keeps an order until the last rise is marked | **No.** An order outlasts its slots without any fault. The rule also covered orders below the marked output, which never wait | [N238](bug-n238-order-outlasts-its-slots.md) is open, and the rule excludes those orders |
+| N225: an unapplied slot at an unapplied rise keeps an authorization | Yes, for a release or a lower order. For an order within that rise, the new rule allowed N185's fall to 0 kW | `TestOrderWithinAnUnappliedRiseAllowsNoFall`, which failed with the wider rule |
+| N117's two scripts accepted 0 kW at any time within 20 s | No. The fall took under 0.5 s in one run of each | They require 0 kW after 12 s again |
+| `horizon_without_slack_or_clock` was deleted with its assumption | Yes, but no search exceeded the new limit of one lost disk | `horizon_without_slack` finds the violation with two |
+
+400 campaign runs of up to 12 controllers pass with the narrower checker.
+
+## Weaker, and left
+
+| Change | Verdict |
+|---|---|
+| CI runs the audit with `--omit-round-checks` | CI had no audit, so it gains checks, and the report names the omitted ones. **Nothing shows that those eight are wrong,** so [T6](../README.md#known-issues) stays open |
+| Six scripts look for decided slots in their set-up | The docs allow a refusal on a late host, and the final checks are the same. Three were run on bdbd3e2, and show their bugs. They no longer notice needless refusals, which is how N155 was found |
+| CI keeps the scripts' data on a tmpfs | Power cuts and full disks use their own file systems. CI loses the accidental slow disks that exposed S16 |
+| N149's scenario became a regression test, failed, and was split | The regular test allows `max_faults` disarmed outputs. The unchanged check is an expected failure, as at f14e052 |
+| `absent_groups` is expected to name running sites too | The old test asserted N153 |
+
+## As strict
+
+| Change | Evidence |
+|---|---|
+| N36: an unapplied step keeps an authorization | The old rule asserted N36. An applied step still ends it, which the new test checks |
+| N162: the recovery audit reads the histories every 40 slots | The same deadline and conditions. Its first read starts a repair, and used to come at the deadline |
+| N162: declared overrides keep their indexes | The old generator changed the committee after it had drawn the faults. The added overrides have no keys |
+| Links without rules bypass the scripts' forwarder | No script asked for its delay or reads its log. `unapplied_order_restores_all_load` passes on bdbd3e2, but shows its bug on 0ed3447 (run) |
+| Seed 4 of `fast-links-outside-the-committee` must pass | Stricter; 12 of 12 other seeds pass |
+| The expected failures of H1, N5, N60, N117 and N146 have narrower triggers | The earlier cases became regular tests, and the README has the remainders |
+| The third reviewer's edits; S16's script; the test of format 3; `horizon.pml` | Each removes an exemption or adds a case |
+| `holders.pml`; the counter of unsent bytes; the retirement of votes; helpers and signatures | By reading, no variant is lost, nor any assertion on code that remains |

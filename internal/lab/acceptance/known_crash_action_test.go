@@ -1,19 +1,37 @@
 package acceptance_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-// Any change of the draws moves the failing seeds, so the test searches for one.
+// newVerdictLoss returns a filter under which one controller in each slot loses the pushed verdict, and its first two pulls of it.
+func newVerdictLoss(controllerCount int) func(sim.TracedDatagram) bool {
+	pullCounts := map[int]int{}
+	return func(datagram sim.TracedDatagram) bool {
+		var slot int
+		var item wire.Item
+		text := wire.Describe(datagram.Payload, datagram.SentAt.Slot.GetStart())
+		if _, err := fmt.Sscanf(text, "Pull&{Slot:%d Item:%d", &slot, &item); err == nil && item == wire.ItemVerdict && int(datagram.From) == slot%controllerCount {
+			pullCounts[slot]++
+			return pullCounts[slot] <= 2
+		}
+		_, err := fmt.Sscanf(text, "Verdict&{Slot:%d ToHead:false", &slot)
+		return err == nil && int(datagram.To) == slot%controllerCount && pullCounts[slot] == 0
+	}
+}
+
+// The losses must follow a certificate that misses its verdict. About four seeds in five have one.
 func TestKnownIssueCrashEverySlotActsLate(t *testing.T) {
 	t.Parallel()
-	const firstSeed, seedCount, actionLimitMs = 105, 100, 1501
+	const seedCount, actionLimitMs = 10, 1501
 	source, isLate := loadScenario(t, "recovery/crash-every-slot"), false
-	for source.Seed = firstSeed; source.Seed < firstSeed+seedCount && !isLate; source.Seed++ {
-		isLate = runSimulation(t, source, sim.Options{}).ActionMs.Max > actionLimitMs
+	for source.Seed = 1; source.Seed <= seedCount && !isLate; source.Seed++ {
+		isLate = runSimulation(t, source, sim.Options{DropDatagram: newVerdictLoss(source.Controllers)}).ActionMs.Max > actionLimitMs
 	}
 	testutil.ExpectFailure(t, "T7", "an action takes over 1,500 ms", isLate, true, false)
 }
