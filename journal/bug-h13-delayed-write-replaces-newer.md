@@ -19,10 +19,14 @@ If a request can have been retransmitted, and its host has written on another co
 `TestStaleWriteThatItsKernelHeldBackDoesNotRun` shows that on both protocols, with real retransmissions. Such a read or STARTDT act waits two round trips and 20 ms.
 Answering the next write with 307 instead would cost no wait, but would refuse clients that work today.
 
+A model tester then pipelined a withdrawal behind a write that waited for its confirmation. The late reply counted as proof, although an outage had held both.
+Input that arrives while a handler runs now counts as pipelined, and a retransmitted reply proves nothing: `TestWithdrawalPipelinedBehindAWaitingWriteDoesNotReplaceANewerWrite`.
+
 ## What remains
 
 - The second part can be lost once more. In one run, a client sends a read and a write at second 0, and they arrive at seconds 5 and 5.2. In another, it sends the read at second 5, and the write 0.2 s after the reply.
   The server receives the same bytes at the same times. Refusing the second would refuse every switch to a standby connection. Two hosts that share a token get no such wait.
+- By reading, the same holds if the outage ends before the waiting reply is retransmitted, and the pipelined write arrives after that reply was sent.
 - A higher HTTP proposal can overtake a lower one if it arrives within 200 ms of its connection's last reply, and its client is still connected. Such requests are concurrent.
 
 `TestKnownIssueStaleWriteRunsBehindAPipelinedRequest` and `TestKnownIssueStaleCommandRunsBehindAnUnawaitedStart` deliver the segments of the first case.

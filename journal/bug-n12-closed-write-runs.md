@@ -23,7 +23,7 @@ A closed socket answers data with a reset, so data that precedes the write can t
 
 | Probe | Result |
 |---|---|
-| IEC 104: repeat the last S frame, if the master was silent for 3 s | **Built,** within the existing wait. `TestCommandOfAMasterThatHasClosedDoesNotRunIfItsFINIsLost` drops every FIN. If the probe or the reset is lost too, the two runs are equal again |
+| IEC 104: repeat the last S frame, if the master was silent for 3 s | **Built,** within the existing wait. `TestCommandOfAMasterThatHasClosedDoesNotRunIfItsFINIsLost` drops every FIN. If the probe or the reset is lost too, the two runs are equal again. A model tester showed that the probe also stays queued behind a report from the outage. That case can be told apart, by waiting for the report's retransmission; no fix was tried |
 | HTTP: an unsolicited `100 Continue` | Tried with a mock server. nginx 1.22 takes it for the final reply, and with upstream keep-alive the client got none |
 | Modbus: the first byte of the reply | Tried with a mock server. mbpoll accepts it. Not built, because it breaks every master that expects its reply in one read |
 | Wait for the probe's acknowledgement, or for the FIN's retransmission | Not built: that delays the first write of an emergency by up to 200 ms, or by more |

@@ -18,4 +18,7 @@ Simulated, with 1,000 controllers in the emergency `rise` and seeds 1 to 3:
 Withholding the burst only from a single source that outruns its confirmations was not built. It passes that scenario only because each site has one source there.
 The first fix passed in the engine's tests and left 4% on real processes. The tests had synced at once, while a controller syncs in the second half of a slot.
 
+A model tester showed that the fix overloaded trunks: with 144 sites and trunks of 768 kbit/s, the simulated median time to shed doubled to 1 s.
+It no longer applies if trunks are declared: `TestContinuousWritesDoNotDelaySheddingOnTrunks`. Undeclared ones were not measured.
+
 **Cost:** 4% more datagrams on average in that scenario. The time to shed is unchanged on reference, tiered and cellular links. What is left is under [N48](bug-n48-confirmation-exceeds-modbus-timeout.md).

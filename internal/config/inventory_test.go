@@ -169,12 +169,16 @@ func TestStrayQuotesBeforeTheAddressHideNoRow(t *testing.T) {
 
 func TestUnquotedThousandsSeparatorIsRefusedIfRowsOmitFields(t *testing.T) {
 	for rows, isRefused := range map[string]bool{
-		"a,::1,z,12,500\nb,[::1]:1,z,1\n":    true,
-		"a,::1,z,1\nb,[::1]:1,z,12,500 kW\n": true,
-		"a,::1,z,12,5000\nb,[::1]:1,z,1\n":   false,
-		"a,::1,z,500,800\nb,[::1]:1,z,1,\n":  false,
+		"\na,::1,z,12,500\nb,[::1]:1,z,1\n":          true,
+		"\na,::1,z,1\nb,[::1]:1,z,12,500 kW\n":       true,
+		"\na,::1,z,\"500\",\"800\"\nb,[::1]:1,z,1\n": false,
+		"\na,::1,z,500, 800\nb,[::1]:1,z,1\n":        false,
+		",\na,::1,z,500,800\nb,[::1]:1,z,1,\n":       false,
+		",\na,::1,z,1,12,500\nb,[::1]:1,z,1,\n":      true,
+		"\na,::1,z,12,5000\nb,[::1]:1,z,1\n":         false,
+		"\na,::1,z,500,800\nb,[::1]:1,z,1,\n":        false,
 	} {
-		_, _, err := LoadInventory(writeTemporaryFile(t, "name,address,zone,sheddable_kw,proposal_cap_kw\n"+rows+"c,[::1]:2,z,1,\n"), newInventoryOptions())
+		_, _, err := LoadInventory(writeTemporaryFile(t, "name,address,zone,sheddable_kw,proposal_cap_kw"+rows+"c,[::1]:2,z,1,\n"), newInventoryOptions())
 		if (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "one number or two fields") {
 			t.Errorf("rows=%q: error=%v, expected isRefused=%v", rows, err, isRefused)
 		}

@@ -128,7 +128,7 @@ func (h *header) readRows(body string, visit func(Row) error) (totalLines []int,
 			err = h.setUnits(row.Fields)
 		default:
 			if err = visit(row); err == nil {
-				splits.observeRow(row, record, fieldCount)
+				splits.observeRow(records, row, record, fieldCount)
 			} else if isTotal(record) && len(totalLines) < maxTotalCount {
 				totalLines, err = append(totalLines, row.Line), nil
 			}

@@ -106,6 +106,43 @@ func TestStaleWriteThatItsKernelHeldBackDoesNotRun(t *testing.T) {
 	testutil.RequireEqual(t, "proposed kW", listProposedKilowatts(controller), []uint32{1, 1})
 }
 
+func TestWithdrawalPipelinedBehindAWaitingWriteDoesNotReplaceANewerWrite(t *testing.T) {
+	const put = "PUT /v1/proposal HTTP/1.1\r\nHost: localhost\r\nContent-Length: 17\r\n\r\n" + `{"setpoint_kw":%d}`
+	for name, hasOutage := range map[string]bool{"before the reply": false, "after an outage": true} {
+		t.Run(name, func(t *testing.T) {
+			controller, confirmation := fieldbustest.NewBackend(), make(chan error)
+			controller.UpdateState(func(state *backendtest.State) { state.Confirmation = confirmation })
+			server, err := api.Start(api.Options{Address: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)}, controller)
+			testutil.RequireNoError(t, err)
+			defer server.Close()
+			sendProposal := func(count int) net.Conn {
+				connection := fieldbustest.DialFrom(t, "127.0.0.2", server.GetAddress())
+				_, _ = fmt.Fprintf(connection, put, count)
+				testutil.WaitUntil(t, fieldbustest.Timeout, "the write runs", func() bool { return len(controller.ListProposals()) == count })
+				return connection
+			}
+			abandoned := sendProposal(1)
+			descriptor := findPeerDescriptor(t, abandoned)
+			if hasOutage {
+				dropSegments(t, abandoned)
+			}
+			_, _ = io.WriteString(abandoned, "DELETE /v1/proposal HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+			// The kernel's times must show that the second connection follows the first write.
+			time.Sleep(50 * time.Millisecond)
+			sendProposal(2)
+			if close(confirmation); hasOutage {
+				testutil.WaitUntil(t, fieldbustest.Timeout, "the reply is retransmitted", func() bool {
+					info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+					return err == nil && info.Total_retrans > 0
+				})
+				testutil.RequireNoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+			}
+			readUntil(t, abandoned, []byte("Connection: close"))
+			testutil.RequireEqual(t, "proposed kW", listProposedKilowatts(controller), []uint32{1, 2})
+		})
+	}
+}
+
 func TestCommandOfAMasterThatHasClosedDoesNotRunIfItsFINIsLost(t *testing.T) {
 	const flagsOffset, finFlag = 13, 1
 	controller := fieldbustest.NewBackend()

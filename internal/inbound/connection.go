@@ -100,6 +100,9 @@ func (c *Conn) GetSendProgress() (acknowledgedByteCount uint64, isComplete bool)
 	return info.Bytes_acked, info.Unacked == 0 && info.Notsent_bytes == 0
 }
 
+// GetRetransmissionCount returns how many segments the host has sent again.
+func (c *Conn) GetRetransmissionCount() uint32 { return c.readTCPInfo().Total_retrans }
+
 // isClosedByClient reports whether a FIN or a reset has arrived, even behind unread data.
 func (c *Conn) isClosedByClient() bool { return c.readTCPInfo().State != unix.BPF_TCP_ESTABLISHED }
 

@@ -16,8 +16,10 @@ type exchangeTimes struct {
 	mutex sync.Mutex
 	// sentAfter and idleSince are those of inbound.Write.
 	sentAfter, idleSince time.Time
-	// receivedByteCount is that at the end of the last request.
+	// receivedByteCount is that at the end of the last request, or of its handler.
 	receivedByteCount uint64
+	// retransmissionCount is that at the end of the last request.
+	retransmissionCount uint32
 	// deliveryTimer runs until the client's host has acknowledged the last reply. It is nil before the first one.
 	deliveryTimer         *time.Timer
 	polledAt              time.Time
@@ -28,14 +30,22 @@ type exchangeTimes struct {
 func (e *exchangeTimes) observeRequest(repliedAt time.Time) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	previousCount := e.receivedByteCount
+	previousCount, previousRetransmissionCount := e.receivedByteCount, e.retransmissionCount
+	e.retransmissionCount = e.socket.GetRetransmissionCount()
 	if e.receivedByteCount = e.socket.GetReceivedByteCount(); previousCount == 0 {
 		// A TLS client can send its first request before it has the server's last handshake message.
 		e.idleSince = repliedAt
-	} else if e.receivedByteCount > previousCount {
-		// The request is not pipelined, so the client had the reply to the previous one.
+	} else if e.receivedByteCount > previousCount && e.retransmissionCount == previousRetransmissionCount {
+		// The request is not pipelined, so the client had the reply to the previous one. An outage that delays the reply can also delay a pipelined request.
 		e.sentAfter = repliedAt
 	}
+}
+
+// observeBufferedReply precedes the first byte of a reply. What has arrived while the handler ran is pipelined too.
+func (e *exchangeTimes) observeBufferedReply() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.receivedByteCount = e.socket.GetReceivedByteCount()
 }
 
 // observeReply takes a reply that is wholly in the kernel.

@@ -49,7 +49,10 @@ func ConfigureServer(server *http.Server, prepareBody func(http.ResponseWriter, 
 			jsonreply.WriteError(writer, err)
 			return
 		}
-		next.ServeHTTP(writer, buffered)
+		repliedAt = current.GetReplyTime()
+		if next.ServeHTTP(writer, buffered); current.GetReplyTime().Equal(repliedAt) {
+			current.times.observeBufferedReply()
+		}
 	})
 }
 

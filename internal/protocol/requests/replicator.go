@@ -27,7 +27,7 @@ func NewReplicator(ctx *step.Context, slotSchedule *schedule.Schedule, replicas 
 // StartSlot schedules the slot's messages.
 func (r *Replicator) StartSlot() {
 	hasSpareCapacity := r.hasSpareCapacity()
-	if r.replicas.StartSlot(hasSpareCapacity); hasSpareCapacity && r.schedule.GetOwnPath().Budget >= model.GetReferenceLink().BudgetPerSlot {
+	if r.replicas.StartSlot(hasSpareCapacity); hasSpareCapacity && r.canSustainBursts() {
 		r.replicas.allowSustainedBurst()
 	}
 	if r.observeRoster() && r.replicas.HasPendingMessages() && r.ctx.Slot%r.getPeriod() == 0 {
@@ -95,6 +95,11 @@ func (r *Replicator) HandleSync(sequence uint64) {
 
 func (r *Replicator) hasSpareCapacity() bool {
 	return !r.schedule.GetOwnPath().HasTightBudget() && r.getPeriod() == 1
+}
+
+// canSustainBursts requires the reference budget. A trunk would have to carry the bursts of its whole zone.
+func (r *Replicator) canSustainBursts() bool {
+	return r.schedule.GetOwnPath().Budget >= model.GetReferenceLink().BudgetPerSlot && r.schedule.Topology.Cluster.TrunkKbitPerSecond == 0
 }
 
 // sendAcknowledgements does not wait for the quiet time, unless decisions are late.
