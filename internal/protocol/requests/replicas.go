@@ -166,8 +166,8 @@ func (r *Replicas) storeRecord(held *recordCopy, record shedding.Record) (hasCha
 // mergeRecord adds a record from a peer or a decision. That can supersede the site's writes, which must then be published again.
 func (r *Replicas) mergeRecord(held *recordCopy, record shedding.Record) {
 	known := held.record
-	if r.timeBase.lacksDistance() {
-		known, record = known.AlignAcrossRewind(record, r.timeBase.rewindSlots), record.AlignAcrossRewind(known, r.timeBase.rewindSlots)
+	if rewindSlots := r.timeBase.unmeasuredRewinds; len(rewindSlots) > 0 {
+		known, record = known.AlignAcrossRewind(record, rewindSlots), record.AlignAcrossRewind(known, rewindSlots)
 	}
 	if r.storeRecord(held, known.Merge(record)) && held.site == r.id {
 		r.publications = nil

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 const clockJumpSlots = 8 * 3600 * 4
@@ -127,8 +128,15 @@ func (g *grid) storeUnrewoundHold(slotCount model.Slot, ids ...model.NodeID) {
 	g.rewindSlots = []model.Slot{g.slot}
 }
 
-// The members without the hold have a copy from before the clocks ran ahead.
 func TestUnrewoundHoldEndsOnlyByAReleaseAfterTheRewind(t *testing.T) {
+	checkUnrewoundHoldAroundRelease(t, func(g *grid) {
+		g.restartControllers(g.groups[0]...)
+		g.runSlots(12)
+	})
+}
+
+// checkUnrewoundHoldAroundRelease gives the members without the hold a copy from before the clocks ran ahead.
+func checkUnrewoundHoldAroundRelease(t *testing.T, startMembers func(*grid)) {
 	for _, ranks := range [][2]int{{0, 4}, {0, 3}, {1, 4}} {
 		for hasLaterRelease, expected := range map[bool]uint32{false: 40_000, true: 0} {
 			g, outsider := newGridInEmergency(t)
@@ -140,8 +148,7 @@ func TestUnrewoundHoldEndsOnlyByAReleaseAfterTheRewind(t *testing.T) {
 				g.submitCommand(outsider, releaseCommand)
 			}
 			g.runSlots(4)
-			g.restartControllers(g.groups[0]...)
-			g.runSlots(12)
+			startMembers(g)
 			g.requireOutputAfterEmergency(outsider, expected)
 		}
 	}
@@ -170,4 +177,40 @@ func TestUnrewoundHoldOutlastsAStaleCopyThatWasRewound(t *testing.T) {
 		g.runSlots(12)
 		g.requireOutputAfterEmergency(outsider, 40_000)
 	}
+}
+
+// rewindAfterUnrewoundHold rewinds the cluster while the members of site 0 that have had storeUnrewoundHold are down, and starts them.
+func (g *grid) rewindAfterUnrewoundHold() {
+	first := g.base.Slot - clockJumpSlots
+	for _, id := range g.groups[0] {
+		if record, _ := shedding.ParseRecord(0, g.controllers[id].disk[0].Encoded); record.RewindSlot != 0 {
+			record.RewindSlot = min(record.RewindSlot, first)
+			g.controllers[id].disk[0] = model.RequestRecord{Encoded: record.Encode(), IsIntact: true}
+		}
+	}
+	g.rewindSlots = append(g.rewindSlots, first)
+	g.rewindCluster()
+}
+
+func TestUnrewoundHoldKeepsItsOrderWithAReleaseThroughASecondRewind(t *testing.T) {
+	checkUnrewoundHoldAroundRelease(t, (*grid).rewindAfterUnrewoundHold)
+}
+
+// runStaleCopyThroughSecondRewind returns the output for a hold of 70,000 kW from between two rewinds, both of which a replica has missed.
+func runStaleCopyThroughSecondRewind(t *testing.T, secondJumpSlots model.Slot) uint32 {
+	g, outsider := newGridInEmergency(t)
+	g.storeUnrewoundHold(1000, g.groups[0][1])
+	g.runSlots(4)
+	g.proposeLoad(0, 70_000, shedding.MaxStandingSlots)
+	g.runSlots(20)
+	g.slot += secondJumpSlots
+	g.runSlots(8)
+	g.rewindAfterUnrewoundHold()
+	g.proposeLoad(outsider, 0, 100)
+	g.runSlots(40)
+	return g.getOutput()
+}
+
+func TestStaleCopyThatMissedTwoRewindsReplacesNoHold(t *testing.T) {
+	testutil.RequireEqual(t, "output", runStaleCopyThroughSecondRewind(t, 0), 70_000)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // maxStartStateAge is how many slots before timeBase.firstSlot a state counts as current. No rewind or resume is that fast.
@@ -20,23 +21,20 @@ type timeBase struct {
 	isKnown                 bool
 	// rewindSlots is Config.RewindSlots.
 	rewindSlots []model.Slot
+	// unmeasuredRewinds is shedding.ListUnmeasuredRewinds once isKnown is set. Only those can demote a record.
+	unmeasuredRewinds []model.Slot
 }
 
 func (b *timeBase) observeSlot(slot model.Slot) {
 	b.firstSlot = min(cmp.Or(b.firstSlot, slot), slot)
 }
 
-// lacksDistance reports whether the cluster has been rewound by a distance that the state lacks, so that records can be demoted.
-func (b *timeBase) lacksDistance() bool {
-	return b.isKnown && b.rewoundSlots == 0 && len(b.rewindSlots) > 0
-}
-
 // restoreDemotedRecord must follow the verification of held at once, because any release would end its demoted requests.
 func (r *Replicas) restoreDemotedRecord(held *recordCopy) {
-	if !held.isVerified || !r.timeBase.lacksDistance() {
+	if !held.isVerified || len(r.timeBase.unmeasuredRewinds) == 0 {
 		return
 	}
-	if restored, hasChanged := held.record.RestoreDemoted(slices.Max(r.timeBase.rewindSlots)); hasChanged {
+	if restored, hasChanged := held.record.RestoreDemoted(slices.Max(r.timeBase.unmeasuredRewinds)); hasChanged {
 		r.storeRecord(held, restored)
 	}
 }
@@ -45,6 +43,9 @@ func (r *Replicas) restoreDemotedRecord(held *recordCopy) {
 func (r *Replicas) convertRecords() {
 	base := &r.timeBase
 	base.isKnown = base.isKnown || base.firstSlot != 0 && base.stateSlot >= base.firstSlot-maxStartStateAge
+	if base.isKnown {
+		base.unmeasuredRewinds = shedding.ListUnmeasuredRewinds(base.rewindSlots, base.rewoundSlots)
+	}
 	for _, held := range r.copies {
 		if held.record.RewindSlot != 0 && (base.isKnown || base.stateSlot >= held.record.RewindSlot) {
 			r.storeRecord(held, held.record.ApplyRewind(base.rewoundSlots))

@@ -120,6 +120,20 @@ func (r Record) ApplyRewind(rewoundSlots model.Slot) Record {
 
 func isDemoted(slot model.Slot) bool { return slot > 0 && slot <= demotionSlots }
 
+// ListUnmeasuredRewinds returns those of rewindSlots whose distance a state with rewoundSlots can lack, in the time of that state.
+// A state with any distance has that of the last rewind. A slot that moves as far back as a demoted one is omitted.
+func ListUnmeasuredRewinds(rewindSlots []model.Slot, rewoundSlots model.Slot) (unmeasured []model.Slot) {
+	if rewoundSlots == 0 {
+		return rewindSlots
+	}
+	for index, slot := range rewindSlots {
+		if index < len(rewindSlots)-1 && slot-rewoundSlots > demotionSlots {
+			unmeasured = append(unmeasured, slot-rewoundSlots)
+		}
+	}
+	return unmeasured
+}
+
 // RestoreDemoted moves the slots that ApplyRewind has demoted to rewindSlot, as the earlier release moved its own. So only a later release ends
 // such a request, and its lifetime counts from the rewind. That loses the order among demoted copies, so r must have merged a read quorum of them.
 func (r Record) RestoreDemoted(rewindSlot model.Slot) (restored Record, hasChanged bool) {
