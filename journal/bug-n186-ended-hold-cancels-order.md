@@ -7,4 +7,5 @@
 - **Wrong guess:** the first draft let the rule of [N106](bug-n106-last-step-waits-for-a-census.md) continue that wait through an outage, so a hold that ended long after the order was restored too. That rule now needs a step after the command.
 - **Tests:** `TestOrderLowersTheOutputBelowAHoldThatHasJustEnded`, `TestOrderAuthorizesNoFallBelowAHoldThatEndsAfterIt`; repro/knowledge/ended_hold_cancels_order.py.
 - **Cost:** no new field. The census may be 2 slots late, so a hold that ends in those slots can count as ended before the order.
-- **Limit:** if an outage begins in the order's slot, the load stays shed until another command. A hold that ended just before the order and one that ended during the outage leave the same decisions and censuses.
+- **Open:** if an outage prevents that census, the load stays shed until another command. A hold that ended just before the order and one that ended during the outage leave the same decisions and censuses.
+  For the same reason, an order within a dropped rise (N225) falls to its value below a hold that ends later in the outage. `TestKnownIssueOutageHidesWhetherAHoldEndedBeforeAnOrder` has both.

@@ -4,6 +4,6 @@
 - **Symptom:** under `restore_only_on_release`, an order was repeated at the start of an outage, just after a request had raised the decided output. Afterwards the output stayed up without any hold.
 - **Cause:** the new authorization replaced the suspended one, and ended at once, because the output equalled the demand.
 - **Fix:** an authorization that ends at an unapplied rise is suspended too. The checker allows its fall if that rise is not applied.
-- **Test:** `TestOrderDuringADroppedRiseLowersTheOutputUnlessItHasExpired`.
+- **Test:** `TestOrderDuringADroppedRiseLowersTheOutput`.
 - **Cost:** the bytes of a suspension until the rise is marked.
-- **Limit:** without steps, a timed order does not resume. If it had expired, the output would fall below its value.
+- **Timed orders** without steps resume only since [N231](bug-n231-deferred-order-expires.md).

@@ -214,12 +214,20 @@ func TestOrderLowersTheOutputWhileAnotherSiteTimesOut(t *testing.T) {
 	})
 }
 
-// An order for one slot has expired when the rise is dropped, so nothing would end its fall at 100 kW.
-func TestOrderDuringADroppedRiseLowersTheOutputUnlessItHasExpired(t *testing.T) {
+func TestOrderBoundsItsFallAfterUndecidedSlots(t *testing.T) {
+	g := newGridAwaitingRelease(t, model.Policy{}, 1)
+	g.proposeLoad(3, 400, 1)
+	g.submitCommand(2, newOrder(100, 1))
+	g.requireOutput(1, 400)
+	g.runSlot(false)
+	g.requireOutput(10, 100)
+}
+
+func TestOrderDuringADroppedRiseLowersTheOutput(t *testing.T) {
 	for _, test := range []struct {
-		stepKilowatts, expected uint32
-		orderSlotCount          int64
-	}{{0, 100, 0}, {100, 100, 0}, {0, 400, 1}} {
+		stepKilowatts  uint32
+		orderSlotCount int64
+	}{{0, 0}, {100, 0}, {0, 1}} {
 		g := newGridAwaitingRelease(t, model.Policy{RestoreStepKilowatts: test.stepKilowatts, RestoreInterval: time.Second}, 1)
 		g.isDisarmed = true
 		g.writeRegister(1, 800)
@@ -227,6 +235,6 @@ func TestOrderDuringADroppedRiseLowersTheOutputUnlessItHasExpired(t *testing.T) 
 		g.submitCommand(2, newOrder(100, test.orderSlotCount))
 		g.runDisarmedRequest(800)
 		g.runSlots(60)
-		g.requireOutput(4, test.expected)
+		g.requireOutput(4, 100)
 	}
 }

@@ -6,14 +6,46 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// authorizeOrder takes a new order. One above the applied output is a rise, or part of one. If that is dropped, the order must leave no fall to resume.
-func (s *State) authorizeOrder() {
-	switch kilowatts := s.order.kilowatts; {
-	case kilowatts <= s.output-s.unapplied.kilowatts:
+// startAuthorization lifts the minimum hold and the wait for a release. The steps still apply.
+// The lifted minimum hold restarts, and so dates the authorization. lastCommand cannot, because a block or an unblock replaces it.
+func (s *State) startAuthorization() {
+	s.isMinHoldLifted, s.isAuthorized, s.minHold.start = true, true, s.slot
+}
+
+// getAuthorizationSlot returns the slot of startAuthorization, or of a rise that has suspended it since.
+func (s *State) getAuthorizationSlot() model.Slot { return s.minHold.start }
+
+// authorizeFall starts an authorization that depends on no unapplied rise.
+func (s *State) authorizeFall() {
+	s.startAuthorization()
+	s.unapplied.orderKilowatts, s.suspended = 0, suspendedRelease{}
+}
+
+// isFallBoundedByOrder reports whether an authorized or suspended fall would end at the order.
+func (s *State) isFallBoundedByOrder() bool {
+	return s.order.isPresent() && s.order.kilowatts <= s.output-s.unapplied.kilowatts
+}
+
+// replaceOrder takes a new order. One above the applied output is a rise, or part of one. If that
+// is dropped, no fall may resume for this order, nor for the previous one, which no longer bounds it.
+func (s *State) replaceOrder(next order) {
+	if s.isFallBoundedByOrder() {
+		s.isAuthorized, s.suspended.wasAuthorized = false, false
+	}
+	switch s.order, s.retained = next, 0; {
+	case next.kilowatts <= s.output-s.unapplied.kilowatts:
 		s.authorizeFall()
-	case kilowatts <= s.output:
+	case next.kilowatts <= s.output:
 		s.suspendRelease()
-		s.isMinHoldLifted, s.isAuthorized, s.unapplied.orderKilowatts = true, true, kilowatts
+		s.startAuthorization()
+		s.unapplied.orderKilowatts = next.kilowatts
+	}
+}
+
+// extendDeferredOrder keeps the order through slot while its fall is deferred. Without it, that fall would continue below its value.
+func (s *State) extendDeferredOrder(policy *model.Policy, slot model.Slot) {
+	if policy.RestoresOnlyOnRelease && s.isFallBoundedByOrder() && (s.isAuthorizedAtDemand() || s.suspended.wasAuthorized) {
+		s.order.last = max(s.order.last, slot)
 	}
 }
 
@@ -22,22 +54,27 @@ func (s *State) isAuthorizedAtDemand() bool {
 	return s.isAuthorized && !s.isPinned && s.output == s.getDemand()
 }
 
-// isOrderAwaitingCensus reports whether only the floor keeps the demand above the order, and its holds can have ended before the last
-// command: the census of that command's slot is still to come, or shows less than the floor, as all later ones have.
+// isOrderAwaitingCensus reports whether only the floor keeps the demand above the order, and its holds can have ended before the
+// order: the census of the order's slot is still to come, or shows less than the floor, as all later ones have.
 func (s *State) isOrderAwaitingCensus(progress *Progress, evidence *Evidence) bool {
 	if !s.order.isPresent() || s.floor <= max(s.order.kilowatts, s.setpoint.Kilowatts, s.retained) {
 		return false
 	}
-	if commandSlot := s.getCommandApplySlot(); evidence.Anchor < commandSlot {
-		return s.slot < commandSlot+progress.ActionDelay+maxMarkDelaySlots
+	if orderSlot := s.getAuthorizationSlot(); evidence.Anchor < orderSlot {
+		return s.slot < orderSlot+progress.ActionDelay+maxMarkDelaySlots
 	}
 	hasLastingBlocker := slices.ContainsFunc(s.listBlockers(evidence), func(site model.NodeID) bool { return !slices.Contains(evidence.TimingOut, site) })
 	return evidence.isUsableIn(s.slot) && !hasLastingBlocker && max(s.getCertifiedDemand(evidence), s.getOwnerlessKilowatts()) < s.floor
 }
 
 // advanceRestoration advances the output. Under RestoresOnlyOnRelease, reaching the demand ends the authorization
-// of a command, unless that demand can be obsolete. wasAuthorizedAtDemand is isAuthorizedAtDemand of the previous state.
-func (s *State) advanceRestoration(policy *model.Policy, progress *Progress, evidence *Evidence, hasNewOrder, wasAuthorizedAtDemand bool) {
+// of a command, unless that demand can be obsolete. previous is the state of the base.
+func (s *State) advanceRestoration(policy *model.Policy, progress *Progress, evidence *Evidence, previous *State, hasNewOrder bool) {
+	// A rise ends the wait for a census. If it only suspended the wait, a hold that ends before the rise is dropped would count as obsolete.
+	if s.getDemand() > s.output && previous.isAuthorizedAtDemand() && previous.output == previous.floor && s.isAuthorized && s.getAuthorizationSlot() < s.slot {
+		s.isAuthorized = false
+		s.suspendReleaseAtDemand()
+	}
 	previousOutput, wasAuthorized := s.output, s.isAuthorized
 	mayBeStale := s.mayDemandBeStale(progress, evidence)
 	areCensusesComplete := progress.MarkedSlot != 0 && evidence.isUsableIn(s.slot) && len(s.listBlockers(evidence)) == 0
@@ -45,15 +82,15 @@ func (s *State) advanceRestoration(policy *model.Policy, progress *Progress, evi
 	switch {
 	case !policy.RestoresOnlyOnRelease || !wasAuthorized || s.isAuthorized:
 	case hasNewOrder && s.order.kilowatts <= previousOutput && s.setpoint.Kilowatts > max(s.floor, s.order.kilowatts):
-		// The order ends this setpoint, so its fall is in the next slot. An order for one slot must still bound that fall.
-		s.isAuthorized, s.order.last = true, max(s.order.last, s.slot+1)
+		// The order ends this setpoint, so its fall is in the next slot. A rise to it keeps its minimum hold.
+		s.isAuthorized, s.isMinHoldLifted = true, s.isMinHoldLifted || policy.MinHold == 0
 	case s.output <= previousOutput && s.isOrderAwaitingCensus(progress, evidence):
-		s.isAuthorized, s.order.last = true, max(s.order.last, s.slot+1)
+		s.isAuthorized = true
 	case mayBeStale && policy.RestoreStepKilowatts > 0:
 		// A census will either show the demand that the last step has reached, or lower it.
-		s.isAuthorized = s.output < previousOutput || wasAuthorizedAtDemand && s.output == previousOutput && s.step.start >= s.getCommandApplySlot()
+		s.isAuthorized = s.output < previousOutput || previous.isAuthorizedAtDemand() && s.output == previousOutput && s.step.start >= s.getAuthorizationSlot()
 	}
 	if policy.RestoresOnlyOnRelease && wasAuthorized && !s.isAuthorized && s.output <= previousOutput {
-		s.suspendReleaseAtDemand(policy)
+		s.suspendReleaseAtDemand()
 	}
 }

@@ -87,11 +87,11 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, e
 		s.waiveSites(evidence.Unstated, evidence.Absent)
 		s.authorizeFall()
 	case model.CommandOrder:
-		s.order, s.retained = order{kilowatts: c.kilowatts, last: Forever, origin: c.origin, sourceInterface: c.sourceInterface, hasOrigin: true}, 0
+		next := order{kilowatts: c.kilowatts, last: Forever, origin: c.origin, sourceInterface: c.sourceInterface, hasOrigin: true}
 		if c.slotCount > 0 {
-			s.order.last = s.slot + c.slotCount - 1
+			next.last = s.slot + c.slotCount - 1
 		}
-		s.authorizeOrder()
+		s.replaceOrder(next)
 	case model.CommandBlock:
 		s.blockSite(c.target)
 	case model.CommandUnblock:

@@ -30,7 +30,8 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	if s.confirmationCount == model.MaxConfirmationCount {
 		s.confirmationCount = cmp.Or(base.ConfirmationCount, confirmationCount)
 	}
-	wasAuthorizedAtDemand := s.isAuthorizedAtDemand()
+	previous := s
+	s.extendDeferredOrder(&cluster.Policy, slot)
 	s.adoptConfiguration(cluster, slot)
 	s.advanceTo(slot)
 	s.startMissingTimers(&cluster.Policy, base.MayHaveOtherPolicy)
@@ -76,7 +77,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	if !base.Value.Epoch.Stage.IsPending() {
 		s.omitImpliedHolders(confirmationCount)
 	}
-	s.advanceRestoration(&cluster.Policy, &base.Progress, evidence, hasNewOrder, wasAuthorizedAtDemand)
+	s.advanceRestoration(&cluster.Policy, &base.Progress, evidence, &previous, hasNewOrder)
 	s.updateWithholding(&cluster.Policy, &base.Progress, evidence)
 	return s.setpoint, s.encode()
 }

@@ -39,7 +39,7 @@ func (t *timer) convertLegacyEnd(duration time.Duration, slot model.Slot) {
 
 // restoration is the state of the restoration policy, which delays each fall of the output. It has no timer unless the policy delays falls.
 type restoration struct {
-	// minHold starts at the last rise, and step at the last step. Their durations are those of the policy in force.
+	// minHold starts at the last rise or at the command that has lifted it, and step at the last step. Their durations are those of the policy in force.
 	minHold, step timer
 	// isMinHoldLifted means that a release or an order has followed the last rise.
 	isMinHoldLifted bool
@@ -73,11 +73,6 @@ func countSlots(duration time.Duration) model.Slot {
 
 func (r *restoration) delaysFalls(policy *model.Policy) bool {
 	return policy.MinHold > 0 || policy.RestoreStepKilowatts > 0 || policy.RestoresOnlyOnRelease || r.isAwaitingRelease
-}
-
-// authorizeFall lifts the minimum hold and the wait for a release. The steps still apply.
-func (r *restoration) authorizeFall() {
-	r.isMinHoldLifted, r.isAuthorized, r.unapplied.orderKilowatts, r.suspended = true, true, 0, suspendedRelease{}
 }
 
 // startMissingTimers completes a state that was decided without a restoration policy, or has an earlier format.

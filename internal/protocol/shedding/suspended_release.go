@@ -19,13 +19,13 @@ func (s *State) suspendRelease() {
 }
 
 // suspendReleaseAtDemand follows the end of an authorization without a rise. The request that the output has reached can
-// end before the rise to it, or the step, is applied. Without steps, the fall of a timed order would resume below its value.
-func (s *State) suspendReleaseAtDemand(policy *model.Policy) {
+// end before the rise to it, or the step, is applied.
+func (s *State) suspendReleaseAtDemand() {
 	switch {
 	case s.output <= s.order.kilowatts || s.unapplied.orderKilowatts != 0:
-	case s.unapplied.kilowatts > 0 && (policy.RestoreStepKilowatts > 0 || s.order.last == Forever):
+	case s.unapplied.kilowatts > 0:
 		s.suspended = suspendedRelease{s.unapplied.firstSlot, true}
-	case s.step.isPending && s.step.start >= s.getCommandApplySlot():
+	case s.step.isPending && s.step.start >= s.getAuthorizationSlot():
 		s.suspended = suspendedRelease{s.step.start, true}
 	}
 }

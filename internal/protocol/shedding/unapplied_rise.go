@@ -91,7 +91,11 @@ func (s *State) observeProgress(progress *Progress, evidence *Evidence) {
 		if excess := s.getExcess(marked.output); s.minHold.isPending && (marked.slot >= s.unapplied.firstSlot || excess > s.unapplied.kilowatts) {
 			s.setExcess(excess, marked.slot+1)
 		}
-		s.minHold.observeApplied(marked.slot, s.slot)
+		minHoldStart := s.slot
+		if s.isAuthorized && s.isMinHoldLifted {
+			minHoldStart = s.getAuthorizationSlot()
+		}
+		s.minHold.observeApplied(marked.slot, minHoldStart)
 		s.step.observeApplied(marked.slot, s.slot)
 	}
 	if !evidence.isUsableIn(s.slot) {
