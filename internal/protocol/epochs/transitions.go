@@ -127,12 +127,17 @@ type Selection struct {
 	IsDraftUsable bool
 	// BaseConfirmationCount is the lowest one from the predecessor's epoch on, or 1 if the controller lacks one of those epochs.
 	BaseConfirmationCount int
+	// PredecessorConfirmationCount is that of the predecessor's epoch, or model.MaxConfirmationCount if the controller lacks that epoch.
+	PredecessorConfirmationCount int
 }
 
 // SelectEpoch is the one transition of the epoch state. base is that of the predecessor of slot. draftID is the roster that the coordinator would propose, or roster.UnknownID.
 func (t *Transitions) SelectEpoch(slot model.Slot, base model.EpochState, draftID model.RosterID) Selection {
 	selection := t.selectState(slot, base, draftID)
-	selection.BaseConfirmationCount = getConfirmationCount(t.tracker.findItem(base))
+	selection.BaseConfirmationCount, selection.PredecessorConfirmationCount = 1, model.MaxConfirmationCount
+	if item := t.tracker.findItem(base); item != nil {
+		selection.BaseConfirmationCount, selection.PredecessorConfirmationCount = getConfirmationCount(item), getConfirmationCount(item)
+	}
 	for epoch := base.GetEpoch() + 1; epoch < selection.State.GetEpoch(); epoch++ {
 		selection.BaseConfirmationCount = min(selection.BaseConfirmationCount, getConfirmationCount(t.tracker.Catalog.FindCommitted(epoch)))
 	}

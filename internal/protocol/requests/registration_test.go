@@ -309,14 +309,15 @@ func TestOfflineRiseOfTheConfirmationCountAddsNoHolder(t *testing.T) {
 	var idle model.Value
 	idle.Proposal, idle.Output = shedding.Decide(&cluster, 1001, shedding.Base{}, shedding.Offer{}, &shedding.Evidence{})
 	cluster.Policy.ConfirmationCount = 2
-	idle.Proposal, idle.Output = shedding.Decide(&cluster, 1002, shedding.Base{Slot: 1001, Value: idle, ConfirmationCount: 1}, shedding.Offer{}, &shedding.Evidence{})
+	idle.Proposal, idle.Output = shedding.Decide(&cluster, 1002, shedding.Base{Slot: 1001, Value: idle, ConfirmationCount: 1, OwnConfirmationCount: 1}, shedding.Offer{}, &shedding.Evidence{})
 	state := shedding.DecodeState(1002, idle)
 	testutil.RequireEqual(t, "site 0 may have a hold", state.MayHaveHold(&cluster, 0), false)
 }
 
+// An epoch without a slot lies between that of the base and that of the cluster.
 func TestLowerConfirmationCountKeepsOmittedHolders(t *testing.T) {
 	cluster := model.NewCluster(8, 1, 1)
-	base := shedding.Base{Slot: 1001, Value: model.Value{Output: model.OutputState{Present: true}}, MayHaveOtherPolicy: true, ConfirmationCount: 2}
+	base := shedding.Base{Slot: 1001, Value: model.Value{Output: model.OutputState{Present: true}}, MayHaveOtherPolicy: true, ConfirmationCount: 1, OwnConfirmationCount: 2}
 	for slot := model.Slot(1002); slot < 1006; slot++ {
 		var value model.Value
 		value.Proposal, value.Output = shedding.Decide(&cluster, slot, base, shedding.Offer{}, &shedding.Evidence{})

@@ -165,7 +165,8 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	}
 	value := model.Value{Roster: c.selectRoster(slot, state, &epoch, &base), Epoch: epoch.State}
 	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot,
-		shedding.Base{Slot: base.Slot, Value: base.Value, Progress: c.getProgress(slot, value.Roster), MayHaveOtherPolicy: epoch.State != base.Value.Epoch, ConfirmationCount: epoch.BaseConfirmationCount},
+		shedding.Base{Slot: base.Slot, Value: base.Value, Progress: c.getProgress(slot, value.Roster), MayHaveOtherPolicy: epoch.State != base.Value.Epoch,
+			ConfirmationCount: epoch.BaseConfirmationCount, OwnConfirmationCount: epoch.PredecessorConfirmationCount},
 		state.offers.content, c.GetEvidence(slot))
 	// The previous committee has adopted a vote before it handed that over. No other committee may run a ballot for its slot.
 	if base.Slot >= state.term.FirstSlot && c.inheritsUndecidedSetpoint(slot, base, value) && !c.isAdoptionComplete(state) {

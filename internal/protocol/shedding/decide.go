@@ -17,13 +17,15 @@ type Base struct {
 	MayHaveOtherPolicy bool
 	// ConfirmationCount is the lowest one from the epoch of Value on, or 0 if it is that of the slot to decide.
 	ConfirmationCount int
+	// OwnConfirmationCount is that of the epoch of Value, which gives omitted holders their meaning, or 0 if it is that of the slot to decide.
+	OwnConfirmationCount int
 }
 
 // Decide returns the setpoint of slot, which is absent for a refused slot, and the output state,
 // which is always present. It is deterministic. base.Slot must be less than slot.
 func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evidence *Evidence) (model.Proposal, model.OutputState) {
 	s, confirmationCount := DecodeState(base.Slot, base.Value), cluster.GetConfirmationCount()
-	if !base.Value.Output.Present || s.hasImpliedHolders(cmp.Or(base.ConfirmationCount, confirmationCount)) {
+	if !base.Value.Output.Present || s.hasImpliedHolders(cmp.Or(base.OwnConfirmationCount, confirmationCount)) {
 		s.holders = Holders{}
 	}
 	// See recoverFloor.
@@ -72,7 +74,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.registerDisplacedRequests(named, base.Progress.ActionDelay)
 	s.updateExemptSites(&previousHolders, &offer.holders, evidence)
 	s.waiveOmittedSites(&previousHolders, slices.Concat(confirming, offer.overdue, evidence.Census.requests), evidence.Absent)
-	s.keepLoneHolders(base.MayHaveOtherPolicy && base.ConfirmationCount > 1)
+	s.keepLoneHolders(base.MayHaveOtherPolicy && base.OwnConfirmationCount > 1)
 	// The next configuration can have a higher confirmation count.
 	if !base.Value.Epoch.Stage.IsPending() {
 		s.omitImpliedHolders(confirmationCount)
