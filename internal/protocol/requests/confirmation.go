@@ -73,7 +73,8 @@ func (r *Registry) acceptWrite(name model.Source, next write) {
 	own := r.Replicas.getOwn()
 	mayEndUnknownHold := r.sources.findIndex(name) < 0 && !own.isVerified && !own.lacksNoHold && (r.observed.GetSlot() == 0 || r.observed.MayHaveHold(r.config.Cluster, own.site))
 	writer, changesHold := r.sources.addWrite(name, next, own.record.Requests, &r.observed)
-	changesHold = changesHold || mayEndUnknownHold
+	wasSkipped := writer.writeID != 0 && writer.writeID <= r.confirmedWriteID
+	changesHold = changesHold || mayEndUnknownHold || wasSkipped
 	// A decision that has yet to arrive can have ended the hold that next repeats.
 	needsDecision := next.request.IsStanding() && next.request.Kilowatts > 0 && r.observed.GetSlot() < next.from-1
 	if changesHold || needsDecision {
@@ -154,7 +155,8 @@ func (r *Registry) ConfirmWrites(slot model.Slot) (writeID uint64) {
 	}
 	r.confirmedWriteID = writeID
 	for index := range r.sources {
-		if r.sources[index].writeID <= writeID {
+		// A hold whose client has timed out delays no other write, but its repetition must not be confirmed at once.
+		if r.sources[index].writeID <= writeID && !r.hasUnservedHold(&r.sources[index], &anchor) {
 			r.sources[index].writeID = 0
 		}
 	}
@@ -166,13 +168,18 @@ func (r *Registry) ConfirmWrites(slot model.Slot) (writeID uint64) {
 // isServed reports whether the holds for which clients wait will keep the output up from anchor on, which is the observed slot, even
 // if the site fails. A request on record never raises the floor. So if one site suffices for a rise, that must have happened.
 func (r *Registry) isServed(anchor *Anchor) bool {
-	state, actionDelay := &r.observed, roster.ParseID(anchor.Value.Roster).ActionDelay
-	return !state.IsBlocked(r.config.ID) && !slices.ContainsFunc(r.sources, func(writer source) bool {
-		found, _ := writer.findWrite(anchor.Slot, state)
+	return !r.observed.IsBlocked(r.config.ID) && !slices.ContainsFunc(r.sources, func(writer source) bool {
+		found, _ := writer.findWrite(anchor.Slot, &r.observed)
 		isAwaited := writer.writeID != 0 && (anchor.Slot-found.from).GetStart() < confirmationTimeout
-		isHold := found.request.IsStanding() && found.request.Kilowatts > 0 && found.request.Last >= anchor.Slot && !state.HasEnded(found.request)
-		return isAwaited && isHold && (state.IsWaived(r.config.ID) || !state.IsRegistered(r.config.ID) || r.doesFloorCoverHolds() && !state.ProtectsRequest(found.request, actionDelay, r.isStatedSince(found.request.First)))
+		return isAwaited && r.hasUnservedHold(&writer, anchor)
 	})
+}
+
+func (r *Registry) hasUnservedHold(writer *source, anchor *Anchor) bool {
+	state, actionDelay := &r.observed, roster.ParseID(anchor.Value.Roster).ActionDelay
+	found, _ := writer.findWrite(anchor.Slot, state)
+	isHold := found.request.IsStanding() && found.request.Kilowatts > 0 && found.request.Last >= anchor.Slot && !state.HasEnded(found.request)
+	return isHold && (state.IsWaived(r.config.ID) || !state.IsRegistered(r.config.ID) || r.doesFloorCoverHolds() && !state.ProtectsRequest(found.request, actionDelay, r.isStatedSince(found.request.First)))
 }
 
 // isStatedSince reports whether a certificate whose anchor is at least first has the statement of this controller.

@@ -544,3 +544,19 @@ func TestLoadedRecordIsWrittenAgainUnlessItIsIntact(t *testing.T) {
 		testutil.RequireEqual(t, fmt.Sprint("is written with isIntact=", isIntact), slices.Contains(writes, stored), !isIntact)
 	}
 }
+
+func TestAnotherSourcesWriteDoesNotConfirmAnUnservedHold(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	hold := model.ProposalRequest{Source: relay, Kilowatts: 500, SlotCount: shedding.MaxStandingSlots, HoldsUntilLowered: true}
+	g.isDisarmed, g.controllers[1].losesOffers = true, true
+	g.requireNoError(g.setRequest(1, hold))
+	g.runSlots(20)
+	g.proposeLoad(1, 0, 100)
+	testutil.RequireEqual(t, "the other write is confirmed", g.runUntilConfirmed(1, operator), true)
+	g.requireNoError(g.setRequest(1, hold))
+	testutil.RequireEqual(t, "confirmed without an offer", g.runUntilConfirmed(1, relay), false)
+	g.controllers[1].losesOffers = false
+	g.requireNoError(g.setRequest(1, hold))
+	testutil.RequireEqual(t, "confirmed", g.runUntilConfirmed(1, relay), true)
+	testutil.RequireEqual(t, "output", g.getOutput(), 500)
+}
