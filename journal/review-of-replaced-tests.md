@@ -214,7 +214,7 @@ The checker allows N126's wait, but has never required it. Only that bug's own t
 Each added test fails with its mutation. No test is known to fail without three other parts: the roster that a stall keeps, the synchronizer's use of that margin,
 and the engine's use of the overload detector, without which `TestClusterStartsOnLinksThatItsOwnRequestsCanOverload` passes.
 
-# Fourth review: from f14e052 through f51b6e4
+# Fourth review: from f14e052 through b35fb18
 
 This review is model-labelled too, by a model that had written none of the project. It read each hunk that removed a line from a test, script, scenario or Spin model,
 and the changes to the checkers, the simulator, the campaign, the audit, CI and the docs, including the third reviewer's. Runs are simulated unless they name a script.
@@ -230,7 +230,11 @@ Nobody has reviewed its own edits: the next table, and the trigger of [T7](bug-t
 | N117's two scripts accepted 0 kW at any time within 20 s | No. The fall took under 0.5 s in one run of each | They require 0 kW after 12 s again |
 | `horizon_without_slack_or_clock` was deleted with its assumption | Yes, but no search exceeded the new limit of one lost disk | `horizon_without_slack` finds the violation with two |
 
-400 campaign runs of up to 12 controllers pass with the narrower checker.
+Two of 1,400 campaign runs with `--max-controllers 12` failed. Both fail with the wider checker too, and pass at f14e052, whose draws differ. They are leads, without an expected failure.
+
+- Seed 890305: a fall was decided two slots before a change of the configuration, and applied by its first slot. A restoration step followed 0.5 s later, instead of 2 s.
+  The change probably introduced the steps, in which case the checker may be wrong to count that fall as one.
+- Seed 890707: three slots of a cluster of three took over 1.5 s, with f=0. It was not traced.
 
 ## Weaker, and left
 
@@ -252,5 +256,6 @@ Nobody has reviewed its own edits: the next table, and the trigger of [T7](bug-t
 | Links without rules bypass the scripts' forwarder | No script asked for its delay or reads its log. `unapplied_order_restores_all_load` passes on bdbd3e2, but shows its bug on 0ed3447 (run) |
 | Seed 4 of `fast-links-outside-the-committee` must pass | Stricter; 12 of 12 other seeds pass |
 | The expected failures of H1, N5, N60, N117 and N146 have narrower triggers | The earlier cases became regular tests, and the README has the remainders |
+| A timed order during a dropped rise must now lower the output | The old test asserted N225's limit |
 | The third reviewer's edits; S16's script; the test of format 3; `horizon.pml` | Each removes an exemption or adds a case |
 | `holders.pml`; the counter of unsent bytes; the retirement of votes; helpers and signatures | By reading, no variant is lost, nor any assertion on code that remains |
