@@ -38,6 +38,15 @@ A cluster beyond its capacity keeps deciding, but with an action delay of 15 slo
 | Recovers, but exceeds the cost bound | 9603456, 12000044 |
 | Failed earlier, and was not run again | 12000245 |
 
+These were traced. None is shown to be impossible, because the figures include repairs and later rounds.
+
+| Seed | The full link, over the last 100 slots |
+|---|---|
+| 14000499 | The trunk of the only fast zone sends 29.9 of its 31.25 kB per slot: 12.7 of proposals, 6.2 of verdicts, 4.5 of decisions and 2.7 of rosters. Its queue is measured as a delay, so the roster keeps changing |
+| 9600619 | One of the few sites with a large budget sends and receives 3.87 of its 4 kB per slot. Offers take 1.2 kB in each direction, and reports 1.1 kB of the ingress. The state has about 115 bytes |
+
+On 8 seeds of 14000499, outputs were valid for 43% of the time. With measured delays capped at 20 ms it was 31%, and with only four of five coordinators proposing as well 55%, but 5 seeds still failed. Neither was kept.
+
 Most seeds were run once, so a pass can be a moved draw. **S21 was not reached.**
 
 | New seeds, on builds from the last hour of these fixes | Runs | No recovery |
