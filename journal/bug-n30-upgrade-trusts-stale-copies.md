@@ -30,6 +30,9 @@ replica with the hold, which was down, was blocked. Both causes usually leave a 
 The cost: a site that was killed or restarted during the shed, waits for a dead member of its group, or for a `block` of its own.
 Distrusting a crash at 0 kW too was built first. The script above then failed, because blocking the dead site no longer ended the wait.
 
+A model tester read that with a `confirmation_count` above 1, a replaced disk records a valid 0 kW beside a lone hold. In lockstep the hold was then lost.
+With that count the site's disk is now never intact at the upgrade, so a dead member needs the `release` that the upgrade steps name. `TestUpgradeWithConfirmationTrustsNoSiteDisk` covers it.
+
 **Left:** the old copy is from 0 kW or a clean stop, and is put back for the upgrade itself; or the site's disk failed to store only the hold (`TestKnownIssueUpgradeTrustsASiteDiskThatLacksItsHold`).
 The three running members then have the same disks as in a run without that hold, in which the site was stopped from that copy on.
 Requiring all four would cover it, but blocking a dead site would then never end the wait, which `TestBlockOfTheOneDeadSiteEndsTheWaitAfterAnUpgrade` requires.

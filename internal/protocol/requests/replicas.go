@@ -110,7 +110,8 @@ func newReplicas(config *Config) *Replicas {
 		switch {
 		case held.isFormer():
 			r.setIntact(held, false)
-		case marker.IsIntact && (!marker.IsMigrated || held.site == r.id):
+		// An output of 0 kW shows that a replaced disk lacks no hold only if one site suffices for a rise.
+		case marker.IsIntact && (!marker.IsMigrated || held.site == r.id && config.Cluster.GetConfirmationCount() == 1):
 			r.setIntact(held, true)
 		case marker.IsMigrated:
 			held.isMigrated = true

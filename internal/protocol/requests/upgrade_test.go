@@ -309,3 +309,21 @@ func TestOneIntactReplicaVerifiesNoMigratedCopy(t *testing.T) {
 	g.restartController(0)
 	g.requireOutputAfterEmergency(outsider, 60_000)
 }
+
+func TestUpgradeWithConfirmationTrustsNoSiteDisk(t *testing.T) {
+	g := newGrid(t, 12, model.Policy{ConfirmationCount: 2})
+	replica, first, second := g.groups[0][1], g.groups[0][2], g.groups[0][3]
+	g.migrateDisks(format3Marker)
+	g.storeHold(replica)
+	g.restartClusterWithout(replica)
+	g.runSlots(12)
+	g.submitCommand(first, model.Command{Kind: model.CommandBlock, Target: replica})
+	g.proposeLoad(first, 90_000, shedding.MaxStandingSlots)
+	g.proposeLoad(second, 90_000, shedding.MaxStandingSlots)
+	g.runSlots(12)
+	g.proposeLoad(second, 0, shedding.MaxStandingSlots)
+	g.requireOutput(40, 90_000)
+	g.restartController(replica)
+	g.runSlots(24)
+	g.requireOutput(8, 60_000)
+}
