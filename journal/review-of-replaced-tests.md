@@ -233,7 +233,7 @@ Nobody has reviewed its own edits: the next table, and the trigger of [T7](bug-t
 Two of 1,400 campaign runs with `--max-controllers 12` failed. Both fail with the wider checker too, and pass at f14e052, whose draws differ. They are leads, without an expected failure.
 
 - Seed 890305: a fall was decided two slots before a change of the configuration, and applied by its first slot. A restoration step followed 0.5 s later, instead of 2 s.
-  The change probably introduced the steps, in which case the checker may be wrong to count that fall as one.
+  Its trace shows a fall of 458,007 kW without a restoration policy, and the first step after the new minimum hold, as docs/policy.md says. The checker counts that fall as a step, and is unchanged.
 - Seed 890707: three slots of a cluster of three took over 1.5 s, with f=0. It was not traced.
 
 ## Weaker, and left
