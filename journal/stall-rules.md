@@ -54,3 +54,14 @@ Most seeds were run once, so a pass can be a moved draw. **S21 was not reached.*
 | Up to 100 controllers | 4,266 | 2, of which 1 is fixed |
 | The same, with permanent kills. Earlier failures among these seeds had guided fixes | 2,000 | 4, of which 1 waits for disks |
 | At least 300 controllers | 34 | 1 (12002399, not traced); earlier builds had 3 in 61 others |
+
+## Campaigns after the second round of S16
+
+These ran on several builds of that round. The aim of no failure in 20,000 small clusters and 2,000 with permanent kills is not met, so `--permanent-kills` stays a separate mode.
+
+| New seeds, up to 12 or 32 controllers | Runs | No recovery | Other failures |
+|---|--:|---|---|
+| Default | 5,348 | 77001520 (N164); 77002453, which resembles S15 | The round bound on 64 or 128 kbit/s, 3 times. 77000212 shed too much; it is not traced, and a later build passes it |
+| Permanent kills | About 2,630 | 75001265 (S15); 75001142, whose only reporter of a slot died after most others had restarted (D4) | The round bound on 64 kbit/s, once. 73000186 and 73000994 shed too much beside absent groups, and a later build passes both |
+
+The campaign ends every slow disk and partition before it checks the recovery, and never keeps more than t down. So it could not find S16, N160 or N163.
