@@ -238,3 +238,57 @@ func TestOrderDuringADroppedRiseLowersTheOutput(t *testing.T) {
 		g.requireOutput(4, 100)
 	}
 }
+
+func TestShortOrderWithinAnUnappliedRiseBoundsItsFall(t *testing.T) {
+	for _, isHold := range []bool{false, true} {
+		g := newGridWithZeroProposer(t, model.Policy{RestoresOnlyOnRelease: true})
+		g.actionDelay = 4
+		g.runSlots(40)
+		g.proposeLoad(1, 800, 2)
+		if !isHold {
+			g.proposeLoad(1, 800, 1)
+		}
+		if g.runSlots(2); !isHold {
+			g.proposeLoad(1, 800, 1)
+		}
+		g.submitCommand(2, newOrder(100, 1))
+		g.runSlots(20)
+		g.requireOutput(10, 100)
+	}
+}
+
+func TestShortOrderWithinADroppedRiseIsNotShedAfterTheOutage(t *testing.T) {
+	for _, stepKilowatts := range []uint32{0, 100} {
+		g := newGridWithZeroProposer(t, model.Policy{RestoresOnlyOnRelease: true, RestoreStepKilowatts: stepKilowatts, RestoreInterval: time.Second})
+		g.isDisarmed = true
+		g.writeRegister(1, 800)
+		g.runSlots(1)
+		g.submitCommand(2, newOrder(100, 1))
+		g.runDisarmedRequest(800)
+		g.runSlots(60)
+		g.requireOutput(4, 0)
+	}
+}
+
+func TestOrderBoundsItsFallAfterTheMinHoldOfARiseInItsSlot(t *testing.T) {
+	g := newGridAwaitingRelease(t, model.Policy{MinHold: 5 * time.Second}, 1)
+	g.proposeLoad(3, 700, 1)
+	g.submitCommand(2, newOrder(100, 2))
+	g.requireOutput(20, 700)
+	g.runSlots(10)
+	g.requireOutput(10, 100)
+	testutil.RequireEqual(t, "has an order", g.getStatus().HasOrder, false)
+}
+
+func TestLoadKeepsWaitingIfThePolicyChangesWhileAShortOrderIsSuspended(t *testing.T) {
+	g := newGridAwaitingRelease(t, model.Policy{}, 1)
+	g.isDisarmed = true
+	g.writeRegister(1, 800)
+	g.runSlots(1)
+	g.submitCommand(2, newOrder(100, 2))
+	g.runSlots(8)
+	g.cluster.Policy.RestoresOnlyOnRelease = false
+	g.runDisarmedRequest(800)
+	g.runSlots(60)
+	g.requireOutput(4, 400)
+}

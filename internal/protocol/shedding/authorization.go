@@ -44,9 +44,24 @@ func (s *State) replaceOrder(next order) {
 
 // extendDeferredOrder keeps the order through slot while its fall is deferred. Without it, that fall would continue below its value.
 func (s *State) extendDeferredOrder(policy *model.Policy, slot model.Slot) {
-	if policy.RestoresOnlyOnRelease && s.isFallBoundedByOrder() && (s.isAuthorizedAtDemand() || s.suspended.wasAuthorized) {
+	switch {
+	case !s.isOrderDeferred() || s.order.last == Forever:
+	case policy.RestoresOnlyOnRelease:
 		s.order.last = max(s.order.last, slot)
+	case s.isAwaitingRelease:
+		// A later policy would restore the waiting load below the order when that expires.
+		s.suspended.wasAuthorized = false
 	}
+}
+
+// isOrderDeferred reports whether the order's fall waits for a slot, a census, the drop of a rise, or the minimum hold of a rise in its own slot.
+func (s *State) isOrderDeferred() bool {
+	if s.isFallBoundedByOrder() {
+		return s.isAuthorizedAtDemand() || s.suspended.wasAuthorized || s.isAuthorized && !s.isMinHoldLifted
+	}
+	// This order is part of an unapplied rise. It must not outlast an outage, as the wait after a step can, or it would be shed afterwards.
+	isWithinRise := s.order.isPresent() && s.order.kilowatts == s.unapplied.orderKilowatts
+	return isWithinRise && s.isAuthorizedAtDemand() && s.step.start < s.getAuthorizationSlot()
 }
 
 // isAuthorizedAtDemand reports whether the output has reached the demand, and advanceRestoration has kept the authorization.
