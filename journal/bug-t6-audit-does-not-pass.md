@@ -13,6 +13,8 @@ It measures its own timers, and a round crosses several processes, so lag may ex
 
 `repair-time` failed twice, at 2.05 and 2.38 s; the second time a restarted site was late to become live, under 72 ms of lag. That step took 0.83 to 1.32 s in 30 further runs.
 
+CI's random campaign still has at most 40 controllers. Larger clusters run there only as fixed scenarios.
+
 | Option | Why not |
 |---|---|
 | Add 10 ms to the measured lag | The eight checks were then reported as run, but could not fail |
