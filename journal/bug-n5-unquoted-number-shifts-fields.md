@@ -12,7 +12,7 @@ Counting every trailing field would refuse harmless trailing separators.
 can be one number. That also refuses an intended `500,800` there, until every row has all its fields. The test is `TestUnquotedThousandsSeparatorIsRefusedIfRowsOmitFields`.
 
 A model tester showed that this first also refused quoted or spaced fields, and missed a second field under no header. Both are fixed.
-A rate such as `155,520` is still misread in such a file. The same rule would catch it, but would refuse ordinary rows such as a rate and a budget of `512,128`.
+A rate such as `155,520` is still misread in such a file (`TestKnownIssueUnquotedThousandsSeparatorSplitsARate`). The same rule would catch it, but would refuse ordinary rows such as a rate and a budget of `512,128`.
 
 If every row has the right count, the file is valid CSV, as a spreadsheet exports it. One user means 12,500 kW and omits only that row's empty cap; another means 12 kW with a cap of 500.
 Their files are equal, so refusing one refuses both: `TestKnownIssueUnquotedThousandsSeparatorFillsTwoFields`.

@@ -17,7 +17,7 @@ The narrow acceptors' queues reached 2 s, which kept the next slots open too.
 
 **Cost:** that action delay. The wider rule also slowed clusters that do not need it: with nine undeclared narrow acceptors, and five coordinators crashing every 12 s, the mean action delay rose from 4.3 to 7.4 slots at the same validity.
 
-**Test:** `TestQuorumThatNeedsANarrowAcceptorHasATightBudget`.
+**Test:** `TestQuorumThatNeedsANarrowAcceptorHasATightBudget`. `campaign-14001474.yaml` is the expected failure for the rest: on 407c6cc, seeds 64, 67 and 78 of 1 to 100 do not recover by slot 400. They pass as runs of 800 slots.
 
 **Left:** one seed still failed, and some are valid for only a quarter of those slots. In seed 25 of `fast-links-outside-the-committee`, one stall had lasted 50 s: the initial roster gave the roles to narrow links,
 whose decisions were too old on arrival to choose the next roles. Using rosters of up to 23 slots' age in such a stall gained nothing: 87% valid against 89%, and 90% against 96% on 14001474.

@@ -61,7 +61,7 @@ These ran on several builds of that round. The aim of no failure in 20,000 small
 
 | New seeds, up to 12 or 32 controllers | Runs | No recovery | Other failures |
 |---|--:|---|---|
-| Default | 5,348 | 77001520 (N164); 77002453, which resembles S15 | The round bound on 64 or 128 kbit/s, 3 times. 77000212 shed too much; it is not traced, and a later build passes it |
-| Permanent kills | About 2,630 | 75001265 (S15); 75001142, whose only reporter of a slot died after most others had restarted (D4) | The round bound on 64 kbit/s, once. 73000186 and 73000994 shed too much beside absent groups, and a later build passes both |
+| Default | 5,348 | 77001520 (N164); 77002453, which resembles S15 | The round bound on 64 or 128 kbit/s, 3 times. 77000212 is an error of the checker ([N245](bug-n245-checker-misses-an-action-delay.md)) |
+| Permanent kills | About 2,630 | 75001265 (S15); 75001142, whose only reporter of a slot died after most others had restarted (D4) | The round bound on 64 kbit/s, once. 73000186 ([N244](bug-n244-omitted-write-keeps-the-floor.md)) and 73000994 ([N243](bug-n243-bounded-write-cancels-an-order.md)) shed too much |
 
 The campaign ends every slow disk and partition before it checks the recovery, and never keeps more than t down. So it could not find S16, N160 or N163.

@@ -1,0 +1,8 @@
+# N245: the checker misses a raised action delay (open)
+
+- **Found by** the campaign, seed 77000212, on a working build between 073a5bd and 407c6cc. Both of those pass that seed. On 407c6cc, 6 of seeds 1 to 1,000 fail; 113 and 215 were traced to this cause.
+- **Symptom:** "too much load is shed" for 1 to 5 slots, at the end of an outage. **The output is correct.**
+- **Cause:** the bounds learn the action delay L only from applied slots. In the outage the rosters raise L to 15, and they return to 1 before any slot has been applied with it.
+  So `getActionDelay` stays at 1, and the floor must follow within 9 marked slots, not 51. In seed 113 the floor falls in slot 167, which is the due slot of slot 154, at L = 13.
+- **Fix to try:** record each decided slot's action delay in the history, or assume the longest one from an interruption until a slot is applied. Neither was attempted. The second weakens the checker.
+- **Test:** `campaign-77000212.yaml` is expected to fail.
