@@ -8,3 +8,6 @@
 - **Cost:** such an order outlasts its `slot_count`, by up to the minimum hold. It is below the output meanwhile.
 - **Tests:** `TestShortOrderWithinAnUnappliedRiseBoundsItsFall`, `TestOrderBoundsItsFallAfterTheMinHoldOfARiseInItsSlot`. `TestShortOrderWithinADroppedRiseIsNotShedAfterTheOutage` guards the other direction.
   The tester's three scripts pass, but are not kept, because they must hit one slot.
+
+A second tester combined two cases: an order within an unmarked rise, with a higher one-slot proposal in its slot, under a minimum hold. That order is now extended until the state is withheld.
+`TestOrderWithinARiseBoundsItsFallAfterAMinHold` covers it, also with an outage.

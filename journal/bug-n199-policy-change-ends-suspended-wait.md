@@ -6,3 +6,6 @@
 - **Fix:** the load keeps waiting while the order is suspended, and such a change cancels a timed order's suspended fall.
 - **Cost:** that fall needs another command.
 - **Test:** `TestLoadKeepsWaitingIfThePolicyChangesWhileAShortOrderIsSuspended`. The tester's script passes too.
+
+The first fix started the wait whenever an order was suspended at the demand. A second tester showed that this kept a withdrawn hold's load shed, and missed a rise in the order's own slot.
+The wait now continues only if there was one, however the order is suspended (`TestSuspendedOrderStartsNoWait`).

@@ -281,7 +281,24 @@ func TestOrderBoundsItsFallAfterTheMinHoldOfARiseInItsSlot(t *testing.T) {
 }
 
 func TestLoadKeepsWaitingIfThePolicyChangesWhileAShortOrderIsSuspended(t *testing.T) {
-	g := newGridAwaitingRelease(t, model.Policy{}, 1)
+	for slotsBeforeOrder := range 2 {
+		g := newGridAwaitingRelease(t, model.Policy{}, 1)
+		g.isDisarmed = true
+		g.writeRegister(1, 800)
+		g.runSlots(slotsBeforeOrder)
+		g.submitCommand(2, newOrder(100, 2))
+		g.runSlots(8)
+		g.cluster.Policy.RestoresOnlyOnRelease = false
+		g.runDisarmedRequest(800)
+		g.runSlots(60)
+		g.requireOutput(4, 400)
+	}
+}
+
+func TestSuspendedOrderStartsNoWait(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{RestoresOnlyOnRelease: true})
+	g.proposeLoad(3, 400, 1000)
+	g.runSlots(12)
 	g.isDisarmed = true
 	g.writeRegister(1, 800)
 	g.runSlots(1)
@@ -289,6 +306,25 @@ func TestLoadKeepsWaitingIfThePolicyChangesWhileAShortOrderIsSuspended(t *testin
 	g.runSlots(8)
 	g.cluster.Policy.RestoresOnlyOnRelease = false
 	g.runDisarmedRequest(800)
-	g.runSlots(60)
-	g.requireOutput(4, 400)
+	g.runSlots(30)
+	g.proposeLoad(3, 0, 1000)
+	g.runSlots(30)
+	g.requireOutput(4, 0)
+}
+
+func TestOrderWithinARiseBoundsItsFallAfterAMinHold(t *testing.T) {
+	for hasOutage, expected := range map[bool]uint32{false: 100, true: 0} {
+		g := newGridWithZeroProposer(t, model.Policy{RestoresOnlyOnRelease: true, MinHold: 5 * time.Second})
+		g.actionDelay = 4
+		g.runSlots(40)
+		g.isDisarmed = hasOutage
+		g.proposeLoad(1, 400, 1)
+		g.runSlots(1)
+		g.proposeLoad(3, 700, 1)
+		g.submitCommand(2, newOrder(100, 1))
+		g.runSlots(30)
+		g.isDisarmed = false
+		g.runSlots(40)
+		g.requireOutput(10, expected)
+	}
 }

@@ -56,12 +56,13 @@ func (s *State) extendDeferredOrder(policy *model.Policy, slot model.Slot) {
 
 // isOrderDeferred reports whether the order's fall waits for a slot, a census, the drop of a rise, or the minimum hold of a rise in its own slot.
 func (s *State) isOrderDeferred() bool {
+	awaitsMinHold := s.isAuthorized && !s.isMinHoldLifted
 	if s.isFallBoundedByOrder() {
-		return s.isAuthorizedAtDemand() || s.suspended.wasAuthorized || s.isAuthorized && !s.isMinHoldLifted
+		return s.isAuthorizedAtDemand() || s.suspended.wasAuthorized || awaitsMinHold
 	}
 	// This order is part of an unapplied rise. It must not outlast an outage, as the wait after a step can, or it would be shed afterwards.
 	isWithinRise := s.order.isPresent() && s.order.kilowatts == s.unapplied.orderKilowatts
-	return isWithinRise && s.isAuthorizedAtDemand() && s.step.start < s.getAuthorizationSlot()
+	return isWithinRise && (s.isAuthorizedAtDemand() && s.step.start < s.getAuthorizationSlot() || awaitsMinHold && !s.IsWithheld())
 }
 
 // isAuthorizedAtDemand reports whether the output has reached the demand, and advanceRestoration has kept the authorization.
@@ -108,4 +109,6 @@ func (s *State) advanceRestoration(policy *model.Policy, progress *Progress, evi
 	if policy.RestoresOnlyOnRelease && wasAuthorized && !s.isAuthorized && s.output <= previousOutput {
 		s.suspendReleaseAtDemand()
 	}
+	// An order whose fall is suspended has not ended the wait yet.
+	s.isAwaitingRelease = s.isAwaitingRelease || previous.isAwaitingRelease && s.suspended.wasAuthorized && s.isFallBoundedByOrder()
 }

@@ -25,7 +25,6 @@ func (s *State) suspendReleaseAtDemand() {
 	case s.output <= s.order.kilowatts || s.unapplied.orderKilowatts != 0:
 	case s.unapplied.kilowatts > 0:
 		s.suspended = suspendedRelease{s.unapplied.firstSlot, true}
-		s.isAwaitingRelease = s.isAwaitingRelease || s.isFallBoundedByOrder()
 	case s.step.isPending && s.step.start >= s.getAuthorizationSlot():
 		s.suspended = suspendedRelease{s.step.start, true}
 	}
