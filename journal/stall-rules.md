@@ -65,3 +65,16 @@ These ran on several builds of that round. The aim of no failure in 20,000 small
 | Permanent kills | About 2,630 | 75001265 (S15); 75001142, whose only reporter of a slot died after most others had restarted (D4) | The round bound on 64 kbit/s, once. 73000186 ([N244](bug-n244-omitted-write-keeps-the-floor.md)) and 73000994 ([N243](bug-n243-bounded-write-cancels-an-order.md)) shed too much |
 
 The campaign ends every slow disk and partition before it checks the recovery, and never keeps more than t down. So it could not find S16, N160 or N163.
+
+## The scenarios that failed at bdbd3e2
+
+At 10b679f, 65 of those 82 files pass, in one simulated run each. The first violation of each other run is a bound, or there is none.
+
+| Failure | Seeds |
+|---|---|
+| All are fenced at the end | 9600619 |
+| 1 to 46 sites are fenced at the end | 5004538, 5007572, 5008240, 5024497, 9601635 |
+| One site lapses | 5019651, 6001309 |
+| A change is not in force | 9604402 |
+| The round bound or the deadline (T1) | 5004440, 5016372, 6003227, 9500279 |
+| The cost bound or a budget (T2, T3) | 5000254, 5009126, 9405151, 9600748 |
