@@ -19,3 +19,15 @@ CI's random campaign still has at most 40 controllers. Larger clusters run there
 |---|---|
 | Add 10 ms to the measured lag | The eight checks were then reported as run, but could not fail |
 | Keep them in CI | A chance failure would block every change |
+
+## On 1,000 processes
+
+At 6001e02, one run of all steps with seed 7301 on an idle host **failed**. It found no wrong decision, mark, count or output.
+
+| Step | Failure |
+|---|---|
+| `minority-vote` | The first current decision came 4.4 s after the repair, at 5.5 ms of host lag. The slots in between closed after 15 s. Not traced |
+| `kill-cluster-partial` | 12 sites missed the limit of 2 s; the one that the report names was live after 2.07 s |
+| Six other steps | 19 slots lacked complete counts, mostly during host lag |
+
+The remaining failures were timing checks during host lag.
