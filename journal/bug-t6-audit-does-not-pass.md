@@ -2,8 +2,8 @@
 
 - **Found by** a model's review of the evidence.
 - **Symptom:** on 1,000 processes, one count differed from the kernel's, and two slots failed timing checks. CI did not run the audit.
-- **Fix:** the count was [R2](bug-r2-deferred-datagrams-miscounted.md). CI now runs every step on clusters of 25, with all checks but the eight that need each round on time.
-- **Cost:** 2.5 minutes of CI.
+- **Fix:** the count was [R2](bug-r2-deferred-datagrams-miscounted.md). The upgrade tests are in CI, but the audit is not.
+- **Cost:** none.
 - **Test:** `scripts/audit.sh --omit-round-checks`.
 
 ## What is left
@@ -14,6 +14,9 @@ It measures its own timers, and a round crosses several processes, so lag may ex
 `repair-time` failed twice, at 2.05 and 2.38 s; the second time a restarted site was late to become live, under 72 ms of lag. That step took 0.83 to 1.32 s in 30 further runs.
 
 CI's random campaign still has at most 40 controllers. Larger clusters run there only as fixed scenarios.
+
+The small audit was added to CI without those eight checks, and taken out again. On an idle host, at 1.8 ms of lag, `restart-time` failed in `corrupt-disks` for three sites; the one that the report names was live after 2.015 s.
+That is a real miss of the 2 s, and is not traced. One thing to check is whether an earlier step had left the action delay raised.
 
 | Option | Why not |
 |---|---|
