@@ -4,5 +4,7 @@
 - **Symptom:** "too much load is shed" for 1 to 5 slots, at the end of an outage. **The output is correct.**
 - **Cause:** the bounds learn the action delay L only from applied slots. In the outage the rosters raise L to 15, and they return to 1 before any slot has been applied with it.
   So `getActionDelay` stays at 1, and the floor must follow within 9 marked slots, not 51. In seed 113 the floor falls in slot 167, which is the due slot of slot 154, at L = 13.
-- **Fix to try:** record each decided slot's action delay in the history, or assume the longest one from an interruption until a slot is applied. Neither was attempted. The second weakens the checker.
+- **Attempt, failed:** assume the longest action delay once nothing has been applied for 16 slots. The false alarms of seeds 1 to 600 fell from 4 to none,
+  but the checker then accepted W1, an ended request that is shed after an outage (`TestRequestThatEndedLongAgoMustNotBeApplied`). A false alarm is the smaller error.
+- **Not attempted:** recording each decided slot's action delay, which needs a new format of the history.
 - **Test:** `campaign-77000212.yaml` is expected to fail.
