@@ -27,6 +27,8 @@ type appliedOutput struct {
 	// The other fields cover the slots since. lowestAllowed is the lowest output that the restoration policy has allowed.
 	lowestAllowed, lowestDecided uint32
 	firstMarkedSlot              model.Slot
+	// unsteppedKilowatts is the fall that a policy without steps has decided. Applying it starts no step interval.
+	unsteppedKilowatts uint32
 }
 
 func (a *appliedOutput) isInterrupted(slot model.Slot) bool { return slot-a.slot >= interruptionSlots }
@@ -56,7 +58,7 @@ func (a *appliedOutput) advanceSlot(seen *Observation, output Range, isMarked bo
 	riseSlot, fallSlot := min(a.riseSlot, appliedSlot), min(a.fallSlot, appliedSlot)
 	if kilowatts > a.kilowatts {
 		riseSlot = appliedSlot
-	} else if kilowatts < a.kilowatts {
+	} else if kilowatts < a.kilowatts-a.unsteppedKilowatts {
 		fallSlot = appliedSlot
 	}
 	*a = appliedOutput{kilowatts: kilowatts, slot: seen.Slot, riseSlot: riseSlot, fallSlot: fallSlot, lowestAllowed: kilowatts, lowestDecided: kilowatts}

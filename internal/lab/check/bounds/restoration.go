@@ -80,6 +80,9 @@ func (r *restoration) changePolicy(previous *model.Policy, slot model.Slot) {
 	if previous.RestoreStepKilowatts == 0 || r.applied.kilowatts == 0 || r.applied.riseSlot > r.applied.fallSlot {
 		r.applied.fallSlot = 0
 	}
+	if previous.RestoreStepKilowatts == 0 {
+		r.applied.unsteppedKilowatts = r.applied.kilowatts - min(r.applied.kilowatts, r.output.Low)
+	}
 }
 
 // getOutputRange takes the lower bound from what equipment has seen, and the upper one from the decided slots.
