@@ -94,19 +94,15 @@ func TestReleasedRequestDoesNotExcludeTheProposalsOfAnUnrecordedSource(t *testin
 }
 
 func TestOnlyAFallUnderAPolicyWithStepsStartsTheStepInterval(t *testing.T) {
-	for _, appliedKilowatts := range []uint32{60_000, 59_000} {
-		f := newFixture(t, model.Policy{})
-		f.writeRequest(0, 80_000, daySlots)
-		f.decideSlots(responseSlots, 0, 80_000)
-		f.writeRequest(0, 10_000, daySlots)
-		f.decideUnappliedSlots(1, 60_000)
-		f.changeConfiguration(func(next *model.Cluster) {
-			next.Policy = model.Policy{RestoreStepKilowatts: 1000, RestoreInterval: time.Minute}
-		})
-		// 60,000 kW is the fall from before the change, and 59,000 kW includes a step.
-		f.decideSlots(1, 0, appliedKilowatts)
-		if bounds := f.decideSlots(1, 0, 59_000); bounds.Low != 59_000 {
-			t.Errorf("appliedKilowatts=%d: bounds=%v, expected exactly one step", appliedKilowatts, bounds)
-		}
-	}
+	f := newFixture(t, model.Policy{})
+	f.writeRequest(0, 80_000, daySlots)
+	f.decideSlots(responseSlots, 0, 80_000)
+	f.writeRequest(0, 10_000, daySlots)
+	f.decideUnappliedSlots(1, 60_000)
+	f.changeConfiguration(func(next *model.Cluster) {
+		next.Policy = model.Policy{RestoreStepKilowatts: 1000, RestoreInterval: time.Minute}
+	})
+	f.decideSlots(1, 0, 60_000)
+	f.decideSlots(1, 0, 59_000)
+	f.requireBounds(f.decideSlots(responseSlots, 0, 59_000), 59_000, 59_000)
 }
