@@ -61,11 +61,16 @@ func (m *Model) AddCommand(record *history.Record, clockError time.Duration) {
 // AddCommandSuccess takes a KindCommandSucceeded record. No older command may be applied afterwards.
 func (m *Model) AddCommandSuccess(record *history.Record) {
 	pending := m.commands.pending
-	index := slices.IndexFunc(pending, func(c *command) bool { return !c.hasSucceeded && record.IsSuccessOf(&c.request) })
-	if index < 0 {
+	// A controller that was paused takes equal commands at one instant. The record is that of the first one that its slot can have applied.
+	var succeeded *command
+	for _, c := range pending {
+		if !c.hasSucceeded && record.IsSuccessOf(&c.request) && (succeeded == nil || succeeded.applied.latest < record.Slot) {
+			succeeded = c
+		}
+	}
+	if succeeded == nil {
 		return
 	}
-	succeeded := pending[index]
 	succeeded.hasSucceeded = true
 	for _, other := range pending {
 		if other == succeeded || other.precedes(succeeded) {
