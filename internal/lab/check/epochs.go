@@ -14,7 +14,12 @@ const handoverSlots = 8
 
 // getParticipants returns the members of the slot's epoch, and of those that have ended within handoverSlots before it. The caller must not change the set.
 func (c *Checker) getParticipants(slot model.Slot) *bitset.BitSet {
-	epochs := c.epochs.listEpochs(slot-handoverSlots, slot)
+	return c.getMembers(slot-handoverSlots, slot)
+}
+
+// getMembers returns the members of all epochs from firstSlot to lastSlot. The caller must not change the set.
+func (c *Checker) getMembers(firstSlot, lastSlot model.Slot) *bitset.BitSet {
+	epochs := c.epochs.listEpochs(firstSlot, lastSlot)
 	participants := epochs[0].Members
 	for _, epoch := range epochs[1:] {
 		participants = participants.Union(epoch.Members)

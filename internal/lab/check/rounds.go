@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -114,8 +115,10 @@ func (c *Checker) checkRoundBound(state *slotState) {
 	if !c.isMeasured(state.slot) || c.header.HasSlowLinks || state.rounds.followsLateDatagram {
 		return
 	}
-	participants, maxFaults := c.getParticipants(state.slot), model.MaxControllers
-	for _, epoch := range c.epochs.listEpochs(state.slot-handoverSlots, state.slot) {
+	// A handover needs the old committee until a slot of the new epoch has been applied.
+	firstSlot := min(state.slot-handoverSlots, cmp.Or(state.appliedAtStart, state.slot))
+	participants, maxFaults := c.getMembers(firstSlot, state.slot), model.MaxControllers
+	for _, epoch := range c.epochs.listEpochs(firstSlot, state.slot) {
 		maxFaults = min(maxFaults, epoch.MaxFaults)
 	}
 	state.listedAtStart.InPlaceIntersection(participants)
