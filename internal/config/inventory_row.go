@@ -48,7 +48,7 @@ var (
 		columnID:          {Name: "id", Optional: true, Aliases: []string{"controller id"}},
 		columnAcceptor:    {Name: "acceptor", Optional: true, Aliases: []string{"is acceptor", "committee"}},
 		columnLinkClass:   {Name: "link", Optional: true, Aliases: []string{"link class", "link type"}},
-		columnRate:        {Name: "rate_kbit_s", Optional: true, Aliases: []string{"rate", "link rate", "bandwidth"}, Units: rateUnits},
+		columnRate:        {Name: "rate_kbit_s", Optional: true, Aliases: []string{"rate", "link rate", "bandwidth"}, Units: rateUnits, CanHaveThousands: true},
 		columnDelay:       {Name: "delay_ms", Optional: true, Aliases: []string{"delay", "one-way delay"}, Units: timeUnits},
 		columnJitter:      {Name: "jitter_ms", Optional: true, Aliases: []string{"jitter"}, Units: timeUnits},
 		columnLoss:        {Name: "loss_percent", Optional: true, Aliases: []string{"loss", "packet loss"}, Units: csvtable.Units{"percent": 1}},

@@ -184,3 +184,29 @@ func TestUnquotedThousandsSeparatorIsRefusedIfRowsOmitFields(t *testing.T) {
 		}
 	}
 }
+
+func TestUnquotedThousandsSeparatorInARateIsRefusedIfItsRowIsTheLongest(t *testing.T) {
+	// The columns and the rows a and b follow "name,address,zone,rate_kbit_s". Row c repeats b.
+	for _, test := range []struct {
+		columns, first, others string
+		isRefused              bool
+	}{
+		{"sheddable_kw,proposal_cap_kw", "155,520,9000", "2000,1", true},
+		{"sheddable_kw,notes", "155,520,9000", "2000,1", true},
+		{"sheddable_kw", "155,520", "2000", true},
+		{"delay_ms,sheddable_kw,proposal_cap_kw", "155,520,5,9000", "2000,5,1", true},
+		{"sheddable_kw,proposal_cap_kw", `"155,520",9000`, "2000,1", false},
+		{"sheddable_kw,proposal_cap_kw", "155,520,9000", "2000,1,", false},
+		{"sheddable_kw,proposal_cap_kw", "512,800", "2000,1", false},
+		{"sheddable_kw,proposal_cap_kw", "512,800,9000", "256,700", false},
+		{"delay_ms,sheddable_kw", "512,100", "2000", false},
+		{"budget_per_slot", "512,128", "2000", false},
+		{"budget_per_slot,sheddable_kw,proposal_cap_kw", "512,128,9000,5000", "2000,64,1", false},
+	} {
+		content := fmt.Sprintf("name,address,zone,rate_kbit_s,%s\na,::1,z,%s\nb,[::1]:1,z,%s\nc,[::1]:2,z,%[3]s\n", test.columns, test.first, test.others)
+		_, _, err := LoadInventory(writeTemporaryFile(t, content), newInventoryOptions())
+		if (err != nil) != test.isRefused || test.isRefused && !strings.Contains(err.Error(), `line 2: "155,520" can be one number or two fields`) {
+			t.Errorf("content=%q: error=%v, expected isRefused=%v", content, err, test.isRefused)
+		}
+	}
+}

@@ -14,8 +14,8 @@ func TestKnownIssueUnquotedThousandsSeparatorFillsTwoFields(t *testing.T) {
 }
 
 func TestKnownIssueUnquotedThousandsSeparatorSplitsARate(t *testing.T) {
-	// Site a has 155,520 kbit/s and 9000 kW. Every row omits the empty cap.
-	const content = "name,address,zone,rate_kbit_s,sheddable_kw,proposal_cap_kw\na,::1,z,155,520,9000\nb,[::1]:1,z,2000,1\nc,[::1]:2,z,2000,1\n"
+	// Site a has 155,520 kbit/s and 9000 kW. Every row without a cap omits that field.
+	const content = "name,address,zone,rate_kbit_s,sheddable_kw,proposal_cap_kw\na,::1,z,155,520,9000\nb,[::1]:1,z,2000,1,1\nc,[::1]:2,z,2000,1\n"
 	config, _, err := LoadInventory(writeTemporaryFile(t, content), newInventoryOptions())
 	testutil.ExpectFailure(t, "N5", "load is read as 520 kW", err == nil && config.Cluster.Policy.SheddableKilowatts[0] == 520, true, false)
 }

@@ -39,6 +39,8 @@ type Column struct {
 	Units Units
 	// HasThousands is set if most values exceed 999, so that users write thousands separators.
 	HasThousands bool
+	// CanHaveThousands is set if some values exceed 999, but a value and the next field also resemble such a number in ordinary rows.
+	CanHaveThousands bool
 	// IsData, unless nil, recognizes a value that only a data row has. Read refuses such a row in the title lines or inside a quoted field.
 	IsData func(text string) bool
 }
