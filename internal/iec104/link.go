@@ -12,7 +12,6 @@ import (
 	"github.com/otfabric/go-iec104/apci"
 	"github.com/otfabric/go-iec104/asdu"
 
-	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/inbound"
 )
@@ -26,8 +25,6 @@ const (
 	asduHeaderBytes = 6
 	// apciBytes is the length of a frame without its ASDU.
 	apciBytes = 6
-	// minCommandTimeout is the least time after which a master gives up a command. A confirmation can take as long.
-	minCommandTimeout = backend.WriteTimeout
 )
 
 var (
@@ -51,7 +48,9 @@ type receivedFrame struct {
 	receivedAt time.Time
 	// offset is the number of bytes that precede the frame on its connection.
 	offset uint64
-	err    error
+	// acknowledgedByteCount is the number of the station's bytes that the master's host had acknowledged when the frame was read.
+	acknowledgedByteCount uint64
+	err                   error
 	// probeSent is nil unless this is a request for a probe.
 	probeSent chan struct{}
 }
@@ -85,6 +84,8 @@ type link struct {
 	// startedAt is when STARTDT con was sent, or zero after the first I frame since. startOffset is the number of bytes received by then.
 	startedAt   time.Time
 	startOffset uint64
+	// startEndOffset is the number of bytes sent up to the end of that STARTDT con.
+	startEndOffset uint64
 	// These are the ends of t1 for TESTFR act, of t2 and of t3. Each is zero while its timeout is not running.
 	testDeadline, acknowledgementDeadline, idleDeadline time.Time
 }
@@ -99,27 +100,24 @@ func openLink(ctx context.Context, connection *fieldbus.Connection, parameters a
 
 func (l *link) readFrames(ctx context.Context) {
 	reader := bufio.NewReaderSize(l.connection, 2*apci.MaxFrameLength)
-	// resumedAt is when the input last resumed after minCommandTimeout, or zero after the probe for that.
-	previousReceivedAt, resumedAt := time.Now(), time.Time{}
+	var probedAt time.Time
 	for offset := uint64(0); ; {
 		frame, err := apci.ReadFrame(reader)
 		if errors.Is(err, apci.ErrInvalidStart) || errors.Is(err, apci.ErrInvalidLength) || errors.Is(err, apci.ErrInvalidControl) {
 			err = fmt.Errorf("%w: %w", errProtocol, err)
 		}
 		received := receivedFrame{Frame: frame, receivedAt: l.connection.GetReceiveTime(), offset: offset, err: err}
-		if received.receivedAt.Sub(previousReceivedAt) >= minCommandTimeout {
-			resumedAt = received.receivedAt
-		}
-		previousReceivedAt = received.receivedAt
+		received.acknowledgedByteCount, _ = l.connection.GetSendProgress()
 		// On this goroutine, the waits delay no report.
-		if len(frame.ASDU) > 0 && requestTypes[asdu.TypeID(frame.ASDU[0])].objectAddress == proposalAddress {
-			if received.receivedAt.Sub(resumedAt) < inbound.MinRetransmissionTimeout {
-				l.requestProbe(ctx)
-				resumedAt = time.Time{}
-			}
+		isCommand := len(frame.ASDU) >= asduHeaderBytes && requestTypes[asdu.TypeID(frame.ASDU[0])].objectAddress == proposalAddress
+		if isCommand && time.Since(probedAt) >= inbound.MinRetransmissionTimeout && !(inbound.Write{Connection: l.connection.Conn}).IsCurrent() {
+			l.requestProbe(ctx)
+			probeEndOffset := l.connection.GetWrittenByteCount()
 			l.connection.WaitForPendingClose()
-		} else if frame.Function == apci.StartDTAct {
-			l.connection.WaitForHeldInput()
+			l.connection.WaitForAcknowledgement(probeEndOffset)
+			probedAt = time.Now()
+		} else if isCommand || frame.Function == apci.StartDTAct && l.connection.CheckHeldInput() {
+			l.connection.WaitForPendingClose()
 		}
 		select {
 		case l.frames <- received:
@@ -133,7 +131,8 @@ func (l *link) readFrames(ctx context.Context) {
 	}
 }
 
-// requestProbe returns once the link has repeated its last acknowledgement. The host of a master that has closed answers that with a reset, even if its FIN is lost.
+// requestProbe returns once the link has sent TESTFR act. The host of a master that has closed answers that with a reset, even if its FIN is lost.
+// Any data would do, but TESTFR con spares the wait for a delayed TCP acknowledgement. The link does not require it.
 func (l *link) requestProbe(ctx context.Context) {
 	probeSent := make(chan struct{})
 	select {

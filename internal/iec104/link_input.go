@@ -15,7 +15,7 @@ func (l *link) handleFrame(received receivedFrame) {
 		l.recordFailure(received.err)
 	case received.probeSent != nil:
 		if l.state == transferStarted {
-			l.writeFrame(apci.NewS(l.acknowledgedSequence))
+			l.writeFrame(apci.NewU(apci.TestFRAct))
 		}
 		close(received.probeSent)
 	case received.Format == apci.FormatI:
@@ -51,7 +51,7 @@ func (l *link) handleInformation(received receivedFrame) {
 
 func (l *link) queueRequest(received receivedFrame) {
 	// A master must send no I frame before it has STARTDT con. That proves nothing about one whose first I frame came earlier.
-	if received.offset >= l.startOffset && l.startedAt.After(l.provenSendTime) {
+	if received.offset >= l.startOffset && received.acknowledgedByteCount >= l.startEndOffset && l.startedAt.After(l.provenSendTime) {
 		l.provenSendTime = l.startedAt
 	}
 	l.startedAt = time.Time{}
@@ -91,6 +91,7 @@ func (l *link) handleControl(function apci.UFunction) {
 	case apci.StartDTAct:
 		if l.state == transferStopped {
 			l.startedAt, l.startOffset = time.Now(), l.connection.GetReceivedByteCount()
+			l.startEndOffset = l.connection.GetWrittenByteCount() + apciBytes
 		}
 		l.state = transferStarted
 		l.writeFrame(apci.NewU(apci.StartDTCon))

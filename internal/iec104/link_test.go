@@ -73,11 +73,11 @@ func (m *testMaster) requireMessages(expected string) {
 	testutil.RequireEqual(m.t, "messages", summarizeMessages(messages), expected)
 }
 
-// requireControl skips S frames, and expects a U frame with function.
+// requireControl skips S frames and the probes that precede commands, and expects a U frame with function.
 func (m *testMaster) requireControl(function apci.UFunction) {
 	m.t.Helper()
 	frame, err := apci.ReadFrame(m)
-	for err == nil && frame.Format == apci.FormatS {
+	for err == nil && (frame.Format == apci.FormatS || frame.Function == apci.TestFRAct) {
 		frame, err = apci.ReadFrame(m)
 	}
 	testutil.RequireNoError(m.t, err)

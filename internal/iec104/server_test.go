@@ -1,6 +1,7 @@
 package iec104
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -58,12 +59,15 @@ func startTransfer(t *testing.T, server *fieldbus.Station, host string) net.Conn
 	return connection
 }
 
-// requireFrames sends request, which can be empty, and compares the next received bytes with expected.
+// requireFrames sends request, which can be empty, and compares the next received bytes with expected. It skips the probe that can precede a command.
 func requireFrames(t *testing.T, connection net.Conn, request, expected string) {
 	t.Helper()
 	_, _ = connection.Write(fieldbustest.DecodeHex(request))
 	actual := make([]byte, len(fieldbustest.DecodeHex(expected)))
 	_, err := io.ReadFull(connection, actual)
+	if err == nil && expected != testActivation && bytes.HasPrefix(actual, fieldbustest.DecodeHex(testActivation)) {
+		_, err = io.ReadFull(connection, actual[copy(actual, actual[apciBytes:]):])
+	}
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "frames after "+request, fmt.Sprintf("%x", actual), strings.ReplaceAll(expected, " ", ""))
 }

@@ -17,6 +17,8 @@ const (
 	// closeWaitMargin covers the queues and the retransmitted segments that can precede a FIN.
 	closeWaitMargin = 20 * time.Millisecond
 	maxCloseWait    = 500 * time.Millisecond
+	// acknowledgementPollInterval is needed because no socket event signals an acknowledgement.
+	acknowledgementPollInterval = 5 * time.Millisecond
 )
 
 // Conn is an accepted connection. It is safe for concurrent use.
@@ -36,8 +38,9 @@ type Conn struct {
 	acceptEvent uint64
 	lastEvent   atomic.Uint64
 	isPinned    atomic.Bool
-	// isOvertaken is set if Host has written on another connection since the last WaitForHeldInput.
-	isOvertaken atomic.Bool
+	// isOvertaken is set if the client can have written on another connection since the last CheckHeldInput.
+	isOvertaken      atomic.Bool
+	writtenByteCount atomic.Uint64
 	// repliedAt is nil before the first Write, closedAt before Close, and probedAt before WaitForPendingClose.
 	repliedAt, closedAt, probedAt atomic.Pointer[time.Time]
 }
@@ -67,7 +70,9 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 func (c *Conn) Write(buffer []byte) (int, error) {
 	c.markActive()
 	c.repliedAt.Store(new(time.Now()))
-	return c.Conn.Write(buffer)
+	byteCount, err := c.Conn.Write(buffer)
+	c.writtenByteCount.Add(uint64(byteCount))
+	return byteCount, err
 }
 
 // CloseWrite lets net/http deliver an error reply before it closes a connection with unread input.
@@ -94,6 +99,9 @@ func (c *Conn) GetReplyTime() time.Time { return *cmp.Or(c.repliedAt.Load(), &c.
 // GetReceivedByteCount includes the bytes that the host has received, but that Read has not returned.
 func (c *Conn) GetReceivedByteCount() uint64 { return c.readTCPInfo().Bytes_received }
 
+// GetWrittenByteCount returns the total of the completed calls of Write.
+func (c *Conn) GetWrittenByteCount() uint64 { return c.writtenByteCount.Load() }
+
 // GetSendProgress returns how many written bytes the client's host has acknowledged, and whether that is all of them.
 func (c *Conn) GetSendProgress() (acknowledgedByteCount uint64, isComplete bool) {
 	info := c.readTCPInfo()
@@ -108,6 +116,7 @@ func (c *Conn) isClosedByClient() bool { return c.readTCPInfo().State != unix.BP
 
 // WaitForPendingClose gives the FIN of a client that has closed the connection the time to arrive. After
 // a network failure, TCP retransmits one segment, and sends the rest only when that one is acknowledged.
+// If the failure has also delayed a reply, it waits for that reply's retransmission, which detects a close even if the FIN is lost.
 func (c *Conn) WaitForPendingClose() {
 	// Whatever the client sent before the last wait has arrived during it, and nothing since has been retransmitted.
 	if probedAt := c.probedAt.Load(); probedAt != nil && time.Since(*probedAt) < MinRetransmissionTimeout {
@@ -117,15 +126,25 @@ func (c *Conn) WaitForPendingClose() {
 	c.controlSocket(func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
 	roundTrip := time.Duration(c.readTCPInfo().Min_rtt) * time.Microsecond
 	time.Sleep(min(2*roundTrip+closeWaitMargin, maxCloseWait))
+	if info := c.readTCPInfo(); info.Retransmits > 0 {
+		c.WaitForAcknowledgement(info.Bytes_acked + 1)
+	}
 	c.probedAt.Store(new(time.Now()))
 }
 
-// WaitForHeldInput must precede a reply that will prove the order of writes. If the request was retransmitted, the client's kernel
-// holds back what follows it until the acknowledgement. That would otherwise arrive after the reply, like a new request.
-func (c *Conn) WaitForHeldInput() {
-	if c.isOvertaken.Swap(false) && time.Since(c.GetReplyTime()) >= MinRetransmissionTimeout {
-		c.WaitForPendingClose()
+// WaitForAcknowledgement returns when the client's host has acknowledged the first byteCount written bytes, or either side has closed.
+// A host answers data for a closed socket with a reset. Its timeout is that of TCP, unless the protocol closes the connection earlier.
+func (c *Conn) WaitForAcknowledgement(byteCount uint64) {
+	for info := c.readTCPInfo(); info.State == unix.BPF_TCP_ESTABLISHED && info.Bytes_acked < byteCount; info = c.readTCPInfo() {
+		time.Sleep(acknowledgementPollInterval)
 	}
+}
+
+// CheckHeldInput must precede a reply that will prove the order of writes, and reports whether the caller must first call WaitForPendingClose.
+// If the request was retransmitted, the client's kernel holds back what follows it until the acknowledgement.
+// That would otherwise arrive after the reply, like a new request.
+func (c *Conn) CheckHeldInput() (needsWait bool) {
+	return c.isOvertaken.Swap(false) && time.Since(c.GetReplyTime()) >= MinRetransmissionTimeout
 }
 
 // readTCPInfo returns the zero value after Close.

@@ -62,6 +62,26 @@ func TestKnownIssueStaleWriteRunsBehindAPipelinedRequest(t *testing.T) {
 	testutil.ExpectFailure(t, "H13", "proposed kW", listProposedKilowatts(controller), []uint32{5000, 0}, []uint32{5000})
 }
 
+func TestKnownIssueStaleWriteRunsBehindAWaitingWrite(t *testing.T) {
+	controller, confirmation := fieldbustest.NewBackend(), make(chan error)
+	controller.UpdateState(func(state *backendtest.State) { state.Confirmation = confirmation })
+	address := startHTTPServer(t, controller)
+	sendProposal := func(connection net.Conn, count int) {
+		_, _ = connection.Write(encodeHTTPWrite(count))
+		testutil.WaitUntil(t, fieldbustest.Timeout, "the write runs", func() bool { return len(controller.ListProposals()) == count })
+	}
+	abandoned := fieldbustest.DialFrom(t, "127.0.0.2", address)
+	sendProposal(abandoned, 1)
+	// The client pipelines 0 kW here, which is lost until the reply to the first write has arrived.
+	time.Sleep(model.SlotDuration)
+	sendProposal(fieldbustest.DialFrom(t, "127.0.0.2", address), 2)
+	close(confirmation)
+	readUntil(t, abandoned, []byte("}"))
+	_, _ = abandoned.Write(encodeHTTPWrite(0))
+	readUntil(t, abandoned, []byte("}"))
+	testutil.ExpectFailure(t, "H13", "proposed kW", listProposedKilowatts(controller), []uint32{1, 2, 0}, []uint32{1, 2})
+}
+
 func TestKnownIssueAbandonedWriteRunsIfItsFINIsLost(t *testing.T) {
 	address, controller := startModbusServer(t)
 	abandoned := fieldbustest.DialFrom(t, "127.0.0.2", address)

@@ -44,6 +44,8 @@ type Listener struct {
 
 	mutex       sync.Mutex
 	connections []*Conn
+	// writtenAt is the time of the last observeWrite.
+	writtenAt time.Time
 }
 
 // Listen binds address. ctx bounds only the resolution of a host name.
@@ -99,12 +101,13 @@ func (l *Listener) AcceptConnection() (*Conn, error) {
 	}
 }
 
-// observeWrite sets isOvertaken on the other connections of the writer's host.
-func (l *Listener) observeWrite(writer *Conn) {
+// observeWrite sets isOvertaken on the other connections of the writer's host, or of all hosts if isSourceShared is set.
+func (l *Listener) observeWrite(writer *Conn, isSourceShared bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.writtenAt = time.Now()
 	for _, other := range l.connections {
-		if other != writer && other.Host == writer.Host {
+		if other != writer && (isSourceShared || other.Host == writer.Host) {
 			other.isOvertaken.Store(true)
 		}
 	}

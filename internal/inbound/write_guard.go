@@ -41,6 +41,8 @@ type Write struct {
 	IsUndelayed bool
 	// Proposal has only its Source for a withdrawal.
 	Proposal model.ProposalRequest
+	// IsSourceShared is set if the source can also write from another host address, as with a token.
+	IsSourceShared bool
 	// TimeTag is the time of sending by the client's clock, or zero.
 	TimeTag time.Time
 	// WasBlocked is set if the request had to wait for its own client, so that it is not concurrent with any later one.
@@ -167,7 +169,7 @@ func (g *WriteGuard) RunWrite(source string, write Write, applyWrite func() erro
 		last.timeTag = write.TimeTag
 	}
 	g.storeState(source, last)
-	write.Connection.listener.observeWrite(write.Connection)
+	write.Connection.listener.observeWrite(write.Connection, write.IsSourceShared)
 	return applyWrite()
 }
 

@@ -27,7 +27,8 @@ type exchangeTimes struct {
 }
 
 // observeRequest takes a complete request. repliedAt is the time of the last write before its header was read, so not that of its "100 Continue".
-func (e *exchangeTimes) observeRequest(repliedAt time.Time) {
+// isReplyDelivered is set if the client's host had acknowledged that write when the header was read.
+func (e *exchangeTimes) observeRequest(repliedAt time.Time, isReplyDelivered bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	previousCount, previousRetransmissionCount := e.receivedByteCount, e.retransmissionCount
@@ -35,7 +36,7 @@ func (e *exchangeTimes) observeRequest(repliedAt time.Time) {
 	if e.receivedByteCount = e.socket.GetReceivedByteCount(); previousCount == 0 {
 		// A TLS client can send its first request before it has the server's last handshake message.
 		e.idleSince = repliedAt
-	} else if e.receivedByteCount > previousCount && e.retransmissionCount == previousRetransmissionCount {
+	} else if isReplyDelivered && e.receivedByteCount > previousCount && e.retransmissionCount == previousRetransmissionCount {
 		// The request is not pipelined, so the client had the reply to the previous one. An outage that delays the reply can also delay a pipelined request.
 		e.sentAfter = repliedAt
 	}
@@ -78,7 +79,7 @@ func (e *exchangeTimes) newWrite() inbound.Write {
 	defer e.mutex.Unlock()
 	receivedAt := e.socket.GetReceiveTime()
 	return inbound.Write{
-		Connection: e.socket, SentAfter: e.sentAfter, IdleSince: e.idleSince, ReceivedAt: receivedAt,
+		Connection: e.socket, SentAfter: e.sentAfter, IdleSince: e.idleSince, ReceivedAt: receivedAt, IsSourceShared: true,
 		IsUndelayed: receivedAt.Sub(e.sentAfter) < inbound.MinRetransmissionTimeout,
 	}
 }

@@ -40,9 +40,13 @@ func ConfigureServer(server *http.Server, prepareBody func(http.ResponseWriter, 
 		defer current.SetPinned(false)
 		defer current.leaveLane()
 		repliedAt := current.GetReplyTime()
+		_, isReplyDelivered := current.GetSendProgress()
 		buffered, err := bufferBody(writer, request, prepareBody(writer, request))
-		current.WaitForHeldInput()
-		current.times.observeRequest(repliedAt)
+		if current.CheckHeldInput() {
+			current.leaveLane()
+			current.WaitForPendingClose()
+		}
+		current.times.observeRequest(repliedAt, isReplyDelivered)
 		current.setServing(true)
 		EnterDefaultLane(request)
 		if err != nil {

@@ -1,0 +1,32 @@
+#!/usr/bin/python3
+"""The LAN fails in both directions. An IEC 104 master sends 80,000 kW, and closes after 1 s. The LAN then recovers, but loses every FIN,
+and for 3 s more it loses the station's data. Expected: the command does not run, because its master has closed (F10).
+In the control the master stays connected, and its command must run."""
+from harness import *
+
+SOURCE_HOST, SITE, OBSERVER, KILOWATTS = '127.0.0.9', 4, 0, 80000
+cluster = Cluster(5, 1)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+
+master = IEC104Master(SITE, SOURCE_HOST)
+assert master.send_setpoint(0), 'the proposal of 0 kW was refused'
+while master.receive_frame()[8] != 10:
+    pass
+time.sleep(0.3)
+run_nft(f'add rule inet probe input ip saddr {SOURCE_HOST} drop')
+master.send_asdu(struct.pack('<BBBBHHBfB', 50, 1, 6, 0, 1, 2000, 0, KILOWATTS, 0))
+time.sleep(1)
+if not IS_CONTROL:
+    master.socket.close()
+DROP_FINS = f'add rule inet probe input ip saddr {SOURCE_HOST} tcp flags & fin != 0 drop'
+DROP_DATA = f'add rule inet probe input ip daddr {SOURCE_HOST} tcp flags & psh != 0 drop'
+run_nft(f'flush chain inet probe input; {DROP_FINS}; {DROP_DATA}')
+time.sleep(3)
+run_nft(f'flush chain inet probe input; {DROP_FINS}')
+if IS_CONTROL:
+    cluster.wait_for_output(KILOWATTS)
+else:
+    time.sleep(6)
+actual, expected = cluster.read_output(OBSERVER)[0], KILOWATTS if IS_CONTROL else 0
+report_result(actual != expected, f'output after the retransmission: expected {expected} kW, got {actual}')
