@@ -22,11 +22,26 @@ Answering the next write with 307 instead would cost no wait, but would refuse c
 A model tester then pipelined a withdrawal behind a write that waited for its confirmation. The late reply counted as proof, although an outage had held both.
 Input that arrives while a handler runs now counts as pipelined, and a retransmitted reply proves nothing: `TestWithdrawalPipelinedBehindAWaitingWriteDoesNotReplaceANewerWrite`.
 
+## Third fix
+
+A review of the remainder found three cases that the server can tell from a current write. Each test fails without its fix.
+
+| Case | Fix | Test |
+|---|---|---|
+| The write arrives after the reply was sent, but before its client has it | A reply proves the order only if the client's host had acknowledged it when the write was read | `TestReplyThatItsClientHasNotReceivedProvesNoOrder` |
+| The newer write comes from another address with the same token, as over a redundant LAN | An HTTP write makes the idle connections of every host wait for held input | `TestHeldWriteDoesNotReplaceOneFromAnotherHostOfItsSource` |
+| The old connection is accepted only after the newer write | It waits too | `TestConnectionThatIsAcceptedAfterAWriteCanHaveHeldInput` |
+
+Cost: after any HTTP write, the next read on each connection that has been idle for 200 ms waits two round trips and 20 ms. That wait held its lane, and so delayed other clients; it no longer does.
+
 ## What remains
 
-- The second part can be lost once more. In one run, a client sends a read and a write at second 0, and they arrive at seconds 5 and 5.2. In another, it sends the read at second 5, and the write 0.2 s after the reply.
-  The server receives the same bytes at the same times. Refusing the second would refuse every switch to a standby connection. Two hosts that share a token get no such wait.
-- By reading, the same holds if the outage ends before the waiting reply is retransmitted, and the pipelined write arrives after that reply was sent.
-- A higher HTTP proposal can overtake a lower one if it arrives within 200 ms of its connection's last reply, and its client is still connected. Such requests are concurrent.
+In each pair of runs, the server receives the same segments at the same times. Refusing the second would refuse every switch to a standby connection, or to another one of a pool.
 
-`TestKnownIssueStaleWriteRunsBehindAPipelinedRequest` and `TestKnownIssueStaleCommandRunsBehindAnUnawaitedStart` deliver the segments of the first case.
+| The write is stale | The write is current | Expected failures |
+|---|---|---|
+| A client sends a read and a write at second 0. They arrive at seconds 5 and 5.2, and the reply between them | It sends the read at second 5, and the write 0.2 s after the reply | `TestKnownIssueStaleWriteRunsBehindAPipelinedRequest`, `TestKnownIssueStaleCommandRunsBehindAnUnawaitedStart` |
+| It pipelines the write at second 0.1, behind one that waits for its confirmation. It gets that reply at second 0.5, and the write arrives at second 0.7 | It sends the write at second 0.7 | `TestKnownIssueStaleWriteRunsBehindAWaitingWrite` |
+
+A higher HTTP proposal can also overtake a lower one if it arrives within 200 ms of its connection's last reply, and its client is still connected.
+That client awaits both replies at once, so the requests are concurrent, and either order is correct.

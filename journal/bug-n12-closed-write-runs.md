@@ -10,7 +10,7 @@ Cost: two round trips and a margin for each such write. The margin of 20 ms make
 A margin of 2 ms on fast networks was tried, and [let a superseded write run](bug-n66-superseded-write-runs.md).
 
 Skipping the wait for an unchanged value was a wrong idea: after a release, that value sheds load again.
-If the FIN or the acknowledgement is lost as well, the write still runs, unless the source has written since. Only a time tag can tell it from a new one.
+If the FIN or the acknowledgement is lost as well, a Modbus or HTTP write still runs, unless the source has written since. Only a time tag can tell it from a new one.
 
 The audit permitted a superseded write if host lag delayed its close by 20 ms. That tolerance is gone, because the order of writes no longer depends on the close.
 
@@ -23,7 +23,16 @@ A closed socket answers data with a reset, so data that precedes the write can t
 
 | Probe | Result |
 |---|---|
-| IEC 104: repeat the last S frame, if the master was silent for 3 s | **Built,** within the existing wait. `TestCommandOfAMasterThatHasClosedDoesNotRunIfItsFINIsLost` drops every FIN. If the probe or the reset is lost too, the two runs are equal again. A model tester showed that the probe also stays queued behind a report from the outage. That case can be told apart, by waiting for the report's retransmission; no fix was tried |
+| IEC 104: repeat the last S frame, if the master was silent for 3 s | Built first. It missed a master that gave up sooner, and a lost probe or reset. A model tester showed that it also stays queued behind a report from the outage |
+| IEC 104: send TESTFR act before each command, and wait for its TCP acknowledgement | **Built.** Only an open socket acknowledges it, so no loss lets an abandoned command run |
+| All protocols: wait for a reply that the kernel is retransmitting | **Built.** That reply is a probe already |
 | HTTP: an unsolicited `100 Continue` | Tried with a mock server. nginx 1.22 takes it for the final reply, and with upstream keep-alive the client got none |
 | Modbus: the first byte of the reply | Tried with a mock server. mbpoll accepts it. Not built, because it breaks every master that expects its reply in one read |
-| Wait for the probe's acknowledgement, or for the FIN's retransmission | Not built: that delays the first write of an emergency by up to 200 ms, or by more |
+| Modbus, HTTP: wait for the FIN's retransmission | Not built: that delays the first write of an emergency by 200 ms or more, and that FIN can be lost too |
+
+`TestWriteWithALostFINRunsOnlyIfItsClientAcknowledgesData` drops every FIN in five cases, each of which ran the write before. It also checks that the write of a client that stays connected runs.
+repro/clients/abandoned_command_with_lost_fin.py shed 80,000 kW with e768466, and sheds nothing now.
+
+**Cost:** none was measured for a Linux master on loopback: the median reply to a select took 21 ms before and after, in 2 runs of 15, with or without TESTFR con.
+A master that answers TESTFR act late, on a host that delays acknowledgements, waits for that delay, typically 40 to 200 ms.
+After an outage, a write on the old connection waits for the server's next retransmission, whose backoff can be as long as the outage. Its reply had that delay before.

@@ -12,7 +12,15 @@ Counting every trailing field would refuse harmless trailing separators.
 can be one number. That also refuses an intended `500,800` there, until every row has all its fields. The test is `TestUnquotedThousandsSeparatorIsRefusedIfRowsOmitFields`.
 
 A model tester showed that this first also refused quoted or spaced fields, and missed a second field under no header. Both are fixed.
-A rate such as `155,520` is still misread in such a file (`TestKnownIssueUnquotedThousandsSeparatorSplitsARate`). The same rule would catch it, but would refuse ordinary rows such as a rate and a budget of `512,128`.
+
+**Third fix:** a rate such as `155,520` was still misread in such a file. The same rule would refuse ordinary rows, such as a rate and a budget of `512,128`, so a rate needs more evidence:
+its row is longer than every row without such a pair, the shift reaches a load or a cap, and the next column is no count.
+`TestUnquotedThousandsSeparatorInARateIsRefusedIfItsRowIsTheLongest` has four refused and seven accepted files. It also refuses an intended `512,800,9000` if only such rows have a cap, until every row has all its fields.
+
+Without that evidence, one user means 155,520 kbit/s and 9,000 kW, and another 155 kbit/s, 520 kW and a cap of 9,000. Their files are equal, and the second has rows of ordinary length:
+`TestKnownIssueUnquotedThousandsSeparatorSplitsARate`.
+
+Two inventories were also read in 131 variants of separators, encodings, layouts and number formats. None was misread, and each of the 34 refusals named its cause.
 
 If every row has the right count, the file is valid CSV, as a spreadsheet exports it. One user means 12,500 kW and omits only that row's empty cap; another means 12 kW with a cap of 500.
 Their files are equal, so refusing one refuses both: `TestKnownIssueUnquotedThousandsSeparatorFillsTwoFields`.
