@@ -66,7 +66,7 @@ A controller's **clock error** is 5 ms, plus the clock tolerance, plus:
 |---|---|
 | Has had no fault for 2 s, or has stepped with the majority | Half of `simulator.clock_offset_ms` |
 | Has stepped while its process ran | That, plus 25 ms and 100 ppm of the time since the step, on any link |
-| Drifts by more than 100 ppm, or stepped before its process started | What a round trip cannot reveal: 20 ms plus the round trip of the slowest among its real link, its declared link, the acceptors' declared links and the median acceptor's real link, 36 ms on the reference link. 2 s of its own drift add to it |
+| Drifts by more than 100 ppm, or stepped before its process started | What a round trip cannot reveal: 20 ms plus the round trip of the slowest among its real link, its declared link, the acceptors' declared links and the median acceptor's real link, 36 ms on the reference link. A real link includes its delay to other zones. 2 s of its own drift add to it |
 
 A drift above 100 ppm is outside the [assumptions](../docs/guarantees.md#clocks). All of it is accepted while no majority of acceptors with true clocks is free of pauses and link faults.
 Such a clock's lease or mark may also overlap another's by one datagram's delay, plus the drift since the lease was renewed.

@@ -50,7 +50,7 @@ type committeeClock struct {
 func (c *Checker) initializeClocks() {
 	links := c.header.GetLinkClasses()
 	for id := range model.NodeID(c.size) {
-		c.controllers[id].clock.roundTrip = history.GetLinkLimits(links.GetProfile(id).Link).RoundTrip
+		c.controllers[id].clock.roundTrip = history.GetProfileLimits(*links.GetProfile(id)).RoundTrip
 	}
 	c.adoptCommittee(c.epochs.GetEpoch(0))
 }

@@ -128,6 +128,13 @@ func TestValidOutputsAreEqual(t *testing.T) {
 			shiftOutput(r, 124*ms)
 		}
 	}
+	setZoneDelay := func(delay time.Duration) func(*run) {
+		return func(r *run) {
+			profile := *r.Header.GetLinkClasses().GetProfile(2)
+			profile.ZoneDelay = delay
+			r.Add(record{Kind: history.KindLinkChanged, Controller: 2, At: getTime(0, 0), Link: history.GetProfileLimits(profile)})
+		}
+	}
 	setClockSteps := func(r *run, step time.Duration) {
 		r.Edit(func(record *record) bool { return record.Fault == history.FaultClock }, func(record *record) { record.ClockStep = step })
 	}
@@ -185,6 +192,12 @@ func TestValidOutputsAreEqual(t *testing.T) {
 		{"clock fault after a link change", stepClock(2, 80*ms, func(r *run) {
 			r.Add(record{Kind: history.KindLinkChanged, Controller: 2, At: getTime(0, 0), Link: history.GetLinkLimits(slowLink)})
 		}), ""},
+		{"clock fault that a zone delay hides", stepClock(2, 80*ms, setZoneDelay(20*ms)), ""},
+		{"clock fault that a shorter zone delay cannot hide", stepClock(2, 80*ms, setZoneDelay(19*ms)), mismatch},
+		{"step that the process saw behind a zone delay", stepClock(2, 80*ms, func(r *run) {
+			setZoneDelay(30 * ms)(r)
+			setClockSteps(r, -80*ms)
+		}), mismatch},
 		{"fenced output", func(r *run) {
 			shiftOutput(r, 30*ms)
 			r.Add(record{Kind: history.KindFenced, Controller: 2, At: getTime(targetIndex, 0)})

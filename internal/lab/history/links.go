@@ -23,6 +23,12 @@ func GetLinkLimits(link model.Link) LinkLimits {
 	return LinkLimits{BudgetPerSlot: uint32(link.BudgetPerSlot), RoundTrip: roundTrip.Truncate(Resolution)}
 }
 
+// GetProfileLimits is GetLinkLimits for a real link, whose clock checks can cross to another zone and back.
+func GetProfileLimits(profile linkmodel.Profile) LinkLimits {
+	profile.Delay += profile.ZoneDelay
+	return GetLinkLimits(profile.Link)
+}
+
 // LinkClasses holds the real link of each controller at the start of a run.
 type LinkClasses struct {
 	// Profiles are distinct, in the order of their lowest controller.

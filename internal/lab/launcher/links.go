@@ -32,7 +32,7 @@ func (i *injector) updateLinks(ids []model.NodeID) {
 			continue
 		}
 		if member := i.cluster.findController(id); member != nil {
-			member.addRecord(history.Record{Kind: history.KindLinkChanged, Link: history.GetLinkLimits(profile.Link)})
+			member.addRecord(history.Record{Kind: history.KindLinkChanged, Link: history.GetProfileLimits(profile)})
 		}
 		if err := i.cluster.network.SetProfile(id, profile); err != nil {
 			i.cluster.fail(fmt.Errorf("change the link of controller %d: %w", id, err))

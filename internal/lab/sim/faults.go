@@ -159,7 +159,7 @@ func (s *shard) applyHostFaults(host *controller) {
 	host.disk.applyFaults()
 	if profile := s.schedule.GetLinkProfile(host.id); profile != s.profiles[host.id] {
 		host.link.SetProfile(host.id, profile)
-		s.addRecord(history.Record{Kind: history.KindLinkChanged, Controller: host.id, Link: history.GetLinkLimits(profile.Link)})
+		s.addRecord(history.Record{Kind: history.KindLinkChanged, Controller: host.id, Link: history.GetProfileLimits(profile)})
 	}
 	if clockStep != host.clock.step || drift != host.clock.drift {
 		host.clock.step = clockStep
