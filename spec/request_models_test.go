@@ -77,7 +77,8 @@ func listRequestModelSizes() []modelSize {
 		{name: "migration_1_restart", file: "migration.pml", parameters: "RESTARTS=1", large: true},
 		{name: "unstored", file: "unstored.pml", parameters: "WRITES=3 MAX_LOAD=2", variants: []string{
 			"BROKEN_BOUND_WITH_ONE_REPLICA", "BROKEN_BOUND_REPLACES_RECORDS", "BROKEN_BOUND_FALLS", "BROKEN_ADOPTED_REQUEST_ENDS_STALENESS",
-		}, goals: []string{"STATED_BY_BOUND", "CURRENT_BY_TOMBSTONE"}},
+			"BROKEN_OMITTED_WRITE_STATED_BY_RECORDS", "BROKEN_OMITTED_WRITE_KEEPS_BOUND",
+		}, goals: []string{"STATED_BY_BOUND", "CURRENT_BY_TOMBSTONE", "OMITTED_WRITE_MISSED_BY_BOTH"}},
 
 		{name: "holders", file: holders, parameters: "MAX_AGE=2 PERIOD=3", variants: []string{
 			"BROKEN_CONFIRMED_WITHOUT_REGISTRATION", "BROKEN_CONFIRMED_WHILE_EXPIRING", "BROKEN_CONFIRMED_WHILE_WAIVED", "BROKEN_CONFIRMED_WITHOUT_FLOOR",

@@ -2,6 +2,9 @@
  * The value with which an absent site counts in a census while the state lists an unstored write of it, as in
  * shedding/holders.go and shedding/evidence.go. One source writes in order, and each write reaches any replicas.
  *
+ * Once the list of the state overflows, it omits the write and registers no later one. The site then counts with MAX_LOAD.
+ * The floor is the k-th highest value of distinct sites, so it is at least the true one if each site's value is.
+ *
  * Property: that value covers the last write that is confirmed or registered, unless a later write has lowered it.
  *
  * It assumes the property of quorums.pml: the replicas that state are verified, so they have each write that they have acknowledged.
@@ -14,6 +17,7 @@
 
 #define STATED_BY_BOUND 1
 #define CURRENT_BY_TOMBSTONE 2
+#define OMITTED_WRITE_MISSED_BY_BOTH 3
 
 #define REPLICAS 3
 
@@ -23,6 +27,7 @@ byte loads[WRITES + 1], write_count, protected_write, copies[REPLICAS];
 byte adopters;
 /* The entry of the state. listed_write is 0 if there is none. */
 byte listed_write, bound;
+bool is_omitted;
 
 /* Step arguments. They are 0 between steps. */
 byte first, second, stated, index;
@@ -47,12 +52,23 @@ byte first, second, stated, index;
 #else
 #define NEXT_BOUND MAX(bound, loads[write_count])
 #endif
+#if defined(BROKEN_OMITTED_WRITE_STATED_BY_RECORDS)
+#define OMITTED_LOAD stated
+#elif defined(BROKEN_OMITTED_WRITE_KEEPS_BOUND)
+#define OMITTED_LOAD MAX(stated, bound)
+#else
+#define OMITTED_LOAD MAX_LOAD
+#endif
 
 inline check_census() {
 	stated = MAX(loads[copies[first]], loads[copies[second]]);
 	CHECK_GOAL(STATED_BY_BOUND, IS_STALE(first) && bound > stated);
 	CHECK_GOAL(CURRENT_BY_TOMBSTONE, bound > 0 && !IS_STALE(first) && !IS_STALE(second) && stated == 0);
-	stated = (IS_STALE(first) || IS_STALE(second) -> BOUNDED_LOAD : stated);
+	CHECK_GOAL(OMITTED_WRITE_MISSED_BY_BOTH, is_omitted && loads[protected_write] > stated);
+	if
+	:: is_omitted -> stated = OMITTED_LOAD
+	:: else -> stated = (IS_STALE(first) || IS_STALE(second) -> BOUNDED_LOAD : stated)
+	fi;
 	index = protected_write;
 	do
 	:: index < write_count && loads[index] > stated -> index++
@@ -73,14 +89,19 @@ active proctype run_group() {
 		:: copies[first] = write_count
 		:: SET_BIT(adopters, first)
 		:: first != second && copies[first] == write_count && copies[second] == write_count -> protected_write = write_count
-		:: loads[write_count] > 0 && listed_write < write_count ->
+		:: is_omitted = true
+		/* An omitted list stands for every write that the site has synced. */
+		:: is_omitted && loads[write_count] > 0 -> protected_write = write_count
+		/* The omission ends when a write quorum has synced the site's record. */
+		:: is_omitted && first != second && copies[first] == write_count && copies[second] == write_count -> is_omitted = false; listed_write = 0; bound = 0
+		:: !is_omitted && loads[write_count] > 0 && listed_write < write_count ->
 			bound = NEXT_BOUND; listed_write = write_count;
 			if
 			/* The site has synced the write. */
 			:: protected_write = write_count
 			:: skip
 			fi
-		:: first != second && !IS_STALE(first) && !IS_STALE(second) -> listed_write = 0; bound = 0
+		:: !is_omitted && first != second && !IS_STALE(first) && !IS_STALE(second) -> listed_write = 0; bound = 0
 		:: MAY_STATE -> check_census()
 		fi;
 		first = 0; second = 0; stated = 0; index = 0

@@ -117,7 +117,10 @@ func (r *Registry) buildCertifiedCensus(anchor *Anchor, certificate *Certificate
 	bounded := slices.DeleteFunc(slices.Clone(unstated), func(site model.NodeID) bool {
 		return !canStateSite(site, r.selectVerifiedMembers(site, silent, census))
 	})
-	return shedding.CertifiedCensus{Anchor: anchor.Slot, AnchorFloor: state.GetFloor(), Census: certificate.Census, Unstated: unstated, Bounded: bounded}
+	unbounded := slices.DeleteFunc(slices.Clone(unstated), func(site model.NodeID) bool {
+		return anchor.Roster.Lists(site) || !r.hasReadQuorum(site, r.selectVerifiedMembers(site, silent, census))
+	})
+	return shedding.CertifiedCensus{Anchor: anchor.Slot, AnchorFloor: state.GetFloor(), Census: certificate.Census, Unstated: unstated, Bounded: bounded, Unbounded: unbounded}
 }
 
 // listEarlierCensuses returns shedding.Evidence.Earlier for slot.

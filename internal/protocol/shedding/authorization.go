@@ -79,8 +79,9 @@ func (s *State) isOrderAwaitingCensus(progress *Progress, evidence *Evidence) bo
 	if orderSlot := s.getAuthorizationSlot(); evidence.Anchor < orderSlot {
 		return s.slot < orderSlot+progress.ActionDelay+maxMarkDelaySlots
 	}
-	hasLastingBlocker := slices.ContainsFunc(s.listBlockers(evidence), func(site model.NodeID) bool { return !slices.Contains(evidence.TimingOut, site) })
-	return evidence.isUsableIn(s.slot) && !hasLastingBlocker && max(s.getCertifiedDemand(evidence), s.getOwnerlessKilowatts()) < s.floor
+	boundedKilowatts, blockers := s.boundNewestCensus(evidence)
+	hasLastingBlocker := slices.ContainsFunc(blockers, func(site model.NodeID) bool { return !slices.Contains(evidence.TimingOut, site) })
+	return evidence.isUsableIn(s.slot) && !hasLastingBlocker && max(s.getCertifiedDemand(evidence), boundedKilowatts, s.getOwnerlessKilowatts()) < s.floor
 }
 
 // advanceRestoration advances the output. Under RestoresOnlyOnRelease, reaching the demand ends the authorization
@@ -93,7 +94,8 @@ func (s *State) advanceRestoration(policy *model.Policy, progress *Progress, evi
 	}
 	previousOutput, wasAuthorized := s.output, s.isAuthorized
 	mayBeStale := s.mayDemandBeStale(progress, evidence)
-	areCensusesComplete := progress.MarkedSlot != 0 && evidence.isUsableIn(s.slot) && len(s.listBlockers(evidence)) == 0
+	_, blockers := s.boundNewestCensus(evidence)
+	areCensusesComplete := progress.MarkedSlot != 0 && evidence.isUsableIn(s.slot) && len(blockers) == 0
 	s.advanceOutput(policy, mayBeStale && !areCensusesComplete)
 	switch {
 	case !policy.RestoresOnlyOnRelease || !wasAuthorized || s.isAuthorized:

@@ -19,6 +19,8 @@ type CertifiedCensus struct {
 	Unstated []model.NodeID
 	// Bounded holds those of Unstated whose replicas have stated all their requests except the unstored write that the anchor lists.
 	Bounded []model.NodeID
+	// Unbounded holds those of Unstated whose replicas have stated all their requests except an unstored write, listed or omitted.
+	Unbounded []model.NodeID
 }
 
 // Evidence is what the newest certificate shows about the standing requests. The zero value shows nothing.
@@ -73,6 +75,7 @@ func (s *State) listBlockers(evidence *Evidence) (blockers []model.NodeID) {
 // mergeCensuses merges the censuses of evidence, newest first, until each site is stated in one of them. So the floor falls even if every
 // round lacks another site. blockers holds the sites that remain unstated, and whose requests could keep the floor.
 // A bounded site counts with the bound of its unstored write in s, in the newest census and in offered. bounds holds those requests.
+// A site whose write is omitted counts with unknownBound, which covers any hold. So it is one of the confirming sites of every floor.
 func (s *State) mergeCensuses(evidence *Evidence, offered Holders) (requests ranking, bounds []Request, blockers []model.NodeID) {
 	requests, blockers = evidence.Census.requests, s.listBlockers(evidence)
 	holders := s.holders
@@ -96,8 +99,22 @@ func (s *State) mergeCensuses(evidence *Evidence, offered Holders) (requests ran
 		blockers = slices.DeleteFunc(blockers, func(site model.NodeID) bool { return !slices.Contains(earlier.Unstated, site) })
 		applyBounds(&earlier)
 	}
+	// This comes last, because an earlier census can state the site exactly.
+	for _, site := range evidence.Unbounded {
+		if index := slices.Index(blockers, site); index >= 0 {
+			blockers, bounds = slices.Delete(blockers, index, index+1), append(bounds, Request{Site: site, Kilowatts: unknownBound.Kilowatts})
+		}
+	}
 	requests.merge(bounds, model.MaxConfirmationCount)
 	return requests, bounds, blockers
+}
+
+// boundNewestCensus returns the value that the newest census confirms together with the bounds of the unstored writes, and the sites that neither covers.
+func (s *State) boundNewestCensus(evidence *Evidence) (kilowatts uint32, blockers []model.NodeID) {
+	newest := *evidence
+	newest.Earlier = nil
+	requests, _, blockers := s.mergeCensuses(&newest, Holders{})
+	return requests.getConfirmed(s.confirmationCount), blockers
 }
 
 // isRecoveredOutputHeld reports whether the holds in census account for an output that RecoverState has pinned.

@@ -1,4 +1,4 @@
-# N243: too much load is shed
+# The last step after an order waited for a dead site whose unstored write had a bound.
 name: campaign-73000994
 controllers: 9
 max_faults: 1

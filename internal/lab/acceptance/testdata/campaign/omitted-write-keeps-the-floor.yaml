@@ -1,4 +1,4 @@
-# N244: too much load is shed
+# One dead site with an omitted write kept a floor that needs 7 sites.
 name: campaign-73000186
 controllers: 20
 max_faults: 9
