@@ -31,6 +31,8 @@ type FS interface {
 	// RenameFile atomically replaces newPath.
 	RenameFile(oldPath, newPath string) error
 	RemoveFile(path string) error
+	// NeedsReplacement reports whether a full disk could overwrite a new file at path, but not the existing one.
+	NeedsReplacement(path string) bool
 }
 
 // File is an open file. Unwritten ranges below its size read as zeros.

@@ -1,9 +1,11 @@
 package storage_test
 
 import (
+	"path/filepath"
 	"syscall"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -19,4 +21,20 @@ func TestKnownIssueFullCopyOnWriteDiskStopsVotes(t *testing.T) {
 		return nil
 	})
 	testutil.ExpectFailure(t, "S11", "the vote is stored", store.AppendVotes(baseSlot, makeOutputVotes(baseSlot, 1)) == nil, false, true)
+}
+
+// The hook models Btrfs, which keeps a file of up to 2,048 bytes in its metadata.
+func TestKnownIssueFullCopyOnWriteDiskCommitsNoSmallConfiguration(t *testing.T) {
+	disk, store := createStore(t)
+	record := model.ConfigurationRecord{Epoch: 2, Encoded: make([]byte, 500)}
+	testutil.RequireNoError(t, store.SaveConfiguration(record))
+	files := readAllFiles(t, disk)
+	disk.SetFull(true)
+	disk.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationWrite && len(files[filepath.Base(path)]) <= 2048 {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	testutil.ExpectFailure(t, "S11", "the committed record is stored", store.SaveConfiguration(record) == nil, false, true)
 }

@@ -24,8 +24,24 @@ func (fs OSFS) MakeDirectory(path string) error {
 	return nil
 }
 
+const noCopyOnWriteFlag = 0x00800000 // FS_NOCOW_FL of linux/fs.h
+
+func hasNoCopyOnWriteFlag(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS)
+	return err == nil && flags&noCopyOnWriteFlag != 0
+}
+
+// NeedsReplacement implements FS. Btrfs cannot set the flag of MakeDirectory on a file that has data.
+func (OSFS) NeedsReplacement(path string) bool {
+	return hasNoCopyOnWriteFlag(filepath.Dir(path)) && !hasNoCopyOnWriteFlag(path)
+}
+
 func disableCopyOnWrite(path string) error {
-	const noCopyOnWriteFlag = 0x00800000 // FS_NOCOW_FL of linux/fs.h
 	directory, err := openDirectory(path)
 	if err != nil {
 		return err

@@ -1,29 +1,82 @@
 package storage_test
 
 import (
+	"bufio"
+	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-func TestFilesOnBtrfsAreOverwrittenInPlace(t *testing.T) {
-	const noCopyOnWriteFlag = 0x00800000
+// mountBtrfs returns the root of a new file system. It is mounted in the namespace of a child process, and so ends with the test's process.
+func mountBtrfs(t *testing.T) (root string) {
+	t.Helper()
+	t.Parallel()
 	directory := t.TempDir()
-	var fileSystem unix.Statfs_t
-	testutil.RequireNoError(t, unix.Statfs(directory, &fileSystem))
-	if uint32(fileSystem.Type) != unix.BTRFS_SUPER_MAGIC {
-		t.Skip("TMPDIR is not on Btrfs")
+	image := filepath.Join(directory, "image")
+	testutil.RequireProbeSuccess(t, "sh", "-c", `truncate --size=128M "$0" && mkfs.btrfs --quiet "$0" && unshare --mount mount -o loop "$0" "$1"`, image, directory)
+	child := exec.Command("unshare", "--mount", "sh", "-c", `mount -o loop "$0" "$1" && echo && exec cat`, image, directory)
+	input, inputErr := child.StdinPipe()
+	output, outputErr := child.StdoutPipe()
+	testutil.RequireNoError(t, errors.Join(inputErr, outputErr, child.Start()))
+	t.Cleanup(func() { testutil.RequireNoError(t, errors.Join(input.Close(), child.Wait())) })
+	_, err := bufio.NewReader(output).ReadByte()
+	testutil.RequireNoError(t, err)
+	return fmt.Sprintf("/proc/%d/root%s", child.Process.Pid, directory)
+}
+
+// fillFileSystem writes until even a synced file system has no free block.
+func fillFileSystem(t *testing.T, root string) {
+	t.Helper()
+	file, err := os.Create(filepath.Join(root, "filler"))
+	testutil.RequireNoError(t, err)
+	defer file.Close()
+	for _, size := range []int{1 << 20, 4096, 4096} {
+		for err = nil; err == nil; {
+			_, err = file.Write(make([]byte, size))
+		}
+		testutil.RequireEqual(t, "error is ENOSPC", errors.Is(err, syscall.ENOSPC), true)
+		testutil.RequireNoError(t, file.Sync())
 	}
-	testutil.RequireNoError(t, storage.OSFS{}.MakeDirectory(directory))
-	file, err := os.Create(filepath.Join(directory, "votes-0"))
-	testutil.RequireNoError(t, err)
-	flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS)
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, file.Close())
-	testutil.RequireEqual(t, "has FS_NOCOW_FL", flags&noCopyOnWriteFlag != 0, true)
+}
+
+// openBtrfsStore returns a store that has votes and requests.
+func openBtrfsStore(t *testing.T, fs storage.FS, root string) *storage.Store {
+	t.Helper()
+	store, recovered, err := storage.Open(fs, root+dataDirectory, storage.Identity{ClusterID: "cluster"}, shortRetention)
+	testutil.RequireNoError(t, errors.Join(err, recovered.WriteFailure, recovered.Corruption))
+	t.Cleanup(func() { _ = store.Close() })
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, nil))
+	if recovered.Requests == nil {
+		testutil.RequireNoError(t, store.SaveRequests(makeRequests(0)))
+	} else {
+		testutil.RequireEqual(t, "requests", recovered.Requests, makeRequests(0))
+	}
+	return store
+}
+
+// unflaggedFS leaves copy-on-write enabled, as bdbd3e2 did.
+type unflaggedFS struct{ storage.OSFS }
+
+func (unflaggedFS) MakeDirectory(path string) error { return os.MkdirAll(path, 0o700) }
+
+func TestFilesOnBtrfsAreOverwrittenInPlace(t *testing.T) {
+	for _, isUpgraded := range []bool{false, true} {
+		t.Run(fmt.Sprint("isUpgraded=", isUpgraded), func(t *testing.T) {
+			root := mountBtrfs(t)
+			if isUpgraded {
+				testutil.RequireNoError(t, openBtrfsStore(t, unflaggedFS{}, root).Close())
+			}
+			store := openBtrfsStore(t, storage.OSFS{}, root)
+			fillFileSystem(t, root)
+			testutil.RequireNoError(t, store.AppendVotes(baseSlot, makeOutputVotes(baseSlot, 1)))
+			testutil.RequireNoError(t, errors.Join(store.SaveRequests(makeRequests(1)), store.SaveRequests(makeRequests(2))))
+		})
+	}
 }

@@ -127,6 +127,21 @@ func (d *dataDirectory) openRequestTable() *requestTable {
 	return table
 }
 
+// prepareOverwrites makes both files writable on a full disk, if an earlier release or a migration has not. It changes
+// no record, and requires exclusive access. After a failure, the next save still works while there is free space.
+func (t *requestTable) prepareOverwrites() {
+	if t.generation == 1 {
+		_ = t.writeGeneration()
+	}
+	for _, name := range requestFileNames {
+		if path := filepath.Join(t.directory, name); t.fs.NeedsReplacement(path) {
+			if contents, err := readFile(t.fs, path); err == nil && len(contents) > 0 {
+				_ = replaceFile(t.fs, path, padForOverwrites(contents))
+			}
+		}
+	}
+}
+
 // hasRunSinceZeroOutput reports whether the last process has recorded a valid output of 0 kW, and has not crashed
 // while load was shed. Otherwise the directory can lack a hold that still keeps load shed, because it is old or had not synced it.
 func (d *dataDirectory) hasRunSinceZeroOutput() bool {

@@ -128,6 +128,7 @@ func lockAndOpenStore(fs FS, path string, identity Identity, retentionSlots int6
 		recovered.WriteFailure = store.votes.recordFailure(err)
 	} else {
 		recovered.WriteFailure = store.votes.startLog(!recovered.TornTail && recovered.Corruption == nil)
+		store.requests.prepareOverwrites()
 	}
 	// This damage must not keep a full disk from reusing its vote files.
 	recovered.Corruption = errors.Join(recovered.Corruption, store.overflow.corruption)

@@ -57,6 +57,9 @@ func (f *FS) runOperation(operation Operation, path string, action func() error)
 // MakeDirectory implements storage.FS.
 func (f *FS) MakeDirectory(string) error { return nil }
 
+// NeedsReplacement implements storage.FS.
+func (f *FS) NeedsReplacement(string) bool { return false }
+
 // LockDirectory implements storage.FS.
 func (f *FS) LockDirectory(path string) (io.Closer, error) {
 	f.mutex.Lock()
