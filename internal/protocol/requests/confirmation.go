@@ -169,8 +169,9 @@ func (r *Registry) ConfirmWrites(slot model.Slot) (writeID uint64) {
 // if the site fails. A request on record never raises the floor. So if one site suffices for a rise, that must have happened.
 func (r *Registry) isServed(anchor *Anchor) bool {
 	return !r.observed.IsBlocked(r.config.ID) && !slices.ContainsFunc(r.sources, func(writer source) bool {
-		found, _ := writer.findWrite(anchor.Slot, &r.observed)
-		isAwaited := writer.writeID != 0 && (anchor.Slot-found.from).GetStart() < confirmationTimeout
+		// A repetition can begin after the anchor, and its client waits for the ID of the earlier write.
+		newest, _ := writer.findWrite(shedding.Forever, &r.observed)
+		isAwaited := writer.writeID != 0 && (anchor.Slot-newest.from).GetStart() < confirmationTimeout
 		return isAwaited && r.hasUnservedHold(&writer, anchor)
 	})
 }

@@ -560,3 +560,24 @@ func TestAnotherSourcesWriteDoesNotConfirmAnUnservedHold(t *testing.T) {
 	testutil.RequireEqual(t, "confirmed", g.runUntilConfirmed(1, relay), true)
 	testutil.RequireEqual(t, "output", g.getOutput(), 500)
 }
+
+func TestLateRepetitionOfAnUnservedHoldIsNotConfirmed(t *testing.T) {
+	hold := model.ProposalRequest{Source: relay, Kilowatts: 500, SlotCount: shedding.MaxStandingSlots, HoldsUntilLowered: true}
+	for delaySlots := 12; delaySlots <= 24; delaySlots++ {
+		for _, leadSlots := range []model.Slot{1, 2, 3} {
+			g := newGridWithZeroProposer(t, model.Policy{})
+			g.isDisarmed, g.controllers[1].losesOffers = true, true
+			g.requireNoError(g.setRequest(1, hold))
+			g.runSlots(delaySlots)
+			// The decisions that precede the repetition's first slot arrive while its client waits.
+			g.requireNoError(g.controllers[1].SetProposal(hold, g.slot+leadSlots))
+			writeID := g.controllers[1].GetUnconfirmedWrite(relay)
+			if g.runSlots(12); g.controllers[1].confirmedWriteID >= writeID {
+				t.Errorf("delaySlots=%d leadSlots=%d: confirmed at output=%d kW, expected no confirmation", delaySlots, leadSlots, g.getOutput())
+			}
+			g.controllers[1].losesOffers = false
+			g.requireNoError(g.setRequest(1, hold))
+			testutil.RequireEqual(t, "confirmed with an offer", g.runUntilConfirmed(1, relay), true)
+		}
+	}
+}

@@ -41,6 +41,8 @@ type controller struct {
 	lacksFrame, hasLostOutput             bool
 	lastProposal                          model.Proposal
 	results                               []shedding.CommandResult
+	// confirmedWriteID is the highest result of ConfirmWrites.
+	confirmedWriteID uint64
 }
 
 func (c *controller) isReachable() bool { return !c.isDown && !c.isCutOff }
@@ -277,7 +279,7 @@ func (g *grid) replicateRecords() {
 		send := func(to model.NodeID, message *wire.Replicate) { g.deliverRecords(id, to, message) }
 		c.Replicas.SendAcknowledgements(64, send)
 		if c.Replicas.IsConfirming() {
-			c.ConfirmWrites(g.slot)
+			c.confirmedWriteID = max(c.confirmedWriteID, c.ConfirmWrites(g.slot))
 		}
 		c.Replicas.StartSlot(true)
 		c.Replicas.SendMessages(8, send)
