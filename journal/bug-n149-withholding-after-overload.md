@@ -29,5 +29,6 @@ By then the leases had ended.
 **Left:** the backlog takes over 8 s to recede, and single sites are fenced meanwhile. The scenario first passed the whole recovery check on 20 of 20 seeds, by chance.
 After unrelated changes, 3 failed it by 0.3 to 0.6 s (`TestKnownIssueShortOverloadDisarmsSingleSites`).
 
-The reasons of an unlisted or disarmed controller now name overloaded or slow links too (`TestReasonsForLateAcknowledgementsNameTheSlowLinks`).
+The reasons of an unlisted or disarmed controller now name overloaded or slow links too (`TestReasonsForLateAcknowledgementsNameTheSlowLinks`, which fails without either addition).
+`TestEachReasonOnOverloadedLinksNamesThem` fails without any one of the five reasons that name the links, or without the text for a raised action delay.
 - **Cost:** there is no fix, and so no cost of one.

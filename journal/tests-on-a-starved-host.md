@@ -25,4 +25,4 @@ Six scripts now look for as many decided slots as before, instead of requiring p
 ## A status that counted unsent datagrams
 
 `TestUsageCountsEveryDatagramAndSurvivesRestart` once found 210 bytes in `usage` and 304 in the counters. By reading, a status call that overtakes a late event loop starts the slot itself, and
-read the counters before it sent that slot's datagrams. It now sends them first. The failure was not repeated, and no test forces that order.
+read the counters before it sent that slot's datagrams. It now sends them first. `TestStatusThatStartsASlotCountsOnlySentDatagrams` pauses the loop to force that order, and fails without the fix.
