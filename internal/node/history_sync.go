@@ -39,8 +39,8 @@ func (n *Node) runHistorySyncs(ctx context.Context) {
 		}
 		err := n.diskMonitor.observeBufferedWrite(sync)
 		if isDue := overflowError == nil || count%syncsPerFullSync == 0; isDue && err == nil && !n.diskMonitor.isOutOfSpace.Load() {
-			// The controller works without that file, and tries again less often.
-			overflowError = n.diskMonitor.observeOperation(n.store.AllocateOverflow)
+			// The controller works without those files, and tries again less often.
+			overflowError = n.diskMonitor.observeOperation(func() error { return errors.Join(n.store.AllocateOverflow(), n.store.AllocateReserve()) })
 		}
 		n.reportStoredConflicts()
 		if time.Since(usageSavedAt) >= usageSaveInterval && !n.hasDiskFailed.Load() {

@@ -47,6 +47,9 @@ func (n *Node) checkHost(now model.Instant) {
 	if n.diskMonitor.isOutOfSpace.Load() {
 		reason := "the disk of " + n.options.DataDirectory + " is full, and the history waits in memory. Free some space, or the controller will stop voting"
 		host.problems = append(host.problems, model.HostProblem{Kind: model.HostProblemDiskFull, Reason: reason})
+	} else if n.store.LacksReserve() {
+		reason := "the copy-on-write disk of " + n.options.DataDirectory + " is nearly full, and has no reserve file. Free some space, or the controller will stop voting"
+		host.problems = append(host.problems, model.HostProblem{Kind: model.HostProblemDiskFull, Reason: reason})
 	}
 	if n.updateSockets(now); n.addresses.listenError != nil {
 		reason := n.addresses.listenError.Error() + ". Give the host that address, or correct it with `gridpact config apply` at another controller"

@@ -31,8 +31,10 @@ type FS interface {
 	// RenameFile atomically replaces newPath.
 	RenameFile(oldPath, newPath string) error
 	RemoveFile(path string) error
-	// NeedsReplacement reports whether a full disk could overwrite a new file at path, but not the existing one.
-	NeedsReplacement(path string) bool
+	// IsCopyOnWrite reports whether an overwrite of the file at path needs free space. For a directory, it applies to new files in it.
+	IsCopyOnWrite(path string) bool
+	// GetFreeBytes returns the space that is left for the files in path.
+	GetFreeBytes(path string) (uint64, error)
 }
 
 // File is an open file. Unwritten ranges below its size read as zeros.

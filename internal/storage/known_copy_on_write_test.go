@@ -10,7 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-// The hook models ZFS, or Btrfs after a snapshot, where an overwrite needs free space too.
+// The hook models ZFS, or Btrfs after a snapshot, where an overwrite needs free space too. No deletion ends it, as if a snapshot or another writer had that space.
 func TestKnownIssueFullCopyOnWriteDiskStopsVotes(t *testing.T) {
 	disk, store := createStore(t)
 	testutil.RequireNoError(t, store.AppendVotes(baseSlot, nil))

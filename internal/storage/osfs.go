@@ -36,9 +36,21 @@ func hasNoCopyOnWriteFlag(path string) bool {
 	return err == nil && flags&noCopyOnWriteFlag != 0
 }
 
-// NeedsReplacement implements FS. Btrfs cannot set the flag of MakeDirectory on a file that has data.
-func (OSFS) NeedsReplacement(path string) bool {
-	return hasNoCopyOnWriteFlag(filepath.Dir(path)) && !hasNoCopyOnWriteFlag(path)
+// IsCopyOnWrite implements FS. It does not detect the blocks that a Btrfs snapshot shares.
+func (OSFS) IsCopyOnWrite(path string) bool {
+	const zfsMagic = 0x2fc12fc1
+	var info unix.Statfs_t
+	if unix.Statfs(path, &info) != nil {
+		return false
+	}
+	return uint32(info.Type) == zfsMagic || uint32(info.Type) == unix.BTRFS_SUPER_MAGIC && !hasNoCopyOnWriteFlag(path)
+}
+
+// GetFreeBytes implements FS.
+func (OSFS) GetFreeBytes(path string) (uint64, error) {
+	var info unix.Statfs_t
+	err := unix.Statfs(path, &info)
+	return info.Bavail * uint64(info.Bsize), err
 }
 
 func disableCopyOnWrite(path string) error {

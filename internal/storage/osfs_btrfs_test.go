@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -61,7 +62,7 @@ func openBtrfsStore(t *testing.T, fs storage.FS, root string) *storage.Store {
 	return store
 }
 
-// unflaggedFS leaves copy-on-write enabled, as bdbd3e2 did.
+// unflaggedFS leaves copy-on-write enabled, as bdbd3e2 did, and as it always is on ZFS.
 type unflaggedFS struct{ storage.OSFS }
 
 func (unflaggedFS) MakeDirectory(path string) error { return os.MkdirAll(path, 0o700) }
@@ -79,4 +80,28 @@ func TestFilesOnBtrfsAreOverwrittenInPlace(t *testing.T) {
 			testutil.RequireNoError(t, errors.Join(store.SaveRequests(makeRequests(1)), store.SaveRequests(makeRequests(2))))
 		})
 	}
+}
+
+func TestFullCopyOnWriteDiskVotesInTheSpaceOfItsReserve(t *testing.T) {
+	root := mountBtrfs(t)
+	store := openBtrfsStore(t, unflaggedFS{}, root)
+	testutil.RequireNoError(t, errors.Join(store.AppendVotes(baseSlot, makeOutputVotes(baseSlot, 1)), store.AllocateReserve()))
+	fillFileSystem(t, root)
+	testutil.RequireEqual(t, "error is ENOSPC", errors.Is(store.AppendVotes(baseSlot, makeOutputVotes(baseSlot+1, 1)), syscall.ENOSPC), true)
+	testutil.WaitUntil(t, time.Minute, "the store recovers", func() bool { return store.Recover() == nil })
+	testutil.RequireNoError(t, errors.Join(store.AllocateReserve(), store.AppendVotes(baseSlot, makeOutputVotes(baseSlot+2, 1))))
+	testutil.RequireEqual(t, "LacksReserve", store.LacksReserve(), true)
+
+	testutil.RequireNoError(t, os.Remove(filepath.Join(root, "filler")))
+	testutil.WaitUntil(t, time.Minute, "the store has a new reserve", func() bool {
+		// The sync commits the transaction that frees the space.
+		return exec.Command("sync", "--file-system", root).Run() == nil && store.AllocateReserve() == nil && !store.LacksReserve()
+	})
+	testutil.RequireNoError(t, store.Close())
+	_, err := os.Stat(root + dataDirectory + "/reserve")
+	testutil.RequireNoError(t, err)
+	store, recovered, err := storage.Open(unflaggedFS{}, root+dataDirectory, storage.Identity{ClusterID: "cluster"}, shortRetention)
+	testutil.RequireNoError(t, errors.Join(err, recovered.Corruption))
+	testutil.RequireNoError(t, store.Close())
+	testutil.RequireEqual(t, "vote count", len(recovered.Votes), 3)
 }

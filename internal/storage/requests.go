@@ -133,8 +133,9 @@ func (t *requestTable) prepareOverwrites() {
 	if t.generation == 1 {
 		_ = t.writeGeneration()
 	}
+	// Btrfs cannot disable copy-on-write for a file that has data.
 	for _, name := range requestFileNames {
-		if path := filepath.Join(t.directory, name); t.fs.NeedsReplacement(path) {
+		if path := filepath.Join(t.directory, name); t.fs.IsCopyOnWrite(path) && !t.fs.IsCopyOnWrite(t.directory) {
 			if contents, err := readFile(t.fs, path); err == nil && len(contents) > 0 {
 				_ = replaceFile(t.fs, path, padForOverwrites(contents))
 			}

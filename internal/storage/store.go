@@ -78,6 +78,8 @@ type Store struct {
 	// isWritable is set once directory.prepareWrites has succeeded. Until then, writes return prepareFailure.
 	isWritable     atomic.Bool
 	prepareFailure error
+	isCopyOnWrite  bool
+	lacksReserve   atomic.Bool
 
 	// syncMutex is held across syncs, and guards the fields below.
 	syncMutex   sync.Mutex
@@ -115,7 +117,7 @@ func lockAndOpenStore(fs FS, path string, identity Identity, retentionSlots int6
 	if err != nil {
 		return nil, Recovered{}, err
 	}
-	store := &Store{lock: lock}
+	store := &Store{lock: lock, isCopyOnWrite: fs.IsCopyOnWrite(path)}
 	recovered, err := store.loadFiles(fs, path, identity, retentionSlots)
 	if err != nil {
 		return nil, Recovered{}, errors.Join(err, lock.Close())

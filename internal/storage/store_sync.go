@@ -104,11 +104,15 @@ func (s *Store) syncAndRelease() error {
 // written but not synced before a failed sync can be missing, as after a power loss.
 // If its error IsOutOfSpace, the votes are durable too, and the write buffer has room.
 func (s *Store) Recover() error {
-	if err := s.rewriteFailedFiles(); err != nil {
+	err := s.rewriteFailedFiles()
+	if s.releaseReserve(err) {
+		err = s.rewriteFailedFiles()
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", errRecoveryFailed, err)
 	}
 	restoreErr := s.restoreDecisions()
-	err := errors.Join(restoreErr, s.SyncHistory())
+	err = errors.Join(restoreErr, s.SyncHistory())
 	if restoreErr != nil || err != nil && s.isBufferFull() {
 		return fmt.Errorf("%w: %w", errRecoveryFailed, err)
 	}

@@ -5,6 +5,7 @@ package memfs
 import (
 	"io"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,8 +58,11 @@ func (f *FS) runOperation(operation Operation, path string, action func() error)
 // MakeDirectory implements storage.FS.
 func (f *FS) MakeDirectory(string) error { return nil }
 
-// NeedsReplacement implements storage.FS.
-func (f *FS) NeedsReplacement(string) bool { return false }
+// IsCopyOnWrite implements storage.FS.
+func (f *FS) IsCopyOnWrite(string) bool { return false }
+
+// GetFreeBytes implements storage.FS. It ignores SetFull.
+func (f *FS) GetFreeBytes(string) (uint64, error) { return math.MaxUint64, nil }
 
 // LockDirectory implements storage.FS.
 func (f *FS) LockDirectory(path string) (io.Closer, error) {
