@@ -56,13 +56,13 @@ func (n *Node) resolveWrites(now model.Instant, events []model.Event) {
 			confirmedID = events[index].CommandID
 		}
 	}
-	// The write's own sync can be the first that fails.
-	needsFailedDisk := !n.diskMonitor.canSyncRequests() && !n.engine.CanStoreWrites(false)
+	// The write's own sync or replication can be the first that fails.
+	lacksWriteQuorum := !n.engine.CanStoreWrites(n.diskMonitor.canSyncRequests())
 	n.unconfirmedWrites = slices.DeleteFunc(n.unconfirmedWrites, func(write unconfirmedWrite) bool {
 		switch {
 		case write.id <= confirmedID:
 			write.result <- nil
-		case now.Monotonic >= write.deadline || needsFailedDisk && now.Wall >= write.first.GetStart() || n.isStopped:
+		case now.Monotonic >= write.deadline || lacksWriteQuorum && now.Wall >= write.first.GetStart() || n.isStopped:
 			err := fmt.Errorf("%w: %s", backend.ErrOutcomeUnknown, n.engine.ExplainUnconfirmedWrite())
 			n.auditLog.RecordUnconfirmedWrite(now.Wall, write.request, err)
 			write.result <- err

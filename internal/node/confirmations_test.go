@@ -38,3 +38,32 @@ func TestReplyDoesNotWaitForAQuorumThatNeedsTheFaultyOwnDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitingReplyIsSentOnceItsReplicasAreKnownToBeDown(t *testing.T) {
+	cluster := newTestCluster(t, 5, 2)
+	for _, id := range []int{0, 1, 3, 4} {
+		cluster.startController(id, nil)
+	}
+	controller := cluster.startMemoryController(memfs.New(), true)
+	request := model.ProposalRequest{SlotCount: 100, HoldsUntilLowered: true}
+	sendWrite := func() (time.Duration, error) {
+		request.Kilowatts++
+		start := time.Now()
+		_, _, confirmation, err := controller.SetProposal(t.Context(), request)
+		if err == nil {
+			err = <-confirmation
+		}
+		return time.Since(start), err
+	}
+	// A starved host can delay any one reply.
+	testutil.WaitUntil(t, conditionTimeout, "the first reply after a pause of two replicas precedes the timeout", func() bool {
+		if _, err := sendWrite(); err != nil {
+			return false
+		}
+		for _, id := range []int{0, 1} {
+			defer cluster.pauseController(id)()
+		}
+		duration, err := sendWrite()
+		return errors.Is(err, backend.ErrOutcomeUnknown) && duration < backend.WriteTimeout*2/3
+	})
+}
