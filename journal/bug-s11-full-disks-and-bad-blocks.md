@@ -31,7 +31,7 @@ There an overwrite needs free space, so preallocation did not help. The docs sta
 with three full Btrfs disks of five, the votes failed with ENOSPC, a proposal got 503, and nothing was shed (2 of 2 runs on real processes).
 
 Each start now sets `FS_NOCOW_FL` on the data directory, and new files inherit it. The load was then shed in 12 of 12 runs. A start with free space replaces the vote files, so an existing directory needs no migration.
-`TestFilesOnBtrfsAreOverwrittenInPlace` needs `TMPDIR` on Btrfs, and skips otherwise. CI does not run `--btrfs`.
+`TestFilesOnBtrfsAreOverwrittenInPlace` mounts and fills a real Btrfs. CI does not run `--btrfs`.
 
 **Cost,** not measured: Btrfs neither checksums nor compresses those files, and so does not repair them from a mirror. The controller's own checksums remain. A start makes two more `ioctl` calls.
 
@@ -39,9 +39,31 @@ In all 12 runs the write acted but got 504, and a model tester of this fix found
 and `identity` and the request files were that small. The second request file could also be missing, on any file system. All three are now padded to 4 KiB, and the first save creates both request files, for two more syncs.
 The write then got 200, and the tester's script shed its load, in 3 of 3 runs each. `TestFullDiskOverwritesTheIdentityAndTheRequestsOutsideInlineFiles` models that limit.
 
-**Left:**
+The request files of bdbd3e2 kept copy-on-write, so a write on full disks got 504 after an upgrade (1 of 2 runs). A start now replaces such files with equal ones, and creates a missing second one: 0 of 2 runs.
+That test's upgraded case fails without it.
 
-- ZFS has no such flag, and on Btrfs the first overwrite of a block after a snapshot needs space. Neither was run; `TestKnownIssueFullCopyOnWriteDiskStopsVotes` models a disk that refuses every write.
-  Voting without the write would make each such disk an old one after a power cut, and disks of one size fill together.
-- Other files from before the fix, such as `overflow`, keep copy-on-write until they are replaced. So after an upgrade from bdbd3e2, a write on full disks acts but still gets 504 (1 run).
-- The configuration of up to about five sites, and a new file of the output journal, are that small too. So the fix of [N201](bug-n201-full-disks-stall-committee-change.md) does not reach such a cluster. That was not run.
+### A reserve file
+
+ZFS has no such flag. An acceptor there keeps `reserve`, 8 MiB of random bytes, which it deletes when a recovery finds the disk full. From then until 32 MiB are free, the status has `disk_full`.
+`TestFullCopyOnWriteDiskVotesInTheSpaceOfItsReserve` fails without the deletion. The cost is those 8 MiB; the votes still pause until the recovery, which begins after 2 s.
+
+OpenZFS was not available, so Btrfs without the flag stood for it. On real processes, three of five acceptors' disks filled, and a site proposed 30 s later:
+
+| Disk, and what filled it | Runs that shed without a reserve | With one |
+|---|---|---|
+| Copy-on-write; a writer that then stopped | 0 of 2 | 4 of 4 |
+| Copy-on-write; a writer that keeps trying | Not run | 0 of 4 |
+| Btrfs with the flag, just after a snapshot; a writer that then stopped | 0 of 2 | 0 of 2 |
+| The same, 10 minutes after the snapshot | 1 of 1, with 504 | Not run |
+
+Half of the runs in the first two rows, and those of the third, used a prototype that kept a reserve on every file system. The snapshot shares the reserve, so its deletion frees nothing, and Btrfs with the flag gets none.
+Votes overwrite both their files within minutes, which ends the sharing. zfs-fuse 0.7 was tried too. Its votes did not stop in any of 12 runs, with or without a reserve, so it shows nothing about the fix.
+
+### What is left
+
+- With a snapshot or a running writer, no file can help. Each durable write needs a free block. Every block that the controller could free belongs to the snapshot too, or can be taken before the controller's write.
+  `TestKnownIssueFullCopyOnWriteDiskStopsVotes` models that disk, and also failed with the prototype.
+  Nor can the acceptor vote without the write. Take two runs, in one of which it votes before a power cut. Its disk is equal in both, so it would contradict that vote, and disks of one size fill together.
+- The configuration of up to about five sites, and a new file of the output journal, fit in the metadata of Btrfs. So the fix of [N201](bug-n201-full-disks-stall-committee-change.md) does not reach such a cluster:
+  `TestKnownIssueFullCopyOnWriteDiskCommitsNoSmallConfiguration`. Preallocating a block without changing the size was built, and failed on a real Btrfs, which still moved the file into its metadata.
+  So it did after an overwrite of a file that was written at 4 KiB and then truncated. Padding would change the format.
