@@ -20,6 +20,9 @@ func (n *Node) journalOutputs(now model.Instant, events []model.Event) (hasNewKi
 			n.store.BufferShadowMode(now.Wall+event.At-now.Monotonic, n.GetConfiguration().GetOutputConfiguration(output).Cluster.Policy.IsShadow)
 		}
 	}
+	if hasChanged {
+		n.store.BufferCurrentFlags(now.Wall, output)
+	}
 	if n.outputChanges.JournalEvents(n.store, now, events) {
 		sendSignal(n.outputSyncRequested)
 	}

@@ -155,6 +155,17 @@ func (j *outputJournal) BufferOutputs(now model.Instant, events []model.Event) (
 	return output, hasChanged
 }
 
+// BufferCurrentFlags takes the last output of an engine call at the Unix time now. Its flags hold at now,
+// so they are recorded even if BufferOutputs has cleared them, as it does for an event that is dated before a step.
+func (j *outputJournal) BufferCurrentFlags(now time.Duration, current model.Actuation) {
+	j.journalMutex.Lock()
+	defer j.journalMutex.Unlock()
+	if output := j.newest.output; current.Armed && !output.Armed && !output.IsOutdated {
+		output.Armed, output.Valid = true, current.Valid
+		j.bufferEntry(outputEntry{at: now, state: model.RunStateRunning, output: output})
+	}
+}
+
 // BufferHeartbeat records that the output is unchanged at the Unix time now, unless the newest entry is within heartbeatInterval.
 func (j *outputJournal) BufferHeartbeat(now time.Duration) {
 	j.journalMutex.Lock()

@@ -148,9 +148,24 @@ func TestLapseBeforeAStepOfTheClockVerifiesNoTimeAfterIt(t *testing.T) {
 	bufferOutput(store, 40, 0, true)
 	now := model.Instant{Wall: getTime(10), Monotonic: time.Second}
 	store.BufferClockStep(model.Instant{Wall: getTime(50)}, now)
-	store.BufferOutputs(now, []model.Event{
+	output, _ := store.BufferOutputs(now, []model.Event{
 		{Kind: model.EventOutputChanged, At: time.Millisecond, Output: model.Actuation{Slot: baseSlot, Armed: true}},
 		{Kind: model.EventOutputChanged, At: now.Monotonic, Output: model.Actuation{Slot: baseSlot}},
 	})
+	store.BufferCurrentFlags(now.Wall, output)
 	requireSpans(t, store, 0, 30, "0..30 running 700 kW armed valid")
+}
+
+func TestOutputThatIsArmedAgainAtACorrectionOfTheClockIsRecorded(t *testing.T) {
+	_, store := createStore(t)
+	bufferOutput(store, 0, 700, true)
+	store.BufferClockStep(model.Instant{Wall: getTime(10)}, model.Instant{Wall: getTime(15)})
+	now := model.Instant{Wall: getTime(12), Monotonic: 2 * time.Second}
+	store.BufferClockStep(model.Instant{Wall: getTime(16), Monotonic: time.Second}, now)
+	output, _ := store.BufferOutputs(now, []model.Event{
+		{Kind: model.EventOutputChanged, At: now.Monotonic - time.Millisecond, Output: model.Actuation{Slot: baseSlot, Kilowatts: 700, Armed: true, Valid: true}},
+	})
+	store.BufferCurrentFlags(now.Wall, output)
+	store.BufferStop(getTime(40))
+	requireSpans(t, store, 0, 40, "0..10 running 700 kW armed valid", "12..40 running 700 kW armed valid")
 }

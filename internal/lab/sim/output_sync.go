@@ -20,7 +20,9 @@ type outputWriter struct {
 func (s *shard) journalOutputs(host *controller) {
 	writer, now := &host.process.writer, host.clock.getInstant(s.now)
 	writer.journalClockStep(now)
-	writer.store.BufferOutputs(now, s.output.Events)
+	if output, hasChanged := writer.store.BufferOutputs(now, s.output.Events); hasChanged {
+		writer.store.BufferCurrentFlags(now.Wall, output)
+	}
 	if outputs := &writer.outputs; outputs.changes.JournalEvents(writer.store, now, s.output.Events) && outputs.syncDoneAt == 0 {
 		outputs.syncDoneAt = s.now + scenario.ConvertMilliseconds(s.scenario.Simulator.FsyncMs) + host.disk.extraSyncTime
 		s.queue.push(event{at: outputs.syncDoneAt, kind: eventSyncDone, controller: host.id})
