@@ -26,6 +26,7 @@ type fixture struct {
 	proposals       [siteCount]model.Proposal
 	absent, started []uint
 	markDelay       int
+	actionDelay     int
 }
 
 func newFixture(t *testing.T, policy model.Policy) *fixture {
@@ -35,7 +36,7 @@ func newFixture(t *testing.T, policy model.Policy) *fixture {
 			groups[id] = append(groups[id], model.NodeID((id+index)%siteCount))
 		}
 	}
-	return &fixture{t: t, model: NewModel(policy, groups), slot: 1000, markDelay: 1}
+	return &fixture{t: t, model: NewModel(policy, groups), slot: 1000, markDelay: 1, actionDelay: 1}
 }
 
 func (f *fixture) getSubmissionTime() time.Duration { return f.slot.GetStart() - 100*time.Millisecond }
@@ -70,7 +71,7 @@ func (f *fixture) executeCommand(command model.Command) {
 
 func (f *fixture) advanceSlot(decision model.Decision, isDecided bool) Expectation {
 	seen := NewObservation(f.slot, siteCount)
-	seen.Decision, seen.IsDecided, seen.MarkDelay, seen.ActionDelay = decision, isDecided, f.markDelay, 1
+	seen.Decision, seen.IsDecided, seen.MarkDelay, seen.ActionDelay = decision, isDecided, f.markDelay, f.actionDelay
 	copy(seen.Proposals, f.proposals[:])
 	for _, id := range f.absent {
 		seen.Absent.Set(id)

@@ -173,7 +173,9 @@ func (m *Model) advanceRestoration(seen *Observation, demand, output Range) {
 	// An order within an unapplied rise is part of it, and leaves no fall to resume.
 	staysAtRise := output.High > r.applied.kilowatts && output.Low <= r.output.High && m.commands.getOrder(slot).Low <= r.applied.kilowatts
 	hasUnappliedChange := seen.ActionDelay == 0 && (m.policy.RestoreStepKilowatts > 0 && output.Low < r.applied.kilowatts || staysAtRise)
-	r.mayKeepWait = !r.isAuthorized && (mayRestore || r.mayKeepWait && output.High > 0 && (r.mayAwaitRelease || output.High > r.applied.kilowatts))
+	// A rise ends the wait only with its mark, one action delay after its slot.
+	mayRiseBeUnapplied := output.High > r.applied.kilowatts || r.minHold.isPending || slot <= r.minHold.latestStart
+	r.mayKeepWait = !r.isAuthorized && (mayRestore || r.mayKeepWait && output.High > 0 && (r.mayAwaitRelease || mayRiseBeUnapplied))
 	r.mayBeAuthorized, r.mayAwaitRelease = r.mayBeAuthorized && (mayRestore || hasUnappliedChange), r.mayAwaitRelease && (mayRestore || r.mayKeepWait)
 	r.isAuthorized = r.isAuthorized && (output.Low > demand.High || m.isPinned && output.High <= r.output.Low)
 	if output.Low < r.markedKilowatts || !r.minHold.isPending && slot > m.getRiseMarkSlot() {
