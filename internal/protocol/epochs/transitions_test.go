@@ -36,3 +36,22 @@ func TestPreparationTimesOutAtACertifierThatCannotStartTheEpoch(t *testing.T) {
 		}
 	}
 }
+
+// Under a count of 1, the omitted holders of a predecessor without a floor would mean that no site has a hold.
+func TestUnknownEpochOfThePredecessorHasAConfirmationCountAboveOne(t *testing.T) {
+	topology := overlay.NewTopology(model.NewCluster(7, 1, 2))
+	ctx := componenttest.New(topology, 0).Context
+	tracker := NewTracker(ctx, catalog.New(0, topology, nil, nil), model.ProtocolVersion)
+	var items []*catalog.Item
+	for index, confirmationCount := range []int{2, 1, 1} {
+		next := *tracker.Catalog.GetCurrent().Configuration
+		next.Epoch, next.Cluster.Policy.ConfirmationCount = uint32(2+index), confirmationCount
+		items = append(items, catalog.NewItem(next).BuildCommitted(ctx.Slot))
+	}
+	tracker.AddItem(items[2])
+	for index, expected := range map[int]int{0: model.MaxConfirmationCount, 2: 1} {
+		selection := NewTransitions(tracker).SelectEpoch(ctx.Slot+1, getStartingState(items[index]), roster.UnknownID)
+		testutil.RequireEqual(t, "PredecessorConfirmationCount", selection.PredecessorConfirmationCount, expected)
+		testutil.RequireEqual(t, "BaseConfirmationCount", selection.BaseConfirmationCount, 1)
+	}
+}

@@ -1,6 +1,7 @@
 package requests_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -185,7 +186,9 @@ func (g *grid) rewindAfterUnrewoundHold() {
 	for _, id := range g.groups[0] {
 		if record, _ := shedding.ParseRecord(0, g.controllers[id].disk[0].Encoded); record.RewindSlot != 0 {
 			record.RewindSlot = min(record.RewindSlot, first)
-			g.controllers[id].disk[0] = model.RequestRecord{Encoded: record.Encode(), IsIntact: true}
+			stored := g.controllers[id].disk[0]
+			stored.Encoded = record.Encode()
+			g.controllers[id].disk[0] = stored
 		}
 	}
 	g.rewindSlots = append(g.rewindSlots, first)
@@ -200,6 +203,7 @@ func TestUnrewoundHoldKeepsItsOrderWithAReleaseThroughASecondRewind(t *testing.T
 func runStaleCopyThroughSecondRewind(t *testing.T, secondJumpSlots model.Slot) uint32 {
 	g, outsider := newGridInEmergency(t)
 	g.storeUnrewoundHold(1000, g.groups[0][1])
+	g.markCopiesMigrated(g.groups[0][1])
 	g.runSlots(4)
 	g.proposeLoad(0, 70_000, shedding.MaxStandingSlots)
 	g.runSlots(20)
@@ -212,5 +216,46 @@ func runStaleCopyThroughSecondRewind(t *testing.T, secondJumpSlots model.Slot) u
 }
 
 func TestStaleCopyThatMissedTwoRewindsReplacesNoHold(t *testing.T) {
-	testutil.RequireEqual(t, "output", runStaleCopyThroughSecondRewind(t, 0), 70_000)
+	for _, secondJumpSlots := range []model.Slot{0, clockJumpSlots, 2 * clockJumpSlots} {
+		testutil.RequireEqual(t, fmt.Sprint("output with secondJumpSlots=", secondJumpSlots), runStaleCopyThroughSecondRewind(t, secondJumpSlots), 70_000)
+	}
+}
+
+// markCopiesMigrated gives the stored copies of the record of site 0 the flags of data format 3.
+func (g *grid) markCopiesMigrated(ids ...model.NodeID) {
+	for _, id := range ids {
+		g.controllers[id].disk[0] = model.RequestRecord{Encoded: g.controllers[id].disk[0].Encoded, IsMigrated: true}
+	}
+}
+
+// The state has both distances, so the copies are correct. A release precedes the hold, and would end a demoted one.
+func TestGroupThatMissedTwoMeasuredRewindsKeepsItsHold(t *testing.T) {
+	for _, isMigrated := range []bool{false, true} {
+		g, outsider := newGridInEmergency(t)
+		g.slot += clockJumpSlots
+		g.submitCommand(outsider, releaseCommand)
+		g.runSlots(4)
+		g.writeConfirmed(0, 80_000)
+		g.setCutOff(true, g.groups[0]...)
+		g.runSlots(8)
+		disks := map[model.NodeID]model.RequestRecord{}
+		for _, id := range g.groups[0] {
+			record, _ := shedding.ParseRecord(0, g.controllers[id].disk[0].Encoded)
+			record.RewindSlot = g.base.Slot - clockJumpSlots
+			disks[id] = model.RequestRecord{Encoded: record.Encode(), IsIntact: !isMigrated, IsMigrated: isMigrated}
+		}
+		g.rewindSlots = []model.Slot{g.base.Slot - clockJumpSlots}
+		g.rewindCluster()
+		g.slot += clockJumpSlots
+		g.runSlots(8)
+		for _, id := range g.groups[0] {
+			g.controllers[id].disk[0] = disks[id]
+		}
+		// Only a migrated hold depends on the disk of its site.
+		if !isMigrated {
+			clear(g.controllers[0].disk)
+		}
+		g.rewindAfterUnrewoundHold()
+		g.requireOutputAfterEmergency(outsider, 80_000)
+	}
 }

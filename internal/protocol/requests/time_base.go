@@ -48,7 +48,7 @@ func (r *Replicas) convertRecords() {
 	}
 	for _, held := range r.copies {
 		if held.record.RewindSlot != 0 && (base.isKnown || base.stateSlot >= held.record.RewindSlot) {
-			r.storeRecord(held, held.record.ApplyRewind(base.rewoundSlots))
+			r.storeRecord(held, held.record.ApplyRewind(r.getMeasuredDistance(held)))
 		}
 		if base.isKnown && held.record.RewoundSlots != base.rewoundSlots {
 			record := held.record.Rewind(base.rewoundSlots)
@@ -56,4 +56,15 @@ func (r *Replicas) convertRecords() {
 			r.storeRecord(held, record)
 		}
 	}
+}
+
+// getMeasuredDistance returns the distance by which held moves before it is compared with the first rewind that it has missed.
+// If bdbd3e2 made that rewind, the state has only later distances, which must not hide that the copy is ahead. The state does not
+// show who made it, so a replica assumes this of each migrated copy. The site has written nothing since, so its own copy is never stale.
+func (r *Replicas) getMeasuredDistance(held *recordCopy) model.Slot {
+	missedLaterRewind := slices.ContainsFunc(r.timeBase.rewindSlots, func(slot model.Slot) bool { return slot > held.record.RewindSlot })
+	if held.isMigrated && held.record.RewoundSlots == 0 && held.site != r.id && missedLaterRewind {
+		return 0
+	}
+	return r.timeBase.rewoundSlots
 }

@@ -36,8 +36,3 @@ func TestKnownIssueUnrewoundHoldOutlastsAMissedRelease(t *testing.T) {
 	g.runEmergency(1)
 	testutil.ExpectFailure(t, "N60", "output", g.getOutput(), 40_000, 0)
 }
-
-// The clocks run ahead again, and the second rewind moves the stale copy to the slot of the first, where it no longer counts as ahead.
-func TestKnownIssueSecondRewindHidesAStaleCopy(t *testing.T) {
-	testutil.ExpectFailure(t, "N235", "output", runStaleCopyThroughSecondRewind(t, clockJumpSlots), 40_000, 70_000)
-}

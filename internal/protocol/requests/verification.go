@@ -49,7 +49,8 @@ func (r *Replicas) observeState(state *shedding.State, cluster *model.Cluster) {
 	for _, held := range r.copies {
 		held.isDisregarded = state.IsBlocked(held.site) || state.IsWaived(held.site)
 		hasNoHold := !state.MayHaveHold(cluster, held.site)
-		if held.isMigrated && hasNoHold {
+		// A state from before the rewind of the copy says nothing about the holds that the site has had since.
+		if held.isMigrated && hasNoHold && held.record.RewindSlot == 0 {
 			r.setIntact(held, true)
 		}
 		if hasMissedStates || !hasNoHold && !held.isDisregarded {

@@ -84,3 +84,12 @@ func TestRecoveredOutputOfAnOrderEndsWithIt(t *testing.T) {
 		t.Errorf("state=%+v, expected a demand of 200 kW", state)
 	}
 }
+
+func TestRecoveredStateKeepsTheWaitAfterADroppedRise(t *testing.T) {
+	waiting := restoration{minHold: timer{start: testSlot - 4, isPending: true}, unapplied: unappliedRise{kilowatts: 200, firstSlot: testSlot - 4}, isAwaitingRelease: true}
+	for kilowatts, expected := range map[uint32]bool{700: true, 500: true, 499: false} {
+		if state := recoverTestState(State{output: 700, restoration: waiting}, kilowatts); state.isAwaitingRelease != expected {
+			t.Errorf("kilowatts=%d: isAwaitingRelease=%t, expected %t", kilowatts, state.isAwaitingRelease, expected)
+		}
+	}
+}

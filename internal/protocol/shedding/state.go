@@ -225,7 +225,8 @@ func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputStat
 	s.recoverFloor(kilowatts)
 	// The last change can have been a rise or a step, and a controller has applied it.
 	change := timer{start: slot, isPending: true}
-	s.restoration = restoration{minHold: change, step: change, isAwaitingRelease: s.isAwaitingRelease && kilowatts >= s.output}
+	// A lower output shows a release, unless it lacks only the unapplied rise.
+	s.restoration = restoration{minHold: change, step: change, isAwaitingRelease: s.isAwaitingRelease && s.getExcess(kilowatts) <= s.unapplied.kilowatts}
 	s.output, s.withholding = kilowatts, withholding{}
 	if !base.Value.Output.Present {
 		// The cause can also be an order, which no census states.
