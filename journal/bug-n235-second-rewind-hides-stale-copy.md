@@ -8,7 +8,8 @@
 - **Wrong guess:** that a fix needs each rewind's distance in a stored format. The state has only their sum, but the flag of a migrated copy excludes nearly all runs in which that sum is complete.
 - **Tests:** `TestStaleCopyThatMissedTwoRewindsReplacesNoHold`; repro/operator/late_rewind_after_two_rewinds.py. `TestGroupThatMissedTwoMeasuredRewindsKeepsItsHold` covers the other direction.
 - **Cost:** if the cluster was upgraded while its clocks were ahead, this release made both rewinds, and the demoted copy was correct. A hold of bdbd3e2 whose replicas have all missed the upgrade and both rewinds
-  then depends on its site's disk. If that is lost too, the copies and the state equal those of this bug, or of [N60](bug-n60-late-rewind-after-upgrade.md), and the hold counts as made at or before the first jump's end.
+  then depends on its site's disk. If that is lost too, the copies and the state equal those of this bug, or of [N60](bug-n60-late-rewind-after-upgrade.md), and an earlier release or copy ends the hold (`TestKnownIssueMigratedHoldDependsOnItsSiteAfterTwoRewinds`).
+  That case was kept before. It needs a lost disk and three absent replicas, whereas the fixed one needed one absent replica.
 
 | Option | Verdict |
 |---|---|

@@ -228,34 +228,38 @@ func (g *grid) markCopiesMigrated(ids ...model.NodeID) {
 	}
 }
 
-// The state has both distances, so the copies are correct. A release precedes the hold, and would end a demoted one.
-func TestGroupThatMissedTwoMeasuredRewindsKeepsItsHold(t *testing.T) {
-	for _, isMigrated := range []bool{false, true} {
-		g, outsider := newGridInEmergency(t)
-		g.slot += clockJumpSlots
-		g.submitCommand(outsider, releaseCommand)
-		g.runSlots(4)
-		g.writeConfirmed(0, 80_000)
-		g.setCutOff(true, g.groups[0]...)
-		g.runSlots(8)
-		disks := map[model.NodeID]model.RequestRecord{}
-		for _, id := range g.groups[0] {
-			record, _ := shedding.ParseRecord(0, g.controllers[id].disk[0].Encoded)
-			record.RewindSlot = g.base.Slot - clockJumpSlots
-			disks[id] = model.RequestRecord{Encoded: record.Encode(), IsIntact: !isMigrated, IsMigrated: isMigrated}
-		}
-		g.rewindSlots = []model.Slot{g.base.Slot - clockJumpSlots}
-		g.rewindCluster()
-		g.slot += clockJumpSlots
-		g.runSlots(8)
-		for _, id := range g.groups[0] {
-			g.controllers[id].disk[0] = disks[id]
-		}
-		// Only a migrated hold depends on the disk of its site.
-		if !isMigrated {
-			clear(g.controllers[0].disk)
-		}
-		g.rewindAfterUnrewoundHold()
-		g.requireOutputAfterEmergency(outsider, 80_000)
+// runGroupThroughTwoRewinds returns the output for a hold whose copies are correct, because the state has both distances. A release precedes the hold.
+func runGroupThroughTwoRewinds(t *testing.T, isMigrated, isSiteDiskLost bool) uint32 {
+	g, outsider := newGridInEmergency(t)
+	g.slot += clockJumpSlots
+	g.submitCommand(outsider, releaseCommand)
+	g.runSlots(4)
+	g.writeConfirmed(0, 80_000)
+	g.setCutOff(true, g.groups[0]...)
+	g.runSlots(8)
+	disks := map[model.NodeID]model.RequestRecord{}
+	for _, id := range g.groups[0] {
+		record, _ := shedding.ParseRecord(0, g.controllers[id].disk[0].Encoded)
+		record.RewindSlot = g.base.Slot - clockJumpSlots
+		disks[id] = model.RequestRecord{Encoded: record.Encode(), IsIntact: !isMigrated, IsMigrated: isMigrated}
 	}
+	g.rewindSlots = []model.Slot{g.base.Slot - clockJumpSlots}
+	g.rewindCluster()
+	g.slot += clockJumpSlots
+	g.runSlots(8)
+	for _, id := range g.groups[0] {
+		g.controllers[id].disk[0] = disks[id]
+	}
+	if isSiteDiskLost {
+		clear(g.controllers[0].disk)
+	}
+	g.rewindAfterUnrewoundHold()
+	g.proposeLoad(outsider, 0, 100)
+	g.runSlots(40)
+	return g.getOutput()
+}
+
+func TestGroupThatMissedTwoMeasuredRewindsKeepsItsHold(t *testing.T) {
+	testutil.RequireEqual(t, "output for migrated copies", runGroupThroughTwoRewinds(t, true, false), 80_000)
+	testutil.RequireEqual(t, "output without the disk of the site", runGroupThroughTwoRewinds(t, false, true), 80_000)
 }

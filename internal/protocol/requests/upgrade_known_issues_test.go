@@ -36,3 +36,8 @@ func TestKnownIssueUnrewoundHoldOutlastsAMissedRelease(t *testing.T) {
 	g.runEmergency(1)
 	testutil.ExpectFailure(t, "N60", "output", g.getOutput(), 40_000, 0)
 }
+
+// The replicas have the same copies and the same state if bdbd3e2 made the first rewind, and the release followed that.
+func TestKnownIssueMigratedHoldDependsOnItsSiteAfterTwoRewinds(t *testing.T) {
+	testutil.ExpectFailure(t, "N235", "output", runGroupThroughTwoRewinds(t, true, true), 0, 80_000)
+}
