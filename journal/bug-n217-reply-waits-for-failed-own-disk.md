@@ -14,3 +14,4 @@ A model tester then crashed two replicas just before a write. Its reply waited 3
 A waiting reply is now sent whenever no write quorum is likely. The tester's script measured 2.8 to 3 s before, and at most 0.75 s in one run after. The test is `TestWaitingReplyIsSentOnceItsReplicasAreKnownToBeDown`.
 
 Cost, by the rule: if two replicas are unlisted for a moment, the write gets 504 at once, where it could have been confirmed within 3 s. While nothing is decided, no roster shows the failure, and the reply still waited over 2 s.
+Without faults or loss, the rule ended no wait in 32 simulated cases: 1 or 24 writers, links of 5 to 90 ms, and budgets of 32 and 128.
