@@ -8,7 +8,8 @@
 - **Fix:** a restarted site's output counts as known if the site was running whenever the rise could be applied. Either its earlier process ran beyond the last slot in which the rise
   could be marked, or its new one has acknowledged slots since before the rise. All 31 seeds pass (simulated).
   The output journal already has what that takes: the slot of the last armed entry, plus the time from there to the stop or the last heartbeat. A restart or a step of the clock ends that time.
-- **Rejected,** by argument: any stop after the rise's first slot. The others can apply the rise after that stop.
+- **Failed attempt:** counting any stop from the rise's first slot on. The known scenario then passes, and so do campaign seeds 82000187 and 81000166, which have the same cause.
+  But the others can apply the rise after that stop: `site-stops-during-a-rise-before-a-power-cut.yaml` then restores load without a release with 17 of 20 seeds, against none (simulated).
 - **Wrong guess:** the first build changed no result, because the simulator did not journal a clean stop as a controller does. It now journals stops and clock steps. With only that change, 13 seeds still fail.
 - **Encoding:** the state kept the age of the last mark's slot only up to 34 slots, which would have covered restarts of 8 s. It now keeps 6 days. Earlier states decode as before.
 - **Tests:** `TestDowntimeOverlapsARiseUntilItsLastMark`, `TestLastRunningSlotCoversOnlyTheProcessThatAppliedTheOutput`; `unapplied-rise-after-restarts.yaml` in testdata/campaign.

@@ -18,3 +18,6 @@ The mark is on no surviving disk. These two runs leave the same votes, histories
 
 In the second, no site could ever have applied the rise, and keeping it would shed load everywhere for an ended request. So it is dropped, and in the first the certifier restores its share early when it returns.
 `applied-rise-is-forgotten.yaml` in testdata/known is that run. Letting it keep its own output instead would prolong a split. A restart also ignores the mark of a rise that directly follows an outage, because the history does not show whether that mark was late.
+
+**Failed attempt:** a site that returns with an empty disk or a lost output states the rise as applied, and overrides the others. The scenario then passes with seeds 1 to 20, of which 6 failed.
+But if all sites are killed for 15 s before the rise is marked, and one loses its disk, the ended order of 500,000 kW stays for its whole minimum hold with all 20 seeds. Without the attempt it is dropped (simulated).

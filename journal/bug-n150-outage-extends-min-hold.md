@@ -13,5 +13,9 @@ A model reviewer found that the first form of that rule also accepted a real reg
 Its minimum hold of 20 s ended with slot 184. At bdbd3e2, which counted from the decision, it ended with slot 120 (simulated).
 
 - **Cause:** the timer starts in the first decided slot that reflects the mark. Its coordinators cannot tell these sites from ones that were down.
-- **Not attempted:** a census of when each site applied the rise, which changes the wire format. Counting from the due slot would restore load early after a power cut.
+- **Failed attempts,** simulated with seeds 1 to 20, of which the scenario fails 19:
+  - Counting from the due slot whenever a mark arrives. All 20 pass, but a rise that is first applied after an outage loses its minimum hold (`TestMinHoldStartsWhenTheRiseIsApplied`).
+  - Counting from there only if a census shows the rise as applied, from a known output. Then 4 fail. But with all sites killed for 15 s instead of isolated, all 20 restore the load early, against none before.
+- **Why the census cannot tell:** it has the highest applied output, and a site that only had the mark states the same ([N146](bug-n146-applied-rise-is-forgotten.md)).
+  The timer needs the latest time at which any site applied the rise. That is a new field, and a controller of e768466 would not state it.
 - **Test:** `outage-restarts-min-hold.yaml` in testdata/known.

@@ -9,3 +9,8 @@
 - **Cost:** no new field. The census may be 2 slots late, so a hold that ends in those slots can count as ended before the order.
 - **Open:** if an outage prevents that census, the load stays shed until another command. A hold that ended just before the order and one that ended during the outage leave the same decisions and censuses.
   For the same reason, an order within a dropped rise (N225) falls to its value below a hold that ends later in the outage. `TestKnownIssueOutageHidesWhetherAHoldEndedBeforeAnOrder` has both.
+- **Failed attempts,** in lockstep. Both lower the output after a hold that ended before the order. Both also restore load below a hold that ends after it:
+  `TestOrderAuthorizesNoFallBelowAHoldThatEndsAfterIt` gives 100 kW instead of 800, and 4 of the 600 seeded schedules fail.
+  - Keeping the authorization until the first census after the outage.
+  - The same, unless the state names a lower write from after the order. It names only the requests that confirm a setpoint, so another site's proposal hides a withdrawal.
+- **Not built:** letting the holder state when its hold ended, which its record can show. A controller of e768466 would state nothing, and in a mixed cluster that would restore load.

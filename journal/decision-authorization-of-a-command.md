@@ -6,7 +6,7 @@ Nine fixes had each added a case to the authorization, so a seeded lockstep test
 The rules change no encoding:
 
 1. The authorization has its own slot, the start of the minimum hold that it lifts. No rule reads the last command any more ([N233](bug-n233-block-moves-authorization.md)).
-2. An order lasts while its fall is deferred ([N231](bug-n231-deferred-order-expires.md)). This replaced two extensions by one slot, and N225's exception for timed orders.
+2. An order lasts until its fall has ended ([N231](bug-n231-deferred-order-expires.md), [N250](bug-n250-authorization-outlives-its-order.md)). This replaced two extensions by one slot, and N225's exception for timed orders.
 3. Replacing an order ends its authorization ([N230](bug-n230-replaced-order-restores-all-load.md)).
 4. A rise ends the wait for a census ([N232](bug-n232-dropped-rise-prolongs-census-wait.md)).
 

@@ -14,14 +14,16 @@ func (w *Writer) updateCheckpoint(entry *Entry) {
 		return
 	}
 	state, previousState := shedding.DecodeState(slot, entry.Value), shedding.DecodeState(previous.Slot, previous.Value)
+	// The output at which an authorized fall ends is the one that waits.
+	isAwaitingRelease := state.IsAwaitingRelease() && !state.IsFallAuthorized()
 	hasChanged := entry.Value.Epoch != previous.Value.Epoch || !state.HasSameEarlierFloors(&previousState, w.Topology.Cluster.GetConfirmationCount()) ||
-		state.IsAwaitingRelease() && !w.isCheckpointAwaitingRelease || state.GetSetpointAfterOrder() != previousState.GetSetpointAfterOrder()
+		isAwaitingRelease && !w.isCheckpointAwaitingRelease || state.GetSetpointAfterOrder() != previousState.GetSetpointAfterOrder()
 	// A state names a command for longer than that command's lifetime.
 	if commandSlot := state.GetLastCommandSlot(); commandSlot > w.checkpointCommandSlot || slot-previous.Slot > model.CommandLifetimeSlots || hasChanged {
 		record := entry.Record
 		record.CheckpointValue = new(entry.Value)
 		w.ctx.Effects.Records, w.checkpointCommandSlot = append(w.ctx.Effects.Records, record), commandSlot
-		w.isCheckpointAwaitingRelease = state.IsAwaitingRelease()
+		w.isCheckpointAwaitingRelease = isAwaitingRelease
 	}
 }
 

@@ -132,7 +132,9 @@ func (s commandSchedule) computeFinalOutput() uint32 {
 	var orderEnd, proposalEnd, nextStep int
 	var isAuthorized, isLifted bool
 	for offset := range scheduleSlotCount {
-		if offset == orderEnd {
+		if offset == orderEnd && s.needsRelease && isAuthorized {
+			orderEnd++
+		} else if offset == orderEnd {
 			order = 0
 		}
 		if offset == proposalEnd {

@@ -328,3 +328,35 @@ func TestOrderWithinARiseBoundsItsFallAfterAMinHold(t *testing.T) {
 		g.requireOutput(10, expected)
 	}
 }
+
+func TestOrderThatExpiresWithinAWithheldRiseBoundsItsFallOnceThatIsApplied(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{RestoresOnlyOnRelease: true, MinHold: 5 * time.Second})
+	g.actionDelay = 4
+	g.runSlots(40)
+	g.isDisarmed = true
+	g.proposeLoad(1, 400, 1)
+	g.runSlots(1)
+	g.statedOutput = model.Actuation{Slot: g.slot, Kilowatts: 700}
+	g.proposeLoad(3, 700, 1)
+	g.submitCommand(2, newOrder(100, 1))
+	g.requireOutput(30, 700)
+	g.isDisarmed = false
+	g.runSlots(60)
+	g.requireOutput(10, 100)
+}
+
+// Equipment has applied the first rise, but neither the second one nor the order.
+func TestOrderWithinTheSecondOfTwoUnmarkedRisesLiftsNoMinHold(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{MinHold: time.Hour})
+	g.actionDelay = 4
+	g.runSlots(40)
+	g.isDisarmed, g.statedOutput = true, model.Actuation{Slot: g.slot, Kilowatts: 300}
+	for _, kilowatts := range []uint32{300, 800} {
+		g.proposeLoad(1, kilowatts, 1)
+		g.runSlots(1)
+	}
+	g.submitCommand(2, newOrder(600, 1))
+	g.runSlots(30)
+	g.isDisarmed = false
+	testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(300, 60)), []uint32{300})
+}

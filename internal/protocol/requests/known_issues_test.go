@@ -28,9 +28,10 @@ func TestKnownIssueProposalOutlastsTheWaitOfARelease(t *testing.T) {
 }
 
 func TestKnownIssueOrderOutlastsItsSlotsAfterARise(t *testing.T) {
-	runOrder := func(riseAgeSlots int) (kilowatts uint32) {
+	runOrder := func(earlierKilowatts uint32, riseAgeSlots int) (kilowatts uint32) {
 		g := newGridWithZeroProposer(t, model.Policy{MinHold: time.Hour})
 		g.actionDelay = 4
+		g.proposeLoad(1, earlierKilowatts, 1)
 		g.runSlots(40)
 		g.proposeLoad(1, 800, 1)
 		g.requireOutput(riseAgeSlots, 800)
@@ -39,6 +40,7 @@ func TestKnownIssueOrderOutlastsItsSlotsAfterARise(t *testing.T) {
 		g.runSlots(1)
 		return g.getOutput()
 	}
-	testutil.RequireEqual(t, "output after an order that follows the mark", runOrder(10), 0)
-	testutil.ExpectFailure(t, "N238", "output after the order's only slot", runOrder(1), 600, 0)
+	testutil.RequireEqual(t, "output after an order that follows the mark", runOrder(400, 10), 0)
+	testutil.RequireEqual(t, "output after an order that follows a rise from 0 kW", runOrder(0, 1), 0)
+	testutil.ExpectFailure(t, "N238", "output after the order's only slot", runOrder(400, 1), 600, 0)
 }

@@ -15,6 +15,9 @@ func (s *State) startAuthorization() {
 // getAuthorizationSlot returns the slot of startAuthorization, or of a rise that has suspended it since.
 func (s *State) getAuthorizationSlot() model.Slot { return s.minHold.start }
 
+// IsFallAuthorized reports whether a release or an order has allowed a fall that has not ended.
+func (s *State) IsFallAuthorized() bool { return s.isAuthorized }
+
 // authorizeFall starts an authorization that depends on no unapplied rise.
 func (s *State) authorizeFall() {
 	s.startAuthorization()
@@ -26,14 +29,20 @@ func (s *State) isFallBoundedByOrder() bool {
 	return s.order.isPresent() && s.order.kilowatts <= s.output-s.unapplied.kilowatts
 }
 
+// isOutputOneUnappliedRise reports whether equipment has seen either 0 kW or at least the output. A fall that an order
+// within that rise authorizes then needs no bound, because dropping the rise leaves no load to protect.
+func (s *State) isOutputOneUnappliedRise() bool {
+	return s.output == s.unapplied.kilowatts && s.minHold.start == s.unapplied.firstSlot && s.unapplied.orderKilowatts == 0
+}
+
 // replaceOrder takes a new order. One above the applied output is a rise, or part of one. If that
 // is dropped, no fall may resume for this order, nor for the previous one, which no longer bounds it.
-func (s *State) replaceOrder(next order) {
+func (s *State) replaceOrder(policy *model.Policy, next order) {
 	if s.isFallBoundedByOrder() {
 		s.isAuthorized, s.suspended.wasAuthorized = false, false
 	}
 	switch s.order, s.retained = next, 0; {
-	case next.kilowatts <= s.output-s.unapplied.kilowatts:
+	case next.kilowatts <= s.output-s.unapplied.kilowatts, next.kilowatts <= s.output && !policy.RestoresOnlyOnRelease && s.isOutputOneUnappliedRise():
 		s.authorizeFall()
 	case next.kilowatts <= s.output:
 		s.suspendRelease()
@@ -42,27 +51,47 @@ func (s *State) replaceOrder(next order) {
 	}
 }
 
-// extendDeferredOrder keeps the order through slot while its fall is deferred. Without it, that fall would continue below its value.
-func (s *State) extendDeferredOrder(policy *model.Policy, slot model.Slot) {
+// extendDeferredOrder keeps an expired order through slot until its fall has ended. Without it, that fall would continue below its value.
+func (s *State) extendDeferredOrder(policy *model.Policy, slot model.Slot) (isExtended bool) {
 	switch {
-	case !s.isOrderDeferred() || s.order.last == Forever:
-	case policy.RestoresOnlyOnRelease:
-		s.order.last = max(s.order.last, slot)
-	case s.isAwaitingRelease:
+	case !s.order.isPresent() || s.order.last == Forever:
+	case policy.RestoresOnlyOnRelease || s.isAwaitingRelease && s.isAuthorized && s.isFallBoundedByOrder():
+		if isExtended = s.order.last < slot && s.isOrderDeferred(); isExtended {
+			s.order.last = slot
+		}
+	case s.isAwaitingRelease && s.isFallBoundedByOrder():
 		// A later policy would restore the waiting load below the order when that expires.
 		s.suspended.wasAuthorized = false
 	}
+	return isExtended
 }
 
-// isOrderDeferred reports whether the order's fall waits for a slot, a census, the drop of a rise, or the minimum hold of a rise in its own slot.
-func (s *State) isOrderDeferred() bool {
-	awaitsMinHold := s.isAuthorized && !s.isMinHoldLifted
-	if s.isFallBoundedByOrder() {
-		return s.isAuthorizedAtDemand() || s.suspended.wasAuthorized || awaitsMinHold
+// reinstateOrder bounds the fall of an order that has expired within a withheld rise, in the slot that shows that rise as applied.
+// kilowatts is the unappliedRise.orderKilowatts of the base. A dropped rise leaves the output below it.
+func (s *State) reinstateOrder(policy *model.Policy, kilowatts uint32) {
+	isApplied := kilowatts != 0 && s.unapplied.orderKilowatts == 0 && kilowatts <= s.output
+	if policy.RestoresOnlyOnRelease && isApplied && s.isAuthorized && !s.order.isPresent() {
+		s.order = order{kilowatts: kilowatts, last: s.slot}
 	}
-	// This order is part of an unapplied rise. It must not outlast an outage, as the wait after a step can, or it would be shed afterwards.
-	isWithinRise := s.order.isPresent() && s.order.kilowatts == s.unapplied.orderKilowatts
-	return isWithinRise && (s.isAuthorizedAtDemand() && s.step.start < s.getAuthorizationSlot() || awaitsMinHold && !s.IsWithheld())
+}
+
+// isOrderDeferred reports whether the order's fall is in progress, or waits for the drop of a rise.
+func (s *State) isOrderDeferred() bool {
+	if s.isFallBoundedByOrder() {
+		return s.isAuthorized || s.suspended.wasAuthorized
+	}
+	// An order within a rise must not outlast an outage, or it would be shed afterwards.
+	isWithinRise := s.order.kilowatts == s.unapplied.orderKilowatts
+	return isWithinRise && s.isAuthorized && (!s.IsWithheld() || s.isAuthorizedAtDemand() && s.step.start < s.getAuthorizationSlot())
+}
+
+// awaitReleaseBelowOrder follows a slot through which the order of previous was extended. The load below
+// that order already waits for a release, so it keeps waiting if a later policy lets the fall go on.
+func (s *State) awaitReleaseBelowOrder(previous *State) {
+	isOnlyDemand := max(s.floor, s.setpoint.Kilowatts) <= s.order.kilowatts
+	if previous.isAuthorized && s.order.kilowatts > 0 && s.isFallBoundedByOrder() && (isOnlyDemand || previous.isAwaitingRelease) {
+		s.isAwaitingRelease = true
+	}
 }
 
 // isAuthorizedAtDemand reports whether the output has reached the demand, and advanceRestoration has kept the authorization.
@@ -98,10 +127,11 @@ func (s *State) advanceRestoration(policy *model.Policy, progress *Progress, evi
 	areCensusesComplete := progress.MarkedSlot != 0 && evidence.isUsableIn(s.slot) && len(blockers) == 0
 	s.advanceOutput(policy, mayBeStale && !areCensusesComplete)
 	switch {
-	case !policy.RestoresOnlyOnRelease || !wasAuthorized || s.isAuthorized:
+	case !wasAuthorized || s.isAuthorized || !policy.RestoresOnlyOnRelease && !previous.isAwaitingRelease:
 	case hasNewOrder && s.order.kilowatts <= previousOutput && s.setpoint.Kilowatts > max(s.floor, s.order.kilowatts):
 		// The order ends this setpoint, so its fall is in the next slot. A rise to it keeps its minimum hold.
 		s.isAuthorized, s.isMinHoldLifted = true, s.isMinHoldLifted || policy.MinHold == 0
+	case !policy.RestoresOnlyOnRelease:
 	case s.output <= previousOutput && s.isOrderAwaitingCensus(progress, evidence):
 		s.isAuthorized = true
 	case mayBeStale && policy.RestoreStepKilowatts > 0:

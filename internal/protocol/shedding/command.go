@@ -80,7 +80,9 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, e
 		return false
 	}
 	c := commands[index]
-	s.lastCommand, s.lastCommandDelay, s.isPinned = c.receipt, s.slot-c.issued-1, false
+	s.lastCommand, s.lastCommandDelay = c.receipt, s.slot-c.issued-1
+	// A block leaves s.retained at the pinned output. Without the pin, that would be a demand, which ends an authorization or a wait.
+	s.isPinned = s.isPinned && (c.kind == model.CommandBlock || c.kind == model.CommandUnblock) && (s.isAuthorized || s.isAwaitingRelease)
 	switch c.kind {
 	case model.CommandRelease:
 		s.endAllRequests()
@@ -91,7 +93,7 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, e
 		if c.slotCount > 0 {
 			next.last = s.slot + c.slotCount - 1
 		}
-		s.replaceOrder(next)
+		s.replaceOrder(&cluster.Policy, next)
 	case model.CommandBlock:
 		s.blockSite(c.target)
 	case model.CommandUnblock:

@@ -33,11 +33,15 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 		s.confirmationCount = cmp.Or(base.ConfirmationCount, confirmationCount)
 	}
 	previous := s
-	s.extendDeferredOrder(&cluster.Policy, slot)
+	isOrderExtended := s.extendDeferredOrder(&cluster.Policy, slot)
 	s.adoptConfiguration(cluster, slot)
 	s.advanceTo(slot)
+	if base.MayHaveOtherPolicy {
+		s.startTrackingAppliedOutput(&cluster.Policy, &base.Progress)
+	}
 	s.startMissingTimers(&cluster.Policy, base.MayHaveOtherPolicy)
 	s.observeProgress(&base.Progress, evidence)
+	s.reinstateOrder(&cluster.Policy, previous.unapplied.orderKilowatts)
 	hasNewOrder := s.applyOldestCommand(cluster, offer.commands, evidence)
 	s.deleteNamedRequests(func(r Request) bool {
 		return s.HasEnded(r) || evidence.isUsableIn(slot) && slices.Contains(evidence.Adopted, r)
@@ -80,6 +84,9 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 		s.omitImpliedHolders(confirmationCount)
 	}
 	s.advanceRestoration(&cluster.Policy, &base.Progress, evidence, &previous, hasNewOrder)
+	if isOrderExtended && !hasNewOrder {
+		s.awaitReleaseBelowOrder(&previous)
+	}
 	s.updateWithholding(&cluster.Policy, &base.Progress, evidence)
 	return s.setpoint, s.encode()
 }

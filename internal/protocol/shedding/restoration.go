@@ -129,7 +129,8 @@ func (s *State) lowerOutput(kilowatts uint32) {
 
 // deleteUnusedTimers keeps the value small, and independent of the marks unless policy needs them.
 func (s *State) deleteUnusedTimers(policy *model.Policy, dueSlot model.Slot) {
-	if !s.delaysFalls(policy) || s.output == 0 {
+	// A pin must fall with a dropped rise under any policy.
+	if !s.delaysFalls(policy) && (!s.isPinned || s.unapplied.kilowatts == 0) || s.output == 0 {
 		s.minHold, s.isMinHoldLifted, s.unapplied, s.suspended = timer{}, false, unappliedRise{}, suspendedRelease{}
 	}
 	if policy.RestoreStepKilowatts == 0 || s.output == 0 && s.step.hasElapsed(policy.RestoreInterval, dueSlot) {

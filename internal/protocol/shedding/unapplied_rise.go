@@ -81,6 +81,17 @@ func (c *Census) AddMarkedRise(anchor *State, rise model.Actuation) {
 	}
 }
 
+// startTrackingAppliedOutput takes the whole output for unapplied in the first slot of a restoration policy, because a state
+// without one does not show what was applied. The mark in progress corrects that at once, and otherwise a census from this slot on.
+func (s *State) startTrackingAppliedOutput(policy *model.Policy, progress *Progress) {
+	if s.minHold != (timer{}) || !s.delaysFalls(policy) || !s.IsWithheld() && progress.MarkedSlot == 0 {
+		return
+	}
+	if s.unapplied.setKilowatts(s.output, 1); s.IsWithheld() {
+		s.withholding.lastMarkSlot = max(s.withholding.lastMarkSlot, s.slot)
+	}
+}
+
 // observeProgress tells the restoration policy what equipment has seen.
 func (s *State) observeProgress(progress *Progress, evidence *Evidence) {
 	if marked := DecodeState(progress.MarkedSlot, progress.MarkedValue); marked.slot != 0 && !marked.IsWithheld() && marked.isShadow == s.isShadow {
@@ -112,6 +123,8 @@ func (s *State) observeProgress(progress *Progress, evidence *Evidence) {
 		if s.resumeRelease(); s.unapplied.minHoldStart != 0 {
 			s.minHold = timer{start: s.unapplied.minHoldStart}
 		}
-		s.lowerOutput(s.unapplied.kilowatts)
+		if s.lowerOutput(s.unapplied.kilowatts); s.isPinned && s.retained > s.output {
+			s.retained, s.isPinned = s.output, s.output > 0
+		}
 	}
 }

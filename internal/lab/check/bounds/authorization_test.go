@@ -74,3 +74,12 @@ func TestOrderWithinAnUnappliedRiseAllowsNoFall(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiredOrderEndsItsStepsAtItsValue(t *testing.T) {
+	f := newFixture(t, model.Policy{RestoresOnlyOnRelease: true, RestoreStepKilowatts: 100, RestoreInterval: model.SlotDuration})
+	f.decideOneSlotProposals(10, 450, 450)
+	f.executeCommand(model.Command{Kind: model.CommandOrder, Kilowatts: 100, SlotCount: 1})
+	for _, output := range []uint32{350, 250, 150, 100, 100, 100} {
+		f.requireBounds(f.decideOneSlotProposals(1, 0, output), output, output)
+	}
+}

@@ -160,12 +160,14 @@ func (m *Model) Advance(seen *Observation) Expectation {
 	m.advanceLastSetpoint(seen, window)
 	expected := Expectation{Floor: m.floor, LastSetpoint: m.lastSetpoint, Order: m.commands.getOrder(seen.Slot), MaxSetpointKilowatts: present.proposed, Proposed: present.proposedSites}
 	demand := Range{max(m.floor.Low, m.lastSetpoint.Low, expected.Order.Low), max(m.floor.High, m.lastSetpoint.High, expected.Order.High)}
+	orderLimit := m.advanceOrderLimit(seen.Slot)
+	demand.High = max(demand.High, orderLimit.High)
 	if seen.IsLossless && m.markedRun >= m.getResponseSlots() && seen.Absent.None() {
 		demand.Low = max(demand.Low, present.proposed)
 	}
 	m.recent[len(m.recent)-1].highestWithoutHold = max(m.lastSetpoint.High, expected.Order.High)
 	expected.Output = m.restoration.getOutputRange(&m.policy, seen, demand)
-	expected.Output.High = min(expected.Output.High, m.getRiseLimit(seen))
+	expected.Output = Range{max(expected.Output.Low, orderLimit.Low), min(expected.Output.High, m.getRiseLimit(seen))}
 	// The next slot continues either a slot without an output, or the one before that.
 	output := expected.Output.getUnion(m.restoration.output)
 	if m.restoration.demand = demand.getUnion(m.restoration.demand); seen.Decision.HasOutput {
@@ -174,6 +176,9 @@ func (m *Model) Advance(seen *Observation) Expectation {
 	}
 	previousOutput := m.restoration.output
 	m.advanceRestoration(seen, demand, output)
+	if orderLimit.High > 0 && !m.policy.RestoresOnlyOnRelease {
+		m.restoration.mayAwaitRelease, m.restoration.mayKeepWait = true, true
+	}
 	m.endSetpointByOrder(seen, previousOutput)
 	if m.nextAdmission != nil {
 		m.adoptAdmission()

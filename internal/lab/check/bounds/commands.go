@@ -20,6 +20,10 @@ type command struct {
 	hasSucceeded bool
 	// riseMarkSlot is the latest slot for the mark of a rise that an order follows. Under a restoration policy, the order bounds falls until then.
 	riseMarkSlot model.Slot
+	// extendedSlot is the last slot through which an expired order can have lasted for its fall, or 0.
+	extendedSlot model.Slot
+	// hasLostPolicy is set once a slot that can follow the order has lacked RestoresOnlyOnRelease.
+	hasLostPolicy bool
 }
 
 func (c *command) replacesOrder() bool {
@@ -188,6 +192,31 @@ func (m *Model) completeCommand(c *command) {
 		}
 	default:
 	}
+}
+
+// advanceOrderLimit returns the value at which the fall of an order ends under RestoresOnlyOnRelease, even after the order's slots.
+// Low is set once the last command is known and applied. High is set while the output is above an order that can have expired.
+func (m *Model) advanceOrderLimit(slot model.Slot) (limit Range) {
+	r, candidateCount := &m.restoration, 0
+	for _, c := range m.commands.inForce {
+		if !c.replacesOrder() {
+			continue
+		}
+		candidateCount++
+		end, kilowatts := c.getOrderEnd(), c.request.Decision.Kilowatts
+		c.hasLostPolicy = c.hasLostPolicy || !m.policy.RestoresOnlyOnRelease
+		if c.hasSucceeded && !c.hasLostPolicy && r.applied.slot >= c.applied.latest && r.applied.kilowatts >= kilowatts {
+			limit.Low = kilowatts
+		}
+		mayExpire := m.policy.RestoresOnlyOnRelease && end.earliest <= slot && slot <= max(end.latest, c.riseMarkSlot)
+		if (mayExpire || c.extendedSlot != 0 && c.extendedSlot == slot-1) && r.output.High > kilowatts && (r.mayBeAuthorized || r.suspended.mayBeAuthorized) {
+			c.extendedSlot, limit.High = slot, max(limit.High, kilowatts)
+		}
+	}
+	if candidateCount > 1 {
+		limit.Low = 0
+	}
+	return limit
 }
 
 // getOrder has a lower bound only if the last of the orders and releases is known.

@@ -49,7 +49,8 @@ func (m *Model) pinOutput(slot model.Slot) {
 		m.lastSetpoint.High, m.lastSetpointSlot, m.mayBePinned = max(m.lastSetpoint.High, output.High), slot, true
 	}
 	if output.Low > demand.High && m.openKilowatts == 0 {
-		m.lastSetpoint.Low, m.isPinned = output.Low, true
+		// The pin does not protect a rise that was never applied.
+		m.lastSetpoint.Low, m.isPinned = min(output.Low, max(m.lastSetpoint.Low, m.restoration.applied.kilowatts)), true
 	}
 }
 

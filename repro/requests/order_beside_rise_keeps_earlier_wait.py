@@ -1,0 +1,27 @@
+#!/usr/bin/python3
+"""An order ends the wait for a release, and a one-slot proposal in its slot does not count (docs/policy.md#restoration; commit 419f39c).
+
+Load waits for a release when restore_only_on_release is switched off, and a minimum hold of 1 s stays.
+An order of 100000 kW has a one-slot proposal of 300000 kW
+in its slot. The output stays at 300000 kW without any request. --control leaves restore_only_on_release on.
+"""
+import time
+from harness import IS_CONTROL, Cluster, report_result, sleep_until_offset, start_thread
+
+cluster = Cluster(5, 1, ['--restore-only-on-release', '--min-hold', '1s'])
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+assert cluster.put_proposal(2, 0)[0] == 200
+assert cluster.put_proposal(1, 200000, 4)[0] == 200
+time.sleep(3)
+if not IS_CONTROL:
+    status, text = cluster.apply_configuration(0, lambda text: text.replace('restore_only_on_release: true', 'restore_only_on_release: false'))
+    assert status == 0, text
+time.sleep(2)
+cluster.wait_for_output(200000)
+slot = sleep_until_offset(50)
+start_thread(cluster.put_proposal, 1, 300000, 1)
+status, reply = cluster.send_request(0, 'PUT', '/v1/order', {'setpoint_kw': 100000})
+assert reply.get('slot') == slot + 1, f'reply={reply}, expected slot={slot + 1}'
+changes = cluster.trace_output(0, 5)
+report_result(changes[-1][1][0] != 100000, f'(elapsed_ms, (output_kw, valid, armed, has_output))={changes}, expected 100000 kW')

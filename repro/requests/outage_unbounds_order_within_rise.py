@@ -1,0 +1,28 @@
+#!/usr/bin/python3
+"""Under restore_only_on_release, an order lasts until its fall begins (docs/policy.md#restoration; commit 419f39c).
+
+A short order of 150000 kW follows a rise to 200000 kW, and has a one-slot proposal of 300000 kW in its own slot. An outage of 3 s begins once
+these are marked. The order expires while the state is withheld, but its authorization stays, so all load is restored. --control omits the outage.
+"""
+import time
+from harness import IS_CONTROL, Cluster, report_result, sleep_until_offset, start_thread
+
+cluster = Cluster(5, 1, ['--restore-only-on-release', '--min-hold', '3s', '--delay-ms', '25'])
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+time.sleep(2)
+sleep_until_offset(100)
+assert cluster.put_proposal(1, 200000, 1)[0] == 200
+slot, replies = sleep_until_offset(20), []
+start_thread(lambda: replies.append(cluster.send_request(0, 'PUT', '/v1/order', {'setpoint_kw': 150000, 'slot_count': 1})))
+assert cluster.put_proposal(1, 300000, 1)[0] == 200
+sleep_until_offset(0)
+sleep_until_offset(150)
+if not IS_CONTROL:
+    cluster.drop_datagrams(cluster.ids, cluster.ids)
+time.sleep(3)
+before = cluster.read_output(0)
+cluster.clear_rules()
+changes = cluster.trace_output(0, 10)
+assert replies[0][1].get('slot') == slot + 1 and before[0] == 300000, f'replies={replies}, expected slot={slot + 1}; output={before}'
+report_result(changes[-1][1][0] != 150000, f'(elapsed_ms, (output_kw, valid, armed, has_output))={changes}, expected 150000 kW')
