@@ -317,6 +317,10 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 func (c *Coordinator) listPreparedReceivers(propose *wire.Propose) []model.NodeID {
 	roles, previous := c.schedule.GetRoles(propose.Slot), propose.Slot-1
 	receivers := roles.ListProposalReceivers(propose.Index, propose.IsSteady)
+	// Unlisted acceptors come last. If a majority needs one of them, all get the proposal, because the roster does not show which can vote.
+	if acceptors := roles.GetAcceptors(); len(acceptors) <= maxDirectReceivers && !roles.Source.Roster.Lists(acceptors[len(acceptors)/2]) {
+		return acceptors
+	}
 	hasBacklog := c.decisions.Load(previous).Record.DecidedAt > max(c.schedule.GetTiming().GetRoundStart(previous, 3), propose.Slot.GetStart())
 	if !hasBacklog || len(roles.GetAcceptors()) > maxDirectReceivers || c.schedule.IsStalled() {
 		return receivers

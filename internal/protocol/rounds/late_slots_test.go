@@ -6,7 +6,11 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/rounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -75,4 +79,25 @@ func TestProposalInABacklogAddressesTheWholeCommittee(t *testing.T) {
 	f.Decisions.Load(slot-1).Record.DecidedAt++
 	f.receiveOffers(1, 0)
 	testutil.RequireEqual(t, "proposal count", len(f.takeProposals(slot.GetStart()+f.Schedule.GetTiming().Collect).To), len(f.Topology.Committee))
+}
+
+func TestProposalAddressesAllUnlistedAcceptorsIfTheQuorumNeedsOne(t *testing.T) {
+	topology := componenttest.NewTopology()
+	majority := topology.Quorums.Majority
+	for _, listedCount := range []int{majority, majority - 1} {
+		var f *coordinatorFixture
+		newFixture := func(id model.NodeID) {
+			f = &coordinatorFixture{Fixture: componenttest.New(topology, id)}
+			f.Learn(componenttest.NewDecide(slot-1, 100, f.NewRoster(slot-9, 1, roster.Roster{Unlisted: roster.NewSet(topology.Committee[listedCount:])})))
+		}
+		newFixture(0)
+		newFixture(f.Schedule.GetRoles(slot).Coordinators[0])
+		f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.NewLog(), &f.Frame)
+		f.StartSlot()
+		f.receiveOffers(1, 0)
+		receivers := f.takeProposals(slot.GetStart() + f.Schedule.GetTiming().Collect).To
+		if len(receivers) < majority || (len(receivers) == len(topology.Committee)) != (listedCount < majority) {
+			t.Errorf("listedCount=%d: receivers=%v, expected a majority of %d, and the whole committee only if fewer are listed", listedCount, receivers, majority)
+		}
+	}
 }
