@@ -155,6 +155,40 @@ func (c *checker) checkRepair(repaired Instant) {
 	c.addSample("repair until service at the last controller, step "+c.getStepName(getSlot(repaired)), slowest)
 }
 
+// checkSlowdownEnd checks that no link is scheduled as slower than declared for slowdownLimit without a fault.
+func (c *checker) checkSlowdownEnd() {
+	for _, process := range c.Processes {
+		since := never
+		for _, status := range process.Statuses {
+			if status.Source != sourceStatus {
+				continue
+			}
+			if !status.IsSlowed {
+				if since != never {
+					c.addSample("slowdown without a fault", c.getFaultFreeTime(interval{since, status.Earliest}))
+				}
+				since = never
+				continue
+			}
+			since = min(since, status.Received)
+			if elapsed := c.getFaultFreeTime(interval{since, status.Earliest}); !c.verify(slowdownEndCheck, elapsed <= slowdownLimit) {
+				c.addFinding(slowdownEndCheck, getSlot(status.Earliest), "the link of controller %d has been scheduled as slow for %s without a fault", process.Controller, formatDuration(elapsed))
+			}
+		}
+	}
+}
+
+// getFaultFreeTime returns the part of period that follows its last fault.
+func (c *checker) getFaultFreeTime(period interval) time.Duration {
+	start := period.start
+	for _, faulty := range c.faultPeriods {
+		if faulty.overlaps(period) {
+			start = faulty.end
+		}
+	}
+	return max(0, period.end-start)
+}
+
 func getRecoveryTimes(process *Process, since Instant) (decided, live time.Duration) {
 	live = never
 	for _, period := range listLiveIntervals(process) {

@@ -21,6 +21,8 @@ const (
 	largeClusterSize = 180
 	// markLimit is the audit's own bound for a mark that is late, not skipped.
 	markLimit = 4 * time.Second
+	// slowdownLimit is recoveryLimit, 4 s until a controller measures its rate again, and 4 s until a roster records that.
+	slowdownLimit = recoveryLimit + 8*time.Second
 )
 
 // levelTimes has the instant at which a process first reported each level of a slot: 0 is the outcome, k is depth k.
@@ -97,6 +99,7 @@ func checkRecord(record *Record) *Report {
 	c.checkCounts(standing)
 	c.checkSlotTiming()
 	c.checkRecovery()
+	c.checkSlowdownEnd()
 	for _, slot := range c.listSlots() {
 		c.addSample("host lag per slot", c.HostLag[slot])
 	}

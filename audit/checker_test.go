@@ -19,6 +19,16 @@ func excludePausedController(record *Record, pauseMilliseconds int) {
 	getTestEvent(record.Processes[0], eventKnown, 1).Excluded = 1
 }
 
+// keepTestSlowdown schedules the link of controller 1 as slow throughout, and repairs it the given time before the last status.
+func keepTestSlowdown(record *Record, milliseconds int) {
+	statuses := record.Processes[1].Statuses
+	for index := range statuses {
+		statuses[index].IsSlowed = true
+	}
+	end := statuses[len(statuses)-1].Earliest - time.Duration(milliseconds)*time.Millisecond
+	record.Faults = []Fault{{Controller: 1, Kind: faultSlow, Start: record.Start, End: end}}
+}
+
 type badRecord struct {
 	name     string
 	expected Check
@@ -156,6 +166,7 @@ var badRecords = []badRecord{
 		process := restartTestProcess(r, 1, diskKept, time.Second)
 		process.Events = slices.Delete(process.Events, 1, 17)
 	}},
+	{"link scheduled as slow 10.1 s after its repair", slowdownEndCheck, func(r *Record) { keepTestSlowdown(r, 10_100) }},
 	{"live 2.1 s after a repair", repairTimeCheck, func(r *Record) {
 		restartTestProcess(r, 1, diskKept, time.Second)
 		restartTestProcess(r, 2, diskKept, 2100*time.Millisecond)
@@ -199,6 +210,7 @@ func TestChecksAcceptCorrectRecords(t *testing.T) {
 		"301 ms pause excluded":              func(r *Record) { excludePausedController(r, 301) },
 		"fresh proposal lost with one fault": func(r *Record) { addLosingProposal(r, 1); pauseTestControllers(r, 2) },
 		"restart":                            func(r *Record) { restartTestProcess(r, 1, diskEmpty, time.Second) },
+		"slowdown ends 10 s after a repair":  func(r *Record) { keepTestSlowdown(r, 10_000) },
 		"repair": func(r *Record) {
 			restartTestProcess(r, 1, diskKept, time.Second)
 			restartTestProcess(r, 2, diskCorrupt, recoveryLimit)

@@ -45,6 +45,7 @@ var (
 	healthyIncludedCheck  = Check{"healthy-included", roundLagLimit}
 	restartTimeCheck      = Check{"restart-time", recoveryLagLimit}
 	repairTimeCheck       = Check{"repair-time", recoveryLagLimit}
+	slowdownEndCheck      = Check{"slowdown-end", alarmLagLimit}
 	outputAgreementCheck  = Check{"output-agreement", never}
 	validEqualCheck       = Check{"valid-equal", never}
 	holdCheck             = Check{"hold", never}
@@ -78,7 +79,7 @@ var (
 		statusFieldsCheck, statusEventsCheck, slotFieldsCheck, eventOrderCheck, eventResumeCheck, badRequestCheck,
 		countsEqualCheck, countsKernelCheck, countsFlagCheck, countsUncountedCheck, countsRoundsCheck, budgetCheck, noQuorumCheck,
 		countsPresentCheck, countsLinearCheck, roundsCheck, deadlineCheck, quorumDecidesCheck, outputOnTimeCheck,
-		highestCheck, stragglersCheck, healthyIncludedCheck, restartTimeCheck, repairTimeCheck, historyFilledCheck,
+		highestCheck, stragglersCheck, healthyIncludedCheck, restartTimeCheck, repairTimeCheck, slowdownEndCheck, historyFilledCheck,
 		armedCurrentCheck, lowerBoundCheck, upperBoundCheck, shedTimeCheck, holdEndCheck, catchUpCheck, validInTimeCheck, commandReplyCheck, proposalAcceptedCheck,
 		changeReplyCheck, changeTimeCheck, epochOriginCheck, epochAgreementCheck, outOfServiceCheck, operationCheck,
 	}

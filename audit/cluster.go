@@ -53,6 +53,8 @@ type node struct {
 	lifetime      context.Context // Ends after the process has exited.
 	live          atomic.Bool
 	reachable     atomic.Bool
+	// slowedAt is the Instant of the last status with IsSlowed, or 0.
+	slowedAt atomic.Int64
 	// isExitPlanned means that the exit of the process is part of a planned absence, and no fault.
 	isExitPlanned atomic.Bool
 	// reportsArmed is false for releases without that flag, whose Modbus map also lacks it.

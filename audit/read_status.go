@@ -54,7 +54,9 @@ func (n *node) getStatus() *Status {
 		status.Armed = *reply.Armed
 		n.reportsArmed.Store(true)
 	}
-	status.IsSlowed = !bytes.Equal(reply.Link.Declared, reply.Link.Scheduled)
+	if status.IsSlowed = !bytes.Equal(reply.Link.Declared, reply.Link.Scheduled); status.IsSlowed {
+		n.slowedAt.Store(int64(status.Received))
+	}
 	if reply.Output.Setpoint != nil {
 		status.HasOutput, status.SetpointKilowatts = true, *reply.Output.Setpoint
 	}

@@ -53,12 +53,24 @@ func (i *injector) runPass(ctx context.Context, names []string, deadline Instant
 		i.beginStep(name)
 		faultSteps[name].run(i)
 		sleepUntil(max(getNow()+2*slotLength, i.getLastRepairTime()+stepInterval))
+		i.waitUntilSlowdownsEnd()
 		if fenced := i.waitUntilLive(20 * time.Second); len(fenced) > 0 {
 			i.addError("%d controllers are not live 20 s after step %s: %v", len(fenced), name, fenced[:min(10, len(fenced))])
 			return false
 		}
 	}
 	return ctx.Err() == nil
+}
+
+// waitUntilSlowdownsEnd waits for stepInterval after the roster has dropped its last slowdown, because the limits of the next step
+// assume the declared links. Its timeout exceeds slowdownLimit, so that slowdownEndCheck fails if the slowdown lasts.
+func (i *injector) waitUntilSlowdownsEnd() {
+	wasSlowed := func(controller int) bool {
+		return getNow() < Instant(i.getNode(controller).slowedAt.Load())+stepInterval
+	}
+	for deadline := getNow() + slowdownLimit + stepInterval; getNow() < deadline && slices.ContainsFunc(i.listControllers(), wasSlowed); {
+		time.Sleep(50 * time.Millisecond)
+	}
 }
 
 // killCoordinators kills up to 6 current coordinators in each of several slots in a row, until t are dead.
