@@ -37,7 +37,10 @@ func (t *Transfer) AwaitsHandover() bool {
 	if t.schedule.Decisions.NewestTimely >= firstSlot || t.ctx.Slot <= firstSlot+t.schedule.Decisions.GetActionDelay() || t.slotCount <= startDelaySlots || !t.log.IsAcceptor() {
 		return false
 	}
-	_, hasState := t.log.ApplyHandover(t.ctx.Slot, t.getNewestState())
+	// A promise reads only these, and not the states that earlier processes have stored in the history.
+	newest := t.log.GetPredecessor(math.MaxInt64)
+	newest.Merge(t.schedule.Decisions.GetPredecessor(math.MaxInt64))
+	_, hasState := t.log.ApplyHandover(t.ctx.Slot, newest)
 	return !hasState
 }
 
@@ -46,6 +49,8 @@ func (t *Transfer) updateHandoverRead() (isDue bool) {
 	switch term, h := t.log.Terms.GetNewest(), t.handover; {
 	case !t.AwaitsHandover():
 		t.handover = nil
+	case succession.CoversEarlierTerms(t.getNewestState(), term.FirstSlot):
+		t.finishHandover(t.getNewestState())
 	case h == nil || h.term != term || h.previous != t.log.Terms.Find(term.FirstSlot-1) || h.sweep.completedCount > 2*requestsPerPeer:
 		// A new read also counts the acceptors that have caught up since they answered the last.
 		t.startHandoverRead(term)
