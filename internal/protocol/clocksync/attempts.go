@@ -39,6 +39,8 @@ type attempts struct {
 	attemptedAt, probedAt time.Duration
 	// retryCount counts the attempts in a row whose frame did not suffice, and unansweredCount the probes since the last frame.
 	retryCount, unansweredCount int
+	// eagerProbeCount counts the probes for which skipsBackoff has held.
+	eagerProbeCount int
 	// overloadDelay is the least time between a dependent's attempts. It is 0 unless the last reply has waited in a queue.
 	overloadDelay time.Duration
 	// implausibleTimestampCount rises with each decision whose age does not fit the schedule, and is halved by any other.
@@ -143,6 +145,9 @@ func (s *Synchronizer) HandleTimer(step.Timer) {
 		s.startOwnRead()
 	case s.isSearching():
 		if s.ctx.Instant.Monotonic-s.attemptedAt >= max(s.getSearchDelay(), s.overloadDelay) {
+			if s.skipsBackoff() {
+				s.eagerProbeCount++
+			}
 			s.probeAcceptor()
 		}
 		s.SetTimer(timerProbe, 0, s.ctx.Now+2*s.getRoundTrip())
@@ -150,6 +155,12 @@ func (s *Synchronizer) HandleTimer(step.Timer) {
 		s.probeAcceptor()
 	}
 	s.probeCommittee()
+}
+
+// skipsBackoff holds for the first probes of a restarted dependent since decisions have shown that a quorum is up.
+// Its backoff stems from the outage, and each acceptor that is still down would cost timeconst.MaxProbeDelay.
+func (s *Synchronizer) skipsBackoff() bool {
+	return !s.log.Guard.HasFloor() && !s.schedule.IsStalled() && s.eagerProbeCount < probesPerBackoff
 }
 
 // getSearchDelay returns the time between the probes of a dependent that is searching.
@@ -167,7 +178,11 @@ func (s *Synchronizer) getSearchDelay() time.Duration {
 		searcherCount = len(members.Unlisted)
 	}
 	serviceTime := s.getServiceTime(searcherCount)
-	return max(serviceTime/2+s.ctx.DrawDuration(serviceTime), min(s.ctx.Backoff.GetDelay(2*s.getRoundTrip(), s.unansweredCount/probesPerBackoff), timeconst.MaxProbeDelay))
+	timeout := 2 * s.getRoundTrip()
+	if !s.skipsBackoff() {
+		timeout = s.ctx.Backoff.GetDelay(timeout, s.unansweredCount/probesPerBackoff)
+	}
+	return max(serviceTime/2+s.ctx.DrawDuration(serviceTime), min(timeout, timeconst.MaxProbeDelay))
 }
 
 // isRenewalDue reports whether a controller that is not searching should attempt to get a better frame.

@@ -132,6 +132,11 @@ func (s *Synchronizer) getProbeInterval() time.Duration {
 	timing := s.schedule.GetTiming()
 	interval := max(timing.Hop/5, 4*timing.Core.SerializationDelay, 4*s.schedule.GetOwnPath().SerializationDelay)
 	stretched := s.ctx.Backoff.GetDelay(interval, s.retryCount)
+	// The late slots of an outage must not slow down the horizon reads that end it, unless their round trips are late too.
+	isHorizonRead := !s.log.Guard.HasFloor() || slices.ContainsFunc(s.read.waiters, func(w waiter) bool { return w.requestsFloor })
+	if isHorizonRead && s.repliedAt != 0 && s.LastRoundTrip <= s.getRoundTrip() {
+		stretched = interval
+	}
 	// A controller that is in service has duties, and the replies must fit into the budget that these leave.
 	if s.log.Guard.HasFloor() && s.IsVerifiedAt(s.ctx.Instant) && !s.schedule.IsStalled() {
 		probesPerSlot := max(1, s.schedule.GetSpareBudget(s.ctx.ID))
@@ -144,7 +149,7 @@ func (s *Synchronizer) getProbeInterval() time.Duration {
 	return max(interval, min(stretched, timeconst.ProbeTimeout/time.Duration(2*len(s.term.Committee))))
 }
 
-// probeCommittee sends the next probe to a member that has not answered since the oldest waiter arrived.
+// probeCommittee sends the next probe to a member that has not answered since getReadStart.
 func (s *Synchronizer) probeCommittee() {
 	if s.serveWaiters(); len(s.read.waiters) == 0 || s.ctx.Governor.GetRemaining(budget.Probe) == 0 {
 		return
@@ -184,13 +189,22 @@ func (s *Synchronizer) needsAllMembers() bool {
 	return preferredCount < s.term.Quorums.GetHorizonQuorum() || slices.ContainsFunc(read.waiters, s.isOwnWaiter)
 }
 
+// getReadStart returns the time from which samples count: the arrival of the oldest waiter. No dependent is served without
+// the own frame, so a search takes precedence. After a timeout it is newer than their probes, and would wait for their timeouts.
+func (s *Synchronizer) getReadStart() time.Duration {
+	if index := slices.IndexFunc(s.read.waiters, s.isOwnWaiter); index >= 0 && s.isSearching() {
+		return s.read.waiters[index].arrivedAt
+	}
+	return s.read.waiters[0].arrivedAt
+}
+
 // probeNextMember probes the next member that is due and whose index isEligible. It reports whether there was one.
 func (s *Synchronizer) probeNextMember(isEligible func(index int) bool) bool {
-	read := &s.read
+	read, since := &s.read, s.getReadStart()
 	for range read.members {
 		read.cursor = (read.cursor + 1) % len(read.members)
 		target, id := &read.members[read.cursor], s.term.Committee[read.cursor]
-		if id != s.ctx.ID && s.isProbeDue(target, read.waiters[0].arrivedAt) && isEligible(read.cursor) {
+		if id != s.ctx.ID && s.isProbeDue(target, since) && isEligible(read.cursor) {
 			target.unansweredCount++
 			target.probedAt = s.ctx.Instant.Monotonic
 			probe := s.createProbe()
