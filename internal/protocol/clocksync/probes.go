@@ -18,12 +18,12 @@ func (s *Synchronizer) probeAcceptor() {
 	}
 	s.unansweredCount++
 	probe := s.createProbe()
-	probe.ForCommittee, probe.RequestsFloor = !s.isAcceptor, !s.log.Guard.HasFloor()
+	probe.ForCommittee = !s.isAcceptor
 	s.ctx.Send(s.chooseAcceptor(), budget.Probe, probe)
 }
 
 func (s *Synchronizer) createProbe() *wire.Probe {
-	return &wire.Probe{Term: s.term.ID, Token: s.createToken(), RequestsPreviousFrame: s.lacksPreviousFrame(), Origin: s.findEarlierOrigin()}
+	return &wire.Probe{Term: s.term.ID, Token: s.createToken(), RequestsFloor: !s.log.Guard.HasFloor(), RequestsPreviousFrame: s.lacksPreviousFrame(), Origin: s.findEarlierOrigin()}
 }
 
 // measureFrame converts what the reply to a probe of the monotonic time sentAt states, after the acceptor has held it for hold.

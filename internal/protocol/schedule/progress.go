@@ -14,11 +14,39 @@ const (
 	// startupSlots is for how long after a start only the ring has the roles. The clock probes of a mass restart
 	// fill the budgets of the acceptors, and a coordinator that has kept running can hold a newer state than their disks.
 	startupSlots = 40
+	// graceSlots covers the horizon read of a restarted acceptor, its catch-up, and the rounds of an adoption.
+	graceSlots = 12
 )
+
+// ObserveRestart takes a probe of id's first horizon read. A restarted acceptor neither takes the committee's turns nor presumes slow links, so it would
+// share no round with the acceptors that do. In a stall, these suspend both for graceSlots. Each acceptor counts once, because its read can last, or it can keep crashing.
+func (s *Schedule) ObserveRestart(id model.NodeID) {
+	if s.IsStalled() && s.Topology.IsAcceptor(id) && !s.restartedAcceptors[id] {
+		s.restartedAcceptors[id], s.restartSlot = true, s.ctx.Slot
+	}
+}
+
+// ObserveQuorum takes proof that a quorum has reported. The slots of a stall before the first proof can have lacked a quorum, and then say nothing about the links.
+func (s *Schedule) ObserveQuorum() {
+	if s.IsStalled() && s.quorumSlot == 0 {
+		s.quorumSlot = s.ctx.Slot
+	}
+}
+
+// isInGrace reports whether slot is one of the graceSlots after eventSlot.
+func isInGrace(slot, eventSlot model.Slot) bool {
+	return slot > eventSlot && slot <= eventSlot+graceSlots
+}
+
+// presumesSlowLinks is backoff.Backoff.PresumesSlowLinks in a stall, except directly after a repair.
+func (s *Schedule) presumesSlowLinks() bool {
+	slot := s.ctx.Slot
+	return s.IsStalled() && s.ctx.Backoff.PresumesSlowLinks(slot) && !isInGrace(slot, s.restartSlot) && !isInGrace(slot, s.quorumSlot)
+}
 
 // isCommitteeTurn reports whether the acceptors take the roles of slot in a stall. They alternate with the ring, because their links can be too slow for the roles.
 func (s *Schedule) isCommitteeTurn(slot model.Slot) bool {
-	return slot%roleCycleSlots%2 == 0 && s.startedSlotCount+slot-s.ctx.Slot > startupSlots
+	return slot%roleCycleSlots%2 == 0 && s.startedSlotCount+slot-s.ctx.Slot > startupSlots && !isInGrace(slot, s.restartSlot)
 }
 
 // keepsNarrowTiming reports whether a stall follows the narrow links that the newest roster records. The rounds of the declared links would

@@ -33,7 +33,7 @@ func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
 	}
 	roundTime := 2 * (own.GetHop(core) + time.Duration(len(s.Topology.Committee))*max(own.SerializationDelay, core.SerializationDelay))
 	propagationTime := 2 * (max(own.Delay, core.Delay) + max(own.Jitter, core.Jitter))
-	if roundTime > min(s.timing.Round, timeconst.MaxFastRound+propagationTime) && !s.presumesCrashes() || s.IsStalled() && s.ctx.Backoff.PresumesSlowLinks(s.ctx.Slot) {
+	if roundTime > min(s.timing.Round, timeconst.MaxFastRound+propagationTime) && !s.presumesCrashes() || s.presumesSlowLinks() {
 		return backoff.SlotLateOnSlowLinks
 	}
 	return backoff.SlotLate

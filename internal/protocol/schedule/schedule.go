@@ -40,6 +40,11 @@ type Schedule struct {
 	repairLoad float64
 	// startedSlotCount counts the calls of StartSlot.
 	startedSlotCount model.Slot
+	// restartedAcceptors holds the acceptors that have restarted in the current stall, the last one in restartSlot.
+	restartedAcceptors map[model.NodeID]bool
+	restartSlot        model.Slot
+	// quorumSlot is the first slot of the current stall in which a quorum has reported, or 0.
+	quorumSlot model.Slot
 	// irregularCount counts the periods with decisions since the roster last changed, or round 1 last succeeded. countedSlot is the newest decided slot that it includes.
 	irregularCount int
 	countedSlot    model.Slot
@@ -50,7 +55,7 @@ type Schedule struct {
 
 // New returns the schedule under the initial roster.
 func New(ctx *step.Context, table *decisions.Table) *Schedule {
-	s := &Schedule{narrowReporters: map[model.NodeID]bool{}, Decisions: table, GetLinkBacklog: func() time.Duration { return 0 }, Topology: table.Topology, ctx: ctx, newest: table.Topology.Initial}
+	s := &Schedule{narrowReporters: map[model.NodeID]bool{}, restartedAcceptors: map[model.NodeID]bool{}, Decisions: table, GetLinkBacklog: func() time.Duration { return 0 }, Topology: table.Topology, ctx: ctx, newest: table.Topology.Initial}
 	s.timing = &s.Topology.GetTree(model.GetSlot(ctx.Now), s.newest).Timing
 	return s
 }
@@ -59,6 +64,10 @@ func New(ctx *step.Context, table *decisions.Table) *Schedule {
 func (s *Schedule) StartSlot() {
 	s.ctx.Backoff.ObserveSlot(s.getDueSlotOutcome())
 	s.startedSlotCount++
+	if !s.IsStalled() {
+		clear(s.restartedAcceptors)
+		s.quorumSlot = 0
+	}
 	s.countIrregularDecisions()
 	s.drainRepairLoad()
 	if s.updateTiming(); s.oldestActive == 0 || s.oldestActive >= s.ctx.Slot {

@@ -16,6 +16,7 @@ type Probe struct {
 	Term        model.TermID
 	IsTermQuery bool
 	// ForCommittee asks for what a majority holds. RequestsFloor also asks for a horizon read that starts after this probe.
+	// Without ForCommittee, it only states that the sender has restarted.
 	ForCommittee, RequestsFloor bool
 	// RequestsPreviousFrame asks for ProbeReply.PreviousFrame.
 	RequestsPreviousFrame bool
