@@ -19,6 +19,16 @@
 The last case remains (`TestKnownIssueServiceIsLateAfterARestartAcrossTheAcceptedStartSlot`). The accepted slot may have been chosen, so the leader must choose it again, and the new committee
 must then read the state from the old one. A restart with that read alone takes 1.7 s, and the leader's requests exceed the budget of one slot.
 
+A second attempt shortened each stage, and was not kept, because no variant met the limit. The stages follow each other: 2 slots for the horizon read, 3 for the choice,
+3 until the scheduled configuration has spread, 3 for the handover, and one for the rounds. These are two simulated instants of the outage:
+
+| Change, each added to the one before | Service, s |
+|---|---|
+| None | 2.94, 2.94 |
+| The leader takes seven eighths of its budget | 2.70, 2.70 |
+| Downloads start at once, and the handover at the slot's start, at twice the rate | 2.45, 2.71 |
+| Each receiver of the choice downloads from its sender | 2.45, 2.71 |
+
 ## A pause of 300 ms
 
 A relay crashes after it has sent the decision, so its children's acknowledgements are lost. If all of them pause just before the certifiers poll them, they are counted out: at 5 of 26 offsets of the pause.
