@@ -5,7 +5,7 @@ max_faults: 27
 zones: 9
 depth: 2
 slots: 400
-seed: 14000499
+seed: 14000501
 link: {rate_kbit_s: 512, delay_ms: 5, jitter_ms: 0, loss_percent: 0.1, duplicate_percent: 0, budget_per_slot: 512, burst_ms: 5}
 link_overrides:
     - {target: {all: true}, rate_kbit_s: 64}

@@ -6,7 +6,7 @@ max_faults: 1
 zones: 3
 depth: 2
 slots: 200
-seed: 113
+seed: 472
 link: {rate_kbit_s: 1000, delay_ms: 10, jitter_ms: 2, loss_percent: 0, duplicate_percent: 0, budget_per_slot: 96}
 proposals: {pattern: all, min_kw: 0, max_kw: 1000000, slot_count: 69, active_slots: 60, gap_slots: 40}
 faults:
