@@ -17,3 +17,5 @@
 - **After a kill,** the time used to end at the last heartbeat, up to 30 s early. It now ends at the last decision in the history.
 - **Left:** if every site stops before that slot, the rise is still shed (`unapplied-rise-just-before-restarts.yaml` in testdata/known). Only the newest journal file is searched.
   Two runs leave the same disks. In one, the site that lost power had formed a certificate after the others stopped, and had applied the rise. In the other, it had not. Dropping the rise would restore its load without the policy in the first.
+- **Seed 85000500** is that case without an earlier outage: under an action delay of 8, every member loses power between a rise and its due slot, and so loses its output.
+  A build that states nothing for a lost output passes it, but restores load without a release in 1 of 100 seeds of `power-cut-during-a-rise.yaml`, against none, and fails three unit tests.

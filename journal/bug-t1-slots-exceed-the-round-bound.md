@@ -48,7 +48,32 @@ On 500 new runs, 71 failed before and 24 after, and the valid time rose from 96.
 - Some acceptors promise round 1 just before the prepared ballot arrives, and a bare quorum then needs round 2. Counting both ballots together would end that, but changes the safety argument.
 - Campaign run 5014984 passes now, but no change addresses its trace: a stall that outlasts the restarts that caused it.
 - Three of the 15 listed runs still fail. In 6003227, one coordinator got the previous decision 65 ms before the others, and the acceptors stopped waiting for a match.
-  5004440 is a backlog on 64 kbit/s, and 5016372 was not traced. Seven of the 15 had passed before these changes only because the draws had moved. None of 600 new campaign runs of up to 70 controllers failed.
+  5004440 is a backlog on 64 kbit/s, and 5016372 is traced below. Seven of the 15 had passed before these changes only because the draws had moved. None of 600 new campaign runs of up to 70 controllers failed.
+
+### After an overload
+
+Later campaigns added these runs. Most slots that they decide take two rounds, but many slots start late, and some are left to recovery. 82000052 was [N302](bug-n302-round-1-omits-a-running-acceptor.md).
+
+| Seeds | Trace |
+|---|---|
+| 82000699, 81002181 | Links that `init` would refuse return to 64 kbit/s at slot 279. Their queues of 1.4 to 2 s drain slowly, because the regular traffic nearly fills them. In the first, one site still had 1.1 s after 20 slots |
+| 84007038, 5016372 | The links are fast again, with queues below 20 ms, but the roster and the backoff still give the timeouts of 64 kbit/s. One missing vote then costs three slots. In the second, one acceptor of a bare quorum ended round 1 about 600 ms after the others |
+| 84003466, 84003330 | A backlog from the faults, behind queues of up to 250 ms on 64 kbit/s. Only the decisions and the queues were read |
+| 81001360 | 22 sites on 64 kbit/s with t = 10, and no recent fault. The prepared ballots follow each other, and each takes about 1.2 slots, so the lag grows until slots are skipped |
+| 9500279 | Three of seven sites crash on 64 kbit/s: the first cause above |
+
+Five changes were tried on the networks of the four seeds whose overload ends at slot 279, with 20 s of overload, no other fault, and 50 seeds each. None was kept.
+
+| Variant | Failed runs of 200 | Valid time |
+|---|--:|--:|
+| None | 80 | 57.0% |
+| Round 1 addresses all listed acceptors while the rounds are stretched | 83 | 55.8% |
+| Stretched rounds wait at most four slots for the previous slot | 101 | 54.2% |
+| No stretch once the own link is measured at twice the roster's rate | 94 | 56.1% |
+| No stretch without a measured slowdown, outside a stall | 95 | 56.5% |
+| No catch-up of gaps while slots are late | 81 | 57.1% |
+
+`backlog-after-an-overload` in testdata/known is the expected failure. It fails with 19 of 20 seeds.
 
 **No proof shows that f+2 is impossible for n < 3f.** With one coordinator per round, f crashes stop at most f rounds, so round f+1 proposes and round f+2 decides, for any n > 2f.
 The 5 rounds at n = 5 and f = 2 are a cost of needing two equal proposals among three coordinators. That design keeps a single crash from costing a round at all, and was not changed.

@@ -22,3 +22,10 @@
 If all 1,000 sites change their request in every slot on lossy links, each causes three decisions, an offer, a replication, an acknowledgement and a verdict: 7.4 datagrams against
 a bound of 7 and a constant. That is linear, and no repair is involved. Fewer copies would probably miss the deadline, and were not tried. `all-sites-write-on-lossy-links` in testdata/known,
 which is run 5000254 without its faults and with 1.5% loss, is the expected failure.
+
+Two runs exceed the bound in one slot, which also carries the decisions of earlier ones. No fix was attempted, and they are too large for CI.
+
+| Seed | Datagrams | Trace |
+|---|---|---|
+| 5009126 | 3,208 against 3,178 | The first decision of an epoch is late, and 398 datagrams spread it and its roster in the next slot, beside 488 pulls and 293 fetches |
+| 9600748 | 24,249 against 21,784 | Nine slots after an overload, a slot takes three rounds. Three decisions then spread in one slot, with about 10,000 datagrams and 3,489 pulls |
