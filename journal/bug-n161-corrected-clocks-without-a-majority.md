@@ -1,12 +1,19 @@
-# N161: corrected clocks stay fenced until their frames expire (open)
+# N161: corrected clocks stayed fenced until their frames expired
 
-**Found by** the campaign with permanent kills, seed 71000223.
+**Found by** the campaign with permanent kills, seed 71000223. All runs here are simulated.
 
-**How it shows (simulated):** one of 7 acceptors is down. The oscillators of three others run 1% fast for 7 s, and their time source then removes the 74 ms. They stay fenced for about 65 s, on 8 of 8 seeds. The other sites serve.
+**Symptom:** one of 7 acceptors is down. The oscillators of three others run 1% fast for 7 s, and their time source then removes the 74 ms. They stayed fenced for about 65 s. The other sites served.
 
-**Cause:** a frame follows the monotonic clock, so it keeps the drift and refutes the corrected wall clock. An acceptor withholds a refuted clock from all reads. The three others are no majority, so nobody gets a new frame until the old ones expire.
+**Cause:** a frame follows the monotonic clock, so it keeps the drift and refutes the corrected wall clock. An acceptor withheld a refuted clock from all reads, its own too. The three others are no majority, so nobody got a new frame.
 
-**No fix was attempted.** Counting the withheld clocks would end the wait. But after a wrong step of a majority, that rule alone keeps an old and a new frame from verifying different times.
-The drift is 100 times what the guarantees assume, and the wait ends by itself.
+**Fix:** an acceptor counts its withheld clock in its own read if it completes a majority within 12 ms, and each of the others states that it holds a current frame.
+Those frames do not refute their holders' clocks, so the new frame is as close to them as any other. The statement is a `Validity` above 0 in the reply, which earlier builds neither send nor read between acceptors.
+It is sent only to an acceptor whose wrong clock the roster records, so other replies keep their size.
 
-**Test:** `corrected-clocks-without-a-majority.yaml` is expected to fail.
+**Not chosen:** counting every withheld clock. After a wrong step of a majority, an old and a new frame would verify different times.
+
+**Measured:** 20 of 20 seeds ended with fenced sites before, and none after. Outputs are valid for 97% of the run, against 62%.
+
+**Left:** the wait remains while nothing is decided, or while the others run an earlier build. Until the new frames are measured, some slots take a third round, in 11 of 20 seeds; before, in all. That is T1, and `corrected-clocks-without-a-majority.yaml` shows it.
+
+**Tests:** `TestWithheldClockCountsOnlyBesideAgreeingAcceptorsWithFrames`, `TestCorrectedClocksAreVerifiedWithoutAMajorityOfOtherAcceptors`.

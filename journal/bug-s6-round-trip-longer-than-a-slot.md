@@ -30,9 +30,4 @@ Longer timeouts were not tried: the slots were decided in their first round.
 **Tests:** the scenarios `round-trip-longer-than-a-slot` and `fast-coordinators-with-a-distant-quorum`.
 
 **Left:** with fast coordinators and 130 ms to a quorum, the outputs stayed armed, but were invalid for up to 4% of the time in 3 of 20 seeds.
-
-## N169: sites outside the committee (open)
-
-A model tester found on real processes that an undeclared 160 ms on all links still fences the sites outside the committee, as it did at bdbd3e2. The runs above ended before their first clock frames expired.
-Such a frame is uncertain by two hops, but the clock bound follows the roster, which records at most 137 ms. At 200 ms that is 404 ms against a bound of 312 ms.
-A higher `MaxExtraDelay` would widen the bound. That was not tried on runs that outlast the frames.
+The runs above ended before their first clock frames expired, which hid [N169](bug-n169-long-delay-exceeds-the-clock-bound.md).

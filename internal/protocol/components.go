@@ -191,6 +191,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.linkMeter = health.NewLinkMeter(ctx, e.schedule)
 	e.broadcast.GetLeaseEnd = func() time.Duration { return ctx.ConvertToProtocolTime(e.lease.GetEnd()) }
 	e.linkMeter.GetFrameOffset = func() time.Duration { return frame.GetWallOffset(ctx.Instant) }
+	e.linkMeter.HasWideClockReading = e.clock.HasWideReading
 	e.schedule.GetLinkBacklog = e.linkMeter.GetBacklog
 	e.lossMeter = health.NewLossMeter(ctx, e.schedule)
 	e.peers = health.NewPeers(ctx, e.schedule, e.transport.ListRejectedPeers)

@@ -125,7 +125,7 @@ func (g *faultGenerator) addChangeFaults(actions []scenario.Action) {
 }
 
 // addRetirements switches the removed controllers off before the recovery check.
-// One of them can also fail for good before its removal, if its disk may be lost and it is no origin.
+// One of them can also fail for good before its removal, if its disk may be lost and no change needs it.
 func (g *faultGenerator) addRetirements() {
 	removed := convertIDs(g.files[g.scenario.GetFinalFileIndex()].Removed)
 	addKill := func(slot int, ids []int) {
@@ -138,7 +138,11 @@ func (g *faultGenerator) addRetirements() {
 			return len(committee) == 2*file.MaxFaults+1 && slices.Contains(committee, model.NodeID(id))
 		})
 		return !isIndispensable && slices.Contains(g.damagedDiskIDs, id) &&
-			!slices.ContainsFunc(g.scenario.PlanChanges(), func(change scenario.PlannedChange) bool { return int(change.Origin) == id })
+			!slices.ContainsFunc(g.scenario.PlanChanges(), func(change scenario.PlannedChange) bool {
+				// A change is abandoned unless the sites that it adds as acceptors run.
+				isAddedAcceptor := slices.Contains(change.Added, model.NodeID(id)) && slices.Contains(change.Cluster.Committee, model.NodeID(id))
+				return int(change.Origin) == id || isAddedAcceptor
+			})
 	}
 	if index := slices.IndexFunc(removed, mayFail); index >= 0 && g.random.IntN(2) == 0 {
 		addKill(g.random.IntN(lastFaultSlot), removed[index:index+1])

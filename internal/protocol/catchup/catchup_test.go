@@ -19,6 +19,8 @@ type fixture struct {
 	*catchup.CatchUp
 	// decisionLag is how many slots late each decision comes.
 	decisionLag model.Slot
+	// isBackedOff keeps the backoff at level 1, which fetches in every second slot.
+	isBackedOff bool
 }
 
 func newFixture(id model.NodeID) *fixture {
@@ -31,6 +33,9 @@ func newFixture(id model.NodeID) *fixture {
 func (f *fixture) StartSlot() {
 	f.Decide(f.Slot-1-f.decisionLag, 100)
 	f.Backoff.ObserveSlot(backoff.SlotOnTime)
+	for f.isBackedOff && f.Backoff.GetLevel() == 0 {
+		f.Backoff.ObserveSlot(backoff.SlotLate)
+	}
 	f.CatchUp.StartSlot()
 }
 
@@ -96,6 +101,24 @@ func TestLateDecisionsDoNotStarveAnOlderGap(t *testing.T) {
 	f.fetchFrom(server, 20)
 	if missing, found := f.History.FindNewestMissing(origin, slot-1); found {
 		t.Errorf("slot%d is still missing after 20 slots", missing-slot)
+	}
+}
+
+func TestLateDecisionsDoNotStarveAnOpenGapUnderTheBackoff(t *testing.T) {
+	const missing = slot - 20
+	// The two controllers fetch in slots of different parities.
+	for id := range model.NodeID(2) {
+		f, server := newFixture(id), newFixture(2)
+		f.History.Store(missing+1, slot-1, 100)
+		f.ExtendHistory(missing)
+		f.fetchFrom(server, 10)
+		f.decisionLag, f.isBackedOff = 2, true
+		f.fetchFrom(server, 10)
+		server.History.Store(missing, missing, 100)
+		f.fetchFrom(server, 40)
+		if _, isStored := f.History.GetDecision(missing); !isStored {
+			t.Errorf("id=%d: the open gap is not filled after 40 slots", id)
+		}
 	}
 }
 

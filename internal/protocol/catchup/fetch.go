@@ -75,10 +75,10 @@ func (c *CatchUp) mayAskAcceptor() bool {
 }
 
 // chooseGap returns the index of the due gap that has waited longest, the newest first among equals, or -1.
-// In every second slot it prefers those that are not open, so that many open gaps do not delay a new one.
+// For every second fetch it prefers those that are not open, so that many open gaps do not delay a new one.
 func (c *CatchUp) chooseGap() int {
 	getRank := func(g *Gap) model.Slot {
-		if g.isOpen() && c.slotCount%2 == 0 {
+		if g.isOpen() && c.fetchTimerCount%2 == 0 {
 			return g.retryAt + c.slotCount + 1
 		}
 		return g.retryAt
@@ -94,6 +94,7 @@ func (c *CatchUp) chooseGap() int {
 
 // HandleTimer asks one peer for one run of missing slots.
 func (c *CatchUp) HandleTimer(step.Timer) {
+	c.fetchTimerCount++
 	for range 4 {
 		index := c.chooseGap()
 		if index < 0 {

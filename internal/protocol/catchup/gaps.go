@@ -58,6 +58,8 @@ type CatchUp struct {
 	retentionStart model.Slot
 	// slotCount counts the slots since the start, so no step of the clock changes a timeout.
 	slotCount model.Slot
+	// fetchTimerCount counts the calls of HandleTimer. The backoff can put all of them into slots of one parity.
+	fetchTimerCount int
 }
 
 // New returns a catch-up that knows of no history.

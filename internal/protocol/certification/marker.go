@@ -46,7 +46,9 @@ func NewMarker(ctx *step.Context, slotSchedule *schedule.Schedule, frame *clock.
 
 // CanMark reports whether the controller has a frame that fits between a certificate's NotBefore and its expiry. Its own clock may be wrong.
 func (m *Marker) CanMark() bool {
-	return m.frame.IsCurrent(m.ctx.Instant) && m.frame.GetWidth() < 2*model.SlotDuration+m.schedule.GetTiming().Uncertainty
+	// Timing.Uncertainty omits the unrecorded delay of its two hops.
+	uncertainty := m.schedule.GetTiming().Uncertainty + 2*m.schedule.GetOwnPath().UnrecordedDelay
+	return m.frame.IsCurrent(m.ctx.Instant) && m.frame.GetWidth() < 2*model.SlotDuration+uncertainty
 }
 
 // StartSlot drops old state.

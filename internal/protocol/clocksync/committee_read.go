@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -20,8 +21,10 @@ const maxRenewalProbesPerSlot = 6
 
 // sample is one acceptor's answer to a probe.
 type sample struct {
-	sentAt          time.Duration
-	hasClock        bool
+	sentAt   time.Duration
+	hasClock bool
+	// hasFrame is set if the acceptor has stated that it holds a current frame.
+	hasFrame        bool
 	interval        clock.Interval
 	horizon, origin model.Slot
 	disk            model.DiskStatus
@@ -121,9 +124,29 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 			s.reportedDiskWaitUntil = s.ctx.Instant.Monotonic + timeconst.DiskWaitValidity
 		}
 		own := s.takeOwnSample()
-		s.sendReply(from, &wire.ProbeReply{Token: probe.Token, HasClock: own.hasClock, Time: s.ctx.Instant.Wall, Horizon: own.horizon, Origin: own.origin, Seal: s.log.GetSeal(),
+		s.sendReply(from, &wire.ProbeReply{Token: probe.Token, HasClock: own.hasClock, Time: s.ctx.Instant.Wall, Validity: s.getValidityFor(from), Horizon: own.horizon, Origin: own.origin, Seal: s.log.GetSeal(),
 			PreviousFrame: s.describePreviousFrame(probe.RequestsPreviousFrame)})
 	}
+}
+
+// getValidityFor returns for how long the frame lasts if the roster states that the frame of id refutes its clock, and else 0.
+func (s *Synchronizer) getValidityFor(id model.NodeID) time.Duration {
+	if members, _ := s.decisions.GetNewestRoster(); members.Conditions.Find(id).Defects&roster.DefectClock == 0 || !s.frame.IsCurrent(s.ctx.Instant) {
+		return 0
+	}
+	return s.frame.ExpiresAt - s.ctx.Instant.Monotonic
+}
+
+// isOwnClockConfirmed reports whether a withheld own clock completes a majority within timeconst.ClockTolerance, with acceptors that have answered since then
+// and hold current frames. Those frames do not refute their clocks, so a frame from this majority is as close to them as any other.
+func (s *Synchronizer) isOwnClockConfirmed(since time.Duration) bool {
+	offset, agreeingCount := s.ctx.Instant.Wall-s.ctx.Instant.Monotonic, 1
+	for _, answer := range s.read.members {
+		if answer.hasAnswered && answer.sentAt >= since && answer.hasClock && answer.hasFrame && answer.interval.Widen(timeconst.ClockTolerance).Contains(offset) {
+			agreeingCount++
+		}
+	}
+	return agreeingCount >= s.term.Quorums.Majority
 }
 
 // getProbeInterval returns the time between the probes of a read. Probes that queue on the link widen the frame

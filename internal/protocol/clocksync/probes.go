@@ -91,7 +91,7 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 	frame := s.measureFrame(wire.TermFrame{Term: reply.Term - reply.FrameTermAge, Time: reply.Time, Width: reply.Width, Validity: reply.Validity}, sentAt, reply.Hold)
 	s.unansweredCount, s.reportedHorizon = 0, max(s.reportedHorizon, reply.Horizon)
 	if s.isAcceptor {
-		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, interval: frame.Interval, horizon: reply.Horizon, origin: reply.Origin, disk: reply.Disk})
+		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, hasFrame: reply.Validity > 0, interval: frame.Interval, horizon: reply.Horizon, origin: reply.Origin, disk: reply.Disk})
 		return
 	}
 	// A probe after probedAt is from continueFloorConfirmation, and is no attempt.

@@ -64,6 +64,8 @@ type Synchronizer struct {
 	timestamps timestampWindow
 	// termFrames holds one frame of each recent term.
 	termFrames []clock.Frame
+	// lastReadingWidth is that of the newest frame that was measured, even if an older one is kept.
+	lastReadingWidth time.Duration
 	// startSlot is the last slot in which an earlier process can have acted, or 0 until the committee's time is known.
 	startSlot model.Slot
 	// reportedHorizon is the highest horizon in any reply.
@@ -119,6 +121,11 @@ func (s *Synchronizer) GetStep(now model.Instant) time.Duration {
 	return now.Wall - s.expected.EstimateTime(now)
 }
 
+// HasWideReading reports whether the newest measured frame is wider than the declared links explain.
+func (s *Synchronizer) HasWideReading() bool {
+	return s.lastReadingWidth > 2*s.schedule.Topology.GetDeclaredUncertainty(s.ctx.ID)
+}
+
 // GetKnownHorizon returns the highest horizon that this disk holds or an acceptor has reported.
 func (s *Synchronizer) GetKnownHorizon() model.Slot { return max(s.reportedHorizon, s.log.Horizon) }
 
@@ -154,6 +161,7 @@ func (s *Synchronizer) adoptReading(result *reading) {
 	bound, targetBound := s.getAgreedBounds()
 	s.observeFrame(&result.frame, now, bound, targetBound)
 	s.recordTermFrame(s.frame)
+	s.lastReadingWidth = result.frame.GetWidth()
 	uptime := now.Monotonic - s.startedAt
 	startSlot := model.GetSlot(result.frame.GetBounds(now.Monotonic).High - uptime + clock.GetDrift(uptime) + clock.MaxVoteLead)
 	// Each frame gives an upper bound, unless the committee's clocks have stepped back since.

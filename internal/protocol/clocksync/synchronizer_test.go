@@ -310,6 +310,31 @@ func TestAcceptorWithholdsAClockThatItsFrameRefutes(t *testing.T) {
 	}
 }
 
+// The frame stems from a time that all others have left. Without the own clock, those that answer are one short of a majority.
+func TestWithheldClockCountsOnlyBesideAgreeingAcceptorsWithFrames(t *testing.T) {
+	for _, test := range []struct {
+		offset, validity time.Duration
+		expected         bool
+	}{{0, clock.Validity, true}, {0, 0, false}, {100 * time.Millisecond, clock.Validity, false}} {
+		f := newFixture(true)
+		f.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply { return newReply(now + 200*time.Millisecond) }
+		f.runFor(time.Second)
+		measuredAt := f.GetFrame().UpdatedAt
+		f.getReply = func(from model.NodeID, now time.Duration) *wire.ProbeReply {
+			if slices.Index(f.Topology.Committee, from) >= f.Topology.Quorums.Majority {
+				return nil
+			}
+			reply := newReply(now + test.offset)
+			reply.Validity = test.validity
+			return reply
+		}
+		f.runFor(10 * time.Second)
+		if isRenewed := f.GetFrame().UpdatedAt != measuredAt; isRenewed != test.expected || f.IsVerifiedAt(f.Instant) != test.expected {
+			t.Errorf("%+v: isRenewed=%t isVerified=%t", test, isRenewed, f.IsVerifiedAt(f.Instant))
+		}
+	}
+}
+
 func TestAcceptorsWithWrongClocksAreNamed(t *testing.T) {
 	f := newFixture(true)
 	offsets := map[model.NodeID]time.Duration{f.Topology.Committee[1]: time.Second, f.Topology.Committee[2]: -time.Second}

@@ -51,7 +51,9 @@ func (s *Synchronizer) summarizeSamples(since time.Duration) (result reading, in
 			result.origin = answer.origin
 		}
 	}
-	add(s.takeOwnSample())
+	own := s.takeOwnSample()
+	own.hasClock = own.hasClock || s.frame.Measured && s.isOwnClockConfirmed(since)
+	add(own)
 	for _, answer := range s.read.members {
 		if answer.hasAnswered && answer.sentAt >= since {
 			add(answer.sample)

@@ -42,8 +42,10 @@ type LinkMeter struct {
 	overloadDetector
 	// GetFrameOffset returns the distance of the wall clock from the middle of the clock frame. By default it is 0.
 	GetFrameOffset func() time.Duration
-	ctx            *step.Context
-	schedule       *schedule.Schedule
+	// HasWideClockReading reports whether the last reading of the committee's time was wider than the declared links explain. By default it is false.
+	HasWideClockReading func() bool
+	ctx                 *step.Context
+	schedule            *schedule.Schedule
 
 	// measured is the result, and agreed the slowdown in the newest roster.
 	measured, agreed roster.Slowdown
@@ -69,7 +71,10 @@ type LinkMeter struct {
 
 // NewLinkMeter returns a meter without evidence.
 func NewLinkMeter(ctx *step.Context, slotSchedule *schedule.Schedule) *LinkMeter {
-	return &LinkMeter{ctx: ctx, schedule: slotSchedule, peers: map[model.NodeID]peerRecord{}, GetFrameOffset: func() time.Duration { return 0 }}
+	return &LinkMeter{
+		ctx: ctx, schedule: slotSchedule, peers: map[model.NodeID]peerRecord{},
+		GetFrameOffset: func() time.Duration { return 0 }, HasWideClockReading: func() bool { return false },
+	}
 }
 
 // GetSlowdown returns how much slower than declared the link is.
@@ -151,10 +156,10 @@ func (m *LinkMeter) needsRemoteSample() bool {
 	return m.measured.Delay > 0 && (m.ctx.Slot-m.remoteSampleSlot > maxAge || m.ctx.Slot < m.remoteSampleSlot)
 }
 
-// needsSeparateZones reports whether a slow trunk can be what delays the rounds. Otherwise, the queues of other zones' peers would count against the own link.
+// needsSeparateZones reports whether a slow trunk can be what delays the rounds or the clock probes. Otherwise, the queues of other zones' peers would count against the own link.
 func (m *LinkMeter) needsSeparateZones() bool {
 	members, _ := m.schedule.Decisions.GetNewestRoster()
-	return (members.Network.Delay > 0 || m.schedule.AreRolesFailing()) && !m.schedule.Topology.HasQuorumInZoneOf(m.ctx.ID)
+	return (members.Network.Delay > 0 || m.schedule.AreRolesFailing() || m.HasWideClockReading()) && !m.schedule.Topology.HasQuorumInZoneOf(m.ctx.ID)
 }
 
 // isRemote reports whether peer is in another zone. Any peer counts unless needsSeparateZones held at the slot's start.
@@ -250,7 +255,12 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 	sample.isRoundTrip = hasEcho || members.Lists(m.ctx.ID) && m.ctx.Slot-peer.sentSlot < timeconst.ReactionSlots && delay <= sample.declaredLimit
 	if hasEcho {
 		sample.fasterDelay = min(delay, echo.Delay)
-		m.observeRoundTrip(transit - overhead + echo.Delay - 2*declared)
+		excess := transit - overhead + echo.Delay - 2*declared
+		if !own.HasTightRate() {
+			// On a fast link, a delay beyond timeconst.MaxExtraDelay is more probably propagation than a queue.
+			excess -= 2 * own.UnrecordedDelay
+		}
+		m.observeRoundTrip(excess)
 	} else if sample.isRoundTrip {
 		m.observeRoundTrip(0)
 	}

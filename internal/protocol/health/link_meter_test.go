@@ -1,6 +1,7 @@
 package health_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -76,6 +77,27 @@ func TestMeterSchedulesTheSlowerDirectionIfTheClockFrameShowsIt(t *testing.T) {
 	f.exchange(9, referenceDelay, outbound, 1, 2)
 	if path := f.Schedule.GetOwnPath(); path.Delay+path.Jitter < outbound || path.Delay+path.Jitter > outbound*3/2 {
 		t.Errorf("delay=%v, expected %v to %v", path.Delay+path.Jitter, outbound, outbound*3/2)
+	}
+}
+
+func TestMeterFindsADelayToOtherZonesAfterAWideClockReading(t *testing.T) {
+	for _, isWide := range []bool{false, true} {
+		f := newMeter()
+		f.HasWideClockReading = func() bool { return isWide }
+		members := f.Topology.Cluster.ListMembers()
+		isLocal := func(id model.NodeID) bool { return id != f.ID && f.Topology.Cluster.AreInSameZone(f.ID, id) }
+		local := members[slices.IndexFunc(members, isLocal)]
+		for remote := range model.NodeID(12) {
+			// The decisions keep the roles from counting as failed.
+			f.Decide(f.Slot, 100)
+			f.exchange(1, referenceDelay, referenceDelay, local)
+			if !isLocal(remote) {
+				f.exchange(1, cellularDelay, cellularDelay, remote)
+			}
+		}
+		if slowdown := f.GetSlowdown(); (time.Duration(slowdown.Delay)*roster.DelayUnit >= cellularDelay-referenceDelay) != isWide {
+			t.Errorf("slowdown=%+v with isWide=%t, expected the delay to the other zones only after a wide reading", slowdown, isWide)
+		}
 	}
 }
 

@@ -45,6 +45,8 @@ type Topology struct {
 	trees        []*Tree
 	layouts      []*Layout
 	roles        []*Roles
+	// declaredVoter is Timing.voter while all links are as declared.
+	declaredVoter Path
 	// hash is the argument of DeriveTopology, or 0. derived caches the results of that method.
 	hash    model.ConfigurationHash
 	derived []*Topology
@@ -107,7 +109,7 @@ func buildTopology(configuration *model.Configuration, stride int) *Topology {
 		digest ^= uint32(configuration.Hash)
 	}
 	t.Initial = roster.NewInitial(digest, roster.Slowdown{}, delay, delay)
-	t.Initial.Topology = t
+	t.Initial.Topology, t.declaredVoter = t, sample.Timing.voter
 	return t
 }
 

@@ -13,6 +13,8 @@ import (
 const (
 	DelayUnit         = time.Millisecond
 	SerializationUnit = 100 * time.Microsecond
+	// MaxDelay is the most that a Slowdown can add to the one-way delay.
+	MaxDelay = math.MaxUint8 * DelayUnit
 	// MaxSerialization is the most that a Slowdown can add to the transmission time.
 	MaxSerialization = math.MaxUint8 * SerializationUnit
 )

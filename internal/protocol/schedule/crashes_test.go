@@ -31,3 +31,22 @@ func TestSmallClusterOnDeclaredNarrowLinksStretchesRoundsOnlyAfterManyLateSlots(
 		testutil.RequireEqual(t, "stretchesRounds", f.Backoff.StretchesRounds(), expected)
 	}
 }
+
+func TestLateSlotsStretchRoundsUnderTightBudgetsOnceCongestionHasRaisedTheActionDelay(t *testing.T) {
+	for _, test := range []struct {
+		budgetPerSlot int
+		actionDelay   model.Slot
+		expected      bool
+	}{{32, 4, true}, {32, 1, false}, {128, 4, false}} {
+		cluster := model.NewCluster(9, 2, 2)
+		cluster.Link.BudgetPerSlot = test.budgetPerSlot
+		f := componenttest.New(overlay.NewTopology(cluster), 0)
+		f.Learn(componenttest.NewDecide(f.Slot, 100, f.NewRoster(f.Slot-1, test.actionDelay, roster.Roster{})))
+		for range 10 {
+			f.SetTime((f.Slot + 1).GetStart())
+		}
+		if actual := f.Backoff.StretchesRounds(); actual != test.expected {
+			t.Errorf("%+v: stretchesRounds=%t", test, actual)
+		}
+	}
+}

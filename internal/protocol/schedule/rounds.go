@@ -36,6 +36,10 @@ func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
 	if roundTime > min(s.timing.Round, timeconst.MaxFastRound+propagationTime) && !s.presumesCrashes() || s.presumesSlowLinks() {
 		return backoff.SlotLateOnSlowLinks
 	}
+	// Under tight budgets, the later rounds of open slots drop each other's datagrams, however fast the links are.
+	if core.HasTightBudget() && s.GetAddedDelay() > 0 && s.ctx.Backoff.GetLevel() > 0 {
+		return backoff.SlotLateOnSlowLinks
+	}
 	return backoff.SlotLate
 }
 

@@ -47,6 +47,7 @@ type ProbeReply struct {
 	// Hold is the time between the probe's arrival and this reply.
 	Hold time.Duration
 	// If HasClock, the clocks read from Time to Time+Width, and may verify another for Validity.
+	// Between acceptors, a Validity above 0 states only that the sender has a current frame.
 	HasClock, HasHorizon  bool
 	Time, Width, Validity time.Duration
 	// LowInset and HighInset are the clock.Insets of a frame. They are sent in whole milliseconds, rounded down.

@@ -5,7 +5,7 @@ max_faults: 13
 zones: 11
 depth: 2
 slots: 400
-seed: 15
+seed: 78
 link: {rate_kbit_s: 512, delay_ms: 1, jitter_ms: 2, loss_percent: 0.1, duplicate_percent: 2, budget_per_slot: 96, burst_ms: 100}
 link_overrides:
     - {target: {all: true}, rate_kbit_s: 2000, delay_ms: 30, jitter_ms: 10, loss_percent: 1}

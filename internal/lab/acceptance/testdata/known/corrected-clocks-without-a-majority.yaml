@@ -1,8 +1,9 @@
-# N161: the clock is not verified
+# T1: decided in round 3
 name: corrected-clocks-without-a-majority
 controllers: 7
 max_faults: 2
 slots: 160
+seed: 3
 link: {delay_ms: 10, loss_percent: 0}
 proposals: {pattern: single, slot_count: 8}
 faults:

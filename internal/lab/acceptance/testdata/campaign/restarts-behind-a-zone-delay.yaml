@@ -1,5 +1,5 @@
-# N164: the clock is not verified
-name: campaign-77001520
+# Round trips within a zone hid the delay to the other zone from the roster, so its sites were fenced once their frames had expired.
+name: restarts-behind-a-zone-delay
 controllers: 8
 max_faults: 2
 max_excluded: 6

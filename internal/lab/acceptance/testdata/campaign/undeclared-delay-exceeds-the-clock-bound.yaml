@@ -1,4 +1,4 @@
-# N169: the clock is not verified
+# The clock bound and the frame limit of marks followed a roster that states at most 137 ms, so sites outside the committee were fenced.
 name: undeclared-delay-exceeds-the-clock-bound
 controllers: 9
 max_faults: 2

@@ -1,0 +1,30 @@
+package acceptance_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// The runs outlast the frames from before the delay. The recovery audit also requires a complete history at each controller.
+func TestClocksStayVerifiedBehindAnUndeclaredDelay(t *testing.T) {
+	t.Parallel()
+	const slotCount, seedCount = 480, 3
+	for target, delayMs := range map[string]int{"all: true": 250, "ids: [8]": 200} {
+		for seed := 1; seed <= seedCount; seed++ {
+			t.Run(fmt.Sprintf("%s/seed=%d", target, seed), func(t *testing.T) {
+				t.Parallel()
+				result := runSimulationWithStatuses(t, parseScenario(t, `controllers: 9
+max_faults: 2
+slots: %d
+seed: %d
+proposals: {pattern: stages, per_slot: 2, stage_count: 4, mean_hold_slots: 10}
+faults: [{at_slot: 10, action: link_change, target: {%s}, link: {delay_ms: %d}}]
+simulator: {recovery_slots: 40}`, slotCount, seed, target, delayMs), sim.Options{})
+				result.checkStatuses(0, slotCount, "a verified clock", func(status *model.Status) bool { return status.ClockVerified })
+			})
+		}
+	}
+}
