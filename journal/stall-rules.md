@@ -70,11 +70,14 @@ The campaign ends every slow disk and partition before it checks the recovery, a
 
 At 10b679f, 65 of those 82 files pass, in one simulated run each. The first violation of each other run is a bound, or there is none.
 
+The runs without a recovery were traced later, and most were run again after their fixes.
+
 | Failure | Seeds |
 |---|---|
-| All are fenced at the end | 9600619 |
-| 1 to 46 sites are fenced at the end | 5004538, 5007572, 5008240, 5024497, 9601635 |
-| One site lapses | 5019651, 6001309 |
-| A change is not in force | 9604402 |
+| All are fenced: every site writes on 128 kbit/s (S13) | 9600619 |
+| Most or all links are far narrower than declared (S6). The action delay stays near 15, and outputs are valid for 54 to 70% of the time. 5004538 ends with 6 sites fenced, and 5024497 with a gap in a history. 9601635 passes on 6 of 6 seeds, but no fix aimed at it | 5004538, 5024497, 9601635 |
+| Single clocks are not verified on 64 kbit/s ([N272](bug-n272-probes-exceed-the-clock-bound.md)). 5008240 passes. 5007572, where 790 sites write, still ends with 3 sites fenced | 5007572, 5008240 |
+| Bursts of loss under long values ([N274](bug-n274-bursts-delay-long-values.md)) | 5019651, 6001309 |
+| The scenario never starts an acceptor that its change adds ([N273](bug-n273-campaign-kills-an-added-acceptor.md)) | 9604402 |
 | The round bound or the deadline (T1) | 5004440, 5016372, 6003227, 9500279 |
 | The cost bound or a budget (T2, T3) | 5000254, 5009126, 9405151, 9600748 |
