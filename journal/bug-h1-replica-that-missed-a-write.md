@@ -20,7 +20,8 @@
 
 - **Symptom:** the site verified its empty record with the replicas that had missed the write, and published a version that ended it, even on an absent replica that had it.
 - **Fix:** until one of its sources writes, such a site publishes nothing, and states its record as stale. It counts with the write's bound, as it did while it was absent.
-- **Test:** `TestUnconfirmedHoldOutlastsTheDiskOfItsSite`.
+  Its copy is not stored as intact meanwhile. At first it was, and the next restart lost the hold, which we had wrongly listed as impossible to tell from a write that was never synced.
+- **Tests:** `TestUnconfirmedHoldOutlastsTheDiskOfItsSite`, `TestUnconfirmedHoldOutlastsARestartAfterTheLossOfItsDisk`.
 - **Cost:** if the source had withdrawn that hold, also without a confirmation, the load stays shed until a write, a `block` or a `release`. `TestUnstoredWithdrawalLeavesNoTraceAfterADiskLoss` shows that the two runs look alike.
 
 ## What is left
@@ -31,7 +32,7 @@ No client has had a confirmation of any of these writes.
 |---|---|
 | The site fails before the write is registered | No write (`TestUnregisteredHoldLeavesNoTrace`) |
 | Only the site has it, and the state omits the writes | No write (`TestOmittedWriteLeavesNoTraceOnTheOtherReplicas`) |
-| The site loses its disk, and another source writes or the site restarts again | The lost hold was that source's, since the state names none; or the site had never synced it |
+| The site loses its disk, and another source writes | The lost hold was that source's, so the write must end it. The state names no source, and no running member has the hold |
 
 Registering every write until it is stored was built, and undone. It closed the 2 s behind a broken path, though not a loss of the offers. But any three writers then lose their [bounds](bug-n104-unstored-hold-prevents-fall.md), and any nine make the state omit them.
 It kept too much load shed in 1 of 300 simulated campaign runs, against none without it, and the median state of 25 noisy relays grew from 6 to 9 bytes.

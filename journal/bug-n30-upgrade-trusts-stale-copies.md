@@ -34,5 +34,10 @@ A model tester read that with a `confirmation_count` above 1, a replaced disk re
 With that count the site's disk is now never intact at the upgrade, so a dead member needs the `release` that the upgrade steps name. `TestUpgradeWithConfirmationTrustsNoSiteDisk` covers it.
 
 **Left:** the old copy is from 0 kW or a clean stop, and is put back for the upgrade itself; or the site's disk failed to store only the hold (`TestKnownIssueUpgradeTrustsASiteDiskThatLacksItsHold`).
-The three running members then have the same disks as in a run without that hold, in which the site was stopped from that copy on.
+Take two runs, each of which ends with the upgrade while replica 1 is down and then blocked:
+
+1. The site's disk is copied, and it stops. No hold is written. The block must let the output fall.
+2. The disk is copied, and the site writes a hold below the floor while replicas 2 and 3 are cut off, so only replica 1 stores it. The copy is put back.
+
+The site and replicas 2 and 3 have the same request files in both, and the state names no request.
 Requiring all four would cover it, but blocking a dead site would then never end the wait, which `TestBlockOfTheOneDeadSiteEndsTheWaitAfterAnUpgrade` requires.

@@ -17,5 +17,5 @@
 | The stored set with the roster's ID | The ID changes with every crash, and a power cut begins with crashes |
 | **The stored set, and its hash in the ID** | Chosen |
 
-**Left:** without a matching copy the sites count toward `max_excluded`, which is the safe side. That follows an upgrade from a release that stored none, a rewind, a `resume` that finds no vote,
+**Left:** without a matching copy the sites count toward `max_excluded`, which is the safe side. That follows [some upgrades](bug-n205-upgrade-counts-sites-that-never-ran.md) from a release that stored none,
 or a power cut of all controllers within a slot of a site's first listing. Start or remove the sites then.

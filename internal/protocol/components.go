@@ -158,6 +158,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.decisions.SetLastOutput(config.LastOutput)
 	e.downtime.LastSlotBefore = config.LastRunningSlot
 	e.decisions.RestoreTransitions(config.Transitions)
+	e.decisions.InferTransitions(e.ListConfigurations())
 	e.log = votelog.New(ctx, termTable, acceptor, config.Horizon, getStartDiskStatus(&config, acceptor))
 	e.log.RestoreRecoveryState(config.RecoveryState)
 	e.restoreTerms(&config)

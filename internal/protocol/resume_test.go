@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"syscall"
@@ -8,7 +9,9 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -240,4 +243,90 @@ func TestResumeCastsNoVoteInTheLateRoundsOfAStoredSlot(t *testing.T) {
 		c.runFor(20 * time.Second)
 		c.requireDecision(storedSlot, listIDs(0, 9)...)
 	}
+}
+
+// Three added sites exceed max_excluded, and the acceptors lose the set with their disks. A site that has run since is no longer exempt.
+func TestResumeExemptsOnlyAddedSitesThatNeverRan(t *testing.T) {
+	for _, joinedCount := range []int{0, 3, 6} {
+		t.Run(fmt.Sprint("joinedCount=", joinedCount), func(t *testing.T) {
+			c := watchChanges(startZoneCluster(t, 7, 1))
+			c.applyChange(0, addMembers(6))
+			c.runFor(5 * time.Second)
+			c.onEvent = nil
+			for id := range model.NodeID(joinedCount) {
+				c.members = append(c.members, member{topology: overlay.NewTopology(c.getNewest().Cluster), files: memfs.New(), emptyDisk: model.DiskEmpty})
+				c.startMembers(7 + id)
+			}
+			c.runFor(10 * time.Second)
+			c.stopMembers(c.listRunning()...)
+			c.eraseDisks(model.DiskEmpty, listIDs(0, 5)...)
+			c.restrictCoordinators()
+			c.startMembers(listIDs(0, 7)...)
+			c.runFor(5 * time.Second)
+			testutil.RequireNoError(t, c.submitResume(0))
+			c.runFor(15 * time.Second)
+			status := c.getStatus(6)
+			testutil.RequireEqual(t, "live and armed", []bool{status.Live, status.Output.Armed}, []bool{true, joinedCount == 0})
+			for id := range model.NodeID(joinedCount) {
+				c.startMembers(7 + id)
+			}
+			c.waitForOutputs(0)
+		})
+	}
+}
+
+// The restart stores a checkpoint in which the floor covers the setpoint.
+func TestResumeForgetsAnEndedSetpointBelowAnOrder(t *testing.T) {
+	t.Parallel()
+	c := startZoneCluster(t, 9, 1)
+	c.executeCommand(8, model.Command{Kind: model.CommandOrder, Kilowatts: 2 * shedKilowatts, SlotCount: 160})
+	_, err := c.setProposal(8, model.ProposalRequest{Kilowatts: shedKilowatts, SlotCount: 1000})
+	testutil.RequireNoError(t, err)
+	c.runFor(2 * time.Second)
+	c.stopMembers(7)
+	c.startMembers(7)
+	c.runFor(3 * time.Second)
+	_, err = c.setProposal(8, model.ProposalRequest{SlotCount: 1})
+	testutil.RequireNoError(t, err)
+	c.runFor(3 * time.Second)
+	c.stopMembers(listIDs(0, 9)...)
+	c.resumeWithoutVotes(2 * shedKilowatts)
+	c.requireOutputs(30*time.Second, 2*shedKilowatts, 0)
+}
+
+// runUpgradeWithAddedSites reports whether the cluster is armed without its 3 added sites, after prepare.
+// As after an upgrade from bdbd3e2, the disks have neither the set of those that never ran nor a checkpoint.
+func runUpgradeWithAddedSites(t *testing.T, prepare func(*changingCluster)) (isArmed bool) {
+	c := watchChanges(startZoneCluster(t, 7, 1))
+	c.applyChange(0, addMembers(3))
+	c.runFor(15 * time.Second)
+	prepare(c)
+	c.onEvent = nil
+	c.runFor(15 * time.Second)
+	c.stopMembers(c.listRunning()...)
+	for _, member := range c.members[:7] {
+		testutil.RequireNoError(t, errors.Join(member.files.RemoveFile("data/checkpoint"), member.files.RemoveFile("data/transitions")))
+	}
+	c.startMembers(listIDs(0, 7)...)
+	c.runFor(10 * time.Second)
+	testutil.RequireEqual(t, "live", c.getStatus(6).Live, true)
+	return c.getStatus(6).Output.Armed
+}
+
+func TestHistoryShowsWhichAddedSitesNeverRan(t *testing.T) {
+	testutil.RequireEqual(t, "armed if they never ran", runUpgradeWithAddedSites(t, func(*changingCluster) {}), true)
+	testutil.RequireEqual(t, "armed if they have run", runUpgradeWithAddedSites(t, func(c *changingCluster) {
+		c.requireConvergence(10 * time.Second)
+		c.stopMembers(7, 8)
+	}), false)
+}
+
+// The histories have no marks for the outage, as they would if the added sites had run in it.
+func TestKnownIssueUpgradeCountsAddedSitesAfterAnOutage(t *testing.T) {
+	isArmed := runUpgradeWithAddedSites(t, func(c *changingCluster) {
+		c.stopMembers(listIDs(0, 7)...)
+		c.runFor(15 * time.Second)
+		c.startMembers(listIDs(0, 7)...)
+	})
+	testutil.ExpectFailure(t, "N205", "armed", isArmed, false, true)
 }

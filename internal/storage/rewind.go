@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
@@ -168,6 +169,7 @@ func (d *dataDirectory) rewindCheckpoint(first, rewindSlot model.Slot) error {
 		}
 		ballot := getRewoundBallot(last, value, 0)
 		value = model.Value{Output: shedding.DetachState(last, value, first), Epoch: rewindEpochState(checkpoint.Value.Epoch, first)}
+		value.Roster = roster.DetachID(checkpoint.Value.Roster, d.readTransitions())
 		checkpoint = model.Checkpoint{Slot: first, Ballot: ballot, Value: value}
 	}
 	return d.writeCheckedFile(checkpointFileName, encodeCheckpoint(rewindSlot, checkpoint))
@@ -197,7 +199,7 @@ func (d *dataDirectory) rewindVotes(report *RewindReport) error {
 	if err != nil {
 		return err
 	}
-	first := report.FirstSlot
+	first, transitions := report.FirstSlot, d.readTransitions()
 	log.directory, log.generation, log.horizon, log.isCorrupt = d.path, max(current.generation, 1), min(log.horizon, first), false
 	maps.DeleteFunc(log.votes, func(slot model.Slot, _ model.Vote) bool { return slot >= first })
 	maps.DeleteFunc(log.decisions, func(slot model.Slot, _ model.Decision) bool { return slot >= first })
@@ -210,7 +212,8 @@ func (d *dataDirectory) rewindVotes(report *RewindReport) error {
 		if vote.Slot >= first && hasOutputState(vote) {
 			ballot := getRewoundBallot(vote.Slot, vote.Value, vote.Accepted)
 			report.Output = shedding.DetachState(vote.Slot, vote.Value, first)
-			log.votes[first] = model.Vote{Slot: first, Promised: ballot, Accepted: ballot, Value: model.Value{Output: report.Output, Epoch: rewindEpochState(vote.Value.Epoch, first)}}
+			value := model.Value{Roster: roster.DetachID(vote.Value.Roster, transitions), Output: report.Output, Epoch: rewindEpochState(vote.Value.Epoch, first)}
+			log.votes[first] = model.Vote{Slot: first, Promised: ballot, Accepted: ballot, Value: value}
 		}
 	}
 	report.Corruption = original.Corruption

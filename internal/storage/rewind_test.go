@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
@@ -250,4 +251,27 @@ func TestRewindGivesAStartingEpochOneStartSlot(t *testing.T) {
 	_, recovered, err := storage.Open(disk, dataDirectory, getRewoundIdentity(rewindSlot), shortRetention)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "start slot in the vote", recovered.Votes[0].Value.Epoch.Since, storage.FindNewestCommitted(recovered.Configurations).StartSlot)
+}
+
+func TestRewindKeepsOnlyTheTransitionsThatTheNewestRosterNames(t *testing.T) {
+	stored := model.Transitions{Digest: 77, IDs: []model.NodeID{7, 8}}
+	for _, ids := range []roster.Set{{7, 8}, {8}, nil} {
+		name, value, disk := roster.Name{Anchor: futureSlot, ActionDelay: 1, Lookback: 1}, heldValue, memfs.New()
+		name.SetTransitions(ids)
+		value.Roster = name.GetID()
+		store, _ := openBoundStore(t, disk, testCommittee)
+		testutil.RequireNoError(t, store.AppendVotes(futureSlot+8, []model.Vote{{Slot: futureSlot, Promised: 1, Accepted: 1, Value: value}}))
+		store.BufferTransitions(&stored)
+		writeAndSyncRecords(t, store, []model.SlotRecord{{Slot: futureSlot, CheckpointValue: &value}})
+		disk = disk.Clone()
+		_, err := rewindDisk(disk, rewindSlot)
+		testutil.RequireNoError(t, err)
+		store, recovered, err := storage.Open(disk, dataDirectory, getRewoundIdentity(rewindSlot), shortRetention)
+		testutil.RequireNoError(t, err)
+		expected := roster.UnknownID
+		if len(ids) == 2 {
+			expected = roster.NewInitial(stored.Digest, roster.Slowdown{}, 1, 1).AddTransitions(ids).ID
+		}
+		testutil.RequireEqual(t, "rosters of the vote and the checkpoint", []model.RosterID{recovered.Votes[0].Value.Roster, store.GetCheckpoint().Value.Roster}, []model.RosterID{expected, expected})
+	}
 }

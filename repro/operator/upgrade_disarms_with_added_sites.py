@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N205
 # Upgrades from: bdbd3e2
 """Three sites without a load were added under bdbd3e2 and do not run yet (max_excluded = 2). The operator follows the upgrade steps of CHANGELOG.md.
 Expected (step 5): the status shows `live and armed`, and a request is shed.

@@ -1,13 +1,16 @@
 package decisions
 
 import (
+	"cmp"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // updateCheckpoint stores the value of entry if a command, an epoch or a floor of an earlier confirmation count can have changed since the newest known value.
-// It also stores what neither the output nor a census shows: the start of a wait for a release, and the setpoint below an order.
+// It also stores what neither the output nor a census shows: the start of a wait for a release, the setpoint below an order, and the added sites that have never run.
 func (w *Writer) updateCheckpoint(entry *Entry) {
 	slot, previous := entry.GetSlot(), &w.newestValue
 	if slot <= previous.Slot {
@@ -17,7 +20,8 @@ func (w *Writer) updateCheckpoint(entry *Entry) {
 	// The output at which an authorized fall ends is the one that waits.
 	isAwaitingRelease := state.IsAwaitingRelease() && !state.IsFallAuthorized()
 	hasChanged := entry.Value.Epoch != previous.Value.Epoch || !state.HasSameEarlierFloors(&previousState, w.Topology.Cluster.GetConfirmationCount()) ||
-		isAwaitingRelease && !w.isCheckpointAwaitingRelease || state.GetSetpointAfterOrder() != previousState.GetSetpointAfterOrder()
+		isAwaitingRelease && !w.isCheckpointAwaitingRelease || state.GetSetpointAfterOrder() != previousState.GetSetpointAfterOrder() ||
+		state.GetHiddenSetpoint() < previousState.GetHiddenSetpoint() && w.isBelowCheckpoint(&state) || !hasSameTransitions(entry.Value.Roster, previous.Value.Roster)
 	// A state names a command for longer than that command's lifetime.
 	if commandSlot := state.GetLastCommandSlot(); commandSlot > w.checkpointCommandSlot || slot-previous.Slot > model.CommandLifetimeSlots || hasChanged {
 		record := entry.Record
@@ -27,12 +31,20 @@ func (w *Writer) updateCheckpoint(entry *Entry) {
 	}
 }
 
+// isBelowCheckpoint reports whether a resume would keep a higher setpoint after the order than state has. The floor can have covered both.
+func (w *Writer) isBelowCheckpoint(state *shedding.State) bool {
+	checkpoint := w.History.GetCheckpoint()
+	stored := shedding.DecodeState(checkpoint.Slot, checkpoint.Value)
+	return state.GetHiddenSetpoint() < stored.GetHiddenSetpoint()
+}
+
 // GetStoredPredecessor is GetPredecessor with the checkpoint of an earlier process, for acceptors that may have lost every vote.
 func (t *Table) GetStoredPredecessor(slot model.Slot) consensus.Predecessor {
 	newest := t.GetPredecessor(slot)
 	if checkpoint := t.History.GetCheckpoint(); checkpoint.Slot != 0 && checkpoint.Slot < slot {
 		// It ranks below every vote of its original slot.
-		value := model.Value{Roster: checkpoint.Value.Roster, Output: shedding.ProtectLaterHolds(shedding.Base{Slot: checkpoint.Slot, Value: checkpoint.Value}), Epoch: checkpoint.Value.Epoch}
+		id := cmp.Or(roster.DetachID(checkpoint.Value.Roster, t.transitions), checkpoint.Value.Roster)
+		value := model.Value{Roster: id, Output: shedding.ProtectLaterHolds(shedding.Base{Slot: checkpoint.Slot, Value: checkpoint.Value}), Epoch: checkpoint.Value.Epoch}
 		newest.Merge(consensus.Predecessor{Slot: checkpoint.Slot, Ballot: checkpoint.Ballot, Value: value})
 	}
 	return newest

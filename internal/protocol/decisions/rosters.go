@@ -19,6 +19,9 @@ type rosters struct {
 	newestSlot model.Slot
 	// transitions is that of the newest roster that had any, in this or an earlier process.
 	transitions model.Transitions
+	// inferredIDs is the result of InferTransitions, which holds up to the slot inferredThrough.
+	inferredIDs     roster.Set
+	inferredThrough model.Slot
 	// rejected is the topology of a cluster file that has turned out not to be in force, or nil.
 	rejected *overlay.Topology
 }
@@ -42,7 +45,7 @@ func (t *Table) FindRoster(id model.RosterID) *roster.Roster {
 			return members
 		}
 	}
-	return nil
+	return roster.ParseID(id).FindInitial(t.transitions)
 }
 
 // RememberRoster makes a list known to FindRoster.

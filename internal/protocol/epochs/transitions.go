@@ -129,6 +129,8 @@ type Selection struct {
 	BaseConfirmationCount int
 	// PredecessorConfirmationCount is that of the predecessor's epoch, or model.MaxConfirmationCount if the controller lacks that epoch.
 	PredecessorConfirmationCount int
+	// PredecessorRestoresOnlyOnRelease is that of the predecessor's epoch, or false if the controller lacks that epoch.
+	PredecessorRestoresOnlyOnRelease bool
 }
 
 // SelectEpoch is the one transition of the epoch state. base is that of the predecessor of slot. draftID is the roster that the coordinator would propose, or roster.UnknownID.
@@ -137,6 +139,7 @@ func (t *Transitions) SelectEpoch(slot model.Slot, base model.EpochState, draftI
 	selection.BaseConfirmationCount, selection.PredecessorConfirmationCount = 1, model.MaxConfirmationCount
 	if item := t.tracker.findItem(base); item != nil {
 		selection.BaseConfirmationCount, selection.PredecessorConfirmationCount = getConfirmationCount(item), getConfirmationCount(item)
+		selection.PredecessorRestoresOnlyOnRelease = item.Cluster.Policy.RestoresOnlyOnRelease
 	}
 	for epoch := base.GetEpoch() + 1; epoch < selection.State.GetEpoch(); epoch++ {
 		selection.BaseConfirmationCount = min(selection.BaseConfirmationCount, getConfirmationCount(t.tracker.Catalog.FindCommitted(epoch)))

@@ -133,6 +133,8 @@ func (r *Registry) ObserveValue(slot model.Slot, value model.Value, isTimely boo
 	})
 	r.replicateEndedRuns(&state)
 	r.observed = state
+	own := r.Replicas.getOwn()
+	own.lacksLostWrite = r.mayHaveLostWrite(&state) && state.GetHolders().IsRecordStale(own.site, own.record)
 	return r.commands.CollectResults(r.config.Cluster, &r.observed)
 }
 

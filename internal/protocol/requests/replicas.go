@@ -35,6 +35,10 @@ type recordCopy struct {
 	isIncoming, isOfAddedSite bool
 	// isDisregarded is set while the newest state has blocked or waived the site, which then has no confirmed hold.
 	isDisregarded bool
+	// hasNoHold is set while the newest state shows that the site has no confirmed hold above 0 kW.
+	hasNoHold bool
+	// lacksLostWrite is set while the site's own copy lacks a registered write that a lost disk can have had. It is not stored as intact, so a restart keeps that knowledge.
+	lacksLostWrite bool
 }
 
 // tenure is what the decisions have shown since this process became a member of a group, or its incoming replica.

@@ -12,8 +12,10 @@ import (
 const clockJumpSlots = 8 * 3600 * 4
 
 // rewindCluster restarts all controllers from the newest state, clockJumpSlots earlier.
-func (g *grid) rewindCluster() {
-	first := g.base.Slot - clockJumpSlots
+func (g *grid) rewindCluster() { g.rewindClusterBy(clockJumpSlots) }
+
+func (g *grid) rewindClusterBy(distance model.Slot) {
+	first := g.base.Slot - distance
 	g.base = shedding.Base{Slot: first, Value: model.Value{Output: shedding.DetachState(g.base.Slot, g.base.Value, first)}}
 	g.slot, g.marked = first+4, nil
 	clear(g.anchors)
@@ -262,4 +264,33 @@ func runGroupThroughTwoRewinds(t *testing.T, isMigrated, isSiteDiskLost bool) ui
 func TestGroupThatMissedTwoMeasuredRewindsKeepsItsHold(t *testing.T) {
 	testutil.RequireEqual(t, "output for migrated copies", runGroupThroughTwoRewinds(t, true, false), 80_000)
 	testutil.RequireEqual(t, "output without the disk of the site", runGroupThroughTwoRewinds(t, false, true), 80_000)
+}
+
+// runRewindBeyondSlotOne returns the output for a hold of 80,000 kW whose site is down, and a later one of 30,000 kW.
+// The distance exceeds every slot from before the jump, so the holds move to slot 1 and the state loses the release between them.
+func runRewindBeyondSlotOne(t *testing.T, isReleased, hasManyHolders bool) uint32 {
+	const distance = firstTestSlot + clockJumpSlots
+	g, outsider := newGridInEmergency(t)
+	g.writeConfirmed(0, 80_000)
+	if g.setCutOff(true, 0); isReleased {
+		g.submitCommand(outsider, releaseCommand)
+	}
+	g.runSlots(4)
+	g.hasManyHolders = hasManyHolders
+	g.writeConfirmed(outsider, 30_000)
+	g.slot += distance
+	g.runSlots(8)
+	g.rewindClusterBy(distance)
+	g.proposeLoad(outsider, 90_000, 100)
+	g.runSlots(4)
+	g.proposeLoad(outsider, 0, 100)
+	g.runSlots(40)
+	return g.getOutput()
+}
+
+func TestRewindBeyondSlotOneKeepsTheOrderOfAHoldAndARelease(t *testing.T) {
+	testutil.RequireEqual(t, "output after a release", runRewindBeyondSlotOne(t, true, false), 30_000)
+	for _, hasManyHolders := range []bool{false, true} {
+		testutil.RequireEqual(t, "output without a release", runRewindBeyondSlotOne(t, false, hasManyHolders), 80_000)
+	}
 }

@@ -55,6 +55,7 @@ func (r *Replicas) convertRecords() {
 			record.RewoundSlots = base.rewoundSlots
 			r.storeRecord(held, record)
 		}
+		r.deleteClampedRequests(held)
 	}
 }
 
@@ -67,4 +68,14 @@ func (r *Replicas) getMeasuredDistance(held *recordCopy) model.Slot {
 		return 0
 	}
 	return r.timeBase.rewoundSlots
+}
+
+// deleteClampedRequests deletes the requests that a rewind has moved to slot 1, if the state shows that their site has no hold.
+// They have lost their order with the releases from before the clock jump, and the state has lost those releases.
+func (r *Replicas) deleteClampedRequests(held *recordCopy) {
+	isClamped := func(request shedding.Request) bool { return request.First == 1 }
+	if record := held.record; held.hasNoHold && record.RewoundSlots == r.timeBase.rewoundSlots && slices.ContainsFunc(record.Requests, isClamped) {
+		record.Requests = slices.DeleteFunc(slices.Clone(record.Requests), isClamped)
+		r.storeRecord(held, record)
+	}
 }

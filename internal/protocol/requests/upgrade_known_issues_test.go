@@ -41,3 +41,8 @@ func TestKnownIssueUnrewoundHoldOutlastsAMissedRelease(t *testing.T) {
 func TestKnownIssueMigratedHoldDependsOnItsSiteAfterTwoRewinds(t *testing.T) {
 	testutil.ExpectFailure(t, "N235", "output", runGroupThroughTwoRewinds(t, true, true), 0, 80_000)
 }
+
+// The state omits the holders, and has lost the release.
+func TestKnownIssueRewindBeyondSlotOneRevivesAHoldAmongManyHolders(t *testing.T) {
+	testutil.ExpectFailure(t, "N261", "output", runRewindBeyondSlotOne(t, true, true), 80_000, 30_000)
+}

@@ -35,7 +35,9 @@ func (r *Replicas) ObserveRoster(members *roster.Roster, slot model.Slot) {
 		}
 		if !held.isVerified && held.hasEnoughAnswers() {
 			held.isVerified = true
-			r.setIntact(held, true)
+		}
+		if held.isVerified {
+			r.setIntact(held, !held.lacksLostWrite)
 		}
 		r.restoreDemotedRecord(held)
 	}
@@ -45,10 +47,13 @@ func (r *Replicas) ObserveRoster(members *roster.Roster, slot model.Slot) {
 func (r *Replicas) observeState(state *shedding.State, cluster *model.Cluster) {
 	hasMissedStates := state.GetSlot()-r.timeBase.stateSlot > minHolderSlots
 	r.timeBase.stateSlot, r.timeBase.rewoundSlots = state.GetSlot(), state.GetRewoundSlots()
+	for _, held := range r.copies {
+		held.hasNoHold = !state.MayHaveHold(cluster, held.site)
+	}
 	r.convertRecords()
 	for _, held := range r.copies {
 		held.isDisregarded = state.IsBlocked(held.site) || state.IsWaived(held.site)
-		hasNoHold := !state.MayHaveHold(cluster, held.site)
+		hasNoHold := held.hasNoHold
 		// A state from before the rewind of the copy says nothing about the holds that the site has had since.
 		if held.isMigrated && hasNoHold && held.record.RewindSlot == 0 {
 			r.setIntact(held, true)

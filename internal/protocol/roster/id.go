@@ -78,6 +78,27 @@ func (n Name) MatchesTransitions(transitions model.Transitions) bool {
 	return n.HasTransitions && n.TransitionsHash == uint16(hashTransitions(transitions.IDs))
 }
 
+// FindInitial returns the initial roster with the name n if transitions completes it, and else nil.
+func (n Name) FindInitial(transitions model.Transitions) *Roster {
+	if !n.IsInitial() || !n.MatchesTransitions(transitions) {
+		return nil
+	}
+	members := n.GetInitial()
+	members.Digest = transitions.Digest
+	members.UnlistForTransition(transitions.IDs)
+	return members
+}
+
+// DetachID returns the ID of an initial roster with the transitions of id, or UnknownID unless id names stored. Unlike a draft,
+// that roster has no anchor that a rewind would leave in the future, and every controller that has stored the set can rebuild it.
+func DetachID(id model.RosterID, stored model.Transitions) model.RosterID {
+	name := ParseID(id)
+	if !name.MatchesTransitions(stored) {
+		return UnknownID
+	}
+	return NewInitial(stored.Digest, Slowdown{}, name.ActionDelay, name.Lookback).AddTransitions(stored.IDs).ID
+}
+
 // IsInitial reports whether the name is that of a roster that lists every controller that is not in transition.
 func (n Name) IsInitial() bool { return n.Author == InitialAuthor }
 

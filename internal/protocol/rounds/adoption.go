@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -23,7 +24,12 @@ func resolveAppliedOutput(base consensus.Predecessor) consensus.Predecessor {
 	}
 	output := shedding.RecoverState(shedding.Base{Slot: base.Slot, Value: base.Value}, base.Applied.Slot, base.Applied.Kilowatts)
 	output = shedding.ProtectLaterHolds(shedding.Base{Slot: base.Applied.Slot, Value: model.Value{Output: output}})
-	return consensus.Predecessor{Slot: base.Applied.Slot, Value: model.Value{Output: output, Epoch: base.Value.Epoch}}
+	value := model.Value{Output: output, Epoch: base.Value.Epoch}
+	// Any change of the transitions since base would have written a newer checkpoint on the controller that has applied the output.
+	if name := roster.ParseID(base.Value.Roster); name.IsInitial() && name.HasTransitions {
+		value.Roster = base.Value.Roster
+	}
+	return consensus.Predecessor{Slot: base.Applied.Slot, Value: value}
 }
 
 // inheritsUndecidedSetpoint reports whether the output of value, or a later one, can stem from a setpoint of base that is not known to be decided.

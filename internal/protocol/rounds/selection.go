@@ -166,7 +166,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	value := model.Value{Roster: c.selectRoster(slot, state, &epoch, &base), Epoch: epoch.State}
 	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot,
 		shedding.Base{Slot: base.Slot, Value: base.Value, Progress: c.getProgress(slot, value.Roster), MayHaveOtherPolicy: epoch.State != base.Value.Epoch,
-			ConfirmationCount: epoch.BaseConfirmationCount, OwnConfirmationCount: epoch.PredecessorConfirmationCount},
+			ConfirmationCount: epoch.BaseConfirmationCount, OwnConfirmationCount: epoch.PredecessorConfirmationCount, RestoresOnlyOnRelease: epoch.PredecessorRestoresOnlyOnRelease},
 		state.offers.content, c.GetEvidence(slot))
 	// The previous committee has adopted a vote before it handed that over. No other committee may run a ballot for its slot.
 	if base.Slot >= state.term.FirstSlot && c.inheritsUndecidedSetpoint(slot, base, value) && !c.isAdoptionComplete(state) {
@@ -231,7 +231,7 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 		measured = members.Network
 	}
 	actionDelay := epoch.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing.ActionDelay
-	state.initial = roster.NewInitial(epoch.Topology.Initial.Digest, measured, actionDelay, max(lookback, 0)).AddTransitions(c.listNeverListed(epoch.Topology, &base.Value))
+	state.initial = roster.NewInitial(epoch.Topology.Initial.Digest, measured, actionDelay, max(lookback, 0)).AddTransitions(c.listNeverListed(epoch.Topology, base.Slot, &base.Value))
 	if hasRingFailed || c.decisions.NewestDecided == 0 && c.schedule.GetRoles(slot).Source.Roster.GetName().HasCommitteeRoles() {
 		state.initial = state.initial.AddCommitteeRoles()
 	}
@@ -250,7 +250,7 @@ func (c *Coordinator) awaitsHolder(slot model.Slot, id model.RosterID) bool {
 }
 
 // listNeverListed returns the members of topology that were added and never listed. If the newest known roster is much older than that of base, it uses the stored transitions.
-func (c *Coordinator) listNeverListed(topology *overlay.Topology, base *model.Value) roster.Set {
+func (c *Coordinator) listNeverListed(topology *overlay.Topology, baseSlot model.Slot, base *model.Value) roster.Set {
 	members, slot := c.decisions.GetNewestRoster()
 	name, previous := roster.ParseID(base.Roster), topology.GetTopologyOf(members)
 	if isOutdated := name.IsSelfContained() || !name.IsInitial() && slot < name.Anchor-timeconst.StaleSlots; slot == 0 || members.ID != base.Roster && isOutdated {
@@ -259,7 +259,8 @@ func (c *Coordinator) listNeverListed(topology *overlay.Topology, base *model.Va
 			return nil
 		}
 		members, previous = &roster.Roster{}, topology
-		if members.UnlistForTransition(c.decisions.FindTransitions(base.Roster)); base.Epoch.Stage == model.StageSealing || base.Epoch.Stage == model.StageScheduled {
+		members.UnlistForTransition(c.decisions.FindTransitions(base.Roster).Union(c.decisions.FindInferredTransitions(baseSlot)))
+		if base.Epoch.Stage == model.StageSealing || base.Epoch.Stage == model.StageScheduled {
 			previous = cmp.Or(c.decisions.FindTopology(base.Epoch), topology)
 		}
 	}

@@ -19,6 +19,8 @@ type Base struct {
 	ConfirmationCount int
 	// OwnConfirmationCount is that of the epoch of Value, which gives omitted holders their meaning, or 0 if it is that of the slot to decide.
 	OwnConfirmationCount int
+	// RestoresOnlyOnRelease is that of the epoch of Value, or false if that is unknown.
+	RestoresOnlyOnRelease bool
 }
 
 // Decide returns the setpoint of slot, which is absent for a refused slot, and the output state,
@@ -31,6 +33,10 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	// See recoverFloor.
 	if s.confirmationCount == model.MaxConfirmationCount {
 		s.confirmationCount = cmp.Or(base.ConfirmationCount, confirmationCount)
+	}
+	// A state of bdbd3e2 has no timer with a start, and only its policy shows that its excess waits for a release.
+	if base.RestoresOnlyOnRelease && base.MayHaveOtherPolicy && s.minHold.start == 0 && s.output > s.getDemand() && !s.isAuthorized {
+		s.isAwaitingRelease = true
 	}
 	previous := s
 	isOrderExtended := s.extendDeferredOrder(&cluster.Policy, slot)

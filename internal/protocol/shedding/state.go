@@ -120,12 +120,20 @@ func (s *State) IsPinRecovered() bool { return s.isPinned && s.isPinRecovered }
 // IsAwaitingRelease reports whether the output falls only after a release or an order, under any policy.
 func (s *State) IsAwaitingRelease() bool { return s.isAwaitingRelease }
 
-// GetSetpointAfterOrder returns the last setpoint if an order that expires hides it and the floor does not cover it, and else 0.
-func (s *State) GetSetpointAfterOrder() uint32 {
-	if !s.order.isPresent() || s.order.last == Forever || s.retained <= s.floor {
+// GetHiddenSetpoint returns the last setpoint if an order that expires hides it, and else 0.
+func (s *State) GetHiddenSetpoint() uint32 {
+	if !s.order.isPresent() || s.order.last == Forever {
 		return 0
 	}
 	return min(s.retained, s.order.kilowatts)
+}
+
+// GetSetpointAfterOrder returns GetHiddenSetpoint if the floor does not cover the last setpoint, and else 0.
+func (s *State) GetSetpointAfterOrder() uint32 {
+	if s.retained <= s.floor {
+		return 0
+	}
+	return s.GetHiddenSetpoint()
 }
 
 // IsWaived reports whether the floor can fall without a statement about site.
