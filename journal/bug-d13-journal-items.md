@@ -22,6 +22,15 @@ An acceptor with a full disk now [stores what it reports](bug-s11-full-disks-and
 So a stream, the page, or the history of a controller whose disk cannot store it can still report a slot that its restart loses. After that restart, its disk equals that of a controller that was down. It says `pending` until it has fetched the slot again.
 `TestKnownIssueControllerReportsADecisionThatItCannotStore` shows it.
 
+Refusing those reports too was built, and undone. The known test then passed. On 8 real processes, one run each, a site outside the committee had a full disk, and 50,000 kW were requested:
+
+| | Kept | Attempt |
+|---|---|---|
+| The site's `output` event | After 0.45 s | None in 10 s, although its output had changed |
+| Its `/v1/history` | 200 | 503 |
+
+Equipment that follows the stream would shed nothing for as long as the disk is full, whereas the bug affects no equipment.
+
 **The two setpoints are fixed where the later one cannot have been chosen.** Recovery used whichever quorum answered first. It now omits the promises that outrank an adopted copy, if the others
 are a recovery quorum, and waits 2 s for that. Any quorum is safe in `recovery.pml`, and `BROKEN_OMITTED_PROMISE_COUNTS` splits a slot. The tests are `TestSlotRecordsTheContinuedSetpointIfAQuorumExcludesTheOther`
 and `TestRecoveryDoesNotWaitForAnAbsentAcceptorToExcludeASetpoint`. After a power cut, that covers as many later voters as the slack.
