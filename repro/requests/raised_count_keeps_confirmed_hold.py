@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """A confirmed hold keeps its confirmation count, even if the cluster has not applied it yet (docs/policy.md#changes-of-the-configuration).
 
 While over max_excluded sites are down, one site's hold of 200000 kW is confirmed, and the operator raises confirmation_count to 2.
