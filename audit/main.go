@@ -61,7 +61,6 @@ func parseOptions() (options, error) {
 	flag.BoolVar(&parsed.recheck, "recheck", false, "check the records in --out again, without running a cluster")
 	flag.Int64Var(&parsed.dumpSlot, "dump-slot", 0, "with --recheck, print the faults and events of this slot instead")
 	steps := flag.String("steps", strings.Join(slices.Sorted(maps.Keys(faultSteps)), ","), "fault steps to run")
-	omitted := flag.String("omit-steps", "", "fault steps to leave out, without moving the others to another shard")
 	shardCount := flag.Int("shard-count", 1, "number of runs among which the steps are divided")
 	shardIndex := flag.Int("shard-index", 0, "which of those runs this is, from 0")
 	counts := flag.String("confirmation-counts", "1,3", "confirmation count of each cluster; the steps are divided among them")
@@ -71,19 +70,16 @@ func parseOptions() (options, error) {
 	if parsed.maxFaults == 0 {
 		parsed.maxFaults = min(30, max(1, parsed.controllerCount/5))
 	}
-	omittedSteps := strings.Fields(strings.ReplaceAll(*omitted, ",", " "))
-	for _, name := range slices.Concat(parsed.stepNames, omittedSteps) {
+	for _, name := range parsed.stepNames {
 		if faultSteps[name].run == nil {
-			return parsed, fmt.Errorf("--steps or --omit-steps: unknown step %q", name)
+			return parsed, fmt.Errorf("--steps: unknown step %q", name)
 		}
 	}
 	if *shardIndex < 0 || *shardIndex >= *shardCount {
 		return parsed, fmt.Errorf("--shard-index=%d, expected 0 to %d", *shardIndex, *shardCount-1)
 	}
 	allSteps := slices.Clone(parsed.stepNames)
-	parsed.stepNames = slices.DeleteFunc(parsed.stepNames, func(name string) bool {
-		return slices.Index(allSteps, name)%*shardCount != *shardIndex || slices.Contains(omittedSteps, name)
-	})
+	parsed.stepNames = slices.DeleteFunc(parsed.stepNames, func(name string) bool { return slices.Index(allSteps, name)%*shardCount != *shardIndex })
 	if parsed.controllerCount < 5 || parsed.controllerCount > 10000 {
 		return parsed, fmt.Errorf("--controllers=%d, expected 5 to 10000", parsed.controllerCount)
 	}
