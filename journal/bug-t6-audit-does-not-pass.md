@@ -21,13 +21,13 @@ Recording a recovery at once was not tried: it would still take about 2 s, and e
 
 ## What is left
 
-The small audit ran 20 times, with eight clusters on 6 cores that other work also used, and up to 154 ms of host lag. Nine runs preceded N280 and N281. No run had an idle host.
+The small audit ran 21 times, with eight clusters on 6 cores that other work also used, and up to 154 ms of host lag. Nine runs preceded N280 and N281. No run had an idle host.
 
 | Checks | Result | Longest time, and the limit |
 |---|---|---|
-| `repair-time` | Failed in two steps of the last run, at 47 and 65 ms of lag | 2.11 s in the one that was traced, and 1.998 of 2 s in the other runs. With two clusters on those cores, 1.42 s in 53 repairs |
+| `repair-time` | Failed three times, all in the last two runs, at 47 to 83 ms of lag | 2.07 to 2.22 of 2 s, and 1.998 s in the other runs. With two clusters on those cores, 1.42 s in 53 repairs |
 | The eight that need each round on time | 11 slots failed below 10 ms of lag, 8 of them `highest`. One `deadline` miss followed a slowdown, for which the audit had not yet waited | |
-| `counts-kernel` | In the last run, at 19 ms of lag, one datagram was counted a slot earlier than by the kernel | |
+| `counts-kernel` | In one run, at 19 ms of lag, one datagram was counted a slot earlier than by the kernel | |
 | `restart-time` | Passed | 0.65 of 1 s, and 1.60 of 2 s |
 | `stragglers`, `quorum-decides`, `change-time` | Passed | 2.05 of 4 s, 0.64 of 2 s, 10.1 of 30 s |
 | All others | Passed | |
