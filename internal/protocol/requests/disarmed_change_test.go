@@ -1,8 +1,10 @@
 package requests_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -32,5 +34,28 @@ func TestHigherConfirmationCountKeepsOnlyAnEarlierUnappliedHold(t *testing.T) {
 				testutil.RequireEqual(t, "holds after a block", len(g.getStatus().Holds), 0)
 			})
 		})
+	}
+}
+
+func TestFirstPolicyDoesNotProtectAnUnappliedRequestThatIsStillCurrent(t *testing.T) {
+	for _, appliedKilowatts := range []uint32{0, 300, 800} {
+		for _, stoppedSlots := range []model.Slot{0, 1000} {
+			g := newGridWithZeroProposer(t, model.Policy{})
+			g.statedOutput = model.Actuation{Slot: g.slot, Kilowatts: appliedKilowatts}
+			g.proposeLoad(1, appliedKilowatts, 1000)
+			g.runSlots(20)
+			g.isDisarmed = true
+			g.proposeLoad(1, 800, 30)
+			g.runSlots(20)
+			if g.slot += stoppedSlots; stoppedSlots > 0 {
+				g.restartCluster()
+			}
+			g.changePolicy(model.Policy{MinHold: time.Hour})
+			g.runSlots(20)
+			g.isDisarmed = false
+			name := fmt.Sprintf("stoppedSlots=%d: applied outputs", stoppedSlots)
+			testutil.RequireEqual(t, name, slices.Compact(g.listAppliedOutputs(appliedKilowatts, 60)), []uint32{appliedKilowatts})
+			g.requireOutput(1, appliedKilowatts)
+		}
 	}
 }

@@ -43,7 +43,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.adoptConfiguration(cluster, slot)
 	s.advanceTo(slot)
 	if base.MayHaveOtherPolicy {
-		s.startTrackingAppliedOutput(&cluster.Policy, &base.Progress)
+		s.startTrackingAppliedOutput(&cluster.Policy, &base.Progress, &previous)
 	}
 	s.startMissingTimers(&cluster.Policy, base.MayHaveOtherPolicy)
 	s.observeProgress(&base.Progress, evidence)

@@ -83,8 +83,10 @@ func (c *Census) AddMarkedRise(anchor *State, rise model.Actuation) {
 
 // startTrackingAppliedOutput takes the whole output for unapplied in the first slot of a restoration policy, because a state
 // without one does not show what was applied. The mark in progress corrects that at once, and otherwise a census from this slot on.
-func (s *State) startTrackingAppliedOutput(policy *model.Policy, progress *Progress) {
-	if s.minHold != (timer{}) || !s.delaysFalls(policy) || !s.IsWithheld() && progress.MarkedSlot == 0 {
+func (s *State) startTrackingAppliedOutput(policy *model.Policy, progress *Progress, previous *State) {
+	// A pin, or the policy of a state of bdbd3e2, keeps an output that was applied. No request would restore it if the census failed to state it.
+	isKept := previous.isPinned || previous.output > previous.getDemand()
+	if s.minHold != (timer{}) || !s.delaysFalls(policy) || isKept && !s.IsWithheld() && progress.MarkedSlot == 0 {
 		return
 	}
 	if s.unapplied.setKilowatts(s.output, 1); s.IsWithheld() {
