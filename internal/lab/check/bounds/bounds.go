@@ -126,6 +126,8 @@ type Model struct {
 	lastSetpointSlot model.Slot
 	// A pinned lastSetpoint stays even if some site has a standing request; see pinOutput.
 	mayBePinned, isPinned bool
+	// pinnedKilowatts is the pinned output until the next applied slot shows whether it is kept, and then 0.
+	pinnedKilowatts uint32
 	// openKilowatts is the highest possible setpoint of the undecided slots from openSince on, which follow the last slot with an output.
 	openKilowatts uint32
 	openSince     model.Slot
@@ -179,6 +181,7 @@ func (m *Model) Advance(seen *Observation) Expectation {
 	if orderLimit.High > 0 && !m.policy.RestoresOnlyOnRelease {
 		m.restoration.mayAwaitRelease, m.restoration.mayKeepWait = true, true
 	}
+	m.confirmPin(seen, max(m.floor.High, expected.Order.High, orderLimit.High))
 	m.endSetpointByOrder(seen, previousOutput)
 	if m.nextAdmission != nil {
 		m.adoptAdmission()

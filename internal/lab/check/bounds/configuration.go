@@ -51,7 +51,19 @@ func (m *Model) pinOutput(slot model.Slot) {
 	if output.Low > demand.High && m.openKilowatts == 0 {
 		// The pin does not protect a rise that was never applied.
 		m.lastSetpoint.Low, m.isPinned = min(output.Low, max(m.lastSetpoint.Low, m.restoration.applied.kilowatts)), true
+		m.pinnedKilowatts = output.Low
 	}
+}
+
+// confirmPin extends the pin to its whole output, if seen is the first applied slot since, and requestedKilowatts cannot account for that output.
+func (m *Model) confirmPin(seen *Observation, requestedKilowatts uint32) {
+	if seen.ActionDelay == 0 || !seen.Decision.HasOutput {
+		return
+	}
+	if m.isPinned && seen.Decision.OutputKilowatts == m.pinnedKilowatts && requestedKilowatts < m.pinnedKilowatts {
+		m.lastSetpoint.Low = m.pinnedKilowatts
+	}
+	m.pinnedKilowatts = 0
 }
 
 // adoptAdmission runs after the first slot of an epoch.

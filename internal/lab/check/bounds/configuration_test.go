@@ -106,3 +106,14 @@ func TestOnlyAFallUnderAPolicyWithStepsStartsTheStepInterval(t *testing.T) {
 	f.decideSlots(1, 0, 59_000)
 	f.requireBounds(f.decideSlots(responseSlots, 0, 59_000), 59_000, 59_000)
 }
+
+func TestPinProtectsAnUnappliedRiseOnlyOnceItIsApplied(t *testing.T) {
+	for _, appliedKilowatts := range []uint32{10_000, 50_000} {
+		f := newFixture(t, model.Policy{MinHold: time.Hour})
+		f.decideOneSlotProposals(responseSlots, 10_000, 10_000)
+		f.executeCommand(model.Command{Kind: model.CommandOrder, Kilowatts: 50_000, SlotCount: 1})
+		f.decideUnappliedSlots(responseSlots, 50_000)
+		f.changeConfiguration(func(next *model.Cluster) { next.Policy.MinHold = 0 })
+		f.requireBounds(f.decideSlots(2*responseSlots, refused, appliedKilowatts), appliedKilowatts, appliedKilowatts)
+	}
+}
