@@ -259,3 +259,43 @@ Two of 1,400 campaign runs with `--max-controllers 12` failed. Both fail with th
 | A timed order during a dropped rise must now lower the output | The old test asserted N225's limit |
 | The third reviewer's edits; S16's script; the test of format 3; `horizon.pml` | Each removes an exemption or adds a case |
 | `holders.pml`; the counter of unsent bytes; the retirement of votes; helpers and signatures | By reading, no variant is lost, nor any assertion on code that remains |
+
+# Fifth review: from b35fb18 through 772343c
+
+This review is model-labelled too, by a model that had written none of the project. It read the changes to the checkers, the campaign, the audit, the Spin models, CI and the docs,
+and each hunk that removed a line from a test, script or scenario. Runs are simulated unless they name a script or Btrfs. A verdict rests on reading unless its row names a run or a mutation.
+
+With `--max-controllers 10`, 2 of 2,000 campaign runs failed. Both are among the first 1,000, in which the checker of b35fb18 reports no others. Neither was traced:
+in seed 91000135, a site on 64 kbit/s decides late just after an overload, as in T1; in seed 91000531, one slot takes 454 datagrams instead of at most 440.
+
+## Weaker, and tightened
+
+| Change | Was the old check wrong? | Now |
+|---|---|---|
+| N253: after a change of the policy, the lower bound keeps only the applied output | Yes, for a rise that is dropped. **But a rise that was applied afterwards stayed unprotected.** A build that pins only the applied part passed 96 of 96 runs with a change during an outage | `confirmPin` protects that rise once it is applied. It rejects that build in 3 of those runs, and the real one in none. `TestPinProtectsAnUnappliedRiseOnlyOnceItIsApplied` |
+
+## Weaker, and left
+
+| Change | Verdict |
+|---|---|
+| The audit left CI after `restart-time` failed | **CI no longer runs it.** [T6](bug-t6-audit-does-not-pass.md) stays open, without an expected failure |
+| An audit step waits until the roster has no slowdown | **A timing was changed after a failure, and the 2 s of a restart gained an exception** for a raised action delay. The documented limits were always those of the reference link. `slowdown-end` is new, and rejects 10.1 s. No step now tests a crash on a slow schedule |
+| N300: the old members count toward f until a slot of the new epoch is applied | The old 8 slots were wrong while the handover lacks its quorum. The new rule is broader than that: it also holds while a cluster decides but is disarmed. `TestRoundBoundFollowsTheEpoch` fails if they count for good |
+| N301: a round trip includes `zone_delay_ms` | The old rule was wrong. The allowance also covers a clock in the acceptors' own zone. `TestValidOutputsAreEqual` fails if it is doubled |
+| N322: first steps miss a fall that is already decided | The manual gained an exception, and the checker accepts that fall, as it did before. Only the expected failure and its script show the bug |
+| Five known scenarios changed their seeds when the draws moved | Each must still fail. Two did so on only 1 of 78 and 8 of 1,500 seeds, so their passing would prove no fix |
+
+## As strict
+
+| Change | Evidence |
+|---|---|
+| N248: a fall from a policy without steps starts no interval | The old rule was wrong. Its test fails if a real step starts none |
+| N249: the success of equal commands | It differs only if the first of them cannot have been applied in the slot of the reply |
+| N320: a wait lasts until the mark of a rise | The old rule was right only for an action delay of 1. Its test fails with one more slot. Rises within an action delay of each other prolong the wait, as they do in the engine |
+| N250: `advanceOrderLimit` and `computeFinalOutput` | The promise changed: under `restore_only_on_release`, an order outlasts its slots until its fall has ended. Both bounds are exact. The checker's test fails without the lower bound, or with 1 kW more; the lockstep test fails without the fix |
+| N273: the campaign never kills an added acceptor for good | The guarantees of bdbd3e2 already required that site to run. A test of the abandoned change remains |
+| The expected failures of N5, N235 and N238 have narrower triggers; those of N161, N164, N169, N205, N243 and N244 pass | The earlier cases are regular tests, and the README has the remainders. N235's stale copy is now flagged as migrated, as a copy from bdbd3e2 is |
+| IEC 104's `requireFrames` and `requireControl` skip a TESTFR act | That frame is the new probe, and all other bytes are compared. Tests fail without the probe, and with a further one before STARTDT con. **None fails without its limit of one in 200 ms,** or if it is sent while stopped |
+| The Btrfs test fills a real file system instead of reading a flag | Stricter, and no longer skipped in CI. Both cases fail without the flag |
+| N75's test calls `BufferCurrentFlags`, as the node does | It still fails without N75's fix, and `record_event_erased_by_step` passes |
+| `unstored.pml` | It gains the omitted write and two broken variants, and loses no behavior |
