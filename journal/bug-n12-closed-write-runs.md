@@ -24,15 +24,14 @@ A closed socket answers data with a reset, so data that precedes the write can t
 | Probe | Result |
 |---|---|
 | IEC 104: repeat the last S frame, if the master was silent for 3 s | Built first. It missed a master that gave up sooner, and a lost probe or reset. A model tester showed that it also stays queued behind a report from the outage |
-| IEC 104: send TESTFR act before each command, and wait for its TCP acknowledgement | **Built.** Only an open socket acknowledges it, so no loss lets an abandoned command run |
-| All protocols: wait for a reply that the kernel is retransmitting | **Built.** That reply is a probe already |
+| IEC 104: send TESTFR act before each command, and wait for its TCP acknowledgement | **Built,** but the wait ends at a retransmission, so a lost probe or report still lets an abandoned command run |
+| All protocols: wait for a reply that the kernel is retransmitting | Built, and undone: it [delayed and dropped new commands](bug-n291-command-waits-for-tcp-backoff.md) |
 | HTTP: an unsolicited `100 Continue` | Tried with a mock server. nginx 1.22 takes it for the final reply, and with upstream keep-alive the client got none |
 | Modbus: the first byte of the reply | Tried with a mock server. mbpoll accepts it. Not built, because it breaks every master that expects its reply in one read |
 | Modbus, HTTP: wait for the FIN's retransmission | Not built: that delays the first write of an emergency by 200 ms or more, and that FIN can be lost too |
 
-`TestWriteWithALostFINRunsOnlyIfItsClientAcknowledgesData` drops every FIN in five cases, each of which ran the write before. It also checks that the write of a client that stays connected runs.
-repro/clients/abandoned_command_with_lost_fin.py shed 80,000 kW with e768466, and sheds nothing now.
+`TestKnownIssueAbandonedWriteRunsIfTheServersDataIsLost` drops every FIN in five cases, each of which ran the write before. The one in which the probe arrives passes, and the other four are expected failures.
+It also checks that the write of a client that stays connected runs. repro/clients/abandoned_command_with_lost_fin.py loses the station's data too, and is an expected failure.
 
 **Cost:** none was measured for a Linux master on loopback: the median reply to a select took 21 ms before and after, in 2 runs of 15, with or without TESTFR con.
 A master that answers TESTFR act late, on a host that delays acknowledgements, waits for that delay, typically 40 to 200 ms.
-After an outage, a write on the old connection waits for the server's next retransmission, whose backoff can be as long as the outage. Its reply had that delay before.

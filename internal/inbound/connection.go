@@ -116,7 +116,6 @@ func (c *Conn) isClosedByClient() bool { return c.readTCPInfo().State != unix.BP
 
 // WaitForPendingClose gives the FIN of a client that has closed the connection the time to arrive. After
 // a network failure, TCP retransmits one segment, and sends the rest only when that one is acknowledged.
-// If the failure has also delayed a reply, it waits for that reply's retransmission, which detects a close even if the FIN is lost.
 func (c *Conn) WaitForPendingClose() {
 	// Whatever the client sent before the last wait has arrived during it, and nothing since has been retransmitted.
 	if probedAt := c.probedAt.Load(); probedAt != nil && time.Since(*probedAt) < MinRetransmissionTimeout {
@@ -126,16 +125,14 @@ func (c *Conn) WaitForPendingClose() {
 	c.controlSocket(func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
 	roundTrip := time.Duration(c.readTCPInfo().Min_rtt) * time.Microsecond
 	time.Sleep(min(2*roundTrip+closeWaitMargin, maxCloseWait))
-	if info := c.readTCPInfo(); info.Retransmits > 0 {
-		c.WaitForAcknowledgement(info.Bytes_acked + 1)
-	}
 	c.probedAt.Store(new(time.Now()))
 }
 
 // WaitForAcknowledgement returns when the client's host has acknowledged the first byteCount written bytes, or either side has closed.
-// A host answers data for a closed socket with a reset. Its timeout is that of TCP, unless the protocol closes the connection earlier.
+// A host answers data for a closed socket with a reset. It also returns once TCP retransmits, because the
+// backoff after a network failure lasts for seconds, and would delay a new write beyond the connection's timeout.
 func (c *Conn) WaitForAcknowledgement(byteCount uint64) {
-	for info := c.readTCPInfo(); info.State == unix.BPF_TCP_ESTABLISHED && info.Bytes_acked < byteCount; info = c.readTCPInfo() {
+	for info := c.readTCPInfo(); info.State == unix.BPF_TCP_ESTABLISHED && info.Bytes_acked < byteCount && info.Retransmits == 0; info = c.readTCPInfo() {
 		time.Sleep(acknowledgementPollInterval)
 	}
 }

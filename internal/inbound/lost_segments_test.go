@@ -91,7 +91,8 @@ func waitForTCPInfo(t *testing.T, descriptor int, description string, isMet func
 
 func isRetransmitting(info *unix.TCPInfo) bool { return info.Retransmits > 0 }
 
-func TestWriteWithALostFINRunsOnlyIfItsClientAcknowledgesData(t *testing.T) {
+// Only the case in which the probe arrives is fixed.
+func TestKnownIssueAbandonedWriteRunsIfTheServersDataIsLost(t *testing.T) {
 	for name, test := range map[string]struct {
 		protocol                 model.Interface
 		losesReply, losesNewData bool
@@ -146,7 +147,11 @@ func TestWriteWithALostFINRunsOnlyIfItsClientAcknowledgesData(t *testing.T) {
 				}
 				waitForTCPInfo(t, server, "the reset arrives", func(info *unix.TCPInfo) bool { return info.State == unix.BPF_TCP_CLOSE })
 				time.Sleep(model.SlotDuration)
-				testutil.RequireEqual(t, "proposed kW", listProposedKilowatts(f.controller), nil)
+				if test.losesNewData {
+					testutil.ExpectFailure(t, "N12", "proposed kW", listProposedKilowatts(f.controller), []uint32{1}, nil)
+				} else {
+					testutil.RequireEqual(t, "proposed kW", listProposedKilowatts(f.controller), nil)
+				}
 			})
 		}
 	}

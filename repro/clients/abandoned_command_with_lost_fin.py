@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Expected failure: N12
 """The LAN fails in both directions. An IEC 104 master sends 80,000 kW, and closes after 1 s. The LAN then recovers, but loses every FIN,
 and for 3 s more it loses the station's data. Expected: the command does not run, because its master has closed (F10).
 In the control the master stays connected, and its command must run."""
