@@ -72,3 +72,6 @@ The checker takes every decision of an engine for a report, whereas the API sync
 So no client would have seen these decisions, unless an event stream had stopped waiting for a slow disk. The slot is `pending`, and its votes are on the disks.
 
 The simulator stays as it is. A reader at every controller would keep power cuts from losing history, which the campaign should exercise. Recovery cannot be narrowed here either: in 33000628, the two absent acceptors, the empty disk and three old ones would be a majority for another value, within t=4.
+
+Seed 88000900 needs no power cut. During a partition only one controller decided slot 175, and it is among the t = 6 acceptors that then stay down. Seven controllers restart after failed syncs,
+so the remaining acceptors are no recovery quorum, and the slot stays `pending`. The run passes without those failed syncs and restarts (simulated).

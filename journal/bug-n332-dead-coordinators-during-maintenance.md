@@ -1,0 +1,9 @@
+# N332: dead controllers coordinate while others are in maintenance (open)
+
+- **Found by** the fault campaign, seed 87008538. Its scenario fails with 18 of 20 other seeds. All runs are simulated.
+- **Symptom:** of five sites, two are dead and two others run in maintenance. Every fifth slot takes 4 rounds, although the roster lists no dead site, so that f is 0. Slot 15 of that seed was decided after 190 ms instead of about 45 ms.
+- **Cause:** a round needs three coordinators. If fewer are listed, `listCandidates` fills the set with unlisted ones, and does not tell a site in maintenance from a dead one. In slot 15, both dead sites coordinated round 2, which needs two equal proposals.
+  The reduced scenario fails with 5 of 5 seeds, also with only two sites in maintenance. It passes all 5 with one or none.
+- **No fix was attempted.** The roles are part of the schedule, which all controllers must compute alike.
+- **Not traced:** larger clusters, and the effect on the validity of outputs.
+- **Test:** `dead-coordinators-during-maintenance.yaml` is expected to fail.
