@@ -87,7 +87,7 @@ func (e *Engine) getCensus(anchor *decisions.Entry) shedding.Census {
 		e.downtime.FirstSlotAfter = max(e.ctx.Slot, anchor.GetSlot())
 	}
 	census.AddAppliedOutput(&state, output, !applied.Output.Present && e.downtime.OverlapsRise(&state))
-	census.AddMarkedRise(&state, e.decisions.GetMarkedRise())
+	census.AddMarkedRise(&state, e.decisions.GetMarkedRise(), output)
 	return census
 }
 

@@ -81,8 +81,8 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, e
 	}
 	c := commands[index]
 	s.lastCommand, s.lastCommandDelay = c.receipt, s.slot-c.issued-1
-	// A block leaves s.retained at the pinned output. Without the pin, that would be a demand, which ends an authorization or a wait.
-	s.isPinned = s.isPinned && (c.kind == model.CommandBlock || c.kind == model.CommandUnblock) && (s.isAuthorized || s.isAwaitingRelease)
+	// A block leaves s.retained at the pinned output. Without the pin, that would be a demand, which ends an authorization or a wait, and outlasts a dropped rise.
+	s.isPinned = s.isPinned && (c.kind == model.CommandBlock || c.kind == model.CommandUnblock) && (s.isAuthorized || s.isAwaitingRelease || s.unapplied.kilowatts > 0)
 	switch c.kind {
 	case model.CommandRelease:
 		s.endAllRequests()

@@ -90,6 +90,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 		s.omitImpliedHolders(confirmationCount)
 	}
 	s.advanceRestoration(&cluster.Policy, &base.Progress, evidence, &previous, hasNewOrder)
+	s.suspendReleaseAtEqualRequest(&cluster.Policy, &base.Progress, &previous)
 	if isOrderExtended && !hasNewOrder {
 		s.awaitReleaseBelowOrder(&previous)
 	}
@@ -123,6 +124,8 @@ func (s *State) adoptConfiguration(cluster *model.Cluster, slot model.Slot) {
 func (s *State) advanceTo(slot model.Slot) {
 	s.slot, s.setpoint, s.isStanding, s.hasSpares = slot, model.Proposal{}, false, false
 	if s.order.last < slot {
+		// A later policy would take the authorization for that of a release.
+		s.isAuthorized = s.isAuthorized && !s.isFallBoundedByOrder()
 		s.order = order{}
 	}
 	if slot >= s.lastCommand.issued+receiptLifetimeSlots {

@@ -46,7 +46,7 @@ type restoration struct {
 	unapplied       unappliedRise
 	suspended       suspendedRelease
 	// isAwaitingRelease means that the output is above the demand, and falls only after a release or an order.
-	// An unapplied rise does not end the wait. Nor does any demand under a later policy that would not start the wait again.
+	// An unapplied rise, or a demand that can be stale, does not end the wait. Nor does any demand under a later policy that would not start the wait again.
 	isAwaitingRelease bool
 	// isAuthorized means that a release or an order has allowed the fall that is under way.
 	isAuthorized bool
@@ -116,7 +116,7 @@ func (s *State) advanceOutput(policy *model.Policy, mayDemandBeStale bool) {
 	}
 	// A pinned output only equals the demand until the fall resumes.
 	isRestoring := s.output > demand || s.isPinned
-	keepsWaiting := s.isAwaitingRelease && s.output > 0 && (!policy.RestoresOnlyOnRelease || s.unapplied.kilowatts > 0)
+	keepsWaiting := s.isAwaitingRelease && s.output > 0 && (!policy.RestoresOnlyOnRelease || s.unapplied.kilowatts > 0 || mayDemandBeStale)
 	s.isAuthorized, s.isAwaitingRelease = s.isAuthorized && isRestoring, needsRelease && (isRestoring || keepsWaiting) || keepsWaiting && s.unapplied.orderKilowatts != 0
 	s.deleteUnusedTimers(policy, dueSlot)
 }

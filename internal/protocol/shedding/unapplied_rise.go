@@ -74,9 +74,10 @@ func (c *Census) AddAppliedOutput(anchor *State, output model.Actuation, mayHave
 }
 
 // AddMarkedRise states rise, which was marked before it was due, as applied. The controllers that have applied it can be absent, or have empty disks.
-func (c *Census) AddMarkedRise(anchor *State, rise model.Actuation) {
+// A later output of the controller supersedes it.
+func (c *Census) AddMarkedRise(anchor *State, rise, output model.Actuation) {
 	var stated Census
-	if stated.AddAppliedOutput(anchor, rise, false); stated.appliedKilowatts > c.appliedKilowatts {
+	if stated.AddAppliedOutput(anchor, rise, false); rise.Slot > output.Slot && stated.appliedKilowatts > c.appliedKilowatts {
 		c.Merge(&stated)
 	}
 }
@@ -99,6 +100,10 @@ func (s *State) observeProgress(progress *Progress, evidence *Evidence) {
 	if marked := DecodeState(progress.MarkedSlot, progress.MarkedValue); marked.slot != 0 && !marked.IsWithheld() && marked.isShadow == s.isShadow {
 		if marked.slot >= s.suspended.riseSlot {
 			s.suspended = suspendedRelease{}
+		}
+		// No mark has shown the rise that preceded this order, so the order itself has raised the applied output.
+		if marked.output == marked.order.kilowatts && marked.slot >= s.getAuthorizationSlot() && s.getExcess(marked.output) < s.unapplied.kilowatts {
+			s.isMinHoldLifted = false
 		}
 		// A mark from before the rise covers none of it, because a fall can lie between them.
 		if excess := s.getExcess(marked.output); s.minHold.isPending && (marked.slot >= s.unapplied.firstSlot || excess > s.unapplied.kilowatts) {

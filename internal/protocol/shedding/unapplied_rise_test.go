@@ -33,3 +33,19 @@ func TestDowntimeOverlapsARiseUntilItsLastMark(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterOutputSupersedesAMarkedRise(t *testing.T) {
+	anchor := &State{slot: testSlot, output: 800, restoration: restoration{unapplied: unappliedRise{kilowatts: 800, firstSlot: 1}}, withholding: withholding{disarmedSlot: testSlot}}
+	for outputSlot, expected := range map[model.Slot]uint32{testSlot - 60: 800, testSlot - 40: 0} {
+		var census Census
+		census.AddMarkedRise(anchor, model.Actuation{Slot: testSlot - 50, Kilowatts: 800}, model.Actuation{Slot: outputSlot})
+		testutil.RequireEqual(t, "applied kW", census.appliedKilowatts, expected)
+	}
+}
+
+func TestEqualOutputDoesNotApplyAStateThatSuspendsARelease(t *testing.T) {
+	state := &State{slot: testSlot, output: 800, restoration: restoration{suspended: suspendedRelease{testSlot - 50, true}}, withholding: withholding{disarmedSlot: testSlot}}
+	for outputSlot, expected := range map[model.Slot]bool{testSlot - 51: true, testSlot - 50: false} {
+		testutil.RequireEqual(t, "IsWithheldFrom", state.IsWithheldFrom(model.Actuation{Slot: outputSlot, Kilowatts: 800}), expected)
+	}
+}

@@ -39,9 +39,9 @@ type withholding struct {
 func (s *State) IsWithheld() bool { return s.withholding != withholding{} }
 
 // IsWithheldFrom reports whether a controller with output must not apply the state. An equal output from before
-// the unapplied rise has missed a fall. If its controller applied the state, its census would state that rise as applied.
+// the unapplied change must not either, because its census would then state that change as applied.
 func (s *State) IsWithheldFrom(output model.Actuation) bool {
-	return s.IsWithheld() && (output.Kilowatts != s.output || output.Slot < s.unapplied.firstSlot)
+	return s.IsWithheld() && (output.Kilowatts != s.output || output.Slot < s.getFirstUnappliedSlot())
 }
 
 // updateWithholding runs once the output is known. A state is withheld from the first slot without a recent mark, until current requests
