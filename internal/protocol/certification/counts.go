@@ -46,6 +46,10 @@ func (c *Certifier) listRemovedSenders(slot model.Slot, anchor *decisions.Entry)
 		return nil
 	}
 	topology, members := c.schedule.Topology, c.decisions.GetDecidedRoster(epoch.Since-1)
+	// A slot that is decided late can name another epoch than the previous one. Any removed controller can then have been a member.
+	if members != nil && c.decisions.FindDecided(epoch.Since-1).Value.Epoch.GetEpoch() != epoch.GetEpoch()-1 {
+		members = nil
+	}
 	return slices.DeleteFunc(slices.Clone(topology.GetTopologyOf(anchor.Roster).Cluster.Removed), func(id model.NodeID) bool {
 		return members != nil && !topology.GetTopologyOf(members).Cluster.IsMember(id)
 	})

@@ -1,4 +1,4 @@
-# N331: with 1 controllers uncounted, but the others' links carried
+# N331: the counts of the slot before a change omitted the removed site without naming it.
 name: campaign-87008550
 controllers: 4
 max_faults: 1
