@@ -11,4 +11,4 @@
 - **Cost,** by argument: a short step to an obsolete demand can add one interval to the restoration. If a hold that no setpoint shows ends after the step,
   and before any census that the coordinators get, the restoration continues. It did before, but without stopping at that hold's value.
 - **Left, as before:** a census is an action delay old. One that shows a hold which has ended since still ends the release.
-  The wait that remains is [N330](bug-n330-last-step-waits-for-an-unstated-site.md).
+  [N330](bug-n330-last-step-waits-for-an-unstated-site.md) later ended the wait for a site that the census lacks.

@@ -76,6 +76,35 @@ func TestLastStepIsTimelyAndEndsTheAuthorizationOnlyAtACurrentDemand(t *testing.
 	}
 }
 
+// In the order's slot the floor is 350 kW, and the census lacks its holder. That hold ends either before the order, or after the census timeout.
+func TestLastStepIsTimelyWhileACensusLacksTheHolder(t *testing.T) {
+	for hasEnded, expected := range map[bool][]uint32{true: {350, 250, 150, 50, 0}, false: {350}} {
+		for _, actionDelay := range []model.Slot{1, 4} {
+			t.Run(fmt.Sprintf("hasEnded=%t, actionDelay=%d", hasEnded, actionDelay), func(t *testing.T) {
+				g := newGridAwaitingRelease(t, model.Policy{RestoreStepKilowatts: 100, RestoreInterval: time.Second}, actionDelay)
+				setGroupCutOff := func(isCutOff bool) {
+					for _, id := range g.groups[1] {
+						g.controllers[id].isCutOff = isCutOff
+					}
+				}
+				g.writeRegister(1, 350)
+				if g.runSlots(2); hasEnded {
+					g.writeRegister(1, 0)
+				}
+				setGroupCutOff(true)
+				g.requireOutput(int(actionDelay)+1, 400)
+				g.submitCommand(g.listLearners()[0], newOrder(0, 0))
+				if g.requireOutput(4, 350); !hasEnded {
+					g.requireOutput(20, 350)
+					g.writeRegister(1, 0)
+				}
+				setGroupCutOff(false)
+				testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(350, 200)), expected)
+			})
+		}
+	}
+}
+
 // runOrderAfterRise runs test in the slot of an order of 600 kW for 2 slots, which follows a rise from 400 kW to at least that.
 func runOrderAfterRise(t *testing.T, isDisarmed bool, test func(*testing.T, *grid)) {
 	for name, policy := range map[string]model.Policy{"only on release": {RestoresOnlyOnRelease: true}, "minimum hold": {MinHold: time.Hour}, "earlier policy": {}} {

@@ -123,9 +123,8 @@ func (s *State) advanceRestoration(policy *model.Policy, progress *Progress, evi
 	}
 	previousOutput, wasAuthorized := s.output, s.isAuthorized
 	mayBeStale := s.mayDemandBeStale(progress, evidence)
-	_, blockers := s.boundNewestCensus(evidence)
-	areCensusesComplete := progress.MarkedSlot != 0 && evidence.isUsableIn(s.slot) && len(blockers) == 0
-	s.advanceOutput(policy, mayBeStale && !areCensusesComplete)
+	hasCurrentCertificate := progress.MarkedSlot != 0 && evidence.isUsableIn(s.slot)
+	s.advanceOutput(policy, mayBeStale && !hasCurrentCertificate)
 	switch {
 	case !wasAuthorized || s.isAuthorized || !policy.RestoresOnlyOnRelease && !previous.isAwaitingRelease:
 	case hasNewOrder && s.order.kilowatts <= previousOutput && s.setpoint.Kilowatts > max(s.floor, s.order.kilowatts):

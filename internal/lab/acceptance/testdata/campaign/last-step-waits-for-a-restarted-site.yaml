@@ -1,4 +1,4 @@
-# N330: too much load is shed: the output is 776719 kW
+# N330: the last step of a restoration waited for a census that states a restarted site.
 name: campaign-87001449
 controllers: 8
 max_faults: 3
