@@ -19,6 +19,8 @@ type controller struct {
 	// linkFaultUntil is the end of the last link fault that is not permanent.
 	linkFaultUntil time.Duration
 
+	// epoch is the last one that the controller has reported as in force, or 0.
+	epoch  uint32
 	budget declaredBudget
 
 	output Output

@@ -36,6 +36,7 @@ func (c *Checker) checkConfiguration(record *history.Record) {
 	if promise, problem := c.epochs.ApplyRecord(record); problem != "" {
 		c.addViolation(newViolation(promise, record.Slot, listIDs(record.Controller), "controller %d committed epoch %d, %s", record.Controller, record.Epoch, problem))
 	} else if record.Kind == history.KindConfigurationChanged {
+		c.controllers[record.Controller].epoch = record.Epoch
 		c.adoptBudget(record)
 	}
 }
@@ -115,6 +116,14 @@ func (c *Checker) listMarkingFiles(mark *history.Record) []*model.Cluster {
 		return c.epochs.files[epoch.FileIndex:][:1]
 	}
 	return c.epochs.files
+}
+
+// getDepthLimit returns the highest depth of a mark that refers to file. If a later epoch is in force at the marking controller, its depth is allowed too.
+func (c *Checker) getDepthLimit(mark *history.Record, file *model.Cluster) int {
+	if current := c.epochs.FindByNumber(c.controllers[mark.Controller].epoch); current != nil && current.Number > mark.Epoch {
+		return max(file.Depth, current.Depth)
+	}
+	return file.Depth
 }
 
 // exceedsMaxExcluded does not count the controllers in transition: those whose removal was requested, and added ones that had not been live before the marked slot.

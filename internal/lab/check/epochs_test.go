@@ -105,6 +105,23 @@ func TestKnowledgeAndLivenessFollowTheEpoch(t *testing.T) {
 	})
 }
 
+func TestMarkOfAnEarlierEpochMayHaveTheDepthInForce(t *testing.T) {
+	const markerID = model.NodeID(3)
+	// Epoch 2 has depth 3. Controller markerID marks the target slot by a certificate of epoch 1, in the slot after that of all its marks of depth 2.
+	addMark := func(startIndex int, depth uint8, alterations ...func(*run)) func(*run) {
+		mark := record{Kind: history.KindKnown, Controller: markerID, At: getTime(targetIndex+2, ms), Slot: targetSlot, Epoch: 1, Depth: depth}
+		return alterAfterChange(startIndex, func(next *model.Cluster) { next.Depth = 3 }, append(alterations, addRecord(mark))...)
+	}
+	removeRecords := func(isSelected historytest.Filter) func(*run) { return func(r *run) { r.Remove(isSelected) } }
+	runTestCases(t, PromiseKnowledge, []testCase{
+		{"after the change", addMark(targetIndex+1, 3), ""},
+		{"above both depths", addMark(targetIndex+1, 4), "expected at most depth 3"},
+		{"before the change", addMark(targetIndex+2, 3), "expected at most depth 2"},
+		{"change is in force only at others", addMark(targetIndex+1, 3, removeRecords(matchRecords(history.KindConfigurationChanged, targetIndex+1, markerID))), "expected at most depth 2"},
+		{"another controller lacks level 2", addMark(targetIndex+1, 3, removeRecords(matchMarks(2, targetIndex, 4))), "lacked level 2"},
+	})
+}
+
 func TestRoundBoundFollowsTheEpoch(t *testing.T) {
 	setRound := func(round uint8) func(*run) {
 		return editRecords(matchRecords(history.KindDecided, targetIndex, 4), func(r *record) { r.Decision.Round = round })

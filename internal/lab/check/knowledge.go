@@ -72,11 +72,11 @@ func (c *Checker) clearLevels(id model.NodeID) {
 func (c *Checker) checkMark(mark *history.Record) {
 	files := c.listMarkingFiles(mark)
 	if !slices.ContainsFunc(files, func(file *model.Cluster) bool {
-		return int(mark.Depth) <= file.Depth && !c.exceedsMaxExcluded(mark, file.MaxExcluded)
+		return int(mark.Depth) <= c.getDepthLimit(mark, file) && !c.exceedsMaxExcluded(mark, file.MaxExcluded)
 	}) {
 		c.addViolation(newViolation(PromiseKnowledge, mark.Slot, listIDs(mark.Controller),
 			"controller %d marked depth %d and counted out %d controllers, expected at most depth %d and %d controllers",
-			mark.Controller, mark.Depth, len(mark.Excluded), files[0].Depth, files[0].MaxExcluded))
+			mark.Controller, mark.Depth, len(mark.Excluded), c.getDepthLimit(mark, files[0]), files[0].MaxExcluded))
 		return
 	}
 	state := c.getOrCreateSlot(mark.Slot)

@@ -1,4 +1,4 @@
-# N333: marked depth 3 and counted out 0 controllers, expected at most depth 2
+# N333: the checker limited a mark to the depth of the previous epoch.
 name: campaign-87005109
 controllers: 3
 max_faults: 0
