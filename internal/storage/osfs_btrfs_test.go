@@ -82,6 +82,30 @@ func TestFilesOnBtrfsAreOverwrittenInPlace(t *testing.T) {
 	}
 }
 
+func TestRequestFilesOnBtrfsAreOverwrittenInPlaceAfterARecovery(t *testing.T) {
+	root := mountBtrfs(t)
+	testutil.RequireNoError(t, openBtrfsStore(t, unflaggedFS{}, root).Close())
+	fs := &directorySyncFS{failure: syscall.ENOSPC}
+	store, recovered, err := storage.Open(fs, root+dataDirectory, storage.Identity{ClusterID: "cluster"}, shortRetention)
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { _ = store.Close() })
+	testutil.RequireEqual(t, "WriteFailure is ENOSPC", errors.Is(recovered.WriteFailure, syscall.ENOSPC), true)
+	fs.failure = nil
+	testutil.RequireNoError(t, store.Recover())
+	fillFileSystem(t, root)
+	testutil.RequireNoError(t, errors.Join(store.SaveRequests(makeRequests(1)), store.SaveRequests(makeRequests(2))))
+}
+
+// directorySyncFS fails each SyncDirectory while failure is set.
+type directorySyncFS struct {
+	storage.OSFS
+	failure error
+}
+
+func (fs *directorySyncFS) SyncDirectory(path string) error {
+	return errors.Join(fs.failure, fs.OSFS.SyncDirectory(path))
+}
+
 func TestFullCopyOnWriteDiskVotesInTheSpaceOfItsReserve(t *testing.T) {
 	root := mountBtrfs(t)
 	store := openBtrfsStore(t, unflaggedFS{}, root)

@@ -128,15 +128,19 @@ func (d *dataDirectory) openRequestTable() *requestTable {
 }
 
 // prepareOverwrites makes both files writable on a full disk, if an earlier release or a migration has not. It changes
-// no record, and requires exclusive access. After a failure, the next save still works while there is free space.
+// no record. After a failure, the next save still works while there is free space.
 func (t *requestTable) prepareOverwrites() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if t.generation == 1 {
 		_ = t.writeGeneration()
 	}
 	// Btrfs cannot disable copy-on-write for a file that has data.
-	for _, name := range requestFileNames {
+	for parity, name := range requestFileNames {
 		if path := filepath.Join(t.directory, name); t.fs.IsCopyOnWrite(path) && !t.fs.IsCopyOnWrite(t.directory) {
 			if contents, err := readFile(t.fs, path); err == nil && len(contents) > 0 {
+				// If the sync after the rename fails, a crash can restore the previous file.
+				t.hasDurableName[parity] = false
 				_ = replaceFile(t.fs, path, padForOverwrites(contents))
 			}
 		}

@@ -1,9 +1,11 @@
 package storage_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -47,6 +49,39 @@ func TestSavedOrLoadedRequestRecordsSurviveEveryCrash(t *testing.T) {
 			disk.KillProcess()
 		} else {
 			disk.TearWrites(random, memfs.SectorSizeBytes>>random.IntN(8))
+		}
+	}
+}
+
+// copyOnWriteRequestsFS makes every recovery replace both request files.
+type copyOnWriteRequestsFS struct{ *memfs.FS }
+
+func (copyOnWriteRequestsFS) IsCopyOnWrite(path string) bool {
+	return strings.Contains(path, "requests-")
+}
+
+func TestSavedRequestsSurviveAFailedReplacementOfTheirFiles(t *testing.T) {
+	for failureIndex, hasFailed := 0, true; hasFailed; failureIndex++ {
+		for saveCount := range 3 {
+			disk := memfs.New()
+			store, _ := openDirectory(t, copyOnWriteRequestsFS{disk}, dataDirectory, shortRetention)
+			testutil.RequireNoError(t, store.SaveRequests(makeRequests(0)))
+			operationCount := 0
+			disk.SetHook(func(memfs.Operation, string) error {
+				if operationCount++; operationCount > failureIndex {
+					return syscall.EIO
+				}
+				return nil
+			})
+			_ = store.Recover()
+			hasFailed = operationCount > failureIndex
+			disk.SetHook(nil)
+			for version := 1; version <= saveCount; version++ {
+				testutil.RequireNoError(t, store.SaveRequests(makeRequests(version)))
+			}
+			disk.LosePower()
+			_, recovered := openStore(t, disk)
+			testutil.RequireEqual(t, fmt.Sprintf("requests with failureIndex=%d", failureIndex), recovered.Requests, makeRequests(saveCount))
 		}
 	}
 }

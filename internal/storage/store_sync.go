@@ -131,5 +131,9 @@ func (s *Store) rewriteFailedFiles() error {
 		}
 		s.syncFailure = nil
 	}
-	return s.votes.recoverLog()
+	if err := s.votes.recoverLog(); err != nil {
+		return err
+	}
+	s.requests.prepareOverwrites()
+	return nil
 }

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N293
 # Upgrades from: bdbd3e2
 """The Btrfs disks are full when the upgraded controllers start, so they migrate only once the operator has freed space. Later the disks are full again.
 Expected (S11): writes are confirmed on the full disks. In the control, the disks have space at the upgrade.
