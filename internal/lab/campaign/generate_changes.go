@@ -103,10 +103,13 @@ func areChangesFeasible(generated *scenario.Scenario) bool {
 	profiles := generated.ListLinkProfiles()
 	return hasCapacity(generated.GetCluster()) && !slices.ContainsFunc(generated.PlanChanges(), func(change scenario.PlannedChange) bool {
 		cluster := &change.Cluster
-		addedAcceptors := slices.DeleteFunc(change.Added, func(id model.NodeID) bool { return !slices.Contains(cluster.Committee, id) })
-		return !hasCapacity(*cluster) || len(addedAcceptors) > cluster.MaxFaults ||
+		return !hasCapacity(*cluster) || countAddedAcceptors(&change) > cluster.MaxFaults ||
 			slices.ContainsFunc(cluster.ListMembers(), func(id model.NodeID) bool { return cluster.GetLink(id).BudgetPerSlot > profiles[id].BudgetPerSlot })
 	})
+}
+
+func countAddedAcceptors(change *scenario.PlannedChange) int {
+	return len(slices.DeleteFunc(slices.Clone(change.Added), func(id model.NodeID) bool { return !slices.Contains(change.Cluster.Committee, id) }))
 }
 
 // addChangeFaults aims faults at the stages of each change, half of them at its origin or at acceptors of its new committee.
@@ -139,9 +142,10 @@ func (g *faultGenerator) addRetirements() {
 		})
 		return !isIndispensable && slices.Contains(g.damagedDiskIDs, id) &&
 			!slices.ContainsFunc(g.scenario.PlanChanges(), func(change scenario.PlannedChange) bool {
-				// A change is abandoned unless the sites that it adds as acceptors run.
-				isAddedAcceptor := slices.Contains(change.Added, model.NodeID(id)) && slices.Contains(change.Cluster.Committee, model.NodeID(id))
-				return int(change.Origin) == id || isAddedAcceptor
+				// A change is abandoned unless the sites that it adds as acceptors run. They also count toward the max_faults acceptors that may be absent.
+				isRequiredAcceptor := slices.Contains(change.Cluster.Committee, model.NodeID(id)) &&
+					(slices.Contains(change.Added, model.NodeID(id)) || countAddedAcceptors(&change) >= change.Cluster.MaxFaults)
+				return int(change.Origin) == id || isRequiredAcceptor
 			})
 	}
 	if index := slices.IndexFunc(removed, mayFail); index >= 0 && g.random.IntN(2) == 0 {

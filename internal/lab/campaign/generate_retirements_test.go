@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // A change that adds a site as an acceptor must be abandoned unless that site runs.
@@ -19,6 +20,27 @@ func TestNoAddedAcceptorIsKilledBeforeItsChange(t *testing.T) {
 				if isKilled && slices.Contains(change.Cluster.Committee, id) {
 					t.Errorf("seed=%d: controller=%d is added as an acceptor, and is killed permanently", seed, id)
 				}
+			}
+		}
+	}
+}
+
+// A change is refused while more than max_faults acceptors of its new committee are down or no members yet.
+func TestPermanentKillLeavesEnoughAcceptorsForEachChange(t *testing.T) {
+	for _, seed := range []int64{86002198, 87000385} {
+		generated := GenerateScenario(seed, 16)
+		var killedIDs []int
+		for _, fault := range generated.Faults {
+			if fault.Action == scenario.ActionKill && fault.DurationMs == nil && fault.AtSlot < lastFaultSlot {
+				killedIDs = append(killedIDs, fault.Target.IDs...)
+			}
+		}
+		for index, change := range generated.PlanChanges() {
+			absentIDs := slices.DeleteFunc(slices.Clone(change.Cluster.Committee), func(id model.NodeID) bool {
+				return !slices.Contains(change.Added, id) && !slices.Contains(killedIDs, int(id))
+			})
+			if len(absentIDs) > change.Cluster.MaxFaults {
+				t.Errorf("seed=%d change=%d: acceptors %v are added or killed, expected at most max_faults=%d", seed, index, absentIDs, change.Cluster.MaxFaults)
 			}
 		}
 	}
