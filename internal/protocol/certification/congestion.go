@@ -17,6 +17,8 @@ import (
 const minLateMarkCount, congestionSlots = 12, 6 * timeconst.ConditionPeriod
 
 const (
+	// minTrailingLateMarkCount late marks since the last one on time show that the action delay is still too short. A crash causes one under any delay.
+	minTrailingLateMarkCount = 2
 	// minLapseCount separate runs of late marks within congestionSlots, without a crash, show a schedule that lacks a margin.
 	minLapseCount = 3
 	// marginPeriodSlots is how often the cluster tries to do without that margin. The lapses that restore it take under 1% of the time.
@@ -27,10 +29,15 @@ const (
 	minLossyCount, lossyActionDelay = 3, 2
 )
 
+// isMarkDue reports whether entry is due and needs a mark by then.
+func (c *Certifier) isMarkDue(entry *decisions.Entry) bool {
+	return entry.IsTimely && entry.Roster != nil && !entry.IsSteady && entry.GetDueSlot() <= c.ctx.Slot
+}
+
 // isMarkLate reports whether slot was skipped, or is timely and was not marked when it became due.
 func (c *Certifier) isMarkLate(slot model.Slot) bool {
 	entry := c.decisions.FindDecided(slot)
-	if entry == nil || !entry.IsTimely || entry.Roster == nil || entry.IsSteady || entry.GetDueSlot() > c.ctx.Slot {
+	if entry == nil || !c.isMarkDue(entry) {
 		return c.decisions.IsSkipped(slot)
 	}
 	// No action delay helps while too many are unlisted.
@@ -42,6 +49,18 @@ func (c *Certifier) countLateMarks(slotCount model.Slot) (count int) {
 	for slot := c.ctx.Slot; slot > c.ctx.Slot-slotCount; slot-- {
 		if c.isMarkLate(slot) {
 			count++
+		}
+	}
+	return count
+}
+
+// countTrailingLateMarks returns how many late marks within congestionSlots follow the newest due slot that was marked on time.
+func (c *Certifier) countTrailingLateMarks() (count int) {
+	for slot := c.ctx.Slot; slot > c.ctx.Slot-congestionSlots; slot-- {
+		if entry := c.decisions.FindDecided(slot); c.isMarkLate(slot) {
+			count++
+		} else if entry != nil && entry.Level > 0 && c.isMarkDue(entry) {
+			break
 		}
 	}
 	return count
@@ -115,10 +134,11 @@ func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.
 			lateCount = c.countLateMarks(congestionSlots) - crashCount
 		}
 	}
+	isCongested := canBuildBacklog && lateCount >= minLateMarkCount
 	switch {
-	case canBuildBacklog && lateCount >= minLateMarkCount:
+	case isCongested && c.countTrailingLateMarks() >= minTrailingLateMarkCount:
 		addedDelay = max(addedDelay+max(0, round.anchor.Roster.GetName().ActionDelay+1-delay), timeconst.MinAddedDelay)
-	case lapseCount >= minLapseCount:
+	case isCongested || lapseCount >= minLapseCount:
 		addedDelay = max(addedDelay, timeconst.MinAddedDelay)
 	case addedDelay < timeconst.MinAddedDelay:
 		addedDelay = 0

@@ -1,11 +1,13 @@
 package certification_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -89,5 +91,33 @@ func TestSingleLateMarksOfCrashesRaiseNoActionDelayOnTightLinks(t *testing.T) {
 	f.acknowledgeGroups(0)
 	if actual := f.takeNextRoster().GetName().ActionDelay; actual != f.layout.Timing.ActionDelay {
 		t.Errorf("actionDelay=%d, expected %d", actual, f.layout.Timing.ActionDelay)
+	}
+}
+
+func TestActionDelayStopsRisingOnceMarksAreOnTime(t *testing.T) {
+	const markedCount, congestionAge, actionDelay = 40, 10, 6
+	for _, test := range []struct {
+		lateAges []model.Slot
+		expected model.Slot
+	}{
+		{[]model.Slot{9, 8}, actionDelay},
+		{[]model.Slot{6}, actionDelay},
+		{[]model.Slot{5}, actionDelay},
+		{[]model.Slot{4}, actionDelay},
+		{[]model.Slot{3}, actionDelay},
+		{[]model.Slot{6, 5, 4, 3, 2, 1}, actionDelay + 1},
+	} {
+		f := newCertifierWithActionDelay(overlay.NewTopology(model.NewCluster(200, 6, 5)), roster.Slowdown{Serialization: 36}, actionDelay, markedCount)
+		for age := model.Slot(markedCount); age > 0; age-- {
+			actSlot := slot - age + actionDelay
+			if age >= congestionAge || slices.Contains(test.lateAges, age) {
+				actSlot++
+			}
+			f.Decisions.Mark(&wire.Certificate{Anchor: slot - age, Levels: knowledge.Levels{1}}, nil, actSlot)
+		}
+		f.acknowledgeGroups(0)
+		if actual := f.takeNextRoster().GetName().ActionDelay; actual != test.expected {
+			t.Errorf("lateAges=%v: actionDelay=%d, expected %d", test.lateAges, actual, test.expected)
+		}
 	}
 }

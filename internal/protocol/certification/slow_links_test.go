@@ -14,7 +14,11 @@ import (
 // newSlowCertifier is newCertifier under a slowdown of all links, after unmarkedCount decisions without a mark.
 func newSlowCertifier(size int, network roster.Slowdown, unmarkedCount model.Slot) *certifierFixture {
 	topology := overlay.NewTopology(model.NewCluster(size, 6, 5))
-	members := componenttest.New(topology, 0).NewRoster(slot-50, topology.GetTree(slot, &roster.Roster{Network: network}).Timing.ActionDelay, roster.Roster{Network: network})
+	return newCertifierWithActionDelay(topology, network, topology.GetTree(slot, &roster.Roster{Network: network}).Timing.ActionDelay, unmarkedCount)
+}
+
+func newCertifierWithActionDelay(topology *overlay.Topology, network roster.Slowdown, actionDelay, unmarkedCount model.Slot) *certifierFixture {
+	members := componenttest.New(topology, 0).NewRoster(slot-50, actionDelay, roster.Roster{Network: network})
 	f := &certifierFixture{Fixture: componenttest.New(topology, topology.GetRoles(slot+1, members).GetCertifiers()[0]), layout: topology.GetLayout(slot, members)}
 	f.log = f.NewLog()
 	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log)
