@@ -5,7 +5,7 @@ max_faults: 1
 zones: 1
 depth: 2
 slots: 200
-seed: 87008550
+seed: 87008927
 link: {rate_kbit_s: 512, delay_ms: 5, jitter_ms: 2, loss_percent: 1, duplicate_percent: 0, budget_per_slot: 128, burst_ms: 100}
 link_overrides:
     - {target: {all: true}, rate_kbit_s: 64}
