@@ -191,6 +191,10 @@ func recordRun(parsed options, network *network) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
+	kernelCapture, err := openCapture()
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer func() {
 		cancel()
@@ -198,7 +202,7 @@ func recordRun(parsed options, network *network) (*Record, error) {
 		cluster.observers.Wait()
 	}()
 	cluster.observers.Go(func() { cluster.sampleHostLag(ctx) })
-	cluster.observers.Go(func() { cluster.sampleKernel(ctx) })
+	cluster.observers.Go(func() { cluster.sampleKernel(ctx, kernelCapture) })
 	for controller := range parsed.controllerCount {
 		if err := cluster.startNode(controller, diskEmpty, noProcess, nil); err != nil {
 			return nil, err

@@ -239,7 +239,7 @@ type Fault struct {
 	IsClusterWide bool
 }
 
-// KernelSample is UDP OutDatagrams at the start of Slot, taken while no controller was sending.
+// KernelSample is the number of UDP datagrams that the kernel had sent at the start of Slot.
 type KernelSample struct {
 	Slot      Slot
 	Datagrams int64
