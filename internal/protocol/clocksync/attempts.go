@@ -39,6 +39,8 @@ type attempts struct {
 	attemptedAt, probedAt time.Duration
 	// retryCount counts the attempts in a row whose frame did not suffice, and unansweredCount the probes since the last frame.
 	retryCount, unansweredCount int
+	// countedAttemptAt is the attemptedAt of the last attempt that has raised retryCount.
+	countedAttemptAt time.Duration
 	// eagerProbeCount counts the probes for which skipsBackoff has held.
 	eagerProbeCount int
 	// overloadDelay is the least time between a dependent's attempts. It is 0 unless the last reply has waited in a queue.
@@ -122,7 +124,7 @@ func (s *Synchronizer) StartSlot() {
 		if !s.HasTimer(timerProbe, 0) {
 			s.SetTimer(timerProbe, 0, s.ctx.Now+s.ctx.DrawDuration(s.schedule.GetTiming().RoundTrip))
 		}
-	case (s.isRenewalDue() || s.isCheckDue()) && !s.HasTimer(timerProbe, 0):
+	case (s.isRenewalDue() || s.isCheckDue() || s.hasShortRetryDelay()) && !s.HasTimer(timerProbe, 0):
 		s.SetTimer(timerProbe, 0, s.drawProbeTime())
 	}
 }
@@ -185,6 +187,16 @@ func (s *Synchronizer) getSearchDelay() time.Duration {
 	return max(serviceTime/2+s.ctx.DrawDuration(serviceTime), min(timeout, timeconst.MaxProbeDelay))
 }
 
+// getRetryDelay returns the backoff between the attempts of a controller that is not searching.
+func (s *Synchronizer) getRetryDelay() time.Duration {
+	return s.ctx.Backoff.GetDelay(2*s.getRoundTrip(), s.retryCount+s.unansweredCount/probesPerBackoff)
+}
+
+// hasShortRetryDelay holds for an unverified dependent whose retry becomes due within the current slot, if it is not due at its start.
+func (s *Synchronizer) hasShortRetryDelay() bool {
+	return !s.isAcceptor && !s.IsVerifiedAt(s.ctx.Instant) && max(s.getRetryDelay(), s.overloadDelay) < model.SlotDuration
+}
+
 // isRenewalDue reports whether a controller that is not searching should attempt to get a better frame.
 func (s *Synchronizer) isRenewalDue() bool {
 	if s.isDiskReadDue() {
@@ -194,7 +206,7 @@ func (s *Synchronizer) isRenewalDue() bool {
 		return false
 	}
 	now := s.ctx.Instant
-	elapsed, delay := now.Monotonic-s.attemptedAt, s.ctx.Backoff.GetDelay(2*s.getRoundTrip(), s.retryCount+s.unansweredCount/probesPerBackoff)
+	elapsed, delay := now.Monotonic-s.attemptedAt, s.getRetryDelay()
 	if !s.IsVerifiedAt(now) {
 		return elapsed >= max(delay, s.overloadDelay)
 	}
@@ -209,9 +221,14 @@ func (s *Synchronizer) isRenewalDue() bool {
 	return isHalfway || (delay < timeconst.MaxRetryDelay || isTooWide || s.isTermOutdated(&s.frame)) && elapsed >= delay && s.isOwnTurn(1) && !s.schedule.IsBusyRoot(s.ctx.ID)
 }
 
-// finishAttempt records an attempt that has ended with a frame.
+// finishAttempt records an attempt that has ended with a frame. The probes of a search overlap, and their late
+// replies can arrive together, so all frames until the next attempt count as one retry.
 func (s *Synchronizer) finishAttempt() {
-	if s.retryCount++; s.isSufficient(&s.frame) || s.correctionCount > 0 {
+	if s.countedAttemptAt != s.attemptedAt {
+		s.countedAttemptAt = s.attemptedAt
+		s.retryCount++
+	}
+	if s.isSufficient(&s.frame) || s.correctionCount > 0 {
 		s.retryCount = 0
 	}
 }

@@ -69,3 +69,36 @@ func TestRepeatedSearchDoesNotWaitForTheTimeoutOfADependent(t *testing.T) {
 		t.Error("hasFloor=false 1 s after enough acceptors have begun to answer, expected true")
 	}
 }
+
+// newWideReply returns a reply whose frame is too wide to verify any clock.
+func newWideReply(now time.Duration) *wire.ProbeReply {
+	reply := newReply(now)
+	reply.Width = model.SlotDuration / 2
+	return reply
+}
+
+func TestRepliesToOverlappingProbesCountAsOneRetry(t *testing.T) {
+	f := newFixture(false)
+	f.RunUntil(f.Now+200*time.Millisecond, f)
+	sent := componenttest.TakeSent[*wire.Probe](f.Fixture)
+	for index, probe := range sent.Messages {
+		reply := newWideReply(f.Now)
+		reply.Token = probe.Token
+		f.HandleProbeReply(sent.To[index], reply)
+	}
+	if unverified := f.runFor(3 * time.Second); len(sent.Messages) < 5 || unverified == 0 || unverified > 2*model.SlotDuration {
+		t.Errorf("unverified for %v after %d simultaneous replies, expected up to two slots after at least 5", unverified, len(sent.Messages))
+	}
+}
+
+func TestWideFramesAreRetriedInEachSlotUntilTheBackoffExceedsASlot(t *testing.T) {
+	f := newFixture(false)
+	var probeSlots []model.Slot
+	f.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply {
+		probeSlots = append(probeSlots, f.Slot-slot)
+		return newWideReply(now)
+	}
+	if f.runFor(10 * time.Second); len(probeSlots) > 11 || !slices.Equal(probeSlots[:3], []model.Slot{0, 1, 2}) {
+		t.Errorf("probeSlots=%v, expected 0, 1 and 2 first, and at most 11 probes", probeSlots)
+	}
+}

@@ -6,7 +6,6 @@ max_faults: 16
 zones: 17
 depth: 2
 slots: 130
-seed: 9
 link: {rate_kbit_s: 1000, delay_ms: 1, jitter_ms: 5, loss_percent: 0.1, duplicate_percent: 0, budget_per_slot: 128, burst_ms: 5}
 link_overrides:
     - {target: {all: true}, declared: true, rate_kbit_s: 64}

@@ -1,0 +1,47 @@
+package acceptance_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/lab/report"
+	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// The host's delay widens the clock frames, and the backoff doubles with each frame that does not verify the clock.
+func TestKnownIssueBusyHostDelaysClockVerification(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, `controllers: 25
+max_faults: 5
+slots: 50
+link: {rate_kbit_s: 1000, delay_ms: 5, jitter_ms: 2, loss_percent: 0.1, budget_per_slot: 128}
+simulator: {host_delay_ms: 100}
+proposals: {pattern: all, min_kw: 0, max_kw: 1000}
+faults: [{at_slot: 10, offset_ms: 75, action: kill, target: {all: true}, duration_ms: 1410}]`)
+	isLate := false
+	for source.Seed = 1; source.Seed <= 100 && !isLate; source.Seed++ {
+		isLate = runSimulation(t, source, sim.Options{}).Recovery.RestartToLive > report.Milliseconds(repairToServiceLimit.Milliseconds())
+	}
+	testutil.ExpectFailure(t, "T6", "a controller is live late", isLate, true, false)
+}
+
+// About a third of the seeds fail, and any change of the probes' timing selects other ones.
+func TestKnownIssueFewGoodLinksAreOverloaded(t *testing.T) {
+	t.Parallel()
+	contents, err := os.ReadFile(filepath.Join("testdata", "campaign-12001491.yaml"))
+	testutil.RequireNoError(t, err)
+	source, hasFailed := parseScenario(t, "%s", contents), false
+	for source.Seed = 1; source.Seed <= 10 && !hasFailed; source.Seed++ {
+		summary, err := sim.Run(t.Context(), source, sim.Options{})
+		if hasFailed = err != nil; hasFailed && !strings.Contains(err.Error(), "no recovery") {
+			t.Fatalf("seed=%d: %v; expected no other failure than that of the recovery", source.Seed, err)
+		}
+		if summary != nil && summary.ViolationCount > 0 {
+			t.Errorf("seed=%d: %v; expected no violation", source.Seed, summary.Violations)
+		}
+	}
+	testutil.ExpectFailure(t, "N247", "no recovery", hasFailed, true, false)
+}
