@@ -5,7 +5,7 @@
   7 of 9 seeds end with 2 to 39 sites fenced. With every link as declared, 1 of 3 does, and its outputs are 82% valid. `init` accepts that network.
 - **Cause:** the schedule just fits an action delay of 2. One failed round makes marks late, and healthy sites time out and are unlisted. Each new roster adds rosters, pulls and polls: the pulls rise from 10 to 240 per slot, and the good links drop datagrams.
   The action delay rises only after 12 late marks, and a backlog has formed by then. In seed 3 that takes 25 slots.
-- **Test:** `campaign-12001491.yaml` is expected to fail. It has 130 slots, with which about half of the seeds fail.
+- **Test:** `TestKnownIssueFewGoodLinksAreOverloaded` expects one of ten seeds to fail. It has 130 slots, with which about a third of the seeds fail.
 
 ## Attempts
 

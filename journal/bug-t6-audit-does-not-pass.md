@@ -32,9 +32,16 @@ The small audit ran 21 times, with eight clusters on 6 cores that other work als
 | `stragglers`, `quorum-decides`, `change-time` | Passed | 2.05 of 4 s, 0.64 of 2 s, 10.1 of 30 s |
 | All others | Passed | |
 
-The late sites become live in the middle of a slot, which suggests a clock frame that the lag has made too wide. That is not confirmed. Without lag, 300 simulated runs of `kill-cluster-partial` took at most 1.5 s.
-The datagram may have left in the 0.5 ms between the audit's last read and the boundary. That is not confirmed either, so an error like R2 is not excluded.
-The audit measures its own timers, and a round crosses several processes, so lag may explain the failed rounds too. These failures occur by chance, so they have no expected failure.
+The count is probably [N391](bug-n391-audit-misses-a-slots-last-datagrams.md), an error of the audit. Without lag, 300 simulated runs of `kill-cluster-partial` took at most 1.5 s.
+
+**The late sites wait for a safety rule:** no site is live until a frame proves its clock to be within the bound, and the host's lag widens every frame. In 14 of 16 traced misses, the site was live at its first narrow frame.
+[N390](bug-n390-late-replies-inflate-the-backoff.md) prolonged that wait. The backoff still doubles with each wide frame, because congestion has the same symptom.
+`TestKnownIssueBusyHostDelaysClockVerification` shows that: with a host delay of up to 100 ms, 1 of 40 simulated seeds takes 2.1 s.
+
+Eight clusters that only restarted, on 5 cores of a loaded host, missed `repair-time` in 25 of 52 repairs before that fix and in 21 of 52 after it. The other load differed, so this shows no gain.
+In the second run, single processes took 1.4 s to start, and first marks were often late too.
+
+The audit measures its own timers, and a round crosses several processes, so lag may explain the failed rounds too. Those occur by chance, so they have no expected failure.
 
 | Option | Why not |
 |---|---|
@@ -49,3 +56,6 @@ At 6001e02, one run of all steps with seed 7301 on an idle host found no wrong d
 
 After the fixes, only those two steps were run again, twice each, on 20 cores that other work also used. `minority-vote` took 1.32 and 1.41 s. `kill-cluster-partial` **failed**, at 4.1 s and at 43 s, under a host lag of 0.2 to 1 s.
 That run also failed `history-filled` and `durability`. The slot that was inspected was first closed only as the run ended, 89 s after its start. So it shows nothing about an idle host.
+
+In `blackout` on 1,000 processes, restarted sites were live after 4.0 to 8.7 s, against 2.6 to 3.0 s on bdbd3e2. That is not traced. The simulator shows no difference:
+with seeds 5 to 8, both bdbd3e2 and d76d5ac7 are live after 0.95 s, and in service after 1.32 to 1.42 s.
