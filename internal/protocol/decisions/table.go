@@ -88,6 +88,7 @@ type Table struct {
 	checkpointCommandSlot model.Slot
 	// isCheckpointAwaitingRelease is shedding.State.IsAwaitingRelease of that checkpoint.
 	isCheckpointAwaitingRelease bool
+	recoverable                 recoverableOutput
 	rosters
 	// marked_rise.go has the rules of markedRise.
 	markedRise model.Actuation

@@ -120,6 +120,9 @@ func (s *State) IsPinRecovered() bool { return s.isPinned && s.isPinRecovered }
 // IsAwaitingRelease reports whether the output falls only after a release or an order, under any policy.
 func (s *State) IsAwaitingRelease() bool { return s.isAwaitingRelease }
 
+// GetRetainedSetpoint returns the last setpoint, which refused slots keep.
+func (s *State) GetRetainedSetpoint() uint32 { return s.retained }
+
 // GetHiddenSetpoint returns the last setpoint if an order that expires hides it, and else 0.
 func (s *State) GetHiddenSetpoint() uint32 {
 	if !s.order.isPresent() || s.order.last == Forever {

@@ -1,0 +1,55 @@
+package protocol_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func TestResumeShedsOnlyTheStandingRequestsOfAnOutage(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		appliedKilowatts, expectedKilowatts uint32
+		runOutage                           func(c *cluster, site model.NodeID)
+	}{
+		"new hold":    {0, 700, func(c *cluster, site model.NodeID) { c.writeRegisters(700, site) }},
+		"raised hold": {300, 700, func(c *cluster, site model.NodeID) { c.writeRegisters(700, site) }},
+		"hold after a release": {700, 700, func(c *cluster, site model.NodeID) {
+			c.executeCommand(site, model.Command{Kind: model.CommandRelease})
+			c.writeRegisters(700, site)
+		}},
+		"lowered hold": {0, 0, func(c *cluster, site model.NodeID) {
+			c.writeRegisters(700, site)
+			c.writeRegisters(0, site)
+		}},
+		"released hold": {0, 0, func(c *cluster, site model.NodeID) {
+			c.writeRegisters(700, site)
+			c.executeCommand(site, model.Command{Kind: model.CommandRelease})
+		}},
+		"expired hold": {0, 0, func(c *cluster, site model.NodeID) {
+			_, err := c.setProposal(site, model.ProposalRequest{Kilowatts: 700, SlotCount: 8})
+			testutil.RequireNoError(c.t, err)
+			c.runFor(4 * time.Second)
+		}},
+	} {
+		for _, restoresOnlyOnRelease := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/restoresOnlyOnRelease=", restoresOnlyOnRelease), func(t *testing.T) {
+				t.Parallel()
+				c := watchChanges(startClusterWithPolicy(t, 16, model.Policy{RestoresOnlyOnRelease: restoresOnlyOnRelease}))
+				sites := c.listPlainMembers()
+				c.onEvent = nil
+				c.writeRegisters(test.appliedKilowatts, sites[0])
+				c.stopMembers(sites[1:6]...)
+				c.runFor(4 * time.Second)
+				test.runOutage(c.cluster, sites[0])
+				testutil.RequireEqual(t, "armed", c.getStatus(sites[0]).Output.Armed, false)
+				c.stopMembers(c.listRunning()...)
+				c.resumeWithoutVotes(test.expectedKilowatts)
+				c.requireOutputs(10*time.Second, test.expectedKilowatts)
+			})
+		}
+	}
+}
