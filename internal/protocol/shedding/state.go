@@ -223,6 +223,7 @@ func DetachState(slot model.Slot, value model.Value, target model.Slot) model.Ou
 // or a census that states its holds, and until a census lowers the floor.
 func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputState {
 	s := DecodeState(base.Slot, base.Value)
+	isStepOfOrder := s.isFallBoundedByOrder() && s.isOrderDeferred() && s.order.kilowatts <= kilowatts
 	if s.advanceTo(slot); s.order.kilowatts > kilowatts {
 		s.order = order{}
 	}
@@ -236,8 +237,8 @@ func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputStat
 	s.recoverFloor(kilowatts)
 	// The last change can have been a rise or a step, and a controller has applied it.
 	change := timer{start: slot, isPending: true}
-	// A lower output shows a release, unless it lacks only the unapplied rise.
-	s.restoration = restoration{minHold: change, step: change, isAwaitingRelease: s.isAwaitingRelease && s.getExcess(kilowatts) <= s.unapplied.kilowatts}
+	// A lower output shows a release, unless it lacks only the unapplied rise, or the steps of an order.
+	s.restoration = restoration{minHold: change, step: change, isAwaitingRelease: s.isAwaitingRelease && (isStepOfOrder || s.getExcess(kilowatts) <= s.unapplied.kilowatts)}
 	s.output, s.withholding = kilowatts, withholding{}
 	if !base.Value.Output.Present {
 		// The cause can also be an order, which no census states.
