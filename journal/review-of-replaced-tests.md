@@ -299,3 +299,17 @@ in seed 91000135, a site on 64 kbit/s decides late just after an overload, as in
 | The Btrfs test fills a real file system instead of reading a flag | Stricter, and no longer skipped in CI. Both cases fail without the flag |
 | N75's test calls `BufferCurrentFlags`, as the node does | It still fails without N75's fix, and `record_event_erased_by_step` passes |
 | `unstored.pml` | It gains the omitted write and two broken variants, and loses no behavior |
+
+# Sixth review: from 68a6a6e through e8f16cf
+
+This review is by a model that wrote none of these changes. Runs are simulated. A verdict rests on reading unless its row names a run.
+
+| Change | Verdict |
+|---|---|
+| N291: four of five cases with a lost FIN, and `abandoned_command_with_lost_fin`, became expected failures | **Weaker, because the product is: an abandoned write runs again (N12).** The old assertions were right. The README lists these cases, and the workloads are the same |
+| N247 expects a failure in one of seeds 1 to 10, not in seed 9 | **Looser:** it stops at the first failing seed, and misses a partial fix. It now rejects every violation, including those of rounds and cost |
+| The campaign never kills an acceptor for good if its new committee has `max_faults` added sites | **A narrower workload, but the old one was wrong:** a change needs all but t acceptors. The recovery check is unchanged |
+| N333: a mark may have the depth in force at its controller | **Wider, and justified.** It needs that controller's own report of the later epoch. The levels behind the mark are checked as before, and four new cases must be rejected |
+| `late-slot-before-a-removal.yaml` has a new seed | As strict: it fails without N331's fix, and passes with it (run). Another change of the draws can end that unnoticed, and the fix has no unit test |
+| N391: the audit counts datagrams from a packet capture | Stricter: the same equality at more boundaries, and a drop fails the run. Its unit test fills the ring itself, so only the audit, which is not in CI, covers the socket and its filter |
+| The expected failures of N293, N330, N331 and N333 must pass; `newSlowCertifier` is split | As strict or stricter |
