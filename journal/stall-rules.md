@@ -81,3 +81,14 @@ The runs without a recovery were traced later, and most were run again after the
 | The scenario never starts an acceptor that its change adds ([N273](bug-n273-campaign-kills-an-added-acceptor.md)) | 9604402 |
 | The round bound or the deadline (T1) | 5004440, 5016372, 6003227, 9500279 |
 | The cost bound or a budget (T2, T3) | 5000254, 5009126, 9405151, 9600748 |
+
+At d76d5ac7, 62 pass. Single runs move with the draws, and those that are new in this list were not traced.
+
+| Failure | Seeds |
+|---|---|
+| Sites are fenced at the end | 5004538 (1 of 1,000), 5007572 (361 of 1,000), 6000066 (2 of 271), 6001110 (46 of 637), 9600619 (79 of 296), 9603456 (10 of 760) |
+| An output lapses, a history has a gap, or a change is not in force | 5019651, 6001309, 5024497, 9604402 |
+| The round bound or the deadline | 5004440, 5014984, 5016372, 5022600, 6003227, 9500279, 9604005, 9604216 |
+| The cost bound or a budget | 5000254, 9405151 |
+
+Seed 89000203 of the default campaign fails too: among 850 sites, some are disarmed for 2 to 3 ms. Its cause was not found.

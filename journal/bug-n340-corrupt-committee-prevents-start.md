@@ -1,0 +1,7 @@
+# N340: a controller without an intact committee or configuration does not start (open)
+
+- **Found by** a model tester of the core, on real processes.
+- **Symptom:** both copies of `committee` and of the configuration are corrupt, and `identity` is intact. The controller exits, and its message says to move the directory away. The guarantees promise a repair.
+- **Cause:** `bindCommittee` cannot compare the cluster file with the committee for which the votes were stored. Starting anyway could give a slot a second outcome.
+- **No fix was attempted.** The controller could start as if its disk were empty.
+- **Test:** `corrupt_committee_prevents_start` in repro/requests is expected to fail.

@@ -1,0 +1,21 @@
+#!/usr/bin/python3
+# Expected failure: N340
+"""A corrupt disk is repaired, unless both copies of `identity` are corrupt (docs/guarantees.md).
+
+A controller is killed, and its files `committee` and `configuration-1` are emptied. It then exits at its start. --control empties only `committee`.
+"""
+import os, time
+from harness import IS_CONTROL, Cluster, report_result, wait_until
+
+cluster = Cluster(5, 1)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+paths = [f'{cluster.get_data_directory(1)}/{name}' for name in ('committee', 'configuration-1')]
+wait_until(lambda: all(map(os.path.exists, paths)))
+cluster.kill_nodes([1])
+for path in paths[:1] if IS_CONTROL else paths:
+    os.truncate(path, 0)
+cluster.start_nodes([1])
+time.sleep(10)
+exit_status = cluster.processes[1].poll()
+report_result(exit_status is not None, f'exit_status={exit_status}, expected a running controller')
