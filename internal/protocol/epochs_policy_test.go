@@ -67,15 +67,15 @@ func TestFirstSlotOfAnEpochNeedsItsHigherConfirmationCount(t *testing.T) {
 	}
 }
 
-// changeOffline stops a cluster in epoch 1, and installs epoch 2.
+// changeOffline stops a cluster, and installs the next epoch on the controllers that have ever run.
 func (c *cluster) changeOffline(edit func(*model.Cluster)) {
 	next := *c.members[0].engine.GetConfiguration()
-	next.Epoch, next.Predecessor = 2, next.Hash
+	next.Epoch, next.Predecessor = next.Epoch+1, next.Hash
 	edit(&next.Cluster)
-	item, ids := catalog.NewItem(next).BuildCommitted(model.GetSlot(c.getInstant(0).Wall)+4), next.Cluster.ListMembers()
+	item, ids := catalog.NewItem(next).BuildCommitted(model.GetSlot(c.getInstant(0).Wall)+4), next.Cluster.ListMembers()[:len(c.members)]
 	c.stopMembers(ids...)
 	for _, id := range ids {
-		c.members[id].configurations = append(c.members[id].configurations, model.ConfigurationRecord{Epoch: 2, Encoded: item.Record})
+		c.members[id].configurations = append(c.members[id].configurations, model.ConfigurationRecord{Epoch: next.Epoch, Encoded: item.Record})
 	}
 	c.runFor(2 * time.Second)
 }
