@@ -32,3 +32,6 @@ After unrelated changes, 3 failed it by 0.3 to 0.6 s (`TestKnownIssueShortOverlo
 The reasons of an unlisted or disarmed controller now name overloaded or slow links too (`TestReasonsForLateAcknowledgementsNameTheSlowLinks`, which fails without either addition).
 `TestEachReasonOnOverloadedLinksNamesThem` fails without any one of the five reasons that name the links, or without the text for a raised action delay.
 - **Cost:** there is no fix, and so no cost of one.
+
+Since the fixes of [N380](bug-n380-action-delay-overshoots.md) and N390, none of 60 seeds of the short overload leaves a site disarmed. The likely cause was the action delay's overshoot.
+Its expected failure is now the regular test `TestShortOverloadDisarmsNoSiteAfterwards`.

@@ -40,14 +40,17 @@ func TestShortOverloadDoesNotDisarmTheCluster(t *testing.T) {
 	}
 }
 
-// About one seed in seven shows it.
-func TestKnownIssueShortOverloadDisarmsSingleSites(t *testing.T) {
+func TestShortOverloadDisarmsNoSiteAfterwards(t *testing.T) {
 	t.Parallel()
-	const seedCount = 60
-	source, isDisarmed := loadShortOverload(t), false
-	for ; source.Seed <= seedCount && !isDisarmed; source.Seed++ {
-		_, err := sim.Run(t.Context(), source, sim.Options{})
-		isDisarmed = err != nil && (strings.Contains(err.Error(), "was disarmed for") || strings.Contains(err.Error(), "are fenced"))
+	const seedCount = 20
+	for offset := range int64(seedCount) {
+		source := loadShortOverload(t)
+		source.Seed += offset
+		t.Run(fmt.Sprintf("seed=%d", source.Seed), func(t *testing.T) {
+			t.Parallel()
+			if _, err := sim.Run(t.Context(), source, sim.Options{}); err != nil && (strings.Contains(err.Error(), "was disarmed for") || strings.Contains(err.Error(), "are fenced")) {
+				t.Error(err)
+			}
+		})
 	}
-	testutil.ExpectFailure(t, "N149", "an output is disarmed over 5 s after the emergency", isDisarmed, true, false)
 }

@@ -41,6 +41,7 @@ type verifier struct {
 }
 
 // observeWallClock keeps a step back to expected from ending a fence, if the frame shows that the clock has left the better position.
+// Once a refuted clock is verified, it also narrows expected, because the refuting frame would hide any later step within its width.
 func (v *verifier) observeWallClock(now model.Instant) {
 	previous := v.lastInstant
 	v.lastInstant = now
@@ -48,6 +49,9 @@ func (v *verifier) observeWallClock(now model.Instant) {
 	if (to-from).Abs() > timeconst.ClockTolerance && v.frame.Measured && v.hasStepped(previous) && !v.hasStepped(now) && (from-middle).Abs() < (to-middle).Abs() {
 		v.expectWallClock(previous)
 		v.correctionCount = 0
+	}
+	if v.expected.GetWidth() > 2*timeconst.SkewAllowance && now.Monotonic < v.getVerifiedUntil(&v.frame, now, v.bound) {
+		v.followWallClock(now)
 	}
 }
 

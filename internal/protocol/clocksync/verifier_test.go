@@ -189,3 +189,21 @@ func TestReferenceJustOutsideAnAsymmetricFrameStaysACandidate(t *testing.T) {
 		t.Errorf("a clock that is 54 ms behind is verified with lead=%v", lead)
 	}
 }
+
+func TestStepAfterTheCorrectionOfARefutedClockFences(t *testing.T) {
+	for _, startOffset := range []time.Duration{-5 * time.Second, 5 * time.Second} {
+		for step, expected := range map[time.Duration]bool{16 * ms: true, -16 * ms: true, 17 * ms: false, -17 * ms: false, 60 * ms: false, -60 * ms: false} {
+			host := verifiedHost{now: model.Instant{Wall: startOffset}}
+			host.observeRoundTrip(100*ms, 100*ms)
+			for index, change := range []struct {
+				step       time.Duration
+				isVerified bool
+			}{{0, false}, {-startOffset, true}, {step, expected}, {-step, true}} {
+				host.now.Wall += change.step
+				if host.observeWallClock(host.now); host.isVerified() != change.isVerified {
+					t.Errorf("startOffset=%v step=%v: isVerified=%t after change %d, expected %t", startOffset, step, host.isVerified(), index, change.isVerified)
+				}
+			}
+		}
+	}
+}
