@@ -6,7 +6,7 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/shares"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -87,7 +87,7 @@ func convertEvent(configuration *backend.Configuration, id string, event *model.
 		reply.Depth, reply.Excluded = int(event.Depth), convertIDs(event.Excluded)
 	case client.EventApplied:
 		configuration = configuration.GetOutputConfiguration(model.Actuation{Slot: event.Slot, Epoch: event.Epoch})
-		reply.SetpointKilowatts = new(int64(shedding.GetEquipmentKilowatts(&configuration.Cluster, event.Decision.OutputKilowatts)))
+		reply.SetpointKilowatts = new(int64(shares.GetEquipmentKilowatts(&configuration.Cluster, event.Decision.OutputKilowatts)))
 		if configuration.Cluster.Policy.IsShadow {
 			reply.IntendedKilowatts = new(int64(event.Decision.OutputKilowatts))
 		}

@@ -4,7 +4,7 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/shares"
 )
 
 func (s *service) convertStatus(status model.Status) client.Status {
@@ -110,7 +110,7 @@ func sumShares(cluster *model.Cluster, ids []model.NodeID, outputKilowatts uint3
 	}
 	var sum int64
 	for _, id := range ids {
-		share, _ := shedding.GetShare(cluster, id, shedding.GetEquipmentKilowatts(cluster, outputKilowatts))
+		share, _ := shares.GetShare(cluster, id, shares.GetEquipmentKilowatts(cluster, outputKilowatts))
 		sum += int64(share)
 	}
 	return &sum

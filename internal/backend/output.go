@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/shares"
 )
 
 // OutputQueueCapacity is the number of changes that WatchOutput buffers for a subscriber.
@@ -30,9 +30,9 @@ type Output struct {
 func (c *Configuration) NewOutput(actuation model.Actuation, at time.Duration) Output {
 	cluster := &c.GetOutputConfiguration(actuation).Cluster
 	output := Output{Actuation: actuation, At: at, IsShadow: cluster.Policy.IsShadow}
-	output.EquipmentKilowatts = shedding.GetEquipmentKilowatts(cluster, actuation.Kilowatts)
-	output.IntendedShareKilowatts, output.HasShare = shedding.GetShare(cluster, c.ID, actuation.Kilowatts)
-	output.ShareKilowatts = shedding.GetEquipmentKilowatts(cluster, output.IntendedShareKilowatts)
+	output.EquipmentKilowatts = shares.GetEquipmentKilowatts(cluster, actuation.Kilowatts)
+	output.IntendedShareKilowatts, output.HasShare = shares.GetShare(cluster, c.ID, actuation.Kilowatts)
+	output.ShareKilowatts = shares.GetEquipmentKilowatts(cluster, output.IntendedShareKilowatts)
 	return output
 }
 

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/shares"
 )
 
 // journalOutputs buffers the output changes among events, and reports whether the output's value changed. The
@@ -43,8 +43,8 @@ func (n *Node) journalEpochStorage(now time.Duration) {
 	isSuperseded := false
 	if output.Epoch > stored.Epoch {
 		cluster := &n.GetConfiguration().GetOutputConfiguration(output).Cluster
-		share, _ := shedding.GetShare(cluster, n.options.ID, output.Kilowatts)
-		storedShare, _ := shedding.GetShare(&stored.Cluster, n.options.ID, output.Kilowatts)
+		share, _ := shares.GetShare(cluster, n.options.ID, output.Kilowatts)
+		storedShare, _ := shares.GetShare(&stored.Cluster, n.options.ID, output.Kilowatts)
 		isSuperseded = share != storedShare || cluster.Policy.IsShadow != stored.Cluster.Policy.IsShadow
 	}
 	n.store.BufferSuperseded(now, isSuperseded)

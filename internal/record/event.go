@@ -7,7 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/shares"
 )
 
 // Event combines the sites' records of consecutive slots. It is not safe for concurrent use.
@@ -117,7 +117,7 @@ func getLoad(cluster *model.Cluster, id int) int64 {
 
 // getShare returns nil if the site has no share.
 func getShare(cluster *model.Cluster, id int, outputKilowatts int64) *int64 {
-	if share, hasShare := shedding.GetShare(cluster, model.NodeID(id), uint32(outputKilowatts)); hasShare {
+	if share, hasShare := shares.GetShare(cluster, model.NodeID(id), uint32(outputKilowatts)); hasShare {
 		return new(int64(share))
 	}
 	return nil

@@ -1,4 +1,5 @@
-package shedding
+// Package shares divides the cluster's output among the sites, in proportion to their sheddable loads.
+package shares
 
 import (
 	"math/bits"
