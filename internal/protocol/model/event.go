@@ -47,6 +47,9 @@ const (
 	EventWritesConfirmed
 	// EventProposalUndeliverable: during Slot, this controller was in service, but could not deliver Request.
 	EventProposalUndeliverable
+	// EventCommandApplied: the timely decision of Slot names Command. Every controller that learns such a decision
+	// reports it, so one command can have several events.
+	EventCommandApplied
 )
 
 // Event reports a change of the controller's state. At and Until are monotonic times.
@@ -72,4 +75,14 @@ type Event struct {
 	CommandError  error
 	Configuration *Configuration
 	Request       *ProposalRequest
+	Command       *AppliedCommand
+}
+
+// AppliedCommand is an operator's command as the decided state records it. Source includes the user's name.
+type AppliedCommand struct {
+	Command
+	// Origin is the controller that received the command.
+	Origin NodeID
+	// AppliedSlot is the slot whose decision first reflects the command.
+	AppliedSlot Slot
 }
