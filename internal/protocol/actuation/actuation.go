@@ -15,6 +15,8 @@ import (
 // Standing is what the flags depend on besides the decisions.
 type Standing struct {
 	IsLive bool
+	// IsInMaintenance keeps the output as it is, because the site's equipment is being worked on.
+	IsInMaintenance bool
 	// IsSlotAhead is set while the clock is back before the start of the slot that the controller has entered.
 	IsSlotAhead bool
 	// LeaseEnd is the monotonic time at which the lease ends that LeaseSlot has granted.
@@ -212,7 +214,7 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 		lapsed.Valid, lapsed.Armed = false, standing.LeaseEnd > at
 		a.reportOutput(end, end, lapsed)
 	}
-	hasApplied := a.applyNewest(since, standing)
+	hasApplied := !standing.IsInMaintenance && a.applyNewest(since, standing)
 	a.isOutputStale, a.lastSlot = !hasApplied && (a.isOutputStale || ctx.Slot < a.lastSlot), ctx.Slot
 	output := a.Read(ctx.Slot, standing)
 	// The output can outlast the entry of its slot.
