@@ -7,6 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/shares"
 )
 
 // BuildOfflineSuccessor returns the epoch that follows stored without a decision, and its changes. Nobody
@@ -29,6 +30,9 @@ func BuildOfflineSuccessor(stored *model.Configuration, edited *Config) (success
 	case !slices.Equal(before.ListMembers(), after.ListMembers()) || before.GetSize() != after.GetSize() || !slices.Equal(before.Committee, after.Committee) ||
 		before.MaxFaults != after.MaxFaults || current.ProtocolVersion != next.ProtocolVersion:
 		err = errors.New("only `gridpact config apply` can change the members, committee, max_faults or protocol_version")
+	case shares.MayBypassPolicy(before, after):
+		err = errors.New("under a restoration policy, only `gridpact config apply` can lower a share or enter shadow mode, " +
+			"because that restores any load that is shed; keep sheddable_kw and shadow as they are")
 	default:
 		err = overlay.CheckCapacityChange(before, after)
 	}

@@ -99,9 +99,10 @@ func (s *Submitter) CheckItem(item *catalog.Item) error {
 	}
 	current := &s.tracker.Catalog.GetCurrent().Cluster
 	members, _ := s.schedule.Decisions.GetNewestRoster()
-	err := cmp.Or(s.tracker.checkVersion(&item.ConfigurationContent, members), s.checkAbsences(item), checkShares(current, &item.Cluster, members))
+	err := cmp.Or(s.tracker.checkVersion(&item.ConfigurationContent, members), s.checkPresentState(item), checkShares(current, &item.Cluster, members))
 	if item.BeginsTerm() {
 		err = cmp.Or(err, checkAcceptors("present", current, current, members), checkAcceptors("new", &item.Cluster, current, members))
+		err = cmp.Or(err, checkTermRestoration(current, &item.Cluster))
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", model.ErrRefused, err)
@@ -155,11 +156,13 @@ func (s *Submitter) HandleProbeReply(reply *wire.ProbeReply) {
 	}
 }
 
-// checkAbsences checks item against the configuration in force and the newest roster.
-func (s *Submitter) checkAbsences(item *catalog.Item) error {
+// checkPresentState checks item against the configuration in force, the newest roster and the newest output.
+func (s *Submitter) checkPresentState(item *catalog.Item) error {
 	current := s.tracker.Catalog.GetCurrent()
 	members, _ := s.schedule.Decisions.GetNewestRoster()
-	return checkAbsences(&current.Cluster, current.ReplicaGroups, item.Configuration, members)
+	newest := s.schedule.Decisions.GetPredecessor(s.schedule.Decisions.NewestDecided + 1)
+	return cmp.Or(checkAbsences(&current.Cluster, current.ReplicaGroups, item.Configuration, members),
+		checkRestoration(&current.Cluster, &item.Cluster, newest.Value))
 }
 
 // UpdateResult follows the tracker's newest timely slot, from which all later ones derive.
@@ -168,7 +171,7 @@ func (s *Submitter) UpdateResult() {
 	if running == nil {
 		return
 	}
-	absenceError := s.checkAbsences(running.item)
+	stateError := s.checkPresentState(running.item)
 	switch committed := s.tracker.Catalog.FindCommitted(running.item.Epoch); {
 	case committed != nil && committed.Hash != running.item.Hash:
 		s.reportResult(fmt.Errorf("%w: epoch %d is a change through controller %d", model.ErrCommandSuperseded, committed.Epoch, committed.Origin))
@@ -188,8 +191,8 @@ func (s *Submitter) UpdateResult() {
 		s.tracker.AddItem(running.item)
 	case state.GetEpoch() >= running.item.Epoch || slot < running.lastRequested:
 		// The controller has yet to fetch the committed configuration, or a request can still be taken.
-	case running.lastStage == model.StagePreparing && absenceError != nil:
-		s.reportResult(fmt.Errorf("%w: %w", model.ErrRefused, absenceError))
+	case running.lastStage == model.StagePreparing && stateError != nil:
+		s.reportResult(fmt.Errorf("%w: %w", model.ErrRefused, stateError))
 	case running.lastStage == model.StageChecking:
 		s.reportResult(describeFailedCheck(&s.tracker.Catalog.GetCurrent().Cluster, &running.item.Cluster))
 	case running.announcedSlot != 0 && slot < running.announcedSlot+preparationSlots && s.tracker.raisesVersion(&running.item.ConfigurationContent):

@@ -64,7 +64,8 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 		case isPreparationOverdue && (next == nil || !next.BeginsTerm() && !t.canStartEpoch(&topology.Cluster, next, base)):
 			return model.EpochState{ChangeCount: state.ChangeCount}
 		case next == nil:
-		case checkAbsences(&topology.Cluster, topology.ReplicaGroups, next.Configuration, draft) != nil:
+		case checkAbsences(&topology.Cluster, topology.ReplicaGroups, next.Configuration, draft) != nil,
+			checkRestoration(&topology.Cluster, &next.Cluster, anchor.Value) != nil:
 			return model.EpochState{ChangeCount: state.ChangeCount}
 		case next.BeginsTerm():
 			state.Stage = model.StageChecking
@@ -133,9 +134,9 @@ type Selection struct {
 	PredecessorRestoresOnlyOnRelease bool
 }
 
-// SelectEpoch is the one transition of the epoch state. base is that of the predecessor of slot. draftID is the roster that the coordinator would propose, or roster.UnknownID.
-func (t *Transitions) SelectEpoch(slot model.Slot, base model.EpochState, draftID model.RosterID) Selection {
-	selection := t.selectState(slot, base, draftID)
+// SelectEpoch is the one transition of the epoch state. predecessor is the value from which slot derives. draftID is the roster that the coordinator would propose, or roster.UnknownID.
+func (t *Transitions) SelectEpoch(slot model.Slot, predecessor model.Value, draftID model.RosterID) Selection {
+	base, selection := predecessor.Epoch, t.selectState(slot, predecessor, draftID)
 	selection.BaseConfirmationCount, selection.PredecessorConfirmationCount = 1, model.MaxConfirmationCount
 	if item := t.tracker.findItem(base); item != nil {
 		selection.BaseConfirmationCount, selection.PredecessorConfirmationCount = getConfirmationCount(item), getConfirmationCount(item)
@@ -155,8 +156,8 @@ func getConfirmationCount(item *catalog.Item) int {
 	return item.Cluster.GetConfirmationCount()
 }
 
-func (t *Transitions) selectState(slot model.Slot, base model.EpochState, draftID model.RosterID) Selection {
-	tracker := t.tracker
+func (t *Transitions) selectState(slot model.Slot, predecessor model.Value, draftID model.RosterID) Selection {
+	tracker, base := t.tracker, predecessor.Epoch
 	// An older base than a committed epoch belongs to a slot that cannot be timely, or stems from a last output after the loss of all votes.
 	if committed := tracker.Catalog.GetNewestCommitted(); committed != nil && base.GetEpoch() <= committed.Epoch && tracker.findItem(base) != committed &&
 		(!committed.BeginsTerm() || slot >= committed.StartSlot) {
@@ -181,7 +182,8 @@ func (t *Transitions) selectState(slot model.Slot, base model.EpochState, draftI
 		return t.selectScheduledEpoch(&topology.Cluster, draft)
 	}
 	drafted := tracker.FindTopology(draft.NextEpoch)
-	if draft.BaseEpoch == base && draft.NextEpoch != base && drafted != nil {
+	if draft.BaseEpoch == base && draft.NextEpoch != base && drafted != nil &&
+		checkRestoration(&topology.Cluster, &drafted.Cluster, predecessor) == nil {
 		selection = Selection{State: draft.NextEpoch, Topology: drafted, Cluster: getTransitionCluster(&topology.Cluster, &drafted.Cluster)}
 		if selection.State.Stage != model.StageStable {
 			selection.State.Since = slot

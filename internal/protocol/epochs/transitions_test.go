@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -50,8 +51,32 @@ func TestUnknownEpochOfThePredecessorHasAConfirmationCountAboveOne(t *testing.T)
 	}
 	tracker.AddItem(items[2])
 	for index, expected := range map[int]int{0: model.MaxConfirmationCount, 2: 1} {
-		selection := NewTransitions(tracker).SelectEpoch(ctx.Slot+1, getStartingState(items[index]), roster.UnknownID)
+		selection := NewTransitions(tracker).SelectEpoch(ctx.Slot+1, model.Value{Epoch: getStartingState(items[index])}, roster.UnknownID)
 		testutil.RequireEqual(t, "PredecessorConfirmationCount", selection.PredecessorConfirmationCount, expected)
 		testutil.RequireEqual(t, "BaseConfirmationCount", selection.BaseConfirmationCount, 1)
+	}
+}
+
+func TestCoordinatorRejectsADraftedEpochThatRestoresALaterRise(t *testing.T) {
+	cluster := model.NewCluster(7, 1, 2)
+	cluster.Policy.RestoresOnlyOnRelease = true
+	topology := overlay.NewTopology(cluster)
+	ctx := componenttest.New(topology, 0).Context
+	tracker := NewTracker(ctx, catalog.New(0, topology, nil, nil), model.ProtocolVersion)
+	next := *tracker.Catalog.GetCurrent().Configuration
+	next.Epoch, next.Cluster.Policy.IsShadow = 2, true
+	item := catalog.NewItem(next)
+	tracker.Catalog.AddItem(item)
+	draft := &wire.Draft{
+		Slot: ctx.Slot + 1, ID: 1, BaseEpoch: model.EpochState{Stage: model.StagePreparing, Hash: item.Hash},
+		NextEpoch: model.EpochState{ChangeCount: 1, Stage: model.StageStarting, Hash: item.Hash},
+	}
+	transitions := NewTransitions(tracker)
+	transitions.HandleDraft(draft)
+	for kilowatts, expected := range map[uint32]model.EpochStage{0: model.StageStarting, 700: model.StagePreparing} {
+		predecessor := model.Value{Epoch: draft.BaseEpoch, Output: model.OutputState{Present: true, Kilowatts: kilowatts}}
+		selection := transitions.SelectEpoch(draft.Slot, predecessor, draft.ID)
+		testutil.RequireEqual(t, "stage", selection.State.Stage, expected)
+		testutil.RequireEqual(t, "IsDraftUsable", selection.IsDraftUsable, kilowatts == 0)
 	}
 }

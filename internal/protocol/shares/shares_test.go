@@ -25,6 +25,9 @@ func TestSharesAreProportionalAndAddUp(t *testing.T) {
 			if exact := float64(expectedSum) * float64(load) / float64(totalLoad); hasShare && math.Abs(float64(share)-exact) > 1 {
 				t.Fatalf("id=%d: share=%d, expected within 1 kW of %f", id, share, exact)
 			}
+			if tableShare := NewTable(cluster).GetShare(model.NodeID(id), output); tableShare != share {
+				t.Fatalf("id=%d: share of the table=%d, expected %d", id, tableShare, share)
+			}
 			if share > load {
 				t.Fatalf("id=%d: share=%d, expected at most the load of %d", id, share, load)
 			}

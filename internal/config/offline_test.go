@@ -1,0 +1,20 @@
+package config
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+func TestOfflineChangeCannotRestoreLoadPastThePolicy(t *testing.T) {
+	for _, hasPolicy := range []bool{false, true} {
+		current := parseRunningFile(t)
+		current.Cluster.Policy.RestoresOnlyOnRelease = hasPolicy
+		edited := parseRunningFile(t, "sheddable_kw: 50", "sheddable_kw: 5")
+		_, _, err := BuildOfflineSuccessor(&model.Configuration{Epoch: 1, ConfigurationContent: Encode(current)}, edited)
+		if (err != nil) != hasPolicy || err != nil && !strings.Contains(err.Error(), "restoration policy") {
+			t.Errorf("hasPolicy=%t: error=%v, expected a refusal only under a restoration policy", hasPolicy, err)
+		}
+	}
+}

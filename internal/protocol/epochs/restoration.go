@@ -1,0 +1,28 @@
+package epochs
+
+import (
+	"errors"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shares"
+)
+
+// checkRestoration returns an error if next, as the successor of current after a slot with value, restores load that the
+// restoration policy keeps shed. The output can rise while a change is prepared, so the origin, the certifiers and
+// finally the coordinators of the epoch's first slot all check this.
+func checkRestoration(current, next *model.Cluster, value model.Value) error {
+	if !shares.HasRestorationPolicy(current) {
+		return nil
+	}
+	return shares.CheckRestoration(current, next, value.Output.Kilowatts)
+}
+
+// checkTermRestoration is checkRestoration for any output. A sealed change of the committee cannot be abandoned.
+func checkTermRestoration(current, next *model.Cluster) error {
+	if !shares.MayBypassPolicy(current, next) {
+		return nil
+	}
+	return errors.New("under a restoration policy, a change of the committee or max_faults must not also lower a share " +
+		"or enter shadow mode, because it cannot be abandoned if load is shed meanwhile; " +
+		"change sheddable_kw and shadow separately, and add sites with sheddable_kw 0 first")
+}
