@@ -103,3 +103,11 @@ func (e *Engine) describeShedding() model.SheddingStatus {
 	slot, value := e.actuation.GetApplied()
 	return e.requests.Describe(requests.Anchor{Slot: slot, Value: value}, e.ctx.Slot)
 }
+
+// GetWriteProgress describes the proposals and withdrawals under the declared name of source.
+func (e *Engine) GetWriteProgress(source model.Source) model.WriteProgress {
+	return e.requests.GetWriteProgress(source)
+}
+
+// ExplainWrite says what the newest write of source waits for.
+func (e *Engine) ExplainWrite(model.Source) string { return e.ExplainUnconfirmedWrite() }

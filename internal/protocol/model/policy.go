@@ -19,6 +19,15 @@ type Policy struct {
 	SheddableKilowatts []uint32
 	// ProposalCaps is empty, or holds the highest proposal that each controller may make.
 	ProposalCaps []uint32
+	// IsOrderAdditive adds an operator's order to the automatic demand. Otherwise the higher of the two counts.
+	IsOrderAdditive bool `json:",omitempty"`
+	// AbsentHoldTimeout, unless it is 0, is the time without a positive request of a running site
+	// after which the cluster applies CommandReleaseAbsent by itself.
+	AbsentHoldTimeout time.Duration `json:",omitempty"`
+	// SourceNames holds the cluster-wide source names. If it is empty, they are http, modbus and iec104.
+	SourceNames []string `json:",omitempty"`
+	// SiteSources holds the sources that each controller declares. If it is empty, each declares all.
+	SiteSources []SourceSet `json:",omitempty"`
 }
 
 // MaxConfirmationCount bounds Policy.ConfirmationCount, and so the size of an offer.

@@ -14,15 +14,19 @@ const (
 	InterfaceModbus
 	InterfaceIEC104
 	InterfaceLab
+	// InterfaceUnknown is that of a Hold of which only the site's bound is known. It is never encoded.
+	InterfaceUnknown
 )
 
-func (i Interface) String() string { return [...]string{"http", "modbus", "iec104", "lab"}[i] }
+func (i Interface) String() string { return [...]string{"http", "modbus", "iec104", "lab", "unknown"}[i] }
 
-// Source identifies a client of one controller. Each source has at most one proposal.
+// Source identifies a client of one controller. Clients with the same GetDeclaredName share one proposal.
 type Source struct {
 	Interface Interface
 	// Name is the token's name for HTTP, and the master's IP address for Modbus and IEC 104.
 	Name string
+	// DeclaredName is one of Cluster.GetSourceNames. If it is empty, the name of Interface applies.
+	DeclaredName string
 }
 
 // ProposalRequest replaces the proposal of Source from the next cut-off.
@@ -50,6 +54,8 @@ const (
 	CommandUnblock
 	// CommandResume ends the wait for acceptors with current disks. The cluster continues from the newest output state that it can reach.
 	CommandResume
+	// CommandReleaseAbsent ends only the holds of absent sites, and those that restarted sites have inherited.
+	CommandReleaseAbsent
 )
 
 // CommandLifetimeSlots is the number of slots, from Command.Slot on, in which a command can be applied: 4 s.
@@ -112,6 +118,17 @@ type Hold struct {
 	LastSlot Slot
 }
 
+// SiteBound is the decided upper bound on the holds of a site that cannot state them.
+type SiteBound struct {
+	Site      NodeID
+	Kilowatts uint32
+	// LastSlot is 0 for a bound that does not expire.
+	LastSlot Slot
+	// IsAbsent is set if the site is down or cut off. IsInherited is set if it has restarted, and one of its sources
+	// has not written since. Neither is set if too many sites inherit for a census to list them all.
+	IsAbsent, IsInherited bool
+}
+
 // SheddingStatus names what keeps the output of the applied slot up.
 type SheddingStatus struct {
 	// IsUnknown is set from the start until a slot is applied. All other fields are zero then.
@@ -134,4 +151,10 @@ type SheddingStatus struct {
 	HasOrder bool
 	// IsRestoring is set while the restoration policy keeps the output above the setpoint and the holds.
 	IsRestoring bool
+	// Bounds lists, in ascending order, the absent and inheriting sites whose bounds keep load shed.
+	Bounds []SiteBound
+	// IsReleasePending is set while a CommandReleaseAbsent waits for its census.
+	IsReleasePending bool
+	// NeedsCommand is set while only a release or an order lets the output fall.
+	NeedsCommand bool
 }

@@ -18,7 +18,7 @@ const (
 	MaxKilowatts = math.MaxUint32 - 1
 	// NoProposalCap in Policy.ProposalCaps leaves a controller with the cluster's maximum setpoint.
 	NoProposalCap = math.MaxUint32
-	// MaxPolicyDuration bounds Policy.MinHold and Policy.RestoreInterval.
+	// MaxPolicyDuration bounds the durations of a Policy.
 	MaxPolicyDuration = 24 * time.Hour
 )
 
@@ -136,6 +136,8 @@ func (c *Cluster) validatePolicy() error {
 		c.checkPerControllerLength("sheddable_kw", len(policy.SheddableKilowatts)),
 		c.checkPerControllerLength("proposal_cap_kw", len(policy.ProposalCaps)),
 		policy.validateRestoreInterval(),
+		checkDuration("policy.absent_hold_timeout_ms", policy.AbsentHoldTimeout, 0, MaxPolicyDuration),
+		c.validateSources(),
 	); err != nil {
 		return err
 	}

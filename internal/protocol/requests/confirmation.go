@@ -268,3 +268,8 @@ func (c *recordCopy) hasWriteQuorum(isOnSite bool, hasWrite func(*member) bool) 
 	}
 	return count >= shedding.GetWriteQuorum(c.groupSize) && pendingCount >= shedding.GetWriteQuorum(c.pendingGroupSize)
 }
+
+// GetWriteProgress describes the writes of name.
+func (r *Registry) GetWriteProgress(name model.Source) model.WriteProgress {
+	return model.WriteProgress{NewestID: r.GetUnconfirmedWrite(name), ProtectedID: r.confirmedWriteID, ConfirmedID: r.confirmedWriteID}
+}

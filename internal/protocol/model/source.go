@@ -1,0 +1,98 @@
+package model
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+)
+
+// MaxSourceCount bounds Policy.SourceNames.
+const MaxSourceCount = 16
+
+// SourceSet is a bit mask of source names. Bit i+1 is Cluster.GetSourceNames()[i]. Bit 0 is the default name of
+// InterfaceLab, which every site with a source has implicitly.
+type SourceSet uint32
+
+const (
+	labSource SourceSet = 1
+	// AllSources contains every source of any configuration.
+	AllSources SourceSet = 1<<(MaxSourceCount+1) - 1
+)
+
+var (
+	defaultSourceNames = []string{InterfaceHTTP.String(), InterfaceModbus.String(), InterfaceIEC104.String()}
+	sourceNamePattern  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,31}$`)
+)
+
+// GetDeclaredName returns the source name under which the client writes.
+func (s Source) GetDeclaredName() string { return cmp.Or(s.DeclaredName, s.Interface.String()) }
+
+// GetSourceNames returns the cluster-wide source names. The caller must not modify the result.
+func (c *Cluster) GetSourceNames() []string {
+	if len(c.Policy.SourceNames) == 0 {
+		return defaultSourceNames
+	}
+	return c.Policy.SourceNames
+}
+
+// FindSource returns the set that contains only name, or 0 if the cluster has no such source.
+func (c *Cluster) FindSource(name string) SourceSet {
+	if name == InterfaceLab.String() {
+		return labSource
+	}
+	if index := slices.Index(c.GetSourceNames(), name); index >= 0 {
+		return 2 << index
+	}
+	return 0
+}
+
+func (c *Cluster) getNamedSources() SourceSet { return 2<<len(c.GetSourceNames()) - 1 }
+
+// GetSiteSources returns the sources that may write at controller id. It is empty unless id is a member.
+func (c *Cluster) GetSiteSources(id NodeID) SourceSet {
+	switch declared := c.Policy.SiteSources; {
+	case !c.IsMember(id):
+		return 0
+	case len(declared) == 0:
+		return c.getNamedSources()
+	case declared[id] == 0:
+		return 0
+	default:
+		return declared[id] | labSource
+	}
+}
+
+func (c *Cluster) validateSources() error {
+	names := c.Policy.SourceNames
+	if len(names) > MaxSourceCount {
+		return fmt.Errorf("sources has %d distinct names, expected at most %d", len(names), MaxSourceCount)
+	}
+	for index, name := range names {
+		if !sourceNamePattern.MatchString(name) {
+			return fmt.Errorf("sources has name=%q, expected 1 to 32 letters, digits, '_', '.' or '-'", name)
+		}
+		if c.FindSource(name) != 2<<index {
+			return fmt.Errorf("sources has name=%q, expected distinct names other than %q", name, InterfaceLab)
+		}
+	}
+	for id, declared := range c.Policy.SiteSources {
+		if declared&^c.getNamedSources() != 0 {
+			return fmt.Errorf("controllers[%d].sources has mask=%#x, expected only the names %q", id, declared, c.GetSourceNames())
+		}
+	}
+	return c.checkPerControllerLength("sources", len(c.Policy.SiteSources))
+}
+
+// WriteProgress describes the writes of one source name at one controller. Write IDs ascend from 1 in each process.
+// A write that a later one has replaced counts as protected or confirmed once the later one is.
+type WriteProgress struct {
+	// NewestID is that of the last accepted proposal or withdrawal.
+	NewestID uint64
+	// The values of the writes up to ProtectedID survive the loss of the site.
+	ProtectedID uint64
+	// The writes up to ConfirmedID are protected, and the values that they replaced have ended.
+	ConfirmedID uint64
+	// The writes up to DiscardedID make no further progress. Their outcome is unknown.
+	DiscardedID uint64
+}
