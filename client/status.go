@@ -164,6 +164,7 @@ type Status struct {
 	CountedOutLoadKilowatts *int64 `json:"counted_out_load_kw"`
 	// CountedOutShareKilowatts is their part of the output that equipment sees. It is nil if CountedOutLoadKilowatts is.
 	CountedOutShareKilowatts *int64        `json:"counted_out_share_kw"`
+	Balance                  Balance       `json:"balance"`
 	PeerProblems             []PeerProblem `json:"peer_problems"`
 	Counters                 Counters      `json:"counters"`
 	Host                     Host          `json:"host"`

@@ -30,6 +30,8 @@ type Proposal struct {
 type ProposalRange struct {
 	FirstSlot int64 `json:"first_slot"`
 	LastSlot  int64 `json:"last_slot"`
+	// ShortfallKilowatts is the part of the proposal that exceeds the total sheddable load.
+	ShortfallKilowatts int64 `json:"shortfall_kw,omitzero"`
 }
 
 // Withdrawal holds the last slot for which a withdrawn proposal can have stood.

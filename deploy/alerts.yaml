@@ -67,10 +67,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} asks for more than the output. It lacks confirmation, or the cluster cannot act."
       - alert: GridpactSharesNotTaken
-        expr: max by (job) (gridpact_counted_out_share_watts and gridpact_live == 1) > 0
+        expr: max by (job) (gridpact_untaken_watts + gridpact_unconfirmed_watts and gridpact_live == 1) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value | humanize }}W of the output fall on sites that are out. No other site takes their shares."
+          summary: "Absent sites may not shed {{ $value | humanize }}W of the output. No other site takes their shares."
+      - alert: GridpactShortfall
+        expr: max by (job) (gridpact_shortfall_watts and gridpact_live == 1) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The output exceeds the total sheddable load by {{ $value | humanize }}W."
+      - alert: GridpactLoadStillShed
+        expr: max by (job) (gridpact_stranded_watts and gridpact_live == 1) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Absent sites may still shed {{ $value | humanize }}W that the output has restored. gridpact status names them."
       - alert: GridpactHoldOfAbsentSite
         expr: max by (job) (gridpact_absent_site_hold_watts and gridpact_live == 1) > 0
         for: 1m

@@ -212,17 +212,35 @@ tests:
             exp_annotations: {summary: "a asks for more than the output. It lacks confirmation, or the cluster cannot act."}
   - interval: 1m
     input_series:
-      - {series: 'gridpact_counted_out_share_watts{job="gridpact",instance="a"}', values: 0x20 17000000x29}
+      - {series: 'gridpact_untaken_watts{job="gridpact",instance="a"}', values: 0x20 7000000x29}
+      - {series: 'gridpact_unconfirmed_watts{job="gridpact",instance="a"}', values: 0x20 10000000x29}
+      - {series: 'gridpact_shortfall_watts{job="gridpact",instance="a"}', values: 0x20 580000000x29}
+      - {series: 'gridpact_stranded_watts{job="gridpact",instance="a"}', values: 0x20 13000000x29}
       - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x90}
-      - {series: 'gridpact_counted_out_share_watts{job="gridpact",instance="fenced"}', values: 1x90}
+      - {series: 'gridpact_untaken_watts{job="gridpact",instance="fenced"}', values: 1x90}
+      - {series: 'gridpact_unconfirmed_watts{job="gridpact",instance="fenced"}', values: 1x90}
+      - {series: 'gridpact_shortfall_watts{job="gridpact",instance="fenced"}', values: 1x90}
+      - {series: 'gridpact_stranded_watts{job="gridpact",instance="fenced"}', values: 1x90}
       - {series: 'gridpact_live{job="gridpact",instance="fenced"}', values: 0x90}
     alert_rule_test:
       - {alertname: GridpactSharesNotTaken, eval_time: 20m}
+      - {alertname: GridpactShortfall, eval_time: 20m}
+      - {alertname: GridpactLoadStillShed, eval_time: 20m}
       - alertname: GridpactSharesNotTaken
         eval_time: 21m
         exp_alerts:
           - exp_labels: {severity: critical, job: gridpact}
-            exp_annotations: {summary: "17MW of the output fall on sites that are out. No other site takes their shares."}
+            exp_annotations: {summary: "Absent sites may not shed 17MW of the output. No other site takes their shares."}
+      - alertname: GridpactShortfall
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "The output exceeds the total sheddable load by 580MW."}
+      - alertname: GridpactLoadStillShed
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "Absent sites may still shed 13MW that the output has restored. gridpact status names them."}
   - interval: 1m
     input_series:
       - {series: 'gridpact_absent_site_hold_watts{job="gridpact",instance="a"}', values: 0x20 150000000x29}

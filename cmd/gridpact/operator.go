@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -87,5 +88,9 @@ func printCommandResult(command *cobra.Command, printsJSON bool, result client.C
 	if result.NotArmedReason != "" {
 		text += "\nThe output has not followed, and will when the controller is armed again: " + escapeForTerminal(result.NotArmedReason)
 	}
-	return printReply(command, printsJSON, result, text)
+	reply := statusText{[]string{text}}
+	if result.Balance != nil {
+		reply.addBalance(result.Balance)
+	}
+	return printReply(command, printsJSON, result, strings.Join(reply.lines, "\n"))
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -40,7 +41,9 @@ func newProposeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printReply(command, printsJSON, reply, fmt.Sprintf("Proposed %d kW for slots %d to %d.", kilowatts, reply.FirstSlot, reply.LastSlot))
+		text := statusText{[]string{fmt.Sprintf("Proposed %d kW for slots %d to %d.", kilowatts, reply.FirstSlot, reply.LastSlot)}}
+		text.addBalance(&client.Balance{ShortfallKilowatts: reply.ShortfallKilowatts})
+		return printReply(command, printsJSON, reply, strings.Join(text.lines, "\n"))
 	})
 }
 

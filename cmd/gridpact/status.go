@@ -35,6 +35,7 @@ func formatStatus(status client.Status) string {
 	var text statusText
 	text.addState(status)
 	text.addOutput(status)
+	text.addBalance(&status.Balance)
 	text.addShedding(status)
 	text.addProgress(status)
 	text.addLink(status.Link)
@@ -125,6 +126,12 @@ func formatOutput(output client.Output) string {
 		text += fmt.Sprintf(", %v old", time.Duration(*output.AgeMilliseconds)*time.Millisecond)
 	}
 	return text
+}
+
+func (t *statusText) addBalance(balance *client.Balance) {
+	for _, notice := range dashboard.ListBalanceNotices(balance) {
+		t.addLine(strings.ToUpper(strings.TrimSuffix(notice.Title, ".")), "%s", notice.Text)
+	}
 }
 
 func (t *statusText) addShedding(status client.Status) {
@@ -224,10 +231,11 @@ func (t *statusText) addPeers(status client.Status) {
 		if status.CountedOutLoadKilowatts != nil {
 			load = fmt.Sprintf(", with %d kW of sheddable load", *status.CountedOutLoadKilowatts)
 		}
-		if share := status.CountedOutShareKilowatts; share != nil && *share > 0 {
-			t.addLine("NOT TAKEN", "%d kW of the output are shares of sites that are counted out", *share)
-		}
 		t.addLine("Counted out", "%s (may not follow the output%s)", formatIDList(status.CountedOut), load)
+	}
+	for _, site := range status.Balance.Sites {
+		lastValue, deviation := dashboard.DescribeAbsentSite(site)
+		t.addLine("Absent", "%s: %s at its last contact; %s", formatSite(site.Site), lastValue, deviation)
 	}
 	if len(status.Unlisted) > 0 {
 		t.addLine("Unlisted", "%s (absent or fenced)", formatIDList(status.Unlisted))

@@ -87,7 +87,14 @@ func (s *service) executeCommand(request *http.Request, command model.Command) (
 		return client.CommandResult{}, convertRequestError(err)
 	}
 	status, _ := s.backend.GetStatus(ctx) // The command is decided even if the controller is stopping.
-	return client.CommandResult{Slot: int64(slot), NotArmedReason: status.Reason}, nil
+	result := client.CommandResult{Slot: int64(slot), NotArmedReason: status.Reason}
+	if command.Kind == model.CommandOrder || command.Kind == model.CommandRelease {
+		balance := computeBalance(s.backend.GetConfiguration(), &status, command.Kilowatts)
+		if balance.ShortfallKilowatts > 0 || len(balance.Sites) > 0 {
+			result.Balance = &balance
+		}
+	}
+	return result, nil
 }
 
 // getCommandSlot returns the slot that the request states, or else the one in which it reached the host, at receivedAt.

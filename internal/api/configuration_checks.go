@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shares"
 )
 
 // checkAddressChanges refuses a change after which wrong addresses could stop the cluster, and so prevent their own correction.
@@ -50,6 +51,12 @@ func listConsequences(current, next *config.Config, status *model.Status) []stri
 	addWarning(!before.Policy.IsShadow && after.Policy.IsShadow, "entering shadow mode shows 0 kW to all equipment; the output is %d kW now", kilowatts)
 	addWarning(before.Policy.IsShadow && !after.Policy.IsShadow, "leaving shadow mode ends all holds and orders, and the next proposal sheds real load")
 	addWarning(kilowatts > 0 && !slices.Equal(before.Policy.SheddableKilowatts, after.Policy.SheddableKilowatts), "the sites' shares of the output of %d kW change at once", kilowatts)
+	restored, shortfall := shares.SumRestoredLoad(before, after, kilowatts), shares.GetShortfall(after, kilowatts)
+	addWarning(restored > 0, "equipment restores %d kW at once", restored)
+	addWarning(shortfall > 0, "the output then exceeds the total sheddable load by %d kW", shortfall)
+	if stranded := sumShares(before, slices.DeleteFunc(before.ListMembers(), after.IsMember), kilowatts); stranded != nil {
+		addWarning(*stranded > 0, "the removed sites keep %d kW shed until they are switched locally; no release reaches them", *stranded)
+	}
 	loadBefore, loadAfter := backend.SumSheddableLoad(before, before.ListMembers()...), backend.SumSheddableLoad(after, after.ListMembers()...)
 	addWarning(loadBefore == int64(after.MaxSetpointKilowatts) && loadAfter != loadBefore, "max_setpoint_kw stays %d, although the sheddable loads now sum to %d kW", loadBefore, loadAfter)
 	addedLoad := backend.SumSheddableLoad(after, slices.DeleteFunc(after.ListMembers(), before.IsMember)...)

@@ -42,6 +42,7 @@ func (s *service) convertStatus(status model.Status) client.Status {
 		CountedOut:               convertIDs(countedOut),
 		CountedOutLoadKilowatts:  sumSheddableLoad(&configuration.Cluster, countedOut),
 		CountedOutShareKilowatts: sumShares(&configuration.GetOutputConfiguration(status.Output).Cluster, countedOut, status.Output.Kilowatts),
+		Balance:                  computeBalance(configuration, &status, status.Output.Kilowatts),
 		PeerProblems:             []client.PeerProblem{},
 		Counters:                 client.Counters(status.Counters),
 		Host:                     convertHost(status.Host),

@@ -50,6 +50,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addOutput(configuration, status)
 	sink.addShedding(status.Shedding)
 	sink.addCountedOut(&configuration.GetOutputConfiguration(status.Output).Cluster, c.events.getCountedOut(), status.Output.Kilowatts)
+	if !status.Shedding.IsUnknown {
+		sink.addBalance(computeBalance(configuration, &status, status.Output.Kilowatts))
+	}
 	sink.addUnservedRequest(c.events.requests.findUnservedRequest(&status), status.Slot)
 	sink.addLink(status.Link)
 	sink.addAccess(c.service)

@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shares"
 )
 
 func (s *service) setProposal(request *http.Request) (client.ProposalRange, error) {
@@ -23,7 +24,8 @@ func (s *service) setProposal(request *http.Request) (client.ProposalRange, erro
 		first, last, confirmation, err = s.backend.SetProposal(request.Context(), proposal)
 		return confirmation, err
 	})
-	return client.ProposalRange{FirstSlot: int64(first), LastSlot: int64(last)}, err
+	shortfall := shares.GetShortfall(&s.backend.GetConfiguration().Cluster, proposal.Kilowatts)
+	return client.ProposalRange{FirstSlot: int64(first), LastSlot: int64(last), ShortfallKilowatts: int64(shortfall)}, err
 }
 
 func (s *service) withdrawProposal(request *http.Request) (client.Withdrawal, error) {

@@ -100,6 +100,13 @@ func (s metricSink) addCountedOut(cluster *model.Cluster, countedOut []model.Nod
 	s.addPower("counted_out_load_watts", "Sheddable load of the controllers that the newest mark counted out.", sumSheddableLoad(cluster, countedOut))
 }
 
+func (s metricSink) addBalance(balance client.Balance) {
+	s.addPower("shortfall_watts", "Part of the output that exceeds the total sheddable load.", &balance.ShortfallKilowatts)
+	s.addPower("untaken_watts", "Part of the output that sites in maintenance do not shed.", &balance.UntakenKilowatts)
+	s.addPower("unconfirmed_watts", "Further part of the output that absent sites may not shed.", &balance.UnconfirmedKilowatts)
+	s.addPower("stranded_watts", "Load that absent sites may still shed beyond their shares.", &balance.StrandedKilowatts)
+}
+
 func (s metricSink) addLink(link model.LinkStatus) {
 	addValues := func(view string, rateKbitPerSecond float64, roundTrip time.Duration, lossPercent float64) {
 		labels := prometheus.Labels{"view": view}

@@ -31,6 +31,7 @@ func (n *Node) GetStatus(context.Context) (status model.Status, err error) {
 		n.applyOutput(now)
 		status = n.engine.GetStatus(now)
 		status.Counters.ConflictingDecisions += n.storedConflictCount.Load()
+		status.AbsentSites = n.absentSites.ListSites()
 		n.addHostStatus(now, &status)
 	})
 	return status, err

@@ -24,14 +24,7 @@ func (n *Node) ListHistory(ctx context.Context, first, last model.Slot) ([]model
 	}); err != nil {
 		return nil, nil, err
 	}
-	records := slices.AppendSeq(make([]model.SlotRecord, 0, last-first+1), n.store.ListRecords(first, last))
-	for index := len(records) - 1; index >= 0 && records[index].Slot > model.GetSlot(readAt)-recentSlotCount && index >= len(records)-recentSlotCount; index-- {
-		_ = n.callEngine(func(model.Instant) {
-			if record, found := n.engine.GetRecentRecord(records[index].Slot); found {
-				records[index] = record
-			}
-		})
-	}
+	records := n.listRecords(first, last, model.GetSlot(readAt))
 	var syncError error
 	for index := 0; index < len(records) && syncError == nil; index++ {
 		syncError = n.waitUntilSynced(ctx, records[index].Slot)
@@ -42,4 +35,17 @@ func (n *Node) ListHistory(ctx context.Context, first, last model.Slot) ([]model
 	}
 	spans, err := n.store.ListOutputSpans(first.GetStart(), (last + 1).GetStart(), readAt)
 	return records, spans, cmp.Or(err, syncError)
+}
+
+// listRecords returns the known records from first to last, whether or not they are synced.
+func (n *Node) listRecords(first, last, currentSlot model.Slot) []model.SlotRecord {
+	records := slices.AppendSeq(make([]model.SlotRecord, 0, last-first+1), n.store.ListRecords(first, last))
+	for index := len(records) - 1; index >= 0 && records[index].Slot > currentSlot-recentSlotCount && index >= len(records)-recentSlotCount; index-- {
+		_ = n.callEngine(func(model.Instant) {
+			if record, found := n.engine.GetRecentRecord(records[index].Slot); found {
+				records[index] = record
+			}
+		})
+	}
+	return records
 }

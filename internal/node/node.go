@@ -20,6 +20,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/node/hostio"
+	"github.com/mistral-grid/gridpact/internal/node/lastcontact"
 	"github.com/mistral-grid/gridpact/internal/node/sources"
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -69,6 +70,7 @@ type Node struct {
 	storedConflictCount atomic.Uint64
 	hub                 backend.Hub
 	auditLog            *auditlog.Log
+	absentSites         *lastcontact.Tracker
 	configuration       atomic.Pointer[backend.Configuration]
 	// maintenanceMutex is held during SetMaintenance.
 	maintenanceMutex sync.Mutex
@@ -117,6 +119,7 @@ func Open(options Options) (*Node, error) {
 		keyring:             wire.NewKeyring(clusterConfig.ClusterID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
 	}
 	n.setKeys(keys)
+	n.absentSites = lastcontact.NewTracker(n.findAbsentSites)
 	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID, Committee: storage.NewCommittee(&clusterConfig.Cluster), RewindSlot: keys.GetRewindSlot()}
 	store, recovered, err := storage.Open(&n.files, options.DataDirectory, identity, clusterConfig.Cluster.RetentionSlots)
 	if err != nil {
@@ -181,6 +184,7 @@ func (n *Node) classifyEmptyDisk(start *config.Config) model.DiskState {
 // Run runs the controller until ctx ends. It syncs the history before it returns.
 func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
+	defer n.trackAbsentSites(ctx)()
 	var workers sync.WaitGroup
 	for _, work := range []func(context.Context){n.runVoteSyncs, n.runRequestSyncs, n.runConfigurationSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runOutputSyncs, n.runReloads, n.runAuditLog} {
 		workers.Go(func() { work(ctx) })

@@ -75,6 +75,9 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 	return status
 }
 
+// GetActionDelay returns Status.ActionDelay.
+func (e *Engine) GetActionDelay() int { return int(e.decisions.GetActionDelay()) }
+
 // ListDuties returns the duties of a current or coming slot, by what this controller knows.
 func (e *Engine) ListDuties(slot model.Slot) []model.Duty {
 	return e.schedule.GetRoles(slot).ListDuties(e.schedule.GetLayout(slot), e.schedule.GetRoles(slot+1))

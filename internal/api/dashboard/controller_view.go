@@ -57,7 +57,7 @@ func (v *ControllerView) GetSnapshot(status *client.Status, cluster *client.Clus
 		Title: fmt.Sprint("Controller ", status.ID), Subtitle: status.Name, Timeline: timeline,
 		Notices: slices.Concat(ListClusterNotices(status, presentSlot), listControllerNotices(status), []webpage.Notice{v.missLog.GetTargetNotice()}),
 		Figures: append(ListSlotFigures(&timeline), rosterFigure, newLinkFigure(&link)),
-		Tables:  []webpage.Table{NewHoldTable(status), NewProblemTable(controllers), v.missLog.GetTable()},
+		Tables:  []webpage.Table{NewHoldTable(status), NewAbsentSiteTable(status), NewProblemTable(controllers), v.missLog.GetTable()},
 	}}, nil
 }
 

@@ -75,11 +75,17 @@ func NewHoldTable(status *client.Status) webpage.Table {
 	return table
 }
 
+const unknownStateNote = "Unknown: this controller has applied no slot since its start."
+
+func isStateUnknown(status *client.Status) bool {
+	return status.IsSheddingStateUnknown || status.Output.Slot == 0
+}
+
 func describeHoldTable(status *client.Status, hasRows bool) string {
 	var note string
 	switch {
-	case status.IsSheddingStateUnknown || status.Output.Slot == 0:
-		return "Unknown: this controller has applied no slot since its start."
+	case isStateUnknown(status):
+		return unknownStateNote
 	case !hasRows:
 		note = "None."
 	case status.Order != nil && len(status.Holds) > 0:

@@ -32,10 +32,8 @@ func ListClusterNotices(status *client.Status, presentSlot model.Slot) []webpage
 			newest, formatAge(newest.GetStart(), presentSlot))
 	}
 	currentCount := len(notices)
-	if share := status.CountedOutShareKilowatts; share != nil && *share > 0 {
-		addNotice(webpage.LevelAlarm, "Shares fall on sites that are out.", "%s of the output is the share of %s that may not follow it. No other site takes it.",
-			formatKilowatts(*share), webpage.FormatCount(len(status.CountedOut), "controller"))
-	} else if load := status.CountedOutLoadKilowatts; load != nil && len(status.CountedOut) > 0 {
+	notices = append(notices, ListBalanceNotices(&status.Balance)...)
+	if load := status.CountedOutLoadKilowatts; load != nil && len(status.CountedOut) > 0 {
 		addNotice(webpage.LevelWarning, "Counted out.", "%s with %s of sheddable load may not follow the output.",
 			webpage.FormatCount(len(status.CountedOut), "controller"), formatKilowatts(*load))
 	}

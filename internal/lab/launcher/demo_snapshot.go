@@ -30,7 +30,9 @@ func (b *demoBackend) GetSnapshot(context.Context) (dashboard.Snapshot, error) {
 	snapshot.Notices = append(dashboard.ListClusterNotices(&reference, presentSlot), snapshot.Notices...)
 	liveCount := dashboard.NewLiveCountFigure("Live controllers", snapshot.Controllers, snapshot.Timeline.MaxFaults)
 	snapshot.Figures = slices.Concat(dashboard.ListSlotFigures(&snapshot.Timeline), []webpage.Figure{liveCount}, snapshot.Figures)
-	snapshot.Tables = append([]webpage.Table{dashboard.NewHoldTable(&reference), dashboard.NewProblemTable(snapshot.Controllers)}, snapshot.Tables...)
+	snapshot.Tables = append([]webpage.Table{
+		dashboard.NewHoldTable(&reference), dashboard.NewAbsentSiteTable(&reference), dashboard.NewProblemTable(snapshot.Controllers),
+	}, snapshot.Tables...)
 	return snapshot, nil
 }
 

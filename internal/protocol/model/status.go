@@ -108,6 +108,7 @@ type Status struct {
 	Coordinators []NodeID
 	PeerProblems []PeerProblem
 	Counters     Counters
-	// Host is zero in the engine's status. The driver sets it.
-	Host HostStatus
+	// Host and the ascending AbsentSites are zero in the engine's status. The driver sets them.
+	Host        HostStatus
+	AbsentSites []AbsentSite
 }

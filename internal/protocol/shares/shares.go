@@ -27,6 +27,15 @@ func GetShare(cluster *model.Cluster, id model.NodeID, outputKilowatts uint32) (
 	return computeShare(prefixLoad, prefixLoad+uint64(loads[id]), totalLoad, outputKilowatts), totalLoad > 0
 }
 
+// GetSiteKilowatts returns the value that the equipment of id follows: its share, or the whole output without loads.
+func GetSiteKilowatts(cluster *model.Cluster, id model.NodeID, outputKilowatts uint32) uint32 {
+	if sumLoads(cluster.Policy.SheddableKilowatts) == 0 {
+		return outputKilowatts
+	}
+	share, _ := GetShare(cluster, id, outputKilowatts)
+	return share
+}
+
 // computeShare returns the share of the site whose load spans [startLoad, endLoad) of totalLoad.
 func computeShare(startLoad, endLoad, totalLoad uint64, outputKilowatts uint32) uint32 {
 	scaleOutput := func(load uint64) uint32 {

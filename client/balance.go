@@ -1,0 +1,32 @@
+package client
+
+// Balance compares the output that equipment sees with what the sites shed, as of the applied slot.
+// Its sums are 0 if the configuration lists no sheddable load.
+type Balance struct {
+	// ShortfallKilowatts is the part of the output that exceeds the total sheddable load.
+	ShortfallKilowatts int64 `json:"shortfall_kw"`
+	Deviation
+	// Sites lists, in ascending order, the other sites that the marks of the applied slot count out.
+	Sites []AbsentSite `json:"sites"`
+}
+
+// Deviation is the difference between the shares of absent sites, and those that they had at their last contact.
+type Deviation struct {
+	// UntakenKilowatts is known not to be shed, because a site in maintenance keeps its share.
+	UntakenKilowatts int64 `json:"untaken_kw"`
+	// UnconfirmedKilowatts is the further load that is not known to be shed.
+	// An absent site sheds it only if it still receives the decisions.
+	UnconfirmedKilowatts int64 `json:"unconfirmed_kw"`
+	// StrandedKilowatts is the most that was shed at the last contact, and that the output no longer asks for.
+	StrandedKilowatts int64 `json:"stranded_kw"`
+}
+
+// AbsentSite is one site of a Balance. Without sheddable loads, its values refer to the whole output instead of a share.
+type AbsentSite struct {
+	Site
+	// LastMinKilowatts and LastMaxKilowatts bound the site's share at its last contact.
+	// They are nil if this controller's history does not show that.
+	LastMinKilowatts *int64 `json:"last_min_kw"`
+	LastMaxKilowatts *int64 `json:"last_max_kw"`
+	Deviation
+}

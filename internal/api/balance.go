@@ -1,0 +1,49 @@
+package api
+
+import (
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shares"
+)
+
+// computeBalance returns the balance of the cluster in status at a decided output of outputKilowatts.
+func computeBalance(configuration *backend.Configuration, status *model.Status, outputKilowatts uint32) client.Balance {
+	cluster := &configuration.GetOutputConfiguration(status.Output).Cluster
+	table, outputKilowatts := shares.NewTable(cluster), shares.GetEquipmentKilowatts(cluster, outputKilowatts)
+	balance := client.Balance{
+		ShortfallKilowatts: int64(shares.GetShortfall(cluster, outputKilowatts)), Sites: []client.AbsentSite{},
+	}
+	for _, absent := range status.AbsentSites {
+		if absent.ID == status.ID || !cluster.IsMember(absent.ID) {
+			continue
+		}
+		site := client.AbsentSite{Site: convertSite(configuration, absent.ID)}
+		if absent.IsKnown {
+			site.LastMinKilowatts, site.LastMaxKilowatts = new(int64(absent.MinKilowatts)), new(int64(absent.MaxKilowatts))
+		}
+		isInMaintenance := roster.Set(status.InMaintenance).Contains(absent.ID)
+		if table.GetTotalLoad() == 0 {
+			site.Deviation = computeDeviation(absent, outputKilowatts, isInMaintenance)
+		} else {
+			site.Deviation = computeDeviation(absent, table.GetShare(absent.ID, outputKilowatts), isInMaintenance)
+			balance.UntakenKilowatts += site.UntakenKilowatts
+			balance.UnconfirmedKilowatts += site.UnconfirmedKilowatts
+			balance.StrandedKilowatts += site.StrandedKilowatts
+		}
+		balance.Sites = append(balance.Sites, site)
+	}
+	return balance
+}
+
+func computeDeviation(site model.AbsentSite, expectedKilowatts uint32, isInMaintenance bool) (deviation client.Deviation) {
+	expected, lowest, highest := int64(expectedKilowatts), int64(site.MinKilowatts), int64(site.MaxKilowatts)
+	// Any other absent site may still receive the decisions, and follow them.
+	if isInMaintenance && site.IsKnown {
+		deviation.UntakenKilowatts = max(expected-highest, 0)
+	}
+	deviation.UnconfirmedKilowatts = max(expected-lowest, 0) - deviation.UntakenKilowatts
+	deviation.StrandedKilowatts = max(highest-expected, 0)
+	return deviation
+}

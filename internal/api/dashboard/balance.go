@@ -1,0 +1,107 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
+
+// maxNamedSites bounds the sites in one notice. The table of absent sites has all.
+const maxNamedSites = 5
+
+// deviationKinds describes the fields of client.Deviation. Each format takes the amount of load.
+var deviationKinds = []struct {
+	title, format, siteFormat string
+	getKilowatts              func(client.Deviation) int64
+}{
+	{
+		"Not taken.", "Sites in maintenance do not shed %s of the output", "%s not taken",
+		func(deviation client.Deviation) int64 { return deviation.UntakenKilowatts },
+	},
+	{
+		"Unconfirmed.", "Absent sites may not shed %s of the output", "%s unconfirmed",
+		func(deviation client.Deviation) int64 { return deviation.UnconfirmedKilowatts },
+	},
+	{
+		"Still shed.", "Absent sites may still shed %s that the output has restored", "up to %s still shed",
+		func(deviation client.Deviation) int64 { return deviation.StrandedKilowatts },
+	},
+}
+
+// ListBalanceNotices returns an alarm for each way in which the shed load can differ from the output.
+func ListBalanceNotices(balance *client.Balance) (notices []webpage.Notice) {
+	if balance.ShortfallKilowatts > 0 {
+		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: "Shortfall.", Text: fmt.Sprintf(
+			"The output exceeds the total sheddable load by %s, which no site sheds.", formatKilowatts(balance.ShortfallKilowatts))})
+	}
+	for _, kind := range deviationKinds {
+		sites := formatLargestSites(balance.Sites, kind.getKilowatts)
+		if sites == "" {
+			continue
+		}
+		// Without sheddable loads there is no sum.
+		amount := "their part"
+		if kilowatts := kind.getKilowatts(balance.Deviation); kilowatts > 0 {
+			amount = formatKilowatts(kilowatts)
+		}
+		text := fmt.Sprintf(kind.format+": %s.", amount, sites)
+		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: kind.title, Text: text})
+	}
+	return notices
+}
+
+// formatLargestSites returns "" if getKilowatts is 0 for all sites.
+func formatLargestSites(sites []client.AbsentSite, getKilowatts func(client.Deviation) int64) string {
+	sites = slices.DeleteFunc(slices.Clone(sites), func(site client.AbsentSite) bool { return getKilowatts(site.Deviation) == 0 })
+	slices.SortStableFunc(sites, func(a, b client.AbsentSite) int {
+		return cmp.Compare(getKilowatts(b.Deviation), getKilowatts(a.Deviation))
+	})
+	var labels []string
+	for _, site := range sites[:min(len(sites), maxNamedSites)] {
+		labels = append(labels, formatKilowatts(getKilowatts(site.Deviation))+" at "+formatSite(site.Site))
+	}
+	if len(sites) > maxNamedSites {
+		labels = append(labels, fmt.Sprintf("and %d more", len(sites)-maxNamedSites))
+	}
+	return strings.Join(labels, ", ")
+}
+
+// DescribeAbsentSite returns what site shed at its last contact, and how that differs from the output.
+func DescribeAbsentSite(site client.AbsentSite) (lastValue, deviation string) {
+	var parts []string
+	for _, kind := range deviationKinds {
+		if kilowatts := kind.getKilowatts(site.Deviation); kilowatts > 0 {
+			parts = append(parts, fmt.Sprintf(kind.siteFormat, formatKilowatts(kilowatts)))
+		}
+	}
+	if site.LastMaxKilowatts == nil {
+		return "unknown", strings.Join(append(parts, "may keep an earlier value"), ", ")
+	}
+	if lastValue = formatKilowatts(*site.LastMaxKilowatts); *site.LastMinKilowatts != *site.LastMaxKilowatts {
+		lastValue = webpage.FormatNumber(*site.LastMinKilowatts) + " to " + lastValue
+	}
+	return lastValue, cmp.Or(strings.Join(parts, ", "), "matches the output")
+}
+
+// NewAbsentSiteTable lists every site of the balance in status.
+func NewAbsentSiteTable(status *client.Status) webpage.Table {
+	table := webpage.Table{
+		ID: "absent-sites", Title: "Load at absent sites", Columns: []string{"Site", "At its last contact", "Now"}, Note: "None.",
+	}
+	for _, site := range status.Balance.Sites {
+		lastValue, deviation := DescribeAbsentSite(site)
+		table.Note = "An absent site keeps its last value until it returns, or until it is switched locally."
+		table.Rows = append(table.Rows, webpage.Row{
+			Cells: []string{formatSite(site.Site), lastValue, deviation},
+			Level: webpage.GetLevelIf(site.Deviation != client.Deviation{}, webpage.LevelWarning),
+		})
+	}
+	if table.Note = describeStateAge(status) + table.Note; isStateUnknown(status) {
+		table.Note = unknownStateNote
+	}
+	return table
+}

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/node/lastcontact"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
+)
+
+const (
+	searchPageSlots = 256
+	// searchIdleFactor is how many times as long as a page took a search then sleeps. It can read days of history.
+	searchIdleFactor = 9
+)
+
+// trackAbsentSites follows the applied slots until stop, which also waits for the searches that ctx ends.
+func (n *Node) trackAbsentSites(ctx context.Context) (stop func()) {
+	stopObserving := n.hub.ObserveEvents(func(event *model.Event) {
+		if event.Kind != model.EventApplied {
+			return
+		}
+		// An observer runs under the mutex.
+		if record, found := n.engine.GetRecentRecord(event.Slot); found {
+			query := lastcontact.Query{Slot: event.Slot, Sites: record.Excluded, ActionDelay: n.engine.GetActionDelay()}
+			n.absentSites.ObserveApplied(ctx, query)
+		}
+	})
+	return func() {
+		stopObserving()
+		n.absentSites.WaitForSearches()
+	}
+}
+
+func (n *Node) findAbsentSites(ctx context.Context, query lastcontact.Query) []model.AbsentSite {
+	return lastcontact.FindSites(query, n.GetConfiguration(), func(yield func(model.SlotRecord) bool) {
+		for last, found := query.Slot, true; found; last, found = n.store.FindNewestStored(0, last-searchPageSlots) {
+			start := time.Now()
+			for _, record := range slices.Backward(n.listRecords(last-searchPageSlots+1, last, query.Slot)) {
+				if !yield(record) {
+					return
+				}
+			}
+			if !timeutil.SleepUnlessDone(ctx, searchIdleFactor*time.Since(start)) {
+				return
+			}
+		}
+	})
+}

@@ -1,0 +1,105 @@
+package lastcontact
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+const site = 1
+
+type slotKind int
+
+const (
+	included slotKind = iota
+	excluded
+	notApplied
+	missing
+)
+
+type slotRun struct {
+	kind      slotKind
+	slotCount int
+	kilowatts uint32
+}
+
+// findSite searches a history that begins at slot 1. The site has half of the load until slot 99, and then a quarter.
+func findSite(runs []slotRun) []model.AbsentSite {
+	configuration := &backend.Configuration{}
+	for index, loads := range [][]uint32{{1000, 1000}, {3000, 1000}} {
+		configuration.Epochs = append(configuration.Epochs, &backend.Configuration{
+			Cluster: model.Cluster{Policy: model.Policy{SheddableKilowatts: loads}},
+			Record:  &model.Configuration{Epoch: uint32(index + 1), StartSlot: model.Slot(100 * index)},
+		})
+	}
+	var records []model.SlotRecord
+	query := Query{Sites: []model.NodeID{site}, ActionDelay: 1}
+	for _, run := range runs {
+		for range run.slotCount {
+			query.Slot++
+			record := model.SlotRecord{Slot: query.Slot, Decision: model.Decision{HasOutput: true, OutputKilowatts: run.kilowatts}}
+			if run.kind <= excluded {
+				record.KnownDepth, record.AppliedAt = 1, (record.Slot + 1).GetStart()
+			}
+			if run.kind == excluded {
+				record.Excluded = query.Sites
+			}
+			if run.kind != missing {
+				records = append(records, record)
+			}
+		}
+	}
+	slices.Reverse(records)
+	return FindSites(query, configuration, slices.Values(records))
+}
+
+func TestShareAtTheLastContact(t *testing.T) {
+	for name, test := range map[string]struct {
+		runs           []slotRun
+		expectedBounds []uint32
+	}{
+		"left before the rise":    {[]slotRun{{included, 9, 0}, {excluded, 9, 0}, {excluded, 9, 600}}, []uint32{0, 0}},
+		"left after the rise":     {[]slotRun{{included, 9, 0}, {included, 4, 600}, {excluded, 9, 0}}, []uint32{300, 300}},
+		"left during the rise":    {[]slotRun{{included, 9, 0}, {included, 1, 600}, {excluded, 9, 600}}, []uint32{0, 300}},
+		"left before a load edit": {[]slotRun{{included, 9, 600}, {excluded, 200, 600}}, []uint32{300, 300}},
+		"left after a load edit":  {[]slotRun{{included, 200, 600}, {excluded, 9, 600}}, []uint32{150, 150}},
+		"returned for one slot":   {[]slotRun{{included, 9, 600}, {excluded, 9, 800}, {included, 1, 0}, {excluded, 1, 0}}, []uint32{0, 300}},
+		"left during a restart":   {[]slotRun{{included, 9, 200}, {notApplied, 30, 600}, {excluded, 9, 0}}, []uint32{100, 300}},
+		"left before a restart":   {[]slotRun{{included, 9, 0}, {excluded, 1, 0}, {notApplied, 30, 600}, {excluded, 1, 0}}, []uint32{0, 300}},
+		"left before a late mark": {[]slotRun{{included, 9, 0}, {excluded, 1, 0}, {notApplied, 2, 600}, {excluded, 1, 0}}, []uint32{0, 0}},
+		"left in pending slots":   {[]slotRun{{included, 9, 600}, {missing, 1, 0}, {excluded, 9, 0}}, nil},
+		"left before the history": {[]slotRun{{excluded, 9, 600}}, nil},
+	} {
+		var bounds []uint32
+		for _, found := range findSite(test.runs) {
+			bounds = append(bounds, found.MinKilowatts, found.MaxKilowatts)
+		}
+		testutil.RequireEqual(t, name, bounds, test.expectedBounds)
+	}
+}
+
+func TestTrackerRetriesAndDiscardsTheResultOfAnEndedAbsence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		completeAt := time.Now().Add(3 * time.Second)
+		tracker := NewTracker(func(_ context.Context, query Query) []model.AbsentSite {
+			if query.Slot == 1 {
+				time.Sleep(time.Minute)
+			} else if time.Now().Before(completeAt) {
+				return nil
+			}
+			return []model.AbsentSite{{ID: site, IsKnown: true, MaxKilowatts: uint32(query.Slot)}}
+		})
+		for index, sites := range [][]model.NodeID{{site}, nil, {site}, {site}} {
+			tracker.ObserveApplied(t.Context(), Query{Slot: model.Slot(index + 1), Sites: sites})
+		}
+		testutil.RequireEqual(t, "sites before the search ends", tracker.ListSites(), []model.AbsentSite{{ID: site}})
+		tracker.WaitForSearches()
+		testutil.RequireEqual(t, "sites", tracker.ListSites(), []model.AbsentSite{{ID: site, IsKnown: true, MaxKilowatts: 3}})
+	})
+}

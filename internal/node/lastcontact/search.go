@@ -1,0 +1,134 @@
+// Package lastcontact finds what each absent site shed when it was last in contact with the cluster.
+// It reads only the controller's history, so it causes no traffic, and its results survive a restart.
+package lastcontact
+
+import (
+	"iter"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shares"
+)
+
+// outputSet summarizes the outputs of some slots. The zero value is empty.
+type outputSet struct {
+	// bounds holds the lowest and the highest output of each configuration, in kW.
+	bounds map[*model.Cluster][2]uint32
+	// isIncomplete is set if the outcome or the configuration of one of the slots is unknown.
+	isIncomplete bool
+}
+
+func (s *outputSet) addOutput(cluster *model.Cluster, kilowatts uint32) {
+	if s.bounds == nil {
+		s.bounds = map[*model.Cluster][2]uint32{}
+	}
+	bounds, found := s.bounds[cluster]
+	if !found {
+		bounds[0] = math.MaxUint32
+	}
+	s.bounds[cluster] = [2]uint32{min(bounds[0], kilowatts), max(bounds[1], kilowatts)}
+}
+
+func (s *outputSet) addRecord(configuration *backend.Configuration, record *model.SlotRecord) {
+	if record.HasOutput {
+		inForce, epoch := configuration.GetSlotConfiguration(record.Slot)
+		s.addOutput(&inForce.Cluster, record.OutputKilowatts)
+		s.isIncomplete = s.isIncomplete || epoch == 0
+	}
+}
+
+func (s *outputSet) addSet(other *outputSet) {
+	s.isIncomplete = s.isIncomplete || other.isIncomplete
+	for cluster, bounds := range other.bounds {
+		s.addOutput(cluster, bounds[0])
+		s.addOutput(cluster, bounds[1])
+	}
+}
+
+// describeSite returns the bounds for the site id, whose last output is one of s.
+func (s *outputSet) describeSite(id model.NodeID) model.AbsentSite {
+	site := model.AbsentSite{ID: id, IsKnown: true, MinKilowatts: math.MaxUint32}
+	for cluster, bounds := range s.bounds {
+		for _, output := range bounds {
+			kilowatts := shares.GetSiteKilowatts(cluster, id, shares.GetEquipmentKilowatts(cluster, output))
+			site.MinKilowatts, site.MaxKilowatts = min(site.MinKilowatts, kilowatts), max(site.MaxKilowatts, kilowatts)
+		}
+	}
+	return site
+}
+
+// siteSearch is the state of the search for one site.
+type siteSearch struct {
+	// candidates holds the outputs of which the site can have applied one last.
+	candidates outputSet
+	// includedCount counts the consecutive applied slots whose marks include the site.
+	includedCount int
+}
+
+func (s *siteSearch) addAppliedSlot(configuration *backend.Configuration, record *model.SlotRecord, isIncluded bool) {
+	if !isIncluded {
+		s.includedCount = 0
+		return
+	}
+	s.candidates.addRecord(configuration, record)
+	s.includedCount++
+}
+
+// Query selects the sites of one search.
+type Query struct {
+	// The marks of the applied Slot count out Sites.
+	Slot  model.Slot
+	Sites []model.NodeID
+	// ActionDelay is that of the cluster, in slots.
+	ActionDelay int
+}
+
+// getSettlingSlots returns in how many consecutive marks a site takes part before it has applied the first. A mark proves
+// only that the site holds the decision. It applies that one action delay later, or two after a lost verdict.
+func (q Query) getSettlingSlots() int { return 2*q.ActionDelay + 2 }
+
+// FindSites returns those of the query's sites whose last contact the history shows.
+// records yields the stored slots in descending order, from the query's slot.
+func FindSites(query Query, configuration *backend.Configuration, records iter.Seq[model.SlotRecord]) []model.AbsentSite {
+	var found []model.AbsentSite
+	searches := map[model.NodeID]*siteSearch{}
+	for _, id := range query.Sites {
+		searches[id] = &siteSearch{}
+	}
+	// gap holds the slots since the last applied one. Other controllers can have applied them, with any site.
+	var gap outputSet
+	laterStored, laterApplied, isAnyIncluded := query.Slot+1, model.SlotRecord{Slot: query.Slot + 1}, true
+	for record := range records {
+		gap.isIncomplete, laterStored = gap.isIncomplete || record.Slot != laterStored-1, record.Slot
+		if record.AppliedAt == 0 || record.KnownDepth == 0 {
+			gap.addRecord(configuration, &record)
+			continue
+		}
+		// A site can return and leave again within a long gap.
+		isGapLong := int(laterApplied.Slot-record.Slot) > 2*query.getSettlingSlots()
+		if isGapLong || isAnyIncluded || !slices.Equal(record.Excluded, laterApplied.Excluded) {
+			isAnyIncluded = false
+			maps.DeleteFunc(searches, func(id model.NodeID, search *siteSearch) bool {
+				isIncluded := !roster.Set(record.Excluded).Contains(id)
+				if isIncluded || isGapLong || search.includedCount > 0 {
+					search.candidates.addSet(&gap)
+				}
+				search.addAppliedSlot(configuration, &record, isIncluded)
+				isAnyIncluded = isAnyIncluded || isIncluded
+				isSettled := search.includedCount == query.getSettlingSlots()
+				if isSettled && !search.candidates.isIncomplete {
+					found = append(found, search.candidates.describeSite(id))
+				}
+				return isSettled || search.candidates.isIncomplete
+			})
+		}
+		if gap, laterApplied = (outputSet{}), record; len(searches) == 0 {
+			break
+		}
+	}
+	return found
+}
