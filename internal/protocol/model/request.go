@@ -27,6 +27,9 @@ type Source struct {
 	Name string
 	// DeclaredName is one of Cluster.GetSourceNames. If it is empty, the name of Interface applies.
 	DeclaredName string
+	// IsAmbiguous is set if the node's settings admit other clients under this name. One of them can own a
+	// hold from before the last start, so a write of this client does not end an inherited hold.
+	IsAmbiguous bool
 }
 
 // ProposalRequest replaces the proposal of Source from the next cut-off.
