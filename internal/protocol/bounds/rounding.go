@@ -1,0 +1,100 @@
+package bounds
+
+import (
+	"math"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Rounding shortens tables by raising bounds. It never lowers a bound, and never raises one above the table's
+// Rank-th highest value. So the value that any number of sites up to Rank confirm stays exact.
+type Rounding struct {
+	Rank, SiteCount int
+	// Absent holds the ascending sites that are raised last, because they cannot lower their bounds again.
+	Absent []model.NodeID
+}
+
+// listMergeable returns the distinct positive bounds that rounding may join, the highest first.
+func (r Rounding) listMergeable(table Table) (mergeable []Bound) {
+	threshold := table.GetRankedKilowatts(r.Rank, r.SiteCount)
+	for _, group := range table.ListGroups() {
+		if group.Kilowatts > 0 && group.Kilowatts <= threshold {
+			mergeable = append(mergeable, group.Bound)
+		}
+	}
+	return mergeable
+}
+
+func joinBounds(joined []Bound) (result Bound) {
+	for _, bound := range joined {
+		result = result.Join(bound)
+	}
+	return result
+}
+
+// mergeGroups gives one bound to all sites that have any of merged.
+func mergeGroups(table Table, merged []Bound) Table {
+	result := joinBounds(merged)
+	return table.MapBounds(func(bound Bound) Bound {
+		if slices.Contains(merged, bound) {
+			return result
+		}
+		return bound
+	})
+}
+
+// MergeAllValues gives one bound to all sites that have a positive one of at most the Rank-th highest value.
+func (r Rounding) MergeAllValues(table Table) Table {
+	return mergeGroups(table, r.listMergeable(table))
+}
+
+// findClosestPair returns the two adjacent bounds of mergeable whose merge raises the least, and if possible no absent site.
+func (r Rounding) findClosestPair(table Table, mergeable []Bound) (pair []Bound) {
+	absent, lowestCost := table.SelectSites(NewMask(r.Absent...)), uint64(math.MaxUint64)
+	for index, lower := range mergeable[1:] {
+		cost := uint64(mergeable[index].Kilowatts - lower.Kilowatts)
+		if absent.CountSites(r.SiteCount, func(bound Bound) bool { return bound == lower }) > 0 {
+			cost <<= 32
+		}
+		if cost < lowestCost {
+			pair, lowestCost = mergeable[index:index+2], cost
+		}
+	}
+	return pair
+}
+
+// RoundTable raises bounds until isShortEnough holds. It first merges the closest values. It then raises all sites but
+// the absent ones, so that only those are listed. Last it raises absent sites, until at most Rank runs are listed.
+func (r Rounding) RoundTable(table Table, isShortEnough func(Table) bool) Table {
+	for spared := r.Absent; !isShortEnough(table); {
+		mergeable := r.listMergeable(table)
+		if len(mergeable) > 1 {
+			table = mergeGroups(table, r.findClosestPair(table, mergeable))
+			continue
+		}
+		table = table.Join(NewUniformTable(joinBounds(mergeable)).RemoveSites(table).RemoveSites(NewMask(spared...)))
+		if len(spared) == 0 {
+			break
+		}
+		spared = spared[:len(spared)*7/8]
+	}
+	return table
+}
+
+// Truncate keeps the lowest sites of t, as many as cost at most limit. Each run costs 1, and each distinct bound boundCost.
+func (t Table) Truncate(limit, boundCost int) Table {
+	var seen []Bound
+	for _, current := range t.segments {
+		if current.bound == (Bound{}) {
+			continue
+		}
+		if limit--; !slices.Contains(seen, current.bound) {
+			seen, limit = append(seen, current.bound), limit-boundCost
+		}
+		if limit < 0 {
+			return t.SelectSites(NewTable(Unlimited, Run{0, current.first}))
+		}
+	}
+	return t
+}

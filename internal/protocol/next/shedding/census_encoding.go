@@ -1,0 +1,90 @@
+package shedding
+
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
+// A census that is present is encoded relative to its anchor, with the fields of fields.go:
+//
+//	census   flags varint, [limit], [request...], [corrections table], [uncounted sites], [age of shownSince, plus 1]
+//	request  varint(site * 8 + has successor * 4 + interface), kW, lifetime
+const (
+	censusHasRequests = 1 << iota
+	censusHasLimit
+	censusHasCorrections
+	censusIsAwaited
+	censusHasStandingRequest
+	censusHasUncounted
+	censusIsIncomplete
+	censusHasShownSince
+
+	interfaceMask       = 3
+	requestHasSuccessor = 4
+	requestSiteShift    = 3
+)
+
+func (c *Census) getFlags() uint64 {
+	return packBit(len(c.requests) > 0, censusHasRequests) | packBit(c.limit > 1, censusHasLimit) |
+		packBit(!c.corrections.IsEmpty(), censusHasCorrections) | packBit(c.isAwaited, censusIsAwaited) |
+		packBit(c.hasStandingRequest, censusHasStandingRequest) | packBit(len(c.uncounted) > 0, censusHasUncounted) |
+		packBit(c.isIncomplete, censusIsIncomplete) | packBit(c.shownSince != 0, censusHasShownSince)
+}
+
+// getTableContext returns the context of a table that follows r in a message of slot.
+func (r ranking) getTableContext(slot model.Slot) tableContext {
+	if len(r) == 0 {
+		return tableContext{slot: slot}
+	}
+	return tableContext{slot, r[len(r)-1].Kilowatts, r[len(r)-1].Site}
+}
+
+// Append encodes a census of anchor that is present.
+func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
+	if buffer = appendVarint(buffer, c.getFlags()); c.limit > 1 {
+		buffer = appendVarint(buffer, c.limit)
+	}
+	for index, request := range c.requests {
+		flags := uint64(request.Interface) | packBit(index+1 < len(c.requests), requestHasSuccessor)
+		buffer = appendVarint(buffer, uint64(request.Site)<<requestSiteShift|flags)
+		buffer = appendLifetime(appendVarint(buffer, request.Kilowatts), anchor, request.Last)
+	}
+	if !c.corrections.IsEmpty() {
+		buffer = appendTable(buffer, c.corrections, c.requests.getTableContext(anchor))
+	}
+	if buffer = appendSites(buffer, c.uncounted); c.shownSince != 0 {
+		buffer = appendVarint(buffer, anchor+1-c.shownSince)
+	}
+	return buffer
+}
+
+// ParseCensus decodes the census of anchor at the start of buffer, and returns the bytes after it. ok is false for malformed input.
+func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Census, rest []byte, ok bool) {
+	reader := fieldReader{buffer: buffer, slot: anchor, clusterSize: clusterSize}
+	flags := reader.readVarint(2*censusHasShownSince - 1)
+	census = Census{
+		limit: 1, isAwaited: flags&censusIsAwaited != 0,
+		hasStandingRequest: flags&censusHasStandingRequest != 0, isIncomplete: flags&censusIsIncomplete != 0,
+	}
+	if flags&censusHasLimit != 0 {
+		census.limit = reader.readCount(model.MaxConfirmationCount)
+	}
+	for hasNext := flags&censusHasRequests != 0; hasNext; {
+		packed := reader.readVarint(uint64(clusterSize)<<requestSiteShift - 1)
+		request := Request{Site: model.NodeID(packed >> requestSiteShift), Interface: model.Interface(packed & interfaceMask)}
+		request.Kilowatts, request.Last = reader.readKilowatts(), reader.readLifetime()
+		census.requests, hasNext = append(census.requests, request), packed&requestHasSuccessor != 0
+		reader.requireTrue(len(census.requests) <= census.limit)
+	}
+	if flags&censusHasCorrections != 0 {
+		census.corrections = reader.readTable(census.requests.getTableContext(anchor))
+	}
+	if flags&censusHasUncounted != 0 {
+		census.uncounted = reader.readSites(maxUncountedSites)
+	}
+	if flags&censusHasShownSince != 0 {
+		census.shownSince = reader.readAge(maxAge) + 1
+		reader.requireTrue(census.shownSince > 0)
+	}
+	if reader.hasFailed || !census.requests.isNormalized() {
+		return Census{}, nil, false
+	}
+	return census, reader.buffer, true
+}

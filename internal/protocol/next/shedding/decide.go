@@ -1,0 +1,208 @@
+package shedding
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/policy"
+)
+
+// Base is the newest earlier slot whose value has an output state. The zero value is "none ever".
+type Base struct {
+	Slot  model.Slot
+	Value model.Value
+	// HasOtherEpoch is set if the slot to decide has another epoch than Value.
+	// Cluster is then that of Value, or nil if the coordinator lacks it.
+	HasOtherEpoch bool
+	Cluster       *model.Cluster
+}
+
+// Evidence is what the coordinator of a slot knows from rosters and certificates. The zero value knows of none.
+type Evidence struct {
+	// ActionDelay is that of the slot.
+	ActionDelay model.Slot
+	// MarkedSlot is the newest marked slot with an output that is due, or 0 if that is too old to keep a controller armed.
+	MarkedSlot model.Slot
+	// Unlisted holds the ascending sites that the newest roster does not list.
+	Unlisted []model.NodeID
+
+	// Anchor and Census are those of the newest certificate that is due. Excluded holds the ascending sites that it counts out.
+	Anchor   model.Slot
+	Census   Census
+	Excluded []model.NodeID
+	// HasLaterSetpoint is set if a slot after Anchor has a setpoint.
+	HasLaterSetpoint bool
+}
+
+// Decide returns the setpoint of slot, which is absent for a refused slot, and the output state,
+// which is always present. It is deterministic. base.Slot must be less than slot.
+func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evidence *Evidence) (model.Proposal, model.OutputState) {
+	s := DecodeState(base.Slot, base.Value)
+	wasFloorOffered := s.floor > 0 && s.getStandingSetpoint() >= s.floor
+	s.advanceTo(slot)
+	offer.RemoveInadmissible(cluster, &s)
+	s.adoptConfiguration(cluster, &base)
+	commandKind := s.applyOldestCommand(cluster, offer.commands, evidence.MarkedSlot)
+	if s.releaseSlot == slot {
+		offer.removePositiveRequests()
+	}
+
+	hasCensus := evidence.Census.IsPresent() && evidence.Anchor > s.countedAnchor
+	ended := bounds.NewMask(s.blocked...)
+	if hasCensus {
+		s.applyCensus(cluster, evidence.Anchor, &evidence.Census, evidence.Excluded)
+		ended = ended.Join(s.completePartialRelease(evidence))
+	}
+	offer.removeSites(ended)
+	s.clearBounds(ended)
+
+	s.selectSetpoint(cluster, &offer)
+	s.updateBounds(cluster, &offer, evidence)
+	s.updateFloor(cluster, &offer)
+	// The hold behind the floor has probably ended, and only a census can show that.
+	if wasFloorOffered && s.getStandingSetpoint() < s.floor {
+		s.addRaises(cluster, bounds.Table{}, nil)
+	}
+	s.updateRetained(evidence, hasCensus, commandKind == model.CommandOrder && !cluster.Policy.IsOrderAdditive)
+	s.advancePolicy(cluster, evidence, commandKind)
+	s.runPartialReleaseTimers(cluster, &offer, evidence)
+	return s.setpoint, s.encode()
+}
+
+// advanceTo makes s the state of a later, refused slot.
+func (s *State) advanceTo(slot model.Slot) {
+	s.slot, s.setpoint, s.isStanding, s.hasSpares = slot, model.Proposal{}, false, false
+	if s.order.Last < slot {
+		s.order = Order{}
+	}
+	if slot >= s.lastCommand.issued+receiptLifetimeSlots {
+		s.lastCommand, s.commandSlot = command{}, 0
+	}
+	if s.countedAnchor <= slot-MaxCensusAge {
+		s.countedAnchor, s.hasCensus = slot-MaxCensusAge, false
+	}
+	// A bound normally expires by a census, which would state a renewal whose offer was lost. This is for outages.
+	s.mapTables(func(table bounds.Table) bounds.Table { return table.RemoveExpired(slot - MaxCensusAge) })
+}
+
+// discardEarlierCensuses lets only a census of this slot or a later one apply.
+func (s *State) discardEarlierCensuses() { s.countedAnchor, s.hasCensus = s.slot-1, false }
+
+// adoptConfiguration converts the state if cluster differs from the configuration under which it was decided.
+func (s *State) adoptConfiguration(cluster *model.Cluster, base *Base) {
+	// Equipment has seen 0 kW, and the requests and orders so far were tests.
+	if s.isShadow && !cluster.Policy.IsShadow {
+		s.endAllRequests()
+		s.policy = policy.State{}
+	}
+	s.isShadow = cluster.Policy.IsShadow
+	s.policy.SetOrderMode(cluster.Policy.IsOrderAdditive, s.order.Kilowatts)
+	previous := cluster
+	if base.HasOtherEpoch {
+		previous = base.Cluster
+		s.adoptEpoch(cluster, previous)
+	}
+	// With k = 1, no confirmed hold exceeds the floor. That replaces the unlimited bounds of ConvertState.
+	if s.hasUnknownBounds && previous != nil && previous.GetConfirmationCount() == 1 {
+		s.base = s.base.LimitKilowatts(bounds.NewUniformTable(bounds.Bound{Kilowatts: s.floor}))
+	}
+	s.hasUnknownBounds = false
+}
+
+// adoptEpoch runs in the first slot of an epoch. previous is nil if the earlier configuration is unknown.
+func (s *State) adoptEpoch(cluster, previous *model.Cluster) {
+	var withoutHolds []model.NodeID
+	for site := range model.NodeID(cluster.GetSize()) {
+		if cluster.GetSiteSources(site) == 0 || previous != nil && previous.GetSiteSources(site) == 0 {
+			withoutHolds = append(withoutHolds, site)
+		}
+	}
+	s.clearBounds(bounds.NewMask(withoutHolds...))
+	s.discardEarlierCensuses()
+	if previous == nil || !hasPrefix(cluster.GetSourceNames(), previous.GetSourceNames()) {
+		s.usedSources = model.AllSources
+	}
+	// A policy without a minimum hold keeps no timer, so the first minimum hold counts from this slot.
+	if cluster.Policy.MinHold > 0 && s.policy.HoldTimer == (policy.Timer{}) && s.policy.Output > 0 {
+		s.policy.HoldTimer = policy.Timer{Start: s.slot, IsPending: true}
+	}
+}
+
+func hasPrefix(names, prefix []string) bool {
+	return len(names) >= len(prefix) && slices.Equal(names[:len(prefix)], prefix)
+}
+
+// selectSetpoint takes the k-th highest proposal.
+func (s *State) selectSetpoint(cluster *model.Cluster, offer *Offer) {
+	if !offer.HasSetpoint(cluster) {
+		return
+	}
+	confirming := offer.candidates[:cluster.GetConfirmationCount()]
+	s.setpoint = confirming[len(confirming)-1].GetProposal()
+	s.isStanding = !slices.ContainsFunc(confirming, func(r Request) bool { return !r.IsStanding })
+	s.hasSpares = s.isStanding && offer.hasEnoughSpares(cluster)
+}
+
+func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evidence) {
+	if s.getAllBounds().IsEmpty() {
+		s.usedSources = 0
+	}
+	if offer.awaitsCensus || !offer.raises.table.IsEmpty() {
+		s.addRaises(cluster, offer.raises.table, evidence.Unlisted)
+		s.usedSources |= offer.raises.sources
+	}
+	if !s.getAllBounds().IsEmpty() {
+		absent := slices.Sorted(slices.Values(slices.Concat(evidence.Unlisted, evidence.Excluded, s.blocked)))
+		s.roundBounds(cluster, slices.Compact(absent))
+	}
+}
+
+// updateFloor lowers the floor to what the bounds allow, and raises it to what k standing offers ask for.
+func (s *State) updateFloor(cluster *model.Cluster, offer *Offer) {
+	confirmationCount := cluster.GetConfirmationCount()
+	s.floorCount = min(cmp.Or(s.floorCount, confirmationCount), confirmationCount)
+	if s.floor = min(s.floor, s.getAllBounds().GetRankedKilowatts(s.floorCount, cluster.GetSize())); s.floor == 0 {
+		s.floorCount = confirmationCount
+	}
+	s.floor = max(s.floor, offer.holds.getConfirmed(confirmationCount), offer.overdue.getConfirmed(confirmationCount))
+}
+
+// updateRetained sets what refused slots keep. A new order ends that, because the slot's proposals can precede it.
+func (s *State) updateRetained(evidence *Evidence, hasCensus, hasNewOrder bool) {
+	switch {
+	case hasNewOrder:
+		s.retained = 0
+	case s.setpoint.Present && evidence.MarkedSlot == 0:
+		// A proposal that ends during an outage must not be shed afterwards.
+		s.retained = min(s.retained, s.setpoint.Kilowatts)
+	case s.setpoint.Present:
+		s.retained = s.setpoint.Kilowatts
+	case hasCensus && !evidence.HasLaterSetpoint && s.hasAnyHold(&evidence.Census):
+		s.retained = 0
+	}
+}
+
+// hasAnyHold reports whether a site can have a hold, even one of 0 kW. s must reflect census.
+func (s *State) hasAnyHold(census *Census) bool {
+	return census.hasStandingRequest || !s.base.IsEmpty()
+}
+
+func (s *State) advancePolicy(cluster *model.Cluster, evidence *Evidence, commandKind model.CommandKind) {
+	input := policy.Input{
+		Slot: s.slot, Demand: s.getDemand(), Order: s.order.Kilowatts,
+		HasRelease: commandKind == model.CommandRelease, HasNewOrder: commandKind == model.CommandOrder,
+		MarkedSlot: evidence.MarkedSlot, ArmedSlots: ArmedSlots,
+	}
+	if shownSince := evidence.Census.shownSince; shownSince <= evidence.Anchor {
+		input.ShownSince = shownSince
+	}
+	s.raiseLists = slices.Clone(s.raiseLists)
+	for index := range s.raiseLists {
+		list := &s.raiseLists[index]
+		list.isStale = list.isStale || evidence.MarkedSlot == 0
+		input.IsDemandStale = input.IsDemandStale || list.isStale && s.floor > s.setpoint.Kilowatts
+	}
+	s.policy = policy.Advance(s.policy, cluster, input)
+}

@@ -1,0 +1,85 @@
+package shedding
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// maxCorrectedGroupSize is the most sites with one bound of which each may ask for a value of its own.
+// The state has room for too few of any larger group to make that worthwhile.
+const maxCorrectedGroupSize = 128
+
+// Statement is what one site knows when it acknowledges an anchor.
+type Statement struct {
+	Site model.NodeID
+	// Holds covers the site's known holds above 0 kW in the anchor, and Highest is the highest of them.
+	Holds   bounds.Bound
+	Highest Request
+	// HasStandingRequest also counts holds of 0 kW.
+	HasStandingRequest bool
+	// IsUncounted is set if Holds can lack a confirmed hold, or include one that a command has ended.
+	IsUncounted bool
+	// AwaitsCensus is set while a write is unconfirmed.
+	AwaitsCensus bool
+	// Output is the site's last output.
+	Output model.Actuation
+}
+
+// NewCensus returns one site's census of anchor. It omits whatever can neither change the state nor name a hold
+// in the status, so that nearly every acknowledgement of a slot without writes has no census.
+func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Census {
+	census := Census{
+		hasStandingRequest: statement.HasStandingRequest && anchor.isRetainingSetpoint(),
+		isAwaited:          statement.AwaitsCensus,
+		shownSince:         anchor.getShownSince(statement.Output),
+	}
+	if highest := statement.Highest; highest.Kilowatts > 0 && (!anchor.isStanding || !anchor.setpoint.Exceeds(highest.GetProposal())) {
+		census.requests = ranking{highest}
+	}
+	if statement.IsUncounted {
+		census.uncounted = []model.NodeID{statement.Site}
+	} else if anchor.acceptsCorrection(cluster, statement.Site, statement.Holds) {
+		census.corrections = bounds.NewSiteTable(cmp.Or(statement.Holds, noHolds), statement.Site)
+	}
+	if census.getFlags() != 0 {
+		census.limit = cluster.GetConfirmationCount()
+	}
+	return census
+}
+
+// getShownSince returns Census.shownSince for a site with output.
+func (s *State) getShownSince(output model.Actuation) model.Slot {
+	switch changeSlot := model.GetSlot(output.ChangedAt); {
+	case !s.policy.HoldTimer.IsInterrupted && !s.policy.StepTimer.IsInterrupted:
+		return 0
+	case output.Kilowatts != s.policy.Output || changeSlot <= 0:
+		return s.slot + 1
+	default:
+		return min(changeSlot, s.slot+1)
+	}
+}
+
+// acceptsCorrection reports whether replacing the bound of site by holds is worth its bytes.
+func (s *State) acceptsCorrection(cluster *model.Cluster, site model.NodeID, holds bounds.Bound) bool {
+	bound := s.GetBound(site)
+	if bound == holds {
+		return false
+	}
+	if !bound.Covers(holds) {
+		return true
+	}
+	// While many sites keep writing, the next raise list would round the bound up again.
+	if slices.ContainsFunc(s.raiseLists, func(list raiseList) bool {
+		return hasManySites(cluster, list.table) && !holds.Covers(list.table.GetBound(site))
+	}) {
+		return false
+	}
+	groupSize := s.base.CountSites(cluster.GetSize(), func(other bounds.Bound) bool { return other == bound })
+	if groupSize <= 1 || groupSize <= maxCorrectedGroupSize && holds.Kilowatts == 0 {
+		return true
+	}
+	return (groupSize <= maxCorrectedGroupSize || holds.Kilowatts == 0) && measureTable(s.base, s.slot) < getTableLimits(cluster).correctedBytes
+}

@@ -1,0 +1,158 @@
+// Package policy computes the output from the demand. The output rises at once, and falls as the restoration
+// settings allow. Advance never undoes a decided output, because no coordinator can know that nobody applied it.
+package policy
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Timer measures for how long equipment has seen a change of the output. The zero value has elapsed.
+type Timer struct {
+	// Start is the lowest slot whose mark covers the change while IsPending, and then the slot that applied it.
+	Start     model.Slot
+	IsPending bool
+	// IsInterrupted means that the timer is pending because of an outage, during which the change may have been applied.
+	IsInterrupted bool
+}
+
+// State is the policy's part of a slot's value. Its values are in kW.
+type State struct {
+	Slot   model.Slot
+	Output uint32
+	// Latch is the level below which the minimum hold, or the wait for a command, prevents a fall.
+	// It excludes the order if IsOrderAdditive.
+	Latch           uint32
+	IsOrderAdditive bool
+	// NeedsCommand means that only a release or an order lowers Latch.
+	NeedsCommand bool
+	// IsSuspended means that Output ignores the demand, and that the state changes no controller's output.
+	IsSuspended          bool
+	HoldTimer, StepTimer Timer
+}
+
+// Input has everything else that the policy reads in one slot. Its values are in kW.
+type Input struct {
+	Slot model.Slot
+	// Demand is what the proposals and holds ask for. Order is 0 without an order.
+	Demand, Order uint32
+	// HasRelease and HasNewOrder describe the command of this slot.
+	HasRelease, HasNewOrder bool
+	// MarkedSlot is the newest marked slot that is due, or 0 if that was due more than ArmedSlots ago.
+	MarkedSlot, ArmedSlots model.Slot
+	// IsDemandStale means that Demand can stem from a request that began and ended during an outage.
+	IsDemandStale bool
+	// ShownSince is the slot since which all running sites have shown State.Output, or 0 if that is unknown.
+	ShownSince model.Slot
+}
+
+// CountSlots rounds duration up to whole slots.
+func CountSlots(duration time.Duration) model.Slot {
+	return model.Slot((duration + model.SlotDuration - 1) / model.SlotDuration)
+}
+
+// observeMark starts a pending timer once a mark covers its change. The mark of a timer that started at most
+// input.ArmedSlots before an outage may not have reached every site, so that timer becomes pending again.
+func (t Timer) observeMark(previousSlot model.Slot, input *Input) Timer {
+	switch {
+	case input.MarkedSlot == 0 && t.Start != 0 && (t.IsPending || previousSlot-t.Start <= input.ArmedSlots):
+		return Timer{Start: input.Slot + 1, IsPending: true, IsInterrupted: true}
+	case !t.IsPending || input.MarkedSlot < t.Start:
+		return t
+	case t.IsInterrupted && input.ShownSince != 0:
+		return Timer{Start: input.ShownSince}
+	default:
+		return Timer{Start: input.Slot}
+	}
+}
+
+// postpone keeps a pending timer from starting at the mark of slot, which nobody applies.
+func (t Timer) postpone(slot model.Slot) Timer {
+	if t.IsPending {
+		t.Start = slot + 1
+	}
+	return t
+}
+
+// hasElapsed reports whether durationSlots have passed by the earliest time at which slot can be applied.
+func (t Timer) hasElapsed(durationSlots, slot model.Slot) bool {
+	return durationSlots == 0 || t.Start == 0 || !t.IsPending && slot+1-t.Start >= durationSlots
+}
+
+// Advance returns the state of input.Slot, which must exceed s.Slot.
+func Advance(s State, cluster *model.Cluster, input Input) State {
+	settings := &cluster.Policy
+	s.HoldTimer, s.StepTimer = s.HoldTimer.observeMark(s.Slot, &input), s.StepTimer.observeMark(s.Slot, &input)
+	s.Slot = input.Slot
+	s.applyCommand(settings, &input)
+
+	demand, riseLevel := max(input.Demand, input.Order), s.Output
+	if s.IsOrderAdditive {
+		demand, riseLevel = input.Demand, s.Latch
+	}
+	isRiseStale := input.IsDemandStale && demand > riseLevel && demand == input.Demand
+	if s.IsSuspended = input.MarkedSlot == 0 || s.IsSuspended && isRiseStale; s.IsSuspended {
+		s.HoldTimer, s.StepTimer = s.HoldTimer.postpone(s.Slot), s.StepTimer.postpone(s.Slot)
+		return s
+	}
+	if demand > riseLevel {
+		s.Latch, s.HoldTimer = demand, Timer{Start: s.Slot, IsPending: true}
+	}
+	if s.NeedsCommand {
+		s.Latch = max(s.Latch, demand)
+	} else if s.HoldTimer.hasElapsed(CountSlots(settings.MinHold), s.Slot) {
+		s.Latch = min(s.Latch, demand)
+	}
+	target := max(demand, s.Latch)
+	if s.IsOrderAdditive {
+		target = max(target, input.Order, addUpTo(target, input.Order, cluster.MaxSetpointKilowatts))
+	}
+	s.moveOutput(settings, target)
+	s.clearUnusedTimers(settings)
+	return s
+}
+
+func addUpTo(a, b, limit uint32) uint32 { return uint32(min(uint64(a)+uint64(b), uint64(limit))) }
+
+// SetOrderMode converts the latch, so that a change of the order mode neither counts order twice nor restores load.
+// It must precede Advance, and any command that replaces order.
+func (s *State) SetOrderMode(isAdditive bool, order uint32) {
+	if isAdditive && !s.IsOrderAdditive {
+		s.Latch -= min(s.Latch, order)
+	} else if !isAdditive && s.IsOrderAdditive {
+		s.Latch = addUpTo(s.Latch, order, s.Output)
+	}
+	s.IsOrderAdditive = isAdditive
+}
+
+func (s *State) applyCommand(settings *model.Policy, input *Input) {
+	if input.HasRelease {
+		s.Latch = 0
+	} else if input.HasNewOrder && !s.IsOrderAdditive {
+		s.Latch = min(s.Latch, input.Order)
+	}
+	// A policy without RestoresOnlyOnRelease does not restore the load that an earlier policy has left to a command.
+	s.NeedsCommand = settings.RestoresOnlyOnRelease || s.NeedsCommand && s.Latch > 0
+}
+
+func (s *State) moveOutput(settings *model.Policy, target uint32) {
+	switch {
+	case target >= s.Output || settings.RestoreStepKilowatts == 0:
+		s.Output = target
+	case s.StepTimer.hasElapsed(max(1, CountSlots(settings.RestoreInterval)), s.Slot):
+		s.Output -= min(s.Output-target, settings.RestoreStepKilowatts)
+		s.StepTimer = Timer{Start: s.Slot, IsPending: true}
+	}
+}
+
+// clearUnusedTimers keeps the value short, and independent of the coordinator's marks unless settings need them.
+func (s *State) clearUnusedTimers(settings *model.Policy) {
+	if settings.MinHold == 0 || s.Output == 0 {
+		s.HoldTimer = Timer{}
+	}
+	hasLastStepEnded := s.Output == 0 && s.StepTimer.hasElapsed(CountSlots(settings.RestoreInterval), s.Slot)
+	if settings.RestoreStepKilowatts == 0 || hasLastStepEnded {
+		s.StepTimer = Timer{}
+	}
+}
