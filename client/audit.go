@@ -39,7 +39,7 @@ const (
 	AuditUnknown  AuditOutcome = "unknown"
 )
 
-// AuditEntry is one request that a controller received.
+// AuditEntry is one request that a controller received, or a command that the cluster decided.
 type AuditEntry struct {
 	// Sequence ascends from 1. A gap means that entries were dropped or have expired.
 	Sequence int64     `json:"sequence"`
@@ -55,6 +55,8 @@ type AuditEntry struct {
 	HoldsUntilLowered bool   `json:"holds_until_lowered,omitzero"`
 	// Controller is the target of a block or unblock.
 	Controller *Site `json:"controller,omitzero"`
+	// Origin is the controller that received a command, unless this one did. Such an entry has the outcome AuditDecided.
+	Origin *Site `json:"origin,omitzero"`
 	// Epoch is the one that a change of the configuration was to begin.
 	Epoch int64 `json:"epoch,omitzero"`
 	// Slot is the first slot that a proposal or withdrawal affects, or the slot whose decision reflects a command.

@@ -49,6 +49,9 @@ type SiteOutput struct {
 	IsShadow  bool  `json:"shadow,omitzero"`
 	// IsTimeUnverified is set if a clock that was never verified has dated this state, which can then belong to another time.
 	IsTimeUnverified bool `json:"time_unverified,omitzero"`
+	// Unless the controller ran, KeptKilowatts is the last output that its equipment saw, and KeptSlot its applied slot, or 0.
+	KeptKilowatts int64 `json:"kept_output_kw,omitzero"`
+	KeptSlot      int64 `json:"kept_slot,omitzero"`
 	// LastActivity is when RunStateCrashed began, in Unix microseconds. The process can have run for up to MaxCrashDelay longer.
 	LastActivity int64 `json:"last_activity_us,omitzero"`
 }

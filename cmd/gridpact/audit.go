@@ -17,7 +17,7 @@ import (
 func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "audit",
-		Short: "Print the proposals and commands that a controller received, with their sources",
+		Short: "Print the requests that a controller received and all decided commands, with their sources",
 		Args:  cobra.NoArgs,
 	}
 	count := command.Flags().Int("last", 100, "number of entries")
@@ -102,6 +102,9 @@ func formatAuditEntry(entry client.AuditEntry) string {
 	text := fmt.Sprintf("%d %s %s:%s %s: %s", entry.Sequence, entry.Time.Format(millisecondTimeLayout), entry.Interface, entry.Source, formatAuditAction(entry), entry.Outcome)
 	if entry.Slot != 0 {
 		text += fmt.Sprintf(", slot %d", entry.Slot)
+	}
+	if entry.Origin != nil {
+		text += ", received by " + formatSite(*entry.Origin)
 	}
 	if entry.SupersededCount != 0 {
 		text += fmt.Sprintf(", replacing %d earlier requests for that slot", entry.SupersededCount)

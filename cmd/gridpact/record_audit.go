@@ -34,12 +34,15 @@ func (r *rangeReport) gatherAudit(ctx context.Context, source auditSource, site 
 	}
 	slices.Reverse(entries)
 	r.mutex.Lock()
+	var received []client.AuditEntry
 	for _, entry := range entries {
-		if record.IsCommand(&entry) {
+		if entry.Origin != nil {
+			r.copies.AddEntry(entry)
+		} else if received = append(received, entry); record.IsCommand(&entry) {
 			r.Commands = append(r.Commands, siteCommand{site, entry})
 		}
 	}
-	for index, request := range record.ListRequests(site, entries) {
+	for index, request := range record.ListRequests(site, received) {
 		if index < maxRequestsPerSite || record.IsCommand(&request.AuditEntry) {
 			r.Requests = append(r.Requests, request)
 		} else {
@@ -51,6 +54,14 @@ func (r *rangeReport) gatherAudit(ctx context.Context, source auditSource, site 
 		err = errors.Join(err, writeAuditFile(outputDirectory, site.ID, entries))
 	}
 	return err
+}
+
+// addCopiedCommands adds the commands that only other sites than their origins have logged.
+func (r *rangeReport) addCopiedCommands() {
+	for _, entry := range r.copies.CompleteRequests(r.Requests) {
+		r.Commands = append(r.Commands, siteCommand{*entry.Origin, entry})
+		r.Requests = append(r.Requests, record.ListRequests(*entry.Origin, []client.AuditEntry{entry})...)
+	}
 }
 
 func writeAuditFile(directory string, id int, entries []client.AuditEntry) error {

@@ -30,8 +30,9 @@ type rangeReport struct {
 	Sites               []record.SiteResult   `json:"sites"`
 
 	// mutex guards all other fields while the sources are read.
-	mutex sync.Mutex
-	event *record.Event
+	mutex  sync.Mutex
+	event  *record.Event
+	copies record.CommandCopies
 	// epochsFirstSlot is the slot from which the event's epochs were read.
 	epochsFirstSlot int64
 }
@@ -52,6 +53,7 @@ func reportRange(command *cobra.Command, sources *recordSources, first, last int
 		}
 	}
 	report := &rangeReport{FirstSlot: first, epochsFirstSlot: first, LastSlot: last, LateSlots: []lateSlot{}, Commands: []siteCommand{}, Requests: []record.Request{}, event: sources.newEvent(first, last)}
+	report.copies = record.CommandCopies{}
 	sources.readSources(func(source *recordSource) error {
 		return report.gatherSite(command.Context(), sources, source, outputDirectory)
 	})
@@ -108,12 +110,12 @@ func (r *rangeReport) readAppliedEpochs(ctx context.Context, sources *recordSour
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, span := range history.Outputs {
-		if span.AppliedSlot != 0 && span.AppliedSlot < r.epochsFirstSlot && r.event.LacksEpoch(span.AppliedSlot) {
-			epochs, err := sources.readEpochs(ctx, span.AppliedSlot, r.epochsFirstSlot)
+		if slot := cmp.Or(span.AppliedSlot, span.KeptSlot); slot != 0 && slot < r.epochsFirstSlot && r.event.LacksEpoch(slot) {
+			epochs, err := sources.readEpochs(ctx, slot, r.epochsFirstSlot)
 			if err != nil {
-				return fmt.Errorf("read the configuration of slot=%d: %w", span.AppliedSlot, err)
+				return fmt.Errorf("read the configuration of slot=%d: %w", slot, err)
 			}
-			r.epochsFirstSlot = span.AppliedSlot
+			r.epochsFirstSlot = slot
 			r.event.AddEarlierEpochs(epochs)
 		}
 	}
@@ -131,6 +133,7 @@ func (r *rangeReport) addHistory(history *client.History, isNewSite bool) {
 
 // computeResults runs after all sources were read.
 func (r *rangeReport) computeResults() {
+	r.addCopiedCommands()
 	slices.SortStableFunc(r.Commands, func(a, b siteCommand) int { return a.Time.Compare(b.Time) })
 	slices.SortStableFunc(r.Requests, func(a, b record.Request) int { return cmp.Or(a.Time.Compare(b.Time), a.Site.ID-b.Site.ID) })
 	r.event.SetEffects(r.Requests)

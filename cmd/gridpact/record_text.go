@@ -20,7 +20,7 @@ const maxPrintedRows = 40
 func (r *rangeReport) formatText() string {
 	return formatTable("Sites", "SITE\tSHARE_KW\tTAKEN_KW\tHIGHEST_OUTPUT_KW\tSINCE\tREMARKS", r.listSiteRows()) +
 		formatTable("Requests", "TIME\tSITE\tSOURCE\tREQUEST\tRESULT", limitRows(r.listRequestRows())) +
-		formatTable("Output", "FROM\tFOR\tOUTPUT_KW\tUNTAKEN_KW\tUNCONFIRMED_KW\tPROPOSER", limitRows(r.listOutputRows())) +
+		formatTable("Output", "FROM\tFOR\tOUTPUT_KW\tUNTAKEN_KW\tUNCONFIRMED_KW\tSTILL_SHED_KW\tPROPOSER", limitRows(r.listOutputRows())) +
 		formatTable("Late slots", "FIRST_SLOT\tFROM\tFOR\tCAUSE IN THE FIRST SLOT", limitRows(r.listLateSlotRows())) +
 		strings.Join(r.listConclusions(), "\n")
 }
@@ -70,6 +70,7 @@ func (r *rangeReport) listSiteRows() (rows []string) {
 		addRemark("not running", site.StoppedSlots)
 		addRemark("not armed", site.DisarmedSlots)
 		addRemark("counted out", site.CountedOutSlots)
+		addRemark(fmt.Sprintf("up to %d kW still shed", site.StrandedKilowatts), site.StrandedSlots)
 		rows = append(rows, joinCells(formatSite(site.Site), formatOptionalInteger(site.ShareKilowatts), formatOptionalInteger(site.TakenKilowatts),
 			formatOptionalInteger(site.OutputKilowatts), formatOptionalTime(site.AppliedAt), strings.Join(remarks, ", ")))
 	}
@@ -107,7 +108,8 @@ func (r *rangeReport) listOutputRows() (rows []string) {
 			proposer = formatSite(*period.Proposer)
 		}
 		rows = append(rows, joinCells(formatSlotStart(period.FirstSlot), formatSlotCount(period.SlotCount), cmp.Or(formatOptionalInteger(period.OutputKilowatts), "unknown"),
-			formatOptionalInteger(period.UntakenKilowatts), formatOptionalInteger(period.UnconfirmedKilowatts), proposer))
+			formatOptionalInteger(period.UntakenKilowatts), formatOptionalInteger(period.UnconfirmedKilowatts),
+			formatOptionalInteger(period.StrandedKilowatts), proposer))
 	}
 	return rows
 }
@@ -160,7 +162,11 @@ func (r *rangeReport) listConclusions() (lines []string) {
 			*peak.UntakenKilowatts, *peak.OutputKilowatts, formatSlotStart(peak.FirstSlot), formatSlotCount(slotCount))
 	}
 	if peak, slotCount := r.findPeakPeriod(func(period record.OutputPeriod) *int64 { return period.UnconfirmedKilowatts }); slotCount > 0 {
-		addLine("Up to %d kW are unconfirmed, because their sites had no output, have no record of that time or were not read.", *peak.UnconfirmedKilowatts)
+		addLine("Up to %d kW are unconfirmed, because their sites had stopped, had no output, have no record of that time or were not read.", *peak.UnconfirmedKilowatts)
+	}
+	if peak, slotCount := r.findPeakPeriod(func(period record.OutputPeriod) *int64 { return period.StrandedKilowatts }); slotCount > 0 {
+		addLine("STILL SHED at absent sites after the output fell: up to %d kW, from %s, and some for %s. The Sites table names them.",
+			*peak.StrandedKilowatts, formatSlotStart(peak.FirstSlot), formatSlotCount(slotCount))
 	}
 	if r.OmittedRequestCount > 0 {
 		addLine("%d requests beyond the first %d of a site are omitted. --out writes all.", r.OmittedRequestCount, maxRequestsPerSite)

@@ -93,5 +93,6 @@ func (n *Node) runAuditLog(ctx context.Context) {
 		n.stopLoop()
 		cancel()
 	})
+	defer n.hub.ObserveEvents(n.copyAppliedCommand)()
 	n.auditLog.Run(stopped, getHistorySyncOffset(n.options.ID), n.options.Logger)
 }

@@ -103,6 +103,7 @@ func TestEventReportAfterADeadSiteWasReplaced(t *testing.T) {
 	testutil.RequireNoError(t, json.Unmarshal([]byte(text), &report))
 	request, period, site := report.Requests[len(report.Requests)-1], report.Outputs[len(report.Outputs)-1], report.Sites[replacedID]
 	testutil.RequireEqual(t, "output after the last request", request.OutputKilowatts, new(int64(150_000)))
-	testutil.RequireEqual(t, "untaken kW", period.UntakenKilowatts, new(int64(50_000)))
+	// The site had a share of 40,000 kW when it was killed, which its equipment keeps.
+	testutil.RequireEqual(t, "untaken and unconfirmed kW", []int64{*period.UntakenKilowatts, *period.UnconfirmedKilowatts}, []int64{10_000, 40_000})
 	testutil.RequireEqual(t, "share and unknown slots", []int64{*site.ShareKilowatts, site.UnknownSlots}, []int64{50_000, lastSlot - int64(firstSlot) + 1})
 }

@@ -16,18 +16,19 @@ type Event struct {
 	// Summaries has an element for each slot from FirstSlot.
 	Summaries []SlotSummary
 
-	epochs  Epochs
-	outputs []slotOutputs
-	sites   map[int]*SiteResult
+	epochs      Epochs
+	outputs     []slotOutputs
+	sites       map[int]*SiteResult
+	shareTables map[*model.Cluster]shares.Table
 }
 
 // SiteResult is one site's part in an Event.
 type SiteResult struct {
 	client.Site
-	// ShareKilowatts is the site's share of the event's highest output, or nil without sheddable loads or a known output.
+	// ShareKilowatts is the site's highest share of the cluster's output, or nil without sheddable loads or a known output.
 	ShareKilowatts *int64 `json:"share_kw"`
-	// OutputKilowatts is the highest output that the site showed to its equipment, first at AppliedAt, and
-	// TakenKilowatts is its share of that. They are nil if the site has no record of a time at which it had an output.
+	// OutputKilowatts is the highest output that the site showed to its equipment, and TakenKilowatts its highest
+	// share, first shown at AppliedAt. They are nil if the site has no record of a time at which it had an output.
 	OutputKilowatts *int64     `json:"output_kw"`
 	TakenKilowatts  *int64     `json:"taken_kw"`
 	AppliedAt       *time.Time `json:"applied_at"`
@@ -36,11 +37,16 @@ type SiteResult struct {
 	DisarmedSlots   int64 `json:"disarmed_slots"`
 	UnknownSlots    int64 `json:"unknown_slots"`
 	CountedOutSlots int64 `json:"counted_out_slots"`
+	// StrandedKilowatts is the most that the site kept shed beyond its share, or beyond the output without sheddable loads.
+	// StrandedSlots counts the slots in which it did.
+	StrandedKilowatts int64 `json:"stranded_kw"`
+	StrandedSlots     int64 `json:"stranded_slots"`
 
 	// recordedRanges holds the slots for which the site has a record.
 	recordedRanges slotRanges
 	// crashedRanges holds the slots after a process's last stored entry. It may have run on with a failed disk, which only the marks show.
 	crashedRanges slotRanges
+	keptRuns      []keptRun
 }
 
 // slotRanges holds the ascending bounds of half-open ranges of slots.
@@ -65,7 +71,7 @@ func NewEvent(epochs Epochs, first, last int64) *Event {
 	slotCount := last - first + 1
 	return &Event{
 		FirstSlot: first, Summaries: make([]SlotSummary, slotCount), epochs: epochs, outputs: make([]slotOutputs, slotCount),
-		sites: map[int]*SiteResult{},
+		sites: map[int]*SiteResult{}, shareTables: map[*model.Cluster]shares.Table{},
 	}
 }
 
@@ -95,11 +101,28 @@ func (e *Event) AddHistory(history *client.History) {
 		if offset := span.AppliedSlot - e.FirstSlot; span.Armed && offset >= 0 && offset < int64(len(e.outputs)) {
 			e.outputs[offset].addApplication(span.From, span.Kilowatts)
 		}
-		if kilowatts := getEquipmentKilowatts(&span.SiteOutput); span.AppliedSlot != 0 && !span.IsTimeUnverified && (site.OutputKilowatts == nil || kilowatts > *site.OutputKilowatts) {
-			site.OutputKilowatts, site.AppliedAt = &kilowatts, new(time.UnixMicro(span.From).UTC())
-			site.TakenKilowatts = getShare(e.epochs.getCluster(span.AppliedSlot), site.ID, kilowatts)
+		if span.AppliedSlot != 0 && !span.IsTimeUnverified {
+			site.addShownOutput(e.epochs.getCluster(span.AppliedSlot), getEquipmentKilowatts(&span.SiteOutput), span.From)
 		}
 	}
+}
+
+// addShownOutput takes an output that the site showed under cluster from the Unix time fromMicroseconds.
+func (s *SiteResult) addShownOutput(cluster *model.Cluster, kilowatts, fromMicroseconds int64) {
+	share := getShare(cluster, s.ID, kilowatts)
+	shareOrder, outputOrder := compareOptional(share, s.TakenKilowatts), compareOptional(&kilowatts, s.OutputKilowatts)
+	if cmp.Or(shareOrder, outputOrder) > 0 {
+		s.TakenKilowatts, s.AppliedAt = share, new(time.UnixMicro(fromMicroseconds).UTC())
+	}
+	if outputOrder > 0 {
+		s.OutputKilowatts = &kilowatts
+	}
+}
+
+// compareOptional orders non-negative values, with nil first.
+func compareOptional(a, b *int64) int {
+	absent := new(int64(-1))
+	return cmp.Compare(*cmp.Or(a, absent), *cmp.Or(b, absent))
 }
 
 // getOutputCluster returns the configuration that gives the shares of the cluster's output at offset.
@@ -147,6 +170,9 @@ func (s *SiteResult) addSlot(slot *client.Slot) bool {
 		s.DisarmedSlots++
 	}
 	s.UnknownSlots--
+	if output := slot.SiteOutput; output.AppliedSlot != 0 && !output.Armed || output.KeptSlot != 0 {
+		s.addKeptSlot(slot.Slot, output)
+	}
 	switch output := slot.SiteOutput; {
 	case output.State == client.RunStateCrashed:
 		s.crashedRanges.addSlot(slot.Slot)
@@ -194,22 +220,30 @@ func (s *SiteResult) hasRecord(slot int64) bool {
 
 // ListSites returns the sites in ascending order.
 func (e *Event) ListSites() []SiteResult {
-	highestOffset := -1
-	countedOutSlots := map[int]int64{}
+	highestOutputs, countedOutSlots := map[*model.Cluster]int64{}, map[int]int64{}
 	for offset, countedOut := range e.iterateCountedOut() {
-		if e.isOutputKnown(offset) && (highestOffset < 0 || e.outputs[offset].kilowatts > e.outputs[highestOffset].kilowatts) {
-			highestOffset = offset
+		if cluster := e.getOutputCluster(offset); e.isOutputKnown(offset) {
+			highestOutputs[cluster] = max(highestOutputs[cluster], e.outputs[offset].kilowatts)
 		}
 		for _, id := range countedOut {
 			countedOutSlots[id]++
 		}
 	}
+	strandedKilowatts, strandedSlots := map[int]int64{}, map[int]int64{}
+	for _, absences := range e.iterateAbsences() {
+		for id, kilowatts := range absences.strandedKilowatts {
+			strandedKilowatts[id], strandedSlots[id] = max(strandedKilowatts[id], kilowatts), strandedSlots[id]+1
+		}
+	}
 	results := make([]SiteResult, 0, len(e.sites))
 	for id, site := range e.sites {
 		result := *site
-		if highestOffset >= 0 {
-			result.ShareKilowatts = getShare(e.getOutputCluster(highestOffset), id, e.outputs[highestOffset].kilowatts)
+		for cluster, kilowatts := range highestOutputs {
+			if share := getShare(cluster, id, kilowatts); compareOptional(share, result.ShareKilowatts) > 0 {
+				result.ShareKilowatts = share
+			}
 		}
+		result.StrandedKilowatts, result.StrandedSlots = strandedKilowatts[id], strandedSlots[id]
 		refutedCount := e.countRefutedCrashSlots(site)
 		result.CountedOutSlots, result.StoppedSlots, result.UnknownSlots = countedOutSlots[id], site.StoppedSlots-refutedCount, site.UnknownSlots+refutedCount
 		results = append(results, result)

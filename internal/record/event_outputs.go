@@ -51,9 +51,12 @@ type OutputBalance struct {
 	OutputKilowatts *int64 `json:"output_kw"`
 	// UntakenKilowatts sums the shares, or their missing parts, of the sites that did not run, showed
 	// a lower output, or have no record and were counted out or have disarmed the cluster by their crashes.
+	// It omits what a site had taken before it stopped or became absent.
 	UntakenKilowatts *int64 `json:"untaken_kw"`
-	// UnconfirmedKilowatts sums the shares of the other sites without a record.
+	// UnconfirmedKilowatts sums those parts, and the shares of the other sites without a record.
 	UnconfirmedKilowatts *int64 `json:"unconfirmed_kw"`
+	// StrandedKilowatts sums what sites that were not armed kept shed beyond their shares.
+	StrandedKilowatts *int64 `json:"stranded_kw"`
 }
 
 func (o *slotOutputs) addMarks(slot *client.Slot) {
@@ -142,25 +145,56 @@ func (e *Event) listAbsentSites(offset int, countedOut []int, crashes map[int]sl
 	return absent
 }
 
+// slotAbsences holds the absent sites of one slot, and the load that sites keep shed.
+type slotAbsences struct {
+	sites []int
+	keptLoad
+}
+
+// iterateAbsences yields each slot's offset and absences.
+func (e *Event) iterateAbsences() iter.Seq2[int, slotAbsences] {
+	return func(yield func(int, slotAbsences) bool) {
+		crashes, scan := e.listUnrefutedCrashes(), e.newKeptLoadScan()
+		for offset, countedOut := range e.iterateCountedOut() {
+			absent := e.listAbsentSites(offset, countedOut, crashes)
+			if !yield(offset, slotAbsences{absent, scan.getKeptLoad(offset, absent)}) {
+				return
+			}
+		}
+	}
+}
+
+// scaleOutput returns the unrounded share of the level's load in its output, in kW.
+func (e *Event) scaleOutput(level outputLevel) float64 {
+	totalLoad := max(int64(e.getShareTable(level.cluster).GetTotalLoad()), 1)
+	return float64(min(level.outputKilowatts, totalLoad)) * float64(level.loadKilowatts) / float64(totalLoad)
+}
+
 // computeBalance scales sums of loads, so a result can differ from the sum of the rounded shares by less than 1 kW per site.
-func (e *Event) computeBalance(offset int, countedOut []int, totalLoads map[*model.Cluster]int64) OutputBalance {
+func (e *Event) computeBalance(offset int, absences slotAbsences) OutputBalance {
 	if !e.isOutputKnown(offset) {
 		return OutputBalance{}
 	}
 	outputs, cluster := &e.outputs[offset], e.getOutputCluster(offset)
 	balance := OutputBalance{OutputKilowatts: new(outputs.kilowatts)}
-	if totalLoads[cluster] == 0 {
+	totalLoad := int64(e.getShareTable(cluster).GetTotalLoad())
+	if totalLoad == 0 {
 		return balance
 	}
 	getShare := func(level outputLevel) float64 {
-		totalLoad := max(totalLoads[level.cluster], 1)
-		return float64(min(level.outputKilowatts, outputs.kilowatts, totalLoad)) * float64(level.loadKilowatts) / float64(totalLoad)
+		level.outputKilowatts = min(level.outputKilowatts, outputs.kilowatts)
+		return e.scaleOutput(level)
 	}
 	untaken := float64(outputs.kilowatts)
 	for _, level := range outputs.levels {
 		untaken -= getShare(level)
 	}
-	unconfirmed := getShare(outputLevel{cluster, outputs.kilowatts, totalLoads[cluster] - e.sumConfirmedLoad(offset, countedOut)})
+	unconfirmed := getShare(outputLevel{cluster, outputs.kilowatts, totalLoad - e.sumConfirmedLoad(offset, absences.sites)})
+	unconfirmed += float64(absences.unobservedKilowatts)
+	balance.StrandedKilowatts = new(int64)
+	for _, kilowatts := range absences.strandedKilowatts {
+		*balance.StrandedKilowatts += kilowatts
+	}
 	balance.UntakenKilowatts, balance.UnconfirmedKilowatts = new(int64(math.Round(max(untaken-unconfirmed, 0)))), new(int64(math.Round(unconfirmed)))
 	return balance
 }
@@ -203,15 +237,8 @@ func (e *Event) findProposer(outputs *slotOutputs) *client.Site {
 
 // ListOutputPeriods returns consecutive periods that cover all slots.
 func (e *Event) ListOutputPeriods() (periods []OutputPeriod) {
-	totalLoads := map[*model.Cluster]int64{}
-	for _, epoch := range e.epochs {
-		for _, load := range epoch.Cluster.Policy.SheddableKilowatts {
-			totalLoads[&epoch.Cluster] += int64(load)
-		}
-	}
-	crashes := e.listUnrefutedCrashes()
-	for offset, countedOut := range e.iterateCountedOut() {
-		balance, slot := e.computeBalance(offset, e.listAbsentSites(offset, countedOut, crashes), totalLoads), e.FirstSlot+int64(offset)
+	for offset, absences := range e.iterateAbsences() {
+		balance, slot := e.computeBalance(offset, absences), e.FirstSlot+int64(offset)
 		if last := len(periods) - 1; last >= 0 && reflect.DeepEqual(periods[last].OutputBalance, balance) {
 			periods[last].SlotCount++
 		} else {

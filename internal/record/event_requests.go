@@ -88,7 +88,11 @@ func markUnconfirmed(requests []Request, entry *client.AuditEntry) {
 
 // isAcceptedAs reports whether the request was accepted, and asks for the same as entry.
 func (r *Request) isAcceptedAs(entry *client.AuditEntry) bool {
-	return r.Outcome == client.AuditAccepted && r.Action == entry.Action &&
+	return r.Outcome == client.AuditAccepted && r.hasArgumentsOf(entry)
+}
+
+func (r *Request) hasArgumentsOf(entry *client.AuditEntry) bool {
+	return r.Action == entry.Action &&
 		reflect.DeepEqual(r.SetpointKilowatts, entry.SetpointKilowatts) && reflect.DeepEqual(r.Controller, entry.Controller)
 }
 

@@ -47,17 +47,18 @@ func newTestEvent() *Event {
 
 func TestUntakenAndUnconfirmedShares(t *testing.T) {
 	for name, test := range map[string]struct {
-		editSpan             func(*model.OutputSpan)
-		untaken, unconfirmed int64
+		editSpan                       func(*model.OutputSpan)
+		untaken, unconfirmed, stranded int64
 	}{
-		"site 1 follows":              {func(*model.OutputSpan) {}, 18_000, 0},
-		"site 1 has crashed":          {func(span *model.OutputSpan) { span.State = model.RunStateCrashed }, 18_000, 27_000},
-		"site 1 has stopped":          {func(span *model.OutputSpan) { span.State = model.RunStateStopped }, 45_000, 0},
-		"site 1 is in shadow mode":    {func(span *model.OutputSpan) { span.IsShadow = true }, 45_000, 0},
-		"site 1 keeps a lower output": {func(span *model.OutputSpan) { span.Slot, span.Kilowatts = 5, 30_000 }, 36_000, 0},
-		"site 1 keeps a higher one":   {func(span *model.OutputSpan) { span.Slot, span.Kilowatts = 5, 100_000 }, 18_000, 0},
-		"site 1 has no output":        {func(span *model.OutputSpan) { span.Slot, span.Kilowatts = 0, 0 }, 18_000, 27_000},
-		"site 1 has no record":        {func(span *model.OutputSpan) { span.Until = span.From }, 18_000, 27_000},
+		"site 1 follows":              {func(*model.OutputSpan) {}, 18_000, 0, 0},
+		"site 1 has crashed":          {func(span *model.OutputSpan) { span.State = model.RunStateCrashed }, 18_000, 27_000, 0},
+		"site 1 has stopped":          {func(span *model.OutputSpan) { span.State, span.Kilowatts = model.RunStateStopped, 0 }, 45_000, 0, 0},
+		"site 1 sheds, then stops":    {func(span *model.OutputSpan) { span.State = model.RunStateStopped }, 18_000, 27_000, 0},
+		"site 1 is in shadow mode":    {func(span *model.OutputSpan) { span.IsShadow = true }, 45_000, 0, 0},
+		"site 1 keeps a lower output": {func(span *model.OutputSpan) { span.Slot, span.Kilowatts = 5, 30_000 }, 36_000, 0, 0},
+		"site 1 keeps a higher one":   {func(span *model.OutputSpan) { span.Slot, span.Kilowatts = 5, 100_000 }, 18_000, 0, 3_000},
+		"site 1 has no output":        {func(span *model.OutputSpan) { span.Slot, span.Kilowatts = 0, 0 }, 18_000, 27_000, 0},
+		"site 1 has no record":        {func(span *model.OutputSpan) { span.Until = span.From }, 18_000, 27_000, 0},
 	} {
 		event, span := newTestEvent(), spanAfterRise
 		test.editSpan(&span)
@@ -65,7 +66,7 @@ func TestUntakenAndUnconfirmedShares(t *testing.T) {
 		periods := event.ListOutputPeriods()
 		testutil.RequireEqual(t, name+": period count", len(periods), 2)
 		testutil.RequireEqual(t, name+": first slot", periods[1].FirstSlot, int64(riseSlot+1))
-		testutil.RequireEqual(t, name, periods[1].OutputBalance, OutputBalance{new(int64(90_000)), &test.untaken, &test.unconfirmed})
+		testutil.RequireEqual(t, name, periods[1].OutputBalance, OutputBalance{new(int64(90_000)), &test.untaken, &test.unconfirmed, &test.stranded})
 	}
 }
 
@@ -158,7 +159,7 @@ func TestCutOffSiteKeepsTheShareOfItsEpoch(t *testing.T) {
 	event.AddHistory(newSiteHistory(0, spanAfterRise))
 	event.AddHistory(newSiteHistory(1, span))
 	event.AddHistory(newSiteHistory(2, spanAfterRise))
-	testutil.RequireEqual(t, "balance", event.ListOutputPeriods()[1].OutputBalance, OutputBalance{new(int64(90_000)), new(int64(58_500 - 27_000)), new(int64(0))})
+	testutil.RequireEqual(t, "balance", event.ListOutputPeriods()[1].OutputBalance, OutputBalance{new(int64(90_000)), new(int64(58_500 - 27_000)), new(int64(0)), new(int64(0))})
 }
 
 func TestOnlyAStandingRequestIsApplied(t *testing.T) {
@@ -191,7 +192,7 @@ func TestOnlyAStandingRequestIsApplied(t *testing.T) {
 
 func TestCrashCountsOnlyIfTheMarksCountTheSiteOut(t *testing.T) {
 	event, span := newTestEvent(), spanAfterRise
-	span.State = model.RunStateCrashed
+	span.State, span.Kilowatts = model.RunStateCrashed, 0
 	event.AddHistory(newSiteHistory(1, spanBeforeRise, span))
 	event.AddHistory(newSiteHistory(2, spanBeforeRise, span))
 	sites, slotCount := event.ListSites(), int64(endSlot-riseSlot-1)
@@ -246,7 +247,7 @@ func TestSpanOfAnUnverifiedClockGivesASiteNoOutput(t *testing.T) {
 func TestCrashesThatDisarmTheClusterAreUntaken(t *testing.T) {
 	for maxExcluded, expected := range map[int]int64{1: 45_000, 2: 0} {
 		event, crashedSpan := NewEvent(newTestEvent().epochs, int64(firstSlot), int64(endSlot-1)), spanAfterRise
-		event.epochs[0].Cluster.MaxExcluded, crashedSpan.State = maxExcluded, model.RunStateCrashed
+		event.epochs[0].Cluster.MaxExcluded, crashedSpan.State, crashedSpan.Kilowatts = maxExcluded, model.RunStateCrashed, 0
 		var records []model.SlotRecord
 		for slot := riseSlot; slot < endSlot; slot++ {
 			records = append(records, model.SlotRecord{Slot: slot, Decision: model.Decision{HasOutput: true, OutputKilowatts: 90_000}})
@@ -255,6 +256,38 @@ func TestCrashesThatDisarmTheClusterAreUntaken(t *testing.T) {
 			event.AddHistory(NewHistory(&backend.Configuration{ID: model.NodeID(id)}, firstSlot, endSlot-1, slices.Values(records), []model.OutputSpan{span}))
 		}
 		periods := event.ListOutputPeriods()
-		testutil.RequireEqual(t, "balance", periods[len(periods)-1].OutputBalance, OutputBalance{new(int64(90_000)), &expected, new(45_000 - expected)})
+		testutil.RequireEqual(t, "balance", periods[len(periods)-1].OutputBalance, OutputBalance{new(int64(90_000)), &expected, new(45_000 - expected), new(int64(0))})
 	}
+}
+
+func TestSitesHaveTheirHighestShareOfAnyEpoch(t *testing.T) {
+	const editSlot = riseSlot + 10
+	moved := &config.Config{Cluster: model.Cluster{Policy: model.Policy{SheddableKilowatts: []uint32{0, 100_000, 0}}}}
+	event := NewEvent(append(newTestEvent().epochs, EpochStart{int64(editSlot), moved}), int64(firstSlot), int64(endSlot-1))
+	before, after := spanAfterRise, spanAfterRise
+	before.Until, after.From, after.Slot = (editSlot + 1).GetStart(), (editSlot + 1).GetStart(), editSlot
+	for id, expected := range []int64{45_000, 90_000} {
+		event.AddHistory(newSiteHistory(model.NodeID(id), spanBeforeRise, before, after))
+		site := event.ListSites()[id]
+		testutil.RequireEqual(t, "share and taken kW", []int64{*site.ShareKilowatts, *site.TakenKilowatts}, []int64{expected, expected})
+	}
+}
+
+func TestLoadOfCutOffAndUnreadSitesIsStrandedAfterAFall(t *testing.T) {
+	const fallSlot = riseSlot + 10
+	event := NewEvent(newTestEvent().epochs, int64(firstSlot), int64(endSlot-1))
+	cutOff := spanAfterRise
+	cutOff.From, cutOff.Slot = firstSlot.GetStart(), firstSlot-1
+	before := cutOff
+	before.Until, before.Armed, before.Valid = (fallSlot + 1).GetStart(), true, true
+	after := before
+	after.From, after.Until, after.Slot, after.Kilowatts = before.Until, cutOff.Until, fallSlot, 0
+	event.AddHistory(newSiteHistory(0, before, after))
+	event.AddHistory(newSiteHistory(1, cutOff))
+	event.AddSite(client.Site{ID: 2})
+	periods, sites, zero := event.ListOutputPeriods(), event.ListSites(), new(int64)
+	testutil.RequireEqual(t, "before the fall", periods[0].OutputBalance, OutputBalance{new(int64(90_000)), zero, new(int64(18_000)), zero})
+	testutil.RequireEqual(t, "after the fall", periods[1].OutputBalance, OutputBalance{zero, zero, zero, new(int64(45_000))})
+	testutil.RequireEqual(t, "stranded kW and slots", []int64{sites[1].StrandedKilowatts, sites[2].StrandedKilowatts, sites[2].StrandedSlots},
+		[]int64{27_000, 18_000, int64(endSlot - fallSlot - 1)})
 }

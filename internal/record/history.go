@@ -84,6 +84,8 @@ func convertSpan(span model.OutputSpan) client.OutputSpan {
 	converted := client.OutputSpan{From: span.From.Microseconds(), Until: span.Until.Microseconds()}
 	if span.State == model.RunStateRunning {
 		converted.SiteOutput = client.SiteOutput{AppliedSlot: int64(span.Slot), Kilowatts: int64(span.Kilowatts), Armed: span.Armed, Valid: span.Valid, IsShadow: span.IsShadow}
+	} else if converted.KeptSlot = int64(span.Slot); !span.IsShadow {
+		converted.KeptKilowatts = int64(span.Kilowatts)
 	}
 	converted.IsTimeUnverified = span.IsTimeUnverified
 	converted.State, converted.LastActivity = client.RunState(span.State.String()), span.LastActivity.Microseconds()

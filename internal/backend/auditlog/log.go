@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
@@ -38,6 +39,8 @@ type Log struct {
 	lastSequence        int64
 	refreshes           refreshFilter
 	health              Health
+	// copiedSlots holds the slots of the last commands that RecordCopy has recorded.
+	copiedSlots []model.Slot
 	// commandsSynced is closed and replaced each time the queue of commands becomes empty.
 	commandsSynced chan struct{}
 }

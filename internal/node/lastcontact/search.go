@@ -53,8 +53,9 @@ func (s *outputSet) addSet(other *outputSet) {
 func (s *outputSet) describeSite(id model.NodeID) model.AbsentSite {
 	site := model.AbsentSite{ID: id, IsKnown: true, MinKilowatts: math.MaxUint32}
 	for cluster, bounds := range s.bounds {
+		table := shares.NewTable(cluster)
 		for _, output := range bounds {
-			kilowatts := shares.GetSiteKilowatts(cluster, id, shares.GetEquipmentKilowatts(cluster, output))
+			kilowatts := table.GetSiteKilowatts(id, shares.GetEquipmentKilowatts(cluster, output))
 			site.MinKilowatts, site.MaxKilowatts = min(site.MinKilowatts, kilowatts), max(site.MaxKilowatts, kilowatts)
 		}
 	}

@@ -27,15 +27,6 @@ func GetShare(cluster *model.Cluster, id model.NodeID, outputKilowatts uint32) (
 	return computeShare(prefixLoad, prefixLoad+uint64(loads[id]), totalLoad, outputKilowatts), totalLoad > 0
 }
 
-// GetSiteKilowatts returns the value that the equipment of id follows: its share, or the whole output without loads.
-func GetSiteKilowatts(cluster *model.Cluster, id model.NodeID, outputKilowatts uint32) uint32 {
-	if sumLoads(cluster.Policy.SheddableKilowatts) == 0 {
-		return outputKilowatts
-	}
-	share, _ := GetShare(cluster, id, outputKilowatts)
-	return share
-}
-
 // computeShare returns the share of the site whose load spans [startLoad, endLoad) of totalLoad.
 func computeShare(startLoad, endLoad, totalLoad uint64, outputKilowatts uint32) uint32 {
 	scaleOutput := func(load uint64) uint32 {
@@ -91,4 +82,12 @@ func (t Table) GetShare(id model.NodeID, outputKilowatts uint32) uint32 {
 		return 0
 	}
 	return computeShare(t.prefixLoads[id], t.prefixLoads[int(id)+1], t.GetTotalLoad(), outputKilowatts)
+}
+
+// GetSiteKilowatts returns the value that the equipment of id follows: its share, or the whole output without loads.
+func (t Table) GetSiteKilowatts(id model.NodeID, outputKilowatts uint32) uint32 {
+	if t.GetTotalLoad() == 0 {
+		return outputKilowatts
+	}
+	return t.GetShare(id, outputKilowatts)
 }
