@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -88,16 +89,25 @@ func listNewWarnings(current, next *config.Config) []string {
 	return slices.DeleteFunc(warnings, func(warning string) bool { return slices.Contains(known, warning) })
 }
 
-// checkFile returns the request for the file at path, and the report of its dry run.
-func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Client, path string) (request client.ConfigurationRequest, report applyReport, err error) {
-	ctx := command.Context()
+// fetchConfiguration returns the configuration in force at controller.
+func fetchConfiguration(ctx context.Context, controller *client.Client) (*config.Config, error) {
 	shown, err := controller.GetConfiguration(ctx, 0)
 	if err != nil {
-		return request, report, err
+		return nil, err
 	}
 	current, err := config.ParseEdited([]byte(shown.ClusterFile))
 	if err != nil {
-		return request, report, fmt.Errorf("read the configuration in force: %w", err)
+		return nil, fmt.Errorf("read the configuration in force: %w", err)
+	}
+	return current, nil
+}
+
+// checkFile returns the request for the file at path, and the report of its dry run.
+func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Client, path string) (request client.ConfigurationRequest, report applyReport, err error) {
+	ctx := command.Context()
+	current, err := fetchConfiguration(ctx, controller)
+	if err != nil {
+		return request, report, err
 	}
 	edited, warnings, err := o.loadFile(command, path, current)
 	if err != nil {
@@ -117,7 +127,7 @@ func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Clie
 			warnings = append(warnings, edited.OpenCommittee.Problem+": keeping as many of the acceptors in force as possible")
 		}
 	}
-	if err := checkBaseEpoch(ctx, controller, int64(baseEpoch), shown.Number, request.Source, changes); err != nil {
+	if err := checkBaseEpoch(ctx, controller, int64(baseEpoch), int64(max(current.Epoch, 1)), request.Source, changes); err != nil {
 		return request, report, fmt.Errorf("%s %w", path, err)
 	}
 	content, err := config.FormatClusterFile(next)

@@ -30,14 +30,14 @@ func newInitCommand() *cobra.Command {
 	var options initOptions
 	command := &cobra.Command{
 		Use:   "init --dir DIR (--controllers N | --inventory FILE) --max-faults T",
-		Short: "Write a cluster file and a fresh key",
-		Long:  "Write a cluster file and a fresh key.\nThe flags for a link, a sheddable load and a proposal cap apply to each site for which the inventory has no value.",
+		Short: "Write a cluster file and fresh keys",
+		Long:  "Write a cluster file and fresh keys.\nThe flags for a link, a sheddable load and a proposal cap apply to each site for which the inventory has no value.",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return options.writeDirectory(command) },
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&options.directory, "dir", "", "directory for cluster.yaml and cluster.key")
+	flags.StringVar(&options.directory, "dir", "", "directory for cluster.yaml, cluster.key and keys/")
 	flags.IntVar(&options.controllerCount, "controllers", 0, "number of controllers, all on 127.0.0.1")
 	flags.StringVar(&options.inventoryPath, "inventory", "", "CSV file with the columns name, address and zone, and optional ones for links and loads")
 	addInventoryFormatFlags(command, &options.inventoryFormat)
@@ -165,7 +165,7 @@ func (o *initOptions) writeDirectory(command *cobra.Command) error {
 	}
 	printWarnings(command, warnings)
 	cluster := &clusterConfig.Cluster
-	_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s (%d controllers) and %s.\nAcceptors: %d. Zones: %d. Highest setpoint: %d kW.\n"+
+	_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s (%d controllers), %s and a private key for each site in keys/.\nAcceptors: %d. Zones: %d. Highest setpoint: %d kW.\n"+
 		"Start controller 0 with: gridpact node --config %[1]s --id 0 --data-dir %[7]s\n",
 		path, cluster.GetSize(), filepath.Join(o.directory, config.KeyFileName),
 		len(cluster.Committee), slices.Max(cluster.Zones)+1, cluster.MaxSetpointKilowatts, filepath.Join(o.directory, "data", "0"))

@@ -15,18 +15,21 @@ import (
 func newKeyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "key",
-		Short: "Rotate the cluster key without stopping the cluster",
-		Long: "Rotate the cluster key in three steps: add, activate, retire.\n" +
+		Short: "Manage the sites' keys and the cluster key without stopping the cluster",
+		Long: "Each site has a private key: generate creates it, and replace renews it.\n\n" +
+			"Rotate the cluster key in three steps: add, activate, retire.\n" +
 			"After each step, copy the key file to every controller before you take the next.\n" +
 			"Running controllers reload the file by themselves.",
 		Args: cobra.NoArgs,
 		RunE: cli.RequireSubcommand,
 	}
 	command.AddCommand(
-		newKeyStepCommand("show", "Print the fingerprints of the keys", nil),
-		newKeyStepCommand("add", "Step 1: accept a fresh key", config.Keys.AddNext),
-		newKeyStepCommand("activate", "Step 2: sign with the fresh key", config.Keys.ActivateNext),
-		newKeyStepCommand("retire", "Step 3: refuse the old key", config.Keys.RetirePrevious),
+		newKeyGenerateCommand(),
+		newKeyReplaceCommand(),
+		newKeyStepCommand("show", "Print the fingerprints of the cluster keys", nil),
+		newKeyStepCommand("add", "Step 1: accept a fresh cluster key", config.Keys.AddNext),
+		newKeyStepCommand("activate", "Step 2: sign with the fresh cluster key", config.Keys.ActivateNext),
+		newKeyStepCommand("retire", "Step 3: refuse the old cluster key", config.Keys.RetirePrevious),
 	)
 	return command
 }

@@ -12,6 +12,6 @@ const exitFailure, exitUsage = cli.ExitFailure, cli.ExitUsage
 var runCommand = clitest.NewRunner(newRootCommand)
 
 func TestGroupCommandsNeedSubcommand(t *testing.T) {
-	runCommand(t, "key", exitUsage, "activate, add, retire, show")
+	runCommand(t, "key", exitUsage, "activate, add, generate, replace, retire, show")
 	runCommand(t, "key rotate", exitUsage, "rotate", "gridpact key --help")
 }

@@ -25,6 +25,7 @@ import (
 
 type nodeOptions struct {
 	configPath       *string
+	getSiteKeyPath   func(configPath string, id model.NodeID) string
 	id               int
 	dataDirectory    string
 	backgroundWrites bool
@@ -46,7 +47,7 @@ func newNodeCommand() *cobra.Command {
 			return options.runController(command.Context(), options.queueErrorOutput(command))
 		},
 	}
-	options.configPath = addClusterFileFlag(command)
+	options.configPath, options.getSiteKeyPath = addClusterFileFlag(command), addSiteKeyFlag(command)
 	flags := command.Flags()
 	flags.IntVar(&options.id, "id", 0, "this controller's id in the cluster file")
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for votes and history; created if missing")
@@ -95,6 +96,7 @@ func (o *nodeOptions) buildOptions(lab *labcontrol.Server, logOutput io.Writer) 
 	options = node.Options{
 		Config: clusterConfig, ID: id, DataDirectory: o.dataDirectory, HasFixedListenAddress: o.listenAddress.IsValid(),
 		Logger:       o.newLogger(logOutput).With("name", start.Controllers[id].Name),
+		SiteKeyFile:  o.getSiteKeyPath(*o.configPath, id),
 		InlineWrites: !o.backgroundWrites,
 	}
 	o.api.HostSettings = clusterConfig.GetHostSettings(*o.configPath)

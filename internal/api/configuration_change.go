@@ -78,6 +78,9 @@ func (s *service) checkChange(ctx context.Context, edited *config.Config) (chang
 	}
 	change = &model.ConfigurationChange{BaseEpoch: current.Record.Epoch, ConfigurationContent: config.Encode(next)}
 	result.Number, result.Changes, result.Warnings = int64(change.BaseEpoch), config.Diff(current.Content, next), listConsequences(current.Content, next, &status)
+	if err := current.Content.CheckChangeSite(current.ID, result.Changes); err != nil {
+		return nil, result, err
+	}
 	return change, result, s.backend.CheckConfiguration(ctx, change)
 }
 

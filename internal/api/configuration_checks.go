@@ -47,6 +47,12 @@ func listConsequences(current, next *config.Config, status *model.Status) []stri
 		old, updated := current.Controllers[id], next.Controllers[id]
 		addWarning(old.Name != updated.Name && old.Address != updated.Address, "%s continues %s as controller %d, with its holds; a different site needs a new id", updated.Name, old.Name, id)
 	}
+	if unkeyed := next.ListMembersWithoutKey(); len(unkeyed) > 0 {
+		const consequence = "%d sites, such as %s, have no public_key, so whoever holds the cluster key can act as them"
+		name := next.Controllers[unkeyed[len(unkeyed)-1]].Name
+		addWarning(len(current.ListMembersWithoutKey()) == 0, consequence, len(unkeyed), name)
+		addWarning(len(after.Removed) > len(before.Removed), "rotate the cluster key to revoke the removed sites: "+consequence, len(unkeyed), name)
+	}
 	kilowatts := status.Output.Kilowatts
 	addWarning(!before.Policy.IsShadow && after.Policy.IsShadow, "entering shadow mode shows 0 kW to all equipment; the output is %d kW now", kilowatts)
 	addWarning(before.Policy.IsShadow && !after.Policy.IsShadow, "leaving shadow mode ends all holds and orders, and the next proposal sheds real load")

@@ -10,6 +10,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/mistral-grid/gridpact/internal/inputfile"
+	"github.com/mistral-grid/gridpact/internal/sitekey"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/strictyaml"
 )
@@ -128,10 +129,20 @@ func RenderClusterFile(config *Config) ([]byte, error) {
 	return content.Bytes(), nil
 }
 
-// WriteDirectory creates directory if needed, writes the cluster file, a fresh key
-// and the first-start tokens into it, and returns the path of the cluster file. If either file
-// exists, it changes nothing and returns an error that wraps fs.ErrExist.
+// WriteDirectory creates directory if needed, writes the cluster file, fresh keys and the first-start tokens
+// into it, and returns the path of the cluster file. It sets the public keys of config. If the cluster
+// file or a key exists, it writes nothing and returns an error that wraps fs.ErrExist.
 func WriteDirectory(directory string, config *Config) (string, error) {
+	siteKeys := make([]sitekey.PrivateKey, len(config.Controllers))
+	for id := range siteKeys {
+		siteKeys[id] = sitekey.GeneratePrivateKey()
+	}
+	return WriteDirectoryWithKeys(directory, config, siteKeys)
+}
+
+// WriteDirectoryWithKeys is WriteDirectory with siteKeys, which is indexed by ID and can include sites of later epochs.
+func WriteDirectoryWithKeys(directory string, config *Config, siteKeys []sitekey.PrivateKey) (string, error) {
+	config.AssignSiteKeys(siteKeys)
 	if err := config.Validate(); err != nil {
 		return "", err
 	}
@@ -150,6 +161,9 @@ func WriteDirectory(directory string, config *Config) (string, error) {
 	}
 	if err := createFile(keyPath, Keys{Signing: generateKey()}.formatFile(), 0o600); err != nil {
 		return "", errors.Join(err, os.Remove(clusterPath))
+	}
+	if err := writeSiteKeys(clusterPath, siteKeys); err != nil {
+		return "", errors.Join(err, os.Remove(clusterPath), os.Remove(keyPath))
 	}
 	return clusterPath, errors.Join(writeFirstStartTokens(keyPath, config), storage.OSFS{}.SyncDirectory(directory))
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/sitekey"
 )
 
 // File names in a cluster directory.
@@ -30,6 +31,8 @@ type Controller struct {
 	// Address is the UDP address. The API listens on the TCP port of the same number.
 	Address netip.AddrPort
 	Zone    string
+	// PublicKey is zero for a site that only the cluster key authenticates.
+	PublicKey sitekey.PublicKey
 }
 
 // API holds the settings of the HTTP API.
@@ -50,6 +53,8 @@ type Config struct {
 	ProtocolVersion        int
 	Cluster                model.Cluster
 	Controllers            []Controller
+	// CommandSites holds the members that accept operator commands, or is empty if all do.
+	CommandSites []model.NodeID
 	// LinkClasses names links other than Cluster.Link. A link without a name gets one when it is written.
 	LinkClasses []LinkClass
 	// OpenCommittee is nil unless Cluster.Committee is a default that the file does not state.
@@ -129,7 +134,7 @@ func (c *Config) Validate() error {
 	if err := validateLabel("cluster_id", c.ClusterID); err != nil {
 		return err
 	}
-	if err := validateLinkClasses(c.LinkClasses); err != nil {
+	if err := cmp.Or(validateLinkClasses(c.LinkClasses), c.validateCommandSites()); err != nil {
 		return err
 	}
 	if len(c.Controllers) != c.Cluster.GetSize() {

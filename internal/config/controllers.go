@@ -65,5 +65,5 @@ func validateControllers(controllers []Controller, members []model.NodeID, forma
 		}
 		idsByName[name], idsByAddress[controller.Address] = id, id
 	}
-	return nil
+	return validatePublicKeys(controllers, formatLocation)
 }

@@ -9,12 +9,14 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/sitekey"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // Version 2 added the link classes, overhead_bytes, trunk_kbit_s, the committee, the policy and the keys of a controller after its zone.
 // Version 3 added epoch, initial_controller_count, protocol_version and removed controllers, which an edited file of version 2 may use too.
-const clusterFileVersion = 3
+// Version 4 added public_key and command_sites.
+const clusterFileVersion = 4
 
 // document is the YAML form of Config. A pointer marks a key without a fixed default.
 type document struct {
@@ -35,6 +37,7 @@ type document struct {
 	LinkClasses            map[string]linkDocument `yaml:"link_classes,omitempty"`
 	TrunkKbitPerSecond     float64                 `yaml:"trunk_kbit_s"`
 	Committee              []model.NodeID          `yaml:"committee,flow"`
+	CommandSites           []model.NodeID          `yaml:"command_sites,flow,omitempty"`
 	Controllers            []controllerDocument    `yaml:"controllers" required:"true"`
 
 	// The keys of removed switches are accepted without effect.
@@ -62,6 +65,7 @@ type controllerDocument struct {
 	ID                 int     `yaml:"id"`
 	Name               string  `yaml:"name" required:"true"`
 	Address            string  `yaml:"address" required:"true"`
+	PublicKey          string  `yaml:"public_key,omitempty"`
 	Zone               string  `yaml:"zone" required:"true"`
 	LinkClass          string  `yaml:"link,omitempty"`
 	SheddableKilowatts *uint32 `yaml:"sheddable_kw,omitempty"`
@@ -100,6 +104,7 @@ func newDocument(config *Config) document {
 		LinkClasses:        map[string]linkDocument{},
 		TrunkKbitPerSecond: cluster.TrunkKbitPerSecond,
 		Committee:          membership.GetCommittee(cluster),
+		CommandSites:       config.CommandSites,
 	}
 	classes, classNumbers := config.indexLinks()
 	for _, class := range classes {
@@ -107,6 +112,7 @@ func newDocument(config *Config) document {
 	}
 	for id, controller := range config.Controllers {
 		entry := controllerDocument{ID: id, Name: controller.Name, Address: controller.Address.String(), Zone: controller.Zone}
+		entry.PublicKey = controller.PublicKey.String()
 		if entry.IsRemoved = !cluster.IsMember(model.NodeID(id)); entry.IsRemoved {
 			if controller.Name != "" {
 				result.Controllers = append(result.Controllers, entry)
@@ -171,7 +177,11 @@ func (d *document) buildControllers() (controllers []Controller, removed []model
 		} else if err != nil {
 			return nil, nil, fmt.Errorf("controllers[%d]: %w", index, err)
 		}
-		controllers[index] = Controller{Name: entry.Name, Address: address, Zone: entry.Zone}
+		publicKey, err := sitekey.ParsePublicKey(entry.PublicKey)
+		if err != nil {
+			return nil, nil, fmt.Errorf("controllers[%d]: public_key: %w", index, err)
+		}
+		controllers[index] = Controller{Name: entry.Name, Address: address, Zone: entry.Zone, PublicKey: publicKey}
 	}
 	return controllers, removed, nil
 }
@@ -247,7 +257,7 @@ func (d *document) buildConfig() (*Config, error) {
 		return nil, err
 	}
 	cluster.MaxExcluded, cluster.MaxSetpointKilowatts = getValueOr(d.MaxExcluded, cluster.MaxExcluded), getValueOr(d.MaxSetpointKilowatts, defaultMaxSetpoint)
-	config.ClusterID, config.KeyFile = d.ClusterID, d.KeyFile
+	config.ClusterID, config.KeyFile, config.CommandSites = d.ClusterID, d.KeyFile, d.CommandSites
 	config.API = API{TLSCertificateFile: d.API.TLSCertificateFile, TLSKeyFile: d.API.TLSKeyFile, TokenFile: d.API.TokenFile}
 	if config.API.ListenHost, err = netip.ParseAddr(d.API.ListenHost); err != nil {
 		return nil, fmt.Errorf("api.listen_host=%.64q, expected an IP address without a port", d.API.ListenHost)

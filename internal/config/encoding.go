@@ -15,14 +15,17 @@ type attachment struct {
 	ClusterID   string
 	LinkClasses []LinkClass `json:",omitempty"`
 	// ZoneNames is indexed by zone index, and the other two by controller ID.
-	ZoneNames []string
-	Names     []string
-	Addresses []netip.AddrPort
+	ZoneNames    []string
+	Names        []string
+	Addresses    []netip.AddrPort
+	PublicKeys   []byte         `json:",omitempty"`
+	CommandSites []model.NodeID `json:",omitempty"`
 }
 
 // Encode returns the part of a valid configuration on which all controllers agree. Equivalent cluster files give equal results.
 func Encode(config *Config) model.ConfigurationContent {
-	encoded := attachment{ClusterID: config.ClusterID}
+	encoded := attachment{ClusterID: config.ClusterID, CommandSites: config.CommandSites}
+	encoded.PublicKeys = encodePublicKeys(config.Controllers)
 	encoded.LinkClasses, _ = config.indexLinks()
 	encoded.Names, encoded.ZoneNames = config.ListNames()
 	for _, controller := range config.Controllers {
@@ -50,7 +53,8 @@ func Decode(configuration *model.Configuration) (*Config, error) {
 	config.ClusterID, config.Epoch, config.ProtocolVersion = decoded.ClusterID, configuration.Epoch, configuration.ProtocolVersion
 	config.Cluster, config.LinkClasses, config.Controllers = configuration.Cluster, decoded.LinkClasses, make([]Controller, len(zones))
 	for id, zone := range zones {
-		config.Controllers[id] = Controller{decoded.Names[id], decoded.Addresses[id], decoded.ZoneNames[zone]}
+		config.Controllers[id] = Controller{Name: decoded.Names[id], Address: decoded.Addresses[id], Zone: decoded.ZoneNames[zone]}
 	}
-	return config, nil
+	config.CommandSites = decoded.CommandSites
+	return config, decodePublicKeys(decoded.PublicKeys, config.Controllers)
 }

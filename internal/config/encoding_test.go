@@ -67,7 +67,7 @@ func TestEachChangeIsEncodedAndListed(t *testing.T) {
 		},
 		"controllers[6]: added {id: 6, name: Fulham, address: 10.6.0.2:1, zone: West, sheddable_kw: 1, proposal_cap_kw: 2}": func(c *Config) {
 			cluster, policy := &c.Cluster, &c.Cluster.Policy
-			c.Controllers = append(c.Controllers, Controller{"Fulham", netip.MustParseAddrPort("10.6.0.2:1"), "West"})
+			c.Controllers = append(c.Controllers, Controller{Name: "Fulham", Address: netip.MustParseAddrPort("10.6.0.2:1"), Zone: "West"})
 			cluster.Zones, cluster.Links = append(cluster.Zones, 3), append(cluster.Links, cluster.Link)
 			policy.SheddableKilowatts, policy.ProposalCaps = append(policy.SheddableKilowatts, 1), append(policy.ProposalCaps, 2)
 		},

@@ -15,6 +15,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/csvtable"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/sitekey"
 )
 
 // Indexes of inventoryColumns.
@@ -34,6 +35,7 @@ const (
 	columnOverhead
 	columnSheddable
 	columnProposalCap
+	columnPublicKey
 )
 
 var (
@@ -44,6 +46,7 @@ var (
 		columnName:        {Name: "name", Aliases: []string{"substation", "substation name", "site", "site name", "station", "station name", "controller name"}},
 		columnAddress:     {Name: "address", IsData: isAddress, Aliases: []string{"ip", "ip address", "ip addr", "ipv4", "ipv4 address", "ipv6", "ipv6 address", "host"}},
 		columnZone:        {Name: "zone", Aliases: []string{"zone name", "region", "region name", "area", "district"}},
+		columnPublicKey:   {Name: "public_key", Optional: true},
 		columnPort:        {Name: "port", Optional: true, Aliases: []string{"udp port"}},
 		columnID:          {Name: "id", Optional: true, Aliases: []string{"controller id"}},
 		columnAcceptor:    {Name: "acceptor", Optional: true, Aliases: []string{"is acceptor", "committee"}},
@@ -117,6 +120,14 @@ func (p *cellParser) parseBoolean(column int) *bool {
 	})
 }
 
+func (p *cellParser) parsePublicKey(column int) sitekey.PublicKey {
+	key, err := sitekey.ParsePublicKey(p.row.Fields[column])
+	if err != nil {
+		p.failure = cmp.Or(p.failure, fmt.Errorf("public_key: %w", err))
+	}
+	return key
+}
+
 const idRemedy = "ids run from 0 without gaps; rename the column if it holds other identifiers"
 
 func parseInventoryRow(row csvtable.Row, defaultPort int) (inventoryRow, error) {
@@ -140,6 +151,7 @@ func parseInventoryRow(row csvtable.Row, defaultPort int) (inventoryRow, error) 
 		},
 		sheddableKilowatts: parser.parseKilowatts(columnSheddable), proposalCap: parser.parseKilowatts(columnProposalCap),
 	}
+	parsed.PublicKey = parser.parsePublicKey(columnPublicKey)
 	_, hostError := netip.ParseAddr(row.Fields[columnAddress])
 	parsed.hasDefaultPort = hostError == nil && row.Fields[columnPort] == ""
 	return parsed, cmp.Or(parser.failure, addressError)

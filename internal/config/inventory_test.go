@@ -18,9 +18,9 @@ func newInventoryOptions() InventoryOptions {
 
 func TestInventoryFormsReadAlike(t *testing.T) {
 	expected := []Controller{
-		{"Sud, Ünter", netip.MustParseAddrPort("10.0.0.1:12000"), "Rhône"},
-		{"b", netip.MustParseAddrPort("10.0.0.2:13000"), "South"},
-		{"c", netip.MustParseAddrPort("10.0.0.3:12000"), "Rhône"},
+		{Name: "Sud, Ünter", Address: netip.MustParseAddrPort("10.0.0.1:12000"), Zone: "Rhône"},
+		{Name: "b", Address: netip.MustParseAddrPort("10.0.0.2:13000"), Zone: "South"},
+		{Name: "c", Address: netip.MustParseAddrPort("10.0.0.3:12000"), Zone: "Rhône"},
 	}
 	for _, test := range []struct{ content, encoding, expectedWarnings string }{
 		{"name,address,zone\n\"Sud, Ünter\",10.0.0.1:12000,Rhône\nb,10.0.0.2:13000,South\nc,10.0.0.3,Rho\u0302ne\n", "", "[]"},

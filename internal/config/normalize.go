@@ -15,6 +15,7 @@ func (c *Config) Normalize() *Config {
 	cluster, policy := &normalized.Cluster, &normalized.Cluster.Policy
 	cluster.Committee = slices.Clone(membership.GetCommittee(cluster))
 	_, cluster.Zones = indexZones(c.Controllers)
+	normalized.CommandSites = slices.Compact(slices.Sorted(slices.Values(c.CommandSites)))
 	if normalized.LinkClasses, _ = c.indexLinks(); normalized.LinkClasses == nil {
 		cluster.Links = nil
 	}

@@ -23,6 +23,9 @@ func BuildSuccessor(current, edited *Config) (*Config, error) {
 	next := *edited
 	next.Epoch, next.InitialControllerCount, next.OpenCommittee = current.Epoch, 0, nil
 	next.copyRemoved(current)
+	if err := next.inheritPublicKeys(current); err != nil {
+		return nil, err
+	}
 	if open := edited.OpenCommittee; open != nil {
 		if !open.isUnedited(&current.Cluster, &next.Cluster) {
 			return nil, errors.New(open.Problem + "; delete the key to keep as many acceptors as possible")

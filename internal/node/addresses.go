@@ -76,16 +76,22 @@ func listAddresses(configurations ...*config.Config) (addresses []netip.AddrPort
 	return addresses
 }
 
-func (n *Node) updateAddresses(now model.Instant) {
-	book, configurations := &n.addresses, []*config.Config{n.epochs.current.Content}
-	if book.prefersFile {
+// listPeerConfigurations returns the configurations that give the peers' addresses and keys, the preferred one first.
+func (n *Node) listPeerConfigurations() []*config.Config {
+	configurations := []*config.Config{n.epochs.current.Content}
+	if n.addresses.prefersFile {
 		configurations = slices.Insert(configurations, 0, n.options.Config)
 	}
 	if n.epochs.pending != nil {
 		configurations = append(configurations, n.epochs.pending.Content)
 	}
+	return configurations
+}
+
+func (n *Node) updateAddresses(now model.Instant) {
+	book := &n.addresses
 	own := book.getConfigured(n.options.ID)
-	if book.configured = listAddresses(configurations...); own != book.getConfigured(n.options.ID) {
+	if book.configured = listAddresses(n.listPeerConfigurations()...); own != book.getConfigured(n.options.ID) {
 		book.previousOwn = timedAddress{own, now.Monotonic + AddressOverlap}
 	}
 	n.updateSockets(now)

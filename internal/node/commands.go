@@ -27,7 +27,11 @@ const (
 func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot model.Slot, err error) {
 	// The other commands must work while the cluster is disarmed, to end what it would otherwise apply later.
 	isOrder := command.Kind == model.CommandOrder
-	if isOrder && !n.waitForOutput(ctx, armTimeout, func(output backend.Output) bool { return output.Armed }) {
+	// Only a controller that reports the wait can resume, and that need not be a command site.
+	if command.Kind != model.CommandResume {
+		err = n.GetConfiguration().Content.CheckCommandSite(n.options.ID)
+	}
+	if err == nil && isOrder && !n.waitForOutput(ctx, armTimeout, func(output backend.Output) bool { return output.Armed }) {
 		status, _ := n.GetStatus(ctx)
 		err = fmt.Errorf("%w: it is not armed, so the order would shed nothing now: %s", model.ErrUndeliverable, status.Reason)
 	}

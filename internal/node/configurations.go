@@ -111,6 +111,9 @@ func (n *Node) addConfiguration(record *model.Configuration) (view *backend.Conf
 func (n *Node) followConfigurations(now model.Instant, events []model.Event) {
 	for index := range events {
 		event, state := &events[index], &n.epochs
+		if event.Kind == model.EventLive || event.Kind == model.EventFenced {
+			n.siteKeys.isLive = event.Kind == model.EventLive
+		}
 		if event.Kind == model.EventLive && n.addresses.prefersFile {
 			n.addresses.prefersFile = false
 			n.updateAddresses(now)
@@ -165,4 +168,5 @@ func (n *Node) publishConfiguration(now model.Instant) {
 	n.configuration.Store(&published)
 	n.adoptRetention(&published)
 	n.updateAddresses(now)
+	n.updateSiteKeys(now)
 }

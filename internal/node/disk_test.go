@@ -67,7 +67,8 @@ func (c *testCluster) startMemoryController(disk *memfs.FS, backgroundWrites boo
 		edit(&host)
 	}
 	opened, err := node.Open(node.Options{
-		Config: c.config, ID: 2, DataDirectory: memoryDirectory, Host: host, Logger: slog.New(slog.DiscardHandler),
+		SiteKeyFile: c.getSiteKeyPath(2),
+		Config:      c.config, ID: 2, DataDirectory: memoryDirectory, Host: host, Logger: slog.New(slog.DiscardHandler),
 		InlineWrites: !backgroundWrites,
 	})
 	testutil.RequireNoError(c.t, err)

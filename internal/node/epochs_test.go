@@ -80,6 +80,7 @@ func TestAcceptorIsReplacedByANewSiteInOneChange(t *testing.T) {
 	cluster := newRunningCluster(t, 3, 1)
 	path := cluster.configPath
 	cluster.appendController(path)
+	setPublicKey(t, path, 3, cluster.runKeyCommand("generate", 3))
 	editFile(t, path, `.*id: 0,.*\n`, "", `committee: \[0, 1, 2\]`, "committee: [1, 2, 3]")
 	cluster.startController(3, nil)
 	cluster.applyFile(1, path, 0, "Epoch 2 is in force")

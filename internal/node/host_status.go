@@ -51,6 +51,10 @@ func (n *Node) checkHost(now model.Instant) {
 		reason := "the copy-on-write disk of " + n.options.DataDirectory + " is nearly full, and has no reserve file. Free some space, or the controller will stop voting"
 		host.problems = append(host.problems, model.HostProblem{Kind: model.HostProblemDiskFull, Reason: reason})
 	}
+	n.updateSiteKeys(now)
+	if reason := n.describeSiteKeyProblem(); reason != "" {
+		host.problems = append(host.problems, model.HostProblem{Kind: model.HostProblemSiteKey, Reason: reason})
+	}
 	if n.updateSockets(now); n.addresses.listenError != nil {
 		reason := n.addresses.listenError.Error() + ". Give the host that address, or correct it with `gridpact config apply` at another controller"
 		host.problems = append(host.problems, model.HostProblem{Kind: model.HostProblemListenAddress, Reason: reason})

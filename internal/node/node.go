@@ -25,7 +25,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/sitekey"
 	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
@@ -35,7 +35,9 @@ type Options struct {
 	Config        *config.Config
 	ID            model.NodeID
 	DataDirectory string
-	Host          Host
+	// SiteKeyFile may be missing while the configuration has no public key for ID.
+	SiteKeyFile string
+	Host        Host
 	// HasFixedListenAddress keeps the transport from following the controller's address in the configuration.
 	HasFixedListenAddress bool
 	// Logger must not block, because the event loop calls it.
@@ -56,6 +58,7 @@ type Node struct {
 	logger                               *slog.Logger
 	log                                  *logLimits
 	reloadRequested, outputSyncRequested chan struct{}
+	siteKeysChanged                      chan struct{}
 	// These wake the goroutines that sync pendingVotes, pendingRequests and pendingConfigurations.
 	votesQueued, requestsQueued, configurationsQueued chan struct{}
 	flushes                                           *flushHandoff
@@ -82,7 +85,8 @@ type Node struct {
 	isStopped             bool
 	engine                *protocol.Engine
 	output                protocol.Effects
-	keyring               *wire.Keyring
+	keyring               *sitekey.Keyring
+	siteKeys              siteKeyState
 	keys                  config.Keys
 	pendingVotes          voteBatch
 	pendingRequests       protocol.RequestBatch
@@ -115,8 +119,8 @@ func Open(options Options) (*Node, error) {
 	n := &Node{
 		options: options, files: hostio.FS{FS: options.Host.FS}, logger: options.Logger, log: newLogLimits(), votesQueued: make(chan struct{}, 1), flushes: newFlushHandoff(),
 		requestsQueued: make(chan struct{}, 1), reloadRequested: make(chan struct{}, 1), configurationsQueued: make(chan struct{}, 1),
-		outputSyncRequested: make(chan struct{}, 1),
-		keyring:             wire.NewKeyring(clusterConfig.ClusterID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
+		outputSyncRequested: make(chan struct{}, 1), siteKeysChanged: make(chan struct{}, 1),
+		keyring: sitekey.NewKeyring(clusterConfig.ClusterID, options.ID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
 	}
 	n.setKeys(keys)
 	n.absentSites = lastcontact.NewTracker(n.findAbsentSites)
@@ -129,20 +133,24 @@ func Open(options Options) (*Node, error) {
 	if n.auditLog, err = auditlog.Open(options.Host.FS, options.DataDirectory); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	if err := n.startEngine(recovered); err != nil {
+	start, err := selectStartConfig(clusterConfig, options.ID, recovered.Configurations)
+	if err == nil {
+		err = n.loadStartSiteKeys(start)
+	}
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	if err := n.startEngine(start, recovered); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), store.Close())
 	}
+	n.deriveSecrets(startDerivationCount)
 	n.loadUsage()
 	n.reportRecovery(recovered)
 	return n, nil
 }
 
-func (n *Node) startEngine(recovered storage.Recovered) error {
+func (n *Node) startEngine(start *config.Config, recovered storage.Recovered) error {
 	id := n.options.ID
-	start, err := selectStartConfig(n.options.Config, id, recovered.Configurations)
-	if err != nil {
-		return err
-	}
 	topology := overlay.NewTopology(start.Cluster)
 	if recovered.Disk == model.DiskEmpty && topology.IsAcceptor(id) {
 		recovered.Disk = n.classifyEmptyDisk(start)
@@ -186,7 +194,7 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer n.trackAbsentSites(ctx)()
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context){n.runVoteSyncs, n.runRequestSyncs, n.runConfigurationSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runOutputSyncs, n.runReloads, n.runAuditLog} {
+	for _, work := range []func(context.Context){n.runVoteSyncs, n.runRequestSyncs, n.runConfigurationSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runOutputSyncs, n.runReloads, n.runKeyDerivations, n.runAuditLog} {
 		workers.Go(func() { work(ctx) })
 	}
 	context.AfterFunc(ctx, n.stopLoop)

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/config"
@@ -10,7 +12,7 @@ import (
 
 func (n *Node) setKeys(keys config.Keys) {
 	n.keys = keys
-	n.keyring.SetKeys(keys.Signing[:], keys.ListOtherKeys()...)
+	n.keyring.SetClusterKeys(keys.Signing[:], keys.ListOtherKeys()...)
 }
 
 // Reload asks the running controller to read its key file and the kernel's settings now, and to log the result. It does not wait.
@@ -37,7 +39,7 @@ func (n *Node) runReloads(ctx context.Context) {
 		if err == nil {
 			err = n.checkSameRewind(keys)
 		}
-		if err != nil {
+		if err = errors.Join(err, n.reloadSiteKeys()); err != nil {
 			if err.Error() != loggedError {
 				loggedError = err.Error()
 				n.logger.Error("cannot reload the key file; keeping the loaded keys", "error", err)
@@ -52,6 +54,26 @@ func (n *Node) runReloads(ctx context.Context) {
 		n.mutex.Unlock()
 		loggedError = ""
 	}
+}
+
+// reloadSiteKeys applies a change of the site's key file.
+func (n *Node) reloadSiteKeys() error {
+	n.mutex.Lock()
+	loaded := n.siteKeys.file.ListPublicKeys()
+	n.mutex.Unlock()
+	file, err := n.loadSiteKeys(len(loaded) > 0)
+	if err != nil || slices.Equal(file.ListPublicKeys(), loaded) {
+		return err
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	inForce := n.epochs.current.Content.Controllers[n.options.ID].PublicKey
+	if n.siteKeys.isLive && !file.CanActAs(inForce) {
+		return fmt.Errorf("%s lacks the private key of public_key=%s, which is in force", n.options.SiteKeyFile, inForce)
+	}
+	n.setSiteKeys(file)
+	n.logger.Info("loaded site keys", "public_keys", fmt.Sprint(file.ListPublicKeys()))
+	return nil
 }
 
 // checkSameRewind refuses the key of a rewound cluster, with which this process would send its future horizon and slots.

@@ -19,7 +19,7 @@ const undeliveredSlots = 4
 func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait time.Duration, effects *Effects) (sender model.NodeID, isAuthentic bool) {
 	defer e.beginCall(now, effects).endCall()
 	received, isAuthentic := e.transport.Receive(&e.ctx, payload, e.clock.GetFrame().IsCurrent(now))
-	if e.ctx.ReceivedAt = e.ctx.Now; isAuthentic {
+	if e.ctx.ReceivedAt = e.ctx.Now; isAuthentic && !e.isRevoked(received.Sender) {
 		e.linkMeter.ObserveDatagram(&received, len(payload), socketWait)
 		e.clock.ObserveDatagram(received.SentAt, socketWait)
 	} else {
@@ -27,6 +27,9 @@ func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait ti
 		e.handleRejected(&received)
 	}
 	for _, message := range received.Messages {
+		if !e.acceptsMessage(received.Sender, message) {
+			continue
+		}
 		if _, isDecide := message.(*wire.Decide); isDecide {
 			e.clock.ObserveTimestamp(received.SentAt)
 		}

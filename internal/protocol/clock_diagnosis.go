@@ -13,7 +13,8 @@ func (e *Engine) explainUnverifiedClock(now model.Instant) string {
 	frame, limit := e.clock.GetFrame(), e.clock.GetBound()
 	switch step := e.clock.GetStep(now); {
 	case !frame.Measured && e.transport.GetCounters().ReceivedDatagrams == 0:
-		return "no acceptor has answered; check the network, and that all controllers have the same key and configuration"
+		return "no acceptor has answered; check the network, and that all controllers have the same key and configuration. " +
+			"A site needs its own private key, a cluster file with the public keys in force, and to be added with gridpact config apply"
 	case !frame.IsCurrent(now):
 		return "no majority of the acceptors is reachable with clocks that agree, so the cluster may have no quorum" + e.explainWrongAcceptorClocks()
 	case frame.Refutes(now, timeconst.ClockTolerance):

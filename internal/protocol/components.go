@@ -122,6 +122,8 @@ type Engine struct {
 	distributor *distribution.Distributor
 	sealing     *sealing.Sealing
 
+	// unusableConfiguration is the argument of SetUnusableConfiguration.
+	unusableConfiguration model.ConfigurationHash
 	// isResumePending is set from a resume command until the next timely decision.
 	isResumePending bool
 

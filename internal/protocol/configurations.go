@@ -71,6 +71,18 @@ func (e *Engine) SubmitConfiguration(now model.Instant, change *model.Configurat
 	return e.SubmitBuiltConfiguration(now, item, effects)
 }
 
+// SetUnusableConfiguration names a pending configuration under which the driver could not run, or none if hash is 0.
+// The change then waits for this controller, and is abandoned at its timeout.
+func (e *Engine) SetUnusableConfiguration(hash model.ConfigurationHash) {
+	e.unusableConfiguration = hash
+}
+
+// IsDelayingConfiguration reports whether the change to the unusable configuration is in progress.
+func (e *Engine) IsDelayingConfiguration() bool {
+	pending := e.epochs.GetPending()
+	return pending != nil && pending.Hash == e.unusableConfiguration
+}
+
 // HandleConfigurationSync confirms the writes up to an Effects.ConfigurationSequence.
 func (e *Engine) HandleConfigurationSync(now model.Instant, sequence uint64, effects *Effects) {
 	defer e.beginCall(now, effects).endCall()
@@ -124,6 +136,9 @@ func (e *Engine) handleConfigurationChange() {
 
 func (e *Engine) getReadiness(anchor *decisions.Entry) knowledge.Readiness {
 	readiness := e.epochs.GetReadiness(anchor.Value.Epoch)
+	if state := anchor.Value.Epoch; state.Stage == model.StagePreparing && state.Hash == e.unusableConfiguration {
+		readiness.HasUnready = true
+	}
 	readiness.HasUnready = readiness.HasUnready || !e.requests.Replicas.IsHandoverComplete()
 	return readiness
 }

@@ -12,7 +12,8 @@ cluster.wait_for_output(0)
 name = 'controller-7' if IS_CONTROL else 'controller-6'
 document = cluster.show_configuration(0)
 remove_entries(document, [6])
-add_entry(document, name=name)
+public_key = cluster.run_checked('key', 'generate', '--config', cluster.directory + '/cluster.yaml', '--id', '7')
+add_entry(document, name=name, public_key=public_key.strip())
 cluster.apply_configuration(0, document)
 for selector in (name, 'name:' + name):
     print(*cluster.run_command('block', selector, cluster.get_address_flag(0)))

@@ -1,6 +1,8 @@
 package launcher
 
 import (
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/sitekey"
 	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
@@ -54,33 +57,44 @@ func openWorkspace(files []*config.Config, placement *Placement) (opened *worksp
 	return opened, nil
 }
 
-func (w *workspace) writeSetup(files []*config.Config, keyFile string) error {
+func (w *workspace) writeSetup(files []*config.Config, keyFile string) (err error) {
 	directory := filepath.Join(w.directory, setupDirectoryName)
 	if err := os.RemoveAll(directory); err != nil {
 		return err
 	}
-	if err := w.writeClusterFiles(directory, files); err != nil {
+	var keys config.Keys
+	if keyFile == "" {
+		rand.Read(keys.Signing[:])
+	} else if keys, err = config.LoadKeys(keyFile); err != nil {
+		return InputError{fmt.Errorf("--key-file: %w", err)}
+	}
+	if err := w.writeClusterFiles(directory, files, deriveSiteKeys(keys.Signing, files)); err != nil {
 		return err
 	}
-	if keyFile != "" {
-		keys, err := config.LoadKeys(keyFile)
-		if err != nil {
-			return InputError{fmt.Errorf("--key-file: %w", err)}
-		}
-		if err := config.ReplaceKeys(filepath.Join(directory, config.KeyFileName), keys); err != nil {
-			return err
-		}
+	if err := config.ReplaceKeys(filepath.Join(directory, config.KeyFileName), keys); err != nil {
+		return err
 	}
 	// The target stays valid if the binary is replaced or deleted, and the link gives the processes their name.
 	return os.Symlink("/proc/self/exe", w.getExecutablePath())
 }
 
-func (w *workspace) writeClusterFiles(directory string, files []*config.Config) (err error) {
+// deriveSiteKeys returns a key for each ID in files. The hosts of one run share only clusterKey, and must agree on them.
+func deriveSiteKeys(clusterKey config.Key, files []*config.Config) (keys []sitekey.PrivateKey) {
+	for _, file := range files {
+		for id := len(keys); id < len(file.Controllers); id++ {
+			keys = append(keys, sitekey.NewPrivateKey(sha256.Sum256(fmt.Append(clusterKey[:], id))))
+		}
+	}
+	return keys
+}
+
+func (w *workspace) writeClusterFiles(directory string, files []*config.Config, siteKeys []sitekey.PrivateKey) (err error) {
 	for index, file := range files {
+		file.AssignSiteKeys(siteKeys)
 		written := clusterFile{path: filepath.Join(directory, fmt.Sprintf("cluster-%d.yaml", index))}
 		switch {
 		case index == 0:
-			written.path, err = config.WriteDirectory(directory, file)
+			written.path, err = config.WriteDirectoryWithKeys(directory, file, siteKeys)
 		case len(file.Controllers) > len(w.files[len(w.files)-1].loaded.Controllers):
 			content, formatError := config.FormatClusterFile(file)
 			err = errors.Join(formatError, os.WriteFile(written.path, content, 0o600))

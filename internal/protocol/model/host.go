@@ -14,13 +14,14 @@ const (
 	HostProblemClusterFile    HostProblemKind = "cluster_file"
 	HostProblemListenAddress  HostProblemKind = "listen_address"
 	HostProblemDiskFull       HostProblemKind = "disk_full"
+	HostProblemSiteKey        HostProblemKind = "site_key"
 )
 
 // ListHostProblemKinds returns every kind.
 func ListHostProblemKinds() []HostProblemKind {
 	return []HostProblemKind{
 		HostProblemDuplicateID, HostProblemSendFailure, HostProblemReceiveDrops, HostProblemClockRate, HostProblemLeapSecond, HostProblemNeighborLimits,
-		HostProblemClusterFile, HostProblemListenAddress, HostProblemDiskFull,
+		HostProblemClusterFile, HostProblemListenAddress, HostProblemDiskFull, HostProblemSiteKey,
 	}
 }
 

@@ -217,6 +217,11 @@ func (r *Recovery) answerRequest(from model.NodeID, request *wire.Recover) {
 	}
 }
 
+// IsReadingFrom reports whether this controller leads an attempt on slots for which id was an acceptor.
+func (r *Recovery) IsReadingFrom(id model.NodeID) bool {
+	return r.attempt != nil && r.term.IsAcceptor(id)
+}
+
 // HandleReply advances the attempt that this controller leads.
 func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 	attempt := r.attempt

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/sitekey"
+)
+
+// addSiteKeyFlag returns the function that gives the path of a controller's private key.
+func addSiteKeyFlag(command *cobra.Command) (getPath func(configPath string, id model.NodeID) string) {
+	path := command.Flags().String("site-key", "", "this site's private key `FILE` (default: keys/I.key beside --config)")
+	return func(configPath string, id model.NodeID) string {
+		return cmp.Or(*path, config.GetSiteKeyPath(configPath, id))
+	}
+}
+
+func newKeyGenerateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "generate --config FILE --id I",
+		Short: "Create a site's private key unless it exists, and print its public key",
+		Args:  cobra.NoArgs,
+	}
+	configPath, getPath := addClusterFileFlag(command), addSiteKeyFlag(command)
+	id := command.Flags().Uint16("id", 0, "the site's id, which the cluster file need not have yet")
+	cobra.CheckErr(command.MarkFlagRequired("id"))
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *id >= model.MaxControllers {
+			return newUsageError(fmt.Errorf("--id=%d, expected 0 to %d", *id, model.MaxControllers-1))
+		}
+		if _, err := config.LoadEdited(*configPath); err != nil {
+			return newUsageError(err)
+		}
+		keys, err := loadOrCreateSiteKeys(getPath(*configPath, model.NodeID(*id)))
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), keys[len(keys)-1].Public)
+		return err
+	}
+	return command
+}
+
+func loadOrCreateSiteKeys(path string) (sitekey.File, error) {
+	keys, err := config.LoadSiteKeys(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return config.CreateSiteKey(path)
+	} else if err != nil {
+		return nil, newUsageError(err)
+	}
+	return keys, nil
+}
+
+func newKeyReplaceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replace --config FILE --id I",
+		Short: "Give this site a fresh key while the cluster runs",
+		Long: "Give this site a fresh key while the cluster runs. Run it on the site's host; the private key never leaves it. " +
+			"After a failure, run it again: it continues with the same key. Needs the role admin.",
+		Args: cobra.NoArgs,
+	}
+	getPath := addSiteKeyFlag(command)
+	configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
+		configPath, pathError := command.Flags().GetString("config")
+		id, idError := command.Flags().GetInt("id")
+		if err := cmp.Or(pathError, idError); err != nil {
+			return err
+		}
+		key, err := replaceSiteKey(command, controller, model.NodeID(id), getPath(configPath, model.NodeID(id)))
+		if err != nil {
+			return err
+		}
+		reply := map[string]sitekey.PublicKey{"public_key": key}
+		return printReply(command, printsJSON, reply, fmt.Sprintf("Controller %d has the public key %s.", id, key))
+	})
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("config"), command.Flags().MarkHidden("address")))
+	return command
+}
+
+// replaceSiteKey stores the fresh key beside the old one until the change is in force, so no interruption loses a key.
+func replaceSiteKey(command *cobra.Command, controller *client.Client, id model.NodeID, path string) (sitekey.PublicKey, error) {
+	current, err := fetchConfiguration(command.Context(), controller)
+	if err != nil {
+		return sitekey.PublicKey{}, err
+	}
+	keys, err := loadOrCreateSiteKeys(path)
+	if err != nil {
+		return sitekey.PublicKey{}, err
+	}
+	entry := &current.Controllers[id]
+	if len(keys) == 1 && keys[0].Public == entry.PublicKey {
+		keys = append(keys, sitekey.GeneratePrivateKey())
+		if err := config.ReplaceSiteKeys(path, keys); err != nil {
+			return sitekey.PublicKey{}, err
+		}
+	}
+	freshKeys := keys[len(keys)-1:]
+	entry.PublicKey = freshKeys[0].Public
+	content, err := config.RenderClusterFile(current)
+	if err != nil {
+		return sitekey.PublicKey{}, err
+	}
+	request := client.ConfigurationRequest{ClusterFile: string(content), Source: describeSource(path)}
+	if _, err := controller.ApplyConfiguration(command.Context(), request); err != nil {
+		return sitekey.PublicKey{}, fmt.Errorf("%w; %s keeps its keys, so run the command again", err, path)
+	}
+	return entry.PublicKey, config.ReplaceSiteKeys(path, freshKeys)
+}

@@ -1,0 +1,144 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/sitekey"
+	"github.com/mistral-grid/gridpact/internal/storage"
+)
+
+// SiteKeyDirectoryName is the directory beside the cluster file that holds private keys.
+const SiteKeyDirectoryName = "keys"
+
+// GetSiteKeyPath returns the default path of the private key of controller id.
+func GetSiteKeyPath(clusterFilePath string, id model.NodeID) string {
+	return filepath.Join(filepath.Dir(clusterFilePath), SiteKeyDirectoryName, fmt.Sprint(id, ".key"))
+}
+
+// LoadSiteKeys reads a site's key file. It refuses one to which other users have access.
+func LoadSiteKeys(path string) (sitekey.File, error) {
+	content, err := ReadPrivateFile(path)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := sitekey.ParseFile(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return keys, nil
+}
+
+// CreateSiteKey writes a fresh key to path, which must not exist.
+func CreateSiteKey(path string) (sitekey.File, error) {
+	keys, directory := sitekey.File{sitekey.GeneratePrivateKey()}, filepath.Dir(path)
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
+	}
+	return keys, errors.Join(createFile(path, keys.FormatPEM(), 0o600), storage.OSFS{}.SyncDirectory(directory))
+}
+
+// ReplaceSiteKeys atomically replaces an existing key file of a site.
+func ReplaceSiteKeys(path string, keys sitekey.File) error {
+	return replacePrivateFile(path, keys.FormatPEM())
+}
+
+// AssignSiteKeys sets each controller's public key from keys, which is indexed by ID.
+func (c *Config) AssignSiteKeys(keys []sitekey.PrivateKey) {
+	for id := range c.Controllers {
+		c.Controllers[id].PublicKey = keys[id].Public
+	}
+}
+
+// writeSiteKeys creates the key directory, which must not exist. It syncs once, because there can be 10,000 files.
+func writeSiteKeys(clusterFilePath string, keys []sitekey.PrivateKey) error {
+	directoryPath := filepath.Dir(GetSiteKeyPath(clusterFilePath, 0))
+	if err := os.Mkdir(directoryPath, 0o755); err != nil {
+		return err
+	}
+	for id, key := range keys {
+		path := GetSiteKeyPath(clusterFilePath, model.NodeID(id))
+		if err := os.WriteFile(path, sitekey.File{key}.FormatPEM(), 0o600); err != nil {
+			return errors.Join(err, os.RemoveAll(directoryPath))
+		}
+	}
+	directory, err := os.Open(directoryPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Syncfs(int(directory.Fd())), directory.Close())
+}
+
+// ListMembersWithoutKey returns the members that only the cluster key authenticates.
+func (c *Config) ListMembersWithoutKey() []model.NodeID {
+	hasKey := func(id model.NodeID) bool { return !c.Controllers[id].PublicKey.IsZero() }
+	return slices.DeleteFunc(c.Cluster.ListMembers(), hasKey)
+}
+
+// BuildKeyDirectory returns the public keys, including those of removed controllers.
+func (c *Config) BuildKeyDirectory() sitekey.Directory {
+	keys := make([]sitekey.PublicKey, len(c.Controllers))
+	for id, controller := range c.Controllers {
+		keys[id] = controller.PublicKey
+	}
+	return sitekey.Directory{Keys: keys, IsComplete: len(c.ListMembersWithoutKey()) == 0}
+}
+
+// validatePublicKeys also covers removed controllers, so that no member gets a revoked key.
+func validatePublicKeys(controllers []Controller, formatLocation func(id model.NodeID) string) error {
+	idsByKey := make(map[sitekey.PublicKey]model.NodeID, len(controllers))
+	for id := range model.NodeID(len(controllers)) {
+		key := controllers[id].PublicKey
+		if earlier, found := idsByKey[key]; found && !key.IsZero() {
+			return fmt.Errorf("%s: public_key duplicates %s, expected a new key for each id",
+				formatLocation(id), formatLocation(earlier))
+		}
+		idsByKey[key] = id
+	}
+	return nil
+}
+
+// inheritPublicKeys keeps each key of current that c omits, so that no edit takes a key away.
+// It refuses a new site without a key if a removed site, which has the cluster key, could then act as it.
+func (c *Config) inheritPublicKeys(current *Config) error {
+	for id, controller := range current.Controllers {
+		if c.Controllers[id].PublicKey.IsZero() {
+			c.Controllers[id].PublicKey = controller.PublicKey
+		}
+	}
+	unkeyed := c.ListMembersWithoutKey()
+	if len(unkeyed) > 0 && len(c.Cluster.Removed) > 0 && len(current.ListMembersWithoutKey()) == 0 {
+		return fmt.Errorf("new controller %q has no public_key, so a removed site could act as it: "+
+			"run `gridpact key generate --id %d` at the site, and add the key that it prints",
+			c.Controllers[unkeyed[0]].Name, unkeyed[0])
+	}
+	return nil
+}
+
+// encodePublicKeys concatenates the keys by ID. It returns nil if no controller has one.
+func encodePublicKeys(controllers []Controller) (encoded []byte) {
+	if !slices.ContainsFunc(controllers, func(controller Controller) bool { return !controller.PublicKey.IsZero() }) {
+		return nil
+	}
+	for _, controller := range controllers {
+		encoded = append(encoded, controller.PublicKey[:]...)
+	}
+	return encoded
+}
+
+func decodePublicKeys(encoded []byte, controllers []Controller) error {
+	const keyBytes = len(sitekey.PublicKey{})
+	if expected := keyBytes * len(controllers); len(encoded) != 0 && len(encoded) != expected {
+		return fmt.Errorf("the attachment has %d bytes of public keys, expected 0 or %d", len(encoded), expected)
+	}
+	for id := range len(encoded) / keyBytes {
+		controllers[id].PublicKey = sitekey.PublicKey(encoded[id*keyBytes:])
+	}
+	return nil
+}

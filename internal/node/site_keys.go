@@ -1,0 +1,154 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/sitekey"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
+)
+
+const (
+	// SiteKeyOverlap is for how long a controller still accepts the keys of the previous epoch.
+	SiteKeyOverlap = 10 * time.Second
+	// startDerivationCount covers a committee of the default size, which gets the first datagrams.
+	startDerivationCount = 80
+	// derivationBatchCount secrets take under 1 ms, for which the event loop can lack its processor.
+	derivationBatchCount = 16
+)
+
+// siteKeyState says which public keys apply. Node.mutex guards it.
+type siteKeyState struct {
+	file sitekey.File
+	// current is the configuration in force. previous is accepted until the monotonic time previousExpiry.
+	current, previous *config.Config
+	previousExpiry    time.Duration
+	// accepted holds the configurations of the keyring, the signing one first.
+	accepted []*config.Config
+	isLive   bool
+}
+
+// loadSiteKeys returns no keys if the file is missing, unless isRequired.
+func (n *Node) loadSiteKeys(isRequired bool) (sitekey.File, error) {
+	file, err := config.LoadSiteKeys(n.options.SiteKeyFile)
+	switch {
+	case !errors.Is(err, fs.ErrNotExist):
+		return file, err
+	case isRequired:
+		return nil, fmt.Errorf("%w; install this site's file from the directory %q that `gridpact init` wrote, "+
+			"or name it with --site-key", err, config.SiteKeyDirectoryName)
+	default:
+		return nil, nil
+	}
+}
+
+// loadStartSiteKeys refuses a file that belongs to another controller of the configuration start.
+func (n *Node) loadStartSiteKeys(start *config.Config) (err error) {
+	ownKey := start.Controllers[n.options.ID].PublicKey
+	if n.siteKeys.file, err = n.loadSiteKeys(!ownKey.IsZero()); err != nil || n.siteKeys.file.CanActAs(ownKey) {
+		return err
+	}
+	for id, controller := range start.Controllers {
+		if slices.Contains(n.siteKeys.file.ListPublicKeys(), controller.PublicKey) {
+			return fmt.Errorf("%s is the key of controller %d (%s), expected that of --id=%d",
+				n.options.SiteKeyFile, id, controller.Name, n.options.ID)
+		}
+	}
+	return nil
+}
+
+// listAcceptedConfigurations returns the configurations whose keys a peer can be using, the signing one first.
+func (n *Node) listAcceptedConfigurations(now time.Duration) []*config.Config {
+	accepted := n.listPeerConfigurations()
+	// A fenced controller can have missed the start of the pending epoch, after which its peers refuse its old key.
+	if n.epochs.pending != nil && !n.siteKeys.isLive && n.siteKeys.accepted != nil && now/(2*hostCheckInterval)%2 == 1 {
+		slices.Reverse(accepted)
+	}
+	if state := &n.siteKeys; state.previous != nil && now < state.previousExpiry {
+		accepted = append(accepted, state.previous)
+	}
+	return accepted
+}
+
+// updateSiteKeys follows the configurations and the time.
+func (n *Node) updateSiteKeys(now model.Instant) {
+	state := &n.siteKeys
+	if current := n.epochs.current.Content; current != state.current {
+		state.current, state.previous, state.previousExpiry = current, state.current, now.Monotonic+SiteKeyOverlap
+	}
+	if accepted := n.listAcceptedConfigurations(now.Monotonic); !slices.Equal(accepted, state.accepted) {
+		state.accepted = accepted
+		n.setSiteKeys(state.file)
+	}
+}
+
+func (n *Node) setSiteKeys(file sitekey.File) {
+	var directories []sitekey.Directory
+	for _, configuration := range n.siteKeys.accepted {
+		directories = append(directories, configuration.BuildKeyDirectory())
+	}
+	n.siteKeys.file = file
+	n.keyring.SetSiteKeys(file, directories...)
+	var unusable model.ConfigurationHash
+	if n.lacksPendingKey() {
+		unusable = n.epochs.pending.Record.Hash
+	}
+	n.engine.SetUnusableConfiguration(unusable)
+	sendSignal(n.siteKeysChanged)
+}
+
+// lacksPendingKey reports whether the pending epoch would cut this controller off.
+func (n *Node) lacksPendingKey() bool {
+	pending, id := n.epochs.pending, n.options.ID
+	return pending != nil && pending.Cluster.IsMember(id) &&
+		!n.siteKeys.file.CanActAs(pending.Content.Controllers[id].PublicKey)
+}
+
+// describeSiteKeyProblem returns "" if the controller has the private keys that it needs.
+func (n *Node) describeSiteKeyProblem() string {
+	current, id := n.epochs.current, n.options.ID
+	switch {
+	case current.Cluster.IsMember(id) && !n.siteKeys.file.CanActAs(current.Content.Controllers[id].PublicKey):
+		return fmt.Sprintf("%s lacks the private key of this site's public_key in epoch %d. Install that key, or put the "+
+			"output of `gridpact key generate` into the configuration", n.options.SiteKeyFile, current.Record.Epoch)
+	case n.engine.IsDelayingConfiguration():
+		return fmt.Sprintf("a change of the configuration waits, because %s lacks the private key of this site's new "+
+			"public_key. Unless that key is installed, the change will be abandoned", n.options.SiteKeyFile)
+	default:
+		return ""
+	}
+}
+
+// deriveSecrets computes up to maxCount secrets of pairs without the mutex, and returns their number.
+func (n *Node) deriveSecrets(maxCount int) int {
+	n.mutex.Lock()
+	derivations := n.keyring.ListDerivations(n.epochs.current.Cluster.Committee, maxCount)
+	n.mutex.Unlock()
+	for index := range derivations {
+		derivations[index].ComputeSecret()
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for index := range derivations {
+		derivations[index].StoreSecret()
+	}
+	return len(derivations)
+}
+
+// runKeyDerivations computes the secrets of all pairs after each change of the keys, one batch in each slot.
+func (n *Node) runKeyDerivations(ctx context.Context) {
+	for timeutil.SleepUnlessDone(ctx, model.SlotDuration) {
+		if n.deriveSecrets(derivationBatchCount) == 0 {
+			select {
+			case <-ctx.Done():
+			case <-n.siteKeysChanged:
+			}
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package sitekey
+
+import (
+	"crypto/ecdh"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Directory holds the public keys of one configuration. It is immutable.
+type Directory struct {
+	// Keys is indexed by controller ID.
+	Keys []PublicKey
+	// IsComplete is set if every member has a key. Then the cluster key alone authenticates no ID, not even an unknown one.
+	IsComplete bool
+}
+
+func (d Directory) getKey(id model.NodeID) PublicKey {
+	if int(id) >= len(d.Keys) {
+		return PublicKey{}
+	}
+	return d.Keys[id]
+}
+
+func (d Directory) isEqual(other Directory) bool {
+	return d.IsComplete == other.IsComplete && slices.Equal(d.Keys, other.Keys)
+}
+
+// pairSecret is the X25519 secret of two sites, or zero if either has no key.
+type pairSecret [32]byte
+
+type secretEntry struct {
+	secret pairSecret
+	// isUsable is false for a public key of low order, whose secret anyone could compute.
+	isComputed, isUsable bool
+}
+
+// secretTable caches the secrets between one private key and the sites of a directory.
+type secretTable struct {
+	Directory
+	own PrivateKey
+	// entries is indexed by controller ID.
+	entries []secretEntry
+}
+
+// newSecretTable copies from earlierTables each secret that still applies.
+func newSecretTable(own PrivateKey, directory Directory, earlierTables []*secretTable) *secretTable {
+	table := &secretTable{directory, own, make([]secretEntry, len(directory.Keys))}
+	for _, earlier := range earlierTables {
+		if earlier.own.Public != own.Public {
+			continue
+		}
+		for peer, entry := range earlier.entries {
+			if entry.isComputed && earlier.Keys[peer] == directory.getKey(model.NodeID(peer)) {
+				table.entries[peer] = entry
+			}
+		}
+	}
+	return table
+}
+
+func (t *secretTable) hasBothKeys(peer model.NodeID) bool {
+	return !t.own.Public.IsZero() && !t.getKey(peer).IsZero()
+}
+
+func (t *secretTable) lacksSecret(peer model.NodeID) bool {
+	return t.hasBothKeys(peer) && !t.entries[peer].isComputed
+}
+
+func (t *secretTable) getSecret(peer model.NodeID) (secret pairSecret, isUsable bool) {
+	if !t.hasBothKeys(peer) {
+		return pairSecret{}, !t.IsComplete
+	}
+	entry := &t.entries[peer]
+	if !entry.isComputed {
+		*entry = t.computeEntry(peer)
+	}
+	return entry.secret, entry.isUsable
+}
+
+func (t *secretTable) computeEntry(peer model.NodeID) secretEntry {
+	public, err := ecdh.X25519().NewPublicKey(t.Keys[peer][:])
+	if err != nil {
+		return secretEntry{isComputed: true}
+	}
+	secret, err := t.own.secret.ECDH(public)
+	if err != nil {
+		return secretEntry{isComputed: true}
+	}
+	return secretEntry{pairSecret(secret), true, true}
+}
