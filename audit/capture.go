@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -17,18 +18,21 @@ const (
 	captureFrameBytes = 128
 	captureBlockBytes = 64 << 10
 	captureRingBytes  = 32 << 20
+	// The capture keeps the IPv4 header, which has no options, and the UDP source port.
+	sourcePortOffset = 20
+	capturedBytes    = sourcePortOffset + 2
 )
 
 // capture counts the UDP datagrams of the audit's network namespace by the time that the kernel takes inside each send.
 // The kernel's counters cannot replace it, because no read of them coincides with a slot's boundary.
 type capture struct {
-	descriptor     int
-	ring           []byte
-	ringOffset     int
-	datagramCounts map[Slot]int64
+	descriptor int
+	ring       []byte
+	ringOffset int
+	traffic    map[Slot]map[int]Traffic
 }
 
-// listCaptureFilter returns a BPF program that accepts one byte of each outgoing IPv4 packet with the UDP protocol.
+// listCaptureFilter returns a BPF program that accepts the start of each outgoing IPv4 packet with the UDP protocol.
 func listCaptureFilter() []unix.SockFilter {
 	// The first two are SKF_AD_OFF plus SKF_AD_PROTOCOL and SKF_AD_PKTTYPE.
 	const etherTypeOffset, packetTypeOffset, ipProtocolOffset = 0xfffff000, 0xfffff004, 9
@@ -40,7 +44,7 @@ func listCaptureFilter() []unix.SockFilter {
 		{Code: jumpIfEqual, K: unix.PACKET_OUTGOING, Jf: 3},
 		{Code: load, K: ipProtocolOffset},
 		{Code: jumpIfEqual, K: unix.IPPROTO_UDP, Jf: 1},
-		{Code: unix.BPF_RET, K: 1},
+		{Code: unix.BPF_RET, K: capturedBytes},
 		{Code: unix.BPF_RET},
 	}
 }
@@ -61,7 +65,7 @@ func openCapture() (*capture, error) {
 			Block_size: captureBlockBytes, Block_nr: captureRingBytes / captureBlockBytes, Frame_size: captureFrameBytes, Frame_nr: captureRingBytes / captureFrameBytes,
 		}),
 		unix.Bind(descriptor, &unix.SockaddrLinklayer{Protocol: allProtocols}))
-	opened := &capture{descriptor: descriptor, datagramCounts: map[Slot]int64{}}
+	opened := &capture{descriptor: descriptor, traffic: map[Slot]map[int]Traffic{}}
 	if err == nil {
 		opened.ring, err = unix.Mmap(descriptor, 0, captureRingBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	}
@@ -78,20 +82,19 @@ func (c *capture) readFrames() {
 		if atomic.LoadUint32(&header.Status)&unix.TP_STATUS_USER == 0 {
 			return
 		}
-		c.datagramCounts[getSlot(Instant(header.Sec)*time.Second+Instant(header.Nsec))]++
+		sourcePort := binary.BigEndian.Uint16(c.ring[c.ringOffset+int(header.Net)+sourcePortOffset:])
+		slot := getSlot(Instant(header.Sec)*time.Second + Instant(header.Nsec))
+		c.addDatagram(slot, int(sourcePort)-basePort, int64(header.Len))
 		atomic.StoreUint32(&header.Status, unix.TP_STATUS_KERNEL)
 		c.ringOffset = (c.ringOffset + captureFrameBytes) % len(c.ring)
 	}
 }
 
-// listSamples returns a sample for each slot from first to last, counted from the start of first.
-func (c *capture) listSamples(first, last Slot) (samples []KernelSample) {
-	var total int64
-	for slot := first; slot <= last; slot++ {
-		samples = append(samples, KernelSample{Slot: slot, Datagrams: total})
-		total += c.datagramCounts[slot]
+func (c *capture) addDatagram(slot Slot, sender int, sizeBytes int64) {
+	if c.traffic[slot] == nil {
+		c.traffic[slot] = map[int]Traffic{}
 	}
-	return samples
+	c.traffic[slot][sender] = addTraffic(c.traffic[slot][sender], Traffic{Datagrams: 1, Bytes: sizeBytes})
 }
 
 // closeSocket also fails if the ring has overflowed.
@@ -103,16 +106,13 @@ func (c *capture) closeSocket() error {
 	return errors.Join(err, unix.Munmap(c.ring), unix.Close(c.descriptor))
 }
 
-// sampleKernel records the kernel's count at each slot boundary until ctx ends, and closes source.
-func (c *cluster) sampleKernel(ctx context.Context, source *capture) {
-	first := getSlot(getNow()) + 1
-	last := first
-	for ctx.Err() == nil {
-		time.Sleep(slotLength)
-		last = getSlot(getNow())
+// recordTraffic counts the captured datagrams until ctx ends, and closes source.
+func (c *cluster) recordTraffic(ctx context.Context, source *capture) {
+	for ; ctx.Err() == nil; time.Sleep(slotLength) {
 		source.readFrames()
 	}
-	c.record.KernelSamples = source.listSamples(first, last)
+	source.readFrames()
+	c.record.Traffic = source.traffic
 	if err := source.closeSocket(); err != nil {
 		c.addError("%v", err)
 	}

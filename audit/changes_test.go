@@ -27,6 +27,12 @@ func removeTestController(record *Record) {
 	removed.Events = append(removed.Events, Event{Type: eventFenced, At: getTestInstant(0)})
 	removed.Statuses, removed.Reads = slices.DeleteFunc(removed.Statuses, func(status Status) bool { return status.Slot >= testSlot }), nil
 	getTestRead(record.Processes[1]).Epoch, getTestStatus(record.Processes[1]).Epoch = 2, 2
+	for _, process := range record.Processes {
+		for index := int(testSlot - firstTestSlot); index < len(process.Reads); index++ {
+			process.Reads[index].Counts.Datagrams -= testDatagrams
+			process.Reads[index].Counts.Bytes -= testBytes
+		}
+	}
 }
 
 func alterAfterRemoval(alter func(*Record)) func(*Record) {

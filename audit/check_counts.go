@@ -8,18 +8,24 @@ import (
 // uncountedAfterClockJump is the time for which counts can name a controller whose clock has jumped back.
 const uncountedAfterClockJump = 32 * time.Second
 
-type uncountedKey struct {
-	slot       Slot
-	uncounted  int
-	isComplete bool
+// countsReport identifies the reads that report the same counts.
+type countsReport struct {
+	slot      Slot
+	uncounted int
+	counts    Counts
 }
 
 // checkCounts checks promise 5.
 func (c *checker) checkCounts(standing map[Slot][]standingProposal) {
-	complete, uncounted := map[Slot]Counts{}, map[Slot]int{}
+	complete, uncounted, isChecked := map[Slot]Counts{}, map[Slot]int{}, map[countsReport]bool{}
 	for _, process := range c.Processes {
 		for _, read := range process.Reads {
-			c.checkUncounted(process, read)
+			report := countsReport{read.Slot, read.Uncounted, read.Counts}
+			if hasArrived := read.Counts.Datagrams > 0 || read.Counts.Complete; hasArrived && !isChecked[report] {
+				isChecked[report] = true
+				c.checkUncounted(process, read)
+				c.checkKernelCounts(process, read)
+			}
 			if !read.Counts.Complete {
 				uncounted[read.Slot] = max(uncounted[read.Slot], read.Uncounted)
 				continue
@@ -62,7 +68,6 @@ func (c *checker) checkCounts(standing map[Slot][]standingProposal) {
 		}
 		c.totals[name] = max(c.totals[name], int(counts.Datagrams))
 	}
-	c.checkKernelCounts(complete)
 	c.checkCompleteCounts(complete)
 	for _, process := range c.Processes {
 		c.checkBudget(process)
@@ -71,11 +76,6 @@ func (c *checker) checkCounts(standing map[Slot][]standingProposal) {
 
 // checkUncounted checks that counts which have arrived name each dead controller, and are complete exactly if they name none.
 func (c *checker) checkUncounted(process *Process, read Read) {
-	key := uncountedKey{read.Slot, read.Uncounted, read.Counts.Complete}
-	if !read.HasUncounted || read.Counts.Datagrams == 0 || c.checkedUncounted[key] {
-		return
-	}
-	c.checkedUncounted[key] = true
 	uncounted, period := c.ExcludedLists[read.Uncounted], interval{(read.Slot - 1).getStart(), (read.Slot + 1).getStart()}
 	missing := slices.DeleteFunc(c.listFaultyControllers(period), func(controller int) bool {
 		return slices.Contains(uncounted, controller) || !c.hasFaultThroughout(controller, period, faultKill)
@@ -134,27 +134,20 @@ func (c *checker) checkBudget(process *Process) {
 	}
 }
 
-// checkKernelCounts compares the sum of complete counts between two kernel samples with the kernel's difference.
-// It uses no sample during a fault or its recovery, when a late datagram can be counted in an earlier slot.
-func (c *checker) checkKernelCounts(complete map[Slot]Counts) {
-	var previous KernelSample
-	for _, sample := range c.KernelSamples {
-		if !c.isFaultFree(getRecoveryPeriod(sample.Slot, 0)) {
-			continue
+// checkKernelCounts compares counts, complete or not, with what the kernel sent for the members that they include.
+func (c *checker) checkKernelCounts(process *Process, read Read) {
+	var expected Traffic
+	uncounted, epoch := c.ExcludedLists[read.Uncounted], c.getEpoch(read.Slot)
+	for sender, traffic := range c.Traffic[read.Slot] {
+		if epoch.isMember(sender) && !slices.Contains(uncounted, sender) {
+			expected = addTraffic(expected, traffic)
 		}
-		sum, isComplete := int64(0), previous.Slot != 0
-		for slot := previous.Slot; isComplete && slot < sample.Slot; slot++ {
-			sum, isComplete = sum+complete[slot].Datagrams, complete[slot].Complete
-		}
-		// The kernel also counts the datagrams of a duplicate, and of a site that is no member.
-		isComplete = isComplete && !c.hasRunningNonMember(interval{previous.Slot.getStart(), sample.Slot.getStart()}) && !slices.ContainsFunc(c.Faults, func(fault Fault) bool {
-			return fault.Kind == faultDuplicate && previous.Slot.getStart() <= fault.Start && fault.Start < sample.Slot.getStart()
-		})
-		expected := sample.Datagrams - previous.Datagrams
-		if isComplete && !c.verify(countsKernelCheck, sum == expected) {
-			c.addFinding(countsKernelCheck, previous.Slot, "the complete counts of %d slots add up to %d datagrams, the kernel counted %d",
-				sample.Slot-previous.Slot, sum, expected)
-		}
-		previous = sample
+	}
+	if !c.isFaultFree(getRecoveryPeriod(read.Slot, slotLength)) {
+		c.totals["counts compared with the kernel's during faults"]++
+	}
+	if actual := (Traffic{read.Counts.Datagrams, read.Counts.Bytes}); !c.verify(countsKernelCheck, actual == expected) {
+		c.addFinding(countsKernelCheck, read.Slot, "controller %d reported %+v with uncounted=%v, the kernel counted %+v",
+			process.Controller, actual, uncounted, expected)
 	}
 }

@@ -1,5 +1,7 @@
 package main
 
+import "cmp"
+
 // checkOutcomes checks promise 1 over every event and read, across restarts.
 func (c *checker) checkOutcomes() {
 	reporters := map[Slot]int{}
@@ -28,6 +30,7 @@ func (c *checker) checkOutcomes() {
 // checkStoredOutcomes checks the second half of promise 2: a reported outcome survives restarts.
 func (c *checker) checkStoredOutcomes() {
 	finalHolders, memberCount := map[Slot]int{}, len(c.getEpoch(noLastSlot).Members)
+	finalReadStart := map[Slot]Instant{}
 	for index, process := range c.Processes {
 		for _, read := range process.Reads {
 			reported := c.getLevels(index, read.Slot)[0]
@@ -35,13 +38,17 @@ func (c *checker) checkStoredOutcomes() {
 				c.addFinding(keptDiskCheck, read.Slot, "controller %d (%s disk) reported the outcome at %s, and answered pending at %s",
 					process.Controller, process.Disk, formatTime(reported), formatTime(read.Sent))
 			}
+			if read.Final {
+				finalReadStart[read.Slot] = min(cmp.Or(finalReadStart[read.Slot], never), read.Sent)
+			}
 			if read.Final && read.Outcome.isKnown() {
 				finalHolders[read.Slot]++
 			}
 		}
 	}
 	for _, slot := range c.listSlots() {
-		outcome, isReported := c.outcomes[slot]
+		// Events are still recorded during and after the final read.
+		outcome, isReported := c.outcomes[slot], c.isReportedBefore(slot, cmp.Or(finalReadStart[slot], never))
 		if isReported && !c.verify(durabilityCheck, finalHolders[slot] > 0) {
 			c.addFinding(durabilityCheck, slot, "%+v was reported, and no controller has it at the end", outcome)
 		}
@@ -49,6 +56,15 @@ func (c *checker) checkStoredOutcomes() {
 			c.addFinding(historyFilledCheck, slot, "%d of %d controllers have the outcome at the end", finalHolders[slot], memberCount)
 		}
 	}
+}
+
+func (c *checker) isReportedBefore(slot Slot, end Instant) bool {
+	for index := range c.Processes {
+		if c.getLevels(index, slot)[0] < end {
+			return true
+		}
+	}
+	return false
 }
 
 // isDiskIntactSince reports whether the audit left the data directory of process undamaged after since.

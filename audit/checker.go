@@ -55,8 +55,7 @@ type checker struct {
 	outputs   map[Slot]int64
 	appliedAt map[Slot]Instant
 	// actionDelays has the range of action_delay_slots that controllers reported around each slot.
-	actionDelays     map[Slot]slotRange
-	checkedUncounted map[uncountedKey]bool
+	actionDelays map[Slot]slotRange
 }
 
 func checkRecord(record *Record) *Report {
@@ -67,7 +66,6 @@ func checkRecord(record *Record) *Report {
 			samples: map[string][]time.Duration{}, totals: map[string]int{},
 		},
 		outcomes:              map[Slot]Outcome{},
-		checkedUncounted:      map[uncountedKey]bool{},
 		processesByController: make([][]int, record.ControllerCount),
 		faultsByController:    make([][]Fault, record.ControllerCount),
 	}

@@ -29,6 +29,15 @@ func keepTestSlowdown(record *Record, milliseconds int) {
 	record.Faults = []Fault{{Controller: 1, Kind: faultSlow, Start: record.Start, End: end}}
 }
 
+// setIncompleteCounts names controller 1 as uncounted in testSlot, whose counts then include senderCount controllers.
+func setIncompleteCounts(record *Record, senderCount int64) {
+	pauseTestControllers(record, 1)
+	for _, process := range record.Processes {
+		read := getTestRead(process)
+		read.Counts, read.Uncounted = Counts{Datagrams: senderCount * testDatagrams, Bytes: senderCount * testBytes}, 1
+	}
+}
+
 type badRecord struct {
 	name     string
 	expected Check
@@ -82,6 +91,13 @@ var badRecords = []badRecord{
 	{"applied another setpoint", outputDepthCheck, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).Outcome.SetpointKilowatts++ }},
 	{"different complete counts", countsEqualCheck, func(r *Record) { getTestRead(r.Processes[1]).Counts.Bytes++ }},
 	{"one datagram not counted", countsKernelCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Datagrams-- })},
+	{"one byte not counted", countsKernelCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Bytes-- })},
+	{"datagram counted a slot early during a fault", countsKernelCheck, func(r *Record) {
+		pauseTestControllers(r, 2)
+		r.Traffic[testSlot][1] = Traffic{testDatagrams - 1, testBytes - 60}
+		r.Traffic[testSlot+1][1] = Traffic{testDatagrams + 1, testBytes + 60}
+	}},
+	{"counts include an uncounted controller", countsKernelCheck, func(r *Record) { setIncompleteCounts(r, 5) }},
 	{"counts never complete", countsPresentCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Complete = false })},
 	{"too many datagrams", countsLinearCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Datagrams = 621 })},
 	{"third round without a fault", roundsCheck, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).Round = 3 }},
@@ -207,6 +223,7 @@ func requireNoFindings(t *testing.T, changes map[string]func(*Record)) {
 func TestChecksAcceptCorrectRecords(t *testing.T) {
 	requireNoFindings(t, map[string]func(*Record){
 		"no fault":                           func(*Record) {},
+		"incomplete counts":                  func(r *Record) { setIncompleteCounts(r, 4) },
 		"301 ms pause excluded":              func(r *Record) { excludePausedController(r, 301) },
 		"fresh proposal lost with one fault": func(r *Record) { addLosingProposal(r, 1); pauseTestControllers(r, 2) },
 		"restart":                            func(r *Record) { restartTestProcess(r, 1, diskEmpty, time.Second) },
@@ -216,6 +233,22 @@ func TestChecksAcceptCorrectRecords(t *testing.T) {
 			restartTestProcess(r, 2, diskCorrupt, recoveryLimit)
 		},
 	})
+}
+
+func TestDurabilityCoversExactlyTheOutcomesReportedBeforeTheFinalRead(t *testing.T) {
+	// The outcome is reported 20 ms after the start of the slot.
+	for readMilliseconds, expectedCount := range map[int]int{19: 0, 21: 1} {
+		record := newCorrectRecord()
+		for _, process := range record.Processes {
+			at := getTestInstant(readMilliseconds)
+			*getTestRead(process) = Read{Sent: at, Received: at, Final: true, Slot: testSlot}
+		}
+		report := checkRecord(record)
+		if len(report.findings[durabilityCheck]) != expectedCount || len(report.findings[historyFilledCheck]) != 1 {
+			t.Errorf("read at %d ms: expected %d findings of durability and 1 of history-filled:\n%s",
+				readMilliseconds, expectedCount, report.formatText(3))
+		}
+	}
 }
 
 func TestHostLagAffectsOnlyTimingChecks(t *testing.T) {

@@ -202,7 +202,7 @@ func recordRun(parsed options, network *network) (*Record, error) {
 		cluster.observers.Wait()
 	}()
 	cluster.observers.Go(func() { cluster.sampleHostLag(ctx) })
-	cluster.observers.Go(func() { cluster.sampleKernel(ctx, kernelCapture) })
+	cluster.observers.Go(func() { cluster.recordTraffic(ctx, kernelCapture) })
 	for controller := range parsed.controllerCount {
 		if err := cluster.startNode(controller, diskEmpty, noProcess, nil); err != nil {
 			return nil, err

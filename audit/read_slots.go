@@ -41,7 +41,7 @@ func (c *cluster) convertSlot(reply slotReply, sent, received Instant) Read {
 	read := Read{
 		Sent: sent, Received: received, Slot: reply.Slot, Outcome: reply.getOutcome(reply.State), HasSetpoint: reply.Setpoint != nil,
 		IsApplied: reply.AppliedAt != nil, Depth: reply.Depth, Excluded: c.internExcluded(reply.Excluded), Counts: reply.Counts.Counts,
-		HasUncounted: reply.Counts.Uncounted != nil, Uncounted: c.internExcluded(reply.Counts.Uncounted), Epoch: reply.Epoch,
+		Uncounted: c.internExcluded(reply.Counts.Uncounted), Epoch: reply.Epoch,
 	}
 	if reply.Output != nil {
 		read.HasOutput, read.OutputKilowatts = true, *reply.Output

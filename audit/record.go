@@ -21,7 +21,7 @@ type Slot int64
 const (
 	slotLength     = 250 * time.Millisecond
 	knowledgeDepth = 2
-	recordVersion  = 5
+	recordVersion  = 6
 	never          = Instant(math.MaxInt64 / 2) // Halved so that adding a duration cannot overflow.
 	noProcess      = -1
 )
@@ -59,7 +59,8 @@ type Record struct {
 	LaterEpochs []Epoch
 	// ExcludedLists has each distinct list of excluded or uncounted controllers.
 	ExcludedLists [][]int
-	KernelSamples []KernelSample
+	// Traffic has the datagrams that the kernel sent, by slot and by the controller that owns the source port.
+	Traffic map[Slot]map[int]Traffic
 	// Coordinators has the holders of that role in each slot, as one controller reported them.
 	Coordinators map[Slot][]int
 	// HostLag is the longest timer delay that the audit itself had in each slot.
@@ -193,7 +194,7 @@ type Read struct {
 	Final, HasSetpoint, IsApplied bool
 	Slot                          Slot
 	Outcome                       Outcome
-	HasOutput, HasUncounted       bool
+	HasOutput                     bool
 	OutputKilowatts               int64
 	Depth, Excluded, Uncounted    int
 	Epoch                         int
@@ -239,11 +240,10 @@ type Fault struct {
 	IsClusterWide bool
 }
 
-// KernelSample is the number of UDP datagrams that the kernel had sent at the start of Slot.
-type KernelSample struct {
-	Slot      Slot
-	Datagrams int64
-}
+// Traffic is a number of UDP datagrams, and their size with the IP and UDP headers.
+type Traffic struct{ Datagrams, Bytes int64 }
+
+func addTraffic(a, b Traffic) Traffic { return Traffic{a.Datagrams + b.Datagrams, a.Bytes + b.Bytes} }
 
 func writeRecord(path string, record *Record) error {
 	file, err := os.Create(path)

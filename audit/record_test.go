@@ -14,7 +14,8 @@ const (
 	firstTestSlot Slot = 1000
 	lastTestSlot  Slot = 1060
 	testSlot      Slot = 1030
-	testDatagrams      = 40
+	// Each controller sends testDatagrams datagrams of testBytes in all per slot.
+	testDatagrams, testBytes = 8, 600
 )
 
 // getTestInstant returns an instant relative to the start of testSlot.
@@ -28,6 +29,7 @@ func newCorrectRecord() *Record {
 	record := &Record{
 		Version: recordVersion, ControllerCount: 5, ReplicaGroups: createTestGroups(5), MaxFaults: 1, ConfirmationCount: 1, Acceptors: []int{0, 3, 4}, Start: firstTestSlot.getStart(), End: lastTestSlot.getStart(),
 		ExcludedLists: [][]int{{}, {1}, {1, 2, 3}}, HostLag: map[Slot]time.Duration{firstTestSlot: time.Millisecond},
+		Traffic: map[Slot]map[int]Traffic{},
 	}
 	for controller := range record.ControllerCount {
 		process := &Process{Controller: controller, Disk: diskEmpty, Parent: noProcess, Started: record.Start - time.Second, Killed: never, Exited: never}
@@ -39,7 +41,10 @@ func newCorrectRecord() *Record {
 	}
 	for slot := firstTestSlot; slot <= lastTestSlot; slot++ {
 		record.Processes[0].Proposals = append(record.Processes[0].Proposals, newTestProposal(slot, int64(slot), false))
-		record.KernelSamples = append(record.KernelSamples, KernelSample{Slot: slot, Datagrams: int64(slot) * testDatagrams})
+		record.Traffic[slot] = map[int]Traffic{}
+		for controller := range record.ControllerCount {
+			record.Traffic[slot][controller] = Traffic{testDatagrams, testBytes}
+		}
 	}
 	return record
 }
@@ -67,8 +72,8 @@ func appendSlot(process *Process, slot Slot) {
 	end := (lastTestSlot + 40).getStart()
 	process.Reads = append(process.Reads, Read{
 		Sent: end, Received: end, Final: true, Slot: slot, Outcome: outcome, HasSetpoint: true, IsApplied: true, Depth: 2,
-		HasOutput: true, OutputKilowatts: int64(slot), HasUncounted: true,
-		Counts: Counts{Datagrams: testDatagrams, Rounds: 2, Complete: true},
+		HasOutput: true, OutputKilowatts: int64(slot),
+		Counts: Counts{Datagrams: 5 * testDatagrams, Bytes: 5 * testBytes, Rounds: 2, Complete: true},
 	})
 }
 
