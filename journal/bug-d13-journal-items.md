@@ -35,4 +35,17 @@ Equipment that follows the stream would shed nothing for as long as the disk is 
 are a recovery quorum, and waits 2 s for that. Any quorum is safe in `recovery.pml`, and `BROKEN_OMITTED_PROMISE_COUNTS` splits a slot. The tests are `TestSlotRecordsTheContinuedSetpointIfAQuorumExcludesTheOther`
 and `TestRecoveryDoesNotWaitForAnAbsentAcceptorToExcludeASetpoint`. After a power cut, that covers as many later voters as the slack.
 
-The other cases remain. [The earlier argument](pruned-slots-and-minority-votes.md#two-setpoints-in-one-slot) still holds with known losses, because it needs only old disks. `chain.pml` and `TestKnownIssueOutputContinuesAnotherSetpointThanItsSlotRecords` show the case.
+## The limit
+
+In the other cases no rule is right. Seven acceptors with t=3 lose power, and five return. One of those has a vote for A. The other two return later, with votes for B in a higher ballot.
+
+| When | This run looks like one in which | So |
+|---|---|---|
+| Five run | The two absent ones and one with an old disk voted for A, and A was applied | The output must continue A, or nothing is shed although at most t are down |
+| All run | Two acceptors with old disks voted for B too, and one of them reported it | The slot must record B |
+
+We looked for a part of the first row that can be told apart: A need not be continued if its votes, the absent acceptors and the old disks are no majority.
+With t old disks, as promise 1 allows, that is the condition for a recovery quorum, and such a quorum already makes A final. With only K, the rule would
+trade a record for restored load beyond K, and the coordinator would have to wait for more promises than a quorum. It was not built.
+
+`chain.pml` and `TestOutputAndSlotEachKeepTheSetpointThatCanHaveBeenChosen` show the case. Both setpoints were proposed for the slot, and all controllers agree on the output and on the record.

@@ -75,3 +75,12 @@ The simulator stays as it is. A reader at every controller would keep power cuts
 
 Seed 88000900 needs no power cut. During a partition only one controller decided slot 175, and it is among the t = 6 acceptors that then stay down. Seven controllers restart after failed syncs,
 so the remaining acceptors are no recovery quorum, and the slot stays `pending`. The run passes without those failed syncs and restarts (simulated).
+
+## The limit
+
+`TestSlotStaysPendingWhileTheAbsentAcceptorsCanHaveChosenEitherSetpoint` builds the two runs above. The five running acceptors have the same disks in both.
+When the other two return, the slot closes with A in one run and with B in the other, so any earlier answer would split one of them.
+
+This is a limit of deciding on a majority of votes, not of consensus as such: the further exchange above avoids it, and doubles the time to shed.
+Nothing is lost, no output depends on the slot, and `pending` is true. So the wait stays, and is stated in the guarantees.
+The cases that the running sites can tell apart are closed at once: one logged decision, or a majority of equal votes.

@@ -11,8 +11,8 @@ import (
 func newResumeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "resume",
-		Short: "End the wait for acceptors with current disks",
-		Long: "End the wait for acceptors with current disks, which `gridpact status` reports. The cluster continues from the newest output " +
+		Short: "Start a new cluster, or one that has lost its disks",
+		Long: "End the wait for a first start or for acceptors with current disks, which `gridpact status` reports. The cluster continues from the newest output " +
 			"that the running controllers hold, or from 0 kW if they hold none. An output that only the missing ones have stored is lost, which can restore load. " +
 			"Needs a running majority of the acceptors, and the role admin.",
 		Args: cobra.NoArgs,

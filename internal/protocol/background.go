@@ -32,6 +32,7 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 		}
 	case *wire.ProbeReply:
 		e.submitter.HandleProbeReply(m)
+		e.log.ObservePeerDisk(m.Disk)
 		// The acceptors that this controller would ask may have missed the new term too, or be gone.
 		if e.clock.HandleProbeReply(from, m); m.Term > e.log.Terms.GetNewest().ID {
 			e.distributor.ObserveHolder(from)
@@ -90,6 +91,9 @@ func (e *Engine) passConfigurationToTransfer() {
 func (e *Engine) adoptClockReading() {
 	e.clock.HasUnhandledReading = false
 	e.catchUp.ExtendHistory(e.clock.Origin)
+	if e.log.Guard.HasFloor() {
+		e.epochs.ObserveFloor()
+	}
 	if e.epochs.AwaitsMembership() {
 		e.log.PrepareToJoin()
 	}

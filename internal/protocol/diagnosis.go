@@ -32,7 +32,7 @@ func (e *Engine) explainFence(now model.Instant) string {
 	case e.hasFutureDecision(slot):
 		return e.explainStepBack(slot)
 	case e.clock.HasLastingDiskWait():
-		return cmp.Or(e.explainFutureState(), reasonWaitingForDisks)
+		return cmp.Or(e.explainFutureState(), e.explainDiskWait())
 	case e.isStalledInTermChange():
 		return e.explainTermChange()
 	case e.clock.AwaitsFloor():

@@ -18,6 +18,9 @@ const resumeCommandID = math.MaxUint64
 const (
 	reasonWaitingForDisks = "nothing is decided, because too few of the running acceptors have a disk that is known to be current: they have restarted, or their disks are empty or corrupt. " +
 		"Start the missing controllers. If they cannot be started, or all are running, `gridpact resume` continues from the newest output that the running ones hold"
+	reasonFirstStart = "the first start is waiting: no reachable controller has data, and too few acceptors run with a first-start token. " +
+		"If the cluster is new, `gridpact resume` starts it. " +
+		"If it has run before, first start or reconnect the controllers that have its data, or it would start again from 0 kW"
 	reasonCatchingUp = "the disk was empty or corrupt at the start, and this acceptor counts for no quorum until it has caught up from the others"
 )
 
@@ -34,6 +37,14 @@ func (e *Engine) observeDecidedState(decide *wire.Decide) {
 		e.isResumePending = false
 		e.ctx.Emit(model.Event{Kind: model.EventCommandDone, Slot: decide.Slot, CommandID: resumeCommandID})
 	}
+}
+
+// explainDiskWait returns why nothing is decided although a majority of the acceptors answers.
+func (e *Engine) explainDiskWait() string {
+	if e.log.HasClusterRun() {
+		return reasonWaitingForDisks
+	}
+	return reasonFirstStart
 }
 
 // explainFutureState returns why no state can be continued under the present clocks, or "".

@@ -200,31 +200,6 @@ func TestResumeContinuesFromTheNewestOutputThatIsLeft(t *testing.T) {
 	}
 }
 
-func TestFirstStartNeedsTokensOrTooManyEmptyDisksForALoss(t *testing.T) {
-	for _, test := range []struct {
-		size, maxFaults, downCount int
-		disk                       model.DiskState
-		starts                     bool
-	}{
-		{3, 1, 1, model.DiskUnused, true}, {9, 1, 1, model.DiskUnused, true},
-		{3, 1, 0, model.DiskEmpty, true}, {3, 1, 1, model.DiskEmpty, false}, {5, 1, 1, model.DiskEmpty, true}, {30, 5, 5, model.DiskEmpty, true},
-		{3, 1, 0, model.DiskLost, false},
-	} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			c := newZoneCluster(t, test.size, test.maxFaults)
-			c.stopMembers(listIDs(0, test.size)...)
-			c.eraseDisks(test.disk, listIDs(0, test.size)...)
-			if c.startMembers(listIDs(test.downCount, test.size)...); !test.starts {
-				c.checkWaitsForDisks()
-				testutil.RequireNoError(t, c.submitResume(2))
-			}
-			c.waitForOutputs(0)
-			c.startMembers(listIDs(0, test.downCount)...)
-			c.waitForOutputs(0)
-		})
-	}
-}
-
 func TestOldDiskIsNotArmedWithItsOldOutputWhileOthersStartLate(t *testing.T) {
 	const size = 12
 	c := startZoneCluster(t, size, 1)

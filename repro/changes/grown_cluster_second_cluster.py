@@ -11,6 +11,7 @@ cluster = Cluster(9, 3) if IS_CONTROL else Cluster(3, 1)
 # docs/deployment.md#install copies only cluster.yaml and cluster.key, so there are no first-start tokens.
 shutil.rmtree(glob.glob(cluster.directory + '/first-start-*')[0])
 cluster.start_nodes(cluster.ids)
+wait_until(lambda: cluster.run_command('resume', cluster.get_address_flag(0))[0] == 0)
 cluster.wait_for_output(0)
 if not IS_CONTROL:
     for added_count in (1, 1, 4):

@@ -11,6 +11,7 @@ cluster = Cluster(12, 4 if IS_CONTROL else 1)
 # docs/deployment.md#install copies only cluster.yaml and cluster.key, so there are no first-start tokens.
 shutil.rmtree(glob.glob(cluster.directory + '/first-start-*')[0])
 cluster.start_nodes(cluster.ids)
+wait_until(lambda: cluster.run_command('resume', cluster.get_address_flag(0))[0] == 0)
 cluster.wait_for_output(0)
 if not IS_CONTROL:
     cluster.apply_configuration(0, cluster.show_configuration(0) | {'max_faults': 4, 'max_excluded': 5})

@@ -130,11 +130,18 @@ func (t *Tracker) ObserveTimely(slot model.Slot, state model.EpochState, hasFloo
 		t.HasUnhandledChange = t.HasUnhandledChange || state != t.newest
 		t.newest, t.newestSlot = state, slot
 	}
-	if t.GetKnownEpoch() == 0 && hasFloor {
-		t.AddItem(t.Catalog.GetCurrent().BuildCommitted(0))
+	if hasFloor {
+		t.ObserveFloor()
 	}
 	t.commitPending()
 	t.publishPendingCluster()
+}
+
+// ObserveFloor commits the cluster file as epoch 1 if a slot has been timely, and no acceptor has stated an epoch.
+func (t *Tracker) ObserveFloor() {
+	if t.GetKnownEpoch() == 0 && t.newestSlot != 0 {
+		t.AddItem(t.Catalog.GetCurrent().BuildCommitted(0))
+	}
 }
 
 func (t *Tracker) publishPendingCluster() {

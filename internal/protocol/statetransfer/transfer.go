@@ -1,11 +1,10 @@
 // Package statetransfer reads the newest output state from the other controllers, for an acceptor whose
 // disk is empty, corrupt or possibly old. While slots are decided, a decision does that, and this package sends nothing.
 //
-// A read ends in one of four ways:
+// A read ends in one of three ways:
 //
 //   - The answers cover every majority. The acceptor then counts like one that has restarted with its disk.
 //   - The answers are a quorum of promises, one of which a failed disk withholds. The restarted acceptor is then current.
-//   - So many controllers have no data that the cluster cannot have applied an output: a first start without tokens.
 //   - An operator has given the resume command. The acceptor continues from the newest state that it has found.
 package statetransfer
 
@@ -44,13 +43,12 @@ type read struct {
 	// startSlotCount is Transfer.slotCount at the start of the read.
 	startSlotCount int
 	hasAnswered    map[model.NodeID]bool
-	// tally counts the acceptors' answers, and noDataCount all answers that are evidence of a first start.
-	tally       consensus.DiskTally
-	noDataCount int
-	hasData     bool
-	newest      consensus.Predecessor
-	acceptors   sweep
-	others      sweep
+	// tally counts the acceptors' answers.
+	tally     consensus.DiskTally
+	hasData   bool
+	newest    consensus.Predecessor
+	acceptors sweep
+	others    sweep
 	// newestStored is the newest slot in the history of any controller that has answered.
 	newestStored model.Slot
 }
@@ -84,8 +82,6 @@ type Transfer struct {
 	poll *poll
 	// isResuming is set from a resume command until the disk is current.
 	isResuming bool
-	// firstStartSlotCount is the value of slotCount from which a read can prove a first start without tokens, or 0 until one has suggested it.
-	firstStartSlotCount int
 	// command is nil unless this controller is passing a resume command to the acceptors.
 	command      *wire.Resume
 	commandSweep sweep
@@ -147,7 +143,7 @@ func (t *Transfer) HandleTimer(step.Timer) {
 		return
 	}
 	offset := t.getSweepOffset()
-	// Without data on any acceptor, the other controllers are the evidence for or against a first start. Any of them can hold the state to resume from.
+	// Without data on any acceptor, any other controller can refute a first start, and hold the state to resume from.
 	if !r.hasData && r.acceptors.completedCount > 0 || t.isResuming {
 		t.continueSweep(&r.others, r.request, term.Cluster.GetSize(), func(index int) (model.NodeID, bool) {
 			id := model.NodeID((index + offset) % term.Cluster.GetSize())
@@ -232,9 +228,7 @@ func (t *Transfer) HandleReply(from model.NodeID, reply *wire.StateReply) {
 	if r.newest.Merge(reply.Newest); r.term.IsAcceptor(from) {
 		r.tally.AddAnswer(reply.Disk)
 	}
-	if !reply.Disk.HasData && reply.Disk.State != model.DiskLost {
-		r.noDataCount++
-	}
+	t.log.ObservePeerDisk(reply.Disk)
 	t.finishIfComplete()
 }
 
@@ -269,10 +263,6 @@ func (t *Transfer) finishIfComplete() {
 		// The rounds of the newest stored slot can outlast that slot.
 		t.log.RaiseFloor(t.GetNewestStateSlot())
 		t.log.FinishCatchUp(r.newest, model.DiskCurrent)
-	case hasAskedAll && !t.isResuming && t.showsFirstStart(r):
-		if !t.confirmFirstStart(r) {
-			return
-		}
 	case !t.isResuming && r.request.Floor != 0 && r.tally.CoversEveryMajority(term.Quorums):
 		// With a vote log, the acceptor would also count for a read of the previous committee.
 		newest, isHandedOver := t.log.ApplyHandover(max(t.ctx.Slot, term.FirstSlot), r.newest)

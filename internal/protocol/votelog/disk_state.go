@@ -16,6 +16,17 @@ func (l *Log) GetDiskStatus() model.DiskStatus { return l.disk }
 // ObserveData records that another controller has data, which excludes a first start.
 func (l *Log) ObserveData() { l.disk.HasData = true }
 
+// ObservePeerDisk takes what another controller states about its disk.
+func (l *Log) ObservePeerDisk(peer model.DiskStatus) {
+	l.disk.HasData = l.disk.HasData || peer.HasData
+	l.hasLostPeer = l.hasLostPeer || peer.State == model.DiskLost
+}
+
+// HasClusterRun reports whether this disk or that of a peer shows that the cluster has had its first start.
+func (l *Log) HasClusterRun() bool {
+	return l.disk.HasData || l.disk.State == model.DiskLost || l.hasLostPeer
+}
+
 // ObserveTokenQuorum records that consensus.DiskTally.ShowsFirstStart has held.
 func (l *Log) ObserveTokenQuorum() { l.hasTokenQuorum = true }
 

@@ -49,6 +49,8 @@ type Log struct {
 	// waivedUntil is the monotonic time until which a horizon read needs only a majority of current disks.
 	waivedUntil    time.Duration
 	hasTokenQuorum bool
+	// hasLostPeer is set once another controller has reported model.DiskLost.
+	hasLostPeer bool
 	// promisesDeferredUntil is a monotonic time.
 	promisesDeferredUntil time.Duration
 	// lostThrough is that of model.RecoveryState. expiredThrough is the newest open slot whose vote this process has dropped as past retention.

@@ -50,9 +50,9 @@ func (c *cluster) hasDecision(id model.NodeID, slot model.Slot) bool {
 	return found
 }
 
-func TestKnownIssueLastSlotBeforeAPowerCutIsPendingWithoutItsReporters(t *testing.T) {
+func TestLastSlotBeforeAPowerCutIsPendingUntilItsReportersReturn(t *testing.T) {
 	c, slot, reporters := cutPowerAtDecision(t)
-	testutil.ExpectFailure(t, "D4", "slot is decided", c.hasDecision(6, slot), false, true)
+	testutil.RequireEqual(t, "slot is decided", c.hasDecision(6, slot), false)
 	c.startMembers(reporters...)
 	c.runFor(60 * time.Second)
 	c.requireDecision(slot, listIDs(0, 7)...)
@@ -102,23 +102,29 @@ func TestRecoveryDoesNotWaitForAnAbsentAcceptorToExcludeASetpoint(t *testing.T) 
 	testutil.RequireEqual(t, "recorded kW", recoverSlotWithTwoSetpoints(t, 2, listIDs(5, 6), listIDs(5, 6)), laterBallotKilowatts)
 }
 
-func TestKnownIssueOutputContinuesAnotherSetpointThanItsSlotRecords(t *testing.T) {
-	testutil.ExpectFailure(t, "D13", "recorded kW", recoverSlotWithTwoSetpoints(t, 3, listIDs(5, 7), listIDs(5, 7)), laterBallotKilowatts, shedKilowatts)
+// Without a recovery quorum, the earlier setpoint can have been applied. With three old disks, the later one can have been reported.
+func TestOutputAndSlotEachKeepTheSetpointThatCanHaveBeenChosen(t *testing.T) {
+	recordedKilowatts := recoverSlotWithTwoSetpoints(t, 3, listIDs(5, 7), listIDs(5, 7))
+	testutil.RequireEqual(t, "recorded kW", recordedKilowatts, laterBallotKilowatts)
 }
 
-func TestKnownIssueEmptyCutOffFirstSitesStartASecondCluster(t *testing.T) {
-	c := watchChanges(startZoneCluster(t, 5, 1))
-	c.applyChange(0, addMembers(7))
-	c.requireConvergence(20 * time.Second)
-	c.applyChange(0, raiseMaxFaults)
-	c.executeCommand(11, model.Command{Kind: model.CommandOrder, Kilowatts: shedKilowatts})
-	c.onEvent = nil
-	c.stopMembers(listIDs(0, 4)...)
-	c.eraseDisks(model.DiskEmpty, listIDs(0, 4)...)
-	c.loseMessages(func(from, to model.NodeID, _ wire.Message) bool { return from < 4 != (to < 4) })
-	c.startMembers(listIDs(0, 4)...)
-	c.runFor(30 * time.Second)
-	testutil.RequireEqual(t, "output kW of the other sites", c.getStatus(11).Output.Kilowatts, shedKilowatts)
-	output := c.getStatus(0).Output
-	testutil.ExpectFailure(t, "D2", "is valid at 0 kW", output.Valid && output.Kilowatts == 0, true, false)
+func TestSlotStaysPendingWhileTheAbsentAcceptorsCanHaveChosenEitherSetpoint(t *testing.T) {
+	// In the later ballot, acceptors 3 and 4 have voted too, and return with old disks.
+	for ballot, chosenKilowatts := range map[int]uint32{100: shedKilowatts, 101: laterBallotKilowatts} {
+		c := startZoneCluster(t, 7, 3)
+		slot := c.cutAllLinks()
+		c.injectVotes(slot, 100, shedKilowatts, listIDs(0, 3)...)
+		c.injectVotes(slot, ballot, chosenKilowatts, 5, 6)
+		c.stopMembers(listIDs(0, 7)...)
+		c.runFor(13 * time.Second)
+		c.isLost = nil
+		c.startMembers(listIDs(0, 5)...)
+		c.runFor(20 * time.Second)
+		testutil.RequireEqual(t, "is armed", c.getStatus(0).Output.Armed, true)
+		testutil.RequireEqual(t, "slot is decided", c.hasDecision(0, slot), false)
+		c.startMembers(5, 6)
+		c.runFor(30 * time.Second)
+		decision, _ := c.members[0].store.GetDecision(slot)
+		testutil.RequireEqual(t, "recorded kW", decision.Kilowatts, chosenKilowatts)
+	}
 }
