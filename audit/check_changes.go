@@ -59,16 +59,6 @@ func (c *checker) isConfigurationSpreading(period interval) bool {
 	})
 }
 
-// hasRunningNonMember reports whether a process runs in period while its controller is no member.
-func (c *checker) hasRunningNonMember(period interval) bool {
-	return slices.ContainsFunc(c.Absences, func(absence Fault) bool {
-		return slices.ContainsFunc(c.processesByController[absence.Controller], func(index int) bool {
-			start, end := max(period.start, c.Processes[index].Started), min(period.end, c.Processes[index].Exited)
-			return start <= end && (!c.getEpoch(getSlot(start)).isMember(absence.Controller) || !c.getEpoch(getSlot(end)).isMember(absence.Controller))
-		})
-	})
-}
-
 func (c Change) mayTakeEffect() bool { return c.Kind == changeRequired || c.Kind == changeConcurrent }
 
 // isSourceOf requires the base epoch to be the previous one, because the file would otherwise undo a change.

@@ -69,6 +69,7 @@ func (c *checker) checkCounts(standing map[Slot][]standingProposal) {
 		c.totals[name] = max(c.totals[name], int(counts.Datagrams))
 	}
 	c.checkCompleteCounts(complete)
+	c.checkCountsAcrossWrongClocks(complete)
 	for _, process := range c.Processes {
 		c.checkBudget(process)
 	}
@@ -134,20 +135,60 @@ func (c *checker) checkBudget(process *Process) {
 	}
 }
 
-// checkKernelCounts compares counts, complete or not, with what the kernel sent for the members that they include.
-func (c *checker) checkKernelCounts(process *Process, read Read) {
-	var expected Traffic
-	uncounted, epoch := c.ExcludedLists[read.Uncounted], c.getEpoch(read.Slot)
-	for sender, traffic := range c.Traffic[read.Slot] {
-		if epoch.isMember(sender) && !slices.Contains(uncounted, sender) {
-			expected = addTraffic(expected, traffic)
+// sumTraffic returns what the kernel sent in slot for the members for which isIncluded returns true.
+func (c *checker) sumTraffic(slot Slot, isIncluded func(sender int) bool) (sum Traffic) {
+	epoch := c.getEpoch(slot)
+	for sender, traffic := range c.Traffic[slot] {
+		if epoch.isMember(sender) && isIncluded(sender) {
+			sum = addTraffic(sum, traffic)
 		}
+	}
+	return sum
+}
+
+// getAdjacentPeriod returns the period of slot and of its two neighbors.
+func getAdjacentPeriod(slot Slot) interval {
+	return interval{(slot - 1).getStart(), (slot + 2).getStart()}
+}
+
+// checkKernelCounts compares counts, complete or not, with what the kernel sent for the members that they include.
+// A controller with a wrong clock estimates the slot boundaries, so it can count a datagram in an adjacent slot.
+func (c *checker) checkKernelCounts(process *Process, read Read) {
+	uncounted, period := c.ExcludedLists[read.Uncounted], getAdjacentPeriod(read.Slot)
+	selectCounted := func(hasWrongClock bool) func(int) bool {
+		return func(sender int) bool {
+			return !slices.Contains(uncounted, sender) && c.hasWrongClock(sender, period) == hasWrongClock
+		}
+	}
+	lower := c.sumTraffic(read.Slot, selectCounted(false))
+	upper, actual := lower, read.Counts.getTraffic()
+	for slot := read.Slot - 1; slot <= read.Slot+1; slot++ {
+		upper = addTraffic(upper, c.sumTraffic(slot, selectCounted(true)))
 	}
 	if !c.isFaultFree(getRecoveryPeriod(read.Slot, slotLength)) {
 		c.totals["counts compared with the kernel's during faults"]++
 	}
-	if actual := (Traffic{read.Counts.Datagrams, read.Counts.Bytes}); !c.verify(countsKernelCheck, actual == expected) {
-		c.addFinding(countsKernelCheck, read.Slot, "controller %d reported %+v with uncounted=%v, the kernel counted %+v",
-			process.Controller, actual, uncounted, expected)
+	if !c.verify(countsKernelCheck, lower.isAtMost(actual) && actual.isAtMost(upper)) {
+		c.addFinding(countsKernelCheck, read.Slot, "controller %d reported %+v with uncounted=%v, expected %+v to %+v",
+			process.Controller, actual, uncounted, lower, upper)
+	}
+}
+
+// checkCountsAcrossWrongClocks compares the sum over each run of slots with a wrong clock, if all its counts are complete.
+func (c *checker) checkCountsAcrossWrongClocks(complete map[Slot]Counts) {
+	var actual, expected Traffic
+	isComplete := true
+	for _, slot := range c.listSlots() {
+		if slices.ContainsFunc(c.Faults, func(fault Fault) bool {
+			return fault.Kind == faultClock && getAdjacentPeriod(slot).overlaps(interval{fault.Start, fault.End})
+		}) {
+			actual, isComplete = addTraffic(actual, complete[slot].getTraffic()), isComplete && complete[slot].Complete
+			expected = addTraffic(expected, c.sumTraffic(slot, func(int) bool { return true }))
+			continue
+		}
+		if isComplete && expected.Datagrams > 0 && !c.verify(countsKernelCheck, actual == expected) {
+			c.addFinding(countsKernelCheck, slot-1, "the counts under a wrong clock add up to %+v, expected %+v", actual, expected)
+		}
+		actual, expected, isComplete = Traffic{}, Traffic{}, true
 	}
 }

@@ -38,6 +38,13 @@ func setIncompleteCounts(record *Record, senderCount int64) {
 	}
 }
 
+// delayTestDatagram gives controller 1 a fault, and lets the kernel send one of its datagrams of testSlot a slot later.
+func delayTestDatagram(record *Record, kind FaultKind) {
+	addTestFaults(record, kind, 200, 300, 1)
+	record.Traffic[testSlot][1] = Traffic{testDatagrams - 1, testBytes - 60}
+	record.Traffic[testSlot+1][1] = Traffic{testDatagrams + 1, testBytes + 60}
+}
+
 type badRecord struct {
 	name     string
 	expected Check
@@ -92,10 +99,10 @@ var badRecords = []badRecord{
 	{"different complete counts", countsEqualCheck, func(r *Record) { getTestRead(r.Processes[1]).Counts.Bytes++ }},
 	{"one datagram not counted", countsKernelCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Datagrams-- })},
 	{"one byte not counted", countsKernelCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Bytes-- })},
-	{"datagram counted a slot early during a fault", countsKernelCheck, func(r *Record) {
-		pauseTestControllers(r, 2)
-		r.Traffic[testSlot][1] = Traffic{testDatagrams - 1, testBytes - 60}
-		r.Traffic[testSlot+1][1] = Traffic{testDatagrams + 1, testBytes + 60}
+	{"datagram counted a slot early during a pause", countsKernelCheck, func(r *Record) { delayTestDatagram(r, faultPause) }},
+	{"datagram not counted under a wrong clock", countsKernelCheck, func(r *Record) {
+		delayTestDatagram(r, faultClock)
+		r.Traffic[testSlot][1] = Traffic{testDatagrams, testBytes}
 	}},
 	{"counts include an uncounted controller", countsKernelCheck, func(r *Record) { setIncompleteCounts(r, 5) }},
 	{"counts never complete", countsPresentCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Complete = false })},
@@ -223,6 +230,7 @@ func requireNoFindings(t *testing.T, changes map[string]func(*Record)) {
 func TestChecksAcceptCorrectRecords(t *testing.T) {
 	requireNoFindings(t, map[string]func(*Record){
 		"no fault":                           func(*Record) {},
+		"slot boundary of a wrong clock":     func(r *Record) { delayTestDatagram(r, faultClock) },
 		"incomplete counts":                  func(r *Record) { setIncompleteCounts(r, 4) },
 		"301 ms pause excluded":              func(r *Record) { excludePausedController(r, 301) },
 		"fresh proposal lost with one fault": func(r *Record) { addLosingProposal(r, 1); pauseTestControllers(r, 2) },

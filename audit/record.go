@@ -245,6 +245,12 @@ type Traffic struct{ Datagrams, Bytes int64 }
 
 func addTraffic(a, b Traffic) Traffic { return Traffic{a.Datagrams + b.Datagrams, a.Bytes + b.Bytes} }
 
+func (t Traffic) isAtMost(limit Traffic) bool {
+	return t.Datagrams <= limit.Datagrams && t.Bytes <= limit.Bytes
+}
+
+func (c Counts) getTraffic() Traffic { return Traffic{c.Datagrams, c.Bytes} }
+
 func writeRecord(path string, record *Record) error {
 	file, err := os.Create(path)
 	if err != nil {
