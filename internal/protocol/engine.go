@@ -22,6 +22,7 @@ const leafDatagrams = 8
 func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.ctx.Slot = slot
 	e.enterTerm()
+	e.closeImpliedSlots(e.decisions.NewestTimely + 1)
 	e.schedule.StartSlot()
 	e.decisions.StartSlot()
 	e.ctx.Governor.SetBudget(e.schedule.GetSendLimit())
@@ -193,17 +194,19 @@ func (e *Engine) resolveRecentRosters(from model.NodeID) {
 
 // advanceSlot passes a decision on, and does what its roster allows.
 func (e *Engine) advanceSlot(from model.NodeID, entry *decisions.Entry) {
+	e.closeImpliedSlots(entry.GetSlot() + 1)
+	next := e.decisions.GetNextInstance(entry.GetSlot())
 	// Behind the schedule, the next slot's proposals must not queue behind the tree. An announcer first sends the decision to their other coordinators.
 	if entry.Roster != nil && from != e.ctx.ID {
-		e.coordinator.StartPreparedBallot(entry.GetSlot() + 1)
+		e.coordinator.StartPreparedBallot(next)
 	}
 	e.broadcast.Forward(from, entry)
 	if entry.Roster != nil {
 		e.lease.Renew()
-		e.collection.OfferToNewCoordinators(entry.GetSlot() + 1)
-		e.coordinator.StartPreparedBallot(entry.GetSlot() + 1)
+		e.collection.OfferToNewCoordinators(next)
+		e.coordinator.StartPreparedBallot(next)
 		e.marker.UsePending(entry.GetSlot())
-		e.marker.UsePending(entry.GetSlot() + 1)
+		e.marker.UsePending(next)
 		e.unacknowledged, e.isOutputDirty = append(e.unacknowledged, entry), true
 	}
 }

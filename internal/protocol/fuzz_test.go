@@ -98,6 +98,8 @@ func (s *script) fillValue(value reflect.Value) {
 		for _, id := range readSet[model.NodeID](s) {
 			*target = append(*target, roster.Entry{ID: id, Condition: roster.Condition{Slowdown: s.readSlowdown(), Defects: roster.Defects(s.readInt(16))}})
 		}
+	case *[model.MaxStrideSlots - 1]model.Counts:
+		s.fillValue(value.Index(s.readInt(len(target))))
 	case *roster.Slowdown:
 		*target = s.readSlowdown()
 	case *string:

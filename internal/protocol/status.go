@@ -52,6 +52,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 	if frame := e.clock.GetFrame(); frame.Measured {
 		status.ClockOffset = now.Wall - frame.EstimateTime(now)
 	}
+	status.Stride = e.decisions.GetStride(status.Slot + 1)
 	status.PrunedEnd = e.decisions.History.GetPrunedEnd()
 	status.Link.MeasuredLossPercent = e.lossMeter.GetLossPercent()
 	status.VotingProblem = e.explainAbstention(now, status.Slot)

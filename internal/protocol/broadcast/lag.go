@@ -14,8 +14,9 @@ import (
 
 // getFirstPullTime returns the time before which the decision of slot probably does not exist, or 0.
 func (b *Broadcast) getFirstPullTime(slot model.Slot) time.Duration {
-	timing, previous := b.schedule.GetTiming(), b.decisions.FindDecided(slot-1)
-	switch state := b.slots.Find(slot - 1); {
+	previousSlot := b.decisions.GetPreviousInstance(slot)
+	timing, previous := b.schedule.GetTiming(), b.decisions.FindDecided(previousSlot)
+	switch state := b.slots.Find(previousSlot); {
 	case !b.schedule.HasTightBudget() || timing.AlwaysGathers || slot <= b.decisions.NewestDecided || b.slots.Get(slot).verdict != nil:
 		return 0
 	case previous == nil && slot%timeconst.StaleSlots == 0:

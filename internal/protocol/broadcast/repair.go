@@ -204,7 +204,7 @@ func (b *Broadcast) pullEarlierDecisions(peer model.NodeID, slot model.Slot) {
 
 // ObserveProposal asks a coordinator of the prepared ballot for the previous decision, which it must have, if the repair of that is still open.
 func (b *Broadcast) ObserveProposal(from model.NodeID, propose *wire.Propose) {
-	previous := propose.Slot - 1
+	previous := b.decisions.GetPreviousInstance(propose.Slot)
 	if propose.Ballot != consensus.PreparedBallot || propose.IsReproposal || !b.schedule.IsActive(previous) {
 		return
 	}
@@ -218,7 +218,7 @@ func (b *Broadcast) ObserveProposal(from model.NodeID, propose *wire.Propose) {
 // one of each attempt after the intervals have begun to double, in case that peer has failed.
 func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	layout, state := b.schedule.GetLayout(slot), &b.slots.Get(slot).repairs[item]
-	if b.decisions.IsSkipped(slot) {
+	if b.decisions.IsSkipped(slot) || !b.decisions.IsInstance(slot) && slot > b.decisions.NewestDecided {
 		return
 	}
 	if waiting := b.slots.Get(slot); item == wire.ItemDecision && state.attemptCount == 0 {
@@ -360,7 +360,7 @@ func (b *Broadcast) serveSubscribers(slot model.Slot, item wire.Item) {
 func (b *Broadcast) SendItem(to model.NodeID, slot model.Slot, item wire.Item) bool {
 	entry, verdict, class := b.decisions.Load(slot), b.slots.Get(slot).verdict, b.schedule.GetClass(b.ctx.Slot)
 	switch {
-	case item == wire.ItemDecision && entry.HasValue():
+	case item == wire.ItemDecision && entry.HasValue() && !entry.IsDerived:
 		if members := b.describeRoster(entry); members != nil {
 			b.ctx.Reply(to, class, members)
 		}

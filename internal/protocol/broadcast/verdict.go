@@ -17,7 +17,7 @@ import (
 // Each decided slot has one verdict: the newest certificate, or that there is none. So a
 // controller that lacks it has lost a datagram, and need not guess whether a certificate exists.
 
-// Totals beyond usualTotalBytes may lengthen the broadcast of a verdict by timeconst.MaxTotalsDelay.
+// Totals beyond usualTotalBytes for each slot of the stride may lengthen the broadcast of a verdict by timeconst.MaxTotalsDelay.
 const usualTotalBytes = 20
 
 // awaitVerdict schedules the head's verdict, and the repair of the controller's own.
@@ -94,7 +94,8 @@ func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
 	if offered.Certificate.Anchor <= candidate.Certificate.Anchor {
 		return
 	}
-	candidate.Certificate, candidate.IsUrgent = offered.Certificate, offered.IsUrgent && b.getAnchor(slot-1) != slot-1
+	previousSlot := b.decisions.GetPreviousInstance(slot)
+	candidate.Certificate, candidate.IsUrgent = offered.Certificate, offered.IsUrgent && b.getAnchor(previousSlot) != previousSlot
 	entry := b.decisions.FindDecided(slot)
 	if !state.isHead || entry == nil {
 		return
@@ -118,17 +119,19 @@ func (b *Broadcast) issueVerdict(slot model.Slot, state *slotState) {
 	if isSecond && verdict.Certificate.Anchor <= state.issued.Certificate.Anchor {
 		return
 	}
-	previous := b.decisions.FindDecided(slot - 1)
-	verdict.FollowsCertificate = b.getAnchor(slot-1) == slot-1
-	verdict.FollowsLateCertificate = b.getAnchor(slot-1) == slot-2 && previous != nil && !previous.IsSteady
-	LimitTotals(&layout.Timing, verdict)
+	previousSlot := b.decisions.GetPreviousInstance(slot)
+	previous, previousAnchor := b.decisions.FindDecided(previousSlot), b.getAnchor(previousSlot)
+	verdict.FollowsCertificate = previousAnchor == previousSlot
+	verdict.FollowsLateCertificate = previousAnchor != 0 && previousAnchor < previousSlot && previous != nil && !previous.IsSteady
+	LimitTotals(layout, verdict)
 	state.issued = verdict
 	b.sendToChildren(layout, layout.Heads[state.group%len(layout.Heads)], verdict, isSecond)
 }
 
 // LimitTotals drops the last totals of a verdict whose lists of uncounted controllers would delay its broadcast.
-func LimitTotals(timing *overlay.Timing, verdict *wire.Verdict) {
-	for len(verdict.Totals) > 0 && timing.GetSpreadDelay(wire.MeasureBody(verdict.Slot, &wire.Verdict{Slot: verdict.Slot, Totals: verdict.Totals})-usualTotalBytes) > timeconst.MaxTotalsDelay {
+func LimitTotals(layout *overlay.Layout, verdict *wire.Verdict) {
+	usualBytes := usualTotalBytes * int(layout.Roster.GetName().Stride.CountSlots())
+	for len(verdict.Totals) > 0 && layout.Timing.GetSpreadDelay(wire.MeasureBody(verdict.Slot, &wire.Verdict{Slot: verdict.Slot, Totals: verdict.Totals})-usualBytes) > timeconst.MaxTotalsDelay {
 		verdict.Totals = verdict.Totals[:len(verdict.Totals)-1]
 	}
 }
@@ -211,8 +214,9 @@ func (b *Broadcast) HandleVerdict(from model.NodeID, verdict *wire.Verdict) (isN
 	b.RequestRoster(verdict.Certificate.Anchor)
 	layout := b.schedule.GetLayout(slot)
 	// Nothing else reveals the loss of a second verdict. It can also be a hop behind on another path.
-	if anchor := b.getAnchor(slot - 1); b.schedule.IsActive(slot-1) && (verdict.FollowsCertificate && anchor < slot-1 || verdict.FollowsLateCertificate && anchor < slot-2) {
-		b.reopenVerdictRepair(slot-1, b.ctx.Now+layout.Timing.Hop)
+	previous := b.decisions.GetPreviousInstance(slot)
+	if anchor := b.getAnchor(previous); b.schedule.IsActive(previous) && (verdict.FollowsCertificate && anchor < previous || verdict.FollowsLateCertificate && anchor == 0) {
+		b.reopenVerdictRepair(previous, b.ctx.Now+layout.Timing.Hop)
 	}
 	if b.sendToChildren(layout, layout.GetIndex(b.ctx.ID), verdict, isSecond); isSecond {
 		b.copySecondVerdict(layout, verdict)

@@ -108,7 +108,7 @@ func (a *Acknowledger) StartSlot() {
 	a.slots.Retain(a.schedule.IsActive)
 	a.undecidedCounts.Retain(a.decisions.IsInWindow)
 	members, _ := a.decisions.GetNewestRoster()
-	if members.Lists(a.ctx.ID) || a.schedule.IsStalled() || a.ctx.Slot%2 != 0 || members.GetAbsence(a.ctx.ID) != 0 && a.reporter.IsAbsent() {
+	if members.Lists(a.ctx.ID) || a.schedule.IsStalled() || a.ctx.Slot%2 != 0 || !a.decisions.IsInstance(a.ctx.Slot) || members.GetAbsence(a.ctx.ID) != 0 && a.reporter.IsAbsent() {
 		return
 	}
 	ack := &wire.Ack{Anchor: a.ctx.Slot, Statement: knowledge.NewReturningStatement(a.ctx.ID)}

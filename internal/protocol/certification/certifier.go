@@ -109,7 +109,7 @@ func (c *Certifier) HandleTimer(timer step.Timer) {
 // StartRound begins the round of a slot whose decision and roster the controller holds, if it is a certifier.
 func (c *Certifier) StartRound(anchor *decisions.Entry) {
 	slot := anchor.GetSlot()
-	if previous := c.slots.Find(slot - 1); previous != nil && previous.anchor != nil {
+	if previous := c.slots.Find(c.decisions.GetPreviousInstance(slot)); previous != nil && previous.anchor != nil {
 		c.tryCertify(previous)
 	}
 	c.passOnTimeouts(anchor)
@@ -215,9 +215,14 @@ func (r *certifierSlot) listOccupants(positions []int) roster.Set {
 	return roster.NewSet(ids)
 }
 
-// findNextEntry returns the slot after the anchor, or nil unless it is timely and its roster is known.
+// getNextInstance returns the instance after the anchor. If the anchor is timely, no slot in between can be.
+func (r *certifierSlot) getNextInstance() model.Slot {
+	return decisions.GetInstanceAfter(r.anchor.GetSlot(), &r.anchor.Value)
+}
+
+// findNextEntry returns the instance after the anchor, or nil unless it is timely and its roster is known.
 func (c *Certifier) findNextEntry(round *certifierSlot) *decisions.Entry {
-	if entry := c.decisions.FindDecided(round.anchor.GetSlot() + 1); entry != nil && entry.Roster != nil && entry.IsTimely {
+	if entry := c.decisions.FindDecided(round.getNextInstance()); entry != nil && entry.Roster != nil && entry.IsTimely {
 		return entry
 	}
 	return nil
@@ -241,7 +246,7 @@ func (c *Certifier) selectVerdict(round *certifierSlot, sendTime time.Duration) 
 	if !round.anchor.IsSteady && !round.isVerdictIssued && sendTime <= target.getEnd()+timeconst.SkewAllowance/2 {
 		return target, true
 	}
-	target.slot, target.dueSlot = target.slot+1, target.dueSlot+1
+	target.slot, target.dueSlot = round.getNextInstance(), target.dueSlot+round.getNextInstance()-target.slot
 	if next := c.decisions.FindDecided(target.slot); next != nil && next.HasValue() {
 		target.dueSlot, target.timing = next.GetDueSlot(), &c.schedule.GetLayout(target.slot).Timing
 	}
@@ -292,11 +297,16 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 		c.scheduleExpiry(round)
 		return
 	}
-	anchor, timing := round.anchor, &round.layout.Timing
+	anchor := round.anchor
 	target, ok := c.selectVerdict(round, c.ctx.Now)
 	slot := target.slot
 	// Only a timely anchor is certain to be covered by the lookback of later slots.
 	if !ok || !anchor.IsTimely || len(anchor.Roster.OmitInTransition(round.listMissing())) > c.schedule.Topology.GetTopologyOf(anchor.Roster).Cluster.MaxExcluded {
+		return
+	}
+	// The heads ignore a slot that is more than one ahead.
+	if slot > max(c.ctx.Slot, anchor.GetSlot())+1 {
+		c.SetTimer(timerCertify, anchor.GetSlot(), (slot-1).GetStart()+round.layout.Timing.Uncertainty)
 		return
 	}
 	statement := round.tally.Merge()
@@ -310,7 +320,7 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 	round.assertCertificate(&certificate, slot)
 	round.hasCertified = true
 	verdict := &wire.Verdict{Slot: slot, ToHead: true, IsUrgent: slot > anchor.GetSlot() && c.expectsSlowRound(round, &statement), Totals: c.takeTotals(round, &statement), Certificate: certificate}
-	broadcast.LimitTotals(timing, verdict)
+	broadcast.LimitTotals(round.layout, verdict)
 	c.ctx.SendToAll(c.schedule.GetRoles(slot).Heads, c.schedule.GetClass(slot), verdict)
 	if verdict.IsUrgent {
 		c.ctx.SendToAll(c.schedule.GetRoles(slot+1).GetCertifiers(), c.schedule.GetClass(slot), verdict)
@@ -320,7 +330,7 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 // HandleCandidate takes what another certifier has offered to the heads of an active slot. They issue an urgent certificate at once. The slot's
 // own would then be a second verdict, whose loss no controller can notice, so it goes into the next slot's verdict instead.
 func (c *Certifier) HandleCandidate(offered *wire.Verdict) {
-	if previous := c.decisions.FindDecided(offered.Slot - 1); offered.IsUrgent && (previous == nil || previous.Level == 0) {
+	if previous := c.decisions.FindDecided(c.decisions.GetPreviousInstance(offered.Slot)); offered.IsUrgent && (previous == nil || previous.Level == 0) {
 		c.slots.Get(offered.Slot).isVerdictIssued = true
 	}
 }

@@ -38,7 +38,7 @@ func (c *Certifier) isMarkDue(entry *decisions.Entry) bool {
 func (c *Certifier) isMarkLate(slot model.Slot) bool {
 	entry := c.decisions.FindDecided(slot)
 	if entry == nil || !c.isMarkDue(entry) {
-		return c.decisions.IsSkipped(slot)
+		return c.decisions.IsSkipped(slot) && c.decisions.IsInstance(slot)
 	}
 	// No action delay helps while too many are unlisted.
 	return (entry.Level == 0 || entry.ActSlot > entry.GetDueSlot()) && (entry.Roster != c.decisions.GetDecidedRoster(slot-timeconst.ConditionPeriod) || len(entry.Roster.OmitInTransition(entry.Roster.Unlisted)) <= c.schedule.Topology.Cluster.MaxExcluded)
@@ -122,8 +122,9 @@ func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.
 		}
 		return 0
 	}
+	impliedCount := base.GetName().Stride.CountSlots() - 1
 	// A change of the links moves the scheduled part.
-	addedDelay := delay - c.schedule.Topology.GetTree(anchor, base).Timing.ActionDelay
+	addedDelay := delay - c.schedule.Topology.GetTree(anchor, base).Timing.ActionDelay - impliedCount
 	canBuildBacklog := timing.HasTightBudget || timing.Announce+timing.Spread > model.DecisionDeadline
 	mayFall := addedDelay > timeconst.MinAddedDelay || anchor%marginPeriodSlots <= timeconst.ConditionPeriod
 	lag := model.GetSlot(max(0, round.announcedAt-anchor.GetStart()-round.layout.Timing.Announce))
@@ -155,7 +156,7 @@ func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.
 	case addedDelay > 0:
 		addedDelay = max(addedDelay, lag)
 	}
-	return min(timing.ActionDelay+addedDelay, roster.MaxActionDelay)
+	return min(timing.ActionDelay+impliedCount+addedDelay, roster.MaxActionDelay)
 }
 
 // getQueueAllowance returns what the timeouts of the round add for queues, once these have raised the action delay.

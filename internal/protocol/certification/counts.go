@@ -11,7 +11,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-// An acknowledgement round sums the cost of the slot before its anchor. If that slot had no round, it sums the one before that too.
+// An acknowledgement round sums the cost of the slot before its anchor. After slots without a round, it sums as many earlier ones too.
 
 // getCounts returns the controller's part of the cost of slot, and false unless it is exact and final.
 // It omits a decision that has arrived since the first call, so that all totals of the same controllers are equal.
@@ -25,14 +25,22 @@ func (a *Acknowledger) getCounts(slot model.Slot) (model.Counts, bool) {
 	return counts, isExact
 }
 
+// countSlotsWithoutRound returns how many slots directly before anchor can have had no acknowledgement round.
+// A total needs the part of every counted controller, so one that lacks the previous decision presumes at least one.
+func (a *Acknowledger) countSlotsWithoutRound(anchor model.Slot, statement *knowledge.Statement) int {
+	impliedCount := int(anchor - 1 - a.decisions.GetPreviousInstance(anchor))
+	if previous := a.decisions.Load(anchor - 1); skipsRound(previous) || !previous.HasValue() || statement.Counts.Rounds == 0 {
+		return max(1, impliedCount)
+	}
+	return impliedCount
+}
+
 // addCounts adds the controller's counts to its statement for anchor, or names it as uncounted.
 func (a *Acknowledger) addCounts(statement *knowledge.Statement, anchor model.Slot) {
 	var isExact bool
 	statement.Counts, isExact = a.getCounts(anchor - 1)
-	// A total of the earlier slot needs the part of every counted controller, so one that lacks the decision states it too.
-	if previous := a.decisions.Load(anchor - 1); isExact && (skipsRound(previous) || !previous.HasValue() || statement.Counts.Rounds == 0) {
-		statement.HasEarlierCounts = true
-		statement.EarlierCounts, isExact = a.getCounts(anchor - 2)
+	for ; isExact && statement.EarlierSlotCount < a.countSlotsWithoutRound(anchor, statement); statement.EarlierSlotCount++ {
+		statement.EarlierCounts[statement.EarlierSlotCount], isExact = a.getCounts(anchor - 2 - model.Slot(statement.EarlierSlotCount))
 	}
 	if !isExact {
 		statement.Sums, statement.Uncounted = knowledge.Sums{}, []uint16{0}
@@ -72,8 +80,12 @@ func (c *Certifier) takeTotals(round *certifierSlot, statement *knowledge.Statem
 	}
 	round.publishedSize = countedSize
 	totals := []wire.Total{{Slot: slot - 1, Counts: statement.Counts, Toggles: round.anchor.Roster.Unlisted.Toggle(uncounted.Union(c.listRemovedSenders(slot-1, round.anchor)))}}
-	if previous := c.decisions.GetDecidedRoster(slot - 1); previous != nil && statement.HasEarlierCounts {
-		totals = append(totals, wire.Total{Slot: slot - 2, Counts: statement.EarlierCounts, Toggles: previous.Unlisted.Toggle(uncounted.Union(c.listRemovedSenders(slot-2, round.anchor)))})
+	for index, counts := range statement.EarlierCounts[:statement.EarlierSlotCount] {
+		earlier := slot - 2 - model.Slot(index)
+		if next := c.decisions.GetDecidedRoster(earlier + 1); next != nil {
+			toggles := next.Unlisted.Toggle(uncounted.Union(c.listRemovedSenders(earlier, round.anchor)))
+			totals = append(totals, wire.Total{Slot: earlier, Counts: counts, Toggles: toggles})
+		}
 	}
 	// Without a round, each controller would add that of its own decision, and complete counts could differ.
 	return slices.DeleteFunc(totals, func(total wire.Total) bool { return len(uncounted) == 0 && total.Counts.Rounds == 0 })
@@ -81,9 +93,14 @@ func (c *Certifier) takeTotals(round *certifierSlot, statement *knowledge.Statem
 
 // publishFinalTotal offers a total that no certificate carried, or that late acknowledgements completed, for a later verdict.
 func (c *Certifier) publishFinalTotal(round *certifierSlot) {
+	// The heads ignore a slot that is more than one ahead.
+	if next := c.decisions.GetNextInstance(c.ctx.Slot); next > c.ctx.Slot+1 {
+		c.SetTimer(timerFinalTotal, round.anchor.GetSlot(), (next-1).GetStart()+round.layout.Timing.Uncertainty)
+		return
+	}
 	statement := round.tally.Merge()
 	verdict := &wire.Verdict{Slot: c.ctx.Slot + 1, ToHead: true, Totals: c.takeTotals(round, &statement)}
-	if broadcast.LimitTotals(&round.layout.Timing, verdict); len(verdict.Totals) > 0 {
+	if broadcast.LimitTotals(round.layout, verdict); len(verdict.Totals) > 0 {
 		c.ctx.SendToAll(c.schedule.GetRoles(verdict.Slot).Heads, c.schedule.GetClass(verdict.Slot), verdict)
 	}
 }

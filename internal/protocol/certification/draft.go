@@ -36,11 +36,15 @@ func (c *Certifier) scheduleDraft(round *certifierSlot, earliest time.Duration) 
 	timing := &round.layout.Timing
 	// A contradicting draft takes a second hop, and both must precede the earliest proposal.
 	offset := timing.GetDraftEnd() - 2*timing.Hop - timeconst.SkewAllowance
-	round.target = max(round.anchor.GetSlot(), model.GetSlot(max(earliest, c.ctx.Now)-offset)) + 1
+	round.target = c.decisions.GetNextInstance(max(round.anchor.GetSlot(), model.GetSlot(max(earliest, c.ctx.Now)-offset)))
 	// On a narrow link, the answers to the polls of the parent and of the certifiers queue behind each other.
 	// A link that has just become slower answers after the verdict's end.
 	useful := max(earliest+time.Duration(4*timing.RepairAttempts)*timing.SlowestHop, round.anchor.GetDueSlot().GetStart()-timing.Hop)
 	round.draftAt = min(round.target.GetStart()+offset, useful)
+	if round.layout.Roster.GetName().Stride > model.Stride1 {
+		// The coordinators ignore a slot that is more than one ahead.
+		round.draftAt = max(round.draftAt, (round.target-1).GetStart()+timeconst.ClockTolerance)
+	}
 	c.SetTimer(timerDraft, round.anchor.GetSlot(), round.draftAt)
 }
 
@@ -56,7 +60,7 @@ func (c *Certifier) canUnlistBeforeTimeout(round *certifierSlot, index int) bool
 	// On lossy links, one burst can take all polls of a schedule that starts them shortly before the draft.
 	mayHaveLostPolls := round.layout.Positions[index].IsLossy && timing.ActionDelay > 1
 	// A pause that spans two rounds with later targets would unlist a controller twice in a row, and no round would wait for it.
-	return areCrashesLikely && !mayBeLate && !mayHaveLostPolls && round.target == round.anchor.GetSlot()+1
+	return areCrashesLikely && !mayBeLate && !mayHaveLostPolls && round.target == round.getNextInstance()
 }
 
 // observeRound returns what the round has shown about the controllers.
@@ -147,7 +151,7 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	}
 	// If the schedule has become faster since the anchor, the draft would reach only some of the target's coordinators in time.
 	if timing := c.schedule.GetTiming(); c.ctx.Now+timing.Hop > round.target.GetStart()+timing.GetDraftEnd() {
-		round.target++
+		round.target = c.decisions.GetNextInstance(round.target)
 	}
 	observation := c.observeRound(round, base)
 	draft, baseName := roster.Draft(base, cluster, &observation), base.GetName()
@@ -155,10 +159,11 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 		round.nextEpoch = c.ConcludeRound(round.anchor, round.target, round.tally.Merge().Readiness, cluster.CountMembers()-round.countMissing(), base, draft)
 	}
 	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.chooseActionDelay(round, base, draft)}
+	name.SetStride(baseName.Stride, c.schedule.Topology.GetTree(slot, draft).Timing.ActionDelay)
 	name.SetTransitions(draft.ListAbsent(roster.DefectInTransition))
 	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback())
 	draft.ID, round.draft, round.baseID = name.GetID(), draft, base.ID
-	hasSameTiming := name.ActionDelay == baseName.ActionDelay && name.Lookback == baseName.Lookback
+	hasSameTiming := name.ActionDelay == baseName.ActionDelay && name.Lookback == baseName.Lookback && name.Stride == baseName.Stride
 	if !draft.HasSameContent(base) || round.nextEpoch != round.anchor.Value.Epoch || !hasSameTiming || baseName.IsInitial() || slot-baseName.Anchor > maxRosterAge || round.competingMissing > draft.CountMissing() {
 		c.sendDraft(round)
 	}

@@ -96,8 +96,8 @@ func (m *Marker) UsePending(slot model.Slot) {
 	}
 	m.recorder.Mark(certificate, anchor.Roster.Unlisted.Toggle(certificate.Toggles), entry.GetDueSlot())
 	// The others apply the previous slot when it is due. So can a controller that has lost its verdict.
-	if followsCertificate {
-		m.recorder.AllowActionWhenDue(slot - 1)
+	if previous := m.decisions.FindDirectPredecessor(slot); followsCertificate && previous != nil {
+		m.recorder.AllowActionWhenDue(previous.GetSlot())
 	}
 	m.NewestAnchor = max(m.NewestAnchor, certificate.Anchor)
 }

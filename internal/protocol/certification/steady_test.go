@@ -23,7 +23,7 @@ func TestEverySecondSteadySlotIsAcknowledgedWithTheCountsOfTwo(t *testing.T) {
 		t.Errorf("acknowledgements to %v in an odd steady slot, expected none", f.takeAcks().To)
 	}
 	f.startSteadyRound(slot + 2)
-	if acks := f.takeAcks().Messages; len(acks) != 1 || !acks[0].HasEarlierCounts || acks[0].Counts.Datagrams != 3 || acks[0].EarlierCounts.Datagrams != 3 {
+	if acks := f.takeAcks().Messages; len(acks) != 1 || acks[0].EarlierSlotCount != 1 || acks[0].Counts.Datagrams != 3 || acks[0].EarlierCounts[0].Datagrams != 3 {
 		t.Errorf("acknowledgements=%+v, expected one with the counts of two slots", acks)
 	}
 }
@@ -43,11 +43,13 @@ func TestEarlierCountsAreDroppedUnlessEveryCountedChildStatesThem(t *testing.T) 
 		f.startSteadyRound(slot + 2)
 		for index, id := range f.children {
 			ack := newAck()
-			ack.Anchor, ack.HasEarlierCounts = slot+2, isStatedByAll || index > 0
+			if ack.Anchor = slot + 2; isStatedByAll || index > 0 {
+				ack.EarlierSlotCount = 1
+			}
 			f.HandleAck(id, ack)
 		}
-		if ack := f.takeAcks().Messages[0]; ack.HasEarlierCounts != isStatedByAll {
-			t.Errorf("ack=%+v, expected HasEarlierCounts=%t", ack, isStatedByAll)
+		if ack := f.takeAcks().Messages[0]; (ack.EarlierSlotCount == 1) != isStatedByAll {
+			t.Errorf("ack=%+v, expected earlier counts: %t", ack, isStatedByAll)
 		}
 	}
 }

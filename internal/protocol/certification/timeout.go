@@ -123,7 +123,7 @@ func (c *Certifier) expireTimeouts(round *certifierSlot) {
 	c.redraftForTimeouts(round)
 	c.tryCertify(round)
 	for later := round.anchor.GetSlot() + 1; later <= c.ctx.Slot; later++ {
-		if entry := c.decisions.FindDecided(later); entry != nil && entry.Roster != nil && isCurrent(c.ctx, c.schedule, entry) {
+		if entry := c.decisions.FindDecided(later); entry != nil && entry.Roster != nil && !entry.IsDerived && isCurrent(c.ctx, c.schedule, entry) {
 			c.sendTimeouts(round, later)
 		}
 	}
@@ -151,7 +151,7 @@ func (c *Certifier) sendTimeouts(round *certifierSlot, later model.Slot) {
 
 // passOnTimeouts sends the timeouts of the controller's recent rounds to the certifiers of anchor, whom only its roster names.
 func (c *Certifier) passOnTimeouts(anchor *decisions.Entry) {
-	for slot := anchor.GetSlot() - c.schedule.GetTiming().ActionDelay - 1; slot < anchor.GetSlot(); slot++ {
+	for slot := c.decisions.GetPreviousInstance(anchor.GetSlot()) - c.schedule.GetTiming().ActionDelay; slot < anchor.GetSlot(); slot++ {
 		// Until its acknowledgements are due, a round cannot tell who has returned.
 		if round := c.slots.Find(slot); round != nil && round.anchor != nil && c.ctx.Now >= round.announcedAt+round.layout.Timing.AckTimeout {
 			c.sendTimeouts(round, anchor.GetSlot())

@@ -50,6 +50,8 @@ type Collection struct {
 	// offeredSlot is the slot of the last cut-off, and lastProposal what the controller proposed for it.
 	offeredSlot  model.Slot
 	lastProposal model.Proposal
+	// namedSlot is the last result of getFirstSlot.
+	namedSlot model.Slot
 }
 
 // New returns a collection that offers the requests of registry.

@@ -5,12 +5,22 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
-// getFirstSlot returns the slot of the next cut-off.
+// getFirstSlot returns the slot of the next cut-off that has an instance. It is never before an earlier result.
 func (c *Collection) getFirstSlot() model.Slot {
+	passedSlot := c.ctx.Slot
 	if c.offeredSlot == c.ctx.Slot+1 {
-		return c.offeredSlot + 1
+		passedSlot++
 	}
-	return c.ctx.Slot + 1
+	if first := c.decisions.GetNextInstance(passedSlot); !c.precedesNamedSlot(first) {
+		c.namedSlot = first
+	}
+	return c.namedSlot
+}
+
+// precedesNamedSlot reports whether a client was told a later first slot than slot, before the stride fell.
+// The controller then offers nothing in slot. A namedSlot that is further ahead predates a step of the clock.
+func (c *Collection) precedesNamedSlot(slot model.Slot) bool {
+	return slot < c.namedSlot && c.namedSlot <= model.MaxStride.RoundUp(slot)
 }
 
 // GetNewestCutOffSlot returns the newest slot whose cut-off any controller can have passed, by a clock that is within its bound.
@@ -42,8 +52,11 @@ func (c *Collection) WithdrawProposal(source model.Source) model.Slot {
 // One that does not comes from a controller that proposed in the last slot too, and either is one of many below the
 // last setpoint, has changed to less than that, or ties with it. That is the bulk of a busy slot, and it seldom matters.
 func (c *Collection) takeOffer(slot model.Slot) (offer shedding.Offer, needsBackup bool) {
+	if !c.decisions.IsInstance(slot) || c.precedesNamedSlot(slot) {
+		return offer, false
+	}
 	previous := c.lastProposal
-	if c.offeredSlot != slot-1 {
+	if c.offeredSlot != c.decisions.GetPreviousInstance(slot) {
 		previous = model.Proposal{}
 	}
 	submission := c.requests.PassCutOff(slot, previous, c.decisions.GetActionDelay()+1)

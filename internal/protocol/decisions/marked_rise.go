@@ -12,7 +12,7 @@ func (t *Table) GetMarkedRise() model.Actuation { return t.markedRise }
 // recordMarkedRise follows the first mark of entry. For a rise, it stores all changed records at once, so that a restart finds the mark.
 func (w *Writer) recordMarkedRise(entry *Entry) {
 	slot, kilowatts := entry.GetSlot(), entry.Value.Output.Kilowatts
-	if previous := w.FindDecided(slot - 1); kilowatts == 0 || previous != nil && previous.Record.OutputKilowatts >= kilowatts {
+	if previous := w.FindDecided(w.GetPreviousInstance(slot)); kilowatts == 0 || previous != nil && previous.Record.OutputKilowatts >= kilowatts {
 		return
 	}
 	if state := shedding.DecodeState(slot, entry.Value); state.IsWithheld() || max(w.ctx.Slot+1, entry.ActSlot) > entry.GetDueSlot() {

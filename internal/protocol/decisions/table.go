@@ -30,6 +30,8 @@ type Entry struct {
 	Roster *roster.Roster
 	// IsTimely states that every later slot derives from Value. IsSteady states that nobody waits for the slot's certificate.
 	IsTimely, IsSteady bool
+	// IsDerived is set if CloseImpliedSlot has derived Value. No round has decided it, so no message carries it.
+	IsDerived bool
 	// SkippedCount is how many slots directly before this one can never be timely.
 	SkippedCount model.Slot
 	// Level is the depth marked by this run. Record.KnownDepth includes earlier runs.
@@ -135,7 +137,7 @@ func (t *Table) FindDecided(slot model.Slot) *Entry {
 // IsSkipped reports whether slot is known never to be timely. It need not be decided.
 func (t *Table) IsSkipped(slot model.Slot) bool {
 	entry := &t.entries[uint64(slot)%windowSlots]
-	return entry.GetSlot() == slot && entry.isSkipped
+	return entry.GetSlot() == slot && (entry.isSkipped || entry.Record.IsImplied())
 }
 
 // Load returns the entry of a slot in the window, and reads it from the history on first use.

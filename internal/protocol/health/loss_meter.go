@@ -74,7 +74,7 @@ func (m *LossMeter) StartSlot() {
 	// Losses delay the marks too, so a slot can get its mark after later ones.
 	for slot := dueSlot - timeconst.ReactionSlots; slot <= dueSlot && !isCongested; slot++ {
 		entry := m.schedule.Decisions.FindDecided(slot)
-		if entry != nil && entry.Roster != nil && entry.Level > 0 && m.schedule.IsActive(slot) && !m.slots.Get(slot).isObserved {
+		if entry != nil && entry.Roster != nil && entry.Level > 0 && !entry.IsDerived && m.schedule.IsActive(slot) && !m.slots.Get(slot).isObserved {
 			if m.slots.Get(slot).isObserved = true; m.observeMarkedSlot(entry) && m.isLossyRelay(slot) {
 				m.score = max(m.score, threshold)
 			}

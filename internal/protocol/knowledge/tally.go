@@ -52,9 +52,10 @@ func (r *Readiness) TrimHolders(maxFaults int) {
 type Sums struct {
 	// Counts is the cost of the slot before the anchor. Complete is not used.
 	Counts model.Counts
-	// EarlierCounts is the cost of the slot before that. It is stated, with HasEarlierCounts, after a slot without an acknowledgement round.
-	EarlierCounts    model.Counts
-	HasEarlierCounts bool
+	// EarlierCounts holds the costs of the EarlierSlotCount slots before that, newest first.
+	// There is one for each slot directly before the anchor that had no acknowledgement round.
+	EarlierCounts    [model.MaxStrideSlots - 1]model.Counts
+	EarlierSlotCount int
 	Votes            roster.Votes
 }
 
@@ -65,17 +66,22 @@ func addCounts(sum, other *model.Counts) {
 	sum.Rounds, sum.Hops = max(sum.Rounds, other.Rounds), max(sum.Hops, other.Hops)
 }
 
-// lacksEarlierCounts reports whether the sums include a controller that has not stated EarlierCounts.
-// Such a controller holds the decision before the anchor, so at least Counts.Rounds is above 0.
-func (s *Sums) lacksEarlierCounts() bool { return !s.HasEarlierCounts && s.Counts != model.Counts{} }
+// isEmpty reports whether the sums include no controller. One that states no EarlierCounts
+// holds the decision before the anchor, so at least its Counts.Rounds is above 0.
+func (s *Sums) isEmpty() bool { return s.EarlierSlotCount == 0 && s.Counts == model.Counts{} }
 
+// add keeps only the EarlierCounts that every included controller has stated.
 func (s *Sums) add(other *Sums) {
-	s.HasEarlierCounts = (s.HasEarlierCounts || other.HasEarlierCounts) && !s.lacksEarlierCounts() && !other.lacksEarlierCounts()
-	addCounts(&s.Counts, &other.Counts)
-	addCounts(&s.EarlierCounts, &other.EarlierCounts)
-	if !s.HasEarlierCounts {
-		s.EarlierCounts = model.Counts{}
+	if s.isEmpty() {
+		s.EarlierSlotCount = other.EarlierSlotCount
+	} else if !other.isEmpty() {
+		s.EarlierSlotCount = min(s.EarlierSlotCount, other.EarlierSlotCount)
 	}
+	addCounts(&s.Counts, &other.Counts)
+	for index := range s.EarlierSlotCount {
+		addCounts(&s.EarlierCounts[index], &other.EarlierCounts[index])
+	}
+	clear(s.EarlierCounts[s.EarlierSlotCount:])
 	s.Votes.Add(&other.Votes)
 }
 

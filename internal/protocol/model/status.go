@@ -88,6 +88,8 @@ type Status struct {
 	Output        Actuation
 	// Shedding is the state behind the output of the applied slot.
 	Shedding SheddingStatus
+	// Stride is the agreed interval between consensus instances.
+	Stride Stride
 	// ActionDelay is the agreed number of boundaries from a slot's start until it is due.
 	ActionDelay   int
 	Link          LinkStatus

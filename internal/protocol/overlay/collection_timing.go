@@ -110,11 +110,12 @@ func (t *Timing) GetDraftEnd() time.Duration { return t.Collect * 2 / 3 }
 
 // GetCollectorSlot returns the slot whose heads collect the offers of slot: the newest that is due, because until then
 // its own traffic occupies their links. In a small cluster all links are busy, and the roles' loads assume the previous slot.
-func (t *Tree) GetCollectorSlot(slot model.Slot) model.Slot {
-	if t.isRingIdle {
-		return slot - t.Timing.ActionDelay
+func (l *Layout) GetCollectorSlot(slot model.Slot) model.Slot {
+	strideSlots := l.Roster.GetName().Stride.CountSlots()
+	if l.isRingIdle {
+		return slot - max(l.Timing.ActionDelay, strideSlots)
 	}
-	return slot - 1
+	return slot - strideSlots
 }
 
 // GetBackupParent returns a position in another group, so that a second copy of an offer shares no relay with the first.

@@ -26,7 +26,9 @@ type Roles struct {
 
 	certifiers []model.NodeID
 	topology   *Topology
-	ringStart  int
+	// turn numbers the consensus instances. The roles rotate with it.
+	turn      model.Slot
+	ringStart int
 	// balanced precedes the ring if its members have other roles, or if the roster gives the roles to the committee.
 	balanced []model.NodeID
 	// The first pairCount of acceptors have the next pairCount as their partners.
@@ -50,11 +52,14 @@ func getRingStart(stepCount uint64, stride, length int) int {
 }
 
 func (t *Topology) buildRoles(slot model.Slot, source *Layout) *Roles {
-	roles := &Roles{Slot: slot, Source: source, topology: t, ringStart: getRingStart(uint64(slot), t.stride, len(source.ring))}
+	// The slots after an instance have the roles of the next one, so that a stride skips no turn.
+	stride := source.Roster.GetName().Stride
+	turn := stride.RoundUp(slot) / stride.CountSlots()
+	roles := &Roles{Slot: slot, Source: source, topology: t, turn: turn, ringStart: getRingStart(uint64(turn), t.stride, len(source.ring))}
 	if source.Roster.GetName().HasCommitteeRoles() {
-		roles.balanced = t.listCommitteeCandidates(slot)
+		roles.balanced = t.listCommitteeCandidates(turn)
 	} else if !source.isRingIdle {
-		roles.balanced = t.balanceCandidates(slot, source)
+		roles.balanced = t.balanceCandidates(turn, source)
 	}
 	headsEnd := t.PreparedSetSize + len(source.Heads)
 	candidates := roles.listCandidates(roles.getFirstRoundsCount())

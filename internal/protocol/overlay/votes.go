@@ -92,7 +92,7 @@ func (b *builder) planVotes() {
 // orderAcceptors sets r.acceptors and r.pairCount.
 func (r *Roles) orderAcceptors() {
 	source, members := r.Source, r.Source.Roster
-	start := getRingStart(uint64(r.Slot), defaultStride, source.fastAcceptorCount)
+	start := getRingStart(uint64(r.turn), defaultStride, source.fastAcceptorCount)
 	var fast, preferred, listed, unlisted []model.NodeID
 	for rank, id := range slices.Concat(source.acceptors[start:source.fastAcceptorCount], source.acceptors[:start], source.acceptors[source.fastAcceptorCount:]) {
 		switch {

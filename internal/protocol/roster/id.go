@@ -7,10 +7,11 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// A roster ID is part of every decided value. It names one list, and states the two timing
+// A roster ID is part of every decided value. It names one list, and states the timing
 // parameters that a controller needs even before it has the list:
 //
-//	| has transitions:1 | their hash:16 and anchor, or an initial roster's slowdown and digest | author:2 | action delay:4 | lookback:4 |
+//	| stride above 1:1 | has transitions:1 | stride of 4:1 |
+//	| their hash:15 and anchor, or an initial roster's slowdown and digest | author:2 | action delay:4 | lookback:4 |
 const (
 	// UnknownID marks a decision that came from a history or from recovery, which store no rosters.
 	UnknownID model.RosterID = 0
@@ -20,6 +21,10 @@ const (
 	MaxActionDelay = 15
 	// transitionsFlag is Name.HasTransitions in an ID.
 	transitionsFlag model.RosterID = 1 << 62
+	// strideFlag is set if Name.Stride is above model.Stride1. Only then does longStrideFlag select model.Stride4,
+	// because that bit belongs to the hash of the transitions in an ID that data format 5 has stored.
+	strideFlag, longStrideFlag model.RosterID = 1 << 63, 1 << 61
+	transitionsHashMask                       = 1<<15 - 1
 	// transitionsHashShift is the position of Name.TransitionsHash in an ID.
 	transitionsHashShift = 46
 	// committeeRolesFlag is set in the Anchor of an initial roster that gives the rotating roles to the acceptors.
@@ -36,6 +41,8 @@ type Name struct {
 	ActionDelay model.Slot
 	// Lookback covers the action delays of earlier slots: a+L(a) < s+Lookback for each a < s.
 	Lookback model.Slot
+	// Stride selects the slot that runs the next consensus instance.
+	Stride model.Stride
 	// HasTransitions is set if a controller has DefectInTransition, which only the list records. In an initial name, a hash of those controllers then alters the digest.
 	HasTransitions bool
 	// TransitionsHash is a part of that hash in any other name with transitions. It shows whether a stored set of them is current.
@@ -48,17 +55,31 @@ func (n Name) GetID() model.RosterID {
 	if n.HasTransitions {
 		id |= transitionsFlag | model.RosterID(n.TransitionsHash)<<transitionsHashShift
 	}
-	return id
+	return id | [...]model.RosterID{model.Stride2: strideFlag, model.Stride4: strideFlag | longStrideFlag}[n.Stride]
 }
 
 // ParseID is the inverse of Name.GetID.
 func ParseID(id model.RosterID) Name {
-	name := Name{HasTransitions: id&transitionsFlag != 0, Anchor: model.Slot(id &^ transitionsFlag >> 10), Author: int(id >> 8 & 3), ActionDelay: model.Slot(id >> 4 & 15), Lookback: model.Slot(id & 15)}
+	name := Name{HasTransitions: id&transitionsFlag != 0, Anchor: model.Slot(id & (longStrideFlag - 1) >> 10), Author: int(id >> 8 & 3), ActionDelay: model.Slot(id >> 4 & 15), Lookback: model.Slot(id & 15)}
 	if name.HasTransitions && !name.IsInitial() {
-		name.TransitionsHash = uint16(id >> transitionsHashShift)
+		name.TransitionsHash = uint16(id >> transitionsHashShift & transitionsHashMask)
 		name.Anchor ^= model.Slot(name.TransitionsHash) << (transitionsHashShift - 10)
 	}
+	if id&strideFlag != 0 {
+		if name.Stride = model.Stride2; id&longStrideFlag != 0 {
+			name.Stride = model.Stride4
+		}
+	}
 	return name
+}
+
+// SetStride sets Stride. Above model.Stride1, it raises ActionDelay over scheduledDelay, which the links need, so
+// that a lease outlasts the wait for the next instance and an instance that takes a whole stride.
+func (n *Name) SetStride(stride model.Stride, scheduledDelay model.Slot) {
+	if n.Stride = stride; stride > model.Stride1 {
+		n.ActionDelay = max(n.ActionDelay, min(scheduledDelay+2*stride.CountSlots()-1, MaxActionDelay))
+		n.Lookback = max(n.Lookback, n.ActionDelay)
+	}
 }
 
 func hashTransitions(ids Set) uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, ids)) }
@@ -66,7 +87,7 @@ func hashTransitions(ids Set) uint32 { return crc32.ChecksumIEEE(fmt.Append(nil,
 // SetTransitions makes the name of a draft state that ids are in transition.
 func (n *Name) SetTransitions(ids Set) {
 	if n.HasTransitions = len(ids) > 0; n.HasTransitions {
-		n.TransitionsHash = uint16(hashTransitions(ids))
+		n.TransitionsHash = uint16(hashTransitions(ids) & transitionsHashMask)
 	}
 }
 
@@ -75,7 +96,7 @@ func (n Name) MatchesTransitions(transitions model.Transitions) bool {
 	if n.IsInitial() {
 		return n.HasTransitions && uint32(n.Anchor) == transitions.Digest^hashTransitions(transitions.IDs)
 	}
-	return n.HasTransitions && n.TransitionsHash == uint16(hashTransitions(transitions.IDs))
+	return n.HasTransitions && n.TransitionsHash == uint16(hashTransitions(transitions.IDs)&transitionsHashMask)
 }
 
 // FindInitial returns the initial roster with the name n if transitions completes it, and else nil.
@@ -115,6 +136,14 @@ func (n Name) GetMinLookback() model.Slot { return max(n.ActionDelay, n.Lookback
 func NewInitial(digest uint32, network Slowdown, actionDelay, lookback model.Slot) *Roster {
 	content := model.Slot(network.Delay)<<40 | model.Slot(network.Serialization)<<32 | model.Slot(digest)
 	return Name{Anchor: content, Author: InitialAuthor, ActionDelay: actionDelay, Lookback: max(actionDelay, lookback)}.GetInitial()
+}
+
+// AddStride returns the initial roster r, whose action delay is the scheduled one, under stride.
+func (r *Roster) AddStride(stride model.Stride) *Roster {
+	strided, name := new(*r), r.GetName()
+	name.SetStride(stride, name.ActionDelay)
+	strided.ID = name.GetID()
+	return strided
 }
 
 // AddCommitteeRoles returns the initial roster r with an ID for which Name.HasCommitteeRoles holds.

@@ -211,7 +211,7 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 		state.vote, state.isSteady, state.votedAt = report, propose.IsSteady, a.ctx.Now
 		a.enterRound(slot, state, max(state.round, report.Round))
 		a.scheduleRepeat(slot, state)
-		a.replanFirstReport(slot + 1)
+		a.replanFirstReport(a.decisions.GetNextInstance(slot))
 		a.CancelTimer(timerUnmatched, slot)
 		hasPartner := propose.Ballot == consensus.PreparedBallot && !propose.IsReproposal && a.sendToPartner(slot, wire.PairAccepted, vote.Value)
 		isPaired := isPartner || hasPartner && !isLate

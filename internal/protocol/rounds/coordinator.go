@@ -205,7 +205,7 @@ func (c *Coordinator) announceDecision(slot model.Slot, state *coordinatorSlot) 
 		panic(fmt.Sprintf("rounds: slot=%d is announced in round %d, expected a quorum of equal votes", slot, state.round))
 	}
 	report := state.lastReport
-	decide := &wire.Decide{Slot: slot, Value: value, Round: uint8(report.Round), IsTimely: isTimely, IsSteady: report.IsSteady, SkippedCount: state.CountSkippedSlots()}
+	decide := &wire.Decide{Slot: slot, Value: value, Round: uint8(max(report.Round, model.ImpliedRound+1)), IsTimely: isTimely, IsSteady: report.IsSteady, SkippedCount: state.CountSkippedSlots()}
 	c.Announcements = append(c.Announcements, Announcement{decide, report.Index, c.listDirectReceivers(slot, state)})
 	if report.Index < consensus.CoordinatorsPerRound {
 		c.recordTurn(slot, report.Round, report.Index)
@@ -315,7 +315,7 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 // listPreparedReceivers adds the other listed acceptors of a small committee if the previous slot was over a round late. Crashes
 // are the likely cause, and until the roster records them, each slot would add the time of a reproposal to the backlog.
 func (c *Coordinator) listPreparedReceivers(propose *wire.Propose) []model.NodeID {
-	roles, previous := c.schedule.GetRoles(propose.Slot), propose.Slot-1
+	roles, previous := c.schedule.GetRoles(propose.Slot), c.decisions.GetPreviousInstance(propose.Slot)
 	receivers := roles.ListProposalReceivers(propose.Index, propose.IsSteady)
 	// Unlisted acceptors come last. If a majority needs one of them, all get the proposal, because the roster does not show which can vote.
 	if acceptors := roles.GetAcceptors(); len(acceptors) <= maxDirectReceivers && !roles.Source.Roster.Lists(acceptors[len(acceptors)/2]) {

@@ -44,8 +44,11 @@ func (p *participant) getClockWait(slot model.Slot) time.Duration {
 // findPreparedCoordinators returns the coordinators that the previous decision fixes for the prepared ballot, or nil.
 // That ballot has no promises that could show an earlier output state, so it needs the one of the previous slot.
 func (p *participant) findPreparedCoordinators(slot model.Slot) []model.NodeID {
-	if members := p.decisions.GetDecidedRoster(slot - 1); members != nil && p.decisions.MatchesSchedule(members) && !p.schedule.IsFromEarlierTerm(slot, members) &&
-		p.decisions.FindDecided(slot-1).Value.Output.Present {
+	previous := p.decisions.FindDirectPredecessor(slot)
+	if previous == nil || !p.decisions.IsInstance(slot) {
+		return nil
+	}
+	if members := previous.Roster; members != nil && p.decisions.MatchesSchedule(members) && !p.schedule.IsFromEarlierTerm(slot, members) {
 		return p.schedule.Topology.GetRoles(slot, members).Coordinators
 	}
 	return nil

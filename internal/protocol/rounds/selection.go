@@ -108,7 +108,7 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 		if slices.ContainsFunc(roles.Coordinators, roles.Source.Roster.Unlisted.Contains) {
 			dueOffset = timing.Collect
 		}
-		if base.Slot == slot-1 && base.Value.Present && !offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
+		if base.Slot == c.decisions.GetPreviousInstance(slot) && base.Value.Present && !offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
 			dueOffset = timing.Collect
 			if previous := shedding.DecodeState(base.Slot, base.Value); previous.IsStanding() {
 				// CollectLimit leaves round 1 the time for a typical value. This one also names the requests that end, so it can be twice as long as that of base.
@@ -154,6 +154,10 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 		return base.Value, true
 	}
 	base.Merge(c.decisions.GetPredecessor(slot))
+	// If base is timely, it has refused slot.
+	if slot < decisions.GetInstanceAfter(base.Slot, &base.Value) {
+		return model.Value{}, false
+	}
 	base = resolveAppliedOutput(base)
 	if deadline := c.getOfferDeadline(slot, state, &base); c.ctx.Now < deadline {
 		c.SetTimer(timerPropose, slot, deadline)
@@ -231,7 +235,9 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 		measured = members.Network
 	}
 	actionDelay := epoch.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing.ActionDelay
-	state.initial = roster.NewInitial(epoch.Topology.Initial.Digest, measured, actionDelay, max(lookback, 0)).AddTransitions(c.listNeverListed(epoch.Topology, base.Slot, &base.Value))
+	stride := max(roster.ParseID(base.Value.Roster).Stride, epoch.Topology.Initial.GetName().Stride)
+	state.initial = roster.NewInitial(epoch.Topology.Initial.Digest, measured, actionDelay, max(lookback, 0)).AddStride(stride).
+		AddTransitions(c.listNeverListed(epoch.Topology, base.Slot, &base.Value))
 	if hasRingFailed || c.decisions.NewestDecided == 0 && c.schedule.GetRoles(slot).Source.Roster.GetName().HasCommitteeRoles() {
 		state.initial = state.initial.AddCommitteeRoles()
 	}

@@ -40,6 +40,9 @@ func (a *Acceptor) StartSlot() {
 // getWaitLimit bounds the lag of slots that wait for each other, and the differences between the acceptors' timeouts that they pass on.
 // Slow links cannot carry a gather beside such a backlog, so there it is skipped as a whole, once none of its slots has had a round.
 func (a *Acceptor) getWaitLimit(slot model.Slot) time.Duration {
+	if stride := a.decisions.GetStride(slot); stride > model.Stride1 {
+		return (slot + 2*stride.CountSlots()).GetStart()
+	}
 	switch endsBacklog, isStretched := slot%timeconst.StaleSlots == 0, a.ctx.Backoff.StretchesRounds(); {
 	case !isStretched && endsBacklog:
 		firstRound := a.schedule.GetRoundEnd(slot, 1) - slot.GetStart()
@@ -81,7 +84,7 @@ func (a *Acceptor) replanFirstReport(slot model.Slot) {
 // coordinators of the prepared ballot. Without it, round 1 needs a gather, whose promises make the outstanding votes for the previous
 // slot late, and refuse the prepared ballot that would follow them. So the gather waits until a round of the previous slot has failed.
 func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round int, dueAt time.Duration) {
-	timing, previous := a.schedule.GetTiming(), a.slots.Get(slot-1)
+	timing, previous := a.schedule.GetTiming(), a.slots.Get(a.decisions.GetPreviousInstance(slot))
 	// After a vote in the previous slot, its decision is at most a round trip away, which no gather can beat.
 	waitLimit := state.waitLimit
 	if previous.vote.Accepted == consensus.PreparedBallot {
@@ -126,11 +129,11 @@ func (a *Acceptor) getPreparedBallotEnd(slot model.Slot) time.Duration {
 // expectsPreparedBallot reports whether the previous decision allows that ballot. A roster that this acceptor
 // lacks has probably reached the coordinators, unless the slot before lacks its roster too.
 func (a *Acceptor) expectsPreparedBallot(slot model.Slot) bool {
-	previous := a.decisions.FindDecided(slot - 1)
+	previous := a.decisions.FindDirectPredecessor(slot)
 	if previous == nil || a.schedule.GetTiming().AlwaysGathers {
 		return false
 	}
-	return a.findPreparedCoordinators(slot) != nil || previous.Roster == nil && previous.Value.Output.Present && a.decisions.GetDecidedRoster(slot-2) != nil
+	return a.findPreparedCoordinators(slot) != nil || previous.Roster == nil && a.decisions.GetDecidedRoster(previous.GetSlot()-1) != nil
 }
 
 // getRoundLength returns the time between two timeouts. It leaves a gathered ballot its time if the acceptors enter the round a round trip apart.
@@ -152,7 +155,7 @@ func (a *Acceptor) startNextRound(slot model.Slot, state *acceptorSlot) {
 		// Acceptors that saw an unmatched proposal have no timeout of round 1.
 		if state.round > 1 {
 			state.hasTimedOut = true
-			a.replanFirstReport(slot + 1)
+			a.replanFirstReport(a.decisions.GetNextInstance(slot))
 		}
 		if state.round < consensus.MaxRound-2 {
 			a.openRound(slot, state.round+1)
@@ -215,5 +218,5 @@ func (a *Acceptor) ObserveReport(report *wire.Report) {
 // FinishSlot stops the rounds of a slot that is decided.
 func (a *Acceptor) FinishSlot(slot model.Slot) {
 	a.CancelSlotTimers(slot)
-	a.replanFirstReport(slot + 1)
+	a.replanFirstReport(a.decisions.GetNextInstance(slot))
 }

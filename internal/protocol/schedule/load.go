@@ -66,11 +66,11 @@ func (s *Schedule) MayGather(slot model.Slot) bool {
 	case !s.HasTightBudget():
 		return true
 	case s.IsStalled():
-		return slot == getStallGatherSlot(s.ctx.Slot)
+		return slot == s.getStallGatherSlot(s.ctx.Slot)
 	case slot < newest:
 		return s.ctx.Backoff.GetLevel() == 0
 	default:
-		return slot <= newest+1 || s.timing.AlwaysGathers
+		return slot <= s.Decisions.GetNextInstance(newest) || s.timing.AlwaysGathers
 	}
 }
 
@@ -79,7 +79,10 @@ const phaseSlots = timeconst.StaleSlots*timeconst.StaleSlots + 1
 
 // getStallGatherSlot returns the newest of the slots that gather in a stall, one in timeconst.StaleSlots. Their phase
 // shifts, or a ring whose size is a multiple of that would start at only a few of its members.
-func getStallGatherSlot(current model.Slot) model.Slot {
+func (s *Schedule) getStallGatherSlot(current model.Slot) model.Slot {
+	if s.Decisions.GetStride(current) > model.Stride1 {
+		return model.MaxStride.RoundDown(current)
+	}
 	offset := current % phaseSlots
 	return current - offset + min(offset/timeconst.StaleSlots, timeconst.StaleSlots-1)*timeconst.StaleSlots
 }
@@ -90,7 +93,7 @@ func (s *Schedule) IsInGatherChain(slot model.Slot) bool {
 		return false
 	}
 	if s.IsStalled() {
-		return slot >= getStallGatherSlot(s.ctx.Slot)
+		return slot >= s.getStallGatherSlot(s.ctx.Slot)
 	}
 	return slot > s.Decisions.NewestDecided && !s.timing.AlwaysGathers
 }

@@ -61,6 +61,7 @@ func (s *Schedule) HasStarted() bool { return s.startedSlotCount > startupSlots 
 
 // isRegular reports whether round 1 has decided slot with the roles of a decided roster.
 func (s *Schedule) isRegular(slot model.Slot) bool {
+	slot = s.Decisions.GetPreviousInstance(slot + 1)
 	entry := s.Decisions.FindDecided(slot)
 	return entry != nil && entry.HasValue() && entry.Record.Round <= 2 && s.FindRoundSource(slot) != nil
 }
@@ -98,5 +99,5 @@ func (s *Schedule) AreRolesFailing() bool {
 
 // GathersInStall reports whether slot runs rounds if the cluster is stalled at its start.
 func (s *Schedule) GathersInStall(slot model.Slot) bool {
-	return !s.HasTightBudget() || slot == getStallGatherSlot(slot)
+	return !s.HasTightBudget() || slot == s.getStallGatherSlot(slot)
 }

@@ -17,7 +17,7 @@ import (
 
 // getDueSlotOutcome classifies the slot that has just become due.
 func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
-	if entry := s.Decisions.FindDecided(s.ctx.Slot - s.Decisions.GetActionDelay()); entry != nil && entry.IsTimely && entry.Roster != nil {
+	if entry := s.Decisions.FindDecided(s.Decisions.GetPreviousInstance(s.ctx.Slot + 1 - s.Decisions.GetActionDelay())); entry != nil && entry.IsTimely && entry.Roster != nil {
 		layout := s.GetLayout(entry.GetSlot())
 		// The action delay that congestion has added must not hide the congestion from the backoff.
 		dueSlot := entry.GetDueSlot() - max(0, s.GetAddedDelay()-timeconst.MinAddedDelay)
@@ -53,7 +53,7 @@ func (s *Schedule) presumesCrashes() bool {
 // updateTiming follows the newest roster. In a stall it follows the configuration, because the controllers can hold different rosters, unless keepsNarrowTiming holds.
 func (s *Schedule) updateTiming() {
 	s.timing = &s.Topology.GetTree(s.ctx.Slot, s.newest).Timing
-	if s.maxDecisionSlots, s.scheduledDelay = getMaxDecisionSlots(s.timing), s.timing.ActionDelay; s.IsStalled() {
+	if s.maxDecisionSlots, s.scheduledDelay = getMaxDecisionSlots(s.timing), s.timing.ActionDelay+s.newest.GetName().Stride.CountSlots()-1; s.IsStalled() {
 		if initial := &s.Topology.GetTree(s.ctx.Slot, s.Topology.Initial).Timing; initial.Round >= s.timing.Round || !s.keepsNarrowTiming() {
 			s.timing = initial
 		}
@@ -107,7 +107,7 @@ func (s *Schedule) IsAbandoned(slot model.Slot) bool {
 // RunsRounds reports whether a slot gets further rounds. Open slots must not fill the
 // links, so one that is followed by more than those of one attempt is left to recovery.
 func (s *Schedule) RunsRounds(slot model.Slot) bool {
-	if !s.IsActive(slot) || s.Decisions.FindDecided(slot) != nil || s.IsAbandoned(slot) {
+	if !s.IsActive(slot) || s.Decisions.FindDecided(slot) != nil || s.IsAbandoned(slot) || !s.Decisions.IsInstance(slot) {
 		return false
 	}
 	if s.IsInGatherChain(slot) {
@@ -119,7 +119,7 @@ func (s *Schedule) RunsRounds(slot model.Slot) bool {
 	}
 	openCount := model.Slot(0)
 	for later := slot + 1; later < s.ctx.Slot-model.GetSlot(s.timing.Announce+s.timing.Spread); later++ {
-		if s.Decisions.FindDecided(later) == nil {
+		if s.Decisions.FindDecided(later) == nil && s.Decisions.IsInstance(later) {
 			openCount++
 		}
 	}

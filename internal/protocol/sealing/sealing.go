@@ -111,6 +111,8 @@ func (s *Sealing) requestNextStage() {
 	state := s.tracker.GetTimelyState()
 	request := &wire.Draft{Slot: s.ctx.Slot + 1, BaseEpoch: state, NextEpoch: state}
 	switch {
+	case !s.schedule.Decisions.IsInstance(request.Slot):
+		return
 	case state.Stage == model.StageChecking && state == s.checkedState:
 		request.NextEpoch.Stage = model.StageSealing
 	case state.Stage == model.StageSealing && state.Hash == s.chosen.Hash:

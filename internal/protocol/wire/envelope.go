@@ -26,7 +26,7 @@ import (
 
 const (
 	// Version is the wire format's version. It also covers shedding.Decide and the quorum sizes.
-	Version = 5
+	Version = 6
 	// MaxDatagramBytes is the largest UDP payload. It fits an MTU of 1,500 bytes.
 	MaxDatagramBytes = 1400
 	// MinDatagramBytes is the size of a datagram without its body.

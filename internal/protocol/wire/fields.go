@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
@@ -47,10 +48,11 @@ func (c *coder) codeSetpoint(proposal *model.Proposal) {
 }
 
 // codeRosterID codes a recent draft without transitions as its age times 4 plus its author, followed by
-// its timing if hasTiming. Any other ID is roster.InitialAuthor, followed by the whole ID.
+// its timing if hasTiming. A stride above model.Stride1 precedes the timing, as a byte whose action delay is 0.
+// Any other ID is roster.InitialAuthor, followed by the whole ID.
 func (c *coder) codeRosterID(id *model.RosterID, hasTiming bool) {
 	name, packed := roster.ParseID(*id), uint64(roster.InitialAuthor)
-	if age := c.baseSlot - name.Anchor; !name.IsInitial() && !name.HasTransitions && age >= 0 && age < 1<<26 {
+	if age := c.baseSlot - name.Anchor; !name.IsInitial() && !name.HasTransitions && name.ActionDelay > 0 && age >= 0 && age < 1<<26 {
 		packed = uint64(age)*4 + uint64(name.Author)
 	}
 	if codeUnsigned(c, &packed, 1<<28); packed%4 == roster.InitialAuthor {
@@ -58,15 +60,24 @@ func (c *coder) codeRosterID(id *model.RosterID, hasTiming bool) {
 		return
 	}
 	timing := uint8(name.ActionDelay<<4 | name.Lookback)
-	codeDefault(c, !hasTiming, &timing, 1<<4|1, c.codeByte)
+	first, stride := cmp.Or(uint8(name.Stride), timing), model.Stride1
+	if codeDefault(c, !hasTiming, &first, 1<<4|1, c.codeByte); first > 0 && first <= uint8(model.MaxStride) {
+		stride = model.Stride(first)
+		c.codeByte(&timing)
+	} else {
+		timing = first
+	}
 	if c.isDecoding {
-		*id = roster.Name{Anchor: c.baseSlot - model.Slot(packed/4), Author: int(packed % 4), ActionDelay: model.Slot(timing >> 4), Lookback: model.Slot(timing & 15)}.GetID()
+		*id = roster.Name{
+			Anchor: c.baseSlot - model.Slot(packed/4), Author: int(packed % 4),
+			ActionDelay: model.Slot(timing >> 4), Lookback: model.Slot(timing & 15), Stride: stride,
+		}.GetID()
 	}
 }
 
 func hasRosterTiming(id model.RosterID) bool {
 	name := roster.ParseID(id)
-	return name.ActionDelay != 1 || name.Lookback != 1
+	return name.ActionDelay != 1 || name.Lookback != 1 || name.Stride != model.Stride1
 }
 
 func (c *coder) codeOffer(offer *shedding.Offer, slot model.Slot) {

@@ -11,7 +11,7 @@ import (
 )
 
 // MaxTotals bounds the Totals in one message.
-const MaxTotals = 4
+const MaxTotals = 2 * model.MaxStrideSlots
 
 // Ack is a statement about the sender, its subtree or its group, in the layout that Anchor decided.
 type Ack struct {
@@ -27,16 +27,24 @@ type Ack struct {
 func (m *Ack) code(c *coder) {
 	hasMissing, hasUncounted, hasVotes := len(m.Missing) > 0, len(m.Uncounted) > 0, m.Votes != roster.Votes{}
 	hasRequests, hasReturning, hasCensus := len(m.Requests) > 0, len(m.Returning) > 0, m.Census.IsPresent()
+	hasEarlierCounts, hasSeveralEarlierCounts := m.EarlierSlotCount > 0, m.EarlierSlotCount > 1
 	hasSyncedHolders := len(m.Readiness.SyncedHolders) > 0
-	c.codeFlags(&m.ForSubtree, &m.ForGroup, &m.HasEarlierCounts, &hasMissing, &hasCensus, &hasUncounted, &hasVotes, &hasRequests, &hasReturning, &m.IsBypass,
-		&m.Readiness.HasUnready, &hasSyncedHolders, &m.Readiness.HasOutdatedBuild)
+	c.codeFlags(&m.ForSubtree, &m.ForGroup, &hasEarlierCounts, &hasMissing, &hasCensus, &hasUncounted, &hasVotes, &hasRequests, &hasReturning, &m.IsBypass,
+		&m.Readiness.HasUnready, &hasSyncedHolders, &m.Readiness.HasOutdatedBuild, &hasSeveralEarlierCounts)
 	c.codeSlot(&m.Anchor)
 	if m.ForGroup {
 		codeUnsigned(c, &m.Group, MaxIndex)
 	}
 	c.codeLevels(&m.Levels)
 	c.codeCounts(&m.Counts)
-	codeOptional(m.HasEarlierCounts, &m.EarlierCounts, c.codeCounts)
+	if hasEarlierCounts {
+		codeDefault(c, !hasSeveralEarlierCounts, &m.EarlierSlotCount, 1, func(count *int) {
+			codeUnsigned(c, count, uint64(len(m.EarlierCounts)))
+		})
+	}
+	for index := range min(m.EarlierSlotCount, len(m.EarlierCounts)) {
+		c.codeCounts(&m.EarlierCounts[index])
+	}
 	codeOptional(hasMissing, &m.Missing, c.codeOffsets)
 	codeOptional(hasUncounted, &m.Uncounted, c.codeOffsets)
 	codeOptional(hasVotes, &m.Votes, c.codeVotes)
@@ -86,16 +94,20 @@ type Verdict struct {
 
 func (m *Verdict) code(c *coder) {
 	certificate := &m.Certificate
-	isOwn, isPrevious := certificate.Anchor == m.Slot, certificate.Anchor != 0 && certificate.Anchor == m.Slot-1
+	isOwn, isPrevious := certificate.Anchor == m.Slot, certificate.Anchor != 0 && certificate.Anchor < m.Slot
+	impliedCount := m.Slot - 1 - certificate.Anchor
+	hasImpliedSlots := isPrevious && impliedCount > 0
 	hasToggles, hasNotBefore, hasCensus := len(certificate.Toggles) > 0, certificate.NotBefore > 0, certificate.Census.IsPresent()
 	// Most verdicts have one total, that of the slot before the anchor, with the certificate's toggles.
 	hasUsualTotal := len(m.Totals) == 1 && m.Totals[0].Slot == certificate.Anchor-1 && slices.Equal(m.Totals[0].Toggles, certificate.Toggles)
-	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotal, &m.FollowsCertificate, &hasCensus, &m.IsUrgent, &m.FollowsLateCertificate)
+	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotal, &m.FollowsCertificate, &hasCensus, &m.IsUrgent, &m.FollowsLateCertificate,
+		&hasImpliedSlots)
 	c.codeSlot(&m.Slot)
+	codeDefault(c, !hasImpliedSlots, &impliedCount, 0, func(count *model.Slot) { codeUnsigned(c, count, model.MaxStrideSlots-1) })
 	if c.isDecoding && isOwn {
 		certificate.Anchor = m.Slot
 	} else if c.isDecoding && isPrevious {
-		certificate.Anchor = m.Slot - 1
+		certificate.Anchor = m.Slot - 1 - impliedCount
 	}
 	codeOptional(isOwn || isPrevious, &certificate.Levels, c.codeLevels)
 	codeOptional(hasToggles, &certificate.Toggles, c.codeMembers)

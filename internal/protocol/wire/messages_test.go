@@ -78,7 +78,11 @@ func listExamples() []Message {
 		&Pull{Slot: testSlot, Item: ItemRoster, Roster: value.Roster, Base: heldValue.Roster},
 		&Pull{Slot: testSlot - 1, Item: ItemVerdict, Subscribes: true},
 		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Levels: levels, Sums: knowledge.Sums{Counts: counts}}},
-		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Sums: knowledge.Sums{EarlierCounts: counts, HasEarlierCounts: true}}},
+		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Sums: knowledge.Sums{EarlierCounts: [3]model.Counts{counts}, EarlierSlotCount: 1}}},
+		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Sums: knowledge.Sums{EarlierCounts: [3]model.Counts{counts, {}, counts}, EarlierSlotCount: 3}}},
+		&Verdict{Slot: testSlot, Certificate: Certificate{Anchor: testSlot - model.MaxStrideSlots, Levels: knowledge.Levels{1}}},
+		&Decide{Slot: testSlot, Round: 2, Value: model.Value{Roster: roster.Name{Anchor: testSlot - 9, ActionDelay: 8, Lookback: 9, Stride: model.Stride4}.GetID()}},
+		&Decide{Slot: testSlot, Round: 2, Value: model.Value{Roster: roster.NewInitial(7, roster.Slowdown{}, 1, 1).AddStride(model.Stride2).ID}},
 		&Ack{Anchor: testSlot, ForSubtree: true, Statement: knowledge.Statement{Missing: []uint16{0, 17}, Uncounted: []uint16{4}, Requests: entries, Returning: roster.Set{8}}},
 		&Ack{Anchor: testSlot, ForGroup: true, Group: 7, Statement: knowledge.Statement{Sums: knowledge.Sums{
 			Counts: model.Counts{Rounds: 255, Hops: 255}, Votes: roster.Votes{Delay: roster.ComponentVotes{Slower: roster.VoteGroup{Count: 2, Sum: 300}}}}}},
