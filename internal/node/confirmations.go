@@ -13,7 +13,6 @@ import (
 type unconfirmedWrite struct {
 	id      uint64
 	request model.ProposalRequest
-	first   model.Slot
 	// deadline is a monotonic time.
 	deadline time.Duration
 	result   chan error
@@ -22,53 +21,53 @@ type unconfirmedWrite struct {
 // faultFreeConfirmationTimeout covers a confirmation on ordinary links.
 const faultFreeConfirmationTimeout = 800 * time.Millisecond
 
-// getConfirmationTimeout lets a client that waits for each reply send its next value soon, and renew request, whose first slot is first, before it expires.
-func getConfirmationTimeout(now model.Instant, request model.ProposalRequest, first model.Slot, hasWriteQuorum bool) time.Duration {
-	switch {
-	case !hasWriteQuorum:
-		return min(first.GetStart()-now.Wall, backend.WriteTimeout)
-	case request.HoldsUntilLowered || request.Kilowatts == 0:
-		return backend.WriteTimeout
-	default:
-		return min(max((first+model.Slot(request.SlotCount+1)/2).GetStart()-now.Wall, faultFreeConfirmationTimeout), backend.WriteTimeout)
+// getConfirmationTimeout covers the census that confirms a lower value. A client that waits for each reply can still
+// renew request, whose first slot is first, before it expires.
+func getConfirmationTimeout(now model.Instant, request model.ProposalRequest, first model.Slot, actionDelay int) time.Duration {
+	timeout := max(backend.WriteTimeout, time.Duration(2*actionDelay+6)*model.SlotDuration)
+	if request.HoldsUntilLowered || request.Kilowatts == 0 {
+		return timeout
 	}
+	halfLifetime := (first + model.Slot(request.SlotCount+1)/2).GetStart() - now.Wall
+	return min(max(halfLifetime, faultFreeConfirmationTimeout), timeout)
 }
 
 // trackWrite returns the confirmation of the write that the engine has just accepted. It requires the mutex.
 func (n *Node) trackWrite(now model.Instant, request model.ProposalRequest, first model.Slot) backend.Confirmation {
-	timeout := getConfirmationTimeout(now, request, first, n.engine.CanStoreWrites(n.diskMonitor.canSyncRequests()))
-	write := unconfirmedWrite{n.engine.GetUnconfirmedWrite(request.Source), request, first, now.Monotonic + timeout, make(chan error, 1)}
-	if write.id == 0 {
-		return backend.NewConfirmation(nil)
+	write := unconfirmedWrite{
+		id: n.engine.GetWriteProgress(request.Source).NewestID, request: request, result: make(chan error, 1),
+		deadline: now.Monotonic + getConfirmationTimeout(now, request, first, n.engine.GetActionDelay()),
 	}
-	n.unconfirmedWrites = append(n.unconfirmedWrites, write)
+	if !n.resolveWrite(now, write) {
+		n.unconfirmedWrites = append(n.unconfirmedWrites, write)
+	}
 	return write.result
 }
 
-// resolveWrites delivers the results that events and the time establish. It requires the mutex.
-func (n *Node) resolveWrites(now model.Instant, events []model.Event) {
-	if len(n.unconfirmedWrites) == 0 {
-		return
-	}
-	var confirmedID uint64
-	for index := range events {
-		if events[index].Kind == model.EventWritesConfirmed {
-			confirmedID = events[index].CommandID
-		}
-	}
-	// The write's own sync or replication can be the first that fails.
-	lacksWriteQuorum := !n.engine.CanStoreWrites(n.diskMonitor.canSyncRequests())
+// resolveWrites delivers the results that are known at now. It requires the mutex.
+func (n *Node) resolveWrites(now model.Instant, _ []model.Event) {
 	n.unconfirmedWrites = slices.DeleteFunc(n.unconfirmedWrites, func(write unconfirmedWrite) bool {
-		switch {
-		case write.id <= confirmedID:
-			write.result <- nil
-		case now.Monotonic >= write.deadline || lacksWriteQuorum && now.Wall >= write.first.GetStart() || n.isStopped:
-			err := fmt.Errorf("%w: %s", backend.ErrOutcomeUnknown, n.engine.ExplainUnconfirmedWrite())
-			n.auditLog.RecordUnconfirmedWrite(now.Wall, write.request, err)
-			write.result <- err
-		default:
-			return false
-		}
-		return true
+		return n.resolveWrite(now, write)
 	})
+}
+
+func (n *Node) resolveWrite(now model.Instant, write unconfirmedWrite) (isResolved bool) {
+	source := write.request.Source
+	progress := n.engine.GetWriteProgress(source)
+	// A master's response timeout is too short for the census that confirms a lower value.
+	completedID := progress.ProtectedID
+	if source.Interface == model.InterfaceHTTP {
+		completedID = progress.ConfirmedID
+	}
+	switch {
+	case write.id <= completedID:
+		write.result <- nil
+	case write.id <= progress.DiscardedID || now.Monotonic >= write.deadline || n.isStopped:
+		err := fmt.Errorf("%w: %s", backend.ErrOutcomeUnknown, n.engine.ExplainWrite(source))
+		n.auditLog.RecordUnconfirmedWrite(now.Wall, write.request, err)
+		write.result <- err
+	default:
+		return false
+	}
+	return true
 }
