@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -35,10 +36,7 @@ func newKeyGenerateCommand() *cobra.Command {
 		if *id >= model.MaxControllers {
 			return newUsageError(fmt.Errorf("--id=%d, expected 0 to %d", *id, model.MaxControllers-1))
 		}
-		if _, err := config.LoadEdited(*configPath); err != nil {
-			return newUsageError(err)
-		}
-		keys, err := loadOrCreateSiteKeys(getPath(*configPath, model.NodeID(*id)))
+		keys, err := loadOrCreateSiteKeys(*configPath, getPath(*configPath, model.NodeID(*id)))
 		if err != nil {
 			return err
 		}
@@ -48,10 +46,14 @@ func newKeyGenerateCommand() *cobra.Command {
 	return command
 }
 
-func loadOrCreateSiteKeys(path string) (sitekey.File, error) {
+func loadOrCreateSiteKeys(configPath, path string) (sitekey.File, error) {
+	clusterConfig, err := config.LoadEdited(configPath)
+	if err != nil {
+		return nil, newUsageError(err)
+	}
 	keys, err := config.LoadSiteKeys(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return config.CreateSiteKey(path)
+		return config.CreateSiteKey(path, clusterConfig.KeyFile)
 	} else if err != nil {
 		return nil, newUsageError(err)
 	}
@@ -73,7 +75,8 @@ func newKeyReplaceCommand() *cobra.Command {
 		if err := cmp.Or(pathError, idError); err != nil {
 			return err
 		}
-		key, err := replaceSiteKey(command, controller, model.NodeID(id), getPath(configPath, model.NodeID(id)))
+		path := getPath(configPath, model.NodeID(id))
+		key, err := replaceSiteKey(command.Context(), controller, id, configPath, path)
 		if err != nil {
 			return err
 		}
@@ -85,12 +88,12 @@ func newKeyReplaceCommand() *cobra.Command {
 }
 
 // replaceSiteKey stores the fresh key beside the old one until the change is in force, so no interruption loses a key.
-func replaceSiteKey(command *cobra.Command, controller *client.Client, id model.NodeID, path string) (sitekey.PublicKey, error) {
-	current, err := fetchConfiguration(command.Context(), controller)
+func replaceSiteKey(ctx context.Context, controller *client.Client, id int, configPath, path string) (sitekey.PublicKey, error) {
+	current, err := fetchConfiguration(ctx, controller)
 	if err != nil {
 		return sitekey.PublicKey{}, err
 	}
-	keys, err := loadOrCreateSiteKeys(path)
+	keys, err := loadOrCreateSiteKeys(configPath, path)
 	if err != nil {
 		return sitekey.PublicKey{}, err
 	}
@@ -108,7 +111,7 @@ func replaceSiteKey(command *cobra.Command, controller *client.Client, id model.
 		return sitekey.PublicKey{}, err
 	}
 	request := client.ConfigurationRequest{ClusterFile: string(content), Source: describeSource(path)}
-	if _, err := controller.ApplyConfiguration(command.Context(), request); err != nil {
+	if _, err := controller.ApplyConfiguration(ctx, request); err != nil {
 		return sitekey.PublicKey{}, fmt.Errorf("%w; %s keeps its keys, so run the command again", err, path)
 	}
 	return entry.PublicKey, config.ReplaceSiteKeys(path, freshKeys)

@@ -2,15 +2,10 @@
 package main
 
 import (
-	"runtime/debug"
-
 	"github.com/spf13/cobra"
 
 	"github.com/mistral-grid/gridpact/internal/cli"
 )
-
-// version is set by the linker in release builds.
-var version string
 
 func listCommands() []*cobra.Command {
 	return []*cobra.Command{
@@ -39,17 +34,11 @@ func listCommands() []*cobra.Command {
 		newSimCommand(),
 		newCampaignCommand(),
 		newPlanCommand(),
+		newVersionCommand(),
 	}
 }
 
 func newUsageError(err error) error { return cli.UsageError{Cause: err} }
-
-func getVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return info.Main.Version
-	}
-	return version
-}
 
 func newRootCommand() *cobra.Command {
 	root := cli.NewRootCommand("gridpact", "Agree on one load-shedding setpoint every 250 ms, and prove that every controller has it", listCommands()...)

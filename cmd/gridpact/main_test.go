@@ -15,3 +15,8 @@ func TestGroupCommandsNeedSubcommand(t *testing.T) {
 	runCommand(t, "key", exitUsage, "activate, add, generate, replace, retire, show")
 	runCommand(t, "key rotate", exitUsage, "rotate", "gridpact key --help")
 }
+
+func TestVersionNamesTheWireFormat(t *testing.T) {
+	runCommand(t, "version", 0, "gridpact ", "wire version")
+	runCommand(t, "version --json", 0, `"wire_version"`)
+}

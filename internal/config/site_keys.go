@@ -35,13 +35,18 @@ func LoadSiteKeys(path string) (sitekey.File, error) {
 	return keys, nil
 }
 
-// CreateSiteKey writes a fresh key to path, which must not exist.
-func CreateSiteKey(path string) (sitekey.File, error) {
+// CreateSiteKey writes a fresh key to path, which must not exist. It gets the owner of the
+// file clusterKeyPath, if that exists, so that a service account can read a key that root has created.
+func CreateSiteKey(path, clusterKeyPath string) (sitekey.File, error) {
 	keys, directory := sitekey.File{sitekey.GeneratePrivateKey()}, filepath.Dir(path)
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
-	return keys, errors.Join(createFile(path, keys.FormatPEM(), 0o600), storage.OSFS{}.SyncDirectory(directory))
+	err := createFile(path, keys.FormatPEM(), 0o600)
+	if status := new(unix.Stat_t); err == nil && unix.Stat(clusterKeyPath, status) == nil {
+		err = os.Chown(path, int(status.Uid), -1)
+	}
+	return keys, errors.Join(err, storage.OSFS{}.SyncDirectory(directory))
 }
 
 // ReplaceSiteKeys atomically replaces an existing key file of a site.

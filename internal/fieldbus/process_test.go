@@ -1,15 +1,12 @@
 package fieldbus_test
 
 import (
-	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/fieldbus/fieldbustest"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -26,25 +23,11 @@ func TestRealControllers(t *testing.T) {
 	})
 	t.Run("example", func(t *testing.T) {
 		t.Parallel()
-		checkExampleReport(t, fieldbustest.RunPython(t, fieldbustest.ExampleDirectory+"/run.py", writeSyntheticTrace(t), "--speed=10", "--gridpact="+binaryPath))
+		checkExampleReport(t, fieldbustest.RunPython(t, fieldbustest.ExampleDirectory+"/run.py", fieldbustest.ExampleDirectory+"/synthetic-dip.csv", "--speed=10", "--gridpact="+binaryPath))
 	})
 }
 
 func TestExampleGateways(t *testing.T) { fieldbustest.RunPython(t, "testdata/test_gateways.py") }
-
-// writeSyntheticTrace returns the path of a dip that alternates between the relay's stages of 30,000 and 60,000 kW.
-func writeSyntheticTrace(t *testing.T) string {
-	content, sampleTime := "dtm,f\n", time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
-	for _, hertz := range []float64{50, 50, 50, 50, 49.2, 49.05, 49.05, 49.2, 49.0, 49.2, 49.05, 49.6, 50} {
-		for range 8 {
-			content += fmt.Sprintf("%s,%.3f\n", sampleTime.Format(time.DateTime), hertz)
-			sampleTime = sampleTime.Add(time.Second)
-		}
-	}
-	path := filepath.Join(t.TempDir(), "trace.csv")
-	testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
-	return path
-}
 
 // checkExampleReport checks the rows "time hz output_kw share... spread_ms". A loaded host can leave a step out.
 func checkExampleReport(t *testing.T, report string) {
