@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,12 +82,35 @@ func TestDelayedCommandKeepsSlotOfItsStart(t *testing.T) {
 	}
 }
 
-func TestConnectionPoolOfOneSourceIsServed(t *testing.T) {
+func TestConnectionPoolOfOneSourceIsServedWithAtMostOneRedirect(t *testing.T) {
 	f := startFixture(t, newOptions())
-	pool := []rawConnection{f.openConnection(1, ""), f.openConnection(1, ""), f.openConnection(2, "")}
-	for kilowatts, index := range []int{2, 0, 1, 0, 2, 2} {
-		_, _ = io.WriteString(pool[index], formatRawRequest("PUT /v1/proposal", fmt.Sprintf(`{"setpoint_kw": %d}`, kilowatts)))
-		_, _ = io.Copy(io.Discard, f.readReplyHeader(pool[index]))
-		testutil.RequireEqual(t, "proposed kW", int(f.backend.ListProposals()[kilowatts].Kilowatts), kilowatts)
+	var pool []rawConnection
+	for index := range 12 {
+		pool = append(pool, f.openConnection(byte(1+index%2), ""))
 	}
+	time.Sleep(model.SlotDuration)
+	for index, kilowatts := range []int{3, 4, 5, 2, 1, 0} {
+		sendProposal := func(connection rawConnection, target string) (location string) {
+			_, _ = io.WriteString(connection, formatRawRequest("PUT /v1/"+target, fmt.Sprintf(`{"setpoint_kw": %d}`, kilowatts)))
+			response, err := http.ReadResponse(connection.reader, nil)
+			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, response.Body.Close())
+			testutil.RequireEqual(t, "closes the connection", response.Close, response.StatusCode == http.StatusTemporaryRedirect)
+			return response.Header.Get("Location")
+		}
+		if location := sendProposal(pool[2*index], "proposal"); location != "" {
+			sendProposal(pool[2*index+1], location)
+		}
+		testutil.RequireEqual(t, "proposed kW", int(f.backend.ListProposals()[index].Kilowatts), kilowatts)
+	}
+}
+
+func TestWriteThatStatesItsSlotExpires(t *testing.T) {
+	f := startFixture(t, newOptions())
+	for age, expected := range map[model.Slot]int{model.CommandLifetimeSlots - 1: 200, model.CommandLifetimeSlots: 409} {
+		header := fmt.Sprintf("Gridpact-Command-Slot: %d\r\nHost:", currentSlot-age)
+		request := strings.Replace(formatRawProposal(7), "Host:", header, 1)
+		testutil.RequireEqual(t, fmt.Sprint("status at age=", age), f.readStatusCode(f.openConnection(1, request)), expected)
+	}
+	testutil.RequireEqual(t, "proposal count", len(f.backend.ListProposals()), 1)
 }

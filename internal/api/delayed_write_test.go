@@ -34,8 +34,9 @@ func TestProposalOnAConnectionThatItsClientLeftOpenDoesNotReplaceALaterOne(t *te
 	f.assertJSON(sendProposal(second, "2"), accepted)
 	f.assertError(sendProposal(first, "0"), http.StatusConflict, "another connection")
 
-	// Both connections now belong to a pool. Only a client that still waits follows the redirect.
+	// The refusal has closed the first connection. Its successor and the second belong to a pool. Only a client that still waits follows the redirect.
 	for _, isWaiting := range []bool{false, true} {
+		first.sendRequest("GET", "/healthz", "")
 		time.Sleep(idleTime)
 		f.assertJSON(sendProposal(second, "3"), accepted)
 		if first.httpClient.CheckRedirect = nil; isWaiting {

@@ -43,17 +43,23 @@ func (s *service) withdrawProposal(request *http.Request) (client.Withdrawal, er
 
 // runWrite calls applyWrite and waits for its confirmation, unless the request is superseded or its client is gone.
 func (s *service) runWrite(request *http.Request, proposal model.ProposalRequest, applyWrite func() (backend.Confirmation, error)) error {
-	if err := checkNoQuery(request); err != nil {
+	sentAfter, err := parseRedirectTime(request)
+	if err == nil {
+		err = s.checkWriteAge(request)
+	}
+	if err != nil {
 		return err
 	}
-	write := admission.NewWrite(request)
+	write := admission.NewRedirectedWrite(request, sentAfter)
 	write.Proposal = proposal
 	var confirmation backend.Confirmation
-	err := s.writeGuard.RunWrite(proposal.Source.Name, write, func() (err error) {
+	err = s.writeGuard.RunWrite(proposal.Source.Name, write, func() (err error) {
 		confirmation, err = applyWrite()
 		return err
 	})
-	if err == nil {
+	if errors.Is(err, inbound.ErrOrderUnknown) {
+		return jsonreply.AddHeader(convertRequestError(err), newRedirectHeader())
+	} else if err == nil {
 		admission.LeaveLane(request)
 		admission.PinConnection(request)
 		err = <-confirmation

@@ -133,6 +133,11 @@ func (s *Station) SetProposal(ctx context.Context, write inbound.Write, kilowatt
 	return confirmation, err
 }
 
+// NeedsProofOfOrder reports whether the master's source has written on another connection while this one was open.
+func (s *Station) NeedsProofOfOrder(connection *inbound.Conn) bool {
+	return s.writeGuard.NeedsProof(connection.Host.String(), connection)
+}
+
 // GetLastProposal returns the last value that was accepted from any master, or nil.
 func (s *Station) GetLastProposal() (kilowatts *uint32) { return s.lastProposal.Load() }
 

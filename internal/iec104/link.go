@@ -23,8 +23,6 @@ const (
 	maxQueueLength = 4096
 	// asduHeaderBytes is the length of the type, the structure qualifier, the cause and the common address.
 	asduHeaderBytes = 6
-	// apciBytes is the length of a frame without its ASDU.
-	apciBytes = 6
 )
 
 var (
@@ -46,11 +44,7 @@ const (
 type receivedFrame struct {
 	apci.Frame
 	receivedAt time.Time
-	// offset is the number of bytes that precede the frame on its connection.
-	offset uint64
-	// acknowledgedByteCount is the number of the station's bytes that the master's host had acknowledged when the frame was read.
-	acknowledgedByteCount uint64
-	err                   error
+	err        error
 	// probeSent is nil unless this is a request for a probe.
 	probeSent chan struct{}
 }
@@ -81,11 +75,8 @@ type link struct {
 	sendDeadlines []time.Time
 	// provenSendTime is when the newest frame was sent that the master has provably received. Its further requests are newer.
 	provenSendTime time.Time
-	// startedAt is when STARTDT con was sent, or zero after the first I frame since. startOffset is the number of bytes received by then.
-	startedAt   time.Time
-	startOffset uint64
-	// startEndOffset is the number of bytes sent up to the end of that STARTDT con.
-	startEndOffset uint64
+	// startCount is the number of times that the master has started data transfer.
+	startCount int
 	// These are the ends of t1 for TESTFR act, of t2 and of t3. Each is zero while its timeout is not running.
 	testDeadline, acknowledgementDeadline, idleDeadline time.Time
 }
@@ -101,13 +92,12 @@ func openLink(ctx context.Context, connection *fieldbus.Connection, parameters a
 func (l *link) readFrames(ctx context.Context) {
 	reader := bufio.NewReaderSize(l.connection, 2*apci.MaxFrameLength)
 	var probedAt time.Time
-	for offset := uint64(0); ; {
+	for {
 		frame, err := apci.ReadFrame(reader)
 		if errors.Is(err, apci.ErrInvalidStart) || errors.Is(err, apci.ErrInvalidLength) || errors.Is(err, apci.ErrInvalidControl) {
 			err = fmt.Errorf("%w: %w", errProtocol, err)
 		}
-		received := receivedFrame{Frame: frame, receivedAt: l.connection.GetReceiveTime(), offset: offset, err: err}
-		received.acknowledgedByteCount, _ = l.connection.GetSendProgress()
+		received := receivedFrame{Frame: frame, receivedAt: l.connection.GetReceiveTime(), err: err}
 		// On this goroutine, the waits delay no report.
 		isCommand := len(frame.ASDU) >= asduHeaderBytes && requestTypes[asdu.TypeID(frame.ASDU[0])].objectAddress == proposalAddress
 		if isCommand && time.Since(probedAt) >= inbound.MinRetransmissionTimeout && !(inbound.Write{Connection: l.connection.Conn}).IsCurrent() {
@@ -116,7 +106,7 @@ func (l *link) readFrames(ctx context.Context) {
 			l.connection.WaitForPendingClose()
 			l.connection.WaitForAcknowledgement(probeEndOffset)
 			probedAt = time.Now()
-		} else if isCommand || frame.Function == apci.StartDTAct && l.connection.CheckHeldInput() {
+		} else if isCommand {
 			l.connection.WaitForPendingClose()
 		}
 		select {
@@ -127,7 +117,6 @@ func (l *link) readFrames(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		offset += apciBytes + uint64(len(frame.ASDU))
 	}
 }
 

@@ -50,11 +50,6 @@ func (l *link) handleInformation(received receivedFrame) {
 }
 
 func (l *link) queueRequest(received receivedFrame) {
-	// A master must send no I frame before it has STARTDT con. That proves nothing about one whose first I frame came earlier.
-	if received.offset >= l.startOffset && received.acknowledgedByteCount >= l.startEndOffset && l.startedAt.After(l.provenSendTime) {
-		l.provenSendTime = l.startedAt
-	}
-	l.startedAt = time.Time{}
 	l.requests = append(l.requests, receivedRequest{encoded: received.ASDU, isFirstAfterStart: l.isFirstAfterStart, arrival: inbound.Write{
 		Connection: l.connection.Conn, ReceivedAt: received.receivedAt, SentAfter: l.provenSendTime, WasBlocked: !l.canSend(),
 	}})
@@ -89,10 +84,7 @@ func (l *link) handleControl(function apci.UFunction) {
 	case apci.TestFRCon:
 		l.testDeadline = time.Time{}
 	case apci.StartDTAct:
-		if l.state == transferStopped {
-			l.startedAt, l.startOffset = time.Now(), l.connection.GetReceivedByteCount()
-			l.startEndOffset = l.connection.GetWrittenByteCount() + apciBytes
-		}
+		l.startCount++
 		l.state = transferStarted
 		l.writeFrame(apci.NewU(apci.StartDTCon))
 	case apci.StopDTAct:

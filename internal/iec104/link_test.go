@@ -16,6 +16,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/fieldbus/fieldbustest"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -192,12 +193,16 @@ func TestCommandOnAnotherConnectionMustAcknowledgeAFrameThatFollowsTheLastComman
 	requireProposedKilowatts(t, controller, 5000, 7)
 }
 
+const backgroundReport = "2 1000=120000"
+
 func TestFirstCommandAfterASwitchToTheStandbyConnectionRuns(t *testing.T) {
 	standby, active, controller := startMasters(t, newTestOptions(), 12)
 	requireFrames(t, standby, stopActivation, stopConfirmation)
 	active.sendRequest(newExecute(5000))
 	active.requireMessages(executed)
 	requireFrames(t, standby, startActivation, startConfirmation)
+	standby.requireMessages(backgroundReport)
+	standby.acknowledgedSequence = standby.receiveSequence
 	standby.sendRequest(newExecute(7))
 	standby.requireMessages(executed)
 	requireProposedKilowatts(t, controller, 5000, 7)
@@ -209,7 +214,20 @@ func TestCommandThatDidNotWaitForTheStartConfirmationDoesNotReplaceALaterOne(t *
 	active.sendRequest(newExecute(5000))
 	active.requireMessages(executed)
 	requireFrames(t, delayed, startActivation+"68 12 0000 0000 32 01 0600 0100 d00700 00000000 00", startConfirmation)
-	delayed.requireMessages(refused)
+	delayed.requireMessages(backgroundReport + "; " + refused)
+	requireProposedKilowatts(t, controller, 5000)
+}
+
+func TestStaleCommandThatArrivesAfterTheStartConfirmationDoesNotRun(t *testing.T) {
+	delayed, active, controller := startMasters(t, newTestOptions(), 12)
+	requireFrames(t, delayed, stopActivation, stopConfirmation)
+	active.sendRequest(newExecute(5000))
+	active.requireMessages(executed)
+	time.Sleep(inbound.MinRetransmissionTimeout)
+	// The master wrote both frames before that command. The second is lost once more than the first.
+	requireFrames(t, delayed, startActivation, startConfirmation)
+	delayed.sendRequest(newExecute(0))
+	delayed.requireMessages(backgroundReport + "; " + refused)
 	requireProposedKilowatts(t, controller, 5000)
 }
 

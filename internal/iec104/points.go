@@ -8,8 +8,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 )
 
-// proposalAddress is the information object address of the setpoint command.
-const proposalAddress = 2000
+// Information object addresses of the output, and of the setpoint command for the proposal.
+const outputAddress, proposalAddress = 1000, 2000
 
 // pointValue is the part of a point whose change is reported.
 type pointValue struct {
@@ -56,7 +56,7 @@ func listPoints(state fieldbus.State) pointGroups {
 		siteQuality = asdu.QualityInvalid | asdu.QualitySubstituted
 	}
 	return pointGroups{{
-		newLoad(1000, state.EquipmentKilowatts, outputQuality, state.ChangedAt),
+		newLoad(outputAddress, state.EquipmentKilowatts, outputQuality, state.ChangedAt),
 		newLoad(1001, state.ShareKilowatts, outputQuality|siteQuality, state.ChangedAt),
 		newLoad(1002, state.Kilowatts, outputQuality, state.ChangedAt),
 		newLoad(1003, state.IntendedShareKilowatts, outputQuality|siteQuality, state.ChangedAt),

@@ -67,6 +67,7 @@ func Start(options Options, controller backend.Backend) (*fieldbus.Station, erro
 func serveSession(ctx context.Context, masterLink *link, current *session, changes <-chan backend.Output) {
 	ticker := time.NewTicker(model.SlotDuration)
 	defer ticker.Stop()
+	var startCount int
 	for isReportDue := false; masterLink.err == nil && ctx.Err() == nil; {
 		// A backlog of requests can keep the loop from reaching the select below.
 		select {
@@ -83,6 +84,10 @@ func serveSession(ctx context.Context, masterLink *link, current *session, chang
 				// A master keeps the last reported quality for as long as its connection lasts.
 				masterLink.recordFailure(err)
 			}
+		}
+		if masterLink.canSend() && startCount != masterLink.startCount {
+			startCount = masterLink.startCount
+			current.handleStart(ctx, masterLink.connection.Conn)
 		}
 		var nextResult backend.Confirmation
 		if masterLink.canSend() {

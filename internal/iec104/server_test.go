@@ -19,6 +19,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
+// apciBytes is the length of a frame without its ASDU.
+const apciBytes = 6
+
 // Unnumbered frames, from IEC 60870-5-104 section 5.
 const (
 	startActivation, startConfirmation = "68 04 07000000", "68 04 0b000000"

@@ -64,6 +64,15 @@ func newSession(ctx context.Context, connection masterConnection, station *field
 	}
 }
 
+// handleStart follows STARTDT con. If the master's source has written on another connection, it sends the output, so
+// that the master has an I frame to acknowledge. That proves that its next command follows the other write.
+func (s *session) handleStart(ctx context.Context, socket *inbound.Conn) {
+	if s.station.NeedsProofOfOrder(socket) {
+		isOutput := func(candidate point) bool { return candidate.address == outputAddress }
+		_, _ = s.reporter.sendPoints(ctx, &asdu.ASDU{}, asdu.CauseBackground, isOutput)
+	}
+}
+
 func (s *session) handleRequest(ctx context.Context, received receivedRequest) {
 	s.arrival = received.arrival
 	if received.isFirstAfterStart {

@@ -17,6 +17,8 @@ const (
 	// closeWaitMargin covers the queues and the retransmitted segments that can precede a FIN.
 	closeWaitMargin = 20 * time.Millisecond
 	maxCloseWait    = 500 * time.Millisecond
+	// maxRetransmissionWait bounds the time for which a write waits for the server's own retransmissions.
+	maxRetransmissionWait = time.Second
 	// acknowledgementPollInterval is needed because no socket event signals an acknowledgement.
 	acknowledgementPollInterval = 5 * time.Millisecond
 )
@@ -35,11 +37,9 @@ type Conn struct {
 	// openedAt precedes the client's first send, within kernelTick. It is zero if the kernel cannot tell.
 	openedAt time.Time
 	// acceptEvent and lastEvent are values of Listener.eventCount.
-	acceptEvent uint64
-	lastEvent   atomic.Uint64
-	isPinned    atomic.Bool
-	// isOvertaken is set if the client can have written on another connection since the last CheckHeldInput.
-	isOvertaken      atomic.Bool
+	acceptEvent      uint64
+	lastEvent        atomic.Uint64
+	isPinned         atomic.Bool
 	writtenByteCount atomic.Uint64
 	// repliedAt is nil before the first Write, closedAt before Close, and probedAt before WaitForPendingClose.
 	repliedAt, closedAt, probedAt atomic.Pointer[time.Time]
@@ -96,9 +96,6 @@ func (c *Conn) GetReceiveTime() time.Time {
 // GetReplyTime returns when the last Write began, or else when the connection was opened.
 func (c *Conn) GetReplyTime() time.Time { return *cmp.Or(c.repliedAt.Load(), &c.openedAt) }
 
-// GetReceivedByteCount includes the bytes that the host has received, but that Read has not returned.
-func (c *Conn) GetReceivedByteCount() uint64 { return c.readTCPInfo().Bytes_received }
-
 // GetWrittenByteCount returns the total of the completed calls of Write.
 func (c *Conn) GetWrittenByteCount() uint64 { return c.writtenByteCount.Load() }
 
@@ -107,9 +104,6 @@ func (c *Conn) GetSendProgress() (acknowledgedByteCount uint64, isComplete bool)
 	info := c.readTCPInfo()
 	return info.Bytes_acked, info.Unacked == 0 && info.Notsent_bytes == 0
 }
-
-// GetRetransmissionCount returns how many segments the host has sent again.
-func (c *Conn) GetRetransmissionCount() uint32 { return c.readTCPInfo().Total_retrans }
 
 // isClosedByClient reports whether a FIN or a reset has arrived, even behind unread data.
 func (c *Conn) isClosedByClient() bool { return c.readTCPInfo().State != unix.BPF_TCP_ESTABLISHED }
@@ -125,23 +119,28 @@ func (c *Conn) WaitForPendingClose() {
 	c.controlSocket(func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
 	roundTrip := time.Duration(c.readTCPInfo().Min_rtt) * time.Microsecond
 	time.Sleep(min(2*roundTrip+closeWaitMargin, maxCloseWait))
+	if c.readTCPInfo().Retransmits > 0 {
+		c.WaitForAcknowledgement(c.GetWrittenByteCount())
+	}
 	c.probedAt.Store(new(time.Now()))
 }
 
-// WaitForAcknowledgement returns when the client's host has acknowledged the first byteCount written bytes, or either side has closed.
-// A host answers data for a closed socket with a reset. It also returns once TCP retransmits, because the
-// backoff after a network failure lasts for seconds, and would delay a new write beyond the connection's timeout.
+// WaitForAcknowledgement returns when the client's host has acknowledged the first byteCount written bytes, or either
+// side has closed. A host answers data for a closed socket with a reset. After a network failure, TCP's backoff lasts
+// for seconds, so the call does not wait for a retransmission that can follow maxRetransmissionWait.
 func (c *Conn) WaitForAcknowledgement(byteCount uint64) {
-	for info := c.readTCPInfo(); info.State == unix.BPF_TCP_ESTABLISHED && info.Bytes_acked < byteCount && info.Retransmits == 0; info = c.readTCPInfo() {
-		time.Sleep(acknowledgementPollInterval)
+	var retransmissionCount uint8
+	for start := time.Now(); ; time.Sleep(acknowledgementPollInterval) {
+		info := c.readTCPInfo()
+		if info.State != unix.BPF_TCP_ESTABLISHED || info.Bytes_acked >= byteCount {
+			return
+		}
+		nextRetransmission := time.Since(start) + time.Duration(info.Rto)*time.Microsecond
+		if info.Retransmits > retransmissionCount && nextRetransmission > maxRetransmissionWait {
+			return
+		}
+		retransmissionCount = info.Retransmits
 	}
-}
-
-// CheckHeldInput must precede a reply that will prove the order of writes, and reports whether the caller must first call WaitForPendingClose.
-// If the request was retransmitted, the client's kernel holds back what follows it until the acknowledgement.
-// That would otherwise arrive after the reply, like a new request.
-func (c *Conn) CheckHeldInput() (needsWait bool) {
-	return c.isOvertaken.Swap(false) && time.Since(c.GetReplyTime()) >= MinRetransmissionTimeout
 }
 
 // readTCPInfo returns the zero value after Close.

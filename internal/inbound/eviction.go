@@ -12,8 +12,6 @@ import (
 func (l *Listener) addConnection(added *Conn) (victim *Conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	// The client can have been connected during a write, if the end of its handshake was delayed.
-	added.isOvertaken.Store(l.writtenAt.After(added.openedAt))
 	candidates := slices.DeleteFunc(slices.Clone(l.connections), func(entry *Conn) bool { return entry.Host != added.Host })
 	if len(candidates) > 0 {
 		added.HostState = candidates[0].HostState

@@ -44,8 +44,6 @@ type Listener struct {
 
 	mutex       sync.Mutex
 	connections []*Conn
-	// writtenAt is the time of the last observeWrite.
-	writtenAt time.Time
 }
 
 // Listen binds address. ctx bounds only the resolution of a host name.
@@ -98,18 +96,6 @@ func (l *Listener) AcceptConnection() (*Conn, error) {
 			victim.EvictClient()
 		}
 		return added, nil
-	}
-}
-
-// observeWrite sets isOvertaken on the other connections of the writer's host, or of all hosts if isSourceShared is set.
-func (l *Listener) observeWrite(writer *Conn, isSourceShared bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.writtenAt = time.Now()
-	for _, other := range l.connections {
-		if other != writer && (isSourceShared || other.Host == writer.Host) {
-			other.isOvertaken.Store(true)
-		}
 	}
 }
 

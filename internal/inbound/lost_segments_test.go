@@ -89,10 +89,17 @@ func waitForTCPInfo(t *testing.T, descriptor int, description string, isMet func
 	})
 }
 
+// duplicatePeerDescriptor keeps the server's socket of connection open after the server has closed it.
+func duplicatePeerDescriptor(t *testing.T, connection net.Conn) (descriptor int) {
+	descriptor, err := unix.Dup(findPeerDescriptor(t, connection))
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { _ = unix.Close(descriptor) })
+	return descriptor
+}
+
 func isRetransmitting(info *unix.TCPInfo) bool { return info.Retransmits > 0 }
 
-// Only the case in which the probe arrives is fixed.
-func TestKnownIssueAbandonedWriteRunsIfTheServersDataIsLost(t *testing.T) {
+func TestAbandonedWriteDoesNotRunIfTheServersDataIsLost(t *testing.T) {
 	for name, test := range map[string]struct {
 		protocol                 model.Interface
 		losesReply, losesNewData bool
@@ -108,15 +115,12 @@ func TestKnownIssueAbandonedWriteRunsIfTheServersDataIsLost(t *testing.T) {
 				f := startProtocolFixture(t, test.protocol)
 				connection := fieldbustest.DialFrom(t, "127.0.0.2", f.address)
 				client := getDescriptor(t, connection)
-				// The duplicate keeps the socket open after the server has closed it.
-				server, err := unix.Dup(findPeerDescriptor(t, connection))
-				testutil.RequireNoError(t, err)
-				defer unix.Close(server)
+				server := duplicatePeerDescriptor(t, connection)
 				if test.protocol == model.InterfaceIEC104 {
 					_, _ = connection.Write(f.opening)
 					readUntil(t, connection, fieldbustest.DecodeHex("68 04 0b000000"))
 				}
-				if test.losesNewData {
+				if time.Sleep(model.SlotDuration); test.losesNewData {
 					dropFlaggedSegments(t, client, flagPSH)
 				}
 				if test.losesReply {
@@ -126,7 +130,6 @@ func TestKnownIssueAbandonedWriteRunsIfTheServersDataIsLost(t *testing.T) {
 					waitForTCPInfo(t, server, "the server retransmits", isRetransmitting)
 					waitForTCPInfo(t, client, "the request is acknowledged", func(info *unix.TCPInfo) bool { return info.Unacked == 0 })
 				}
-				time.Sleep(model.SlotDuration)
 				dropFlaggedSegments(t, server, flagACK)
 				_, _ = connection.Write(f.oneWrite)
 				if waitForTCPInfo(t, client, "the client retransmits", isRetransmitting); isClosed {
@@ -134,10 +137,9 @@ func TestKnownIssueAbandonedWriteRunsIfTheServersDataIsLost(t *testing.T) {
 					testutil.RequireNoError(t, unix.Shutdown(client, unix.SHUT_RDWR))
 				}
 				if dropFlaggedSegments(t, server, flagFIN); test.losesNewData {
-					waitForTCPInfo(t, client, "the write is acknowledged", func(info *unix.TCPInfo) bool {
-						return info.Bytes_acked > uint64(len(f.opening)+len(f.oneWrite))
+					waitForTCPInfo(t, server, "the write has arrived, and data is lost twice", func(info *unix.TCPInfo) bool {
+						return info.Bytes_received >= uint64(len(f.opening)+len(f.oneWrite)) && info.Total_retrans > 0
 					})
-					time.Sleep(model.SlotDuration)
 					detachFilter(t, client)
 				}
 				if !isClosed {
@@ -147,11 +149,7 @@ func TestKnownIssueAbandonedWriteRunsIfTheServersDataIsLost(t *testing.T) {
 				}
 				waitForTCPInfo(t, server, "the reset arrives", func(info *unix.TCPInfo) bool { return info.State == unix.BPF_TCP_CLOSE })
 				time.Sleep(model.SlotDuration)
-				if test.losesNewData {
-					testutil.ExpectFailure(t, "N12", "proposed kW", listProposedKilowatts(f.controller), []uint32{1}, nil)
-				} else {
-					testutil.RequireEqual(t, "proposed kW", listProposedKilowatts(f.controller), nil)
-				}
+				testutil.RequireEqual(t, "proposed kW", listProposedKilowatts(f.controller), nil)
 			})
 		}
 	}
@@ -175,7 +173,7 @@ func TestReplyThatItsClientHasNotReceivedProvesNoOrder(t *testing.T) {
 		t.Run(protocol.String(), func(t *testing.T) {
 			f := startProtocolFixture(t, protocol)
 			abandoned := fieldbustest.DialFrom(t, "127.0.0.2", f.address)
-			client, server := getDescriptor(t, abandoned), findPeerDescriptor(t, abandoned)
+			client, server := getDescriptor(t, abandoned), duplicatePeerDescriptor(t, abandoned)
 			time.Sleep(model.SlotDuration)
 			f.replaceWrite(t, fieldbustest.DialFrom(t, "127.0.0.2", f.address))
 			// The client wrote both requests before that one. The second is lost once more, and so is the reply to the first.

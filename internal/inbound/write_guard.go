@@ -33,7 +33,8 @@ type Write struct {
 	Connection *Conn
 	// ReceivedAt is Connection.GetReceiveTime as of the read of the request.
 	ReceivedAt time.Time
-	// SentAfter is the time of the last reply that the client provably had when it sent the request, or zero.
+	// SentAfter is the time of a server's message that the request itself names, or zero. A reply that merely preceded
+	// the request's arrival proves nothing, because the client can have sent the request without waiting for it.
 	SentAfter time.Time
 	// IdleSince is when the delivery of the connection's last reply ended, or zero.
 	IdleSince time.Time
@@ -41,8 +42,6 @@ type Write struct {
 	IsUndelayed bool
 	// Proposal has only its Source for a withdrawal.
 	Proposal model.ProposalRequest
-	// IsSourceShared is set if the source can also write from another host address, as with a token.
-	IsSourceShared bool
 	// TimeTag is the time of sending by the client's clock, or zero.
 	TimeTag time.Time
 	// WasBlocked is set if the request had to wait for its own client, so that it is not concurrent with any later one.
@@ -137,6 +136,7 @@ type WriteGuard struct {
 // or one that wraps ErrOrderUnknown if it may be superseded.
 // applyWrite must not block.
 func (g *WriteGuard) RunWrite(source string, write Write, applyWrite func() error) error {
+	write.Proposal.Source = model.Source{} // Equal writes of two clients of one source need no order.
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	var probeError error
@@ -169,8 +169,14 @@ func (g *WriteGuard) RunWrite(source string, write Write, applyWrite func() erro
 		last.timeTag = write.TimeTag
 	}
 	g.storeState(source, last)
-	write.Connection.listener.observeWrite(write.Connection, write.IsSourceShared)
 	return applyWrite()
+}
+
+// NeedsProof reports whether a write of source on connection needs a Write.SentAfter to be ordered.
+func (g *WriteGuard) NeedsProof(source string, connection *Conn) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return Write{Connection: connection}.canPrecede(g.sources[source])
 }
 
 // storeState requires the mutex.

@@ -244,11 +244,11 @@ func TestWaitForACloseHasItsWholeMarginOnAFastNetwork(t *testing.T) {
 	testutil.RequireEqual(t, "the wait lasts at least 20 ms", time.Since(start) >= 20*time.Millisecond, true)
 }
 
-func TestConnectionThatIsAcceptedAfterAWriteCanHaveHeldInput(t *testing.T) {
+func TestConnectionThatIsAcceptedAfterAWriteNeedsProofOfOrder(t *testing.T) {
 	f := newGuardFixture(t)
 	_, active := f.openConnection()
 	f.dialListener()
 	time.Sleep(MinRetransmissionTimeout + 2*kernelTick)
 	f.requireResult("a", newWrite(active, time.Now()), "")
-	testutil.RequireEqual(t, "needsWait", f.acceptConnection().CheckHeldInput(), true)
+	testutil.RequireEqual(t, "needs proof", f.guard.NeedsProof("a", f.acceptConnection()), true)
 }

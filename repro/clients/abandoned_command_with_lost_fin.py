@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Expected failure: N12
 """The LAN fails in both directions. An IEC 104 master sends 80,000 kW, and closes after 1 s. The LAN then recovers, but loses every FIN,
-and for 3 s more it loses the station's data. Expected: the command does not run, because its master has closed (F10).
+and the station's first three probes. Expected: the command does not run, because its master has closed (F10).
 In the control the master stays connected, and its command must run."""
 from harness import *
 
@@ -21,13 +20,13 @@ time.sleep(1)
 if not IS_CONTROL:
     master.socket.close()
 DROP_FINS = f'add rule inet probe input ip saddr {SOURCE_HOST} tcp flags & fin != 0 drop'
-DROP_DATA = f'add rule inet probe input ip daddr {SOURCE_HOST} tcp flags & psh != 0 drop'
+DROP_DATA = f'add rule inet probe input ip daddr {SOURCE_HOST} tcp flags & psh != 0 counter drop'
 run_nft(f'flush chain inet probe input; {DROP_FINS}; {DROP_DATA}')
-time.sleep(3)
+wait_until(lambda: cluster.count_drops() >= 3)
 run_nft(f'flush chain inet probe input; {DROP_FINS}')
 if IS_CONTROL:
     cluster.wait_for_output(KILOWATTS)
 else:
-    time.sleep(6)
+    time.sleep(3)
 actual, expected = cluster.read_output(OBSERVER)[0], KILOWATTS if IS_CONTROL else 0
 report_result(actual != expected, f'output after the retransmission: expected {expected} kW, got {actual}')

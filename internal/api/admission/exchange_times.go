@@ -9,44 +9,27 @@ import (
 
 const deliveryPollInterval = 100 * time.Millisecond
 
-// exchangeTimes derives, from the requests and replies of one connection, the times by which inbound.WriteGuard orders writes.
+// exchangeTimes tracks inbound.Write.IdleSince for one connection.
 type exchangeTimes struct {
 	socket *inbound.Conn
+	// openedAt precedes the client's first request. It is zero if it is not known.
+	openedAt time.Time
 
-	mutex sync.Mutex
-	// sentAfter and idleSince are those of inbound.Write.
-	sentAfter, idleSince time.Time
-	// receivedByteCount is that at the end of the last request, or of its handler.
-	receivedByteCount uint64
-	// retransmissionCount is that at the end of the last request.
-	retransmissionCount uint32
+	mutex     sync.Mutex
+	idleSince time.Time
 	// deliveryTimer runs until the client's host has acknowledged the last reply. It is nil before the first one.
 	deliveryTimer         *time.Timer
 	polledAt              time.Time
 	acknowledgedByteCount uint64
 }
 
-// observeRequest takes a complete request. repliedAt is the time of the last write before its header was read, so not that of its "100 Continue".
-// isReplyDelivered is set if the client's host had acknowledged that write when the header was read.
-func (e *exchangeTimes) observeRequest(repliedAt time.Time, isReplyDelivered bool) {
+// observeRequest takes a request whose header has been read. A TLS handshake counts as the reply before the first one.
+func (e *exchangeTimes) observeRequest() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	previousCount, previousRetransmissionCount := e.receivedByteCount, e.retransmissionCount
-	e.retransmissionCount = e.socket.GetRetransmissionCount()
-	if e.receivedByteCount = e.socket.GetReceivedByteCount(); previousCount == 0 {
-		// A TLS client can send its first request before it has the server's last handshake message.
-		e.idleSince = repliedAt
-	} else if isReplyDelivered && e.receivedByteCount > previousCount && e.retransmissionCount == previousRetransmissionCount {
-		// The request is not pipelined, so the client had the reply to the previous one. An outage that delays the reply can also delay a pipelined request.
-		e.sentAfter = repliedAt
+	if e.idleSince.IsZero() {
+		e.idleSince = e.socket.GetReplyTime()
 	}
-}
-
-// observeBufferedReply precedes the first byte of a reply. What has arrived while the handler ran is pipelined too.
-func (e *exchangeTimes) observeBufferedReply() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.receivedByteCount = e.socket.GetReceivedByteCount()
 }
 
 // observeReply takes a reply that is wholly in the kernel.
@@ -74,12 +57,13 @@ func (e *exchangeTimes) pollDelivery() {
 	}
 }
 
-func (e *exchangeTimes) newWrite() inbound.Write {
+// newWrite takes the time of the redirect that the request follows, or zero.
+func (e *exchangeTimes) newWrite(sentAfter time.Time) inbound.Write {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	receivedAt := e.socket.GetReceiveTime()
 	return inbound.Write{
-		Connection: e.socket, SentAfter: e.sentAfter, IdleSince: e.idleSince, ReceivedAt: receivedAt, IsSourceShared: true,
-		IsUndelayed: receivedAt.Sub(e.sentAfter) < inbound.MinRetransmissionTimeout,
+		Connection: e.socket, SentAfter: sentAfter, IdleSince: e.idleSince, ReceivedAt: receivedAt,
+		IsUndelayed: min(receivedAt.Sub(sentAfter), receivedAt.Sub(e.openedAt)) < inbound.MinRetransmissionTimeout,
 	}
 }

@@ -40,6 +40,6 @@ func (l *Listener) Accept() (net.Conn, error) {
 	}
 	return &connection{
 		Conn: accepted, defaultLane: l.lane, ctx: accepted.GetContext(), hostUsage: accepted.HostState.(*usageAccount),
-		times: exchangeTimes{socket: accepted, sentAfter: accepted.GetReplyTime()},
+		times: exchangeTimes{socket: accepted, openedAt: accepted.GetReplyTime()},
 	}, nil
 }

@@ -39,24 +39,15 @@ func ConfigureServer(server *http.Server, prepareBody func(http.ResponseWriter, 
 		current := getConnection(request)
 		defer current.SetPinned(false)
 		defer current.leaveLane()
-		repliedAt := current.GetReplyTime()
-		_, isReplyDelivered := current.GetSendProgress()
+		current.times.observeRequest()
 		buffered, err := bufferBody(writer, request, prepareBody(writer, request))
-		if current.CheckHeldInput() {
-			current.leaveLane()
-			current.WaitForPendingClose()
-		}
-		current.times.observeRequest(repliedAt, isReplyDelivered)
 		current.setServing(true)
 		EnterDefaultLane(request)
 		if err != nil {
 			jsonreply.WriteError(writer, err)
 			return
 		}
-		repliedAt = current.GetReplyTime()
-		if next.ServeHTTP(writer, buffered); current.GetReplyTime().Equal(repliedAt) {
-			current.times.observeBufferedReply()
-		}
+		next.ServeHTTP(writer, buffered)
 	})
 }
 
@@ -106,9 +97,12 @@ func LeaveLane(request *http.Request) { getConnection(request).leaveLane() }
 func PinConnection(request *http.Request) { getConnection(request).SetPinned(true) }
 
 // NewWrite describes request, which changes the controller's state. The request holds no lane while its client is probed.
-func NewWrite(request *http.Request) inbound.Write {
+func NewWrite(request *http.Request) inbound.Write { return NewRedirectedWrite(request, time.Time{}) }
+
+// NewRedirectedWrite is NewWrite for a request that follows a redirect from the time sentAfter, unless that is zero.
+func NewRedirectedWrite(request *http.Request, sentAfter time.Time) inbound.Write {
 	current := getConnection(request)
-	write := current.times.newWrite()
+	write := current.times.newWrite(sentAfter)
 	write.ProbeClient = func() error {
 		current.leaveLane()
 		current.WaitForPendingClose()

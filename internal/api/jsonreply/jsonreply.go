@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
-	"path"
 
 	"github.com/mistral-grid/gridpact/client"
 )
@@ -16,11 +16,24 @@ func NewError(statusCode int, format string, arguments ...any) error {
 	return &client.Error{StatusCode: statusCode, Message: fmt.Sprintf(format, arguments...)}
 }
 
+type headerError struct {
+	error
+	header http.Header
+}
+
+func (e *headerError) Unwrap() error { return e.error }
+
+// AddHeader returns an error that WriteError sends like err, but with header.
+func AddHeader(err error, header http.Header) error { return &headerError{err, header} }
+
 // WriteError sends an error that NewError did not create, which is one of the controller, with status 503.
 func WriteError(writer http.ResponseWriter, err error) {
 	reply, ok := errors.AsType[*client.Error](err)
 	if !ok {
 		reply = &client.Error{StatusCode: http.StatusServiceUnavailable, Message: err.Error()}
+	}
+	if wrapped, ok := errors.AsType[*headerError](err); ok {
+		maps.Copy(writer.Header(), wrapped.header)
 	}
 	writeReply(writer, reply.StatusCode, reply)
 }
@@ -29,10 +42,6 @@ func WriteError(writer http.ResponseWriter, err error) {
 func NewHandler[Reply any](getReply func(*http.Request) (Reply, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		reply, err := getReply(request)
-		if failure, ok := errors.AsType[*client.Error](err); ok && failure.StatusCode == http.StatusTemporaryRedirect {
-			// A client that still waits for the reply then repeats the request.
-			writer.Header().Set("Location", path.Base(request.URL.Path))
-		}
 		if err != nil {
 			WriteError(writer, err)
 			return
