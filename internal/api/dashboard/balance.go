@@ -44,7 +44,7 @@ func ListBalanceNotices(balance *client.Balance) (notices []webpage.Notice) {
 			continue
 		}
 		// Without sheddable loads there is no sum.
-		amount := "their part"
+		amount := "some load"
 		if kilowatts := kind.getKilowatts(balance.Deviation); kilowatts > 0 {
 			amount = formatKilowatts(kilowatts)
 		}

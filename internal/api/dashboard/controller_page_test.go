@@ -206,3 +206,43 @@ func TestPageRaisesNoAlarmForRepeatedShortRequestsThatAreServed(t *testing.T) {
 	publishSlots(presentSlot+40, 1)
 	page.WaitForText("#notices", "not being served")
 }
+
+func TestPageCallsNoPeerLiveWithoutARecentDecision(t *testing.T) {
+	controller := newController()
+	page := browsertest.OpenPage(t, startServer(t, controller))
+	page.WaitForText("#state-legend", "4 live")
+	controller.UpdateState(func(state *backendtest.State) {
+		state.Status.Slot, state.Status.Live, state.Status.Reason = presentSlot+400, false, "no quorum"
+		state.Status.Output.Armed, state.Status.Output.Valid = false, false
+	})
+	page.WaitForText("#state-legend", "1 fenced", "3 unknown")
+	page.WaitForText("#problems", "A (0), C (2), D (3)\tunknown")
+	page.WaitUntil(`!/live|coordinator|relay/.test(document.getElementById("controller-0").ariaLabel)`)
+}
+
+func TestPageShowsHostProblems(t *testing.T) {
+	controller := newController()
+	controller.UpdateState(func(state *backendtest.State) {
+		state.Status.Host.Problems = []model.HostProblem{{Kind: model.HostProblemClusterFile, Reason: "edited " + browsertest.Markup}}
+		state.Status.PendingReason = "peers are down"
+	})
+	page := browsertest.OpenPage(t, startServer(t, controller))
+	page.WaitForText("#notices", "Host problem. edited "+browsertest.Markup, "Past slots are pending. peers are down")
+}
+
+func TestPageNamesTheLoadOfAbsentSites(t *testing.T) {
+	controller := newController()
+	controller.UpdateConfiguration(func(configuration *backend.Configuration) {
+		configuration.Cluster.Policy.SheddableKilowatts = []uint32{5000, 5000, 10_000, 10_000}
+	})
+	controller.UpdateState(func(state *backendtest.State) {
+		state.Status.InMaintenance = []model.NodeID{0}
+		state.Status.AbsentSites = []model.AbsentSite{
+			{ID: 0, IsKnown: true}, {ID: 2}, {ID: 3, IsKnown: true, MinKilowatts: 13_000, MaxKilowatts: 13_000},
+		}
+	})
+	page := browsertest.OpenPage(t, startServer(t, controller))
+	page.WaitForText("#notices", "exceeds the total sheddable load by 8,799 kW", "do not shed 5,000 kW",
+		"may not shed 10,000 kW", "may still shed 3,000 kW that the output has restored: 3,000 kW at D (controller 3)")
+	page.WaitForText("#absent-sites", "C (controller 2)\tunknown", "D (controller 3)\t13,000 kW\tup to 3,000 kW still shed")
+}

@@ -46,8 +46,9 @@ func (v *ControllerView) GetSnapshot(status *client.Status, cluster *client.Clus
 	}
 	timeline := v.updateTimeline(status, records)
 	timeline.Depth, timeline.MaxFaults, timeline.CallBound = cluster.Depth, cluster.MaxFaults, cluster.Bounds.GossipCalls
-	controllers := convertControllers(status, cluster.Controllers)
-	rosterFigure, isRosterOutdated := NewLiveCountFigure("In the roster", controllers, cluster.MaxFaults), lacksRecentDecision(status, presentSlot)
+	isRosterOutdated := lacksRecentDecision(status, presentSlot)
+	controllers := convertControllers(status, cluster.Controllers, isRosterOutdated)
+	rosterFigure := NewLiveCountFigure("In the roster", controllers, cluster.MaxFaults)
 	link := status.Link
 	if isRosterOutdated {
 		link.Measured.RoundTripMilliseconds = nil
@@ -82,7 +83,7 @@ func (v *ControllerView) updateTimeline(status *client.Status, records []client.
 	return webpage.Timeline{FirstSlot: model.Slot(records[firstIndex].Slot), Slots: slots[firstIndex:]}
 }
 
-func convertControllers(status *client.Status, members []client.Controller) []Controller {
+func convertControllers(status *client.Status, members []client.Controller, isRosterOutdated bool) []Controller {
 	controllers := make([]Controller, 0, len(members))
 	for _, member := range members {
 		if member.State == client.ControllerRemoved {
@@ -94,6 +95,10 @@ func convertControllers(status *client.Status, members []client.Controller) []Co
 		}
 		if member.ID == status.ID {
 			controller.applyOwnStatus(status)
+		} else if isRosterOutdated {
+			// Only the committee does not follow from the roster.
+			controller.Roles = slices.DeleteFunc(controller.Roles, func(role model.Role) bool { return role != model.RoleAcceptor })
+			controller.State, controller.Detail = StateUnknown, cmp.Or(controller.Detail, "no recent decision shows its state")
 		}
 		if controller.State != StateLive {
 			controller.Detail = cmp.Or(controller.Detail, "this controller does not know the reason")

@@ -65,5 +65,11 @@ func listControllerNotices(status *client.Status) []webpage.Notice {
 	if status.VotingProblem != "" {
 		notices = append(notices, webpage.Notice{Level: webpage.LevelWarning, Title: "This controller does not vote.", Text: status.VotingProblem})
 	}
+	for _, problem := range status.Host.Problems {
+		notices = append(notices, webpage.Notice{Level: webpage.LevelWarning, Title: "Host problem.", Text: problem.Reason})
+	}
+	if status.PendingReason != "" {
+		notices = append(notices, webpage.Notice{Level: webpage.LevelWarning, Title: "Past slots are pending.", Text: status.PendingReason})
+	}
 	return notices
 }

@@ -4,7 +4,7 @@ interface Controller {
   id: number;
   name?: string;
   zone: string;
-  state: "live" | "weak" | "unlisted" | "fenced" | "down" | "paused" | "cut_off";
+  state: "live" | "weak" | "unlisted" | "unknown" | "fenced" | "down" | "paused" | "cut_off";
   roles?: string[];
   detail?: string;
 }

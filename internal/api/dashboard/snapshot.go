@@ -19,11 +19,12 @@ const RecentSlotCount = 240
 type State string
 
 // Controller states. A controller's own view has StateLive for the roster's
-// members, StateWeak and StateUnlisted; the lab knows the others.
+// members, StateWeak and StateUnlisted, or StateUnknown while its roster is outdated; the lab knows the others.
 const (
 	StateLive     State = "live"
 	StateWeak     State = "weak"
 	StateUnlisted State = "unlisted"
+	StateUnknown  State = "unknown"
 	StateFenced   State = "fenced"
 	StateDown     State = "down"
 	StatePaused   State = "paused"

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/api/dashboard"
+	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
@@ -30,6 +32,8 @@ type demoBackend struct {
 	terminal *demoTerminal
 	roster   *rosterTracker
 	observer *statusObserver
+	// clusterFile is that of the newest epoch, or nil in the first one.
+	clusterFile atomic.Pointer[config.Config]
 
 	mutex sync.Mutex
 	// faultIDs holds the active fault of each controller that has one.

@@ -73,6 +73,7 @@ func (f *epochFollower) addNextEpoch(reporter *controller) bool {
 			continue
 		}
 		if file, err := config.ParseEdited([]byte(reply.ClusterFile)); err == nil {
+			f.clusterFile.Store(file)
 			f.adoptClusterFile(&file.Cluster, reporter.id)
 			return true
 		}

@@ -111,6 +111,7 @@ func (o *statusObserver) drawReferenceCandidates() (candidates []*controller) {
 }
 
 // addReplies takes the first reply with a valid output as the reference, or else the first with the newest output.
+// It keeps the last reference instead of an outdated state, as that of a removed site or of one in maintenance.
 func (o *statusObserver) addReplies(replies []*client.Status) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -121,10 +122,16 @@ func (o *statusObserver) addReplies(replies []*client.Status) {
 	}
 	if index := slices.IndexFunc(replies, hasValidOutput); index >= 0 {
 		o.reference = *replies[index]
-	} else if len(replies) > 0 {
-		o.reference = *slices.MaxFunc(replies, func(a, b *client.Status) int { return cmp.Compare(a.Output.Slot, b.Output.Slot) })
+	} else if current := slices.DeleteFunc(slices.Clone(replies), o.isOutdated); len(current) > 0 {
+		o.reference = *slices.MaxFunc(current, func(a, b *client.Status) int { return cmp.Compare(a.Output.Slot, b.Output.Slot) })
 	}
 	o.reference.NewestDecidedSlot = newestDecidedSlot
+}
+
+// isOutdated requires the mutex. Outputs of one instant can differ by an action delay and a lost verdict.
+func (o *statusObserver) isOutdated(status *client.Status) bool {
+	lagSlots := o.reference.Output.Slot - status.Output.Slot
+	return status.Configuration.IsRemoved || lagSlots > int64(o.reference.ActionDelaySlots)+maxStatusAgeSlots
 }
 
 func (o *statusObserver) getReference() client.Status {

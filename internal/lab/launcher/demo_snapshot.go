@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/client"
@@ -16,6 +17,8 @@ import (
 // maxStatusAgeSlots is the age beyond which the flags in a status say nothing about the present.
 const maxStatusAgeSlots = 2
 
+var generatedZonePattern = regexp.MustCompile(`^zone-(\d+)$`)
+
 // GetSnapshot implements dashboard.Source. It completes the recorder's snapshot with the controllers' statuses.
 func (b *demoBackend) GetSnapshot(context.Context) (dashboard.Snapshot, error) {
 	snapshot, reference, presentSlot := b.recorder.GetSnapshot(), b.observer.getReference(), model.GetSlot(timeutil.GetUnixTime())
@@ -26,10 +29,14 @@ func (b *demoBackend) GetSnapshot(context.Context) (dashboard.Snapshot, error) {
 			controller.Roles = append(controller.Roles, duty.Role)
 		}
 	}
+	b.addNames(snapshot.Controllers)
 	b.addReasons(snapshot.Controllers, &reference)
-	snapshot.Notices = append(dashboard.ListClusterNotices(&reference, presentSlot), snapshot.Notices...)
+	snapshot.Notices = slices.Concat(b.listServiceNotices(&reference, presentSlot),
+		dashboard.ListClusterNotices(&reference, presentSlot), snapshot.Notices)
 	liveCount := dashboard.NewLiveCountFigure("Live controllers", snapshot.Controllers, snapshot.Timeline.MaxFaults)
 	snapshot.Figures = slices.Concat(dashboard.ListSlotFigures(&snapshot.Timeline), []webpage.Figure{liveCount}, snapshot.Figures)
+	// The tables give the age of an unarmed controller's state.
+	reference.Armed = reference.Armed && presentSlot-model.Slot(reference.Slot) <= maxStatusAgeSlots
 	snapshot.Tables = append([]webpage.Table{
 		dashboard.NewHoldTable(&reference), dashboard.NewAbsentSiteTable(&reference), dashboard.NewProblemTable(snapshot.Controllers),
 	}, snapshot.Tables...)
@@ -49,9 +56,24 @@ func newDemoOutput(reference *client.Status, presentSlot model.Slot) dashboard.O
 	output.Label = fmt.Sprint("Output of controller ", reference.ID)
 	if presentSlot-model.Slot(reference.Slot) > maxStatusAgeSlots {
 		output.Label = fmt.Sprint("Last known output of controller ", reference.ID)
-		output.Flags = []dashboard.Flag{{Text: "no controller answers", Level: webpage.LevelAlarm}}
+		output.Flags = []dashboard.Flag{{Text: "present state unknown", Level: webpage.LevelAlarm}}
 	}
 	return output
+}
+
+// addNames adds the names that a change has given. Generated names only repeat the numbers, which are shorter in ranges.
+func (b *demoBackend) addNames(controllers []dashboard.Controller) {
+	file := b.clusterFile.Load()
+	if file == nil {
+		return
+	}
+	for id, entry := range file.Controllers {
+		controller := findControllerCell(controllers, id)
+		if entry.Name != fmt.Sprint("controller-", id) {
+			controller.Name = entry.Name
+		}
+		controller.Zone = generatedZonePattern.ReplaceAllString(entry.Zone, "$1")
+	}
 }
 
 // addReasons adds what a fenced controller reports about itself, and what the reference controller knows about the live ones.

@@ -28,9 +28,11 @@ func TestDemoShowsValidOutputOrElseTheNewest(t *testing.T) {
 	observer.addReplies([]*client.Status{newObservedStatus(0, 99, false), newObservedStatus(1, 98, true)})
 	requireOutput(100, "Output of controller 1", "98,000 kW", "valid")
 	observer.addReplies(nil)
-	requireOutput(100+maxStatusAgeSlots+1, "Last known output of controller 1", "98,000 kW", "no controller answers")
+	requireOutput(100+maxStatusAgeSlots+1, "Last known output of controller 1", "98,000 kW", "present state unknown")
 	observer.addReplies([]*client.Status{newObservedStatus(2, 50, false), newObservedStatus(3, 60, false)})
-	requireOutput(100, "Output of controller 3", "60,000 kW", "invalid")
+	requireOutput(100+maxStatusAgeSlots+1, "Last known output of controller 1", "98,000 kW", "present state unknown")
+	observer.addReplies([]*client.Status{newObservedStatus(2, 96, false), newObservedStatus(3, 97, false)})
+	requireOutput(100, "Output of controller 3", "97,000 kW", "invalid")
 	testutil.RequireEqual(t, "newest decided slot", observer.getReference().NewestDecidedSlot, int64(99))
 }
 

@@ -25,7 +25,8 @@ type observation struct {
 	// markedSlot is the newest slot that is known to the configured depth.
 	markedSlot model.Slot
 	// cluster is the cluster file that the controller last reported as in force.
-	cluster *model.Cluster
+	cluster  *model.Cluster
+	proposal proposalRun
 }
 
 // addRecord sets the record's controller and, if it is 0, its time.
@@ -58,6 +59,8 @@ func (c *controller) collectRecords(source *process) {
 		switch record := &queue.pending[index]; {
 		case record.Kind == history.KindLease || record.Kind == history.KindFenced:
 			observed.leaseEnd = record.Until
+		case record.Kind == history.KindProposed:
+			observed.proposal.addProposal(record.Slot, record.Decision.Kilowatts)
 		case record.Kind == history.KindConfigurationChanged:
 			observed.cluster = cmp.Or(c.cluster.clustersByDigest[record.ClusterDigest], observed.cluster)
 		case record.Kind == history.KindKnown && int(record.Depth) == observed.cluster.Depth:

@@ -6,7 +6,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/webpage"
 )
 
-// outputSample is the output of most running controllers in the middle of a slot, away from the boundaries at which it changes.
+// outputSample is the output of most running members in the middle of a slot, away from the boundaries at which it changes.
 type outputSample struct {
 	slot model.Slot
 	// kilowatts is nil if no running controller has a known output.
@@ -20,7 +20,7 @@ func (m *meter) sampleOutput() {
 	}
 	m.outputSample = outputSample{slot: m.presentSlot}
 	countsByOutput, mostCommon := map[uint32]int{}, uint32(0)
-	for id := range m.controllers {
+	for id := range m.epochs.GetEpoch(m.presentSlot).Members.EachSet() {
 		if kilowatts := m.outputs.outputs[id].Kilowatts; m.controllers[id].isRunning && !m.controllers[id].isOutputUnknown {
 			if countsByOutput[kilowatts]++; countsByOutput[kilowatts] > countsByOutput[mostCommon] {
 				mostCommon = kilowatts

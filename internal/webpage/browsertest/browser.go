@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -34,6 +35,7 @@ type Browser struct {
 
 // OpenPage runs setupSteps, loads url and waits for its charts. It uses the program
 // in GRIDPACT_CHROMIUM, or else chromium. The test fails if the page has a problem.
+// If GRIDPACT_SCREENSHOTS names a directory, the final state of the page is saved there.
 func OpenPage(t testing.TB, url string, setupSteps ...chromedp.Action[chromedp.Void]) *Browser {
 	program := cmp.Or(os.Getenv("GRIDPACT_CHROMIUM"), "chromium")
 	testutil.RequireProbeSuccess(t, program, "--version")
@@ -58,7 +60,16 @@ func OpenPage(t testing.TB, url string, setupSteps ...chromedp.Action[chromedp.V
 	})
 	b.RunSteps(append(setupSteps, chromedp.Navigate(url))...)
 	b.WaitUntil(`document.querySelector("#chart-latency canvas") !== null`)
+	if directory := os.Getenv("GRIDPACT_SCREENSHOTS"); directory != "" {
+		t.Cleanup(func() { b.saveScreenshot(filepath.Join(directory, strings.ReplaceAll(t.Name(), "/", "-")+".png")) })
+	}
 	return b
+}
+
+func (b *Browser) saveScreenshot(path string) {
+	image, err := chromedp.Run(b.Context, chromedp.FullScreenshot(100))
+	testutil.RequireNoError(b.t, err)
+	testutil.RequireNoError(b.t, os.WriteFile(path, image, 0o600))
 }
 
 // EmulatePhone is a setup step for a narrow touch screen.

@@ -1,7 +1,10 @@
 // The grid of controllers. Color shows the state, and a symbol the role. It is one tab stop, and the arrow keys move inside it.
 
 /** @type {Record<string, string>} */
-const stateLabels = { live: "live", weak: "weak", fenced: "fenced", unlisted: "not in the roster", down: "down", paused: "paused", cut_off: "cut off" };
+const stateLabels = {
+  live: "live", weak: "weak", fenced: "fenced", unlisted: "not in the roster", unknown: "unknown",
+  down: "down", paused: "paused", cut_off: "cut off",
+};
 const roleNames = ["coordinator", "acceptor", "relay"];
 
 /** @param {Controller} controller */
