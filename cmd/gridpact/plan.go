@@ -91,8 +91,9 @@ func (f *planFlags) overrideCluster(command *cobra.Command, cluster model.Cluste
 	switch {
 	case size < model.MinControllers || size > model.MaxControllers:
 		return cluster, fmt.Errorf("--controllers=%d, expected %d to %d", size, model.MinControllers, model.MaxControllers)
-	case size != cluster.GetSize() && len(cluster.Links)+len(cluster.Policy.SheddableKilowatts)+len(cluster.Policy.ProposalCaps) > 0:
-		return cluster, errors.New("--controllers cannot resize a cluster file that has links or loads of single controllers: edit a copy of the file")
+	case size != cluster.GetSize() && len(cluster.Links)+len(cluster.Policy.SheddableKilowatts)+
+		len(cluster.Policy.ProposalCaps)+len(cluster.Policy.SiteSources) > 0:
+		return cluster, errors.New("--controllers cannot resize a cluster file that has links, loads or sources of single controllers: edit a copy of the file")
 	}
 	resized := model.NewCluster(size, maxFaults, min(size, slices.Max(cluster.Zones)+1))
 	if size != cluster.GetSize() || maxFaults != cluster.MaxFaults {

@@ -15,7 +15,7 @@ import (
 
 // Version 2 added the link classes, overhead_bytes, trunk_kbit_s, the committee, the policy and the keys of a controller after its zone.
 // Version 3 added epoch, initial_controller_count, protocol_version and removed controllers, which an edited file of version 2 may use too.
-// Version 4 added public_key and command_sites.
+// Version 4 added public_key, command_sites, sources, order_mode and absent_hold_timeout_ms.
 const clusterFileVersion = 4
 
 // document is the YAML form of Config. A pointer marks a key without a fixed default.
@@ -53,24 +53,27 @@ type apiDocument struct {
 }
 
 type policyDocument struct {
-	ConfirmationCount           int     `yaml:"confirmation_count"`
-	MinHoldMilliseconds         float64 `yaml:"min_hold_ms"`
-	RestoreStepKilowatts        uint32  `yaml:"restore_step_kw"`
-	RestoreIntervalMilliseconds float64 `yaml:"restore_interval_ms"`
-	RestoresOnlyOnRelease       bool    `yaml:"restore_only_on_release"`
-	IsShadow                    bool    `yaml:"shadow"`
+	ConfirmationCount             int     `yaml:"confirmation_count"`
+	MinHoldMilliseconds           float64 `yaml:"min_hold_ms"`
+	RestoreStepKilowatts          uint32  `yaml:"restore_step_kw"`
+	RestoreIntervalMilliseconds   float64 `yaml:"restore_interval_ms"`
+	RestoresOnlyOnRelease         bool    `yaml:"restore_only_on_release"`
+	IsShadow                      bool    `yaml:"shadow"`
+	OrderMode                     string  `yaml:"order_mode"`
+	AbsentHoldTimeoutMilliseconds float64 `yaml:"absent_hold_timeout_ms"`
 }
 
 type controllerDocument struct {
-	ID                 int     `yaml:"id"`
-	Name               string  `yaml:"name" required:"true"`
-	Address            string  `yaml:"address" required:"true"`
-	PublicKey          string  `yaml:"public_key,omitempty"`
-	Zone               string  `yaml:"zone" required:"true"`
-	LinkClass          string  `yaml:"link,omitempty"`
-	SheddableKilowatts *uint32 `yaml:"sheddable_kw,omitempty"`
-	ProposalCap        *uint32 `yaml:"proposal_cap_kw,omitempty"`
-	IsRemoved          bool    `yaml:"removed,omitempty"`
+	ID                 int       `yaml:"id"`
+	Name               string    `yaml:"name" required:"true"`
+	Address            string    `yaml:"address" required:"true"`
+	PublicKey          string    `yaml:"public_key,omitempty"`
+	Zone               string    `yaml:"zone" required:"true"`
+	LinkClass          string    `yaml:"link,omitempty"`
+	SheddableKilowatts *uint32   `yaml:"sheddable_kw,omitempty"`
+	ProposalCap        *uint32   `yaml:"proposal_cap_kw,omitempty"`
+	Sources            *[]string `yaml:"sources,flow,omitempty"`
+	IsRemoved          bool      `yaml:"removed,omitempty"`
 }
 
 func newDefaultDocument() document {
@@ -99,6 +102,7 @@ func newDocument(config *Config) document {
 		Policy: policyDocument{
 			max(policy.ConfirmationCount, 1), timeutil.ConvertToMilliseconds(policy.MinHold), policy.RestoreStepKilowatts,
 			timeutil.ConvertToMilliseconds(policy.RestoreInterval), policy.RestoresOnlyOnRelease, policy.IsShadow,
+			formatOrderMode(policy.IsOrderAdditive), timeutil.ConvertToMilliseconds(policy.AbsentHoldTimeout),
 		},
 		Link:               newLinkDocument(cluster.Link),
 		LinkClasses:        map[string]linkDocument{},
@@ -127,6 +131,9 @@ func newDocument(config *Config) document {
 		}
 		if len(policy.ProposalCaps) > 0 && policy.ProposalCaps[id] != model.NoProposalCap {
 			entry.ProposalCap = &policy.ProposalCaps[id]
+		}
+		if sources := ListSiteSources(cluster, model.NodeID(id)); !slices.Equal(sources, defaultSources) {
+			entry.Sources = &sources
 		}
 		result.Controllers = append(result.Controllers, entry)
 	}
@@ -194,6 +201,7 @@ func (d *document) buildPolicy() model.Policy {
 		RestoreInterval:       ConvertToDuration(d.Policy.RestoreIntervalMilliseconds),
 		RestoresOnlyOnRelease: d.Policy.RestoresOnlyOnRelease,
 		IsShadow:              d.Policy.IsShadow,
+		AbsentHoldTimeout:     ConvertToDuration(d.Policy.AbsentHoldTimeoutMilliseconds),
 		SheddableKilowatts:    collectValues(d.Controllers, 0, func(entry controllerDocument) *uint32 { return entry.SheddableKilowatts }),
 		ProposalCaps:          collectValues(d.Controllers, model.NoProposalCap, func(entry controllerDocument) *uint32 { return entry.ProposalCap }),
 	}
@@ -252,6 +260,13 @@ func (d *document) buildConfig() (*Config, error) {
 	cluster := &config.Cluster
 	config.Epoch, config.InitialControllerCount, config.ProtocolVersion, cluster.Removed = d.Epoch, int(d.InitialControllerCount), d.ProtocolVersion, removed
 	cluster.Depth, cluster.RetentionSlots, cluster.Committee, cluster.Policy = d.Depth, d.RetentionSlots, d.Committee, d.buildPolicy()
+	if cluster.Policy.IsOrderAdditive, err = ParseOrderMode(d.Policy.OrderMode); err != nil {
+		return nil, err
+	}
+	err = SetSiteSources(cluster, func(id model.NodeID) []string { return getValueOr(d.Controllers[id].Sources, nil) })
+	if err != nil {
+		return nil, err
+	}
 	defaultMaxSetpoint, err := GetDefaultMaxSetpoint(&cluster.Policy)
 	if err != nil {
 		return nil, err

@@ -46,7 +46,13 @@ func (i *inventory) buildUpdate(current *Config) (*Config, error) {
 		}
 	}
 	i.setLoads(&cluster.Policy)
-	if err := i.setLinks(cluster, classes); err != nil {
+	err = SetSiteSources(cluster, func(id model.NodeID) []string {
+		if !current.Cluster.IsMember(id) {
+			return nil
+		}
+		return ListSiteSources(&current.Cluster, id)
+	})
+	if err := cmp.Or(err, i.setLinks(cluster, classes)); err != nil {
 		return nil, err
 	}
 	edited.OpenCommittee = extractOpenCommittee(cluster)

@@ -37,6 +37,7 @@ func (c *Config) BuildMemberCluster() model.Cluster {
 	_, cluster.Zones = indexZones(selectMembers(c.Controllers, members))
 	cluster.Removed, cluster.Committee, cluster.Links = nil, nil, selectMembers(cluster.Links, members)
 	cluster.Policy.SheddableKilowatts, cluster.Policy.ProposalCaps = selectMembers(cluster.Policy.SheddableKilowatts, members), selectMembers(cluster.Policy.ProposalCaps, members)
+	cluster.Policy.SiteSources = selectMembers(cluster.Policy.SiteSources, members)
 	for _, id := range c.Cluster.Committee {
 		cluster.Committee = append(cluster.Committee, model.NodeID(slices.Index(members, id)))
 	}

@@ -78,6 +78,7 @@ func (c *Config) copyRemoved(current *Config) {
 	}
 	cluster.Removed, cluster.Links = removed, extendList(cluster.Links, size, cluster.Link)
 	policy.SheddableKilowatts, policy.ProposalCaps = extendList(policy.SheddableKilowatts, size, 0), extendList(policy.ProposalCaps, size, model.NoProposalCap)
+	policy.SiteSources = extendList(policy.SiteSources, size, 0)
 	_, cluster.Zones = indexZones(c.Controllers)
 }
 
