@@ -9,6 +9,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/inbound"
+	"github.com/mistral-grid/gridpact/internal/securitylog"
 )
 
 // NewBrowserGuard answers 403 to the requests that a web page of another origin can make, and
@@ -19,7 +20,7 @@ func NewBrowserGuard(next http.Handler) http.Handler {
 }
 
 func newLoggingBrowserGuard(next http.Handler, logger *slog.Logger) http.Handler {
-	warning := inbound.NewWarning(logger, "denied an API request for its Host or origin")
+	warning := inbound.NewWarning(securitylog.NewLogger(logger, securitylog.RefusedCredential), "denied an API request for its Host or origin")
 	protection := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("X-Frame-Options", "DENY")

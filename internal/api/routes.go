@@ -16,6 +16,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/securitylog"
 )
 
 // service holds the state of the request handlers.
@@ -46,8 +47,10 @@ func newService(credentials *credentialStore, controller backend.Backend, listen
 	return &service{
 		credentials: credentials, backend: controller, events: newEventRing(), listener: listener,
 		subscribers: admission.NewGroup(maxSubscribers), largeReplies: admission.NewGroup(maxLargeReplies),
-		tokenWarning: inbound.NewWarning(credentials.options.Logger, "denied an API request with a missing or wrong token"),
-		roleWarning:  inbound.NewWarning(credentials.options.Logger, "denied an API request that needs a higher role"),
+		tokenWarning: inbound.NewWarning(securitylog.NewLogger(credentials.options.Logger, securitylog.RefusedCredential),
+			"denied an API request with a missing or wrong token"),
+		roleWarning: inbound.NewWarning(securitylog.NewLogger(credentials.options.Logger, securitylog.RefusedCredential),
+			"denied an API request that needs a higher role"),
 	}
 }
 

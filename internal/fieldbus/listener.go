@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/inbound"
+	"github.com/mistral-grid/gridpact/internal/securitylog"
 )
 
 const (
@@ -52,7 +53,8 @@ func listen(flagPrefix string, options Options) (*Listener, error) {
 		return nil, err
 	}
 	logger := options.Logger
-	refusalWarning := inbound.NewWarning(logger, "refused a master that is not in "+flagPrefix+"-allow")
+	refusalWarning := inbound.NewWarning(securitylog.NewLogger(logger, securitylog.RefusedCredential),
+		"refused a master that is not in "+flagPrefix+"-allow")
 	evictionWarning := inbound.NewWarning(logger, "evicted a master's connection at the connection limit")
 	l := &Listener{
 		address: options.Address, logger: logger, bindDone: make(chan struct{}),

@@ -101,7 +101,7 @@ func TestAllowList(t *testing.T) {
 		requireEcho(t, server.dialFrom(t, host), 1)
 	}
 	fieldbustest.RequireDisconnected(t, server.dialFrom(t, "127.0.0.1"))
-	server.waitForLog(t, `--modbus-allow" interface=modbus master=127.0.0.1`)
+	server.waitForLog(t, `--modbus-allow" interface=modbus security_event=refused_credential master=127.0.0.1`)
 }
 
 func TestBindIsRetriedUntilAddressIsFree(t *testing.T) {

@@ -94,5 +94,5 @@ func (n *Node) runAuditLog(ctx context.Context) {
 		cancel()
 	})
 	defer n.hub.ObserveEvents(n.copyAppliedCommand)()
-	n.auditLog.Run(stopped, getHistorySyncOffset(n.options.ID), n.options.Logger)
+	n.auditLog.Run(stopped, getHistorySyncOffset(n.options.ID))
 }

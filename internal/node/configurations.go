@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/securitylog"
 	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
@@ -139,10 +140,11 @@ func (n *Node) followConfigurations(now model.Instant, events []model.Event) {
 }
 
 func (n *Node) logConfiguration(record *model.Configuration) {
+	logger := securitylog.NewLogger(n.logger, securitylog.Configuration)
 	if !record.Cluster.IsMember(n.options.ID) {
-		n.logger.Warn("removed from the cluster", "epoch", record.Epoch, "author", record.Author)
+		logger.Warn("removed from the cluster", "epoch", record.Epoch, "author", record.Author)
 	} else if record.Epoch > 1 {
-		n.logger.Info("configuration changed", "epoch", record.Epoch, "start_slot", record.StartSlot, "author", record.Author)
+		logger.Info("configuration changed", "epoch", record.Epoch, "start_slot", record.StartSlot, "author", record.Author)
 	}
 }
 

@@ -5,7 +5,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/securitylog"
 )
 
 const (
@@ -46,7 +48,11 @@ func (n *Node) logEvents(events []model.Event) {
 				n.log.omissionNotice.Do(func() { n.logger.Warn("too many peer problems to log; gridpact status lists all") })
 				continue
 			}
-			n.logger.Warn("peer problem", "peer_id", event.Peer, "peer", n.GetConfiguration().GetName(event.Peer), "address", n.addresses.getConfigured(event.Peer), "reason", event.Reason)
+			logger := n.logger
+			if event.Reason == health.ProblemAuthentication {
+				logger = securitylog.NewLogger(logger, securitylog.RefusedCredential)
+			}
+			logger.Warn("peer problem", "peer_id", event.Peer, "peer", n.GetConfiguration().GetName(event.Peer), "address", n.addresses.getConfigured(event.Peer), "reason", event.Reason)
 		}
 	}
 }

@@ -130,7 +130,7 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	n.store = store
-	if n.auditLog, err = auditlog.Open(options.Host.FS, options.DataDirectory); err != nil {
+	if n.auditLog, err = auditlog.Open(options.Host.FS, options.DataDirectory, n.logger); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	start, err := selectStartConfig(clusterConfig, options.ID, recovered.Configurations)

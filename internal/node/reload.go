@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/securitylog"
 )
 
 func (n *Node) setKeys(keys config.Keys) {
@@ -49,7 +50,7 @@ func (n *Node) runReloads(ctx context.Context) {
 		n.mutex.Lock()
 		if keys != n.keys || loggedError != "" || isRequested {
 			n.setKeys(keys)
-			n.logger.Info("loaded keys", "fingerprints", keys.String())
+			securitylog.NewLogger(n.logger, securitylog.Configuration).Info("loaded keys", "fingerprints", keys.String())
 		}
 		n.mutex.Unlock()
 		loggedError = ""
@@ -72,7 +73,7 @@ func (n *Node) reloadSiteKeys() error {
 		return fmt.Errorf("%s lacks the private key of public_key=%s, which is in force", n.options.SiteKeyFile, inForce)
 	}
 	n.setSiteKeys(file)
-	n.logger.Info("loaded site keys", "public_keys", fmt.Sprint(file.ListPublicKeys()))
+	securitylog.NewLogger(n.logger, securitylog.Configuration).Info("loaded site keys", "public_keys", fmt.Sprint(file.ListPublicKeys()))
 	return nil
 }
 

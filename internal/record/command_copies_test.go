@@ -3,6 +3,7 @@ package record
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/client"
@@ -13,7 +14,7 @@ import (
 )
 
 func listLoggedEntries(t *testing.T, write func(*auditlog.Log)) []client.AuditEntry {
-	log, err := auditlog.Open(storage.OSFS{}, t.TempDir())
+	log, err := auditlog.Open(storage.OSFS{}, t.TempDir(), slog.New(slog.DiscardHandler))
 	testutil.RequireNoError(t, err)
 	write(log)
 	page, err := log.ListEntries(client.AuditQuery{Count: client.MaxAuditEntries})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
 
 	"github.com/mistral-grid/gridpact/client"
@@ -32,7 +33,7 @@ func OpenDirectory(path string, names []string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	auditLog, err := auditlog.Open(fs, path)
+	auditLog, err := auditlog.Open(fs, path, slog.New(slog.DiscardHandler))
 	stored, readError := ReadStoredConfiguration(path, reader.ControllerID, storage.RecentEpochs)
 	if err := errors.Join(err, readError); err != nil {
 		return nil, errors.Join(err, reader.Close())

@@ -159,6 +159,10 @@ func (c Command) newEntry(at time.Duration, err error) client.AuditEntry {
 }
 
 func (l *Log) addCommandEntry(entry client.AuditEntry) {
+	// A collector would otherwise get one copy from every site.
+	if entry.Origin == nil {
+		logCommand(l.logger, entry)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// A command can end proposals. The same request is then a change, and must not replace an entry before the command's.

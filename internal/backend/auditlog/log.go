@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"math"
 	"slices"
 	"sync"
@@ -30,6 +31,8 @@ const (
 
 // Log is a controller's audit log. It is safe for concurrent use.
 type Log struct {
+	logger    *slog.Logger
+	retention retention
 	// entryAdded wakes Run.
 	entryAdded chan struct{}
 
@@ -61,9 +64,10 @@ type Health struct {
 	WriteError error
 }
 
-// Open continues the log in directory, which must exist. It writes nothing.
-func Open(fs storage.FS, directory string) (*Log, error) {
+// Open continues the log in directory, which must exist. It writes nothing. logger must not block.
+func Open(fs storage.FS, directory string, logger *slog.Logger) (*Log, error) {
 	l := &Log{entryAdded: make(chan struct{}, 1), commandsSynced: make(chan struct{}), refreshes: refreshFilter{}}
+	l.logger, l.retention = logger, defaultRetention
 	l.proposals.files = segmentFiles{fs: fs, directory: directory, prefix: "audit-v1-proposals-"}
 	l.commands.files = segmentFiles{fs: fs, directory: directory, prefix: "audit-v1-commands-"}
 	for _, files := range []*segmentFiles{&l.proposals.files, &l.commands.files} {

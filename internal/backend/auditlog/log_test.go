@@ -30,9 +30,10 @@ const (
 )
 
 var (
-	alice   = model.Source{Interface: model.InterfaceHTTP, Name: "alice"}
-	relay   = model.Source{Interface: model.InterfaceModbus, Name: "192.0.2.7"}
-	release = Command{Command: model.Command{Kind: model.CommandRelease, Source: alice}}
+	discardLogger = slog.New(slog.DiscardHandler)
+	alice         = model.Source{Interface: model.InterfaceHTTP, Name: "alice"}
+	relay         = model.Source{Interface: model.InterfaceModbus, Name: "192.0.2.7"}
+	release       = Command{Command: model.Command{Kind: model.CommandRelease, Source: alice}}
 )
 
 type fixture struct {
@@ -45,11 +46,11 @@ type fixture struct {
 
 // startLog must run in a synctest bubble.
 func startLog(t *testing.T, disk *memfs.FS) fixture {
-	log, err := Open(disk, directory)
+	log, err := Open(disk, directory, discardLogger)
 	testutil.RequireNoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	var writer sync.WaitGroup
-	writer.Go(func() { log.Run(ctx, time.Second, slog.New(slog.DiscardHandler)) })
+	writer.Go(func() { log.Run(ctx, time.Second) })
 	stop := func() {
 		cancel()
 		writer.Wait()
@@ -85,7 +86,7 @@ func listSummaries(t *testing.T, log *Log) (summaries []string) {
 
 // listDurableSummaries returns what a power loss would leave.
 func (f fixture) listDurableSummaries() []string {
-	log, err := Open(f.disk.Clone(), directory)
+	log, err := Open(f.disk.Clone(), directory, discardLogger)
 	testutil.RequireNoError(f.t, err)
 	return listSummaries(f.t, log)
 }
@@ -117,7 +118,7 @@ func TestOnlyChangesAreRecorded(t *testing.T) {
 }
 
 func TestLastRequestBeforeCutOffSupersedesOthers(t *testing.T) {
-	log, err := Open(memfs.New(), directory)
+	log, err := Open(memfs.New(), directory, discardLogger)
 	testutil.RequireNoError(t, err)
 	record := func(source model.Source, kilowatts uint32, first model.Slot, err error) {
 		log.RecordProposal(firstSlot.GetStart(), model.ProposalRequest{Source: source, Kilowatts: kilowatts, SlotCount: 1}, first, err)
@@ -154,7 +155,7 @@ func TestDurability(t *testing.T) {
 		f = startLog(t, f.disk)
 		f.recordProposal(60, relay, 60, nil)
 		f.disk.KillProcess()
-		restarted, err := Open(f.disk, directory)
+		restarted, err := Open(f.disk, directory, discardLogger)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "last entry after a crash", listSummaries(t, restarted)[42:], []string{"43 192.0.2.7 propose 60 accepted"})
 	})
@@ -207,6 +208,7 @@ func TestFailedDiskLosesNothingWithinQueueLimit(t *testing.T) {
 func TestProposalsAreBoundedAndNeverDisplaceCommands(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startLog(t, memfs.New())
+		f.retention.maxSegmentCount = 64
 		f.RecordSubmission(firstSlot.GetStart(), release, nil)
 		const entryCount = 24_000 // 26 MB
 		source := model.Source{Name: strings.Repeat("x", 900)}
@@ -259,13 +261,13 @@ const formatVersion1 = `{"sequence":1,"time":"2027-01-15T08:00:00Z","interface":
 
 func TestFileFormat(t *testing.T) {
 	path := t.TempDir()
-	log, err := Open(storage.OSFS{}, path)
+	log, err := Open(storage.OSFS{}, path, discardLogger)
 	testutil.RequireNoError(t, err)
 	block := Command{Command: model.Command{Kind: model.CommandBlock, Source: alice, Target: 3}, TargetName: "D\n"}
 	log.RecordSubmission(firstSlot.GetStart(), block, nil)
 	log.RecordCompletion((firstSlot + 1).GetStart(), block, firstSlot+1, nil)
 	log.RecordCompletion((firstSlot + 2).GetStart(), Command{Command: model.Command{Kind: model.CommandOrder, Source: alice, SlotCount: 8}}, 0, errors.New("timeout"))
-	testutil.RequireNoError(t, log.syncStreams(slog.Default()))
+	testutil.RequireNoError(t, log.syncStreams())
 	content, err := os.ReadFile(filepath.Join(path, "audit-v1-commands-000000000001.jsonl"))
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "content", string(content), formatVersion1)
@@ -307,5 +309,21 @@ func TestRepeatOfARequestThatAnotherControllersCommandEndedIsRecorded(t *testing
 			f.recordProposal(slotOffset, relay, 5, nil)
 		}
 		testutil.RequireEqual(t, "entries", listSummaries(t, f.Log), []string{"1 192.0.2.7 propose 5 accepted", "2 192.0.2.7 propose 5 accepted"})
+	})
+}
+
+func TestEntriesAreKeptFor90Days(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// 90 days then take 24 MB, which exceeds the segments that are kept at any age.
+		const entriesPerDay, dayCount, slotsPerDay = 240, 100, model.Slot(24 * time.Hour / model.SlotDuration)
+		f, source := startLog(t, memfs.New()), model.Source{Name: strings.Repeat("x", 900)}
+		for index := range model.Slot(dayCount * entriesPerDay) {
+			if f.recordProposal(index*slotsPerDay/entriesPerDay, source, uint32(index), nil); index%20 == 0 {
+				time.Sleep(SyncInterval)
+			}
+		}
+		if keptDays := len(listSummaries(t, f.Log)) / entriesPerDay; keptDays < 90 || keptDays > 92 {
+			t.Errorf("kept days=%d, expected 90 to 92", keptDays)
+		}
 	})
 }

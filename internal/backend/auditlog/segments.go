@@ -19,8 +19,7 @@ import (
 
 const (
 	// segmentBytes is the size from which a segment takes no more entries.
-	segmentBytes    = 256 << 10
-	maxSegmentCount = 64
+	segmentBytes = 256 << 10
 	// maxReadBytes exceeds a full segment plus a full queue. Only damage makes a file longer.
 	maxReadBytes  = 8 << 20
 	segmentSuffix = ".jsonl"
@@ -152,17 +151,4 @@ func (s *segmentFiles) writeEntries(entries []client.AuditEntry, syncs bool) err
 	}
 	s.syncedBytes, s.endsInPartialLine, s.isDirectorySynced = s.syncedBytes+int64(lines.Len()), false, true
 	return nil
-}
-
-// rotateSegment ends a full segment, and removes the oldest ones to leave room for the next. All written entries must be synced.
-func (s *segmentFiles) rotateSegment() error {
-	if s.syncedBytes < segmentBytes {
-		return nil
-	}
-	s.current = 0
-	segments, err := s.listSegments()
-	for ; err == nil && len(segments) >= maxSegmentCount; segments = segments[1:] {
-		err = s.fs.RemoveFile(s.getPath(segments[0]))
-	}
-	return err
 }

@@ -3,7 +3,6 @@ package auditlog
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 
 // Run writes the entries until ctx ends, and then syncs once more. Periodic syncs happen
 // syncOffset after each multiple of SyncInterval, and only if there is a new entry.
-func (l *Log) Run(ctx context.Context, syncOffset time.Duration, logger *slog.Logger) {
+func (l *Log) Run(ctx context.Context, syncOffset time.Duration) {
 	earlyWrites := rate.NewLimiter(rate.Every(SyncInterval), earlyWriteBurst)
 	var syncDue <-chan time.Time
 	for ctx.Err() == nil {
@@ -25,10 +24,10 @@ func (l *Log) Run(ctx context.Context, syncOffset time.Duration, logger *slog.Lo
 				err = l.flushStream(&l.proposals, false)
 			}
 			if err != nil {
-				l.reportResult(err, logger)
+				l.reportResult(err)
 			}
 		case <-syncDue:
-			syncDue, err = nil, l.syncStreams(logger)
+			syncDue, err = nil, l.syncStreams()
 			if err == nil {
 				continue
 			}
@@ -38,26 +37,26 @@ func (l *Log) Run(ctx context.Context, syncOffset time.Duration, logger *slog.Lo
 			syncDue = time.After(SyncInterval - (timeutil.GetUnixTime()-syncOffset)%SyncInterval)
 		}
 	}
-	_ = l.syncStreams(logger) // The error is logged, and no retry is possible.
+	_ = l.syncStreams() // The error is logged, and no retry is possible.
 }
 
-func (l *Log) syncStreams(logger *slog.Logger) error {
+func (l *Log) syncStreams() error {
 	err := errors.Join(l.flushStream(&l.commands, true), l.flushStream(&l.proposals, true))
-	l.reportResult(err, logger)
+	l.reportResult(err)
 	return err
 }
 
 // reportResult logs the start and the end of a failure.
-func (l *Log) reportResult(err error, logger *slog.Logger) {
+func (l *Log) reportResult(err error) {
 	l.mutex.Lock()
 	previous := l.health
 	l.health.WriteError = err
 	l.mutex.Unlock()
 	switch {
 	case err != nil && previous.WriteError == nil:
-		logger.Error("cannot write the audit log; entries stay in memory until it works again", "error", err)
+		l.logger.Error("cannot write the audit log; entries stay in memory until it works again", "error", err)
 	case err == nil && previous.WriteError != nil:
-		logger.Info("the audit log is written again", "dropped_entries", previous.DroppedCount)
+		l.logger.Info("the audit log is written again", "dropped_entries", previous.DroppedCount)
 	}
 }
 
@@ -80,5 +79,5 @@ func (l *Log) flushStream(target *stream, syncs bool) error {
 		l.commandsSynced = make(chan struct{})
 	}
 	l.mutex.Unlock()
-	return target.files.rotateSegment()
+	return target.files.rotateSegment(l.retention, entries[len(entries)-1].Time, l.logger)
 }

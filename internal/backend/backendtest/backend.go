@@ -4,6 +4,7 @@ package backendtest
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,7 +55,7 @@ func NewBackend() *Backend {
 		Status:  model.Status{ID: 1, Slot: CurrentSlot, Epoch: 1, Live: true, ClockVerified: true, NewestDecidedSlot: CurrentSlot - 1},
 		Records: map[model.Slot]model.SlotRecord{},
 	}}
-	b.auditLog, _ = auditlog.Open(memfs.New(), "/") // An empty disk without faults causes no error.
+	b.auditLog, _ = auditlog.Open(memfs.New(), "/", slog.New(slog.DiscardHandler)) // An empty disk without faults causes no error.
 	b.commitConfiguration(model.Configuration{Epoch: 1, ConfigurationContent: config.Encode(newConfig())})
 	return b
 }
