@@ -14,15 +14,6 @@ const maxLabelBytes = 128
 
 var broadcastHost = netip.AddrFrom4([4]byte{255, 255, 255, 255})
 
-// parseAddress parses IP:PORT. Host names are refused, so that a controller never depends on DNS.
-func parseAddress(text string) (netip.AddrPort, error) {
-	address, err := netip.ParseAddrPort(text)
-	if err != nil {
-		return address, fmt.Errorf("address=%.64q, expected an IP address and a port, such as 10.1.2.3:12000 or [fd00::3]:12000", text)
-	}
-	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port()), nil
-}
-
 func validateLabel(key, label string) error {
 	if label == "" || len(label) > maxLabelBytes || !utf8.ValidString(label) || strings.ContainsFunc(label, unicode.IsControl) {
 		return fmt.Errorf("%s=%.64q, expected 1 to %d bytes of UTF-8 text without control characters", key, label, maxLabelBytes)

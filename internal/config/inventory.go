@@ -53,6 +53,8 @@ func (i *inventory) readRows(path string) error {
 	skipped, err := csvtable.ReadFile(path, maxInventoryBytes, i.Format, inventoryColumns, i.addRow)
 	if errors.Is(err, numeral.ErrAmbiguous) {
 		return fmt.Errorf(`%w: remove it, or set --decimal-mark to "." or ","`, err)
+	} else if errors.Is(err, csvtable.ErrSplitNumber) {
+		return fmt.Errorf("%w, or set --strict-csv if a spreadsheet wrote the file", err)
 	} else if err != nil {
 		return err
 	}

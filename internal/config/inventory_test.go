@@ -173,10 +173,10 @@ func TestUnquotedThousandsSeparatorIsRefusedIfRowsOmitFields(t *testing.T) {
 		"\na,::1,z,1\nb,[::1]:1,z,12,500 kW\n":       true,
 		"\na,::1,z,\"500\",\"800\"\nb,[::1]:1,z,1\n": false,
 		"\na,::1,z,500, 800\nb,[::1]:1,z,1\n":        false,
-		",\na,::1,z,500,800\nb,[::1]:1,z,1,\n":       false,
+		",\na,::1,z,500,800\nb,[::1]:1,z,1,\n":       true,
 		",\na,::1,z,1,12,500\nb,[::1]:1,z,1,\n":      true,
 		"\na,::1,z,12,5000\nb,[::1]:1,z,1\n":         false,
-		"\na,::1,z,500,800\nb,[::1]:1,z,1,\n":        false,
+		"\na,::1,z,12,500\nb,[::1]:1,z,1,\n":         true,
 	} {
 		_, _, err := LoadInventory(writeTemporaryFile(t, "name,address,zone,sheddable_kw,proposal_cap_kw"+rows+"c,[::1]:2,z,1,\n"), newInventoryOptions())
 		if (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "one number or two fields") {
@@ -185,7 +185,7 @@ func TestUnquotedThousandsSeparatorIsRefusedIfRowsOmitFields(t *testing.T) {
 	}
 }
 
-func TestUnquotedThousandsSeparatorInARateIsRefusedIfItsRowIsTheLongest(t *testing.T) {
+func TestUnquotedThousandsSeparatorInARateIsRefusedIfRowsOmitFields(t *testing.T) {
 	// The columns and the rows a and b follow "name,address,zone,rate_kbit_s". Row c repeats b.
 	for _, test := range []struct {
 		columns, first, others string
@@ -197,16 +197,45 @@ func TestUnquotedThousandsSeparatorInARateIsRefusedIfItsRowIsTheLongest(t *testi
 		{"delay_ms,sheddable_kw,proposal_cap_kw", "155,520,5,9000", "2000,5,1", true},
 		{"sheddable_kw,proposal_cap_kw", `"155,520",9000`, "2000,1", false},
 		{"sheddable_kw,proposal_cap_kw", "155,520,9000", "2000,1,", false},
-		{"sheddable_kw,proposal_cap_kw", "512,800", "2000,1", false},
-		{"sheddable_kw,proposal_cap_kw", "512,800,9000", "256,700", false},
-		{"delay_ms,sheddable_kw", "512,100", "2000", false},
-		{"budget_per_slot", "512,128", "2000", false},
-		{"budget_per_slot,sheddable_kw,proposal_cap_kw", "512,128,9000,5000", "2000,64,1", false},
+		{"sheddable_kw,proposal_cap_kw", "512,800", "2000,1", true},
+		{"sheddable_kw,proposal_cap_kw", "512,800,9000", "256,700", true},
+		{"delay_ms,sheddable_kw", "512,100", "2000", true},
+		{"budget_per_slot", "512,128", "2000", true},
+		{"budget_per_slot", "512,128", "2000,", false},
+		{"sheddable_kw,proposal_cap_kw", "2000,500,800", "2000,1,1", false},
+		{"sheddable_kw,proposal_cap_kw", "2000,12,500", "2000,9,250", true},
+		{"budget_per_slot,sheddable_kw,proposal_cap_kw", "512,128,9000,5000", "2000,64,1", true},
 	} {
 		content := fmt.Sprintf("name,address,zone,rate_kbit_s,%s\na,::1,z,%s\nb,[::1]:1,z,%s\nc,[::1]:2,z,%[3]s\n", test.columns, test.first, test.others)
 		_, _, err := LoadInventory(writeTemporaryFile(t, content), newInventoryOptions())
-		if (err != nil) != test.isRefused || test.isRefused && !strings.Contains(err.Error(), `line 2: "155,520" can be one number or two fields`) {
+		if (err != nil) != test.isRefused || test.isRefused && !strings.Contains(err.Error(), "one number or two fields") {
 			t.Errorf("content=%q: error=%v, expected isRefused=%v", content, err, test.isRefused)
+		} else if test.isRefused {
+			requireErrorText(t, err, `line 2: "`)
 		}
+	}
+}
+
+func TestStrictFormatReadsAnAmbiguousNumberAsTwoFields(t *testing.T) {
+	path := writeTemporaryFile(t, "name,address,zone,rate_kbit_s,sheddable_kw,proposal_cap_kw\n"+
+		"a,::1,z,155,520,9000\nb,[::1]:1,z,2000,1,1\nc,[::1]:2,z,2000,1\n")
+	options := newInventoryOptions()
+	_, _, err := LoadInventory(path, options)
+	requireErrorText(t, err, `line 2: "155,520" can be one number or two fields, from the column rate_kbit_s on, because line 4`)
+	requireErrorText(t, err, "--strict-csv")
+	options.Format.IsStrict = true
+	config, _, err := LoadInventory(path, options)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "load", config.Cluster.Policy.SheddableKilowatts[0], 520)
+}
+
+func TestAddressErrorsNameTheCause(t *testing.T) {
+	for address, expected := range map[string]string{
+		"010.001.000.002": "leading zeros", "10.1.0.02:12000": "leading zeros", "10.1.0.2/24": "prefix length",
+		"fd00::2/64": "prefix length", "http://10.1.0.2": "URL", "aston.example:12000": "host name",
+		"10.1.0.256": "four numbers", "10.1.0": "four numbers", "10.1.0.2:70000": "port from 1 to 65535",
+	} {
+		_, _, err := LoadInventory(writeTemporaryFile(t, "name,address,zone\na,"+address+",z\n"), newInventoryOptions())
+		requireErrorText(t, err, expected)
 	}
 }

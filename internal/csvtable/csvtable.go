@@ -51,6 +51,8 @@ type Format struct {
 	Encoding string
 	// DecimalMark defaults to a point in a file that commas separate, unless one of its numbers has a decimal comma.
 	DecimalMark numeral.DecimalMark
+	// IsStrict states that every unquoted comma separates two fields, as in a file that a program has written.
+	IsStrict bool
 }
 
 // Skipped lists what a file holds besides the requested data.
@@ -95,7 +97,7 @@ func Read(content []byte, format Format, columns []Column, visit func(Row) error
 	if err != nil {
 		return Skipped{}, err
 	}
-	header.statedMark = format.DecimalMark
+	header.statedMark, header.isStrict = format.DecimalMark, format.IsStrict
 	totalLines, err := header.readRows(body, visit)
 	return Skipped{header.listOtherColumns(), totalLines}, err
 }
@@ -133,6 +135,8 @@ func (h *header) readRows(body string, visit func(Row) error) (totalLines []int,
 				splits.observeRow(records, row, record, fieldCount)
 			} else if isTotal(record) && len(totalLines) < maxTotalCount {
 				totalLines, err = append(totalLines, row.Line), nil
+			} else if len(record) == 1 && len(h.names) > 1 {
+				err = fmt.Errorf("%w; the row has only the field %.40q, so delete it if it is a note", err, record[0])
 			}
 		}
 		if err != nil {

@@ -71,7 +71,7 @@ func TestNumbersUnitsAndTotals(t *testing.T) {
 		{"name,setpoint_kw,note\na,\"1,500\"\nTotal,1 500\n", Format{}, "[a=1500 Total=1500] {[note] []} <nil>"},
 		{"name,Load (MW)\na,1.5\nb,20 kW\nTotal:,=SUM(B2:B3)\n", Format{}, "[a=1500 b=20] {[] [4]} <nil>"},
 		{"name;load\n;MW\na;1,001\n", Format{DecimalMark: numeral.MarkComma}, "[a=1001]"},
-		{"name;setpoint_kw\nRh\xf4ne;1.500\n", Format{"windows-1252", numeral.MarkComma}, "[Rhône=1500]"},
+		{"name;setpoint_kw\nRh\xf4ne;1.500\n", Format{Encoding: "windows-1252", DecimalMark: numeral.MarkComma}, "[Rhône=1500]"},
 		{"name;setpoint_kw\na;1.500\n", Format{}, `line 2: setpoint_kw="1.500", expected a number whose separator`},
 		{"name,load mw\na,\"1,250\"\n", Format{}, `line 2: setpoint_kw="1,250", expected a number whose separator`},
 		{"name,load mw\na,\"1,250\"\nb,\"0,5\"\n", Format{DecimalMark: numeral.MarkComma}, "[a=1250 b=500] {[] []} <nil>"},

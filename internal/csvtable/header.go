@@ -18,6 +18,7 @@ type header struct {
 	line       int
 	separator  rune
 	statedMark numeral.DecimalMark
+	isStrict   bool
 	fieldCount int
 	names      []string
 	columns    []Column

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/width"
 
 	"github.com/mistral-grid/gridpact/internal/numeral"
 )
@@ -56,7 +59,7 @@ func (r Row) WrapError(column int, err error) error {
 
 // splitUnit returns the number in a field, and the factor of the unit that follows it or else of the column's.
 func (r Row) splitUnit(column int) (text string, factor float64, err error) {
-	text, units := r.Fields[column], r.header.columns[column].Units
+	text, units := width.Fold.String(r.Fields[column]), r.header.columns[column].Units
 	if units == nil {
 		return text, 1, nil
 	}
@@ -64,6 +67,9 @@ func (r Row) splitUnit(column int) (text string, factor float64, err error) {
 	if end > 0 && end < len(text) {
 		if factor := units[normalizeName(text[end:])]; factor != 0 {
 			return text[:end], factor, nil
+		}
+		if strings.ContainsFunc(text[end:], unicode.IsLetter) {
+			return "", 0, fmt.Errorf("expected a number, with no other unit than %v", units)
 		}
 	}
 	if r.header.factors[column] == 0 {

@@ -1,81 +1,93 @@
 package csvtable
 
 import (
+	"cmp"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"regexp"
 )
 
-var groupedNumberPattern = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}(\.\d+)?( ?[a-zA-Z]+)?$`)
+// ErrSplitNumber is wrapped by the error for an unquoted number such as 12,500. Format.IsStrict reads it as two fields.
+var ErrSplitNumber = errors.New("can be one number or two fields")
 
-// splitEvidence finds an unquoted 12,500 that can be one number or two fields. It is two if every row of the file has all its fields.
+var groupedNumberPattern = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}(\.\d+)?( ?[a-zA-Z/]+)?$`)
+
+// split is two adjacent fields that are also one number with a thousands separator. The zero value is none.
+type split struct {
+	line       int
+	columnName string
+	text       string
+}
+
+// splitEvidence decides whether a split is ambiguous. As one number, it leaves its row without the last field.
+// So it is two fields if the other rows show that the file's author does not omit that one.
 type splitEvidence struct {
-	// shortLine is a row that omits its last fields, and splitLine the first one with splitText. Each is 0 if there is none.
-	shortLine, splitLine int
-	splitText            string
-	// lacksColumn is set if the header does not name the second field of splitText.
-	lacksColumn bool
-	// shiftedLine is the longest row with a possible split, shiftedText, in a column with CanHaveThousands. shiftedLength counts its fields.
-	shiftedLine, shiftedLength int
-	shiftedText                string
-	// unshiftedLength is the field count of the longest other row.
-	unshiftedLength int
+	// first is the first split, firstLikely the first in a column with HasThousands, and
+	// firstUnnamed the first of those whose second field has no column.
+	first, firstLikely, firstUnnamed split
+	// shortLine is a row that omits its last field, and emptyLine one that leaves it empty. Each is 0 if there is none.
+	shortLine, emptyLine int
+	// hasPlainRow is set if some row has no split in a column with HasThousands.
+	hasPlainRow bool
 }
 
 // observeRow takes the last record of records, as Row.setFields does.
 func (e *splitEvidence) observeRow(records *csv.Reader, row Row, record []string, fieldCount int) {
-	if fieldCount < len(row.header.names) {
-		e.shortLine = row.Line
+	header := row.header
+	if header.separator != ',' || header.isStrict {
+		return
 	}
-	var shiftedText string
-	for column, index := range row.header.indexes {
-		properties := &row.header.columns[column]
-		if !properties.HasThousands && !properties.CanHaveThousands || row.header.separator != ',' || index < 0 || index+1 >= len(record) {
+	if fieldCount < len(header.names) {
+		e.shortLine = row.Line
+	} else if len(record) < len(header.names) {
+		e.emptyLine = row.Line
+	}
+	isPlain := true
+	for column, index := range header.indexes {
+		properties := &header.columns[column]
+		if !properties.HasThousands && !properties.CanHaveThousands || !isSplit(records, record, index) {
 			continue
 		}
-		// Quotes or spaces at the comma show two fields.
-		_, start := records.FieldPos(index)
-		_, nextStart := records.FieldPos(index + 1)
-		switch text := record[index] + "," + record[index+1]; {
-		case nextStart != start+len(record[index])+1 || !groupedNumberPattern.MatchString(text):
-		case properties.HasThousands && e.splitLine == 0:
-			e.splitLine, e.splitText = row.Line, text
-			e.lacksColumn = index+1 >= len(row.header.names) || row.header.names[index+1] == ""
-		case properties.CanHaveThousands && row.header.canShiftLargeValue(index, len(record)):
-			shiftedText = text
+		found := split{row.Line, properties.Name, record[index] + "," + record[index+1]}
+		if e.first = cmp.Or(e.first, found); !properties.HasThousands {
+			continue
+		}
+		e.firstLikely, isPlain = cmp.Or(e.firstLikely, found), false
+		if index+1 >= len(header.names) || header.names[index+1] == "" {
+			e.firstUnnamed = cmp.Or(e.firstUnnamed, found)
 		}
 	}
-	if shiftedText == "" {
-		e.unshiftedLength = max(e.unshiftedLength, fieldCount)
-	} else if fieldCount > e.shiftedLength {
-		e.shiftedLine, e.shiftedLength, e.shiftedText = row.Line, fieldCount, shiftedText
-	}
+	e.hasPlainRow = e.hasPlainRow || isPlain
 }
 
-// canShiftLargeValue reports whether a split at index would change a column with HasThousands, in a row of length fields.
-// A count after index, such as the budget in 512,128, ordinarily has three digits, so it is no evidence of a split.
-func (h *header) canShiftLargeValue(index, length int) (canShift bool) {
-	for column, otherIndex := range h.indexes {
-		if otherIndex == index+1 && h.columns[column].Units == nil {
-			return false
-		}
-		canShift = canShift || h.columns[column].HasThousands && index < otherIndex && otherIndex < length
+// isSplit examines the fields index and index+1 of the last record of records.
+func isSplit(records *csv.Reader, record []string, index int) bool {
+	if index < 0 || index+1 >= len(record) {
+		return false
 	}
-	return canShift
+	// Quotes or spaces at the comma show two fields.
+	_, start := records.FieldPos(index)
+	_, nextStart := records.FieldPos(index + 1)
+	return nextStart == start+len(record[index])+1 && groupedNumberPattern.MatchString(record[index]+","+record[index+1])
 }
 
 func (e *splitEvidence) checkAmbiguity() error {
-	if e.lacksColumn {
-		return fmt.Errorf("line %d: %.64q can be one number or two fields: remove the comma if it is one number, or else name the second field's column", e.splitLine, e.splitText)
-	}
-	line, text := e.splitLine, e.splitText
-	// Without its comma, the longest row would have the length of the others.
-	if line == 0 && e.unshiftedLength > 0 && e.shiftedLength > e.unshiftedLength {
-		line, text = e.shiftedLine, e.shiftedText
-	}
-	if e.shortLine == 0 || line == 0 {
+	switch {
+	case e.firstUnnamed.line != 0:
+		return e.firstUnnamed.newError("the header does not name the next column")
+	case e.first.line != 0 && e.shortLine != 0:
+		return cmp.Or(e.firstLikely, e.first).newError(fmt.Sprintf("line %d has fewer fields than the header", e.shortLine))
+	case e.firstLikely.line != 0 && e.emptyLine != 0:
+		return e.firstLikely.newError(fmt.Sprintf("line %d shows that the last column needs no value", e.emptyLine))
+	case e.firstLikely.line != 0 && !e.hasPlainRow:
+		return e.firstLikely.newError("every row has such a number")
+	default:
 		return nil
 	}
-	return fmt.Errorf("line %d: %.64q can be one number or two fields, because line %d has fewer fields than the header: "+
-		"remove the comma if it is one number, or else give every row all its fields", line, text, e.shortLine)
+}
+
+func (s split) newError(reason string) error {
+	return fmt.Errorf("line %d: %.64q %w, from the column %s on, because %s: "+
+		"remove the comma if it is one number, or else put a space after it", s.line, s.text, ErrSplitNumber, s.columnName, reason)
 }
