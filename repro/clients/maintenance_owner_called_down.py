@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N370
 """A site with a hold enters maintenance and is switched off. All other controllers then restart together.
 Expected (C9, R12): their status still says that the hold's owner is in maintenance. The control restarts them one at a time."""
 import signal, time

@@ -160,7 +160,7 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	}
 	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.chooseActionDelay(round, base, draft)}
 	name.SetStride(baseName.Stride, c.schedule.Topology.GetTree(slot, draft).Timing.ActionDelay)
-	name.SetTransitions(draft.ListAbsent(roster.DefectInTransition))
+	name.SetTransitions(draft.ListAbsent(roster.DefectInTransition), draft.ListAbsent(roster.DefectMaintenance)...)
 	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback())
 	draft.ID, round.draft, round.baseID = name.GetID(), draft, base.ID
 	hasSameTiming := name.ActionDelay == baseName.ActionDelay && name.Lookback == baseName.Lookback && name.Stride == baseName.Stride

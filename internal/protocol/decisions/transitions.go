@@ -23,21 +23,22 @@ func (w *Writer) storeTransitions() {
 	if !w.newest.GetName().HasTransitions {
 		return
 	}
-	if ids := w.newest.ListAbsent(roster.DefectInTransition); w.newest.Digest != w.transitions.Digest || !slices.Equal(ids, w.transitions.IDs) {
-		w.transitions = model.Transitions{Digest: w.newest.Digest, IDs: ids}
+	if current := w.newest.GetTransitions(); current.Digest != w.transitions.Digest ||
+		!slices.Equal(current.IDs, w.transitions.IDs) || !slices.Equal(current.InMaintenance, w.transitions.InMaintenance) {
+		w.transitions = current
 		w.ctx.Effects.Transitions = new(w.transitions)
 	}
 }
 
-// FindTransitions returns the controllers that are in transition in the roster id, or nil unless they are the stored ones.
-func (t *Table) FindTransitions(id model.RosterID) roster.Set {
+// FindTransitions returns the stored transitions if they are those of the roster id.
+func (t *Table) FindTransitions(id model.RosterID) (transitions model.Transitions, found bool) {
 	if roster.ParseID(id).MatchesTransitions(t.transitions) {
-		return t.transitions.IDs
+		return t.transitions, true
 	}
-	return nil
+	return model.Transitions{}, false
 }
 
-// hasSameTransitions reports whether the IDs show that their rosters have the same controllers in transition.
+// hasSameTransitions reports whether the IDs show that their rosters have the same transitions.
 func hasSameTransitions(a, b model.RosterID) bool {
 	first, second := roster.ParseID(a), roster.ParseID(b)
 	if !first.HasTransitions || !second.HasTransitions {

@@ -6,4 +6,6 @@ type Transitions struct {
 	Digest uint32
 	// IDs lists, in ascending order, the controllers that were added and never listed, or are about to be removed.
 	IDs []NodeID
+	// InMaintenance lists, in ascending order, the controllers in maintenance, which can be switched off.
+	InMaintenance []NodeID
 }

@@ -43,7 +43,7 @@ type Name struct {
 	Lookback model.Slot
 	// Stride selects the slot that runs the next consensus instance.
 	Stride model.Stride
-	// HasTransitions is set if a controller has DefectInTransition, which only the list records. In an initial name, a hash of those controllers then alters the digest.
+	// HasTransitions is set if a controller has DefectInTransition or DefectMaintenance, which only the list records. In an initial name, a hash of those controllers then alters the digest.
 	HasTransitions bool
 	// TransitionsHash is a part of that hash in any other name with transitions. It shows whether a stored set of them is current.
 	TransitionsHash uint16
@@ -82,21 +82,28 @@ func (n *Name) SetStride(stride model.Stride, scheduledDelay model.Slot) {
 	}
 }
 
-func hashTransitions(ids Set) uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, ids)) }
+func hashTransitions(ids, inMaintenance Set) uint32 {
+	text := fmt.Append(nil, ids)
+	if len(inMaintenance) > 0 {
+		text = fmt.Append(text, inMaintenance)
+	}
+	return crc32.ChecksumIEEE(text)
+}
 
-// SetTransitions makes the name of a draft state that ids are in transition.
-func (n *Name) SetTransitions(ids Set) {
-	if n.HasTransitions = len(ids) > 0; n.HasTransitions {
-		n.TransitionsHash = uint16(hashTransitions(ids) & transitionsHashMask)
+// SetTransitions makes the name of a draft state the lists of a model.Transitions.
+func (n *Name) SetTransitions(ids Set, inMaintenance ...model.NodeID) {
+	if n.HasTransitions = len(ids)+len(inMaintenance) > 0; n.HasTransitions {
+		n.TransitionsHash = uint16(hashTransitions(ids, inMaintenance) & transitionsHashMask)
 	}
 }
 
 // MatchesTransitions reports whether the name has the hash of transitions.
 func (n Name) MatchesTransitions(transitions model.Transitions) bool {
+	hash := hashTransitions(transitions.IDs, transitions.InMaintenance)
 	if n.IsInitial() {
-		return n.HasTransitions && uint32(n.Anchor) == transitions.Digest^hashTransitions(transitions.IDs)
+		return n.HasTransitions && uint32(n.Anchor) == transitions.Digest^hash
 	}
-	return n.HasTransitions && n.TransitionsHash == uint16(hashTransitions(transitions.IDs)&transitionsHashMask)
+	return n.HasTransitions && n.TransitionsHash == uint16(hash&transitionsHashMask)
 }
 
 // FindInitial returns the initial roster with the name n if transitions completes it, and else nil.
@@ -106,7 +113,7 @@ func (n Name) FindInitial(transitions model.Transitions) *Roster {
 	}
 	members := n.GetInitial()
 	members.Digest = transitions.Digest
-	members.UnlistForTransition(transitions.IDs)
+	members.RestoreTransitions(transitions)
 	return members
 }
 
@@ -117,10 +124,11 @@ func DetachID(id model.RosterID, stored model.Transitions) model.RosterID {
 	if !name.MatchesTransitions(stored) {
 		return UnknownID
 	}
-	return NewInitial(stored.Digest, Slowdown{}, name.ActionDelay, name.Lookback).AddTransitions(stored.IDs).ID
+	return NewInitial(stored.Digest, Slowdown{}, name.ActionDelay, name.Lookback).
+		AddTransitions(stored.IDs, stored.InMaintenance...).ID
 }
 
-// IsInitial reports whether the name is that of a roster that lists every controller that is not in transition.
+// IsInitial reports whether the name is that of a roster that lists every controller that is not in transition or in maintenance.
 func (n Name) IsInitial() bool { return n.Author == InitialAuthor }
 
 // IsSelfContained reports whether the name states the whole roster, so that no message has to carry it.
@@ -154,15 +162,15 @@ func (r *Roster) AddCommitteeRoles() *Roster {
 	return flagged
 }
 
-// AddTransitions returns the initial roster r with ids unlisted for a transition. Equal arguments give equal IDs.
-func (r *Roster) AddTransitions(ids Set) *Roster {
-	if len(ids) == 0 {
+// AddTransitions returns the initial roster r with the lists of a model.Transitions. Equal arguments give equal IDs.
+func (r *Roster) AddTransitions(ids Set, inMaintenance ...model.NodeID) *Roster {
+	if len(ids)+len(inMaintenance) == 0 {
 		return r
 	}
 	extended, name := new(*r), r.GetName()
-	extended.UnlistForTransition(ids)
+	extended.RestoreTransitions(model.Transitions{IDs: ids, InMaintenance: inMaintenance})
 	name.HasTransitions = true
-	name.Anchor ^= model.Slot(hashTransitions(ids))
+	name.Anchor ^= model.Slot(hashTransitions(ids, inMaintenance))
 	extended.ID = name.GetID()
 	return extended
 }

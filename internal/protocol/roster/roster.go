@@ -61,6 +61,23 @@ func (r *Roster) UnlistForTransition(ids Set) {
 	r.Unlisted, r.Conditions = r.Unlisted.Union(ids), r.Conditions.Override(entries)
 }
 
+// GetTransitions returns the part of the roster that an initial roster keeps.
+func (r *Roster) GetTransitions() model.Transitions {
+	return model.Transitions{
+		Digest: r.Digest, IDs: r.ListAbsent(DefectInTransition), InMaintenance: r.ListAbsent(DefectMaintenance),
+	}
+}
+
+// RestoreTransitions unlists the controllers of transitions, in a roster that has no conditions yet.
+func (r *Roster) RestoreTransitions(transitions model.Transitions) {
+	r.UnlistForTransition(transitions.IDs)
+	var entries Entries
+	for _, id := range transitions.InMaintenance {
+		entries = append(entries, Entry{id, Condition{Defects: r.Conditions.Find(id).Defects | DefectMaintenance}})
+	}
+	r.Unlisted, r.Conditions = r.Unlisted.Union(transitions.InMaintenance), r.Conditions.Override(entries)
+}
+
 // endTransitions removes DefectInTransition from the controllers that a draft lists.
 func (r *Roster) endTransitions() {
 	var changes Entries

@@ -236,8 +236,9 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 	}
 	actionDelay := epoch.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing.ActionDelay
 	stride := max(roster.ParseID(base.Value.Roster).Stride, epoch.Topology.Initial.GetName().Stride)
+	kept := c.getKeptTransitions(epoch.Topology, base.Slot, &base.Value)
 	state.initial = roster.NewInitial(epoch.Topology.Initial.Digest, measured, actionDelay, max(lookback, 0)).AddStride(stride).
-		AddTransitions(c.listNeverListed(epoch.Topology, base.Slot, &base.Value))
+		AddTransitions(kept.IDs, kept.InMaintenance...)
 	if hasRingFailed || c.decisions.NewestDecided == 0 && c.schedule.GetRoles(slot).Source.Roster.GetName().HasCommitteeRoles() {
 		state.initial = state.initial.AddCommitteeRoles()
 	}
@@ -252,25 +253,29 @@ func (c *Coordinator) awaitsHolder(slot model.Slot, id model.RosterID) bool {
 			decidedCount++
 		}
 	}
-	return roster.ParseID(id).HasTransitions && c.decisions.FindTransitions(id) == nil && decidedCount < 2*timeconst.ReactionSlots
+	_, isStored := c.decisions.FindTransitions(id)
+	return roster.ParseID(id).HasTransitions && !isStored && decidedCount < 2*timeconst.ReactionSlots
 }
 
-// listNeverListed returns the members of topology that were added and never listed. If the newest known roster is much older than that of base, it uses the stored transitions.
-func (c *Coordinator) listNeverListed(topology *overlay.Topology, baseSlot model.Slot, base *model.Value) roster.Set {
+// getKeptTransitions returns the members of topology that were added and never listed, or are in maintenance.
+// If the newest known roster is much older than that of base, it uses the stored transitions.
+func (c *Coordinator) getKeptTransitions(topology *overlay.Topology, baseSlot model.Slot, base *model.Value) model.Transitions {
 	members, slot := c.decisions.GetNewestRoster()
 	name, previous := roster.ParseID(base.Roster), topology.GetTopologyOf(members)
 	if isOutdated := name.IsSelfContained() || !name.IsInitial() && slot < name.Anchor-timeconst.StaleSlots; slot == 0 || members.ID != base.Roster && isOutdated {
 		// Without a roster, base can be far older than the epoch of topology.
 		if base.Roster == roster.UnknownID {
-			return nil
+			return model.Transitions{}
 		}
 		members, previous = &roster.Roster{}, topology
-		members.UnlistForTransition(c.decisions.FindTransitions(base.Roster).Union(c.decisions.FindInferredTransitions(baseSlot)))
+		stored, _ := c.decisions.FindTransitions(base.Roster)
+		stored.IDs = c.decisions.FindInferredTransitions(baseSlot).Union(stored.IDs)
+		members.RestoreTransitions(stored)
 		if base.Epoch.Stage == model.StageSealing || base.Epoch.Stage == model.StageScheduled {
 			previous = cmp.Or(c.decisions.FindTopology(base.Epoch), topology)
 		}
 	}
-	return topology.ConvertRoster(&previous.Cluster, members).ListAbsent(roster.DefectInTransition)
+	return topology.ConvertRoster(&previous.Cluster, members).GetTransitions()
 }
 
 // getCommitteeSlowdown returns the median of the acceptors' slowdowns. In a stall it returns the
