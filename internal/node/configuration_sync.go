@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -31,7 +32,7 @@ func (n *Node) runConfigurationSyncs(ctx context.Context) {
 		case <-n.configurationsQueued:
 		}
 		// No vote may wait for this sync on the disk.
-		if !timeutil.SleepUnlessDone(ctx, getRequestSyncDelay(n.options.ID, timeutil.GetUnixTime(), 0)) {
+		if !timeutil.SleepUnlessDone(ctx, getSyncDelay(n.options.ID, timeutil.GetUnixTime())) {
 			return
 		}
 		err := n.syncConfigurations()
@@ -67,4 +68,16 @@ func (n *Node) syncConfigurations() error {
 		n.engine.HandleConfigurationSync(now, batch.sequence, &n.output)
 	})
 	return nil
+}
+
+// syncWindowEnd is the offset in a slot from which a sync could delay the next slot's vote.
+const syncWindowEnd = 235 * time.Millisecond
+
+// getSyncDelay returns the time from unixTime until the first instant that lies between the votes of two slots.
+func getSyncDelay(id model.NodeID, unixTime time.Duration) time.Duration {
+	windowStart := getHistorySyncOffset(id) % model.SlotDuration
+	if elapsed := (unixTime - windowStart) % model.SlotDuration; elapsed >= syncWindowEnd-windowStart {
+		return model.SlotDuration - elapsed
+	}
+	return 0
 }

@@ -13,8 +13,6 @@ const (
 	slowOperationThreshold = 50 * time.Millisecond
 	// slowDiskHoldTime is how long a disk then counts as slow. It spans many writes and two syncs of the history, which test it again.
 	slowDiskHoldTime = 2 * syncsPerFullSync * historySyncInterval
-	// requestSyncTimeout is the duration of a sync of the request records from which no reply waits for it.
-	requestSyncTimeout = 2 * time.Second
 )
 
 // diskMonitor predicts whether a write into the page cache can block. Such a
@@ -25,8 +23,6 @@ type diskMonitor struct {
 	isOutOfSpace atomic.Bool
 	// lastSlowEnd is when the last slow operation ended, or nil.
 	lastSlowEnd atomic.Pointer[time.Time]
-	// requestSyncDeadline is nil if the last sync of the request records has succeeded. Otherwise it is when that one failed, or becomes overdue.
-	requestSyncDeadline atomic.Pointer[time.Time]
 }
 
 // observeOperation runs a write or a sync, and records whether it was slow.
@@ -49,24 +45,6 @@ func (m *diskMonitor) observeBufferedWrite(operation func() error) error {
 		return nil
 	}
 	return err
-}
-
-// observeRequestSync is observeOperation for the request records. Only one goroutine may call it.
-func (m *diskMonitor) observeRequestSync(operation func() error) error {
-	m.requestSyncDeadline.CompareAndSwap(nil, new(time.Now().Add(requestSyncTimeout)))
-	err := m.observeOperation(operation)
-	if err != nil {
-		m.requestSyncDeadline.Store(new(time.Now()))
-	} else {
-		m.requestSyncDeadline.Store(nil)
-	}
-	return err
-}
-
-// canSyncRequests reports false from a failed or overdue sync of the request records until one succeeds.
-func (m *diskMonitor) canSyncRequests() bool {
-	deadline := m.requestSyncDeadline.Load()
-	return deadline == nil || time.Now().Before(*deadline)
 }
 
 // isResponsive reports whether no operation is running, and none was slow within slowDiskHoldTime.

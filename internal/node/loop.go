@@ -141,9 +141,6 @@ func (n *Node) applyOutput(now model.Instant) {
 		n.store.BufferEmptyVoteLog(output.EmptyVoteLog)
 		sendSignal(n.outputSyncRequested)
 	}
-	if output.RequestSequence != 0 {
-		n.queueRequests(output)
-	}
 	if output.ConfigurationSequence != 0 {
 		n.queueConfigurations(output)
 	}

@@ -59,12 +59,12 @@ type Node struct {
 	log                                  *logLimits
 	reloadRequested, outputSyncRequested chan struct{}
 	siteKeysChanged                      chan struct{}
-	// These wake the goroutines that sync pendingVotes, pendingRequests and pendingConfigurations.
-	votesQueued, requestsQueued, configurationsQueued chan struct{}
-	flushes                                           *flushHandoff
-	files                                             hostio.FS
-	diskMonitor                                       diskMonitor
-	reportSyncs                                       reportSyncs
+	// These wake the goroutines that sync pendingVotes and pendingConfigurations.
+	votesQueued, configurationsQueued chan struct{}
+	flushes                           *flushHandoff
+	files                             hostio.FS
+	diskMonitor                       diskMonitor
+	reportSyncs                       reportSyncs
 	// firstStartToken, unless empty, must be removed before the first write to the vote log. Only runVoteSyncs changes it.
 	firstStartToken config.FirstStartToken
 	// hasDiskFailed changes only under the mutex.
@@ -89,7 +89,6 @@ type Node struct {
 	siteKeys              siteKeyState
 	keys                  config.Keys
 	pendingVotes          voteBatch
-	pendingRequests       protocol.RequestBatch
 	unconfirmedWrites     []unconfirmedWrite
 	pendingConfigurations configurationBatch
 	epochs                epochState
@@ -118,7 +117,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n := &Node{
 		options: options, files: hostio.FS{FS: options.Host.FS}, logger: options.Logger, log: newLogLimits(), votesQueued: make(chan struct{}, 1), flushes: newFlushHandoff(),
-		requestsQueued: make(chan struct{}, 1), reloadRequested: make(chan struct{}, 1), configurationsQueued: make(chan struct{}, 1),
+		reloadRequested: make(chan struct{}, 1), configurationsQueued: make(chan struct{}, 1),
 		outputSyncRequested: make(chan struct{}, 1), siteKeysChanged: make(chan struct{}, 1),
 		keyring: sitekey.NewKeyring(clusterConfig.ClusterID, options.ID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
 	}
@@ -165,9 +164,8 @@ func (n *Node) startEngine(start *config.Config, recovered storage.Recovered) er
 	now := n.readClock()
 	n.engine = protocol.NewEngine(protocol.Config{
 		ID: id, Topology: topology, Attachment: config.Encode(start).Attachment, Configurations: recovered.Configurations, Authenticator: n.keyring, History: &engineHistory{Store: n.store},
-		Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: lastOutput, Seed: rand.Uint64(),
-		RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, IsInMaintenance: n.store.WasInMaintenance(), LastRunningSlot: n.store.GetLastRunningSlot(),
-		RewindSlots: n.keys.ListRewindSlots(),
+		Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, LastOutput: lastOutput, Seed: rand.Uint64(),
+		RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, IsInMaintenance: n.store.WasInMaintenance(),
 	}, now)
 	if err := n.loadConfigurations(now, lastOutput.Slot); err != nil {
 		return err
@@ -194,7 +192,7 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer n.trackAbsentSites(ctx)()
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context){n.runVoteSyncs, n.runRequestSyncs, n.runConfigurationSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runOutputSyncs, n.runReloads, n.runKeyDerivations, n.runAuditLog} {
+	for _, work := range []func(context.Context){n.runVoteSyncs, n.runConfigurationSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runOutputSyncs, n.runReloads, n.runKeyDerivations, n.runAuditLog} {
 		workers.Go(func() { work(ctx) })
 	}
 	context.AfterFunc(ctx, n.stopLoop)

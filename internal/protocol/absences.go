@@ -22,7 +22,7 @@ func (e *Engine) CheckMaintenance() error {
 	// A controller that lacks the pending configuration has not confirmed it, and in maintenance it will not.
 	if pending := e.epochs.GetPending(); pending != nil {
 		members, _ := e.decisions.GetNewestRoster()
-		if err := members.CheckAbsence(e.ctx.ID, roster.DefectMaintenance, &pending.Cluster, pending.Cluster.Committee, pending.ReplicaGroups); err != nil {
+		if err := members.CheckAbsence(e.ctx.ID, roster.DefectMaintenance, &pending.Cluster, pending.Cluster.Committee); err != nil {
 			return fmt.Errorf("%w: without controller %d in the pending epoch %d, %w", model.ErrRefused, e.ctx.ID, pending.Epoch, err)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -160,46 +159,6 @@ func TestRepeatedMaintenanceIsRefusedBeyondMaxExcluded(t *testing.T) {
 	c.stopMembers(ids[4])
 	c.runFor(4 * time.Second)
 	requireRefusal(t, c.members[ids[0]].engine.CheckMaintenance(), "would be 5, and max_excluded is 4")
-}
-
-// startGroupCluster returns a cluster in which only the read quorums limit maintenance in group, the replica group of site 0.
-func startGroupCluster(t *testing.T) (c *cluster, group []model.NodeID) {
-	const controllerCount = 16
-	topology := overlay.NewTopology(model.NewCluster(controllerCount, 4, 4))
-	c = newCluster(t, slices.Repeat([]*overlay.Topology{topology}, controllerCount), 1)
-	c.runFor(4 * time.Second)
-	return c, topology.ReplicaGroups[0]
-}
-
-func TestConcurrentMaintenanceKeepsAReadQuorum(t *testing.T) {
-	t.Parallel()
-	c, group := startGroupCluster(t)
-	c.setMaintenance(true, group[:3]...)
-	c.runFor(4 * time.Second)
-	admittedCount := 0
-	for _, id := range group[:3] {
-		if engine := c.members[id].engine; engine.GetMaintenanceState() == model.MaintenanceOn {
-			admittedCount++
-			testutil.RequireNoError(t, engine.CheckMaintenance())
-		} else {
-			requireRefusal(t, engine.CheckMaintenance(), "would be unknown")
-		}
-	}
-	testutil.RequireEqual(t, "admittedCount", admittedCount, 2)
-}
-
-func TestRepeatedMaintenanceIsRefusedWithoutAReadQuorum(t *testing.T) {
-	t.Parallel()
-	for _, replicaCount := range []int{2, 3} {
-		c, group := startGroupCluster(t)
-		c.setMaintenance(true, group[1:1+replicaCount]...)
-		c.runFor(4 * time.Second)
-		c.members[group[0]].engine = nil
-		c.runFor(4 * time.Second)
-		for _, id := range group[1 : 1+replicaCount] {
-			requireRefusal(t, c.members[id].engine.CheckMaintenance(), "the holds of the sites [0")
-		}
-	}
 }
 
 // submitNewCommittee returns the change's author, and the acceptors that it adds.

@@ -37,8 +37,6 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 		if e.clock.HandleProbeReply(from, m); m.Term > e.log.Terms.GetNewest().ID {
 			e.distributor.ObserveHolder(from)
 		}
-	case *wire.Replicate:
-		e.replicator.HandleMessage(from, m)
 	case *wire.ChunkRequest:
 		e.distributor.HandleRequest(from, m)
 	case *wire.Chunk:

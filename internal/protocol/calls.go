@@ -113,7 +113,7 @@ func (e *Engine) WithdrawProposal(now model.Instant, source model.Source, effect
 		e.ctx.Emit(model.Event{Kind: model.EventProposalUndeliverable, Slot: e.ctx.Slot, Request: &model.ProposalRequest{Source: source}})
 		return 0, err
 	}
-	return e.collection.WithdrawProposal(source), nil
+	return e.collection.WithdrawProposal(source)
 }
 
 // SubmitCommand starts an operator's command. EventCommandDone or EventCommandFailed reports its end under the returned ID.
@@ -224,7 +224,6 @@ func (e *Engine) endCall() {
 		e.log.DiscardOverruledVote(record.Slot, record.Proposal)
 	}
 	e.confirmWrites()
-	e.replicator.FlushWrites()
 	e.dropUndeliverable()
 	e.transport.Flush(&e.ctx, e.linkMeter)
 	_, e.nextDue = e.findEarliestTimer()

@@ -36,9 +36,9 @@ type member struct {
 	configurations []model.ConfigurationRecord
 	clockStep      time.Duration
 	inbox          [][]byte
-	// unconfirmedSync and unconfirmedRequests are confirmed in the next step.
-	unconfirmedSync, unconfirmedRequests uint64
-	maxProtocolVersion                   int
+	// unconfirmedSync is confirmed in the next step.
+	unconfirmedSync    uint64
+	maxProtocolVersion int
 	// losesConfigurations makes each write of a configuration fail.
 	losesConfigurations bool
 }
@@ -79,10 +79,10 @@ func (c *cluster) startMembers(ids ...model.NodeID) {
 		if recovered.Disk == model.DiskEmpty {
 			recovered.Disk = started.emptyDisk
 		}
-		started.store, started.inbox, started.unconfirmedSync, started.unconfirmedRequests = store, nil, 0, 0
+		started.store, started.inbox, started.unconfirmedSync = store, nil, 0
 		started.engine = protocol.NewEngine(protocol.Config{
 			ID: id, Topology: started.topology, Authenticator: c.keyring, History: store, Configurations: started.configurations, Seed: c.seed + uint64(c.elapsed),
-			Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: recovered.LastOutput,
+			Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, LastOutput: recovered.LastOutput,
 			RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, MaxProtocolVersion: started.maxProtocolVersion,
 		}, c.getInstant(id))
 	}
@@ -149,10 +149,6 @@ func (c *cluster) applyOutput(id model.NodeID) {
 		store.BufferRecoveryState(c.output.RecoveryState)
 		testutil.RequireNoError(c.t, store.AppendVotes(c.output.Horizon, c.output.Votes))
 	}
-	if c.output.RequestSequence != 0 {
-		testutil.RequireNoError(c.t, store.SaveRequests(c.output.Requests))
-		c.members[id].unconfirmedRequests = c.output.RequestSequence
-	}
 	// An injected message can state a false decision.
 	if err := c.members[id].store.WriteRecords(c.output.Records); err != nil && !errors.Is(err, storage.ErrConflictingDecision) {
 		c.t.Fatalf("controller=%d: records=%+v: %v", id, c.output.Records, err)
@@ -190,11 +186,6 @@ func (c *cluster) stepMember(id model.NodeID) {
 	if sequence := stepped.unconfirmedSync; sequence != 0 {
 		stepped.unconfirmedSync = 0
 		stepped.engine.HandleSync(now, sequence, &c.output)
-		c.applyOutput(id)
-	}
-	if sequence := stepped.unconfirmedRequests; sequence != 0 {
-		stepped.unconfirmedRequests = 0
-		stepped.engine.HandleRequestSync(now, sequence, &c.output)
 		c.applyOutput(id)
 	}
 	for _, payload := range stepped.inbox {

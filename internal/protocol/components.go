@@ -27,7 +27,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/sealing"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/statetransfer"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/terms"
@@ -57,16 +56,10 @@ type Config struct {
 	Votes         []model.Vote
 	Seal          model.Seal
 	RecoveryState model.RecoveryState
-	// Requests holds the newest stored record of each site, in any order.
-	Requests []model.RequestRecord
-	// RewindSlots holds the first slot of each rewind of the cluster.
-	RewindSlots []model.Slot
 	// Disk is the state of the vote log at the start. It is never model.DiskCurrent.
 	Disk model.DiskState
 	// LastOutput is the output before the start. It is shown, flagged invalid, until a slot is applied.
 	LastOutput model.Actuation
-	// LastRunningSlot is a slot through which the process that applied LastOutput kept running, or 0.
-	LastRunningSlot model.Slot
 	// Transitions is the last stored Effects.Transitions.
 	Transitions model.Transitions
 	// IsInMaintenance is the stored argument of the last SetMaintenance.
@@ -95,7 +88,6 @@ type Engine struct {
 	retirement *votelog.Retirement
 
 	requests     *requests.Registry
-	replicator   *requests.Replicator
 	collection   *collection.Collection
 	coordinator  *rounds.Coordinator
 	acceptor     *rounds.Acceptor
@@ -106,7 +98,6 @@ type Engine struct {
 	lease        *lease.Lease
 	actuation    *actuation.Actuation
 	absence      *absence.Absence
-	downtime     shedding.Downtime
 
 	clock     *clocksync.Synchronizer
 	catchUp   *catchup.CatchUp
@@ -158,7 +149,6 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.schedule = schedule.New(ctx, e.decisions.Table)
 	e.absence = absence.New(ctx, e.schedule, config.IsInMaintenance)
 	e.decisions.SetLastOutput(config.LastOutput)
-	e.downtime.LastSlotBefore = config.LastRunningSlot
 	e.decisions.RestoreTransitions(config.Transitions)
 	e.decisions.InferTransitions(e.ListConfigurations())
 	e.log = votelog.New(ctx, termTable, acceptor, config.Horizon, getStartDiskStatus(&config, acceptor))
@@ -167,11 +157,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.clock = clocksync.New(ctx, e.schedule, e.log)
 	frame := e.clock.GetFrame()
 
-	e.requests = requests.NewRegistry(requests.Config{
-		Cluster: cluster, ID: config.ID, Groups: topology.ReplicaGroups, Stored: config.Requests, RewindSlots: config.RewindSlots, Seed: config.Seed, FindAnchor: e.findEvidenceAnchor,
-		Clock: requests.Clock{GetMonotonic: func() time.Duration { return ctx.Instant.Monotonic }, HasFrame: func() bool { return frame.IsCurrent(ctx.Instant) }},
-	})
-	e.replicator = requests.NewReplicator(ctx, e.schedule, e.requests.Replicas)
+	e.requests = requests.NewRegistry(requests.Config{Cluster: cluster, ID: config.ID, FindAnchor: e.findAnchor, IsAfterStart: e.isAfterStart})
 	e.collection = collection.New(ctx, e.schedule, e.requests)
 	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame)
 	e.acceptor = rounds.NewAcceptor(ctx, e.schedule, e.log, frame)
@@ -211,7 +197,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 		{&e.broadcast.Timers, e.broadcast.HandleTimer}, {&e.acknowledger.Timers, e.acknowledger.HandleTimer}, {&e.certifier.Timers, e.certifier.HandleTimer},
 		{&e.marker.Timers, e.marker.HandleTimer}, {&e.lease.Timers, e.lease.HandleTimer}, {&e.clock.Timers, e.clock.HandleTimer},
 		{&e.catchUp.Timers, e.catchUp.HandleTimer}, {&e.recovery.Timers, e.recovery.HandleTimer}, {&e.linkMeter.Timers, e.linkMeter.HandleTimer},
-		{&e.peers.Timers, e.peers.HandleTimer}, {&e.transfer.Timers, e.transfer.HandleTimer}, {&e.replicator.Timers, e.replicator.HandleTimer},
+		{&e.peers.Timers, e.peers.HandleTimer}, {&e.transfer.Timers, e.transfer.HandleTimer},
 		{&e.submitter.Timers, e.submitter.HandleTimer}, {&e.distributor.Timers, e.distributor.HandleTimer}, {&e.sealing.Timers, e.sealing.HandleTimer},
 		{&e.actuation.Timers, func(step.Timer) { e.isOutputDirty = true }}, {&e.retirement.Timers, e.retirement.HandleTimer},
 	}

@@ -112,11 +112,7 @@ func (e *Engine) adoptConfigurations() {
 		e.schedule.AdoptTopology()
 	}
 	e.adoptTerms()
-	var pendingGroups [][]model.NodeID
-	if pending := e.epochs.GetPending(); pending != nil {
-		pendingGroups = pending.ReplicaGroups
-	}
-	e.requests.AdoptConfiguration(&current.Cluster, current.ReplicaGroups, pendingGroups)
+	e.requests.AdoptConfiguration(&current.Cluster)
 }
 
 // handleConfigurationChange also does what has waited for a configuration.
@@ -135,12 +131,7 @@ func (e *Engine) handleConfigurationChange() {
 }
 
 func (e *Engine) getReadiness(anchor *decisions.Entry) knowledge.Readiness {
-	readiness := e.epochs.GetReadiness(anchor.Value.Epoch)
-	if state := anchor.Value.Epoch; state.Stage == model.StagePreparing && state.Hash == e.unusableConfiguration {
-		readiness.HasUnready = true
-	}
-	readiness.HasUnready = readiness.HasUnready || !e.requests.Replicas.IsHandoverComplete()
-	return readiness
+	return e.epochs.GetReadiness(anchor.Value.Epoch)
 }
 
 func (e *Engine) observeConfigurationID(from model.NodeID, stated wire.ConfigurationID) (isCompatible bool) {

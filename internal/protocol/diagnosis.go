@@ -94,7 +94,7 @@ func (e *Engine) explainDisarming() string {
 		return fmt.Sprintf("no setpoint can be applied: %d controllers are down, cut off or configured differently, and max_excluded is %d", len(members.Unlisted), limit)
 	}
 	if e.actuation.IsWithholding() {
-		return "the output rose while no setpoint could be applied, and is applied once a census shows that its requests still stand" + e.explainSlowLinks()
+		return "no setpoint could be applied for a time, and the output is applied again once a census shows which requests still stand" + e.explainSlowLinks()
 	}
 	return "no setpoint can be applied: no recent certificate has arrived, because the acknowledgements of some controllers are missing or late" + e.explainSlowLinks()
 }

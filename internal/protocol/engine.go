@@ -49,7 +49,6 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.linkMeter.StartSlot()
 	e.lossMeter.StartSlot()
 	e.peers.StartSlot()
-	e.replicator.StartSlot()
 	e.transitions.RetainDrafts(e.schedule.IsActive)
 	e.submitter.StartSlot()
 	e.distributor.StartSlot()

@@ -7,9 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -105,22 +103,4 @@ func TestConcurrentMaintenanceRespectsThePendingEpoch(t *testing.T) {
 	testutil.RequireNoError(t, c.awaitResult(author, 30*time.Second))
 	admitted := slices.DeleteFunc(sites, func(id model.NodeID) bool { return c.members[id].engine.GetMaintenanceState() != model.MaintenanceOn })
 	testutil.RequireEqual(t, "admittedCount", len(admitted), 2)
-}
-
-func TestMaintenanceDuringTheDownloadAbandonsAChangeOfTheReplicaGroups(t *testing.T) {
-	t.Parallel()
-	base := newCluster(t, slices.Repeat([]*overlay.Topology{overlay.NewTopology(model.NewCluster(16, 3, 16))}, 16), 1)
-	base.runFor(4 * time.Second)
-	c := watchChanges(base)
-	c.loseMessages(func(_, _ model.NodeID, message wire.Message) bool {
-		_, isChunk := message.(*wire.Chunk)
-		return isChunk
-	})
-	author, err := c.submitChange(15, func(next *model.Cluster) { next.Zones = []int{4, 4, 1, 2, 4, 3, 4, 0, 4, 0, 3, 2, 4, 1, 1, 3} })
-	testutil.RequireNoError(t, err)
-	c.runUntil("a change in preparation", 5*time.Second, func() bool { return c.getStatus(0).Configuration.Stage == model.StagePreparing })
-	c.setMaintenance(true, 1, 2, 3, 9, 10, 11)
-	c.runFor(time.Second)
-	c.isLost = nil
-	requireRefusal(t, c.awaitResult(author, 30*time.Second), "first end the maintenance")
 }

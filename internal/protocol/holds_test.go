@@ -104,7 +104,7 @@ func TestRequestOfADeadRunnerUpKeepsItsLoadShed(t *testing.T) {
 	c.writeRegister(6, 0, 100)
 	c.requireOutputs(5*time.Second, 80_000, 60_000)
 	testutil.RequireEqual(t, "holds", c.getStatus(0).Shedding.Holds,
-		[]model.Hold{{Kilowatts: 60_000, Owner: 7, Interface: model.InterfaceModbus, HasOwner: true, IsOwnerAbsent: true}})
+		[]model.Hold{{Kilowatts: 60_000, Owner: 7, Interface: model.InterfaceUnknown, HasOwner: true, IsOwnerAbsent: true}})
 }
 
 func TestHoldsOf130SitesSurviveARestartExactlyAndAllEnd(t *testing.T) {

@@ -1,7 +1,6 @@
 package protocol_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,37 +11,22 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-// deferRequestSyncs returns runStep with the request records synced only in the second half of each slot, as package node does.
-func (c *cluster) deferRequestSyncs(runStep func()) func() {
-	sequences := make([]uint64, len(c.members))
-	return func() {
-		for id := range c.members {
-			pending := &c.members[id].unconfirmedRequests
-			sequences[id], *pending = max(sequences[id], *pending), 0
-			if offset := c.elapsed % model.SlotDuration; offset >= 125*time.Millisecond && offset < 235*time.Millisecond {
-				sequences[id], *pending = 0, sequences[id]
-			}
-		}
-		runStep()
-	}
-}
-
 func TestWritesOfSeveralMastersPerSiteAreConfirmedWithinTheModbusTimeout(t *testing.T) {
 	const size, masterCount, startTime = 4, 3, 10*time.Second + 50*time.Millisecond
 	parameters := model.NewCluster(size, 1, 2)
 	parameters.RetentionSlots = model.MinRetentionSlots
 	c := newCluster(t, slices.Repeat([]*overlay.Topology{overlay.NewTopology(parameters)}, size), 1)
 	writeCount, timeoutCount := 0, 0
-	for runStep := c.deferRequestSyncs(c.delayDatagrams(stepDuration)); c.elapsed < startTime+20*time.Second; runStep() {
+	for runStep := c.delayDatagrams(stepDuration); c.elapsed < startTime+20*time.Second; runStep() {
 		for index := range size * masterCount {
 			id, rank := model.NodeID(index/masterCount), index%masterCount
-			source := model.Source{Interface: master.Interface, Name: fmt.Sprint("master-", rank)}
+			source := model.Source{Interface: master.Interface, DeclaredName: parameters.GetSourceNames()[rank]}
 			switch age := c.elapsed - startTime - time.Duration(rank+int(id))*model.SlotDuration; {
 			case age >= 0 && age%time.Second == 0:
 				_, err := c.setProposal(id, model.ProposalRequest{Source: source, Kilowatts: uint32(c.elapsed.Milliseconds()), SlotCount: 20, HoldsUntilLowered: true})
 				testutil.RequireNoError(t, err)
 				writeCount++
-			case age%time.Second == modbusTimeout && c.members[id].engine.GetUnconfirmedWrite(source) != 0:
+			case age%time.Second == modbusTimeout && !isConfirmed(c.members[id].engine, source):
 				timeoutCount++
 			}
 		}
@@ -69,8 +53,8 @@ func TestWritesAreConfirmedOnLinksWhoseRoundTripExceedsASlot(t *testing.T) {
 			for index := range uint32(writeCount) {
 				c.writeRegister(id, 1000+index, 100)
 				runSteps(backend.WriteTimeout)
-				if engine := c.members[id].engine; engine.GetUnconfirmedWrite(master) != 0 {
-					t.Fatalf("write=%d: expected a confirmation: %s", index, engine.ExplainUnconfirmedWrite())
+				if engine := c.members[id].engine; !isConfirmed(engine, master) {
+					t.Fatalf("write=%d: expected a confirmation: %s", index, engine.ExplainWrite(master))
 				}
 				runSteps(model.SlotDuration + model.SlotDuration/writeCount)
 			}
@@ -78,20 +62,7 @@ func TestWritesAreConfirmedOnLinksWhoseRoundTripExceedsASlot(t *testing.T) {
 	}
 }
 
-func TestUnchangedRewriteNeedsNoWriteQuorum(t *testing.T) {
-	const id = 7
-	c := startClusterWithZeroProposer(t)
-	c.writeRegister(id, 60_000, 100)
-	c.runFor(2 * time.Second)
-	c.stopMembers(c.members[id].topology.ReplicaGroups[id][3])
-	c.runFor(3 * time.Second)
-	for _, kilowatts := range []uint32{60_000, 70_000} {
-		c.writeRegister(id, kilowatts, 100)
-		testutil.RequireEqual(t, "can be stored without the own disk", c.members[id].engine.CanStoreWrites(false), kilowatts == 60_000)
-	}
-}
-
-func TestContinuousWritesAreConfirmedWhileAReplicaInMaintenanceIsOff(t *testing.T) {
+func TestContinuousWritesAreConfirmedWhileASiteInMaintenanceIsOff(t *testing.T) {
 	const size, maxGap = 4, 2 * time.Second
 	for seed := range uint64(4) {
 		parameters := model.NewCluster(size, 1, 2)
@@ -115,7 +86,7 @@ func TestContinuousWritesAreConfirmedWhileAReplicaInMaintenanceIsOff(t *testing.
 					continue
 				}
 				if c.writeRegister(id, 1000+index, 100); c.elapsed-confirmedAt[id] > maxGap {
-					t.Fatalf("seed=%d controller=%d: expected a confirmation within %v: %s", seed, id, maxGap, c.members[id].engine.ExplainUnconfirmedWrite())
+					t.Fatalf("seed=%d controller=%d: expected a confirmation within %v: %s", seed, id, maxGap, c.members[id].engine.ExplainWrite(master))
 				}
 			}
 			c.runFor(model.SlotDuration)

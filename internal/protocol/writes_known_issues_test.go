@@ -43,9 +43,9 @@ func measureLongestConfirmation(t *testing.T, writerCount, budgetPerSlot int, de
 			c.writeRegister(model.NodeID(id), uint32(1000*(index+1)+id), 20)
 		}
 		for id := range writerCount {
-			for engine := c.members[id].engine; engine.GetUnconfirmedWrite(master) != 0; runStep() {
+			for engine := c.members[id].engine; !isConfirmed(engine, master); runStep() {
 				if c.elapsed >= writtenAt+writePeriod {
-					t.Fatalf("controller=%d: expected a confirmation within %v: %s", id, writePeriod, engine.ExplainUnconfirmedWrite())
+					t.Fatalf("controller=%d: expected a confirmation within %v: %s", id, writePeriod, engine.ExplainWrite(master))
 				}
 			}
 		}

@@ -62,7 +62,7 @@ func TestWriteOutlastsAPowerCutAndItsSiteFromTheInstantOfItsConfirmation(t *test
 	testutil.RequireNoError(t, err)
 	c.runFor(time.Second)
 	c.writeRegister(id, 60_000, 100)
-	writeID, confirmedID := c.members[id].engine.GetUnconfirmedWrite(master), uint64(0)
+	writeID, confirmedID := c.members[id].engine.GetWriteProgress(master).NewestID, uint64(0)
 	c.onEvent = func(origin model.NodeID, event *model.Event) {
 		if origin == id && event.Kind == model.EventWritesConfirmed {
 			confirmedID = event.CommandID
@@ -70,7 +70,7 @@ func TestWriteOutlastsAPowerCutAndItsSiteFromTheInstantOfItsConfirmation(t *test
 	}
 	for deadline := c.elapsed + 2*model.SlotDuration; confirmedID < writeID; c.runFor(stepDuration) {
 		if c.elapsed > deadline {
-			t.Fatal("expected a confirmation within two slots:", c.members[id].engine.ExplainUnconfirmedWrite())
+			t.Fatal("expected a confirmation within two slots:", c.members[id].engine.ExplainWrite(master))
 		}
 	}
 	for index := range model.NodeID(clusterSize) {
@@ -95,18 +95,6 @@ func TestReleaseEndsAProposalFromAfterAnEarlyCutOff(t *testing.T) {
 	c.checkOutputs(0)
 }
 
-func TestMaintenanceOfAThirdMemberOfAReplicaGroupIsRefused(t *testing.T) {
-	const size = 16
-	topology := overlay.NewTopology(model.NewCluster(size, 4, 4))
-	c := newCluster(t, slices.Repeat([]*overlay.Topology{topology}, size), 1)
-	for rank, id := range topology.ReplicaGroups[0][:3] {
-		c.runFor(4 * time.Second)
-		testutil.RequireEqual(t, "refused", errors.Is(c.members[id].engine.CheckMaintenance(), model.ErrRefused), rank == 2)
-		c.members[id].engine.SetMaintenance(c.getInstant(id), true, &c.output)
-		c.applyOutput(id)
-	}
-}
-
 func TestUnchangedRewriteIsNotConfirmedAfterAMissedRelease(t *testing.T) {
 	const id = 7
 	c := startClusterWithZeroProposer(t)
@@ -118,11 +106,11 @@ func TestUnchangedRewriteIsNotConfirmedAfterAMissedRelease(t *testing.T) {
 	c.runFor(3 * model.SlotDuration)
 	c.writeRegister(id, 60_000, 100)
 	c.runFor(model.SlotDuration)
-	testutil.RequireEqual(t, "confirmed without a link", engine.GetUnconfirmedWrite(master) == 0, false)
+	testutil.RequireEqual(t, "confirmed without a link", isConfirmed(engine, master), false)
 	c.isLost = func(model.NodeID, protocol.Datagram) bool { return false }
-	for deadline := c.elapsed + 3*time.Second; engine.GetUnconfirmedWrite(master) != 0; c.runFor(stepDuration) {
+	for deadline := c.elapsed + 3*time.Second; !isConfirmed(engine, master); c.runFor(stepDuration) {
 		if c.elapsed > deadline {
-			t.Fatal("expected a confirmation after the repair:", engine.ExplainUnconfirmedWrite())
+			t.Fatal("expected a confirmation after the repair:", engine.ExplainWrite(master))
 		}
 	}
 	c.stopMembers(id)
@@ -135,11 +123,16 @@ func TestUnchangedRewriteWaitsOnlyForTheCurrentDecision(t *testing.T) {
 	c := startClusterWithZeroProposer(t)
 	c.writeRegister(id, 60_000, 100)
 	c.runFor(2 * time.Second)
-	c.stopMembers(c.members[id].topology.ReplicaGroups[id][2:]...)
+	c.stopMembers(5, 6)
 	c.runFor(3 * time.Second)
 	for range 20 {
 		c.writeRegister(id, 60_000, 100)
 		c.runFor(110 * time.Millisecond)
-		testutil.RequireEqual(t, "unconfirmed write", c.members[id].engine.GetUnconfirmedWrite(master), 0)
+		testutil.RequireEqual(t, "confirmed", isConfirmed(c.members[id].engine, master), true)
 	}
+}
+
+func isConfirmed(engine *protocol.Engine, source model.Source) bool {
+	progress := engine.GetWriteProgress(source)
+	return progress.ConfirmedID == progress.NewestID
 }

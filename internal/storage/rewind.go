@@ -71,7 +71,6 @@ func (d *dataDirectory) rewindDirectory(identity Identity, rewindSlots []model.S
 	if err != nil {
 		return report, err
 	}
-	requests := d.openRequestTable()
 	d.scheduleMigration()
 	if err := d.prepareWrites(); err != nil {
 		return report, err
@@ -89,7 +88,7 @@ func (d *dataDirectory) rewindDirectory(identity Identity, rewindSlots []model.S
 		return report, err
 	}
 	// These steps read the archive, so that a repeated call has the same result.
-	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindEmptyLog, d.rewindOverflow, requests.markRewind, d.rewindHistory} {
+	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindEmptyLog, d.rewindOverflow, d.rewindHistory} {
 		if err := step(&report); err != nil {
 			return report, err
 		}

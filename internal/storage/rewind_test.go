@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
@@ -24,7 +25,7 @@ const (
 // heldValue has a hold of 60,000 kW by its own proposer for 100 slots, in the short form that depends on the proposal.
 var heldValue = model.Value{
 	Proposal: model.Proposal{Kilowatts: 60_000, Proposer: 3, Present: true}, Roster: 9,
-	Output: model.OutputState{Present: true, Kilowatts: 60_000, Encoded: "\x01\x00\x01\x64"},
+	Output: model.OutputState{Present: true, Kilowatts: 60_000, Encoded: "\x05\x0d\x00\xe5\xc6\x01"},
 }
 
 func getRewoundIdentity(slot model.Slot) storage.Identity {
@@ -60,7 +61,7 @@ func requireRewoundContents(t *testing.T, disk *memfs.FS, lastRewindSlot model.S
 	carried := recovered.Votes[2]
 	state := shedding.DecodeState(carried.Slot, carried.Value)
 	testutil.RequireEqual(t, "carried floor", state.GetFloor(), 60_000)
-	testutil.RequireEqual(t, "carried holds", state.ListUnreplicated(), []shedding.Request{{Site: 3, Source: 1, Kilowatts: 60_000, First: rewindSlot, Last: rewindSlot + 99}})
+	testutil.RequireEqual(t, "carried holds", state.GetBound(3), bounds.Bound{Kilowatts: 60_000, Last: rewindSlot + 99})
 	testutil.RequireEqual(t, "records", slices.Collect(store.ListRecords(baseSlot, futureSlot+100)), append(makeRecords(baseSlot, 98), model.SlotRecord{Slot: rewindSlot}))
 
 	archive, err := storage.OpenReader(disk, fmt.Sprint(dataDirectory, "/rewound-", rewindSlot))

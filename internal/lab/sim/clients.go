@@ -98,8 +98,9 @@ func (s *shard) recordWrite(host *controller, request history.Record) {
 	running := host.process
 	request.Controller, request.At = host.id, s.now
 	s.addRecord(request)
-	running.awaitedWrites = append(running.awaitedWrites, awaitedWrite{running.engine.GetUnconfirmedWrite(labSource), request})
-	s.confirmWrites(host, 0)
+	progress := running.engine.GetWriteProgress(labSource)
+	running.awaitedWrites = append(running.awaitedWrites, awaitedWrite{progress.NewestID, request})
+	s.confirmWrites(host, progress.ConfirmedID)
 }
 
 // confirmWrites records the success of the writes up to confirmedID, except those that a node would have answered with a timeout.

@@ -160,10 +160,6 @@ func (s *shard) applyOutput(host *controller) {
 	if output.ConfigurationSequence != 0 {
 		s.queueConfigurations(host)
 	}
-	if output.RequestSequence != 0 {
-		running.writer.requests.waiting.Merge(output)
-		s.startRequestSync(host)
-	}
 	if len(output.Turns) == 0 || !s.applyChains(host) {
 		s.sendDatagrams(host, output.Datagrams, running.exitTime)
 	}

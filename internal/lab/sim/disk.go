@@ -50,7 +50,6 @@ type diskWriter struct {
 	store            *storage.Store
 	syncing, waiting voteBatch
 	syncDoneAt       time.Duration
-	requests         requestWriter
 	configurations   configurationWriter
 	outputs          outputWriter
 	// isSyncSlow is set while a sync runs that a slow_disk fault has prolonged.
@@ -88,11 +87,11 @@ func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter
 		return diskWriter{}, err
 	}
 	config.History, config.Horizon, config.Votes, config.LastOutput = store, recovered.Horizon, recovered.Votes, recovered.LastOutput
-	if config.Requests, config.Disk = recovered.Requests, recovered.Disk; host.disk.hasToken {
+	if config.Disk = recovered.Disk; host.disk.hasToken {
 		config.Disk = model.DiskUnused
 	}
 	config.Seal, config.RecoveryState, config.Configurations = recovered.Seal, recovered.RecoveryState, recovered.Configurations
-	config.Transitions, config.LastRunningSlot = recovered.Transitions, store.GetLastRunningSlot()
+	config.Transitions = recovered.Transitions
 	config.LastOutput.IsOutdated = store.CheckBoot(strconv.Itoa(host.disk.rebootCount))
 	store.BufferStart(host.clock.getInstant(s.now).Wall)
 	s.endDiskFaults(host, &host.disk.persistentFaultCount)
@@ -191,7 +190,6 @@ func (s *shard) startSync(host *controller) {
 
 // finishSync confirms the running syncs that are complete, if the process runs.
 func (s *shard) finishSync(host *controller) {
-	s.finishRequestSync(host)
 	s.finishConfigurationSync(host)
 	if host.process == nil || host.process.isPaused {
 		return
@@ -229,9 +227,6 @@ func (s *shard) crashDisk(host *controller, action scenario.Action) {
 	if writer.syncing.sequence != 0 {
 		_ = writer.store.AppendVotes(writer.syncing.horizon, writer.syncing.votes) // Fails by the hook.
 	}
-	if batch := writer.requests.syncing; batch.Sequence != 0 {
-		_ = writer.store.SaveRequests(batch.Records) // Fails by the hook.
-	}
 	if writer.configurations.syncingCount > 0 {
 		_ = writer.store.SaveConfiguration(writer.configurations.records[0]) // Fails by the hook.
 	}
@@ -247,3 +242,6 @@ func (s *shard) crashDisk(host *controller, action scenario.Action) {
 		files.KillProcess()
 	}
 }
+
+// diskRetryInterval is the time between two attempts to store configuration records on a failed disk.
+const diskRetryInterval = 2 * time.Second

@@ -58,7 +58,7 @@ func (a *Absence) GetRequested() roster.Defects {
 // CheckLimits returns an error if the cluster cannot afford a planned absence of this controller, by the newest roster.
 func (a *Absence) CheckLimits(absence roster.Defects) error {
 	members, _ := a.decisions.GetNewestRoster()
-	return members.CheckAbsence(a.ctx.ID, absence, &a.schedule.Topology.Cluster, a.schedule.Topology.Committee, a.schedule.Topology.ReplicaGroups)
+	return members.CheckAbsence(a.ctx.ID, absence, &a.schedule.Topology.Cluster, a.schedule.Topology.Committee)
 }
 
 // HasLeft reports whether the newest roster records the requested absence, and no duty from an earlier one remains.

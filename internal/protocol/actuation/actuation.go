@@ -55,8 +55,6 @@ type Actuation struct {
 	applySlot model.Slot
 	// isShadow is the mode of the applied slot.
 	isShadow bool
-	// isLastOutputLost means that the output from before the start is unknown.
-	isLastOutputLost bool
 	// lastSlot is the slot of the last Update. isOutputStale is set from a step back to an earlier slot until the
 	// next slot is applied, because controllers that step back at different times have applied different slots.
 	lastSlot      model.Slot
@@ -70,7 +68,7 @@ type Actuation struct {
 
 // New returns an actuation that shows lastOutput, flagged invalid, until a slot is applied. It shows none if lastOutput is outdated.
 func New(ctx *step.Context, slots *decisions.Table, lastOutput model.Actuation, recordApplied func(*decisions.Entry, time.Duration)) *Actuation {
-	a := &Actuation{ctx: ctx, decisions: slots, recordApplied: recordApplied, isLastOutputLost: lastOutput.IsOutdated}
+	a := &Actuation{ctx: ctx, decisions: slots, recordApplied: recordApplied}
 	if !lastOutput.IsOutdated {
 		a.output = model.Actuation{Slot: lastOutput.Slot, Kilowatts: lastOutput.Kilowatts, KnownDepth: lastOutput.KnownDepth, ChangedAt: lastOutput.ChangedAt}
 	}
@@ -81,10 +79,12 @@ func (a *Actuation) hasApplied() bool { return a.value.Output.Present }
 
 // isWithheld reports whether entry must not be applied.
 func (a *Actuation) isWithheld(entry *decisions.Entry) bool {
-	kilowatts := entry.Value.Output.Kilowatts
 	state := shedding.DecodeState(entry.GetSlot(), entry.Value)
+	if entry.Value.Output.Kilowatts == a.output.Kilowatts {
+		return state.IsBelowDemand()
+	}
 	// The first certificate after a gap also marks the slots from before it. They are the newest with an output if its anchor has none.
-	return state.IsWithheldFrom(a.output) || kilowatts > a.output.Kilowatts && !a.decisions.IsMarkRecent(entry, a.ctx.Slot)
+	return state.IsSuspended() || !a.decisions.IsMarkRecent(entry, a.ctx.Slot)
 }
 
 // IsWithholding reports whether the newest marked slot would change the output, and must not.
@@ -194,12 +194,8 @@ func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
 	return output
 }
 
-// GetLastOutput returns the last output that this process or the previous one has applied. Its only flag is IsOutdated.
-func (a *Actuation) GetLastOutput() model.Actuation {
-	output := a.output
-	output.IsOutdated = a.isLastOutputLost && !a.hasApplied()
-	return output
-}
+// GetLastOutput returns the last output that this process or the previous one has applied, without flags.
+func (a *Actuation) GetLastOutput() model.Actuation { return a.output }
 
 // GetApplied returns the slot of the output and its value, which is zero until this process has applied a slot.
 func (a *Actuation) GetApplied() (model.Slot, model.Value) { return a.output.Slot, a.value }

@@ -4,13 +4,12 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-func TestWithheldStateNeverChangesTheOutput(t *testing.T) {
+func TestSuspendedStateNeverChangesTheOutput(t *testing.T) {
 	for kilowatts, expected := range map[uint32]uint32{50: 100, 100: 100, 200: 100} {
 		f := newFixture(t)
 		decide := componenttest.NewDecide(slot+20, kilowatts, f.NewRoster(slot+19, 1, roster.Roster{}))
@@ -27,20 +26,5 @@ func TestRiseThatIsMarkedLongAfterItWasDueIsNotApplied(t *testing.T) {
 	f := newFixture(t)
 	f.decideSlot(slot+1, 200, 1)
 	f.certifySlot(slot+1, slot+21)
-	f.checkOutput(slot+21, 100, false)
-}
-
-// The controller has missed a fall to 50 kW. Applying the slot would make its census state the later rise as applied.
-func TestOutputFromBeforeAnUnappliedRiseDoesNotApplyIt(t *testing.T) {
-	f := newFixture(t)
-	cluster := f.Decisions.Topology.Cluster
-	cluster.Policy.RestoresOnlyOnRelease = true
-	decide := componenttest.NewDecide(slot+20, 50, f.NewRoster(slot+19, 1, roster.Roster{}))
-	for index, proposal := range []model.Proposal{{Kilowatts: 100, Present: true}, {}} {
-		base := shedding.Base{Slot: slot + 18 + model.Slot(index), Value: decide.Value}
-		decide.Value.Proposal, decide.Value.Output = shedding.Decide(&cluster, base.Slot+1, base, shedding.NewOffer(proposal), &shedding.Evidence{})
-	}
-	f.Learn(decide)
-	f.certifySlot(slot+20, slot+21)
 	f.checkOutput(slot+21, 100, false)
 }

@@ -28,8 +28,7 @@ type fixture struct {
 func newUndecidedFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
 	topology := componenttest.NewTopology()
 	f := &fixture{Fixture: componenttest.New(topology, choose(topology)), layout: componenttest.GetLayout(topology)}
-	registry := requests.NewRegistry(requests.Config{Cluster: &topology.Cluster, ID: f.ID, Groups: topology.ReplicaGroups,
-		Clock: requests.Clock{GetMonotonic: func() time.Duration { return 0 }, HasFrame: func() bool { return true }}})
+	registry := requests.NewRegistry(requests.Config{Cluster: &topology.Cluster, ID: f.ID})
 	f.Collection = collection.New(f.Context, f.Schedule, registry)
 	return f
 }
@@ -154,13 +153,15 @@ func TestHeadOffersAStandingRequestThatMissedTheDecisionForTheNextSlot(t *testin
 	f.takeOffers(next.GetStart() + f.layout.Timing.Announce)
 	f.Decide(next, 0)
 	f.FinishSlot(next)
-	late := shedding.Request{Site: 199, Source: 1, Kilowatts: 700, First: next, Last: shedding.Forever}
-	f.HandleOffer(late.Site, &wire.Offer{Slot: next, Target: wire.ToHead, Content: shedding.NewRequestOffer(cluster, next, late, false)})
+	late := shedding.Request{Site: 199, Kilowatts: 700, CheckedSlot: next - 1}
+	var content shedding.Offer
+	content.AddStandingRequest(cluster, &shedding.State{}, next, late)
+	f.HandleOffer(late.Site, &wire.Offer{Slot: next, Target: wire.ToHead, Content: content})
 	sent := f.takeOffers((next + 1).GetStart())
 	if !slices.Equal(sent.To, f.Schedule.GetRoles(next+1).Coordinators) {
 		t.Fatalf("offers=%+v to %v, expected one to each coordinator of the next slot", sent.Messages, sent.To)
 	}
-	if setpoint, output := shedding.Decide(cluster, next+1, shedding.Base{}, sent.Messages[0].Content, &shedding.Evidence{}); setpoint.Present || output.Kilowatts != 700 {
+	if setpoint, output := shedding.Decide(cluster, next+1, shedding.Base{}, sent.Messages[0].Content, &shedding.Evidence{MarkedSlot: next}); setpoint.Present || output.Kilowatts != 700 {
 		t.Errorf("setpoint=%+v output=%d, expected a refused slot with an output of 700 kW", setpoint, output.Kilowatts)
 	}
 }

@@ -39,13 +39,12 @@ func (c *Collection) GetNewestCutOffSlot() (slot model.Slot) {
 // SetProposal replaces a source's proposal from the next cut-off.
 func (c *Collection) SetProposal(request model.ProposalRequest) (first, last model.Slot, err error) {
 	first = c.getFirstSlot()
-	return first, first + model.Slot(request.SlotCount) - 1, c.requests.SetProposal(request, first)
+	return first, first + model.Slot(request.SlotCount) - 1, c.requests.SetProposal(request, first, first)
 }
 
 // WithdrawProposal ends a source's proposal from the next cut-off, and returns the last slot for which it can stand.
-func (c *Collection) WithdrawProposal(source model.Source) model.Slot {
-	c.requests.WithdrawProposal(source, c.getFirstSlot())
-	return c.getFirstSlot() - 1
+func (c *Collection) WithdrawProposal(source model.Source) (last model.Slot, err error) {
+	return c.getFirstSlot() - 1, c.requests.WithdrawProposal(source, c.getFirstSlot())
 }
 
 // takeOffer passes the cut-off of slot. It returns the controller's own offer, and whether that needs a second path.

@@ -14,8 +14,8 @@ const (
 	MaxRecoverySlots = 1024
 	// MaxRuns bounds the runs in one recovery message.
 	MaxRuns = 16
-	// maxRunStateBytes bounds their encoded output states, so that the message fits in a datagram.
-	maxRunStateBytes = 3 * model.MaxOutputStateBytes
+	// maxRunStateBytes bounds their encoded output states, so that the message fits in a datagram. A single run may exceed it.
+	maxRunStateBytes = 768
 )
 
 // Run is a sequence of consecutive slots that have the same accepted ballot and value.
@@ -44,7 +44,7 @@ func compressVotes(votes []model.Vote) []Run {
 		switch last := len(runs) - 1; {
 		case last >= 0 && runs[last].Accepted == vote.Accepted && runs[last].Value == vote.Value && runs[last].IsAdopted == vote.IsAdopted:
 			runs[last].Count++
-		case len(runs) == MaxRuns || stateBytes+countStateBytes(&vote.Value) > maxRunStateBytes:
+		case len(runs) == MaxRuns || len(runs) > 0 && stateBytes+countStateBytes(&vote.Value) > maxRunStateBytes:
 			return runs
 		default:
 			stateBytes += countStateBytes(&vote.Value)

@@ -24,38 +24,28 @@ func (w *Writer) updateCheckpoint(entry *Entry) {
 	if slot <= previous.Slot {
 		return
 	}
-	state, previousState := shedding.DecodeState(slot, entry.Value), shedding.DecodeState(previous.Slot, previous.Value)
-	// The output at which an authorized fall ends is the one that waits.
-	isAwaitingRelease := state.IsAwaitingRelease() && !state.IsFallAuthorized()
-	hasChanged := entry.Value.Epoch != previous.Value.Epoch || !state.HasSameEarlierFloors(&previousState, w.Topology.Cluster.GetConfirmationCount()) ||
-		isAwaitingRelease && !w.isCheckpointAwaitingRelease || state.GetSetpointAfterOrder() != previousState.GetSetpointAfterOrder() ||
-		state.GetHiddenSetpoint() < previousState.GetHiddenSetpoint() && w.isBelowCheckpoint(&state) || !hasSameTransitions(entry.Value.Roster, previous.Value.Roster) ||
-		w.hasUnstoredChangeInOutage(entry, &state)
+	state := shedding.DecodeState(slot, entry.Value)
+	isAwaitingRelease := state.NeedsCommand()
+	hasChanged := entry.Value.Epoch != previous.Value.Epoch || isAwaitingRelease && !w.isCheckpointAwaitingRelease ||
+		!hasSameTransitions(entry.Value.Roster, previous.Value.Roster) || w.hasUnstoredChangeInOutage(entry, &state)
 	// A state names a command for longer than that command's lifetime.
 	if commandSlot := state.GetLastCommandSlot(); commandSlot > w.checkpointCommandSlot || slot-previous.Slot > model.CommandLifetimeSlots || hasChanged {
 		record := entry.Record
 		record.CheckpointValue = new(entry.Value)
 		w.ctx.Effects.Records, w.checkpointCommandSlot = append(w.ctx.Effects.Records, record), commandSlot
 		w.isCheckpointAwaitingRelease = isAwaitingRelease
-		w.recoverable = recoverableOutput{slot, entry.Value.Output.Kilowatts, state.GetRetainedSetpoint()}
+		w.recoverable = recoverableOutput{slot, entry.Value.Output.Kilowatts, state.GetSummary().RetainedKilowatts}
 	}
 }
 
 // hasUnstoredChangeInOutage reports whether no output is being applied, and a resume would lose a rise of entry, or shed a setpoint that has ended in state, its state.
 // A rise in an armed cluster is stored when it is applied. A checkpoint of it would compete for the disk with the votes.
 func (w *Writer) hasUnstoredChangeInOutage(entry *Entry, state *shedding.State) bool {
-	if entry.Value.Output.Kilowatts <= w.recoverable.kilowatts && state.GetRetainedSetpoint() >= w.recoverable.retainedKilowatts {
+	if entry.Value.Output.Kilowatts <= w.recoverable.kilowatts && state.GetSummary().RetainedKilowatts >= w.recoverable.retainedKilowatts {
 		return false
 	}
 	marked := w.FindNewestMarked(entry.GetSlot(), 0)
-	return state.IsWithheld() || marked == nil || !w.IsMarkRecent(marked, entry.GetSlot())
-}
-
-// isBelowCheckpoint reports whether a resume would keep a higher setpoint after the order than state has. The floor can have covered both.
-func (w *Writer) isBelowCheckpoint(state *shedding.State) bool {
-	checkpoint := w.History.GetCheckpoint()
-	stored := shedding.DecodeState(checkpoint.Slot, checkpoint.Value)
-	return state.GetHiddenSetpoint() < stored.GetHiddenSetpoint()
+	return state.IsSuspended() || marked == nil || !w.IsMarkRecent(marked, entry.GetSlot())
 }
 
 // GetStoredPredecessor is GetPredecessor with the checkpoint of an earlier process, for acceptors that may have lost every vote.
@@ -64,7 +54,7 @@ func (t *Table) GetStoredPredecessor(slot model.Slot) consensus.Predecessor {
 	if checkpoint := t.History.GetCheckpoint(); checkpoint.Slot != 0 && checkpoint.Slot < slot {
 		// It ranks below every vote of its original slot.
 		id := cmp.Or(roster.DetachID(checkpoint.Value.Roster, t.transitions), checkpoint.Value.Roster)
-		value := model.Value{Roster: id, Output: shedding.ProtectLaterHolds(shedding.Base{Slot: checkpoint.Slot, Value: checkpoint.Value}), Epoch: checkpoint.Value.Epoch}
+		value := model.Value{Roster: id, Output: shedding.RecoverState(shedding.Base{Slot: checkpoint.Slot, Value: checkpoint.Value}, checkpoint.Slot, checkpoint.Value.Output.Kilowatts), Epoch: checkpoint.Value.Epoch}
 		newest.Merge(consensus.Predecessor{Slot: checkpoint.Slot, Ballot: checkpoint.Ballot, Value: value})
 	}
 	return newest

@@ -135,11 +135,8 @@ func (w *Writer) markEntry(entry *Entry, depth uint8, epoch uint32, excluded ros
 	}
 	w.depths[uint64(entry.GetSlot())%windowSlots] = entry.Level + 1
 	if record := &entry.Record; depth > record.KnownDepth {
-		isFirstMark := record.KnownDepth == 0
 		record.KnownDepth, record.Excluded = depth, roster.Set(record.Excluded).Union(excluded)
-		if w.markDirty(entry); isFirstMark {
-			w.recordMarkedRise(entry)
-		}
+		w.markDirty(entry)
 	}
 }
 

@@ -92,8 +92,6 @@ type Table struct {
 	isCheckpointAwaitingRelease bool
 	recoverable                 recoverableOutput
 	rosters
-	// marked_rise.go has the rules of markedRise.
-	markedRise model.Actuation
 }
 
 // Writer is the only write access to a table. The engine owns it. A component
@@ -111,9 +109,6 @@ func New(ctx *step.Context, topology *overlay.Topology, history model.History) *
 // every vote only after an upgrade from data format 1, or if the votes of its slot are lost or unreachable.
 func (w *Writer) SetLastOutput(output model.Actuation) {
 	w.newestValue.Merge(consensus.Predecessor{Applied: consensus.AppliedOutput{Slot: output.Slot, Kilowatts: output.Kilowatts}})
-	if output.Slot != 0 {
-		w.restoreMarkedRise(output.Slot)
-	}
 }
 
 // IsInWindow reports whether Load may be called for slot.

@@ -26,16 +26,12 @@ func completeSuccessor(current, next *model.Cluster) error {
 	return overlay.CheckCapacityChange(current, next)
 }
 
-// checkAbsences returns an error if next would end the certificates or the falls that current and currentGroups allow under the roster members.
-func checkAbsences(current *model.Cluster, currentGroups [][]model.NodeID, next *model.Configuration, members *roster.Roster) error {
+// checkAbsences returns an error if next would end the certificates that current allows under the roster members.
+func checkAbsences(current *model.Cluster, next *model.Configuration, members *roster.Roster) error {
 	absent := members.OmitInTransition(members.Unlisted)
 	remaining := slices.DeleteFunc(slices.Clone(absent), func(id model.NodeID) bool { return !next.Cluster.IsMember(id) })
 	if len(absent) <= current.MaxExcluded && len(remaining) > next.Cluster.MaxExcluded {
 		return fmt.Errorf("max_excluded=%d, expected at least the %d controllers that are down: no setpoint could be applied", next.Cluster.MaxExcluded, len(remaining))
-	}
-	if sites := slices.DeleteFunc(members.ListSitesUnknownByMaintenance(next.ReplicaGroups), members.ListSitesUnknownByMaintenance(currentGroups).Contains); len(sites) > 0 {
-		return fmt.Errorf("the holds of the sites %v would be unknown, and no load could be restored; first end the maintenance of their new replicas, among the controllers %v",
-			sites, members.ListAbsent(roster.DefectMaintenance))
 	}
 	return nil
 }

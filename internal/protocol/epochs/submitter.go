@@ -161,7 +161,7 @@ func (s *Submitter) checkPresentState(item *catalog.Item) error {
 	current := s.tracker.Catalog.GetCurrent()
 	members, _ := s.schedule.Decisions.GetNewestRoster()
 	newest := s.schedule.Decisions.GetPredecessor(s.schedule.Decisions.NewestDecided + 1)
-	return cmp.Or(checkAbsences(&current.Cluster, current.ReplicaGroups, item.Configuration, members),
+	return cmp.Or(checkAbsences(&current.Cluster, item.Configuration, members),
 		checkRestoration(&current.Cluster, &item.Cluster, newest.Value))
 }
 

@@ -64,7 +64,7 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 		case isPreparationOverdue && (next == nil || !next.BeginsTerm() && !t.canStartEpoch(&topology.Cluster, next, base)):
 			return model.EpochState{ChangeCount: state.ChangeCount}
 		case next == nil:
-		case checkAbsences(&topology.Cluster, topology.ReplicaGroups, next.Configuration, draft) != nil,
+		case checkAbsences(&topology.Cluster, next.Configuration, draft) != nil,
 			checkRestoration(&topology.Cluster, &next.Cluster, anchor.Value) != nil:
 			return model.EpochState{ChangeCount: state.ChangeCount}
 		case next.BeginsTerm():
@@ -126,34 +126,17 @@ type Selection struct {
 	Cluster *model.Cluster
 	// IsDraftUsable is set if the coordinator's draft is a roster of Topology.
 	IsDraftUsable bool
-	// BaseConfirmationCount is the lowest one from the predecessor's epoch on, or 1 if the controller lacks one of those epochs.
-	BaseConfirmationCount int
-	// PredecessorConfirmationCount is that of the predecessor's epoch, or model.MaxConfirmationCount if the controller lacks that epoch.
-	PredecessorConfirmationCount int
-	// PredecessorRestoresOnlyOnRelease is that of the predecessor's epoch, or false if the controller lacks that epoch.
-	PredecessorRestoresOnlyOnRelease bool
+	// PredecessorCluster is that of the predecessor's epoch. It is nil if the controller lacks it, or if State skips an epoch.
+	PredecessorCluster *model.Cluster
 }
 
 // SelectEpoch is the one transition of the epoch state. predecessor is the value from which slot derives. draftID is the roster that the coordinator would propose, or roster.UnknownID.
 func (t *Transitions) SelectEpoch(slot model.Slot, predecessor model.Value, draftID model.RosterID) Selection {
 	base, selection := predecessor.Epoch, t.selectState(slot, predecessor, draftID)
-	selection.BaseConfirmationCount, selection.PredecessorConfirmationCount = 1, model.MaxConfirmationCount
-	if item := t.tracker.findItem(base); item != nil {
-		selection.BaseConfirmationCount, selection.PredecessorConfirmationCount = getConfirmationCount(item), getConfirmationCount(item)
-		selection.PredecessorRestoresOnlyOnRelease = item.Cluster.Policy.RestoresOnlyOnRelease
-	}
-	for epoch := base.GetEpoch() + 1; epoch < selection.State.GetEpoch(); epoch++ {
-		selection.BaseConfirmationCount = min(selection.BaseConfirmationCount, getConfirmationCount(t.tracker.Catalog.FindCommitted(epoch)))
+	if item := t.tracker.findItem(base); item != nil && selection.State.GetEpoch() <= base.GetEpoch()+1 {
+		selection.PredecessorCluster = &item.Cluster
 	}
 	return selection
-}
-
-// getConfirmationCount returns 1 if item is nil.
-func getConfirmationCount(item *catalog.Item) int {
-	if item == nil {
-		return 1
-	}
-	return item.Cluster.GetConfirmationCount()
 }
 
 func (t *Transitions) selectState(slot model.Slot, predecessor model.Value, draftID model.RosterID) Selection {

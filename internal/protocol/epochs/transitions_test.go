@@ -38,8 +38,7 @@ func TestPreparationTimesOutAtACertifierThatCannotStartTheEpoch(t *testing.T) {
 	}
 }
 
-// Under a count of 1, the omitted holders of a predecessor without a floor would mean that no site has a hold.
-func TestUnknownEpochOfThePredecessorHasAConfirmationCountAboveOne(t *testing.T) {
+func TestUnknownEpochOfThePredecessorHasNoCluster(t *testing.T) {
 	topology := overlay.NewTopology(model.NewCluster(7, 1, 2))
 	ctx := componenttest.New(topology, 0).Context
 	tracker := NewTracker(ctx, catalog.New(0, topology, nil, nil), model.ProtocolVersion)
@@ -50,10 +49,9 @@ func TestUnknownEpochOfThePredecessorHasAConfirmationCountAboveOne(t *testing.T)
 		items = append(items, catalog.NewItem(next).BuildCommitted(ctx.Slot))
 	}
 	tracker.AddItem(items[2])
-	for index, expected := range map[int]int{0: model.MaxConfirmationCount, 2: 1} {
+	for index, expected := range map[int]*model.Cluster{0: nil, 2: &items[2].Cluster} {
 		selection := NewTransitions(tracker).SelectEpoch(ctx.Slot+1, model.Value{Epoch: getStartingState(items[index])}, roster.UnknownID)
-		testutil.RequireEqual(t, "PredecessorConfirmationCount", selection.PredecessorConfirmationCount, expected)
-		testutil.RequireEqual(t, "BaseConfirmationCount", selection.BaseConfirmationCount, 1)
+		testutil.RequireEqual(t, "PredecessorCluster", selection.PredecessorCluster, expected)
 	}
 }
 

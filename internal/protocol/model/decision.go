@@ -33,7 +33,7 @@ type Value struct {
 }
 
 // MaxOutputStateBytes bounds OutputState.Encoded.
-const MaxOutputStateBytes = 256
+const MaxOutputStateBytes = 1024
 
 // OutputState is what a slot leaves behind: the load to shed, and the holds and
 // orders behind it. The zero value is "this slot does not change the output".

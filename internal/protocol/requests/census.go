@@ -1,7 +1,7 @@
 package requests
 
 import (
-	"slices"
+	"cmp"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -9,14 +9,12 @@ import (
 )
 
 const (
-	// keptRounds covers the anchors whose rounds can still run, or whose certificates are still evidence.
-	keptRounds = shedding.MaxCensusAge + 1
+	// keptRounds covers the anchors whose censuses can still apply.
+	keptRounds = shedding.MaxCensusAge
 	// statusCensusSlots is how long the status shows the holds of a census.
 	statusCensusSlots = roster.MaxActionDelay + 4
 	// refreshSlots is how often a certificate repeats an unchanged census, for the status of controllers that have missed it.
 	refreshSlots = 8
-	// minUnstatedSlots exceeds the time in which a crashed site is unlisted, or a restarted one verifies its copies.
-	minUnstatedSlots = 10
 )
 
 // Certificate is the part of a certificate that concerns the requests.
@@ -28,8 +26,9 @@ type Certificate struct {
 }
 
 type statement struct {
-	anchor model.Slot
-	census shedding.Census
+	anchor    model.Slot
+	census    shedding.Census
+	isCounted bool
 }
 
 // censuses holds the recent acknowledgement rounds, each at the index of its anchor modulo keptRounds.
@@ -37,92 +36,90 @@ type censuses struct {
 	statements   [keptRounds]statement
 	certificates [keptRounds]Certificate
 	// newestWithCensus is the newest certificate whose census is present.
-	newestWithCensus Certificate
+	newestWithCensus   Certificate
+	newestStatedAnchor model.Slot
+	// statedPendingAnchor is the newest stated anchor with a pending partial release, and statedPendingSlot is that release.
+	statedPendingAnchor, statedPendingSlot model.Slot
 }
 
 func getRoundIndex(anchor model.Slot) uint64 { return uint64(anchor) % keptRounds }
 
-// GetCensus returns what the controller states in its acknowledgement of anchor.
-// It never changes for one anchor, so that all certifiers arrive at the same census.
-func (r *Registry) GetCensus(anchor Anchor) shedding.Census {
-	cached := &r.statements[getRoundIndex(anchor.Slot)]
-	if cached.anchor != anchor.Slot {
-		*cached = statement{anchor.Slot, r.buildCensus(&anchor)}
+// GetCensus returns what the controller states in its acknowledgement of anchor. output is its last output.
+// The result never changes for one anchor, so that all certifiers arrive at the same census.
+func (r *Registry) GetCensus(anchor Anchor, output model.Actuation) shedding.Census {
+	if !anchor.Value.Output.Present {
+		return shedding.Census{}
 	}
+	cached := &r.statements[getRoundIndex(anchor.Slot)]
+	if cached.anchor == anchor.Slot {
+		return cached.census
+	}
+	state := &r.observed
+	if state.GetSlot() != anchor.Slot {
+		state = new(shedding.DecodeState(anchor.Slot, anchor.Value))
+	}
+	stated := r.buildStatement(anchor.Slot)
+	stated.IsUncounted, stated.Output = !r.canStateHolds(state, anchor.Cluster), output
+	stated.AwaitsCensus = r.isAwaitingCensus(anchor.Slot)
+	if r.newestStatedAnchor = max(r.newestStatedAnchor, anchor.Slot); state.GetPendingSlot() > r.observed.GetReleaseSlot() {
+		r.statedPendingAnchor, r.statedPendingSlot = max(r.statedPendingAnchor, anchor.Slot), max(r.statedPendingSlot, state.GetPendingSlot())
+	}
+	*cached = statement{anchor.Slot, shedding.NewCensus(cmp.Or(anchor.Cluster, r.config.Cluster), state, &stated), !stated.IsUncounted}
 	return cached.census
 }
 
-func (r *Registry) buildCensus(anchor *Anchor) shedding.Census {
-	state := shedding.DecodeState(anchor.Slot, anchor.Value)
-	stated := shedding.NewStatement(r.config.Cluster, &state)
-	for _, request := range r.sources.listActive(anchor.Slot, &state) {
-		stated.AddActive(r.Replicas.shortenTag(request), r.Replicas.isReplicated(request))
+// canStateHolds reports whether the known writes are exactly the site's holds in anchor, whose configuration is cluster.
+func (r *Registry) canStateHolds(anchor *shedding.State, cluster *model.Cluster) bool {
+	id, observed := r.config.ID, &r.observed
+	// The site has not applied the commands of a decision that it does not know to be timely.
+	hasMissedCommand := anchor.GetSlot() > observed.GetSlot() &&
+		(anchor.GetReleaseSlot() != observed.GetReleaseSlot() || anchor.GetBlockedThrough(id) != observed.GetBlockedThrough(id))
+	if hasMissedCommand {
+		return false
 	}
-	if state.IsUnblocked(r.config.ID) && !r.hasPurgedEndedRequests(&state) {
-		stated.AddUnpurgedSite()
-	}
-	r.stateRegistration(&stated, &state)
-	// No fall waits for an unlisted controller.
-	if anchor.Roster != nil && !anchor.Roster.Lists(r.config.ID) {
-		return stated.GetCensus()
-	}
-	for _, request := range r.recovered.requests {
-		stated.AddRecorded(request)
-	}
-	for _, hold := range state.GetInherited() {
-		if !r.Replicas.trackInheritedSync(hold.Site) {
-			stated.AddUnsyncedHold()
-		}
-	}
-	for _, held := range r.Replicas.copies {
-		// A replica's copy can be a few slots old, and would delay a fall. So a listed site states its requests alone.
-		if held.isFormer() || held.site != r.config.ID && anchor.Roster != nil && anchor.Roster.Lists(held.site) {
+	return r.knowsAllHolds || anchor.GetPendingSlot() != 0 || cluster != nil && len(r.listUnknownSources(cluster, anchor.GetSlot())) == 0
+}
+
+// buildStatement describes the known holds in slot.
+func (r *Registry) buildStatement(slot model.Slot) shedding.Statement {
+	stated := shedding.Statement{Site: r.config.ID}
+	for index := range r.sources {
+		w := r.sources[index].findWrite(slot)
+		if w == nil || w.last < slot {
 			continue
 		}
-		if !held.isVerified && !held.lacksNoHold {
-			stated.AddUnverified(held.site, held.ownMask)
-		}
-		recorded := held.record.Rewind(state.GetRewoundSlots()).Requests
-		if r.isDisregardedWithoutQuorum(held.site, anchor, &state) {
-			recorded = slices.DeleteFunc(slices.Clone(recorded), held.mayHaveBeenRegistered)
-		}
-		if held.site == r.config.ID {
-			recorded = r.sources.listStanding(recorded, anchor.Slot, &state)
-		} else if state.AreHoldersExpiring() {
-			stated.AddHolder(shedding.NewHolder(sources(nil).listStanding(recorded, anchor.Slot, &state), true))
-		}
-		for _, request := range recorded {
-			stated.AddRecorded(request)
+		stated.Holds, stated.HasStandingRequest = stated.Holds.Join(w.getHold(slot)), true
+		if cmp.Or(cmp.Compare(w.kilowatts, stated.Highest.Kilowatts), cmp.Compare(w.last, stated.Highest.Last)) > 0 {
+			stated.Highest = shedding.Request{Site: r.config.ID, Kilowatts: w.kilowatts, Last: w.last, Interface: w.sourceInterface}
 		}
 	}
-	return stated.GetCensus()
+	return stated
 }
 
-// isDisregardedWithoutQuorum reports whether state shows that site has no confirmed hold, and no listed member need have its last withdrawal.
-// The census of anchor then does not state site, so it lowers no floor if the site has registered meanwhile.
-func (r *Registry) isDisregardedWithoutQuorum(site model.NodeID, anchor *Anchor, state *shedding.State) bool {
-	return anchor.Roster != nil && !r.hasReadQuorum(site, r.selectMembers(site, anchor.Roster.Lists)) && (!state.MayHaveHold(r.config.Cluster, site) || state.IsWaived(site))
+// wasCounted reports whether the observed state reflects the site's statement for anchor, as far as rounding allows.
+func (r *Registry) wasCounted(anchor model.Slot) bool {
+	stated, decided := &r.statements[getRoundIndex(anchor)], r.config.FindAnchor(anchor)
+	certificate := r.findCertificate(&decided)
+	if stated.anchor != anchor || !stated.isCounted || certificate == nil {
+		return false
+	}
+	// The coordinators can have used another certifier's certificate, which counts the site out.
+	if certificate.Census.HasCorrection(r.config.ID) {
+		return r.buildStatement(anchor).Holds.Covers(r.observed.GetCountedBound(r.config.ID))
+	}
+	return decided.Roster.Lists(r.config.ID) != certificate.Toggles.Contains(r.config.ID)
 }
 
-// mayHaveBeenRegistered reports whether request began before this process, or by a state in which its site was a holder.
-func (t *tenure) mayHaveBeenRegistered(request shedding.Request) bool {
-	return request.Kilowatts > 0 && request.First <= max(t.heldSince, t.holderSlot)
-}
-
-// hasPurgedEndedRequests reports whether a write quorum has stored a version of the site's record without the requests that state has ended.
-func (r *Registry) hasPurgedEndedRequests(state *shedding.State) bool {
-	own := r.Replicas.getOwn()
-	return r.observed.GetSlot() >= state.GetSlot() && own.isVerified && (r.hasPublished || own.encoded == "") &&
-		!slices.ContainsFunc(own.record.Requests, func(request shedding.Request) bool { return request.Last >= state.GetSlot() && state.HasEnded(request) }) && r.Replicas.isOwnRecordStored()
-}
-
-// CertifyCensus returns the census for a certificate of anchor, given the merged statements.
-func (r *Registry) CertifyCensus(anchor Anchor, merged shedding.Census) shedding.Census {
+// CertifyCensus returns the census for a certificate of anchor that counts out excluded, given the merged statements.
+func (r *Registry) CertifyCensus(anchor Anchor, merged shedding.Census, excluded roster.Set) shedding.Census {
+	if !anchor.Value.Output.Present {
+		return shedding.Census{}
+	}
 	state, recent := shedding.DecodeState(anchor.Slot, anchor.Value), shedding.Census{}
 	if anchor.Slot-r.newestWithCensus.Anchor < refreshSlots {
 		recent = r.newestWithCensus.Census
 	}
-	return shedding.CertifyCensus(r.config.Cluster, &state, merged, recent)
+	return shedding.CertifyCensus(cmp.Or(anchor.Cluster, r.config.Cluster), &state, merged, excluded, &recent)
 }
 
 // ObserveCertificate takes the certificate of a verdict.
@@ -133,15 +130,41 @@ func (r *Registry) ObserveCertificate(certificate Certificate) {
 	if certificate.Census.IsPresent() && certificate.Anchor > r.newestWithCensus.Anchor {
 		r.newestWithCensus = certificate
 	}
-	r.Replicas.deleteFormerCopies(func(site model.NodeID) bool {
-		members := r.config.FindAnchor(certificate.Anchor).Roster
-		return members != nil && members.Lists(site) && !certificate.Toggles.Contains(site)
-	})
+	if anchor, _ := r.observed.GetCountedAnchor(); anchor == certificate.Anchor {
+		r.updateProgress()
+	}
 }
 
-func (a *Anchor) getFloor() uint32 {
-	state := shedding.DecodeState(a.Slot, a.Value)
-	return state.GetFloor()
+// findCertificate returns nil unless the anchor has an output state, and its roster and certificate are known.
+func (r *Registry) findCertificate(anchor *Anchor) *Certificate {
+	certificate := &r.certificates[getRoundIndex(anchor.Slot)]
+	if certificate.Anchor == anchor.Slot && anchor.Roster != nil && anchor.Value.Output.Present {
+		return certificate
+	}
+	return nil
+}
+
+// GetEvidence returns the newest certificate whose anchor is due by slot. By then every coordinator has it, so that
+// they propose the same value. After the action delay has fallen, an anchor is due as soon as a later slot is.
+// The caller sets ActionDelay and MarkedSlot.
+func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
+	evidence, dueSlot := &shedding.Evidence{}, shedding.Forever
+	for earlier := slot - 1; earlier > slot-keptRounds; earlier-- {
+		anchor := r.config.FindAnchor(earlier)
+		if anchor.Roster != nil {
+			if dueSlot == shedding.Forever {
+				evidence.Unlisted = anchor.Roster.Unlisted
+			}
+			dueSlot = min(dueSlot, earlier+anchor.Roster.GetName().ActionDelay)
+		}
+		if certificate := r.findCertificate(&anchor); certificate != nil && dueSlot <= slot {
+			evidence.Anchor, evidence.Census = earlier, certificate.Census
+			evidence.Excluded = anchor.Roster.Unlisted.Toggle(certificate.Toggles)
+			break
+		}
+		evidence.HasLaterSetpoint = evidence.HasLaterSetpoint || anchor.Value.Present
+	}
+	return evidence
 }
 
 // Describe names what keeps the output of applied up, during slot.
@@ -149,32 +172,9 @@ func (r *Registry) Describe(applied Anchor, slot model.Slot) model.SheddingStatu
 	if !applied.Value.Output.Present {
 		return model.SheddingStatus{IsUnknown: true}
 	}
-	state, evidence := shedding.DecodeState(applied.Slot, applied.Value), r.GetEvidence(slot)
+	state, census := shedding.DecodeState(applied.Slot, applied.Value), shedding.Census{}
 	if newest := &r.newestWithCensus; applied.Slot-newest.Anchor < statusCensusSlots {
-		anchor := r.config.FindAnchor(newest.Anchor)
-		evidence.Census, evidence.AnchorFloor = newest.Census, anchor.getFloor()
+		census = newest.Census
 	}
-	status := state.Describe(evidence)
-	unstated := status.AbsentGroups
-	status.AbsentGroups = nil
-	if len(unstated) > 0 {
-		lasting := roster.Set(evidence.Absent).Union(r.listUnstatedBefore(evidence.Anchor-minUnstatedSlots, slot))
-		for _, site := range unstated {
-			if lasting.Contains(site) {
-				status.AbsentGroups = append(status.AbsentGroups, site)
-			}
-		}
-	}
-	return status
-}
-
-// listUnstatedBefore returns the unstated sites of the newest census whose anchor is at most last, during slot.
-func (r *Registry) listUnstatedBefore(last, slot model.Slot) []model.NodeID {
-	for ; last > slot-keptRounds; last-- {
-		anchor := r.config.FindAnchor(last)
-		if certificate := r.findCertificate(&anchor); certificate != nil && certificate.Census.IsPresent() {
-			return r.buildCertifiedCensus(&anchor, certificate).Unstated
-		}
-	}
-	return nil
+	return state.Describe(r.config.Cluster, &census, r.GetEvidence(slot).Excluded)
 }

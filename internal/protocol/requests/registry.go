@@ -1,10 +1,8 @@
-// Package requests keeps a controller's part of the standing requests: what its own clients have written, and its
-// copies of the records of the sites that it replicates. It states both in offers and in the census, and turns
-// certificates into the evidence by which shedding.Decide lowers the output. docs/architecture.md has the rules.
+// Package requests is a site's part of the holds. It keeps what the site's clients have written, in memory only, states
+// that in offers and censuses, and finds out from the decisions when a write is safe. docs/architecture.md has the rules.
 package requests
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -12,90 +10,60 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
-// Anchor is a decided slot. Roster is nil while the list that Value names is unknown.
+// Anchor is a decided slot.
 type Anchor struct {
-	Slot   model.Slot
-	Value  model.Value
-	Roster *roster.Roster
+	Slot  model.Slot
+	Value model.Value
+	// Roster and Cluster are those that Value names. Each is nil while the controller lacks it.
+	Roster  *roster.Roster
+	Cluster *model.Cluster
 }
 
 // Config holds what a Registry needs to start.
 type Config struct {
 	Cluster *model.Cluster
 	ID      model.NodeID
-	// Groups is the result of membership.GetReplicaGroups.
-	Groups [][]model.NodeID
-	Stored []model.RequestRecord
-	Clock  Clock
-	// RewindSlots holds the first slot of each rewind of the cluster.
-	RewindSlots []model.Slot
-	// Seed must differ at each start.
-	Seed uint64
 	// FindAnchor returns a recent decided slot, or the zero value.
 	FindAnchor func(model.Slot) Anchor
+	// IsAfterStart reports whether a slot is known to follow every decision that an earlier process of the site has seen.
+	IsAfterStart func(model.Slot) bool
 }
 
 // Registry belongs to one controller. It has no timers, and sends nothing itself.
 type Registry struct {
-	// Replicas holds the records.
-	Replicas *Replicas
-
 	config   Config
-	sources  sources
+	sources  []source
 	commands shedding.CommandQueue
-	// observed is the newest state from which all later slots derive.
-	observed shedding.State
-	// hasPublished is set once this process has published a record.
-	hasPublished bool
-	// hasLostRecord is set if this process has started without an intact record.
-	hasLostRecord bool
-	recovered     recoveredHolds
+	// observed is the newest state from which all later slots derive. observedCluster is its Anchor.Cluster.
+	observed        shedding.State
+	observedCluster *model.Cluster
+	lastWriteID     uint64
+	// knowsAllHolds is set once no hold of an earlier process can stand, under any source name.
+	knowsAllHolds bool
+	// endedThrough is the newest first slot of the requests that a command has ended.
+	endedThrough model.Slot
 	censuses
-	confirmations
 }
 
-// NewRegistry returns a registry without active requests.
-func NewRegistry(config Config) *Registry {
-	replicas := newReplicas(&config)
-	return &Registry{config: config, Replicas: replicas, hasLostRecord: !replicas.getOwn().isIntact}
+// NewRegistry returns the registry of a process that has just started. It knows none of the site's holds.
+func NewRegistry(config Config) *Registry { return &Registry{config: config} }
+
+// AdoptConfiguration takes the configuration in force. That ends the holds of the sources that it does not declare.
+func (r *Registry) AdoptConfiguration(cluster *model.Cluster) {
+	r.config.Cluster = cluster
+	for index := range r.sources {
+		if source := &r.sources[index]; !r.isDeclared(source.name) {
+			source.endWrites(func(*write) bool { return true }, false)
+		}
+	}
 }
 
 // GetObserved returns the newest state from which all later slots derive.
 func (r *Registry) GetObserved() *shedding.State { return &r.observed }
 
-// SetProposal replaces the proposal of request.Source from slot first on.
-// An error wraps model.ErrRefused, and leaves the previous proposal in force.
-func (r *Registry) SetProposal(request model.ProposalRequest, first model.Slot) error {
-	id := r.config.ID
-	if limit := r.config.Cluster.GetProposalCap(id); request.Kilowatts > limit {
-		return fmt.Errorf("%w: setpoint_kw=%d exceeds the cap of controller %d, %d kW", model.ErrRefused, request.Kilowatts, id, limit)
-	}
-	if request.SlotCount < 1 || request.SlotCount > shedding.MaxStandingSlots {
-		return fmt.Errorf("%w: slot_count=%d, expected 1 to %d", model.ErrRefused, request.SlotCount, shedding.MaxStandingSlots)
-	}
-	if r.observed.IsBlocked(id) {
-		return fmt.Errorf("%w: an operator has blocked the proposals of controller %d", model.ErrRefused, id)
-	}
-	next := write{from: first, activeLast: first + model.Slot(request.SlotCount) - 1}
-	next.request = shedding.Request{Site: id, Source: shedding.ComputeSourceTag(request.Source), Kilowatts: request.Kilowatts, First: first, Last: next.activeLast}
-	if request.HoldsUntilLowered {
-		next.request.Last = shedding.Forever
-	}
-	if err := r.sources.checkLimits(request.Source, next.request, r.Replicas.getOwn().record.Requests, &r.observed); err != nil {
-		return err
-	}
-	r.acceptWrite(request.Source, next)
-	return nil
-}
-
-// WithdrawProposal ends the request of source from slot first on, also one from before a restart.
-func (r *Registry) WithdrawProposal(source model.Source, first model.Slot) {
-	// The block has ended the request.
-	if r.observed.IsBlocked(r.config.ID) && r.sources.findIndex(source) < 0 {
-		return
-	}
-	withdrawal := write{request: shedding.Request{Site: r.config.ID, Source: shedding.ComputeSourceTag(source)}, from: first, activeLast: first - 1}
-	r.acceptWrite(source, withdrawal)
+// HasEndedRequest reports whether a command has ended the site's requests with the first slot first.
+func (r *Registry) HasEndedRequest(first model.Slot) bool {
+	return first <= r.endedThrough || r.observed.IsBlocked(r.config.ID)
 }
 
 // SubmitCommand queues a command that arrives during slot, and returns the ID under which ObserveValue reports its outcome.
@@ -111,91 +79,89 @@ func (r *Registry) DeferCommand(id uint64, slot, through model.Slot) {
 // CancelCommand stops offering a command.
 func (r *Registry) CancelCommand(id uint64) { r.commands.Cancel(id) }
 
-// ObserveValue takes the decided value of slot, and returns the outcomes of commands that it establishes.
-// isTimely states that every later slot derives from it.
-func (r *Registry) ObserveValue(slot model.Slot, value model.Value, isTimely bool) []shedding.CommandResult {
-	state := shedding.DecodeState(slot, value)
-	isNewest := isTimely && value.Output.Present && slot > r.observed.GetSlot()
-	// The copies must be in the time of the state before they adopt its requests.
-	if isNewest {
-		r.Replicas.observeState(&state, r.config.Cluster)
-	}
-	for _, request := range state.ListUnreplicated() {
-		r.Replicas.adoptRequest(request, state.GetRewoundSlots())
-	}
-	if !isNewest {
+// ObserveValue takes a timely decision, and returns the outcomes of the commands that it establishes.
+// It must precede GetCensus of that slot.
+func (r *Registry) ObserveValue(decided Anchor) []shedding.CommandResult {
+	if !decided.Value.Output.Present || decided.Slot <= r.observed.GetSlot() {
 		return nil
 	}
-	// The state can forget an unblock, so the site itself deletes what the block has ended. A later write can follow the unblock.
-	r.sources = slices.DeleteFunc(r.sources, func(known source) bool {
-		newest, _ := known.findWrite(shedding.Forever, &state)
-		return newest.from <= slot && state.HasEnded(newest.request)
-	})
-	r.replicateEndedRuns(&state)
-	r.observed = state
-	own := r.Replicas.getOwn()
-	own.lacksLostWrite = r.mayHaveLostWrite(&state) && state.GetHolders().IsRecordStale(own.site, own.record)
+	previousRelease := r.observed.GetReleaseSlot()
+	r.observed, r.observedCluster = shedding.DecodeState(decided.Slot, decided.Value), decided.Cluster
+	if r.observed.GetReleaseSlot() > previousRelease {
+		r.applyRelease()
+	}
+	// A write for a later slot can follow an unblock.
+	r.endRequestsThrough(min(r.observed.GetBlockedThrough(r.config.ID), decided.Slot), true)
+	r.endInheritance()
+	for index := range r.sources {
+		r.sources[index].deleteOldWrites(decided.Slot - shedding.MaxCensusAge)
+	}
+	r.updateProgress()
 	return r.commands.CollectResults(r.config.Cluster, &r.observed)
 }
 
-// Submission is what a controller contributes to one slot.
-type Submission struct {
-	// Proposal is its highest active request, whether or not Offer has it.
-	Proposal model.Proposal
-	Offer    shedding.Offer
-	// IsSuppressible means that the slot will most likely have a higher setpoint without Proposal.
-	IsSuppressible bool
+// endRequestsThrough ends the requests whose first slot is at most slot. isConfirmed is as in source.endWrites.
+func (r *Registry) endRequestsThrough(slot model.Slot, isConfirmed bool) {
+	r.endedThrough = max(r.endedThrough, slot)
+	r.endWrites(func(w *write) bool { return w.first <= slot }, isConfirmed)
 }
 
-// PassCutOff publishes the site's record, and returns its submission for slot. previous is the Proposal
-// for the slot before. An unchanged proposal is suppressed by a state that is at most maxStateAge slots old.
-func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxStateAge model.Slot) (submission Submission) {
-	if r.config.Clock.HasFrame() && r.publishRecord(slot) && !r.observed.IsBlocked(r.config.ID) {
-		r.addPublication(slot)
+func (r *Registry) endWrites(isEnded func(*write) bool, isConfirmed bool) {
+	for index := range r.sources {
+		r.sources[index].endWrites(isEnded, isConfirmed)
 	}
-	if active := r.sources.listActive(slot, &r.observed); len(active) > 0 {
-		highest := active[0]
-		submission = Submission{
-			Proposal: highest.GetProposal(), Offer: shedding.NewRequestOffer(r.config.Cluster, slot, r.Replicas.shortenTag(highest), r.Replicas.isReplicated(highest)),
-			IsSuppressible: r.observed.Suppresses(highest) && slot-r.observed.GetSlot() <= maxStateAge,
-		}
-		holder := r.observed.SelectUnregistered(r.config.Cluster, r.buildOwnHolder(slot, &r.observed), highest.Kilowatts > 0)
-		if submission.Offer.AddHolder(holder); submission.IsSuppressible && submission.Proposal == previous && !submission.Offer.HasSpare() && holder.IsEmpty() {
-			submission.Offer = shedding.Offer{}
-		}
-	}
-	r.commands.AddOldest(r.config.Cluster, &r.observed, slot, &submission.Offer)
-	return submission
 }
 
-// publicationTag is that of a tombstone which stands for the version that an unverified record cannot have. See shedding.Holders.IsRecordStale.
-var publicationTag = shedding.ComputeSourceTag(model.Source{Interface: model.InterfaceLab, Name: "publication"})
-
-// publishRecord makes the standing requests of slot the site's record. A new version would end the requests that an old or empty disk
-// lacks. So until the record is verified, the writes are added to it one by one, which fails if it has a later version or no room.
-func (r *Registry) publishRecord(slot model.Slot) (reflectsWrites bool) {
-	own := r.Replicas.getOwn()
-	// The first state can name holds that no disk has, because an earlier data format kept them only there.
-	if !own.isVerified || r.observed.GetSlot() == 0 {
-		changes := r.sources.listChanges(own.record.Requests, slot, &r.observed)
-		r.Replicas.storeRecord(own, own.record.Merge(shedding.Record{Requests: changes, RewoundSlots: own.record.RewoundSlots}))
-		if r.hasUnpublishedWrite() {
-			marker := shedding.Request{Site: own.site, Source: publicationTag, First: slot, Last: slot}
-			r.Replicas.storeRecord(own, own.record.Merge(shedding.Record{Requests: []shedding.Request{marker}, RewoundSlots: own.record.RewoundSlots}))
+// applyRelease ends the holds that the newest release of the observed state has ended.
+func (r *Registry) applyRelease() {
+	releaseSlot := r.observed.GetReleaseSlot()
+	switch {
+	case !r.observed.IsReleasePartial():
+		r.endRequestsThrough(releaseSlot, true)
+		r.knowsAllHolds = r.knowsAllHolds || r.config.IsAfterStart(releaseSlot)
+	case r.statedPendingSlot == 0 || releaseSlot-r.statedPendingAnchor >= shedding.MaxCensusAge:
+		// The census that completed the release cannot have counted this process.
+		r.endRequestsThrough(releaseSlot, false)
+	default:
+		// The site has stated its holds for the release. Its bound shows whether that statement was counted.
+		if r.observed.GetBound(r.config.ID).Kilowatts == 0 {
+			r.endWrites(func(w *write) bool { return w.first <= r.statedPendingSlot && w.kilowatts > 0 }, false)
 		}
-		return !slices.ContainsFunc(changes, func(change shedding.Request) bool { return !slices.Contains(own.record.Requests, change) })
+		r.knowsAllHolds = r.knowsAllHolds || r.config.IsAfterStart(r.statedPendingSlot)
 	}
-	if r.mayHaveLostWrite(&r.observed) && r.observed.GetHolders().IsRecordStale(own.site, own.record) {
-		return true
+	if r.statedPendingSlot <= releaseSlot {
+		r.statedPendingSlot = 0
 	}
-	next := shedding.NewRecord(own.record.GetNextVersion(slot), r.sources.listStanding(own.record.Requests, slot, &r.observed))
-	next.RewoundSlots = own.record.RewoundSlots
-	unexpired := slices.DeleteFunc(slices.Clone(own.record.Requests), func(request shedding.Request) bool { return request.Last < slot })
-	// The first version of a process, and that of a withdrawal, also supersede whatever a replica that was absent during the verification holds.
-	// So does one after a registered write that an earlier process had not synced.
-	if !r.hasPublished && own.encoded != "" || r.hasUnpublishedWrite() || r.observed.GetHolders().IsRecordStale(own.site, own.record) || !slices.Equal(next.Requests, unexpired) {
-		r.hasPublished = true
-		r.Replicas.storeRecord(own, next)
+}
+
+// endInheritance marks the sources as known of which the observed state shows that they have no confirmed hold.
+func (r *Registry) endInheritance() {
+	if r.knowsAllHolds || r.observedCluster == nil || !r.config.IsAfterStart(r.observed.GetSlot()) {
+		return
 	}
-	return true
+	if r.observed.GetBound(r.config.ID).Kilowatts == 0 {
+		r.knowsAllHolds = true
+		return
+	}
+	for _, name := range r.listUnknownSources(r.observedCluster, 0) {
+		if r.observedCluster.FindSource(name)&r.observed.GetUsedSources() == 0 {
+			r.getSource(name).knownFrom = 0
+		}
+	}
+	// No census of an earlier anchor applies any more.
+	countedAnchor, _ := r.observed.GetCountedAnchor()
+	r.knowsAllHolds = len(r.listUnknownSources(r.observedCluster, countedAnchor+1)) == 0
+}
+
+// listUnknownSources returns the sources that cluster declares for the site, and that can have a hold of an earlier
+// process in slot. While there is one, the site inherits its bound: it cannot state its holds.
+func (r *Registry) listUnknownSources(cluster *model.Cluster, slot model.Slot) []string {
+	if r.knowsAllHolds {
+		return nil
+	}
+	names := append(slices.Clone(cluster.GetSourceNames()), model.InterfaceLab.String())
+	return slices.DeleteFunc(names, func(name string) bool {
+		known := r.findSource(name)
+		return cluster.FindSource(name)&cluster.GetSiteSources(r.config.ID) == 0 || known != nil && known.knownFrom <= slot
+	})
 }

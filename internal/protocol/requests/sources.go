@@ -1,170 +1,177 @@
 package requests
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
-const (
-	// MaxActiveSources bounds the sources of one controller whose requests are within their lifetime.
-	MaxActiveSources = 16
-	// maxKnownSources also counts the sources whose requests have lapsed or were withdrawn.
-	maxKnownSources = 64
-	// maxWrites bounds the writes of one source that are kept, for the slots whose offers or acknowledgements are still to come.
-	maxWrites = 8
-)
-
-// write is a request or a withdrawal that this process has accepted. It is in force from slot from until the source's next write.
+// write is a proposal or a withdrawal that this process has accepted. It is in force until the source's next write.
 type write struct {
-	// request has the First of the earliest write in an unbroken run of identical ones. A withdrawal has only a Site and a Source.
-	request shedding.Request
-	// activeLast is the end of the lifetime. The request is offered until then.
-	from, activeLast model.Slot
+	id              uint64
+	sourceInterface model.Interface
+	kilowatts       uint32
+	// The proposal is offered from first through offeredThrough. It is a hold through last, which is 0 unless it is standing.
+	first, offeredThrough, last model.Slot
+	// statedFrom is the first anchor whose census is certain to reflect the write.
+	statedFrom model.Slot
+	// isLowering means that the write ends a part of an earlier hold of its source.
+	isLowering bool
+	// isCovered means that the site's bound covers the hold in the observed state, and that only a command can change that.
+	isCovered bool
 }
 
-func (w *write) isWithdrawal() bool { return w.activeLast < w.from }
-
-// replacesHold reports whether earlier is a hold of the write's source that would otherwise still stand.
-func (w *write) replacesHold(earlier shedding.Request) bool {
-	return w.request.Source.Matches(earlier.Source) && earlier.IsStanding() && earlier.Last >= w.from
+// getHold returns the bound that the write needs in slot.
+func (w *write) getHold(slot model.Slot) bounds.Bound {
+	if w.kilowatts == 0 || w.last < slot {
+		return bounds.Bound{}
+	}
+	return bounds.Bound{Kilowatts: w.kilowatts, Last: w.last}
 }
 
-// source holds the writes of one client, ascending by slot. There is at least one.
+// source holds the recent writes under one declared name.
 type source struct {
-	name   model.Source
-	writes []write
-	// writeID is that of the last write that has changed the source's hold, or 0 once that is confirmed.
-	writeID uint64
+	name string
+	// knownFrom is the first slot in which the source can have no hold of an earlier process, or shedding.Forever.
+	knownFrom model.Slot
+	// writes is strictly ascending by first.
+	writes   []write
+	progress model.WriteProgress
+	// recentHolds covers the last confirmed write and all later ones.
+	recentHolds bounds.Bound
+	// reportedID is the progress.ConfirmedID that ReportConfirmations has last passed on.
+	reportedID uint64
 }
 
-// findWrite returns the write that is in force in slot.
-func (s *source) findWrite(slot model.Slot, state *shedding.State) (write, bool) {
-	for _, found := range slices.Backward(s.writes) {
-		if found.from > slot {
-			continue
+// findWrite returns the write that is in force in slot, or nil.
+func (s *source) findWrite(slot model.Slot) *write {
+	for index := len(s.writes) - 1; index >= 0; index-- {
+		if s.writes[index].first <= slot {
+			return &s.writes[index]
 		}
-		// A command that has ended the run of identical writes spares those after it.
-		if state.HasEnded(found.request) {
-			found.request.First = found.from
-		}
-		return found, true
-	}
-	return write{}, false
-}
-
-// isActiveFrom reports whether the newest write is offered in slot or a later one.
-func (s *source) isActiveFrom(slot model.Slot, state *shedding.State) bool {
-	newest, _ := s.findWrite(shedding.Forever, state)
-	return newest.activeLast >= max(slot, newest.from) && !state.HasEnded(newest.request)
-}
-
-// sources holds what the clients of this process have written, ordered by the time of the last write. It is not persisted.
-type sources []source
-
-func (s sources) findIndex(name model.Source) int {
-	return slices.IndexFunc(s, func(known source) bool { return known.name == name })
-}
-
-func (s sources) hasWriteAfter(slot model.Slot) bool {
-	return slices.ContainsFunc(s, func(known source) bool { return known.writes[len(known.writes)-1].from > slot })
-}
-
-// checkLimits returns an error that wraps model.ErrRefused if name may not add request. recorded is the site's record.
-func (s sources) checkLimits(name model.Source, request shedding.Request, recorded []shedding.Request, state *shedding.State) error {
-	first, otherCount := request.First, 0
-	for _, other := range s {
-		if other.name != name && other.isActiveFrom(first, state) {
-			otherCount++
-		}
-	}
-	if otherCount >= MaxActiveSources {
-		return fmt.Errorf("%w: %d other sources have a proposal on this controller, which is the limit", model.ErrRefused, otherCount)
-	}
-	if !request.IsStanding() || request.Kilowatts == 0 {
-		return nil
-	}
-	otherHolds := slices.DeleteFunc(s.listStanding(recorded, first, state), func(r shedding.Request) bool { return r.Kilowatts == 0 || request.Source.Matches(r.Source) })
-	if len(otherHolds) >= shedding.MaxHoldsPerSite {
-		return fmt.Errorf("%w: %d other sources have a hold above 0 kW on this controller, which is the limit; a release ends them", model.ErrRefused, len(otherHolds))
 	}
 	return nil
 }
 
-// addWrite reports whether next must be stored before it is confirmed. recorded is the site's record.
-func (s *sources) addWrite(name model.Source, next write, recorded []shedding.Request, state *shedding.State) (added *source, changesHold bool) {
-	writer, index := source{name: name}, s.findIndex(name)
-	var newest shedding.Request
-	if index >= 0 {
-		writer = (*s)[index]
-		newest = writer.writes[len(writer.writes)-1].request
-	} else if len(*s) == maxKnownSources {
-		// As after a restart, the evicted source's request stays on record until its next write.
-		index = max(0, slices.IndexFunc(*s, func(known source) bool { return !known.isActiveFrom(next.from, state) }))
+// deleteOldWrites deletes the writes that were replaced by slot.
+func (s *source) deleteOldWrites(slot model.Slot) {
+	for len(s.writes) > 1 && s.writes[1].first <= slot {
+		s.writes = slices.Delete(s.writes, 0, 1)
 	}
-	if index >= 0 {
-		*s = slices.Delete(*s, index, index+1)
-	}
-	writer.writes = slices.DeleteFunc(writer.writes, func(replaced write) bool { return replaced.from >= next.from })
-	// An identical rewrite only extends the lifetime, so it needs no replication.
-	if previous, isPresent := writer.findWrite(next.from, state); isPresent && next.request.IsStanding() && previous.activeLast >= next.from-1 &&
-		previous.request.Kilowatts == next.request.Kilowatts && previous.request.Last == next.request.Last {
-		next.request.First = previous.request.First
-	}
-	writer.writes = append(slices.Delete(writer.writes, 0, max(0, len(writer.writes)+1-maxWrites)), next)
-	*s = append(*s, writer)
-	if changesHold = next.request != newest; !next.request.IsStanding() && !next.isWithdrawal() {
-		changesHold = next.replacesHold(newest) || newest == shedding.Request{} && slices.ContainsFunc(recorded, next.replacesHold)
-	}
-	return &(*s)[len(*s)-1], changesHold
 }
 
-// listActive returns the requests that are within their lifetime in slot, highest first. A standing request wins a tie.
-func (s sources) listActive(slot model.Slot, state *shedding.State) (active []shedding.Request) {
-	for index := range s {
-		if found, isPresent := s[index].findWrite(slot, state); isPresent && slot <= found.activeLast && !state.HasEnded(found.request) {
-			active = append(active, found.request)
+// endWrites turns the writes for which isEnded holds into withdrawals. isConfirmed states that a command
+// is known to have ended them. Otherwise the outcome of an unconfirmed one stays unknown.
+func (s *source) endWrites(isEnded func(*write) bool, isConfirmed bool) {
+	hasEndedHold := false
+	for index := range s.writes {
+		w := &s.writes[index]
+		// A write can have taken isCovered from one that has ended.
+		if w.isCovered = w.isCovered && !hasEndedHold; !isEnded(w) {
+			continue
+		}
+		hasEndedHold = hasEndedHold || w.kilowatts > 0
+		if *w = (write{id: w.id, first: w.first}); isConfirmed {
+			s.progress.ProtectedID, s.progress.ConfirmedID = max(s.progress.ProtectedID, w.id), max(s.progress.ConfirmedID, w.id)
+		} else {
+			s.progress.DiscardedID = max(s.progress.DiscardedID, w.id)
 		}
 	}
-	slices.SortFunc(active, compareExtents)
-	return active
 }
 
-// compareExtents orders the requests of one site, the highest and then the longest first.
-func compareExtents(a, b shedding.Request) int {
-	return cmp.Or(cmp.Compare(b.Kilowatts, a.Kilowatts), cmp.Compare(b.Last, a.Last), shedding.CompareRequests(a, b))
+// isOpen reports whether the outcome of w is yet to come.
+func (s *source) isOpen(w *write) bool {
+	return w.id > max(s.progress.ConfirmedID, s.progress.DiscardedID)
 }
 
-// listStanding returns the site's standing requests in slot: the sources' writes, and those of recorded that no write has replaced.
-// Two sources with the same tag count as one that asks for the higher value.
-func (s sources) listStanding(recorded []shedding.Request, slot model.Slot, state *shedding.State) []shedding.Request {
-	recorded = slices.Clone(recorded)
-	var written []shedding.Request
-	for index := range s {
-		if found, isPresent := s[index].findWrite(slot, state); isPresent {
-			recorded = slices.DeleteFunc(recorded, func(r shedding.Request) bool { return found.request.Source.Matches(r.Source) })
-			if found.request.IsStanding() {
-				written = append(written, found.request)
-			}
-		}
+func (r *Registry) isDeclared(name string) bool {
+	return r.config.Cluster.FindSource(name)&r.config.Cluster.GetSiteSources(r.config.ID) != 0
+}
+
+func (r *Registry) findSource(name string) *source {
+	if index := slices.IndexFunc(r.sources, func(s source) bool { return s.name == name }); index >= 0 {
+		return &r.sources[index]
 	}
-	standing := slices.DeleteFunc(append(written, recorded...), func(r shedding.Request) bool { return r.Last < slot || state.HasEnded(r) })
-	slices.SortFunc(standing, func(a, b shedding.Request) int { return cmp.Or(cmp.Compare(a.Source, b.Source), compareExtents(a, b)) })
-	return slices.CompactFunc(standing, func(a, b shedding.Request) bool { return a.Source == b.Source })
+	return nil
 }
 
-// listChanges returns the sources' standing requests in slot, and a tombstone, which is a request of one slot, for each hold that a write can have ended.
-func (s sources) listChanges(recorded []shedding.Request, slot model.Slot, state *shedding.State) []shedding.Request {
-	changes := s.listStanding(nil, slot, state)
-	for index := range s {
-		found, isPresent := s[index].findWrite(slot, state)
-		hasChange := slices.ContainsFunc(changes, func(r shedding.Request) bool { return r.Source == found.request.Source })
-		if isPresent && !hasChange && (s[index].writeID != 0 || slices.ContainsFunc(recorded, found.replacesHold)) {
-			changes = append(changes, shedding.Request{Site: found.request.Site, Source: found.request.Source, First: found.from, Last: found.from})
-		}
+// getSource adds the source if it is new.
+func (r *Registry) getSource(name string) *source {
+	if r.findSource(name) == nil {
+		r.sources = append(r.sources, source{name: name, knownFrom: shedding.Forever})
 	}
-	return changes
+	return r.findSource(name)
+}
+
+func (r *Registry) checkSource(client model.Source) error {
+	if name := client.GetDeclaredName(); !r.isDeclared(name) {
+		return fmt.Errorf("%w: the cluster configuration does not declare source=%q for controller %d", model.ErrRefused, name, r.config.ID)
+	}
+	return nil
+}
+
+// SetProposal replaces the proposal of request.Source from slot first on. Its slot count starts at instance,
+// the first slot from then on that has a consensus instance. An error wraps model.ErrRefused, and changes nothing.
+func (r *Registry) SetProposal(request model.ProposalRequest, first, instance model.Slot) error {
+	id := r.config.ID
+	if limit := r.config.Cluster.GetProposalCap(id); request.Kilowatts > limit {
+		return fmt.Errorf("%w: setpoint_kw=%d exceeds the cap of controller %d, %d kW", model.ErrRefused, request.Kilowatts, id, limit)
+	}
+	if request.SlotCount < 1 || request.SlotCount > shedding.MaxStandingSlots {
+		return fmt.Errorf("%w: slot_count=%d, expected 1 to %d", model.ErrRefused, request.SlotCount, shedding.MaxStandingSlots)
+	}
+	if r.observed.IsBlocked(id) {
+		return fmt.Errorf("%w: an operator has blocked the proposals of controller %d", model.ErrRefused, id)
+	}
+	next := write{kilowatts: request.Kilowatts, first: first, offeredThrough: instance + model.Slot(request.SlotCount) - 1}
+	if request.HoldsUntilLowered {
+		next.last = shedding.Forever
+	} else if request.SlotCount > 1 {
+		next.last = next.offeredThrough
+	}
+	return r.acceptWrite(request.Source, next)
+}
+
+// WithdrawProposal ends the request of client from slot first on, also one from before a restart. An error wraps model.ErrRefused.
+func (r *Registry) WithdrawProposal(client model.Source, first model.Slot) error {
+	return r.acceptWrite(client, write{first: first})
+}
+
+func (r *Registry) acceptWrite(client model.Source, next write) error {
+	if err := r.checkSource(client); err != nil {
+		return err
+	}
+	writer, hold := r.getSource(client.GetDeclaredName()), next.getHold(next.first)
+	r.lastWriteID++
+	next.id, next.sourceInterface, next.statedFrom = r.lastWriteID, client.Interface, max(next.first, r.newestStatedAnchor+1)
+	next.isLowering = !hold.Covers(r.getReplacedHolds(writer, next.first))
+	writer.writes = slices.DeleteFunc(writer.writes, func(replaced write) bool { return replaced.first >= next.first })
+	// Every census that can still apply states the previous write or this one.
+	if previous := writer.findWrite(next.first); previous != nil && next.statedFrom == next.first {
+		next.isCovered = previous.isCovered && previous.getHold(next.first).Covers(hold)
+	}
+	writer.writes, writer.progress.NewestID = append(writer.writes, next), next.id
+	// An ambiguous client may not be the owner of the source's inherited hold.
+	if writer.recentHolds = writer.recentHolds.Join(hold); !client.IsAmbiguous {
+		writer.knownFrom = min(writer.knownFrom, next.first)
+	}
+	r.updateProgress()
+	return nil
+}
+
+// getReplacedHolds returns a bound on the holds of writer that the decided state can still reflect in slot.
+func (r *Registry) getReplacedHolds(writer *source, slot model.Slot) bounds.Bound {
+	if !r.knowsAllHolds && writer.knownFrom == shedding.Forever {
+		// The last slot of an inherited hold is unknown, so only a lower value counts as a lowering.
+		writer.recentHolds = bounds.Bound{Kilowatts: r.observed.GetBound(r.config.ID).Kilowatts}
+		if !r.config.IsAfterStart(r.observed.GetSlot()) {
+			writer.recentHolds.Kilowatts = bounds.Unlimited.Kilowatts
+		}
+	} else if writer.recentHolds.Last != 0 && writer.recentHolds.Last < slot-shedding.MaxCensusAge {
+		writer.recentHolds = bounds.Bound{}
+	}
+	return writer.recentHolds
 }

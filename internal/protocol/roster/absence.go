@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // A controller requests a planned absence as a defect. A roster that records the defect also unlists the controller, until that requests its end.
@@ -35,49 +34,14 @@ func (r *Roster) ChangesAbsence(request Entry) bool {
 
 // CheckAbsence returns an error if the cluster cannot afford the planned absence of id, given the controllers that are unlisted already.
 // The limits of maintenance also apply if id is one of those, because ending the maintenance would list it again.
-func (r *Roster) CheckAbsence(id model.NodeID, absence Defects, cluster *model.Cluster, committee []model.NodeID, replicaGroups [][]model.NodeID) error {
+func (r *Roster) CheckAbsence(id model.NodeID, absence Defects, cluster *model.Cluster, committee []model.NodeID) error {
 	if err := r.CheckCommittee(id, absence, committee, cluster.MaxFaults); err != nil {
 		return err
 	}
 	if absentCount := len(r.OmitInTransition(r.Unlisted).Union(Set{id})); (r.Lists(id) || absence == DefectMaintenance) && absentCount > cluster.MaxExcluded {
 		return fmt.Errorf("the number of controllers that are down or in maintenance would be %d, and max_excluded is %d: no setpoint could be applied", absentCount, cluster.MaxExcluded)
 	}
-	if absence != DefectMaintenance {
-		return nil
-	}
-	if sites := r.listDependentSites(id, replicaGroups); len(sites) > 0 {
-		return fmt.Errorf("the holds of the sites %v would be unknown, and no load could be restored; first put back or start their other replicas", sites)
-	}
 	return nil
-}
-
-// ListSitesUnknownByMaintenance returns the sites whose replica group has a read quorum only with members that are in maintenance.
-func (r *Roster) ListSitesUnknownByMaintenance(replicaGroups [][]model.NodeID) (sites Set) {
-	for _, id := range r.ListAbsent(DefectMaintenance) {
-		sites = sites.Union(r.listDependentSites(id, replicaGroups))
-	}
-	return sites
-}
-
-// listDependentSites returns the sites whose replica group contains id, and has a read quorum only with id or with members that are in maintenance.
-func (r *Roster) listDependentSites(id model.NodeID, replicaGroups [][]model.NodeID) (sites []model.NodeID) {
-	for _, group := range replicaGroups {
-		if !slices.Contains(group, id) {
-			continue
-		}
-		var listed, inMaintenance shedding.MemberMask
-		for index, member := range group {
-			if member != id && r.Lists(member) {
-				listed |= 1 << index
-			} else if member == id || r.GetAbsence(member) == DefectMaintenance {
-				inMaintenance |= 1 << index
-			}
-		}
-		if !listed.HasReadQuorum(len(group)) && (listed | inMaintenance).HasReadQuorum(len(group)) {
-			sites = append(sites, group[0])
-		}
-	}
-	return sites
 }
 
 // CheckCommittee returns an error if committee needs id. That can also be an unlisted controller, which votes while it runs.
@@ -101,16 +65,16 @@ func (r *Roster) CheckCommittee(id model.NodeID, absence Defects, committee []mo
 func (r *Roster) LimitMaintenance(base *Roster, next *model.Configuration) {
 	admitted := slices.DeleteFunc(r.ListAbsent(DefectMaintenance), func(id model.NodeID) bool { return !base.Lists(id) || r.Lists(id) })
 	r.Unlisted = r.Unlisted.Toggle(admitted)
-	r.admitAbsences(base, &next.Cluster, next.Cluster.Committee, next.ReplicaGroups)
+	r.admitAbsences(base, &next.Cluster, next.Cluster.Committee)
 }
 
 // admitAbsences unlists the controllers of a draft that have a planned absence. It drops the
 // absences that the cluster cannot afford, so that concurrent requests cannot exceed the limits together.
-func (r *Roster) admitAbsences(base *Roster, cluster *model.Cluster, committee []model.NodeID, replicaGroups [][]model.NodeID) {
+func (r *Roster) admitAbsences(base *Roster, cluster *model.Cluster, committee []model.NodeID) {
 	requesters := r.ListAbsent(PlannedAbsences)
 	r.Unlisted = r.Unlisted.Union(slices.DeleteFunc(slices.Clone(requesters), base.Lists))
 	for _, id := range requesters {
-		if !r.Lists(id) || r.CheckAbsence(id, r.GetAbsence(id), cluster, committee, replicaGroups) == nil {
+		if !r.Lists(id) || r.CheckAbsence(id, r.GetAbsence(id), cluster, committee) == nil {
 			r.Unlisted = r.Unlisted.Union(Set{id})
 			continue
 		}

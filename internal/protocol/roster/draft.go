@@ -13,15 +13,13 @@ type Observation struct {
 	LinkReports
 	// Damped controllers flap, and stay unlisted although they acknowledged.
 	Damped Set
-	// ReplicaGroups are those of the current epoch. They limit maintenance.
-	ReplicaGroups [][]model.NodeID
 }
 
 // Draft returns the successor of base, without an ID.
 func Draft(base *Roster, cluster *model.Cluster, observation *Observation) *Roster {
 	draft := &Roster{Digest: base.Digest}
 	draft.Network, draft.Conditions = draftLinks(base, cluster, &observation.LinkReports)
-	defer draft.admitAbsences(base, cluster, observation.Committee, observation.ReplicaGroups)
+	defer draft.admitAbsences(base, cluster, observation.Committee)
 	// Silence proves nothing if the timeouts were too short for the network.
 	if draft.Network.Exceeds(base.Network) {
 		draft.Unlisted = base.Unlisted

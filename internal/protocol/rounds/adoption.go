@@ -23,7 +23,6 @@ func resolveAppliedOutput(base consensus.Predecessor) consensus.Predecessor {
 		return base
 	}
 	output := shedding.RecoverState(shedding.Base{Slot: base.Slot, Value: base.Value}, base.Applied.Slot, base.Applied.Kilowatts)
-	output = shedding.ProtectLaterHolds(shedding.Base{Slot: base.Applied.Slot, Value: model.Value{Output: output}})
 	value := model.Value{Output: output, Epoch: base.Value.Epoch}
 	// Any change of the transitions since base would have written a newer checkpoint on the controller that has applied the output.
 	if name := roster.ParseID(base.Value.Roster); name.IsInitial() && name.HasTransitions {

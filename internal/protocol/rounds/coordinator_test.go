@@ -76,7 +76,7 @@ func TestCoordinatorProposesOnceAfterTheLastOfferOrItsDeadline(t *testing.T) {
 			t.Errorf("firstGroup=%d: isWaiting=%t", firstGroup, isWaiting)
 		}
 		sent := f.takeProposals(slot.GetStart() + timing.Collect)
-		if len(sent.To) != timing.ProposeFanOut || sent.Messages[0].Ballot != consensus.PreparedBallot || sent.Messages[0].Value.Output.Kilowatts != highest {
+		if len(sent.To) != timing.ProposeFanOut || sent.Messages[0].Ballot != consensus.PreparedBallot || sent.Messages[0].Value.Kilowatts != highest {
 			t.Fatalf("firstGroup=%d: proposals=%+v, expected %d of %d kW", firstGroup, sent.Messages, timing.ProposeFanOut, highest)
 		}
 		if f.receiveOffers(1, 0); len(f.Outbox) > 0 {
@@ -91,7 +91,7 @@ func TestCoordinatorIncludesTheOfferOfAHeadWhoseClockIsBehind(t *testing.T) {
 	expected := f.receiveOffers(1, 1) + 1
 	f.RunUntil(f.Now+7*time.Millisecond, f)
 	f.HandleOffer(&wire.Offer{Slot: slot, Round: 1, Content: shedding.NewOffer(model.Proposal{Kilowatts: expected, Present: true})})
-	if sent := f.takeProposals(f.Now); len(sent.To) == 0 || sent.Messages[0].Value.Output.Kilowatts != expected {
+	if sent := f.takeProposals(f.Now); len(sent.To) == 0 || sent.Messages[0].Value.Kilowatts != expected {
 		t.Errorf("proposals=%+v, expected %d kW", sent.Messages, expected)
 	}
 }

@@ -168,10 +168,11 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 		return model.Value{}, false
 	}
 	value := model.Value{Roster: c.selectRoster(slot, state, &epoch, &base), Epoch: epoch.State}
-	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot,
-		shedding.Base{Slot: base.Slot, Value: base.Value, Progress: c.getProgress(slot, value.Roster), MayHaveOtherPolicy: epoch.State != base.Value.Epoch,
-			ConfirmationCount: epoch.BaseConfirmationCount, OwnConfirmationCount: epoch.PredecessorConfirmationCount, RestoresOnlyOnRelease: epoch.PredecessorRestoresOnlyOnRelease},
-		state.offers.content, c.GetEvidence(slot))
+	parent := shedding.Base{
+		Slot: base.Slot, Value: base.Value, HasOtherEpoch: epoch.State.GetEpoch() != base.Value.Epoch.GetEpoch(),
+		Cluster: epoch.PredecessorCluster, NextCluster: &epoch.Topology.Cluster,
+	}
+	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot, parent, state.offers.content, c.collectEvidence(slot, value.Roster))
 	// The previous committee has adopted a vote before it handed that over. No other committee may run a ballot for its slot.
 	if base.Slot >= state.term.FirstSlot && c.inheritsUndecidedSetpoint(slot, base, value) && !c.isAdoptionComplete(state) {
 		value.Output = model.OutputState{}
@@ -180,13 +181,14 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	return value, true
 }
 
-// getProgress returns what this controller's marks show to the value of slot, whose roster is rosterID.
-func (c *Coordinator) getProgress(slot model.Slot, rosterID model.RosterID) shedding.Progress {
-	progress := shedding.Progress{ActionDelay: roster.ParseID(rosterID).ActionDelay}
+// collectEvidence returns what this controller's certificates and marks show to the value of slot, whose roster is rosterID.
+func (c *Coordinator) collectEvidence(slot model.Slot, rosterID model.RosterID) *shedding.Evidence {
+	evidence := c.GetEvidence(slot)
+	evidence.ActionDelay = roster.ParseID(rosterID).ActionDelay
 	if marked := c.decisions.FindNewestMarked(slot, 0); marked != nil && c.decisions.IsMarkRecent(marked, slot) {
-		progress.MarkedSlot, progress.MarkedValue = marked.GetSlot(), marked.Value
+		evidence.MarkedSlot = marked.GetSlot()
 	}
-	return progress
+	return evidence
 }
 
 // getMinLookback returns the lookback with which slot covers that of its predecessor.
@@ -312,9 +314,9 @@ func (c *Coordinator) isSteady(slot model.Slot, value model.Value) bool {
 	if state := shedding.DecodeState(slot, value); state.IsAwaitingCensus() {
 		return false
 	}
-	// The slot after a withheld one can change the output that equipment sees.
+	// The slot after a suspended one can change the output that equipment sees.
 	previous := c.decisions.GetPredecessor(slot)
-	if state := shedding.DecodeState(previous.Slot, previous.Value); state.IsWithheld() {
+	if state := shedding.DecodeState(previous.Slot, previous.Value); state.IsSuspended() {
 		return false
 	}
 	members := c.decisions.FindRoster(value.Roster)

@@ -23,7 +23,7 @@ func TestCoordinatorWaitsForAnAnnouncedFinalOfferUntilTheLimit(t *testing.T) {
 			expected++
 			f.HandleOffer(&wire.Offer{Slot: slot, Round: 1, Content: shedding.NewOffer(model.Proposal{Kilowatts: expected, Present: true})})
 		}
-		if sent := f.takeProposals(limit); len(sent.To) == 0 || sent.Messages[0].Value.Output.Kilowatts != expected {
+		if sent := f.takeProposals(limit); len(sent.To) == 0 || sent.Messages[0].Value.Kilowatts != expected {
 			t.Errorf("isFinalLost=%t: proposals=%+v, expected %d kW", isFinalLost, sent.Messages, expected)
 		}
 	}
@@ -33,8 +33,9 @@ func TestRefusalAfterAStandingSetpointWaitsForLateOffersUntilTheLimit(t *testing
 	topology := componenttest.NewTopology()
 	f := &coordinatorFixture{Fixture: componenttest.New(topology, componenttest.GetRoles(topology, slot).Coordinators[0])}
 	f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.NewLog(), &f.Frame)
-	previous, request := componenttest.NewDecide(slot-1, 100, f.NewRoster(slot-9, 1, roster.Roster{})), shedding.Request{Source: 1, Kilowatts: 100, First: slot - 1, Last: shedding.Forever}
-	previous.Value.Proposal, previous.Value.Output = shedding.Decide(&topology.Cluster, slot-1, shedding.Base{}, shedding.NewRequestOffer(&topology.Cluster, slot-1, request, false), &shedding.Evidence{})
+	previous, offer := componenttest.NewDecide(slot-1, 100, f.NewRoster(slot-9, 1, roster.Roster{})), shedding.Offer{}
+	offer.AddStandingRequest(&topology.Cluster, &shedding.State{}, slot-1, shedding.Request{Kilowatts: 100, CheckedSlot: slot - 2})
+	previous.Value.Proposal, previous.Value.Output = shedding.Decide(&topology.Cluster, slot-1, shedding.Base{}, offer, &shedding.Evidence{MarkedSlot: slot - 2})
 	f.Learn(previous)
 	f.StartSlot()
 	for group := range f.Schedule.GetRoles(slot).Heads {
@@ -67,7 +68,7 @@ func TestCoordinatorThatALateRosterAddsWaitsForRepeatedOffers(t *testing.T) {
 	f.Decisions.Load(slot - 1).Record.DecidedAt = slot.GetStart() + timing.CollectLimit
 	f.RunUntil(slot.GetStart()+timing.CollectLimit+timing.Hop, f)
 	expected := f.receiveOffers(1, 0)
-	if sent := f.takeProposals(f.Now); len(sent.To) == 0 || sent.Messages[0].Value.Output.Kilowatts != expected {
+	if sent := f.takeProposals(f.Now); len(sent.To) == 0 || sent.Messages[0].Value.Kilowatts != expected {
 		t.Errorf("proposals=%+v, expected %d kW", sent.Messages, expected)
 	}
 }

@@ -1,141 +1,131 @@
 package shedding
 
-import "github.com/mistral-grid/gridpact/internal/protocol/model"
+import (
+	"slices"
 
-// Census is what a set of controllers states about the standing requests, in their acknowledgements of one slot: the anchor.
-// The zero value states nothing, and takes no bytes. In a certificate it therefore changes no floor.
+	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// maxUncountedSites bounds Census.uncounted.
+	maxUncountedSites = 16
+	// Census.corrections takes about 32 bytes: 2 for each run of sites, and 4 for each distinct bound.
+	maxCorrectionCost, correctionBoundCost = 16, 2
+)
+
+// noHolds is the correction of a site without holds. The zero bound means that a site has no correction.
+var noHolds = bounds.Bound{Last: Forever}
+
+// Census is what a set of sites states about their holds, in their acknowledgements of one slot: the anchor.
+// The zero value states that no site has a hold, and takes no bytes. In a certificate it changes nothing.
 type Census struct {
 	// limit is the number of requests that a merge keeps. It is 0 only in the zero value.
-	limit    int
+	limit int
+	// requests holds the highest hold of each of the highest sites. Every other counted site holds at most the limit-th value.
 	requests ranking
-	// hasStandingRequest is set if any site has a standing request on record, one of 0 kW included.
+	// corrections has the exact holds of some sites whose bounds in the anchor differ from those.
+	corrections bounds.Table
+	// uncounted holds the ascending sites that do not know all their holds. They keep their bounds.
+	uncounted []model.NodeID
+	// isIncomplete means that requests or uncounted lacks a site, so that only corrections lowers bounds.
+	isIncomplete bool
+	// hasStandingRequest is set if the anchor retains a setpoint, and a site has a hold, even one of 0 kW.
 	hasStandingRequest bool
-	// hasUnpurgedSite is set if the record of any unblocked site can still have a request that the block has ended.
-	hasUnpurgedSite bool
-	// hasUnsyncedHold is set if any controller has not synced an inherited hold or an unstored write of the anchor, or has an omitted one.
-	hasUnsyncedHold bool
-	// appliedKilowatts is the highest output of any controller, of those that the anchor takes for unapplied.
-	appliedKilowatts uint32
-	// hasKnownOutput is set if any controller that states its output has not lost it. Lost outputs then do not count in appliedKilowatts.
-	hasKnownOutput bool
-	// unverified holds the members whose copy of a site's record can lack requests.
-	unverified GroupSubsets
-	// stale holds the replicas whose copy lacks the unstored write that the anchor lists.
-	stale GroupSubsets
-	// holders holds the registrations that the anchor lacks.
-	holders Holders
+	// isAwaited is set if a site confirms a write only once a decision has applied this census.
+	isAwaited bool
+	// shownSince is the newest slot in which a site's output became that of the anchor. It is the slot after the anchor
+	// if a site has another output, and 0 unless an outage has interrupted a timer of the anchor.
+	shownSince model.Slot
 }
-
-// GetUnverified returns the members whose copy of a site's record can lack requests. If it is full, there can be others.
-func (c *Census) GetUnverified() GroupSubsets { return c.unverified }
-
-// GetStaleCopies returns the replicas whose copy lacks the unstored write that the anchor lists.
-func (c *Census) GetStaleCopies() GroupSubsets { return c.stale }
-
-// HasUnsyncedHold reports whether any controller has stated Statement.AddUnsyncedHold.
-func (c *Census) HasUnsyncedHold() bool { return c.hasUnsyncedHold }
 
 // IsPresent reports whether c differs from the zero value.
 func (c *Census) IsPresent() bool { return c.limit > 0 }
 
-// Merge adds a census of the same anchor. It is commutative, associative and idempotent.
+// HasCorrection reports whether c has the exact holds of site.
+func (c *Census) HasCorrection(site model.NodeID) bool {
+	return c.corrections.GetBound(site) != bounds.Bound{}
+}
+
+// Merge adds a census of the same anchor. It is commutative and idempotent.
+// The order of several merges affects only which corrections are left to a later census.
 func (c *Census) Merge(other *Census) {
-	c.limit = max(c.limit, other.limit)
+	if !other.IsPresent() {
+		return
+	}
+	c.limit, c.shownSince = max(c.limit, other.limit), max(c.shownSince, other.shownSince)
 	c.requests.merge(other.requests, c.limit)
-	c.holders.merge(other.holders)
-	c.hasStandingRequest = c.hasStandingRequest || other.hasStandingRequest
-	c.hasUnpurgedSite = c.hasUnpurgedSite || other.hasUnpurgedSite
-	c.hasUnsyncedHold = c.hasUnsyncedHold || other.hasUnsyncedHold
-	if c.hasKnownOutput == other.hasKnownOutput {
-		c.appliedKilowatts = max(c.appliedKilowatts, other.appliedKilowatts)
-	} else if other.hasKnownOutput {
-		c.appliedKilowatts, c.hasKnownOutput = other.appliedKilowatts, true
-	}
-	for _, subset := range other.unverified {
-		c.unverified.AddMembers(subset.Site, subset.Members)
-	}
-	for _, subset := range other.stale {
-		c.stale.AddMembers(subset.Site, subset.Members)
-	}
+	c.corrections = c.corrections.Join(other.corrections).Truncate(maxCorrectionCost, correctionBoundCost)
+	uncounted := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.uncounted, other.uncounted))))
+	c.uncounted = uncounted[:min(len(uncounted), maxUncountedSites)]
+	c.isIncomplete = c.isIncomplete || other.isIncomplete || len(uncounted) > maxUncountedSites
+	c.hasStandingRequest, c.isAwaited = c.hasStandingRequest || other.hasStandingRequest, c.isAwaited || other.isAwaited
 }
 
-// A census that is present is encoded relative to its anchor, with the fields of fields.go:
-//
-//	census   header varint, [applied kW], [count, varint(site * 16 + unverified members)...], [the same for stale members], [holders], request...
-//	header   bits 2-0: the limit minus 1; above them the census flags
-//	request  varint(site * 16 + request flags + interface), kW, lifetime; with its source also tag, age of the first slot
-const (
-	censusLimitMask          = 7
-	censusHasRequests        = 1 << 3
-	censusHasStandingRequest = 1 << 4
-	censusHasUnverified      = 1 << 5
-	censusHasUnpurgedSite    = 1 << 6
-	censusHasApplied         = 1 << 7
-	censusHasUnsyncedHold    = 1 << 8
-	censusHasKnownOutput     = 1 << 9
-	censusHasHolders         = 1 << 10
-	censusHasStale           = 1 << 11
-
-	interfaceMask       = 3
-	requestHasSource    = 1 << 2
-	requestHasSuccessor = 1 << 3
-)
-
-// Append encodes a census of anchor that is present.
-func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
-	buffer = appendVarint(buffer, uint64(c.limit-1)|packBit(len(c.requests) > 0, censusHasRequests)|
-		packBit(c.hasStandingRequest, censusHasStandingRequest)|packBit(len(c.unverified) > 0, censusHasUnverified)|packBit(c.hasUnpurgedSite, censusHasUnpurgedSite)|
-		packBit(c.appliedKilowatts > 0, censusHasApplied)|packBit(c.hasUnsyncedHold, censusHasUnsyncedHold)|packBit(c.hasKnownOutput, censusHasKnownOutput)|
-		packBit(!c.holders.IsEmpty(), censusHasHolders)|packBit(len(c.stale) > 0, censusHasStale))
-	if c.appliedKilowatts > 0 {
-		buffer = appendVarint(buffer, c.appliedKilowatts)
+// lowerToRequests lowers each bound of table to the highest value that c.requests allows its site.
+func (c *Census) lowerToRequests(table bounds.Table) bounds.Table {
+	if c.isIncomplete || table.IsEmpty() {
+		return table
 	}
-	buffer = appendGroupSubsets(appendGroupSubsets(buffer, c.unverified), c.stale)
-	if !c.holders.IsEmpty() {
-		buffer = appendHolders(buffer, anchor, &c.holders)
+	limits := bounds.NewUniformTable(bounds.Bound{Kilowatts: c.requests.getConfirmed(c.limit)})
+	for _, request := range c.requests {
+		limits = limits.Join(bounds.NewSiteTable(bounds.Bound{Kilowatts: request.Kilowatts}, request.Site))
 	}
-	for index, request := range c.requests {
-		buffer = appendSiteAndFlags(buffer, request.Site, uint64(request.Source.GetInterface())|
-			packBit(request.HasSource(), requestHasSource)|packBit(index+1 < len(c.requests), requestHasSuccessor))
-		buffer = appendLifetime(appendVarint(buffer, request.Kilowatts), anchor, request.Last)
-		if request.HasSource() {
-			buffer = appendVarint(appendTag(buffer, request.Source), anchor-request.First)
-		}
-	}
-	return buffer
+	return table.LimitKilowatts(limits)
 }
 
-// ParseCensus decodes the census of anchor at the start of buffer, and returns the bytes after it. ok is false for malformed input.
-func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Census, rest []byte, ok bool) {
-	reader := fieldReader{buffer: buffer, slot: anchor, clusterSize: clusterSize}
-	header := reader.readVarint(2*censusHasStale - 1)
-	census.hasKnownOutput = header&censusHasKnownOutput != 0
-	if header&censusHasApplied != 0 {
-		census.appliedKilowatts = reader.readKilowatts()
+// joinRaiseLists moves the raise lists that end by anchor into the base, and reports whether there were any.
+func (s *State) joinRaiseLists(anchor model.Slot) (hasChanged bool) {
+	for len(s.raiseLists) > 0 && s.raiseLists[0].last <= anchor {
+		s.base, s.raiseLists, hasChanged = s.base.Join(s.raiseLists[0].table), s.raiseLists[1:], true
 	}
-	census.hasUnpurgedSite, census.hasUnsyncedHold = header&censusHasUnpurgedSite != 0, header&censusHasUnsyncedHold != 0
-	census.limit, census.hasStandingRequest = int(header&censusLimitMask)+1, header&censusHasStandingRequest != 0
-	if header&censusHasUnverified != 0 {
-		census.unverified = reader.readGroupSubsets()
-	}
-	if header&censusHasStale != 0 {
-		census.stale = reader.readGroupSubsets()
-	}
-	if header&censusHasHolders != 0 {
-		census.holders = reader.readHolders()
-	}
-	for hasNext := header&censusHasRequests != 0; hasNext; {
-		site, flags := reader.readSiteAndFlags()
-		request := Request{Site: site, Source: newInterfaceTag(model.Interface(flags & interfaceMask))}
-		request.Kilowatts, request.Last = reader.readKilowatts(), reader.readLifetime()
-		if flags&requestHasSource != 0 {
-			request.Source, request.First = reader.readTag(), reader.readAge(maxAge)
-		}
-		census.requests, hasNext = append(census.requests, request), flags&requestHasSuccessor != 0
-		reader.requireTrue(len(census.requests) <= census.limit)
-	}
-	if reader.hasFailed || !census.requests.isNormalized() {
-		return Census{}, nil, false
-	}
-	return census, reader.buffer, true
+	return hasChanged
 }
+
+// applyCensus lowers the bounds of the sites that census counts, and reports whether that has changed the state.
+// Without an effect it leaves countedAnchor too, so that a coordinator that lacks the census proposes the same value.
+func (s *State) applyCensus(cluster *model.Cluster, anchor model.Slot, census *Census, excluded []model.NodeID) (hasChanged bool) {
+	previous := *s
+	hasChanged = s.joinRaiseLists(anchor)
+	withSources := removeFunc(excluded, func(site model.NodeID) bool { return cluster.GetSiteSources(site) == 0 })
+	uncounted := bounds.NewMask(withSources...).Join(bounds.NewMask(census.uncounted...))
+	corrected := census.corrections.LimitKilowatts(census.corrections)
+	stated := census.lowerToRequests(s.base).RemoveSites(census.corrections).Join(corrected)
+	s.base = stated.RemoveSites(uncounted).Join(s.base.SelectSites(uncounted)).RemoveExpired(anchor)
+
+	// A counted site has deleted the requests that its block has ended.
+	s.unblocked = removeFunc(s.unblocked, func(u unblock) bool {
+		return anchor >= u.through+minUnblockAge && !census.isIncomplete && uncounted.GetBound(u.site) == bounds.Bound{}
+	})
+	hasChanged = len(census.requests) > 0 && s.recordActivity() || hasChanged
+	if hasChanged || census.isAwaited || !s.base.Equal(previous.base) || len(s.unblocked) != len(previous.unblocked) {
+		s.countedAnchor, s.hasCensus = anchor, true
+		return true
+	}
+	return false
+}
+
+// CertifyCensus returns the census for a certificate of anchor that counts out excluded, given the merged statements.
+// A census that cannot change the state only names the holds in the status. It is omitted if there is no floor,
+// or if it names the same as recent, which every site has received.
+func CertifyCensus(cluster *model.Cluster, anchor *State, merged Census, excluded []model.NodeID, recent *Census) Census {
+	merged.limit = max(merged.limit, cluster.GetConfirmationCount())
+	// Sites omit the holds below a standing setpoint, and rely on the statements of the sites that confirm it.
+	if merged.requests.getConfirmed(merged.limit) < anchor.getStandingSetpoint() {
+		merged.isIncomplete = true
+	}
+	joined, applied := *anchor, *anchor
+	joined.joinRaiseLists(anchor.slot)
+	merged.corrections = merged.corrections.RemoveFunc(merged.lowerToRequests(joined.base), func(correction, implied bounds.Bound) bool {
+		return correction == implied || correction == noHolds && implied.Last < anchor.slot
+	})
+	hasEffect := applied.applyCensus(cluster, anchor.slot, &merged, excluded) || anchor.pendingSlot != 0 ||
+		merged.shownSince != 0 || anchor.isRetainingSetpoint() && applied.hasAnyHold(&merged)
+	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.uncounted, recent.uncounted)
+	if !hasEffect && (anchor.floor == 0 || isRepetition) {
+		return Census{}
+	}
+	return merged
+}
+
+func (s *State) isRetainingSetpoint() bool { return !s.setpoint.Present && s.retained > 0 }

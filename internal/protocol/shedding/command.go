@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -13,11 +14,11 @@ const (
 	receiptLifetimeSlots = model.CommandLifetimeSlots + 8
 	// MaxBlockedControllers bounds State.blocked and State.unblocked together.
 	MaxBlockedControllers = 32
-	// An unblock is forgotten once it is a minute old, and its site acknowledges that a write quorum has
-	// deleted the ended requests. That of a site that never returns is forgotten after two years.
-	minUnblockAge, maxUnblockAge = 60 * 4, 1 << 28
-	// maxWaivedSites exceeds the expected number of sites without a read quorum if a third of 1,000 controllers are down.
-	maxWaivedSites = 128
+	// minUnblockAge outlasts the offers that a site sent before it learned of its block.
+	// From that age on, the first census that counts the site deletes its unblock.
+	minUnblockAge = 16
+	// maxSourceNameBytes bounds command.sourceName.
+	maxSourceNameBytes = 64
 )
 
 // receipt identifies a command. issued is its model.Command.Slot.
@@ -31,6 +32,7 @@ type command struct {
 	receipt
 	kind            model.CommandKind
 	sourceInterface model.Interface
+	sourceName      string
 	target          model.NodeID
 	kilowatts       uint32
 	slotCount       model.Slot
@@ -39,16 +41,23 @@ type command struct {
 // compareCommands is a total order with the oldest command first.
 func compareCommands(a, b command) int {
 	return cmp.Or(cmp.Compare(a.issued, b.issued), cmp.Compare(a.origin, b.origin), cmp.Compare(a.kind, b.kind),
-		cmp.Compare(a.sourceInterface, b.sourceInterface), cmp.Compare(a.target, b.target),
+		cmp.Compare(a.sourceInterface, b.sourceInterface), cmp.Compare(a.sourceName, b.sourceName), cmp.Compare(a.target, b.target),
 		cmp.Compare(a.kilowatts, b.kilowatts), cmp.Compare(a.slotCount, b.slotCount))
 }
 
 // GetLastCommandSlot returns the model.Command.Slot of the last applied command, or 0 once its receipt has expired.
 func (s *State) GetLastCommandSlot() model.Slot { return s.lastCommand.issued }
 
-// getCommandApplySlot returns the slot that applied the last command, or 1 once its receipt has expired.
-func (s *State) getCommandApplySlot() model.Slot {
-	return s.lastCommand.issued + 1 + s.lastCommandDelay
+// GetAppliedCommand returns the last applied command, or nil once a mark covers its slot.
+func (s *State) GetAppliedCommand() *model.AppliedCommand {
+	c := s.lastCommand
+	if c.kind == 0 {
+		return nil
+	}
+	return &model.AppliedCommand{Origin: c.origin, AppliedSlot: s.commandSlot, Command: model.Command{
+		Kind: c.kind, Source: model.Source{Interface: c.sourceInterface, Name: c.sourceName},
+		Target: c.target, Kilowatts: c.kilowatts, SlotCount: int64(c.slotCount), Slot: c.issued,
+	}}
 }
 
 // checkCommand returns why slot cannot apply c to s, or nil.
@@ -65,8 +74,8 @@ func (s *State) checkCommand(cluster *model.Cluster, slot model.Slot, c command)
 		return fmt.Errorf("%w: an operator has blocked controller %d; give the order through another one", model.ErrRefused, c.origin)
 	case c.kind == model.CommandBlock && len(s.blocked) == MaxBlockedControllers && !s.IsBlocked(c.target):
 		return fmt.Errorf("%w: %d controllers are blocked, which is the limit", model.ErrRefused, MaxBlockedControllers)
-	case c.kind == model.CommandBlock && len(s.blocked)+len(s.unblocked) == MaxBlockedControllers && !s.IsBlocked(c.target) && !s.IsUnblocked(c.target):
-		return fmt.Errorf("%w: %d controllers are blocked and %d are unblocked, which is the limit; an unblocked one counts for a minute and until it has returned, or until a release",
+	case c.kind == model.CommandBlock && len(s.blocked)+len(s.unblocked) == MaxBlockedControllers && s.GetBlockedThrough(c.target) == 0:
+		return fmt.Errorf("%w: %d controllers are blocked and %d are unblocked, which is the limit; an unblocked one counts for 4 s and until it has returned, or until a release",
 			model.ErrRefused, len(s.blocked), len(s.unblocked))
 	default:
 		return nil
@@ -74,60 +83,57 @@ func (s *State) checkCommand(cluster *model.Cluster, slot model.Slot, c command)
 }
 
 // applyOldestCommand applies at most one of commands, so that each applied command is the lastCommand of one slot.
-func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, evidence *Evidence) (isOrder bool) {
+// It returns the kind of that command, or 0. markedSlot is Evidence.MarkedSlot.
+func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, markedSlot model.Slot) model.CommandKind {
+	if markedSlot >= s.commandSlot {
+		s.lastCommand = command{receipt: s.lastCommand.receipt}
+	}
 	index := slices.IndexFunc(commands, func(c command) bool { return s.checkCommand(cluster, s.slot, c) == nil })
 	if index < 0 {
-		return false
+		return 0
 	}
 	c := commands[index]
-	s.lastCommand, s.lastCommandDelay = c.receipt, s.slot-c.issued-1
-	// A block leaves s.retained at the pinned output. Without the pin, that would be a demand, which ends an authorization or a wait, and outlasts a dropped rise.
-	s.isPinned = s.isPinned && (c.kind == model.CommandBlock || c.kind == model.CommandUnblock) && (s.isAuthorized || s.isAwaitingRelease || s.unapplied.kilowatts > 0)
-	switch c.kind {
+	switch s.lastCommand, s.commandSlot = c, s.slot; c.kind {
 	case model.CommandRelease:
 		s.endAllRequests()
-		s.waiveSites(evidence.Unstated, evidence.Absent)
-		s.authorizeFall()
+	case model.CommandReleaseAbsent:
+		s.pendingSlot = s.slot
 	case model.CommandOrder:
-		next := order{kilowatts: c.kilowatts, last: Forever, origin: c.origin, sourceInterface: c.sourceInterface, hasOrigin: true}
+		s.order = Order{Kilowatts: c.kilowatts, Last: Forever, Origin: c.origin, Interface: c.sourceInterface, HasOrigin: true}
 		if c.slotCount > 0 {
-			next.last = s.slot + c.slotCount - 1
+			s.order.Last = s.slot + c.slotCount - 1
 		}
-		s.replaceOrder(&cluster.Policy, next)
 	case model.CommandBlock:
-		s.blockSite(c.target)
+		s.blockSite(cluster, c.target)
 	case model.CommandUnblock:
 		s.unblockSite(c.target)
 	}
-	return c.kind == model.CommandOrder
-}
-
-// waiveSites makes the union of lists the waived sites, as far as there is room.
-func (s *State) waiveSites(lists ...[]model.NodeID) {
-	sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
-	s.waived = sites[:min(len(sites), maxWaivedSites)]
+	return c.kind
 }
 
 // endAllRequests ends the order, and every request whose first slot is at most that of s.
 func (s *State) endAllRequests() {
-	s.floor, s.earlierFloor, s.retained, s.order, s.releasedThrough, s.unblocked = 0, earlierFloor{}, 0, order{}, s.slot, nil
-	s.holders = Holders{}
+	s.floor, s.retained, s.order, s.base, s.raiseLists = 0, 0, Order{}, bounds.Table{}, nil
+	s.releaseSlot, s.isReleasePartial, s.pendingSlot, s.unblocked = s.slot, false, 0, nil
 	s.discardEarlierCensuses()
 }
 
-func (s *State) blockSite(site model.NodeID) {
-	index, isBlocked := slices.BinarySearch(s.blocked, site)
-	if isBlocked {
-		return
+func (s *State) blockSite(cluster *model.Cluster, site model.NodeID) {
+	if index, isBlocked := slices.BinarySearch(s.blocked, site); !isBlocked {
+		s.blocked = slices.Insert(slices.Clone(s.blocked), index, site)
+		s.unblocked = removeFunc(s.unblocked, func(u unblock) bool { return u.site == site })
+		// Rounding can have raised other sites to the bound of this one, so ask for a census.
+		s.addRaises(cluster, bounds.Table{}, nil)
 	}
-	s.blocked = slices.Insert(s.blocked, index, site)
-	s.unblocked = slices.DeleteFunc(s.unblocked, func(u unblock) bool { return u.site == site })
-	s.discardEarlierCensuses()
 }
 
 func (s *State) unblockSite(site model.NodeID) {
-	if index, isBlocked := slices.BinarySearch(s.blocked, site); isBlocked {
-		s.blocked, s.unblocked = slices.Delete(s.blocked, index, index+1), append(s.unblocked, unblock{site, s.slot})
+	if s.IsBlocked(site) {
+		s.blocked = removeFunc(s.blocked, func(blocked model.NodeID) bool { return blocked == site })
+		s.unblocked = append(slices.Clone(s.unblocked), unblock{site, s.slot})
 		slices.SortFunc(s.unblocked, compareUnblocks)
+		s.discardEarlierCensuses()
 	}
 }
+
+func compareUnblocks(a, b unblock) int { return cmp.Compare(a.site, b.site) }

@@ -15,6 +15,8 @@ const (
 	maxCommandLead = 2
 )
 
+var errNoCensus = fmt.Errorf("%w: no certificate has shown which sites are absent, so no hold has ended", model.ErrCommandExpired)
+
 type queuedCommand struct {
 	command
 	id         uint64
@@ -23,6 +25,8 @@ type queuedCommand struct {
 	lastOffered, checkedThrough model.Slot
 	// deferredThrough is the last slot for which the command must not be offered, or 0.
 	deferredThrough model.Slot
+	// pendingSlot is the slot that applied a partial release which still waits for its census, or 0.
+	pendingSlot model.Slot
 }
 
 // CommandResult is the outcome of a command. Error is nil if it was applied.
@@ -52,7 +56,9 @@ func (q *CommandQueue) Submit(cluster *model.Cluster, observed *State, origin mo
 	if err := observed.checkCommand(cluster, slot+1, next); err != nil {
 		return 0, err
 	}
-	q.entries = slices.DeleteFunc(q.entries, func(entry queuedCommand) bool { return slot >= entry.issued+receiptLifetimeSlots })
+	q.entries = slices.DeleteFunc(q.entries, func(entry queuedCommand) bool {
+		return entry.pendingSlot == 0 && slot >= entry.issued+receiptLifetimeSlots
+	})
 	index, isTaken := slices.BinarySearchFunc(q.entries, next.issued, func(entry queuedCommand, issued model.Slot) int { return int(entry.issued - issued) })
 	if isTaken {
 		return 0, fmt.Errorf("%w: a command with slot=%d is already pending on controller %d", model.ErrCommandSuperseded, next.issued, origin)
@@ -70,13 +76,15 @@ func convertCommand(cluster *model.Cluster, origin model.NodeID, slot model.Slot
 	if result.issued > slot+maxCommandLead {
 		return result, fmt.Errorf("slot=%d, expected at most the current slot, %d", result.issued, slot)
 	}
+	name := request.Source.Name
+	result.sourceInterface, result.sourceName = request.Source.Interface, name[:min(len(name), maxSourceNameBytes)]
 	switch request.Kind {
-	case model.CommandRelease:
+	case model.CommandRelease, model.CommandReleaseAbsent:
 	case model.CommandOrder:
 		if request.SlotCount < 0 || request.SlotCount > MaxStandingSlots {
 			return result, fmt.Errorf("slot_count=%d, expected 0 to %d", request.SlotCount, MaxStandingSlots)
 		}
-		result.sourceInterface, result.kilowatts, result.slotCount = request.Source.Interface, request.Kilowatts, model.Slot(request.SlotCount)
+		result.kilowatts, result.slotCount = request.Kilowatts, model.Slot(request.SlotCount)
 	case model.CommandBlock, model.CommandUnblock:
 		if int(request.Target) >= cluster.GetSize() {
 			return result, fmt.Errorf("controller=%d, expected 0 to %d", request.Target, cluster.GetSize()-1)
@@ -134,9 +142,19 @@ func (q *CommandQueue) CollectResults(cluster *model.Cluster, observed *State) (
 		if entry.checkedThrough == slot-1 || observed.lastCommand.issued <= entry.issued && slot < entry.issued+receiptLifetimeSlots {
 			entry.checkedThrough = max(entry.checkedThrough, slot)
 		}
+		isApplied := observed.lastCommand.receipt == entry.receipt && entry.lastOffered != 0
+		if isApplied && entry.kind == model.CommandReleaseAbsent {
+			entry.pendingSlot = observed.commandSlot
+		}
 		switch err := observed.checkCommand(cluster, slot+1, entry.command); {
-		case observed.lastCommand == entry.receipt && entry.lastOffered != 0:
-			results = append(results, CommandResult{ID: entry.id, Slot: observed.getCommandApplySlot()})
+		case entry.pendingSlot != 0 && observed.releaseSlot >= entry.pendingSlot:
+			results = append(results, CommandResult{ID: entry.id, Slot: observed.releaseSlot})
+		case entry.pendingSlot != 0 && observed.pendingSlot != 0:
+			pending = append(pending, entry)
+		case entry.pendingSlot != 0:
+			results = append(results, CommandResult{entry.id, errNoCensus, slot})
+		case isApplied:
+			results = append(results, CommandResult{ID: entry.id, Slot: observed.commandSlot})
 		case err == nil || slot < entry.lastOffered:
 			pending = append(pending, entry)
 		case entry.checkedThrough >= entry.lastOffered:

@@ -4,200 +4,209 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/policy"
 )
 
 // Base is the newest earlier slot whose value has an output state. The zero value is "none ever".
 type Base struct {
 	Slot  model.Slot
 	Value model.Value
-	// Progress says how far the marks have followed the decisions.
-	Progress Progress
-	// MayHaveOtherPolicy states that the policy can have changed since Slot.
-	MayHaveOtherPolicy bool
-	// ConfirmationCount is the lowest one from the epoch of Value on, or 0 if it is that of the slot to decide.
-	ConfirmationCount int
-	// OwnConfirmationCount is that of the epoch of Value, which gives omitted holders their meaning, or 0 if it is that of the slot to decide.
-	OwnConfirmationCount int
-	// RestoresOnlyOnRelease is that of the epoch of Value, or false if that is unknown.
-	RestoresOnlyOnRelease bool
+	// HasOtherEpoch is set if the slot to decide has another epoch than Value. Cluster is then that of Value, or nil if the
+	// coordinator lacks it or epochs lie between. NextCluster is that of the new epoch, if Decide gets a mix of both.
+	HasOtherEpoch        bool
+	Cluster, NextCluster *model.Cluster
+}
+
+// Evidence is what the coordinator of a slot knows from rosters and certificates. The zero value knows of none.
+type Evidence struct {
+	// ActionDelay is that of the slot.
+	ActionDelay model.Slot
+	// MarkedSlot is the newest marked slot with an output that is due, or 0 if that is too old to keep a controller armed.
+	MarkedSlot model.Slot
+	// Unlisted holds the ascending sites that the newest roster does not list.
+	Unlisted []model.NodeID
+
+	// Anchor and Census are those of the newest certificate that is due. Excluded holds the ascending sites that it counts out.
+	Anchor   model.Slot
+	Census   Census
+	Excluded []model.NodeID
+	// HasLaterSetpoint is set if a slot after Anchor has a setpoint.
+	HasLaterSetpoint bool
 }
 
 // Decide returns the setpoint of slot, which is absent for a refused slot, and the output state,
 // which is always present. It is deterministic. base.Slot must be less than slot.
 func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evidence *Evidence) (model.Proposal, model.OutputState) {
-	s, confirmationCount := DecodeState(base.Slot, base.Value), cluster.GetConfirmationCount()
-	if !base.Value.Output.Present || s.hasImpliedHolders(cmp.Or(base.OwnConfirmationCount, confirmationCount)) {
-		s.holders = Holders{}
-	}
-	// See recoverFloor.
-	if s.confirmationCount == model.MaxConfirmationCount {
-		s.confirmationCount = cmp.Or(base.ConfirmationCount, confirmationCount)
-	}
-	// A state of bdbd3e2 has no timer with a start, and only its policy shows that its excess waits for a release.
-	if base.RestoresOnlyOnRelease && base.MayHaveOtherPolicy && s.minHold.start == 0 && s.output > s.getDemand() && !s.isAuthorized {
-		s.isAwaitingRelease = true
-	}
-	previous := s
-	isOrderExtended := s.extendDeferredOrder(&cluster.Policy, slot)
-	s.adoptConfiguration(cluster, slot)
+	s := DecodeState(base.Slot, base.Value)
+	wasFloorOffered := s.floor > 0 && s.getStandingSetpoint() >= s.floor
 	s.advanceTo(slot)
-	if base.MayHaveOtherPolicy {
-		s.startTrackingAppliedOutput(&cluster.Policy, &base.Progress, &previous)
-	}
-	s.startMissingTimers(&cluster.Policy, base.MayHaveOtherPolicy)
-	s.observeProgress(&base.Progress, evidence)
-	s.reinstateOrder(&cluster.Policy, previous.unapplied.orderKilowatts)
-	hasNewOrder := s.applyOldestCommand(cluster, offer.commands, evidence)
-	s.deleteNamedRequests(func(r Request) bool {
-		return s.HasEnded(r) || evidence.isUsableIn(slot) && slices.Contains(evidence.Adopted, r)
-	})
-
-	named, previousHolders := slices.Clone(s.unreplicated), s.holders
 	offer.RemoveInadmissible(cluster, &s)
-	// A proposal for this slot alone can precede the release too, and refused slots would retain it.
-	if s.releasedThrough == slot {
-		offer.candidates = offer.candidates.removeFunc(func(r Request) bool { return r.Kilowatts > 0 })
+	ended := s.adoptConfiguration(cluster, &base)
+	offer.raises.setTable(offer.raises.table.RemoveSites(ended))
+	commandKind := s.applyOldestCommand(cluster, offer.commands, evidence.MarkedSlot)
+	if s.releaseSlot == slot {
+		offer.removePositiveRequests()
 	}
-	confirming := offer.candidates[:min(len(offer.candidates), confirmationCount)]
-	if len(confirming) == confirmationCount {
-		s.setpoint = confirming[confirmationCount-1].GetProposal()
-		// The proposals can precede the order, which ends the last setpoint.
-		if s.isPinned = false; !hasNewOrder {
-			s.retained = s.setpoint.Kilowatts
-		}
-		s.isStanding = !slices.ContainsFunc(confirming, func(r Request) bool { return !r.IsStanding() })
-		s.hasSpares = s.isStanding && offer.hasEnoughSpares(cluster)
-	}
-	if evidence.isUsableIn(slot) {
-		s.applyEvidence(evidence, offer.holders, confirmationCount)
-	}
-	s.raiseFloor(offer.overdue, confirmationCount)
-	if s.isStanding {
-		s.raiseFloor(confirming, confirmationCount)
-		s.peak = max(s.peak, s.setpoint.Kilowatts)
-	}
-	if s.setpoint.Present {
-		s.protectRequests(confirming)
-	}
-	s.updateHolders(&offer, evidence)
-	s.registerDisplacedRequests(named, base.Progress.ActionDelay)
-	s.updateExemptSites(&previousHolders, &offer.holders, evidence)
-	s.waiveOmittedSites(&previousHolders, slices.Concat(confirming, offer.overdue, evidence.Census.requests), evidence.Absent)
-	s.keepLoneHolders(base.MayHaveOtherPolicy && base.OwnConfirmationCount > 1)
-	// The next configuration can have a higher confirmation count.
-	if !base.Value.Epoch.Stage.IsPending() {
-		s.omitImpliedHolders(confirmationCount)
-	}
-	s.advanceRestoration(&cluster.Policy, &base.Progress, evidence, &previous, hasNewOrder)
-	s.suspendReleaseAtEqualRequest(&cluster.Policy, &base.Progress, &previous)
-	if isOrderExtended && !hasNewOrder {
-		s.awaitReleaseBelowOrder(&previous)
-	}
-	s.updateWithholding(&cluster.Policy, &base.Progress, evidence)
-	return s.setpoint, s.encode()
-}
 
-// adoptConfiguration keeps a configuration that differs from that of the state from moving the output that equipment sees.
-func (s *State) adoptConfiguration(cluster *model.Cluster, slot model.Slot) {
-	// Equipment has seen 0 kW, and the requests and orders so far were tests. So are those for slot, the first outside shadow mode.
-	if s.isShadow && !cluster.Policy.IsShadow {
-		s.slot = slot
-		s.endAllRequests()
-		s.output, s.restoration, s.isPinned = 0, restoration{}, false
+	hasCensus := evidence.Census.IsPresent() && evidence.Anchor > s.countedAnchor
+	ended = bounds.NewMask(s.blocked...)
+	if hasCensus {
+		s.applyCensus(cluster, evidence.Anchor, &evidence.Census, evidence.Excluded)
+		ended = ended.Join(s.completePartialRelease(evidence))
 	}
-	checksum := computePolicyChecksum(&cluster.Policy)
-	if s.policyChecksum != 0 && s.policyChecksum != checksum {
-		// Any routine proposal ends the pin, so load that waits for a release keeps waiting for it.
-		s.retained, s.isPinned, s.isPinRecovered = s.output, true, false
+	offer.removeSites(ended)
+	s.clearBounds(ended)
+
+	s.selectSetpoint(cluster, &offer)
+	s.updateBounds(cluster, &offer, evidence)
+	s.updateFloor(cluster, &offer)
+	// The hold behind the floor has probably ended, and only a census can show that.
+	if wasFloorOffered && s.getStandingSetpoint() < s.floor {
+		s.addRaises(cluster, bounds.Table{}, nil)
 	}
-	s.isShadow, s.policyChecksum = cluster.Policy.IsShadow, checksum
-	// A floor needs no more sites than confirmed it.
-	s.confirmationCount = min(s.confirmationCount, cluster.GetConfirmationCount())
-	s.confirmInherited()
-	if s.earlierFloor.confirmationCount >= s.confirmationCount {
-		s.earlierFloor = earlierFloor{}
-	}
+	s.updateRetained(evidence, hasCensus, commandKind == model.CommandOrder && !cluster.Policy.IsOrderAdditive)
+	s.advancePolicy(cluster, evidence, commandKind)
+	s.runPartialReleaseTimers(cluster, &offer, evidence)
+	return s.setpoint, s.encode()
 }
 
 // advanceTo makes s the state of a later, refused slot.
 func (s *State) advanceTo(slot model.Slot) {
 	s.slot, s.setpoint, s.isStanding, s.hasSpares = slot, model.Proposal{}, false, false
-	if s.order.last < slot {
-		// A later policy would take the authorization for that of a release.
-		s.isAuthorized = s.isAuthorized && !s.isFallBoundedByOrder()
-		s.order = order{}
+	if s.order.Last < slot {
+		s.order = Order{}
 	}
 	if slot >= s.lastCommand.issued+receiptLifetimeSlots {
-		s.lastCommand, s.lastCommandDelay = receipt{}, 0
+		s.lastCommand, s.commandSlot = command{}, 0
 	}
-	s.deleteNamedRequests(func(r Request) bool { return r.Last < slot })
-	s.unblocked = slices.DeleteFunc(s.unblocked, func(u unblock) bool { return slot-u.through >= maxUnblockAge })
+	if s.countedAnchor <= slot-MaxCensusAge {
+		s.countedAnchor, s.hasCensus = slot-MaxCensusAge, false
+	}
+	// A bound normally expires by a census, which would state a renewal whose offer was lost. This is for outages.
+	s.mapTables(func(table bounds.Table) bounds.Table { return table.RemoveExpired(slot - MaxCensusAge) })
 }
 
-// raiseFloor raises the floor to what requests confirm. They must be standing, and have been active in one slot.
-func (s *State) raiseFloor(requests ranking, confirmationCount int) {
-	if confirmed := requests.getConfirmed(confirmationCount); confirmed > s.floor {
-		s.replaceFloor(confirmed, confirmationCount)
-		s.discardEarlierCensuses()
-		s.protectRequests(requests[:confirmationCount])
+// discardEarlierCensuses lets only a census of this slot or a later one apply.
+func (s *State) discardEarlierCensuses() { s.countedAnchor, s.hasCensus = s.slot-1, false }
+
+// adoptConfiguration converts the state if cluster differs from the configuration under which it was decided.
+// It returns the mask of the sites that can have no hold in a new epoch's first slot.
+func (s *State) adoptConfiguration(cluster *model.Cluster, base *Base) (withoutHolds bounds.Table) {
+	// Equipment has seen 0 kW, and the requests and orders so far were tests.
+	if s.isShadow && !cluster.Policy.IsShadow {
+		s.endAllRequests()
+		s.policy = policy.State{}
 	}
+	s.isShadow = cluster.Policy.IsShadow
+	s.policy.SetOrderMode(cluster.Policy.IsOrderAdditive, s.order.Kilowatts)
+	previous := cluster
+	if base.HasOtherEpoch {
+		previous = base.Cluster
+		withoutHolds = s.adoptEpoch(cmp.Or(base.NextCluster, cluster), previous)
+	}
+	// With k = 1, no confirmed hold exceeds the floor. That replaces the unlimited bounds of ConvertState.
+	if s.hasUnknownBounds && previous != nil && max(previous.GetConfirmationCount(), cluster.GetConfirmationCount()) == 1 {
+		s.base = s.base.LimitKilowatts(bounds.NewUniformTable(bounds.Bound{Kilowatts: s.floor}))
+	}
+	s.hasUnknownBounds = false
+	return withoutHolds
 }
 
-// replaceFloor sets a higher floor. The previous one becomes the earlierFloor if fewer sites have confirmed it.
-func (s *State) replaceFloor(kilowatts uint32, confirmationCount int) {
-	if s.floor > 0 && s.confirmationCount < confirmationCount {
-		s.earlierFloor = earlierFloor{s.floor, cmp.Or(s.earlierFloor.confirmationCount, s.confirmationCount)}
-	}
-	s.floor, s.confirmationCount = kilowatts, confirmationCount
-}
-
-// lowerFloor lowers the floor to what requests confirm. They must be the highest of a census that states every site.
-func (s *State) lowerFloor(requests ranking) {
-	earlier := &s.earlierFloor
-	if earlier.kilowatts > 0 {
-		earlier.kilowatts = min(earlier.kilowatts, max(requests.getConfirmed(earlier.confirmationCount), s.peak))
-	}
-	// A census without an effect leaves the state as it is, so that a coordinator that lacks it proposes the same value.
-	if confirmed := max(requests.getConfirmed(s.confirmationCount), earlier.kilowatts, s.peak, s.getOwnerlessKilowatts()); confirmed < s.floor || s.peak > s.getStandingSetpoint() {
-		s.floor = min(s.floor, confirmed)
-		s.discardEarlierCensuses()
-	}
-	switch earlier.kilowatts {
-	case 0:
-		*earlier = earlierFloor{}
-	case s.floor:
-		s.confirmationCount, *earlier = earlier.confirmationCount, earlierFloor{}
-	}
-}
-
-// discardEarlierCensuses lets only a census of this slot or a later one lower the floor.
-func (s *State) discardEarlierCensuses() { s.censusFrom, s.peak = s.slot, 0 }
-
-// protectRequests names those of the confirming requests that have a source. They displace the lowest earlier
-// ones, so that the value does not grow while slots go without certificates, but not those of a higher floor.
-// A request of 0 kW is named because it ends its source's hold. It displaces no positive one, whose loss would restore load.
-func (s *State) protectRequests(confirming ranking) {
-	var added []Request
-	confirmed, limit := confirming.getConfirmed(len(confirming)), len(s.unreplicated)
-	for _, request := range confirming {
-		s.registerHolders(NewHolder([]Request{request}, true))
-		// The release that waived the site has not ended this request.
-		if confirmed > 0 && request.IsStanding() {
-			s.waived = slices.DeleteFunc(s.waived, func(site model.NodeID) bool { return site == request.Site })
-		}
-		if !request.HasSource() || request.Last < s.slot || s.HasEnded(request) {
-			continue
-		}
-		if index := slices.IndexFunc(s.unreplicated, request.hasSameSource); index < 0 || request.supersedes(s.unreplicated[index]) {
-			added, s.unreplicated = append(added, request), slices.DeleteFunc(s.unreplicated, request.hasSameSource)
+// adoptEpoch runs in the first slot of an epoch. previous is nil if the earlier configuration is unknown.
+func (s *State) adoptEpoch(cluster, previous *model.Cluster) bounds.Table {
+	var withoutHolds []model.NodeID
+	for site := range model.NodeID(cluster.GetSize()) {
+		if cluster.GetSiteSources(site) == 0 || previous != nil && !s.hasUnknownBounds && previous.GetSiteSources(site) == 0 {
+			withoutHolds = append(withoutHolds, site)
 		}
 	}
-	if limit = max(limit, len(confirming)); confirmed < s.floor {
-		limit = min(max(limit, 2*len(confirming)), model.MaxConfirmationCount)
+	s.clearBounds(bounds.NewMask(withoutHolds...))
+	s.discardEarlierCensuses()
+	if previous == nil || !hasPrefix(cluster.GetSourceNames(), previous.GetSourceNames()) {
+		s.usedSources = model.AllSources
 	}
-	named := slices.Concat(added, s.unreplicated)
-	slices.SortStableFunc(named, func(a, b Request) int { return cmp.Compare(min(b.Kilowatts, 1), min(a.Kilowatts, 1)) })
-	s.unreplicated = named[:min(len(named), limit)]
-	slices.SortFunc(s.unreplicated, CompareRequests)
+	// A policy without a minimum hold keeps no timer, so the first minimum hold counts from this slot.
+	if cluster.Policy.MinHold > 0 && s.policy.HoldTimer == (policy.Timer{}) && s.policy.Output > 0 {
+		s.policy.HoldTimer = policy.Timer{Start: s.slot, IsPending: true}
+	}
+	return bounds.NewMask(withoutHolds...)
+}
+
+func hasPrefix(names, prefix []string) bool {
+	return len(names) >= len(prefix) && slices.Equal(names[:len(prefix)], prefix)
+}
+
+// selectSetpoint takes the k-th highest proposal.
+func (s *State) selectSetpoint(cluster *model.Cluster, offer *Offer) {
+	if !offer.HasSetpoint(cluster) {
+		return
+	}
+	confirming := offer.candidates[:cluster.GetConfirmationCount()]
+	s.setpoint = confirming[len(confirming)-1].GetProposal()
+	s.isStanding = !slices.ContainsFunc(confirming, func(r Request) bool { return !r.IsStanding })
+	s.hasSpares = s.isStanding && offer.hasEnoughSpares(cluster)
+}
+
+func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evidence) {
+	if s.getAllBounds().IsEmpty() {
+		s.usedSources = 0
+	}
+	if offer.awaitsCensus || !offer.raises.table.IsEmpty() {
+		s.addRaises(cluster, offer.raises.table, evidence.Unlisted)
+		s.usedSources |= offer.raises.sources
+	}
+	if !s.getAllBounds().IsEmpty() {
+		absent := slices.Sorted(slices.Values(slices.Concat(evidence.Unlisted, evidence.Excluded, s.blocked)))
+		s.roundBounds(cluster, slices.Compact(absent))
+	}
+}
+
+// updateFloor lowers the floor to what the bounds allow, and raises it to what k standing offers ask for.
+func (s *State) updateFloor(cluster *model.Cluster, offer *Offer) {
+	confirmationCount := cluster.GetConfirmationCount()
+	s.floorCount = min(cmp.Or(s.floorCount, confirmationCount), confirmationCount)
+	if s.floor = min(s.floor, s.getAllBounds().GetRankedKilowatts(s.floorCount, cluster.GetSize())); s.floor == 0 {
+		s.floorCount = confirmationCount
+	}
+	s.floor = max(s.floor, offer.holds.getConfirmed(confirmationCount), offer.overdue.getConfirmed(confirmationCount))
+}
+
+// updateRetained sets what refused slots keep. A new order ends that, because the slot's proposals can precede it.
+func (s *State) updateRetained(evidence *Evidence, hasCensus, hasNewOrder bool) {
+	switch {
+	case hasNewOrder:
+		s.retained = 0
+	case s.setpoint.Present && evidence.MarkedSlot == 0:
+		// A proposal that ends during an outage must not be shed afterwards.
+		s.retained = min(s.retained, s.setpoint.Kilowatts)
+	case s.setpoint.Present:
+		s.retained = s.setpoint.Kilowatts
+	case hasCensus && !evidence.HasLaterSetpoint && s.hasAnyHold(&evidence.Census):
+		s.retained = 0
+	}
+}
+
+// hasAnyHold reports whether a site can have a hold, even one of 0 kW. s must reflect census.
+func (s *State) hasAnyHold(census *Census) bool {
+	return census.hasStandingRequest || !s.base.IsEmpty()
+}
+
+func (s *State) advancePolicy(cluster *model.Cluster, evidence *Evidence, commandKind model.CommandKind) {
+	input := policy.Input{
+		Slot: s.slot, Demand: s.getDemand(), Order: s.order.Kilowatts,
+		HasRelease: commandKind == model.CommandRelease, HasNewOrder: commandKind == model.CommandOrder,
+		MarkedSlot: evidence.MarkedSlot, ArmedSlots: ArmedSlots,
+	}
+	if shownSince := evidence.Census.shownSince; shownSince <= evidence.Anchor {
+		input.ShownSince = shownSince
+	}
+	s.raiseLists = slices.Clone(s.raiseLists)
+	for index := range s.raiseLists {
+		list := &s.raiseLists[index]
+		list.isStale = list.isStale || evidence.MarkedSlot == 0
+		input.IsDemandStale = input.IsDemandStale || list.isStale && s.floor > s.setpoint.Kilowatts
+	}
+	s.policy = policy.Advance(s.policy, cluster, input)
 }

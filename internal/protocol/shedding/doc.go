@@ -1,6 +1,8 @@
 // Package shedding defines the voted output state, and the offers and censuses from which Decide computes it.
 // It is pure: it has no clocks, goroutines or I/O. docs/policy.md describes the behavior.
 //
-// The state does not list the standing requests. It has one floor, which k requests raise at once, and which
-// only a census of all sites lowers. Package requests stores the requests, and states them in the census.
+// The state has one upper bound per site, with this invariant: a site's bound covers its confirmed holds. Offers and
+// rounding raise bounds. Only a census of the sites' own statements, expiry or a command lowers them. A bound never
+// raises the output. It only keeps the floor, which the offers of k sites have raised, from falling.
+// Package requests is the site's part of these rules.
 package shedding

@@ -1,21 +1,16 @@
 package shedding
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// Offers, censuses, records and states share these fields, each relative to one slot:
+// Offers, censuses and states share these fields, each relative to one slot:
 //
 //	varint    unsigned LEB128
-//	short tag bits 15-0 of a tag, high byte first
-//	extension bits 47-16 of a tag, high byte first
-//	tag       a short tag, or two zero bytes, a short tag and its extension
 //	age       varint: the slot minus an earlier or equal slot
 //	lifetime  varint: 0 for Forever, else the number of slots from the slot to the last one, inclusive
 //	sites     count, then each ascending site as a varint above the previous one
@@ -23,8 +18,11 @@ import (
 // maxAge bounds an age, at 272 years.
 const maxAge = 1 << 35
 
-// extendedTagPrefix is no valid short tag.
-const extendedTagPrefix = "\x00\x00"
+// maxSlot bounds an absolute slot.
+const maxSlot = 1 << 48
+
+// recentSlotPeriod is the modulus of a slot that is encoded by its low bits. It exceeds the age of every such slot.
+const recentSlotPeriod = 128
 
 // packBit returns bit if isSet, else 0.
 func packBit(isSet bool, bit uint64) uint64 {
@@ -36,26 +34,6 @@ func packBit(isSet bool, bit uint64) uint64 {
 
 func appendVarint[T ~int | ~int64 | ~uint16 | ~uint32 | ~uint64](buffer []byte, value T) []byte {
 	return binary.AppendUvarint(buffer, uint64(value))
-}
-
-func appendShortTag(buffer []byte, tag SourceTag) []byte {
-	return binary.BigEndian.AppendUint16(buffer, uint16(tag))
-}
-
-func appendTagExtension(buffer []byte, tag SourceTag) []byte {
-	return binary.BigEndian.AppendUint32(buffer, uint32(tag>>tagExtensionShift))
-}
-
-func appendTag(buffer []byte, tag SourceTag) []byte {
-	if !tag.hasExtension() {
-		return appendShortTag(buffer, tag)
-	}
-	return appendTagExtension(appendShortTag(append(buffer, extendedTagPrefix...), tag), tag)
-}
-
-// appendSiteAndFlags packs 4 bits of flags below the site. That takes 2 bytes in a cluster of up to 1,024.
-func appendSiteAndFlags(buffer []byte, site model.NodeID, flags uint64) []byte {
-	return appendVarint(buffer, uint64(site)<<4|flags)
 }
 
 func appendLifetime(buffer []byte, slot, last model.Slot) []byte {
@@ -76,13 +54,16 @@ func appendList[T any](buffer []byte, list []T, appendElement func([]byte, T) []
 	return buffer
 }
 
-func appendSiteDeltas(buffer []byte, sites []model.NodeID) []byte {
+// appendSites writes nothing for an empty list.
+func appendSites(buffer []byte, sites []model.NodeID) []byte {
 	var previous model.NodeID
-	for _, site := range sites {
+	return appendList(buffer, sites, func(buffer []byte, site model.NodeID) []byte {
 		buffer, previous = appendVarint(buffer, site-previous), site
-	}
-	return buffer
+		return buffer
+	})
 }
+
+func packRecentSlot(slot model.Slot) byte { return byte(slot) % recentSlotPeriod }
 
 // fieldReader decodes the fields of one slot. After the first error, every read returns a zero field.
 type fieldReader struct {
@@ -130,13 +111,8 @@ func (r *fieldReader) readCount(limit int) int {
 
 // readSortedList reads a count of 1 to limit, and that many strictly ascending elements.
 func readSortedList[T any](reader *fieldReader, limit int, readElement func() T, compare func(a, b T) int) []T {
-	return readSortedElements(reader, reader.readCount(limit), readElement, compare)
-}
-
-// readSortedElements reads count strictly ascending elements.
-func readSortedElements[T any](reader *fieldReader, count int, readElement func() T, compare func(a, b T) int) []T {
-	list := slices.Grow([]T(nil), count)
-	for index := range count {
+	var list []T
+	for index := range reader.readCount(limit) {
 		list = append(list, readElement())
 		reader.requireTrue(index == 0 || compare(list[index-1], list[index]) < 0)
 	}
@@ -149,44 +125,32 @@ func (r *fieldReader) readController() model.NodeID {
 	return model.NodeID(r.readVarint(uint64(r.clusterSize - 1)))
 }
 
-func (r *fieldReader) readSiteDeltas(count int) []model.NodeID {
+func (r *fieldReader) readSites(limit int) []model.NodeID {
 	var site model.NodeID
-	return readSortedElements(r, count, func() model.NodeID {
+	return readSortedList(r, limit, func() model.NodeID {
 		site += model.NodeID(r.readVarint(uint64(r.clusterSize - 1 - int(site))))
 		return site
 	}, cmp.Compare)
 }
 
-func (r *fieldReader) readSiteAndFlags() (site model.NodeID, flags uint64) {
-	packed := r.readVarint(uint64(r.clusterSize)<<4 - 1)
-	return model.NodeID(packed >> 4), packed & 15
+func (r *fieldReader) readSlot() model.Slot { return model.Slot(r.readVarint(maxSlot)) }
+
+// unpackRecentSlot returns the newest slot up to that of the reader that has the low bits of packed.
+func (r *fieldReader) unpackRecentSlot(packed byte) model.Slot {
+	return r.slot - model.Slot((byte(r.slot)-packed)%recentSlotPeriod)
+}
+
+// readString reads a length of at most limit, and that many bytes.
+func (r *fieldReader) readString(limit int) (text string) {
+	length := int(r.readVarint(uint64(limit)))
+	if r.requireTrue(length <= len(r.buffer)); !r.hasFailed {
+		text, r.buffer = string(r.buffer[:length]), r.buffer[length:]
+	}
+	return text
 }
 
 func (r *fieldReader) readInterface() model.Interface {
 	return model.Interface(r.readVarint(uint64(model.InterfaceLab)))
-}
-
-func (r *fieldReader) readShortTag() SourceTag {
-	high, low := r.readByte(), r.readByte()
-	r.requireTrue(low != 0)
-	return SourceTag(high)<<8 | SourceTag(low)
-}
-
-// readTagExtension returns the bits that complete the result of readShortTag.
-func (r *fieldReader) readTagExtension() (extension SourceTag) {
-	for range 4 {
-		extension = extension<<8 | SourceTag(r.readByte())
-	}
-	return extension << tagExtensionShift
-}
-
-// readTag reads a tag that identifies a source.
-func (r *fieldReader) readTag() SourceTag {
-	var isExtended bool
-	if r.buffer, isExtended = bytes.CutPrefix(r.buffer, []byte(extendedTagPrefix)); isExtended {
-		return r.readShortTag() | r.readTagExtension()
-	}
-	return r.readShortTag()
 }
 
 // readAge returns the earlier slot, which is less than limit slots old.

@@ -3,25 +3,56 @@ package shedding
 import (
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // maxCommandsPerOffer exceeds the one command that a slot applies, because the oldest can be one that was just applied.
 const maxCommandsPerOffer = 2
 
+// raises covers the holds that no decision is known to protect. The zero value has none.
+type raises struct {
+	table   bounds.Table
+	sources model.SourceSet
+	// checkedSlot is the lowest Request.CheckedSlot of the holds.
+	checkedSlot model.Slot
+}
+
+func (r *raises) merge(other raises, cluster *model.Cluster) (hasChanged bool) {
+	if other.table.IsEmpty() {
+		return false
+	}
+	if r.table.IsEmpty() {
+		*r = other
+		return true
+	}
+	previous, runLimit := *r, getTableLimits(cluster).raiseRuns
+	r.table = newRounding(cluster, nil).RoundTable(joinRaises(cluster, r.table, other.table), func(table bounds.Table) bool {
+		return table.CountRuns() <= runLimit
+	})
+	r.sources, r.checkedSlot = r.sources|other.sources, min(r.checkedSlot, other.checkedSlot)
+	return r.sources != previous.sources || !r.table.Equal(previous.table)
+}
+
+func (r *raises) setTable(table bounds.Table) {
+	if r.table = table; table.IsEmpty() {
+		*r = raises{}
+	}
+}
+
 // Offer is what travels up the relay tree in one slot. The zero value is empty.
 // Its slices are sorted and never modified, so a copy of an Offer is independent of the original.
 type Offer struct {
-	// candidates holds the highest proposals for the slot.
-	candidates ranking
-	// overdue holds standing requests that were offered for the previous slot, which does not reflect them.
-	// They can raise the floor, but cannot be the setpoint.
+	// candidates holds the highest proposals for the slot, and holds the highest standing ones above 0 kW.
+	candidates, holds ranking
+	// overdue has the holds of the previous slot that it does not reflect. They can raise the floor, but cannot be the setpoint.
 	overdue  ranking
+	raises   raises
 	commands []command
+	// awaitsCensus is set if a site has lowered a hold.
+	awaitsCensus bool
 	// spareMask has the bit of each spare site whose standing request was merged.
 	spareMask uint16
-	// holders holds the registrations that the state has lacked.
-	holders Holders
 }
 
 // NewOffer returns an offer of one proposal that stands for one slot.
@@ -32,24 +63,31 @@ func NewOffer(proposal model.Proposal) Offer {
 	return Offer{candidates: ranking{{Site: proposal.Proposer, Kilowatts: proposal.Kilowatts}}}
 }
 
-// NewRequestOffer returns the offer of request for slot. It omits the fields that the coordinators do not need.
-func NewRequestOffer(cluster *model.Cluster, slot model.Slot, request Request, isReplicated bool) Offer {
-	switch {
-	case !request.IsStanding():
-		return NewOffer(request.GetProposal())
-	case isReplicated && request.Kilowatts == 0:
-		request = Request{Site: request.Site, Last: Forever}
-	case isReplicated:
-		request.Source, request.Last = 0, Forever
+// AddStandingRequest adds a site's highest standing request to its own offer for slot. observed is its newest state.
+func (o *Offer) AddStandingRequest(cluster *model.Cluster, observed *State, slot model.Slot, request Request) {
+	if request.IsStanding = true; request.isHold() {
+		o.holds = ranking{request}
+	} else {
+		request.CheckedSlot = min(request.CheckedSlot, max(slot-usualZeroAge, observed.getMinCheckedSlot(request.Site)))
 	}
-	return Offer{candidates: ranking{request}, spareMask: getSpareBit(cluster, slot, request.Site)}
+	if o.candidates.merge(ranking{request}, 1) {
+		o.spareMask = getSpareBit(cluster, slot, request.Site)
+	}
 }
 
-// AddHolder adds a result of State.SelectUnregistered.
-func (o *Offer) AddHolder(holder Holders) { o.holders.merge(holder) }
+// AddRaise asks for a bound that covers hold, which source has written at site. checkedSlot is as in a Request.
+func (o *Offer) AddRaise(cluster *model.Cluster, site model.NodeID, source model.SourceSet, hold bounds.Bound, checkedSlot model.Slot) {
+	o.raises.merge(raises{bounds.NewSiteTable(hold, site), source, checkedSlot}, cluster)
+}
 
-// IsEmpty reports whether the offer has no proposal for its slot and no command.
-func (o *Offer) IsEmpty() bool { return len(o.candidates) == 0 && !o.HasCommand() }
+// RequestCensus keeps the slot from being steady, so that its census is applied without delay.
+func (o *Offer) RequestCensus() { o.awaitsCensus = true }
+
+// HasWrite reports whether the offer has a raise or requests a census.
+func (o *Offer) HasWrite() bool { return o.awaitsCensus || !o.raises.table.IsEmpty() }
+
+// IsEmpty reports whether the offer has no proposal for its slot, no write and no command.
+func (o *Offer) IsEmpty() bool { return len(o.candidates) == 0 && !o.HasWrite() && !o.HasCommand() }
 
 // HasSetpoint reports whether enough sites propose for the slot not to be refused.
 func (o *Offer) HasSetpoint(cluster *model.Cluster) bool {
@@ -77,14 +115,17 @@ func (o *Offer) CanRaiseSetpoint(earlier *Offer) bool {
 	return false
 }
 
-// Merge adds other, an offer of the same slot, and reports whether that changed the requests, commands or holders of o.
-// Each list keeps the first elements of a total order, so Merge is commutative, associative and idempotent.
+// Merge adds other, an offer of the same slot, and reports whether that changed more than the spares of o.
+// It is commutative and idempotent. The order of several merges affects only how far the raises are rounded up.
 func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
-	o.spareMask |= other.spareMask
-	hasNewCandidate := o.candidates.merge(other.candidates, cluster.GetConfirmationCount())
-	hasNewOverdue := o.overdue.merge(other.overdue, cluster.GetConfirmationCount())
-	hasNewHolder := o.holders.merge(other.holders)
-	return o.mergeCommands(other.commands) || hasNewCandidate || hasNewOverdue || hasNewHolder
+	limit := cluster.GetConfirmationCount()
+	hasChanged = other.awaitsCensus && !o.awaitsCensus
+	o.spareMask, o.awaitsCensus = o.spareMask|other.spareMask, o.awaitsCensus || other.awaitsCensus
+	hasChanged = o.candidates.merge(other.candidates, limit) || hasChanged
+	hasChanged = o.holds.merge(other.holds, limit) || hasChanged
+	hasChanged = o.overdue.merge(other.overdue, limit) || hasChanged
+	hasChanged = o.raises.merge(other.raises, cluster) || hasChanged
+	return o.mergeCommands(other.commands) || hasChanged
 }
 
 func (o *Offer) mergeCommands(other []command) (hasChanged bool) {
@@ -97,21 +138,56 @@ func (o *Offer) mergeCommands(other []command) (hasChanged bool) {
 	return hasChanged
 }
 
-// RemoveInadmissible removes the proposals that a removal, a cap, a block or a release excludes, by state.
-// A relay calls it before Merge, so that a site that has missed a block or a release hides no other proposal.
-func (o *Offer) RemoveInadmissible(cluster *model.Cluster, state *State) {
-	isInadmissible := func(r Request) bool {
-		// A standing request keeps the cap under which its site has accepted it.
-		exceedsCap := !r.IsStanding() && r.Kilowatts > cluster.GetProposalCap(r.Site)
-		// The other candidates have no first slot: a one-slot proposal is too new for an earlier release, and 0 kW hides nothing.
-		return !cluster.IsMember(r.Site) || exceedsCap || state.IsBlocked(r.Site) || r.IsStanding() && r.Kilowatts > 0 && state.HasEnded(r)
-	}
-	o.candidates, o.overdue = o.candidates.removeFunc(isInadmissible), o.overdue.removeFunc(isInadmissible)
+func (o *Offer) removeRequests(isRemoved func(Request) bool) {
+	o.candidates, o.holds, o.overdue = removeFunc(o.candidates, isRemoved), removeFunc(o.holds, isRemoved), removeFunc(o.overdue, isRemoved)
 }
 
-// GetOverdue returns an offer, for the next slot, of the standing proposals of o that exceed the floor of state, and of the registrations that state lacks.
+// removePositiveRequests runs in the slot of a release, which can follow any proposal for that slot.
+func (o *Offer) removePositiveRequests() {
+	o.removeRequests(func(r Request) bool { return r.Kilowatts > 0 })
+	o.raises = raises{}
+}
+
+// removeSites removes the requests and raises of the sites in mask.
+func (o *Offer) removeSites(mask bounds.Table) {
+	o.removeRequests(func(r Request) bool { return mask.GetBound(r.Site) != bounds.Bound{} })
+	o.raises.setTable(o.raises.table.RemoveSites(mask))
+}
+
+// RemoveInadmissible removes what a removal, a cap, a block or a release excludes, by state.
+// A relay calls it before Merge, so that a site that has missed a block or a release hides no other site's offer.
+func (o *Offer) RemoveInadmissible(cluster *model.Cluster, state *State) {
+	o.removeRequests(func(r Request) bool {
+		// A standing request keeps the cap under which its site has accepted it.
+		if r.IsStanding {
+			return cluster.GetSiteSources(r.Site) == 0 || r.CheckedSlot < state.getMinCheckedSlot(r.Site)
+		}
+		return !cluster.IsMember(r.Site) || r.Kilowatts > cluster.GetProposalCap(r.Site) || state.IsBlocked(r.Site)
+	})
+	if o.raises.table.IsEmpty() || o.raises.checkedSlot < state.releaseSlot {
+		o.raises = raises{}
+		return
+	}
+	for _, entry := range state.unblocked {
+		if o.raises.checkedSlot < entry.through {
+			o.raises.setTable(o.raises.table.RemoveSites(bounds.NewMask(entry.site)))
+		}
+	}
+}
+
+// GetOverdue returns an offer, for the next slot, of the holds of o that exceed the floor of state, and of the raises that state lacks.
 func (o *Offer) GetOverdue(state *State) (overdue Offer, hasRequests bool) {
-	overdue.overdue = o.candidates.removeFunc(func(r Request) bool { return !r.IsStanding() || r.Kilowatts <= state.floor || state.HasEnded(r) })
-	overdue.holders = state.holders.selectMissing(o.holders)
-	return overdue, len(overdue.overdue) > 0 || !overdue.holders.IsEmpty()
+	overdue.overdue = removeFunc(o.holds, func(r Request) bool {
+		return r.Kilowatts <= state.floor || r.CheckedSlot < state.getMinCheckedSlot(r.Site)
+	})
+	if table := o.raises.table; !table.IsEmpty() && o.raises.checkedSlot >= state.releaseSlot {
+		overdue.raises = o.raises
+		if decided := state.getAllBounds(); o.raises.sources&^state.usedSources == 0 {
+			// The decision omits the unlisted sites from a raise of all sites.
+			overdue.raises.setTable(table.RemoveFunc(decided, func(own, bound bounds.Bound) bool {
+				return bound.Covers(own) || own == table.GetDefault() && decided.GetDefault().Covers(own)
+			}))
+		}
+	}
+	return overdue, len(overdue.overdue) > 0 || overdue.HasWrite()
 }

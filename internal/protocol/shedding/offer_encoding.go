@@ -1,97 +1,124 @@
 package shedding
 
-import "github.com/mistral-grid/gridpact/internal/protocol/model"
+import (
+	"slices"
 
-// An offer is encoded relative to its slot, and its overdue requests relative to the slot before, with the fields of fields.go:
-//
-//	offer      header varint, candidate..., [spare mask], [holders], [count, overdue candidate...], [count, command...]
-//	header     bits 3-0: the number of candidates; above them a flag for each optional part
-//	candidate  varint(site * 4 + kind), then the fields that the kind names
-//	command    kind, origin, age; an order: interface, kW, slot count; a block or an unblock: target
-const (
-	offerCountMask   = 15
-	offerHasSpares   = 1 << 4
-	offerHasOverdue  = 1 << 5
-	offerHasCommands = 1 << 6
-	offerHasHolders  = 1 << 7
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// Kinds of candidates.
+// An offer is encoded relative to its slot, with the fields of fields.go:
+//
+//	offer    header varint, [count], request..., [count, hold...], [spare mask], [raises], [count, overdue hold...], [count, command...]
+//	header   bits 1-0: the number of candidates, or offerHasCount; above them a flag for each optional part
+//	request  varint(site * 4 + kind), then the fields that the kind names. The holds omit those that are candidates.
+//	raises   varint(sources * 2 + has age), [age of the checked slot], table
+//	command  age, then the fields of appendCommand
+const (
+	offerCountMask    = 3
+	offerHasCount     = 3
+	offerHasSpares    = 1 << 2
+	offerHasRaises    = 1 << 3
+	offerAwaitsCensus = 1 << 4
+	offerHasHolds     = 1 << 5
+	offerHasOverdue   = 1 << 6
+	offerHasCommands  = 1 << 7
+)
+
+// Kinds of requests.
 const (
 	// kindOneSlot: kW.
 	kindOneSlot = iota
-	// kindStandingZero, a replicated request of 0 kW, has no fields.
-	kindStandingZero
-	// kindReplicated: kW, age of the first slot.
-	kindReplicated
-	// kindUnreplicated: kW, age of the first slot, tag, lifetime.
-	kindUnreplicated
+	// kindUsualZero, a standing request of 0 kW whose checked slot has usualZeroAge, has no fields.
+	kindUsualZero
+	// kindUsualStanding, whose checked slot is the previous one: kW.
+	kindUsualStanding
+	// kindStanding: kW, age of the checked slot.
+	kindStanding
 	kindCount
 )
 
+// usualZeroAge allows for slow links, so that the offers of a quiet cluster need no age.
+const usualZeroAge = 4
+
 // Append encodes the offer, which must have been built for slot.
 func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
-	buffer = appendVarint(buffer, uint64(len(o.candidates))|packBit(o.HasSpare(), offerHasSpares)|
-		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(o.HasCommand(), offerHasCommands)|packBit(!o.holders.IsEmpty(), offerHasHolders))
-	for _, candidate := range o.candidates {
-		buffer = appendCandidate(buffer, slot, candidate)
+	holds := removeFunc(o.holds, func(r Request) bool { return slices.Contains(o.candidates, r) })
+	buffer = appendVarint(buffer, uint64(min(len(o.candidates), offerHasCount))|packBit(o.HasSpare(), offerHasSpares)|
+		packBit(!o.raises.table.IsEmpty(), offerHasRaises)|packBit(o.awaitsCensus, offerAwaitsCensus)|packBit(len(holds) > 0, offerHasHolds)|
+		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(o.HasCommand(), offerHasCommands))
+	if len(o.candidates) >= offerHasCount {
+		buffer = appendVarint(buffer, len(o.candidates))
 	}
-	if o.HasSpare() {
+	appendElement := func(buffer []byte, r Request) []byte { return appendRequest(buffer, slot, r) }
+	for _, candidate := range o.candidates {
+		buffer = appendElement(buffer, candidate)
+	}
+	if buffer = appendList(buffer, holds, appendElement); o.HasSpare() {
 		buffer = appendVarint(buffer, o.spareMask)
 	}
-	if !o.holders.IsEmpty() {
-		buffer = appendHolders(buffer, slot, &o.holders)
-	}
-	buffer = appendList(buffer, o.overdue, func(buffer []byte, r Request) []byte { return appendCandidate(buffer, slot-1, r) })
-	return appendList(buffer, o.commands, func(buffer []byte, c command) []byte {
-		buffer = appendVarint(appendVarint(append(buffer, byte(c.kind)), c.origin), slot-c.issued)
-		switch c.kind {
-		case model.CommandOrder:
-			buffer = appendVarint(appendVarint(append(buffer, byte(c.sourceInterface)), c.kilowatts), c.slotCount)
-		case model.CommandBlock, model.CommandUnblock:
-			buffer = appendVarint(buffer, c.target)
+	if age := slot - o.raises.checkedSlot; !o.raises.table.IsEmpty() {
+		if buffer = appendVarint(buffer, uint64(o.raises.sources)<<1|packBit(age != 1, 1)); age != 1 {
+			buffer = appendVarint(buffer, age)
 		}
-		return buffer
+		buffer = appendTable(buffer, o.raises.table, o.candidates.getTableContext(slot))
+	}
+	return appendList(appendList(buffer, o.overdue, appendElement), o.commands, func(buffer []byte, c command) []byte {
+		return appendCommand(appendVarint(buffer, slot-c.issued), c)
 	})
 }
 
-func appendCandidate(buffer []byte, slot model.Slot, r Request) []byte {
-	site := uint64(r.Site) * kindCount
-	switch {
-	case !r.IsStanding():
+func appendRequest(buffer []byte, slot model.Slot, r Request) []byte {
+	switch site, age := uint64(r.Site)*kindCount, slot-r.CheckedSlot; {
+	case !r.IsStanding:
 		return appendVarint(appendVarint(buffer, site+kindOneSlot), r.Kilowatts)
-	case !r.HasSource() && r.Kilowatts == 0:
-		return appendVarint(buffer, site+kindStandingZero)
-	case !r.HasSource():
-		return appendVarint(appendVarint(appendVarint(buffer, site+kindReplicated), r.Kilowatts), slot-r.First)
+	case r.Kilowatts == 0 && age == usualZeroAge:
+		return appendVarint(buffer, site+kindUsualZero)
+	case age == 1:
+		return appendVarint(appendVarint(buffer, site+kindUsualStanding), r.Kilowatts)
 	default:
-		buffer = appendVarint(appendVarint(appendVarint(buffer, site+kindUnreplicated), r.Kilowatts), slot-r.First)
-		return appendLifetime(appendTag(buffer, r.Source), slot, r.Last)
+		return appendVarint(appendVarint(appendVarint(buffer, site+kindStanding), r.Kilowatts), age)
 	}
+}
+
+// appendCommand encodes all fields but issued: origin, kind; unless that is 0 also interface and source name;
+// for an order also kW and slot count; for a block or an unblock also the target.
+func appendCommand(buffer []byte, c command) []byte {
+	if buffer = append(appendVarint(buffer, c.origin), byte(c.kind)); c.kind != 0 {
+		buffer = append(appendVarint(append(buffer, byte(c.sourceInterface)), len(c.sourceName)), c.sourceName...)
+	}
+	switch c.kind {
+	case model.CommandOrder:
+		buffer = appendVarint(appendVarint(buffer, c.kilowatts), c.slotCount)
+	case model.CommandBlock, model.CommandUnblock:
+		buffer = appendVarint(buffer, c.target)
+	}
+	return buffer
 }
 
 // ParseOffer decodes the offer of slot at the start of buffer, and returns the bytes after it.
 // ok is false for malformed input. The offer does not alias buffer.
 func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: slot, clusterSize: clusterSize}
-	header := reader.readVarint(2*offerHasHolders - 1)
-	offer.candidates = reader.readCandidates(int(header & offerCountMask))
+	header := reader.readVarint(2*offerHasCommands - 1)
+	candidateCount := int(header & offerCountMask)
+	if candidateCount == offerHasCount {
+		candidateCount = reader.readCount(model.MaxConfirmationCount)
+	}
+	offer.candidates, offer.awaitsCensus = reader.readRequests(candidateCount), header&offerAwaitsCensus != 0
+	offer.holds = reader.readHolds(header&offerHasHolds != 0)
+	offer.holds.merge(removeFunc(offer.candidates, func(r Request) bool { return !r.isHold() }), model.MaxConfirmationCount)
 	if header&offerHasSpares != 0 {
 		offer.spareMask = uint16(reader.readVarint(1<<spareMaskBits - 1))
 	}
-	if header&offerHasHolders != 0 {
-		offer.holders = reader.readHolders()
+	if header&offerHasRaises != 0 {
+		offer.raises = reader.readRaises(offer.candidates.getTableContext(slot))
 	}
-	if header&offerHasOverdue != 0 {
-		reader.slot--
-		offer.overdue = reader.readCandidates(reader.readCount(model.MaxConfirmationCount))
-		reader.slot++
-		for _, request := range offer.overdue {
-			reader.requireTrue(request.IsStanding())
-		}
-	}
-	if header&offerHasCommands != 0 {
-		offer.commands = readSortedList(&reader, maxCommandsPerOffer, reader.readCommand, compareCommands)
+	if offer.overdue = reader.readHolds(header&offerHasOverdue != 0); header&offerHasCommands != 0 {
+		offer.commands = readSortedList(&reader, maxCommandsPerOffer, func() command {
+			c := reader.readCommand(reader.readAge(model.CommandLifetimeSlots))
+			reader.requireTrue(c.kind != 0)
+			return c
+		}, compareCommands)
 	}
 	if reader.hasFailed {
 		return Offer{}, nil, false
@@ -99,40 +126,54 @@ func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, r
 	return offer, reader.buffer, true
 }
 
-func (r *fieldReader) readCandidates(count int) (candidates ranking) {
+func (r *fieldReader) readRaises(context tableContext) raises {
+	packed := r.readVarint(uint64(model.AllSources)<<1 | 1)
+	result := raises{sources: model.SourceSet(packed >> 1), checkedSlot: r.slot - 1}
+	if packed&1 != 0 {
+		result.checkedSlot = r.readAge(maxAge)
+	}
+	table := r.readTable(context)
+	result.setTable(table.LimitKilowatts(table))
+	return result
+}
+
+func (r *fieldReader) readHolds(isPresent bool) ranking {
+	if !isPresent {
+		return nil
+	}
+	holds := r.readRequests(r.readCount(model.MaxConfirmationCount))
+	r.requireTrue(!slices.ContainsFunc(holds, func(request Request) bool { return !request.isHold() }))
+	return holds
+}
+
+func (r *fieldReader) readRequests(count int) (requests ranking) {
 	for range count {
-		candidates = append(candidates, r.readCandidate())
+		packed := r.readVarint(uint64(r.clusterSize)*kindCount - 1)
+		request := Request{Site: model.NodeID(packed / kindCount), IsStanding: packed%kindCount != kindOneSlot}
+		switch packed % kindCount {
+		case kindOneSlot:
+			request.Kilowatts = r.readKilowatts()
+		case kindUsualZero:
+			request.CheckedSlot = r.slot - usualZeroAge
+		case kindUsualStanding:
+			request.Kilowatts, request.CheckedSlot = r.readKilowatts(), r.slot-1
+		default:
+			request.Kilowatts, request.CheckedSlot = r.readKilowatts(), r.readAge(maxAge)
+		}
+		requests = append(requests, request)
 	}
-	r.requireTrue(count <= model.MaxConfirmationCount && candidates.isNormalized())
-	return candidates
+	r.requireTrue(requests.isNormalized())
+	return requests
 }
 
-func (r *fieldReader) readCandidate() Request {
-	packed := r.readVarint(uint64(r.clusterSize)*kindCount - 1)
-	candidate, kind := Request{Site: model.NodeID(packed / kindCount)}, packed%kindCount
-	if kind != kindStandingZero {
-		candidate.Kilowatts = r.readKilowatts()
+func (r *fieldReader) readCommand(issued model.Slot) (c command) {
+	if c.issued, c.origin, c.kind = issued, r.readController(), model.CommandKind(r.readByte()); c.kind != 0 {
+		c.sourceInterface, c.sourceName = r.readInterface(), r.readString(maxSourceNameBytes)
 	}
-	if kind != kindOneSlot {
-		candidate.Last = Forever
-	}
-	if kind >= kindReplicated {
-		candidate.First = r.readAge(maxAge)
-		r.requireTrue(candidate.Kilowatts > 0 || kind == kindUnreplicated)
-	}
-	if kind == kindUnreplicated {
-		candidate.Source, candidate.Last = r.readTag(), r.readLifetime()
-		r.requireTrue(candidate.IsStanding())
-	}
-	return candidate
-}
-
-func (r *fieldReader) readCommand() (c command) {
-	c.kind, c.origin, c.issued = model.CommandKind(r.readByte()), r.readController(), r.readAge(model.CommandLifetimeSlots)
 	switch c.kind {
-	case model.CommandRelease:
+	case 0, model.CommandRelease, model.CommandReleaseAbsent:
 	case model.CommandOrder:
-		c.sourceInterface, c.kilowatts, c.slotCount = r.readInterface(), r.readKilowatts(), model.Slot(r.readVarint(MaxStandingSlots))
+		c.kilowatts, c.slotCount = r.readKilowatts(), model.Slot(r.readVarint(MaxStandingSlots))
 	case model.CommandBlock, model.CommandUnblock:
 		c.target = r.readController()
 	default:

@@ -42,5 +42,5 @@ func (o *Offer) hasEnoughSpares(cluster *model.Cluster) bool {
 // Suppresses reports whether a site other than a spare may stop repeating request: the
 // setpoint is standing and outranks it, and enough spares have offered to replace that setpoint.
 func (s *State) Suppresses(request Request) bool {
-	return s.hasSpares && request.IsStanding() && s.setpoint.Exceeds(request.GetProposal())
+	return s.hasSpares && request.IsStanding && s.setpoint.Exceeds(request.GetProposal())
 }

@@ -1,89 +1,85 @@
 package shedding
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// Statement builds one controller's census of an anchor. It leaves out whatever cannot move the
-// output or name a hold, so that nearly every acknowledgement of a slot without a fall has no census.
+// maxCorrectedGroupSize is the most sites with one bound of which each may ask for a value of its own.
+// The state has room for too few of any larger group to make that worthwhile.
+const maxCorrectedGroupSize = 128
+
+// Statement is what one site knows when it acknowledges an anchor.
 type Statement struct {
-	anchor *State
-	census Census
+	Site model.NodeID
+	// Holds covers the site's known holds above 0 kW in the anchor, and Highest is the highest of them.
+	Holds   bounds.Bound
+	Highest Request
+	// HasStandingRequest also counts holds of 0 kW.
+	HasStandingRequest bool
+	// IsUncounted is set if Holds can lack a confirmed hold, or include one that a command has ended.
+	IsUncounted bool
+	// AwaitsCensus is set while a write is unconfirmed.
+	AwaitsCensus bool
+	// Output is the site's last output.
+	Output model.Actuation
 }
 
-// NewStatement returns an empty statement about anchor.
-func NewStatement(cluster *model.Cluster, anchor *State) Statement {
-	return Statement{anchor: anchor, census: Census{limit: cluster.GetConfirmationCount()}}
+// NewCensus returns one site's census of anchor. It omits whatever can neither change the state nor name a hold
+// in the status, so that nearly every acknowledgement of a slot without writes has no census.
+func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Census {
+	census := Census{
+		hasStandingRequest: statement.HasStandingRequest && anchor.isRetainingSetpoint(),
+		isAwaited:          statement.AwaitsCensus,
+		shownSince:         anchor.getShownSince(statement.Output),
+	}
+	if highest := statement.Highest; highest.Kilowatts > 0 && (!anchor.isStanding || !anchor.setpoint.Exceeds(highest.GetProposal())) {
+		census.requests = ranking{highest}
+	}
+	if statement.IsUncounted {
+		census.uncounted = []model.NodeID{statement.Site}
+	} else if anchor.acceptsCorrection(cluster, statement.Site, statement.Holds) {
+		census.corrections = bounds.NewSiteTable(cmp.Or(statement.Holds, noHolds), statement.Site)
+	}
+	if census.getFlags() != 0 {
+		census.limit = cluster.GetConfirmationCount()
+	}
+	return census
 }
 
-// AddActive states a request that the running process offers in the anchor. If it is standing, it can raise the floor.
-func (s *Statement) AddActive(request Request, isReplicated bool) {
-	anchor := s.anchor
-	if !request.IsStanding() || request.Last < anchor.slot || anchor.HasEnded(request) {
-		return
-	}
-	if !anchor.setpoint.Present && anchor.retained > 0 && !anchor.isPinned {
-		s.census.hasStandingRequest = true
-	}
-	// State.peak keeps the floor from falling below a standing setpoint, so the requests below that do not matter.
-	if request.Kilowatts == 0 || anchor.isStanding && anchor.setpoint.Exceeds(request.GetProposal()) {
-		return
-	}
-	if isReplicated || request.Kilowatts <= anchor.floor {
-		request.Source, request.First = newInterfaceTag(request.Source.GetInterface()), 0
-	}
-	s.census.requests.merge(ranking{request}, s.census.limit)
-}
-
-// AddRecorded states a request on record, whose lifetime may have lapsed or whose controller may be down.
-// It can keep the floor, but never confirms a rise.
-func (s *Statement) AddRecorded(request Request) {
-	request.Kilowatts = min(request.Kilowatts, s.anchor.floor)
-	s.AddActive(request, true)
-}
-
-// AddUnpurgedSite states that the controller's unblock must not be forgotten yet.
-func (s *Statement) AddUnpurgedSite() { s.census.hasUnpurgedSite = true }
-
-// AddUnsyncedHold states that the inherited holds and the unstored writes must stay in the state, because one of them is not synced.
-func (s *Statement) AddUnsyncedHold() { s.census.hasUnsyncedHold = true }
-
-// AddUnverified states that member's copy of the record of site, which the statement includes, can lack requests. That matters if the floor can fall, or the holders expire.
-func (s *Statement) AddUnverified(site model.NodeID, member MemberMask) {
-	if (s.anchor.CanFloorFall() || s.anchor.areHoldersExpiring) && !s.anchor.IsBlocked(site) && s.anchor.holders.containsSite(site) {
-		s.census.unverified.AddMembers(site, member)
+// getShownSince returns Census.shownSince for a site with output.
+func (s *State) getShownSince(output model.Actuation) model.Slot {
+	switch changeSlot := model.GetSlot(output.ChangedAt); {
+	case !s.policy.HoldTimer.IsInterrupted && !s.policy.StepTimer.IsInterrupted:
+		return 0
+	case output.Kilowatts != s.policy.Output || changeSlot <= 0:
+		return s.slot + 1
+	default:
+		return min(changeSlot, s.slot+1)
 	}
 }
 
-// AddStaleCopy states that member's copy of the record of site lacks the unstored write that the anchor lists.
-func (s *Statement) AddStaleCopy(site model.NodeID, member MemberMask) {
-	s.census.stale.AddMembers(site, member)
-}
-
-// AddHolder states a result of State.SelectUnregistered.
-func (s *Statement) AddHolder(holder Holders) { s.census.holders.merge(holder) }
-
-// GetCensus returns the statement.
-func (s *Statement) GetCensus() Census {
-	if len(s.census.requests) == 0 && !s.census.hasStandingRequest && !s.census.hasUnpurgedSite && !s.census.hasUnsyncedHold && len(s.census.unverified)+len(s.census.stale) == 0 && s.census.holders.IsEmpty() {
-		return Census{}
+// acceptsCorrection reports whether replacing the bound of site by holds is worth its bytes.
+func (s *State) acceptsCorrection(cluster *model.Cluster, site model.NodeID, holds bounds.Bound) bool {
+	bound := s.GetBound(site)
+	if bound == holds {
+		return false
 	}
-	return s.census
-}
-
-// CertifyCensus returns the census for a certificate of anchor, given the merged statements. One that cannot change the state
-// only names the holds in the status. So it is left out if there is no floor, or if it equals recent, which everyone has received.
-func CertifyCensus(cluster *model.Cluster, anchor *State, merged, recent Census) Census {
-	merged.limit = max(merged.limit, cluster.GetConfirmationCount())
-	hasEffect := merged.appliedKilowatts > 0 || merged.hasStandingRequest || merged.hasUnpurgedSite || merged.hasUnsyncedHold || anchor.isRecoveredOutputHeld(&merged) ||
-		!merged.holders.IsEmpty() || (anchor.holders.HasUnstoredWrite() || anchor.areHoldersExpiring) && len(merged.unverified)+len(merged.stale) > 0 ||
-		merged.requests.getConfirmed(cluster.GetConfirmationCount()) > anchor.floor ||
-		anchor.CanFloorFall() && (merged.requests.getConfirmed(anchor.confirmationCount) < anchor.floor || anchor.peak > anchor.getStandingSetpoint())
-	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.unverified, recent.unverified) && slices.Equal(merged.stale, recent.stale)
-	if !hasEffect && (anchor.floor == 0 || isRepetition) {
-		return Census{}
+	if !bound.Covers(holds) {
+		return true
 	}
-	return merged
+	// While many sites keep writing, the next raise list would round the bound up again.
+	if slices.ContainsFunc(s.raiseLists, func(list raiseList) bool {
+		return hasManySites(cluster, list.table) && !holds.Covers(list.table.GetBound(site))
+	}) {
+		return false
+	}
+	groupSize := s.base.CountSites(cluster.GetSize(), func(other bounds.Bound) bool { return other == bound })
+	if groupSize <= 1 || groupSize <= maxCorrectedGroupSize && holds.Kilowatts == 0 {
+		return true
+	}
+	return (groupSize <= maxCorrectedGroupSize || holds.Kilowatts == 0) && measureTable(s.base, s.slot) < getTableLimits(cluster).correctedBytes
 }

@@ -34,10 +34,6 @@ type Effects struct {
 	Seal model.Seal
 	// RecoveryState is part of that write too.
 	RecoveryState model.RecoveryState
-	// If RequestSequence is not 0, the caller stores Requests, syncs them, and then passes RequestSequence to
-	// HandleRequestSync. It may merge consecutive writes and confirm only the last. No vote's sync may wait for this one.
-	RequestSequence uint64
-	Requests        []model.RequestRecord
 	// If ConfigurationSequence is not 0, the caller stores Configurations in order, each atomically, syncs them, and then passes
 	// ConfigurationSequence to HandleConfigurationSync. It may confirm only the last of several. No vote's sync may wait for this one.
 	ConfigurationSequence uint64
@@ -58,5 +54,5 @@ type Effects struct {
 
 // Reset empties the output and keeps its buffers.
 func (o *Effects) Reset() {
-	*o = Effects{Datagrams: o.Datagrams[:0], Votes: o.Votes[:0], Requests: o.Requests[:0], Records: o.Records[:0], Events: o.Events[:0], Turns: o.Turns[:0]}
+	*o = Effects{Datagrams: o.Datagrams[:0], Votes: o.Votes[:0], Records: o.Records[:0], Events: o.Events[:0], Turns: o.Turns[:0]}
 }

@@ -35,7 +35,6 @@ const (
 	kindAdopt
 	kindResume
 	kindPruned
-	kindReplicate
 	kindPairVote
 	kindChunkRequest
 	kindChunk
@@ -83,7 +82,6 @@ var messageTypes = [kindCount]messageType{
 	kindAdopt:        describeType[Adopt](),
 	kindResume:       describeType[Resume](),
 	kindPruned:       describeType[Pruned](),
-	kindReplicate:    describeType[Replicate](),
 	kindChunkRequest: describeType[ChunkRequest](),
 	kindChunk:        describeType[Chunk](),
 	kindSuccession:   describeType[Succession](),

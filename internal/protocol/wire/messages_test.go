@@ -34,7 +34,7 @@ func listExamples() []Message {
 	proposal := model.Proposal{Kilowatts: 750_000, Proposer: 999, Present: true}
 	value := model.Value{Proposal: proposal, Roster: newRosterID(3, 2, 1, 1), Output: model.OutputState{Present: true, Kilowatts: 750_000}}
 	heldValue := model.Value{Roster: newRosterID(9000, 0, 2, 3), Output: model.OutputState{Present: true, Kilowatts: 60_000, Encoded: "\x01\x02\x03"}}
-	census, _, _ := shedding.ParseCensus([]byte("\x08\x31\x64\x00"), testSlot, testClusterSize)
+	census, _, _ := shedding.ParseCensus([]byte("\x01\x31\x64\x00"), testSlot, testClusterSize)
 	initialID := roster.NewInitial(math.MaxUint32, roster.Slowdown{}, 1, roster.MaxActionDelay).ID
 	counts := model.Counts{Datagrams: 4550, Bytes: 280_000, Calls: 2700, Rounds: 2, Hops: 8}
 	recoveryBallot := consensus.GetRecoveryBallot(testSlot, 7)
@@ -68,8 +68,6 @@ func listExamples() []Message {
 		&StateRequest{Token: 9, Floor: testSlot - 2, IsHandover: true, WriteBack: consensus.Predecessor{Slot: testSlot - 3, Ballot: 2, Value: value}},
 		&Succession{Step: StepRequest, Term: 4, Request: succession.Request{Phase: succession.PhaseAccept, Ballot: seal.Accepted, Successor: seal.Successor}},
 		&Succession{Step: StepReply, Term: 4, Reply: succession.Reply{Phase: succession.PhasePrepare, Ballot: seal.Promised, Seal: seal, SealedFrom: testSlot + 20, IsRestarted: true}},
-		&Replicate{Copies: []Copy{{Site: 999, HasRecord: true, Record: "\x07", IsSynced: true, IsQuery: true}, {Site: 3, Checksum: math.MaxUint32}}},
-		&Replicate{Copies: []Copy{{HasRecord: true, IsVerified: true, IsIntact: true, HasStamp: true, Stamp: 7, HasEcho: true, Echo: math.MaxUint32}}},
 		&Decide{Slot: testSlot, Value: model.Value{Proposal: proposal, Roster: value.Roster, Output: model.OutputState{Present: true, Kilowatts: 750_000, Encoded: "\x07"}}, Round: 2},
 		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Levels: levels, Census: census}},
 		&Verdict{Slot: testSlot, Certificate: Certificate{Anchor: testSlot, Levels: levels, Census: census}},

@@ -7,7 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/next/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // A write is protected once its hold survives the loss of the site. It is confirmed once, besides,

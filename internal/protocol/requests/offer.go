@@ -2,7 +2,7 @@ package requests
 
 import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/next/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // Submission is what a controller contributes to one slot.
