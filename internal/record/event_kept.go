@@ -55,27 +55,37 @@ type keptLoad struct {
 	strandedKilowatts map[int]int64
 }
 
-// keptLoadScan computes the keptLoad of ascending slots. It visits the sites only in slots in which an input changes.
+// keptSite is a site that does not follow the output. isObserved is set while its own record shows its output.
+type keptSite struct {
+	id int
+	keptOutput
+	isObserved bool
+}
+
+// keptLoadScan computes the keptLoad of ascending slots. It visits all sites only in slots in which the state of one changes.
 type keptLoadScan struct {
 	event *Event
-	// isRunBound is set for the slots at which a keptRun of any site begins or ends.
-	isRunBound map[int64]bool
-	// departures holds, for each absent site, the cluster's output when it became absent.
-	departures map[int]keptOutput
+	// isRangeBound is set for the slots at which a keptRun or a record of any site begins or ends.
+	isRangeBound map[int64]bool
 
-	// These are the inputs of result.
-	offset    int
-	kilowatts int64
-	cluster   *model.Cluster
-	absent    []int
-	result    keptLoad
+	// The other fields describe the last slot with a known output.
+	offset int
+	absent []int
+	// departures holds, for each of absent, the cluster's output when it became absent.
+	departures map[int]keptOutput
+	sites      []keptSite
+	current    keptOutput
+	result     keptLoad
 }
 
 func (e *Event) newKeptLoadScan() *keptLoadScan {
-	scan := &keptLoadScan{event: e, isRunBound: map[int64]bool{}}
+	scan := &keptLoadScan{event: e, isRangeBound: map[int64]bool{}}
 	for _, site := range e.sites {
 		for _, run := range site.keptRuns {
-			scan.isRunBound[run.first], scan.isRunBound[run.end] = true, true
+			scan.isRangeBound[run.first], scan.isRangeBound[run.end] = true, true
+		}
+		for _, slot := range site.recordedRanges {
+			scan.isRangeBound[slot] = true
 		}
 	}
 	return scan
@@ -86,39 +96,46 @@ func (s *keptLoadScan) getKeptLoad(offset int, absent []int) keptLoad {
 	if !s.event.isOutputKnown(offset) {
 		return keptLoad{}
 	}
-	outputs, cluster, slot := &s.event.outputs[offset], s.event.getOutputCluster(offset), s.event.FirstSlot+int64(offset)
-	isUnchanged := offset == s.offset+1 && outputs.kilowatts == s.kilowatts && cluster == s.cluster && slices.Equal(absent, s.absent)
-	if s.offset, s.kilowatts, s.cluster, s.absent = offset, outputs.kilowatts, cluster, absent; !isUnchanged || s.isRunBound[slot] {
-		current := keptOutput{outputs.appliedSlot, int64(shares.GetEquipmentKilowatts(cluster, uint32(outputs.kilowatts)))}
-		departures := map[int]keptOutput{}
-		for _, id := range absent {
-			departures[id] = cmp.Or(s.departures[id], current)
-		}
-		s.departures = departures
-		s.result = s.computeKeptLoad(slot, current)
+	outputs, slot := &s.event.outputs[offset], s.event.FirstSlot+int64(offset)
+	kilowatts := shares.GetEquipmentKilowatts(s.event.getOutputCluster(offset), uint32(outputs.kilowatts))
+	current := keptOutput{outputs.appliedSlot, int64(kilowatts)}
+	haveSitesChanged := s.departures == nil || offset != s.offset+1 || s.isRangeBound[slot] || !slices.Equal(absent, s.absent)
+	if haveSitesChanged {
+		s.updateSites(slot, absent, current)
 	}
+	if haveSitesChanged || current != s.current {
+		s.result = s.computeKeptLoad(current)
+	}
+	s.offset, s.absent, s.current = offset, absent, current
 	return s.result
 }
 
-func (s *keptLoadScan) computeKeptLoad(slot int64, current keptOutput) keptLoad {
-	outputs, isObserved := maps.Clone(s.departures), map[int]bool{}
+func (s *keptLoadScan) updateSites(slot int64, absent []int, current keptOutput) {
+	departures, sites := map[int]keptOutput{}, map[int]keptSite{}
+	for _, id := range absent {
+		departures[id] = cmp.Or(s.departures[id], current)
+		sites[id] = keptSite{id: id, keptOutput: departures[id]}
+	}
 	for id, site := range s.event.sites {
-		_, isAbsent := s.departures[id]
+		_, isAbsent := departures[id]
 		// A site that reads as crashed, and that the marks include, has run on with a failed disk.
 		if run := site.findKeptRun(slot); run != nil && (isAbsent || run.state != client.RunStateCrashed) {
-			outputs[id], isObserved[id] = run.keptOutput, run.state == client.RunStateRunning
+			sites[id] = keptSite{id, run.keptOutput, run.state == client.RunStateRunning}
 		} else if site.hasRecord(slot) {
-			delete(outputs, id)
+			delete(sites, id)
 		}
 	}
-	load := keptLoad{strandedKilowatts: map[int]int64{}}
-	for id, output := range outputs {
-		kept, expected := s.event.getSiteKilowatts(id, output), s.event.getSiteKilowatts(id, current)
-		if !isObserved[id] {
-			load.unobservedKilowatts += min(s.event.getExactShare(id, output), s.event.getExactShare(id, current))
+	s.departures, s.sites = departures, slices.Collect(maps.Values(sites))
+}
+
+func (s *keptLoadScan) computeKeptLoad(current keptOutput) keptLoad {
+	e, load := s.event, keptLoad{strandedKilowatts: map[int]int64{}}
+	for _, site := range s.sites {
+		if !site.isObserved {
+			load.unobservedKilowatts += min(e.getExactShare(site.id, site.keptOutput), e.getExactShare(site.id, current))
 		}
-		if kept > expected {
-			load.strandedKilowatts[id] = kept - expected
+		if excess := e.getSiteKilowatts(site.id, site.keptOutput) - e.getSiteKilowatts(site.id, current); excess > 0 {
+			load.strandedKilowatts[site.id] = excess
 		}
 	}
 	return load

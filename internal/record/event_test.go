@@ -291,3 +291,23 @@ func TestLoadOfCutOffAndUnreadSitesIsStrandedAfterAFall(t *testing.T) {
 	testutil.RequireEqual(t, "stranded kW and slots", []int64{sites[1].StrandedKilowatts, sites[2].StrandedKilowatts, sites[2].StrandedSlots},
 		[]int64{27_000, 18_000, int64(endSlot - fallSlot - 1)})
 }
+
+func BenchmarkBalanceOfADayWithAChangeInEverySlot(b *testing.B) {
+	const siteCount, absentCount, slotCount = 1000, 30, 345_600
+	cluster := model.NewCluster(siteCount, absentCount, 20)
+	cluster.Policy.SheddableKilowatts = slices.Repeat([]uint32{1000}, siteCount)
+	event := NewEvent(Epochs{{Config: &config.Config{Cluster: cluster}}}, 1, slotCount)
+	var absent []int
+	for id := range siteCount {
+		if event.AddSite(client.Site{ID: id}); id < absentCount {
+			absent = append(absent, id)
+		}
+	}
+	for offset := range int64(slotCount) {
+		event.outputs[offset] = slotOutputs{kilowatts: slotCount - offset, appliedSlot: offset, isValid: true, hasMarks: true, countedOut: absent}
+	}
+	for b.Loop() {
+		event.ListOutputPeriods()
+		event.ListSites()
+	}
+}
