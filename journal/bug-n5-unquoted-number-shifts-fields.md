@@ -26,3 +26,23 @@ If every row has the right count, the file is valid CSV, as a spreadsheet export
 Their files are equal, so refusing one refuses both: `TestKnownIssueUnquotedThousandsSeparatorFillsTwoFields`.
 
 **Cost,** derived from the fix and not measured: a row with surplus empty fields is refused if it has a number followed by a comma and a digit, even if those were meant as two values.
+
+## Fourth fix: refuse, with an option
+
+The earlier fixes took "two users write equal files" as a reason to choose one reading. It is a reason to ask. What was missing was an answer that a spreadsheet's user can give without editing rows: `--strict-csv`.
+
+| Option | Result |
+|---|---|
+| Refuse every adjacent pair that looks like one number | No misread, but it refuses an ordinary export with a rate and a budget of `512,128` |
+| Keep the rules about the longest row and the next column | Both expected failures stay |
+| **Refuse unless the file shows that its author writes every field** | Chosen. Both expected failures are refused with the line, the text, the column and the evidence |
+
+One short row now makes any such pair ambiguous. For a load or a cap, which users mostly write with separators, so does an empty last field, or a pair in every row. The last case had been missed: a list of `12,500` and `9,250`
+under a header with an unused cap was read as 12 and 9 kW. Seven test files that were accepted are now refused.
+
+Two inventories in 133 variants: 34 refusals, and no misread. Six refusals hid their cause: a line of text below the table, a unit that does not fit its column, and full-width digits. The first two now name it, and the digits are read.
+
+## The limit
+
+`name,address,zone,sheddable_kw,proposal_cap_kw`, with the rows `a,::1,z,12,500` and `b,::2,z,1,1`. One author means 12,500 kW and omits only that row's cap; the other is a spreadsheet that exports 12 kW and a cap of 500.
+The bytes are equal, and nothing in them deviates from RFC 4180, so the file is read as that standard says.
