@@ -3,7 +3,7 @@ package client
 // HostProblem is a fault outside the protocol.
 type HostProblem struct {
 	// Kind is "duplicate_id", "send_failure", "receive_drops", "clock_rate", "leap_second",
-	// "cluster_file", "listen_address", "disk_full" or "neighbor_limits".
+	// "cluster_file", "listen_address", "disk_full", "lost_file" or "neighbor_limits".
 	Kind string `json:"kind"`
 	// Reason gives the cause and the remedy.
 	Reason string `json:"reason"`

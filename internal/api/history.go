@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/record"
 )
@@ -28,7 +30,10 @@ func (s *service) getHistory(request *http.Request) (*client.History, error) {
 		return nil, jsonreply.NewError(http.StatusGone, "slot=%d is past the retention of %d slots; the current slot is %d", last, configuration.Cluster.RetentionSlots, status.Slot)
 	}
 	records, spans, err := s.backend.ListHistory(request.Context(), first, last)
-	if err != nil {
+	if partly, isPartlyStored := errors.AsType[*backend.PartlyStoredError](err); isPartlyStored {
+		// The output spans exist only in this process, so they are still exported. Peers have the omitted decisions.
+		records = partly.Stored
+	} else if err != nil {
 		return nil, err
 	}
 	if len(records) == 0 && last < status.PrunedEnd {

@@ -23,7 +23,7 @@ func (s *service) GetSnapshot(ctx context.Context) (dashboard.Snapshot, error) {
 		ctx, cancel := context.WithTimeout(ctx, liveViewSyncTimeout)
 		defer cancel()
 		records, spans, err := s.backend.ListHistory(ctx, first, last)
-		if err != nil && !errors.Is(err, backend.ErrUnsynced) {
+		if err != nil && !errors.Is(err, backend.ErrUnsynced) && !errors.Is(err, backend.ErrUnstored) {
 			return nil, err
 		}
 		return slices.Collect(record.NewHistory(s.backend.GetConfiguration(), first, last, slices.Values(records), spans).IterateSlots()), nil

@@ -1,9 +1,28 @@
 package node
 
 import (
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
 )
+
+// fileLossReportDuration outlasts the pending time of the alert, although most files are restored within seconds.
+const fileLossReportDuration = 10 * time.Minute
+
+// appendFileLoss appends the problem of a recently deleted or replaced file, if there is one.
+func (n *Node) appendFileLoss(problems []model.HostProblem, now model.Instant) []model.HostProblem {
+	host := &n.host
+	if loss := n.store.TakeFileLoss(); loss != nil {
+		host.fileLoss, host.fileLossEnd = loss, now.Monotonic+fileLossReportDuration
+	}
+	if host.fileLoss == nil || now.Monotonic >= host.fileLossEnd {
+		return problems
+	}
+	reason := host.fileLoss.Error() + ". Stop that program. The controller restores lost files, except its past outputs. " +
+		"If the directory itself is lost, move it back, or restart the controller"
+	return append(problems, model.HostProblem{Kind: model.HostProblemLostFile, Reason: reason})
+}
 
 func (n *Node) reportRecovery(recovered storage.Recovered) {
 	if recovered.TornTail {

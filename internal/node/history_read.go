@@ -29,9 +29,10 @@ func (n *Node) ListHistory(ctx context.Context, first, last model.Slot) ([]model
 	for index := 0; index < len(records) && syncError == nil; index++ {
 		syncError = n.waitUntilSynced(ctx, records[index].Slot)
 	}
-	// The record of the outputs then exists only in this process, and must stay readable.
 	if errors.Is(syncError, backend.ErrUnstored) {
-		syncError = nil
+		syncError = &backend.PartlyStoredError{Stored: slices.DeleteFunc(slices.Clone(records), func(record model.SlotRecord) bool {
+			return n.store.HasUnsyncedDecision(record.Slot)
+		})}
 	}
 	spans, err := n.store.ListOutputSpans(first.GetStart(), (last + 1).GetStart(), readAt)
 	return records, spans, cmp.Or(err, syncError)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,13 +32,15 @@ func (n *Node) runHistorySyncs(ctx context.Context) {
 	defer n.bufferFinalRecords()
 	offset, usageSavedAt := getHistorySyncOffset(n.options.ID), time.Now()
 	var overflowError error
+	// The first check opens the handles from which lost files are restored. The next one reports any loss again.
+	_ = n.store.CheckFiles()
 	for count := int(n.options.ID); timeutil.SleepUnlessDone(ctx, historySyncInterval-(timeutil.GetUnixTime()-offset)%historySyncInterval); count++ {
 		n.journalHeartbeat()
 		sync := n.store.SyncOutputs
 		if count%syncsPerFullSync == 0 {
 			sync = n.store.SyncHistory
 		}
-		err := n.diskMonitor.observeBufferedWrite(sync)
+		err := cmp.Or(n.store.CheckFiles(), n.diskMonitor.observeBufferedWrite(sync))
 		if isDue := overflowError == nil || count%syncsPerFullSync == 0; isDue && err == nil && !n.diskMonitor.isOutOfSpace.Load() {
 			// The controller works without those files, and tries again less often.
 			overflowError = n.diskMonitor.observeOperation(func() error { return errors.Join(n.store.AllocateOverflow(), n.store.AllocateReserve()) })

@@ -23,6 +23,9 @@ type hostState struct {
 	neighbors           hostio.NeighborTable
 	isLeapSecondPending bool
 	duplicateIDCount    uint64
+	// fileLoss is the last loss of a file, and fileLossEnd the monotonic time until which it is reported.
+	fileLoss    error
+	fileLossEnd time.Duration
 }
 
 func (n *Node) isIPv6() bool { return getAddress(n.epochs.current, n.options.ID).Addr().Is6() }
@@ -55,6 +58,7 @@ func (n *Node) checkHost(now model.Instant) {
 	if reason := n.describeSiteKeyProblem(); reason != "" {
 		host.problems = append(host.problems, model.HostProblem{Kind: model.HostProblemSiteKey, Reason: reason})
 	}
+	host.problems = n.appendFileLoss(host.problems, now)
 	if n.updateSockets(now); n.addresses.listenError != nil {
 		reason := n.addresses.listenError.Error() + ". Give the host that address, or correct it with `gridpact config apply` at another controller"
 		host.problems = append(host.problems, model.HostProblem{Kind: model.HostProblemListenAddress, Reason: reason})

@@ -68,11 +68,14 @@ func decodeCommittee(payload []byte) (Committee, error) {
 }
 
 // bindCommittee compares the stored committee with that of identity. If none is stored, or no vote or slot depends on it, it schedules the binding.
+//
+// An unreadable file is not replaced. So every start counts the votes as lost, and they join no quorum of a wrong cluster
+// file, until peers have supplied a committed configuration.
 func (d *dataDirectory) bindCommittee(identity Identity) error {
-	payload, err := d.readCheckedFile(committeeFileName)
-	encoded := encodeCommittee(identity.Committee)
-	if err != nil || len(identity.Committee.Members) == 0 || bytes.Equal(payload, encoded) {
-		return err
+	payload, encoded := d.readOptionalFile(committeeFileName), encodeCommittee(identity.Committee)
+	d.isCommitteeUnknown = payload == nil && slices.Contains(d.names, committeeFileName)
+	if d.isCommitteeUnknown || len(identity.Committee.Members) == 0 || bytes.Equal(payload, encoded) {
+		return nil
 	}
 	if payload != nil && (slices.ContainsFunc(d.names, isVoteFile) || slices.ContainsFunc(d.names, isSegmentFile)) {
 		stored, err := decodeCommittee(payload)

@@ -45,3 +45,23 @@ func TestEditedClusterIsRefusedWithTheCause(t *testing.T) {
 	original.Committee, original.Depth = []model.NodeID{12, 0, 9, 3, 6}, 4
 	openBoundStore(t, disk, storage.NewCommittee(&original))
 }
+
+func TestVotesOfAnUnknownCommitteeAreLostUntilAConfigurationIsCommitted(t *testing.T) {
+	disk := memfs.New()
+	store, _ := openBoundStore(t, disk, testCommittee)
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, makeVotes(baseSlot+3, 1)))
+	writeAndSyncRecords(t, store, makeRecords(baseSlot, 3))
+	editFile(t, disk, "committee", 0, 100, func(contents []byte) { clear(contents) })
+	for range 2 {
+		disk.LosePower()
+		var recovered storage.Recovered
+		store, recovered = openBoundStore(t, disk, testCommittee)
+		testutil.RequireEqual(t, "disk", recovered.Disk, model.DiskLost)
+		requireErrorText(t, recovered.Corruption, `"committee" is unreadable`)
+		requireRecords(t, store, makeRecords(baseSlot, 3))
+	}
+	testutil.RequireNoError(t, store.SaveConfiguration(getRecord(newPendingItem(1, 0, "").BuildCommitted(0))))
+	disk.LosePower()
+	_, recovered := openBoundStore(t, disk, testCommittee)
+	testutil.RequireEqual(t, "disk with a configuration", recovered.Disk, model.DiskUnconfirmed)
+}

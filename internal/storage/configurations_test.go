@@ -89,9 +89,7 @@ func TestCorruptCopyOfCommitteeOrConfigurationIsRepaired(t *testing.T) {
 		disk.LosePower()
 		flipBit(t, disk, name, 1)
 		flipBit(t, disk, name, size-1)
-		if name == "committee" {
-			requireOpenError(t, disk, dataDirectory, testIdentity, storage.ErrUnknownOwner)
-		} else if _, recovered := openStore(t, disk); recovered.Corruption == nil || len(recovered.Configurations) > 0 {
+		if _, recovered := openStore(t, disk); recovered.Corruption == nil || name != "committee" && len(recovered.Configurations) > 0 {
 			t.Fatalf("recovered=%+v, expected a report and no configuration", recovered)
 		}
 	}

@@ -21,6 +21,8 @@ type dataDirectory struct {
 	// scheduledWrites must be durable, in this order, before any other file is written.
 	scheduledWrites []scheduledWrite
 	corruption      error
+	// isCommitteeUnknown is set if no readable file states for which committee the votes were cast.
+	isCommitteeUnknown bool
 }
 
 type scheduledWrite struct {

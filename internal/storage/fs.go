@@ -35,7 +35,12 @@ type FS interface {
 	IsCopyOnWrite(path string) bool
 	// GetFreeBytes returns the space that is left for the files in path.
 	GetFreeBytes(path string) (uint64, error)
+	// GetFileID identifies the file or directory that path names. If there is none, the error wraps fs.ErrNotExist.
+	GetFileID(path string) (FileID, error)
 }
+
+// FileID is unique among the files that exist or are open.
+type FileID struct{ Device, Inode uint64 }
 
 // File is an open file. Unwritten ranges below its size read as zeros.
 type File interface {

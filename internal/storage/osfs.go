@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -44,6 +45,16 @@ func (OSFS) IsCopyOnWrite(path string) bool {
 		return false
 	}
 	return uint32(info.Type) == zfsMagic || uint32(info.Type) == unix.BTRFS_SUPER_MAGIC && !hasNoCopyOnWriteFlag(path)
+}
+
+// GetFileID implements FS.
+func (OSFS) GetFileID(path string) (FileID, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return FileID{}, err
+	}
+	status := info.Sys().(*syscall.Stat_t)
+	return FileID{Device: status.Dev, Inode: status.Ino}, nil
 }
 
 // GetFreeBytes implements FS.
@@ -126,7 +137,9 @@ func (fs OSFS) OpenFile(path string, create bool) (File, error) {
 	if fs.IsReadOnly {
 		flags = os.O_RDONLY
 	} else if create {
-		flags |= os.O_CREATE
+		if err := createFile(path); err != nil {
+			return nil, err
+		}
 	}
 	// Updating the access time would make a cached read wait for the file system's journal.
 	file, err := os.OpenFile(path, flags|unix.O_NOATIME, 0o600)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -72,6 +73,9 @@ type Store struct {
 	votes    *voteLog
 	requests *requestTable
 	lock     io.Closer
+	files    *watchedFS
+	// fileLoss is the next result of TakeFileLoss.
+	fileLoss atomic.Pointer[error]
 	// bufferedTransitions is nil once it is stored.
 	bufferedTransitions atomic.Pointer[model.Transitions]
 
@@ -118,7 +122,10 @@ func lockAndOpenStore(fs FS, path string, identity Identity, retentionSlots int6
 		return nil, Recovered{}, err
 	}
 	store := &Store{lock: lock, isCopyOnWrite: fs.IsCopyOnWrite(path)}
-	recovered, err := store.loadFiles(fs, path, identity, retentionSlots)
+	if store.files, err = newWatchedFS(fs, path); err != nil {
+		return nil, Recovered{}, errors.Join(err, lock.Close())
+	}
+	recovered, err := store.loadFiles(store.files, path, identity, retentionSlots)
 	if err != nil {
 		return nil, Recovered{}, errors.Join(err, lock.Close())
 	}
@@ -143,6 +150,9 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 	if s.directory, err = readDirectory(fs, path); err != nil {
 		return recovered, err
 	}
+	for _, name := range s.directory.names {
+		s.files.watchFile(filepath.Join(path, name))
+	}
 	if err = s.directory.claimOwnership(identity, retentionSlots); err != nil {
 		return recovered, err
 	}
@@ -160,7 +170,9 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 		// The cluster file can be outdated.
 		retentionSlots = max(retentionSlots, int64(s.directory.header.retentionSlots))
 	}
-	s.votes.readEmptyLog(s.directory, &recovered)
+	if s.votes.readEmptyLog(s.directory, &recovered); s.directory.isCommitteeUnknown {
+		recovered.Disk = model.DiskLost
+	}
 	recovered.Transitions = s.directory.readTransitions()
 	s.requests = s.directory.openRequestTable()
 	recovered.Requests = s.requests.listRecords()
@@ -218,6 +230,7 @@ func (s *Store) Close() error {
 	s.isClosed = true
 	s.saveSyncedSlots(1)
 	s.requests.closeTable()
+	s.files.closeHandles()
 	s.syncFailure = fmt.Errorf("sync history: %w", os.ErrClosed)
 	return errors.Join(s.votes.closeLog(), s.closeSegments(), s.closeJournal(), s.lock.Close())
 }

@@ -125,6 +125,12 @@ func (s *Store) rewriteFailedFiles() error {
 	if err := s.prepareWrites(); err != nil {
 		return fmt.Errorf("write data directory %s: %w", s.directory.path, err)
 	}
+	if err := s.files.checkDirectory(); err != nil {
+		return s.recordFileLoss(err)
+	}
+	if err := s.restoreLostFiles(); err != nil {
+		return fmt.Errorf("restore lost files: %w", err)
+	}
 	if s.syncFailure != nil {
 		if err := s.rewriteUnsyncedSegments(); err != nil {
 			return fmt.Errorf("rewrite history: %w", err)

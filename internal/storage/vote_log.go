@@ -44,6 +44,7 @@ type voteLog struct {
 	// appendMutex is held across syncs and guards the fields down to failure.
 	appendMutex sync.Mutex
 	files       [2]File
+	fileIDs     [2]FileID
 	capacities  [2]int
 	generation  uint32
 	nextIndex   int
@@ -176,7 +177,19 @@ func (l *voteLog) encodeBatch(entries []voteEntry, paddedEntries int) []byte {
 
 func (l *voteLog) writeBatch(entries []voteEntry) error {
 	offset := int64(l.nextIndex) * entrySizeBytes
-	return writeAndSync(l.files[l.generation%2], l.encodeBatch(entries, 0), offset)
+	if err := writeAndSync(l.files[l.generation%2], l.encodeBatch(entries, 0), offset); err != nil {
+		return err
+	}
+	// The sync of an unlinked file succeeds too, but no restart would read the batch.
+	return checkFileID(l.fs, l.getPath(l.generation), l.fileIDs[l.generation%2])
+}
+
+// openFile opens the existing file of generation for appends.
+func (l *voteLog) openFile(generation uint32) (err error) {
+	if l.fileIDs[generation%2], err = l.fs.GetFileID(l.getPath(generation)); err == nil {
+		l.files[generation%2], err = l.fs.OpenFile(l.getPath(generation), false)
+	}
+	return err
 }
 
 // startGeneration returns the snapshot with which the new generation must begin.
@@ -232,11 +245,10 @@ func (l *voteLog) replaceFiles() (err error) {
 		if err := replaceFile(l.fs, l.getPath(generation), contents); err != nil {
 			return err
 		}
-		file, err := l.fs.OpenFile(l.getPath(generation), false)
-		if err != nil {
+		if err := l.openFile(generation); err != nil {
 			return err
 		}
-		l.files[generation%2], l.capacities[generation%2] = file, capacity
+		l.capacities[generation%2] = capacity
 	}
 	return l.removeEmptyLog()
 }

@@ -23,11 +23,10 @@ func (l *voteLog) reuseFiles() error {
 		return err
 	}
 	for parity := range l.files {
-		file, err := l.fs.OpenFile(l.getPath(uint32(parity)), false)
-		if err != nil {
+		if err := l.openFile(uint32(parity)); err != nil {
 			return err
 		}
-		l.files[parity] = file
+		file := l.files[parity]
 		contents, err := readContents(file)
 		if err != nil {
 			return err

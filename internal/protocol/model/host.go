@@ -14,6 +14,7 @@ const (
 	HostProblemClusterFile    HostProblemKind = "cluster_file"
 	HostProblemListenAddress  HostProblemKind = "listen_address"
 	HostProblemDiskFull       HostProblemKind = "disk_full"
+	HostProblemLostFile       HostProblemKind = "lost_file"
 	HostProblemSiteKey        HostProblemKind = "site_key"
 )
 
@@ -21,7 +22,7 @@ const (
 func ListHostProblemKinds() []HostProblemKind {
 	return []HostProblemKind{
 		HostProblemDuplicateID, HostProblemSendFailure, HostProblemReceiveDrops, HostProblemClockRate, HostProblemLeapSecond, HostProblemNeighborLimits,
-		HostProblemClusterFile, HostProblemListenAddress, HostProblemDiskFull, HostProblemSiteKey,
+		HostProblemClusterFile, HostProblemListenAddress, HostProblemDiskFull, HostProblemLostFile, HostProblemSiteKey,
 	}
 }
 

@@ -17,6 +17,8 @@ var zeroSector = new(sector)
 
 // inode is a sparse file. Synced sectors are immutable, so clones share them.
 type inode struct {
+	// number is 0 until GetFileID assigns it.
+	number           uint64
 	synced, unsynced map[int64]*sector
 	size, syncedSize int64
 }

@@ -22,6 +22,8 @@ type FS struct {
 	files        map[string]*inode
 	durableFiles map[string]*inode
 	locks        map[string]bool
+	directories  map[string]bool
+	inodeCount   uint64
 	// epoch invalidates the handles and locks of a process that ended.
 	epoch       int
 	full        bool
@@ -33,7 +35,10 @@ var _ storage.FS = (*FS)(nil)
 
 // New returns an empty disk.
 func New() *FS {
-	return &FS{files: map[string]*inode{}, durableFiles: map[string]*inode{}, locks: map[string]bool{}}
+	return &FS{
+		files: map[string]*inode{}, durableFiles: map[string]*inode{},
+		locks: map[string]bool{}, directories: map[string]bool{},
+	}
 }
 
 // runOperation calls the hook, and then action with the mutex held.
@@ -64,6 +69,23 @@ func (f *FS) IsCopyOnWrite(string) bool { return false }
 // GetFreeBytes implements storage.FS. It ignores SetFull.
 func (f *FS) GetFreeBytes(string) (uint64, error) { return math.MaxUint64, nil }
 
+// GetFileID implements storage.FS. A path names a directory if it is locked, or was before.
+func (f *FS) GetFileID(path string) (storage.FileID, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if node := f.files[path]; node != nil {
+		if node.number == 0 {
+			f.inodeCount++
+			node.number = f.inodeCount
+		}
+		return storage.FileID{Inode: node.number}, nil
+	}
+	if !f.directories[filepath.Clean(path)] {
+		return storage.FileID{}, os.ErrNotExist
+	}
+	return storage.FileID{Device: 1}, nil
+}
+
 // LockDirectory implements storage.FS.
 func (f *FS) LockDirectory(path string) (io.Closer, error) {
 	f.mutex.Lock()
@@ -72,7 +94,7 @@ func (f *FS) LockDirectory(path string) (io.Closer, error) {
 	if f.locks[path] {
 		return nil, storage.ErrLocked
 	}
-	f.locks[path] = true
+	f.locks[path], f.directories[path] = true, true
 	return &directoryLock{fs: f, path: path, epoch: f.epoch}, nil
 }
 

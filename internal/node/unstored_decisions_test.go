@@ -1,13 +1,20 @@
 package node_test
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api"
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -42,12 +49,27 @@ func TestAcceptorWithAFullDiskStoresTheSlotThatItReports(t *testing.T) {
 	testutil.RequireEqual(t, "decision is stored", cluster.hasStoredDecision(copied, slot), true)
 }
 
-func TestKnownIssueControllerReportsADecisionThatItCannotStore(t *testing.T) {
+func TestHistoryOfAFailedDiskHasTheOutputsAndOnlyStoredDecisions(t *testing.T) {
 	cluster, disk := newDiskTest(t)
 	controller := cluster.startMemoryController(disk, true)
+	server, err := api.Start(api.Options{Address: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)}, controller)
+	testutil.RequireNoError(t, err)
+	defer server.Close()
+	first := controller.waitForRecord(getCurrentSlot() + 1).Slot
 	setOperationHook(disk, memfs.OperationWrite, func() error { return syscall.EIO })
-	slot := getCurrentSlot() + 4
-	controller.waitForRecord(slot)
-	_, _, err := controller.ListHistory(t.Context(), slot, slot)
-	testutil.ExpectFailure(t, "D13", "reported decision is stored", err != nil || cluster.hasStoredDecision(disk.Clone(), slot), false, true)
+	last := controller.waitForRecord(getCurrentSlot() + 4).Slot
+
+	reply, err := http.Get(fmt.Sprintf("http://%s/v1/history?from=%d&to=%d", server.GetAddress(), first, last))
+	testutil.RequireNoError(t, err)
+	defer reply.Body.Close()
+	var history client.History
+	testutil.RequireNoError(t, json.NewDecoder(reply.Body).Decode(&history))
+	testutil.RequireEqual(t, "has outputs", len(history.Outputs) > 0, true)
+	slots := slices.Collect(history.IterateSlots())
+	testutil.RequireEqual(t, "first slot is reported", slots[0].State != client.StatePending, true)
+	for _, slot := range slots {
+		if slot.State != client.StatePending && !cluster.hasStoredDecision(disk.Clone(), model.Slot(slot.Slot)) {
+			t.Errorf("slot=%d has state=%s, expected pending, because a restart loses it", slot.Slot, slot.State)
+		}
+	}
 }
