@@ -16,6 +16,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/inputfile"
 	"github.com/mistral-grid/gridpact/internal/plan"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 type applyOptions struct {
@@ -102,6 +103,15 @@ func fetchConfiguration(ctx context.Context, controller *client.Client) (*config
 	return current, nil
 }
 
+// listUnlisted returns the members that the roster of controller does not list.
+func listUnlisted(ctx context.Context, controller *client.Client) (ids []model.NodeID, err error) {
+	status, err := controller.GetStatus(ctx)
+	for _, id := range status.Unlisted {
+		ids = append(ids, model.NodeID(id))
+	}
+	return ids, err
+}
+
 // checkFile returns the request for the file at path, and the report of its dry run.
 func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Client, path string) (request client.ConfigurationRequest, report applyReport, err error) {
 	ctx := command.Context()
@@ -113,7 +123,11 @@ func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Clie
 	if err != nil {
 		return request, report, newUsageError(err)
 	}
-	next, err := config.BuildSuccessor(current, edited)
+	unlisted, err := listUnlisted(ctx, controller)
+	if err != nil {
+		return request, report, err
+	}
+	next, err := config.BuildSuccessor(current, edited, unlisted...)
 	if err != nil {
 		return request, report, newUsageError(fmt.Errorf("%s: %w", path, err))
 	}

@@ -69,7 +69,7 @@ func (s *service) checkChange(ctx context.Context, edited *config.Config) (chang
 	if err != nil {
 		return nil, result, err
 	}
-	next, err := config.BuildSuccessor(current.Content, edited)
+	next, err := config.BuildSuccessor(current.Content, edited, status.Unlisted...)
 	if err == nil {
 		err = checkAddressChanges(current.Content, next, status.Unlisted)
 	}

@@ -13,7 +13,8 @@ import (
 
 // BuildSuccessor completes edited as the configuration that follows current: each controller that it
 // omits is removed, and a committee that it leaves open keeps as many acceptors as possible.
-func BuildSuccessor(current, edited *Config) (*Config, error) {
+// Vacancies go to the members in absent last.
+func BuildSuccessor(current, edited *Config, absent ...model.NodeID) (*Config, error) {
 	if edited.ClusterID != current.ClusterID {
 		return nil, fmt.Errorf("cluster_id=%q, expected %q: the file belongs to another cluster", edited.ClusterID, current.ClusterID)
 	}
@@ -35,7 +36,7 @@ func BuildSuccessor(current, edited *Config) (*Config, error) {
 	if err := next.Validate(); err != nil {
 		return nil, err
 	}
-	next.Cluster.Committee = membership.UpdateCommittee(&current.Cluster, &next.Cluster)
+	next.Cluster.Committee = membership.UpdateCommittee(&current.Cluster, &next.Cluster, absent...)
 	return next.Normalize(), nil
 }
 

@@ -141,3 +141,14 @@ func FuzzSuccessor(f *testing.F) {
 		testutil.RequireEqual(t, "changes of the unedited file", fmt.Sprint(Diff(inForce, next)), "[]")
 	})
 }
+
+func TestVacancyGoesToARunningSiteBeforeAnAbsentOne(t *testing.T) {
+	current := parseRunningFile(t, ", link: LTE", "")
+	edited := parseRunningFile(t, ", link: LTE", "", "sheddable_kw: 20", "sheddable_kw: 20, removed: true")
+	for absentID, expectedID := range map[model.NodeID]model.NodeID{4: 5, 5: 4} {
+		// Controller 0 is an acceptor already, and stays one.
+		next, err := BuildSuccessor(current, edited, 0, absentID)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "committee", next.Cluster.Committee, []model.NodeID{0, 3, expectedID})
+	}
+}

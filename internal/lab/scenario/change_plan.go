@@ -71,6 +71,7 @@ func (s *Scenario) planChanges() (planned []PlannedChange, err error) {
 		}
 		editor, base := editors[baseIndex], &editors[baseIndex].cluster
 		editor.random, editor.cluster.RetentionSlots = s.NewRandom(streamChanges, index), editors[index].cluster.RetentionSlots+1
+		editor.unstarted = listUnstarted(planned, change.AtSlot)
 		if err := editor.applyChange(base, change); err != nil {
 			return nil, fmt.Errorf("changes[%d]: %w", index, err)
 		}
@@ -87,6 +88,16 @@ func (s *Scenario) planChanges() (planned []PlannedChange, err error) {
 	return planned, nil
 }
 
+// listUnstarted returns the controllers that the changes in planned add, and that start after slotIndex.
+func listUnstarted(planned []PlannedChange, slotIndex int) (ids []model.NodeID) {
+	for _, change := range planned {
+		if change.StartSlot > slotIndex {
+			ids = append(ids, change.Added...)
+		}
+	}
+	return ids
+}
+
 // fileEditor edits a copy of a cluster file. It never writes to the lists that the copy shares with the original.
 type fileEditor struct {
 	cluster model.Cluster
@@ -96,6 +107,8 @@ type fileEditor struct {
 	zones  []int
 	links  []model.Link
 	random *rand.Rand
+	// unstarted lists the added controllers that have not run by the time of the change.
+	unstarted []model.NodeID
 }
 
 func (e *fileEditor) applyChange(base *model.Cluster, change *Change) error {
@@ -165,5 +178,5 @@ func (e *fileEditor) selectCommittee(base *model.Cluster, replaced []model.NodeI
 	replaced = slices.DeleteFunc(replaced, func(id model.NodeID) bool { return !slices.Contains(base.Committee, id) })
 	replaced = replaced[:min(len(replaced), memberCount-model.GetCommitteeSize(memberCount, candidates.MaxFaults))]
 	candidates.Removed = slices.Sorted(slices.Values(slices.Concat(candidates.Removed, replaced)))
-	e.cluster.Committee = membership.UpdateCommittee(base, &candidates)
+	e.cluster.Committee = membership.UpdateCommittee(base, &candidates, e.unstarted...)
 }

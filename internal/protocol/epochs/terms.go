@@ -78,11 +78,20 @@ func (t *Transitions) selectScheduledEpoch(previous *model.Cluster, draft *wire.
 	return Selection{State: state, Topology: next, Cluster: getTransitionCluster(previous, &next.Cluster), IsDraftUsable: draft.NextEpoch == state}
 }
 
-// checkAcceptors returns an error if more than max_faults acceptors of cluster cannot confirm a change of the committee under the roster members of current.
+// checkAcceptors returns an error if more than max_faults acceptors of cluster cannot confirm a change of the committee under the roster members of current,
+// or if a new one has never run.
 func checkAcceptors(name string, cluster, current *model.Cluster, members *roster.Roster) error {
 	absent := slices.DeleteFunc(slices.Sorted(slices.Values(cluster.Committee)), func(id model.NodeID) bool { return current.IsMember(id) && members.Lists(id) })
 	if len(absent) > cluster.MaxFaults {
 		return fmt.Errorf("acceptors %v of the %s committee are down or no members yet, expected at most its max_faults=%d: start them, or add them in earlier changes", absent, name, cluster.MaxFaults)
+	}
+	// A site that has never run has no vote log. As an acceptor it would count as a lost disk, beside max_faults real ones.
+	neverListed := slices.DeleteFunc(members.ListAbsent(roster.DefectInTransition), func(id model.NodeID) bool {
+		return !slices.Contains(cluster.Committee, id) || slices.Contains(current.Committee, id)
+	})
+	if len(neverListed) > 0 {
+		return fmt.Errorf("the sites %v would become acceptors, and have not run since they were added: "+
+			"start them, or name other sites in committee", neverListed)
 	}
 	return nil
 }

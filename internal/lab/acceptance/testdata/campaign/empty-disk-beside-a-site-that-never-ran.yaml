@@ -1,4 +1,4 @@
-# N303: no recovery
+# A change would make an acceptor of a site that has never run, before another acceptor loses its disk.
 name: empty-disk-beside-a-site-that-never-ran
 controllers: 4
 max_faults: 1
