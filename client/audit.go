@@ -24,6 +24,7 @@ const (
 	AuditUnblock   AuditAction = "unblock"
 	AuditConfigure AuditAction = "configure"
 
+	AuditReleaseAbsent    AuditAction = "release_absent"
 	AuditEnterMaintenance AuditAction = "enter_maintenance"
 	AuditLeaveMaintenance AuditAction = "leave_maintenance"
 )
@@ -49,6 +50,8 @@ type AuditEntry struct {
 	Source    string       `json:"source"`
 	Action    AuditAction  `json:"action"`
 	Outcome   AuditOutcome `json:"outcome"`
+	// SourceName is the source to which a setting of the controller maps the client of a proposal or withdrawal, if any.
+	SourceName string `json:"source_name,omitempty"`
 	// SetpointKilowatts and SlotCount are those of a proposal or an order.
 	SetpointKilowatts *int64 `json:"setpoint_kw,omitzero"`
 	SlotCount         int64  `json:"slot_count,omitzero"`

@@ -44,6 +44,11 @@ func (c *Client) ReleaseHolds(ctx context.Context) (CommandResult, error) {
 	return c.executeCommand(ctx, http.MethodPost, "/v1/release", nil)
 }
 
+// ReleaseAbsentHolds ends only the holds of sites that are down or cut off, and those that restarted sites have inherited.
+func (c *Client) ReleaseAbsentHolds(ctx context.Context) (CommandResult, error) {
+	return c.executeCommand(ctx, http.MethodPost, "/v1/release/absent", nil)
+}
+
 // ResumeCluster ends the cluster's wait for acceptors with current disks. It continues from the newest
 // output that the running controllers hold, and loses what only the missing ones have stored.
 func (c *Client) ResumeCluster(ctx context.Context) (CommandResult, error) {

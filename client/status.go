@@ -49,10 +49,32 @@ type Hold struct {
 	Owner *Site `json:"owner"`
 	// IsOwnerAbsent is true if Owner is down or cut off, so that its source cannot end the hold.
 	IsOwnerAbsent bool `json:"owner_absent,omitzero"`
-	// Interface is "http", "modbus", "iec104" or "lab". It is empty if Owner is nil.
+	// Interface is "http", "modbus", "iec104" or "lab", or "unknown" for a site's Bound. It is empty if Owner is nil.
 	Interface string `json:"interface,omitempty"`
 	// LastSlot is nil for a hold that lasts until it is lowered or released.
 	LastSlot *int64 `json:"last_slot"`
+}
+
+// BoundCause says why a site cannot state its holds.
+type BoundCause string
+
+// Bound causes.
+const (
+	// BoundAbsent means that the site is down, cut off or in maintenance.
+	BoundAbsent BoundCause = "absent"
+	// BoundRestarted means that one of the site's sources has not written since the site's start.
+	BoundRestarted BoundCause = "restarted"
+	// BoundUncounted means that too many sites have restarted for a census to tell whether this one has.
+	BoundUncounted BoundCause = "uncounted"
+)
+
+// Bound is the most that a site which cannot state its holds may ask for.
+type Bound struct {
+	Site      Site  `json:"site"`
+	Kilowatts int64 `json:"setpoint_kw"`
+	// LastSlot is nil for a bound that does not expire.
+	LastSlot *int64     `json:"last_slot"`
+	Cause    BoundCause `json:"cause"`
 }
 
 // UnservedRequest is a request of one site that the output has not reached.
@@ -142,7 +164,13 @@ type Status struct {
 	RetainedKilowatts int64 `json:"retained_kw"`
 	// IsFallPending is true while a hold whose requests have ended waits for word of every site.
 	IsFallPending bool `json:"fall_pending"`
-	// AbsentGroups lists the sites that prevent a fall, because neither they nor two of their replicas can state their requests.
+	// Bounds lists the absent and restarted sites that keep load shed, by ascending ID.
+	Bounds []Bound `json:"bounds"`
+	// IsReleasePending is true while a ReleaseAbsentHolds waits for its census.
+	IsReleasePending bool `json:"release_pending"`
+	// NeedsCommand is true while the policy lets the output fall only after a release or an order.
+	NeedsCommand bool `json:"needs_command"`
+	// AbsentGroups lists the sites of Bounds.
 	AbsentGroups []Site `json:"absent_groups"`
 	// UnservedRequest is nil unless this site has asked for more than the output for a second longer than the action delay.
 	UnservedRequest *UnservedRequest `json:"unserved_request"`

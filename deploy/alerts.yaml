@@ -92,7 +92,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The output cannot fall, because too few of the controllers that store a site's requests are present. gridpact status names the site."
+          summary: "The bound of an absent or restarted site keeps load shed. gridpact status names it, and release --absent ends it."
       - alert: GridpactBlockLeftOn
         expr: max by (job) (gridpact_blocked_controllers and gridpact_live == 1) > 0
         for: 1h

@@ -266,7 +266,7 @@ tests:
         eval_time: 22m
         exp_alerts:
           - exp_labels: {severity: warning, job: gridpact}
-            exp_annotations: {summary: "The output cannot fall, because too few of the controllers that store a site's requests are present. gridpact status names the site."}
+            exp_annotations: {summary: "The bound of an absent or restarted site keeps load shed. gridpact status names it, and release --absent ends it."}
   - interval: 1m
     input_series:
       - {series: 'gridpact_blocked_controllers{job="gridpact",instance="a"}', values: 0x20 1x70}

@@ -71,6 +71,12 @@ func (o *initOptions) registerPolicyFlags(command *cobra.Command) {
 	flags.Uint32Var(&policy.RestoreStepKilowatts, "restore-step-kw", 0, "most load restored in each --restore-interval (default: all at once)")
 	flags.DurationVar(&policy.RestoreInterval, "restore-interval", 0, "time between two restoration steps")
 	flags.BoolVar(&policy.RestoresOnlyOnRelease, "restore-only-on-release", false, "keep the output from falling until an operator releases it")
+	flags.Func("order-mode", "`MODE` max (default) lets the higher of an order and the proposals count; add sums them", func(mode string) (err error) {
+		policy.IsOrderAdditive, err = config.ParseOrderMode(mode)
+		return err
+	})
+	flags.DurationVar(&policy.AbsentHoldTimeout, "absent-hold-timeout", 0,
+		"end the holds of absent sites once no running site has asked for anything for this long (default: never)")
 	flags.BoolVar(&policy.IsShadow, "shadow", false, "run and record everything, but show 0 kW to equipment")
 }
 

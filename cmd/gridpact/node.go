@@ -16,6 +16,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/api"
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/labhost"
@@ -33,6 +34,7 @@ type nodeOptions struct {
 	listenAddress    netip.AddrPort
 	api              api.Options
 	fieldbus         fieldbusOptions
+	sources          sourcemap.Map
 	logLevel         slog.Level
 	logJSON, lab     bool
 }
@@ -59,6 +61,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.api.TLSKeyFile, "api-tls-key", "", "PEM private key `FILE` (default: api.tls_key_file)")
 	flags.StringVar(&options.api.TokenFile, "api-token-file", "", "`FILE` with the API token (default: api.token_file)")
 	options.fieldbus.addFlags(flags)
+	addSourceFlags(flags, &options.sources)
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: info, warn or error")
 	flags.BoolVar(&options.logJSON, "log-json", false, "log JSON instead of key=value text")
 	flags.BoolVar(&options.lab, "lab", false, "emulate the link and accept injected faults; set by run and up")
@@ -152,7 +155,7 @@ func (o *nodeOptions) runController(signalContext context.Context, logOutput io.
 	if err != nil {
 		return newUsageError(err)
 	}
-	options.Parallelism = parallelism
+	options.Parallelism, options.Sources = parallelism, &o.sources
 	// The socket comes first, so that a wrong --id that collides with a running controller does not claim a directory.
 	options.Host, err = o.openHost(startConfig, options.Config)
 	if err != nil {
@@ -190,7 +193,8 @@ func (o *nodeOptions) runController(signalContext context.Context, logOutput io.
 	}
 	defer fieldbusServers.closeServers()
 	options.Logger.Info("started", "version", getVersion(), "api", apiServer.GetAddress().String(), "data_directory", o.dataDirectory)
-	go serveReloads(ctx, reloadSignals, controller, apiServer, options.Logger)
+	logUndeclaredSources(controller, options.Logger)
+	go serveReloads(ctx, reloadSignals, controller, apiServer, fieldbusServers, options.Logger)
 	go notifyServiceManager(ctx, controller, options.Logger)
 	o.leaveAtSignal(ctx, signalContext, controller, cancel)
 	start := time.Now()

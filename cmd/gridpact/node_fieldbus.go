@@ -2,6 +2,7 @@ package main
 
 import (
 	"log/slog"
+	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -20,15 +21,32 @@ type fieldbusOptions struct {
 func (o *fieldbusOptions) addFlags(flags *pflag.FlagSet) {
 	o.modbus.ProposalLifetime, o.iec104 = modbus.DefaultProposalLifetime, iec104.NewOptions()
 	addStationFlags(flags, "modbus", "Modbus TCP", &o.modbus)
+	flags.DurationVar(&o.modbus.ResponseTimeout, "modbus-response-timeout", modbus.DefaultResponseTimeout,
+		"longest wait for a write to be protected, before exception 11; below the masters' timeout")
 	addStationFlags(flags, "iec104", "IEC 60870-5-104", &o.iec104.Options)
 	flags.Uint16Var(&o.iec104.CommonAddress, "iec104-common-address", o.iec104.CommonAddress, "common address of ASDU")
 	flags.BoolVar(&o.iec104.RequiresSelect, "iec104-require-select", false, "refuse a setpoint command that was not selected first")
+	addControlRoomFlags(flags, &o.iec104)
 	link := &o.iec104.Link
 	flags.IntVar(&link.K, "iec104-k", link.K, "most unacknowledged I frames to send")
 	flags.IntVar(&link.W, "iec104-w", link.W, "most I frames to receive before an acknowledgement")
 	flags.DurationVar(&link.T1, "iec104-t1", link.T1, "timeout for an acknowledgement from the master")
 	flags.DurationVar(&link.T2, "iec104-t2", link.T2, "longest delay of an acknowledgement to the master; below t1")
 	flags.DurationVar(&link.T3, "iec104-t3", link.T3, "idle time before a test frame; 0 sends none")
+}
+
+func addControlRoomFlags(flags *pflag.FlagSet, options *iec104.Options) {
+	flags.StringSliceVar((*[]string)(&options.Operators), "iec104-operators", nil, "`MASTERS` that may order and release")
+	flags.Func("iec104-event-group", "buffer events for these redundant `MASTERS`; repeat it for each group", func(text string) error {
+		options.EventGroups = append(options.EventGroups, strings.Split(text, ","))
+		return nil
+	})
+	files := &options.TLS
+	flags.StringVar(&files.CertificateFile, "iec104-tls-cert", "", "PEM certificate `FILE`; turns on mutual TLS")
+	flags.StringVar(&files.KeyFile, "iec104-tls-key", "", "PEM private key `FILE`")
+	flags.StringVar(&files.AuthorityFile, "iec104-tls-ca", "", "PEM `FILE` with the CAs of the masters' certificates")
+	flags.StringVar(&files.RevocationFile, "iec104-tls-crl", "", "PEM `FILE` with the CRLs of those CAs")
+	flags.StringSliceVar(&files.Masters, "iec104-tls-masters", nil, "common `NAMES` of the certificates that may connect")
 }
 
 func addStationFlags(flags *pflag.FlagSet, prefix, protocolName string, options *fieldbus.Options) {

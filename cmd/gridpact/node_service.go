@@ -33,8 +33,9 @@ func (o *nodeOptions) queueErrorOutput(command *cobra.Command) io.Writer {
 	return queue
 }
 
-// serveReloads reloads the keys, the certificate and the tokens at each signal, until ctx ends.
-func serveReloads(ctx context.Context, signals <-chan os.Signal, controller *node.Node, apiServer *api.Server, logger *slog.Logger) {
+// serveReloads reloads the keys, the certificates and the tokens at each signal, until ctx ends.
+func serveReloads(ctx context.Context, signals <-chan os.Signal, controller *node.Node, apiServer *api.Server,
+	stations fieldbusServers, logger *slog.Logger) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -42,6 +43,9 @@ func serveReloads(ctx context.Context, signals <-chan os.Signal, controller *nod
 		case <-signals:
 		}
 		controller.Reload()
+		for _, station := range stations {
+			station.ReloadCredentials()
+		}
 		if err := apiServer.Reload(); err != nil {
 			logger.Error("cannot reload the API's credentials; keeping the loaded ones", "error", err)
 		} else {

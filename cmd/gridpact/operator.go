@@ -19,12 +19,18 @@ func newReleaseCommand() *cobra.Command {
 			"Blocks stay, and a source that proposes again sheds load again. Needs the role admin.",
 		Args: cobra.NoArgs,
 	}
+	isAbsentOnly := command.Flags().Bool("absent", false,
+		"end only the holds of absent sites, and those that restarted sites have inherited; keep the order")
 	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
-		result, err := controller.ReleaseHolds(command.Context())
+		release, scope := controller.ReleaseHolds, "every hold, standing proposal and order"
+		if *isAbsentOnly {
+			release, scope = controller.ReleaseAbsentHolds, "the holds of absent sites, and inherited ones,"
+		}
+		result, err := release(command.Context())
 		if err != nil {
 			return err
 		}
-		return printCommandResult(command, printsJSON, result, fmt.Sprintf("Released every hold, standing proposal and order in slot %d.", result.Slot))
+		return printCommandResult(command, printsJSON, result, fmt.Sprintf("Released %s in slot %d.", scope, result.Slot))
 	})
 }
 

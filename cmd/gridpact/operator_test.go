@@ -31,6 +31,8 @@ func TestOperatorCommands(t *testing.T) {
 		runCommand(t, arguments+" "+controller.address, exitUsage, substring)
 	}
 	testutil.RequireEqual(t, "command count", len(controller.ListCommands()), 6)
+	runCommand(t, "release --absent "+controller.address, 0, "Released the holds of absent sites")
+	testutil.RequireEqual(t, "kind", controller.ListCommands()[6].Kind, model.CommandReleaseAbsent)
 	controller.UpdateState(func(state *backendtest.State) { state.Status.Reason = "no certificate" })
 	runCommand(t, "release "+controller.address, 0, "has not followed", "no certificate")
 	for cause, substring := range map[error]string{model.ErrUndeliverable: "cannot deliver", model.ErrRefused: "refused", backend.ErrOutcomeUnknown: "may still take effect"} {
@@ -112,9 +114,9 @@ Counted out 0 3 (may not follow the output, with 5000 kW of sheddable load)
 	}
 	for expected, shedding := range map[string]model.SheddingStatus{
 		"the slot was refused, which keeps the last setpoint of 700 kW": {RetainedKilowatts: 700},
-		"Holds       unknown":               {IsUnknown: true},
-		"that site is down or cut off":      {Holds: []model.Hold{{Kilowatts: 700, HasOwner: true, IsOwnerAbsent: true}}},
-		"the requests of 3 (D) are unknown": {AbsentGroups: []model.NodeID{3}},
+		"Holds       unknown":                    {IsUnknown: true},
+		"that site is down or cut off":           {Holds: []model.Hold{{Kilowatts: 700, HasOwner: true, IsOwnerAbsent: true}}},
+		"up to 700 kW at 3 (D), which is absent": {Bounds: []model.SiteBound{{Site: 3, Kilowatts: 700, IsAbsent: true}}},
 	} {
 		controller.UpdateState(func(state *backendtest.State) { state.Status.Shedding = shedding })
 		runCommand(t, "status "+controller.address, 0, expected)

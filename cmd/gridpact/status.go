@@ -164,8 +164,15 @@ func (t *statusText) addShedding(status client.Status) {
 		}
 		t.addLine("Hold", "%s", text)
 	}
-	for _, site := range status.AbsentGroups {
-		t.addLine("No fall", "the requests of %s are unknown until more of its replicas return; gridpact release ends the wait", formatSite(site))
+	for _, bound := range status.Bounds {
+		cause, end := dashboard.DescribeBound(bound)
+		if bound.LastSlot != nil {
+			end = formatSlotStart(*bound.LastSlot+1) + ", or until " + end
+		}
+		t.addLine("Bound", "up to %d kW at %s, %s; until %s", bound.Kilowatts, formatSite(bound.Site), cause, end)
+	}
+	if status.IsReleasePending {
+		t.addLine("Release", "release --absent is waiting for a census")
 	}
 	if status.Restoring {
 		t.addLine("Restoring", "the restoration policy keeps the output above the setpoint and the holds")
@@ -179,7 +186,7 @@ func (t *statusText) addShedding(status client.Status) {
 func formatHold(hold client.Hold, currentSlot int64, openEnd string) string {
 	owner, duration := "a site that is not known here", openEnd
 	if hold.Owner != nil {
-		owner = fmt.Sprintf("%s over %s", formatSite(*hold.Owner), hold.Interface)
+		owner = formatSite(*hold.Owner) + dashboard.DescribeInterface(hold)
 	}
 	if hold.LastSlot != nil {
 		duration = fmt.Sprintf("through slot %d (%v left)", *hold.LastSlot, time.Duration(max(*hold.LastSlot-currentSlot, 0))*model.SlotDuration)

@@ -2,7 +2,9 @@
 
 import select
 import socket
+import ssl
 import time
+from collections import deque
 from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 
@@ -12,6 +14,10 @@ from scapy.packet import Packet
 OUTPUT_ADDRESS = 1000
 SHARE_ADDRESS = 1001
 PROPOSAL_ADDRESS = 2000
+ORDER_ADDRESS = 2001
+RELEASE_ADDRESS = 2100
+RELEASE_ABSENT_ADDRESS = 2101
+MAX_EVENT_COUNT = 1000
 STATION_INTERROGATION = 20
 T3_SECONDS = 1
 SEQUENCE_MODULUS = 1 << 15
@@ -41,8 +47,12 @@ def decode_point(element: Packet) -> Point:
 class Master:
     """One connection with data transfer started. Methods raise OSError if it fails. Not thread-safe."""
 
-    def __init__(self, host: str, port: int, timeout_seconds: float, common_address: int = 1) -> None:
+    def __init__(
+        self, host: str, port: int, timeout_seconds: float, common_address: int = 1, tls_context: ssl.SSLContext | None = None
+    ) -> None:
         self.points: dict[int, Point] = {}
+        # The newest points with a time tag and their addresses, oldest first.
+        self.events: deque[tuple[int, Point]] = deque(maxlen=MAX_EVENT_COUNT)
         self.common_address = common_address
         self._send_sequence = 0
         self._receive_sequence = 0
@@ -50,13 +60,16 @@ class Master:
         self._deadline, self._is_testing = time.monotonic() + T3_SECONDS, False
         self._socket = socket.create_connection((host, port), timeout_seconds)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if tls_context:
+            self._socket = tls_context.wrap_socket(self._socket, server_hostname=host)
         self._socket.sendall(bytes(iec104.IEC104_U_Message(startdt_act=1)))
         while not self.receive_frame().fields.get("startdt_con"):
             pass
 
     def wait_for_frame(self, duration_seconds: float) -> bool:
         """Returns whether a frame has arrived. Tests a silent station after t3, because one that loses power closes no connection."""
-        if select.select([self._socket], [], [], duration_seconds)[0]:
+        has_buffered_input = isinstance(self._socket, ssl.SSLSocket) and self._socket.pending() > 0
+        if has_buffered_input or select.select([self._socket], [], [], duration_seconds)[0]:
             self._deadline, self._is_testing = time.monotonic() + T3_SECONDS, False
             return True
         if time.monotonic() >= self._deadline:
@@ -93,7 +106,9 @@ class Master:
         self._receive_sequence = (self._receive_sequence + 1) % SEQUENCE_MODULUS
         self._socket.sendall(bytes(iec104.IEC104_S_Message(rx_seq_num=self._receive_sequence)))
         if frame.type_id < FIRST_COMMAND_TYPE:
-            self.points.update({element.information_object_address: decode_point(element) for element in frame.io})
+            points = [(element.information_object_address, decode_point(element)) for element in frame.io]
+            self.points.update(points)
+            self.events.extend((address, point) for address, point in points if point.time_tag)
         return frame
 
     def send_request(self, element: Packet) -> list[Packet]:
@@ -107,7 +122,8 @@ class Master:
         )
         self._socket.sendall(bytes(request))
         self._send_sequence = (self._send_sequence + 1) % SEQUENCE_MODULUS
-        last_cause = iec104.IEC104_COT_ACTCON if element.fields.get("action") else iec104.IEC104_COT_ACTTERM
+        is_select = element.fields.get("action") or element.fields.get("s_or_e")
+        last_cause = iec104.IEC104_COT_ACTCON if is_select else iec104.IEC104_COT_ACTTERM
         replies = []
         while True:
             frame = self.receive_frame()
@@ -119,11 +135,19 @@ class Master:
     def interrogate_station(self) -> list[Packet]:
         return self.send_request(iec104.IEC104_IO_C_IC_NA_1_IOA(information_object_address=0, qoi=STATION_INTERROGATION))
 
-    def send_setpoint(self, kilowatts: float, is_select: bool) -> list[Packet]:
+    def send_setpoint(self, kilowatts: float, is_select: bool, address: int = PROPOSAL_ADDRESS) -> list[Packet]:
         return self.send_request(
-            iec104.IEC104_IO_C_SE_NC_1_IOA(information_object_address=PROPOSAL_ADDRESS, scaled_value=kilowatts, action=int(is_select))
+            iec104.IEC104_IO_C_SE_NC_1_IOA(information_object_address=address, scaled_value=kilowatts, action=int(is_select))
         )
 
+    def operate_setpoint(self, address: int, kilowatts: float) -> bool:
+        """Selects and executes a setpoint command, and returns whether the station confirmed both."""
+        return all(not self.send_setpoint(kilowatts, is_select, address)[-1].ack for is_select in (True, False))
+
+    def operate_switch(self, address: int) -> bool:
+        """Selects and executes the single command ON, and returns whether the station confirmed both."""
+        commands = (iec104.IEC104_IO_C_SC_NA_1_IOA(information_object_address=address, scs=1, s_or_e=is_select) for is_select in (1, 0))
+        return all(not self.send_request(command)[-1].ack for command in commands)
+
     def set_proposal(self, kilowatts: float) -> bool:
-        """Selects and executes a proposal, and returns whether the station confirmed both."""
-        return all(not self.send_setpoint(kilowatts, is_select)[-1].ack for is_select in (True, False))
+        return self.operate_setpoint(PROPOSAL_ADDRESS, kilowatts)

@@ -9,6 +9,7 @@ import (
 
 func (s *service) convertStatus(status model.Status) client.Status {
 	configuration, countedOut := s.backend.GetConfiguration(), s.events.getCountedOut()
+	bounds, boundSites := convertBounds(configuration, status.Shedding.Bounds)
 	reply := client.Status{
 		ID:                       int(status.ID),
 		Name:                     configuration.GetName(status.ID),
@@ -23,7 +24,10 @@ func (s *service) convertStatus(status model.Status) client.Status {
 		Output:                   convertOutput(configuration, status.Output, status.Slot),
 		Holds:                    []client.Hold{},
 		Blocked:                  convertSites(configuration, status.Shedding.Blocked),
-		AbsentGroups:             convertSites(configuration, status.Shedding.AbsentGroups),
+		IsReleasePending:         status.Shedding.IsReleasePending,
+		NeedsCommand:             status.Shedding.NeedsCommand,
+		Bounds:                   bounds,
+		AbsentGroups:             boundSites,
 		IsSheddingStateUnknown:   status.Shedding.IsUnknown,
 		IsFallPending:            status.Shedding.IsFallPending,
 		RetainedKilowatts:        int64(status.Shedding.RetainedKilowatts),
@@ -138,6 +142,29 @@ func convertHold(configuration *backend.Configuration, hold model.Hold) client.H
 		reply.LastSlot = new(int64(hold.LastSlot))
 	}
 	return reply
+}
+
+func convertBounds(configuration *backend.Configuration, bounds []model.SiteBound) ([]client.Bound, []client.Site) {
+	replies, sites := make([]client.Bound, len(bounds)), make([]client.Site, len(bounds))
+	for index, bound := range bounds {
+		sites[index] = convertSite(configuration, bound.Site)
+		replies[index] = client.Bound{Site: sites[index], Kilowatts: int64(bound.Kilowatts), Cause: getBoundCause(bound)}
+		if bound.LastSlot != 0 {
+			replies[index].LastSlot = new(int64(bound.LastSlot))
+		}
+	}
+	return replies, sites
+}
+
+func getBoundCause(bound model.SiteBound) client.BoundCause {
+	switch {
+	case bound.IsAbsent:
+		return client.BoundAbsent
+	case bound.IsInherited:
+		return client.BoundRestarted
+	default:
+		return client.BoundUncounted
+	}
 }
 
 func convertLinkStatus(link model.LinkStatus) client.LinkStatus {

@@ -1,38 +1,27 @@
 package api
 
 import (
-	"context"
 	"crypto/tls"
-	"crypto/x509"
-	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/api/tokens"
-	"github.com/mistral-grid/gridpact/internal/config"
-	"github.com/mistral-grid/gridpact/internal/inputfile"
-	"github.com/mistral-grid/gridpact/internal/timeutil"
-)
-
-const (
-	// expiryWarningPeriod is how long before the certificate's expiry the warnings begin.
-	expiryWarningPeriod = 30 * 24 * time.Hour
-	expiryCheckInterval = 24 * time.Hour
+	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
+	"github.com/mistral-grid/gridpact/internal/inbound"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // credentials is the immutable content of the files that Options names.
 type credentials struct {
 	// certificate is nil without TLS, and tokens without a token file.
-	certificate *tls.Certificate
+	certificate *inbound.Certificate
 	tokens      tokens.Set
-	// notBefore and notAfter bound the time in which every certificate of the chain is valid.
-	notBefore, notAfter time.Time
 }
 
 // credentialStore holds the credentials in use. It is safe for concurrent use.
 type credentialStore struct {
 	options Options
+	sources *sourcemap.Map
 	// loadMutex keeps an older reading of the files from replacing a newer one.
 	loadMutex       sync.Mutex
 	current         atomic.Pointer[credentials]
@@ -47,19 +36,36 @@ func (s *credentialStore) loadFiles() error {
 	s.hasReloadFailed.Store(err != nil)
 	if err == nil {
 		s.current.Store(loaded)
+		s.sources.SetWriters(model.InterfaceHTTP, loaded.listWriters())
 		if len(loaded.tokens.ListClearTokens()) > 0 {
 			s.options.Logger.Warn("the token file has tokens in clear text; replace it with the output of gridpact hash-tokens", "file", s.options.TokenFile)
 		}
-		s.logCertificateProblem()
+		loaded.certificate.LogProblem(s.options.Logger)
 	}
 	return err
+}
+
+// listWriters returns the names of the tokens that are meant for proposals. Those with the role admin count only if
+// none has the role propose, so that an operator's token does not make the source of a site's one client ambiguous.
+func (c *credentials) listWriters() []string {
+	if c.tokens == nil {
+		return []string{localTokenName}
+	}
+	namesByRole := map[tokens.Role][]string{}
+	for _, token := range c.tokens {
+		namesByRole[token.Role] = append(namesByRole[token.Role], token.Name)
+	}
+	if names := namesByRole[tokens.RolePropose]; names != nil {
+		return names
+	}
+	return namesByRole[tokens.RoleAdmin]
 }
 
 func readCredentials(options Options) (loaded *credentials, err error) {
 	loaded = &credentials{}
 	if options.TLSCertificateFile != "" || options.TLSKeyFile != "" {
-		if err := loaded.readCertificate(options.TLSCertificateFile, options.TLSKeyFile); err != nil {
-			return nil, fmt.Errorf("TLS certificate file=%q and key file=%q: %w", options.TLSCertificateFile, options.TLSKeyFile, err)
+		if loaded.certificate, err = inbound.ReadCertificate(options.TLSCertificateFile, options.TLSKeyFile); err != nil {
+			return nil, err
 		}
 	}
 	if options.TokenFile != "" {
@@ -68,63 +74,12 @@ func readCredentials(options Options) (loaded *credentials, err error) {
 	return loaded, err
 }
 
-func (c *credentials) readCertificate(certificateFile, keyFile string) error {
-	chain, err := inputfile.Read(certificateFile, inputfile.MaxCertificateBytes)
-	if err != nil {
-		return err
-	}
-	key, err := config.ReadPrivateFile(keyFile)
-	if err != nil {
-		return err
-	}
-	certificate, err := tls.X509KeyPair(chain, key)
-	if err != nil {
-		return err
-	}
-	c.certificate = &certificate
-	for index, encoded := range certificate.Certificate {
-		parsed, err := x509.ParseCertificate(encoded)
-		if err != nil {
-			return fmt.Errorf("certificate %d of the chain: %w", index+1, err)
-		}
-		if index == 0 || parsed.NotAfter.Before(c.notAfter) {
-			c.notAfter = parsed.NotAfter
-		}
-		if parsed.NotBefore.After(c.notBefore) {
-			c.notBefore = parsed.NotBefore
-		}
-	}
-	return nil
-}
-
 // newTLSConfig offers only HTTP/1.1, so that the connection limit also bounds concurrent requests.
 func (s *credentialStore) newTLSConfig() *tls.Config {
 	return &tls.Config{
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.current.Load().certificate, nil },
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.getCertificate().Certificate, nil },
 		MinVersion:     tls.VersionTLS12, NextProtos: []string{"http/1.1"},
 	}
 }
 
-// runExpiryChecks repeats logCertificateProblem until ctx ends.
-func (s *credentialStore) runExpiryChecks(ctx context.Context) {
-	for timeutil.SleepUnlessDone(ctx, expiryCheckInterval) {
-		s.logCertificateProblem()
-	}
-}
-
-// logCertificateProblem only logs: an invalid certificate must not keep the controller from starting.
-func (s *credentialStore) logCertificateProblem() {
-	current, now := s.current.Load(), time.Now()
-	if current.certificate == nil {
-		return
-	}
-	logger := s.options.Logger.With("file", s.options.TLSCertificateFile, "not_before", current.notBefore, "not_after", current.notAfter)
-	switch {
-	case now.After(current.notAfter):
-		logger.Error("the TLS certificate has expired, so clients reject it; replace it and send SIGHUP")
-	case now.Before(current.notBefore):
-		logger.Error("the TLS certificate is not valid yet; check it and the host clock")
-	case current.notAfter.Sub(now) < expiryWarningPeriod:
-		logger.Warn("the TLS certificate expires within 30 days; replace it and send SIGHUP")
-	}
-}
+func (s *credentialStore) getCertificate() *inbound.Certificate { return s.current.Load().certificate }

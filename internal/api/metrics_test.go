@@ -49,12 +49,13 @@ func TestMetricsOfEventAlerts(t *testing.T) {
 	f.backend.SetEmergency(false)
 	f.assertMetrics(nil, "request_unserved_seconds 0", "absent_site_hold_watts 0", "absent_groups 0", "counted_out_share_watts 350000")
 	f.backend.UpdateState(func(state *backendtest.State) {
-		state.Status.Shedding.Holds[0].IsOwnerAbsent, state.Status.Shedding.AbsentGroups = true, []model.NodeID{0}
+		state.Status.Shedding.Holds[0].IsOwnerAbsent, state.Status.Shedding.Bounds = true, []model.SiteBound{{Kilowatts: 600, IsAbsent: true}}
 	})
 	for slot := currentSlot - 40; slot <= currentSlot; slot++ {
 		f.publishEvents(newProposedEvent(slot, 900))
 	}
-	f.assertMetrics(nil, "request_unserved_seconds 10", "absent_site_hold_watts 600000", "absent_groups 1")
+	f.assertMetrics(nil, "request_unserved_seconds 10", "absent_site_hold_watts 600000", "absent_groups 1",
+		`site_bound_watts{cause="absent",site="0"} 600000`)
 	f.backend.UpdateState(func(state *backendtest.State) { state.Status.Shedding = model.SheddingStatus{IsUnknown: true} })
 	if strings.Contains(f.assertMetrics(nil), "gridpact_holds") {
 		t.Error("gridpact_holds is reported although the state behind the output is unknown")

@@ -53,7 +53,7 @@ func (s *service) runWrite(request *http.Request, proposal model.ProposalRequest
 	write := admission.NewRedirectedWrite(request, sentAfter)
 	write.Proposal = proposal
 	var confirmation backend.Confirmation
-	err = s.writeGuard.RunWrite(proposal.Source.Name, write, func() (err error) {
+	err = s.writeGuard.RunWrite(s.backend.GetSourceMap().GetOrderKey(proposal.Source), write, func() (err error) {
 		confirmation, err = applyWrite()
 		return err
 	})

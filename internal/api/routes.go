@@ -61,6 +61,9 @@ func (s *service) newHandler() http.Handler {
 		http.MethodDelete: s.requireRole(tokens.RolePropose, jsonreply.NewHandler(s.withdrawProposal)),
 	})
 	mux.Handle("/v1/release", handlersByMethod{http.MethodPost: s.requireRole(tokens.RoleAdmin, s.newCommandHandler(model.CommandRelease))})
+	mux.Handle("/v1/release/absent", handlersByMethod{
+		http.MethodPost: s.requireRole(tokens.RoleAdmin, s.newCommandHandler(model.CommandReleaseAbsent)),
+	})
 	mux.Handle("/v1/resume", handlersByMethod{http.MethodPost: s.requireRole(tokens.RoleAdmin, s.newCommandHandler(model.CommandResume))})
 	mux.Handle("/v1/order", handlersByMethod{http.MethodPut: s.requireRole(tokens.RoleAdmin, jsonreply.NewHandler(s.orderSetpoint))})
 	mux.Handle("/v1/blocked/{controller}", handlersByMethod{

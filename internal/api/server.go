@@ -14,6 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 )
 
 // Options configures the HTTP server.
@@ -52,7 +53,7 @@ func Start(options Options, controller backend.Backend) (*Server, error) {
 	if !address.IP.IsLoopback() && (options.TLSCertificateFile == "" || options.TLSKeyFile == "" || options.TokenFile == "") {
 		return nil, fmt.Errorf("API address=%q is not loopback, which requires TLS and a token: set api.tls_certificate_file, api.tls_key_file and api.token_file", options.Address)
 	}
-	credentials := &credentialStore{options: options}
+	credentials := &credentialStore{options: options, sources: controller.GetSourceMap()}
 	if err := credentials.loadFiles(); err != nil {
 		return nil, err
 	}
@@ -64,7 +65,7 @@ func Start(options Options, controller backend.Backend) (*Server, error) {
 	var listener net.Listener = tcpListener
 	if options.TLSCertificateFile != "" {
 		listener = tls.NewListener(listener, credentials.newTLSConfig())
-		go credentials.runExpiryChecks(ctx)
+		go inbound.RunExpiryChecks(ctx, options.Logger, credentials.getCertificate)
 	}
 	handlers := newService(credentials, controller, tcpListener)
 	context.AfterFunc(ctx, controller.ObserveEvents(handlers.events.addEvent))

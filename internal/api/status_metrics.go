@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -79,10 +81,23 @@ func (s metricSink) addShedding(shedding model.SheddingStatus) {
 	}
 	s.addGauge("holds", "Holds behind the output.", float64(len(shedding.Holds)))
 	s.addPower("absent_site_hold_watts", "Highest hold behind the output whose site is down or cut off.", &absentHoldKilowatts)
-	s.addGauge("absent_groups", "Sites that prevent a fall of the output, because neither they nor two of their replicas can state their requests.", float64(len(shedding.AbsentGroups)))
+	s.addBounds(shedding.Bounds)
 	s.addGauge("blocked_controllers", "Controllers whose proposals an operator has blocked.", float64(len(shedding.Blocked)))
 	s.addFlag("order_active", "1 while an operator's order stands.", shedding.HasOrder, nil)
 	s.addFlag("restoring", "1 while the restoration policy keeps the output above the setpoint and the holds.", shedding.IsRestoring, nil)
+}
+
+// addBounds names only the highest bounds, because every controller exports them.
+func (s metricSink) addBounds(bounds []model.SiteBound) {
+	const maxSeriesCount = 32
+	s.addGauge("absent_groups", "Absent and restarted sites whose bounds keep load shed.", float64(len(bounds)))
+	descending := slices.SortedStableFunc(slices.Values(bounds), func(a, b model.SiteBound) int {
+		return cmp.Compare(b.Kilowatts, a.Kilowatts)
+	})
+	for _, bound := range descending[:min(len(bounds), maxSeriesCount)] {
+		s.addMetric("site_bound_watts", "Bound of an absent or restarted site that keeps load shed.", prometheus.GaugeValue,
+			float64(bound.Kilowatts)*1000, prometheus.Labels{"site": fmt.Sprint(bound.Site), "cause": string(getBoundCause(bound))})
+	}
 }
 
 // addUnservedRequest takes nil if every request is being served.
@@ -132,7 +147,7 @@ func (s metricSink) addAccess(server *service) {
 	s.addCounter("api_evicted_connections_total", "Connections that were closed at a limit to admit another client.", server.listener.GetEvictionCount(), nil)
 	s.addFlag("api_reload_failed", "1 if the last reload found an unusable certificate or token file.", server.credentials.hasReloadFailed.Load(), nil)
 	if current := server.credentials.current.Load(); current.certificate != nil {
-		s.addGauge("tls_certificate_expiry_timestamp_seconds", "Earliest expiry in the API's certificate chain, as Unix time.", float64(current.notAfter.Unix()))
+		s.addGauge("tls_certificate_expiry_timestamp_seconds", "Earliest expiry in the API's certificate chain, as Unix time.", float64(current.certificate.NotAfter.Unix()))
 	}
 }
 

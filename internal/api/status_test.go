@@ -34,6 +34,7 @@ func TestStatusDuringEmergency(t *testing.T) {
 			"order": {"setpoint_kw": 700, "owner": {"id": 1, "name": "B"}, "interface": "http", "last_slot": 7200000004},
 			"blocked": [{"id": 3, "name": "D"}], "restoring": true, "action_delay_slots": 2,
 			"shedding_state_unknown": false, "retained_kw": 0, "fall_pending": false, "absent_groups": [], "unserved_request": null,
+			"bounds": [], "release_pending": false, "needs_command": false,
 			"balance": {"shortfall_kw": 0, "untaken_kw": 0, "unconfirmed_kw": 0, "stranded_kw": 0, "sites": []},
 			"counted_out_share_kw": `+map[bool]string{false: "350", true: "0"}[isShadow]+`,
 			"link": {"declared": {"rate_kbit_s": 1000, `+linkFields+`}, "scheduled": {"rate_kbit_s": 256, `+linkFields+`},

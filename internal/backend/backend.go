@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
+	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -16,12 +17,12 @@ var ErrUnsynced = errors.New("the disk has not synced a requested decision in ti
 // ErrUnstored is ErrUnsynced for a disk that has failed or is full.
 var ErrUnstored = errors.New("the disk has failed or is full, and has not stored a requested decision; use another controller")
 
-// WriteTimeout is the longest that a Confirmation waits for the site's replicas.
+// WriteTimeout is the longest that a Confirmation waits, unless the action delay exceeds 3 slots.
 const WriteTimeout = 3 * time.Second
 
-// Confirmation delivers one result of a proposal or withdrawal that is in force, and need not be read. The result is nil once the
-// site and a quorum of its replicas have synced the write or a later one of its source, or at once if no hold is at stake. If
-// its timeout passes or the controller stops first, it wraps ErrOutcomeUnknown: the write stays in force, but a crash can lose it.
+// Confirmation delivers one result of a proposal or withdrawal that is in force, and need not be read. The result is
+// nil once the write or a later one of its source is protected, and on HTTP also confirmed: see model.WriteProgress.
+// If its timeout passes or the controller stops first, it wraps ErrOutcomeUnknown: a crash can then lose the write.
 type Confirmation <-chan error
 
 // NewConfirmation returns a Confirmation that already has its result.
@@ -52,6 +53,8 @@ type Backend interface {
 	ListHistory(ctx context.Context, first, last model.Slot) ([]model.SlotRecord, []model.OutputSpan, error)
 	// GetAuditLog returns the log in which the backend records each proposal, withdrawal and command.
 	GetAuditLog() *auditlog.Log
+	// GetSourceMap returns the map by which SetProposal and WithdrawProposal give a client its source name.
+	GetSourceMap() *sourcemap.Map
 	// ObserveEvents is Hub.ObserveEvents. WatchOutput builds a subscription to output changes on it.
 	ObserveEvents(observe func(*model.Event)) (stop func())
 

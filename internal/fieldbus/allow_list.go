@@ -5,7 +5,8 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"strings"
+
+	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 )
 
 // allowList holds the prefixes of the masters that may connect.
@@ -23,10 +24,7 @@ func parseAllowList(flagPrefix string, options Options) (allowList, error) {
 	}
 	var prefixes allowList
 	for _, text := range options.AllowedMasters {
-		prefix, err := netip.ParsePrefix(strings.TrimSpace(text))
-		if host, hostError := netip.ParseAddr(strings.TrimSpace(text)); hostError == nil {
-			prefix, err = host.Unmap().Prefix(host.Unmap().BitLen())
-		}
+		prefix, err := sourcemap.ParsePrefix(text)
 		if err != nil {
 			return nil, fmt.Errorf("%s-allow=%q, expected an IP address or a prefix such as 10.0.0.0/24", flagPrefix, text)
 		}
@@ -37,4 +35,40 @@ func parseAllowList(flagPrefix string, options Options) (allowList, error) {
 
 func (l allowList) containsHost(host netip.Addr) bool {
 	return slices.ContainsFunc(l, func(prefix netip.Prefix) bool { return prefix.Contains(host) })
+}
+
+// listMasters returns the names of the masters that valid options admit, or nil if they admit a whole network.
+// Without an allow list, that is the address from which the kernel connects to a loopback listener.
+func listMasters(options Options) (names []string) {
+	switch {
+	case options.TLS.isEnabled():
+		names = options.TLS.Masters
+	case len(options.AllowedMasters) > 0:
+		for _, text := range options.AllowedMasters {
+			prefix, _ := sourcemap.ParsePrefix(text)
+			if !prefix.IsSingleIP() {
+				return nil
+			}
+			names = append(names, prefix.Addr().String())
+		}
+	default:
+		if address, err := net.ResolveTCPAddr("tcp", options.Address); err == nil && address.IP.To4() == nil {
+			return []string{"::1"}
+		}
+		return []string{"127.0.0.1"}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// CheckMasters returns an error that names flag if one of masters can never select a master.
+func (o Options) CheckMasters(flag string, masters sourcemap.Clients) error {
+	for _, master := range masters {
+		if o.TLS.isEnabled() && !slices.ContainsFunc(o.TLS.Masters, sourcemap.Clients{master}.ContainsClient) {
+			return fmt.Errorf("%s has master=%q, expected one of the certificate names %q", flag, master, o.TLS.Masters)
+		}
+		if _, err := sourcemap.ParsePrefix(master); !o.TLS.isEnabled() && err != nil {
+			return fmt.Errorf("%s has master=%q, expected an IP address or a prefix", flag, master)
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package fieldbus
 
 import (
+	"io"
 	"net"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 // Connection is a master's connection with a limited input rate. TCP flow control slows a faster master.
 type Connection struct {
 	*inbound.Conn
+	// Stream carries the frames. It is the Connection itself, or TLS over it.
+	Stream      io.ReadWriter
 	listener    *inbound.Listener
 	readLimiter *rate.Limiter
 }
@@ -30,6 +33,7 @@ func newConnection(accepted *inbound.Conn, listener *inbound.Listener) *Connecti
 	c := &Connection{Conn: accepted, listener: listener, readLimiter: rate.NewLimiter(readBytesPerSecond, readBurstBytes)}
 	// The bucket starts empty, so that reconnecting does not raise a master's rate.
 	c.readLimiter.AllowN(time.Now(), readBurstBytes)
+	c.Stream = c
 	return c
 }
 

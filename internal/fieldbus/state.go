@@ -24,6 +24,8 @@ type State struct {
 	// IsBlocked is set if an operator has blocked this controller's proposals.
 	IsBlocked                      bool
 	HasHold, HasOrder, IsRestoring bool
+	// HasBound is set while the bound of an absent or restarted site keeps load shed.
+	HasBound bool
 }
 
 // ReadState returns an error only if the controller is stopping.
@@ -42,6 +44,7 @@ func (s *Station) ReadState(ctx context.Context) (State, error) {
 		SheddableKilowatts: uint32(backend.SumSheddableLoad(cluster, id)), CountedOutKilowatts: uint32(min(countedOutLoad, math.MaxUint32)),
 		ProposalCapKilowatts: cluster.GetProposalCap(id), IsBlocked: slices.Contains(status.Shedding.Blocked, id),
 		HasHold: len(status.Shedding.Holds) > 0, HasOrder: status.Shedding.HasOrder, IsRestoring: status.Shedding.IsRestoring,
+		HasBound: len(status.Shedding.Bounds) > 0,
 	}, nil
 }
 

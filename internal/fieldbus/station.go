@@ -3,11 +3,11 @@
 package fieldbus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +16,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/securitylog"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -27,7 +28,11 @@ type Options struct {
 	AllowedMasters []string
 	// ProposalLifetime is how long a proposal stands after each write, rounded up to whole slots.
 	ProposalLifetime time.Duration
-	Logger           *slog.Logger
+	// ResponseTimeout is the longest delay of a Modbus response.
+	ResponseTimeout time.Duration
+	// TLS applies to IEC 104.
+	TLS    TLSOptions
+	Logger *slog.Logger
 }
 
 // Station is a controller as the masters of one protocol see it. It is safe for concurrent use.
@@ -36,13 +41,16 @@ type Station struct {
 	// Logger adds the protocol's name to each entry.
 	Logger *slog.Logger
 
-	controller        backend.Backend
-	protocol          model.Interface
-	proposalSlotCount int64
-	refusalWarning    *inbound.Warning
-	writeGuard        inbound.WriteGuard
-	lastProposal      atomic.Pointer[uint32]
-	goroutines        sync.WaitGroup
+	controller                    backend.Backend
+	protocol                      model.Interface
+	proposalSlotCount             int64
+	refusalWarning, denialWarning *inbound.Warning
+	commandCount                  atomic.Int64
+	writeGuard                    inbound.WriteGuard
+	lastProposal                  atomic.Pointer[uint32]
+	goroutines                    sync.WaitGroup
+	// authenticator is nil without TLS.
+	authenticator *authenticator
 	// countedOut holds the immutable []model.NodeID of the newest depth 1 mark.
 	countedOut    atomic.Value
 	stopObserving func()
@@ -56,15 +64,31 @@ func OpenStation(protocol model.Interface, options Options, controller backend.B
 		return nil, fmt.Errorf("%s-proposal-lifetime=%v, expected %v to %v", flagPrefix, options.ProposalLifetime, model.SlotDuration, maxLifetime)
 	}
 	options.Logger = options.Logger.With("interface", protocol.String())
-	listener, err := listen(flagPrefix, options)
-	if err != nil {
+	securityLogger := securitylog.NewLogger(options.Logger, securitylog.RefusedCredential)
+	s := &Station{
+		Logger: options.Logger, controller: controller, protocol: protocol,
+		proposalSlotCount: int64((options.ProposalLifetime + model.SlotDuration - 1) / model.SlotDuration),
+		refusalWarning:    inbound.NewWarning(options.Logger, "refused a master's proposal or command"),
+		denialWarning:     inbound.NewWarning(securityLogger, "denied a master's command"),
+	}
+	var err error
+	if options.TLS.isEnabled() {
+		s.authenticator = &authenticator{
+			flagPrefix: flagPrefix, options: options.TLS, logger: options.Logger,
+			refusalWarning: inbound.NewWarning(securityLogger, "refused a master's TLS connection"),
+		}
+		err = s.authenticator.loadFiles()
+	}
+	if err := cmp.Or(err, options.CheckMasters(flagPrefix+"-source", controller.GetSourceMap().ListClients(protocol))); err != nil {
 		return nil, err
 	}
-	s := &Station{
-		Listener: listener, Logger: options.Logger, controller: controller, protocol: protocol,
-		proposalSlotCount: int64((options.ProposalLifetime + model.SlotDuration - 1) / model.SlotDuration),
-		refusalWarning:    inbound.NewWarning(options.Logger, "refused a master's proposal"),
+	if s.Listener, err = listen(flagPrefix, options); err != nil {
+		return nil, err
 	}
+	if s.authenticator != nil {
+		s.StartTask(func(ctx context.Context) { inbound.RunExpiryChecks(ctx, s.Logger, s.authenticator.getCertificate) })
+	}
+	controller.GetSourceMap().SetWriters(protocol, listMasters(options))
 	s.countedOut.Store([]model.NodeID(nil))
 	s.stopObserving = controller.ObserveEvents(s.observeMark)
 	return s, nil
@@ -83,10 +107,29 @@ func (s *Station) ServeConnections(serve func(context.Context, *Connection)) {
 				closeConnection := func() { _ = connection.Close() }
 				defer closeConnection()
 				defer context.AfterFunc(s.Listener.ctx, closeConnection)()
-				serve(connection.GetContext(), connection)
+				if s.authenticator == nil || s.authenticator.secureConnection(connection) {
+					serve(connection.GetContext(), connection)
+				}
 			})
 		}
 	})
+}
+
+// StartTask calls run on a goroutine, with a context that ends at Close.
+func (s *Station) StartTask(run func(context.Context)) {
+	s.goroutines.Go(func() { run(s.Listener.ctx) })
+}
+
+// ReloadCredentials reads the TLS files again, if any, and logs the result. If one is unusable, all stay as they were.
+func (s *Station) ReloadCredentials() {
+	if s.authenticator == nil {
+		return
+	}
+	if err := s.authenticator.loadFiles(); err != nil {
+		s.Logger.Error("cannot reload the station's credentials; keeping the loaded ones", "error", err)
+	} else {
+		s.Logger.Info("reloaded the station's credentials")
+	}
 }
 
 // GetAddress returns the bound address.
@@ -99,14 +142,23 @@ func (s *Station) Close() {
 	s.goroutines.Wait()
 }
 
-// newRequest identifies a master by its IP address, so its proposal and its hold outlast the connection.
-func (s *Station) newRequest(master netip.Addr, kilowatts uint32) model.ProposalRequest {
-	source := model.Source{Interface: s.protocol, Name: master.String()}
-	return model.ProposalRequest{Source: source, Kilowatts: kilowatts, SlotCount: s.proposalSlotCount, HoldsUntilLowered: true}
+// getClient identifies a master by its IP address or its certificate, so its proposal outlasts the connection.
+func (s *Station) getClient(master *inbound.Conn) model.Source {
+	return model.Source{Interface: s.protocol, Name: master.ClientName}
+}
+
+func (s *Station) getOrderKey(master *inbound.Conn) string {
+	return s.controller.GetSourceMap().GetOrderKey(s.getClient(master))
+}
+
+func (s *Station) newRequest(master *inbound.Conn, kilowatts uint32) model.ProposalRequest {
+	return model.ProposalRequest{
+		Source: s.getClient(master), Kilowatts: kilowatts, SlotCount: s.proposalSlotCount, HoldsUntilLowered: true,
+	}
 }
 
 // CheckProposal returns an error that wraps model.ErrRefused if kilowatts exceeds this controller's cap, and records it in the audit log.
-func (s *Station) CheckProposal(master netip.Addr, kilowatts uint32) error {
+func (s *Station) CheckProposal(master *inbound.Conn, kilowatts uint32) error {
 	configuration := s.controller.GetConfiguration()
 	capKilowatts := configuration.Cluster.GetProposalCap(configuration.ID)
 	if kilowatts <= capKilowatts {
@@ -120,11 +172,11 @@ func (s *Station) CheckProposal(master netip.Addr, kilowatts uint32) error {
 // SetProposal replaces the proposal of the master that sent write, unless write is superseded.
 // The errors are those of backend.Backend and inbound.WriteGuard.
 func (s *Station) SetProposal(ctx context.Context, write inbound.Write, kilowatts uint32) (confirmation backend.Confirmation, err error) {
-	if err := s.CheckProposal(write.Connection.Host, kilowatts); err != nil {
+	if err := s.CheckProposal(write.Connection, kilowatts); err != nil {
 		return nil, err
 	}
-	write.Proposal = s.newRequest(write.Connection.Host, kilowatts)
-	err = s.writeGuard.RunWrite(write.Proposal.Source.Name, write, func() (err error) {
+	write.Proposal = s.newRequest(write.Connection, kilowatts)
+	err = s.writeGuard.RunWrite(s.getOrderKey(write.Connection), write, func() (err error) {
 		if _, _, confirmation, err = s.controller.SetProposal(ctx, write.Proposal); err == nil {
 			s.lastProposal.Store(&kilowatts)
 		}
@@ -135,13 +187,18 @@ func (s *Station) SetProposal(ctx context.Context, write inbound.Write, kilowatt
 
 // NeedsProofOfOrder reports whether the master's source has written on another connection while this one was open.
 func (s *Station) NeedsProofOfOrder(connection *inbound.Conn) bool {
-	return s.writeGuard.NeedsProof(connection.Host.String(), connection)
+	return s.writeGuard.NeedsProof(s.getOrderKey(connection), connection)
 }
 
 // GetLastProposal returns the last value that was accepted from any master, or nil.
 func (s *Station) GetLastProposal() (kilowatts *uint32) { return s.lastProposal.Load() }
 
 // LogRefusal logs why a proposal was refused, because neither protocol can send the cause to the master.
-func (s *Station) LogRefusal(master netip.Addr, cause error) {
-	s.refusalWarning.Log("master", master, "error", cause)
+func (s *Station) LogRefusal(master *inbound.Conn, cause error) {
+	s.refusalWarning.Log("master", master.ClientName, "error", cause)
+}
+
+// LogDenial logs a command of a master that is no operator.
+func (s *Station) LogDenial(master *inbound.Conn, cause error) {
+	s.denialWarning.Log("master", master.ClientName, "error", cause)
 }

@@ -56,6 +56,12 @@ type receivedRequest struct {
 	isFirstAfterStart bool
 }
 
+type sentFrame struct {
+	sentAt time.Time
+	// observeAcknowledgement can be nil.
+	observeAcknowledgement func()
+}
+
 // link is the state machine of one connection: sequence numbers, windows, timeouts, and the start, stop
 // and test procedures. One goroutine uses it. A method that waits handles frames and timeouts meanwhile.
 type link struct {
@@ -71,8 +77,8 @@ type link struct {
 	requests          []receivedRequest
 	// sendSequence and receiveSequence are V(S) and V(R). acknowledgedSequence is the last N(R) that was sent.
 	sendSequence, receiveSequence, acknowledgedSequence uint16
-	// sendDeadlines holds the end of t1 for each unacknowledged I frame, oldest first.
-	sendDeadlines []time.Time
+	// unacknowledged holds the sent I frames that the master has not acknowledged, oldest first.
+	unacknowledged []sentFrame
 	// provenSendTime is when the newest frame was sent that the master has provably received. Its further requests are newer.
 	provenSendTime time.Time
 	// startCount is the number of times that the master has started data transfer.
@@ -90,7 +96,7 @@ func openLink(ctx context.Context, connection *fieldbus.Connection, parameters a
 }
 
 func (l *link) readFrames(ctx context.Context) {
-	reader := bufio.NewReaderSize(l.connection, 2*apci.MaxFrameLength)
+	reader := bufio.NewReaderSize(l.connection.Stream, 2*apci.MaxFrameLength)
 	var probedAt time.Time
 	for {
 		frame, err := apci.ReadFrame(reader)
@@ -99,7 +105,7 @@ func (l *link) readFrames(ctx context.Context) {
 		}
 		received := receivedFrame{Frame: frame, receivedAt: l.connection.GetReceiveTime(), err: err}
 		// On this goroutine, the waits delay no report.
-		isCommand := len(frame.ASDU) >= asduHeaderBytes && requestTypes[asdu.TypeID(frame.ASDU[0])].objectAddress == proposalAddress
+		isCommand := len(frame.ASDU) >= asduHeaderBytes && requestTypes[asdu.TypeID(frame.ASDU[0])].isControl
 		if isCommand && time.Since(probedAt) >= inbound.MinRetransmissionTimeout && !(inbound.Write{Connection: l.connection.Conn}).IsCurrent() {
 			l.requestProbe(ctx)
 			probeEndOffset := l.connection.GetWrittenByteCount()
@@ -156,7 +162,7 @@ func (l *link) waitUntil(isMet func() bool) error {
 }
 
 func (l *link) canSend() bool {
-	return l.err == nil && l.state == transferStarted && len(l.sendDeadlines) < l.parameters.K
+	return l.err == nil && l.state == transferStarted && len(l.unacknowledged) < l.parameters.K
 }
 
 // waitForWindow returns nil when the next sendMessage will not wait.
@@ -181,8 +187,13 @@ func (l *link) sendMessage(message *asdu.ASDU) error {
 		l.acknowledgedSequence, l.acknowledgementDeadline = l.receiveSequence, time.Time{}
 	}
 	l.writeFrame(apci.NewI(l.sendSequence, l.acknowledgedSequence, encoded))
-	l.sendSequence, l.sendDeadlines = apci.SeqNext(l.sendSequence), append(l.sendDeadlines, time.Now().Add(l.parameters.T1))
+	l.sendSequence, l.unacknowledged = apci.SeqNext(l.sendSequence), append(l.unacknowledged, sentFrame{sentAt: time.Now()})
 	return l.err
+}
+
+// callAfterAcknowledgement must directly follow a successful sendMessage, to whose I frame it applies.
+func (l *link) callAfterAcknowledgement(observe func()) {
+	l.unacknowledged[len(l.unacknowledged)-1].observeAcknowledgement = observe
 }
 
 func (l *link) isThrottled() bool { return len(l.requests) >= throttleQueueLength }
@@ -204,6 +215,6 @@ func (l *link) writeFrame(frame apci.Frame) {
 	encoded, err := frame.MarshalBinary()
 	if l.recordFailure(err); l.err == nil {
 		_ = l.connection.SetWriteDeadline(time.Now().Add(l.parameters.T1))
-		_, l.err = l.connection.Write(encoded)
+		_, l.err = l.connection.Stream.Write(encoded)
 	}
 }

@@ -27,7 +27,7 @@ func (l *link) handleFrame(received receivedFrame) {
 	default:
 		l.handleControl(received.Function)
 	}
-	if l.state == transferStopping && len(l.sendDeadlines) == 0 {
+	if l.state == transferStopping && len(l.unacknowledged) == 0 {
 		l.state = transferStopped
 		l.writeFrame(apci.NewU(apci.StopDTCon))
 	}
@@ -67,12 +67,15 @@ func (l *link) queueRequest(received receivedFrame) {
 
 func (l *link) handleAcknowledgement(sequence uint16) {
 	remainingCount := apci.SeqDiff(l.sendSequence, sequence)
-	if remainingCount > len(l.sendDeadlines) {
-		l.recordProtocolError("N(R)=%d, expected %d or at most %d less", sequence, l.sendSequence, len(l.sendDeadlines))
+	if remainingCount > len(l.unacknowledged) {
+		l.recordProtocolError("N(R)=%d, expected %d or at most %d less", sequence, l.sendSequence, len(l.unacknowledged))
 		return
 	}
-	if count := len(l.sendDeadlines) - remainingCount; count > 0 {
-		l.provenSendTime, l.sendDeadlines = l.sendDeadlines[count-1].Add(-l.parameters.T1), l.sendDeadlines[count:]
+	for ; len(l.unacknowledged) > remainingCount; l.unacknowledged = l.unacknowledged[1:] {
+		frame := l.unacknowledged[0]
+		if l.provenSendTime = frame.sentAt; frame.observeAcknowledgement != nil {
+			frame.observeAcknowledgement()
+		}
 	}
 }
 

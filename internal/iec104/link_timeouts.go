@@ -13,8 +13,8 @@ func (l *link) restartIdleTimeout() {
 
 // getDeadlines returns zero for a timeout that cannot expire now.
 func (l *link) getDeadlines() (send, test, acknowledgement, idle time.Time) {
-	if len(l.sendDeadlines) > 0 {
-		send = l.sendDeadlines[0]
+	if len(l.unacknowledged) > 0 {
+		send = l.unacknowledged[0].sentAt.Add(l.parameters.T1)
 	}
 	if !l.isThrottled() {
 		acknowledgement = l.acknowledgementDeadline

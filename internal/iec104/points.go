@@ -8,8 +8,15 @@ import (
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 )
 
-// Information object addresses of the output, and of the setpoint command for the proposal.
-const outputAddress, proposalAddress = 1000, 2000
+// Information object addresses, besides those in listPoints.
+const (
+	outputAddress        = 1000
+	overflowAddress      = 1200
+	proposalAddress      = 2000
+	orderAddress         = 2001
+	releaseAddress       = 2100
+	releaseAbsentAddress = 2101
+)
 
 // pointValue is the part of a point whose change is reported.
 type pointValue struct {
@@ -74,6 +81,7 @@ func listPoints(state fieldbus.State) pointGroups {
 		newFlag(1107, state.HasOrder, clusterQuality),
 		newFlag(1108, state.IsRestoring, clusterQuality),
 		newFlag(1109, state.IsBlocked, clusterQuality),
+		newFlag(1110, state.HasBound, clusterQuality),
 	}}
 }
 
@@ -84,4 +92,25 @@ func (p point) newObject(timestamp asdu.Timestamp) asdu.InformationObject {
 		return asdu.SinglePoint{IOA: p.address, Value: p.isSet, Quality: p.quality, Time: timestamp}
 	}
 	return asdu.MeasuredFloat{IOA: p.address, Value: float32(p.kilowatts), Quality: p.quality, Time: timestamp}
+}
+
+func newTimestamp(unixTime time.Duration, state fieldbus.State) asdu.Timestamp {
+	return asdu.Timestamp{Time: time.Unix(0, int64(unixTime)), Invalid: !state.ClockVerified}
+}
+
+// listChanges returns the points of group that differ from previous, with time tags. All differ from an empty previous.
+func listChanges(previous, group []point, state fieldbus.State) (objects []asdu.InformationObject) {
+	for index, current := range group {
+		changedAt := state.At
+		if len(previous) > 0 {
+			if current.pointValue == previous[index].pointValue {
+				continue
+			}
+			if current.kilowatts != previous[index].kilowatts && current.changedAt > previous[index].changedAt {
+				changedAt = current.changedAt
+			}
+		}
+		objects = append(objects, current.newObject(newTimestamp(changedAt, state)))
+	}
+	return objects
 }

@@ -1,9 +1,9 @@
 package iec104
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/otfabric/go-iec104/asdu"
 
@@ -12,7 +12,7 @@ import (
 
 // reporter sends the monitored points on one connection.
 //
-// It has no event queue: it sends the difference between the current state and the reported one. So a
+// Without an eventCursor, it sends the difference between the current state and the reported one. So a
 // master that is slow, or has stopped data transfer, gets the current output next, never a backlog of old ones.
 // For the same reason, it reads the state for each ASDU only when the window has room for that ASDU.
 type reporter struct {
@@ -21,6 +21,8 @@ type reporter struct {
 	commonAddress asdu.CommonAddr
 	// sentPoints holds each point as it was last sent, or as it was at the start of the connection.
 	sentPoints pointGroups
+	// events is nil unless the master gets buffered events.
+	events *eventCursor
 }
 
 func newReporter(ctx context.Context, connection masterConnection, station *fieldbus.Station, commonAddress asdu.CommonAddr) *reporter {
@@ -37,8 +39,12 @@ func (r *reporter) readPoints(ctx context.Context) (fieldbus.State, pointGroups,
 	return state, listPoints(state), err
 }
 
-// sendChanges sends the points that differ from sentPoints, in at most as many ASDUs as there are groups.
+// sendChanges sends the next event, or the points that differ from sentPoints, in at most as many ASDUs as there are groups.
 func (r *reporter) sendChanges(ctx context.Context) (hasSent bool, err error) {
+	if r.events != nil {
+		hasSent, _, err = r.sendEvent(ctx)
+		return hasSent, err
+	}
 	for range r.sentPoints {
 		hasChanged, err := r.sendFirstChangedGroup(ctx)
 		if !hasChanged || err != nil {
@@ -55,23 +61,41 @@ func (r *reporter) sendFirstChangedGroup(ctx context.Context) (hasChanged bool, 
 		return false, err
 	}
 	for groupIndex, group := range groups {
-		var objects []asdu.InformationObject
-		for index, current := range group {
-			previous := r.sentPoints[groupIndex][index]
-			if current.pointValue == previous.pointValue {
-				continue
-			}
-			changedAt := state.At
-			if current.kilowatts != previous.kilowatts && current.changedAt > previous.changedAt {
-				changedAt = current.changedAt
-			}
-			objects = append(objects, current.newObject(asdu.Timestamp{Time: time.Unix(0, int64(changedAt)), Invalid: !state.ClockVerified}))
-		}
+		objects := listChanges(r.sentPoints[groupIndex], group, state)
 		if r.sentPoints[groupIndex] = group; len(objects) > 0 {
 			return true, r.sendObjects(asdu.CauseSpontaneous, 0, objects)
 		}
 	}
 	return false, nil
+}
+
+// sendEvent sends the next buffered event. If there is none, it returns the current points.
+func (r *reporter) sendEvent(ctx context.Context) (hasSent bool, points pointGroups, err error) {
+	if err := cmp.Or(r.connection.waitForWindow(), r.events.recordChanges(ctx)); err != nil {
+		return false, points, err
+	}
+	next, markDelivered, points := r.events.takeEvent()
+	if markDelivered == nil {
+		return false, points, nil
+	}
+	if err = r.sendObjects(next.cause, 0, next.objects); err == nil {
+		r.connection.callAfterAcknowledgement(markDelivered)
+	}
+	return true, points, err
+}
+
+// flushChanges sends the pending changes, and returns the current points once an ASDU can be sent.
+func (r *reporter) flushChanges(ctx context.Context) (pointGroups, error) {
+	for r.events != nil {
+		if hasSent, points, err := r.sendEvent(ctx); !hasSent || err != nil {
+			return points, err
+		}
+	}
+	if _, err := r.sendChanges(ctx); err != nil {
+		return pointGroups{}, err
+	}
+	_, points, err := r.readPoints(ctx)
+	return points, err
 }
 
 // sendPoints answers request with the current value of the points that isRequested selects, and returns
@@ -81,10 +105,7 @@ func (r *reporter) sendPoints(ctx context.Context, request *asdu.ASDU, cause asd
 		if !slices.ContainsFunc(r.sentPoints[groupIndex], isRequested) {
 			continue
 		}
-		if _, err := r.sendChanges(ctx); err != nil {
-			return 0, err
-		}
-		_, groups, err := r.readPoints(ctx)
+		groups, err := r.flushChanges(ctx)
 		if err != nil {
 			return 0, err
 		}

@@ -32,7 +32,7 @@ func TestQualityFollowsFlags(t *testing.T) {
 	f.requireReport(output, "3 1000=120000/IV 1001=24000/IV 1002=120000/IV 1003=24000/IV; 3 1100=false")
 	output.Armed = false
 	f.requireReport(output, "3 1000=120000/NT|IV 1001=24000/NT|IV 1002=120000/NT|IV 1003=24000/NT|IV 1006=0/NT; "+
-		"3 1101=false 1106=false/NT 1107=false/NT 1108=false/NT 1109=false/NT")
+		"3 1101=false 1106=false/NT 1107=false/NT 1108=false/NT 1109=false/NT 1110=false/NT")
 	f.requireReport(model.Actuation{}, "3 1000=0/SB|NT|IV 1001=0/SB|NT|IV 1002=0/SB|NT|IV 1003=0/SB|NT|IV; 3 1103=false")
 }
 

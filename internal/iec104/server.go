@@ -4,14 +4,17 @@
 package iec104
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/otfabric/go-iec104/apci"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -27,6 +30,10 @@ type Options struct {
 	CommonAddress uint16
 	// RequiresSelect refuses an execute command that no select command precedes.
 	RequiresSelect bool
+	// Operators selects the masters that may order and release.
+	Operators sourcemap.Clients
+	// EventGroups holds the redundancy groups of the masters that get buffered events.
+	EventGroups []sourcemap.Clients
 	// Link holds the windows k and w, and the timeouts t1 to t3.
 	Link apci.Params
 }
@@ -45,16 +52,28 @@ func Start(options Options, controller backend.Backend) (*fieldbus.Station, erro
 	if err := options.Link.Validate(); err != nil {
 		return nil, fmt.Errorf("--iec104-k, -w, -t1, -t2 or -t3: %w", err)
 	}
+	if err := cmp.Or(
+		options.CheckMasters("--iec104-operators", options.Operators),
+		options.CheckMasters("--iec104-event-group", slices.Concat(options.EventGroups...)),
+	); err != nil {
+		return nil, err
+	}
 	station, err := fieldbus.OpenStation(model.InterfaceIEC104, options.Options, controller)
 	if err != nil {
 		return nil, err
 	}
 	disconnectWarning := inbound.NewWarning(station.Logger, "disconnected a master after a timeout or a protocol error")
 	rejectionWarning := inbound.NewWarning(station.Logger, "rejected a master's malformed or unsupported request")
+	events := newEventBuffer(station, options.EventGroups)
+	if len(options.EventGroups) > 0 {
+		station.StartTask(func(ctx context.Context) { events.runRecorder(ctx, backend.WatchOutput(ctx, controller)) })
+	}
 	station.ServeConnections(func(ctx context.Context, connection *fieldbus.Connection) {
 		masterLink := openLink(ctx, connection, options.Link)
 		changes := backend.WatchOutput(ctx, controller)
-		serveSession(ctx, masterLink, newSession(ctx, masterLink, station, options, rejectionWarning), changes)
+		current := newSession(ctx, masterLink, station, options, rejectionWarning)
+		current.reporter.events = events.openCursor(connection.ClientName)
+		serveSession(ctx, masterLink, current, changes)
 		if errors.Is(masterLink.err, errProtocol) {
 			disconnectWarning.Log("connection", connection.RemoteAddr().String(), "error", masterLink.err, "dropped_request_count", len(masterLink.requests))
 		}
@@ -77,6 +96,10 @@ func serveSession(ctx context.Context, masterLink *link, current *session, chang
 			isReportDue = true
 		default:
 		}
+		if masterLink.canSend() && startCount != masterLink.startCount {
+			startCount, isReportDue = masterLink.startCount, true
+			current.handleStart(ctx, masterLink.connection.Conn)
+		}
 		if isReportDue && masterLink.canSend() {
 			// Points can change while a report waits for the window, so another report follows one that sent anything.
 			var err error
@@ -84,10 +107,6 @@ func serveSession(ctx context.Context, masterLink *link, current *session, chang
 				// A master keeps the last reported quality for as long as its connection lasts.
 				masterLink.recordFailure(err)
 			}
-		}
-		if masterLink.canSend() && startCount != masterLink.startCount {
-			startCount = masterLink.startCount
-			current.handleStart(ctx, masterLink.connection.Conn)
 		}
 		var nextResult backend.Confirmation
 		if masterLink.canSend() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/otfabric/go-iec104/asdu"
 
+	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/inbound"
 )
@@ -16,6 +17,7 @@ import (
 type masterConnection interface {
 	waitForWindow() error
 	sendMessage(message *asdu.ASDU) error
+	callAfterAcknowledgement(observe func())
 }
 
 // requestType lists what a request of one type identification must contain, and its handler.
@@ -23,24 +25,36 @@ type requestType struct {
 	causes []asdu.Cause
 	// acceptsGlobalAddress is set for the types that the standard allows to be broadcast.
 	acceptsGlobalAddress bool
-	// objectAddress does not apply to a read command.
-	objectAddress asdu.IOA
-	handle        func(*session, context.Context, *asdu.ASDU)
+	// isControl is set for the types that control the process. They need one of objectAddresses, and the others
+	// the address 0, except a read command.
+	isControl       bool
+	objectAddresses []asdu.IOA
+	handle          func(*session, context.Context, *asdu.ASDU)
 }
 
 var (
 	activationCauses = []asdu.Cause{asdu.CauseActivation}
 	commandCauses    = []asdu.Cause{asdu.CauseActivation, asdu.CauseDeactivation}
 
+	setpointType = newControlType(proposalAddress, orderAddress)
+	switchType   = newControlType(releaseAddress, releaseAbsentAddress)
+
 	requestTypes = map[asdu.TypeID]requestType{
-		asdu.C_SE_NC_1: {causes: commandCauses, objectAddress: proposalAddress, handle: (*session).handleSetpoint},
-		asdu.C_SE_TC_1: {causes: commandCauses, objectAddress: proposalAddress, handle: (*session).handleSetpoint},
+		asdu.C_SE_NC_1: setpointType, asdu.C_SE_TC_1: setpointType, asdu.C_SC_NA_1: switchType, asdu.C_SC_TA_1: switchType,
 		asdu.C_IC_NA_1: {causes: commandCauses, acceptsGlobalAddress: true, handle: (*session).handleInterrogation},
 		asdu.C_RD_NA_1: {causes: []asdu.Cause{asdu.CauseRequest}, handle: (*session).handleRead},
 		asdu.C_CS_NA_1: {causes: activationCauses, acceptsGlobalAddress: true, handle: (*session).refuseClockSynchronization},
 		asdu.C_TS_TA_1: {causes: activationCauses, handle: (*session).confirmTestCommand},
 	}
 )
+
+func newControlType(addresses ...asdu.IOA) requestType {
+	return requestType{causes: commandCauses, isControl: true, objectAddresses: addresses, handle: (*session).handleControl}
+}
+
+func (t requestType) hasObject(address asdu.IOA) bool {
+	return slices.Contains(t.objectAddresses, address) || !t.isControl && address == 0
+}
 
 // session answers the requests of one connection. It is not safe for concurrent use.
 type session struct {
@@ -49,10 +63,11 @@ type session struct {
 	commonAddress    asdu.CommonAddr
 	reporter         *reporter
 	selector         selector
+	operators        sourcemap.Clients
 	rejectionWarning *inbound.Warning
 	// arrival is that of the request which is being handled.
 	arrival inbound.Write
-	// pendingCommands holds the unanswered setpoint commands, oldest first. The input rate and backend.WriteTimeout bound it.
+	// pendingCommands holds the unanswered commands, oldest first. The input rate and backend.WriteTimeout bound it.
 	pendingCommands []pendingCommand
 }
 
@@ -60,14 +75,18 @@ func newSession(ctx context.Context, connection masterConnection, station *field
 	commonAddress := asdu.CommonAddr(options.CommonAddress)
 	return &session{
 		connection: connection, station: station, commonAddress: commonAddress, rejectionWarning: rejectionWarning,
-		reporter: newReporter(ctx, connection, station, commonAddress), selector: selector{isSelectRequired: options.RequiresSelect},
+		operators: options.Operators,
+		reporter:  newReporter(ctx, connection, station, commonAddress), selector: selector{isSelectRequired: options.RequiresSelect},
 	}
 }
 
-// handleStart follows STARTDT con. If the master's source has written on another connection, it sends the output, so
-// that the master has an I frame to acknowledge. That proves that its next command follows the other write.
+// handleStart follows STARTDT con. If the master's source has written on another connection, it sends a change or
+// the output, so that the master has an I frame to acknowledge. That proves that its next command follows the other write.
 func (s *session) handleStart(ctx context.Context, socket *inbound.Conn) {
-	if s.station.NeedsProofOfOrder(socket) {
+	if s.reporter.events != nil {
+		s.reporter.events.skipDelivered()
+	}
+	if hasSent, _ := s.reporter.sendChanges(ctx); !hasSent && s.station.NeedsProofOfOrder(socket) {
 		isOutput := func(candidate point) bool { return candidate.address == outputAddress }
 		_, _ = s.reporter.sendPoints(ctx, &asdu.ASDU{}, asdu.CauseBackground, isOutput)
 	}
@@ -94,7 +113,7 @@ func (s *session) handleRequest(ctx context.Context, received receivedRequest) {
 		s.rejectRequest(request, asdu.CauseUnknownType)
 	case !slices.Contains(kind.causes, request.Cause) || request.Negative:
 		s.rejectRequest(request, asdu.CauseUnknownCause)
-	case len(request.Objects) != 1, request.Type != asdu.C_RD_NA_1 && request.First().Address() != kind.objectAddress:
+	case len(request.Objects) != 1, request.Type != asdu.C_RD_NA_1 && !kind.hasObject(request.First().Address()):
 		s.rejectRequest(request, asdu.CauseUnknownIOA)
 	default:
 		kind.handle(s, ctx, request)
@@ -116,7 +135,7 @@ func (s *session) rejectRequest(request *asdu.ASDU, cause asdu.Cause, attributes
 	if object := request.First(); object != nil {
 		attributes = append(attributes, "object", object.Address())
 	}
-	s.rejectionWarning.Log(append([]any{"master", s.arrival.Connection.Host, "request", request, "reply", cause}, attributes...)...)
+	s.rejectionWarning.Log(append([]any{"master", s.arrival.Connection.ClientName, "request", request, "reply", cause}, attributes...)...)
 	s.sendReply(request.Reply(cause, true))
 }
 

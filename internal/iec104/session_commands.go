@@ -12,46 +12,47 @@ import (
 
 var errNotSelected = errors.New("deactivation without a selection")
 
-// pendingCommand is a setpoint command that has run. A master can match replies to its commands only
+// pendingCommand is a command that has run. A master can match replies to its commands only
 // by their order, so even a refusal waits for the results of the commands before it.
 type pendingCommand struct {
-	request *asdu.ASDU
-	result  backend.Confirmation
+	request  *asdu.ASDU
+	isSelect bool
+	result   backend.Confirmation
 }
 
-func (s *session) handleSetpoint(ctx context.Context, request *asdu.ASDU) {
-	result, err := s.runSetpoint(ctx, request, time.Now())
+func (s *session) handleControl(ctx context.Context, request *asdu.ASDU) {
+	now, result := time.Now(), backend.NewConfirmation(nil)
+	parsed, err := parseControl(request, now)
+	switch {
+	case request.Cause == asdu.CauseDeactivation:
+		if err = nil; !s.selector.cancelSelection(now) {
+			err = errNotSelected
+		}
+	case err == nil && parsed.isSelect:
+		s.selector.selectOperation(parsed.operation, now)
+		s.expirePendingCommands()
+		err = s.checkOperation(parsed.operation)
+	case err == nil:
+		result, err = s.executeControl(ctx, parsed, now)
+	}
 	if err != nil {
-		s.selector.cancelSelection(time.Now())
-		s.station.LogRefusal(s.arrival.Connection.Host, err)
+		s.selector.cancelSelection(now)
+		s.station.LogRefusal(s.arrival.Connection, err)
 		result = backend.NewConfirmation(err)
 	}
-	s.pendingCommands = append(s.pendingCommands, pendingCommand{request, result})
+	s.pendingCommands = append(s.pendingCommands, pendingCommand{request, parsed.isSelect, result})
 }
 
-// runSetpoint performs a deactivation, a select or an execute command. Only the last waits for its confirmation.
-func (s *session) runSetpoint(ctx context.Context, request *asdu.ASDU, now time.Time) (backend.Confirmation, error) {
-	if request.Cause == asdu.CauseDeactivation {
-		if !s.selector.cancelSelection(now) {
-			return nil, errNotSelected
-		}
-		return backend.NewConfirmation(nil), nil
-	}
-	kilowatts, err := parseSetpoint(request, now)
-	if err != nil {
+// executeControl relies on the select command, which an operator's command requires, to have checked the master.
+func (s *session) executeControl(ctx context.Context, parsed control, now time.Time) (backend.Confirmation, error) {
+	if err := s.selector.consumeSelection(parsed.operation, now); err != nil {
 		return nil, err
 	}
-	command := request.First().(asdu.SetpointFloat)
-	if command.Select {
-		s.selector.selectSetpoint(kilowatts, now)
-		s.expirePendingCommands()
-		return backend.NewConfirmation(nil), s.station.CheckProposal(s.arrival.Connection.Host, kilowatts)
+	s.arrival.TimeTag = parsed.timeTag.Time
+	if command, isOperatorCommand := parsed.getOperatorCommand(); isOperatorCommand {
+		return s.station.StartCommand(ctx, s.arrival, command)
 	}
-	if err := s.selector.consumeSelection(kilowatts, now); err != nil {
-		return nil, err
-	}
-	s.arrival.TimeTag = command.Time.Time
-	return s.station.SetProposal(ctx, s.arrival, kilowatts)
+	return s.station.SetProposal(ctx, s.arrival, parsed.kilowatts)
 }
 
 // expirePendingCommands ends the waits for confirmations, because a master executes its next setpoint only after the reply to the select.
@@ -73,15 +74,15 @@ func (s *session) getNextResult() backend.Confirmation {
 
 // answerCommand replies to the oldest pending command.
 func (s *session) answerCommand(result error) {
-	request := s.pendingCommands[0].request
+	request, isSelect := s.pendingCommands[0].request, s.pendingCommands[0].isSelect
 	s.pendingCommands = s.pendingCommands[1:]
-	if errors.Is(result, backend.ErrOutcomeUnknown) {
+	if errors.Is(result, backend.ErrOutcomeUnknown) || errors.Is(result, backend.ErrOrderNotApplied) {
 		// A positive confirmation would end the master's repeats, and a negative one would say that nothing changed.
 		s.sendReply(request.Reply(asdu.CauseActivationTerm, true))
 		return
 	}
 	s.sendConfirmation(request, result == nil)
-	if result == nil && request.Cause == asdu.CauseActivation && !request.First().(asdu.SetpointFloat).Select {
+	if result == nil && request.Cause == asdu.CauseActivation && !isSelect {
 		s.sendReply(request.Reply(asdu.CauseActivationTerm, false))
 	}
 }

@@ -49,6 +49,8 @@ func (c *fakeConnection) sendMessage(message *asdu.ASDU) error {
 	return err
 }
 
+func (c *fakeConnection) callAfterAcknowledgement(observe func()) { observe() }
+
 type sessionFixture struct {
 	t          *testing.T
 	controller *backendtest.Backend
@@ -173,7 +175,7 @@ func TestSelectBeforeExecute(t *testing.T) {
 	f.requireReplies(deactivation, "9")
 	f.requireReplies(deactivation, "9 negative")
 	f.requireReplies(newExecute(300), refused)
-	f.session.selector.selectSetpoint(400, time.Now().Add(-selectTimeout))
+	f.session.selector.selectOperation(operation{proposalAddress, 400}, time.Now().Add(-selectTimeout))
 	f.requireReplies(newExecute(400), refused)
 	f.requireProposals(200)
 }
@@ -201,7 +203,8 @@ func TestTimeTaggedSetpoint(t *testing.T) {
 func TestUnsupportedRequestsChangeNothing(t *testing.T) {
 	f := newSessionFixture(t)
 	command := newExecute(100).First()
-	f.requireReplies(newActivation(asdu.SingleCommand{IOA: proposalAddress}), "44 negative")
+	f.requireReplies(newActivation(asdu.DoubleCommand{IOA: proposalAddress}), "44 negative")
+	f.requireReplies(newActivation(asdu.SingleCommand{IOA: proposalAddress}), "47 negative")
 	f.requireReplies(newExecute(100).Reply(asdu.CauseSpontaneous, false), "45 negative")
 	f.requireReplies(newExecute(100).Reply(asdu.CauseActivation, true), "45 negative")
 	f.requireReplies(asdu.New(asdu.CauseActivation, 2, command), "46 negative")

@@ -27,6 +27,8 @@ const (
 type Conn struct {
 	net.Conn
 	Host netip.Addr
+	// ClientName is Host as text, unless a handshake has replaced it before the first request.
+	ClientName string
 	// HostState is shared by the open connections of Host.
 	HostState any
 
@@ -47,6 +49,7 @@ type Conn struct {
 
 func newConn(listener *Listener, socket *net.TCPConn, host netip.Addr) *Conn {
 	c := &Conn{Conn: socket, Host: host, socket: socket, listener: listener, acceptEvent: listener.eventCount.Add(1)}
+	c.ClientName = host.String()
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	// Before the first send, Last_data_sent counts from the end of the handshake, and Rtt is the handshake's duration.
 	// After a retransmitted SYN-ACK, the client can have been connected for much longer.

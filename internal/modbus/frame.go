@@ -2,6 +2,7 @@ package modbus
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 )
@@ -16,6 +17,8 @@ const (
 	maxPDUBytes = 253
 )
 
+var errFraming = errors.New("the frame is not Modbus TCP, but possibly RTU over TCP")
+
 // readFrame returns a PDU of at least one byte.
 func readFrame(reader io.Reader) (header [headerBytes]byte, pdu []byte, err error) {
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
@@ -23,7 +26,8 @@ func readFrame(reader io.Reader) (header [headerBytes]byte, pdu []byte, err erro
 	}
 	protocolID, pduBytes := binary.BigEndian.Uint16(header[2:]), int(binary.BigEndian.Uint16(header[4:]))-1
 	if protocolID != 0 || pduBytes < 1 || pduBytes > maxPDUBytes {
-		return header, nil, fmt.Errorf("protocol ID=%d and PDU length=%d, expected 0 and 1 to %d", protocolID, pduBytes, maxPDUBytes)
+		return header, nil, fmt.Errorf("%w: protocol ID=%d and PDU length=%d, expected 0 and 1 to %d",
+			errFraming, protocolID, pduBytes, maxPDUBytes)
 	}
 	pdu = make([]byte, pduBytes)
 	_, err = io.ReadFull(reader, pdu)

@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
@@ -24,17 +26,21 @@ const (
 	exceptionIllegalAddress  = 2
 	exceptionIllegalValue    = 3
 	exceptionServerFailure   = 4
-	exceptionAcknowledge     = 5
 	exceptionServerBusy      = 6
+	// exceptionNoResponse is "gateway target device failed to respond". Unlike exception 5, it is a final response.
+	exceptionNoResponse = 11
 
 	maxReadRegisters = 125
 	// noValue is above every permitted setpoint.
 	noValue = math.MaxUint32
 )
 
+// otherWriteFunctions write coils, file records and masks, or combine a write with a read.
+var otherWriteFunctions = []byte{5, 15, 21, 22, 23}
+
 // registerMap answers the requests of one connection.
 type registerMap struct {
-	station    *fieldbus.Station
+	*server
 	connection *inbound.Conn
 	// mayBeAbandoned is set once a write may have been superseded. So may any that follows it, however much later it arrives.
 	mayBeAbandoned bool
@@ -49,33 +55,42 @@ func deferResponse(response []byte) deferredResponse { return func() []byte { re
 func (m *registerMap) handleRequest(ctx context.Context, request []byte) deferredResponse {
 	switch function := request[0]; function {
 	case functionReadHolding:
-		return deferResponse(readRegisters(request, binary.BigEndian.AppendUint32(nil, *cmp.Or(m.station.GetLastProposal(), new(uint32(noValue))))))
+		return deferResponse(m.readRegisters(request, binary.BigEndian.AppendUint32(nil, *cmp.Or(m.station.GetLastProposal(), new(uint32(noValue))))))
 	case functionReadInput:
 		return func() []byte {
 			state, err := m.station.ReadState(ctx)
 			if err != nil {
 				return encodeException(function, exceptionServerFailure)
 			}
-			return readRegisters(request, encodeInputRegisters(state))
+			return m.readRegisters(request, encodeInputRegisters(state))
 		}
 	case functionWriteSingle:
-		return deferResponse(encodeException(function, exceptionIllegalAddress)) // Each holding register is half of a value.
+		return m.refuseWrite(request, exceptionIllegalAddress, errors.New("function=6 writes half of a value, expected 16"))
 	case functionWriteMultiple:
-		confirmation, exception := m.writeProposal(ctx, request)
-		if exception != nil {
-			return deferResponse(exception)
-		}
-		deadline := time.Now().Add(confirmationTimeout)
-		return func() []byte { return waitForWriteResponse(ctx, request, confirmation, deadline) }
+		return m.writeProposal(ctx, request)
 	default:
-		return deferResponse(encodeException(function, exceptionIllegalFunction))
+		err := fmt.Errorf("function=%d, expected 3, 4 or 16", function)
+		if slices.Contains(otherWriteFunctions, function) {
+			return m.refuseWrite(request, exceptionIllegalFunction, err)
+		}
+		return deferResponse(m.refuseRead(request, exceptionIllegalFunction, err))
 	}
+}
+
+func (m *registerMap) refuseWrite(request []byte, code byte, cause error) deferredResponse {
+	m.station.LogRefusal(m.connection, cause)
+	return deferResponse(encodeException(request[0], code))
+}
+
+func (m *registerMap) refuseRead(request []byte, code byte, cause error) []byte {
+	m.readWarning.Log("master", m.connection.ClientName, "error", cause)
+	return encodeException(request[0], code)
 }
 
 // encodeInputRegisters returns the input registers, high word first. Loads are in kW.
 //
 //	0-1 output | 2 valid | 3 known depth | 4-7 slot | 8-9 age in slots | 10 live | 11 armed | 12-13 share
-//	14 has output | 15 has share | 16 shadow mode | 17 hold | 18 order | 19 restoring | 20 blocked | 21 reserved
+//	14 has output | 15 has share | 16 shadow mode | 17 hold | 18 order | 19 restoring | 20 blocked | 21 bound
 //	22-23 intended output | 24-25 intended share | 26-27 sheddable load | 28-29 proposal cap | 30-31 counted-out load
 func encodeInputRegisters(state fieldbus.State) []byte {
 	ageSlots := uint32(noValue)
@@ -89,7 +104,7 @@ func encodeInputRegisters(state fieldbus.State) []byte {
 	registers = binary.BigEndian.AppendUint32(registers, ageSlots)
 	registers = appendFlags(registers, state.Live, state.Armed)
 	registers = binary.BigEndian.AppendUint32(registers, state.ShareKilowatts)
-	registers = appendFlags(registers, state.HasOutput, state.HasShare, state.IsShadow, state.HasHold, state.HasOrder, state.IsRestoring, state.IsBlocked, false)
+	registers = appendFlags(registers, state.HasOutput, state.HasShare, state.IsShadow, state.HasHold, state.HasOrder, state.IsRestoring, state.IsBlocked, state.HasBound)
 	for _, kilowatts := range []uint32{state.Kilowatts, state.IntendedShareKilowatts, state.SheddableKilowatts, state.ProposalCapKilowatts, state.CountedOutKilowatts} {
 		registers = binary.BigEndian.AppendUint32(registers, kilowatts)
 	}
@@ -108,32 +123,35 @@ func appendFlags(registers []byte, flags ...bool) []byte {
 }
 
 // readRegisters answers the request: 0 function | 1-2 address | 3-4 register count.
-func readRegisters(request, registers []byte) []byte {
+func (m *registerMap) readRegisters(request, registers []byte) []byte {
 	if len(request) != 5 {
-		return encodeException(request[0], exceptionIllegalValue)
+		return m.refuseRead(request, exceptionIllegalValue, fmt.Errorf("PDU length=%d, expected 5", len(request)))
 	}
 	address, count := decodeRegisterRange(request)
 	if count < 1 || count > maxReadRegisters {
-		return encodeException(request[0], exceptionIllegalValue)
+		return m.refuseRead(request, exceptionIllegalValue, fmt.Errorf("register count=%d, expected 1 to %d", count, maxReadRegisters))
 	}
 	if 2*(address+count) > len(registers) {
-		return encodeException(request[0], exceptionIllegalAddress)
+		return m.refuseRead(request, exceptionIllegalAddress,
+			fmt.Errorf("function=%d reads up to address=%d, expected at most %d", request[0], address+count-1, len(registers)/2-1))
 	}
 	return append([]byte{request[0], byte(2 * count)}, registers[2*address:2*(address+count)]...)
 }
 
 // writeProposal runs or refuses the request: 0 function | 1-2 address | 3-4 register count | 5 byte count | values.
-func (m *registerMap) writeProposal(ctx context.Context, request []byte) (confirmation backend.Confirmation, exception []byte) {
+func (m *registerMap) writeProposal(ctx context.Context, request []byte) deferredResponse {
 	if len(request) < 6 {
-		return nil, encodeException(request[0], exceptionIllegalValue)
+		return m.refuseWrite(request, exceptionIllegalValue, fmt.Errorf("PDU length=%d, expected 10", len(request)))
 	}
 	address, count := decodeRegisterRange(request)
 	values := request[6:]
 	if count == 0 || len(values) != 2*count || len(values) != int(request[5]) {
-		return nil, encodeException(request[0], exceptionIllegalValue)
+		return m.refuseWrite(request, exceptionIllegalValue,
+			fmt.Errorf("register count=%d, byte count=%d and data length=%d, expected 2, 4 and 4", count, request[5], len(values)))
 	}
 	if address != 0 || count != 2 {
-		return nil, encodeException(request[0], exceptionIllegalAddress)
+		return m.refuseWrite(request, exceptionIllegalAddress,
+			fmt.Errorf("address=%d and register count=%d, expected 0 and 2: addresses count from 0", address, count))
 	}
 	write := inbound.Write{Connection: m.connection, ReceivedAt: m.connection.GetReceiveTime(), ProbeClient: func() error {
 		m.connection.WaitForPendingClose()
@@ -141,24 +159,31 @@ func (m *registerMap) writeProposal(ctx context.Context, request []byte) (confir
 	}}
 	confirmation, err := m.station.SetProposal(ctx, write, binary.BigEndian.Uint32(values))
 	if err != nil {
-		m.station.LogRefusal(m.connection.Host, err)
 		m.mayBeAbandoned = errors.Is(err, inbound.ErrOrderUnknown)
-		return nil, encodeException(request[0], getExceptionCode(err))
+		return m.refuseWrite(request, getExceptionCode(err), err)
 	}
-	return confirmation, nil
+	return func() []byte {
+		if err := m.waitForProtection(ctx, confirmation, write.ReceivedAt); err != nil {
+			m.timeoutWarning.Log("master", m.connection.ClientName, "error", err)
+			return encodeException(request[0], exceptionNoResponse)
+		}
+		return request[:5]
+	}
 }
 
-func waitForWriteResponse(ctx context.Context, request []byte, confirmation backend.Confirmation, deadline time.Time) []byte {
+func (s *server) waitForProtection(ctx context.Context, confirmation backend.Confirmation, receivedAt time.Time) error {
+	// A result that has arrived wins over a timeout that passed behind earlier responses.
+	if len(confirmation) > 0 {
+		return <-confirmation
+	}
 	select {
 	case err := <-confirmation:
-		if err == nil {
-			return request[:5]
-		}
-	// The minimum lets a result that has arrived win over a deadline that passed behind earlier responses.
-	case <-time.After(max(time.Until(deadline), time.Millisecond)):
+		return err
+	case <-time.After(s.responseTimeout - time.Since(receivedAt)):
+		return fmt.Errorf("no decision covers it within --modbus-response-timeout=%v", s.responseTimeout)
 	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return encodeException(request[0], exceptionAcknowledge)
 }
 
 // getExceptionCode tells the master whether repeating a refused proposal can succeed.

@@ -4,10 +4,12 @@ package modbus
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -15,8 +17,6 @@ const (
 	idleTimeout = 2 * time.Minute
 	// requestTimeout runs from the first byte to the last of a request, and of a response.
 	requestTimeout = 5 * time.Second
-	// confirmationTimeout is below the usual response timeout of a master, 1 s.
-	confirmationTimeout = 800 * time.Millisecond
 	// maxQueuedResponses is the number of responses of one connection from which further requests wait.
 	maxQueuedResponses = 1024
 )
@@ -24,22 +24,45 @@ const (
 // DefaultProposalLifetime suits a master that writes its proposal about once a second.
 const DefaultProposalLifetime = 5 * time.Second
 
+// DefaultResponseTimeout leaves the network 100 ms of the 500 ms for which libmodbus waits by default.
+const DefaultResponseTimeout = 400 * time.Millisecond
+
+// server holds what the connections of one station share.
+type server struct {
+	station         *fieldbus.Station
+	responseTimeout time.Duration
+	// Each has its own rate limit, so that a master that polls a wrong address hides no refused write.
+	framingWarning, readWarning, timeoutWarning *inbound.Warning
+}
+
+func newServer(station *fieldbus.Station, responseTimeout time.Duration) *server {
+	return &server{
+		station: station, responseTimeout: responseTimeout,
+		framingWarning: inbound.NewWarning(station.Logger, "disconnected a master after a malformed or incomplete frame"),
+		readWarning:    inbound.NewWarning(station.Logger, "rejected a master's malformed or unsupported request"),
+		timeoutWarning: inbound.NewWarning(station.Logger, "answered a write with exception 11, because it is not protected yet"),
+	}
+}
+
 // Start validates options and serves in the background, until the station is closed. Each error is one of configuration.
 func Start(options fieldbus.Options, controller backend.Backend) (*fieldbus.Station, error) {
+	if options.ResponseTimeout <= 0 {
+		return nil, fmt.Errorf("--modbus-response-timeout=%v, expected a positive duration", options.ResponseTimeout)
+	}
 	station, err := fieldbus.OpenStation(model.InterfaceModbus, options, controller)
 	if err != nil {
 		return nil, err
 	}
-	station.ServeConnections(func(ctx context.Context, connection *fieldbus.Connection) { serveConnection(ctx, station, connection) })
+	station.ServeConnections(newServer(station, options.ResponseTimeout).serveConnection)
 	return station, nil
 }
 
 // serveConnection runs each request when it arrives, and responds in the same order. So a write that waits for its confirmation delays no later write.
-func serveConnection(ctx context.Context, station *fieldbus.Station, connection *fieldbus.Connection) {
+func (s *server) serveConnection(ctx context.Context, connection *fieldbus.Connection) {
 	frames := make(chan deferredResponse, maxQueuedResponses)
 	go func() {
 		defer close(frames)
-		runRequests(ctx, station, connection, frames)
+		s.runRequests(ctx, connection, frames)
 	}()
 	for buildFrame := range frames {
 		frame := buildFrame()
@@ -51,8 +74,8 @@ func serveConnection(ctx context.Context, station *fieldbus.Station, connection 
 }
 
 // runRequests returns at the first framing or I/O error: TCP framing cannot resynchronize.
-func runRequests(ctx context.Context, station *fieldbus.Station, connection *fieldbus.Connection, frames chan<- deferredResponse) {
-	registers := registerMap{station: station, connection: connection.Conn}
+func (s *server) runRequests(ctx context.Context, connection *fieldbus.Connection, frames chan<- deferredResponse) {
+	registers := registerMap{server: s, connection: connection.Conn}
 	reader := bufio.NewReaderSize(connection, headerBytes+maxPDUBytes)
 	for !registers.mayBeAbandoned && ctx.Err() == nil {
 		_ = connection.SetReadDeadline(time.Now().Add(idleTimeout))
@@ -62,6 +85,7 @@ func runRequests(ctx context.Context, station *fieldbus.Station, connection *fie
 		_ = connection.SetReadDeadline(time.Now().Add(requestTimeout))
 		header, request, err := readFrame(reader)
 		if err != nil {
+			s.framingWarning.Log("master", connection.ClientName, "error", err)
 			return
 		}
 		buildResponse := registers.handleRequest(ctx, request)

@@ -198,13 +198,13 @@ func TestMasterThatReconnectsAfterEachWriteIsServed(t *testing.T) {
 	}
 }
 
-func TestUnconfirmedWriteGetsExceptionFive(t *testing.T) {
+func TestUnconfirmedWriteGetsExceptionEleven(t *testing.T) {
 	t.Parallel()
 	server, controller := startServer(t)
 	connection := dialServer(t, server)
 	for _, confirmation := range []backend.Confirmation{make(chan error), backend.NewConfirmation(backend.ErrOutcomeUnknown)} {
 		controller.UpdateState(func(state *backendtest.State) { state.Confirmation = confirmation })
-		assertResponse(t, connection, "10 0000 0002 04 00000007", "90 05")
+		assertResponse(t, connection, "10 0000 0002 04 00000007", "90 0b")
 		assertResponse(t, connection, "03 0000 0002", "03 04 00000007")
 	}
 }
@@ -217,10 +217,10 @@ func TestPipelinedWritesRunBeforeTheFirstIsConfirmed(t *testing.T) {
 	for kilowatts := range writeCount {
 		_, _ = connection.Write(encodeTestFrame(fmt.Sprintf("10 0000 0002 04 %08x", kilowatts)))
 	}
-	// One after another, the writes would take writeCount*confirmationTimeout.
-	testutil.WaitUntil(t, writeCount*confirmationTimeout/4, "all writes have run", func() bool { return len(controller.ListProposals()) == writeCount })
+	// One after another, the writes would take writeCount*DefaultResponseTimeout.
+	testutil.WaitUntil(t, writeCount*DefaultResponseTimeout/4, "all writes have run", func() bool { return len(controller.ListProposals()) == writeCount })
 	_, _ = connection.Write(encodeTestFrame(readValid))
-	expected := append(bytes.Repeat(encodeTestFrame("90 05"), writeCount), encodeTestFrame("04 02 0001")...)
+	expected := append(bytes.Repeat(encodeTestFrame("90 0b"), writeCount), encodeTestFrame("04 02 0001")...)
 	actual := make([]byte, len(expected))
 	_, err := io.ReadFull(connection, actual)
 	testutil.RequireNoError(t, err)
@@ -282,7 +282,7 @@ func FuzzRequest(f *testing.F) {
 		station, err := fieldbus.OpenStation(model.InterfaceModbus, fieldbustest.NewOptions(), controller)
 		testutil.RequireNoError(t, err)
 		defer station.Close()
-		registers := registerMap{station: station, connection: fieldbustest.AcceptFrom(t, "127.0.0.1", station)}
+		registers := registerMap{server: newServer(station, DefaultResponseTimeout), connection: fieldbustest.AcceptFrom(t, "127.0.0.1", station)}
 		response := registers.handleRequest(t.Context(), request)()
 		if len(response) < 2 || len(response) > maxPDUBytes || response[0]|0x80 != request[0]|0x80 {
 			t.Fatalf("request=%x: response=%x, expected a PDU of the same function", request, response)
@@ -293,4 +293,15 @@ func FuzzRequest(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestDelayedWriteOfThePrimaryDoesNotReplaceOneOfTheStandby(t *testing.T) {
+	controller := fieldbustest.NewBackend()
+	testutil.RequireNoError(t, controller.GetSourceMap().AddRule(model.InterfaceModbus, "modbus=127.0.0.2,127.0.0.3"))
+	server, err := Start(fieldbustest.NewOptions(), controller)
+	testutil.RequireNoError(t, err)
+	defer server.Close()
+	primary, standby := fieldbustest.DialFrom(t, "127.0.0.2", server.GetAddress()), fieldbustest.DialFrom(t, "127.0.0.3", server.GetAddress())
+	assertResponse(t, standby, "10 0000 0002 04 00001388", "10 0000 0002")
+	assertResponse(t, primary, "10 0000 0002 04 00000000", "90 06")
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
+	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -17,6 +18,9 @@ func (n *Node) GetConfiguration() *backend.Configuration { return n.configuratio
 
 // GetAuditLog implements backend.Backend.
 func (n *Node) GetAuditLog() *auditlog.Log { return n.auditLog }
+
+// GetSourceMap implements backend.Backend.
+func (n *Node) GetSourceMap() *sourcemap.Map { return n.options.Sources }
 
 // ObserveEvents implements backend.Backend.
 func (n *Node) ObserveEvents(observe func(*model.Event)) (stop func()) {
@@ -60,12 +64,20 @@ func (n *Node) GetRecord(ctx context.Context, slot model.Slot) (record model.Slo
 	return record, found, err
 }
 
+// resolveSource requires the mutex.
+func (n *Node) resolveSource(now model.Instant, client model.Source) (model.Source, error) {
+	return n.options.Sources.ResolveSource(client, model.GetSlot(now.Wall), n.engine.HasEndedRequest)
+}
+
 // SetProposal implements backend.Backend.
 func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (first, last model.Slot, confirmation backend.Confirmation, err error) {
 	stopError := n.callEngine(func(now model.Instant) {
-		first, last, err = n.engine.SetProposal(now, request, &n.output)
+		if request.Source, err = n.resolveSource(now, request.Source); err == nil {
+			first, last, err = n.engine.SetProposal(now, request, &n.output)
+		}
 		n.auditLog.ForgetEndedRequest(request.Source, n.engine.HasEndedRequest)
 		if n.auditLog.RecordProposal(now.Wall, request, first, err); err == nil {
+			n.options.Sources.ObserveWrite(request, first)
 			confirmation = n.trackWrite(now, request, first)
 		}
 	})
@@ -75,11 +87,16 @@ func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (fi
 // WithdrawProposal implements backend.Backend.
 func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last model.Slot, confirmation backend.Confirmation, err error) {
 	stopError := n.callEngine(func(now model.Instant) {
-		if last, err = n.engine.WithdrawProposal(now, source, &n.output); err != nil {
+		if source, err = n.resolveSource(now, source); err == nil {
+			last, err = n.engine.WithdrawProposal(now, source, &n.output)
+		}
+		if err != nil {
 			n.auditLog.RecordRefusedWithdrawal(now.Wall, source, err)
 			return
 		}
-		confirmation = n.trackWrite(now, model.ProposalRequest{Source: source}, last+1)
+		request := model.ProposalRequest{Source: source}
+		n.options.Sources.ObserveWrite(request, last+1)
+		confirmation = n.trackWrite(now, request, last+1)
 		n.auditLog.RecordWithdrawal(now.Wall, source, last)
 	})
 	return last, confirmation, cmp.Or(stopError, err)

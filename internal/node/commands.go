@@ -16,6 +16,8 @@ import (
 const (
 	// auditSyncTimeout is how long the reply to a command waits for a slow disk. The command itself never waits.
 	auditSyncTimeout = time.Second
+	// releaseAbsentTimeout covers a census too, and is below the clients' default timeout of 10 s.
+	releaseAbsentTimeout = 8500 * time.Millisecond
 	// armTimeout is how long an order waits for the controller to become armed, as it does shortly after a start.
 	armTimeout = time.Second
 	// applyTimeout is how long the reply to a decided order waits for the output.
@@ -51,7 +53,11 @@ func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot 
 		return 0, err
 	}
 	stopWatching := context.AfterFunc(ctx, func() { _ = n.callEngine(func(model.Instant) { n.engine.CancelCommand(commandID) }) })
-	slot, err = pending.WaitForDecision(backend.CommandTimeout)
+	timeout := backend.CommandTimeout
+	if command.Kind == model.CommandReleaseAbsent {
+		timeout = releaseAbsentTimeout
+	}
+	slot, err = pending.WaitForDecision(timeout)
 	stopWatching()
 	// A stopped controller writes no more entries.
 	_ = n.callEngine(func(now model.Instant) { n.auditLog.RecordCompletion(now.Wall, audited, slot, err) })

@@ -18,6 +18,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
+	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/node/hostio"
 	"github.com/mistral-grid/gridpact/internal/node/lastcontact"
@@ -49,6 +50,8 @@ type Options struct {
 	InlineWrites bool
 	// Parallelism is updated by the event loop. It can be nil.
 	Parallelism *ParallelismLimiter
+	// Sources gives clients their source names. It can be nil.
+	Sources *sourcemap.Map
 }
 
 // Node is one controller.
@@ -110,6 +113,9 @@ type Node struct {
 // Open loads the keys and opens the data directory. Each
 // error names the file at fault. The caller must call Close.
 func Open(options Options) (*Node, error) {
+	if options.Sources == nil {
+		options.Sources = new(sourcemap.Map)
+	}
 	clusterConfig := options.Config
 	keys, err := config.LoadKeys(clusterConfig.KeyFile)
 	if err != nil {

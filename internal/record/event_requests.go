@@ -60,6 +60,9 @@ func ListRequests(site client.Site, entries []client.AuditEntry) (requests []Req
 			continue
 		}
 		key := sourceKey{entry.Interface, entry.Source, IsCommand(&entry)}
+		if entry.SourceName != "" {
+			key = sourceKey{source: entry.SourceName}
+		}
 		index, hasEarlier := lastIndexes[key]
 		if hasEarlier && requests[index].mergeEntry(&entry) {
 			continue

@@ -131,11 +131,11 @@ func TestPageListsEveryOrderHoldAndBlock(t *testing.T) {
 	order := model.Hold{Kilowatts: 9000, Owner: 0, HasOwner: true}
 	setShedding(model.SheddingStatus{
 		Holds: []model.Hold{{Kilowatts: shedKilowatts, Owner: 3, HasOwner: true, IsOwnerAbsent: true}}, Order: order, HasOrder: true,
-		Blocked: []model.NodeID{2}, AbsentGroups: []model.NodeID{3},
+		Blocked: []model.NodeID{2}, Bounds: []model.SiteBound{{Site: 3, Kilowatts: 500, IsInherited: true}},
 	})
 	page := browsertest.OpenPage(t, startServer(t, controller))
 	page.WaitForText("#holds", "Order of 9,000 kW\tA (controller 0) over http", "Hold of 38,799 kW\tD (controller 3) over http, which is down or cut off",
-		"Blocked proposals\tC (controller 2)", "Unknown requests\tD (controller 3)", "release would end the order too")
+		"Blocked proposals\tC (controller 2)", "Bound of 500 kW\tD (controller 3), which has restarted", "release would end the order too")
 	page.WaitForText("#notices", "Load cannot be restored.")
 
 	order.Kilowatts = shedKilowatts

@@ -17,7 +17,28 @@ func describeOwner(hold client.Hold) string {
 	if hold.Owner == nil {
 		return "a site that is not known here"
 	}
-	return fmt.Sprintf("%s over %s", formatSite(*hold.Owner), hold.Interface)
+	return formatSite(*hold.Owner) + DescribeInterface(hold)
+}
+
+// DescribeInterface returns the text that follows the owner of hold.
+func DescribeInterface(hold client.Hold) string {
+	if hold.Interface == model.InterfaceUnknown.String() {
+		return ""
+	}
+	return " over " + hold.Interface
+}
+
+// DescribeBound returns the clause that follows the site of bound, and the condition that ends it.
+func DescribeBound(bound client.Bound) (cause, end string) {
+	const command = ", or gridpact release --absent"
+	switch bound.Cause {
+	case client.BoundAbsent:
+		return "which is absent", "it returns and lowers its holds" + command
+	case client.BoundRestarted:
+		return "which has restarted", "each of its sources has written again" + command
+	default:
+		return "which may have restarted", "the sources of the restarted sites have written again" + command
+	}
 }
 
 // describeEnd returns condition for a hold without a last slot.
@@ -65,8 +86,10 @@ func NewHoldTable(status *client.Status) webpage.Table {
 	if status.Restoring {
 		addRow(false, "Restoration", "the policy, which delays a fall", "the output reaches the demand")
 	}
-	if len(status.AbsentGroups) > 0 {
-		addRow(true, "Unknown requests", formatSites(status.AbsentGroups), "enough of the controllers that store them return, or a block or release")
+	for _, bound := range status.Bounds {
+		cause, end := DescribeBound(bound)
+		addRow(true, "Bound of "+formatKilowatts(bound.Kilowatts), formatSite(bound.Site)+", "+cause,
+			describeEnd(client.Hold{LastSlot: bound.LastSlot}, end))
 	}
 	if len(status.Blocked) > 0 {
 		addRow(true, "Blocked proposals", formatSites(status.Blocked), "gridpact unblock")

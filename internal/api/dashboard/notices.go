@@ -37,8 +37,9 @@ func ListClusterNotices(status *client.Status, presentSlot model.Slot) []webpage
 		addNotice(webpage.LevelWarning, "Counted out.", "%s with %s of sheddable load may not follow the output.",
 			webpage.FormatCount(len(status.CountedOut), "controller"), formatKilowatts(*load))
 	}
-	if len(status.AbsentGroups) > 0 {
-		addNotice(webpage.LevelWarning, "Load cannot be restored.", "The requests of %s are unknown, because too few of the controllers that store them are present.", webpage.FormatCount(len(status.AbsentGroups), "site"))
+	if len(status.Bounds) > 0 {
+		addNotice(webpage.LevelWarning, "Load cannot be restored.", "The holds of %s are unknown. gridpact release --absent ends them.",
+			webpage.FormatCount(len(status.Bounds), "absent or restarted site"))
 	}
 	if len(status.Blocked) > 0 {
 		addNotice(webpage.LevelWarning, "Blocked.", "The proposals of %s are ignored.", formatSites(status.Blocked))

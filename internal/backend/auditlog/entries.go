@@ -18,7 +18,7 @@ const (
 )
 
 var actionsByCommandKind = map[model.CommandKind]client.AuditAction{
-	model.CommandRelease: client.AuditRelease, model.CommandOrder: client.AuditOrder,
+	model.CommandRelease: client.AuditRelease, model.CommandOrder: client.AuditOrder, model.CommandReleaseAbsent: client.AuditReleaseAbsent,
 	model.CommandBlock: client.AuditBlock, model.CommandUnblock: client.AuditUnblock, model.CommandResume: client.AuditResume,
 }
 
@@ -26,6 +26,7 @@ var actionsByCommandKind = map[model.CommandKind]client.AuditAction{
 func newEntry(at time.Duration, source model.Source, action client.AuditAction, err error) client.AuditEntry {
 	entry := client.AuditEntry{
 		Time: time.UnixMicro(at.Microseconds()).UTC(), Interface: source.Interface.String(), Source: source.Name, Action: action, Outcome: client.AuditAccepted,
+		SourceName: source.DeclaredName,
 	}
 	if err != nil {
 		entry.Outcome, entry.Error = client.AuditRefused, fmt.Sprintf("%.*s", maxErrorLength, err)
@@ -55,8 +56,8 @@ func (l *Log) RecordProposal(at time.Duration, request model.ProposalRequest, fi
 func (l *Log) ForgetEndedRequest(source model.Source, hasEnded func(first model.Slot) bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if last := l.refreshes[source]; last.outcome == client.AuditAccepted && last.request.Kilowatts > 0 && hasEnded(model.Slot(last.recordedSlot)) {
-		delete(l.refreshes, source)
+	if last := l.refreshes[getRefreshKey(source)]; last.outcome == client.AuditAccepted && last.request.Kilowatts > 0 && hasEnded(model.Slot(last.recordedSlot)) {
+		delete(l.refreshes, getRefreshKey(source))
 	}
 }
 
@@ -174,6 +175,14 @@ func (l *Log) addCommandEntry(entry client.AuditEntry) {
 // refreshFilter holds the last request of each source.
 type refreshFilter map[model.Source]lastRequest
 
+// getRefreshKey is equal for the clients that a setting maps to one source, because each replaces the others' request.
+func getRefreshKey(source model.Source) model.Source {
+	if source.DeclaredName != "" {
+		source.Name = ""
+	}
+	return source
+}
+
 type lastRequest struct {
 	request    model.ProposalRequest
 	outcome    client.AuditOutcome
@@ -187,11 +196,11 @@ type lastRequest struct {
 
 // observeRequest reports whether entry only repeats the source's last request, and so needs no record.
 func (f refreshFilter) observeRequest(request model.ProposalRequest, entry client.AuditEntry) (isRefresh bool) {
-	last, found := f[request.Source]
+	last, found := f[getRefreshKey(request.Source)]
 	if entry.Outcome == client.AuditUnknown {
 		if last.request == request {
 			isRefresh, last.isUnconfirmed = last.isUnconfirmed, true
-			f[request.Source] = last
+			f[getRefreshKey(request.Source)] = last
 		}
 		return isRefresh
 	}
@@ -205,6 +214,6 @@ func (f refreshFilter) observeRequest(request model.ProposalRequest, entry clien
 		clear(f)
 	}
 	last.firstSlot = entry.Slot
-	f[request.Source] = last
+	f[getRefreshKey(request.Source)] = last
 	return isRefresh
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
+	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
@@ -39,6 +40,7 @@ type State struct {
 type Backend struct {
 	backend.Hub
 	auditLog      *auditlog.Log
+	sources       sourcemap.Map
 	configuration atomic.Pointer[backend.Configuration]
 
 	mutex     sync.Mutex
@@ -112,6 +114,9 @@ func (b *Backend) GetConfiguration() *backend.Configuration { return b.configura
 
 // GetAuditLog implements backend.Backend. The log has only the entries that a test adds.
 func (b *Backend) GetAuditLog() *auditlog.Log { return b.auditLog }
+
+// GetSourceMap implements backend.Backend. The Backend itself does not apply the map.
+func (b *Backend) GetSourceMap() *sourcemap.Map { return &b.sources }
 
 // GetStatus implements backend.Backend.
 func (b *Backend) GetStatus(context.Context) (model.Status, error) {

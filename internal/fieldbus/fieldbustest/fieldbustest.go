@@ -29,7 +29,10 @@ const (
 
 // NewOptions returns options for a free loopback port, with a proposal lifetime of 5 slots.
 func NewOptions() fieldbus.Options {
-	return fieldbus.Options{Address: "127.0.0.1:0", ProposalLifetime: 1100 * time.Millisecond, Logger: slog.New(slog.DiscardHandler)}
+	return fieldbus.Options{
+		Address: "127.0.0.1:0", ProposalLifetime: 1100 * time.Millisecond, ResponseTimeout: 400 * time.Millisecond,
+		Logger: slog.New(slog.DiscardHandler),
+	}
 }
 
 // NewProposal returns the request that a server with NewOptions makes for the master at host.
