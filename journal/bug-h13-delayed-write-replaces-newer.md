@@ -34,7 +34,7 @@ A review of the remainder found three cases that the server can tell from a curr
 
 Cost: after any HTTP write, the next read on each connection that has been idle for 200 ms waits two round trips and 20 ms. That wait held its lane, and so delayed other clients; it no longer does.
 
-## What remains
+## What remained after the third fix
 
 In each pair of runs, the server receives the same segments at the same times. Refusing the second would refuse every switch to a standby connection, or to another one of a pool.
 
@@ -45,3 +45,18 @@ In each pair of runs, the server receives the same segments at the same times. R
 
 A higher HTTP proposal can also overtake a lower one if it arrives within 200 ms of its connection's last reply, and its client is still connected.
 That client awaits both replies at once, so the requests are concurrent, and either order is correct.
+
+## The cause, and its removal
+
+All three fixes narrowed one wrong inference: that a request which arrives after a reply was sent after it. Now only what a request **contains** is proof:
+the handshake of its connection, an IEC 104 N(R), or the `redirected_at` query of a 307. The byte counts, the retransmission counts and the wait for held input are deleted.
+The three expected failures above are regular tests.
+
+| Option for the current write in the right column | Result |
+|---|---|
+| HTTP: take the 307 itself as proof for the connection's next request | Wrong for two pipelined writes |
+| HTTP: only the query | A client that repeats without following the redirect would be refused forever |
+| HTTP: only close the connection | A pool of over 10 idle connections would exceed Go's limit of redirects |
+| HTTP: both | **Chosen.** One redirect suffices with a pool of 12 |
+| IEC 104: keep STARTDT con as proof for a rise | Not built: a stale rise is a wrong answer too, and it needs the deleted code |
+| IEC 104: send an I frame with STARTDT con | **Chosen.** Only a command that is sent before the master reads that frame must be repeated |

@@ -35,3 +35,17 @@ It also checks that the write of a client that stays connected runs. repro/clien
 
 **Cost:** none was measured for a Linux master on loopback: the median reply to a select took 21 ms before and after, in 2 runs of 15, with or without TESTFR con.
 A master that answers TESTFR act late, on a host that delays acknowledgements, waits for that delay, typically 40 to 200 ms.
+
+## The part that can be told apart, and the limit
+
+A write now waits while the server's own data is being retransmitted, if the next retransmission is due within 1 s. The four expected failures and the script pass
+where the loss ends within that second, and the script fails on 1fb2fd03. An HTTP write can also state its slot, and then expires like a command.
+
+| Option | Result |
+|---|---|
+| `TCP_THIN_LINEAR_TIMEOUTS`, for more probes in that second | Tried. The timeouts still doubled: 204, 408, 816 ms |
+| Wait 2 s | Not built: a real request to shed would wait up to 1.6 s after each short LAN failure |
+| Keep-alive probes each second, and a close after 3 s | Not built: it bounds the delay, but costs about 270 MB a month per connection (computed), and libmodbus does not reconnect by default |
+| Treat a release as a write of every source | Not built: it would close every Modbus connection at each release |
+
+The rest is the pair of runs under "A lost FIN": until the client's reset arrives, a client that has closed and one that waits have sent the same segments. docs/guarantees.md states it.

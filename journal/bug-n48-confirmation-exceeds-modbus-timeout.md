@@ -1,4 +1,4 @@
-# N48: a Modbus write gets exception 5 without a fault (partly fixed)
+# N48: a Modbus write gets exception 5 without a fault
 
 - **Found by** the black-box audit, check `proposal-accepted`, in its emergencies.
 - **Symptom:** a changed write got exception 5 after 0.8 s. The write is in force, and the master must repeat it.
@@ -18,7 +18,7 @@ Simulated with 24 controllers and four seeds. Each master writes a new value as 
 | 24 | 5 ms | 32 | 27% | 58% | 2 s (3 s before) |
 | 1 | 90 ms | 128 | 15% | 15% | 965 ms |
 
-## What is left
+## What was left with replica groups
 
 `TestKnownIssueConfirmationExceedsTheModbusTimeoutWithoutAFault` has the last two rows.
 
@@ -28,3 +28,12 @@ Simulated with 24 controllers and four seeds. Each master writes a new value as 
 - With [several masters per site](bug-n215-several-masters-get-exception-5.md), up to 0.6% of the simulated writes are late on the reference link, and 4.5% at 20 ms. Below the reference budget, such a site still loses its bursts.
 - A confirmation needs the next cut-off, a round trip to the replicas, and the decision that raises the floor. With 90 ms per hop, the replicas had every late write by 0.8 s, and only the decision was missing.
   No rule meets a fixed timeout on every link. A longer timeout would exceed the usual 1 s of masters, which then report a lost controller, and an earlier reply would bring back H3.
+
+## With per-site bounds
+
+A write is protected by the decision of its first slot, so the causes in replication are gone. Seven libmodbus masters on real processes over loopback made 84 writes
+and 1,176 reads without an error, and the longest write took 290 ms (repro/clients/libmodbus_default_timeout.py).
+
+The delay of the links remains. In one run the offer is decided after the timeout; in another it is lost and the site is then destroyed. Until the timeout the site has
+received the same, and a normal response would be wrong in the second. It answers with exception 11, and `--modbus-response-timeout` follows the master's timeout.
+Exception 5 promises a later response, for which NModbus waits. Exception 6 would say that nothing has changed.

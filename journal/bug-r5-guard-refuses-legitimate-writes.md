@@ -15,4 +15,5 @@ A Modbus read proves nothing, because masters go on sending after a timeout. Tru
 
 Reading the send queues of all other connections at each accept would replace the polling, but costs up to 256 system calls for each of 1,000 connections per second.
 
-`TestKnownIssueChangedValueOnTheOtherConnectionIsRefused` shows the remaining refusal.
+So the refusal is a limit, which docs/guarantees.md states. `TestChangedValueOnTheOtherConnectionRunsWhenItIsRepeated` shows it. Accepting every rise was rejected:
+with the values of the two runs swapped, it sheds load that the master has restored, until the master writes again.

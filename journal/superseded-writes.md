@@ -88,6 +88,6 @@ In the last case a late write looks like a new one, so the client may have to re
 
 | Protocol | It runs at once if | Otherwise |
 |---|---|---|
-| IEC 104 | Since that other write, the master has started the connection, or acknowledged a newer I frame on it | A negative confirmation. Repeat the command |
+| IEC 104 | Since that other write, the master has acknowledged a newer I frame on this connection | A negative confirmation. Repeat the command |
 | Modbus | | Exception 6, and the connection is closed. Reconnect and repeat |
-| HTTP | The connection's last reply followed that other write; or it is less than 200 ms old, and the proposal is higher and no shorter | 307 to the same URL, which most libraries follow; 409 if the other connection was opened while this one seemed idle, unless a proposal above 0 kW follows that within 200 ms |
+| HTTP | The request has the query of a redirect that followed that other write; or its connection or redirect is less than 200 ms old, and the proposal is higher and no shorter | The connection is closed, after 307, which most libraries follow; 409 if the other connection was opened while this one seemed idle, unless a proposal above 0 kW follows that within 200 ms |

@@ -27,7 +27,7 @@ class ModbusGateway:
     repeat_interval_seconds = 1.0
 
     def __init__(self, host: str, port: int, source_host: str = "127.0.0.1") -> None:
-        # Each client connects at its first request. The reply to a write can take 0.8 s longer than that to a read.
+        # Each client connects at its first request. The reply to a write can take 0.4 s longer than that to a read.
         self._reader = ModbusTcpClient(host, port, timeout=READ_TIMEOUT_SECONDS, source_address=(source_host, 0))
         self._writer = ModbusTcpClient(host, port, timeout=TIMEOUT_SECONDS, source_address=(source_host, 0))
 
