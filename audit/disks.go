@@ -70,6 +70,8 @@ func backUpDirectory(directory string) error {
 	return os.CopyFS(getBackupDirectory(directory), os.DirFS(directory))
 }
 
+// restoreDirectory removes the file by which a controller recognizes a copy, so the disk passes for a kept one.
 func restoreDirectory(directory string) error {
-	return errors.Join(os.RemoveAll(directory), os.Rename(getBackupDirectory(directory), directory))
+	backup := getBackupDirectory(directory)
+	return errors.Join(os.RemoveAll(filepath.Join(backup, "birth")), os.RemoveAll(directory), os.Rename(backup, directory))
 }

@@ -3,10 +3,12 @@ package node_test
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -30,5 +32,46 @@ func TestTokensPermitOneFirstStartAndResumeEndsTheWaitAfterALoss(t *testing.T) {
 	if err != nil && !strings.Contains(string(output), "may still take effect") {
 		t.Fatalf("resume: %v: %s", err, output)
 	}
+	cluster.waitForLiveness(0, true)
+}
+
+func TestRestoredDirectoriesCountForNoQuorumUntilTheyHaveCaughtUp(t *testing.T) {
+	const size, absentID = 5, 4
+	cluster := newTestCluster(t, size, 2)
+	restartOthers := func(prepareDirectory func(path string)) {
+		for id := range absentID {
+			cluster.processes[id].stop(syscall.SIGKILL)
+		}
+		for id := range absentID {
+			prepareDirectory(cluster.getPath("data", id))
+			cluster.startController(id, nil)
+		}
+	}
+	waitUntilMarked := func() {
+		for id := range size {
+			cluster.waitForLiveness(id, true)
+			testutil.WaitUntil(t, conditionTimeout, "the directory is marked", func() bool {
+				info, err := os.Stat(filepath.Join(cluster.getPath("data", id), storage.BirthMarkerName))
+				return err == nil && info.Size() > 0 && !storage.IsCopiedDirectory(cluster.getPath("data", id))
+			})
+		}
+	}
+	for id := range size {
+		cluster.startController(id, nil)
+	}
+	waitUntilMarked()
+	cluster.processes[absentID].stop(syscall.SIGKILL)
+	restartOthers(func(path string) {
+		testutil.RequireNoError(t, os.Rename(path, path+".backup"))
+		testutil.RequireNoError(t, os.CopyFS(path, os.DirFS(path+".backup")))
+	})
+	cluster.waitForLiveness(0, false)
+	testutil.WaitUntil(t, conditionTimeout, "the status names the copies", func() bool {
+		return strings.Contains(cluster.getStatus(0).Reason, "restored from a copy")
+	})
+	cluster.startController(absentID, nil)
+	waitUntilMarked()
+	cluster.processes[absentID].stop(syscall.SIGKILL)
+	restartOthers(func(string) {})
 	cluster.waitForLiveness(0, true)
 }

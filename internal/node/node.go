@@ -70,6 +70,8 @@ type Node struct {
 	reportSyncs                       reportSyncs
 	// firstStartToken, unless empty, must be removed before the first write to the vote log. Only runVoteSyncs changes it.
 	firstStartToken config.FirstStartToken
+	// directoryMarking follows the first write to the vote log, which shows that the acceptor has caught up.
+	directoryMarking sync.Once
 	// hasDiskFailed changes only under the mutex.
 	hasDiskFailed atomic.Bool
 	// storedConflictCount counts the conflicts that the history found, and the engine did not.
@@ -159,6 +161,8 @@ func (n *Node) startEngine(start *config.Config, recovered storage.Recovered) er
 	topology := overlay.NewTopology(start.Cluster)
 	if recovered.Disk == model.DiskEmpty && topology.IsAcceptor(id) {
 		recovered.Disk = n.classifyEmptyDisk(start)
+	} else if recovered.Disk.HasVoteLog() && storage.IsCopiedDirectory(n.options.DataDirectory) {
+		recovered.Disk = model.DiskCopied
 	}
 	if !start.Cluster.Policy.IsShadow && n.store.DiscardShadowOutput() {
 		if err := checkShadowExit(&recovered); err != nil {

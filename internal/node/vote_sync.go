@@ -8,6 +8,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -79,7 +80,16 @@ func (n *Node) syncPendingVotes(batch *voteBatch) (isSynced bool) {
 			n.engine.HandleSync(now, batch.sequence, &n.output)
 		}
 	})
+	if err == nil {
+		n.directoryMarking.Do(n.markDirectory)
+	}
 	return err == nil
+}
+
+func (n *Node) markDirectory() {
+	if err := storage.MarkOriginalDirectory(n.options.DataDirectory); err != nil {
+		n.logger.Warn("a restored copy of the data directory may not be recognized", "error", err)
+	}
 }
 
 func (n *Node) removeFirstStartToken() error {

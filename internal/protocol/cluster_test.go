@@ -29,9 +29,10 @@ type member struct {
 	engine *protocol.Engine
 	files  *memfs.FS
 	// emptyDisk is the state of a disk without a vote log.
-	emptyDisk model.DiskState
-	topology  *overlay.Topology
-	store     *storage.Store
+	emptyDisk    model.DiskState
+	isDiskCopied bool
+	topology     *overlay.Topology
+	store        *storage.Store
 	// configurations holds the stored records in ascending order of epoch.
 	configurations []model.ConfigurationRecord
 	clockStep      time.Duration
@@ -78,6 +79,8 @@ func (c *cluster) startMembers(ids ...model.NodeID) {
 		testutil.RequireNoError(c.t, err)
 		if recovered.Disk == model.DiskEmpty {
 			recovered.Disk = started.emptyDisk
+		} else if started.isDiskCopied {
+			recovered.Disk = model.DiskCopied
 		}
 		started.store, started.inbox, started.unconfirmedSync = store, nil, 0
 		started.engine = protocol.NewEngine(protocol.Config{

@@ -16,12 +16,12 @@ import (
 const resumeCommandID = math.MaxUint64
 
 const (
-	reasonWaitingForDisks = "nothing is decided, because too few of the running acceptors have a disk that is known to be current: they have restarted, or their disks are empty or corrupt. " +
+	reasonWaitingForDisks = "nothing is decided, because too few of the running acceptors have a disk that is known to be current: they have restarted, or their disks are empty, corrupt or restored from a copy. " +
 		"Start the missing controllers. If they cannot be started, or all are running, `gridpact resume` continues from the newest output that the running ones hold"
 	reasonFirstStart = "the first start is waiting: no reachable controller has data, and too few acceptors run with a first-start token. " +
 		"If the cluster is new, `gridpact resume` starts it. " +
 		"If it has run before, first start or reconnect the controllers that have its data, or it would start again from 0 kW"
-	reasonCatchingUp = "the disk was empty or corrupt at the start, and this acceptor counts for no quorum until it has caught up from the others"
+	reasonCatchingUp = "the disk was empty, corrupt or restored from a copy at the start, and this acceptor counts for no quorum until it has caught up from the others"
 )
 
 // getStartDiskStatus describes the disk with which a controller starts. acceptor is nil outside the committee.

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 func (c *controller) getOldDiskDirectory() string {
@@ -49,6 +51,10 @@ func (c *controller) replaceDisk(disk scenario.Disk) error {
 	defer c.diskMutex.Unlock()
 	directory := c.cluster.workspace.getDataDirectory(c.id)
 	if err := os.RemoveAll(directory); err != nil || disk == scenario.DiskEmpty {
+		return err
+	}
+	// Without its marker, the copy cannot be recognized, like a snapshot of the file system.
+	if err := os.RemoveAll(filepath.Join(c.getOldDiskDirectory(), storage.BirthMarkerName)); err != nil {
 		return err
 	}
 	if err := os.Rename(c.getOldDiskDirectory(), directory); !errors.Is(err, fs.ErrNotExist) {

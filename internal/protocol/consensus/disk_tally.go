@@ -4,7 +4,7 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
 // DiskTally counts the acceptors that have answered one read, by the states of their disks.
 type DiskTally struct {
-	counts  [model.DiskLost + 1]int
+	counts  [model.DiskCopied + 1]int
 	hasData bool
 }
 
@@ -29,7 +29,7 @@ func (t *DiskTally) HasCurrentMajority(q Quorums) bool {
 
 // HasLostMajority reports whether the cluster has data, and a majority has no vote log.
 func (t *DiskTally) HasLostMajority(q Quorums) bool {
-	return t.hasData && t.CountAnswers()-t.counts[model.DiskCurrent]-t.counts[model.DiskUnconfirmed] >= q.Majority
+	return t.hasData && t.counts[model.DiskUnused]+t.counts[model.DiskEmpty]+t.counts[model.DiskLost] >= q.Majority
 }
 
 // HasPromiseQuorum reports whether promises of the same acceptors would let a coordinator choose a predecessor.
@@ -40,17 +40,17 @@ func (t *DiskTally) HasPromiseQuorum(q Quorums) bool {
 
 // CoversEveryMajority reports whether the answers show all that any majority has stored.
 //
-// A disk without a vote log counts for nothing. Each unconfirmed one raises the quorum, up to the old disks that the slack covers
-// besides those, and at least by one. Once all acceptors have answered, no wait can reveal more, so a majority suffices.
+// A copied disk, or one without a vote log, counts for nothing. Each unconfirmed one raises the quorum, up to the old disks that the slack covers
+// besides those, and at least by one. Once all acceptors have answered, no wait can reveal more, so a majority with the copied ones suffices.
 func (t *DiskTally) CoversEveryMajority(q Quorums) bool {
 	answerCount, logCount := t.CountAnswers(), t.counts[model.DiskCurrent]+t.counts[model.DiskUnconfirmed]
 	if answerCount == q.CommitteeSize {
-		return logCount >= q.Majority
+		return logCount+t.counts[model.DiskCopied] >= q.Majority
 	}
 	return logCount >= q.Majority+min(t.counts[model.DiskUnconfirmed], max(q.GetSlack()-(answerCount-logCount), 1))
 }
 
 // ShowsFirstStart reports whether all but MaxFaults acceptors have evidence, a token or a vote log, that they have never voted.
 func (t *DiskTally) ShowsFirstStart(q Quorums) bool {
-	return !t.hasData && t.CountAnswers()-t.counts[model.DiskEmpty]-t.counts[model.DiskLost] >= q.GetHorizonQuorum()
+	return !t.hasData && t.counts[model.DiskUnused]+t.counts[model.DiskCurrent]+t.counts[model.DiskUnconfirmed] >= q.GetHorizonQuorum()
 }

@@ -15,6 +15,8 @@ const (
 	DiskEmpty
 	// DiskLost has a corrupt vote log, or has none although its controller has used its first-start token.
 	DiskLost
+	// DiskCopied has a vote log in a copied data directory, which can be a restored backup.
+	DiskCopied
 )
 
 // HasVoteLog is false for a disk whose acceptor counts for no quorum until it has caught up.

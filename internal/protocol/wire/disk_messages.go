@@ -10,7 +10,7 @@ import (
 func (c *coder) codeDiskStatus(disk *model.DiskStatus, flags ...*bool) {
 	state := int(disk.State)
 	if c.codeIndexAndFlags(&state, append(flags, &disk.HasData)...); c.isDecoding {
-		c.require(state <= int(model.DiskLost))
+		c.require(state <= int(model.DiskCopied))
 		disk.State = model.DiskState(state)
 	}
 }
