@@ -174,6 +174,10 @@ type Status struct {
 	AbsentGroups []Site `json:"absent_groups"`
 	// UnservedRequest is nil unless this site has asked for more than the output for a second longer than the action delay.
 	UnservedRequest *UnservedRequest `json:"unserved_request"`
+	// StrideSlots is the agreed interval between consensus instances: 1, or under overload 2 or 4.
+	StrideSlots int `json:"stride_slots"`
+	// StrideReason says why StrideSlots is above 1.
+	StrideReason string `json:"stride_reason,omitempty"`
 	// ActionDelaySlots is the agreed number of slot boundaries from a slot's start until it is due.
 	ActionDelaySlots int        `json:"action_delay_slots"`
 	Link             LinkStatus `json:"link"`

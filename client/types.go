@@ -66,7 +66,7 @@ type Slot struct {
 	ProposerName      string `json:"proposer_name,omitempty"`
 	// OutputKilowatts is the output that the slot leaves, also in shadow mode. It is nil for a slot that is never applied.
 	OutputKilowatts *int64 `json:"output_kw,omitzero"`
-	// Round is 0 for a pending slot and for one that background recovery closed.
+	// Round is 0 for a pending slot and for one that background recovery closed. It is 1 for a slot that the stride refused.
 	Round      int `json:"round"`
 	KnownDepth int `json:"known_depth"`
 	// Excluded lists the controllers that the marks counted out. It is never nil.

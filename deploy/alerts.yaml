@@ -25,6 +25,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Two processes send with one controller id. gridpact status gives their addresses."
+      - alert: GridpactStride
+        expr: max by (job) (gridpact_stride_slots) > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Slots are refused, because the links, disks or hosts cannot carry four a second. gridpact status gives the reason."
       - alert: GridpactNoDecisions
         expr: min by (job) (gridpact_slot - gridpact_newest_decided_slot) > 8
         for: 15s

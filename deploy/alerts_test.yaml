@@ -5,6 +5,16 @@ evaluation_interval: 1m
 tests:
   - interval: 1m
     input_series:
+      - {series: 'gridpact_stride_slots{job="gridpact",instance="a"}', values: 1x20 2x29}
+    alert_rule_test:
+      - {alertname: GridpactStride, eval_time: 20m}
+      - alertname: GridpactStride
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations: {summary: "Slots are refused, because the links, disks or hosts cannot carry four a second. gridpact status gives the reason."}
+  - interval: 1m
+    input_series:
       - {series: 'gridpact_slot{job="gridpact",instance="a"}', values: 0+240x50}
       - {series: 'gridpact_newest_decided_slot{job="gridpact",instance="a"}', values: 0+240x20 4800x29}
     alert_rule_test:

@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/csvtable"
+	"github.com/mistral-grid/gridpact/internal/plan"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
@@ -135,6 +136,9 @@ func (o *initOptions) buildConfig(command *cobra.Command) (clusterConfig *config
 	}
 	if err := overlay.CheckCapacity(cluster); err != nil {
 		return nil, nil, fmt.Errorf("the links cannot carry a committee: %w", err)
+	}
+	if schedule := plan.GetSchedule(cluster); schedule.MinStrideSlots > 1 {
+		warnings = append(warnings, schedule.DescribeMinStride())
 	}
 	// A local cluster without --zones has no zones to warn about.
 	if o.inventoryPath != "" || o.zoneCount > 1 {

@@ -33,6 +33,8 @@ func (s *service) convertStatus(status model.Status) client.Status {
 		RetainedKilowatts:        int64(status.Shedding.RetainedKilowatts),
 		UnservedRequest:          s.events.requests.findUnservedRequest(&status),
 		Restoring:                status.Shedding.IsRestoring,
+		StrideSlots:              int(status.Stride.CountSlots()),
+		StrideReason:             status.StrideReason,
 		ActionDelaySlots:         status.ActionDelay,
 		Link:                     convertLinkStatus(status.Link),
 		ClockVerified:            status.ClockVerified,

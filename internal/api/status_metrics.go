@@ -29,6 +29,7 @@ func (s metricSink) addState(status model.Status) {
 		s.addFlag("role", "1 if the controller has the role in the current slot.", slices.Contains(status.Roles, role), prometheus.Labels{"role": string(role)})
 	}
 	s.addGauge("clock_offset_seconds", "Host clock minus the committee's clock.", status.ClockOffset.Seconds())
+	s.addGauge("stride_slots", "Slots from one consensus instance to the next. Above 1, the slots between are refused.", float64(status.Stride.CountSlots()))
 	s.addGauge("action_delay_slots", "Slot boundaries from the start of a slot until it is due.", float64(status.ActionDelay))
 	s.addGauge("slot", "Current slot.", float64(status.Slot))
 	s.addGauge("newest_decided_slot", "Newest slot whose outcome is known here, or 0.", float64(status.NewestDecidedSlot))

@@ -17,6 +17,7 @@ const (
 	FindingBeyondProtocol FindingCode = "beyond_protocol"
 	FindingTooFewSlots    FindingCode = "too_few_slots"
 	FindingBudgetTooSmall FindingCode = "budget_too_small"
+	FindingStride         FindingCode = "stride"
 	FindingLateDepth1     FindingCode = "late_depth_1"
 	FindingBrokenPromise  FindingCode = "broken_promise"
 	FindingNeverLive      FindingCode = "never_live"
@@ -59,6 +60,9 @@ func (p *Plan) checkPredictions(isWithinRoofline bool) {
 	}
 	if count := p.Quiet.OverBudgetSlots + p.Calm.OverBudgetSlots + p.Storm.OverBudgetSlots; count > 0 {
 		p.addFinding(FindingBudgetTooSmall, "A link exceeded its budget_per_slot in %d simulated slots. Raise the budget, or lower max_faults.", count)
+	}
+	if slotCount := max(p.Quiet.StrideSlots, p.Calm.StrideSlots, p.Storm.StrideSlots); slotCount > 1 {
+		p.addFinding(FindingStride, "These links need a stride: only 1 slot in %d decides a setpoint, and the others are refused.", slotCount)
 	}
 	if violations := slices.Concat(p.Quiet.Violations, p.Calm.Violations, p.Storm.Violations); len(violations) > 0 {
 		p.addFinding(FindingBrokenPromise, "The checker found %d violations in the simulations. The first: %v", len(violations), &violations[0])

@@ -35,6 +35,8 @@ type Prediction struct {
 	ActionP50Ms       report.Milliseconds `json:"action_p50_ms,omitzero"`
 	ActionP99Ms       report.Milliseconds `json:"action_p99_ms,omitzero"`
 	OutputChangeCount int64               `json:"output_changes"`
+	// StrideSlots is the longest agreed interval between consensus instances.
+	StrideSlots int `json:"stride_slots"`
 	// ActionDelaySlots is the largest agreed number of boundaries from a slot's start until it is due.
 	ActionDelaySlots int `json:"action_delay_slots"`
 	// DatagramsPerSlot and BytesPerSlot are means of the whole cluster.
@@ -92,10 +94,10 @@ var errNeverLive = errors.New("the simulated cluster did not become live")
 func predictScenario(ctx context.Context, source *scenario.Scenario, linkNames map[model.Link]string) (*Prediction, error) {
 	cluster := source.GetCluster()
 	meter := newTrafficMeter(&cluster, source.Slots)
-	actionDelay := 0
+	actionDelay, stride := 0, model.Stride1
 	summary, err := sim.Run(ctx, source, sim.Options{OnDatagram: meter.addDatagram, OnStatus: func(at sim.Time, status model.Status) {
 		if meter.addStatus(at, status); !at.IsWarmUp {
-			actionDelay = max(actionDelay, status.ActionDelay)
+			actionDelay, stride = max(actionDelay, status.ActionDelay), max(stride, status.Stride)
 		}
 	}})
 	switch {
@@ -110,7 +112,7 @@ func predictScenario(ctx context.Context, source *scenario.Scenario, linkNames m
 		Depth1Ms: summary.KnownMs["1"].P50, FullDepthMs: summary.KnownMs[strconv.Itoa(cluster.Depth)].P50,
 		DatagramsPerSlot: summary.DatagramsPerSlot.Mean, BytesPerSlot: summary.BytesPerSlot.Mean,
 		BusiestLinkDatagrams: summary.BusiestLinkDatagrams, OverBudgetSlots: summary.OverBudgetSlots,
-		OutputChangeCount: summary.OutputChanges, ActionDelaySlots: actionDelay, Violations: summary.Violations,
+		OutputChangeCount: summary.OutputChanges, ActionDelaySlots: actionDelay, StrideSlots: int(stride.CountSlots()), Violations: summary.Violations,
 		Traffic: meter.total.getTraffic(source.Slots), LinkClasses: listLinkClasses(summary, meter, linkNames),
 	}
 	if summary.OutputChanges > 0 {

@@ -17,13 +17,18 @@ type Schedule struct {
 	DecisionMs int64 `json:"scheduled_decision_ms"`
 	// ActionMs is the time from a slot's start until the outputs change.
 	ActionMs int64 `json:"action_ms"`
+	// MinStrideSlots is the shortest interval between consensus instances that the links carry.
+	MinStrideSlots int64 `json:"min_stride_slots"`
 }
 
 // GetSchedule requires a valid cluster that passes overlay.CheckCapacity.
 func GetSchedule(cluster *model.Cluster) Schedule {
 	topology := overlay.NewTopology(*cluster)
 	tree := topology.GetTree(0, topology.Initial)
-	schedule := Schedule{ControllerCount: cluster.CountMembers(), AcceptorCount: len(topology.Committee), ActionMs: tree.Timing.ActionDelay.GetStart().Milliseconds()}
+	schedule := Schedule{
+		ControllerCount: cluster.CountMembers(), AcceptorCount: len(topology.Committee),
+		ActionMs: topology.Initial.GetName().ActionDelay.GetStart().Milliseconds(), MinStrideSlots: int64(topology.GetMinStride().CountSlots()),
+	}
 	for _, position := range tree.Positions {
 		schedule.DecisionMs = max(schedule.DecisionMs, (tree.Timing.Announce + position.Arrival).Milliseconds())
 	}
@@ -48,6 +53,9 @@ func (s Schedule) FormatChange(previous Schedule) string {
 	addLine("Sheddable load", previous.SheddableKilowatts, s.SheddableKilowatts, " kW")
 	addLine("Scheduled decision at the last controller", previous.DecisionMs, s.DecisionMs, " ms")
 	addLine("Action delay", previous.ActionMs, s.ActionMs, " ms")
+	if max(previous.MinStrideSlots, s.MinStrideSlots) > 1 {
+		addLine("Minimum stride", previous.MinStrideSlots, s.MinStrideSlots, " slots")
+	}
 	return text.String()
 }
 
@@ -59,5 +67,14 @@ func (s Schedule) ListRegressions(previous Schedule) (warnings []string) {
 	if s.ActionMs > previous.ActionMs {
 		warnings = append(warnings, fmt.Sprintf("every site's output changes %d ms later", s.ActionMs-previous.ActionMs))
 	}
+	if s.MinStrideSlots > previous.MinStrideSlots {
+		warnings = append(warnings, s.DescribeMinStride())
+	}
 	return warnings
+}
+
+// DescribeMinStride says what a MinStrideSlots above 1 costs.
+func (s Schedule) DescribeMinStride() string {
+	return fmt.Sprintf("the links need a minimum stride of %d slots: a setpoint is decided at most every %v, and acts %d ms after its cut-off",
+		s.MinStrideSlots, model.Slot(s.MinStrideSlots).GetStart(), s.ActionMs)
 }

@@ -73,6 +73,8 @@ func classifySlot(record *client.Slot, latency time.Duration) (webpage.Outcome, 
 	switch {
 	case record.State == client.StatePending:
 		return webpage.OutcomeMiss, webpage.Cause{Summary: "No decision reached this controller"}
+	case record.Round == model.ImpliedRound:
+		return webpage.OutcomeMiss, webpage.Cause{Summary: webpage.CauseStride}
 	case record.Round == 0:
 		return webpage.OutcomeMiss, webpage.Cause{Summary: causeOutage}
 	case latency > model.DecisionDeadline && record.Round > roundsWithoutCrash:

@@ -120,7 +120,7 @@ func (c *Checker) addCounts(record *history.Record) {
 // addNonMembers returns the controllers that a total leaves out: those that it names, and those that were no members when it was summed.
 // The members of the next slot sum it, or those of the slot after that. Only the result tells which.
 func (c *Checker) addNonMembers(state *slotState, total *reportedTotal) (uncounted []model.NodeID) {
-	for _, summingSlot := range []model.Slot{state.slot + 2, state.slot + 1} {
+	for summingSlot := c.getLastSummingSlot(state.slot); summingSlot > state.slot; summingSlot-- {
 		uncounted = slices.Clip(total.uncounted)
 		for id := range c.epochs.GetEpoch(state.slot).Members.Union(c.epochs.GetEpoch(summingSlot).Members).Complement().EachSet() {
 			if total.includes(model.NodeID(id)) {

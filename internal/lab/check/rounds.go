@@ -36,6 +36,8 @@ type roundState struct {
 	// catchingUp holds the controllers with restartState.isCatchingUp at the slot's start.
 	catchingUp *bitset.BitSet
 	maxRound   uint8
+	// isImplied is set if a controller has refused the slot because of a stride.
+	isImplied bool
 	// followsLateDatagram is set if a datagram of the previous slot was lost or
 	// late. Round 1 depends on that slot's decision and reports.
 	followsLateDatagram bool
@@ -51,6 +53,7 @@ func (c *Checker) addDecisionRound(record *history.Record) {
 	for _, id := range record.Excluded {
 		rounds.unlisted.Set(uint(id))
 	}
+	rounds.isImplied = rounds.isImplied || record.Decision.IsImplied()
 	rounds.maxRound = max(rounds.maxRound, record.Decision.Round)
 	decision := &rounds.decisions[record.Controller]
 	if decision.at == 0 {
@@ -109,6 +112,7 @@ func (c *Checker) getRoundBound(slot model.Slot, crashCount int) int {
 // checkRoundBound follows the slot until every controller that stays up has
 // decided it, and returns as soon as a precondition of the promise fails.
 func (c *Checker) checkRoundBound(state *slotState) {
+	c.checkImpliedSlot(state)
 	if next := c.findSlot(state.slot + 1); next != nil {
 		next.rounds.followsLateDatagram = state.hasLateDatagram()
 	}

@@ -60,6 +60,8 @@ func (r *SlotResult) findSlowStep() webpage.Cause {
 		return webpage.Cause{Summary: "No controller was healthy", Detail: "each had a fault in this slot or the second before"}
 	case r.State == StatePending:
 		return webpage.Cause{Summary: "No controller decided"}
+	case r.isImplied:
+		return webpage.Cause{Summary: webpage.CauseStride}
 	case r.isRecovered:
 		return webpage.Cause{Summary: "Lost in an outage, and closed later by recovery"}
 	case r.isRefusedByCommand():

@@ -104,7 +104,7 @@ func (s *openSlot) addDecision(record *history.Record) {
 	result := &s.result
 	if result.State == StatePending {
 		result.State, result.FirstDecisionMs = StateRefused, convertDuration(record.At-record.Slot.GetStart())
-		result.isRecovered = record.Decision.Round == 0
+		result.isRecovered, result.isImplied = record.Decision.Round == 0, record.Decision.IsImplied()
 		if record.Decision.Present {
 			result.State, result.Decision = StateDecided, record.Decision.Proposal
 		}

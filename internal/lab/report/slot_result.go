@@ -60,6 +60,8 @@ type SlotResult struct {
 	// isInterrupted is set if a fault hit a healthy controller before it had decided.
 	// isRecovered is set if the first decision came from background recovery.
 	isInterrupted, isRecovered bool
+	// isImplied is set if the stride gave the slot no consensus instance.
+	isImplied bool
 	// hasSample is false for a level (0 is the decision) that no healthy controller reached or still lacks.
 	// A slot without a healthy controller has an infinite sample at each level.
 	hasSample                  [model.MaxDepth + 1]bool
@@ -72,8 +74,9 @@ type SlotResult struct {
 }
 
 // isCounted is false for a slot that has healthy controllers, none of which was given a proposal.
+// An implied slot always counts, because its proposals have moved to the next instance.
 func (r *SlotResult) isCounted() bool {
-	return r.HighestProposal.Present || r.hasRefusedProposal || r.HealthyCount == 0
+	return r.HighestProposal.Present || r.hasRefusedProposal || r.HealthyCount == 0 || r.isImplied
 }
 
 // getKnownLatency is infinite for a depth beyond that of the slot's epoch.

@@ -34,6 +34,7 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 	for index := range rows {
 		row := &rows[index]
 		summary.OutputMismatchMs.Total += row.MismatchMs
+		summary.StrideRefusedSlots += countFlag(row.isImplied)
 		summary.SetpointDips += countFlag(row.Dip)
 		summary.HealthyExcludedSlots += countFlag(row.HealthyExcluded)
 		summary.OverBudgetSlots += countFlag(row.OverBudget)

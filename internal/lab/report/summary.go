@@ -48,6 +48,8 @@ type Summary struct {
 	SlotsWithoutProposal          int64      `json:"slots_without_proposal"`
 	LateSlotsWithoutProposal      int64      `json:"late_slots_without_proposal"`
 	SlotsWithoutHealthyController int64      `json:"slots_without_healthy_controller"`
+	// StrideRefusedSlots counts the slots between two consensus instances. Each is a miss.
+	StrideRefusedSlots int64 `json:"stride_refused_slots"`
 	check.Result
 
 	OnTimeFraction           float64                `json:"on_time_fraction"`

@@ -42,6 +42,9 @@ func (s *Summary) WriteText(output io.Writer) error {
 	fmt.Fprintf(&text, "%q: %s\n", s.Name, s.describeRun())
 	addLine("on time", "%s within 150 ms; %d missed, at most %d in a row; %d without a proposal",
 		webpage.FormatFraction(s.OnTimeFraction), s.MissedSlots, s.LongestMissRun, s.SlotsWithoutProposal)
+	if s.StrideRefusedSlots > 0 {
+		addLine("stride", "%d slots were refused without a consensus instance", s.StrideRefusedSlots)
+	}
 	addLine("decision", "%v; at most %d rounds, %d hops", s.DecisionMs, s.RoundsMax, s.HopsMax)
 	for depth := 1; depth <= len(s.KnownMs); depth++ {
 		addLine(fmt.Sprint("depth ", depth), "%v", s.KnownMs[strconv.Itoa(depth)])

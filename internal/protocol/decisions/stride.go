@@ -22,7 +22,7 @@ func (t *Table) GetStride(slot model.Slot) model.Stride {
 	if id := t.GetPredecessor(slot).Value.Roster; id != roster.UnknownID {
 		return roster.ParseID(id).Stride
 	}
-	return t.Topology.Initial.GetName().Stride
+	return t.Topology.GetMinStride()
 }
 
 // IsInstance reports whether slot runs a consensus instance, as far as the controller knows the stride.

@@ -90,6 +90,8 @@ type Status struct {
 	Shedding SheddingStatus
 	// Stride is the agreed interval between consensus instances.
 	Stride Stride
+	// StrideReason says why Stride is above Stride1, or is empty.
+	StrideReason string
 	// ActionDelay is the agreed number of boundaries from a slot's start until it is due.
 	ActionDelay   int
 	Link          LinkStatus

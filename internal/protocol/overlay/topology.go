@@ -126,6 +126,9 @@ func (t *Topology) computeDigest(layout *Layout) uint32 {
 	return crc32.ChecksumIEEE(fmt.Append(nil, scheduleVersion, RotationSlots, t.stride, int64(layout.Timing.GetLeaseMargin()), ids))
 }
 
+// GetMinStride returns the stride that the declared links need.
+func (t *Topology) GetMinStride() model.Stride { return t.Initial.GetName().Stride }
+
 // IsAcceptor reports whether id is in the committee.
 func (t *Topology) IsAcceptor(id model.NodeID) bool {
 	return int(id) < len(t.isAcceptor) && t.isAcceptor[id]

@@ -1,0 +1,38 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+func TestImpliedSlotNeedsAnInstanceWithAnOutput(t *testing.T) {
+	instance := model.MaxStride.RoundUp(model.GetSlot(getTime(lateIndex-8, 0)))
+	for name, test := range map[string]struct {
+		impliedOffset          model.Slot
+		hasOutput, isViolation bool
+	}{
+		"after a timely instance":   {1, true, false},
+		"after a late instance":     {1, false, true},
+		"instead of every instance": {0, true, true},
+	} {
+		r := newLongRun(controllerCount)
+		r.Edit(func(record *record) bool {
+			return record.Kind == history.KindDecided || record.Kind == history.KindReadBack
+		}, func(record *record) {
+			switch record.Slot {
+			case instance + test.impliedOffset:
+				record.Decision = model.Decision{Round: model.ImpliedRound}
+			case instance:
+				record.Decision.HasOutput = test.hasOutput
+			}
+		})
+		violations := checkRecords(&r.Header, r.GetSorted()).Violations
+		if slices.ContainsFunc(violations, func(v Violation) bool { return strings.Contains(v.Evidence, "refused without a round") }) != test.isViolation {
+			t.Errorf("%s: violations=%v, expected isViolation=%t", name, violations, test.isViolation)
+		}
+	}
+}
