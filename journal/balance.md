@@ -18,7 +18,7 @@ None but the last was built, so the costs are derived.
 | Remember the output when a site leaves the marks | None | A restart forgets it, and storms cause restarts |
 | **Search the controller's own history backwards** | No traffic and no new file. One page of 256 slots for a new absence; after a restart, the length of the absence, at a tenth of a core | Chosen |
 
-A mark proves that a site holds a decision, not that it has applied it. So the search continues until the site has been in 2L+2 consecutive marks, and reports the lowest and highest share of those slots.
+A mark proves that a site holds a decision, not that it has applied it. So the search continues until the site has been in all marks of 2L+2 slots, and in at least three, and reports the lowest and highest share of those slots.
 That margin allows for one lost verdict, and is an estimate, not a proof. Slots that the controller did not apply widen the range. A pending slot makes the result unknown, and the search is repeated at doubling intervals.
 
 The first design called a rise after the last contact "not taken". That is false for a site that only cannot send, because unlisted controllers still apply marked slots.

@@ -73,6 +73,10 @@ func TestShareAtTheLastContact(t *testing.T) {
 		"left during a restart":   {[]slotRun{{included, 9, 200}, {notApplied, 30, 600}, {excluded, 9, 0}}, []uint32{100, 300}},
 		"left before a restart":   {[]slotRun{{included, 9, 0}, {excluded, 1, 0}, {notApplied, 30, 600}, {excluded, 1, 0}}, []uint32{0, 300}},
 		"left before a late mark": {[]slotRun{{included, 9, 0}, {excluded, 1, 0}, {notApplied, 2, 600}, {excluded, 1, 0}}, []uint32{0, 0}},
+		"one mark in four slots": {[]slotRun{
+			{included, 9, 0}, {included, 1, 600}, {notApplied, 3, 600}, {included, 1, 600}, {notApplied, 3, 600},
+			{included, 1, 600}, {excluded, 1, 600},
+		}, []uint32{300, 300}},
 		"left in pending slots":   {[]slotRun{{included, 9, 600}, {missing, 1, 0}, {excluded, 9, 0}}, nil},
 		"left before the history": {[]slotRun{{excluded, 9, 600}}, nil},
 	} {

@@ -66,8 +66,9 @@ func (s *outputSet) describeSite(id model.NodeID) model.AbsentSite {
 type siteSearch struct {
 	// candidates holds the outputs of which the site can have applied one last.
 	candidates outputSet
-	// includedCount counts the consecutive applied slots whose marks include the site.
+	// includedCount counts the consecutive applied slots whose marks include the site. The last of them is lastIncluded.
 	includedCount int
+	lastIncluded  model.Slot
 }
 
 func (s *siteSearch) addAppliedSlot(configuration *backend.Configuration, record *model.SlotRecord, isIncluded bool) {
@@ -76,7 +77,9 @@ func (s *siteSearch) addAppliedSlot(configuration *backend.Configuration, record
 		return
 	}
 	s.candidates.addRecord(configuration, record)
-	s.includedCount++
+	if s.includedCount++; s.includedCount == 1 {
+		s.lastIncluded = record.Slot
+	}
 }
 
 // Query selects the sites of one search.
@@ -88,7 +91,10 @@ type Query struct {
 	ActionDelay int
 }
 
-// getSettlingSlots returns in how many consecutive marks a site takes part before it has applied the first. A mark proves
+// minSettlingMarks keeps slots without marks, in which no site applies anything, from counting as settling time.
+const minSettlingMarks = 3
+
+// getSettlingSlots returns for how many slots a site takes part in the marks before it has applied the first. A mark proves
 // only that the site holds the decision. It applies that one action delay later, or two after a lost verdict.
 func (q Query) getSettlingSlots() int { return 2*q.ActionDelay + 2 }
 
@@ -120,7 +126,7 @@ func FindSites(query Query, configuration *backend.Configuration, records iter.S
 				}
 				search.addAppliedSlot(configuration, &record, isIncluded)
 				isAnyIncluded = isAnyIncluded || isIncluded
-				isSettled := search.includedCount == query.getSettlingSlots()
+				isSettled := search.includedCount >= minSettlingMarks && int(search.lastIncluded-record.Slot)+1 >= query.getSettlingSlots()
 				if isSettled && !search.candidates.isIncomplete {
 					found = append(found, search.candidates.describeSite(id))
 				}
