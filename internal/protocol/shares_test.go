@@ -88,3 +88,13 @@ func TestRiseDuringALoadEditIsNeverRestored(t *testing.T) {
 		})
 	}
 }
+
+func TestLoadThatWaitsForAReleaseOutlastsItsPolicy(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithLoads(t)
+	c.orderKilowatts(600)
+	c.runChecked(2 * time.Second)
+	c.applyChange(0, func(next *model.Cluster) { next.Policy.RestoresOnlyOnRelease = false })
+	_, err := c.submitChange(0, lowerLoads)
+	requireRefusal(t, err, "restore 480 kW")
+}

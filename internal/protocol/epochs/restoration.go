@@ -3,18 +3,21 @@ package epochs
 import (
 	"errors"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/shares"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
-// checkRestoration returns an error if next, as the successor of current after a slot with value, restores load that the
+// checkRestoration returns an error if next, as the successor of current after the state base, restores load that the
 // restoration policy keeps shed. The output can rise while a change is prepared, so the origin, the certifiers and
 // finally the coordinators of the epoch's first slot all check this.
-func checkRestoration(current, next *model.Cluster, value model.Value) error {
-	if !shares.HasRestorationPolicy(current) {
+func checkRestoration(current, next *model.Cluster, base consensus.Predecessor) error {
+	// Load that waits for a release keeps waiting after its policy has been removed.
+	if state := shedding.DecodeState(base.Slot, base.Value); !shares.HasRestorationPolicy(current) && !state.NeedsCommand() {
 		return nil
 	}
-	return shares.CheckRestoration(current, next, value.Output.Kilowatts)
+	return shares.CheckRestoration(current, next, base.Value.Output.Kilowatts)
 }
 
 // checkTermRestoration is checkRestoration for any output. A sealed change of the committee cannot be abandoned.

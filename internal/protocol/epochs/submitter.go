@@ -162,7 +162,7 @@ func (s *Submitter) checkPresentState(item *catalog.Item) error {
 	members, _ := s.schedule.Decisions.GetNewestRoster()
 	newest := s.schedule.Decisions.GetPredecessor(s.schedule.Decisions.NewestDecided + 1)
 	return cmp.Or(checkAbsences(&current.Cluster, item.Configuration, members),
-		checkRestoration(&current.Cluster, &item.Cluster, newest.Value))
+		checkRestoration(&current.Cluster, &item.Cluster, newest))
 }
 
 // UpdateResult follows the tracker's newest timely slot, from which all later ones derive.

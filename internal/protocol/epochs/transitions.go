@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -65,7 +66,7 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 			return model.EpochState{ChangeCount: state.ChangeCount}
 		case next == nil:
 		case checkAbsences(&topology.Cluster, next.Configuration, draft) != nil,
-			checkRestoration(&topology.Cluster, &next.Cluster, anchor.Value) != nil:
+			checkRestoration(&topology.Cluster, &next.Cluster, consensus.Predecessor{Slot: anchor.GetSlot(), Value: anchor.Value}) != nil:
 			return model.EpochState{ChangeCount: state.ChangeCount}
 		case next.BeginsTerm():
 			state.Stage = model.StageChecking
@@ -131,16 +132,16 @@ type Selection struct {
 }
 
 // SelectEpoch is the one transition of the epoch state. predecessor is the value from which slot derives. draftID is the roster that the coordinator would propose, or roster.UnknownID.
-func (t *Transitions) SelectEpoch(slot model.Slot, predecessor model.Value, draftID model.RosterID) Selection {
-	base, selection := predecessor.Epoch, t.selectState(slot, predecessor, draftID)
+func (t *Transitions) SelectEpoch(slot model.Slot, predecessor consensus.Predecessor, draftID model.RosterID) Selection {
+	base, selection := predecessor.Value.Epoch, t.selectState(slot, predecessor, draftID)
 	if item := t.tracker.findItem(base); item != nil && selection.State.GetEpoch() <= base.GetEpoch()+1 {
 		selection.PredecessorCluster = &item.Cluster
 	}
 	return selection
 }
 
-func (t *Transitions) selectState(slot model.Slot, predecessor model.Value, draftID model.RosterID) Selection {
-	tracker, base := t.tracker, predecessor.Epoch
+func (t *Transitions) selectState(slot model.Slot, predecessor consensus.Predecessor, draftID model.RosterID) Selection {
+	tracker, base := t.tracker, predecessor.Value.Epoch
 	// An older base than a committed epoch belongs to a slot that cannot be timely, or stems from a last output after the loss of all votes.
 	if committed := tracker.Catalog.GetNewestCommitted(); committed != nil && base.GetEpoch() <= committed.Epoch && tracker.findItem(base) != committed &&
 		(!committed.BeginsTerm() || slot >= committed.StartSlot) {

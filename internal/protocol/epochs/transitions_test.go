@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -50,7 +51,7 @@ func TestUnknownEpochOfThePredecessorHasNoCluster(t *testing.T) {
 	}
 	tracker.AddItem(items[2])
 	for index, expected := range map[int]*model.Cluster{0: nil, 2: &items[2].Cluster} {
-		selection := NewTransitions(tracker).SelectEpoch(ctx.Slot+1, model.Value{Epoch: getStartingState(items[index])}, roster.UnknownID)
+		selection := NewTransitions(tracker).SelectEpoch(ctx.Slot+1, consensus.Predecessor{Value: model.Value{Epoch: getStartingState(items[index])}}, roster.UnknownID)
 		testutil.RequireEqual(t, "PredecessorCluster", selection.PredecessorCluster, expected)
 	}
 }
@@ -73,7 +74,7 @@ func TestCoordinatorRejectsADraftedEpochThatRestoresALaterRise(t *testing.T) {
 	transitions.HandleDraft(draft)
 	for kilowatts, expected := range map[uint32]model.EpochStage{0: model.StageStarting, 700: model.StagePreparing} {
 		predecessor := model.Value{Epoch: draft.BaseEpoch, Output: model.OutputState{Present: true, Kilowatts: kilowatts}}
-		selection := transitions.SelectEpoch(draft.Slot, predecessor, draft.ID)
+		selection := transitions.SelectEpoch(draft.Slot, consensus.Predecessor{Slot: ctx.Slot, Value: predecessor}, draft.ID)
 		testutil.RequireEqual(t, "stage", selection.State.Stage, expected)
 		testutil.RequireEqual(t, "IsDraftUsable", selection.IsDraftUsable, kilowatts == 0)
 	}

@@ -71,13 +71,13 @@ type Coordinator struct {
 	// GetEvidence returns what the certificates show about the standing requests, for the value of a slot. By default they show nothing.
 	GetEvidence func(model.Slot) *shedding.Evidence
 	// SelectEpoch is that of epochs.Transitions. By default the configuration never changes.
-	SelectEpoch func(slot model.Slot, predecessor model.Value, draftID model.RosterID) epochs.Selection
+	SelectEpoch func(slot model.Slot, predecessor consensus.Predecessor, draftID model.RosterID) epochs.Selection
 }
 
 // NewCoordinator returns a coordinator that acts within the guard of log.
 func NewCoordinator(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log, frame *clock.Frame) *Coordinator {
 	return &Coordinator{participant: participant{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, frame: frame},
-		SelectEpoch: func(_ model.Slot, _ model.Value, draftID model.RosterID) epochs.Selection {
+		SelectEpoch: func(_ model.Slot, _ consensus.Predecessor, draftID model.RosterID) epochs.Selection {
 			return epochs.Selection{Topology: slotSchedule.Topology, Cluster: &slotSchedule.Topology.Cluster, IsDraftUsable: draftID != roster.UnknownID}
 		},
 		GetEvidence: func(model.Slot) *shedding.Evidence { return &shedding.Evidence{} }}

@@ -163,7 +163,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 		c.SetTimer(timerPropose, slot, deadline)
 		return model.Value{}, false
 	}
-	epoch := c.SelectEpoch(slot, base.Value, c.selectDraft(slot, state, base.Slot, base.Value.Roster))
+	epoch := c.SelectEpoch(slot, base, c.selectDraft(slot, state, base.Slot, base.Value.Roster))
 	if epoch.Topology == nil {
 		return model.Value{}, false
 	}
