@@ -28,13 +28,13 @@ faults: [{at_slot: 10, offset_ms: 75, action: kill, target: {all: true}, duratio
 	testutil.ExpectFailure(t, "T6", "a controller is live late", isLate, true, false)
 }
 
-// About a third of the seeds fail, and any change of the probes' timing selects other ones.
+// About a tenth of the seeds fail, and any change of the probes' timing selects other ones.
 func TestKnownIssueFewGoodLinksAreOverloaded(t *testing.T) {
 	t.Parallel()
 	contents, err := os.ReadFile(filepath.Join("testdata", "campaign-12001491.yaml"))
 	testutil.RequireNoError(t, err)
 	source, hasFailed := parseScenario(t, "%s", contents), false
-	for source.Seed = 1; source.Seed <= 10 && !hasFailed; source.Seed++ {
+	for source.Seed = 1; source.Seed <= 40 && !hasFailed; source.Seed++ {
 		summary, err := sim.Run(t.Context(), source, sim.Options{})
 		if hasFailed = err != nil; hasFailed && !strings.Contains(err.Error(), "no recovery") {
 			t.Fatalf("seed=%d: %v; expected no other failure than that of the recovery", source.Seed, err)

@@ -34,6 +34,20 @@ func TestKnownIssueScenariosFail(t *testing.T) {
 
 func expectScenarioFailure(t *testing.T, source *scenario.Scenario, bugID, expectedFailure string) {
 	t.Helper()
+	// Any change of the protocol moves the random draws, so one seed that passes does not show that a bug is fixed.
+	const seedCount = 21
+	failure := findScenarioFailure(t, source, expectedFailure)
+	for attempt := 1; attempt < seedCount && failure != expectedFailure; attempt++ {
+		if source.Seed++; findScenarioFailure(t, source, expectedFailure) == expectedFailure {
+			failure = expectedFailure
+		}
+	}
+	testutil.ExpectFailure(t, bugID, "failure", failure, expectedFailure, "")
+}
+
+// findScenarioFailure returns expectedFailure if the run of source fails with it, and else the run's failure or "".
+func findScenarioFailure(t *testing.T, source *scenario.Scenario, expectedFailure string) string {
+	t.Helper()
 	summary, err := sim.Run(t.Context(), source, sim.Options{})
 	var failure string
 	if err != nil {
@@ -48,7 +62,7 @@ func expectScenarioFailure(t *testing.T, source *scenario.Scenario, bugID, expec
 		}
 	}
 	if strings.Contains(failure, expectedFailure) {
-		failure = expectedFailure
+		return expectedFailure
 	}
-	testutil.ExpectFailure(t, bugID, "failure", failure, expectedFailure, "")
+	return failure
 }

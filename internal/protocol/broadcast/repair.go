@@ -245,7 +245,7 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	isNarrow := b.schedule.GetOwnPath().IsNarrow()
 	// The duties under an outdated roster can keep the link busy for good.
 	endsBacklog := item == wire.ItemRoster && state.attemptCount == 0 && slot%timeconst.StaleSlots == 0 && b.schedule.FindRoundSource(slot) == nil
-	if item == wire.ItemVerdict && state.attemptCount < scheduledAttempts {
+	if item == wire.ItemVerdict && (state.attemptCount < scheduledAttempts || b.ctx.Slot < getDueSlot(slot, layout)) {
 		// Any delay of these attempts would make the outputs differ.
 		policy = backoff.Backoff{}
 	} else if backlog := b.schedule.GetLinkBacklog(); backlog > 0 && !endsBacklog && (isNarrow || state.attemptCount > 0 || policy.GetLevel() > 0) {
@@ -283,18 +283,25 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	}
 	roundTrip := 2 * b.schedule.GetOwnPath().GetHop(layout.Timing.Core)
 	state.answerDueAt = b.ctx.Now + roundTrip
-	// From one slot after it is due, the item is left to catch-up.
-	if state.attemptCount++; state.attemptCount <= scheduledAttempts || b.ctx.Slot <= slot+layout.Timing.ActionDelay {
+	state.attemptCount++
+	retryAt := model.Never
+	// From one slot after it is due, a decision is left to catch-up.
+	if state.attemptCount <= scheduledAttempts || b.ctx.Slot <= slot+layout.Timing.ActionDelay {
 		retryCount := max(0, state.attemptCount-scheduledAttempts)
 		if retryCount > 1 {
 			// Two subscriptions stand. Further attempts gain little if others lack the item too.
 			retryCount += state.requestCount
 		}
-		retryAt := b.ctx.Now + policy.GetDelay(roundTrip, retryCount)
+		retryAt = b.ctx.Now + policy.GetDelay(roundTrip, retryCount)
 		// If nothing shows that the slot is late, the own link can be down. One attempt then comes as late as can still renew the lease.
 		if lastChance := b.GetLeaseEnd() - roundTrip; item != wire.ItemVerdict && state.requestCount == 0 && policy.GetLevel() == 0 && lastChance > b.ctx.Now {
 			retryAt = min(retryAt, lastChance)
 		}
+	}
+	if item == wire.ItemVerdict {
+		retryAt = min(retryAt, b.getLatestVerdictRetry(slot, layout, state.answerDueAt))
+	}
+	if retryAt != model.Never {
 		b.SetTimer(step.TimerKind(item), slot, retryAt)
 	}
 }

@@ -34,11 +34,38 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 		b.resumeRepairs(layout)
 	}
 	if state.verdict == nil && b.ctx.Slot <= entry.GetDueSlot() {
-		// The slot's roster can lack a slowdown that the controller has already measured.
-		position := *layout.GetPosition(b.ctx.ID)
-		position.Hop = max(position.Hop, b.schedule.GetOwnPath().GetHop(timing.Core))
-		dueAt := entry.GetDueSlot().GetStart() - timing.GetVerdictRepair(&position)
+		position := b.getMeasuredPosition(layout)
+		dueAt := min(timing.GetVerdictOverdueTime(entry.GetDueSlot(), &position), entry.GetDueSlot().GetStart()-timing.GetVerdictRepair(&position))
 		b.scheduleRepair(slot, wire.ItemVerdict, max(dueAt, b.ctx.Now+timing.Spread))
+	}
+}
+
+// getMeasuredPosition returns the controller's position, with a slowdown that it has measured and layout can lack.
+func (b *Broadcast) getMeasuredPosition(layout *overlay.Layout) overlay.Position {
+	position := *layout.GetPosition(b.ctx.ID)
+	position.Hop = max(position.Hop, b.schedule.GetOwnPath().GetHop(layout.Timing.Core))
+	return position
+}
+
+// getDueSlot returns when slot is due under the roster of layout, whose action delay can exceed the scheduled one.
+func getDueSlot(slot model.Slot, layout *overlay.Layout) model.Slot {
+	return slot + max(layout.Timing.ActionDelay, layout.Roster.GetName().ActionDelay)
+}
+
+// getLatestVerdictRetry bounds the backoff of the repair of a verdict, whose last attempt is answered by answerDueAt.
+// The scheduled attempts end just before slot is due. If it changes the output, others may have applied it from then
+// on, so two attempts per slot follow until the certificate expires. The result is then model.Never.
+func (b *Broadcast) getLatestVerdictRetry(slot model.Slot, layout *overlay.Layout, answerDueAt time.Duration) time.Duration {
+	entry, position := b.decisions.Load(slot), b.getMeasuredPosition(layout)
+	switch {
+	case !entry.HasValue() || answerDueAt >= lease.GetExpiry(entry):
+		return model.Never
+	case b.ctx.Slot < entry.GetDueSlot():
+		return max(answerDueAt, entry.GetDueSlot().GetStart()-layout.Timing.GetVerdictRepair(&position))
+	case entry.Level == 0 && !entry.IsSteady:
+		return max(answerDueAt, b.ctx.Now+model.SlotDuration/2)
+	default:
+		return model.Never
 	}
 }
 

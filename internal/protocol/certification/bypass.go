@@ -46,7 +46,17 @@ func (a *Acknowledger) scheduleBypass(ack *wire.Ack) {
 		// A head has the decision before its parent and never pulls it, so it bypasses when its siblings would.
 		position := layout.GetPosition(a.ctx.ID)
 		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.Timing.GetPullOffset(position)-layout.Timing.Announce+2*position.Hop)
+	case layout.GetPosition(a.ctx.ID).IsSlow && !a.hasHeardFromParent(ack.Anchor):
+		// A copy has arrived, so the leaf pulls nothing. The parent's datagram can be a hop behind it.
+		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop)
 	}
+}
+
+// hasHeardFromParent reports whether the controller's parent has sent it the decision of slot.
+func (a *Acknowledger) hasHeardFromParent(slot model.Slot) bool {
+	layout := a.schedule.GetLayout(slot)
+	parent := a.schedule.GetOccupant(slot, layout, layout.GetPosition(a.ctx.ID).Parent)
+	return slices.Contains(a.slots.Get(slot).senders, parent)
 }
 
 // bypassParent sends ack to the collector above the controller's parent, unless the parent has sent the decision.
@@ -55,7 +65,7 @@ func (a *Acknowledger) bypassParent(ack *wire.Ack) {
 	bypass := *ack
 	bypass.IsBypass = true
 	switch parent := layout.GetPosition(a.ctx.ID).Parent; {
-	case slices.Contains(a.slots.Get(slot).senders, a.schedule.GetOccupant(slot, layout, parent)):
+	case a.hasHeardFromParent(slot):
 	case layout.Positions[parent].IsHead():
 		a.ctx.SendToAll(a.schedule.GetRoles(slot+1).GetCertifiers(), class, &bypass)
 	default:

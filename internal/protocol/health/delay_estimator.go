@@ -68,6 +68,10 @@ func (e *delayEstimator) observeSample(sample *delaySample) (shortest time.Durat
 	if sample.delay <= sample.pathLimit+toleratedExcess+2*sample.hostDelay {
 		return 0, false
 	}
+	// The jitter and the queues of a far slower peer exceed the whole delay of this link, and say nothing about it.
+	if sample.pathLimit > 2*toleratedLimit {
+		return 0, false
+	}
 	// A datagram that one on time has overtaken was slow because of its sender.
 	if sample.arrivedAt-2*sample.delay > e.onTimeAt && (run.peerChanges == 0 || sample.peer != run.lastPeer) {
 		run.lastPeer, run.peerChanges = sample.peer, run.peerChanges+1

@@ -170,7 +170,7 @@ func (m *LinkMeter) isRemote(peer model.NodeID) bool {
 // HandleTimer pulls an item, if no traffic is left to measure. Nobody answers a controller that
 // is unlisted, and one that has lost its roles has few round trips and receives no bursts.
 func (m *LinkMeter) HandleTimer(timer step.Timer) {
-	peer, pull := m.schedule.ChooseIdlePeer(), &wire.Pull{Slot: m.schedule.Decisions.NewestDecided, Item: wire.ItemDecision}
+	peer, pull := m.schedule.ChoosePeer(m.schedule.IsIdle), &wire.Pull{Slot: m.schedule.Decisions.NewestDecided, Item: wire.ItemDecision}
 	if timer.Kind == timerDelayCheck && !m.isRemote(peer) {
 		peer = m.schedule.ChoosePeer(m.isRemote)
 	}

@@ -159,6 +159,13 @@ func (t *Timing) GetVerdictRepair(position *Position) time.Duration {
 	return time.Duration(t.VerdictAttempts)*2*position.Hop + position.Hop/4 + timeconst.HostAllowance
 }
 
+// GetVerdictOverdueTime returns a hop after the last arrival of a slot's first verdict at position, if none is lost.
+// Where some links are far slower than the others, a relay that repairs its verdict then still reaches them in time.
+func (t *Timing) GetVerdictOverdueTime(dueSlot model.Slot, position *Position) time.Duration {
+	issuedAt := t.GetVerdictEnd(dueSlot) + t.CertificateHop
+	return issuedAt + max(position.Arrival, t.Spread)*9/8 + t.getHostJitter() + t.getQueueAllowance() + position.Hop
+}
+
 // GetVerdictEnd returns the last time at which a certifier can contribute to the verdict of a slot that is due at dueSlot.
 func (t *Timing) GetVerdictEnd(dueSlot model.Slot) time.Duration {
 	return dueSlot.GetStart() - t.VerdictTail

@@ -66,6 +66,18 @@ func (b *builder) countCopies(index int) int {
 	}
 }
 
+// hasRoomForAckCopies reports whether maxCopies further acknowledgements from each slow child of the position
+// parent take at most an eighth of its budget. The limits of the fan-out leave no more than that.
+func (b *builder) hasRoomForAckCopies(parent int) bool {
+	path, slowCount := b.getPathAt(parent), 0
+	for _, child := range b.Positions[parent].Children {
+		if b.Positions[child].IsSlow {
+			slowCount++
+		}
+	}
+	return !path.HasTightBudget() && maxCopies*slowCount <= path.Budget/8
+}
+
 // copyRequest is one copy that a position needs. groups has a bit for each group from which the position already gets the decision.
 type copyRequest struct {
 	receiver int
@@ -87,7 +99,7 @@ func (b *builder) addCopies() {
 			relaysByDepth[depths[index]] = append(relaysByDepth[depths[index]], index)
 		}
 		if position.IsSlow {
-			if position.AckCopies = copyCount; b.getPathAt(position.Parent).HasTightBudget() {
+			if position.AckCopies = copyCount; !b.hasRoomForAckCopies(position.Parent) {
 				position.AckCopies = min(copyCount, 1)
 			}
 		} else {

@@ -99,6 +99,11 @@ func (p Path) GetOverhead(other Path, payloadBytes int) time.Duration {
 // GetHop is GetLatency for use in a timeout.
 func (p Path) GetHop(other Path) time.Duration { return max(timeconst.MinHop, p.GetLatency(other)) }
 
+// CanServe reports whether p has about the latency and the budget of client, or better ones.
+func (p Path) CanServe(client Path) bool {
+	return 4*p.GetLatency(Path{}) <= 5*client.GetLatency(Path{}) && 4*p.Budget >= 3*client.Budget
+}
+
 // getCost orders paths by their fitness to relay. A tight budget limits a relay as a low rate does.
 func (p Path) getCost() time.Duration {
 	spacing := p.SerializationDelay

@@ -4,23 +4,27 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// maxRepairBurst is how many pulls and fetches may go to the servers at once: two attempts each at a decision and a verdict.
-const maxRepairBurst = 8
-
-// drainRepairLoad deducts one slot's share of this controller. The shares of all take a quarter of the ring's budgets.
-func (s *Schedule) drainRepairLoad() {
-	s.repairLoad = max(0, s.repairLoad-float64(s.timing.RingBudget)/float64(4*s.Topology.Cluster.CountMembers()))
-}
-
-// ChooseRepairPeer is ChoosePeer for a pull or a fetch. If the good links are few, the repairs of a late slot would make them drop
-// the votes of the next. So the requests beyond this controller's share go to any listed member.
+// ChooseRepairPeer returns a peer for a pull or a fetch, preferably one for which isSuitable holds.
+//
+// It draws from all members that answer about as fast as this controller's own link allows, in proportion to their
+// budgets. So the requests take the same share of each budget, even if all controllers lack the same item and the
+// best links are few. See journal/metro-core.md.
 func (s *Schedule) ChooseRepairPeer(isSuitable func(model.NodeID) bool) model.NodeID {
-	for draw := 0; draw < peerDraws && s.repairLoad >= maxRepairBurst && s.timing.HasTightBudget; draw++ {
-		peer := model.NodeID(s.ctx.Random.IntN(s.Topology.Cluster.GetSize()))
-		if peer != s.ctx.ID && s.Topology.Cluster.IsMember(peer) && s.newest.IsPreferred(peer) && !s.GetRoles(s.ctx.Slot).HasRootDuty(peer) && isSuitable(peer) {
+	cluster, roles, own := &s.Topology.Cluster, s.GetRoles(s.ctx.Slot), s.GetOwnPath()
+	lacksRoster := s.FindRoundSource(s.ctx.Slot+1) == nil && !s.IsStalled()
+	// For a link that is as good as the core's, those members are the servers.
+	if lacksRoster || own.CanServe(s.timing.Core) {
+		return s.ChoosePeer(isSuitable)
+	}
+	for range 2 * peerDraws {
+		peer := model.NodeID(s.ctx.Random.IntN(cluster.GetSize()))
+		if peer == s.ctx.ID || !cluster.IsMember(peer) || !s.newest.IsPreferred(peer) || roles.HasRootDuty(peer) {
+			continue
+		}
+		path := s.Topology.GetPath(peer, s.newest.Network)
+		if s.ctx.Random.IntN(s.timing.Core.Budget) < path.Budget && path.CanServe(own) && isSuitable(peer) && s.HasSpareBudget(peer) {
 			return peer
 		}
 	}
-	s.repairLoad = min(s.repairLoad+1, maxRepairBurst+1)
 	return s.ChoosePeer(isSuitable)
 }

@@ -36,8 +36,6 @@ type Schedule struct {
 	narrowReporters map[model.NodeID]bool
 	// measured is the slowdown of this controller's own link, agreed or not. It paces only what this controller sends.
 	measured roster.Slowdown
-	// repairLoad counts the recent requests to the servers that exceed this controller's share.
-	repairLoad float64
 	// startedSlotCount counts the calls of StartSlot.
 	startedSlotCount model.Slot
 	// restartedAcceptors holds the acceptors that have restarted in the current stall, the last one in restartSlot.
@@ -69,7 +67,6 @@ func (s *Schedule) StartSlot() {
 		s.quorumSlot = 0
 	}
 	s.countIrregularDecisions()
-	s.drainRepairLoad()
 	if s.updateTiming(); s.oldestActive == 0 || s.oldestActive >= s.ctx.Slot {
 		// This is the first slot, or the time has gone back. The guard excludes the slots in which the controller has acted.
 		s.oldestActive = s.ctx.Slot - s.timing.ActiveSlots
@@ -255,10 +252,12 @@ func (s *Schedule) ChoosePeer(isSuitable func(model.NodeID) bool) model.NodeID {
 	return peer
 }
 
-// ChooseIdlePeer is ChoosePeer for background requests, which would delay a relay.
-func (s *Schedule) ChooseIdlePeer() model.NodeID {
-	layout := s.GetLayout(s.ctx.Slot)
-	return s.ChooseRepairPeer(func(peer model.NodeID) bool { return layout.GetPosition(peer).IsLeaf() && !s.Topology.IsAcceptor(peer) })
+// ChooseIdlePeer is ChooseRepairPeer for background requests, which would delay a relay.
+func (s *Schedule) ChooseIdlePeer() model.NodeID { return s.ChooseRepairPeer(s.IsIdle) }
+
+// IsIdle reports whether id is neither a relay nor an acceptor.
+func (s *Schedule) IsIdle(id model.NodeID) bool {
+	return s.GetLayout(s.ctx.Slot).GetPosition(id).IsLeaf() && !s.Topology.IsAcceptor(id)
 }
 
 // ChooseAcceptor returns a random member of the committee, preferably a healthy one with spare budget.

@@ -1,0 +1,24 @@
+package acceptance_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/sim"
+)
+
+// Nine tenths of the sites are cellular. The fault takes 27 of the 94 fibre sites that have all relay and rotating roles.
+func TestOutputsStayEqualWhenScarceFastSitesAreCutOff(t *testing.T) {
+	t.Parallel()
+	const faultSlot, settledSlot, fibreBudget = 10, 20, 160
+	source := loadScenario(t, "metro-core")
+	source.Slots, source.Proposals.MeanHoldSlots, source.Faults = 50, 1, source.Faults[3:4]
+	source.Faults[0].AtSlot = faultSlot
+	result := runSimulation(t, source, sim.Options{})
+	result.checkLatency("output_mismatch_ms", result.OutputMismatchMs.Total, 600*time.Millisecond)
+	result.checkLatency("shed_ms", result.ShedMs.Max, 2*time.Second)
+	result.checkSlots(settledSlot, source.Slots, "a mark", func(slot *slotRow) bool { return slot.KnownDepth > 0 })
+	if result.BusiestLinkDatagrams > 2*fibreBudget {
+		t.Errorf("busiest_link_datagrams=%d, expected at most %d", result.BusiestLinkDatagrams, 2*fibreBudget)
+	}
+}
