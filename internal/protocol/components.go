@@ -146,6 +146,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	// Messages can name the members of an epoch that the controller has yet to fetch.
 	e.transport = transport.New(config.ID, model.MaxControllers, config.Authenticator, now.Monotonic)
 	e.decisions = decisions.New(ctx, topology, config.History)
+	e.transport.SetReferences(e.decisions.Table)
 	e.schedule = schedule.New(ctx, e.decisions.Table)
 	e.absence = absence.New(ctx, e.schedule, config.IsInMaintenance)
 	e.decisions.SetLastOutput(config.LastOutput)

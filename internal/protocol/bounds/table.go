@@ -20,14 +20,43 @@ const EndSite = model.MaxControllers + 1
 type Bound struct {
 	Kilowatts uint32
 	Last      model.Slot
+	// Residual covers the holds that outlast Last. It is less than Kilowatts, and 0 if Last is Forever.
+	// Without it, a high hold of a few seconds beside a low one without expiry would make the high value permanent.
+	Residual uint32
 }
 
 // Unlimited covers every hold.
-var Unlimited = Bound{math.MaxUint32, Forever}
+var Unlimited = Bound{Kilowatts: math.MaxUint32, Last: Forever}
+
+// splitByExpiry returns the part of b that expires, and the part that does not.
+func (b Bound) splitByExpiry() (timed, lasting Bound) {
+	switch {
+	case b.Last == Forever:
+		return Bound{}, b
+	case b.Residual == 0:
+		return b, Bound{}
+	default:
+		return Bound{Kilowatts: b.Kilowatts, Last: b.Last}, Bound{Kilowatts: b.Residual, Last: Forever}
+	}
+}
 
 // Join returns the lowest bound that covers both.
 func (b Bound) Join(other Bound) Bound {
-	return Bound{max(b.Kilowatts, other.Kilowatts), max(b.Last, other.Last)}
+	timed, lasting := b.splitByExpiry()
+	otherTimed, otherLasting := other.splitByExpiry()
+	joined := Bound{max(timed.Kilowatts, otherTimed.Kilowatts), max(timed.Last, otherTimed.Last), max(lasting.Kilowatts, otherLasting.Kilowatts)}
+	if joined.Kilowatts <= joined.Residual {
+		return Bound{Kilowatts: joined.Residual, Last: max(lasting.Last, otherLasting.Last)}
+	}
+	return joined
+}
+
+// RemoveExpired returns the part of b that covers holds which stand in slot.
+func (b Bound) RemoveExpired(slot model.Slot) Bound {
+	if b.Last < slot {
+		_, b = b.splitByExpiry()
+	}
+	return b
 }
 
 // Covers reports whether b covers every hold that other covers.
@@ -171,18 +200,22 @@ func (t Table) SelectSites(mask Table) Table {
 	return t.RemoveFunc(mask, func(_, selector Bound) bool { return selector == Bound{} })
 }
 
-// RemoveExpired gives the zero Bound to the sites whose bounds end before slot.
+// RemoveExpired applies Bound.RemoveExpired to each site.
 func (t Table) RemoveExpired(slot model.Slot) Table {
-	return t.RemoveFunc(Table{}, func(bound, _ Bound) bool { return bound.Last < slot })
+	return t.MapBounds(func(bound Bound) Bound { return bound.RemoveExpired(slot) })
 }
 
 // LimitKilowatts lowers each site's Kilowatts to at most those that it has in limits.
 func (t Table) LimitKilowatts(limits Table) Table {
 	return t.Combine(limits, func(bound, limit Bound) Bound {
-		if limit.Kilowatts == 0 {
+		switch bound.Kilowatts = min(bound.Kilowatts, limit.Kilowatts); {
+		case bound.Kilowatts == 0:
 			return Bound{}
+		case bound.Kilowatts <= bound.Residual:
+			return Bound{Kilowatts: bound.Kilowatts, Last: Forever}
+		default:
+			return bound
 		}
-		return Bound{min(bound.Kilowatts, limit.Kilowatts), bound.Last}
 	})
 }
 
@@ -204,7 +237,8 @@ func (t Table) ListGroups() (groups []Group) {
 
 func addRun(groups []Group, bound Bound, run Run) []Group {
 	index, isFound := slices.BinarySearchFunc(groups, bound, func(group Group, bound Bound) int {
-		return cmp.Or(cmp.Compare(bound.Kilowatts, group.Kilowatts), cmp.Compare(bound.Last, group.Last))
+		return cmp.Or(cmp.Compare(bound.Kilowatts, group.Kilowatts), cmp.Compare(bound.Last, group.Last),
+			cmp.Compare(bound.Residual, group.Residual))
 	})
 	if !isFound {
 		groups = slices.Insert(groups, index, Group{Bound: bound})

@@ -115,6 +115,7 @@ func GetExtraDelay(slotSchedule *schedule.Schedule, entry *decisions.Entry) time
 	slot, extraBytes := entry.GetSlot(), 0
 	if entry.Value.Output.Encoded != "" {
 		extraBytes = wire.MinDatagramBytes + wire.MeasureBody(slot, BuildDecide(entry)) - model.TypicalPayloadBytes
+		extraBytes += entry.StateBytes - len(entry.Value.Output.Encoded)
 	}
 	if previous := slotSchedule.Decisions.GetDecidedRoster(slot - 1); previous != nil && entry.Roster != nil && previous.ID != entry.Roster.ID {
 		extraBytes += wire.MeasureBody(slot, decisions.DescribeRoster(entry.Roster, previous))

@@ -153,8 +153,8 @@ func (c *Collection) getSerializationTime(offer *wire.Offer) time.Duration {
 }
 
 // getIdleTime returns the pause that shows an empty ingress queue. Queued datagrams arrive back to back, so it is the time of the longest likely one.
-func (c *Collection) getIdleTime(slot model.Slot, layout *overlay.Layout) time.Duration {
-	voteBytes := model.TypicalPayloadBytes + len(c.decisions.GetPredecessor(slot).Value.Output.Encoded)
+func (c *Collection) getIdleTime(layout *overlay.Layout) time.Duration {
+	voteBytes := model.TypicalPayloadBytes + c.decisions.GetNewestStateBytes()
 	return c.schedule.GetOwnPath().GetSerializationTime(max(layout.Timing.MaxOfferBytes, voteBytes) + datagramMarginBytes)
 }
 
@@ -164,7 +164,7 @@ func (c *Collection) takeMerged(slot model.Slot, layout *overlay.Layout, positio
 		return nil
 	}
 	start := slot.GetStart()
-	next, dueOffset := source.getNextOffer(layout, position, c.ctx.Now-start, min(c.ctx.ReceivedAt, c.ctx.Now)-start, c.getIdleTime(slot, layout))
+	next, dueOffset := source.getNextOffer(layout, position, c.ctx.Now-start, min(c.ctx.ReceivedAt, c.ctx.Now)-start, c.getIdleTime(layout))
 	if c.ctx.Now < start+dueOffset {
 		c.SetTimer(kind, slot, start+dueOffset)
 		return nil

@@ -28,7 +28,7 @@ type fixture struct {
 func newUndecidedFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
 	topology := componenttest.NewTopology()
 	f := &fixture{Fixture: componenttest.New(topology, choose(topology)), layout: componenttest.GetLayout(topology)}
-	registry := requests.NewRegistry(requests.Config{Cluster: &topology.Cluster, ID: f.ID})
+	registry := requests.NewRegistry(requests.Config{Cluster: &topology.Cluster, ID: f.ID, IsAfterStart: func(model.Slot) bool { return true }})
 	f.Collection = collection.New(f.Context, f.Schedule, registry)
 	return f
 }

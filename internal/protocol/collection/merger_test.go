@@ -2,7 +2,6 @@ package collection_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -60,7 +59,9 @@ func TestRelayForwardsARaiseAfterAnyNumberOfOffers(t *testing.T) {
 func TestHeadDoesNotMistakeAQueueOfLongVotesForAnIdleIngress(t *testing.T) {
 	f := newUndecidedFixture(findHead)
 	decide := componenttest.NewDecide(next-1, 500, f.Topology.Initial)
-	decide.Value.Output.Encoded = strings.Repeat("x", 200)
+	for index := range byte(200) {
+		decide.Value.Output.Encoded += string([]byte{index})
+	}
 	f.Learn(decide)
 	voteTime := f.layout.Timing.Core.GetSerializationTime(model.TypicalPayloadBytes + len(decide.Value.Output.Encoded))
 	for offset := time.Duration(0); offset < f.layout.Timing.Collect-f.layout.Timing.Hop; offset += voteTime {

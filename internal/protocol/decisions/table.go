@@ -38,6 +38,8 @@ type Entry struct {
 	Level uint8
 	// Hops is the longest causal chain of the slot's datagrams seen before the decision.
 	Hops uint8
+	// StateBytes is how many bytes the output state of Value took in a typical message.
+	StateBytes int
 	// ActSlot is the slot from whose start the marks let the slot be applied.
 	ActSlot model.Slot
 
@@ -92,6 +94,7 @@ type Table struct {
 	isCheckpointAwaitingRelease bool
 	recoverable                 recoverableOutput
 	rosters
+	references
 }
 
 // Writer is the only write access to a table. The engine owns it. A component

@@ -91,6 +91,7 @@ func (r *Registry) buildStatement(slot model.Slot) shedding.Statement {
 		stated.Holds, stated.HasStandingRequest = stated.Holds.Join(w.getHold(slot)), true
 		if cmp.Or(cmp.Compare(w.kilowatts, stated.Highest.Kilowatts), cmp.Compare(w.last, stated.Highest.Last)) > 0 {
 			stated.Highest = shedding.Request{Site: r.config.ID, Kilowatts: w.kilowatts, Last: w.last, Interface: w.sourceInterface}
+			stated.Highest.IsStanding = slot <= w.offeredThrough
 		}
 	}
 	return stated

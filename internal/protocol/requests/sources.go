@@ -170,8 +170,8 @@ func (r *Registry) getReplacedHolds(writer *source, slot model.Slot) bounds.Boun
 		if !r.config.IsAfterStart(r.observed.GetSlot()) {
 			writer.recentHolds.Kilowatts = bounds.Unlimited.Kilowatts
 		}
-	} else if writer.recentHolds.Last != 0 && writer.recentHolds.Last < slot-shedding.MaxCensusAge {
-		writer.recentHolds = bounds.Bound{}
+	} else if writer.recentHolds.Last != 0 {
+		writer.recentHolds = writer.recentHolds.RemoveExpired(slot - shedding.MaxCensusAge)
 	}
 	return writer.recentHolds
 }

@@ -99,7 +99,7 @@ func (a *Acceptor) getOwnLateness() time.Duration {
 // scheduleRepeat sets the timer of repeatVote for when the heads' decision is overdue. Earlier, the repeated votes would delay it on the receivers' links.
 func (a *Acceptor) scheduleRepeat(slot model.Slot, state *acceptorSlot) {
 	timing, value := a.schedule.GetTiming(), state.vote.Value
-	decisionAt := state.firstProposalAt + timing.VoteTime + a.getVoteDelay(value) + timing.Spread + timing.GetSpreadDelay(len(value.Output.Encoded))
+	decisionAt := state.firstProposalAt + timing.VoteTime + a.getVoteDelay(value) + timing.Spread + timing.GetSpreadDelay(a.decisions.CountStateBytes(value))
 	a.SetTimer(timerRepeat, slot, max(a.schedule.GetRoundEnd(slot, 1), decisionAt+2*timing.VoteHop-timing.Hop, a.ctx.Now+a.ctx.Backoff.StretchRoundTimeout(timing.Spread+timing.RoundTrip)))
 }
 
@@ -247,7 +247,7 @@ func (a *Acceptor) awaitMatch(from model.NodeID, state *acceptorSlot, propose *w
 	state.unmatched.Merge(consensus.Predecessor{Slot: slot, Ballot: propose.Ballot, Value: propose.Value})
 	sendIndex := max(0, slices.Index(a.schedule.GetRoles(slot).ListAddressees(false), a.ctx.ID))
 	hop := timing.Core.GetHop(a.schedule.GetOwnPath())
-	transitTime := hop + time.Duration(sendIndex)*timing.Core.GetSerializationTime(model.TypicalPayloadBytes+len(propose.Value.Output.Encoded))
+	transitTime := hop + time.Duration(sendIndex)*timing.Core.GetSerializationTime(model.TypicalPayloadBytes+a.decisions.CountStateBytes(propose.Value))
 	// A coordinator waits one more hop for a silent head, whose offer can raise the setpoint.
 	dueAt, arrivedAt := slot.GetStart()+timing.Collect+timing.Hop+raiseTimeout+transitTime, a.ctx.Now
 	// The controller's own proposal has crossed no link, unlike those that the other coordinators send at the same time.

@@ -56,7 +56,7 @@ func (p *participant) findPreparedCoordinators(slot model.Slot) []model.NodeID {
 
 // getBurstTime returns how long timeconst.QueuedDatagrams that carry value occupy a link.
 func (p *participant) getBurstTime(value model.Value) time.Duration {
-	return timeconst.QueuedDatagrams * p.schedule.GetTiming().Core.GetSerializationTime(model.TypicalPayloadBytes+len(value.Output.Encoded))
+	return timeconst.QueuedDatagrams * p.schedule.GetTiming().Core.GetSerializationTime(model.TypicalPayloadBytes+p.decisions.CountStateBytes(value))
 }
 
 // getVoteDelay returns how much later than scheduled a quorum of votes for value can arrive, because of its size.

@@ -98,7 +98,9 @@ func (s *State) applyCensus(cluster *model.Cluster, anchor model.Slot, census *C
 		return anchor >= u.through+minUnblockAge && !census.isIncomplete && uncounted.GetBound(u.site) == bounds.Bound{}
 	})
 	hasChanged = len(census.requests) > 0 && s.recordActivity() || hasChanged
-	if hasChanged || census.isAwaited || !s.base.Equal(previous.base) || len(s.unblocked) != len(previous.unblocked) {
+	// The census also serves the holds whose offers were lost. The bounds limit the floor afterwards.
+	s.raiseFloor(cluster, removeFunc(census.requests, func(r Request) bool { return !r.IsStanding || s.IsBlocked(r.Site) }))
+	if hasChanged || census.isAwaited || s.floor != previous.floor || !s.base.Equal(previous.base) || len(s.unblocked) != len(previous.unblocked) {
 		s.countedAnchor, s.hasCensus = anchor, true
 		return true
 	}

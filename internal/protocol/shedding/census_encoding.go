@@ -5,7 +5,7 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 // A census that is present is encoded relative to its anchor, with the fields of fields.go:
 //
 //	census   flags varint, [limit], [request...], [corrections table], [uncounted sites], [age of shownSince, plus 1]
-//	request  varint(site * 8 + has successor * 4 + interface), kW, lifetime
+//	request  varint(site * 16 + is standing * 8 + has successor * 4 + interface), kW, lifetime
 const (
 	censusHasRequests = 1 << iota
 	censusHasLimit
@@ -18,7 +18,8 @@ const (
 
 	interfaceMask       = 3
 	requestHasSuccessor = 4
-	requestSiteShift    = 3
+	requestIsStanding   = 8
+	requestSiteShift    = 4
 )
 
 func (c *Census) getFlags() uint64 {
@@ -42,7 +43,8 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 		buffer = appendVarint(buffer, c.limit)
 	}
 	for index, request := range c.requests {
-		flags := uint64(request.Interface) | packBit(index+1 < len(c.requests), requestHasSuccessor)
+		flags := uint64(request.Interface) | packBit(index+1 < len(c.requests), requestHasSuccessor) |
+			packBit(request.IsStanding, requestIsStanding)
 		buffer = appendVarint(buffer, uint64(request.Site)<<requestSiteShift|flags)
 		buffer = appendLifetime(appendVarint(buffer, request.Kilowatts), anchor, request.Last)
 	}
@@ -69,7 +71,7 @@ func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Cens
 	for hasNext := flags&censusHasRequests != 0; hasNext; {
 		packed := reader.readVarint(uint64(clusterSize)<<requestSiteShift - 1)
 		request := Request{Site: model.NodeID(packed >> requestSiteShift), Interface: model.Interface(packed & interfaceMask)}
-		request.Kilowatts, request.Last = reader.readKilowatts(), reader.readLifetime()
+		request.Kilowatts, request.Last, request.IsStanding = reader.readKilowatts(), reader.readLifetime(), packed&requestIsStanding != 0
 		census.requests, hasNext = append(census.requests, request), packed&requestHasSuccessor != 0
 		reader.requireTrue(len(census.requests) <= census.limit)
 	}

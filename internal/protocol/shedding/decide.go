@@ -167,10 +167,17 @@ func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evi
 func (s *State) updateFloor(cluster *model.Cluster, offer *Offer) {
 	confirmationCount := cluster.GetConfirmationCount()
 	s.floorCount = min(cmp.Or(s.floorCount, confirmationCount), confirmationCount)
-	if s.floor = min(s.floor, s.getAllBounds().GetRankedKilowatts(s.floorCount, cluster.GetSize())); s.floor == 0 {
-		s.floorCount = confirmationCount
+	s.floor = min(s.floor, s.getAllBounds().GetRankedKilowatts(s.floorCount, cluster.GetSize()))
+	s.raiseFloor(cluster, offer.holds)
+	s.raiseFloor(cluster, offer.overdue)
+}
+
+// raiseFloor raises the floor to the k-th of holds, which their sites have offered for one slot.
+func (s *State) raiseFloor(cluster *model.Cluster, holds ranking) {
+	if s.floor == 0 {
+		s.floorCount = cluster.GetConfirmationCount()
 	}
-	s.floor = max(s.floor, offer.holds.getConfirmed(confirmationCount), offer.overdue.getConfirmed(confirmationCount))
+	s.floor = max(s.floor, holds.getConfirmed(cluster.GetConfirmationCount()))
 }
 
 // updateRetained sets what refused slots keep. A new order ends that, because the slot's proposals can precede it.

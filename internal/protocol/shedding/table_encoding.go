@@ -11,13 +11,14 @@ import (
 // A bounds.Table is encoded as its groups, the highest first. The default group lists no sites, comes last,
 // and is omitted if its bound is zero, unless it is the only one.
 //
-//	group   header byte, [kW], [last slot minus tableContext.slot, signed], [run count], run...
+//	group   header byte, [kW], [residual kW], [last slot minus tableContext.slot, signed], [run count], run...
 //	header  bits 1-0: the kind of bound; bit 2: has a last slot; bit 3: another group follows; bits 7-4: the kind of set
 //	run     [0, length if above 1], the distance from the end of the previous run, or from -1
 const (
 	boundZero = iota
 	boundOfContext
 	boundExplicit
+	boundWithResidual
 
 	groupBoundMask    = 3
 	groupHasLast      = 1 << 2
@@ -64,6 +65,8 @@ func appendGroup(buffer []byte, group bounds.Group, context tableContext, hasSuc
 	buffer = append(buffer, 0)
 	switch {
 	case group.Bound == bounds.Bound{}:
+	case group.Residual > 0:
+		header, buffer = header|boundWithResidual, appendVarint(appendVarint(buffer, group.Kilowatts), group.Residual)
 	case group.Kilowatts == context.kilowatts:
 		header |= boundOfContext
 	default:
@@ -116,8 +119,9 @@ func (r *fieldReader) readBound(header byte, context tableContext) bounds.Bound 
 	case boundOfContext:
 	case boundExplicit:
 		bound.Kilowatts = r.readKilowatts()
-	default:
-		r.requireTrue(false)
+	case boundWithResidual:
+		bound.Kilowatts, bound.Residual = r.readKilowatts(), r.readKilowatts()
+		r.requireTrue(bound.Residual < bound.Kilowatts && header&groupHasLast != 0)
 	}
 	if header&groupHasLast != 0 {
 		zigzag := r.readVarint(maxAge)

@@ -25,9 +25,10 @@ type slotCounts struct {
 
 // Transport is the only way in and out of the engine.
 type Transport struct {
-	endpoint *wire.Endpoint
-	counters model.Counters
-	counts   [countedSlots]slotCounts
+	endpoint   *wire.Endpoint
+	references References
+	counters   model.Counters
+	counts     [countedSlots]slotCounts
 	// exactFrom is the first slot of which this run has counted every datagram.
 	exactFrom model.Slot
 	// rejectedAt holds, for each peer whose last datagram failed authentication, the monotonic time of that.
@@ -46,7 +47,7 @@ func (t *Transport) Receive(ctx *step.Context, payload []byte, isTimeKnown bool)
 	received, err := t.endpoint.Open(model.Instant{Wall: ctx.Now, Monotonic: ctx.Instant.Monotonic}, payload)
 	t.counters.ReceivedBytes += uint64(len(payload) + model.HeaderOverheadBytes)
 	switch {
-	case err == nil:
+	case err == nil, errors.Is(err, wire.ErrUnknownReference):
 		t.counters.ReceivedDatagrams++
 		ctx.Governor.CountReceived()
 		if len(t.rejectedAt) > 0 {
@@ -82,7 +83,8 @@ func (t *Transport) Flush(ctx *step.Context, meter Meter) {
 			continue
 		}
 		meter.Stamp(bundle)
-		payload := t.endpoint.Seal(bundle.To, ctx.Now+bundle.QueueTime+time.Duration(bundle.CopyIndex)*time.Millisecond, bundle.GetMessages()...)
+		sentAt := ctx.Now + bundle.QueueTime + time.Duration(bundle.CopyIndex)*time.Millisecond
+		payload := t.endpoint.SealWithReference(bundle.To, sentAt, t.selectReference(bundle), bundle.GetMessages()...)
 		if len(payload) > wire.MaxDatagramBytes {
 			if !ctx.SplitBundle(index) {
 				t.counters.ThrottledDatagrams++
@@ -151,4 +153,23 @@ func (t *Transport) ListRejectedPeers(since time.Duration) (peers []model.NodeID
 // SetTagContext sets wire.Endpoint.GetTagContext.
 func (t *Transport) SetTagContext(getContext func(model.Slot) uint64) {
 	t.endpoint.GetTagContext = getContext
+}
+
+// References supplies the output states against which messages carry deltas.
+type References interface {
+	SelectReference(receiver model.NodeID) wire.StateReference
+	FindState(slot model.Slot) (encoded string, isKnown bool)
+}
+
+// SetReferences enables deltas against earlier slots.
+func (t *Transport) SetReferences(references References) {
+	t.references, t.endpoint.FindState = references, references.FindState
+}
+
+// selectReference returns the empty reference for a reply, because its receiver may have asked after a restart.
+func (t *Transport) selectReference(bundle *step.Bundle) wire.StateReference {
+	if t.references == nil || bundle.IsReply && bundle.CopyIndex == 0 {
+		return wire.StateReference{}
+	}
+	return t.references.SelectReference(bundle.To)
 }

@@ -20,6 +20,12 @@ type coder struct {
 	// baseSlot is the slot of the datagram's timestamp. Slots are coded relative to it.
 	baseSlot    model.Slot
 	clusterSize int
+	// If states is set, encoding can send an output state as a delta against reference. Decoding gets the reference from
+	// findState, or else sets lacksReference and leaves the state empty.
+	states         *StateEncoder
+	reference      StateReference
+	findState      func(model.Slot) (string, bool)
+	lacksReference bool
 }
 
 type integer interface {

@@ -42,16 +42,20 @@ const (
 
 // Reasons to drop a datagram.
 var (
-	ErrMalformed = errors.New("malformed datagram")
-	ErrForged    = errors.New("datagram has an invalid tag")
-	ErrReplayed  = errors.New("datagram is a duplicate or has a stale timestamp")
+	ErrMalformed        = errors.New("malformed datagram")
+	ErrForged           = errors.New("datagram has an invalid tag")
+	ErrReplayed         = errors.New("datagram is a duplicate or has a stale timestamp")
+	ErrUnknownReference = errors.New("datagram has only deltas against output states that the receiver lacks")
 )
 
 // Endpoint seals and opens the datagrams of one controller. It is not safe for concurrent use.
 type Endpoint struct {
 	// GetTagContext, unless it is nil, returns what the tag of a datagram binds whose timestamp is in a slot.
 	GetTagContext func(model.Slot) uint64
+	// FindState, unless it is nil, returns the encoded output state of a decided slot. Open omits a message that needs another.
+	FindState func(model.Slot) (encoded string, isKnown bool)
 
+	states        StateEncoder
 	id            model.NodeID
 	clusterSize   int
 	authenticator Authenticator
@@ -82,6 +86,11 @@ func getTimestampSlot(timestamp int64) model.Slot {
 
 // Seal returns a new datagram that holds at least one message. Several must all satisfy CanBundle.
 func (e *Endpoint) Seal(receiver model.NodeID, unixTime time.Duration, messages ...Message) []byte {
+	return e.SealWithReference(receiver, unixTime, StateReference{}, messages...)
+}
+
+// SealWithReference is Seal for a receiver that holds reference.
+func (e *Endpoint) SealWithReference(receiver model.NodeID, unixTime time.Duration, reference StateReference, messages ...Message) []byte {
 	firstKind, timestamp := getKind(messages[0]), unixTime.Milliseconds()
 	buffer := append(e.buildPrefix(receiver, timestamp, firstKind), Version<<kindBits|byte(firstKind))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(e.id))
@@ -93,7 +102,7 @@ func (e *Endpoint) Seal(receiver model.NodeID, unixTime time.Duration, messages 
 		if index > 0 {
 			e.scratch = append(e.scratch, byte(getKind(message)))
 		}
-		e.coder = coder{buffer: e.scratch, baseSlot: getTimestampSlot(timestamp), clusterSize: e.clusterSize}
+		e.coder = coder{buffer: e.scratch, baseSlot: getTimestampSlot(timestamp), clusterSize: e.clusterSize, states: &e.states, reference: reference}
 		message.code(&e.coder)
 		e.scratch = e.coder.buffer
 	}
@@ -145,14 +154,17 @@ func parseEnvelope(datagram []byte, nowMilliseconds int64, clusterSize int) (env
 }
 
 // decodeBody appends the datagram's messages to messages.
-func (c *coder) decodeBody(messages []Message, parsed *envelope, clusterSize int) ([]Message, error) {
+func (c *coder) decodeBody(messages []Message, parsed *envelope, clusterSize int, findState func(model.Slot) (string, bool)) ([]Message, error) {
 	for next, body := parsed.kind, parsed.body; next > 0 && next < kindCount; next, body = kind(c.buffer[0]), c.buffer[1:] {
-		*c = coder{buffer: body, isDecoding: true, baseSlot: getTimestampSlot(parsed.timestamp), clusterSize: clusterSize}
+		*c = coder{buffer: body, isDecoding: true, baseSlot: getTimestampSlot(parsed.timestamp), clusterSize: clusterSize, findState: findState}
 		message := messageTypes[next].create()
 		if message.code(c); c.hasFailed {
 			return nil, ErrMalformed
 		}
-		if messages = append(messages, message); len(c.buffer) == 0 {
+		if !c.lacksReference || findState == nil {
+			messages = append(messages, message)
+		}
+		if len(c.buffer) == 0 {
 			break
 		}
 	}
@@ -188,18 +200,21 @@ func (e *Endpoint) Open(now model.Instant, datagram []byte) (Received, error) {
 	if !received.HasFullTimestamp && !e.replays.isFresh(now.Monotonic, now.Wall-received.SentAt) || !e.replays.insert(now.Monotonic, parsed.tag) {
 		return received, ErrReplayed
 	}
-	e.messages, err = e.coder.decodeBody(e.messages[:0], &parsed, e.clusterSize)
-	received.Messages = e.messages
+	e.messages, err = e.coder.decodeBody(e.messages[:0], &parsed, e.clusterSize, e.FindState)
+	if received.Messages = e.messages; err == nil && len(e.messages) == 0 {
+		err = ErrUnknownReference
+	}
 	return received, err
 }
 
 // Decode returns the messages of a datagram that was sent near unixTime, without verifying it.
+// An output state that was sent as a delta against an earlier slot has an empty Encoded.
 func Decode(datagram []byte, unixTime time.Duration) ([]Message, error) {
 	parsed, err := parseEnvelope(datagram, unixTime.Milliseconds(), model.MaxControllers)
 	if err != nil {
 		return nil, err
 	}
-	return new(coder).decodeBody(nil, &parsed, model.MaxControllers)
+	return new(coder).decodeBody(nil, &parsed, model.MaxControllers, nil)
 }
 
 // Describe formats the result of Decode.

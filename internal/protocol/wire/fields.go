@@ -105,12 +105,18 @@ func (c *coder) codeValue(value *model.Value) {
 	followsSetpoint, hasEncoded, hasTiming := output.Kilowatts == value.Kilowatts, output.Encoded != "", hasRosterTiming(value.Roster)
 	// The state of a standing setpoint is one byte, which needs no length.
 	isOneByte, hasEpoch := len(output.Encoded) == 1, value.Epoch != model.EpochState{}
+	// The flag of that case without hasEncoded marks a delta.
+	if c.prefersDelta(output.Encoded) {
+		hasEncoded, isOneByte = false, true
+	}
 	c.codeFlags(&value.Present, &output.Present, &followsSetpoint, &hasEncoded, &hasTiming, &isOneByte, &hasEpoch)
 	codeOptional(hasEpoch, &value.Epoch, c.codeEpochState)
 	codeOptional(value.Present, &value.Proposal, c.codeSetpoint)
 	c.codeRosterID(&value.Roster, hasTiming)
 	codeDefault(c, followsSetpoint, &output.Kilowatts, value.Kilowatts, c.codeUint32)
-	if isOneByte {
+	if isOneByte && !hasEncoded {
+		c.codeStateDelta(&output.Encoded)
+	} else if isOneByte {
 		c.codeFixedString(&output.Encoded, 1)
 	} else if hasEncoded {
 		c.codeString(&output.Encoded, model.MaxOutputStateBytes)
