@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Corby and Frome, two replicas of Bexley, are down. Bexley's IEC 104 relay passes its three stages in quick succession.
+"""Corby and Frome are down. Bexley's IEC 104 relay passes its three stages in quick succession.
 Expected: each stage is shed within 1.5 s (G15). The control crashes no controller."""
 from harness import *
 import logging, pathlib

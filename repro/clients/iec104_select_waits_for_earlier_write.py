@@ -1,16 +1,16 @@
 #!/usr/bin/python3
-"""Two replicas of a site are down (n = 9, t = 2), and the station has --iec104-require-select. A master selects and executes 30,000 kW.
+"""Two sites are down (n = 9, t = 2), and the station has --iec104-require-select. A master selects and executes 30,000 kW.
 0.6 s later, without waiting for the replies, it selects 90,000 kW, and executes that when the selection is confirmed.
 Expected: 90,000 kW is shed within 1.5 s of the select command (G15), as under bdbd3e2. The control crashes no controller."""
 from harness import *
 
-SITE, REPLICAS, OBSERVER, SELECT_BIT = 5, [6, 7], 8, 0x80
+SITE, DOWN_IDS, OBSERVER, SELECT_BIT = 5, [6, 7], 8, 0x80
 cluster = Cluster(9, 2)
 cluster.start_nodes(cluster.ids, ['--iec104-require-select'])
 cluster.wait_for_output(0)
 time.sleep(3)
 if not IS_CONTROL:
-    cluster.kill_nodes(REPLICAS)
+    cluster.kill_nodes(DOWN_IDS)
 time.sleep(4)
 master = IEC104Master(SITE)
 

@@ -43,7 +43,7 @@ time.sleep(3)
 run_shell(f'rm -f {root}/filler; sync -f {root}')
 cluster.wait_for_output(1000)
 time.sleep(5)
-flags = run_shell(f'lsattr {root}/data0/requests-?').replace(root, '').replace('-----', '').split()
+flags = run_shell(f'lsattr {root}/data0/votes-?').replace(root, '').replace('-----', '').split()
 fill_disk()
 time.sleep(3)
 statuses = [cluster.put_proposal(1, kilowatts)[0] for kilowatts in (2000, 3000, 4000)]

@@ -4,8 +4,7 @@ and repeats the command 1.5 s later. Then the site crashes, and the cluster is a
 Expected (N197, P3): if the repetition is confirmed, 5,000 kW are shed. The control repeats at once."""
 from harness import *
 
-SITE, DOWN_IDS, OBSERVER = 5, [6, 9, 10], 0  # The replicas of SITE are 8, 4 and 7, and the committee is 0 to 4.
-OFFER_FILTER = '@th,64,8 0xa1'
+SITE, DOWN_IDS, OBSERVER = 5, [6, 9, 10], 0  # The committee is 0 to 4.
 POSITIVE_TERMINATION = 10
 
 
@@ -25,7 +24,7 @@ time.sleep(3)
 master = IEC104Master(SITE)
 cluster.kill_nodes(DOWN_IDS)
 time.sleep(2)
-cluster.drop_datagrams([SITE], cluster.ids, OFFER_FILTER)
+cluster.drop_offers(SITE)
 sleep_until_offset(150)
 assert not send_setpoint(5000), 'the first command is confirmed, expected a negative termination'
 time.sleep(0 if IS_CONTROL else 1.5)

@@ -1,15 +1,13 @@
 #!/usr/bin/python3
-# Expected failure: N292
-"""One of a site's three replicas is dead. The link to a second one loses its datagrams for 1.3 s after each write.
-Expected (docs/api.md#proposals): three of the four members run, so the write is confirmed within 3 s.
-The control has no dead replica."""
+"""One site is dead. The path from a writing site to a third one loses its datagrams for 1.3 s after each write.
+Expected (N292): each write is confirmed. The control has no dead site."""
 from harness import *
 
-SITE, DEAD_REPLICA, LOSSY_REPLICA = 5, 8, 7  # The replicas of SITE are 8, 4 and 7.
+SITE, DEAD_SITE, LOSSY_SITE = 5, 8, 7
 
 
 def drop_for_interval():
-    cluster.drop_datagrams([SITE], [LOSSY_REPLICA])
+    cluster.drop_datagrams([SITE], [LOSSY_SITE])
     time.sleep(1.3)
     cluster.clear_rules()
 
@@ -19,7 +17,7 @@ cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 time.sleep(3)
 if not IS_CONTROL:
-    cluster.kill_nodes([DEAD_REPLICA])
+    cluster.kill_nodes([DEAD_SITE])
 replies = []
 for kilowatts in range(1000, 5000, 1000):
     time.sleep(3)

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """An HTTP client asks for 80,000 kW without a break: it renews a proposal of 8 slots (2 s) every 0.5 s on one connection, and repeats
-at once after a 504, as docs/api.md says. Another site proposes 0 kW. Then two replicas of the client's site crash (n = 9, t = 2).
+at once after a 504, as docs/api.md says. Another site proposes 0 kW. Then two further sites crash (n = 9, t = 2).
 Expected: the output stays at 80,000 kW, as under bdbd3e2. The control crashes no controller."""
 from harness import *
 
@@ -8,7 +8,7 @@ cluster = Cluster(9, 2)
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 time.sleep(3)
-SITE, REPLICAS, OBSERVER = 5, [6, 7], 8
+SITE, DOWN_IDS, OBSERVER = 5, [6, 7], 8
 assert cluster.put_proposal(OBSERVER, 0)[0] == 200
 replies = []
 
@@ -31,7 +31,7 @@ start_thread(renew_proposal)
 cluster.wait_for_output(80000)
 time.sleep(2)
 if not IS_CONTROL:
-    cluster.kill_nodes(REPLICAS)
+    cluster.kill_nodes(DOWN_IDS)
 changes = cluster.trace_output(OBSERVER, 16)
 print('statuses:', [status for status, _ in replies], 'last reply:', replies[-1])
 print('(elapsed_ms, kW):', [(at, new[0]) for (_, old), (at, new) in zip(changes, changes[1:]) if old and new and old[0] != new[0]])

@@ -1,13 +1,13 @@
 #!/usr/bin/python3
-"""At each of three sites a Modbus master holds a value, and a second master writes 0 kW: while the site runs, and after
-it has restarted with an empty disk. One site has no setting, one admits a network, and one names its master.
-Expected: no hold ends until its own master lowers it. Where the settings admit a network, that also takes
+"""At each of four sites a Modbus master holds a value, and a second master writes 0 kW: while the site runs, and after
+it has restarted with an empty disk. Two sites have no setting, one admits a network, and one names its master.
+Expected: no hold ends until its own master lowers it. Where the settings do not identify it, that also takes
 `release --absent`. The control has no second master."""
 from harness import *
 
-OWNER_HOST, OTHER_HOST, OBSERVER = '127.0.0.1', '127.0.0.2', 0
+HOSTS, OBSERVER, SWAPPED_SITE = ['127.0.0.1', '127.0.0.2'], 0, 1
 NETWORK_FLAGS = ['--modbus-allow', '127.0.0.0/24']
-FLAGS_BY_SITE = {2: [], 3: NETWORK_FLAGS, 4: NETWORK_FLAGS + ['--modbus-source', f'modbus={OWNER_HOST}']}
+FLAGS_BY_SITE = {SWAPPED_SITE: [], 2: [], 3: NETWORK_FLAGS, 4: NETWORK_FLAGS + ['--modbus-source', f'modbus={HOSTS[0]}']}
 cluster = Cluster(5, 1)
 for site in cluster.ids:
     cluster.start_nodes([site], FLAGS_BY_SITE.get(site, []))
@@ -15,7 +15,7 @@ cluster.wait_for_output(0)
 
 
 def require_hold(site: int, kilowatts: int, host: str) -> None:
-    code = None if IS_CONTROL and host == OTHER_HOST else cluster.write_proposal(site, 0, host)
+    code = None if IS_CONTROL else cluster.write_proposal(site, 0, host)
     outputs = {output[0] for _, output in cluster.trace_output(OBSERVER, 1.5) if output}
     if outputs != {kilowatts}:
         report_result(True, f'site={site} host={host} code={code}: expected {kilowatts} kW, got {outputs}')
@@ -23,18 +23,19 @@ def require_hold(site: int, kilowatts: int, host: str) -> None:
 
 for site, flags in FLAGS_BY_SITE.items():
     kilowatts = 1000 * site
-    wait_until(lambda: cluster.write_proposal(site, kilowatts) == 0)
+    owner_host, other_host = reversed(HOSTS) if site == SWAPPED_SITE else HOSTS
+    wait_until(lambda: cluster.write_proposal(site, kilowatts, owner_host) == 0)
     cluster.wait_for_output(kilowatts)
-    require_hold(site, kilowatts, OTHER_HOST)
-    assert IS_CONTROL or f'the source modbus belongs to {OWNER_HOST}' in cluster.read_log(site), 'the refusal is not logged'
+    require_hold(site, kilowatts, other_host)
+    assert IS_CONTROL or f'the source modbus belongs to {owner_host}' in cluster.read_log(site), 'the refusal is not logged'
     cluster.kill_nodes([site])
     shutil.rmtree(cluster.get_data_directory(site))
     cluster.start_nodes([site], flags)
     cluster.wait_for_output(kilowatts)
-    require_hold(site, kilowatts, OTHER_HOST)
+    require_hold(site, kilowatts, other_host)
     bounds = [(bound['site']['id'], bound['cause']) for bound in cluster.get_json(OBSERVER, '/v1/status')['bounds']]
     assert bounds == [(site, 'restarted')], f'bounds={bounds}, expected the restarted site {site}'
-    if flags == NETWORK_FLAGS:
+    if flags == NETWORK_FLAGS or site == SWAPPED_SITE:
         assert cluster.run_cli(OBSERVER, 'release', '--absent')[0] == 0, 'release --absent failed'
     else:
         cluster.write_proposal(site, 0)

@@ -3,7 +3,9 @@
 package sourcemap
 
 import (
+	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -30,7 +32,11 @@ type Map struct {
 type defaultSource struct {
 	// soleClient is the only client that the settings admit, or "" if they admit several.
 	soleClient string
-	// request is the last accepted write, and first its first slot.
+	// last is the last write under the interface's name, and lastLoopback the one with model.LoopbackSourceSuffix.
+	last, lastLoopback acceptedWrite
+}
+
+type acceptedWrite struct {
 	request model.ProposalRequest
 	first   model.Slot
 }
@@ -39,8 +45,9 @@ type defaultSource struct {
 func (m *Map) AddRule(protocol model.Interface, text string) error {
 	name, list, _ := strings.Cut(text, "=")
 	added := rule{protocol, name, strings.Split(list, ",")}
-	if name == "" || name == model.InterfaceLab.String() || slices.Contains(added.clients, "") {
-		return fmt.Errorf("expected NAME=CLIENT[,CLIENT...], with a NAME other than %v", model.InterfaceLab)
+	if !model.IsDeclarableSource(name) || slices.Contains(added.clients, "") {
+		return fmt.Errorf("expected NAME=CLIENT[,CLIENT...], with a NAME of up to 32 letters, digits, '_', '.' or '-' other than %v",
+			model.InterfaceLab)
 	}
 	// Each server orders only the writes of its own connections.
 	for other := range model.InterfaceLab {
@@ -126,8 +133,12 @@ func (m *Map) ResolveSource(client model.Source, slot model.Slot, hasEnded func(
 	defer m.mutex.Unlock()
 	state := &m.interfaces[client.Interface]
 	owner := state.soleClient
-	if client.IsAmbiguous = owner == ""; client.IsAmbiguous && state.isRequestStanding(slot) && !hasEnded(state.first) {
-		owner = state.request.Source.Name
+	switch writer := state.last.findOwner(slot, hasEnded); {
+	case owner == "":
+		client.IsAmbiguous, owner = true, writer
+	case owner != client.Name && isLoopback(owner) && isLoopback(client.Name):
+		client.IsAmbiguous, client.DeclaredName = true, client.Interface.String()+model.LoopbackSourceSuffix
+		owner = cmp.Or(state.lastLoopback.findOwner(slot, hasEnded), writer)
 	}
 	if owner != "" && owner != client.Name {
 		return client, newRefusal(client, owner)
@@ -135,10 +146,19 @@ func (m *Map) ResolveSource(client model.Source, slot model.Slot, hasEnded func(
 	return client, nil
 }
 
-// isRequestStanding reports whether the last write has a proposal or a hold after slot.
-func (d *defaultSource) isRequestStanding(slot model.Slot) bool {
-	isHeld := d.request.HoldsUntilLowered && d.request.Kilowatts > 0
-	return isHeld || d.request.SlotCount > 0 && slot+1 < d.first+model.Slot(d.request.SlotCount)
+func isLoopback(client string) bool {
+	host, _ := netip.ParseAddr(client)
+	return host.IsLoopback()
+}
+
+// findOwner returns the client of the write if it has a proposal or a hold after slot, and otherwise "".
+func (w *acceptedWrite) findOwner(slot model.Slot, hasEnded func(model.Slot) bool) string {
+	isHeld := w.request.HoldsUntilLowered && w.request.Kilowatts > 0
+	isProposed := w.request.SlotCount > 0 && slot+1 < w.first+model.Slot(w.request.SlotCount)
+	if !isHeld && !isProposed || hasEnded(w.first) {
+		return ""
+	}
+	return w.request.Source.Name
 }
 
 func newRefusal(client model.Source, owner string) error {
@@ -148,10 +168,11 @@ func newRefusal(client model.Source, owner string) error {
 
 // ObserveWrite takes an accepted write with the result of ResolveSource. A withdrawal has only its Source.
 func (m *Map) ObserveWrite(request model.ProposalRequest, first model.Slot) {
-	if source := request.Source; source.Interface != model.InterfaceLab && source.DeclaredName == "" {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		state := &m.interfaces[source.Interface]
-		state.request, state.first = request, first
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if source := request.Source; strings.HasSuffix(source.DeclaredName, model.LoopbackSourceSuffix) {
+		m.interfaces[source.Interface].lastLoopback = acceptedWrite{request, first}
+	} else if source.Interface != model.InterfaceLab && source.DeclaredName == "" {
+		m.interfaces[source.Interface].last = acceptedWrite{request, first}
 	}
 }

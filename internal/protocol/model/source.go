@@ -5,10 +5,15 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 // MaxSourceCount bounds Policy.SourceNames.
 const MaxSourceCount = 16
+
+// LoopbackSourceSuffix follows an interface's name in the source of an unmapped master on a secondary loopback
+// address. Those sources share the bit of InterfaceLab, so no write of a declared source ends their inherited holds.
+const LoopbackSourceSuffix = "@loopback"
 
 // SourceSet is a bit mask of source names. Bit i+1 is Cluster.GetSourceNames()[i]. Bit 0 is the default name of
 // InterfaceLab, which every site with a source has implicitly.
@@ -28,6 +33,11 @@ var (
 // GetDeclaredName returns the source name under which the client writes.
 func (s Source) GetDeclaredName() string { return cmp.Or(s.DeclaredName, s.Interface.String()) }
 
+// IsDeclarableSource reports whether a cluster file can declare name.
+func IsDeclarableSource(name string) bool {
+	return sourceNamePattern.MatchString(name) && name != InterfaceLab.String()
+}
+
 // GetSourceNames returns the cluster-wide source names. The caller must not modify the result.
 func (c *Cluster) GetSourceNames() []string {
 	if len(c.Policy.SourceNames) == 0 {
@@ -38,7 +48,7 @@ func (c *Cluster) GetSourceNames() []string {
 
 // FindSource returns the set that contains only name, or 0 if the cluster has no such source.
 func (c *Cluster) FindSource(name string) SourceSet {
-	if name == InterfaceLab.String() {
+	if name == InterfaceLab.String() || strings.HasSuffix(name, LoopbackSourceSuffix) {
 		return labSource
 	}
 	if index := slices.Index(c.GetSourceNames(), name); index >= 0 {
