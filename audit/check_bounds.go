@@ -8,8 +8,8 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/mistral-grid/gridpact/internal/config"
-	"github.com/mistral-grid/gridpact/internal/lab/check/bounds"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/specification"
 	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -29,17 +29,15 @@ func readInitialCluster(configPath string) (model.Cluster, [][]model.NodeID, err
 
 // checkBounds holds the output of each slot between the bounds of the reference specification.
 func (c *checker) checkBounds(requests []*request, standing map[Slot][]standingProposal) {
-	reference := bounds.NewModel(model.Policy{ConfirmationCount: c.ConfirmationCount}, slices.Concat(c.ReplicaGroups, make([][]model.NodeID, c.AddedCount)))
+	initial := model.NewCluster(c.ControllerCount-c.AddedCount, c.MaxFaults, 1)
+	initial.Policy.ConfirmationCount = c.ConfirmationCount
+	reference := specification.NewModel(&initial, c.ControllerCount)
 	addRequests(reference, requests)
 	addCommands(reference, c.Commands)
 	for _, seen := range c.listObservations(standing) {
 		slot := Slot(seen.Slot)
 		if epoch := c.getEpoch(slot); epoch.StartSlot == slot {
-			var absent []model.NodeID
-			for id := range seen.Absent.EachSet() {
-				absent = append(absent, model.NodeID(id))
-			}
-			reference.ChangeConfiguration(&c.getEpoch(slot-1).Cluster, &epoch.Cluster, seen.Slot, absent)
+			reference.ChangeConfiguration(&epoch.Cluster, seen.Slot)
 		}
 		expected := reference.Advance(&seen)
 		if !c.verify(validityCheck, seen.Decision.Kilowatts <= expected.MaxSetpointKilowatts) {
@@ -65,9 +63,9 @@ func (c *checker) checkBounds(requests []*request, standing map[Slot][]standingP
 }
 
 // addRequests requires the order of listRequests, in which those of one process are adjacent.
-func addRequests(reference *bounds.Model, requests []*request) {
+func addRequests(reference *specification.Model, requests []*request) {
 	for index, sent := range requests {
-		added := bounds.ClientRequest{
+		added := specification.ClientRequest{
 			Controller: model.NodeID(sent.process.Controller), Kilowatts: uint32(sent.SetpointKilowatts),
 			SlotCount: model.Slot(sent.SlotCount), HoldsUntilLowered: sent.Modbus,
 		}
@@ -87,7 +85,7 @@ func addRequests(reference *bounds.Model, requests []*request) {
 }
 
 // addCommands leaves out the refused commands, so that any effect of one violates a bound.
-func addCommands(reference *bounds.Model, commands []Command) {
+func addCommands(reference *specification.Model, commands []Command) {
 	var successes []history.Record
 	for _, command := range commands {
 		if command.getPeriod().first == noLastSlot {
@@ -109,22 +107,19 @@ func addCommands(reference *bounds.Model, commands []Command) {
 }
 
 // observations holds consecutive slots.
-type observations []bounds.Observation
+type observations []specification.Observation
 
 // markPeriod adds controller to one set of each slot that overlaps period.
-func (o observations) markPeriod(controller int, period interval, getSet func(*bounds.Observation) *bitset.BitSet) {
+func (o observations) markPeriod(controller int, period interval, getSet func(*specification.Observation) *bitset.BitSet) {
 	first := Slot(o[0].Slot)
 	for index := max(0, getSlot(period.start)-first); index <= min(Slot(len(o)-1), getSlot(period.end)-first); index++ {
 		getSet(&o[index]).Set(uint(controller))
 	}
 }
 
-func getAbsent(seen *bounds.Observation) *bitset.BitSet   { return seen.Absent }
-func getDisarmed(seen *bounds.Observation) *bitset.BitSet { return seen.Disarmed }
-func getImpaired(seen *bounds.Observation) *bitset.BitSet { return seen.Impaired }
-func getStarted(seen *bounds.Observation) *bitset.BitSet  { return seen.Started }
-func getDiskLost(seen *bounds.Observation) *bitset.BitSet { return seen.DiskLost }
-func getDiskOld(seen *bounds.Observation) *bitset.BitSet  { return seen.DiskOld }
+func getAbsent(seen *specification.Observation) *bitset.BitSet   { return seen.Absent }
+func getDisarmed(seen *specification.Observation) *bitset.BitSet { return seen.Disarmed }
+func getImpaired(seen *specification.Observation) *bitset.BitSet { return seen.Impaired }
 
 func (c *checker) listObservations(standing map[Slot][]standingProposal) (all observations) {
 	for _, slot := range c.listSlots() {
@@ -155,8 +150,8 @@ func (c *checker) listObservations(standing map[Slot][]standingProposal) (all ob
 	return all
 }
 
-func (c *checker) createObservation(slot Slot, proposals []standingProposal) bounds.Observation {
-	seen, outcome := bounds.NewObservation(model.Slot(slot), uint(c.ControllerCount)), c.outcomes[slot]
+func (c *checker) createObservation(slot Slot, proposals []standingProposal) specification.Observation {
+	seen, outcome := specification.NewObservation(model.Slot(slot), uint(c.ControllerCount)), c.outcomes[slot]
 	output, hasOutput := c.outputs[slot]
 	seen.IsDecided, seen.Decision = outcome.isKnown(), model.Decision{Proposal: convertOutcome(outcome), HasOutput: hasOutput, OutputKilowatts: uint32(output)}
 	seen.IsFaultFree = c.isFaultFree(getRecoveryPeriod(slot, slotLength)) && c.HostLag[slot] <= recoveryLagLimit
@@ -184,15 +179,7 @@ func convertOutcome(outcome Outcome) model.Proposal {
 }
 
 func (o observations) addProcess(process *Process) {
-	controller, start := process.Controller, interval{process.Started, process.Started}
-	o.markPeriod(controller, start, getStarted)
-	if process.Disk != diskKept {
-		o.markPeriod(controller, start, getDiskLost)
-	}
-	if process.Disk != diskKept && process.Disk != diskEmpty {
-		o.markPeriod(controller, start, getDiskOld)
-	}
-	fencedSince := process.Started
+	controller, fencedSince := process.Controller, process.Started
 	for _, live := range listLiveIntervals(process) {
 		o.markPeriod(controller, interval{fencedSince, live.start}, getDisarmed)
 		fencedSince = live.end

@@ -34,8 +34,8 @@ type Options struct {
 	// KillsPermanently adds kills without a restart, which find faults that last while up to max_faults controllers stay down. It is off by default, because such
 	// runs can fail at a documented limit or for lack of capacity. Set it after changes to quorums, roles or requests. See journal/review-of-limits.md.
 	KillsPermanently bool
-	// TargetsReplicaGroup runs small clusters whose faults all hit the replica group of one site, around its writes.
-	TargetsReplicaGroup bool
+	// TargetsHolders runs small clusters whose faults all hit one site with a hold and three peers, around its writes.
+	TargetsHolders bool
 	// OnRun, if set, is called after each run, by one goroutine at a time. failure is nil for a run that passed.
 	OnRun func(failure *Failure)
 }
@@ -88,8 +88,8 @@ func (o *Options) GetSeedRange() (firstSeed, runCount int64) {
 
 // Run executes a campaign. After cancellation it returns the runs that completed, and the context's error.
 func Run(ctx context.Context, options Options) (Result, error) {
-	if options.TargetsReplicaGroup {
-		return runScenarios(ctx, options, generateGroupScenario)
+	if options.TargetsHolders {
+		return runScenarios(ctx, options, generateHolderScenario)
 	}
 	return runScenarios(ctx, options, func(seed int64, maxControllers int) *scenario.Scenario {
 		return generateScenario(seed, maxControllers, options.KillsPermanently)

@@ -36,10 +36,10 @@ func TestQuickCampaign(t *testing.T) {
 	}
 }
 
-func TestReplicaGroupCampaign(t *testing.T) {
+func TestHolderCampaign(t *testing.T) {
 	const runCount = 200
 	result, err := Run(t.Context(), Options{
-		FirstSeed: 1, SlotCount: runCount * SlotsPerRun, WorkerCount: min(4, runtime.GOMAXPROCS(0)), MaxControllers: DefaultMaxControllers, MaxFailures: 3, TargetsReplicaGroup: true,
+		FirstSeed: 1, SlotCount: runCount * SlotsPerRun, WorkerCount: min(4, runtime.GOMAXPROCS(0)), MaxControllers: DefaultMaxControllers, MaxFailures: 3, TargetsHolders: true,
 	})
 	for _, failure := range result.Failures {
 		t.Errorf("seed=%d: %s", failure.Scenario.Seed, failure.Cause)

@@ -66,6 +66,7 @@ func generateScenario(seed int64, maxControllers int, killsPermanently bool) *sc
 		generateChanges(generated)
 	}
 	generateFaults(random, generated, killsPermanently)
+	addHoldSettings(generated)
 	addZoneDelay(generated)
 	restoreCapacity(generated)
 	return generated

@@ -7,9 +7,8 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"github.com/mistral-grid/gridpact/internal/lab/check/bounds"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
+	"github.com/mistral-grid/gridpact/internal/lab/specification"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -32,12 +31,12 @@ type Checker struct {
 	controllers []controller
 	committee   committeeClock
 	// leased is a superset of the live controllers: expiry is applied on use.
-	leased   *bitset.BitSet
-	window   [2 * windowSlots]*slotState
-	outcomes outcomeTable
-	bounds   *bounds.Model
-	// boundsEpoch is the epoch that bounds has reached.
-	boundsEpoch     uint32
+	leased    *bitset.BitSet
+	window    [2 * windowSlots]*slotState
+	outcomes  outcomeTable
+	specified *specification.Model
+	// specifiedEpoch is the epoch that specified has reached.
+	specifiedEpoch  uint32
 	untracedOutputs []untracedOutput
 	// newestAppliedSlot and newestMarkedSlot are the newest slots that any controller has applied and marked.
 	newestAppliedSlot, newestMarkedSlot model.Slot
@@ -58,14 +57,13 @@ type Checker struct {
 // NewChecker requires a valid header.
 func NewChecker(header *history.Header) *Checker {
 	size := uint(header.CountControllers())
-	groups := make([][]model.NodeID, size)
-	copy(groups, membership.GetReplicaGroups(&header.Cluster))
 	checker := &Checker{
-		header: *header, size: size, boundsEpoch: 1, controllers: make([]controller, size),
-		leased: bitset.New(size), outcomes: newOutcomeTable(), bounds: bounds.NewModel(header.Cluster.Policy, groups),
+		header: *header, size: size, specifiedEpoch: 1, controllers: make([]controller, size),
+		leased: bitset.New(size), outcomes: newOutcomeTable(),
 	}
+	checker.specified = specification.NewModel(&checker.header.Cluster, int(size))
 	if header.HasBuiltInProposals {
-		checker.bounds.AddUnrecordedSources()
+		checker.specified.AddUnrecordedSources()
 	}
 	checker.epochs = NewEpochTable(&checker.header)
 	checker.markedEpoch = checker.epochs.GetEpoch(0)

@@ -93,7 +93,7 @@ func (c *Checker) stopProcess(record *history.Record) {
 		return
 	}
 	controller.isRunning = false
-	c.bounds.AddCrash(record.Controller, model.GetSlot(record.At))
+	c.specified.AddCrash(record.Controller, model.GetSlot(record.At))
 	present := c.getOrCreateSlot(c.presentSlot)
 	present.crashes = append(present.crashes, crash{record.Controller, record.At})
 	if !c.header.Simulated {

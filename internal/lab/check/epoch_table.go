@@ -27,8 +27,6 @@ type EpochTable struct {
 	files       []*model.Cluster
 	digests     []uint32
 	isRequested []bool
-	// unlisted holds, for each file index, the controllers that were unlisted when the file was last requested.
-	unlisted map[int][]model.NodeID
 	// epochs holds the epochs from 1 on. The newest can begin in the future.
 	epochs []*Epoch
 	size   uint
@@ -36,7 +34,7 @@ type EpochTable struct {
 
 // NewEpochTable returns a table in which every slot belongs to epoch 1.
 func NewEpochTable(header *history.Header) *EpochTable {
-	table := &EpochTable{files: header.ListClusterFiles(), isRequested: make([]bool, len(header.Changes)+1), unlisted: map[int][]model.NodeID{}, size: uint(header.CountControllers())}
+	table := &EpochTable{files: header.ListClusterFiles(), isRequested: make([]bool, len(header.Changes)+1), size: uint(header.CountControllers())}
 	for _, file := range table.files {
 		table.digests = append(table.digests, history.ComputeClusterDigest(file))
 	}
@@ -67,7 +65,7 @@ func (t *EpochTable) ApplyRecord(record *history.Record) (promise Promise, probl
 	case fileIndex < 0:
 		return PromiseValidity, "whose parameters are those of no cluster file of the run"
 	case record.Kind == history.KindConfigurationRequested:
-		t.isRequested[fileIndex], t.unlisted[fileIndex] = true, record.Excluded
+		t.isRequested[fileIndex] = true
 		return 0, ""
 	case t.FindByNumber(record.Epoch) != nil:
 	case record.Epoch != newest.Number+1 || record.Slot <= newest.StartSlot:

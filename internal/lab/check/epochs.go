@@ -72,7 +72,7 @@ func (c *Checker) checkSlotEpoch(slot model.Slot) {
 	}
 	decision := entry.decision
 	isAdmitted := func(file *model.Cluster) bool {
-		return file.IsMember(decision.Proposer) && decision.Kilowatts <= max(file.GetProposalCap(decision.Proposer), c.bounds.GetAcceptedKilowatts(decision.Proposer))
+		return file.IsMember(decision.Proposer) && decision.Kilowatts <= max(file.GetProposalCap(decision.Proposer), c.specified.GetAcceptedKilowatts(decision.Proposer))
 	}
 	if decision.Present && !slices.ContainsFunc(c.listAdmittingFiles(slot), isAdmitted) {
 		c.addViolation(newViolation(PromiseValidity, slot, listIDs(entry.reporter), "the setpoint is %s, which is no member or has a lower cap", formatProposal(decision)))

@@ -43,9 +43,6 @@ func (c *Checker) checkApplied(record *history.Record) {
 	if seen := &state.observation; seen.ActionDelay == 0 {
 		c.actionDelay, seen.ActionDelay = actionDelay, int(actionDelay)
 	}
-	if int(actionDelay) == state.observation.ActionDelay {
-		state.firstApplierCount++
-	}
 	if c.mayHaveLostEvent(id, slot.GetStart(), record.At) {
 		return
 	}

@@ -3,8 +3,8 @@ package check
 import (
 	"fmt"
 
-	"github.com/mistral-grid/gridpact/internal/lab/check/bounds"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/specification"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -33,30 +33,20 @@ func (c *Checker) observeRecord(record *history.Record) {
 	id := record.Controller
 	switch record.Kind {
 	case history.KindRequested:
-		c.bounds.AddRequest(record)
-	case history.KindRequestConfirmed:
-		c.bounds.AddConfirmation(record)
+		c.specified.AddRequest(record)
+	case history.KindRequestConfirmed, history.KindRequestProtected:
+		c.specified.AddReply(record)
 	case history.KindCommandRequested:
-		c.bounds.AddCommand(record, c.getClockError(id, record.At)-c.committee.step)
+		c.specified.AddCommand(record, c.getClockError(id, record.At)-c.committee.step)
 	case history.KindCommandSucceeded:
-		c.bounds.AddCommandSuccess(record)
+		c.specified.AddCommandSuccess(record)
 	case history.KindProposed:
 		// After its clock has gone back, a controller can propose twice for one slot.
 		if state := c.getOrCreateSlot(record.Slot); state != nil && record.Decision.Kilowatts >= state.observation.Proposals[id].Kilowatts {
 			state.observation.Proposals[id] = model.Proposal{Kilowatts: record.Decision.Kilowatts, Proposer: id, Present: true}
 		}
 	case history.KindStarted, history.KindExited, history.KindFaultStarted, history.KindOutputChanged:
-		present := c.getOrCreateSlot(c.presentSlot)
-		c.observeController(present, id)
-		if record.Kind == history.KindStarted {
-			present.observation.Started.Set(uint(id))
-		}
-		if record.Fault == history.FaultDisk || record.Fault == history.FaultEmptyDisk {
-			present.observation.DiskLost.Set(uint(id))
-		}
-		if record.Fault == history.FaultDisk {
-			present.observation.DiskOld.Set(uint(id))
-		}
+		c.observeController(c.getOrCreateSlot(c.presentSlot), id)
 	default:
 	}
 }
@@ -84,15 +74,13 @@ func (c *Checker) checkOutputBounds(state *slotState) {
 		state.cost.hostDelay <= model.SlotDuration/10
 	seen.IsLossless = seen.IsFaultFree && !state.hasLateDatagram() && !state.rounds.followsLateDatagram
 	seen.MayHaveLateMark = !seen.IsLossless
-	seen.IsAppliedByAll = state.firstApplierCount == c.getParticipants(state.slot).Count()
 	c.checkProgress(seen)
 	seen.Absent.InPlaceUnion(state.rounds.unlisted)
 	seen.Absent.InPlaceIntersection(c.getParticipants(state.slot))
-	for ; c.boundsEpoch < c.epochs.GetEpoch(state.slot).Number; c.boundsEpoch++ {
-		next := c.epochs.FindByNumber(c.boundsEpoch + 1)
-		c.bounds.ChangeConfiguration(c.epochs.FindByNumber(c.boundsEpoch).Cluster, next.Cluster, state.slot, c.epochs.unlisted[next.FileIndex])
+	for ; c.specifiedEpoch < c.epochs.GetEpoch(state.slot).Number; c.specifiedEpoch++ {
+		c.specified.ChangeConfiguration(c.epochs.FindByNumber(c.specifiedEpoch+1).Cluster, state.slot)
 	}
-	expected := c.bounds.Advance(seen)
+	expected := c.specified.Advance(seen)
 	for _, file := range c.listAdmittingFiles(state.slot) {
 		expected.MaxSetpointKilowatts = max(expected.MaxSetpointKilowatts, expected.Proposed.GetKilowatts(file.Policy.ConfirmationCount))
 	}
@@ -107,11 +95,11 @@ func (c *Checker) checkOutputBounds(state *slotState) {
 }
 
 // checkProgress requires that a cluster without any fault applies slots. The bounds of the output say nothing about one that has stopped.
-func (c *Checker) checkProgress(seen *bounds.Observation) {
+func (c *Checker) checkProgress(seen *specification.Observation) {
 	if c.unappliedRun++; !seen.IsFaultFree || seen.ActionDelay != 0 {
 		c.unappliedRun = 0
 	}
-	if c.unappliedRun == bounds.FaultFreeResponseSlots {
+	if c.unappliedRun == specification.FaultFreeResponseSlots {
 		c.addViolation(newViolation(PromiseRounds, seen.Slot, listIDs(), "no controller applied any of the last %d slots, although no fault was active", c.unappliedRun))
 	}
 }
@@ -126,7 +114,7 @@ func (c *Checker) hasCrashAfter(slot model.Slot) bool {
 	return false
 }
 
-func (c *Checker) compareOutput(slot model.Slot, entry *outcomeEntry, expected *bounds.Expectation) {
+func (c *Checker) compareOutput(slot model.Slot, entry *outcomeEntry, expected *specification.Expectation) {
 	kilowatts, coverage := entry.outputKilowatts, &c.result.Coverage
 	if coverage.OutputSlots++; expected.Output.Low == expected.Output.High {
 		coverage.ExactOutputSlots++

@@ -5,8 +5,8 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"github.com/mistral-grid/gridpact/internal/lab/check/bounds"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/specification"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -24,7 +24,7 @@ type slotState struct {
 	// validSpans holds the valid outputs during the slot. None lies within another of the same value.
 	validSpans        []validSpan
 	hasOutputMismatch bool
-	observation       bounds.Observation
+	observation       specification.Observation
 
 	// appliedAtStart is the newest slot that any controller had applied at the slot's start, or 0.
 	appliedAtStart model.Slot
@@ -35,8 +35,6 @@ type slotState struct {
 	crashes       []crash
 	// hasDisturbance is set during, and for settlingTime after, a fault other than a crash.
 	hasDisturbance, hasClockFault bool
-	// firstApplierCount counts the controllers that applied the slot at the same boundary as the first.
-	firstApplierCount uint
 }
 
 type crash struct {
@@ -61,7 +59,7 @@ func (c *Checker) getOrCreateSlot(slot model.Slot) *slotState {
 		slot: slot, levels: newLevelHolders(c.header.GetMaxDepth(), c.size),
 		rounds:      roundState{decisions: make([]decisionTime, c.size), unlisted: bitset.New(c.size), catchingUp: bitset.New(c.size)},
 		cost:        costState{missing: bitset.New(c.size), sent: NewSentTraffic(int(c.size))},
-		observation: bounds.NewObservation(slot, c.size), downAtStart: bitset.New(c.size), listedAtStart: bitset.New(c.size),
+		observation: specification.NewObservation(slot, c.size), downAtStart: bitset.New(c.size), listedAtStart: bitset.New(c.size),
 	}
 	c.window[uint64(slot)%uint64(len(c.window))] = state
 	return state

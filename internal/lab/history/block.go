@@ -28,7 +28,7 @@ const (
 	columnFirstField
 	columnCount = columnFirstField + fieldCount
 
-	fieldCount   = 37
+	fieldCount   = 38
 	excludedBit  = 1 << fieldCount
 	contextCount = int(kindCount) + model.MaxDepth + 1
 
@@ -49,7 +49,8 @@ type blockLayout struct {
 var layoutsByVersion = map[byte]blockLayout{
 	2:             {fieldCount: 20, kindCount: KindStealTime + 1, migrateRecord: migrateFormat2Record},
 	3:             {fieldCount: 28, kindCount: KindProposalRefused + 1, migrateRecord: migrateFormat3Record},
-	4:             {fieldCount: fieldCount, kindCount: KindConfigurationChanged + 1, migrateRecord: func(*Record) {}},
+	4:             {fieldCount: 37, kindCount: KindConfigurationChanged + 1, migrateRecord: func(*Record) {}},
+	5:             {fieldCount: 37, kindCount: KindRequestConfirmed + 1, migrateRecord: func(*Record) {}},
 	formatVersion: {fieldCount: fieldCount, kindCount: kindCount, migrateRecord: func(*Record) {}},
 }
 
@@ -92,6 +93,7 @@ func getFields(r *Record) fields {
 		int64(r.Peer), int64(r.Link.BudgetPerSlot), int64(r.Link.RoundTrip / Resolution),
 		r.SlotCount, int64(r.Command), int64(r.ClockStep), int64(r.Traffic.SentOffers),
 		int64(r.Epoch), int64(r.ClusterDigest), int64(r.ConfigurationHash), int64(r.ClockDriftPPM), int64(r.Traffic.QueueDelay / Resolution),
+		int64(r.SourceIndex),
 	}
 }
 
@@ -116,6 +118,7 @@ func setFields(r *Record, f *fields) {
 	r.ClockStep, r.Traffic.SentOffers = time.Duration(f[30]), uint32(f[31])
 	r.Epoch, r.ClusterDigest, r.ConfigurationHash = uint32(f[32]), uint32(f[33]), model.ConfigurationHash(f[34])
 	r.ClockDriftPPM, r.Traffic.QueueDelay = uint32(f[35]), time.Duration(f[36])*Resolution
+	r.SourceIndex = uint8(f[37])
 }
 
 // predictor holds the values from which a record's differences count.

@@ -58,6 +58,10 @@ func ComputeClusterDigest(cluster *model.Cluster) uint32 {
 	appendNumbers(int64(cluster.MaxFaults), int64(cluster.Depth), int64(cluster.MaxExcluded), int64(cluster.MaxSetpointKilowatts), cluster.RetentionSlots,
 		convertToThousandths(cluster.TrunkKbitPerSecond), int64(cluster.GetConfirmationCount()), int64(policy.MinHold), int64(policy.RestoreStepKilowatts),
 		int64(policy.RestoreInterval), convertFlag(policy.RestoresOnlyOnRelease), convertFlag(policy.IsShadow))
+	// Histories before format 6 have digests without these settings.
+	if policy.IsOrderAdditive || policy.AbsentHoldTimeout != 0 {
+		appendNumbers(convertFlag(policy.IsOrderAdditive), int64(policy.AbsentHoldTimeout))
+	}
 	for _, id := range slices.Sorted(slices.Values(membership.GetCommittee(cluster))) {
 		appendNumbers(int64(id))
 	}

@@ -17,6 +17,7 @@ var kindNames = [kindCount]string{
 	KindOutputRead: "output_read", KindRequested: "requested", KindCommandRequested: "command_requested", KindLinkChanged: "link_changed",
 	KindProposalRefused: "proposal_refused", KindCommandSucceeded: "command_succeeded", KindRequestConfirmed: "request_confirmed",
 	KindConfigurationRequested: "configuration_requested", KindConfigurationCommitted: "configuration_committed", KindConfigurationChanged: "configuration_changed",
+	KindRequestProtected: "request_protected",
 }
 
 var faultNames = [FaultLimit]string{
@@ -24,7 +25,10 @@ var faultNames = [FaultLimit]string{
 	FaultClock: "clock", FaultDisk: "disk", FaultLink: "link", FaultPlannedAbsence: "planned_absence", FaultEmptyDisk: "empty_disk",
 }
 
-var commandNames = [...]string{model.CommandRelease: "release", model.CommandOrder: "order", model.CommandBlock: "block", model.CommandUnblock: "unblock"}
+var commandNames = [...]string{
+	model.CommandRelease: "release", model.CommandOrder: "order", model.CommandBlock: "block",
+	model.CommandUnblock: "unblock", model.CommandReleaseAbsent: "release_absent",
+}
 
 func getName(names []string, index int) string {
 	if index < len(names) {
@@ -72,6 +76,7 @@ type recordJSON struct {
 	DriftPPM   uint32         `json:"clock_drift_ppm,omitzero"`
 	StealTime  int64          `json:"steal_time_us,omitzero"`
 
+	SourceIndex       uint8                   `json:"source_index,omitzero"`
 	Epoch             uint32                  `json:"epoch,omitzero"`
 	ClusterDigest     uint32                  `json:"cluster_digest,omitzero"`
 	ConfigurationHash model.ConfigurationHash `json:"configuration_hash,omitzero,string"`
@@ -84,7 +89,7 @@ func (r *Record) EncodeJSON() ([]byte, error) {
 		Round: r.Decision.Round, Hops: r.Hops, Depth: r.Depth, Excluded: r.Excluded, Counts: countsJSON(r.Counts), Traffic: r.Traffic,
 		StealTime: r.StealTime.Microseconds(), Armed: r.Armed, Valid: r.Valid, Link: r.Link,
 		ClockStep: r.ClockStep.Microseconds(), DriftPPM: r.ClockDriftPPM, SlotCount: r.SlotCount, Command: getName(commandNames[:], int(r.Command)),
-		Epoch: r.Epoch, ClusterDigest: r.ClusterDigest, ConfigurationHash: r.ConfigurationHash,
+		Epoch: r.Epoch, ClusterDigest: r.ClusterDigest, ConfigurationHash: r.ConfigurationHash, SourceIndex: r.SourceIndex,
 	}
 	if r.Until != model.Never {
 		encoded.Until = r.Until.Microseconds()

@@ -80,6 +80,9 @@ const (
 	KindConfigurationChanged
 	// KindRequestConfirmed: the controller told its client that a request has succeeded; see NewConfirmationRecord. Formats before 5 lack it.
 	KindRequestConfirmed
+	// KindRequestProtected is KindRequestConfirmed for a reply by Modbus or IEC 104, which promises only that no fault
+	// loses the new value. Formats before 6 lack it.
+	KindRequestProtected
 
 	kindCount
 )
@@ -172,6 +175,8 @@ type Record struct {
 	StealTime        time.Duration
 	ClockStep        time.Duration
 	Link             LinkLimits
+	// SourceIndex tells the sources of a controller's requests apart. It is 0 before format 6.
+	SourceIndex uint8
 	// Epoch is that of the event; see model.Event. It is 0 if that is unknown, and before format 4.
 	Epoch, ClusterDigest uint32
 	ConfigurationHash    model.ConfigurationHash
@@ -274,5 +279,5 @@ func NewWithdrawalRecord(lastSlot model.Slot) Record {
 
 // NewConfirmationRecord returns the KindRequestConfirmed record of request, without At. Its Until is the At of request.
 func NewConfirmationRecord(request *Record) Record {
-	return Record{Kind: KindRequestConfirmed, Controller: request.Controller, Until: request.At}
+	return Record{Kind: KindRequestConfirmed, Controller: request.Controller, SourceIndex: request.SourceIndex, Until: request.At}
 }

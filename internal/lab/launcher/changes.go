@@ -70,11 +70,7 @@ func (c *localCluster) applyChange(ctx context.Context, origin *controller, inde
 	if err != nil {
 		return err
 	}
-	request := history.Record{Kind: history.KindConfigurationRequested, ClusterDigest: history.ComputeClusterDigest(&edited.Cluster)}
-	for _, id := range status.Unlisted {
-		request.Excluded = append(request.Excluded, model.NodeID(id))
-	}
-	origin.addRecord(request)
+	origin.addRecord(history.Record{Kind: history.KindConfigurationRequested, ClusterDigest: history.ComputeClusterDigest(&edited.Cluster)})
 	_, err = origin.api.ApplyConfiguration(ctx, client.ConfigurationRequest{ClusterFile: string(content), Source: fmt.Sprintf("changes[%d]", index)})
 	return err
 }

@@ -15,6 +15,8 @@ func (c *controller) sendCommand(ctx context.Context, command model.Command) {
 	switch site := strconv.Itoa(int(command.Target)); command.Kind {
 	case model.CommandRelease:
 		_, _ = c.api.ReleaseHolds(ctx)
+	case model.CommandReleaseAbsent:
+		_, _ = c.api.ReleaseAbsentHolds(ctx)
 	case model.CommandOrder:
 		_, _ = c.api.OrderSetpoint(ctx, int64(command.Kilowatts), command.SlotCount)
 	case model.CommandBlock:

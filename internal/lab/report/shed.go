@@ -6,8 +6,8 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/mistral-grid/gridpact/internal/lab/check"
-	"github.com/mistral-grid/gridpact/internal/lab/check/bounds"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/specification"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -49,7 +49,8 @@ func (m *shedMeter) stopWaitingForControllers(ids []model.NodeID) {
 func (m *shedMeter) addRecord(record *history.Record) {
 	id := record.Controller
 	switch {
-	case record.Kind == history.KindRequested:
+	// The KindProposed records show the requests of a second source.
+	case record.Kind == history.KindRequested && record.SourceIndex == 0:
 		m.requests[id] = append(m.requests[id], standingRequest{record.Decision.Kilowatts, record.Slot, record.Slot + model.Slot(record.SlotCount)})
 	case check.IsCrash(record):
 		m.requests[id] = nil
@@ -110,7 +111,7 @@ func (m *shedMeter) endSlot(slot model.Slot, epoch *check.Epoch, healthy *bitset
 			levels[record.Controller] = max(levels[record.Controller], record.Decision.Kilowatts)
 		}
 	}
-	var confirmed bounds.ConfirmedLevel
+	var confirmed specification.Ranking
 	for id, level := range levels {
 		if level <= epoch.GetProposalCap(model.NodeID(id)) {
 			confirmed.AddSite(level)

@@ -53,10 +53,13 @@ const (
 	ActionOrder   Action = "order"
 	ActionBlock   Action = "block"
 	ActionUnblock Action = "unblock"
+	// ActionReleaseAbsent is "release --absent".
+	ActionReleaseAbsent Action = "release_absent"
 )
 
 var commandKinds = map[Action]model.CommandKind{
 	ActionRelease: model.CommandRelease, ActionOrder: model.CommandOrder, ActionBlock: model.CommandBlock, ActionUnblock: model.CommandUnblock,
+	ActionReleaseAbsent: model.CommandReleaseAbsent,
 }
 
 // Disk is the disk with which a killed controller restarts. The zero value means DiskKeep.
@@ -140,6 +143,7 @@ var actionRules = map[Action]struct {
 	ActionWrongConfig:      {[]string{"target"}, nil, true},
 	ActionLinkChange:       {[]string{"target", "link"}, nil, false},
 	ActionRelease:          {[]string{"target"}, nil, false},
+	ActionReleaseAbsent:    {[]string{"target"}, nil, false},
 	ActionOrder:            {[]string{"target", "setpoint_kw"}, []string{"slot_count"}, false},
 	ActionBlock:            {[]string{"target", "site"}, nil, false},
 	ActionUnblock:          {[]string{"target", "site"}, nil, false},

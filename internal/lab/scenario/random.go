@@ -22,6 +22,7 @@ const (
 	StreamCampaignChanges
 	StreamCampaignPermanentKills
 	StreamCampaignZoneDelay
+	StreamCampaignHolds
 )
 
 // NewRandom returns a generator that depends only on the seed, the stream and the indexes.

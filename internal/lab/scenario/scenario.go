@@ -50,6 +50,8 @@ type Simulator struct {
 	// RecoverySlots, if not 0, is the number of final measured slots in which the
 	// cluster must be fully recovered from all faults.
 	RecoverySlots int `yaml:"recovery_slots,omitempty"`
+	// SecondSourceLagSlots, if not 0, gives each site a second source, which repeats the workload that many slots later.
+	SecondSourceLagSlots int `yaml:"second_source_lag_slots,omitempty"`
 }
 
 // The size of the reference cluster, from which the commands derive their defaults.

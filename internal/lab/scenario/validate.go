@@ -20,6 +20,7 @@ func (s *Scenario) Validate() error {
 		checkRange("simulator.host_delay_ms", s.Simulator.HostDelayMs, 0, 100),
 		checkRange("simulator.fsync_ms", s.Simulator.FsyncMs, 0, 1000),
 		checkRange("simulator.recovery_slots", s.Simulator.RecoverySlots, 0, s.Slots),
+		checkRange("simulator.second_source_lag_slots", s.Simulator.SecondSourceLagSlots, 0, MaxSlots),
 		addPrefix("link.", s.Link.validate()),
 		addPrefix("policy.", s.Policy.validate()),
 	); err != nil {

@@ -16,8 +16,6 @@ type changeOperator struct {
 	waitingAt *process
 	commandID uint64
 	lastError error
-	// unlisted is whom the origin's roster did not list when it last took the change.
-	unlisted []model.NodeID
 }
 
 // getFileTopology returns that of a controller's cluster file: the first that has it. Nobody updates the file after a change.
@@ -52,9 +50,9 @@ func (s *shard) submitChange(origin *controller, operator *changeOperator, file 
 	change := &model.ConfigurationChange{BaseEpoch: engine.GetConfiguration().Epoch, ConfigurationContent: engine.GetConfiguration().ConfigurationContent}
 	change.Cluster, change.Attachment = *file, s.options.ChangeAttachment
 	if operator.commandID, operator.lastError = engine.SubmitConfiguration(origin.clock.getInstant(s.now), change, &s.output); operator.lastError == nil {
-		operator.waitingAt, operator.unlisted = origin.process, engine.GetStatus(origin.clock.getInstant(s.now)).Unlisted
+		operator.waitingAt = origin.process
 	}
-	s.recordRequest(origin, history.Record{Kind: history.KindConfigurationRequested, ClusterDigest: history.ComputeClusterDigest(file), Excluded: operator.unlisted})
+	s.recordRequest(origin, history.Record{Kind: history.KindConfigurationRequested, ClusterDigest: history.ComputeClusterDigest(file)})
 	s.applyOutput(origin)
 }
 

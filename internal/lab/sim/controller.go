@@ -49,7 +49,7 @@ type process struct {
 	socketQueue   []packet
 	writer        diskWriter
 	impliedStatus impliedStatus
-	standing      standingProposal
+	standing      [len(clientSources)]standingProposal
 	awaitedWrites []awaitedWrite
 	operators     operatorClients
 	// shutdown is nil before SIGTERM.
@@ -165,6 +165,7 @@ func (s *shard) applyOutput(host *controller) {
 	}
 	output.Reset()
 	if host.process != nil {
+		s.replyToWrites(host)
 		s.reportDiskFailure(host)
 	}
 	s.scheduleWake(host)
@@ -174,9 +175,6 @@ func (s *shard) publishEvent(host *controller, published *model.Event) {
 	host.process.impliedStatus.addEvent(published)
 	s.traceEvent(host, published)
 	s.replyToOperator(host, published)
-	if published.Kind == model.EventWritesConfirmed {
-		s.confirmWrites(host, published.CommandID)
-	}
 	now := model.Instant{Wall: s.now, Monotonic: host.clock.getInstant(s.now).Monotonic}
 	if record, isRecorded := history.ConvertEvent(host.id, published, now); isRecorded {
 		if host.clock.drift != 0 && published.Until != 0 {

@@ -32,6 +32,8 @@ type event struct {
 	reference  uint32
 	controller model.NodeID
 	kind       eventKind
+	// sourceIndex selects the client of eventProposal and eventWithdrawal.
+	sourceIndex uint8
 }
 
 func (e *event) precedes(other *event) bool {

@@ -65,9 +65,9 @@ func (s *shard) runEvents(end time.Duration) {
 		case eventStatusSample:
 			s.auditStatus(target)
 		case eventProposal:
-			s.submitProposal(target, next.reference)
+			s.submitProposal(target, next.sourceIndex, next.reference)
 		case eventWithdrawal:
-			s.withdrawProposal(target)
+			s.withdrawProposal(target, next.sourceIndex)
 		case eventTick:
 			s.handleTick(target)
 		}

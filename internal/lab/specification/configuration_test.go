@@ -1,4 +1,4 @@
-package bounds
+package specification
 
 import (
 	"testing"
@@ -9,10 +9,9 @@ import (
 
 // changeConfiguration begins an epoch with the next slot.
 func (f *fixture) changeConfiguration(edit func(*model.Cluster)) {
-	previous := model.NewCluster(siteCount, 1, 1)
-	next := previous
+	next := *f.model.cluster
 	edit(&next)
-	f.model.ChangeConfiguration(&previous, &next, f.slot, nil)
+	f.model.ChangeConfiguration(&next, f.slot)
 }
 
 // newHoldingFixture returns a cluster in which site 0 has held 80,000 kW for long, and site 7 asks for 10,000 kW.
@@ -20,7 +19,7 @@ func newHoldingFixture(t *testing.T, policy model.Policy) *fixture {
 	f := newFixture(t, policy)
 	f.writeRequest(0, 80_000, daySlots)
 	f.writeRequest(7, 10_000, daySlots)
-	f.decideSlots(2*replicationSlots, 0, 80_000)
+	f.decideSlots(2*responseSlots, 0, 80_000)
 	return f
 }
 
@@ -33,7 +32,7 @@ func TestStricterConfigurationMustNotRestoreLoad(t *testing.T) {
 			f := newHoldingFixture(t, model.Policy{})
 			f.changeConfiguration(edit)
 			f.decideSlots(1, 0, 80_000)
-			f.requireBounds(f.decideSlots(2*replicationSlots, 7, 80_000), 80_000, 80_000)
+			f.requireBounds(f.decideSlots(2*maxStallSlots, 7, 80_000), 80_000, 80_000)
 			// The new configuration does not allow a rise.
 			f.writeRequest(0, 90_000, daySlots)
 			f.requireBounds(f.decideSlots(responseSlots, 7, 80_000), 80_000, 80_000)
@@ -43,11 +42,11 @@ func TestStricterConfigurationMustNotRestoreLoad(t *testing.T) {
 	}
 }
 
-func TestHoldOfADeadSiteMustOutlastTheRemovalOfItsReplicas(t *testing.T) {
+func TestHoldOfADeadSiteMustOutlastTheRemovalOfOtherSites(t *testing.T) {
 	f := newHoldingFixture(t, model.Policy{})
 	f.killSites(0)
 	f.changeConfiguration(func(next *model.Cluster) { next.Removed = []model.NodeID{1, 2, 3} })
-	f.requireBounds(f.decideSlots(2*replicationSlots, 7, 80_000), 80_000, 80_000)
+	f.requireBounds(f.decideSlots(2*maxStallSlots, 7, 80_000), 80_000, 80_000)
 }
 
 func TestRemovalOfASiteMustEndItsHold(t *testing.T) {
@@ -57,13 +56,14 @@ func TestRemovalOfASiteMustEndItsHold(t *testing.T) {
 	f.requireBounds(f.decideSlots(responseSlots, 7, 10_000), 10_000, 10_000)
 }
 
-func TestChangeOfTheRestorationPolicyMustNotEndADelayedFall(t *testing.T) {
-	f := newHoldingFixture(t, model.Policy{MinHold: time.Hour})
-	f.writeRequest(0, 0, daySlots)
-	f.decideSlots(2*responseSlots, refused, 80_000)
-	f.changeConfiguration(func(next *model.Cluster) { next.Policy.MinHold = 0 })
-	f.requireBounds(f.decideSlots(2*responseSlots, refused, 80_000), 80_000, 80_000)
-	f.requireBounds(f.decideSlots(1, 7, 10_000), 10_000, 10_000)
+func TestAnotherMinHoldCountsFromTheLastRise(t *testing.T) {
+	for minHold, expected := range map[time.Duration]uint32{time.Minute: 80_000, 0: 10_000} {
+		f := newHoldingFixture(t, model.Policy{MinHold: time.Hour})
+		f.writeRequest(0, 0, daySlots)
+		f.decideSlots(2*responseSlots, refused, 80_000)
+		f.changeConfiguration(func(next *model.Cluster) { next.Policy.MinHold = minHold })
+		f.requireBounds(f.decideSlots(2*responseSlots, refused, expected), expected, expected)
+	}
 }
 
 func TestLeavingShadowModeMustEndHoldsAndOrdersAtOnce(t *testing.T) {
@@ -74,7 +74,7 @@ func TestLeavingShadowModeMustEndHoldsAndOrdersAtOnce(t *testing.T) {
 	f.decideSlots(responseSlots, 0, 90_000)
 	next := previous
 	next.Policy.IsShadow = false
-	f.model.ChangeConfiguration(&previous, &next, f.slot, nil)
+	f.model.ChangeConfiguration(&next, f.slot)
 	f.requireBounds(f.decideSlots(1, refused, 0), 0, 0)
 	f.requireBounds(f.decideSlots(responseSlots, refused, 0), 0, 0)
 }
@@ -105,15 +105,4 @@ func TestOnlyAFallUnderAPolicyWithStepsStartsTheStepInterval(t *testing.T) {
 	f.decideSlots(1, 0, 60_000)
 	f.decideSlots(1, 0, 59_000)
 	f.requireBounds(f.decideSlots(responseSlots, 0, 59_000), 59_000, 59_000)
-}
-
-func TestPinProtectsAnUnappliedRiseOnlyOnceItIsApplied(t *testing.T) {
-	for _, appliedKilowatts := range []uint32{10_000, 50_000} {
-		f := newFixture(t, model.Policy{MinHold: time.Hour})
-		f.decideOneSlotProposals(responseSlots, 10_000, 10_000)
-		f.executeCommand(model.Command{Kind: model.CommandOrder, Kilowatts: 50_000, SlotCount: 1})
-		f.decideUnappliedSlots(responseSlots, 50_000)
-		f.changeConfiguration(func(next *model.Cluster) { next.Policy.MinHold = 0 })
-		f.requireBounds(f.decideSlots(2*responseSlots, refused, appliedKilowatts), appliedKilowatts, appliedKilowatts)
-	}
 }

@@ -9,7 +9,7 @@ import (
 func TestGroupRunLeavesTimeForAChangeThatWaitsForAbsentMembers(t *testing.T) {
 	runCount := 0
 	for seed := range int64(200) {
-		generated := generateGroupScenario(seed, DefaultMaxControllers)
+		generated := generateHolderScenario(seed, DefaultMaxControllers)
 		for _, fault := range generated.Faults {
 			if len(generated.Changes) == 0 || fault.Action != scenario.ActionKill || fault.DurationMs == nil || *fault.DurationMs != float64((faultSlots-1-fault.AtSlot)*slotMs) {
 				continue

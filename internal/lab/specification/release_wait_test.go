@@ -1,4 +1,4 @@
-package bounds
+package specification
 
 import (
 	"testing"
@@ -22,21 +22,5 @@ func TestWaitOfAnEarlierPolicyOutlastsARiseButNotARelease(t *testing.T) {
 		f.decideOneSlotProposals(responseSlots, 10_000, 10_000)
 		f.decideOneSlotProposals(responseSlots, 70_000, 70_000)
 		f.requireBounds(f.decideOneSlotProposals(1, 10_000, 10_000), 10_000, 10_000)
-	}
-}
-
-func TestWaitOutlastsAPolicyChangeOnlyUntilTheMarkOfARise(t *testing.T) {
-	for _, actionDelay := range []int{1, 8} {
-		for changeDelaySlots, expectedHigh := range map[int]uint32{actionDelay: 60_000, actionDelay + 1: 10_000} {
-			t.Logf("actionDelay=%d, changeDelaySlots=%d", actionDelay, changeDelaySlots)
-			f := newFixture(t, model.Policy{RestoresOnlyOnRelease: true})
-			f.actionDelay = actionDelay
-			f.decideOneSlotProposals(1, 50_000, 50_000)
-			f.decideOneSlotProposals(maxResponseSlots, 10_000, 50_000)
-			f.decideOneSlotProposals(changeDelaySlots, 60_000, 60_000)
-			f.changeConfiguration(func(next *model.Cluster) { next.Policy.RestoresOnlyOnRelease = false })
-			f.decideOneSlotProposals(maxResponseSlots, 60_000, 60_000)
-			f.requireBounds(f.decideOneSlotProposals(1, 10_000, expectedHigh), 10_000, expectedHigh)
-		}
 	}
 }

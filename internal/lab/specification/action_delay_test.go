@@ -1,4 +1,4 @@
-package bounds
+package specification
 
 import (
 	"testing"
@@ -9,15 +9,15 @@ import (
 
 func TestActionDelayOutlastsALongOutage(t *testing.T) {
 	f := newFixture(t, model.Policy{})
-	for index := range model.Slot(2 * recentSlotCount) {
+	for index := range model.Slot(2 * maxResponseSlots) {
 		seen := NewObservation(f.slot+index, siteCount)
 		if index == 0 {
 			seen.ActionDelay = 15
 		}
 		f.model.Advance(&seen)
 	}
-	testutil.RequireEqual(t, "action delay", f.model.getActionDelay(), 15)
-	f.slot += 2 * recentSlotCount
-	f.decideSlots(1, refused, 0)
-	testutil.RequireEqual(t, "action delay after an applied slot", f.model.getActionDelay(), 1)
+	testutil.RequireEqual(t, "response slots", f.model.responseSlots, 3*15+6)
+	f.slot += 2 * maxResponseSlots
+	f.decideSlots(maxResponseSlots, refused, 0)
+	testutil.RequireEqual(t, "response slots after applied slots", f.model.responseSlots, responseSlots)
 }

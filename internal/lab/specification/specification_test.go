@@ -1,4 +1,4 @@
-package bounds
+package specification
 
 import (
 	"testing"
@@ -10,33 +10,28 @@ import (
 
 const (
 	siteCount = 8
-	groupSize = 4
 	daySlots  = 24 * 3600 * 4
 	// responseSlots is the result of getResponseSlots with an action delay of 1.
 	responseSlots = 9
 )
 
-// fixture plays a cluster in which site i and the next three form a replica group, and every slot is marked.
+// fixture plays a cluster in which every slot is marked.
 type fixture struct {
 	t     *testing.T
 	model *Model
 	// slot is the next one.
 	slot model.Slot
 	// proposals are those of each site in the next slots, and absent lists the sites that are counted out of them.
-	proposals       [siteCount]model.Proposal
-	absent, started []uint
-	markDelay       int
-	actionDelay     int
+	proposals   [siteCount]model.Proposal
+	absent      []uint
+	markDelay   int
+	actionDelay int
 }
 
 func newFixture(t *testing.T, policy model.Policy) *fixture {
-	groups := make([][]model.NodeID, siteCount)
-	for id := range groups {
-		for index := range groupSize {
-			groups[id] = append(groups[id], model.NodeID((id+index)%siteCount))
-		}
-	}
-	return &fixture{t: t, model: NewModel(policy, groups), slot: 1000, markDelay: 1, actionDelay: 1}
+	cluster := model.NewCluster(siteCount, 1, 1)
+	cluster.Policy = policy
+	return &fixture{t: t, model: NewModel(&cluster, siteCount), slot: 1000, markDelay: 1, actionDelay: 1}
 }
 
 func (f *fixture) getSubmissionTime() time.Duration { return f.slot.GetStart() - 100*time.Millisecond }
@@ -75,9 +70,6 @@ func (f *fixture) advanceSlot(decision model.Decision, isDecided bool) Expectati
 	copy(seen.Proposals, f.proposals[:])
 	for _, id := range f.absent {
 		seen.Absent.Set(id)
-	}
-	for _, id := range f.started {
-		seen.Started.Set(id)
 	}
 	f.slot++
 	return f.model.Advance(&seen)
@@ -140,7 +132,7 @@ func TestNoFallIsRequiredWithoutCertificates(t *testing.T) {
 	f.requireBounds(f.decideSlots(30, 0, 80_000), 0, 80_000)
 }
 
-func TestMarkedSetpointSurvivesAnImmediateRestartOfItsGroup(t *testing.T) {
+func TestMarkedSetpointSurvivesAnImmediateRestart(t *testing.T) {
 	f := newFixture(t, model.Policy{})
 	f.writeRequest(0, 80_000, daySlots)
 	f.decideSlots(1, 0, 80_000)
@@ -160,8 +152,8 @@ func TestProposalOfASlotThatRecoveryRefusedRestoresNoLoad(t *testing.T) {
 	f.requireBounds(f.decideSlots(1, refused, 80_000), 80_000, 80_000)
 }
 
-func TestRunnerUpKeepsTheFloorOnceItIsReplicated(t *testing.T) {
-	for standingSlots, expectedLow := range map[int]uint32{2: 0, replicationSlots + 1: 50_000} {
+func TestRunnerUpKeepsTheFloorOnceACensusMustHaveIt(t *testing.T) {
+	for standingSlots, expectedLow := range map[int]uint32{2: 0, responseSlots + 1: 50_000} {
 		f := newFixture(t, model.Policy{})
 		f.writeRequest(0, 60_000, daySlots)
 		f.writeRequest(1, 50_000, daySlots)
@@ -172,7 +164,7 @@ func TestRunnerUpKeepsTheFloorOnceItIsReplicated(t *testing.T) {
 	}
 }
 
-func TestDecidedRequestOutlastsItsWholeGroup(t *testing.T) {
+func TestDecidedRequestOutlastsItsSiteAndItsPeers(t *testing.T) {
 	f := newFixture(t, model.Policy{})
 	f.writeRequest(0, 60_000, daySlots)
 	f.writeRequest(7, 0, daySlots)
@@ -279,7 +271,8 @@ func TestSlotWithoutAnOutputNeedNotRestoreAStep(t *testing.T) {
 	f.proposals[0].Kilowatts = 0
 	f.decideSlots(1, 0, 900)
 	f.advanceSlot(model.Decision{}, true)
-	f.requireBounds(f.decideSlots(1, 0, 800), 800, 800)
+	f.requireBounds(f.decideSlots(1, 0, 800), 800, 900)
+	f.requireBounds(f.decideSlots(1, 0, 700), 700, 700)
 }
 
 func TestProposalOfASlotThatClosesAsRefusedNeverBecomesTheOutput(t *testing.T) {
@@ -299,12 +292,12 @@ func TestProposalOfASlotThatClosesAsRefusedNeverBecomesTheOutput(t *testing.T) {
 
 func TestWritesOfOneSiteAreBounded(t *testing.T) {
 	f := newFixture(t, model.Policy{})
-	f.killSites(1)
+	f.markDelay = 0
 	for kilowatts := range uint32(10 * maxWrites) {
 		f.writeRequest(0, kilowatts, daySlots)
-		f.decideSlots(1, 0, kilowatts)
+		f.decideSlots(1, refused, kilowatts)
 	}
-	if count := len(f.model.requests.sites[0][0].writes); count > maxWrites {
+	if count := len(f.model.sites[0].sources[0].writes); count > maxWrites {
 		t.Errorf("writes=%d, expected at most %d", count, maxWrites)
 	}
 }
@@ -330,20 +323,20 @@ func TestLoweredRequestMustRestoreLoadWhileControllersKeepRestarting(t *testing.
 	f.decideSlots(1, 0, 80_000)
 	f.writeRequest(0, 0, daySlots)
 	for _, id := range []uint{1, 3, 5, 7} {
-		f.absent, f.started = []uint{id}, []uint{id}
+		f.killSites(id)
 		f.decideSlots(1, 0, 80_000)
-		f.absent, f.started = nil, nil
-		f.decideSlots(6, 0, 80_000)
+		f.absent = nil
+		f.decideSlots(1, 0, 80_000)
 	}
 	f.requireBounds(f.decideSlots(1, 0, 0), 0, 0)
 }
 
-func TestTwoReplicasOfWhichOneIsStaleMustKeepARequest(t *testing.T) {
+func TestReturnOfASiteThatMissedARequestMustNotEndIt(t *testing.T) {
 	f := newFixture(t, model.Policy{})
 	f.killSites(3)
 	f.writeRequest(0, 80_000, daySlots)
 	f.writeRequest(7, 0, daySlots)
-	f.decideSlots(replicationSlots+1, 0, 80_000)
+	f.decideSlots(responseSlots+1, 0, 80_000)
 	f.absent = nil
 	f.killSites(0, 1)
 	f.requireBounds(f.decideSlots(100, 7, 80_000), 80_000, 80_000)

@@ -6,15 +6,14 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// generateGroupScenario aims all faults at the replica group of one proposing site. Most of
+// generateHolderScenario aims all faults at a group: a proposing site, and three other controllers. Most of
 // its clusters tolerate the absence of the whole group, so the output can fall meanwhile.
-func generateGroupScenario(seed int64, maxControllers int) *scenario.Scenario {
+func generateHolderScenario(seed int64, maxControllers int) *scenario.Scenario {
 	generated := scenario.New(0, 0, SlotsPerRun)
-	generated.Name, generated.Seed = fmt.Sprintf("replica-group-%d", seed), seed
+	generated.Name, generated.Seed = fmt.Sprintf("holders-%d", seed), seed
 	random := generated.NewRandom(scenario.StreamCampaign)
 	size := min(maxControllers, drawChoice(random, drawBetween(random, model.MinControllers, 10), 11, drawBetween(random, 11, 16)))
 	generated.Controllers, generated.MaxFaults, generated.Zones = size, min(4, max(1, (size-3)/2)), drawBetween(random, 1, min(size, 5))
@@ -22,7 +21,8 @@ func generateGroupScenario(seed int64, maxControllers int) *scenario.Scenario {
 	generateHolds(random, generated)
 
 	site := drawChoice(random, generated.NewProposalSource().ListProposals(0, nil)...).Proposer
-	group := convertIDs(membership.GetReplicaGroups(new(generated.GetCluster()))[site])
+	others := slices.DeleteFunc(random.Perm(size), func(id int) bool { return id == int(site) })
+	group := append([]int{int(site)}, drawMembers(random, others, 3)...)
 	if random.IntN(3) == 0 {
 		addGroupChange(random, generated, group)
 	}
@@ -36,6 +36,7 @@ func generateGroupScenario(seed int64, maxControllers int) *scenario.Scenario {
 		}
 	}
 	generator.addLastingAbsence()
+	addHoldSettings(generated)
 	addZoneDelay(generated)
 	return generated
 }
@@ -43,8 +44,8 @@ func generateGroupScenario(seed int64, maxControllers int) *scenario.Scenario {
 // generateHolds lets barely more sites hold than a setpoint needs. They seldom repeat a write, which would hide its loss.
 func generateHolds(random *rand.Rand, generated *scenario.Scenario) {
 	proposals := &generated.Proposals
-	generated.Policy.ConfirmationCount = drawChoice(random, 1, 1, 2)
-	proposals.PerSlot = min(generated.Controllers, drawChoice(random, 2, 2, 3))
+	generated.Policy.ConfirmationCount = drawChoice(random, 1, 1, 2, 3)
+	proposals.PerSlot = max(generated.Policy.ConfirmationCount, drawChoice(random, 2, 2, 3))
 	proposals.GapSlots, proposals.ActiveSlots = drawBetween(random, 8, 48), drawBetween(random, 24, 80)
 	proposals.SlotCount, proposals.HoldsUntilLowered = 24*3600*1000/slotMs, random.IntN(2) == 0
 	if random.IntN(4) == 0 {
@@ -58,7 +59,7 @@ func generateHolds(random *rand.Rand, generated *scenario.Scenario) {
 	}
 }
 
-// addGroupChange replaces replicas of group, by their removal or by other zones.
+// addGroupChange removes peers in group, or changes the zones.
 func addGroupChange(random *rand.Rand, generated *scenario.Scenario, group []int) {
 	change := scenario.Change{AtSlot: random.IntN(lastFaultSlot)}
 	if random.IntN(3) == 0 {
@@ -100,20 +101,20 @@ func listWriteSlots(generated *scenario.Scenario, site model.NodeID) (slots []in
 
 type groupFaultGenerator struct {
 	*faultGenerator
-	// group holds the site and then its replicas, as of the first cluster file.
+	// group holds the site and then its peers.
 	group []int
 }
 
-// addWriteFaults lets replicas miss the write for writeSlot, and lets them return about when members that have it fail.
+// addWriteFaults lets peers miss the write for writeSlot, and lets them return about when members that have it fail.
 func (g *groupFaultGenerator) addWriteFaults(writeSlot int) {
 	random := g.random
 	crashSlot := writeSlot - 1 + random.IntN(drawChoice(random, 4, 8, 8, 24))
-	replicas, staleCount := drawMembers(random, g.group[1:], len(g.group)), drawChoice(random, 0, 1, 1, 1, 1, 2)
-	for _, id := range replicas[:staleCount] {
+	peers, staleCount := drawMembers(random, g.group[1:], len(g.group)), drawChoice(random, 0, 1, 1, 1, 1, 2)
+	for _, id := range peers[:staleCount] {
 		action := drawChoice(random, scenario.ActionIsolate, scenario.ActionIsolate, scenario.ActionKill, scenario.ActionKill, scenario.ActionPause, scenario.ActionSlowDisk)
 		g.addMemberFault(action, "", id, writeSlot-drawBetween(random, 2, 12), crashSlot+random.IntN(6))
 	}
-	holders := drawMembers(random, append(replicas[staleCount:], g.group[0]), drawChoice(random, len(g.group), len(g.group), drawBetween(random, 1, 3)))
+	holders := drawMembers(random, append(peers[staleCount:], g.group[0]), drawChoice(random, len(g.group), len(g.group), drawBetween(random, 1, 3)))
 	// The first to return is likely to have lost the write.
 	disks := []scenario.Disk{drawChoice(random, scenario.DiskOld, scenario.DiskOld, scenario.DiskEmpty, ""), drawChoice(random, "", "", "", scenario.DiskEmpty), "", ""}
 	spreadSlots, returnSlot := drawChoice(random, 1, 1, 1, 8), crashSlot+random.IntN(8)

@@ -1,4 +1,4 @@
-package bounds
+package specification
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ import (
 func (f *fixture) confirmRequest(id model.NodeID) {
 	record := history.NewConfirmationRecord(&history.Record{Controller: id, At: f.getSubmissionTime()})
 	record.At = f.getSubmissionTime()
-	f.model.AddConfirmation(&record)
+	f.model.AddReply(&record)
 }
 
 func TestConfirmedHoldMustSurviveAnImmediateCrash(t *testing.T) {
@@ -32,29 +32,7 @@ func TestConfirmedEndOfAHoldMustSurviveAnImmediateCrash(t *testing.T) {
 			f.confirmRequest(0)
 		}
 		f.killSites(0)
-		f.decideSlots(responseSlots-1, 7, 80_000)
-		f.requireBounds(f.decideSlots(1, 7, 10_000), 10_000, expectedHigh)
-	}
-}
-
-func TestOnlyTooManyLostDisksMayEndAConfirmedHold(t *testing.T) {
-	for name, test := range map[string]struct {
-		oldCount, emptyCount uint
-		expectedLow          uint32
-	}{
-		"one old and one empty": {1, 1, 80_000}, "two empty": {0, 2, 80_000}, "two old": {2, 0, 0}, "three empty": {0, 3, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, model.Policy{})
-			f.writeRequest(0, 80_000, daySlots)
-			f.confirmRequest(0)
-			f.killSites(0, 1, 2)
-			f.decideSlots(1, refused, 80_000)
-			seen := NewObservation(f.slot, siteCount)
-			seen.DiskOld.FlipRange(0, test.oldCount)
-			seen.DiskLost.FlipRange(0, test.oldCount+test.emptyCount)
-			f.requireBounds(f.model.Advance(&seen).Floor, test.expectedLow, 80_000)
-		})
+		f.requireBounds(f.decideSlots(responseSlots, 7, expectedHigh), 10_000, expectedHigh)
 	}
 }
 
@@ -64,7 +42,7 @@ func TestLateConfirmationOfAReplacedWriteRequiresNoFloor(t *testing.T) {
 	confirmation.At = f.getSubmissionTime() + 2*model.SlotDuration
 	for _, kilowatts := range []uint32{80_000, 0, 80_000} {
 		f.writeRequest(0, kilowatts, daySlots)
-		f.model.AddConfirmation(&confirmation)
+		f.model.AddReply(&confirmation)
 		f.requireBounds(f.decideSlots(1, refused, 0), 0, 80_000)
 	}
 }

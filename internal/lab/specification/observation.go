@@ -1,0 +1,160 @@
+package specification
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// maxActionDelay is the longest number of slots from a slot's start to the boundary at which it is first applied.
+	maxActionDelay = 16
+	// maxMarkDelaySlots is how long after its due slot a steady slot can get its mark.
+	maxMarkDelaySlots = 2
+	// maxStride is the longest distance between two consensus instances.
+	maxStride = 4
+	// armedSlots is how long a due certificate lets the output change.
+	armedSlots       = 4
+	maxResponseSlots = 3*maxActionDelay + 6
+	// FaultFreeResponseSlots is the time, 10 s, within which a cluster without any fault must follow the holds,
+	// whatever becomes of its slots.
+	FaultFreeResponseSlots = 40
+)
+
+// Observation is what the history shows of one slot.
+type Observation struct {
+	Slot model.Slot
+	// Decision is the zero value unless IsDecided. A slot without an output can still pass its state on to later ones.
+	Decision  model.Decision
+	IsDecided bool
+	// MarkDelay and ActionDelay count the boundaries from the slot's start until it was first marked and first
+	// applied. 0 means never.
+	MarkDelay, ActionDelay int
+	// IsFaultFree means that no fault had an effect, and that no link is slower than declared.
+	// IsLossless adds that no datagram was lost or late.
+	IsFaultFree, IsLossless bool
+	// MayHaveLateMark means that the coordinators of the next slots can have got the mark late, or not at all.
+	MayHaveLateMark bool
+	// Proposals holds each controller's proposal for the slot.
+	Proposals []model.Proposal
+	// Absent holds the controllers that were down at any time in the slot, or that its roster or a mark counts out.
+	Absent *bitset.BitSet
+	// Disarmed holds those that were not armed throughout, and Impaired those with any fault but a lasting link change.
+	Disarmed, Impaired *bitset.BitSet
+}
+
+// NewObservation returns the observation of a slot in which nothing has happened yet.
+func NewObservation(slot model.Slot, size uint) Observation {
+	return Observation{
+		Slot: slot, Proposals: make([]model.Proposal, size),
+		Absent: bitset.New(size), Disarmed: bitset.New(size), Impaired: bitset.New(size),
+	}
+}
+
+func (o *Observation) isApplied() bool { return o.ActionDelay > 0 && o.Decision.HasOutput }
+
+func (o *Observation) isConfirmingSite(id int) bool {
+	return o.Decision.Present && o.Proposals[id].Present && o.Proposals[id].Kilowatts >= o.Decision.Kilowatts
+}
+
+func (o *Observation) countConfirmingSites() (count int) {
+	for id := range o.Proposals {
+		if o.isConfirmingSite(id) {
+			count++
+		}
+	}
+	return count
+}
+
+// mayBeImplied reports whether a stride can have closed the slot without a consensus instance.
+func (o *Observation) mayBeImplied() bool {
+	return o.IsDecided && !o.Decision.Present && !o.Decision.HasOutput && o.Slot%maxStride != 0
+}
+
+// mayCoordinatorsLackMarks reports whether a listed controller has a fault, and most listed ones are disarmed. In a
+// one-way partition, the side that receives everything marks each slot, but its certificates do not reach the other.
+func (o *Observation) mayCoordinatorsLackMarks(cluster *model.Cluster) bool {
+	listedCount, disarmedCount, hasFault := 0, 0, false
+	for id := range uint(len(o.Proposals)) {
+		if cluster.IsMember(model.NodeID(id)) && !o.Absent.Test(id) {
+			listedCount, hasFault = listedCount+1, hasFault || o.Impaired.Test(id)
+			if o.Disarmed.Test(id) {
+				disarmedCount++
+			}
+		}
+	}
+	return hasFault && 2*disarmedCount > listedCount
+}
+
+// progress derives from marks and applied slots what the cluster is obliged and allowed to do in the present slot.
+type progress struct {
+	// isResponsive means that the cluster has worked for responseSlots, so that the floor must follow the holds. With the
+	// action delay L, two rounds of acknowledgements take 2L+2 slots. The rest allows for a lost certificate.
+	isResponsive  bool
+	responseSlots int
+	// The output is suspended, and must not change, once marks have stopped, until shortly after they resume.
+	mayBeSuspended, isSuspended bool
+
+	// actionDelays holds those of the last maxResponseSlots slots. An unapplied slot repeats its predecessor's.
+	actionDelays [maxResponseSlots]int
+	// markedRun and faultFreeRun count the consecutive instances with a timely mark, and slots with IsFaultFree.
+	markedRun, faultFreeRun int
+	// lastTimelySlot is the newest slot with a timely mark.
+	lastTimelySlot, lastInterruptedSlot model.Slot
+	// markSlots holds, for each of the last maxResponseSlots slots, the slot by which it was marked, or 0.
+	markSlots [maxResponseSlots]model.Slot
+}
+
+func extendRun(length int, isExtended bool) int {
+	if isExtended {
+		return length + 1
+	}
+	return 0
+}
+
+func (p *progress) observeProgress(seen *Observation, cluster *model.Cluster) {
+	previousDelay := p.actionDelays[(seen.Slot+maxResponseSlots-1)%maxResponseSlots]
+	p.actionDelays[seen.Slot%maxResponseSlots] = cmp.Or(min(seen.ActionDelay, maxActionDelay), previousDelay)
+	delay := max(1, slices.Max(p.actionDelays[:]))
+	p.responseSlots = 3*delay + 6
+
+	hasMark := seen.Decision.HasOutput && seen.MarkDelay != 0
+	isTimely := hasMark && seen.MarkDelay <= delay+maxMarkDelaySlots && !seen.mayCoordinatorsLackMarks(cluster)
+	isImplied := seen.mayBeImplied() && seen.Slot-p.lastTimelySlot < maxStride
+	if !isImplied {
+		// Only an applied slot shows the action delay, which can have risen during an outage.
+		p.markedRun = extendRun(p.markedRun, isTimely && (p.markedRun > 0 || seen.isApplied()))
+	}
+	if p.markedRun == 0 && seen.Slot-p.lastTimelySlot > armedSlots-maxMarkDelaySlots {
+		p.lastInterruptedSlot = seen.Slot
+	}
+	p.mayBeSuspended = int(seen.Slot-p.lastInterruptedSlot) <= p.responseSlots
+	p.isSuspended = p.mayBeSuspended && !seen.isApplied() && !p.mayHaveRecentMark(seen.Slot, model.Slot(delay))
+	if p.markedRun > 0 && !isImplied {
+		p.lastTimelySlot = seen.Slot
+	}
+	if p.markSlots[seen.Slot%maxResponseSlots] = 0; hasMark {
+		p.markSlots[seen.Slot%maxResponseSlots] = seen.Slot + model.Slot(seen.MarkDelay)
+	}
+
+	p.faultFreeRun = extendRun(p.faultFreeRun, seen.IsFaultFree)
+	if p.isResponsive = p.markedRun >= p.responseSlots; !p.isResponsive {
+		if slotCount := max(p.responseSlots, FaultFreeResponseSlots); p.faultFreeRun >= slotCount {
+			p.isResponsive, p.responseSlots, p.mayBeSuspended, p.isSuspended = true, slotCount, false, false
+		}
+	}
+}
+
+// mayHaveRecentMark reports whether the coordinators of slot can have had a mark that arms them.
+// It allows for a longer action delay than the last applied one, and for a late decision.
+func (p *progress) mayHaveRecentMark(slot, actionDelay model.Slot) bool {
+	for earlier := max(0, slot-3*actionDelay-armedSlots); earlier < slot; earlier++ {
+		if marked := p.markSlots[earlier%maxResponseSlots]; marked != 0 && marked <= slot+actionDelay+armedSlots {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,226 @@
+package specification
+
+import (
+	"math"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// timer bounds a minimum hold or a step interval. It may run from when equipment saw its change, and must run once
+// the coordinators have had the mark of that change.
+type timer struct {
+	// shownSlot is the earliest slot in which equipment can have seen the change, or 0.
+	shownSlot model.Slot
+	// changeSlot is the newest slot that can have made a change, or 0. latestStart applies unless isPending.
+	changeSlot, latestStart model.Slot
+	isPending               bool
+}
+
+// countSlots rounds up.
+func countSlots(duration time.Duration) model.Slot {
+	return model.GetSlot(duration + model.SlotDuration - 1)
+}
+
+func (t *timer) allowChange(slot model.Slot) { t.changeSlot, t.isPending = slot, true }
+
+// mayHaveElapsed reports whether duration can have passed by the time at which seen is applied.
+func (t *timer) mayHaveElapsed(duration time.Duration, seen *Observation) bool {
+	delay := model.Slot(seen.ActionDelay)
+	if delay <= 0 {
+		delay = 1 + maxMarkDelaySlots
+	}
+	return t.shownSlot == 0 || duration == 0 || seen.Slot+delay >= t.shownSlot+countSlots(duration)
+}
+
+func (t *timer) hasElapsed(duration time.Duration, slot model.Slot) bool {
+	return t.changeSlot == 0 || !t.isPending && slot >= t.latestStart+max(1, countSlots(duration))
+}
+
+// restoration follows the restoration policy. Low ends derive from what equipment has seen, and high ends from the
+// decided slots. It is exact while the demand is known and each slot is applied at the next boundary.
+type restoration struct {
+	// output covers the newest slot with an output, and all later ones.
+	output Range
+	// latch is the level below which the minimum hold, or the wait for a command, prevents a fall.
+	latch                        Range
+	mayNeedCommand, needsCommand bool
+	// lastManualSlot is the last slot with RestoresOnlyOnRelease.
+	lastManualSlot model.Slot
+	minHold, step  timer
+	// shownKilowatts is the output of the newest applied slot. The next step starts from stepKilowatts, which is lower
+	// after a later slot without steps.
+	shownKilowatts, stepKilowatts uint32
+	// If hasCommand, a command since the newest applied slot can have allowed a fall to commandKilowatts.
+	hasCommand       bool
+	commandKilowatts uint32
+}
+
+// allowCommand takes an order, or a release with 0 kW, that the slot can have applied.
+func (r *restoration) allowCommand(kilowatts uint32) {
+	if !r.hasCommand {
+		r.commandKilowatts = math.MaxUint32
+	}
+	r.latch.Low, r.commandKilowatts, r.hasCommand = min(r.latch.Low, kilowatts), min(r.commandKilowatts, kilowatts), true
+	r.needsCommand = r.needsCommand && r.latch.Low > 0
+}
+
+func (r *restoration) completeCommand(c *command) {
+	kilowatts := c.request.Decision.Kilowatts
+	r.latch.High = min(r.latch.High, max(kilowatts, c.laterDemand))
+	r.mayNeedCommand = r.mayNeedCommand && (kilowatts > 0 || c.applied.earliest <= r.lastManualSlot)
+}
+
+// allowHiddenRise takes a rise that an undecided slot before slot can have made.
+func (r *restoration) allowHiddenRise(kilowatts uint32, slot model.Slot) {
+	r.latch.High = max(r.latch.High, kilowatts)
+	r.minHold.allowChange(slot)
+	r.step.allowChange(slot)
+}
+
+// changePolicy moves the order into or out of the latch if the order mode changes, so that the output stays.
+func (r *restoration) changePolicy(previous, next *model.Policy, order Range, slot model.Slot) {
+	if previous.MinHold != next.MinHold {
+		r.latch.High = r.output.High
+		r.minHold.allowChange(slot)
+	}
+	switch {
+	case next.IsOrderAdditive && !previous.IsOrderAdditive:
+		r.latch = Range{subtractKilowatts(r.latch.Low, order.High), subtractKilowatts(r.latch.High, order.Low)}
+	case previous.IsOrderAdditive && !next.IsOrderAdditive:
+		r.latch = Range{min(r.output.Low, r.latch.Low+order.Low), min(r.output.High, r.latch.High+order.High)}
+		// An unapplied rise can be that of the order, which has started no minimum hold.
+		r.hasCommand, r.commandKilowatts = true, 0
+		r.minHold.allowChange(slot)
+	}
+}
+
+// applyOrder returns what the requests and the order ask for together.
+func (m *Model) applyOrder(requested, order uint32) uint32 {
+	if !m.cluster.Policy.IsOrderAdditive {
+		return max(requested, order)
+	}
+	return max(requested, order, uint32(min(uint64(requested)+uint64(order), uint64(m.cluster.MaxSetpointKilowatts))))
+}
+
+// getOutputRange takes the demand without the order.
+func (m *Model) getOutputRange(seen *Observation, demand, order Range) Range {
+	r, policy := &m.restoration, &m.cluster.Policy
+	if policy.RestoresOnlyOnRelease || r.needsCommand || !r.minHold.mayHaveElapsed(policy.MinHold, seen) {
+		demand.Low = max(demand.Low, r.latch.Low)
+	}
+	if policy.RestoresOnlyOnRelease || r.mayNeedCommand || m.mayBeInMinHold() {
+		demand.High = max(demand.High, r.latch.High)
+	}
+	output := Range{m.applyOrder(demand.Low, order.Low), m.applyOrder(demand.High, order.High)}
+	if policy.RestoreStepKilowatts > 0 {
+		stepped := r.output
+		if seen.isApplied() {
+			stepped.Low = max(stepped.Low, r.stepKilowatts)
+		}
+		if r.step.mayHaveElapsed(policy.RestoreInterval, seen) {
+			stepped.Low = subtractKilowatts(stepped.Low, policy.RestoreStepKilowatts)
+		}
+		if r.step.hasElapsed(policy.RestoreInterval, m.slot) {
+			stepped.High = subtractKilowatts(stepped.High, policy.RestoreStepKilowatts)
+		}
+		output = output.getMaximum(stepped)
+	}
+	switch {
+	case m.isSuspended:
+		return r.output
+	case m.mayBeSuspended && seen.isApplied():
+		return output.getUnion(r.output.getMaximum(Range{Low: r.shownKilowatts}))
+	case m.mayBeSuspended:
+		return output.getUnion(r.output)
+	}
+	return output
+}
+
+func (m *Model) mayBeInMinHold() bool {
+	return m.cluster.Policy.MinHold > 0 && !m.restoration.minHold.hasElapsed(m.cluster.Policy.MinHold, m.slot)
+}
+
+// advanceRestoration takes the slot's output, which is a range only if the decision has none.
+func (m *Model) advanceRestoration(seen *Observation, demand, order, output Range) {
+	r, policy := &m.restoration, &m.cluster.Policy
+	if policy.RestoresOnlyOnRelease {
+		r.lastManualSlot = m.slot
+	}
+	r.needsCommand = policy.RestoresOnlyOnRelease || r.needsCommand && r.latch.Low > 0
+	r.mayNeedCommand = policy.RestoresOnlyOnRelease || r.mayNeedCommand && r.latch.High > 0
+	// An additive order is not latched, and starts no minimum hold.
+	mayRise, hasRisen := demand.High > r.latch.Low, demand.Low > r.latch.High && !m.mayBeSuspended
+	riseKilowatts := demand.Low
+	if !policy.IsOrderAdditive {
+		demand = demand.getMaximum(order)
+		mayRise, hasRisen, riseKilowatts = output.High > r.output.Low, output.Low > r.shownKilowatts, output.Low
+	}
+	if mayRise && !m.isSuspended {
+		r.minHold.allowChange(m.slot)
+	}
+	if output.Low < r.output.High {
+		r.step.allowChange(m.slot)
+	}
+	m.advanceLatch(seen, demand, mayRise)
+	r.output, r.latch.High = output, min(r.latch.High, output.High)
+	if policy.RestoreStepKilowatts == 0 {
+		r.stepKilowatts, r.step.shownSlot = min(r.stepKilowatts, output.Low), 0
+	}
+	m.startTimer(&r.minHold, seen)
+	m.startTimer(&r.step, seen)
+	if seen.isApplied() {
+		r.showOutput(seen, hasRisen, riseKilowatts)
+	}
+}
+
+func (m *Model) advanceLatch(seen *Observation, demand Range, mayRise bool) {
+	r, isEffective := &m.restoration, seen.Decision.HasOutput && !m.mayBeSuspended
+	switch {
+	case m.isSuspended:
+	case r.mayNeedCommand || mayRise && m.mayBeInMinHold():
+		r.latch.High = max(r.latch.High, demand.High)
+	case isEffective && !m.mayBeInMinHold():
+		r.latch.High = demand.High
+	case mayRise:
+		r.latch.High = max(r.latch.High, demand.High)
+	}
+	if r.needsCommand && isEffective {
+		r.latch.Low = max(r.latch.Low, demand.Low)
+	} else if !r.needsCommand && r.minHold.mayHaveElapsed(m.cluster.Policy.MinHold, seen) {
+		r.latch.Low = min(r.latch.Low, demand.Low)
+	}
+}
+
+// startTimer sets the latest start of a pending timer. An outage directly after the start can restart it.
+func (m *Model) startTimer(t *timer, seen *Observation) {
+	switch {
+	case !t.isPending:
+		t.isPending = m.markedRun == 0 && m.slot <= t.latestStart+1+armedSlots
+	case !seen.isApplied():
+	case !seen.MayHaveLateMark && !m.mayBeSuspended:
+		t.latestStart, t.isPending = m.slot+model.Slot(seen.ActionDelay)-1, false
+	case m.markedRun >= 2*m.responseSlots && int(m.slot-t.changeSlot) >= m.responseSlots:
+		t.latestStart, t.isPending = m.slot, false
+	}
+}
+
+// showOutput takes an applied slot. If hasRisen, the policy must now protect riseKilowatts.
+func (r *restoration) showOutput(seen *Observation, hasRisen bool, riseKilowatts uint32) {
+	shownSlot, kilowatts := seen.Slot+model.Slot(seen.ActionDelay), seen.Decision.OutputKilowatts
+	// A late decision takes a mark that has only just arrived for one from the start of its slot.
+	if seen.MayHaveLateMark {
+		shownSlot = max(seen.Slot+1, shownSlot-maxMarkDelaySlots)
+	}
+	r.minHold.shownSlot, r.step.shownSlot = min(r.minHold.shownSlot, shownSlot), min(r.step.shownSlot, shownSlot)
+	if r.hasCommand {
+		riseKilowatts = min(riseKilowatts, r.commandKilowatts)
+	}
+	if hasRisen {
+		r.latch.Low, r.minHold.shownSlot = max(r.latch.Low, riseKilowatts), shownSlot
+	}
+	if kilowatts < r.stepKilowatts {
+		r.step.shownSlot = shownSlot
+	}
+	r.shownKilowatts, r.stepKilowatts, r.hasCommand = kilowatts, kilowatts, false
+}
