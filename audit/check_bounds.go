@@ -7,24 +7,14 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/specification"
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 var modelCommandKinds = map[CommandKind]model.CommandKind{
 	commandRelease: model.CommandRelease, commandOrder: model.CommandOrder, commandBlock: model.CommandBlock, commandUnblock: model.CommandUnblock,
-}
-
-// readInitialCluster returns the inputs of the reference specification that no reply has.
-func readInitialCluster(configPath string) (model.Cluster, [][]model.NodeID, error) {
-	loaded, err := config.Load(configPath)
-	if err != nil {
-		return model.Cluster{}, nil, err
-	}
-	return loaded.Cluster, membership.GetReplicaGroups(&loaded.Cluster), nil
+	commandReleaseAbsent: model.CommandReleaseAbsent,
 }
 
 // checkBounds holds the output of each slot between the bounds of the reference specification.

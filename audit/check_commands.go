@@ -23,6 +23,34 @@ func (c Command) endsRequestsOf(controller int) bool {
 	return c.Kind == commandRelease || c.Kind == commandBlock && c.Target == controller
 }
 
+// classifyCommand reports whether command, if it follows proposal, may end it and must end it.
+func (c *checker) classifyCommand(command Command, proposal *request) (mayEnd, mustEnd bool) {
+	process := proposal.process
+	if command.Kind != commandReleaseAbsent {
+		mustEnd = command.endsRequestsOf(process.Controller)
+		return mustEnd, mustEnd
+	}
+	period := command.getPeriod()
+	isAbsent := c.hasFault(process.Controller, interval{command.Sent - recoveryLimit, (period.last + 1).getStart()}, false)
+	for slot := period.first; slot <= period.last && !isAbsent; slot++ {
+		isAbsent = c.isCountedOut(process.Controller, slot)
+	}
+	mustEnd = process.Exited < command.Sent
+	return isAbsent || mustEnd, mustEnd
+}
+
+// isCountedOut reports whether any mark of slot excludes controller.
+func (c *checker) isCountedOut(controller int, slot Slot) bool {
+	if marks := c.marks[markKey{slot, 1}]; marks != nil {
+		for excluded := range marks.earliest {
+			if slices.Contains(c.ExcludedLists[excluded], controller) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // mayEndRequests reports whether slot can have applied a release or a block.
 func (c *checker) mayEndRequests(slot Slot) bool {
 	return slices.ContainsFunc(c.Commands, func(command Command) bool {
@@ -38,9 +66,10 @@ func (c *checker) getLastUncommandedSlots(proposal *request) (certain, possible 
 		certain = possible - 1
 	}
 	for _, command := range c.Commands {
-		if period := command.getPeriod(); command.endsRequestsOf(proposal.process.Controller) && getSlot(proposal.Sent) < period.last {
+		mayEnd, mustEnd := c.classifyCommand(command, proposal)
+		if period := command.getPeriod(); mayEnd && getSlot(proposal.Sent) < period.last {
 			certain = min(certain, period.first-1)
-			if command.Slot != 0 && getSlot(proposal.Received)+proposal.lead < command.Slot {
+			if mustEnd && command.Slot != 0 && getSlot(proposal.Received)+proposal.lead < command.Slot {
 				last := command.Slot
 				if proposal.SetpointKilowatts == 0 {
 					// It sheds nothing, and its controller can offer it until it has the command's slot.

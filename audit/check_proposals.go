@@ -145,7 +145,7 @@ func (c *checker) checkProposalReply(sent *request) {
 func (c *checker) checkRefusals(process *Process) {
 	for index, proposal := range slices.Concat(process.Proposals, process.RefusedProposals) {
 		period, isRefused := interval{proposal.Sent - recoveryLimit, proposal.Received}, index >= len(process.Proposals)
-		isCutOff := c.hasFaultThroughout(process.Controller, interval{period.start, period.end + slotLength}, faultCut)
+		isCutOff := c.hasFaultThroughout(process.Controller, period, faultCut)
 		// Writing 0 can only end a hold, as a withdrawal does.
 		if isCutOff && proposal.SetpointKilowatts > 0 && !c.verify(undeliverableCheck, !proposal.Answered) {
 			c.addFinding(undeliverableCheck, getSlot(proposal.Sent), "controller %d accepted %+v after 2 s without a link", process.Controller, proposal)

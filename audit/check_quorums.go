@@ -24,11 +24,11 @@ func hasMajority(acceptors []int, matches func(acceptor int) bool) bool {
 	return count > len(acceptors)/2
 }
 
-// checkNoQuorum extends its periods by a slot at each end, because a Fault includes the delays of its signals.
+// checkNoQuorum requires the majority to be down from a slot earlier, because a signal takes effect after its call.
 func (c *checker) checkNoQuorum(slot Slot) {
 	lacksQuorumUntil := func(end Instant) bool {
 		return hasMajority(c.getEpoch(slot).Acceptors, func(acceptor int) bool {
-			return c.hasFaultThroughout(acceptor, interval{slot.getStart() - slotLength, end + slotLength}, faultKill, faultPause)
+			return c.hasFaultThroughout(acceptor, interval{slot.getStart() - slotLength, end}, faultKill, faultPause)
 		})
 	}
 	if !lacksQuorumUntil(slot.getStart()) {

@@ -91,10 +91,9 @@ func (c *checker) findBlockedSlots() map[Slot]bool {
 
 // checkDisarmed checks that a controller which could not apply a new setpoint is neither armed nor valid.
 func (c *checker) checkDisarmed(read validRead, blockedSlots map[Slot]bool) {
-	// A Fault includes the time that its injection and its repair take.
 	isBlocked := blockedSlots[getSlot(read.Earliest)] && blockedSlots[getSlot(read.Received)]
-	isCutOff := c.hasFaultThroughout(read.controller, interval{read.Earliest - recoveryLimit, read.Received + slotLength}, faultCut, faultInboundCut)
-	hasWrongClock := c.hasFaultThroughout(read.controller, interval{read.Earliest - slotLength, read.Received + slotLength}, faultClock)
+	isCutOff := c.hasFaultThroughout(read.controller, interval{read.Earliest - recoveryLimit, read.Received}, faultCut, faultInboundCut)
+	hasWrongClock := c.hasFaultThroughout(read.controller, interval{read.Earliest - slotLength, read.Received}, faultClock)
 	if (isBlocked || isCutOff || hasWrongClock) && !c.verify(disarmedCheck, !read.Armed && !read.Valid) {
 		c.addFinding(disarmedCheck, getSlot(read.Earliest), "controller %d answered %s with valid=%t and armed=%t; more than max_excluded absent: %t; cut off: %t; wrong clock: %t",
 			read.controller, read.Source, read.Valid, read.Armed, isBlocked, isCutOff, hasWrongClock)

@@ -212,7 +212,7 @@ func (c *checker) listFaultyControllers(period interval) []int {
 // hasFaultThroughout reports whether one fault of controller, of one of kinds, covers period.
 func (c *checker) hasFaultThroughout(controller int, period interval, kinds ...FaultKind) bool {
 	return slices.ContainsFunc(c.faultsByController[controller], func(fault Fault) bool {
-		return slices.Contains(kinds, fault.Kind) && fault.Start <= period.start && period.end <= fault.End
+		return slices.Contains(kinds, fault.Kind) && fault.isInForceThroughout(period)
 	})
 }
 

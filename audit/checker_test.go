@@ -203,7 +203,6 @@ func TestChecksRejectBadRecords(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			record := newCorrectRecord()
 			test.change(record)
-			record.ReplicaGroups = createTestGroups(record.ControllerCount)
 			if report := checkRecord(record); len(report.findings[test.expected]) == 0 || report.getExitStatus() != exitFailed {
 				t.Fatalf("expected a finding of %s:\n%s", test.expected.Name, report.formatText(3))
 			}

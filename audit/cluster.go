@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/mistral-grid/gridpact/internal/config"
 )
 
 const (
@@ -87,9 +89,11 @@ func createCluster(options options, network *network) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if created.record.InitialCluster, created.record.ReplicaGroups, err = readInitialCluster(created.getConfigPath()); err != nil {
+	loaded, err := config.Load(created.getConfigPath())
+	if err != nil {
 		return nil, err
 	}
+	created.record.InitialCluster = loaded.Cluster
 	for _, link := range slowLinks {
 		created.record.SlowControllers = append(created.record.SlowControllers, link.group.listControllers()...)
 	}
@@ -225,7 +229,7 @@ func (c *cluster) startNodeFromFile(configPath string, controller int, disk Disk
 	c.mutex.Unlock()
 	if previous != nil {
 		if !isRemoved && !previous.isExitPlanned.Load() {
-			c.addFault(Fault{Controller: controller, Kind: faultKill, Start: previous.Killed, End: started.Started})
+			c.addFault(newFault(controller, faultKill, interval{previous.Killed, previous.Exited}, interval{startTime, startTime}))
 		}
 		if eventIDs := previous.getRecentEventIDs(); len(eventIDs) > 0 {
 			started.previousEventID = eventIDs[len(eventIDs)-1]
@@ -271,13 +275,14 @@ func (c *cluster) pauseNode(controller int, length time.Duration) {
 	target := c.getNode(controller)
 	start := getNow()
 	_ = target.command.Process.Signal(syscall.SIGSTOP) // waitForExit reports a process that has exited.
+	stopped := getNow()
 	sleepUntil(start + length - 50*time.Millisecond)
 	replies := make(chan *Status, 1)
 	go func() { replies <- target.getStatus() }()
 	sleepUntil(start + length)
 	resumed := getNow()
 	_ = target.command.Process.Signal(syscall.SIGCONT)
-	c.addFault(Fault{Controller: controller, Kind: faultPause, Start: start, End: getNow()})
+	c.addFault(newFault(controller, faultPause, interval{start, stopped}, interval{resumed, getNow()}))
 	if status := <-replies; status != nil {
 		status.Earliest, status.AfterPause = max(status.Earliest, resumed), true
 		target.addStatus(status)

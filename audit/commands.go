@@ -11,10 +11,11 @@ import (
 type CommandKind string
 
 const (
-	commandRelease CommandKind = "release"
-	commandOrder   CommandKind = "order"
-	commandBlock   CommandKind = "block"
-	commandUnblock CommandKind = "unblock"
+	commandRelease       CommandKind = "release"
+	commandReleaseAbsent CommandKind = "release --absent"
+	commandOrder         CommandKind = "order"
+	commandBlock         CommandKind = "block"
+	commandUnblock       CommandKind = "unblock"
 )
 
 // anyStatus is the ExpectedStatus of a command that may succeed or fail.
@@ -38,6 +39,8 @@ func (c Command) formatRequest() (method, path, body string) {
 	switch {
 	case c.Kind == commandRelease:
 		return http.MethodPost, "/v1/release", ""
+	case c.Kind == commandReleaseAbsent:
+		return http.MethodPost, "/v1/release/absent", ""
 	case c.Kind == commandBlock:
 		return http.MethodPut, fmt.Sprintf("/v1/blocked/%d", c.Target), ""
 	case c.Kind == commandUnblock:

@@ -36,15 +36,15 @@ type options struct {
 	binary, outputDirectory    string
 	controllerCount, maxFaults int
 	// confirmationCount is that of one cluster. The audit runs a cluster for each of confirmationCounts.
-	confirmationCount         int
-	confirmationCounts        []int
-	seed                      uint64
-	duration                  time.Duration
-	stepNames, nodeFlags      []string
-	recheck, mixedLinks       bool
-	omitsRoundChecks          bool
-	declaredDelayMilliseconds int
-	dumpSlot                  int64
+	confirmationCount              int
+	confirmationCounts             []int
+	seed                           uint64
+	duration                       time.Duration
+	stepNames, nodeFlags           []string
+	recheck, mixedLinks            bool
+	omitsRoundChecks, isSafetyOnly bool
+	declaredDelayMilliseconds      int
+	dumpSlot                       int64
 }
 
 func parseOptions() (options, error) {
@@ -58,6 +58,7 @@ func parseOptions() (options, error) {
 	flag.BoolVar(&parsed.mixedLinks, "mixed-links", false, "declare and emulate narrow and cellular links for 4% of the controllers")
 	flag.IntVar(&parsed.declaredDelayMilliseconds, "declared-delay-ms", defaultDelayMilliseconds, "delay_ms of the default link; it is not emulated")
 	flag.BoolVar(&parsed.omitsRoundChecks, "omit-round-checks", false, "leave out the checks that a delay of milliseconds on the host can fail")
+	flag.BoolVar(&parsed.isSafetyOnly, "safety-only", false, "leave out every check that assumes a host that runs each process on time")
 	flag.BoolVar(&parsed.recheck, "recheck", false, "check the records in --out again, without running a cluster")
 	flag.Int64Var(&parsed.dumpSlot, "dump-slot", 0, "with --recheck, print the faults and events of this slot instead")
 	steps := flag.String("steps", strings.Join(slices.Sorted(maps.Keys(faultSteps)), ","), "fault steps to run")
@@ -129,8 +130,10 @@ func runAudit(parsed options) (exitStatus int, err error) {
 			continue
 		}
 		report := checkRecord(record)
-		if parsed.omitsRoundChecks {
-			report.omitRoundChecks()
+		if parsed.isSafetyOnly {
+			report.omitTimingChecks(alarmLagLimit)
+		} else if parsed.omitsRoundChecks {
+			report.omitTimingChecks(roundLagLimit)
 		}
 		fmt.Println(report.formatText(4))
 		if err := os.WriteFile(filepath.Join(directory, "report.txt"), []byte(report.formatText(500)), 0o644); err != nil {

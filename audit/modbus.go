@@ -80,7 +80,7 @@ func (n *node) readInputRegisters() *Status {
 
 // writeHoldingRegisters reports whether the controller answered that nothing changed.
 func (n *node) writeHoldingRegisters(proposal *Proposal) (isRefused bool) {
-	const exceptionFlag, outcomeUnknown = 0x80, 5
+	const exceptionFlag, outcomeUnknown = 0x80, 11
 	request := encodeModbusWrite(proposal.SetpointKilowatts)
 	proposal.Sent = getNow()
 	reply, err := n.exchangeModbus(request)

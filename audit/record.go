@@ -43,8 +43,6 @@ type Record struct {
 	MaxFaults         int
 	ConfirmationCount int
 	Acceptors         []int
-	// ReplicaGroups has, for each site, the controllers that keep a copy of its requests.
-	ReplicaGroups [][]model.NodeID
 	// SlowControllers have a declared slow link throughout.
 	SlowControllers []int
 	// Start and End bound the time under load. Start is the instant at which every controller was first live.
@@ -207,7 +205,7 @@ type Proposal struct {
 	Withdrawal, Modbus, Answered bool
 	SetpointKilowatts            int64
 	SlotCount                    int
-	// Unconfirmed adds to Answered that the reply was 504 or Modbus exception 5: the write is in force, but a crash can lose it.
+	// Unconfirmed adds to Answered that the reply was 504 or Modbus exception 11: the write is in force, but a crash can lose it.
 	Unconfirmed bool
 	// Such a reply, like any Modbus reply, names no slots, so these count from Sent.
 	FirstSlot, LastSlot Slot
@@ -236,8 +234,22 @@ type Fault struct {
 	Controller int
 	Kind       FaultKind
 	Start, End Instant
+	// The fault is certainly in force from InjectionDuration after Start until RepairDuration before End.
+	InjectionDuration, RepairDuration time.Duration
 	// IsClusterWide means that the cut separates every controller from every other.
 	IsClusterWide bool
+}
+
+// newFault takes the periods within which the fault began and ended.
+func newFault(controller int, kind FaultKind, injection, repair interval) Fault {
+	return Fault{
+		Controller: controller, Kind: kind, Start: injection.start, End: repair.end,
+		InjectionDuration: injection.end - injection.start, RepairDuration: repair.end - repair.start,
+	}
+}
+
+func (f Fault) isInForceThroughout(period interval) bool {
+	return f.Start+f.InjectionDuration <= period.start && period.end <= f.End-f.RepairDuration
 }
 
 // Traffic is a number of UDP datagrams, and their size with the IP and UDP headers.

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 const (
@@ -27,7 +25,7 @@ func getTestInstant(milliseconds int) Instant {
 // Outcomes come at 20 ms, depth 1 at 40 ms, depth 2 at 60 ms, and each controller answers a status request at 100 ms.
 func newCorrectRecord() *Record {
 	record := &Record{
-		Version: recordVersion, ControllerCount: 5, ReplicaGroups: createTestGroups(5), MaxFaults: 1, ConfirmationCount: 1, Acceptors: []int{0, 3, 4}, Start: firstTestSlot.getStart(), End: lastTestSlot.getStart(),
+		Version: recordVersion, ControllerCount: 5, MaxFaults: 1, ConfirmationCount: 1, Acceptors: []int{0, 3, 4}, Start: firstTestSlot.getStart(), End: lastTestSlot.getStart(),
 		ExcludedLists: [][]int{{}, {1}, {1, 2, 3}}, HostLag: map[Slot]time.Duration{firstTestSlot: time.Millisecond},
 		Traffic: map[Slot]map[int]Traffic{},
 	}
@@ -47,13 +45,6 @@ func newCorrectRecord() *Record {
 		}
 	}
 	return record
-}
-
-func createTestGroups(controllerCount int) (groups [][]model.NodeID) {
-	for id := range controllerCount {
-		groups = append(groups, []model.NodeID{model.NodeID(id), model.NodeID((id + 1) % controllerCount)})
-	}
-	return groups
 }
 
 func appendSlot(process *Process, slot Slot) {

@@ -44,11 +44,11 @@ func (r *Report) addSample(name string, value time.Duration) {
 	r.samples[name] = append(r.samples[name], value)
 }
 
-// omitRoundChecks discards the results of the checks that need each round to be on time, and notes their names.
-func (r *Report) omitRoundChecks() {
+// omitTimingChecks discards the results of the checks with a LagLimit of up to maxLagLimit, and notes their names.
+func (r *Report) omitTimingChecks(maxLagLimit time.Duration) {
 	var names []string
 	for _, check := range allChecks {
-		if check.LagLimit == roundLagLimit {
+		if check.LagLimit <= maxLagLimit {
 			delete(r.comparisons, check)
 			delete(r.findings, check)
 			names = append(names, check.Name)

@@ -1,19 +1,24 @@
 package main
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
-func TestOmittingRoundChecksKeepsEveryOtherFailure(t *testing.T) {
-	omittedCount := 0
-	for _, check := range allChecks {
-		report := checkRecord(newCorrectRecord())
-		report.addFinding(check, 1, "failure")
-		if report.omitRoundChecks(); report.getExitStatus() == 0 && check.LagLimit == roundLagLimit {
-			omittedCount++
-		} else if report.getExitStatus() != exitFailed {
-			t.Errorf("check=%s: exit status=%d, expected %d", check.Name, report.getExitStatus(), exitFailed)
+func TestOmittingTimingChecksKeepsEveryOtherFailure(t *testing.T) {
+	for maxLagLimit, expectedCount := range map[time.Duration]int{roundLagLimit: 8, alarmLagLimit: 20} {
+		omittedCount := 0
+		for _, check := range allChecks {
+			report := checkRecord(newCorrectRecord())
+			report.addFinding(check, 1, "failure")
+			if report.omitTimingChecks(maxLagLimit); report.getExitStatus() == 0 && check.LagLimit <= maxLagLimit {
+				omittedCount++
+			} else if report.getExitStatus() != exitFailed {
+				t.Errorf("check=%s: exit status=%d, expected %d", check.Name, report.getExitStatus(), exitFailed)
+			}
 		}
-	}
-	if omittedCount != 8 {
-		t.Errorf("omittedCount=%d, expected 8", omittedCount)
+		if omittedCount != expectedCount {
+			t.Errorf("maxLagLimit=%v: omittedCount=%d, expected %d", maxLagLimit, omittedCount, expectedCount)
+		}
 	}
 }

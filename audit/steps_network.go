@@ -22,7 +22,9 @@ func (i *injector) runImpaired(kind FaultKind, applied *impairment, action func(
 		i.addError("%v", err)
 		return
 	}
+	injected := getNow()
 	action()
+	repairStart := getNow()
 	if err := i.network.removeImpairment(applied); err != nil {
 		i.addError("%v", err)
 	}
@@ -32,7 +34,9 @@ func (i *injector) runImpaired(kind FaultKind, applied *impairment, action func(
 		affected = slices.DeleteFunc(i.listControllers(), applied.group.contains)
 	}
 	for _, controller := range affected {
-		i.addFault(Fault{Controller: controller, Kind: kind, Start: start, End: end, IsClusterWide: applied.isClusterWide})
+		fault := newFault(controller, kind, interval{start, injected}, interval{repairStart, end})
+		fault.IsClusterWide = applied.isClusterWide
+		i.addFault(fault)
 	}
 }
 
@@ -102,11 +106,13 @@ func (i *injector) setWrongClocks() {
 			start = getNow()
 			i.stepClock(target, offsets[controller])
 		}
+		injected := getNow()
 		for ; getNow() < start+4*time.Second; time.Sleep(20 * time.Millisecond) {
 			target.recordProposal(Proposal{SetpointKilowatts: i.createSetpoint(99), SlotCount: 1})
 		}
+		repairStart := getNow()
 		i.stepClock(target, 0)
-		i.addFault(Fault{Controller: controller, Kind: faultClock, Start: start, End: getNow()})
+		i.addFault(newFault(controller, faultClock, interval{start, injected}, interval{repairStart, getNow()}))
 	})
 }
 

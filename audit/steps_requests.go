@@ -8,9 +8,6 @@ import (
 	"time"
 )
 
-// replicationLength exceeds the 5 s after which the reference specification requires a copy of a request.
-const replicationLength = 6 * time.Second
-
 // After a network failure, a FIN follows the retransmitted data by a round trip, closeDelay.
 const closeDelay = 3 * time.Millisecond
 
@@ -55,8 +52,7 @@ func (i *injector) killRunnerUp() {
 	defer i.setLoadPattern(patternNone)()
 	sites := i.drawOrdinaryControllers(2)
 	i.submitProposal(sites[0], Proposal{SetpointKilowatts: i.createSetpoint(80), SlotCount: daySlots})
-	i.submitProposal(sites[1], Proposal{SetpointKilowatts: i.createSetpoint(60), Modbus: true})
-	time.Sleep(replicationLength)
+	i.confirmProposal(sites[1], Proposal{SetpointKilowatts: i.createSetpoint(60), Modbus: true})
 	i.killNodes(sites[1:])
 	i.submitProposal(sites[0], Proposal{SlotCount: daySlots})
 	time.Sleep(3 * time.Second)
@@ -64,52 +60,91 @@ func (i *injector) killRunnerUp() {
 	i.restartNodes(sites[1:], useDisk(diskKept))
 }
 
-// drawReplicaGroup returns a site and its replicas, after making a controller outside them propose 0.
-func (i *injector) drawReplicaGroup() (group []int, outsider int) {
-	for _, member := range i.record.ReplicaGroups[i.drawOrdinaryControllers(1)[0]] {
-		group = append(group, int(member))
-	}
-	outsider = i.drawTargets(anyRole, 1, group)[0]
-	i.submitProposal(outsider, Proposal{SlotCount: daySlots})
-	return group, outsider
-}
-
-// failGroupAfterWrites confirms a hold, and then its withdrawal, while one replica is cut off.
-// Each time, the other members die at the reply and return one by one, the first with an old disk.
-func (i *injector) failGroupAfterWrites() {
-	defer i.setLoadPattern(patternNone)()
-	group, _ := i.drawReplicaGroup()
-	for _, proposal := range []Proposal{{SetpointKilowatts: i.createSetpoint(80), SlotCount: daySlots}, {Withdrawal: true}} {
-		i.backUpDisks(group[2:3])
-		time.Sleep(replicationLength)
-		i.runImpaired(faultCut, newCut(idRange{group[3], group[3]}), func() {
-			time.Sleep(time.Second)
-			if !i.submitProposal(group[0], proposal) {
-				i.addError("controller %d did not confirm %+v, although only its replica %d was cut off", group[0], proposal, group[3])
-			}
-			i.killNodes(group[:3])
-		})
-		for index, disk := range slices.Backward([]Disk{diskKept, diskKept, diskOld}) {
-			i.restartNodes(group[index:index+1], useDisk(disk))
-			time.Sleep(observationLength)
+// confirmProposal repeats proposal until controller confirms it.
+func (i *injector) confirmProposal(controller int, proposal Proposal) {
+	for deadline := getNow() + requestTimeout; !i.submitProposal(controller, proposal); {
+		if getNow() > deadline {
+			i.addError("controller %d did not confirm %+v within %v", controller, proposal, requestTimeout)
+			return
 		}
 	}
 }
 
-// writeWithoutReplicas writes over both interfaces while two replicas of the site are down.
-func (i *injector) writeWithoutReplicas() {
+// drawHolders returns count sites, and another one that proposes 0, so that only holds keep the output up.
+func (i *injector) drawHolders(count int) (holders []int, other int) {
+	sites := i.drawOrdinaryControllers(count + 1)
+	i.submitProposal(sites[count], Proposal{SlotCount: daySlots})
+	return sites[:count], sites[count]
+}
+
+// destroySiteAfterWrites kills a site at the reply to a hold, and then at the reply to its withdrawal.
+// Each time, it returns with a disk from before that write. A Modbus hold follows, and an empty disk.
+func (i *injector) destroySiteAfterWrites() {
 	defer i.setLoadPattern(patternNone)()
-	group, outsider := i.drawReplicaGroup()
-	i.killNodes(group[2:])
-	time.Sleep(recoveryLimit)
-	for _, isModbus := range []bool{false, true} {
-		if proposal := (Proposal{SetpointKilowatts: i.createSetpoint(60), SlotCount: daySlots, Modbus: isModbus}); i.submitProposal(group[0], proposal) {
-			i.addError("controller %d confirmed %+v while its replicas %v were down", group[0], proposal, group[2:])
+	holders, other := i.drawHolders(1)
+	destroyAfter := func(proposal Proposal, disk Disk) {
+		if disk == diskOld {
+			i.backUpDisks(holders)
 		}
+		i.confirmProposal(holders[0], proposal)
+		i.killNodes(holders)
+		time.Sleep(time.Second)
+		i.restartNodes(holders, useDisk(disk))
+		time.Sleep(observationLength)
 	}
-	i.restartNodes(group[2:], useDisk(diskKept))
+	destroyAfter(Proposal{SetpointKilowatts: i.createSetpoint(80), SlotCount: daySlots}, diskOld)
+	destroyAfter(Proposal{Withdrawal: true}, diskOld)
+	destroyAfter(Proposal{SetpointKilowatts: i.createSetpoint(60), Modbus: true}, diskEmpty)
+	i.releaseHolds(other)
+}
+
+// writeZeroBesideInheritedHold restarts a site with two holds. Only one source writes again, and must not end the other's.
+func (i *injector) writeZeroBesideInheritedHold() {
+	defer i.setLoadPattern(patternNone)()
+	holders, other := i.drawHolders(1)
+	i.confirmProposal(holders[0], Proposal{SetpointKilowatts: i.createSetpoint(60), SlotCount: daySlots})
+	i.establishOutput(holders[0], Proposal{SetpointKilowatts: i.createSetpoint(80), Modbus: true})
+	i.killNodes(holders)
+	i.restartNodes(holders, i.drawDisk)
+	i.submitProposal(holders[0], Proposal{Modbus: true})
 	time.Sleep(stepInterval)
-	i.releaseHolds(outsider)
+	i.confirmProposal(holders[0], Proposal{Withdrawal: true})
+	time.Sleep(observationLength)
+	i.releaseHolds(other)
+}
+
+// releaseDeadHolder ends the hold of a dead site. The lower hold of a silent master at a running site must stay.
+func (i *injector) releaseDeadHolder() {
+	defer i.setLoadPattern(patternNone)()
+	holders, other := i.drawHolders(2)
+	i.confirmProposal(holders[1], Proposal{SetpointKilowatts: i.createSetpoint(60), Modbus: true})
+	i.establishOutput(holders[0], Proposal{SetpointKilowatts: i.createSetpoint(80), SlotCount: daySlots})
+	i.killNodes(holders[:1])
+	time.Sleep(recoveryLimit)
+	i.runCommand(Command{Kind: commandReleaseAbsent, Controller: other})
+	time.Sleep(recoveryLimit)
+	i.restartNodes(holders[:1], useDisk(diskKept))
+	time.Sleep(observationLength)
+	i.releaseHolds(other)
+}
+
+// writeWithoutUplink writes over each interface just after the site has become unable to send.
+func (i *injector) writeWithoutUplink() {
+	defer i.setLoadPattern(patternNone)()
+	holders, other := i.drawHolders(2)
+	for index, site := range holders {
+		proposal := Proposal{SetpointKilowatts: i.createSetpoint(60), SlotCount: daySlots, Modbus: index == 1}
+		cut := newCut(idRange{site, site})
+		cut.inbound = false
+		i.runImpaired(faultCut, cut, func() {
+			if _, isConfirmed := i.getNode(site).recordProposal(proposal); isConfirmed {
+				i.addError("controller %d confirmed %+v while none of its datagrams arrived", site, proposal)
+			}
+			time.Sleep(time.Second)
+		})
+		time.Sleep(stepInterval)
+	}
+	i.releaseHolds(other)
 }
 
 // misfireAfterEvent kills one of the sites that confirm an event, and ends the event. One site fewer than the
