@@ -34,7 +34,7 @@ type CommandResult struct {
 	Controller *Site `json:"controller,omitzero"`
 	// NotArmedReason is set if the controller is not armed. Its output follows the command only when it is armed again.
 	NotArmedReason string `json:"not_armed_reason,omitempty"`
-	// Balance is the one that an output of the ordered value has, or of 0 kW for a release.
+	// Balance is that of the output after an order, or of an output of 0 kW for a release.
 	// It is nil for other commands, and without a shortfall or an absent site.
 	Balance *Balance `json:"balance,omitzero"`
 }

@@ -55,4 +55,7 @@ func TestRepliesAndMetricsGiveTheBalance(t *testing.T) {
 	testutil.RequireEqual(t, "shortfall of the order", order.Balance.ShortfallKilowatts, 2000)
 	testutil.RequireEqual(t, "stranded kW of the release", release.Balance.StrandedKilowatts, 900)
 	testutil.RequireEqual(t, "shortfall of the proposal", proposal.ShortfallKilowatts, 3000)
+	order, orderError = f.client.OrderSetpoint(t.Context(), 4000, 0)
+	testutil.RequireNoError(t, orderError)
+	testutil.RequireEqual(t, "shortfall of an order below the output", order.Balance.ShortfallKilowatts, 500)
 }

@@ -89,7 +89,12 @@ func (s *service) executeCommand(request *http.Request, command model.Command) (
 	status, _ := s.backend.GetStatus(ctx) // The command is decided even if the controller is stopping.
 	result := client.CommandResult{Slot: int64(slot), NotArmedReason: status.Reason}
 	if command.Kind == model.CommandOrder || command.Kind == model.CommandRelease {
-		balance := computeBalance(s.backend.GetConfiguration(), &status, command.Kilowatts)
+		kilowatts := command.Kilowatts
+		if command.Kind == model.CommandOrder {
+			// The order is applied by now, and holds or an additive order can make the output higher.
+			kilowatts = max(kilowatts, status.Output.Kilowatts)
+		}
+		balance := computeBalance(s.backend.GetConfiguration(), &status, kilowatts)
 		if balance.ShortfallKilowatts > 0 || len(balance.Sites) > 0 {
 			result.Balance = &balance
 		}
