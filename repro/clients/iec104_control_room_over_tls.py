@@ -25,11 +25,6 @@ def connect_master(name: str, version: ssl.TLSVersion = ssl.TLSVersion.TLSv1_2) 
     return Master('127.0.0.1', IEC104_PORT + SITE, 10, tls_context=context)
 
 
-def require_equal(description: str, actual: object, expected: object) -> None:
-    if actual != expected:
-        report_result(True, f'{description}: expected {expected}, got {actual}')
-
-
 issue_certificate('ca')
 for name in ('station', 'primary', 'standby', 'display'):
     issue_certificate(name, '-CA', 'ca.crt', '-CAkey', 'ca.key', '-addext', 'subjectAltName=IP:127.0.0.1',

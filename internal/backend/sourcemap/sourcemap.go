@@ -136,6 +136,8 @@ func (m *Map) ResolveSource(client model.Source, slot model.Slot, hasEnded func(
 	switch writer := state.last.findOwner(slot, hasEnded); {
 	case owner == "":
 		client.IsAmbiguous, owner = true, writer
+	case owner == client.Name && state.lastLoopback.request.Kilowatts > 0:
+		owner = state.lastLoopback.findOwner(slot, hasEnded)
 	case owner != client.Name && isLoopback(owner) && isLoopback(client.Name):
 		client.IsAmbiguous, client.DeclaredName = true, client.Interface.String()+model.LoopbackSourceSuffix
 		owner = cmp.Or(state.lastLoopback.findOwner(slot, hasEnded), writer)

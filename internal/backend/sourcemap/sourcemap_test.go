@@ -102,13 +102,13 @@ func FuzzRule(f *testing.F) {
 
 func TestMasterOnASecondaryLoopbackAddressWritesOnlyWhileItIsTheFirst(t *testing.T) {
 	for first, expected := range map[string][3]string{
-		"127.0.0.1": {"modbus", refused, refused}, "127.0.0.2": {"modbus", "modbus@loopback?", refused},
+		"127.0.0.1": {"modbus", refused, refused}, "127.0.0.2": {refused, "modbus@loopback?", refused},
 	} {
 		var m Map
 		m.SetWriters(model.InterfaceModbus, []string{"127.0.0.1"})
 		source, err := m.ResolveSource(model.Source{Interface: model.InterfaceModbus, Name: first}, 0, nil)
 		testutil.RequireNoError(t, err)
-		m.ObserveWrite(model.ProposalRequest{Source: source, SlotCount: 4}, 1)
+		m.ObserveWrite(model.ProposalRequest{Source: source, Kilowatts: 5, SlotCount: 4}, 1)
 		for index, name := range expected {
 			host := fmt.Sprint("127.0.0.", index+1)
 			testutil.RequireEqual(t, "source of "+host+" after "+first, describeMaster(&m, host, 1, false), name)
