@@ -11,6 +11,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/inputfile"
+	"github.com/mistral-grid/gridpact/internal/migration"
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/record"
@@ -54,7 +55,8 @@ func newOfflinePrepareCommand() *cobra.Command {
 		next.Author = record.FormatAuthor("offline", describeSource(arguments[0]))
 		currentSlot := model.GetSlot(timeutil.GetUnixTime())
 		item := catalog.NewItem(next).BuildCommitted(max(stored.Record.StartSlot, currentSlot) + 1)
-		if err := explainLock(storage.CheckInstallation(storage.OSFS{IsReadOnly: true}, *dataDirectory, stored.Content.ClusterID, item, currentSlot)); err != nil {
+		fs := migration.NewReadOnlyFS(storage.OSFS{IsReadOnly: true})
+		if err := explainLock(storage.CheckInstallation(fs, *dataDirectory, stored.Content.ClusterID, item, currentSlot)); err != nil {
 			return err
 		}
 		if err := os.WriteFile(*recordPath, item.Record, 0o644); err != nil {
@@ -98,7 +100,8 @@ func newOfflineInstallCommand() *cobra.Command {
 		if err := errors.Join(err, checkDirectoryOwner(*dataDirectory)); err != nil {
 			return newUsageError(err)
 		}
-		if err := explainLock(storage.InstallConfiguration(storage.OSFS{}, *dataDirectory, clusterID, item, model.GetSlot(timeutil.GetUnixTime()))); err != nil {
+		fs := migration.NewFS(storage.OSFS{}, nil)
+		if err := explainLock(storage.InstallConfiguration(fs, *dataDirectory, clusterID, item, model.GetSlot(timeutil.GetUnixTime()))); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Installed epoch %d, hash %016x.\n", item.Epoch, item.Hash)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/migration"
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
@@ -89,7 +90,8 @@ func newRewindApplyCommand() *cobra.Command {
 			return newUsageError(err)
 		}
 		identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: id, Committee: storage.NewCommittee(&clusterConfig.Cluster), RewindSlot: keys.GetRewindSlot()}
-		report, err := storage.Rewind(storage.OSFS{}, *dataDirectory, identity, keys.ListRewindSlots(), model.GetSlot(timeutil.GetUnixTime()), *isTimeConfirmed)
+		fs := migration.NewFS(storage.OSFS{}, identity.Committee.Members)
+		report, err := storage.Rewind(fs, *dataDirectory, identity, keys.ListRewindSlots(), model.GetSlot(timeutil.GetUnixTime()), *isTimeConfirmed)
 		switch {
 		case errors.Is(err, storage.ErrLocked):
 			return fmt.Errorf("%w; stop the controller first", err)

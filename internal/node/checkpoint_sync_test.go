@@ -10,12 +10,13 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-func TestOnlyARecordWithACheckpointRequestsASync(t *testing.T) {
+func TestOnlyACheckpointThatNeedsASyncRequestsOne(t *testing.T) {
 	store, _, err := storage.Open(memfs.New(), "/data", storage.Identity{ClusterID: "test"}, model.MinRetentionSlots)
 	testutil.RequireNoError(t, err)
 	n := &Node{store: store, outputSyncRequested: make(chan struct{}, 1)}
-	for expectedCount, checkpoint := range []*model.Value{nil, {}} {
-		testutil.RequireNoError(t, n.storeRecords(&protocol.Effects{Records: []model.SlotRecord{{Slot: 1000, CheckpointValue: checkpoint}}}, false))
+	for expectedCount, needsSync := range []bool{false, true} {
+		record := model.SlotRecord{Slot: 1000, CheckpointValue: &model.Value{}, NeedsCheckpointSync: needsSync}
+		testutil.RequireNoError(t, n.storeRecords(&protocol.Effects{Records: []model.SlotRecord{record}}, false))
 		testutil.RequireEqual(t, "requested syncs", len(n.outputSyncRequested), expectedCount)
 	}
 }

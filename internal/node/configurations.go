@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/migration"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/securitylog"
 	"github.com/mistral-grid/gridpact/internal/storage"
@@ -31,7 +32,7 @@ type epochState struct {
 
 // ReadStartConfig returns the configuration on which controller id starts: the newest one in dataDirectory, or else the cluster file.
 func ReadStartConfig(file *config.Config, id model.NodeID, dataDirectory string) (*config.Config, error) {
-	records, err := storage.ReadConfigurations(storage.OSFS{IsReadOnly: true}, dataDirectory, storage.RecentEpochs)
+	records, err := storage.ReadConfigurations(migration.NewReadOnlyFS(storage.OSFS{IsReadOnly: true}), dataDirectory, storage.RecentEpochs)
 	if err != nil {
 		return nil, err
 	}

@@ -80,7 +80,7 @@ func sendSignal(channel chan<- struct{}) {
 // Marks and counts wait for the next decision or sync, which halves the flushes.
 func (n *Node) storeRecords(output *protocol.Effects, hasNewKilowatts bool) error {
 	err := n.store.BufferRecords(output.Records)
-	if slices.ContainsFunc(output.Records, func(record model.SlotRecord) bool { return record.CheckpointValue != nil }) {
+	if slices.ContainsFunc(output.Records, func(record model.SlotRecord) bool { return record.NeedsCheckpointSync }) {
 		sendSignal(n.outputSyncRequested)
 	}
 	if !hasNewKilowatts && !slices.ContainsFunc(output.Events, func(event model.Event) bool { return event.Kind == model.EventDecided }) {

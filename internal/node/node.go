@@ -20,6 +20,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/migration"
 	"github.com/mistral-grid/gridpact/internal/node/hostio"
 	"github.com/mistral-grid/gridpact/internal/node/lastcontact"
 	"github.com/mistral-grid/gridpact/internal/node/sources"
@@ -132,7 +133,8 @@ func Open(options Options) (*Node, error) {
 	n.setKeys(keys)
 	n.absentSites = lastcontact.NewTracker(n.findAbsentSites)
 	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID, Committee: storage.NewCommittee(&clusterConfig.Cluster), RewindSlot: keys.GetRewindSlot()}
-	store, recovered, err := storage.Open(&n.files, options.DataDirectory, identity, clusterConfig.Cluster.RetentionSlots)
+	files := migration.NewFS(&n.files, identity.Committee.Members)
+	store, recovered, err := storage.Open(files, options.DataDirectory, identity, clusterConfig.Cluster.RetentionSlots)
 	if err != nil {
 		return nil, err
 	}
@@ -165,9 +167,6 @@ func (n *Node) startEngine(start *config.Config, recovered storage.Recovered) er
 		recovered.Disk = model.DiskCopied
 	}
 	if !start.Cluster.Policy.IsShadow && n.store.DiscardShadowOutput() {
-		if err := checkShadowExit(&recovered); err != nil {
-			return err
-		}
 		recovered.LastOutput.Kilowatts = 0
 	}
 	lastOutput := n.journalStart(recovered.LastOutput)

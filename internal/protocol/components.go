@@ -151,7 +151,6 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.absence = absence.New(ctx, e.schedule, config.IsInMaintenance)
 	e.decisions.SetLastOutput(config.LastOutput)
 	e.decisions.RestoreTransitions(config.Transitions)
-	e.decisions.InferTransitions(e.ListConfigurations())
 	e.log = votelog.New(ctx, termTable, acceptor, config.Horizon, getStartDiskStatus(&config, acceptor))
 	e.log.RestoreRecoveryState(config.RecoveryState)
 	e.restoreTerms(&config)

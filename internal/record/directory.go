@@ -11,6 +11,7 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
+	"github.com/mistral-grid/gridpact/internal/migration"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/storage"
@@ -28,7 +29,7 @@ type Directory struct {
 
 // OpenDirectory opens path without write access. names holds the controllers' names by ID, or is nil. Stored configurations replace it.
 func OpenDirectory(path string, names []string) (*Directory, error) {
-	fs := storage.OSFS{IsReadOnly: true}
+	fs := migration.NewReadOnlyFS(storage.OSFS{IsReadOnly: true})
 	reader, err := storage.OpenReader(fs, path)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/migration"
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
@@ -66,7 +67,7 @@ func NewConfiguration(current *backend.Configuration, epoch uint32, settings con
 
 // ReadStoredConfiguration returns the newest committed configuration in the data directory of controller id, with the selected Epochs, or nil without one.
 func ReadStoredConfiguration(path string, id model.NodeID, selection storage.EpochSelection) (*backend.Configuration, error) {
-	records, err := storage.ReadConfigurations(storage.OSFS{IsReadOnly: true}, path, selection)
+	records, err := storage.ReadConfigurations(migration.NewReadOnlyFS(storage.OSFS{IsReadOnly: true}), path, selection)
 	var epochs []*backend.Configuration
 	for _, encoded := range records {
 		if stored, err := catalog.ParseRecord(encoded.Encoded); err == nil && stored.IsCommitted {

@@ -31,12 +31,12 @@ func decodeCheckedFile(name string, contents []byte) ([]byte, bool) {
 }
 
 func (d *dataDirectory) writeCheckedFile(name string, payload []byte) error {
-	return replaceFile(d.fs, filepath.Join(d.path, name), encodeCheckedFile(name, payload))
+	return ReplaceFile(d.fs, filepath.Join(d.path, name), encodeCheckedFile(name, payload))
 }
 
 // readCheckedFile returns nil if the file does not exist. It schedules the repair of a corrupt copy.
 func (d *dataDirectory) readCheckedFile(name string) ([]byte, error) {
-	contents, err := readFile(d.fs, filepath.Join(d.path, name))
+	contents, err := ReadFile(d.fs, filepath.Join(d.path, name))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -54,9 +54,13 @@ func (d *dataDirectory) readCheckedFile(name string) ([]byte, error) {
 func (d *dataDirectory) readOptionalFile(name string) []byte {
 	payload, err := d.readCheckedFile(name)
 	if err != nil {
-		d.corruption = errors.Join(d.corruption, fmt.Errorf("data directory %s: file %q is unreadable", d.path, name))
+		d.reportUnreadableFile(name)
 	}
 	return payload
+}
+
+func (d *dataDirectory) reportUnreadableFile(name string) {
+	d.corruption = errors.Join(d.corruption, fmt.Errorf("data directory %s: file %q is unreadable", d.path, name))
 }
 
 func newUnreadableFileError(name string) error {

@@ -82,22 +82,5 @@ func (d *dataDirectory) bindCommittee(identity Identity) error {
 		return cmp.Or(err, stored.CheckMatch(identity.Committee))
 	}
 	d.scheduleWrite(committeeFileName, encodeCheckedFile(committeeFileName, encoded))
-	return d.checkUnboundRole(identity)
-}
-
-// checkUnboundRole detects a changed committee in a directory of format version 1, in which exactly the acceptors have a vote log.
-func (d *dataDirectory) checkUnboundRole(identity Identity) error {
-	if d.header.version != legacyFormatVersion {
-		return nil
-	}
-	isMember := slices.Contains(identity.Committee.Members, identity.ControllerID)
-	hasVotes := slices.ContainsFunc(d.names, isVoteFile)
-	switch {
-	case hasVotes && !isMember:
-		return fmt.Errorf("%w: it has a vote log, but controller %d is not in the configured committee; %s", ErrWrongCommittee, identity.ControllerID, committeeRemedy)
-	case !hasVotes && isMember && slices.ContainsFunc(d.names, isSegmentFile):
-		return fmt.Errorf("%w: it has a history and no vote log, but controller %d is in the configured committee; %s. "+
-			"If the cluster file is unchanged, run the previous release until this controller has voted", ErrWrongCommittee, identity.ControllerID, committeeRemedy)
-	}
 	return nil
 }

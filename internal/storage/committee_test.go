@@ -19,7 +19,7 @@ func getBoundIdentity(committee storage.Committee) storage.Identity {
 	return identity
 }
 
-func openBoundStore(t *testing.T, disk *memfs.FS, committee storage.Committee) (*storage.Store, storage.Recovered) {
+func openBoundStore(t *testing.T, disk storage.FS, committee storage.Committee) (*storage.Store, storage.Recovered) {
 	t.Helper()
 	store, recovered, err := storage.Open(disk, dataDirectory, getBoundIdentity(committee), shortRetention)
 	testutil.RequireNoError(t, err)

@@ -57,8 +57,6 @@ func (d *dataDirectory) checkInstallation(clusterID string, item *catalog.Item, 
 	slots := openHistory(d, 0)
 	defer func() { _ = slots.closeSegments() }() // Nothing is written to them.
 	switch newest := FindNewestCommitted(records); {
-	case d.header.version != formatVersion:
-		return fmt.Errorf("%w: version=%d, expected %d; start this release on it once", ErrUnsupportedFormat, d.header.version, formatVersion)
 	case newest != nil && newest.Hash == item.Hash && newest.StartSlot == item.StartSlot:
 		return nil
 	case newest != nil && newest.Epoch >= item.Epoch:

@@ -32,6 +32,14 @@ type scheduledWrite struct {
 
 // readDirectory lists path and reads its identity file. The header is zero for a directory without data.
 func readDirectory(fs FS, path string) (*dataDirectory, error) {
+	d, err := readDirectoryOfAnyVersion(fs, path)
+	if err == nil && d.header.version != 0 && d.header.version != FormatVersion {
+		return nil, fmt.Errorf("%w: version=%d, expected %d after a migration", ErrUnsupportedFormat, d.header.version, FormatVersion)
+	}
+	return d, err
+}
+
+func readDirectoryOfAnyVersion(fs FS, path string) (*dataDirectory, error) {
 	names, err := fs.ListDirectory(path)
 	if err != nil {
 		return nil, err
@@ -43,7 +51,7 @@ func readDirectory(fs FS, path string) (*dataDirectory, error) {
 		}
 		return d, nil
 	}
-	contents, err := readFile(fs, filepath.Join(path, identityFileName))
+	contents, err := ReadFile(fs, filepath.Join(path, identityFileName))
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +67,7 @@ func (d *dataDirectory) claimOwnership(expected Identity, retentionSlots int64) 
 	if d.header.version == 0 {
 		d.header = directoryHeader{
 			clusterID: expected.ClusterID, controllerID: expected.ControllerID, rewindSlot: expected.RewindSlot, creationSlot: model.UnknownSlot,
-			version: formatVersion, segmentSlots: chooseSegmentSlots(retentionSlots), retentionSlots: model.Slot(retentionSlots),
+			version: FormatVersion, segmentSlots: chooseSegmentSlots(retentionSlots), retentionSlots: model.Slot(retentionSlots),
 		}
 		return d.writeHeader()
 	}
@@ -67,7 +75,7 @@ func (d *dataDirectory) claimOwnership(expected Identity, retentionSlots int64) 
 }
 
 func (d *dataDirectory) writeHeader() error {
-	return replaceFile(d.fs, filepath.Join(d.path, identityFileName), encodeIdentityFile(d.header))
+	return ReplaceFile(d.fs, filepath.Join(d.path, identityFileName), encodeIdentityFile(d.header))
 }
 
 func (d *dataDirectory) checkRewind(expected Identity) error {
@@ -89,15 +97,6 @@ func (d *dataDirectory) checkOwner(expected Identity) error {
 	return nil
 }
 
-// scheduleMigration raises the format version, which makes earlier releases refuse the
-// directory. No other file is converted, because vote entries and cells identify their own layout.
-func (d *dataDirectory) scheduleMigration() {
-	if d.header.version != formatVersion {
-		d.header.version = formatVersion
-		d.scheduleWrite(identityFileName, encodeIdentityFile(d.header))
-	}
-}
-
 func (d *dataDirectory) scheduleWrite(name string, contents []byte) {
 	d.scheduledWrites = append(d.scheduledWrites, scheduledWrite{name, contents})
 }
@@ -116,7 +115,7 @@ func (d *dataDirectory) prepareWrites() error {
 		return err
 	}
 	for ; len(d.scheduledWrites) > 0; d.scheduledWrites = d.scheduledWrites[1:] {
-		if err := replaceFile(d.fs, filepath.Join(d.path, d.scheduledWrites[0].name), d.scheduledWrites[0].contents); err != nil {
+		if err := ReplaceFile(d.fs, filepath.Join(d.path, d.scheduledWrites[0].name), d.scheduledWrites[0].contents); err != nil {
 			return err
 		}
 	}
@@ -133,5 +132,5 @@ func isSegmentFile(name string) bool {
 func isDataFile(name string) bool {
 	_, isJournal := parseJournalFileName(name)
 	_, isConfiguration := parseConfigurationName(name)
-	return isJournal || isSegmentFile(name) || isVoteFile(name) || isConfiguration || slices.Contains(requestFileNames[:], name)
+	return isJournal || isSegmentFile(name) || isVoteFile(name) || isConfiguration
 }

@@ -208,22 +208,23 @@ func TestVoteLogThatOutgrowsAFullDiskRecoversOnceItsSlotsAreDecided(t *testing.T
 }
 
 // S11: Btrfs needs free space to overwrite a file of up to 2,048 bytes.
-func TestFullDiskOverwritesTheIdentityAndTheRequestsOutsideInlineFiles(t *testing.T) {
+func TestFullDiskOverwritesTheIdentityAndTheCheckpointOutsideInlineFiles(t *testing.T) {
 	disk, store := createStore(t)
-	testutil.RequireNoError(t, store.SaveRequests(makeRequests(0)))
+	writeAndSyncRecords(t, store, makeCheckpointRecords(baseSlot))
 	files := readAllFiles(t, disk)
 	disk.SetFull(true)
 	disk.SetHook(func(operation memfs.Operation, path string) error {
-		if operation == memfs.OperationWrite && len(files[filepath.Base(path)]) <= 2048 {
+		if operation == memfs.OperationWrite && len(files[filepath.Base(path)]) <= 2048 && filepath.Base(path) != baseSegmentName {
 			return syscall.ENOSPC
 		}
 		return nil
 	})
 	store.SetRetention(2 * shortRetention)
-	testutil.RequireNoError(t, errors.Join(store.SyncHistory(), store.SaveRequests(makeRequests(1)), store.SaveRequests(makeRequests(2))))
+	writeAndSyncRecords(t, store, makeCheckpointRecords(baseSlot+1))
 	disk.LosePower()
-	_, recovered := openStore(t, disk)
-	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{Disk: model.DiskEmpty, Requests: makeRequests(2)})
+	store, recovered := openStore(t, disk)
+	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{Disk: model.DiskEmpty})
+	requireCheckpoint(t, store, baseSlot+1)
 }
 
 func TestFullDiskOverwritesAnIdentityWithoutPadding(t *testing.T) {

@@ -9,12 +9,10 @@ import (
 )
 
 const (
-	// formatVersion covers every file of a data directory. Open migrates each earlier one.
-	formatVersion = 5
+	// FormatVersion covers every file of a data directory. Package migration converts each earlier one.
+	FormatVersion = 6
 	// layoutVersion is stored in history cells and checked files. It is the format version in which their layouts last changed.
 	layoutVersion = 2
-	// legacyFormatVersion has other history cells, and no committee file.
-	legacyFormatVersion = 1
 )
 
 const checksumSizeBytes = 4

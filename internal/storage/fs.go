@@ -62,7 +62,8 @@ func readPadded(file File, buffer []byte, offset int64) error {
 	return err
 }
 
-func readFile(fs FS, path string) ([]byte, error) {
+// ReadFile returns the contents of path.
+func ReadFile(fs FS, path string) ([]byte, error) {
 	file, err := fs.OpenFile(path, false)
 	if err != nil {
 		return nil, err
@@ -100,8 +101,8 @@ func syncFile(fs FS, path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// replaceFile durably and atomically sets the contents of path.
-func replaceFile(fs FS, path string, contents []byte) error {
+// ReplaceFile durably and atomically sets the contents of path.
+func ReplaceFile(fs FS, path string, contents []byte) error {
 	temporaryPath := path + ".tmp"
 	if err := removeIfPresent(fs, temporaryPath); err != nil {
 		return err

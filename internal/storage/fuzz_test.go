@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -46,7 +45,7 @@ func FuzzVoteRecovery(f *testing.F) {
 
 func FuzzHistoryCell(f *testing.F) {
 	f.Add([]byte{8: layoutVersion, 52: 0x27, 63: 0}, int64(7), false)
-	f.Add([]byte{6: 1, 8: legacyFormatVersion, 63: 0}, int64(7), true)
+	f.Add([]byte{6: 1, 8: 1, 63: 0}, int64(7), true)
 	f.Fuzz(func(t *testing.T, input []byte, slot int64, isLegacy bool) {
 		cell, encoded := make([]byte, cellSizeBytes), make([]byte, cellSizeBytes)
 		copy(cell, input)
@@ -104,7 +103,7 @@ func FuzzCommitteeFile(f *testing.F) {
 }
 
 func FuzzIdentityFile(f *testing.F) {
-	f.Add(encodeIdentityFile(directoryHeader{clusterID: "grid", version: formatVersion, segmentSlots: minSegmentSlots}), true)
+	f.Add(encodeIdentityFile(directoryHeader{clusterID: "grid", version: FormatVersion, segmentSlots: minSegmentSlots}), true)
 	f.Fuzz(func(t *testing.T, input []byte, repairChecksum bool) {
 		contents := bytes.Clone(input)
 		if repairChecksum && len(contents) >= identitySizeBytes {
@@ -120,16 +119,12 @@ func FuzzIdentityFile(f *testing.F) {
 	})
 }
 
-func FuzzDecodeRequestTable(f *testing.F) {
-	f.Add(encodeRequestTable(7, []model.RequestRecord{{Site: 3, Encoded: "record"}}))
-	f.Fuzz(func(t *testing.T, contents []byte) {
-		if len(contents) >= requestHeaderSizeBytes+checksumSizeBytes {
-			putChecksum(contents, 0)
-		}
-		generation, encoded := decodeRequestTable(contents)
-		records := (&requestTable{records: encoded}).listRecords()
-		if actualGeneration, actual := decodeRequestTable(encodeRequestTable(generation, records)); actualGeneration != generation || !maps.Equal(actual, encoded) {
-			t.Errorf("generation=%d records=%v, expected %d and %v", actualGeneration, actual, generation, encoded)
+func FuzzDecodeCheckpoint(f *testing.F) {
+	f.Add(encodeCheckpointBlock(1, 2, model.Checkpoint{Slot: 3, Value: model.Value{Output: model.OutputState{Encoded: "state"}}})[8:200])
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		rewindSlot, checkpoint := decodeCheckpoint(payload)
+		if _, actual := decodeCheckpoint(encodeCheckpointBlock(0, rewindSlot, checkpoint)[8:]); actual != checkpoint {
+			t.Errorf("checkpoint=%+v, expected %+v", actual, checkpoint)
 		}
 	})
 }

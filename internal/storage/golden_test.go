@@ -14,7 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/migration"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -57,6 +59,25 @@ func readAllFiles(t *testing.T, disk *memfs.FS) map[string]string {
 	return files
 }
 
+func openReleasedStore(t *testing.T, disk *memfs.FS, committee storage.Committee) (*storage.Store, storage.Recovered) {
+	t.Helper()
+	return openBoundStore(t, migration.NewFS(disk, committee.Members), committee)
+}
+
+// makeConvertedVotes returns the votes of testdata/v2 to v4. Their states are arbitrary bytes, so each becomes an order.
+func makeConvertedVotes(first model.Slot, count int) []model.Vote {
+	votes := makeOutputVotes(first, count)
+	for index := range votes {
+		vote := &votes[index]
+		kilowatts := vote.Value.Output.Kilowatts
+		vote.Value.Output = shedding.ConvertState(vote.Slot, vote.Value.Proposal, shedding.Summary{
+			OutputKilowatts: kilowatts, LatchKilowatts: kilowatts, RetainedKilowatts: kilowatts, HasUnknownHolds: true,
+			Order: shedding.Order{Kilowatts: kilowatts, Last: shedding.Forever},
+		})
+	}
+	return votes
+}
+
 func makeVersion1Records() []model.SlotRecord {
 	records := makeRecords(baseSlot-20, 60)
 	for index := range records {
@@ -71,7 +92,7 @@ func requireVersion1Contents(t *testing.T, store *storage.Store, recovered stora
 	t.Helper()
 	newest := makeRecord(baseSlot + 39)
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
-		Horizon: baseSlot + 43, Votes: makeVotes(baseSlot+35, 6), Requests: []model.RequestRecord{{Site: model.MigrationMarkerSite, IsIntact: true}},
+		Horizon: baseSlot + 43, Votes: makeVotes(baseSlot+35, 6),
 		LastOutput: model.Actuation{Slot: newest.Slot, Kilowatts: newest.Kilowatts, KnownDepth: newest.KnownDepth},
 	})
 	requireRecords(t, store, makeVersion1Records())
@@ -82,12 +103,12 @@ func requireVersion1Contents(t *testing.T, store *storage.Store, recovered stora
 func TestVersion1DirectoryOpensWholeWithoutRewritingItsHistory(t *testing.T) {
 	disk := loadGoldenDisk(t, "v1")
 	original := readAllFiles(t, disk)
-	store, recovered := openBoundStore(t, disk, testCommittee)
+	store, recovered := openReleasedStore(t, disk, testCommittee)
 	requireVersion1Contents(t, store, recovered)
 	migrated := readAllFiles(t, disk)
 	testutil.RequireEqual(t, "segment is unchanged", migrated[baseSegmentName] == original[baseSegmentName], true)
 	// Format version 1 refuses any other version in either copy.
-	testutil.RequireEqual(t, "versions", []byte{migrated["identity"][8], migrated["identity"][512+8]}, []byte{5, 5})
+	testutil.RequireEqual(t, "versions", []byte{migrated["identity"][8], migrated["identity"][512+8]}, []byte{6, 6})
 
 	records := append(makeVersion1Records(), makeRecords(baseSlot+40, 30)...)
 	for index := range records[20:50] {
@@ -96,7 +117,7 @@ func TestVersion1DirectoryOpensWholeWithoutRewritingItsHistory(t *testing.T) {
 	}
 	writeAndSyncRecords(t, store, records[20:])
 	disk.LosePower()
-	store, _ = openBoundStore(t, disk, testCommittee)
+	store, _ = openReleasedStore(t, disk, testCommittee)
 	requireRecords(t, store, records)
 }
 
@@ -107,12 +128,12 @@ func TestMigrationSurvivesCrashAtEveryOperation(t *testing.T) {
 			t.Run(fmt.Sprintf("crashIndex=%d,seed=%d", crashIndex, seed), func(t *testing.T) {
 				disk := original.Clone()
 				failWritesFrom(disk, crashIndex)
-				_, recovered, err := storage.Open(disk, dataDirectory, getBoundIdentity(testCommittee), shortRetention)
+				_, recovered, err := storage.Open(migration.NewFS(disk, nil), dataDirectory, getBoundIdentity(testCommittee), shortRetention)
 				testutil.RequireNoError(t, err)
 				hasCrashed = recovered.WriteFailure != nil
 				disk.SetHook(nil)
 				disk.TearWrites(rand.New(rand.NewPCG(seed, uint64(crashIndex))), memfs.SectorSizeBytes)
-				store, recovered := openBoundStore(t, disk, testCommittee)
+				store, recovered := openReleasedStore(t, disk, testCommittee)
 				requireVersion1Contents(t, store, recovered)
 			})
 		}
@@ -123,7 +144,7 @@ func TestVersion1DirectoryOnFullDiskIsNotWrittenUntilMigrated(t *testing.T) {
 	disk := loadGoldenDisk(t, "v1")
 	original := readAllFiles(t, disk)
 	disk.SetFull(true)
-	store, recovered := openBoundStore(t, disk, testCommittee)
+	store, recovered := openReleasedStore(t, disk, testCommittee)
 	record := makeVersion1Records()[25]
 	record.KnownDepth++
 	for _, err := range []error{recovered.WriteFailure, store.WriteRecords([]model.SlotRecord{record}), store.SyncHistory(), store.Recover()} {
@@ -133,7 +154,7 @@ func TestVersion1DirectoryOnFullDiskIsNotWrittenUntilMigrated(t *testing.T) {
 	disk.SetFull(false)
 	testutil.RequireNoError(t, store.Recover())
 	disk.LosePower()
-	store, _ = openBoundStore(t, disk, testCommittee)
+	store, _ = openReleasedStore(t, disk, testCommittee)
 	requireRecords(t, store, []model.SlotRecord{record})
 }
 
@@ -141,12 +162,12 @@ func TestVersion1DirectoryWithAnotherRoleIsRefusedUnchanged(t *testing.T) {
 	disk := loadGoldenDisk(t, "v1")
 	original := readAllFiles(t, disk)
 	withoutOwner := storage.Committee{Members: []model.NodeID{0, 1, 2}, MaxFaults: 1, ClusterSize: 15}
-	requireOpenError(t, disk, dataDirectory, getBoundIdentity(withoutOwner), storage.ErrWrongCommittee)
+	requireOpenError(t, migration.NewFS(disk, withoutOwner.Members), dataDirectory, getBoundIdentity(withoutOwner), storage.ErrWrongCommittee)
 	testutil.RequireEqual(t, "files", readAllFiles(t, disk), original)
 
 	testutil.RequireNoError(t, errors.Join(disk.RemoveFile(dataDirectory+"/votes-0"), disk.RemoveFile(dataDirectory+"/votes-1")))
-	requireOpenError(t, disk, dataDirectory, getBoundIdentity(testCommittee), storage.ErrWrongCommittee)
-	store, _ := openBoundStore(t, disk, withoutOwner)
+	requireOpenError(t, migration.NewFS(disk, testCommittee.Members), dataDirectory, getBoundIdentity(testCommittee), storage.ErrWrongCommittee)
+	store, _ := openReleasedStore(t, disk, withoutOwner)
 	requireRecords(t, store, makeVersion1Records())
 }
 
@@ -154,7 +175,7 @@ func TestReaderReadsBothVersionsAndModifiesNothing(t *testing.T) {
 	for version, expected := range map[string][]model.SlotRecord{"v1": makeVersion1Records(), "v2": makeRecords(baseSlot-20, 60)} {
 		disk := loadGoldenDisk(t, version)
 		failWritesFrom(disk, 0)
-		reader, err := storage.OpenReader(disk, dataDirectory)
+		reader, err := storage.OpenReader(migration.NewReadOnlyFS(disk), dataDirectory)
 		testutil.RequireNoError(t, err)
 		oldest, newest, _ := reader.GetSlotRange()
 		testutil.RequireEqual(t, "range", []model.Slot{oldest, newest}, []model.Slot{baseSlot - 20, baseSlot + 39})
@@ -164,10 +185,9 @@ func TestReaderReadsBothVersionsAndModifiesNothing(t *testing.T) {
 }
 
 func TestVersion2DirectoryOpensWhole(t *testing.T) {
-	store, recovered := openBoundStore(t, loadGoldenDisk(t, "v2"), testCommittee)
+	store, recovered := openReleasedStore(t, loadGoldenDisk(t, "v2"), testCommittee)
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
-		Horizon: baseSlot + 43, Votes: append(makeVotes(baseSlot+35, 3), makeOutputVotes(baseSlot+38, 3)...),
-		Requests:   []model.RequestRecord{{Site: model.MigrationMarkerSite, IsIntact: true}},
+		Horizon: baseSlot + 43, Votes: append(makeVotes(baseSlot+35, 3), makeConvertedVotes(baseSlot+38, 3)...),
 		LastOutput: model.Actuation{Slot: baseSlot + 4, Kilowatts: 60_000, KnownDepth: 1, ChangedAt: getTime(1)},
 	})
 	requireRecords(t, store, makeRecords(baseSlot-20, 60))
@@ -178,19 +198,19 @@ func TestVersion2DirectoryOpensWhole(t *testing.T) {
 func TestMigrationTakesSlotsBeforeTheHistoryForPruned(t *testing.T) {
 	for _, version := range []string{"v1", "v2"} {
 		disk := loadGoldenDisk(t, version)
-		openBoundStore(t, disk, testCommittee)
+		openReleasedStore(t, disk, testCommittee)
 		disk.LosePower()
-		store, _ := openBoundStore(t, disk, testCommittee)
+		store, _ := openReleasedStore(t, disk, testCommittee)
 		testutil.RequireEqual(t, "pruned end of "+version, store.GetPrunedEnd(), baseSlot+40-model.MinRetentionSlots)
 	}
 }
 
 func TestVersion3DirectoryOpensWhole(t *testing.T) {
-	store, recovered := openBoundStore(t, loadGoldenDisk(t, "v3"), testCommittee)
-	votes := makeOutputVotes(baseSlot+40, 2)
+	store, recovered := openReleasedStore(t, loadGoldenDisk(t, "v3"), testCommittee)
+	votes := makeConvertedVotes(baseSlot+40, 2)
 	votes[1].IsAdopted = true
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
-		Horizon: baseSlot + 43, Votes: votes, Requests: append(makeRequests(1), model.RequestRecord{Site: model.MigrationMarkerSite, IsMigrated: true}),
+		Horizon: baseSlot + 43, Votes: votes,
 		LastOutput: model.Actuation{Slot: baseSlot + 39, Kilowatts: makeRecord(baseSlot + 39).OutputKilowatts, KnownDepth: 2},
 	})
 	testutil.RequireEqual(t, "pruned end", store.GetPrunedEnd(), baseSlot-20)
@@ -198,33 +218,10 @@ func TestVersion3DirectoryOpensWhole(t *testing.T) {
 }
 
 func TestVersion4DirectoryOpensWhole(t *testing.T) {
-	store, recovered := openBoundStore(t, loadGoldenDisk(t, "v4"), testCommittee)
+	store, recovered := openReleasedStore(t, loadGoldenDisk(t, "v4"), testCommittee)
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
-		Horizon: baseSlot + 43, Votes: makeOutputVotes(baseSlot+40, 2), RecoveryState: model.RecoveryState{LostThrough: baseSlot - 21}, Requests: makeRequests(1),
+		Horizon: baseSlot + 43, Votes: makeConvertedVotes(baseSlot+40, 2), RecoveryState: model.RecoveryState{LostThrough: baseSlot - 21},
 		LastOutput: model.Actuation{Slot: baseSlot + 39, Kilowatts: makeRecord(baseSlot + 39).OutputKilowatts, KnownDepth: 2},
 	})
 	requireRecords(t, store, makeRecords(baseSlot-20, 60))
-}
-
-func TestOwnRecordOfVersion3IsIntactOnlyAfterAValidZeroOutput(t *testing.T) {
-	for _, fault := range []string{"none", "invalid output", "restart", "crash"} {
-		disk := loadGoldenDisk(t, "v3")
-		identity := readAllFiles(t, disk)["identity"]
-		store, _ := openBoundStore(t, disk, testCommittee)
-		if bufferOutput(store, 30, 0, fault != "invalid output"); fault == "restart" {
-			store.BufferStop(getTime(30))
-			store.BufferStart(getTime(31))
-		}
-		if bufferOutput(store, 31, 500, true); fault != "crash" {
-			store.BufferStop(getTime(32))
-		}
-		testutil.RequireNoError(t, store.SyncHistory())
-		disk.LosePower()
-		file, err := disk.OpenFile(dataDirectory+"/identity", true)
-		testutil.RequireNoError(t, err)
-		_, err = file.WriteAt([]byte(identity), 0)
-		testutil.RequireNoError(t, err)
-		_, recovered := openBoundStore(t, disk, testCommittee)
-		testutil.RequireEqual(t, fault+": requests", recovered.Requests, append(makeRequests(1), model.RequestRecord{Site: model.MigrationMarkerSite, IsIntact: fault == "none", IsMigrated: true}))
-	}
 }

@@ -49,7 +49,8 @@ func (h *history) bufferRecords(records []model.SlotRecord) error {
 
 func (h *history) bufferRecord(record model.SlotRecord) error {
 	if record.CheckpointValue != nil {
-		h.checkpoint, record.CheckpointValue = model.Checkpoint{Slot: record.Slot, Value: *record.CheckpointValue}, nil
+		h.checkpoint = model.Checkpoint{Slot: record.Slot, Value: *record.CheckpointValue}
+		record.CheckpointValue, record.NeedsCheckpointSync = nil, false
 	}
 	previous, isBuffered := h.buffer[record.Slot]
 	switch {

@@ -7,6 +7,7 @@ import (
 )
 
 // This file decodes the cells of format version 1. Both checksums are seeded with the slot.
+// They are not converted, because rewriting a history would prolong the full stop of an upgrade.
 // A rewrite gives such a cell the current details, and keeps its decision.
 //
 //	decision: 0 proposal (7) | 7 round (1) | 8 version (1) | 12 checksum (4)
@@ -15,7 +16,7 @@ import (
 
 // decodeLegacyDecision gives a decided slot its setpoint as the output, because that release had no holds.
 func decodeLegacyDecision(cell []byte) (model.Decision, bool) {
-	if cell[8] != legacyFormatVersion {
+	if cell[8] != 1 {
 		return model.Decision{}, false
 	}
 	proposal := decodeProposal(cell)

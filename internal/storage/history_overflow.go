@@ -37,7 +37,7 @@ type overflowFile struct {
 // readOverflowFile returns an error along with an unallocated file if that is unreadable. The vote log records which slots are then lost.
 func readOverflowFile(fs FS, directory string) (*overflowFile, error) {
 	f := &overflowFile{fs: fs, path: filepath.Join(directory, overflowFileName)}
-	contents, err := readFile(fs, f.path)
+	contents, err := ReadFile(fs, f.path)
 	if errors.Is(err, os.ErrNotExist) {
 		return f, nil
 	} else if err != nil {
@@ -98,7 +98,7 @@ func (f *overflowFile) writeInPlace(contents []byte, offset int) error {
 }
 
 func (f *overflowFile) allocateFile() error {
-	if err := replaceFile(f.fs, f.path, slices.Concat(f.entries, make([]byte, max(overflowFileSizeBytes-len(f.entries), 0)))); err != nil {
+	if err := ReplaceFile(f.fs, f.path, slices.Concat(f.entries, make([]byte, max(overflowFileSizeBytes-len(f.entries), 0)))); err != nil {
 		return fmt.Errorf("allocate %s: %w", f.path, err)
 	}
 	f.isAllocated, f.syncedSize = true, len(f.entries)

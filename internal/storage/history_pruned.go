@@ -62,16 +62,3 @@ func (h *history) MarkExpired(end model.Slot) {
 	oldest, _ := h.GetOldestSlot()
 	h.RaisePrunedEnd(min(oldest, end))
 }
-
-// scheduleRetentionChange is SetRetention during Open.
-func (s *Store) scheduleRetentionChange(retentionSlots model.Slot) {
-	header := &s.directory.header
-	// A scheduled write needs free space, and precedes the first vote.
-	if s.SetRetention(retentionSlots); header.retentionSlots != 0 {
-		return
-	}
-	// Format versions 1 and 2 recorded neither their retention nor their deletions.
-	s.MarkExpired(s.endSlot - model.MinRetentionSlots)
-	header.retentionSlots, header.prunedEnd = retentionSlots, s.GetPrunedEnd()
-	s.directory.scheduleWrite(identityFileName, encodeIdentityFile(*header))
-}

@@ -40,7 +40,7 @@ type directoryHeader struct {
 	version      uint32
 	segmentSlots uint32
 	rewindSlot   model.Slot
-	// retentionSlots is the last one in force, or 0 before format version 3. prunedEnd is model.History.GetPrunedEnd.
+	// retentionSlots is the last one in force, or 0 if that is unknown. prunedEnd is model.History.GetPrunedEnd.
 	retentionSlots, prunedEnd model.Slot
 	// creationSlot is model.History.GetCreationSlot, or 0 for a directory from before format version 4.
 	creationSlot model.Slot
@@ -48,7 +48,7 @@ type directoryHeader struct {
 	isRewinding bool
 }
 
-// encodeIdentityFile returns two copies of this block, and zeros from format version 5 on. Every format version
+// encodeIdentityFile returns two copies of this block, and zero padding. Every format version
 // keeps the magic, the version and the checksum at these offsets.
 //
 //	0 magic (8) | 8 version (4) | 12 slots per segment (4) | 16 controller ID (2)
@@ -88,8 +88,8 @@ func decodeIdentityFile(contents []byte) (directoryHeader, error) {
 			isRewinding:    block[499] != 0,
 			rewindSlot:     model.Slot(byteOrder.Uint64(block[500:])),
 		}
-		if header.version < legacyFormatVersion || header.version > formatVersion {
-			return header, fmt.Errorf("%w: version=%d, expected %d to %d; run the gridpact release that wrote it", ErrUnsupportedFormat, header.version, legacyFormatVersion, formatVersion)
+		if header.version == 0 || header.version > FormatVersion {
+			return header, fmt.Errorf("%w: version=%d, expected 1 to %d; run the gridpact release that wrote it", ErrUnsupportedFormat, header.version, FormatVersion)
 		}
 		if header.segmentSlots >= minSegmentSlots && header.segmentSlots <= maxSegmentSlots {
 			return header, nil

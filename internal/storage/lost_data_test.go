@@ -59,7 +59,7 @@ func TestCreationSlotIsThatOfTheFirstRecordsArrival(t *testing.T) {
 	disk.LosePower()
 	store, _ = openStore(t, disk)
 	testutil.RequireEqual(t, "creation slot", store.GetCreationSlot(), baseSlot+9)
-	store, _ = openBoundStore(t, loadGoldenDisk(t, "v3"), testCommittee)
+	store, _ = openReleasedStore(t, loadGoldenDisk(t, "v3"), testCommittee)
 	testutil.RequireEqual(t, "creation slot after a migration", store.GetCreationSlot(), model.Slot(0))
 }
 

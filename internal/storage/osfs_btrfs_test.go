@@ -47,18 +47,14 @@ func fillFileSystem(t *testing.T, root string) {
 	}
 }
 
-// openBtrfsStore returns a store that has votes and requests.
+// openBtrfsStore returns a store that has votes and a checkpoint.
 func openBtrfsStore(t *testing.T, fs storage.FS, root string) *storage.Store {
 	t.Helper()
 	store, recovered, err := storage.Open(fs, root+dataDirectory, storage.Identity{ClusterID: "cluster"}, shortRetention)
 	testutil.RequireNoError(t, errors.Join(err, recovered.WriteFailure, recovered.Corruption))
 	t.Cleanup(func() { _ = store.Close() })
 	testutil.RequireNoError(t, store.AppendVotes(baseSlot, nil))
-	if recovered.Requests == nil {
-		testutil.RequireNoError(t, store.SaveRequests(makeRequests(0)))
-	} else {
-		testutil.RequireEqual(t, "requests", recovered.Requests, makeRequests(0))
-	}
+	writeAndSyncRecords(t, store, makeCheckpointRecords(max(baseSlot, store.GetCheckpoint().Slot+1)))
 	return store
 }
 
@@ -77,12 +73,21 @@ func TestFilesOnBtrfsAreOverwrittenInPlace(t *testing.T) {
 			store := openBtrfsStore(t, storage.OSFS{}, root)
 			fillFileSystem(t, root)
 			testutil.RequireNoError(t, store.AppendVotes(baseSlot, makeOutputVotes(baseSlot, 1)))
-			testutil.RequireNoError(t, errors.Join(store.SaveRequests(makeRequests(1)), store.SaveRequests(makeRequests(2))))
+			testutil.RequireNoError(t, store.BufferRecords(makeCheckpointRecords(baseSlot+2)))
+			// A segment from before the upgrade needs free space.
+			if err := store.SyncOutputs(); !storage.IsOutOfSpace(err) {
+				testutil.RequireNoError(t, err)
+			}
+			testutil.RequireNoError(t, store.Close())
+			store, _, err := storage.Open(storage.OSFS{}, root+dataDirectory, storage.Identity{ClusterID: "cluster"}, shortRetention)
+			testutil.RequireNoError(t, err)
+			defer store.Close()
+			requireCheckpoint(t, store, baseSlot+2)
 		})
 	}
 }
 
-func TestRequestFilesOnBtrfsAreOverwrittenInPlaceAfterARecovery(t *testing.T) {
+func TestVoteFilesOnBtrfsAreOverwrittenInPlaceAfterARecovery(t *testing.T) {
 	root := mountBtrfs(t)
 	testutil.RequireNoError(t, openBtrfsStore(t, unflaggedFS{}, root).Close())
 	fs := &directorySyncFS{failure: syscall.ENOSPC}
@@ -93,7 +98,7 @@ func TestRequestFilesOnBtrfsAreOverwrittenInPlaceAfterARecovery(t *testing.T) {
 	fs.failure = nil
 	testutil.RequireNoError(t, store.Recover())
 	fillFileSystem(t, root)
-	testutil.RequireNoError(t, errors.Join(store.SaveRequests(makeRequests(1)), store.SaveRequests(makeRequests(2))))
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, makeOutputVotes(baseSlot, 1)))
 }
 
 // directorySyncFS fails each SyncDirectory while failure is set.

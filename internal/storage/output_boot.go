@@ -1,6 +1,11 @@
 package storage
 
-import "path/filepath"
+import (
+	"path/filepath"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
 
 // bootFileName holds the kernel's boot ID at the last start. It is never synced, because a power loss changes that ID anyway.
 const bootFileName = "boot"
@@ -8,7 +13,7 @@ const bootFileName = "boot"
 // CheckBoot reports whether the last output is outdated. It makes it so if the output was changing, and the host has
 // rebooted since, because the entry of the change can then be lost, or if the disk takes no write. An empty bootID counts as a reboot. It precedes BufferStart.
 func (j *outputJournal) CheckBoot(bootID string) (isOutdated bool) {
-	stored, err := readFile(j.fs, filepath.Join(j.path, bootFileName))
+	stored, err := ReadFile(j.fs, filepath.Join(j.path, bootFileName))
 	if err != nil || bootID == "" || string(stored) != bootID {
 		j.unwrittenBootID = bootID
 		j.newest.output.IsOutdated = j.newest.output.IsOutdated || j.isChanging
@@ -28,4 +33,19 @@ func (j *outputJournal) writeBootID() {
 		_ = file.Close()
 	}
 	j.unwrittenBootID = ""
+}
+
+// hasTraceOfChange reports whether a process that did not stop cleanly has stored a later slot with another output.
+// The journal's flag for that change can be lost: an acceptor syncs its vote before the decision that sets the flag.
+func (s *Store) hasTraceOfChange(votes []model.Vote) bool {
+	isChange := func(slot model.Slot, hasOutput bool, kilowatts uint32) bool {
+		return s.newest.state == model.RunStateCrashed && hasOutput && slot > s.newest.output.Slot && kilowatts != s.newest.output.Kilowatts
+	}
+	for record := range s.ListRecords(s.endSlot-model.Slot(maxEntryGap/model.SlotDuration), noSlot-1) {
+		if isChange(record.Slot, record.HasOutput, record.OutputKilowatts) {
+			return true
+		}
+	}
+	values := append(slices.Clip(votes), model.Vote{Slot: s.checkpoint.Slot, Value: s.checkpoint.Value})
+	return slices.ContainsFunc(values, func(v model.Vote) bool { return isChange(v.Slot, v.Value.Output.Present, v.Value.Output.Kilowatts) })
 }

@@ -66,7 +66,7 @@ func (j *outputJournal) decodeEntry(file journalFile, entries entryTable, index 
 
 // readEntries returns the entries of file, the unsynced ones included.
 func (j *outputJournal) readEntries(file journalFile, unsynced []locatedEntry) (entryTable, error) {
-	contents, err := readFile(j.fs, j.getFilePath(file))
+	contents, err := ReadFile(j.fs, j.getFilePath(file))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}

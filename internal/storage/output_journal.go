@@ -45,8 +45,6 @@ type outputJournal struct {
 	hasOverflowed                      bool
 	newest                             outputEntry
 	isShadow, isChanging, isSuperseded bool
-	// lastRunningSlot is the result of GetLastRunningSlot. It is constant once the journal is open.
-	lastRunningSlot model.Slot
 	// steppedAt is the monotonic time at which the last step of the clock was noticed.
 	steppedAt time.Duration
 	// reportedEntries holds the corrupt entries that were reported.

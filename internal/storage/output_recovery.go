@@ -56,41 +56,13 @@ func (j *outputJournal) loadNewestEntry() (isLast bool, err error) {
 		}
 		for index := entries.countEntries() - 1; index >= 0; index-- {
 			if entry := j.decodeEntry(file, entries, index); entry.state != 0 {
-				var lastActivity time.Duration
-				if entry.state == model.RunStateRunning {
-					lastActivity = j.records.findLastActivity(entry.at) - model.SlotDuration
-				}
-				j.newest, j.lastRunningSlot = entry, entries.findLastRunningSlot(index, lastActivity)
+				j.newest = entry
 				return isLast, err
 			}
 			isLast = false
 		}
 	}
 	return isLast, err
-}
-
-// GetLastRunningSlot returns a slot through which an earlier process ran without interruption after it had applied the last output, or 0.
-func (j *outputJournal) GetLastRunningSlot() model.Slot { return j.lastRunningSlot }
-
-// findLastRunningSlot counts from the slot of the newest armed entry up to lastIndex, so that an offset of the wall clock has no effect.
-// It ignores the time after a restart or a step of the clock. end is a time at which the process of lastIndex still ran, or 0.
-func (t entryTable) findLastRunningSlot(lastIndex int, end time.Duration) model.Slot {
-	for index := lastIndex; index >= 0; index-- {
-		switch entry := t.getEntry(index); {
-		case entry.state == 0:
-			return 0
-		case entry.isStart:
-			end = 0
-		case entry.state == model.RunStateCrashed:
-			// The estimated time of a crash is at most one slot after the last activity.
-			end = entry.at - model.SlotDuration
-		case entry.output.Armed:
-			return entry.output.Slot + model.GetSlot(max(end-entry.at, 0))
-		default:
-			end = max(end, entry.at)
-		}
-	}
-	return 0
 }
 
 // hasAppliedOtherOutput reports whether one of the last slots was applied after output, and changed it. The journal has then lost its end.

@@ -9,7 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// Reader reads the data directory of a stopped controller, of any supported format version. It modifies nothing.
+// Reader reads the data directory of a stopped controller. It modifies nothing.
 type Reader struct {
 	ClusterID    string
 	ControllerID model.NodeID
@@ -41,11 +41,15 @@ func openReader(fs FS, path string) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := &Reader{ClusterID: directory.header.clusterID, ControllerID: directory.header.controllerID, records: openHistory(directory, 0), syncedSlots: directory.readSyncedSlots()}
+	return newReader(directory)
+}
+
+func newReader(directory *dataDirectory) (reader *Reader, err error) {
+	reader = &Reader{ClusterID: directory.header.clusterID, ControllerID: directory.header.controllerID, records: openHistory(directory, 0), syncedSlots: directory.readSyncedSlots()}
 	if reader.journal, err = openOutputJournal(directory, reader.records); err != nil {
 		return nil, errors.Join(err, reader.Close())
 	}
-	reader.RestoreFailure = reader.restoreDecisions(fs, path)
+	reader.RestoreFailure = reader.restoreDecisions(directory.fs, directory.path)
 	return reader, nil
 }
 
@@ -77,6 +81,9 @@ func (r *Reader) GetSlotRange() (oldest, newest model.Slot, found bool) {
 	oldest, found = r.records.GetOldestSlot()
 	return oldest, max(r.records.endSlot-1, r.records.FindNewestWritten(0, noSlot)), found
 }
+
+// WasInShadowMode reports whether the last process ran in shadow mode.
+func (r *Reader) WasInShadowMode() bool { return r.journal.isShadow }
 
 // GetPrunedEnd is Store.GetPrunedEnd.
 func (r *Reader) GetPrunedEnd() model.Slot { return r.records.GetPrunedEnd() }

@@ -40,7 +40,7 @@ func (s *Store) AllocateReserve() error {
 	// No compression shrinks random bytes.
 	contents := make([]byte, reserveFileSizeBytes)
 	_, _ = rand.Read(contents)
-	return replaceFile(fs, path, contents)
+	return ReplaceFile(fs, path, contents)
 }
 
 // LacksReserve reports whether the last AllocateReserve found too little space for a missing reserve. The votes stop when that space is used.

@@ -71,7 +71,6 @@ func (d *dataDirectory) rewindDirectory(identity Identity, rewindSlots []model.S
 	if err != nil {
 		return report, err
 	}
-	d.scheduleMigration()
 	if err := d.prepareWrites(); err != nil {
 		return report, err
 	}
@@ -88,7 +87,7 @@ func (d *dataDirectory) rewindDirectory(identity Identity, rewindSlots []model.S
 		return report, err
 	}
 	// These steps read the archive, so that a repeated call has the same result.
-	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindEmptyLog, d.rewindOverflow, d.rewindHistory} {
+	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindEmptyLog, d.rewindTransitions, d.rewindOverflow, d.rewindHistory} {
 		if err := step(&report); err != nil {
 			return report, err
 		}
@@ -118,9 +117,9 @@ func (d *dataDirectory) archiveFiles(archivePath string, first model.Slot) error
 		return !isVoteFile(name) && name != overflowFileName && !d.reachesSlot(name, first)
 	})
 	for _, name := range append(names, identityFileName) {
-		contents, err := readFile(d.fs, filepath.Join(d.path, name))
+		contents, err := ReadFile(d.fs, filepath.Join(d.path, name))
 		if err == nil {
-			err = replaceFile(d.fs, filepath.Join(archivePath, name), contents)
+			err = ReplaceFile(d.fs, filepath.Join(archivePath, name), contents)
 		}
 		if err != nil {
 			return err
@@ -156,9 +155,7 @@ func (d *dataDirectory) rewindCheckpoint(first, rewindSlot model.Slot) error {
 			newest.Slot, newest.Kilowatts = record.Slot, record.OutputKilowatts
 		}
 	}
-	// An earlier release wrote no checkpoint. Without one that has the distance, a resume would leave the request records ahead of every release.
-	needsFirstCheckpoint := newest.Slot >= first && !slices.Contains(d.names, checkpointFileName)
-	if err := errors.Join(err, journal.closeJournal(), records.closeSegments()); err != nil || checkpoint.Slot == 0 && !needsFirstCheckpoint {
+	if err := errors.Join(err, journal.closeJournal(), records.closeSegments()); err != nil || checkpoint.Slot == 0 {
 		return err
 	}
 	if last := max(newest.Slot, checkpoint.Slot); last >= first {
@@ -171,7 +168,7 @@ func (d *dataDirectory) rewindCheckpoint(first, rewindSlot model.Slot) error {
 		value.Roster = roster.DetachID(checkpoint.Value.Roster, d.readTransitions())
 		checkpoint = model.Checkpoint{Slot: first, Ballot: ballot, Value: value}
 	}
-	return d.writeCheckedFile(checkpointFileName, encodeCheckpoint(rewindSlot, checkpoint))
+	return ReplaceFile(d.fs, filepath.Join(d.path, checkpointFileName), encodeCheckpointFile(rewindSlot, checkpoint))
 }
 
 // rewindJournal keeps every entry, because the outputs did occur. It makes the last output belong to the first slot.
@@ -190,7 +187,11 @@ func (d *dataDirectory) rewindJournal(report *RewindReport) error {
 
 // rewindVotes moves the newest output state to a vote that refuses the first slot.
 func (d *dataDirectory) rewindVotes(report *RewindReport) error {
-	log, original, err := readVoteLog(d.fs, report.ArchivePath)
+	archive, err := readExistingDirectory(d.fs, report.ArchivePath)
+	if err != nil {
+		return err
+	}
+	log, original, err := readVoteLog(d.fs, archive.path)
 	if err != nil || !log.hasFiles {
 		return err
 	}
@@ -220,7 +221,7 @@ func (d *dataDirectory) rewindVotes(report *RewindReport) error {
 		return err
 	}
 	// The snapshot lacks the lost votes. A truncated previous generation keeps the log from counting as complete.
-	return replaceFile(d.fs, log.getPath(log.generation-1), nil)
+	return ReplaceFile(d.fs, log.getPath(log.generation-1), nil)
 }
 
 // rewindHistory stores the first slot as refused on every controller, so that recovery has no reason to decide it.
@@ -241,7 +242,7 @@ func (d *dataDirectory) rewindHistory(report *RewindReport) error {
 			}
 		}
 	}
-	contents, err := readFile(d.fs, records.segments.getPath(first))
+	contents, err := ReadFile(d.fs, records.segments.getPath(first))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -251,5 +252,5 @@ func (d *dataDirectory) rewindHistory(report *RewindReport) error {
 	clear(cells)
 	encodeDecision(cells, first, model.Decision{})
 	encodeDetails(cells, &model.SlotRecord{Slot: first}, listReference{})
-	return replaceFile(d.fs, filepath.Join(d.path, formatSegmentName(start)), contents)
+	return ReplaceFile(d.fs, filepath.Join(d.path, formatSegmentName(start)), contents)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/migration"
 	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -22,10 +23,12 @@ const (
 	futureSlot = baseSlot + 8*3600*4
 )
 
-// heldValue has a hold of 60,000 kW by its own proposer for 100 slots, in the short form that depends on the proposal.
-var heldValue = model.Value{
-	Proposal: model.Proposal{Kilowatts: 60_000, Proposer: 3, Present: true}, Roster: 9,
-	Output: model.OutputState{Present: true, Kilowatts: 60_000, Encoded: "\x05\x0d\x00\xe5\xc6\x01"},
+// makeHeldValue returns a value of slot in which its proposer has a hold of 60,000 kW for 100 slots.
+func makeHeldValue(slot model.Slot) model.Value {
+	proposal := model.Proposal{Kilowatts: 60_000, Proposer: 3, Present: true}
+	return model.Value{Proposal: proposal, Roster: 9, Output: shedding.ConvertState(slot, proposal, shedding.Summary{
+		OutputKilowatts: 60_000, FloorKilowatts: 60_000, Bounds: bounds.NewSiteTable(bounds.Bound{Kilowatts: 60_000, Last: slot + 99}, 3),
+	})}
 }
 
 func getRewoundIdentity(slot model.Slot) storage.Identity {
@@ -39,7 +42,7 @@ func createFutureDisk(t *testing.T, lastSlot model.Slot) *memfs.FS {
 	t.Helper()
 	disk := memfs.New()
 	store, _ := openBoundStore(t, disk, testCommittee)
-	votes := append(makeVotes(rewindSlot-2, 4), model.Vote{Slot: lastSlot, Promised: 3, Accepted: 1, Value: heldValue})
+	votes := append(makeVotes(rewindSlot-2, 4), model.Vote{Slot: lastSlot, Promised: 3, Accepted: 1, Value: makeHeldValue(lastSlot)})
 	testutil.RequireNoError(t, store.AppendVotes(lastSlot+8, votes))
 	bufferOutput(store, 8*3600+3, 60_000, true)
 	writeAndSyncRecords(t, store, slices.Concat(makeRecords(baseSlot, 98), makeRecords(rewindSlot, 200), makeRecords(futureSlot, 10)))
@@ -47,7 +50,7 @@ func createFutureDisk(t *testing.T, lastSlot model.Slot) *memfs.FS {
 }
 
 func rewindDisk(disk *memfs.FS, slots ...model.Slot) (storage.RewindReport, error) {
-	return storage.Rewind(disk, dataDirectory, getRewoundIdentity(slots[len(slots)-1]), slots, baseSlot+1000, true)
+	return storage.Rewind(migration.NewFS(disk, nil), dataDirectory, getRewoundIdentity(slots[len(slots)-1]), slots, baseSlot+1000, true)
 }
 
 func requireRewoundContents(t *testing.T, disk *memfs.FS, lastRewindSlot model.Slot) model.Vote {
@@ -135,7 +138,7 @@ func TestVersion1DirectoryCanBeRewound(t *testing.T) {
 	store, recovered, err := storage.Open(disk, dataDirectory, getRewoundIdentity(baseSlot+10), shortRetention)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
-		Horizon: baseSlot + 10, Requests: []model.RequestRecord{{Site: model.MigrationMarkerSite, IsIntact: true}}, LastOutput: model.Actuation{Slot: baseSlot + 10, Kilowatts: makeRecord(baseSlot + 39).Kilowatts, KnownDepth: 2},
+		Horizon: baseSlot + 10, LastOutput: model.Actuation{Slot: baseSlot + 10, Kilowatts: makeRecord(baseSlot + 39).Kilowatts, KnownDepth: 2},
 	})
 	testutil.RequireEqual(t, "records", slices.Collect(store.ListRecords(baseSlot-99, baseSlot+99)), append(makeVersion1Records()[:30], model.SlotRecord{Slot: baseSlot + 10}))
 }
@@ -171,7 +174,7 @@ func TestRewindMovesTheCheckpointOnceByTheDistanceOfTheNewestOutput(t *testing.T
 		const lastSlot = futureSlot + 9
 		original := memfs.New()
 		store, _ := openBoundStore(t, original, testCommittee)
-		writeAndSyncRecords(t, store, []model.SlotRecord{{Slot: checkpointSlot, CheckpointValue: &heldValue}, {Slot: lastSlot, Decision: model.Decision{HasOutput: true, OutputKilowatts: 70_000}}})
+		writeAndSyncRecords(t, store, []model.SlotRecord{{Slot: checkpointSlot, CheckpointValue: new(makeHeldValue(checkpointSlot))}, {Slot: lastSlot, Decision: model.Decision{HasOutput: true, OutputKilowatts: 70_000}}})
 		for crashIndex, isComplete := 0, false; !isComplete; crashIndex++ {
 			disk := original.Clone()
 			failWritesFrom(disk, crashIndex)
@@ -190,17 +193,6 @@ func TestRewindMovesTheCheckpointOnceByTheDistanceOfTheNewestOutput(t *testing.T
 			testutil.RequireEqual(t, "ballot", checkpoint.Ballot, model.Ballot(lastSlot)<<8)
 		}
 	}
-}
-
-func TestRewindStoresItsDistanceInADirectoryWithoutACheckpoint(t *testing.T) {
-	disk := loadGoldenDisk(t, "v3")
-	_, err := rewindDisk(disk, baseSlot+10)
-	testutil.RequireNoError(t, err)
-	store, _, err := storage.Open(disk, dataDirectory, getRewoundIdentity(baseSlot+10), shortRetention)
-	testutil.RequireNoError(t, err)
-	checkpoint := store.GetCheckpoint()
-	state := shedding.DecodeState(checkpoint.Slot, checkpoint.Value)
-	testutil.RequireEqual(t, "slot and distance", []model.Slot{checkpoint.Slot, state.GetRewoundSlots()}, []model.Slot{baseSlot + 10, 29})
 }
 
 func TestRewindMovesTheStartOfAnAcceptedSuccessor(t *testing.T) {
@@ -226,7 +218,7 @@ func TestStateFromBetweenTwoRewindsRanksAboveAnOlderOneThatMissedTheFirst(t *tes
 	for _, lastSlot := range []model.Slot{futureSlot + 20, futureSlot + 21} {
 		disk := createFutureDisk(t, lastSlot)
 		store, _ := openBoundStore(t, disk, testCommittee)
-		writeAndSyncRecords(t, store, []model.SlotRecord{{Slot: lastSlot, CheckpointValue: &heldValue}})
+		writeAndSyncRecords(t, store, []model.SlotRecord{{Slot: lastSlot, CheckpointValue: new(makeHeldValue(lastSlot))}})
 		if disk.LosePower(); len(voteBallots) > 0 {
 			_, err := rewindDisk(disk, firstRewindSlot)
 			testutil.RequireNoError(t, err)
@@ -241,7 +233,7 @@ func TestStateFromBetweenTwoRewindsRanksAboveAnOlderOneThatMissedTheFirst(t *tes
 }
 
 func TestRewindGivesAStartingEpochOneStartSlot(t *testing.T) {
-	disk, item, value := memfs.New(), newPendingItem(2, 0, "").BuildCommitted(futureSlot), heldValue
+	disk, item, value := memfs.New(), newPendingItem(2, 0, "").BuildCommitted(futureSlot), makeHeldValue(futureSlot)
 	store, _ := openBoundStore(t, disk, testCommittee)
 	value.Epoch = model.EpochState{ChangeCount: 1, Stage: model.StageStarting, Hash: item.Hash, Since: futureSlot}
 	testutil.RequireNoError(t, store.SaveConfiguration(getRecord(item)))
@@ -257,7 +249,7 @@ func TestRewindGivesAStartingEpochOneStartSlot(t *testing.T) {
 func TestRewindKeepsOnlyTheTransitionsThatTheNewestRosterNames(t *testing.T) {
 	stored := model.Transitions{Digest: 77, IDs: []model.NodeID{7, 8}}
 	for _, ids := range []roster.Set{{7, 8}, {8}, nil} {
-		name, value, disk := roster.Name{Anchor: futureSlot, ActionDelay: 1, Lookback: 1}, heldValue, memfs.New()
+		name, value, disk := roster.Name{Anchor: futureSlot, ActionDelay: 1, Lookback: 1}, makeHeldValue(futureSlot), memfs.New()
 		name.SetTransitions(ids)
 		value.Roster = name.GetID()
 		store, _ := openBoundStore(t, disk, testCommittee)

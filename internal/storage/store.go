@@ -46,8 +46,6 @@ type Recovered struct {
 	// Disk is model.DiskEmpty without a vote log, model.DiskLost with one that is corrupt before its last append, and otherwise
 	// model.DiskUnconfirmed. Every Open reports the first two until a vote log has been stored.
 	Disk model.DiskState
-	// Requests holds the newest record of each site that SaveRequests has stored, in ascending order of the sites.
-	Requests []model.RequestRecord
 	// LastOutput is the output before the start, neither armed nor valid, or zero.
 	LastOutput model.Actuation
 	// Configurations holds the readable records of RecentEpochs, in ascending order of epoch.
@@ -70,10 +68,10 @@ type Recovered struct {
 type Store struct {
 	*history
 	*outputJournal
-	votes    *voteLog
-	requests *requestTable
-	lock     io.Closer
-	files    *watchedFS
+	votes          *voteLog
+	lock           io.Closer
+	files          *watchedFS
+	checkpointFile checkpointFile
 	// fileLoss is the next result of TakeFileLoss.
 	fileLoss atomic.Pointer[error]
 	// bufferedTransitions is nil once it is stored.
@@ -96,8 +94,8 @@ type Store struct {
 
 var _ model.History = (*Store)(nil)
 
-// Open locks and recovers directory, and creates or migrates it if needed. It refuses a
-// directory that is locked, has another owner or committee, or has a newer format version.
+// Open locks and recovers directory, and creates it if needed. It refuses a
+// directory that is locked, has another owner or committee, or has another format version.
 // A stored, committed configuration replaces identity.Committee and retentionSlots.
 func Open(fs FS, directory string, identity Identity, retentionSlots int64) (*Store, Recovered, error) {
 	store, recovered, err := lockAndOpenStore(fs, directory, identity, retentionSlots)
@@ -137,7 +135,6 @@ func lockAndOpenStore(fs FS, path string, identity Identity, retentionSlots int6
 		recovered.WriteFailure = store.votes.recordFailure(err)
 	} else {
 		recovered.WriteFailure = store.votes.startLog(!recovered.TornTail && recovered.Corruption == nil)
-		store.requests.prepareOverwrites()
 	}
 	// This damage must not keep a full disk from reusing its vote files.
 	recovered.Corruption = errors.Join(recovered.Corruption, store.overflow.corruption)
@@ -174,11 +171,9 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 		recovered.Disk = model.DiskLost
 	}
 	recovered.Transitions = s.directory.readTransitions()
-	s.requests = s.directory.openRequestTable()
-	recovered.Requests = s.requests.listRecords()
-	s.directory.scheduleMigration()
 	s.history = openHistory(s.directory, s.directory.header.retentionSlots)
-	s.scheduleRetentionChange(model.Slot(retentionSlots))
+	s.SetRetention(model.Slot(retentionSlots))
+	s.checkpointFile.syncedSlot, s.checkpointFile.rewindSlot = s.checkpoint.Slot, s.directory.header.rewindSlot
 	s.synced.slots = s.directory.readSyncedSlots()
 	s.written = s.votes.syncedSlots.intersectRange(s.GetPrunedEnd(), noSlot)
 	var journalErr, overflowErr error
@@ -187,6 +182,7 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 	recovered.LastOutput = s.newest.output
 	recovered.LastOutput.Armed, recovered.LastOutput.Valid = false, false
 	recovered.Corruption = errors.Join(recovered.Corruption, s.directory.corruption, journalErr, overflowErr, s.restoreDecisions())
+	s.isChanging = s.isChanging || s.hasTraceOfChange(recovered.Votes)
 	return recovered, nil
 }
 
@@ -229,7 +225,7 @@ func (s *Store) Close() error {
 	}
 	s.isClosed = true
 	s.saveSyncedSlots(1)
-	s.requests.closeTable()
+	s.checkpointFile.closeFile()
 	s.files.closeHandles()
 	s.syncFailure = fmt.Errorf("sync history: %w", os.ErrClosed)
 	return errors.Join(s.votes.closeLog(), s.closeSegments(), s.closeJournal(), s.lock.Close())

@@ -54,6 +54,7 @@ func (s *Store) restoreLostFiles() error {
 			return err
 		}
 	}
+	s.checkpointFile.closeFile()
 	if err := errors.Join(s.reopenSegments(paths), s.reopenJournal()); err != nil {
 		return err
 	}

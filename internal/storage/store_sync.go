@@ -19,7 +19,7 @@ func IsOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) && !errors.Is(err, errSyncFailed) && !errors.Is(err, errRecoveryFailed)
 }
 
-// FlushRecords writes the records and journal entries buffered before the call, without
+// FlushRecords writes the checkpoint, the records and the journal entries buffered before the call, without
 // syncing. No read and no Buffer method waits for it. What a failed write
 // contained stays in the buffer, and the next call writes it again.
 func (s *Store) FlushRecords() error {
@@ -29,6 +29,8 @@ func (s *Store) FlushRecords() error {
 		s.supersedeLastEntry()
 		return s.prepareFailure
 	}
+	// After a kill, the checkpoint must account for the output in the journal.
+	s.flushCheckpoint()
 	return errors.Join(s.flushJournal(), s.flushRecords())
 }
 
@@ -62,7 +64,7 @@ func (s *Store) flushAndSync(sync func() error) error {
 		if err := sync(); err != nil {
 			s.syncFailure = fmt.Errorf("%w: %w", errSyncFailed, err)
 		} else {
-			flushErr = errors.Join(flushErr, s.saveCheckpoint(), s.saveTransitions(), s.votes.saveEmptyLog())
+			flushErr = errors.Join(flushErr, s.syncCheckpoint(), s.saveTransitions(), s.votes.saveEmptyLog())
 		}
 	}
 	return errors.Join(flushErr, s.syncFailure)
@@ -137,9 +139,5 @@ func (s *Store) rewriteFailedFiles() error {
 		}
 		s.syncFailure = nil
 	}
-	if err := s.votes.recoverLog(); err != nil {
-		return err
-	}
-	s.requests.prepareOverwrites()
-	return nil
+	return s.votes.recoverLog()
 }

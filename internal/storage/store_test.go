@@ -49,7 +49,7 @@ func TestOpenRefusesNewerFormat(t *testing.T) {
 	disk, _ := createStore(t)
 	disk.LosePower()
 	editFile(t, disk, "identity", 0, 512, func(block []byte) {
-		block[8] = 6
+		block[8] = storage.FormatVersion + 1
 		binary.LittleEndian.PutUint32(block[508:], crc32.Checksum(block[:508], crc32.MakeTable(crc32.Castagnoli)))
 	})
 	requireOpenError(t, disk, dataDirectory, testIdentity, storage.ErrUnsupportedFormat)

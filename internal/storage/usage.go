@@ -14,7 +14,7 @@ func (s *Store) SaveUsage(usage []byte) error { return s.replaceCheckedFile(usag
 
 // LoadUsage returns nil if no usage was saved. Nothing else in the directory depends on it, so its damage does not fail Open.
 func (s *Store) LoadUsage() ([]byte, error) {
-	contents, err := readFile(s.directory.fs, filepath.Join(s.directory.path, usageFileName))
+	contents, err := ReadFile(s.directory.fs, filepath.Join(s.directory.path, usageFileName))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

@@ -28,14 +28,18 @@ func (l *voteLog) bufferDecisions(records []model.SlotRecord) {
 	}
 }
 
-// maxUnreleasedVotes exceeds the votes between two syncs of the history.
-const maxUnreleasedVotes = 256
+// maxUnreleasedVotes exceeds the votes between two syncs of the history. maxUnreleasedStateBytes is a third of a file.
+const maxUnreleasedVotes, maxUnreleasedStateBytes = 256, minVoteFileEntries / 3 * payloadSizeBytes
 
 // replaceVotesByDecisions keeps a snapshot within the preallocated space while the history cannot be written.
 func (l *voteLog) replaceVotesByDecisions() {
 	l.votesMutex.Lock()
 	defer l.votesMutex.Unlock()
-	if len(l.votes) > maxUnreleasedVotes {
+	stateBytes := 0
+	for _, vote := range l.votes {
+		stateBytes += len(vote.Value.Output.Encoded)
+	}
+	if len(l.votes) > maxUnreleasedVotes || stateBytes > maxUnreleasedStateBytes {
 		l.dropVotes(slices.Collect(maps.Keys(l.decisions)), 0)
 	}
 }

@@ -34,7 +34,7 @@ func (l *voteLog) saveEmptyLog() error {
 		// A failed write can have created the file too.
 		l.hasEmptyLogFile = true
 		contents := encodeCheckedFile(emptyLogFileName, byteOrder.AppendUint64(nil, uint64(lostThrough)))
-		if err := replaceFile(l.fs, filepath.Join(l.directory, emptyLogFileName), contents); err != nil {
+		if err := ReplaceFile(l.fs, filepath.Join(l.directory, emptyLogFileName), contents); err != nil {
 			return fmt.Errorf("write %s: %w", emptyLogFileName, err)
 		}
 	}

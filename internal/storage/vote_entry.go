@@ -19,7 +19,6 @@ const (
 
 type entryKind uint8
 
-// Format version 1 has only the first two kinds, version 2 the first four, and version 3 the first six, with the same layout.
 const (
 	kindHorizon entryKind = iota + 2
 	kindVote
@@ -32,7 +31,7 @@ const (
 	kindRecoveryState
 	kindDecision
 	kindSyncedSlots
-	// kindRefusals stands for the equal votes without a value with which a recovery closes consecutive slots. It is new in format version 5.
+	// kindRefusals stands for the equal votes without a value with which a recovery closes consecutive slots.
 	kindRefusals
 )
 

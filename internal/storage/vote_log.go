@@ -22,7 +22,7 @@ const MaxVotesPerAppend = 1024
 
 const minVoteFileEntries = 2 * MaxVotesPerAppend
 
-// paddingEntry fills the unused part of a file, so that zeros are corruption. Before format version 4, zeros filled it.
+// paddingEntry fills the unused part of a file, so that zeros are corruption.
 const paddingEntry = "gridpact vote log: this entry is preallocated and not yet used.\n"
 
 // errSnapshotTooLarge is the only failure that leaves both files intact.
@@ -77,6 +77,10 @@ type voteLog struct {
 	syncedSlots slotSet
 }
 
+func newVoteLog(fs FS, directory string) *voteLog {
+	return &voteLog{fs: fs, directory: directory, votes: map[model.Slot]model.Vote{}, decisions: map[model.Slot]model.Decision{}}
+}
+
 func (l *voteLog) getPath(generation uint32) string {
 	return filepath.Join(l.directory, voteFileNames[generation%2])
 }
@@ -113,12 +117,6 @@ func (l *voteLog) appendVotes(horizon model.Slot, votes []model.Vote) error {
 // appendStateEntries appends what a batch or a snapshot holds besides its votes.
 func (l *voteLog) appendStateEntries(entries []voteEntry, isSnapshot bool) []voteEntry {
 	return l.appendDecisionEntries(l.appendRecoveryStateEntry(l.appendSealEntry(entries, isSnapshot), isSnapshot), isSnapshot)
-}
-
-// waitForAppend returns once the append in progress, if any, has ended.
-func (l *voteLog) waitForAppend() {
-	l.appendMutex.Lock()
-	defer l.appendMutex.Unlock()
 }
 
 // recordFailure keeps err until recoverLog: after a failed sync the contents of the file are unknown.
@@ -242,7 +240,7 @@ func (l *voteLog) replaceFiles() (err error) {
 	capacity := computeCapacity(snapshot)
 	for offset, contents := range [][]byte{l.encodeBatch(snapshot, capacity), bytes.Repeat([]byte(paddingEntry), capacity)} {
 		generation := l.generation + uint32(offset)
-		if err := replaceFile(l.fs, l.getPath(generation), contents); err != nil {
+		if err := ReplaceFile(l.fs, l.getPath(generation), contents); err != nil {
 			return err
 		}
 		if err := l.openFile(generation); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -65,17 +66,13 @@ func scanVoteFile(contents []byte, paddedCount uint32) voteFileScan {
 // scanVoteFiles counts zeros as corruption wherever a synced write has put an entry or paddingEntry.
 func scanVoteFiles(contents [2][]byte) [2]voteFileScan {
 	scans := [2]voteFileScan{scanVoteFile(contents[0], 0), scanVoteFile(contents[1], 0)}
-	hasPadding := [2]bool{bytes.Contains(contents[0], []byte(paddingEntry)), bytes.Contains(contents[1], []byte(paddingEntry))}
 	for parity, scan := range scans {
-		other := scans[1-parity]
-		// An interrupted migration leaves the older generation in format version 3.
-		isPadded := hasPadding[parity] || hasPadding[1-parity] && (scan.generation == 0 || scan.generation > other.generation)
-		switch {
-		case isPadded && !hasPadding[parity] && len(contents[parity]) > 0, scan.generation == 0 && other.generation == 0:
+		switch other := scans[1-parity]; {
+		case len(contents[parity]) > 0 && !bytes.Contains(contents[parity], []byte(paddingEntry)), scan.generation == 0 && other.generation == 0:
 			scans[parity].corruptCount, scans[parity].isDamagedBeforeTail = max(scan.corruptCount, 1), true
-		case isPadded && scan.generation > other.generation && scan.hasAppend():
+		case scan.generation > other.generation && scan.hasAppend():
 			scans[parity] = scanVoteFile(contents[parity], math.MaxUint32)
-		case isPadded:
+		default:
 			// An interrupted snapshot can leave zeros in the part by which it extends the file.
 			scans[parity] = scanVoteFile(contents[parity], minVoteFileEntries)
 		}
@@ -97,21 +94,29 @@ func (s *voteFileScan) hasCompleteSnapshot() bool {
 	return 0 < entryCount && entryCount <= len(s.entries) && int(s.entries[entryCount-1].index) == entryCount-1
 }
 
-// readVoteLog writes nothing. What it returns is durable only after rewriteLog.
-func readVoteLog(fs FS, directory string) (*voteLog, Recovered, error) {
-	log := &voteLog{fs: fs, directory: directory, votes: map[model.Slot]model.Vote{}, decisions: map[model.Slot]model.Decision{}}
-	var contents [2][]byte
-	for parity := range contents {
-		var err error
-		if contents[parity], err = readFile(fs, log.getPath(uint32(parity))); err == nil {
-			log.hasFiles = true
+// ReadVoteFiles returns the contents of the two files of the vote log, and whether either exists.
+func ReadVoteFiles(fs FS, directory string) (contents [2][]byte, hasFiles bool, err error) {
+	for parity, name := range voteFileNames {
+		if contents[parity], err = ReadFile(fs, filepath.Join(directory, name)); err == nil {
+			hasFiles = true
 		} else if errors.Is(err, syscall.EIO) {
 			// An unreadable file counts as a corrupt one.
-			log.hasFiles, contents[parity] = true, []byte{0xff}
+			hasFiles, contents[parity] = true, []byte{0xff}
 		} else if !errors.Is(err, os.ErrNotExist) {
-			return nil, Recovered{}, err
+			return contents, false, err
 		}
 	}
+	return contents, hasFiles, nil
+}
+
+// readVoteLog writes nothing. What it returns is durable only after rewriteLog.
+func readVoteLog(fs FS, directory string) (*voteLog, Recovered, error) {
+	contents, hasFiles, err := ReadVoteFiles(fs, directory)
+	if err != nil {
+		return nil, Recovered{}, err
+	}
+	log := newVoteLog(fs, directory)
+	log.hasFiles = hasFiles
 	if !log.hasFiles {
 		return log, Recovered{Disk: model.DiskEmpty}, nil
 	}

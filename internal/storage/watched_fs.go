@@ -182,7 +182,7 @@ func (w *watchedFS) restoreFile(path string) error {
 		if err != nil {
 			return err
 		}
-		return replaceFile(w, path, contents)
+		return ReplaceFile(w, path, contents)
 	}
 	return w.changeEntries(func() error {
 		if _, err := w.GetFileID(path); err == nil {

@@ -153,9 +153,6 @@ func (w *Writer) AllowActionWhenDue(slot model.Slot) {
 
 // RecordApplied stores the Unix time at which a slot first became the output.
 func (w *Writer) RecordApplied(entry *Entry, appliedAt time.Duration) {
-	if entry.GetSlot() > w.recoverable.slot {
-		w.recoverable = recoverableOutput{slot: entry.GetSlot(), kilowatts: entry.Value.Output.Kilowatts}
-	}
 	if entry.Record.AppliedAt == 0 {
 		entry.Record.AppliedAt = appliedAt
 		w.markDirty(entry)

@@ -19,9 +19,6 @@ type rosters struct {
 	newestSlot model.Slot
 	// transitions is that of the newest roster that had any, in this or an earlier process.
 	transitions model.Transitions
-	// inferredIDs is the result of InferTransitions, which holds up to the slot inferredThrough.
-	inferredIDs     roster.Set
-	inferredThrough model.Slot
 	// rejected is the topology of a cluster file that has turned out not to be in force, or nil.
 	rejected *overlay.Topology
 }

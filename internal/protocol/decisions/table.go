@@ -88,11 +88,7 @@ type Table struct {
 	dirty []model.Slot
 	// newestValue outlasts the window, so that holds survive an outage of any length.
 	newestValue consensus.Predecessor
-	// checkpointCommandSlot is that of the last command in the checkpoint that this process has stored.
-	checkpointCommandSlot model.Slot
-	// isCheckpointAwaitingRelease is shedding.State.IsAwaitingRelease of that checkpoint.
-	isCheckpointAwaitingRelease bool
-	recoverable                 recoverableOutput
+	checkpoint  checkpointTracker
 	rosters
 	references
 }

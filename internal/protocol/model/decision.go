@@ -93,7 +93,9 @@ type SlotRecord struct {
 	Decision
 	// CheckpointValue, unless it is nil, becomes the checkpoint of the history. No read returns it.
 	CheckpointValue *Value
-	KnownDepth      uint8
+	// NeedsCheckpointSync asks for a sync of CheckpointValue at once, instead of with the next periodic one.
+	NeedsCheckpointSync bool
+	KnownDepth          uint8
 	// Excluded lists, in ascending order, the controllers that this
 	// controller's marks of the slot counted out. It is immutable.
 	Excluded []NodeID

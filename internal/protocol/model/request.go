@@ -2,7 +2,6 @@ package model
 
 import (
 	"errors"
-	"math"
 )
 
 // Interface is the protocol through which a client reaches a controller.
@@ -18,7 +17,9 @@ const (
 	InterfaceUnknown
 )
 
-func (i Interface) String() string { return [...]string{"http", "modbus", "iec104", "lab", "unknown"}[i] }
+func (i Interface) String() string {
+	return [...]string{"http", "modbus", "iec104", "lab", "unknown"}[i]
+}
 
 // Source identifies a client of one controller. Clients with the same GetDeclaredName share one proposal.
 type Source struct {
@@ -87,26 +88,6 @@ var (
 	// ErrCommandSuperseded means that another command has the same Command.Slot, or a later one and was applied first.
 	ErrCommandSuperseded = errors.New("another command has superseded this one")
 )
-
-// MaxRequestRecordBytes bounds RequestRecord.Encoded.
-const MaxRequestRecordBytes = 896
-
-// RequestRecord is a controller's durable copy of the standing requests of Site.
-// A later RequestRecord for Site replaces it, and one with neither Encoded nor a flag deletes it.
-type RequestRecord struct {
-	Site NodeID
-	// Encoded is opaque to storage. Only package requests interprets it.
-	Encoded string
-	// IsIntact states that the copy was verified once, and that this disk has kept it since. It can still be an old one.
-	IsIntact bool
-	// IsMigrated marks a copy of data format 3 that is not intact yet. That format had no write quorum, so
-	// any number of such copies can lack the same hold. It has every write that it has acknowledged since.
-	IsMigrated bool
-}
-
-// MigrationMarkerSite is the Site of a record that the migration of a disk adds. Its flags apply to all
-// copies, also to those without a record. If it has both, IsIntact applies only to the controller's own record.
-const MigrationMarkerSite NodeID = math.MaxUint16
 
 // Hold is a standing request or an order that keeps the output up.
 type Hold struct {

@@ -8,4 +8,6 @@ type Transitions struct {
 	IDs []NodeID
 	// InMaintenance lists, in ascending order, the controllers in maintenance, which can be switched off.
 	InMaintenance []NodeID
+	// LastValidSlot is 0 if only the hash in a roster ID shows when the lists are current. Otherwise they also are up to that slot.
+	LastValidSlot Slot
 }

@@ -255,7 +255,7 @@ func (c *Coordinator) awaitsHolder(slot model.Slot, id model.RosterID) bool {
 			decidedCount++
 		}
 	}
-	_, isStored := c.decisions.FindTransitions(id)
+	_, isStored := c.decisions.FindTransitions(id, slot)
 	return roster.ParseID(id).HasTransitions && !isStored && decidedCount < 2*timeconst.ReactionSlots
 }
 
@@ -270,8 +270,7 @@ func (c *Coordinator) getKeptTransitions(topology *overlay.Topology, baseSlot mo
 			return model.Transitions{}
 		}
 		members, previous = &roster.Roster{}, topology
-		stored, _ := c.decisions.FindTransitions(base.Roster)
-		stored.IDs = c.decisions.FindInferredTransitions(baseSlot).Union(stored.IDs)
+		stored, _ := c.decisions.FindTransitions(base.Roster, baseSlot)
 		members.RestoreTransitions(stored)
 		if base.Epoch.Stage == model.StageSealing || base.Epoch.Stage == model.StageScheduled {
 			previous = cmp.Or(c.decisions.FindTopology(base.Epoch), topology)

@@ -1,6 +1,8 @@
 package shedding
 
 import (
+	"cmp"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/policy"
@@ -16,25 +18,35 @@ type Summary struct {
 	Order                                   Order
 	// Blocked is ascending.
 	Blocked []model.NodeID
+	// Bounds covers the holds that are known. If HasUnknownHolds is set, any site can have others: up to the floor with a
+	// confirmation count of 1, and of any value otherwise.
+	Bounds          bounds.Table
+	HasUnknownHolds bool
+	// RewoundSlots is State.GetRewoundSlots.
+	RewoundSlots model.Slot
 }
 
-// GetSummary returns the summary of s.
+// GetSummary returns the summary of s. It has only the bounds above the load that the floor keeps shed, so that a
+// renewed hold does not change it.
 func (s *State) GetSummary() Summary {
 	return Summary{
 		OutputKilowatts: s.policy.Output, LatchKilowatts: s.policy.Latch, FloorKilowatts: s.floor, RetainedKilowatts: s.retained,
 		FloorCount: s.floorCount, NeedsCommand: s.NeedsCommand(), IsShadow: s.isShadow, IsOrderAdditive: s.policy.IsOrderAdditive,
-		Order: s.order, Blocked: s.blocked,
+		Order: s.order, Blocked: s.blocked, RewoundSlots: s.rewoundSlots,
+		HasUnknownHolds: true, Bounds: s.getAllBounds().RemoveFunc(bounds.Table{}, func(own, _ bounds.Bound) bool {
+			return own.Kilowatts <= min(s.floor, s.policy.Output)
+		}),
 	}
 }
 
-// newConvertedState returns the state of a refused slot in which any source of any site can have any hold,
+// newConvertedState returns the state of a refused slot in which any source can have a hold,
 // and whose output can have changed just now.
 func newConvertedState(slot model.Slot, summary *Summary) State {
 	timer := policy.Timer{Start: slot, IsPending: true}
 	s := State{
 		floor: summary.FloorKilowatts, floorCount: summary.FloorCount, retained: summary.RetainedKilowatts,
-		base: bounds.NewUniformTable(bounds.Unlimited), hasUnknownBounds: true, usedSources: model.AllSources, countedAnchor: slot,
-		isShadow: summary.IsShadow, order: summary.Order, blocked: summary.Blocked,
+		base: summary.Bounds, hasUnknownBounds: summary.HasUnknownHolds, usedSources: model.AllSources, countedAnchor: slot,
+		isShadow: summary.IsShadow, order: summary.Order, blocked: summary.Blocked, rewoundSlots: summary.RewoundSlots,
 		policy: policy.State{
 			Output: summary.OutputKilowatts, Latch: min(summary.LatchKilowatts, summary.OutputKilowatts),
 			NeedsCommand: summary.NeedsCommand, IsOrderAdditive: summary.IsOrderAdditive, HoldTimer: timer, StepTimer: timer,
@@ -44,39 +56,59 @@ func newConvertedState(slot model.Slot, summary *Summary) State {
 	return s
 }
 
-// ConvertState returns the output state of slot, a refused slot, if only summary is known.
-func ConvertState(slot model.Slot, summary Summary) model.OutputState {
+// coverUnknownHolds completes a converted state in the first slot after it, which knows the configurations.
+// previous is that of the state, or nil if it is unknown.
+func (s *State) coverUnknownHolds(cluster, previous *model.Cluster) {
+	bound, previousCount := bounds.Unlimited, 1
+	if previous != nil {
+		previousCount = previous.GetConfirmationCount()
+		s.policy.NeedsCommand = s.policy.NeedsCommand || previous.Policy.RestoresOnlyOnRelease
+	}
+	// An unknown hold keeps load shed, but only a known one sheds more.
+	s.floorCount = cmp.Or(s.floorCount, previousCount)
+	s.floor = min(s.floor, max(s.policy.Output, s.base.RemoveExpired(s.slot).GetRankedKilowatts(s.floorCount, cluster.GetSize())))
+	if previous != nil && max(previousCount, cluster.GetConfirmationCount()) == 1 {
+		bound.Kilowatts = s.floor
+	} else if s.floor == 0 {
+		// Any bound ends the retained setpoint, but these can stand for no hold at all.
+		s.floor = s.retained
+	}
+	if bound.Kilowatts > 0 {
+		s.base, s.usedSources = s.base.Join(bounds.NewUniformTable(bound)), model.AllSources
+	}
+}
+
+// ConvertState returns the output state of slot, which has setpoint, if only summary is known.
+func ConvertState(slot model.Slot, setpoint model.Proposal, summary Summary) model.OutputState {
 	s := newConvertedState(slot, &summary)
+	s.setpoint = setpoint
 	return s.encode()
 }
 
-// RecoverState returns the output state of slot if only its output, kilowatts, is known. It keeps the commands of base,
-// the same or an earlier slot. Holds up to the output can have begun since base, so the floor is at least the output.
+// RecoverState returns the output state of slot, a refused slot, if only its output, kilowatts, is known. base is the
+// checkpoint of the same or an earlier slot. Each change of the Summary writes one, so an equal output shows that base is current.
 func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputState {
 	previous := DecodeState(base.Slot, base.Value)
 	summary := previous.GetSummary()
-	if slot > base.Slot {
-		summary.FloorKilowatts, summary.RetainedKilowatts = 0, min(summary.RetainedKilowatts, kilowatts)
-		if summary.Order.Kilowatts > kilowatts {
-			summary.Order = Order{}
-		}
-		// The cause can be a proposal for one slot, which refused slots keep.
-		if summary.Order.Kilowatts < kilowatts || summary.Order.Last < slot {
-			summary.RetainedKilowatts = kilowatts
-		}
-		summary.LatchKilowatts, summary.IsOrderAdditive = kilowatts, false
+	if kilowatts != summary.OutputKilowatts {
+		summary.replaceOutput(slot, kilowatts)
 	}
-	automatic := kilowatts
-	if previous.policy.IsOrderAdditive && summary.Order.Last >= slot {
-		automatic -= min(kilowatts, summary.Order.Kilowatts)
-		summary.RetainedKilowatts = min(summary.RetainedKilowatts, automatic)
-	}
-	summary.OutputKilowatts, summary.FloorKilowatts = kilowatts, max(summary.FloorKilowatts, automatic)
 	s := newConvertedState(slot, &summary)
 	s.releaseSlot, s.isReleasePartial, s.unblocked = previous.releaseSlot, previous.isReleasePartial, previous.unblocked
 	s.lastCommand, s.commandSlot = previous.lastCommand, previous.commandSlot
 	s.advanceTo(slot)
 	return s.encode()
+}
+
+// replaceOutput takes the output of slot, whose checkpoint is lost. It attributes to holds all load that the order does not explain.
+func (s *Summary) replaceOutput(slot model.Slot, kilowatts uint32) {
+	if s.Order.Kilowatts > kilowatts || s.Order.Last < slot {
+		s.Order = Order{}
+	}
+	if s.OutputKilowatts = kilowatts; s.IsOrderAdditive {
+		kilowatts -= s.Order.Kilowatts
+	}
+	s.LatchKilowatts, s.FloorKilowatts, s.RetainedKilowatts = kilowatts, kilowatts, 0
 }
 
 // DetachState returns the output state of value, the value of slot, for use in target, an earlier, refused slot. Each

@@ -104,11 +104,12 @@ func (s *State) adoptConfiguration(cluster *model.Cluster, base *Base) (withoutH
 	previous := cluster
 	if base.HasOtherEpoch {
 		previous = base.Cluster
-		withoutHolds = s.adoptEpoch(cmp.Or(base.NextCluster, cluster), previous)
 	}
-	// With k = 1, no confirmed hold exceeds the floor. That replaces the unlimited bounds of ConvertState.
-	if s.hasUnknownBounds && previous != nil && max(previous.GetConfirmationCount(), cluster.GetConfirmationCount()) == 1 {
-		s.base = s.base.LimitKilowatts(bounds.NewUniformTable(bounds.Bound{Kilowatts: s.floor}))
+	if s.hasUnknownBounds {
+		s.coverUnknownHolds(cluster, previous)
+	}
+	if base.HasOtherEpoch {
+		withoutHolds = s.adoptEpoch(cmp.Or(base.NextCluster, cluster), previous)
 	}
 	s.hasUnknownBounds = false
 	return withoutHolds

@@ -1,0 +1,57 @@
+package storage_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// restartDuringChange ends the process after a change of the output that has not reached the journal, and reports whether
+// the next one shows the previous output. storeSlot runs before the change.
+func restartDuringChange(t *testing.T, isPowerCut bool, storeSlot func(*storage.Store) error) (showsPreviousOutput bool) {
+	t.Helper()
+	disk, store := createStore(t)
+	bootID := "a"
+	store.CheckBoot(bootID)
+	bufferOutput(store, 1, 500, true)
+	testutil.RequireNoError(t, errors.Join(storeSlot(store), store.SyncHistory()))
+	if !isPowerCut {
+		failWritesFrom(disk, 0)
+	}
+	store.BufferChanging(getTime(2), true)
+	bufferOutput(store, 2, 80_000, true)
+	testutil.RequireEqual(t, "is written", store.FlushRecords() == nil, isPowerCut)
+	if disk.KillProcess(); isPowerCut {
+		disk.LosePower()
+		bootID = "b"
+	}
+	store, recovered := openStore(t, disk)
+	return !store.CheckBoot(bootID) && recovered.LastOutput.Kilowatts == 500
+}
+
+func TestDiskThatTakesNoWriteShowsNoOutputAfterAKill(t *testing.T) {
+	testutil.RequireEqual(t, "shows the previous output", restartDuringChange(t, false, (*storage.Store).FlushRecords), false)
+}
+
+func TestPowerCutShowsThePreviousOutputOnlyIfNoFileHasAnother(t *testing.T) {
+	slot := model.GetSlot(getTime(2))
+	for _, kilowatts := range []uint32{500, 80_000} {
+		value := model.Value{Output: model.OutputState{Present: true, Kilowatts: kilowatts}}
+		for name, storeSlot := range map[string]func(*storage.Store) error{
+			"vote": func(store *storage.Store) error {
+				return store.AppendVotes(slot, []model.Vote{{Slot: slot, Promised: 1, Accepted: 1, Value: value}})
+			},
+			"checkpoint": func(store *storage.Store) error {
+				return store.WriteRecords([]model.SlotRecord{{Slot: slot, CheckpointValue: &value}})
+			},
+			"history": func(store *storage.Store) error {
+				return store.WriteRecords([]model.SlotRecord{{Slot: slot, Decision: model.Decision{HasOutput: true, OutputKilowatts: kilowatts}}})
+			},
+		} {
+			testutil.RequireEqual(t, name+": shows the previous output", restartDuringChange(t, true, storeSlot), kilowatts == 500)
+		}
+	}
+}
