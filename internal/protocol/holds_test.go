@@ -107,7 +107,7 @@ func TestRequestOfADeadRunnerUpKeepsItsLoadShed(t *testing.T) {
 		[]model.Hold{{Kilowatts: 60_000, Owner: 7, Interface: model.InterfaceUnknown, HasOwner: true, IsOwnerAbsent: true}})
 }
 
-func TestHoldsOf130SitesSurviveARestartExactlyAndAllEnd(t *testing.T) {
+func TestHoldsOf130SitesSurviveARestartAndAllEnd(t *testing.T) {
 	const size = 130
 	c := startClusterWithPolicy(t, size, model.Policy{})
 	for id := range model.NodeID(size) {
@@ -124,6 +124,9 @@ func TestHoldsOf130SitesSurviveARestartExactlyAndAllEnd(t *testing.T) {
 	for id := range model.NodeID(size) {
 		c.writeRegister(id, 0, 8)
 	}
+	// The source http has had a hold, and has not written since the restart.
+	c.requireOutputs(time.Second, 50_000)
+	testutil.RequireNoError(t, c.submitCommand(0, model.Command{Kind: model.CommandReleaseAbsent}))
 	c.requireOutputs(1500*time.Millisecond, 50_000, 0)
 }
 

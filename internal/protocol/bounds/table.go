@@ -102,6 +102,31 @@ func NewTable(bound Bound, runs ...Run) (table Table) {
 	return table
 }
 
+// NewGroupTable returns the table that gives defaultBound to the sites outside groups. ok is false if runs overlap.
+func NewGroupTable(defaultBound Bound, groups []Group) (table Table, ok bool) {
+	type boundedRun struct {
+		Run
+		bound Bound
+	}
+	var runs []boundedRun
+	for _, group := range groups {
+		for _, run := range group.Runs {
+			runs = append(runs, boundedRun{run, group.Bound})
+		}
+	}
+	slices.SortFunc(runs, func(a, b boundedRun) int { return a.First - b.First })
+	table.segments = make([]segment, 0, 2*len(runs)+1)
+	table.setSuffix(0, defaultBound)
+	for index, run := range runs {
+		if index > 0 && run.First < runs[index-1].End {
+			return Table{}, false
+		}
+		table.setSuffix(run.First, run.bound)
+		table.setSuffix(run.End, defaultBound)
+	}
+	return table, true
+}
+
 // NewUniformTable returns the table that gives bound to every site.
 func NewUniformTable(bound Bound) Table { return NewTable(bound, Run{0, EndSite}) }
 
@@ -144,6 +169,7 @@ func (t Table) GetDefault() Bound {
 // combine must map two zero bounds to the zero Bound.
 func (t Table) Combine(other Table, combine func(a, b Bound) Bound) (result Table) {
 	var a, b Bound
+	result.segments = make([]segment, 0, len(t.segments)+len(other.segments))
 	for left, right := t.segments, other.segments; len(left)+len(right) > 0; {
 		first := min(getFirstSite(left), getFirstSite(right))
 		if getFirstSite(left) == first {

@@ -74,7 +74,6 @@ func (s *State) describeHolds(status *model.SheddingStatus, census *Census) {
 	}
 	stated := holds
 	for _, bound := range status.Bounds {
-		status.AbsentGroups = append(status.AbsentGroups, bound.Site)
 		if !slices.ContainsFunc(stated, func(hold model.Hold) bool { return hold.Owner == bound.Site }) {
 			holds = append(holds, model.Hold{
 				Kilowatts: bound.Kilowatts, Owner: bound.Site, HasOwner: true, IsOwnerAbsent: bound.IsAbsent,

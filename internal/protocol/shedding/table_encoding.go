@@ -30,7 +30,6 @@ const (
 	maxInlineRuns  = 13
 	setOfContext   = 14
 	setWithCount   = 15
-	maxTableGroups = model.MaxOutputStateBytes / 2
 )
 
 // tableContext holds values that the enclosing message states anyway.
@@ -92,22 +91,21 @@ func appendGroup(buffer []byte, group bounds.Group, context tableContext, hasSuc
 	return buffer
 }
 
-func (r *fieldReader) readTable(context tableContext) (table bounds.Table) {
-	var listed bounds.Table
-	for hasNext, count := true, 0; hasNext; count++ {
+func (r *fieldReader) readTable(context tableContext) bounds.Table {
+	var groups []bounds.Group
+	var defaultBound bounds.Bound
+	for hasNext := true; hasNext; {
 		header := r.readByte()
-		bound := r.readBound(header, context)
-		hasNext = header&groupHasSuccessor != 0
-		if setKind := int(header >> groupSetShift); setKind == setDefault {
+		bound, setKind := r.readBound(header, context), int(header>>groupSetShift)
+		if hasNext = header&groupHasSuccessor != 0; setKind == setDefault {
 			r.requireTrue(!hasNext)
-			table = table.Join(bounds.NewUniformTable(bound).RemoveSites(table).RemoveSites(listed))
-		} else if runs := r.readRuns(setKind, context); bound == (bounds.Bound{}) {
-			listed = bounds.NewTable(bounds.Unlimited, runs...)
+			defaultBound = bound
 		} else {
-			table = bounds.NewTable(bound, runs...).Join(table)
+			groups = append(groups, bounds.Group{Bound: bound, Runs: r.readRuns(setKind, context)})
 		}
-		r.requireTrue(count < maxTableGroups)
 	}
+	table, ok := bounds.NewGroupTable(defaultBound, groups)
+	r.requireTrue(ok)
 	return table
 }
 
