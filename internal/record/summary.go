@@ -148,7 +148,7 @@ func (s *SlotSummary) findCause() string {
 		return "no site has an outcome"
 	case s.DownCount+s.UnknownCount == s.SiteCount:
 		return "no site that was read ran during the slot"
-	case s.First.Round == model.ImpliedRound:
+	case s.State == client.StateRefused && s.First.Round == model.ImpliedRound:
 		return "the stride refused the slot: the links, disks or hosts could not carry a consensus instance in every slot"
 	case s.LateCount == 0 && s.DisarmedCount > 0 && s.DisarmedCount >= s.ArmedCount:
 		return "agreement was on time ({latency}), but half or more of the running sites were not armed, and could apply no setpoint"
