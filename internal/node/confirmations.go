@@ -45,7 +45,7 @@ func (n *Node) trackWrite(now model.Instant, request model.ProposalRequest, firs
 }
 
 // resolveWrites delivers the results that are known at now. It requires the mutex.
-func (n *Node) resolveWrites(now model.Instant, _ []model.Event) {
+func (n *Node) resolveWrites(now model.Instant) {
 	n.unconfirmedWrites = slices.DeleteFunc(n.unconfirmedWrites, func(write unconfirmedWrite) bool {
 		return n.resolveWrite(now, write)
 	})

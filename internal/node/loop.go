@@ -148,7 +148,7 @@ func (n *Node) applyOutput(now model.Instant) {
 		diskError = errors.Join(diskError, n.storeRecords(output, hasNewKilowatts))
 	}
 	host.Observer.EndEffects(now, output)
-	n.resolveWrites(now, output.Events)
+	n.resolveWrites(now)
 	if len(output.Events) > 0 {
 		n.hub.Publish(now, output.Events)
 		n.logEvents(output.Events)

@@ -223,7 +223,7 @@ func (n *Node) stopLoop() {
 func (n *Node) stopLoopLocked() {
 	if !n.isStopped {
 		n.isStopped = true
-		n.resolveWrites(n.readClock(), nil)
+		n.resolveWrites(n.readClock())
 		now := n.readClock()
 		n.store.BufferClockStep(n.journaledAt, now)
 		n.store.BufferStop(now.Wall)

@@ -131,7 +131,11 @@ func (e *Engine) handleConfigurationChange() {
 }
 
 func (e *Engine) getReadiness(anchor *decisions.Entry) knowledge.Readiness {
-	return e.epochs.GetReadiness(anchor.Value.Epoch)
+	readiness := e.epochs.GetReadiness(anchor.Value.Epoch)
+	if state := anchor.Value.Epoch; state.Stage == model.StagePreparing && state.Hash == e.unusableConfiguration {
+		readiness.HasUnready = true
+	}
+	return readiness
 }
 
 func (e *Engine) observeConfigurationID(from model.NodeID, stated wire.ConfigurationID) (isCompatible bool) {
