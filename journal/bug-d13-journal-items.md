@@ -32,8 +32,12 @@ Refusing those reports too was built, and undone. The known test then passed. On
 Equipment that follows the stream would shed nothing for as long as the disk is full, whereas the bug affects no equipment.
 
 **The two setpoints are fixed where the later one cannot have been chosen.** Recovery used whichever quorum answered first. It now omits the promises that outrank an adopted copy, if the others
-are a recovery quorum, and waits 2 s for that. Any quorum is safe in `recovery.pml`, and `BROKEN_OMITTED_PROMISE_COUNTS` splits a slot. The tests are `TestSlotRecordsTheContinuedSetpointIfAQuorumExcludesTheOther`
-and `TestRecoveryDoesNotWaitForAnAbsentAcceptorToExcludeASetpoint`. After a power cut, that covers as many later voters as the slack.
+are a recovery quorum. Any quorum is safe in `recovery.pml`, and `BROKEN_OMITTED_PROMISE_COUNTS` splits a slot. The tests are `TestSlotRecordsTheContinuedSetpointIfAQuorumExcludesTheOther`
+and `TestOnlyTheSlotWithTwoSetpointsWaitsForTheAcceptorThatCanExcludeOne`. After a power cut, that covers as many later voters as the slack.
+
+The leader first waited 2 s for such a quorum. That timer also ran before there was any quorum, so it could be over when the later voter returned, and the test passed by its timing.
+An acceptor that returned 3 s after that voter was too late in any case. The timer is gone: the slot stays `pending` while the absent acceptors could complete such a quorum, and the attempt closes the slots around it.
+The cost is one slot that stays `pending` if they never return.
 
 ## The limit
 

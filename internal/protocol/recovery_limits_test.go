@@ -74,10 +74,11 @@ func TestStatusExplainsPendingSlotsUntilTheyAreClosed(t *testing.T) {
 
 const laterBallotKilowatts = 70
 
-// recoverSlotWithTwoSetpoints lets the output continue a minority's vote, after which the acceptors returning come back. It returns the setpoint that the slot records.
-func recoverSlotWithTwoSetpoints(t *testing.T, maxFaults int, laterVoters, returning []model.NodeID) uint32 {
-	c := startZoneCluster(t, 7, maxFaults)
-	slot := c.cutAllLinks()
+// continueMinorityVote returns seven controllers of which 5 and 6 are down. The output continues a minority's vote of
+// slot, and laterVoters have voted for laterBallotKilowatts in a higher ballot.
+func continueMinorityVote(t *testing.T, maxFaults int, laterVoters ...model.NodeID) (c *cluster, slot model.Slot) {
+	c = startZoneCluster(t, 7, maxFaults)
+	slot = c.cutAllLinks()
 	c.injectVotes(slot, 100, shedKilowatts, 0)
 	c.injectVotes(slot, 101, laterBallotKilowatts, laterVoters...)
 	c.stopMembers(listIDs(0, 7)...)
@@ -86,26 +87,43 @@ func recoverSlotWithTwoSetpoints(t *testing.T, maxFaults int, laterVoters, retur
 	c.isLost = nil
 	c.startMembers(listIDs(0, 5)...)
 	c.runFor(20 * time.Second)
+	return c, slot
+}
+
+// requireRecordedSetpoint starts returning, and checks the setpoint with which slot then closes.
+func (c *cluster) requireRecordedSetpoint(slot model.Slot, expectedKilowatts uint32, returning ...model.NodeID) {
+	c.t.Helper()
 	c.startMembers(returning...)
 	c.runFor(30 * time.Second)
-	testutil.RequireEqual(t, "slot is decided", c.hasDecision(0, slot), true)
 	decision, _ := c.members[0].store.GetDecision(slot)
-	testutil.RequireEqual(t, "output kW", c.getStatus(0).Output.Kilowatts, shedKilowatts)
-	return decision.Kilowatts
+	testutil.RequireEqual(c.t, "recorded kW", decision.Kilowatts, expectedKilowatts)
+	testutil.RequireEqual(c.t, "output kW", c.getStatus(0).Output.Kilowatts, shedKilowatts)
 }
 
 func TestSlotRecordsTheContinuedSetpointIfAQuorumExcludesTheOther(t *testing.T) {
-	testutil.RequireEqual(t, "recorded kW", recoverSlotWithTwoSetpoints(t, 2, listIDs(5, 6), listIDs(5, 7)), shedKilowatts)
+	// The acceptors return at each stage of a recovery attempt.
+	for delaySlots := range 20 {
+		c, slot := continueMinorityVote(t, 2, 5)
+		c.runFor(time.Duration(delaySlots) * model.SlotDuration)
+		c.requireRecordedSetpoint(slot, shedKilowatts, 5, 6)
+	}
 }
 
-func TestRecoveryDoesNotWaitForAnAbsentAcceptorToExcludeASetpoint(t *testing.T) {
-	testutil.RequireEqual(t, "recorded kW", recoverSlotWithTwoSetpoints(t, 2, listIDs(5, 6), listIDs(5, 6)), laterBallotKilowatts)
+func TestOnlyTheSlotWithTwoSetpointsWaitsForTheAcceptorThatCanExcludeOne(t *testing.T) {
+	c, slot := continueMinorityVote(t, 2, 5)
+	c.startMembers(5)
+	c.runFor(30 * time.Second)
+	for other := slot - 8; other < slot+60; other++ {
+		testutil.RequireEqual(t, "slot is decided", c.hasDecision(0, other), other != slot)
+	}
+	testutil.RequireEqual(t, "has a pending reason", c.getStatus(0).PendingReason != "", true)
+	c.requireRecordedSetpoint(slot, shedKilowatts, 6)
 }
 
 // Without a recovery quorum, the earlier setpoint can have been applied. With three old disks, the later one can have been reported.
 func TestOutputAndSlotEachKeepTheSetpointThatCanHaveBeenChosen(t *testing.T) {
-	recordedKilowatts := recoverSlotWithTwoSetpoints(t, 3, listIDs(5, 7), listIDs(5, 7))
-	testutil.RequireEqual(t, "recorded kW", recordedKilowatts, laterBallotKilowatts)
+	c, slot := continueMinorityVote(t, 3, 5, 6)
+	c.requireRecordedSetpoint(slot, laterBallotKilowatts, 5, 6)
 }
 
 func TestSlotStaysPendingWhileTheAbsentAcceptorsCanHaveChosenEitherSetpoint(t *testing.T) {
@@ -122,9 +140,6 @@ func TestSlotStaysPendingWhileTheAbsentAcceptorsCanHaveChosenEitherSetpoint(t *t
 		c.runFor(20 * time.Second)
 		testutil.RequireEqual(t, "is armed", c.getStatus(0).Output.Armed, true)
 		testutil.RequireEqual(t, "slot is decided", c.hasDecision(0, slot), false)
-		c.startMembers(5, 6)
-		c.runFor(30 * time.Second)
-		decision, _ := c.members[0].store.GetDecision(slot)
-		testutil.RequireEqual(t, "recorded kW", decision.Kilowatts, chosenKilowatts)
+		c.requireRecordedSetpoint(slot, chosenKilowatts, 5, 6)
 	}
 }

@@ -234,11 +234,13 @@ func (c *RecoveryLeader) tryStartAcceptPhase() bool {
 	if c.Runs != nil || !c.tally.hasQuorum(c.quorums) || c.NeedsWitnesses() {
 		return false
 	}
-	votes, isFinal := c.selectVotes()
-	if isFinal {
-		c.Runs, c.repliers, c.tally = compressVotes(votes), nil, integrityTally{}
+	offset, votes := c.selectVotes()
+	if len(votes) == 0 {
+		return false
 	}
-	return isFinal
+	c.First, c.highest = c.First+model.Slot(offset), votes
+	c.Runs, c.repliers, c.tally = compressVotes(votes), nil, integrityTally{}
+	return true
 }
 
 // ListChosen returns, newest first and at most MaxRuns, the votes that a majority has reported from one round, and the copies of decisions.

@@ -11,8 +11,6 @@ type copyTracker struct {
 	copies map[model.Slot]model.Vote
 	// reports holds the ballot and the integrity of each reported vote or copy.
 	reports map[model.Slot][]reportedBallot
-	// isWaitOver is set once the leader waits for no further promise.
-	isWaitOver bool
 }
 
 type reportedBallot struct {
@@ -29,30 +27,38 @@ func (t *copyTracker) addVote(vote model.Vote, integrity Integrity) {
 	}
 }
 
-// selectVotes returns the vote to propose for each slot. isFinal is false if further promises could allow another copy.
-func (c *RecoveryLeader) selectVotes() (votes []model.Vote, isFinal bool) {
-	isFinal = true
-	for _, vote := range c.highest {
-		if copied, found := c.copies[vote.Slot]; found && copied.Value.Proposal != vote.Value.Proposal {
-			others := c.tally
-			for _, report := range c.reports[vote.Slot] {
-				if report.ballot > copied.Accepted {
-					others.removeReply(report.integrity)
-				}
-			}
-			if others.hasQuorum(c.quorums) {
-				vote = copied
-			} else {
-				isFinal = c.isWaitOver || len(c.repliers) == c.quorums.CommitteeSize
-			}
-		}
-		votes = append(votes, vote)
+// selectVote returns the vote to propose instead of highest. isFinal is false if the missing promises could allow a copy.
+func (c *RecoveryLeader) selectVote(highest model.Vote) (vote model.Vote, isFinal bool) {
+	copied, found := c.copies[highest.Slot]
+	if !found || copied.Value.Proposal == highest.Value.Proposal {
+		return highest, true
 	}
-	return votes, isFinal
+	others := c.tally
+	for _, report := range c.reports[highest.Slot] {
+		if report.ballot > copied.Accepted {
+			others.removeReply(report.integrity)
+		}
+	}
+	if others.hasQuorum(c.quorums) {
+		return copied, true
+	}
+	for range c.quorums.CommitteeSize - len(c.repliers) {
+		others.addReply(IntegrityIntact)
+	}
+	return highest, !others.hasQuorum(c.quorums)
 }
 
-// EndWait makes the leader do with the promises that it has, and reports whether that starts the accept phase.
-func (c *RecoveryLeader) EndWait() bool {
-	c.isWaitOver = true
-	return c.tryStartAcceptPhase()
+// selectVotes returns the first run of final votes, and its offset in the range. Later attempts take the other slots.
+func (c *RecoveryLeader) selectVotes() (offset int, votes []model.Vote) {
+	for _, highest := range c.highest {
+		switch vote, isFinal := c.selectVote(highest); {
+		case isFinal:
+			votes = append(votes, vote)
+		case len(votes) > 0:
+			return offset, votes
+		default:
+			offset++
+		}
+	}
+	return offset, votes
 }

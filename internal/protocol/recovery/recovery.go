@@ -69,10 +69,6 @@ func (r *Recovery) StartSlot() {
 	if r.attempt == nil && r.slotCount >= r.holdUntil && r.log.CanVote() && r.log.Guard.Permits(slot) && r.getLeader(slot) == r.ctx.ID {
 		r.startAttempt()
 	}
-	// No new replier has answered for half of the timeout.
-	if r.attempt != nil && r.slotCount >= r.expiresAt-timeconst.RecoveryTimeoutSlots/2 && r.attempt.EndWait() {
-		r.startAcceptPhase()
-	}
 	if r.attempt != nil {
 		// The replies to two slots' requests can arrive in one. A leader without spare budget must still make progress.
 		r.requestQuota = max(1, r.schedule.GetSpareBudget(r.ctx.ID)/2)
