@@ -115,7 +115,9 @@ func (c *checker) checkOutputOrigins(requests []*request) {
 				c.addFinding(releaseCheck, slot, "the output is %d kW, which nobody has proposed since the release in slot %d", output, release.Slot)
 			}
 		}
-		isHeld := func(sent *request) bool { return sent.isStanding() && slot <= c.getLastPossibleHoldSlot(sent) }
+		isHeld := func(sent *request) bool {
+			return sent.isStanding() && (slot <= c.getLastPossibleHoldSlot(sent) || slot <= c.getLastBoundSlot(sent, requests))
+		}
 		if outcome.Decided && output > outcome.SetpointKilowatts && !c.verify(holdEndCheck, slices.ContainsFunc(origins, isHeld)) {
 			c.addFinding(holdEndCheck, slot, "the output is %d kW and the setpoint %d kW; all %d requests of that value are past their fall deadlines",
 				output, outcome.SetpointKilowatts, len(origins))

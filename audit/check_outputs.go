@@ -32,7 +32,7 @@ func (c *checker) checkOutputs() {
 	}
 }
 
-// indexOutputs checks that all reads and applied events give a slot one output, which is at least its setpoint.
+// indexOutputs checks that all reads and applied events give a slot one output.
 func (c *checker) indexOutputs() {
 	c.outputs, c.appliedAt = map[Slot]int64{}, map[Slot]Instant{}
 	for _, process := range c.Processes {
@@ -40,9 +40,9 @@ func (c *checker) indexOutputs() {
 			if _, found := c.outputs[slot]; !found {
 				c.outputs[slot] = kilowatts
 			}
-			if !c.verify(outputAgreementCheck, kilowatts == c.outputs[slot] && kilowatts >= c.outcomes[slot].SetpointKilowatts) {
-				c.addFinding(outputAgreementCheck, slot, "controller %d reported the output %d kW, another %d kW; the outcome is %+v",
-					process.Controller, kilowatts, c.outputs[slot], c.outcomes[slot])
+			if !c.verify(outputAgreementCheck, kilowatts == c.outputs[slot]) {
+				c.addFinding(outputAgreementCheck, slot, "controller %d reported the output %d kW, another %d kW",
+					process.Controller, kilowatts, c.outputs[slot])
 			}
 		}
 		for _, event := range process.Events {
@@ -57,6 +57,27 @@ func (c *checker) indexOutputs() {
 			}
 		}
 	}
+}
+
+// checkOutputsReachSetpoints exempts the slots after missing marks, which suspend the output.
+func (c *checker) checkOutputsReachSetpoints() {
+	for slot, kilowatts := range c.outputs {
+		if outcome := c.outcomes[slot]; !c.verify(outputAgreementCheck, kilowatts >= outcome.SetpointKilowatts || c.lacksRecentMark(slot)) {
+			c.addFinding(outputAgreementCheck, slot, "the output is %d kW, and the outcome %+v", kilowatts, outcome)
+		}
+	}
+}
+
+// lacksRecentMark reports whether most members lacked a mark a slot after it was due, within about 2 s before slot.
+func (c *checker) lacksRecentMark(slot Slot) bool {
+	delay, memberCount := c.getActionDelays(slot).last, len(c.getEpoch(slot).Members)
+	for earlier := slot - recoverySlots - 2*delay; earlier < slot-delay; earlier++ {
+		marks := c.marks[markKey{earlier, 1}]
+		if marks == nil || len(marks.instants) <= memberCount/2 || marks.instants[memberCount/2] > (earlier+delay+1).getStart() {
+			return true
+		}
+	}
+	return false
 }
 
 // indexActionDelays spreads each reported delay over its own length and one slot each way, because a slot can be applied under the delay of another.

@@ -56,6 +56,8 @@ type checker struct {
 	appliedAt map[Slot]Instant
 	// actionDelays has the range of action_delay_slots that controllers reported around each slot.
 	actionDelays map[Slot]slotRange
+	// lastBoundSlots caches the results of getLastBoundSlot.
+	lastBoundSlots map[*request]Slot
 }
 
 func checkRecord(record *Record) *Report {
@@ -65,6 +67,7 @@ func checkRecord(record *Record) *Report {
 			record: record, comparisons: map[Check]int{}, findings: map[Check]map[Slot]*Finding{},
 			samples: map[string][]time.Duration{}, totals: map[string]int{},
 		},
+		lastBoundSlots:        map[*request]Slot{},
 		outcomes:              map[Slot]Outcome{},
 		processesByController: make([][]int, record.ControllerCount),
 		faultsByController:    make([][]Fault, record.ControllerCount),
@@ -79,6 +82,7 @@ func checkRecord(record *Record) *Report {
 	c.indexOutputs()
 	c.indexActionDelays()
 	c.marks = c.groupMarks()
+	c.checkOutputsReachSetpoints()
 	requests := c.listRequests()
 	standing := c.checkProposals(requests)
 	c.checkHolds(standing)

@@ -38,6 +38,11 @@ func (i *injector) listRoleHolders(role string, skipped []int) []int {
 		return candidates
 	}
 	holders, err := source.getRoleHolders(requestTimeout)
+	// A process that has just started may not listen yet.
+	for deadline := getNow() + requestTimeout; err != nil && getNow() < deadline; {
+		time.Sleep(slotLength)
+		holders, err = source.getRoleHolders(requestTimeout)
+	}
 	if err != nil {
 		i.addError("read roles from controller %d: %v", source.Controller, err)
 	}

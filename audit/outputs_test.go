@@ -76,6 +76,58 @@ func readAfterRestart(record *Record, outputSlot Slot) {
 	}}
 }
 
+// endHoldAfterRestart gives controller 1 a Modbus and an HTTP hold, restarts it, and keeps the output at the higher hold.
+// The master then writes 0, and so does the HTTP client if httpWrites is set.
+func endHoldAfterRestart(record *Record, httpWrites bool) {
+	lower := newTestProposal(testSlot-2, 1, false)
+	lower.SlotCount, lower.LastSlot = daySlots, lower.FirstSlot+Slot(daySlots)-1
+	record.Processes[1].Proposals = []Proposal{lower, newTestProposal(testSlot-1, heldKilowatts, true)}
+	setTestOutputs(record, testSlot-1, lastTestSlot, heldKilowatts)
+	restarted := restartTestProcess(record, 1, diskKept, time.Second)
+	restarted.Proposals = []Proposal{newTestProposal(testSlot+2, 0, true)}
+	if httpWrites {
+		restarted.Proposals = append(restarted.Proposals, newTestProposal(testSlot+3, 0, false))
+	}
+}
+
+// releaseAbsentHold ends the hold of addTestHold by a release --absent in laterSlot.
+func releaseAbsentHold(record *Record) {
+	addTestHold(record, laterSlot-1)
+	record.Commands = []Command{newTestCommand(Command{Kind: commandReleaseAbsent}, laterSlot)}
+}
+
+func TestChecksAllowOnlyTheDocumentedExceptions(t *testing.T) {
+	for name, test := range map[string]struct {
+		check  Check
+		change func(record *Record, isExempt bool)
+	}{
+		"inherited hold": {holdEndCheck, func(r *Record, isExempt bool) { endHoldAfterRestart(r, !isExempt) }},
+		"release --absent": {holdCheck, func(r *Record, isExempt bool) {
+			if releaseAbsentHold(r); isExempt {
+				addTestFaults(r, faultCut, 1000, 4000, 1)
+			}
+		}},
+		"suspended output": {outputAgreementCheck, func(r *Record, isExempt bool) {
+			if setTestOutputs(r, testSlot+5, testSlot+5, int64(testSlot)+4); isExempt {
+				forEachProcess(func(p *Process) { getTestEvent(p, eventKnown, 1).At = getTestInstant(1500) })(r)
+			}
+		}},
+		"slow injection of a cut": {disarmedCheck, func(r *Record, isExempt bool) {
+			if addTestFaults(r, faultCut, -2000, 500, 1); isExempt {
+				r.Faults[0].InjectionDuration = 400 * time.Millisecond
+			}
+		}},
+	} {
+		for _, isExempt := range []bool{false, true} {
+			record := newCorrectRecord()
+			test.change(record, isExempt)
+			if findingCount := len(checkRecord(record).findings[test.check]); (findingCount == 0) != isExempt {
+				t.Errorf("%s: %s has %d findings, expected none=%t", name, test.check.Name, findingCount, isExempt)
+			}
+		}
+	}
+}
+
 var badOutputRecords = []badRecord{
 	{"two outputs for a slot", outputAgreementCheck, func(r *Record) { getTestRead(r.Processes[1]).OutputKilowatts++ }},
 	{"output below the setpoint", outputAgreementCheck, func(r *Record) { setTestOutputs(r, testSlot, testSlot, int64(testSlot)-1) }},
