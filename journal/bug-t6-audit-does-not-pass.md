@@ -2,7 +2,7 @@
 
 - **Found by** a model's review of the evidence.
 - **Symptom:** on 1,000 processes, one count differed from the kernel's, and timing checks failed. On 25, timing checks failed in some runs. CI did not run the audit.
-- **Test:** `scripts/audit.sh --omit-round-checks`. The upgrade tests are in CI, but the audit is not.
+- **Test:** `scripts/audit.sh --omit-round-checks`. CI runs the [safety checks](audit-in-ci.md).
 
 | Failure | Cause |
 |---|---|
@@ -41,7 +41,7 @@ The count is probably [N391](bug-n391-audit-misses-a-slots-last-datagrams.md), a
 Eight clusters that only restarted, on 5 cores of a loaded host, missed `repair-time` in 25 of 52 repairs before that fix and in 21 of 52 after it. The other load differed, so this shows no gain.
 In the second run, single processes took 1.4 s to start, and first marks were often late too.
 Of two small audits after both fixes, one had a single inconclusive miss of `repair-time`. The other ran at a load average of 130 on 32 cores, with up to 1.4 s of lag, and failed in every shard.
-Besides timing checks, it failed `record-complete`, `disarmed` and `undeliverable`, and `validity` for one decision of 0 kW without a recorded request. None of these is traced.
+Besides timing checks, it failed `record-complete`, `disarmed` and `undeliverable`, and `validity` for one decision of 0 kW without a recorded request. These were [traced later](audit-in-ci.md).
 
 The audit measures its own timers, and a round crosses several processes, so lag may explain the failed rounds too. Those occur by chance, so they have no expected failure.
 
