@@ -152,7 +152,6 @@ func Open(options Options) (*Node, error) {
 	if err := n.startEngine(start, recovered); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), store.Close())
 	}
-	n.deriveSecrets(startDerivationCount)
 	n.loadUsage()
 	n.reportRecovery(recovered)
 	return n, nil

@@ -17,8 +17,8 @@ import (
 const (
 	// SiteKeyOverlap is for how long a controller still accepts the keys of the previous epoch.
 	SiteKeyOverlap = 10 * time.Second
-	// startDerivationCount covers a committee of the default size, which gets the first datagrams.
-	startDerivationCount = 80
+	// derivationStartDelay leaves the processor to the start, which needs the secrets of only a few peers.
+	derivationStartDelay = 5 * time.Second
 	// derivationBatchCount secrets take under 1 ms, for which the event loop can lack its processor.
 	derivationBatchCount = 16
 )
@@ -143,7 +143,7 @@ func (n *Node) deriveSecrets(maxCount int) int {
 
 // runKeyDerivations computes the secrets of all pairs after each change of the keys, one batch in each slot.
 func (n *Node) runKeyDerivations(ctx context.Context) {
-	for timeutil.SleepUnlessDone(ctx, model.SlotDuration) {
+	for delay := derivationStartDelay; timeutil.SleepUnlessDone(ctx, delay); delay = model.SlotDuration {
 		if n.deriveSecrets(derivationBatchCount) == 0 {
 			select {
 			case <-ctx.Done():
