@@ -120,12 +120,17 @@ func (c *Conn) WaitForPendingClose() {
 	}
 	// The option sends a delayed acknowledgement at once.
 	c.controlSocket(func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
-	roundTrip := time.Duration(c.readTCPInfo().Min_rtt) * time.Microsecond
-	time.Sleep(min(2*roundTrip+closeWaitMargin, maxCloseWait))
+	c.waitForRoundTrips()
 	if c.readTCPInfo().Retransmits > 0 {
 		c.WaitForAcknowledgement(c.GetWrittenByteCount())
 	}
 	c.probedAt.Store(new(time.Now()))
+}
+
+// waitForRoundTrips lets the client's host answer a segment that has just been sent.
+func (c *Conn) waitForRoundTrips() {
+	roundTrip := time.Duration(c.readTCPInfo().Min_rtt) * time.Microsecond
+	time.Sleep(min(2*roundTrip+closeWaitMargin, maxCloseWait))
 }
 
 // WaitForAcknowledgement returns when the client's host has acknowledged the first byteCount written bytes, or either
@@ -140,6 +145,7 @@ func (c *Conn) WaitForAcknowledgement(byteCount uint64) {
 		}
 		nextRetransmission := time.Since(start) + time.Duration(info.Rto)*time.Microsecond
 		if info.Retransmits > retransmissionCount && nextRetransmission > maxRetransmissionWait {
+			c.waitForRoundTrips()
 			return
 		}
 		retransmissionCount = info.Retransmits
