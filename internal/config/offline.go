@@ -38,6 +38,6 @@ func BuildOfflineSuccessor(stored *model.Configuration, edited *Config) (success
 	}
 	return model.Configuration{
 		Epoch: stored.Epoch + 1, ConfigurationContent: Encode(next), Origin: after.Committee[0],
-		ReplicaGroups: stored.ReplicaGroups, Term: stored.Term, TermFirstSlot: stored.GetTermFirstSlot(), Predecessor: stored.Hash,
+		Term: stored.Term, TermFirstSlot: stored.GetTermFirstSlot(), Predecessor: stored.Hash,
 	}, changes, err
 }

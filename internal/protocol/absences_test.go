@@ -82,7 +82,7 @@ func TestConcurrentMaintenanceStaysWithinTheLimits(t *testing.T) {
 	t.Parallel()
 	for reason, expectedCount := range map[string]int{"a quorum needs 4": 1, "max_faults is 2": 2, "max_excluded is 4": 4} {
 		c := startChangingCluster(t)
-		// These are two acceptors and at most two members of a replica group, so only max_excluded limits them.
+		// Only two of these are acceptors, so only max_excluded limits them.
 		ids := []model.NodeID{0, 1, 2, 5, 11}
 		if !strings.Contains(reason, "max_excluded") {
 			ids = c.getNewest().Cluster.Committee

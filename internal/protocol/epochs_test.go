@@ -103,7 +103,6 @@ func TestControllersCatchUpThroughSeveralEpochs(t *testing.T) {
 func TestHoldOfAStoppedSiteSurvivesTheRemovalOfOtherSites(t *testing.T) {
 	t.Parallel()
 	c := startChangingCluster(t)
-	// The first joiners hold no other site's record, so they become the replicas of the next one.
 	c.applyChange(0, addMembers(4))
 	c.requireConvergence(8 * time.Second)
 	c.applyChange(0, addMembers(1))

@@ -19,7 +19,7 @@ func newPendingItem(epoch uint32, term model.TermID, author string) *catalog.Ite
 	topology := overlay.NewTopology(model.NewCluster(5, 1, 1))
 	content := model.ConfigurationContent{Cluster: topology.Cluster, ProtocolVersion: 1, Author: author}
 	content.Cluster.Committee = topology.Committee
-	return catalog.NewItem(model.Configuration{Epoch: epoch, Term: term, ConfigurationContent: content, ReplicaGroups: topology.ReplicaGroups})
+	return catalog.NewItem(model.Configuration{Epoch: epoch, Term: term, ConfigurationContent: content})
 }
 
 func getRecord(item *catalog.Item) model.ConfigurationRecord {

@@ -59,11 +59,11 @@ faults: [{at_slot: %d, action: coordinator_chain, count: 20}]`, chainSlot), sim.
 	}
 }
 
-// The replica misses the request, or loses it with its disk, and returns while the rest of the group is dead.
-func TestStaleReplicaThatReturnsAloneRestoresNoLoad(t *testing.T) {
+// A peer misses the request, or loses its disk, and returns while the site and two other peers are dead.
+func TestStalePeerThatReturnsAloneRestoresNoLoad(t *testing.T) {
 	t.Parallel()
 	const header, siteID, kilowatts, requestSlot, releaseSlot, slotCount = "controllers: 60\nmax_faults: 4\nzones: 4\nslots: 100\n", 7, 90_000, 4, 70, 100
-	group := getTopology(parseScenario(t, header)).ReplicaGroups[siteID]
+	group := []model.NodeID{siteID, 22, 37, 52}
 	otherID := model.NodeID(0)
 	for slices.Contains(group, otherID) {
 		otherID++

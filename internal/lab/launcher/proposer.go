@@ -152,7 +152,7 @@ func (p *proposer) submitRequest(ctx context.Context, slot model.Slot, proposal 
 		return
 	}
 	state, holder := &member.proposals, member.process.Load()
-	// The reply to the same request for an earlier slot can have waited for the replicas.
+	// The reply to the same request for an earlier slot can have waited for its confirmation.
 	if awaited := state.awaited.Load(); p.settings.IsStanding() && awaited != nil && *awaited == proposal || !member.needsRequest(slot, proposal) {
 		return
 	}

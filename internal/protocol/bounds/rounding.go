@@ -15,15 +15,19 @@ type Rounding struct {
 	Absent []model.NodeID
 }
 
-// listMergeable returns the distinct positive bounds that rounding may join, the highest first.
-func (r Rounding) listMergeable(table Table) (mergeable []Bound) {
-	threshold := table.GetRankedKilowatts(r.Rank, r.SiteCount)
-	for _, group := range table.ListGroups() {
-		if group.Kilowatts > 0 && group.Kilowatts <= threshold {
-			mergeable = append(mergeable, group.Bound)
+// listBounds returns the distinct bounds from low through high kW, the highest first.
+func (t Table) listBounds(low, high uint32) (listed []Bound) {
+	for _, group := range t.ListGroups() {
+		if group.Kilowatts >= low && group.Kilowatts <= high {
+			listed = append(listed, group.Bound)
 		}
 	}
-	return mergeable
+	return listed
+}
+
+// listMergeable returns the positive bounds up to the Rank-th highest value.
+func (r Rounding) listMergeable(table Table) []Bound {
+	return table.listBounds(1, table.GetRankedKilowatts(r.Rank, r.SiteCount))
 }
 
 func joinBounds(joined []Bound) (result Bound) {
@@ -47,6 +51,18 @@ func mergeGroups(table Table, merged []Bound) Table {
 // MergeAllValues gives one bound to all sites that have a positive one of at most the Rank-th highest value.
 func (r Rounding) MergeAllValues(table Table) Table {
 	return mergeGroups(table, r.listMergeable(table))
+}
+
+// MergeHighestValues merges the closest of the values above the Rank-th highest, until at most limit of them remain.
+// The table's own Rank-th highest value stays, but that of its join with another table can rise.
+func (r Rounding) MergeHighestValues(table Table, limit int) Table {
+	for threshold := table.GetRankedKilowatts(r.Rank, r.SiteCount); ; {
+		highest := table.listBounds(threshold+1, math.MaxUint32)
+		if len(highest) <= limit || threshold == math.MaxUint32 {
+			return table
+		}
+		table = mergeGroups(table, r.findClosestPair(table, highest))
+	}
 }
 
 // findClosestPair returns the two adjacent bounds of mergeable whose merge raises the least, and if possible no absent site.
@@ -82,8 +98,9 @@ func (r Rounding) RoundTable(table Table, isShortEnough func(Table) bool) Table 
 	return table
 }
 
-// Truncate keeps the lowest sites of t, as many as cost at most limit. Each run costs 1, and each distinct bound boundCost.
-func (t Table) Truncate(limit, boundCost int) Table {
+// FindPrefixEnd returns the end of the longest range of sites from 0 on that costs at most limit.
+// Each run costs 1, and each distinct bound boundCost.
+func (t Table) FindPrefixEnd(limit, boundCost int) int {
 	var seen []Bound
 	for _, current := range t.segments {
 		if current.bound == (Bound{}) {
@@ -93,8 +110,8 @@ func (t Table) Truncate(limit, boundCost int) Table {
 			seen, limit = append(seen, current.bound), limit-boundCost
 		}
 		if limit < 0 {
-			return t.SelectSites(NewTable(Unlimited, Run{0, current.first}))
+			return current.first
 		}
 	}
-	return t
+	return EndSite
 }

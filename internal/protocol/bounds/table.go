@@ -44,8 +44,13 @@ func (b Bound) splitByExpiry() (timed, lasting Bound) {
 func (b Bound) Join(other Bound) Bound {
 	timed, lasting := b.splitByExpiry()
 	otherTimed, otherLasting := other.splitByExpiry()
-	joined := Bound{max(timed.Kilowatts, otherTimed.Kilowatts), max(timed.Last, otherTimed.Last), max(lasting.Kilowatts, otherLasting.Kilowatts)}
-	if joined.Kilowatts <= joined.Residual {
+	joined := Bound{Residual: max(lasting.Kilowatts, otherLasting.Kilowatts)}
+	for _, part := range [...]Bound{timed, otherTimed} {
+		if part.Kilowatts > joined.Residual {
+			joined.Kilowatts, joined.Last = max(joined.Kilowatts, part.Kilowatts), max(joined.Last, part.Last)
+		}
+	}
+	if joined.Kilowatts == 0 {
 		return Bound{Kilowatts: joined.Residual, Last: max(lasting.Last, otherLasting.Last)}
 	}
 	return joined
@@ -221,6 +226,11 @@ func (t Table) RemoveSites(mask Table) Table {
 	return t.RemoveFunc(mask, func(_, selector Bound) bool { return selector != Bound{} })
 }
 
+// RemoveSitesFrom gives the zero Bound to the sites from first on.
+func (t Table) RemoveSitesFrom(first int) Table {
+	return t.RemoveSites(NewTable(Unlimited, Run{first, EndSite}))
+}
+
 // SelectSites gives the zero Bound to the sites that have it in mask.
 func (t Table) SelectSites(mask Table) Table {
 	return t.RemoveFunc(mask, func(_, selector Bound) bool { return selector == Bound{} })
@@ -229,6 +239,14 @@ func (t Table) SelectSites(mask Table) Table {
 // RemoveExpired applies Bound.RemoveExpired to each site.
 func (t Table) RemoveExpired(slot model.Slot) Table {
 	return t.MapBounds(func(bound Bound) Bound { return bound.RemoveExpired(slot) })
+}
+
+// SelectTimed returns the parts of the bounds that expire.
+func (t Table) SelectTimed() Table {
+	return t.MapBounds(func(bound Bound) Bound {
+		timed, _ := bound.splitByExpiry()
+		return timed
+	})
 }
 
 // LimitKilowatts lowers each site's Kilowatts to at most those that it has in limits.

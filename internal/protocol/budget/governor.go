@@ -15,16 +15,14 @@ const (
 	CatchUp
 	// Recovery is requests that decide abandoned slots.
 	Recovery
-	// Replication is the exchange of request records.
-	Replication
-	// Reply is answers to Probe, CatchUp, Recovery and Replication requests.
+	// Reply is answers to Probe, CatchUp and Recovery requests.
 	Reply
 	classCount
 )
 
 // capSixteenths is each class's largest share of the budget. The caps on
 // requests also bound the replies, which arrive on the sender's ingress.
-var capSixteenths = [classCount]int{Current: 16, Old: 10, Probe: 5, CatchUp: 1, Recovery: 4, Replication: 1, Reply: 8}
+var capSixteenths = [classCount]int{Current: 16, Old: 10, Probe: 5, CatchUp: 1, Recovery: 4, Reply: 8}
 
 // Governor admits or refuses each datagram of a slot.
 type Governor struct {
@@ -33,7 +31,7 @@ type Governor struct {
 	total    int
 	sent     [classCount]int
 	received int
-	// requestLimit bounds the datagrams of the classes from Probe to Replication together.
+	// requestLimit bounds the datagrams of the classes from Probe to Recovery together.
 	requestLimit int
 	// nextTotal is the total with which the next slot starts.
 	nextTotal int
@@ -55,7 +53,7 @@ func (g *Governor) StartSlot(expectedCurrent int) {
 }
 
 func (g *Governor) countRequests() int {
-	return g.sent[Probe] + g.sent[CatchUp] + g.sent[Recovery] + g.sent[Replication]
+	return g.sent[Probe] + g.sent[CatchUp] + g.sent[Recovery]
 }
 
 // AdaptRequestLimit precedes StartSlot. It halves the background requests after a slot in which

@@ -52,7 +52,7 @@ type Catalog struct {
 func New(id model.NodeID, fileTopology *overlay.Topology, fileAttachment []byte, stored []model.ConfigurationRecord) *Catalog {
 	content := model.ConfigurationContent{Cluster: fileTopology.Cluster, ProtocolVersion: 1, Attachment: fileAttachment}
 	content.Cluster.Committee = fileTopology.Committee
-	c := &Catalog{id: id, fileTopology: fileTopology, file: NewItem(model.Configuration{Epoch: 1, ConfigurationContent: content, ReplicaGroups: fileTopology.ReplicaGroups})}
+	c := &Catalog{id: id, fileTopology: fileTopology, file: NewItem(model.Configuration{Epoch: 1, ConfigurationContent: content})}
 	for _, record := range stored {
 		if configuration, err := ParseRecord(record.Encoded); err == nil {
 			c.AddItem(&Item{configuration, record.Encoded})

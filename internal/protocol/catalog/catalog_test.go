@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -24,8 +23,7 @@ func newFullItem(epoch uint32, author string) *Item {
 		SheddableKilowatts: []uint32{1, 2, 3, 4, 5, 0}, ProposalCaps: []uint32{9, 8, 7, model.NoProposalCap, 0, 0},
 	}
 	content := model.ConfigurationContent{Cluster: cluster, ProtocolVersion: 1, Attachment: []byte("names\n\x00\xff"), Author: author}
-	groups := [][]model.NodeID{{0, 1, 3, 4}, {1, 3, 4, 0}, {2, 3, 4, 0}, {3, 4, 0, 1}, {4, 0, 1, 3}, nil}
-	return NewItem(model.Configuration{Epoch: epoch, ConfigurationContent: content, Origin: 4, ReplicaGroups: groups})
+	return NewItem(model.Configuration{Epoch: epoch, ConfigurationContent: content, Origin: 4})
 }
 
 // Renaming a field of model.Cluster would lose it from stored records.
@@ -70,8 +68,6 @@ func FuzzParseRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, record []byte) {
 		if parsed, err := ParseRecord(record); err == nil {
 			base.DeriveTopology(parsed)
-			cluster := &parsed.Cluster
-			testutil.RequireNoError(t, membership.ValidateReplicaGroups(cluster, membership.UpdateReplicaGroups(cluster, parsed.ReplicaGroups, cluster, cluster.IsMember)))
 		}
 	})
 }

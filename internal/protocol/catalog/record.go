@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -33,7 +32,6 @@ type document struct {
 	// Cluster.Links holds each distinct link once, and LinkIndexes the index of each controller's.
 	Cluster       model.Cluster
 	LinkIndexes   []int
-	ReplicaGroups [][]model.NodeID
 	Term          model.TermID            `json:",omitempty"`
 	TermFirstSlot model.Slot              `json:",omitempty"`
 	Predecessor   model.ConfigurationHash `json:",omitempty"`
@@ -48,7 +46,7 @@ func computeHash(body []byte) model.ConfigurationHash {
 func encodeBody(configuration *model.Configuration) []byte {
 	encoded := document{
 		Epoch: configuration.Epoch, ProtocolVersion: configuration.ProtocolVersion, Origin: configuration.Origin, Author: configuration.Author,
-		Cluster: configuration.Cluster, ReplicaGroups: configuration.ReplicaGroups, Term: configuration.Term, TermFirstSlot: configuration.TermFirstSlot,
+		Cluster: configuration.Cluster, Term: configuration.Term, TermFirstSlot: configuration.TermFirstSlot,
 		Predecessor: configuration.Predecessor,
 	}
 	// Equal cluster files must have equal hashes, and JSON tells an empty list from nil.
@@ -92,7 +90,7 @@ func ParseRecord(record []byte) (*model.Configuration, error) {
 		return nil, fmt.Errorf("configuration record: %w", err)
 	}
 	return &model.Configuration{
-		Epoch: decoded.Epoch, Hash: computeHash(body), Origin: decoded.Origin, ReplicaGroups: decoded.ReplicaGroups, Term: decoded.Term, TermFirstSlot: decoded.TermFirstSlot,
+		Epoch: decoded.Epoch, Hash: computeHash(body), Origin: decoded.Origin, Term: decoded.Term, TermFirstSlot: decoded.TermFirstSlot,
 		ConfigurationContent: model.ConfigurationContent{Cluster: decoded.Cluster, ProtocolVersion: decoded.ProtocolVersion, Attachment: attachment, Author: decoded.Author},
 		IsCommitted:          record[1] == 1, StartSlot: model.Slot(binary.BigEndian.Uint64(record[2:])), Predecessor: decoded.Predecessor,
 	}, nil
@@ -110,8 +108,5 @@ func (d *document) expandAndValidate() error {
 	if d.Epoch == 0 || len(d.Cluster.Committee) == 0 {
 		return errors.New("the epoch or the committee is missing")
 	}
-	if err := d.Cluster.Validate(); err != nil {
-		return err
-	}
-	return membership.ValidateReplicaGroups(&d.Cluster, d.ReplicaGroups)
+	return d.Cluster.Validate()
 }

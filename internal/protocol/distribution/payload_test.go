@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -29,7 +28,7 @@ func newGrid() (*catalog.Catalog, *catalog.Item) {
 	cluster.Committee, cluster.Zones = current.Cluster.Committee, slices.Concat(cluster.Zones, make([]int, 20))
 	addSites()
 	content := model.ConfigurationContent{Cluster: cluster, ProtocolVersion: 1, Attachment: attachment}
-	return items, catalog.NewItem(model.Configuration{Epoch: 2, ConfigurationContent: content, ReplicaGroups: membership.UpdateReplicaGroups(&current.Cluster, current.ReplicaGroups, &cluster, current.Cluster.IsMember)})
+	return items, catalog.NewItem(model.Configuration{Epoch: 2, ConfigurationContent: content})
 }
 
 func TestPayloadIsAboutAsLargeAsTheDifference(t *testing.T) {

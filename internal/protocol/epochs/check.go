@@ -62,8 +62,7 @@ func buildSuccessor(current *model.Configuration, content model.ConfigurationCon
 	if err := completeSuccessor(&current.Cluster, &content.Cluster); err != nil {
 		return nil, err
 	}
-	groups := membership.UpdateReplicaGroups(&current.Cluster, current.ReplicaGroups, &content.Cluster, members.Lists)
-	next := model.Configuration{Epoch: current.Epoch + 1, ConfigurationContent: content, Origin: origin, ReplicaGroups: groups, Term: model.TermID(current.Epoch)}
+	next := model.Configuration{Epoch: current.Epoch + 1, ConfigurationContent: content, Origin: origin, Term: model.TermID(current.Epoch)}
 	if content.Cluster.MaxFaults == current.Cluster.MaxFaults && slices.Equal(content.Cluster.Committee, current.Cluster.Committee) {
 		next.Term, next.TermFirstSlot = current.Term, current.GetTermFirstSlot()
 	}

@@ -202,8 +202,8 @@ func (s *Submitter) UpdateResult() {
 			"their disks may be full or failed, or this controller was unreachable", model.ErrCommandExpired))
 	case running.announcedSlot != 0:
 		s.reportResult(fmt.Errorf("%w: the change was abandoned, because not all running controllers were ready for it within %v; "+
-			"a link may be too slow for it, a build too old, a site may lack the private key of its new public_key, "+
-			"or a replica that the change replaces may be down with the only intact copy of a site's requests, which a release ends", model.ErrCommandExpired, preparationSlots*model.SlotDuration))
+			"a link may be too slow for it, a build too old, or a site may lack the private key of its new public_key",
+			model.ErrCommandExpired, preparationSlots*model.SlotDuration))
 	case state.Stage.IsPending():
 		s.reportResult(describeRival(state.Origin))
 	case slot >= running.lastSlot:

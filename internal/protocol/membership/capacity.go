@@ -52,3 +52,7 @@ func CheckCapacity(cluster *model.Cluster) error {
 	}
 	return nil
 }
+
+// NarrowCapacity is the number of datagrams per slot below which a link is narrow.
+// It is about what an acceptor receives in a slot in which each item is requested once from all who may send it.
+const NarrowCapacity = 32

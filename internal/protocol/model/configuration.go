@@ -38,9 +38,7 @@ type Configuration struct {
 	ConfigurationContent
 	// Origin is the controller that took the change.
 	Origin NodeID
-	// ReplicaGroups holds, for each member, the controllers that store its requests, the member first.
-	ReplicaGroups [][]NodeID
-	Term          TermID
+	Term   TermID
 	// TermFirstSlot is the result of GetTermFirstSlot, or 0 in an epoch that begins its term.
 	TermFirstSlot Slot
 	// Predecessor is the configuration from which an offline change was prepared, and 0 for any other.

@@ -125,8 +125,6 @@ type SheddingStatus struct {
 	AreOwnersUnknown bool
 	// IsFallPending is set if no known requests keep the floor, which waits for a complete census.
 	IsFallPending bool
-	// AbsentGroups lists the sites that prevent a fall, because neither they nor two of their replicas can state their requests.
-	AbsentGroups []NodeID
 	// RetainedKilowatts is what a refused slot keeps of the last setpoint, or of the output before a change of the configuration.
 	RetainedKilowatts uint32
 	Blocked           []NodeID

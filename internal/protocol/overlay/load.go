@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -12,8 +11,8 @@ import (
 // schedule must keep it within the budget. In a small cluster one controller has several roles. See journal/overlapping-roles.md.
 
 const (
-	// leafLoad is the decision, the verdict, and one datagram from each other member of the replica group.
-	leafLoad = 2 + membership.ReplicaGroupSize - 1
+	// leafLoad is the decision, the verdict, and three datagrams for copies, repairs and clock probes.
+	leafLoad = 5
 	// childOfferLoad is a child's offer and one backup offer from another group. childLoad adds the child's acknowledgement.
 	childOfferLoad = 2
 	childLoad      = childOfferLoad + 1

@@ -31,8 +31,6 @@ type Topology struct {
 	Committee []model.NodeID
 	Quorums   consensus.Quorums
 	Term      model.TermID
-	// ReplicaGroups holds, for each site, the controllers that store its requests, the site first.
-	ReplicaGroups [][]model.NodeID
 	// PreparedSetSize is the number of coordinators of consensus.PreparedBallot.
 	PreparedSetSize int
 	// Initial lists every controller. Its Digest identifies this build's assignment of roles.
@@ -59,7 +57,7 @@ func NewTopology(cluster model.Cluster) *Topology {
 
 // NewTopologyWithStride returns the topology of a build with another schedule. Agreement must hold among such builds.
 func NewTopologyWithStride(cluster model.Cluster, stride int) *Topology {
-	return buildTopology(&model.Configuration{Epoch: 1, ConfigurationContent: model.ConfigurationContent{Cluster: cluster}, ReplicaGroups: membership.GetReplicaGroups(&cluster)}, stride)
+	return buildTopology(&model.Configuration{Epoch: 1, ConfigurationContent: model.ConfigurationContent{Cluster: cluster}}, stride)
 }
 
 // DeriveTopology returns the topology of another configuration under the same build. Engines that share t share the result too.
@@ -95,7 +93,7 @@ func buildTopology(configuration *model.Configuration, stride int) *Topology {
 	cluster := configuration.Cluster
 	t := &Topology{
 		Cluster: cluster, Committee: membership.GetCommittee(&cluster), Quorums: consensus.NewQuorums(cluster.CountMembers(), cluster.MaxFaults),
-		ReplicaGroups: configuration.ReplicaGroups, isAcceptor: make([]bool, cluster.GetSize()), stride: stride, hash: configuration.Hash, Term: configuration.Term,
+		isAcceptor: make([]bool, cluster.GetSize()), stride: stride, hash: configuration.Hash, Term: configuration.Term,
 	}
 	t.PreparedSetSize = t.Quorums.GetPreparedSetSize()
 	for _, id := range t.Committee {

@@ -37,12 +37,6 @@ func TestOlderCensusDoesNotUndoAFall(t *testing.T) {
 	g.requireOutput(4, 0)
 }
 
-func (g *grid) setCutOff(isCutOff bool, ids ...model.NodeID) {
-	for _, id := range ids {
-		g.controllers[id].isCutOff = isCutOff
-	}
-}
-
 func TestReceiptFromBeforeARestartConfirmsNoOtherCommand(t *testing.T) {
 	g := newGrid(t, 5, model.Policy{})
 	order, release := newOrder(80_000, 0), releaseCommand

@@ -131,7 +131,7 @@ func TestHoldThatHasEndedEndsNoLaterSetpoint(t *testing.T) {
 	for name, endHold := range map[string]func(*grid){
 		"release":    func(g *grid) { g.submitCommand(2, releaseCommand) },
 		"block":      func(g *grid) { g.submitCommand(2, model.Command{Kind: model.CommandBlock, Target: 1}) },
-		"withdrawal": func(g *grid) { g.controllers[1].WithdrawProposal(relay, g.slot) },
+		"withdrawal": func(g *grid) { g.requireNoError(g.controllers[1].WithdrawProposal(relay, g.slot)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newGrid(t, 5, model.Policy{})

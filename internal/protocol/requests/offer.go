@@ -50,7 +50,7 @@ func (r *Registry) buildOffer(slot model.Slot) (offer shedding.Offer, standing s
 			standing = shedding.Request{Site: id, Kilowatts: w.kilowatts, IsStanding: true, CheckedSlot: checkedSlot}
 		}
 		if hold := w.getHold(slot); hold.Kilowatts > 0 && !w.isCovered {
-			offer.AddRaise(cluster, id, cluster.FindSource(writer.name), hold, checkedSlot)
+			offer.AddRaise(id, cluster.FindSource(writer.name), hold, checkedSlot)
 		}
 	}
 	if standing.IsStanding {

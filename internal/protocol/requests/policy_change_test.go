@@ -122,7 +122,6 @@ func TestTimedOrderBoundsEveryStepOfItsFall(t *testing.T) {
 	}
 }
 
-
 func TestBlockAfterAPolicyChangeEndsNeitherAWaitNorARelease(t *testing.T) {
 	for isReleased, expected := range map[bool]uint32{false: 400, true: 0} {
 		policy := model.Policy{RestoresOnlyOnRelease: true, RestoreStepKilowatts: 100, RestoreInterval: time.Hour}
@@ -141,7 +140,6 @@ func TestBlockAfterAPolicyChangeEndsNeitherAWaitNorARelease(t *testing.T) {
 		testutil.RequireEqual(t, fmt.Sprintf("isReleased=%t: output", isReleased), g.runRoutineProposal(), expected)
 	}
 }
-
 
 func TestFirstPolicyProtectsOnlyTheAppliedOutput(t *testing.T) {
 	for _, appliedKilowatts := range []uint32{0, 300} {

@@ -26,6 +26,8 @@ type Census struct {
 	requests ranking
 	// corrections has the exact holds of some sites whose bounds in the anchor differ from those.
 	corrections bounds.Table
+	// omittedCount is how many of the highest sites a merge has had no room to correct. It is not encoded.
+	omittedCount int
 	// uncounted holds the ascending sites that do not know all their holds. They keep their bounds.
 	uncounted []model.NodeID
 	// isIncomplete means that requests or uncounted lacks a site, so that only corrections lowers bounds.
@@ -47,16 +49,17 @@ func (c *Census) HasCorrection(site model.NodeID) bool {
 	return c.corrections.GetBound(site) != bounds.Bound{}
 }
 
-// Merge adds a census of the same anchor. It is commutative and idempotent.
-// The order of several merges affects only which corrections are left to a later census.
+// Merge adds a census of the same anchor. It is commutative, associative and idempotent.
 func (c *Census) Merge(other *Census) {
 	if !other.IsPresent() {
 		return
 	}
 	c.limit, c.shownSince = max(c.limit, other.limit), max(c.shownSince, other.shownSince)
 	c.requests.merge(other.requests, c.limit)
-	c.corrections = c.corrections.Join(other.corrections).Truncate(maxCorrectionCost, correctionBoundCost)
-	uncounted := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.uncounted, other.uncounted))))
+	c.corrections = c.corrections.Join(other.corrections)
+	c.omittedCount = max(c.omittedCount, other.omittedCount, bounds.EndSite-c.corrections.FindPrefixEnd(maxCorrectionCost, correctionBoundCost))
+	c.corrections = c.corrections.RemoveSitesFrom(bounds.EndSite - c.omittedCount)
+	uncounted := mergeSites(c.uncounted, other.uncounted)
 	c.uncounted = uncounted[:min(len(uncounted), maxUncountedSites)]
 	c.isIncomplete = c.isIncomplete || other.isIncomplete || len(uncounted) > maxUncountedSites
 	c.hasStandingRequest, c.isAwaited = c.hasStandingRequest || other.hasStandingRequest, c.isAwaited || other.isAwaited

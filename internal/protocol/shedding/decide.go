@@ -62,6 +62,9 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.selectSetpoint(cluster, &offer)
 	s.updateBounds(cluster, &offer, evidence)
 	s.updateFloor(cluster, &offer)
+	if s.hasBounds() {
+		s.roundBounds(cluster, mergeSites(evidence.Unlisted, evidence.Excluded, s.blocked))
+	}
 	// The hold behind the floor has probably ended, and only a census can show that.
 	if wasFloorOffered && s.getStandingSetpoint() < s.floor {
 		s.addRaises(cluster, bounds.Table{}, nil)
@@ -157,10 +160,6 @@ func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evi
 	if offer.awaitsCensus || !offer.raises.table.IsEmpty() {
 		s.addRaises(cluster, offer.raises.table, evidence.Unlisted)
 		s.usedSources |= offer.raises.sources
-	}
-	if !s.getAllBounds().IsEmpty() {
-		absent := slices.Sorted(slices.Values(slices.Concat(evidence.Unlisted, evidence.Excluded, s.blocked)))
-		s.roundBounds(cluster, slices.Compact(absent))
 	}
 }
 

@@ -12,30 +12,32 @@ const maxCommandsPerOffer = 2
 
 // raises covers the holds that no decision is known to protect. The zero value has none.
 type raises struct {
-	table   bounds.Table
+	table bounds.Table
+	// timed joins the expiring parts of the merged tables, even those that a lasting part covers.
+	// Without it, table would depend on the order of the merges. It is not encoded.
+	timed   bounds.Table
 	sources model.SourceSet
 	// checkedSlot is the lowest Request.CheckedSlot of the holds.
 	checkedSlot model.Slot
 }
 
-func (r *raises) merge(other raises, cluster *model.Cluster) (hasChanged bool) {
+func (r *raises) merge(other raises) (hasChanged bool) {
 	if other.table.IsEmpty() {
 		return false
 	}
 	if r.table.IsEmpty() {
-		*r = other
+		*r = raises{table: other.table, sources: other.sources, checkedSlot: other.checkedSlot}
 		return true
 	}
-	previous, runLimit := *r, getTableLimits(cluster).raiseRuns
-	r.table = newRounding(cluster, nil).RoundTable(joinRaises(cluster, r.table, other.table), func(table bounds.Table) bool {
-		return table.CountRuns() <= runLimit
-	})
+	previous := *r
+	r.timed = r.timed.Join(r.table.SelectTimed()).Join(other.table.SelectTimed())
+	r.table = r.table.Join(other.table).RemoveExpired(Forever).Join(r.timed)
 	r.sources, r.checkedSlot = r.sources|other.sources, min(r.checkedSlot, other.checkedSlot)
 	return r.sources != previous.sources || !r.table.Equal(previous.table)
 }
 
 func (r *raises) setTable(table bounds.Table) {
-	if r.table = table; table.IsEmpty() {
+	if r.table, r.timed = table, (bounds.Table{}); table.IsEmpty() {
 		*r = raises{}
 	}
 }
@@ -76,8 +78,8 @@ func (o *Offer) AddStandingRequest(cluster *model.Cluster, observed *State, slot
 }
 
 // AddRaise asks for a bound that covers hold, which source has written at site. checkedSlot is as in a Request.
-func (o *Offer) AddRaise(cluster *model.Cluster, site model.NodeID, source model.SourceSet, hold bounds.Bound, checkedSlot model.Slot) {
-	o.raises.merge(raises{bounds.NewSiteTable(hold, site), source, checkedSlot}, cluster)
+func (o *Offer) AddRaise(site model.NodeID, source model.SourceSet, hold bounds.Bound, checkedSlot model.Slot) {
+	o.raises.merge(raises{table: bounds.NewSiteTable(hold, site), sources: source, checkedSlot: checkedSlot})
 }
 
 // RequestCensus keeps the slot from being steady, so that its census is applied without delay.
@@ -116,7 +118,7 @@ func (o *Offer) CanRaiseSetpoint(earlier *Offer) bool {
 }
 
 // Merge adds other, an offer of the same slot, and reports whether that changed more than the spares of o.
-// It is commutative and idempotent. The order of several merges affects only how far the raises are rounded up.
+// It is commutative, associative and idempotent, so coordinators that get the same offers in any order propose the same value.
 func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 	limit := cluster.GetConfirmationCount()
 	hasChanged = other.awaitsCensus && !o.awaitsCensus
@@ -124,8 +126,13 @@ func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 	hasChanged = o.candidates.merge(other.candidates, limit) || hasChanged
 	hasChanged = o.holds.merge(other.holds, limit) || hasChanged
 	hasChanged = o.overdue.merge(other.overdue, limit) || hasChanged
-	hasChanged = o.raises.merge(other.raises, cluster) || hasChanged
+	hasChanged = o.raises.merge(other.raises) || hasChanged
 	return o.mergeCommands(other.commands) || hasChanged
+}
+
+// RoundRaises bounds the encoded length of a merged offer. A relay calls it before it passes the offer on.
+func (o *Offer) RoundRaises(cluster *model.Cluster) {
+	o.raises.setTable(roundRaises(cluster, o.raises.table, nil))
 }
 
 func (o *Offer) mergeCommands(other []command) (hasChanged bool) {

@@ -147,7 +147,9 @@ func (s *State) getTotalDemand() uint64 {
 }
 
 // IsBelowDemand reports whether a suspension defers a rise. Such an output must not be shown as valid.
-func (s *State) IsBelowDemand() bool { return s.IsSuspended() && s.getTotalDemand() > uint64(s.policy.Output) }
+func (s *State) IsBelowDemand() bool {
+	return s.IsSuspended() && s.getTotalDemand() > uint64(s.policy.Output)
+}
 
 // IsAwaitingCensus reports whether a client or a change of the output waits for the certificate of the slot.
 func (s *State) IsAwaitingCensus() bool {

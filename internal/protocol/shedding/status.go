@@ -41,7 +41,7 @@ func (s *State) Describe(cluster *model.Cluster, census *Census, absent []model.
 
 // listUnstatedBounds returns model.SheddingStatus.Bounds.
 func (s *State) listUnstatedBounds(cluster *model.Cluster, census *Census, absent []model.NodeID) (listed []model.SiteBound) {
-	sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(absent, census.uncounted))))
+	sites := mergeSites(absent, census.uncounted)
 	if census.isIncomplete && len(census.uncounted) == maxUncountedSites {
 		sites = cluster.ListMembers()
 	}

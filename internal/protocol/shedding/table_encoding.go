@@ -26,10 +26,10 @@ const (
 	groupSetShift     = 4
 
 	// The kinds of sets from 1 to maxInlineRuns are run counts.
-	setDefault     = 0
-	maxInlineRuns  = 13
-	setOfContext   = 14
-	setWithCount   = 15
+	setDefault    = 0
+	maxInlineRuns = 13
+	setOfContext  = 14
+	setWithCount  = 15
 )
 
 // tableContext holds values that the enclosing message states anyway.

@@ -139,7 +139,7 @@ func parseEnvelope(datagram []byte, nowMilliseconds int64, clusterSize int) (env
 	}
 	rest := datagram[timestampOffset:tagOffset]
 	switch {
-	case parsed.kind == 0 || parsed.kind >= kindCount || int(parsed.sender) >= clusterSize:
+	case !parsed.kind.isKnown() || int(parsed.sender) >= clusterSize:
 		return envelope{}, ErrMalformed
 	case !parsed.kind.hasFullTimestamp():
 		parsed.timestamp = nowMilliseconds + int64(int16(binary.BigEndian.Uint16(rest)-uint16(nowMilliseconds)))
@@ -155,7 +155,7 @@ func parseEnvelope(datagram []byte, nowMilliseconds int64, clusterSize int) (env
 
 // decodeBody appends the datagram's messages to messages.
 func (c *coder) decodeBody(messages []Message, parsed *envelope, clusterSize int, findState func(model.Slot) (string, bool)) ([]Message, error) {
-	for next, body := parsed.kind, parsed.body; next > 0 && next < kindCount; next, body = kind(c.buffer[0]), c.buffer[1:] {
+	for next, body := parsed.kind, parsed.body; next.isKnown(); next, body = kind(c.buffer[0]), c.buffer[1:] {
 		*c = coder{buffer: body, isDecoding: true, baseSlot: getTimestampSlot(parsed.timestamp), clusterSize: clusterSize, findState: findState}
 		message := messageTypes[next].create()
 		if message.code(c); c.hasFailed {

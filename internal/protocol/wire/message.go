@@ -35,6 +35,7 @@ const (
 	kindAdopt
 	kindResume
 	kindPruned
+	_ // Not in use.
 	kindPairVote
 	kindChunkRequest
 	kindChunk
@@ -87,9 +88,11 @@ var messageTypes = [kindCount]messageType{
 	kindSuccession:   describeType[Succession](),
 }
 
+func (k kind) isKnown() bool { return k < kindCount && messageTypes[k].create != nil }
+
 func getKind(message Message) kind {
 	found := kindOffer
-	for !messageTypes[found].isType(message) {
+	for !found.isKnown() || !messageTypes[found].isType(message) {
 		found++
 	}
 	return found

@@ -145,8 +145,9 @@ func TestEveryMessageSurvivesARoundTrip(t *testing.T) {
 			t.Errorf("%T: measured=%d, expected %d", message, measured, sealed)
 		}
 	}
-	if len(seenKinds) != int(kindCount)-1 {
-		t.Errorf("the examples cover %d kinds, expected %d", len(seenKinds), kindCount-1)
+	// Two numbers have no kind.
+	if len(seenKinds) != int(kindCount)-2 {
+		t.Errorf("the examples cover %d kinds, expected %d", len(seenKinds), kindCount-2)
 	}
 }
 
