@@ -20,7 +20,7 @@ import (
 )
 
 type applyOptions struct {
-	isDryRun                        bool
+	isDryRun, isFeederTable         bool
 	baseEpoch                       uint32
 	inventory                       config.InventoryOptions
 	sheddableKilowatts, proposalCap uint32
@@ -43,10 +43,14 @@ func newConfigApplyCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and show the change without making it")
 	flags.Uint32Var(&options.baseEpoch, "base-epoch", 0, "newest epoch whose changes FILE may undo (default: the one from which it stems)")
+	flags.BoolVar(&options.isFeederTable, "feeders", false, "FILE is a feeder table"+unsupportedFeedersUsage)
 	addInventoryFormatFlags(command, &options.inventory.Format)
 	flags.IntVar(&options.inventory.DefaultPort, "base-port", 0, "inventory: port of a new site without one (default: that of the first controller)")
 	flags.Uint32Var(&options.sheddableKilowatts, "sheddable-kw", 0, "inventory: sheddable load of a new site without one")
 	flags.Uint32Var(&options.proposalCap, "proposal-cap-kw", 0, "inventory: proposal cap of a new site without one")
+	for _, name := range []string{"base-port", "sheddable-kw", "proposal-cap-kw"} {
+		command.MarkFlagsMutuallyExclusive("feeders", name)
+	}
 	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
 		return options.applyFile(command, controller, printsJSON)
 	})
@@ -64,8 +68,11 @@ func isClusterFile(path string) bool {
 	return bytes.Contains(content, []byte("cluster_id"))
 }
 
-// loadFile reads a cluster file, or an inventory that takes its other values from current.
+// loadFile reads a cluster file, or an inventory or feeder table that takes its other values from current.
 func (o *applyOptions) loadFile(command *cobra.Command, path string, current *config.Config) (edited *config.Config, warnings []string, err error) {
+	if o.isFeederTable {
+		return config.LoadFeeders(path, current, o.inventory.Format)
+	}
 	if !isClusterFile(path) {
 		cli.SetIfGiven(command, "sheddable-kw", &o.inventory.SheddableKilowatts, &o.sheddableKilowatts)
 		cli.SetIfGiven(command, "proposal-cap-kw", &o.inventory.ProposalCap, &o.proposalCap)

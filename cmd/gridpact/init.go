@@ -17,8 +17,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
+const unsupportedFeedersUsage = " (controllers of this version refuse a feeder table)"
+
 type initOptions struct {
-	directory, inventoryPath                               string
+	directory, inventoryPath, feedersPath                  string
 	inventoryFormat                                        csvtable.Format
 	controllerCount, maxFaults, zoneCount, depth, basePort int
 	link                                                   cli.LinkFlags
@@ -41,6 +43,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&options.directory, "dir", "", "directory for cluster.yaml, cluster.key and keys/")
 	flags.IntVar(&options.controllerCount, "controllers", 0, "number of controllers, all on 127.0.0.1")
 	flags.StringVar(&options.inventoryPath, "inventory", "", "CSV file with the columns name, address and zone, and optional ones for links and loads")
+	flags.StringVar(&options.feedersPath, "feeders", "", "CSV file with the columns site, feeder, nominal_kw and priority"+unsupportedFeedersUsage)
 	addInventoryFormatFlags(command, &options.inventoryFormat)
 	flags.IntVar(&options.maxFaults, "max-faults", 0, "most controllers that may be down at once (t)")
 	flags.IntVar(&options.zoneCount, "zones", 1, "number of zones, as contiguous id ranges")
@@ -134,6 +137,16 @@ func (o *initOptions) buildConfig(command *cobra.Command) (clusterConfig *config
 	if err := clusterConfig.Validate(); err != nil {
 		return nil, nil, err
 	}
+	if command.Flags().Changed("feeders") {
+		edited, feederWarnings, err := config.LoadFeeders(o.feedersPath, clusterConfig, o.inventoryFormat)
+		if err != nil {
+			return nil, nil, err
+		}
+		*clusterConfig, warnings = *edited, append(warnings, feederWarnings...)
+	}
+	if err := config.CheckSupported(cluster); err != nil {
+		warnings = slices.Insert(warnings, 0, err.Error())
+	}
 	if err := overlay.CheckCapacity(cluster); err != nil {
 		return nil, nil, fmt.Errorf("the links cannot carry a committee: %w", err)
 	}
@@ -170,7 +183,7 @@ func (o *initOptions) writeDirectory(command *cobra.Command) error {
 	case errors.Is(err, fs.ErrExist):
 		return newUsageError(fmt.Errorf("%w; init never overwrites a cluster file or key: choose another --dir", err))
 	case errors.Is(err, config.ErrUnloadable):
-		return newUsageError(fmt.Errorf("%w; shorten the names in the inventory", err))
+		return newUsageError(fmt.Errorf("%w; shorten the names in the inventory or the feeder table", err))
 	case err != nil:
 		return err
 	}

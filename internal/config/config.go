@@ -55,6 +55,8 @@ type Config struct {
 	Controllers            []Controller
 	// CommandSites holds the members that accept operator commands, or is empty if all do.
 	CommandSites []model.NodeID
+	// FeederNames has the indexes of Cluster.Policy.Feeders.
+	FeederNames []string
 	// LinkClasses names links other than Cluster.Link. A link without a name gets one when it is written.
 	LinkClasses []LinkClass
 	// OpenCommittee is nil unless Cluster.Committee is a default that the file does not state.
@@ -134,7 +136,7 @@ func (c *Config) Validate() error {
 	if err := validateLabel("cluster_id", c.ClusterID); err != nil {
 		return err
 	}
-	if err := cmp.Or(validateLinkClasses(c.LinkClasses), c.validateCommandSites()); err != nil {
+	if err := cmp.Or(validateLinkClasses(c.LinkClasses), c.validateCommandSites(), c.validateFeederNames()); err != nil {
 		return err
 	}
 	if len(c.Controllers) != c.Cluster.GetSize() {

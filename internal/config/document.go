@@ -15,7 +15,7 @@ import (
 
 // Version 2 added the link classes, overhead_bytes, trunk_kbit_s, the committee, the policy and the keys of a controller after its zone.
 // Version 3 added epoch, initial_controller_count, protocol_version and removed controllers, which an edited file of version 2 may use too.
-// Version 4 added public_key, command_sites, sources, order_mode and absent_hold_timeout_ms.
+// Version 4 added public_key, command_sites, sources, feeders, order_mode and absent_hold_timeout_ms.
 const clusterFileVersion = 4
 
 // document is the YAML form of Config. A pointer marks a key without a fixed default.
@@ -39,6 +39,7 @@ type document struct {
 	Committee              []model.NodeID          `yaml:"committee,flow"`
 	CommandSites           []model.NodeID          `yaml:"command_sites,flow,omitempty"`
 	Controllers            []controllerDocument    `yaml:"controllers" required:"true"`
+	Feeders                string                  `yaml:"feeders,omitempty"`
 
 	// The keys of removed switches are accepted without effect.
 	IgnoredCoordinatorCount int  `yaml:"first_round_coordinators,omitempty"`
@@ -109,6 +110,7 @@ func newDocument(config *Config) document {
 		TrunkKbitPerSecond: cluster.TrunkKbitPerSecond,
 		Committee:          membership.GetCommittee(cluster),
 		CommandSites:       config.CommandSites,
+		Feeders:            config.formatFeederBlock(),
 	}
 	classes, classNumbers := config.indexLinks()
 	for _, class := range classes {
@@ -278,6 +280,9 @@ func (d *document) buildConfig() (*Config, error) {
 		return nil, fmt.Errorf("api.listen_host=%.64q, expected an IP address without a port", d.API.ListenHost)
 	}
 	if err := d.setLinks(config); err != nil {
+		return nil, err
+	}
+	if err := config.parseFeederBlock(d.Feeders); err != nil {
 		return nil, err
 	}
 	config.OpenCommittee = extractOpenCommittee(cluster)

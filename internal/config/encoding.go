@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/netip"
@@ -20,11 +21,12 @@ type attachment struct {
 	Addresses    []netip.AddrPort
 	PublicKeys   []byte         `json:",omitempty"`
 	CommandSites []model.NodeID `json:",omitempty"`
+	FeederNames  []string       `json:",omitempty"`
 }
 
 // Encode returns the part of a valid configuration on which all controllers agree. Equivalent cluster files give equal results.
 func Encode(config *Config) model.ConfigurationContent {
-	encoded := attachment{ClusterID: config.ClusterID, CommandSites: config.CommandSites}
+	encoded := attachment{ClusterID: config.ClusterID, CommandSites: config.CommandSites, FeederNames: config.FeederNames}
 	encoded.PublicKeys = encodePublicKeys(config.Controllers)
 	encoded.LinkClasses, _ = config.indexLinks()
 	encoded.Names, encoded.ZoneNames = config.ListNames()
@@ -55,6 +57,6 @@ func Decode(configuration *model.Configuration) (*Config, error) {
 	for id, zone := range zones {
 		config.Controllers[id] = Controller{Name: decoded.Names[id], Address: decoded.Addresses[id], Zone: decoded.ZoneNames[zone]}
 	}
-	config.CommandSites = decoded.CommandSites
-	return config, decodePublicKeys(decoded.PublicKeys, config.Controllers)
+	config.CommandSites, config.FeederNames = decoded.CommandSites, decoded.FeederNames
+	return config, cmp.Or(decodePublicKeys(decoded.PublicKeys, config.Controllers), config.validateFeederNames())
 }

@@ -2,13 +2,11 @@ package config
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/mistral-grid/gridpact/internal/csvtable"
-	"github.com/mistral-grid/gridpact/internal/numeral"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -51,19 +49,10 @@ func LoadInventory(path string, options InventoryOptions) (config *Config, warni
 
 func (i *inventory) readRows(path string) error {
 	skipped, err := csvtable.ReadFile(path, maxInventoryBytes, i.Format, inventoryColumns, i.addRow)
-	if errors.Is(err, numeral.ErrAmbiguous) {
-		return fmt.Errorf(`%w: remove it, or set --decimal-mark to "." or ","`, err)
-	} else if errors.Is(err, csvtable.ErrSplitNumber) {
-		return fmt.Errorf("%w, or set --strict-csv if a spreadsheet wrote the file", err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return addFormatRemedy(err)
 	}
-	if len(skipped.Columns) > 0 {
-		i.addWarning("ignored the columns %.40q", skipped.Columns)
-	}
-	if len(skipped.TotalLines) > 0 {
-		i.addWarning("ignored the totals in lines %.200s", fmt.Sprint(skipped.TotalLines))
-	}
+	i.warnings = append(i.warnings, listSkippedWarnings(skipped)...)
 	if len(i.rows) < model.MinControllers {
 		return fmt.Errorf("%s: %d controllers, expected at least %d", path, len(i.rows), model.MinControllers)
 	}

@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -131,10 +130,8 @@ func (p *cellParser) parsePublicKey(column int) sitekey.PublicKey {
 const idRemedy = "ids run from 0 without gaps; rename the column if it holds other identifiers"
 
 func parseInventoryRow(row csvtable.Row, defaultPort int) (inventoryRow, error) {
-	for column, text := range row.Fields {
-		if strings.ContainsRune(text, utf8.RuneError) {
-			return inventoryRow{}, row.WrapError(column, errors.New("expected valid text: save the file as CSV UTF-8, or give its encoding, such as --encoding windows-1252"))
-		}
+	if err := checkEncoding(row); err != nil {
+		return inventoryRow{}, err
 	}
 	parser := &cellParser{row: row}
 	id := parser.parseInteger(columnID, 0, model.MaxControllers-1)

@@ -24,6 +24,7 @@ func BuildSuccessor(current, edited *Config, absent ...model.NodeID) (*Config, e
 	next := *edited
 	next.Epoch, next.InitialControllerCount, next.OpenCommittee = current.Epoch, 0, nil
 	next.copyRemoved(current)
+	next.dropFeedersOfRemovedSites()
 	if err := next.inheritPublicKeys(current); err != nil {
 		return nil, err
 	}

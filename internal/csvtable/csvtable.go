@@ -25,7 +25,12 @@ const (
 	maxRowSizeBytes = 64 << 10
 	// maxTotalCount allows a subtotal for each controller of the largest cluster.
 	maxTotalCount = 10_000
+	// maxListedErrorCount bounds the invalid rows that ReadAll reports.
+	maxListedErrorCount = 1000
 )
+
+// ErrTooManyRows ends ReadAll at once if the error of a row wraps it.
+var ErrTooManyRows = errors.New("too many rows")
 
 // Column describes one column to read.
 type Column struct {
@@ -77,6 +82,31 @@ func ReadFile(path string, maxSizeBytes int64, format Format, columns []Column, 
 // Read calls visit for each data row. Errors name the line. A row that is labelled as a
 // total is skipped if visit refuses it, so visit must have no effect when it returns an error.
 func Read(content []byte, format Format, columns []Column, visit func(Row) error) (Skipped, error) {
+	return readTable(content, format, columns, visit, func(err error) error { return err })
+}
+
+// ReadAll is Read that continues after an invalid row, and returns all errors.
+func ReadAll(content []byte, format Format, columns []Column, visit func(Row) error) (Skipped, []error) {
+	var rowErrors []error
+	skipped, err := readTable(content, format, columns, visit, func(err error) error {
+		if errors.Is(err, ErrTooManyRows) {
+			return err
+		}
+		if rowErrors = append(rowErrors, err); len(rowErrors) == maxListedErrorCount {
+			return fmt.Errorf("stopped after %d invalid rows", maxListedErrorCount)
+		}
+		return nil
+	})
+	if err != nil {
+		rowErrors = append(rowErrors, err)
+	}
+	return skipped, rowErrors
+}
+
+// errorHandler receives the error of a row. Reading continues if it returns nil.
+type errorHandler func(error) error
+
+func readTable(content []byte, format Format, columns []Column, visit func(Row) error, handleError errorHandler) (Skipped, error) {
 	encoding, err := htmlindex.Get(cmp.Or(format.Encoding, "utf-8"))
 	if err != nil {
 		return Skipped{}, fmt.Errorf("encoding=%.40q, expected a name such as utf-8, windows-1252 or utf-16le", format.Encoding)
@@ -98,11 +128,11 @@ func Read(content []byte, format Format, columns []Column, visit func(Row) error
 		return Skipped{}, err
 	}
 	header.statedMark, header.isStrict = format.DecimalMark, format.IsStrict
-	totalLines, err := header.readRows(body, visit)
+	totalLines, err := header.readRows(body, visit, handleError)
 	return Skipped{header.listOtherColumns(), totalLines}, err
 }
 
-func (h *header) readRows(body string, visit func(Row) error) (totalLines []int, err error) {
+func (h *header) readRows(body string, visit func(Row) error, handleError errorHandler) (totalLines []int, err error) {
 	// The limit is renewed for each row. It keeps a row of millions of empty fields from being allocated.
 	limited := &io.LimitedReader{R: strings.NewReader(body)}
 	records, row := newRecordReader(limited, h.separator), Row{header: h, Fields: make([]string, len(h.columns))}
@@ -139,8 +169,11 @@ func (h *header) readRows(body string, visit func(Row) error) (totalLines []int,
 				err = fmt.Errorf("%w; the row has only the field %.40q, so delete it if it is a note", err, record[0])
 			}
 		}
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", row.Line, err)
+		if err == nil {
+			continue
+		}
+		if err := handleError(fmt.Errorf("line %d: %w", row.Line, err)); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -3,10 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
+	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/epochs"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -14,6 +16,9 @@ import (
 
 // buildConfiguration does not block the event loop, however large change is.
 func (n *Node) buildConfiguration(change *model.ConfigurationChange) (item *catalog.Item, err error) {
+	if err := config.CheckSupported(&change.Cluster); err != nil {
+		return nil, fmt.Errorf("%w: %w", model.ErrRefused, err)
+	}
 	var builder epochs.Builder
 	stopError := n.callEngine(func(model.Instant) { builder, err = n.engine.GetConfigurationBuilder(change.BaseEpoch) })
 	if err := cmp.Or(stopError, err); err != nil {

@@ -51,7 +51,7 @@ func selectStartConfig(file *config.Config, id model.NodeID, records []model.Con
 	if !file.Cluster.IsMember(id) {
 		return nil, fmt.Errorf("--id=%d was removed from the cluster, expected the id of a member", id)
 	}
-	return file, nil
+	return file, config.CheckSupported(&file.Cluster)
 }
 
 // loadConfigurations takes the configurations of a new engine. lastOutputSlot is that of the previous process.

@@ -28,6 +28,8 @@ type Policy struct {
 	SourceNames []string `json:",omitempty"`
 	// SiteSources holds the sources that each controller declares. If it is empty, each declares all.
 	SiteSources []SourceSet `json:",omitempty"`
+	// Feeders is empty in a cluster that sheds by shares. Controllers refuse any other: see config.CheckSupported.
+	Feeders FeederTable `json:",omitempty"`
 }
 
 // MaxConfirmationCount bounds Policy.ConfirmationCount, and so the size of an offer.

@@ -138,6 +138,7 @@ func (c *Cluster) validatePolicy() error {
 		policy.validateRestoreInterval(),
 		checkDuration("policy.absent_hold_timeout_ms", policy.AbsentHoldTimeout, 0, MaxPolicyDuration),
 		c.validateSources(),
+		c.validateFeeders(),
 	); err != nil {
 		return err
 	}

@@ -1,0 +1,279 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/mistral-grid/gridpact/internal/csvtable"
+	"github.com/mistral-grid/gridpact/internal/inputfile"
+	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+)
+
+const maxFeederTableBytes = 64 << 20
+
+// Indexes of feederColumns.
+const (
+	feederColumnSite = iota
+	feederColumnName
+	feederColumnNominal
+	feederColumnPriority
+	feederColumnPoint
+)
+
+var feederColumns = []csvtable.Column{
+	feederColumnSite: {Name: "site", Aliases: inventoryColumns[columnName].Aliases},
+	feederColumnName: {Name: "feeder", Aliases: []string{"feeder name", "feeder id", "circuit", "circuit name"}},
+	feederColumnNominal: {
+		Name: "nominal_kw", Aliases: []string{"nominal", "nominal load", "nominal power", "load"},
+		Units: csvtable.PowerUnits, HasThousands: true,
+	},
+	feederColumnPriority: {Name: "priority", Aliases: []string{"priority class", "shed priority"}, IsData: isPriority},
+	feederColumnPoint:    {Name: "point", Optional: true},
+}
+
+type feederRow struct {
+	namedFeeder
+	foldedName string
+	line       int
+	hasPoint   bool
+}
+
+// feederReader is the state of reading one feeder table for the sites of config.
+type feederReader struct {
+	config *Config
+	// findSite resolves the text of the site column.
+	findSite   func(text string) (model.NodeID, error)
+	rowsBySite [][]feederRow
+	rowCount   int
+}
+
+// LoadFeeders returns a copy of config with the feeder table in the CSV file at path, and a warning for each part of
+// the file that it skipped. Without a stated point, a feeder of config keeps its own, and a new one gets an unused one.
+func LoadFeeders(path string, config *Config, format csvtable.Format) (edited *Config, warnings []string, err error) {
+	content, err := inputfile.Read(path, maxFeederTableBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	edited = new(*config)
+	// Like an inventory, the table does not state the epoch from which it stems.
+	edited.Epoch = 0
+	reader := feederReader{config: edited, findSite: newSiteFinder(config)}
+	skipped, err := reader.readTable(content, format)
+	if err == nil {
+		err = checkStoredSize(edited)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return edited, append(listSkippedWarnings(skipped), reader.listSiteWarnings()...), nil
+}
+
+// parseFeederBlock is the inverse of formatFeederBlock. Its sites are IDs, so that a site can be renamed.
+func (c *Config) parseFeederBlock(text string) error {
+	if strings.TrimSpace(text) == "" {
+		return nil
+	}
+	reader := feederReader{config: c, findSite: func(text string) (model.NodeID, error) {
+		id, err := strconv.ParseUint(text, 10, 16)
+		if err != nil || !c.Cluster.IsMember(model.NodeID(id)) {
+			return 0, errors.New("expected the id of a controller that is not removed")
+		}
+		return model.NodeID(id), nil
+	}}
+	if _, err := reader.readTable([]byte(text), csvtable.Format{}); err != nil {
+		return fmt.Errorf("feeders, counting lines from its header: %w", err)
+	}
+	return nil
+}
+
+// encodeRecord returns a valid configuration as a controller stores it in epoch 1.
+func encodeRecord(config *Config) []byte {
+	return catalog.New(0, overlay.NewTopology(config.Cluster), Encode(config).Attachment, nil).GetCurrent().Record
+}
+
+// checkStoredSize refuses a configuration that is invalid, or too large for controllers to store and distribute.
+func checkStoredSize(config *Config) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	record := encodeRecord(config)
+	if len(record) > model.MaxConfigurationBytes {
+		return fmt.Errorf("the stored configuration would have %d bytes, expected at most %d: shorten the feeders' names",
+			len(record), model.MaxConfigurationBytes)
+	}
+	return nil
+}
+
+// newSiteFinder accepts another spelling of a member's name, unless that fits several members.
+func newSiteFinder(config *Config) func(name string) (model.NodeID, error) {
+	idsByName, idsByFoldedName := map[string]model.NodeID{}, map[string][]model.NodeID{}
+	for _, id := range config.Cluster.ListMembers() {
+		name := config.Controllers[id].Name
+		idsByName[strings.ToLower(name)] = id
+		idsByFoldedName[foldLabel(name)] = append(idsByFoldedName[foldLabel(name)], id)
+	}
+	return func(name string) (model.NodeID, error) {
+		if id, found := idsByName[strings.ToLower(name)]; found {
+			return id, nil
+		}
+		ids := idsByFoldedName[foldLabel(name)]
+		if len(ids) != 1 {
+			return 0, fmt.Errorf("matches the names of %d sites, expected 1", len(ids))
+		}
+		return ids[0], nil
+	}
+}
+
+func (r *feederReader) readTable(content []byte, format csvtable.Format) (csvtable.Skipped, error) {
+	r.rowsBySite = make([][]feederRow, len(r.config.Controllers))
+	skipped, failures := csvtable.ReadAll(content, format, feederColumns, r.addRow)
+	for index, err := range failures {
+		failures[index] = addFormatRemedy(err)
+	}
+	if len(failures) > 0 {
+		return skipped, errors.Join(failures...)
+	}
+	if r.rowCount == 0 {
+		return skipped, errors.New("the table has no feeders, expected at least 1")
+	}
+	feeders := make([]namedFeeder, 0, r.rowCount)
+	for site, rows := range r.rowsBySite {
+		if err := r.assignPoints(model.NodeID(site), rows); err != nil {
+			return skipped, err
+		}
+		for _, row := range rows {
+			feeders = append(feeders, row.namedFeeder)
+		}
+	}
+	r.config.setFeeders(feeders)
+	return skipped, nil
+}
+
+func (r *feederReader) addRow(row csvtable.Row) error {
+	parsed, err := r.parseRow(row)
+	if err != nil {
+		return err
+	}
+	rows := r.rowsBySite[parsed.Site]
+	if r.rowCount == model.MaxFeeders || len(rows) == model.MaxFeedersPerSite {
+		return fmt.Errorf("%w: expected at most %d feeders, and %d of one site",
+			csvtable.ErrTooManyRows, model.MaxFeeders, model.MaxFeedersPerSite)
+	}
+	for _, earlier := range rows {
+		if earlier.foldedName == parsed.foldedName {
+			return row.WrapError(feederColumnName, fmt.Errorf("duplicates line %d", earlier.line))
+		}
+		if earlier.hasPoint && parsed.hasPoint && earlier.Point == parsed.Point {
+			return row.WrapError(feederColumnPoint, fmt.Errorf("duplicates line %d", earlier.line))
+		}
+	}
+	r.rowsBySite[parsed.Site] = append(rows, parsed)
+	r.rowCount++
+	return nil
+}
+
+// parseRow reports the errors of all fields.
+func (r *feederReader) parseRow(row csvtable.Row) (parsed feederRow, failure error) {
+	if err := checkEncoding(row); err != nil {
+		return parsed, err
+	}
+	addError := func(err error) {
+		if err != nil && failure != nil {
+			err = fmt.Errorf("%w; %w", failure, err)
+		}
+		failure = cmp.Or(err, failure)
+	}
+	site, err := r.findSite(norm.NFC.String(row.Fields[feederColumnSite]))
+	if err != nil {
+		addError(row.WrapError(feederColumnSite, err))
+	}
+	name := norm.NFC.String(row.Fields[feederColumnName])
+	parsed = feederRow{foldedName: foldLabel(name), line: row.Line, hasPoint: row.Fields[feederColumnPoint] != ""}
+	if err = validateLabel("feeder", name); err == nil && parsed.foldedName == "" {
+		// A name such as ".." cannot be part of a URL.
+		err = row.WrapError(feederColumnName, errors.New("expected a name with a letter or a digit"))
+	}
+	addError(err)
+	priority, err := parsePriority(row)
+	addError(err)
+	// An exempt feeder may have no load, as a spare one does.
+	kilowatts, err := row.ParseRounded(feederColumnNominal, float64(min(priority, 1)), model.MaxFeederKilowatts)
+	addError(err)
+	point := 0
+	if parsed.hasPoint {
+		point, err = row.ParseInteger(feederColumnPoint, 0, model.MaxFeedersPerSite-1)
+		addError(err)
+	}
+	parsed.name = name
+	parsed.Feeder = model.Feeder{Site: site, Point: uint8(point), Priority: priority, NominalKilowatts: uint32(kilowatts)}
+	return parsed, failure
+}
+
+func isPriority(text string) bool {
+	_, err := strconv.ParseUint(text, 10, 8)
+	return err == nil || strings.EqualFold(text, exemptKeyword)
+}
+
+func parsePriority(row csvtable.Row) (uint8, error) {
+	if strings.EqualFold(row.Fields[feederColumnPriority], exemptKeyword) {
+		return model.PriorityExempt, nil
+	}
+	priority, err := row.ParseInteger(feederColumnPriority, 1, model.MaxFeederPriority)
+	if err != nil {
+		err = row.WrapError(feederColumnPriority, fmt.Errorf("expected 1 to %d or %s", model.MaxFeederPriority, exemptKeyword))
+	}
+	return uint8(priority), err
+}
+
+// assignPoints completes the rows of site. Equipment is wired to points, so neither the order of
+// the rows nor the removal of one may give the point of a feeder in force to another feeder.
+func (r *feederReader) assignPoints(site model.NodeID, rows []feederRow) error {
+	table, nextPoint := r.config.Cluster.Policy.Feeders, 0
+	var linesByPoint [model.MaxFeedersPerSite]int
+	for _, row := range rows {
+		if row.hasPoint {
+			linesByPoint[row.Point], nextPoint = row.line, max(nextPoint, int(row.Point)+1)
+		}
+	}
+	for index, end := table.FindSite(site); index < end; index++ {
+		point, foldedName := table[index].Point, foldLabel(r.config.FeederNames[index])
+		nextPoint = max(nextPoint, int(point)+1)
+		rowIndex := slices.IndexFunc(rows, func(row feederRow) bool { return row.foldedName == foldedName })
+		if rowIndex < 0 || rows[rowIndex].hasPoint {
+			continue
+		}
+		if line := linesByPoint[point]; line != 0 {
+			return fmt.Errorf("line %d: point=%d belongs to the feeder in line %d: state another point for one of them",
+				line, point, rows[rowIndex].line)
+		}
+		rows[rowIndex].Point, rows[rowIndex].hasPoint = point, true
+	}
+	for index := range rows {
+		if row := &rows[index]; !row.hasPoint {
+			if nextPoint == model.MaxFeedersPerSite {
+				return fmt.Errorf("line %d: the site uses the highest point, %d: state a free one", row.line, nextPoint-1)
+			}
+			row.Point = uint8(nextPoint)
+			nextPoint++
+		}
+	}
+	return nil
+}
+
+func (r *feederReader) listSiteWarnings() []string {
+	hasRows := func(id model.NodeID) bool { return len(r.rowsBySite[id]) > 0 }
+	ids := slices.DeleteFunc(r.config.Cluster.ListMembers(), hasRows)
+	if len(ids) == 0 {
+		return nil
+	}
+	name := r.config.Controllers[ids[0]].Name
+	return []string{fmt.Sprintf("sites without a feeder shed nothing: %d, such as %q", len(ids), name)}
+}

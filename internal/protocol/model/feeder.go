@@ -1,0 +1,107 @@
+package model
+
+import (
+	"cmp"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sort"
+)
+
+// Limits of a FeederTable.
+const (
+	MaxFeeders         = 100_000
+	MaxFeedersPerSite  = 250
+	MaxFeederKilowatts = 2_000_000
+	MaxFeederPriority  = 255
+)
+
+// PriorityExempt is the priority of a feeder that is never shed.
+const PriorityExempt = 0
+
+// Feeder is one breaker, with the load behind it.
+type Feeder struct {
+	Site NodeID
+	// Point identifies the feeder within its site, and determines its Modbus and IEC 104 addresses.
+	Point uint8
+	// Priority 1 is shed first.
+	Priority         uint8
+	NominalKilowatts uint32
+}
+
+// CompareFeeders orders by site, and then by point.
+func CompareFeeders(a, b Feeder) int {
+	return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Point, b.Point))
+}
+
+// FeederTable lists the feeders of all sites in the order of CompareFeeders.
+type FeederTable []Feeder
+
+// FindSite returns the index range [start, end) of the feeders of site.
+func (t FeederTable) FindSite(site NodeID) (start, end int) {
+	start = sort.Search(len(t), func(index int) bool { return t[index].Site >= site })
+	return start, sort.Search(len(t), func(index int) bool { return t[index].Site > site })
+}
+
+// SumSheddableKilowatts returns the nominal load of the feeders that are not exempt.
+func (t FeederTable) SumSheddableKilowatts() (sum uint64) {
+	for _, feeder := range t {
+		if feeder.Priority != PriorityExempt {
+			sum += uint64(feeder.NominalKilowatts)
+		}
+	}
+	return sum
+}
+
+func (c *Cluster) validateFeeders() error {
+	table := c.Policy.Feeders
+	if len(table) > MaxFeeders {
+		return fmt.Errorf("feeders has %d rows, expected at most %d", len(table), MaxFeeders)
+	}
+	for index, feeder := range table {
+		switch {
+		case !c.IsMember(feeder.Site) || feeder.Point >= MaxFeedersPerSite:
+			return fmt.Errorf("feeders: site=%d point=%d, expected a member and a point below %d",
+				feeder.Site, feeder.Point, MaxFeedersPerSite)
+		case feeder.NominalKilowatts > MaxFeederKilowatts || feeder.NominalKilowatts == 0 && feeder.Priority != PriorityExempt:
+			return fmt.Errorf("feeders: nominal_kw=%d, expected 1 to %d", feeder.NominalKilowatts, MaxFeederKilowatts)
+		case index > 0 && CompareFeeders(table[index-1], feeder) >= 0:
+			return fmt.Errorf("feeders: site=%d point=%d is repeated or out of order", feeder.Site, feeder.Point)
+		}
+	}
+	if sum := table.SumSheddableKilowatts(); len(table) > 0 && (sum == 0 || sum > MaxKilowatts) {
+		return fmt.Errorf("the feeders that are not exempt sum to %d kW, expected 1 to %d", sum, uint32(MaxKilowatts))
+	}
+	return nil
+}
+
+const encodedFeederBytes = 7
+
+// MarshalText returns the form in a stored configuration: base64 of one big-endian entry for each feeder.
+//
+//	site (2 bytes) | point (1) | priority (1) | nominal kW (3)
+func (t FeederTable) MarshalText() ([]byte, error) {
+	entries := make([]byte, 0, len(t)*encodedFeederBytes)
+	for _, feeder := range t {
+		entries = append(binary.BigEndian.AppendUint16(entries, uint16(feeder.Site)), feeder.Point)
+		entries = binary.BigEndian.AppendUint32(entries, uint32(feeder.Priority)<<24|feeder.NominalKilowatts)
+	}
+	return base64.StdEncoding.AppendEncode(nil, entries), nil
+}
+
+// UnmarshalText is the inverse of MarshalText. Cluster.Validate checks the values.
+func (t *FeederTable) UnmarshalText(text []byte) error {
+	entries, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil || len(entries)%encodedFeederBytes != 0 {
+		return fmt.Errorf("feeder table=%.40q, expected base64 of %d-byte entries", text, encodedFeederBytes)
+	}
+	*t = nil
+	for entry := range slices.Chunk(entries, encodedFeederBytes) {
+		*t = append(*t, Feeder{
+			Site: NodeID(binary.BigEndian.Uint16(entry)), Point: entry[2], Priority: entry[3],
+			NominalKilowatts: binary.BigEndian.Uint32(entry[3:]) & (1<<24 - 1),
+		})
+	}
+	return nil
+}
