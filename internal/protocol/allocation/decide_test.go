@@ -1,0 +1,100 @@
+package allocation
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func TestStateLayout(t *testing.T) {
+	state := State{Window: Window{0x010203, 0x040506}, ExpectedKilowatts: 0x0708090a, AgeSlots: 5, Phase: PhaseTrimming}
+	testutil.RequireEqual(t, "encoding", fmt.Sprintf("%x", AppendState(nil, state)), "0102030405060708090a85")
+	testutil.RequireEqual(t, "length at output 0", len(AppendState(nil, State{})), 0)
+}
+
+func FuzzParseState(f *testing.F) {
+	f.Add([]byte("\x01\x02\x03\x04\x05\x06\x07\x08\x09\x0a\x85"), uint32(5))
+	f.Add(make([]byte, StateBytes), uint32(0))
+	order := NewMeritOrder(generateTable(rand.New(rand.NewPCG(1, 1)), 20)).ExcludeSites(nil)
+	f.Fuzz(func(t *testing.T, encoded []byte, outputKilowatts uint32) {
+		state, err := ParseState(encoded)
+		if err != nil {
+			return
+		}
+		if actual := AppendState(nil, state); !bytes.Equal(actual, encoded) {
+			t.Fatalf("encoding=%x, expected %x", actual, encoded)
+		}
+		next := Decide(Decision{Slot: 1, OutputKilowatts: 1000, State: state}, Input{
+			Slot: 2, OutputKilowatts: outputKilowatts, Order: order, RotationPeriod: model.SlotDuration,
+			Certificate: Certificate{Slot: 1, IsComplete: true, Report: Report{OffKilowatts: 50_000}},
+		})
+		parsed, err := ParseState(AppendState(nil, next.State))
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "next state", parsed, next.State)
+	})
+}
+
+// newUniformTable gives each of 10,000 sites 10 feeders of 8 MW, in classCount classes.
+func newUniformTable(classCount int) (table model.FeederTable) {
+	for index := range model.MaxFeeders {
+		table = append(table, model.Feeder{
+			Site: model.NodeID(index / 10), Point: uint8(index % 10), Priority: uint8(1 + index%classCount), NominalKilowatts: 8000,
+		})
+	}
+	return table
+}
+
+func TestMeritOrderTakesOneFeederOfEachSiteBeforeASecond(t *testing.T) {
+	order := NewMeritOrder(newUniformTable(1))
+	for index, feeder := range order.table {
+		testutil.RequireEqual(t, "rank / site count", order.ranks[index]/10_000, int(feeder.Point))
+	}
+}
+
+func TestFeederAboveTheWindowLimitDoesNotBlockShedding(t *testing.T) {
+	order := NewMeritOrder(model.FeederTable{{Priority: 1, NominalKilowatts: 300_000}}).ExcludeSites(nil)
+	testutil.RequireEqual(t, "feeders", Decide(Decision{}, Input{Slot: 1, OutputKilowatts: 50_000, Order: order}).Count, 1)
+}
+
+func TestWindowStopsAtItsLimitIfNoBreakerIsConfirmed(t *testing.T) {
+	var decision Decision
+	input := Input{OutputKilowatts: 150_000, Order: NewMeritOrder(newUniformTable(3)).ExcludeSites(nil)}
+	for input.Slot = 1; input.Slot < 20; input.Slot++ {
+		input.Certificate = Certificate{Slot: decision.Slot, IsComplete: true}
+		decision = Decide(decision, input)
+	}
+	testutil.RequireEqual(t, "nominal kW of the window", input.Order.SumKilowatts(decision.Window), 400_000)
+}
+
+func BenchmarkLargestFleet(b *testing.B) {
+	table := newUniformTable(3)
+	var unlisted []model.NodeID
+	for index := range model.NodeID(1000) {
+		unlisted = append(unlisted, 10*index)
+	}
+	order := NewMeritOrder(table)
+	input := Input{Slot: 1, OutputKilowatts: 5_000_000, Order: order.ExcludeSites(unlisted)}
+	decision, site := Decide(Decision{}, input), NewSite(order, 1)
+	for name, run := range map[string]func(){
+		"NewMeritOrder": func() { NewMeritOrder(table) },
+		"ExcludeSites":  func() { order.ExcludeSites(unlisted) },
+		"Decide rise":   func() { Decide(Decision{}, input) },
+		"Decide steady": func() { Decide(decision, input) },
+		"plan and apply": func() {
+			next := decision
+			next.Slot = site.plannedSlot + 1
+			site.ApplySlot(0, next, Report{})
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				run()
+			}
+		})
+	}
+}

@@ -1,0 +1,58 @@
+package allocation
+
+// Bounds of a load, in percent of the nominal load.
+const (
+	// maxLoadPercent bounds each feeder's report, and so the load factor.
+	maxLoadPercent = 150
+	// minLoadPercent bounds only the load factor.
+	minLoadPercent = 40
+)
+
+// Report holds the loads of one site in one slot, or their sum over sites.
+type Report struct {
+	// OffKilowatts is the pre-trip load of the window's feeders that are confirmed open.
+	OffKilowatts int64
+	// PendingKilowatts is the load of the window's feeders that are about to open.
+	PendingKilowatts int64
+	// StrandedKilowatts is the pre-trip load of the other feeders that may be open.
+	StrandedKilowatts int64
+	// AvailableKilowatts is the load of the metered feeders that can be shed, with open ones at their pre-trip load.
+	// MeteredKilowatts is the nominal load of the same feeders.
+	AvailableKilowatts, MeteredKilowatts int64
+}
+
+// AddReport adds the report of other sites to r.
+func (r *Report) AddReport(other Report) {
+	r.OffKilowatts += other.OffKilowatts
+	r.PendingKilowatts += other.PendingKilowatts
+	r.StrandedKilowatts += other.StrandedKilowatts
+	r.AvailableKilowatts += other.AvailableKilowatts
+	r.MeteredKilowatts += other.MeteredKilowatts
+}
+
+// GetLoadPercent returns the load factor, which is 100 without meters. isClamped indicates faulty meters or ratings.
+func (r Report) GetLoadPercent() (percent int64, isClamped bool) {
+	if r.MeteredKilowatts == 0 {
+		return 100, false
+	}
+	measured := (100*r.AvailableKilowatts + r.MeteredKilowatts/2) / r.MeteredKilowatts
+	percent = min(max(measured, minLoadPercent), maxLoadPercent)
+	return percent, percent != measured
+}
+
+// estimateKilowatts scales a nominal load by the load factor.
+func (r Report) estimateKilowatts(nominalKilowatts int64) int64 {
+	percent, _ := r.GetLoadPercent()
+	return nominalKilowatts * percent / 100
+}
+
+// ConvertToAbsent returns what a witness, which is a peer that stores a site's last report r, states while that
+// site is unlisted. The witness replaces r with the result in each slot, so that the load of one event never counts
+// as off in the next. Pending load is stranded, because its breakers may or may not have opened.
+func (r Report) ConvertToAbsent(outputKilowatts uint32) Report {
+	stranded := r.StrandedKilowatts + r.PendingKilowatts
+	if outputKilowatts == 0 {
+		return Report{StrandedKilowatts: stranded + r.OffKilowatts}
+	}
+	return Report{OffKilowatts: r.OffKilowatts, StrandedKilowatts: stranded}
+}

@@ -1,0 +1,330 @@
+package allocation
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	siteCount        = 1000
+	neverSlot        = math.MaxInt32
+	rosterDelaySlots = 2
+	// readingIntervalSlots is the period of the equipment's cyclic reports. A breaker also reports each operation.
+	readingIntervalSlots = 40
+)
+
+var witnessOffsets = [...]int{251, 503, 757}
+
+// generateTable gives each site 1 to 16 feeders of 2 to 12 MW in three classes, and exempts 1 in 20: about 57 GW.
+func generateTable(random *rand.Rand, siteCount int) (table model.FeederTable) {
+	for site := range model.NodeID(siteCount) {
+		for point := range uint8(1 + random.IntN(16)) {
+			feeder := model.Feeder{Site: site, Point: point, NominalKilowatts: 2000 + random.Uint32N(10_001)}
+			if random.IntN(20) > 0 {
+				feeder.Priority = uint8(1 + (random.IntN(10)+1)/4)
+			}
+			table = append(table, feeder)
+		}
+	}
+	return table
+}
+
+// outage takes a fraction of the sites down. Its slots count from the first rise, and a returnSlot of 0 is none.
+type outage struct {
+	fraction                        float64
+	firstSlot, lastSlot, returnSlot int
+	// isRestart makes a returning site lose its memory.
+	isRestart bool
+}
+
+// scenario has no faults, a load factor of 1 and an action delay of 1 by default.
+type scenario struct {
+	outage
+	loadFactor, failedFraction, exportingFraction float64
+	actionDelay                                   int
+	rotationPeriod                                time.Duration
+}
+
+type simulatedBreaker struct {
+	loadKilowatts, meteredKilowatts          int64
+	isOpen, hasFailed                        bool
+	command                                  model.FeederCommand
+	operationSlot, openedSlot                int
+	entryCount, openingCount, maxOutageSlots int
+}
+
+type simulatedSite struct {
+	*Site
+	// breakers and ranks are indexed by point.
+	breakers              []simulatedBreaker
+	ranks                 []int
+	crashSlot, returnSlot int
+	isListed              bool
+	witnessedReport       Report
+	hasWitnessCopy        [len(witnessOffsets)]bool
+}
+
+func (s *simulatedSite) isRunning(slot int) bool { return slot < s.crashSlot || slot >= s.returnSlot }
+func (s *simulatedSite) isLive(slot int) bool    { return s.isListed && s.isRunning(slot) }
+
+// simulation closes the loop of Decide, Site and breakers, one slot at a time, and checks the invariants in each.
+type simulation struct {
+	scenario
+	t      testing.TB
+	seed   uint64
+	random *rand.Rand
+	order  *ListedOrder
+	sites  []simulatedSite
+	// decisions and certificates hold those of the last actionDelay slots, oldest first.
+	decisions               []Decision
+	certificates            []Certificate
+	baseSlot                model.Slot
+	slot, lastOperationSlot int
+	shedKilowatts           int64
+	mayTrim                 bool
+	statuses                []model.FeederStatus
+}
+
+// newSimulation draws loads that deviate by 15% for each site and 20% for each feeder, and meter errors of 2%.
+func newSimulation(t testing.TB, seed uint64, parameters scenario) *simulation {
+	random := rand.New(rand.NewPCG(seed, 0))
+	drawFactor := func(deviation float64) float64 { return 1 + deviation*(2*random.Float64()-1) }
+	order, actionDelay := NewMeritOrder(generateTable(random, siteCount)), cmp.Or(parameters.actionDelay, 1)
+	s := &simulation{
+		scenario: parameters, t: t, seed: seed, random: random, order: order.ExcludeSites(nil),
+		sites: make([]simulatedSite, siteCount), decisions: make([]Decision, actionDelay),
+		certificates: make([]Certificate, actionDelay), slot: -4,
+		baseSlot: model.Slot(20_000+seed)*slotsPerDay + model.Slot(100+random.IntN(10_000)),
+	}
+	for index, id := range random.Perm(siteCount) {
+		site, siteFactor := &s.sites[id], cmp.Or(s.loadFactor, 1)*drawFactor(0.15)
+		start, end := order.table.FindSite(model.NodeID(id))
+		site.ranks, site.crashSlot, site.returnSlot = order.ranks[start:end], neverSlot, neverSlot
+		if float64(index) < s.fraction*siteCount {
+			site.crashSlot = s.firstSlot + random.IntN(s.lastSlot-s.firstSlot+1)
+			site.returnSlot = cmp.Or(s.returnSlot, neverSlot)
+		}
+		for _, feeder := range order.table[start:end] {
+			load := float64(feeder.NominalKilowatts) * siteFactor * drawFactor(0.2)
+			if random.Float64() < s.exportingFraction {
+				load /= -3
+			}
+			site.breakers = append(site.breakers, simulatedBreaker{
+				loadKilowatts: int64(load), meteredKilowatts: int64(load * drawFactor(0.02)),
+				hasFailed: random.Float64() < s.failedFraction, operationSlot: neverSlot,
+			})
+		}
+		s.startSite(id)
+	}
+	s.runSlots(4, 0)
+	return s
+}
+
+func (s *simulation) getTime() time.Duration { return time.Duration(s.slot+4) * model.SlotDuration }
+
+func (s *simulation) requireInvariant(holds bool, invariant string) {
+	if !holds {
+		s.t.Fatalf("seed=%d slot=%d decisions=%+v, expected that %s", s.seed, s.slot, s.decisions, invariant)
+	}
+}
+
+func (s *simulation) startSite(id int) {
+	site := &s.sites[id]
+	site.Site = NewSite(s.order.MeritOrder, model.NodeID(id))
+	for point := range site.breakers {
+		s.sendReading(site, point)
+	}
+}
+
+func (s *simulation) sendReading(site *simulatedSite, point int) {
+	reading := model.FeederReading{HasKilowatts: true, Breaker: model.BreakerOpen}
+	if breaker := &site.breakers[point]; !breaker.isOpen {
+		reading.Kilowatts, reading.Breaker = int32(breaker.meteredKilowatts), model.BreakerClosed
+	}
+	s.requireInvariant(site.RecordReading(s.getTime(), uint8(point), reading) == nil, "each point exists")
+}
+
+// runSlots holds the output for slotCount slots, and returns the range of the load that is really disconnected.
+func (s *simulation) runSlots(slotCount int, outputKilowatts int64) (minKilowatts, maxKilowatts int64) {
+	minKilowatts = math.MaxInt64
+	for range slotCount {
+		s.updateRoster()
+		for id := range s.sites {
+			s.applyDueSlot(&s.sites[id])
+		}
+		input := Input{
+			Slot: s.baseSlot + model.Slot(s.slot), OutputKilowatts: uint32(outputKilowatts),
+			RotationPeriod: s.rotationPeriod, Order: s.order, Certificate: s.certificates[0],
+		}
+		previous := s.decisions[len(s.decisions)-1]
+		decision := Decide(previous, input)
+		s.decisions = append(s.decisions[1:], decision)
+		s.checkTransition(previous, decision, input)
+		s.certificates = append(s.certificates[1:], s.collectReports(decision))
+		for id := range s.sites {
+			s.operateBreakers(&s.sites[id])
+		}
+		minKilowatts, maxKilowatts = min(minKilowatts, s.shedKilowatts), max(maxKilowatts, s.shedKilowatts)
+		s.slot++
+	}
+	return minKilowatts, maxKilowatts
+}
+
+func (s *simulation) updateRoster() {
+	var unlisted []model.NodeID
+	hasChanged := false
+	for id := range s.sites {
+		site := &s.sites[id]
+		if s.slot == site.returnSlot && s.isRestart {
+			s.startSite(id)
+		}
+		isListed := site.isRunning(s.slot - rosterDelaySlots)
+		if hasChanged, site.isListed = hasChanged || isListed != site.isListed, isListed; !isListed {
+			unlisted = append(unlisted, model.NodeID(id))
+			site.MarkAbsent()
+		}
+	}
+	if hasChanged {
+		s.order = s.order.ExcludeSites(unlisted)
+	}
+}
+
+// isInWindow is a reference for resolveWindow.
+func isInWindow(order *MeritOrder, window Window, rank int) bool {
+	start := 0
+	for _, end := range order.classEnds {
+		if size := end - start; rank >= start && rank < end {
+			return (rank-start+size-window.Offset%size)%size < window.Count-start
+		}
+		start = end
+	}
+	return false
+}
+
+// applyDueSlot passes new commands to the breakers, which operate 250 to 750 ms later, even if their controller crashes.
+func (s *simulation) applyDueSlot(site *simulatedSite) {
+	due := s.decisions[0]
+	if !site.isLive(s.slot) {
+		return
+	}
+	site.ApplySlot(s.getTime(), due, s.certificates[0].Report)
+	s.statuses = site.AppendStatuses(s.statuses[:0], s.getTime())
+	for point, status := range s.statuses {
+		if breaker := &site.breakers[point]; status.Command != breaker.command && status.Command != model.FeederCommandNone {
+			isInside := isInWindow(s.order.MeritOrder, due.Window, site.ranks[point])
+			s.requireInvariant(isInside == (status.Command == model.FeederCommandOpen),
+				"breakers open only inside, and close only outside, the applied window")
+			breaker.command, breaker.operationSlot = status.Command, s.slot+s.random.IntN(3)
+		}
+	}
+}
+
+func (s *simulation) operateBreakers(site *simulatedSite) {
+	for point := range site.breakers {
+		breaker := &site.breakers[point]
+		operates := s.slot == breaker.operationSlot && !breaker.hasFailed &&
+			breaker.isOpen != (breaker.command == model.FeederCommandOpen)
+		if operates {
+			if breaker.isOpen, s.lastOperationSlot = !breaker.isOpen, s.slot; breaker.isOpen {
+				s.shedKilowatts, breaker.openedSlot = s.shedKilowatts+breaker.loadKilowatts, s.slot
+				breaker.openingCount++
+				s.requireInvariant(breaker.openingCount <= breaker.entryCount, "a breaker opens at most once for each entry")
+				s.requireInvariant(breaker.loadKilowatts > 0, "no exporting feeder opens")
+			} else {
+				s.shedKilowatts -= breaker.loadKilowatts
+			}
+		}
+		if breaker.isOpen {
+			breaker.maxOutageSlots = max(breaker.maxOutageSlots, s.slot-breaker.openedSlot+1)
+		}
+		if operates || s.slot%readingIntervalSlots == 0 {
+			s.sendReading(site, point)
+		}
+	}
+}
+
+func (s *simulation) collectReports(decision Decision) Certificate {
+	certificate := Certificate{Slot: decision.Slot, IsComplete: true}
+	for id := range s.sites {
+		site, hasWitness := &s.sites[id], s.replicateReport(id)
+		switch {
+		case site.isLive(s.slot):
+			site.witnessedReport = site.PlanSlot(s.getTime(), decision, s.certificates[0].Report)
+			certificate.AddReport(site.witnessedReport)
+		case site.isListed:
+			certificate.IsComplete = false
+		default:
+			if site.witnessedReport = site.witnessedReport.ConvertToAbsent(decision.OutputKilowatts); hasWitness {
+				certificate.AddReport(site.witnessedReport)
+			}
+		}
+	}
+	return certificate
+}
+
+// replicateReport copies the report of site id among its running witnesses, and returns whether the first listed one had it.
+func (s *simulation) replicateReport(id int) (hasWitness bool) {
+	site := &s.sites[id]
+	hasSource, isFirstListed := site.isLive(s.slot), true
+	for index, offset := range witnessOffsets {
+		witness := &s.sites[(id+offset)%siteCount]
+		hasCopy := witness.isLive(s.slot) && site.hasWitnessCopy[index]
+		if hasSource = hasSource || hasCopy; witness.isListed && isFirstListed {
+			hasWitness, isFirstListed = hasCopy, false
+		}
+	}
+	for index, offset := range witnessOffsets {
+		site.hasWitnessCopy[index] = hasSource && s.sites[(id+offset)%siteCount].isRunning(s.slot)
+	}
+	return hasWitness
+}
+
+// checkTransition enumerates the feeders, so that it does not depend on the prefix sums.
+func (s *simulation) checkTransition(previous, next Decision, input Input) {
+	parsed, err := ParseState(AppendState(nil, next.State))
+	s.requireInvariant(err == nil && parsed == next.State, "the state survives its encoding")
+	s.requireInvariant(next.OutputKilowatts > 0 || next.State == State{}, "an output of 0 has no state")
+	stepSlots := model.Slot(s.rotationPeriod / model.SlotDuration / rotationStepCount)
+	isRotationSlot := stepSlots > 0 && next.Slot%stepSlots == 0
+	s.mayTrim = next.OutputKilowatts < previous.OutputKilowatts || isRotationSlot || s.mayTrim && previous.Phase != PhaseHolding
+	if next.Window == previous.Window || next.OutputKilowatts == 0 {
+		return
+	}
+	var added, removed []int64
+	var windowKilowatts, removedKilowatts int64
+	for index, feeder := range s.order.table {
+		site, kilowatts, rank := &s.sites[feeder.Site], int64(feeder.NominalKilowatts), s.order.ranks[index]
+		if !site.isListed {
+			kilowatts = 0
+		}
+		wasInside := isInWindow(s.order.MeritOrder, previous.Window, rank)
+		if isInWindow(s.order.MeritOrder, next.Window, rank) {
+			if windowKilowatts += kilowatts; !wasInside {
+				added = append(added, kilowatts)
+				site.breakers[feeder.Point].entryCount++
+			}
+		} else if wasInside {
+			removed, removedKilowatts = append(removed, kilowatts), removedKilowatts+kilowatts
+		}
+	}
+	output, reported := int64(next.OutputKilowatts), input.Certificate.OffKilowatts+input.Certificate.PendingKilowatts
+	s.requireInvariant(windowKilowatts == s.order.SumKilowatts(next.Window), "SumKilowatts equals the enumerated sum")
+	s.requireInvariant(added == nil || removed == nil, "no slot both adds and removes feeders")
+	if added != nil {
+		_, classEnd := s.order.findMarginalClass(previous.Window)
+		s.requireInvariant(min(int64(previous.ExpectedKilowatts), reported) < output || isRotationSlot && next.Count <= classEnd,
+			"growth needs a shortfall, or a rotation step within the class")
+		s.requireInvariant(input.Certificate.estimateKilowatts(windowKilowatts-slices.Max(added)) < 2*output+100_000,
+			"at most one feeder crosses the growth limit")
+	}
+	if removed != nil {
+		s.requireInvariant(s.mayTrim && input.Certificate.IsComplete, "removal needs a fall or a rotation step, and all reports")
+		s.requireInvariant(reported-removedKilowatts*3/2 >= output, "the remaining reports cover the output")
+	}
+}

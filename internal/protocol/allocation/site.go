@@ -1,0 +1,186 @@
+package allocation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// ReadingTimeout is the age from which a measured load or a breaker position counts as none.
+	ReadingTimeout = 30 * time.Second
+	// BreakerTimeout is the time after a command to open from which an unconfirmed breaker counts as 0 kW.
+	BreakerTimeout = time.Second
+	// ReturnDelay is the time for which a returning site closes no breaker. Its witness has counted the load
+	// outside the window as off, so the replacements for that load must open first.
+	ReturnDelay = 3 * time.Second
+)
+
+// Site turns decisions into commands for the breakers of one site. Each now is a nonnegative monotonic time.
+type Site struct {
+	order       *MeritOrder
+	feeders     []siteFeeder
+	isInhibited bool
+
+	// plannedSlot is the newest slot that was given to PlanSlot, and report is the result.
+	plannedSlot model.Slot
+	report      Report
+	isAbsent    bool
+	// closeTime is the earliest time at which a breaker closes while the output is above 0.
+	closeTime time.Duration
+}
+
+// NewSite returns the state of site id after a start. It has no commands until a slot is applied.
+func NewSite(order *MeritOrder, id model.NodeID) *Site {
+	site := &Site{order: order, isAbsent: true}
+	for index, end := order.table.FindSite(id); index < end; index++ {
+		site.feeders = append(site.feeders, siteFeeder{Feeder: order.table[index], rank: order.ranks[index]})
+	}
+	return site
+}
+
+func (s *Site) findFeeder(point uint8) (*siteFeeder, error) {
+	for index := range s.feeders {
+		if s.feeders[index].Point == point {
+			return &s.feeders[index], nil
+		}
+	}
+	return nil, fmt.Errorf("%w: point=%d, expected that of a feeder of this site", model.ErrRefused, point)
+}
+
+// RecordReading stores the values that reading has, and keeps the others.
+func (s *Site) RecordReading(now time.Duration, point uint8, reading model.FeederReading) error {
+	feeder, err := s.findFeeder(point)
+	if err == nil {
+		feeder.recordReading(now, reading)
+		s.enforceInhibit(feeder)
+	}
+	return err
+}
+
+// SetFeederInhibit withdraws all commands from a feeder, or permits them again. An inhibit moves no breaker.
+func (s *Site) SetFeederInhibit(point uint8, isInhibited bool) error {
+	feeder, err := s.findFeeder(point)
+	if err == nil {
+		feeder.isInhibited = isInhibited
+		s.enforceInhibit(feeder)
+	}
+	return err
+}
+
+// SetSiteInhibit acts like SetFeederInhibit on all feeders, and leaves their own inhibits as they are.
+func (s *Site) SetSiteInhibit(isInhibited bool) {
+	s.isInhibited = isInhibited
+	for index := range s.feeders {
+		s.enforceInhibit(&s.feeders[index])
+	}
+}
+
+// IsInhibited returns the value of SetSiteInhibit.
+func (s *Site) IsInhibited() bool { return s.isInhibited }
+
+func (s *Site) isControllable(feeder *siteFeeder) bool {
+	return !s.isInhibited && !feeder.isInhibited && feeder.rank != exemptRank
+}
+
+// enforceInhibit lets an inhibited feeder count as off only until its breaker is closed locally.
+func (s *Site) enforceInhibit(feeder *siteFeeder) {
+	if s.isControllable(feeder) {
+		return
+	}
+	feeder.command = model.FeederCommandNone
+	if feeder.selection != selectionNone && !feeder.isConfirmedOpen {
+		feeder.selection = selectionSkipped
+	}
+}
+
+// MarkAbsent records that a roster has unlisted the site. The next planned slot is then a return.
+func (s *Site) MarkAbsent() { s.isAbsent = true }
+
+// PlanSlot returns the report with which a listed site acknowledges decision. fleet is the sum in the newest
+// certificate. It changes no command. For a slot that is not newer than the last one, it repeats the last report.
+func (s *Site) PlanSlot(now time.Duration, decision Decision, fleet Report) Report {
+	if decision.Slot <= s.plannedSlot {
+		return s.report
+	}
+	ranks, isWindowFull := s.order.resolveWindow(decision.Window), decision.Count >= s.order.CountFeeders()
+	if s.plannedSlot == 0 && decision.OutputKilowatts > 0 {
+		s.adoptOpenBreakers(now, ranks, fleet)
+	}
+	isReplaced := s.isAbsent && !isWindowFull && fleet.OffKilowatts >= int64(decision.OutputKilowatts)
+	if s.isAbsent {
+		s.closeTime = now + ReturnDelay
+	}
+	s.plannedSlot, s.report, s.isAbsent = decision.Slot, Report{}, false
+	for index := range s.feeders {
+		feeder := &s.feeders[index]
+		isInWindow := ranks.containsRank(feeder.rank)
+		if isInWindow {
+			feeder.lastWindowSlot = decision.Slot
+			if isReplaced && !feeder.mayBeOpen && feeder.selection != selectionSkipped {
+				feeder.selection = selectionDeferred
+			} else if feeder.selection == selectionNone || feeder.selection == selectionDeferred && isWindowFull {
+				feeder.enterWindow(now, fleet)
+			}
+			s.enforceInhibit(feeder)
+		}
+		feeder.addShedLoad(&s.report, now, isInWindow)
+		if s.isControllable(feeder) {
+			feeder.addAvailableLoad(&s.report, now)
+		}
+	}
+	return s.report
+}
+
+// adoptOpenBreakers handles a start during an event. The previous process may have opened any breaker that
+// reports open, and any in the window that reports nothing. Their pre-trip loads are lost, so they are estimated.
+func (s *Site) adoptOpenBreakers(now time.Duration, ranks rankSet, fleet Report) {
+	for index := range s.feeders {
+		feeder := &s.feeders[index]
+		breaker := feeder.getReading(now).Breaker
+		feeder.isConfirmedOpen = breaker == model.BreakerOpen && feeder.rank != exemptRank
+		feeder.mayBeOpen = feeder.isConfirmedOpen || breaker == model.BreakerUnknown && ranks.containsRank(feeder.rank)
+		feeder.latchEstimate(fleet)
+	}
+}
+
+// ApplySlot sets the commands for a decision that is due and marked. Slots must be applied in ascending order.
+func (s *Site) ApplySlot(now time.Duration, decision Decision, fleet Report) {
+	s.PlanSlot(now, decision, fleet)
+	if s.isAbsent {
+		// The decision was planned before the absence, and other sites have replaced this one since.
+		return
+	}
+	ranks, mayClose := s.order.resolveWindow(decision.Window), decision.OutputKilowatts == 0 || now >= s.closeTime
+	for index := range s.feeders {
+		feeder := &s.feeders[index]
+		// A feeder that a later decision has already selected again has not left.
+		hasLeft := feeder.lastWindowSlot < decision.Slot && mayClose
+		if hasLeft {
+			feeder.selection = selectionNone
+		}
+		switch {
+		case !s.isControllable(feeder):
+		case ranks.containsRank(feeder.rank):
+			if feeder.selection == selectionShed {
+				feeder.commandOpen(now)
+			}
+		case hasLeft:
+			feeder.command = model.FeederCommandClose
+		}
+	}
+}
+
+// AppendStatuses appends the state of each feeder, in the order of their points.
+func (s *Site) AppendStatuses(statuses []model.FeederStatus, now time.Duration) []model.FeederStatus {
+	statuses = slices.Grow(statuses, len(s.feeders))
+	for index := range s.feeders {
+		feeder := &s.feeders[index]
+		statuses = append(statuses, model.FeederStatus{
+			Feeder: feeder.Feeder, Command: feeder.command, Reading: feeder.getReading(now), IsInhibited: feeder.isInhibited,
+		})
+	}
+	return statuses
+}
