@@ -34,10 +34,11 @@ func readState(slot model.Slot, value model.Value) shedding.Summary {
 	s, r := releasedState{Summary: plain}, &fieldReader{buffer: []byte(value.Output.Encoded), slot: slot}
 	if r.flags = r.readVarint(allFlags); r.flags&format3Marker == format3Marker {
 		s.readFormat3(r, value.Proposal)
+		s.deriveBounds(value.Epoch.GetEpoch())
 	} else {
 		s.readFormat2(r, value.Proposal)
 	}
-	s.Blocked, s.holders = sortSites(s.Blocked), sortSites(s.holders)
+	s.Blocked = sortSites(s.Blocked)
 	demand := max(value.Kilowatts, s.FloorKilowatts, s.RetainedKilowatts, s.Order.Kilowatts)
 	if r.hasFailed || len(r.buffer) > 0 || demand > output || max(len(s.Blocked), len(s.holders)) > maxListedSites {
 		plain.Order = shedding.Order{Kilowatts: output, Last: shedding.Forever}
@@ -46,15 +47,14 @@ func readState(slot model.Slot, value model.Value) shedding.Summary {
 	if s.isFallAuthorized {
 		s.LatchKilowatts = s.Order.Kilowatts
 	}
-	if s.FloorKilowatts == 0 {
-		s.FloorCount = 0
-	}
-	s.deriveBounds(value.Epoch.GetEpoch())
 	return s.Summary
 }
 
 // deriveBounds covers every confirmed hold. One can exceed the floor unless the confirmation count has always been 1.
 func (s *releasedState) deriveBounds(epoch uint32) {
+	if s.holders = sortSites(s.holders); s.FloorKilowatts == 0 {
+		s.FloorCount = 0
+	}
 	bound := bounds.Unlimited
 	if epoch == 1 && s.FloorCount == 1 {
 		bound.Kilowatts = s.FloorKilowatts

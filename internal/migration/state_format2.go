@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
@@ -32,14 +33,12 @@ const (
 
 func (s *releasedState) readFormat2(r *fieldReader, setpoint model.Proposal) {
 	r.requireTrue(r.flags <= format2AllFlags)
-	var highestHold uint32
 	if r.hasFlag(format2SoleHold) {
 		r.skipTag()
-		r.readLifetime()
-		highestHold = setpoint.Kilowatts
+		s.Bounds = bounds.NewSiteTable(newBound(setpoint.Kilowatts, r.readLifetime()), setpoint.Proposer)
 	}
 	if r.hasFlag(format2HoldTable) {
-		highestHold = r.readHoldTable(r.hasFlag(format2ShortTags))
+		s.Bounds = r.readHoldTable(r.hasFlag(format2ShortTags))
 	}
 	r.skipSection(format2Release, 1)
 	demand := r.readKilowattsSection(format2Restoring, s.OutputKilowatts)
@@ -59,30 +58,47 @@ func (s *releasedState) readFormat2(r *fieldReader, setpoint model.Proposal) {
 	if r.hasFlag(format2Receipts) {
 		r.skipVarints(2 * r.readCount())
 	}
-	s.FloorKilowatts, s.RetainedKilowatts, s.isFallAuthorized = min(demand, highestHold), demand, r.hasFlag(format2Authorized)
+	// The table has every hold. The next slot lowers the floor to what enough of them confirm.
+	s.FloorKilowatts, s.HasUnknownHolds = min(demand, s.Bounds.GetRankedKilowatts(1, model.MaxControllers)), false
+	s.RetainedKilowatts, s.isFallAuthorized = demand, r.hasFlag(format2Authorized)
 	if demand == s.Order.Kilowatts {
 		s.RetainedKilowatts = 0
 	}
 }
 
-// readHoldTable returns the value of the highest hold.
+func newBound(kilowatts uint32, last model.Slot) bounds.Bound {
+	if kilowatts == 0 {
+		return bounds.Bound{}
+	}
+	return bounds.Bound{Kilowatts: kilowatts, Last: last}
+}
+
+// readHoldTable returns bounds that cover the holds. A hold without an owner counts for every site.
 //
-//	table  count, level..., two masks of one byte, count, owner...
+//	table  count, level..., a byte, a mask of the levels that have a hold without an owner, count, owner...
 //	level  kW above the previous level, lifetime
-//	owner  varint, a tag of two bytes or one
-func (r *fieldReader) readHoldTable(hasOneByteTags bool) (kilowatts uint32) {
-	for range r.readCount() {
+//	owner  varint(site above the previous owner's * level count + level index), a tag of two bytes or one
+func (r *fieldReader) readHoldTable(hasOneByteTags bool) (table bounds.Table) {
+	const maxLevelCount = 6
+	levels := make([]bounds.Bound, max(1, r.readVarint(maxLevelCount)))
+	var kilowatts uint32
+	for index := range levels {
 		kilowatts += uint32(r.readVarint(uint64(^kilowatts)))
-		r.readLifetime()
+		levels[index] = newBound(kilowatts, r.readLifetime())
 	}
-	r.readBytes(2)
-	tagSizeBytes := 2
-	if hasOneByteTags {
-		tagSizeBytes = 1
+	ownerlessMask, site := r.readBytes(2)[1], 0
+	for index, level := range levels {
+		if ownerlessMask>>index&1 != 0 {
+			table = table.Join(bounds.NewUniformTable(level))
+		}
 	}
 	for range r.readCount() {
-		r.skipVarints(1)
-		r.readBytes(tagSizeBytes)
+		packed := int(r.readVarint(uint64((model.MaxControllers-site)*len(levels) - 1)))
+		site += packed / len(levels)
+		table = table.Join(bounds.NewSiteTable(levels[packed%len(levels)], model.NodeID(site)))
+		if r.readBytes(1); !hasOneByteTags {
+			r.readBytes(1)
+		}
 	}
-	return kilowatts
+	return table
 }

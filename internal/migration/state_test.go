@@ -78,16 +78,20 @@ func TestBoundsAfterTheUpgradeCoverEveryPossibleHold(t *testing.T) {
 		// expected has the floor, and the bounds of the sites 3 and 4.
 		expected [3]uint32
 	}{
-		"no hold":                        {"", 1, 0, [3]uint32{0, 0, 0}},
-		"no hold after a change":         {"", 1, 1, [3]uint32{0, 0, 0}},
-		"no hold, k=2":                   {"0300", 2, 0, [3]uint32{0, 0, 0}},
-		"listed holder":                  {"070103", 1, 0, [3]uint32{700, 700, 0}},
-		"unknown holders":                {"07", 1, 0, [3]uint32{700, 700, 700}},
-		"unknown holders after a change": {"07", 1, 1, [3]uint32{700, unlimited, unlimited}},
-		"lone holder, k=2":               {"030103", 2, 0, [3]uint32{0, unlimited, 0}},
-		"listed holders, k=2":            {"17020305", 2, 0, [3]uint32{700, unlimited, 0}},
-		"unknown holders, k=2":           {"17", 2, 0, [3]uint32{700, unlimited, unlimited}},
-		"retained setpoint, k=2":         {"", 2, 0, [3]uint32{700, unlimited, unlimited}},
+		"no hold":                           {"", 1, 0, [3]uint32{0, 0, 0}},
+		"no hold after a change":            {"", 1, 1, [3]uint32{0, 0, 0}},
+		"no hold, k=2":                      {"0300", 2, 0, [3]uint32{0, 0, 0}},
+		"listed holder":                     {"070103", 1, 0, [3]uint32{700, 700, 0}},
+		"unknown holders":                   {"07", 1, 0, [3]uint32{700, 700, 700}},
+		"unknown holders after a change":    {"07", 1, 1, [3]uint32{700, unlimited, unlimited}},
+		"lone holder, k=2":                  {"030103", 2, 0, [3]uint32{0, unlimited, 0}},
+		"listed holders, k=2":               {"17020305", 2, 0, [3]uint32{700, unlimited, 0}},
+		"unknown holders, k=2":              {"17", 2, 0, [3]uint32{700, unlimited, unlimited}},
+		"format 2":                          {"0202ac0200900300000002060101030101", 1, 0, [3]uint32{700, 300, 700}},
+		"format 2, k=2":                     {"0202ac0200900300000002060101030101", 2, 0, [3]uint32{300, 300, 700}},
+		"format 2, timer and authorization": {"a1040101000a", 1, 0, [3]uint32{700, 0, 0}},
+		"format 3, stale replicas":          {"87808018023141", 1, 0, [3]uint32{700, 700, 700}},
+		"retained setpoint, k=2":            {"", 2, 0, [3]uint32{700, unlimited, unlimited}},
 	} {
 		value := (&stateVector{Setpoint: 700, Output: 700, Encoded: test.encoded}).getValue()
 		value.Epoch.ChangeCount = test.changeCount

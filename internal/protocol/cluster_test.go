@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/migration"
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
@@ -75,7 +76,7 @@ func newCluster(t *testing.T, topologies []*overlay.Topology, seed uint64) *clus
 func (c *cluster) startMembers(ids ...model.NodeID) {
 	for _, id := range ids {
 		started := &c.members[id]
-		store, recovered, err := storage.Open(started.files, "data", storage.Identity{ClusterID: c.clusterID, ControllerID: id}, started.topology.Cluster.RetentionSlots)
+		store, recovered, err := storage.Open(migration.NewFS(started.files, nil), "data", storage.Identity{ClusterID: c.clusterID, ControllerID: id}, started.topology.Cluster.RetentionSlots)
 		testutil.RequireNoError(c.t, err)
 		if recovered.Disk == model.DiskEmpty {
 			recovered.Disk = started.emptyDisk

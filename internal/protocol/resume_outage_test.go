@@ -21,7 +21,8 @@ func TestResumeShedsOnlyTheStandingRequestsOfAnOutage(t *testing.T) {
 			c.executeCommand(site, model.Command{Kind: model.CommandRelease})
 			c.writeRegisters(700, site)
 		}},
-		"lowered hold": {0, 0, func(c *cluster, site model.NodeID) {
+		// No census has confirmed the lowering, so the restarted site inherits its bound, as it would without a resume.
+		"lowered hold": {0, 700, func(c *cluster, site model.NodeID) {
 			c.writeRegisters(700, site)
 			c.writeRegisters(0, site)
 		}},
@@ -52,4 +53,43 @@ func TestResumeShedsOnlyTheStandingRequestsOfAnOutage(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestResumeShedsARiseThatWasDecidedButNotApplied(t *testing.T) {
+	t.Parallel()
+	c := watchChanges(startZoneCluster(t, 9, 1))
+	c.writeRegister(8, shedKilowatts, 1000)
+	isDecided := false
+	c.onEvent = func(id model.NodeID, event *model.Event) {
+		isDecided = isDecided || id == 8 && event.Kind == model.EventDecided && event.Decision.OutputKilowatts > 0
+	}
+	for !isDecided {
+		c.runFor(time.Millisecond)
+	}
+	for _, status := range c.listStatuses() {
+		testutil.RequireEqual(t, "output at the stop", status.Output.Kilowatts, 0)
+	}
+	c.stopMembers(c.listRunning()...)
+	c.resumeWithoutVotes(shedKilowatts)
+}
+
+// Site 8 keeps running, and is cut off while site 7 confirms a lower hold. All other disks are then lost.
+func TestResumeFromARunningSiteKeepsAHoldThatItHasMissed(t *testing.T) {
+	t.Parallel()
+	c := startZoneCluster(t, 9, 1)
+	c.writeRegisters(700, 8)
+	c.isolateMember(8)
+	c.writeRegisters(300, 7)
+	c.stopMembers(listIDs(0, 8)...)
+	c.eraseDisks(model.DiskEmpty, listIDs(0, 8)...)
+	c.isLost = nil
+	c.startMembers(listIDs(0, 8)...)
+	c.runFor(5 * time.Second)
+	testutil.RequireNoError(t, c.submitResume(0))
+	c.waitForOutputs(700)
+	c.writeRegisters(0, 8)
+	c.requireOutputs(2*time.Second, 700)
+	c.writeRegisters(300, 7)
+	c.releaseAbsentHolds()
+	c.requireOutputs(2*time.Second, 300)
 }

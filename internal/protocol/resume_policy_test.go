@@ -28,6 +28,11 @@ func (c *cluster) resumeWithoutVotes(expectedKilowatts uint32) {
 	c.waitForOutputs(expectedKilowatts)
 }
 
+// releaseAbsentHolds ends the holds that no source has written since its site's start.
+func (c *cluster) releaseAbsentHolds() {
+	c.executeCommand(0, model.Command{Kind: model.CommandReleaseAbsent})
+}
+
 func TestResumeKeepsAHoldFromBeforeAnOfflineRiseOfTheConfirmationCount(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithPolicy(t, 12, model.Policy{})
@@ -37,6 +42,9 @@ func TestResumeKeepsAHoldFromBeforeAnOfflineRiseOfTheConfirmationCount(t *testin
 	c.changeOffline(raiseConfirmationCount)
 	c.resumeWithoutVotes(700)
 	c.writeRegisters(0, sites[1:3]...)
+	c.requireOutputs(2*time.Second, 700)
+	c.writeRegisters(700, sites[0])
+	c.releaseAbsentHolds()
 	c.requireOutputs(2*time.Second, 700)
 }
 
@@ -53,13 +61,15 @@ func TestResumeForgetsTheConfirmationCountOfAnEndedEvent(t *testing.T) {
 	c.stopMembers(c.listRunning()...)
 	c.resumeWithoutVotes(600)
 	c.writeRegisters(0, sites[:2]...)
+	c.writeRegisters(600, sites[2])
+	c.releaseAbsentHolds()
 	c.requireOutputs(2*time.Second, 0)
 }
 
 // As after an upgrade from a release without checkpoints.
-func TestResumeWithoutACheckpointHasTheLowestConfirmationCountOfAllEpochs(t *testing.T) {
+func TestResumeWithoutACheckpointKeepsAHoldOfAnyEarlierConfirmationCount(t *testing.T) {
 	t.Parallel()
-	for firstCount, expectedKilowatts := range map[int]uint32{1: 600, 2: 0} {
+	for _, firstCount := range []int{1, 2} {
 		c := watchChanges(startClusterWithPolicy(t, 12, model.Policy{ConfirmationCount: 3}))
 		sites := c.listPlainMembers()
 		for _, count := range []int{firstCount, 3} {
@@ -73,7 +83,41 @@ func TestResumeWithoutACheckpointHasTheLowestConfirmationCountOfAllEpochs(t *tes
 			testutil.RequireNoError(t, member.files.RemoveFile("data"+"/checkpoint"))
 		}
 		c.resumeWithoutVotes(600)
-		c.writeRegisters(0, sites[1], sites[2], 0)
-		c.requireOutputs(2*time.Second, expectedKilowatts)
+		c.writeRegisters(600, sites[:firstCount]...)
+		c.releaseAbsentHolds()
+		c.requireOutputs(2*time.Second, 600)
+		c.writeRegisters(0, sites[:3]...)
+		c.requireOutputs(2*time.Second, 0)
+	}
+}
+
+func TestResumeContinuesTheStepsOfAnOrderUnlessARiseHasEndedThem(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		hasRise, hasOfflineChange bool
+		expected                  []uint32
+	}{
+		"steps":                    {false, false, []uint32{500, 300, 200}},
+		"rise to the same output":  {true, false, []uint32{700}},
+		"policy no longer latches": {false, true, []uint32{500, 300, 200}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterWithPolicy(t, 12, model.Policy{RestoresOnlyOnRelease: true, RestoreStepKilowatts: 200, RestoreInterval: 10 * time.Second})
+			changing := watchChanges(c)
+			site := changing.listPlainMembers()[0]
+			c.onEvent = nil
+			c.writeRegisters(700, site)
+			c.writeRegisters(0, site)
+			if c.executeCommand(site, model.Command{Kind: model.CommandOrder, Kilowatts: 200, SlotCount: 4}); test.hasRise {
+				c.writeRegisters(700, site)
+				c.writeRegisters(0, site)
+			}
+			if test.hasOfflineChange {
+				c.changeOffline(func(next *model.Cluster) { next.Policy.RestoresOnlyOnRelease = false })
+			}
+			c.stopMembers(changing.listRunning()...)
+			c.resumeWithoutVotes(test.expected[0])
+			c.requireOutputs(35*time.Second, test.expected...)
+		})
 	}
 }

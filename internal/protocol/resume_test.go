@@ -1,8 +1,10 @@
 package protocol_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -294,6 +297,16 @@ func TestResumeForgetsAnEndedSetpointBelowAnOrder(t *testing.T) {
 	c.requireOutputs(30*time.Second, 2*shedKilowatts, 0)
 }
 
+// convertToFormat3 gives files the version and the file names of bdbd3e2. A quiet cluster has equal output states in both formats.
+func convertToFormat3(t *testing.T, files *memfs.FS) {
+	identity, err := storage.ReadFile(files, "data/identity")
+	testutil.RequireNoError(t, err)
+	identity[8] = 3
+	binary.LittleEndian.PutUint32(identity[508:], crc32.Checksum(identity[:508], crc32.MakeTable(crc32.Castagnoli)))
+	testutil.RequireNoError(t, errors.Join(storage.ReplaceFile(files, "data/identity", identity[:512]),
+		files.RemoveFile("data/checkpoint"), files.RemoveFile("data/transitions")))
+}
+
 // runUpgradeWithAddedSites reports whether the cluster is armed without its 3 added sites, after prepare.
 // As after an upgrade from bdbd3e2, the disks have neither the set of those that never ran nor a checkpoint.
 func runUpgradeWithAddedSites(t *testing.T, prepare func(*changingCluster)) (isArmed bool) {
@@ -303,9 +316,14 @@ func runUpgradeWithAddedSites(t *testing.T, prepare func(*changingCluster)) (isA
 	prepare(c)
 	c.onEvent = nil
 	c.runFor(15 * time.Second)
+	for _, member := range c.members[:7] {
+		for _, record := range member.configurations {
+			testutil.RequireNoError(t, member.store.SaveConfiguration(record))
+		}
+	}
 	c.stopMembers(c.listRunning()...)
 	for _, member := range c.members[:7] {
-		testutil.RequireNoError(t, errors.Join(member.files.RemoveFile("data/checkpoint"), member.files.RemoveFile("data/transitions")))
+		convertToFormat3(t, member.files)
 	}
 	c.startMembers(listIDs(0, 7)...)
 	c.runFor(10 * time.Second)
@@ -321,12 +339,11 @@ func TestHistoryShowsWhichAddedSitesNeverRan(t *testing.T) {
 	}), false)
 }
 
-// The histories have no marks for the outage, as they would if the added sites had run in it.
-func TestKnownIssueUpgradeCountsAddedSitesAfterAnOutage(t *testing.T) {
+func TestUpgradeExemptsAddedSitesAfterAnOutage(t *testing.T) {
 	isArmed := runUpgradeWithAddedSites(t, func(c *changingCluster) {
 		c.stopMembers(listIDs(0, 7)...)
 		c.runFor(15 * time.Second)
 		c.startMembers(listIDs(0, 7)...)
 	})
-	testutil.ExpectFailure(t, "N205", "armed", isArmed, false, true)
+	testutil.RequireEqual(t, "armed", isArmed, true)
 }

@@ -14,6 +14,10 @@ import (
 // The caller runs it periodically, and treats the error as a disk failure. Recover then restores every file but those
 // of the history and the output journal. It fails until a lost directory is back.
 func (s *Store) CheckFiles() error {
+	// The disk counts as failed already, and a pending migration has yet to replace files.
+	if !s.isWritable.Load() {
+		return nil
+	}
 	if err := s.files.checkDirectory(); err != nil {
 		return s.recordFileLoss(err)
 	}

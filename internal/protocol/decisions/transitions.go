@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 // RestoreTransitions takes those that an earlier process has stored.
@@ -22,12 +23,27 @@ func (w *Writer) storeTransitions() {
 	}
 }
 
-// FindTransitions returns the stored transitions if they are those of the roster id, which slot has decided.
+// FindTransitions returns those of the roster id, which slot has decided, if they are stored or any known roster has them.
 func (t *Table) FindTransitions(id model.RosterID, slot model.Slot) (transitions model.Transitions, found bool) {
 	if roster.ParseID(id).MatchesTransitions(t.transitions) || slot <= t.transitions.LastValidSlot {
 		return t.transitions, true
 	}
+	if name := roster.ParseID(id); name.HasTransitions {
+		for _, members := range t.cache {
+			if transitions = members.GetTransitions(); name.MatchesTransitions(transitions) {
+				return transitions, true
+			}
+		}
+	}
 	return model.Transitions{}, false
+}
+
+// DescribeTransitions returns a message from which FindTransitions learns those of id, or nil unless they are stored here.
+func (t *Table) DescribeTransitions(id model.RosterID) *wire.Roster {
+	if members := roster.ParseID(roster.DetachID(id, t.transitions)).FindInitial(t.transitions); members != nil {
+		return DescribeRoster(members, nil)
+	}
+	return nil
 }
 
 // hasSameTransitions reports whether the IDs show that their rosters have the same transitions.

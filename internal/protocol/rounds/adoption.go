@@ -25,7 +25,7 @@ func resolveAppliedOutput(base consensus.Predecessor) consensus.Predecessor {
 	output := shedding.RecoverState(shedding.Base{Slot: base.Slot, Value: base.Value}, base.Applied.Slot, base.Applied.Kilowatts)
 	value := model.Value{Output: output, Epoch: base.Value.Epoch}
 	// Any change of the transitions since base would have written a newer checkpoint on the controller that has applied the output.
-	if name := roster.ParseID(base.Value.Roster); name.IsInitial() && name.HasTransitions {
+	if roster.ParseID(base.Value.Roster).HasTransitions {
 		value.Roster = base.Value.Roster
 	}
 	return consensus.Predecessor{Slot: base.Applied.Slot, Value: value}

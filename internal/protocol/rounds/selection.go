@@ -164,7 +164,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 		return model.Value{}, false
 	}
 	epoch := c.SelectEpoch(slot, base, c.selectDraft(slot, state, base.Slot, base.Value.Roster))
-	if epoch.Topology == nil {
+	if epoch.Topology == nil || epoch.State.GetEpoch() != base.Value.Epoch.GetEpoch() && c.lacksTransitions(&base) {
 		return model.Value{}, false
 	}
 	value := model.Value{Roster: c.selectRoster(slot, state, &epoch, &base), Epoch: epoch.State}
@@ -245,6 +245,14 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 		state.initial = state.initial.AddCommitteeRoles()
 	}
 	return state.initial.ID
+}
+
+// lacksTransitions reports whether the coordinator cannot know the transitions of base, and must leave the first roster
+// of an epoch to others. An acceptor has asked all controllers for them while it caught up, so it never waits.
+func (c *Coordinator) lacksTransitions(base *consensus.Predecessor) bool {
+	_, newestSlot := c.decisions.GetNewestRoster()
+	_, isKnown := c.decisions.FindTransitions(base.Value.Roster, base.Slot)
+	return roster.ParseID(base.Value.Roster).HasTransitions && !isKnown && newestSlot == 0 && !c.log.IsAcceptor()
 }
 
 // awaitsHolder reports whether the unknown roster id records transitions that are not stored here, and too few decisions have named it for a pull to have found a holder.

@@ -195,7 +195,12 @@ func (t *Transfer) HandleRequest(from model.NodeID, request *wire.StateRequest) 
 }
 
 func (t *Transfer) sendReply(to model.NodeID, request *wire.StateRequest) {
-	t.sendState(to, request, t.getNewestState())
+	newest := t.getNewestState()
+	t.sendState(to, request, newest)
+	// The state has only a hash of the sites that are exempt from max_excluded, and an empty disk lacks their list.
+	if transitions := t.schedule.Decisions.DescribeTransitions(newest.Value.Roster); transitions != nil {
+		t.ctx.Reply(to, budget.Reply, transitions)
+	}
 }
 
 func (t *Transfer) sendState(to model.NodeID, request *wire.StateRequest, newest consensus.Predecessor) {
@@ -259,6 +264,10 @@ func (t *Transfer) finishIfComplete() {
 	case hasAskedAll && t.isResuming && hasAskedOthers:
 		if r.hasData {
 			t.log.DistrustToken()
+		}
+		// Later states can be lost. An applied output in a later slot makes the coordinators cover any hold in them.
+		if newest := &r.newest; newest.Value.Output.Present && newest.Applied.Slot == 0 {
+			newest.Applied = consensus.AppliedOutput{Slot: newest.Slot + 1, Kilowatts: newest.Value.Output.Kilowatts}
 		}
 		// The rounds of the newest stored slot can outlast that slot.
 		t.log.RaiseFloor(t.GetNewestStateSlot())
