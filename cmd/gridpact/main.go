@@ -27,6 +27,7 @@ func listCommands() []*cobra.Command {
 		newUnblockCommand(),
 		newResumeCommand(),
 		newStatusCommand(),
+		newFleetCommand(),
 		newWatchCommand(),
 		newAuditCommand(),
 		newSlotsCommand(),

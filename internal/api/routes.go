@@ -10,6 +10,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/api/dashboard"
+	"github.com/mistral-grid/gridpact/internal/api/fleetview"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/api/tokens"
 	"github.com/mistral-grid/gridpact/internal/backend"
@@ -87,6 +88,9 @@ func (s *service) newHandler() http.Handler {
 	mux.Handle("/v1/history", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getHistory)))
 	mux.Handle("/v1/audit", s.newLaneRoute(readLane, jsonreply.NewHandler(s.listAuditEntries)))
 	mux.Handle("/v1/cluster", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getCluster)))
+	mux.Handle("/v1/fleet", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getFleet)))
+	mux.Handle("/fleet/snapshot", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getFleetSnapshot)))
+	mux.Handle("/fleet", s.newLaneRoute(readLane, fleetview.ServePage))
 	mux.Handle("/v1/epochs", s.newLaneRoute(readLane, jsonreply.NewHandler(s.listEpochs)))
 	configuration := s.newLaneRoute(readLane, jsonreply.NewHandler(s.getConfiguration))
 	configuration[http.MethodPut] = s.requireRole(tokens.RoleAdmin, func(writer http.ResponseWriter, request *http.Request) {

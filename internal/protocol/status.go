@@ -42,6 +42,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 		Maintenance: e.absence.GetMaintenanceState(), InMaintenance: members.ListAbsent(roster.DefectMaintenance),
 		PeerProblems: e.peers.ListProblems(now.Monotonic), Counters: e.transport.GetCounters(),
 	}
+	status.WrongClocks = members.ListAbsent(roster.DefectClock)
 	status.Counters.ThrottledDatagrams += e.ctx.Governor.GetRefusedCount()
 	status.Counters.ConflictingDecisions = e.decisions.ConflictCount
 	if !status.Live {

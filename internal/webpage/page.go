@@ -1,4 +1,4 @@
-// Package webpage holds what the live dashboard and the report share: a self-contained
+// Package webpage holds what the live pages and the report share: a self-contained
 // HTML document, the elements that it displays, and the charts of a timeline of slots.
 package webpage
 
@@ -11,6 +11,7 @@ import (
 	"html"
 	"io"
 	"io/fs"
+	"net/http"
 	"strings"
 )
 
@@ -30,7 +31,7 @@ type Page struct {
 func New(pageAssets fs.FS, scriptNames ...string) *Page {
 	style := readAssets(sharedAssets, "uplot/uPlot.min.css", "style.css") + readAssets(pageAssets, "style.css")
 	script := "/* uPlot\n" + readAssets(sharedAssets, "uplot/LICENSE") + "*/\n" +
-		readAssets(sharedAssets, "uplot/uPlot.iife.min.js", "format.js", "elements.js", "paths.js", "chart.js", "chart_definitions.js", "timeline.js") +
+		readAssets(sharedAssets, "uplot/uPlot.iife.min.js", "format.js", "elements.js", "polling.js", "paths.js", "chart.js", "chart_definitions.js", "timeline.js") +
 		readAssets(pageAssets, scriptNames...)
 	policy := fmt.Sprintf("default-src 'none'; script-src %s; style-src %s; img-src data:; connect-src 'self'; base-uri 'none'; form-action 'none'",
 		getSourceHash(script), getSourceHash(style))
@@ -66,4 +67,13 @@ func (p *Page) WriteDocument(output io.Writer, data any) error {
 	}
 	_, err = fmt.Fprintf(output, "%s%s%s", p.head, encoded, p.tail)
 	return err
+}
+
+// ServeDocument is WriteDocument for an HTTP response.
+func (p *Page) ServeDocument(response http.ResponseWriter, data any) {
+	response.Header().Set("Content-Type", "text/html; charset=utf-8")
+	response.Header().Set("Content-Security-Policy", p.Policy+"; frame-ancestors 'none'")
+	response.Header().Set("X-Content-Type-Options", "nosniff")
+	// A write fails only if the client has disconnected.
+	_ = p.WriteDocument(response, data)
 }

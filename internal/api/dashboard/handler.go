@@ -35,11 +35,7 @@ func NewHandler(source Source, controls Controls) http.Handler {
 }
 
 func (h *handler) servePage(response http.ResponseWriter, _ *http.Request) {
-	response.Header().Set("Content-Type", "text/html; charset=utf-8")
-	response.Header().Set("Content-Security-Policy", getPage().Policy+"; frame-ancestors 'none'")
-	response.Header().Set("X-Content-Type-Options", "nosniff")
-	// A write fails only if the client has disconnected.
-	_ = getPage().WriteDocument(response, map[string]bool{"has_controls": h.controls != nil})
+	getPage().ServeDocument(response, map[string]bool{"has_controls": h.controls != nil})
 }
 
 func (h *handler) getSnapshot(request *http.Request) (Snapshot, error) {

@@ -85,7 +85,7 @@ function renderTexts(parent, texts, tag) {
   renderList(parent, [...texts.keys()], String, () => createElement(tag, ""), (child, index) => setText(child, texts[index]));
 }
 
-/** @param {Content} content */
+/** @param {Omit<Content, "timeline">} content */
 function renderSummary({ title, subtitle, notices = [], figures = [] }) {
   document.title = `${title} · gridpact`;
   setText(getElement("title"), title);

@@ -33,10 +33,17 @@ type Browser struct {
 	problems []string
 }
 
-// OpenPage runs setupSteps, loads url and waits for its charts. It uses the program
+// OpenPage is OpenDocument for a page with a timeline, and waits for its charts.
+func OpenPage(t testing.TB, url string, setupSteps ...chromedp.Action[chromedp.Void]) *Browser {
+	b := OpenDocument(t, url, "", setupSteps...)
+	b.WaitUntil(`document.querySelector("#chart-latency canvas") !== null`)
+	return b
+}
+
+// OpenDocument runs setupSteps and loads url+path, which may request only URLs below url. It uses the program
 // in GRIDPACT_CHROMIUM, or else chromium. The test fails if the page has a problem.
 // If GRIDPACT_SCREENSHOTS names a directory, the final state of the page is saved there.
-func OpenPage(t testing.TB, url string, setupSteps ...chromedp.Action[chromedp.Void]) *Browser {
+func OpenDocument(t testing.TB, url, path string, setupSteps ...chromedp.Action[chromedp.Void]) *Browser {
 	program := cmp.Or(os.Getenv("GRIDPACT_CHROMIUM"), "chromium")
 	testutil.RequireProbeSuccess(t, program, "--version")
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.DisableGPU, chromedp.WindowSize(1440, 900),
@@ -58,8 +65,7 @@ func OpenPage(t testing.TB, url string, setupSteps ...chromedp.Action[chromedp.V
 			t.Errorf("page problems=%q, expected none", b.problems)
 		}
 	})
-	b.RunSteps(append(setupSteps, chromedp.Navigate(url))...)
-	b.WaitUntil(`document.querySelector("#chart-latency canvas") !== null`)
+	b.RunSteps(append(setupSteps, chromedp.Navigate(url+path))...)
 	if directory := os.Getenv("GRIDPACT_SCREENSHOTS"); directory != "" {
 		t.Cleanup(func() { b.saveScreenshot(filepath.Join(directory, strings.ReplaceAll(t.Name(), "/", "-")+".png")) })
 	}

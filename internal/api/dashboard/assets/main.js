@@ -1,27 +1,7 @@
-// Polls the server for snapshots.
+// Renders the snapshots of the dashboard.
 
 const pollIntervalMs = 400;
-/** Data counts as stale this long after the start of the request that returned it. */
 const staleTimeoutMs = 950;
-const requestTimeoutMs = 5000;
-
-/** An error that the server reported. After any other error, the request's effect is unknown. */
-class ReplyError extends Error {}
-
-/**
- * @param {string} path
- * @param {RequestInit} options
- */
-async function requestJSON(path, options = {}) {
-  // A relative URL would inherit any credentials in the page's address, which fetch rejects.
-  const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(requestTimeoutMs) });
-  const body = await response.json();
-  if (!response.ok) {
-    throw new ReplyError(body.error);
-  }
-  return body;
-}
 
 /** @param {Output["flags"]} flags */
 function renderOutputFlags(flags) {
@@ -36,14 +16,13 @@ class Dashboard {
     /** @type {TimelineView | null} */
     this.timelineView = null;
     this.chartParameters = "";
-    this.updatedAtMs = 0;
-    this.staleTimer = 0;
   }
 
   /** @param {Snapshot} snapshot */
   renderSnapshot(snapshot) {
     const { output, timeline } = snapshot;
     renderSummary(snapshot);
+    getElement("fleet-link").hidden = timeline.cluster_wide;
     setText(getElement("output-label"), output.label);
     setText(getElement("output-value"), output.value);
     renderOutputFlags(output.flags);
@@ -63,39 +42,14 @@ class Dashboard {
     this.timelineView.setTimeline(timeline);
   }
 
-  /** @param {string} reason Why the data is stale, or "" if it is current. */
-  setStaleReason(reason) {
-    const isStale = reason !== "";
-    document.body.classList.toggle("stale", isStale);
-    getElement("stale-notice").hidden = !isStale;
-    Object.assign(getElement("connection"), { className: isStale ? "alarm" : "good", textContent: isStale ? "Not updating" : "Connected" });
-    if (isStale) {
-      const age = this.updatedAtMs === 0 ? "" : `This page shows the state of ${formatTimeOfDay(this.updatedAtMs)} UTC. `;
-      setText(getElement("stale-reason"), `${age}Cause: ${reason}.`);
-      renderOutputFlags([{ text: "present state unknown", level: "" }]);
-    }
+  getSnapshotPath() {
+    return "dashboard/snapshot";
   }
 
-  async pollSnapshot() {
-    const startMs = performance.now();
-    /** @param {number} durationMs */
-    const getRemainingMs = (durationMs) => startMs + durationMs - performance.now();
-    try {
-      if (!document.hidden || !this.timelineView) {
-        const snapshot = await requestJSON("dashboard/snapshot");
-        this.updatedAtMs = Date.now() + getRemainingMs(0);
-        this.renderSnapshot(snapshot);
-        this.setStaleReason(getRemainingMs(staleTimeoutMs) > 0 ? "" : "the server answers slowly");
-        clearTimeout(this.staleTimer);
-        this.staleTimer = setTimeout(() => this.setStaleReason("no timely answer from the server"), getRemainingMs(staleTimeoutMs));
-      }
-    } catch (error) {
-      clearTimeout(this.staleTimer);
-      this.setStaleReason(error instanceof ReplyError ? error.message : `no answer from the server (${/** @type {Error} */ (error).message})`);
-    }
-    setTimeout(() => this.pollSnapshot(), getRemainingMs(pollIntervalMs));
+  renderStaleState() {
+    renderOutputFlags([{ text: "present state unknown", level: "" }]);
   }
 }
 
 const dashboard = new Dashboard(readPageData().has_controls);
-dashboard.pollSnapshot();
+new Poller(dashboard, pollIntervalMs, staleTimeoutMs).pollSnapshot();

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"net/url"
+)
+
+// SiteState is what one controller knows about a site.
+type SiteState string
+
+// Site states.
+const (
+	SiteLive SiteState = "live"
+	// SiteDown means that the site does not acknowledge: it is stopped, or cut off in one or both directions.
+	SiteDown SiteState = "down"
+	// SiteFenced means that the site runs, but may not act. Other controllers know that only if its clock is wrong.
+	SiteFenced      SiteState = "fenced"
+	SiteMaintenance SiteState = "maintenance"
+	// SiteUnknown is the state of all other sites at a controller that is not armed.
+	SiteUnknown SiteState = "unknown"
+)
+
+// FleetLoad describes the load of a site, a zone or the fleet. The values follow from the sites' shares,
+// and are not measured. All are nil if the controller is not armed, or the configuration lists no sheddable load.
+type FleetLoad struct {
+	// AvailableKilowatts is the sheddable load of the live sites, plus ShedKilowatts of the others.
+	AvailableKilowatts *int64 `json:"available_kw"`
+	// ShedKilowatts is the part of the output that live sites have, or that the others had at their last contact.
+	ShedKilowatts *int64 `json:"shed_kw"`
+	// ShortfallKilowatts is the rest of the output. UnconfirmedKilowatts of it may be shed by sites that still receive.
+	ShortfallKilowatts   *int64 `json:"shortfall_kw"`
+	UnconfirmedKilowatts *int64 `json:"unconfirmed_kw"`
+	// StrandedKilowatts is the most that sites shed at their last contact, and that the output no longer asks for.
+	StrandedKilowatts *int64 `json:"stranded_kw"`
+}
+
+// FleetTotals sums the sites of a zone or of the fleet.
+type FleetTotals struct {
+	FleetLoad
+	// SiteCounts has an entry for each SiteState.
+	SiteCounts map[SiteState]int `json:"site_counts"`
+	// UnknownShareCount counts the sites with FleetSite.IsShareUnknown.
+	UnknownShareCount int `json:"unknown_share_count"`
+}
+
+// FleetZone is one zone of a Fleet.
+type FleetZone struct {
+	Name string `json:"name"`
+	FleetTotals
+}
+
+// FleetSite is one site of a Fleet.
+type FleetSite struct {
+	Site
+	Zone    string    `json:"zone"`
+	State   SiteState `json:"state"`
+	Problem string    `json:"problem,omitempty"`
+	FleetLoad
+	// IsShareUnknown is set for a site that is not live, and whose last share this armed controller does not know.
+	// It counts as neither shed nor stranded.
+	IsShareUnknown bool `json:"share_unknown,omitzero"`
+}
+
+// Fleet is the reply of GET /v1/fleet: the whole cluster as one controller knows it.
+type Fleet struct {
+	Controller Site  `json:"controller"`
+	Slot       int64 `json:"slot"`
+	// NotArmedReason is set if the controller is not armed, so that it knows no current figure.
+	NotArmedReason string `json:"not_armed_reason,omitempty"`
+	// Valid and Shadow are those of the controller's Output.
+	Valid  bool `json:"valid"`
+	Shadow bool `json:"shadow"`
+	// OutputKilowatts is the load that equipment is to shed, and OrderKilowatts the operator's order, if there is one.
+	// Both are nil if the controller is not armed.
+	OutputKilowatts *int64 `json:"output_kw"`
+	OrderKilowatts  *int64 `json:"order_kw"`
+	FleetTotals
+	// Zones and Sites are nil unless a FleetQuery requests them. Sites is ascending by ID.
+	Zones []FleetZone `json:"zones,omitzero"`
+	Sites []FleetSite `json:"sites,omitzero"`
+}
+
+// Values of FleetQuery.Sites, besides each SiteState.
+const (
+	AllSites = "all"
+	// AbsentSites selects the sites that are not live.
+	AbsentSites = "absent"
+)
+
+// FleetQuery requests details. It never limits the totals.
+type FleetQuery struct {
+	ListsZones bool
+	// Any of these requests the sites that match all of them. Zone is a whole name, and Name a part of one.
+	// Both ignore letter case.
+	Sites, Zone, Name string
+}
+
+// GetFleet returns the load and the states of all sites. It causes no traffic on the control links.
+func (c *Client) GetFleet(ctx context.Context, query FleetQuery) (Fleet, error) {
+	values := url.Values{"sites": {query.Sites}, "zone": {query.Zone}, "name": {query.Name}}
+	maps.DeleteFunc(values, func(_ string, value []string) bool { return value[0] == "" })
+	if query.ListsZones {
+		values.Set("zones", "true")
+	}
+	return requestJSON[Fleet](ctx, c, http.MethodGet, "/v1/fleet?"+values.Encode(), nil)
+}

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/fleetview"
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
+
+func newFleetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "fleet", Short: "Print the ordered, shed and missing load of all sites, and their states", Args: cobra.NoArgs,
+		Example: "  gridpact fleet --zones\n  gridpact fleet --sites absent --zone North",
+	}
+	var query client.FleetQuery
+	flags := command.Flags()
+	flags.BoolVar(&query.ListsZones, "zones", false, "list the zones")
+	flags.StringVar(&query.Sites, "sites", "", "list the sites in `STATE`: all, absent, live, down, fenced or maintenance")
+	flags.StringVar(&query.Zone, "zone", "", "list the sites of this zone")
+	flags.StringVar(&query.Name, "name", "", "list the sites whose names contain this text")
+	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
+		fleet, err := controller.GetFleet(command.Context(), query)
+		if err != nil {
+			return err
+		}
+		return printReply(command, printsJSON, fleet, formatFleet(&fleet))
+	})
+}
+
+// formatFleet puts the totals last, where a long table does not scroll them away.
+func formatFleet(fleet *client.Fleet) string {
+	var text statusText
+	text.addLine("Controller", "%s, at %s", formatSite(fleet.Controller), formatSlotStart(fleet.Slot))
+	for _, figure := range fleetview.ListFigures(fleet) {
+		text.addLine(figure.Label, "%s (%s)", figure.Value, figure.Note)
+	}
+	for _, notice := range fleetview.ListNotices(fleet) {
+		text.lines = append(text.lines, escapeForTerminal(notice.Title+" "+notice.Text))
+	}
+	var tables string
+	if fleet.Zones != nil {
+		tables += formatPageTable(fleetview.NewZoneTable(fleet))
+	}
+	if fleet.Sites != nil {
+		tables += formatPageTable(fleetview.NewSiteTable(fleet))
+	}
+	return tables + strings.Join(text.lines, "\n")
+}
+
+func formatPageTable(table webpage.Table) string {
+	if len(table.Rows) == 0 {
+		return fmt.Sprintf("%s: none\n\n", table.Title)
+	}
+	rows := make([]string, len(table.Rows))
+	for index, row := range table.Rows {
+		rows[index] = joinCells(row.Cells...)
+	}
+	return formatTable(table.Title, strings.ToUpper(strings.Join(table.Columns, "\t")), rows)
+}

@@ -1,0 +1,27 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/api/apitest"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+func TestFleetCommand(t *testing.T) {
+	controller := startFakeController(t, apitest.Credentials{})
+	runCommand(t, "fleet "+controller.address, 0, "Shed        unknown", "This controller is not armed.")
+	controller.UpdateConfiguration(func(configuration *backend.Configuration) {
+		configuration.Cluster.Policy.SheddableKilowatts = []uint32{50_000, 49_960, 40}
+	})
+	controller.UpdateState(func(state *backendtest.State) {
+		state.Status.Output = model.Actuation{Slot: backendtest.CurrentSlot - 1, Kilowatts: 50_000, Armed: true, Valid: true}
+		state.Status.AbsentSites = []model.AbsentSite{{ID: 2, IsKnown: true}}
+	})
+	runCommand(t, "fleet --zones --sites all "+controller.address, 0,
+		"Ordered     50.0 MW", "Short       0.02 MW", "2 of 3 (1 down or cut off", "north  2     1", `1 (B\x1b[2J)`)
+	runCommand(t, "fleet --sites fenced "+controller.address, 0, "Sites: none")
+	runCommand(t, "fleet --json "+controller.address, 0, `"shed_kw":49980`)
+	runCommand(t, "fleet --zone east "+controller.address, exitUsage, `zone="east"`)
+}

@@ -1,0 +1,172 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shares"
+)
+
+var siteStates = []client.SiteState{
+	client.SiteLive, client.SiteDown, client.SiteFenced, client.SiteMaintenance, client.SiteUnknown,
+}
+
+// fleetBuilder derives the sites of a client.Fleet from one status.
+type fleetBuilder struct {
+	configuration *backend.Configuration
+	status        *model.Status
+	// outputCluster is that of the applied slot. It gives shareTable and the shadow mode of outputKilowatts.
+	outputCluster   *model.Cluster
+	shareTable      shares.Table
+	outputKilowatts uint32
+	absences        map[model.NodeID]model.AbsentSite
+	problems        map[model.NodeID]string
+}
+
+func newFleetBuilder(configuration *backend.Configuration, status *model.Status) *fleetBuilder {
+	cluster := &configuration.GetOutputConfiguration(status.Output).Cluster
+	b := &fleetBuilder{
+		configuration: configuration, status: status, outputCluster: cluster, shareTable: shares.NewTable(cluster),
+		outputKilowatts: shares.GetEquipmentKilowatts(cluster, status.Output.Kilowatts),
+		absences:        map[model.NodeID]model.AbsentSite{}, problems: map[model.NodeID]string{},
+	}
+	for _, site := range status.AbsentSites {
+		b.absences[site.ID] = site
+	}
+	for _, problem := range status.PeerProblems {
+		b.problems[problem.ID] = problem.Reason
+	}
+	b.problems[status.ID] = status.Reason
+	return b
+}
+
+// isCurrent reports whether the applied slot is recent, so that it describes the other sites too.
+func (b *fleetBuilder) isCurrent() bool {
+	return b.status.Output.Armed && b.status.Output.Slot != 0 && !b.status.Shedding.IsUnknown
+}
+
+func buildFleet(configuration *backend.Configuration, status *model.Status, query client.FleetQuery) client.Fleet {
+	b, cluster := newFleetBuilder(configuration, status), &configuration.Cluster
+	fleet, zones := b.buildHeader(), make([]client.FleetZone, slices.Max(cluster.Zones)+1)
+	if cmp.Or(query.Sites, query.Zone, query.Name) != "" {
+		fleet.Sites = []client.FleetSite{}
+	}
+	for _, id := range cluster.ListMembers() {
+		site, zone := b.buildSite(id), &zones[cluster.Zones[id]]
+		zone.Name = site.Zone
+		addSite(&zone.FleetTotals, &site)
+		addSite(&fleet.FleetTotals, &site)
+		if fleet.Sites != nil && matchesQuery(&site, query) {
+			fleet.Sites = append(fleet.Sites, site)
+		}
+	}
+	if fleet.ShedKilowatts != nil {
+		// The part of the output above the total sheddable load is no site's share.
+		*fleet.ShortfallKilowatts = *fleet.OutputKilowatts - *fleet.ShedKilowatts
+	}
+	if query.ListsZones {
+		fleet.Zones = slices.DeleteFunc(zones, func(zone client.FleetZone) bool { return zone.SiteCounts == nil })
+	}
+	return fleet
+}
+
+func (b *fleetBuilder) buildHeader() client.Fleet {
+	status := b.status
+	fleet := client.Fleet{
+		Controller: convertSite(b.configuration, status.ID), Slot: int64(status.Slot),
+		Valid: status.Output.Valid, Shadow: b.outputCluster.Policy.IsShadow,
+	}
+	if !b.isCurrent() {
+		fleet.NotArmedReason = cmp.Or(status.Reason, "no slot has been applied since the start")
+		return fleet
+	}
+	if fleet.OutputKilowatts = new(int64(b.outputKilowatts)); status.Shedding.HasOrder {
+		fleet.OrderKilowatts = new(int64(status.Shedding.Order.Kilowatts))
+	}
+	return fleet
+}
+
+func (b *fleetBuilder) getState(id model.NodeID) client.SiteState {
+	status := b.status
+	_, isCountedOut := b.absences[id]
+	switch isOwn := id == status.ID; {
+	case isOwn && status.Live:
+		return client.SiteLive
+	case isOwn && status.Maintenance != model.MaintenanceOff:
+		return client.SiteMaintenance
+	case isOwn:
+		return client.SiteFenced
+	case !b.isCurrent():
+		return client.SiteUnknown
+	case roster.Set(status.InMaintenance).Contains(id):
+		return client.SiteMaintenance
+	case isCountedOut || roster.Set(status.Unlisted).Contains(id):
+		return client.SiteDown
+	case roster.Set(status.WrongClocks).Contains(id):
+		return client.SiteFenced
+	}
+	return client.SiteLive
+}
+
+func (b *fleetBuilder) buildSite(id model.NodeID) client.FleetSite {
+	site := client.FleetSite{
+		Site: convertSite(b.configuration, id), Zone: getZoneName(b.configuration, b.configuration.Cluster.Zones[id]),
+		State: b.getState(id), Problem: b.problems[id],
+	}
+	if !b.isCurrent() || b.shareTable.GetTotalLoad() == 0 {
+		return site
+	}
+	share, available := b.shareTable.GetShare(id, b.outputKilowatts), backend.SumSheddableLoad(b.outputCluster, id)
+	var deviation client.Deviation
+	var shortfall int64
+	if absence := b.absences[id]; site.State != client.SiteLive {
+		deviation, site.IsShareUnknown = computeDeviation(absence, share, site.State == client.SiteMaintenance), !absence.IsKnown
+		shortfall = deviation.UntakenKilowatts + deviation.UnconfirmedKilowatts
+		available = int64(share) - shortfall
+	}
+	site.FleetLoad = client.FleetLoad{
+		AvailableKilowatts: &available, ShedKilowatts: new(int64(share) - shortfall), ShortfallKilowatts: &shortfall,
+		UnconfirmedKilowatts: &deviation.UnconfirmedKilowatts, StrandedKilowatts: &deviation.StrandedKilowatts,
+	}
+	return site
+}
+
+func addSite(totals *client.FleetTotals, site *client.FleetSite) {
+	if totals.SiteCounts == nil {
+		totals.SiteCounts = map[client.SiteState]int{}
+		for _, state := range siteStates {
+			totals.SiteCounts[state] = 0
+		}
+	}
+	if totals.SiteCounts[site.State]++; site.IsShareUnknown {
+		totals.UnknownShareCount++
+	}
+	addOptional(&totals.AvailableKilowatts, site.AvailableKilowatts)
+	addOptional(&totals.ShedKilowatts, site.ShedKilowatts)
+	addOptional(&totals.ShortfallKilowatts, site.ShortfallKilowatts)
+	addOptional(&totals.UnconfirmedKilowatts, site.UnconfirmedKilowatts)
+	addOptional(&totals.StrandedKilowatts, site.StrandedKilowatts)
+}
+
+// addOptional leaves *sum nil until it gets a value that is not nil.
+func addOptional(sum **int64, value *int64) {
+	switch {
+	case value == nil:
+	case *sum == nil:
+		*sum = new(*value)
+	default:
+		**sum += *value
+	}
+}
+
+func matchesQuery(site *client.FleetSite, query client.FleetQuery) bool {
+	hasState := slices.Contains([]string{"", client.AllSites, string(site.State)}, query.Sites) ||
+		query.Sites == client.AbsentSites && site.State != client.SiteLive
+	return hasState && (query.Zone == "" || strings.EqualFold(site.Zone, query.Zone)) &&
+		strings.Contains(strings.ToLower(site.Name), strings.ToLower(query.Name))
+}

@@ -1,0 +1,91 @@
+package fleetview
+
+import (
+	"embed"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
+
+// maxPageRows bounds each table of the page, and so the size of a Snapshot.
+const maxPageRows = 250
+
+//go:embed assets
+var assets embed.FS
+
+var getPage = sync.OnceValue(func() *webpage.Page { return webpage.New(assets, "commands.js", "main.js") })
+
+// ServePage serves the document at /fleet. It polls /fleet/snapshot for a Snapshot, with the query of /v1/fleet.
+func ServePage(response http.ResponseWriter, _ *http.Request) { getPage().ServeDocument(response, nil) }
+
+// Snapshot is the content of the page at one instant.
+type Snapshot struct {
+	Title     string           `json:"title"`
+	Subtitle  string           `json:"subtitle"`
+	Notices   []webpage.Notice `json:"notices,omitempty"`
+	Figures   []webpage.Figure `json:"figures"`
+	Holds     webpage.Table    `json:"holds"`
+	Zones     webpage.Table    `json:"zones"`
+	Sites     webpage.Table    `json:"sites"`
+	ZoneNames []string         `json:"zone_names"`
+
+	MaxSetpointKilowatts uint32 `json:"max_setpoint_kw"`
+	// OutputNote is part of the confirmation of each command, and OrderNote of that of an order.
+	OutputNote string `json:"output_note"`
+	OrderNote  string `json:"order_note"`
+	// CommandProblem says why the viewer cannot order or release here, or is empty. The server sets it.
+	CommandProblem string `json:"command_problem"`
+}
+
+// NewSnapshot describes fleet, which has the configuration cluster and the table of requests holds.
+func NewSnapshot(fleet *client.Fleet, holds webpage.Table, cluster *model.Cluster) Snapshot {
+	snapshot := Snapshot{
+		Title: "Fleet", Notices: ListNotices(fleet), Figures: ListFigures(fleet),
+		Subtitle: fmt.Sprintf("as %s (controller %d) knows it at %s",
+			fleet.Controller.Name, fleet.Controller.ID, webpage.FormatTimeOfDay(model.Slot(fleet.Slot).GetStart())),
+		Holds: limitRows(holds), Zones: limitRows(NewZoneTable(fleet)), Sites: limitRows(NewSiteTable(fleet)),
+		MaxSetpointKilowatts: cluster.MaxSetpointKilowatts,
+		OutputNote:           fmt.Sprintf("The output is now %s.", formatMegawatts(fleet.OutputKilowatts)),
+		OrderNote:            describeOrderEffect(fleet, &cluster.Policy),
+	}
+	if fleet.Sites == nil {
+		snapshot.Sites.Note = "Select a state or a zone, or enter a name."
+	}
+	for _, zone := range fleet.Zones {
+		snapshot.ZoneNames = append(snapshot.ZoneNames, zone.Name)
+	}
+	return snapshot
+}
+
+func describeOrderEffect(fleet *client.Fleet, policy *model.Policy) string {
+	note := "The higher of the order and the sites' proposals counts."
+	if policy.IsOrderAdditive {
+		note = "The order adds to the sites' proposals."
+	}
+	if fleet.OrderKilowatts != nil {
+		note += fmt.Sprintf(" It replaces the order of %s.", formatMegawatts(fleet.OrderKilowatts))
+	}
+	if fleet.Shadow {
+		note += " In shadow mode, no load is shed."
+	}
+	return note
+}
+
+// limitRows keeps the most severe rows of a table that is too long.
+func limitRows(table webpage.Table) webpage.Table {
+	if len(table.Rows) <= maxPageRows {
+		return table
+	}
+	levels := []webpage.Level{webpage.LevelWarning, webpage.LevelAlarm}
+	slices.SortStableFunc(table.Rows, func(a, b webpage.Row) int {
+		return slices.Index(levels, b.Level) - slices.Index(levels, a.Level)
+	})
+	table.Rows = table.Rows[:maxPageRows]
+	table.Note += fmt.Sprintf(" Only %d rows are shown, those with a problem first.", maxPageRows)
+	return table
+}

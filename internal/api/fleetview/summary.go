@@ -1,0 +1,92 @@
+// Package fleetview presents a client.Fleet: as figures, notices and tables, and as the page that shows them.
+package fleetview
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
+
+// formatMegawatts rounds to 0.1 MW, but never rounds a load to 0.
+func formatMegawatts(kilowatts *int64) string {
+	switch {
+	case kilowatts == nil:
+		return "unknown"
+	case *kilowatts < 1000:
+		return fmt.Sprintf("%g MW", float64(*kilowatts)/1000)
+	}
+	tenths := (*kilowatts + 50) / 100
+	return fmt.Sprintf("%s.%d MW", webpage.FormatNumber(tenths/10), tenths%10)
+}
+
+func isPositive(kilowatts *int64) bool { return kilowatts != nil && *kilowatts > 0 }
+
+func countSites(totals *client.FleetTotals) (siteCount int) {
+	for _, count := range totals.SiteCounts {
+		siteCount += count
+	}
+	return siteCount
+}
+
+// ListFigures returns the totals of fleet.
+func ListFigures(fleet *client.Fleet) []webpage.Figure {
+	newFigure := func(label string, kilowatts *int64, note string, isDeviation bool) webpage.Figure {
+		level := webpage.GetLevelIf(isDeviation && isPositive(kilowatts), webpage.LevelAlarm)
+		return webpage.Figure{Label: label, Value: formatMegawatts(kilowatts), Note: note, Level: level}
+	}
+	outputNote, shortfallNote := "the cluster's output", "ordered, and not known to be shed"
+	if fleet.OrderKilowatts != nil {
+		outputNote += "; an operator's order is " + formatMegawatts(fleet.OrderKilowatts)
+	}
+	if isPositive(fleet.UnconfirmedKilowatts) {
+		shortfallNote = formatMegawatts(fleet.UnconfirmedKilowatts) + " of it at absent sites that may still receive"
+	}
+	return []webpage.Figure{
+		newFigure("Ordered", fleet.OutputKilowatts, outputNote, false),
+		newFigure("Shed", fleet.ShedKilowatts, "by the sites' shares, not measured", false),
+		newFigure("Short", fleet.ShortfallKilowatts, shortfallNote, true),
+		newFigure("Stranded", fleet.StrandedKilowatts, "no longer ordered, and possibly still off", true),
+		newFigure("Available", fleet.AvailableKilowatts, "including what is shed", false),
+		newSiteFigure(&fleet.FleetTotals),
+	}
+}
+
+func newSiteFigure(totals *client.FleetTotals) webpage.Figure {
+	counts, siteCount := totals.SiteCounts, countSites(totals)
+	if counts[client.SiteUnknown] > 0 {
+		return webpage.Figure{Label: "Live sites", Value: "unknown", Note: "of " + webpage.FormatNumber(siteCount)}
+	}
+	return webpage.Figure{
+		Label: "Live sites", Value: webpage.FormatNumber(counts[client.SiteLive]) + " of " + webpage.FormatNumber(siteCount),
+		Note: strings.Join([]string{
+			webpage.FormatNumber(counts[client.SiteDown]) + " down or cut off",
+			webpage.FormatNumber(counts[client.SiteFenced]) + " fenced",
+			webpage.FormatNumber(counts[client.SiteMaintenance]) + " in maintenance",
+		}, ", "),
+		Level: webpage.GetLevelIf(counts[client.SiteLive] < siteCount, webpage.LevelWarning),
+	}
+}
+
+// ListNotices says why figures of fleet are missing, incomplete or about to change.
+func ListNotices(fleet *client.Fleet) (notices []webpage.Notice) {
+	if fleet.NotArmedReason != "" {
+		return []webpage.Notice{{
+			Level: webpage.LevelAlarm, Title: "This controller is not armed.",
+			Text: "It knows no current figure, so ask another one. Cause: " + fleet.NotArmedReason,
+		}}
+	}
+	addWarning := func(applies bool, title, text string) {
+		if applies {
+			notices = append(notices, webpage.Notice{Level: webpage.LevelWarning, Title: title, Text: text})
+		}
+	}
+	addWarning(!fleet.Valid, "The output is invalid.", "A newer slot that is due may change it.")
+	addWarning(fleet.Shadow, "Shadow mode.", "Equipment sees 0 MW, whatever is ordered.")
+	addWarning(fleet.ShedKilowatts == nil, "No shares.", "The configuration gives no site a sheddable_kw.")
+	addWarning(fleet.UnknownShareCount > 0, "Incomplete.", fmt.Sprintf(
+		"The last share of %s is unknown here, so more load can be shed or stranded than shown.",
+		webpage.FormatCount(fleet.UnknownShareCount, "absent site")))
+	return notices
+}
