@@ -51,7 +51,11 @@ func newOfflinePrepareCommand() *cobra.Command {
 		if err != nil {
 			return newUsageError(err)
 		}
-		next, changes, err := config.BuildOfflineSuccessor(stored.Record, edited)
+		var earlierPolicies []model.Policy
+		for _, epoch := range stored.Epochs {
+			earlierPolicies = append(earlierPolicies, epoch.Cluster.Policy)
+		}
+		next, changes, err := config.BuildOfflineSuccessor(stored.Record, edited, earlierPolicies...)
 		if err != nil {
 			return newUsageError(fmt.Errorf("%s: %w", arguments[0], err))
 		}

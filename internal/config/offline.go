@@ -12,7 +12,7 @@ import (
 
 // BuildOfflineSuccessor returns the epoch that follows stored without a decision, and its changes. Nobody
 // hands over votes, leases or replicas then, so it keeps the members, the committee and the replica groups.
-func BuildOfflineSuccessor(stored *model.Configuration, edited *Config) (successor model.Configuration, changes []Change, err error) {
+func BuildOfflineSuccessor(stored *model.Configuration, edited *Config, earlierPolicies ...model.Policy) (successor model.Configuration, changes []Change, err error) {
 	current, err := Decode(stored)
 	if err != nil {
 		return successor, nil, err
@@ -22,6 +22,8 @@ func BuildOfflineSuccessor(stored *model.Configuration, edited *Config) (success
 		return successor, nil, err
 	}
 	before, after := &current.Cluster, &next.Cluster
+	// Load can still wait for a release after its policy has been removed.
+	mayAwaitRelease := slices.ContainsFunc(earlierPolicies, func(policy model.Policy) bool { return policy.RestoresOnlyOnRelease })
 	switch changes = Diff(current, next); {
 	case max(edited.Epoch, 1) != stored.Epoch:
 		err = fmt.Errorf("epoch=%d, expected the stored epoch %d: edit the output of `gridpact config show --data-dir`", max(edited.Epoch, 1), stored.Epoch)
@@ -30,8 +32,8 @@ func BuildOfflineSuccessor(stored *model.Configuration, edited *Config) (success
 	case !slices.Equal(before.ListMembers(), after.ListMembers()) || before.GetSize() != after.GetSize() || !slices.Equal(before.Committee, after.Committee) ||
 		before.MaxFaults != after.MaxFaults || current.ProtocolVersion != next.ProtocolVersion:
 		err = errors.New("only `gridpact config apply` can change the members, committee, max_faults or protocol_version")
-	case shares.MayBypassPolicy(before, after):
-		err = errors.New("under a restoration policy, only `gridpact config apply` can lower a share or enter shadow mode, " +
+	case (shares.HasRestorationPolicy(before) || mayAwaitRelease) && shares.MayRestoreLoad(before, after):
+		err = errors.New("under or after a restoration policy, only `gridpact config apply` can lower a share or enter shadow mode, " +
 			"because that restores any load that is shed; keep sheddable_kw and shadow as they are")
 	default:
 		err = overlay.CheckCapacityChange(before, after)

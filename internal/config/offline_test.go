@@ -18,3 +18,12 @@ func TestOfflineChangeCannotRestoreLoadPastThePolicy(t *testing.T) {
 		}
 	}
 }
+
+func TestOfflineChangeCannotRestoreLoadThatMayAwaitARelease(t *testing.T) {
+	stored := &model.Configuration{Epoch: 1, ConfigurationContent: Encode(parseRunningFile(t))}
+	edited := parseRunningFile(t, "sheddable_kw: 50", "sheddable_kw: 5")
+	_, _, err := BuildOfflineSuccessor(stored, edited, model.Policy{RestoresOnlyOnRelease: true})
+	if err == nil || !strings.Contains(err.Error(), "restoration policy") {
+		t.Errorf("error=%v, expected a refusal that names the restoration policy", err)
+	}
+}

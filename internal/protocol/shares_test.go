@@ -97,4 +97,9 @@ func TestLoadThatWaitsForAReleaseOutlastsItsPolicy(t *testing.T) {
 	c.applyChange(0, func(next *model.Cluster) { next.Policy.RestoresOnlyOnRelease = false })
 	_, err := c.submitChange(0, lowerLoads)
 	requireRefusal(t, err, "restore 480 kW")
+	// Halved loads restore nothing at 600 kW, but would after a rise during the sealed change.
+	_, err = c.submitChange(0, func(next *model.Cluster) {
+		next.Policy.SheddableKilowatts, next.MaxFaults, next.Committee = slices.Repeat([]uint32{50}, 12), 1, nil
+	})
+	requireRefusal(t, err, "cannot be abandoned")
 }

@@ -9,20 +9,25 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
+// isRestorationRestricted includes load that still waits for a release after its policy has been removed.
+func isRestorationRestricted(current *model.Cluster, base consensus.Predecessor) bool {
+	state := shedding.DecodeState(base.Slot, base.Value)
+	return shares.HasRestorationPolicy(current) || state.NeedsCommand()
+}
+
 // checkRestoration returns an error if next, as the successor of current after the state base, restores load that the
 // restoration policy keeps shed. The output can rise while a change is prepared, so the origin, the certifiers and
 // finally the coordinators of the epoch's first slot all check this.
 func checkRestoration(current, next *model.Cluster, base consensus.Predecessor) error {
-	// Load that waits for a release keeps waiting after its policy has been removed.
-	if state := shedding.DecodeState(base.Slot, base.Value); !shares.HasRestorationPolicy(current) && !state.NeedsCommand() {
+	if !isRestorationRestricted(current, base) {
 		return nil
 	}
 	return shares.CheckRestoration(current, next, base.Value.Output.Kilowatts)
 }
 
 // checkTermRestoration is checkRestoration for any output. A sealed change of the committee cannot be abandoned.
-func checkTermRestoration(current, next *model.Cluster) error {
-	if !shares.MayBypassPolicy(current, next) {
+func checkTermRestoration(current, next *model.Cluster, base consensus.Predecessor) error {
+	if !isRestorationRestricted(current, base) || !shares.MayRestoreLoad(current, next) {
 		return nil
 	}
 	return errors.New("under a restoration policy, a change of the committee or max_faults must not also lower a share " +

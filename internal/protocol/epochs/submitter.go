@@ -6,6 +6,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
@@ -102,7 +103,7 @@ func (s *Submitter) CheckItem(item *catalog.Item) error {
 	err := cmp.Or(s.tracker.checkVersion(&item.ConfigurationContent, members), s.checkPresentState(item), checkShares(current, &item.Cluster, members))
 	if item.BeginsTerm() {
 		err = cmp.Or(err, checkAcceptors("present", current, current, members), checkAcceptors("new", &item.Cluster, current, members))
-		err = cmp.Or(err, checkTermRestoration(current, &item.Cluster))
+		err = cmp.Or(err, checkTermRestoration(current, &item.Cluster, s.getNewestState()))
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", model.ErrRefused, err)
@@ -160,9 +161,12 @@ func (s *Submitter) HandleProbeReply(reply *wire.ProbeReply) {
 func (s *Submitter) checkPresentState(item *catalog.Item) error {
 	current := s.tracker.Catalog.GetCurrent()
 	members, _ := s.schedule.Decisions.GetNewestRoster()
-	newest := s.schedule.Decisions.GetPredecessor(s.schedule.Decisions.NewestDecided + 1)
 	return cmp.Or(checkAbsences(&current.Cluster, item.Configuration, members),
-		checkRestoration(&current.Cluster, &item.Cluster, newest))
+		checkRestoration(&current.Cluster, &item.Cluster, s.getNewestState()))
+}
+
+func (s *Submitter) getNewestState() consensus.Predecessor {
+	return s.schedule.Decisions.GetPredecessor(s.schedule.Decisions.NewestDecided + 1)
 }
 
 // UpdateResult follows the tracker's newest timely slot, from which all later ones derive.

@@ -45,12 +45,12 @@ func CheckRestoration(current, next *model.Cluster, outputKilowatts uint32) erro
 	return nil
 }
 
-// MayBypassPolicy reports whether current has a restoration policy, and the change to next reconnects load at some output.
-func MayBypassPolicy(current, next *model.Cluster) bool {
+// MayRestoreLoad reports whether the change from current to next reconnects load at some output.
+func MayRestoreLoad(current, next *model.Cluster) bool {
 	// Shares are linear in the output up to the total load, so their difference peaks at one of the two totals.
 	for _, output := range []uint64{NewTable(current).GetTotalLoad(), NewTable(next).GetTotalLoad(), maxOutputKilowatts} {
 		if SumRestoredLoad(current, next, uint32(min(output, maxOutputKilowatts))) > 0 {
-			return HasRestorationPolicy(current)
+			return true
 		}
 	}
 	return false

@@ -19,7 +19,7 @@ func TestRestoredLoadOfAChange(t *testing.T) {
 	for name, test := range map[string]struct {
 		current, next     *model.Cluster
 		expectedKilowatts uint64
-		mayBypassPolicy   bool
+		mayRestoreLoad    bool
 	}{
 		"total below the output": {newLoadCluster(100, 100, 100), newLoadCluster(10, 10, 10), 60, true},
 		"total above the output": {newLoadCluster(100, 100, 100), newLoadCluster(50, 50, 50), 0, true},
@@ -33,6 +33,6 @@ func TestRestoredLoadOfAChange(t *testing.T) {
 		"end of shadow mode":     {shadow, newLoadCluster(10, 10, 10), 0, false},
 	} {
 		testutil.RequireEqual(t, name+": restored kW", SumRestoredLoad(test.current, test.next, 90), test.expectedKilowatts)
-		testutil.RequireEqual(t, name+": MayBypassPolicy", MayBypassPolicy(test.current, test.next), test.mayBypassPolicy)
+		testutil.RequireEqual(t, name+": MayRestoreLoad", MayRestoreLoad(test.current, test.next), test.mayRestoreLoad)
 	}
 }
