@@ -225,6 +225,7 @@ func (e *Engine) endCall() {
 	}
 	e.confirmWrites()
 	e.dropUndeliverable()
+	e.dropObsolete()
 	e.transport.Flush(&e.ctx, e.linkMeter)
 	_, e.nextDue = e.findEarliestTimer()
 	e.nextDue = min(e.nextDue, e.transport.GetNextRelease())

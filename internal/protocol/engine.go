@@ -21,6 +21,7 @@ const leafDatagrams = 8
 // startSlot does the work of a slot boundary. Slots are skipped after a pause.
 func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.ctx.Slot = slot
+	e.ctx.DropExpiredBundles()
 	e.enterTerm()
 	e.closeImpliedSlots(e.decisions.NewestTimely + 1)
 	e.schedule.StartSlot()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 // A driver whose sends take time encloses each in BeginSend and EndSend or CancelSend, before its next engine call. All times are monotonic.
@@ -29,3 +30,20 @@ func (e *Engine) EndSend(now time.Duration, datagram *Datagram) {
 
 // CancelSend removes a datagram that the host has not sent from the counts.
 func (e *Engine) CancelSend(datagram *Datagram) { e.transport.CancelSend(datagram) }
+
+// dropObsolete removes the waiting messages that only serve to decide a slot whose decision has arrived since.
+func (e *Engine) dropObsolete() {
+	e.ctx.DropWaitingMessages(func(message wire.Message) bool {
+		switch typed := message.(type) {
+		case *wire.Propose, *wire.Report, *wire.PairVote:
+		case *wire.Pull:
+			if typed.Item != wire.ItemDecision || !typed.Subscribes {
+				return false
+			}
+		default:
+			return false
+		}
+		slot, _ := wire.GetSlot(message)
+		return e.decisions.FindDecided(slot) != nil
+	})
+}

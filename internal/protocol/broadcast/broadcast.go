@@ -17,10 +17,7 @@ import (
 )
 
 // The timers of the repairs have the kinds of their items.
-const (
-	timerVerdictDeadline = step.TimerKind(wire.ItemCount) + iota
-	timerWithheld
-)
+const timerVerdictDeadline = step.TimerKind(wire.ItemCount)
 
 type slotState struct {
 	// isHead is set once the controller has sent the decision to group.
@@ -37,8 +34,6 @@ type slotState struct {
 	verdict, issued *wire.Verdict
 	candidate       wire.Verdict
 	repairs         [wire.ItemCount]repair
-	// withheld waits for timerWithheld.
-	withheld []withheldVerdict
 }
 
 // Broadcast belongs to one controller.
@@ -88,8 +83,6 @@ func (b *Broadcast) StartSlot() {
 func (b *Broadcast) HandleTimer(timer step.Timer) {
 	switch {
 	case !b.schedule.IsActive(timer.Slot):
-	case timer.Kind == timerWithheld:
-		b.sendWithheld(timer.Slot)
 	case timer.Kind == timerVerdictDeadline:
 		b.issueVerdict(timer.Slot, b.slots.Get(timer.Slot))
 	default:

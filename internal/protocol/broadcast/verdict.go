@@ -180,52 +180,11 @@ func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *
 			children = append(children, layout.GetOccupant(child))
 		}
 	}
-	class, sendAt := b.schedule.GetClass(verdict.Slot), b.getVerdictSendTime(layout, &layout.Positions[sender], verdict.Slot)
-	isDeferred := sendAt > b.ctx.Now && !isSecond
-	if !isDeferred {
-		sendAt = (b.ctx.Slot + 1).GetStart()
-	}
-	for _, id := range children {
-		if isDeferred || !b.ctx.Send(id, class, verdict) {
-			state := b.slots.Get(verdict.Slot)
-			state.withheld = append(state.withheld, withheldVerdict{id, verdict})
-			b.SetTimer(timerWithheld, verdict.Slot, sendAt)
-		}
-	}
+	class := b.schedule.GetClass(verdict.Slot)
+	b.ctx.SendToAll(children, class, verdict)
 	for index := 0; isSecond && layout.Positions[sender].IsHead() && index < len(children); index++ {
 		b.ctx.SendCopies(children[index], class, verdict, 1)
 	}
-}
-
-// getVerdictSendTime returns the present, unless the sender's next offer would queue behind the verdict of slot
-// and miss its deadline. Then it returns the time after that offer, if the verdict still arrives before it is due.
-func (b *Broadcast) getVerdictSendTime(layout *overlay.Layout, sender *overlay.Position, slot model.Slot) time.Duration {
-	burstTime := time.Duration(len(sender.Children)) * layout.Timing.Core.SerializationDelay
-	offerAt := model.GetSlot(b.ctx.Now+burstTime-sender.OfferDeadline).GetStart() + sender.OfferDeadline
-	sendAt := offerAt + burstTime + timeconst.SkewAllowance
-	// A head's verdict must also have left the tree before the next decision enters it.
-	delaysDecision := sender.IsHead() && sendAt%model.SlotDuration+layout.Timing.VerdictSpread > layout.Timing.Announce
-	if entry := b.decisions.FindDecided(slot); delaysDecision || len(sender.Children) == 0 || entry == nil || sendAt > layout.Timing.GetVerdictEnd(entry.GetDueSlot()) {
-		return b.ctx.Now
-	}
-	return max(sendAt, b.ctx.Now)
-}
-
-// withheldVerdict is a send that waits for an offer, or for which the slot's budget had no room: the verdicts of two slots can fall into one.
-type withheldVerdict struct {
-	to      model.NodeID
-	verdict *wire.Verdict
-}
-
-// sendWithheld sends the withheld verdicts of slot, unless that is already due.
-func (b *Broadcast) sendWithheld(slot model.Slot) {
-	state := b.slots.Get(slot)
-	if entry := b.decisions.FindDecided(slot); entry != nil && b.ctx.Slot < entry.GetDueSlot() {
-		for _, send := range state.withheld {
-			b.ctx.Send(send.to, b.schedule.GetClass(slot), send.verdict)
-		}
-	}
-	state.withheld = nil
 }
 
 // HandleVerdict forwards the verdict of an active slot, and reports whether it says more than the one held.

@@ -93,13 +93,19 @@ func (g *Governor) GetIngressRemaining() int { return max(0, g.budget-g.received
 // Admit counts one datagram, or reports false if class has no budget left.
 func (g *Governor) Admit(class Class) bool {
 	if g.GetRemaining(class) == 0 {
-		g.refusedCount++
+		g.CountRefused()
 		return false
 	}
 	g.sent[class]++
 	g.total++
 	return true
 }
+
+// GetBudget returns the datagrams per slot.
+func (g *Governor) GetBudget() int { return g.budget }
+
+// CountRefused counts a datagram that was dropped for lack of budget.
+func (g *Governor) CountRefused() { g.refusedCount++ }
 
 // ChargeNextSlot counts an admitted datagram again, because it leaves after the end of this slot.
 func (g *Governor) ChargeNextSlot() { g.nextTotal++ }

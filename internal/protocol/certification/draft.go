@@ -142,12 +142,6 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	if c.postponeDraft(round) {
 		return
 	}
-	// A draft that the budget kept from some coordinators would divide them, so it waits for the next slot's budget.
-	if round.target > c.ctx.Slot && c.ctx.Governor.GetRemaining(c.schedule.GetClass(round.target)) < c.schedule.Topology.PreparedSetSize {
-		round.draftAt = (c.ctx.Slot + 1).GetStart()
-		c.SetTimer(timerDraft, slot, round.draftAt)
-		return
-	}
 	// If the schedule has become faster since the anchor, the draft would reach only some of the target's coordinators in time.
 	if timing := c.schedule.GetTiming(); c.ctx.Now+timing.Hop > round.target.GetStart()+timing.GetDraftEnd() {
 		round.target = c.decisions.GetNextInstance(round.target)

@@ -2,20 +2,15 @@ package certification_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-func TestDraftIsNotRepeatedBehindABacklogOrAfterAnUnknownRoster(t *testing.T) {
-	for _, test := range []struct {
-		backlog                           time.Duration
-		hasNewerRoster, expectsRepetition bool
-	}{{0, false, true}, {time.Second, false, false}, {0, true, false}} {
+func TestDraftIsNotRepeatedAfterAnUnknownRoster(t *testing.T) {
+	for _, test := range []struct{ hasNewerRoster, expectsRepetition bool }{{false, true}, {true, false}} {
 		f := newCertifier(roster.Set{5}, nil)
-		f.Schedule.GetLinkBacklog = func() time.Duration { return test.backlog }
 		f.acknowledgeGroups(0)
 		if f.RunUntil((slot + 3).GetStart(), f); test.hasNewerRoster {
 			decide := componenttest.NewDecide(slot+2, 100, f.Topology.Initial)

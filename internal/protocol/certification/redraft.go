@@ -76,8 +76,6 @@ func (c *Certifier) repeatDraft() {
 	switch target := c.ctx.Slot + 1; {
 	case c.isObsolete(c.pending):
 		c.pending = nil
-	case c.schedule.GetLinkBacklog() > model.SlotDuration/2:
-		// The previous repetition has not left yet.
 	case target > c.pending.draft.Slot && c.schedule.AreRolesFailing() && c.schedule.GathersInStall(target) && c.decisions.IsInstance(target):
 		c.pending.draft.Slot = target
 		c.sendPendingDraft(nil)

@@ -23,13 +23,7 @@ const (
 	timerUnmatched
 	timerPromise
 	timerPair
-	timerReport
 )
-
-type addressedReport struct {
-	to     model.NodeID
-	report *wire.Report
-}
 
 type acceptorSlot struct {
 	// unmatched is the best proposal of the prepared ballot that arrived before a vote. The wait for a match ends at unmatchedAt.
@@ -46,8 +40,6 @@ type acceptorSlot struct {
 	// firstProposalAt is when the first proposal arrived, or 0.
 	firstProposalAt time.Duration
 	votedAt         time.Duration
-	// unsentReports are the copies of the last report for which the budget had no room.
-	unsentReports []addressedReport
 	// skippedCount is the highest consensus.Acceptor.CountSkippedSlots so far. A late vote lowers that, but leaves its slot skipped.
 	skippedCount model.Slot
 	roundClock
@@ -75,8 +67,6 @@ func (a *Acceptor) HandleTimer(timer step.Timer) {
 		a.startNextRound(slot, state)
 	case timer.Kind == timerRepeat:
 		a.repeatVote(slot, state)
-	case timer.Kind == timerReport:
-		a.flushReports(slot, state)
 	case timer.Kind == timerPair:
 		a.reportAlone(slot)
 	case timer.Kind == timerUnmatched:
@@ -282,26 +272,18 @@ func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report, addresse
 	if report.Accepted == 0 {
 		slowdown = a.schedule.GetMeasuredSlowdown()
 	}
-	state := a.slots.Get(slot)
-	state.unsentReports = nil
+	// This report has other receivers than those of earlier rounds, and makes those obsolete.
+	a.ctx.DropWaitingMessages(func(message wire.Message) bool {
+		earlier, isReport := message.(*wire.Report)
+		return isReport && earlier.Slot == slot
+	})
 	for index, id := range receivers {
 		// In a small cluster, the late rounds of an old slot reach controllers whose link the current slot
 		// needs. If that made it late too, the same collision would repeat in every slot.
 		if slot >= a.ctx.Slot-a.decisions.GetActionDelay() || a.schedule.IsInGatherChain(slot) || a.schedule.HasRoomForReport(id) {
 			report.Index = index
 			message := &wire.Report{Slot: slot, Hops: a.decisions.Load(slot).GetNextHops(), Report: report, Slowdown: slowdown, IsSteady: isSteady, Addressee: addressee}
-			state.unsentReports = append(state.unsentReports, addressedReport{id, message})
+			a.ctx.Send(id, a.schedule.GetClass(slot), message)
 		}
-	}
-	a.flushReports(slot, state)
-}
-
-// flushReports leaves the reports for which this slot's budget has no room to the next slot. A bare quorum would otherwise lose the round.
-func (a *Acceptor) flushReports(slot model.Slot, state *acceptorSlot) {
-	state.unsentReports = slices.DeleteFunc(state.unsentReports, func(unsent addressedReport) bool {
-		return a.ctx.Send(unsent.to, a.schedule.GetClass(slot), unsent.report)
-	})
-	if len(state.unsentReports) > 0 {
-		a.SetTimer(timerReport, slot, (a.ctx.Slot + 1).GetStart())
 	}
 }

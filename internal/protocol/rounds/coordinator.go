@@ -26,7 +26,6 @@ const (
 	timerRepropose
 	timerAnnounce
 	timerRoster
-	timerBroadcast
 )
 
 // maxDirectReceivers is the largest committee of which a coordinator addresses every member while slots are late.
@@ -56,9 +55,6 @@ type coordinatorSlot struct {
 	firstVoteAt time.Duration
 	// reproposalQueue holds the acceptors to which the reproposal has not been sent yet.
 	reproposalQueue []model.NodeID
-	// withheld is the last broadcast, and withheldReceivers are those for whom the budget had no room.
-	withheld          wire.Message
-	withheldReceivers []model.NodeID
 	selection
 }
 
@@ -137,10 +133,6 @@ func (c *Coordinator) HandleTimer(timer step.Timer) {
 		c.reproposeValue(timer.Slot, state)
 	case timerRoster:
 		c.repeatRoster(timer.Slot, state)
-	case timerBroadcast:
-		if c.schedule.RunsRounds(timer.Slot) {
-			c.continueBroadcast(timer.Slot, state)
-		}
 	case timerAnnounce:
 		c.announceDecision(timer.Slot, state)
 	}
@@ -350,18 +342,7 @@ func (c *Coordinator) broadcastToAcceptors(slot model.Slot, state *coordinatorSl
 		reporters := slices.DeleteFunc(slices.Clone(acceptors), func(id model.NodeID) bool { return !state.HasReported(id) })
 		acceptors = append(reporters, slices.DeleteFunc(slices.Clone(acceptors), state.HasReported)...)
 	}
-	state.withheld, state.withheldReceivers = message, acceptors[:fanOut]
-	c.continueBroadcast(slot, state)
-}
-
-// continueBroadcast leaves the reporters for whom this slot's budget has no room to the next slot. The ballot would otherwise end short of a quorum.
-func (c *Coordinator) continueBroadcast(slot model.Slot, state *coordinatorSlot) {
-	state.withheldReceivers = slices.DeleteFunc(slices.Clone(state.withheldReceivers), func(id model.NodeID) bool {
-		return c.ctx.Send(id, c.schedule.GetClass(slot), state.withheld) || !state.HasReported(id)
-	})
-	if len(state.withheldReceivers) > 0 {
-		c.SetTimer(timerBroadcast, slot, (c.ctx.Slot + 1).GetStart())
-	}
+	c.ctx.SendToAll(acceptors[:fanOut], class, message)
 }
 
 func (c *Coordinator) recordTurn(slot model.Slot, round, index int) {

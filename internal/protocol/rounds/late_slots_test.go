@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -25,19 +24,6 @@ func TestAcceptorWhoseClockIsAheadVotesForTheLatestProposal(t *testing.T) {
 	f := newAcceptor(true)
 	f.takeReports(f.getFirstPromiseTime() - 1)
 	testutil.RequireEqual(t, "hasVoted", f.receiveMatchingProposals(), true)
-}
-
-func TestReportThatTheBudgetRefusesIsSentInTheNextSlot(t *testing.T) {
-	f := newAcceptor(true)
-	f.SetTime((slot + 1).GetStart() - 1)
-	for f.Governor.GetRemaining(budget.Current) > 0 {
-		f.Governor.Admit(budget.Current)
-	}
-	f.receiveMatchingProposals()
-	testutil.RequireEqual(t, "report count", len(f.takeReports(f.Now).To), 0)
-	if sent := f.takeReports(f.Now + 1); !slices.Equal(sent.To, f.roles.Heads) {
-		t.Errorf("reports to %v, expected the vote to %v", sent.To, f.roles.Heads)
-	}
 }
 
 func TestAcceptorJoinsRound2AfterTheSecondPromise(t *testing.T) {

@@ -12,41 +12,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-// maxBundleLength bounds the messages of one datagram, besides an echo.
-const maxBundleLength = 4
-
-// Bundle is the content of one datagram.
-type Bundle struct {
-	To model.NodeID
-	// IsReply is set if the first message answers the receiver's call.
-	IsReply bool
-	// CopyIndex is above 0 for a repetition, which must differ from the original to pass the replay filter.
-	CopyIndex int
-	// QueueTime is how long the datagram is expected to wait for the link. Its timestamp includes that.
-	QueueTime time.Duration
-	// AdmittedSlot is the slot in which a datagram was first deferred, and 0 for any other.
-	AdmittedSlot model.Slot
-	messages     [maxBundleLength + 1]wire.Message
-	// classes holds that of each message. An echo has that of the first.
-	classes  [maxBundleLength + 1]budget.Class
-	length   int
-	isClosed bool
-}
-
-// GetMessages returns the messages in order.
-func (b *Bundle) GetMessages() []wire.Message { return b.messages[:b.length] }
-
-// AppendEcho adds the last message.
-func (b *Bundle) AppendEcho(echo *wire.Echo) {
-	b.appendMessage(b.classes[0], echo)
-	b.isClosed = true
-}
-
-func (b *Bundle) appendMessage(class budget.Class, message wire.Message) {
-	b.messages[b.length], b.classes[b.length] = message, class
-	b.length++
-}
-
 // Context belongs to one controller. The engine updates it before each call of a component.
 type Context struct {
 	ID      model.NodeID
@@ -65,78 +30,10 @@ type Context struct {
 	// Backoff is the retry policy of all components.
 	Backoff backoff.Backoff
 	Effects *Effects
-	// Outbox holds the datagrams of the call in progress. Messages to one receiver share a datagram.
+	// Outbox holds the datagrams that have not been sealed. Messages to one receiver share a datagram.
 	Outbox []Bundle
 	// Loopback holds the messages that the controller sent to itself. They cost no datagram.
 	Loopback []wire.Message
-}
-
-// Send sends a message that starts a call. It reports false if the governor withheld it. The message must not change afterwards.
-func (c *Context) Send(to model.NodeID, class budget.Class, message wire.Message) bool {
-	return c.enqueue(Bundle{To: to}, class, message)
-}
-
-// Reply sends a message that answers the receiver's call.
-func (c *Context) Reply(to model.NodeID, class budget.Class, message wire.Message) {
-	c.enqueue(Bundle{To: to, IsReply: true}, class, message)
-}
-
-// SendToAll sends message to each of receivers, in order.
-func (c *Context) SendToAll(receivers []model.NodeID, class budget.Class, message wire.Message) {
-	for _, to := range receivers {
-		c.Send(to, class, message)
-	}
-}
-
-// SendCopies repeats message in count datagrams of their own. They start no call.
-func (c *Context) SendCopies(to model.NodeID, class budget.Class, message wire.Message, count int) {
-	for index := 1; index <= count && to != c.ID; index++ {
-		c.enqueue(Bundle{To: to, IsReply: true, CopyIndex: index, isClosed: true}, class, message)
-	}
-}
-
-// CloseBundles makes all further messages of this call follow in new datagrams.
-func (c *Context) CloseBundles() {
-	for index := range c.Outbox {
-		c.Outbox[index].isClosed = true
-	}
-}
-
-// SplitBundle appends each message of the bundle with index to the outbox, as a datagram of its own. It reports false if there is only one.
-// The governor has admitted one datagram, and can withhold the others.
-func (c *Context) SplitBundle(index int) bool {
-	bundle := c.Outbox[index]
-	if bundle.length == 1 {
-		return false
-	}
-	for rank, message := range bundle.GetMessages() {
-		if rank == 0 || c.Governor.Admit(bundle.classes[rank]) {
-			part := Bundle{To: bundle.To, IsReply: bundle.IsReply || rank > 0}
-			part.appendMessage(bundle.classes[rank], message)
-			c.Outbox = append(c.Outbox, part)
-		}
-	}
-	return true
-}
-
-func (c *Context) enqueue(bundle Bundle, class budget.Class, message wire.Message) bool {
-	if bundle.To == c.ID {
-		c.Loopback = append(c.Loopback, message)
-		return true
-	}
-	bundle.isClosed = bundle.isClosed || !wire.CanBundle(message)
-	for index := 0; index < len(c.Outbox) && !bundle.isClosed; index++ {
-		if open := &c.Outbox[index]; open.To == bundle.To && !open.isClosed && open.length < maxBundleLength {
-			open.appendMessage(class, message)
-			return true
-		}
-	}
-	if !c.Governor.Admit(class) {
-		return false
-	}
-	bundle.appendMessage(class, message)
-	c.Outbox = append(c.Outbox, bundle)
-	return true
 }
 
 // SelectOfferCluster returns the cluster under which offers are merged. Any slot can be the first of the

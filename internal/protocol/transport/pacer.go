@@ -5,78 +5,75 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-// maxOfferQueueTime is the queue that the pacer leaves in the link. It exceeds the lateness of a timer, so that the link does not idle.
-const maxOfferQueueTime = 2 * time.Millisecond
+// A link's own queue is first in, first out, and nothing can be taken back from it. So datagrams wait in the outbox
+// instead, where they leave by priority, share headers, and are replaced by newer ones. See journal/send-queue.md.
 
-// pacer gives offers priority on the egress. The link's own queue is first in, first out, and on a narrow link a broadcast of an earlier
-// slot would make an offer miss its collection. So datagrams wait here if they would be in that queue when an offer can be sent.
-type pacer struct {
-	// deferred is in send order. Its first bundle leaves at releaseAt.
-	deferred  []step.Bundle
-	releaseAt time.Duration
-	// chargedSlot is the slot whose budget has admitted all of deferred.
-	chargedSlot model.Slot
-}
+const (
+	// maxOfferQueueTime is the queue that the pacer leaves in the link while an offer can be due.
+	maxOfferQueueTime = 2 * time.Millisecond
+	// maxNarrowQueueTime is that queue at other times, if a datagram takes at least half as long.
+	// That half exceeds the lateness of a timer, so the link does not idle.
+	maxNarrowQueueTime = 4 * time.Millisecond
+	// maxQueueTime is that queue on a faster link. It exceeds every scheduled burst, so those need no timers.
+	maxQueueTime = model.SlotDuration / 4
+)
 
 // GetNextRelease returns the protocol time at which Flush must be called again, or model.Never.
-func (p *pacer) GetNextRelease() time.Duration {
-	if len(p.deferred) == 0 {
-		return model.Never
+func (t *Transport) GetNextRelease() time.Duration { return t.nextRelease }
+
+// getReleaseTime returns the protocol time from which the link has room for bundle.
+func getReleaseTime(ctx *step.Context, meter Meter, bundle *step.Bundle) time.Duration {
+	if bundle.Priority == step.PriorityOffer {
+		return ctx.Now
 	}
-	return p.releaseAt
+	queueTime, serializationTime := meter.GetEgressTimes()
+	freeAt, cutOff := ctx.Now+queueTime, (ctx.Slot + 1).GetStart()
+	hasCrossedCutOff := bundle.QueuedSlot != 0 && bundle.QueuedSlot < ctx.Slot
+	limit := maxQueueTime
+	if serializationTime >= maxNarrowQueueTime/2 {
+		limit = maxNarrowQueueTime
+	}
+	switch {
+	case ctx.Now < ctx.OfferDeadline && queueTime > maxOfferQueueTime:
+		return min(freeAt-maxOfferQueueTime, ctx.OfferDeadline)
+	case !hasCrossedCutOff && queueTime+serializationTime > max(cutOff-ctx.Now, maxOfferQueueTime):
+		return cutOff
+	case queueTime > limit:
+		return freeAt - limit/2
+	default:
+		return ctx.Now
+	}
 }
 
-func hasOffer(bundle *step.Bundle) bool {
-	return slices.ContainsFunc(bundle.GetMessages(), func(message wire.Message) bool {
-		_, isOffer := message.(*wire.Offer)
-		return isOffer
-	})
-}
-
-// requeueDeferred inserts the deferred bundles into the outbox, behind its last offer. It drops those from before a pause or a clock step.
-// A link meters a datagram when it leaves, so the budget of a new slot must admit each bundle again.
-func (p *pacer) requeueDeferred(ctx *step.Context) {
-	if len(p.deferred) == 0 {
+// Flush seals the bundles of the outbox into the effects, as far as the link and its budget have room for them.
+func (t *Transport) Flush(ctx *step.Context, meter Meter) {
+	if t.nextRelease = model.Never; len(ctx.Outbox) == 0 {
 		return
 	}
-	index := len(ctx.Outbox)
-	for index > 0 && !hasOffer(&ctx.Outbox[index-1]) {
-		index--
-	}
-	recent := slices.DeleteFunc(p.deferred, func(bundle step.Bundle) bool {
-		return bundle.AdmittedSlot < ctx.Slot-1 || bundle.AdmittedSlot > ctx.Slot ||
-			p.chargedSlot != ctx.Slot && !ctx.Governor.Admit(budget.Current)
-	})
-	ctx.Outbox, p.deferred = slices.Insert(ctx.Outbox, index, recent...), p.deferred[:0]
-}
-
-// deferBundle keeps bundle for a later Flush if it could delay an offer, and reports whether it has.
-func (p *pacer) deferBundle(ctx *step.Context, meter Meter, bundle *step.Bundle) bool {
-	if hasOffer(bundle) {
-		return false
-	}
-	admittedSlot := cmp.Or(bundle.AdmittedSlot, ctx.Slot)
-	if len(p.deferred) == 0 {
-		queueTime, serializationTime := meter.GetEgressTimes()
-		switch cutOff := (ctx.Slot + 1).GetStart(); {
-		case bundle.CopyIndex > 0:
-			// Copies stay behind their original, because link discovery measures the rate with such a burst.
-			return false
-		case ctx.Now < ctx.OfferDeadline && queueTime > maxOfferQueueTime:
-			p.releaseAt = min(ctx.Now+queueTime-maxOfferQueueTime, ctx.OfferDeadline)
-		case admittedSlot == ctx.Slot && queueTime+serializationTime > max(cutOff-ctx.Now, maxOfferQueueTime):
-			p.releaseAt = cutOff
-		default:
-			return false
+	slices.SortStableFunc(ctx.Outbox, func(a, b step.Bundle) int { return cmp.Compare(a.Priority, b.Priority) })
+	waitingCount, releaseAt := 0, ctx.Now
+	for index := 0; index < len(ctx.Outbox); index++ {
+		bundle := &ctx.Outbox[index]
+		// Copies stay directly behind their original, because link discovery measures the rate with such a burst.
+		if releaseAt <= ctx.Now && bundle.CopyIndex == 0 {
+			releaseAt = getReleaseTime(ctx, meter, bundle)
 		}
+		switch {
+		case releaseAt > ctx.Now:
+			t.nextRelease = min(t.nextRelease, releaseAt)
+		case !ctx.ChargeBundle(bundle):
+			t.nextRelease = (ctx.Slot + 1).GetStart()
+		default:
+			t.sendBundle(ctx, meter, index)
+			continue
+		}
+		bundle.QueuedSlot = cmp.Or(bundle.QueuedSlot, ctx.Slot)
+		ctx.Outbox[waitingCount] = *bundle
+		waitingCount++
 	}
-	bundle.AdmittedSlot, p.chargedSlot = admittedSlot, ctx.Slot
-	p.deferred = append(p.deferred, *bundle)
-	return true
+	ctx.Outbox = slices.Delete(ctx.Outbox, waitingCount, len(ctx.Outbox))
 }

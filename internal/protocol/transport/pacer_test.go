@@ -33,21 +33,34 @@ func (l *narrowLink) GetEgressTimes() (queueTime, serializationTime time.Duratio
 	return max(0, l.freeAt-l.ctx.Now), datagramTime
 }
 
-// startBurst sends a burst of which two datagrams fit before the cut-off.
-func startBurst() *narrowLink {
+func newNarrowLink() *narrowLink {
 	const clusterSize = 10
 	keyring := wire.NewKeyring("test")
 	keyring.SetKeys([]byte("test key"))
-	link := &narrowLink{Transport: New(0, clusterSize, keyring, 0), ctx: &step.Context{Governor: budget.NewGovernor(128), Effects: &step.Effects{}}}
+	return &narrowLink{Transport: New(0, clusterSize, keyring, 0), ctx: &step.Context{Governor: budget.NewGovernor(128), Effects: &step.Effects{}}}
+}
+
+// startBurst sends a burst of which two datagrams fit before the cut-off.
+func startBurst() *narrowLink {
+	link := newNarrowLink()
 	for id := range model.NodeID(burstLength) {
 		link.ctx.Send(id+1, budget.Current, &wire.Pull{Slot: pacedSlot})
 	}
 	link.flushAt((pacedSlot + 1).GetStart() - 2*datagramTime - time.Millisecond)
+	link.flushBefore((pacedSlot + 1).GetStart())
 	return link
+}
+
+// flushBefore runs all releases that are due before end.
+func (l *narrowLink) flushBefore(end time.Duration) {
+	for l.GetNextRelease() < end {
+		l.flushAt(l.GetNextRelease())
+	}
 }
 
 func (l *narrowLink) flushAt(now time.Duration) {
 	l.ctx.Now, l.ctx.Slot = now, model.GetSlot(now)
+	l.ctx.DropExpiredBundles()
 	l.Flush(l.ctx, l)
 }
 
@@ -58,6 +71,7 @@ func (l *narrowLink) sendOfferAt(now time.Duration) {
 
 func (l *narrowLink) checkSent(t *testing.T, expected []model.NodeID, expectedCount uint32) {
 	t.Helper()
+	l.flushBefore(model.Never)
 	var actual []model.NodeID
 	for _, datagram := range l.ctx.Effects.Datagrams {
 		actual = append(actual, datagram.To)
@@ -98,6 +112,7 @@ func TestDeferredDatagramsAreCountedAndChargedInTheSlotInWhichTheyLeave(t *testi
 		link.ctx.Governor = budget.NewGovernor(budgetPerSlot)
 		link.flushAt(link.GetNextRelease())
 		link.sendOfferAt(link.ctx.Now + time.Millisecond)
+		link.flushBefore((pacedSlot + 2).GetStart())
 		link.flushAt((pacedSlot + 2).GetStart())
 		if counts, isExact := link.GetSent(link.ctx, pacedSlot+1); !isExact || counts.Datagrams != expected {
 			t.Errorf("budgetPerSlot=%d: counts=%+v isExact=%t, expected exactly %d datagrams", budgetPerSlot, counts, isExact, expected)

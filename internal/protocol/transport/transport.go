@@ -33,12 +33,17 @@ type Transport struct {
 	exactFrom model.Slot
 	// rejectedAt holds, for each peer whose last datagram failed authentication, the monotonic time of that.
 	rejectedAt map[model.NodeID]time.Duration
-	pacer
+	// nextRelease is the result of GetNextRelease.
+	nextRelease time.Duration
 }
 
 // New returns the transport of a controller that starts at the monotonic time startedAt.
 func New(id model.NodeID, clusterSize int, authenticator wire.Authenticator, startedAt time.Duration) *Transport {
-	return &Transport{endpoint: wire.NewEndpoint(id, clusterSize, authenticator, startedAt, restartMargin), rejectedAt: map[model.NodeID]time.Duration{}}
+	return &Transport{
+		endpoint:    wire.NewEndpoint(id, clusterSize, authenticator, startedAt, restartMargin),
+		rejectedAt:  map[model.NodeID]time.Duration{},
+		nextRelease: model.Never,
+	}
 }
 
 // Receive authenticates and decodes a datagram. Most tags cover bits of the receiver's clock, so
@@ -74,32 +79,24 @@ type Meter interface {
 	GetEgressTimes() (queueTime, serializationTime time.Duration)
 }
 
-// Flush seals the outbox into the effects.
-func (t *Transport) Flush(ctx *step.Context, meter Meter) {
-	t.requeueDeferred(ctx)
-	for index := 0; index < len(ctx.Outbox); index++ {
-		bundle := &ctx.Outbox[index]
-		if t.deferBundle(ctx, meter, bundle) {
-			continue
+// sendBundle seals the bundle at index of the outbox into the effects. It splits one that exceeds a datagram.
+func (t *Transport) sendBundle(ctx *step.Context, meter Meter, index int) {
+	bundle := &ctx.Outbox[index]
+	meter.Stamp(bundle)
+	sentAt := ctx.Now + bundle.QueueTime + time.Duration(bundle.CopyIndex)*time.Millisecond
+	payload := t.endpoint.SealWithReference(bundle.To, sentAt, t.selectReference(bundle), bundle.GetMessages()...)
+	if len(payload) > wire.MaxDatagramBytes {
+		if !ctx.SplitBundle(index) {
+			t.counters.ThrottledDatagrams++
 		}
-		meter.Stamp(bundle)
-		sentAt := ctx.Now + bundle.QueueTime + time.Duration(bundle.CopyIndex)*time.Millisecond
-		payload := t.endpoint.SealWithReference(bundle.To, sentAt, t.selectReference(bundle), bundle.GetMessages()...)
-		if len(payload) > wire.MaxDatagramBytes {
-			if !ctx.SplitBundle(index) {
-				t.counters.ThrottledDatagrams++
-			}
-			continue
-		}
-		meter.ObserveSent(len(payload))
-		t.counters.SentDatagrams++
-		t.counters.SentBytes += uint64(len(payload) + model.HeaderOverheadBytes)
-		datagram := step.Datagram{To: bundle.To, Slot: ctx.Slot, Payload: payload, IsReply: bundle.IsReply}
-		t.countDatagram(&datagram, 1)
-		ctx.Effects.Datagrams = append(ctx.Effects.Datagrams, datagram)
+		return
 	}
-	clear(ctx.Outbox)
-	ctx.Outbox = ctx.Outbox[:0]
+	meter.ObserveSent(len(payload))
+	t.counters.SentDatagrams++
+	t.counters.SentBytes += uint64(len(payload) + model.HeaderOverheadBytes)
+	datagram := step.Datagram{To: bundle.To, Slot: ctx.Slot, Payload: payload, IsReply: bundle.IsReply}
+	t.countDatagram(&datagram, 1)
+	ctx.Effects.Datagrams = append(ctx.Effects.Datagrams, datagram)
 }
 
 // countDatagram adds datagram to the counts of its slot if sign is 1, and subtracts it if sign is -1.
