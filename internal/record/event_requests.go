@@ -125,6 +125,11 @@ func (r *Request) isEndedBy(command *Request) bool {
 	return r.Action == client.AuditOrder && command.Time.After(r.refreshedAt) && (command.Action == client.AuditRelease || command.Action == client.AuditOrder)
 }
 
+// mayBeEndedBy is true for a later `release --absent`. The logs do not say which sites that found absent.
+func (r *Request) mayBeEndedBy(command *Request) bool {
+	return r.Action == client.AuditPropose && command.Action == client.AuditReleaseAbsent && command.Slot >= r.refreshedSlot
+}
+
 // limitEndSlot ends the request at slot. If mayBeRenewed, the site's log does not show that end, so a proposal that is renewed afterwards counts as a repetition.
 func (r *Request) limitEndSlot(slot int64, mayBeRenewed bool) {
 	if r.recordedEndSlot = min(r.recordedEndSlot, slot); mayBeRenewed && r.Action == client.AuditPropose {
@@ -155,6 +160,8 @@ func (e *Event) SetEffects(requests []Request) {
 		for _, command := range commands {
 			if request.isEndedBy(&command) {
 				request.limitEndSlot(command.Slot, command.Action == client.AuditRelease && command.Site.ID != request.Site.ID)
+			} else if request.mayBeEndedBy(&command) {
+				request.recordedEndSlot = min(request.recordedEndSlot, command.Slot)
 			}
 		}
 		request.applyEpochs(e.epochs)
@@ -187,7 +194,7 @@ func (e *Event) SetEffect(request *Request) {
 			request.AppliedAt, request.OutputKilowatts, request.UnknownReason = new(time.UnixMicro(outputs.firstAppliedAt).UTC()), &outputs.appliedKilowatts, ""
 			return
 		default:
-			request.UnknownReason = "it ended unserved, unless its source repeated it"
+			request.UnknownReason = "it can have ended before the output reached its value"
 		}
 	}
 }

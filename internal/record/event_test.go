@@ -171,6 +171,7 @@ func TestOnlyAStandingRequestIsApplied(t *testing.T) {
 	}{
 		"released":            {later: client.AuditEntry{Action: client.AuditRelease, Outcome: client.AuditDecided}},
 		"released elsewhere":  {laterSiteID: 1, later: client.AuditEntry{Action: client.AuditRelease, Outcome: client.AuditDecided}, isUnknown: true},
+		"absent released":     {laterSiteID: 1, later: client.AuditEntry{Action: client.AuditReleaseAbsent, Outcome: client.AuditDecided}, isUnknown: true},
 		"release was refused": {later: client.AuditEntry{Action: client.AuditRelease, Outcome: client.AuditRefused}, isApplied: true},
 		"blocked":             {laterSiteID: 1, later: client.AuditEntry{Action: client.AuditBlock, Outcome: client.AuditDecided, Controller: &client.Site{}}},
 		"another is blocked":  {later: client.AuditEntry{Action: client.AuditBlock, Outcome: client.AuditDecided, Controller: &client.Site{ID: 1}}, isApplied: true},
