@@ -46,7 +46,7 @@ func (e *Engine) explainFence(now model.Instant) string {
 	case slot <= e.clock.GetStartSlot()+members.GetName().Lookback+2:
 		return "the controller has just started, and waits until certificates from before the start have expired"
 	default:
-		return "the lease has expired: it needs consecutive recent decisions that list this controller" + e.explainSlowLinks()
+		return "the lease has expired: it needs consecutive recent decisions that list this controller" + e.explainAcceptorDisks(now) + e.explainSlowLinks()
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func TestChangingOutputIsValidWhileAllDisksAreSlow(t *testing.T) {
@@ -25,14 +24,4 @@ faults: [{at_slot: 4, action: slow_disk, target: {all: true}, fsync_ms: 150, dur
 			result.checkStatuses(repairSlot+20, slotCount, "an action delay of 1", func(status *model.Status) bool { return status.ActionDelay == 1 })
 		})
 	}
-}
-
-func TestKnownIssueSyncsOfASlotInvalidateOutputs(t *testing.T) {
-	t.Parallel()
-	result := runSimulation(t, parseScenario(t, `controllers: 12
-max_faults: 2
-slots: 200
-proposals: {pattern: zipf, per_slot: 3}
-faults: [{at_slot: 4, action: slow_disk, target: {all: true}, fsync_ms: 240}]`), sim.Options{})
-	testutil.ExpectFailure(t, "N156", "outputs are mostly valid", result.ValidFraction > 0.5, false, true)
 }

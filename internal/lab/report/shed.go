@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/specification"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
 // standingRequest is a controller's accepted request, which stands from firstSlot until before endSlot.
@@ -36,6 +37,15 @@ type shedMeter struct {
 	confirmedKilowatts uint32
 	rises              []*requestRise
 	samples            []Milliseconds
+	newestImpliedSlot  model.Slot
+}
+
+// getRequestSlot returns the slot from which a KindRequested record counts. Under a stride, that includes the wait for the next instance.
+func (m *shedMeter) getRequestSlot(request *history.Record) model.Slot {
+	if m.newestImpliedSlot != 0 && request.Slot-m.newestImpliedSlot <= roster.MaxActionDelay {
+		return min(request.Slot, model.GetSlot(request.At)+1)
+	}
+	return request.Slot
 }
 
 func (m *shedMeter) stopWaitingForControllers(ids []model.NodeID) {
@@ -51,7 +61,9 @@ func (m *shedMeter) addRecord(record *history.Record) {
 	switch {
 	// The KindProposed records show the requests of a second source.
 	case record.Kind == history.KindRequested && record.SourceIndex == 0:
-		m.requests[id] = append(m.requests[id], standingRequest{record.Decision.Kilowatts, record.Slot, record.Slot + model.Slot(record.SlotCount)})
+		m.requests[id] = append(m.requests[id], standingRequest{record.Decision.Kilowatts, m.getRequestSlot(record), record.Slot + model.Slot(record.SlotCount)})
+	case record.Kind == history.KindDecided && record.Decision.IsImplied():
+		m.newestImpliedSlot = max(m.newestImpliedSlot, record.Slot)
 	case check.IsCrash(record):
 		m.requests[id] = nil
 	// If a command fails, the KindProposed records show the requests that still stand.

@@ -186,7 +186,8 @@ func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
 		output.KnownDepth = max(output.KnownDepth, entry.Record.KnownDepth)
 	}
 	// Equipment follows an armed output. A certificate arrives before its slot is due, and until then the output can be of any age.
-	output.Armed = standing.IsLive && a.hasApplied() && !a.isOutputStale && slot <= min(standing.NewestAnchor+a.decisions.GetActionDelay(), a.getLastCurrentSlot())+shedding.ArmedSlots
+	output.Armed = standing.IsLive && a.hasApplied() && !a.isOutputStale &&
+		slot <= min(standing.NewestAnchor+a.decisions.GetActionDelay()+a.decisions.GetArmedSlots(), a.getLastCurrentSlot()+shedding.ArmedSlots)
 	output.Valid = output.Armed && !standing.IsSlotAhead && a.isCurrent(slot, standing.LeaseSlot)
 	if output.Valid && standing.Lag+standing.Lead > 0 {
 		output.Valid = a.applySlot <= slot+standing.countSlotsTo(-standing.Lag) && a.isCurrent(slot+standing.countSlotsTo(standing.Lead), standing.LeaseSlot)

@@ -152,7 +152,7 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 		round.nextEpoch = c.ConcludeRound(round.anchor, round.target, round.tally.Merge().Readiness, cluster.CountMembers()-round.countMissing(), base, draft)
 	}
 	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.chooseActionDelay(round, base, draft)}
-	name.SetStride(baseName.Stride, c.schedule.Topology.GetTree(slot, draft).Timing.ActionDelay)
+	name.SetStride(c.chooseStride(round, base, draft), c.schedule.Topology.GetTree(slot, draft).Timing.ActionDelay)
 	name.SetTransitions(draft.ListAbsent(roster.DefectInTransition), draft.ListAbsent(roster.DefectMaintenance)...)
 	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback())
 	draft.ID, round.draft, round.baseID = name.GetID(), draft, base.ID

@@ -50,7 +50,7 @@ type Collection struct {
 	// offeredSlot is the slot of the last cut-off, and lastProposal what the controller proposed for it.
 	offeredSlot  model.Slot
 	lastProposal model.Proposal
-	// namedSlot is the last result of getFirstSlot.
+	// namedSlot is the first slot that SetProposal has last returned.
 	namedSlot model.Slot
 }
 

@@ -5,16 +5,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
-// getFirstSlot returns the slot of the next cut-off that has an instance. It is never before an earlier result.
+// getFirstSlot returns the slot of the next cut-off.
 func (c *Collection) getFirstSlot() model.Slot {
-	passedSlot := c.ctx.Slot
 	if c.offeredSlot == c.ctx.Slot+1 {
-		passedSlot++
+		return c.offeredSlot + 1
 	}
-	if first := c.decisions.GetNextInstance(passedSlot); !c.precedesNamedSlot(first) {
-		c.namedSlot = first
-	}
-	return c.namedSlot
+	return c.ctx.Slot + 1
 }
 
 // precedesNamedSlot reports whether a client was told a later first slot than slot, before the stride fell.
@@ -36,10 +32,13 @@ func (c *Collection) GetNewestCutOffSlot() (slot model.Slot) {
 	return slot
 }
 
-// SetProposal replaces a source's proposal from the next cut-off.
+// SetProposal replaces a source's proposal from the next cut-off. Its slots count from the next instance.
 func (c *Collection) SetProposal(request model.ProposalRequest) (first, last model.Slot, err error) {
-	first = c.getFirstSlot()
-	return first, first + model.Slot(request.SlotCount) - 1, c.requests.SetProposal(request, first, first)
+	if instance := c.decisions.GetNextInstance(c.getFirstSlot() - 1); !c.precedesNamedSlot(instance) {
+		c.namedSlot = instance
+	}
+	first = c.namedSlot
+	return first, first + model.Slot(request.SlotCount) - 1, c.requests.SetProposal(request, c.getFirstSlot(), first)
 }
 
 // WithdrawProposal ends a source's proposal from the next cut-off, and returns the last slot for which it can stand.

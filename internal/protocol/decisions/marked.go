@@ -22,7 +22,12 @@ func (t *Table) FindNewestMarked(slot, appliedSlot model.Slot) *Entry {
 	return nil
 }
 
+// GetArmedSlots is shedding.ArmedSlots plus the implied slots of the newest roster, which have no certificate of their own.
+func (t *Table) GetArmedSlots() model.Slot {
+	return shedding.ArmedSlots + t.newest.GetName().Stride.CountSlots() - 1
+}
+
 // IsMarkRecent reports whether the mark of entry can keep a controller armed during slot.
 func (t *Table) IsMarkRecent(entry *Entry, slot model.Slot) bool {
-	return slot <= max(entry.GetDueSlot(), entry.GetSlot()+t.GetActionDelay())+shedding.ArmedSlots
+	return slot <= max(entry.GetDueSlot(), entry.GetSlot()+t.GetActionDelay())+t.GetArmedSlots()
 }

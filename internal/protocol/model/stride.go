@@ -1,5 +1,7 @@
 package model
 
+import "time"
+
 // Stride is the interval between consensus instances. Under a stride of k slots, only the multiples of k run an instance.
 // The value is the base-2 logarithm of k, so the zero value is an instance in every slot.
 type Stride uint8
@@ -14,6 +16,14 @@ const (
 	// MaxStrideSlots is MaxStride.CountSlots().
 	MaxStrideSlots = 1 << MaxStride
 )
+
+// GetShortestStride returns the shortest stride that lasts at least cycleTime, or else MaxStride.
+func GetShortestStride(cycleTime time.Duration) (stride Stride) {
+	for stride < MaxStride && stride.CountSlots().GetStart() < cycleTime {
+		stride++
+	}
+	return stride
+}
 
 // CountSlots returns the stride's length in slots.
 func (s Stride) CountSlots() Slot { return 1 << s }

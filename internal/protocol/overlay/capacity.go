@@ -6,10 +6,11 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
-// CheckCapacity returns an error if the declared links of a valid cluster cannot carry its roles, or cannot decide a slot
-// in each slot duration in an emergency. Leases need consecutive slots, so such a cluster would not stay live.
+// CheckCapacity returns an error if the declared links of a valid cluster cannot carry its roles, or cannot complete an
+// instance within the longest usable stride in an emergency. Such a cluster would not stay live.
 func CheckCapacity(cluster *model.Cluster) error {
 	if err := membership.CheckCapacity(cluster); err != nil {
 		return err
@@ -33,7 +34,7 @@ func CheckCapacityChange(current, next *model.Cluster) error {
 	return after.err
 }
 
-// overload is the excess of a gather over the budget, and of a cycle over the slot duration. err describes one that is positive.
+// overload is the excess of a gather over the budget, and of a cycle over the longest usable stride. err describes one that is positive.
 type overload struct {
 	datagramCount int
 	duration      time.Duration
@@ -43,12 +44,39 @@ type overload struct {
 func measureOverload(cluster *model.Cluster) overload {
 	topology := NewTopology(*cluster)
 	tree := topology.GetTree(0, topology.Initial)
-	excess, cycle := topology.measureGatherOverload(tree), max(tree.Timing.cycle, topology.getLongCycle(tree))
-	if excess.duration = max(0, cycle-model.SlotDuration); excess.duration > 0 && excess.err == nil {
-		excess.err = fmt.Errorf("max_faults=%d needs %d ms per slot on these links for the votes of %d acceptors, expected at most %d ms; lower max_faults, confirmation_count or delay_ms, or raise rate_kbit_s",
-			cluster.MaxFaults, cycle.Milliseconds()+1, topology.Quorums.Majority, model.SlotDuration.Milliseconds())
+	excess, cycle := topology.measureGatherOverload(tree), topology.getCycle(tree)
+	period := getMaxUsableStride(&tree.Timing).CountSlots().GetStart()
+	if excess.duration = max(0, cycle-period); excess.duration > 0 && excess.err == nil {
+		excess.err = fmt.Errorf("max_faults=%d needs %d ms per instance on these links for the votes of %d acceptors, expected at most %d ms; lower max_faults, confirmation_count or delay_ms, or raise rate_kbit_s",
+			cluster.MaxFaults, cycle.Milliseconds()+1, topology.Quorums.Majority, period.Milliseconds())
 	}
 	return excess
+}
+
+// getCycle returns the time that one consensus instance takes in an emergency.
+func (t *Topology) getCycle(tree *Tree) time.Duration {
+	return max(tree.Timing.Cycle, t.getLongCycle(tree))
+}
+
+// getMaxUsableStride returns the longest stride for whose leases the action delay has room.
+func getMaxUsableStride(timing *Timing) model.Stride {
+	stride := model.MaxStride
+	for stride > model.Stride1 && timing.ActionDelay+roster.GetStrideDelay(stride) > roster.MaxActionDelay {
+		stride--
+	}
+	return stride
+}
+
+// chooseMinStride returns the shortest stride under which the links of tree carry an emergency.
+func (t *Topology) chooseMinStride(tree *Tree) model.Stride {
+	timing := &tree.Timing
+	if timing.Announce+timing.Spread <= model.DecisionDeadline {
+		return model.Stride1
+	}
+	// The links that take the roles exchange the datagrams of all members.
+	peakDatagrams := peakDatagramsPerMember * t.Cluster.CountMembers()
+	ringTime := model.SlotDuration * time.Duration(peakDatagrams) / time.Duration(max(1, timing.RingBudget))
+	return min(model.GetShortestStride(max(t.getCycle(tree), ringTime)), getMaxUsableStride(timing))
 }
 
 // measureGatherOverload returns the most by which a gather exceeds the budget of a coordinator that is an acceptor too.

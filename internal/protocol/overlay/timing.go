@@ -54,8 +54,8 @@ type Timing struct {
 
 	// serializations is the longest sequence of transmissions that takes a message down the tree.
 	serializations int
-	// cycle is the least time from the votes of one slot to those of the next.
-	cycle time.Duration
+	// Cycle is the least time from the votes of one slot to those of the next.
+	Cycle time.Duration
 	// voter is the path of the slowest acceptor that a quorum can need.
 	voter Path
 }
@@ -110,9 +110,9 @@ func (b *builder) deriveRounds() {
 	// Gathers would lengthen the queues of a small cluster, so those are no reason for them.
 	preparedCycle, gatheredCycle = preparedCycle-3*b.core.queueDelay, gatheredCycle-2*b.core.queueDelay
 	timing.AlwaysGathers = preparedCycle > model.SlotDuration*9/10 && gatheredCycle < preparedCycle
-	if timing.cycle = preparedCycle; timing.AlwaysGathers {
+	if timing.Cycle = preparedCycle; timing.AlwaysGathers {
 		// The promises of a quorum arrive while the previous slot's proposals are still being sent, so only one of the two bursts counts.
-		timing.cycle = 2*(b.core.GetHop(b.voter)-b.core.queueDelay) + b.core.getBurst(b.Quorums.Majority)*5/4
+		timing.Cycle = 2*(b.core.GetHop(b.voter)-b.core.queueDelay) + b.core.getBurst(b.Quorums.Majority)*5/4
 	}
 	timing.Round = max((timing.Gather+proposeTime)*5/4, model.DecisionDeadline/2)
 	timing.SecondRound = max(pull+timing.RoundTrip+timeconst.SkewAllowance, max(timing.Collect, timing.Gather)+proposeTime+voteHop, timing.CollectLimit+proposeTime, timing.Round)

@@ -106,7 +106,7 @@ func buildTopology(configuration *model.Configuration, stride int) *Topology {
 	if configuration.Epoch > 1 {
 		digest ^= uint32(configuration.Hash)
 	}
-	t.Initial = roster.NewInitial(digest, roster.Slowdown{}, delay, delay)
+	t.Initial = roster.NewInitial(digest, roster.Slowdown{}, delay, delay).AddStride(t.chooseMinStride(sample.Tree))
 	t.Initial.Topology, t.declaredVoter = t, sample.Timing.voter
 	return t
 }

@@ -73,11 +73,19 @@ func ParseID(id model.RosterID) Name {
 	return name
 }
 
-// SetStride sets Stride. Above model.Stride1, it raises ActionDelay over scheduledDelay, which the links need, so
-// that a lease outlasts the wait for the next instance and an instance that takes a whole stride.
+// GetStrideDelay returns what stride adds to the action delay that the links need. A lease must
+// outlast the wait for the next instance, and an instance that takes a whole stride.
+func GetStrideDelay(stride model.Stride) model.Slot {
+	if stride == model.Stride1 {
+		return 0
+	}
+	return 2*stride.CountSlots() - 1
+}
+
+// SetStride sets Stride. Above model.Stride1, it raises ActionDelay to at least scheduledDelay plus GetStrideDelay.
 func (n *Name) SetStride(stride model.Stride, scheduledDelay model.Slot) {
 	if n.Stride = stride; stride > model.Stride1 {
-		n.ActionDelay = max(n.ActionDelay, min(scheduledDelay+2*stride.CountSlots()-1, MaxActionDelay))
+		n.ActionDelay = max(n.ActionDelay, min(scheduledDelay+GetStrideDelay(stride), MaxActionDelay))
 		n.Lookback = max(n.Lookback, n.ActionDelay)
 	}
 }

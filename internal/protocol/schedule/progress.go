@@ -9,11 +9,9 @@ import (
 const (
 	// maxIrregularCount is the irregularCount from which the ring counts as failed. Each of those decisions has had other certifiers.
 	maxIrregularCount = 4
-	// roleCycleSlots is coprime to the periods of the backoff and of the gathers of a stall.
-	roleCycleSlots = 5
-	// startupSlots is for how long after a start only the ring has the roles. The clock probes of a mass restart
-	// fill the budgets of the acceptors, and a coordinator that has kept running can hold a newer state than their disks.
-	startupSlots = 40
+	// startupSlots is for how long a controller without any decision leaves the roles to the ring.
+	// The clock probes of a mass restart fill the budgets of the acceptors.
+	startupSlots = 16
 	// graceSlots covers the horizon read of a restarted acceptor, its catch-up, and the rounds of an adoption.
 	graceSlots = 12
 )
@@ -44,9 +42,10 @@ func (s *Schedule) presumesSlowLinks() bool {
 	return s.IsStalled() && s.ctx.Backoff.PresumesSlowLinks(slot) && !isInGrace(slot, s.restartSlot) && !isInGrace(slot, s.quorumSlot)
 }
 
-// isCommitteeTurn reports whether the acceptors take the roles of slot in a stall. They alternate with the ring, because their links can be too slow for the roles.
+// isCommitteeTurn reports whether the acceptors take the roles of slot in a stall. A majority of them runs if anything can be decided.
 func (s *Schedule) isCommitteeTurn(slot model.Slot) bool {
-	return slot%roleCycleSlots%2 == 0 && s.startedSlotCount+slot-s.ctx.Slot > startupSlots && !isInGrace(slot, s.restartSlot)
+	hasStarted := s.Decisions.NewestDecided != 0 || s.getUptimeSlots()+slot-s.ctx.Slot > startupSlots
+	return hasStarted && !isInGrace(slot, s.restartSlot)
 }
 
 // keepsNarrowTiming reports whether a stall follows the narrow links that the newest roster records. The rounds of the declared links would
@@ -57,7 +56,12 @@ func (s *Schedule) keepsNarrowTiming() bool {
 }
 
 // HasStarted reports whether the controller has run for startupSlots.
-func (s *Schedule) HasStarted() bool { return s.startedSlotCount > startupSlots }
+func (s *Schedule) HasStarted() bool { return s.getUptimeSlots() > startupSlots }
+
+// getUptimeSlots includes the slots of a pause, so that a paused acceptor names the same coordinators as the others.
+func (s *Schedule) getUptimeSlots() model.Slot {
+	return model.GetSlot(s.ctx.Now) + 1 - model.GetSlot(s.ctx.ConvertToProtocolTime(s.startedAt))
+}
 
 // isRegular reports whether round 1 has decided slot with the roles of a decided roster.
 func (s *Schedule) isRegular(slot model.Slot) bool {
@@ -79,7 +83,7 @@ func (s *Schedule) countIrregularDecisions() {
 
 // HasRingFailed reports whether members probably gives all rotating roles to controllers that are down. No certifier is then left to correct it.
 func (s *Schedule) HasRingFailed(members *roster.Roster) bool {
-	return members == s.newest && !members.GetName().HasCommitteeRoles() && s.irregularCount >= maxIrregularCount && s.AreRolesFailing()
+	return members == s.newest && !members.GetName().HasCommitteeRoles() && (s.irregularCount >= maxIrregularCount || s.IsStalled() && s.HasStarted()) && s.AreRolesFailing()
 }
 
 // HasRecentMark reports whether any recent slot is marked.

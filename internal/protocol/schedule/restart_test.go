@@ -32,7 +32,7 @@ func TestEachRestartedAcceptorSuspendsTheStallModesOnce(t *testing.T) {
 	testutil.RequireEqual(t, "slots in a stall mode after a restart", stretchedCount+turnCount, 0)
 	stretchedCount, turnCount = countStallModes(f, 160, f.Topology.Committee[1], componenttest.FindLeaf(f.Topology))
 	testutil.RequireEqual(t, "stretched slots of 160", stretchedCount, 80)
-	testutil.RequireEqual(t, "committee turns in 160 slots", turnCount, 96)
+	testutil.RequireEqual(t, "committee turns in 160 slots", turnCount, 160)
 }
 
 func TestOnlyTheFirstQuorumOfAStallSuspendsThePresumptionOfSlowLinks(t *testing.T) {

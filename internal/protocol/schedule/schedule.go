@@ -36,8 +36,8 @@ type Schedule struct {
 	narrowReporters map[model.NodeID]bool
 	// measured is the slowdown of this controller's own link, agreed or not. It paces only what this controller sends.
 	measured roster.Slowdown
-	// startedSlotCount counts the calls of StartSlot.
-	startedSlotCount model.Slot
+	// startedAt is the monotonic time of the controller's start.
+	startedAt time.Duration
 	// restartedAcceptors holds the acceptors that have restarted in the current stall, the last one in restartSlot.
 	restartedAcceptors map[model.NodeID]bool
 	restartSlot        model.Slot
@@ -54,14 +54,13 @@ type Schedule struct {
 // New returns the schedule under the initial roster.
 func New(ctx *step.Context, table *decisions.Table) *Schedule {
 	s := &Schedule{narrowReporters: map[model.NodeID]bool{}, restartedAcceptors: map[model.NodeID]bool{}, Decisions: table, GetLinkBacklog: func() time.Duration { return 0 }, Topology: table.Topology, ctx: ctx, newest: table.Topology.Initial}
-	s.timing = &s.Topology.GetTree(model.GetSlot(ctx.Now), s.newest).Timing
+	s.timing, s.startedAt = &s.Topology.GetTree(model.GetSlot(ctx.Now), s.newest).Timing, ctx.Instant.Monotonic
 	return s
 }
 
 // StartSlot updates the backoff, and chooses the timing and the active slots.
 func (s *Schedule) StartSlot() {
 	s.ctx.Backoff.ObserveSlot(s.getDueSlotOutcome())
-	s.startedSlotCount++
 	if !s.IsStalled() {
 		clear(s.restartedAcceptors)
 		s.quorumSlot = 0

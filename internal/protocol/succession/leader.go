@@ -67,7 +67,7 @@ func (l *Leader) HandleReply(acceptor model.NodeID, reply *Reply, earliestStart 
 	if request.Phase == PhasePrepare && l.highestAccepted.Accepted != 0 {
 		request.Successor = l.highestAccepted.Successor
 	} else if request.Phase == PhasePrepare {
-		request.Successor.StartSlot = max(l.latestSeal, earliestStart)
+		request.Successor.StartSlot = model.MaxStride.RoundUp(max(l.latestSeal, earliestStart))
 	}
 	clear(l.hasReplied)
 	request.Phase++

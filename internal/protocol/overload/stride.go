@@ -1,0 +1,92 @@
+package overload
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
+)
+
+const (
+	// SampleWindowSlots is the number of slots from which ChooseStride takes its samples.
+	SampleWindowSlots = 64
+	// The stride doubles once minOverrunCount of the last recentSampleCount instances have overrun it.
+	minOverrunCount, recentSampleCount = 4, 8
+	// With minHeadroom to spare in each interval between two instances, a backlog drains without a longer stride.
+	minHeadroom = model.SlotDuration / 2
+	// Late marks are evidence of too short a stride only if the instances take over maxUtilizationPercent of it.
+	maxUtilizationPercent = 90
+	// minStableSlots is how long a stride lasts before a shorter one is tried, unless the instances meet the deadline.
+	minStableSlots = 48
+	// probePeriodSlots is how often the cluster tries a shorter stride that leaves less than minHeadroom.
+	probePeriodSlots = 1024
+)
+
+// InstanceSample describes one consensus instance, as one controller has observed it.
+type InstanceSample struct {
+	Slot model.Slot
+	// CycleTime is the least interval at which instances like this one can follow each other.
+	// It is 0 unless the proposal of round 1 was decided.
+	CycleTime time.Duration
+	// Latency is the time from the start of Slot until the decision.
+	Latency              time.Duration
+	IsTimely, IsMarkLate bool
+}
+
+// getCycleTime returns the 75th percentile of scheduledCycle and the cycle times of samples.
+func getCycleTime(scheduledCycle time.Duration, samples []InstanceSample) time.Duration {
+	cycleTimes := []time.Duration{scheduledCycle}
+	for _, sample := range samples {
+		if sample.CycleTime > 0 {
+			cycleTimes = append(cycleTimes, sample.CycleTime)
+		}
+	}
+	slices.Sort(cycleTimes)
+	return cycleTimes[len(cycleTimes)*3/4]
+}
+
+// hasOverrun reports whether the sample shows that period is too short for instances that take cycleTime.
+func (s InstanceSample) hasOverrun(period, scheduledLatency, cycleTime time.Duration) bool {
+	hasBacklog := s.Latency > scheduledLatency+period
+	return !s.IsTimely || hasBacklog && cycleTime > period-minHeadroom || s.IsMarkLate && cycleTime > period*maxUtilizationPercent/100
+}
+
+// meetsDeadline reports whether the instance was decided as a network without overload decides it.
+func (s InstanceSample) meetsDeadline() bool { return s.Latency <= model.DecisionDeadline }
+
+// ChooseStride returns the stride that a certifier proposes after current. scheduled describes the slot that it has
+// certified, as the schedule expects it. samples holds the instances under current within SampleWindowSlots, newest first.
+func ChooseStride(current model.Stride, scheduled InstanceSample, samples []InstanceSample) model.Stride {
+	period, recent := current.CountSlots().GetStart(), samples[:min(len(samples), recentSampleCount)]
+	cycleTime, overrunCount, onTimeCount := getCycleTime(scheduled.CycleTime, recent), 0, 0
+	for _, sample := range recent {
+		if sample.hasOverrun(period, scheduled.Latency, cycleTime) {
+			overrunCount++
+		}
+		if sample.meetsDeadline() && sample.Slot > recent[0].Slot-recentSampleCount*current.CountSlots() {
+			onTimeCount++
+		}
+	}
+	switch {
+	case overrunCount >= minOverrunCount && onTimeCount == 0:
+		// Crashes cause overruns too, but leave some instances on time.
+		return min(current+1, model.MaxStride)
+	case overrunCount > 0:
+		return current
+	case onTimeCount == recentSampleCount:
+		return model.Stride1
+	case model.Slot(len(samples))*current.CountSlots() >= minStableSlots:
+		return chooseShorterStride(current, scheduled.Slot, getCycleTime(scheduled.CycleTime, samples))
+	default:
+		return current
+	}
+}
+
+// chooseShorterStride returns the shortest stride up to current that leaves instances of cycleTime enough headroom.
+func chooseShorterStride(current model.Stride, slot model.Slot, cycleTime time.Duration) model.Stride {
+	if slot%probePeriodSlots >= timeconst.ConditionPeriod {
+		return min(current, model.GetShortestStride(cycleTime+minHeadroom))
+	}
+	return min(current, model.GetShortestStride(cycleTime*100/maxUtilizationPercent))
+}
