@@ -44,7 +44,8 @@ func TestReportMarksLateLinkAndRepairedLinkFault(t *testing.T) {
 link_overrides: [{target: {ids: [11]}, declared: true, delay_ms: 100, jitter_ms: 20, rate_kbit_s: 64}]
 faults: [{at_slot: 20, action: link_change, target: {ids: [3]}, link: {loss_percent: 50}, duration_ms: 1000}]`)
 	page.WaitForText("#recovery", "The repair of a link or disk")
-	page.WaitForText("#links .alarm", "64 kbit/s, 100+20 ms", ", late")
+	// The loss of 50% makes the first class late too, on about one seed in ten.
+	page.WaitForText("#links .alarm:last-child", "64 kbit/s, 100+20 ms", ", late")
 }
 
 func TestReportCountsWholeChainOfCoordinators(t *testing.T) {
