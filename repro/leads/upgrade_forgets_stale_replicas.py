@@ -2,7 +2,7 @@
 # Upgrades from: bdbd3e2
 """At bdbd3e2, a site accepts a hold of 60,000 kW while its three replicas are down. Other sites then raise the output, and the site dies.
 The cluster is upgraded in one full stop, at which the three replicas return. The other sites write 0 kW.
-Expected: the output stays at 60,000 kW or more, because the upgrade keeps the holds. A block of the dead site then restores the load.
+Expected: the output stays at 60,000 kW or more, because the upgrade keeps the holds. `release --absent` then restores the load.
 
 Usage: BINARY BDBD3E2_BINARY [--control]. The control restarts with bdbd3e2."""
 from harness import *
@@ -35,6 +35,6 @@ for site in OTHER_SITES:
     write_proposal(site, 0)
 time.sleep(8)
 has_lost_hold, status = cluster.read_output(0)[0] < 60000, cluster.format_status(0)
-cluster.run_checked('block', SITE, cluster.get_address_flag(0))
+cluster.run_checked('release', '--absent', cluster.get_address_flag(0))
 cluster.wait_for_output(0)
 report_result(has_lost_hold, f'expected output_kw of at least 60000; {status}')

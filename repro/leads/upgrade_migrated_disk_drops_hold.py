@@ -1,18 +1,17 @@
 #!/usr/bin/python3
 # Upgrades from: b1f4541
 """Upgrade from b1f4541 with a full stop while one IEC 104 master holds 80,000 kW. It is the only hold above 0 kW.
-The hold's site and one of its replicas are not started yet. The two other replicas crash (t = 4), and the late sites then start with their migrated disks.
-Another source of that site, a Modbus master, writes 0 kW. The crashed replicas then return with their disks.
+The hold's site and another are not started yet. Two further sites crash (t = 4), and the late sites then start with their migrated disks.
+Another source of that site, a Modbus master, writes 0 kW. The crashed sites then return with their disks.
 
 Expected (O8, P3, P7): the output stays at 80,000 kW.
-Usage: BINARY OLD_BINARY [--one-crash] [--control]. With --one-crash, three members of the group start late, and one crashes.
+Usage: BINARY OLD_BINARY [--one-crash] [--control]. With --one-crash, three of those sites start late, and one crashes.
 The control runs BINARY before the full stop too.
 """
 from harness import *
 from iec104 import IEC104Master, IEC104_PORT
 
 cluster = Cluster(16, 4, binary=BINARIES[0 if IS_CONTROL else 1])
-# With one site in each of 16 zones, this is the replica group of site 3.
 site, late_count = 3, 3 if '--one-crash' in sys.argv else 2
 late_sites, crashing_sites = [3, 7, 11, 15][:late_count], [3, 7, 11, 15][late_count:]
 cluster.start_nodes([i for i in cluster.ids if i != site])
@@ -33,7 +32,7 @@ time.sleep(2)
 cluster.wait_for_output(80000)
 cluster.start_nodes(late_sites)
 cluster.wait_for_output(80000)
-assert cluster.write_modbus_proposal(site, 0) in (0, 5), 'expected the write to be accepted, confirmed or not'
+assert cluster.write_modbus_proposal(site, 0) in (0, 11), 'expected the write to be accepted, confirmed or not'
 time.sleep(3)
 cluster.print_statuses([0])
 cluster.start_nodes(crashing_sites)

@@ -3,6 +3,7 @@ from harness import *
 
 ORDER_KW, BLOCKED_SITE, IDLE_SITE, OBSERVER = 90000, 15, 12, 13
 LEVELS_KW = [10000 * (index + 1) for index in range(6)]
+FIRST_EXACT_INDEX = 2
 
 
 def list_outcomes(cluster, i, first_slot, last_slot):
@@ -57,13 +58,25 @@ def check_upgrade(replace_binaries):
     ]
     write_confirmed_proposal(cluster, IDLE_SITE, 0)
     cluster.run_checked('order', 0, '--slot-count', 1, cluster.get_address_flag(OBSERVER))
+    # No source has written since the upgrade, so only the converted state keeps the holds.
+    holds = {site: LEVELS_KW[site % len(LEVELS_KW)] for site in range(2 * len(LEVELS_KW))}
+    time.sleep(1.5)
+    comparisons.append(('output after the order', cluster.read_output(OBSERVER)[0], LEVELS_KW[-1]))
     for index in reversed(range(len(LEVELS_KW))):
+        if index == FIRST_EXACT_INDEX:
+            for site, kilowatts in holds.items():
+                write_confirmed_proposal(cluster, site, kilowatts)
+            cluster.run_checked('release', '--absent', cluster.get_address_flag(OBSERVER))
         # On every second level, the later hold is the one that remains.
-        sites = [index, index + len(LEVELS_KW)][::1 if index % 2 else -1]
-        for site, expected_kw in zip(sites, [LEVELS_KW[index], ([0] + LEVELS_KW)[index]]):
+        for site in [index, index + len(LEVELS_KW)][::1 if index % 2 else -1]:
             write_confirmed_proposal(cluster, site, 0)
+            del holds[site]
+            expected_kw = max(holds.values(), default=0)
             time.sleep(1.5)
-            poll_until(lambda: cluster.has_output(expected_kw), 5)
-            comparisons.append((f'output after site {site} wrote 0', cluster.read_output(OBSERVER)[0], expected_kw))
+            if index <= FIRST_EXACT_INDEX:
+                poll_until(lambda: cluster.has_output(expected_kw), 5)
+            output_kw = cluster.read_output(OBSERVER)[0]
+            # Until `release --absent`, an inherited bound may keep more load shed.
+            comparisons.append((f'output after site {site} wrote 0', output_kw if index <= FIRST_EXACT_INDEX else min(output_kw, expected_kw), expected_kw))
     differences = [f'{name}: {actual}, expected {expected}' for name, actual, expected in comparisons if actual != expected]
     report_result(differences, '; '.join(differences) or f'the output, the order, the block, 12 holds and {len(history)} slots are kept')

@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-# Upgrades from: bdbd3e2
-"""One of 16 controllers of bdbd3e2 is dead. The others are upgraded at 0 kW. A relay then holds 60,000 kW, all of them restart, and it writes 0 kW.
+# Upgrades from: bdbd3e2 1fb2fd03
+"""One of 16 controllers of the old release is dead. The others are upgraded at 0 kW. A relay then holds 60,000 kW, all of them restart, and it writes 0 kW.
 Expected: the output falls to 0 kW without an operator.
 
-Usage: BINARY BDBD3E2_BINARY [--control]. The control runs BINARY from the start."""
+Usage: BINARY OLD_BINARY [--control]. The control runs BINARY from the start."""
 from harness import *
 
 RELAY_SITE = 0

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-# Upgrades from: bdbd3e2
+# Upgrades from: bdbd3e2 1fb2fd03
 """An operator's order keeps 60,000 kW shed, and a relay writes its usual 0 kW. The operator follows "Going back" of CHANGELOG.md word for word.
 With --awaiting there is no order: the load waits for a release under restore_only_on_release. With --min-hold it is within a minimum hold of 1 h.
 Expected (P10, P13; the steps exist so that no load is restored): the output stays.
 
-Usage: BINARY BDBD3E2_BINARY [--control] [--awaiting | --min-hold]. The control leaves out step 6."""
+Usage: BINARY OLD_BINARY [--control] [--awaiting | --min-hold]. The control leaves out step 6."""
 from operator_harness import *
 
 flags = ['--restore-only-on-release'] if '--awaiting' in sys.argv else ['--min-hold', '1h'] if '--min-hold' in sys.argv else []

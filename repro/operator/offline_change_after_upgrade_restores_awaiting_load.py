@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-# Upgrades from: bdbd3e2
-"""50,000 kW wait for a release under bdbd3e2. Each directory is migrated by a start of its own, so no slot is decided.
+# Upgrades from: bdbd3e2 1fb2fd03
+"""50,000 kW wait for a release under the old release. Each directory is migrated by a start of its own, so no slot is decided.
 `config offline` then turns restore_only_on_release off. A relay then writes its usual 0 kW.
 Expected (CHANGELOG.md: turning it off "no longer restores the load that waits for a release"): the output stays until a release.
 
-Usage: BINARY BDBD3E2 [--control]. The control runs BINARY before the full stop too."""
+Usage: BINARY OLD_BINARY [--control]. The control runs BINARY before the full stop too."""
 from operator_harness import *
 
 cluster = OperatorCluster(5, 1, ['--restore-only-on-release'], BINARIES[0 if IS_CONTROL else 1])

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """With confirmation_count 2, a faulty relay at site 5 asks for 90,000 kW all the time, and sheds nothing alone. Site 6 then asks for 50,000 kW, which is shed.
-After a power cut the acceptors have empty disks, and the operator runs `resume`. Site 6 lowers its request to 0.
+After a power cut the acceptors have empty disks, and the operator runs `resume` and `release --absent`. Site 6 lowers its request to 0.
 Expected (P12): the output falls to 0 kW, because only one site has a hold above that.
 
 Usage: BINARY [--control]. The control keeps the disks, and so needs no resume."""
@@ -25,6 +25,8 @@ if not IS_CONTROL:
     cluster.run_client(8, 'resume')
 cluster.wait_for_output(50000)
 time.sleep(3)
+cluster.run_client(8, 'release', '--absent')
+assert cluster.trace_output(8, 2)[-1][1][0] == 50000, 'expected 50000 kW while both sites ask for it'
 requested[6] = 0
 time.sleep(15)
 print(cluster.describe_state(8))

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Site 5 holds 70,000 kW over HTTP, and site 6 holds 30,000 kW from a Modbus master that writes only on a change. After a power cut the acceptors have
-empty disks, and the operator runs `resume`. Site 5's source then withdraws its proposal, and gets 200. With --expire, the proposal expires instead.
+empty disks, and the operator runs `resume`. Both sources write again, and `release --absent` follows.
+Site 5's source then withdraws its proposal, and gets 200. With --expire, the proposal expires instead.
 Expected (P4, P8): the output falls to the remaining hold of 30,000 kW.
 
 Usage: BINARY [--control] [--expire]. The control keeps the disks, and so needs no resume."""
@@ -22,9 +23,14 @@ if not IS_CONTROL:
     wait_until(lambda: 'gridpact resume' in cluster.get_status(8).get('reason', ''))
     cluster.run_client(8, 'resume')
 cluster.wait_for_output(70000)
+cluster.put_proposal(5, 70000, 20 if IS_EXPIRY else 10000)
+# A resume cannot know who else has a hold below the output.
+assert cluster.trace_output(8, 3)[-1][1][0] >= 30000, 'expected at least the hold of 30000 kW'
+cluster.write_accepted_proposal(6, 30000)
+cluster.run_client(8, 'release', '--absent')
 if not IS_EXPIRY:
     wait_until(lambda: cluster.send_request(5, 'DELETE', '/v1/proposal')[0] == 200)
-time.sleep(25)
+time.sleep(12)
 print(cluster.run_client(8, 'status').stdout)
 output_kw = cluster.get_output_kw(8)
 report_result(output_kw != 30000, f'output_kw={output_kw} over 10 s after the hold of 70000 kW ended (expected 30000)')

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Site 5 holds 70,000 kW for 10 s over HTTP, and site 6 holds 30,000 kW from a Modbus master that writes only on a change. The first hold expires
 during a power cut, after which the acceptors have empty disks, and the operator runs `resume`.
-Expected (P4, P8): the output falls to the remaining hold of 30,000 kW.
+Expected (P4, P8): the output falls to the remaining hold of 30,000 kW, once its master has written again and `release --absent` has run.
 
 Usage: BINARY [--control]. The control keeps the disks, and so needs no resume."""
 from operator_harness import *
@@ -22,6 +22,10 @@ if not IS_CONTROL:
     wait_until(lambda: 'gridpact resume' in cluster.get_status(8).get('reason', ''))
     cluster.run_client(8, 'resume')
 wait_until(lambda: cluster.get_status(8)['output']['valid'])
-time.sleep(8)
+# A resume cannot know who else has a hold below the output.
+assert cluster.trace_output(8, 3)[-1][1][0] >= 30000, 'expected at least the hold of 30000 kW'
+cluster.write_accepted_proposal(6, 30000)
+cluster.run_client(8, 'release', '--absent')
+time.sleep(4)
 output_kw = cluster.get_output_kw(8)
 report_result(output_kw != 30000, f'output_kw={output_kw} after the hold of 70000 kW expired (expected 30000)')

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """An order of 60,000 kW and a block stand while the committee is changed. Both are ended later. Another site then holds 70,000 kW.
-After a full stop the new acceptors have empty disks, and the operator runs `resume`. The site lowers its request to 0.
+After a full stop the new acceptors have empty disks, and the operator runs `resume`. The site lowers its request to 0, and `release --absent` follows, which ends no order.
 Expected: the output falls to 0 kW, and nobody is blocked.
 
 Usage: BINARY [--control]. The control ends the order and the block before the change of the committee."""
@@ -39,6 +39,7 @@ time.sleep(4)
 wait_until(lambda: cluster.run_client(committee[0], 'resume', check=False).returncode == 0)
 cluster.wait_for_output(70000)
 cluster.start_masters({source: 0})
+cluster.run_client(source, 'release', '--absent')
 time.sleep(6)
 print(cluster.describe_state(source))
 output_kw, blocked = cluster.get_output_kw(source), cluster.get_status(source)['blocked']

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-# Upgrades from: bdbd3e2
-"""At bdbd3e2, the cluster runs with clocks 8 h ahead, and site 5 places a hold of 40,000 kW. The new release rewinds the directories before its first start.
+# Upgrades from: bdbd3e2 1fb2fd03
+"""Under the old release, the cluster runs with clocks 8 h ahead, and site 5 places a hold of 40,000 kW. The new release rewinds the directories before its first start.
 The acceptors' directories are replaced by empty ones, and the operator runs `resume` and `release`. Another site then asks for 70,000 kW, and lowers that to 0.
 Expected (P9): the output falls to 0 kW.
 
-Usage: BINARY BDBD3E2_BINARY [--control]. The control runs with correct clocks, and resumes without a rewind."""
+Usage: BINARY OLD_BINARY [--control]. The control runs with correct clocks, and resumes without a rewind."""
 from operator_harness import *
 
 cluster = OperatorCluster(9, 1, binary=BINARIES[1])

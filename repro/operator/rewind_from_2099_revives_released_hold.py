@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Site 4 holds 90,000 kW and crashes. `release` ends that hold, and site 5 requests 70,000 kW. The running sites then start with clocks that are
-72 years ahead, and the cluster is rewound (docs/rewind.md). Every site starts, and site 5 writes 0 kW.
+"""Site 4 holds 90,000 kW and crashes. `release` ends that hold, and 17 sites request 70,000 kW. The running sites then start with clocks that are
+72 years ahead, and the cluster is rewound (docs/rewind.md). Every site starts, and the 17 write 0 kW.
 Expected (P9; CHANGELOG.md: "A hold that has ended no longer returns ... after a rewind"): the output falls to 0 kW.
 
 Usage: BINARY [--control]. In the control, the clocks are 30 years ahead."""
@@ -9,7 +9,8 @@ import time
 from operator_harness import IS_CONTROL, OperatorCluster, report_result
 
 YEAR_S = 31557600
-cluster = OperatorCluster(7, 1)
+HOLDERS = range(5, 22)
+cluster = OperatorCluster(22, 1)
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 cluster.write_accepted_proposal(4, 90000)
@@ -19,7 +20,8 @@ cluster.kill_nodes([4])
 time.sleep(1.5)
 cluster.run_client(0, 'release')
 cluster.wait_for_output(0)
-cluster.write_accepted_proposal(5, 70000)
+for site in HOLDERS:
+    cluster.write_accepted_proposal(site, 70000)
 cluster.wait_for_output(70000)
 time.sleep(2)
 cluster.stop_nodes()
@@ -32,6 +34,7 @@ cluster.rewind_directories()
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(70000)
 time.sleep(3)
-cluster.write_accepted_proposal(5, 0)
+for site in HOLDERS:
+    cluster.write_accepted_proposal(site, 0)
 time.sleep(5)
 report_result(cluster.get_output_kw(0) != 0, cluster.describe_state(0) + ' (expected output_kw=0)')

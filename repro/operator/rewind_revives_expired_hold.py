@@ -25,6 +25,8 @@ if not IS_CONTROL:
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(30000)
 cluster.write_accepted_proposal(modbus_site, 0)
+# Its site cannot know after a restart whether its HTTP source had a hold too.
+cluster.send_request(modbus_site, 'DELETE', '/v1/proposal')
 time.sleep(5)
 print(cluster.describe_state(modbus_site))
 output_kw = cluster.get_output_kw(modbus_site)

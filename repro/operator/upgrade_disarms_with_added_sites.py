@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-# Upgrades from: bdbd3e2
-"""Three sites without a load were added under bdbd3e2 and do not run yet (max_excluded = 2). The operator follows the upgrade steps of CHANGELOG.md.
+# Upgrades from: bdbd3e2 1fb2fd03
+"""Three sites without a load were added under the old release and do not run yet (max_excluded = 2). The operator follows the upgrade steps of CHANGELOG.md.
 Expected (step 5): the status shows `live and armed`, and a request is shed.
 
-Usage: BINARY BDBD3E2 [--control]. The control runs BINARY before the full stop too."""
+Usage: BINARY OLD_BINARY [--control]. The control runs BINARY before the full stop too."""
 from operator_harness import *
 
 cluster = OperatorCluster(7, 1, ['--sheddable-kw', '20000'], BINARIES[0 if IS_CONTROL else 1])

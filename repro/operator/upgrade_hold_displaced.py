@@ -1,15 +1,14 @@
 #!/usr/bin/python3
 # Upgrades from: b1f4541
 """Upgrade from b1f4541 with a full stop. Sites hold 80,000 and 60,000 kW for an hour, and a third site's Modbus master writes 10,000 kW once per second.
-The upgraded controllers start in the order of their ids, 2 per second. Later the source of 80,000 kW withdraws.
+The upgraded controllers start in the order of their ids, 2 per second. Later the source of 80,000 kW, which is declared as the only one of its site, withdraws.
 Expected: the output falls to the other hold, 60,000 kW.
 
 Usage: BINARY OLD_BINARY [--control] [--committee-last]. The control runs BINARY before the full stop too.
-With --committee-last the order is reversed, with 2 s between acceptors: the replicas run, and the write displaces the hold in the first decision."""
+With --committee-last the order is reversed, with 2 s between acceptors: the write is in the first decision."""
 from operator_harness import *
 
 MASTER_SITE, OBSERVER, HIGHER_SITE, LOWER_SITE = 28 if '--committee-last' in sys.argv else 1, 2, 3, 22
-# The replica group of site 22 is 13, 15, 19 and 22. The committee is 0 to 8.
 cluster = OperatorCluster(30, 3, binary=BINARIES[0 if IS_CONTROL else 1])
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
@@ -27,6 +26,10 @@ for site in reversed(cluster.ids) if '--committee-last' in sys.argv else cluster
 cluster.wait_for_output(80000)
 time.sleep(3)
 print('after the start:', cluster.describe_state(OBSERVER))
+edited_path = cluster.directory + '/edited.yaml'
+with open(edited_path, 'w') as edited_file:
+    edited_file.write(cluster.run_client(0, 'config', 'show').stdout.replace(f'{{id: {HIGHER_SITE},', f'{{id: {HIGHER_SITE}, sources: [http],'))
+cluster.run_client(0, 'config', 'apply', edited_path)
 assert cluster.send_request(HIGHER_SITE, 'DELETE', '/v1/proposal')[0] == 200, 'expected HTTP 200 for the withdrawal'
 time.sleep(4)
 print('after the withdrawal of 80000 kW:', cluster.describe_state(OBSERVER))

@@ -1,10 +1,9 @@
 #!/usr/bin/python3
-# Expected failure: N363
-"""An order lifts restore_only_on_release until the output reaches the demand (docs/policy.md#restoration). After `resume`, the order stays, the step interval
-starts again, and the output stays only "until a new setpoint or a command" (docs/deployment.md#lost-disks).
+"""An order lifts restore_only_on_release until the output reaches the demand (docs/policy.md#restoration). After `resume`, the order stays, and the step interval
+starts again (docs/deployment.md#lost-disks).
 
 300000 kW wait for a release, and an operator orders 100000 kW. After the first step the cluster stops, the acceptors' disks are replaced, and the operator runs `resume`.
-A site proposes 0 kW again. The status shows the order, but the output stays at 250000 kW. --control keeps the disks.
+A site proposes 0 kW again. The steps must go on to 100000 kW. --control keeps the disks.
 """
 import signal, time
 from harness import IS_CONTROL, Cluster, report_result, wait_until

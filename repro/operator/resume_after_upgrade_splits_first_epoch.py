@@ -1,0 +1,27 @@
+#!/usr/bin/python3
+# Upgrades from: 1fb2fd03
+"""The new release derives another hash from an unchanged cluster file than that of the stored epoch 1. After the upgrade, all acceptors lose their disks,
+and so have only that file. The operator runs `resume`.
+Expected: every controller follows the stored epoch, keeps the order, and calls its cluster file current.
+
+Usage: BINARY OLD_BINARY [--control]. The control runs BINARY before the full stop too."""
+from operator_harness import *
+
+cluster = OperatorCluster(7, 1, binary=BINARIES[0 if IS_CONTROL else 1])
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+cluster.run_client(0, 'order', 30000)
+expected = {(cluster.get_status(0)['configuration']['hash'], 'current')}
+cluster.stop_nodes()
+cluster.binary = BINARIES[0]
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(30000)
+cluster.stop_nodes()
+cluster.erase_disks(cluster.committee)
+cluster.start_nodes(cluster.ids)
+wait_until(lambda: 'gridpact resume' in cluster.get_status(6).get('reason', ''))
+cluster.run_client(6, 'resume')
+cluster.wait_for_output(30000)
+configurations = [cluster.get_status(i)['configuration'] for i in cluster.ids]
+actual = {(configuration['hash'], configuration['cluster_file']) for configuration in configurations}
+report_result(actual != expected, f'hashes and states of the cluster file: {actual} (expected {expected})')
