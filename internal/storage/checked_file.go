@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // encodeCheckedFile returns two copies of this block. The checksum is seeded with that of the file's name.
@@ -20,11 +21,21 @@ func encodeCheckedFile(name string, payload []byte) []byte {
 	return bytes.Repeat(block, 2)
 }
 
-// decodeCheckedFile returns the payload of the first intact copy.
+// repeatForOverwrites doubles the copies in the contents of a checked file until a full disk can overwrite it.
+func repeatForOverwrites(contents []byte) []byte {
+	for len(contents) < minOverwrittenFileSizeBytes {
+		contents = bytes.Repeat(contents, 2)
+	}
+	return contents
+}
+
+// decodeCheckedFile returns the payload of the first intact copy. The number of copies is a power of two.
 func decodeCheckedFile(name string, contents []byte) ([]byte, bool) {
-	for _, block := range [][]byte{contents[:len(contents)/2], contents[len(contents)/2:]} {
-		if len(block) > checksumSizeBytes && block[0] == layoutVersion && verifyChecksum(block, crc32.Checksum([]byte(name), checksumTable)) {
-			return block[1 : len(block)-checksumSizeBytes], true
+	for size := len(contents); size/2 > checksumSizeBytes; size /= 2 {
+		for block := range slices.Chunk(contents, size/2) {
+			if len(block) == size/2 && block[0] == layoutVersion && verifyChecksum(block, crc32.Checksum([]byte(name), checksumTable)) {
+				return block[1 : len(block)-checksumSizeBytes], true
+			}
 		}
 	}
 	return nil, false
@@ -46,7 +57,8 @@ func (d *dataDirectory) readCheckedFile(name string) ([]byte, error) {
 	if !isIntact {
 		return nil, newUnreadableFileError(name)
 	}
-	d.scheduleRepair(name, contents, encodeCheckedFile(name, payload))
+	expected := encodeCheckedFile(name, payload)
+	d.scheduleRepair(name, contents, bytes.Repeat(expected, len(contents)/len(expected)))
 	return payload, nil
 }
 

@@ -26,16 +26,17 @@ func parseConfigurationName(name string) (epoch uint32, isConfiguration bool) {
 
 // SaveConfiguration durably and atomically stores record, in place of any other of its epoch.
 func (s *Store) SaveConfiguration(record model.ConfigurationRecord) error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	if err := s.prepareWrites(); err != nil {
+		return err
+	}
 	name := formatConfigurationName(record.Epoch)
-	err := s.replaceCheckedFile(name, record.Encoded)
-	if errors.Is(err, syscall.ENOSPC) && s.isWritable.Load() {
-		s.syncMutex.Lock()
-		defer s.syncMutex.Unlock()
-		// A committed record has the size of the pending one, which was stored before the change was decided.
-		contents := encodeCheckedFile(name, record.Encoded)
-		if !s.isClosed && overwriteCopies(s.directory.fs, filepath.Join(s.directory.path, name), contents, len(contents)/2) == nil {
-			return nil
-		}
+	path, contents := filepath.Join(s.directory.path, name), repeatForOverwrites(encodeCheckedFile(name, record.Encoded))
+	err := ReplaceFile(s.files, path, contents)
+	// A committed record has the size of the pending one, which was stored before the change was decided.
+	if errors.Is(err, syscall.ENOSPC) && overwriteCopies(s.files, path, contents, len(contents)/2) == nil {
+		return nil
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -11,7 +12,7 @@ import (
 )
 
 // The hook models ZFS, or Btrfs after a snapshot, where an overwrite needs free space too. No deletion ends it, as if a snapshot or another writer had that space.
-func TestKnownIssueFullCopyOnWriteDiskStopsVotes(t *testing.T) {
+func TestFullCopyOnWriteDiskConfirmsNoVote(t *testing.T) {
 	disk, store := createStore(t)
 	testutil.RequireNoError(t, store.AppendVotes(baseSlot, nil))
 	disk.SetHook(func(operation memfs.Operation, _ string) error {
@@ -20,15 +21,16 @@ func TestKnownIssueFullCopyOnWriteDiskStopsVotes(t *testing.T) {
 		}
 		return nil
 	})
-	testutil.ExpectFailure(t, "S11", "the vote is stored", store.AppendVotes(baseSlot, makeOutputVotes(baseSlot, 1)) == nil, false, true)
+	testutil.RequireEqual(t, "error is ENOSPC", errors.Is(store.AppendVotes(baseSlot, makeOutputVotes(baseSlot, 1)), syscall.ENOSPC), true)
 }
 
 // The hook models Btrfs, which keeps a file of up to 2,048 bytes in its metadata.
-func TestKnownIssueFullCopyOnWriteDiskCommitsNoSmallConfiguration(t *testing.T) {
+func TestFullCopyOnWriteDiskCommitsASmallConfiguration(t *testing.T) {
 	disk, store := createStore(t)
 	record := model.ConfigurationRecord{Epoch: 2, Encoded: make([]byte, 500)}
 	testutil.RequireNoError(t, store.SaveConfiguration(record))
 	files := readAllFiles(t, disk)
+	record.Encoded[0] = 1
 	disk.SetFull(true)
 	disk.SetHook(func(operation memfs.Operation, path string) error {
 		if operation == memfs.OperationWrite && len(files[filepath.Base(path)]) <= 2048 {
@@ -36,5 +38,8 @@ func TestKnownIssueFullCopyOnWriteDiskCommitsNoSmallConfiguration(t *testing.T) 
 		}
 		return nil
 	})
-	testutil.ExpectFailure(t, "S11", "the committed record is stored", store.SaveConfiguration(record) == nil, false, true)
+	testutil.RequireNoError(t, store.SaveConfiguration(record))
+	disk.LosePower()
+	_, recovered := openStore(t, disk)
+	testutil.RequireEqual(t, "records", recovered.Configurations, []model.ConfigurationRecord{record})
 }
