@@ -20,7 +20,6 @@
 An acceptor with a full disk now [stores what it reports](bug-s11-full-disks-and-bad-blocks.md). The tests are `TestAcceptorWithAFullDiskStoresTheSlotThatItReports` and `TestReadOfASlotFailsIfTheDiskCannotStoreIt`.
 
 So a stream, the page, or the history of a controller whose disk cannot store it can still report a slot that its restart loses. After that restart, its disk equals that of a controller that was down. It says `pending` until it has fetched the slot again.
-`TestKnownIssueControllerReportsADecisionThatItCannotStore` shows it.
 
 Refusing those reports too was built, and undone. The known test then passed. On 8 real processes, one run each, a site outside the committee had a full disk, and 50,000 kW were requested:
 
@@ -53,3 +52,10 @@ With t old disks, as promise 1 allows, that is the condition for a recovery quor
 trade a record for restored load beyond K, and the coordinator would have to wait for more promises than a quorum. It was not built.
 
 `chain.pml` and `TestOutputAndSlotEachKeepTheSetpointThatCanHaveBeenChosen` show the case. Both setpoints were proposed for the slot, and all controllers agree on the output and on the record.
+
+## Reports from a failed disk
+
+`/v1/history` now exports the outputs, and gives each decision that the disk has not stored as `pending` (`TestHistoryOfAFailedDiskHasTheOutputsAndOnlyStoredDecisions`).
+
+Events cannot wait, or equipment that follows them would shed nothing. In one run a controller sends an event that its disk refuses, and restarts. In the other it was down.
+Its disk is the same, so it answers `pending` in both until it has fetched the slot.

@@ -20,7 +20,16 @@
 - **Tests:** the script; `TestEveryChangeOfTheOutputIsFlaggedFromItsDecision`, `TestOnlyARebootDuringAChangeOutdatesTheOutput`. The simulator [sets the flag too](bug-n100-simulator-lacks-boot-check.md).
 - **Cost:** two syncs of one page per change, at most 8 in a burst and then 2 per 5 s, and none while the output changes in every slot. A power cut in the slot around a change leaves the site without an output until it rejoins.
 
-`TestKnownIssuePreviousOutputReturnsIfNoWriteReachedTheDisk` shows what is left. In one run the output stays at 500 kW until the cut. In the other it rises to 80,000 kW, and no write is synced. Both start from the same disk.
 
 One case can be told apart: a disk that still takes no write at the next start. That start now rewrites the journal's last entry in place, and shows no output if this fails
 (`TestDiskThatTakesNoWriteShowsNoOutputAfterAKill`). A recorded stop is no exception, because a later process can have run on the same disk. The cost is one sync per start.
+
+## The triggers that can be told apart
+
+An acceptor syncs its vote before the decision exists, so its disk does differ. After a reboot without a clean stop, a vote, a checkpoint or a history record
+of a later slot with another output now counts like the flag (`TestPowerCutShowsThePreviousOutputOnlyIfNoFileHasAnother`).
+
+## The limit
+
+In one run the output stays at 500 kW until the process ends. In the other it rises to 80,000 kW, and the disk stores nothing between the decision and the end.
+Both restart from the same disk, cut off from their peers. To show 500 kW in the first is to show it in the second. It is invalid in both.

@@ -1,4 +1,6 @@
-# N205: an upgrade, a rewind or a resume disarmed a cluster whose added sites had never run (partly fixed)
+# N205: an upgrade, a rewind or a resume disarmed a cluster whose added sites had never run
+
+**Fixed since.** [The migration](migration.md#added-sites-that-never-ran-n205) removed both limits. The rest describes 1fb2fd03.
 
 - **Found by** a model tester of the operator's tools.
 - **Symptom:** three sites were added and never started, with `max_excluded` 2. After an upgrade from bdbd3e2, a rewind, or a `resume` without votes, the cluster was disarmed until they were started or removed.

@@ -1,5 +1,7 @@
 # N235: a second rewind hid that a stale copy had missed the first
 
+**Fixed since.** Stored requests are gone, and [the migration](migration.md) ignores them. repro/operator/upgrade_and_two_rewinds_lose_hold.py covers what was left. The rest describes 1fb2fd03.
+
 - **Found by:** a model developer, while fixing [N234](bug-n234-second-rewind-keeps-copies-demoted.md).
 - **Symptom:** a replica is down through a rewind by bdbd3e2, a second jump of the clocks that is at least as large, and its rewind by this release. Its ended hold of 40,000 kW then replaced one of 70,000 kW.
 - **Cause:** the second distance moved the copy to the first rewind's slot or below, so it was not demoted. It was still ahead of the writes from within the first clock error after that rewind.

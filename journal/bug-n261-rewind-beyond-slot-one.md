@@ -1,4 +1,6 @@
-# N261: a rewind of over 57 years revived a released hold (partly fixed)
+# N261: a rewind of over 57 years revived a released hold
+
+**Fixed since.** Stored requests are gone, and [the migration](migration.md) ignores them. repro/operator/rewind_from_2099_revives_released_hold.py covers what was left. The rest describes 1fb2fd03.
 
 - **Found by** a model tester of the operator's tools.
 - **Symptom:** a release ended the hold of a site that was down. The clocks then started in 2099. After the rewind the hold counted again, until another release.

@@ -1,4 +1,6 @@
-# N351: `resume` can count added sites that never ran (open)
+# N351: `resume` can count added sites that never ran
+
+**Fixed since.** The set now [travels with the state](checkpoint.md#added-sites-that-never-ran-n351). The rest describes 1fb2fd03.
 
 - **Found by** a model tester of clocks and committee changes.
 - **Symptom:** over `max_excluded` added sites have never run, and the acceptors lose their disks. After `resume`, all controllers sometimes stay disarmed.

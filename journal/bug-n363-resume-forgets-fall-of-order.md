@@ -1,5 +1,7 @@
 # N363: `resume` forgets an order's fall that is in progress
 
+**Fixed since.** Every change now writes a [checkpoint](checkpoint.md), so the steps go on. The rest describes 1fb2fd03.
+
 - **Found by** a model tester of the policy and the operator's tools.
 - **Symptom:** `restore_only_on_release` was turned off during the steps of an expired order of 200,000 kW. After `resume`, the output fell to 150,000 kW without a release.
   Without a change of the policy, the output stays at 250,000 kW above an order of 100,000 kW.

@@ -1,5 +1,7 @@
 # N365: `resume` lost a hold that was confirmed while the cluster was disarmed
 
+**Fixed since.** Every change now writes a [checkpoint](checkpoint.md). The rest describes 1fb2fd03.
+
 - **Found by** a model tester of the policy and the operator's tools.
 - **Symptom:** while the cluster was disarmed, an operator released 200,000 kW, and the relay wrote that value again. The acceptors lost their disks, and after `resume` the output was a valid 0 kW.
 - **Cause:** a resume continues from the checkpoint or the applied output. A rise that was decided and not applied changed neither, and a census does not raise the floor to the hold of a restarted site.

@@ -1,5 +1,7 @@
 # N60: a late `rewind apply` after an upgrade replaced a hold
 
+**Fixed since.** Stored requests are gone, and [the migration](migration.md) ignores them. repro/operator/late_rewind_revives_released_hold.py covers what was left. The rest describes 1fb2fd03.
+
 - **Found by** a model tester of the operator's tools.
 - **Symptom:** bdbd3e2 rewound the cluster while a replica was down, and this release rewound that replica later. An ended hold of 40,000 kW replaced a confirmed one of 70,000 kW, and no release ended it.
 - **Cause:** records move by the distance in the output state, which bdbd3e2 did not store. The replica's version stayed 8 hours ahead, and won every merge.

@@ -62,8 +62,8 @@ Votes overwrite both their files within minutes, which ends the sharing. zfs-fus
 ### What is left
 
 - With a snapshot or a running writer, no file can help. Each durable write needs a free block. Every block that the controller could free belongs to the snapshot too, or can be taken before the controller's write.
-  `TestKnownIssueFullCopyOnWriteDiskStopsVotes` models that disk, and also failed with the prototype.
+  `TestFullCopyOnWriteDiskConfirmsNoVote` models that disk, on which the prototype failed too.
   Nor can the acceptor vote without the write. Take two runs, in one of which it votes before a power cut. Its disk is equal in both, so it would contradict that vote, and disks of one size fill together.
 - The configuration of up to about five sites, and a new file of the output journal, fit in the metadata of Btrfs. So the fix of [N201](bug-n201-full-disks-stall-committee-change.md) does not reach such a cluster:
-  `TestKnownIssueFullCopyOnWriteDiskCommitsNoSmallConfiguration`. Preallocating a block without changing the size was built, and failed on a real Btrfs, which still moved the file into its metadata.
-  So it did after an overwrite of a file that was written at 4 KiB and then truncated. Padding would change the format.
+  `TestFullCopyOnWriteDiskCommitsASmallConfiguration`. Preallocating a block without changing the size was built, and failed on a real Btrfs, which still moved the file into its metadata.
+  So it did after an overwrite of a file that was written at 4 KiB and then truncated. Format 6 repeats the copies in a configuration file up to 4 KiB, and the test now passes. It models Btrfs; no real one was tried.

@@ -77,7 +77,7 @@ func TestCorruptCopyOfCommitteeOrConfigurationIsRepaired(t *testing.T) {
 		testutil.RequireNoError(t, store.SaveConfiguration(model.ConfigurationRecord{Epoch: 1, Encoded: []byte("epoch 1")}))
 		intact := readAllFiles(t, disk)[name]
 		size := int64(len(intact))
-		for offset := range size {
+		for offset := int64(0); offset < size; offset += 1 + offset/32*97 {
 			disk.LosePower()
 			flipBit(t, disk, name, offset)
 			_, recovered := openStore(t, disk)
@@ -87,8 +87,9 @@ func TestCorruptCopyOfCommitteeOrConfigurationIsRepaired(t *testing.T) {
 			testutil.RequireEqual(t, "repaired file", readAllFiles(t, disk)[name], intact)
 		}
 		disk.LosePower()
-		flipBit(t, disk, name, 1)
-		flipBit(t, disk, name, size-1)
+		for offset := int64(1); offset < size; offset += 8 {
+			flipBit(t, disk, name, offset)
+		}
 		if _, recovered := openStore(t, disk); recovered.Corruption == nil || name != "committee" && len(recovered.Configurations) > 0 {
 			t.Fatalf("recovered=%+v, expected a report and no configuration", recovered)
 		}

@@ -9,7 +9,7 @@ Expected: a new request is shed at all controllers within 20 s, or at the latest
 """
 from harness import *
 
-SUCCESSION_KIND = 27
+SUCCESSION_KIND = 28
 
 cluster = Cluster(7, 1)
 cluster.start_nodes(cluster.ids)

@@ -1,16 +1,16 @@
 #!/usr/bin/python3
-"""A replica is cut off before a hold is written. All other controllers lose power, and return; the hold's site and its two other replicas start 4 s later (t = 4).
-The cut ends during the outage. No disk is lost. Expected (P3, P7): the output stays at 80,000 kW. --control also restarts the replica that was cut off."""
+"""A site is cut off before a hold is written. All other controllers lose power, and return; the hold's site and two others start 4 s later (t = 4).
+The cut ends during the outage. No disk is lost. Expected (P3, P7): the output stays at 80,000 kW. --control also restarts the site that was cut off."""
 from harness import *
 
 cluster = Cluster(19, 4, ['--zones', '4'])
-holder, stale_replica, late_sites, observer = 0, 6, [0, 13, 18], 3
+holder, stale_site, late_sites, observer = 0, 6, [0, 13, 18], 3
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 time.sleep(3)
-cluster.isolate_nodes([stale_replica])
+cluster.isolate_nodes([stale_site])
 time.sleep(2)
-connected = cluster.list_others([stale_replica])
+connected = cluster.list_others([stale_site])
 require_success(cluster.put_proposal(observer, 0))
 require_success(cluster.put_proposal(holder, 80000))
 cluster.wait_for_output(80000, connected)

@@ -1,19 +1,19 @@
 #!/usr/bin/python3
-"""One pair of sites, a holder and one of its replicas, cannot exchange datagrams. The holder asks for 60,000 kW below another site's 80,000 kW.
-8 s later the holder and its two other replicas go down (t = 4), and the other site writes 0. No disk is lost.
+"""One pair of sites, a holder and a peer, cannot exchange datagrams. The holder asks for 60,000 kW below another site's 80,000 kW.
+8 s later the holder and two others go down (t = 4), and the other site writes 0. No disk is lost.
 Expected (P3, docs/guarantees.md#requests): the output stays at 60,000 kW or more. --control omits the link fault."""
 from harness import *
 
 cluster = Cluster(19, 4, ['--zones', '4'])
-holder, unreached_replica, dead_sites, observer = 0, 6, [0, 13, 18], 3
+holder, unreached_peer, dead_sites, observer = 0, 6, [0, 13, 18], 3
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 require_success(cluster.put_proposal(observer, 80000))
 cluster.wait_for_output(80000)
 time.sleep(3)
 if not IS_CONTROL:
-    cluster.drop_datagrams([holder], [unreached_replica])
-    cluster.drop_datagrams([unreached_replica], [holder])
+    cluster.drop_datagrams([holder], [unreached_peer])
+    cluster.drop_datagrams([unreached_peer], [holder])
 require_success(cluster.put_proposal(holder, 60000))
 time.sleep(8)
 cluster.kill_nodes(dead_sites)

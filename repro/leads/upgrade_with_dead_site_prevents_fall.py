@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 # Upgrades from: b1f4541 1fb2fd03
 """One of 16 controllers of the old release is dead, and a relay at another site holds 60,000 kW. The others are upgraded in one full stop.
-The operator declares the relay as the only source of its site, and it writes 0 kW.
-Expected: the output falls to 0 kW, without a command, because the dead site had no hold.
+The operator then blocks the relay's site.
+Expected: the output falls to 0 kW, without a release, because the dead site had no hold.
 
 Usage: BINARY OLD_BINARY [--control]. In the control no controller is dead."""
 from harness import *
@@ -20,9 +20,6 @@ cluster.kill_nodes(running_ids, signal.SIGTERM)
 cluster.binary = BINARIES[0]
 cluster.start_nodes(running_ids)
 cluster.wait_for_output(60000)
-document = cluster.show_configuration(RELAY_SITE)
-find_entry(document, RELAY_SITE)['sources'] = ['modbus']
-cluster.apply_configuration(RELAY_SITE, document)
-wait_until(lambda: cluster.write_modbus_proposal(RELAY_SITE, 0) == 0)
+cluster.run_checked('block', RELAY_SITE, cluster.get_address_flag(1))
 has_fallen = poll_until(lambda: cluster.has_output(0, [RELAY_SITE]), 20)
-report_result(not has_fallen, f'expected output_kw=0 within 20 s of the confirmed write; {cluster.format_status(RELAY_SITE)}')
+report_result(not has_fallen, f'expected output_kw=0 within 20 s of the block; {cluster.format_status(RELAY_SITE)}')

@@ -6,7 +6,7 @@ Expected (O11, O12): `rewind apply` refuses, or the cluster sheds a new request 
 Usage: BINARY [--control]. The control makes no change of the committee."""
 from operator_harness import *
 
-SUCCESSION_KIND = 27
+SUCCESSION_KIND = 28
 
 cluster = OperatorCluster(9, 1)
 cluster.start_nodes(cluster.ids)

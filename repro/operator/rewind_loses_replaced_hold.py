@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""While the clocks are 8 h ahead, an HTTP source proposes 80,000 kW for 10 s. One replica crashes. The source replaces its proposal by 30,000 kW for 40 minutes.
+"""While the clocks are 8 h ahead, an HTTP source proposes 80,000 kW for 10 s. Another site crashes. The source replaces its proposal by 30,000 kW for 40 minutes.
 The cluster is rewound (docs/rewind.md), and every site starts. Expected: the hold of 30,000 kW is kept, as `rewind apply` prints.
 
 Usage: BINARY [--control]. The control runs with correct clocks, and restarts without a rewind."""
@@ -11,12 +11,12 @@ cluster.wait_for_output(0)
 cluster.stop_nodes()
 cluster.start_nodes(cluster.ids, 0 if IS_CONTROL else 8 * 3600)
 cluster.wait_for_output(0)
-source, (replica,) = cluster.committee[0], cluster.list_others(cluster.committee)
+source, (crashed_site,) = cluster.committee[0], cluster.list_others(cluster.committee)
 time.sleep(1)
 wait_until(lambda: cluster.put_proposal(source, 80000, 40)[0] == 200)
 cluster.wait_for_output(80000)
 time.sleep(2)
-cluster.kill_nodes([replica])
+cluster.kill_nodes([crashed_site])
 wait_until(lambda: cluster.put_proposal(source, 30000, 9600)[0] == 200)
 cluster.wait_for_output(30000)
 time.sleep(2)

@@ -1,12 +1,11 @@
 #!/usr/bin/python3
-"""While the clocks are ahead, a source asks for 80,000 kW, one of its replicas crashes, and the source withdraws. Then the cluster is rewound.
+"""While the clocks are ahead, a source asks for 80,000 kW, another site crashes, and the source withdraws. Then the cluster is rewound.
 Later another site asks for 50,000 kW and lowers to 0. Expected: the output returns to 0 kW.
 
-Usage: BINARY [--control]. In the control, the replica does not crash."""
+Usage: BINARY [--control]. In the control, that site does not crash."""
 from operator_harness import *
 
-# The replica group of site 5 is 1, 5, 6 and 7.
-SITE, REPLICA, LATER_SITE = 5, 6, 8
+SITE, CRASHED_SITE, LATER_SITE = 5, 6, 8
 cluster = OperatorCluster(9, 1)
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
@@ -18,7 +17,7 @@ cluster.run_client(SITE, 'propose', 80000, '--slot-count', 345600)
 cluster.wait_for_output(80000)
 time.sleep(2)
 if not IS_CONTROL:
-    cluster.kill_nodes([REPLICA])
+    cluster.kill_nodes([CRASHED_SITE])
 cluster.run_client(SITE, 'propose', '--withdraw')
 cluster.wait_for_output(0)
 time.sleep(2)

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Upgrades from: b1f4541
 """Upgrade from b1f4541 with a full stop. Sites hold 80,000 and 60,000 kW for an hour, and a third site's Modbus master writes 10,000 kW once per second.
-The upgraded controllers start in the order of their ids, 2 per second. Later the source of 80,000 kW, which is declared as the only one of its site, withdraws.
+The upgraded controllers start in the order of their ids, 2 per second. Later the site of 80,000 kW is blocked.
 Expected: the output falls to the other hold, 60,000 kW.
 
 Usage: BINARY OLD_BINARY [--control] [--committee-last]. The control runs BINARY before the full stop too.
@@ -26,12 +26,8 @@ for site in reversed(cluster.ids) if '--committee-last' in sys.argv else cluster
 cluster.wait_for_output(80000)
 time.sleep(3)
 print('after the start:', cluster.describe_state(OBSERVER))
-edited_path = cluster.directory + '/edited.yaml'
-with open(edited_path, 'w') as edited_file:
-    edited_file.write(cluster.run_client(0, 'config', 'show').stdout.replace(f'{{id: {HIGHER_SITE},', f'{{id: {HIGHER_SITE}, sources: [http],'))
-cluster.run_client(0, 'config', 'apply', edited_path)
-assert cluster.send_request(HIGHER_SITE, 'DELETE', '/v1/proposal')[0] == 200, 'expected HTTP 200 for the withdrawal'
+cluster.run_client(OBSERVER, 'block', HIGHER_SITE)
 time.sleep(4)
-print('after the withdrawal of 80000 kW:', cluster.describe_state(OBSERVER))
+print('after the block of 80000 kW:', cluster.describe_state(OBSERVER))
 output_kw = cluster.get_output_kw(OBSERVER)
 report_result(output_kw != 60000, f'output_kw={output_kw} (expected 60000, the hold that nobody ended)')

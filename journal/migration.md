@@ -1,0 +1,46 @@
+# Converting released data outside the engine
+
+## The problem
+
+Per-site bounds replace the output state and the stored requests. Earlier upgrades left old bytes on the disk, so the state's decoder read three formats,
+`Decide` had cases for two releases, and request copies had a flag for their origin. N30, N60, N205 and N235 all came from those cases.
+
+## Where the conversion runs
+
+| Option | Verdict |
+|---|---|
+| Decode old states in the engine | Every later change of `Decide` must consider them |
+| A command that the operator runs | One more step at each of 1,000 sites, and one more to forget |
+| A step before `storage.Open` | A full or read-only disk would prevent the start, so that site would shed nothing |
+| **A file system that presents the directory in the current format** | Chosen. It converts in memory, under the lock, and stores the result before the first write. A failure is an ordinary disk failure, which the store retries |
+
+The converted files are staged, the identity file commits them, and they are then copied into place. `TestConversionHasOneResultAfterTwoCrashesAtAnyOperations` crashes at each operation.
+A test on a full disk found that the delayed conversion was reported as a [loss of files](lost-files.md).
+
+Two things are not converted:
+
+- **Configurations.** Votes and peers name them by the hash of their bytes. So an unchanged cluster file can have another hash than the stored epoch 1, and a site with an empty disk fetches the stored one.
+- **History cells of format 1.** Their decoder has 33 lines, and stays in package storage. Converting would rewrite up to 666 MB per site during the full stop.
+
+## What a state becomes
+
+A quorum of equal votes must stay equal. So the conversion reads only the value: a site can lack the value's configuration, and request files differ.
+The exception is the shadow flag of format 2, which comes from the output journal.
+
+| The released state | Bounds |
+|---|---|
+| Format 2 has a table of all holds | Exact, with their lifetimes |
+| Format 5 lists up to 16 holders | Those sites get the floor. Unlimited if k can exceed 1, now or in an earlier epoch |
+| Any site can be a holder, in epoch 1 or without any hold | Left to the next slot, as after a resume: the floor with k = 1, else unlimited |
+| The same in a later epoch | Unlimited, because k can have been lowered |
+
+Every source counts as used, so a site with a bound inherits it until `release --absent`. Reading the site's own request file would avoid that command, but an old backup hides a hold (N30).
+A first version gave format 2 unknown holders too. `upgrade_unconfirmed_hold` then kept 30,000 kW shed that only one of two required sites had asked for.
+
+The new readers were compared with the decoder of 1fb2fd03 on 13,082 states of distinct shapes from that release's tests, without a difference. 78 of them are test data.
+
+## Added sites that never ran (N205)
+
+bdbd3e2 did not store them, so the migration searches the history for a mark that lists each. The earlier search gave up after 3 days, and at 10 s without a mark.
+A site that ran only while nothing was marked has applied no output, so the second limit was needless. The search now runs backward and in bulk, at 0.6 s per million slots from the page cache.
+It ends in its first step unless an added site was absent at the stop. A site whose only marks are pruned looks like one that never ran, and is exempt until it returns.
