@@ -11,7 +11,6 @@ cluster = OperatorCluster(7, 1, binary=BINARIES[0 if IS_CONTROL else 1])
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 cluster.run_client(0, 'order', 30000)
-expected = {(cluster.get_status(0)['configuration']['hash'], 'current')}
 cluster.stop_nodes()
 cluster.binary = BINARIES[0]
 cluster.start_nodes(cluster.ids)
@@ -22,6 +21,7 @@ cluster.start_nodes(cluster.ids)
 wait_until(lambda: 'gridpact resume' in cluster.get_status(6).get('reason', ''))
 cluster.run_client(6, 'resume')
 cluster.wait_for_output(30000)
-configurations = [cluster.get_status(i)['configuration'] for i in cluster.ids]
-actual = {(configuration['hash'], configuration['cluster_file']) for configuration in configurations}
-report_result(actual != expected, f'hashes and states of the cluster file: {actual} (expected {expected})')
+file_states = {cluster.get_status(i)['configuration']['cluster_file'] for i in cluster.ids}
+cluster.stop_nodes()
+record_count = len({open(cluster.get_data_directory(i) + '/configuration-1', 'rb').read().split(b'\n')[0] for i in cluster.ids})
+report_result(file_states != {'current'} or record_count != 1, f'{record_count} distinct records of epoch 1, cluster files {file_states} (expected 1, current)')

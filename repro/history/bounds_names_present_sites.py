@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """One controller without a request is killed while a silent Modbus master has a hold. All other controllers run.
-Expected (docs/api.md: "absent with all its replicas"): absent_groups stays empty. --control omits the kills."""
+Expected: the status names no bound that keeps load shed. --control omits the kills."""
 from harness import *
 
 cluster = Cluster(12, 2, ['--delay-ms', '25'])
@@ -13,10 +13,10 @@ for victim in cluster.ids[-3:]:
     if not IS_CONTROL:
         cluster.kill_nodes([victim])
     for _ in range(100):
-        named_sites.update(site['id'] for site in cluster.get_json(0, '/v1/status')['absent_groups'])
+        named_sites.update(map(str, cluster.get_json(0, '/v1/status')['bounds']))
         time.sleep(0.02)
     if not IS_CONTROL:
         cluster.start_nodes([victim])
     cluster.wait_for_output(50000)
     time.sleep(2)
-report_result(bool(named_sites), f'absent_groups named {sorted(named_sites)} with at most one controller down (expected none)')
+report_result(bool(named_sites), f'bounds named {sorted(named_sites)} with at most one controller down (expected none)')
