@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/specification"
@@ -40,6 +41,10 @@ func (c *Checker) observeRecord(record *history.Record) {
 		c.specified.AddCommand(record, c.getClockError(id, record.At)-c.committee.step)
 	case history.KindCommandSucceeded:
 		c.specified.AddCommandSuccess(record)
+	case history.KindDecided:
+		if state := c.getOrCreateSlot(record.Slot); state != nil && state.observation.DecisionDelay == 0 {
+			state.observation.DecisionDelay = max(1, int(model.GetSlot(record.At)-record.Slot)+1)
+		}
 	case history.KindProposed:
 		// After its clock has gone back, a controller can propose twice for one slot.
 		if state := c.getOrCreateSlot(record.Slot); state != nil && record.Decision.Kilowatts >= state.observation.Proposals[id].Kilowatts {
@@ -60,6 +65,14 @@ func (c *Checker) observeMark(state *slotState, mark *history.Record) {
 		return
 	}
 	c.newestMarkedSlot = mark.Slot
+	if !state.hasOwnMark {
+		state.hasOwnMark, state.alwaysExcluded = true, slices.Clone(mark.Excluded)
+	} else if !slices.Equal(state.alwaysExcluded, mark.Excluded) {
+		state.alwaysExcluded = slices.DeleteFunc(state.alwaysExcluded, func(id model.NodeID) bool {
+			_, isExcluded := slices.BinarySearch(mark.Excluded, id)
+			return !isExcluded
+		})
+	}
 	for _, id := range mark.Excluded {
 		state.observation.Absent.Set(uint(id))
 	}
@@ -74,9 +87,8 @@ func (c *Checker) checkOutputBounds(state *slotState) {
 		state.cost.hostDelay <= model.SlotDuration/10
 	seen.IsLossless = seen.IsFaultFree && !state.hasLateDatagram() && !state.rounds.followsLateDatagram
 	seen.MayHaveLateMark = !seen.IsLossless
+	c.observeAbsences(state)
 	c.checkProgress(seen)
-	seen.Absent.InPlaceUnion(state.rounds.unlisted)
-	seen.Absent.InPlaceIntersection(c.getParticipants(state.slot))
 	for ; c.specifiedEpoch < c.epochs.GetEpoch(state.slot).Number; c.specifiedEpoch++ {
 		c.specified.ChangeConfiguration(c.epochs.FindByNumber(c.specifiedEpoch+1).Cluster, state.slot)
 	}
@@ -91,6 +103,24 @@ func (c *Checker) checkOutputBounds(state *slotState) {
 	}
 	if entry.hasOutput {
 		c.compareOutput(state.slot, entry, &expected)
+	}
+}
+
+// observeAbsences completes the observation of a slot that closes.
+func (c *Checker) observeAbsences(state *slotState) {
+	seen := &state.observation
+	seen.Absent.InPlaceUnion(state.rounds.unlisted)
+	seen.Absent.InPlaceIntersection(c.getParticipants(state.slot))
+	if state.hasOwnMark {
+		seen.Acknowledged.InPlaceUnion(seen.Absent)
+		for _, id := range state.alwaysExcluded {
+			seen.Acknowledged.Clear(uint(id))
+		}
+	}
+	// A site in maintenance keeps its output. While all are, the mark stands for the application.
+	if due := c.findSlot(state.slot + model.Slot(seen.MarkDelay)); state.hasOwnMark && seen.ActionDelay == 0 &&
+		due != nil && due.slot <= c.presentSlot && !due.hasSiteInService {
+		seen.ActionDelay, seen.MayHaveLateMark = seen.MarkDelay, true
 	}
 }
 

@@ -94,7 +94,8 @@ func (m *Model) beginWrites(seen *Observation) {
 	for index := range m.sites {
 		id, s := model.NodeID(index), &m.sites[index]
 		isAbsent := seen.Absent.Test(uint(id)) || !m.admission.IsMember(id)
-		s.presentRun, s.absentRun = extendRun(s.presentRun, !isAbsent), extendRun(s.absentRun, isAbsent)
+		s.presentRun = extendRun(s.presentRun, !isAbsent)
+		s.absentRun = extendRun(s.absentRun, isAbsent && !seen.Acknowledged.Test(uint(id)))
 		for sourceIndex, owner := range s.sources {
 			for ; len(owner.upcoming) > 0 && owner.upcoming[0].first.earliest <= m.slot; owner.upcoming = owner.upcoming[1:] {
 				begun := owner.upcoming[0]

@@ -195,7 +195,7 @@ func (l *lockstep) runInstances(count int) {
 		slot, isInstance := l.getNextSlot(), l.getNextSlot() == l.getNextInstance()
 		l.slots = append(l.slots, lockstepSlot{seen: specification.NewObservation(slot, uint(len(l.sites)))})
 		present := l.findSlot(slot)
-		present.seen.IsDecided = true
+		present.seen.IsDecided, present.seen.HasFixedActionDelay = true, true
 		for id := range l.sites {
 			present.seen.Absent.SetTo(uint(id), !l.sites[id].isReachable())
 		}

@@ -30,18 +30,20 @@ type Observation struct {
 	// Decision is the zero value unless IsDecided. A slot without an output can still pass its state on to later ones.
 	Decision  model.Decision
 	IsDecided bool
-	// MarkDelay and ActionDelay count the boundaries from the slot's start until it was first marked and first
-	// applied. 0 means never.
-	MarkDelay, ActionDelay int
+	// These count the boundaries from the slot's start until it was first decided, marked and applied. 0 means never.
+	DecisionDelay, MarkDelay, ActionDelay int
 	// IsFaultFree means that no fault had an effect, and that no link is slower than declared.
 	// IsLossless adds that no datagram was lost or late.
 	IsFaultFree, IsLossless bool
 	// MayHaveLateMark means that the coordinators of the next slots can have got the mark late, or not at all.
 	MayHaveLateMark bool
+	// HasFixedActionDelay means that the action delay cannot have risen since the last applied slot.
+	HasFixedActionDelay bool
 	// Proposals holds each controller's proposal for the slot.
 	Proposals []model.Proposal
 	// Absent holds the controllers that were down at any time in the slot, or that its roster or a mark counts out.
-	Absent *bitset.BitSet
+	// Acknowledged holds those of them that a mark includes nevertheless.
+	Absent, Acknowledged *bitset.BitSet
 	// Disarmed holds those that were not armed throughout, and Impaired those with any fault but a lasting link change.
 	Disarmed, Impaired *bitset.BitSet
 }
@@ -50,7 +52,7 @@ type Observation struct {
 func NewObservation(slot model.Slot, size uint) Observation {
 	return Observation{
 		Slot: slot, Proposals: make([]model.Proposal, size),
-		Absent: bitset.New(size), Disarmed: bitset.New(size), Impaired: bitset.New(size),
+		Absent: bitset.New(size), Acknowledged: bitset.New(size), Disarmed: bitset.New(size), Impaired: bitset.New(size),
 	}
 }
 
@@ -103,7 +105,7 @@ type progress struct {
 	// markedRun and faultFreeRun count the consecutive instances with a timely mark, and slots with IsFaultFree.
 	markedRun, faultFreeRun int
 	// lastTimelySlot is the newest slot with a timely mark.
-	lastTimelySlot, lastInterruptedSlot model.Slot
+	lastTimelySlot, lastInterruptedSlot, lastFaultSlot model.Slot
 	// markSlots holds, for each of the last maxResponseSlots slots, the slot by which it was marked, or 0.
 	markSlots [maxResponseSlots]model.Slot
 }
@@ -128,11 +130,7 @@ func (p *progress) observeProgress(seen *Observation, cluster *model.Cluster) {
 		// Only an applied slot shows the action delay, which can have risen during an outage.
 		p.markedRun = extendRun(p.markedRun, isTimely && (p.markedRun > 0 || seen.isApplied()))
 	}
-	if p.markedRun == 0 && seen.Slot-p.lastTimelySlot > armedSlots-maxMarkDelaySlots {
-		p.lastInterruptedSlot = seen.Slot
-	}
-	p.mayBeSuspended = int(seen.Slot-p.lastInterruptedSlot) <= p.responseSlots
-	p.isSuspended = p.mayBeSuspended && !seen.isApplied() && !p.mayHaveRecentMark(seen.Slot, model.Slot(delay))
+	p.observeSuspension(seen, cluster, model.Slot(delay))
 	if p.markedRun > 0 && !isImplied {
 		p.lastTimelySlot = seen.Slot
 	}
@@ -148,11 +146,36 @@ func (p *progress) observeProgress(seen *Observation, cluster *model.Cluster) {
 	}
 }
 
-// mayHaveRecentMark reports whether the coordinators of slot can have had a mark that arms them.
-// It allows for a longer action delay than the last applied one, and for a late decision.
-func (p *progress) mayHaveRecentMark(slot, actionDelay model.Slot) bool {
-	for earlier := max(0, slot-3*actionDelay-armedSlots); earlier < slot; earlier++ {
-		if marked := p.markSlots[earlier%maxResponseSlots]; marked != 0 && marked <= slot+actionDelay+armedSlots {
+func (p *progress) observeSuspension(seen *Observation, cluster *model.Cluster, actionDelay model.Slot) {
+	if seen.Absent.Any() || seen.Impaired.Any() {
+		p.lastFaultSlot = seen.Slot
+	}
+	// A coordinator that has just restarted lacks the marks that the others have.
+	mayHaveRestarted := int(seen.Slot-p.lastFaultSlot) <= p.responseSlots && 2*countMembers(seen.Disarmed, cluster) > cluster.CountMembers()
+	if mayHaveRestarted || p.markedRun == 0 && seen.Slot-p.lastTimelySlot > armedSlots-maxMarkDelaySlots {
+		p.lastInterruptedSlot = seen.Slot
+	}
+	p.mayBeSuspended = int(seen.Slot-p.lastInterruptedSlot) <= p.responseSlots
+	p.isSuspended = p.mayBeSuspended && !seen.isApplied() && !p.mayHaveRecentMark(seen, actionDelay)
+}
+
+func countMembers(ids *bitset.BitSet, cluster *model.Cluster) (count int) {
+	for id := range ids.EachSet() {
+		if cluster.IsMember(model.NodeID(id)) {
+			count++
+		}
+	}
+	return count
+}
+
+// mayHaveRecentMark reports whether the coordinators of seen can have had a mark that arms them.
+func (p *progress) mayHaveRecentMark(seen *Observation, actionDelay model.Slot) bool {
+	decisionSlot := seen.Slot + max(actionDelay+armedSlots, model.Slot(seen.DecisionDelay))
+	if !seen.HasFixedActionDelay {
+		actionDelay = maxActionDelay
+	}
+	for earlier := max(0, seen.Slot-actionDelay-armedSlots-min(actionDelay, maxStride)); earlier < seen.Slot; earlier++ {
+		if marked := p.markSlots[earlier%maxResponseSlots]; marked != 0 && marked <= decisionSlot {
 			return true
 		}
 	}

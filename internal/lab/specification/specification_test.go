@@ -67,6 +67,7 @@ func (f *fixture) executeCommand(command model.Command) {
 func (f *fixture) advanceSlot(decision model.Decision, isDecided bool) Expectation {
 	seen := NewObservation(f.slot, siteCount)
 	seen.Decision, seen.IsDecided, seen.MarkDelay, seen.ActionDelay = decision, isDecided, f.markDelay, f.actionDelay
+	seen.HasFixedActionDelay = true
 	copy(seen.Proposals, f.proposals[:])
 	for _, id := range f.absent {
 		seen.Absent.Set(id)

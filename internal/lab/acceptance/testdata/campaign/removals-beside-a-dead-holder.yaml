@@ -1,5 +1,5 @@
-# N304: is not in force
-name: incoming-replica-restarts
+# N304: restarts during one removal prevented the removal of a dead holder.
+name: removals-beside-a-dead-holder
 controllers: 12
 max_faults: 3
 zones: 4

@@ -1,5 +1,5 @@
-# N402: too much load is shed
-name: campaign-39000205
+# N402: load stayed shed at an expired order after repeated outages.
+name: timed-order-among-outages
 controllers: 13
 max_faults: 3
 zones: 6

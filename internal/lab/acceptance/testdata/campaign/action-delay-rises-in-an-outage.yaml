@@ -1,6 +1,5 @@
-# N245: too much load is shed
-# The output is correct. The checker assumes an action delay of 1 while it is 11 to 15.
-name: campaign-77000212
+# N245: the checker required a fall within the action delay from before an outage.
+name: action-delay-rises-in-an-outage
 controllers: 4
 max_faults: 1
 zones: 3

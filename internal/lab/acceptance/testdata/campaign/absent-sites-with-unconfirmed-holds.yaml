@@ -1,5 +1,5 @@
-# N104: too much load is shed
-name: campaign-44000980
+# N104: the expired, unconfirmed holds of absent sites kept load shed.
+name: absent-sites-with-unconfirmed-holds
 controllers: 7
 max_faults: 3
 zones: 3

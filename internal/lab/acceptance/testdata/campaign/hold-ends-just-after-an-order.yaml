@@ -1,5 +1,5 @@
-# N400: too little load is shed
-name: campaign-92000207
+# N400: a hold that ended just after an order was restored without another command.
+name: hold-ends-just-after-an-order
 controllers: 4
 max_faults: 1
 zones: 2

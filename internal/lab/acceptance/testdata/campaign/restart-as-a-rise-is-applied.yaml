@@ -1,5 +1,5 @@
-# N401: too little load is shed
-name: campaign-92000339
+# N401: a restart of all sites just as a rise was applied restored load without a command.
+name: restart-as-a-rise-is-applied
 controllers: 5
 max_faults: 1
 zones: 4

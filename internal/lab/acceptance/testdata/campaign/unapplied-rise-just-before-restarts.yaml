@@ -1,4 +1,4 @@
-# N105: too much load is shed
+# N105: a rise from the middle of an outage was shed after restarts.
 name: unapplied-rise-just-before-restarts
 controllers: 9
 max_faults: 1

@@ -1,5 +1,5 @@
-# N103: change 0 is not in force
-name: campaign-7201222
+# N103: a dead site and an empty disk prevented every fall, and a change.
+name: removal-beside-a-dead-site-and-an-empty-disk
 controllers: 9
 max_faults: 2
 zones: 3
