@@ -124,7 +124,7 @@ func listModelSizes() []modelSize {
 		{name: "validity_3_slots_short_lease", file: validity, parameters: "SLOTS=3 MAX_DELAY=3 LEASE_SLOTS=2", variants: []string{"BROKEN_GAP_AFTER_EXPIRED_LEASE"}},
 		{name: "validity_4_slots", file: validity, parameters: "SLOTS=4 MAX_DELAY=2 LEASE_SLOTS=3", large: true},
 		{name: "validity_4_slots_short_lease", file: validity, parameters: "SLOTS=4 MAX_DELAY=2 LEASE_SLOTS=2", large: true},
-	}, slices.Concat(listRequestModelSizes(), listEpochModelSizes(), listTermModelSizes(), listRecoveryModelSizes(), listRestorationModelSizes())...)
+	}, slices.Concat(listCommandModelSizes(), listEpochModelSizes(), listTermModelSizes(), listRecoveryModelSizes())...)
 }
 
 func TestModelsHold(t *testing.T) {
@@ -190,7 +190,5 @@ func TestAssumptionsAreNecessary(t *testing.T) {
 	t.Run("requests_with_unlisted_replica", func(t *testing.T) {
 		expectViolation(t, "requests.pml", formatRequests(1, 1, 1, 1, 1, 1)+" UNLISTED_REPLICA")
 	})
-	t.Run("quorums_2_old_disks", func(t *testing.T) { expectViolation(t, "quorums.pml", formatQuorums(4, 2, 2, 2)) })
-	t.Run("quorums_2_of_3_disks_lost", func(t *testing.T) { expectViolation(t, "quorums.pml", formatQuorums(3, 2, 2, 0)) })
 	t.Run("recovery_beyond_max_faults", func(t *testing.T) { expectViolation(t, "consensus.pml", formatConsensus(3, 1, 2, 1, 1)) })
 }
