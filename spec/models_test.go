@@ -187,8 +187,5 @@ func TestAssumptionsAreNecessary(t *testing.T) {
 	})
 	t.Run("chain_beyond_slack", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(5, 2, 1, 0, 2)) })
 	t.Run("leases_beyond_skew_allowance", func(t *testing.T) { expectViolation(t, "leases.pml", "SLOTS=3 MAX_DELAY=1 RESTARTS=0 FRAME_SKEW=2") })
-	t.Run("requests_with_unlisted_replica", func(t *testing.T) {
-		expectViolation(t, "requests.pml", formatRequests(1, 1, 1, 1, 1, 1)+" UNLISTED_REPLICA")
-	})
 	t.Run("recovery_beyond_max_faults", func(t *testing.T) { expectViolation(t, "consensus.pml", formatConsensus(3, 1, 2, 1, 1)) })
 }

@@ -162,6 +162,10 @@ func (c *Checker) compareOutput(slot model.Slot, entry *outcomeEntry, expected *
 		}
 		problem = fmt.Sprintf("too much load is shed: the output is %d kW, expected at most %d kW", kilowatts, expected.Output.High)
 	}
+	if c.header.HasEarlierPolicyRules && kilowatts >= max(expected.Floor.Low, expected.Order.Low) {
+		coverage.Unverifiable++
+		return
+	}
 	c.addViolation(newViolation(PromiseValidity, slot, listIDs(entry.outputReporter),
 		"%s; the standing requests give %v, the last setpoint %v, the order %v, and the slot's proposals %d kW",
 		problem, expected.Floor, expected.LastSetpoint, expected.Order, expected.MaxSetpointKilowatts))

@@ -57,7 +57,8 @@ type Coverage struct {
 	OutputSlots      int64 `json:"output_slots"`
 	ExactOutputSlots int64 `json:"exact_output_slots"`
 	HeldSlots        int64 `json:"held_slots"`
-	// Unverifiable counts the claims whose evidence a kill may have lost, or that outlived the checker's window.
+	// Unverifiable counts the claims whose evidence a kill may have lost, or that outlived the checker's window,
+	// and the outputs that can result from history.Header.HasEarlierPolicyRules.
 	Unverifiable int64 `json:"unverifiable"`
 	// LateRecords arrived after newer records had been checked.
 	LateRecords int64 `json:"late_records"`

@@ -21,6 +21,8 @@ type Header struct {
 	HasUnplannedChanges bool `json:"-"`
 	// HasBuiltInProposals is set if each controller proposes for single slots beside its clients. Such a run has no history file.
 	HasBuiltInProposals bool `json:"-"`
+	// HasEarlierPolicyRules is set for the formats before 6, whose releases restored load by other rules.
+	HasEarlierPolicyRules bool `json:",omitempty"`
 	// SlotCount is the number of measured slots, or 0 for a run without a planned end.
 	SlotCount int64 `json:"slot_count"`
 	// Simulated is false for real processes, whose last records a SIGKILL can lose.

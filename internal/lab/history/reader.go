@@ -59,6 +59,7 @@ func (r *Reader) readHeader() error {
 	if err := json.Unmarshal(payload, &r.Header); err != nil {
 		return wrapCorruption(err)
 	}
+	r.Header.HasEarlierPolicyRules = r.Header.HasEarlierPolicyRules || start[len(magic)] < 6
 	return wrapCorruption(r.Header.Validate())
 }
 

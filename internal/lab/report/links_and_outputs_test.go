@@ -102,9 +102,9 @@ func TestLinkClassesHaveTheirOwnResultsAndBudgets(t *testing.T) {
 }
 
 // Each fixture is a simulation by the last release that wrote its format: 7 controllers, one of which restarts.
-// Those of formats 3 and 4 also have standing requests and a release.
+// From format 3 on they also have standing requests and a release. In format 5, the output rises during an outage.
 func TestOldHistoryFormatsGiveTheirOriginalResults(t *testing.T) {
-	for _, format := range []string{"format2", "format3", "format4"} {
+	for _, format := range []string{"format2", "format3", "format4", "format5"} {
 		t.Run(format, func(t *testing.T) { compareWithOriginalResults(t, "testdata/"+format) })
 	}
 }
