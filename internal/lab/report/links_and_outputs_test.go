@@ -104,12 +104,12 @@ func TestLinkClassesHaveTheirOwnResultsAndBudgets(t *testing.T) {
 // Each fixture is a simulation by the last release that wrote its format: 7 controllers, one of which restarts.
 // From format 3 on they also have standing requests and a release. In format 5, the output rises during an outage.
 func TestOldHistoryFormatsGiveTheirOriginalResults(t *testing.T) {
-	for _, format := range []string{"format2", "format3", "format4", "format5"} {
-		t.Run(format, func(t *testing.T) { compareWithOriginalResults(t, "testdata/"+format) })
+	for format, unverifiableCount := range map[string]int64{"format2": 0, "format3": 0, "format4": 0, "format5": 1} {
+		t.Run(format, func(t *testing.T) { compareWithOriginalResults(t, "testdata/"+format, unverifiableCount) })
 	}
 }
 
-func compareWithOriginalResults(t *testing.T, directory string) {
+func compareWithOriginalResults(t *testing.T, directory string, unverifiableOutputCount int64) {
 	requireNoError := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -120,6 +120,7 @@ func compareWithOriginalResults(t *testing.T, directory string) {
 	content, err := os.ReadFile(directory + "/summary.json")
 	requireNoError(err)
 	requireNoError(json.Unmarshal(content, &expected))
+	expected.Coverage.Unverifiable += unverifiableOutputCount
 	file, err := os.Open(directory + "/history.bin")
 	requireNoError(err)
 	defer func() { _ = file.Close() }()
@@ -130,7 +131,7 @@ func compareWithOriginalResults(t *testing.T, directory string) {
 	actual, err := ReplayHistory(merger, "")
 	requireNoError(err)
 	listResults := func(s *Summary) []any {
-		// These releases did not derive the bounds of the output.
+		// These releases derived other bounds of the output, or none.
 		s.Coverage.OutputSlots, s.Coverage.ExactOutputSlots, s.Coverage.HeldSlots = 0, 0, 0
 		return []any{s.Slots, s.Result, s.DecisionMs, s.KnownMs, s.AppliedFraction, s.ValidFraction, s.OutputMismatchMs, s.BytesPerSlot, s.CallsPerSlot, s.Recovery}
 	}

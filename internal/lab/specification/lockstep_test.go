@@ -133,7 +133,8 @@ func (l *lockstep) writeHold(id model.NodeID, sourceIndex uint8, kilowatts uint3
 		source.Interface = model.InterfaceHTTP
 	}
 	request := model.ProposalRequest{Source: source, Kilowatts: kilowatts, SlotCount: slotCount, HoldsUntilLowered: isUntilLowered}
-	record, err := history.NewWithdrawalRecord(first-1), error(nil)
+	var err error
+	record := history.NewWithdrawalRecord(first - 1)
 	if slotCount == 0 {
 		err = site.registry.WithdrawProposal(source, first)
 	} else {
@@ -203,6 +204,8 @@ func (l *lockstep) runInstances(count int) {
 			l.decideSlot(present)
 			l.certifySlot(present)
 			l.next, count = instanceFaults{}, count-1
+		} else {
+			present.seen.Decision.Round = model.ImpliedRound
 		}
 		l.deliverCertificate(slot + 1 - l.actionDelay)
 	}
@@ -238,8 +241,14 @@ func (l *lockstep) decideSlot(present *lockstepSlot) {
 		evidence.MarkedSlot = evidence.Anchor
 	}
 	l.defect.editEvidence(evidence, slot)
+	// The first slot of an epoch has the previous maximum.
+	cluster := l.cluster
+	if l.base.HasOtherEpoch {
+		cluster = new(*cluster)
+		cluster.MaxSetpointKilowatts = l.base.Cluster.MaxSetpointKilowatts
+	}
 	var value model.Value
-	value.Proposal, value.Output = shedding.Decide(l.defect.editCluster(l.cluster), slot, l.base, l.collectOffers(seen), evidence)
+	value.Proposal, value.Output = shedding.Decide(l.defect.editCluster(cluster), slot, l.base, l.collectOffers(seen), evidence)
 	l.base = shedding.Base{Slot: slot, Value: value, Cluster: l.cluster}
 	listed := &roster.Roster{ID: roster.Name{Anchor: slot - 1, ActionDelay: l.actionDelay, Lookback: l.actionDelay}.GetID()}
 	present.anchor = requests.Anchor{Slot: slot, Value: value, Roster: listed, Cluster: l.cluster}

@@ -71,11 +71,6 @@ func (o *Observation) countConfirmingSites() (count int) {
 	return count
 }
 
-// mayBeImplied reports whether a stride can have closed the slot without a consensus instance.
-func (o *Observation) mayBeImplied() bool {
-	return o.IsDecided && !o.Decision.Present && !o.Decision.HasOutput && o.Slot%maxStride != 0
-}
-
 // mayCoordinatorsLackMarks reports whether a listed controller has a fault, and most listed ones are disarmed. In a
 // one-way partition, the side that receives everything marks each slot, but its certificates do not reach the other.
 func (o *Observation) mayCoordinatorsLackMarks(cluster *model.Cluster) bool {
@@ -125,7 +120,7 @@ func (p *progress) observeProgress(seen *Observation, cluster *model.Cluster) {
 
 	hasMark := seen.Decision.HasOutput && seen.MarkDelay != 0
 	isTimely := hasMark && seen.MarkDelay <= delay+maxMarkDelaySlots && !seen.mayCoordinatorsLackMarks(cluster)
-	isImplied := seen.mayBeImplied() && seen.Slot-p.lastTimelySlot < maxStride
+	isImplied := seen.Decision.IsImplied() && seen.Slot-p.lastTimelySlot < maxStride
 	if !isImplied {
 		// Only an applied slot shows the action delay, which can have risen during an outage.
 		p.markedRun = extendRun(p.markedRun, isTimely && (p.markedRun > 0 || seen.isApplied()))

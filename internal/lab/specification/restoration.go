@@ -95,12 +95,13 @@ func (r *restoration) changePolicy(previous, next *model.Policy, order Range, sl
 	}
 }
 
-// applyOrder returns what the requests and the order ask for together.
-func (m *Model) applyOrder(requested, order uint32) uint32 {
+// applyOrder returns what the requests and the order ask for together. The maximum limits only a rise above output.
+func (m *Model) applyOrder(requested, order, output uint32) uint32 {
 	if !m.cluster.Policy.IsOrderAdditive {
 		return max(requested, order)
 	}
-	return max(requested, order, uint32(min(uint64(requested)+uint64(order), uint64(m.cluster.MaxSetpointKilowatts))))
+	limit := max(m.admission.MaxSetpointKilowatts, output)
+	return max(requested, order, uint32(min(uint64(requested)+uint64(order), uint64(limit))))
 }
 
 // getOutputRange takes the demand without the order.
@@ -112,7 +113,7 @@ func (m *Model) getOutputRange(seen *Observation, demand, order Range) Range {
 	if policy.RestoresOnlyOnRelease || r.mayNeedCommand || m.mayBeInMinHold() {
 		demand.High = max(demand.High, r.latch.High)
 	}
-	output := Range{m.applyOrder(demand.Low, order.Low), m.applyOrder(demand.High, order.High)}
+	output := Range{m.applyOrder(demand.Low, order.Low, r.output.Low), m.applyOrder(demand.High, order.High, r.output.High)}
 	if policy.RestoreStepKilowatts > 0 {
 		stepped := r.output
 		if seen.isApplied() {

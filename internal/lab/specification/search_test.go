@@ -50,7 +50,7 @@ func listSearchSpaces() map[string]searchSpace {
 		"timeout":    {3, 1, model.Policy{AbsentHoldTimeout: 8 * time.Second}, split("lower modbus restart stop cut outage"), []int{1, 20, 43}},
 		"timers":     {3, 1, timers, split("outage raise withdraw release timed_order lose_certificate untimely steps"), long},
 		"manual":     {3, 1, model.Policy{RestoresOnlyOnRelease: true}, split("outage once withdraw release zero_order timed_order manual mode"), long},
-		"additive":   {3, 1, additive, split("outage raise withdraw release order timed_order manual mode"), long},
+		"additive":   {3, 1, additive, split("outage raise withdraw release order timed_order manual mode maximum"), long},
 		"new_policy": {3, 1, model.Policy{}, split("outage raise withdraw once steps min_hold manual"), long},
 	}
 }
@@ -113,11 +113,15 @@ var eventsByName = map[string]func(*lockstep){
 	"zero_order":  sendCommand(model.Command{Kind: model.CommandOrder}),
 	"timed_order": sendCommand(model.Command{Kind: model.CommandOrder, Kilowatts: 150, SlotCount: 4}),
 
-	"count":         changePolicy(func(p *model.Policy) { p.ConfirmationCount = p.ConfirmationCount%2 + 1 }),
-	"mode":          changePolicy(func(p *model.Policy) { toggleValue(&p.IsOrderAdditive, true) }),
-	"manual":        changePolicy(func(p *model.Policy) { toggleValue(&p.RestoresOnlyOnRelease, true) }),
-	"min_hold":      changePolicy(func(p *model.Policy) { toggleValue(&p.MinHold, 2*time.Second) }),
-	"steps":         changePolicy(func(p *model.Policy) { toggleValue(&p.RestoreStepKilowatts, lowKilowatts) }),
+	"count":    changePolicy(func(p *model.Policy) { p.ConfirmationCount = p.ConfirmationCount%2 + 1 }),
+	"mode":     changePolicy(func(p *model.Policy) { toggleValue(&p.IsOrderAdditive, true) }),
+	"manual":   changePolicy(func(p *model.Policy) { toggleValue(&p.RestoresOnlyOnRelease, true) }),
+	"min_hold": changePolicy(func(p *model.Policy) { toggleValue(&p.MinHold, 2*time.Second) }),
+	"steps":    changePolicy(func(p *model.Policy) { toggleValue(&p.RestoreStepKilowatts, lowKilowatts) }),
+	"maximum": func(l *lockstep) {
+		l.changePolicy(func(*model.Policy) {})
+		l.cluster.MaxSetpointKilowatts = highKilowatts
+	},
 	"reorder_names": changePolicy(func(p *model.Policy) { p.SourceNames = []string{"modbus", "http"} }),
 }
 

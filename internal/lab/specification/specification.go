@@ -169,7 +169,7 @@ func (m *Model) advanceOutput(seen *Observation, demand Range, expected *Expecta
 	kilowatts := seen.Decision.OutputKilowatts
 	if m.openKilowatts > 0 {
 		m.restoration.allowHiddenRise(m.openKilowatts, seen.Slot)
-		if kilowatts > expected.Output.High && kilowatts <= m.applyOrder(m.openKilowatts, expected.Order.High) {
+		if kilowatts > expected.Output.High && kilowatts <= m.applyOrder(m.openKilowatts, expected.Order.High, m.restoration.output.High) {
 			expected.Output.High, expected.OpenSince = kilowatts, m.openSince
 		}
 		if m.lastSetpointSlot < seen.Slot {

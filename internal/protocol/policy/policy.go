@@ -106,7 +106,8 @@ func Advance(s State, cluster *model.Cluster, input Input) State {
 	}
 	target := max(demand, s.Latch)
 	if s.IsOrderAdditive {
-		target = max(target, input.Order, addUpTo(target, input.Order, cluster.MaxSetpointKilowatts))
+		// The maximum limits only a rise, so that lowering it restores no load.
+		target = max(target, input.Order, addUpTo(target, input.Order, max(cluster.MaxSetpointKilowatts, s.Output)))
 	}
 	s.moveOutput(settings, target)
 	s.clearUnusedTimers(settings)
