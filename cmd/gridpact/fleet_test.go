@@ -20,7 +20,7 @@ func TestFleetCommand(t *testing.T) {
 		state.Status.AbsentSites = []model.AbsentSite{{ID: 2, IsKnown: true}}
 	})
 	runCommand(t, "fleet --zones --sites all "+controller.address, 0,
-		"Ordered     50.0 MW", "Short       0.02 MW", "2 of 3 (1 down or cut off", "north  2     1", `1 (B\x1b[2J)`)
+		"Ordered     50.0 MW", "Short       0.02 MW", "2 (of 3; 1 down or cut off", "north  2     1", `1 (B\x1b[2J)`)
 	runCommand(t, "fleet --sites fenced "+controller.address, 0, "Sites: none")
 	runCommand(t, "fleet --json "+controller.address, 0, `"shed_kw":49980`)
 	runCommand(t, "fleet --zone east "+controller.address, exitUsage, `zone="east"`)

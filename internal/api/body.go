@@ -18,6 +18,20 @@ type integerField struct {
 	value      *int64
 	low, high  int64
 	isRequired bool
+	// keywords, unless nil, makes the key take a string. The value is then its index. An empty element is no keyword.
+	keywords []string
+}
+
+func (f integerField) parseValue(value json.RawMessage) (int64, error) {
+	if f.keywords == nil {
+		return parseInteger(f.key, string(value), f.low, f.high)
+	}
+	var keyword string
+	if json.Unmarshal(value, &keyword) == nil && keyword != "" && slices.Contains(f.keywords, keyword) {
+		return int64(slices.Index(f.keywords, keyword)), nil
+	}
+	expected := slices.DeleteFunc(slices.Clone(f.keywords), func(keyword string) bool { return keyword == "" })
+	return 0, fmt.Errorf("%s=%.40s, expected one of %q", f.key, value, expected)
 }
 
 // readBody parses the request's body into fields. Its errors have status 400.
@@ -57,7 +71,7 @@ func parseBody(body []byte, fields []integerField) error {
 			return fmt.Errorf("key %q is repeated", key)
 		}
 		field := fields[index]
-		number, err := parseInteger(field.key, string(value), field.low, field.high)
+		number, err := field.parseValue(value)
 		if err != nil {
 			return err
 		}
@@ -71,11 +85,11 @@ func parseBody(body []byte, fields []integerField) error {
 	return nil
 }
 
-// parseInteger accepts decimal digits only.
+// parseInteger accepts decimal digits only, and a minus sign if low is negative.
 func parseInteger(name, text string, low, high int64) (int64, error) {
-	value, err := strconv.ParseUint(text, 10, 63)
-	if err != nil || int64(value) < low || int64(value) > high {
+	value, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || value < low || value > high || text[0] == '+' || text[0] == '-' && low >= 0 {
 		return 0, fmt.Errorf("%s=%.40s, expected an integer from %d to %d", name, text, low, high)
 	}
-	return int64(value), nil
+	return value, nil
 }

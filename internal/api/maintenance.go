@@ -15,14 +15,9 @@ import (
 // newMaintenanceHandler takes this controller out of service, or puts it back.
 func (s *service) newMaintenanceHandler(isOn bool) http.HandlerFunc {
 	return jsonreply.NewHandler(func(request *http.Request) (client.CommandResult, error) {
-		if err := cmp.Or(readBody(request), checkNoQuery(request)); err != nil {
+		if err := admitSiteCommand(request); err != nil {
 			return client.CommandResult{}, err
 		}
-		if err := admission.NewWrite(request).CheckClient(); err != nil {
-			return client.CommandResult{}, convertRequestError(err)
-		}
-		admission.LeaveLane(request)
-		admission.PinConnection(request)
 		if err := s.backend.SetMaintenance(context.WithoutCancel(request.Context()), isOn, getSource(request)); err != nil {
 			return client.CommandResult{}, convertRequestError(err)
 		}
@@ -34,4 +29,17 @@ func (s *service) newMaintenanceHandler(isOn bool) http.HandlerFunc {
 		configuration := s.backend.GetConfiguration()
 		return client.CommandResult{Slot: int64(status.Slot), Controller: new(convertSite(configuration, configuration.ID)), NotArmedReason: status.Reason}, nil
 	})
+}
+
+// admitSiteCommand checks a command without parameters for this site, and lets its handler wait for the result.
+func admitSiteCommand(request *http.Request) error {
+	if err := cmp.Or(readBody(request), checkNoQuery(request)); err != nil {
+		return err
+	}
+	if err := admission.NewWrite(request).CheckClient(); err != nil {
+		return convertRequestError(err)
+	}
+	admission.LeaveLane(request)
+	admission.PinConnection(request)
+	return nil
 }

@@ -75,6 +75,7 @@ func (s *service) newHandler() http.Handler {
 		http.MethodPut:    s.requireRole(tokens.RoleAdmin, s.newMaintenanceHandler(true)),
 		http.MethodDelete: s.requireRole(tokens.RoleAdmin, s.newMaintenanceHandler(false)),
 	})
+	s.addFeederRoutes(mux)
 	mux.Handle("/v1/events", handlersByMethod{http.MethodGet: s.serveEvents})
 	mux.Handle("/v1/status", newGetRoute(jsonreply.NewHandler(s.getStatusOrSlot)))
 	mux.Handle("/v1/output", newGetRoute(jsonreply.NewHandler(s.getOutput)))

@@ -55,6 +55,8 @@ type Backend interface {
 	GetAuditLog() *auditlog.Log
 	// GetSourceMap returns the map by which SetProposal and WithdrawProposal give a client its source name.
 	GetSourceMap() *sourcemap.Map
+	// GetFeederBackend returns nil unless the configuration in force gives the site feeders.
+	GetFeederBackend() FeederBackend
 	// ObserveEvents is Hub.ObserveEvents. WatchOutput builds a subscription to output changes on it.
 	ObserveEvents(observe func(*model.Event)) (stop func())
 

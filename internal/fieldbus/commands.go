@@ -31,14 +31,24 @@ func (s *Station) StartCommand(ctx context.Context, write inbound.Write, command
 	}
 	command.Source = s.getClient(write.Connection)
 	command.Slot = status.Slot - model.Slot(time.Since(write.ReceivedAt)/model.SlotDuration)
-	// The guard lets equal proposals run in any order, but a repeated release can end newer holds.
-	write.Proposal.SlotCount = s.commandCount.Add(1)
+	return s.startOrdered(write, func() error {
+		_, err := s.controller.ExecuteCommand(ctx, command)
+		return err
+	})
+}
+
+// startOrdered calls execute on a goroutine, unless write may precede the last command of any operator.
+func (s *Station) startOrdered(write inbound.Write, execute func() error) (backend.Confirmation, error) {
 	result := make(chan error, 1)
-	return result, s.writeGuard.RunWrite(commandOrderKey, write, func() error {
-		go func() {
-			_, err := s.controller.ExecuteCommand(ctx, command)
-			result <- err
-		}()
+	return result, s.runOrdered(commandOrderKey, write, func() error {
+		go func() { result <- execute() }()
 		return nil
 	})
+}
+
+// runOrdered is inbound.WriteGuard.RunWrite for a write that is no proposal.
+func (s *Station) runOrdered(orderKey string, write inbound.Write, applyWrite func() error) error {
+	// The guard lets equal proposals run in any order, but a repeated release can end newer holds.
+	write.Proposal.SlotCount = s.commandCount.Add(1)
+	return s.writeGuard.RunWrite(orderKey, write, applyWrite)
 }

@@ -26,11 +26,16 @@ type State struct {
 	HasHold, HasOrder, IsRestoring bool
 	// HasBound is set while the bound of an absent or restarted site keeps load shed.
 	HasBound bool
+	backend.FeederList
 }
 
 // ReadState returns an error only if the controller is stopping.
 func (s *Station) ReadState(ctx context.Context) (State, error) {
 	status, err := s.controller.GetStatus(ctx)
+	if err != nil {
+		return State{}, err
+	}
+	feeders, err := s.ListFeeders(ctx)
 	if err != nil {
 		return State{}, err
 	}
@@ -44,7 +49,7 @@ func (s *Station) ReadState(ctx context.Context) (State, error) {
 		SheddableKilowatts: uint32(backend.SumSheddableLoad(cluster, id)), CountedOutKilowatts: uint32(min(countedOutLoad, math.MaxUint32)),
 		ProposalCapKilowatts: cluster.GetProposalCap(id), IsBlocked: slices.Contains(status.Shedding.Blocked, id),
 		HasHold: len(status.Shedding.Holds) > 0, HasOrder: status.Shedding.HasOrder, IsRestoring: status.Shedding.IsRestoring,
-		HasBound: len(status.Shedding.Bounds) > 0,
+		HasBound: len(status.Shedding.Bounds) > 0, FeederList: feeders,
 	}, nil
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/securitylog"
@@ -26,6 +27,8 @@ type Options struct {
 	Address string
 	// AllowedMasters holds IP addresses and CIDR prefixes. If it is empty, loopback is allowed.
 	AllowedMasters []string
+	// Operators selects the masters that may order, release and inhibit.
+	Operators sourcemap.Clients
 	// ProposalLifetime is how long a proposal stands after each write, rounded up to whole slots.
 	ProposalLifetime time.Duration
 	// ResponseTimeout is the longest delay of a Modbus response.

@@ -9,6 +9,7 @@ import (
 	"github.com/otfabric/go-iec104/asdu"
 
 	"github.com/mistral-grid/gridpact/internal/inbound"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // selectTimeout is the longest time from a select command to its execute command.
@@ -18,31 +19,41 @@ const selectTimeout = 30 * time.Second
 type operation struct {
 	address   asdu.IOA
 	kilowatts uint32
+	isOn      bool
 }
 
-// control is a setpoint command or a single command.
+// control is a setpoint, single or double command.
 type control struct {
 	operation
 	isSelect bool
 	timeTag  asdu.Timestamp
+	// isReading is set if the command only carries equipment's report on a feeder.
+	isReading bool
+	reading   model.FeederReading
 }
 
 // parseControl takes a request whose type has requestType.isControl.
 func parseControl(request *asdu.ASDU, now time.Time) (parsed control, err error) {
 	parsed.address = request.First().Address()
+	parsed.reading, parsed.isReading, err = parseReading(request.First())
 	switch command := request.First().(type) {
 	case asdu.SetpointFloat:
 		parsed.isSelect, parsed.timeTag = command.Select, command.Time
-		parsed.kilowatts, err = parseKilowatts(command)
+		if !parsed.isReading {
+			parsed.kilowatts, err = parseKilowatts(command)
+		}
+	case asdu.DoubleCommand:
+		parsed.isSelect, parsed.timeTag = command.Select, command.Time
 	case asdu.SingleCommand:
-		if parsed.isSelect, parsed.timeTag = command.Select, command.Time; !command.Value {
+		parsed.isSelect, parsed.timeTag, parsed.isOn = command.Select, command.Time, command.Value
+		if _, isInhibit := parsed.getInhibit(); !isInhibit && !parsed.isOn {
 			err = fmt.Errorf("object %d has the state OFF, expected ON", parsed.address)
 		}
 	}
 	if request.Test {
 		return parsed, errors.New("the command has the test bit, so it must not control the process")
 	}
-	hasTimeTag := request.Type == asdu.C_SE_TC_1 || request.Type == asdu.C_SC_TA_1
+	hasTimeTag := request.Type == asdu.C_SE_TC_1 || request.Type == asdu.C_SC_TA_1 || request.Type == asdu.C_DC_TA_1
 	if tag := parsed.timeTag; hasTimeTag && (tag.Invalid || now.Sub(tag.Time).Abs() > inbound.MaxTimeTagSkew) {
 		return parsed, fmt.Errorf("time tag=%s with invalid=%t, expected a valid UTC time within %v of %s",
 			tag.Format(time.RFC3339), tag.Invalid, inbound.MaxTimeTagSkew, now.UTC().Format(time.RFC3339))

@@ -1,11 +1,13 @@
 package iec104
 
 import (
+	"slices"
 	"time"
 
 	"github.com/otfabric/go-iec104/asdu"
 
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // Information object addresses, besides those in listPoints.
@@ -22,21 +24,22 @@ const (
 type pointValue struct {
 	isSet     bool
 	kilowatts uint32
+	command   model.FeederCommand
 	quality   asdu.Quality
 }
 
-// point is one monitored information object: a flag, or a load in kW.
+// point is one monitored information object: a flag, a feeder's command, or a load in kW.
 type point struct {
 	pointValue
-	address asdu.IOA
-	isFlag  bool
+	address           asdu.IOA
+	isFlag, isCommand bool
 	// changedAt is the Unix time of the last change of the output, for a load that follows it, or else 0.
 	changedAt time.Duration
 }
 
-// pointGroups holds the loads and the flags. Each group has one type, and fits in one ASDU. The loads are
+// pointGroups holds the loads, the flags and the feeders. Each group has one type, and fits in one ASDU. The loads are
 // sent first, so that the flags "valid" and "has output" never rise while the master has an older value.
-type pointGroups [2][]point
+type pointGroups [2 + feederGroupCount][]point
 
 func newFlag(address asdu.IOA, isSet bool, quality asdu.Quality) point {
 	return point{address: address, isFlag: true, pointValue: pointValue{isSet: isSet, quality: quality}}
@@ -62,7 +65,7 @@ func listPoints(state fieldbus.State) pointGroups {
 	if !state.HasShare {
 		siteQuality = asdu.QualityInvalid | asdu.QualitySubstituted
 	}
-	return pointGroups{{
+	groups := pointGroups{{
 		newLoad(outputAddress, state.EquipmentKilowatts, outputQuality, state.ChangedAt),
 		newLoad(1001, state.ShareKilowatts, outputQuality|siteQuality, state.ChangedAt),
 		newLoad(1002, state.Kilowatts, outputQuality, state.ChangedAt),
@@ -83,11 +86,16 @@ func listPoints(state fieldbus.State) pointGroups {
 		newFlag(1109, state.IsBlocked, clusterQuality),
 		newFlag(1110, state.HasBound, clusterQuality),
 	}}
+	addFeederPoints(groups[2:], state.FeederList, outputQuality)
+	return groups
 }
 
 // newObject returns the point with a time tag, or without one if timestamp is zero.
 // A short float holds every integer up to 2^24; a higher load is rounded to the nearest float.
 func (p point) newObject(timestamp asdu.Timestamp) asdu.InformationObject {
+	if p.isCommand {
+		return asdu.DoublePoint{IOA: p.address, Value: asdu.DoubleState(p.command), Quality: p.quality, Time: timestamp}
+	}
 	if p.isFlag {
 		return asdu.SinglePoint{IOA: p.address, Value: p.isSet, Quality: p.quality, Time: timestamp}
 	}
@@ -98,11 +106,16 @@ func newTimestamp(unixTime time.Duration, state fieldbus.State) asdu.Timestamp {
 	return asdu.Timestamp{Time: time.Unix(0, int64(unixTime)), Invalid: !state.ClockVerified}
 }
 
-// listChanges returns the points of group that differ from previous, with time tags. All differ from an empty previous.
+// findPoint returns the index of address in group, or -1. A change of the configuration can add and remove points.
+func findPoint(group []point, address asdu.IOA) int {
+	return slices.IndexFunc(group, func(candidate point) bool { return candidate.address == address })
+}
+
+// listChanges returns the points of group that differ from previous, with time tags. That includes those that previous lacks.
 func listChanges(previous, group []point, state fieldbus.State) (objects []asdu.InformationObject) {
-	for index, current := range group {
+	for _, current := range group {
 		changedAt := state.At
-		if len(previous) > 0 {
+		if index := findPoint(previous, current.address); index >= 0 {
 			if current.pointValue == previous[index].pointValue {
 				continue
 			}

@@ -45,7 +45,10 @@ func (r *reporter) sendChanges(ctx context.Context) (hasSent bool, err error) {
 		hasSent, _, err = r.sendEvent(ctx)
 		return hasSent, err
 	}
-	for range r.sentPoints {
+	for _, group := range r.sentPoints {
+		if len(group) == 0 {
+			continue
+		}
 		hasChanged, err := r.sendFirstChangedGroup(ctx)
 		if !hasChanged || err != nil {
 			return hasSent, err
@@ -101,8 +104,12 @@ func (r *reporter) flushChanges(ctx context.Context) (pointGroups, error) {
 // sendPoints answers request with the current value of the points that isRequested selects, and returns
 // their number. Pending changes go first, so that they are also reported with a time tag.
 func (r *reporter) sendPoints(ctx context.Context, request *asdu.ASDU, cause asdu.Cause, isRequested func(point) bool) (pointCount int, err error) {
-	for groupIndex := range r.sentPoints {
-		if !slices.ContainsFunc(r.sentPoints[groupIndex], isRequested) {
+	state, err := r.station.ReadState(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for groupIndex, group := range listPoints(state) {
+		if !slices.ContainsFunc(group, isRequested) {
 			continue
 		}
 		groups, err := r.flushChanges(ctx)
@@ -110,10 +117,17 @@ func (r *reporter) sendPoints(ctx context.Context, request *asdu.ASDU, cause asd
 			return 0, err
 		}
 		var objects []asdu.InformationObject
-		for index, current := range groups[groupIndex] {
-			if isRequested(current) {
-				objects, r.sentPoints[groupIndex][index] = append(objects, current.newObject(asdu.Timestamp{})), current
+		for _, current := range groups[groupIndex] {
+			if !isRequested(current) {
+				continue
 			}
+			objects = append(objects, current.newObject(asdu.Timestamp{}))
+			if index := findPoint(r.sentPoints[groupIndex], current.address); index >= 0 {
+				r.sentPoints[groupIndex][index] = current
+			}
+		}
+		if len(objects) == 0 {
+			continue
 		}
 		if err := r.sendObjects(cause, request.Originator, objects); err != nil {
 			return 0, err

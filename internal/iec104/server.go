@@ -30,8 +30,6 @@ type Options struct {
 	CommonAddress uint16
 	// RequiresSelect refuses an execute command that no select command precedes.
 	RequiresSelect bool
-	// Operators selects the masters that may order and release.
-	Operators sourcemap.Clients
 	// EventGroups holds the redundancy groups of the masters that get buffered events.
 	EventGroups []sourcemap.Clients
 	// Link holds the windows k and w, and the timeouts t1 to t3.

@@ -102,7 +102,7 @@ func (s *session) handleRequest(ctx context.Context, received receivedRequest) {
 		s.rejectMalformedRequest(received.encoded, err)
 		return
 	}
-	kind, isKnown := requestTypes[request.Type]
+	kind, isKnown := s.findRequestType(ctx, request)
 	if kind.acceptsGlobalAddress && request.CommonAddr == globalAddress {
 		request.CommonAddr = s.commonAddress // The standard requires the station's own address in the replies.
 	}

@@ -23,6 +23,10 @@ type pendingCommand struct {
 func (s *session) handleControl(ctx context.Context, request *asdu.ASDU) {
 	now, result := time.Now(), backend.NewConfirmation(nil)
 	parsed, err := parseControl(request, now)
+	if parsed.isReading {
+		s.handleReading(ctx, request, parsed, err)
+		return
+	}
 	switch {
 	case request.Cause == asdu.CauseDeactivation:
 		if err = nil; !s.selector.cancelSelection(now) {
@@ -51,6 +55,9 @@ func (s *session) executeControl(ctx context.Context, parsed control, now time.T
 	s.arrival.TimeTag = parsed.timeTag.Time
 	if command, isOperatorCommand := parsed.getOperatorCommand(); isOperatorCommand {
 		return s.station.StartCommand(ctx, s.arrival, command)
+	}
+	if inhibit, isInhibit := parsed.getInhibit(); isInhibit {
+		return s.station.StartInhibit(ctx, s.arrival, inhibit)
 	}
 	return s.station.SetProposal(ctx, s.arrival, parsed.kilowatts)
 }

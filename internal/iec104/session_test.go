@@ -81,6 +81,8 @@ func summarizeMessages(messages []*asdu.ASDU) string {
 			switch object := object.(type) {
 			case asdu.MeasuredFloat:
 				summary += fmt.Sprintf(" %d=%.0f/%s", object.IOA, object.Value, object.Quality)
+			case asdu.DoublePoint:
+				summary += fmt.Sprintf(" %d=%d/%s", object.IOA, object.Value, object.Quality)
 			case asdu.SinglePoint:
 				summary += fmt.Sprintf(" %d=%t/%s", object.IOA, object.Value, object.Quality)
 			}
@@ -175,7 +177,7 @@ func TestSelectBeforeExecute(t *testing.T) {
 	f.requireReplies(deactivation, "9")
 	f.requireReplies(deactivation, "9 negative")
 	f.requireReplies(newExecute(300), refused)
-	f.session.selector.selectOperation(operation{proposalAddress, 400}, time.Now().Add(-selectTimeout))
+	f.session.selector.selectOperation(operation{address: proposalAddress, kilowatts: 400}, time.Now().Add(-selectTimeout))
 	f.requireReplies(newExecute(400), refused)
 	f.requireProposals(200)
 }

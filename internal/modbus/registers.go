@@ -53,6 +53,9 @@ func deferResponse(response []byte) deferredResponse { return func() []byte { re
 
 // handleRequest runs a request PDU that is not empty. Input registers are read only when their response is due, so that it is current.
 func (m *registerMap) handleRequest(ctx context.Context, request []byte) deferredResponse {
+	if response := m.handleFeederRequest(ctx, request); response != nil {
+		return response
+	}
 	switch function := request[0]; function {
 	case functionReadHolding:
 		return deferResponse(m.readRegisters(request, binary.BigEndian.AppendUint32(nil, *cmp.Or(m.station.GetLastProposal(), new(uint32(noValue))))))
@@ -138,26 +141,50 @@ func (m *registerMap) readRegisters(request, registers []byte) []byte {
 	return append([]byte{request[0], byte(2 * count)}, registers[2*address:2*(address+count)]...)
 }
 
-// writeProposal runs or refuses the request: 0 function | 1-2 address | 3-4 register count | 5 byte count | values.
-func (m *registerMap) writeProposal(ctx context.Context, request []byte) deferredResponse {
-	if len(request) < 6 {
-		return m.refuseWrite(request, exceptionIllegalValue, fmt.Errorf("PDU length=%d, expected 10", len(request)))
+// decodeWrite returns at least one register of a request in one of these forms:
+//
+//	0 function 6 | 1-2 address | 3-4 value
+//	0 function 16 | 1-2 address | 3-4 register count | 5 byte count | values
+func decodeWrite(request []byte) (address int, values []byte, err error) {
+	if request[0] == functionWriteSingle && len(request) == 5 {
+		return int(binary.BigEndian.Uint16(request[1:])), request[3:], nil
+	}
+	if request[0] == functionWriteSingle || len(request) < 6 {
+		return 0, nil, fmt.Errorf("PDU length=%d, expected 5 for function 6, and at least 8 for function 16", len(request))
 	}
 	address, count := decodeRegisterRange(request)
-	values := request[6:]
-	if count == 0 || len(values) != 2*count || len(values) != int(request[5]) {
-		return m.refuseWrite(request, exceptionIllegalValue,
-			fmt.Errorf("register count=%d, byte count=%d and data length=%d, expected 2, 4 and 4", count, request[5], len(values)))
+	if values = request[6:]; count == 0 || len(values) != 2*count || len(values) != int(request[5]) {
+		return 0, nil, fmt.Errorf("register count=%d, byte count=%d and data length=%d, expected N, 2N and 2N for a positive N",
+			count, request[5], len(values))
 	}
-	if address != 0 || count != 2 {
+	return address, values, nil
+}
+
+func (m *registerMap) writeProposal(ctx context.Context, request []byte) deferredResponse {
+	address, values, err := decodeWrite(request)
+	if err != nil {
+		return m.refuseWrite(request, exceptionIllegalValue, err)
+	}
+	if count := len(values) / 2; address != 0 || count != 2 {
 		return m.refuseWrite(request, exceptionIllegalAddress,
 			fmt.Errorf("address=%d and register count=%d, expected 0 and 2: addresses count from 0", address, count))
 	}
-	write := inbound.Write{Connection: m.connection, ReceivedAt: m.connection.GetReceiveTime(), ProbeClient: func() error {
+	write := m.newWrite()
+	confirmation, err := m.station.SetProposal(ctx, write, binary.BigEndian.Uint32(values))
+	return m.answerWrite(ctx, request, write, confirmation, err)
+}
+
+func (m *registerMap) newWrite() inbound.Write {
+	return inbound.Write{Connection: m.connection, ReceivedAt: m.connection.GetReceiveTime(), ProbeClient: func() error {
 		m.connection.WaitForPendingClose()
 		return nil
 	}}
-	confirmation, err := m.station.SetProposal(ctx, write, binary.BigEndian.Uint32(values))
+}
+
+// answerWrite responds to a write that the station has refused with err, or else has started with confirmation.
+func (m *registerMap) answerWrite(
+	ctx context.Context, request []byte, write inbound.Write, confirmation backend.Confirmation, err error,
+) deferredResponse {
 	if err != nil {
 		m.mayBeAbandoned = errors.Is(err, inbound.ErrOrderUnknown)
 		return m.refuseWrite(request, getExceptionCode(err), err)

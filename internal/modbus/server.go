@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -31,6 +32,7 @@ const DefaultResponseTimeout = 400 * time.Millisecond
 type server struct {
 	station         *fieldbus.Station
 	responseTimeout time.Duration
+	operators       sourcemap.Clients
 	// Each has its own rate limit, so that a master that polls a wrong address hides no refused write.
 	framingWarning, readWarning, timeoutWarning *inbound.Warning
 }
@@ -53,7 +55,9 @@ func Start(options fieldbus.Options, controller backend.Backend) (*fieldbus.Stat
 	if err != nil {
 		return nil, err
 	}
-	station.ServeConnections(newServer(station, options.ResponseTimeout).serveConnection)
+	shared := newServer(station, options.ResponseTimeout)
+	shared.operators = options.Operators
+	station.ServeConnections(shared.serveConnection)
 	return station, nil
 }
 

@@ -76,15 +76,15 @@ func describeOrderEffect(fleet *client.Fleet, policy *model.Policy) string {
 	return note
 }
 
-// limitRows keeps the most severe rows of a table that is too long.
+// limitRows puts the most severe rows first, so that neither scrolling nor maxPageRows hides them.
 func limitRows(table webpage.Table) webpage.Table {
-	if len(table.Rows) <= maxPageRows {
-		return table
-	}
 	levels := []webpage.Level{webpage.LevelWarning, webpage.LevelAlarm}
 	slices.SortStableFunc(table.Rows, func(a, b webpage.Row) int {
 		return slices.Index(levels, b.Level) - slices.Index(levels, a.Level)
 	})
+	if len(table.Rows) <= maxPageRows {
+		return table
+	}
 	table.Rows = table.Rows[:maxPageRows]
 	table.Note += fmt.Sprintf(" Only %d rows are shown, those with a problem first.", maxPageRows)
 	return table

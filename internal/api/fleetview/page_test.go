@@ -81,7 +81,7 @@ func (p fleetPage) setField(id, value string) {
 func TestPageShowsAStormAndItsDetailsOnRequest(t *testing.T) {
 	page := openFleetPage(t, startServer(t, newStormBackend(), ""))
 	page.WaitForText("#figures", "Shed\n4,800.0 MW", "Short\n200.0 MW", "Stranded\n50.0 MW", "Available\n45,300.0 MW",
-		"2,250 of 2,500", "247 down or cut off, 0 fenced, 3 in maintenance")
+		"2,250\nof 2,500", "247 down or cut off, 0 fenced, 3 in maintenance")
 	page.WaitForText("#sites", "Select a state")
 	page.setField("state-filter", "all")
 	page.WaitForText("#sites", "2,500 matching sites. Only 250 rows")
@@ -99,6 +99,8 @@ func TestPageShowsNoFigureThatItDoesNotKnow(t *testing.T) {
 	page := openFleetPage(t, startServer(t, controller, ""))
 	controller.UpdateState(func(state *backendtest.State) { state.Error = errors.New("the controller is stopping") })
 	page.WaitForText("#stale-notice", "the controller is stopping")
+	page.clickElement("#release")
+	page.WaitForText("#confirmation", "the present output and order are unknown")
 	controller.UpdateState(func(state *backendtest.State) {
 		state.Error, state.Status.Output.Armed, state.Status.Reason = nil, false, "no recent mark"
 	})

@@ -59,8 +59,8 @@ func newSiteFigure(totals *client.FleetTotals) webpage.Figure {
 		return webpage.Figure{Label: "Live sites", Value: "unknown", Note: "of " + webpage.FormatNumber(siteCount)}
 	}
 	return webpage.Figure{
-		Label: "Live sites", Value: webpage.FormatNumber(counts[client.SiteLive]) + " of " + webpage.FormatNumber(siteCount),
-		Note: strings.Join([]string{
+		Label: "Live sites", Value: webpage.FormatNumber(counts[client.SiteLive]),
+		Note: "of " + webpage.FormatNumber(siteCount) + "; " + strings.Join([]string{
 			webpage.FormatNumber(counts[client.SiteDown]) + " down or cut off",
 			webpage.FormatNumber(counts[client.SiteFenced]) + " fenced",
 			webpage.FormatNumber(counts[client.SiteMaintenance]) + " in maintenance",

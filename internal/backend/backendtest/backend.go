@@ -42,6 +42,7 @@ type Backend struct {
 	auditLog      *auditlog.Log
 	sources       sourcemap.Map
 	configuration atomic.Pointer[backend.Configuration]
+	feeders       atomic.Pointer[Feeders]
 
 	mutex     sync.Mutex
 	state     State

@@ -77,6 +77,11 @@ class Commands {
     this.renderConfirmation();
   }
 
+  markSnapshotStale() {
+    this.snapshot.output_note = "This page is not updating, so the present output and order are unknown.";
+    this.renderConfirmation();
+  }
+
   renderConfirmation() {
     if (this.unconfirmed) {
       setText(getElement("confirmation-title"), `${this.unconfirmed.label}?`);

@@ -25,6 +25,10 @@ const poller = new Poller({
     renderList(getElement("zone-filter"), ["", ...snapshot.zone_names], String, (name) => new Option(name || "any", name));
     commands.setSnapshot(snapshot);
   },
+
+  renderStaleState() {
+    commands.markSnapshotStale();
+  },
 }, pollIntervalMs, staleTimeoutMs);
 
 getElement("filters").oninput = () => poller.pollSnapshot();

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+)
+
+// Controllers of this version refuse a feeder table, so they answer each request in this file with status 404.
+
+// FeederCommand is what a controller asks of a breaker.
+type FeederCommand string
+
+// Feeder commands.
+const (
+	FeederCommandOpen FeederCommand = "open"
+	// FeederCommandClose ends a FeederCommandOpen. It does not override another reason for a breaker to be open.
+	FeederCommandClose FeederCommand = "close"
+	// FeederCommandNone leaves the breaker as it is: the feeder is exempt or inhibited, or the controller has just started.
+	FeederCommandNone FeederCommand = "none"
+)
+
+// BreakerPosition is a breaker's reported state.
+type BreakerPosition string
+
+// Breaker positions.
+const (
+	BreakerOpen   BreakerPosition = "open"
+	BreakerClosed BreakerPosition = "closed"
+)
+
+// FeederReading is equipment's report on one feeder. It can lack either value.
+type FeederReading struct {
+	// MeasuredKilowatts is negative for a feeder that exports.
+	MeasuredKilowatts *int64          `json:"measured_kw,omitzero"`
+	Breaker           BreakerPosition `json:"breaker,omitempty"`
+}
+
+// Feeder is one breaker of a site, with the load behind it.
+type Feeder struct {
+	Name string `json:"name"`
+	// Point determines the feeder's Modbus and IEC 104 addresses.
+	Point            int   `json:"point"`
+	NominalKilowatts int64 `json:"nominal_kw"`
+	// Priority is nil for an exempt feeder. 1 is shed first.
+	Priority    *int          `json:"priority"`
+	Command     FeederCommand `json:"command"`
+	IsInhibited bool          `json:"inhibited"`
+	// FeederReading omits stale values.
+	FeederReading
+}
+
+// FeederList is the reply of GET /v1/feeders.
+type FeederList struct {
+	// IsInhibited is the inhibit of the whole site.
+	IsInhibited bool `json:"inhibited"`
+	// Feeders is ascending by point.
+	Feeders []Feeder `json:"feeders"`
+}
+
+// ListFeeders returns the feeders of the controller's own site.
+func (c *Client) ListFeeders(ctx context.Context) (FeederList, error) {
+	return requestJSON[FeederList](ctx, c, http.MethodGet, "/v1/feeders", nil)
+}
+
+// SendFeederReading reports the values that reading has. Each is stale 30 s later.
+func (c *Client) SendFeederReading(ctx context.Context, feederName string, reading FeederReading) error {
+	body, err := json.Marshal(reading)
+	if err == nil {
+		_, err = requestJSON[struct{}](ctx, c, http.MethodPut, "/v1/feeders/"+url.PathEscape(feederName), body)
+	}
+	return err
+}
+
+// SetFeederInhibit withdraws all commands from a feeder, or permits them again. An inhibit moves no breaker.
+func (c *Client) SetFeederInhibit(ctx context.Context, feederName string, isInhibited bool) error {
+	return c.setInhibit(ctx, "/v1/feeders/"+url.PathEscape(feederName)+"/inhibit", isInhibited)
+}
+
+// SetSiteInhibit acts like SetFeederInhibit on all feeders of the site, and leaves their own inhibits as they are.
+func (c *Client) SetSiteInhibit(ctx context.Context, isInhibited bool) error {
+	return c.setInhibit(ctx, "/v1/inhibit", isInhibited)
+}
+
+func (c *Client) setInhibit(ctx context.Context, path string, isInhibited bool) error {
+	method := http.MethodDelete
+	if isInhibited {
+		method = http.MethodPut
+	}
+	_, err := sendCommand[struct{}](ctx, c, method, path, nil, http.Header{})
+	return err
+}
