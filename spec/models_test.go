@@ -92,6 +92,13 @@ func listModelSizes() []modelSize {
 			"BROKEN_SKIPPED_DESPITE_VOTE", "BROKEN_VOTE_AFTER_PROMISE_IS_TIMELY",
 		}},
 		{name: "skipped_2_slots_in_a_row", file: "skipped.pml", parameters: "ACCEPTORS=3 SLOTS=3 FIRST_SLOT=0 RESTARTS=0"},
+		{name: "stride_4_slots", file: "stride.pml", parameters: "ACCEPTORS=3 SLOTS=4 MAX_STRIDE=4 TERM_SLOT=1 RESTARTS=0", variants: []string{
+			"BROKEN_UNDECIDED_PREDECESSOR_IGNORED", "BROKEN_LATE_DECISION_IMPLIES_SLOTS", "BROKEN_PREPARED_AFTER_LATE_DECISION",
+		}},
+		{name: "stride_old_disks_2_terms", file: "stride.pml", parameters: "ACCEPTORS=3 SLOTS=3 MAX_STRIDE=2 TERM_SLOT=1 RESTARTS=1", variants: []string{
+			"BROKEN_TERM_STARTS_IN_ANY_SLOT",
+		}},
+		{name: "stride_4_old_disks", file: "stride.pml", parameters: "ACCEPTORS=3 SLOTS=3 MAX_STRIDE=4 TERM_SLOT=1 RESTARTS=1", large: true},
 		{name: "leases_5_slots", file: leases, parameters: "SLOTS=5 MAX_DELAY=3 RESTARTS=0", large: true},
 		{name: "leases_4_slots_restart", file: leases, parameters: "SLOTS=4 MAX_DELAY=3 RESTARTS=1", large: true},
 
@@ -186,6 +193,9 @@ func TestAssumptionsAreNecessary(t *testing.T) {
 		expectViolation(t, "chain.pml", formatChain(3, 2, 1, 0b1, 0)+" ADOPTION WITHOUT_LATER_BALLOTS")
 	})
 	t.Run("chain_beyond_slack", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(5, 2, 1, 0, 2)) })
+	t.Run("stride_with_instant_restart", func(t *testing.T) {
+		expectViolation(t, "stride.pml", "ACCEPTORS=3 SLOTS=2 MAX_STRIDE=2 TERM_SLOT=1 RESTARTS=1 INSTANT_RESTART")
+	})
 	t.Run("leases_beyond_skew_allowance", func(t *testing.T) { expectViolation(t, "leases.pml", "SLOTS=3 MAX_DELAY=1 RESTARTS=0 FRAME_SKEW=2") })
 	t.Run("recovery_beyond_max_faults", func(t *testing.T) { expectViolation(t, "consensus.pml", formatConsensus(3, 1, 2, 1, 1)) })
 }

@@ -184,7 +184,8 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 // collectEvidence returns what this controller's certificates and marks show to the value of slot, whose roster is rosterID.
 func (c *Coordinator) collectEvidence(slot model.Slot, rosterID model.RosterID) *shedding.Evidence {
 	evidence := c.GetEvidence(slot)
-	evidence.ActionDelay = roster.ParseID(rosterID).ActionDelay
+	name := roster.ParseID(rosterID)
+	evidence.ActionDelay, evidence.Stride = name.ActionDelay, name.Stride
 	if marked := c.decisions.FindNewestMarked(slot, 0); marked != nil && c.decisions.IsMarkRecent(marked, slot) {
 		evidence.MarkedSlot = marked.GetSlot()
 	}
@@ -237,7 +238,7 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 		measured = members.Network
 	}
 	actionDelay := epoch.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing.ActionDelay
-	stride := max(roster.ParseID(base.Value.Roster).Stride, epoch.Topology.Initial.GetName().Stride)
+	stride := max(roster.ParseID(base.Value.Roster).Stride, epoch.Topology.GetMinStride())
 	kept := c.getKeptTransitions(epoch.Topology, base.Slot, &base.Value)
 	state.initial = roster.NewInitial(epoch.Topology.Initial.Digest, measured, actionDelay, max(lookback, 0)).AddStride(stride).
 		AddTransitions(kept.IDs, kept.InMaintenance...)

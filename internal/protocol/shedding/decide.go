@@ -21,8 +21,9 @@ type Base struct {
 
 // Evidence is what the coordinator of a slot knows from rosters and certificates. The zero value knows of none.
 type Evidence struct {
-	// ActionDelay is that of the slot.
+	// ActionDelay and Stride are those of the slot.
 	ActionDelay model.Slot
+	Stride      model.Stride
 	// MarkedSlot is the newest marked slot with an output that is due, or 0 if that is too old to keep a controller armed.
 	MarkedSlot model.Slot
 	// Unlisted holds the ascending sites that the newest roster does not list.
@@ -204,7 +205,7 @@ func (s *State) advancePolicy(cluster *model.Cluster, evidence *Evidence, comman
 	input := policy.Input{
 		Slot: s.slot, Demand: s.getDemand(), Order: s.order.Kilowatts,
 		HasRelease: commandKind == model.CommandRelease, HasNewOrder: commandKind == model.CommandOrder,
-		MarkedSlot: evidence.MarkedSlot, ArmedSlots: ArmedSlots,
+		MarkedSlot: evidence.MarkedSlot, ArmedSlots: ArmedSlots + evidence.Stride.CountSlots() - 1,
 	}
 	if shownSince := evidence.Census.shownSince; shownSince <= evidence.Anchor {
 		input.ShownSince = shownSince
