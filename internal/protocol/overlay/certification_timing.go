@@ -106,6 +106,7 @@ func (b *builder) deriveActionDelay() {
 			minTail = max(minTail, arrival+timing.GetVerdictRepair(position))
 		}
 		timing.Uncertainty = max(timing.Uncertainty, uncertainty)
+		timing.probeAllowance = max(timing.probeAllowance, getProbeAllowance(b.getPathAt(index), b.lastVoter))
 		timing.SlowestHop = max(timing.SlowestHop, position.Hop)
 		repairTime := 2 * position.Hop
 		if position.IsLossy && !position.IsSlow {

@@ -112,6 +112,8 @@ func (r *Roles) listCandidates(count int) []model.NodeID {
 	// The schedule does not allow for the links outside the ring.
 	lists = append(lists, source.reserve)
 	appendEligible(reserveLimit, members.Lists)
+	// A controller in maintenance usually runs, unlike one that has timed out.
+	appendEligible(unlistedLimit, func(id model.NodeID) bool { return members.GetAbsence(id) == roster.DefectMaintenance })
 	appendEligible(unlistedLimit, func(model.NodeID) bool { return true })
 	return candidates
 }

@@ -49,6 +49,8 @@ type Timing struct {
 	CertificationTiming
 	// Uncertainty bounds the distance of any controller's clock frame from the committee's time.
 	Uncertainty time.Duration
+	// probeAllowance is the highest getProbeAllowance of any controller.
+	probeAllowance time.Duration
 	// ActiveSlots is the age at which rounds stop, and recovery takes over.
 	ActiveSlots model.Slot
 
@@ -120,7 +122,9 @@ func (b *builder) deriveRounds() {
 }
 
 // GetLeaseMargin returns how long before a boundary a lease ends, so that every controller can be sure of that by the boundary.
-func (t *Timing) GetLeaseMargin() time.Duration { return t.Uncertainty + timeconst.ClockTolerance }
+func (t *Timing) GetLeaseMargin() time.Duration {
+	return t.Uncertainty + t.probeAllowance + timeconst.ClockTolerance
+}
 
 // GetRoundStart returns the time at which round starts in slot.
 func (t *Timing) GetRoundStart(slot model.Slot, round int) time.Duration {

@@ -1,4 +1,4 @@
-# N332: decided in round 4, expected 1 to 2 with f=0
+# Dead sites coordinated while others ran in maintenance, so that slots took 4 rounds.
 name: dead-coordinators-during-maintenance
 controllers: 5
 max_faults: 2

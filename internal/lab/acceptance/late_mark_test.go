@@ -4,10 +4,9 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
-	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-func TestKnownIssueWideFrameDelaysMarks(t *testing.T) {
+func TestCrashesOnNarrowLinksDelayNoMarkBeyondTheBoundary(t *testing.T) {
 	t.Parallel()
 	const mismatchLimitMs = 0.2
 	source := parseScenario(t, `
@@ -21,5 +20,7 @@ faults:
   - {at_slot: 4, action: kill, target: {random: 1}, every_slots: 8}
 `)
 	mismatch := runSimulation(t, source, sim.Options{}).OutputMismatchMs
-	testutil.ExpectFailure(t, "N381", "outputs differ for over 0.2 ms", mismatch.Longest > mismatchLimitMs, true, false)
+	if mismatch.Longest > mismatchLimitMs {
+		t.Errorf("outputs differ for %v, expected at most %g ms", mismatch.Longest, mismatchLimitMs)
+	}
 }
