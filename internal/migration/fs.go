@@ -157,7 +157,7 @@ func (f *FS) removeFiles(directory string, isRemoved func(name string) bool) err
 	names, err := f.FS.ListDirectory(directory)
 	for _, name := range names {
 		if err == nil && isRemoved(name) {
-			err = f.FS.RemoveFile(filepath.Join(directory, name))
+			err = f.RemoveFile(filepath.Join(directory, name))
 		}
 	}
 	return errors.Join(err, f.FS.SyncDirectory(directory))

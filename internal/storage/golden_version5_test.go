@@ -78,7 +78,9 @@ func TestConversionHasOneResultAfterTwoCrashesAtAnyOperations(t *testing.T) {
 		}
 		// Until the identity file changes, the earlier release can still run.
 		if files := readAllFiles(t, disk); files["identity"] == originalFiles["identity"] {
-			maps.DeleteFunc(files, func(name, _ string) bool { return strings.HasSuffix(name, ".tmp") || strings.HasSuffix(name, ".upgrade") })
+			maps.DeleteFunc(files, func(name, _ string) bool {
+				return strings.HasSuffix(name, ".tmp") || strings.HasSuffix(name, ".upgrade")
+			})
 			testutil.RequireEqual(t, "files are unchanged", maps.Equal(files, originalFiles), true)
 		}
 		_, actual := openVersion5Store(t, disk)
