@@ -7,7 +7,7 @@ FIRST_EXACT_INDEX = 2
 
 
 def list_outcomes(cluster, i, first_slot, last_slot):
-    return [(row['slot'], row['state'], row['setpoint_kw'], row['output_kw']) for row in cluster.get_json(i, f'/v1/slots?from={first_slot}&to={last_slot}')['slots']]
+    return [(row['slot'], row['state'], row.get('setpoint_kw'), row.get('output_kw')) for row in cluster.get_json(i, f'/v1/slots?from={first_slot}&to={last_slot}')['slots']]
 
 
 def write_confirmed_proposal(cluster, site, kilowatts):
