@@ -10,8 +10,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
-// maxRecordSlots bounds the memory of the slot summaries: 24 hours.
-const maxRecordSlots = int64(24 * time.Hour / model.SlotDuration)
+// maxRecordSlots bounds the memory of the slot summaries: 7 days.
+const maxRecordSlots = int64(7 * 24 * time.Hour / model.SlotDuration)
 
 func newRecordCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -26,7 +26,7 @@ func newRecordCommand() *cobra.Command {
 	flags.addFlags(command)
 	set := command.Flags()
 	at := set.String("at", "", "show each site's output at TIME, and explain that slot")
-	from := set.String("from", "", "first slot of a range of at most 24 hours to report on")
+	from := set.String("from", "", "first slot of a range of at most 7 days to report on")
 	to := set.String("to", "", "last slot of the range (default: the slot that ended last)")
 	outputDirectory := set.String("out", "", "new or empty directory for the range's CSV files")
 	command.MarkFlagsOneRequired("at", "from")

@@ -65,6 +65,9 @@ func reportRange(command *cobra.Command, sources *recordSources, first, last int
 		if err := writeSummaryFile(outputDirectory, first, report.event.Summaries); err != nil {
 			return err
 		}
+		if err := writeSiteEnergyFile(outputDirectory, report.Sites); err != nil {
+			return err
+		}
 	}
 	return printReply(command, printsJSON, report, report.formatText())
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/api/apitest"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
+	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -102,7 +103,7 @@ func TestRecordGathersARangeAndNamesWhatItCannotRead(t *testing.T) {
 	}
 	runCommand(t, arguments, exitUsage, "expected a new or empty directory")
 	runCommand(t, "record --at 6400000001 "+directory+" "+directory, exitFailure, "already read")
-	for arguments, cause := range map[string]string{"--at 5": "expected --config", "--at noon " + directory: "--at=", "--from 1 --to 999999 " + directory: "expected 1 to 345600"} {
+	for arguments, cause := range map[string]string{"--at 5": "expected --config", "--at noon " + directory: "--at=", "--from 1 --to 2419201 " + directory: "expected 1 to 2419200"} {
 		runCommand(t, "record "+arguments, exitUsage, cause)
 	}
 }
@@ -156,4 +157,26 @@ func TestPrunedSlotsAreNotExportedAsPending(t *testing.T) {
 	output := runCommand(t, "slots --format csv"+formatRange(prunedEnd), 0, "3 of the slots")
 	testutil.RequireEqual(t, "pending slots", strings.Count(output, "pending"), 1)
 	runCommand(t, "record"+formatRange(prunedEnd), 0, "1 of the 4 slots")
+}
+
+// Site 0 shows a share of 30 MW for 20.75 s, and then stops. The range has two days.
+func TestRecordGivesEnergyAndOffTimeOverSeveralDays(t *testing.T) {
+	cluster := model.NewCluster(3, 1, 1)
+	cluster.Policy.SheddableKilowatts = []uint32{50_000, 25_000, 25_000}
+	clusterConfig, err := config.NewLoopback(cluster, config.DefaultBasePort)
+	testutil.RequireNoError(t, err)
+	clusterConfig.ClusterID, clusterConfig.Controllers[0].Name = "grid", "=North"
+	configPath, err := config.WriteDirectory(t.TempDir(), clusterConfig)
+	testutil.RequireNoError(t, err)
+	arguments := fmt.Sprintf("record --config %s %s --from %d", configPath, writeSiteDirectory(t, 0, false), recordStart)
+	// With a directory for each site, the command calls no API.
+	arguments += " " + writeSiteDirectory(t, 1, true) + " " + writeSiteDirectory(t, 2, true)
+	runCommand(t, fmt.Sprintf("%s --to %d", arguments, recordStart+2*345_600-1), 0,
+		"0.173     20.75s", "share kept without a controller for 47h59m39s", "shed 0.173 MWh.", "shed 1439.825 MWh more.")
+	outputDirectory := t.TempDir()
+	runCommand(t, fmt.Sprintf("%s --to %d --out %s", arguments, recordStart+83+14_400, outputDirectory), 0)
+	contents, err := os.ReadFile(filepath.Join(outputDirectory, "sites.csv"))
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "sites.csv", strings.Split(string(contents), "\n")[:2],
+		[]string{"site,name,shed_mwh,off_s,kept_mwh,kept_off_s,unknown_s", "0,'=North,0.173,20.75,30.000,3600,0"})
 }

@@ -18,7 +18,7 @@ const maxPrintedRows = 40
 
 // formatText puts the conclusions last, where 1,000 rows do not scroll them away.
 func (r *rangeReport) formatText() string {
-	return formatTable("Sites", "SITE\tSHARE_KW\tTAKEN_KW\tHIGHEST_OUTPUT_KW\tSINCE\tREMARKS", r.listSiteRows()) +
+	return formatTable("Sites", "SITE\tSHARE_KW\tTAKEN_KW\tHIGHEST_OUTPUT_KW\tSINCE\tSHED_MWH\tOFF_FOR\tREMARKS", r.listSiteRows()) +
 		formatTable("Requests", "TIME\tSITE\tSOURCE\tREQUEST\tRESULT", limitRows(r.listRequestRows())) +
 		formatTable("Output", "FROM\tFOR\tOUTPUT_KW\tUNTAKEN_KW\tUNCONFIRMED_KW\tSTILL_SHED_KW\tPROPOSER", limitRows(r.listOutputRows())) +
 		formatTable("Late slots", "FIRST_SLOT\tFROM\tFOR\tCAUSE IN THE FIRST SLOT", limitRows(r.listLateSlotRows())) +
@@ -71,8 +71,14 @@ func (r *rangeReport) listSiteRows() (rows []string) {
 		addRemark("not armed", site.DisarmedSlots)
 		addRemark("counted out", site.CountedOutSlots)
 		addRemark(fmt.Sprintf("up to %d kW still shed", site.StrandedKilowatts), site.StrandedSlots)
+		addRemark("share kept without a controller", site.KeptOffSlots)
+		offTime := ""
+		if site.OutputKilowatts != nil {
+			offTime = formatSlotCount(site.OffSlots)
+		}
 		rows = append(rows, joinCells(formatSite(site.Site), formatOptionalInteger(site.ShareKilowatts), formatOptionalInteger(site.TakenKilowatts),
-			formatOptionalInteger(site.OutputKilowatts), formatOptionalTime(site.AppliedAt), strings.Join(remarks, ", ")))
+			formatOptionalInteger(site.OutputKilowatts), formatOptionalTime(site.AppliedAt),
+			formatMegawattHours(site.ShedMegawattHours), offTime, strings.Join(remarks, ", ")))
 	}
 	return rows
 }
@@ -151,6 +157,7 @@ func (r *rangeReport) listConclusions() (lines []string) {
 			addLine("Shares need --config with a cluster file that lists sheddable loads.")
 		}
 	}
+	lines = append(lines, listEnergyConclusions(r.Sites)...)
 	if slotCount, decidedKilowatts := r.event.CountUnknownOutputs(); slotCount > 0 {
 		addLine("The cluster's output is UNKNOWN for %s, because too few sites were read, ran, or have a record of that time.", formatSlotCount(slotCount))
 		if decidedKilowatts > 0 {

@@ -41,7 +41,9 @@ type SiteResult struct {
 	// StrandedSlots counts the slots in which it did.
 	StrandedKilowatts int64 `json:"stranded_kw"`
 	StrandedSlots     int64 `json:"stranded_slots"`
+	SiteEnergy
 
+	energy energySums
 	// recordedRanges holds the slots for which the site has a record.
 	recordedRanges slotRanges
 	// crashedRanges holds the slots after a process's last stored entry. It may have run on with a failed disk, which only the marks show.
@@ -92,6 +94,7 @@ func (e *Event) AddHistory(history *client.History) {
 		}
 		e.Summaries[slot.Slot-e.FirstSlot].AddSite(site.ID, &slot)
 		e.outputs[slot.Slot-e.FirstSlot].addMarks(&slot)
+		e.addEnergy(site, &slot)
 		if site.addSlot(&slot) {
 			e.addSiteOutput(site.ID, &slot)
 		}
@@ -238,6 +241,7 @@ func (e *Event) ListSites() []SiteResult {
 	results := make([]SiteResult, 0, len(e.sites))
 	for id, site := range e.sites {
 		result := *site
+		result.SiteEnergy = site.energy.convertToEnergy()
 		for cluster, kilowatts := range highestOutputs {
 			if share := getShare(cluster, id, kilowatts); compareOptional(share, result.ShareKilowatts) > 0 {
 				result.ShareKilowatts = share

@@ -22,12 +22,17 @@ type keptRun struct {
 	state client.RunState
 }
 
+// getFollowedOutput returns what a running controller shows, or else what it showed last.
+func getFollowedOutput(output *client.SiteOutput) keptOutput {
+	if output.State == client.RunStateRunning {
+		return keptOutput{output.AppliedSlot, getEquipmentKilowatts(output)}
+	}
+	return keptOutput{output.KeptSlot, output.KeptKilowatts}
+}
+
 // addKeptSlot requires a slot after all earlier ones.
 func (s *SiteResult) addKeptSlot(slot int64, output *client.SiteOutput) {
-	run := keptRun{slot, slot + 1, keptOutput{output.KeptSlot, output.KeptKilowatts}, output.State}
-	if output.State == client.RunStateRunning {
-		run.keptOutput = keptOutput{output.AppliedSlot, getEquipmentKilowatts(output)}
-	}
+	run := keptRun{slot, slot + 1, getFollowedOutput(output), output.State}
 	if count := len(s.keptRuns); count > 0 {
 		if last := &s.keptRuns[count-1]; last.end == slot && last.keptOutput == run.keptOutput && last.state == run.state {
 			last.end++
