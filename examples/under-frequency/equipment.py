@@ -41,6 +41,10 @@ class Equipment(threading.Thread):
         self._cluster = cluster
         self._shed_kilowatts = 0
 
+    def get_shed_kilowatts(self) -> int:
+        """Returns the load that the site has disconnected. It stays off while the controller is unreachable."""
+        return self._shed_kilowatts
+
     def run(self) -> None:
         """The relay has its own connection, so that a write that waits for its confirmation delays no read."""
         if self.site.has_relay:

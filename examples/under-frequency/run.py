@@ -3,6 +3,7 @@
 
 import argparse
 import bisect
+import contextlib
 import csv
 import itertools
 import logging
@@ -11,7 +12,7 @@ import signal
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from pathlib import Path
@@ -112,13 +113,9 @@ def print_steps(steps: list[Step], trace: list[Sample], speed: float, start_seco
     print(f"\nA relay changed its proposal {change_count} times. The output changed {len(steps) - 1} times.")
 
 
-def run_example(binary: str, directory: Path, trace: list[Sample], speed: float) -> None:
-    policy_flags = [
-        "--confirmation-count=2",
-        f"--min-hold={MIN_HOLD_SECONDS / speed:.3f}s",
-        f"--restore-step-kw={RESTORE_STEP_KILOWATTS}",
-        f"--restore-interval={RESTORE_INTERVAL_SECONDS / speed:.3f}s",
-    ]
+@contextlib.contextmanager
+def start_scheme(binary: str, directory: Path, policy_flags: list[str]) -> Iterator[tuple[Cluster, list[Equipment]]]:
+    """Starts the controllers and their equipment, waits for valid outputs, and stops both on exit."""
     cluster = Cluster(binary, directory, policy_flags)
     equipment = [Equipment(cluster, site) for site in cluster.sites]
     try:
@@ -126,32 +123,52 @@ def run_example(binary: str, directory: Path, trace: list[Sample], speed: float)
             cluster.start_controller(unit.site)
             unit.start()
         wait_for_restoration(equipment, SETTLING_TIMEOUT_SECONDS)
+        yield cluster, equipment
+    finally:
+        for unit in equipment:
+            unit.is_stopping = True
+        cluster.stop_controllers()
+
+
+def run_example(binary: str, directory: Path, trace: list[Sample], speed: float) -> None:
+    policy_flags = [
+        "--confirmation-count=2",
+        f"--min-hold={MIN_HOLD_SECONDS / speed:.3f}s",
+        f"--restore-step-kw={RESTORE_STEP_KILOWATTS}",
+        f"--restore-interval={RESTORE_INTERVAL_SECONDS / speed:.3f}s",
+    ]
+    with start_scheme(binary, directory, policy_flags) as (cluster, equipment):
         start_seconds = time.monotonic()
         replay_trace(cluster, equipment, trace, speed, start_seconds)
         restoration_seconds = MIN_HOLD_SECONDS + RESTORE_INTERVAL_SECONDS * math.ceil(compute_proposal(0) / RESTORE_STEP_KILOWATTS)
         wait_for_restoration(equipment, SETTLING_TIMEOUT_SECONDS + restoration_seconds / speed)
         observations = [observation for unit in equipment for observation in unit.observations]
-    finally:
-        for unit in equipment:
-            unit.is_stopping = True
-        cluster.stop_controllers()
     print_steps(list_steps(cluster.sites, observations), trace, speed, start_seconds)
+
+
+def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--gridpact", default="gridpact", help="the binary (default: gridpact, from PATH)")
+    parser.add_argument("--out", type=Path, help="new directory that keeps the cluster file, data directories and logs")
+
+
+def run_in_directory(output_directory: Path | None, run_scheme: Callable[[Path], None]) -> None:
+    """Calls run_scheme with output_directory or a temporary one, and exits with a message if it fails or is interrupted."""
+    logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # It logs each refused connection.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        try:
+            run_scheme(output_directory or Path(temporary_directory))
+        except (OSError, KeyboardInterrupt) as error:
+            sys.exit(f"{Path(sys.argv[0]).name}: {str(error) or 'interrupted'}")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("trace", type=read_trace, help="CSV file with the columns dtm (time) and f (Hz)")
-    parser.add_argument("--gridpact", default="gridpact", help="the binary (default: gridpact, from PATH)")
     parser.add_argument("--speed", type=int, choices=range(1, 11), default=1, metavar="1..10", help="speeds up the trace and the policy")
-    parser.add_argument("--out", type=Path, help="new directory that keeps the cluster file, data directories and logs")
+    add_cluster_arguments(parser)
     arguments = parser.parse_args()
-    logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # It logs each refused connection to the killed controller.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        try:
-            run_example(arguments.gridpact, arguments.out or Path(temporary_directory), arguments.trace, arguments.speed)
-        except (OSError, KeyboardInterrupt) as error:
-            sys.exit(f"run.py: {str(error) or 'interrupted'}")
+    run_in_directory(arguments.out, lambda directory: run_example(arguments.gridpact, directory, arguments.trace, arguments.speed))
 
 
 if __name__ == "__main__":

@@ -21,6 +21,10 @@ func TestRealControllers(t *testing.T) {
 		t.Parallel()
 		fieldbustest.RunPython(t, "testdata/test_outputs.py", binaryPath)
 	})
+	t.Run("closed loop", func(t *testing.T) {
+		t.Parallel()
+		checkClosedLoopExample(t, binaryPath)
+	})
 	t.Run("example", func(t *testing.T) {
 		t.Parallel()
 		checkExampleReport(t, fieldbustest.RunPython(t, fieldbustest.ExampleDirectory+"/run.py", fieldbustest.ExampleDirectory+"/synthetic-dip.csv", "--speed=10", "--gridpact="+binaryPath))
