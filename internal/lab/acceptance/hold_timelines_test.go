@@ -71,10 +71,12 @@ func runTimelines(t *testing.T, timelines map[string]timeline) {
 	}
 }
 
-// listWrites returns one write for each of the sites [firstID, endID).
-func listWrites(slot, firstID, endID, kilowatts int) (writes []string) {
-	for id := firstID; id < endID; id++ {
-		writes = append(writes, fmt.Sprintf("%d,%d,%d", slot, id, kilowatts))
+// listWrites returns one write for each of twenty sites.
+func listWrites(slot, kilowatts int) (writes []string) {
+	for id := range idleSiteID {
+		if !slices.Contains([]int{0, 11, 15, 22}, id) {
+			writes = append(writes, fmt.Sprintf("%d,%d,%d", slot, id, kilowatts))
+		}
 	}
 	return writes
 }
@@ -101,25 +103,25 @@ func TestAbsentSitesKeepOnlyTheirOwnHoldsShed(t *testing.T) {
 		"N26: after a restart of the cluster": {
 			writes: []string{"2,8,90000", "2,0,30000", "70,8,0"},
 			faults: []string{
-				"at_slot: 20, action: power_loss, target: {all: true}, duration_ms: 1000", "at_slot: 25, action: isolate, target: {ids: [0, 1]}",
+				"at_slot: 20, action: power_loss, target: {all: true}, duration_ms: 1000", "at_slot: 25, action: isolate, target: {ids: [0, 11]}",
 			},
 			expected: []outputSpan{{4, 70, 90_000}, {76, timelineSlots, 30_000}},
 		},
 		"N26: after faults at the first start": {
-			writes:   []string{"30,8,90000", "50,8,0"},
-			faults:   []string{"at_slot: 0, action: kill, target: {ids: [0, 1]}", "at_slot: 1, action: kill, target: {ids: [2]}, duration_ms: 300"},
-			expected: []outputSpan{{32, 50, 90_000}, {56, timelineSlots, 0}},
+			writes:   []string{"0,0,10000", "30,8,90000", "50,8,0"},
+			faults:   []string{"at_slot: 0, action: kill, target: {ids: [0, 11]}", "at_slot: 1, action: kill, target: {ids: [15]}, duration_ms: 300"},
+			expected: []outputSpan{{32, 50, 90_000}, {56, timelineSlots, 10_000}},
 		},
 		"N103: beside a dead site and an empty disk": {
 			writes: []string{"2,0,90000", "70,0,0"},
 			faults: []string{
-				"at_slot: 10, action: kill, target: {ids: [1]}", "at_slot: 30, action: kill, target: {ids: [0]}, duration_ms: 1000",
-				"at_slot: 30, action: kill, target: {ids: [2]}, duration_ms: 1000, disk: empty",
+				"at_slot: 10, action: kill, target: {ids: [11]}", "at_slot: 30, action: kill, target: {ids: [0]}, duration_ms: 1000",
+				"at_slot: 30, action: kill, target: {ids: [15]}, duration_ms: 1000, disk: empty",
 			},
 			expected: []outputSpan{{4, 70, 90_000}, {76, timelineSlots, 0}},
 		},
 		"N104 and H1: three sites fail directly after their offers": {
-			writes: slices.Concat([]string{"2,8,95000", "20,0,80000", "60,8,0"}, listWrites(20, 1, 3, 90_000), listWrites(80, 1, 3, 0)),
+			writes: []string{"2,8,95000", "20,0,80000", "20,1,90000", "20,2,90000", "60,8,0", "80,1,0", "80,2,0"},
 			faults: []string{
 				"at_slot: 20, offset_ms: 30, action: kill, target: {ids: [0]}",
 				"at_slot: 20, offset_ms: 30, action: kill, target: {ids: [1, 2]}, duration_ms: 2000, disk: empty", formatCommand(120, "release_absent"),
@@ -127,20 +129,20 @@ func TestAbsentSitesKeepOnlyTheirOwnHoldsShed(t *testing.T) {
 			expected: []outputSpan{{66, 80, 90_000}, {86, 120, 80_000}, {128, timelineSlots, 0}},
 		},
 		"N116: after a partition during twenty writes": {
-			writes: slices.Concat(listWrites(2, 2, 22, 60_000), listWrites(21, 2, 22, 90_000), listWrites(70, 2, 22, 90_000), listWrites(140, 2, 22, 0)),
+			writes: slices.Concat(listWrites(2, 60_000), listWrites(21, 90_000), listWrites(70, 90_000), listWrites(140, 0)),
 			faults: []string{
-				"at_slot: 20, action: partition, target: {ids: [2, 3, 4, 5, 6, 7, 8, 9, 10, 11]}, duration_ms: 4000",
-				"at_slot: 35, action: kill, target: {ids: [0, 1]}",
+				"at_slot: 20, action: partition, target: {ids: [3, 6, 9, 12, 13, 14, 16, 18, 20, 21]}, duration_ms: 4000",
+				"at_slot: 35, action: kill, target: {ids: [0, 11]}",
 			},
 			expected: []outputSpan{{74, 140, 90_000}, {148, timelineSlots, 0}},
 		},
-		"N117: old and empty disks after a withdrawal": {
-			writes: []string{"2,0,80000", "30,0,0", "90,8,90000", "110,8,0"},
+		"N117: a peer misses a withdrawal, and another loses its disk": {
+			writes: []string{"2,0,80000", "2,9,10000", "30,0,0", "90,8,90000", "110,8,0"},
 			faults: []string{
-				"at_slot: 20, action: kill, target: {ids: [3]}, duration_ms: 8000, disk: old", "at_slot: 40, action: kill, target: {ids: [0, 1]}",
-				"at_slot: 45, action: kill, target: {ids: [2]}, duration_ms: 1000, disk: empty",
+				"at_slot: 20, action: kill, target: {ids: [22]}, duration_ms: 8000", "at_slot: 40, action: kill, target: {ids: [0, 11]}",
+				"at_slot: 45, action: kill, target: {ids: [15]}, duration_ms: 1000, disk: empty",
 			},
-			expected: []outputSpan{{36, 90, 0}, {92, 110, 90_000}, {116, timelineSlots, 0}},
+			expected: []outputSpan{{36, 90, 10_000}, {92, 110, 90_000}, {116, timelineSlots, 10_000}},
 		},
 		"until absent_hold_timeout_ms has passed without a request": {
 			keys: "policy: {absent_hold_timeout_s: 10}", writes: []string{"2,0,80000", "2,8,30000", "80,8,0"},
@@ -155,7 +157,8 @@ func TestRequestWithinAnOutageIsNotShedAfterwards(t *testing.T) {
 	outage, nothingShed := formatOutage(t, 40, 110), []outputSpan{{36, timelineSlots, 0}}
 	runTimelines(t, map[string]timeline{
 		"W1: beside absent sites": {
-			writes: []string{"60,8,80000", "70,8,0"}, faults: []string{"at_slot: 5, action: kill, target: {ids: [0, 1, 2]}", outage}, expected: nothingShed,
+			writes: []string{"2,0,10000", "60,8,80000", "70,8,0"}, expected: []outputSpan{{36, timelineSlots, 10_000}},
+			faults: []string{"at_slot: 12, action: kill, target: {ids: [0, 11, 15]}", outage},
 		},
 		"W1: for one slot": {writes: []string{"60,8,80000"}, isOneSlot: true, faults: []string{outage}, expected: nothingShed},
 		"N105: under a policy, with a power cut": {

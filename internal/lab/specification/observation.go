@@ -147,7 +147,9 @@ func (p *progress) observeSuspension(seen *Observation, cluster *model.Cluster, 
 	}
 	// A coordinator that has just restarted lacks the marks that the others have.
 	mayHaveRestarted := int(seen.Slot-p.lastFaultSlot) <= p.responseSlots && 2*countMembers(seen.Disarmed, cluster) > cluster.CountMembers()
-	if mayHaveRestarted || p.markedRun == 0 && seen.Slot-p.lastTimelySlot > armedSlots-maxMarkDelaySlots {
+	// So do two of three coordinators that a one-way partition cuts off together.
+	mayBeCutOff := seen.Disarmed.Intersection(seen.Impaired).DifferenceCardinality(seen.Absent) >= 2
+	if mayHaveRestarted || mayBeCutOff || p.markedRun == 0 && seen.Slot-p.lastTimelySlot > armedSlots-maxMarkDelaySlots {
 		p.lastInterruptedSlot = seen.Slot
 	}
 	p.mayBeSuspended = int(seen.Slot-p.lastInterruptedSlot) <= p.responseSlots
