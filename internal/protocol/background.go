@@ -52,6 +52,10 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 				e.finishSlot(slot)
 			}
 		}
+	case *wire.UnresolvedDelta:
+		e.deferDelta(from, m)
+	case *wire.Reference:
+		e.handleReference(from, m)
 	case *wire.Pruned:
 		e.catchUp.HandlePruned(m)
 	case *wire.Adopt:

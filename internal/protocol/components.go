@@ -118,6 +118,8 @@ type Engine struct {
 	// isResumePending is set from a resume command until the next timely decision.
 	isResumePending bool
 
+	deferredDeltas []deferredDelta
+
 	timed []timed
 	// nextDue is the protocol time of the earliest timer.
 	nextDue time.Duration

@@ -53,11 +53,11 @@ func (r Rounding) MergeAllValues(table Table) Table {
 	return mergeGroups(table, r.listMergeable(table))
 }
 
-// MergeHighestValues merges the closest of the values above the Rank-th highest, until at most limit of them remain.
-// The table's own Rank-th highest value stays, but that of its join with another table can rise.
-func (r Rounding) MergeHighestValues(table Table, limit int) Table {
+// MergeHighestValues merges the closest of the values that are above the Rank-th highest and at least floor, until at most
+// limit of them remain. The Rank-th highest value of a join with other tables stays exact if it is below floor.
+func (r Rounding) MergeHighestValues(table Table, floor uint32, limit int) Table {
 	for threshold := table.GetRankedKilowatts(r.Rank, r.SiteCount); ; {
-		highest := table.listBounds(threshold+1, math.MaxUint32)
+		highest := table.listBounds(max(threshold+1, floor), math.MaxUint32)
 		if len(highest) <= limit || threshold == math.MaxUint32 {
 			return table
 		}
@@ -81,7 +81,7 @@ func (r Rounding) findClosestPair(table Table, mergeable []Bound) (pair []Bound)
 }
 
 // RoundTable raises bounds until isShortEnough holds. It first merges the closest values. It then raises all sites but
-// the absent ones, so that only those are listed. Last it raises absent sites, until at most Rank runs are listed.
+// the absent ones, so that only those are listed. Last it raises the absent sites too.
 func (r Rounding) RoundTable(table Table, isShortEnough func(Table) bool) Table {
 	for spared := r.Absent; !isShortEnough(table); {
 		mergeable := r.listMergeable(table)
@@ -93,7 +93,8 @@ func (r Rounding) RoundTable(table Table, isShortEnough func(Table) bool) Table 
 		if len(spared) == 0 {
 			break
 		}
-		spared = spared[:len(spared)*7/8]
+		// One absent site with a bound prevents a fall, so sparing only some would gain nothing.
+		spared = nil
 	}
 	return table
 }

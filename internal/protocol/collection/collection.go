@@ -140,7 +140,7 @@ func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 	content := offer.Content
 	content.RemoveInadmissible(&c.schedule.Topology.Cluster, c.requests.GetObserved())
 	target.isDirty = target.content.Merge(&content, c.ctx.SelectOfferCluster(&c.schedule.Topology.Cluster)) || target.isDirty
-	target.content.RoundRaises(c.ctx.SelectOfferCluster(&c.schedule.Topology.Cluster))
+	target.content.RoundRaises(c.ctx.SelectOfferCluster(&c.schedule.Topology.Cluster), c.requests.GetObserved())
 	target.queueTime += c.getSerializationTime(offer)
 	target.recordOffer(from, offer, c.ctx.Now-offer.Slot.GetStart())
 	if state.layout != nil {

@@ -46,6 +46,7 @@ func (w *Writer) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged 
 		return false
 	}
 	entry.Value, entry.IsTimely, entry.IsSteady = *value, decide.IsTimely, decide.IsSteady
+	w.advanceReference()
 	entry.StateBytes = w.CountStateBytes(*value)
 	if decide.IsTimely {
 		w.NewestTimely = max(w.NewestTimely, decide.Slot)
@@ -113,9 +114,7 @@ func (w *Writer) recordDecision(entry *Entry, decision model.Decision) {
 
 // Mark records that the slots of a certificate are known to its levels, counting out excluded, and may be applied from the start of actSlot.
 func (w *Writer) Mark(certificate *wire.Certificate, excluded roster.Set, actSlot model.Slot) {
-	if certificate.Anchor > w.referenceSlot {
-		w.referenceSlot, w.referenceExcluded = certificate.Anchor, excluded
-	}
+	w.adoptCertifiedReference(w.Load(certificate.Anchor), excluded)
 	epoch := w.Load(certificate.Anchor).Value.Epoch.GetEpoch()
 	for age := len(certificate.Levels) - 1; age >= 0; age-- {
 		slot, depth := certificate.Anchor-model.Slot(age), min(certificate.Levels[age], uint8(w.Topology.Cluster.Depth))

@@ -1,43 +1,73 @@
 package decisions
 
 import (
+	"slices"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-// references tracks the newest certificate. Every controller that it counts has acknowledged its anchor's value,
-// so a message to one of them needs only the bytes of an output state that differ from that value's.
+// maxFetchedStates exceeds the number of references that the senders use at one time.
+const maxFetchedStates = 8
+
+// references tracks the state against which messages carry deltas. It is that of the newest certificate's anchor,
+// which every counted controller has acknowledged. While certificates are missing, it is that of the decision before the newest.
 type references struct {
-	referenceSlot     model.Slot
-	referenceExcluded roster.Set
+	reference wire.StateReference
+	// certifiedSlot and certifiedExcluded describe the newest certificate.
+	certifiedSlot     model.Slot
+	certifiedExcluded roster.Set
+	fetchedStates     []wire.StateReference
 	stateEncoder      wire.StateEncoder
 }
 
-// getReference returns the empty reference once the mark is too old to keep a controller armed.
-// A controller that has restarted since the certificate cannot decode a delta until then, and pulls the decisions instead.
+func (t *Table) hasRecentCertificate() bool {
+	entry := t.FindDecided(t.certifiedSlot)
+	return entry != nil && t.IsMarkRecent(entry, t.ctx.Slot)
+}
+
+func (w *Writer) adoptCertifiedReference(anchor *Entry, excluded roster.Set) {
+	if slot := anchor.GetSlot(); slot > w.certifiedSlot && anchor.Value.Output.Present {
+		w.reference = wire.StateReference{Slot: slot, Encoded: anchor.Value.Output.Encoded}
+		w.certifiedSlot, w.certifiedExcluded = slot, excluded
+	}
+}
+
+// advanceReference precedes the recording of a new decision.
+func (w *Writer) advanceReference() {
+	if newest := &w.newestValue; newest.Slot > w.reference.Slot && !w.hasRecentCertificate() {
+		w.reference = wire.StateReference{Slot: newest.Slot, Encoded: newest.Value.Output.Encoded}
+	}
+}
+
 func (t *Table) getReference() wire.StateReference {
-	if entry := t.FindDecided(t.referenceSlot); entry != nil && entry.HasValue() && t.IsMarkRecent(entry, t.ctx.Slot) {
-		return wire.StateReference{Slot: t.referenceSlot, Encoded: entry.Value.Output.Encoded}
-	}
-	return wire.StateReference{}
+	reference := t.reference
+	reference.IsUnconfirmed = reference.Slot != t.certifiedSlot || !t.hasRecentCertificate()
+	return reference
 }
 
-// SelectReference returns a state that receiver holds, unless it has just restarted.
+// SelectReference returns the reference for a message to receiver.
 func (t *Table) SelectReference(receiver model.NodeID) wire.StateReference {
-	if members := t.GetDecidedRoster(t.referenceSlot); members == nil || t.referenceExcluded.Contains(receiver) ||
-		!t.Topology.GetTopologyOf(members).Cluster.IsMember(receiver) {
-		return wire.StateReference{}
-	}
-	return t.getReference()
+	reference := t.getReference()
+	reference.IsUnconfirmed = reference.IsUnconfirmed || t.certifiedExcluded.Contains(receiver)
+	return reference
 }
 
-// FindState returns the encoded output state of a decided slot, and false unless its value is in memory.
+// FindState returns the encoded output state of a decided slot, and false unless that is in memory.
 func (t *Table) FindState(slot model.Slot) (encoded string, isKnown bool) {
 	if entry := t.FindDecided(slot); entry != nil && entry.HasValue() {
 		return entry.Value.Output.Encoded, true
 	}
-	return "", false
+	if index := slices.IndexFunc(t.fetchedStates, func(state wire.StateReference) bool { return state.Slot == slot }); index >= 0 {
+		return t.fetchedStates[index].Encoded, true
+	}
+	return t.reference.Encoded, slot == t.reference.Slot
+}
+
+// RememberState makes a state that a peer has sent known to FindState.
+func (w *Writer) RememberState(state wire.StateReference) {
+	w.fetchedStates = append(w.fetchedStates[max(0, len(w.fetchedStates)+1-maxFetchedStates):], state)
 }
 
 // CountStateBytes returns how many bytes the output state of value typically takes in a message that is sent now.
@@ -45,10 +75,10 @@ func (t *Table) CountStateBytes(value model.Value) int {
 	return t.stateEncoder.CountBytes(t.getReference(), value.Output.Encoded)
 }
 
-// GetNewestStateBytes returns the Entry.StateBytes of the newest decision.
+// GetNewestStateBytes returns the Entry.StateBytes of the newest decision, or 0 if that has left the window.
 func (t *Table) GetNewestStateBytes() int {
 	if entry := t.FindDecided(t.newestValue.Slot); entry != nil {
 		return entry.StateBytes
 	}
-	return len(t.newestValue.Value.Output.Encoded)
+	return 0
 }

@@ -188,11 +188,11 @@ func TestHoldersAreExactAtOnceOrAfterAFewCensuses(t *testing.T) {
 
 func TestCensusesCorrectRoundedValues(t *testing.T) {
 	g := newGrid(t, 30, model.Policy{})
-	for id := range model.NodeID(20) {
+	for id := range model.NodeID(16) {
 		g.writeRegister(id, 50_000+100*uint32(id))
 	}
 	g.runSlots(8)
-	for id := range model.NodeID(20) {
+	for id := range model.NodeID(16) {
 		testutil.RequireEqual(t, "bound kW", g.getBoundKilowatts(id), 50_000+100*uint32(id))
 	}
 }

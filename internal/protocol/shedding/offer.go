@@ -131,8 +131,8 @@ func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 }
 
 // RoundRaises bounds the encoded length of a merged offer. A relay calls it before it passes the offer on.
-func (o *Offer) RoundRaises(cluster *model.Cluster) {
-	o.raises.setTable(roundRaises(cluster, o.raises.table, nil))
+func (o *Offer) RoundRaises(cluster *model.Cluster, state *State) {
+	o.raises.setTable(state.roundSites(cluster, o.raises.table, nil, getTableLimits(cluster).raisedSites))
 }
 
 func (o *Offer) mergeCommands(other []command) (hasChanged bool) {

@@ -2,15 +2,10 @@ package shedding
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
-
-// maxCorrectedGroupSize is the most sites with one bound of which each may ask for a value of its own.
-// The state has room for too few of any larger group to make that worthwhile.
-const maxCorrectedGroupSize = 128
 
 // Statement is what one site knows when it acknowledges an anchor.
 type Statement struct {
@@ -60,26 +55,4 @@ func (s *State) getShownSince(output model.Actuation) model.Slot {
 	default:
 		return min(changeSlot, s.slot+1)
 	}
-}
-
-// acceptsCorrection reports whether replacing the bound of site by holds is worth its bytes.
-func (s *State) acceptsCorrection(cluster *model.Cluster, site model.NodeID, holds bounds.Bound) bool {
-	bound := s.GetBound(site)
-	if bound == holds {
-		return false
-	}
-	if !bound.Covers(holds) {
-		return true
-	}
-	// While many sites keep writing, the next raise list would round the bound up again.
-	if slices.ContainsFunc(s.raiseLists, func(list raiseList) bool {
-		return hasManySites(cluster, list.table) && !holds.Covers(list.table.GetBound(site))
-	}) {
-		return false
-	}
-	groupSize := s.base.CountSites(cluster.GetSize(), func(other bounds.Bound) bool { return other == bound })
-	if groupSize <= 1 || groupSize <= maxCorrectedGroupSize && holds.Kilowatts == 0 {
-		return true
-	}
-	return (groupSize <= maxCorrectedGroupSize || holds.Kilowatts == 0) && measureTable(s.base, s.slot) < getTableLimits(cluster).correctedBytes
 }

@@ -52,7 +52,7 @@ func (t *Transport) Receive(ctx *step.Context, payload []byte, isTimeKnown bool)
 	received, err := t.endpoint.Open(model.Instant{Wall: ctx.Now, Monotonic: ctx.Instant.Monotonic}, payload)
 	t.counters.ReceivedBytes += uint64(len(payload) + model.HeaderOverheadBytes)
 	switch {
-	case err == nil, errors.Is(err, wire.ErrUnknownReference):
+	case err == nil:
 		t.counters.ReceivedDatagrams++
 		ctx.Governor.CountReceived()
 		if len(t.rejectedAt) > 0 {
@@ -163,10 +163,11 @@ func (t *Transport) SetReferences(references References) {
 	t.references, t.endpoint.FindState = references, references.FindState
 }
 
-// selectReference returns the empty reference for a reply, because its receiver may have asked after a restart.
-func (t *Transport) selectReference(bundle *step.Bundle) wire.StateReference {
-	if t.references == nil || bundle.IsReply && bundle.CopyIndex == 0 {
-		return wire.StateReference{}
+func (t *Transport) selectReference(bundle *step.Bundle) (reference wire.StateReference) {
+	if t.references != nil {
+		reference = t.references.SelectReference(bundle.To)
 	}
-	return t.references.SelectReference(bundle.To)
+	// The receiver of a reply may have asked after a restart.
+	reference.IsUnconfirmed = reference.IsUnconfirmed || bundle.IsReply && bundle.CopyIndex == 0
+	return reference
 }

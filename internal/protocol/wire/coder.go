@@ -21,11 +21,11 @@ type coder struct {
 	baseSlot    model.Slot
 	clusterSize int
 	// If states is set, encoding can send an output state as a delta against reference. Decoding gets the reference from
-	// findState, or else sets lacksReference and leaves the state empty.
-	states         *StateEncoder
-	reference      StateReference
-	findState      func(model.Slot) (string, bool)
-	lacksReference bool
+	// findState, or else sets missingSlot and leaves the state empty.
+	states      *StateEncoder
+	reference   StateReference
+	findState   func(model.Slot) (string, bool)
+	missingSlot model.Slot
 }
 
 type integer interface {

@@ -151,9 +151,7 @@ type Decide struct {
 
 func (m *Decide) code(c *coder) {
 	// The receiver of a poll can be silent because it has restarted.
-	if m.IsPoll {
-		c.reference = StateReference{}
-	}
+	c.reference.IsUnconfirmed = c.reference.IsUnconfirmed || m.IsPoll
 	isSecondRound, hasSkipped := m.Round == 2, m.SkippedCount != 0
 	c.codeFlags(&m.IsTimely, &m.IsSteady, &m.IsPoll, &isSecondRound, &hasSkipped)
 	codeOptional(hasSkipped, &m.SkippedCount, c.codeSkippedCount)

@@ -18,6 +18,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -42,17 +43,16 @@ const (
 
 // Reasons to drop a datagram.
 var (
-	ErrMalformed        = errors.New("malformed datagram")
-	ErrForged           = errors.New("datagram has an invalid tag")
-	ErrReplayed         = errors.New("datagram is a duplicate or has a stale timestamp")
-	ErrUnknownReference = errors.New("datagram has only deltas against output states that the receiver lacks")
+	ErrMalformed = errors.New("malformed datagram")
+	ErrForged    = errors.New("datagram has an invalid tag")
+	ErrReplayed  = errors.New("datagram is a duplicate or has a stale timestamp")
 )
 
 // Endpoint seals and opens the datagrams of one controller. It is not safe for concurrent use.
 type Endpoint struct {
 	// GetTagContext, unless it is nil, returns what the tag of a datagram binds whose timestamp is in a slot.
 	GetTagContext func(model.Slot) uint64
-	// FindState, unless it is nil, returns the encoded output state of a decided slot. Open omits a message that needs another.
+	// FindState, unless it is nil, returns the encoded output state of a decided slot. Open returns an UnresolvedDelta without it.
 	FindState func(model.Slot) (encoded string, isKnown bool)
 
 	states        StateEncoder
@@ -103,6 +103,10 @@ func (e *Endpoint) SealWithReference(receiver model.NodeID, unixTime time.Durati
 			e.scratch = append(e.scratch, byte(getKind(message)))
 		}
 		e.coder = coder{buffer: e.scratch, baseSlot: getTimestampSlot(timestamp), clusterSize: e.clusterSize, states: &e.states, reference: reference}
+		// A removed acceptor sends the other messages too, and answers no request for a reference.
+		if _, belongsToRounds := GetSlot(message); !belongsToRounds {
+			e.coder.reference = StateReference{}
+		}
 		message.code(&e.coder)
 		e.scratch = e.coder.buffer
 	}
@@ -161,10 +165,12 @@ func (c *coder) decodeBody(messages []Message, parsed *envelope, clusterSize int
 		if message.code(c); c.hasFailed {
 			return nil, ErrMalformed
 		}
-		if !c.lacksReference || findState == nil {
-			messages = append(messages, message)
+		if c.missingSlot != 0 {
+			decoder := *c
+			decoder.buffer, decoder.missingSlot = slices.Clone(body), 0
+			message = &UnresolvedDelta{c.missingSlot, next, decoder}
 		}
-		if len(c.buffer) == 0 {
+		if messages = append(messages, message); len(c.buffer) == 0 {
 			break
 		}
 	}
@@ -201,9 +207,7 @@ func (e *Endpoint) Open(now model.Instant, datagram []byte) (Received, error) {
 		return received, ErrReplayed
 	}
 	e.messages, err = e.coder.decodeBody(e.messages[:0], &parsed, e.clusterSize, e.FindState)
-	if received.Messages = e.messages; err == nil && len(e.messages) == 0 {
-		err = ErrUnknownReference
-	}
+	received.Messages = e.messages
 	return received, err
 }
 

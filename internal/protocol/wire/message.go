@@ -35,7 +35,7 @@ const (
 	kindAdopt
 	kindResume
 	kindPruned
-	_ // Not in use.
+	kindReference
 	kindPairVote
 	kindChunkRequest
 	kindChunk
@@ -82,17 +82,18 @@ var messageTypes = [kindCount]messageType{
 	kindStateReply:   describeType[StateReply](),
 	kindAdopt:        describeType[Adopt](),
 	kindResume:       describeType[Resume](),
+	kindReference:    describeType[Reference](),
 	kindPruned:       describeType[Pruned](),
 	kindChunkRequest: describeType[ChunkRequest](),
 	kindChunk:        describeType[Chunk](),
 	kindSuccession:   describeType[Succession](),
 }
 
-func (k kind) isKnown() bool { return k < kindCount && messageTypes[k].create != nil }
+func (k kind) isKnown() bool { return k > 0 && k < kindCount }
 
 func getKind(message Message) kind {
 	found := kindOffer
-	for !found.isKnown() || !messageTypes[found].isType(message) {
+	for !messageTypes[found].isType(message) {
 		found++
 	}
 	return found

@@ -66,6 +66,8 @@ func listExamples() []Message {
 		&Probe{Term: 4, IsTermQuery: true},
 		&ProbeReply{Token: 9, Term: 4, Seal: seal},
 		&StateRequest{Token: 9, Floor: testSlot - 2, IsHandover: true, WriteBack: consensus.Predecessor{Slot: testSlot - 3, Ballot: 2, Value: value}},
+		&Reference{StateReference: StateReference{Slot: testSlot - 9}},
+		&Reference{StateReference: StateReference{Slot: testSlot - 9, Encoded: "\x01\x02"}, IsReply: true},
 		&Succession{Step: StepRequest, Term: 4, Request: succession.Request{Phase: succession.PhaseAccept, Ballot: seal.Accepted, Successor: seal.Successor}},
 		&Succession{Step: StepReply, Term: 4, Reply: succession.Reply{Phase: succession.PhasePrepare, Ballot: seal.Promised, Seal: seal, SealedFrom: testSlot + 20, IsRestarted: true}},
 		&Decide{Slot: testSlot, Value: model.Value{Proposal: proposal, Roster: value.Roster, Output: model.OutputState{Present: true, Kilowatts: 750_000, Encoded: "\x07"}}, Round: 2},
@@ -145,9 +147,8 @@ func TestEveryMessageSurvivesARoundTrip(t *testing.T) {
 			t.Errorf("%T: measured=%d, expected %d", message, measured, sealed)
 		}
 	}
-	// Two numbers have no kind.
-	if len(seenKinds) != int(kindCount)-2 {
-		t.Errorf("the examples cover %d kinds, expected %d", len(seenKinds), kindCount-2)
+	if len(seenKinds) != int(kindCount)-1 {
+		t.Errorf("the examples cover %d kinds, expected %d", len(seenKinds), kindCount-1)
 	}
 }
 

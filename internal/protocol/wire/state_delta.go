@@ -21,12 +21,24 @@ const (
 
 	// A shorter match costs more than its literal.
 	minAlignedMatch, minJumpMatch = 3, 5
+	// Longer states in full make decisions so late after an outage that no certificate confirms a reference again.
+	maxFullStateBytes = 32
 )
 
 // StateReference is the encoded output state of a decided slot. The zero value is the empty reference.
 type StateReference struct {
 	Slot    model.Slot
 	Encoded string
+	// IsUnconfirmed means that the receiver may have to fetch the state, which takes a round trip. It is not encoded.
+	IsUnconfirmed bool
+}
+
+// selectFor returns the empty reference if encoded is too short to risk a round trip.
+func (r StateReference) selectFor(encoded string) StateReference {
+	if r.IsUnconfirmed && len(encoded) <= maxFullStateBytes {
+		return StateReference{}
+	}
+	return r
 }
 
 // StateEncoder computes deltas. It keeps the last one, because a relay sends one value to many receivers.
@@ -114,23 +126,24 @@ func (e *StateEncoder) CountBytes(reference StateReference, encoded string) int 
 	if len(encoded) <= 1 {
 		return len(encoded)
 	}
-	return min(len(encoded), 1+len(e.encodeEdits(reference.Encoded, encoded)))
+	return min(len(encoded), 1+len(e.encodeEdits(reference.selectFor(encoded).Encoded, encoded)))
 }
 
 // prefersDelta reports whether an encoding coder sends encoded as a delta.
 func (c *coder) prefersDelta(encoded string) bool {
-	return c.states != nil && len(encoded) > 1 && len(c.states.encodeEdits(c.reference.Encoded, encoded)) < len(encoded)
+	return c.states != nil && len(encoded) > 1 && c.states.CountBytes(c.reference, encoded) < len(encoded)
 }
 
-// codeStateDelta codes a delta. Decoding sets c.lacksReference if the reference is unknown.
+// codeStateDelta codes a delta. Decoding sets c.missingSlot if the reference is unknown.
 func (c *coder) codeStateDelta(encoded *string) {
 	if c.isDecoding {
 		*encoded = c.decodeStateDelta()
 		return
 	}
-	edits, distance := c.states.encodeEdits(c.reference.Encoded, *encoded), uint64(0)
-	if c.reference.Slot != 0 {
-		distance = 1 + encodeZigzag(int64(c.baseSlot-c.reference.Slot))
+	reference := c.reference.selectFor(*encoded)
+	edits, distance := c.states.encodeEdits(reference.Encoded, *encoded), uint64(0)
+	if reference.Slot != 0 {
+		distance = 1 + encodeZigzag(int64(c.baseSlot-reference.Slot))
 	}
 	c.buffer = append(binary.AppendUvarint(c.buffer, distance*2+uint64(min(len(edits), 1))), edits...)
 }
@@ -140,7 +153,11 @@ func (c *coder) decodeStateDelta() string {
 	codeUnsigned(c, &header, maxSlotDistance)
 	reference, isKnown := "", header/2 == 0
 	if !isKnown && c.findState != nil {
-		reference, isKnown = c.findState(c.baseSlot - model.Slot(decodeZigzag(header/2-1)))
+		slot := c.baseSlot - model.Slot(decodeZigzag(header/2-1))
+		c.require(slot > 0)
+		if reference, isKnown = c.findState(slot); !isKnown {
+			c.missingSlot = slot
+		}
 	}
 	source, cursor := []byte(reference), 0
 	for hasNext := header%2 != 0; hasNext && !c.hasFailed; {
@@ -154,7 +171,7 @@ func (c *coder) decodeStateDelta() string {
 			c.require(cursor >= 0)
 		}
 	}
-	if c.lacksReference = c.lacksReference || !isKnown; c.hasFailed || !isKnown {
+	if c.hasFailed || !isKnown {
 		return ""
 	}
 	decoded := string(source[len(reference):]) + reference[min(cursor, len(reference)):]

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"errors"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -17,7 +16,7 @@ func newStateDecide(encoded string) *Decide {
 // transmitWithReference returns what a receiver decodes that holds the reference if isKnown, and the datagram's length.
 func transmitWithReference(reference string, isKnown bool, messages ...Message) ([]Message, int, error) {
 	datagram := newEndpointWith(senderID, acceptAll{}).
-		SealWithReference(receiverID, testNow.Wall, StateReference{testSlot - 2, reference}, messages...)
+		SealWithReference(receiverID, testNow.Wall, StateReference{Slot: testSlot - 2, Encoded: reference}, messages...)
 	receiver := newEndpointWith(receiverID, acceptAll{})
 	receiver.FindState = func(slot model.Slot) (string, bool) { return reference, isKnown && slot == testSlot-2 }
 	received, err := receiver.Open(testNow, datagram)
@@ -67,15 +66,13 @@ func TestDeltaCostsOnlyTheChangedBytes(t *testing.T) {
 	}
 }
 
-func TestReceiverWithoutTheReferenceDropsOnlyTheDelta(t *testing.T) {
+func TestReceiverWithoutTheReferenceDecodesAShortPollButNoDelta(t *testing.T) {
 	state := createDistinctBytes(20)
 	decide, poll := newStateDecide(state+"x"), newStateDecide(state)
 	poll.IsPoll = true
-	if _, _, err := transmitWithReference(state, false, decide); !errors.Is(err, ErrUnknownReference) {
-		t.Errorf("error=%v, expected %v", err, ErrUnknownReference)
-	}
-	if messages, _, err := transmitWithReference(state, false, decide, poll); err != nil || len(messages) != 1 || *messages[0].(*Decide) != *poll {
-		t.Errorf("messages=%+v error=%v, expected only the poll", messages, err)
+	messages, _, err := transmitWithReference(state, false, decide, poll)
+	if err != nil || messages[0].(*UnresolvedDelta).ReferenceSlot != testSlot-2 || *messages[1].(*Decide) != *poll {
+		t.Errorf("messages=%+v error=%v, expected an unresolved delta and the poll", messages, err)
 	}
 }
 

@@ -1,0 +1,150 @@
+package shedding
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// This file trades exact bounds against the length of the messages. No hold depends on it, because it only raises bounds.
+// A byte that differs from the last certified state delays a decision by about 1 ms on the reference link, and after an
+// outage every byte does. So bounds are rounded up while many sites write, and censuses correct them once the writes pause.
+
+const (
+	// maxTableBytes bounds the encoding of the base and of each raise list.
+	maxTableBytes = 208
+	// maxExactRaises is how many sites keep their own values in the raises of one offer or list.
+	maxExactRaises = 4
+	// maxOutlierValues is how many values rounding keeps above the k-th highest, so that a faulty sensor raises no other site.
+	maxOutlierValues = 2
+	// maxChangingRuns is how many runs of sites a raise list has before it names all holders instead.
+	// That set changes little from slot to slot.
+	maxChangingRuns = 16
+	// fastLinkKbitPerSecond is the rate of a typical acceptor from which a cluster uses the larger tableLimits.
+	fastLinkKbitPerSecond = 1000
+)
+
+// tableLimits depend on the links. Beyond a limit on sites, all sites but the absent ones count as holders.
+type tableLimits struct {
+	// raisedSites is how many scattered sites the raises of one offer or list name, and holders how many the base does.
+	raisedSites, holders int
+	// exactHolders is how many holders keep their own values while writes go on.
+	exactHolders int
+	// correctedBytes is the length of the base from which sites stop asking for values of their own.
+	correctedBytes int
+}
+
+func getTableLimits(cluster *model.Cluster) tableLimits {
+	link := cluster.Link
+	if committee := cluster.Committee; len(committee) > 0 {
+		link = cluster.GetLink(committee[len(committee)/2])
+	}
+	if link.RateKbitPerSecond < fastLinkKbitPerSecond {
+		return tableLimits{raisedSites: 16, holders: 32, exactHolders: 8, correctedBytes: 48}
+	}
+	return tableLimits{raisedSites: 48, holders: 112, exactHolders: 16, correctedBytes: 96}
+}
+
+func newRounding(cluster *model.Cluster, absent []model.NodeID) bounds.Rounding {
+	return bounds.Rounding{Rank: cluster.GetConfirmationCount(), SiteCount: cluster.GetSize(), Absent: absent}
+}
+
+func isAnyBound(bounds.Bound) bool { return true }
+
+func countSites(cluster *model.Cluster, table bounds.Table) int {
+	return table.CountSites(cluster.GetSize(), isAnyBound)
+}
+
+// roundValues leaves a table of more than maxExactRaises sites with few distinct values.
+func (s *State) roundValues(cluster *model.Cluster, table bounds.Table) bounds.Table {
+	if countSites(cluster, table) <= maxExactRaises {
+		return table
+	}
+	rounding := newRounding(cluster, nil)
+	return rounding.MergeHighestValues(rounding.MergeAllValues(table), s.floor, maxOutlierValues)
+}
+
+// roundSites is roundValues, and raises all sites but the absent ones if table has more than limit scattered sites.
+func (s *State) roundSites(cluster *model.Cluster, table bounds.Table, absent []model.NodeID, limit int) bounds.Table {
+	return newRounding(cluster, absent).RoundTable(s.roundValues(cluster, table), func(table bounds.Table) bool {
+		return table.GetDefault().Kilowatts > 0 || table.CountRuns() <= limit/4 || countSites(cluster, table) <= limit
+	})
+}
+
+// roundBounds runs after the floor has followed the exact bounds. absent is ascending.
+func (s *State) roundBounds(cluster *model.Cluster, absent []model.NodeID) {
+	s.raiseLists = slices.Clone(s.raiseLists)
+	if last := len(s.raiseLists) - 1; last >= 0 && s.raiseLists[last].last == s.slot && !s.raiseLists[last].table.IsEmpty() {
+		list := &s.raiseLists[last]
+		list.table = s.roundNewRaises(cluster, list.table, absent)
+		s.roundBaseDuringWrites(cluster, list.table, absent)
+	}
+	s.mapTables(func(table bounds.Table) bounds.Table {
+		// Once most sites have left the default bound, a list of the remaining sites is the shorter encoding.
+		if table.GetDefault().Kilowatts > 0 && 2*countSites(cluster, table) < cluster.GetSize() {
+			table = table.RemoveSitesFrom(cluster.GetSize())
+		}
+		return newRounding(cluster, absent).RoundTable(table, func(table bounds.Table) bool {
+			return measureTable(table, s.slot) <= maxTableBytes
+		})
+	})
+}
+
+func (s *State) roundNewRaises(cluster *model.Cluster, raises bounds.Table, absent []model.NodeID) bounds.Table {
+	if raises = s.roundValues(cluster, raises); raises.CountRuns() > maxChangingRuns && raises.GetDefault().Kilowatts == 0 {
+		groups, others := raises.ListGroups(), s.getAllBounds().RemoveSites(bounds.NewMask(absent...)).RemoveSites(raises)
+		lowestPositive := groups[len(groups)-2].Bound
+		raises = raises.Join(bounds.NewUniformTable(lowestPositive).SelectSites(others))
+	}
+	return s.roundSites(cluster, raises, absent, getTableLimits(cluster).raisedSites)
+}
+
+// roundBaseDuringWrites leaves the bounds of the absent sites as they are. raises is the table of the newest list.
+func (s *State) roundBaseDuringWrites(cluster *model.Cluster, raises bounds.Table, absent []model.NodeID) {
+	mask, limits, hasManyRaises := bounds.NewMask(absent...), getTableLimits(cluster), countSites(cluster, raises) > maxExactRaises
+	present := s.base.RemoveSites(mask)
+	if countSites(cluster, present) > limits.exactHolders || hasManyRaises && cluster.GetConfirmationCount() > maxOutlierValues+1 {
+		present = s.roundSites(cluster, present, absent, limits.holders)
+	}
+	// A list leaves only by joining the base, so the base need not repeat what it covers.
+	uncovered := present.RemoveFunc(raises, func(own, raised bounds.Bound) bool { return raised.Covers(own) })
+	if hasManyRaises && uncovered.CountRuns() <= maxExactRaises {
+		present = uncovered
+	}
+	s.base = present.Join(s.base.SelectSites(mask))
+}
+
+// acceptsCorrection reports whether replacing the bound of site by holds is worth its bytes.
+func (s *State) acceptsCorrection(cluster *model.Cluster, site model.NodeID, holds bounds.Bound) bool {
+	bound := s.GetBound(site)
+	if bound == holds || !bound.Covers(holds) {
+		return bound != holds
+	}
+	limits, hasRaises := getTableLimits(cluster), false
+	for _, list := range s.raiseLists {
+		// The next list would round the bound up again.
+		if countSites(cluster, list.table) > maxExactRaises && !holds.Covers(list.table.GetBound(site)) {
+			return false
+		}
+		hasRaises = hasRaises || !list.table.IsEmpty()
+	}
+	groupSize := s.base.CountSites(cluster.GetSize(), func(other bounds.Bound) bool { return other == bound })
+	switch {
+	case groupSize > limits.holders:
+		return holds.Kilowatts == 0 && s.mayHaveFewHolders(cluster, site) && measureTable(s.base, s.slot) < maxTableBytes*3/4
+	case groupSize <= 1 || holds.Kilowatts == 0:
+		return true
+	default:
+		return (!hasRaises || groupSize <= limits.exactHolders) && measureTable(s.base, s.slot) < limits.correctedBytes
+	}
+}
+
+// mayHaveFewHolders reports whether a correction of site can help to replace a base that raises all sites by a list
+// of holders. Censuses correct the lowest sites first, so those below site show how many holders there are.
+func (s *State) mayHaveFewHolders(cluster *model.Cluster, site model.NodeID) bool {
+	const sitesPerCensus = 400
+	lowerSites := s.base.RemoveSitesFrom(int(site))
+	limit := getTableLimits(cluster).holders
+	return lowerSites.CountRuns() <= limit && countSites(cluster, lowerSites) <= limit+min(sitesPerCensus, cluster.GetSize()/8)
+}

@@ -1,0 +1,34 @@
+package wire
+
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
+// Reference asks the sender of a delta for the encoded output state of the decided Slot, or is the reply.
+type Reference struct {
+	StateReference
+	IsReply bool
+}
+
+func (m *Reference) code(c *coder) {
+	c.codeFlags(&m.IsReply)
+	if c.codeSlot(&m.Slot); m.IsReply {
+		c.codeString(&m.Encoded, model.MaxOutputStateBytes)
+	}
+}
+
+// UnresolvedDelta stands for a received message whose output state is a delta against one that the receiver lacks.
+// It cannot be sent.
+type UnresolvedDelta struct {
+	ReferenceSlot model.Slot
+	kind          kind
+	// decoder is at the start of a copy of the message's body.
+	decoder coder
+}
+
+func (*UnresolvedDelta) code(c *coder) { c.require(false) }
+
+// Resolve returns the message, or false if it is malformed or still needs an unknown state.
+func (m *UnresolvedDelta) Resolve() (Message, bool) {
+	decoder, message := m.decoder, messageTypes[m.kind].create()
+	message.code(&decoder)
+	return message, !decoder.hasFailed && decoder.missingSlot == 0
+}
