@@ -1,5 +1,7 @@
 # Checks that see a failure to shed, to restore or to recover
 
+This describes replica groups. [The specification of the output](output-specification.md) has replaced it.
+
 ## Problem
 
 b1f4541 failed its main job in an emergency while every check passed.

@@ -1,5 +1,7 @@
 # Model-checking the rules of requests
 
+This describes replica groups. [The specification of the output](output-specification.md) has replaced it.
+
 Three Spin models replace `holds.pml`. They were written from the code, not from the design, together with a
 model-labelled review of `internal/protocol/{requests,shedding}`. spec/README.md has sizes and variants.
 
