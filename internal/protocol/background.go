@@ -75,7 +75,7 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 
 // handleStateReply also learns of an epoch and a history that every acceptor has lost.
 func (e *Engine) handleStateReply(from model.NodeID, reply *wire.StateReply) {
-	if reply.Configuration.Epoch > max(e.epochs.GetKnownEpoch(), 1) {
+	if reply.Configuration.Epoch > e.epochs.GetKnownEpoch() {
 		e.epochs.ObserveConfigurationID(reply.Configuration)
 		e.distributor.ObserveHolder(from)
 	}
@@ -86,7 +86,7 @@ func (e *Engine) handleStateReply(from model.NodeID, reply *wire.StateReply) {
 
 func (e *Engine) passConfigurationToTransfer() {
 	e.transfer.Configuration = e.epochs.GetConfigurationID()
-	e.transfer.IsFetching = e.transfer.Configuration.Epoch > e.catalog.GetCurrent().Epoch
+	e.transfer.IsFetching = e.transfer.Configuration.Epoch > e.catalog.GetCurrent().Epoch || e.epochs.IsFileRefuted()
 }
 
 // adoptClockReading does what a new frame or floor allows.
