@@ -70,6 +70,17 @@ func TestWindowStopsAtItsLimitIfNoBreakerIsConfirmed(t *testing.T) {
 	testutil.RequireEqual(t, "nominal kW of the window", input.Order.SumKilowatts(decision.Window), 400_000)
 }
 
+func TestRotationClosesNoFeederUntilItsReplacementsAreOpen(t *testing.T) {
+	previous := Decision{Slot: 1, OutputKilowatts: 80_000, State: State{Window: Window{Count: 12}, Phase: PhaseRotating}}
+	input := Input{Slot: 2, OutputKilowatts: 80_000, Order: NewMeritOrder(newUniformTable(3)).ExcludeSites(nil)}
+	for report, expected := range map[Report]Window{
+		{OffKilowatts: 80_000, PendingKilowatts: 16_000}: {Count: 12}, {OffKilowatts: 96_000}: {Offset: 1, Count: 11},
+	} {
+		input.Certificate = Certificate{Slot: 1, IsComplete: true, Report: report}
+		testutil.RequireEqual(t, "window", Decide(previous, input).Window, expected)
+	}
+}
+
 func BenchmarkLargestFleet(b *testing.B) {
 	table := newUniformTable(3)
 	var unlisted []model.NodeID

@@ -146,7 +146,8 @@ func (s *Site) adoptOpenBreakers(now time.Duration, ranks rankSet, fleet Report)
 	}
 }
 
-// ApplySlot sets the commands for a decision that is due and marked. Slots must be applied in ascending order.
+// ApplySlot sets the commands for a decision that is due and marked. The caller passes slots in ascending
+// order, and only while the site is listed: other sites replace the feeders of an unlisted one.
 func (s *Site) ApplySlot(now time.Duration, decision Decision, fleet Report) {
 	s.PlanSlot(now, decision, fleet)
 	if s.isAbsent {

@@ -169,3 +169,12 @@ func TestRestartDuringAnEventClosesNoBreakerInTheWindow(t *testing.T) {
 	f.sendReading(0, model.BreakerOpen)
 	f.requireSlot(inside, commandOpen, Report{OffKilowatts: 8000})
 }
+
+func TestDecisionFromBeforeAnAbsenceIsNotApplied(t *testing.T) {
+	f, decision := newRunningSiteFixture(t), inside
+	decision.Slot = f.plannedSlot + 1
+	f.PlanSlot(f.now, decision, f.fleet)
+	f.MarkAbsent()
+	f.ApplySlot(f.now, decision, f.fleet)
+	testutil.RequireEqual(t, "command", f.AppendStatuses(nil, f.now)[0].Command, commandClose)
+}
