@@ -31,7 +31,7 @@ func (e *Engine) explainFence(now model.Instant) string {
 		return "the clock is not verified: " + e.explainUnverifiedClock(now)
 	case e.hasFutureDecision(slot):
 		return e.explainStepBack(slot)
-	case e.clock.HasLastingDiskWait():
+	case e.clock.HasLastingDiskWait() || e.transfer.AwaitsClocks():
 		return cmp.Or(e.explainFutureState(), e.explainDiskWait())
 	case e.isStalledInTermChange():
 		return e.explainTermChange()

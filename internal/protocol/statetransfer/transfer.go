@@ -102,8 +102,9 @@ func (t *Transfer) StartSlot() {
 	if t.isResuming = t.isResuming && state != model.DiskCurrent; t.log.Guard.IsAboveFloor(t.ctx.Slot) {
 		floor = t.log.Guard.GetFloor()
 	}
+	isStalled := t.schedule.IsStalled() || t.AwaitsClocks()
 	switch {
-	case !t.log.IsAcceptor() || state.HasVoteLog() && !t.isResuming && !t.needsConfirmation() || !t.schedule.IsStalled() || t.slotCount <= startDelaySlots:
+	case !t.log.IsAcceptor() || state.HasVoteLog() && !t.isResuming && !t.needsConfirmation() || !isStalled || t.slotCount <= startDelaySlots:
 		t.read = nil
 	case state == model.DiskUnused && (floor == 0 || t.log.MayBeFirstStart()) && !t.isResuming:
 		// The horizon read shows a first start with tokens, and needs the budget.
@@ -116,6 +117,9 @@ func (t *Transfer) StartSlot() {
 		t.SetTimer(timerRequests, 0, t.schedule.DrawQuietTime())
 	}
 }
+
+// AwaitsClocks reports whether a resume waits for the slot of a stored state. History that is fetched meanwhile looks like new decisions.
+func (t *Transfer) AwaitsClocks() bool { return t.isResuming && t.GetNewestStateSlot() > t.ctx.Slot }
 
 // needsConfirmation reports whether a read must replace the further promise that a restarted acceptor requires. An acceptor with a failed disk can answer only the read.
 func (t *Transfer) needsConfirmation() bool {
