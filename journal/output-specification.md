@@ -59,7 +59,7 @@ It is weaker in these cases, all but the last because the design is:
 - For 3L+6 slots after an interruption, a slot may keep the previous output, because its coordinators may lack a mark. One that changes it is checked in full.
 - A slot without an output leaves the next step uncertain by one slot.
 
-It is not shorter: about 1,400 lines, as before. Most of them handle uncertain slots and replies, which no design removes.
+It is not shorter: about 1,500 lines, as before. Most of them handle uncertain slots and replies, which no design removes.
 
 Wrong guesses, each found by the campaign:
 
