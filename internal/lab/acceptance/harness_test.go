@@ -69,6 +69,16 @@ func getTopology(source *scenario.Scenario) *overlay.Topology {
 
 func runSimulation(t *testing.T, source *scenario.Scenario, options sim.Options) *runResult {
 	t.Helper()
+	result := runBeyondAssumptions(t, source, options)
+	if result.ViolationCount > 0 {
+		t.Fatalf("violation_count=%d, first: %+v", result.ViolationCount, result.Violations[0])
+	}
+	return result
+}
+
+// runBeyondAssumptions leaves the violations to the caller.
+func runBeyondAssumptions(t *testing.T, source *scenario.Scenario, options sim.Options) *runResult {
+	t.Helper()
 	result := &runResult{t: t, source: source}
 	options.OutputDirectory = t.TempDir()
 	t.Cleanup(func() {
@@ -79,9 +89,6 @@ func runSimulation(t *testing.T, source *scenario.Scenario, options sim.Options)
 	var err error
 	if result.Summary, err = sim.Run(t.Context(), source, options); err != nil {
 		t.Fatal(err)
-	}
-	if result.ViolationCount > 0 {
-		t.Fatalf("violation_count=%d, first: %+v", result.ViolationCount, result.Violations[0])
 	}
 	result.slots = readSlots(t, options.OutputDirectory, source.Depth)
 	return result

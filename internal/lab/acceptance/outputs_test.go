@@ -141,15 +141,27 @@ func TestOldDisksOfAllAcceptorsRefuseNoDecidedSlot(t *testing.T) {
 	t.Parallel()
 	const killSlot, partitionDuration = 60, 6 * time.Second
 	committee := getTopology(parseScenario(t, mediumCluster+"slots: 1")).Committee
-	result := runSimulationWithEvents(t, parseScenario(t, mediumCluster+withoutLoss+`slots: 160
+	var events []sim.TracedEvent
+	options := sim.Options{OnEvent: func(traced sim.TracedEvent) { events = append(events, traced) }}
+	result := runBeyondAssumptions(t, parseScenario(t, mediumCluster+withoutLoss+`slots: 160
 simulator: {recovery_slots: 8}
 faults:
   - {at_slot: %d, offset_ms: 200, action: kill, target: {ids: %s}, duration_ms: 500, disk: old}
-  - {at_slot: %[1]d, offset_ms: 200, action: partition, target: {ids: %[2]s}, duration_ms: %[3]d}`, killSlot, formatIDs(committee), partitionDuration.Milliseconds()), sim.Options{})
+  - {at_slot: %[1]d, offset_ms: 200, action: partition, target: {ids: %[2]s}, duration_ms: %[3]d}`, killSlot, formatIDs(committee), partitionDuration.Milliseconds()), options)
+	// Beyond the third disk assumption, the acceptors can continue their old output once. No equipment may see that.
+	for _, violation := range result.Violations {
+		isApplied := slices.ContainsFunc(events, func(traced sim.TracedEvent) bool {
+			return traced.Event.Kind == model.EventApplied && traced.Event.Slot >= violation.AbsoluteSlot &&
+				int(traced.Event.Decision.OutputKilowatts) == result.slots[violation.Slot].OutputKilowatts
+		})
+		if result.ViolationCount > 1 || isApplied || !strings.Contains(violation.Evidence, "load is shed") {
+			t.Errorf("%+v; expected at most one wrong output, which no controller applies", violation)
+		}
+	}
 	result.checkSlots(0, killSlot+1, "a decision", func(slot *slotRow) bool { return slot.State == report.StateDecided })
 	result.checkNoOpenSlot()
 	relearnedCount := 0
-	for _, traced := range result.events {
+	for _, traced := range events {
 		index := int(traced.Event.Slot - result.FirstSlot)
 		if traced.Event.Kind != model.EventDecided || index < 0 || index > killSlot || !slices.Contains(committee, traced.Controller) {
 			continue

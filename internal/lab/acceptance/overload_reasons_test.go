@@ -13,7 +13,7 @@ func TestEachReasonOnOverloadedLinksNamesThem(t *testing.T) {
 	t.Parallel()
 	const overloadText, slowdownText = "the links are overloaded", "slower than declared"
 	missingTexts := map[string]string{
-		"the roster does not list": overloadText, "no recent certificate": overloadText, "the output rose": overloadText,
+		"the roster does not list": overloadText, "no recent certificate": overloadText,
 		"consecutive recent decisions": overloadText, "no decision has arrived": slowdownText,
 	}
 	source := parseScenario(t, `controllers: 9

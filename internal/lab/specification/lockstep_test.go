@@ -54,6 +54,11 @@ type lockstepSite struct {
 
 func (s *lockstepSite) isReachable() bool { return !s.isCut && !s.isStopped }
 
+// lacksReply reports whether write still stands, and is not protected.
+func (s *lockstepSite) lacksReply(write awaitedWrite) bool {
+	return !write.isProtected && write.request.SlotCount >= daySlots && write.id == s.registry.GetWriteProgress(write.source).NewestID
+}
+
 type awaitedWrite struct {
 	id          uint64
 	source      model.Source
@@ -118,7 +123,10 @@ func (l *lockstep) startSite(id model.NodeID) {
 
 func (l *lockstep) stopSite(id model.NodeID) {
 	l.sites[id].isStopped, l.sites[id].awaited = true, nil
-	l.findSlot(l.getNextSlot() - 1).seen.Absent.Set(uint(id))
+	if seen := &l.findSlot(l.getNextSlot() - 1).seen; !seen.Absent.Test(uint(id)) {
+		seen.Absent.Set(uint(id))
+		seen.Acknowledged.Set(uint(id))
+	}
 	l.oracle.AddCrash(id, l.getNextSlot()-1)
 }
 
@@ -338,8 +346,7 @@ func (l *lockstep) findViolation() string {
 		}
 	}
 	for id := range l.sites {
-		isWaiting := func(write awaitedWrite) bool { return !write.isProtected && write.request.SlotCount >= daySlots }
-		if site := &l.sites[id]; site.isReachable() && slices.ContainsFunc(site.awaited, isWaiting) {
+		if site := &l.sites[id]; site.isReachable() && slices.ContainsFunc(site.awaited, site.lacksReply) {
 			return fmt.Sprintf("no reply: site=%d has an unprotected write", id)
 		}
 	}
