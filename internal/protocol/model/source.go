@@ -23,6 +23,8 @@ const (
 	labSource SourceSet = 1
 	// AllSources contains every source of any configuration.
 	AllSources SourceSet = 1<<(MaxSourceCount+1) - 1
+	// DeclarableSources lacks the implicit source, for which a restarted site must not wait unless it was used.
+	DeclarableSources = AllSources &^ labSource
 )
 
 var (

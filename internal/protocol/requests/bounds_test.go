@@ -250,3 +250,83 @@ func TestChangeOfTheOrderModeNeitherAddsNorRestoresLoad(t *testing.T) {
 	g.changePolicy(model.Policy{RestoresOnlyOnRelease: true})
 	g.requireOutput(4, 545)
 }
+
+func TestRewindKeepsALastingHoldBelowATimedOne(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{})
+	g.writeRegister(1, 500)
+	g.proposeLoad(1, 600, 20)
+	g.runSlots(4)
+	g.base.Value.Output = shedding.DetachState(g.base.Slot, g.base.Value, g.base.Slot)
+	g.restartCluster()
+	g.runSlots(20)
+	g.requireOutput(60, 500)
+}
+
+func TestWritesAfterARestartDoNotExtendTheInheritedBound(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	g.proposeLoad(1, 300, 40)
+	g.runSlots(4)
+	g.restartController(1)
+	g.runSlots(4)
+	g.writeRegister(1, 900)
+	g.runSlots(4)
+	g.writeRegister(1, 100)
+	g.requireFall(300)
+	g.requireOutput(23, 300)
+	g.requireFall(100)
+}
+
+func TestRestartedSiteWaitsForNoSourceThatCannotHaveAHold(t *testing.T) {
+	for name, convert := range map[string]func(*grid){
+		"new name": func(g *grid) {
+			g.changeCluster(func(next *model.Cluster) { next.Policy.SourceNames = []string{"feeder", "modbus"} })
+		},
+		"resume": func(g *grid) { g.base.Value.Output = shedding.RecoverState(g.base, g.base.Slot, 900) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGrid(t, 1, model.Policy{SourceNames: []string{"modbus"}})
+			g.writeRegister(0, 900)
+			g.runSlots(12)
+			convert(g)
+			g.restartCluster()
+			g.requireOutput(10, 900)
+			g.writeRegister(0, 0)
+			g.requireFall(0)
+		})
+	}
+}
+
+func TestRedeclaredSourceDoesNotReviveTheHoldOfAnAbsentSite(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	g.proposeLoad(1, 900, 1000)
+	g.runSlots(4)
+	absent := g.controllers[1]
+	g.restartController(1)
+	g.controllers[1].isDown = true
+	g.changeCluster(func(next *model.Cluster) {
+		next.Policy.SiteSources = []model.SourceSet{0, 0, 0, 0, next.FindSource("http")}
+	})
+	g.requireOutput(4, 0)
+	g.changeCluster(func(next *model.Cluster) { next.Policy.SiteSources = nil })
+	g.requireOutput(40, 0)
+	g.controllers[1] = absent
+	g.requireOutput(40, 0)
+	g.proposeLoad(1, 700, 1000)
+	g.requireOutput(4, 700)
+}
+
+func TestRetriedPartialReleaseEndsAHoldFromAfterTheFailedOne(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	g.isDisarmed = true
+	g.submitCommand(0, releaseAbsentCommand)
+	g.runSlots(14)
+	g.requireResults(0, model.ErrCommandExpired)
+	g.isDisarmed = false
+	g.proposeLoad(1, 900, 1000)
+	g.runSlots(4)
+	g.controllers[1].isCutOff = true
+	g.submitCommand(0, releaseAbsentCommand)
+	g.requireFall(0)
+	g.controllers[1].isCutOff = false
+	g.requireOutput(10, 0)
+}

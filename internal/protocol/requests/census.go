@@ -59,8 +59,10 @@ func (r *Registry) GetCensus(anchor Anchor, output model.Actuation) shedding.Cen
 		state = new(shedding.DecodeState(anchor.Slot, anchor.Value))
 	}
 	stated := r.buildStatement(anchor.Slot)
-	stated.IsUncounted, stated.Output = !r.canStateHolds(state, anchor.Cluster), output
-	stated.AwaitsCensus = r.isAwaitingCensus(anchor.Slot)
+	stated.IsUncounted, stated.AwaitsCensus, stated.Output = r.hasMissedCommand(state), r.isAwaitingCensus(anchor.Slot), output
+	if !stated.IsUncounted && !r.canStateHolds(state, anchor.Cluster) {
+		stated.IsUncounted, stated.Inherited = true, r.inherited.RemoveExpired(anchor.Slot)
+	}
 	if r.newestStatedAnchor = max(r.newestStatedAnchor, anchor.Slot); state.GetPendingSlot() > r.observed.GetReleaseSlot() {
 		r.statedPendingAnchor, r.statedPendingSlot = max(r.statedPendingAnchor, anchor.Slot), max(r.statedPendingSlot, state.GetPendingSlot())
 	}
@@ -68,15 +70,15 @@ func (r *Registry) GetCensus(anchor Anchor, output model.Actuation) shedding.Cen
 	return cached.census
 }
 
-// canStateHolds reports whether the known writes are exactly the site's holds in anchor, whose configuration is cluster.
-func (r *Registry) canStateHolds(anchor *shedding.State, cluster *model.Cluster) bool {
+// hasMissedCommand reports whether anchor has a command that the site has not applied, because that decision was not timely.
+func (r *Registry) hasMissedCommand(anchor *shedding.State) bool {
 	id, observed := r.config.ID, &r.observed
-	// The site has not applied the commands of a decision that it does not know to be timely.
-	hasMissedCommand := anchor.GetSlot() > observed.GetSlot() &&
+	return anchor.GetSlot() > observed.GetSlot() &&
 		(anchor.GetReleaseSlot() != observed.GetReleaseSlot() || anchor.GetBlockedThrough(id) != observed.GetBlockedThrough(id))
-	if hasMissedCommand {
-		return false
-	}
+}
+
+// canStateHolds reports whether the known writes include all holds of the site in anchor, whose configuration is cluster.
+func (r *Registry) canStateHolds(anchor *shedding.State, cluster *model.Cluster) bool {
 	return r.knowsAllHolds || anchor.GetPendingSlot() != 0 || cluster != nil && len(r.listUnknownSources(cluster, anchor.GetSlot())) == 0
 }
 

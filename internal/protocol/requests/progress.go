@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -106,7 +107,7 @@ func (r *Registry) isAwaitingCensus(anchor model.Slot) bool {
 
 // ExplainWrite says what the newest write of client waits for.
 func (r *Registry) ExplainWrite(client model.Source) string {
-	progress, unknown := r.GetWriteProgress(client), r.listUnknownSources(r.config.Cluster, shedding.Forever-1)
+	progress, unknown := r.GetWriteProgress(client), r.listUnknownSources(r.config.Cluster, min(shedding.Forever-1, cmp.Or(r.inherited.Last, shedding.Forever)))
 	switch isProtected := progress.NewestID <= progress.ProtectedID; {
 	case progress.NewestID <= progress.DiscardedID:
 		return "the write has ended before a decision confirmed it"

@@ -5,6 +5,7 @@ package requests
 import (
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
@@ -40,6 +41,8 @@ type Registry struct {
 	lastWriteID     uint64
 	// knowsAllHolds is set once no hold of an earlier process can stand, under any source name.
 	knowsAllHolds bool
+	// inherited covers those holds until then. It is zero until the site has seen a state from after its start.
+	inherited bounds.Bound
 	// endedThrough is the newest first slot of the requests that a command has ended.
 	endedThrough model.Slot
 	censuses
@@ -125,7 +128,10 @@ func (r *Registry) applyRelease() {
 	default:
 		// The site has stated its holds for the release. Its bound shows whether that statement was counted.
 		if r.observed.GetBound(r.config.ID).Kilowatts == 0 {
-			r.endWrites(func(w *write) bool { return w.first <= r.statedPendingSlot && w.kilowatts > 0 }, false)
+			// If that release has failed, a later one has ended the holds that were covered in between.
+			r.endWrites(func(w *write) bool {
+				return w.kilowatts > 0 && (w.first <= r.statedPendingSlot || w.isCovered && w.first <= releaseSlot)
+			}, false)
 		}
 		r.knowsAllHolds = r.knowsAllHolds || r.config.IsAfterStart(r.statedPendingSlot)
 	}
@@ -139,7 +145,10 @@ func (r *Registry) endInheritance() {
 	if r.knowsAllHolds || r.observedCluster == nil || !r.config.IsAfterStart(r.observed.GetSlot()) {
 		return
 	}
-	if r.observed.GetBound(r.config.ID).Kilowatts == 0 {
+	if bound := r.observed.GetBound(r.config.ID); r.inherited.Kilowatts == 0 || r.inherited.Covers(bound) {
+		r.inherited = bound
+	}
+	if r.inherited.Kilowatts == 0 {
 		r.knowsAllHolds = true
 		return
 	}
@@ -156,7 +165,7 @@ func (r *Registry) endInheritance() {
 // listUnknownSources returns the sources that cluster declares for the site, and that can have a hold of an earlier
 // process in slot. While there is one, the site inherits its bound: it cannot state its holds.
 func (r *Registry) listUnknownSources(cluster *model.Cluster, slot model.Slot) []string {
-	if r.knowsAllHolds {
+	if r.knowsAllHolds || r.inherited.Kilowatts > 0 && r.inherited.RemoveExpired(slot).Kilowatts == 0 {
 		return nil
 	}
 	names := append(slices.Clone(cluster.GetSourceNames()), model.InterfaceLab.String())

@@ -28,7 +28,7 @@ type Census struct {
 	corrections bounds.Table
 	// omittedCount is how many of the highest sites a merge has had no room to correct. It is not encoded.
 	omittedCount int
-	// uncounted holds the ascending sites that do not know all their holds. They keep their bounds.
+	// uncounted holds the ascending sites that do not know all their holds. They keep their bounds, or correct them.
 	uncounted []model.NodeID
 	// isIncomplete means that requests or uncounted lacks a site, so that only corrections lowers bounds.
 	isIncomplete bool
@@ -70,7 +70,7 @@ func (c *Census) lowerToRequests(table bounds.Table) bounds.Table {
 	if c.isIncomplete || table.IsEmpty() {
 		return table
 	}
-	limits := bounds.NewUniformTable(bounds.Bound{Kilowatts: c.requests.getConfirmed(c.limit)})
+	limits := bounds.NewUniformTable(bounds.Bound{Kilowatts: c.requests.getConfirmed(c.limit)}).Join(bounds.NewMask(c.uncounted...))
 	for _, request := range c.requests {
 		limits = limits.Join(bounds.NewSiteTable(bounds.Bound{Kilowatts: request.Kilowatts}, request.Site))
 	}
@@ -91,10 +91,11 @@ func (s *State) applyCensus(cluster *model.Cluster, anchor model.Slot, census *C
 	previous := *s
 	hasChanged = s.joinRaiseLists(anchor)
 	withSources := removeFunc(excluded, func(site model.NodeID) bool { return cluster.GetSiteSources(site) == 0 })
-	uncounted := bounds.NewMask(withSources...).Join(bounds.NewMask(census.uncounted...))
+	absent := bounds.NewMask(withSources...)
+	uncounted := absent.Join(bounds.NewMask(census.uncounted...))
 	corrected := census.corrections.LimitKilowatts(census.corrections)
 	stated := census.lowerToRequests(s.base).RemoveSites(census.corrections).Join(corrected)
-	s.base = stated.RemoveSites(uncounted).Join(s.base.SelectSites(uncounted)).RemoveExpired(anchor)
+	s.base = stated.RemoveSites(absent).Join(s.base.SelectSites(absent)).RemoveExpired(anchor)
 
 	// A counted site has deleted the requests that its block has ended.
 	s.unblocked = removeFunc(s.unblocked, func(u unblock) bool {

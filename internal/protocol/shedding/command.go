@@ -130,10 +130,16 @@ func (s *State) blockSite(cluster *model.Cluster, site model.NodeID) {
 func (s *State) unblockSite(site model.NodeID) {
 	if s.IsBlocked(site) {
 		s.blocked = removeFunc(s.blocked, func(blocked model.NodeID) bool { return blocked == site })
-		s.unblocked = append(slices.Clone(s.unblocked), unblock{site, s.slot})
-		slices.SortFunc(s.unblocked, compareUnblocks)
+		s.endSiteRequests(site, s.slot)
 		s.discardEarlierCensuses()
 	}
+}
+
+// endSiteRequests keeps the requests of site ended whose first slot is at most through.
+func (s *State) endSiteRequests(site model.NodeID, through model.Slot) {
+	others := removeFunc(s.unblocked, func(u unblock) bool { return u.site == site })
+	s.unblocked = append(slices.Clone(others), unblock{site, through})
+	slices.SortFunc(s.unblocked, compareUnblocks)
 }
 
 func compareUnblocks(a, b unblock) int { return cmp.Compare(a.site, b.site) }

@@ -22,6 +22,8 @@ type Summary struct {
 	// confirmation count of 1, and of any value otherwise.
 	Bounds          bounds.Table
 	HasUnknownHolds bool
+	// ImplicitSources is the part of State.GetUsedSources outside model.DeclarableSources.
+	ImplicitSources model.SourceSet
 	// RewoundSlots is State.GetRewoundSlots.
 	RewoundSlots model.Slot
 }
@@ -32,21 +34,22 @@ func (s *State) GetSummary() Summary {
 	return Summary{
 		OutputKilowatts: s.policy.Output, LatchKilowatts: s.policy.Latch, FloorKilowatts: s.floor, RetainedKilowatts: s.retained,
 		FloorCount: s.floorCount, NeedsCommand: s.NeedsCommand(), IsShadow: s.isShadow, IsOrderAdditive: s.policy.IsOrderAdditive,
-		Order: s.order, Blocked: s.blocked, RewoundSlots: s.rewoundSlots,
+		Order: s.order, Blocked: s.blocked, RewoundSlots: s.rewoundSlots, ImplicitSources: s.usedSources &^ model.DeclarableSources,
 		HasUnknownHolds: true, Bounds: s.getAllBounds().RemoveFunc(bounds.Table{}, func(own, _ bounds.Bound) bool {
 			return own.Kilowatts <= min(s.floor, s.policy.Output)
 		}),
 	}
 }
 
-// newConvertedState returns the state of a refused slot in which any source can have a hold,
+// newConvertedState returns the state of a refused slot in which any declared source can have a hold,
 // and whose output can have changed just now.
 func newConvertedState(slot model.Slot, summary *Summary) State {
 	timer := policy.Timer{Start: slot, IsPending: true}
 	s := State{
 		floor: summary.FloorKilowatts, floorCount: summary.FloorCount, retained: summary.RetainedKilowatts,
-		base: summary.Bounds, hasUnknownBounds: summary.HasUnknownHolds, usedSources: model.AllSources, countedAnchor: slot,
-		isShadow: summary.IsShadow, order: summary.Order, blocked: summary.Blocked, rewoundSlots: summary.RewoundSlots,
+		base: summary.Bounds, hasUnknownBounds: summary.HasUnknownHolds, countedAnchor: slot,
+		usedSources: model.DeclarableSources | summary.ImplicitSources,
+		isShadow:    summary.IsShadow, order: summary.Order, blocked: summary.Blocked, rewoundSlots: summary.RewoundSlots,
 		policy: policy.State{
 			Output: summary.OutputKilowatts, Latch: min(summary.LatchKilowatts, summary.OutputKilowatts),
 			NeedsCommand: summary.NeedsCommand, IsOrderAdditive: summary.IsOrderAdditive, HoldTimer: timer, StepTimer: timer,
@@ -74,7 +77,7 @@ func (s *State) coverUnknownHolds(cluster, previous *model.Cluster) {
 		s.floor = s.retained
 	}
 	if bound.Kilowatts > 0 {
-		s.base, s.usedSources = s.base.Join(bounds.NewUniformTable(bound)), model.AllSources
+		s.base, s.usedSources = s.base.Join(bounds.NewUniformTable(bound)), s.usedSources|model.DeclarableSources
 	}
 }
 
@@ -122,7 +125,10 @@ func DetachState(slot model.Slot, value model.Value, target model.Slot) model.Ou
 		}
 		return max(1, moved-slot+target)
 	}
-	s.base = s.getAllBounds().MapBounds(func(b bounds.Bound) bounds.Bound { return bounds.Bound{Kilowatts: b.Kilowatts, Last: moveSlot(b.Last)} })
+	s.base = s.getAllBounds().MapBounds(func(bound bounds.Bound) bounds.Bound {
+		bound.Last = moveSlot(bound.Last)
+		return bound
+	})
 	for _, moved := range []*model.Slot{&s.order.Last, &s.policy.HoldTimer.Start, &s.policy.StepTimer.Start} {
 		*moved = moveSlot(*moved)
 	}

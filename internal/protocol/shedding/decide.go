@@ -44,7 +44,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	wasFloorOffered := s.floor > 0 && s.getStandingSetpoint() >= s.floor
 	s.advanceTo(slot)
 	offer.RemoveInadmissible(cluster, &s)
-	ended := s.adoptConfiguration(cluster, &base)
+	ended := s.adoptConfiguration(cluster, &base, evidence.Unlisted)
 	offer.raises.setTable(offer.raises.table.RemoveSites(ended))
 	commandKind := s.applyOldestCommand(cluster, offer.commands, evidence.MarkedSlot)
 	if s.releaseSlot == slot {
@@ -97,7 +97,7 @@ func (s *State) discardEarlierCensuses() { s.countedAnchor, s.hasCensus = s.slot
 
 // adoptConfiguration converts the state if cluster differs from the configuration under which it was decided.
 // It returns the mask of the sites that can have no hold in a new epoch's first slot.
-func (s *State) adoptConfiguration(cluster *model.Cluster, base *Base) (withoutHolds bounds.Table) {
+func (s *State) adoptConfiguration(cluster *model.Cluster, base *Base, unlisted []model.NodeID) (withoutHolds bounds.Table) {
 	// Equipment has seen 0 kW, and the requests and orders so far were tests.
 	if s.isShadow && !cluster.Policy.IsShadow {
 		s.endAllRequests()
@@ -113,25 +113,30 @@ func (s *State) adoptConfiguration(cluster *model.Cluster, base *Base) (withoutH
 		s.coverUnknownHolds(cluster, previous)
 	}
 	if base.HasOtherEpoch {
-		withoutHolds = s.adoptEpoch(cmp.Or(base.NextCluster, cluster), previous)
+		withoutHolds = s.adoptEpoch(cmp.Or(base.NextCluster, cluster), previous, unlisted)
 	}
 	s.hasUnknownBounds = false
 	return withoutHolds
 }
 
 // adoptEpoch runs in the first slot of an epoch. previous is nil if the earlier configuration is unknown.
-func (s *State) adoptEpoch(cluster, previous *model.Cluster) bounds.Table {
+func (s *State) adoptEpoch(cluster, previous *model.Cluster, unlisted []model.NodeID) bounds.Table {
 	var withoutHolds []model.NodeID
 	for site := range model.NodeID(cluster.GetSize()) {
-		if cluster.GetSiteSources(site) == 0 || previous != nil && !s.hasUnknownBounds && previous.GetSiteSources(site) == 0 {
+		hasSources := cluster.GetSiteSources(site) != 0
+		hasFirstSources := hasSources && previous != nil && !s.hasUnknownBounds && previous.GetSiteSources(site) == 0
+		if !hasSources || hasFirstSources {
 			withoutHolds = append(withoutHolds, site)
+		}
+		// An absent site can have missed the epochs in which it had no source, and still offer an ended hold.
+		if hasFirstSources && previous.IsMember(site) && containsSite(unlisted, site) && !s.IsBlocked(site) &&
+			len(s.blocked)+len(s.unblocked) < MaxBlockedControllers/2 {
+			s.endSiteRequests(site, s.slot-1)
 		}
 	}
 	s.clearBounds(bounds.NewMask(withoutHolds...))
 	s.discardEarlierCensuses()
-	if previous == nil || !hasPrefix(cluster.GetSourceNames(), previous.GetSourceNames()) {
-		s.usedSources = model.AllSources
-	}
+	s.usedSources = convertSources(s.usedSources, previous, cluster)
 	// A policy without a minimum hold keeps no timer, so the first minimum hold counts from this slot.
 	if cluster.Policy.MinHold > 0 && s.policy.HoldTimer == (policy.Timer{}) && s.policy.Output > 0 {
 		s.policy.HoldTimer = policy.Timer{Start: s.slot, IsPending: true}
@@ -139,8 +144,18 @@ func (s *State) adoptEpoch(cluster, previous *model.Cluster) bounds.Table {
 	return bounds.NewMask(withoutHolds...)
 }
 
-func hasPrefix(names, prefix []string) bool {
-	return len(names) >= len(prefix) && slices.Equal(names[:len(prefix)], prefix)
+// convertSources returns the set that has in next the names that sources has in previous, or all names if previous is nil.
+func convertSources(sources model.SourceSet, previous, next *model.Cluster) model.SourceSet {
+	if previous == nil || sources&model.DeclarableSources == model.DeclarableSources {
+		return sources | model.DeclarableSources
+	}
+	converted := sources &^ model.DeclarableSources
+	for _, name := range previous.GetSourceNames() {
+		if sources&previous.FindSource(name) != 0 {
+			converted |= next.FindSource(name)
+		}
+	}
+	return converted
 }
 
 // selectSetpoint takes the k-th highest proposal.

@@ -17,6 +17,8 @@ type Statement struct {
 	HasStandingRequest bool
 	// IsUncounted is set if Holds can lack a confirmed hold, or include one that a command has ended.
 	IsUncounted bool
+	// Inherited, unless it is zero, covers all holds that Holds lacks.
+	Inherited bounds.Bound
 	// AwaitsCensus is set while a write is unconfirmed.
 	AwaitsCensus bool
 	// Output is the site's last output.
@@ -36,8 +38,10 @@ func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Cens
 	}
 	if statement.IsUncounted {
 		census.uncounted = []model.NodeID{statement.Site}
-	} else if anchor.acceptsCorrection(cluster, statement.Site, statement.Holds) {
-		census.corrections = bounds.NewSiteTable(cmp.Or(statement.Holds, noHolds), statement.Site)
+	}
+	holds := statement.Holds.Join(statement.Inherited)
+	if (!statement.IsUncounted || statement.Inherited.Kilowatts > 0) && anchor.acceptsCorrection(cluster, statement.Site, holds) {
+		census.corrections = bounds.NewSiteTable(cmp.Or(holds, noHolds), statement.Site)
 	}
 	if census.getFlags() != 0 {
 		census.limit = cluster.GetConfirmationCount()
