@@ -330,3 +330,16 @@ func TestRetriedPartialReleaseEndsAHoldFromAfterTheFailedOne(t *testing.T) {
 	g.controllers[1].isCutOff = false
 	g.requireOutput(10, 0)
 }
+
+func TestLargeLoweringIsCorrectedInAFullTable(t *testing.T) {
+	g := newGrid(t, 60, model.Policy{})
+	g.cluster.Link.RateKbitPerSecond = 512
+	for id := range model.NodeID(30) {
+		g.writeRegister(id, 50_000+1000*uint32(id))
+	}
+	g.runSlots(20)
+	g.writeRegister(25, 10)
+	g.runSlots(2)
+	testutil.RequireEqual(t, "lowering", g.describeWrite(25, relay), "confirmed")
+	testutil.RequireEqual(t, "bound kW", g.getBoundKilowatts(25), 10)
+}

@@ -14,6 +14,8 @@ import (
 const (
 	// maxTableBytes bounds the encoding of the base and of each raise list.
 	maxTableBytes = 208
+	// reservedTableBytes is by how much corrections of half the value or more can exceed tableLimits.correctedBytes.
+	reservedTableBytes = 72
 	// maxExactRaises is how many sites keep their own values in the raises of one offer or list.
 	maxExactRaises = 4
 	// maxOutlierValues is how many values rounding keeps above the k-th highest, so that a faulty sensor raises no other site.
@@ -115,29 +117,42 @@ func (s *State) roundBaseDuringWrites(cluster *model.Cluster, raises bounds.Tabl
 	s.base = present.Join(s.base.SelectSites(mask))
 }
 
-// acceptsCorrection reports whether replacing the bound of site by holds is worth its bytes.
-func (s *State) acceptsCorrection(cluster *model.Cluster, site model.NodeID, holds bounds.Bound) bool {
+// selectCorrection returns a bound for site that covers holds, and whether the change is worth its bytes.
+func (s *State) selectCorrection(cluster *model.Cluster, site model.NodeID, holds bounds.Bound) (bounds.Bound, bool) {
 	bound := s.GetBound(site)
 	if bound == holds || !bound.Covers(holds) {
-		return bound != holds
+		return holds, bound != holds
 	}
 	limits, hasRaises := getTableLimits(cluster), false
 	for _, list := range s.raiseLists {
 		// The next list would round the bound up again.
 		if countSites(cluster, list.table) > maxExactRaises && !holds.Covers(list.table.GetBound(site)) {
-			return false
+			return holds, false
 		}
 		hasRaises = hasRaises || !list.table.IsEmpty()
 	}
 	groupSize := s.base.CountSites(cluster.GetSize(), func(other bounds.Bound) bool { return other == bound })
 	switch {
 	case groupSize > limits.holders:
-		return holds.Kilowatts == 0 && s.mayHaveFewHolders(cluster, site) && measureTable(s.base, s.slot) < maxTableBytes*3/4
+		return holds, holds.Kilowatts == 0 && s.mayHaveFewHolders(cluster, site) && measureTable(s.base, s.slot) < maxTableBytes*3/4
 	case groupSize <= 1 || holds.Kilowatts == 0:
-		return true
-	default:
-		return (!hasRaises || groupSize <= limits.exactHolders) && measureTable(s.base, s.slot) < limits.correctedBytes
+		return holds, true
+	case hasRaises && groupSize > limits.exactHolders:
+		return holds, false
 	}
+	// A bound that another site has costs no more bytes.
+	shared := bound
+	for _, group := range s.base.ListGroups() {
+		if group.Covers(holds) && shared.Covers(group.Bound) {
+			shared = group.Bound
+		}
+	}
+	length := measureTable(s.base, s.slot)
+	isFarAbove := shared.Kilowatts/2 >= holds.Kilowatts || shared.Last == Forever && holds.Last != Forever
+	if length < limits.correctedBytes || isFarAbove && length < limits.correctedBytes+reservedTableBytes {
+		return holds, true
+	}
+	return shared, shared != bound && length < limits.correctedBytes+reservedTableBytes
 }
 
 // mayHaveFewHolders reports whether a correction of site can help to replace a base that raises all sites by a list

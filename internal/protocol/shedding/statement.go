@@ -39,9 +39,9 @@ func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Cens
 	if statement.IsUncounted {
 		census.uncounted = []model.NodeID{statement.Site}
 	}
-	holds := statement.Holds.Join(statement.Inherited)
-	if (!statement.IsUncounted || statement.Inherited.Kilowatts > 0) && anchor.acceptsCorrection(cluster, statement.Site, holds) {
-		census.corrections = bounds.NewSiteTable(cmp.Or(holds, noHolds), statement.Site)
+	correction, isUseful := anchor.selectCorrection(cluster, statement.Site, statement.Holds.Join(statement.Inherited))
+	if isUseful && (!statement.IsUncounted || statement.Inherited.Kilowatts > 0) {
+		census.corrections = bounds.NewSiteTable(cmp.Or(correction, noHolds), statement.Site)
 	}
 	if census.getFlags() != 0 {
 		census.limit = cluster.GetConfirmationCount()
