@@ -13,6 +13,10 @@ const revocationSlots = 40
 // isRevoked reports whether an epoch has removed controller id, and the change is complete.
 func (e *Engine) isRevoked(id model.NodeID) bool {
 	current := e.catalog.GetCurrent()
+	// The cluster file of a site that waits to be added can omit members that only the same change will remove.
+	if committed := e.catalog.GetNewestCommitted(); !current.IsCommitted && committed != nil {
+		current = committed
+	}
 	if _, isRemoved := slices.BinarySearch(current.Cluster.Removed, id); !isRemoved {
 		return false
 	}

@@ -1,11 +1,14 @@
 package protocol_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -26,4 +29,23 @@ func TestDecisionsFromARemovedControllerAreIgnored(t *testing.T) {
 	c.onEvent = nil
 	testutil.RequireEqual(t, "read from the removed controller", isFalseDecisionRead(removed), false)
 	testutil.RequireEqual(t, "read from a member", isFalseDecisionRead(c.getNewest().Cluster.Committee[0]), true)
+}
+
+func TestAddedAcceptorAnswersTheCommitteeThatItsClusterFileOmits(t *testing.T) {
+	t.Parallel()
+	c := startTermCluster(t)
+	addedID := model.NodeID(len(c.members))
+	edit := func(next *model.Cluster) {
+		previous := next.Committee
+		c.replaceCommittee(next)
+		addMembers(1)(next)
+		removeMembers(previous[1:]...)(next)
+		next.Committee = slices.Concat(next.Committee[2:], []model.NodeID{previous[0], addedID})
+	}
+	file := c.getNewest().Cluster
+	edit(&file)
+	c.members = append(c.members, member{topology: overlay.NewTopology(file), files: memfs.New(), emptyDisk: model.DiskLost})
+	c.startMembers(addedID)
+	c.runFor(5 * time.Second)
+	c.applyChange(c.holder, edit)
 }
