@@ -23,4 +23,5 @@ for _ in range(3):
     delays_s.append(round(time.time() - start, 2))
     master.socket.close()
     time.sleep(0.3)
+assert IS_CONTROL or cluster.count_drops(), 'no offer was dropped'
 report_result(max(delays_s) > 2, f'seconds until N(R)=1: expected at most 2, got {delays_s}')

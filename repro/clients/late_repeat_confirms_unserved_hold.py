@@ -30,6 +30,7 @@ assert not send_setpoint(5000), 'the first command is confirmed, expected a nega
 time.sleep(0 if IS_CONTROL else 1.5)
 is_confirmed = send_setpoint(5000)
 cluster.kill_nodes([SITE])
+assert cluster.count_drops(), 'no offer was dropped'
 cluster.clear_rules()
 cluster.start_nodes(DOWN_IDS)
 wait_until(lambda: cluster.read_output(OBSERVER)[1])

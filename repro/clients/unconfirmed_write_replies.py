@@ -25,6 +25,7 @@ def write_proposals():
 if not IS_CONTROL:
     cluster.drop_offers(SITE)
     replies = write_proposals()
+    assert cluster.count_drops(), 'no offer was dropped'
     audited = {entry['interface'] for entry in cluster.get_json(SITE, '/v1/audit')['entries'] if entry['outcome'] == 'unknown'}
     if (replies, len(audited)) != ([504, 11, 0x4A], 3):
         report_result(True, f'expected replies=[504, 11, 74] and 3 audited interfaces; got {replies} and {audited}')

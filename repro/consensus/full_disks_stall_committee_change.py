@@ -26,6 +26,7 @@ with open(edited_path, 'w') as edited_file:
 cluster.drop_datagrams(cluster.ids, cluster.ids, f'@th,67,5 {SUCCESSION_KIND} @th,104,24 0x020002')
 start_thread(lambda: subprocess.run([cluster.binary, 'config', 'apply', edited_path, *client_flags], capture_output=True))
 wait_until(lambda: cluster.get_status(0)['configuration']['stage'] == 'sealing')
+wait_until(lambda: 'packets 0 ' not in run_command('nft', 'list chain inet probe input'))
 if not IS_CONTROL:
     fill_disks()
 cluster.clear_rules()

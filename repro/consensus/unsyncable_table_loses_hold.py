@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The file systems of a site and its replicas are aborted, so that reads work and syncs fail, and the four controllers restart.
+"""The file systems of a site and three others are aborted, so that reads work and syncs fail, and the four controllers restart.
 
 Expected: the site's confirmed hold of 50,000 kW stands when a higher request ends. The control leaves the file systems writable.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Datagrams to one site are delayed by 550 ms. Its Modbus master writes 80,000 kW and gets exception 5. An operator's release through another
+"""Datagrams to one site are delayed by 550 ms. Its Modbus master writes 80,000 kW and gets exception 11. An operator's release through another
 controller gets 200. The master then repeats its write, as documented, and that is confirmed. The site crashes directly after the confirmation.
 Expected (docs/guarantees.md#requests): a hold that was written and confirmed after the release keeps the output at 80,000 kW.
 --control omits the delay."""

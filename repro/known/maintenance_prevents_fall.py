@@ -1,23 +1,19 @@
 #!/usr/bin/python3
-"""Four sites that form a replica group, and have never proposed, enter maintenance at once and keep running. Three return (--one-returns: one).
+"""Four sites that have never proposed enter maintenance at once and keep running. Three return (--one-returns: one).
 Another site then lowers 80,000 kW to 0.
-Expected (P6, C9): the output falls to 0 kW, or `maintenance on` is refused. --control takes four sites of different groups."""
+Expected (P6, C9): the output falls to 0 kW. --control omits the site that stays in maintenance."""
 from harness import *
 
 cluster = Cluster(19, 4)
-groups = compute_replica_groups(cluster.ids)
-sites = groups[cluster.list_others(cluster.committee)[0]]
-source, substitute = cluster.list_others(sites)[:2]
-if IS_CONTROL:
-    sites = [substitute] + sites[1:]
-    assert all(set(group) != set(sites) for group in groups.values()), f'sites={sites} are a replica group'
+sites = [11, 15, 2, 7]
+source = cluster.list_others(sites)[0]
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 wait_until(lambda: cluster.put_proposal(source, 80000)[0] == 200)
 cluster.wait_for_output(80000)
 time.sleep(2)
 sleep_until_offset(150)
-for thread in [start_thread(lambda i: print(i, cluster.send_request(i, 'PUT', '/v1/maintenance')), i) for i in sites]:
+for thread in [start_thread(lambda i: print(i, cluster.send_request(i, 'PUT', '/v1/maintenance')), i) for i in sites[1 if IS_CONTROL else 0:]]:
     thread.join()
 time.sleep(3)
 for i in sites[1:2] if '--one-returns' in sys.argv else sites[1:]:

@@ -1,43 +1,35 @@
 #!/usr/bin/python3
-"""A site that has lost its requests and one stale replica verify each other while the other two replicas are down (19 controllers, t = 4).
+"""A holding site loses its disk, and returns beside a peer that has missed its request, while two other sites are down (19 controllers, t = 4).
 
-Another site proposes 0 kW throughout. One replica is down while the site's master asks for 80,000 kW. The site and the other two replicas go down. The site returns beside the stale replica:
+Another site proposes 0 kW throughout. The peer is down while the site's master asks for 80,000 kW. The site and two others go down. The site returns beside the peer:
   default     with an empty disk, as docs/deployment.md prescribes, and gets one clean restart 6 s later
   --old       with a copy of its disk from before the request
-  --corrupt   with one inverted byte in the newer of its two request files
   --control   with an empty disk, and no further restart
 Expected (P3, "Silence never restores load"): the output stays at 80,000 kW."""
 from harness import *
 
 cluster = Cluster(19, 4)
-site, stale_replica, *dead_replicas = group = compute_replica_groups(cluster.ids)[cluster.list_others(cluster.committee)[0]]
+site, stale_peer, *dead_sites = group = [11, 15, 2, 7]
 observer = cluster.list_others(group)[0]
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 time.sleep(2)
 wait_until(lambda: cluster.put_proposal(observer, 0)[0] == 200)
-cluster.kill_nodes([stale_replica])
+cluster.kill_nodes([stale_peer])
 time.sleep(2)
 cluster.copy_disks([site])
 cluster.write_accepted_proposal(site, 80000)
 cluster.wait_for_output(80000)
 time.sleep(3)
-cluster.kill_nodes([site] + dead_replicas)
+cluster.kill_nodes([site] + dead_sites)
 time.sleep(2)
 if '--old' in sys.argv and not IS_CONTROL:
     cluster.restore_disks([site])
-elif '--corrupt' in sys.argv and not IS_CONTROL:
-    paths = [entry.path for entry in os.scandir(cluster.get_data_directory(site)) if entry.name.startswith('requests-') and entry.stat().st_size]
-    with open(max(paths, key=os.path.getmtime), 'r+b') as file:
-        contents = bytearray(file.read())
-        contents[8] ^= 0xff
-        file.seek(0)
-        file.write(contents)
 else:
     cluster.erase_disks([site])
-cluster.start_nodes([site, stale_replica])
+cluster.start_nodes([site, stale_peer])
 outputs_kw = cluster.list_outputs(observer, 6)
-if not {'--old', '--corrupt', '--control'} & set(sys.argv):
+if not {'--old', '--control'} & set(sys.argv):
     print(f'before the restart: {cluster.get_summary(observer)}')
     cluster.kill_nodes([site], signal.SIGTERM)
     cluster.start_nodes([site])

@@ -17,10 +17,10 @@ def open_connection():
 
 
 def write_proposal(connection, kilowatts):
-    """Return 0 if the write is in force, or else the exception code."""
+    """Return 0 if the write is protected, or else the exception code."""
     connection.sendall(struct.pack('>HHHBBHHBI', 1, 0, 11, 1, 16, 0, 2, 4, kilowatts))
     reply = connection.recv(300)[7:]
-    return 0 if reply[0] == 16 or reply[1] == 5 else reply[1]
+    return 0 if reply[0] == 16 else reply[1]
 
 
 master = open_connection()

@@ -1,24 +1,26 @@
 #!/usr/bin/python3
-"""Two replicas of a site are down. Its Modbus master writes 30,000 kW once, and 0 kW one second later. Both writes get exception 5, and act.
+"""Two sites are down, and a third one's offers are lost. Its Modbus master writes 30,000 kW once, which gets exception 11, and then 0 kW.
 Expected: `record --from` lists these two requests in that order, and no request of 30,000 kW after the one of 0 kW.
 
-In the control all replicas run."""
+The control has no fault."""
 from harness import *
 
-cluster = Cluster(5, 2)
+OFFER_KIND = 1
+cluster = Cluster(9, 2)
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 time.sleep(3)
-site = 0
+site = 8
 if not IS_CONTROL:
     cluster.kill_nodes([1, 2])
     time.sleep(3)
-    wait_until(lambda: cluster.put_proposal(site, 0)[0] == 504)
+    run_nft(f'add rule inet probe input udp sport {BASE_PORT + site} @th,67,5 {OFFER_KIND} drop')
 time.sleep(1)
 first_slot = get_slot() - 1
 for kilowatts in (30000, 0):
     reply = cluster.write_modbus_proposal(site, kilowatts)
-    assert reply in (0, 5), f'reply={reply}, expected 0 or exception 5'
+    expected_reply = 11 if kilowatts and not IS_CONTROL else 0
+    assert reply == expected_reply, f'write of {kilowatts} kW: reply={reply}, expected {expected_reply}'
     time.sleep(0.3)
 time.sleep(5)
 report = json.loads(cluster.run_checked('record', '--from', first_slot, '--to', get_slot() - 2, '--json', cluster.get_address_flag(site)))

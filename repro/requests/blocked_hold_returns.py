@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-"""An operator ends the hold of a dead site with block, and unblocks it. The site restarts over an hour later.
-Expected: the hold stays ended, so the output returns to 0 kW after the next emergency (docs/policy.md#commands).
+"""An operator ends the holds of four dead sites with block, and unblocks them. They restart over an hour later, at different offsets in a slot.
+Expected: the holds stay ended, so the output returns to 0 kW after the next emergency (docs/policy.md#commands).
 
-One site suffices, but the result depends on the slot in which it is listed again, so four sites each make an attempt.
 To skip the hour, all controllers are stopped and restarted with their wall clocks 61 minutes ahead.
 --control uses 59 minutes. --real-time waits instead, and neither stops the others nor offsets a clock."""
 from harness import *
@@ -10,7 +9,7 @@ from harness import *
 cluster = Cluster(16, 4)
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
-dead_sites = sorted({max(group) for group in compute_replica_groups(cluster.ids).values()})
+dead_sites = [12, 13, 14, 15]
 relay_site, observer = cluster.list_others(dead_sites)[:2]
 assert cluster.write_proposal(relay_site, 0) == 0
 for site in dead_sites:

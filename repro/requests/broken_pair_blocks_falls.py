@@ -1,12 +1,11 @@
 #!/usr/bin/python3
-"""The path between two controllers of one replica group is cut, and one of them restarts. All controllers stay live and valid.
+"""The path between two controllers is cut, and one of them restarts. All controllers stay live and valid.
 Expected: the output follows a third site's request down to 0 kW (docs/policy.md#holds). --control restarts without the cut."""
 from harness import *
 
 cluster = Cluster(30, 3)
-groups = compute_replica_groups(cluster.ids)
-site, peer = next((site, peer) for site in cluster.list_others(cluster.committee) for peer in groups[site][1:] if peer not in cluster.committee)
-relay_site = cluster.list_others(groups[site])[0]
+site, peer = cluster.list_others(cluster.committee)[:2]
+relay_site = 0
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 time.sleep(2)
@@ -22,5 +21,5 @@ for _ in range(30):
     assert cluster.write_proposal(relay_site, 0) == 0
     time.sleep(1)
 summary = cluster.get_summary(relay_site)
-print(f'site={site} peer={peer} group={groups[site]} valid_count={cluster.count_valid(summary["output_kw"])}', summary, cluster.get_json(site, '/v1/status')['peer_problems'])
+print(f'site={site} peer={peer} valid_count={cluster.count_valid(summary["output_kw"])}', summary, cluster.get_json(site, '/v1/status')['peer_problems'])
 report_result(summary['output_kw'] != 0, f'30 s after the only request fell to 0 kW: expected output_kw=0, got output_kw={summary["output_kw"]} unlisted={summary["unlisted"]}')

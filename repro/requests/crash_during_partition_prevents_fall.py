@@ -1,12 +1,11 @@
 #!/usr/bin/python3
-# Expected failure: N116
-"""The relays of 20 of 24 sites shed load, and raise their value just as a partition separates 10 of them for 4 s. At its end, two members of the remaining
-replica group crash (t = 4). No member of that group ever has a request, and nothing restarts. After the repair every write is confirmed, and later
-all write 0 kW. Expected (docs/policy.md#holds: two replicas state a site; N116): the output falls to 0 kW. --control leaves the partition out."""
+"""The relays of 20 of 24 sites shed load, and raise their value just as a partition separates 10 of them for 4 s. At its end, two of the four sites
+without a request crash (t = 4). Nothing restarts. After the repair every write is confirmed, and later all write 0 kW.
+Expected (docs/policy.md#absent-and-restarted-sites): the output falls to 0 kW. --control leaves the partition out."""
 from harness import *
 
 cluster = Cluster(24, 4)
-group = min(compute_replica_groups(cluster.ids).values(), key=lambda group: len(set(group[:2]) & set(cluster.committee)))
+group = [20, 18, 5, 8]
 relay_sites = cluster.list_others(group)
 
 
@@ -24,8 +23,7 @@ cluster.wait_for_output(0)
 time.sleep(4)
 join_threads(start_writes(50000))
 cluster.wait_for_output(50000)
-other_groups = {frozenset(members) for members in compute_replica_groups(cluster.ids).values() if group[0] not in members}
-isolated_ids = [i for members in other_groups for i in sorted(members, key=lambda i: i in cluster.committee)[:2]]
+isolated_ids = [1, 9, 11, 14, 16, 17, 19, 21, 22, 23]
 if not IS_CONTROL:
     cluster.isolate_nodes(isolated_ids)
 writers = start_writes(60000)

@@ -4,9 +4,7 @@ Expected (docs/policy.md#after-an-outage): the ended request has no effect, and 
 from harness import *
 
 cluster = Cluster(16, 2, ['--min-hold', '10m', '--restore-step-kw', '10000', '--restore-interval', '2s'])
-relay_site, *other_sites = cluster.list_others(cluster.committee)
-group = compute_replica_groups(cluster.ids)[relay_site]
-absent_sites = [site for site in other_sites + cluster.committee if site not in group][:5]
+relay_site, absent_sites = 7, [8, 9, 11, 12, 13]
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 wait_until(lambda: cluster.put_proposal(relay_site, 40000)[0] == 200)
@@ -15,9 +13,11 @@ assert cluster.send_request(relay_site, 'POST', '/v1/release')[0] == 200
 cluster.wait_for_output(30000)
 cluster.kill_nodes(absent_sites)
 time.sleep(5)
-for kilowatts in [0] if IS_CONTROL else [80000, 0]:
-    wait_until(lambda: cluster.put_proposal(relay_site, kilowatts)[0] == 200)
+if not IS_CONTROL:
+    wait_until(lambda: cluster.put_proposal(relay_site, 80000)[0] == 200)
     time.sleep(2)
+cluster.end_request_while_disarmed(relay_site)
+time.sleep(2)
 assert cluster.read_output(relay_site)[:3] == (30000, 0, 0), cluster.read_output(relay_site)
 cluster.start_nodes(absent_sites)
 changes = cluster.trace_output(relay_site, 15)

@@ -7,9 +7,7 @@ import glob
 from harness import *
 
 cluster = Cluster(16, 2, ['--min-hold', '10m'])
-relay_site, *other_sites = cluster.list_others(cluster.committee)
-group = compute_replica_groups(cluster.ids)[relay_site]
-*absent_sites, rebooted_site = [site for site in other_sites + cluster.committee if site not in group][:6]
+relay_site, absent_sites, rebooted_site = 7, [8, 9, 11, 12, 13], 15
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 time.sleep(2)
@@ -18,7 +16,7 @@ time.sleep(5)
 wait_until(lambda: cluster.put_proposal(relay_site, 80000)[0] == 200)
 time.sleep(1)
 cluster.kill_nodes([rebooted_site])
-wait_until(lambda: cluster.put_proposal(relay_site, 0)[0] == 200)
+cluster.end_request_while_disarmed(relay_site)
 time.sleep(6)
 assert cluster.read_output(relay_site)[:3] == (0, 0, 0), cluster.read_output(relay_site)
 if '--corrupt' in sys.argv:

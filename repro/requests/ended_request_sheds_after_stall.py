@@ -4,13 +4,10 @@ The sites return 10 s later. Expected (P5, W1): the ended request, which no cont
 from harness import *
 
 cluster = Cluster(16, 2, ['--min-hold', '10m'])
-relay_site, *other_sites = cluster.list_others(cluster.committee)
+relay_site, absent_sites = 7, [8, 9, 11, 12, 13]
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 time.sleep(2)
-group = compute_replica_groups(cluster.ids)[relay_site]
-absent_sites = [site for site in other_sites if site not in group][:5]
-assert len(absent_sites) == 5
 cluster.signal_nodes(absent_sites, signal.SIGSTOP)
 time.sleep(5)
 wait_until(lambda: cluster.put_proposal(relay_site, 80000)[0] == 200)
@@ -20,7 +17,7 @@ if not IS_CONTROL:
 time.sleep(2)
 cluster.clear_rules()
 time.sleep(3)
-wait_until(lambda: cluster.put_proposal(relay_site, 0)[0] == 200)
+cluster.end_request_while_disarmed(relay_site)
 time.sleep(10)
 assert cluster.read_output(relay_site)[:3] == (0, 0, 0), cluster.read_output(relay_site)
 cluster.signal_nodes(absent_sites, signal.SIGCONT)

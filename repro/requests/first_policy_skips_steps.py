@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N322
 """A fall is at most one step in each interval, also after an outage (docs/policy.md#restoration).
 
 While over max_excluded sites are down, a timed order of 300000 kW expires, and a cluster without a restoration policy gets steps of 50000 kW.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N360 (intermittent)
 """A request that began and ended while the cluster was disarmed sheds nothing afterwards (docs/policy.md#after-an-outage).
 
 One site crashes during an event of 200000 kW, which then ends everywhere else, and those sites restart. Later, two more sites crash, so the cluster is disarmed. A request of 2 s

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A new cluster starts with one site not yet running, while a relay already asks for 50,000 kW. The relay then writes 0.
-Expected: the output falls to 0 kW, because all replicas of the missing site are up (docs/policy.md#holds). --control asks 3 s later."""
+Expected: the output falls to 0 kW, because the missing site has never had a hold (docs/policy.md#holds). --control asks 3 s later."""
 from harness import *
 
 cluster = Cluster(16, 2)

@@ -9,7 +9,7 @@ from harness import *
 
 NEW_BINARY, OLD_BINARY = map(os.path.abspath, sys.argv[1:3])
 cluster = Cluster(16, 4, binary=OLD_BINARY)
-group = min(compute_replica_groups(cluster.ids).values(), key=lambda group: len(set(group) & set(cluster.committee)))
+group = [0, 11, 15, 2]  # A replica group of bdbd3e2.
 site, stale_replica, late_sites, observer = group[0], group[3], group[:3], cluster.list_others(group)[0]
 config_path = cluster.directory + '/cluster.yaml'
 

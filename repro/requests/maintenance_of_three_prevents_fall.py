@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""With confirmation_count 2 and t = 4, an operator puts three sites of one replica group into maintenance. All keep running, and none has had a request.
-Expected (P6, W3): either a later request can fall to 0 kW, or the third maintenance is refused. --control leaves out the third."""
+"""With confirmation_count 2 and t = 4, an operator puts three sites into maintenance. All keep running, and none has had a request.
+Expected (P6, W3): a later request can fall to 0 kW. --control leaves out the third."""
 from harness import *
 
 cluster = Cluster(16, 4, ['--confirmation-count', '2'])
-group = min(compute_replica_groups(cluster.ids).values(), key=lambda group: len(set(group[:3]) & set(cluster.committee)))
-relay_sites = cluster.list_others(group)[:2]
+group = [11, 15, 2]
+relay_sites = [1, 3]
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 time.sleep(3)

@@ -1,13 +1,12 @@
 #!/usr/bin/python3
 # Upgrades from: bdbd3e2
-"""Usage: BINARY BDBD3E2 [--control]. One controller is down during an upgrade at 0 kW. Afterwards a site of its group has a confirmed hold and
-withdraws it, while another site sheds load. All controllers lose power, and all but that site start, with their disks.
-Expected (docs/policy.md#holds: a wait "lasts until three of them run with their disks"): the output follows the other site to 0 kW.
---control runs BINARY from the start."""
+"""Usage: BINARY BDBD3E2 [--control]. One controller is down during an upgrade at 0 kW. Afterwards a site that it replicated under bdbd3e2 has a confirmed hold
+and withdraws it, while another site sheds load. All controllers lose power, and all but that site start, with their disks.
+Expected (docs/policy.md#holds): the output follows the other site to 0 kW. --control runs BINARY from the start."""
 from harness import *
 
 cluster = Cluster(12, 2, binary=None if IS_CONTROL else sys.argv[2])
-group = min(compute_replica_groups(cluster.ids).values(), key=lambda group: len(set(group[:2]) & set(cluster.committee)))
+group = [11, 10, 2, 0]  # A replica group of bdbd3e2.
 site, replica, other_site = group[0], group[1], cluster.list_others(group)[0]
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)

@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-"""No site has ever had a request. After a clean stop, `config offline` raises confirmation_count from 1 to 2. Two members of one replica group stay down.
+"""No site has ever had a request. After a clean stop, `config offline` raises confirmation_count from 1 to 2. Two sites stay down.
 Two other sites later request 50,000 kW and then 0 kW. Expected (docs/policy.md#holds: a fall waits only for sites that have had a hold): the
 output falls to 0 kW. --control makes the change with `config apply` before the stop."""
 from harness import *
 
 cluster = Cluster(16, 4)
-group = min(compute_replica_groups(cluster.ids).values(), key=lambda group: len(set(group[:2]) & set(cluster.committee)))
-relay_sites = cluster.list_others(group)[:2]
+group = [11, 15]
+relay_sites = [1, 3]
 
 
 def raise_count(text):
@@ -36,7 +36,7 @@ if not IS_CONTROL:
     run_offline('prepare', 'edited.yaml', '--data-dir', cluster.get_data_directory(0), '--out', 'record')
     for i in cluster.ids:
         run_offline('install', 'record', '--data-dir', cluster.get_data_directory(i))
-cluster.start_nodes(cluster.list_others(group[:2]))
+cluster.start_nodes(cluster.list_others(group))
 cluster.wait_for_output(0)
 time.sleep(15)
 write_proposals(50000)

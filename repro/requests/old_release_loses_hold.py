@@ -1,14 +1,13 @@
 #!/usr/bin/python3
-"""A site with a hold is down with its three replicas, and an operator removes one of those replicas from the configuration.
+"""A site with a hold is down with three others, and an operator removes one of those from the configuration.
 The trigger is one release at any earlier time, as in step 6 of the commissioning. --control omits it.
-Expected: the output stays at 80,000 kW, and the change waits or is refused (docs/architecture.md#configuration-epochs)."""
+Expected: the output stays at 80,000 kW (docs/policy.md#holds)."""
 from harness import *
 
 cluster = Cluster(24, 4)
-groups = compute_replica_groups(cluster.ids)
-removed = cluster.list_others(cluster.committee)[0]
-site = groups[removed][1]
-observer = cluster.list_others(groups[site])[0]
+group = [15, 22, 0, 11]
+site, removed = group[0], group[3]
+observer = cluster.list_others(group)[0]
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 time.sleep(2)
@@ -18,13 +17,13 @@ time.sleep(8)
 assert cluster.write_proposal(observer, 0) == 0 and cluster.write_proposal(site, 80000) == 0
 cluster.wait_for_output(80000)
 time.sleep(3)
-cluster.kill_nodes(groups[site])
+cluster.kill_nodes(group)
 time.sleep(3)
-print(f'site={site} group={groups[site]} removed={removed}; before the change:', cluster.get_summary(observer))
+print(f'site={site} group={group} removed={removed}; before the change:', cluster.get_summary(observer))
 print('config apply:', cluster.apply_configuration(observer, lambda text: re.sub(rf'  - {{id: {removed},.*\n', '', text), timeout_s=15))
 lowest_kw = min(output[0] for _, output in cluster.trace_output(observer, 6) if output)
 print('after the change:', cluster.get_summary(observer))
-cluster.start_nodes([i for i in groups[site] if i != removed])
+cluster.start_nodes([i for i in group if i != removed])
 time.sleep(6)
 print('after the site has returned:', cluster.get_summary(observer))
 report_result(lowest_kw < 80000, f'expected lowest_output_kw=80000, got lowest_output_kw={lowest_kw}')

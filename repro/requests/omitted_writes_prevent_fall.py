@@ -1,12 +1,11 @@
 #!/usr/bin/python3
-"""Two members of a replica group crash at 0 kW (t = 4). No member of that group ever has a request, and nothing restarts. The relays of the 20 other
-sites then shed load. They raise their value just as a partition separates 10 of them for 4 s. After the repair every write is confirmed, and later all write 0 kW.
-Expected (docs/policy.md#holds: two replicas state a site; "A fault from before a site counted as a holder causes no wait"): the output falls to 0 kW.
---control leaves the partition out."""
+"""Two of four sites that never have a request crash at 0 kW (t = 4), and nothing restarts. The relays of the 20 other sites then shed load.
+They raise their value just as a partition separates 10 of them for 4 s. After the repair every write is confirmed, and later all write 0 kW.
+Expected (docs/policy.md#absent-and-restarted-sites): the output falls to 0 kW. --control leaves the partition out."""
 from harness import *
 
 cluster = Cluster(24, 4)
-group = min(compute_replica_groups(cluster.ids).values(), key=lambda group: len(set(group[:2]) & set(cluster.committee)))
+group = [20, 18, 5, 8]
 relay_sites = cluster.list_others(group)
 
 
@@ -27,8 +26,7 @@ time.sleep(4)
 join_threads(start_writes(50000))
 cluster.wait_for_output(50000)
 if not IS_CONTROL:
-    other_groups = {frozenset(members) for members in compute_replica_groups(cluster.ids).values() if group[0] not in members}
-    cluster.isolate_nodes([i for members in other_groups for i in sorted(members, key=lambda i: i in cluster.committee)[:2]])
+    cluster.isolate_nodes([1, 9, 11, 14, 16, 17, 19, 21, 22, 23])
 writers = start_writes(60000)
 time.sleep(4)
 cluster.clear_rules()

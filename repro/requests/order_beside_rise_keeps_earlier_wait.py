@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-"""An order ends the wait for a release, and a one-slot proposal in its slot does not count (docs/policy.md#restoration; commit 419f39c).
+"""A command acts on the demand of its slot, so load that is requested in that slot needs another command (docs/policy.md#restoration).
 
-Load waits for a release when restore_only_on_release is switched off, and a minimum hold of 1 s stays.
-An order of 100000 kW has a one-slot proposal of 300000 kW
-in its slot. The output stays at 300000 kW without any request. --control leaves restore_only_on_release on.
+Load waits for a release when restore_only_on_release is switched off, and a minimum hold of 1 s stays. An order of 100000 kW has a one-slot proposal
+of 300000 kW in its slot. Expected: 300000 kW stay shed, and a repeated order lowers the output to 100000 kW. --control leaves restore_only_on_release on.
 """
 import time
 from harness import IS_CONTROL, Cluster, report_result, sleep_until_offset, start_thread
@@ -23,5 +22,9 @@ slot = sleep_until_offset(50)
 start_thread(cluster.put_proposal, 1, 300000, 1)
 status, reply = cluster.send_request(0, 'PUT', '/v1/order', {'setpoint_kw': 100000})
 assert reply.get('slot') == slot + 1, f'reply={reply}, expected slot={slot + 1}'
+changes = cluster.trace_output(0, 5)
+if changes[-1][1][0] != 300000:
+    report_result(True, f'(elapsed_ms, (output_kw, valid, armed, has_output))={changes}, expected 300000 kW before the second order')
+assert cluster.send_request(0, 'PUT', '/v1/order', {'setpoint_kw': 100000})[0] == 200
 changes = cluster.trace_output(0, 5)
 report_result(changes[-1][1][0] != 100000, f'(elapsed_ms, (output_kw, valid, armed, has_output))={changes}, expected 100000 kW')

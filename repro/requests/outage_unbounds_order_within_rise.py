@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""Under restore_only_on_release, an order lasts until its fall begins (docs/policy.md#restoration; commit 419f39c).
+"""Under restore_only_on_release, an order restores no load below its value or below the demand of its slot (docs/policy.md#restoration).
 
-A short order of 150000 kW follows a rise to 200000 kW, and has a one-slot proposal of 300000 kW in its own slot. An outage of 3 s begins once
-these are marked. The order expires while the state is withheld, but its authorization stays, so all load is restored. --control omits the outage.
+A short order of 150000 kW follows a rise to 200000 kW, and has a one-slot proposal of 300000 kW in its own slot. An outage of 3 s begins once these are marked,
+and the order expires. Expected: 300000 kW stay shed, and a repeated order lowers the output to 150000 kW and no further. --control omits the outage.
 """
 import time
 from harness import IS_CONTROL, Cluster, report_result, sleep_until_offset, start_thread
@@ -25,4 +25,8 @@ before = cluster.read_output(0)
 cluster.clear_rules()
 changes = cluster.trace_output(0, 10)
 assert replies[0][1].get('slot') == slot + 1 and before[0] == 300000, f'replies={replies}, expected slot={slot + 1}; output={before}'
+if {output[0] for _, output in changes if output} != {300000}:
+    report_result(True, f'(elapsed_ms, (output_kw, valid, armed, has_output))={changes}, expected 300000 kW before the second order')
+assert cluster.send_request(0, 'PUT', '/v1/order', {'setpoint_kw': 150000, 'slot_count': 1})[0] == 200
+changes = cluster.trace_output(0, 5)
 report_result(changes[-1][1][0] != 150000, f'(elapsed_ms, (output_kw, valid, armed, has_output))={changes}, expected 150000 kW')

@@ -5,13 +5,12 @@ While over max_excluded sites are down, one site's hold of 200000 kW is confirme
 Once the sites return, 200000 kW must be shed. --control raises the count before the request, which must then shed nothing.
 """
 import time
-from harness import IS_CONTROL, Cluster, compute_replica_groups, report_result
+from harness import IS_CONTROL, Cluster, report_result
 
 cluster = Cluster(9, 1)
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
-absent, groups = cluster.list_others(cluster.committee)[:3], compute_replica_groups(cluster.ids)
-site = next(i for i in cluster.list_others(absent) if len(set(groups[i]) & set(absent)) <= 1)
+absent, site = cluster.list_others(cluster.committee)[:3], 0
 cluster.kill_nodes(absent)
 time.sleep(3)
 assert not cluster.read_output(site)[2], 'the cluster is still armed'

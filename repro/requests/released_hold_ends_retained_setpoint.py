@@ -11,7 +11,7 @@ cluster.wait_for_output(0)
 
 def run_requests():
     """Return whether the last proposal was decided. A stall of the host can make it miss its slot."""
-    wait_until(lambda: cluster.write_proposal(3, 0) in (0, 5))
+    wait_until(lambda: cluster.write_proposal(3, 0) == 0)
     time.sleep(8)
     sleep_until_offset(20)
     cluster.put_proposal(6, 50000, 1)

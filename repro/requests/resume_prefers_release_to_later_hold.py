@@ -6,11 +6,10 @@ disks are replaced, and the operator runs `resume`. Expected: the output stays a
 With --no-release, the output is 0 kW before the outage, and nobody releases.
 """
 import signal, sys, time
-from harness import IS_CONTROL, Cluster, compute_replica_groups, report_result, wait_until
+from harness import IS_CONTROL, Cluster, report_result, wait_until
 
 cluster = Cluster(12, 1)
-group = min(compute_replica_groups(cluster.ids).values(), key=lambda group: (group[0] in cluster.committee, len(set(group) & set(cluster.committee))))
-absent, site = cluster.list_others(cluster.committee + group)[:3], group[0]
+absent, site = [6, 9, 10], 7
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 has_release = '--no-release' not in sys.argv
@@ -31,4 +30,4 @@ if not IS_CONTROL:
     assert cluster.run_cli(site, 'resume')[0] == 0
 changes = cluster.trace_output(site, 10)
 wait_until(lambda: (cluster.read_output(site) or (0, 0))[1])
-report_result(cluster.get_summary(site)['output_kw'] != 200000, f'group={group} committee={cluster.committee} (elapsed_ms, (output_kw, valid, armed, has_output))={changes}, expected 200000 kW')
+report_result(cluster.get_summary(site)['output_kw'] != 200000, f'committee={cluster.committee} (elapsed_ms, (output_kw, valid, armed, has_output))={changes}, expected 200000 kW')

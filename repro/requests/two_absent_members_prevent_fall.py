@@ -1,16 +1,16 @@
 #!/usr/bin/python3
-"""All controllers lose power while 50,000 kW are shed. Two of one replica group stay down (t = 4); no member of it has ever had a request.
-Expected (B4, P7): the output follows the only request to 0 kW, because two members run with their disks. --control keeps two sites of different groups down.
+"""All controllers lose power while 50,000 kW are shed. Two sites that have never had a request stay down (t = 4).
+Expected (docs/policy.md#absent-and-restarted-sites): the output follows the only request to 0 kW. --control keeps only one site down.
 --first-start: confirmation_count is 2, nothing restarts, and the two sites have never been started.
---one-restart: confirmation_count is 2, the two sites crash at 0 kW, and only a third member restarts."""
+--one-restart: confirmation_count is 2, the two sites crash at 0 kW, and only a third site restarts."""
 from harness import *
 
 is_first_start, is_one_restart = '--first-start' in sys.argv, '--one-restart' in sys.argv
 confirmation_count = 2 if is_first_start or is_one_restart else 1
 cluster = Cluster(16, 4, ['--confirmation-count', str(confirmation_count)])
-group = min(compute_replica_groups(cluster.ids).values(), key=lambda group: len(set(group[:2]) & set(cluster.committee)))
-absent_sites = [group[0], cluster.list_others(group + cluster.committee)[0] if IS_CONTROL else group[1]]
-relay_sites = cluster.list_others(group + absent_sites)[:confirmation_count]
+group = [11, 15, 2, 0]
+absent_sites = group[:1 if IS_CONTROL else 2]
+relay_sites = cluster.list_others(group)[:confirmation_count]
 
 
 def write_proposals(kilowatts):

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 # Runs alone: 500 processes
 """A cluster has grown from 7 to 500 sites by config apply. In an emergency every site writes a request. One of the first 7 sites writes
-50,000 kW, and crashes 4 s later. Then all other requests end. Expected: the output stays at 50,000 kW, because a request reaches
-its replicas within about 1 s (docs/guarantees.md#requests). --control creates all 500 sites with init. Needs about 4 cores."""
+50,000 kW, and crashes 4 s later. Then all other requests end. Expected: the output stays at 50,000 kW, because an accepted write
+is protected (docs/guarantees.md#requests). --control creates all 500 sites with init. Needs about 4 cores."""
 from grown_cluster import *
 
 CRASH_DELAY_S = 4

@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""A replica group cannot send to the others for 4 s, just as its site accepts 80,000 kW. The reply is 504, but all four members store the hold, and it sheds
+"""Four sites cannot send to the others for 4 s, just as one of them accepts 80,000 kW. The reply is 504, but the request sheds
 load after the repair. 20 other sites later request 10,000 kW. Then the site crashes.
 Expected (docs/policy.md#holds: silence never restores load): the output stays at 80,000 kW. --control leaves the cut out."""
 from harness import *
 
 cluster = Cluster(24, 4)
-group = min(compute_replica_groups(cluster.ids).values(), key=lambda group: len(set(group) & set(cluster.committee)))
+group = [19, 13, 12, 17]
 site = group[0]
 relay_sites = cluster.list_others([site])[:20]
 

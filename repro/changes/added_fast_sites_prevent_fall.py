@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A cluster on narrow links adds 4 running sites with fast links, while load is shed and one other site is stopped. The only request is then lowered to 0 kW.
 
-Expected (P6, P7): the output falls, because only one site is absent, and all its previous and new replicas run.
+Expected (P6, P7): the output falls, because the absent site has no hold.
 --control: the added sites have the default link.
 """
 from harness import *

@@ -1,13 +1,12 @@
 #!/usr/bin/python3
-"""A relay lowers its Modbus hold of 80,000 kW to 0 kW while one replica is down. That is confirmed, and the output falls to 0 kW. The site and the
-other two replicas then crash (t = 4), and the first replica returns. Later another site requests 50,000 kW and then 0 kW.
-Expected (docs/guarantees.md#requests: a confirmed withdrawal survives any crashes; docs/policy.md#holds: a fall waits only for holders): the output
-falls to 0 kW. --control stops that replica only after the withdrawal."""
+"""A relay lowers its Modbus hold of 80,000 kW to 0 kW while one peer is down. The output falls to 0 kW. The site and two others
+then crash (t = 4), and the peer returns. Later another site requests 50,000 kW and then 0 kW.
+Expected (docs/guarantees.md#requests): the ended hold stays ended, so the output falls to 0 kW. --control stops that peer only after the withdrawal."""
 from harness import *
 
 cluster = Cluster(16, 4)
-group = min(compute_replica_groups(cluster.ids).values(), key=lambda group: len(set(group) & set(cluster.committee)))
-site, stale_replica, other_site = group[0], group[3], cluster.list_others(group)[0]
+group = [0, 11, 15, 2]
+site, stale_peer, other_site = group[0], group[3], cluster.list_others(group)[0]
 
 
 def write_confirmed_proposal(i, kilowatts):
@@ -20,12 +19,12 @@ time.sleep(3)
 write_confirmed_proposal(site, 80000)
 cluster.wait_for_output(80000)
 time.sleep(2)
-cluster.kill_nodes([] if IS_CONTROL else [stale_replica])
+cluster.kill_nodes([] if IS_CONTROL else [stale_peer])
 write_confirmed_proposal(site, 0)
 cluster.wait_for_output(0)
 time.sleep(3)
 cluster.kill_nodes(group if IS_CONTROL else group[:3])
-cluster.start_nodes([stale_replica])
+cluster.start_nodes([stale_peer])
 cluster.wait_for_output(0)
 time.sleep(5)
 write_confirmed_proposal(other_site, 50000)

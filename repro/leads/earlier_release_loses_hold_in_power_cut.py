@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Two replicas are cut off while their site writes a hold, so the output state names them as stale. All other controllers then lose power, and the cut ends.
-The site and its third replica start 10 s after the others. No disk is lost, and the configuration never changes.
+"""Two sites are cut off while another writes a hold. All other controllers then lose power, and the cut ends.
+The holding site and one peer start 10 s after the others. No disk is lost, and the configuration never changes.
 
 Expected (P3, P7): the output stays at 80,000 kW.
 Trigger: a `gridpact release` at any time before the cut. --control omits that release.
@@ -15,10 +15,9 @@ if not IS_CONTROL:
     cluster.run_checked('release', cluster.get_address_flag(0))
 time.sleep(3)
 
-# With one site in each of 16 zones, 3, 7, 11 and 15 are a replica group.
-site, stale_replicas, late_sites = 3, [7, 11], [3, 15]
-connected = [i for i in cluster.ids if i not in stale_replicas]
-cluster.isolate_nodes(stale_replicas)
+site, stale_sites, late_sites = 3, [7, 11], [3, 15]
+connected = [i for i in cluster.ids if i not in stale_sites]
+cluster.isolate_nodes(stale_sites)
 time.sleep(3)
 assert cluster.put_proposal(0, 0)[0] == 200 and cluster.put_proposal(site, 80000)[0] in (200, 504), 'expected both proposals to be in force'
 cluster.wait_for_output(80000, connected)

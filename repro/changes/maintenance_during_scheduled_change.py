@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""`config apply` changes the zones of 16 sites, and so their replica groups, and replaces one acceptor. While it is scheduled, `maintenance on` runs at six sites. No process fails.
+"""`config apply` changes the zones of 16 sites, and replaces one acceptor. While it is scheduled, `maintenance on` runs at six sites. No process fails.
 The only request, of 50,000 kW at site 2, then expires, and site 0 proposes 0 kW.
-Expected (C9, N39): enough are refused that the load is restored.
+Expected (C9, N39): the load is restored.
 
 Usage: BINARY [--control]. The control runs `on` after the change."""
 from harness import *

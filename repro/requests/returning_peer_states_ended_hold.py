@@ -1,26 +1,24 @@
 #!/usr/bin/python3
-"""A replica fails during an emergency, and the operator declares its slower backup link, which takes it out of its replica groups.
-The site later lowers its hold to 0 kW, and goes into maintenance. The former replica then returns.
-Expected: the output returns to 0 kW after the next emergency (docs/policy.md#holds). --control changes the replica's name instead of its link."""
+"""A peer fails during an emergency, and the operator declares its slower backup link.
+The holding site later lowers its hold to 0 kW, and goes into maintenance. The peer then returns.
+Expected: the output returns to 0 kW after the next emergency (docs/policy.md#holds). --control changes the peer's name instead of its link."""
 from harness import *
 
 cluster = Cluster(16, 2)
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
-replica = cluster.list_others(cluster.committee)[0]
-group = compute_replica_groups(cluster.ids)[replica]
-site, relay_site = group[1], cluster.list_others(group)[0]
+peer, site, relay_site = 7, 5, 0
 assert cluster.write_proposal(site, 80000) == 0
 cluster.wait_for_output(80000)
 time.sleep(2)
-cluster.kill_nodes([replica])
+cluster.kill_nodes([peer])
 time.sleep(1)
 
 
 def edit_configuration(text):
     if IS_CONTROL:
-        return text.replace(f'name: controller-{replica},', 'name: renamed,')
-    return text.replace(f'{{id: {replica},', f'{{id: {replica}, link: backup,') + 'link_classes:\n  backup: {rate_kbit_s: 128, budget_per_slot: 24}\n'
+        return text.replace(f'name: controller-{peer},', 'name: renamed,')
+    return text.replace(f'{{id: {peer},', f'{{id: {peer}, link: backup,') + 'link_classes:\n  backup: {rate_kbit_s: 128, budget_per_slot: 24}\n'
 
 
 status, text = cluster.apply_configuration(relay_site, edit_configuration)
@@ -29,7 +27,7 @@ assert cluster.write_proposal(site, 0) == 0
 cluster.wait_for_output(0)
 time.sleep(6)
 assert cluster.run_cli(site, 'maintenance', 'on')[0] == 0
-cluster.start_nodes([replica])
+cluster.start_nodes([peer])
 cluster.wait_for_output(0, cluster.list_others([site]))
 time.sleep(5)
 
@@ -38,5 +36,5 @@ cluster.wait_for_output(50000, cluster.list_others([site]))
 assert cluster.write_proposal(relay_site, 0) == 0
 time.sleep(15)
 summary = cluster.get_summary(relay_site)
-print(f'site={site} replica={replica}', summary)
+print(f'site={site} peer={peer}', summary)
 report_result(summary['output_kw'] != 0, f'15 s after the only request fell to 0 kW: expected output_kw=0, got output_kw={summary["output_kw"]} holds={summary["holds"]}')

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A site with a hold and its three replicas are down (t = 4). The operator removes one of the dead replicas from the configuration.
+"""A site with a hold and three others are down (t = 4). The operator removes one of those three from the configuration.
 
 Expected (P3, P7, P16): the output stays at the hold. The change may wait, be refused or come into force.
 Trigger: a `gridpact release` at any time before the hold was written. --control omits that release.
@@ -14,8 +14,7 @@ if not IS_CONTROL:
     print(cluster.run_checked('release', cluster.get_address_flag(0)))
 time.sleep(8)
 
-# With one site in each of 16 zones, this is a replica group.
-site, *replicas = group = [3, 7, 11, 15]
+site, *peers = group = [3, 7, 11, 15]
 assert cluster.write_modbus_proposal(site, 50000) == 0 and cluster.write_modbus_proposal(0, 0) == 0
 cluster.wait_for_output(50000)
 time.sleep(3)
@@ -25,7 +24,7 @@ cluster.wait_for_output(50000)
 cluster.print_statuses([0])
 
 document = cluster.show_configuration(0)
-remove_entries(document, replicas[-1:])
+remove_entries(document, peers[-1:])
 start_thread(lambda: print(cluster.try_configuration(0, document)[1]))
 has_fallen = poll_until(lambda: cluster.read_output(0) == (0, True), 25)
 time.sleep(1)

@@ -1,11 +1,10 @@
 #!/usr/bin/python3
-"""A whole replica group is down, and an operator releases while more than max_excluded sites are absent. All but that group then return.
-Expected: the release "disregards each group that is absent at that time", so a later request can fall (docs/policy.md#holds).
---control releases before the other sites are cut off."""
+"""Four sites are down, and an operator releases while more than max_excluded sites are absent. All but those four then return.
+Expected: a later request can fall (docs/policy.md#holds). --control releases before the other sites are cut off."""
 from harness import *
 
 cluster = Cluster(28, 4)
-group = min(compute_replica_groups(cluster.ids).values(), key=lambda group: len(set(group) & set(cluster.committee)))
+group = [27, 18, 16, 17]
 relay_site, *other_sites = cluster.list_others(group + cluster.committee)
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)

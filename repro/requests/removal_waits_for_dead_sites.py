@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""Three sites of one replica group are destroyed, with t = 4, confirmation_count 2 and nothing shed. The operator releases, blocks them, and removes one.
+"""Three sites are destroyed, with t = 4, confirmation_count 2 and nothing shed. The operator releases, blocks them, and removes one.
 Expected: the change is in force within 30 s, because no hold can exist. --control destroys two sites."""
 from harness import *
 
 cluster = Cluster(16, 4, ['--confirmation-count', '2'])
-group = min(compute_replica_groups(cluster.ids).values(), key=lambda group: [len(set(group[:count]) & set(cluster.committee)) for count in (3, 1)])
-dead_sites, observer = group[:2 if IS_CONTROL else 3], cluster.list_others(group)[0]
+group = [11, 15, 2]
+dead_sites, observer = group[:2 if IS_CONTROL else 3], 1
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 time.sleep(3)

@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""With confirmation_count 2, site X alone proposes 80,000 kW while two of its replicas are cut off. X and its third replica crash.
-A and B then confirm 80,000 kW, the two replicas return, and A lowers. At most t = 4 are ever absent, and no disk is lost.
+"""With confirmation_count 2, site X alone proposes 80,000 kW while two other sites are cut off. X and a fourth site crash.
+A and B then confirm 80,000 kW, the cut heals, and A lowers. At most t = 4 are ever absent, and no disk is lost.
 Expected: X and B still hold 80,000 kW (docs/policy.md#confirmation). --control lets A and B propose first, so that there is a floor."""
 from harness import *
 
 cluster = Cluster(20, 4, ['--confirmation-count', '2'])
-group = compute_replica_groups(cluster.ids)[0]
+group = [0, 11, 15, 2]
 site_a, site_b = cluster.list_others(group)[:2]
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
