@@ -1,7 +1,6 @@
 package acceptance_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
@@ -42,36 +41,45 @@ func TestChangesActWhileFastSitesAreCutOff(t *testing.T) {
 	}
 }
 
-// expectFailureWithAnySeed runs source with the seeds 1 to seedCount, until the error of a run contains expectedFailure.
-func expectFailureWithAnySeed(t *testing.T, source *scenario.Scenario, seedCount int64, bugID, expectedFailure string) {
+// runWithSeeds requires that source passes the checker and the recovery audit with the seeds 1 to seedCount.
+func runWithSeeds(t *testing.T, source *scenario.Scenario, seedCount int64) {
 	t.Helper()
-	hasFailed := false
-	for source.Seed = 1; source.Seed <= seedCount && !hasFailed; source.Seed++ {
-		_, err := sim.Run(t.Context(), source, sim.Options{})
-		hasFailed = err != nil && strings.Contains(err.Error(), expectedFailure)
+	for source.Seed = 1; source.Seed <= seedCount; source.Seed++ {
+		runSimulation(t, source, sim.Options{})
 	}
-	testutil.ExpectFailure(t, bugID, expectedFailure, hasFailed, true, false)
 }
 
-func TestKnownIssueBurstsDelayLongValues(t *testing.T) {
+func TestContinuousWritesOfHundredsOfSitesKeepThePromises(t *testing.T) {
 	t.Parallel()
-	expectFailureWithAnySeed(t, parseScenario(t, `controllers: 200
+	for _, name := range []string{"hundreds-write-on-narrow-links", "all-sites-write-on-lossy-links"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source, err := scenario.Load("testdata/" + name + ".yaml")
+			testutil.RequireNoError(t, err)
+			runSimulation(t, source, sim.Options{})
+		})
+	}
+}
+
+func TestOutputsStayValidWithLongValuesAndBurstsOfLoss(t *testing.T) {
+	t.Parallel()
+	runWithSeeds(t, parseScenario(t, `controllers: 200
 max_faults: 5
 zones: 3
 slots: 100
 link: {rate_kbit_s: 1000, delay_ms: 5, jitter_ms: 2, loss_percent: 0.2, budget_per_slot: 96, burst_ms: 100}
 policy: {confirmation_count: 8}
 proposals: {pattern: emergency, per_slot: 150, min_kw: 0, max_kw: 1000000, slot_count: 2, active_slots: 400, gap_slots: 1, trend: distinct, stagger_slots: 71, repeat_slots: 3}
-simulator: {clock_offset_ms: 1, fsync_ms: 1, recovery_slots: 12}`), 10, "N274", "was invalid for")
+simulator: {clock_offset_ms: 1, fsync_ms: 1, recovery_slots: 12}`), 3)
 }
 
-func TestKnownIssueQueuesExceedTheClockBound(t *testing.T) {
+func TestFewSitesThatKeepWritingOnNarrowLinksStayArmed(t *testing.T) {
 	t.Parallel()
-	expectFailureWithAnySeed(t, parseScenario(t, `controllers: 8
+	runWithSeeds(t, parseScenario(t, `controllers: 8
 max_faults: 3
 slots: 440
 link: {rate_kbit_s: 64, delay_ms: 10, jitter_ms: 2, budget_per_slot: 32}
 policy: {confirmation_count: 8}
 proposals: {pattern: all, min_kw: 0, max_kw: 1000000, slot_count: 88}
-simulator: {clock_offset_ms: 4, recovery_slots: 12}`), 40, "N276", "the clock is not verified")
+simulator: {clock_offset_ms: 4, recovery_slots: 12}`), 10)
 }

@@ -28,3 +28,24 @@ simulator: {recovery_slots: 40}`, slotCount, seed, target, delayMs), sim.Options
 		}
 	}
 }
+
+// The recovery audit requires valid outputs, and that a new request is shed. The runs outlast the frames from before the delay.
+func TestClusterStaysArmedOnASatelliteFallback(t *testing.T) {
+	t.Parallel()
+	const slotCount, settledSlot, seedCount = 480, 120, 3
+	for _, delayMs := range []int{300, 400} {
+		for seed := 1; seed <= seedCount; seed++ {
+			t.Run(fmt.Sprintf("delay_ms=%d/seed=%d", delayMs, seed), func(t *testing.T) {
+				t.Parallel()
+				result := runSimulationWithStatuses(t, parseScenario(t, `controllers: 9
+max_faults: 2
+slots: %d
+seed: %d
+proposals: {pattern: stages, per_slot: 2, stage_count: 4, mean_hold_slots: 10}
+faults: [{at_slot: 10, action: link_change, target: {all: true}, link: {delay_ms: %d}}]
+simulator: {recovery_slots: 40}`, slotCount, seed, delayMs), sim.Options{})
+				result.checkStatuses(settledSlot, slotCount, "an armed output", func(status *model.Status) bool { return status.Output.Armed })
+			})
+		}
+	}
+}

@@ -14,7 +14,7 @@ const (
 	// minVotingDelay is how long after its first lease a process counts as down, at least.
 	minVotingDelay = time.Second
 	// maxActionDelay is the longest action delay that a roster can state.
-	maxActionDelay = 15
+	maxActionDelay = 31
 )
 
 // restartState is the progress of a controller's present process toward its full part in the rounds.

@@ -139,7 +139,7 @@ func (a *Actuation) isCurrent(slot, leaseSlot model.Slot) bool {
 	lastRequired := max(leaseSlot, slot-a.decisions.GetActionDelay())
 	for later := max(a.decisions.NewestDecided, lastRequired); later > a.output.Slot; later-- {
 		// Recovery closes a skipped slot, and the history must show that before long.
-		if a.decisions.IsSkipped(later) && later > slot-2*roster.MaxActionDelay {
+		if a.decisions.IsSkipped(later) && later > slot-2*roster.MaxShortActionDelay {
 			continue
 		}
 		if entry := a.decisions.FindDecided(later); entry == nil && later <= lastRequired || entry != nil && entry.GetDueSlot() <= slot && !a.leavesOutput(entry) {

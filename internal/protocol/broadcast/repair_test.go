@@ -80,7 +80,7 @@ func TestControllerThatPulledAVerdictGetsTheSecondOneToo(t *testing.T) {
 
 func newNarrowFixture() *fixture {
 	f := newFixture(componenttest.FindLeaf)
-	f.Schedule.SetMeasuredSlowdown(roster.Slowdown{Serialization: roster.Quantize(7*time.Millisecond, roster.SerializationUnit)})
+	f.Schedule.SetMeasuredSlowdown(roster.Slowdown{Serialization: roster.Quantize(7*time.Millisecond, roster.SerializationUnit, roster.MaxSerialization)})
 	return f
 }
 

@@ -13,7 +13,7 @@ import (
 func TestLongRosterReachesEachControllerOnceWithASmallFanOut(t *testing.T) {
 	topology, content := componenttest.NewTopology(), roster.Roster{}
 	for id := range model.NodeID(60) {
-		content.Conditions = append(content.Conditions, roster.Entry{ID: 3 * id, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: uint8(10 + id)}}})
+		content.Conditions = append(content.Conditions, roster.Entry{ID: 3 * id, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: uint16(10 + id)}}})
 	}
 	receivedCounts, maxSentCount := make([]int, topology.Cluster.GetSize()), 0
 	for id := range receivedCounts {

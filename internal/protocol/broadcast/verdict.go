@@ -26,7 +26,7 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 	if state.isHead && state.issued == nil {
 		deadline := timing.GetVerdictEnd(entry.GetDueSlot()) + timing.CertificateHop
 		// The verdict of a steady slot holds the previous slot's certificate, and shares the decision's datagram.
-		if b.SetTimer(timerVerdictDeadline, slot, deadline); entry.IsSteady || deadline <= b.ctx.Now || state.isCandidateFinal(slot) {
+		if b.SetTimer(timerVerdictDeadline, slot, deadline); entry.IsSteady && !b.awaitsSteadyCertificate(slot, timing) || deadline <= b.ctx.Now || state.isCandidateFinal(slot) {
 			b.issueVerdict(slot, state)
 		}
 	}
@@ -38,6 +38,14 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 		dueAt := min(timing.GetVerdictOverdueTime(entry.GetDueSlot(), &position), entry.GetDueSlot().GetStart()-timing.GetVerdictRepair(&position))
 		b.scheduleRepair(slot, wire.ItemVerdict, max(dueAt, b.ctx.Now+timing.Spread))
 	}
+}
+
+// awaitsSteadyCertificate reports whether the certificate of the steady slot before slot is still under way, because
+// some link takes over a slot to acknowledge. No other verdict can carry it. Only even steady slots have one.
+func (b *Broadcast) awaitsSteadyCertificate(slot model.Slot, timing *overlay.Timing) bool {
+	previous := b.decisions.FindDecided(slot - 1)
+	return timing.AckTime > model.SlotDuration && slot%2 == 1 && previous != nil && previous.IsSteady &&
+		b.slots.Get(slot).candidate.Certificate.Anchor < slot-1
 }
 
 // getMeasuredPosition returns the controller's position, with a slowdown that it has measured and layout can lack.
@@ -129,7 +137,7 @@ func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
 	}
 	// Other groups can have received a certificate that reaches this head late, so it is forwarded even after the boundary.
 	// Certifiers that do not take the slot for a steady one offer its certificate for no other verdict.
-	if state.issued == nil && state.isCandidateFinal(slot) || state.issued != nil && (!entry.IsSteady || candidate.Certificate.Anchor == slot) {
+	if state.issued == nil && (entry.IsSteady || state.isCandidateFinal(slot)) || state.issued != nil && (!entry.IsSteady || candidate.Certificate.Anchor == slot) {
 		b.issueVerdict(slot, state)
 	}
 }

@@ -241,7 +241,7 @@ func TestHeadBypassesOnlyAParentThatHasNotSentTheDecision(t *testing.T) {
 
 func TestSlowdownIsVotedOnOnlyIfItDiffersFromTheNetworks(t *testing.T) {
 	for _, test := range []struct {
-		measured                 uint8
+		measured                 uint16
 		slowerCount, fasterCount uint32
 	}{{90, 1, 0}, {30, 0, 0}, {0, 0, 1}} {
 		f := newAcknowledger(componenttest.FindLeaf)

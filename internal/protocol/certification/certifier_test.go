@@ -273,7 +273,7 @@ func (f *certifierFixture) restartUnder(members *roster.Roster) {
 }
 
 func TestNarrowLinkGetsHalfOfTheScheduledPolls(t *testing.T) {
-	for serialization, pollsPerAttempt := range map[uint8]int{0: 2, 72: 1} {
+	for serialization, pollsPerAttempt := range map[uint16]int{0: 2, 72: 1} {
 		f, silent := newCertifier(nil, nil), findLeafID()
 		members := f.NewRoster(slot-1, 2, roster.Roster{Conditions: roster.Entries{{ID: silent, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: 1, Serialization: serialization}}}}})
 		f.restartUnder(members)

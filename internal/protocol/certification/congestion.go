@@ -156,7 +156,7 @@ func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.
 	case addedDelay > 0:
 		addedDelay = max(addedDelay, lag)
 	}
-	return min(timing.ActionDelay+impliedCount+addedDelay, roster.MaxActionDelay)
+	return roster.LimitActionDelay(timing.ActionDelay+impliedCount+addedDelay, timing.ActionDelay)
 }
 
 // getQueueAllowance returns what the timeouts of the round add for queues, once these have raised the action delay.

@@ -24,7 +24,7 @@ func (f *certifierFixture) takeNextRoster() *roster.Roster {
 func TestRepeatedLapsesWithoutACrashRaiseTheActionDelay(t *testing.T) {
 	const markedCount = 60
 	for _, test := range []struct {
-		delay              uint8
+		delay              uint16
 		lapseCount         model.Slot
 		hasCrashes         bool
 		expectedAddedDelay model.Slot

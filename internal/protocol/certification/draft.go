@@ -121,9 +121,20 @@ func (c *Certifier) chooseActionDelay(round *certifierSlot, base, draft *roster.
 	// On long links a draft precedes the answers to the polls, which can cover a whole group.
 	arePollsOver := c.ctx.Now >= round.anchor.GetSlot().GetStart()+timing.Announce+timing.AckTimeout+timing.RoundTrip+timing.Hop
 	if arePollsOver && awaitedCount > cluster.MaxFaults && (awaitedCount > cluster.CountMembers()/4 || base.GetName().ActionDelay > scheduled) {
-		scheduled = min(scheduled+1, roster.MaxActionDelay)
+		scheduled = roster.LimitActionDelay(scheduled+1, scheduled)
 	}
 	return max(scheduled, c.getCongestedDelay(round, base, draft))
+}
+
+// awaitsLongLeases reports whether a lease of the previous epoch can outlast both the draft's target and
+// roster.MaxShortActionDelay. Without the first decision of the starting epoch, it presumes the longest lease.
+func (c *Certifier) awaitsLongLeases(round *certifierSlot) bool {
+	epoch, lookback := round.anchor.Value.Epoch, model.Slot(roster.MaxActionDelay)
+	if first := c.decisions.FindDecided(epoch.Since); first != nil && first.HasValue() {
+		lookback = roster.ParseID(first.Value.Roster).Lookback
+	}
+	age := round.target - epoch.Since
+	return epoch.Stage == model.StageStarting && lookback > roster.MaxShortActionDelay && age >= 0 && age <= lookback
 }
 
 // draftRoster derives a roster from the newest one and what the round has shown.
@@ -148,7 +159,7 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	}
 	observation := c.observeRound(round, base)
 	draft, baseName := roster.Draft(base, cluster, &observation), base.GetName()
-	if round.nextEpoch = round.anchor.Value.Epoch; round.nextEpoch.Stage != model.StageStable {
+	if round.nextEpoch = round.anchor.Value.Epoch; round.nextEpoch.Stage != model.StageStable && !c.awaitsLongLeases(round) {
 		round.nextEpoch = c.ConcludeRound(round.anchor, round.target, round.tally.Merge().Readiness, cluster.CountMembers()-round.countMissing(), base, draft)
 	}
 	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.chooseActionDelay(round, base, draft)}

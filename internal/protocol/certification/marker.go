@@ -5,6 +5,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/lease"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
@@ -46,9 +47,7 @@ func NewMarker(ctx *step.Context, slotSchedule *schedule.Schedule, frame *clock.
 
 // CanMark reports whether the controller has a frame that fits between a certificate's NotBefore and its expiry. Its own clock may be wrong.
 func (m *Marker) CanMark() bool {
-	// Timing.Uncertainty omits the unrecorded delay of its two hops.
-	uncertainty := m.schedule.GetTiming().Uncertainty + 2*m.schedule.GetOwnPath().UnrecordedDelay
-	return m.frame.IsCurrent(m.ctx.Instant) && m.frame.GetWidth() < 2*model.SlotDuration+uncertainty
+	return m.frame.IsCurrent(m.ctx.Instant) && m.frame.GetWidth() < overlay.CertificateLifetime+m.schedule.GetTiming().Uncertainty
 }
 
 // StartSlot drops old state.

@@ -36,5 +36,6 @@ func (c *Certifier) chooseStride(round *certifierSlot, base, draft *roster.Roste
 	current, timing := base.GetName().Stride, &round.layout.Timing
 	scheduled := overload.InstanceSample{Slot: round.anchor.GetSlot(), Latency: timing.Announce + timing.Spread, CycleTime: timing.Cycle}
 	measured := overload.ChooseStride(current, scheduled, c.listInstanceSamples(round, current))
-	return max(measured, c.schedule.Topology.GetTopologyOf(draft).GetMinStride())
+	required := c.schedule.Topology.GetTree(scheduled.Slot, draft).Timing.GetRequiredStride()
+	return max(measured, required, c.schedule.Topology.GetTopologyOf(draft).GetMinStride())
 }

@@ -60,7 +60,7 @@ func (f *fixture) StartSlot() {
 
 // setAgreedDelay makes the next rosters add delayMilliseconds to every link.
 func (f *fixture) setAgreedDelay(delayMilliseconds uint8) {
-	f.members = f.NewRoster(f.Slot, 1, roster.Roster{Network: roster.Slowdown{Delay: uint8(time.Duration(delayMilliseconds) * time.Millisecond / roster.DelayUnit)}})
+	f.members = f.NewRoster(f.Slot, 1, roster.Roster{Network: roster.Slowdown{Delay: uint16(time.Duration(delayMilliseconds) * time.Millisecond / roster.DelayUnit)}})
 }
 
 // runFor answers the probes, and returns for how long the clock was not verified.

@@ -119,7 +119,7 @@ func (w *Writer) Mark(certificate *wire.Certificate, excluded roster.Set, actSlo
 	for age := len(certificate.Levels) - 1; age >= 0; age-- {
 		slot, depth := certificate.Anchor-model.Slot(age), min(certificate.Levels[age], uint8(w.Topology.Cluster.Depth))
 		// Only the newest slots can get an earlier boundary from a verdict that arrives out of order.
-		if depth == 0 || age > roster.MaxActionDelay/4 && depth < w.depths[uint64(slot)%windowSlots] {
+		if depth == 0 || age > roster.MaxShortActionDelay/4 && depth < w.depths[uint64(slot)%windowSlots] {
 			continue
 		}
 		if entry := w.FindDecided(slot); entry != nil {

@@ -21,8 +21,9 @@ const (
 	preparationSlots, holderTimeoutSlots = 480, 16
 	// checkSlots is how long a change of the committee waits for the acceptors to confirm that they are ready.
 	checkSlots = 80
-	// minStartingSlots outlasts every lease of the previous epoch. See lease.GetLastLeaseEnd.
-	minStartingSlots = roster.MaxActionDelay + 1
+	// minStartingSlots outlasts every lease of the previous epoch (see lease.GetLastLeaseEnd), except those
+	// under a longer action delay, during which no certifier concludes a round.
+	minStartingSlots = roster.MaxShortActionDelay + 1
 	// maxDraftsPerSlot covers the certifiers of several rounds, and a few rival origins.
 	maxDraftsPerSlot = 16
 )

@@ -12,6 +12,9 @@ import (
 // toleratedExcess is the lateness that the schedule's margin covers, less the resolution of a timestamp.
 const toleratedExcess = timeconst.SkewAllowance - wire.TimestampUnit
 
+// minSteadyCount round trips of about equal length show that a long delay is propagation.
+const minSteadyCount = 6
+
 // delaySample is a one-way delay between the controller and a peer. It shows the slower of the two links.
 type delaySample struct {
 	peer             model.NodeID
@@ -31,6 +34,8 @@ type lateRun struct {
 	totalExcess time.Duration
 	// firstRoundTripAt is the monotonic time of the first round trip, or 0, and shortest the least delay of the round trips.
 	firstRoundTripAt, shortest time.Duration
+	// steadyCount counts the last round trips in a row that are within a quarter of shortest.
+	steadyCount int
 	// isLateBothWays is set once a round trip was late in both directions. They follow each other, so one stall cannot delay both.
 	isLateBothWays bool
 	// peerChanges counts the late samples of another peer than lastPeer, since any datagram was on time.
@@ -77,6 +82,9 @@ func (e *delayEstimator) observeSample(sample *delaySample) (shortest time.Durat
 		run.lastPeer, run.peerChanges = sample.peer, run.peerChanges+1
 	}
 	if sample.isRoundTrip {
+		if run.steadyCount++; (sample.delay - run.shortest).Abs() > run.shortest/4 {
+			run.steadyCount = 1
+		}
 		run.firstRoundTripAt, run.shortest = cmp.Or(run.firstRoundTripAt, sample.arrivedAt), min(cmp.Or(run.shortest, sample.delay), sample.delay)
 		run.totalExcess += sample.delay - sample.ownLimit
 		// A reply can wait behind the datagrams that a stall has held, but for a much shorter time.
@@ -85,6 +93,10 @@ func (e *delayEstimator) observeSample(sample *delaySample) (shortest time.Durat
 	// A single peer, such as a leaf's parent, has many peers itself, and would have reported its own link by now.
 	// One stall of the network makes one direction late with many peers, and they echo it for timeconst.ReactionSlots.
 	isOwnLink := run.peerChanges > 1 && run.isLateBothWays || model.GetSlot(sample.arrivedAt-run.firstRoundTripAt) >= timeconst.ReactionSlots
+	// Queues and reordering can cause any delay, and a schedule that allowed for it would be slow long after them.
+	if limit := sample.declaredLimit + timeconst.MaxQueueDelay - timeconst.MaxJitterMargin - wire.TimestampUnit; run.shortest > limit && run.steadyCount < minSteadyCount {
+		return limit, isOwnLink && sample.ownLimit < limit
+	}
 	return run.shortest, isOwnLink && run.totalExcess >= timeconst.MinTotalLateness
 }
 

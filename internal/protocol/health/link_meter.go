@@ -99,7 +99,7 @@ func (m *LinkMeter) setSlowdown(measured roster.Slowdown) {
 	m.schedule.SetMeasuredSlowdown(measured)
 }
 
-func (m *LinkMeter) setDelay(delay uint8) {
+func (m *LinkMeter) setDelay(delay uint16) {
 	m.setSlowdown(roster.Slowdown{Delay: delay, Serialization: m.measured.Serialization})
 }
 
@@ -133,6 +133,8 @@ func (m *LinkMeter) StartSlot() {
 	for _, estimator := range []*delayEstimator{&m.remoteDelay, &m.delay} {
 		mean, isComplete := estimator.finishSlot()
 		next := roster.Slowdown{Delay: m.quantizeDelay(mean - 2*m.hostDelay), Serialization: m.measured.Serialization}
+		// Only a steady run shows a delay that no queue explains.
+		next.Delay = min(next.Delay, max(m.measured.Delay, uint16(timeconst.MaxQueueDelay/roster.DelayUnit)))
 		if isComplete && (next.Exceeds(m.measured) || (estimator == &m.remoteDelay || m.isSlowInZone) && m.measured.Exceeds(next)) {
 			m.setSlowdown(next)
 		}
@@ -257,8 +259,8 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 		sample.fasterDelay = min(delay, echo.Delay)
 		excess := transit - overhead + echo.Delay - 2*declared
 		if !own.HasTightRate() {
-			// On a fast link, a delay beyond timeconst.MaxExtraDelay is more probably propagation than a queue.
-			excess -= 2 * own.UnrecordedDelay
+			// On a fast link, a measured delay is more probably propagation than a queue.
+			excess -= 2 * (own.Delay - ownLink.Delay)
 		}
 		m.observeRoundTrip(excess)
 	} else if sample.isRoundTrip {
@@ -296,12 +298,16 @@ func getAsymmetryMargin(asymmetry, lateness time.Duration) time.Duration {
 }
 
 // quantizeDelay returns the slowdown that allows for a one-way delay, with a margin of a quarter for the jitter that comes with it.
-func (m *LinkMeter) quantizeDelay(delay time.Duration) uint8 {
+func (m *LinkMeter) quantizeDelay(delay time.Duration) uint16 {
 	link := m.schedule.Topology.Cluster.GetLink(m.ctx.ID)
 	if delay <= link.Delay+link.Jitter {
 		return 0
 	}
-	return roster.Quantize(min(delay*5/4-link.Delay-link.Jitter, timeconst.MaxExtraDelay), roster.DelayUnit)
+	limit := roster.MaxDelay
+	if m.schedule.GetOwnPath().HasTightRate() {
+		limit = timeconst.MaxQueueDelay
+	}
+	return roster.Quantize(delay+min(delay/4, timeconst.MaxJitterMargin)-link.Delay-link.Jitter, roster.DelayUnit, limit)
 }
 
 // observeGap passes the time since the last datagram to the rate estimator, and reports whether this one has waited behind that.
@@ -320,7 +326,7 @@ func (m *LinkMeter) observeGap(arrivedAt, sentAt time.Duration, payloadBytes int
 	showsRecovery := m.measured.Serialization > 0 && spacing < max(own.SerializationDelay/2, declared+roster.SerializationUnit/2)
 	if low, high, isComplete := m.rate.observeGap(gapSample{spacing, 2*sendGap <= gap || m.wasOverloaded, showsRecovery}, m.ctx.Slot); isComplete {
 		quantize := func(spacing time.Duration) roster.Slowdown {
-			return roster.Slowdown{Delay: m.measured.Delay, Serialization: roster.Quantize(spacing-declared-roster.SerializationUnit/2, roster.SerializationUnit)}
+			return roster.Slowdown{Delay: m.measured.Delay, Serialization: roster.Quantize(spacing-declared-roster.SerializationUnit/2, roster.SerializationUnit, roster.MaxSerialization)}
 		}
 		// The few gaps that prove a recovery cannot tell the declared rate from half of it.
 		if high < 2*declared && 2*high < own.SerializationDelay {

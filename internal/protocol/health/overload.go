@@ -15,7 +15,7 @@ type overloadDetector struct {
 
 // observeRoundTrip takes by how much a round trip has exceeded that of the declared links.
 func (d *overloadDetector) observeRoundTrip(excess time.Duration) {
-	isQueued := excess > 2*timeconst.MaxExtraDelay
+	isQueued := excess > 2*timeconst.MaxQueueDelay
 	d.hasQueuedSample, d.hasTimelySample = d.hasQueuedSample || isQueued, d.hasTimelySample || !isQueued
 }
 

@@ -54,7 +54,7 @@ func (d decisionMasks) newTable() (*step.Context, *decisions.Table) {
 		}
 		delay := 1 + (longDelay-1)*model.Slot(d.slow>>index&1)
 		name = roster.Name{Anchor: firstSlot + index - 1, ActionDelay: delay, Lookback: max(delay, name.GetMinLookback())}
-		members := &roster.Roster{ID: name.GetID(), Digest: topology.Initial.Digest, Network: roster.Slowdown{Delay: uint8(20 * (delay - 1))}}
+		members := &roster.Roster{ID: name.GetID(), Digest: topology.Initial.Digest, Network: roster.Slowdown{Delay: uint16(20 * (delay - 1))}}
 		if d.unlisted>>index&1 == 1 {
 			members.Unlisted = roster.Set{holderID}
 		}

@@ -24,11 +24,14 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
 // GetExpiry returns the time from which a certificate of anchor must not be used.
-func GetExpiry(anchor *decisions.Entry) time.Duration { return (anchor.GetDueSlot() + 2).GetStart() }
+func GetExpiry(anchor *decisions.Entry) time.Duration {
+	return anchor.GetDueSlot().GetStart() + overlay.CertificateLifetime
+}
 
 // GetVerdictExpiry is GetExpiry for a certificate in the verdict of carrier, which is anchor or the slot after
 // it. A longer action delay of that slot also delays the start of every run from it on.

@@ -15,9 +15,9 @@ func BenchmarkTreeAfterASlowdownChanges(b *testing.B) {
 			topology := overlay.NewTopology(model.NewCluster(1000, 30, 20))
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index++ {
-				members := &roster.Roster{Network: roster.Slowdown{Delay: uint8(6 + index%networkCount)}}
+				members := &roster.Roster{Network: roster.Slowdown{Delay: uint16(6 + index%networkCount)}}
 				for id := index % 10; id < 1000; id += 10 {
-					members.Conditions = append(members.Conditions, roster.Entry{ID: model.NodeID(id), Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: uint8(15 + id%40)}}})
+					members.Conditions = append(members.Conditions, roster.Entry{ID: model.NodeID(id), Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: uint16(15 + id%40)}}})
 				}
 				topology.GetTree(slot, members)
 			}

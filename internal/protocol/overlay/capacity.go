@@ -61,7 +61,7 @@ func (t *Topology) getCycle(tree *Tree) time.Duration {
 // getMaxUsableStride returns the longest stride for whose leases the action delay has room.
 func getMaxUsableStride(timing *Timing) model.Stride {
 	stride := model.MaxStride
-	for stride > model.Stride1 && timing.ActionDelay+roster.GetStrideDelay(stride) > roster.MaxActionDelay {
+	for stride > model.Stride1 && timing.ActionDelay+roster.GetStrideDelay(stride) > roster.MaxShortActionDelay {
 		stride--
 	}
 	return stride

@@ -24,6 +24,9 @@ const (
 	maxUnrepairedLossPercent = 10
 )
 
+// CertificateLifetime is for how long after its slot is due a certificate can be used.
+const CertificateLifetime = 2 * model.SlotDuration
+
 // CertificationTiming is the part of a slot's schedule that follows the decision: acknowledgements, certificate, verdict and action.
 type CertificationTiming struct {
 	// AckTime is how long after the announcement the certifiers have all acknowledgements, without loss. AckTimeout allows for the parents' polls.
@@ -114,6 +117,9 @@ func (b *builder) deriveActionDelay() {
 		}
 		leaseTime = max(leaseTime, timing.GetPullOffset(position)+repairTime+uncertainty)
 	}
+	// The far end of a wide frame passes a certificate's expiry before the slot is due, so the certificate must be usable earlier.
+	expiryLead := max(0, timing.Uncertainty-CertificateLifetime)
+	timing.Uncertainty, timing.VerdictTail, minTail = timing.Uncertainty+expiryLead, timing.VerdictTail+expiryLead, minTail+expiryLead
 	timing.CertificateHop = timing.Hop + b.core.getBurst(len(b.Heads)-1)*9/8 + timeconst.SkewAllowance
 	maxOverlap := max(0, timing.VerdictTail-minTail)
 	// A verdict has no fixed phase within the slot, so it waits for half of another broadcast on average.

@@ -12,9 +12,6 @@ import (
 // on the configuration and the agreed roster: on the link of id, and on that of the slowest acceptor of a quorum.
 func (t *Topology) GetClockBound(slot model.Slot, members *roster.Roster, id model.NodeID) time.Duration {
 	own, voter := t.GetPath(id, members.GetSlowdown(id)), t.GetTree(slot, members).Timing.voter
-	// The schedule allows for at most timeconst.MaxExtraDelay, but a frame is as wide as the real round trips.
-	own.Delay += own.UnrecordedDelay
-	voter.Delay += voter.UnrecordedDelay
 	return own.getUncertainty(voter) + getProbeAllowance(own, voter) + timeconst.ClockTolerance
 }
 

@@ -55,7 +55,7 @@ func drawRoster(random *rand.Rand, topology *overlay.Topology) *roster.Roster {
 		members.Unlisted = members.Unlisted.Union(roster.Set{model.NodeID(id)})
 	}
 	for id := random.IntN(size); id < size; id += 1 + random.IntN(size) {
-		members.Conditions = append(members.Conditions, roster.Entry{ID: model.NodeID(id), Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: uint8(1 + random.IntN(60))}}})
+		members.Conditions = append(members.Conditions, roster.Entry{ID: model.NodeID(id), Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: uint16(1 + random.IntN(60))}}})
 	}
 	return members
 }

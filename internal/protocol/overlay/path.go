@@ -29,8 +29,6 @@ type Path struct {
 	trunkDelay time.Duration
 	// queueDelay is how long a datagram waits behind those of the controller's other roles.
 	queueDelay time.Duration
-	// UnrecordedDelay is by how much the link can be slower than Delay, because its slowdown has reached timeconst.MaxExtraDelay.
-	UnrecordedDelay time.Duration
 }
 
 // GetPath returns the declared link of id, made slower by slowdown.
@@ -39,9 +37,6 @@ func (t *Topology) GetPath(id model.NodeID, slowdown roster.Slowdown) Path {
 	path := Path{
 		SerializationDelay: link.GetSerializationTime(model.TypicalPayloadBytes) + time.Duration(slowdown.Serialization)*roster.SerializationUnit,
 		Delay:              link.Delay + time.Duration(slowdown.Delay)*roster.DelayUnit, Jitter: link.Jitter, LossPercent: link.LossPercent, Budget: link.BudgetPerSlot,
-	}
-	if recorded := path.Delay - link.Delay; recorded >= timeconst.MaxExtraDelay {
-		path.UnrecordedDelay = roster.MaxDelay - recorded
 	}
 	if rate := t.Cluster.TrunkKbitPerSecond; rate > 0 {
 		path.trunkDelay = model.Link{RateKbitPerSecond: rate, OverheadBytes: link.OverheadBytes}.GetSerializationTime(model.TypicalPayloadBytes)
@@ -117,7 +112,6 @@ func (p Path) getWorst(other Path) Path {
 	return Path{
 		max(p.SerializationDelay, other.SerializationDelay), max(p.Delay, other.Delay), max(p.Jitter, other.Jitter),
 		max(p.LossPercent, other.LossPercent), min(p.Budget, other.Budget), max(p.trunkDelay, other.trunkDelay), max(p.queueDelay, other.queueDelay),
-		max(p.UnrecordedDelay, other.UnrecordedDelay),
 	}
 }
 

@@ -121,6 +121,11 @@ func (b *builder) deriveRounds() {
 	b.extendCollection(timing.SecondRound - proposeTime)
 }
 
+// GetRequiredStride returns the stride below which a backlog is certain. It omits the margin of a recorded slowdown.
+func (t *Timing) GetRequiredStride() model.Stride {
+	return model.GetShortestStride(t.Cycle - 2*timeconst.MaxJitterMargin)
+}
+
 // GetLeaseMargin returns how long before a boundary a lease ends, so that every controller can be sure of that by the boundary.
 func (t *Timing) GetLeaseMargin() time.Duration {
 	return t.Uncertainty + t.probeAllowance + timeconst.ClockTolerance

@@ -9,7 +9,7 @@ import (
 
 func TestFewFastLinksKeepTheRolesThatTheNarrowOnesCannotCarry(t *testing.T) {
 	const narrow = 72
-	for maxFaults, expected := range map[int]uint8{10: narrow, 27: 0} {
+	for maxFaults, expected := range map[int]uint16{10: narrow, 27: 0} {
 		cluster := model.NewCluster(72, maxFaults, 1)
 		reports := &LinkReports{Committee: membership.GetCommittee(&cluster)}
 		reports.Votes.Serialization.Faster.Count = 5

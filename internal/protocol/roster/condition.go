@@ -13,8 +13,8 @@ import (
 const (
 	DelayUnit         = time.Millisecond
 	SerializationUnit = 100 * time.Microsecond
-	// MaxDelay is the most that a Slowdown can add to the one-way delay.
-	MaxDelay = math.MaxUint8 * DelayUnit
+	// MaxDelay is the most that a Slowdown can add to the one-way delay. It covers a geostationary satellite link.
+	MaxDelay = 440 * DelayUnit
 	// MaxSerialization is the most that a Slowdown can add to the transmission time.
 	MaxSerialization = math.MaxUint8 * SerializationUnit
 )
@@ -22,7 +22,7 @@ const (
 // Slowdown is how much slower than declared a link is. The zero value is "as declared".
 type Slowdown struct {
 	// Delay adds to the one-way delay, and Serialization to the transmission time of a typical datagram.
-	Delay, Serialization uint8
+	Delay, Serialization uint16
 }
 
 // Max returns the larger value of each component.
@@ -31,7 +31,7 @@ func (s Slowdown) Max(other Slowdown) Slowdown {
 }
 
 // isClearlyAbove holds if value exceeds reference by more than the margin of a quarter and the rounding that a measured reference includes.
-func isClearlyAbove(value, reference uint8) bool {
+func isClearlyAbove(value, reference uint16) bool {
 	return int(value) > int(reference)*5/4+min(1, int(reference))
 }
 
@@ -49,13 +49,17 @@ func (s Slowdown) removeCovered(other Slowdown) (rest Slowdown) {
 	return rest
 }
 
+// maxQuantizationStep limits what rounding adds to a long delay, of which the action delay is about 17 times.
+const maxQuantizationStep = 20
+
 // Quantize rounds duration up to a multiple of unit, in steps of about a sixth, so that equal links give few distinct values.
-func Quantize(duration, unit time.Duration) uint8 {
+// The result times unit is at most limit.
+func Quantize(duration, unit, limit time.Duration) uint16 {
 	steps := 0
-	for time.Duration(steps)*unit < duration && steps < math.MaxUint8 {
-		steps += 1 + steps/6
+	for time.Duration(steps)*unit < min(duration, limit) {
+		steps += min(1+steps/6, maxQuantizationStep)
 	}
-	return uint8(min(steps, math.MaxUint8))
+	return uint16(min(steps, int(limit/unit)))
 }
 
 // GetMedian returns the lower median of each component.
@@ -66,10 +70,10 @@ func GetSmallest(samples []Slowdown, rank int) Slowdown {
 	if len(samples) == 0 {
 		return Slowdown{}
 	}
-	selectComponent := func(getComponent func(Slowdown) uint8) uint8 {
+	selectComponent := func(getComponent func(Slowdown) uint16) uint16 {
 		return getComponent(slices.SortedFunc(slices.Values(samples), func(a, b Slowdown) int { return cmp.Compare(getComponent(a), getComponent(b)) })[min(rank, len(samples))-1])
 	}
-	return Slowdown{selectComponent(func(s Slowdown) uint8 { return s.Delay }), selectComponent(func(s Slowdown) uint8 { return s.Serialization })}
+	return Slowdown{selectComponent(func(s Slowdown) uint16 { return s.Delay }), selectComponent(func(s Slowdown) uint16 { return s.Serialization })}
 }
 
 // Defects is a set of reasons to keep roles away from a controller.

@@ -10,21 +10,27 @@ import (
 // A roster ID is part of every decided value. It names one list, and states the timing
 // parameters that a controller needs even before it has the list:
 //
-//	| stride above 1:1 | has transitions:1 | stride of 4:1 |
-//	| their hash:15 and anchor, or an initial roster's slowdown and digest | author:2 | action delay:4 | lookback:4 |
+//	| stride above 1:1 | has transitions:1 | stride of 4:1 | high bits of the action delay and the lookback:2 |
+//	| their hash:13 and anchor, or an initial roster's slowdown and digest | author:2 | action delay:4 | lookback:4 |
 const (
 	// UnknownID marks a decision that came from a history or from recovery, which store no rosters.
 	UnknownID model.RosterID = 0
 	// InitialAuthor is the author of a roster that no certifier has drafted. Other authors are certifier indexes.
 	InitialAuthor = 3
 	// MaxActionDelay bounds Name.ActionDelay and Name.Lookback.
-	MaxActionDelay = 15
+	MaxActionDelay = 31
+	// MaxShortActionDelay is their bound under model.Stride1.
+	MaxShortActionDelay = 15
+	// Like longStrideFlag, these high bits count only with strideFlag.
+	longDelayShift, longLookbackShift = 60, 59
+	// An initial name states a delay up to maxExactDelay exactly, and a longer one in steps of coarseDelayStep.
+	maxExactDelay, coarseDelayStep = 140, 4
 	// transitionsFlag is Name.HasTransitions in an ID.
 	transitionsFlag model.RosterID = 1 << 62
 	// strideFlag is set if Name.Stride is above model.Stride1. Only then does longStrideFlag select model.Stride4,
 	// because that bit belongs to the hash of the transitions in an ID that data format 5 has stored.
 	strideFlag, longStrideFlag model.RosterID = 1 << 63, 1 << 61
-	transitionsHashMask                       = 1<<15 - 1
+	transitionsHashMask                       = 1<<13 - 1
 	// transitionsHashShift is the position of Name.TransitionsHash in an ID.
 	transitionsHashShift = 46
 	// committeeRolesFlag is set in the Anchor of an initial roster that gives the rotating roles to the acceptors.
@@ -49,9 +55,13 @@ type Name struct {
 	TransitionsHash uint16
 }
 
-// GetID returns the name as an ID.
+// GetID returns the name as an ID. Above MaxShortActionDelay, the ID states at least model.Stride2.
 func (n Name) GetID() model.RosterID {
-	id := model.RosterID(n.Anchor)<<10 | model.RosterID(n.Author)<<8 | model.RosterID(n.ActionDelay)<<4 | model.RosterID(n.Lookback)
+	id := model.RosterID(n.Anchor)<<10 | model.RosterID(n.Author)<<8 | model.RosterID(n.ActionDelay&15)<<4 | model.RosterID(n.Lookback&15)
+	if max(n.ActionDelay, n.Lookback) > MaxShortActionDelay {
+		id |= model.RosterID(n.ActionDelay>>4)<<longDelayShift | model.RosterID(n.Lookback>>4)<<longLookbackShift
+		n.Stride = max(n.Stride, model.Stride2)
+	}
 	if n.HasTransitions {
 		id |= transitionsFlag | model.RosterID(n.TransitionsHash)<<transitionsHashShift
 	}
@@ -60,17 +70,26 @@ func (n Name) GetID() model.RosterID {
 
 // ParseID is the inverse of Name.GetID.
 func ParseID(id model.RosterID) Name {
-	name := Name{HasTransitions: id&transitionsFlag != 0, Anchor: model.Slot(id & (longStrideFlag - 1) >> 10), Author: int(id >> 8 & 3), ActionDelay: model.Slot(id >> 4 & 15), Lookback: model.Slot(id & 15)}
-	if name.HasTransitions && !name.IsInitial() {
-		name.TransitionsHash = uint16(id >> transitionsHashShift & transitionsHashMask)
-		name.Anchor ^= model.Slot(name.TransitionsHash) << (transitionsHashShift - 10)
-	}
+	name := Name{HasTransitions: id&transitionsFlag != 0, Author: int(id >> 8 & 3), ActionDelay: model.Slot(id >> 4 & 15), Lookback: model.Slot(id & 15)}
 	if id&strideFlag != 0 {
 		if name.Stride = model.Stride2; id&longStrideFlag != 0 {
 			name.Stride = model.Stride4
 		}
+		name.ActionDelay |= model.Slot(id>>longDelayShift&1) << 4
+		name.Lookback |= model.Slot(id>>longLookbackShift&1) << 4
+	}
+	name.Anchor = model.Slot(id & (1<<longLookbackShift - 1) >> 10)
+	if name.HasTransitions && !name.IsInitial() {
+		name.TransitionsHash = uint16(id >> transitionsHashShift & transitionsHashMask)
+		name.Anchor ^= model.Slot(name.TransitionsHash) << (transitionsHashShift - 10)
 	}
 	return name
+}
+
+// LimitActionDelay bounds what congestion and the stride add to scheduledDelay. From MaxShortActionDelay on, the
+// round trips that the schedule reserves for polls and repairs outlast the longest stride.
+func LimitActionDelay(actionDelay, scheduledDelay model.Slot) model.Slot {
+	return min(actionDelay, max(MaxShortActionDelay, scheduledDelay))
 }
 
 // GetStrideDelay returns what stride adds to the action delay that the links need. A lease must
@@ -85,7 +104,7 @@ func GetStrideDelay(stride model.Stride) model.Slot {
 // SetStride sets Stride. Above model.Stride1, it raises ActionDelay to at least scheduledDelay plus GetStrideDelay.
 func (n *Name) SetStride(stride model.Stride, scheduledDelay model.Slot) {
 	if n.Stride = stride; stride > model.Stride1 {
-		n.ActionDelay = max(n.ActionDelay, min(scheduledDelay+GetStrideDelay(stride), MaxActionDelay))
+		n.ActionDelay = max(n.ActionDelay, LimitActionDelay(scheduledDelay+GetStrideDelay(stride), scheduledDelay))
 		n.Lookback = max(n.Lookback, n.ActionDelay)
 	}
 }
@@ -150,6 +169,9 @@ func (n Name) GetMinLookback() model.Slot { return max(n.ActionDelay, n.Lookback
 
 // NewInitial returns the roster that lists every controller, under the schedule with digest and a slowdown of all links.
 func NewInitial(digest uint32, network Slowdown, actionDelay, lookback model.Slot) *Roster {
+	if network.Delay > maxExactDelay {
+		network.Delay = maxExactDelay + (network.Delay-maxExactDelay+coarseDelayStep-1)/coarseDelayStep
+	}
 	content := model.Slot(network.Delay)<<40 | model.Slot(network.Serialization)<<32 | model.Slot(digest)
 	return Name{Anchor: content, Author: InitialAuthor, ActionDelay: actionDelay, Lookback: max(actionDelay, lookback)}.GetInitial()
 }
@@ -185,5 +207,9 @@ func (r *Roster) AddTransitions(ids Set, inMaintenance ...model.NodeID) *Roster 
 
 // GetInitial returns the roster of a self-contained name. For any other initial name, only its Network is right.
 func (n Name) GetInitial() *Roster {
-	return &Roster{ID: n.GetID(), Digest: uint32(n.Anchor), Network: Slowdown{Delay: uint8(n.Anchor >> 40), Serialization: uint8(n.Anchor >> 32)}}
+	network := Slowdown{Delay: uint16(n.Anchor >> 40 & 255), Serialization: uint16(n.Anchor >> 32 & 255)}
+	if network.Delay > maxExactDelay {
+		network.Delay = min(maxExactDelay+(network.Delay-maxExactDelay)*coarseDelayStep, uint16(MaxDelay/DelayUnit))
+	}
+	return &Roster{ID: n.GetID(), Digest: uint32(n.Anchor), Network: network}
 }

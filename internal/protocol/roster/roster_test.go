@@ -38,7 +38,7 @@ func TestSetOperationsMatchBitMasks(t *testing.T) {
 func TestDeltaTurnsAnyRosterIntoAnyOther(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	drawRoster := func() *Roster {
-		drawSlowdown := func() Slowdown { return Slowdown{uint8(10 * random.IntN(3)), uint8(10 * random.IntN(3))} }
+		drawSlowdown := func() Slowdown { return Slowdown{uint16(10 * random.IntN(3)), uint16(10 * random.IntN(3))} }
 		drawn := &Roster{ID: 9, Digest: 7, Unlisted: convertMask(random.IntN(256)), Network: drawSlowdown()}
 		for _, id := range convertMask(random.IntN(256)) {
 			drawn.Conditions = append(drawn.Conditions, Entry{id, Condition{drawSlowdown(), Defects(random.IntN(3))}})
@@ -100,7 +100,7 @@ func TestDraftCoversAnyNumberOfSlowLinksWithinOneDatagram(t *testing.T) {
 	for _, size := range []int{5, 1000, 3000} {
 		cluster, observation := model.NewCluster(size, 1, 1), Observation{}
 		for id := range model.NodeID(size * 4 / 5) {
-			observation.Requests = append(observation.Requests, Entry{id, Condition{Slowdown: Slowdown{uint8(1 + 12*random.IntN(10)), uint8(15 * random.IntN(3))}}})
+			observation.Requests = append(observation.Requests, Entry{id, Condition{Slowdown: Slowdown{uint16(1 + 12*random.IntN(10)), uint16(15 * random.IntN(3))}}})
 		}
 		draft := Draft(&Roster{}, &cluster, &observation)
 		if byteCount := draft.Conditions.boundBytes(size); byteCount > maxConditionBytes {

@@ -33,7 +33,7 @@ const (
 // VoteGroup sums one component of the slowdowns of Count controllers.
 type VoteGroup struct{ Count, Sum uint32 }
 
-func (g VoteGroup) getMean() uint8 { return uint8(min((g.Sum+g.Count/2)/g.Count, math.MaxUint8)) }
+func (g VoteGroup) getMean() uint16 { return uint16(min((g.Sum+g.Count/2)/g.Count, math.MaxUint16)) }
 
 // ComponentVotes holds the controllers that measure clearly more or less of one component than Network states.
 type ComponentVotes struct{ Slower, Faster VoteGroup }
@@ -41,7 +41,7 @@ type ComponentVotes struct{ Slower, Faster VoteGroup }
 // Votes holds the votes on both components of Network.
 type Votes struct{ Delay, Serialization ComponentVotes }
 
-func newComponentVote(measured, network uint8) (vote ComponentVotes) {
+func newComponentVote(measured, network uint16) (vote ComponentVotes) {
 	if isClearlyAbove(measured, network) {
 		vote.Slower = VoteGroup{1, uint32(measured)}
 	} else if isClearlyAbove(network, measured) {
@@ -80,7 +80,7 @@ func (v *Votes) Add(other *Votes) {
 
 // selectValue returns the component of Network that voterCount controllers call for. A majority raises it.
 // Lowering takes three fifths, so that no split of the links makes it alternate, and room for the entries of the others.
-func (v ComponentVotes) selectValue(current uint8, voterCount, memberCount int) uint8 {
+func (v ComponentVotes) selectValue(current uint16, voterCount, memberCount int) uint16 {
 	switch fasterCount := int(v.Faster.Count); {
 	case 2*int(v.Slower.Count) > voterCount:
 		return v.Slower.getMean()
@@ -94,7 +94,7 @@ func (v ComponentVotes) selectValue(current uint8, voterCount, memberCount int) 
 // selectSerialization is selectValue for the rate. Network treats the fast links as slow too, and gives their roles to slow ones.
 // So entries state narrow links if they can, unless nearly all are narrow and can still coordinate.
 // needsEntries reports that the lowered value leaves many uncovered.
-func (v ComponentVotes) selectSerialization(current uint8, voterCount int, cluster *model.Cluster) (value uint8, needsEntries bool) {
+func (v ComponentVotes) selectSerialization(current uint16, voterCount int, cluster *model.Cluster) (value uint16, needsEntries bool) {
 	memberCount := cluster.CountMembers()
 	if v.Faster.Count >= minFastCount && NeedsFastLinks(cluster, current) {
 		return v.Faster.getMean(), true
@@ -111,12 +111,12 @@ func (v ComponentVotes) selectSerialization(current uint8, voterCount int, clust
 }
 
 // NeedsFastLinks reports whether entries must state a slowdown by serialization, so that the links without it get the roles.
-func NeedsFastLinks(cluster *model.Cluster, serialization uint8) bool {
+func NeedsFastLinks(cluster *model.Cluster, serialization uint16) bool {
 	return cluster.CountMembers() <= MaxRequests && serialization >= narrowSerialization && !canCoordinate(cluster, serialization)
 }
 
 // canCoordinate reports whether the default link of cluster carries a coordinator's datagrams under a slowdown by serialization.
-func canCoordinate(cluster *model.Cluster, serialization uint8) bool {
+func canCoordinate(cluster *model.Cluster, serialization uint16) bool {
 	capacity := model.GetCapacity(cluster.Link.BudgetPerSlot, cluster.Link.GetSerializationTime(model.TypicalPayloadBytes)+time.Duration(serialization)*SerializationUnit)
 	return capacity > model.GetCommitteeSize(cluster.CountMembers(), cluster.MaxFaults)/2+membership.CoordinatorBudgetMargin
 }
@@ -171,7 +171,8 @@ func draftLinks(base *Roster, cluster *model.Cluster, reports *LinkReports) (Slo
 	memberCount := cluster.CountMembers()
 	listedAcceptors := slices.DeleteFunc(slices.Clone(reports.Committee), base.Unlisted.Contains)
 	serialization, needsEntries := reports.Votes.Serialization.selectSerialization(base.Network.Serialization, len(listedAcceptors), cluster)
-	network := Slowdown{reports.Votes.Delay.selectValue(base.Network.Delay, memberCount-len(base.Unlisted), memberCount), serialization}
+	delay := reports.Votes.Delay.selectValue(base.Network.Delay, memberCount-len(base.Unlisted), memberCount)
+	network := Slowdown{min(delay, uint16(MaxDelay/DelayUnit)), min(serialization, math.MaxUint8)}
 	// The votes do not name the slow links. So each acceptor keeps its slowdown as an entry, until it withdraws that.
 	var kept Entries
 	keepers := reports.Committee

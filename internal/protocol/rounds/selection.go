@@ -237,12 +237,14 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 		}
 		measured = members.Network
 	}
-	actionDelay := epoch.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing.ActionDelay
-	stride := max(roster.ParseID(base.Value.Roster).Stride, epoch.Topology.GetMinStride())
+	timing := &epoch.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing
+	stride := max(roster.ParseID(base.Value.Roster).Stride, epoch.Topology.GetMinStride(), timing.GetRequiredStride())
 	kept := c.getKeptTransitions(epoch.Topology, base.Slot, &base.Value)
-	state.initial = roster.NewInitial(epoch.Topology.Initial.Digest, measured, actionDelay, max(lookback, 0)).AddStride(stride).
+	state.initial = roster.NewInitial(epoch.Topology.Initial.Digest, measured, timing.ActionDelay, max(lookback, 0)).AddStride(stride).
 		AddTransitions(kept.IDs, kept.InMaintenance...)
-	if hasRingFailed || c.decisions.NewestDecided == 0 && c.schedule.GetRoles(slot).Source.Roster.GetName().HasCommitteeRoles() {
+	// Coordinators that lack the predecessor's roster must agree, or with one that holds it they propose three values for good.
+	lacksRosterInStall := members == nil && c.schedule.IsStalled() && c.schedule.HasStarted()
+	if hasRingFailed || lacksRosterInStall || c.decisions.NewestDecided == 0 && c.schedule.GetRoles(slot).Source.Roster.GetName().HasCommitteeRoles() {
 		state.initial = state.initial.AddCommitteeRoles()
 	}
 	return state.initial.ID

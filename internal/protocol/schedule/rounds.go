@@ -99,6 +99,15 @@ func (s *Schedule) GetFirstRoundTiming(slot model.Slot) *overlay.Timing {
 	return slowest
 }
 
+// GetUnscheduledDelay returns the measured delay of the own link that the rounds of a stall do not allow for, even if
+// the backoff stretches them. Only a decision can record that delay, so the rounds must outlast it.
+func (s *Schedule) GetUnscheduledDelay() time.Duration {
+	if !s.IsStalled() {
+		return 0
+	}
+	return max(0, s.GetOwnPath().Delay-s.timing.Core.Delay-timeconst.MaxQueueDelay)
+}
+
 // IsAbandoned reports whether the backoff leaves an open slot to recovery. One that precedes a decided slot can no longer get an output.
 func (s *Schedule) IsAbandoned(slot model.Slot) bool {
 	return s.ctx.Backoff.IsCongested() && slot < s.Decisions.NewestDecided
@@ -115,7 +124,8 @@ func (s *Schedule) RunsRounds(slot model.Slot) bool {
 	}
 	attemptSlots := 1 + model.GetSlot(s.timing.SecondRound+s.timing.Round)
 	if s.IsStalled() {
-		return slot >= s.ctx.Slot-attemptSlots
+		// After a horizon round trip, a gather, a proposal and the votes take four more hops.
+		return slot >= s.ctx.Slot-attemptSlots-model.GetSlot(4*s.GetUnscheduledDelay())
 	}
 	openCount := model.Slot(0)
 	for later := slot + 1; later < s.ctx.Slot-model.GetSlot(s.timing.Announce+s.timing.Spread); later++ {

@@ -101,7 +101,7 @@ func (s *Schedule) IsActive(slot model.Slot) bool {
 // the roster of a far slower schedule. It would otherwise drop all decisions of that schedule, and so never learn it.
 func (s *Schedule) getActiveSlots() model.Slot {
 	if _, slot := s.Decisions.GetNewestRoster(); slot < s.ctx.Slot-s.GetStaleAge() {
-		return max(s.timing.ActiveSlots, roster.MaxActionDelay+model.GetSlot(timeconst.MaxRetryDelay))
+		return max(s.timing.ActiveSlots, roster.MaxShortActionDelay+model.GetSlot(timeconst.MaxRetryDelay))
 	}
 	return max(s.timing.ActiveSlots, s.scheduledDelay+s.GetAddedDelay()+timeconst.ReturningSlots)
 }

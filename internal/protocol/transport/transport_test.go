@@ -20,7 +20,7 @@ func TestMessagesThatExceedOneDatagramAreSentSeparatelyAndCounted(t *testing.T) 
 	keyring.SetKeys([]byte("test key"))
 	members := &wire.Roster{ID: roster.Name{Anchor: slot, ActionDelay: 1, Lookback: 1}.GetID()}
 	for id := range model.NodeID(160) {
-		members.Changes = append(members.Changes, roster.Entry{ID: 500 + id, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: uint8(90 + id), Serialization: 200}}})
+		members.Changes = append(members.Changes, roster.Entry{ID: 500 + id, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: uint16(90 + id), Serialization: 200}}})
 	}
 	output := model.OutputState{Present: true, Encoded: strings.Repeat("x", model.MaxOutputStateBytes)}
 	expected := []wire.Message{members, &wire.Decide{Slot: slot, Value: model.Value{Roster: members.ID, Output: output}}}

@@ -10,8 +10,8 @@ import (
 )
 
 func (c *coder) codeSlowdown(slowdown *roster.Slowdown) {
-	c.codeByte(&slowdown.Delay)
-	c.codeByte(&slowdown.Serialization)
+	codeUnsigned(c, &slowdown.Delay, uint64(roster.MaxDelay/roster.DelayUnit))
+	codeUnsigned(c, &slowdown.Serialization, uint64(roster.MaxSerialization/roster.SerializationUnit))
 }
 
 // codeEntries codes each distinct condition once, followed by the set of controllers that have it.

@@ -52,7 +52,8 @@ func (c *coder) codeSetpoint(proposal *model.Proposal) {
 // Any other ID is roster.InitialAuthor, followed by the whole ID.
 func (c *coder) codeRosterID(id *model.RosterID, hasTiming bool) {
 	name, packed := roster.ParseID(*id), uint64(roster.InitialAuthor)
-	if age := c.baseSlot - name.Anchor; !name.IsInitial() && !name.HasTransitions && name.ActionDelay > 0 && age >= 0 && age < 1<<26 {
+	hasShortTiming := name.ActionDelay > 0 && max(name.ActionDelay, name.Lookback) <= roster.MaxShortActionDelay
+	if age := c.baseSlot - name.Anchor; !name.IsInitial() && !name.HasTransitions && hasShortTiming && age >= 0 && age < 1<<26 {
 		packed = uint64(age)*4 + uint64(name.Author)
 	}
 	if codeUnsigned(c, &packed, 1<<28); packed%4 == roster.InitialAuthor {

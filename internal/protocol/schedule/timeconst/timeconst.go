@@ -77,8 +77,10 @@ const (
 	// MinRecoveredRoundTrips in a row within the declared delay end a slowdown. A leaf has as many in two slots.
 	// A link that delays half of its datagrams passes once in 256 attempts.
 	MinRecoveredRoundTrips = 4
-	// MaxExtraDelay bounds the delay that one link can add to the schedule, so that the action delay stays within roster.MaxActionDelay.
-	MaxExtraDelay = 130 * time.Millisecond
+	// MaxQueueDelay is the most undeclared delay that a controller reports if a queue can be its cause.
+	MaxQueueDelay = 137 * time.Millisecond
+	// MaxJitterMargin bounds what a recorded delay adds to the measured one.
+	MaxJitterMargin = 25 * time.Millisecond
 	// ConditionPeriod is the period in slots of the drafts that adopt all requests. It is even, because odd slots can lack a round. A controller with
 	// a recorded low rate requests one burst per period, which adds a tenth to a leaf's traffic.
 	ConditionPeriod = 16

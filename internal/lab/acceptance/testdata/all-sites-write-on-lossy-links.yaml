@@ -1,4 +1,4 @@
-# T3: slots without any fault took a mean of
+# The datagrams of fault-free slots exceeded the linear bound.
 name: campaign-5000254
 controllers: 1000
 max_faults: 9

@@ -1,4 +1,4 @@
-# S13: no recovery
+# Outputs stayed disarmed long after hundreds of sites had written in every slot.
 name: campaign-9600619
 controllers: 296
 max_faults: 17
