@@ -7,6 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
 // polling is a certifier's direct requests to the controllers that are missing.
@@ -117,7 +118,11 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 	// The certificate and the draft are reserved, and a sixteenth of the budget for other duties.
 	reserved := len(layout.Heads) + c.schedule.Topology.PreparedSetSize + overlay.CertifierCount
 	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, c.ctx.Governor.GetIngressRemaining()-round.pendingAckCount) - timing.Core.Budget/16
-	remaining = c.ctx.Backoff.LimitCount(max(0, remaining))
+	// The backoff of an outage on fast links shows no queue. Running controllers behind dead relays would time out unpolled.
+	followsOutage := round.anchor.Roster.GetName().HasCommitteeRoles() && !timing.HasTightBudget && c.schedule.GetMeasuredSlowdown() == roster.Slowdown{}
+	if remaining = max(0, remaining); !followsOutage {
+		remaining = c.ctx.Backoff.LimitCount(remaining)
+	}
 	quota, sendTime, resumeAt := len(due), c.ctx.Now, c.ctx.Now
 	if quota > remaining {
 		quota, resumeAt = c.limitOverflow(round, due, len(awaited), remaining), c.ctx.Now+timing.RoundTrip
