@@ -71,10 +71,16 @@ Wrong guesses, each found by the campaign:
 ## The search of the real code
 
 It enumerates schedules instead of states, so the engine's types need no copy or hash function. The price is a bound on the events of a run; spec/README.md lists them.
-The search and the campaign found three bugs in the first build:
+The search and the campaign found these bugs in the first build:
 
 | Found by | Bug |
 |---|---|
 | The search, with two events | A lowering directly after a restart was confirmed at once, while the inherited bound stayed |
 | The campaign | A lower `max_setpoint_kw` restored the load of an additive order. The search had no such event, and now finds it |
 | The campaign, without a fault | With k of 6 or more, the raises of five sites were all rounded up to the highest, which kept the floor up |
+| `metro-core`, without a fault | With L = 4, two steady certificates in a row failed. The sites stayed armed by a mark that was not due yet, but the coordinators suspended the state for five slots, and dropped a rise |
+| The search, with four events | A rewrite at a site that had missed a release raised the floor but no bound, so the output fell again when the site was cut off |
+| The search, with four events | A lower write after a restart was confirmed while a census of the previous process could still raise the bound |
+
+One finding of the search with four events is left as it is, and the specification allows it. If only a census has delivered a hold, its source does not count as used.
+After a restart, that source's 0 kW is then confirmed while the site still inherits the bound for another source. Marking all sources as used would make most restarts need a command.

@@ -61,13 +61,15 @@ func TestCampaignFailsWhenEveryDiskLosesSyncedData(t *testing.T) {
 		generated := GenerateScenario(seed, maxControllers)
 		// The data loss would also undo a command, which is a failure of another kind.
 		generated.Faults = append(slices.DeleteFunc(generated.Faults, func(fault scenario.Fault) bool { return fault.Action.IsCommand() }), dataLoss)
+		// A cluster without any data waits for an operator, so it cannot pass the recovery check.
+		generated.Simulator.RecoverySlots = 0
 		return generated
 	})
 	if err != nil || len(result.Failures) != runCount {
 		t.Fatalf("failures=%v error=%v, expected %d failures", result.Failures, err, runCount)
 	}
 	for _, failure := range result.Failures {
-		if !strings.Contains(failure.Cause, "expected the reported decision") || !reflect.DeepEqual(failure.Scenario.Faults, []scenario.Fault{dataLoss}) {
+		if !strings.Contains(failure.Cause, "the final read-back found the slot nowhere") || !reflect.DeepEqual(failure.Scenario.Faults, []scenario.Fault{dataLoss}) {
 			t.Errorf("seed=%d: cause=%q faults=%+v, expected a lost decision, and the data loss as the only fault", failure.Scenario.Seed, failure.Cause, failure.Scenario.Faults)
 		}
 	}

@@ -32,7 +32,7 @@ func (m *Model) ChangeConfiguration(next *model.Cluster, startSlot model.Slot) {
 		m.usedSourceCount = math.MaxInt
 	}
 	m.restoration.changePolicy(&m.cluster.Policy, &next.Policy, m.commands.getOrder(m.slot), startSlot)
-	m.cluster, m.previous, m.startSlot = next, m.cluster, startSlot
+	m.cluster, m.previous, m.startSlot, m.lastEpochSlot = next, m.cluster, startSlot, startSlot
 }
 
 // getRequiredCount returns the number of sites that certainly suffice for a rise.

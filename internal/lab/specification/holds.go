@@ -135,7 +135,8 @@ func (m *Model) protectWrites(s *site, owner *source, confirmsSetpoint bool) {
 	newest := -1
 	for index := range owner.writes {
 		w := &owner.writes[index]
-		if w.confirmedSlot == m.slot {
+		// An inherited bound names no source, so it stays until all have written.
+		if w.confirmedSlot == m.slot && !(s.getBound() > 0 && s.isInheriting(m.usedSourceCount)) {
 			owner.unretracted.discardBefore(w.first.earliest)
 		}
 		isNamed := confirmsSetpoint && w == owner.findCurrentWrite(m.slot)

@@ -100,7 +100,7 @@ type progress struct {
 	// markedRun and faultFreeRun count the consecutive instances with a timely mark, and slots with IsFaultFree.
 	markedRun, faultFreeRun int
 	// lastTimelySlot is the newest slot with a timely mark.
-	lastTimelySlot, lastInterruptedSlot, lastFaultSlot model.Slot
+	lastTimelySlot, lastInterruptedSlot, lastFaultSlot, lastEpochSlot model.Slot
 	// markSlots holds, for each of the last maxResponseSlots slots, the slot by which it was marked, or 0.
 	markSlots [maxResponseSlots]model.Slot
 }
@@ -149,7 +149,9 @@ func (p *progress) observeSuspension(seen *Observation, cluster *model.Cluster, 
 	mayHaveRestarted := int(seen.Slot-p.lastFaultSlot) <= p.responseSlots && 2*countMembers(seen.Disarmed, cluster) > cluster.CountMembers()
 	// So do two of three coordinators that a one-way partition cuts off together.
 	mayBeCutOff := seen.Disarmed.Intersection(seen.Impaired).DifferenceCardinality(seen.Absent) >= 2
-	if mayHaveRestarted || mayBeCutOff || p.markedRun == 0 && seen.Slot-p.lastTimelySlot > armedSlots-maxMarkDelaySlots {
+	// So do coordinators that are still fetching a new epoch.
+	mayLackEpoch := int(seen.Slot-p.lastEpochSlot) <= p.responseSlots && seen.Disarmed.DifferenceCardinality(seen.Absent) >= 2
+	if mayHaveRestarted || mayBeCutOff || mayLackEpoch || p.markedRun == 0 && seen.Slot-p.lastTimelySlot > armedSlots-maxMarkDelaySlots {
 		p.lastInterruptedSlot = seen.Slot
 	}
 	p.mayBeSuspended = int(seen.Slot-p.lastInterruptedSlot) <= p.responseSlots

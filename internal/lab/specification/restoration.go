@@ -90,7 +90,9 @@ func (r *restoration) changePolicy(previous, next *model.Policy, order Range, sl
 	case previous.IsOrderAdditive && !next.IsOrderAdditive:
 		r.latch = Range{min(r.output.Low, r.latch.Low+order.Low), min(r.output.High, r.latch.High+order.High)}
 		// An unapplied rise can be that of the order, which has started no minimum hold.
-		r.hasCommand, r.commandKilowatts = true, 0
+		if r.hasCommand, r.commandKilowatts = true, 0; !r.needsCommand && r.output.High > r.shownKilowatts {
+			r.latch.Low = 0
+		}
 		r.minHold.allowChange(slot)
 	}
 }

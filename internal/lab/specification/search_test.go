@@ -207,3 +207,19 @@ func TestEveryRunOfTheRealCodeMeetsTheSpecification(t *testing.T) {
 		})
 	}
 }
+
+// A search with four events found these runs.
+func TestLongerRunsMeetTheSpecification(t *testing.T) {
+	for name, schedule := range map[string][]scheduledEvent{
+		"rewrite after a missed release":        {{0, "miss"}, {0, "release"}, {1, "rewrite"}, {1, "cut"}},
+		"census of the previous process":        {{0, "lose_offers"}, {0, "raise"}, {1, "restart"}, {1, "rewrite"}},
+		"hold that only a census has delivered": {{0, "lose_offers"}, {0, "modbus"}, {1, "restart"}, {1, "modbus_zero"}},
+	} {
+		for _, given := range usualConditions {
+			searched := listSearchSpaces()["losses"]
+			if violation := searched.runSchedule(given, "", schedule); violation != "" {
+				t.Errorf("%s: %s", name, violation)
+			}
+		}
+	}
+}

@@ -31,3 +31,19 @@ func (t *Table) GetArmedSlots() model.Slot {
 func (t *Table) IsMarkRecent(entry *Entry, slot model.Slot) bool {
 	return slot <= max(entry.GetDueSlot(), entry.GetSlot()+t.GetActionDelay())+t.GetArmedSlots()
 }
+
+// FindArmingMark returns the newest marked slot that is due in slot, or nil if that shows an outage. A short gap before
+// a mark that is not due yet is no outage: only every second steady slot has a certificate, and two of those can fail.
+func (t *Table) FindArmingMark(slot model.Slot) *Entry {
+	due := t.FindNewestMarked(slot, 0)
+	if due == nil || t.IsMarkRecent(due, slot) {
+		return due
+	}
+	for later := due.GetSlot() + 1; t.IsMarkRecent(due, later); later++ {
+		entry := t.FindDecided(later)
+		if entry != nil && entry.Level > 0 && entry.Record.HasOutput && entry.HasValue() && entry.GetDueSlot() > slot {
+			return due
+		}
+	}
+	return nil
+}

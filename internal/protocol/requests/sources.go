@@ -167,7 +167,8 @@ func (r *Registry) getReplacedHolds(writer *source, slot model.Slot) bounds.Boun
 	if !r.knowsAllHolds && writer.knownFrom == shedding.Forever {
 		// The last slot of an inherited hold is unknown, so only a lower value counts as a lowering.
 		writer.recentHolds = bounds.Bound{Kilowatts: r.observed.GetBound(r.config.ID).Kilowatts}
-		if !r.config.IsAfterStart(r.observed.GetSlot()) {
+		// A census of the previous process can still raise the bound.
+		if countedAnchor, _ := r.observed.GetCountedAnchor(); !r.config.IsAfterStart(countedAnchor) {
 			writer.recentHolds.Kilowatts = bounds.Unlimited.Kilowatts
 		}
 	} else if writer.recentHolds.Last != 0 {

@@ -177,6 +177,12 @@ func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evi
 		s.addRaises(cluster, offer.raises.table, evidence.Unlisted)
 		s.usedSources |= offer.raises.sources
 	}
+	// A site that has missed a release or a block takes a rewrite for covered, and offers it without a raise.
+	for _, hold := range offer.holds {
+		if s.slot-s.getMinCheckedSlot(hold.Site) < MaxCensusAge && s.GetBound(hold.Site).Kilowatts == 0 {
+			s.addRaises(cluster, bounds.NewSiteTable(bounds.Bound{Kilowatts: hold.Kilowatts, Last: Forever}, hold.Site), nil)
+		}
+	}
 }
 
 // updateFloor lowers the floor to what the bounds allow, and raises it to what k standing offers ask for.
