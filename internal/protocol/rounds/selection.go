@@ -186,7 +186,7 @@ func (c *Coordinator) collectEvidence(slot model.Slot, rosterID model.RosterID) 
 	evidence := c.GetEvidence(slot)
 	name := roster.ParseID(rosterID)
 	evidence.ActionDelay, evidence.Stride = name.ActionDelay, name.Stride
-	if marked := c.decisions.FindNewestMarked(slot, 0); marked != nil && c.decisions.IsMarkRecent(marked, slot) {
+	if marked := c.decisions.FindArmingMark(slot); marked != nil {
 		evidence.MarkedSlot = marked.GetSlot()
 	}
 	return evidence
