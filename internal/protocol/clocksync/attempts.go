@@ -189,7 +189,12 @@ func (s *Synchronizer) getSearchDelay() time.Duration {
 
 // getRetryDelay returns the backoff between the attempts of a controller that is not searching.
 func (s *Synchronizer) getRetryDelay() time.Duration {
-	return s.ctx.Backoff.GetDelay(2*s.getRoundTrip(), s.retryCount+s.unansweredCount/probesPerBackoff)
+	retryCount := s.retryCount
+	// The next acceptor has another frame, which can verify the clock. So the backoff of a fenced dependent doubles one retry later.
+	if retryCount > 1 && !s.isAcceptor && !s.IsVerifiedAt(s.ctx.Instant) && s.LastRoundTrip <= 2*s.getRoundTrip() {
+		retryCount--
+	}
+	return s.ctx.Backoff.GetDelay(2*s.getRoundTrip(), retryCount+s.unansweredCount/probesPerBackoff)
 }
 
 // hasShortRetryDelay holds for an unverified dependent whose retry becomes due within the current slot, if it is not due at its start.

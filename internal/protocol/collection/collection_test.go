@@ -35,6 +35,8 @@ func newUndecidedFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
 
 func newFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
 	f := newUndecidedFixture(choose)
+	// Without the earlier decision, the acceptors would have had the roles of the previous slot, as in a stall.
+	f.Decide(next-2, 500)
 	f.Decide(next-1, 500)
 	return f
 }
