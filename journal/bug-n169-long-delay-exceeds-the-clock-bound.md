@@ -22,8 +22,8 @@ On 9 real processes at 200 ms, outputs were valid for 98.2% of 150 s, against 87
 - **Cost:** while the roster records 137 ms, which a measured 105 ms can reach, the bound is 548 ms instead of 312 ms. A clock that starts wrong is still limited to 13 ms plus the real delays ([the second limit](clock-safety.md#valid-outputs-are-equal)).
 - **Tests:** `TestClocksStayVerifiedBehindAnUndeclaredDelay`, and the scenario `undeclared-delay-exceeds-the-clock-bound`.
 
-## N270: 300 ms on all links (open)
+## N270: 300 ms on all links
 
-All sites are fenced, in 4 of 4 simulated runs, before and after this fix, and also with rosters that record 255 ms. A roster can state an action delay of at most 15 slots.
+All sites were fenced, in 4 of 4 simulated runs, before and after this fix, and also with rosters that record 255 ms. A roster could state an action delay of at most 15 slots.
 At 250 ms, decisions already arrive about 7 slots late, and a lease must cover that, the acknowledgements and a frame that is 1 s wide. A longer action delay needs another wire format.
-`delay-exceeds-the-action-delay.yaml` is expected to fail.
+It is [fixed since](long-delays.md).
