@@ -20,9 +20,11 @@ Sites that are scattered over a large cluster, or unblocked days apart and still
 
 Forgetting an unblock sooner than after a minute would not help for absent sites. One slot for several unblocks would end requests from after the earlier ones, as in [N13](bug-n13-late-block-deletes-proposal.md).
 
-## Busy hosts (open)
+## Busy hosts
 
 Simulated, the script's commands leave the outputs always valid on 20 runs, half of them with repeated pauses of 120 ms. With up to 50 ms of extra delay on 60% of the datagrams, the slots fall behind at any length of the state.
 The outputs are then valid for 97% of the time, with or without the fix of [N149](bug-n149-withholding-after-overload.md).
 On real processes on a heavily loaded host, three single runs had 89%, 80% and 100% of valid reads. Two runs that shared two cores with a third measured delays of up to 142 ms, on links of 3 ms.
-So the host's delay is the likely cause. No fix was found.
+So the host's delay is the likely cause.
+
+[Deltas](state-deltas.md) have since replaced the Golomb codes, and a census deletes an unblock after 4 s. In three real runs on a saturated host, all 589 reads were valid, and 1 of 192 commands failed.

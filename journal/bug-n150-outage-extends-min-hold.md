@@ -1,4 +1,4 @@
-# N150: an outage just before a rise is due extends its minimum hold (partly open)
+# N150: an outage just before a rise is due extends its minimum hold
 
 - **Found by:** the control run of [N146](bug-n146-applied-rise-is-forgotten.md), in which no disk is lost.
 - **Symptom:** one site applied a rise in slot 42, while the four others were down for 2 s. The minimum hold counted from slot 55, but the checker required the fall 80 slots after slot 42.
@@ -7,7 +7,7 @@
 - **Tests:** `TestOnlyAnOutageInItsDueSlotDelaysAMinHold`; `outage-extends-min-hold.yaml` in testdata/campaign, which failed with 19 of 20 seeds, and now with none (simulated).
 - **Cost:** none.
 
-## Still open
+## An outage that follows the mark
 
 A model reviewer found that the first form of that rule also accepted a real regression. All five sites marked a rise, lost their links for 15 s, and applied it together in slot 42.
 Its minimum hold of 20 s ended with slot 184. At bdbd3e2, which counted from the decision, it ended with slot 120 (simulated).
@@ -18,4 +18,5 @@ Its minimum hold of 20 s ended with slot 184. At bdbd3e2, which counted from the
   - Counting from there only if a census shows the rise as applied, from a known output. Then 4 fail. But with all sites killed for 15 s instead of isolated, all 20 restore the load early, against none before.
 - **Why the census cannot tell:** it has the highest applied output, and a site that only had the mark states the same ([N146](bug-n146-applied-rise-is-forgotten.md)).
   The timer needs the latest time at which any site applied the rise. That is a new field, and a controller of e768466 would not state it.
-- **Test:** `outage-restarts-min-hold.yaml` in testdata/known.
+- **Fix:** the census [has that field now](restoration-policy.md#timers).
+- **Test:** `outage-restarts-min-hold.yaml` in testdata/campaign.

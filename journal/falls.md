@@ -1,5 +1,7 @@
 # Falls that came late, never, or wrongly
 
+This describes replica groups. [Site bounds](site-bounds.md) have replaced them.
+
 All figures are simulated. L is the action delay, and "before" is fddebe7.
 
 ## A decided 0 kW that ended no hold

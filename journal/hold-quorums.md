@@ -1,5 +1,7 @@
 # Intersecting quorums for holds
 
+This describes replica groups. [Site bounds](site-bounds.md) have replaced them.
+
 ## The problem
 
 Model testers found about 20 ways to lose a confirmed hold, or to prevent every fall. Most had one cause: one replica could store a write while another stated the site.

@@ -1,5 +1,7 @@
 # The holders in the output state
 
+This describes replica groups. [Site bounds](site-bounds.md) have replaced them.
+
 ## The problem
 
 [The quorum rule](hold-quorums.md) had made two things worse than bdbd3e2. It lost an unconfirmed hold that two disks had ([H1](bug-h1-replica-that-missed-a-write.md)),

@@ -1,6 +1,6 @@
 # Holds, commands and the output state
 
-This design has been replaced; see requests.md.
+This design has been replaced; see [site bounds](site-bounds.md).
 
 ## Problem
 

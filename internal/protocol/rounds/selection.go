@@ -111,7 +111,8 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 		if base.Slot == c.decisions.GetPreviousInstance(slot) && base.Value.Present && !offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
 			dueOffset = timing.Collect
 			if previous := shedding.DecodeState(base.Slot, base.Value); previous.IsStanding() {
-				// CollectLimit leaves round 1 the time for a typical value. This one also names the requests that end, so it can be twice as long as that of base.
+				// CollectLimit leaves round 1 the time for a typical value. This one also changes the bounds and the floor,
+				// so it can be twice as long as that of base.
 				sizeDelay := 2 * c.getVoteDelay(base.Value) * time.Duration(timing.ProposeFanOut) / time.Duration(c.schedule.Topology.Quorums.Majority)
 				dueOffset = max(timing.Collect, timing.CollectLimit-max(0, sizeDelay-timeconst.HostAllowance))
 			}

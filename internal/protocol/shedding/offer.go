@@ -164,6 +164,8 @@ func (o *Offer) removeSites(mask bounds.Table) {
 // RemoveInadmissible removes what a removal, a cap, a block or a release excludes, by state.
 // A relay calls it before Merge, so that a site that has missed a block or a release hides no other site's offer.
 func (o *Offer) RemoveInadmissible(cluster *model.Cluster, state *State) {
+	// The first write of each restarted site requests a census.
+	o.awaitsCensus = o.awaitsCensus && state.hasBounds()
 	o.removeRequests(func(r Request) bool {
 		// A standing request keeps the cap under which its site has accepted it.
 		if r.IsStanding {

@@ -82,11 +82,13 @@ func (s *State) roundBounds(cluster *model.Cluster, absent []model.NodeID) {
 		list.table = s.roundNewRaises(cluster, list.table, absent)
 		s.roundBaseDuringWrites(cluster, list.table, absent)
 	}
-	s.mapTables(func(table bounds.Table) bounds.Table {
-		// Once most sites have left the default bound, a list of the remaining sites is the shorter encoding.
-		if table.GetDefault().Kilowatts > 0 && 2*countSites(cluster, table) < cluster.GetSize() {
-			table = table.RemoveSitesFrom(cluster.GetSize())
+	// A table with a default bound lists the sites without it. Once censuses add to those, listing the others is shorter.
+	if s.base.GetDefault().Kilowatts > 0 {
+		if explicit := s.base.RemoveSitesFrom(cluster.GetSize()); measureTable(explicit, s.slot) < measureTable(s.base, s.slot) {
+			s.base = explicit
 		}
+	}
+	s.mapTables(func(table bounds.Table) bounds.Table {
 		return newRounding(cluster, absent).RoundTable(table, func(table bounds.Table) bool {
 			return measureTable(table, s.slot) <= maxTableBytes
 		})

@@ -1,0 +1,33 @@
+# A policy that never undoes a decided output
+
+## Problem
+
+At 1fb2fd03 the state distinguished decided outputs from applied ones, so that it could drop a rise that nobody had applied ([rules](decided-and-applied.md)).
+But no coordinator can know that nobody has applied a slot. Each rule that estimated it interacted with orders, blocks and changes of the policy, and each fix added a field.
+
+| Option | Result |
+|---|---|
+| Keep dropping unapplied rises | Can restore load that a site has shed ([N146](bug-n146-applied-rise-is-forgotten.md)) |
+| Follow the demand during an outage | Under a restoration policy, every request of the outage is shed afterwards ([W1](bug-w1-ended-request-sheds-after-rearm.md)) |
+| **Suspend the output while there are no marks, and undo nothing** | A rise from the first L+4 slots of an outage is shed afterwards. Later ones are not |
+
+## Rules
+
+`policy.Advance` is a pure function of the previous output, a latch, two timers and the slot's demand. It knows nothing of sites.
+
+- A rise is immediate, and sets the latch. The minimum hold or a command lowers the latch. The output follows in steps.
+- Without a mark from the last four due slots, the state is suspended. It stays so while only a raise from the outage would raise the output, because that request can have ended. A census settles that.
+- A controller may apply a suspended state only if it already shows that output, and the demand is not higher. The first change after an outage comes L slots later than at 1fb2fd03.
+- With `order_mode: add`, the latch excludes the order.
+
+## Timers
+
+A timer starts when a mark covers its change. An outage within the next four slots makes it pending again, because that mark may not have reached every site.
+That alone restarts a minimum hold that all sites have been serving during the outage ([N150](bug-n150-outage-extends-min-hold.md)).
+So while a timer is interrupted, each site states since when it has shown the output, and the timer starts at the newest of those slots. Other censuses lack the field.
+
+## Changes of the policy
+
+- A model tester changed `order_mode` to `add` under `restore_only_on_release`, while an order covered a relay's latched load. The order's expiry then restored that load.
+  One latch cannot hold both values. A second one would exist only for this change, so the change is refused instead. An offline change is not checked.
+- We tried to let a new minimum hold or `restore_only_on_release` stop a fall that proceeds in steps. That also stops the steps of an earlier release, which the state does not distinguish. It was not kept.
