@@ -174,6 +174,8 @@ type Status struct {
 	AbsentGroups []Site `json:"absent_groups"`
 	// UnservedRequest is nil unless this site has asked for more than the output for a second longer than the action delay.
 	UnservedRequest *UnservedRequest `json:"unserved_request"`
+	// OverloadState is normal, late, congested, stalled or collapsed.
+	OverloadState string `json:"overload_state,omitempty"`
 	// StrideSlots is the agreed interval between consensus instances: 1, or under overload 2 or 4.
 	StrideSlots int `json:"stride_slots"`
 	// StrideReason says why StrideSlots is above 1.

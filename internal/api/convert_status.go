@@ -33,6 +33,7 @@ func (s *service) convertStatus(status model.Status) client.Status {
 		RetainedKilowatts:        int64(status.Shedding.RetainedKilowatts),
 		UnservedRequest:          s.events.requests.findUnservedRequest(&status),
 		Restoring:                status.Shedding.IsRestoring,
+		OverloadState:            status.OverloadState,
 		StrideSlots:              int(status.Stride.CountSlots()),
 		StrideReason:             status.StrideReason,
 		ActionDelaySlots:         status.ActionDelay,

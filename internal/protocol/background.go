@@ -20,11 +20,11 @@ type poll struct {
 func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Horizon:
-		e.schedule.ObserveQuorum()
+		e.schedule.Overload.ObserveQuorum()
 		e.acceptor.HandleHorizon(m.Slot)
 	case *wire.Probe:
-		if m.RequestsFloor {
-			e.schedule.ObserveRestart(from)
+		if m.RequestsFloor && e.schedule.Topology.IsAcceptor(from) {
+			e.schedule.Overload.ObserveRestart(from)
 		}
 		if e.clock.HandleProbe(from, m); m.Origin != 0 {
 			e.catchUp.ExtendHistory(m.Origin)

@@ -54,7 +54,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 		status.ClockOffset = now.Wall - frame.EstimateTime(now)
 	}
 	status.Stride = e.decisions.GetStride(status.Slot + 1)
-	status.StrideReason = e.explainStride(status.Stride)
+	status.StrideReason, status.OverloadState = e.explainStride(status.Stride), e.schedule.Overload.GetState().String()
 	status.PrunedEnd = e.decisions.History.GetPrunedEnd()
 	status.Link.MeasuredLossPercent = e.lossMeter.GetLossPercent()
 	status.VotingProblem = e.explainAbstention(now, status.Slot)

@@ -180,7 +180,7 @@ func (b *Broadcast) Announce(entry *decisions.Entry, index int, directReceivers 
 		}
 	}
 	// The tree can be broken, and nobody pulls in a stall. Acceptors that lacked the decision would name other coordinators for the next slots.
-	if index < consensus.CoordinatorsPerRound && b.decisions.FindDecided(slot-1) == nil && b.schedule.AreRolesFailing() && b.schedule.HasStarted() {
+	if index < consensus.CoordinatorsPerRound && b.decisions.FindDecided(slot-1) == nil && b.schedule.Overload.AreRolesFailing() && b.schedule.Overload.HasStartedBy(b.ctx.Slot) {
 		for _, id := range b.schedule.GetRoles(slot + 1).GetAcceptors() {
 			if layout.Roster.Lists(id) && !slices.Contains(receivers, id) {
 				receivers = append(receivers, id)

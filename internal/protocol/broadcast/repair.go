@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/overload"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -247,7 +247,7 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	endsBacklog := item == wire.ItemRoster && state.attemptCount == 0 && slot%timeconst.StaleSlots == 0 && b.schedule.FindRoundSource(slot) == nil
 	if item == wire.ItemVerdict && (state.attemptCount < scheduledAttempts || b.ctx.Slot < getDueSlot(slot, layout)) {
 		// Any delay of these attempts would make the outputs differ.
-		policy = backoff.Backoff{}
+		policy = overload.Backoff{}
 	} else if backlog := b.schedule.GetLinkBacklog(); backlog > 0 && !endsBacklog && (isNarrow || state.attemptCount > 0 || policy.GetLevel() > 0) {
 		// The item, or the last attempt, can be in a queue of the controller's own link, which further attempts would lengthen.
 		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+backlog)

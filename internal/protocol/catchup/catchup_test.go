@@ -4,10 +4,10 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/catchup"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overload"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -32,9 +32,9 @@ func newFixture(id model.NodeID) *fixture {
 // StartSlot decides each slot, so that the cluster is not stalled.
 func (f *fixture) StartSlot() {
 	f.Decide(f.Slot-1-f.decisionLag, 100)
-	f.Backoff.ObserveSlot(backoff.SlotOnTime)
+	f.Backoff.ObserveSlot(overload.SlotOnTime)
 	for f.isBackedOff && f.Backoff.GetLevel() == 0 {
-		f.Backoff.ObserveSlot(backoff.SlotLate)
+		f.Backoff.ObserveSlot(overload.SlotLate)
 	}
 	f.CatchUp.StartSlot()
 }

@@ -142,7 +142,7 @@ func (a *Acknowledger) HandleTimer(timer step.Timer) {
 // While no slot is marked, a late decision has a round too, because only a draft can correct the roster.
 func isCurrent(ctx *step.Context, slotSchedule *schedule.Schedule, anchor *decisions.Entry) bool {
 	maxAge := max(anchor.GetDueSlot()-anchor.GetSlot(), slotSchedule.GetTiming().ActionDelay) + 1
-	return ctx.Slot <= anchor.GetSlot()+maxAge || ctx.Slot <= model.GetSlot(anchor.Record.DecidedAt)+maxAge && slotSchedule.AreRolesFailing()
+	return ctx.Slot <= anchor.GetSlot()+maxAge || ctx.Slot <= model.GetSlot(anchor.Record.DecidedAt)+maxAge && slotSchedule.Overload.AreRolesFailing()
 }
 
 // skipsRound reports whether a slot has no acknowledgement round. That holds for every second steady slot, and saves a fifth of the traffic.

@@ -23,8 +23,6 @@ const (
 	minLapseCount = 3
 	// marginPeriodSlots is how often the cluster tries to do without that margin. The lapses that restore it take under 1% of the time.
 	marginPeriodSlots = 1024
-	// minGrowingLag is the backlog in slots that no single late collection or reproposal causes.
-	minGrowingLag = 2
 	// From minLossyCount links that lose more than declared, leases get the second slot that declared loss gives them.
 	minLossyCount, lossyActionDelay = 3, 2
 )
@@ -87,16 +85,6 @@ func (c *Certifier) countLapses() (lapseCount, lateCount, crashCount int) {
 	return lapseCount, lateCount + runLength, crashCount
 }
 
-// hasRecentFailedRound reports whether round 1 has failed in anchor or in one of the timeconst.ReactionSlots before it.
-func (c *Certifier) hasRecentFailedRound(anchor model.Slot) bool {
-	for slot := anchor - timeconst.ReactionSlots; slot <= anchor; slot++ {
-		if entry := c.decisions.FindDecided(slot); entry == nil || entry.Record.Round > 2 {
-			return true
-		}
-	}
-	return false
-}
-
 // areDecisionsLate reports whether half of the slots in the period up to the anchor were decided too late for their verdicts under timing.
 // If currentDelay is already higher than scheduled, a quarter suffices, so that the action delay does not alternate.
 func (c *Certifier) areDecisionsLate(round *certifierSlot, timing *overlay.Timing, currentDelay model.Slot) bool {
@@ -146,14 +134,7 @@ func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.
 	case mayFall && anchor%timeconst.ConditionPeriod == 0 && c.countLateMarks(delay+timeconst.ConditionPeriod) == 0:
 		addedDelay--
 	}
-	switch {
-	case lag >= minGrowingLag && timing.HasTightBudget && !c.hasRecentFailedRound(anchor):
-		// No crash explains this backlog, so it keeps growing until the draft is decided.
-		addedDelay = max(addedDelay, 3*lag)
-	case lag >= timeconst.ReturningSlots && timing.HasTightBudget:
-		// Leases must outlast the stall that ends such a backlog, and its gather.
-		addedDelay = max(addedDelay, 3*(lag-1))
-	case addedDelay > 0:
+	if addedDelay > 0 {
 		addedDelay = max(addedDelay, lag)
 	}
 	return roster.LimitActionDelay(timing.ActionDelay+impliedCount+addedDelay, timing.ActionDelay)

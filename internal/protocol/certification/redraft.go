@@ -34,7 +34,7 @@ func (c *Certifier) redraftForTimeouts(round *certifierSlot) {
 // postponeDraft moves the draft behind the round's timeouts and reports whether it has. It does so if no later
 // round may run to inherit them, and while the committee has the roles, because the draft returns them to the ring.
 func (c *Certifier) postponeDraft(round *certifierSlot) bool {
-	if !c.schedule.AreRolesFailing() && !round.anchor.Roster.GetName().HasCommitteeRoles() || len(c.listAwaited(round)) == 0 {
+	if !c.schedule.Overload.AreRolesFailing() && !round.anchor.Roster.GetName().HasCommitteeRoles() || len(c.listAwaited(round)) == 0 {
 		return false
 	}
 	slot := round.anchor.GetSlot()
@@ -76,7 +76,7 @@ func (c *Certifier) repeatDraft() {
 	switch target := c.ctx.Slot + 1; {
 	case c.isObsolete(c.pending):
 		c.pending = nil
-	case target > c.pending.draft.Slot && c.schedule.AreRolesFailing() && c.schedule.GathersInStall(target) && c.decisions.IsInstance(target):
+	case target > c.pending.draft.Slot && c.schedule.Overload.AreRolesFailing() && c.schedule.GathersInStall(target) && c.decisions.IsInstance(target):
 		c.pending.draft.Slot = target
 		c.sendPendingDraft(nil)
 	}

@@ -37,5 +37,5 @@ func (c *Certifier) chooseStride(round *certifierSlot, base, draft *roster.Roste
 	scheduled := overload.InstanceSample{Slot: round.anchor.GetSlot(), Latency: timing.Announce + timing.Spread, CycleTime: timing.Cycle}
 	measured := overload.ChooseStride(current, scheduled, c.listInstanceSamples(round, current))
 	required := c.schedule.Topology.GetTree(scheduled.Slot, draft).Timing.GetRequiredStride()
-	return max(measured, required, c.schedule.Topology.GetTopologyOf(draft).GetMinStride())
+	return max(measured, required, c.schedule.Overload.GetMinStride(), c.schedule.Topology.GetTopologyOf(draft).GetMinStride())
 }

@@ -90,7 +90,7 @@ func (c *Certifier) findExpiry(round *certifierSlot) (silent []int, expiresAt ti
 		return nil, model.Never
 	}
 	timing := &round.layout.Timing
-	if c.schedule.AreRolesFailing() {
+	if c.schedule.Overload.AreRolesFailing() {
 		// The queues that have made the decision late also delay the polls and the acknowledgements.
 		expiresAt += c.ctx.Backoff.StretchRoundTimeout(timing.AckTime) - timing.AckTime
 	}

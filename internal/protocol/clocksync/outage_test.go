@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overload"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -15,7 +15,7 @@ import (
 // raiseBackoff sets the highest level, as an outage of 4 s does.
 func (f *fixture) raiseBackoff() {
 	for range timeconst.MaxBackoffLevel * timeconst.ReactionSlots {
-		f.Backoff.ObserveSlot(backoff.SlotLate)
+		f.Backoff.ObserveSlot(overload.SlotLate)
 	}
 }
 

@@ -161,7 +161,7 @@ func (m *LinkMeter) needsRemoteSample() bool {
 // needsSeparateZones reports whether a slow trunk can be what delays the rounds or the clock probes. Otherwise, the queues of other zones' peers would count against the own link.
 func (m *LinkMeter) needsSeparateZones() bool {
 	members, _ := m.schedule.Decisions.GetNewestRoster()
-	return (members.Network.Delay > 0 || m.schedule.AreRolesFailing() || m.HasWideClockReading()) && !m.schedule.Topology.HasQuorumInZoneOf(m.ctx.ID)
+	return (members.Network.Delay > 0 || m.schedule.Overload.AreRolesFailing() || m.HasWideClockReading()) && !m.schedule.Topology.HasQuorumInZoneOf(m.ctx.ID)
 }
 
 // isRemote reports whether peer is in another zone. Any peer counts unless needsSeparateZones held at the slot's start.

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overload"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -195,7 +195,7 @@ func TestSlowLinkWithoutRoundTripsRequestsThem(t *testing.T) {
 	f.exchange(2, cellularDelay, cellularDelay, 1, 2)
 	for range 8 {
 		f.Decide(f.Slot, 0).Level = 1
-		f.Backoff = backoff.Backoff{}
+		f.Backoff = overload.Backoff{}
 		f.RunUntil(f.Now+model.SlotDuration, f.LinkMeter)
 	}
 	if pulls := componenttest.TakeSent[*wire.Pull](f.Fixture); len(pulls.Messages) == 0 {

@@ -88,6 +88,8 @@ type Status struct {
 	Output        Actuation
 	// Shedding is the state behind the output of the applied slot.
 	Shedding SheddingStatus
+	// OverloadState is the name of the controller's overload.State.
+	OverloadState string
 	// Stride is the agreed interval between consensus instances.
 	Stride Stride
 	// StrideReason says why Stride is above Stride1, or is empty.

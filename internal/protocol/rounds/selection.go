@@ -216,7 +216,7 @@ func (c *Coordinator) selectDraft(slot model.Slot, state *coordinatorSlot, baseS
 // selectRoster returns the draft, or else the predecessor's roster, or else an initial one. It belongs to the slot's epoch.
 func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoch *epochs.Selection, base *consensus.Predecessor) model.RosterID {
 	// A certifier that no decision reaches repeats a draft that is already in force.
-	if epoch.IsDraftUsable && !c.schedule.HasRingFailed(state.draft) {
+	if epoch.IsDraftUsable && !c.schedule.NeedsCommitteeRoster(state.draft) {
 		return state.draft.ID
 	}
 	baseID, lookback := base.Value.Roster, getMinLookback(slot, base.Slot, base.Value.Roster)
@@ -230,22 +230,23 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 	}
 	// If the committee is far slower than the roster says, no acknowledgement round may ever end in time to correct that.
 	// The few promises that reach a prepared ballot come from the slowest acceptors, and say nothing about the rest.
-	hasRingFailed := c.schedule.HasRingFailed(members)
+	needsCommittee := c.schedule.NeedsCommitteeRoster(members)
 	measured, hasQuorum := c.getCommitteeSlowdown(state.slowdowns), len(state.slowdowns) >= c.schedule.Topology.Quorums.Majority
 	if members != nil && members.Digest == epoch.Topology.Initial.Digest && (!hasQuorum || !c.isScheduleWrong(slot, members, measured)) {
-		if !hasRingFailed {
+		if !needsCommittee {
 			return baseID
 		}
 		measured = members.Network
 	}
 	timing := &epoch.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing
 	stride := max(roster.ParseID(base.Value.Roster).Stride, epoch.Topology.GetMinStride(), timing.GetRequiredStride())
+	stride = max(stride, c.schedule.Overload.GetMinStride())
 	kept := c.getKeptTransitions(epoch.Topology, base.Slot, &base.Value)
 	state.initial = roster.NewInitial(epoch.Topology.Initial.Digest, measured, timing.ActionDelay, max(lookback, 0)).AddStride(stride).
 		AddTransitions(kept.IDs, kept.InMaintenance...)
 	// Coordinators that lack the predecessor's roster must agree, or with one that holds it they propose three values for good.
-	lacksRosterInStall := members == nil && c.schedule.IsStalled() && c.schedule.HasStarted()
-	if hasRingFailed || lacksRosterInStall || c.decisions.NewestDecided == 0 && c.schedule.GetRoles(slot).Source.Roster.GetName().HasCommitteeRoles() {
+	lacksRosterInStall := members == nil && c.schedule.IsStalled() && c.schedule.Overload.HasStartedBy(c.ctx.Slot)
+	if needsCommittee || lacksRosterInStall || c.decisions.NewestDecided == 0 && c.schedule.GetRoles(slot).Source.Roster.GetName().HasCommitteeRoles() {
 		state.initial = state.initial.AddCommitteeRoles()
 	}
 	return state.initial.ID

@@ -12,7 +12,7 @@ import (
 func countStallModes(f *componenttest.Fixture, slotCount int, restarted ...model.NodeID) (stretchedCount, committeeTurnCount int) {
 	for range slotCount {
 		for _, id := range restarted {
-			f.Schedule.ObserveRestart(id)
+			f.Schedule.Overload.ObserveRestart(id)
 		}
 		if f.SetTime((f.Slot + 1).GetStart()); f.Backoff.StretchesRounds() {
 			stretchedCount++
@@ -30,7 +30,7 @@ func TestEachRestartedAcceptorSuspendsTheStallModesOnce(t *testing.T) {
 	countStallModes(f, 64+int(47-f.Slot%32))
 	stretchedCount, turnCount := countStallModes(f, 12, f.Topology.Committee[1])
 	testutil.RequireEqual(t, "slots in a stall mode after a restart", stretchedCount+turnCount, 0)
-	stretchedCount, turnCount = countStallModes(f, 160, f.Topology.Committee[1], componenttest.FindLeaf(f.Topology))
+	stretchedCount, turnCount = countStallModes(f, 160, f.Topology.Committee[1])
 	testutil.RequireEqual(t, "stretched slots of 160", stretchedCount, 80)
 	testutil.RequireEqual(t, "committee turns in 160 slots", turnCount, 160)
 }
@@ -39,7 +39,7 @@ func TestOnlyTheFirstQuorumOfAStallSuspendsThePresumptionOfSlowLinks(t *testing.
 	f := componenttest.New(componenttest.NewTopology(), 0)
 	countStallModes(f, 64+int(47-f.Slot%32))
 	for _, expected := range []int{4, 16} {
-		f.Schedule.ObserveQuorum()
+		f.Schedule.Overload.ObserveQuorum()
 		stretchedCount, _ := countStallModes(f, 32)
 		testutil.RequireEqual(t, "stretched slots of 32", stretchedCount, expected)
 	}

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/overload"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
@@ -16,13 +16,13 @@ import (
 // The rounds of a slot follow the configuration, the agreed roster and the backoff. No measurement enters them.
 
 // getDueSlotOutcome classifies the slot that has just become due.
-func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
+func (s *Schedule) getDueSlotOutcome() overload.Outcome {
 	if entry := s.Decisions.FindDecided(s.Decisions.GetPreviousInstance(s.ctx.Slot + 1 - s.Decisions.GetActionDelay())); entry != nil && entry.IsTimely && entry.Roster != nil {
 		layout := s.GetLayout(entry.GetSlot())
 		// The action delay that congestion has added must not hide the congestion from the backoff.
 		dueSlot := entry.GetDueSlot() - max(0, s.GetAddedDelay()-timeconst.MinAddedDelay)
 		if entry.Record.DecidedAt-layout.GetPosition(s.ctx.ID).Arrival+layout.Timing.AckTime <= layout.Timing.GetVerdictEnd(dueSlot) {
-			return backoff.SlotOnTime
+			return overload.SlotOnTime
 		}
 	}
 	// A round is a hop and a datagram for each acceptor, in each direction. Propagation delay that the schedule knows builds no queue.
@@ -33,21 +33,14 @@ func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
 	}
 	roundTime := 2 * (own.GetHop(core) + time.Duration(len(s.Topology.Committee))*max(own.SerializationDelay, core.SerializationDelay))
 	propagationTime := 2 * (max(own.Delay, core.Delay) + max(own.Jitter, core.Jitter))
-	if roundTime > min(s.timing.Round, timeconst.MaxFastRound+propagationTime) && !s.presumesCrashes() || s.presumesSlowLinks() {
-		return backoff.SlotLateOnSlowLinks
+	if roundTime > min(s.timing.Round, timeconst.MaxFastRound+propagationTime) {
+		return overload.SlotLateOnSlowLinks
 	}
 	// Under tight budgets, the later rounds of open slots drop each other's datagrams, however fast the links are.
 	if core.HasTightBudget() && s.GetAddedDelay() > 0 && s.ctx.Backoff.GetLevel() > 0 {
-		return backoff.SlotLateOnSlowLinks
+		return overload.SlotLateOnSlowLinks
 	}
-	return backoff.SlotLate
-}
-
-// presumesCrashes reports whether crashes explain the late slots better than queues do. In a small cluster they stop round 1 of
-// most slots until the roster records them. Longer rounds would only postpone that, and leave those slots to recovery.
-func (s *Schedule) presumesCrashes() bool {
-	const maxMemberCount, maxBackoffLevel = 32, 2
-	return s.Topology.Cluster.CountMembers() <= maxMemberCount && s.measured == roster.Slowdown{} && s.ctx.Backoff.GetLevel() <= maxBackoffLevel
+	return overload.SlotLate
 }
 
 // updateTiming follows the newest roster. In a stall it follows the configuration, because the controllers can hold different rosters, unless keepsNarrowTiming holds.
@@ -157,7 +150,7 @@ func (s *Schedule) GetLastDraftRound(slot, anchor model.Slot, draft *roster.Rost
 
 // predictProposalRound returns the round whose proposal probably decides the slots after anchor. It exceeds 1 once round 1 has failed in two slots in a row.
 func (s *Schedule) predictProposalRound(anchor model.Slot) int {
-	if s.AreRolesFailing() {
+	if s.Overload.AreRolesFailing() {
 		return min(4, s.Topology.Cluster.MaxFaults/2+2)
 	}
 	entry, previous := s.Decisions.FindDecided(anchor), s.Decisions.FindDecided(anchor-1)

@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/overload"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
@@ -21,6 +22,7 @@ const peerDraws = 16
 type Schedule struct {
 	Decisions *decisions.Table
 	Topology  *overlay.Topology
+	Overload  *overload.Machine
 	// GetLinkBacklog returns for how long the controller's link can still be busy. By default it is idle.
 	GetLinkBacklog func() time.Duration
 
@@ -38,14 +40,6 @@ type Schedule struct {
 	measured roster.Slowdown
 	// startedAt is the monotonic time of the controller's start.
 	startedAt time.Duration
-	// restartedAcceptors holds the acceptors that have restarted in the current stall, the last one in restartSlot.
-	restartedAcceptors map[model.NodeID]bool
-	restartSlot        model.Slot
-	// quorumSlot is the first slot of the current stall in which a quorum has reported, or 0.
-	quorumSlot model.Slot
-	// irregularCount counts the periods with decisions since the roster last changed, or round 1 last succeeded. countedSlot is the newest decided slot that it includes.
-	irregularCount int
-	countedSlot    model.Slot
 	// termTopology is nil, or belongs to the newest term, which begins with termFirstSlot.
 	termTopology  *overlay.Topology
 	termFirstSlot model.Slot
@@ -53,19 +47,15 @@ type Schedule struct {
 
 // New returns the schedule under the initial roster.
 func New(ctx *step.Context, table *decisions.Table) *Schedule {
-	s := &Schedule{narrowReporters: map[model.NodeID]bool{}, restartedAcceptors: map[model.NodeID]bool{}, Decisions: table, GetLinkBacklog: func() time.Duration { return 0 }, Topology: table.Topology, ctx: ctx, newest: table.Topology.Initial}
+	s := &Schedule{narrowReporters: map[model.NodeID]bool{}, Decisions: table, GetLinkBacklog: func() time.Duration { return 0 }, Topology: table.Topology, ctx: ctx, newest: table.Topology.Initial}
 	s.timing, s.startedAt = &s.Topology.GetTree(model.GetSlot(ctx.Now), s.newest).Timing, ctx.Instant.Monotonic
+	s.Overload = overload.NewMachine(&ctx.Backoff, s)
 	return s
 }
 
-// StartSlot updates the backoff, and chooses the timing and the active slots.
+// StartSlot updates the overload state, and chooses the timing and the active slots.
 func (s *Schedule) StartSlot() {
-	s.ctx.Backoff.ObserveSlot(s.getDueSlotOutcome())
-	if !s.IsStalled() {
-		clear(s.restartedAcceptors)
-		s.quorumSlot = 0
-	}
-	s.countIrregularDecisions()
+	s.Overload.StartSlot(s.ctx.Slot, s.Decisions.GetPredecessor(s.ctx.Slot+1).Slot, s.getDueSlotOutcome())
 	if s.updateTiming(); s.oldestActive == 0 || s.oldestActive >= s.ctx.Slot {
 		// This is the first slot, or the time has gone back. The guard excludes the slots in which the controller has acted.
 		s.oldestActive = s.ctx.Slot - s.timing.ActiveSlots
@@ -78,7 +68,7 @@ func (s *Schedule) StartSlot() {
 // AdoptNewestRoster must follow each decisions.Writer.ResolveRoster that returns true.
 func (s *Schedule) AdoptNewestRoster() {
 	if newest, _ := s.Decisions.GetNewestRoster(); newest != s.newest {
-		s.newest, s.irregularCount = newest, 0
+		s.newest = newest
 		s.updateTiming()
 	}
 }
@@ -166,7 +156,7 @@ func (s *Schedule) getRoundRoster(slot model.Slot) *roster.Roster {
 	if s.IsFromEarlierTerm(slot, members) {
 		members = s.termTopology.Initial
 	}
-	if source == nil && s.isCommitteeTurn(slot) {
+	if source == nil && s.Overload.HasCommitteeRoles(slot) {
 		return members.AddCommitteeRoles()
 	}
 	return members

@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overload"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -28,7 +28,7 @@ type Context struct {
 	// PendingCluster is that of the configuration that is being prepared, or nil.
 	PendingCluster *model.Cluster
 	// Backoff is the retry policy of all components.
-	Backoff backoff.Backoff
+	Backoff overload.Backoff
 	Effects *Effects
 	// Outbox holds the datagrams that have not been sealed. Messages to one receiver share a datagram.
 	Outbox []Bundle

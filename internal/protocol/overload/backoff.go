@@ -1,11 +1,8 @@
-// Package backoff is the one retry policy of rounds, pulls, polls and probes. Its level rises while slots are late
-// and falls only with slots that complete on time, so lateness lowers the load on the links instead of raising it.
-package backoff
+package overload
 
 import (
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
@@ -24,7 +21,8 @@ const (
 	SlotLateOnSlowLinks
 )
 
-// Backoff belongs to one controller. The zero value is at level 0.
+// Backoff is one controller's retry policy for rounds, pulls, polls and probes. Its level rises while slots are late
+// and falls only with slots that complete on time, so lateness lowers the load on the links. The zero value is at level 0.
 type Backoff struct {
 	// lateCount counts the late slots, and slowCount the last ones in a row on slow links. Each slot on time halves both.
 	lateCount, slowCount int
@@ -70,10 +68,4 @@ func (b *Backoff) LimitCount(count int) int { return (count + 1<<b.GetLevel() - 
 // slow links, because a longer wait for a crashed coordinator gains nothing.
 func (b *Backoff) StretchRoundTimeout(timeout time.Duration) time.Duration {
 	return min(timeout<<min(b.slowCount, timeconst.MaxBackoffLevel), timeout+timeconst.MaxRoundStretch)
-}
-
-// PresumesSlowLinks reports whether a late slot counts as SlotLateOnSlowLinks without evidence. Links can be slow
-// unknown to some controllers, so while slots stay late, all of them presume that in the same half of the time.
-func (b *Backoff) PresumesSlowLinks(currentSlot model.Slot) bool {
-	return b.lateCount == maxLateCount && currentSlot/maxLateCount%2 == 1
 }

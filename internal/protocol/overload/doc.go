@@ -1,2 +1,0 @@
-// Package overload decides how a controller and the cluster respond to slots that are late.
-package overload
