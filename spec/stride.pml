@@ -97,8 +97,10 @@ inline start_gather() {
 inline propose_gathered() {
 	earlier = FIELD(id, PROMISE) - 1;
 #ifdef BROKEN_UNDECIDED_PREDECESSOR_IGNORED
-	count_timely_votes(MAX(earlier, 1) - 1);
-	earlier = (count >= QUORUM -> earlier : 0);
+	if
+	:: earlier > 0 -> earlier--; count_timely_votes(earlier); earlier = (count >= QUORUM -> earlier + 1 : 0)
+	:: else
+	fi;
 #endif
 	d_step { count_acceptors(count, FIELD(row, PROMISE) > 0 && FIELD(row, PROMISE) <= FIELD(id, PROMISE)) }
 	if
