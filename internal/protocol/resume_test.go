@@ -211,9 +211,18 @@ func TestResumeWaitsForStoredSlotsThatWereNotApplied(t *testing.T) {
 	c.startMembers(listIDs(0, 9)...)
 	c.runFor(5 * time.Second)
 	testutil.RequireNoError(t, c.submitResume(0))
-	c.runFor(8 * time.Second)
-	if status := c.getStatus(0); status.Live || !strings.Contains(status.Reason, "ahead of the clock") {
-		t.Fatalf("live=%t reason=%q, expected a wait for the clocks", status.Live, status.Reason)
+	// Each fetched slot that is recent by the wrong clocks replaces the reason for about 1 s.
+	waitCount := 0
+	for range 32 {
+		c.runFor(model.SlotDuration)
+		status := c.getStatus(0)
+		testutil.RequireEqual(t, "live", status.Live, false)
+		if strings.Contains(status.Reason, "ahead of the clock") {
+			waitCount++
+		}
+	}
+	if waitCount < 16 {
+		t.Fatalf("waitCount=%d of 32 slots, expected the status to name the wait for the clocks in most", waitCount)
 	}
 	// Recovery reaches storedSlot before the catch-up does.
 	c.loseMessages(func(_, _ model.NodeID, message wire.Message) bool {
