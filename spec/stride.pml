@@ -1,5 +1,5 @@
 /*
- * Strides. Property: no acceptor ever votes in a slot that a timely decision implies. So neither a round nor recovery can
+ * Strides. Property: no acceptor ever votes in a slot that a decision implies. So neither a round nor recovery can
  * decide that slot otherwise than as refused.
  *
  * Each slot has at most one value, of which only the stride matters; consensus.pml establishes that no later ballot
@@ -14,10 +14,10 @@
  * Parameters: ACCEPTORS, SLOTS, MAX_STRIDE, TERM_SLOT, and RESTARTS, which allows any number of them unless it is 0.
  * Each BROKEN_ macro removes one rule.
  */
-/* The masks of the slots with a vote on the disk, and with a vote that was not late. */
+/* The masks of the slots with a vote on the disk, with a vote that preceded its implied slots, and with a promise or a vote. */
 #define VOTES 0
-#define TIMELY 1
-#define NEWEST_BOUND 2
+#define IMPLYING 1
+#define BOUND 2
 /* Each _END is the slot after the last one that it covers. */
 #define NEXT_FLOOR_END 3
 #define FLOOR_END 4
@@ -43,9 +43,10 @@
 #endif
 
 #ifdef BROKEN_LATE_DECISION_IMPLIES_SLOTS
-#define IS_LATE false
+#define PRECEDES_IMPLIED true
 #else
-#define IS_LATE (FIELD(id, NEWEST_BOUND) > slot)
+/* consensus.Acceptor.PrecedesSlotsUntil. It holds for every vote that is not late. */
+#define PRECEDES_IMPLIED ((FIELD(id, BOUND) & (BIT(NEXT_INSTANCE(slot)) - BIT(slot + 1))) == 0)
 #endif
 
 /* The instance after each slot by the stride of its value, or 0 without a value. */
@@ -55,8 +56,8 @@ byte gather_slot;
 /* Step arguments and temporaries. They are 0 between steps. */
 byte id, slot, earlier, count;
 
-inline count_timely_votes(voted_slot) {
-	d_step { count_acceptors(count, HAS(FIELD(row, TIMELY), voted_slot)) }
+inline count_implying_votes(voted_slot) {
+	d_step { count_acceptors(count, HAS(FIELD(row, IMPLYING), voted_slot)) }
 }
 
 inline raise_next_floor(end_slot) {
@@ -64,7 +65,8 @@ inline raise_next_floor(end_slot) {
 }
 
 inline bind_slot() {
-	FIELD(id, NEWEST_BOUND) = MAX(FIELD(id, NEWEST_BOUND), slot);
+	/* No slot implies slot 0. */
+	FIELD(id, BOUND) = (FIELD(id, BOUND) | BIT(slot)) & ~1;
 	raise_next_floor(slot + 1)
 }
 
@@ -98,7 +100,7 @@ inline propose_gathered() {
 	earlier = FIELD(id, PROMISE) - 1;
 #ifdef BROKEN_UNDECIDED_PREDECESSOR_IGNORED
 	if
-	:: earlier > 0 -> earlier--; count_timely_votes(earlier); earlier = (count >= QUORUM -> earlier + 1 : 0)
+	:: earlier > 0 -> earlier--; count_implying_votes(earlier); earlier = (count >= QUORUM -> earlier + 1 : 0)
 	:: else
 	fi;
 #endif
@@ -112,7 +114,7 @@ inline propose_gathered() {
 /* decisions.Table.FindDirectPredecessor. Any value may be decided, in time or not. */
 inline propose_prepared() {
 	select(earlier : 0 .. slot - 1);
-	count_timely_votes(earlier);
+	count_implying_votes(earlier);
 #ifdef BROKEN_PREPARED_AFTER_LATE_DECISION
 	count = QUORUM;
 #endif
@@ -124,7 +126,7 @@ inline propose_prepared() {
 
 inline cast_vote() {
 	if
-	:: !IS_LATE -> SET_BIT(FIELD(id, TIMELY), slot)
+	:: PRECEDES_IMPLIED -> SET_BIT(FIELD(id, IMPLYING), slot)
 	:: else
 	fi;
 	SET_BIT(FIELD(id, VOTES), slot);
@@ -136,7 +138,7 @@ inline cast_vote() {
 inline restart_acceptor() {
 	FIELD(id, VOTES) = FIELD(id, VOTES) & (BIT(slot) - 1);
 	FIELD(id, FLOOR_END) = FIELD(id, NEXT_FLOOR_END);
-	FIELD(id, NEWEST_BOUND) = 0
+	FIELD(id, BOUND) = 0
 }
 
 #define MAY_ACT (slot >= FIELD(id, FLOOR_END))
@@ -159,7 +161,7 @@ end:
 		d_step {
 			/* A slot without a value has no vote. */
 			for (earlier : 0 .. SLOTS - 2) {
-				count_acceptors(count, HAS(FIELD(row, TIMELY), earlier));
+				count_acceptors(count, HAS(FIELD(row, IMPLYING), earlier));
 				for (slot : earlier + 1 .. SLOTS - 1) {
 					assert(count < QUORUM || NEXT_INSTANCE(slot) == 0 || slot >= NEXT_INSTANCE(earlier))
 				}

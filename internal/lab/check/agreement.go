@@ -41,6 +41,7 @@ func (c *Checker) checkAgreement(record *history.Record) {
 
 // checkOutputAgreement compares the output of a decision, if it has one, with the slot's first.
 func (c *Checker) checkOutputAgreement(record *history.Record, entry *outcomeEntry) {
+	entry.hasDecidingRound = entry.hasDecidingRound || record.Decision.HasOutput || record.Decision.Round > model.ImpliedRound
 	switch decision := &record.Decision; {
 	case !decision.HasOutput:
 	case !entry.hasOutput:

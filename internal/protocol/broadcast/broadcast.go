@@ -100,7 +100,10 @@ func (b *Broadcast) GetGroup(slot model.Slot) int {
 
 // BuildDecide returns the decision of entry. Its value must be known.
 func BuildDecide(entry *decisions.Entry) *wire.Decide {
-	return &wire.Decide{Slot: entry.GetSlot(), Hops: entry.GetNextHops(), Value: entry.Value, Round: entry.Record.Round, IsTimely: entry.IsTimely, IsSteady: entry.IsSteady, SkippedCount: entry.SkippedCount}
+	return &wire.Decide{
+		Slot: entry.GetSlot(), Hops: entry.GetNextHops(), Value: entry.Value, Round: entry.Record.Round, IsTimely: entry.IsTimely,
+		ImpliesSlots: entry.ImpliesSlots && !entry.IsTimely, IsSteady: entry.IsSteady, SkippedCount: entry.SkippedCount,
+	}
 }
 
 // GetExtraDelay returns how much longer than a typical one the broadcast of entry takes, with its roster.

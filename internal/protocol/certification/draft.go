@@ -58,7 +58,9 @@ func (c *Certifier) canUnlistBeforeTimeout(round *certifierSlot, index int) bool
 	areLinksChanging := previous != nil && len(members.Conditions) > len(previous.Conditions)+maxLostLeaves
 	mayBeLate := areLinksChanging || round.layout.Positions[index].IsNarrow || !members.IsPreferred(round.layout.GetOccupant(index))
 	// On lossy links, one burst can take all polls of a schedule that starts them shortly before the draft.
-	mayHaveLostPolls := round.layout.Positions[index].IsLossy && timing.ActionDelay > 1
+	// Loss is discovered one link at a time, so several discoveries suggest more.
+	isLossy := round.layout.Positions[index].IsLossy || len(members.ListAbsent(roster.DefectLoss)) >= minLossyCount
+	mayHaveLostPolls := isLossy && timing.ActionDelay > 1
 	// A pause that spans two rounds with later targets would unlist a controller twice in a row, and no round would wait for it.
 	return areCrashesLikely && !mayBeLate && !mayHaveLostPolls && round.target == round.getNextInstance()
 }

@@ -19,6 +19,8 @@ type Acceptor struct {
 	newestRetired Predecessor
 	// newestBound is the highest slot for which the acceptor has promised or accepted a round.
 	newestBound model.Slot
+	// supersededEnd is the highest argument of SupersedeBefore.
+	supersededEnd model.Slot
 	// promisedAdoptionBallot is the highest adoption ballot of the rounds that the acceptor has promised.
 	promisedAdoptionBallot model.Ballot
 	// recoveryPromise takes no memory per slot, so any number of recovery attempts can stay unfinished.
@@ -127,7 +129,20 @@ func (a *Acceptor) Accept(slot model.Slot, ballot model.Ballot, value model.Valu
 }
 
 // SupersedeBefore makes every further vote in a slot before slot late, as a promise for slot does.
-func (a *Acceptor) SupersedeBefore(slot model.Slot) { a.newestBound = max(a.newestBound, slot) }
+func (a *Acceptor) SupersedeBefore(slot model.Slot) {
+	a.newestBound, a.supersededEnd = max(a.newestBound, slot), max(a.supersededEnd, slot)
+}
+
+// PrecedesSlotsUntil reports whether every promise for a slot after slot and before end will
+// report a vote that the acceptor casts in slot now. That can hold although the vote is late.
+func (a *Acceptor) PrecedesSlotsUntil(slot, end model.Slot) bool {
+	for later := slot + 1; later < end; later++ {
+		if a.getVote(later).Promised != 0 {
+			return false
+		}
+	}
+	return a.supersededEnd <= slot
+}
 
 // IsLate reports whether a later slot may have been built without a vote that the acceptor casts in slot now.
 func (a *Acceptor) IsLate(slot model.Slot) bool { return a.newestBound > slot }

@@ -19,6 +19,8 @@ type Report struct {
 	Value    model.Value
 	// IsLate is Acceptor.IsLate at the time of the vote.
 	IsLate bool
+	// PrecedesImplied is Acceptor.PrecedesSlotsUntil for the slots that Value's stride refuses. Only a late vote states it.
+	PrecedesImplied bool
 	// SkippedCount is Acceptor.CountSkippedSlots at the time of a vote in a gathered ballot.
 	SkippedCount model.Slot
 	// Predecessor is set in a promise without a vote.
@@ -58,8 +60,8 @@ type promiseGroup struct {
 type voteGroup struct {
 	ballot model.Ballot
 	value  model.Value
-	// timely are the acceptors whose votes are not late.
-	acceptors, timely []model.NodeID
+	// timely are the acceptors whose votes are not late. implying adds those with Report.PrecedesImplied.
+	acceptors, timely, implying []model.NodeID
 }
 
 // NewCoordinator returns a coordinator without reports.
@@ -84,6 +86,9 @@ func (c *Coordinator) HandleReport(acceptor model.NodeID, report Report) {
 		group := &c.votes[index]
 		if group.acceptors = appendUnique(group.acceptors, acceptor); !report.IsLate {
 			group.timely = appendUnique(group.timely, acceptor)
+		}
+		if !report.IsLate || report.PrecedesImplied {
+			group.implying = appendUnique(group.implying, acceptor)
 		}
 	}
 	if !report.Binding || report.Index >= CoordinatorsPerRound {
@@ -122,6 +127,11 @@ func (c *Coordinator) GetChosen() (value model.Value, isTimely, isChosen bool) {
 		}
 	}
 	return model.Value{}, false, false
+}
+
+// ImpliesSlots reports whether a quorum has accepted the chosen value before any slot that its stride refuses.
+func (c *Coordinator) ImpliesSlots() bool {
+	return slices.ContainsFunc(c.votes, func(group voteGroup) bool { return len(group.implying) >= c.quorum })
 }
 
 // FindAccepted returns the value that an acceptor has accepted in ballot. It is the ballot's only one.

@@ -42,10 +42,11 @@ func (w *Writer) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged 
 	for skipped := decide.Slot - decide.SkippedCount; skipped < decide.Slot; skipped++ {
 		w.Load(skipped).isSkipped = true
 	}
-	if hasChanged = !entry.HasValue() || decide.IsTimely && !entry.IsTimely; !hasChanged {
+	if hasChanged = !entry.HasValue() || decide.IsTimely && !entry.IsTimely || decide.ImpliesSlots && !entry.ImpliesSlots; !hasChanged {
 		return false
 	}
 	entry.Value, entry.IsTimely, entry.IsSteady = *value, decide.IsTimely, decide.IsSteady
+	entry.ImpliesSlots = decide.IsTimely || decide.ImpliesSlots
 	w.advanceReference()
 	entry.StateBytes = w.CountStateBytes(*value)
 	if decide.IsTimely {

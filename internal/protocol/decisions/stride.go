@@ -5,9 +5,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
-// A timely decision refuses the slots between its own and the next instance of its stride: the implied slots.
-// Each controller closes them without a message. No acceptor ever votes in one, because every quorum of promises reports
-// the timely vote, and no coordinator proposes before the next instance of its predecessor. See spec/stride.pml.
+// A decision refuses the slots between its own and the next instance of its stride, if a quorum has voted for it before
+// promising any of them. Each controller closes these implied slots without a message. No acceptor ever votes in one,
+// because every quorum of promises reports the decided vote, and no coordinator proposes before the next instance of its
+// predecessor. See spec/stride.pml.
 
 // GetInstanceAfter returns the first slot that may continue from value, which is a vote or the decision of slot.
 func GetInstanceAfter(slot model.Slot, value *model.Value) model.Slot {
@@ -40,10 +41,10 @@ func (t *Table) GetPreviousInstance(slot model.Slot) model.Slot {
 }
 
 // FindDirectPredecessor returns the decision with an output state that no other can follow before slot, or nil.
-// That is the decision of the slot before, or a timely one that implies all slots in between.
+// That is the decision of the slot before, or one that implies all slots in between.
 func (t *Table) FindDirectPredecessor(slot model.Slot) *Entry {
 	entry := t.FindDecided(t.GetPredecessor(slot).Slot)
-	if entry == nil || entry.GetSlot() < slot-1 && (!entry.IsTimely || GetInstanceAfter(entry.GetSlot(), &entry.Value) < slot) {
+	if entry == nil || entry.GetSlot() < slot-1 && (!entry.ImpliesSlots || GetInstanceAfter(entry.GetSlot(), &entry.Value) < slot) {
 		return nil
 	}
 	return entry
@@ -53,7 +54,7 @@ func (t *Table) FindDirectPredecessor(slot model.Slot) *Entry {
 // The entry gets the roster and the epoch of that decision.
 func (w *Writer) CloseImpliedSlot(slot model.Slot) bool {
 	source := w.FindDirectPredecessor(slot)
-	if source == nil || !source.IsTimely || source.Roster == nil || slot >= GetInstanceAfter(source.GetSlot(), &source.Value) {
+	if source == nil || !source.ImpliesSlots || source.Roster == nil || slot >= GetInstanceAfter(source.GetSlot(), &source.Value) {
 		return false
 	}
 	entry, decision := w.Load(slot), model.Decision{Round: model.ImpliedRound}

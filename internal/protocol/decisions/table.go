@@ -30,6 +30,8 @@ type Entry struct {
 	Roster *roster.Roster
 	// IsTimely states that every later slot derives from Value. IsSteady states that nobody waits for the slot's certificate.
 	IsTimely, IsSteady bool
+	// ImpliesSlots states that no slot before the next instance of Value's stride gets a vote. Every timely decision has it.
+	ImpliesSlots bool
 	// IsDerived is set if CloseImpliedSlot has derived Value. No round has decided it, so no message carries it.
 	IsDerived bool
 	// SkippedCount is how many slots directly before this one can never be timely.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
@@ -129,6 +130,7 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 		}
 		a.countSkippedSlots(slot, state)
 		report.Binding, report.Accepted, report.Value, report.IsLate = true, vote.Accepted, vote.Value, state.vote.IsLate
+		report.PrecedesImplied = state.vote.PrecedesImplied
 		if vote.Accepted == 0 {
 			report.Predecessor, _ = a.findPredecessor(slot)
 			report.IsUninformed, report.Holding = a.log.IsUninformed(report.Predecessor), a.describeHolding(report.Predecessor)
@@ -193,6 +195,8 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 			panic(fmt.Sprintf("rounds: slot=%d has a vote in ballot %d, expected one above the last in ballot %d", slot, vote.Accepted, state.vote.Accepted))
 		}
 		report := consensus.Report{Round: consensus.GetRound(vote.Promised), Binding: true, Accepted: vote.Accepted, Value: vote.Value, IsLate: isLate}
+		next := decisions.GetInstanceAfter(slot, &vote.Value)
+		report.PrecedesImplied = isLate && next > slot+1 && acceptor.PrecedesSlotsUntil(slot, next)
 		if vote.Accepted != consensus.PreparedBallot {
 			// No lease outlasts more skipped slots than the action delay.
 			a.countSkippedSlots(slot, state)

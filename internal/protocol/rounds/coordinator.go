@@ -198,6 +198,7 @@ func (c *Coordinator) announceDecision(slot model.Slot, state *coordinatorSlot) 
 	}
 	report := state.lastReport
 	decide := &wire.Decide{Slot: slot, Value: value, Round: uint8(max(report.Round, model.ImpliedRound+1)), IsTimely: isTimely, IsSteady: report.IsSteady, SkippedCount: state.CountSkippedSlots()}
+	decide.ImpliesSlots = !isTimely && value.Output.Present && state.ImpliesSlots()
 	c.Announcements = append(c.Announcements, Announcement{decide, report.Index, c.listDirectReceivers(slot, state)})
 	if report.Index < consensus.CoordinatorsPerRound {
 		c.recordTurn(slot, report.Round, report.Index)

@@ -103,7 +103,7 @@ func (m *Report) code(c *coder) {
 		hasApplied := m.Predecessor.Applied.Slot != 0
 		hasSlowdown := m.Slowdown != roster.Slowdown{}
 		hasSkipped := m.SkippedCount != 0
-		c.codeFlags(&m.Binding, &m.IsLate, &hasPredecessor, &isDecided, &m.IsUninformed, &hasSlowdown, &hasApplied, &hasSkipped)
+		c.codeFlags(&m.Binding, &m.IsLate, &hasPredecessor, &isDecided, &m.IsUninformed, &hasSlowdown, &hasApplied, &hasSkipped, &m.PrecedesImplied)
 		codeOptional(hasSkipped, &m.SkippedCount, c.codeSkippedCount)
 		codeOptional(hasSlowdown, &m.Slowdown, c.codeSlowdown)
 		c.codeRound(&m.Round)
@@ -142,7 +142,9 @@ type Decide struct {
 	Round uint8
 	// IsTimely states that a quorum accepted Value before any later slot passed it over.
 	IsTimely bool
-	IsSteady bool
+	// ImpliesSlots states that a decision which is not timely still refuses the slots before the next instance.
+	ImpliesSlots bool
+	IsSteady     bool
 	// IsPoll asks for an Ack to the sender.
 	IsPoll bool
 	// SkippedCount is how many slots directly before this one can never be timely.
@@ -153,7 +155,7 @@ func (m *Decide) code(c *coder) {
 	// The receiver of a poll can be silent because it has restarted.
 	c.reference.IsUnconfirmed = c.reference.IsUnconfirmed || m.IsPoll
 	isSecondRound, hasSkipped := m.Round == 2, m.SkippedCount != 0
-	c.codeFlags(&m.IsTimely, &m.IsSteady, &m.IsPoll, &isSecondRound, &hasSkipped)
+	c.codeFlags(&m.IsTimely, &m.IsSteady, &m.IsPoll, &isSecondRound, &hasSkipped, &m.ImpliesSlots)
 	codeOptional(hasSkipped, &m.SkippedCount, c.codeSkippedCount)
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
 	c.codeValue(&m.Value)
