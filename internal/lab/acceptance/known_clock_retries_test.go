@@ -1,9 +1,6 @@
 package acceptance_test
 
 import (
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/report"
@@ -26,22 +23,4 @@ faults: [{at_slot: 10, offset_ms: 75, action: kill, target: {all: true}, duratio
 		isLate = runSimulation(t, source, sim.Options{}).Recovery.RestartToLive > report.Milliseconds(repairToServiceLimit.Milliseconds())
 	}
 	testutil.ExpectFailure(t, "T6", "a controller is live late", isLate, true, false)
-}
-
-// About a tenth of the seeds fail, and any change of the probes' timing selects other ones.
-func TestKnownIssueFewGoodLinksAreOverloaded(t *testing.T) {
-	t.Parallel()
-	contents, err := os.ReadFile(filepath.Join("testdata", "campaign-12001491.yaml"))
-	testutil.RequireNoError(t, err)
-	source, hasFailed := parseScenario(t, "%s", contents), false
-	for source.Seed = 1; source.Seed <= 40 && !hasFailed; source.Seed++ {
-		summary, err := sim.Run(t.Context(), source, sim.Options{})
-		if hasFailed = err != nil; hasFailed && !strings.Contains(err.Error(), "no recovery") {
-			t.Fatalf("seed=%d: %v; expected no other failure than that of the recovery", source.Seed, err)
-		}
-		if summary != nil && summary.ViolationCount > 0 {
-			t.Errorf("seed=%d: %v; expected no violation", source.Seed, summary.Violations)
-		}
-	}
-	testutil.ExpectFailure(t, "N247", "no recovery", hasFailed, true, false)
 }

@@ -9,15 +9,17 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-func TestImpliedSlotNeedsAnInstanceWithAnOutput(t *testing.T) {
+func TestImpliedSlotNeedsAnInstanceThatARoundHasDecided(t *testing.T) {
 	instance := model.MaxStride.RoundUp(model.GetSlot(getTime(lateIndex-8, 0)))
 	for name, test := range map[string]struct {
 		impliedOffset          model.Slot
+		round                  uint8
 		hasOutput, isViolation bool
 	}{
-		"after a timely instance":   {1, true, false},
-		"after a late instance":     {1, false, true},
-		"instead of every instance": {0, true, true},
+		"after a timely instance":    {1, 2, true, false},
+		"after a late instance":      {1, 2, false, false},
+		"after a recovered instance": {1, 0, false, true},
+		"instead of every instance":  {0, 2, true, true},
 	} {
 		r := newLongRun(controllerCount)
 		r.Edit(func(record *record) bool {
@@ -27,7 +29,7 @@ func TestImpliedSlotNeedsAnInstanceWithAnOutput(t *testing.T) {
 			case instance + test.impliedOffset:
 				record.Decision = model.Decision{Round: model.ImpliedRound}
 			case instance:
-				record.Decision.HasOutput = test.hasOutput
+				record.Decision.HasOutput, record.Decision.Round = test.hasOutput, test.round
 			}
 		})
 		violations := checkRecords(&r.Header, r.GetSorted()).Violations

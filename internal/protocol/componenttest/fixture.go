@@ -55,6 +55,7 @@ func New(topology *overlay.Topology, id model.NodeID) *Fixture {
 	}
 	f := &Fixture{Context: ctx, Topology: topology, History: &History{effects: ctx.Effects, records: map[model.Slot]model.SlotRecord{}}}
 	f.Decisions = decisions.New(ctx, topology, f.History)
+	ctx.Instant = model.Instant{Wall: ctx.Now, Monotonic: ctx.Now - bootTime}
 	f.Schedule = schedule.New(ctx, f.Decisions.Table)
 	f.SetTime(Slot.GetStart())
 	f.Frame = clock.Frame{Interval: clock.Interval{Low: bootTime, High: bootTime}, Measured: true, UpdatedAt: f.Instant.Monotonic, ExpiresAt: model.Never}

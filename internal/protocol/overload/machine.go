@@ -48,6 +48,8 @@ type Progress interface {
 	IsStalled() bool
 	// HasRecentMark reports whether any recent slot is marked.
 	HasRecentMark() bool
+	// CanCertify reports whether the newest roster lists enough controllers for a certificate.
+	CanCertify() bool
 	// GetStartTime returns the protocol time at which the controller started.
 	GetStartTime() time.Duration
 }
@@ -70,6 +72,8 @@ type Machine struct {
 	progress Progress
 	// slot and newestDecided are the last arguments of StartSlot.
 	slot, newestDecided model.Slot
+	// unmarkedLateCount counts the late slots for which a mark was overdue, since the last mark or new roster.
+	unmarkedLateCount int
 	stall
 }
 
@@ -100,6 +104,11 @@ func (m *Machine) StartSlot(slot, newestDecided model.Slot, outcome Outcome) {
 		outcome = SlotLateOnSlowLinks
 	}
 	m.backoff.ObserveSlot(outcome)
+	if m.progress.HasRecentMark() || !m.progress.CanCertify() {
+		m.unmarkedLateCount = 0
+	} else if outcome != SlotOnTime {
+		m.unmarkedLateCount++
+	}
 	if !m.progress.IsStalled() {
 		m.stall = stall{}
 	} else if newestDecided != m.newestDecided && slot >= m.staleDecisionSlot+timeconst.StaleSlots {
@@ -116,6 +125,9 @@ func (m *Machine) ObserveRestart(acceptor model.NodeID) {
 		m.restartedAcceptors, m.restartSlot = append(m.restartedAcceptors, acceptor), m.slot
 	}
 }
+
+// ObserveNewRoster takes a change of the roster, which gives the roles to other controllers.
+func (m *Machine) ObserveNewRoster() { m.unmarkedLateCount = 0 }
 
 // ObserveQuorum takes proof that a quorum has reported. The earlier slots of the stall can have lacked one, and so say nothing about the links.
 func (m *Machine) ObserveQuorum() {
@@ -162,7 +174,8 @@ func (m *Machine) AreRolesFailing() bool {
 }
 
 // HasRingFailed reports whether the newest roster probably gives all rotating roles to controllers that are down.
-// No certifier is then left to correct it.
+// No certifier is then left to correct it. The survivors of a mass crash can decide enough slots to prevent a stall.
 func (m *Machine) HasRingFailed() bool {
-	return m.GetState() >= StateStalled && m.HasStartedBy(m.slot) && !m.progress.HasRecentMark()
+	isFailing := m.GetState() >= StateStalled || m.unmarkedLateCount >= maxLateCount
+	return isFailing && m.HasStartedBy(m.slot) && !m.progress.HasRecentMark()
 }

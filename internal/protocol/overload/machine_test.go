@@ -12,6 +12,7 @@ type fakeProgress struct{ isStalled bool }
 
 func (p *fakeProgress) IsStalled() bool             { return p.isStalled }
 func (p *fakeProgress) HasRecentMark() bool         { return !p.isStalled }
+func (p *fakeProgress) CanCertify() bool            { return true }
 func (p *fakeProgress) GetStartTime() time.Duration { return firstSlot.GetStart() }
 
 const firstSlot model.Slot = 1000

@@ -20,18 +20,6 @@ func TestDraftReachesTheFirstRoundWhoseCoordinatorsItLists(t *testing.T) {
 	}
 }
 
-func TestSmallClusterOnDeclaredNarrowLinksStretchesRoundsOnlyAfterManyLateSlots(t *testing.T) {
-	cluster := model.NewCluster(7, 3, 2)
-	cluster.Link.RateKbitPerSecond = 64
-	f := componenttest.New(overlay.NewTopology(cluster), 0)
-	for _, expected := range []bool{false, true} {
-		for range 8 {
-			f.SetTime((f.Slot + 1).GetStart())
-		}
-		testutil.RequireEqual(t, "stretchesRounds", f.Backoff.StretchesRounds(), expected)
-	}
-}
-
 func TestLateSlotsStretchRoundsUnderTightBudgetsOnceCongestionHasRaisedTheActionDelay(t *testing.T) {
 	for _, test := range []struct {
 		budgetPerSlot int

@@ -24,6 +24,11 @@ func (s *Schedule) NeedsCommitteeRoster(members *roster.Roster) bool {
 		members != nil && members.GetName().Stride < s.Overload.GetMinStride()
 }
 
+// CanCertify reports whether the newest roster lists enough controllers for a certificate.
+func (s *Schedule) CanCertify() bool {
+	return len(s.newest.OmitInTransition(s.newest.Unlisted)) <= s.Topology.Cluster.MaxExcluded
+}
+
 // HasRecentMark reports whether any recent slot is marked.
 func (s *Schedule) HasRecentMark() bool {
 	for slot := s.ctx.Slot; slot >= s.ctx.Slot-s.GetStaleAge()-timeconst.ReactionSlots; slot-- {

@@ -69,6 +69,7 @@ func (s *Schedule) StartSlot() {
 func (s *Schedule) AdoptNewestRoster() {
 	if newest, _ := s.Decisions.GetNewestRoster(); newest != s.newest {
 		s.newest = newest
+		s.Overload.ObserveNewRoster()
 		s.updateTiming()
 	}
 }

@@ -1,4 +1,4 @@
-# N247: no recovery
+# An instance in every slot overloaded the few links that can take roles.
 # Seed 12001491 with a quarter of its controllers, and without its faults.
 name: campaign-12001491
 controllers: 190

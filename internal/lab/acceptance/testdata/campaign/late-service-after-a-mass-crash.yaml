@@ -1,4 +1,4 @@
-# S16: no recovery
+# The ring counted as failed only after four late decisions, each of which took about 20 slots.
 name: late-service-after-a-mass-crash
 controllers: 30
 max_faults: 2

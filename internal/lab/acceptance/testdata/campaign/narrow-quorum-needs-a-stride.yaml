@@ -1,4 +1,4 @@
-# S6: no recovery
+# Every quorum needed a link that cannot carry four instances per second.
 name: campaign-14001474
 controllers: 27
 max_faults: 13
