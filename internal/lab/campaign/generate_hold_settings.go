@@ -1,6 +1,8 @@
 package campaign
 
 import (
+	"slices"
+
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 )
@@ -18,8 +20,15 @@ func addHoldSettings(generated *scenario.Scenario) {
 			policies = append(policies, change.Policy)
 		}
 	}
+	// Under a restoration policy, a running cluster can refuse another order mode.
+	hasRestorationPolicy := slices.ContainsFunc(policies, func(policy *scenario.Policy) bool {
+		return policy.MinHoldSeconds > 0 || policy.RestoreStepKilowatts > 0 || policy.RestoresOnlyOnRelease
+	})
 	for _, policy := range policies {
 		policy.OrderMode = drawChoice(random, "", "", "", config.OrderModeAdd)
+		if hasRestorationPolicy {
+			policy.OrderMode = generated.Policy.OrderMode
+		}
 		policy.AbsentHoldTimeoutSeconds = drawChoice(random, 0, 0, 0, 0, 1, 8.0)
 	}
 	if len(generated.Faults) == 0 || random.IntN(3) > 0 {
