@@ -184,6 +184,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.linkMeter.GetFrameOffset = func() time.Duration { return frame.GetWallOffset(ctx.Instant) }
 	e.linkMeter.HasWideClockReading = e.clock.HasWideReading
 	e.schedule.GetLinkBacklog = e.linkMeter.GetBacklog
+	e.schedule.GetSlowSync = func() time.Duration { return e.log.GetSlowSync(e.ctx.Instant.Monotonic) }
 	e.lossMeter = health.NewLossMeter(ctx, e.schedule)
 	e.peers = health.NewPeers(ctx, e.schedule, e.transport.ListRejectedPeers)
 

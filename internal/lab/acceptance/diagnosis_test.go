@@ -41,8 +41,8 @@ func TestControllerWithAWrongClockNamesItsOffset(t *testing.T) {
 func TestSlowSyncsEverywhereAreNamedAsTheCause(t *testing.T) {
 	t.Parallel()
 	const settledSlot, slotCount = 4 + 80, 120
-	syncPattern, fencedCount := regexp.MustCompile(`disk takes ([6-9]\d\dms|1(\.[012]\d*)?s) to sync`), 0
-	result := runSimulationWithStatuses(t, parseScenario(t, mediumCluster+withoutLoss+"slots: %d\nfaults: [{at_slot: 4, action: slow_disk, target: {all: true}, fsync_ms: 600}]", slotCount), sim.Options{})
+	syncPattern, fencedCount := regexp.MustCompile(`disk takes [12](\.\d+)?s to sync`), 0
+	result := runSimulationWithStatuses(t, parseScenario(t, mediumCluster+withoutLoss+"slots: %d\nfaults: [{at_slot: 4, action: slow_disk, target: {all: true}, fsync_ms: 1200}]", slotCount), sim.Options{})
 	result.checkStatuses(settledSlot, slotCount, "a reason that names the sync duration", func(status *model.Status) bool {
 		if status.Output.Armed {
 			return true

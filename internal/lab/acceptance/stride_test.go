@@ -19,7 +19,7 @@ proposals: {pattern: zipf, per_slot: 3}
 func TestSlowDisksCostAStrideUntilTheyRecover(t *testing.T) {
 	t.Parallel()
 	const settledSlot, repairSlot, slotCount = 160, 224, 280
-	for syncMs, stride := range map[int]model.Stride{240: model.Stride2, 400: model.Stride4} {
+	for syncMs, stride := range map[int]model.Stride{240: model.Stride2, 400: model.Stride2, 700: model.Stride4} {
 		t.Run(fmt.Sprint("fsync_ms=", syncMs), func(t *testing.T) {
 			t.Parallel()
 			result := runSimulationWithStatuses(t, parseScenario(t, slowDiskCluster+
@@ -37,6 +37,21 @@ func TestSlowDisksCostAStrideUntilTheyRecover(t *testing.T) {
 			result.checkOnTime(repairSlot+48, slotCount)
 		})
 	}
+}
+
+func TestStrideEndsSoonAfterItsCauseOnLinksWithLittleHeadroom(t *testing.T) {
+	t.Parallel()
+	const recoveredSlot, slotCount = 160, 200
+	result := runSimulationWithStatuses(t, parseScenario(t, `controllers: 13
+max_faults: 4
+slots: %d
+link: {delay_ms: 50}
+proposals: {pattern: single}
+faults: [{at_slot: 20, action: slow_disk, target: {all: true}, fsync_ms: 300, duration_ms: 10000}]`, slotCount), sim.Options{})
+	if result.StrideRefusedSlots == 0 {
+		t.Error("stride_refused_slots=0, expected a stride during the fault")
+	}
+	result.checkStatuses(recoveredSlot, slotCount, "no stride", func(status *model.Status) bool { return status.Stride == model.Stride1 })
 }
 
 // narrowCommittee needs a minimum stride of 2.

@@ -40,6 +40,8 @@ const (
 	minStaleDecisionCount = 2
 	// staleDecisionLifetime covers one period of presumesSlowLinks, because only half of that may decide anything.
 	staleDecisionLifetime = 2 * maxLateCount
+	// A stride that rises within probeSlots of its fall is a failed probe. Each one doubles the delay of the next.
+	probeSlots, maxProbeDelaySlots = 128, 1024
 )
 
 // Progress is what a Machine reads of its controller.
@@ -75,6 +77,9 @@ type Machine struct {
 	// unmarkedLateCount counts the late slots for which a mark was overdue, since the last mark or new roster.
 	unmarkedLateCount int
 	stall
+	// stride is that of the newest roster. strideFallSlot is when it last fell, or 0 once that probe has failed.
+	stride                                         model.Stride
+	strideFallSlot, nextProbeSlot, probeDelaySlots model.Slot
 }
 
 // NewMachine returns a machine that drives backoff.
@@ -127,7 +132,22 @@ func (m *Machine) ObserveRestart(acceptor model.NodeID) {
 }
 
 // ObserveNewRoster takes a change of the roster, which gives the roles to other controllers.
-func (m *Machine) ObserveNewRoster() { m.unmarkedLateCount = 0 }
+func (m *Machine) ObserveNewRoster(stride model.Stride) {
+	switch {
+	case stride < m.stride:
+		m.strideFallSlot = m.slot
+	case stride == m.stride:
+	case m.slot < m.strideFallSlot+probeSlots:
+		m.probeDelaySlots = min(max(probeSlots, 2*m.probeDelaySlots), maxProbeDelaySlots)
+		m.strideFallSlot, m.nextProbeSlot = 0, m.slot+m.probeDelaySlots
+	case m.IsProbeDue():
+		m.probeDelaySlots = 0
+	}
+	m.stride, m.unmarkedLateCount = stride, 0
+}
+
+// IsProbeDue reports whether the cluster may try a shorter stride that leaves little headroom.
+func (m *Machine) IsProbeDue() bool { return m.slot >= m.nextProbeSlot }
 
 // ObserveQuorum takes proof that a quorum has reported. The earlier slots of the stall can have lacked one, and so say nothing about the links.
 func (m *Machine) ObserveQuorum() {

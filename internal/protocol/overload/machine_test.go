@@ -77,3 +77,22 @@ func TestPresumptionOfSlowLinksDependsOnlyOnTheSlotNumber(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "presumptions in 64 slots", presumedCount, 32)
 }
+
+func TestEachFailedProbeDoublesTheDelayOfTheNext(t *testing.T) {
+	machine, slot := NewMachine(&Backoff{}, &fakeProgress{}), firstSlot
+	for _, step := range []struct{ stableSlots, expected model.Slot }{
+		{10, 0}, {10, 128}, {10, 256}, {10, 512}, {10, 1024}, {10, 1024}, {probeSlots, 0}, {10, 128},
+	} {
+		slot += step.stableSlots
+		machine.StartSlot(slot, slot, SlotOnTime)
+		machine.ObserveNewRoster(model.Stride2)
+		machine.ObserveNewRoster(model.Stride4)
+		riseSlot := slot
+		for !machine.IsProbeDue() {
+			slot++
+			machine.StartSlot(slot, slot, SlotOnTime)
+		}
+		testutil.RequireEqual(t, "slots until the probe", slot-riseSlot, step.expected)
+		machine.ObserveNewRoster(model.Stride1)
+	}
+}

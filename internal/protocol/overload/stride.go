@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 const (
@@ -19,8 +18,6 @@ const (
 	maxUtilizationPercent = 90
 	// minStableSlots is how long a stride lasts before a shorter one is tried, unless the instances meet the deadline.
 	minStableSlots = 48
-	// probePeriodSlots is how often the cluster tries a shorter stride that leaves less than minHeadroom.
-	probePeriodSlots = 1024
 )
 
 // InstanceSample describes one consensus instance, as one controller has observed it.
@@ -57,7 +54,8 @@ func (s InstanceSample) meetsDeadline() bool { return s.Latency <= model.Decisio
 
 // ChooseStride returns the stride that a certifier proposes after current. scheduled describes the slot that it has
 // certified, as the schedule expects it. samples holds the instances under current within SampleWindowSlots, newest first.
-func ChooseStride(current model.Stride, scheduled InstanceSample, samples []InstanceSample) model.Stride {
+// isProbeDue permits a stride that leaves less than minHeadroom.
+func ChooseStride(current model.Stride, scheduled InstanceSample, samples []InstanceSample, isProbeDue bool) model.Stride {
 	period, recent := current.CountSlots().GetStart(), samples[:min(len(samples), recentSampleCount)]
 	cycleTime, overrunCount, onTimeCount := getCycleTime(scheduled.CycleTime, recent), 0, 0
 	for _, sample := range recent {
@@ -77,16 +75,16 @@ func ChooseStride(current model.Stride, scheduled InstanceSample, samples []Inst
 	case onTimeCount == recentSampleCount:
 		return model.Stride1
 	case model.Slot(len(samples))*current.CountSlots() >= minStableSlots:
-		return chooseShorterStride(current, scheduled.Slot, getCycleTime(scheduled.CycleTime, samples))
+		return chooseShorterStride(current, getCycleTime(scheduled.CycleTime, samples), isProbeDue)
 	default:
 		return current
 	}
 }
 
 // chooseShorterStride returns the shortest stride up to current that leaves instances of cycleTime enough headroom.
-func chooseShorterStride(current model.Stride, slot model.Slot, cycleTime time.Duration) model.Stride {
-	if slot%probePeriodSlots >= timeconst.ConditionPeriod {
+func chooseShorterStride(current model.Stride, cycleTime time.Duration, isProbeDue bool) model.Stride {
+	if !isProbeDue {
 		return min(current, model.GetShortestStride(cycleTime+minHeadroom))
 	}
-	return min(current, model.GetShortestStride(cycleTime*100/maxUtilizationPercent))
+	return min(current, model.GetShortestStride(cycleTime))
 }

@@ -19,7 +19,7 @@ func repeatSample(sample InstanceSample, count int, newest model.Slot, stride mo
 }
 
 func TestChooseStride(t *testing.T) {
-	const slot, probeSlot = 5 * probePeriodSlots / 2, 2 * probePeriodSlots
+	const slot, probeSlot = 1000, 2000
 	newSample := func(cycleTime, latency time.Duration, isMarkLate bool) InstanceSample {
 		return InstanceSample{CycleTime: cycleTime, Latency: latency, IsTimely: true, IsMarkLate: isMarkLate}
 	}
@@ -42,10 +42,10 @@ func TestChooseStride(t *testing.T) {
 		"headroom for 48 slots":           {slot, newSample(300*ms, 400*ms, false), 12, model.Stride4, model.Stride2},
 		"little headroom":                 {slot, newSample(200*ms, 300*ms, false), 32, model.Stride2, model.Stride2},
 		"little headroom at a probe":      {probeSlot, newSample(200*ms, 300*ms, false), 32, model.Stride2, model.Stride1},
-		"no headroom at a probe":          {probeSlot, newSample(240*ms, 300*ms, false), 32, model.Stride2, model.Stride2},
+		"no headroom at a probe":          {probeSlot, newSample(260*ms, 300*ms, false), 32, model.Stride2, model.Stride2},
 	} {
 		scheduled := InstanceSample{Slot: test.slot, CycleTime: 40 * ms, Latency: 90 * ms}
-		if actual := ChooseStride(test.current, scheduled, repeatSample(test.sample, test.count, test.slot, test.current)); actual != test.expected {
+		if actual := ChooseStride(test.current, scheduled, repeatSample(test.sample, test.count, test.slot, test.current), test.slot == probeSlot); actual != test.expected {
 			t.Errorf("%s: strideSlots=%d, expected %d", name, actual.CountSlots(), test.expected.CountSlots())
 		}
 	}
@@ -54,7 +54,7 @@ func TestChooseStride(t *testing.T) {
 func TestOneInstanceWithinTheDeadlinePreventsAStride(t *testing.T) {
 	samples := repeatSample(InstanceSample{Latency: 900 * ms}, recentSampleCount, 100, model.Stride1)
 	samples[recentSampleCount-1].Latency = model.DecisionDeadline
-	if actual := ChooseStride(model.Stride1, InstanceSample{Slot: 100}, samples); actual != model.Stride1 {
+	if actual := ChooseStride(model.Stride1, InstanceSample{Slot: 100}, samples, true); actual != model.Stride1 {
 		t.Errorf("strideSlots=%d, expected 1", actual.CountSlots())
 	}
 }

@@ -247,6 +247,9 @@ func (a *Acceptor) awaitMatch(from model.NodeID, state *acceptorSlot, propose *w
 	// The controller's own proposal has crossed no link, unlike those that the other coordinators send at the same time.
 	if from == a.ctx.ID {
 		arrivedAt += transitTime
+	} else {
+		// A long value queues at the other coordinators, but not at one whose link is faster than declared.
+		arrivedAt += max(0, transitTime-hop-time.Duration(sendIndex)*timing.Core.SerializationDelay-timeconst.HostAllowance)
 	}
 	state.unmatchedAt = max(state.unmatchedAt, dueAt+max(hop/2, getOfferGrace(timing))+timeconst.SkewAllowance,
 		arrivedAt+a.ctx.Backoff.StretchRoundTimeout(hop+time.Duration(a.schedule.Topology.PreparedSetSize)*timing.Core.SerializationDelay))

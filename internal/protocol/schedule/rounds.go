@@ -92,13 +92,17 @@ func (s *Schedule) GetFirstRoundTiming(slot model.Slot) *overlay.Timing {
 	return slowest
 }
 
-// GetUnscheduledDelay returns the measured delay of the own link that the rounds of a stall do not allow for, even if
+// GetUnscheduledDelay returns the measured delay of the own link and disk that the rounds of a stall do not allow for, even if
 // the backoff stretches them. Only a decision can record that delay, so the rounds must outlast it.
 func (s *Schedule) GetUnscheduledDelay() time.Duration {
 	if !s.IsStalled() {
 		return 0
 	}
-	return max(0, s.GetOwnPath().Delay-s.timing.Core.Delay-timeconst.MaxQueueDelay)
+	delay := max(0, s.GetOwnPath().Delay-s.timing.Core.Delay-timeconst.MaxQueueDelay)
+	if syncTime := s.GetSlowSync(); syncTime > model.SlotDuration {
+		delay += min(syncTime, timeconst.MaxRetryDelay)
+	}
+	return delay
 }
 
 // IsAbandoned reports whether the backoff leaves an open slot to recovery. One that precedes a decided slot can no longer get an output.

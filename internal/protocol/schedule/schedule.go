@@ -25,6 +25,8 @@ type Schedule struct {
 	Overload  *overload.Machine
 	// GetLinkBacklog returns for how long the controller's link can still be busy. By default it is idle.
 	GetLinkBacklog func() time.Duration
+	// GetSlowSync returns how long the controller's syncs take if they are slow, and else 0.
+	GetSlowSync func() time.Duration
 
 	ctx *step.Context
 	// oldestActive keeps a slower schedule from activating a slot again, because the components have dropped its state.
@@ -49,6 +51,7 @@ type Schedule struct {
 func New(ctx *step.Context, table *decisions.Table) *Schedule {
 	s := &Schedule{narrowReporters: map[model.NodeID]bool{}, Decisions: table, GetLinkBacklog: func() time.Duration { return 0 }, Topology: table.Topology, ctx: ctx, newest: table.Topology.Initial}
 	s.timing, s.startedAt = &s.Topology.GetTree(model.GetSlot(ctx.Now), s.newest).Timing, ctx.Instant.Monotonic
+	s.GetSlowSync = func() time.Duration { return 0 }
 	s.Overload = overload.NewMachine(&ctx.Backoff, s)
 	return s
 }
@@ -69,7 +72,7 @@ func (s *Schedule) StartSlot() {
 func (s *Schedule) AdoptNewestRoster() {
 	if newest, _ := s.Decisions.GetNewestRoster(); newest != s.newest {
 		s.newest = newest
-		s.Overload.ObserveNewRoster()
+		s.Overload.ObserveNewRoster(newest.GetName().Stride)
 		s.updateTiming()
 	}
 }

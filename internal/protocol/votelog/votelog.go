@@ -62,6 +62,8 @@ type Log struct {
 	ctx                  *step.Context
 	requested, synced    uint64
 	held                 []heldAction
+	// syncedAt is the monotonic time at which the last sync was confirmed. The next one cannot have started sooner.
+	syncedAt time.Duration
 	// slowScore rises by 2 with each slow sync, and falls by 1 with each fast one.
 	slowScore    int
 	slowDuration time.Duration
@@ -121,6 +123,7 @@ func (l *Log) HandleSync(sequence uint64) {
 		panic(fmt.Sprintf("votelog: sync sequence=%d, expected at most the requested %d", sequence, l.requested))
 	}
 	monotonic := l.ctx.Instant.Monotonic
+	l.syncedAt = monotonic
 	// The oldest action has waited for the whole sync.
 	if l.synced = max(l.synced, sequence); len(l.held) > 0 && l.held[0].sequence <= l.synced {
 		if duration := monotonic - l.held[0].heldAt; duration >= slowSync {
@@ -154,9 +157,9 @@ func (l *Log) HandleRecovery() {
 	}
 }
 
-// IsStalled reports whether a sync has been unconfirmed for StalledSync.
+// IsStalled reports whether a sync has been running for StalledSync.
 func (l *Log) IsStalled(monotonic time.Duration) bool {
-	return len(l.held) > 0 && monotonic-l.held[0].heldAt >= StalledSync
+	return len(l.held) > 0 && monotonic-max(l.held[0].heldAt, l.syncedAt) >= StalledSync
 }
 
 // GetSlowSync returns the duration of a recent or running slow sync, or 0.
