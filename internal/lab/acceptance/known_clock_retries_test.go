@@ -15,7 +15,7 @@ func TestKnownIssueBusyHostDelaysClockVerification(t *testing.T) {
 max_faults: 5
 slots: 50
 link: {rate_kbit_s: 1000, delay_ms: 5, jitter_ms: 2, loss_percent: 0.1, budget_per_slot: 128}
-simulator: {host_delay_ms: 100}
+simulator: {host_delay_ms: 150}
 proposals: {pattern: all, min_kw: 0, max_kw: 1000}
 faults: [{at_slot: 10, offset_ms: 75, action: kill, target: {all: true}, duration_ms: 1410}]`)
 	isLate := false

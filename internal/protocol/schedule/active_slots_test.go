@@ -13,7 +13,7 @@ func TestControllerWithoutARecentRosterAcceptsTheDecisionsOfTheSlowestSchedule(t
 	for range 3 * roster.MaxActionDelay {
 		f.SetTime(f.Now + model.SlotDuration)
 	}
-	if !f.Schedule.IsActive(f.Slot - roster.MaxActionDelay) {
-		t.Errorf("a slot of age=%d is not active, expected it to be", roster.MaxActionDelay)
+	if !f.Schedule.IsActive(f.Slot - roster.MaxShortActionDelay) {
+		t.Errorf("a slot of age=%d is not active, expected it to be", roster.MaxShortActionDelay)
 	}
 }
