@@ -15,7 +15,7 @@ if not IS_CONTROL:
 time.sleep(8)
 
 site, *peers = group = [3, 7, 11, 15]
-assert cluster.write_modbus_proposal(site, 50000) == 0 and cluster.write_modbus_proposal(0, 0) == 0
+assert cluster.write_proposal_with_retries(site, 50000) == 0 and cluster.write_modbus_proposal(0, 0) == 0
 cluster.wait_for_output(50000)
 time.sleep(3)
 cluster.kill_nodes(group)

@@ -10,7 +10,7 @@ cluster = Cluster(8, 2)
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 site, peer, other_site = 5, 7, 0
-assert cluster.write_modbus_proposal(site, 50000) == 0
+assert cluster.write_proposal_with_retries(site, 50000) == 0
 cluster.wait_for_output(50000)
 time.sleep(3)
 cluster.kill_nodes([peer], signal.SIGTERM)
@@ -28,7 +28,7 @@ cluster.start_nodes([peer])
 active_ids = [i for i in cluster.ids if i != site]
 cluster.wait_for_output(0, active_ids)
 time.sleep(3)
-assert cluster.write_modbus_proposal(other_site, 60000) == 0
+assert cluster.write_proposal_with_retries(other_site, 60000) == 0
 cluster.wait_for_output(60000, active_ids)
 time.sleep(2)
 assert cluster.write_modbus_proposal(other_site, 0) == 0

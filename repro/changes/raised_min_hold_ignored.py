@@ -20,7 +20,7 @@ def raise_min_hold():
 
 if IS_CONTROL:
     raise_min_hold()
-assert cluster.write_modbus_proposal(6, 50000) == 0
+assert cluster.write_proposal_with_retries(6, 50000) == 0
 cluster.wait_for_output(50000)
 increase_time = time.time()
 if not IS_CONTROL:

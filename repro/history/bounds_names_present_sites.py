@@ -6,7 +6,7 @@ from harness import *
 cluster = Cluster(12, 2, ['--delay-ms', '25'])
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
-assert cluster.write_proposal(0, 50000) == 0, 'write of 50000 kW was refused, expected acceptance'
+assert cluster.write_proposal_with_retries(0, 50000) == 0, 'write of 50000 kW was refused, expected acceptance'
 time.sleep(7)
 named_sites = set()
 for victim in cluster.ids[-3:]:

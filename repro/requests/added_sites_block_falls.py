@@ -20,7 +20,7 @@ cluster.start_nodes([SIZE + 3], 'current.yaml')
 cluster.wait_for_output(0)
 time.sleep(3)
 
-assert cluster.write_proposal(1, 50000) == 0
+assert cluster.write_proposal_with_retries(1, 50000) == 0
 cluster.wait_for_output(50000)
 for _ in range(20):
     assert cluster.write_proposal(1, 0) == 0

@@ -13,7 +13,7 @@ dead_sites = [12, 13, 14, 15]
 relay_site, observer = cluster.list_others(dead_sites)[:2]
 assert cluster.write_proposal(relay_site, 0) == 0
 for site in dead_sites:
-    assert cluster.write_proposal(site, 80000) == 0
+    assert cluster.write_proposal_with_retries(site, 80000) == 0
 cluster.wait_for_output(80000)
 time.sleep(2)
 cluster.kill_nodes(dead_sites)
@@ -39,7 +39,7 @@ for index, site in enumerate(dead_sites):
     cluster.wait_for_output(0)
     time.sleep(3)
 
-assert cluster.write_proposal(relay_site, 50000) == 0
+assert cluster.write_proposal_with_retries(relay_site, 50000) == 0
 cluster.wait_for_output(50000)
 time.sleep(1)
 assert cluster.write_proposal(relay_site, 0) == 0

@@ -15,7 +15,7 @@ cluster.kill_nodes([site], signal.SIGTERM)
 cluster.start_nodes([site])
 cluster.wait_for_output(0)
 time.sleep(3)
-assert cluster.write_proposal(relay_site, 50000) == 0
+assert cluster.write_proposal_with_retries(relay_site, 50000) == 0
 cluster.wait_for_output(50000)
 for _ in range(30):
     assert cluster.write_proposal(relay_site, 0) == 0

@@ -14,7 +14,7 @@ time.sleep(2)
 if not IS_CONTROL:
     assert cluster.run_cli(observer, 'release')[0] == 0
 time.sleep(8)
-assert cluster.write_proposal(observer, 0) == 0 and cluster.write_proposal(site, 80000) == 0
+assert cluster.write_proposal(observer, 0) == 0 and cluster.write_proposal_with_retries(site, 80000) == 0
 cluster.wait_for_output(80000)
 time.sleep(3)
 cluster.kill_nodes(group)

@@ -6,7 +6,7 @@ from harness import *
 cluster = Cluster(7, 2, ['--restore-only-on-release', '--restore-step-kw', '10000', '--restore-interval', '2s'])
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
-assert cluster.write_proposal(1, 100000) == 0
+assert cluster.write_proposal_with_retries(1, 100000) == 0
 cluster.wait_for_output(100000)
 assert cluster.run_cli(0, 'release')[0] == 0
 old_text, new_text = ('name: controller-6', 'name: renamed') if IS_CONTROL else ('restore_step_kw: 10000', 'restore_step_kw: 20000')

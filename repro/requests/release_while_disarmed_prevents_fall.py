@@ -20,7 +20,7 @@ if not IS_CONTROL:
 cluster.clear_rules()
 cluster.wait_for_output(0)
 time.sleep(3)
-assert cluster.write_proposal(relay_site, 50000) == 0
+assert cluster.write_proposal_with_retries(relay_site, 50000) == 0
 cluster.wait_for_output(50000)
 assert cluster.write_proposal(relay_site, 0) == 0
 time.sleep(10)

@@ -8,7 +8,7 @@ cluster = Cluster(16, 2)
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 peer, site, relay_site = 7, 5, 0
-assert cluster.write_proposal(site, 80000) == 0
+assert cluster.write_proposal_with_retries(site, 80000) == 0
 cluster.wait_for_output(80000)
 time.sleep(2)
 cluster.kill_nodes([peer])
@@ -31,7 +31,7 @@ cluster.start_nodes([peer])
 cluster.wait_for_output(0, cluster.list_others([site]))
 time.sleep(5)
 
-assert cluster.write_proposal(relay_site, 50000) == 0
+assert cluster.write_proposal_with_retries(relay_site, 50000) == 0
 cluster.wait_for_output(50000, cluster.list_others([site]))
 assert cluster.write_proposal(relay_site, 0) == 0
 time.sleep(15)

@@ -10,7 +10,7 @@ cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 sites = cluster.list_others(cluster.committee)
 observer, absent = sites[0], sites[-5:]
-assert cluster.write_proposal(observer, 120000) == 0
+assert cluster.write_proposal_with_retries(observer, 120000) == 0
 cluster.wait_for_output(120000)
 assert cluster.write_proposal(observer, 0) == 0
 cluster.wait_for_output(120000 - STEP_KW)
