@@ -1,0 +1,26 @@
+#!/usr/bin/python3
+# Expected failure: N502
+"""Eight sites renew constant HTTP proposals every second. The site with 8,000 kW crashes, and the only higher proposal, of 90,000 kW, ends.
+Expected (docs/policy.md#absent-and-restarted-sites): the output falls to 8,000 kW. --control has four such sites."""
+from hold_cluster import *
+
+cluster = HoldCluster(9, 2)
+renewing = {1, 2, 3, 8} if IS_CONTROL else set(range(1, 9))
+
+
+def renew_proposal(i):
+    while i in renewing:
+        cluster.put_proposal(i, 90000 if i == 1 else 1000 * i, 14400)
+        time.sleep(1 - time.time() % 1)
+
+
+for i in list(renewing):
+    start_thread(renew_proposal, i)
+time.sleep(10.4 - time.time() % 1)
+cluster.kill_nodes([8])
+time.sleep(2)
+renewing.discard(1)
+time.sleep(2)
+assert cluster.put_proposal(1, 0)[0] == 200
+time.sleep(3)
+cluster.report_output(8000)
