@@ -84,3 +84,16 @@ The search and the campaign found these bugs in the first build:
 
 One finding of the search with four events is left as it is, and the specification allows it. If only a census has delivered a hold, its source does not count as used.
 After a restart, that source's 0 kW is then confirmed while the site still inherits the bound for another source. Marking all sources as used would make most restarts need a command.
+
+## Results
+
+With those fixes, the search with four events made 3.7 million runs, in 9 minutes on 6 shared cores. One violated the specification, which was wrong there:
+the withdrawal of a hold that has expired needs no census. Only that branch was run again.
+
+Three simulated campaigns on new seeds had no output outside its bounds:
+
+| Options | Runs | Outputs checked | With equal bounds | Other failures |
+|---|---|---|---|---|
+| `--seed 30000 --max-controllers 20` | 1,250 | 576,301 | 77% | One round bound; one change that the generator should not have drawn |
+| `--seed 50000 --holders` | 1,000 | 409,228 | 90% | One round bound |
+| `--seed 70000 --max-controllers 150` | 400 | 180,385 | 77% | None |

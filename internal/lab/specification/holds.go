@@ -99,6 +99,10 @@ func (m *Model) beginWrites(seen *Observation) {
 		for sourceIndex, owner := range s.sources {
 			for ; len(owner.upcoming) > 0 && owner.upcoming[0].first.earliest <= m.slot; owner.upcoming = owner.upcoming[1:] {
 				begun := owner.upcoming[0]
+				if count := len(owner.writes); count > 0 {
+					end := owner.writes[count-1].holdEnd.latest
+					begun.followsExpiredHold = end != 0 && end <= m.slot
+				}
 				begun.mayBeRefused = m.exceedsCap(id, &begun) || !m.admission.IsMember(id)
 				if owner.writes, owner.isUnknown = append(owner.writes, begun), false; len(owner.writes) > maxWrites {
 					owner.mergeOldestWrites()
@@ -136,7 +140,7 @@ func (m *Model) protectWrites(s *site, owner *source, confirmsSetpoint bool) {
 	for index := range owner.writes {
 		w := &owner.writes[index]
 		// An inherited bound names no source, so it stays until all have written.
-		if w.confirmedSlot == m.slot && !(s.getBound() > 0 && s.isInheriting(m.usedSourceCount)) {
+		if w.confirmedSlot == m.slot && !w.followsExpiredHold && (s.getBound() == 0 || !s.isInheriting(m.usedSourceCount)) {
 			owner.unretracted.discardBefore(w.first.earliest)
 		}
 		isNamed := confirmsSetpoint && w == owner.findCurrentWrite(m.slot)

@@ -23,6 +23,8 @@ type write struct {
 	isEnded bool
 	// mayBeRefused is set if it exceeds its cap, or its site is no member.
 	mayBeRefused bool
+	// followsExpiredHold means that it lowers nothing, so that its confirmation need not wait for a census.
+	followsExpiredHold bool
 	// requestedAt identifies its record. protectedSlot and confirmedSlot are the first slots after those replies, or 0.
 	requestedAt                  time.Duration
 	protectedSlot, confirmedSlot model.Slot
