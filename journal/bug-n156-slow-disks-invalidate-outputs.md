@@ -1,4 +1,4 @@
-# N156: slow disks kept a changing output invalid (partly fixed)
+# N156: slow disks kept a changing output invalid (fixed below 1 s)
 
 - **Found by** simulating a model tester's lead: outputs were mostly invalid for 3 s after all acceptors' disks turned slow.
 - **Symptom:** with syncs of 120 to 200 ms on all acceptors, an output that changed in each slot was never valid. bdbd3e2 has that too.
@@ -20,3 +20,7 @@
 Skipping slots, as on [tight links](skipped-slots.md), was not tried. After 10 s of syncs of 270 or 450 ms, the first slot after the fault was marked.
 
 An action delay of 2 for any slow disk was rejected: syncs of 90 ms still fit into one slot.
+
+## The stride
+
+A [stride](stride.md#slow-disks) closes the open case, for syncs of up to 700 ms: `TestSlowDisksCostAStrideUntilTheyRecover`.

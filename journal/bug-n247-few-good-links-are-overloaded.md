@@ -1,4 +1,4 @@
-# N247: emergencies overload the few good links of a narrow network (open)
+# N247: emergencies overload the few good links of a narrow network (fixed)
 
 - **Found by** reducing the campaign's seed 12001491 ([S6](bug-s6-fenced-after-the-faults.md)) from 761 to 190 controllers, and removing all its faults. All runs here are simulated.
 - **Symptom:** eight of nine links have 64 kbit/s, and the rest 256 kbit/s with a budget of 64. Half of the sites write in each emergency. With 19 random links at an undeclared 64 kbit/s,
@@ -24,3 +24,7 @@ All rules apply under tight budgets only.
 
 The best combination slows every cluster on small budgets that has ordinary crashes. With 60 controllers on a budget of 48, the median time until a change acts rose from 250 to 440 ms, as a mean of 12 seeds, and valid outputs fell from 99.5% to 99.2%.
 It was not kept. Applying it only under overload lost the gain.
+
+## The fix
+
+This network gets a [minimum stride](stride.md), and 40 of 40 seeds recover. The test is `few-good-links-need-a-stride.yaml`.

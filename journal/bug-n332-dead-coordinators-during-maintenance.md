@@ -1,4 +1,4 @@
-# N332: dead controllers coordinate while others are in maintenance (open)
+# N332: dead controllers coordinate while others are in maintenance (fixed)
 
 - **Found by** the fault campaign, seed 87008538. Its scenario fails with 18 of 20 other seeds. All runs are simulated.
 - **Symptom:** of five sites, two are dead and two others run in maintenance. Every fifth slot takes 4 rounds, although the roster lists no dead site, so that f is 0. Slot 15 of that seed was decided after 190 ms instead of about 45 ms.
@@ -10,3 +10,7 @@
   The roster also cannot show that a site has died during its maintenance, so the new order would prefer that site.
 - **Not traced:** larger clusters, and the effect on the validity of outputs.
 - **Test:** `dead-coordinators-during-maintenance.yaml` is expected to fail.
+
+## The fix
+
+The release with strides needs a full stop, so it has the attempt. The scenario passes 20 of 20 seeds, and is a regular test.

@@ -57,3 +57,9 @@ Four real runs then shed after 25 to 33 s. The test is `mass-crash-on-narrow-lin
 **Open:** it is still slow, with a simulated median of 42 s (`late-service-after-a-mass-crash.yaml`). A stall on such links decides one slot in about 20, and the ring fails only after four.
 Each new roster restarts that count, even if it unlists a single site: with 18 of 30 down, 2 of 24 seeds took over 90 s. A lower count was not tried, because it would also discard the slowdowns that an overloaded cluster is just discovering.
 Of 201 mass crashes on 64 to 256 kbit/s, 100 ms or a budget of 32, five had invalid outputs after 95 s. In one of them a site was still fenced after 120 s, because queues kept its clock unverified.
+
+## The third round
+
+The acceptors now [take the roles of every stall](overload-states.md), and replace the roster with their first decision.
+`late-service-after-a-mass-crash.yaml` recovers on 8 of 8 seeds, with outputs valid for 88% to 95% of its 35 s. On an earlier
+build, one seed of six took 19 s, because a first lease and a first mark each wait for an action delay of 15.

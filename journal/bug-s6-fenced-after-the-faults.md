@@ -48,3 +48,5 @@ N15 exceeded what the links carry, and needed [a shorter state](bug-n15-long-sta
 ## Later causes
 
 [Recovery fenced single sites](bug-s6-recovery-fills-narrow-links.md) on narrow links, and [no slot was timely](bug-s6-round-trip-longer-than-a-slot.md) on very long ones.
+
+The [stride](stride.md#what-is-left) has the later state.

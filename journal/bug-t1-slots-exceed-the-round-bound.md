@@ -78,3 +78,5 @@ Five changes were tried on the networks of the four seeds whose overload ends at
 **No proof shows that f+2 is impossible for n < 3f.** With one coordinator per round, f crashes stop at most f rounds, so round f+1 proposes and round f+2 decides, for any n > 2f.
 The 5 rounds at n = 5 and f = 2 are a cost of needing two equal proposals among three coordinators. That design keeps a single crash from costing a round at all, and was not changed.
 Only for t = 0 is t+1 impossible by definition, since a slot without faults takes 2 rounds.
+
+The [stride](stride.md#late-decisions) has the later rates.

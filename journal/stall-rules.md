@@ -23,6 +23,8 @@ All runs are simulated.
 
 ## What is left
 
+This section and the following ones predate the [stride](stride.md) and the [overload states](overload-states.md).
+
 No single rule keeps the load below what the links carry. Only background requests halve under overload; the loops in consensus and repair were removed one by one.
 A cluster beyond its capacity keeps deciding, but with an action delay of 15 slots, and with outputs that are often invalid.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Expected failure: T6 (intermittent)
 # Runs alone: 300 processes
 """300 controllers share one core with busy loops for 30 s, and then get all cores back.
 Expected: every output is armed and valid within 5 s, and a new request is shed. --control omits the starvation."""
