@@ -82,5 +82,5 @@ so the remaining acceptors are no recovery quorum, and the slot stays `pending`.
 When the other two return, the slot closes with A in one run and with B in the other, so any earlier answer would split one of them.
 
 This is a limit of deciding on a majority of votes, not of consensus as such: the further exchange above avoids it, and doubles the time to shed.
-Nothing is lost, no output depends on the slot, and `pending` is true. So the wait stays, and is stated in the guarantees.
+Nothing is lost, no output depends on the slot, and `pending` is true. So the wait stays. A fix exists, so D4 remains a known issue.
 The cases that the running sites can tell apart are closed at once: one logged decision, or a majority of equal votes.

@@ -48,4 +48,5 @@ where the loss ends within that second, and the script fails on 1fb2fd03. An HTT
 | Keep-alive probes each second, and a close after 3 s | Not built: it bounds the delay, but costs about 270 MB a month per connection (computed), and libmodbus does not reconnect by default |
 | Treat a release as a write of every source | Not built: it would close every Modbus connection at each release |
 
-The rest is the pair of runs under "A lost FIN": until the client's reset arrives, a client that has closed and one that waits have sent the same segments. docs/guarantees.md states it.
+On Modbus and HTTP without unacknowledged data, the rest is the pair of runs under "A lost FIN", and docs/guarantees.md states it.
+With such data, a longer wait would tell the runs apart, at the cost of N291. That part remains a known issue: `TestKnownIssueAbandonedWriteRunsIfTheServersDataStaysLost`.

@@ -31,8 +31,10 @@ The tests are in `copied_disks_test.go`, and `TestRestoredDirectoriesCountForNoQ
 
 ## The limit
 
-A snapshot of the file system or the machine keeps birth times, and so does a restore that overwrites the files in place or skips the unchanged marker.
-For those, the two runs above remain equal. The third disk assumption states that limit, and this scenario shows it:
+A restore that overwrites the files in place, or skips the unchanged marker, is not recognized, although the birth or change times of the vote files show it.
+That remains a known issue: `TestKnownIssueRestoreOverTheOldFilesIsNotRecognized`. A fix must read those times before a start replaces the files, and store the result.
+
+A snapshot of the file system or the machine keeps all times. For that, the two runs above remain equal. The third disk assumption states that limit, and this scenario shows it:
 
 ```yaml
 name: two-old-disks-revert-an-epoch

@@ -100,6 +100,16 @@ func duplicatePeerDescriptor(t *testing.T, connection net.Conn) (descriptor int)
 func isRetransmitting(info *unix.TCPInfo) bool { return info.Retransmits > 0 }
 
 func TestAbandonedWriteDoesNotRunIfTheServersDataIsLost(t *testing.T) {
+	checkWritesWithLostServerData(t, false)
+}
+
+func TestKnownIssueAbandonedWriteRunsIfTheServersDataStaysLost(t *testing.T) {
+	checkWritesWithLostServerData(t, true)
+}
+
+// checkWritesWithLostServerData drops each FIN of the client. If isLossLong, it drops the server's data until the write
+// has run, or for 3 s.
+func checkWritesWithLostServerData(t *testing.T, isLossLong bool) {
 	for name, test := range map[string]struct {
 		protocol                 model.Interface
 		losesReply, losesNewData bool
@@ -111,6 +121,9 @@ func TestAbandonedWriteDoesNotRunIfTheServersDataIsLost(t *testing.T) {
 		"HTTP with a lost reply":     {model.InterfaceHTTP, true, true},
 	} {
 		for _, isClosed := range []bool{true, false} {
+			if isLossLong && (!isClosed || !test.losesNewData) {
+				continue
+			}
 			t.Run(fmt.Sprint(name, " isClosed=", isClosed), func(t *testing.T) {
 				f := startProtocolFixture(t, test.protocol)
 				connection := fieldbustest.DialFrom(t, "127.0.0.2", f.address)
@@ -140,6 +153,9 @@ func TestAbandonedWriteDoesNotRunIfTheServersDataIsLost(t *testing.T) {
 					waitForTCPInfo(t, server, "the write has arrived, and data is lost twice", func(info *unix.TCPInfo) bool {
 						return info.Bytes_received >= uint64(len(f.opening)+len(f.oneWrite)) && info.Total_retrans > 0
 					})
+					for end := time.Now().Add(3 * time.Second); isLossLong && len(f.controller.ListProposals()) == 0 && time.Now().Before(end); {
+						time.Sleep(10 * time.Millisecond)
+					}
 					detachFilter(t, client)
 				}
 				if !isClosed {
@@ -149,7 +165,11 @@ func TestAbandonedWriteDoesNotRunIfTheServersDataIsLost(t *testing.T) {
 				}
 				waitForTCPInfo(t, server, "the reset arrives", func(info *unix.TCPInfo) bool { return info.State == unix.BPF_TCP_CLOSE })
 				time.Sleep(model.SlotDuration)
-				testutil.RequireEqual(t, "proposed kW", listProposedKilowatts(f.controller), nil)
+				if isLossLong {
+					testutil.ExpectFailure(t, "N12", "proposed kW", listProposedKilowatts(f.controller), []uint32{1}, nil)
+				} else {
+					testutil.RequireEqual(t, "proposed kW", listProposedKilowatts(f.controller), nil)
+				}
 			})
 		}
 	}

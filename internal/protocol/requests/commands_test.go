@@ -196,3 +196,7 @@ func runDeferredRelease(t *testing.T, leadSlots model.Slot) (kilowatts uint32) {
 func TestReleaseWaitsForAClockThatIsThreeSecondsAhead(t *testing.T) {
 	testutil.RequireEqual(t, "output", runDeferredRelease(t, 12), 0)
 }
+
+func TestKnownIssueProposalOutlastsTheWaitOfARelease(t *testing.T) {
+	testutil.ExpectFailure(t, "N72", "output", runDeferredRelease(t, 14), 400, 0)
+}
