@@ -43,4 +43,4 @@ L is the present action delay. In campaign seed 3051, with up to 12 controllers,
 - **Run 2:** its clock is right, and the same delay is in the other direction. It accepts the proposal 4 s later, just after the release.
 
 Every controller sees the same timestamps and round trips. Run 2 must shed, so run 1 does.
-A release that waited longer would end both, but a command expires after 4 s.
+A release that waited longer would end both, but a command expires after 4 s. That lifetime is a choice, so N72 remains a known issue.
