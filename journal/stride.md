@@ -31,7 +31,7 @@ over 16 s to mark them. The table counts 600 generated runs of 3 to 21 controlle
 |---|--:|
 | No stride | 30 |
 | Timely ones | 51 |
-| All | One run split a slot: `promised-slot-is-not-implied.yaml` |
+| All | One run split a slot: `TestLateDecisionRefusesNoSlotThatAQuorumHasPromised` |
 | **Those whose quorum had promised none of the slots** | 24 |
 
 ## When it rises and falls
@@ -72,5 +72,7 @@ delay of 8 instead of 1, for which both the first lease and the first mark wait.
 | 5011825: 785 sites restart at once, and all acceptors have an undeclared 128 kbit/s | No service after 40 s. Probes and offers fill the acceptors' links. Withholding the offers did not help |
 | 5019651: 936 sites, bursts of 100 ms | Single outputs lapse. No stride is taken |
 | 9604402 | The scenario never starts an acceptor that its change adds ([N273](bug-n273-campaign-kills-an-added-acceptor.md)) |
+
+N507 is probably a command that a late decision includes, and that only a later, timely one puts out. It was not traced.
 
 In 5019648, one undeclared burst unlisted a site. Once three links are known to be lossy, a certifier now waits for the timeout on all.

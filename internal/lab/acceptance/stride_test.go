@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/lab/check"
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -91,5 +92,28 @@ func TestOutputsStayValidUnderAStride(t *testing.T) {
 				t.Errorf("valid_fraction=%g stride_refused_slots=%d, expected at least 0.97 and 95", result.ValidFraction, result.StrideRefusedSlots)
 			}
 		})
+	}
+}
+
+// With max_faults crashes on these links, a slot can exceed the round bound (T1).
+func TestLateDecisionRefusesNoSlotThatAQuorumHasPromised(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, `controllers: 18
+max_faults: 8
+depth: 2
+slots: 60
+link: {rate_kbit_s: 10000, delay_ms: 100, jitter_ms: 2, loss_percent: 0, budget_per_slot: 32}
+proposals: {pattern: single, min_kw: 0, max_kw: 1000000}
+faults: [{at_slot: 11, offset_ms: random, action: kill, target: {random: 8}, duration_ms: 2320}]`)
+	for source.Seed = 70490; source.Seed < 70510; source.Seed++ {
+		summary, err := sim.Run(t.Context(), source, sim.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, violation := range summary.Violations {
+			if violation.Promise != check.PromiseRounds {
+				t.Errorf("seed=%d: %v", source.Seed, violation)
+			}
+		}
 	}
 }
