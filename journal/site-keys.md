@@ -43,7 +43,8 @@ On an AMD EPYC, `go test -bench . ./internal/sitekey`: a tag takes 0.24 µs, 4.2
 |---|---|
 | All at the start | 48 ms for each of 1,000 processes, or 1.5 s of a 32-core host (computed) |
 | The committee's at the start, the rest in the background | X25519 took 15% of the CPU time of a restart of 140 processes on 4 cores. Service returned after 2.1 to 2.4 s, against 1.6 s at 1fb2fd03; other changes lay in between |
-| **On first use, and in the background from 5 s after the start, 16 per slot** | Chosen. 1,000 peers are complete after 21 s, and 10,000 after 161 s. Until then a new peer delays a datagram by 48 µs |
+| On first use, and 16 per slot in a goroutine of its own | 1,000 peers are complete after 21 s. The first 80 s of the storm took 6.6 cores, against 4.8 at 1fb2fd03; other changes lay in between |
+| **On first use, and 8 at each reload of the keys, the committee first** | Chosen. It adds no wake-up. 1,000 peers are complete after 4 minutes, and 10,000 after 42. Until then a new peer delays one datagram by 48 µs |
 
 The storm on 1,000 real processes, 200 slots, three alternating runs on one 32-core host, with the second option (9b5403c2 against d0ad70f6):
 

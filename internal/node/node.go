@@ -62,7 +62,6 @@ type Node struct {
 	logger                               *slog.Logger
 	log                                  *logLimits
 	reloadRequested, outputSyncRequested chan struct{}
-	siteKeysChanged                      chan struct{}
 	// These wake the goroutines that sync pendingVotes and pendingConfigurations.
 	votesQueued, configurationsQueued chan struct{}
 	flushes                           *flushHandoff
@@ -127,8 +126,8 @@ func Open(options Options) (*Node, error) {
 	n := &Node{
 		options: options, files: hostio.FS{FS: options.Host.FS}, logger: options.Logger, log: newLogLimits(), votesQueued: make(chan struct{}, 1), flushes: newFlushHandoff(),
 		reloadRequested: make(chan struct{}, 1), configurationsQueued: make(chan struct{}, 1),
-		outputSyncRequested: make(chan struct{}, 1), siteKeysChanged: make(chan struct{}, 1),
-		keyring: sitekey.NewKeyring(clusterConfig.ClusterID, options.ID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
+		outputSyncRequested: make(chan struct{}, 1),
+		keyring:             sitekey.NewKeyring(clusterConfig.ClusterID, options.ID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
 	}
 	n.setKeys(keys)
 	n.absentSites = lastcontact.NewTracker(n.findAbsentSites)
@@ -200,7 +199,7 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer n.trackAbsentSites(ctx)()
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context){n.runVoteSyncs, n.runConfigurationSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runOutputSyncs, n.runReloads, n.runKeyDerivations, n.runAuditLog} {
+	for _, work := range []func(context.Context){n.runVoteSyncs, n.runConfigurationSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runOutputSyncs, n.runReloads, n.runAuditLog} {
 		workers.Go(func() { work(ctx) })
 	}
 	context.AfterFunc(ctx, n.stopLoop)

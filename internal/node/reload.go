@@ -36,6 +36,7 @@ func (n *Node) runReloads(ctx context.Context) {
 			n.readNeighborTable()
 		}
 		n.readLeapSecond()
+		n.deriveSecrets()
 		keys, err := config.LoadKeys(n.options.Config.KeyFile)
 		if err == nil {
 			err = n.checkSameRewind(keys)

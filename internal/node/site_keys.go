@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,16 +10,13 @@ import (
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/sitekey"
-	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 const (
 	// SiteKeyOverlap is for how long a controller still accepts the keys of the previous epoch.
 	SiteKeyOverlap = 10 * time.Second
-	// derivationStartDelay leaves the processor to the start, which needs the secrets of only a few peers.
-	derivationStartDelay = 5 * time.Second
-	// derivationBatchCount secrets take under 1 ms, for which the event loop can lack its processor.
-	derivationBatchCount = 16
+	// derivationBatchCount secrets take 0.4 ms, for which the event loop can lack its processor.
+	derivationBatchCount = 8
 )
 
 // siteKeyState says which public keys apply. Node.mutex guards it.
@@ -100,7 +96,6 @@ func (n *Node) setSiteKeys(file sitekey.File) {
 		unusable = n.epochs.pending.Record.Hash
 	}
 	n.engine.SetUnusableConfiguration(unusable)
-	sendSignal(n.siteKeysChanged)
 }
 
 // lacksPendingKey reports whether the pending epoch would cut this controller off.
@@ -125,10 +120,10 @@ func (n *Node) describeSiteKeyProblem() string {
 	}
 }
 
-// deriveSecrets computes up to maxCount secrets of pairs without the mutex, and returns their number.
-func (n *Node) deriveSecrets(maxCount int) int {
+// deriveSecrets computes one batch of the pairs' secrets ahead of their first use, without the mutex.
+func (n *Node) deriveSecrets() {
 	n.mutex.Lock()
-	derivations := n.keyring.ListDerivations(n.epochs.current.Cluster.Committee, maxCount)
+	derivations := n.keyring.ListDerivations(n.epochs.current.Cluster.Committee, derivationBatchCount)
 	n.mutex.Unlock()
 	for index := range derivations {
 		derivations[index].ComputeSecret()
@@ -137,18 +132,5 @@ func (n *Node) deriveSecrets(maxCount int) int {
 	defer n.mutex.Unlock()
 	for index := range derivations {
 		derivations[index].StoreSecret()
-	}
-	return len(derivations)
-}
-
-// runKeyDerivations computes the secrets of all pairs after each change of the keys, one batch in each slot.
-func (n *Node) runKeyDerivations(ctx context.Context) {
-	for delay := derivationStartDelay; timeutil.SleepUnlessDone(ctx, delay); delay = model.SlotDuration {
-		if n.deriveSecrets(derivationBatchCount) == 0 {
-			select {
-			case <-ctx.Done():
-			case <-n.siteKeysChanged:
-			}
-		}
 	}
 }

@@ -120,7 +120,10 @@ func (k *Keyring) ListDerivations(preferredPeers []model.NodeID, maxCount int) (
 		for _, peer := range preferredPeers {
 			addPeer(peer)
 		}
-		for peer := range table.Keys {
+		for table.firstMissing < len(table.Keys) && !table.lacksSecret(model.NodeID(table.firstMissing)) {
+			table.firstMissing++
+		}
+		for peer := table.firstMissing; peer < len(table.Keys) && len(derivations) < maxCount; peer++ {
 			addPeer(model.NodeID(peer))
 		}
 	}

@@ -41,11 +41,13 @@ type secretTable struct {
 	own PrivateKey
 	// entries is indexed by controller ID.
 	entries []secretEntry
+	// No ID below firstMissing lacks its secret.
+	firstMissing int
 }
 
 // newSecretTable copies from earlierTables each secret that still applies.
 func newSecretTable(own PrivateKey, directory Directory, earlierTables []*secretTable) *secretTable {
-	table := &secretTable{directory, own, make([]secretEntry, len(directory.Keys))}
+	table := &secretTable{Directory: directory, own: own, entries: make([]secretEntry, len(directory.Keys))}
 	for _, earlier := range earlierTables {
 		if earlier.own.Public != own.Public {
 			continue
