@@ -80,6 +80,9 @@ func (r *restoration) allowHiddenRise(kilowatts uint32, slot model.Slot) {
 
 // changePolicy moves the order into or out of the latch if the order mode changes, so that the output stays.
 func (r *restoration) changePolicy(previous, next *model.Policy, order Range, slot model.Slot) {
+	if next.RestoresOnlyOnRelease && !previous.RestoresOnlyOnRelease {
+		r.latch.High = r.output.High
+	}
 	if previous.MinHold != next.MinHold {
 		r.latch.High = r.output.High
 		r.minHold.allowChange(slot)

@@ -127,6 +127,14 @@ func (s *State) SetOrderMode(isAdditive bool, order uint32) {
 	s.IsOrderAdditive = isAdditive
 }
 
+// LatchOutput raises the latch to the output, less an additive order.
+func (s *State) LatchOutput(order uint32) {
+	if !s.IsOrderAdditive {
+		order = 0
+	}
+	s.Latch = max(s.Latch, s.Output-min(s.Output, order))
+}
+
 func (s *State) applyCommand(settings *model.Policy, input *Input) {
 	if input.HasRelease {
 		s.Latch = 0

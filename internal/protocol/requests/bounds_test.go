@@ -343,3 +343,56 @@ func TestLargeLoweringIsCorrectedInAFullTable(t *testing.T) {
 	testutil.RequireEqual(t, "lowering", g.describeWrite(25, relay), "confirmed")
 	testutil.RequireEqual(t, "bound kW", g.getBoundKilowatts(25), 10)
 }
+
+func TestNewRestorationRuleStopsAFallInSteps(t *testing.T) {
+	stepped := model.Policy{RestoreStepKilowatts: 100, RestoreInterval: time.Second}
+	manual, delayed := stepped, stepped
+	manual.RestoresOnlyOnRelease, delayed.MinHold = true, time.Minute
+	for _, policy := range []model.Policy{manual, delayed} {
+		g := newGridWithZeroProposer(t, stepped)
+		g.proposeLoad(1, 900, 1)
+		g.runSlots(3)
+		g.changeCluster(func(next *model.Cluster) { next.Policy = policy })
+		g.requireOutput(40, 800)
+	}
+}
+
+func TestRenewalsKeepExactBounds(t *testing.T) {
+	for _, intervalSlots := range []int{1, 4} {
+		g := newGrid(t, 20, model.Policy{})
+		for range 12 {
+			g.runSlots(intervalSlots - 1)
+			for id := range model.NodeID(8) {
+				g.proposeLoad(id, 1000+1000*uint32(id), 14_400)
+			}
+			g.runSlots(1)
+		}
+		for id := range model.NodeID(8) {
+			testutil.RequireEqual(t, "bound kW", g.getBoundKilowatts(id), 1000+1000*uint32(id))
+		}
+	}
+}
+
+func TestRemovedSourceOfAnAbsentSiteConfirmsNoRise(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{ConfirmationCount: 2, RestoresOnlyOnRelease: true})
+	g.proposeLoad(1, 900, 1000)
+	g.writeRegister(1, 300)
+	g.runSlots(12)
+	absent := g.controllers[1]
+	g.restartController(1)
+	g.controllers[1].isDown = true
+	g.runSlots(2)
+	g.changeCluster(func(next *model.Cluster) {
+		all := next.GetSiteSources(0) & model.DeclarableSources
+		next.Policy.SiteSources = []model.SourceSet{all, next.FindSource("modbus"), all, all, all}
+	})
+	g.proposeLoad(2, 900, 1000)
+	g.requireOutput(40, 0)
+	g.controllers[1] = absent
+	g.controllers[1].isDeaf = true
+	g.requireOutput(4, 0)
+	g.controllers[1].AdoptConfiguration(g.cluster)
+	g.controllers[1].isDeaf = false
+	g.requireOutput(4, 0)
+	testutil.RequireEqual(t, "bound kW", g.getBoundKilowatts(1), 300)
+}

@@ -60,6 +60,8 @@ func (r *Registry) GetCensus(anchor Anchor, output model.Actuation) shedding.Cen
 	}
 	stated := r.buildStatement(anchor.Slot)
 	stated.IsUncounted, stated.AwaitsCensus, stated.Output = r.hasMissedCommand(state), r.isAwaitingCensus(anchor.Slot), output
+	// A configuration that the site lacks can have removed the source.
+	stated.Highest.IsStanding = stated.Highest.IsStanding && anchor.Cluster != nil
 	if !stated.IsUncounted && !r.canStateHolds(state, anchor.Cluster) {
 		stated.IsUncounted, stated.Inherited = true, r.inherited.RemoveExpired(anchor.Slot)
 	}
@@ -93,7 +95,7 @@ func (r *Registry) buildStatement(slot model.Slot) shedding.Statement {
 		stated.Holds, stated.HasStandingRequest = stated.Holds.Join(w.getHold(slot)), true
 		if cmp.Or(cmp.Compare(w.kilowatts, stated.Highest.Kilowatts), cmp.Compare(w.last, stated.Highest.Last)) > 0 {
 			stated.Highest = shedding.Request{Site: r.config.ID, Kilowatts: w.kilowatts, Last: w.last, Interface: w.sourceInterface}
-			stated.Highest.IsStanding = slot <= w.offeredThrough
+			stated.Highest.IsStanding, stated.IsRenewed = slot <= w.offeredThrough, w.isRenewal
 		}
 	}
 	return stated

@@ -40,7 +40,7 @@ func (r *Registry) buildOffer(slot model.Slot) (offer shedding.Offer, standing s
 		if w.isLowering && writer.isOpen(w) && slot == w.first {
 			offer.RequestCensus()
 		}
-		checkedSlot := min(max(w.first-1, r.observed.GetSlot()), slot-1)
+		checkedSlot := min(max(w.first-1, r.checkedSlot), slot-1)
 		switch {
 		case slot > w.offeredThrough:
 			continue

@@ -38,7 +38,9 @@ type Registry struct {
 	// observed is the newest state from which all later slots derive. observedCluster is its Anchor.Cluster.
 	observed        shedding.State
 	observedCluster *model.Cluster
-	lastWriteID     uint64
+	// checkedSlot is the newest observed slot whose configuration the site had.
+	checkedSlot model.Slot
+	lastWriteID uint64
 	// knowsAllHolds is set once no hold of an earlier process can stand, under any source name.
 	knowsAllHolds bool
 	// inherited covers those holds until then. It is zero until the site has seen a state from after its start.
@@ -90,6 +92,9 @@ func (r *Registry) ObserveValue(decided Anchor) []shedding.CommandResult {
 	}
 	previousRelease := r.observed.GetReleaseSlot()
 	r.observed, r.observedCluster = shedding.DecodeState(decided.Slot, decided.Value), decided.Cluster
+	if decided.Cluster != nil {
+		r.checkedSlot = decided.Slot
+	}
 	if r.observed.GetReleaseSlot() > previousRelease {
 		r.applyRelease()
 	}

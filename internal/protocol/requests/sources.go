@@ -20,6 +20,8 @@ type write struct {
 	statedFrom model.Slot
 	// isLowering means that the write ends a part of an earlier hold of its source.
 	isLowering bool
+	// isRenewal means that the write repeats the value of the previous one.
+	isRenewal bool
 	// isCovered means that the site's bound covers the hold in the observed state, and that only a command can change that.
 	isCovered bool
 }
@@ -151,6 +153,7 @@ func (r *Registry) acceptWrite(client model.Source, next write) error {
 	writer.writes = slices.DeleteFunc(writer.writes, func(replaced write) bool { return replaced.first >= next.first })
 	// Every census that can still apply states the previous write or this one.
 	if previous := writer.findWrite(next.first); previous != nil && next.statedFrom == next.first {
+		next.isRenewal = previous.kilowatts == next.kilowatts
 		next.isCovered = previous.isCovered && previous.getHold(next.first).Covers(hold)
 	}
 	writer.writes, writer.progress.NewestID = append(writer.writes, next), next.id

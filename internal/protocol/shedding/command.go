@@ -130,15 +130,15 @@ func (s *State) blockSite(cluster *model.Cluster, site model.NodeID) {
 func (s *State) unblockSite(site model.NodeID) {
 	if s.IsBlocked(site) {
 		s.blocked = removeFunc(s.blocked, func(blocked model.NodeID) bool { return blocked == site })
-		s.endSiteRequests(site, s.slot)
+		s.setUnblock(unblock{site: site, through: s.slot})
 		s.discardEarlierCensuses()
 	}
 }
 
-// endSiteRequests keeps the requests of site ended whose first slot is at most through.
-func (s *State) endSiteRequests(site model.NodeID, through model.Slot) {
-	others := removeFunc(s.unblocked, func(u unblock) bool { return u.site == site })
-	s.unblocked = append(slices.Clone(others), unblock{site, through})
+// setUnblock replaces any earlier entry of the same site.
+func (s *State) setUnblock(entry unblock) {
+	others := removeFunc(s.unblocked, func(u unblock) bool { return u.site == entry.site })
+	s.unblocked = append(slices.Clone(others), entry)
 	slices.SortFunc(s.unblocked, compareUnblocks)
 }
 

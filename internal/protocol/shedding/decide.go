@@ -128,10 +128,15 @@ func (s *State) adoptEpoch(cluster, previous *model.Cluster, unlisted []model.No
 		if !hasSources || hasFirstSources {
 			withoutHolds = append(withoutHolds, site)
 		}
-		// An absent site can have missed the epochs in which it had no source, and still offer an ended hold.
-		if hasFirstSources && previous.IsMember(site) && containsSite(unlisted, site) && !s.IsBlocked(site) &&
-			len(s.blocked)+len(s.unblocked) < MaxBlockedControllers/2 {
-			s.endSiteRequests(site, s.slot-1)
+		if !hasSources || previous == nil || !previous.IsMember(site) || !containsSite(unlisted, site) || s.IsBlocked(site) ||
+			len(s.blocked)+len(s.unblocked) >= MaxBlockedControllers/2 {
+			continue
+		}
+		// An absent site goes on offering the proposal of a removed source, also if it misses all epochs without that source.
+		if hasFirstSources {
+			s.setUnblock(unblock{site: site, through: s.slot - 1})
+		} else if hasRemovedSource(site, previous, cluster) && s.GetBlockedThrough(site) == 0 {
+			s.setUnblock(unblock{site: site, through: s.slot, keepsHolds: true})
 		}
 	}
 	s.clearBounds(bounds.NewMask(withoutHolds...))
@@ -141,7 +146,18 @@ func (s *State) adoptEpoch(cluster, previous *model.Cluster, unlisted []model.No
 	if cluster.Policy.MinHold > 0 && s.policy.HoldTimer == (policy.Timer{}) && s.policy.Output > 0 {
 		s.policy.HoldTimer = policy.Timer{Start: s.slot, IsPending: true}
 	}
+	// A new rule also stops a fall that proceeds in steps, unless a command under RestoresOnlyOnRelease has begun it.
+	if next := &cluster.Policy; previous != nil && !previous.Policy.RestoresOnlyOnRelease &&
+		(next.RestoresOnlyOnRelease || next.MinHold > 0 && previous.Policy.MinHold == 0) {
+		s.policy.LatchOutput(s.order.Kilowatts)
+	}
 	return bounds.NewMask(withoutHolds...)
+}
+
+func hasRemovedSource(site model.NodeID, previous, next *model.Cluster) bool {
+	return slices.ContainsFunc(previous.GetSourceNames(), func(name string) bool {
+		return previous.GetSiteSources(site)&previous.FindSource(name) != 0 && next.GetSiteSources(site)&next.FindSource(name) == 0
+	})
 }
 
 // convertSources returns the set that has in next the names that sources has in previous, or all names if previous is nil.

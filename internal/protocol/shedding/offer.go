@@ -132,7 +132,9 @@ func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 
 // RoundRaises bounds the encoded length of a merged offer. A relay calls it before it passes the offer on.
 func (o *Offer) RoundRaises(cluster *model.Cluster, state *State) {
-	o.raises.setTable(state.roundSites(cluster, o.raises.table, nil, getTableLimits(cluster).raisedSites))
+	renewals := state.selectRenewals(cluster, o.raises.table)
+	rounded := state.roundSites(cluster, o.raises.table.RemoveSites(renewals), nil, getTableLimits(cluster).raisedSites)
+	o.raises.setTable(rounded.Join(renewals))
 }
 
 func (o *Offer) mergeCommands(other []command) (hasChanged bool) {

@@ -58,6 +58,14 @@ func countSites(cluster *model.Cluster, table bounds.Table) int {
 	return table.CountSites(cluster.GetSize(), isAnyBound)
 }
 
+// selectRenewals returns the raises that only extend an expiry, unless there are too many holders to keep those exact.
+func (s *State) selectRenewals(cluster *model.Cluster, raises bounds.Table) bounds.Table {
+	if raises.IsEmpty() || countSites(cluster, s.base) > getTableLimits(cluster).exactHolders {
+		return bounds.Table{}
+	}
+	return raises.RemoveFunc(s.base, func(raised, own bounds.Bound) bool { return raised.Kilowatts != own.Kilowatts })
+}
+
 // roundValues leaves a table of more than maxExactRaises sites with few distinct values.
 func (s *State) roundValues(cluster *model.Cluster, table bounds.Table) bounds.Table {
 	if countSites(cluster, table) <= maxExactRaises {
@@ -79,8 +87,10 @@ func (s *State) roundBounds(cluster *model.Cluster, absent []model.NodeID) {
 	s.raiseLists = slices.Clone(s.raiseLists)
 	if last := len(s.raiseLists) - 1; last >= 0 && s.raiseLists[last].last == s.slot && !s.raiseLists[last].table.IsEmpty() {
 		list := &s.raiseLists[last]
-		list.table = s.roundNewRaises(cluster, list.table, absent)
-		s.roundBaseDuringWrites(cluster, list.table, absent)
+		renewals := s.selectRenewals(cluster, list.table)
+		rounded := s.roundNewRaises(cluster, list.table.RemoveSites(renewals), absent)
+		s.roundBaseDuringWrites(cluster, rounded, absent)
+		list.table = rounded.Join(renewals)
 	}
 	// A table with a default bound lists the sites without it. Once censuses add to those, listing the others is shorter.
 	if s.base.GetDefault().Kilowatts > 0 {
@@ -120,15 +130,17 @@ func (s *State) roundBaseDuringWrites(cluster *model.Cluster, raises bounds.Tabl
 }
 
 // selectCorrection returns a bound for site that covers holds, and whether the change is worth its bytes.
-func (s *State) selectCorrection(cluster *model.Cluster, site model.NodeID, holds bounds.Bound) (bounds.Bound, bool) {
+// isRenewed is Statement.IsRenewed.
+func (s *State) selectCorrection(cluster *model.Cluster, site model.NodeID, holds bounds.Bound, isRenewed bool) (bounds.Bound, bool) {
 	bound := s.GetBound(site)
 	if bound == holds || !bound.Covers(holds) {
 		return holds, bound != holds
 	}
 	limits, hasRaises := getTableLimits(cluster), false
+	staysExact := isRenewed && countSites(cluster, s.getAllBounds()) <= limits.exactHolders
 	for _, list := range s.raiseLists {
 		// The next list would round the bound up again.
-		if countSites(cluster, list.table) > maxExactRaises && !holds.Covers(list.table.GetBound(site)) {
+		if !staysExact && countSites(cluster, list.table) > maxExactRaises && !holds.Covers(list.table.GetBound(site)) {
 			return holds, false
 		}
 		hasRaises = hasRaises || !list.table.IsEmpty()

@@ -31,6 +31,8 @@ func (o Order) isPresent() bool { return o.Last != 0 }
 type unblock struct {
 	site    model.NodeID
 	through model.Slot
+	// keepsHolds means that no request has ended yet. The site's offers count again once it has seen the slot through.
+	keepsHolds bool
 }
 
 // State is the decoded value of one slot. Its slices are never modified in place, so a copy is independent.
@@ -119,15 +121,23 @@ func (s *State) GetBlockedThrough(site model.NodeID) model.Slot {
 	if s.IsBlocked(site) {
 		return Forever
 	}
-	if index := slices.IndexFunc(s.unblocked, func(u unblock) bool { return u.site == site }); index >= 0 {
-		return s.unblocked[index].through
+	if entry := s.findUnblock(site); !entry.keepsHolds {
+		return entry.through
 	}
 	return 0
 }
 
+// findUnblock returns the entry of site, or the zero value.
+func (s *State) findUnblock(site model.NodeID) unblock {
+	if index := slices.IndexFunc(s.unblocked, func(u unblock) bool { return u.site == site }); index >= 0 {
+		return s.unblocked[index]
+	}
+	return unblock{}
+}
+
 // getMinCheckedSlot returns the lowest Request.CheckedSlot with which an offer of site counts.
 func (s *State) getMinCheckedSlot(site model.NodeID) model.Slot {
-	return max(s.releaseSlot, s.GetBlockedThrough(site))
+	return max(s.releaseSlot, s.GetBlockedThrough(site), s.findUnblock(site).through)
 }
 
 // getStandingSetpoint returns the setpoint if it is standing, and else 0.

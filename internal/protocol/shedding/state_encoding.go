@@ -247,11 +247,16 @@ func writeBlocked(buffer []byte, s *State) []byte { return appendSites(buffer, s
 func readBlocked(r *fieldReader, s *State) { s.blocked = r.readSites(MaxBlockedControllers) }
 
 func writeUnblocked(buffer []byte, s *State) []byte {
-	return appendList(buffer, s.unblocked, func(buffer []byte, u unblock) []byte { return appendVarint(appendVarint(buffer, u.site), u.through) })
+	return appendList(buffer, s.unblocked, func(buffer []byte, u unblock) []byte {
+		return appendVarint(appendVarint(buffer, u.site), uint64(u.through)<<1|packBit(u.keepsHolds, 1))
+	})
 }
 
 func readUnblocked(r *fieldReader, s *State) {
-	readUnblock := func() unblock { return unblock{r.readController(), r.readSlot()} }
+	readUnblock := func() unblock {
+		site, packed := r.readController(), r.readVarint(maxSlot<<1)
+		return unblock{site: site, through: model.Slot(packed >> 1), keepsHolds: packed&1 != 0}
+	}
 	s.unblocked = readSortedList(r, MaxBlockedControllers-len(s.blocked), readUnblock, compareUnblocks)
 }
 

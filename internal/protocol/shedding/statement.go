@@ -19,6 +19,8 @@ type Statement struct {
 	IsUncounted bool
 	// Inherited, unless it is zero, covers all holds that Holds lacks.
 	Inherited bounds.Bound
+	// IsRenewed is set if the write of Highest has repeated the previous value.
+	IsRenewed bool
 	// AwaitsCensus is set while a write is unconfirmed.
 	AwaitsCensus bool
 	// Output is the site's last output.
@@ -39,7 +41,7 @@ func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Cens
 	if statement.IsUncounted {
 		census.uncounted = []model.NodeID{statement.Site}
 	}
-	correction, isUseful := anchor.selectCorrection(cluster, statement.Site, statement.Holds.Join(statement.Inherited))
+	correction, isUseful := anchor.selectCorrection(cluster, statement.Site, statement.Holds.Join(statement.Inherited), statement.IsRenewed)
 	if isUseful && (!statement.IsUncounted || statement.Inherited.Kilowatts > 0) {
 		census.corrections = bounds.NewSiteTable(cmp.Or(correction, noHolds), statement.Site)
 	}
