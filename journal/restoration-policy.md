@@ -29,5 +29,5 @@ So while a timer is interrupted, each site states since when it has shown the ou
 ## Changes of the policy
 
 - A model tester changed `order_mode` to `add` under `restore_only_on_release`, while an order covered a relay's latched load. The order's expiry then restored that load.
-  One latch cannot hold both values. A second one would exist only for this change, so the change is refused instead. An offline change is not checked.
-- We tried to let a new minimum hold or `restore_only_on_release` stop a fall that proceeds in steps. That also stops the steps of an earlier release, which the state does not distinguish. It was not kept.
+  One latch cannot hold both values. A second one would exist only for this change, so the change is refused instead.
+- A new minimum hold or `restore_only_on_release` latches the output, so that it stops a fall that proceeds in steps. The state does not show whether a command began that fall. So such a command must be repeated, unless the previous policy already required one.

@@ -61,3 +61,5 @@ Means of 3 seeds for the emergencies, and of 3 or 4 seeds with 240 slots for the
 
 Slots without writes cost the same as before. Only `hurricane` and `combined` have failed first rounds: together 14 before, and 15 after.
 In `slow-hosts`, the slots on time fell from 99.7% to 97.2%. In `hurricane`, the slowest rise took 1.3 to 1.5 s before, and 1.5 to 2.0 s after.
+
+Each renewal of a timed hold is a raise, and so keeps its slot from being steady. With 8 sites that renew once a second in different slots, a slot costs 232 kB instead of 149 kB.

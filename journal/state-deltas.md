@@ -32,3 +32,7 @@ A delta does not help while the bounds change in every slot, so they are rounded
 | Listing corrected sites until they are the majority | `quiet`: one delta of 86 bytes in each event, and decisions after 159 ms | The shorter encoding from the start: at most 133 ms |
 
 After 100 of 1,000 sites raise at once, censuses need 36 slots to correct the other 900, and those slots cost about a quarter more bytes.
+
+A model tester found that 8 sites which renew constant proposals together shared the highest value after each renewal. A raise that keeps its site's value is now exempt from rounding.
+With 16 such sites of 1,000, only 82% of the slots were on time, so the limit there is 8, with all slots on time.
+Stating only the new expiry would be shorter, but a join with a bound without expiry would lose it.

@@ -49,5 +49,5 @@ func TestExpiredOrderAllowsNoFallBelowItsValueUnderALaterPolicy(t *testing.T) {
 	g.requireOutput(10, 300)
 	policy.RestoresOnlyOnRelease = true
 	g.changePolicy(policy)
-	testutil.RequireEqual(t, "output", g.runRoutineProposal(), 200)
+	testutil.RequireEqual(t, "output", g.runRoutineProposal(), 300)
 }

@@ -48,6 +48,15 @@ func getTableLimits(cluster *model.Cluster) tableLimits {
 	return tableLimits{raisedSites: 48, holders: 112, exactHolders: 16, correctedBytes: 96}
 }
 
+// getRenewalLimit returns how many holders keep their own values while all of them renew in one slot.
+func getRenewalLimit(cluster *model.Cluster) int {
+	const maxShallowTreeSize = 100
+	if cluster.GetSize() > maxShallowTreeSize {
+		return getTableLimits(cluster).exactHolders / 2
+	}
+	return getTableLimits(cluster).exactHolders
+}
+
 func newRounding(cluster *model.Cluster, absent []model.NodeID) bounds.Rounding {
 	return bounds.Rounding{Rank: cluster.GetConfirmationCount(), SiteCount: cluster.GetSize(), Absent: absent}
 }
@@ -60,7 +69,7 @@ func countSites(cluster *model.Cluster, table bounds.Table) int {
 
 // selectRenewals returns the raises that only extend an expiry, unless there are too many holders to keep those exact.
 func (s *State) selectRenewals(cluster *model.Cluster, raises bounds.Table) bounds.Table {
-	if raises.IsEmpty() || countSites(cluster, s.base) > getTableLimits(cluster).exactHolders {
+	if raises.IsEmpty() || countSites(cluster, s.base) > getRenewalLimit(cluster) {
 		return bounds.Table{}
 	}
 	return raises.RemoveFunc(s.base, func(raised, own bounds.Bound) bool { return raised.Kilowatts != own.Kilowatts })
@@ -137,7 +146,7 @@ func (s *State) selectCorrection(cluster *model.Cluster, site model.NodeID, hold
 		return holds, bound != holds
 	}
 	limits, hasRaises := getTableLimits(cluster), false
-	staysExact := isRenewed && countSites(cluster, s.getAllBounds()) <= limits.exactHolders
+	staysExact := isRenewed && countSites(cluster, s.getAllBounds()) <= getRenewalLimit(cluster)
 	for _, list := range s.raiseLists {
 		// The next list would round the bound up again.
 		if !staysExact && countSites(cluster, list.table) > maxExactRaises && !holds.Covers(list.table.GetBound(site)) {
