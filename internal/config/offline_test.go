@@ -27,3 +27,12 @@ func TestOfflineChangeCannotRestoreLoadThatMayAwaitARelease(t *testing.T) {
 		t.Errorf("error=%v, expected a refusal that names the restoration policy", err)
 	}
 }
+
+func TestOfflineChangeCannotMakeAnOrderAdditiveUnderThePolicy(t *testing.T) {
+	stored, edited := &model.Configuration{Epoch: 1, ConfigurationContent: Encode(parseRunningFile(t))}, parseRunningFile(t)
+	edited.Cluster.Policy.IsOrderAdditive = true
+	_, _, err := BuildOfflineSuccessor(stored, edited, model.Policy{RestoresOnlyOnRelease: true})
+	if err == nil || !strings.Contains(err.Error(), "order_mode") {
+		t.Errorf("error=%v, expected a refusal that names order_mode", err)
+	}
+}

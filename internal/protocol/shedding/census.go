@@ -10,8 +10,8 @@ import (
 const (
 	// maxUncountedSites bounds Census.uncounted.
 	maxUncountedSites = 16
-	// Census.corrections takes about 32 bytes: 2 for each run of sites, and 4 for each distinct bound.
-	maxCorrectionCost, correctionBoundCost = 16, 2
+	// Census.corrections takes about 32 bytes: 2 for each run of sites, and 6 for each distinct bound.
+	maxCorrectionCost, correctionBoundCost = 16, 3
 )
 
 // noHolds is the correction of a site without holds. The zero bound means that a site has no correction.

@@ -128,7 +128,10 @@ func (s *State) roundBaseDuringWrites(cluster *model.Cluster, raises bounds.Tabl
 	mask, limits, hasManyRaises := bounds.NewMask(absent...), getTableLimits(cluster), countSites(cluster, raises) > maxExactRaises
 	present := s.base.RemoveSites(mask)
 	if countSites(cluster, present) > limits.exactHolders || hasManyRaises && cluster.GetConfirmationCount() > maxOutlierValues+1 {
-		present = s.roundSites(cluster, present, absent, limits.holders)
+		// A limit on sites, instead of runs, would undo the corrections that follow a raise of all sites.
+		present = newRounding(cluster, absent).RoundTable(s.roundValues(cluster, present), func(table bounds.Table) bool {
+			return table.GetDefault().Kilowatts > 0 || table.CountRuns() <= limits.holders+maxCorrectionCost
+		})
 	}
 	// A list leaves only by joining the base, so the base need not repeat what it covers.
 	uncovered := present.RemoveFunc(raises, func(own, raised bounds.Bound) bool { return raised.Covers(own) })

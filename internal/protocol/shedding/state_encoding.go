@@ -186,6 +186,15 @@ func (s *State) getTableContext(slot model.Slot) tableContext {
 	return tableContext{slot, s.policy.Output, s.setpoint.Proposer}
 }
 
+// getListContext prefers the last expiry in the encoding of the base to slot, because holds tend to have equal durations.
+func (s *State) getListContext(slot model.Slot) tableContext {
+	context := s.getTableContext(slot)
+	for _, group := range s.base.ListGroups() {
+		context.advanceSlot(group.Bound)
+	}
+	return context
+}
+
 // writeBounds encodes varint((used sources * 2 + has base) * 3 + list count), [base], list...
 // A list is varint((age of its last slot * (maxListSpan + 1) + span) * 2 + is stale), table.
 func writeBounds(buffer []byte, s *State) []byte {
@@ -195,7 +204,7 @@ func writeBounds(buffer []byte, s *State) []byte {
 	}
 	for _, list := range s.raiseLists {
 		slots := (s.slot-list.last)*(maxListSpan+1) + min(list.last-list.first, maxListSpan)
-		buffer = appendTable(appendVarint(buffer, uint64(slots)<<1|packBit(list.isStale, 1)), list.table, s.getTableContext(list.last))
+		buffer = appendTable(appendVarint(buffer, uint64(slots)<<1|packBit(list.isStale, 1)), list.table, s.getListContext(list.last))
 	}
 	return buffer
 }
@@ -208,7 +217,7 @@ func readBounds(r *fieldReader, s *State) {
 	for range packed % 3 {
 		header := r.readVarint(maxSlot)
 		list := raiseList{last: s.slot - model.Slot(header>>1)/(maxListSpan+1), isStale: header&1 != 0}
-		list.first, list.table = list.last-model.Slot(header>>1)%(maxListSpan+1), r.readTable(s.getTableContext(list.last))
+		list.first, list.table = list.last-model.Slot(header>>1)%(maxListSpan+1), r.readTable(s.getListContext(list.last))
 		s.raiseLists = append(s.raiseLists, list)
 	}
 }

@@ -10,8 +10,9 @@ import (
 
 // A bounds.Table is encoded as its groups, the highest first. The default group lists no sites, comes last,
 // and is omitted if its bound is zero, unless it is the only one.
+// The first last slot is relative to tableContext.slot, and each further one to the one before.
 //
-//	group   header byte, [kW], [residual kW], [last slot minus tableContext.slot, signed], [run count], run...
+//	group   header byte, [kW], [residual kW], [last slot, signed], [run count], run...
 //	header  bits 1-0: the kind of bound; bit 2: has a last slot; bit 3: another group follows; bits 7-4: the kind of set
 //	run     [0, length if above 1], the distance from the end of the previous run, or from -1
 const (
@@ -39,8 +40,14 @@ type tableContext struct {
 	site      model.NodeID
 }
 
-func (c tableContext) getRuns() []bounds.Run {
+func (c *tableContext) getRuns() []bounds.Run {
 	return []bounds.Run{{First: int(c.site), End: int(c.site) + 1}}
+}
+
+func (c *tableContext) advanceSlot(encoded bounds.Bound) {
+	if encoded.Last != 0 && encoded.Last != Forever {
+		c.slot = encoded.Last
+	}
 }
 
 // measureTable returns an upper bound on the encoded length of table in a state of slot.
@@ -55,6 +62,7 @@ func appendTable(buffer []byte, table bounds.Table, context tableContext) []byte
 	}
 	for index, group := range groups {
 		buffer = appendGroup(buffer, group, context, index+1 < len(groups))
+		context.advanceSlot(group.Bound)
 	}
 	return buffer
 }
@@ -97,6 +105,7 @@ func (r *fieldReader) readTable(context tableContext) bounds.Table {
 	for hasNext := true; hasNext; {
 		header := r.readByte()
 		bound, setKind := r.readBound(header, context), int(header>>groupSetShift)
+		context.advanceSlot(bound)
 		if hasNext = header&groupHasSuccessor != 0; setKind == setDefault {
 			r.requireTrue(!hasNext)
 			defaultBound = bound
