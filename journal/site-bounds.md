@@ -36,6 +36,7 @@ Runs of 10 that end with load shed after all running sites have written 0 kW. Th
 
 The second row is the cost of the design. When too many sites raise at once to be named, all listed sites are raised, and a site that has just died is still listed.
 `emergency/zone` and `emergency/hurricane` therefore need `release --absent`. In return, `mass-outage-prevents-fall.yaml` needs no command any more.
+With 40 holders among 2,500 sites, of which 250 fail, three seeds ended at 0, 840 and 837 MW before, and at 0, 225 and 0 MW after.
 
 ## Cost
 
@@ -50,7 +51,7 @@ Means of 3 seeds for the emergencies, and of 3 or 4 seeds with 240 slots for the
 | `quiet`, with one to three events | 100, 100 | 102, 105 | 126, 133 |
 | `emergency/step` | 100, 100 | 104, 104 | 129, 122 |
 | `emergency/rise` | 100, 100 | 103, 104 | 168, 146 |
-| `emergency/restore` | 100, 100 | 105, 112 | 203, 219 |
+| `emergency/restore` | 100, 100 | 105, 115 | 203, 226 |
 | `emergency/outage` | 100, 100 | 106, 107 | 177, 183 |
 | `emergency/reroute` | 99.8, 99.8 | 115, 122 | 278, 207 |
 | `emergency/slow-hosts` | 100, 100 | 123, 123 | 274, 253 |

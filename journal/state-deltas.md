@@ -28,7 +28,8 @@ A delta does not help while the bounds change in every slot, so they are rounded
 |---|---|---|
 | Exact values for the highest k = 8 sites | Deltas of 70 to 190 bytes. One storm of writes fell from 70-95% valid outputs to 49-64% | At most two values above the k-th: 100% |
 | Rounding in each merge of offers | The result depended on the order of arrival, so coordinators disagreed: about 20 failed first rounds in a run | Merges are exact, and a relay rounds once before it sends: none |
-| An exact base beside rounded raise lists | `emergency/restore`: median 119 ms, 237 kB | The base is rounded during writes too: 113 ms, 219 kB |
+| An exact base beside rounded raise lists | `emergency/restore`: median 119 ms, 237 kB | The base is rounded during writes too: 115 ms, 226 kB |
+| Each expiry relative to the slot | In the storm with 25 timed holders, 3 of 4 seeds had a slot of 151 to 154 ms | Relative to the previous expiry: at most 147 ms with 8 seeds. 1fb2fd03 took at most 140 ms with 4 |
 | Listing corrected sites until they are the majority | `quiet`: one delta of 86 bytes in each event, and decisions after 159 ms | The shorter encoding from the start: at most 133 ms |
 
 After 100 of 1,000 sites raise at once, censuses need 36 slots to correct the other 900, and those slots cost about a quarter more bytes.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N15 (intermittent)
 """Blocks and unblocks within the documented limit must not disarm a cluster that has no fault.
 
 Trigger: 40 controllers, max_faults=15, links of 96 kbit/s that are exactly as declared. An operator blocks 32 sites, and unblocks each again.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N500
 """restore_only_on_release and a minimum hold are turned on during restoration steps.
 Expected (docs/policy.md#changes-of-the-configuration): the output falls no further. --control turns them on before the fall."""
 from hold_cluster import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N508 (intermittent)
 """With confirmation_count 2, a site requests 50,000 kW and is cut off. That source is removed, and one other site requests the same value.
 Expected (docs/policy.md#holds): the ended proposal confirms no rise after the repair. --control omits the cut."""
 from hold_cluster import *

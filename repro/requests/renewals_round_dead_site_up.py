@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N502
 """Eight sites renew constant HTTP proposals every second. The site with 8,000 kW crashes, and the only higher proposal, of 90,000 kW, ends.
 Expected (docs/policy.md#absent-and-restarted-sites): the output falls to 8,000 kW. --control has four such sites."""
 from hold_cluster import *
