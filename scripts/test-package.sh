@@ -43,6 +43,7 @@ wait_until() {
 		sleep 0.5
 	done
 }
+wait_until run_client 0 resume
 wait_until run_client 1 propose 120000 --slot-count 400
 for id in 0 1 2; do wait_until has_shed "$id"; done
 
