@@ -11,7 +11,7 @@ import (
 const (
 	// ArmedSlots is for how many slots after its anchor is due a certificate keeps a controller armed.
 	ArmedSlots = 4
-	// MaxCensusAge is the age from which a census is ignored. It covers the longest action delay twice.
+	// MaxCensusAge is the age from which a census is ignored. It must exceed the longest action delay.
 	MaxCensusAge = 34
 )
 
