@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/inputfile"
@@ -63,7 +64,7 @@ func readCredentials(flagPrefix string, options TLSOptions) (*credentials, error
 
 // readRevocations accepts an expired CRL, so that a missed update does not disconnect the control room.
 func (c *credentials) readRevocations(path string, authorities []*x509.Certificate) error {
-	lists, err := readPEMFile(path, "X509 CRL", x509.ParseRevocationList)
+	lists, err := readPEMFile(path, "X509 CRL", parseRevocationList)
 	for _, list := range lists {
 		if !slices.ContainsFunc(authorities, func(signer *x509.Certificate) bool { return list.CheckSignatureFrom(signer) == nil }) {
 			return fmt.Errorf("issuer=%q, expected a signature by a certificate of the CA file", list.Issuer)
@@ -73,6 +74,16 @@ func (c *credentials) readRevocations(path string, authorities []*x509.Certifica
 		}
 	}
 	return err
+}
+
+func parseRevocationList(encoded []byte) (*x509.RevocationList, error) {
+	list, err := x509.ParseRevocationList(encoded)
+	// Package x509 has no sentinel for a CRL without a version field.
+	if err != nil && strings.HasSuffix(err.Error(), "unsupported crl version") {
+		return nil, errors.New("CRL version=1, expected 2: issue it again with a CRL number; " +
+			"for `openssl ca -gencrl`, set crlnumber in the CA's section of openssl.cnf")
+	}
+	return list, err
 }
 
 // readPEMFile requires at least one block, and that all are complete and have blockType.

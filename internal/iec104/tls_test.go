@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/asn1"
 	"encoding/pem"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/fieldbus/fieldbustest"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -96,6 +98,19 @@ func TestTLSAdmitsOnlyAValidCertificateOfANamedMaster(t *testing.T) {
 	}
 	isServed := answersTestFrame(fieldbustest.DialFrom(t, "127.0.0.1", server.GetAddress()))
 	testutil.RequireEqual(t, "a master without TLS is served", isServed, false)
+}
+
+func TestVersion1CRLIsRefusedWithTheRemedy(t *testing.T) {
+	options, _ := newTLSOptions(t)
+	algorithm := pkix.AlgorithmIdentifier{Algorithm: asn1.ObjectIdentifier{1, 3, 101, 112}}
+	content := []any{algorithm, pkix.Name{CommonName: "authority"}.ToRDNSequence(), time.Now().UTC()}
+	encoded, err := asn1.Marshal([]any{content, algorithm, asn1.BitString{}})
+	testutil.RequireNoError(t, err)
+	writePEMFile(t, options.TLS.RevocationFile, "X509 CRL", encoded)
+	_, err = Start(options, backendtest.NewBackend())
+	if expected := "CRL version=1, expected 2: issue it again with a CRL number"; !strings.Contains(fmt.Sprint(err), expected) {
+		t.Errorf("error=%v, expected %q", err, expected)
+	}
 }
 
 func TestReloadRevokesOpenConnectionsAndKeepsCredentialsAfterAnError(t *testing.T) {
