@@ -62,9 +62,12 @@ type AuditEntry struct {
 	Origin *Site `json:"origin,omitzero"`
 	// Epoch is the one that a change of the configuration was to begin.
 	Epoch int64 `json:"epoch,omitzero"`
-	// Slot is the first slot that a proposal or withdrawal affects, or the slot whose decision reflects a command.
+	// Slot is the first slot that a proposal or withdrawal affects, or the CommandResult.Slot of a command.
+	// With an Origin, it is the slot that decided the command.
 	Slot  int64  `json:"slot,omitzero"`
 	Error string `json:"error,omitzero"`
+	// DecidedSlot is the slot that decided a command, if that precedes Slot.
+	DecidedSlot int64 `json:"decided_slot,omitzero"`
 	// SupersededCount is the number of earlier requests of the source that this one replaced before the same cut-off.
 	SupersededCount int `json:"superseded_count,omitzero"`
 }

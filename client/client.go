@@ -3,6 +3,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -14,10 +15,13 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
 )
 
 const (
-	defaultTimeout = 10 * time.Second
+	// DefaultTimeout limits a read unless Options.Timeout is set.
+	DefaultTimeout = 10 * time.Second
 	maxReplyBytes  = 64 << 20
 	maxErrorBytes  = 4096
 )
@@ -39,7 +43,8 @@ type Options struct {
 	Token string
 	// TLSConfig sets the trusted certificate authorities. Nil uses the system's.
 	TLSConfig *tls.Config
-	// Timeout limits each request except the event stream. The default is 10 s.
+	// Timeout limits each request except the event stream. The default is DefaultTimeout for a read,
+	// and GetDefaultCommandTimeout for a proposal, withdrawal or command.
 	Timeout time.Duration
 	// ControllerIdentity is sent in ControllerHeader if it is not empty.
 	ControllerIdentity string
@@ -50,6 +55,9 @@ type Client struct {
 	baseURL    string
 	options    Options
 	httpClient *http.Client
+	// commandClient, unless nil, sends proposals, withdrawals and commands, with a longer timeout.
+	commandClient *Client
+	replyTimeout  time.Duration
 }
 
 // Error is a reply with a status code other than 200.
@@ -80,26 +88,37 @@ func New(address string, options Options) (*Client, error) {
 	if host := parsed.Hostname(); options.Token != "" && parsed.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
 		return nil, fmt.Errorf("address=%q would send the token without TLS, expected https or a loopback host", address)
 	}
-	if options.Timeout == 0 {
-		options.Timeout = defaultTimeout
-	}
-	return newClient(strings.TrimRight(address, "/"), options), nil
+	baseURL, commandTimeout := strings.TrimRight(address, "/"), cmp.Or(options.Timeout, GetDefaultCommandTimeout())
+	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
+	c := newClient(baseURL, options, options.Timeout)
+	c.commandClient = newClient(baseURL, options, commandTimeout)
+	return c, nil
 }
 
-func newClient(baseURL string, options Options) *Client {
+// GetDefaultCommandTimeout returns a timeout that covers the reply of a controller with the longest action delay.
+func GetDefaultCommandTimeout() time.Duration { return DefaultTimeout + replytimeout.GetMaximum() }
+
+// newClient limits the setup of a connection by options.Timeout, and a whole request by replyTimeout.
+func newClient(baseURL string, options Options, replyTimeout time.Duration) *Client {
 	transport := &http.Transport{
 		TLSClientConfig:       options.TLSConfig,
 		TLSHandshakeTimeout:   options.Timeout,
-		ResponseHeaderTimeout: options.Timeout,
+		ResponseHeaderTimeout: replyTimeout,
+		DialContext:           (&net.Dialer{Timeout: options.Timeout}).DialContext,
 		IdleConnTimeout:       30 * time.Second, // Below the server's idle timeout.
 		MaxIdleConnsPerHost:   8,
 		DisableCompression:    true,
 	}
-	return &Client{baseURL: baseURL, options: options, httpClient: &http.Client{Transport: transport}}
+	return &Client{baseURL: baseURL, options: options, replyTimeout: replyTimeout, httpClient: &http.Client{Transport: transport}}
 }
 
 // Close releases the idle connections.
-func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.httpClient.CloseIdleConnections()
+	if c.commandClient != nil {
+		c.commandClient.Close()
+	}
+}
 
 // SetProposal replaces the proposal of this client's token for slotCount slots from the next cut-off.
 // After an error that wraps ErrOutcomeUnknown the proposal can be in force, but a crash can lose it: repeat the call.
@@ -149,7 +168,7 @@ func requestJSON[Reply any](ctx context.Context, c *Client, method, path string,
 
 func requestJSONWithHeader[Reply any](ctx context.Context, c *Client, method, path string, body []byte, header http.Header) (Reply, error) {
 	header.Set("Content-Type", "application/json")
-	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, c.replyTimeout)
 	defer cancel()
 	var reply Reply
 	response, err := c.sendRequest(ctx, method, path, body, header)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,7 +29,7 @@ type CurrentSlot struct {
 
 // CommandResult is the reply to an operator's command.
 type CommandResult struct {
-	// Slot is the slot whose decision reflects the command.
+	// Slot is the first slot whose output reflects the command. With a NotArmedReason, it can be the slot that decided it.
 	Slot int64 `json:"slot"`
 	// Controller is the target of a block or unblock.
 	Controller *Site `json:"controller,omitzero"`
@@ -100,7 +101,7 @@ func (c *Client) executeCommand(ctx context.Context, method, path string, body [
 func sendCommand[Reply any](ctx context.Context, c *Client, method, path string, body []byte, header http.Header) (Reply, error) {
 	var isSent atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { isSent.Store(true) }})
-	result, err := requestJSONWithHeader[Reply](ctx, c, method, path, body, header)
+	result, err := requestJSONWithHeader[Reply](ctx, cmp.Or(c.commandClient, c), method, path, body, header)
 	if err != nil && isSent.Load() && !isRefusal(err) {
 		err = fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)
 	}

@@ -123,9 +123,7 @@ func (c *Client) ApplyConfiguration(ctx context.Context, request ConfigurationRe
 	if err != nil {
 		return ConfigurationResult{}, err
 	}
-	options := c.options
-	options.Timeout += ConfigurationTimeout
-	waiting := newClient(c.baseURL, options)
+	waiting := newClient(c.baseURL, c.options, c.options.Timeout+ConfigurationTimeout)
 	defer waiting.Close()
 	if request.IsDryRun {
 		return requestJSON[ConfigurationResult](ctx, waiting, http.MethodPut, path, body)

@@ -73,6 +73,6 @@ delay of 8 instead of 1, for which both the first lease and the first mark wait.
 | 5019651: 936 sites, bursts of 100 ms | Single outputs lapse. No stride is taken |
 | 9604402 | The scenario never starts an acceptor that its change adds ([N273](bug-n273-campaign-kills-an-added-acceptor.md)) |
 
-N507 is probably a command that a late decision includes, and that only a later, timely one puts out. It was not traced.
+N507 was a command that a late decision includes, and that only a later, timely one puts out. It is [fixed](command-replies.md).
 
 In 5019648, one undeclared burst unlisted a site. Once three links are known to be lossy, a certifier now waits for the timeout on all.

@@ -19,6 +19,7 @@ import (
 
 // clientFlags selects a controller and the output format for the commands that call the API.
 type clientFlags struct {
+	isTimeoutSet        func() bool
 	address, configPath string
 	id                  int
 	tokenFile, caFile   string
@@ -63,7 +64,9 @@ func (f *clientFlags) addRequestFlags(command *cobra.Command) {
 	set.StringVar(&f.tokenFile, "token-file", "", "private file that holds the API token")
 	set.StringVar(&f.tokenName, "token-name", "", "name of the token to use, if the token file holds several")
 	set.StringVar(&f.caFile, "ca-file", "", "PEM certificates to trust instead of the system's")
-	set.DurationVar(&f.timeout, "timeout", 10*time.Second, "timeout of each request")
+	set.DurationVar(&f.timeout, "timeout", client.DefaultTimeout,
+		fmt.Sprintf("timeout of each request; unless it is set, a proposal or command gets %v", client.GetDefaultCommandTimeout()))
+	f.isTimeoutSet = func() bool { return set.Changed("timeout") }
 	set.BoolVar(&f.printsJSON, "json", false, "print JSON")
 }
 
@@ -71,7 +74,10 @@ func (f *clientFlags) newClient() (*client.Client, error) {
 	if f.timeout <= 0 {
 		return nil, fmt.Errorf("--timeout=%v, expected a positive duration", f.timeout)
 	}
-	options := client.Options{Timeout: f.timeout}
+	var options client.Options
+	if f.isTimeoutSet() {
+		options.Timeout = f.timeout
+	}
 	var err error
 	if f.configPath != "" {
 		if options.TLSConfig, err = f.applyClusterFile(); err != nil {

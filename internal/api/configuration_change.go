@@ -14,6 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/api/tokens"
+	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/record"
@@ -24,6 +25,7 @@ const configurationPath = "/v1/configuration"
 // prepareBody returns the limit of the request's body. Only an administrator's configuration may take more memory and time than a command.
 func (s *service) prepareBody(writer http.ResponseWriter, request *http.Request) (maxBytes int64) {
 	if request.Method != http.MethodPut || request.URL.Path != configurationPath {
+		s.extendReplyDeadline(writer, request)
 		return maxBodyBytes
 	}
 	if token, found := s.findToken(request); !found || token.Role < tokens.RoleAdmin {
@@ -34,6 +36,16 @@ func (s *service) prepareBody(writer http.ResponseWriter, request *http.Request)
 	// Without support for deadlines, there are none to extend.
 	_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline.Add(client.ConfigurationTimeout+writeTimeout))
 	return maxConfigurationBodyBytes
+}
+
+// extendReplyDeadline keeps the wait for the outcome of a write or command from counting against writeTimeout.
+func (s *service) extendReplyDeadline(writer http.ResponseWriter, request *http.Request) {
+	if request.Method == http.MethodGet || request.Method == http.MethodHead {
+		return
+	}
+	if _, found := s.findToken(request); found {
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(replytimeout.GetMaximum() + writeTimeout))
+	}
 }
 
 func parseConfigurationRequest(request *http.Request) (body client.ConfigurationRequest, edited *config.Config, err error) {

@@ -4,9 +4,9 @@ package backend
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
+	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
 	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -18,7 +18,7 @@ var ErrUnsynced = errors.New("the disk has not synced a requested decision in ti
 var ErrUnstored = errors.New("the disk has failed or is full, and has not stored a requested decision; use another controller")
 
 // WriteTimeout is the longest that a Confirmation waits, unless the action delay exceeds 3 slots.
-const WriteTimeout = 3 * time.Second
+const WriteTimeout = replytimeout.MinConfirmation
 
 // Confirmation delivers one result of a proposal or withdrawal that is in force, and need not be read. The result is
 // nil once the write or a later one of its source is protected, and on HTTP also confirmed: see model.WriteProgress.
@@ -66,7 +66,8 @@ type Backend interface {
 	SetProposal(ctx context.Context, request model.ProposalRequest) (first, last model.Slot, confirmation Confirmation, err error)
 	// WithdrawProposal returns the last slot for which a proposal of source can have stood. Otherwise it is like SetProposal.
 	WithdrawProposal(ctx context.Context, source model.Source) (model.Slot, Confirmation, error)
-	// ExecuteCommand returns the slot whose decision reflects command, and for an order waits until that slot is applied.
+	// ExecuteCommand returns the first slot whose output reflects command, or the deciding slot if the controller is
+	// disarmed and there is none yet. For an order it waits until the order is applied.
 	// When ctx ends, the controller stops offering the command. An error can also wrap model.ErrCommandExpired,
 	// model.ErrCommandSuperseded, ErrOutcomeUnknown or ErrOrderNotApplied.
 	ExecuteCommand(ctx context.Context, command model.Command) (model.Slot, error)

@@ -8,9 +8,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// CommandTimeout is how long Backend.ExecuteCommand waits for a decision.
-const CommandTimeout = 5 * time.Second
-
 // ErrOutcomeUnknown means that a command was submitted, but no decision was seen to reflect it.
 var ErrOutcomeUnknown = errors.New("the outcome is unknown")
 

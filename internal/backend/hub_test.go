@@ -9,6 +9,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
+	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -43,17 +44,17 @@ func TestCommandEndsWithItsOwnEventOrTimeout(t *testing.T) {
 		decided, undecided := hub.TrackCommand(1), hub.TrackCommand(2)
 		done := model.Event{Kind: model.EventCommandDone, CommandID: 1, Slot: 7}
 		hub.Publish(model.Instant{}, []model.Event{{Kind: model.EventDecided, CommandID: 2}, {Kind: model.EventCommandDone, CommandID: 3}, done, done})
-		if slot, err := decided.WaitForDecision(backend.CommandTimeout); slot != 7 || err != nil {
+		if slot, err := decided.WaitForDecision(replytimeout.MinDecision); slot != 7 || err != nil {
 			t.Errorf("slot=%d error=%v, expected slot 7", slot, err)
 		}
 		failed := hub.TrackCommand(4)
 		hub.Publish(model.Instant{}, []model.Event{{Kind: model.EventCommandFailed, CommandID: 4, CommandError: model.ErrCommandSuperseded}})
-		if _, err := failed.WaitForDecision(backend.CommandTimeout); !errors.Is(err, model.ErrCommandSuperseded) {
+		if _, err := failed.WaitForDecision(replytimeout.MinDecision); !errors.Is(err, model.ErrCommandSuperseded) {
 			t.Errorf("error=%v, expected that of the event", err)
 		}
 		start := time.Now()
-		if _, err := undecided.WaitForDecision(backend.CommandTimeout); !errors.Is(err, backend.ErrOutcomeUnknown) || time.Since(start) != backend.CommandTimeout {
-			t.Errorf("error=%v after %v, expected an unknown outcome after %v", err, time.Since(start), backend.CommandTimeout)
+		if _, err := undecided.WaitForDecision(replytimeout.MinDecision); !errors.Is(err, backend.ErrOutcomeUnknown) || time.Since(start) != replytimeout.MinDecision {
+			t.Errorf("error=%v after %v, expected an unknown outcome after %v", err, time.Since(start), replytimeout.MinDecision)
 		}
 	})
 }

@@ -4,26 +4,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
+	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
-const (
-	// auditSyncTimeout is how long the reply to a command waits for a slow disk. The command itself never waits.
-	auditSyncTimeout = time.Second
-	// releaseAbsentTimeout covers a census too, and is below the clients' default timeout of 10 s.
-	releaseAbsentTimeout = 8500 * time.Millisecond
-	// armTimeout is how long an order waits for the controller to become armed, as it does shortly after a start.
-	armTimeout = time.Second
-	// applyTimeout is how long the reply to a decided order waits for the output.
-	applyTimeout       = (roster.MaxActionDelay + 1) * model.SlotDuration
-	outputPollInterval = 20 * time.Millisecond
-)
+const outputPollInterval = 20 * time.Millisecond
 
 // ExecuteCommand implements backend.Backend. It waits for the decision even after ctx has ended, to record the outcome.
 func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot model.Slot, err error) {
@@ -33,7 +24,7 @@ func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot 
 	if command.Kind != model.CommandResume {
 		err = n.GetConfiguration().Content.CheckCommandSite(n.options.ID)
 	}
-	if err == nil && isOrder && !n.waitForOutput(ctx, armTimeout, func(output backend.Output) bool { return output.Armed }) {
+	if err == nil && isOrder && !n.waitForOutput(ctx, replytimeout.Arming, func(output backend.Output) bool { return output.Armed }) {
 		status, _ := n.GetStatus(ctx)
 		err = fmt.Errorf("%w: it is not armed, so the order would shed nothing now: %s", model.ErrUndeliverable, status.Reason)
 	}
@@ -53,23 +44,45 @@ func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot 
 		return 0, err
 	}
 	stopWatching := context.AfterFunc(ctx, func() { _ = n.callEngine(func(model.Instant) { n.engine.CancelCommand(commandID) }) })
-	timeout := backend.CommandTimeout
-	if command.Kind == model.CommandReleaseAbsent {
-		timeout = releaseAbsentTimeout
-	}
-	slot, err = pending.WaitForDecision(timeout)
+	slot, err = pending.WaitForDecision(replytimeout.GetDecision(command.Kind, n.getActionDelay()))
 	stopWatching()
+	// A short order can begin and end during waitForOutputSlot, so the output is polled concurrently.
+	var orderWait sync.WaitGroup
+	var orderError error
+	if decidedSlot := slot; err == nil && command.Kind != model.CommandResume {
+		if isOrder {
+			orderWait.Go(func() { orderError = n.waitForOrder(ctx, command.Kilowatts, decidedSlot) })
+		}
+		audited.DecidedSlot, slot = decidedSlot, n.waitForOutputSlot(context.WithoutCancel(ctx), decidedSlot, isOrder)
+	}
 	// A stopped controller writes no more entries.
 	_ = n.callEngine(func(now model.Instant) { n.auditLog.RecordCompletion(now.Wall, audited, slot, err) })
-	if isOrder && err == nil {
-		err = n.waitForOrder(ctx, command.Kilowatts, slot)
-	}
+	orderWait.Wait()
 	n.waitForAuditSync(ctx)
-	return slot, err
+	return slot, cmp.Or(err, orderError)
+}
+
+// getActionDelay returns 0 once the controller has stopped.
+func (n *Node) getActionDelay() (actionDelay int) {
+	_ = n.callEngine(func(model.Instant) { actionDelay = n.engine.GetActionDelay() })
+	return actionDelay
+}
+
+func (n *Node) getEffectTimeout() time.Duration { return replytimeout.GetEffect(n.getActionDelay()) }
+
+// waitForOutputSlot returns the first slot whose output reflects the command that decidedSlot has decided, or
+// decidedSlot if there is none yet. Only an order waits for that while the controller is disarmed.
+func (n *Node) waitForOutputSlot(ctx context.Context, decidedSlot model.Slot, isOrder bool) model.Slot {
+	var outputSlot model.Slot
+	n.waitForEngine(ctx, n.getEffectTimeout(), func(now model.Instant) (isFinal bool) {
+		outputSlot, isFinal = n.engine.FindOutputSlot(decidedSlot)
+		return isFinal || outputSlot == 0 && !isOrder && !n.engine.GetOutput(now).Armed
+	})
+	return cmp.Or(outputSlot, decidedSlot)
 }
 
 func (n *Node) waitForAuditSync(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, auditSyncTimeout)
+	ctx, cancel := context.WithTimeout(ctx, replytimeout.AuditSync)
 	defer cancel()
 	n.auditLog.WaitForCommandSync(ctx)
 }
@@ -79,7 +92,7 @@ func (n *Node) waitForAuditSync(ctx context.Context) {
 func (n *Node) waitForOrder(ctx context.Context, kilowatts uint32, slot model.Slot) error {
 	// A slot that leaves the output as it is can be skipped, so the output before it counts too.
 	var highestKilowatts uint32
-	isApplied := n.waitForOutput(ctx, applyTimeout, func(output backend.Output) bool {
+	isApplied := n.waitForOutput(ctx, n.getEffectTimeout(), func(output backend.Output) bool {
 		highestKilowatts = max(highestKilowatts, output.Kilowatts)
 		return output.Slot >= slot
 	})

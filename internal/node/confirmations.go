@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -24,7 +25,7 @@ const faultFreeConfirmationTimeout = 800 * time.Millisecond
 // getConfirmationTimeout covers the census that confirms a lower value. A client that waits for each reply can still
 // renew request, whose first slot is first, before it expires.
 func getConfirmationTimeout(now model.Instant, request model.ProposalRequest, first model.Slot, actionDelay int) time.Duration {
-	timeout := max(backend.WriteTimeout, time.Duration(2*actionDelay+6)*model.SlotDuration)
+	timeout := replytimeout.GetConfirmation(actionDelay)
 	if request.HoldsUntilLowered || request.Kilowatts == 0 {
 		return timeout
 	}

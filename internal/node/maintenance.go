@@ -11,12 +11,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-const (
-	// maintenanceTimeout is how long the reply waits for the roster. It is below the timeouts of the API and its client.
-	maintenanceTimeout = 8 * time.Second
-	// maintenanceSaveTimeout is how long it waits for the disk.
-	maintenanceSaveTimeout = 4 * time.Second
-)
+// maintenanceSaveTimeout is how long the reply waits for the disk.
+const maintenanceSaveTimeout = 4 * time.Second
 
 // SetMaintenance implements backend.Backend.
 func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Source) error {
@@ -34,7 +30,7 @@ func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Sourc
 		return err
 	}
 	if !isOn {
-		n.waitForOutput(ctx, maintenanceTimeout, func(output backend.Output) bool { return output.Armed })
+		n.waitForOutput(ctx, n.getEffectTimeout(), func(output backend.Output) bool { return output.Armed })
 	} else if wasOn {
 		// A later refusal must not end a maintenance that an earlier reply has confirmed.
 		return nil
@@ -89,7 +85,7 @@ func (n *Node) queueMaintenanceSave(isOn bool) <-chan error {
 // awaitMaintenance waits until no slot needs the controller. It ends the maintenance if other controllers have reached a limit first.
 func (n *Node) awaitMaintenance(ctx context.Context) error {
 	var refusal error
-	hasResult := n.waitForEngine(ctx, maintenanceTimeout, func(model.Instant) bool {
+	hasResult := n.waitForEngine(ctx, n.getEffectTimeout(), func(model.Instant) bool {
 		refusal = n.engine.CheckMaintenance()
 		return errors.Is(refusal, model.ErrRefused) || n.engine.GetMaintenanceState() == model.MaintenanceOn
 	})

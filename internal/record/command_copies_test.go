@@ -47,4 +47,11 @@ func TestCopiesReplaceWhatTheOriginHasNotLogged(t *testing.T) {
 		testutil.RequireEqual(t, name+": missing commands", copies.CompleteRequests(requests), nil)
 		testutil.RequireEqual(t, name, []any{requests[0].Outcome, requests[0].Slot}, []any{client.AuditDecided, int64(riseSlot)})
 	}
+
+	requests := ListRequests(client.Site{ID: origin}, listLoggedEntries(t, func(log *auditlog.Log) {
+		log.RecordSubmission(submittedAt, auditlog.Command{Command: order}, nil)
+		log.RecordCompletion(riseSlot.GetStart(), auditlog.Command{Command: order, DecidedSlot: riseSlot}, riseSlot+4, nil)
+	}))
+	testutil.RequireEqual(t, "missing commands with a later output slot", copies.CompleteRequests(requests), nil)
+	testutil.RequireEqual(t, "deciding slot", requests[0].Slot, int64(riseSlot))
 }

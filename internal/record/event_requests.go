@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"math"
 	"reflect"
 	"slices"
@@ -105,7 +106,8 @@ func (r *Request) mergeEntry(entry *client.AuditEntry) bool {
 	case !r.isAcceptedAs(entry):
 		return false
 	case IsCommand(entry) && !isAccepted:
-		r.Outcome, r.Slot, r.Error = entry.Outcome, entry.Slot, entry.Error
+		// The deciding slot identifies the command in other sites' logs, and determines which proposals it ends.
+		r.Outcome, r.Slot, r.Error = entry.Outcome, cmp.Or(entry.DecidedSlot, entry.Slot), entry.Error
 	// The log records a repetition once per RefreshInterval. An entry at another time follows a lapse or a command, and so is a new request.
 	case IsCommand(entry) || !isAccepted || entry.Time.Sub(r.refreshedAt) < auditlog.RefreshInterval || entry.Time.Sub(r.refreshedAt) >= 2*auditlog.RefreshInterval || entry.Slot > r.endSlot:
 		return false

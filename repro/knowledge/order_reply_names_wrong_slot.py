@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N507 (intermittent)
 """An operator sends rising orders, one at a time, while undeclared delays raise and lower the stride.
 Expected: the slot of each 200 reply is the first whose output_kw has the order. The control has no delay."""
 from delayed_cluster import *

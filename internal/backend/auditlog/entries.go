@@ -122,7 +122,9 @@ func getSlot(entry client.AuditEntry) model.Slot {
 // Command is an operator's command with the name of its target.
 type Command struct {
 	model.Command
-	TargetName string
+	// DecidedSlot is the slot that has decided the command, or 0.
+	DecidedSlot model.Slot
+	TargetName  string
 	// Epoch, unless 0, makes this the change of the configuration to that epoch. Only Source is set then.
 	Epoch uint32
 }
@@ -132,10 +134,13 @@ func (l *Log) RecordSubmission(at time.Duration, command Command, err error) {
 	l.addCommandEntry(command.newEntry(at, err))
 }
 
-// RecordCompletion records that the decision of slot reflects an accepted command or, with err, that it failed or that its outcome is unknown.
+// RecordCompletion records that slot reflects an accepted command or, with err, that it failed or that its outcome is unknown.
 func (l *Log) RecordCompletion(at time.Duration, command Command, slot model.Slot, err error) {
 	entry := command.newEntry(at, err)
 	entry.Outcome, entry.Slot = client.AuditDecided, int64(slot)
+	if command.DecidedSlot != slot {
+		entry.DecidedSlot = int64(command.DecidedSlot)
+	}
 	if errors.Is(err, model.ErrRefused) || errors.Is(err, model.ErrCommandExpired) || errors.Is(err, model.ErrCommandSuperseded) {
 		entry.Outcome = client.AuditRefused
 	} else if err != nil {

@@ -1,7 +1,7 @@
 // An operator's commands. Each is sent once, and only after a confirmation.
 
 /** It exceeds the time for which a controller waits for a command's outcome. */
-const commandTimeoutMs = 30_000;
+const commandTimeoutMs = 60000;
 
 /**
  * Returns null unless text is unambiguous: 1,500 and 1.500 mean 1.5 MW or 1,500 MW, depending on the locale.

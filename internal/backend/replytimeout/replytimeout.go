@@ -1,0 +1,48 @@
+// Package replytimeout defines how long a controller waits before it replies to a write or a command, as a function
+// of the action delay in slots. The timeouts of the HTTP server and its clients derive from GetMaximum.
+package replytimeout
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+)
+
+const (
+	// MinConfirmation and MinDecision are the timeouts for an action delay of 1.
+	MinConfirmation, MinDecision = 3 * time.Second, 5 * time.Second
+	// Arming is how long an order waits for the controller to become armed, as it does shortly after a start.
+	Arming = time.Second
+	// AuditSync is how long the reply to a command waits for a slow disk. The command itself never waits.
+	AuditSync = time.Second
+)
+
+func convertSlots(slotCount int) time.Duration { return time.Duration(slotCount) * model.SlotDuration }
+
+// GetConfirmation returns the timeout of a proposal or withdrawal. It covers a decision and the census after it.
+func GetConfirmation(actionDelay int) time.Duration {
+	return max(MinConfirmation, convertSlots(2*actionDelay+6))
+}
+
+// GetDecision returns the timeout for the decision of a command. It covers the command's lifetime, the decision of
+// its last slot, and the slots for which a partial release waits for its census.
+func GetDecision(kind model.CommandKind, actionDelay int) time.Duration {
+	timeout := MinDecision + convertSlots(max(actionDelay-1, 0))
+	if kind == model.CommandReleaseAbsent {
+		timeout += convertSlots(int(shedding.GetPartialReleaseSlots(model.Slot(actionDelay))) + 2)
+	}
+	return timeout
+}
+
+// GetEffect returns the timeout for the output or the roster to follow a command. It allows the action delay to rise.
+func GetEffect(actionDelay int) time.Duration {
+	return max(convertSlots(roster.MaxActionDelay+1), GetConfirmation(actionDelay))
+}
+
+// GetMaximum returns the longest delay of the reply to any write or command, except a change of the configuration.
+func GetMaximum() time.Duration {
+	const actionDelay = roster.MaxActionDelay
+	return Arming + GetDecision(model.CommandReleaseAbsent, actionDelay) + GetEffect(actionDelay) + AuditSync
+}
