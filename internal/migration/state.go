@@ -93,9 +93,8 @@ func (c valueConverter) convertCheckpoint(slot model.Slot, value model.Value) mo
 }
 
 func (c valueConverter) replaceState(slot model.Slot, value model.Value, summary shedding.Summary) model.Value {
+	summary.ImplicitSources = model.MigratedSource
 	if summary.IsShadow = summary.IsShadow || c.isShadow; value.Output.Present {
-		// A released hold can belong to a client without a declared source, so no write ends an inherited bound.
-		summary.ImplicitSources = model.AllSources &^ model.DeclarableSources
 		value.Output = shedding.ConvertState(slot, value.Proposal, summary)
 	}
 	return value

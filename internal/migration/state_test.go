@@ -100,6 +100,17 @@ func TestBoundsAfterTheUpgradeCoverEveryPossibleHold(t *testing.T) {
 	}
 }
 
+func TestConvertedHoldsBelongToTheMigratedSource(t *testing.T) {
+	for _, v := range readStateVectors(t) {
+		vote, checkpoint := valueConverter{}.convertVote(v.Slot, v.getValue()), valueConverter{}.convertCheckpoint(v.Slot, v.getValue())
+		resumed := model.Value{Output: shedding.RecoverState(shedding.Base{Slot: v.Slot, Value: checkpoint}, v.Slot, v.Output)}
+		for name, value := range map[string]model.Value{"vote": vote, "checkpoint": checkpoint, "resume": resumed} {
+			state := shedding.DecodeState(v.Slot, value)
+			testutil.RequireEqual(t, name+" "+v.Encoded, state.GetUsedSources()&model.MigratedSource, model.MigratedSource)
+		}
+	}
+}
+
 func FuzzConvertVote(f *testing.F) {
 	for _, v := range readStateVectors(f) {
 		f.Add(v.Setpoint, v.Output, v.getValue().Output.Encoded)

@@ -25,6 +25,9 @@ const (
 	AllSources SourceSet = 1<<(MaxSourceCount+1) - 1
 	// DeclarableSources lacks the implicit source, for which a restarted site must not wait unless it was used.
 	DeclarableSources = AllSources &^ labSource
+	// MigratedSource owns the holds that an earlier release stored. They can belong to any client of their site,
+	// so no name maps to it, and no write ends them.
+	MigratedSource = AllSources + 1
 )
 
 var (

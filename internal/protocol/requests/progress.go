@@ -115,13 +115,30 @@ func (r *Registry) ExplainWrite(client model.Source) string {
 		return "the write is in force, but no hold is confirmed until the release of the absent sites' holds is complete"
 	case !isProtected:
 		return "the write is in force, but no decision that reflects it has arrived"
+	case len(unknown) > 0 && r.hasMigratedHolds():
+		return fmt.Sprintf("the write is in force, but any client of controller %d can own a hold from before the upgrade. "+
+			"Run `gridpact release --absent` once every source has written again", r.config.ID)
 	case client.IsAmbiguous && slices.Contains(unknown, client.GetDeclaredName()):
 		return fmt.Sprintf("the write is in force, but another client can own the hold from before the restart of controller %d. "+
 			"Name the client with --%s-source, or run `gridpact release --absent`", r.config.ID, client.Interface)
 	case len(unknown) > 0:
-		return fmt.Sprintf("the write is in force, but controller %d keeps its bound of %d kW from before its restart until these sources write: %s. "+
-			"`gridpact release --absent` ends that wait", r.config.ID, r.observed.GetBound(r.config.ID).Kilowatts, strings.Join(unknown, ", "))
+		return r.explainInheritedBound(unknown)
 	default:
 		return "the write is in force, but no decision has ended the previous hold yet"
 	}
+}
+
+// explainInheritedBound names those of unknownSources under which a client can write.
+func (r *Registry) explainInheritedBound(unknownSources []string) string {
+	bound := "its bound"
+	if kilowatts := r.observed.GetBound(r.config.ID).Kilowatts; kilowatts != bounds.Unlimited.Kilowatts {
+		bound = fmt.Sprintf("its bound of %d kW", kilowatts)
+	}
+	condition := ", because an unmapped client can own a hold"
+	names := slices.DeleteFunc(unknownSources, func(name string) bool { return !model.IsDeclarableSource(name) })
+	if len(names) > 0 {
+		condition = " until these sources write: " + strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("the write is in force, but controller %d keeps %s from before its restart%s. "+
+		"`gridpact release --absent` ends that wait", r.config.ID, bound, condition)
 }

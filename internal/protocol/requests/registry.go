@@ -175,7 +175,13 @@ func (r *Registry) listUnknownSources(cluster *model.Cluster, slot model.Slot) [
 	}
 	names := append(slices.Clone(cluster.GetSourceNames()), model.InterfaceLab.String())
 	return slices.DeleteFunc(names, func(name string) bool {
-		known := r.findSource(name)
-		return cluster.FindSource(name)&cluster.GetSiteSources(r.config.ID) == 0 || known != nil && known.knownFrom <= slot
+		writer := r.findSource(name)
+		isKnown := writer != nil && writer.knownFrom <= slot && !r.hasMigratedHolds()
+		return cluster.FindSource(name)&cluster.GetSiteSources(r.config.ID) == 0 || isKnown
 	})
+}
+
+// hasMigratedHolds reports whether the observed bounds can cover a hold of model.MigratedSource.
+func (r *Registry) hasMigratedHolds() bool {
+	return r.observed.GetUsedSources()&model.MigratedSource != 0
 }

@@ -90,7 +90,10 @@ var stateFields = [...]stateField{
 	{func(s *State) bool { return s.commandSlot != 0 }, writeLastCommand, readLastCommand},
 }
 
-func (s *State) hasBounds() bool { return !s.base.IsEmpty() || len(s.raiseLists) > 0 }
+// hasBounds is also true for unknown bounds with implicit sources, which coverUnknownHolds cannot infer.
+func (s *State) hasBounds() bool {
+	return !s.base.IsEmpty() || len(s.raiseLists) > 0 || s.hasUnknownBounds && s.usedSources&^model.DeclarableSources != 0
+}
 
 func (s *State) getDefaultFloor(hasBounds bool) uint32 {
 	if hasBounds {
@@ -210,7 +213,7 @@ func writeBounds(buffer []byte, s *State) []byte {
 }
 
 func readBounds(r *fieldReader, s *State) {
-	packed := r.readVarint(uint64(model.AllSources+1)*6 - 1)
+	packed := r.readVarint(uint64(model.AllSources|model.MigratedSource)*6 + 5)
 	if s.usedSources = model.SourceSet(packed / 6); packed/3%2 != 0 {
 		s.base = r.readTable(s.getTableContext(s.slot - s.slot%baseSlotPeriod))
 	}

@@ -1,0 +1,34 @@
+#!/usr/bin/python3
+# Upgrades from: bdbd3e2 1fb2fd03
+"""Usage: BINARY OLD_BINARY [--control]. The second Modbus master of site 4 has a confirmed hold. After the upgrade
+it is mapped to a name that is not declared yet, and the site's three default sources write 0 kW.
+Expected: the hold stays until `release --absent`. --control omits the write over IEC 104."""
+from harness import *
+
+sys.path.append(os.path.join(os.path.dirname(__file__), '../leads'))
+from iec104 import IEC104Master, IEC104_PORT  # noqa: E402
+
+SITE = 4
+HOLD_REQUEST = struct.pack('>HHHBBHHBI', 1, 0, 11, 1, 16, 0, 2, 4, 50000)
+cluster = Cluster(5, 1, binary=sys.argv[2])
+cluster.node_flags = ['--modbus-allow', '127.0.0.1,127.0.0.2']
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+with socket.create_connection(('127.0.0.1', MODBUS_PORT + SITE), 5, ('127.0.0.2', 0)) as connection:
+    wait_until(lambda: connection.sendall(HOLD_REQUEST) or connection.recv(99)[7] == 16)
+cluster.wait_for_output(50000)
+cluster.kill_nodes(cluster.ids, signal.SIGTERM)
+cluster.binary = os.path.abspath(sys.argv[1])
+cluster.start_nodes(cluster.list_others([SITE]))
+cluster.node_flags += ['--modbus-source', 'modbus=127.0.0.1', '--modbus-source', 'uvls=127.0.0.2',
+                       '--iec104-listen', f'127.0.0.1:{IEC104_PORT + SITE}']
+cluster.start_nodes([SITE])
+cluster.wait_for_output(50000)
+wait_until(lambda: cluster.write_proposal(SITE, 0) == 0)
+assert IS_CONTROL or IEC104Master(SITE).send_setpoint(0)
+reply = cluster.put_proposal(SITE, 0)
+time.sleep(3)
+output_kw = cluster.get_summary(0)['output_kw']
+assert cluster.run_cli(0, 'release', '--absent')[0] == 0
+cluster.wait_for_output(0)
+report_result(output_kw != 50000, f'output_kw={output_kw}, expected 50000; HTTP reply={reply}')
