@@ -39,6 +39,33 @@ A first version gave format 2 unknown holders too. `upgrade_unconfirmed_hold` th
 
 The new readers were compared with the decoder of 1fb2fd03 on 13,082 states of distinct shapes from that release's tests, without a difference. 78 of them are test data.
 
+## The owner of a released hold
+
+Earlier releases kept a hold per client, and a second client may have no declared name yet.
+
+| Option | Result |
+|---|---|
+| Mark every declarable name as used | Three default sources that wrote 0 kW ended a second relay's hold |
+| Also mark the implicit source | A state with only unknown bounds did not encode its sources, so this failed after bdbd3e2. The bit also outlasted `release --absent` |
+| **A separate bit, `MigratedSource`** | Chosen. While it is set, no write makes a source known. `release --absent` clears it, and so do bounds of 0 |
+
+## A request that expired while the release was disarmed (N530)
+
+1fb2fd03 raised its floor without a certificate, and withheld that output until a census of the request files. The conversion keeps the floor, so the request is shed.
+Two runs of 10 real processes ended with the same value: setpoint 0, output 50,000 kW, state `8381808008d086030000000105`.
+
+1. The cluster was disarmed. Site 5 asked for 50,000 kW for 2 s, which nobody applied.
+2. Site 5 had a confirmed and applied hold of 50,000 kW. It stopped, and the cluster was disarmed.
+
+So no conversion of the value can drop the first and keep the second. The disks differ, so a fix exists. Neither option is built:
+
+| Option | Obstacle |
+|---|---|
+| Stay suspended until a census shows the applied outputs | It needs a census field, and lowers a decided output. A hold that was confirmed during the outage is unapplied too, and the value need not name it |
+| Each site bounds its inheritance by its request file | An old backup hides a confirmed hold (N30) |
+
+The upgrade steps stop the committee first. Nothing is then decided during the rest of the stop: the same request got a 503, and the output stayed 0 kW.
+
 ## Added sites that never ran (N205)
 
 bdbd3e2 did not store them, so the migration searches the history for a mark that lists each. The earlier search gave up after 3 days, and at 10 s without a mark.

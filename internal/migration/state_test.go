@@ -101,10 +101,11 @@ func TestBoundsAfterTheUpgradeCoverEveryPossibleHold(t *testing.T) {
 }
 
 func TestConvertedHoldsBelongToTheMigratedSource(t *testing.T) {
-	for _, v := range readStateVectors(t) {
+	for _, v := range slices.DeleteFunc(readStateVectors(t), func(v stateVector) bool { return v.Floor == 0 }) {
 		vote, checkpoint := valueConverter{}.convertVote(v.Slot, v.getValue()), valueConverter{}.convertCheckpoint(v.Slot, v.getValue())
 		resumed := model.Value{Output: shedding.RecoverState(shedding.Base{Slot: v.Slot, Value: checkpoint}, v.Slot, v.Output)}
-		for name, value := range map[string]model.Value{"vote": vote, "checkpoint": checkpoint, "resume": resumed} {
+		output := model.Value{Output: shedding.RecoverState(shedding.Base{}, v.Slot, v.Output)}
+		for name, value := range map[string]model.Value{"vote": vote, "checkpoint": checkpoint, "resume": resumed, "output": output} {
 			state := shedding.DecodeState(v.Slot, value)
 			testutil.RequireEqual(t, name+" "+v.Encoded, state.GetUsedSources()&model.MigratedSource, model.MigratedSource)
 		}

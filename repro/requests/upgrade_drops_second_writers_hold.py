@@ -1,17 +1,19 @@
 #!/usr/bin/python3
 # Upgrades from: bdbd3e2 1fb2fd03
 """Usage: BINARY OLD_BINARY [--control]. The second Modbus master of site 4 has a confirmed hold. After the upgrade
-it is mapped to a name that is not declared yet, and the site's three default sources write 0 kW.
+it is mapped to a name that is not declared yet, and each site's three default sources write 0 kW.
 Expected: the hold stays until `release --absent`. --control omits the write over IEC 104."""
+from concurrent.futures import ThreadPoolExecutor
 from harness import *
 
 sys.path.append(os.path.join(os.path.dirname(__file__), '../leads'))
 from iec104 import IEC104Master, IEC104_PORT  # noqa: E402
 
 SITE = 4
+ALLOW_FLAGS = ['--modbus-allow', '127.0.0.1,127.0.0.2']
 HOLD_REQUEST = struct.pack('>HHHBBHHBI', 1, 0, 11, 1, 16, 0, 2, 4, 50000)
 cluster = Cluster(5, 1, binary=sys.argv[2])
-cluster.node_flags = ['--modbus-allow', '127.0.0.1,127.0.0.2']
+cluster.node_flags = ALLOW_FLAGS
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 with socket.create_connection(('127.0.0.1', MODBUS_PORT + SITE), 5, ('127.0.0.2', 0)) as connection:
@@ -19,16 +21,25 @@ with socket.create_connection(('127.0.0.1', MODBUS_PORT + SITE), 5, ('127.0.0.2'
 cluster.wait_for_output(50000)
 cluster.kill_nodes(cluster.ids, signal.SIGTERM)
 cluster.binary = os.path.abspath(sys.argv[1])
-cluster.start_nodes(cluster.list_others([SITE]))
-cluster.node_flags += ['--modbus-source', 'modbus=127.0.0.1', '--modbus-source', 'uvls=127.0.0.2',
-                       '--iec104-listen', f'127.0.0.1:{IEC104_PORT + SITE}']
-cluster.start_nodes([SITE])
+for i in cluster.ids:
+    cluster.node_flags = [*ALLOW_FLAGS, '--modbus-source', 'modbus=127.0.0.1', '--modbus-source', 'uvls=127.0.0.2',
+                          '--iec104-listen', f'127.0.0.1:{IEC104_PORT + i}']
+    cluster.start_nodes([i])
 cluster.wait_for_output(50000)
-wait_until(lambda: cluster.write_proposal(SITE, 0) == 0)
-assert IS_CONTROL or IEC104Master(SITE).send_setpoint(0)
-reply = cluster.put_proposal(SITE, 0)
+
+
+def write_zeros(i: int) -> int:
+    """Write 0 kW from each default source of site i, and return the HTTP status."""
+    wait_until(lambda: cluster.write_proposal(i, 0) == 0)
+    assert IS_CONTROL or IEC104Master(i).send_setpoint(0)
+    return cluster.put_proposal(i, 0)[0]
+
+
+with ThreadPoolExecutor(len(cluster.ids)) as pool:
+    statuses = list(pool.map(write_zeros, cluster.ids))
+assert set(statuses) <= {200, 504}, f'statuses={statuses}, expected 200 or 504'
 time.sleep(3)
 output_kw = cluster.get_summary(0)['output_kw']
 assert cluster.run_cli(0, 'release', '--absent')[0] == 0
 cluster.wait_for_output(0)
-report_result(output_kw != 50000, f'output_kw={output_kw}, expected 50000; HTTP reply={reply}')
+report_result(output_kw != 50000, f'output_kw={output_kw}, expected 50000')

@@ -96,6 +96,10 @@ func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputStat
 	if kilowatts != summary.OutputKilowatts {
 		summary.replaceOutput(slot, kilowatts)
 	}
+	// Data format 3 and earlier stored an output without a checkpoint.
+	if !base.Value.Output.Present && kilowatts > 0 {
+		summary.ImplicitSources = model.MigratedSource
+	}
 	s := newConvertedState(slot, &summary)
 	s.releaseSlot, s.isReleasePartial, s.unblocked = previous.releaseSlot, previous.isReleasePartial, previous.unblocked
 	s.lastCommand, s.commandSlot = previous.lastCommand, previous.commandSlot
