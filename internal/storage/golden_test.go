@@ -72,7 +72,7 @@ func makeConvertedVotes(first model.Slot, count int) []model.Vote {
 		kilowatts := vote.Value.Output.Kilowatts
 		vote.Value.Output = shedding.ConvertState(vote.Slot, vote.Value.Proposal, shedding.Summary{
 			OutputKilowatts: kilowatts, LatchKilowatts: kilowatts, RetainedKilowatts: kilowatts, HasUnknownHolds: true,
-			Order: shedding.Order{Kilowatts: kilowatts, Last: shedding.Forever},
+			Order: shedding.Order{Kilowatts: kilowatts, Last: shedding.Forever}, ImplicitSources: model.MigratedSource,
 		})
 	}
 	return votes

@@ -35,7 +35,7 @@ func DescribeBound(bound client.Bound) (cause, end string) {
 	case client.BoundAbsent:
 		return "which is absent", "it returns and lowers its holds" + command
 	case client.BoundRestarted:
-		return "which has restarted", "each of its sources has written again" + command
+		return "which has restarted", "each of its sources has written again (not for a hold from before an upgrade)" + command
 	default:
 		return "which may have restarted", "the sources of the restarted sites have written again" + command
 	}
