@@ -38,6 +38,8 @@ type Checker struct {
 	// specifiedEpoch is the epoch that specified has reached.
 	specifiedEpoch  uint32
 	untracedOutputs []untracedOutput
+	// needlessRefusalCount counts the slots that a stride has refused since an instance last missed the deadline.
+	needlessRefusalCount int
 	// newestAppliedSlot and newestMarkedSlot are the newest slots that any controller has applied and marked.
 	newestAppliedSlot, newestMarkedSlot model.Slot
 	// actionDelay is that of the last slot that was applied for the first time.

@@ -113,6 +113,7 @@ func (c *Checker) getRoundBound(slot model.Slot, crashCount int) int {
 // decided it, and returns as soon as a precondition of the promise fails.
 func (c *Checker) checkRoundBound(state *slotState) {
 	c.checkImpliedSlot(state)
+	c.checkStrideIsNeeded(state)
 	if next := c.findSlot(state.slot + 1); next != nil {
 		next.rounds.followsLateDatagram = state.hasLateDatagram()
 	}
