@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -35,6 +36,19 @@ func TestImpliedSlotNeedsAnInstanceThatARoundHasDecided(t *testing.T) {
 		violations := checkRecords(&r.Header, r.GetSorted()).Violations
 		if slices.ContainsFunc(violations, func(v Violation) bool { return strings.Contains(v.Evidence, "refused without a round") }) != test.isViolation {
 			t.Errorf("%s: violations=%v, expected isViolation=%t", name, violations, test.isViolation)
+		}
+	}
+}
+
+func TestStrideMustEndIfItsInstancesMeetTheDeadline(t *testing.T) {
+	for latency, expectedCount := range map[time.Duration]int{model.DecisionDeadline: 1, model.DecisionDeadline + 1: 0} {
+		checker := NewChecker(&newLongRun(controllerCount).Header)
+		for slot := model.Slot(2); slot < 2+2*maxNeedlessRefusals; slot++ {
+			decisions := []decisionTime{{at: slot.GetStart() + latency}}
+			checker.checkStrideIsNeeded(&slotState{slot: slot, rounds: roundState{isImplied: slot%2 == 1, maxRound: 2, decisions: decisions}})
+		}
+		if violations := checker.result.Violations; len(violations) != expectedCount {
+			t.Errorf("latency=%v: violations=%v, expected %d", latency, violations, expectedCount)
 		}
 	}
 }
