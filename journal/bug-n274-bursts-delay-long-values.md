@@ -9,3 +9,4 @@
   But a tolerated pause is such a lapse too. With one pause in 5 s on the reference link, the share of applied slots that the report gives fell from 58% to 31%, because the action delay stayed at 2. It was not kept.
 - **Scope:** with a declared and real loss of 0.4% instead of 0.2%, changes act after 500 ms, and 6 of 6 short runs were valid throughout.
 - **Fix:** [deltas and rounded bounds](state-deltas.md) keep the values short. With 200 sites and 6 seeds, outputs were valid for 95 to 99% of the time before, and for 99 to 100% after.
+- **Left:** with the seeds 4 and 10 of 10, one site is still disarmed, for 11 and 5 ms (`TestKnownIssueBurstsDisarmASiteWithLongValues`).

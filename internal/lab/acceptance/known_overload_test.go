@@ -61,16 +61,29 @@ func TestContinuousWritesOfHundredsOfSitesKeepThePromises(t *testing.T) {
 	}
 }
 
-func TestOutputsStayValidWithLongValuesAndBurstsOfLoss(t *testing.T) {
-	t.Parallel()
-	runWithSeeds(t, parseScenario(t, `controllers: 200
+const longValuesWithBursts = `controllers: 200
 max_faults: 5
 zones: 3
 slots: 100
 link: {rate_kbit_s: 1000, delay_ms: 5, jitter_ms: 2, loss_percent: 0.2, budget_per_slot: 96, burst_ms: 100}
 policy: {confirmation_count: 8}
 proposals: {pattern: emergency, per_slot: 150, min_kw: 0, max_kw: 1000000, slot_count: 2, active_slots: 400, gap_slots: 1, trend: distinct, stagger_slots: 71, repeat_slots: 3}
-simulator: {clock_offset_ms: 1, fsync_ms: 1, recovery_slots: 12}`), 3)
+simulator: {clock_offset_ms: 1, fsync_ms: 1, recovery_slots: 12}`
+
+func TestOutputsStayValidWithLongValuesAndBurstsOfLoss(t *testing.T) {
+	t.Parallel()
+	runWithSeeds(t, parseScenario(t, longValuesWithBursts), 3)
+}
+
+// About one seed in five fails, and any change of the timing selects other ones.
+func TestKnownIssueBurstsDisarmASiteWithLongValues(t *testing.T) {
+	t.Parallel()
+	const expectedFailure = "was disarmed for"
+	source, hasFailed := parseScenario(t, longValuesWithBursts), false
+	for source.Seed = 4; source.Seed <= 30 && !hasFailed; source.Seed++ {
+		hasFailed = findScenarioFailure(t, source, expectedFailure) == expectedFailure
+	}
+	testutil.ExpectFailure(t, "N274", "a site is disarmed", hasFailed, true, false)
 }
 
 func TestFewSitesThatKeepWritingOnNarrowLinksStayArmed(t *testing.T) {
