@@ -68,13 +68,21 @@ func (n *Node) getActionDelay() (actionDelay int) {
 	return actionDelay
 }
 
-func (n *Node) getEffectTimeout() time.Duration { return replytimeout.GetEffect(n.getActionDelay()) }
+// waitForEffect is waitForEngine with the timeout for the longest action delay during the wait.
+func (n *Node) waitForEffect(ctx context.Context, isMet func(now model.Instant) bool) (wasMet bool) {
+	start, actionDelay := time.Now(), 0
+	n.waitForEngine(ctx, model.Never, func(now model.Instant) bool {
+		wasMet, actionDelay = isMet(now), max(actionDelay, n.engine.GetActionDelay())
+		return wasMet || time.Since(start) > replytimeout.GetEffect(actionDelay)
+	})
+	return wasMet
+}
 
 // waitForOutputSlot returns the first slot whose output reflects the command that decidedSlot has decided, or
 // decidedSlot if there is none yet. Only an order waits for that while the controller is disarmed.
 func (n *Node) waitForOutputSlot(ctx context.Context, decidedSlot model.Slot, isOrder bool) model.Slot {
 	var outputSlot model.Slot
-	n.waitForEngine(ctx, n.getEffectTimeout(), func(now model.Instant) (isFinal bool) {
+	n.waitForEffect(ctx, func(now model.Instant) (isFinal bool) {
 		outputSlot, isFinal = n.engine.FindOutputSlot(decidedSlot)
 		return isFinal || outputSlot == 0 && !isOrder && !n.engine.GetOutput(now).Armed
 	})
@@ -92,7 +100,8 @@ func (n *Node) waitForAuditSync(ctx context.Context) {
 func (n *Node) waitForOrder(ctx context.Context, kilowatts uint32, slot model.Slot) error {
 	// A slot that leaves the output as it is can be skipped, so the output before it counts too.
 	var highestKilowatts uint32
-	isApplied := n.waitForOutput(ctx, n.getEffectTimeout(), func(output backend.Output) bool {
+	isApplied := n.waitForEffect(ctx, func(now model.Instant) bool {
+		output := n.engine.GetOutput(now)
 		highestKilowatts = max(highestKilowatts, output.Kilowatts)
 		return output.Slot >= slot
 	})

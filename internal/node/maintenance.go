@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -30,7 +31,7 @@ func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Sourc
 		return err
 	}
 	if !isOn {
-		n.waitForOutput(ctx, n.getEffectTimeout(), func(output backend.Output) bool { return output.Armed })
+		n.waitForOutput(ctx, replytimeout.GetMaintenance(n.getActionDelay()), func(output backend.Output) bool { return output.Armed })
 	} else if wasOn {
 		// A later refusal must not end a maintenance that an earlier reply has confirmed.
 		return nil
@@ -85,7 +86,7 @@ func (n *Node) queueMaintenanceSave(isOn bool) <-chan error {
 // awaitMaintenance waits until no slot needs the controller. It ends the maintenance if other controllers have reached a limit first.
 func (n *Node) awaitMaintenance(ctx context.Context) error {
 	var refusal error
-	hasResult := n.waitForEngine(ctx, n.getEffectTimeout(), func(model.Instant) bool {
+	hasResult := n.waitForEngine(ctx, replytimeout.GetMaintenance(n.getActionDelay()), func(model.Instant) bool {
 		refusal = n.engine.CheckMaintenance()
 		return errors.Is(refusal, model.ErrRefused) || n.engine.GetMaintenanceState() == model.MaintenanceOn
 	})

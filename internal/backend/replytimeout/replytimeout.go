@@ -36,10 +36,13 @@ func GetDecision(kind model.CommandKind, actionDelay int) time.Duration {
 	return timeout
 }
 
-// GetEffect returns the timeout for the output or the roster to follow a command. It allows the action delay to rise.
+// GetEffect returns the timeout for the output to follow a decided command.
 func GetEffect(actionDelay int) time.Duration {
-	return max(convertSlots(roster.MaxActionDelay+1), GetConfirmation(actionDelay))
+	return max(convertSlots(roster.MaxShortActionDelay+1), GetConfirmation(actionDelay))
 }
+
+// GetMaintenance returns the timeout for the roster to follow a change of the maintenance state.
+func GetMaintenance(actionDelay int) time.Duration { return max(8*time.Second, GetEffect(actionDelay)) }
 
 // GetMaximum returns the longest delay of the reply to any write or command, except a change of the configuration.
 func GetMaximum() time.Duration {
