@@ -104,7 +104,8 @@ depth: 2
 slots: 60
 link: {rate_kbit_s: 10000, delay_ms: 100, jitter_ms: 2, loss_percent: 0, budget_per_slot: 32}
 proposals: {pattern: single, min_kw: 0, max_kw: 1000000}
-faults: [{at_slot: 11, offset_ms: random, action: kill, target: {random: 8}, duration_ms: 2320}]`)
+faults: [{at_slot: 11, offset_ms: random, action: kill, target: {random: 8}, duration_ms: 2320}]
+simulator: {clock_offset_ms: 4, fsync_ms: 1}`)
 	for source.Seed = 70490; source.Seed < 70510; source.Seed++ {
 		summary, err := sim.Run(t.Context(), source, sim.Options{})
 		if err != nil {

@@ -30,8 +30,12 @@ type roundClock struct {
 
 // StartSlot schedules the first report of the new slot.
 func (a *Acceptor) StartSlot() {
-	slot := a.ctx.Slot
-	if a.slots.Retain(a.schedule.IsActive); a.log.Terms.Find(slot).IsAcceptor(a.ctx.ID) && a.schedule.RunsRounds(slot) {
+	a.slots.Retain(a.schedule.IsActive)
+	a.startInstance(a.ctx.Slot)
+}
+
+func (a *Acceptor) startInstance(slot model.Slot) {
+	if a.log.Terms.Find(slot).IsAcceptor(a.ctx.ID) && a.schedule.RunsRounds(slot) {
 		a.slots.Get(slot).waitLimit = a.getWaitLimit(slot)
 		a.SetTimer(timerRound, slot, a.ctx.Now)
 	}
@@ -218,5 +222,12 @@ func (a *Acceptor) ObserveReport(report *wire.Report) {
 // FinishSlot stops the rounds of a slot that is decided.
 func (a *Acceptor) FinishSlot(slot model.Slot) {
 	a.CancelSlotTimers(slot)
+	// On long links, a shorter stride makes instances of slots that have already begun.
+	previous := a.decisions.GetStride(slot)
+	for later := slot + 1; later <= a.ctx.Slot && a.decisions.GetStride(later) < previous; later++ {
+		if previous.RoundDown(later) != later && !a.HasTimer(timerRound, later) {
+			a.startInstance(later)
+		}
+	}
 	a.replanFirstReport(a.decisions.GetNextInstance(slot))
 }
