@@ -42,6 +42,7 @@ over 16 s to mark them. The table counts 600 generated runs of 3 to 21 controlle
 | The time between decisions is the cost of an instance | Declared links of 100 ms took a stride, although their instances overlap |
 | No minimum from the declared links | [N247](bug-n247-few-good-links-are-overloaded.md) failed on 2 of 10 seeds, because the overload came before the stride |
 | A stride with little headroom is tried every 256 s | On 50 ms links, a fault of 10 s refused slots for 182 s more. Now only a failed attempt delays the next |
+| Acceptors open an instance only at its start | On long links, a fall left the slots that had begun to recovery. With the earlier falls, 44 of the 600 runs above exceeded the round bound, and 25 once acceptors opened those slots |
 
 ## Slow disks
 
@@ -52,13 +53,15 @@ With syncs of 500 ms, only about a quarter of the slots have complete counts (T5
 
 ## Measurements
 
-None of the ten emergency scenarios takes a stride.
+Neither the storm nor any of the ten emergency scenarios takes a stride, in one run each.
 
 | Runs | Count | No recovery | Round bound exceeded |
 |---|--:|--:|--:|
 | Generated or earlier failures, mostly up to 40 controllers, without strides | 1,341 | 7 | 5 |
 | The same, on the first build with strides | 1,341 | 3 | 2 |
 | Earlier failures of large clusters, on that build | 42 | 4, of which 2 were then fixed | 2 |
+| Earlier failures of small clusters, on a late build | 41 | 1 | 1 |
+| New seeds of up to 40 controllers on that build, 400 with permanent kills | 1,400 | 0 | 1 |
 
 On real processes, 300 controllers shared one core with 300 busy loops for 30 s. Their outputs were valid 2.6, 3.1, 3.4 and
 6.0 s after that, on a host with other load. **Without strides it took 1.7 s**, in one run. Each run ended with an action
