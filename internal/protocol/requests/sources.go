@@ -3,6 +3,7 @@ package requests
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -90,6 +91,7 @@ func (s *source) isOpen(w *write) bool {
 }
 
 func (r *Registry) isDeclared(name string) bool {
+	name = strings.TrimSuffix(name, model.LoopbackSourceSuffix)
 	return r.config.Cluster.FindSource(name)&r.config.Cluster.GetSiteSources(r.config.ID) != 0
 }
 
