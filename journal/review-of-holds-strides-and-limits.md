@@ -1,6 +1,6 @@
 # Review of the tests and known issues that per-site bounds and strides replaced
 
-This review is model-labelled. The reviewer wrote none of the changes. It covers 1fb2fd03 to 588a921d.
+This review is model-labelled. The reviewer wrote none of the changes. It covers 1fb2fd03 to bd76ea62.
 
 It compared the names of all Go tests, of which over 300 were gone, and read the diffs of the checker, the audit's checks and the acceptance tests.
 The restated scripts in repro/, and most restated unit tests, were judged only by their authors' descriptions.
