@@ -1,0 +1,62 @@
+# Three cases in which outputs still differ (N520 to N522)
+
+All figures are simulated. None of the three is fixed, and no option below has been built.
+
+## N520: a fast drift stays within a dependent's clock bound
+
+In campaign seed 11319, two valid outputs differed for 8 ms more than the checker allows. One of its 13 faults suffices: four of 12 clocks on
+64 kbit/s drift by -10,723 ppm for 7.7 s, which is 83 ms. The guarantees assume 100 ppm.
+
+| Failing seeds of 200 | 1fb2fd03 | 384e1ef7 |
+|---|--:|--:|
+| Only the drift | 23 | 16 |
+| All 13 faults | 25 | 21 |
+
+The sites apply the same slots. The drifting one changes up to 82 ms after the boundary, and the checker allows 73.4 ms.
+The trace of controller 7, a dependent, in seed 64:
+
+- Timestamps expose the drift after about 3 s, and the controller then probes once per second.
+- The new frames are [-14, 78], [-5, 101], [8, 98] and [-3, 81] ms from its clock. None refutes the clock, because the tolerance is 12 ms.
+- **Its bound is 102 ms,** because the acceptors' links are narrow too. So the last of these frames still verifies the clock.
+
+The engine thus keeps its own bound. `getClockError` in the checker allows for one round trip, but a dependent's frame contains two: its own and the acceptor's.
+The first guess, that an old frame is kept for too long, is no explanation, because the newest frame verifies the clock too.
+
+Options: probe a suspect clock against a majority directly, which halves the frame's width and costs probes; or delay validity around each boundary by
+the offset that timestamps prove, about 60 ms here, as `Standing.Lead` does after a step. A single sender with a fast clock must not trigger the latter.
+
+## N521: suspended states prolong a split after a mass restart
+
+In `hundreds-write-on-narrow-links.yaml` (seed 9600619), outputs differ for 10.5 s at an action delay of 13 to 14 slots:
+
+| Slots | State |
+|---|---|
+| 113 to 132 | 278 of 296 sites are killed and restart |
+| 133 to 147 | Slots are decided. 266 sites show their stored 799 MW, up to 12 that had stopped earlier show 899 MW, and 9 with old disks show none |
+| 148 | 262 sites are live |
+| 150 | Slot 137 is marked and due. Its output, 534 MW, is below the 799 MW that sites last applied. It is suspended, so every site withholds it |
+| 157 | The first marked state that is not suspended |
+| 171 | Slot 157 is due, and 283 sites apply 534 MW |
+
+No site is armed from slot 133 to 170. The split begins with the stored outputs, but its last 5.25 s come from the suspension: coordinators
+end it only once a mark is due, and that decision takes another action delay.
+
+With 9 sites, of which one stops 5 s before the others, six seeds:
+
+| Longest difference, s | 1fb2fd03 | 384e1ef7 |
+|---|---|---|
+| 100 ms links | 2.5 to 4.5, median 2.75 | 3.5 to 5.5, median 3.75 |
+| 5 ms links | 0.0001 | 0.0001 |
+
+Options: applying every suspended state would shed for a request that ended during the outage. Applying one only where it lowers the
+site's output and is not below the demand avoids that, but restores load while the restoration timers are postponed. Ending the suspension at a mark that is not due yet
+would save most of an action delay. Each changes the output specification, and needs its exhaustive search.
+
+## N522: single sites lose their lease behind 400 ms
+
+With 200 sites and the reference loss, 2 of 6 runs fail the recovery check, each naming one site. In a third run, outputs differ for 2 s.
+With 50 sites, none of 12 runs fails; with 40 sites and 1% loss, 4 of 12 do.
+
+In the one traced run, with 40 sites, the action delay is at its maximum of 31 slots, and the stride is 4. A lease's slot is usually 11 to 17 slots old,
+and both sites that were fenced late in the run had one of 23 slots. That margin of 1.5 s is less than two round trips, so one failed repair probably
+ends a lease. The lost datagrams were not traced. A longer action delay needs another bit in the [roster ID](long-delays.md); more copies of the decision would need none.
