@@ -35,3 +35,19 @@ The invalid time is the 5 to 9 s until the delay is recorded. At 300 and 400 ms,
 
 - Three coordinators proposed three initial rosters for good: one held the previous roster, one had restarted, and one had seen a decision. 2 of 100 runs stalled, and none since those without the roster agree.
 - After a staggered restart with t acceptors dead, the backoff left a certifier few polls, and running sites were unlisted. With full polls, 5 of 41 runs still have a site that is live late (T6), against 5 of 20 without them, and 2 of 20 before the changes above.
+
+## Reordering can look steady
+
+Reordering by up to 2.8 s sometimes gave six round trips within a quarter of the shortest. The false slowdown of 440 ms then kept slots open for seconds after the fault.
+Failures of `slowdown-measured-during-reordering`, simulated:
+
+| Round trips | Spread | Failing seeds |
+|--:|---|---|
+| No long delay is believed (1fb2fd03) | | 0 of 300 |
+| 6 | A quarter | 9 of 300 |
+| 6 | Also at most 100 ms | 10 of 600 |
+| 6 | Also at most 50 ms | 8 of 600 |
+| 9 | Also at most 100 ms | 4 of 600 |
+| **12, which is the rule** | **Also at most 100 ms** | 2 of 600 |
+
+Seed 230 also fails if no run counts as steady. It and seed 325 remain under T1. The longer run delays the discovery of a real delay, which was not timed.

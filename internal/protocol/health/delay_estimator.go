@@ -13,7 +13,10 @@ import (
 const toleratedExcess = timeconst.SkewAllowance - wire.TimestampUnit
 
 // minSteadyCount round trips of about equal length show that a long delay is propagation.
-const minSteadyCount = 6
+const minSteadyCount = 12
+
+// maxSteadySpread bounds the jitter of such round trips. Reordering by seconds often gives several within a quarter of each other.
+const maxSteadySpread = 100 * time.Millisecond
 
 // delaySample is a one-way delay between the controller and a peer. It shows the slower of the two links.
 type delaySample struct {
@@ -34,7 +37,7 @@ type lateRun struct {
 	totalExcess time.Duration
 	// firstRoundTripAt is the monotonic time of the first round trip, or 0, and shortest the least delay of the round trips.
 	firstRoundTripAt, shortest time.Duration
-	// steadyCount counts the last round trips in a row that are within a quarter of shortest.
+	// steadyCount counts the last round trips in a row that are within a quarter of shortest, and within maxSteadySpread.
 	steadyCount int
 	// isLateBothWays is set once a round trip was late in both directions. They follow each other, so one stall cannot delay both.
 	isLateBothWays bool
@@ -82,7 +85,7 @@ func (e *delayEstimator) observeSample(sample *delaySample) (shortest time.Durat
 		run.lastPeer, run.peerChanges = sample.peer, run.peerChanges+1
 	}
 	if sample.isRoundTrip {
-		if run.steadyCount++; (sample.delay - run.shortest).Abs() > run.shortest/4 {
+		if run.steadyCount++; (sample.delay - run.shortest).Abs() > min(run.shortest/4, maxSteadySpread) {
 			run.steadyCount = 1
 		}
 		run.firstRoundTripAt, run.shortest = cmp.Or(run.firstRoundTripAt, sample.arrivedAt), min(cmp.Or(run.shortest, sample.delay), sample.delay)
