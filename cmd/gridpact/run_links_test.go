@@ -50,7 +50,9 @@ func TestRunEmulatesTrunksAndLinkChanges(t *testing.T) {
 	// The change must also hold for the processes that start after it.
 	start, end := findFaultInterval(t, records, 8, history.FaultLink)
 	decisions := filterRecords(selectRecords(records, history.KindDecided), func(record history.Record) bool {
-		return record.Controller == 8 && record.Slot.GetStart() > start && record.At < end
+		// A busy host can take a stride, whose refused slots need no datagram.
+		isImplied := record.Decision.Round == model.ImpliedRound
+		return record.Controller == 8 && record.Slot.GetStart() > start && record.At < end && !isImplied
 	})
 	for _, record := range decisions {
 		if latency := record.At - record.Slot.GetStart(); latency < changedDelay {
