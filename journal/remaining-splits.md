@@ -1,8 +1,8 @@
-# Three cases in which outputs still differ (N520 to N522)
+# Three cases in which outputs still differ (N521 to N523)
 
 All figures are simulated. None of the three is fixed, and no option below has been built.
 
-## N520: a fast drift stays within a dependent's clock bound
+## N523: a fast drift stays within a dependent's clock bound
 
 In campaign seed 11319, two valid outputs differed for 8 ms more than the checker allows. One of its 13 faults suffices: four of 12 clocks on
 64 kbit/s drift by -10,723 ppm for 7.7 s, which is 83 ms. The guarantees assume 100 ppm.

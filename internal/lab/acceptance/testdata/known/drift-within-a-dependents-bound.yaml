@@ -1,4 +1,4 @@
-# N520: had the valid output
+# N523: had the valid output
 name: drift-within-a-dependents-bound
 controllers: 12
 max_faults: 3
