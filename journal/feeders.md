@@ -8,7 +8,7 @@ A share is a number, and a site can only open breakers. With feeders of 8 MW, th
 a failed breaker is invisible, a hospital cannot be exempted, and the same customers stay off for a whole event.
 
 The chosen design puts an 11-byte **window** into each decision. It selects feeders from one fleet-wide **merit order**, so sites cannot disagree about them.
-Acknowledgements sum what is really off, and the next decisions correct the window. `internal/protocol/allocation` has the rules.
+Acknowledgements sum what is really off, and the next decisions correct the window. `internal/protocol/setpoint/allocation` has the rules.
 
 ## The table
 
@@ -28,7 +28,7 @@ These and the timings below are single runs of `-bench Largest` on a busy AMD EP
 ## The rules in a closed loop
 
 The tests simulate slots, without the engine or a network: 1,000 sites with 1 to 16 generated feeders of 2 to 12 MW. Loads deviate by 15% for each site and 20% for each feeder, meters by 2%, and breakers take 250 to 750 ms.
-Loads do not drift, the load factor is never stale, and no message to a witness is lost. CI runs 3 seeds. The table has 1,000 (`go test ./internal/protocol/allocation -run Rise -v -seeds 1000`).
+Loads do not drift, the load factor is never stale, and no message to a witness is lost. CI runs 3 seeds. The table has 1,000 (`go test ./internal/protocol/setpoint/allocation -run Rise -v -seeds 1000`).
 
 Cells give the settled error in MW, from the minimum to the 99th percentile. The last column is the 99th percentile of the time from the application to the last breaker operation, for the slowest order.
 

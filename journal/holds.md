@@ -89,7 +89,7 @@ one confirming site is dead and the other hands over to a third. So all k leave 
 ## Restoration policies on a real trace
 
 The table shows the frequency of Great Britain on 9 August 2019, through a relay without hysteresis that asks for 30 MW at each of
-49.5, 49.1 and 48.8 Hz. It is simulated by `go test -v -run 2019 ./internal/protocol/requests`.
+49.5, 49.1 and 48.8 Hz. It is simulated by `go test -v -run 2019 ./internal/protocol/stage/requests`.
 
 | Policy | Successive outputs, MW |
 |---|---|

@@ -23,7 +23,7 @@ the initial state. That adds no states, needs no fairness, and also checks the d
 ## Defects
 
 These five were found by reading the code while planning the model, and each was first shown by a failing test in
-`internal/protocol/requests/counterexamples_test.go`. Spin then refuted each old rule.
+`internal/protocol/stage/requests/counterexamples_test.go`. Spin then refuted each old rule.
 
 | Defect | Output in the test, kW | Fix | Macro |
 |---|---|---|---|

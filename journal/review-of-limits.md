@@ -69,10 +69,10 @@ Each ran the campaign's seeds 1 to 150 with up to 16 controllers, until 12 runs 
 | An older command applies | 3 | |
 | A fall although a group is absent | 2 | |
 | Replicas adopt nothing | 1 | |
-| Stored records are ignored | 0 | `protocol/requests` |
-| Unverified copies count | 0 | `protocol/requests` |
+| Stored records are ignored | 0 | `protocol/stage/requests` |
+| Unverified copies count | 0 | `protocol/stage/requests` |
 | An unblock revives requests | 0 | `protocol` |
-| Steps are ignored | 0 | `protocol/clocksync` |
+| Steps are ignored | 0 | `protocol/liveness/clocksync` |
 | A timeout certificate grants every level | 0 for promise 4 | † `TestTimeoutCertificateClaimsNoMarkOfALiveController` |
 
 The checker reports each of the last five in a scenario written for it. So the quick campaign is too short for them, but not blind.

@@ -5,7 +5,7 @@ that lost or changed lines, through 4eebf39. No file in scenarios/ and no existi
 
 ## Weaker, and now an expected failure
 
-All follow from [the quorum rule](hold-quorums.md). The strict forms are in internal/protocol/requests/quorum_known_issues_test.go.
+All follow from [the quorum rule](hold-quorums.md). The strict forms are in internal/protocol/stage/requests/quorum_known_issues_test.go.
 All three give the correct result on bdbd3e2 (run), so they are regressions.
 
 | Change | Verdict | Strict form |

@@ -1,5 +1,5 @@
 /*
- * One change of the configuration with two rivals, as in internal/protocol/epochs. The model assumes the property of chain.pml:
+ * One change of the configuration with two rivals, as in internal/protocol/reconfig/epochs. The model assumes the property of chain.pml:
  * a slot derives from the newest timely slot, or from any later one. Controllers miss any decision, and learn the others at any time.
  *
  * Properties:

@@ -14,7 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/csvtable"
 	"github.com/mistral-grid/gridpact/internal/plan"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 )
 
 const unsupportedFeedersUsage = " (controllers of this version refuse a feeder table)"

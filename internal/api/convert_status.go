@@ -4,7 +4,7 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shares"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 )
 
 func (s *service) convertStatus(status model.Status) client.Status {

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/client"
-	"github.com/mistral-grid/gridpact/internal/protocol/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 

@@ -7,8 +7,8 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 	"github.com/mistral-grid/gridpact/internal/sitekey"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )

@@ -12,9 +12,9 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/csvtable"
 	"github.com/mistral-grid/gridpact/internal/inputfile"
-	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
 )
 
 const maxFeederTableBytes = 64 << 20

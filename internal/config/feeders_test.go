@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/csvtable"
-	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 

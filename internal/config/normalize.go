@@ -3,8 +3,8 @@ package config
 import (
 	"slices"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 )
 
 // Normalize returns the one form that all equivalent, valid configurations share: the committee is explicit, zones and link

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 )
 
 // BuildSuccessor completes edited as the configuration that follows current: each controller that it

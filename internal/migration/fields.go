@@ -6,7 +6,7 @@ import (
 	"math"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
 // The released output states consist of these fields, each relative to the state's slot:

@@ -3,9 +3,9 @@ package migration
 import (
 	"slices"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
 // maxListedSites bounds the blocks of a released state, and the sites that it names as holders.

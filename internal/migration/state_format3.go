@@ -4,7 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
 // An output state of formats 3 to 5 is a varint of these flags, followed by the section of each set flag in the order in

@@ -9,9 +9,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/config"
-	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
-	"github.com/mistral-grid/gridpact/internal/protocol/epochs"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/epochs"
 )
 
 // buildConfiguration does not block the event loop, however large change is.

@@ -26,7 +26,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/node/sources"
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/sitekey"
 	"github.com/mistral-grid/gridpact/internal/storage"
 )

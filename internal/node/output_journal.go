@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shares"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 )
 
 // journalOutputs buffers the output changes among events, and reports whether the output's value changed. The

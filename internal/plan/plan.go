@@ -10,7 +10,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/plan/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 

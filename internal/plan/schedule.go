@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 )
 
 // Schedule summarizes what the controllers derive from a configuration. It takes no simulation.

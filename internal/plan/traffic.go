@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 )
 
 const slotsPerMonth = float64(30 * 24 * time.Hour / model.SlotDuration)

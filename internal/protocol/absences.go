@@ -3,10 +3,10 @@ package protocol
 import (
 	"fmt"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/absence"
+	"github.com/mistral-grid/gridpact/internal/protocol/liveness/absence"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 // This file holds the driver's calls for maintenance and for a clean shutdown.

@@ -1,12 +1,12 @@
 package protocol
 
 import (
-	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
-	"github.com/mistral-grid/gridpact/internal/protocol/health"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/votelog"
+	"github.com/mistral-grid/gridpact/internal/protocol/liveness/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
-	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 // This file routes what is not on a slot's critical path.

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/health"
+	"github.com/mistral-grid/gridpact/internal/protocol/liveness/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 // Each call appends its results to effects.

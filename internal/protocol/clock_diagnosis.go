@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/clock"
 )
 
 func (e *Engine) explainUnverifiedClock(now model.Instant) string {

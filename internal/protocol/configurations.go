@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
-	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
-	"github.com/mistral-grid/gridpact/internal/protocol/epochs"
-	"github.com/mistral-grid/gridpact/internal/protocol/health"
-	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/liveness/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/step"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/epochs"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 )
 
 // This file holds the driver's calls for the configuration epochs, and connects them to the other components.

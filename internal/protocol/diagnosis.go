@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/catchup"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
-	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
+	"github.com/mistral-grid/gridpact/internal/protocol/repair/catchup"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 const (

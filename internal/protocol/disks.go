@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 )
 
 // This file routes what lets an acceptor count for quorums again after a start.

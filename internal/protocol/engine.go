@@ -9,10 +9,10 @@ package protocol
 import (
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/rounds"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/stage/rounds"
 )
 
 // leafDatagrams is what any controller may need of its budget in one slot, repairs included.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 func TestProposalStandsFromTheNextCutOffUntilItEnds(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/terms"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/terms"
 )
 
 // FuzzEngineSurvivesAuthenticMessagesDuringAChange is FuzzEngineSurvivesAuthenticMessages from any stage of a change of the members, and of the committee or not.

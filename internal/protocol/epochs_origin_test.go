@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 

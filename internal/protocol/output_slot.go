@@ -2,7 +2,7 @@ package protocol
 
 import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
 // missingDecisionTimeoutSlots is how long FindOutputSlot waits for catch-up to supply an earlier decision.

@@ -1,12 +1,12 @@
 package protocol
 
 import (
-	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/requests"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/stage/requests"
 )
 
 // This file connects the registry of requests to the other components.

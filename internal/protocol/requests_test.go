@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol"
-	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/clock"
 )
 
 func (c *cluster) setProposal(id model.NodeID, request model.ProposalRequest) (first model.Slot, err error) {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 // A driver whose sends take time encloses each in BeginSend and EndSend or CancelSend, before its next engine call. All times are monotonic.

@@ -3,9 +3,9 @@ package protocol
 import (
 	"slices"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 // A controller that has restarted or was absent can lack the state against which a message is a delta.

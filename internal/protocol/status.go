@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/actuation"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
-	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/stage/actuation"
 )
 
 func (e *Engine) getStanding(now model.Instant) actuation.Standing {

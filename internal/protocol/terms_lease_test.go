@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 )
 
 func TestLeasesEndEarlierOnlyWithoutAFrameOfThePreviousCommittee(t *testing.T) {

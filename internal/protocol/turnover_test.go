@@ -7,7 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 // Of the first epoch's members, only the holder still runs when the absent one returns. It is no acceptor in that epoch.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shares"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 )
 
 // Event combines the sites' records of consecutive slots. It is not safe for concurrent use.

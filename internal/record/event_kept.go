@@ -7,7 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shares"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 )
 
 // This file accounts for the load that equipment keeps shed while its controller is down, cut off or in maintenance.

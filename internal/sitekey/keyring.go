@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 // maxCachedPairCount bounds the HMAC states, which take about 1 kB each. A miss takes a few microseconds.

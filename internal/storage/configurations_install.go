@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
 )
 
 // maxInstallLeadSlots is how far the start of an installed epoch may be after the installing host's present.

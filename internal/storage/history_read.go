@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 )
 
 // noSlot is the oldest slot of an empty history.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/clock"
 )
 
 // ErrUnprovenRewind means that the slots which a rewind would set aside may have been decided at their true time.

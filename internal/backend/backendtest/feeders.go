@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
-	"github.com/mistral-grid/gridpact/internal/protocol/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 )
 
 // Feeders implements backend.FeederBackend with the real rules of a site. The mutex of its Backend guards it.

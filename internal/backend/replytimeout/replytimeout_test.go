@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
 func TestDecisionTimeoutCoversTheLastSlotThatCanCompleteACommand(t *testing.T) {

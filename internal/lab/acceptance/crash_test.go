@@ -6,8 +6,8 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
-	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 )
 
 func TestCoordinatorChainCostsOneRoundPerSet(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 func formatIDs(ids []model.NodeID) string { return strings.ReplaceAll(fmt.Sprint(ids), " ", ", ") }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 // The controller gets every decision, so it keeps its lease, but gets no verdict and sends no acknowledgement.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 func TestSteadySlotsHalveTheAcknowledgementsAndKeepCountsAndFirstAction(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 // Payloads have the engine's envelope, and the smallest body that the protocol needs.

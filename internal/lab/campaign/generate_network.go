@@ -7,7 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 )
 
 // minTrunkKbitPerSite is about three times what a controller sends in a slot without faults.

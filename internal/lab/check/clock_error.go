@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 )
 
 // ListClusterFiles returns Cluster and then Changes.

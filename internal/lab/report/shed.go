@@ -9,7 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/specification"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 // standingRequest is a controller's accepted request, which stands from firstSlot until before endSlot.

@@ -5,7 +5,7 @@ import (
 	"hash/crc32"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

@@ -1,0 +1,68 @@
+package decisions
+
+import (
+	"cmp"
+	"reflect"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
+)
+
+// A resume continues from the newest checkpoint, so every change of what it keeps writes one. A write survives a kill.
+// Syncs wear the disk, so after a burst only commands and changes of the membership get one at once.
+const (
+	checkpointSyncBurst       = 4
+	checkpointSyncRefillSlots = 20
+)
+
+// checkpointTracker describes the last checkpoint that this process has written.
+type checkpointTracker struct {
+	isWritten   bool
+	summary     shedding.Summary
+	commandSlot model.Slot
+	// burstRefilledSlot is the slot from which all of checkpointSyncBurst is available.
+	burstRefilledSlot model.Slot
+}
+
+// takeSync reports whether the burst has a sync left in slot, and uses it.
+func (c *checkpointTracker) takeSync(slot model.Slot) bool {
+	if c.burstRefilledSlot-slot > (checkpointSyncBurst-1)*checkpointSyncRefillSlots {
+		return false
+	}
+	c.burstRefilledSlot = max(c.burstRefilledSlot, slot) + checkpointSyncRefillSlots
+	return true
+}
+
+// updateCheckpoint stores the value of entry, unless the last checkpoint gives a resume the same result.
+func (w *Writer) updateCheckpoint(entry *Entry) {
+	slot, previous, last := entry.GetSlot(), &w.newestValue, &w.checkpoint
+	if slot <= previous.Slot {
+		return
+	}
+	state := shedding.DecodeState(slot, entry.Value)
+	summary, commandSlot := state.GetSummary(), state.GetLastCommandSlot()
+	needsSync := !last.isWritten || commandSlot > last.commandSlot ||
+		entry.Value.Epoch != previous.Value.Epoch || !hasSameTransitions(entry.Value.Roster, previous.Value.Roster)
+	if !needsSync && reflect.DeepEqual(&summary, &last.summary) {
+		return
+	}
+	last.isWritten, last.summary, last.commandSlot = true, summary, commandSlot
+	record := entry.Record
+	record.CheckpointValue, record.NeedsCheckpointSync = new(entry.Value), needsSync || last.takeSync(slot)
+	w.ctx.Effects.Records = append(w.ctx.Effects.Records, record)
+}
+
+// GetStoredPredecessor is GetPredecessor with the checkpoint of an earlier process, for acceptors that may have lost every vote.
+func (t *Table) GetStoredPredecessor(slot model.Slot) consensus.Predecessor {
+	newest := t.GetPredecessor(slot)
+	if checkpoint := t.History.GetCheckpoint(); checkpoint.Slot != 0 && checkpoint.Slot < slot {
+		// It ranks below every vote of its original slot.
+		id := cmp.Or(roster.DetachID(checkpoint.Value.Roster, t.transitions), checkpoint.Value.Roster)
+		base := shedding.Base{Slot: checkpoint.Slot, Value: checkpoint.Value}
+		value := model.Value{Roster: id, Output: shedding.RecoverState(base, base.Slot, base.Value.Output.Kilowatts), Epoch: base.Value.Epoch}
+		newest.Merge(consensus.Predecessor{Slot: checkpoint.Slot, Ballot: checkpoint.Ballot, Value: value})
+	}
+	return newest
+}

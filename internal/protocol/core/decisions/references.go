@@ -1,0 +1,84 @@
+package decisions
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+)
+
+// maxFetchedStates exceeds the number of references that the senders use at one time.
+const maxFetchedStates = 8
+
+// references tracks the state against which messages carry deltas. It is that of the newest certificate's anchor,
+// which every counted controller has acknowledged. While certificates are missing, it is that of the decision before the newest.
+type references struct {
+	reference wire.StateReference
+	// certifiedSlot and certifiedExcluded describe the newest certificate.
+	certifiedSlot     model.Slot
+	certifiedExcluded roster.Set
+	fetchedStates     []wire.StateReference
+	stateEncoder      wire.StateEncoder
+}
+
+func (t *Table) hasRecentCertificate() bool {
+	entry := t.FindDecided(t.certifiedSlot)
+	return entry != nil && t.IsMarkRecent(entry, t.ctx.Slot)
+}
+
+func (w *Writer) adoptCertifiedReference(anchor *Entry, excluded roster.Set) {
+	if slot := anchor.GetSlot(); slot > w.certifiedSlot && anchor.Value.Output.Present {
+		w.reference = wire.StateReference{Slot: slot, Encoded: anchor.Value.Output.Encoded}
+		w.certifiedSlot, w.certifiedExcluded = slot, excluded
+	}
+}
+
+// advanceReference precedes the recording of a new decision.
+func (w *Writer) advanceReference() {
+	if newest := &w.newestValue; newest.Slot > w.reference.Slot && !w.hasRecentCertificate() {
+		w.reference = wire.StateReference{Slot: newest.Slot, Encoded: newest.Value.Output.Encoded}
+	}
+}
+
+func (t *Table) getReference() wire.StateReference {
+	reference := t.reference
+	reference.IsUnconfirmed = reference.Slot != t.certifiedSlot || !t.hasRecentCertificate()
+	return reference
+}
+
+// SelectReference returns the reference for a message to receiver.
+func (t *Table) SelectReference(receiver model.NodeID) wire.StateReference {
+	reference := t.getReference()
+	reference.IsUnconfirmed = reference.IsUnconfirmed || t.certifiedExcluded.Contains(receiver)
+	return reference
+}
+
+// FindState returns the encoded output state of a decided slot, and false unless that is in memory.
+func (t *Table) FindState(slot model.Slot) (encoded string, isKnown bool) {
+	if entry := t.FindDecided(slot); entry != nil && entry.HasValue() {
+		return entry.Value.Output.Encoded, true
+	}
+	if index := slices.IndexFunc(t.fetchedStates, func(state wire.StateReference) bool { return state.Slot == slot }); index >= 0 {
+		return t.fetchedStates[index].Encoded, true
+	}
+	return t.reference.Encoded, slot == t.reference.Slot
+}
+
+// RememberState makes a state that a peer has sent known to FindState.
+func (w *Writer) RememberState(state wire.StateReference) {
+	w.fetchedStates = append(w.fetchedStates[max(0, len(w.fetchedStates)+1-maxFetchedStates):], state)
+}
+
+// CountStateBytes returns how many bytes the output state of value typically takes in a message that is sent now.
+func (t *Table) CountStateBytes(value model.Value) int {
+	return t.stateEncoder.CountBytes(t.getReference(), value.Output.Encoded)
+}
+
+// GetNewestStateBytes returns the Entry.StateBytes of the newest decision, or 0 if that has left the window.
+func (t *Table) GetNewestStateBytes() int {
+	if entry := t.FindDecided(t.newestValue.Slot); entry != nil {
+		return entry.StateBytes
+	}
+	return 0
+}

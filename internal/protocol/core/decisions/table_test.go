@@ -1,0 +1,33 @@
+package decisions
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+)
+
+const testSlot model.Slot = 7_200_000_000
+
+type emptyHistory struct{ model.History }
+
+func (emptyHistory) GetRecord(model.Slot) (model.SlotRecord, bool) { return model.SlotRecord{}, false }
+
+func newTable() *Writer {
+	table := New(&step.Context{Now: testSlot.GetStart(), Effects: &step.Effects{}}, overlay.NewTopology(model.NewCluster(8, 1, 2)), emptyHistory{})
+	enterSlot(table, testSlot)
+	return table
+}
+
+func enterSlot(table *Writer, slot model.Slot) {
+	table.ctx.Slot, table.ctx.Now = slot, slot.GetStart()
+	table.StartSlot()
+}
+
+func TestDecisionWithoutARosterIsIgnored(t *testing.T) {
+	if table := newTable(); table.LearnValue(1, &wire.Decide{Slot: testSlot, IsTimely: true}) || table.FindDecided(testSlot) != nil {
+		t.Error("the table has learned a value with roster.UnknownID")
+	}
+}

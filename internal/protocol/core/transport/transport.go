@@ -1,0 +1,173 @@
+// Package transport authenticates and counts a controller's datagrams, and keeps what that shows about each peer.
+package transport
+
+import (
+	"errors"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
+)
+
+const (
+	// restartMargin is how long before the start a datagram may be stamped, since the clocks differ.
+	restartMargin = 40 * time.Millisecond
+	// countedSlots is how many slots' counts are kept.
+	countedSlots = knowledge.WindowSlots
+)
+
+type slotCounts struct {
+	slot model.Slot
+	sent model.Counts
+}
+
+// Transport is the only way in and out of the engine.
+type Transport struct {
+	endpoint   *wire.Endpoint
+	references References
+	counters   model.Counters
+	counts     [countedSlots]slotCounts
+	// exactFrom is the first slot of which this run has counted every datagram.
+	exactFrom model.Slot
+	// rejectedAt holds, for each peer whose last datagram failed authentication, the monotonic time of that.
+	rejectedAt map[model.NodeID]time.Duration
+	// nextRelease is the result of GetNextRelease.
+	nextRelease time.Duration
+}
+
+// New returns the transport of a controller that starts at the monotonic time startedAt.
+func New(id model.NodeID, clusterSize int, authenticator wire.Authenticator, startedAt time.Duration) *Transport {
+	return &Transport{
+		endpoint:    wire.NewEndpoint(id, clusterSize, authenticator, startedAt, restartMargin),
+		rejectedAt:  map[model.NodeID]time.Duration{},
+		nextRelease: model.Never,
+	}
+}
+
+// Receive authenticates and decodes a datagram. Most tags cover bits of the receiver's clock, so
+// a failure counts against the peer's key only if isTimeKnown, or if the tag does not depend on the clock.
+func (t *Transport) Receive(ctx *step.Context, payload []byte, isTimeKnown bool) (received wire.Received, isAuthentic bool) {
+	received, err := t.endpoint.Open(model.Instant{Wall: ctx.Now, Monotonic: ctx.Instant.Monotonic}, payload)
+	t.counters.ReceivedBytes += uint64(len(payload) + model.HeaderOverheadBytes)
+	switch {
+	case err == nil:
+		t.counters.ReceivedDatagrams++
+		ctx.Governor.CountReceived()
+		if len(t.rejectedAt) > 0 {
+			delete(t.rejectedAt, received.Sender)
+		}
+	case errors.Is(err, wire.ErrForged):
+		if t.counters.ForgedDatagrams++; isTimeKnown || received.HasFullTimestamp {
+			t.rejectedAt[received.Sender] = ctx.Instant.Monotonic
+		}
+	case errors.Is(err, wire.ErrReplayed):
+		t.counters.ReplayedDatagrams++
+	default:
+		t.counters.MalformedDatagrams++
+	}
+	return received, err == nil
+}
+
+// Meter observes the datagrams that leave.
+type Meter interface {
+	// Stamp may add to a bundle just before it is sealed.
+	Stamp(bundle *step.Bundle)
+	ObserveSent(payloadBytes int)
+	// GetEgressTimes returns how long a typical datagram that is sent now waits for the link, and how long it then occupies it.
+	GetEgressTimes() (queueTime, serializationTime time.Duration)
+}
+
+// sendBundle seals the bundle at index of the outbox into the effects. It splits one that exceeds a datagram.
+func (t *Transport) sendBundle(ctx *step.Context, meter Meter, index int) {
+	bundle := &ctx.Outbox[index]
+	meter.Stamp(bundle)
+	sentAt := ctx.Now + bundle.QueueTime + time.Duration(bundle.CopyIndex)*time.Millisecond
+	payload := t.endpoint.SealWithReference(bundle.To, sentAt, t.selectReference(bundle), bundle.GetMessages()...)
+	if len(payload) > wire.MaxDatagramBytes {
+		if !ctx.SplitBundle(index) {
+			t.counters.ThrottledDatagrams++
+		}
+		return
+	}
+	meter.ObserveSent(len(payload))
+	t.counters.SentDatagrams++
+	t.counters.SentBytes += uint64(len(payload) + model.HeaderOverheadBytes)
+	datagram := step.Datagram{To: bundle.To, Slot: ctx.Slot, Payload: payload, IsReply: bundle.IsReply}
+	t.countDatagram(&datagram, 1)
+	ctx.Effects.Datagrams = append(ctx.Effects.Datagrams, datagram)
+}
+
+// countDatagram adds datagram to the counts of its slot if sign is 1, and subtracts it if sign is -1.
+func (t *Transport) countDatagram(datagram *step.Datagram, sign int) {
+	counts := &t.counts[uint64(datagram.Slot)%countedSlots]
+	if counts.slot != datagram.Slot {
+		*counts = slotCounts{slot: datagram.Slot}
+	}
+	counts.sent.Datagrams += uint32(sign)
+	counts.sent.Bytes += uint32(sign * (len(datagram.Payload) + model.HeaderOverheadBytes))
+	if !datagram.IsReply {
+		counts.sent.Calls += uint32(sign)
+	}
+}
+
+// InvalidateCounts records that the time has jumped from one slot to another, so that the counts of both are wrong.
+func (t *Transport) InvalidateCounts(from, to model.Slot) {
+	t.exactFrom = min(max(t.exactFrom, from+1, to+1), to+2*countedSlots)
+	// After a step back, the later slots come again. Their entries survive until then if the slots that share them send nothing.
+	for index := range t.counts {
+		if t.counts[index].slot > to {
+			t.counts[index] = slotCounts{}
+		}
+	}
+}
+
+// GetSent returns what the controller sent in slot, and false unless that is exact and final.
+func (t *Transport) GetSent(ctx *step.Context, slot model.Slot) (model.Counts, bool) {
+	if slot < t.exactFrom || slot >= ctx.Slot || slot <= ctx.Slot-countedSlots {
+		return model.Counts{}, false
+	}
+	if counts := &t.counts[uint64(slot)%countedSlots]; counts.slot == slot {
+		return counts.sent, true
+	}
+	return model.Counts{}, true
+}
+
+// GetCounters returns the totals since the start.
+func (t *Transport) GetCounters() model.Counters { return t.counters }
+
+// ListRejectedPeers returns the peers whose last datagram failed authentication, at the monotonic time since or later.
+func (t *Transport) ListRejectedPeers(since time.Duration) (peers []model.NodeID) {
+	for id, rejectedAt := range t.rejectedAt {
+		if rejectedAt >= since {
+			peers = append(peers, id)
+		}
+	}
+	return peers
+}
+
+// SetTagContext sets wire.Endpoint.GetTagContext.
+func (t *Transport) SetTagContext(getContext func(model.Slot) uint64) {
+	t.endpoint.GetTagContext = getContext
+}
+
+// References supplies the output states against which messages carry deltas.
+type References interface {
+	SelectReference(receiver model.NodeID) wire.StateReference
+	FindState(slot model.Slot) (encoded string, isKnown bool)
+}
+
+// SetReferences enables deltas against earlier slots.
+func (t *Transport) SetReferences(references References) {
+	t.references, t.endpoint.FindState = references, references.FindState
+}
+
+func (t *Transport) selectReference(bundle *step.Bundle) (reference wire.StateReference) {
+	if t.references != nil {
+		reference = t.references.SelectReference(bundle.To)
+	}
+	// The receiver of a reply may have asked after a restart.
+	reference.IsUnconfirmed = reference.IsUnconfirmed || bundle.IsReply && bundle.CopyIndex == 0
+	return reference
+}

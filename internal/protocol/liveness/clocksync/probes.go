@@ -1,0 +1,107 @@
+package clocksync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/clock"
+)
+
+// probeAcceptor sends one probe to a random acceptor. A dependent asks for the committee's result, and an acceptor for that member's clock.
+func (s *Synchronizer) probeAcceptor() {
+	if s.probedAt, s.isCheckPending = s.ctx.Instant.Monotonic, false; !s.isAcceptor {
+		s.attemptedAt = s.probedAt
+	}
+	s.unansweredCount++
+	probe := s.createProbe()
+	probe.ForCommittee = !s.isAcceptor
+	s.ctx.Send(s.chooseAcceptor(), budget.Probe, probe)
+}
+
+func (s *Synchronizer) createProbe() *wire.Probe {
+	return &wire.Probe{Term: s.term.ID, Token: s.createToken(), RequestsFloor: !s.log.Guard.HasFloor(), RequestsPreviousFrame: s.lacksPreviousFrame(), Origin: s.findEarlierOrigin()}
+}
+
+// measureFrame converts what the reply to a probe of the monotonic time sentAt states, after the acceptor has held it for hold.
+func (s *Synchronizer) measureFrame(stated wire.TermFrame, sentAt, hold time.Duration) clock.Frame {
+	// The wire rounds Time and Width down to microseconds.
+	interval := clock.Measure(clock.Interval{Low: stated.Time, High: stated.Time + stated.Width + 2*time.Microsecond}, sentAt+hold, s.ctx.Instant.Monotonic)
+	return clock.Frame{Interval: interval, Measured: true, UpdatedAt: sentAt, ExpiresAt: sentAt + hold + min(stated.Validity, clock.Validity), Term: stated.Term}
+}
+
+// chooseAcceptor takes the acceptors in turn, so that a dead or faulty one is not asked twice before the others.
+// It skips those that are unlisted, weak or busy, until a whole pass has had no answer.
+func (s *Synchronizer) chooseAcceptor() (id model.NodeID) {
+	// An acceptor that has refuted the clock goes first, because another can have the same drift.
+	for index := range s.read.members {
+		if peer := &s.read.members[index]; s.unansweredCount == 1 && peer.conflict.IsCurrent(s.ctx.Instant) && peer.conflict.UpdatedAt == peer.sentAt {
+			return s.term.Committee[index]
+		}
+	}
+	if s.targets == nil {
+		s.targets = slices.DeleteFunc(slices.Clone(s.term.Committee), func(id model.NodeID) bool { return id == s.ctx.ID })
+		s.ctx.Random.Shuffle(len(s.targets), func(a, b int) { s.targets[a], s.targets[b] = s.targets[b], s.targets[a] })
+	}
+	members, _ := s.decisions.GetNewestRoster()
+	// If all are skipped, the last iteration advances by one.
+	for range len(s.targets) + 1 {
+		s.targetIndex = (s.targetIndex + 1) % len(s.targets)
+		if id = s.targets[s.targetIndex]; members.IsPreferred(id) && !s.schedule.IsBusyRoot(id) || s.unansweredCount > len(s.targets) {
+			break
+		}
+	}
+	return id
+}
+
+// createToken encodes the send time, so that a reply proves a round trip within this run.
+func (s *Synchronizer) createToken() uint64 { return s.tokenSalt + uint64(s.ctx.Instant.Monotonic) }
+
+func (s *Synchronizer) sendReply(to model.NodeID, reply *wire.ProbeReply) {
+	reply.SyncDuration, reply.HasDiskFailed = s.log.GetSlowSync(s.ctx.Instant.Monotonic), s.log.Failure != nil
+	reply.Disk, reply.IsWaitingForDisks = s.log.GetDiskStatus(), s.IsWaitingForDisks()
+	reply.Configuration, reply.Term = s.GetConfigurationID(), s.term.ID
+	s.ctx.Reply(to, budget.Reply, reply)
+}
+
+// HandleProbeReply takes an acceptor's reply. It ignores one that answers no recent probe of this run.
+func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeReply) {
+	if !s.matchTerm(reply.Term) || reply.Token == 0 {
+		s.ObserveConfigurationID(from, reply.Configuration)
+		return
+	}
+	monotonic, sentAt := s.ctx.Instant.Monotonic, time.Duration(reply.Token-s.tokenSalt)
+	if sentAt >= s.startedAt && sentAt <= monotonic-reply.Hold {
+		s.observeRoundTrip(monotonic - sentAt - reply.Hold)
+	}
+	if sentAt < max(monotonic-timeconst.ProbeTimeout, s.startedAt) || sentAt > monotonic-reply.Hold || !s.term.IsAcceptor(from) || !s.ObserveConfigurationID(from, reply.Configuration) {
+		return
+	}
+	s.log.RestoreSeal(reply.Seal)
+	if s.repliedAt = monotonic; reply.SyncDuration > 0 || reply.HasDiskFailed {
+		s.LastDiskReport = DiskReport{from, reply.SyncDuration, reply.HasDiskFailed, monotonic}
+	}
+	s.LastRoundTrip = monotonic - sentAt - reply.Hold
+	if reply.PreviousFrame.Validity > 0 && s.lacksPreviousFrame() {
+		s.recordTermFrame(s.measureFrame(reply.PreviousFrame, sentAt, reply.Hold))
+	}
+	frame := s.measureFrame(wire.TermFrame{Term: reply.Term - reply.FrameTermAge, Time: reply.Time, Width: reply.Width, Validity: reply.Validity}, sentAt, reply.Hold)
+	s.unansweredCount, s.reportedHorizon = 0, max(s.reportedHorizon, reply.Horizon)
+	if s.isAcceptor {
+		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, hasFrame: reply.Validity > 0, interval: frame.Interval, horizon: reply.Horizon, origin: reply.Origin, disk: reply.Disk})
+		return
+	}
+	// A probe after probedAt is from continueFloorConfirmation, and is no attempt.
+	if s.adoptDiskWait(reply.IsWaitingForDisks); reply.HasClock && sentAt <= s.probedAt {
+		frame.Insets = clock.Insets{Low: reply.LowInset, High: reply.HighInset}
+		s.adoptReading(&reading{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin})
+		s.finishAttempt()
+	}
+	if !slices.Contains(s.read.repliers, from) {
+		s.read.repliers = append(s.read.repliers, from)
+	}
+	s.continueFloorConfirmation()
+}

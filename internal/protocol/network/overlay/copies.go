@@ -1,0 +1,165 @@
+package overlay
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
+)
+
+const (
+	// lossyPercent is the loss from which a slow leaf gets two copies instead of one.
+	lossyPercent = 0.3
+	// minCopyBudget is the budget that two copies in each direction need.
+	minCopyBudget = 24
+	maxCopies     = 2
+)
+
+// IsNarrow reports whether redundant repairs would fill the link, and so make the next slot late too.
+func (p Path) IsNarrow() bool {
+	return model.GetCapacity(membership.NarrowCapacity, p.SerializationDelay) < membership.NarrowCapacity
+}
+
+// deriveArrivals sets each position's Hop and Arrival from the send orders, and Timing.Spread.
+func (b *builder) deriveArrivals() {
+	b.Timing.Spread = 0
+	serializations := make([]int, len(b.Positions))
+	for index := range b.Positions {
+		position, path := &b.Positions[index], b.getPathAt(index)
+		position.IsNarrow, position.IsLossy, position.Capacity = path.IsNarrow(), path.LossPercent >= lossyPercent, path.Budget
+		if position.IsHead() {
+			position.Hop, position.Arrival = b.Timing.Hop, b.voter.getBurst(position.Group)
+		}
+		for rank, receiver := range position.Receivers {
+			if child := &b.Positions[receiver]; child.Parent == index {
+				childPath := b.getPathAt(receiver)
+				serializations[receiver] = serializations[index] + rank + 2
+				b.Timing.serializations = max(b.Timing.serializations, serializations[receiver])
+				child.Hop, child.Arrival = path.GetHop(childPath), position.Arrival+path.getBurst(rank)+path.GetLatency(childPath)
+				if child.IsSlow = child.IsLeaf() && child.Hop > 2*b.Timing.Hop; !child.IsSlow {
+					b.Timing.Spread = max(b.Timing.Spread, child.Arrival)
+				}
+			}
+		}
+	}
+}
+
+// countCopies returns how many copies of the decision a position gets from other groups. A leaf gets some only where a repair would
+// be too late. A relay's loss makes its whole subtree ask, and one of those attempts may fail, so it needs time for a second attempt.
+func (b *builder) countCopies(index int) int {
+	position, path, timing := &b.Positions[index], b.getPathAt(index), &b.Timing
+	arrival, repairEnd := timing.Announce+position.Arrival, timing.getRepairEnd(position)
+	switch {
+	case b.core.HasTightBudget() && !b.isRingIdle && !position.IsSlow:
+		// The copies would take the budget of the senders' other roles.
+		return 0
+	case position.IsHead() || !position.IsLeaf() && !position.IsLossy && repairEnd+2*position.Hop <= model.DecisionDeadline:
+		return 0
+	case !position.IsLeaf():
+		return 1
+	case path.Budget < model.MinBudgetPerSlot || repairEnd <= model.DecisionDeadline || !position.IsSlow && arrival > model.DecisionDeadline:
+		return 0
+	case path.Budget < minCopyBudget || position.IsSlow && !position.IsLossy && b.links.IsPreferred(b.occupants[index]):
+		return 1
+	default:
+		return maxCopies
+	}
+}
+
+// hasRoomForAckCopies reports whether maxCopies further acknowledgements from each slow child of the position
+// parent take at most an eighth of its budget. The limits of the fan-out leave no more than that.
+func (b *builder) hasRoomForAckCopies(parent int) bool {
+	path, slowCount := b.getPathAt(parent), 0
+	for _, child := range b.Positions[parent].Children {
+		if b.Positions[child].IsSlow {
+			slowCount++
+		}
+	}
+	return !path.HasTightBudget() && maxCopies*slowCount <= path.Budget/8
+}
+
+// copyRequest is one copy that a position needs. groups has a bit for each group from which the position already gets the decision.
+type copyRequest struct {
+	receiver int
+	groups   *uint
+}
+
+// addCopies serves the slow leaves before all others, from the level of their parents. The other copies
+// follow the sender's children, and early leaves send them too: first the relays' copies, then the leaves' first, then their second.
+func (b *builder) addCopies() {
+	depths, groups, senders := make([]int, len(b.Positions)), make([]uint, len(b.Positions)), make([]int, 0, len(b.Positions))
+	var requests [1 + maxCopies][]copyRequest
+	relaysByDepth, slowRequestsByDepth := map[int][]int{}, map[int][]copyRequest{}
+	for index := range b.Positions {
+		position, copyCount := &b.Positions[index], b.countCopies(index)
+		if !position.IsHead() {
+			depths[index] = depths[position.Parent] + 1
+		}
+		if !position.IsLeaf() {
+			relaysByDepth[depths[index]] = append(relaysByDepth[depths[index]], index)
+		}
+		if position.IsSlow {
+			if position.AckCopies = copyCount; !b.hasRoomForAckCopies(position.Parent) {
+				position.AckCopies = min(copyCount, 1)
+			}
+		} else {
+			senders = append(senders, index)
+		}
+		if copyCount == 0 {
+			continue
+		}
+		// The leaf's repair would miss the deadline. An earlier request would only delay the broadcast of a slot that is slightly late.
+		if position.IsLeaf() && !position.IsSlow {
+			position.pullFloor = model.DecisionDeadline
+		}
+		groups[index] = 1 << position.Group
+		request := copyRequest{index, &groups[index]}
+		for rank := range copyCount {
+			switch {
+			case position.IsSlow:
+				slowRequestsByDepth[depths[index]-1] = append(slowRequestsByDepth[depths[index]-1], request)
+			case position.IsLeaf():
+				requests[1+rank] = append(requests[1+rank], request)
+			default:
+				requests[0] = append(requests[0], request)
+			}
+		}
+	}
+	for depth := range len(relaysByDepth) {
+		b.assignCopies(slowRequestsByDepth[depth], relaysByDepth[depth], true)
+	}
+	b.assignCopies(slices.Concat(requests[:]...), senders, false)
+}
+
+// assignCopies gives each request to the sender whose copy arrives first, within half of its budget. It goes before or after the sender's present receivers.
+func (b *builder) assignCopies(requests []copyRequest, senders []int, goesFirst bool) {
+	if len(requests) == 0 {
+		return
+	}
+	queues, ranks := make([]senderQueue, len(b.Heads)), make([]int, len(b.Positions))
+	isFull := func(index int) bool { return len(b.Positions[index].Receivers) >= b.getPathAt(index).Budget/2 }
+	for _, index := range senders {
+		position, path := &b.Positions[index], b.getPathAt(index)
+		if !goesFirst {
+			ranks[index] = len(position.Receivers)
+		}
+		if !isFull(index) {
+			queues[position.Group].addSender(position.Arrival+path.getBurst(ranks[index])+path.GetLatency(b.core), index)
+		}
+	}
+	for _, request := range requests {
+		best := -1
+		for group, queue := range queues {
+			if *request.groups>>group&1 == 0 && len(queue) > 0 && (best < 0 || queue[0] < queues[best][0]) {
+				best = group
+			}
+		}
+		if best >= 0 {
+			index, arrival := queues[best][0].getIndex(), queues[best][0].getDuration()
+			b.Positions[index].Receivers = slices.Insert(b.Positions[index].Receivers, ranks[index], request.receiver)
+			ranks[index]++
+			*request.groups |= 1 << best
+			queues[best].advanceFirst(arrival+b.getPathAt(index).SerializationDelay, isFull(index))
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+)
+
+// Layout assigns the controllers to the positions of a tree, for one roster. It is immutable.
+type Layout struct {
+	*Tree
+	Roster *roster.Roster
+
+	occupants []model.NodeID
+	positions []uint16
+}
+
+func (t *Topology) buildLayout(rotation int, members *roster.Roster) *Layout {
+	tree := t.getTree(rotation, members)
+	layout := &Layout{Tree: tree, Roster: members, occupants: slices.Clone(tree.occupants), positions: tree.indexPositions(tree.occupants)}
+	tree.replaceRelays(layout.occupants, layout.positions, members)
+	return layout
+}
+
+// GetOccupant returns the controller at a position other than a head.
+func (l *Layout) GetOccupant(index int) model.NodeID { return l.occupants[index] }
+
+// HasPosition reports whether id is a member in the layout's epoch. A controller has a position in each of its own layouts, but its peers need not.
+func (l *Layout) HasPosition(id model.NodeID) bool {
+	return int(id) < len(l.positions) && l.positions[id] != 0
+}
+
+// GetIndex returns the index of a controller's position. Without HasPosition, it is that of the last leaf, which suffices for timing and routing.
+func (l *Layout) GetIndex(id model.NodeID) int {
+	if !l.HasPosition(id) {
+		return len(l.Positions) - 1
+	}
+	return int(l.positions[id])
+}
+
+// GetPosition returns the position at GetIndex.
+func (l *Layout) GetPosition(id model.NodeID) *Position { return &l.Positions[l.GetIndex(id)] }
+
+// GetServerCount returns how many controllers have links that are fit to answer requests.
+func (l *Layout) GetServerCount() int { return len(l.ring) + len(l.relays) }
+
+// GetServer returns one of them.
+func (l *Layout) GetServer(rank int) model.NodeID {
+	if rank < len(l.ring) {
+		return l.ring[rank]
+	}
+	return l.occupants[l.relays[rank-len(l.ring)]]
+}
+
+// GetLastHop returns the time from the first send of a broadcast by the parent of id until id has it.
+func (l *Layout) GetLastHop(id model.NodeID) time.Duration {
+	position := l.GetPosition(id)
+	return max(position.Hop, position.Arrival-l.Positions[position.Parent].Arrival)
+}

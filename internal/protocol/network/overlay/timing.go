@@ -1,0 +1,153 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
+)
+
+// maxConcurrentGathers is how many rounds can begin in one slot unless budgets are tight: two each of four open slots.
+const maxConcurrentGathers = 8
+
+// Timing holds the schedule of a slot. Offsets count from the slot start.
+type Timing struct {
+	// Core is the path of the controllers with rotating roles, and Hop the longest time from a send among them to its handling.
+	Core           Path
+	Hop, RoundTrip time.Duration
+	// SlowestHop is the longest hop in the tree.
+	SlowestHop time.Duration
+	// ProposeFanOut is how many acceptors the prepared ballot addresses at first, and GatherFanOut how many a budget allows.
+	ProposeFanOut, GatherFanOut int
+	// VoteHop is the hop to the slowest acceptor that a quorum can need.
+	VoteHop time.Duration
+	// VoteTime is the time from the prepared ballot's first proposal until a head has a quorum. It includes PartnerHop, which is 0
+	// unless acceptors vote in pairs, and SyncTime, which is 0 unless the quorum needs slow disks.
+	VoteTime, PartnerHop, SyncTime time.Duration
+	CollectionTiming
+	// Reoffer and Gather are the times from the start of a later round until its offers and its reports have arrived.
+	Reoffer, Gather time.Duration
+	// Announce is the offset by which the first head decides, without faults.
+	Announce time.Duration
+	// Spread is the time that a decision takes from there to every leaf that is not slow.
+	Spread time.Duration
+	// HasTightBudget is set if the links of the rotating roles have no room for the gathers of several slots: each is too narrow, or they are too few.
+	// It is also set if crashes have made every quorum need a narrow acceptor, whose queue those gathers would fill.
+	HasTightBudget bool
+	// RingBudget is the sum of the budgets of those links, as far as their trunks carry it.
+	RingBudget int
+	// HasSlack is set if a slot that takes one more hop, with a verdict in its datagrams, still meets the deadline after a repair.
+	HasSlack bool
+	// FeedsCoordinators makes the heads send the decision to the next slot's coordinators, for which the tree is too slow.
+	FeedsCoordinators bool
+	// AlwaysGathers is set if even that is too slow for the prepared ballot, and a gathered one is faster.
+	AlwaysGathers bool
+	// SecondRound is the offset at which round 2 starts, and Round the length of each later window.
+	SecondRound, Round time.Duration
+	CertificationTiming
+	// Uncertainty bounds the distance of any controller's clock frame from the committee's time.
+	Uncertainty time.Duration
+	// probeAllowance is the highest getProbeAllowance of any controller.
+	probeAllowance time.Duration
+	// ActiveSlots is the age at which rounds stop, and recovery takes over.
+	ActiveSlots model.Slot
+
+	// serializations is the longest sequence of transmissions that takes a message down the tree.
+	serializations int
+	// Cycle is the least time from the votes of one slot to those of the next.
+	Cycle time.Duration
+	// voter is the path of the slowest acceptor that a quorum can need.
+	voter Path
+}
+
+func countSlots(duration time.Duration) model.Slot {
+	return model.GetSlot(duration + model.SlotDuration - 1)
+}
+
+func (b *builder) deriveTiming() {
+	timing := &b.Timing
+	timing.Core, timing.Hop = b.core, b.core.GetHop(b.core)
+	timing.RoundTrip = 2 * timing.Hop
+	timing.RingBudget = b.sumCoreBudgets(b.ring)
+	timing.HasTightBudget = b.core.HasTightBudget() || timing.RingBudget < maxConcurrentGathers*consensus.CoordinatorsPerRound*len(b.Committee) || b.hasLostFastQuorum()
+	for index := range b.Positions {
+		b.Positions[index].Receivers = slices.Clone(b.Positions[index].Children)
+	}
+	b.deriveArrivals()
+	b.deriveCollection()
+	b.addCopies()
+	b.deriveArrivals()
+	b.assignLateCopies()
+	b.deriveCollectionLimits()
+	b.deriveRounds()
+	b.deriveAcknowledgement()
+	b.deriveActionDelay()
+	// Without time to spare, the pulls of one late slot make the ring drop the votes of the next.
+	timing.HasTightBudget = timing.HasTightBudget || timing.ActionDelay > 1 && timing.RingBudget < peakDatagramsPerMember*b.Cluster.CountMembers()
+	timing.ActiveSlots = min(48, countSlots(time.Duration(b.Cluster.MaxFaults/2+6)*timing.Round)+timing.ActionDelay+2)
+}
+
+// hasLostFastQuorum reports whether the acceptors whose links are not narrow are a quorum, but the listed ones among them are not.
+func (b *builder) hasLostFastQuorum() bool {
+	fast := slices.DeleteFunc(slices.Clone(b.Committee), func(id model.NodeID) bool { return b.paths[id].IsNarrow() })
+	return len(fast) >= b.Quorums.Majority && b.paths[b.acceptors[b.Quorums.Majority-1]].IsNarrow()
+}
+
+func (b *builder) deriveRounds() {
+	timing, voteHop := &b.Timing, b.core.GetHop(b.lastVoter)+b.lastVoter.getBurst(consensus.CoordinatorsPerRound)-b.core.getBurst(consensus.CoordinatorsPerRound)
+	pull := timing.Announce + timing.Spread
+	timing.HasSlack = pull+3*timing.Hop+timing.RoundTrip <= model.DecisionDeadline
+	timing.FeedsCoordinators = pull+timing.RoundTrip > model.SlotDuration+timing.Collect/2
+	timing.VoteHop, timing.voter = voteHop, b.lastVoter
+	timing.Reoffer = timing.Hop + b.core.getBurst(2*len(b.Heads)) + timeconst.HostAllowance + timeconst.SkewAllowance
+	// A promise carries the acceptor's previous vote.
+	timing.Gather = voteHop + b.core.getBurst(len(b.Committee))*5/4 + timeconst.HostAllowance + timeconst.SkewAllowance
+	proposeTime := voteHop + b.core.getBurst(timing.GatherFanOut) + timeconst.HostAllowance + timing.SyncTime
+	// Either cycle must fit into a slot: from one proposal to the next, or from the promises to the votes.
+	preparedCycle := timing.Announce - timing.Collect + timing.Hop + b.core.getBurst(2*b.PreparedSetSize)
+	// Both are compared without faults, which need no slower acceptor than the quorum's.
+	gatheredCycle := timing.Gather + proposeTime - 2*max(0, b.core.GetHop(b.lastVoter)-b.core.GetHop(b.voter))
+	// Gathers would lengthen the queues of a small cluster, so those are no reason for them.
+	preparedCycle, gatheredCycle = preparedCycle-3*b.core.queueDelay, gatheredCycle-2*b.core.queueDelay
+	timing.AlwaysGathers = preparedCycle > model.SlotDuration*9/10 && gatheredCycle < preparedCycle
+	if timing.Cycle = preparedCycle; timing.AlwaysGathers {
+		// The promises of a quorum arrive while the previous slot's proposals are still being sent, so only one of the two bursts counts.
+		timing.Cycle = 2*(b.core.GetHop(b.voter)-b.core.queueDelay) + b.core.getBurst(b.Quorums.Majority)*5/4
+	}
+	timing.Round = max((timing.Gather+proposeTime)*5/4, model.DecisionDeadline/2)
+	timing.SecondRound = max(pull+timing.RoundTrip+timeconst.SkewAllowance, max(timing.Collect, timing.Gather)+proposeTime+voteHop, timing.CollectLimit+proposeTime, timing.Round)
+	b.extendCollection(timing.SecondRound - proposeTime)
+}
+
+// GetRequiredStride returns the stride below which a backlog is certain. It omits the margin of a recorded slowdown.
+func (t *Timing) GetRequiredStride() model.Stride {
+	return model.GetShortestStride(t.Cycle - 2*timeconst.MaxJitterMargin)
+}
+
+// GetLeaseMargin returns how long before a boundary a lease ends, so that every controller can be sure of that by the boundary.
+func (t *Timing) GetLeaseMargin() time.Duration {
+	return t.Uncertainty + t.probeAllowance + timeconst.ClockTolerance
+}
+
+// GetRoundStart returns the time at which round starts in slot.
+func (t *Timing) GetRoundStart(slot model.Slot, round int) time.Duration {
+	if round <= 1 {
+		return slot.GetStart()
+	}
+	return slot.GetStart() + t.SecondRound + time.Duration(round-2)*t.Round
+}
+
+// GetRound returns the round of slot whose window contains unixTime.
+func (t *Timing) GetRound(slot model.Slot, unixTime time.Duration) int {
+	if elapsed := unixTime - slot.GetStart() - t.SecondRound; elapsed >= 0 {
+		return 2 + int(elapsed/t.Round)
+	}
+	return 1
+}
+
+// GetSpreadDelay returns how much later a broadcast ends if each of its datagrams has extraBytes more.
+func (t *Timing) GetSpreadDelay(extraBytes int) time.Duration {
+	return t.Core.getBurst(t.serializations) * time.Duration(extraBytes) / (model.TypicalPayloadBytes + model.HeaderOverheadBytes)
+}

@@ -1,0 +1,210 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+)
+
+// NoParent is the parent of a head.
+const NoParent = -1
+
+// Position is one node of the relay tree. Positions are numbered in preorder, so the subtree of
+// index p is the range [p, End). The top positions are the heads. Their occupants rotate in
+// every slot, and have a position below a head too, like every controller.
+type Position struct {
+	Parent, End int
+	// Group is the index of the head above the position.
+	Group    int
+	Children []int
+	// Receivers are the children, and the positions that get a copy of the decision from here, in send order.
+	Receivers []int
+	// Hop is the longest time between the position and its parent.
+	Hop time.Duration
+	// Arrival is the latest time after the announcement at which the decision arrives without loss.
+	Arrival time.Duration
+	// AckTime is how long after that the position has all acknowledgements of its subtree. AckTimeout also allows for a poll.
+	AckTime, AckTimeout time.Duration
+	// OfferDeadline is the offset by which the offers of the subtree arrive if none queues, and OfferLimit the same if every site offers.
+	OfferDeadline, OfferLimit time.Duration
+	// Lead is how long before the slot's start the occupant's cut-off is.
+	Lead time.Duration
+	// IsSlow is set for a leaf whose link is far slower than its parent's.
+	IsSlow bool
+	// IsNarrow, IsLossy and Capacity describe the occupant's link.
+	IsNarrow, IsLossy bool
+	Capacity          int
+	// lateCopyReceiver is the leaf that gets a copy of a late decision from here. Index 0 is a head, and means none.
+	lateCopyReceiver int
+	// pullFloor is the earliest offset at which the occupant asks its peers for the decision.
+	pullFloor time.Duration
+	// AckCopies is how often the occupant repeats its acknowledgement, because a poll would take too long.
+	AckCopies int
+}
+
+// IsHead reports whether the position is at the top.
+func (p *Position) IsHead() bool { return p.Parent == NoParent }
+
+// IsLeaf reports whether the position belongs to a controller that relays nothing.
+func (p *Position) IsLeaf() bool { return len(p.Children) == 0 && !p.IsHead() }
+
+// Tree is the relay tree and the schedule for one set of links. It is immutable.
+type Tree struct {
+	Positions []Position
+	// Heads holds the position of each head.
+	Heads  []int
+	Timing Timing
+
+	rotation int
+	// links holds the slowdowns for which the tree was built. Its Unlisted is empty unless Topology.needsSlowerLinks holds.
+	links        roster.Roster
+	hasSlowDisks bool
+	occupants    []model.NodeID
+	// relays holds the positions with children, other than the heads, in order of arrival.
+	relays []int
+	// ring holds the candidates for the rotating roles, and reserve those that follow once it is used up.
+	ring, reserve []model.NodeID
+	// isRingIdle is set if the ring is large enough to do without relays.
+	isRingIdle bool
+	// spares holds the leaves that can replace a relay, best first. The first idleSpareCount are equally fit.
+	spares         []model.NodeID
+	idleSpareCount int
+	// budgets is indexed by controller.
+	budgets []int
+	// fitSlowLinks holds the controllers that keep their roles despite a slowdown.
+	fitSlowLinks roster.Set
+	// toleratedDefects cost no role either.
+	toleratedDefects roster.Defects
+	votePlan
+}
+
+// builder holds the state of one call of buildTree.
+type builder struct {
+	*Topology
+	*Tree
+	// paths is indexed by controller. core is the worst path of the ring, and voter the worst that a quorum needs.
+	paths []Path
+	// lastVoter is the worst that a quorum needs with t acceptors down.
+	core, voter, lastVoter Path
+	// hasSmallCore is set if the rotating roles can need the acceptors, because relays take up to half of the others.
+	hasSmallCore bool
+	// maxRelayBudget caches getMaxRelayBudget.
+	maxRelayBudget int
+	// trunkCost caches getTrunkCost.
+	trunkCost time.Duration
+}
+
+// buildShape returns a builder that has the positions and the ring for links, and no schedule yet.
+func (t *Topology) buildShape(rotation int, links roster.Roster) *builder {
+	b := &builder{Topology: t, Tree: &Tree{rotation: rotation, links: links, budgets: make([]int, t.Cluster.GetSize())}, paths: make([]Path, t.Cluster.GetSize())}
+	for id := range b.paths {
+		b.paths[id] = t.GetPath(model.NodeID(id), links.Network)
+		b.budgets[id] = b.paths[id].Budget
+	}
+	b.applySlowdowns()
+	b.trunkCost = b.getTrunkCost()
+	order := b.rankControllers()
+	capable := b.findCore(order)
+	b.maxRelayBudget = b.getMaxRelayBudget(order)
+	b.growTree(b.reserveCore(order, capable))
+	b.chooseRing(order, capable)
+	return b
+}
+
+func (b *builder) applySlowdowns() {
+	for _, entry := range b.links.Conditions {
+		b.paths[entry.ID] = b.GetPath(entry.ID, b.links.GetSlowdown(entry.ID))
+	}
+}
+
+// getShape leaves out a few slowdowns, which then move only the controllers that have them, so that the other roles stay where they are.
+// Many count like declared links, because the rest may be too few for the roles.
+func (t *Topology) getShape(rotation int, links roster.Roster) *builder {
+	if 3*len(links.Conditions) >= t.Cluster.CountMembers() {
+		return t.buildShape(rotation, links)
+	}
+	return getCached(&t.shapes, cachedShapes,
+		func(shape *builder) bool { return shape.rotation == rotation && shape.links.Network == links.Network },
+		func() *builder { return t.buildShape(rotation, roster.Roster{Network: links.Network}) })
+}
+
+func (t *Topology) buildTree(rotation int, links roster.Roster, hasSlowDisks bool) *Tree {
+	// A decision takes the previous roster's tree, so the positions must not depend on who is unlisted.
+	unlisted := links.Unlisted
+	links.Unlisted = nil
+	b := *t.getShape(rotation, links)
+	b.Tree, b.paths = new(*b.Tree), slices.Clone(b.paths)
+	b.links, b.hasSlowDisks, b.Positions, b.occupants = links, hasSlowDisks, slices.Clone(b.Positions), slices.Clone(b.occupants)
+	b.applySlowdowns()
+	b.findToleratedConditions()
+	b.replaceRelays(b.occupants, b.indexPositions(b.occupants), &links)
+	b.placeLeaves()
+	if b.links.Unlisted = unlisted; len(unlisted) > 0 {
+		b.replaceRing()
+	}
+	b.rankAcceptors()
+	b.planVotes()
+	b.deriveTiming()
+	return b.Tree
+}
+
+// findToleratedConditions keeps the roles with controllers that can still fill them, if the budgets of the others have no room for more.
+func (b *builder) findToleratedConditions() {
+	if !b.core.HasTightBudget() {
+		return
+	}
+	b.toleratedDefects = roster.DefectSlowDisk
+	for _, entry := range b.links.Conditions {
+		if b.getCost(entry.ID) <= b.core.getCost() && b.paths[entry.ID].Budget >= b.core.Budget {
+			b.fitSlowLinks = append(b.fitSlowLinks, entry.ID)
+		}
+	}
+}
+
+// IsFit reports whether id should get roles under members.
+func (t *Tree) IsFit(members *roster.Roster, id model.NodeID) bool {
+	condition := members.Conditions.Find(id)
+	return members.Lists(id) && condition.Defects&^t.toleratedDefects == 0 && (condition.Slowdown == roster.Slowdown{} || t.fitSlowLinks.Contains(id))
+}
+
+// getPathAt returns the path of a position's occupant.
+func (b *builder) getPathAt(index int) Path {
+	if b.Positions[index].IsHead() {
+		return b.core
+	}
+	return b.paths[b.occupants[index]]
+}
+
+// indexPositions returns the position of each controller. That of a removed one is 0, which is a head's.
+func (t *Tree) indexPositions(occupants []model.NodeID) []uint16 {
+	positions := make([]uint16, len(t.budgets))
+	for index, id := range occupants {
+		if !t.Positions[index].IsHead() {
+			positions[id] = uint16(index)
+		}
+	}
+	return positions
+}
+
+// replaceRelays swaps each relay that is not available with a spare. Each relay has its own
+// sequence of spares, so rosters that differ in one controller give nearly the same tree.
+func (t *Tree) replaceRelays(occupants []model.NodeID, positions []uint16, members *roster.Roster) {
+	isAvailable := func(id model.NodeID) bool { return t.IsFit(members, id) }
+	for rank, index := range t.relays {
+		relay, position := occupants[index], &t.Positions[index]
+		// The first pass skips the spares whose budget is too small for the position's decisions, verdicts, offer and acknowledgement.
+		datagramCount := max(len(position.Receivers), len(position.Children)) + len(position.Children) + 2
+		for attempt := 0; attempt < 2*len(t.spares) && !isAvailable(occupants[index]); attempt++ {
+			step := attempt % len(t.spares)
+			spare := t.spares[step]
+			if step < t.idleSpareCount {
+				spare = t.spares[(rank*3+step)%t.idleSpareCount]
+			}
+			if leaf := positions[spare]; t.Positions[leaf].IsLeaf() && isAvailable(spare) && (attempt > step || t.budgets[spare] >= datagramCount) {
+				occupants[index], occupants[leaf], positions[spare], positions[relay] = spare, relay, uint16(index), leaf
+			}
+		}
+	}
+}

@@ -1,0 +1,135 @@
+// Package catalog holds the configurations that a controller knows, and defines their stored form.
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+)
+
+// Item is a configuration with its record. It is immutable.
+type Item struct {
+	*model.Configuration
+	Record []byte
+}
+
+// NewItem returns the item of a valid configuration that is not committed, and sets its Hash.
+func NewItem(configuration model.Configuration) *Item {
+	body := encodeBody(&configuration)
+	configuration.Hash = computeHash(body)
+	return &Item{&configuration, encodeRecord(body, false, 0)}
+}
+
+// GetBody returns the part of the record that Hash covers.
+func (i *Item) GetBody() []byte { return i.Record[recordHeaderBytes:] }
+
+// BuildPendingRecord returns the record that the item had before it was committed.
+func (i *Item) BuildPendingRecord() []byte { return encodeRecord(i.GetBody(), false, 0) }
+
+// BuildCommitted returns the item as the committed configuration of an epoch that begins with startSlot.
+func (i *Item) BuildCommitted(startSlot model.Slot) *Item {
+	committed := *i.Configuration
+	committed.IsCommitted, committed.StartSlot = true, startSlot
+	return &Item{&committed, encodeRecord(i.GetBody(), true, startSlot)}
+}
+
+// Catalog belongs to one controller.
+type Catalog struct {
+	id model.NodeID
+	// file is the cluster file as epoch 1, and fileTopology its topology.
+	file         *Item
+	fileTopology *overlay.Topology
+	// committed is ascending by epoch, and can have gaps.
+	committed []*Item
+	// pending is nil, or of a later epoch than all items in committed. It is committed itself while it is scheduled.
+	pending *Item
+}
+
+// New returns the catalog of controller id. It ignores stored records that are unreadable, because peers can replace them.
+func New(id model.NodeID, fileTopology *overlay.Topology, fileAttachment []byte, stored []model.ConfigurationRecord) *Catalog {
+	content := model.ConfigurationContent{Cluster: fileTopology.Cluster, ProtocolVersion: 1, Attachment: fileAttachment}
+	content.Cluster.Committee = fileTopology.Committee
+	c := &Catalog{id: id, fileTopology: fileTopology, file: NewItem(model.Configuration{Epoch: 1, ConfigurationContent: content})}
+	for _, record := range stored {
+		if configuration, err := ParseRecord(record.Encoded); err == nil {
+			c.AddItem(&Item{configuration, record.Encoded})
+		}
+	}
+	return c
+}
+
+// GetCurrent returns the newest committed configuration if that has an entry for the controller, and else the cluster file.
+func (c *Catalog) GetCurrent() *Item {
+	if newest := c.GetNewestCommitted(); newest != nil && int(c.id) < newest.Cluster.GetSize() {
+		return newest
+	}
+	return c.file
+}
+
+// GetNewestCommitted returns nil if the controller holds no committed configuration.
+func (c *Catalog) GetNewestCommitted() *Item {
+	if len(c.committed) == 0 {
+		return nil
+	}
+	return c.committed[len(c.committed)-1]
+}
+
+// GetPending returns the last configuration that was added without being committed, or nil.
+func (c *Catalog) GetPending() *Item { return c.pending }
+
+// ListCommitted returns the committed configurations in ascending order of epoch. The caller must not change the list.
+func (c *Catalog) ListCommitted() []*Item { return c.committed }
+
+func (c *Catalog) searchEpoch(epoch uint32) (index int, found bool) {
+	return slices.BinarySearchFunc(c.committed, epoch, func(item *Item, epoch uint32) int { return cmp.Compare(item.Epoch, epoch) })
+}
+
+// FindCommitted returns the configuration of epoch, or nil.
+func (c *Catalog) FindCommitted(epoch uint32) *Item {
+	if index, found := c.searchEpoch(epoch); found {
+		return c.committed[index]
+	}
+	return nil
+}
+
+// FindByHash returns the configuration with hash, or nil.
+func (c *Catalog) FindByHash(hash model.ConfigurationHash) *Item {
+	for _, items := range [][]*Item{c.committed, {c.pending, c.file}} {
+		for _, item := range slices.Backward(items) {
+			if item != nil && item.Hash == hash {
+				return item
+			}
+		}
+	}
+	return nil
+}
+
+// AddItem reports whether item is new. A committed epoch never changes, and only the last pending configuration is kept.
+func (c *Catalog) AddItem(item *Item) (isNew bool) {
+	index, found := c.searchEpoch(item.Epoch)
+	switch {
+	case found || !item.IsCommitted && (index < len(c.committed) || c.pending != nil && (c.pending.Hash == item.Hash || c.pending.IsCommitted)):
+		return false
+	case !item.IsCommitted:
+		c.pending = item
+	default:
+		if c.committed = slices.Insert(c.committed, index, item); c.pending != nil && c.pending.Epoch <= item.Epoch {
+			c.pending = nil
+		}
+	}
+	return true
+}
+
+// BuildTopology returns the topology of item, of which the controller must be a member.
+func (c *Catalog) BuildTopology(item *Item) *overlay.Topology {
+	if !item.Cluster.IsMember(c.id) {
+		panic(fmt.Sprintf("catalog: controller=%d builds the topology of epoch=%d, expected a member", c.id, item.Epoch))
+	}
+	if item.Hash == c.file.Hash {
+		return c.fileTopology
+	}
+	return c.fileTopology.DeriveTopology(item.Configuration)
+}

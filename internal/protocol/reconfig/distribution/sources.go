@@ -1,0 +1,124 @@
+package distribution
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+)
+
+// fanOut chunks of the largest size fit into maxLinkTime on the reference link. 1,000 controllers then need seven levels.
+const fanOut = 3
+
+// maxRotationFailures is the number of timeouts after which a download stays with one source.
+const maxRotationFailures = 3
+
+// canRotateSource reports whether the next chunk should come from another peer. A source serves only fanOut chunks per slot,
+// which is too slow for a fenced controller that needs a large configuration without a base. A trunk has no capacity for more.
+func (d *Distributor) canRotateSource() bool {
+	running := &d.download
+	return running.IsUrgent && running.Key.Hash == 0 && running.received.base == 0 && running.received.size > 2*fanOut*wire.MaxChunkBytes &&
+		running.rotationFailures < maxRotationFailures && d.schedule.Topology.Cluster.TrunkKbitPerSecond == 0
+}
+
+// chooseEstablishedPeer returns an idle peer outside the highest eighth of the IDs, which can be new sites that lack the configuration too.
+func (d *Distributor) chooseEstablishedPeer() model.NodeID {
+	layout, topology := d.schedule.GetLayout(d.ctx.Slot), d.schedule.Topology
+	return d.schedule.ChoosePeer(func(peer model.NodeID) bool {
+		return int(peer) < topology.Cluster.GetSize()*7/8 && layout.GetPosition(peer).IsLeaf() && !topology.IsAcceptor(peer)
+	})
+}
+
+// choosePeer returns a source outside the tree.
+func (d *Distributor) choosePeer() model.NodeID {
+	running, topology := &d.download, d.schedule.Topology
+	switch turn := running.failureCount % 4; {
+	case running.Announcement.Hash != 0 && d.ctx.Random.IntN(topology.Cluster.CountMembers()) < 2:
+		// The origin can be the only holder. If all ask at once, two of them ask it.
+		return running.Announcement.Origin
+	case running.failureCount%8 == 7:
+		// The origin can have lost its disk, and the only holder can be a weak or busy peer, which no other case draws.
+		members, _ := d.schedule.Decisions.GetNewestRoster()
+		if peers := slices.DeleteFunc(topology.Cluster.ListMembers(), func(id model.NodeID) bool { return id == d.ctx.ID || !members.Lists(id) }); len(peers) > 0 {
+			return peers[d.ctx.Random.IntN(len(peers))]
+		}
+	case running.IsUrgent && d.schedule.IsStalled() == (turn != 3), !running.IsUrgent && running.Key.Hash == 0 && turn == 2:
+		// The acceptors are the only peers in an old cluster file that are likely to be members still, and the likeliest to hold earlier epochs. They are spared while slots are decided.
+		return d.schedule.ChooseAcceptor()
+	case topology.Cluster.TrunkKbitPerSecond > 0 && turn != 3:
+		// A peer in the own zone spares the trunk, but one on a narrow link would send smaller chunks than the trunk allows.
+		remote := d.schedule.ChooseIdlePeer()
+		local := slices.DeleteFunc(d.rankServers(d.ctx.Slot), func(id model.NodeID) bool {
+			return id == d.ctx.ID || !d.isLocal(d.ctx.ID, id) || d.getChunkBytes(id) < d.getChunkBytes(remote)
+		})
+		if len(local) == 0 {
+			return remote
+		}
+		return local[d.ctx.Random.IntN((len(local)+1)/2)]
+	}
+	return d.schedule.ChooseIdlePeer()
+}
+
+// isLocal reports whether no trunk lies between two controllers.
+func (d *Distributor) isLocal(first, second model.NodeID) bool {
+	cluster := &d.schedule.Topology.Cluster
+	return cluster.TrunkKbitPerSecond == 0 || cluster.AreInSameZone(first, second)
+}
+
+// rankServers returns the listed controllers of slot: the idle ones on good links, the others on good links, and the rest.
+func (d *Distributor) rankServers(slot model.Slot) []model.NodeID {
+	layout := d.schedule.GetLayout(slot)
+	topology := d.schedule.Topology.GetTopologyOf(layout.Roster)
+	var idle, busy []model.NodeID
+	isRanked := make([]bool, topology.Cluster.GetSize())
+	for rank := range layout.GetServerCount() {
+		switch id := layout.GetServer(rank); {
+		case isRanked[id] || !layout.Roster.IsPreferred(id):
+		case layout.GetPosition(id).IsLeaf() && !topology.IsAcceptor(id):
+			idle, isRanked[id] = append(idle, id), true
+		default:
+			busy, isRanked[id] = append(busy, id), true
+		}
+	}
+	return slices.Concat(idle, busy, slices.DeleteFunc(topology.Cluster.ListMembers(), func(id model.NodeID) bool { return isRanked[id] || !layout.Roster.Lists(id) }))
+}
+
+// findParent returns the controller's parent and depth in the tree of an announcement. The depth is 0 if it has no position there, or has missed the start.
+// The origin has one child, because its link can be slow. Below that is a heap of the first controller behind each trunk, and below each of those a heap of the others there.
+func (d *Distributor) findParent(announcement model.EpochState) (parent model.NodeID, depth int) {
+	if d.schedule.Decisions.GetDecidedRoster(announcement.Since) == nil || d.ctx.Slot-announcement.Since > d.schedule.GetStaleAge() {
+		return 0, 0
+	}
+	var gateways, local []model.NodeID
+	for _, id := range d.rankServers(announcement.Since) {
+		if id == announcement.Origin {
+			continue
+		}
+		if !slices.ContainsFunc(gateways, func(gateway model.NodeID) bool { return d.isLocal(gateway, id) }) {
+			gateways = append(gateways, id)
+		}
+		if d.isLocal(d.ctx.ID, id) {
+			local = append(local, id)
+		}
+	}
+	localRank := slices.Index(local, d.ctx.ID)
+	if localRank < 0 {
+		return 0, 0
+	}
+	gatewayRank := slices.Index(gateways, local[0])
+	switch depth = 1 + getHeapDepth(gatewayRank) + getHeapDepth(localRank); {
+	case localRank > 0:
+		return local[(localRank-1)/fanOut], depth
+	case gatewayRank > 0:
+		return gateways[(gatewayRank-1)/fanOut], depth
+	default:
+		return announcement.Origin, depth
+	}
+}
+
+func getHeapDepth(index int) (depth int) {
+	for ; index > 0; index = (index - 1) / fanOut {
+		depth++
+	}
+	return depth
+}

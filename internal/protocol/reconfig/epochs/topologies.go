@@ -1,0 +1,49 @@
+package epochs
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
+)
+
+// This file maps the configurations to their topologies.
+
+// FindTopology returns the topology of a slot with state, or nil unless the controller holds its configuration and can be a member in it.
+func (t *Tracker) FindTopology(state model.EpochState) *overlay.Topology {
+	return t.FindTopologyOf(t.findItem(state))
+}
+
+// FindTopologyByHash is FindTopology for the pending, the current or the previous configuration.
+func (t *Tracker) FindTopologyByHash(shortHash uint32) *overlay.Topology {
+	for _, item := range []*catalog.Item{t.Catalog.GetPending(), t.Catalog.GetCurrent(), t.Catalog.FindCommitted(t.getCommittedEpoch() - 1)} {
+		if item != nil && uint32(item.Hash) == shortHash {
+			return t.FindTopologyOf(item)
+		}
+	}
+	return nil
+}
+
+// FindTopologyOf is FindTopology for a configuration, which can be nil.
+func (t *Tracker) FindTopologyOf(item *catalog.Item) *overlay.Topology {
+	if item == nil || !item.Cluster.IsMember(t.ctx.ID) || item.ProtocolVersion > t.MaxProtocolVersion {
+		return nil
+	}
+	if t.topologies[item.Hash] == nil {
+		t.topologies[item.Hash] = t.Catalog.BuildTopology(item)
+	}
+	return t.topologies[item.Hash]
+}
+
+// GetStartTopology returns that of the current configuration. The components need one in which the
+// controller has a position. So a removed controller gets a substitute, to which no roster is ever bound.
+func (t *Tracker) GetStartTopology() *overlay.Topology {
+	current := t.Catalog.GetCurrent()
+	if topology := t.FindTopologyOf(current); topology != nil {
+		return topology
+	}
+	cluster := current.Cluster
+	cluster.Removed = slices.DeleteFunc(slices.Clone(cluster.Removed), func(id model.NodeID) bool { return id == t.ctx.ID })
+	return overlay.NewTopology(cluster)
+}

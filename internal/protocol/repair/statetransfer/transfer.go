@@ -1,0 +1,312 @@
+// Package statetransfer reads the newest output state from the other controllers, for an acceptor whose
+// disk is empty, corrupt or possibly old. While slots are decided, a decision does that, and this package sends nothing.
+//
+// A read ends in one of three ways:
+//
+//   - The answers cover every majority. The acceptor then counts like one that has restarted with its disk.
+//   - The answers are a quorum of promises, one of which a failed disk withholds. The restarted acceptor is then current.
+//   - An operator has given the resume command. The acceptor continues from the newest state that it has found.
+package statetransfer
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/core/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/votelog"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/terms"
+)
+
+const timerRequests step.TimerKind = 0
+
+const (
+	// startDelaySlots is how long after its start an acceptor waits for a decision before it reads.
+	startDelaySlots = 2
+	// requestsPerPeer is how often every acceptor is asked before a read ends without its answer.
+	requestsPerPeer = 4
+	// maxResumeSweeps bounds the search among the other controllers. The acceptors divide it, so together they ask each several times.
+	maxResumeSweeps = 16
+	// After eagerSlots, a read sends requests only in every slowPeriodSlots-th slot, because it can last for days on a metered link.
+	eagerSlots, slowPeriodSlots = 240, 4
+)
+
+// read is one attempt to collect the answers.
+type read struct {
+	request *wire.StateRequest
+	term    *terms.Term
+	// startSlotCount is Transfer.slotCount at the start of the read.
+	startSlotCount int
+	hasAnswered    map[model.NodeID]bool
+	// tally counts the acceptors' answers.
+	tally     consensus.DiskTally
+	hasData   bool
+	newest    consensus.Predecessor
+	acceptors sweep
+	others    sweep
+	// newestStored is the newest slot in the history of any controller that has answered.
+	newestStored model.Slot
+}
+
+// sweep sends a message to many receivers, over as many slots as the budget requires.
+type sweep struct{ cursor, completedCount int }
+
+// Transfer belongs to one controller.
+type Transfer struct {
+	step.Timers
+	// Configuration is the newest that the controller knows of. IsFetching is set while it lacks that. The caller keeps both current.
+	Configuration wire.ConfigurationID
+	IsFetching    bool
+	// HasFailedPeer is set by the caller once an acceptor has reported a disk that keeps it from promising.
+	HasFailedPeer bool
+
+	ctx      *step.Context
+	schedule *schedule.Schedule
+	log      *votelog.Log
+	// slotCount counts the slots since the start.
+	slotCount int
+	// startedAt is the monotonic time of the start.
+	startedAt time.Duration
+	// newestStoredAtStart is the newest slot that earlier processes have stored in the history, or 0.
+	newestStoredAtStart model.Slot
+	// read is nil unless one is in progress.
+	read *read
+	// handover is nil unless a read from the previous committee is in progress.
+	handover *handoverRead
+	// poll is nil until the acceptor has needed one.
+	poll *poll
+	// isResuming is set from a resume command until the disk is current.
+	isResuming bool
+	// command is nil unless this controller is passing a resume command to the acceptors.
+	command      *wire.Resume
+	commandSweep sweep
+}
+
+// New returns the transfer for the acceptor of log. Outside the committee it only answers, and passes commands on.
+func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *Transfer {
+	newestStored, _ := slotSchedule.Decisions.History.FindNewestStored(0, math.MaxInt64-1)
+	return &Transfer{ctx: ctx, schedule: slotSchedule, log: log, startedAt: ctx.Instant.Monotonic, newestStoredAtStart: newestStored}
+}
+
+// StartSlot starts, continues or drops the read.
+func (t *Transfer) StartSlot() {
+	t.slotCount++
+	t.continuePoll()
+	t.announceCluster()
+	state, floor := t.log.GetDiskStatus().State, model.Slot(0)
+	if t.isResuming = t.isResuming && state != model.DiskCurrent; t.log.Guard.IsAboveFloor(t.ctx.Slot) {
+		floor = t.log.Guard.GetFloor()
+	}
+	isStalled := t.schedule.IsStalled() || t.AwaitsClocks()
+	switch {
+	case !t.log.IsAcceptor() || state.HasVoteLog() && !t.isResuming && !t.needsConfirmation() || !isStalled || t.slotCount <= startDelaySlots:
+		t.read = nil
+	case state == model.DiskUnused && (floor == 0 || t.log.MayBeFirstStart()) && !t.isResuming:
+		// The horizon read shows a first start with tokens, and needs the budget.
+	case t.read == nil || t.read.request.Floor != floor || t.read.term != t.log.Terms.GetCurrent():
+		t.read = &read{request: &wire.StateRequest{Token: t.ctx.Random.Uint64(), Floor: floor}, term: t.log.Terms.GetCurrent(), startSlotCount: t.slotCount, hasAnswered: map[model.NodeID]bool{}}
+	default:
+		t.finishIfComplete()
+	}
+	if t.updateHandoverRead() || t.command != nil || t.read != nil && t.isRequestSlot(t.slotCount-t.read.startSlotCount) {
+		t.SetTimer(timerRequests, 0, t.schedule.DrawQuietTime())
+	}
+}
+
+// AwaitsClocks reports whether a resume waits for the slot of a stored state. History that is fetched meanwhile looks like new decisions.
+func (t *Transfer) AwaitsClocks() bool { return t.isResuming && t.GetNewestStateSlot() > t.ctx.Slot }
+
+// needsConfirmation reports whether a read must replace the further promise that a restarted acceptor requires. An acceptor with a failed disk can answer only the read.
+func (t *Transfer) needsConfirmation() bool {
+	return t.HasFailedPeer && t.log.GetDiskStatus().State == model.DiskUnconfirmed && t.log.CanVote() && !t.log.DefersPromises()
+}
+
+func (t *Transfer) isRequestSlot(elapsedSlots int) bool {
+	return elapsedSlots < eagerSlots || t.ctx.Slot%slowPeriodSlots == 0
+}
+
+// HandleTimer sends this slot's requests.
+func (t *Transfer) HandleTimer(step.Timer) {
+	term := t.log.Terms.GetCurrent()
+	if t.handover != nil {
+		t.sendHandoverRequests()
+	}
+	if t.command != nil {
+		t.continueSweep(&t.commandSweep, t.command, len(term.Committee), func(index int) (model.NodeID, bool) { return term.Committee[index], true })
+		if t.commandSweep.completedCount == requestsPerPeer {
+			t.command = nil
+		}
+	}
+	r := t.read
+	if r == nil {
+		return
+	}
+	offset := t.getSweepOffset()
+	// Without data on any acceptor, any other controller can refute a first start, and hold the state to resume from.
+	if !r.hasData && r.acceptors.completedCount > 0 || t.isResuming {
+		t.continueSweep(&r.others, r.request, term.Cluster.GetSize(), func(index int) (model.NodeID, bool) {
+			id := model.NodeID((index + offset) % term.Cluster.GetSize())
+			return id, !r.hasAnswered[id] && !term.IsAcceptor(id) && term.Cluster.IsMember(id)
+		})
+	}
+	t.continueSweep(&r.acceptors, r.request, len(term.Committee), func(index int) (model.NodeID, bool) {
+		id := term.Committee[(index+offset*len(term.Committee)/term.Cluster.GetSize())%len(term.Committee)]
+		return id, !r.hasAnswered[id]
+	})
+}
+
+// getSweepOffset lets the acceptors begin at equal distances. Their first requests then reach every controller, and exceed no receiver's budget.
+func (t *Transfer) getSweepOffset() int {
+	term := t.log.Terms.GetCurrent()
+	return max(slices.Index(term.Committee, t.ctx.ID), 0) * term.Cluster.GetSize() / len(term.Committee)
+}
+
+// continueSweep sends message to the next receivers that need it, with at most an eighth of the slot's budget.
+func (t *Transfer) continueSweep(s *sweep, message wire.Message, receiverCount int, getReceiver func(index int) (id model.NodeID, isNeeded bool)) {
+	for remaining := t.schedule.GetOwnPath().Budget / 8; s.cursor < receiverCount; s.cursor++ {
+		if id, isNeeded := getReceiver(s.cursor); isNeeded {
+			if remaining--; remaining < 0 || !t.ctx.Send(id, budget.Recovery, message) {
+				return
+			}
+		}
+	}
+	*s = sweep{completedCount: s.completedCount + 1}
+}
+
+// HandleRequest answers with the newest state that the controller knows.
+func (t *Transfer) HandleRequest(from model.NodeID, request *wire.StateRequest) {
+	if request.IsPoll {
+		t.sendState(from, request, t.schedule.Decisions.GetStoredPredecessor(request.Floor+1))
+		return
+	}
+	if request.Floor > t.ctx.Slot {
+		return
+	}
+	if t.log.Acceptor != nil {
+		// A vote of the sender's earlier process can still be counted. A timely vote after this reply could complete a majority that the sender never learns of.
+		t.log.Acceptor.SupersedeBefore(request.Floor + 1)
+	}
+	if request.IsHandover {
+		t.answerHandover(from, request)
+	} else {
+		t.sendReply(from, request)
+	}
+}
+
+func (t *Transfer) sendReply(to model.NodeID, request *wire.StateRequest) {
+	newest := t.getNewestState()
+	t.sendState(to, request, newest)
+	// The state has only a hash of the sites that are exempt from max_excluded, and an empty disk lacks their list.
+	if transitions := t.schedule.Decisions.DescribeTransitions(newest.Value.Roster); transitions != nil {
+		t.ctx.Reply(to, budget.Reply, transitions)
+	}
+}
+
+func (t *Transfer) sendState(to model.NodeID, request *wire.StateRequest, newest consensus.Predecessor) {
+	origin, _ := t.schedule.Decisions.History.GetOldestSlot()
+	reply := &wire.StateReply{Token: request.Token, Disk: t.log.GetDiskStatus(), Newest: newest, Origin: origin, Configuration: t.Configuration}
+	if storedSlot := t.getNewestStoredSlot(); !request.IsPoll && storedSlot > max(newest.Slot, newest.Applied.Slot) {
+		reply.NewestStored = storedSlot
+	}
+	t.ctx.Reply(to, budget.Reply, reply)
+}
+
+func (t *Transfer) getNewestStoredSlot() model.Slot {
+	return max(t.newestStoredAtStart, t.schedule.Decisions.NewestDecided)
+}
+
+// HandleReply counts an answer to the read in progress.
+func (t *Transfer) HandleReply(from model.NodeID, reply *wire.StateReply) {
+	if t.handover != nil && reply.Token == t.handover.token {
+		t.handleHandoverReply(from, reply)
+	}
+	if t.poll != nil && reply.Token == t.poll.token {
+		t.handlePollReply(from, reply)
+	}
+	r := t.read
+	if r == nil || reply.Token != r.request.Token || r.hasAnswered[from] {
+		return
+	}
+	r.hasAnswered[from], r.hasData = true, r.hasData || reply.Disk.HasData
+	r.newestStored = max(r.newestStored, reply.NewestStored)
+	if r.newest.Merge(reply.Newest); r.term.IsAcceptor(from) {
+		r.tally.AddAnswer(reply.Disk)
+	}
+	t.log.ObservePeerDisk(reply.Disk)
+	t.finishIfComplete()
+}
+
+// GetNewestStateSlot returns the slot of the newest state or decision that the controller holds, or has read from others.
+func (t *Transfer) GetNewestStateSlot() model.Slot {
+	newest, storedSlot := t.getNewestState(), t.getNewestStoredSlot()
+	if t.read != nil {
+		newest.Merge(t.read.newest)
+		storedSlot = max(storedSlot, t.read.newestStored)
+	}
+	return max(newest.Slot, newest.Applied.Slot, storedSlot)
+}
+
+func (t *Transfer) finishIfComplete() {
+	r, term, state := t.read, t.read.term, t.log.GetDiskStatus().State
+	hasAskedAll := len(r.hasAnswered) >= term.Cluster.CountMembers() || r.acceptors.completedCount > requestsPerPeer && r.tally.CountAnswers() >= term.Quorums.Majority
+	hasAskedOthers := len(r.hasAnswered) >= term.Cluster.CountMembers() || r.others.completedCount > 1 || r.acceptors.completedCount > maxResumeSweeps
+	if t.isResuming {
+		t.log.ExtendLoss(t.GetNewestStateSlot())
+	}
+	switch {
+	case state == model.DiskCurrent:
+	case t.IsFetching || t.log.Terms.IsOutdated():
+		return
+	case t.isResuming && t.GetNewestStateSlot() >= t.ctx.Slot:
+		// No earlier slot can continue that state, and the horizons that would stop the votes are lost.
+		return
+	case hasAskedAll && t.isResuming && hasAskedOthers:
+		if r.hasData {
+			t.log.DistrustToken()
+		}
+		// Later states can be lost. An applied output in a later slot makes the coordinators cover any hold in them.
+		if newest := &r.newest; newest.Value.Output.Present && newest.Applied.Slot == 0 {
+			newest.Applied = consensus.AppliedOutput{Slot: newest.Slot + 1, Kilowatts: newest.Value.Output.Kilowatts}
+		}
+		// The rounds of the newest stored slot can outlast that slot.
+		t.log.RaiseFloor(t.GetNewestStateSlot())
+		t.log.FinishCatchUp(r.newest, model.DiskCurrent)
+	case !t.isResuming && r.request.Floor != 0 && r.tally.CoversEveryMajority(term.Quorums):
+		// With a vote log, the acceptor would also count for a read of the previous committee.
+		newest, isHandedOver := t.log.ApplyHandover(max(t.ctx.Slot, term.FirstSlot), r.newest)
+		switch {
+		case isHandedOver && !state.HasVoteLog():
+			t.log.FinishCatchUp(newest, model.DiskUnconfirmed)
+			t.StartPoll()
+		case isHandedOver && t.needsConfirmation() && r.tally.HasPromiseQuorum(term.Quorums):
+			// A current disk also counts for the horizon reads of others.
+			t.log.Persist(r.request.Floor, nil, func() { t.log.FinishCatchUp(newest, model.DiskCurrent) })
+		default:
+			return
+		}
+	default:
+		return
+	}
+	t.read = nil
+}
+
+// SubmitResume passes an operator's resume command to the acceptors.
+func (t *Transfer) SubmitResume() {
+	t.command, t.commandSweep = &wire.Resume{Slot: t.ctx.Slot}, sweep{}
+	t.SetTimer(timerRequests, 0, t.ctx.Now)
+}
+
+// HandleResume starts a read that needs only a majority of answers, whatever their disks. It ignores a command from before this process's start.
+func (t *Transfer) HandleResume(command *wire.Resume) {
+	if t.log.Acceptor == nil || command.Slot < model.GetSlot(t.ctx.ConvertToProtocolTime(t.startedAt)) {
+		return
+	}
+	if t.log.WaiveHorizonQuorum(); !t.isResuming && t.log.GetDiskStatus().State != model.DiskCurrent {
+		t.isResuming, t.read = true, nil
+	}
+}

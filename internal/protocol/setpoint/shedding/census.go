@@ -1,0 +1,137 @@
+package shedding
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+)
+
+const (
+	// maxUncountedSites bounds Census.uncounted.
+	maxUncountedSites = 16
+	// Census.corrections takes about 32 bytes: 2 for each run of sites, and 6 for each distinct bound.
+	maxCorrectionCost, correctionBoundCost = 16, 3
+)
+
+// noHolds is the correction of a site without holds. The zero bound means that a site has no correction.
+var noHolds = bounds.Bound{Last: Forever}
+
+// Census is what a set of sites states about their holds, in their acknowledgements of one slot: the anchor.
+// The zero value states that no site has a hold, and takes no bytes. In a certificate it changes nothing.
+type Census struct {
+	// limit is the number of requests that a merge keeps. It is 0 only in the zero value.
+	limit int
+	// requests holds the highest hold of each of the highest sites. Every other counted site holds at most the limit-th value.
+	requests ranking
+	// corrections has the exact holds of some sites whose bounds in the anchor differ from those.
+	corrections bounds.Table
+	// omittedCount is how many of the highest sites a merge has had no room to correct. It is not encoded.
+	omittedCount int
+	// uncounted holds the ascending sites that do not know all their holds. They keep their bounds, or correct them.
+	uncounted []model.NodeID
+	// isIncomplete means that requests or uncounted lacks a site, so that only corrections lowers bounds.
+	isIncomplete bool
+	// hasStandingRequest is set if the anchor retains a setpoint, and a site has a hold, even one of 0 kW.
+	hasStandingRequest bool
+	// isAwaited is set if a site confirms a write only once a decision has applied this census.
+	isAwaited bool
+	// shownSince is the newest slot in which a site's output became that of the anchor. It is the slot after the anchor
+	// if a site has another output, and 0 unless an outage has interrupted a timer of the anchor.
+	shownSince model.Slot
+}
+
+// IsPresent reports whether c differs from the zero value.
+func (c *Census) IsPresent() bool { return c.limit > 0 }
+
+// HasCorrection reports whether c has the exact holds of site.
+func (c *Census) HasCorrection(site model.NodeID) bool {
+	return c.corrections.GetBound(site) != bounds.Bound{}
+}
+
+// Merge adds a census of the same anchor. It is commutative, associative and idempotent.
+func (c *Census) Merge(other *Census) {
+	if !other.IsPresent() {
+		return
+	}
+	c.limit, c.shownSince = max(c.limit, other.limit), max(c.shownSince, other.shownSince)
+	c.requests.merge(other.requests, c.limit)
+	c.corrections = c.corrections.Join(other.corrections)
+	c.omittedCount = max(c.omittedCount, other.omittedCount, bounds.EndSite-c.corrections.FindPrefixEnd(maxCorrectionCost, correctionBoundCost))
+	c.corrections = c.corrections.RemoveSitesFrom(bounds.EndSite - c.omittedCount)
+	uncounted := mergeSites(c.uncounted, other.uncounted)
+	c.uncounted = uncounted[:min(len(uncounted), maxUncountedSites)]
+	c.isIncomplete = c.isIncomplete || other.isIncomplete || len(uncounted) > maxUncountedSites
+	c.hasStandingRequest, c.isAwaited = c.hasStandingRequest || other.hasStandingRequest, c.isAwaited || other.isAwaited
+}
+
+// lowerToRequests lowers each bound of table to the highest value that c.requests allows its site.
+func (c *Census) lowerToRequests(table bounds.Table) bounds.Table {
+	if c.isIncomplete || table.IsEmpty() {
+		return table
+	}
+	limits := bounds.NewUniformTable(bounds.Bound{Kilowatts: c.requests.getConfirmed(c.limit)}).Join(bounds.NewMask(c.uncounted...))
+	for _, request := range c.requests {
+		limits = limits.Join(bounds.NewSiteTable(bounds.Bound{Kilowatts: request.Kilowatts}, request.Site))
+	}
+	return table.LimitKilowatts(limits)
+}
+
+// joinRaiseLists moves the raise lists that end by anchor into the base, and reports whether there were any.
+func (s *State) joinRaiseLists(anchor model.Slot) (hasChanged bool) {
+	for len(s.raiseLists) > 0 && s.raiseLists[0].last <= anchor {
+		s.base, s.raiseLists, hasChanged = s.base.Join(s.raiseLists[0].table), s.raiseLists[1:], true
+	}
+	return hasChanged
+}
+
+// applyCensus lowers the bounds of the sites that census counts, and reports whether that has changed the state.
+// Without an effect it leaves countedAnchor too, so that a coordinator that lacks the census proposes the same value.
+func (s *State) applyCensus(cluster *model.Cluster, anchor model.Slot, census *Census, excluded []model.NodeID) (hasChanged bool) {
+	previous := *s
+	hasChanged = s.joinRaiseLists(anchor)
+	withSources := removeFunc(excluded, func(site model.NodeID) bool { return cluster.GetSiteSources(site) == 0 })
+	absent := bounds.NewMask(withSources...)
+	uncounted := absent.Join(bounds.NewMask(census.uncounted...))
+	corrected := census.corrections.LimitKilowatts(census.corrections)
+	stated := census.lowerToRequests(s.base).RemoveSites(census.corrections).Join(corrected)
+	s.base = stated.RemoveSites(absent).Join(s.base.SelectSites(absent)).RemoveExpired(anchor)
+
+	// A counted site has deleted the requests that its block has ended.
+	s.unblocked = removeFunc(s.unblocked, func(u unblock) bool {
+		return anchor >= u.through+minUnblockAge && !census.isIncomplete && uncounted.GetBound(u.site) == bounds.Bound{}
+	})
+	hasChanged = len(census.requests) > 0 && s.recordActivity() || hasChanged
+	// The census also serves the holds whose offers were lost. The bounds limit the floor afterwards.
+	s.raiseFloor(cluster, removeFunc(census.requests, func(r Request) bool { return !r.IsStanding || s.IsBlocked(r.Site) }))
+	if hasChanged || census.isAwaited || s.floor != previous.floor || !s.base.Equal(previous.base) || len(s.unblocked) != len(previous.unblocked) {
+		s.countedAnchor, s.hasCensus = anchor, true
+		return true
+	}
+	return false
+}
+
+// CertifyCensus returns the census for a certificate of anchor that counts out excluded, given the merged statements.
+// A census that cannot change the state only names the holds in the status. It is omitted if there is no floor,
+// or if it names the same as recent, which every site has received.
+func CertifyCensus(cluster *model.Cluster, anchor *State, merged Census, excluded []model.NodeID, recent *Census) Census {
+	merged.limit = max(merged.limit, cluster.GetConfirmationCount())
+	// Sites omit the holds below a standing setpoint, and rely on the statements of the sites that confirm it.
+	if merged.requests.getConfirmed(merged.limit) < anchor.getStandingSetpoint() {
+		merged.isIncomplete = true
+	}
+	joined, applied := *anchor, *anchor
+	joined.joinRaiseLists(anchor.slot)
+	merged.corrections = merged.corrections.RemoveFunc(merged.lowerToRequests(joined.base), func(correction, implied bounds.Bound) bool {
+		return correction == implied || correction == noHolds && implied.Last < anchor.slot
+	})
+	hasEffect := applied.applyCensus(cluster, anchor.slot, &merged, excluded) || anchor.pendingSlot != 0 ||
+		merged.shownSince != 0 || anchor.isRetainingSetpoint() && applied.hasAnyHold(&merged)
+	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.uncounted, recent.uncounted)
+	if !hasEffect && (anchor.floor == 0 || isRepetition) {
+		return Census{}
+	}
+	return merged
+}
+
+func (s *State) isRetainingSetpoint() bool { return !s.setpoint.Present && s.retained > 0 }

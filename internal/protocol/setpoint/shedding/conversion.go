@@ -1,0 +1,147 @@
+package shedding
+
+import (
+	"cmp"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/policy"
+)
+
+// Summary is the part of a state that an upgrade or a resume keeps.
+type Summary struct {
+	// LatchKilowatts is policy.State.Latch. It excludes the order if IsOrderAdditive.
+	OutputKilowatts, LatchKilowatts, FloorKilowatts, RetainedKilowatts uint32
+	// FloorCount is the number of sites whose holds keep the floor, or 0 for the cluster's confirmation count.
+	FloorCount                              int
+	NeedsCommand, IsShadow, IsOrderAdditive bool
+	Order                                   Order
+	// Blocked is ascending.
+	Blocked []model.NodeID
+	// Bounds covers the holds that are known. If HasUnknownHolds is set, any site can have others: up to the floor with a
+	// confirmation count of 1, and of any value otherwise.
+	Bounds          bounds.Table
+	HasUnknownHolds bool
+	// ImplicitSources is the part of State.GetUsedSources outside model.DeclarableSources.
+	ImplicitSources model.SourceSet
+	// RewoundSlots is State.GetRewoundSlots.
+	RewoundSlots model.Slot
+}
+
+// GetSummary returns the summary of s. It has only the bounds above the load that the floor keeps shed, so that a
+// renewed hold does not change it.
+func (s *State) GetSummary() Summary {
+	return Summary{
+		OutputKilowatts: s.policy.Output, LatchKilowatts: s.policy.Latch, FloorKilowatts: s.floor, RetainedKilowatts: s.retained,
+		FloorCount: s.floorCount, NeedsCommand: s.NeedsCommand(), IsShadow: s.isShadow, IsOrderAdditive: s.policy.IsOrderAdditive,
+		Order: s.order, Blocked: s.blocked, RewoundSlots: s.rewoundSlots, ImplicitSources: s.usedSources &^ model.DeclarableSources,
+		HasUnknownHolds: true, Bounds: s.getAllBounds().RemoveFunc(bounds.Table{}, func(own, _ bounds.Bound) bool {
+			return own.Kilowatts <= min(s.floor, s.policy.Output)
+		}),
+	}
+}
+
+// newConvertedState returns the state of a refused slot in which any declared source can have a hold,
+// and whose output can have changed just now.
+func newConvertedState(slot model.Slot, summary *Summary) State {
+	timer := policy.Timer{Start: slot, IsPending: true}
+	s := State{
+		floor: summary.FloorKilowatts, floorCount: summary.FloorCount, retained: summary.RetainedKilowatts,
+		base: summary.Bounds, hasUnknownBounds: summary.HasUnknownHolds, countedAnchor: slot,
+		usedSources: model.DeclarableSources | summary.ImplicitSources,
+		isShadow:    summary.IsShadow, order: summary.Order, blocked: summary.Blocked, rewoundSlots: summary.RewoundSlots,
+		policy: policy.State{
+			Output: summary.OutputKilowatts, Latch: min(summary.LatchKilowatts, summary.OutputKilowatts),
+			NeedsCommand: summary.NeedsCommand, IsOrderAdditive: summary.IsOrderAdditive, HoldTimer: timer, StepTimer: timer,
+		},
+	}
+	s.advanceTo(slot)
+	return s
+}
+
+// coverUnknownHolds completes a converted state in the first slot after it, which knows the configurations.
+// previous is that of the state, or nil if it is unknown.
+func (s *State) coverUnknownHolds(cluster, previous *model.Cluster) {
+	bound, previousCount := bounds.Unlimited, 1
+	if previous != nil {
+		previousCount = previous.GetConfirmationCount()
+		s.policy.NeedsCommand = s.policy.NeedsCommand || previous.Policy.RestoresOnlyOnRelease
+	}
+	// An unknown hold keeps load shed, but only a known one sheds more.
+	s.floorCount = cmp.Or(s.floorCount, previousCount)
+	s.floor = min(s.floor, max(s.policy.Output, s.base.RemoveExpired(s.slot).GetRankedKilowatts(s.floorCount, cluster.GetSize())))
+	if previous != nil && max(previousCount, cluster.GetConfirmationCount()) == 1 {
+		bound.Kilowatts = s.floor
+	} else if s.floor == 0 {
+		// Any bound ends the retained setpoint, but these can stand for no hold at all.
+		s.floor = s.retained
+	}
+	if bound.Kilowatts > 0 {
+		s.base, s.usedSources = s.base.Join(bounds.NewUniformTable(bound)), s.usedSources|model.DeclarableSources
+	}
+}
+
+// ConvertState returns the output state of slot, which has setpoint, if only summary is known.
+func ConvertState(slot model.Slot, setpoint model.Proposal, summary Summary) model.OutputState {
+	s := newConvertedState(slot, &summary)
+	s.setpoint = setpoint
+	return s.encode()
+}
+
+// RecoverState returns the output state of slot, a refused slot, if only its output, kilowatts, is known. base is the
+// checkpoint of the same or an earlier slot. Each change of the Summary writes one, so an equal output shows that base is current.
+func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputState {
+	previous := DecodeState(base.Slot, base.Value)
+	summary := previous.GetSummary()
+	if kilowatts != summary.OutputKilowatts {
+		summary.replaceOutput(slot, kilowatts)
+	}
+	// Data format 3 and earlier stored an output without a checkpoint.
+	if !base.Value.Output.Present && kilowatts > 0 {
+		summary.ImplicitSources = model.MigratedSource
+	}
+	s := newConvertedState(slot, &summary)
+	s.releaseSlot, s.isReleasePartial, s.unblocked = previous.releaseSlot, previous.isReleasePartial, previous.unblocked
+	s.lastCommand, s.commandSlot = previous.lastCommand, previous.commandSlot
+	s.advanceTo(slot)
+	return s.encode()
+}
+
+// replaceOutput takes the output of slot, whose checkpoint is lost. It attributes to holds all load that the order does not explain.
+func (s *Summary) replaceOutput(slot model.Slot, kilowatts uint32) {
+	if s.Order.Kilowatts > kilowatts || s.Order.Last < slot {
+		s.Order = Order{}
+	}
+	if s.OutputKilowatts = kilowatts; s.IsOrderAdditive {
+		kilowatts -= s.Order.Kilowatts
+	}
+	s.LatchKilowatts, s.FloorKilowatts, s.RetainedKilowatts = kilowatts, kilowatts, 0
+}
+
+// DetachState returns the output state of value, the value of slot, for use in target, an earlier, refused slot. Each
+// order, bound and timer lasts as long after target as it did after slot. A rewind stops all processes, so no offer,
+// census or command from before it remains, and the fields that reject those are cleared.
+func DetachState(slot model.Slot, value model.Value, target model.Slot) model.OutputState {
+	s := DecodeState(slot, value)
+	moveSlot := func(moved model.Slot) model.Slot {
+		if moved == 0 || moved == Forever {
+			return moved
+		}
+		return max(1, moved-slot+target)
+	}
+	s.base = s.getAllBounds().MapBounds(func(bound bounds.Bound) bounds.Bound {
+		bound.Last = moveSlot(bound.Last)
+		return bound
+	})
+	for _, moved := range []*model.Slot{&s.order.Last, &s.policy.HoldTimer.Start, &s.policy.StepTimer.Start} {
+		*moved = moveSlot(*moved)
+	}
+	s.raiseLists, s.unblocked, s.lastCommand, s.commandSlot = nil, nil, command{}, 0
+	s.releaseSlot, s.pendingSlot, s.idleSince, s.countedAnchor, s.hasCensus = 0, 0, 0, target, false
+	s.rewoundSlots += slot - target
+	s.advanceTo(target)
+	return s.encode()
+}
+
+// GetRewoundSlots returns by how much all rewinds together have moved the state back.
+func (s *State) GetRewoundSlots() model.Slot { return s.rewoundSlots }

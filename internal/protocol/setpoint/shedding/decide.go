@@ -1,0 +1,257 @@
+package shedding
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/policy"
+)
+
+// Base is the newest earlier slot whose value has an output state. The zero value is "none ever".
+type Base struct {
+	Slot  model.Slot
+	Value model.Value
+	// HasOtherEpoch is set if the slot to decide has another epoch than Value. Cluster is then that of Value, or nil if the
+	// coordinator lacks it or epochs lie between. NextCluster is that of the new epoch, if Decide gets a mix of both.
+	HasOtherEpoch        bool
+	Cluster, NextCluster *model.Cluster
+}
+
+// Evidence is what the coordinator of a slot knows from rosters and certificates. The zero value knows of none.
+type Evidence struct {
+	// ActionDelay and Stride are those of the slot.
+	ActionDelay model.Slot
+	Stride      model.Stride
+	// MarkedSlot is the newest marked slot with an output that is due, or 0 if that is too old to keep a controller armed.
+	MarkedSlot model.Slot
+	// Unlisted holds the ascending sites that the newest roster does not list.
+	Unlisted []model.NodeID
+
+	// Anchor and Census are those of the newest certificate that is due. Excluded holds the ascending sites that it counts out.
+	Anchor   model.Slot
+	Census   Census
+	Excluded []model.NodeID
+	// HasLaterSetpoint is set if a slot after Anchor has a setpoint.
+	HasLaterSetpoint bool
+}
+
+// Decide returns the setpoint of slot, which is absent for a refused slot, and the output state,
+// which is always present. It is deterministic. base.Slot must be less than slot.
+func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evidence *Evidence) (model.Proposal, model.OutputState) {
+	s := DecodeState(base.Slot, base.Value)
+	wasFloorOffered := s.floor > 0 && s.getStandingSetpoint() >= s.floor
+	s.advanceTo(slot)
+	offer.RemoveInadmissible(cluster, &s)
+	ended := s.adoptConfiguration(cluster, &base, evidence.Unlisted)
+	offer.raises.setTable(offer.raises.table.RemoveSites(ended))
+	commandKind := s.applyOldestCommand(cluster, offer.commands, evidence.MarkedSlot)
+	if s.releaseSlot == slot {
+		offer.removePositiveRequests()
+	}
+
+	hasCensus := evidence.Census.IsPresent() && evidence.Anchor > s.countedAnchor
+	ended = bounds.NewMask(s.blocked...)
+	if hasCensus {
+		s.applyCensus(cluster, evidence.Anchor, &evidence.Census, evidence.Excluded)
+		ended = ended.Join(s.completePartialRelease(evidence))
+	}
+	offer.removeSites(ended)
+	s.clearBounds(ended)
+
+	s.selectSetpoint(cluster, &offer)
+	s.updateBounds(cluster, &offer, evidence)
+	s.updateFloor(cluster, &offer)
+	if s.hasBounds() {
+		s.roundBounds(cluster, mergeSites(evidence.Unlisted, evidence.Excluded, s.blocked))
+	}
+	// The hold behind the floor has probably ended, and only a census can show that.
+	if wasFloorOffered && s.getStandingSetpoint() < s.floor {
+		s.addRaises(cluster, bounds.Table{}, nil)
+	}
+	s.updateRetained(evidence, hasCensus, commandKind == model.CommandOrder && !cluster.Policy.IsOrderAdditive)
+	s.advancePolicy(cluster, evidence, commandKind)
+	s.runPartialReleaseTimers(cluster, &offer, evidence)
+	return s.setpoint, s.encode()
+}
+
+// advanceTo makes s the state of a later, refused slot.
+func (s *State) advanceTo(slot model.Slot) {
+	s.slot, s.setpoint, s.isStanding, s.hasSpares = slot, model.Proposal{}, false, false
+	if s.order.Last < slot {
+		s.order = Order{}
+	}
+	if slot >= s.lastCommand.issued+receiptLifetimeSlots {
+		s.lastCommand, s.commandSlot = command{}, 0
+	}
+	if s.countedAnchor <= slot-MaxCensusAge {
+		s.countedAnchor, s.hasCensus = slot-MaxCensusAge, false
+	}
+	// A bound normally expires by a census, which would state a renewal whose offer was lost. This is for outages.
+	s.mapTables(func(table bounds.Table) bounds.Table { return table.RemoveExpired(slot - MaxCensusAge) })
+}
+
+// discardEarlierCensuses lets only a census of this slot or a later one apply.
+func (s *State) discardEarlierCensuses() { s.countedAnchor, s.hasCensus = s.slot-1, false }
+
+// adoptConfiguration converts the state if cluster differs from the configuration under which it was decided.
+// It returns the mask of the sites that can have no hold in a new epoch's first slot.
+func (s *State) adoptConfiguration(cluster *model.Cluster, base *Base, unlisted []model.NodeID) (withoutHolds bounds.Table) {
+	// Equipment has seen 0 kW, and the requests and orders so far were tests.
+	if s.isShadow && !cluster.Policy.IsShadow {
+		s.endAllRequests()
+		s.policy = policy.State{}
+	}
+	s.isShadow = cluster.Policy.IsShadow
+	s.policy.SetOrderMode(cluster.Policy.IsOrderAdditive, s.order.Kilowatts)
+	previous := cluster
+	if base.HasOtherEpoch {
+		previous = base.Cluster
+	}
+	if s.hasUnknownBounds {
+		s.coverUnknownHolds(cluster, previous)
+	}
+	if base.HasOtherEpoch {
+		withoutHolds = s.adoptEpoch(cmp.Or(base.NextCluster, cluster), previous, unlisted)
+	}
+	s.hasUnknownBounds = false
+	return withoutHolds
+}
+
+// adoptEpoch runs in the first slot of an epoch. previous is nil if the earlier configuration is unknown.
+func (s *State) adoptEpoch(cluster, previous *model.Cluster, unlisted []model.NodeID) bounds.Table {
+	var withoutHolds []model.NodeID
+	for site := range model.NodeID(cluster.GetSize()) {
+		hasSources := cluster.GetSiteSources(site) != 0
+		hasFirstSources := hasSources && previous != nil && !s.hasUnknownBounds && previous.GetSiteSources(site) == 0
+		if !hasSources || hasFirstSources {
+			withoutHolds = append(withoutHolds, site)
+		}
+		if !hasSources || previous == nil || !previous.IsMember(site) || !containsSite(unlisted, site) || s.IsBlocked(site) ||
+			len(s.blocked)+len(s.unblocked) >= MaxBlockedControllers/2 {
+			continue
+		}
+		// An absent site goes on offering the proposal of a removed source, also if it misses all epochs without that source.
+		if hasFirstSources {
+			s.setUnblock(unblock{site: site, through: s.slot - 1})
+		} else if hasRemovedSource(site, previous, cluster) && s.GetBlockedThrough(site) == 0 {
+			s.setUnblock(unblock{site: site, through: s.slot, keepsHolds: true})
+		}
+	}
+	s.clearBounds(bounds.NewMask(withoutHolds...))
+	s.discardEarlierCensuses()
+	s.usedSources = convertSources(s.usedSources, previous, cluster)
+	// A policy without a minimum hold keeps no timer, so the first minimum hold counts from this slot.
+	if cluster.Policy.MinHold > 0 && s.policy.HoldTimer == (policy.Timer{}) && s.policy.Output > 0 {
+		s.policy.HoldTimer = policy.Timer{Start: s.slot, IsPending: true}
+	}
+	// A new rule also stops a fall that proceeds in steps, unless a command under RestoresOnlyOnRelease has begun it.
+	if next := &cluster.Policy; previous != nil && !previous.Policy.RestoresOnlyOnRelease &&
+		(next.RestoresOnlyOnRelease || next.MinHold > 0 && previous.Policy.MinHold == 0) {
+		s.policy.LatchOutput(s.order.Kilowatts)
+	}
+	return bounds.NewMask(withoutHolds...)
+}
+
+func hasRemovedSource(site model.NodeID, previous, next *model.Cluster) bool {
+	return slices.ContainsFunc(previous.GetSourceNames(), func(name string) bool {
+		return previous.GetSiteSources(site)&previous.FindSource(name) != 0 && next.GetSiteSources(site)&next.FindSource(name) == 0
+	})
+}
+
+// convertSources returns the set that has in next the names that sources has in previous, or all names if previous is nil.
+func convertSources(sources model.SourceSet, previous, next *model.Cluster) model.SourceSet {
+	if previous == nil || sources&model.DeclarableSources == model.DeclarableSources {
+		return sources | model.DeclarableSources
+	}
+	converted := sources &^ model.DeclarableSources
+	for _, name := range previous.GetSourceNames() {
+		if sources&previous.FindSource(name) != 0 {
+			converted |= next.FindSource(name)
+		}
+	}
+	return converted
+}
+
+// selectSetpoint takes the k-th highest proposal.
+func (s *State) selectSetpoint(cluster *model.Cluster, offer *Offer) {
+	if !offer.HasSetpoint(cluster) {
+		return
+	}
+	confirming := offer.candidates[:cluster.GetConfirmationCount()]
+	s.setpoint = confirming[len(confirming)-1].GetProposal()
+	s.isStanding = !slices.ContainsFunc(confirming, func(r Request) bool { return !r.IsStanding })
+	s.hasSpares = s.isStanding && offer.hasEnoughSpares(cluster)
+}
+
+func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evidence) {
+	if s.getAllBounds().IsEmpty() {
+		s.usedSources = 0
+	}
+	if offer.awaitsCensus || !offer.raises.table.IsEmpty() {
+		s.addRaises(cluster, offer.raises.table, evidence.Unlisted)
+		s.usedSources |= offer.raises.sources
+	}
+	// A site that has missed a release or a block takes a rewrite for covered, and offers it without a raise.
+	for _, hold := range offer.holds {
+		if s.slot-s.getMinCheckedSlot(hold.Site) < MaxCensusAge && s.GetBound(hold.Site).Kilowatts == 0 {
+			s.addRaises(cluster, bounds.NewSiteTable(bounds.Bound{Kilowatts: hold.Kilowatts, Last: Forever}, hold.Site), nil)
+		}
+	}
+}
+
+// updateFloor lowers the floor to what the bounds allow, and raises it to what k standing offers ask for.
+func (s *State) updateFloor(cluster *model.Cluster, offer *Offer) {
+	confirmationCount := cluster.GetConfirmationCount()
+	s.floorCount = min(cmp.Or(s.floorCount, confirmationCount), confirmationCount)
+	s.floor = min(s.floor, s.getAllBounds().GetRankedKilowatts(s.floorCount, cluster.GetSize()))
+	s.raiseFloor(cluster, offer.holds)
+	s.raiseFloor(cluster, offer.overdue)
+}
+
+// raiseFloor raises the floor to the k-th of holds, which their sites have offered for one slot.
+func (s *State) raiseFloor(cluster *model.Cluster, holds ranking) {
+	if s.floor == 0 {
+		s.floorCount = cluster.GetConfirmationCount()
+	}
+	s.floor = max(s.floor, holds.getConfirmed(cluster.GetConfirmationCount()))
+}
+
+// updateRetained sets what refused slots keep. A new order ends that, because the slot's proposals can precede it.
+func (s *State) updateRetained(evidence *Evidence, hasCensus, hasNewOrder bool) {
+	switch {
+	case hasNewOrder:
+		s.retained = 0
+	case s.setpoint.Present && evidence.MarkedSlot == 0:
+		// A proposal that ends during an outage must not be shed afterwards.
+		s.retained = min(s.retained, s.setpoint.Kilowatts)
+	case s.setpoint.Present:
+		s.retained = s.setpoint.Kilowatts
+	case hasCensus && !evidence.HasLaterSetpoint && s.hasAnyHold(&evidence.Census):
+		s.retained = 0
+	}
+}
+
+// hasAnyHold reports whether a site can have a hold, even one of 0 kW. s must reflect census.
+func (s *State) hasAnyHold(census *Census) bool {
+	return census.hasStandingRequest || !s.base.IsEmpty()
+}
+
+func (s *State) advancePolicy(cluster *model.Cluster, evidence *Evidence, commandKind model.CommandKind) {
+	input := policy.Input{
+		Slot: s.slot, Demand: s.getDemand(), Order: s.order.Kilowatts,
+		HasRelease: commandKind == model.CommandRelease, HasNewOrder: commandKind == model.CommandOrder,
+		MarkedSlot: evidence.MarkedSlot, ArmedSlots: ArmedSlots + evidence.Stride.CountSlots() - 1,
+	}
+	if shownSince := evidence.Census.shownSince; shownSince <= evidence.Anchor {
+		input.ShownSince = shownSince
+	}
+	s.raiseLists = slices.Clone(s.raiseLists)
+	for index := range s.raiseLists {
+		list := &s.raiseLists[index]
+		list.isStale = list.isStale || evidence.MarkedSlot == 0
+		input.IsDemandStale = input.IsDemandStale || list.isStale && s.floor > s.setpoint.Kilowatts
+	}
+	s.policy = policy.Advance(s.policy, cluster, input)
+}

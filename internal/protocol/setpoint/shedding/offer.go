@@ -1,0 +1,204 @@
+package shedding
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+)
+
+// maxCommandsPerOffer exceeds the one command that a slot applies, because the oldest can be one that was just applied.
+const maxCommandsPerOffer = 2
+
+// raises covers the holds that no decision is known to protect. The zero value has none.
+type raises struct {
+	table bounds.Table
+	// timed joins the expiring parts of the merged tables, even those that a lasting part covers.
+	// Without it, table would depend on the order of the merges. It is not encoded.
+	timed   bounds.Table
+	sources model.SourceSet
+	// checkedSlot is the lowest Request.CheckedSlot of the holds.
+	checkedSlot model.Slot
+}
+
+func (r *raises) merge(other raises) (hasChanged bool) {
+	if other.table.IsEmpty() {
+		return false
+	}
+	if r.table.IsEmpty() {
+		*r = raises{table: other.table, sources: other.sources, checkedSlot: other.checkedSlot}
+		return true
+	}
+	previous := *r
+	r.timed = r.timed.Join(r.table.SelectTimed()).Join(other.table.SelectTimed())
+	r.table = r.table.Join(other.table).RemoveExpired(Forever).Join(r.timed)
+	r.sources, r.checkedSlot = r.sources|other.sources, min(r.checkedSlot, other.checkedSlot)
+	return r.sources != previous.sources || !r.table.Equal(previous.table)
+}
+
+func (r *raises) setTable(table bounds.Table) {
+	if r.table, r.timed = table, (bounds.Table{}); table.IsEmpty() {
+		*r = raises{}
+	}
+}
+
+// Offer is what travels up the relay tree in one slot. The zero value is empty.
+// Its slices are sorted and never modified, so a copy of an Offer is independent of the original.
+type Offer struct {
+	// candidates holds the highest proposals for the slot, and holds the highest standing ones above 0 kW.
+	candidates, holds ranking
+	// overdue has the holds of the previous slot that it does not reflect. They can raise the floor, but cannot be the setpoint.
+	overdue  ranking
+	raises   raises
+	commands []command
+	// awaitsCensus is set if a site has lowered a hold.
+	awaitsCensus bool
+	// spareMask has the bit of each spare site whose standing request was merged.
+	spareMask uint16
+}
+
+// NewOffer returns an offer of one proposal that stands for one slot.
+func NewOffer(proposal model.Proposal) Offer {
+	if !proposal.Present {
+		return Offer{}
+	}
+	return Offer{candidates: ranking{{Site: proposal.Proposer, Kilowatts: proposal.Kilowatts}}}
+}
+
+// AddStandingRequest adds a site's highest standing request to its own offer for slot. observed is its newest state.
+func (o *Offer) AddStandingRequest(cluster *model.Cluster, observed *State, slot model.Slot, request Request) {
+	if request.IsStanding = true; request.isHold() {
+		o.holds = ranking{request}
+	} else {
+		request.CheckedSlot = min(request.CheckedSlot, max(slot-usualZeroAge, observed.getMinCheckedSlot(request.Site)))
+	}
+	if o.candidates.merge(ranking{request}, 1) {
+		o.spareMask = getSpareBit(cluster, slot, request.Site)
+	}
+}
+
+// AddRaise asks for a bound that covers hold, which source has written at site. checkedSlot is as in a Request.
+func (o *Offer) AddRaise(site model.NodeID, source model.SourceSet, hold bounds.Bound, checkedSlot model.Slot) {
+	o.raises.merge(raises{table: bounds.NewSiteTable(hold, site), sources: source, checkedSlot: checkedSlot})
+}
+
+// RequestCensus keeps the slot from being steady, so that its census is applied without delay.
+func (o *Offer) RequestCensus() { o.awaitsCensus = true }
+
+// HasWrite reports whether the offer has a raise or requests a census.
+func (o *Offer) HasWrite() bool { return o.awaitsCensus || !o.raises.table.IsEmpty() }
+
+// IsEmpty reports whether the offer has no proposal for its slot, no write and no command.
+func (o *Offer) IsEmpty() bool { return len(o.candidates) == 0 && !o.HasWrite() && !o.HasCommand() }
+
+// HasSetpoint reports whether enough sites propose for the slot not to be refused.
+func (o *Offer) HasSetpoint(cluster *model.Cluster) bool {
+	return len(o.candidates) >= cluster.GetConfirmationCount()
+}
+
+// HasCommand reports whether the offer has a command.
+func (o *Offer) HasCommand() bool { return len(o.commands) > 0 }
+
+// GetHighest returns the highest proposal.
+func (o *Offer) GetHighest() model.Proposal {
+	if len(o.candidates) == 0 {
+		return model.Proposal{}
+	}
+	return o.candidates[0].GetProposal()
+}
+
+// CanRaiseSetpoint reports whether o has more proposals than earlier, or a higher value at any rank.
+func (o *Offer) CanRaiseSetpoint(earlier *Offer) bool {
+	for rank, candidate := range o.candidates {
+		if rank >= len(earlier.candidates) || candidate.Kilowatts > earlier.candidates[rank].Kilowatts {
+			return true
+		}
+	}
+	return false
+}
+
+// Merge adds other, an offer of the same slot, and reports whether that changed more than the spares of o.
+// It is commutative, associative and idempotent, so coordinators that get the same offers in any order propose the same value.
+func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
+	limit := cluster.GetConfirmationCount()
+	hasChanged = other.awaitsCensus && !o.awaitsCensus
+	o.spareMask, o.awaitsCensus = o.spareMask|other.spareMask, o.awaitsCensus || other.awaitsCensus
+	hasChanged = o.candidates.merge(other.candidates, limit) || hasChanged
+	hasChanged = o.holds.merge(other.holds, limit) || hasChanged
+	hasChanged = o.overdue.merge(other.overdue, limit) || hasChanged
+	hasChanged = o.raises.merge(other.raises) || hasChanged
+	return o.mergeCommands(other.commands) || hasChanged
+}
+
+// RoundRaises bounds the encoded length of a merged offer. A relay calls it before it passes the offer on.
+func (o *Offer) RoundRaises(cluster *model.Cluster, state *State) {
+	renewals := state.selectRenewals(cluster, o.raises.table)
+	rounded := state.roundSites(cluster, o.raises.table.RemoveSites(renewals), nil, getTableLimits(cluster).raisedSites)
+	o.raises.setTable(rounded.Join(renewals))
+}
+
+func (o *Offer) mergeCommands(other []command) (hasChanged bool) {
+	if len(other) == 0 {
+		return false
+	}
+	union := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(o.commands, other)), compareCommands))
+	union = union[:min(len(union), maxCommandsPerOffer)]
+	hasChanged, o.commands = !slices.Equal(union, o.commands), union
+	return hasChanged
+}
+
+func (o *Offer) removeRequests(isRemoved func(Request) bool) {
+	o.candidates, o.holds, o.overdue = removeFunc(o.candidates, isRemoved), removeFunc(o.holds, isRemoved), removeFunc(o.overdue, isRemoved)
+}
+
+// removePositiveRequests runs in the slot of a release, which can follow any proposal for that slot.
+func (o *Offer) removePositiveRequests() {
+	o.removeRequests(func(r Request) bool { return r.Kilowatts > 0 })
+	o.raises = raises{}
+}
+
+// removeSites removes the requests and raises of the sites in mask.
+func (o *Offer) removeSites(mask bounds.Table) {
+	o.removeRequests(func(r Request) bool { return mask.GetBound(r.Site) != bounds.Bound{} })
+	o.raises.setTable(o.raises.table.RemoveSites(mask))
+}
+
+// RemoveInadmissible removes what a removal, a cap, a block or a release excludes, by state.
+// A relay calls it before Merge, so that a site that has missed a block or a release hides no other site's offer.
+func (o *Offer) RemoveInadmissible(cluster *model.Cluster, state *State) {
+	// The first write of each restarted site requests a census.
+	o.awaitsCensus = o.awaitsCensus && state.hasBounds()
+	o.removeRequests(func(r Request) bool {
+		// A standing request keeps the cap under which its site has accepted it.
+		if r.IsStanding {
+			return cluster.GetSiteSources(r.Site) == 0 || r.CheckedSlot < state.getMinCheckedSlot(r.Site)
+		}
+		return !cluster.IsMember(r.Site) || r.Kilowatts > cluster.GetProposalCap(r.Site) || state.IsBlocked(r.Site)
+	})
+	if o.raises.table.IsEmpty() || o.raises.checkedSlot < state.releaseSlot {
+		o.raises = raises{}
+		return
+	}
+	for _, entry := range state.unblocked {
+		if o.raises.checkedSlot < entry.through {
+			o.raises.setTable(o.raises.table.RemoveSites(bounds.NewMask(entry.site)))
+		}
+	}
+}
+
+// GetOverdue returns an offer, for the next slot, of the holds of o that exceed the floor of state, and of the raises that state lacks.
+func (o *Offer) GetOverdue(state *State) (overdue Offer, hasRequests bool) {
+	overdue.overdue = removeFunc(o.holds, func(r Request) bool {
+		return r.Kilowatts <= state.floor || r.CheckedSlot < state.getMinCheckedSlot(r.Site)
+	})
+	if table := o.raises.table; !table.IsEmpty() && o.raises.checkedSlot >= state.releaseSlot {
+		overdue.raises = o.raises
+		if decided := state.getAllBounds(); o.raises.sources&^state.usedSources == 0 {
+			// The decision omits the unlisted sites from a raise of all sites.
+			overdue.raises.setTable(table.RemoveFunc(decided, func(own, bound bounds.Bound) bool {
+				return bound.Covers(own) || own == table.GetDefault() && decided.GetDefault().Covers(own)
+			}))
+		}
+	}
+	return overdue, len(overdue.overdue) > 0 || overdue.HasWrite()
+}

@@ -1,0 +1,87 @@
+package shedding
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+)
+
+// A census takes several slots to reach the coordinators, and lacks the writes made meanwhile. So offers do not raise
+// State.base, which censuses lower. They raise a list, which joins the base once a census has its last slot as anchor
+// or a later one. The first of the two lists takes no further raises: otherwise continuous writes would prevent every fall.
+
+// raiseList holds the raises of the slots from first through last. An empty table only asks for a census.
+type raiseList struct {
+	first, last model.Slot
+	table       bounds.Table
+	// isStale means that the list existed during an outage, so that its requests can have ended long ago.
+	isStale bool
+}
+
+// GetBound returns the bound of site.
+func (s *State) GetBound(site model.NodeID) bounds.Bound {
+	bound := s.base.GetBound(site)
+	for _, list := range s.raiseLists {
+		bound = bound.Join(list.table.GetBound(site))
+	}
+	return bound
+}
+
+// GetCountedBound returns the bound of site without the raises that no census covers yet.
+func (s *State) GetCountedBound(site model.NodeID) bounds.Bound { return s.base.GetBound(site) }
+
+func (s *State) getAllBounds() bounds.Table {
+	table := s.base
+	for _, list := range s.raiseLists {
+		table = table.Join(list.table)
+	}
+	return table
+}
+
+// ProtectsHold reports whether the bound of site covers hold until the site states less, given that it states the hold
+// in every census from the anchor first on.
+func (s *State) ProtectsHold(site model.NodeID, hold bounds.Bound, first model.Slot) bool {
+	return s.countedAnchor >= first && s.GetBound(site).Covers(hold) || slices.ContainsFunc(s.raiseLists, func(list raiseList) bool {
+		return list.last >= first && list.table.GetBound(site).Covers(hold)
+	})
+}
+
+// HasRaiseThrough reports whether a raise list that began by slot has a bound for site that hold does not cover.
+func (s *State) HasRaiseThrough(site model.NodeID, hold bounds.Bound, slot model.Slot) bool {
+	return slices.ContainsFunc(s.raiseLists, func(list raiseList) bool {
+		return list.first <= slot && !hold.Covers(list.table.GetBound(site))
+	})
+}
+
+// mapTables replaces the base and the table of each raise list by the result of convert.
+func (s *State) mapTables(convert func(bounds.Table) bounds.Table) {
+	s.base, s.raiseLists = convert(s.base), slices.Clone(s.raiseLists)
+	for index := range s.raiseLists {
+		s.raiseLists[index].table = convert(s.raiseLists[index].table)
+	}
+}
+
+// clearBounds gives the zero bound to the sites of mask.
+func (s *State) clearBounds(mask bounds.Table) {
+	s.mapTables(func(table bounds.Table) bounds.Table { return table.RemoveSites(mask) })
+}
+
+// addRaises adds the raises of this slot to the second list, or starts a list.
+func (s *State) addRaises(cluster *model.Cluster, raises bounds.Table, unlisted []model.NodeID) {
+	// A relay that rounds up all sites means those that can have offered.
+	if rounded := raises.GetDefault(); rounded.Kilowatts > 0 {
+		raises = raises.RemoveFunc(bounds.NewMask(unlisted...), func(own, mask bounds.Bound) bool { return own == rounded && mask.Kilowatts > 0 })
+	}
+	list, earlier := raiseList{first: s.slot}, s.raiseLists
+	if last := len(earlier) - 1; last == 1 || last == 0 && earlier[0].last == s.slot {
+		list, earlier = earlier[last], earlier[:last]
+	}
+	list.last, list.table = s.slot, list.table.Join(raises)
+	s.raiseLists = append(slices.Clone(earlier), list)
+}
+
+// mergeSites returns the ascending union of lists.
+func mergeSites(lists ...[]model.NodeID) []model.NodeID {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}

@@ -1,0 +1,175 @@
+package shedding
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/policy"
+)
+
+const (
+	// ArmedSlots is for how many slots after its anchor is due a certificate keeps a controller armed.
+	ArmedSlots = 4
+	// MaxCensusAge is the age from which a census is ignored. It must exceed the longest action delay.
+	MaxCensusAge = 34
+)
+
+// Order is an operator's demand. It needs no confirmation. The zero value is "none".
+type Order struct {
+	Kilowatts uint32
+	Last      model.Slot
+	Origin    model.NodeID
+	Interface model.Interface
+	// HasOrigin is false for an order that stands for an output of unknown cause.
+	HasOrigin bool
+}
+
+func (o Order) isPresent() bool { return o.Last != 0 }
+
+// unblock keeps the requests of a site ended whose first slot is at most through.
+type unblock struct {
+	site    model.NodeID
+	through model.Slot
+	// keepsHolds means that no request has ended yet. The site's offers count again once it has seen the slot through.
+	keepsHolds bool
+}
+
+// State is the decoded value of one slot. Its slices are never modified in place, so a copy is independent.
+type State struct {
+	slot     model.Slot
+	setpoint model.Proposal
+	// isStanding means that every request that confirms the setpoint is standing. hasSpares implies it; see Suppresses.
+	isStanding, hasSpares bool
+	// retained is the last setpoint, which refused slots keep while no site has a hold.
+	retained uint32
+	policy   policy.State
+	isShadow bool
+
+	// floor is a value that k sites have offered in standing requests, and that the bounds of floorCount sites still reach.
+	// floorCount is the lowest k since the floor was 0.
+	floor      uint32
+	floorCount int
+	// A site's bound is the highest that it has in base and in raiseLists. See raises.go.
+	base       bounds.Table
+	raiseLists []raiseList
+	// hasUnknownBounds marks a result of ConvertState.
+	hasUnknownBounds bool
+	// usedSources has the source names that have raised a bound since all bounds were 0.
+	usedSources model.SourceSet
+	// Only a census with an anchor above countedAnchor applies. hasCensus means that the one of countedAnchor was applied.
+	countedAnchor model.Slot
+	hasCensus     bool
+
+	order Order
+	// releaseSlot is the slot that applied the last release, or completed it if isReleasePartial. It is 0 before the first.
+	releaseSlot      model.Slot
+	isReleasePartial bool
+	// pendingSlot and idleSince belong to the partial release. See release_absent.go.
+	pendingSlot, idleSince model.Slot
+	// blocked and unblocked are ascending by site, and disjoint.
+	blocked   []model.NodeID
+	unblocked []unblock
+	// lastCommand was applied in commandSlot. Only its receipt remains once that slot is marked,
+	// and nothing once every older command has expired.
+	lastCommand command
+	commandSlot model.Slot
+	// rewoundSlots is by how much all rewinds together have moved the state back.
+	rewoundSlots model.Slot
+}
+
+// GetSlot returns the slot of the state.
+func (s *State) GetSlot() model.Slot { return s.slot }
+
+// IsStanding reports whether standing requests confirm the setpoint. It is false for 0 kW without spares.
+func (s *State) IsStanding() bool { return s.isStanding }
+
+// GetFloor returns the value below which the holds keep the output from falling.
+func (s *State) GetFloor() uint32 { return s.floor }
+
+// IsSuspended reports whether the state must not change any controller's output.
+func (s *State) IsSuspended() bool { return s.policy.IsSuspended }
+
+// NeedsCommand reports whether some load is restored only after a release or an order, under any later policy.
+func (s *State) NeedsCommand() bool { return s.policy.NeedsCommand && s.policy.Latch > 0 }
+
+// RetainsSetpoint reports whether refused slots keep the setpoint of the state.
+func (s *State) RetainsSetpoint() bool { return s.retained == s.setpoint.Kilowatts }
+
+// GetReleaseSlot returns the slot in which the last release of either kind took effect, or 0.
+func (s *State) GetReleaseSlot() model.Slot { return s.releaseSlot }
+
+// IsReleasePartial reports whether the last release was a model.CommandReleaseAbsent.
+func (s *State) IsReleasePartial() bool { return s.isReleasePartial }
+
+// GetPendingSlot returns the slot of a model.CommandReleaseAbsent that waits for its census, or 0.
+func (s *State) GetPendingSlot() model.Slot { return s.pendingSlot }
+
+// GetUsedSources returns a superset of the source names that have a confirmed hold above 0 kW at any site.
+func (s *State) GetUsedSources() model.SourceSet { return s.usedSources }
+
+// GetCountedAnchor returns the newest anchor whose census can no longer apply, and whether that census was applied.
+func (s *State) GetCountedAnchor() (anchor model.Slot, wasApplied bool) {
+	return s.countedAnchor, s.hasCensus
+}
+
+// IsBlocked reports whether an operator has blocked site.
+func (s *State) IsBlocked(site model.NodeID) bool { return slices.Contains(s.blocked, site) }
+
+// GetBlockedThrough returns the latest first slot of a request of site that a block has ended, or 0.
+func (s *State) GetBlockedThrough(site model.NodeID) model.Slot {
+	if s.IsBlocked(site) {
+		return Forever
+	}
+	if entry := s.findUnblock(site); !entry.keepsHolds {
+		return entry.through
+	}
+	return 0
+}
+
+// findUnblock returns the entry of site, or the zero value.
+func (s *State) findUnblock(site model.NodeID) unblock {
+	if index := slices.IndexFunc(s.unblocked, func(u unblock) bool { return u.site == site }); index >= 0 {
+		return s.unblocked[index]
+	}
+	return unblock{}
+}
+
+// getMinCheckedSlot returns the lowest Request.CheckedSlot with which an offer of site counts.
+func (s *State) getMinCheckedSlot(site model.NodeID) model.Slot {
+	return max(s.releaseSlot, s.GetBlockedThrough(site), s.findUnblock(site).through)
+}
+
+// getStandingSetpoint returns the setpoint if it is standing, and else 0.
+func (s *State) getStandingSetpoint() uint32 {
+	return uint32(packBit(s.isStanding, uint64(s.setpoint.Kilowatts)))
+}
+
+// getDemand returns what the proposals and the holds ask for.
+func (s *State) getDemand() uint32 { return max(s.setpoint.Kilowatts, s.floor, s.retained) }
+
+// getTotalDemand returns what the output would be without a restoration policy, a suspension or a maximum.
+func (s *State) getTotalDemand() uint64 {
+	if s.policy.IsOrderAdditive {
+		return uint64(s.getDemand()) + uint64(s.order.Kilowatts)
+	}
+	return uint64(max(s.getDemand(), s.order.Kilowatts))
+}
+
+// IsBelowDemand reports whether a suspension defers a rise. Such an output must not be shown as valid.
+func (s *State) IsBelowDemand() bool {
+	return s.IsSuspended() && s.getTotalDemand() > uint64(s.policy.Output)
+}
+
+// IsAwaitingCensus reports whether a client or a change of the output waits for the certificate of the slot.
+func (s *State) IsAwaitingCensus() bool {
+	return len(s.raiseLists) > 0 || s.pendingSlot != 0 || s.IsSuspended() || !s.base.RemoveExpired(s.slot).Equal(s.base)
+}
+
+// removeFunc is slices.DeleteFunc without modifying list.
+func removeFunc[S ~[]E, E any](list S, isRemoved func(E) bool) S {
+	if !slices.ContainsFunc(list, isRemoved) {
+		return list
+	}
+	return slices.DeleteFunc(slices.Clone(list), isRemoved)
+}

@@ -1,0 +1,282 @@
+package shedding
+
+import (
+	"fmt"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/policy"
+)
+
+// model.OutputState.Encoded is empty, or a varint with one flag for each of stateFields, followed by the fields whose
+// flags are set. A field that lasts has absolute slots. It therefore keeps its bytes from slot to slot, and package
+// wire sends only the bytes that differ from an earlier state.
+
+// stateField is one optional part of a state. Without it, decoding leaves the default that isPresent tests for.
+type stateField struct {
+	isPresent func(s *State) bool
+	// write is nil for a field that consists of its flag.
+	write func(buffer []byte, s *State) []byte
+	read  func(r *fieldReader, s *State)
+}
+
+func newFlagField(selectFlag func(s *State) *bool) stateField {
+	return stateField{isPresent: func(s *State) bool { return *selectFlag(s) }, read: func(_ *fieldReader, s *State) { *selectFlag(s) = true }}
+}
+
+func newSlotField(selectSlot func(s *State) *model.Slot) stateField {
+	return stateField{
+		func(s *State) bool { return *selectSlot(s) != 0 },
+		func(buffer []byte, s *State) []byte { return appendVarint(buffer, *selectSlot(s)) },
+		func(r *fieldReader, s *State) { *selectSlot(s) = r.readSlot() },
+	}
+}
+
+func newKilowattsField(selectValue func(s *State) *uint32, getDefault func(s *State) uint32) stateField {
+	return stateField{
+		func(s *State) bool { return *selectValue(s) != getDefault(s) },
+		func(buffer []byte, s *State) []byte { return appendVarint(buffer, *selectValue(s)) },
+		func(r *fieldReader, s *State) { *selectValue(s) = r.readKilowatts() },
+	}
+}
+
+// newTimerField encodes a timer as varint(start * 4 + is interrupted * 2 + is pending).
+func newTimerField(selectTimer func(s *State) *policy.Timer) stateField {
+	return stateField{
+		func(s *State) bool { return selectTimer(s).Start != 0 },
+		func(buffer []byte, s *State) []byte {
+			timer := selectTimer(s)
+			return appendVarint(buffer, uint64(timer.Start)<<2|packBit(timer.IsInterrupted, 2)|packBit(timer.IsPending, 1))
+		},
+		func(r *fieldReader, s *State) {
+			packed := r.readVarint(maxSlot << 2)
+			*selectTimer(s) = policy.Timer{Start: model.Slot(packed >> 2), IsInterrupted: packed&2 != 0, IsPending: packed&1 != 0}
+		},
+	}
+}
+
+// The flags of the first three of stateFields.
+const (
+	stateIsStanding = 1 << iota
+	stateHasSpares
+	stateHasBounds
+)
+
+// stateFields has the seven most frequent fields first, because their flags take one byte.
+var stateFields = [...]stateField{
+	newFlagField(func(s *State) *bool { return &s.isStanding }),
+	newFlagField(func(s *State) *bool { return &s.hasSpares }),
+	{(*State).hasBounds, writeBounds, readBounds},
+	newKilowattsField(func(s *State) *uint32 { return &s.floor }, func(s *State) uint32 { return s.getDefaultFloor(s.hasBounds()) }),
+	newKilowattsField(func(s *State) *uint32 { return &s.retained }, func(s *State) uint32 { return s.getDefaultRetained(s.hasBounds()) }),
+	{func(s *State) bool { return s.slot-s.countedAnchor < MaxCensusAge && s.countedAnchor > 0 }, writeCountedAnchor, readCountedAnchor},
+	newSlotField(func(s *State) *model.Slot { return &s.releaseSlot }),
+
+	{func(s *State) bool { return s.floor > 0 && s.floorCount != 1 }, writeFloorCount, readFloorCount},
+	newKilowattsField(func(s *State) *uint32 { return &s.policy.Latch }, func(s *State) uint32 { return s.policy.Output }),
+	newFlagField(func(s *State) *bool { return &s.policy.IsSuspended }),
+	newFlagField(func(s *State) *bool { return &s.policy.NeedsCommand }),
+	newFlagField(func(s *State) *bool { return &s.isShadow }),
+	newTimerField(func(s *State) *policy.Timer { return &s.policy.HoldTimer }),
+	newTimerField(func(s *State) *policy.Timer { return &s.policy.StepTimer }),
+	newFlagField(func(s *State) *bool { return &s.isReleasePartial }),
+	newFlagField(func(s *State) *bool { return &s.policy.IsOrderAdditive }),
+	{func(s *State) bool { return s.order.isPresent() }, writeOrder, readOrder},
+	{func(s *State) bool { return len(s.blocked) > 0 }, writeBlocked, readBlocked},
+	{func(s *State) bool { return len(s.unblocked) > 0 }, writeUnblocked, readUnblocked},
+	newSlotField(func(s *State) *model.Slot { return &s.pendingSlot }),
+	newSlotField(func(s *State) *model.Slot { return &s.idleSince }),
+	newSlotField(func(s *State) *model.Slot { return &s.rewoundSlots }),
+	newFlagField(func(s *State) *bool { return &s.hasUnknownBounds }),
+	{func(s *State) bool { return s.commandSlot != 0 }, writeLastCommand, readLastCommand},
+}
+
+// hasBounds is also true for unknown bounds with implicit sources, which coverUnknownHolds cannot infer.
+func (s *State) hasBounds() bool {
+	return !s.base.IsEmpty() || len(s.raiseLists) > 0 || s.hasUnknownBounds && s.usedSources&^model.DeclarableSources != 0
+}
+
+func (s *State) getDefaultFloor(hasBounds bool) uint32 {
+	if hasBounds {
+		return s.policy.Output
+	}
+	return s.getStandingSetpoint()
+}
+
+func (s *State) getDefaultRetained(hasBounds bool) uint32 {
+	if s.setpoint.Present || hasBounds {
+		return s.setpoint.Kilowatts
+	}
+	return s.policy.Output
+}
+
+// encode first clears the fields that no later slot reads, so that a quiet cluster has an empty encoding.
+func (s *State) encode() model.OutputState {
+	s.isStanding = s.isStanding && (s.setpoint.Kilowatts > 0 || s.hasSpares)
+	s.isReleasePartial = s.isReleasePartial && s.releaseSlot != 0
+	s.policy.NeedsCommand, s.policy.IsOrderAdditive = s.NeedsCommand(), s.policy.IsOrderAdditive && s.order.isPresent()
+	var flags uint64
+	var body []byte
+	for index, field := range &stateFields {
+		if !field.isPresent(s) {
+			continue
+		}
+		if flags |= 1 << index; field.write != nil {
+			body = field.write(body, s)
+		}
+	}
+	output := model.OutputState{Present: true, Kilowatts: s.policy.Output}
+	if flags != 0 {
+		output.Encoded = string(append(appendVarint(nil, flags), body...))
+	}
+	if len(output.Encoded) > model.MaxOutputStateBytes {
+		panic(fmt.Sprintf("shedding: slot=%d has a state of %d bytes, expected at most %d", s.slot, len(output.Encoded), model.MaxOutputStateBytes))
+	}
+	return output
+}
+
+// DecodeState returns the state of value, the value of slot. An unreadable state becomes an order of its output,
+// so that only an operator restores that load.
+func DecodeState(slot model.Slot, value model.Value) State {
+	if !value.Output.Present {
+		return State{slot: slot}
+	}
+	reader := fieldReader{buffer: []byte(value.Output.Encoded), slot: slot, clusterSize: model.MaxControllers}
+	var flags uint64
+	if len(reader.buffer) > 0 {
+		flags = reader.readVarint(1<<len(stateFields) - 1)
+	}
+	// The states of a quiet cluster need no allocation.
+	if flags < stateHasBounds && reader.isComplete() {
+		return newDefaultState(slot, &value, flags)
+	}
+	return readStateFields(reader, newDefaultState(slot, &value, flags), flags)
+}
+
+func newDefaultState(slot model.Slot, value *model.Value, flags uint64) State {
+	s := State{
+		slot: slot, setpoint: value.Proposal, isStanding: flags&stateIsStanding != 0, hasSpares: flags&stateHasSpares != 0,
+		countedAnchor: max(0, slot-MaxCensusAge), policy: policy.State{Slot: slot, Output: value.Output.Kilowatts, Latch: value.Output.Kilowatts},
+	}
+	s.floor, s.retained = s.getDefaultFloor(flags&stateHasBounds != 0), s.getDefaultRetained(flags&stateHasBounds != 0)
+	s.floorCount = int(min(s.floor, 1))
+	return s
+}
+
+func readStateFields(reader fieldReader, s State, flags uint64) State {
+	fallback := State{slot: s.slot, policy: s.policy, order: Order{Kilowatts: s.policy.Output, Last: Forever}}
+	s.floorCount = 1
+	for index, field := range &stateFields {
+		if flags>>index&1 != 0 {
+			field.read(&reader, &s)
+		}
+	}
+	if s.floor == 0 {
+		s.floorCount = 0
+	}
+	if !reader.isComplete() {
+		return fallback
+	}
+	return s
+}
+
+// baseSlotPeriod is how long the slot stays the same to which the last slots in the base are relative.
+const baseSlotPeriod = 1024
+
+// maxListSpan is the longest encoded distance from a raise list's first slot to its last. No write waits for longer.
+const maxListSpan = MaxCensusAge
+
+func (s *State) getTableContext(slot model.Slot) tableContext {
+	return tableContext{slot, s.policy.Output, s.setpoint.Proposer}
+}
+
+// getListContext prefers the last expiry in the encoding of the base to slot, because holds tend to have equal durations.
+func (s *State) getListContext(slot model.Slot) tableContext {
+	context := s.getTableContext(slot)
+	for _, group := range s.base.ListGroups() {
+		context.advanceSlot(group.Bound)
+	}
+	return context
+}
+
+// writeBounds encodes varint((used sources * 2 + has base) * 3 + list count), [base], list...
+// A list is varint((age of its last slot * (maxListSpan + 1) + span) * 2 + is stale), table.
+func writeBounds(buffer []byte, s *State) []byte {
+	buffer = appendVarint(buffer, (uint64(s.usedSources)<<1|packBit(!s.base.IsEmpty(), 1))*3+uint64(len(s.raiseLists)))
+	if !s.base.IsEmpty() {
+		buffer = appendTable(buffer, s.base, s.getTableContext(s.slot-s.slot%baseSlotPeriod))
+	}
+	for _, list := range s.raiseLists {
+		slots := (s.slot-list.last)*(maxListSpan+1) + min(list.last-list.first, maxListSpan)
+		buffer = appendTable(appendVarint(buffer, uint64(slots)<<1|packBit(list.isStale, 1)), list.table, s.getListContext(list.last))
+	}
+	return buffer
+}
+
+func readBounds(r *fieldReader, s *State) {
+	packed := r.readVarint(uint64(model.AllSources|model.MigratedSource)*6 + 5)
+	if s.usedSources = model.SourceSet(packed / 6); packed/3%2 != 0 {
+		s.base = r.readTable(s.getTableContext(s.slot - s.slot%baseSlotPeriod))
+	}
+	for range packed % 3 {
+		header := r.readVarint(maxSlot)
+		list := raiseList{last: s.slot - model.Slot(header>>1)/(maxListSpan+1), isStale: header&1 != 0}
+		list.first, list.table = list.last-model.Slot(header>>1)%(maxListSpan+1), r.readTable(s.getListContext(list.last))
+		s.raiseLists = append(s.raiseLists, list)
+	}
+}
+
+func writeCountedAnchor(buffer []byte, s *State) []byte {
+	return append(buffer, packRecentSlot(s.countedAnchor)|byte(packBit(s.hasCensus, recentSlotPeriod)))
+}
+
+func readCountedAnchor(r *fieldReader, s *State) {
+	packed := r.readByte()
+	s.countedAnchor, s.hasCensus = r.unpackRecentSlot(packed), packed&recentSlotPeriod != 0
+}
+
+func writeFloorCount(buffer []byte, s *State) []byte { return appendVarint(buffer, s.floorCount) }
+
+func readFloorCount(r *fieldReader, s *State) {
+	s.floorCount = int(r.readVarint(model.MaxConfirmationCount))
+}
+
+// writeOrder encodes kW, the last slot or 0 for Forever, origin, varint(interface * 2 + has origin).
+func writeOrder(buffer []byte, s *State) []byte {
+	buffer = appendVarint(appendVarint(buffer, s.order.Kilowatts), describeLastSlot(s.order.Last))
+	return appendVarint(appendVarint(buffer, s.order.Origin), uint64(s.order.Interface)<<1|packBit(s.order.HasOrigin, 1))
+}
+
+func readOrder(r *fieldReader, s *State) {
+	if s.order = (Order{Kilowatts: r.readKilowatts(), Last: r.readSlot(), Origin: r.readController()}); s.order.Last == 0 {
+		s.order.Last = Forever
+	}
+	packed := r.readVarint(uint64(model.InterfaceLab)<<1 | 1)
+	s.order.Interface, s.order.HasOrigin = model.Interface(packed>>1), packed&1 != 0
+}
+
+func writeBlocked(buffer []byte, s *State) []byte { return appendSites(buffer, s.blocked) }
+
+func readBlocked(r *fieldReader, s *State) { s.blocked = r.readSites(MaxBlockedControllers) }
+
+func writeUnblocked(buffer []byte, s *State) []byte {
+	return appendList(buffer, s.unblocked, func(buffer []byte, u unblock) []byte {
+		return appendVarint(appendVarint(buffer, u.site), uint64(u.through)<<1|packBit(u.keepsHolds, 1))
+	})
+}
+
+func readUnblocked(r *fieldReader, s *State) {
+	readUnblock := func() unblock {
+		site, packed := r.readController(), r.readVarint(maxSlot<<1)
+		return unblock{site: site, through: model.Slot(packed >> 1), keepsHolds: packed&1 != 0}
+	}
+	s.unblocked = readSortedList(r, MaxBlockedControllers-len(s.blocked), readUnblock, compareUnblocks)
+}
+
+func writeLastCommand(buffer []byte, s *State) []byte {
+	return appendCommand(append(buffer, packRecentSlot(s.commandSlot), packRecentSlot(s.lastCommand.issued)), s.lastCommand)
+}
+
+func readLastCommand(r *fieldReader, s *State) {
+	s.commandSlot = r.unpackRecentSlot(r.readByte())
+	s.lastCommand = r.readCommand(r.unpackRecentSlot(r.readByte()))
+}

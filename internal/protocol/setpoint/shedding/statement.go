@@ -1,0 +1,64 @@
+package shedding
+
+import (
+	"cmp"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+)
+
+// Statement is what one site knows when it acknowledges an anchor.
+type Statement struct {
+	Site model.NodeID
+	// Holds covers the site's known holds above 0 kW in the anchor, and Highest is the highest of them.
+	Holds   bounds.Bound
+	Highest Request
+	// HasStandingRequest also counts holds of 0 kW.
+	HasStandingRequest bool
+	// IsUncounted is set if Holds can lack a confirmed hold, or include one that a command has ended.
+	IsUncounted bool
+	// Inherited, unless it is zero, covers all holds that Holds lacks.
+	Inherited bounds.Bound
+	// IsRenewed is set if the write of Highest has repeated the previous value.
+	IsRenewed bool
+	// AwaitsCensus is set while a write is unconfirmed.
+	AwaitsCensus bool
+	// Output is the site's last output.
+	Output model.Actuation
+}
+
+// NewCensus returns one site's census of anchor. It omits whatever can neither change the state nor name a hold
+// in the status, so that nearly every acknowledgement of a slot without writes has no census.
+func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Census {
+	census := Census{
+		hasStandingRequest: statement.HasStandingRequest && anchor.isRetainingSetpoint(),
+		isAwaited:          statement.AwaitsCensus,
+		shownSince:         anchor.getShownSince(statement.Output),
+	}
+	if highest := statement.Highest; highest.Kilowatts > 0 && (!anchor.isStanding || !anchor.setpoint.Exceeds(highest.GetProposal())) {
+		census.requests = ranking{highest}
+	}
+	if statement.IsUncounted {
+		census.uncounted = []model.NodeID{statement.Site}
+	}
+	correction, isUseful := anchor.selectCorrection(cluster, statement.Site, statement.Holds.Join(statement.Inherited), statement.IsRenewed)
+	if isUseful && (!statement.IsUncounted || statement.Inherited.Kilowatts > 0) {
+		census.corrections = bounds.NewSiteTable(cmp.Or(correction, noHolds), statement.Site)
+	}
+	if census.getFlags() != 0 {
+		census.limit = cluster.GetConfirmationCount()
+	}
+	return census
+}
+
+// getShownSince returns Census.shownSince for a site with output.
+func (s *State) getShownSince(output model.Actuation) model.Slot {
+	switch changeSlot := model.GetSlot(output.ChangedAt); {
+	case !s.policy.HoldTimer.IsInterrupted && !s.policy.StepTimer.IsInterrupted:
+		return 0
+	case output.Kilowatts != s.policy.Output || changeSlot <= 0:
+		return s.slot + 1
+	default:
+		return min(changeSlot, s.slot+1)
+	}
+}

@@ -1,0 +1,161 @@
+package shedding
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+)
+
+// A bounds.Table is encoded as its groups, the highest first. The default group lists no sites, comes last,
+// and is omitted if its bound is zero, unless it is the only one.
+// The first last slot is relative to tableContext.slot, and each further one to the one before.
+//
+//	group   header byte, [kW], [residual kW], [last slot, signed], [run count], run...
+//	header  bits 1-0: the kind of bound; bit 2: has a last slot; bit 3: another group follows; bits 7-4: the kind of set
+//	run     [0, length if above 1], the distance from the end of the previous run, or from -1
+const (
+	boundZero = iota
+	boundOfContext
+	boundExplicit
+	boundWithResidual
+
+	groupBoundMask    = 3
+	groupHasLast      = 1 << 2
+	groupHasSuccessor = 1 << 3
+	groupSetShift     = 4
+
+	// The kinds of sets from 1 to maxInlineRuns are run counts.
+	setDefault    = 0
+	maxInlineRuns = 13
+	setOfContext  = 14
+	setWithCount  = 15
+)
+
+// tableContext holds values that the enclosing message states anyway.
+type tableContext struct {
+	slot      model.Slot
+	kilowatts uint32
+	site      model.NodeID
+}
+
+func (c *tableContext) getRuns() []bounds.Run {
+	return []bounds.Run{{First: int(c.site), End: int(c.site) + 1}}
+}
+
+func (c *tableContext) advanceSlot(encoded bounds.Bound) {
+	if encoded.Last != 0 && encoded.Last != Forever {
+		c.slot = encoded.Last
+	}
+}
+
+// measureTable returns an upper bound on the encoded length of table in a state of slot.
+func measureTable(table bounds.Table, slot model.Slot) int {
+	return len(appendTable(nil, table, tableContext{slot: slot - baseSlotPeriod, site: model.MaxControllers}))
+}
+
+func appendTable(buffer []byte, table bounds.Table, context tableContext) []byte {
+	groups := slices.DeleteFunc(table.ListGroups(), func(group bounds.Group) bool { return group.Bound == table.GetDefault() })
+	if table.IsEmpty() || table.GetDefault() != (bounds.Bound{}) {
+		groups = append(groups, bounds.Group{Bound: table.GetDefault()})
+	}
+	for index, group := range groups {
+		buffer = appendGroup(buffer, group, context, index+1 < len(groups))
+		context.advanceSlot(group.Bound)
+	}
+	return buffer
+}
+
+func appendGroup(buffer []byte, group bounds.Group, context tableContext, hasSuccessor bool) []byte {
+	headerIndex, header := len(buffer), packBit(hasSuccessor, groupHasSuccessor)
+	buffer = append(buffer, 0)
+	switch {
+	case group.Bound == bounds.Bound{}:
+	case group.Residual > 0:
+		header, buffer = header|boundWithResidual, appendVarint(appendVarint(buffer, group.Kilowatts), group.Residual)
+	case group.Kilowatts == context.kilowatts:
+		header |= boundOfContext
+	default:
+		header, buffer = header|boundExplicit, appendVarint(buffer, group.Kilowatts)
+	}
+	if group.Bound != (bounds.Bound{}) && group.Last != Forever {
+		header, buffer = header|groupHasLast, binary.AppendVarint(buffer, int64(group.Last-context.slot))
+	}
+	setKind := len(group.Runs)
+	if slices.Equal(group.Runs, context.getRuns()) {
+		setKind, group.Runs = setOfContext, nil
+	} else if setKind > maxInlineRuns {
+		setKind, buffer = setWithCount, appendVarint(buffer, len(group.Runs))
+	}
+	buffer[headerIndex] = byte(header) | byte(setKind)<<groupSetShift
+	previousEnd := -1
+	for _, run := range group.Runs {
+		if run.End > run.First+1 {
+			buffer = appendVarint(append(buffer, 0), run.End-run.First)
+		}
+		buffer, previousEnd = appendVarint(buffer, run.First-previousEnd), run.End
+	}
+	return buffer
+}
+
+func (r *fieldReader) readTable(context tableContext) bounds.Table {
+	var groups []bounds.Group
+	var defaultBound bounds.Bound
+	for hasNext := true; hasNext; {
+		header := r.readByte()
+		bound, setKind := r.readBound(header, context), int(header>>groupSetShift)
+		context.advanceSlot(bound)
+		if hasNext = header&groupHasSuccessor != 0; setKind == setDefault {
+			r.requireTrue(!hasNext)
+			defaultBound = bound
+		} else {
+			groups = append(groups, bounds.Group{Bound: bound, Runs: r.readRuns(setKind, context)})
+		}
+	}
+	table, ok := bounds.NewGroupTable(defaultBound, groups)
+	r.requireTrue(ok)
+	return table
+}
+
+func (r *fieldReader) readBound(header byte, context tableContext) bounds.Bound {
+	bound := bounds.Bound{Kilowatts: context.kilowatts, Last: Forever}
+	switch header & groupBoundMask {
+	case boundZero:
+		return bounds.Bound{}
+	case boundOfContext:
+	case boundExplicit:
+		bound.Kilowatts = r.readKilowatts()
+	case boundWithResidual:
+		bound.Kilowatts, bound.Residual = r.readKilowatts(), r.readKilowatts()
+		r.requireTrue(bound.Residual < bound.Kilowatts && header&groupHasLast != 0)
+	}
+	if header&groupHasLast != 0 {
+		zigzag := r.readVarint(maxAge)
+		bound.Last = context.slot + (model.Slot(zigzag>>1) ^ -model.Slot(zigzag&1))
+		r.requireTrue(bound.Last > 0)
+	}
+	return bound
+}
+
+func (r *fieldReader) readRuns(setKind int, context tableContext) (runs []bounds.Run) {
+	count, previousEnd := setKind, -1
+	switch setKind {
+	case setOfContext:
+		return context.getRuns()
+	case setWithCount:
+		count = r.readCount(len(r.buffer))
+	}
+	for range count {
+		length, distance := 1, int(r.readVarint(bounds.EndSite))
+		if distance == 0 {
+			length, distance = r.readCount(bounds.EndSite), r.readCount(bounds.EndSite)
+		}
+		run := bounds.Run{First: previousEnd + distance, End: previousEnd + distance + length}
+		if r.requireTrue(run.End < bounds.EndSite); r.hasFailed {
+			return nil
+		}
+		runs, previousEnd = append(runs, run), run.End
+	}
+	return runs
+}

@@ -1,0 +1,251 @@
+// Package actuation turns marked decisions into the output, and says how good that is.
+package actuation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
+)
+
+// Standing is what the flags depend on besides the decisions.
+type Standing struct {
+	IsLive bool
+	// IsInMaintenance keeps the output as it is, because the site's equipment is being worked on.
+	IsInMaintenance bool
+	// IsSlotAhead is set while the clock is back before the start of the slot that the controller has entered.
+	IsSlotAhead bool
+	// LeaseEnd is the monotonic time at which the lease ends that LeaseSlot has granted.
+	LeaseEnd  time.Duration
+	LeaseSlot model.Slot
+	// NewestAnchor is that of the newest certificate used.
+	NewestAnchor model.Slot
+	// After a step of the clock that no frame has proven right, the time can be Lag behind or Lead ahead of the protocol time Now.
+	// A slot is then applied by the earliest of these times, and the output is valid only if it is current at the latest too.
+	Now, Lag, Lead time.Duration
+}
+
+// countSlotsTo returns the slot of Now+offset minus that of Now.
+func (s Standing) countSlotsTo(offset time.Duration) model.Slot {
+	return model.GetSlot(s.Now+offset) - model.GetSlot(s.Now)
+}
+
+// getNextBoundary returns the protocol time at which the time Now+offset enters its next slot.
+func (s Standing) getNextBoundary(offset time.Duration) time.Duration {
+	return (model.GetSlot(s.Now+offset) + 1).GetStart() - offset
+}
+
+// timerBoundary calls for an Update.
+const timerBoundary step.TimerKind = 0
+
+// Actuation belongs to one controller.
+type Actuation struct {
+	step.Timers
+	ctx           *step.Context
+	decisions     *decisions.Table
+	recordApplied func(entry *decisions.Entry, appliedAt time.Duration)
+	// output has no flags. value is that of its slot, or zero for the output from before the start.
+	output model.Actuation
+	value  model.Value
+	// applySlot is the slot in which the output was applied.
+	applySlot model.Slot
+	// isShadow is the mode of the applied slot.
+	isShadow bool
+	// lastSlot is the slot of the last Update. isOutputStale is set from a step back to an earlier slot until the
+	// next slot is applied, because controllers that step back at different times have applied different slots.
+	lastSlot      model.Slot
+	isOutputStale bool
+	// reported and currentUntil, a monotonic time, are what the last events said.
+	reported     model.Actuation
+	hasReported  bool
+	currentSlot  model.Slot
+	currentUntil time.Duration
+}
+
+// New returns an actuation that shows lastOutput, flagged invalid, until a slot is applied. It shows none if lastOutput is outdated.
+func New(ctx *step.Context, slots *decisions.Table, lastOutput model.Actuation, recordApplied func(*decisions.Entry, time.Duration)) *Actuation {
+	a := &Actuation{ctx: ctx, decisions: slots, recordApplied: recordApplied}
+	if !lastOutput.IsOutdated {
+		a.output = model.Actuation{Slot: lastOutput.Slot, Kilowatts: lastOutput.Kilowatts, KnownDepth: lastOutput.KnownDepth, ChangedAt: lastOutput.ChangedAt}
+	}
+	return a
+}
+
+func (a *Actuation) hasApplied() bool { return a.value.Output.Present }
+
+// isWithheld reports whether entry must not be applied.
+func (a *Actuation) isWithheld(entry *decisions.Entry) bool {
+	state := shedding.DecodeState(entry.GetSlot(), entry.Value)
+	if entry.Value.Output.Kilowatts == a.output.Kilowatts {
+		return state.IsBelowDemand()
+	}
+	// The first certificate after a gap also marks the slots from before it. They are the newest with an output if its anchor has none.
+	return state.IsSuspended() || !a.decisions.IsMarkRecent(entry, a.ctx.Slot)
+}
+
+// IsWithholding reports whether the newest marked slot would change the output, and must not.
+func (a *Actuation) IsWithholding() bool {
+	entry := a.decisions.FindNewestMarked(a.ctx.Slot, 0)
+	return entry != nil && a.decisions.IsMarkRecent(entry, a.ctx.Slot) && a.isWithheld(entry)
+}
+
+// applyNewest applies the newest marked slot, unless that is withheld.
+func (a *Actuation) applyNewest(since time.Duration, standing Standing) (hasApplied bool) {
+	var appliedSlot model.Slot
+	if a.hasApplied() {
+		appliedSlot = a.output.Slot
+	}
+	// A frame that is slightly ahead of the wall clock can come from a fast oscillator, so a slot must then be due by both.
+	currentSlot := a.ctx.Slot + standing.countSlotsTo(-standing.Lag)
+	if lead := a.ctx.Slot.GetStart() - a.ctx.Instant.Wall; lead > 0 && lead < time.Second {
+		currentSlot = min(currentSlot, model.GetSlot(a.ctx.Instant.Wall))
+	}
+	entry := a.decisions.FindNewestMarked(currentSlot, appliedSlot)
+	if entry == nil || a.isWithheld(entry) {
+		return false
+	}
+	a.applySlot, a.output.KnownDepth = currentSlot, entry.Record.KnownDepth
+	wasShadow := a.isShadow
+	a.isShadow = a.decisions.FindTopology(entry.Value.Epoch).Cluster.Policy.IsShadow
+	// Equipment sees 0 kW in shadow mode.
+	if entry.Record.OutputKilowatts != a.output.Kilowatts || a.output.ChangedAt == 0 || a.hasApplied() && a.isShadow != wasShadow && a.output.Kilowatts > 0 {
+		a.output.ChangedAt = since
+	}
+	a.output.Slot, a.output.Kilowatts, a.output.Epoch, a.value = entry.GetSlot(), entry.Record.OutputKilowatts, entry.Value.Epoch.GetEpoch(), entry.Value
+	a.recordApplied(entry, since)
+	a.ctx.Emit(model.Event{Kind: model.EventApplied, At: a.ctx.ConvertToMonotonic(since), Slot: a.output.Slot, Epoch: a.output.Epoch, Decision: entry.Record.Decision})
+	return true
+}
+
+// leavesOutput reports whether entry is known to give no controller another output. No controller applies a value without an output state.
+func (a *Actuation) leavesOutput(entry *decisions.Entry) bool {
+	if entry.HasValue() {
+		return !entry.Value.Output.Present || entry.Value.Output.Kilowatts == a.output.Kilowatts && entry.Value.Epoch.GetEpoch() == a.output.Epoch
+	}
+	return entry.Record.HasOutput && entry.Record.OutputKilowatts == a.output.Kilowatts
+}
+
+// isCurrent reports whether, during slot, the controller has every decision from the applied slot to the newest due one and to
+// leaseSlot, and each due one leaves the output as it is. Two such outputs are equal: while the lease lasts, no certificate
+// counts the controller out of a later slot, so no controller applies a later slot that this one lacks.
+func (a *Actuation) isCurrent(slot, leaseSlot model.Slot) bool {
+	if !a.hasApplied() || a.output.Slot >= slot {
+		return false
+	}
+	lastRequired := max(leaseSlot, slot-a.decisions.GetActionDelay())
+	for later := max(a.decisions.NewestDecided, lastRequired); later > a.output.Slot; later-- {
+		// Recovery closes a skipped slot, and the history must show that before long.
+		if a.decisions.IsSkipped(later) && later > slot-2*roster.MaxShortActionDelay {
+			continue
+		}
+		if entry := a.decisions.FindDecided(later); entry == nil && later <= lastRequired || entry != nil && entry.GetDueSlot() <= slot && !a.leavesOutput(entry) {
+			return false
+		}
+	}
+	return true
+}
+
+// getLastCurrentSlot returns the last slot before one is due that can change the output. Slots
+// without an output state count as such, because they serve no request. A later rise of the action delay does not extend it.
+func (a *Actuation) getLastCurrentSlot() model.Slot {
+	last, actionDelay := a.output.Slot, roster.ParseID(a.value.Roster).ActionDelay
+	for later := last + 1; ; later++ {
+		if a.decisions.IsSkipped(later) {
+			last = later
+			continue
+		}
+		entry := a.decisions.FindDecided(later)
+		if entry == nil || !entry.HasValue() {
+			break
+		}
+		if actionDelay = entry.GetDueSlot() - entry.GetSlot(); !a.leavesOutput(entry) {
+			break
+		}
+		if entry.Value.Output.Present {
+			last = entry.GetSlot()
+		}
+	}
+	// After a fall of the action delay, a later slot is due first. A record from catch-up does not show that.
+	lastCurrent := last + actionDelay
+	for later := last + 1; later < lastCurrent; later++ {
+		if entry := a.decisions.FindDecided(later); entry != nil && entry.HasValue() && !a.leavesOutput(entry) {
+			lastCurrent = min(lastCurrent, entry.GetDueSlot()-1)
+		}
+	}
+	return lastCurrent
+}
+
+// Read returns the output during slot. It changes no state. ValidUntil is not set.
+func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
+	output := a.output
+	if entry := a.decisions.FindDecided(output.Slot); entry != nil {
+		output.KnownDepth = max(output.KnownDepth, entry.Record.KnownDepth)
+	}
+	// Equipment follows an armed output. A certificate arrives before its slot is due, and until then the output can be of any age.
+	output.Armed = standing.IsLive && a.hasApplied() && !a.isOutputStale &&
+		slot <= min(standing.NewestAnchor+a.decisions.GetActionDelay()+a.decisions.GetArmedSlots(), a.getLastCurrentSlot()+shedding.ArmedSlots)
+	output.Valid = output.Armed && !standing.IsSlotAhead && a.isCurrent(slot, standing.LeaseSlot)
+	if output.Valid && standing.Lag+standing.Lead > 0 {
+		output.Valid = a.applySlot <= slot+standing.countSlotsTo(-standing.Lag) && a.isCurrent(slot+standing.countSlotsTo(standing.Lead), standing.LeaseSlot)
+	}
+	return output
+}
+
+// GetLastOutput returns the last output that this process or the previous one has applied, without flags.
+func (a *Actuation) GetLastOutput() model.Actuation { return a.output }
+
+// GetApplied returns the slot of the output and its value, which is zero until this process has applied a slot.
+func (a *Actuation) GetApplied() (model.Slot, model.Value) { return a.output.Slot, a.value }
+
+// Update applies what has become due, and reports changes as of the protocol time since. Every read
+// calls it first, so a change at a slot boundary is visible from the boundary on, however late the process wakes.
+func (a *Actuation) Update(since time.Duration, standing Standing) {
+	ctx, at := a.ctx, a.ctx.ConvertToMonotonic(since)
+	// A process that was paused reports when its flags really fell.
+	if end := min(a.currentUntil, standing.LeaseEnd); a.reported.Valid && end < at-time.Millisecond {
+		lapsed := a.reported
+		lapsed.Valid, lapsed.Armed = false, standing.LeaseEnd > at
+		a.reportOutput(end, end, lapsed)
+	}
+	hasApplied := !standing.IsInMaintenance && a.applyNewest(since, standing)
+	a.isOutputStale, a.lastSlot = !hasApplied && (a.isOutputStale || ctx.Slot < a.lastSlot), ctx.Slot
+	output := a.Read(ctx.Slot, standing)
+	// The output can outlast the entry of its slot.
+	a.output.KnownDepth = output.KnownDepth
+	if output.Valid && (!standing.IsLive || output.Slot >= ctx.Slot) {
+		panic(fmt.Sprintf("actuation: valid output=%+v in slot=%d with isLive=%t, expected a live controller and an earlier slot", output, ctx.Slot, standing.IsLive))
+	}
+	boundary := (ctx.Slot + 1).GetStart()
+	if standing.Lag+standing.Lead > 0 {
+		a.SetTimer(timerBoundary, 0, min(standing.getNextBoundary(-standing.Lag), standing.getNextBoundary(standing.Lead)))
+		if !a.isCurrent(ctx.Slot+standing.countSlotsTo(standing.Lead)+1, standing.LeaseSlot) {
+			boundary = min(boundary, standing.getNextBoundary(standing.Lead))
+		}
+	}
+	// A step of the clock within its bound moves the boundary.
+	if until := ctx.ConvertToMonotonic(boundary); output.Valid && (hasApplied || a.currentSlot != ctx.Slot || (until-a.currentUntil).Abs() >= time.Millisecond) {
+		a.currentSlot, a.currentUntil = ctx.Slot, until
+		ctx.Emit(model.Event{Kind: model.EventOutputCurrent, At: at, Slot: output.Slot, Until: a.currentUntil})
+	} else if !output.Valid && a.currentSlot != 0 {
+		if a.currentSlot = 0; a.currentUntil > at {
+			a.currentUntil = at
+			ctx.Emit(model.Event{Kind: model.EventOutputCurrent, At: at, Slot: output.Slot, Until: at})
+		}
+	}
+	a.reportOutput(at, min(a.currentUntil, standing.LeaseEnd), output)
+}
+
+func (a *Actuation) reportOutput(at, validUntil time.Duration, output model.Actuation) {
+	// Another epoch can have other shares, or shadow mode.
+	if last := &a.reported; !a.hasReported || last.Kilowatts != output.Kilowatts || last.Epoch != output.Epoch || last.Armed != output.Armed || last.Valid != output.Valid {
+		a.hasReported, a.reported = true, output
+		a.ctx.Emit(model.Event{Kind: model.EventOutputChanged, At: at, Until: validUntil, Slot: output.Slot, Output: output})
+	}
+}
+
+// GetCurrentUntil returns the monotonic time until which the output was last found valid.
+func (a *Actuation) GetCurrentUntil() time.Duration { return a.currentUntil }

@@ -1,0 +1,224 @@
+package broadcast
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/liveness/lease"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+)
+
+// Each decided slot has one verdict: the newest certificate, or that there is none. So a
+// controller that lacks it has lost a datagram, and need not guess whether a certificate exists.
+
+// Totals beyond usualTotalBytes for each slot of the stride may lengthen the broadcast of a verdict by timeconst.MaxTotalsDelay.
+const usualTotalBytes = 20
+
+// awaitVerdict schedules the head's verdict, and the repair of the controller's own.
+func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout, state *slotState) {
+	slot, timing := entry.GetSlot(), &layout.Timing
+	if state.isHead && state.issued == nil {
+		deadline := timing.GetVerdictEnd(entry.GetDueSlot()) + timing.CertificateHop
+		// The verdict of a steady slot holds the previous slot's certificate, and shares the decision's datagram.
+		if b.SetTimer(timerVerdictDeadline, slot, deadline); entry.IsSteady && !b.awaitsSteadyCertificate(slot, timing) || deadline <= b.ctx.Now || state.isCandidateFinal(slot) {
+			b.issueVerdict(slot, state)
+		}
+	}
+	if entry.Roster != nil && !entry.Roster.Lists(b.ctx.ID) {
+		b.resumeRepairs(layout)
+	}
+	if state.verdict == nil && b.ctx.Slot <= entry.GetDueSlot() {
+		position := b.getMeasuredPosition(layout)
+		dueAt := min(timing.GetVerdictOverdueTime(entry.GetDueSlot(), &position), entry.GetDueSlot().GetStart()-timing.GetVerdictRepair(&position))
+		b.scheduleRepair(slot, wire.ItemVerdict, max(dueAt, b.ctx.Now+timing.Spread))
+	}
+}
+
+// awaitsSteadyCertificate reports whether the certificate of the steady slot before slot is still under way, because
+// some link takes over a slot to acknowledge. No other verdict can carry it. Only even steady slots have one.
+func (b *Broadcast) awaitsSteadyCertificate(slot model.Slot, timing *overlay.Timing) bool {
+	previous := b.decisions.FindDecided(slot - 1)
+	return timing.AckTime > model.SlotDuration && slot%2 == 1 && previous != nil && previous.IsSteady &&
+		b.slots.Get(slot).candidate.Certificate.Anchor < slot-1
+}
+
+// getMeasuredPosition returns the controller's position, with a slowdown that it has measured and layout can lack.
+func (b *Broadcast) getMeasuredPosition(layout *overlay.Layout) overlay.Position {
+	position := *layout.GetPosition(b.ctx.ID)
+	position.Hop = max(position.Hop, b.schedule.GetOwnPath().GetHop(layout.Timing.Core))
+	return position
+}
+
+// getDueSlot returns when slot is due under the roster of layout, whose action delay can exceed the scheduled one.
+func getDueSlot(slot model.Slot, layout *overlay.Layout) model.Slot {
+	return slot + max(layout.Timing.ActionDelay, layout.Roster.GetName().ActionDelay)
+}
+
+// getLatestVerdictRetry bounds the backoff of the repair of a verdict, whose last attempt is answered by answerDueAt.
+// The scheduled attempts end just before slot is due. If it changes the output, others may have applied it from then
+// on, so two attempts per slot follow until the certificate expires. The result is then model.Never.
+func (b *Broadcast) getLatestVerdictRetry(slot model.Slot, layout *overlay.Layout, answerDueAt time.Duration) time.Duration {
+	entry, position := b.decisions.Load(slot), b.getMeasuredPosition(layout)
+	switch {
+	case !entry.HasValue() || answerDueAt >= lease.GetExpiry(entry):
+		return model.Never
+	case b.ctx.Slot < entry.GetDueSlot():
+		return max(answerDueAt, entry.GetDueSlot().GetStart()-layout.Timing.GetVerdictRepair(&position))
+	case entry.Level == 0 && !entry.IsSteady:
+		return max(answerDueAt, b.ctx.Now+model.SlotDuration/2)
+	default:
+		return model.Never
+	}
+}
+
+// advanceVerdictRepairs gives one more attempt to each repair of a verdict up to slot that has not
+// begun. A parent that has not sent the decision of slot will probably not send these verdicts either.
+func (b *Broadcast) advanceVerdictRepairs(slot model.Slot, timing *overlay.Timing) {
+	roundTrip := 2 * b.schedule.GetOwnPath().GetHop(timing.Core)
+	for earlier := slot; earlier > slot-timing.ActionDelay && b.schedule.IsActive(earlier); earlier-- {
+		if state := &b.slots.Get(earlier).repairs[wire.ItemVerdict]; state.attemptCount == 0 && b.HasTimer(step.TimerKind(wire.ItemVerdict), earlier) {
+			b.SetTimer(step.TimerKind(wire.ItemVerdict), earlier, max(state.dueAt-roundTrip, min(state.dueAt, b.decisions.Load(earlier).Record.DecidedAt+timing.Spread)))
+		}
+	}
+}
+
+// reopenVerdictRepair repairs the verdict of slot again from dueAt, if the controller holds one.
+func (b *Broadcast) reopenVerdictRepair(slot model.Slot, dueAt time.Duration) {
+	if state := b.slots.Get(slot); state.verdict != nil {
+		state.repairs[wire.ItemVerdict] = repair{subscribers: state.repairs[wire.ItemVerdict].subscribers}
+		b.scheduleRepair(slot, wire.ItemVerdict, dueAt)
+	}
+}
+
+// isMoreComplete compares two totals of one slot. An uncounted controller can have sent no datagram.
+func isMoreComplete(total, other *wire.Total) bool {
+	return cmp.Or(cmp.Compare(total.Counts.Datagrams, other.Counts.Datagrams), len(other.Toggles)-len(total.Toggles)) > 0
+}
+
+// getAnchor returns that of the certificate in the controller's verdict of slot, or 0.
+func (b *Broadcast) getAnchor(slot model.Slot) model.Slot {
+	if state := b.slots.Find(slot); state != nil && state.verdict != nil {
+		return state.verdict.Certificate.Anchor
+	}
+	return 0
+}
+
+// isCandidateFinal reports whether the head of slot gains nothing by waiting for another certificate.
+func (s *slotState) isCandidateFinal(slot model.Slot) bool {
+	return s.candidate.Certificate.Anchor == slot || s.candidate.IsUrgent
+}
+
+// HandleCandidate takes what a certifier offers to this controller as a head of an active slot.
+func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
+	slot, state := offered.Slot, b.slots.Get(offered.Slot)
+	candidate := &state.candidate
+	for _, total := range offered.Totals {
+		index := slices.IndexFunc(candidate.Totals, func(other wire.Total) bool { return other.Slot == total.Slot })
+		if index < 0 && len(candidate.Totals) < wire.MaxTotals {
+			candidate.Totals = append(candidate.Totals, total)
+		} else if index >= 0 && isMoreComplete(&total, &candidate.Totals[index]) {
+			candidate.Totals[index] = total
+		}
+	}
+	if offered.Certificate.Anchor <= candidate.Certificate.Anchor {
+		return
+	}
+	previousSlot := b.decisions.GetPreviousInstance(slot)
+	candidate.Certificate, candidate.IsUrgent = offered.Certificate, offered.IsUrgent && b.getAnchor(previousSlot) != previousSlot
+	entry := b.decisions.FindDecided(slot)
+	if !state.isHead || entry == nil {
+		return
+	}
+	// Other groups can have received a certificate that reaches this head late, so it is forwarded even after the boundary.
+	// Certifiers that do not take the slot for a steady one offer its certificate for no other verdict.
+	if state.issued == nil && (entry.IsSteady || state.isCandidateFinal(slot)) || state.issued != nil && (!entry.IsSteady || candidate.Certificate.Anchor == slot) {
+		b.issueVerdict(slot, state)
+	}
+}
+
+// issueVerdict sends the head's candidate to its group. A second verdict of a slot needs a newer certificate than the first.
+func (b *Broadcast) issueVerdict(slot model.Slot, state *slotState) {
+	b.CancelTimer(timerVerdictDeadline, slot)
+	entry, layout, isSecond := b.decisions.Load(slot), b.schedule.GetLayout(slot), state.issued != nil
+	verdict := &wire.Verdict{Slot: slot, Certificate: state.candidate.Certificate, Totals: slices.Clone(state.candidate.Totals)}
+	// A certificate that expires when its verdict is due could not be used by those that repair the verdict.
+	if anchor := b.decisions.FindDecided(verdict.Certificate.Anchor); anchor != nil && lease.GetVerdictExpiry(anchor, entry) <= entry.GetDueSlot().GetStart() {
+		verdict.Certificate = wire.Certificate{}
+	}
+	if isSecond && verdict.Certificate.Anchor <= state.issued.Certificate.Anchor {
+		return
+	}
+	previousSlot := b.decisions.GetPreviousInstance(slot)
+	previous, previousAnchor := b.decisions.FindDecided(previousSlot), b.getAnchor(previousSlot)
+	verdict.FollowsCertificate = previousAnchor == previousSlot
+	verdict.FollowsLateCertificate = previousAnchor != 0 && previousAnchor < previousSlot && previous != nil && !previous.IsSteady
+	LimitTotals(layout, verdict)
+	state.issued = verdict
+	b.sendToChildren(layout, layout.Heads[state.group%len(layout.Heads)], verdict, isSecond)
+}
+
+// LimitTotals drops the last totals of a verdict whose lists of uncounted controllers would delay its broadcast.
+func LimitTotals(layout *overlay.Layout, verdict *wire.Verdict) {
+	usualBytes := usualTotalBytes * int(layout.Roster.GetName().Stride.CountSlots())
+	for len(verdict.Totals) > 0 && layout.Timing.GetSpreadDelay(wire.MeasureBody(verdict.Slot, &wire.Verdict{Slot: verdict.Slot, Totals: verdict.Totals})-usualBytes) > timeconst.MaxTotalsDelay {
+		verdict.Totals = verdict.Totals[:len(verdict.Totals)-1]
+	}
+}
+
+// copySecondVerdict sends a slot's second verdict to a controller below another relay of the group. One that
+// holds the first verdict cannot notice that its parent has lost the second, has failed, or is congested.
+func (b *Broadcast) copySecondVerdict(layout *overlay.Layout, verdict *wire.Verdict) {
+	index := layout.GetIndex(b.ctx.ID)
+	first := layout.Heads[layout.Positions[index].Group] + 1
+	size := layout.Positions[first-1].End - first
+	b.ctx.Send(layout.GetOccupant(first+(index-first+max(1, (size-1)/2))%size), b.schedule.GetClass(verdict.Slot), verdict)
+}
+
+// sendToChildren forwards a verdict from the position sender. A head sends a second verdict twice.
+func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *wire.Verdict, isSecond bool) {
+	var children []model.NodeID
+	for _, child := range layout.Positions[sender].Receivers {
+		if layout.Positions[child].Parent == sender {
+			children = append(children, layout.GetOccupant(child))
+		}
+	}
+	class := b.schedule.GetClass(verdict.Slot)
+	b.ctx.SendToAll(children, class, verdict)
+	for index := 0; isSecond && layout.Positions[sender].IsHead() && index < len(children); index++ {
+		b.ctx.SendCopies(children[index], class, verdict, 1)
+	}
+}
+
+// HandleVerdict forwards the verdict of an active slot, and reports whether it says more than the one held.
+func (b *Broadcast) HandleVerdict(from model.NodeID, verdict *wire.Verdict) (isNew bool) {
+	slot, state := verdict.Slot, b.slots.Get(verdict.Slot)
+	if state.verdict != nil && verdict.Certificate.Anchor <= state.verdict.Certificate.Anchor {
+		return false
+	}
+	isSecond := state.verdict != nil
+	state.verdict = verdict
+	b.finishRepair(from, slot, wire.ItemVerdict)
+	// A certificate follows its anchor's roster, so a roster that is still missing was lost.
+	b.RequestRoster(verdict.Certificate.Anchor)
+	layout := b.schedule.GetLayout(slot)
+	// Nothing else reveals the loss of a second verdict. It can also be a hop behind on another path.
+	previous := b.decisions.GetPreviousInstance(slot)
+	if anchor := b.getAnchor(previous); b.schedule.IsActive(previous) && (verdict.FollowsCertificate && anchor < previous || verdict.FollowsLateCertificate && anchor == 0) {
+		b.reopenVerdictRepair(previous, b.ctx.Now+layout.Timing.Hop)
+	}
+	if b.sendToChildren(layout, layout.GetIndex(b.ctx.ID), verdict, isSecond); isSecond {
+		b.copySecondVerdict(layout, verdict)
+	}
+	b.serveSubscribers(slot, wire.ItemVerdict)
+	// A head is a leaf too. That repairs a burst of loss that took the copies of all certifiers.
+	if state.isHead {
+		b.HandleCandidate(verdict)
+	}
+	return true
+}

@@ -1,0 +1,74 @@
+package certification
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/stage/broadcast"
+)
+
+// A parent that has not sent the decision has probably failed. Its children therefore also acknowledge to the
+// collector above it. The certifiers then need not poll them, and can count their timeouts from the decision.
+
+// bypassing is what a controller knows about how one slot's decision reached it.
+type bypassing struct {
+	// senders are the first controllers that sent the decision, and origin describes the first of them.
+	senders []model.NodeID
+	origin  broadcast.Origin
+	// deferredAck waits for timerBypass.
+	deferredAck *wire.Ack
+}
+
+// ObserveSender records a sender of the decision of an active slot.
+func (a *Acknowledger) ObserveSender(from model.NodeID, slot model.Slot, origin broadcast.Origin) {
+	state := a.slots.Get(slot)
+	if len(state.senders) == 0 {
+		state.origin = origin
+	}
+	if len(state.senders) < maxEarlyAcks {
+		state.senders = append(state.senders, from)
+	}
+}
+
+// scheduleBypass bypasses the parent of a leaf that had to pull the decision, or that has it as a head.
+func (a *Acknowledger) scheduleBypass(ack *wire.Ack) {
+	state, layout, isSteady := a.slots.Get(ack.Anchor), a.schedule.GetLayout(ack.Anchor), a.decisions.Load(ack.Anchor).IsSteady
+	switch state.deferredAck = ack; {
+	case state.origin == broadcast.OriginPull && !isSteady:
+		// A parent that had to pull the decision too forwards it one hop later.
+		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop)
+	case state.origin != broadcast.OriginPush:
+		// A head's budget has room for most of its grandchildren only in the next slot, in which it has no role.
+		// All of them pull a steady decision that the head has not sent, because their relays get no copies.
+		a.SetTimer(timerBypass, ack.Anchor, (ack.Anchor + 1).GetStart())
+	case state.group >= 0 && !isSteady:
+		// A head has the decision before its parent and never pulls it, so it bypasses when its siblings would.
+		position := layout.GetPosition(a.ctx.ID)
+		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.Timing.GetPullOffset(position)-layout.Timing.Announce+2*position.Hop)
+	case layout.GetPosition(a.ctx.ID).IsSlow && !a.hasHeardFromParent(ack.Anchor):
+		// A copy has arrived, so the leaf pulls nothing. The parent's datagram can be a hop behind it.
+		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop)
+	}
+}
+
+// hasHeardFromParent reports whether the controller's parent has sent it the decision of slot.
+func (a *Acknowledger) hasHeardFromParent(slot model.Slot) bool {
+	layout := a.schedule.GetLayout(slot)
+	parent := a.schedule.GetOccupant(slot, layout, layout.GetPosition(a.ctx.ID).Parent)
+	return slices.Contains(a.slots.Get(slot).senders, parent)
+}
+
+// bypassParent sends ack to the collector above the controller's parent, unless the parent has sent the decision.
+func (a *Acknowledger) bypassParent(ack *wire.Ack) {
+	slot, layout, class := ack.Anchor, a.schedule.GetLayout(ack.Anchor), a.schedule.GetClass(ack.Anchor)
+	bypass := *ack
+	bypass.IsBypass = true
+	switch parent := layout.GetPosition(a.ctx.ID).Parent; {
+	case a.hasHeardFromParent(slot):
+	case layout.Positions[parent].IsHead():
+		a.ctx.SendToAll(a.schedule.GetRoles(slot+1).GetCertifiers(), class, &bypass)
+	default:
+		a.ctx.Send(a.schedule.GetOccupant(slot, layout, layout.Positions[parent].Parent), class, &bypass)
+	}
+}

@@ -1,0 +1,336 @@
+package certification
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/votelog"
+	"github.com/mistral-grid/gridpact/internal/protocol/liveness/lease"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/stage/broadcast"
+)
+
+const (
+	timerPoll step.TimerKind = iota
+	timerDraft
+	timerExpiry
+	timerCertify
+	timerFinalTotal
+	timerRepeatDraft
+)
+
+// certifierSlot is the root of one acknowledgement round. The three certifiers work independently.
+type certifierSlot struct {
+	// anchor is nil until the round has started here. Until then early holds the acknowledgements.
+	anchor *decisions.Entry
+	early  []receivedAck
+	layout *overlay.Layout
+	index  int
+	tally  *knowledge.Tally
+	// announcedAt estimates when the heads announced the decision, plus the delay that a large roster adds.
+	announcedAt  time.Duration
+	hasCertified bool
+	// isVerdictIssued is set if the heads have issued the anchor's verdict with an earlier certificate.
+	isVerdictIssued bool
+	// timedOut are the controllers whose timeout has expired, in this round or in one from which it inherits.
+	timedOut roster.Set
+	// lateAckCount counts the acknowledgements that covered a position after the end of the anchor's verdict, the last of them at lastLateAckAt.
+	lateAckCount  int
+	lastLateAckAt time.Duration
+	// publishedSize is how many controllers the totals count that this certifier has offered.
+	publishedSize int
+	polling
+	drafting
+}
+
+// Certifier is a controller's part in the rounds that it certifies.
+type Certifier struct {
+	step.Timers
+	ctx       *step.Context
+	decisions *decisions.Table
+	schedule  *schedule.Schedule
+	log       *votelog.Log
+	slots     step.SlotStates[certifierSlot]
+	// pending is the last draft that was sent, or nil once it is obsolete.
+	pending *sentDraft
+	// Flaps observes every roster, so that any controller can draft the next.
+	Flaps roster.FlapTracker
+	// CertifyCensus returns the census that a certificate carries, given the merged one. By default it carries none.
+	CertifyCensus func(anchor *decisions.Entry, merged shedding.Census, excluded roster.Set) shedding.Census
+	// ConcludeRound is that of epochs.Transitions. It is called only for an anchor that names a change of the configuration.
+	ConcludeRound func(anchor *decisions.Entry, target model.Slot, readiness knowledge.Readiness, ackCount int, base, draft *roster.Roster) model.EpochState
+}
+
+// NewCertifier returns a certifier that drafts within the guard of log.
+func NewCertifier(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *Certifier {
+	return &Certifier{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log,
+		CertifyCensus: func(*decisions.Entry, shedding.Census, roster.Set) shedding.Census { return shedding.Census{} }}
+}
+
+// StartSlot drops old state, and schedules the repetition of a pending draft.
+func (c *Certifier) StartSlot() {
+	if c.slots.Retain(c.schedule.IsActive); c.pending != nil {
+		c.SetTimer(timerRepeatDraft, 0, c.ctx.Slot.GetStart()+model.SlotDuration/4)
+	}
+}
+
+// HandleTimer runs a timer that is due.
+func (c *Certifier) HandleTimer(timer step.Timer) {
+	round := c.slots.Find(timer.Slot)
+	if round == nil && timer.Kind != timerRepeatDraft {
+		return
+	}
+	switch timer.Kind {
+	case timerRepeatDraft:
+		c.repeatDraft()
+	case timerPoll:
+		c.pollMissing(round)
+	case timerDraft:
+		c.draftRoster(round)
+	case timerExpiry:
+		c.expireTimeouts(round)
+	case timerCertify:
+		c.tryCertify(round)
+	case timerFinalTotal:
+		c.publishFinalTotal(round)
+	}
+}
+
+// StartRound begins the round of a slot whose decision and roster the controller holds, if it is a certifier.
+func (c *Certifier) StartRound(anchor *decisions.Entry) {
+	slot := anchor.GetSlot()
+	if previous := c.slots.Find(c.decisions.GetPreviousInstance(slot)); previous != nil && previous.anchor != nil {
+		c.tryCertify(previous)
+	}
+	c.passOnTimeouts(anchor)
+	index := slices.Index(c.schedule.GetRoles(slot+1).GetCertifiers(), c.ctx.ID)
+	if index < 0 || skipsRound(anchor) || !c.decisions.MatchesSchedule(anchor.Roster) || !isCurrent(c.ctx, c.schedule, anchor) || c.slots.Get(slot).anchor != nil {
+		return
+	}
+	round, layout := c.slots.Get(slot), c.schedule.GetLayout(slot)
+	timing := &layout.Timing
+	round.anchor, round.layout, round.index, round.tally = anchor, layout, index, knowledge.NewTally(0, len(layout.Positions))
+	round.announcedAt = max(c.ctx.Now-layout.GetPosition(c.ctx.ID).Arrival, slot.GetStart()+timing.Announce) + broadcast.GetExtraDelay(c.schedule, anchor)
+	// A decision that a repair brought must not delay the polls.
+	for _, early := range round.early {
+		if early.ack.ForGroup {
+			round.announcedAt = min(round.announcedAt, max(c.ctx.Now-timing.AckTime, slot.GetStart()+timing.Announce))
+		}
+	}
+	round.pendingAckCount, round.polls = 2*len(layout.Heads), map[int]poll{}
+	c.SetTimer(timerPoll, slot, round.announcedAt+timing.AckTimeout)
+	c.SetTimer(timerFinalTotal, slot, timing.GetVerdictEnd(anchor.GetDueSlot()+1))
+	c.scheduleDraft(round, round.announcedAt+timing.AckTimeout)
+	for _, early := range round.early {
+		c.HandleAck(early.from, early.ack)
+	}
+	round.early = nil
+}
+
+// HandleAck takes an acknowledgement for an active anchor.
+func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
+	round := c.slots.Find(ack.Anchor)
+	if round == nil && !ack.ForGroup && !ack.IsBypass && len(ack.Requests) == 0 {
+		return
+	}
+	if round = c.slots.Get(ack.Anchor); round.anchor == nil {
+		if len(round.early) < maxEarlyAcks {
+			round.early = append(round.early, receivedAck{from, ack})
+		}
+		return
+	}
+	first, end := getRange(round.layout, from, ack)
+	if ack.ForGroup || round.polls[first].count > 0 {
+		round.pendingAckCount = max(0, round.pendingAckCount-1)
+	}
+	if round.tally.Add(first, end, &ack.Statement) {
+		// The children of a crashed relay answer late because they are polled late, and not because their links are slow.
+		isPromptAnswer := !ack.ForGroup && round.polls[first].count > 0 && !round.hasParentReported(first) && c.ctx.Now <= round.getAnswerTime(first)+round.layout.Timing.Hop/2
+		if c.ctx.Now > round.layout.Timing.GetVerdictEnd(round.anchor.GetDueSlot()) && !isPromptAnswer {
+			round.lateAckCount, round.lastLateAckAt = round.lateAckCount+1, c.ctx.Now
+		}
+		if ack.ForGroup {
+			round.limitAnnouncedAt(c.ctx.Now, first)
+		}
+		// A bypass that has crossed a poll is no answer to it.
+		if round.polls[first].count > 0 && !ack.IsBypass && !round.hasParentReported(first) {
+			round.failedCollectors = append(round.failedCollectors, round.layout.Positions[first].Parent)
+		}
+		c.redraftForSlowLink(round, ack.Requests)
+		c.tryCertify(round)
+	}
+}
+
+// limitAnnouncedAt corrects announcedAt, which is too late if a repair brought the decision. The position head
+// has reported at now. If it lacks a listed controller, it has waited for its AckTimeout.
+func (r *certifierSlot) limitAnnouncedAt(now time.Duration, head int) {
+	isListedBelow := func(index int) bool {
+		return index > head && index < r.layout.Positions[head].End && r.layout.Roster.Lists(r.layout.GetOccupant(index))
+	}
+	if r.tally.IsMissing(isListedBelow) {
+		r.announcedAt = min(r.announcedAt, max(now-r.layout.Positions[head].AckTimeout, r.anchor.GetSlot().GetStart()+r.layout.Timing.Announce))
+	}
+}
+
+// isSlow reports whether more acknowledgements were late than losses and a pause explain.
+func (r *certifierSlot) isSlow() bool { return r.lateAckCount > maxLostLeaves }
+
+// expectsSlowRound reports whether the next round will be late too. After several pauses, unlike on slow links, it will not.
+func (c *Certifier) expectsSlowRound(round *certifierSlot, statement *knowledge.Statement) bool {
+	return round.isSlow() && (len(statement.Requests) > 0 || round.lateAckCount > c.schedule.Topology.Cluster.MaxFaults/2)
+}
+
+// listMissing returns the controllers that have not acknowledged.
+func (r *certifierSlot) listMissing() roster.Set { return r.listOccupants(r.tally.ListMissing()) }
+
+// countMissing returns the length of listMissing.
+func (r *certifierSlot) countMissing() int {
+	count := r.tally.CountMissing()
+	for _, head := range r.layout.Heads {
+		if !r.tally.Covers(head) {
+			count--
+		}
+	}
+	return count
+}
+
+// listOccupants returns the controllers at positions, which can include heads.
+func (r *certifierSlot) listOccupants(positions []int) roster.Set {
+	var ids []model.NodeID
+	for _, index := range positions {
+		if !r.layout.Positions[index].IsHead() {
+			ids = append(ids, r.layout.GetOccupant(index))
+		}
+	}
+	return roster.NewSet(ids)
+}
+
+// getNextInstance returns the instance after the anchor. If the anchor is timely, no slot in between can be.
+func (r *certifierSlot) getNextInstance() model.Slot {
+	return decisions.GetInstanceAfter(r.anchor.GetSlot(), &r.anchor.Value)
+}
+
+// findNextEntry returns the instance after the anchor, or nil unless it is timely and its roster is known.
+func (c *Certifier) findNextEntry(round *certifierSlot) *decisions.Entry {
+	if entry := c.decisions.FindDecided(round.getNextInstance()); entry != nil && entry.Roster != nil && entry.IsTimely {
+		return entry
+	}
+	return nil
+}
+
+// verdictTarget is the verdict that carries a certificate.
+type verdictTarget struct {
+	slot, dueSlot model.Slot
+	timing        *overlay.Timing
+}
+
+func (v verdictTarget) getEnd() time.Duration { return v.timing.GetVerdictEnd(v.dueSlot) }
+
+// selectVerdict returns the verdict for a certificate that is sent at sendTime. It is the anchor's while there
+// is time. Otherwise, and for a steady anchor, it is the next slot's. ok is false if sendTime is too late for both.
+func (c *Certifier) selectVerdict(round *certifierSlot, sendTime time.Duration) (target verdictTarget, ok bool) {
+	// The roster can lack a slowdown that the certifier has already measured.
+	own, core := c.schedule.GetOwnPath(), round.layout.Timing.Core
+	sendTime += max(0, own.GetHop(core)-round.layout.Timing.Hop+time.Duration(len(round.layout.Heads))*(own.SerializationDelay-core.SerializationDelay))
+	target = verdictTarget{round.anchor.GetSlot(), round.anchor.GetDueSlot(), &round.layout.Timing}
+	if !round.anchor.IsSteady && !round.isVerdictIssued && sendTime <= target.getEnd()+timeconst.SkewAllowance/2 {
+		return target, true
+	}
+	target.slot, target.dueSlot = round.getNextInstance(), target.dueSlot+round.getNextInstance()-target.slot
+	if next := c.decisions.FindDecided(target.slot); next != nil && next.HasValue() {
+		target.dueSlot, target.timing = next.GetDueSlot(), &c.schedule.GetLayout(target.slot).Timing
+	}
+	// Links that are slower than scheduled would not carry a second verdict in time.
+	if round.isSlow() {
+		return target, sendTime <= target.getEnd()
+	}
+	return target, sendTime <= target.timing.GetSecondVerdictEnd(target.dueSlot)
+}
+
+// buildCertificate returns the strongest certificate that counts out the missing controllers. It returns false if some controllers
+// could use that only after target is due, which would divide the outputs.
+func (c *Certifier) buildCertificate(round *certifierSlot, statement *knowledge.Statement, target verdictTarget) (wire.Certificate, bool) {
+	anchor, missing := round.anchor, round.listMissing()
+	certificate := wire.Certificate{Anchor: anchor.GetSlot(), Levels: statement.Levels, Toggles: anchor.Roster.Unlisted.Toggle(missing)}
+	certificate.Census = c.CertifyCensus(anchor, statement.Census, missing)
+	notBefore, limit := lease.GetLastLeaseEnd(c.decisions, anchor, missing), target.dueSlot.GetStart()-round.layout.Timing.Uncertainty
+	if listed := slices.DeleteFunc(slices.Clone(missing), anchor.Roster.Unlisted.Contains); len(listed) > 0 {
+		next := c.findNextEntry(round)
+		if target.slot > anchor.GetSlot() && next != nil && next.Roster.Unlisted.Includes(listed) && lease.GetLastLeaseEnd(c.decisions, next, listed) <= limit {
+			notBefore = max(notBefore, lease.GetLastLeaseEnd(c.decisions, next, listed))
+		} else {
+			// This is a timeout certificate. A listed controller can be live, but only if it holds the anchor's decision.
+			certificate.Levels = knowledge.Levels{1}
+		}
+	}
+	certificate.NotBefore = (notBefore - anchor.GetSlot().GetStart() + time.Millisecond - 1).Truncate(time.Millisecond)
+	return certificate, notBefore <= limit
+}
+
+// assertCertificate panics unless certificate may go into the verdict of slot.
+func (r *certifierSlot) assertCertificate(certificate *wire.Certificate, slot model.Slot) {
+	listed := slices.DeleteFunc(r.listMissing(), r.anchor.Roster.Unlisted.Contains)
+	if !r.timedOut.Includes(listed) {
+		panic(fmt.Sprintf("certification: anchor=%d counts out the listed controllers %v, expected only those of timedOut=%v", certificate.Anchor, listed, r.timedOut))
+	}
+	if len(listed) > 0 && slot == certificate.Anchor && certificate.Levels != (knowledge.Levels{1}) {
+		panic(fmt.Sprintf("certification: anchor=%d counts out the listed controllers %v with levels=%v, expected only depth 1 of the anchor", slot, listed, certificate.Levels))
+	}
+}
+
+// tryCertify offers the certificate to the heads once the round waits for no controller.
+func (c *Certifier) tryCertify(round *certifierSlot) {
+	if round.hasCertified {
+		return
+	}
+	if len(c.listAwaited(round)) > 0 {
+		c.scheduleExpiry(round)
+		return
+	}
+	anchor := round.anchor
+	target, ok := c.selectVerdict(round, c.ctx.Now)
+	slot := target.slot
+	// Only a timely anchor is certain to be covered by the lookback of later slots.
+	if !ok || !anchor.IsTimely || len(anchor.Roster.OmitInTransition(round.listMissing())) > c.schedule.Topology.GetTopologyOf(anchor.Roster).Cluster.MaxExcluded {
+		return
+	}
+	// The heads ignore a slot that is more than one ahead.
+	if slot > max(c.ctx.Slot, anchor.GetSlot())+1 {
+		c.SetTimer(timerCertify, anchor.GetSlot(), (slot-1).GetStart()+round.layout.Timing.Uncertainty)
+		return
+	}
+	statement := round.tally.Merge()
+	certificate, ok := c.buildCertificate(round, &statement, target)
+	if !ok {
+		if slot == anchor.GetSlot() {
+			c.SetTimer(timerCertify, slot, target.getEnd()+timeconst.SkewAllowance)
+		}
+		return
+	}
+	round.assertCertificate(&certificate, slot)
+	round.hasCertified = true
+	verdict := &wire.Verdict{Slot: slot, ToHead: true, IsUrgent: slot > anchor.GetSlot() && c.expectsSlowRound(round, &statement), Totals: c.takeTotals(round, &statement), Certificate: certificate}
+	broadcast.LimitTotals(round.layout, verdict)
+	c.ctx.SendToAll(c.schedule.GetRoles(slot).Heads, c.schedule.GetClass(slot), verdict)
+	if verdict.IsUrgent {
+		c.ctx.SendToAll(c.schedule.GetRoles(slot+1).GetCertifiers(), c.schedule.GetClass(slot), verdict)
+	}
+}
+
+// HandleCandidate takes what another certifier has offered to the heads of an active slot. They issue an urgent certificate at once. The slot's
+// own would then be a second verdict, whose loss no controller can notice, so it goes into the next slot's verdict instead.
+func (c *Certifier) HandleCandidate(offered *wire.Verdict) {
+	if previous := c.decisions.FindDecided(c.decisions.GetPreviousInstance(offered.Slot)); offered.IsUrgent && (previous == nil || previous.Level == 0) {
+		c.slots.Get(offered.Slot).isVerdictIssued = true
+	}
+}

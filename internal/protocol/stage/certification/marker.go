@@ -1,0 +1,102 @@
+package certification
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/liveness/lease"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+)
+
+const timerNotBefore step.TimerKind = 0
+
+type markerSlot struct {
+	// pending is a verdict whose certificate was not used yet.
+	pending *wire.Verdict
+}
+
+// MarkRecorder is the part of decisions.Writer that takes what a verdict shows.
+type MarkRecorder interface {
+	Mark(certificate *wire.Certificate, excluded roster.Set, actSlot model.Slot)
+	AllowActionWhenDue(slot model.Slot)
+	RecordTotal(total *wire.Total)
+}
+
+// Marker marks slots by the certificates that arrive.
+type Marker struct {
+	step.Timers
+	// NewestAnchor is that of the newest certificate used.
+	NewestAnchor model.Slot
+
+	ctx       *step.Context
+	decisions *decisions.Table
+	recorder  MarkRecorder
+	schedule  *schedule.Schedule
+	frame     *clock.Frame
+	slots     step.SlotStates[markerSlot]
+}
+
+// NewMarker returns a marker that reads the committee's time from frame.
+func NewMarker(ctx *step.Context, slotSchedule *schedule.Schedule, frame *clock.Frame, recorder MarkRecorder) *Marker {
+	return &Marker{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, frame: frame, recorder: recorder}
+}
+
+// CanMark reports whether the controller has a frame that fits between a certificate's NotBefore and its expiry. Its own clock may be wrong.
+func (m *Marker) CanMark() bool {
+	return m.frame.IsCurrent(m.ctx.Instant) && m.frame.GetWidth() < overlay.CertificateLifetime+m.schedule.GetTiming().Uncertainty
+}
+
+// StartSlot drops old state.
+func (m *Marker) StartSlot() { m.slots.Retain(m.schedule.IsActive) }
+
+// HandleTimer runs a timer that is due.
+func (m *Marker) HandleTimer(timer step.Timer) { m.UsePending(timer.Slot) }
+
+// HandleVerdict takes the verdict of an active slot.
+func (m *Marker) HandleVerdict(verdict *wire.Verdict) {
+	m.slots.Get(verdict.Slot).pending = verdict
+	m.UsePending(verdict.Slot)
+}
+
+// UseAllPending is UsePending for every active slot. A restarted controller receives verdicts before its first frame.
+func (m *Marker) UseAllPending() {
+	for slot := m.ctx.Slot - m.schedule.GetTiming().ActiveSlots; slot <= m.ctx.Slot; slot++ {
+		m.UsePending(slot)
+	}
+}
+
+// UsePending marks the slots that the verdict of slot covers, once the controller holds what
+// it refers to, and every controller that it counts out is certain to be without a lease.
+func (m *Marker) UsePending(slot model.Slot) {
+	state := m.slots.Find(slot)
+	if state == nil || state.pending == nil {
+		return
+	}
+	for index := range state.pending.Totals {
+		m.recorder.RecordTotal(&state.pending.Totals[index])
+	}
+	certificate, monotonic := &state.pending.Certificate, m.ctx.Instant.Monotonic
+	entry, anchor := m.decisions.FindDecided(slot), m.decisions.FindDecided(certificate.Anchor)
+	if entry == nil || !entry.HasValue() || anchor == nil || anchor.Roster == nil || !m.CanMark() {
+		return
+	}
+	bounds := m.frame.GetBounds(monotonic)
+	if notBefore := certificate.Anchor.GetStart() + certificate.NotBefore; bounds.Low < notBefore {
+		m.SetTimer(timerNotBefore, slot, m.ctx.ConvertToProtocolTime(m.frame.GetLatestAt(notBefore)))
+		return
+	}
+	followsCertificate := state.pending.FollowsCertificate
+	if state.pending = nil; bounds.High >= lease.GetVerdictExpiry(anchor, entry) {
+		return
+	}
+	m.recorder.Mark(certificate, anchor.Roster.Unlisted.Toggle(certificate.Toggles), entry.GetDueSlot())
+	// The others apply the previous slot when it is due. So can a controller that has lost its verdict.
+	if previous := m.decisions.FindDirectPredecessor(slot); followsCertificate && previous != nil {
+		m.recorder.AllowActionWhenDue(previous.GetSlot())
+	}
+	m.NewestAnchor = max(m.NewestAnchor, certificate.Anchor)
+}

@@ -1,0 +1,151 @@
+package certification
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+)
+
+// polling is a certifier's direct requests to the controllers that are missing.
+type polling struct {
+	// pendingAckCount is how many acknowledgements can still arrive in this slot: from the heads, and as replies to polls.
+	pendingAckCount int
+	// overflowCount is how often more polls were due than the budget allowed. Until overflowEnd, such polls wait.
+	overflowCount int
+	overflowEnd   time.Duration
+	// polls is indexed by position.
+	polls map[int]poll
+	// failedCollectors are the positions that had not reported when a child's answer to a poll covered the
+	// child. Such a position can have received the acknowledgements of its other children too, and crashed.
+	failedCollectors []int
+}
+
+// poll describes the polls that were sent to one position.
+type poll struct {
+	count           int
+	firstAt, lastAt time.Duration
+}
+
+func (r *certifierSlot) hasParentReported(index int) bool {
+	return r.tally.Covers(r.layout.Positions[index].Parent)
+}
+
+// countExpectedAcks returns how many acknowledgements a polled position can send. The child of a silent head also bypasses it.
+func (r *certifierSlot) countExpectedAcks(index int) int {
+	if r.layout.Positions[r.layout.Positions[index].Parent].IsHead() && !r.hasParentReported(index) && r.polls[index].count == 0 {
+		return 2
+	}
+	return 1
+}
+
+// getAnswerTime returns when the answer to the first poll of a position is overdue, or model.Never.
+func (r *certifierSlot) getAnswerTime(index int) time.Duration {
+	if sent := r.polls[index]; sent.count > 0 {
+		return sent.firstAt + 2*r.layout.Positions[index].Hop
+	}
+	return model.Never
+}
+
+// countScheduledPolls returns how many polls a missing position gets a round trip apart. Those of all
+// certifiers take at most an eighth of its link's capacity, because they queue ahead of the next slot's decision.
+func (c *Certifier) countScheduledPolls(round *certifierSlot, index int) int {
+	return max(1, min(2*round.layout.Timing.RepairAttempts, round.layout.Positions[index].Capacity/(8*overlay.CertifierCount)))
+}
+
+// getPollTime returns the earliest time of the next poll of a missing position, or model.Never.
+func (c *Certifier) getPollTime(round *certifierSlot, index int) time.Duration {
+	position, sent := &round.layout.Positions[index], round.polls[index]
+	roundTrip, verdictEnd := 2*position.Hop, round.layout.Timing.GetVerdictEnd(round.anchor.GetDueSlot())
+	switch {
+	case sent.count == 0 && !round.hasParentReported(index) && c.isAwaited(round, position.Parent):
+		// The parent's answer can cover the position.
+		return round.getAnswerTime(position.Parent)
+	case sent.count == 0 && !round.hasParentReported(index):
+		// The report of a head is due only now.
+		return round.announcedAt + round.layout.Timing.AckTimeout + round.layout.Timing.Hop
+	case sent.count == 0 && position.IsNarrow:
+		// The certifiers take turns, because one certificate suffices.
+		return round.announcedAt + round.layout.Timing.AckTimeout + time.Duration(round.index)*roundTrip
+	case sent.count < c.countScheduledPolls(round, index):
+		return sent.lastAt + roundTrip
+	case sent.lastAt+roundTrip < round.draftAt && c.canUnlistBeforeTimeout(round, index):
+		// The intervals double until the draft, so that only an outage of nearly that whole time costs the lease.
+		return max(sent.lastAt+roundTrip, min(2*sent.lastAt-sent.firstAt+roundTrip, round.draftAt-roundTrip))
+	case sent.lastAt+2*roundTrip <= verdictEnd && position.IsLossy:
+		// After an outage, this is the last answer that the anchor's own verdict can use.
+		return verdictEnd - roundTrip
+	case sent.lastAt+roundTrip < round.getTimeout(index):
+		// A controller whose link was down, unlike a paused one, has lost the earlier polls.
+		return max(sent.lastAt+roundTrip, round.getTimeout(index)-roundTrip)
+	default:
+		return model.Never
+	}
+}
+
+// limitOverflow returns how many of the due polls to send if they exceed the remaining budget.
+// Most of so many controllers are merely late, so the budget is kept for those that stay missing.
+func (c *Certifier) limitOverflow(round *certifierSlot, due []int, awaitedCount, remaining int) int {
+	if c.ctx.Now < round.overflowEnd {
+		return 0
+	}
+	round.overflowEnd = c.ctx.Now + c.ctx.Backoff.GetDelay(round.layout.Timing.RoundTrip, round.overflowCount)
+	round.overflowCount++
+	quota := (remaining + 3) / 4
+	// While polls cannot complete the round, only those are sent that start a timeout.
+	if count := slices.IndexFunc(due, func(index int) bool { return round.getTimeout(index) != model.Never }); count >= 0 && awaitedCount > round.layout.Timing.Core.Budget {
+		return min(quota, count)
+	}
+	return quota
+}
+
+// pollMissing polls the awaited controllers that are due, as many as one round trip and the budget allow.
+func (c *Certifier) pollMissing(round *certifierSlot) {
+	slot, layout, timing := round.anchor.GetSlot(), round.layout, &round.layout.Timing
+	awaited := c.listAwaited(round)
+	if len(awaited) == 0 || !isCurrent(c.ctx, c.schedule, round.anchor) {
+		return
+	}
+	due := slices.DeleteFunc(slices.Clone(awaited), func(index int) bool { return c.getPollTime(round, index) > c.ctx.Now })
+	// First polls precede repetitions. Among them, later timeouts are first: those that only a poll starts, then those of relays.
+	slices.SortStableFunc(due, func(a, b int) int {
+		return cmp.Or(cmp.Compare(round.polls[a].count, round.polls[b].count), cmp.Compare(round.getTimeout(b), round.getTimeout(a)))
+	})
+	class, request := c.schedule.GetClass(slot), buildPoll(round.anchor)
+	// The certificate and the draft are reserved, and a sixteenth of the budget for other duties.
+	reserved := len(layout.Heads) + c.schedule.Topology.PreparedSetSize + overlay.CertifierCount
+	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, c.ctx.Governor.GetIngressRemaining()-round.pendingAckCount) - timing.Core.Budget/16
+	// The backoff of an outage on fast links shows no queue. Running controllers behind dead relays would time out unpolled.
+	followsOutage := round.anchor.Roster.GetName().HasCommitteeRoles() && !timing.HasTightBudget && c.schedule.GetMeasuredSlowdown() == roster.Slowdown{}
+	if remaining = max(0, remaining); !followsOutage {
+		remaining = c.ctx.Backoff.LimitCount(remaining)
+	}
+	quota, sendTime, resumeAt := len(due), c.ctx.Now, c.ctx.Now
+	if quota > remaining {
+		quota, resumeAt = c.limitOverflow(round, due, len(awaited), remaining), c.ctx.Now+timing.RoundTrip
+	}
+	for _, index := range due[:min(quota, int(timing.RoundTrip/max(1, timing.Core.SerializationDelay)))] {
+		ackCount := round.countExpectedAcks(index)
+		if remaining -= ackCount; remaining < 0 {
+			resumeAt = max(resumeAt, c.ctx.Now+timing.RoundTrip)
+			break
+		}
+		sent := round.polls[index]
+		round.polls[index] = poll{sent.count + 1, cmp.Or(sent.firstAt, sendTime), sendTime}
+		round.pendingAckCount += ackCount
+		c.ctx.Send(layout.GetOccupant(index), class, request)
+		// The answers are larger than the polls, and queue on the ingress.
+		sendTime += timing.Core.SerializationDelay * 3 / 2
+	}
+	nextAt := model.Never
+	for _, index := range awaited {
+		nextAt = min(nextAt, c.getPollTime(round, index))
+	}
+	if nextAt != model.Never {
+		c.SetTimer(timerPoll, slot, max(nextAt, sendTime, resumeAt))
+	}
+	c.tryCertify(round)
+}

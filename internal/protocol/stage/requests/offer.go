@@ -1,0 +1,60 @@
+package requests
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
+)
+
+// Submission is what a controller contributes to one slot.
+type Submission struct {
+	// Proposal is its highest active request, whether or not Offer has it.
+	Proposal model.Proposal
+	Offer    shedding.Offer
+	// IsSuppressible means that the slot will most likely have a higher setpoint without Proposal.
+	IsSuppressible bool
+}
+
+// PassCutOff returns the site's submission for slot. previous is the Proposal for the slot before.
+// An unchanged proposal is suppressed by a state that is at most maxStateAge slots old.
+func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxStateAge model.Slot) Submission {
+	offer, standing := r.buildOffer(slot)
+	submission := Submission{Proposal: offer.GetHighest(), Offer: offer}
+	submission.IsSuppressible = submission.Proposal == standing.GetProposal() && r.observed.Suppresses(standing) &&
+		slot-r.observed.GetSlot() <= maxStateAge
+	if submission.IsSuppressible && submission.Proposal == previous && !offer.HasSpare() && !offer.HasWrite() {
+		submission.Offer = shedding.Offer{}
+	}
+	r.commands.AddOldest(r.config.Cluster, &r.observed, slot, &submission.Offer)
+	return submission
+}
+
+// buildOffer returns the offer of the sources for slot, and their highest standing request, if any.
+func (r *Registry) buildOffer(slot model.Slot) (offer shedding.Offer, standing shedding.Request) {
+	cluster, id := r.config.Cluster, r.config.ID
+	for index := range r.sources {
+		writer := &r.sources[index]
+		w := writer.findWrite(slot)
+		if w == nil {
+			continue
+		}
+		if w.isLowering && writer.isOpen(w) && slot == w.first {
+			offer.RequestCensus()
+		}
+		checkedSlot := min(max(w.first-1, r.checkedSlot), slot-1)
+		switch {
+		case slot > w.offeredThrough:
+			continue
+		case w.last == 0:
+			offer.Merge(new(shedding.NewOffer(model.Proposal{Kilowatts: w.kilowatts, Proposer: id, Present: true})), cluster)
+		case !standing.IsStanding || w.kilowatts > standing.Kilowatts:
+			standing = shedding.Request{Site: id, Kilowatts: w.kilowatts, IsStanding: true, CheckedSlot: checkedSlot}
+		}
+		if hold := w.getHold(slot); hold.Kilowatts > 0 && !w.isCovered {
+			offer.AddRaise(id, cluster.FindSource(writer.name), hold, checkedSlot)
+		}
+	}
+	if standing.IsStanding {
+		offer.AddStandingRequest(cluster, &r.observed, slot, standing)
+	}
+	return offer, standing
+}

@@ -1,0 +1,144 @@
+package requests
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
+)
+
+// A write is protected once its hold survives the loss of the site. It is confirmed once, besides,
+// the decided state no longer reflects the holds that it has replaced.
+
+// GetWriteProgress describes the writes under the declared name of client.
+func (r *Registry) GetWriteProgress(client model.Source) model.WriteProgress {
+	if writer := r.findSource(client.GetDeclaredName()); writer != nil {
+		return writer.progress
+	}
+	return model.WriteProgress{}
+}
+
+// ReportConfirmations calls report for each source whose model.WriteProgress.ConfirmedID has risen since the last call.
+func (r *Registry) ReportConfirmations(report func(name string, confirmedID uint64)) {
+	for index := range r.sources {
+		if writer := &r.sources[index]; writer.progress.ConfirmedID > writer.reportedID {
+			writer.reportedID = writer.progress.ConfirmedID
+			report(writer.name, writer.reportedID)
+		}
+	}
+}
+
+// updateProgress follows each write, decision and certificate.
+func (r *Registry) updateProgress() {
+	for sourceIndex := range r.sources {
+		writer := &r.sources[sourceIndex]
+		for index := range writer.writes {
+			w := &writer.writes[index]
+			if isReplaced := index+1 < len(writer.writes) && writer.writes[index+1].first <= r.observed.GetSlot(); isReplaced && !writer.isOpen(w) {
+				continue
+			}
+			if w.isCovered = r.isCovered(writer, w); writer.isOpen(w) {
+				r.advanceWrite(writer, index)
+			}
+		}
+	}
+}
+
+// isCovered returns write.isCovered for the observed state.
+func (r *Registry) isCovered(writer *source, w *write) bool {
+	state, cluster, hold := &r.observed, r.observedCluster, w.getHold(w.first)
+	if cluster == nil || hold.Kilowatts == 0 || !state.GetBound(r.config.ID).Covers(hold) {
+		return false
+	}
+	// Without its bit, the source would count as having no hold after a restart.
+	isSourceUsed := state.GetUsedSources()&cluster.FindSource(writer.name) != 0
+	isShed := cluster.GetConfirmationCount() > 1 || state.GetFloor() >= hold.Kilowatts
+	return isSourceUsed && isShed && (w.isCovered || state.ProtectsHold(r.config.ID, hold, w.statedFrom))
+}
+
+// advanceWrite records the progress of the open write of writer at index.
+func (r *Registry) advanceWrite(writer *source, index int) {
+	w, progress := &writer.writes[index], &writer.progress
+	// A command in any slot before w.first can end the hold that covers w. A pending release can end w itself.
+	isFinal := r.observed.GetSlot() >= w.first-1 && r.observed.GetPendingSlot() == 0
+	if w.getHold(w.first).Kilowatts == 0 || w.isCovered && isFinal {
+		progress.ProtectedID = max(progress.ProtectedID, w.id)
+	}
+	switch {
+	case w.id <= progress.ProtectedID && (!w.isLowering || r.isLoweringDecided(w)):
+		progress.ConfirmedID, writer.recentHolds = w.id, bounds.Bound{}
+		for _, later := range writer.writes[index:] {
+			writer.recentHolds = writer.recentHolds.Join(later.getHold(later.first))
+		}
+	case r.observed.GetSlot() >= max(w.first, w.offeredThrough)+shedding.MaxCensusAge && w.id > progress.ProtectedID:
+		progress.DiscardedID = w.id
+	}
+}
+
+// isLoweringDecided reports whether the site's bound reflects a statement that includes w.
+func (r *Registry) isLoweringDecided(w *write) bool {
+	state, id := &r.observed, r.config.ID
+	anchor, wasApplied := state.GetCountedAnchor()
+	if anchor < w.statedFrom {
+		return false
+	}
+	// The raises of the slot before w.first can be decided one slot late.
+	holds := r.buildStatement(anchor).Holds
+	if holds.Covers(state.GetBound(id)) {
+		return true
+	}
+	return wasApplied && r.wasCounted(anchor) && !state.HasRaiseThrough(id, holds, w.first)
+}
+
+// isAwaitingCensus reports whether the census of anchor can confirm a write. It gives up once no client waits any more.
+func (r *Registry) isAwaitingCensus(anchor model.Slot) bool {
+	for index := range r.sources {
+		writer := &r.sources[index]
+		if w := writer.findWrite(anchor); w != nil && writer.isOpen(w) && anchor < w.first+shedding.MaxCensusAge {
+			return true
+		}
+	}
+	return false
+}
+
+// ExplainWrite says what the newest write of client waits for.
+func (r *Registry) ExplainWrite(client model.Source) string {
+	progress, unknown := r.GetWriteProgress(client), r.listUnknownSources(r.config.Cluster, min(shedding.Forever-1, cmp.Or(r.inherited.Last, shedding.Forever)))
+	switch isProtected := progress.NewestID <= progress.ProtectedID; {
+	case progress.NewestID <= progress.DiscardedID:
+		return "the write has ended before a decision confirmed it"
+	case !isProtected && r.observed.GetPendingSlot() != 0:
+		return "the write is in force, but no hold is confirmed until the release of the absent sites' holds is complete"
+	case !isProtected:
+		return "the write is in force, but no decision that reflects it has arrived"
+	case len(unknown) > 0 && r.hasMigratedHolds():
+		return fmt.Sprintf("the write is in force, but any client of controller %d can own a hold from before the upgrade. "+
+			"Run `gridpact release --absent` once every source has written again", r.config.ID)
+	case client.IsAmbiguous && slices.Contains(unknown, client.GetDeclaredName()):
+		return fmt.Sprintf("the write is in force, but another client can own the hold from before the restart of controller %d. "+
+			"Name the client with --%s-source, or run `gridpact release --absent`", r.config.ID, client.Interface)
+	case len(unknown) > 0:
+		return r.explainInheritedBound(unknown)
+	default:
+		return "the write is in force, but no decision has ended the previous hold yet"
+	}
+}
+
+// explainInheritedBound names those of unknownSources under which a client can write.
+func (r *Registry) explainInheritedBound(unknownSources []string) string {
+	bound := "its bound"
+	if kilowatts := r.observed.GetBound(r.config.ID).Kilowatts; kilowatts != bounds.Unlimited.Kilowatts {
+		bound = fmt.Sprintf("its bound of %d kW", kilowatts)
+	}
+	condition := ", because an unmapped client can own a hold"
+	names := slices.DeleteFunc(unknownSources, func(name string) bool { return !model.IsDeclarableSource(name) })
+	if len(names) > 0 {
+		condition = " until these sources write: " + strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("the write is in force, but controller %d keeps %s from before its restart%s. "+
+		"`gridpact release --absent` ends that wait", r.config.ID, bound, condition)
+}
