@@ -226,7 +226,7 @@ func (e *Engine) endCall() {
 	e.confirmWrites()
 	e.dropUndeliverable()
 	e.dropObsolete()
-	e.transport.Flush(&e.ctx, e.linkMeter)
+	e.transport.Flush(&e.ctx, e.linkMeter, e.collection.GetOfferDeadline())
 	_, e.nextDue = e.findEarliestTimer()
 	e.nextDue = min(e.nextDue, e.transport.GetNextRelease())
 }

@@ -129,6 +129,26 @@ type Engine struct {
 	isOutputDirty  bool
 }
 
+// hostLoad implements schedule.HostLoad with the components that measure the link and the disk.
+type hostLoad struct{ engine *Engine }
+
+func (l hostLoad) GetLinkBacklog() time.Duration { return l.engine.linkMeter.GetBacklog() }
+
+func (l hostLoad) GetSlowSync() time.Duration {
+	return l.engine.log.GetSlowSync(l.engine.ctx.Instant.Monotonic)
+}
+
+// probedConfigurations implements clocksync.Configurations.
+type probedConfigurations struct{ engine *Engine }
+
+func (c probedConfigurations) GetConfigurationID() wire.ConfigurationID {
+	return c.engine.epochs.GetConfigurationID()
+}
+
+func (c probedConfigurations) ObserveConfigurationID(from model.NodeID, stated wire.ConfigurationID) bool {
+	return c.engine.observeConfigurationID(from, stated)
+}
+
 // NewEngine returns an engine whose first timer is due at once.
 func NewEngine(config Config, now model.Instant) *Engine {
 	e := &Engine{ctx: step.Context{
@@ -145,33 +165,35 @@ func NewEngine(config Config, now model.Instant) *Engine {
 		acceptor = consensus.NewAcceptor(topology.PreparedSetSize, config.Votes)
 	}
 	ctx := &e.ctx
-	// Messages can name the members of an epoch that the controller has yet to fetch.
-	e.transport = transport.New(config.ID, model.MaxControllers, config.Authenticator, now.Monotonic)
-	e.decisions = decisions.New(ctx, topology, config.History)
-	e.transport.SetReferences(e.decisions.Table)
-	e.schedule = schedule.New(ctx, e.decisions.Table)
+	e.transitions = epochs.NewTransitions(e.epochs)
+	e.decisions = decisions.New(ctx, topology, config.History, e.epochs)
+	e.transport = transport.New(transport.Config{
+		// Messages can name the members of an epoch that the controller has yet to fetch.
+		ID: config.ID, ClusterSize: model.MaxControllers, Authenticator: config.Authenticator, StartedAt: now.Monotonic,
+		GetTagContext: termTable.GetTagContext, References: e.decisions.Table,
+	})
+	e.schedule = schedule.New(ctx, e.decisions.Table, hostLoad{e})
 	e.absence = absence.New(ctx, e.schedule, config.IsInMaintenance)
 	e.decisions.SetLastOutput(config.LastOutput)
 	e.decisions.RestoreTransitions(config.Transitions)
 	e.log = votelog.New(ctx, termTable, acceptor, config.Horizon, getStartDiskStatus(&config, acceptor))
 	e.log.RestoreRecoveryState(config.RecoveryState)
 	e.restoreTerms(&config)
-	e.clock = clocksync.New(ctx, e.schedule, e.log)
+	e.clock = clocksync.New(ctx, e.schedule, e.log, probedConfigurations{e})
+	e.lease = lease.New(ctx, e.decisions.Table, e.clock, func() string { return e.explainFence(ctx.Instant) })
 	frame := e.clock.GetFrame()
 
 	e.requests = requests.NewRegistry(requests.Config{Cluster: cluster, ID: config.ID, FindAnchor: e.findAnchor, IsAfterStart: e.isAfterStart})
-	e.collection = collection.New(ctx, e.schedule, e.requests)
-	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame)
+	e.collection = collection.New(ctx, e.schedule, e.requests, e.transitions)
+	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame, e.requests, e.transitions)
 	e.acceptor = rounds.NewAcceptor(ctx, e.schedule, e.log, frame)
-	e.broadcast = broadcast.New(ctx, e.schedule)
+	e.broadcast = broadcast.New(ctx, e.schedule, e.lease)
 	e.marker = certification.NewMarker(ctx, e.schedule, e.clock.GetLeaseFrame(), e.decisions)
 	e.acknowledger = certification.NewAcknowledger(ctx, e.schedule, e.marker, certification.Reporter{
 		GetCensus: e.getCensus, GetReadiness: e.getReadiness, IsAbsent: e.isAbsent,
 		GetSent: func(slot model.Slot) (model.Counts, bool) { return e.transport.GetSent(ctx, slot) }, GetCondition: e.getCondition,
 	})
-	e.certifier = certification.NewCertifier(ctx, e.schedule, e.log)
-	e.certifier.CertifyCensus, e.coordinator.GetEvidence = e.certifyCensus, e.requests.GetEvidence
-	e.lease = lease.New(ctx, e.decisions.Table, e.clock, func() string { return e.explainFence(ctx.Instant) })
+	e.certifier = certification.NewCertifier(ctx, e.schedule, e.log, e.certifyCensus, e.transitions.ConcludeRound)
 	e.adoptAbsence()
 	e.actuation = actuation.New(ctx, e.decisions.Table, config.LastOutput, e.decisions.RecordApplied)
 
@@ -179,22 +201,13 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.recovery = recovery.New(ctx, e.schedule, e.log, e.catchUp)
 	e.transfer = statetransfer.New(ctx, e.schedule, e.log)
 	e.retirement = votelog.NewRetirement(e.log, e.schedule)
-	e.linkMeter = health.NewLinkMeter(ctx, e.schedule)
-	e.broadcast.GetLeaseEnd = func() time.Duration { return ctx.ConvertToProtocolTime(e.lease.GetEnd()) }
-	e.linkMeter.GetFrameOffset = func() time.Duration { return frame.GetWallOffset(ctx.Instant) }
-	e.linkMeter.HasWideClockReading = e.clock.HasWideReading
-	e.schedule.GetLinkBacklog = e.linkMeter.GetBacklog
-	e.schedule.GetSlowSync = func() time.Duration { return e.log.GetSlowSync(e.ctx.Instant.Monotonic) }
+	e.linkMeter = health.NewLinkMeter(ctx, e.schedule, e.clock)
 	e.lossMeter = health.NewLossMeter(ctx, e.schedule)
 	e.peers = health.NewPeers(ctx, e.schedule, e.transport.ListRejectedPeers)
 
-	e.transitions = epochs.NewTransitions(e.epochs)
 	e.submitter = epochs.NewSubmitter(ctx, e.schedule, e.epochs)
 	e.distributor = distribution.New(ctx, e.schedule, e.catalog, e.epochs)
 	e.sealing = sealing.New(ctx, e.schedule, e.log, e.epochs, e.clock.IsVerifiedAt)
-	e.decisions.FindTopology, e.decisions.FindTopologyByHash = e.epochs.FindTopology, e.epochs.FindTopologyByHash
-	e.certifier.ConcludeRound, e.coordinator.SelectEpoch = e.transitions.ConcludeRound, e.transitions.SelectEpoch
-	e.clock.GetConfigurationID, e.clock.ObserveConfigurationID = e.epochs.GetConfigurationID, e.observeConfigurationID
 	e.timed = []timed{
 		{&e.collection.Timers, e.collection.HandleTimer}, {&e.coordinator.Timers, e.coordinator.HandleTimer}, {&e.acceptor.Timers, e.acceptor.HandleTimer},
 		{&e.broadcast.Timers, e.broadcast.HandleTimer}, {&e.acknowledger.Timers, e.acknowledger.HandleTimer}, {&e.certifier.Timers, e.certifier.HandleTimer},

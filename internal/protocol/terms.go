@@ -14,7 +14,6 @@ import (
 // restoreTerms continues from the stored configurations, horizon and seal.
 func (e *Engine) restoreTerms(config *Config) {
 	termTable := e.log.Terms
-	e.transport.SetTagContext(termTable.GetTagContext)
 	e.log.HandleTermSync()
 	e.log.RestoreSeal(config.Seal)
 	// The horizon shows that an earlier process has entered the term, whatever the clock reads now.

@@ -40,6 +40,7 @@ type Fixture struct {
 	Decisions *decisions.Writer
 	Schedule  *schedule.Schedule
 	History   *History
+	Stubs     *Stubs
 	// Frame is exact and never expires.
 	Frame clock.Frame
 }
@@ -54,9 +55,10 @@ func New(topology *overlay.Topology, id model.NodeID) *Fixture {
 		Governor: budget.NewGovernor(topology.Cluster.GetLink(id).BudgetPerSlot),
 	}
 	f := &Fixture{Context: ctx, Topology: topology, History: &History{effects: ctx.Effects, records: map[model.Slot]model.SlotRecord{}}}
-	f.Decisions = decisions.New(ctx, topology, f.History)
+	f.Stubs = &Stubs{ctx: ctx, EpochTopology: topology}
+	f.Decisions = decisions.New(ctx, topology, f.History, f.Stubs)
 	ctx.Instant = model.Instant{Wall: ctx.Now, Monotonic: ctx.Now - bootTime}
-	f.Schedule = schedule.New(ctx, f.Decisions.Table)
+	f.Schedule = schedule.New(ctx, f.Decisions.Table, f.Stubs)
 	f.SetTime(Slot.GetStart())
 	f.Frame = clock.Frame{Interval: clock.Interval{Low: bootTime, High: bootTime}, Measured: true, UpdatedAt: f.Instant.Monotonic, ExpiresAt: model.Never}
 	return f

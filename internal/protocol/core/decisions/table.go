@@ -65,15 +65,20 @@ func (e *Entry) GetDueSlot() model.Slot {
 // GetNextHops returns the Hops of a message that the controller sends now.
 func (e *Entry) GetNextHops() uint8 { return min(e.Hops, 254) + 1 }
 
+// TopologyFinder finds the topologies of the configurations that the controller holds.
+type TopologyFinder interface {
+	// FindTopology returns the topology of a value, or nil unless the controller holds its configuration and is a member in it.
+	FindTopology(model.EpochState) *overlay.Topology
+	// FindTopologyByHash is FindTopology for a wire.Roster.Conversion.
+	FindTopologyByHash(shortHash uint32) *overlay.Topology
+}
+
 // Table belongs to one controller.
 type Table struct {
 	// Topology is that of the configuration in force. A decided roster has that of its own epoch; see overlay.Topology.GetTopologyOf.
 	Topology *overlay.Topology
-	// FindTopology returns the topology of a value, or nil unless the controller holds its configuration and is a member in it.
-	FindTopology func(model.EpochState) *overlay.Topology
-	// FindTopologyByHash is FindTopology for a wire.Roster.Conversion.
-	FindTopologyByHash func(shortHash uint32) *overlay.Topology
-	History            model.History
+	TopologyFinder
+	History model.History
 	// NewestDecided is the newest slot that this run has learned.
 	NewestDecided model.Slot
 	// NewestTimely is the newest slot that this run has learned to be timely.
@@ -100,9 +105,9 @@ type Table struct {
 type Writer struct{ *Table }
 
 // New returns the writer of an empty table.
-func New(ctx *step.Context, topology *overlay.Topology, history model.History) *Writer {
-	t := &Table{Topology: topology, History: history, ctx: ctx}
-	t.newest, t.FindTopology = topology.Initial, func(model.EpochState) *overlay.Topology { return t.Topology }
+func New(ctx *step.Context, topology *overlay.Topology, history model.History, finder TopologyFinder) *Writer {
+	t := &Table{Topology: topology, TopologyFinder: finder, History: history, ctx: ctx}
+	t.newest = topology.Initial
 	return &Writer{t}
 }
 

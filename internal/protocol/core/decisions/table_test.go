@@ -11,12 +11,18 @@ import (
 
 const testSlot model.Slot = 7_200_000_000
 
+type fixedTopology struct{ topology *overlay.Topology }
+
+func (f fixedTopology) FindTopology(model.EpochState) *overlay.Topology { return f.topology }
+func (f fixedTopology) FindTopologyByHash(uint32) *overlay.Topology     { return f.topology }
+
 type emptyHistory struct{ model.History }
 
 func (emptyHistory) GetRecord(model.Slot) (model.SlotRecord, bool) { return model.SlotRecord{}, false }
 
 func newTable() *Writer {
-	table := New(&step.Context{Now: testSlot.GetStart(), Effects: &step.Effects{}}, overlay.NewTopology(model.NewCluster(8, 1, 2)), emptyHistory{})
+	topology := overlay.NewTopology(model.NewCluster(8, 1, 2))
+	table := New(&step.Context{Now: testSlot.GetStart(), Effects: &step.Effects{}}, topology, emptyHistory{}, fixedTopology{topology})
 	enterSlot(table, testSlot)
 	return table
 }

@@ -33,7 +33,7 @@ func TestLateSlotsStretchRoundsUnderTightBudgetsOnceCongestionHasRaisedTheAction
 		for range 10 {
 			f.SetTime((f.Slot + 1).GetStart())
 		}
-		if actual := f.Backoff.StretchesRounds(); actual != test.expected {
+		if actual := f.Schedule.Backoff.StretchesRounds(); actual != test.expected {
 			t.Errorf("%+v: stretchesRounds=%t", test, actual)
 		}
 	}

@@ -68,7 +68,7 @@ func (s *Schedule) MayGather(slot model.Slot) bool {
 	case s.IsStalled():
 		return slot == s.getStallGatherSlot(s.ctx.Slot)
 	case slot < newest:
-		return s.ctx.Backoff.GetLevel() == 0
+		return s.Backoff.GetLevel() == 0
 	default:
 		return slot <= s.Decisions.GetNextInstance(newest) || s.timing.AlwaysGathers
 	}
@@ -113,7 +113,7 @@ func (s *Schedule) hasRoomForRounds(slot, openCount, attemptSlots model.Slot) bo
 	// A round is a report and a proposal between each coordinator and each acceptor. The rounds may use half of the budgets.
 	roundLoad, totalBudget := 2*consensus.CoordinatorsPerRound*len(s.Topology.Committee), s.Topology.Cluster.CountMembers()*s.timing.Core.Budget
 	limit := attemptSlots + 1
-	if s.ctx.Backoff.GetLevel() > 0 {
+	if s.Backoff.GetLevel() > 0 {
 		capacity := model.GetSlot(s.timing.Round * time.Duration(totalBudget) / time.Duration(2*roundLoad))
 		limit = min(limit, max(0, attemptSlots-2, capacity-1))
 	}

@@ -14,7 +14,7 @@ func countStallModes(f *componenttest.Fixture, slotCount int, restarted ...model
 		for _, id := range restarted {
 			f.Schedule.Overload.ObserveRestart(id)
 		}
-		if f.SetTime((f.Slot + 1).GetStart()); f.Backoff.StretchesRounds() {
+		if f.SetTime((f.Slot + 1).GetStart()); f.Schedule.Backoff.StretchesRounds() {
 			stretchedCount++
 		}
 		if f.Schedule.GetRoles(f.Slot).Source.Roster.GetName().HasCommitteeRoles() {

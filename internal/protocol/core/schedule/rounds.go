@@ -37,7 +37,7 @@ func (s *Schedule) getDueSlotOutcome() overload.Outcome {
 		return overload.SlotLateOnSlowLinks
 	}
 	// Under tight budgets, the later rounds of open slots drop each other's datagrams, however fast the links are.
-	if core.HasTightBudget() && s.GetAddedDelay() > 0 && s.ctx.Backoff.GetLevel() > 0 {
+	if core.HasTightBudget() && s.GetAddedDelay() > 0 && s.Backoff.GetLevel() > 0 {
 		return overload.SlotLateOnSlowLinks
 	}
 	return overload.SlotLate
@@ -59,7 +59,7 @@ func (s *Schedule) updateTiming() {
 
 // getRoundStretch returns how much longer the backoff makes each window.
 func (s *Schedule) getRoundStretch() time.Duration {
-	return s.ctx.Backoff.StretchRoundTimeout(s.timing.Round) - s.timing.Round
+	return s.Backoff.StretchRoundTimeout(s.timing.Round) - s.timing.Round
 }
 
 // GetRound returns the round of slot whose window contains unixTime.
@@ -107,7 +107,7 @@ func (s *Schedule) GetUnscheduledDelay() time.Duration {
 
 // IsAbandoned reports whether the backoff leaves an open slot to recovery. One that precedes a decided slot can no longer get an output.
 func (s *Schedule) IsAbandoned(slot model.Slot) bool {
-	return s.ctx.Backoff.IsCongested() && slot < s.Decisions.NewestDecided
+	return s.Backoff.IsCongested() && slot < s.Decisions.NewestDecided
 }
 
 // RunsRounds reports whether a slot gets further rounds. Open slots must not fill the

@@ -18,15 +18,22 @@ import (
 // peerDraws bounds the search for a suitable peer.
 const peerDraws = 16
 
+// HostLoad reports how busy the controller's own link and disk are.
+type HostLoad interface {
+	// GetLinkBacklog returns for how long the controller's link can still be busy.
+	GetLinkBacklog() time.Duration
+	// GetSlowSync returns how long the controller's syncs take if they are slow, and else 0.
+	GetSlowSync() time.Duration
+}
+
 // Schedule belongs to one controller.
 type Schedule struct {
 	Decisions *decisions.Table
 	Topology  *overlay.Topology
 	Overload  *overload.Machine
-	// GetLinkBacklog returns for how long the controller's link can still be busy. By default it is idle.
-	GetLinkBacklog func() time.Duration
-	// GetSlowSync returns how long the controller's syncs take if they are slow, and else 0.
-	GetSlowSync func() time.Duration
+	// Backoff is the retry policy of all components. Overload sets its level.
+	Backoff overload.Backoff
+	HostLoad
 
 	ctx *step.Context
 	// oldestActive keeps a slower schedule from activating a slot again, because the components have dropped its state.
@@ -48,11 +55,13 @@ type Schedule struct {
 }
 
 // New returns the schedule under the initial roster.
-func New(ctx *step.Context, table *decisions.Table) *Schedule {
-	s := &Schedule{narrowReporters: map[model.NodeID]bool{}, Decisions: table, GetLinkBacklog: func() time.Duration { return 0 }, Topology: table.Topology, ctx: ctx, newest: table.Topology.Initial}
+func New(ctx *step.Context, table *decisions.Table, load HostLoad) *Schedule {
+	s := &Schedule{
+		Decisions: table, Topology: table.Topology, HostLoad: load,
+		ctx: ctx, newest: table.Topology.Initial, narrowReporters: map[model.NodeID]bool{},
+	}
 	s.timing, s.startedAt = &s.Topology.GetTree(model.GetSlot(ctx.Now), s.newest).Timing, ctx.Instant.Monotonic
-	s.GetSlowSync = func() time.Duration { return 0 }
-	s.Overload = overload.NewMachine(&ctx.Backoff, s)
+	s.Overload = overload.NewMachine(&s.Backoff, s)
 	return s
 }
 
@@ -198,7 +207,7 @@ func (s *Schedule) GetOccupant(slot model.Slot, layout *overlay.Layout, index in
 // GetClass returns the budget class of a slot's consensus and gossip.
 func (s *Schedule) GetClass(slot model.Slot) budget.Class {
 	// In a stall on slow links, an attempt outlasts the action delay of a roster that does not state them yet.
-	if slot > s.ctx.Slot-s.Decisions.GetActionDelay() || s.ctx.Backoff.IsCongested() && s.IsStalled() {
+	if slot > s.ctx.Slot-s.Decisions.GetActionDelay() || s.Backoff.IsCongested() && s.IsStalled() {
 		return budget.Current
 	}
 	// Later slots wait for this one, so there is nothing to keep the budget for.

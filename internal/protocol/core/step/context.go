@@ -8,11 +8,11 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/budget"
-	"github.com/mistral-grid/gridpact/internal/protocol/network/overload"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 // Context belongs to one controller. The engine updates it before each call of a component.
+// Components read their inputs from it and append their outputs, but pass no data to each other through it.
 type Context struct {
 	ID      model.NodeID
 	Instant model.Instant
@@ -23,26 +23,11 @@ type Context struct {
 	Governor budget.Governor
 	// ReceivedAt is when the last datagram was handled. One that is dropped, such as a duplicate, has occupied the ingress too.
 	ReceivedAt time.Duration
-	// OfferDeadline is until when the controller can have to send an offer as a relay or a head.
-	OfferDeadline time.Duration
-	// PendingCluster is that of the configuration that is being prepared, or nil.
-	PendingCluster *model.Cluster
-	// Backoff is the retry policy of all components.
-	Backoff overload.Backoff
-	Effects *Effects
+	Effects    *Effects
 	// Outbox holds the datagrams that have not been sealed. Messages to one receiver share a datagram.
 	Outbox []Bundle
 	// Loopback holds the messages that the controller sent to itself. They cost no datagram.
 	Loopback []wire.Message
-}
-
-// SelectOfferCluster returns the cluster under which offers are merged. Any slot can be the first of the
-// pending epoch, so its offers must keep enough proposals for the higher of the two confirmation counts.
-func (c *Context) SelectOfferCluster(current *model.Cluster) *model.Cluster {
-	if c.PendingCluster != nil && c.PendingCluster.GetConfirmationCount() > current.GetConfirmationCount() {
-		return c.PendingCluster
-	}
-	return current
 }
 
 // Emit publishes an event. Its time defaults to the present.

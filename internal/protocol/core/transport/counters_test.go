@@ -17,14 +17,14 @@ func newTransport(id model.NodeID, key string) (*componenttest.Fixture, *transpo
 	f := componenttest.New(componenttest.NewTopology(), id)
 	keyring := wire.NewKeyring("test")
 	keyring.SetKeys([]byte(key))
-	return f, transport.New(id, f.Topology.Cluster.GetSize(), keyring, 0)
+	return f, transport.New(transport.Config{ID: id, ClusterSize: f.Topology.Cluster.GetSize(), Authenticator: keyring})
 }
 
 func TestCountsOfASlotAreGivenOnlyOnceFinalAndWhileExact(t *testing.T) {
 	f, sender := newTransport(0, "key")
 	f.Send(1, budget.Current, &wire.Pull{Slot: slot})
 	f.SendCopies(1, budget.Current, &wire.Pull{Slot: slot}, 1)
-	sender.Flush(f.Context, componenttest.NullMeter{})
+	sender.Flush(f.Context, componenttest.NullMeter{}, 0)
 	if _, isExact := sender.GetSent(f.Context, slot); isExact {
 		t.Error("the running slot has final counts")
 	}
@@ -46,7 +46,7 @@ func TestCopyPassesTheReplayFilterAndARepetitionDoesNot(t *testing.T) {
 	to, receiver := newTransport(1, "key")
 	from.Send(1, budget.Current, &wire.Pull{Slot: slot})
 	from.SendCopies(1, budget.Current, &wire.Pull{Slot: slot}, 2)
-	sender.Flush(from.Context, componenttest.NullMeter{})
+	sender.Flush(from.Context, componenttest.NullMeter{}, 0)
 	for _, datagram := range slices.Repeat(from.Effects.Datagrams, 2) {
 		receiver.Receive(to.Context, datagram.Payload, true)
 	}
@@ -63,7 +63,7 @@ func TestPeerIsBlamedForItsKeyOnlyIfTheTimeIsKnownAndUntilItSucceeds(t *testing.
 	}{{"other key", false, false}, {"other key", true, true}, {"key", true, false}} {
 		from, sender := newTransport(0, test.key)
 		from.Send(1, budget.Current, &wire.Pull{Slot: slot})
-		sender.Flush(from.Context, componenttest.NullMeter{})
+		sender.Flush(from.Context, componenttest.NullMeter{}, 0)
 		receiver.Receive(to.Context, from.Effects.Datagrams[0].Payload, test.isTimeKnown)
 		if peers := receiver.ListRejectedPeers(to.Instant.Monotonic); slices.Contains(peers, 0) != test.isBlamed || len(receiver.ListRejectedPeers(to.Instant.Monotonic+1)) > 0 {
 			t.Errorf("%+v: rejected peers=%v", test, peers)
@@ -78,7 +78,7 @@ func TestMessageThatExceedsADatagramIsDroppedAndCounted(t *testing.T) {
 		ack.Missing, ack.Uncounted = append(ack.Missing, 7*offset), append(ack.Uncounted, 7*offset+1)
 	}
 	f.Send(1, budget.Current, ack)
-	if sender.Flush(f.Context, componenttest.NullMeter{}); len(f.Effects.Datagrams) > 0 || sender.GetCounters().ThrottledDatagrams != 1 {
+	if sender.Flush(f.Context, componenttest.NullMeter{}, 0); len(f.Effects.Datagrams) > 0 || sender.GetCounters().ThrottledDatagrams != 1 {
 		t.Errorf("%d datagrams, counters=%+v; expected none, and one throttled", len(f.Effects.Datagrams), sender.GetCounters())
 	}
 }

@@ -26,7 +26,7 @@ const (
 func (t *Transport) GetNextRelease() time.Duration { return t.nextRelease }
 
 // getReleaseTime returns the protocol time from which the link has room for bundle.
-func getReleaseTime(ctx *step.Context, meter Meter, bundle *step.Bundle) time.Duration {
+func getReleaseTime(ctx *step.Context, meter Meter, bundle *step.Bundle, offerDeadline time.Duration) time.Duration {
 	if bundle.Priority == step.PriorityOffer {
 		return ctx.Now
 	}
@@ -38,8 +38,8 @@ func getReleaseTime(ctx *step.Context, meter Meter, bundle *step.Bundle) time.Du
 		limit = maxNarrowQueueTime
 	}
 	switch {
-	case ctx.Now < ctx.OfferDeadline && queueTime > maxOfferQueueTime:
-		return min(freeAt-maxOfferQueueTime, ctx.OfferDeadline)
+	case ctx.Now < offerDeadline && queueTime > maxOfferQueueTime:
+		return min(freeAt-maxOfferQueueTime, offerDeadline)
 	case !hasCrossedCutOff && queueTime+serializationTime > max(cutOff-ctx.Now, maxOfferQueueTime):
 		return cutOff
 	case queueTime > limit:
@@ -50,7 +50,8 @@ func getReleaseTime(ctx *step.Context, meter Meter, bundle *step.Bundle) time.Du
 }
 
 // Flush seals the bundles of the outbox into the effects, as far as the link and its budget have room for them.
-func (t *Transport) Flush(ctx *step.Context, meter Meter) {
+// Until the protocol time offerDeadline, it keeps the link free for offers.
+func (t *Transport) Flush(ctx *step.Context, meter Meter, offerDeadline time.Duration) {
 	if t.nextRelease = model.Never; len(ctx.Outbox) == 0 {
 		return
 	}
@@ -60,7 +61,7 @@ func (t *Transport) Flush(ctx *step.Context, meter Meter) {
 		bundle := &ctx.Outbox[index]
 		// Copies stay directly behind their original, because link discovery measures the rate with such a burst.
 		if releaseAt <= ctx.Now && bundle.CopyIndex == 0 {
-			releaseAt = getReleaseTime(ctx, meter, bundle)
+			releaseAt = getReleaseTime(ctx, meter, bundle, offerDeadline)
 		}
 		switch {
 		case releaseAt > ctx.Now:

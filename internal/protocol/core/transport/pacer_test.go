@@ -23,8 +23,9 @@ const (
 type narrowLink struct {
 	componenttest.NullMeter
 	*Transport
-	ctx    *step.Context
-	freeAt time.Duration
+	ctx           *step.Context
+	offerDeadline time.Duration
+	freeAt        time.Duration
 }
 
 func (l *narrowLink) ObserveSent(int) { l.freeAt = max(l.freeAt, l.ctx.Now) + datagramTime }
@@ -37,7 +38,7 @@ func newNarrowLink() *narrowLink {
 	const clusterSize = 10
 	keyring := wire.NewKeyring("test")
 	keyring.SetKeys([]byte("test key"))
-	return &narrowLink{Transport: New(0, clusterSize, keyring, 0), ctx: &step.Context{Governor: budget.NewGovernor(128), Effects: &step.Effects{}}}
+	return &narrowLink{Transport: New(Config{ID: 0, ClusterSize: clusterSize, Authenticator: keyring}), ctx: &step.Context{Governor: budget.NewGovernor(128), Effects: &step.Effects{}}}
 }
 
 // startBurst sends a burst of which two datagrams fit before the cut-off.
@@ -61,7 +62,7 @@ func (l *narrowLink) flushBefore(end time.Duration) {
 func (l *narrowLink) flushAt(now time.Duration) {
 	l.ctx.Now, l.ctx.Slot = now, model.GetSlot(now)
 	l.ctx.DropExpiredBundles()
-	l.Flush(l.ctx, l)
+	l.Flush(l.ctx, l, l.offerDeadline)
 }
 
 func (l *narrowLink) sendOfferAt(now time.Duration) {
@@ -89,13 +90,13 @@ func TestOfferOvertakesABurstThatCrossesTheCutOff(t *testing.T) {
 
 func TestRelayPacesABurstUntilItsOffer(t *testing.T) {
 	link, cutOff := startBurst(), (pacedSlot + 1).GetStart()
-	link.ctx.OfferDeadline = cutOff + model.SlotDuration/2
+	link.offerDeadline = cutOff + model.SlotDuration/2
 	link.flushAt(link.GetNextRelease())
 	link.flushAt(link.GetNextRelease())
 	if _, isExact := link.GetSent(link.ctx, pacedSlot); !isExact || link.freeAt != cutOff+2*datagramTime {
 		t.Errorf("isExact=%t busyTime=%v, expected a final count, and two datagrams without a gap", isExact, link.freeAt-cutOff)
 	}
-	link.ctx.OfferDeadline = 0
+	link.offerDeadline = 0
 	link.sendOfferAt(link.ctx.Now + time.Millisecond)
 	link.checkSent(t, []model.NodeID{1, 2, 3, 4, offerReceiver, 5, 6}, 2)
 }

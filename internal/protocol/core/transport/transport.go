@@ -37,12 +37,29 @@ type Transport struct {
 	nextRelease time.Duration
 }
 
-// New returns the transport of a controller that starts at the monotonic time startedAt.
-func New(id model.NodeID, clusterSize int, authenticator wire.Authenticator, startedAt time.Duration) *Transport {
+// Config holds what a Transport needs to start.
+type Config struct {
+	ID            model.NodeID
+	ClusterSize   int
+	Authenticator wire.Authenticator
+	// StartedAt is the monotonic time of the controller's start.
+	StartedAt time.Duration
+	// GetTagContext is that of wire.Endpoint.
+	GetTagContext func(model.Slot) uint64
+	// References, unless it is nil, enables deltas against earlier slots.
+	References References
+}
+
+// New returns the transport of one controller.
+func New(config Config) *Transport {
+	endpoint := wire.NewEndpoint(config.ID, config.ClusterSize, config.Authenticator, config.StartedAt, restartMargin)
+	endpoint.GetTagContext = config.GetTagContext
+	if config.References != nil {
+		endpoint.FindState = config.References.FindState
+	}
 	return &Transport{
-		endpoint:    wire.NewEndpoint(id, clusterSize, authenticator, startedAt, restartMargin),
-		rejectedAt:  map[model.NodeID]time.Duration{},
-		nextRelease: model.Never,
+		endpoint: endpoint, references: config.References,
+		rejectedAt: map[model.NodeID]time.Duration{}, nextRelease: model.Never,
 	}
 }
 
@@ -147,20 +164,10 @@ func (t *Transport) ListRejectedPeers(since time.Duration) (peers []model.NodeID
 	return peers
 }
 
-// SetTagContext sets wire.Endpoint.GetTagContext.
-func (t *Transport) SetTagContext(getContext func(model.Slot) uint64) {
-	t.endpoint.GetTagContext = getContext
-}
-
 // References supplies the output states against which messages carry deltas.
 type References interface {
 	SelectReference(receiver model.NodeID) wire.StateReference
 	FindState(slot model.Slot) (encoded string, isKnown bool)
-}
-
-// SetReferences enables deltas against earlier slots.
-func (t *Transport) SetReferences(references References) {
-	t.references, t.endpoint.FindState = references, references.FindState
 }
 
 func (t *Transport) selectReference(bundle *step.Bundle) (reference wire.StateReference) {

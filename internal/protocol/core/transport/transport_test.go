@@ -29,9 +29,9 @@ func TestMessagesThatExceedOneDatagramAreSentSeparatelyAndCounted(t *testing.T) 
 	for _, message := range expected {
 		ctx.Send(1, budget.Current, message)
 	}
-	sender, receiver := New(0, clusterSize, keyring, 0), New(1, clusterSize, keyring, 0)
+	sender, receiver := New(Config{ID: 0, ClusterSize: clusterSize, Authenticator: keyring}), New(Config{ID: 1, ClusterSize: clusterSize, Authenticator: keyring})
 	remainingCount := ctx.Governor.GetRemaining(budget.Current)
-	sender.Flush(ctx, componenttest.NullMeter{})
+	sender.Flush(ctx, componenttest.NullMeter{}, 0)
 	if actual := ctx.Governor.GetRemaining(budget.Current); actual != remainingCount-1 {
 		t.Errorf("remaining budget=%d, expected %d after the second datagram", actual, remainingCount-1)
 	}
@@ -51,11 +51,11 @@ func TestCountsOmitWhatWasSentWhileTheClockWasAhead(t *testing.T) {
 	const slot, stepSlots = model.Slot(7_200_000_000), 3 * countedSlots
 	keyring := wire.NewKeyring("test")
 	keyring.SetKeys([]byte("test key"))
-	sender := New(0, 2, keyring, 0)
+	sender := New(Config{ID: 0, ClusterSize: 2, Authenticator: keyring})
 	ctx := &step.Context{Instant: model.Instant{Monotonic: time.Hour}, Now: slot.GetStart(), Slot: slot, Governor: budget.NewGovernor(128), Effects: &step.Effects{}}
 	sendDatagram := func() {
 		ctx.Send(1, budget.Current, &wire.Horizon{Slot: slot})
-		sender.Flush(ctx, componenttest.NullMeter{})
+		sender.Flush(ctx, componenttest.NullMeter{}, 0)
 	}
 	sendDatagram()
 	sender.InvalidateCounts(slot, slot-stepSlots)

@@ -182,7 +182,7 @@ func (s *Synchronizer) getSearchDelay() time.Duration {
 	serviceTime := s.getServiceTime(searcherCount)
 	timeout := 2 * s.getRoundTrip()
 	if !s.skipsBackoff() {
-		timeout = s.ctx.Backoff.GetDelay(timeout, s.unansweredCount/probesPerBackoff)
+		timeout = s.schedule.Backoff.GetDelay(timeout, s.unansweredCount/probesPerBackoff)
 	}
 	return max(serviceTime/2+s.ctx.DrawDuration(serviceTime), min(timeout, timeconst.MaxProbeDelay))
 }
@@ -194,7 +194,7 @@ func (s *Synchronizer) getRetryDelay() time.Duration {
 	if retryCount > 1 && !s.isAcceptor && !s.IsVerifiedAt(s.ctx.Instant) && s.LastRoundTrip <= 2*s.getRoundTrip() {
 		retryCount--
 	}
-	return s.ctx.Backoff.GetDelay(2*s.getRoundTrip(), retryCount+s.unansweredCount/probesPerBackoff)
+	return s.schedule.Backoff.GetDelay(2*s.getRoundTrip(), retryCount+s.unansweredCount/probesPerBackoff)
 }
 
 // hasShortRetryDelay holds for an unverified dependent whose retry becomes due within the current slot, if it is not due at its start.
@@ -248,7 +248,7 @@ func (s *Synchronizer) isCheckDue() bool {
 	if s.isAcceptor {
 		period /= timeconst.MinClockCheckPeriod
 	}
-	return (s.isCheckPending || s.schedule.IsStalled() || s.ctx.Backoff.GetLevel() == timeconst.MaxBackoffLevel) && s.isOwnTurn(period)
+	return (s.isCheckPending || s.schedule.IsStalled() || s.schedule.Backoff.GetLevel() == timeconst.MaxBackoffLevel) && s.isOwnTurn(period)
 }
 
 // ObserveTimestamp starts checks when decisions keep arriving before they were sent, or long after.

@@ -59,7 +59,7 @@ func (s *Synchronizer) isProbeDue(target *member, since time.Duration) bool {
 	}
 	timeout := memberTimeoutRoundTrips * s.getRoundTrip()
 	if target.isSilent() {
-		timeout = max(timeout, min(s.ctx.Backoff.GetDelay(model.SlotDuration, target.unansweredCount-1), timeconst.MaxProbeDelay))
+		timeout = max(timeout, min(s.schedule.Backoff.GetDelay(model.SlotDuration, target.unansweredCount-1), timeconst.MaxProbeDelay))
 	}
 	return target.probedAt == 0 || s.ctx.Instant.Monotonic >= target.probedAt+timeout
 }
@@ -154,7 +154,7 @@ func (s *Synchronizer) isOwnClockConfirmed(since time.Duration) bool {
 func (s *Synchronizer) getProbeInterval() time.Duration {
 	timing := s.schedule.GetTiming()
 	interval := max(timing.Hop/5, 4*timing.Core.SerializationDelay, 4*s.schedule.GetOwnPath().SerializationDelay)
-	stretched := s.ctx.Backoff.GetDelay(interval, s.retryCount)
+	stretched := s.schedule.Backoff.GetDelay(interval, s.retryCount)
 	// The late slots of an outage must not slow down the horizon reads that end it, unless their round trips are late too.
 	isHorizonRead := !s.log.Guard.HasFloor() || slices.ContainsFunc(s.read.waiters, func(w waiter) bool { return w.requestsFloor })
 	if isHorizonRead && s.repliedAt != 0 && s.LastRoundTrip <= s.getRoundTrip() {

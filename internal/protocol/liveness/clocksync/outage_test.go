@@ -15,7 +15,7 @@ import (
 // raiseBackoff sets the highest level, as an outage of 4 s does.
 func (f *fixture) raiseBackoff() {
 	for range timeconst.MaxBackoffLevel * timeconst.ReactionSlots {
-		f.Backoff.ObserveSlot(overload.SlotLate)
+		f.Schedule.Backoff.ObserveSlot(overload.SlotLate)
 	}
 }
 

@@ -63,21 +63,21 @@ func (s *Synchronizer) createToken() uint64 { return s.tokenSalt + uint64(s.ctx.
 func (s *Synchronizer) sendReply(to model.NodeID, reply *wire.ProbeReply) {
 	reply.SyncDuration, reply.HasDiskFailed = s.log.GetSlowSync(s.ctx.Instant.Monotonic), s.log.Failure != nil
 	reply.Disk, reply.IsWaitingForDisks = s.log.GetDiskStatus(), s.IsWaitingForDisks()
-	reply.Configuration, reply.Term = s.GetConfigurationID(), s.term.ID
+	reply.Configuration, reply.Term = s.configurations.GetConfigurationID(), s.term.ID
 	s.ctx.Reply(to, budget.Reply, reply)
 }
 
 // HandleProbeReply takes an acceptor's reply. It ignores one that answers no recent probe of this run.
 func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeReply) {
 	if !s.matchTerm(reply.Term) || reply.Token == 0 {
-		s.ObserveConfigurationID(from, reply.Configuration)
+		s.configurations.ObserveConfigurationID(from, reply.Configuration)
 		return
 	}
 	monotonic, sentAt := s.ctx.Instant.Monotonic, time.Duration(reply.Token-s.tokenSalt)
 	if sentAt >= s.startedAt && sentAt <= monotonic-reply.Hold {
 		s.observeRoundTrip(monotonic - sentAt - reply.Hold)
 	}
-	if sentAt < max(monotonic-timeconst.ProbeTimeout, s.startedAt) || sentAt > monotonic-reply.Hold || !s.term.IsAcceptor(from) || !s.ObserveConfigurationID(from, reply.Configuration) {
+	if sentAt < max(monotonic-timeconst.ProbeTimeout, s.startedAt) || sentAt > monotonic-reply.Hold || !s.term.IsAcceptor(from) || !s.configurations.ObserveConfigurationID(from, reply.Configuration) {
 		return
 	}
 	s.log.RestoreSeal(reply.Seal)

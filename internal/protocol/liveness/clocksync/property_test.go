@@ -77,7 +77,7 @@ func (n *network) startHost(id int) {
 	n.setClocks(h)
 	h.Random, h.log = n.random, h.NewLogWithoutFloor()
 	h.log.AdoptConfigurations(h.configurations)
-	h.Synchronizer = clocksync.New(h.Context, h.Schedule, h.log)
+	h.Synchronizer = clocksync.New(h.Context, h.Schedule, h.log, h.Stubs)
 	h.AdoptCurrentTerm()
 }
 

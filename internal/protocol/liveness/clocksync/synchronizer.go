@@ -45,14 +45,12 @@ type Synchronizer struct {
 	LastDiskReport      DiskReport
 	// LastRoundTrip is that of the last probe that was answered.
 	LastRoundTrip time.Duration
-	// GetConfigurationID returns what a reply states. ObserveConfigurationID reports false if an acceptor's reply must not count.
-	GetConfigurationID     func() wire.ConfigurationID
-	ObserveConfigurationID func(from model.NodeID, stated wire.ConfigurationID) bool
 
-	ctx       *step.Context
-	decisions *decisions.Table
-	schedule  *schedule.Schedule
-	log       *votelog.Log
+	configurations Configurations
+	ctx            *step.Context
+	decisions      *decisions.Table
+	schedule       *schedule.Schedule
+	log            *votelog.Log
 	// term is the one whose committee is read. isAcceptor is set if that includes this controller.
 	term       *terms.Term
 	isAcceptor bool
@@ -77,11 +75,25 @@ type Synchronizer struct {
 	observedDiskWaitUntil, reportedDiskWaitUntil time.Duration
 }
 
+// Configurations connects the configuration IDs in probe replies to the controller's epochs.
+type Configurations interface {
+	// GetConfigurationID returns what a reply states.
+	GetConfigurationID() wire.ConfigurationID
+	// ObserveConfigurationID reports false if the reply of acceptor from must not count.
+	ObserveConfigurationID(from model.NodeID, stated wire.ConfigurationID) bool
+}
+
+// GetFrameOffset returns the distance of the wall clock from the middle of the clock frame.
+func (s *Synchronizer) GetFrameOffset() time.Duration {
+	return s.GetFrame().GetWallOffset(s.ctx.Instant)
+}
+
 // New returns a synchronizer whose first probe is due at once.
-func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *Synchronizer {
-	s := &Synchronizer{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, tokenSalt: ctx.Random.Uint64(), startedAt: ctx.Instant.Monotonic}
-	s.GetConfigurationID = func() wire.ConfigurationID { return wire.ConfigurationID{} }
-	s.ObserveConfigurationID = func(model.NodeID, wire.ConfigurationID) bool { return true }
+func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log, configurations Configurations) *Synchronizer {
+	s := &Synchronizer{
+		ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, configurations: configurations,
+		tokenSalt: ctx.Random.Uint64(), startedAt: ctx.Instant.Monotonic,
+	}
 	s.term, s.isAcceptor = log.Terms.GetCurrent(), log.IsAcceptor()
 	s.resetRead()
 	s.expectWallClock(ctx.Instant)

@@ -40,7 +40,7 @@ func newFixture(isAcceptor bool) *fixture {
 		f.ID = topology.Committee[0]
 	}
 	f.log = f.NewLogWithoutFloor()
-	f.Synchronizer = clocksync.New(f.Context, f.Schedule, f.log)
+	f.Synchronizer = clocksync.New(f.Context, f.Schedule, f.log, f.Stubs)
 	f.StartSlot()
 	return f
 }

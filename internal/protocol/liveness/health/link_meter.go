@@ -40,12 +40,9 @@ type peerRecord struct {
 type LinkMeter struct {
 	step.Timers
 	overloadDetector
-	// GetFrameOffset returns the distance of the wall clock from the middle of the clock frame. By default it is 0.
-	GetFrameOffset func() time.Duration
-	// HasWideClockReading reports whether the last reading of the committee's time was wider than the declared links explain. By default it is false.
-	HasWideClockReading func() bool
-	ctx                 *step.Context
-	schedule            *schedule.Schedule
+	clock    Clock
+	ctx      *step.Context
+	schedule *schedule.Schedule
 
 	// measured is the result, and agreed the slowdown in the newest roster.
 	measured, agreed roster.Slowdown
@@ -69,12 +66,15 @@ type LinkMeter struct {
 	isSlowInZone bool
 }
 
+// Clock is the part of clocksync.Synchronizer that a LinkMeter uses.
+type Clock interface {
+	GetFrameOffset() time.Duration
+	HasWideReading() bool
+}
+
 // NewLinkMeter returns a meter without evidence.
-func NewLinkMeter(ctx *step.Context, slotSchedule *schedule.Schedule) *LinkMeter {
-	return &LinkMeter{
-		ctx: ctx, schedule: slotSchedule, peers: map[model.NodeID]peerRecord{},
-		GetFrameOffset: func() time.Duration { return 0 }, HasWideClockReading: func() bool { return false },
-	}
+func NewLinkMeter(ctx *step.Context, slotSchedule *schedule.Schedule, clock Clock) *LinkMeter {
+	return &LinkMeter{ctx: ctx, schedule: slotSchedule, clock: clock, peers: map[model.NodeID]peerRecord{}}
 }
 
 // GetSlowdown returns how much slower than declared the link is.
@@ -141,7 +141,7 @@ func (m *LinkMeter) StartSlot() {
 	}
 	members, _ := m.schedule.Decisions.GetNewestRoster()
 	switch {
-	case m.ctx.Backoff.GetLevel() > 0 || m.schedule.IsStalled():
+	case m.schedule.Backoff.GetLevel() > 0 || m.schedule.IsStalled():
 	case members.Conditions.Find(m.ctx.ID).Slowdown.Serialization > 0 && (m.ctx.Slot+model.Slot(m.ctx.ID))%timeconst.ConditionPeriod == 0:
 		m.SetTimer(timerRateCheck, 0, m.schedule.DrawQuietTime())
 	case !members.Lists(m.ctx.ID) || m.needsRemoteSample() && m.schedule.HasRecentMark():
@@ -161,7 +161,7 @@ func (m *LinkMeter) needsRemoteSample() bool {
 // needsSeparateZones reports whether a slow trunk can be what delays the rounds or the clock probes. Otherwise, the queues of other zones' peers would count against the own link.
 func (m *LinkMeter) needsSeparateZones() bool {
 	members, _ := m.schedule.Decisions.GetNewestRoster()
-	return (members.Network.Delay > 0 || m.schedule.Overload.AreRolesFailing() || m.HasWideClockReading()) && !m.schedule.Topology.HasQuorumInZoneOf(m.ctx.ID)
+	return (members.Network.Delay > 0 || m.schedule.Overload.AreRolesFailing() || m.clock.HasWideReading()) && !m.schedule.Topology.HasQuorumInZoneOf(m.ctx.ID)
 }
 
 // isRemote reports whether peer is in another zone. Any peer counts unless needsSeparateZones held at the slot's start.
@@ -245,7 +245,7 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 	m.peers[received.Sender] = peer
 
 	sample := delaySample{
-		peer: received.Sender, delay: mean + getAsymmetryMargin(min((delay-mean).Abs(), m.GetFrameOffset().Abs()), mean-declared), arrivedAt: arrivedAt,
+		peer: received.Sender, delay: mean + getAsymmetryMargin(min((delay-mean).Abs(), m.clock.GetFrameOffset().Abs()), mean-declared), arrivedAt: arrivedAt,
 		declaredLimit: declared + wire.TimestampUnit, ownLimit: own.Delay + own.Jitter, pathLimit: max(own.Delay, sender.Delay) + max(own.Jitter, sender.Jitter),
 		hostDelay: max(m.hostDelay, m.peakSocketWait),
 	}

@@ -27,7 +27,7 @@ type meterFixture struct {
 
 func newMeter() *meterFixture {
 	f := componenttest.New(componenttest.NewTopology(), 100)
-	return &meterFixture{Fixture: f, LinkMeter: health.NewLinkMeter(f.Context, f.Schedule)}
+	return &meterFixture{Fixture: f, LinkMeter: health.NewLinkMeter(f.Context, f.Schedule, f.Stubs)}
 }
 
 // receive delivers a typical datagram gap after the last, whose timestamp is transit old.
@@ -73,7 +73,7 @@ func TestMeterFindsALongerDelayAndItsRecovery(t *testing.T) {
 func TestMeterSchedulesTheSlowerDirectionIfTheClockFrameShowsIt(t *testing.T) {
 	const outbound = 2 * cellularDelay
 	f := newMeter()
-	f.GetFrameOffset = func() time.Duration { return (referenceDelay - outbound) / 2 }
+	f.Stubs.FrameOffset = (referenceDelay - outbound) / 2
 	f.exchange(9, referenceDelay, outbound, 1, 2)
 	if path := f.Schedule.GetOwnPath(); path.Delay+path.Jitter < outbound || path.Delay+path.Jitter > outbound*3/2 {
 		t.Errorf("delay=%v, expected %v to %v", path.Delay+path.Jitter, outbound, outbound*3/2)
@@ -83,7 +83,7 @@ func TestMeterSchedulesTheSlowerDirectionIfTheClockFrameShowsIt(t *testing.T) {
 func TestMeterFindsADelayToOtherZonesAfterAWideClockReading(t *testing.T) {
 	for _, isWide := range []bool{false, true} {
 		f := newMeter()
-		f.HasWideClockReading = func() bool { return isWide }
+		f.Stubs.IsReadingWide = isWide
 		members := f.Topology.Cluster.ListMembers()
 		isLocal := func(id model.NodeID) bool { return id != f.ID && f.Topology.Cluster.AreInSameZone(f.ID, id) }
 		local := members[slices.IndexFunc(members, isLocal)]
@@ -195,7 +195,7 @@ func TestSlowLinkWithoutRoundTripsRequestsThem(t *testing.T) {
 	f.exchange(2, cellularDelay, cellularDelay, 1, 2)
 	for range 8 {
 		f.Decide(f.Slot, 0).Level = 1
-		f.Backoff = overload.Backoff{}
+		f.Schedule.Backoff = overload.Backoff{}
 		f.RunUntil(f.Now+model.SlotDuration, f.LinkMeter)
 	}
 	if pulls := componenttest.TakeSent[*wire.Pull](f.Fixture); len(pulls.Messages) == 0 {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/core/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -44,7 +45,7 @@ type decisionMasks struct{ unlisted, slow, late, unknown, skipped, missing int }
 func (d decisionMasks) newTable() (*step.Context, *decisions.Table) {
 	ctx := &step.Context{ID: holderID, Slot: firstSlot + slotCount, Effects: &step.Effects{}}
 	ctx.Now = ctx.Slot.GetStart()
-	slots := decisions.New(ctx, topology, emptyHistory{})
+	slots := decisions.New(ctx, topology, emptyHistory{}, &componenttest.Stubs{EpochTopology: topology})
 	var name roster.Name
 	var skippedCount model.Slot
 	for index := range model.Slot(slotCount) {

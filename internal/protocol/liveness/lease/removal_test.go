@@ -21,7 +21,7 @@ func TestFirstCertificateOfAnEpochWaitsOnlyForRemovedControllersThatWereListed(t
 		}
 		cluster := f.Topology.Cluster
 		cluster.Removed = []model.NodeID{removedID}
-		f.Decisions.FindTopology = func(model.EpochState) *overlay.Topology { return overlay.NewTopology(cluster) }
+		f.Stubs.EpochTopology = overlay.NewTopology(cluster)
 		first := componenttest.NewDecide(slot, 100, f.NewRoster(slot-1, previousDelay, roster.Roster{}))
 		first.Value.Epoch = model.EpochState{ChangeCount: 1, Stage: model.StageStarting, Hash: 1, Since: slot}
 

@@ -134,20 +134,12 @@ func (t *Tracker) ObserveTimely(slot model.Slot, state model.EpochState, hasFloo
 		t.ObserveFloor()
 	}
 	t.commitPending()
-	t.publishPendingCluster()
 }
 
 // ObserveFloor commits the cluster file as epoch 1 if a slot has been timely, and no acceptor has stated an epoch.
 func (t *Tracker) ObserveFloor() {
 	if t.GetKnownEpoch() == 0 && t.newestSlot != 0 {
 		t.AddItem(t.Catalog.GetCurrent().BuildCommitted(0))
-	}
-}
-
-func (t *Tracker) publishPendingCluster() {
-	t.ctx.PendingCluster = nil
-	if pending := t.GetPending(); pending != nil {
-		t.ctx.PendingCluster = &pending.Cluster
 	}
 }
 
@@ -211,7 +203,6 @@ func (t *Tracker) AddItem(item *catalog.Item) {
 		return held == nil || held.Epoch+1 < t.getCommittedEpoch()
 	})
 	t.commitPending()
-	t.publishPendingCluster()
 }
 
 // HandleSync confirms the writes up to an Effects.ConfigurationSequence.

@@ -132,6 +132,16 @@ type Selection struct {
 	PredecessorCluster *model.Cluster
 }
 
+// SelectOfferCluster returns the cluster under which offers are merged. Any slot can be the first of the
+// pending epoch, so its offers must keep enough proposals for the higher of the two confirmation counts.
+func (t *Transitions) SelectOfferCluster(current *model.Cluster) *model.Cluster {
+	pending := t.tracker.GetPending()
+	if pending != nil && pending.Cluster.GetConfirmationCount() > current.GetConfirmationCount() {
+		return &pending.Cluster
+	}
+	return current
+}
+
 // SelectEpoch is the one transition of the epoch state. predecessor is the value from which slot derives. draftID is the roster that the coordinator would propose, or roster.UnknownID.
 func (t *Transitions) SelectEpoch(slot model.Slot, predecessor consensus.Predecessor, draftID model.RosterID) Selection {
 	base, selection := predecessor.Value.Epoch, t.selectState(slot, predecessor, draftID)

@@ -132,7 +132,7 @@ func (s *Sealing) getSweepLimit(a *attempt) int {
 	if a.message.Step == wire.StepChosen {
 		return 0
 	}
-	return silentSweeps + int(2*s.schedule.GetTiming().ActionDelay)<<s.ctx.Backoff.GetLevel()
+	return silentSweeps + int(2*s.schedule.GetTiming().ActionDelay)<<s.schedule.Backoff.GetLevel()
 }
 
 func (s *Sealing) startAttempt(state model.EpochState, seal model.Seal) {

@@ -32,9 +32,9 @@ func newFixture(id model.NodeID) *fixture {
 // StartSlot decides each slot, so that the cluster is not stalled.
 func (f *fixture) StartSlot() {
 	f.Decide(f.Slot-1-f.decisionLag, 100)
-	f.Backoff.ObserveSlot(overload.SlotOnTime)
-	for f.isBackedOff && f.Backoff.GetLevel() == 0 {
-		f.Backoff.ObserveSlot(overload.SlotLate)
+	f.Schedule.Backoff.ObserveSlot(overload.SlotOnTime)
+	for f.isBackedOff && f.Schedule.Backoff.GetLevel() == 0 {
+		f.Schedule.Backoff.ObserveSlot(overload.SlotLate)
 	}
 	f.CatchUp.StartSlot()
 }

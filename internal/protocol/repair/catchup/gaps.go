@@ -140,7 +140,7 @@ func (c *CatchUp) StartSlot() {
 	c.trackEndedSlots()
 	c.mergeExcessGaps()
 	c.assertGapsAscend()
-	if len(c.gaps) > 0 && (c.ctx.Slot+model.Slot(c.ctx.ID))%model.GetSlot(c.ctx.Backoff.GetDelay(model.SlotDuration, 0)) == 0 {
+	if len(c.gaps) > 0 && (c.ctx.Slot+model.Slot(c.ctx.ID))%model.GetSlot(c.schedule.Backoff.GetDelay(model.SlotDuration, 0)) == 0 {
 		c.SetTimer(timerFetch, 0, c.schedule.DrawQuietTime())
 	}
 }

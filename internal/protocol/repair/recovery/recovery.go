@@ -146,7 +146,7 @@ func (r *Recovery) HandleTimer(step.Timer) {
 			r.requestQuota -= weight
 		}
 	}
-	r.SetTimer(timerRequests, 0, r.ctx.Now+r.ctx.Backoff.GetDelay(max(r.schedule.GetTiming().Hop, 2*transmitTime), 0))
+	r.SetTimer(timerRequests, 0, r.ctx.Now+r.schedule.Backoff.GetDelay(max(r.schedule.GetTiming().Hop, 2*transmitTime), 0))
 }
 
 // estimateRequestCost returns for how long a request or its reply occupies the link, and for how many datagrams of requestQuota it counts.

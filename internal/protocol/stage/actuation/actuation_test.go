@@ -6,7 +6,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
@@ -288,7 +287,7 @@ func TestSlotIsNotAppliedWithoutItsConfiguration(t *testing.T) {
 	f := newRestartedFixture(t, model.Actuation{})
 	f.decideSlot(slot, 100, 1)
 	f.certifySlot(slot, slot+1)
-	f.Decisions.FindTopology = func(model.EpochState) *overlay.Topology { return nil }
+	f.Stubs.EpochTopology = nil
 	f.checkOutput(slot+1, 0, false)
 }
 

@@ -36,15 +36,19 @@ type slotState struct {
 	repairs         [wire.ItemCount]repair
 }
 
+// Lease tells the monotonic time at which the controller's lease ends.
+type Lease interface {
+	GetEnd() time.Duration
+}
+
 // Broadcast belongs to one controller.
 type Broadcast struct {
 	step.Timers
-	// GetLeaseEnd returns the protocol time at which the controller's lease ends. By default it has none.
-	GetLeaseEnd func() time.Duration
 
 	ctx       *step.Context
 	decisions *decisions.Table
 	schedule  *schedule.Schedule
+	lease     Lease
 	slots     step.SlotStates[slotState]
 	lateness  latenessEstimator
 	// repairingPeer answered the last successful pull, in repairedSlot.
@@ -53,9 +57,12 @@ type Broadcast struct {
 }
 
 // New returns a broadcast that has forwarded nothing.
-func New(ctx *step.Context, slotSchedule *schedule.Schedule) *Broadcast {
-	return &Broadcast{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, GetLeaseEnd: func() time.Duration { return 0 }}
+func New(ctx *step.Context, slotSchedule *schedule.Schedule, lease Lease) *Broadcast {
+	return &Broadcast{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, lease: lease}
 }
+
+// getLeaseEnd returns the protocol time at which the controller's lease ends.
+func (b *Broadcast) getLeaseEnd() time.Duration { return b.ctx.ConvertToProtocolTime(b.lease.GetEnd()) }
 
 // StartSlot schedules the repair of the new slot's decision.
 func (b *Broadcast) StartSlot() {

@@ -27,7 +27,7 @@ type fixture struct {
 func newFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
 	topology := componenttest.NewTopology()
 	f := &fixture{Fixture: componenttest.New(topology, choose(topology)), layout: componenttest.GetLayout(topology)}
-	f.Broadcast = broadcast.New(f.Context, f.Schedule)
+	f.Broadcast = broadcast.New(f.Context, f.Schedule, f.Stubs)
 	f.Decide(slot-1, 100)
 	f.StartSlot()
 	return f

@@ -20,7 +20,7 @@ func TestPullOnALossyLinkAllowsForLatenessInEverySecondSlot(t *testing.T) {
 	cluster.Link.LossPercent = 2
 	topology := overlay.NewTopology(cluster)
 	f := &fixture{Fixture: componenttest.New(topology, componenttest.FindLeaf(topology)), layout: componenttest.GetLayout(topology)}
-	f.Broadcast = broadcast.New(f.Context, f.Schedule)
+	f.Broadcast = broadcast.New(f.Context, f.Schedule, f.Stubs)
 	f.Decide(slot-1, 100)
 	f.StartSlot()
 	for index := range model.Slot(slotCount) {
@@ -36,7 +36,7 @@ func TestPullOnATightBudgetAllowsForTheLongestCollection(t *testing.T) {
 	cluster := model.NewCluster(20, 2, 2)
 	cluster.Link.BudgetPerSlot = 32
 	f := componenttest.New(overlay.NewTopology(cluster), 0)
-	subject, layout := broadcast.New(f.Context, f.Schedule), componenttest.GetLayout(f.Topology)
+	subject, layout := broadcast.New(f.Context, f.Schedule, f.Stubs), componenttest.GetLayout(f.Topology)
 	f.Decide(slot-1, 100)
 	subject.StartSlot()
 	pullAt := slot.GetStart() + layout.Timing.GetPullOffset(layout.GetPosition(f.ID)) + layout.Timing.CollectLimit - layout.Timing.Collect

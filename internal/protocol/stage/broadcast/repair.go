@@ -238,7 +238,7 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 		b.SetTimer(step.TimerKind(item), slot, limit)
 		return
 	}
-	scheduledAttempts, policy := layout.Timing.RepairAttempts, b.ctx.Backoff
+	scheduledAttempts, policy := layout.Timing.RepairAttempts, b.schedule.Backoff
 	if item == wire.ItemVerdict {
 		scheduledAttempts = layout.Timing.VerdictAttempts
 	}
@@ -294,7 +294,7 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 		}
 		retryAt = b.ctx.Now + policy.GetDelay(roundTrip, retryCount)
 		// If nothing shows that the slot is late, the own link can be down. One attempt then comes as late as can still renew the lease.
-		if lastChance := b.GetLeaseEnd() - roundTrip; item != wire.ItemVerdict && state.requestCount == 0 && policy.GetLevel() == 0 && lastChance > b.ctx.Now {
+		if lastChance := b.getLeaseEnd() - roundTrip; item != wire.ItemVerdict && state.requestCount == 0 && policy.GetLevel() == 0 && lastChance > b.ctx.Now {
 			retryAt = min(retryAt, lastChance)
 		}
 	}
@@ -332,7 +332,7 @@ func (b *Broadcast) serveSubscriber(id model.NodeID, slot model.Slot, item wire.
 	state := b.slots.Get(slot)
 	if !b.SendItem(id, slot, item) {
 		state.repairs[item].addSubscriber(id)
-	} else if item == wire.ItemDecision && b.ctx.Backoff.GetLevel() == 0 {
+	} else if item == wire.ItemDecision && b.schedule.Backoff.GetLevel() == 0 {
 		if state.repairs[wire.ItemVerdict].addSubscriber(id); b.decisions.Load(slot).Roster == nil {
 			state.repairs[wire.ItemRoster].addSubscriber(id)
 		}

@@ -87,7 +87,7 @@ func newNarrowFixture() *fixture {
 func TestOnlyTheFirstPullOfAFastLinkIgnoresItsBacklog(t *testing.T) {
 	for f, expected := range map[*fixture]int{newNarrowFixture(): 0, newFixture(componenttest.FindLeaf): 2} {
 		idleAt := f.getDueTime(slot) + 100*time.Millisecond
-		f.Schedule.GetLinkBacklog = func() time.Duration { return max(0, idleAt-f.Now) }
+		f.Stubs.LinkIdleAt = idleAt
 		if pulls := f.takePulls(idleAt-1, wire.ItemDecision); len(pulls.To) != expected {
 			t.Errorf("pulls to %v while the link has a backlog, expected %d", pulls.To, expected)
 		}
@@ -183,9 +183,10 @@ func TestVerdictEndsTheBackoffOfItsDecisionsRepair(t *testing.T) {
 func TestLastAttemptPrecedesTheEndOfTheLeaseByARoundTrip(t *testing.T) {
 	f := newFixture(componenttest.FindLeaf)
 	roundTrip := f.layout.Timing.RoundTrip
-	f.GetLeaseEnd = func() time.Duration { return f.getDueTime(slot) + 7*roundTrip }
-	f.takePulls(f.GetLeaseEnd()-roundTrip-1, wire.ItemDecision)
-	if pulls := f.takePulls(f.GetLeaseEnd()-roundTrip, wire.ItemDecision); len(pulls.To) == 0 {
+	leaseEnd := f.getDueTime(slot) + 7*roundTrip
+	f.Stubs.LeaseEnd = f.ConvertToMonotonic(leaseEnd)
+	f.takePulls(leaseEnd-roundTrip-1, wire.ItemDecision)
+	if pulls := f.takePulls(leaseEnd-roundTrip, wire.ItemDecision); len(pulls.To) == 0 {
 		t.Error("no pull, expected one whose answer can still renew the lease")
 	}
 }
@@ -195,7 +196,7 @@ func TestRetriesInASmallClusterAskOtherPeers(t *testing.T) {
 		topology := overlay.NewTopology(model.NewCluster(size, 2, size))
 		for id := range model.NodeID(size) {
 			f := &fixture{Fixture: componenttest.New(topology, id)}
-			f.Broadcast = broadcast.New(f.Context, f.Schedule)
+			f.Broadcast = broadcast.New(f.Context, f.Schedule, f.Stubs)
 			f.Decide(slot-1, 100)
 			f.StartSlot()
 			if peers := f.takePulls((slot+1).GetStart()-1, wire.ItemDecision).To; len(roster.NewSet(peers)) < 3 {

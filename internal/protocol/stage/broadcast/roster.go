@@ -89,8 +89,8 @@ func (b *Broadcast) scheduleRosterRepair(entry *decisions.Entry, layout *overlay
 	if b.decisions.GetDecidedRoster(slot-1) != nil && b.slots.Get(slot).sender != b.ctx.ID {
 		roundTrip := 2 * b.schedule.GetOwnPath().GetHop(layout.Timing.Core)
 		// On a long link, an answer after the full delay would no longer renew the lease.
-		if delay = 2*layout.Timing.Spread + roundTrip; layout.GetPosition(b.ctx.ID).IsSlow && b.GetLeaseEnd() > b.ctx.Now+roundTrip {
-			delay = min(delay, b.GetLeaseEnd()-roundTrip-b.ctx.Now)
+		if delay = 2*layout.Timing.Spread + roundTrip; layout.GetPosition(b.ctx.ID).IsSlow && b.getLeaseEnd() > b.ctx.Now+roundTrip {
+			delay = min(delay, b.getLeaseEnd()-roundTrip-b.ctx.Now)
 		}
 	}
 	b.scheduleRepair(slot, wire.ItemRoster, b.ctx.Now+delay)

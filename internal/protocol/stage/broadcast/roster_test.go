@@ -19,7 +19,7 @@ func TestLongRosterReachesEachControllerOnceWithASmallFanOut(t *testing.T) {
 	for id := range receivedCounts {
 		f := componenttest.New(topology, model.NodeID(id))
 		f.Decide(slot-1, 100)
-		broadcast.New(f.Context, f.Schedule).Forward(0, f.Learn(componenttest.NewDecide(slot, 200, f.NewRoster(slot-1, 3, content))))
+		broadcast.New(f.Context, f.Schedule, f.Stubs).Forward(0, f.Learn(componenttest.NewDecide(slot, 200, f.NewRoster(slot-1, 3, content))))
 		receivers := componenttest.TakeSent[*wire.Roster](f).To
 		for _, receiver := range receivers {
 			receivedCounts[receiver]++

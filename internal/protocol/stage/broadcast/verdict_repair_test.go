@@ -15,7 +15,7 @@ func TestRelayPullsAVerdictInTimeForItsSlowChildren(t *testing.T) {
 	layout := componenttest.GetLayout(topology)
 	relay := layout.GetOccupant(layout.Positions[layout.Heads[0]].Children[0])
 	f := &fixture{Fixture: componenttest.New(topology, relay), layout: layout}
-	f.Broadcast = broadcast.New(f.Context, f.Schedule)
+	f.Broadcast = broadcast.New(f.Context, f.Schedule, f.Stubs)
 	entry := f.Learn(componenttest.NewDecide(slot, 200, topology.Initial))
 	f.Forward(0, entry)
 	if pulls := f.takePulls(entry.GetDueSlot().GetStart()-2*layout.Timing.SlowestHop, wire.ItemVerdict); len(pulls.To) == 0 {

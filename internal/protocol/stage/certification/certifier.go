@@ -64,17 +64,28 @@ type Certifier struct {
 	// pending is the last draft that was sent, or nil once it is obsolete.
 	pending *sentDraft
 	// Flaps observes every roster, so that any controller can draft the next.
-	Flaps roster.FlapTracker
-	// CertifyCensus returns the census that a certificate carries, given the merged one. By default it carries none.
-	CertifyCensus func(anchor *decisions.Entry, merged shedding.Census, excluded roster.Set) shedding.Census
-	// ConcludeRound is that of epochs.Transitions. It is called only for an anchor that names a change of the configuration.
-	ConcludeRound func(anchor *decisions.Entry, target model.Slot, readiness knowledge.Readiness, ackCount int, base, draft *roster.Roster) model.EpochState
+	Flaps         roster.FlapTracker
+	certifyCensus CensusCertifier
+	concludeRound RoundConcluder
 }
 
+// CensusCertifier returns the census that a certificate carries, given the merged one.
+type CensusCertifier func(anchor *decisions.Entry, merged shedding.Census, excluded roster.Set) shedding.Census
+
+// RoundConcluder is epochs.Transitions.ConcludeRound. It is called only for an anchor that names a change of the configuration.
+type RoundConcluder func(
+	anchor *decisions.Entry, target model.Slot, readiness knowledge.Readiness, ackCount int, base, draft *roster.Roster,
+) model.EpochState
+
 // NewCertifier returns a certifier that drafts within the guard of log.
-func NewCertifier(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *Certifier {
-	return &Certifier{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log,
-		CertifyCensus: func(*decisions.Entry, shedding.Census, roster.Set) shedding.Census { return shedding.Census{} }}
+func NewCertifier(
+	ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log,
+	certifyCensus CensusCertifier, concludeRound RoundConcluder,
+) *Certifier {
+	return &Certifier{
+		ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log,
+		certifyCensus: certifyCensus, concludeRound: concludeRound,
+	}
 }
 
 // StartSlot drops old state, and schedules the repetition of a pending draft.
@@ -262,7 +273,7 @@ func (c *Certifier) selectVerdict(round *certifierSlot, sendTime time.Duration) 
 func (c *Certifier) buildCertificate(round *certifierSlot, statement *knowledge.Statement, target verdictTarget) (wire.Certificate, bool) {
 	anchor, missing := round.anchor, round.listMissing()
 	certificate := wire.Certificate{Anchor: anchor.GetSlot(), Levels: statement.Levels, Toggles: anchor.Roster.Unlisted.Toggle(missing)}
-	certificate.Census = c.CertifyCensus(anchor, statement.Census, missing)
+	certificate.Census = c.certifyCensus(anchor, statement.Census, missing)
 	notBefore, limit := lease.GetLastLeaseEnd(c.decisions, anchor, missing), target.dueSlot.GetStart()-round.layout.Timing.Uncertainty
 	if listed := slices.DeleteFunc(slices.Clone(missing), anchor.Roster.Unlisted.Contains); len(listed) > 0 {
 		next := c.findNextEntry(round)

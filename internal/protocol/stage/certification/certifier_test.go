@@ -33,7 +33,7 @@ func newCertifier(unlisted []model.NodeID, change func(*wire.Decide)) *certifier
 	members := componenttest.New(topology, 0).NewRoster(slot-5, 1, roster.Roster{Unlisted: unlisted})
 	f := &certifierFixture{Fixture: componenttest.New(topology, topology.GetRoles(slot+1, members).GetCertifiers()[0]), layout: topology.GetLayout(slot, members)}
 	f.log = f.NewLog()
-	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log)
+	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log, f.Stubs.CertifyCensus, f.Stubs.ConcludeRound)
 	f.Decisions.RememberRoster(members)
 	f.Learn(componenttest.NewDecide(slot-1, 100, members))
 	f.SetTime(slot.GetStart() + f.layout.Timing.Announce + f.layout.GetPosition(f.ID).Arrival)
@@ -201,7 +201,7 @@ func TestOnlyACertifierOfItsOwnScheduleCertifies(t *testing.T) {
 	} {
 		f := newCertifier(nil, nil)
 		change(f)
-		f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log)
+		f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log, f.Stubs.CertifyCensus, f.Stubs.ConcludeRound)
 		f.StartRound(f.Decisions.Load(slot))
 		f.acknowledgeGroups(0)
 		if f.RunUntil((slot + 3).GetStart(), f); len(f.Outbox) > 0 {
@@ -212,7 +212,7 @@ func TestOnlyACertifierOfItsOwnScheduleCertifies(t *testing.T) {
 
 func TestAcknowledgementsBeforeTheDecisionAreKept(t *testing.T) {
 	f := newCertifier(nil, nil)
-	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log)
+	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log, f.Stubs.CertifyCensus, f.Stubs.ConcludeRound)
 	f.acknowledgeGroups(0)
 	if f.StartRound(f.Decisions.Load(slot)); len(f.takeCertificates(f.Now)) == 0 {
 		t.Error("no certificate follows the decision")
@@ -265,7 +265,7 @@ func TestCertificateThatIsUsableOnlyAfterTheBoundaryWaitsForTheNextVerdict(t *te
 // restartUnder makes the fixture a certifier of a round whose anchor changes the roster to members.
 func (f *certifierFixture) restartUnder(members *roster.Roster) {
 	f.Fixture, f.layout = componenttest.New(f.Topology, f.Topology.GetRoles(slot+1, members).GetCertifiers()[0]), f.Topology.GetLayout(slot, members)
-	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.NewLog())
+	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.NewLog(), f.Stubs.CertifyCensus, f.Stubs.ConcludeRound)
 	f.Decide(slot-2, 100)
 	f.Decide(slot-1, 100)
 	f.Decisions.RememberRoster(members)

@@ -162,7 +162,7 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	observation := c.observeRound(round, base)
 	draft, baseName := roster.Draft(base, cluster, &observation), base.GetName()
 	if round.nextEpoch = round.anchor.Value.Epoch; round.nextEpoch.Stage != model.StageStable && !c.awaitsLongLeases(round) {
-		round.nextEpoch = c.ConcludeRound(round.anchor, round.target, round.tally.Merge().Readiness, cluster.CountMembers()-round.countMissing(), base, draft)
+		round.nextEpoch = c.concludeRound(round.anchor, round.target, round.tally.Merge().Readiness, cluster.CountMembers()-round.countMissing(), base, draft)
 	}
 	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.chooseActionDelay(round, base, draft)}
 	name.SetStride(c.chooseStride(round, base, draft), c.schedule.Topology.GetTree(slot, draft).Timing.ActionDelay)

@@ -45,7 +45,7 @@ func (a *Acknowledger) pollLeaves(entry *decisions.Entry, role int, source *coll
 	// More silent leaves than loss explains are probably late. Polls would add to the load, so they wait until no more acknowledgements arrive.
 	if !isLoss && len(overdue) > 0 && len(overdue) != source.overdueCount {
 		source.overdueCount = len(overdue)
-		a.SetTimer(getPollTimer(role), entry.GetSlot(), a.ctx.Now+a.ctx.Backoff.GetDelay(layout.Positions[source.position].AckTime, 0))
+		a.SetTimer(getPollTimer(role), entry.GetSlot(), a.ctx.Now+a.schedule.Backoff.GetDelay(layout.Positions[source.position].AckTime, 0))
 		return
 	}
 	for _, index := range overdue {

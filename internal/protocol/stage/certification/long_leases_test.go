@@ -4,10 +4,8 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/componenttest"
-	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
-	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -19,13 +17,8 @@ func TestEpochKeepsStartingUntilTheLongLeasesOfThePreviousOneHaveEnded(t *testin
 			decide.Value.Epoch = model.EpochState{Stage: model.StageStarting, Since: firstSlot}
 		})
 		f.Learn(componenttest.NewDecide(firstSlot, 100, f.NewRoster(firstSlot-1, lookback, roster.Roster{})))
-		hasConcluded := false
-		f.ConcludeRound = func(anchor *decisions.Entry, _ model.Slot, _ knowledge.Readiness, _ int, _, _ *roster.Roster) model.EpochState {
-			hasConcluded = true
-			return anchor.Value.Epoch
-		}
 		f.acknowledgeGroups(0)
 		f.takeDraft()
-		testutil.RequireEqual(t, "has concluded the round", hasConcluded, expected)
+		testutil.RequireEqual(t, "has concluded the round", f.Stubs.HasConcludedRound, expected)
 	}
 }

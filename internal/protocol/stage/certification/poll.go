@@ -92,7 +92,7 @@ func (c *Certifier) limitOverflow(round *certifierSlot, due []int, awaitedCount,
 	if c.ctx.Now < round.overflowEnd {
 		return 0
 	}
-	round.overflowEnd = c.ctx.Now + c.ctx.Backoff.GetDelay(round.layout.Timing.RoundTrip, round.overflowCount)
+	round.overflowEnd = c.ctx.Now + c.schedule.Backoff.GetDelay(round.layout.Timing.RoundTrip, round.overflowCount)
 	round.overflowCount++
 	quota := (remaining + 3) / 4
 	// While polls cannot complete the round, only those are sent that start a timeout.
@@ -121,7 +121,7 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 	// The backoff of an outage on fast links shows no queue. Running controllers behind dead relays would time out unpolled.
 	followsOutage := round.anchor.Roster.GetName().HasCommitteeRoles() && !timing.HasTightBudget && c.schedule.GetMeasuredSlowdown() == roster.Slowdown{}
 	if remaining = max(0, remaining); !followsOutage {
-		remaining = c.ctx.Backoff.LimitCount(remaining)
+		remaining = c.schedule.Backoff.LimitCount(remaining)
 	}
 	quota, sendTime, resumeAt := len(due), c.ctx.Now, c.ctx.Now
 	if quota > remaining {

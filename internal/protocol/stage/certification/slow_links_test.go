@@ -21,7 +21,7 @@ func newCertifierWithActionDelay(topology *overlay.Topology, network roster.Slow
 	members := componenttest.New(topology, 0).NewRoster(slot-50, actionDelay, roster.Roster{Network: network})
 	f := &certifierFixture{Fixture: componenttest.New(topology, topology.GetRoles(slot+1, members).GetCertifiers()[0]), layout: topology.GetLayout(slot, members)}
 	f.log = f.NewLog()
-	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log)
+	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log, f.Stubs.CertifyCensus, f.Stubs.ConcludeRound)
 	f.Decisions.RememberRoster(members)
 	for earlier := slot - unmarkedCount; earlier < slot; earlier++ {
 		f.Learn(componenttest.NewDecide(earlier, 100, members))

@@ -92,7 +92,7 @@ func (c *Certifier) findExpiry(round *certifierSlot) (silent []int, expiresAt ti
 	timing := &round.layout.Timing
 	if c.schedule.Overload.AreRolesFailing() {
 		// The queues that have made the decision late also delay the polls and the acknowledgements.
-		expiresAt += c.ctx.Backoff.StretchRoundTimeout(timing.AckTime) - timing.AckTime
+		expiresAt += c.schedule.Backoff.StretchRoundTimeout(timing.AckTime) - timing.AckTime
 	}
 	if round.isSlow() {
 		// The missing acknowledgements can be in the same queues as those that are still arriving.

@@ -97,7 +97,7 @@ func TestBypassThatCrossesAPollDoesNotDelayTheTimeoutsOfItsSiblings(t *testing.T
 func TestRepairedDecisionDoesNotMakeTheTimeoutCertificateMissTheNextVerdict(t *testing.T) {
 	f, silent := newCertifier(nil, nil), findLeafID()
 	timing := &f.layout.Timing
-	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log)
+	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log, f.Stubs.CertifyCensus, f.Stubs.ConcludeRound)
 	f.SetTime(slot.GetStart() + timing.Announce + timing.AckTimeout)
 	f.StartRound(f.Decisions.Load(slot))
 	f.acknowledgeGroups(0, silent)

@@ -36,6 +36,11 @@ type slotState struct {
 	coordinators []model.NodeID
 }
 
+// Epochs is the part of epochs.Transitions that a Collection uses.
+type Epochs interface {
+	SelectOfferCluster(current *model.Cluster) *model.Cluster
+}
+
 // Collection belongs to one controller.
 type Collection struct {
 	step.Timers
@@ -46,17 +51,19 @@ type Collection struct {
 	decisions *decisions.Table
 	schedule  *schedule.Schedule
 	requests  *requests.Registry
+	epochs    Epochs
 	slots     step.SlotStates[slotState]
 	// offeredSlot is the slot of the last cut-off, and lastProposal what the controller proposed for it.
 	offeredSlot  model.Slot
 	lastProposal model.Proposal
 	// namedSlot is the first slot that SetProposal has last returned.
-	namedSlot model.Slot
+	namedSlot     model.Slot
+	offerDeadline time.Duration
 }
 
 // New returns a collection that offers the requests of registry.
-func New(ctx *step.Context, slotSchedule *schedule.Schedule, registry *requests.Registry) *Collection {
-	return &Collection{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, requests: registry}
+func New(ctx *step.Context, slotSchedule *schedule.Schedule, registry *requests.Registry, epochs Epochs) *Collection {
+	return &Collection{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, requests: registry, epochs: epochs}
 }
 
 // StartSlot passes the cut-off of the new slot, and schedules the next one if it is early.
@@ -68,16 +75,18 @@ func (c *Collection) StartSlot() {
 	c.ScheduleCutOff()
 }
 
-// updateOfferDeadline tells the transport for how long to keep the egress free for the offers of the current slot.
+// GetOfferDeadline returns until when the controller can have to send an offer as a relay or a head.
+func (c *Collection) GetOfferDeadline() time.Duration { return c.offerDeadline }
+
 func (c *Collection) updateOfferDeadline() {
-	c.ctx.OfferDeadline = 0
+	c.offerDeadline = 0
 	state := c.slots.Find(c.ctx.Slot)
 	if state == nil || state.layout == nil {
 		return
 	}
-	c.ctx.OfferDeadline = c.ctx.Slot.GetStart() + state.layout.GetPosition(c.ctx.ID).OfferLimit
+	c.offerDeadline = c.ctx.Slot.GetStart() + state.layout.GetPosition(c.ctx.ID).OfferLimit
 	if state.group >= 0 && state.head.finalCount == 0 {
-		c.ctx.OfferDeadline = c.ctx.Slot.GetStart() + state.layout.Timing.CollectLimit
+		c.offerDeadline = c.ctx.Slot.GetStart() + state.layout.Timing.CollectLimit
 	}
 }
 
@@ -116,7 +125,7 @@ func (c *Collection) passCutOff(slot model.Slot) {
 	if !c.schedule.RunsRounds(slot) {
 		return
 	}
-	state.relay.isDirty = state.relay.content.Merge(&own, c.ctx.SelectOfferCluster(&c.schedule.Topology.Cluster)) || state.relay.isDirty || c.IsLeaving && state.layout.Roster.Lists(c.ctx.ID)
+	state.relay.isDirty = state.relay.content.Merge(&own, c.epochs.SelectOfferCluster(&c.schedule.Topology.Cluster)) || state.relay.isDirty || c.IsLeaving && state.layout.Roster.Lists(c.ctx.ID)
 	c.forwardAsRelay(slot, state)
 	if needsBackup {
 		c.sendUp(slot, state.layout, state.layout.GetBackupParent(state.layout.GetIndex(c.ctx.ID)), &wire.Offer{Slot: slot, Hops: 1, Content: own})
@@ -139,8 +148,8 @@ func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 	}
 	content := offer.Content
 	content.RemoveInadmissible(&c.schedule.Topology.Cluster, c.requests.GetObserved())
-	target.isDirty = target.content.Merge(&content, c.ctx.SelectOfferCluster(&c.schedule.Topology.Cluster)) || target.isDirty
-	target.content.RoundRaises(c.ctx.SelectOfferCluster(&c.schedule.Topology.Cluster), c.requests.GetObserved())
+	target.isDirty = target.content.Merge(&content, c.epochs.SelectOfferCluster(&c.schedule.Topology.Cluster)) || target.isDirty
+	target.content.RoundRaises(c.epochs.SelectOfferCluster(&c.schedule.Topology.Cluster), c.requests.GetObserved())
 	target.queueTime += c.getSerializationTime(offer)
 	target.recordOffer(from, offer, c.ctx.Now-offer.Slot.GetStart())
 	if state.layout != nil {

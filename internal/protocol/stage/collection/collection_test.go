@@ -29,7 +29,7 @@ func newUndecidedFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
 	topology := componenttest.NewTopology()
 	f := &fixture{Fixture: componenttest.New(topology, choose(topology)), layout: componenttest.GetLayout(topology)}
 	registry := requests.NewRegistry(requests.Config{Cluster: &topology.Cluster, ID: f.ID, IsAfterStart: func(model.Slot) bool { return true }})
-	f.Collection = collection.New(f.Context, f.Schedule, registry)
+	f.Collection = collection.New(f.Context, f.Schedule, registry, f.Stubs)
 	return f
 }
 

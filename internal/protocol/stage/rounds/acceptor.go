@@ -91,7 +91,7 @@ func (a *Acceptor) getOwnLateness() time.Duration {
 func (a *Acceptor) scheduleRepeat(slot model.Slot, state *acceptorSlot) {
 	timing, value := a.schedule.GetTiming(), state.vote.Value
 	decisionAt := state.firstProposalAt + timing.VoteTime + a.getVoteDelay(value) + timing.Spread + timing.GetSpreadDelay(a.decisions.CountStateBytes(value))
-	a.SetTimer(timerRepeat, slot, max(a.schedule.GetRoundEnd(slot, 1), decisionAt+2*timing.VoteHop-timing.Hop, a.ctx.Now+a.ctx.Backoff.StretchRoundTimeout(timing.Spread+timing.RoundTrip)))
+	a.SetTimer(timerRepeat, slot, max(a.schedule.GetRoundEnd(slot, 1), decisionAt+2*timing.VoteHop-timing.Hop, a.ctx.Now+a.schedule.Backoff.StretchRoundTimeout(timing.Spread+timing.RoundTrip)))
 }
 
 // repeatVote reports a vote of round 1 to round 3's coordinators, because the heads may all be dead.
@@ -115,7 +115,7 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 		return
 	}
 	// Congested links carry one slot at a time, and only the later one can get an output.
-	if a.ctx.Backoff.IsCongested() && a.log.Acceptor.IsLate(slot) {
+	if a.schedule.Backoff.IsCongested() && a.log.Acceptor.IsLate(slot) {
 		return
 	}
 	// A slot that waits for an earlier one gets here only after a proposal, which shows that the wait is over.
@@ -252,7 +252,7 @@ func (a *Acceptor) awaitMatch(from model.NodeID, state *acceptorSlot, propose *w
 		arrivedAt += max(0, transitTime-hop-time.Duration(sendIndex)*timing.Core.SerializationDelay-timeconst.HostAllowance)
 	}
 	state.unmatchedAt = max(state.unmatchedAt, dueAt+max(hop/2, getOfferGrace(timing))+timeconst.SkewAllowance,
-		arrivedAt+a.ctx.Backoff.StretchRoundTimeout(hop+time.Duration(a.schedule.Topology.PreparedSetSize)*timing.Core.SerializationDelay))
+		arrivedAt+a.schedule.Backoff.StretchRoundTimeout(hop+time.Duration(a.schedule.Topology.PreparedSetSize)*timing.Core.SerializationDelay))
 	// No coordinator proposes before it has the previous decision, which can reach it a broadcast later than this acceptor.
 	previousAt := a.ctx.Now
 	if previous := a.decisions.FindDecided(slot - 1); previous != nil {

@@ -43,7 +43,7 @@ func receiveValueOfPreviousSlot(floor model.Slot, holderCount int, value model.V
 	f := &coordinatorFixture{Fixture: componenttest.New(topology, componenttest.GetRoles(topology, slot).Coordinators[0])}
 	f.log = f.NewLogWithoutFloor()
 	f.log.CompleteHorizonRead(floor, 0)
-	f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.log, &f.Frame)
+	f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.log, &f.Frame, f.Stubs, stableEpochs{f.Stubs})
 	f.Decide(slot-2, 100)
 	vote := consensus.Predecessor{Slot: slot - 1, Ballot: consensus.PreparedBallot, Value: value}
 	f.receiveReports(f.getQuorum()[:holderCount], consensus.Report{Round: 1, Binding: true, Predecessor: vote})

@@ -15,7 +15,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/epochs"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
-	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/terms"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
@@ -64,19 +63,30 @@ type Coordinator struct {
 	slots step.SlotStates[coordinatorSlot]
 	// Announcements holds the decisions found since the caller last emptied it.
 	Announcements []Announcement
-	// GetEvidence returns what the certificates show about the standing requests, for the value of a slot. By default they show nothing.
-	GetEvidence func(model.Slot) *shedding.Evidence
-	// SelectEpoch is that of epochs.Transitions. By default the configuration never changes.
-	SelectEpoch func(slot model.Slot, predecessor consensus.Predecessor, draftID model.RosterID) epochs.Selection
+	evidence      EvidenceSource
+	epochs        Epochs
+}
+
+// EvidenceSource tells what the certificates show about the standing requests, for the value of a slot.
+type EvidenceSource interface {
+	GetEvidence(model.Slot) *shedding.Evidence
+}
+
+// Epochs is the part of epochs.Transitions that a Coordinator uses.
+type Epochs interface {
+	SelectEpoch(slot model.Slot, predecessor consensus.Predecessor, draftID model.RosterID) epochs.Selection
+	SelectOfferCluster(current *model.Cluster) *model.Cluster
 }
 
 // NewCoordinator returns a coordinator that acts within the guard of log.
-func NewCoordinator(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log, frame *clock.Frame) *Coordinator {
-	return &Coordinator{participant: participant{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, frame: frame},
-		SelectEpoch: func(_ model.Slot, _ consensus.Predecessor, draftID model.RosterID) epochs.Selection {
-			return epochs.Selection{Topology: slotSchedule.Topology, Cluster: &slotSchedule.Topology.Cluster, IsDraftUsable: draftID != roster.UnknownID}
-		},
-		GetEvidence: func(model.Slot) *shedding.Evidence { return &shedding.Evidence{} }}
+func NewCoordinator(
+	ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log, frame *clock.Frame,
+	evidence EvidenceSource, transitions Epochs,
+) *Coordinator {
+	return &Coordinator{
+		participant: participant{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, frame: frame},
+		evidence:    evidence, epochs: transitions,
+	}
 }
 
 // enterRound returns the state of slot. A higher round discards the offers of the last.
@@ -187,7 +197,7 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 		if from == c.ctx.ID {
 			dueAt = max(dueAt, c.ctx.Now+timing.Hop+c.getBurstTime(report.Value))
 		}
-		c.SetTimer(timerRepropose, slot, max(dueAt, c.ctx.Now+c.ctx.Backoff.StretchRoundTimeout(timing.Hop/2+c.getBurstTime(report.Value))))
+		c.SetTimer(timerRepropose, slot, max(dueAt, c.ctx.Now+c.schedule.Backoff.StretchRoundTimeout(timing.Hop/2+c.getBurstTime(report.Value))))
 	}
 }
 
@@ -252,7 +262,7 @@ func (c *Coordinator) getGatherEnd(slot model.Slot, state *coordinatorSlot) time
 		return timing.GetRoundStart(slot, state.round) + timing.Gather
 	case state.IsVoteLeading():
 		// A proposal would occupy the link just when the next vote allows the decision.
-		return state.lastReportAt + c.ctx.Backoff.StretchRoundTimeout(2*timing.VoteHop-timing.Hop*3/2+2*timing.Core.SerializationDelay)
+		return state.lastReportAt + c.schedule.Backoff.StretchRoundTimeout(2*timing.VoteHop-timing.Hop*3/2+2*timing.Core.SerializationDelay)
 	default:
 		return 0
 	}

@@ -9,11 +9,20 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/core/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/epochs"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/rounds"
 )
+
+// stableEpochs is a rounds.Epochs whose configuration never changes.
+type stableEpochs struct{ *componenttest.Stubs }
+
+func (e stableEpochs) SelectEpoch(_ model.Slot, _ consensus.Predecessor, draftID model.RosterID) epochs.Selection {
+	topology := e.EpochTopology
+	return epochs.Selection{Topology: topology, Cluster: &topology.Cluster, IsDraftUsable: draftID != roster.UnknownID}
+}
 
 type coordinatorFixture struct {
 	*componenttest.Fixture
@@ -31,7 +40,7 @@ func newCoordinatorAfter(round int, anchor, actionDelay model.Slot, digestChange
 	topology := componenttest.NewTopology()
 	f := &coordinatorFixture{Fixture: componenttest.New(topology, componenttest.GetRoles(topology, slot).GetCoordinators(round)[0])}
 	f.log = f.NewLog()
-	f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.log, &f.Frame)
+	f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.log, &f.Frame, f.Stubs, stableEpochs{f.Stubs})
 	previous := f.NewRoster(anchor, actionDelay, roster.Roster{})
 	previous.Digest += digestChange
 	f.Learn(componenttest.NewDecide(slot-1, 100, previous))

@@ -78,7 +78,7 @@ func TestProposalAddressesAllUnlistedAcceptorsIfTheQuorumNeedsOne(t *testing.T) 
 		}
 		newFixture(0)
 		newFixture(f.Schedule.GetRoles(slot).Coordinators[0])
-		f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.NewLog(), &f.Frame)
+		f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.NewLog(), &f.Frame, f.Stubs, stableEpochs{f.Stubs})
 		f.StartSlot()
 		f.receiveOffers(1, 0)
 		receivers := f.takeProposals(slot.GetStart() + f.Schedule.GetTiming().Collect).To

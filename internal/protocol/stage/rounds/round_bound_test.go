@@ -73,7 +73,7 @@ func TestCoordinatorWaitsForRaisesIfAnotherIsUnlisted(t *testing.T) {
 		f := &coordinatorFixture{Fixture: componenttest.New(overlay.NewTopology(model.NewCluster(3, 1, 1)), 0)}
 		f.log = f.NewLog()
 		f.log.ObserveHorizon(slot)
-		f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.log, &f.Frame)
+		f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.log, &f.Frame, f.Stubs, stableEpochs{f.Stubs})
 		f.Learn(componenttest.NewDecide(slot-1, 100, f.NewRoster(slot-2, 1, roster.Roster{Unlisted: unlisted})))
 		f.receiveOffers(1, 0)
 		collectAt := slot.GetStart() + f.Schedule.GetTiming().Collect

@@ -65,7 +65,7 @@ func (c *Coordinator) HandleOffer(offer *wire.Offer) {
 		state.offers = roundOffers{round: offer.Round}
 	}
 	if offer.Round == state.offers.round {
-		state.offers.addOffer(offer, c.ctx.SelectOfferCluster(&c.schedule.Topology.Cluster), c.ctx.Now)
+		state.offers.addOffer(offer, c.epochs.SelectOfferCluster(&c.schedule.Topology.Cluster), c.ctx.Now)
 		c.tryPropose(offer.Slot, state)
 	}
 }
@@ -164,7 +164,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 		c.SetTimer(timerPropose, slot, deadline)
 		return model.Value{}, false
 	}
-	epoch := c.SelectEpoch(slot, base, c.selectDraft(slot, state, base.Slot, base.Value.Roster))
+	epoch := c.epochs.SelectEpoch(slot, base, c.selectDraft(slot, state, base.Slot, base.Value.Roster))
 	if epoch.Topology == nil || epoch.State.GetEpoch() != base.Value.Epoch.GetEpoch() && c.lacksTransitions(&base) {
 		return model.Value{}, false
 	}
@@ -184,7 +184,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 
 // collectEvidence returns what this controller's certificates and marks show to the value of slot, whose roster is rosterID.
 func (c *Coordinator) collectEvidence(slot model.Slot, rosterID model.RosterID) *shedding.Evidence {
-	evidence := c.GetEvidence(slot)
+	evidence := c.evidence.GetEvidence(slot)
 	name := roster.ParseID(rosterID)
 	evidence.ActionDelay, evidence.Stride = name.ActionDelay, name.Stride
 	if marked := c.decisions.FindArmingMark(slot); marked != nil {
@@ -318,7 +318,7 @@ func (c *Coordinator) isScheduleWrong(slot model.Slot, members *roster.Roster, m
 		return measured.Exceeds(c.getCommitteeSlowdown(recorded)) && getRound(&roster.Roster{Network: measured}) > getRound(members)*3/2
 	}
 	timing := &c.schedule.Topology.GetTree(slot, members).Timing
-	return (timing.AlwaysGathers || timing.Core.HasTightBudget()) && c.ctx.Backoff.IsCongested() && members.Network.Exceeds(measured) && getRound(&roster.Roster{Network: members.Network}) > 2*getRound(&roster.Roster{Network: measured})
+	return (timing.AlwaysGathers || timing.Core.HasTightBudget()) && c.schedule.Backoff.IsCongested() && members.Network.Exceeds(measured) && getRound(&roster.Roster{Network: members.Network}) > 2*getRound(&roster.Roster{Network: measured})
 }
 
 // isSteady reports whether value changes neither the output nor the roster, and no fall waits for its census.
@@ -351,7 +351,7 @@ func (c *Coordinator) passOnRoster(slot model.Slot, state *coordinatorSlot, prop
 	if state.round > 1 {
 		announcers = roles.GetCoordinators(state.round + 1)
 	} else {
-		c.SetTimer(timerRoster, slot, c.ctx.Now+c.ctx.Backoff.StretchRoundTimeout(timing.VoteTime+timing.Spread+timing.Hop))
+		c.SetTimer(timerRoster, slot, c.ctx.Now+c.schedule.Backoff.StretchRoundTimeout(timing.VoteTime+timing.Spread+timing.Hop))
 	}
 	if propose.Index < rosterSenderCount {
 		c.sendRoster(slot, members, announcers)

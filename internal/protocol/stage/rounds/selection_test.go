@@ -32,7 +32,7 @@ func TestCoordinatorWaitsForAnAnnouncedFinalOfferUntilTheLimit(t *testing.T) {
 func TestRefusalAfterAStandingSetpointWaitsForLateOffersUntilTheLimit(t *testing.T) {
 	topology := componenttest.NewTopology()
 	f := &coordinatorFixture{Fixture: componenttest.New(topology, componenttest.GetRoles(topology, slot).Coordinators[0])}
-	f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.NewLog(), &f.Frame)
+	f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.NewLog(), &f.Frame, f.Stubs, stableEpochs{f.Stubs})
 	previous, offer := componenttest.NewDecide(slot-1, 100, f.NewRoster(slot-9, 1, roster.Roster{})), shedding.Offer{}
 	offer.AddStandingRequest(&topology.Cluster, &shedding.State{}, slot-1, shedding.Request{Kilowatts: 100, CheckedSlot: slot - 2})
 	previous.Value.Proposal, previous.Value.Output = shedding.Decide(&topology.Cluster, slot-1, shedding.Base{}, offer, &shedding.Evidence{MarkedSlot: slot - 2})

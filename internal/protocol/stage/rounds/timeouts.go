@@ -47,7 +47,7 @@ func (a *Acceptor) getWaitLimit(slot model.Slot) time.Duration {
 	if stride := a.decisions.GetStride(slot); stride > model.Stride1 {
 		return (slot + 2*stride.CountSlots()).GetStart()
 	}
-	switch endsBacklog, isStretched := slot%timeconst.StaleSlots == 0, a.ctx.Backoff.StretchesRounds(); {
+	switch endsBacklog, isStretched := slot%timeconst.StaleSlots == 0, a.schedule.Backoff.StretchesRounds(); {
 	case !isStretched && endsBacklog:
 		firstRound := a.schedule.GetRoundEnd(slot, 1) - slot.GetStart()
 		if timing := a.schedule.GetTiming(); timing.AlwaysGathers {
@@ -143,7 +143,7 @@ func (a *Acceptor) expectsPreparedBallot(slot model.Slot) bool {
 // getRoundLength returns the time between two timeouts. It leaves a gathered ballot its time if the acceptors enter the round a round trip apart.
 func (p *participant) getRoundLength() time.Duration {
 	timing := p.schedule.GetTiming()
-	return max(p.ctx.Backoff.StretchRoundTimeout(timing.Round), timing.Round*4/5+2*timing.VoteHop) + 2*p.schedule.GetUnscheduledDelay()
+	return max(p.schedule.Backoff.StretchRoundTimeout(timing.Round), timing.Round*4/5+2*timing.VoteHop) + 2*p.schedule.GetUnscheduledDelay()
 }
 
 // getFirstTimeout returns the end of round 1 if that could begin at startedAt. It allows for a gathered ballot, and for a prepared

@@ -27,7 +27,7 @@ func TestBackoffLengthensRoundsAndSkipsNone(t *testing.T) {
 	const end = 2*model.SlotDuration - time.Millisecond
 	unstretchedCount := len(newAcceptor(false).listReportedRounds(slot.GetStart() + end))
 	f := newAcceptor(false)
-	f.Backoff.ObserveSlot(overload.SlotLateOnSlowLinks)
+	f.Schedule.Backoff.ObserveSlot(overload.SlotLateOnSlowLinks)
 	if actual := f.listReportedRounds(slot.GetStart() + end); len(actual) < 2 || len(actual) >= unstretchedCount || actual[len(actual)-1] != len(actual) {
 		t.Errorf("rounds=%v, expected consecutive ones from 1, and fewer than %d", actual, unstretchedCount)
 	}
