@@ -3,7 +3,7 @@
 ## Problem
 
 CI ran no black-box check. On an overloaded host, the audit had failed not only its timing checks, but also `record-complete`, `disarmed`, `undeliverable`,
-`durability` and `validity` ([T6](bug-t6-audit-does-not-pass.md)). The records of those runs are gone, so each cause below is an inference, with a test or a run that gives the same finding.
+`durability` and `validity` ([T6](bugs/t6-audit-does-not-pass.md)). The records of those runs are gone, so each cause below is an inference, with a test or a run that gives the same finding.
 
 | Check | Cause | Change |
 |---|---|---|

@@ -89,7 +89,7 @@ up to 2 s, and halves the pulls and polls sent at once. On slow links it also do
 | Condition | Behavior |
 |---|---|
 | No decision for 4+L slots: a **stall** | Roles and timeouts follow the initial roster, because controllers can hold different ones. Only the newest slots run rounds |
-| A stall and 16 late slots | Links can be slow unknown to some controllers, so all presume that in the second half of every 8 s, [except directly after a repair](bug-n280-acceptors-share-no-round.md) |
+| A stall and 16 late slots | Links can be slow unknown to some controllers, so all presume that in the second half of every 8 s, [except directly after a repair](bugs/n280-acceptors-share-no-round.md) |
 | Slots wait for each other | Each starts within three slots. On slow links, every fourth slot skips the backlog instead |
 | Four late slots in a row on slow links | A slot that a later one has overtaken is left to recovery |
 | A slot stays open for 13 slots, or too many later ones are open | It is left to recovery |

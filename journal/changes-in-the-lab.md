@@ -82,7 +82,7 @@ The first slot of an epoch still has the previous committee, proposers, caps and
 | 4 | A controller is never live or valid before it is added, nor once a slot of an epoch without it is marked, and never applies such a slot. Toward `max_excluded`, an added controller counts from its first lease, and none counts whose removal was requested |
 | 5 | Totals cover the members. A controller keeps the budget of the epoch that it holds. Within 8 slots of a change, the higher of the two limits applies |
 
-A change does not move the [bounds of the output](../journal/output-bounds.md#the-bounds-in-detail), except that a removed site's requests end and a lower confirmation count can raise them.
+A change does not move the [bounds of the output](output-bounds.md#the-bounds-in-detail), except that a removed site's requests end and a lower confirmation count can raise them.
 
 ## 1,020 real processes
 

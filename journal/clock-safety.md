@@ -23,7 +23,7 @@ A wrong clock that steps can move the median from one true clock to another. So 
 ## No mark is early
 
 1. An interval that contains the clocks of a majority of **distinct** acceptors contains their median. So each frame contains the committee's time, whatever the own wall clock reads.
-2. The lease frame contains the frame. Any two lease frames that are less than a lease apart contain the time of one [committee](bug-d14-clocks-of-two-committees.md).
+2. The lease frame contains the frame. Any two lease frames that are less than a lease apart contain the time of one [committee](bugs/d14-clocks-of-two-committees.md).
 3. A lease ends when the upper end of its holder's frame is 4 ms before the lease's end. That instant is stored on the monotonic clock, and compared at each read.
 4. A certificate is used only while the lower end of the marker's frame has passed that end, and the upper one has not reached the expiry. A later lease starts 4 ms after the lower end has passed the expiry.
 
@@ -42,10 +42,10 @@ at which the two clocks cross a boundary. A verified clock's error is at most th
 
 | Step | Violation |
 |---|---|
-| Distinct acceptors | An acceptor [sampled itself twice](bug-acceptor-counts-its-clock-twice.md) |
-| One committee | [D14](bug-d14-clocks-of-two-committees.md) |
-| The second limit | It did not exist: [N49](bug-n49-clock-offset-widens-its-own-bound.md) |
-| The third limit | [Small steps](bug-small-clock-steps-stay-unfenced.md) moved the reference, and [asymmetry](bug-s15-asymmetric-link-fences-site.md) replaced it |
+| Distinct acceptors | An acceptor [sampled itself twice](bugs/acceptor-counts-its-clock-twice.md) |
+| One committee | [D14](bugs/d14-clocks-of-two-committees.md) |
+| The second limit | It did not exist: [N49](bugs/n49-clock-offset-widens-its-own-bound.md) |
+| The third limit | [Small steps](bugs/small-clock-steps-stay-unfenced.md) moved the reference, and [asymmetry](bugs/s15-asymmetric-link-fences-site.md) replaced it |
 
 `TestVerifiedClocksAreWithinTheToleranceAndTheRealDelays` checks step 1 and the second limit on connected synchronizers. It fails on 12 of 40 seeds without the insets.
 `TestClockFaultsOfAMinoritySplitNoOutputAndMakeNoMarkEarly` runs whole simulated clusters under the checker. Both take `-clock-seeds`.

@@ -137,6 +137,6 @@ A slower round trip never replaces a frame that still verifies the clock. The ho
   only if a frame excludes the earlier reading, or eight frames in a row are centered on the new one.
 
 A controller whose clock is proven wrong keeps the committee's time, and still relays and votes on schedule. If its clock is behind by less than a second,
-its output waits for both times. Leases and marks allow for both if they are less than a slot apart, and for up to 40 ms of offset that the timestamps of datagrams show. An acceptor withholds its clock from the others if its frame refutes it, or if it starts before its own stored votes. Its own read can [still count it](bug-n161-corrected-clocks-without-a-majority.md).
+its output waits for both times. Leases and marks allow for both if they are less than a slot apart, and for up to 40 ms of offset that the timestamps of datagrams show. An acceptor withholds its clock from the others if its frame refutes it, or if it starts before its own stored votes. Its own read can [still count it](bugs/n161-corrected-clocks-without-a-majority.md).
 
-Probes that bring no usable frame are repeated with the [backoff](../docs/architecture.md#stalls-and-recovery). Without any frame or floor, a controller tries the acceptors in turn, at most 500 ms apart where the committee's budget allows.
+Probes that bring no usable frame are repeated with the [backoff](../docs/protocol/overload.md#backoff). Without any frame or floor, a controller tries the acceptors in turn, at most 500 ms apart where the committee's budget allows.

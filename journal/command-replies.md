@@ -10,7 +10,7 @@ is suspended. While the stride changed, orders acted 2 to 8 slots after the name
 The origin now searches its decisions for the first output that reflects the command. Rejected without a measurement:
 
 - Storing that slot in the state. A coordinator does not know whether its slot will be timely.
-- Naming the first slot in which the origin sees the command. That was [R6](bug-r6-command-reply-wrong-slot.md).
+- Naming the first slot in which the origin sees the command. That was [R6](bugs/r6-command-reply-wrong-slot.md).
 - Delaying the copies in other sites' audit logs. They must survive the origin's loss, and the deciding slot is their key.
 
 A release at a disarmed controller is still answered at once, with the deciding slot and `not_armed_reason`, because it must work during an outage.
@@ -26,5 +26,5 @@ The cost: a client with the default timeout waits 60 s instead of 10 s for a pau
 
 At L = 29 and the default response timeout of 400 ms, 24 of 24 writes of one value got exception 11. No rule avoids that. In one run the hold stands.
 In another, a release was decided just before the rewrite, and the site is destroyed before that decision arrives. The site has received
-the same in both after 400 ms, and a normal response is wrong in the second ([N54](bug-n54-repetition-confirmed-after-missed-release.md)).
-A response timeout that follows L would exceed the master's own timeout, so it stays a setting ([N48](bug-n48-confirmation-exceeds-modbus-timeout.md)).
+the same in both after 400 ms, and a normal response is wrong in the second ([N54](bugs/n54-repetition-confirmed-after-missed-release.md)).
+A response timeout that follows L would exceed the master's own timeout, so it stays a setting ([N48](bugs/n48-confirmation-exceeds-modbus-timeout.md)).

@@ -37,7 +37,7 @@ seed 1 to the third failure or seed 200. `TestReplicaGroupCampaign` runs those 2
 
 Of 2,983 runs on the unchanged engine, three failed:
 
-- Seed 766 is [N37](bug-n37-rewrite-after-missed-release.md).
+- Seed 766 is [N37](bugs/n37-rewrite-after-missed-release.md).
 - Seed 2373 was an error in the new bound. It required a floor for a write that a release had ended just before its confirmation.
 - Seed 1138 is a remainder of D4. All 11 controllers lose power, three stay down, and a reported `refused` slot can be read nowhere.
 

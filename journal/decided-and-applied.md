@@ -3,7 +3,7 @@
 [A policy that never undoes a decided output](restoration-policy.md) has replaced these rules.
 
 A disarmed cluster keeps deciding, and `Decide` took each decided output for one that equipment had seen. So timers elapsed unseen
-([W2](bug-w2-restoration-elapses-unapplied.md)), and the first certificate after an outage applied requests that had long ended ([W1](bug-w1-ended-request-sheds-after-rearm.md)).
+([W2](bugs/w2-restoration-elapses-unapplied.md)), and the first certificate after an outage applied requests that had long ended ([W1](bugs/w1-ended-request-sheds-after-rearm.md)).
 
 ## The rules
 

@@ -5,10 +5,10 @@ Nine fixes had each added a case to the authorization, so a seeded lockstep test
 
 The rules change no encoding:
 
-1. The authorization has its own slot, the start of the minimum hold that it lifts. No rule reads the last command any more ([N233](bug-n233-block-moves-authorization.md)).
-2. An order lasts until its fall has ended ([N231](bug-n231-deferred-order-expires.md), [N250](bug-n250-authorization-outlives-its-order.md)). This replaced two extensions by one slot, and N225's exception for timed orders.
-3. Replacing an order ends its authorization ([N230](bug-n230-replaced-order-restores-all-load.md)).
-4. A rise ends the wait for a census ([N232](bug-n232-dropped-rise-prolongs-census-wait.md)).
+1. The authorization has its own slot, the start of the minimum hold that it lifts. No rule reads the last command any more ([N233](bugs/n233-block-moves-authorization.md)).
+2. An order lasts until its fall has ended ([N231](bugs/n231-deferred-order-expires.md), [N250](bugs/n250-authorization-outlives-its-order.md)). This replaced two extensions by one slot, and N225's exception for timed orders.
+3. Replacing an order ends its authorization ([N230](bugs/n230-replaced-order-restores-all-load.md)).
+4. A rise ends the wait for a census ([N232](bugs/n232-dropped-rise-prolongs-census-wait.md)).
 
 ## Rejected, by argument
 
@@ -17,6 +17,6 @@ The rules change no encoding:
 
 ## What the test tolerates
 
-- [N186](bug-n186-ended-hold-cancels-order.md), if an outage prevents the order's census.
+- [N186](bugs/n186-ended-hold-cancels-order.md), if an outage prevents the order's census.
 - If the decided output is above a hold in the order's slot, and the hold ends before the fall to it is applied, the fall may continue to the order's value.
 - It compares only the last applied output, not the time of each step.

@@ -9,5 +9,5 @@ An output is skipped only if its request has ended, and a lower output is decide
 | Option | Why not |
 |---|---|
 | Lower the delay by one in each slot | All those slots are due at one boundary, so as many are skipped |
-| Lower it by one in every second slot | Ended requests are shed, as in [N28](bug-n28-ended-request-sheds-after-stall.md), and current ones wait up to 2.25 s longer |
+| Lower it by one in every second slot | Ended requests are shed, as in [N28](bugs/n28-ended-request-sheds-after-stall.md), and current ones wait up to 2.25 s longer |
 | Apply the highest skipped output for one slot | Breakers open and close for a request that has ended, and controllers that lack a skipped slot differ from the others |

@@ -4,8 +4,8 @@ This describes replica groups. [Site bounds](site-bounds.md) have replaced them.
 
 ## The problem
 
-[The quorum rule](hold-quorums.md) had made two things worse than bdbd3e2. It lost an unconfirmed hold that two disks had ([H1](bug-h1-replica-that-missed-a-write.md)),
-and it made falls wait for absent groups that had never had a request ([N26](bug-n26-two-absent-members.md)). In both, the running members of the group cannot tell
+[The quorum rule](hold-quorums.md) had made two things worse than bdbd3e2. It lost an unconfirmed hold that two disks had ([H1](bugs/h1-replica-that-missed-a-write.md)),
+and it made falls wait for absent groups that had never had a request ([N26](bugs/n26-two-absent-members.md)). In both, the running members of the group cannot tell
 what the absent ones have. So the knowledge must be elsewhere, and the decided state is the one place that every fall already depends on.
 
 ## The rules
@@ -14,8 +14,8 @@ what the absent ones have. So the knowledge must be elsewhere, and the decided s
 2. A fall waits only for holders, and for a site that is timing out. Beyond 16, the list is omitted and every site counts. The groups that are absent at that moment, and were no holders, are waived.
 3. A release empties the list. With k = 1, so does a floor of 0. Otherwise it begins to expire in every 40th slot without a floor. Any registration ends that. If there is none, a census leaves only the holders that it cannot state.
 4. A holder also registers an **unstored write**, by its first slot, if the replicas that are listed and answer are too few for a write quorum. So does the coordinator for a request that it stops naming before its adoption.
-   Up to 2 entries have an [upper bound](bug-n104-unstored-hold-prevents-fall.md) on the site's holds. If the read quorum needs a replica with an older record, the site counts with at least that bound. The entry ends when a census shows that a write quorum has synced it.
-5. Beyond 8 unstored writes, they are omitted, and an absent holder needs the statements of all its replicas, unless it has been [unlisted since before](bug-n116-omitted-writes-prevent-fall.md).
+   Up to 2 entries have an [upper bound](bugs/n104-unstored-hold-prevents-fall.md) on the site's holds. If the read quorum needs a replica with an older record, the site counts with at least that bound. The entry ends when a census shows that a write quorum has synced it.
+5. Beyond 8 unstored writes, they are omitted, and an absent holder needs the statements of all its replicas, unless it has been [unlisted since before](bugs/n116-omitted-writes-prevent-fall.md).
 6. A copy whose process has seen a state in which its site is no holder may be stated. For a replica, that state must be 8 slots after its start. If it has no version either, all answers but one verify it.
 
 A state of an earlier format, or one that `resume` has built, omits the list. `spec/holders.pml` checks 1 to 3, and `spec/quorums.pml` 4 to 6, also for groups of two.

@@ -13,7 +13,7 @@ One profile of each build, with 100 processes and t = 30 on three cores and a re
 | Reads of old history, for which the loop waits | On the loop | 0.03 |
 | Garbage collection | 0.2 | 0.3 |
 
-The likely cause is the shared disk. A vote writes more, and all controllers [sync their journal](bug-d9-power-cut-restores-output.md) at once when the output starts to change.
+The likely cause is the shared disk. A vote writes more, and all controllers [sync their journal](bugs/d9-power-cut-restores-output.md) at once when the output starts to change.
 Each new acceptor also allocates 2 MiB in its first 5 s. None of this is shared between real sites.
 
 Five alternating pairs of runs had longest delays of 15 to 48 ms at bdbd3e2, and 19 to 76 ms now. They followed the steal time, up to 2 cores, so they decide nothing.

@@ -1,7 +1,7 @@
 # A known loss is never evidence
 
 Recovery took "I lack this slot" as "it was never decided". That is unavoidable for an old disk, but an empty, corrupt or zeroed one can be recognized
-([D1](bug-d1-replaced-disks-refuse-history.md), [D3](bug-d3-zeros-count-as-never-written.md)).
+([D1](bugs/d1-replaced-disks-refuse-history.md), [D3](bugs/d3-zeros-count-as-never-written.md)).
 
 ## The rule
 
@@ -35,7 +35,7 @@ Directories of format 3 have none of these, and count as intact.
 
 - Weakening only the first phase's quorum was expected to split a slot. With 3 acceptors and 2 leaders it did not (4.8 million states): a loss lasts, so the second phase then fails. The broken variant weakens both.
 - A first start without tokens seemed to need an exception. It needs none: the first voted slot is above the floors of a majority.
-- At first no lost witness counted unless every member answered. See [N24](bug-n24-replaced-witness-blocks-recovery.md).
+- At first no lost witness counted unless every member answered. See [N24](bugs/n24-replaced-witness-blocks-recovery.md).
 
 ## Timeouts
 

@@ -38,7 +38,7 @@ L is the present action delay. In campaign seed 3051, with up to 12 controllers,
 
 ## N72: a proposal just before a release
 
-- **Fixed earlier:** clocks that differ by up to 3 s ([entry](bug-n72-clock-offset-spares-a-proposal.md)).
+- **Fixed earlier:** clocks that differ by up to 3 s ([entry](bugs/n72-clock-offset-spares-a-proposal.md)).
 - **Run 1:** a site's clock is 4 s ahead, and its link delays datagrams by 4 s toward it only. It accepts a proposal just before a release.
 - **Run 2:** its clock is right, and the same delay is in the other direction. It accepts the proposal 4 s later, just after the release.
 

@@ -10,7 +10,7 @@ At 400 ms, a mark takes 4.3 s. A roster could state an action delay of 3.75 s, a
 
 1. A roster ID has a fifth bit for the action delay and for the lookback, from the hash of the transitions, which now has 13 bits. They count only with a stride, so stored IDs keep their meaning.
    A nonlinear code in four bits was rejected, because the lookback must fall by one slot at a time. Congestion still adds only up to 15 slots.
-2. A slowdown states up to 440 ms. That replaces the allowances for unrecorded delay of [N169](bug-n169-long-delay-exceeds-the-clock-bound.md).
+2. A slowdown states up to 440 ms. That replaces the allowances for unrecorded delay of [N169](bugs/n169-long-delay-exceeds-the-clock-bound.md).
 3. A dependent's frame is 1.6 s wide, and a certificate expires 500 ms after it is due. Those sites could not mark. Certificates are now usable earlier by the difference.
 4. In 1 of 3 runs, the rounds of the stall ended before a horizon's round trip, so no decision recorded the delay. They now allow for the measured delay.
 5. Reordering then caused false slowdowns of 440 ms. Above 137 ms, a delay needs six steady round trips, and a link that is not narrow.

@@ -1,13 +1,13 @@
 # Overload is one state machine
 
 The rules for late slots had grown one bug at a time, in `backoff`, `schedule` and `certification`. `overload.Machine` now
-holds their state, with five [named states](../docs/architecture.md#overload). All runs here are simulated.
+holds their state, with five [named states](../docs/protocol/overload.md). All runs here are simulated.
 
 Not everything has moved: `schedule` still decides which slots gather on tight links, and `certification` the action delay.
 
 ## The acceptors take the roles of every stall
 
-Before, they did so in three of five slots, and replaced the roster only after four late decisions ([S16](bug-s16-mass-outage-not-counted-out.md)).
+Before, they did so in three of five slots, and replaced the roster only after four late decisions ([S16](bugs/s16-mass-outage-not-counted-out.md)).
 
 | Attempt | Result |
 |---|---|

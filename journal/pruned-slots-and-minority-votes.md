@@ -84,5 +84,5 @@ The first test of the floor passed without the rule: later slots were decided, a
 
 The newest vote can be a minority's, which recovery would miss. So an output inherits its setpoint only if a quorum reports it. While that
 slot's rounds still run, later slots are decided without an output state; afterwards the acceptors **adopt** the vote. In one round they copy it, and in a second they
-accept it in a ballot above all rounds, if enough of them answer for [recovery](../docs/architecture.md#stalls-and-recovery). A vote whose slot has decided another setpoint is discarded.
+accept it in a ballot above all rounds, if enough of them answer for [recovery](../docs/protocol/recovery.md). A vote whose slot has decided another setpoint is discarded.
 A stored output that is newer than every vote replaces only the kilowatts of the newest state.

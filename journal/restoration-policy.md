@@ -7,8 +7,8 @@ But no coordinator can know that nobody has applied a slot. Each rule that estim
 
 | Option | Result |
 |---|---|
-| Keep dropping unapplied rises | Can restore load that a site has shed ([N146](bug-n146-applied-rise-is-forgotten.md)) |
-| Follow the demand during an outage | Under a restoration policy, every request of the outage is shed afterwards ([W1](bug-w1-ended-request-sheds-after-rearm.md)) |
+| Keep dropping unapplied rises | Can restore load that a site has shed ([N146](bugs/n146-applied-rise-is-forgotten.md)) |
+| Follow the demand during an outage | Under a restoration policy, every request of the outage is shed afterwards ([W1](bugs/w1-ended-request-sheds-after-rearm.md)) |
 | **Suspend the output while there are no marks, and undo nothing** | A rise from the first L+4 slots of an outage is shed afterwards. Later ones are not |
 
 ## Rules
@@ -23,7 +23,7 @@ But no coordinator can know that nobody has applied a slot. Each rule that estim
 ## Timers
 
 A timer starts when a mark covers its change. An outage within the next four slots makes it pending again, because that mark may not have reached every site.
-That alone restarts a minimum hold that all sites have been serving during the outage ([N150](bug-n150-outage-extends-min-hold.md)).
+That alone restarts a minimum hold that all sites have been serving during the outage ([N150](bugs/n150-outage-extends-min-hold.md)).
 So while a timer is interrupted, each site states since when it has shown the output, and the timer starts at the newest of those slots. Other censuses lack the field.
 
 ## Changes of the policy

@@ -13,7 +13,7 @@ All three give the correct result on bdbd3e2 (run), so they are regressions.
 | Both `requests/stale_replicas_untracked_*` scripts pass on 504, whatever the output does | **Weaker, and it hides a regression.** With `--control`, bdbd3e2 replies 200 and keeps 80,000 kW. Now the reply is 504 and the output falls to 0 kW (one run each, on real processes). H1 is fixed only for confirmed writes | Since fixed: `TestUnconfirmedHoldOutlastsTheMembersThatHaveIt` |
 | The checker's `isDurable` needs a confirmation or three copies, instead of two copies. `TestTwoStaleReplicasMustKeepARequest` has one stale replica | **Weaker** in the same case. The old rule stated a promise of bdbd3e2 | The same |
 | `TestOutputStaysWithinTheReferenceBounds` protects a confirmed write or three copies, instead of one listed holder | **Weaker** for unconfirmed writes; stricter for absences and lost disks. 12,000 seeds pass at 9f66df6 | The same |
-| `TestTwoReplicasThatHaveCaughtUp...` has three replicas. The checker and the property test expect a fall only with a read quorum | **Weaker.** The old test was right; [N26](bug-n26-two-absent-members.md) argues why the wait is needed | `TestKnownIssueTwoCurrentReplicasAllowNoFallAfterARestartOfTheCluster` |
+| `TestTwoReplicasThatHaveCaughtUp...` has three replicas. The checker and the property test expect a fall only with a read quorum | **Weaker.** The old test was right; [N26](bugs/n26-two-absent-members.md) argues why the wait is needed | `TestKnownIssueTwoCurrentReplicasAllowNoFallAfterARestartOfTheCluster` |
 | The warm-up of the request tests is 8 slots instead of 4 | **A changed timing that hides failures.** With 4, at 9f66df6, seeds 25, 1049 and 1181 of the property test and one other test miss a fall. Disks count as empty until their first verification, so early faults prevent falls. No failure had too low an output | `TestKnownIssueFaultsJustAfterTheFirstStartPreventAFall` |
 
 ## Weaker, and restored
@@ -35,9 +35,9 @@ All three give the correct result on bdbd3e2 (run), so they are regressions.
 | `records.pml` lost the groups of two, and eight broken variants | Those variants removed rules that no longer exist; `quorums.pml` has nine for their replacements. Groups of two have no model |
 | The search of the Go acceptor stores a recovery promise as a vote | The real range promise has only unit tests |
 | The launcher does not count a standing proposal that waits behind an equal one | The count is only printed. A real run skips values while a confirmation is pending |
-| `leads/rollback_restores_load` follows another procedure | The old one cannot be made safe ([D12](bug-d12-going-back-restores-load.md)). CI does not run `--restore-copies` |
+| `leads/rollback_restores_load` follows another procedure | The old one cannot be made safe ([D12](bugs/d12-going-back-restores-load.md)). CI does not run `--restore-copies` |
 | `scale/grown_cluster` repeats a write for 3 s after exception 5 | That reply is new. Both scripts still fail on bdbd3e2 (run) |
-| `TestMigratedDisksAreIntactAndTheirHoldsKeepTheirSources` lets the site run for 12 slots before its cut | That is the documented cost of [N30](bug-n30-upgrade-trusts-stale-copies.md), whose tests assert the wait |
+| `TestMigratedDisksAreIntactAndTheirHoldsKeepTheirSources` lets the site run for 12 slots before its cut | That is the documented cost of [N30](bugs/n30-upgrade-trusts-stale-copies.md), whose tests assert the wait |
 
 ## As strict
 
@@ -95,12 +95,12 @@ All three give the correct result on bdbd3e2 (run), so they are regressions.
 | A hold from an earlier release has a 14-bit hash | The name was never stored (H12) |
 | A wrong clock misdates requests; a new port needs the old address; `up` ends its checks after an addition | Options rejected by argument (R4, S14, R11) |
 
-The test of [S1](bug-s1-t-dead-fence-survivors.md) uses undeclared links, because the round bound fails on 4 of 30 seeds with declared ones. `TestKnownIssueScenariosFail` shows that bug, T1, in other scenarios.
+The test of [S1](bugs/s1-t-dead-fence-survivors.md) uses undeclared links, because the round bound fails on 4 of 30 seeds with declared ones. `TestKnownIssueScenariosFail` shows that bug, T1, in other scenarios.
 
 # Second review: from 4eebf39 through 4fd5ffc
 
 This review is model-labelled too. A model that had written none of these changes read each hunk that removed a line from a test, script, scenario or Spin model,
-and the diffs of the checkers and the docs. It did not review its own changes, which [T4](bug-t4-loosened-checks.md) lists. A verdict rests on reading unless its row names a simulated run.
+and the diffs of the checkers and the docs. It did not review its own changes, which [T4](bugs/t4-loosened-checks.md) lists. A verdict rests on reading unless its row names a simulated run.
 
 ## Weaker, and restored
 
@@ -113,7 +113,7 @@ and the diffs of the checkers and the docs. It did not review its own changes, w
 
 | Change | Verdict |
 |---|---|
-| The known scenarios 5016372 and 5014984 were deleted when the draws moved | **Not fixed:** they fail on 1 of 12 and 1 of 6 seeds. [T1](bug-t1-slots-exceed-the-round-bound.md) says so, but its expected failure has another trigger |
+| The known scenarios 5016372 and 5014984 were deleted when the draws moved | **Not fixed:** they fail on 1 of 12 and 1 of 6 seeds. [T1](bugs/t1-slots-exceed-the-round-bound.md) says so, but its expected failure has another trigger |
 | `large_state_disarms_cluster` is marked intermittent | **It accepts either result.** N15 stays open, and only the state's length has a strict test |
 | CI runs `repro/run --small` | **The four scripts of `scale/` no longer run there** |
 | `TestEngineMemoryIsBoundedUnderArbitraryMessages` | **A limit was changed after a failure.** The total may exceed 200 kB, but each part is bounded, and leaks outside the slots' states more tightly |
@@ -166,7 +166,7 @@ A mutation is a scratch build with one rule removed or widened. Runs are simulat
 
 | Change | Evidence | Now |
 |---|---|---|
-| N126's checker rule | It accepted a missing fall that the previous checker reports | [N180](bug-n180-checker-awaits-a-past-release.md) |
+| N126's checker rule | It accepted a missing fall that the previous checker reports | [N180](bugs/n180-checker-awaits-a-past-release.md) |
 | A known scenario needs only to contain its expected failure; that came to include a seed of a regression scenario | By reading, a split slot beside that failure would have passed | Any other violation of promise 1, 2 or 4 fails the test |
 | The audit's `--unmeasured-host-lag 10ms` | By reading: it equals the limit of eight checks, so any measured lag made their failures inconclusive | The flag is deleted. Nothing used it any more |
 
@@ -218,14 +218,14 @@ and the engine's use of the overload detector, without which `TestClusterStartsO
 
 This review is model-labelled too, by a model that had written none of the project. It read each hunk that removed a line from a test, script, scenario or Spin model,
 and the changes to the checkers, the simulator, the campaign, the audit, CI and the docs, including the third reviewer's. Runs are simulated unless they name a script.
-Nobody has reviewed its own edits: the next table, and the trigger of [T7](bug-t7-tests-depend-on-the-seed.md)'s expected failure.
+Nobody has reviewed its own edits: the next table, and the trigger of [T7](bugs/t7-tests-depend-on-the-seed.md)'s expected failure.
 
 ## Weaker, and tightened
 
 | Change | Was the old check wrong? | Now |
 |---|---|---|
-| N150: an undecided due slot voids the latest start of a timer | Only if some site applied the rise late. **The new rule hid a regression:** all sites applied it, and a hold of 20 s lasted 36 s | The old rule holds if all applied it. [N150](bug-n150-outage-extends-min-hold.md) is open again; its scenario fails on 19 of 20 seeds |
-| N185: the upper bound keeps an order until the last rise is marked | **No.** An order outlasts its slots without any fault. The rule also covered orders below the marked output, which never wait | [N238](bug-n238-order-outlasts-its-slots.md) is open, and the rule excludes those orders |
+| N150: an undecided due slot voids the latest start of a timer | Only if some site applied the rise late. **The new rule hid a regression:** all sites applied it, and a hold of 20 s lasted 36 s | The old rule holds if all applied it. [N150](bugs/n150-outage-extends-min-hold.md) is open again; its scenario fails on 19 of 20 seeds |
+| N185: the upper bound keeps an order until the last rise is marked | **No.** An order outlasts its slots without any fault. The rule also covered orders below the marked output, which never wait | [N238](bugs/n238-order-outlasts-its-slots.md) is open, and the rule excludes those orders |
 | N225: an unapplied slot at an unapplied rise keeps an authorization | Yes, for a release or a lower order. For an order within that rise, the new rule allowed N185's fall to 0 kW | `TestOrderWithinAnUnappliedRiseAllowsNoFall`, which failed with the wider rule |
 | N117's two scripts accepted 0 kW at any time within 20 s | No. The fall took under 0.5 s in one run of each | They require 0 kW after 12 s again |
 | `horizon_without_slack_or_clock` was deleted with its assumption | Yes, but no search exceeded the new limit of one lost disk | `horizon_without_slack` finds the violation with two |
@@ -278,7 +278,7 @@ in seed 91000135, a site on 64 kbit/s decides late just after an overload, as in
 
 | Change | Verdict |
 |---|---|
-| The audit left CI after `restart-time` failed | **CI no longer runs it.** [T6](bug-t6-audit-does-not-pass.md) stays open, without an expected failure |
+| The audit left CI after `restart-time` failed | **CI no longer runs it.** [T6](bugs/t6-audit-does-not-pass.md) stays open, without an expected failure |
 | An audit step waits until the roster has no slowdown | **A timing was changed after a failure, and the 2 s of a restart gained an exception** for a raised action delay. The documented limits were always those of the reference link. `slowdown-end` is new, and rejects 10.1 s. No step now tests a crash on a slow schedule |
 | N300: the old members count toward f until a slot of the new epoch is applied | The old 8 slots were wrong while the handover lacks its quorum. The new rule is broader than that: it also holds while a cluster decides but is disarmed. `TestRoundBoundFollowsTheEpoch` fails if they count for good |
 | N301: a round trip includes `zone_delay_ms` | The old rule was wrong. The allowance also covers a clock in the acceptors' own zone. `TestValidOutputsAreEqual` fails if it is doubled |

@@ -13,7 +13,7 @@ Each site stored its holds with three replicas. That was a second replication pr
 | More rules for replica groups | Each earlier rule had gaps of its own |
 | **An upper bound for each site in the decided state** | Rounding up can shorten it without losing a hold. Sites store nothing |
 
-The [architecture](../docs/architecture.md#requests) has the rules, and [deltas](state-deltas.md) keep the messages short.
+The [architecture](../docs/protocol/requests.md) has the rules, and [deltas](state-deltas.md) keep the messages short.
 
 ## Details that tests forced
 

@@ -60,5 +60,5 @@ No slot was late. These runs of 50 s include most of the background derivation, 
 ## Failures
 
 - With site keys, the first sites of a grown cluster could not authenticate the added ones after losing their disks, and started a second cluster at 0 kW.
-  That was [D2](bug-d2-second-cluster.md) without a partition. A first start now needs tokens or an operator.
+  That was [D2](bugs/d2-second-cluster.md) without a partition. A first start now needs tokens or an operator.
 - The fuzzer found a panic in 2 s: `x509.ParsePKCS8PrivateKey` returns a typed nil key beside its error.

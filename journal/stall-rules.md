@@ -4,10 +4,10 @@ Roles and timeouts follow the roster, and correcting the roster needs decisions.
 
 | Proposed rule | Outcome |
 |---|---|
-| Rotate the coordinators through the acceptors | Built, in three of five slots: [S3](bug-s3-added-sites-stop-cluster.md) |
-| Keep a draft until it is decided | Built, at the certifier. Alone it left 7 of 8 runs on 64 kbit/s fenced: [S1](bug-s1-t-dead-fence-survivors.md) |
-| Let timeouts expire once a majority of the acceptors has acknowledged | Built: [S16](bug-s16-mass-outage-not-counted-out.md) |
-| Cycle through levels of longer timeouts, and record the successful one | Not built. In the traces, stalls did reach decisions. What failed was the time after them, so the [action delay rises](bug-s6-fenced-after-the-faults.md#the-rising-action-delay), and [leases outlast skipped slots](skipped-slots.md). Fewer attempts were [tried on long links](bug-s6-round-trip-longer-than-a-slot.md) |
+| Rotate the coordinators through the acceptors | Built, in three of five slots: [S3](bugs/s3-added-sites-stop-cluster.md) |
+| Keep a draft until it is decided | Built, at the certifier. Alone it left 7 of 8 runs on 64 kbit/s fenced: [S1](bugs/s1-t-dead-fence-survivors.md) |
+| Let timeouts expire once a majority of the acceptors has acknowledged | Built: [S16](bugs/s16-mass-outage-not-counted-out.md) |
+| Cycle through levels of longer timeouts, and record the successful one | Not built. In the traces, stalls did reach decisions. What failed was the time after them, so the [action delay rises](bugs/s6-fenced-after-the-faults.md#the-rising-action-delay), and [leases outlast skipped slots](skipped-slots.md). Fewer attempts were [tried on long links](bugs/s6-round-trip-longer-than-a-slot.md) |
 
 ## Tried without gain
 
@@ -34,9 +34,9 @@ A cluster beyond its capacity keeps deciding, but with an action delay of 15 slo
 | Often fenced: nearly t are dead, and each quorum needs acceptors on 64 kbit/s | 14001474 |
 | A few are fenced at times, on such links | 5004538, 5008240, 11003565, 12001491 |
 | Single slots lapse under bursts of 100 ms | 5019651, 42000037 |
-| Outputs lapse for 22 ms at each change after a clock's correction ([S15](bug-s15-asymmetric-link-fences-site.md)) | 14000296 |
+| Outputs lapse for 22 ms at each change after a clock's correction ([S15](bugs/s15-asymmetric-link-fences-site.md)) | 14000296 |
 | Single slots lapse. Not traced; later builds pass it and the next 5 seeds | 14000794 |
-| After a gap under an action delay of 15, outputs stay disarmed for 10 s although every slot is marked. See [N149](bug-n149-withholding-after-overload.md) | 9600619, 12001491 |
+| After a gap under an action delay of 15, outputs stay disarmed for 10 s although every slot is marked. See [N149](bugs/n149-withholding-after-overload.md) | 9600619, 12001491 |
 | Recovers, but exceeds the cost bound | 9603456, 12000044 |
 | Failed earlier, and was not run again | 12000245 |
 
@@ -63,8 +63,8 @@ These ran on several builds of that round. The aim of no failure in 20,000 small
 
 | New seeds, up to 12 or 32 controllers | Runs | No recovery | Other failures |
 |---|--:|---|---|
-| Default | 5,348 | 77001520 (N164); 77002453, which resembles S15 | The round bound on 64 or 128 kbit/s, 3 times. 77000212 is an error of the checker ([N245](bug-n245-checker-misses-an-action-delay.md)) |
-| Permanent kills | About 2,630 | 75001265 (S15); 75001142, whose only reporter of a slot died after most others had restarted (D4) | The round bound on 64 kbit/s, once. 73000186 ([N244](bug-n244-omitted-write-keeps-the-floor.md)) and 73000994 ([N243](bug-n243-bounded-write-cancels-an-order.md)) shed too much |
+| Default | 5,348 | 77001520 (N164); 77002453, which resembles S15 | The round bound on 64 or 128 kbit/s, 3 times. 77000212 is an error of the checker ([N245](bugs/n245-checker-misses-an-action-delay.md)) |
+| Permanent kills | About 2,630 | 75001265 (S15); 75001142, whose only reporter of a slot died after most others had restarted (D4) | The round bound on 64 kbit/s, once. 73000186 ([N244](bugs/n244-omitted-write-keeps-the-floor.md)) and 73000994 ([N243](bugs/n243-bounded-write-cancels-an-order.md)) shed too much |
 
 The campaign ends every slow disk and partition before it checks the recovery, and never keeps more than t down. So it could not find S16, N160 or N163.
 
@@ -78,9 +78,9 @@ The runs without a recovery were traced later, and most were run again after the
 |---|---|
 | All are fenced: every site writes on 128 kbit/s (S13) | 9600619 |
 | Most or all links are far narrower than declared (S6). The action delay stays near 15, and outputs are valid for 54 to 70% of the time. 5004538 ends with 6 sites fenced, and 5024497 with a gap in a history. 9601635 passes on 6 of 6 seeds, but no fix aimed at it | 5004538, 5024497, 9601635 |
-| Single clocks are not verified on 64 kbit/s ([N272](bug-n272-probes-exceed-the-clock-bound.md)). 5008240 passes. 5007572, where 790 sites write, still ends with 3 sites fenced | 5007572, 5008240 |
-| Bursts of loss under long values ([N274](bug-n274-bursts-delay-long-values.md)) | 5019651, 6001309 |
-| The scenario never starts an acceptor that its change adds ([N273](bug-n273-campaign-kills-an-added-acceptor.md)) | 9604402 |
+| Single clocks are not verified on 64 kbit/s ([N272](bugs/n272-probes-exceed-the-clock-bound.md)). 5008240 passes. 5007572, where 790 sites write, still ends with 3 sites fenced | 5007572, 5008240 |
+| Bursts of loss under long values ([N274](bugs/n274-bursts-delay-long-values.md)) | 5019651, 6001309 |
+| The scenario never starts an acceptor that its change adds ([N273](bugs/n273-campaign-kills-an-added-acceptor.md)) | 9604402 |
 | The round bound or the deadline (T1) | 5004440, 5016372, 6003227, 9500279 |
 | The cost bound or a budget (T2, T3) | 5000254, 5009126, 9405151, 9600748 |
 

@@ -6,7 +6,7 @@ A cluster that could not carry four instances per second built a backlog, and st
 ## The decision
 
 The roster's ID states a stride of 1, 2 or 4, so consensus agrees on it and no datagram grows. The
-[architecture](../docs/architecture.md#overload) has the rules. The slots in between stay slots: each is refused, marked and counted.
+[architecture](../docs/protocol/overload.md) has the rules. The slots in between stay slots: each is refused, marked and counted.
 
 **Cost:** those slots are misses, and action takes longer. Without a fault, 120 sites on 64 kbit/s took a stride on 3 of 6
 seeds, and then shed after 1,250 to 1,500 ms instead of 750. A proposal for one slot is lost if a new stride refuses the
@@ -40,7 +40,7 @@ over 16 s to mark them. The table counts 600 generated runs of 3 to 21 controlle
 |---|---|
 | Any untimely instance is an overrun | Coordinator chains caused a stride on the reference link. Now one instance within 150 ms prevents a rise |
 | The time between decisions is the cost of an instance | Declared links of 100 ms took a stride, although their instances overlap |
-| No minimum from the declared links | [N247](bug-n247-few-good-links-are-overloaded.md) failed on 2 of 10 seeds, because the overload came before the stride |
+| No minimum from the declared links | [N247](bugs/n247-few-good-links-are-overloaded.md) failed on 2 of 10 seeds, because the overload came before the stride |
 | A stride with little headroom is tried every 256 s | On 50 ms links, a fault of 10 s refused slots for 182 s more. Now only a failed attempt delays the next |
 | Acceptors open an instance only at its start | On long links, a fall left the slots that had begun to recovery. With the earlier falls, 44 of the 600 runs above exceeded the round bound, and 25 once acceptors opened those slots |
 
@@ -74,7 +74,7 @@ delay of 8 instead of 1, for which both the first lease and the first mark wait.
 | 14000499: 93 sites, t = 27, undeclared 64 kbit/s | 2 of 8 seeds end with sites fenced. An instance takes about 1 s, and each stall discards the discovered slowdowns |
 | 5011825: 785 sites restart at once, and all acceptors have an undeclared 128 kbit/s | No service after 40 s. Probes and offers fill the acceptors' links. Withholding the offers did not help |
 | 5019651: 936 sites, bursts of 100 ms | Single outputs lapse. No stride is taken |
-| 9604402 | The scenario never starts an acceptor that its change adds ([N273](bug-n273-campaign-kills-an-added-acceptor.md)) |
+| 9604402 | The scenario never starts an acceptor that its change adds ([N273](bugs/n273-campaign-kills-an-added-acceptor.md)) |
 
 N507 was a command that a late decision includes, and that only a later, timely one puts out. It is [fixed](command-replies.md).
 

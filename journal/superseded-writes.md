@@ -76,7 +76,7 @@ The three transfer states and the frames that each permits were compared with th
 
 ## The rules in detail
 
-These are the rules since the fixes of [H13](bug-h13-delayed-write-replaces-newer.md) and [R5](bug-r5-guard-refuses-legitimate-writes.md). A write is refused in these cases:
+These are the rules since the fixes of [H13](bugs/h13-delayed-write-replaces-newer.md) and [R5](bugs/r5-guard-refuses-legitimate-writes.md). A write is refused in these cases:
 
 | A write | Exception |
 |---|---|

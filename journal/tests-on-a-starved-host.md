@@ -14,12 +14,12 @@ Accepting some refused slots would hide the fault that the test looks for. A hig
 ## One disk for hundreds of controllers
 
 With 16 scripts in parallel, about 200 controllers synced to one disk, and acceptors were flagged as slow every few seconds. That was a fault that no script had asked for.
-It exposed [S16](bug-s16-mass-outage-not-counted-out.md), which now has tests of its own. `.ci/run` puts the scripts' data directories on a tmpfs; those that test disks mount their own file systems.
+It exposed [S16](bugs/s16-mass-outage-not-counted-out.md), which now has tests of its own. `.ci/run` puts the scripts' data directories on a tmpfs; those that test disks mount their own file systems.
 Running `repro/run` with `TMPDIR` on a busy disk remains a good search for bugs.
 
 ## Set-ups that needed a given slot to be decided
 
-After [N155](bug-n155-vote-retirement-delays-offers.md), one more script failed its set-up on a refused slot, once in eight runs on a loaded host. A late host may cause that.
+After [N155](bugs/n155-vote-retirement-delays-offers.md), one more script failed its set-up on a refused slot, once in eight runs on a loaded host. A late host may cause that.
 Six scripts now look for as many decided slots as before, instead of requiring particular ones. Their checks are unchanged, and the five that show a bug of bdbd3e2 still do.
 
 ## A status that counted unsent datagrams

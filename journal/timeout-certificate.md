@@ -182,6 +182,6 @@ that a verdict names, and those that are not due yet.
 A missing acknowledgement is polled for, first by the parent and then by the certifiers. A poll carries the decision. A controller whose parent has not sent the decision
 also acknowledges to the collector above it.
 
-A controller that ignores its polls until the end of the slot is **unlisted** in the next roster. One that may only be late stays listed until it [times out](../docs/architecture.md#timeouts): if more than t are
+A controller that ignores its polls until the end of the slot is **unlisted** in the next roster. One that may only be late stays listed until it [times out](../docs/protocol/certification.md#timeouts): if more than t are
 missing, if its link is weak, narrow or, with L above 1, lossy, or while slow links are being discovered. A controller that acknowledges is listed again.
 One that is unlisted 5 times in 8 s stays out for 20 s, unless more than t would then be unlisted.

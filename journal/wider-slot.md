@@ -90,10 +90,10 @@ Slow links become leaves and are served first. Among equal links, a leaf goes to
   If a slot that changes the output runs too late for a repair, each other leaf sends one copy.
 - A leaf on a long link has its cut-off before the slot's start, instead of delaying the collection.
 - An offer also takes a second path that shares no relay with the first, unless its controller proposed in the last slot too, and it
-  ties with the last winner, has changed to less, or is a [spare](../docs/architecture.md#requests).
+  ties with the last winner, has changed to less, or is a [spare](../docs/protocol/requests.md).
 
 Round 1 needs no gather, because the previous decision fixes its coordinators. Acceptors that lack that decision wait until its round 2 has failed, and then gather.
-Its coordinators ask for 13 reports more than a quorum needs, and for 5 more in a [steady slot](../docs/architecture.md#steady-slots). Acceptors vote in pairs where the extra hop costs at most 3 ms more than
+Its coordinators ask for 13 reports more than a quorum needs, and for 5 more in a [steady slot](../docs/protocol/steady-slots.md). Acceptors vote in pairs where the extra hop costs at most 3 ms more than
 the shorter bursts save. If a quorum needs slow disks, all vote alone, and the schedule allows 35 ms for the sync.
 If the votes stop short of a quorum, round 2's coordinators pass the value to the acceptors that have not voted. If a proposal
 stays unmatched, the acceptors open round 2 at once.

@@ -1,12 +1,0 @@
-# N274: bursts of loss make marks late while values are long
-
-- **Found by** the campaign, seeds 6001309 and 5019651. All runs here are simulated.
-- **Symptom:** hundreds of sites write under a `confirmation_count` of 6 or 8, on links with outages of 100 ms. Outputs are invalid for 1 to 5% of the time, a slot at a time, or one site is disarmed for under 100 ms.
-  Without its faults, 6001309 fails on 2 of 4 seeds, and a version with 200 sites on 3 of 4.
-- **Cause:** the schedule allows for such an outage with typical values, and so has an action delay of one slot. With values of about 100 bytes, the verdict arrives 175 ms into the slot, and an outage on any link can push it past the boundary.
-  In 5019651, a long decision is due at 122 ms and the lease ends at 200 ms; one outage of that site's link covers both.
-- **Attempt:** three lapses add a slot here too, as they do [where the action delay is longer](bug-s20-outputs-invalid-after-the-faults.md#schedules-without-a-margin). None of the 4 seeds with 200 sites then failed.
-  But a tolerated pause is such a lapse too. With one pause in 5 s on the reference link, the share of applied slots that the report gives fell from 58% to 31%, because the action delay stayed at 2. It was not kept.
-- **Scope:** with a declared and real loss of 0.4% instead of 0.2%, changes act after 500 ms, and 6 of 6 short runs were valid throughout.
-- **Fix:** [deltas and rounded bounds](state-deltas.md) keep the values short. With 200 sites and 6 seeds, outputs were valid for 95 to 99% of the time before, and for 99 to 100% after.
-- **Left:** with the seeds 4 and 10 of 10, one site is still disarmed, for 11 and 5 ms (`TestKnownIssueBurstsDisarmASiteWithLongValues`).

@@ -1,0 +1,23 @@
+# T2: a link is sent more than its budget without a fault (partly fixed)
+
+- **Found by** the fault campaign, in five listed runs with budgets of 32. All figures are simulated.
+- **Symptom:** a controller is sent a few datagrams more than its budget, and its link drops them.
+- **Main cause:** round 1 can wait for offers until `CollectLimit`, for example when a standing request ends. Pulls were due by the typical schedule, so every controller pulled, and in a small cluster from the same few peers.
+- **Fix:** under tight budgets, the first pull allows for `CollectLimit`. The fixes of [T1](t1-slots-exceed-the-round-bound.md) remove third rounds that had no fault either.
+- **Result:** of 300 new fault-free runs with 4 to 40 controllers and mostly budgets of 32 or 48, 10 exceeded a budget before and 2 after.
+  The network "a gather fills the budget" failed in 1 of 80 seeds before and in none after, which is too few to show a gain.
+- **Second cause:** after such a late proposal, the acceptors that it had not addressed promised round 2 just before the decision. Under tight budgets they now wait until that is overdue.
+  Run 5005825 then failed in 1 of 24 seeds instead of 6, and T1's 500 crash runs in 23 instead of 24.
+- **Tests:** `TestPullOnATightBudgetAllowsForTheLongestCollection`, and the scenario `reports-after-a-long-collection`.
+- **Cost:** with budgets below 64, a lost decision is repaired later by `CollectLimit` minus `Collect`.
+
+| Tried without gain | Failed runs of 300 |
+|---|---|
+| Peers are drawn in proportion to their spare budget, or to its square | 7 to 8 |
+| Backup offers are spread over all other groups | 2 to 2 |
+
+## What remains
+
+- A head can get more offers than `getHeadLoad` allows for: `offers-exceed-a-heads-budget` in testdata/known.
+- Where every slot gathers, the roles of three slots can overlap on one link. Fetches of history after a restart add to that.
+- Of the five listed runs, 9405151 and 9600819 still fail, by 4 datagrams and by 1.
