@@ -10,7 +10,7 @@ import (
 )
 
 // An output never waits for the disk. Instead, the journal is flagged as changing and synced when a decision with another
-// output arrives, and a start after a power loss shows no output from a flagged journal. See journal/bug-d9-power-cut-restores-output.md.
+// output arrives, and a start after a power loss shows no output from a flagged journal. See journal/bugs/d9-power-cut-restores-output.md.
 
 // settleBurst is how many changes in a row have the flag cleared at once. Further
 // ones share a flag for historySyncInterval, which bounds the syncs of an output that keeps changing.

@@ -1,0 +1,170 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed. It describes
+the code of its time, so its figures, package names and rules can be outdated. The
+[protocol reference](../docs/protocol/README.md) has the rules that hold today.
+
+## Design decisions
+
+### Consensus and recovery
+
+- [Consensus, and what a round is](consensus.md)
+- [Losing two coordinators in one slot](two-coordinators.md). No longer present: three coordinators in round 1 of a
+  large committee.
+- [Results that changed afterwards](pruned-slots-and-minority-votes.md)
+- [Backlogs and skipped slots](skipped-slots.md)
+- [Restart safety and the clock](restart-safety.md)
+- [Lost disks and the first start](lost-disks.md). No longer present: a first start without tokens or an operator.
+- [A known loss is never evidence](known-losses.md)
+- [What a resume continues from](checkpoint.md)
+- [Rewinding after wrong clocks](rewind.md)
+
+### Knowledge, leases and clocks
+
+- [The gossip schedule](gossip-schedule.md)
+- [What "live" means](liveness.md). No longer present: suspects.
+- [Acting without waiting for the roster](timeout-certificate.md)
+- [Are the counts exact under faults?](exact-counts.md)
+- [The safety argument for clocks](clock-safety.md)
+- [Clock bounds, steps and probes](clock-verification.md)
+- [Three cases in which outputs still differ (N521 to N523)](remaining-splits.md)
+- [Maintenance, clean shutdown and upgrades](maintenance-and-upgrades.md)
+
+### Holds and the policy
+
+- [One bound for each site, in place of replica groups](site-bounds.md)
+- [Deltas of the output state, and rounded bounds](state-deltas.md)
+- [What no design of holds can tell apart](limits-of-holds.md)
+- [A policy that never undoes a decided output](restoration-policy.md)
+- [Changes of a share without a change of the output](shares-and-the-policy.md)
+- [Which client owns a source name](source-names.md)
+- [Shedding whole feeders](feeders.md)
+
+### Latency and traffic
+
+- [Decision latency](latency.md). No longer present: a new tree in every slot, and its repairs.
+- [A faster and cheaper slot](faster-slot.md)
+- [A slot for narrower links and slower hosts](wider-slot.md)
+- [Final offers, and priority for offers](final-offers.md)
+- [Acknowledging every second steady slot](steady-acknowledgements.md)
+- [A schedule that follows the links](mixed-links.md)
+- [Overlapping roles on small budgets](overlapping-roles.md)
+- [A fall of the action delay skips slots](falling-action-delay.md)
+- [A paced send queue with priorities](send-queue.md)
+- [Outputs that differed for 32 s in a mostly cellular grid](metro-core.md)
+- [Baselines](baselines.md)
+- [Predicting latency and traffic](plan.md). No longer present: the analytic model.
+
+### Slow links and overload
+
+- [Link discovery from existing traffic](discovery.md)
+- [Link discovery on real hosts](discovery-on-real-hosts.md)
+- [Undeclared delays of up to 400 ms (N270)](long-delays.md)
+- [An agreed stride under overload](stride.md)
+- [Overload is one state machine](overload-states.md)
+- [One backoff](backoff.md). No longer present: the drain interval, and the capacity rule.
+- [How a cluster leaves a stall](stall-rules.md). No longer present: roles for the acceptors in only three of five
+  slots.
+- [Overload on tight links](tight-links.md)
+- [Staying armed on bad links, and acting while links congest](staying-armed.md)
+
+### Configuration and keys
+
+- [Configuration epochs](configuration-epochs.md). No longer present: replica groups.
+- [Changing the committee](committee-change.md)
+- [Configuration changes on real controllers](configuration-commands.md)
+- [Cluster file version 2](cluster-file-2.md)
+- [Reading users' files](input-readers.md)
+- [A key for each site](site-keys.md)
+
+### Interfaces
+
+- [The API must not slow the controller](api.md)
+- [HTTP clients must not delay the controller or each other](http-admission.md)
+- [Tokens, health and the audit log](access-and-audit.md)
+- [Keeping the audit log for 90 days](audit-retention.md)
+- [Who gave a command](command-copies.md)
+- [Replies under a stride and long action delays](command-replies.md)
+- [Superseded writes and stale commands](superseded-writes.md)
+- [Replies to a write whose outcome is unknown](unconfirmed-write-replies.md). No longer present: replica groups, and
+  Modbus exception 5.
+- [Modbus and IEC 104 on one station](field-interfaces.md)
+- [Operation from SCADA](scada-operation.md)
+- [The grid model of the closed-loop example](closed-loop-example.md)
+
+### Pages and reports
+
+- [The dashboards and the report](pages.md)
+- [The fleet view](fleet-view.md)
+- [What absent sites shed](balance.md)
+- [The record of outputs](record.md)
+- [Reporting an event to the control room](event-report.md)
+
+### Engine, host and storage
+
+- [The engine as components](engine-components.md)
+- [The controller's event loop](event-loop.md)
+- [What a controller checks about its host](host-checks.md)
+- [Storage](storage.md)
+- [The history's write buffer](write-buffer.md)
+- [Data directory format 2](data-format-2.md)
+- [Converting released data outside the engine](migration.md)
+- [Files that are deleted under a running controller](lost-files.md)
+
+### Test tools
+
+- [Simulator speed and the fault campaign](simulator.md)
+- [The history and the checker](checker.md)
+- [Checking outputs](output-checks.md)
+- [One specification of the output](output-specification.md)
+- [Model checking](model-checking.md)
+- [Testing the rebuilt engine](engine-tests.md)
+- [The launcher](launcher.md)
+- [The lab outside the node, and the link model on real processes](real-links.md)
+- [Changes of the configuration in the lab](changes-in-the-lab.md)
+- [Tests of real processes on a starved host](tests-on-a-starved-host.md)
+- [Independent audit](audit.md)
+- [Auditing outputs](audit-outputs.md)
+- [Auditing emergencies](audit-emergencies.md)
+- [Auditing changes, maintenance and the write guard](audit-changes.md)
+- [The audit's safety checks in CI](audit-in-ci.md)
+
+## Mechanisms that no longer exist
+
+| Entry | Replaced by |
+|---|---|
+| [Holds, commands and the output state](holds.md) | [One bound for each site, in place of replica groups](site-bounds.md) |
+| [Requests: replicated records and a census](requests.md) | [One bound for each site, in place of replica groups](site-bounds.md) |
+| [Intersecting quorums for holds](hold-quorums.md) | [One bound for each site, in place of replica groups](site-bounds.md) |
+| [The holders in the output state](holders.md) | [One bound for each site, in place of replica groups](site-bounds.md) |
+| [Falls that came late, never, or wrongly](falls.md) | [One bound for each site, in place of replica groups](site-bounds.md) |
+| [Decided and applied](decided-and-applied.md) | [A policy that never undoes a decided output](restoration-policy.md) |
+| [One set of rules for a command's authorization](decision-authorization-of-a-command.md) | [A policy that never undoes a decided output](restoration-policy.md) |
+| [Model-checking the rules of requests](requests-model.md) | [One specification of the output](output-specification.md) |
+| [Checks that see a failure to shed, to restore or to recover](output-bounds.md) | [One specification of the output](output-specification.md) |
+| [Bounds that protect confirmed writes](confirmed-write-bounds.md) | [One specification of the output](output-specification.md) |
+
+## Investigations
+
+- [Campaign failures of the engine with components](campaign-failures.md)
+- [Five campaign runs with a wrong output or count](five-wrong-answers.md)
+- [What the last campaign left](remaining-failures.md)
+- [Failures of the round bound in the campaign](round-bound-failures.md)
+- [Why `blackout` returns late on real processes](blackout-on-one-host.md)
+- [The longest host delay since bdbd3e2](host-delay-since-bdbd3e2.md)
+
+## Reviews
+
+These are model-labelled.
+
+- [Review of configuration changes](review-of-epochs.md)
+- [Review of test limits, checker rules and caveats](review-of-limits.md)
+- [Review of the tests that changed after bdbd3e2](review-of-replaced-tests.md)
+- [Review of the tests and known issues that per-site bounds and strides replaced](review-of-holds-strides-and-limits.md)
+
+## Bugs
+
+[bugs/](bugs) has a file for each traced bug, with its cause and the attempts to fix it. A file's name starts with the
+bug's ID in lower case, if it has one. Many concern the mechanisms that no longer exist, above all replica groups and
+the dropping of unapplied rises. A title that says "open" or "partly fixed" gives the state at that time: only the
+[known issues](../docs/known-issues.md) are open today.
