@@ -1,6 +1,7 @@
 /*
  * Consensus on one slot: multicoordinated ballots, restarts, and background recovery.
- * Property: all ballots that reach a quorum of votes have the same value.
+ * Property: all ballots that reach a quorum of votes have the same value. So has a quorum of votes in consecutive
+ * round ballots with one value, from which recovery closes a slot.
  *
  * Ballot 0 has no gather. Ballots 1..ROUND_BALLOTS-1 are gathered, and each report follows one of two
  * schedules. Both give index 0 to one controller, and the other indexes to different ones.
@@ -188,6 +189,40 @@ inline send_proposal() {
 #define HAS_PROPOSALS(value) (proposal_count[VOTE(ballot, value)] >= REQUIRED_PROPOSALS || IS_REPROPOSED(value))
 #define MAY_VOTE(value) (MAY_REPLY && KEEPS_PROMISE && FIELD(acceptor, LAST_VOTE) < VOTE(ballot, 0) && HAS_PROPOSALS(value))
 
+#ifdef BROKEN_BALLOT_GAP_IGNORED
+#define CONTINUES_SEQUENCE(vote) true
+#else
+#define CONTINUES_SEQUENCE(vote) HAS(sent_votes, vote)
+#endif
+
+hidden byte round_ballot, other_ballot;
+hidden short sequence_votes; /* mask */
+
+/* Each round vote for the other value is below the votes of a quorum, so no ballot beyond those of the model proposes it. */
+inline assert_other_value_is_outranked(chosen_value) {
+	for (other_ballot : 0 .. ROUND_BALLOTS - 1) {
+		count_acceptors(reply_count, (FIELD(row, SENT_VOTES) & sequence_votes) >= BIT(VOTE(other_ballot, 0)));
+		assert(reply_count >= QUORUM || !HAS(sent_votes, VOTE(other_ballot, 1 - chosen_value)))
+	}
+	skip
+}
+
+inline count_consecutive_votes(counted_value) {
+	sequence_votes = 0;
+	for (round_ballot : 0 .. ROUND_BALLOTS - 1) {
+		vote = VOTE(round_ballot, counted_value);
+		sequence_votes = (CONTINUES_SEQUENCE(vote) -> sequence_votes | BIT(vote) : 0);
+		count_acceptors(reply_count, (FIELD(row, SENT_VOTES) & sequence_votes) != 0);
+		if
+		:: reply_count >= QUORUM && !IS_RECOVERY && IS_PROTECTED ->
+			SET_BIT(decided_values, counted_value);
+			assert_other_value_is_outranked(counted_value)
+		:: else
+		fi
+	}
+	skip
+}
+
 inline send_vote(voted_value) {
 	d_step {
 		vote = VOTE(ballot, voted_value);
@@ -203,6 +238,7 @@ inline send_vote(voted_value) {
 		count_acceptors(reply_count, HAS_SENT(row, vote));
 		count_acceptors(restarted_count, HAS(FIELD(row, SENT_FLAGGED_VOTES), vote));
 		decided_values = decided_values | (reply_count >= VOTE_QUORUM && IS_PROTECTED -> BIT(voted_value) : 0);
+		count_consecutive_votes(voted_value);
 		assert(decided_values != 3)
 	}
 }

@@ -43,6 +43,7 @@ func listModelSizes() []modelSize {
 			"BROKEN_NO_ACCEPTOR_FLOOR", "BROKEN_NO_COORDINATOR_FLOOR",
 		}},
 		{name: "rounds_3_acceptors_3_ballots", file: consensus, parameters: formatConsensus(3, 1, 3, 3, 0), variants: []string{
+			"BROKEN_BALLOT_GAP_IGNORED",
 			"BROKEN_INDEX_WITHOUT_QUORUM FIRST_COORDINATORS=0", // Without proposals in ballot 0, the search finds the violation sooner.
 			"BROKEN_REPROPOSED_IN_LATER_BALLOT", "BROKEN_BINDING_REPEATED_VOTE",
 		}},

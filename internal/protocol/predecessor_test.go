@@ -48,8 +48,15 @@ func (c *cluster) cutAllLinks() model.Slot {
 	return slot
 }
 
+func (c *cluster) newVoteValue(kilowatts uint32) model.Value {
+	return model.Value{
+		Proposal: model.Proposal{Kilowatts: kilowatts, Present: true}, Roster: c.members[0].topology.Initial.ID,
+		Output: model.OutputState{Present: true, Kilowatts: kilowatts},
+	}
+}
+
 func (c *cluster) injectVotes(slot model.Slot, round int, kilowatts uint32, voters ...model.NodeID) {
-	value := model.Value{Proposal: model.Proposal{Kilowatts: kilowatts, Present: true}, Roster: c.members[0].topology.Initial.ID, Output: model.OutputState{Present: true, Kilowatts: kilowatts}}
+	value := c.newVoteValue(kilowatts)
 	c.deliverMessage(&wire.Propose{Slot: slot, Ballot: consensus.GetGatheredBallot(round), IsReproposal: true, Value: value}, voters...)
 }
 

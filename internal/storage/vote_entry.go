@@ -13,8 +13,9 @@ const (
 	// outputHeaderSizeBytes precedes OutputState.Encoded in the output entries of a vote.
 	outputHeaderSizeBytes = 7
 	epochStateSizeBytes   = 23
+	ballotSetSizeBytes    = 8
 	// The flags of an output header.
-	outputIsPresent, outputHasEpoch = 1, 2
+	outputIsPresent, outputHasEpoch, voteHasEarlierBallots, voteWasIntact = 1, 2, 4, 8
 )
 
 type entryKind uint8
@@ -71,8 +72,8 @@ func decodeVoteEntry(block []byte, index uint32) (voteEntry, bool) {
 // appendVoteEntries appends the kinds and payloads of one batch. A batch without votes has one entry, for the horizon.
 //
 //	vote: 0 horizon (8) | 8 slot (8) | 16 promised (8) | 24 accepted (8) | 32 roster (8) | 40 proposal (7)
-//	refusals: 0 horizon (8) | 8 first slot (8) | 16 promised (8) | 24 accepted (8) | 32 slot count (8)
-//	output, split over entries: 0 length of encoded (2) | 2 flags (1) | 3 kilowatts (4) | 7 encoded | [epoch]
+//	refusals: 0 horizon (8) | 8 first slot (8) | 16 promised (8) | 24 accepted (8) | 32 slot count (8) | 40 was intact (1)
+//	output, split over entries: 0 length of encoded (2) | 2 flags (1) | 3 kilowatts (4) | 7 encoded | [earlier ballots (8)] | [epoch]
 //	epoch: 0 change count (4) | 4 stage (1) | 5 origin (2) | 7 hash (8) | 15 since (8)
 func appendVoteEntries(entries []voteEntry, horizon model.Slot, votes []model.Vote) []voteEntry {
 	entry := voteEntry{kind: kindHorizon}
@@ -90,16 +91,17 @@ func appendVoteEntries(entries []voteEntry, horizon model.Slot, votes []model.Vo
 		switch {
 		case refusalCount > 1:
 			byteOrder.PutUint64(entry.payload[32:], uint64(refusalCount))
+			entry.payload[40] = encodeBool(vote.Evidence.WasIntact)
 			entry.kind, index = kindRefusals, index+refusalCount-1
 		case vote.IsAdopted:
 			entry.kind = kindAdoptedVote
-		case vote.Value.Output == model.OutputState{} && vote.Value.Epoch == model.EpochState{}:
+		case vote.Value.Output == model.OutputState{} && vote.Value.Epoch == model.EpochState{} && vote.Evidence == model.VoteEvidence{}:
 			entry.kind = kindVote
 		default:
 			entry.kind = kindVoteWithOutput
 		}
 		if entries = append(entries, entry); entry.kind != kindVote {
-			entries = appendOutputEntries(entries, vote.Value.Output, vote.Value.Epoch)
+			entries = appendOutputEntries(entries, &vote)
 		}
 	}
 	return entries
@@ -107,7 +109,10 @@ func appendVoteEntries(entries []voteEntry, horizon model.Slot, votes []model.Vo
 
 // buildRefusal returns the vote at offset in a kindRefusals entry that begins with first.
 func buildRefusal(first *model.Vote, offset int) model.Vote {
-	return model.Vote{Slot: first.Slot + model.Slot(offset), Promised: first.Promised, Accepted: first.Accepted}
+	return model.Vote{
+		Slot: first.Slot + model.Slot(offset), Promised: first.Promised, Accepted: first.Accepted,
+		Evidence: model.VoteEvidence{WasIntact: first.Evidence.WasIntact},
+	}
 }
 
 // countRefusals returns how many of the first votes one kindRefusals entry can hold.
@@ -121,6 +126,7 @@ func countRefusals(votes []model.Vote) (count int) {
 // decodeRefusals returns the votes of a kindRefusals entry.
 func decodeRefusals(entry voteEntry) []model.Vote {
 	first, _ := decodeVote([]voteEntry{entry})
+	first.Evidence.WasIntact = entry.payload[40] != 0
 	votes := make([]model.Vote, min(byteOrder.Uint64(entry.payload[32:]), MaxVotesPerAppend))
 	for offset := range votes {
 		votes[offset] = buildRefusal(&first, offset)
@@ -128,12 +134,20 @@ func decodeRefusals(entry voteEntry) []model.Vote {
 	return votes
 }
 
-func appendOutputEntries(entries []voteEntry, output model.OutputState, epoch model.EpochState) []voteEntry {
-	var buffer [outputHeaderSizeBytes + model.MaxOutputStateBytes + epochStateSizeBytes]byte
+func appendOutputEntries(entries []voteEntry, vote *model.Vote) []voteEntry {
+	output, epoch := vote.Value.Output, vote.Value.Epoch
+	var buffer [outputHeaderSizeBytes + model.MaxOutputStateBytes + ballotSetSizeBytes + epochStateSizeBytes]byte
 	byteOrder.PutUint16(buffer[:], uint16(len(output.Encoded)))
 	buffer[2] = encodeBool(output.Present)
 	byteOrder.PutUint32(buffer[3:], output.Kilowatts)
 	content := append(buffer[:outputHeaderSizeBytes], output.Encoded...)
+	if vote.Evidence.WasIntact {
+		content[2] |= voteWasIntact
+	}
+	if vote.Evidence.EarlierBallots != 0 {
+		content[2] |= voteHasEarlierBallots
+		content = byteOrder.AppendUint64(content, vote.Evidence.EarlierBallots)
+	}
 	if epoch != (model.EpochState{}) {
 		content[2] |= outputHasEpoch
 		content = byteOrder.AppendUint16(append(byteOrder.AppendUint32(content, epoch.ChangeCount), byte(epoch.Stage)), uint16(epoch.Origin))
@@ -170,21 +184,29 @@ func decodeVote(entries []voteEntry) (vote model.Vote, isComplete bool) {
 	var output []byte
 	for offset := 1; offset < len(entries) && entries[offset].kind == kindOutput && entries[offset].index == entries[0].index+uint32(offset); offset++ {
 		output = append(output, entries[offset].payload[:]...)
-		if decodeOutput(output, &vote.Value) {
+		if decodeOutput(output, &vote) {
 			return vote, true
 		}
 	}
 	return model.Vote{}, false
 }
 
-// decodeOutput sets the output and epoch states of value, or reports false if content is incomplete.
-func decodeOutput(content []byte, value *model.Value) (isComplete bool) {
+// decodeOutput sets the output state, the epoch state and the evidence of vote, or reports false if content is incomplete.
+func decodeOutput(content []byte, vote *model.Vote) (isComplete bool) {
 	length, hasEpoch := int(byteOrder.Uint16(content)), content[2]&outputHasEpoch != 0
-	end := outputHeaderSizeBytes + length
+	value, outputEnd := &vote.Value, outputHeaderSizeBytes+length
+	end := outputEnd
+	if content[2]&voteHasEarlierBallots != 0 {
+		end += ballotSetSizeBytes
+	}
 	if length > model.MaxOutputStateBytes || end > len(content) || hasEpoch && end+epochStateSizeBytes > len(content) {
 		return false
 	}
-	value.Output = model.OutputState{Present: content[2]&outputIsPresent != 0, Kilowatts: byteOrder.Uint32(content[3:]), Encoded: string(content[outputHeaderSizeBytes:end])}
+	value.Output = model.OutputState{Present: content[2]&outputIsPresent != 0, Kilowatts: byteOrder.Uint32(content[3:]), Encoded: string(content[outputHeaderSizeBytes:outputEnd])}
+	vote.Evidence.WasIntact = content[2]&voteWasIntact != 0
+	if end > outputEnd {
+		vote.Evidence.EarlierBallots = byteOrder.Uint64(content[outputEnd:])
+	}
 	if epoch := content[end:]; hasEpoch {
 		value.Epoch = model.EpochState{
 			ChangeCount: byteOrder.Uint32(epoch), Stage: model.EpochStage(epoch[4]), Origin: model.NodeID(byteOrder.Uint16(epoch[5:])),

@@ -231,3 +231,23 @@ func TestTornAppendRevivesNoVoteOfThePreviousGeneration(t *testing.T) {
 	requireDecisions(t, store, 1)
 	testutil.RequireEqual(t, "vote count and oldest vote", []any{len(recovered.Votes), recovered.Votes[0]}, []any{len(votes) - 1, votes[1]})
 }
+
+func TestVoteEvidenceSurvivesAPowerCutAndACompaction(t *testing.T) {
+	disk, store := createStore(t)
+	var votes []model.Vote
+	for _, evidence := range []model.VoteEvidence{{WasIntact: true}, {}, {EarlierBallots: 2}, {EarlierBallots: 1 << 63, WasIntact: true}} {
+		value := makeOutputVotes(baseSlot, 1)[0].Value
+		value.Epoch.ChangeCount = 3
+		// Consecutive refusals share one entry, unless they have earlier ballots.
+		for _, value := range []model.Value{{}, {}, value, {Proposal: value.Proposal}, {}, {}} {
+			votes = append(votes, model.Vote{Slot: baseSlot + model.Slot(len(votes)), Promised: 9, Accepted: 9, Value: value, Evidence: evidence})
+		}
+	}
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, votes))
+	for range 2 {
+		disk.LosePower()
+		reopened, recovered := openStore(t, disk)
+		testutil.RequireEqual(t, "votes", recovered.Votes, votes)
+		forceCompaction(t, reopened)
+	}
+}

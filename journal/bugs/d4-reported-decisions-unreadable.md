@@ -19,7 +19,7 @@
 So one case remains: a slot whose decision no running controller has synced by the cut, if all its reporters stay down and fewer than a majority of its votes can be read. It is `pending`, never different, and returns with them.
 With 20 other seeds, the scenarios of 9500920 and 9501423 each fail 5 times on bdbd3e2, and now never.
 
-`TestKnownIssueLastSlotBeforeAPowerCutIsPendingWithoutItsReporters` shows that case. No rule for recovery closes it. Of seven acceptors with t=3, two stay down. Three of the others show a vote for A, and two show none:
+No rule for recovery closes that case. Of seven acceptors with t=3, two stay down. Three of the others show a vote for A, and two show none:
 
 1. The absent ones voted for A too, and reported it.
 2. The absent ones chose and reported B in a later round, with the two that show no vote, whose disks are old.
@@ -76,11 +76,44 @@ The simulator stays as it is. A reader at every controller would keep power cuts
 Seed 88000900 needs no power cut. During a partition only one controller decided slot 175, and it is among the t = 6 acceptors that then stay down. Seven controllers restart after failed syncs,
 so the remaining acceptors are no recovery quorum, and the slot stays `pending`. The run passes without those failed syncs and restarts (simulated).
 
+## The cases that could be told apart
+
+We had claimed that one logged decision and a majority of equal votes were all of them. That was wrong. In each of these, seven controllers lose power,
+one or two stay down, and the running ones left a slot `pending` although only one outcome was possible:
+
+| Case | Cause | Fix |
+|---|---|---|
+| A majority voted in one round, and one of them again in a later one | The later vote replaced the earlier | A vote keeps the set of its earlier ballots |
+| One other acceptor voted in a later round | After the restart, adoption replaced every vote by a copy, before recovery could read them | A copy keeps that set too |
+| The majority is divided over consecutive ballots | Votes were counted per ballot | They are counted per sequence of ballots with one setpoint |
+| Recovery chose the slot, and only its leader logged that | Votes of a recovery ballot never counted, because their quorum depends on who had restarted | Such a vote records that its acceptor was intact |
+| Slots with minority votes precede it | A promise holds 16 votes, or 768 bytes of states, and each attempt began at the same slot | Half of the repeated attempts begin at a random vote |
+
+The tests are in `recovery_evidence_test.go`, and each case fails without the change. A slot's first vote has the same bytes as before, and the rounds have no further sync or message.
+A repeated vote takes 8 more bytes on the disk. The set ends at ballot 63, which is round 62.
+
+`TestExploreStoredVotes` compares the rules with what the readable votes imply ([sizes](../../spec/README.md#stored-votes)). They never close a slot with two possible outcomes.
+Without adopted copies, they close every other one. With copies, 20 of 806 such groups stay open among 3 acceptors, and none of 60 among 5, with fewer ballots.
+In the seven that we read, a copy proves one unknown voter, who completes the majority. Counting that voter is unsafe in general: it can be a counted acceptor whose disk is old. We left those open.
+
+The first version of that search let old disks hide only the last ballot. It called groups decidable in which an earlier hidden vote gives a second outcome.
+
+| Other option | Verdict |
+|---|---|
+| Assume at most K old disks in recovery, as the output chain does | It would close every slot with 37 of 67 acceptors, but weakens promise 1 |
+| Take a disk as current if it has passed the slot's rounds | Dropped on paper. It can still hide a later recovery, which chose a minority's vote of an absent acceptor |
+| Count a majority for one setpoint in any ballots | Unsafe: a ballot between them can have another. Spin finds that (`BROKEN_BALLOT_GAP_IGNORED`) |
+
 ## The limit
 
-`TestSlotStaysPendingWhileTheAbsentAcceptorsCanHaveChosenEitherSetpoint` builds the two runs above. The five running acceptors have the same disks in both.
-When the other two return, the slot closes with A in one run and with B in the other, so any earlier answer would split one of them.
+`TestSlotStaysPendingInTwoRunsWithEqualDisksAndDifferentReports` runs seven real engines with t=3 twice, and injects no message. Controllers 4 to 6 are cut off.
 
-This is a limit of deciding on a majority of votes, not of consensus as such: the further exchange above avoids it, and doubles the time to shed.
-Nothing is lost, no output depends on the slot, and `pending` is true. So the wait stays. A fix exists, so D4 remains a known issue.
-The cases that the running sites can tell apart are closed at once: one logged decision, or a majority of equal votes.
+1. The other four vote for 5,000 kW. The first to count the votes report it, and all lose power.
+2. Those reporters receive neither the value nor a vote. The other voters lose power at the same instant. The reporters and 4 to 6 are a majority, so they must close the slot, and report `refused`.
+   Then they lose power, and 4 to 6 return with old disks.
+
+Without the reporters, the controllers start at the same time, with files that are equal byte for byte. Both runs are within the fault assumptions, so any answer but `pending` breaks promise 1 in one.
+
+The argument uses only three properties: a majority closes a slot while t are down, t old disks cause no split, and a voter syncs before it knows that a majority has the value.
+So it is a limit of reporting after one exchange of votes, not of consensus as such. The further exchange above removes the third property, and doubles the time to shed.
+Nothing is lost, no output depends on the slot, and `pending` is true. So the wait stays.

@@ -55,6 +55,15 @@ type Vote struct {
 	Value    Value
 	// IsAdopted marks a copy of another acceptor's vote. Recovery prefers its value like that of a vote, but it never counts toward a chosen value.
 	IsAdopted bool
+	Evidence  VoteEvidence
+}
+
+// VoteEvidence lets recovery prove from a majority of stored votes that their setpoint is chosen. The zero value proves nothing.
+type VoteEvidence struct {
+	// EarlierBallots has bit b set if the vote replaces the acceptor's own vote for the same Proposal in round ballot b.
+	EarlierBallots uint64
+	// WasIntact marks a vote in a recovery ballot whose acceptor had neither restarted nor lost data since the slot.
+	WasIntact bool
 }
 
 // Decision is the outcome of a slot.

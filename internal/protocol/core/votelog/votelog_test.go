@@ -96,7 +96,7 @@ func TestRecoveredVotesAreRetiredAfterTheNextDecision(t *testing.T) {
 	for start := slot + 100; start < slot+116; start++ {
 		f, log := newLog()
 		const first = slot - consensus.MaxRecoverySlots
-		log.Acceptor.AcceptRange(first, []consensus.Run{{Count: consensus.MaxRecoverySlots}}, log.Acceptor.GetNextRecoveryBallot(slot, f.ID))
+		log.Acceptor.AcceptRange(first, []consensus.Run{{Count: consensus.MaxRecoverySlots}}, log.Acceptor.GetNextRecoveryBallot(slot, f.ID), consensus.Reply{})
 		f.History.Store(first, slot-1, 100)
 		f.SetTime((start - 1).GetStart())
 		retirement, timing := votelog.NewRetirement(log, f.Schedule), f.Schedule.GetTiming()

@@ -180,7 +180,11 @@ func (c *coder) codeRuns(runs *[]consensus.Run) {
 	slotCount := 0
 	codeList(c, runs, consensus.MaxRuns, func(run *consensus.Run) {
 		codeUnsigned(c, &run.Count, consensus.MaxRecoverySlots)
-		c.codeFlags(&run.IsAdopted)
+		hasEarlierBallots := run.Evidence.EarlierBallots != 0
+		if c.codeFlags(&run.IsAdopted, &run.Evidence.WasIntact, &hasEarlierBallots); hasEarlierBallots {
+			codeUnsigned(c, &run.Evidence.EarlierBallots, math.MaxUint64)
+			c.require(run.Evidence.EarlierBallots != 0)
+		}
 		c.codeBallot(&run.Accepted)
 		c.codeValue(&run.Value)
 		slotCount += run.Count

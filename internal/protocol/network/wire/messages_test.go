@@ -187,7 +187,7 @@ func TestLargestRecoveryMessagesFitInADatagram(t *testing.T) {
 			votes = append(votes, model.Vote{Slot: model.Slot(index), Accepted: ballot, Value: model.Value{
 				Proposal: model.Proposal{Kilowatts: model.MaxKilowatts - index, Proposer: testClusterSize - 1, Present: true}, Roster: newRosterID(1<<30, 2, 9, 9),
 				Output: model.OutputState{Present: true, Kilowatts: 1 << 30, Encoded: strings.Repeat("x", stateBytes)},
-			}})
+			}, Evidence: model.VoteEvidence{EarlierBallots: math.MaxUint64}})
 		}
 		runs, _ := consensus.NewAcceptor(consensus.CoordinatorsPerRound, votes).PrepareRange(0, len(votes), ballot)
 		if size := len(sealMessages(&Recover{Ballot: ballot, Count: consensus.MaxRecoverySlots, Runs: runs})); size > MaxDatagramBytes || len(runs) == 0 {

@@ -108,6 +108,7 @@ func (r *Recovery) startAttempt() {
 	if chosen.Last >= r.ctx.Slot {
 		panic(fmt.Sprintf("recovery: gap=%+v, expected one that ends before the current slot %d", chosen, r.ctx.Slot))
 	}
+	chosen.First = r.drawFirstSlot(chosen)
 	count := chosen.GetFetchCount()
 	r.attempt = consensus.NewRecoveryLeader(r.term.Quorums, r.schedule.Topology.Cluster.CountMembers(), r.log.Acceptor.GetNextRecoveryBallot(r.ctx.Slot, r.ctx.ID), chosen.Last+1-model.Slot(count), count)
 	r.cursor, r.expiresAt = 0, r.slotCount+timeconst.RecoveryTimeoutSlots
@@ -204,7 +205,7 @@ func (r *Recovery) answerRequest(from model.NodeID, request *wire.Recover) {
 		if len(request.Runs) == 0 {
 			reply.Runs, ok = r.log.Acceptor.PrepareRange(first, request.Count, request.Ballot)
 		} else {
-			votes, ok = r.log.Acceptor.AcceptRange(first, request.Runs, request.Ballot)
+			votes, ok = r.log.Acceptor.AcceptRange(first, request.Runs, request.Ballot, reply.Reply)
 		}
 		if ok {
 			r.catchUp.ExtendHistory(first)
@@ -243,9 +244,7 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 		isPrepared = attempt.HandleWitness(from, reply.Reply)
 	case len(reply.Runs) > 0:
 		isPrepared, r.replyBytes = attempt.HandlePromise(from, reply.Reply, reply.First, reply.Runs), max(estimateBytes(reply.Runs), r.replyBytes*3/4)
-		for _, vote := range attempt.ListChosen() {
-			runs = append(runs, wire.DecisionRun{Last: vote.Slot, Count: 1, Decision: model.Decision{Proposal: vote.Value.Proposal}})
-		}
+		runs = compressChosen(attempt.ListChosen())
 	case attempt.HandleAccepted(from, reply.Reply):
 		last := attempt.First - 1
 		for _, run := range attempt.Runs {

@@ -138,8 +138,8 @@ func TestLongPromisesOnNarrowLinksAreRequestedOneAtATimeByOneLeader(t *testing.T
 		acceptor := &c.members[id]
 		acceptor.catchUp.ExtendHistory(first)
 		for slot := first; slot <= openSlot; slot++ {
-			// No ballot has a majority, so the attempt needs both phases.
-			acceptor.log.Acceptor.Accept(slot, consensus.GetGatheredBallot(1+index%3), componenttest.NewDecide(slot, uint32(slot-first), acceptor.Topology.Initial).Value)
+			// No ballot has a majority, and no two are consecutive, so the attempt needs both phases.
+			acceptor.log.Acceptor.Accept(slot, consensus.GetGatheredBallot(1+index%3*2), componenttest.NewDecide(slot, uint32(slot-first), acceptor.Topology.Initial).Value)
 		}
 	}
 	ballots, promiseCounts := map[model.Ballot]bool{}, map[model.Slot]int{}
@@ -241,7 +241,7 @@ func TestBothPhasesAreAnsweredOnlyAfterTheirVotesAreSynced(t *testing.T) {
 		expected []model.Vote
 	}{
 		{nil, nil},
-		{[]consensus.Run{{Count: 1, Value: value}}, []model.Vote{{Slot: openSlot, Promised: ballot, Accepted: ballot, Value: value}}},
+		{[]consensus.Run{{Count: 1, Value: value}}, []model.Vote{{Slot: openSlot, Promised: ballot, Accepted: ballot, Value: value, Evidence: model.VoteEvidence{WasIntact: true}}}},
 	} {
 		acceptor.Effects.Reset()
 		acceptor.recovery.HandleRequest(c.committee[1], &wire.Recover{Ballot: ballot, First: openSlot, Count: 1, Runs: phase.runs})

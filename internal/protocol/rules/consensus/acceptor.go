@@ -124,6 +124,7 @@ func (a *Acceptor) Accept(slot model.Slot, ballot model.Ballot, value model.Valu
 		return model.Vote{}, false
 	}
 	vote := model.Vote{Slot: slot, Promised: GetGatheredBallot(GetRound(ballot) + 1), Accepted: ballot, Value: value}
+	vote.Evidence = inheritEvidence(a.instances[slot].vote, value)
 	a.instances[slot].vote, a.newestBound = vote, max(a.newestBound, slot)
 	return vote, true
 }

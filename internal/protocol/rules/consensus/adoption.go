@@ -47,6 +47,7 @@ func (a *Acceptor) Adopt(predecessor Predecessor, mayAccept bool) (changed model
 		vote.Promised = max(vote.Promised, a.promisedAdoptionBallot)
 	}
 	isAccepted := mayAccept && !IsRecoveryBallot(predecessor.Ballot) && predecessor.Ballot >= vote.Promised
+	vote.Evidence = inheritEvidence(*vote, predecessor.Value)
 	vote.Accepted, vote.Value, vote.IsAdopted = predecessor.Ballot, predecessor.Value, !isAccepted
 	return *vote, true
 }
@@ -68,6 +69,7 @@ func (a *Acceptor) DiscardOverruledVote(slot model.Slot, decided model.Proposal)
 		return model.Vote{}, false
 	}
 	state := a.getInstance(slot)
+	state.vote.Evidence = model.VoteEvidence{}
 	state.vote.Accepted, state.vote.Value, state.vote.IsAdopted = DecidedBallot, model.Value{Proposal: decided}, true
 	return state.vote, true
 }

@@ -16,6 +16,7 @@ type reply struct {
 	scheduleIndex             int
 	recoveryBallot            model.Ballot
 	isRecoveryVote, restarted bool
+	evidence                  model.VoteEvidence
 }
 
 // acceptorProcess drives a real Acceptor as the engine does.
@@ -122,10 +123,10 @@ func (m *acceptorModel) newPromiseRequest(ballot model.Ballot, scheduleIndex int
 			if runs, ok := p.acceptor.PrepareRange(exploredSlot, 1, ballot); ok {
 				if m.config.defect != defectUnsyncedRecovery {
 					// NewAcceptor restores the promise from a vote that has it.
-					p.appendVotes(model.Vote{Slot: exploredSlot, Promised: p.acceptor.GetRecoveryPromise().Ballot, Accepted: runs[0].Accepted, Value: runs[0].Value})
+					p.appendVotes(model.Vote{Slot: exploredSlot, Promised: p.acceptor.GetRecoveryPromise().Ballot, Accepted: runs[0].Accepted, Value: runs[0].Value, Evidence: runs[0].Evidence})
 				}
 				report := consensus.Report{Accepted: runs[0].Accepted, Value: runs[0].Value}
-				p.sendReply(reply{report: report, recoveryBallot: ballot, restarted: !p.guard.IsAboveFloor(exploredSlot)})
+				p.sendReply(reply{report: report, evidence: runs[0].Evidence, recoveryBallot: ballot, restarted: !p.guard.IsAboveFloor(exploredSlot)})
 			}
 		} else if ballot != consensus.PreparedBallot && p.guard.Permits(exploredSlot) {
 			if vote, ok := p.acceptor.Promise(exploredSlot, consensus.GetRound(ballot)); ok {
@@ -148,9 +149,10 @@ func (m *acceptorModel) newDelivery(delivered proposal, scheduleIndex int) accep
 	}
 	return func(p *acceptorProcess) {
 		if consensus.IsRecoveryBallot(ballot) {
-			if votes, ok := p.acceptor.AcceptRange(exploredSlot, []consensus.Run{{Count: 1, Value: value}}, ballot); ok {
+			disk := consensus.Reply{Restarted: !p.guard.IsAboveFloor(exploredSlot)}
+			if votes, ok := p.acceptor.AcceptRange(exploredSlot, []consensus.Run{{Count: 1, Value: value}}, ballot, disk); ok {
 				p.appendVotes(votes...)
-				p.sendReply(reply{report: consensus.Report{Value: value}, recoveryBallot: ballot, isRecoveryVote: true, restarted: !p.guard.IsAboveFloor(exploredSlot)})
+				p.sendReply(reply{report: consensus.Report{Value: value}, recoveryBallot: ballot, isRecoveryVote: true, restarted: disk.Restarted})
 			}
 			return
 		}

@@ -246,13 +246,14 @@ func (m *coordinatorModel) evaluateRecovery(ballotIndex int, sequence []received
 	}
 	for _, received := range sequence {
 		valueIndex := m.getValueIndex(received.report.Value)
+		runs := []consensus.Run{{Count: 1, Accepted: received.report.Accepted, Value: received.report.Value, Evidence: received.evidence}}
 		switch {
 		case received.recoveryBallot != ballot:
 		case received.isRecoveryVote:
 			if leader := accepting[valueIndex]; leader.HandleAccepted(received.sender, consensus.Reply{Restarted: received.restarted}) {
 				result.decided |= 1 << m.getValueIndex(leader.Runs[0].Value)
 			}
-		case preparing.HandlePromise(received.sender, consensus.Reply{Restarted: received.restarted}, exploredSlot, []consensus.Run{{Count: 1, Accepted: received.report.Accepted, Value: received.report.Value}}):
+		case preparing.HandlePromise(received.sender, consensus.Reply{Restarted: received.restarted}, exploredSlot, runs):
 			result.proposals[0] |= proposal{ballotIndex, 0, m.getValueIndex(preparing.Runs[0].Value)}.getBit()
 		}
 	}

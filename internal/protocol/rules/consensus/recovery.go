@@ -1,9 +1,7 @@
 package consensus
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -23,8 +21,13 @@ type Run struct {
 	Count    int
 	Accepted model.Ballot
 	Value    model.Value
-	// IsAdopted is that of the votes.
+	// IsAdopted and Evidence are those of the votes.
 	IsAdopted bool
+	Evidence  model.VoteEvidence
+}
+
+func newRun(vote model.Vote, count int) Run {
+	return Run{Count: count, Accepted: vote.Accepted, Value: vote.Value, IsAdopted: vote.IsAdopted, Evidence: vote.Evidence}
 }
 
 // countStateBytes bounds the parts of an encoded value whose size varies.
@@ -42,13 +45,13 @@ func compressVotes(votes []model.Vote) []Run {
 	stateBytes := 0
 	for _, vote := range votes {
 		switch last := len(runs) - 1; {
-		case last >= 0 && runs[last].Accepted == vote.Accepted && runs[last].Value == vote.Value && runs[last].IsAdopted == vote.IsAdopted:
+		case last >= 0 && runs[last] == newRun(vote, runs[last].Count):
 			runs[last].Count++
 		case len(runs) == MaxRuns || len(runs) > 0 && stateBytes+countStateBytes(&vote.Value) > maxRunStateBytes:
 			return runs
 		default:
 			stateBytes += countStateBytes(&vote.Value)
-			runs = append(runs, Run{Count: 1, Accepted: vote.Accepted, Value: vote.Value, IsAdopted: vote.IsAdopted})
+			runs = append(runs, newRun(vote, 1))
 		}
 	}
 	return runs
@@ -59,7 +62,10 @@ func ExpandRuns(first model.Slot, runs []Run) []model.Vote {
 	var votes []model.Vote
 	for _, run := range runs {
 		for range run.Count {
-			votes = append(votes, model.Vote{Slot: first + model.Slot(len(votes)), Accepted: run.Accepted, Value: run.Value, IsAdopted: run.IsAdopted})
+			votes = append(votes, model.Vote{
+				Slot: first + model.Slot(len(votes)), Accepted: run.Accepted, Value: run.Value,
+				IsAdopted: run.IsAdopted, Evidence: run.Evidence,
+			})
 		}
 	}
 	return votes
@@ -87,19 +93,22 @@ func (a *Acceptor) PrepareRange(first model.Slot, count int, ballot model.Ballot
 	return compressVotes(votes), true
 }
 
-// AcceptRange accepts the values of runs in a recovery ballot. The caller syncs votes before it replies.
-func (a *Acceptor) AcceptRange(first model.Slot, runs []Run, ballot model.Ballot) (votes []model.Vote, ok bool) {
+// AcceptRange accepts the values of runs in a recovery ballot. The caller syncs votes before it sends reply.
+func (a *Acceptor) AcceptRange(first model.Slot, runs []Run, ballot model.Ballot, reply Reply) (votes []model.Vote, ok bool) {
 	votes = ExpandRuns(first, runs)
 	if _, ok = a.PrepareRange(first, len(votes), ballot); !ok {
 		return nil, false
 	}
 	var shared *instance
 	for index := range votes {
-		votes[index].Promised, votes[index].Accepted, votes[index].IsAdopted = ballot, ballot, false
-		if shared == nil || shared.vote.Value != votes[index].Value {
-			shared = &instance{vote: model.Vote{Promised: ballot, Accepted: ballot, Value: votes[index].Value}}
+		slot, value := votes[index].Slot, votes[index].Value
+		vote := model.Vote{Promised: ballot, Accepted: ballot, Value: value, Evidence: inheritEvidence(a.getVote(slot), value)}
+		vote.Evidence.WasIntact = reply.GetIntegrity(first) == IntegrityIntact
+		if shared == nil || shared.vote != vote {
+			shared = &instance{vote: vote}
 		}
-		a.instances[votes[index].Slot] = shared
+		vote.Slot = slot
+		a.instances[slot], votes[index] = shared, vote
 	}
 	return votes, true
 }
@@ -114,10 +123,7 @@ type RecoveryLeader struct {
 
 	quorums Quorums
 	highest []model.Vote
-	// voteCounts holds how many repliers have accepted each ballot of the rounds.
-	voteCounts map[slotBallot]int
-	// chosen holds the votes that the promises prove to be decisions.
-	chosen   map[model.Slot]model.Vote
+	chosenTracker
 	repliers []model.NodeID
 	tally    integrityTally
 	// witnesses holds the controllers that have stated that their histories lack the range. lostWitnessCount of them have lost data since.
@@ -126,18 +132,13 @@ type RecoveryLeader struct {
 	copyTracker
 }
 
-type slotBallot struct {
-	slot   model.Slot
-	ballot model.Ballot
-}
-
 // NewRecoveryLeader starts the prepare phase for count slots from first.
 func NewRecoveryLeader(quorums Quorums, clusterSize int, ballot model.Ballot, first model.Slot, count int) *RecoveryLeader {
 	if !IsRecoveryBallot(ballot) || count < 1 || count > MaxRecoverySlots {
 		panic(fmt.Sprintf("consensus: attempt with ballot=%d count=%d, expected a recovery ballot and 1 to %d slots", ballot, count, MaxRecoverySlots))
 	}
 	return &RecoveryLeader{Ballot: ballot, First: first, quorums: quorums, highest: make([]model.Vote, count),
-		voteCounts: map[slotBallot]int{}, chosen: map[model.Slot]model.Vote{}, witnesses: map[model.NodeID]bool{}, clusterSize: clusterSize,
+		chosenTracker: newChosenTracker(quorums.Majority), witnesses: map[model.NodeID]bool{}, clusterSize: clusterSize,
 		copyTracker: copyTracker{copies: map[model.Slot]model.Vote{}, reports: map[model.Slot][]reportedBallot{}}}
 }
 
@@ -183,7 +184,7 @@ func (c *RecoveryLeader) HandlePromise(acceptor model.NodeID, reply Reply, first
 	}
 	c.highest = c.highest[:min(len(c.highest), len(votes))]
 	for index, vote := range votes[:len(c.highest)] {
-		if c.countVote(vote); vote.Accepted > c.highest[index].Accepted {
+		if vote.Accepted > c.highest[index].Accepted {
 			c.highest[index] = vote
 		}
 	}
@@ -192,20 +193,11 @@ func (c *RecoveryLeader) HandlePromise(acceptor model.NodeID, reply Reply, first
 		c.First, c.highest = c.First+skipCount, c.highest[skipCount:]
 	}
 	for _, vote := range votes {
+		c.countVote(vote)
 		c.addVote(vote, reply.GetIntegrity(c.First))
 	}
 	c.countReply(acceptor, reply)
 	return c.HandleWitness(acceptor, reply)
-}
-
-func (c *RecoveryLeader) countVote(vote model.Vote) {
-	key := slotBallot{vote.Slot, vote.Accepted}
-	if vote.Accepted != 0 && IsRoundBallot(vote.Accepted) && !vote.IsAdopted {
-		c.voteCounts[key]++
-	}
-	if vote.Accepted == DecidedBallot || c.voteCounts[key] >= c.quorums.Majority {
-		c.chosen[vote.Slot] = vote
-	}
 }
 
 // NeedsWitnesses reports whether the prepare phase has its quorum, but more than t of the repliers have restarted. Their disks may all be old,
@@ -241,13 +233,6 @@ func (c *RecoveryLeader) tryStartAcceptPhase() bool {
 	c.First, c.highest = c.First+model.Slot(offset), votes
 	c.Runs, c.repliers, c.tally = compressVotes(votes), nil, integrityTally{}
 	return true
-}
-
-// ListChosen returns, newest first and at most MaxRuns, the votes that a majority has reported from one round, and the copies of decisions.
-// They are decisions, whatever the other disks hold, so they come back even while too few acceptors are up to close the other slots.
-func (c *RecoveryLeader) ListChosen() []model.Vote {
-	chosen := slices.SortedFunc(maps.Values(c.chosen), func(a, b model.Vote) int { return cmp.Compare(b.Slot, a.Slot) })
-	return chosen[:min(len(chosen), MaxRuns)]
 }
 
 // HandleAccepted records a reply to the accept phase, and reports whether Runs is chosen.

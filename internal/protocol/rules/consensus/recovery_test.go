@@ -28,7 +28,7 @@ func recoverRange(leader *RecoveryLeader, acceptors []*Acceptor, isRestarted []b
 		if leader.Runs == nil || !isReachable() {
 			continue
 		}
-		if _, ok := acceptor.AcceptRange(leader.First, leader.Runs, leader.Ballot); ok && leader.HandleAccepted(model.NodeID(id), Reply{Restarted: isRestarted[id]}) {
+		if _, ok := acceptor.AcceptRange(leader.First, leader.Runs, leader.Ballot, Reply{Restarted: isRestarted[id]}); ok && leader.HandleAccepted(model.NodeID(id), Reply{Restarted: isRestarted[id]}) {
 			return ExpandRuns(leader.First, leader.Runs)
 		}
 	}
@@ -100,7 +100,7 @@ func TestRecoveryPromiseEndsTheRoundsAndLowerAttempts(t *testing.T) {
 		_, hasPromised := acceptor.Promise(firstOpenSlot, MaxRound)
 		acceptor.HandleProposal(firstOpenSlot, 0, GetGatheredBallot(MaxRound), newSetpoint(1))
 		_, hasVoted := acceptor.HandleProposal(firstOpenSlot, 1, GetGatheredBallot(MaxRound), newSetpoint(1))
-		_, hasAccepted := acceptor.AcceptRange(firstOpenSlot-5, []Run{{Count: 6}}, GetRecoveryBallot(5, 0))
+		_, hasAccepted := acceptor.AcceptRange(firstOpenSlot-5, []Run{{Count: 6}}, GetRecoveryBallot(5, 0), Reply{})
 		if hasPromised || hasVoted || hasAccepted || len(acceptor.ListSlots()) != 1 {
 			t.Errorf("%s: hasPromised=%t hasVoted=%t hasAccepted=%t slots=%v, expected no change", name, hasPromised, hasVoted, hasAccepted, acceptor.ListSlots())
 		}

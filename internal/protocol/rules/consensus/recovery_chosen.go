@@ -1,0 +1,112 @@
+package consensus
+
+import (
+	"cmp"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Without a recovery quorum, a leader can still prove from the stored votes that a setpoint is chosen. A lost disk
+// removes votes but adds none, so each proof holds whatever the integrity of the repliers. There are three:
+//
+//  1. One replier holds a copy of the decision.
+//  2. A majority has voted in one recovery ballot while intact. That is a quorum of the accept phase.
+//  3. A majority has voted within consecutive round ballots that all have the setpoint. The promises of any higher
+//     ballot include one of those votes, and no ballot between has another setpoint.
+
+// maxEvidenceBallot is the highest ballot that fits in model.VoteEvidence.EarlierBallots.
+const maxEvidenceBallot = 63
+
+// inheritEvidence returns the evidence of a vote for value that replaces previous.
+func inheritEvidence(previous model.Vote, value model.Value) (evidence model.VoteEvidence) {
+	if previous.Accepted == 0 || previous.Value.Proposal != value.Proposal {
+		return evidence
+	}
+	evidence.EarlierBallots = previous.Evidence.EarlierBallots
+	if !previous.IsAdopted && previous.Accepted <= maxEvidenceBallot {
+		evidence.EarlierBallots |= 1 << previous.Accepted
+	}
+	return evidence
+}
+
+type slotProposal struct {
+	slot     model.Slot
+	proposal model.Proposal
+}
+
+// proposalTally counts the reported votes for one setpoint of one slot.
+type proposalTally struct {
+	replyCount int
+	// voters has a key for each ballot that is known to have the setpoint. It holds the reply indexes of the votes that count.
+	voters map[model.Ballot][]int
+}
+
+func (t *proposalTally) addVote(vote model.Vote) {
+	for earlier := vote.Evidence.EarlierBallots; earlier != 0; earlier &= earlier - 1 {
+		ballot := model.Ballot(bits.TrailingZeros64(earlier))
+		t.voters[ballot] = append(t.voters[ballot], t.replyCount)
+	}
+	voters := t.voters[vote.Accepted]
+	// A copy ignores promises, so it shows only the setpoint of its ballot.
+	if !vote.IsAdopted && (IsRoundBallot(vote.Accepted) || vote.Evidence.WasIntact) {
+		voters = append(voters, t.replyCount)
+	}
+	t.voters[vote.Accepted] = voters
+	t.replyCount++
+}
+
+// hasMajority reports whether one recovery ballot, or one sequence of consecutive round ballots, has majority voters.
+func (t *proposalTally) hasMajority(majority int) bool {
+	if t.replyCount < majority {
+		return false
+	}
+	voters := map[int]bool{}
+	for _, ballot := range slices.Sorted(maps.Keys(t.voters)) {
+		if _, hasPrevious := t.voters[ballot-1]; !hasPrevious || !IsRoundBallot(ballot) {
+			clear(voters)
+		}
+		for _, voter := range t.voters[ballot] {
+			voters[voter] = true
+		}
+		if len(voters) >= majority {
+			return true
+		}
+	}
+	return false
+}
+
+// chosenTracker finds the setpoints that the promises of one attempt prove to be chosen.
+type chosenTracker struct {
+	majority int
+	tallies  map[slotProposal]*proposalTally
+	chosen   map[model.Slot]model.Vote
+}
+
+func newChosenTracker(majority int) chosenTracker {
+	return chosenTracker{majority: majority, tallies: map[slotProposal]*proposalTally{}, chosen: map[model.Slot]model.Vote{}}
+}
+
+// countVote records a reported vote. The caller passes at most one per acceptor and slot.
+func (t *chosenTracker) countVote(vote model.Vote) {
+	if vote.Accepted == 0 {
+		return
+	}
+	key := slotProposal{vote.Slot, vote.Value.Proposal}
+	tally := t.tallies[key]
+	if tally == nil {
+		tally = &proposalTally{voters: map[model.Ballot][]int{}}
+		t.tallies[key] = tally
+	}
+	if tally.addVote(vote); vote.Accepted == DecidedBallot || tally.hasMajority(t.majority) {
+		t.chosen[vote.Slot] = vote
+	}
+}
+
+// ListChosen returns, newest first, one vote for each slot whose setpoint is proven to be chosen.
+// Those slots close even while too few acceptors are up to close the others.
+func (t *chosenTracker) ListChosen() []model.Vote {
+	return slices.SortedFunc(maps.Values(t.chosen), func(a, b model.Vote) int { return cmp.Compare(b.Slot, a.Slot) })
+}
