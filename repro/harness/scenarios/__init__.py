@@ -1,0 +1,1 @@
+"""Set-ups and checks that several scripts share."""
