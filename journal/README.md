@@ -103,6 +103,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 ### Engine, host and storage
 
 - [The engine as components](engine-components.md)
+- [The engine's layers](engine-layers.md)
 - [The controller's event loop](event-loop.md)
 - [What a controller checks about its host](host-checks.md)
 - [Storage](storage.md)
