@@ -26,8 +26,9 @@ type controller struct {
 	output Output
 	// firstLeaseAt is model.Never until any of its processes has been live.
 	firstLeaseAt, leaseRenewedAt time.Duration
-	// appliedSlot is the newest slot that the present process has applied, or 0.
-	appliedSlot model.Slot
+	// appliedSlot is the newest slot that the present process has applied, or 0. appliedKilowatts is its output.
+	appliedSlot      model.Slot
+	appliedKilowatts uint32
 	// validSpan is the newest unbroken time with one valid value, if it has not been compared yet.
 	validSpan validSpan
 	clock     clockState

@@ -21,6 +21,7 @@ func (c *Checker) checkApplied(record *history.Record) {
 			id, record.Decision.OutputKilowatts, formatOffset(record.At, slot), problem))
 	}
 	c.checkMembership(record, "applied a slot")
+	isRise := false
 	if problem := c.describeOutputMismatch(slot, record.Decision.OutputKilowatts); problem != "" {
 		reject(PromiseAgreement, problem)
 	}
@@ -28,7 +29,8 @@ func (c *Checker) checkApplied(record *history.Record) {
 		if slot < controller.appliedSlot {
 			reject(PromiseAgreement, fmt.Sprintf("after a slot that is newer by %d", controller.appliedSlot-slot))
 		}
-		controller.appliedSlot = slot
+		isRise = controller.appliedSlot != 0 && record.Decision.OutputKilowatts > controller.appliedKilowatts
+		controller.appliedSlot, controller.appliedKilowatts = slot, record.Decision.OutputKilowatts
 	}
 	c.newestAppliedSlot = max(c.newestAppliedSlot, slot)
 	if record.At < (slot+1).GetStart()-c.getClockError(id, record.At) && record.At >= controller.clock.faultUntil {
@@ -39,6 +41,7 @@ func (c *Checker) checkApplied(record *history.Record) {
 		c.result.Coverage.Unverifiable++
 		return
 	}
+	state.observation.RaisesOutput = state.observation.RaisesOutput || isRise
 	actionDelay := model.GetSlot(record.At+model.SlotDuration/2) - slot
 	if seen := &state.observation; seen.ActionDelay == 0 {
 		c.actionDelay, seen.ActionDelay = actionDelay, int(actionDelay)

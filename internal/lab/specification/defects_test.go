@@ -19,6 +19,7 @@ const (
 	censusPassesForNewer     defect = "a census passes for one of the previous slot"
 	censusIsIgnored          defect = "no census is applied"
 	outageIsIgnored          defect = "the policy runs without marks"
+	nothingIsWithheld        defect = "sites apply every suspended state"
 	siteRewritesEndedHold    defect = "a site writes its hold again after a release"
 	absentReleaseEndsAll     defect = "release --absent ends all holds"
 	absentReleaseEndsNothing defect = "release --absent ends no hold"
@@ -104,6 +105,7 @@ func TestSearchFindsEachDefect(t *testing.T) {
 		censusPassesForNewer:     {"losses", tooLittle},
 		censusIsIgnored:          {"losses", tooMuch},
 		outageIsIgnored:          {"manual", tooMuch},
+		nothingIsWithheld:        {"outages", tooMuch},
 		siteRewritesEndedHold:    {"commands", tooMuch},
 		absentReleaseEndsAll:     {"commands", tooLittle},
 		absentReleaseEndsNothing: {"commands", tooMuch},

@@ -242,12 +242,29 @@ func (l *lockstep) collectOffers(seen *specification.Observation) (merged sheddi
 	return merged
 }
 
+// collectEvidence lets the last site coordinate. After an outage, it gets a certificate before that is due.
+func (l *lockstep) collectEvidence(slot model.Slot) *shedding.Evidence {
+	registry := l.sites[len(l.sites)-1].registry
+	due := registry.GetEvidence(slot)
+	if slot <= due.Anchor+l.actionDelay+shedding.ArmedSlots {
+		due.MarkedSlot = due.Anchor
+		return due
+	}
+	for anchor := slot + 1 - l.actionDelay; anchor < slot; anchor++ {
+		if found := l.findSlot(anchor); found != nil && found.certificate != nil {
+			registry.ObserveCertificate(*found.certificate)
+			early := registry.GetEvidence(anchor + l.actionDelay)
+			early.MarkedSlot = max(1, due.Anchor)
+			return early
+		}
+	}
+	return due
+}
+
 func (l *lockstep) decideSlot(present *lockstepSlot) {
 	seen, slot := &present.seen, present.seen.Slot
-	evidence := l.sites[len(l.sites)-1].registry.GetEvidence(slot)
-	if evidence.ActionDelay = l.actionDelay; slot <= evidence.Anchor+l.actionDelay+shedding.ArmedSlots {
-		evidence.MarkedSlot = evidence.Anchor
-	}
+	evidence := l.collectEvidence(slot)
+	evidence.ActionDelay = l.actionDelay
 	l.defect.editEvidence(evidence, slot)
 	// The first slot of an epoch has the previous maximum.
 	cluster := l.cluster
@@ -317,7 +334,10 @@ func (l *lockstep) deliverCertificate(anchor model.Slot) {
 		}
 		site.registry.ObserveCertificate(*due.certificate)
 		l.replyToWrites(site)
-		if site.output.Kilowatts != kilowatts && !state.IsSuspended() {
+		evidence := site.registry.GetEvidence(l.getNextSlot())
+		isWithheld := l.defect != nothingIsWithheld && state.IsWithheld(due.anchor.Cluster, site.output.Kilowatts, evidence)
+		if site.output.Kilowatts != kilowatts && !isWithheld {
+			due.seen.RaisesOutput = due.seen.RaisesOutput || kilowatts > site.output.Kilowatts
 			site.output = model.Actuation{Kilowatts: kilowatts, ChangedAt: l.getNextSlot().GetStart()}
 		}
 		if site.output.Kilowatts == kilowatts {

@@ -32,6 +32,8 @@ type Observation struct {
 	IsDecided bool
 	// These count the boundaries from the slot's start until it was first decided, marked and applied. 0 means never.
 	DecisionDelay, MarkDelay, ActionDelay int
+	// RaisesOutput means that a controller raised its output by applying the slot.
+	RaisesOutput bool
 	// IsFaultFree means that no fault had an effect, and that no link is slower than declared.
 	// IsLossless adds that no datagram was lost or late.
 	IsFaultFree, IsLossless bool

@@ -135,6 +135,9 @@ func (m *Model) getOutputRange(seen *Observation, demand, order Range) Range {
 	switch {
 	case m.isSuspended:
 		return r.output
+	case m.mayBeSuspended && seen.RaisesOutput:
+		// A suspended slot may shed less than the demand, but no load for a request that has ended.
+		return Range{min(output.Low, max(r.output.Low, r.shownKilowatts)), output.High}
 	case m.mayBeSuspended && seen.isApplied():
 		return output.getUnion(r.output.getMaximum(Range{Low: r.shownKilowatts}))
 	case m.mayBeSuspended:

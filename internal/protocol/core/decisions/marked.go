@@ -11,7 +11,7 @@ import (
 func (t *Table) FindNewestMarked(slot, appliedSlot model.Slot) *Entry {
 	for earlier := slot - 1; earlier > max(appliedSlot, slot-2-knowledge.WindowSlots); earlier-- {
 		entry := t.FindDecided(earlier)
-		if entry == nil || entry.Level == 0 || !entry.Record.HasOutput || !entry.HasValue() || max(entry.ActSlot, entry.GetDueSlot()) > slot {
+		if !entry.isMarkedWithOutput() || entry.getApplySlot() > slot {
 			continue
 		}
 		// The slot's own configuration gives the share and the shadow mode. A new member can mark a slot from before its epoch.
@@ -32,18 +32,29 @@ func (t *Table) IsMarkRecent(entry *Entry, slot model.Slot) bool {
 	return slot <= max(entry.GetDueSlot(), entry.GetSlot()+t.GetActionDelay())+t.GetArmedSlots()
 }
 
-// FindArmingMark returns the newest marked slot that is due in slot, or nil if that shows an outage. A short gap before
-// a mark that is not due yet is no outage: only every second steady slot has a certificate, and two of those can fail.
-func (t *Table) FindArmingMark(slot model.Slot) *Entry {
-	due := t.FindNewestMarked(slot, 0)
-	if due == nil || t.IsMarkRecent(due, slot) {
-		return due
-	}
-	for later := due.GetSlot() + 1; t.IsMarkRecent(due, later); later++ {
-		entry := t.FindDecided(later)
-		if entry != nil && entry.Level > 0 && entry.Record.HasOutput && entry.HasValue() && entry.GetDueSlot() > slot {
-			return due
+// FindArmingMark returns a markedSlot of 0 if the marks show an outage during slot. Otherwise a recent mark is due from
+// dueSlot on, which exceeds slot if the only such marks are not due yet. markedSlot is never a slot that is not due:
+// it is the newest marked slot that is, or else a slot before all that FindNewestMarked considers.
+func (t *Table) FindArmingMark(slot model.Slot) (markedSlot, dueSlot model.Slot) {
+	markedSlot = max(1, slot-2-knowledge.WindowSlots)
+	if due := t.FindNewestMarked(slot, 0); due != nil {
+		if markedSlot = due.GetSlot(); t.IsMarkRecent(due, slot) {
+			return markedSlot, slot
 		}
 	}
-	return nil
+	// The other coordinators are most likely to have the oldest of these marks too.
+	for later := markedSlot + 1; later < slot; later++ {
+		if entry := t.FindDecided(later); entry.isMarkedWithOutput() && entry.getApplySlot() > slot {
+			return markedSlot, entry.getApplySlot()
+		}
+	}
+	return 0, slot
 }
+
+// isMarkedWithOutput is false for a nil entry.
+func (e *Entry) isMarkedWithOutput() bool {
+	return e != nil && e.Level > 0 && e.Record.HasOutput && e.HasValue()
+}
+
+// getApplySlot returns the first slot in which a marked entry and its verdict are both due.
+func (e *Entry) getApplySlot() model.Slot { return max(e.ActSlot, e.GetDueSlot()) }

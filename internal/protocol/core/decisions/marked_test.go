@@ -8,10 +8,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
-// The mark of testSlot is due after 4 slots, and recent for 4 more. The later mark is not due yet.
-func TestOnlyAShortGapBeforeAnUndueMarkIsNoOutage(t *testing.T) {
+// The mark of testSlot is due after 4 slots, and recent for 4 more.
+func TestMarkThatIsNotDueEndsAnOutage(t *testing.T) {
 	const actionDelay = 4
-	for gapSlots, expected := range map[model.Slot]bool{6: true, 8: true, 9: false} {
+	for _, gapSlots := range []model.Slot{6, 8, 9, 30} {
 		table := newTable()
 		for _, slot := range []model.Slot{testSlot, testSlot + gapSlots} {
 			enterSlot(table, slot)
@@ -20,8 +20,13 @@ func TestOnlyAShortGapBeforeAnUndueMarkIsNoOutage(t *testing.T) {
 			table.LearnValue(1, &wire.Decide{Slot: slot, Value: value, IsTimely: true})
 			table.FindDecided(slot).Level = 1
 		}
-		if mark := table.FindArmingMark(testSlot + gapSlots + actionDelay - 1); (mark != nil) != expected {
-			t.Errorf("gapSlots=%d: hasMark=%t, expected %t", gapSlots, mark != nil, expected)
+		expectedDueSlot := testSlot + gapSlots + actionDelay
+		if markedSlot, dueSlot := table.FindArmingMark(expectedDueSlot - 1); markedSlot != testSlot || dueSlot != expectedDueSlot {
+			t.Errorf("gapSlots=%d: markedSlot=%d dueSlot=%d, expected %d and %d", gapSlots, markedSlot, dueSlot, testSlot, expectedDueSlot)
+		}
+		table.FindDecided(testSlot + gapSlots).Level = 0
+		if markedSlot, _ := table.FindArmingMark(expectedDueSlot - 1); markedSlot != 0 {
+			t.Errorf("gapSlots=%d: markedSlot=%d without the later mark, expected 0", gapSlots, markedSlot)
 		}
 	}
 }

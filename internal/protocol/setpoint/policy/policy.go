@@ -27,7 +27,7 @@ type State struct {
 	IsOrderAdditive bool
 	// NeedsCommand means that only a release or an order lowers Latch.
 	NeedsCommand bool
-	// IsSuspended means that Output ignores the demand, and that the state changes no controller's output.
+	// IsSuspended means that Output ignores the demand, because later slots cannot know whether a site has applied it.
 	IsSuspended          bool
 	HoldTimer, StepTimer Timer
 }
@@ -67,7 +67,7 @@ func (t Timer) observeMark(previousSlot model.Slot, input *Input) Timer {
 	}
 }
 
-// postpone keeps a pending timer from starting at the mark of slot, which nobody applies.
+// postpone keeps a pending timer from starting at the mark of slot, which controllers can withhold.
 func (t Timer) postpone(slot model.Slot) Timer {
 	if t.IsPending {
 		t.Start = slot + 1

@@ -48,6 +48,7 @@ type Actuation struct {
 	ctx           *step.Context
 	decisions     *decisions.Table
 	recordApplied func(entry *decisions.Entry, appliedAt time.Duration)
+	getEvidence   func(model.Slot) *shedding.Evidence
 	// output has no flags. value is that of its slot, or zero for the output from before the start.
 	output model.Actuation
 	value  model.Value
@@ -55,6 +56,8 @@ type Actuation struct {
 	applySlot model.Slot
 	// isShadow is the mode of the applied slot.
 	isShadow bool
+	// isBelowDemand means that the applied slot is suspended, and defers a further rise.
+	isBelowDemand bool
 	// lastSlot is the slot of the last Update. isOutputStale is set from a step back to an earlier slot until the
 	// next slot is applied, because controllers that step back at different times have applied different slots.
 	lastSlot      model.Slot
@@ -67,8 +70,11 @@ type Actuation struct {
 }
 
 // New returns an actuation that shows lastOutput, flagged invalid, until a slot is applied. It shows none if lastOutput is outdated.
-func New(ctx *step.Context, slots *decisions.Table, lastOutput model.Actuation, recordApplied func(*decisions.Entry, time.Duration)) *Actuation {
-	a := &Actuation{ctx: ctx, decisions: slots, recordApplied: recordApplied}
+func New(
+	ctx *step.Context, slots *decisions.Table, lastOutput model.Actuation,
+	recordApplied func(*decisions.Entry, time.Duration), getEvidence func(model.Slot) *shedding.Evidence,
+) *Actuation {
+	a := &Actuation{ctx: ctx, decisions: slots, recordApplied: recordApplied, getEvidence: getEvidence}
 	if !lastOutput.IsOutdated {
 		a.output = model.Actuation{Slot: lastOutput.Slot, Kilowatts: lastOutput.Kilowatts, KnownDepth: lastOutput.KnownDepth, ChangedAt: lastOutput.ChangedAt}
 	}
@@ -79,12 +85,16 @@ func (a *Actuation) hasApplied() bool { return a.value.Output.Present }
 
 // isWithheld reports whether entry must not be applied.
 func (a *Actuation) isWithheld(entry *decisions.Entry) bool {
-	state := shedding.DecodeState(entry.GetSlot(), entry.Value)
-	if entry.Value.Output.Kilowatts == a.output.Kilowatts {
-		return state.IsBelowDemand()
-	}
 	// The first certificate after a gap also marks the slots from before it. They are the newest with an output if its anchor has none.
-	return state.IsSuspended() || !a.decisions.IsMarkRecent(entry, a.ctx.Slot)
+	if entry.Value.Output.Kilowatts != a.output.Kilowatts && !a.decisions.IsMarkRecent(entry, a.ctx.Slot) {
+		return true
+	}
+	state, cluster := shedding.DecodeState(entry.GetSlot(), entry.Value), &a.decisions.FindTopology(entry.Value.Epoch).Cluster
+	// An output from the disk can be lower than what the equipment has shed.
+	if !a.hasApplied() && state.IsBelowDemand() {
+		return true
+	}
+	return state.IsSuspended() && state.IsWithheld(cluster, a.output.Kilowatts, a.getEvidence(a.ctx.Slot))
 }
 
 // IsWithholding reports whether the newest marked slot would change the output, and must not.
@@ -116,6 +126,8 @@ func (a *Actuation) applyNewest(since time.Duration, standing Standing) (hasAppl
 		a.output.ChangedAt = since
 	}
 	a.output.Slot, a.output.Kilowatts, a.output.Epoch, a.value = entry.GetSlot(), entry.Record.OutputKilowatts, entry.Value.Epoch.GetEpoch(), entry.Value
+	state := shedding.DecodeState(entry.GetSlot(), entry.Value)
+	a.isBelowDemand = state.IsBelowDemand()
 	a.recordApplied(entry, since)
 	a.ctx.Emit(model.Event{Kind: model.EventApplied, At: a.ctx.ConvertToMonotonic(since), Slot: a.output.Slot, Epoch: a.output.Epoch, Decision: entry.Record.Decision})
 	return true
@@ -188,7 +200,7 @@ func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
 	// Equipment follows an armed output. A certificate arrives before its slot is due, and until then the output can be of any age.
 	output.Armed = standing.IsLive && a.hasApplied() && !a.isOutputStale &&
 		slot <= min(standing.NewestAnchor+a.decisions.GetActionDelay()+a.decisions.GetArmedSlots(), a.getLastCurrentSlot()+shedding.ArmedSlots)
-	output.Valid = output.Armed && !standing.IsSlotAhead && a.isCurrent(slot, standing.LeaseSlot)
+	output.Valid = output.Armed && !a.isBelowDemand && !standing.IsSlotAhead && a.isCurrent(slot, standing.LeaseSlot)
 	if output.Valid && standing.Lag+standing.Lead > 0 {
 		output.Valid = a.applySlot <= slot+standing.countSlotsTo(-standing.Lag) && a.isCurrent(slot+standing.countSlotsTo(standing.Lead), standing.LeaseSlot)
 	}

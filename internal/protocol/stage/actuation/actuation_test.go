@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/actuation"
 )
 
@@ -32,8 +33,12 @@ func newFixture(t *testing.T) *fixture {
 
 func newRestartedFixture(t *testing.T, lastOutput model.Actuation) *fixture {
 	f := &fixture{Fixture: componenttest.New(componenttest.NewTopology(), 0), t: t, standing: actuation.Standing{IsLive: true, LeaseEnd: model.Never}}
-	f.subject = actuation.New(f.Context, f.Decisions.Table, lastOutput, f.Decisions.RecordApplied)
+	f.subject = actuation.New(f.Context, f.Decisions.Table, lastOutput, f.Decisions.RecordApplied, f.getEvidence)
 	return f
+}
+
+func (f *fixture) getEvidence(model.Slot) *shedding.Evidence {
+	return &shedding.Evidence{Anchor: f.standing.NewestAnchor}
 }
 
 func (f *fixture) decideSlot(decided model.Slot, kilowatts uint32, actionDelay model.Slot) {

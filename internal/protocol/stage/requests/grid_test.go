@@ -185,16 +185,24 @@ func (g *grid) findMarked() (newest requests.Anchor) {
 	return newest
 }
 
-// applyOutputs lets every running controller apply the newest marked slot, unless that is suspended.
+// applyOutputs lets every running controller apply the newest marked slot, unless that is withheld.
 func (g *grid) applyOutputs() {
 	marked := g.findMarked()
-	state := shedding.DecodeState(marked.Slot, marked.Value)
 	for index := range g.controllers {
 		c, kilowatts := &g.controllers[index], marked.Value.Output.Kilowatts
-		if marked.Slot != 0 && !state.IsSuspended() && !c.isDown && c.output.Kilowatts != kilowatts {
+		if !c.isDown && c.output.Kilowatts != kilowatts && g.mayApplyOutput(marked, c.output.Kilowatts) {
 			c.output = model.Actuation{Kilowatts: kilowatts, ChangedAt: g.slot.GetStart()}
 		}
 	}
+}
+
+// mayApplyOutput takes a result of findMarked, for a controller that shows shownKilowatts and gets every certificate.
+func (g *grid) mayApplyOutput(marked requests.Anchor, shownKilowatts uint32) bool {
+	state, evidence := shedding.DecodeState(marked.Slot, marked.Value), &shedding.Evidence{}
+	if learners := g.listLearners(); len(learners) > 0 {
+		evidence = g.controllers[learners[0]].GetEvidence(g.slot)
+	}
+	return marked.Slot != 0 && !state.IsWithheld(marked.Cluster, shownKilowatts, evidence)
 }
 
 func (g *grid) decideValue(coordinator model.NodeID) requests.Anchor {

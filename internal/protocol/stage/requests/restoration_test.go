@@ -15,9 +15,7 @@ import (
 func (g *grid) listAppliedOutputs(kilowatts uint32, slotCount int) (outputs []uint32) {
 	for range slotCount {
 		g.runSlots(1)
-		marked := g.findMarked()
-		state := shedding.DecodeState(marked.Slot, marked.Value)
-		if marked.Slot != 0 && !state.IsSuspended() {
+		if marked := g.findMarked(); g.mayApplyOutput(marked, kilowatts) {
 			kilowatts = marked.Value.Output.Kilowatts
 		}
 		outputs = append(outputs, kilowatts)
@@ -82,7 +80,7 @@ func TestHoldOfAnAbsentSiteIsAppliedAfterAnOutage(t *testing.T) {
 	g.runSlots(20)
 	g.controllers[1].isDown = true
 	g.isDisarmed = false
-	testutil.RequireEqual(t, "slots until the rise", slices.Index(g.listAppliedOutputs(0, 20), 800)+1, 2)
+	testutil.RequireEqual(t, "slots until the rise", slices.Index(g.listAppliedOutputs(0, 20), 800)+1, 1)
 }
 
 func TestStepsWaitWhileNothingIsApplied(t *testing.T) {
@@ -92,7 +90,7 @@ func TestStepsWaitWhileNothingIsApplied(t *testing.T) {
 	g.isDisarmed = true
 	g.runSlots(40)
 	g.isDisarmed = false
-	testutil.RequireEqual(t, "applied outputs", g.listAppliedOutputs(300, 10), []uint32{300, 200, 200, 200, 200, 100, 100, 100, 100, 0})
+	testutil.RequireEqual(t, "applied outputs", g.listAppliedOutputs(300, 10), []uint32{200, 200, 200, 200, 100, 100, 100, 100, 0, 0})
 }
 
 func TestMinHoldStartsWhenTheRiseIsApplied(t *testing.T) {
@@ -101,7 +99,7 @@ func TestMinHoldStartsWhenTheRiseIsApplied(t *testing.T) {
 	g.proposeLoad(1, 400, 41)
 	g.runSlots(40)
 	g.isDisarmed = false
-	testutil.RequireEqual(t, "applied outputs", g.listAppliedOutputs(0, 6), []uint32{0, 400, 400, 400, 400, 0})
+	testutil.RequireEqual(t, "applied outputs", g.listAppliedOutputs(0, 6), []uint32{400, 400, 400, 400, 0, 0})
 }
 
 // N146: no coordinator can know that nobody has applied the rise.
@@ -381,7 +379,7 @@ func (g *grid) suspendOutput() {
 
 // N150: every site has applied the rise before the slots stop.
 func TestOutageDoesNotRestartTheMinHoldOfAnAppliedRise(t *testing.T) {
-	for areSitesDown, expectedSlots := range map[bool]int{false: 20, true: 81} {
+	for areSitesDown, expectedSlots := range map[bool]int{false: 20, true: 80} {
 		g := newGridWithZeroProposer(t, model.Policy{MinHold: 20 * time.Second})
 		g.proposeLoad(1, 400, 1)
 		g.requireOutput(1, 400)

@@ -184,12 +184,13 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 
 // collectEvidence returns what this controller's certificates and marks show to the value of slot, whose roster is rosterID.
 func (c *Coordinator) collectEvidence(slot model.Slot, rosterID model.RosterID) *shedding.Evidence {
-	evidence := c.evidence.GetEvidence(slot)
-	name := roster.ParseID(rosterID)
-	evidence.ActionDelay, evidence.Stride = name.ActionDelay, name.Stride
-	if marked := c.decisions.FindArmingMark(slot); marked != nil {
-		evidence.MarkedSlot = marked.GetSlot()
+	markedSlot, dueSlot := c.decisions.FindArmingMark(slot)
+	evidence, name := c.evidence.GetEvidence(dueSlot), roster.ParseID(rosterID)
+	// A state cannot apply the census of a slot that has overtaken it.
+	if evidence.Anchor >= slot {
+		evidence, markedSlot = c.evidence.GetEvidence(slot), 0
 	}
+	evidence.ActionDelay, evidence.Stride, evidence.MarkedSlot = name.ActionDelay, name.Stride, markedSlot
 	return evidence
 }
 

@@ -1,4 +1,4 @@
-# N541: too little load is shed
+# Three sites return just before a rise, and two of them coordinate its slot.
 name: campaign-330000141
 controllers: 7
 max_faults: 2
