@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"fmt"
 	"syscall"
 	"testing"
@@ -34,4 +35,27 @@ func TestAuditLogSurvivesRestart(t *testing.T) {
 	c.waitForLiveness(0, true)
 	c.submitProposal(0)
 	testutil.RequireEqual(t, "entries", c.listAuditSummaries(0), []string{"local propose accepted", "local withdraw accepted", "local propose accepted"})
+}
+
+func TestAllControllersLogAnAbsentReleaseWithTheSameSlot(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	c.startAll(nil)
+	var originSlot int64
+	_, err := c.getClient(0).ReleaseAbsentHolds(t.Context())
+	testutil.RequireNoError(t, err)
+	for id := range 3 {
+		var slots []int64
+		testutil.WaitUntil(t, conditionTimeout, "the release is logged", func() bool {
+			page, err := c.getClient(id).ListAuditEntries(t.Context(), client.AuditQuery{Count: client.MaxAuditEntries})
+			testutil.RequireNoError(t, err)
+			for _, entry := range page.Entries {
+				if entry.Action == client.AuditReleaseAbsent && entry.Outcome == client.AuditDecided {
+					slots = append(slots, entry.Slot)
+				}
+			}
+			return len(slots) > 0
+		})
+		originSlot = cmp.Or(originSlot, slots[0])
+		testutil.RequireEqual(t, "logged slots", slots, []int64{originSlot})
+	}
 }

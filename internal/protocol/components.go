@@ -27,6 +27,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/repair/statetransfer"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/terms"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/actuation"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/broadcast"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/certification"
@@ -118,6 +119,7 @@ type Engine struct {
 	// isResumePending is set from a resume command until the next timely decision.
 	isResumePending bool
 
+	commands       shedding.CommandObserver
 	deferredDeltas []deferredDelta
 
 	timed []timed

@@ -56,8 +56,8 @@ func (e *Engine) observeValue(decide *wire.Decide) {
 	if state.GetSlot() != decide.Slot {
 		state = new(shedding.DecodeState(decide.Slot, decide.Value))
 	}
-	if command := state.GetAppliedCommand(); command != nil {
-		e.ctx.Emit(model.Event{Kind: model.EventCommandApplied, Slot: decide.Slot, Command: command})
+	for _, command := range e.commands.ListApplied(state) {
+		e.ctx.Emit(model.Event{Kind: model.EventCommandApplied, Slot: decide.Slot, Command: &command})
 	}
 	for _, result := range results {
 		event := model.Event{Kind: model.EventCommandDone, Slot: result.Slot, CommandID: result.ID, CommandError: result.Error}

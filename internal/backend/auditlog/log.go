@@ -42,7 +42,7 @@ type Log struct {
 	lastSequence        int64
 	refreshes           refreshFilter
 	health              Health
-	// copiedSlots holds the slots of the last commands that RecordCopy has recorded.
+	// copiedSlots holds Command.Slot, which is unique, of the last commands that RecordCopy has recorded.
 	copiedSlots []model.Slot
 	// commandsSynced is closed and replaced each time the queue of commands becomes empty.
 	commandsSynced chan struct{}
