@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -36,6 +37,16 @@ func TestTokensPermitOneFirstStartAndResumeEndsTheWaitAfterALoss(t *testing.T) {
 }
 
 func TestRestoredDirectoriesCountForNoQuorumUntilTheyHaveCaughtUp(t *testing.T) {
+	for name, script := range map[string]string{
+		"new directory":  `mv "$0" "$0.backup"; cp -r "$0.backup" "$0"`,
+		"existing files": `cp -r "$0" "$0.backup"; cp -r "$0.backup/." "$0"`,
+	} {
+		t.Run(name, func(t *testing.T) { checkRestoredDirectories(t, script) })
+	}
+}
+
+// checkRestoredDirectories runs restoreScript with each data directory as $0.
+func checkRestoredDirectories(t *testing.T, restoreScript string) {
 	const size, absentID = 5, 4
 	cluster := newTestCluster(t, size, 2)
 	restartOthers := func(prepareDirectory func(path string)) {
@@ -62,14 +73,21 @@ func TestRestoredDirectoriesCountForNoQuorumUntilTheyHaveCaughtUp(t *testing.T) 
 	waitUntilMarked()
 	cluster.processes[absentID].stop(syscall.SIGKILL)
 	restartOthers(func(path string) {
-		testutil.RequireNoError(t, os.Rename(path, path+".backup"))
-		testutil.RequireNoError(t, os.CopyFS(path, os.DirFS(path+".backup")))
+		testutil.RequireNoError(t, exec.Command("sh", "-ec", restoreScript, path).Run())
 	})
 	cluster.waitForLiveness(0, false)
 	testutil.WaitUntil(t, conditionTimeout, "the status names the copies", func() bool {
 		return strings.Contains(cluster.getStatus(0).Reason, "restored from a copy")
 	})
 	cluster.startController(absentID, nil)
+	waitUntilMarked()
+	// A chown while the controllers run must not make the next start wait.
+	time.Sleep(200 * time.Millisecond)
+	for id := range size {
+		for _, name := range storage.ListVoteFileNames() {
+			testutil.RequireNoError(t, os.Chown(filepath.Join(cluster.getPath("data", id), name), os.Getuid(), os.Getgid()))
+		}
+	}
 	waitUntilMarked()
 	cluster.processes[absentID].stop(syscall.SIGKILL)
 	restartOthers(func(string) {})

@@ -70,8 +70,8 @@ type Node struct {
 	reportSyncs                       reportSyncs
 	// firstStartToken, unless empty, must be removed before the first write to the vote log. Only runVoteSyncs changes it.
 	firstStartToken config.FirstStartToken
-	// directoryMarking follows the first write to the vote log, which shows that the acceptor has caught up.
-	directoryMarking sync.Once
+	// Only runVoteSyncs uses these results of markDirectory.
+	isDirectoryMarked, hasMarkingFailed bool
 	// hasDiskFailed changes only under the mutex.
 	hasDiskFailed atomic.Bool
 	// storedConflictCount counts the conflicts that the history found, and the engine did not.

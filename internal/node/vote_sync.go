@@ -81,14 +81,24 @@ func (n *Node) syncPendingVotes(batch *voteBatch) (isSynced bool) {
 		}
 	})
 	if err == nil {
-		n.directoryMarking.Do(n.markDirectory)
+		n.markDirectory()
 	}
 	return err == nil
 }
 
+// markDirectory follows each append to the vote log, which shows that the acceptor has caught up. If another program
+// has changed the vote files meanwhile, as chown does, it replaces them, so that the next start can trust them.
 func (n *Node) markDirectory() {
-	if err := storage.MarkOriginalDirectory(n.options.DataDirectory); err != nil {
-		n.logger.Warn("a restored copy of the data directory may not be recognized", "error", err)
+	directory := n.options.DataDirectory
+	if n.hasMarkingFailed {
+		return
+	}
+	if n.isDirectoryMarked && (!storage.HasUnstampedVoteFile(directory) || n.store.RewriteVoteLog() != nil) {
+		return
+	}
+	err := storage.MarkOriginalDirectory(directory)
+	if n.isDirectoryMarked, n.hasMarkingFailed = err == nil, err != nil; err != nil {
+		n.logger.Warn("the data directory may not be distinguished from a restored copy", "error", err)
 	}
 }
 

@@ -15,35 +15,35 @@ import (
 //	0 seconds (8) | 8 nanoseconds (4)
 const BirthMarkerName = "birth"
 
-// readBirthTime returns nil if the file does not exist, or its file system records no birth time.
+// readBirthTime returns zeros if the file does not exist, or its file system records no birth time.
 func readBirthTime(path string) []byte {
 	var status unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
-		return nil
+		status.Btime = unix.StatxTimestamp{}
 	}
 	return byteOrder.AppendUint32(byteOrder.AppendUint64(nil, uint64(status.Btime.Sec)), status.Btime.Nsec)
 }
 
-// IsCopiedDirectory reports whether directory is a copy of one that MarkOriginalDirectory has marked.
-// Without a readable marker, it returns false.
+// IsCopiedDirectory reports whether directory is a copy of one that MarkOriginalDirectory has marked, or another
+// program has changed its vote files since. Without a readable marker, it returns false.
 func IsCopiedDirectory(directory string) bool {
 	path := filepath.Join(directory, BirthMarkerName)
 	contents, _ := os.ReadFile(path)
 	recorded, isIntact := decodeCheckedFile(BirthMarkerName, contents)
-	actual := readBirthTime(path)
-	return isIntact && actual != nil && !bytes.Equal(recorded, actual)
+	return isIntact && (!bytes.Equal(recorded, readBirthTime(path)) || HasUnstampedVoteFile(directory))
 }
 
 // MarkOriginalDirectory makes IsCopiedDirectory false for directory, and true for later copies of it.
-// It does not sync, because a power cut that loses the write leaves the result of the previous start.
+// It does not sync the marker, because a power cut that loses the write leaves the result of the previous start.
 func MarkOriginalDirectory(directory string) error {
+	if err := stampVoteFiles(directory); err != nil {
+		return err
+	}
 	path := filepath.Join(directory, BirthMarkerName)
 	file, err := OSFS{}.OpenFile(path, true)
 	if err != nil {
 		return err
 	}
-	if birthTime := readBirthTime(path); birthTime != nil {
-		_, err = file.WriteAt(encodeCheckedFile(BirthMarkerName, birthTime), 0)
-	}
+	_, err = file.WriteAt(encodeCheckedFile(BirthMarkerName, readBirthTime(path)), 0)
 	return errors.Join(err, file.Close())
 }

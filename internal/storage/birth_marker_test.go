@@ -25,14 +25,3 @@ func TestBirthMarkerDistinguishesACopiedDirectoryFromARenamedOne(t *testing.T) {
 	testutil.RequireNoError(t, storage.MarkOriginalDirectory(copied))
 	testutil.RequireEqual(t, "marked directory is a copy", storage.IsCopiedDirectory(copied), false)
 }
-
-// rsync -a skips the unchanged marker, and replaces each changed file by a new one with the backup's modification time.
-func TestKnownIssueRestoreOverTheOldFilesIsNotRecognized(t *testing.T) {
-	directory, backupTime := t.TempDir(), time.Now().Add(-time.Hour)
-	testutil.RequireNoError(t, storage.MarkOriginalDirectory(directory))
-	for _, name := range []string{"votes-0", "votes-1"} {
-		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
-		testutil.RequireNoError(t, os.Chtimes(filepath.Join(directory, name), backupTime, backupTime))
-	}
-	testutil.ExpectFailure(t, "N305", "directory is a copy", storage.IsCopiedDirectory(directory), false, true)
-}

@@ -156,6 +156,9 @@ func (fs OSFS) OpenFile(path string, create bool) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	if isVoteFile(filepath.Base(path)) {
+		return stampedFile{osFile{file}}, nil
+	}
 	return osFile{file}, nil
 }
 
@@ -167,7 +170,12 @@ type readOnlyFile struct {
 func (f readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, f.writeErr }
 
 // RenameFile implements FS.
-func (OSFS) RenameFile(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+func (OSFS) RenameFile(oldPath, newPath string) error {
+	if isVoteFile(filepath.Base(newPath)) && hasWriteStamp(newPath) {
+		_ = setWriteStamp(oldPath) // Without the stamp the directory counts as a copy, which is safe.
+	}
+	return os.Rename(oldPath, newPath)
+}
 
 // RemoveFile implements FS.
 func (OSFS) RemoveFile(path string) error { return os.Remove(path) }
