@@ -54,7 +54,10 @@ func (s *service) runWrite(request *http.Request, proposal model.ProposalRequest
 	write.Proposal = proposal
 	var confirmation backend.Confirmation
 	err = s.writeGuard.RunWrite(s.backend.GetSourceMap().GetOrderKey(proposal.Source), write, func() (err error) {
-		confirmation, err = applyWrite()
+		// The probe of the client can have outlasted the request's lifetime.
+		if err = s.checkWriteAge(request); err == nil {
+			confirmation, err = applyWrite()
+		}
 		return err
 	})
 	if errors.Is(err, inbound.ErrOrderUnknown) {

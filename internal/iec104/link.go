@@ -107,10 +107,7 @@ func (l *link) readFrames(ctx context.Context) {
 		// On this goroutine, the waits delay no report.
 		isCommand := len(frame.ASDU) >= asduHeaderBytes && requestTypes[asdu.TypeID(frame.ASDU[0])].isControl
 		if isCommand && time.Since(probedAt) >= inbound.MinRetransmissionTimeout && !(inbound.Write{Connection: l.connection.Conn}).IsCurrent() {
-			l.requestProbe(ctx)
-			probeEndOffset := l.connection.GetWrittenByteCount()
-			l.connection.WaitForPendingClose()
-			l.connection.WaitForAcknowledgement(probeEndOffset)
+			l.connection.ProbeClient(func() { l.requestProbe(ctx) })
 			probedAt = time.Now()
 		} else if isCommand {
 			l.connection.WaitForPendingClose()

@@ -17,8 +17,11 @@ const (
 	// closeWaitMargin covers the queues and the retransmitted segments that can precede a FIN.
 	closeWaitMargin = 20 * time.Millisecond
 	maxCloseWait    = 500 * time.Millisecond
-	// maxRetransmissionWait bounds the time for which a write waits for the server's own retransmissions.
-	maxRetransmissionWait = time.Second
+	// maxRetransmissionTimeout bounds TCP's backoff, and so the wait of a write after a network failure has ended.
+	// It is the lowest value that the kernel accepts.
+	maxRetransmissionTimeout = time.Second
+	// unreachableClientTimeout equals the keep-alive timeout of package net.
+	unreachableClientTimeout = 150 * time.Second
 	// acknowledgementPollInterval is needed because no socket event signals an acknowledgement.
 	acknowledgementPollInterval = 5 * time.Millisecond
 )
@@ -56,7 +59,15 @@ func newConn(listener *Listener, socket *net.TCPConn, host netip.Addr) *Conn {
 	if info := c.readTCPInfo(); info.Total_retrans == 0 {
 		c.openedAt = time.Now().Add(-time.Duration(info.Last_data_sent)*time.Millisecond - time.Duration(info.Rtt)*time.Microsecond)
 	}
+	c.controlSocket(limitRetransmissionBackoff)
 	return c
+}
+
+// limitRetransmissionBackoff has no effect on the backoff before Linux 6.15.
+func limitRetransmissionBackoff(descriptor int) {
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds()))
+	// By default the kernel closes a connection after 15 retransmissions, which would now take only 15 s.
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unreachableClientTimeout.Milliseconds()))
 }
 
 // GetContext returns a context that ends at Close.
@@ -113,6 +124,7 @@ func (c *Conn) isClosedByClient() bool { return c.readTCPInfo().State != unix.BP
 
 // WaitForPendingClose gives the FIN of a client that has closed the connection the time to arrive. After
 // a network failure, TCP retransmits one segment, and sends the rest only when that one is acknowledged.
+// The FIN can be lost too, so the call also waits until the client has acknowledged all that was written before it.
 func (c *Conn) WaitForPendingClose() {
 	// Whatever the client sent before the last wait has arrived during it, and nothing since has been retransmitted.
 	if probedAt := c.probedAt.Load(); probedAt != nil && time.Since(*probedAt) < MinRetransmissionTimeout {
@@ -120,35 +132,32 @@ func (c *Conn) WaitForPendingClose() {
 	}
 	// The option sends a delayed acknowledgement at once.
 	c.controlSocket(func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
-	c.waitForRoundTrips()
-	if c.readTCPInfo().Retransmits > 0 {
-		c.WaitForAcknowledgement(c.GetWrittenByteCount())
-	}
+	byteCount := c.GetWrittenByteCount()
+	roundTrip := time.Duration(c.readTCPInfo().Min_rtt) * time.Microsecond
+	time.Sleep(min(2*roundTrip+closeWaitMargin, maxCloseWait))
+	c.waitForAcknowledgement(byteCount)
 	c.probedAt.Store(new(time.Now()))
 }
 
-// waitForRoundTrips lets the client's host answer a segment that has just been sent.
-func (c *Conn) waitForRoundTrips() {
-	roundTrip := time.Duration(c.readTCPInfo().Min_rtt) * time.Microsecond
-	time.Sleep(min(2*roundTrip+closeWaitMargin, maxCloseWait))
+// ProbeClient is WaitForPendingClose for a protocol in which the server can send unsolicited data, as sendProbe does.
+// A closed socket still acknowledges a duplicate of data that it has received, so a retransmitted probe is repeated.
+func (c *Conn) ProbeClient(sendProbe func()) {
+	for {
+		retransmissionCount := c.readTCPInfo().Total_retrans
+		sendProbe()
+		c.probedAt.Store(nil)
+		c.WaitForPendingClose()
+		if c.isClosedByClient() || c.readTCPInfo().Total_retrans == retransmissionCount {
+			return
+		}
+	}
 }
 
-// WaitForAcknowledgement returns when the client's host has acknowledged the first byteCount written bytes, or either
-// side has closed. A host answers data for a closed socket with a reset. After a network failure, TCP's backoff lasts
-// for seconds, so the call does not wait for a retransmission that can follow maxRetransmissionWait.
-func (c *Conn) WaitForAcknowledgement(byteCount uint64) {
-	var retransmissionCount uint8
-	for start := time.Now(); ; time.Sleep(acknowledgementPollInterval) {
-		info := c.readTCPInfo()
-		if info.State != unix.BPF_TCP_ESTABLISHED || info.Bytes_acked >= byteCount {
-			return
-		}
-		nextRetransmission := time.Since(start) + time.Duration(info.Rto)*time.Microsecond
-		if info.Retransmits > retransmissionCount && nextRetransmission > maxRetransmissionWait {
-			c.waitForRoundTrips()
-			return
-		}
-		retransmissionCount = info.Retransmits
+// waitForAcknowledgement returns when the client's host has acknowledged the first byteCount written bytes, or either
+// side has closed, at the latest after unreachableClientTimeout. A host answers new data for a closed socket with a reset.
+func (c *Conn) waitForAcknowledgement(byteCount uint64) {
+	for !c.isClosedByClient() && c.readTCPInfo().Bytes_acked < byteCount {
+		time.Sleep(acknowledgementPollInterval)
 	}
 }
 

@@ -21,6 +21,8 @@ import (
 // Flags of a TCP header. Each segment that ends a write has flagPSH.
 const flagFIN, flagPSH, flagACK = 0x01, 0x08, 0x10
 
+const flagsOffset = 13
+
 func startHTTPServer(t *testing.T, controller *backendtest.Backend) net.Addr {
 	server, err := api.Start(api.Options{Address: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)}, controller)
 	testutil.RequireNoError(t, err)
@@ -72,7 +74,6 @@ func getDescriptor(t *testing.T, connection net.Conn) (descriptor int) {
 
 // dropFlaggedSegments makes the socket drop the segments that have one of flags.
 func dropFlaggedSegments(t *testing.T, descriptor int, flags uint32) {
-	const flagsOffset = 13
 	attachFilter(t, descriptor, unix.SockFilter{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset}, unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JSET, K: flags, Jf: 1},
 		unix.SockFilter{Code: unix.BPF_RET}, unix.SockFilter{Code: unix.BPF_RET, K: math.MaxUint32})
 }
@@ -103,7 +104,7 @@ func TestAbandonedWriteDoesNotRunIfTheServersDataIsLost(t *testing.T) {
 	checkWritesWithLostServerData(t, false)
 }
 
-func TestKnownIssueAbandonedWriteRunsIfTheServersDataStaysLost(t *testing.T) {
+func TestAbandonedWriteDoesNotRunIfTheServersDataStaysLost(t *testing.T) {
 	checkWritesWithLostServerData(t, true)
 }
 
@@ -121,7 +122,7 @@ func checkWritesWithLostServerData(t *testing.T, isLossLong bool) {
 		"HTTP with a lost reply":     {model.InterfaceHTTP, true, true},
 	} {
 		for _, isClosed := range []bool{true, false} {
-			if isLossLong && (!isClosed || !test.losesNewData) {
+			if isLossLong && !test.losesNewData {
 				continue
 			}
 			t.Run(fmt.Sprint(name, " isClosed=", isClosed), func(t *testing.T) {
@@ -165,14 +166,31 @@ func checkWritesWithLostServerData(t *testing.T, isLossLong bool) {
 				}
 				waitForTCPInfo(t, server, "the reset arrives", func(info *unix.TCPInfo) bool { return info.State == unix.BPF_TCP_CLOSE })
 				time.Sleep(model.SlotDuration)
-				if isLossLong {
-					testutil.ExpectFailure(t, "N12", "proposed kW", listProposedKilowatts(f.controller), []uint32{1}, nil)
-				} else {
-					testutil.RequireEqual(t, "proposed kW", listProposedKilowatts(f.controller), nil)
-				}
+				testutil.RequireEqual(t, "proposed kW", listProposedKilowatts(f.controller), nil)
 			})
 		}
 	}
+}
+
+func TestCommandDoesNotRunIfItsMasterClosesWhileTheAcknowledgementOfTheProbeIsLost(t *testing.T) {
+	f := startProtocolFixture(t, model.InterfaceIEC104)
+	connection := fieldbustest.DialFrom(t, "127.0.0.2", f.address)
+	client, server := getDescriptor(t, connection), duplicatePeerDescriptor(t, connection)
+	_, _ = connection.Write(f.opening)
+	readUntil(t, connection, fieldbustest.DecodeHex("68 04 0b000000"))
+	time.Sleep(model.SlotDuration)
+	// This filter accepts only segments with data.
+	attachFilter(t, server, unix.SockFilter{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset},
+		unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JSET, K: flagPSH, Jt: 1},
+		unix.SockFilter{Code: unix.BPF_RET}, unix.SockFilter{Code: unix.BPF_RET, K: math.MaxUint32})
+	_, _ = connection.Write(f.oneWrite)
+	readUntil(t, connection, fieldbustest.DecodeHex("68 04 43000000"))
+	testutil.RequireNoError(t, unix.Shutdown(client, unix.SHUT_RDWR))
+	waitForTCPInfo(t, server, "the server retransmits", isRetransmitting)
+	dropFlaggedSegments(t, server, flagFIN)
+	waitForTCPInfo(t, server, "the reset arrives", func(info *unix.TCPInfo) bool { return info.State == unix.BPF_TCP_CLOSE })
+	time.Sleep(model.SlotDuration)
+	testutil.RequireEqual(t, "proposed kW", listProposedKilowatts(f.controller), nil)
 }
 
 func TestHeldWriteDoesNotReplaceOneFromAnotherHostOfItsSource(t *testing.T) {

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """The LAN fails in both directions. An IEC 104 master sends 80,000 kW, and closes after 1 s. The LAN then recovers, but loses every FIN,
-and the station's first three probes. Expected: the command does not run, because its master has closed (F10).
+and the station's data for 3 s. Expected: the command does not run, because its master has closed (F10).
 In the control the master stays connected, and its command must run."""
 from harness import *
 
@@ -22,7 +22,8 @@ if not IS_CONTROL:
 DROP_FINS = f'add rule inet probe input ip saddr {SOURCE_HOST} tcp flags & fin != 0 drop'
 DROP_DATA = f'add rule inet probe input ip daddr {SOURCE_HOST} tcp flags & psh != 0 counter drop'
 run_nft(f'flush chain inet probe input; {DROP_FINS}; {DROP_DATA}')
-wait_until(lambda: cluster.count_drops() >= 3)
+wait_until(lambda: cluster.count_drops() >= 1)
+time.sleep(3)
 run_nft(f'flush chain inet probe input; {DROP_FINS}')
 if IS_CONTROL:
     cluster.wait_for_output(KILOWATTS)
