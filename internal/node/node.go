@@ -133,9 +133,13 @@ func Open(options Options) (*Node, error) {
 	n.absentSites = lastcontact.NewTracker(n.findAbsentSites)
 	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID, Committee: storage.NewCommittee(&clusterConfig.Cluster), RewindSlot: keys.GetRewindSlot()}
 	files := migration.NewFS(&n.files, identity.Committee.Members)
+	isCopied := storage.IsCopiedDirectory(options.DataDirectory)
 	store, recovered, err := storage.Open(files, options.DataDirectory, identity, clusterConfig.Cluster.RetentionSlots)
 	if err != nil {
 		return nil, err
+	}
+	if isCopied && recovered.Disk.HasVoteLog() {
+		recovered.Disk = model.DiskCopied
 	}
 	n.store = store
 	if n.auditLog, err = auditlog.Open(options.Host.FS, options.DataDirectory, n.logger); err != nil {
@@ -161,8 +165,6 @@ func (n *Node) startEngine(start *config.Config, recovered storage.Recovered) er
 	topology := overlay.NewTopology(start.Cluster)
 	if recovered.Disk == model.DiskEmpty && topology.IsAcceptor(id) {
 		recovered.Disk = n.classifyEmptyDisk(start)
-	} else if recovered.Disk.HasVoteLog() && storage.IsCopiedDirectory(n.options.DataDirectory) {
-		recovered.Disk = model.DiskCopied
 	}
 	if !start.Cluster.Policy.IsShadow && n.store.DiscardShadowOutput() {
 		recovered.LastOutput.Kilowatts = 0

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,12 +26,44 @@ func readBirthTime(path string) []byte {
 }
 
 // IsCopiedDirectory reports whether directory is a copy of one that MarkOriginalDirectory has marked, or another
-// program has changed its vote files since. Without a readable marker, it returns false.
+// program has changed its vote files since.
 func IsCopiedDirectory(directory string) bool {
 	path := filepath.Join(directory, BirthMarkerName)
 	contents, _ := os.ReadFile(path)
 	recorded, isIntact := decodeCheckedFile(BirthMarkerName, contents)
-	return isIntact && (!bytes.Equal(recorded, readBirthTime(path)) || HasUnstampedVoteFile(directory))
+	if !isIntact {
+		return hasBackdatedVoteLog(directory)
+	}
+	return !bytes.Equal(recorded, readBirthTime(path)) || HasUnstampedVoteFile(directory)
+}
+
+// hasBackdatedVoteLog recognizes a restored directory of an earlier release, which has neither a marker nor
+// write stamps, if the restore has preserved the modification times.
+func hasBackdatedVoteLog(directory string) bool {
+	// A rename sets the change time of a new vote file one sync after its modification time.
+	const maxSyncDuration = time.Second
+	var modifiedAt, changedAt int64
+	for _, name := range voteFileNames {
+		var status unix.Stat_t
+		if unix.Stat(filepath.Join(directory, name), &status) == nil && !hasStampSignature(&status) {
+			modifiedAt, changedAt = max(modifiedAt, status.Mtim.Nano()), max(changedAt, status.Ctim.Nano())
+		}
+	}
+	return time.Duration(changedAt-modifiedAt) > maxSyncDuration
+}
+
+// preserveCopyEvidence keeps the result of IsCopiedDirectory when the file at newPath replaces the vote file at path.
+func preserveCopyEvidence(path, newPath string) error {
+	if hasWriteStamp(path) {
+		_ = setWriteStamp(newPath) // Without the stamp the directory counts as a copy, which is safe.
+		return nil
+	}
+	directory := filepath.Dir(path)
+	if !hasBackdatedVoteLog(directory) {
+		return nil
+	}
+	// No birth time equals this payload.
+	return ReplaceFile(OSFS{}, filepath.Join(directory, BirthMarkerName), encodeCheckedFile(BirthMarkerName, []byte{0}))
 }
 
 // MarkOriginalDirectory makes IsCopiedDirectory false for directory, and true for later copies of it.

@@ -171,8 +171,10 @@ func (f readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, f.writeErr
 
 // RenameFile implements FS.
 func (OSFS) RenameFile(oldPath, newPath string) error {
-	if isVoteFile(filepath.Base(newPath)) && hasWriteStamp(newPath) {
-		_ = setWriteStamp(oldPath) // Without the stamp the directory counts as a copy, which is safe.
+	if isVoteFile(filepath.Base(newPath)) {
+		if err := preserveCopyEvidence(newPath, oldPath); err != nil {
+			return err
+		}
 	}
 	return os.Rename(oldPath, newPath)
 }

@@ -23,9 +23,12 @@ const (
 	maxStampDelay = 100 * time.Millisecond
 )
 
+func hasStampSignature(status *unix.Stat_t) bool {
+	return time.Duration(status.Mtim.Nano())%time.Millisecond == stampSignature
+}
+
 func isStamped(status *unix.Stat_t) bool {
-	modifiedAt, changedAt := time.Duration(status.Mtim.Nano()), time.Duration(status.Ctim.Nano())
-	return modifiedAt%time.Millisecond == stampSignature && (changedAt-modifiedAt).Abs() <= maxStampDelay
+	return hasStampSignature(status) && time.Duration(status.Ctim.Nano()-status.Mtim.Nano()).Abs() <= maxStampDelay
 }
 
 func hasWriteStamp(path string) bool {
@@ -83,7 +86,7 @@ func stampVoteFiles(directory string) error {
 		if err := errors.Join(setWriteStamp(path), file.Sync(), file.Close(), unix.Stat(path, &status)); err != nil {
 			return fmt.Errorf("set the modification time of %s: %w", path, err)
 		}
-		if time.Duration(status.Mtim.Nano())%time.Millisecond != stampSignature {
+		if !hasStampSignature(&status) {
 			return fmt.Errorf("the file system of %s does not store times in nanoseconds", path)
 		}
 	}

@@ -62,6 +62,20 @@ func TestRestoreOverTheExistingFilesIsRecognizedUntilTheDirectoryIsMarked(t *tes
 	}
 }
 
+func TestRestoredDirectoryWithoutAMarkerIsRecognizedByItsTimes(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "data")
+	store := openStoreOnDisk(t, directory)
+	testutil.RequireNoError(t, store.AppendVotes(1, nil))
+	testutil.RequireNoError(t, store.Close())
+	testutil.RequireEqual(t, "is a copy before the restore", storage.IsCopiedDirectory(directory), false)
+	runBesideDirectory(t, directory, "tar cf backup.tar --mtime='1 minute ago' data; tar xf backup.tar")
+	testutil.RequireEqual(t, "is a copy after the restore", storage.IsCopiedDirectory(directory), true)
+	testutil.RequireNoError(t, openStoreOnDisk(t, directory).Close())
+	testutil.RequireEqual(t, "is a copy after a restart", storage.IsCopiedDirectory(directory), true)
+	testutil.RequireNoError(t, storage.MarkOriginalDirectory(directory))
+	testutil.RequireEqual(t, "is a copy after marking", storage.IsCopiedDirectory(directory), false)
+}
+
 func TestAppendsCompactionsAndRestartsKeepADirectoryOriginal(t *testing.T) {
 	store, directory := openMarkedStore(t)
 	votes := make([]model.Vote, storage.MaxVotesPerAppend)

@@ -49,4 +49,18 @@ where the loss ends within that second, and the script fails on 1fb2fd03. An HTT
 | Treat a release as a write of every source | Not built: it would close every Modbus connection at each release |
 
 On Modbus and HTTP without unacknowledged data, the rest is the pair of runs under "A lost FIN", and docs/guarantees.md states it.
-With such data, a longer wait would tell the runs apart, at the cost of N291. That part remains a known issue: `TestKnownIssueAbandonedWriteRunsIfTheServersDataStaysLost`.
+With such data, a longer wait tells the runs apart.
+
+## The wait without a bound
+
+A write now waits until all earlier data is acknowledged, or the connection ends. All figures are from real sockets on Linux 7.3.
+
+| Change | Effect by itself |
+|---|---|
+| No bound of 1 s | The four cases of `TestAbandonedWriteDoesNotRunIfTheServersDataStaysLost` pass, and the script does with its loss of 3 s. Alone, it is what caused N291 |
+| `TCP_RTO_MAX_MS` of 1 s | N291's command acts 0.72 s after it is sent, in one run. It took 6.2 s with the full backoff, and 0.5 s without a wait |
+| `TCP_USER_TIMEOUT` of 150 s | Keeps that cap from closing every connection after a failure of 15 s (computed from `tcp_retries2`) |
+| IEC 104 repeats a retransmitted probe | A master can read the probe, and close while its acknowledgement is lost. Its host acknowledges the duplicate, and resets only at new data |
+
+The option needs Linux 6.15. On older kernels N291's delay is back, because waiting is preferred to a wrong action.
+Modbus and HTTP have no probe to repeat. If the client has read the earlier reply, the server sees the pair of runs under "A lost FIN" again.

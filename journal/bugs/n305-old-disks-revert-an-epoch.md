@@ -29,10 +29,27 @@ A cluster that decides makes such an acceptor current with its next decision, as
 The lab and the audit delete the marker from their old disks, so that they still test the quorums.
 The tests are in `copied_disks_test.go`, and `TestRestoredDirectoriesCountForNoQuorumUntilTheyHaveCaughtUp` runs real processes.
 
-## The limit
+## A restore over the existing files
 
-A restore that overwrites the files in place, or skips the unchanged marker, is not recognized, although the birth or change times of the vote files show it.
-That remains a known issue: `TestKnownIssueRestoreOverTheOldFilesIsNotRecognized`. A fix must read those times before a start replaces the files, and store the result.
+Such a restore overwrites the marker in place, or skips it, so only the times of the vote files show it.
+
+| Evidence | Verdict |
+|---|---|
+| The marker stores the vote files' birth times | Misses `cp` and `rsync --inplace`, which keep the inodes |
+| It stores their change times at a stop | Every crash would look like a restore |
+| It stores a lease on their change times | One more sync per lease, and a restore within the lease is missed |
+| Each append stores its time | Changes the format, and compares the process's clock with the file system's |
+| The change time is far from the modification time | Misses `cp` without `-p`. Kept for directories of earlier releases, which have nothing else |
+| That, and each write leaves fixed digits in the modification time | **Chosen.** Both times are in one inode, so a power cut keeps them together. It costs six system calls per append, and no sync |
+
+A start, a rewind and a migration all replace the vote files. `OSFS` passes a stamp on and never adds one, so none of them hides a restore.
+`write_stamp_test.go` runs 12 forms of `rsync`, `cp`, `mv` and `tar`. The marker alone recognized one of them.
+
+Two events are mistaken for a restore: a crash in the microseconds between a write and its stamp, and a `chown` or `chmod` of a stopped controller's files,
+which leaves the same times as `cp -a`. Such an acceptor catches up from the next decision. If most are affected, the cluster needs all acceptors, or `resume`.
+A running acceptor rewrites its log from memory after such a change, or a `chown` would still count at a power cut months later.
+
+## The limit
 
 A snapshot of the file system or the machine keeps all times. For that, the two runs above remain equal. The third disk assumption states that limit, and this scenario shows it:
 
