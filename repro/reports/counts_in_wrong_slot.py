@@ -1,8 +1,16 @@
 #!/usr/bin/python3
 """Controllers are paused for 230 ms in turn, so that they send shortly before a slot boundary. A packet socket counts the datagrams by their own timestamps.
 Expected (G10; "a datagram belongs to the slot in which it was sent"): each complete total equals that count. --control omits the pauses."""
-from harness import *
 import collections
+import signal
+import socket
+import struct
+import time
+
+from harness.cluster import Cluster
+from harness.http_client import require_success
+from harness.script import IS_CONTROL, report_result
+from harness.timing import get_slot, sleep_until_offset, start_thread
 
 SO_TIMESTAMPNS, SO_RCVBUFFORCE = 35, 33
 capture = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800))
@@ -33,9 +41,8 @@ def count_datagrams():
 
 start_thread(count_datagrams)
 cluster = Cluster(16, 4)
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(0)
-require_success(cluster.put_proposal(0, 50000))
+cluster.start_and_wait_for_output(0)
+require_success(cluster.http.put_proposal(0, 50000))
 time.sleep(3)
 first_slot = get_slot()
 for index in range(30):
@@ -49,7 +56,7 @@ last_slot = get_slot()
 time.sleep(2)
 dropped_count = struct.unpack('II', capture.getsockopt(263, 6, 8))[1]
 assert dropped_count == 0, f'the packet socket dropped {dropped_count} packets, expected 0'
-totals = {row['slot']: row['counts']['datagrams'] for row in cluster.get_json(0, f'/v1/slots?from={first_slot}&to={last_slot}')['slots'] if row['counts']['complete']}
+totals = {row['slot']: row['counts']['datagrams'] for row in cluster.http.list_slots(0, first_slot, last_slot) if row['counts']['complete']}
 assert len(totals) > 30, f'{len(totals)} slots have complete counts, expected more than 30'
 errors = [(slot - first_slot, total, certain_counts[slot], possible_counts[slot]) for slot, total in totals.items() if not certain_counts[slot] <= total <= possible_counts[slot]]
 print(f'(slot, reported, sent at least, sent at most): {errors[:8]}')
