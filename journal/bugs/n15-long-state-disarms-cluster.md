@@ -4,7 +4,7 @@
 - **Symptom:** after 32 blocks and unblocks, 40 controllers on 96 kbit/s had mostly invalid outputs, and commands failed.
 - **Cause:** every vote carries the state, which took 3 bytes for each unblock. A slot then took longer than 250 ms, and the backlog grew. [Skipped slots](../skipped-slots.md) only softened that.
 - **Fix:** the blocked, unblocked and waived sites have exponential Golomb codes where that is shorter. A leading zero byte, which no earlier list has, marks that form, so stored states need no migration. The longest state now fits without shortening the age of an unblock.
-- **Tests:** `TestStateStaysShortWhileTheMostSitesAreBlockedAndUnblocked`, in which the longest state falls from 101 to 33 bytes; repro/knowledge/large_state_disarms_cluster.py.
+- **Tests:** `TestStateStaysShortWhileTheMostSitesAreBlockedAndUnblocked`, in which the longest state falls from 101 to 33 bytes; repro/links/large_state_disarms_cluster.py.
 - **Cost:** a second form of three lists.
 
 | Valid outputs, simulated with one seed | Before | After |

@@ -1,6 +1,6 @@
 # N154: one stall of the network raised the action delay for 4 s
 
-- **Found by** CI: `knowledge/recovered_link_stays_slow` got an action delay of 2, with sites 0 to 5 and 9 weak, 30 s after its links were repaired.
+- **Found by** CI: `links/recovered_link_stays_slow` got an action delay of 2, with sites 0 to 5 and 9 weak, 30 s after its links were repaired.
 - **Symptom:** 4 of 12 copies on three cores failed in that way. The delayed sites are 17 to 19, and in the six traces that were read they recovered within 6 s.
   The weak acceptors had slow disks, which does not change the action delay. It had risen again because another site reported 15 to 44 ms.
 - **Cause:** the script's forwarder, a Python process, waited 30 ms or more for a core, and then delivered the datagrams of many peers at once.

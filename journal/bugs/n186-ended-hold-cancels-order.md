@@ -5,7 +5,7 @@
 - **Cause:** the floor still awaited its census. So the output equalled the demand in the order's slot, which ended the authorization.
 - **Fix:** while only the floor keeps the output up, the authorization and the order last until the census of the order's slot, and then while each census shows less than the floor.
 - **Wrong guess:** the first draft let the rule of [N106](n106-last-step-waits-for-a-census.md) continue that wait through an outage, so a hold that ended long after the order was restored too. That rule now needs a step after the command.
-- **Tests:** `TestOrderLowersTheOutputBelowAHoldThatHasJustEnded`, `TestOrderAuthorizesNoFallBelowAHoldThatEndsAfterIt`; repro/knowledge/ended_hold_cancels_order.py.
+- **Tests:** `TestOrderLowersTheOutputBelowAHoldThatHasJustEnded`, `TestOrderAuthorizesNoFallBelowAHoldThatEndsAfterIt`; repro/policy/ended_hold_cancels_order.py.
 - **Cost:** no new field. The census may be 2 slots late, so a hold that ends in those slots can count as ended before the order.
 - **Open:** if an outage prevents that census, the load stays shed until another command. A hold that ended just before the order and one that ended during the outage leave the same decisions and censuses.
   For the same reason, an order within a dropped rise (N225) falls to its value below a hold that ends later in the outage. `TestKnownIssueOutageHidesWhetherAHoldEndedBeforeAnOrder` has both.

@@ -6,5 +6,5 @@
 - **Fix:** such a repetition has its own ID. It waits for the change before it, and for the decision before its own first slot. If a decision ends the run, the acknowledgements so far are discarded, and the write is replicated anew.
   That also covers a rewrite beside another source's unconfirmed change, which had the same gap.
 - **Rejected:** treating each such repetition as a change. A master that writes in every slot would then cause replication in every slot, for good.
-- **Tests:** `TestRepetitionOfAnUnconfirmedWriteOutlastsAMissedRelease`; `knowledge/repeat_confirmed_after_missed_release` in repro/.
+- **Tests:** `TestRepetitionOfAnUnconfirmedWriteOutlastsAMissedRelease`; `commands/repeat_confirmed_after_missed_release` in repro/.
 - **Cost:** the repetition can wait for one more decision.

@@ -16,7 +16,7 @@ So a link that becomes asymmetric later fences its site once, briefly, when the 
 
 **Cost:** such a link is scheduled as if both directions were slow, which raises the action delay.
 
-**Tests:** `TestMeterSchedulesTheSlowerDirectionIfTheClockFrameShowsIt`; `repro/knowledge/one_way_delay_fences_site.py`.
+**Tests:** `TestMeterSchedulesTheSlowerDirectionIfTheClockFrameShowsIt`; `repro/clocks/one_way_delay_fences_site.py`.
 
 ## A corrected clock: fixed by serving both times
 
@@ -39,7 +39,7 @@ And the step shrank between setting a timer and its expiry, so a read and the ev
 | Keep the time from before the step | A corrected site would go on showing valid outputs 45 ms early |
 | Accept the reading nearer to the frame's middle | It accepts more wrong steps, and helps only if the step exceeds the asymmetry |
 
-**Tests:** `TestStepOnAnAsymmetricLinkIsVerifiedWithBothTimesUntilAFrameExcludesOne`, `TestOutputIsValidOnlyByBothTimesOfAnUnprovenStep`; `repro/knowledge/corrected_clock_stays_fenced.py`.
+**Tests:** `TestStepOnAnAsymmetricLinkIsVerifiedWithBothTimesUntilAFrameExcludesOne`, `TestOutputIsValidOnlyByBothTimesOfAnUnprovenStep`; `repro/clocks/corrected_clock_stays_fenced.py`.
 
 **Cost:** after a true correction on a link that is too slow to prove it, that site's output is invalid around each change for the size of the step, less 4 ms, and can change that much later.
 This shrinks by 1 ms in 10 s, and ends at 12 ms: after 290 s for a step of 45 ms.

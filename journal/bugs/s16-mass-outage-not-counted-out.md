@@ -8,7 +8,7 @@
 
 **Measured (simulated):** 0 of 4 seeds recovered before, and 30 of 30 after. No cost was seen.
 
-**Tests:** `TestOverTwoThirdsThatFailAtOnceAreCountedOut`; `repro/knowledge/mass_outage_never_counted_out.py`.
+**Tests:** `TestOverTwoThirdsThatFailAtOnceAreCountedOut`; `repro/links/mass_outage_never_counted_out.py`.
 
 ## The second round
 

@@ -11,4 +11,4 @@
 
 **Cost:** up to 2 datagrams in 5 slots for each slow link.
 
-**Tests:** `TestActionDelayFallsAfterTheSiteOfASlowLinkHasCrashed`, `TestSlowLinkWithoutRoundTripsRequestsThem`; two scripts in `repro/knowledge/`.
+**Tests:** `TestActionDelayFallsAfterTheSiteOfASlowLinkHasCrashed`, `TestSlowLinkWithoutRoundTripsRequestsThem`; two scripts in `repro/links/`.

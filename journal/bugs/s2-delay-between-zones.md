@@ -20,4 +20,4 @@ It now does so only while slots are late and unmarked, or the roster records a d
 
 **Cost:** a controller with a measured delay and no traffic across zones makes one more round trip in 5 slots.
 
-**Tests:** `TestDelayBetweenZonesIsDiscovered`; `repro/knowledge/slow_trunks_fence_cluster.py`.
+**Tests:** `TestDelayBetweenZonesIsDiscovered`; `repro/links/slow_trunks_fence_cluster.py`.

@@ -5,20 +5,26 @@ Trigger: 7 controllers whose links have an undeclared one-way delay of 150 ms, w
 Control: 100 ms.
 Expected: a proposal or a withdrawal that is repeated for 20 s each gets 200.
 """
-from harness import *
+import collections
+import time
+
+from harness.cluster import Cluster
+from harness.links import LinkRule, Network
+from harness.script import IS_CONTROL, report_result
+from harness.settings import HTTP_ONLY_SHORT_TIMEOUT
+from harness.timing import measure_wait
 
 network = Network()
-cluster = Cluster(7, 2)
-network.set_rules([{'delay_ms': 100 if IS_CONTROL else 150}])
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(0)
+cluster = Cluster(7, 2, clients=HTTP_ONLY_SHORT_TIMEOUT)
+network.set_rules([LinkRule(delay_ms=100 if IS_CONTROL else 150)])
+cluster.start_and_wait_for_output(0)
 time.sleep(8)
 replies = []
 
 
 def is_confirmed(method, body=None):
-    status, reply = cluster.send_request(6, method, '/v1/proposal', body, timeout_s=5)
-    replies.append((method, status, reply.get('error'), cluster.get_status(6)['output']['valid']))
+    status, reply = cluster.http.send_request(6, method, '/v1/proposal', body, timeout_s=5)
+    replies.append((method, status, reply.get('error'), cluster.http.get_status(6)['output']['valid']))
     return status == 200
 
 

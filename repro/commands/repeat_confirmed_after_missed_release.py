@@ -3,37 +3,36 @@
 controller gets 200. The master then repeats its write, as documented, and that is confirmed. The site crashes directly after the confirmation.
 Expected (docs/guarantees.md#requests): a hold that was written and confirmed after the release keeps the output at 80,000 kW.
 --control omits the delay."""
-from harness import *
+import socket
+import time
 
-MODBUS_PORT = 15500
+from harness.cluster import Cluster
+from harness.links import LinkRule, Network
+from harness.modbus import write_on_connection
+from harness.script import IS_CONTROL, report_result
+from harness.settings import HTTP_ONLY_SHORT_TIMEOUT, MODBUS_PORT
+from harness.timing import sleep_until_offset, start_thread
+
 network = Network()
-cluster = Cluster(12, 2)
+cluster = Cluster(12, 2, clients=HTTP_ONLY_SHORT_TIMEOUT)
 site, observer = cluster.list_others(cluster.committee)[-1], cluster.committee[0]
 cluster.start_nodes(cluster.list_others([site]))
-cluster.processes[site] = subprocess.Popen([cluster.binary, 'node', '--config', cluster.cluster_file, '--id', str(site), '--data-dir', f'{cluster.directory}/data{site}',
-                                            '--modbus-listen', f'127.0.0.1:{MODBUS_PORT}'], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+cluster.start_nodes([site], flags=['--modbus-listen', f'127.0.0.1:{MODBUS_PORT}'])
 cluster.wait_for_output(0)
 time.sleep(3)
 master, release_replies = socket.create_connection(('127.0.0.1', MODBUS_PORT), 5), []
 
 
-def write_proposal(kilowatts):
-    """Return 0 if the write is confirmed, or the exception code."""
-    master.sendall(struct.pack('>HHHBBHHBI', 1, 0, 11, 1, 16, 0, 2, 4, kilowatts))
-    reply = master.recv(300)[7:]
-    return 0 if reply[0] == 16 else reply[1]
-
-
 def send_release(slot):
     time.sleep(slot / 4 - 0.12 - time.time())
-    release_replies.append(cluster.send_request(observer, 'POST', '/v1/release'))
+    release_replies.append(cluster.http.send_request(observer, 'POST', '/v1/release'))
 
 
 first_slot = sleep_until_offset(170)
 if not IS_CONTROL:
-    network.set_rules([{'receivers': {site}, 'delay_ms': 550}])
+    network.set_rules([LinkRule(receivers={site}, delay_ms=550)])
 release_thread = start_thread(send_release, first_slot + 4)
-first_code = write_proposal(80000)
+first_code = write_on_connection(master, 80000)
 release_thread.join()
 assert release_replies[0][0] == 200, f'release_replies={release_replies}'
 repeat_codes = []
@@ -42,9 +41,9 @@ while 0 not in repeat_codes:
     if repeat_codes:
         network.set_rules([])
         time.sleep(0.25)
-    repeat_codes.append(write_proposal(80000))
+    repeat_codes.append(write_on_connection(master, 80000))
 cluster.kill_nodes([site])
 time.sleep(4)
-output = cluster.get_status(observer)['output']
+output = cluster.http.get_status(observer)['output']
 report_result(output['setpoint_kw'] != 80000, f'expected output_kw=80000 after a confirmed write that followed the release; got output_kw={output["setpoint_kw"]} '
               f'valid={output["valid"]} first_code={first_code} repeat_codes={repeat_codes}')
