@@ -1,6 +1,6 @@
 # D9: a power cut brought back the previous output
 
-- **Found by:** a model's reading of journal/field-interfaces.md. `consensus/power_cut_restores_output` reproduces it by shutting down an ext4 file system without a flush.
+- **Found by:** a model's reading of journal/field-interfaces.md. `disks/power_cut_restores_output` reproduces it by shutting down an ext4 file system without a flush.
 - **Symptom:** a controller that lost power within 5 s of a change restarted with the output from before it, for as long as it was cut off. Only a rule in docs/wiring.md kept equipment from following it.
 - **Cause:** the journal was written before an output was shown, but synced only every 5 s.
 

@@ -6,4 +6,4 @@
   The generation also restarted at 1, so that after one more save the older file won.
 - **Fix:** the records are loaded, but not as intact. The engine writes such a record again before it acknowledges it as durable.
 - **Cost (calculated):** one more write at a start with a record that is not intact.
-- **Tests:** `TestRequestRecordsAreLoadedFromFilesThatCannotBeSynced`, `TestLoadedRecordIsWrittenAgainUnlessItIsIntact`, repro/consensus/unsyncable_table_loses_hold.py.
+- **Tests:** `TestRequestRecordsAreLoadedFromFilesThatCannotBeSynced`, `TestLoadedRecordIsWrittenAgainUnlessItIsIntact`, repro/disks/unsyncable_table_loses_hold.py.

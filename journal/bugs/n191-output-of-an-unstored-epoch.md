@@ -6,4 +6,4 @@
 - **Fix:** entries are flagged as superseded while the stored epoch would give the output another share or shadow mode. The next process then shows no output until it applies a slot.
 - **Rejected:** flagging every output of an unstored epoch. A kill just after any change would then hide an output that is right.
 - **Cost:** up to two more journal entries for each such change.
-- **Tests:** `TestOutputIsOutdatedAfterARestartIfItsEpochWasNotStored`; repro/consensus/full_disk_restart_reverts_to_shadow.py.
+- **Tests:** `TestOutputIsOutdatedAfterARestartIfItsEpochWasNotStored`; repro/disks/full_disk_restart_reverts_to_shadow.py.

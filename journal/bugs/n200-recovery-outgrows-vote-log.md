@@ -5,7 +5,7 @@
 - **Cause:** a batch of the recovery has 1,024 votes, half of a vote file. A compaction doubled the file for a snapshot of over that half, and only new files ended the resulting failure.
 - **Fix:** consecutive equal refusals share one entry. If the file cannot grow, a snapshot that fits is written anyway. One that does not fit changes nothing on disk, and is tried again every 2 s.
   The votes then resume although the history still waits for space, unless its write buffer is full.
-- **Tests:** `TestFullDiskTakesTheVotesOfALongRecovery`, `TestFullDiskTakesASnapshotOfOverHalfAVoteFile`, `TestVoteLogThatOutgrowsAFullDiskRecoversOnceItsSlotsAreDecided`; repro/consensus/outage_recovery_stops_votes_on_full_disks.py.
+- **Tests:** `TestFullDiskTakesTheVotesOfALongRecovery`, `TestFullDiskTakesASnapshotOfOverHalfAVoteFile`, `TestVoteLogThatOutgrowsAFullDiskRecoversOnceItsSlotsAreDecided`; repro/disks/outage_recovery_stops_votes_on_full_disks.py.
 - **Cost:** a new kind of entry in format 5. A compaction that extends its file makes two writes.
 
 Wrong guess: that the format could stay, because an acceptor learns one batch before it votes for the next. Without the shared entry, a disk still failed in 7 of 12 runs on real processes, and two stayed failed in one.

@@ -5,7 +5,7 @@
   The other sites refused it, and after a start no site had a valid output.
 - **Cause:** `prepare` and `install` looked for a later epoch only in the configuration files, which need free space.
 - **Fix:** they also read it from the votes, and send the operator to a controller that has the epoch.
-- **Tests:** `TestInstallRefusesAnEpochThatTheVotesProveCommitted`; repro/consensus/offline_change_reuses_unstored_epoch.py.
+- **Tests:** `TestInstallRefusesAnEpochThatTheVotesProveCommitted`; repro/configuration/offline_change_reuses_unstored_epoch.py.
 - **Cost:** none.
 
 A vote in the stage `starting` does not count: no controller may have committed its epoch, and then no directory could prepare a record. After a stop in those first 4 s of an epoch,

@@ -7,5 +7,5 @@
   The flag needs no clearing, because the entry stops being the last once there is space. The entry is found by reading the disk, since a failed write can have stored some of its entries.
 - **Rejected:** a reserved last entry in each page, which does not cover the step to a new file. A marker file, which needs space, and a second ordered write to remove it.
 - **Left:** a disk that takes no write at all, such as a read-only or frozen one, or a full copy-on-write file system, cannot record that the output has changed. A start [notices that](d9-power-cut-restores-output.md) only while it lasts.
-- **Tests:** `TestFullDiskNeverBringsBackAnEarlierOutput`, `consensus/full_disk_restart_shows_old_output`.
+- **Tests:** `TestFullDiskNeverBringsBackAnEarlierOutput`, `disks/full_disk_restart_shows_old_output`.
 - **Cost:** while appends fail, each flush reads the last journal file, and one flush syncs.

@@ -5,5 +5,5 @@
 - **Cause:** the servers close only after the last sync. Meanwhile the session discarded the error of each read of the state, and went on answering test frames.
 - **Fix:** that error closes the connection. The example also treats a negative interrogation as a lost connection; it had crashed on the missing points.
 - **Elsewhere:** Modbus and HTTP answer each poll with an error, and an `output` event has its own `valid_until`.
-- **Tests:** `TestStoppedControllerClosesTheConnection`; repro/consensus/iec104_stays_valid_during_stop.py. `TestExampleGateways` covers the example.
+- **Tests:** `TestStoppedControllerClosesTheConnection`; repro/interfaces/iec104_stays_valid_during_stop.py. `TestExampleGateways` covers the example.
 - **Cost:** none.

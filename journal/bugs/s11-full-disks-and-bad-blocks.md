@@ -4,7 +4,7 @@
 - **Symptom:** three full disks of five stopped the cluster within 16 s, and deleted no expired segment. One unreadable block ended an acceptor's votes for good.
 - **Cause:** every failed write of the history was a failed disk. Pruning first wrote a new file. A write read its cells first, and failed on that.
 - **Fix:** a full disk is a host problem. Logged decisions replace their votes at a compaction, and equal ones share an entry. The identity is overwritten in place if there is no space. An unreadable block reads as zeros, and is zeroed before a write. An unreadable vote file is a corrupt one.
-- **Tests:** `TestAcceptorWithAFullDiskVotesAndNamesTheProblem`, `TestFullDiskKeepsVotesAndDecisionsDurable`, `TestFullDiskDeletesItsExpiredSegments`, `TestUnreadableBlockLosesOnlyItsSlotsAndIsRewritten`; four scripts in repro/consensus.
+- **Tests:** `TestAcceptorWithAFullDiskVotesAndNamesTheProblem`, `TestFullDiskKeepsVotesAndDecisionsDurable`, `TestFullDiskDeletesItsExpiredSegments`, `TestUnreadableBlockLosesOnlyItsSlotsAndIsRewritten`; four scripts in repro/disks.
 - **Cost:** a transient read error can cost 64 slots, which are fetched again.
 
 Votes still stopped after about 1,000 different decisions, or 4 minutes, because those filled the vote log. An acceptor now preallocates the file `overflow`, with room for the decisions of a whole write buffer.
@@ -27,7 +27,7 @@ A start on a full disk did not vote either, because it wrote the vote log to new
 
 ## Copy-on-write file systems (partly fixed)
 
-There an overwrite needs free space, so preallocation did not help. The docs stated that as an exception, without an attempt. A model reviewer ran `consensus/full_disks_stop_cluster --btrfs`:
+There an overwrite needs free space, so preallocation did not help. The docs stated that as an exception, without an attempt. A model reviewer ran `disks/full_disks_stop_cluster --btrfs`:
 with three full Btrfs disks of five, the votes failed with ENOSPC, a proposal got 503, and nothing was shed (2 of 2 runs on real processes).
 
 Each start now sets `FS_NOCOW_FL` on the data directory, and new files inherit it. The load was then shed in 12 of 12 runs. A start with free space replaces the vote files, so an existing directory needs no migration.

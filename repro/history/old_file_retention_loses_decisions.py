@@ -5,24 +5,30 @@ That controller starts from the cluster file of its installation, which has the 
 Expected: the last decision reported before the cut is read again at every controller. The control starts it from `config show`.
 The time of the cut is skipped by running the earlier processes with equal clock offsets. Requires root and loop devices.
 """
-from harness import *
+import os
+import time
+
+from harness.cluster import Cluster
+from harness.cluster_file import set_key
+from harness.scenarios.history import decide_slot
+from harness.script import IS_CONTROL, report_result
+from harness.settings import HTTP_ONLY
+from harness.timing import poll_until, sleep_until_offset
 
 REPLACED_ID, offset_s = 4, -3600
-cluster = Cluster(5, 1, settings={'retention_slots': 1024})
+cluster = Cluster(5, 1, clients=HTTP_ONLY)
+cluster.edit_cluster_file(lambda text: set_key(text, 'retention_slots', 1024))
 for i in cluster.ids:
-    cluster.mount_ext4(i)
-cluster.start_nodes(cluster.ids, offset_s)
+    cluster.disks.mount_ext4(i)
+cluster.start_nodes(cluster.ids, clock_offset_s=offset_s)
 cluster.wait_for_output(0)
-edited_path = cluster.directory + '/edited.yaml'
-with open(edited_path, 'w') as file:
-    file.write(open(cluster.config_path).read().replace('retention_slots: 1024', 'retention_slots: 10368000'))
-run_command(cluster.binary, 'config', 'apply', edited_path, '--config', cluster.config_path, '--id', '0')
-with open(edited_path, 'w') as file:
-    file.write(run_command(cluster.binary, 'config', 'show', '--config', cluster.config_path, '--id', '0'))
+edited_path = cluster.write_file('edited.yaml', cluster.read_cluster_file().replace('retention_slots: 1024', 'retention_slots: 10368000'))
+cluster.cli.run_with_id(0, 'config', 'apply', edited_path)
+edited_path = cluster.write_file('edited.yaml', cluster.cli.run_with_id(0, 'config', 'show').stdout)
 time.sleep(10)
-decided_slot = cluster.decide_slot(0, 5000)
+decided_slot = decide_slot(cluster, 0, 5000)
 cluster.cut_power(cluster.ids)
-cluster.erase_disks([REPLACED_ID])
+cluster.disks.erase_data([REPLACED_ID])
 cluster.start_nodes(cluster.list_others([REPLACED_ID]))
 cluster.wait_for_output()
 if IS_CONTROL:
@@ -34,10 +40,10 @@ cluster.wait_for_output()
 
 
 def read_states():
-    replies = [cluster.send_request(i, 'GET', f'/v1/slots/{decided_slot}') for i in cluster.ids]
+    replies = [cluster.http.send_request(i, 'GET', f'/v1/slots/{decided_slot}') for i in cluster.ids]
     return [body.get('state', status) for status, body in replies]
 
 
 is_restored = poll_until(lambda: set(read_states()) == {'decided'}, 60, 1)
-print(cluster.send_request(0, 'GET', f'/v1/slots/{decided_slot}'))
+print(cluster.http.send_request(0, 'GET', f'/v1/slots/{decided_slot}'))
 report_result(not is_restored, f'expected the reported slot={decided_slot}, 1 h old under a retention of 30 days, to read decided; got {read_states()}')

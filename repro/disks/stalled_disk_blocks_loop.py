@@ -4,16 +4,22 @@
 Expected: the controller with the stalled disk still learns, reports and applies a new output. The control replaces no disk.
 """
 import glob
-from faulty_device import *
+import os
+import time
 
-cluster = Cluster(6, 1)
+from harness.cluster import Cluster
+from harness.faulty_device import FaultyDevice
+from harness.script import IS_CONTROL, report_result
+from harness.settings import HTTP_ONLY
+from harness.timing import sleep_until_offset
+
+cluster = Cluster(6, 1, clients=HTTP_ONLY)
 STALLED_ID, REPLACED_ID, PROPOSER_ID = cluster.list_others(cluster.committee)[0], *cluster.committee[:2]
 device = FaultyDevice(cluster, STALLED_ID)
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(0)
+cluster.start_and_wait_for_output(0)
 for kilowatts in range(1, 161):
     sleep_until_offset(100)
-    cluster.put_proposal(PROPOSER_ID, kilowatts, 1)
+    cluster.http.put_proposal(PROPOSER_ID, kilowatts, 1)
 time.sleep(3)
 # Old history is not in the page cache of a host that has rebooted, or has less memory than history.
 for path in glob.glob(cluster.get_data_directory(STALLED_ID) + '/history-*'):
@@ -27,18 +33,18 @@ time.sleep(3)
 if not IS_CONTROL:
     for _ in range(3):
         cluster.kill_nodes([REPLACED_ID])
-        cluster.erase_disks([REPLACED_ID])
+        cluster.disks.erase_data([REPLACED_ID])
         cluster.start_nodes([REPLACED_ID])
         time.sleep(3)
-        if cluster.send_request(STALLED_ID, 'GET', '/v1/output', timeout_s=1)[0] == 0:
+        if cluster.http.send_request(STALLED_ID, 'GET', '/v1/output', timeout_s=1).status == 0:
             break
-wait_until(lambda: cluster.put_proposal(PROPOSER_ID, 5000)[0] == 200)
+cluster.http.put_confirmed_proposal(PROPOSER_ID, 5000)
 cluster.wait_for_output(5000, [PROPOSER_ID])
 time.sleep(8)
-status, body = cluster.send_request(STALLED_ID, 'GET', '/v1/output', timeout_s=5)
+status, body = cluster.http.send_request(STALLED_ID, 'GET', '/v1/output', timeout_s=5)
 output_kilowatts = body.get('output', {}).get('setpoint_kw')
 for path in glob.glob(f'/proc/{cluster.processes[STALLED_ID].pid}/task/*'):
     if open(path + '/stat').read().rsplit(') ', 1)[1][0] == 'D':
         print(f'blocked thread: syscall={open(path + "/syscall").read().split()[0]} wchan={open(path + "/wchan").read()}')
 report_result(output_kilowatts != 5000, f'expected GET /v1/output to answer 5000 kW; got status={status} (0 is no reply) output_kw={output_kilowatts} '
-              f'unlisted={cluster.get_status(PROPOSER_ID)["unlisted"]}')
+              f'unlisted={cluster.http.get_status(PROPOSER_ID)["unlisted"]}')

@@ -4,7 +4,16 @@
 Expected (C1, O17): the controller keeps running.
 Usage: BINARY [--control]. In the control the disk does not stall.
 """
-from faulty_device import *
+import re
+import struct
+import time
+
+from harness.cluster import Cluster
+from harness.cluster_file import set_key
+from harness.faulty_device import FaultyDevice, find_device_block
+from harness.script import IS_CONTROL, report_result
+from harness.settings import HTTP_ONLY
+from harness.timing import get_slot, poll_until, wait_until
 
 FAULTY_ID, AGE_S = 3, 3600
 
@@ -18,28 +27,25 @@ class StallingDevice(FaultyDevice):
         return super().transfer_blocks(opcode, request, image)
 
 
-cluster = Cluster(4, 1, settings={'retention_slots': 16000})
+cluster = Cluster(4, 1, clients=HTTP_ONLY)
+cluster.edit_cluster_file(lambda text: set_key(text, 'retention_slots', 16000))
 device = StallingDevice(cluster, FAULTY_ID)
 # The offset only makes the history AGE_S long.
-cluster.start_nodes(cluster.ids, -AGE_S)
+cluster.start_nodes(cluster.ids, clock_offset_s=-AGE_S)
 cluster.wait_for_output(0)
 old_slot = get_slot(-AGE_S)
-cluster.kill_nodes(cluster.ids, signal.SIGTERM)
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(0)
-wait_until(lambda: cluster.count_pending(FAULTY_ID, old_slot, get_slot() - 8) == 0, 40)
-cluster.kill_nodes([FAULTY_ID], signal.SIGTERM)
+cluster.stop_nodes(cluster.ids)
+cluster.start_and_wait_for_output(0)
+wait_until(lambda: cluster.http.count_pending(FAULTY_ID, old_slot, get_slot() - 8) == 0, 40)
+cluster.stop_nodes([FAULTY_ID])
 block = find_device_block(f'{cluster.get_data_directory(FAULTY_ID)}/history-{(old_slot // 1024 + 1) * 1024}', 0)
 assert block, 'the second history segment has no device block'
-cluster.unmount_disk(FAULTY_ID)
-cluster.mount_ext4(FAULTY_ID)
-edited_path = cluster.directory + '/edited.yaml'
-with open(edited_path, 'w') as edited_file:
-    edited_file.write(open(cluster.config_path).read().replace('retention_slots: 16000', 'retention_slots: 1024'))
+cluster.disks.remount_image(FAULTY_ID)
+edited_path = cluster.write_file('edited.yaml', cluster.read_cluster_file().replace('retention_slots: 16000', 'retention_slots: 1024'))
 device.set_faults(unreadable_block=block, delay_ms=150)
 cluster.start_nodes([FAULTY_ID])
 wait_until(lambda: struct.unpack('4q', device.faults)[0] == 0, 40)
-run_command(cluster.binary, 'config', 'apply', edited_path, '--config', cluster.config_path, '--id', '0')
+cluster.cli.run_with_id(0, 'config', 'apply', edited_path)
 # The deferred Close of a panic waits for the disk.
 time.sleep(3)
 device.set_faults()

@@ -5,40 +5,42 @@ The operator runs `gridpact resume`, and the order expires afterwards.
 Expected (P3, P4): the output falls to the hold of 40,000 kW. In the control, the hold precedes the order.
 With --equal, the hold is 60,000 kW, and the order expires before the power cut.
 """
-from harness import *
+import re
+import sys
+import time
+
+from harness.cluster import Cluster
+from harness.scenarios.recovery import wait_for_resume_advice
+from harness.script import IS_CONTROL, report_result
+from harness.settings import HTTP_ONLY
 
 SITE_ID, IS_EQUAL = 5, '--equal' in sys.argv
 hold_kw = 60000 if IS_EQUAL else 40000
-cluster = Cluster(9, 1)
-
-
-def run_client(*arguments):
-    run_command(cluster.binary, *arguments, '--config', cluster.config_path, '--id', '8')
+cluster = Cluster(9, 1, clients=HTTP_ONLY)
 
 
 def place_hold():
-    assert cluster.put_proposal(SITE_ID, hold_kw)[0] == 200, 'expected HTTP 200 for the hold'
+    assert cluster.http.put_proposal(SITE_ID, hold_kw).status == 200, 'expected HTTP 200 for the hold'
 
 
 def place_order():
-    run_client('order', '60000', '--slot-count', '16' if IS_EQUAL else '60')
+    cluster.cli.run_with_id(8, 'order', '60000', '--slot-count', '16' if IS_EQUAL else '60')
 
 
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(0)
+cluster.start_and_wait_for_output(0)
 for action in (place_hold, place_order) if IS_CONTROL else (place_order, place_hold):
     time.sleep(1.5)
     action()
 time.sleep(5)
 cluster.wait_for_output(60000)
 cluster.kill_nodes(cluster.ids)
-cluster.erase_disks(cluster.committee)
+cluster.disks.erase_data(cluster.committee)
 cluster.start_nodes(cluster.ids)
-wait_until(lambda: 'gridpact resume' in cluster.get_status(8).get('reason', ''))
-run_client('resume')
+wait_for_resume_advice(cluster, 8)
+cluster.cli.run_with_id(8, 'resume')
 time.sleep(25)
 cluster.wait_for_output()
-status = cluster.get_status(SITE_ID)
+status = cluster.http.get_status(SITE_ID)
 output_kw = status['output']['setpoint_kw']
 report_result(output_kw < hold_kw, f'expected at least {hold_kw} kW 25 s after resume; got a valid output_kw={output_kw}, '
               f'and site {SITE_ID} shows { {key: value for key, value in status.items() if re.search("propos|hold|request", key)} }')
