@@ -4,7 +4,7 @@
 - **Symptom:** with at most t staying down, 1 to 11 of 32 reported decisions read `pending` everywhere.
 - **Cause:** histories were synced every 30 s, and votes alone prove a decision only to a majority plus t. One vote of a higher ballot also reset the count of equal votes.
 - **Fix:** the API syncs the history before it reports a decision. An acceptor syncs each decision at once. Recovery counts votes per ballot, and one copy of a decision closes its slot.
-- **Tests:** `TestReportedDecisionSurvivesAPowerCutOfItsReporter`, `TestDecisionsSurviveAPowerCutAfterWhichMaxFaultsStayDown`, `TestHigherBallotDoesNotHideAChosenValue`; repro/known/reported_decisions_unreadable.py, repro/known/decided_vote_hides_decision.py.
+- **Tests:** `TestReportedDecisionSurvivesAPowerCutOfItsReporter`, `TestDecisionsSurviveAPowerCutAfterWhichMaxFaultsStayDown`, `TestHigherBallotDoesNotHideAChosenValue`; repro/history/reported_decisions_unreadable.py, repro/history/decided_vote_hides_decision.py.
 - **Cost:** by construction, 64 more bytes per vote, a second flush on acceptors in each slot, and up to one flush per slot on a controller that is read. The wear was not measured again.
 
 | Option | Verdict |

@@ -1,6 +1,6 @@
 # N155: retiring recovered votes made every 16th slot late
 
-- **Found by** the set-up of `known/rewind_behind_discards_history`, which failed in 2 of 5 runs of all scripts.
+- **Found by** the set-up of `rewind/rewind_behind_discards_history`, which failed in 2 of 5 runs of all scripts.
 - **Symptom:** after an outage of 2 h, a fault-free slot closed as `refused` under a confirmed proposal. It was always a multiple of 16.
 - **Cause:** recovery adds up to 1,024 votes per attempt. Every 16th slot, each acceptor read the history for all of them at the slot's start, in the call that also makes its offer.
   With 20 processes on three cores that call took up to 56 ms, so the offer missed the collection. bdbd3e2 has the same loop.

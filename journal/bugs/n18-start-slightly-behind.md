@@ -1,6 +1,6 @@
 # N18: a start with clocks 8 s behind fenced everyone for 91 s
 
-- **Found by** a model tester of the core, on real processes (`known/start_slightly_behind_stays_fenced`).
+- **Found by** a model tester of the core, on real processes (`clocks/start_slightly_behind_stays_fenced`).
 - **How it showed:** all controllers restarted with clocks 8 s behind, which were corrected 2 s later. They then called the correct clocks wrong. With 60 s, service returned in 2 s.
 - **Cause:** an acceptor withheld its clock only if that was over 10 s before its stored horizon. So frames formed in the wrong time, and refuted the corrected clocks until they expired.
 - **Fix:** it also withholds a clock that is before its newest stored vote, by more than the lead of a vote and the clock bound: 163 ms on the reference link.

@@ -22,4 +22,4 @@ On 4 of those 30 seeds the checker reports a slot of the stall that no round dec
 
 **Cost:** while no slot is marked, each certifier with a draft sends about 15 more datagrams per gather, and each announcer one per acceptor.
 
-**Tests:** `TestSurvivorsOfTCrashesOnNarrowLinksReturnToService`; `repro/known/t_dead_fences_cluster.py`.
+**Tests:** `TestSurvivorsOfTCrashesOnNarrowLinksReturnToService`; `repro/links/t_dead_fences_cluster.py`.

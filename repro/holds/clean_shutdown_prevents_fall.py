@@ -1,14 +1,18 @@
 #!/usr/bin/python3
 """Four sites that have never proposed get SIGTERM at once (19 controllers, t = 4). Three start again with their disks.
 Another site then lowers 80,000 kW to 0. Expected (docs/policy.md#holds): the output falls to 0 kW. --control uses SIGKILL."""
-from harness import *
+import signal
+import time
+
+from harness.cluster import Cluster
+from harness.script import IS_CONTROL, report_result
+from harness.timing import sleep_until_offset
 
 cluster = Cluster(19, 4)
 sites = [11, 15, 2, 7]
 source = cluster.list_others(sites)[0]
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(0)
-wait_until(lambda: cluster.put_proposal(source, 80000)[0] == 200)
+cluster.start_and_wait_for_output(0)
+cluster.http.put_confirmed_proposal(source, 80000)
 cluster.wait_for_output(80000)
 time.sleep(2)
 sleep_until_offset(150)
@@ -16,7 +20,7 @@ cluster.kill_nodes(sites, signal.SIGKILL if IS_CONTROL else signal.SIGTERM)
 time.sleep(3)
 cluster.start_nodes(sites[1:])
 cluster.wait_for_output(80000)
-wait_until(lambda: cluster.put_proposal(source, 0)[0] == 200)
-output_kw = cluster.list_outputs(source, 15)[-1]
-print(cluster.get_summary(source))
+cluster.http.put_confirmed_proposal(source, 0)
+output_kw = cluster.modbus.list_outputs_kw(source, 15)[-1]
+print(cluster.http.get_summary(source))
 report_result(output_kw != 0, f'expected an output of 0 kW 15 s after the only request was lowered, with one controller down; got output_kw={output_kw}')

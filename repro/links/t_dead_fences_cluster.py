@@ -6,7 +6,12 @@
   --undeclared                  the links are declared at 1,000 kbit/s, and slow to the rate 10 s before the kill
   --control                     3 acceptors die
 Expected (B4, B19, G16): from 20 s to 50 s after the kill, the survivors are armed in at least 90% of the samples."""
-from lab_harness import *
+import sys
+import time
+
+from harness.lab import LabRun
+from harness.script import IS_CONTROL, get_option, report_result
+from harness.timing import wait_until
 
 size, max_faults, link = get_option('size', 31), get_option('faults', 15), {'rate_kbit_s': get_option('rate', 128)}
 kill_count = 3 if IS_CONTROL else max_faults

@@ -3,23 +3,23 @@
 
 The power cut is as in reported_decisions_unreadable.py, and needs root and a loop device.
 Expected (B18; docs/guarantees.md, slots "for which 34 equal votes can be read"): each reported decision is readable within 20 s. --control restarts the acceptor with its disk."""
-from harness import *
+import os
+import signal
+import time
+
+from harness.cluster import Cluster
+from harness.script import IS_CONTROL, report_result
+from harness.timing import get_slot, wait_until
 
 cluster = Cluster(7, 3)
-image_path, mount_path = cluster.directory + '/disk.img', cluster.directory + '/disk'
-os.mkdir(mount_path)
-subprocess.run(['mkfs.ext4', '-q', '-b', '4096', image_path, '128M'], check=True, stdout=subprocess.DEVNULL)
-subprocess.run(['mount', '-o', 'loop', image_path, mount_path], check=True)
-atexit.register(lambda: (cluster.kill_nodes(list(cluster.processes)), subprocess.run(['umount', mount_path])))
-cluster.get_data_directory = lambda i: f'{mount_path}/data{i}'
+cluster.disks.mount_shared_ext4()
 replaced, source, dead = 0, 3, 6
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(0)
-wait_until(lambda: cluster.put_proposal(source, 17000)[0] == 200)
+cluster.start_and_wait_for_output(0)
+cluster.http.put_confirmed_proposal(source, 17000)
 cluster.wait_for_output(17000)
 cluster.kill_nodes([replaced])
 if not IS_CONTROL:
-    cluster.erase_disks([replaced])
+    cluster.disks.erase_data([replaced])
 time.sleep(2)
 first_slot = get_slot()
 cluster.start_nodes([replaced])
@@ -27,18 +27,16 @@ cluster.wait_for_output(17000)
 wait_until(lambda: os.path.exists(cluster.get_data_directory(replaced) + '/votes-0'))
 time.sleep(0.3)
 last_slot = get_slot()
-reported = {slot: outcome for slot, outcome in cluster.read_outcomes(source, first_slot, last_slot).items() if outcome[0] == 'decided'}
+reported = {slot: outcome for slot, outcome in cluster.http.read_outcomes(source, first_slot, last_slot).items() if outcome[0] == 'decided'}
 cluster.signal_nodes(cluster.ids, signal.SIGSTOP)
 cluster.kill_nodes(cluster.ids)
-subprocess.run(['cp', '--sparse=always', image_path, image_path + '.cut'], check=True)
-subprocess.run(['umount', mount_path], check=True)
-subprocess.run(['mount', '-o', 'loop', image_path + '.cut', mount_path], check=True)
+cluster.disks.discard_shared_unsynced_writes()
 time.sleep(2)
 cluster.start_nodes(cluster.list_others([dead]))
 cluster.wait_for_output(17000)
 for _ in range(20):
     time.sleep(1)
-    histories = [cluster.read_outcomes(i, first_slot, last_slot) for i in cluster.processes]
+    histories = [cluster.http.read_outcomes(i, first_slot, last_slot) for i in cluster.processes]
     missing = [slot for slot, outcome in reported.items() if all(history[slot] != outcome for history in histories)]
     if not missing:
         break

@@ -7,35 +7,36 @@ The data directories are on one ext4 image. The power cut is SIGKILL, and a copy
   --remove    as default, and the two dead sites are then removed from the configuration, so that every member runs
   --control   as default, but all controllers return
 Expected (B18, G2): each decision that a controller reported can be read at a running controller within 30 s."""
-from harness import *
+import atexit
+import os
+import re
+import signal
+import sys
+import time
+
+from harness.cluster import Cluster
+from harness.script import IS_CONTROL, report_result
+from harness.timing import get_slot
 
 cluster = Cluster(19, 4)
-image_path, mount_path = cluster.directory + '/disk.img', cluster.directory + '/disk'
-os.mkdir(mount_path)
-subprocess.run(['mkfs.ext4', '-q', '-b', '4096', image_path, '128M'], check=True, stdout=subprocess.DEVNULL)
-subprocess.run(['mount', '-o', 'loop', image_path, mount_path], check=True)
-atexit.register(lambda: (cluster.kill_nodes(list(cluster.processes)), subprocess.run(['umount', mount_path])))
-cluster.get_data_directory = lambda i: f'{mount_path}/data{i}'
+cluster.disks.mount_shared_ext4()
 is_plain = '--plain' in sys.argv
 down_before = [] if is_plain else cluster.committee[:4]
 down_after = [] if IS_CONTROL else cluster.committee[-4:] if is_plain else cluster.committee[-2:]
 source = cluster.list_others(cluster.committee)[0]
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(0)
+cluster.start_and_wait_for_output(0)
 cluster.kill_nodes(down_before)
 time.sleep(3)
 first_slot = get_slot()
 for step in range(8):
-    cluster.put_proposal(source, 10000 + 1000 * step)
+    cluster.http.put_proposal(source, 10000 + 1000 * step)
     time.sleep(1)
 last_slot = get_slot()
-reported = {slot: outcome for slot, outcome in cluster.read_outcomes(source, first_slot, last_slot).items() if outcome[0] == 'decided'}
+reported = {slot: outcome for slot, outcome in cluster.http.read_outcomes(source, first_slot, last_slot).items() if outcome[0] == 'decided'}
 assert len(reported) > 20, f'reported_count={len(reported)}, expected over 20'
 cluster.signal_nodes(list(cluster.processes), signal.SIGSTOP)
-cluster.kill_nodes(list(cluster.processes))
-subprocess.run(['cp', '--sparse=always', image_path, image_path + '.cut'], check=True)
-subprocess.run(['umount', mount_path], check=True)
-subprocess.run(['mount', '-o', 'loop', image_path + '.cut', mount_path], check=True)
+cluster.kill_nodes()
+cluster.disks.discard_shared_unsynced_writes()
 time.sleep(2)
 cluster.start_nodes(cluster.list_others(down_after))
 cluster.wait_for_output(17000)
@@ -45,7 +46,7 @@ def wait_for_history(timeout_s):
     """Return the reported slots that no running controller returns after timeout_s."""
     for _ in range(timeout_s):
         time.sleep(1)
-        histories = [cluster.read_outcomes(i, first_slot, last_slot) for i in cluster.processes]
+        histories = [cluster.http.read_outcomes(i, first_slot, last_slot) for i in cluster.processes]
         missing = [slot for slot, outcome in reported.items() if all(history[slot] != outcome for history in histories)]
         if not missing:
             break
@@ -54,8 +55,7 @@ def wait_for_history(timeout_s):
 
 if '--remove' in sys.argv and not IS_CONTROL:
     pattern = '|'.join(f'id: {i},' for i in down_after) + '|^committee:'
-    status, output = cluster.apply_configuration(source, lambda text: ''.join(line for line in text.splitlines(True) if not re.search(pattern, line)))
-    assert status == 0, f'config apply: exit_status={status} output={output}'
+    cluster.cli.apply_edit(source, lambda text: ''.join(line for line in text.splitlines(True) if not re.search(pattern, line)))
     down_after = []
 missing = wait_for_history(30)
 if missing and down_after:
@@ -65,5 +65,5 @@ if missing and down_after:
 # One controller's history sync can fall into the last slot before the cut, so there are three attempts.
 if not missing and not IS_CONTROL and sys.argv.count('--retry') < 2:
     atexit._run_exitfuncs()
-    os.execv(sys.executable, [sys.executable, '-u', *sys.argv, '--retry'])
+    os.execv(sys.executable, [sys.executable, '-uB', *sys.argv, '--retry'])
 report_result(bool(missing), f'expected all {len(reported)} reported decisions to be readable with {len(down_after)} controllers down (t = 4); got {len(missing)} that no running controller returns')
