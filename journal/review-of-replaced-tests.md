@@ -35,7 +35,7 @@ All three give the correct result on bdbd3e2 (run), so they are regressions.
 | `records.pml` lost the groups of two, and eight broken variants | Those variants removed rules that no longer exist; `quorums.pml` has nine for their replacements. Groups of two have no model |
 | The search of the Go acceptor stores a recovery promise as a vote | The real range promise has only unit tests |
 | The launcher does not count a standing proposal that waits behind an equal one | The count is only printed. A real run skips values while a confirmation is pending |
-| `leads/rollback_restores_load` follows another procedure | The old one cannot be made safe ([D12](bugs/d12-going-back-restores-load.md)). CI does not run `--restore-copies` |
+| `upgrade/rollback_restores_load` follows another procedure | The old one cannot be made safe ([D12](bugs/d12-going-back-restores-load.md)). CI does not run `--restore-copies` |
 | `scale/grown_cluster` repeats a write for 3 s after exception 5 | That reply is new. Both scripts still fail on bdbd3e2 (run) |
 | `TestMigratedDisksAreIntactAndTheirHoldsKeepTheirSources` lets the site run for 12 slots before its cut | That is the documented cost of [N30](bugs/n30-upgrade-trusts-stale-copies.md), whose tests assert the wait |
 

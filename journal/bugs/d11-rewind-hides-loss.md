@@ -5,7 +5,7 @@
   within an earlier outage, turned 20 true decisions into `refused`.
 - **Cause:** `rewindVotes` wrote a clean snapshot of whatever it could read. `checkClockJump` looked for a gap only at the rewind's own slot, and ignored the applying host's clock.
 - **Fix:** the rewind prints the corruption, and truncates the previous generation, so that the log stays corrupt until its acceptor has caught up. The gap must now reach from the rewind's slot to the applying host's present.
-- **Tests:** `TestCorruptVoteLogStaysCorruptAfterARewind`, `TestRewindPreparedInAnEarlierOutageNeedsConfirmation`; repro/leads/rewind_hides_corrupt_vote_logs.py, repro/rewind/rewind_behind_discards_history.py.
+- **Tests:** `TestCorruptVoteLogStaysCorruptAfterARewind`, `TestRewindPreparedInAnEarlierOutageNeedsConfirmation`; repro/rewind/rewind_hides_corrupt_vote_logs.py, repro/rewind/rewind_behind_discards_history.py.
 - **Cost:** a controller that is rewound only after the wrong time has been reached needs `--confirm-time`.
 
 Deleting a corrupt log would also keep it out of the quorums, but `resume` could then not use its readable votes. Refusing the rewind would leave that controller unable to start.

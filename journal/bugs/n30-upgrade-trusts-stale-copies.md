@@ -8,8 +8,8 @@
 - **Fix:** such a copy is stored as migrated. It becomes intact when it is verified, or sees a floor of 0 kW. Until then only its site counts it, beside the site's own disk.
   That disk is intact only if its output journal has a valid 0 kW. Otherwise it can have replaced the disk with the hold during this shed.
 - **Tests:** `TestUpgradeWaitsForAHoldThatOnlyItsDeadSiteHasStored`, `TestUpgradeWaitsForTheLastReplicaOfASiteWithAReplacedDisk`, `TestOwnRecordOfVersion3IsIntactOnlyAfterAValidZeroOutput`,
-  repro/leads/upgrade_forgets_stale_replicas.py. Against needless waits: `TestBlockOfTheOneDeadSiteEndsTheWaitAfterAnUpgrade`,
-  `TestDeadSitePreventsNoFallAfterAnUpgradeWithoutAFloor`, repro/leads/upgrade_with_dead_site_allows_falls.py.
+  repro/upgrade/upgrade_forgets_stale_replicas.py. Against needless waits: `TestBlockOfTheOneDeadSiteEndsTheWaitAfterAnUpgrade`,
+  `TestDeadSitePreventsNoFallAfterAnUpgradeWithoutAFloor`, repro/upgrade/upgrade_with_dead_site_allows_falls.py.
 - **Cost:** if holds keep load shed during the upgrade, falls wait for every site that has not started since, even one without a hold. Its start, `block` or `release` ends the wait.
 
 | Option | Assessment |

@@ -4,8 +4,8 @@ Model testers of the leads and of the operator's tools found it on real processe
 
 | Trigger | Cause | Fix | Test |
 |---|---|---|---|
-| An acceptor's disk fails while a third of the members have a defect | The roster dropped further defects, because "a defect only keeps roles away". But the check of the majority reads this one | A failed disk is always recorded, and without the 4 s that other conditions can wait. A sync that has not returned for 1 s counts as failed | `TestMaintenanceCountsEveryFailedDisk`, `leads/maintenance_ignores_failed_disk` |
-| Acceptors of the next committee leave before its start slot | Only the committee in force was checked | The pending one is checked too | `TestMaintenanceRespectsTheScheduledCommittee`, `leads/maintenance_ignores_next_committee` |
+| An acceptor's disk fails while a third of the members have a defect | The roster dropped further defects, because "a defect only keeps roles away". But the check of the majority reads this one | A failed disk is always recorded, and without the 4 s that other conditions can wait. A sync that has not returned for 1 s counts as failed | `TestMaintenanceCountsEveryFailedDisk`, `maintenance/maintenance_ignores_failed_disk` |
+| Acceptors of the next committee leave before its start slot | Only the committee in force was checked | The pending one is checked too | `TestMaintenanceRespectsTheScheduledCommittee`, `maintenance/maintenance_ignores_next_committee` |
 | They leave after the change is submitted, and before they hold it (found by reading) | A running site in maintenance confirmed the checking stage | It does not answer | `TestAcceptorsInMaintenanceConfirmNoNewCommittee` |
 | t+1 acceptors are in maintenance and off, and any site restarts | A majority remained, but a start needs all but t | Maintenance admits t acceptors. A shutdown keeps the old limit, because a refusal only makes it abrupt | `TestConcurrentMaintenanceStaysWithinTheLimits` |
 

@@ -6,16 +6,20 @@ Expected (O18, O20: a power loss drops only 5 s of outputs): the event report up
 --control only kills the processes.
 """
 import glob
-from harness import *
+import time
 
-cluster = Cluster(3, 1, ['--sheddable-kw', 20000])
+from harness.cluster import Cluster
+from harness.script import IS_CONTROL, report_result
+from harness.settings import HTTP_OUTPUTS
+from harness.timing import get_slot
+
+cluster = Cluster(3, 1, ['--zones', '3', '--sheddable-kw', 20000], clients=HTTP_OUTPUTS)
 start_time = time.time()
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(0)
+cluster.start_and_wait_for_output(0)
 time.sleep(start_time + 6 - time.time())
 histories = {path: open(path, 'rb').read() for i in cluster.ids for path in glob.glob(cluster.get_data_directory(i) + '/history-*')}
 first_slot = get_slot() - 4
-cluster.run_checked('order', 50000, cluster.get_address_flag(0))
+cluster.cli.run_with_address(0, 'order', 50000)
 time.sleep(10)
 cluster.wait_for_output(50000)
 cluster.kill_nodes(cluster.ids)
@@ -24,10 +28,9 @@ for path, contents in () if IS_CONTROL else histories.items():
     with open(path, 'wb') as file:
         file.write(contents)
 time.sleep(2)
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(50000)
+cluster.start_and_wait_for_output(50000)
 time.sleep(5)
-text = cluster.run_checked('record', '--config', cluster.initial_file, '--from', first_slot, '--to', last_slot)
+text = cluster.cli.run_command('record', '--config', cluster.config_path, '--from', first_slot, '--to', last_slot).text
 print(text[:text.index('Late slots:')] if 'Late slots:' in text else text)
 denials = [phrase for phrase in ('NOT APPLIED', 'No record shows an output above 0 kW') if phrase in text]
 report_result(bool(denials), f'expected the order as applied and an output of 50000 kW, got denials={denials}')

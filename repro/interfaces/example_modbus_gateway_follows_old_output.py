@@ -3,24 +3,32 @@
 The journal entry of that change is not synced yet (O15 allows 5 s), so the script puts back the journal from before it. The control link returns 2 s after the controller.
 
 Expected (docs/wiring.md, F13): the equipment keeps its load shed until the controller is armed.
-Usage: BINARY --example=DIRECTORY [--control]. It needs the example and its pymodbus. --control has the power fail between two reads.
+Usage: BINARY [--control]. It needs the example and its pymodbus. --control has the power fail between two reads.
 """
-import contextlib, glob, types
-from harness import *
+import contextlib
+import glob
+import threading
+import time
+import types
 
-sys.path.insert(0, next((argument[len('--example='):] for argument in sys.argv if argument.startswith('--example=')), 'examples/under-frequency'))
-import equipment, gateways
+from harness import firewall
+from harness.cluster import Cluster
+from harness.example import import_example_module
+from harness.script import IS_CONTROL, report_result
+from harness.settings import API_PORT, HTTP_OUTPUTS, MODBUS_PORT
+from harness.timing import wait_until
+
+equipment, gateways = import_example_module('equipment'), import_example_module('gateways')
 
 SITE = 6
-cluster = Cluster(7, 1, ['--sheddable-kw', 20000])
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(0)
+cluster = Cluster(7, 1, ['--zones', '7', '--sheddable-kw', 20000], clients=HTTP_OUTPUTS)
+cluster.start_and_wait_for_output(0)
 is_failure_due, has_failed = threading.Event(), threading.Event()
 
 
 def cut_power_if_due():
     if is_failure_due.is_set() and not has_failed.is_set():
-        run_nft(f'add rule inet probe input tcp sport {MODBUS_PORT + SITE} drop; add rule inet probe input tcp dport {MODBUS_PORT + SITE} drop')
+        firewall.add_rules(f'tcp sport {MODBUS_PORT + SITE} drop', f'tcp dport {MODBUS_PORT + SITE} drop')
         cluster.kill_nodes([SITE])
         has_failed.set()
 
@@ -45,7 +53,7 @@ site_equipment.daemon = True
 site_equipment.start()
 time.sleep(6)
 journal = {path: open(path, 'rb').read() for path in glob.glob(cluster.get_data_directory(SITE) + '/output*')}
-assert journal and cluster.put_proposal(0, 70000)[0] == 200, 'expected a journal file and HTTP 200'
+assert journal and cluster.http.put_proposal(0, 70000, 100000).status == 200, 'expected a journal file and HTTP 200'
 wait_until(lambda: site_equipment.reading and site_equipment.reading.share_kilowatts == 10000)
 first_index = len(site_equipment.observations)
 time.sleep(0.5)
@@ -55,12 +63,12 @@ for path, contents in journal.items():
     with open(path, 'wb') as file:
         file.write(contents)
 time.sleep(2.5)
-cluster.isolate_nodes([SITE])
+firewall.isolate_nodes([SITE])
 cluster.start_nodes([SITE])
-wait_until(lambda: cluster.read_output(SITE))
-run_nft(f'flush chain inet probe input; add rule inet probe input udp dport {BASE_PORT + SITE} drop')
+wait_until(lambda: cluster.http.get_output(SITE))
+firewall.replace_rules(f'udp dport {API_PORT + SITE} drop')
 time.sleep(4)
-cluster.clear_rules()
+firewall.clear_rules()
 cluster.wait_for_output(70000)
 time.sleep(1)
 shares_kw = [observation.reading and observation.reading.share_kilowatts for observation in site_equipment.observations[first_index:]]

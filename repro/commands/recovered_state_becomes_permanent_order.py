@@ -6,30 +6,35 @@ Expected (O5, P4, P10): the output falls to 0 kW, there is no order, and the blo
 --control gives the proposal 10,000 slots instead of 8.
 """
 import glob
-from harness import *
+import os
+import time
 
-cluster = Cluster(7, 1)
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(0)
+from harness.cluster import Cluster
+from harness.script import IS_CONTROL, report_result
+from harness.settings import HTTP_OUTPUTS
+from harness.timing import poll_until
+
+cluster = Cluster(7, 1, ['--zones', '7'], clients=HTTP_OUTPUTS)
+cluster.start_and_wait_for_output(0)
 time.sleep(1)
-cluster.run_checked('block', 5, cluster.get_address_flag(0))
+cluster.cli.run_with_address(0, 'block', 5)
 for index in range(32):
     time.sleep(0.3 - time.time() % 0.25)
-    assert cluster.put_proposal(6, 30000 if index < 24 else 50000, 10000 if IS_CONTROL else 8)[0] == 200, 'expected HTTP 200 for the proposal'
+    assert cluster.http.put_proposal(6, 30000 if index < 24 else 50000, 10000 if IS_CONTROL else 8).status == 200, 'expected HTTP 200 for the proposal'
     if index == 8:
         cluster.kill_nodes([4])
 cluster.wait_for_output(50000)
-cluster.kill_nodes(list(cluster.processes))
+cluster.kill_nodes()
 for i in range(4):
     for path in glob.glob(cluster.get_data_directory(i) + '/votes-*'):
         os.truncate(path, 0)
 cluster.start_nodes(cluster.ids)
 time.sleep(4)
-cluster.run_checked('resume', cluster.get_address_flag(0))
+cluster.cli.run_with_address(0, 'resume')
 cluster.wait_for_output(50000)
-cluster.run_checked('release', '--absent', cluster.get_address_flag(0))
-wait_until(lambda: cluster.put_proposal(6, 0)[0] == 200)
+cluster.cli.run_with_address(0, 'release', '--absent')
+cluster.http.put_confirmed_proposal(6, 0, 100000)
 has_fallen = poll_until(lambda: cluster.has_output(0), 8)
-status = cluster.get_status(6)
+status = cluster.http.get_status(6)
 blocked = [site['id'] for site in status['blocked']]
-report_result(not has_fallen or blocked != [5], f"expected (output_kw, valid)=(0, True), order=None and blocked=[5], got {cluster.read_output(6)}, order={status['order']} and blocked={blocked}")
+report_result(not has_fallen or blocked != [5], f"expected (output_kw, valid)=(0, True), order=None and blocked=[5], got {cluster.http.get_output(6)}, order={status['order']} and blocked={blocked}")

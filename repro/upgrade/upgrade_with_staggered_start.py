@@ -5,11 +5,13 @@
 Expected: the history, the output, the holds, the order and the blocks are kept.
 Usage: BINARY OLD_BINARY [--control]. The control runs BINARY before the full stop too.
 """
-from upgrade_scenario import *
+import time
+
+from harness.scenarios.upgrade import check_upgrade
 
 
 def restart_staggered(cluster):
-    cluster.kill_nodes(cluster.ids, signal.SIGTERM)
+    cluster.stop_nodes(cluster.ids)
     for i in cluster.ids:
         cluster.start_nodes([i])
         time.sleep(0.7)

@@ -5,12 +5,14 @@
 Expected: the history, the output, the holds, the order and the blocks are kept.
 Usage: BINARY OLD_BINARY [--control]. The control runs BINARY before the restarts too.
 """
-from upgrade_scenario import *
+import time
+
+from harness.scenarios.upgrade import check_upgrade
 
 
 def restart_one_at_a_time(cluster):
     for i in sorted(cluster.ids, key=lambda i: i in cluster.committee):
-        cluster.kill_nodes([i], signal.SIGTERM)
+        cluster.stop_nodes([i])
         cluster.start_nodes([i])
         time.sleep(1)
 
