@@ -93,7 +93,7 @@ func (c valueConverter) convertCheckpoint(slot model.Slot, value model.Value) mo
 }
 
 func (c valueConverter) replaceState(slot model.Slot, value model.Value, summary shedding.Summary) model.Value {
-	summary.ImplicitSources = model.MigratedSource
+	summary.ImplicitSources, summary.OmitsHoldsAboveFloor = model.MigratedSource, summary.HasUnknownHolds
 	if summary.IsShadow = summary.IsShadow || c.isShadow; value.Output.Present {
 		value.Output = shedding.ConvertState(slot, value.Proposal, summary)
 	}

@@ -144,7 +144,10 @@ func (s *releasedState) readProgressSections(r *fieldReader) {
 	r.skipSection(flagUnapplied, 2)
 	r.skipSection(flagWithheld, 3)
 	if r.hasFlag(flagEarlierFloor) {
-		s.FloorCount = min(s.FloorCount, int(r.readVarint(1<<35)&confirmationMask)+1)
+		packed := r.readVarint(1<<35 - 1)
+		if count := int(packed&confirmationMask) + 1; count < s.FloorCount {
+			s.EarlierFloors[count-1] = uint32(packed / (confirmationMask + 1))
+		}
 	}
 	if r.hasFlag(flagRewound) {
 		s.RewoundSlots = model.Slot(r.readVarint(1 << 36))

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-# Expected failure: N506
 """confirmation_count rises from 1 to 2 during a hold of 1,000 kW. Two other sites request 80,000 kW. One of them, and the first site, then write 0 kW.
-Expected (docs/policy.md#confirmation): one site alone keeps no load shed. --control has no hold during the change."""
+Expected (docs/policy.md#changes-of-the-configuration): one site alone keeps only the 1,000 kW that one site has confirmed.
+--control has no hold during the change."""
 from hold_cluster import *
 
 cluster = HoldCluster()
@@ -14,4 +14,4 @@ cluster.wait_for_output(80000)
 cluster.write_iec104(3, 0)
 cluster.write_iec104(1, 0)
 time.sleep(5)
-cluster.report_output(0)
+cluster.report_output(0 if IS_CONTROL else 1000)

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N504
 """With confirmation_count 2, the cluster loses six disks at 0 kW, and the operator runs `resume`. Every site then requests 50,000 kW and 0 kW.
 Expected: the output falls to 0 kW. --control has a confirmation_count of 1."""
 from hold_cluster import *

@@ -44,6 +44,7 @@ func listSearchSpaces() map[string]searchSpace {
 		"commands":   {3, 1, model.Policy{}, split("rewrite restart cut release absent block unblock untimely miss lose_offers"), short},
 		"count_2":    {3, 2, model.Policy{ConfirmationCount: 2}, split("raise withdraw other other_raise restart cut absent count lose_offers"), short},
 		"count_3":    {4, 3, model.Policy{ConfirmationCount: 3}, split("raise withdraw other_raise all_raise restart stop absent count"), short},
+		"new_count":  {4, 1, model.Policy{}, split("count next_count all_raise withdraw other restart cut lose_offers"), short},
 		"rounding":   {7, 6, model.Policy{}, split("withdraw all_raise all_lower all_withdraw restart cut absent"), short},
 		"stride":     {3, 1, model.Policy{}, split("stride raise withdraw timed cut release absent lose_certificate"), short},
 		"outages":    {3, 0, model.Policy{}, split("outage raise withdraw timed once other stop block absent"), long},
@@ -122,6 +123,7 @@ var eventsByName = map[string]func(*lockstep){
 		l.changePolicy(func(*model.Policy) {})
 		l.cluster.MaxSetpointKilowatts = highKilowatts
 	},
+	"next_count":    changePolicy(func(p *model.Policy) { p.ConfirmationCount = (max(1, p.ConfirmationCount)+1)%3 + 1 }),
 	"reorder_names": changePolicy(func(p *model.Policy) { p.SourceNames = []string{"modbus", "http"} }),
 }
 

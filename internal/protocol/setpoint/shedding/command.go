@@ -113,7 +113,8 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, m
 
 // endAllRequests ends the order, and every request whose first slot is at most that of s.
 func (s *State) endAllRequests() {
-	s.floor, s.retained, s.order, s.base, s.raiseLists = 0, 0, Order{}, bounds.Table{}, nil
+	s.clearFloor()
+	s.retained, s.order, s.base, s.raiseLists = 0, Order{}, bounds.Table{}, nil
 	s.releaseSlot, s.isReleasePartial, s.pendingSlot, s.unblocked = s.slot, false, 0, nil
 	s.discardEarlierCensuses()
 }

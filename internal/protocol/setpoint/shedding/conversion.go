@@ -14,14 +14,16 @@ type Summary struct {
 	OutputKilowatts, LatchKilowatts, FloorKilowatts, RetainedKilowatts uint32
 	// FloorCount is the number of sites whose holds keep the floor, or 0 for the cluster's confirmation count.
 	FloorCount                              int
+	EarlierFloors                           EarlierFloors
 	NeedsCommand, IsShadow, IsOrderAdditive bool
 	Order                                   Order
 	// Blocked is ascending.
 	Blocked []model.NodeID
-	// Bounds covers the holds that are known. If HasUnknownHolds is set, any site can have others: up to the floor with a
-	// confirmation count of 1, and of any value otherwise.
+	// Bounds covers the holds that are known. If HasUnknownHolds is set, any site can have others, up to the floor.
 	Bounds          bounds.Table
 	HasUnknownHolds bool
+	// OmitsHoldsAboveFloor means that the unknown holds can have any value, unless the confirmation count is 1.
+	OmitsHoldsAboveFloor bool
 	// ImplicitSources is the part of State.GetUsedSources outside model.DeclarableSources.
 	ImplicitSources model.SourceSet
 	// RewoundSlots is State.GetRewoundSlots.
@@ -35,6 +37,7 @@ func (s *State) GetSummary() Summary {
 		OutputKilowatts: s.policy.Output, LatchKilowatts: s.policy.Latch, FloorKilowatts: s.floor, RetainedKilowatts: s.retained,
 		FloorCount: s.floorCount, NeedsCommand: s.NeedsCommand(), IsShadow: s.isShadow, IsOrderAdditive: s.policy.IsOrderAdditive,
 		Order: s.order, Blocked: s.blocked, RewoundSlots: s.rewoundSlots, ImplicitSources: s.usedSources &^ model.DeclarableSources,
+		EarlierFloors: s.earlierFloors, OmitsHoldsAboveFloor: s.omitsHoldsAboveFloor,
 		HasUnknownHolds: true, Bounds: s.getAllBounds().RemoveFunc(bounds.Table{}, func(own, _ bounds.Bound) bool {
 			return own.Kilowatts <= min(s.floor, s.policy.Output)
 		}),
@@ -48,6 +51,7 @@ func newConvertedState(slot model.Slot, summary *Summary) State {
 	s := State{
 		floor: summary.FloorKilowatts, floorCount: summary.FloorCount, retained: summary.RetainedKilowatts,
 		base: summary.Bounds, hasUnknownBounds: summary.HasUnknownHolds, countedAnchor: slot,
+		earlierFloors: summary.EarlierFloors, omitsHoldsAboveFloor: summary.OmitsHoldsAboveFloor,
 		usedSources: model.DeclarableSources | summary.ImplicitSources,
 		isShadow:    summary.IsShadow, order: summary.Order, blocked: summary.Blocked, rewoundSlots: summary.RewoundSlots,
 		policy: policy.State{
@@ -62,19 +66,24 @@ func newConvertedState(slot model.Slot, summary *Summary) State {
 // coverUnknownHolds completes a converted state in the first slot after it, which knows the configurations.
 // previous is that of the state, or nil if it is unknown.
 func (s *State) coverUnknownHolds(cluster, previous *model.Cluster) {
-	bound, previousCount := bounds.Unlimited, 1
+	previousCount := 1
 	if previous != nil {
 		previousCount = previous.GetConfirmationCount()
 		s.policy.NeedsCommand = s.policy.NeedsCommand || previous.Policy.RestoresOnlyOnRelease
 	}
 	// An unknown hold keeps load shed, but only a known one sheds more.
 	s.floorCount = cmp.Or(s.floorCount, previousCount)
-	s.floor = min(s.floor, max(s.policy.Output, s.base.RemoveExpired(s.slot).GetRankedKilowatts(s.floorCount, cluster.GetSize())))
-	if previous != nil && max(previousCount, cluster.GetConfirmationCount()) == 1 {
-		bound.Kilowatts = s.floor
-	} else if s.floor == 0 {
+	known := s.base.RemoveExpired(s.slot)
+	s.lowerFloor(func(count int) uint32 {
+		return max(s.policy.Output, known.GetRankedKilowatts(count, cluster.GetSize()))
+	})
+	bound := bounds.Bound{Kilowatts: s.floor, Last: Forever}
+	if s.omitsHoldsAboveFloor && (previous == nil || max(previousCount, cluster.GetConfirmationCount()) > 1) {
+		bound = bounds.Unlimited
 		// Any bound ends the retained setpoint, but these can stand for no hold at all.
-		s.floor = s.retained
+		if s.floor == 0 {
+			s.pushFloor(s.retained, previousCount)
+		}
 	}
 	if bound.Kilowatts > 0 {
 		s.base, s.usedSources = s.base.Join(bounds.NewUniformTable(bound)), s.usedSources|model.DeclarableSources
@@ -98,7 +107,7 @@ func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputStat
 	}
 	// Data format 3 and earlier stored an output without a checkpoint.
 	if !base.Value.Output.Present && kilowatts > 0 {
-		summary.ImplicitSources = model.MigratedSource
+		summary.ImplicitSources, summary.OmitsHoldsAboveFloor = model.MigratedSource, true
 	}
 	s := newConvertedState(slot, &summary)
 	s.releaseSlot, s.isReleasePartial, s.unblocked = previous.releaseSlot, previous.isReleasePartial, previous.unblocked
@@ -112,8 +121,16 @@ func (s *Summary) replaceOutput(slot model.Slot, kilowatts uint32) {
 	if s.Order.Kilowatts > kilowatts || s.Order.Last < slot {
 		s.Order = Order{}
 	}
+	// Bounds omits the holds up to this value. A fall of a floor that needs several sites shows the end of only one.
+	if omitted := min(s.FloorKilowatts, s.OutputKilowatts); omitted > 0 && s.FloorCount != 1 {
+		s.Bounds = s.Bounds.Join(bounds.NewUniformTable(bounds.Bound{Kilowatts: omitted, Last: Forever}))
+	}
 	if s.OutputKilowatts = kilowatts; s.IsOrderAdditive {
 		kilowatts -= s.Order.Kilowatts
+	}
+	// A rise has had the cluster's confirmation count, which can exceed FloorCount.
+	if kilowatts > s.FloorKilowatts && 0 < s.FloorCount && s.FloorCount <= len(s.EarlierFloors) {
+		s.EarlierFloors[s.FloorCount-1], s.FloorCount = s.FloorKilowatts, 0
 	}
 	s.LatchKilowatts, s.FloorKilowatts, s.RetainedKilowatts = kilowatts, kilowatts, 0
 }

@@ -115,7 +115,7 @@ func (s *State) adoptConfiguration(cluster *model.Cluster, base *Base, unlisted 
 	if base.HasOtherEpoch {
 		withoutHolds = s.adoptEpoch(cmp.Or(base.NextCluster, cluster), previous, unlisted)
 	}
-	s.hasUnknownBounds = false
+	s.hasUnknownBounds, s.omitsHoldsAboveFloor = false, false
 	return withoutHolds
 }
 
@@ -199,23 +199,6 @@ func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evi
 			s.addRaises(cluster, bounds.NewSiteTable(bounds.Bound{Kilowatts: hold.Kilowatts, Last: Forever}, hold.Site), nil)
 		}
 	}
-}
-
-// updateFloor lowers the floor to what the bounds allow, and raises it to what k standing offers ask for.
-func (s *State) updateFloor(cluster *model.Cluster, offer *Offer) {
-	confirmationCount := cluster.GetConfirmationCount()
-	s.floorCount = min(cmp.Or(s.floorCount, confirmationCount), confirmationCount)
-	s.floor = min(s.floor, s.getAllBounds().GetRankedKilowatts(s.floorCount, cluster.GetSize()))
-	s.raiseFloor(cluster, offer.holds)
-	s.raiseFloor(cluster, offer.overdue)
-}
-
-// raiseFloor raises the floor to the k-th of holds, which their sites have offered for one slot.
-func (s *State) raiseFloor(cluster *model.Cluster, holds ranking) {
-	if s.floor == 0 {
-		s.floorCount = cluster.GetConfirmationCount()
-	}
-	s.floor = max(s.floor, holds.getConfirmed(cluster.GetConfirmationCount()))
 }
 
 // updateRetained sets what refused slots keep. A new order ends that, because the slot's proposals can precede it.

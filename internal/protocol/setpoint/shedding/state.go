@@ -47,14 +47,15 @@ type State struct {
 	isShadow bool
 
 	// floor is a value that k sites have offered in standing requests, and that the bounds of floorCount sites still reach.
-	// floorCount is the lowest k since the floor was 0.
-	floor      uint32
-	floorCount int
+	// floorCount is the lowest k since that rise. See floor.go.
+	floor         uint32
+	floorCount    int
+	earlierFloors EarlierFloors
 	// A site's bound is the highest that it has in base and in raiseLists. See raises.go.
 	base       bounds.Table
 	raiseLists []raiseList
-	// hasUnknownBounds marks a result of ConvertState.
-	hasUnknownBounds bool
+	// hasUnknownBounds and omitsHoldsAboveFloor are Summary.HasUnknownHolds and OmitsHoldsAboveFloor in a converted state.
+	hasUnknownBounds, omitsHoldsAboveFloor bool
 	// usedSources has the source names that have raised a bound since all bounds were 0.
 	usedSources model.SourceSet
 	// Only a census with an anchor above countedAnchor applies. hasCensus means that the one of countedAnchor was applied.

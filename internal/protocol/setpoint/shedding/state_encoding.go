@@ -88,6 +88,8 @@ var stateFields = [...]stateField{
 	newSlotField(func(s *State) *model.Slot { return &s.rewoundSlots }),
 	newFlagField(func(s *State) *bool { return &s.hasUnknownBounds }),
 	{func(s *State) bool { return s.commandSlot != 0 }, writeLastCommand, readLastCommand},
+	{func(s *State) bool { return s.earlierFloors != EarlierFloors{} }, writeEarlierFloors, readEarlierFloors},
+	newFlagField(func(s *State) *bool { return &s.omitsHoldsAboveFloor }),
 }
 
 // hasBounds is also true for unknown bounds with implicit sources, which coverUnknownHolds cannot infer.
@@ -238,6 +240,20 @@ func writeFloorCount(buffer []byte, s *State) []byte { return appendVarint(buffe
 
 func readFloorCount(r *fieldReader, s *State) {
 	s.floorCount = int(r.readVarint(model.MaxConfirmationCount))
+}
+
+// writeEarlierFloors encodes the kW of each confirmation count, in ascending order of the counts.
+func writeEarlierFloors(buffer []byte, s *State) []byte {
+	for _, kilowatts := range s.earlierFloors {
+		buffer = appendVarint(buffer, kilowatts)
+	}
+	return buffer
+}
+
+func readEarlierFloors(r *fieldReader, s *State) {
+	for index := range s.earlierFloors {
+		s.earlierFloors[index] = r.readKilowatts()
+	}
 }
 
 // writeOrder encodes kW, the last slot or 0 for Forever, origin, varint(interface * 2 + has origin).

@@ -57,7 +57,9 @@ func TestNoWriteEndsAMigratedHold(t *testing.T) {
 
 func TestExplanationOmitsAnUnlimitedBoundAndTheImplicitSource(t *testing.T) {
 	g := newGrid(t, 3, model.Policy{ConfirmationCount: 2})
-	g.restartFromSummary(shedding.Summary{HasUnknownHolds: true, ImplicitSources: model.AllSources &^ model.DeclarableSources})
+	g.restartFromSummary(shedding.Summary{
+		HasUnknownHolds: true, OmitsHoldsAboveFloor: true, ImplicitSources: model.AllSources &^ model.DeclarableSources,
+	})
 	g.proposeLoad(0, 0, 100)
 	g.runSlots(10)
 	g.requireExplanation(0, "keeps its bound from before its restart until these sources write: modbus, iec104. ")
