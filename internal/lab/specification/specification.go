@@ -44,8 +44,8 @@ type Model struct {
 	recent []levels
 
 	floor, lastSetpoint Range
-	// The floor stays while minFloorCount to maxFloorCount sites hold it: the lowest confirmation count since it was 0.
-	minFloorCount, maxFloorCount int
+	// lowFloors and highFloors divide floor.Low and floor.High by the number of sites that keep the load shed.
+	lowFloors, highFloors floorsByCount
 	// lastSetpointSlot is the newest slot that can have set lastSetpoint.
 	lastSetpointSlot model.Slot
 	// lastProposer is that of the last setpoint. heldThrough is the newest slot in which the floor was certainly as high.
@@ -59,10 +59,9 @@ type Model struct {
 
 // NewModel takes the first configuration. siteCount includes the sites that ChangeConfiguration adds later.
 func NewModel(cluster *model.Cluster, siteCount int) *Model {
-	count := cluster.GetConfirmationCount()
 	return &Model{
 		epochs: epochs{cluster: cluster, admission: cluster, previous: cluster},
-		sites:  make([]site, siteCount), minFloorCount: count, maxFloorCount: count,
+		sites:  make([]site, siteCount),
 	}
 }
 
@@ -87,7 +86,8 @@ func (m *Model) Advance(seen *Observation) Expectation {
 		MaxSetpointKilowatts: present.proposed, Proposed: present.proposedSites,
 	}
 	// A hold that ended during an outage can delay a fall, but must not cause a rise.
-	floorLimit := max(m.floor.Low, m.restoration.output.High, present.recent.GetKilowatts(m.minFloorCount))
+	recentFloors := m.highFloors
+	floorLimit := max(m.floor.Low, m.restoration.output.High, recentFloors.lowerFloors(present.recent.GetKilowatts))
 	demand := Range{m.floor.Low, min(m.floor.High, floorLimit)}.getMaximum(m.lastSetpoint)
 	if seen.IsLossless && m.isResponsive && seen.Absent.None() {
 		demand.Low = max(demand.Low, present.proposed)
@@ -96,31 +96,6 @@ func (m *Model) Advance(seen *Observation) Expectation {
 	m.finishCommands(max(demand.High, present.proposed, expected.Order.High))
 	m.admission = m.cluster
 	return expected
-}
-
-// advanceFloor takes the levels of the last responseSlots slots. A rise needs confirmation_count sites with an active
-// request. A fall needs the end of a hold, never mere silence.
-func (m *Model) advanceFloor(seen *Observation, window []levels) {
-	present, count := &window[len(window)-1], m.cluster.GetConfirmationCount()
-	lowestCount := min(count, m.admission.GetConfirmationCount())
-	if m.minFloorCount = min(m.minFloorCount, count); m.floor.High == 0 {
-		m.minFloorCount = lowestCount
-	}
-	if m.maxFloorCount = min(m.maxFloorCount, m.getRequiredCount()); m.floor.Low == 0 {
-		m.maxFloorCount = m.getRequiredCount()
-	}
-	deliverable := present.deliverable
-	for index := range window {
-		m.floor.High = max(m.floor.High, window[index].activeSites.GetKilowatts(lowestCount))
-		deliverable = min(deliverable, window[index].deliverable)
-	}
-	if seen.Decision.HasOutput && seen.Decision.Kilowatts > present.highestOneSlot {
-		m.floor.Low = max(m.floor.Low, seen.Decision.Kilowatts)
-	}
-	if m.isResponsive {
-		m.floor = Range{max(m.floor.Low, deliverable), min(m.floor.High, present.possible.GetKilowatts(m.minFloorCount))}
-	}
-	m.floor.Low = min(max(m.floor.Low, present.replied), present.certain.GetKilowatts(m.maxFloorCount))
 }
 
 // advanceLastSetpoint lets a refused slot keep the last setpoint, unless some site has a hold.
@@ -179,7 +154,8 @@ func (m *Model) advanceOutput(seen *Observation, demand Range, expected *Expecta
 	}
 	m.openKilowatts, m.openSince = 0, 0
 	if !m.mayBeSuspended {
-		m.floor.High, m.lastSetpoint.High = min(m.floor.High, max(kilowatts, m.floor.Low)), min(m.lastSetpoint.High, kilowatts)
+		m.floor.High = m.highFloors.lowerFloors(func(int) uint32 { return max(kilowatts, m.floor.Low) })
+		m.lastSetpoint.High = min(m.lastSetpoint.High, kilowatts)
 	}
 	m.advanceRestoration(seen, demand, expected.Order, Range{kilowatts, kilowatts})
 }
