@@ -7,7 +7,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -17,21 +16,28 @@ max_faults: 2
 slots: 140
 seed: %d
 link: {delay_ms: 100, loss_percent: 0}
-proposals: {pattern: all}
-faults:
+%s
   - {at_slot: 20, action: kill, target: {ids: [8]}, duration_ms: 8000}
   - {at_slot: 40, action: kill, target: {ids: [0, 1, 2, 3, 4, 5, 6, 7]}, duration_ms: 3000}`
 
 // N521.
-func TestLiveOutputsAgreeSoonAfterAMassRestart(t *testing.T) {
+func TestLiveOutputsAgreeAfterAMassRestart(t *testing.T) {
 	t.Parallel()
-	for seed := 1; seed <= 6; seed++ {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			t.Parallel()
-			if count := countSplitSlots(t, parseScenario(t, restartWithDifferentOutputs, seed)); count > shedding.ArmedSlots {
-				t.Errorf("live controllers' outputs differ in %d slots, expected at most %d", count, shedding.ArmedSlots)
-			}
-		})
+	for name, workload := range map[string]string{
+		"changing proposals": "proposals: {pattern: all}\nfaults:",
+		"order that expires in the outage": `proposals: {pattern: zipf, per_slot: 1, min_kw: 0, max_kw: 1}
+faults:
+  - {at_slot: 22, action: order, target: {ids: [0]}, setpoint_kw: 300000, slot_count: 22}`,
+	} {
+		for seed := 1; seed <= 3; seed++ {
+			t.Run(fmt.Sprintf("%s, seed=%d", name, seed), func(t *testing.T) {
+				t.Parallel()
+				source := parseScenario(t, restartWithDifferentOutputs, seed, workload)
+				if count := countSplitSlots(t, source); count > 0 {
+					t.Errorf("live controllers' outputs differ in %d slots, expected 0", count)
+				}
+			})
+		}
 	}
 }
 

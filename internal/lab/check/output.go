@@ -41,7 +41,7 @@ func (c *Checker) checkApplied(record *history.Record) {
 		c.result.Coverage.Unverifiable++
 		return
 	}
-	state.observation.RaisesOutput = state.observation.RaisesOutput || isRise
+	state.observation.RaisesOutput = isRise && (state.observation.RaisesOutput || state.observation.ActionDelay == 0)
 	actionDelay := model.GetSlot(record.At+model.SlotDuration/2) - slot
 	if seen := &state.observation; seen.ActionDelay == 0 {
 		c.actionDelay, seen.ActionDelay = actionDelay, int(actionDelay)

@@ -106,3 +106,14 @@ func TestOnlyAFallUnderAPolicyWithStepsStartsTheStepInterval(t *testing.T) {
 	f.decideSlots(1, 0, 59_000)
 	f.requireBounds(f.decideSlots(responseSlots, 0, 59_000), 59_000, 59_000)
 }
+
+func TestStepOfThePreviousSizeMayBeAppliedWithASlotOfTheNextPolicy(t *testing.T) {
+	f := newFixture(t, model.Policy{RestoreStepKilowatts: 20_000, RestoreInterval: time.Minute})
+	f.writeRequest(0, 80_000, daySlots)
+	f.decideSlots(responseSlots, 0, 80_000)
+	f.writeRequest(0, 10_000, daySlots)
+	f.decideUnappliedSlots(1, 60_000)
+	f.changeConfiguration(func(next *model.Cluster) { next.Policy.RestoreStepKilowatts = 1000 })
+	f.requireBounds(f.decideSlots(1, 0, 60_000), 60_000, 80_000)
+	f.requireBounds(f.decideSlots(responseSlots, 0, 60_000), 60_000, 60_000)
+}

@@ -334,13 +334,13 @@ func (l *lockstep) deliverCertificate(anchor model.Slot) {
 		}
 		site.registry.ObserveCertificate(*due.certificate)
 		l.replyToWrites(site)
-		evidence := site.registry.GetEvidence(l.getNextSlot())
+		evidence, isRise := site.registry.GetEvidence(l.getNextSlot()), kilowatts > site.output.Kilowatts
 		isWithheld := l.defect != nothingIsWithheld && state.IsWithheld(due.anchor.Cluster, site.output.Kilowatts, evidence)
 		if site.output.Kilowatts != kilowatts && !isWithheld {
-			due.seen.RaisesOutput = due.seen.RaisesOutput || kilowatts > site.output.Kilowatts
 			site.output = model.Actuation{Kilowatts: kilowatts, ChangedAt: l.getNextSlot().GetStart()}
 		}
 		if site.output.Kilowatts == kilowatts {
+			due.seen.RaisesOutput = isRise && (due.seen.RaisesOutput || due.seen.ActionDelay == 0)
 			due.seen.ActionDelay = int(l.actionDelay)
 		}
 	}

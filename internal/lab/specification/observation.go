@@ -32,7 +32,7 @@ type Observation struct {
 	IsDecided bool
 	// These count the boundaries from the slot's start until it was first decided, marked and applied. 0 means never.
 	DecisionDelay, MarkDelay, ActionDelay int
-	// RaisesOutput means that a controller raised its output by applying the slot.
+	// RaisesOutput means that the slot was applied, and raised the output of every controller that applied it.
 	RaisesOutput bool
 	// IsFaultFree means that no fault had an effect, and that no link is slower than declared.
 	// IsLossless adds that no datagram was lost or late.

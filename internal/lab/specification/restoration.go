@@ -83,6 +83,10 @@ func (r *restoration) changePolicy(previous, next *model.Policy, order Range, sl
 	if next.RestoresOnlyOnRelease && !previous.RestoresOnlyOnRelease {
 		r.latch.High = r.output.High
 	}
+	// A step of the previous size can reach equipment with a slot of the next policy, if that is due no later.
+	if step := next.RestoreStepKilowatts; step < previous.RestoreStepKilowatts && subtractKilowatts(r.stepKilowatts, step) > r.output.Low {
+		r.stepKilowatts = r.output.Low + step
+	}
 	if previous.MinHold != next.MinHold {
 		r.latch.High = r.output.High
 		r.minHold.allowChange(slot)
@@ -136,8 +140,8 @@ func (m *Model) getOutputRange(seen *Observation, demand, order Range) Range {
 	case m.isSuspended:
 		return r.output
 	case m.mayBeSuspended && seen.RaisesOutput:
-		// A suspended slot may shed less than the demand, but no load for a request that has ended.
-		return Range{min(output.Low, max(r.output.Low, r.shownKilowatts)), output.High}
+		// A suspended slot may shed less than the demand, but no further load for a request that has ended.
+		return Range{min(output.Low, max(r.output.Low, r.shownKilowatts)), max(output.High, min(r.output.High, r.shownKilowatts))}
 	case m.mayBeSuspended && seen.isApplied():
 		return output.getUnion(r.output.getMaximum(Range{Low: r.shownKilowatts}))
 	case m.mayBeSuspended:

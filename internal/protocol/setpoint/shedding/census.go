@@ -36,6 +36,8 @@ type Census struct {
 	hasStandingRequest bool
 	// isAwaited is set if a site confirms a write only once a decision has applied this census.
 	isAwaited bool
+	// isOutputShown is set if the anchor is suspended with an output above its setpoint, and a site shows that output.
+	isOutputShown bool
 	// shownSince is the newest slot in which a site's output became that of the anchor. It is the slot after the anchor
 	// if a site has another output, and 0 unless an outage has interrupted a timer of the anchor.
 	shownSince model.Slot
@@ -62,6 +64,7 @@ func (c *Census) Merge(other *Census) {
 	uncounted := mergeSites(c.uncounted, other.uncounted)
 	c.uncounted = uncounted[:min(len(uncounted), maxUncountedSites)]
 	c.isIncomplete = c.isIncomplete || other.isIncomplete || len(uncounted) > maxUncountedSites
+	c.isOutputShown = c.isOutputShown || other.isOutputShown
 	c.hasStandingRequest, c.isAwaited = c.hasStandingRequest || other.hasStandingRequest, c.isAwaited || other.isAwaited
 }
 
@@ -126,7 +129,7 @@ func CertifyCensus(cluster *model.Cluster, anchor *State, merged Census, exclude
 		return correction == implied || correction == noHolds && implied.Last < anchor.slot
 	})
 	hasEffect := applied.applyCensus(cluster, anchor.slot, &merged, excluded) || anchor.pendingSlot != 0 ||
-		merged.shownSince != 0 || anchor.isRetainingSetpoint() && applied.hasAnyHold(&merged)
+		merged.shownSince != 0 || merged.isOutputShown || anchor.isRetainingSetpoint() && applied.hasAnyHold(&merged)
 	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.uncounted, recent.uncounted)
 	if !hasEffect && (anchor.floor == 0 || isRepetition) {
 		return Census{}

@@ -15,6 +15,7 @@ const (
 	censusHasUncounted
 	censusIsIncomplete
 	censusHasShownSince
+	censusIsOutputShown
 
 	interfaceMask       = 3
 	requestHasSuccessor = 4
@@ -26,7 +27,8 @@ func (c *Census) getFlags() uint64 {
 	return packBit(len(c.requests) > 0, censusHasRequests) | packBit(c.limit > 1, censusHasLimit) |
 		packBit(!c.corrections.IsEmpty(), censusHasCorrections) | packBit(c.isAwaited, censusIsAwaited) |
 		packBit(c.hasStandingRequest, censusHasStandingRequest) | packBit(len(c.uncounted) > 0, censusHasUncounted) |
-		packBit(c.isIncomplete, censusIsIncomplete) | packBit(c.shownSince != 0, censusHasShownSince)
+		packBit(c.isIncomplete, censusIsIncomplete) | packBit(c.shownSince != 0, censusHasShownSince) |
+		packBit(c.isOutputShown, censusIsOutputShown)
 }
 
 // getTableContext returns the context of a table that follows r in a message of slot.
@@ -60,9 +62,9 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 // ParseCensus decodes the census of anchor at the start of buffer, and returns the bytes after it. ok is false for malformed input.
 func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Census, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: anchor, clusterSize: clusterSize}
-	flags := reader.readVarint(2*censusHasShownSince - 1)
+	flags := reader.readVarint(2*censusIsOutputShown - 1)
 	census = Census{
-		limit: 1, isAwaited: flags&censusIsAwaited != 0,
+		limit: 1, isAwaited: flags&censusIsAwaited != 0, isOutputShown: flags&censusIsOutputShown != 0,
 		hasStandingRequest: flags&censusHasStandingRequest != 0, isIncomplete: flags&censusIsIncomplete != 0,
 	}
 	if flags&censusHasLimit != 0 {

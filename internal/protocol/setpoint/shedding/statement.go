@@ -35,6 +35,9 @@ func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Cens
 		isAwaited:          statement.AwaitsCensus,
 		shownSince:         anchor.getShownSince(statement.Output),
 	}
+	if output := anchor.policy.Output; anchor.IsSuspended() && output > anchor.setpoint.Kilowatts {
+		census.isOutputShown = statement.Output.Kilowatts == output
+	}
 	if highest := statement.Highest; highest.Kilowatts > 0 && (!anchor.isStanding || !anchor.setpoint.Exceeds(highest.GetProposal())) {
 		census.requests = ranking{highest}
 	}
