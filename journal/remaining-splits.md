@@ -1,6 +1,6 @@
 # Three cases in which outputs still differ (N521 to N523)
 
-All figures are simulated. None of the three is fixed, and no option below has been built.
+All figures are simulated. They date from before any fix.
 
 ## N523: a fast drift stays within a dependent's clock bound
 
@@ -48,9 +48,7 @@ With 9 sites, of which one stops 5 s before the others, six seeds:
 | 100 ms links | 2.5 to 4.5, median 2.75 | 3.5 to 5.5, median 3.75 |
 | 5 ms links | 0.0001 | 0.0001 |
 
-Options: applying every suspended state would shed for a request that ended during the outage. Applying one only where it lowers the
-site's output and is not below the demand avoids that, but restores load while the restoration timers are postponed. Ending the suspension at a mark that is not due yet
-would save most of an action delay. Each changes the output specification, and needs its exhaustive search.
+It has since been [fixed](suspension.md).
 
 ## N522: single sites lose their lease behind 400 ms
 

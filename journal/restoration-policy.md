@@ -17,7 +17,7 @@ But no coordinator can know that nobody has applied a slot. Each rule that estim
 
 - A rise is immediate, and sets the latch. The minimum hold or a command lowers the latch. The output follows in steps.
 - Without a mark from the last four due slots, the state is suspended. It stays so while only a raise from the outage would raise the output, because that request can have ended. A census settles that.
-- A controller may apply a suspended state only if it already shows that output, and the demand is not higher. The first change after an outage comes L slots later than at 1fb2fd03.
+- At first a controller applied a suspended state only if it already showed that output. That [prolonged splits](suspension.md).
 - With `order_mode: add`, the latch excludes the order.
 
 ## Timers
