@@ -21,4 +21,4 @@ A control room had to add up the status's four balance figures itself to learn h
 - **The server filters and truncates.** All sites take 400 kB, and the page's 250 rows 31 kB. The first version sorted only truncated tables. A screenshot showed 10 of 25 zones, so a failed zone could be out of sight; problems now always come first.
 - **An unknown zone is an error in the API, but not for the page,** which would stop updating when a change renames its selected zone.
 
-`repro/operator/fleet_matches_the_sites_shares.py` compares the view with each site's own registers, on nine real processes. The 2,500 sites of the browser tests come from a fake controller.
+`repro/reports/fleet_matches_the_sites_shares.py` compares the view with each site's own registers, on nine real processes. The 2,500 sites of the browser tests come from a fake controller.

@@ -7,5 +7,5 @@
   A zeroed or truncated end has no checksum to fail, so the start also flags an armed output that the last minute of the history contradicts.
   An outdated output is never shown, and stays outdated through restarts until a slot is applied. It still counts as evidence for the predecessor, because it was once applied.
 - **Rejected:** serving the history's newest applied output. `applied_at` can be written later than the journal, so that can be the previous output too.
-- **Tests:** `TestCorruptLastEntryIsReportedAndOutdatesTheOutput`, `TestHistoryShowsThatTheJournalHasLostItsEnd`, `operator/corrupt_journal_unreported`.
+- **Tests:** `TestCorruptLastEntryIsReportedAndOutdatesTheOutput`, `TestHistoryShowsThatTheJournalHasLostItsEnd`, `disks/corrupt_journal_unreported`.
 - **Cost:** a start reads at most 240 more records. An entry that a power loss tears within a sector counts as corrupt.

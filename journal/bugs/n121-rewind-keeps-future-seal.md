@@ -5,5 +5,5 @@
 - **Cause:** the rewind checked only committed configurations. The seal in the vote log kept its start slot, and was chosen after the start.
 - **Fix:** the rewind lowers that start to its own slot, equally on every acceptor. A restarted acceptor with a seal votes in no slot before the choice, so the old committee decides nothing after that start.
 - **Not chosen:** a refusal. Only the acceptors with the seal would refuse, and the cluster would still wait.
-- **Tests:** `TestRewindMovesTheStartOfAnAcceptedSuccessor`; repro/operator/rewind_keeps_future_seal.py.
+- **Tests:** `TestRewindMovesTheStartOfAnAcceptedSuccessor`; repro/rewind/rewind_keeps_future_seal.py.
 - **Cost:** none.

@@ -9,7 +9,7 @@
   Each change of the set now writes a checkpoint. Keeping the draft's own ID would not do: its anchor lies in the future after a rewind, and nobody can rebuild its list.
 - **Fix for the upgrade:** a controller without a checkpoint reads its history from the epoch that added a site. The site has never run if every mark counted it out, and no 10 s lack a mark.
 - **Wrong guess:** that histories have too many gaps. On real processes of bdbd3e2, catch-up had filled in the marks after a stop and after a kill.
-- **Tests:** `TestResumeExemptsOnlyAddedSitesThatNeverRan`, `TestRewindKeepsOnlyTheTransitionsThatTheNewestRosterNames`, `TestHistoryShowsWhichAddedSitesNeverRan`; repro/operator/{upgrade,rewind,resume}_disarms_with_added_sites.py.
+- **Tests:** `TestResumeExemptsOnlyAddedSitesThatNeverRan`, `TestRewindKeepsOnlyTheTransitionsThatTheNewestRosterNames`, `TestHistoryShowsWhichAddedSitesNeverRan`; repro/{upgrade,rewind,resume}/*_disarms_with_added_sites.py.
 - **Cost:** one more synced file on each controller whenever a site joins. A site that ran only within a gap of under 10 s counts as one that never ran.
   The first start after the upgrade reads up to 3 days of history, which took 2.2 s from memory on a loaded server.
 

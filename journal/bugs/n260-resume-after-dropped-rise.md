@@ -4,5 +4,5 @@
 - **Symptom:** 50,000 kW waited for a release after `restore_only_on_release` had been turned off. A request of 70,000 kW began and ended during an outage. After a later `resume`, the next write of 0 kW restored all load.
 - **Cause:** the newest checkpoint had the unapplied rise, because dropping it writes none. `RecoverState` took the lower applied output as a sign of a release.
 - **Fix:** only an output below the checkpoint's applied part ends the wait.
-- **Tests:** `TestRecoveredStateKeepsTheWaitAfterADroppedRise`; repro/operator/resume_after_dropped_rise_restores_awaiting_load.py.
+- **Tests:** `TestRecoveredStateKeepsTheWaitAfterADroppedRise`; repro/resume/resume_after_dropped_rise_restores_awaiting_load.py.
 - **Cost:** none. A release writes a checkpoint of its own.

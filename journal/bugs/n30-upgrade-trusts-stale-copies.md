@@ -1,6 +1,6 @@
 # N30: the upgrade from bdbd3e2 lost a hold
 
-**Fixed since.** Stored requests are gone, and [the migration](../migration.md) ignores them. repro/operator/upgrade_from_old_backup_loses_hold.py covers what was left. The rest describes 1fb2fd03.
+**Fixed since.** Stored requests are gone, and [the migration](../migration.md) ignores them. repro/upgrade/upgrade_from_old_backup_loses_hold.py covers what was left. The rest describes 1fb2fd03.
 
 - **Found by** a model tester of the operator's tools.
 - **Symptom:** bdbd3e2 accepted a hold while the site's three replicas were down, and the site died. After the upgrade the output fell to a valid 0 kW.

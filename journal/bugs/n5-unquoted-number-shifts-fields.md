@@ -4,7 +4,7 @@
 - **Symptom:** before an empty cap, it became a load of 12 kW and a cap of 0.
 - **Cause:** trailing empty fields were removed before the fields were counted.
 - **Fix:** they count if a number in the row is followed by a comma and a digit. A value with a unit that is followed by a field such as `000` is refused too, because a row that omits its last comma has the right count.
-- **Tests:** `TestErrorsNameTheCause`; repro/operator/inventory_extra_field_shifts_load.py.
+- **Tests:** `TestErrorsNameTheCause`; repro/configuration/inventory_extra_field_shifts_load.py.
 
 Counting every trailing field would refuse harmless trailing separators.
 

@@ -5,5 +5,5 @@
 - **Cause:** only horizons stop the votes under clocks that have gone back, and those were lost. The read found the right state, but no earlier slot may continue a later one, so it was silently left out.
 - **Fix:** the read does not finish before the clock has passed that state. Each controller that knows of it says so, names the remedies, and refuses `resume`.
 - **Not chosen:** storing its slot as a horizon. The acceptors would then count as current without being able to report the state.
-- **Tests:** `TestResumeWaitsWhileAStateIsAheadOfTheClocks`; repro/operator/resume_ignores_future_state.py. The script now resumes at an acceptor, which cannot know better, and then follows the remedy.
+- **Tests:** `TestResumeWaitsWhileAStateIsAheadOfTheClocks`; repro/resume/resume_ignores_future_state.py. The script now resumes at an acceptor, which cannot know better, and then follows the remedy.
 - **Cost:** none with right clocks.

@@ -6,5 +6,5 @@
 - **Cause:** the start slot came from the preparing host's clock, and nothing compared it with anything.
 - **Fix:** `install` refuses a start more than 1 s after its own host's present, or at or before a stored decision. `prepare` makes the same checks on its own directory, which it locks.
   A start taken from the history would need no clock, but the acceptors stop in different slots.
-- **Tests:** `TestInstallRefusesAStartThatIsNotBetweenTheDecisionsAndThePresent`; repro/operator/offline_epoch_has_wrong_start.py, also with `--early`.
+- **Tests:** `TestInstallRefusesAStartThatIsNotBetweenTheDecisionsAndThePresent`; repro/configuration/offline_epoch_has_wrong_start.py, also with `--early`.
 - **Cost:** a cluster whose clocks ran ahead needs its rewind before an offline change.

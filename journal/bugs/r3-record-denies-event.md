@@ -8,5 +8,5 @@
   The cluster's output is a valid site's. Without one, the newest applied output counts only if a majority of the members show an output, or the previous slot decided it. Otherwise the report says "unknown", for the requests too.
 - **Rejected:** using the decided output when only a cut-off site was read. A decided output may never have been certified, so that would invent events. The conclusions name it as decided.
 - **Tests:** `TestLastSyncedOutputHasASpanAfterAPowerLoss`, `TestJournalAloneShowsThatARequestWasApplied`, `TestSiteWithAWrongClockDoesNotSetTheOutput`, `TestCutOffSiteAloneLeavesTheOutputUnknown`;
-  `reports/record_denies_event_before_power_cut`, `operator/record_event_erased_by_clock`, `operator/record_subset_denies_event`.
+  `reports/record_denies_event_before_power_cut`, `reports/record_event_erased_by_clock`, `reports/record_subset_denies_event`.
 - **Cost:** `crashed` can begin up to 250 ms late.

@@ -9,7 +9,7 @@
 - **Rejected:** a new "verified" flag in each entry, which would leave released journals wrong and a cut-off site's restart unknown. Letting armed spans win overlaps, which leaves a cut-off site's true spans unprotected.
   Scanning the audit log in the client, which would move up to 32 MiB per site over a metered link.
 - **Left:** a request keeps the time of the clock that received it.
-- **Tests:** `TestBootWithAWrongClockLeavesOnlyItsOwnTimeUnknown`, `TestRecordIncludesTheRequestsOfItsRange`; `operator/record_hides_outputs_after_clock_fault`, `operator/record_omits_requests_after_clock_fault`.
+- **Tests:** `TestBootWithAWrongClockLeavesOnlyItsOwnTimeUnknown`, `TestRecordIncludesTheRequestsOfItsRange`; `reports/record_hides_outputs_after_clock_fault`, `reports/record_omits_requests_after_clock_fault`.
 - **Cost:** a page of history reads the journal files up to the nearest armed entries, usually three. A report makes each controller parse its whole audit log.
 
 ## A wrong clock that keeps the order

@@ -6,7 +6,7 @@
 - **Fix:** a history carries `pruned_end`, and its iterator skips deleted slots. An export says how many it skipped, and fails if that is all.
   The export of a directory fails if the output journal proves that a pending slot was stored: an output came from it, or stayed valid through more pending slots than the longest action delay.
 - **Rejected:** the vote log's list of synced slots. It is exact, but only acceptors have one, and the archive of a rewind has it without the older segments.
-- **Tests:** `TestPrunedSlotsAreNotExportedAsPending`, `TestExportOfStoppedControllerSaysWhatTheSiteOutput`; `operator/pruned_slots_read_pending`.
+- **Tests:** `TestPrunedSlotsAreNotExportedAsPending`, `TestExportOfStoppedControllerSaysWhatTheSiteOutput`; `history/pruned_slots_read_pending`.
 - **Cost:** a directory's export also exits with 1 for slots that a power loss dropped before their sync.
 
 ## Slots that were fetched

@@ -5,7 +5,7 @@
 - **Cause:** the state and the records moved differently. The state has only ages, so all of it moved back by the distance of the rewind, and a release landed before the holds that it had ended.
   The records had every later slot clamped to the rewind's, so a stale and a current copy got the same version, and merged into their union.
 - **Fix:** `rewind apply` leaves the records alone. The state sums the distances of all rewinds, and a record stores the sum for which its slots hold. A controller that sees a higher sum moves every slot of the record by the difference.
-- **Tests:** `TestRewindKeepsEachHoldAsItWas`, `TestRewindKeepsAReleaseFromBeforeTheClockJump`; `operator/rewind_undoes_release` and `operator/rewind_revives_withdrawn_hold` in repro/.
+- **Tests:** `TestRewindKeepsEachHoldAsItWas`, `TestRewindKeepsAReleaseFromBeforeTheClockJump`; `rewind/rewind_undoes_release` and `rewind/rewind_revives_withdrawn_hold` in repro/.
 - **Cost:** by the encoding, about 9 bytes in every state after a rewind of 8 hours, for good.
 
 | Option | Why not |
