@@ -13,4 +13,4 @@ A control room needs commands, a standby, a sequence of events and authenticatio
 | An expired CRL | Stays in force | Refusing all masters would cut the control room off in an emergency |
 | Order of two masters' commands | The guard for [superseded writes](superseded-writes.md); the select's confirmation is the proof | The slot of arrival alone: the primary's retransmitted release would end the standby's order |
 
-repro/clients/iec104_control_room_over_tls.py runs real processes against a master on scapy's codec and OpenSSL. Its state machine is this project's own example; no third-party master has been tried.
+repro/interfaces/iec104_control_room_over_tls.py runs real processes against a master on scapy's codec and OpenSSL. Its state machine is this project's own example; no third-party master has been tried.

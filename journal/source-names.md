@@ -27,4 +27,4 @@ the master is 127.0.0.1, which the kernel chooses for a local client that binds 
 
 The names are numbered in a canonical order, because equal cluster files must have equal hashes. So a new name can renumber others. The engine then counts all names as used until all bounds are 0.
 
-repro/clients/second_client_ends_hold.py tests the three kinds of settings with an empty disk.
+repro/interfaces/second_client_ends_hold.py tests the three kinds of settings with an empty disk.

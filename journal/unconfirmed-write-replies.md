@@ -24,4 +24,4 @@ waited up to 3 s for the write before it. So the call returns at once, with a ch
 An IEC 104 session runs further requests and sends reports while commands wait. Its replies to setpoints keep their order, because they carry no identifier.
 A Modbus connection answers in order, so a read behind a write waits up to 0.8 s; masters poll on a connection of their own.
 
-repro/clients/unconfirmed_write_replies.py shows the three replies and their audit entries on real processes, with two replicas down.
+repro/interfaces/unconfirmed_write_replies.py shows the three replies and their audit entries on real processes, with two replicas down.

@@ -4,7 +4,7 @@
 - **Symptom:** a retransmitted 0 kW replaced 5,000 kW if it had `Expect: 100-continue`, or directly followed STARTDT act. So did one from the controller's own address, or within 250 ms. Pipelining behind a read, tried during the fix, did too.
 - **Cause:** the guard took its own last write as proof that a request was newer, even if that write followed the request. Clients on its own address, and concurrent ones, needed no proof.
 - **Fix:** an HTTP proof is the last write before the header was read, and counts only if bytes arrived after the previous request. STARTDT con counts only if the first I frame had not arrived by then. The exemption of the own address is gone, and that for concurrent requests covers only a rise.
-- **Tests:** `TestReplyThatFollowsARequestDoesNotProveItCurrent`, `TestCommandThatDidNotWaitForTheStartConfirmationDoesNotReplaceALaterOne`, `TestConcurrentWriteRunsOnlyIfItAsksForNoLess`, `TestOnlyAnUnchangedValueIsAcceptedOnAlternatingConnections`; repro/clients/stale_write_behind_interim_reply.py.
+- **Tests:** `TestReplyThatFollowsARequestDoesNotProveItCurrent`, `TestCommandThatDidNotWaitForTheStartConfirmationDoesNotReplaceALaterOne`, `TestConcurrentWriteRunsOnlyIfItAsksForNoLess`, `TestOnlyAnUnchangedValueIsAcceptedOnAlternatingConnections`; repro/interfaces/stale_write_behind_interim_reply.py.
 
 Byte counts order a request and a reply exactly. The kernel's times cannot, because they are up to 20 ms late.
 

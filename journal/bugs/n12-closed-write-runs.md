@@ -4,7 +4,7 @@
 - **Symptom:** a client timed out during a LAN outage and closed, and an operator ran `release`. TCP then retransmitted the write, which shed 80,000 kW, on all three protocols.
 - **Cause:** after a retransmission timeout, the FIN follows only when the data is acknowledged. The server waited for it only after a switch of connections.
 - **Fix:** every write that can have been retransmitted waits for a FIN first. A connection waits at most once in 200 ms, so a backlog is not slowed. IEC 104 waits in its reader, so reports go on.
-- **Tests:** `TestRetransmittedWriteOfAClientThatHasClosedRunsOnNoProtocol`; repro/clients/closed_write_applied_after_release.py.
+- **Tests:** `TestRetransmittedWriteOfAClientThatHasClosedRunsOnNoProtocol`; repro/interfaces/closed_write_applied_after_release.py.
 
 Cost: two round trips and a margin for each such write. The margin of 20 ms makes 8% of them miss their cut-off, by calculation.
 A margin of 2 ms on fast networks was tried, and [let a superseded write run](n66-superseded-write-runs.md).
@@ -31,7 +31,7 @@ A closed socket answers data with a reset, so data that precedes the write can t
 | Modbus, HTTP: wait for the FIN's retransmission | Not built: that delays the first write of an emergency by 200 ms or more, and that FIN can be lost too |
 
 `TestKnownIssueAbandonedWriteRunsIfTheServersDataIsLost` drops every FIN in five cases, each of which ran the write before. The one in which the probe arrives passes, and the other four are expected failures.
-It also checks that the write of a client that stays connected runs. repro/clients/abandoned_command_with_lost_fin.py loses the station's data too, and is an expected failure.
+It also checks that the write of a client that stays connected runs. repro/interfaces/abandoned_command_with_lost_fin.py loses the station's data too, and is an expected failure.
 
 **Cost:** none was measured for a Linux master on loopback: the median reply to a select took 21 ms before and after, in 2 runs of 15, with or without TESTFR con.
 A master that answers TESTFR act late, on a host that delays acknowledgements, waits for that delay, typically 40 to 200 ms.

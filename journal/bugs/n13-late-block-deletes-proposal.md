@@ -4,5 +4,5 @@
 - **Symptom:** a site that was paused across `block` and `unblock` confirmed a proposal, which never acted.
 - **Cause:** the state of the block deleted every source, whatever its first slot.
 - **Fix:** a state deletes only the writes up to its own slot.
-- **Tests:** `TestLateDecisionOfABlockEndsNoWriteFromAfterTheUnblock`; `clients/proposal_after_unblock_dropped` in repro/.
+- **Tests:** `TestLateDecisionOfABlockEndsNoWriteFromAfterTheUnblock`; `commands/proposal_after_unblock_dropped` in repro/.
 - **Cost:** none.

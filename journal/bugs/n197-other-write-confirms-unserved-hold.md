@@ -12,5 +12,5 @@
 A model tester of the clients then showed it on real processes without a second source. A master repeated its command 4.5 s after the first, and got a positive termination at 0 kW.
 A repetition waits for the ID of the earlier write, and a decision from before its first slot took that write's client for timed out. The newest write of a source now decides whether a client waits.
 
-`TestLateRepetitionOfAnUnservedHoldIsNotConfirmed` fails without the fix. repro/clients/late_repeat_confirms_unserved_hold.py showed the bug in 3 of 3 runs before, and in none of 3 after.
+`TestLateRepetitionOfAnUnservedHoldIsNotConfirmed` fails without the fix. repro/holds/late_repeat_confirms_unserved_hold.py showed the bug in 3 of 3 runs before, and in none of 3 after.
 By the rule, a write that replaces such a hold can delay the replies to other sources until its first slot is decided.

@@ -6,5 +6,5 @@
 - **Fix:** that part is undone. The wait for the probe ends once TCP retransmits, and no write waits for a lost reply.
 - **Cost:** four cases of N12 are open again. They need an abandoned write and a lost FIN, whereas this bug needed only an outage.
 - **Not attempted:** a reset that makes the master reconnect, which drops a command that is sent only once; and a socket option that bounds the backoff.
-- **Test:** repro/clients/iec104_command_waits_after_lan_recovery.py, which now measures 0.5 s.
+- **Test:** repro/interfaces/iec104_command_waits_after_lan_recovery.py, which now measures 0.5 s.
 - **Later:** the wait is [back, with that socket option](n12-closed-write-runs.md#the-wait-without-a-bound).

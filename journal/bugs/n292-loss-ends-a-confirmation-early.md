@@ -6,4 +6,4 @@
 - **Attempt, failed:** allow one more record. The tester's script still got 504 for one of its four writes, instead of all.
 - **Why that fix stayed:** without it, a client that writes in sequence sheds its next stage 2 s late after two crashes.
 - **Fix:** a write needs no replicas, so the early reply is deleted.
-- **Test:** repro/clients/lossy_link_ends_confirmation_early.py.
+- **Test:** repro/links/lossy_link_ends_confirmation_early.py.

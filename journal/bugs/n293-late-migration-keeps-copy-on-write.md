@@ -7,4 +7,4 @@
   otherwise a failed sync after the rename, and then a power loss, would lose that save.
 - **Cost,** not measured: a save can wait for the replacement of two files, once.
 - **Left,** by the code: a replacement that fails while votes succeed is repeated only at the next recovery or start.
-- **Tests:** `TestRequestFilesOnBtrfsAreOverwrittenInPlaceAfterARecovery`, `TestSavedRequestsSurviveAFailedReplacementOfTheirFiles`; `clients/late_migration_keeps_copy_on_write` in repro/.
+- **Tests:** `TestRequestFilesOnBtrfsAreOverwrittenInPlaceAfterARecovery`, `TestSavedRequestsSurviveAFailedReplacementOfTheirFiles`; `upgrade/late_migration_keeps_copy_on_write` in repro/.

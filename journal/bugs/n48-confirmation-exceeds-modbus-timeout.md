@@ -32,7 +32,7 @@ Simulated with 24 controllers and four seeds. Each master writes a new value as 
 ## With per-site bounds
 
 A write is protected by the decision of its first slot, so the causes in replication are gone. Seven libmodbus masters on real processes over loopback made 84 writes
-and 1,176 reads without an error, and the longest write took 290 ms (repro/clients/libmodbus_default_timeout.py).
+and 1,176 reads without an error, and the longest write took 290 ms (repro/interfaces/libmodbus_default_timeout.py).
 
 The delay of the links remains. In one run the offer is decided after the timeout; in another it is lost and the site is then destroyed. Until the timeout the site has
 received the same, and a normal response would be wrong in the second. It answers with exception 11, and `--modbus-response-timeout` follows the master's timeout.

@@ -6,5 +6,5 @@
 - **Fix:** requests run when they arrive, and only the responses wait, in order. The 0.8 s count from the arrival. Input registers are read when their response is sent, so that it is never stale.
 - **Not chosen:** responses out of order. The transaction ID allows them, but a master that has only ever seen them in order may not check it.
 - **Elsewhere:** IEC 104 already ran commands on arrival. A client that waits for each reply is N52.
-- **Tests:** `TestPipelinedWritesRunBeforeTheFirstIsConfirmed`; repro/clients/modbus_write_backlog.py, in which the rise now takes 0.5 s.
+- **Tests:** `TestPipelinedWritesRunBeforeTheFirstIsConfirmed`; repro/interfaces/modbus_write_backlog.py, in which the rise now takes 0.5 s.
 - **Cost:** one more goroutine for each connection.

@@ -4,5 +4,5 @@
 - **Symptom:** about 33 s after plain use, the page said "Promise broken", and `up` exited with 1. The controllers were right.
 - **Cause:** the checker knew one source for each site. It took the demonstration's own proposals for the user's released request.
 - **Fix:** for `up` alone, each site has that second source. Scenarios and campaigns are checked as before.
-- **Tests:** `TestReleasedRequestDoesNotExcludeTheProposalsOfAnUnrecordedSource`; repro/clients/up_reports_violation_after_release.py.
+- **Tests:** `TestReleasedRequestDoesNotExcludeTheProposalsOfAnUnrecordedSource`; repro/reports/up_reports_violation_after_release.py.
 - **Cost:** `up` cannot notice that a released request becomes a setpoint again.

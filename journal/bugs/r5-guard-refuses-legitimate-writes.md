@@ -4,7 +4,7 @@
 - **Symptom:** a Modbus master that reconnected after each write got exception 6 for 5 of 10. A pooled HTTP client got 409 after a slow read. A source with two connections lost about a third of its writes.
 - **Cause:** a write up to 10 ms before a connection opened counted as concurrent with it. A connection counted as idle while its reply was still in the send buffer. A repeat of the same value needed a proof of order too.
 - **Fix:** that margin does not apply if the other connection closed within 250 ms of the opening. The server polls the delivery of a reply every 100 ms. An unchanged value needs no proof; the next change then needs one on every connection, because either can be the abandoned one.
-- **Tests:** `TestMasterThatReconnectsAfterEachWriteIsServed`, `TestConnectionIsNotIdleWhileItsReplyIsInTransit`, `TestOnlyAnUnchangedValueIsAcceptedOnAlternatingConnections`; repro/clients/modbus_reconnect_after_write_refused.py and pooled_client_gets_409_after_slow_read.py.
+- **Tests:** `TestMasterThatReconnectsAfterEachWriteIsServed`, `TestConnectionIsNotIdleWhileItsReplyIsInTransit`, `TestOnlyAnUnchangedValueIsAcceptedOnAlternatingConnections`; repro/interfaces/modbus_reconnect_after_write_refused.py and pooled_client_gets_409_after_slow_read.py.
 
 A changed value on the other of two open connections must still be repeated. The server receives the same bytes at the same time whether
 the master has just sent it, or sent it before its last write and TCP has retransmitted it. Accepting the first means accepting [the second](h13-delayed-write-replaces-newer.md).
