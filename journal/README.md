@@ -33,6 +33,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 ### Holds and the policy
 
 - [One bound for each site, in place of replica groups](site-bounds.md)
+- [Bounds that name their sources](sources-in-bounds.md)
 - [Deltas of the output state, and rounded bounds](state-deltas.md)
 - [What no design of holds can tell apart](limits-of-holds.md)
 - [A policy that never undoes a decided output](restoration-policy.md)

@@ -82,7 +82,7 @@ The search and the campaign found these bugs in the first build:
 | The search, with four events | A rewrite at a site that had missed a release raised the floor but no bound, so the output fell again when the site was cut off |
 | The search, with four events | A lower write after a restart was confirmed while a census of the previous process could still raise the bound |
 
-One finding of the search with four events is the known issue N520, and the specification allows it. If only a census has delivered a hold, its source does not count as used.
+One finding of the search with four events was N520, which the specification allowed until [bounds named their sources](sources-in-bounds.md). If only a census has delivered a hold, its source does not count as used.
 After a restart, that source's 0 kW is then confirmed while the site still inherits the bound for another source. Marking all sources as used would make most restarts need a command.
 
 ## Results

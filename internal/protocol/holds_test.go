@@ -107,11 +107,11 @@ func TestRequestOfADeadRunnerUpKeepsItsLoadShed(t *testing.T) {
 		[]model.Hold{{Kilowatts: 60_000, Owner: 7, Interface: model.InterfaceUnknown, HasOwner: true, IsOwnerAbsent: true}})
 }
 
-func TestHoldsOf130SitesSurviveARestartAndAllEnd(t *testing.T) {
-	const size = 130
+// restartHolders returns a restarted cluster whose sites all inherit a Modbus hold. An HTTP hold has expired since.
+func restartHolders(t *testing.T, size int) *cluster {
 	c := startClusterWithPolicy(t, size, model.Policy{})
 	for id := range model.NodeID(size) {
-		c.writeRegister(id, 50_000-100*(size-1-uint32(id)), 8)
+		c.writeRegister(id, 50_000-100*uint32(size-1-int(id)), 8)
 		c.runFor(model.SlotDuration)
 	}
 	c.runFor(time.Second)
@@ -121,10 +121,22 @@ func TestHoldsOf130SitesSurviveARestartAndAllEnd(t *testing.T) {
 	c.restartAllMembers()
 	testutil.RequireEqual(t, "status after the restart", c.getStatus(0).Shedding, model.SheddingStatus{IsUnknown: true})
 	c.requireOutputs(12*time.Second, 112_000, 50_000)
-	for id := range model.NodeID(size) {
+	return c
+}
+
+func TestHoldsOf130SitesSurviveARestartAndAllEnd(t *testing.T) {
+	t.Parallel()
+	c := restartHolders(t, 130)
+	for id := range model.NodeID(130) {
 		c.writeRegister(id, 0, 8)
 	}
-	// The source http has had a hold, and has not written since the restart.
+	c.requireOutputs(1500*time.Millisecond, 50_000, 0)
+}
+
+func TestPartialReleaseEndsTheInheritedHoldsOf130Sites(t *testing.T) {
+	t.Parallel()
+	c := restartHolders(t, 130)
+	c.writeRegister(0, 0, 8)
 	c.requireOutputs(time.Second, 50_000)
 	testutil.RequireNoError(t, c.submitCommand(0, model.Command{Kind: model.CommandReleaseAbsent}))
 	c.requireOutputs(1500*time.Millisecond, 50_000, 0)

@@ -21,8 +21,7 @@ func TestResumeShedsOnlyTheStandingRequestsOfAnOutage(t *testing.T) {
 			c.executeCommand(site, model.Command{Kind: model.CommandRelease})
 			c.writeRegisters(700, site)
 		}},
-		// No census has confirmed the lowering, so the restarted site inherits its bound, as it would without a resume.
-		"lowered hold": {0, 700, func(c *cluster, site model.NodeID) {
+		"lowered hold": {0, 0, func(c *cluster, site model.NodeID) {
 			c.writeRegisters(700, site)
 			c.writeRegisters(0, site)
 		}},

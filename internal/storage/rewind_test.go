@@ -27,7 +27,7 @@ const (
 func makeHeldValue(slot model.Slot) model.Value {
 	proposal := model.Proposal{Kilowatts: 60_000, Proposer: 3, Present: true}
 	return model.Value{Proposal: proposal, Roster: 9, Output: shedding.ConvertState(slot, proposal, shedding.Summary{
-		OutputKilowatts: 60_000, FloorKilowatts: 60_000, Bounds: bounds.NewSiteTable(bounds.Bound{Kilowatts: 60_000, Last: slot + 99, Residual: 50_000}, 3),
+		OutputKilowatts: 60_000, FloorKilowatts: 60_000, Bounds: bounds.NewSiteTable(newTwoStepBound(slot+99), 3),
 	})}
 }
 
@@ -64,7 +64,7 @@ func requireRewoundContents(t *testing.T, disk *memfs.FS, lastRewindSlot model.S
 	carried := recovered.Votes[2]
 	state := shedding.DecodeState(carried.Slot, carried.Value)
 	testutil.RequireEqual(t, "carried floor", state.GetFloor(), 60_000)
-	testutil.RequireEqual(t, "carried holds", state.GetBound(3), bounds.Bound{Kilowatts: 60_000, Last: rewindSlot + 99, Residual: 50_000})
+	testutil.RequireEqual(t, "carried holds", state.GetBound(3), newTwoStepBound(rewindSlot+99))
 	testutil.RequireEqual(t, "records", slices.Collect(store.ListRecords(baseSlot, futureSlot+100)), append(makeRecords(baseSlot, 98), model.SlotRecord{Slot: rewindSlot}))
 
 	archive, err := storage.OpenReader(disk, fmt.Sprint(dataDirectory, "/rewound-", rewindSlot))
@@ -267,4 +267,10 @@ func TestRewindKeepsOnlyTheTransitionsThatTheNewestRosterNames(t *testing.T) {
 		}
 		testutil.RequireEqual(t, "rosters of the vote and the checkpoint", []model.RosterID{recovered.Votes[0].Value.Roster, store.GetCheckpoint().Value.Roster}, []model.RosterID{expected, expected})
 	}
+}
+
+// newTwoStepBound returns a bound of 60,000 kW through last, and of 50,000 kW afterwards.
+func newTwoStepBound(last model.Slot) bounds.Bound {
+	lasting := bounds.Bound{Kilowatts: 50_000, Last: bounds.Forever}
+	return lasting.Join(bounds.Bound{Kilowatts: 60_000, Last: last}).SelectSources(model.DeclarableSources)
 }

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N501
 """While the cluster is disarmed, a relay writes 50,000 kW and then 0 kW. Its site restarts 15 s later, before the repair.
 Expected (docs/policy.md#after-an-outage): the ended request sheds nothing. --control omits the restart."""
 from hold_cluster import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N503
 """A site with an IEC 104 hold of 20,000 kW restarts. Its Modbus master writes 90,000 kW as soon as that is accepted, and later 0 kW.
 Expected (docs/policy.md#absent-and-restarted-sites): the output returns to 20,000 kW. --control writes 3 s after the restart."""
 from hold_cluster import *

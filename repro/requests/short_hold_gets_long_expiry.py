@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N505
 """Two HTTP sources of one site hold 1,000 kW for 24 h and 90,000 kW for 10 s. The site crashes.
 Expected (docs/policy.md#holds): the output is 1,000 kW once the short hold has expired. --control writes the 1,000 kW over Modbus."""
 from hold_cluster import *

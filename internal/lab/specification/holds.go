@@ -9,6 +9,8 @@ import (
 const (
 	// maxExactHolders is the number of sites with a positive bound up to which no bound may be rounded up.
 	maxExactHolders = 3
+	// maxExactSources is the number of sources of one site up to which their holds are not rounded up to each other.
+	maxExactSources = 4
 	// maxInheritingSites is the number of inheriting sites up to which the holds of the others must be able to fall.
 	maxInheritingSites = 16
 )
@@ -109,7 +111,7 @@ func (m *Model) beginWrites(seen *Observation) {
 				}
 				if begun.kilowatts.High > 0 && begun.holdEnd.latest > m.slot {
 					owner.unretracted.addValue(m.slot, begun.kilowatts.High)
-					s.boundEnd = max(s.boundEnd, begun.holdEnd.latest)
+					s.boundEnd, owner.boundEnd = max(s.boundEnd, begun.holdEnd.latest), max(owner.boundEnd, begun.holdEnd.latest)
 					m.usedSourceCount = max(m.usedSourceCount, sourceIndex+1)
 				}
 			}
@@ -139,8 +141,7 @@ func (m *Model) protectWrites(s *site, owner *source, confirmsSetpoint bool) {
 	newest := -1
 	for index := range owner.writes {
 		w := &owner.writes[index]
-		// An inherited bound names no source, so it stays until all have written.
-		if w.confirmedSlot == m.slot && !w.followsExpiredHold && (s.getBound() == 0 || !s.isInheriting(m.usedSourceCount)) {
+		if w.confirmedSlot == m.slot && !w.followsExpiredHold {
 			owner.unretracted.discardBefore(w.first.earliest)
 		}
 		isNamed := confirmsSetpoint && w == owner.findCurrentWrite(m.slot)
@@ -164,6 +165,9 @@ func (m *Model) retractHolds() (holderCount int) {
 		if m.isResponsive && s.presentRun >= m.responseSlots && s.getBound() == 0 {
 			s.setUnknown(false)
 		}
+		for _, owner := range s.sources {
+			owner.statedRun = extendRun(owner.statedRun, s.presentRun > 0 && !owner.isUnknown)
+		}
 		isInheriting := s.getBound() > 0 && s.isInheriting(m.usedSourceCount)
 		if s.countedRun = extendRun(s.countedRun, s.presentRun > 0 && !isInheriting); isInheriting && s.absentRun < m.responseSlots {
 			inheritingCount++
@@ -174,17 +178,28 @@ func (m *Model) retractHolds() (holderCount int) {
 		if inheritingCount > maxInheritingSites {
 			s.countedRun = 0
 		}
-		if m.isCounted(s) || m.isResponsive && s.boundEnd <= m.slot-model.Slot(m.responseSlots) {
-			s.roundedKilowatts = 0
-			for _, owner := range s.sources {
-				owner.unretracted.discardBefore(m.slot + 1 - model.Slot(m.responseSlots))
-			}
-		}
-		if s.getBound() > 0 {
+		if m.retractSiteHolds(s); s.getBound() > 0 {
 			holderCount++
 		}
 	}
 	return holderCount
+}
+
+// retractSiteHolds treats each source by itself: neither the hold nor the silence of one keeps the value of another.
+func (m *Model) retractSiteHolds(s *site) {
+	hasExpired := func(end model.Slot) bool { return m.isResponsive && end <= m.slot-model.Slot(m.responseSlots) }
+	isExact := m.isCounted(s) || hasExpired(s.boundEnd)
+	if isExact {
+		s.roundedKilowatts = 0
+	}
+	for _, owner := range s.sources {
+		if isExact || hasExpired(owner.boundEnd) || m.isResponsive && owner.statedRun >= m.responseSlots {
+			owner.unretracted.discardBefore(m.slot + 1 - model.Slot(m.responseSlots))
+		}
+	}
+	if len(s.sources) > maxExactSources {
+		s.roundedKilowatts = s.getBound()
+	}
 }
 
 func (m *Model) isCounted(s *site) bool { return m.isResponsive && s.countedRun >= m.responseSlots }

@@ -1,6 +1,7 @@
 package specification_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -113,7 +114,7 @@ func (l *lockstep) findAnchor(slot model.Slot) requests.Anchor {
 func (l *lockstep) startSite(id model.NodeID) {
 	start := l.getNextSlot()
 	l.sites[id] = lockstepSite{isCut: l.sites[id].isCut, registry: requests.NewRegistry(requests.Config{
-		Cluster: l.cluster, ID: id, FindAnchor: l.findAnchor,
+		Cluster: cmp.Or(l.base.Cluster, l.cluster), ID: id, FindAnchor: l.findAnchor,
 		IsAfterStart: func(slot model.Slot) bool { return slot >= start || l.defect == restartTrustsOldDecision },
 	})}
 	if l.defect == restartTrustsOldDecision {

@@ -40,6 +40,10 @@ type source struct {
 	unretracted slidingMaximum
 	// isUnknown means that the site can have forgotten the source's hold, and inherits its bound.
 	isUnknown bool
+	// statedRun counts the slots since its site was last absent or isUnknown was set.
+	statedRun int
+	// boundEnd is the first slot in which all its holds so far have expired.
+	boundEnd model.Slot
 }
 
 // protectWrite discards the writes before index.

@@ -30,11 +30,15 @@ func (r Rounding) listMergeable(table Table) []Bound {
 	return table.listBounds(1, table.GetRankedKilowatts(r.Rank, r.SiteCount))
 }
 
+// joinBounds returns a bound with few steps that covers joined.
 func joinBounds(joined []Bound) (result Bound) {
+	if len(joined) == 1 {
+		return joined[0]
+	}
 	for _, bound := range joined {
 		result = result.Join(bound)
 	}
-	return result
+	return result.mergeExpiries().LimitSteps(MaxSteps)
 }
 
 // mergeGroups gives one bound to all sites that have any of merged.
@@ -100,15 +104,15 @@ func (r Rounding) RoundTable(table Table, isShortEnough func(Table) bool) Table 
 }
 
 // FindPrefixEnd returns the end of the longest range of sites from 0 on that costs at most limit.
-// Each run costs 1, and each distinct bound boundCost.
-func (t Table) FindPrefixEnd(limit, boundCost int) int {
+// Each run costs 1, and each step of a distinct bound stepCost.
+func (t Table) FindPrefixEnd(limit, stepCost int) int {
 	var seen []Bound
 	for _, current := range t.segments {
 		if current.bound == (Bound{}) {
 			continue
 		}
 		if limit--; !slices.Contains(seen, current.bound) {
-			seen, limit = append(seen, current.bound), limit-boundCost
+			seen, limit = append(seen, current.bound), limit-stepCost*min(MaxSteps, 1+len(current.bound.lowerSteps)/packedStepBytes)
 		}
 		if limit < 0 {
 			return current.first

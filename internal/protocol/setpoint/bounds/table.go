@@ -3,69 +3,13 @@
 package bounds
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// Forever is the last slot of a bound that does not expire.
-const Forever model.Slot = math.MaxInt64
-
 // EndSite is the end of a table's last run. It exceeds every site.
 const EndSite = model.MaxControllers + 1
-
-// Bound covers the holds of at most Kilowatts that end by the slot Last. The zero value covers none.
-type Bound struct {
-	Kilowatts uint32
-	Last      model.Slot
-	// Residual covers the holds that outlast Last. It is less than Kilowatts, and 0 if Last is Forever.
-	// Without it, a high hold of a few seconds beside a low one without expiry would make the high value permanent.
-	Residual uint32
-}
-
-// Unlimited covers every hold.
-var Unlimited = Bound{Kilowatts: math.MaxUint32, Last: Forever}
-
-// splitByExpiry returns the part of b that expires, and the part that does not.
-func (b Bound) splitByExpiry() (timed, lasting Bound) {
-	switch {
-	case b.Last == Forever:
-		return Bound{}, b
-	case b.Residual == 0:
-		return b, Bound{}
-	default:
-		return Bound{Kilowatts: b.Kilowatts, Last: b.Last}, Bound{Kilowatts: b.Residual, Last: Forever}
-	}
-}
-
-// Join returns the lowest bound that covers both.
-func (b Bound) Join(other Bound) Bound {
-	timed, lasting := b.splitByExpiry()
-	otherTimed, otherLasting := other.splitByExpiry()
-	joined := Bound{Residual: max(lasting.Kilowatts, otherLasting.Kilowatts)}
-	for _, part := range [...]Bound{timed, otherTimed} {
-		if part.Kilowatts > joined.Residual {
-			joined.Kilowatts, joined.Last = max(joined.Kilowatts, part.Kilowatts), max(joined.Last, part.Last)
-		}
-	}
-	if joined.Kilowatts == 0 {
-		return Bound{Kilowatts: joined.Residual, Last: max(lasting.Last, otherLasting.Last)}
-	}
-	return joined
-}
-
-// RemoveExpired returns the part of b that covers holds which stand in slot.
-func (b Bound) RemoveExpired(slot model.Slot) Bound {
-	if b.Last < slot {
-		_, b = b.splitByExpiry()
-	}
-	return b
-}
-
-// Covers reports whether b covers every hold that other covers.
-func (b Bound) Covers(other Bound) bool { return b.Join(other) == b }
 
 // segment gives bound to the sites from first up to the next segment.
 type segment struct {
@@ -241,25 +185,31 @@ func (t Table) RemoveExpired(slot model.Slot) Table {
 	return t.MapBounds(func(bound Bound) Bound { return bound.RemoveExpired(slot) })
 }
 
-// SelectTimed returns the parts of the bounds that expire.
-func (t Table) SelectTimed() Table {
-	return t.MapBounds(func(bound Bound) Bound {
-		timed, _ := bound.splitByExpiry()
-		return timed
-	})
+// SelectSources applies Bound.SelectSources to each site.
+func (t Table) SelectSources(sources model.SourceSet) Table {
+	return t.MapBounds(func(bound Bound) Bound { return bound.SelectSources(sources) })
 }
 
-// LimitKilowatts lowers each site's Kilowatts to at most those that it has in limits.
+// GetSources returns the union of Bound.GetSources over all sites.
+func (t Table) GetSources() (sources model.SourceSet) {
+	for _, current := range t.segments {
+		sources |= current.bound.GetSources()
+	}
+	return sources
+}
+
+// LimitSteps applies Bound.LimitSteps to each site.
+func (t Table) LimitSteps(limit int) Table {
+	if !slices.ContainsFunc(t.segments, func(current segment) bool { return current.bound.HasLowerSteps() }) {
+		return t
+	}
+	return t.MapBounds(func(bound Bound) Bound { return bound.LimitSteps(limit) })
+}
+
+// LimitKilowatts lowers each site's steps to at most the Kilowatts that it has in limits.
 func (t Table) LimitKilowatts(limits Table) Table {
 	return t.Combine(limits, func(bound, limit Bound) Bound {
-		switch bound.Kilowatts = min(bound.Kilowatts, limit.Kilowatts); {
-		case bound.Kilowatts == 0:
-			return Bound{}
-		case bound.Kilowatts <= bound.Residual:
-			return Bound{Kilowatts: bound.Kilowatts, Last: Forever}
-		default:
-			return bound
-		}
+		return bound.MapSteps(func(step Step) Step { return Step{min(step.Kilowatts, limit.Kilowatts), step.Sources, step.Last} })
 	})
 }
 
@@ -281,8 +231,7 @@ func (t Table) ListGroups() (groups []Group) {
 
 func addRun(groups []Group, bound Bound, run Run) []Group {
 	index, isFound := slices.BinarySearchFunc(groups, bound, func(group Group, bound Bound) int {
-		return cmp.Or(cmp.Compare(bound.Kilowatts, group.Kilowatts), cmp.Compare(bound.Last, group.Last),
-			cmp.Compare(bound.Residual, group.Residual))
+		return compareBounds(bound, group.Bound)
 	})
 	if !isFound {
 		groups = slices.Insert(groups, index, Group{Bound: bound})

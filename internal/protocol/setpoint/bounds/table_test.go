@@ -16,7 +16,8 @@ const siteCount, lastTestSlot = 24, 5
 
 func drawHold(t *rapid.T) Bound {
 	if kilowatts := rapid.Uint32Range(0, 9).Draw(t, "kilowatts"); kilowatts > 0 {
-		return Bound{Kilowatts: kilowatts, Last: rapid.SampledFrom([]model.Slot{1, 2, 4, Forever}).Draw(t, "last")}
+		sources := model.SourceSet(rapid.IntRange(1, 7).Draw(t, "sources"))
+		return NewBound(Step{kilowatts, sources, rapid.SampledFrom([]model.Slot{1, 2, 4, Forever}).Draw(t, "last")})
 	}
 	return Bound{}
 }
@@ -30,15 +31,28 @@ func drawTable(t *rapid.T) (table Table, reference []Bound) {
 	return table, reference
 }
 
-func TestJoinCoversBothBoundsInEverySlotAndInAnyOrder(t *testing.T) {
+// listValues returns the highest hold that bound covers for each source and slot.
+func listValues(bound Bound) (values [3 * (lastTestSlot + 1)]uint32) {
+	for index := range values {
+		values[index] = bound.SelectSources(1 << (index % 3)).RemoveExpired(model.Slot(index / 3)).Kilowatts
+	}
+	return values
+}
+
+func TestJoinAndIntersectAreExactForEachSourceAndSlot(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		a, b, c := drawHold(t), drawHold(t), drawHold(t)
-		for _, joined := range []Bound{a.Join(b).Join(c), c.Join(a).Join(b)} {
-			for slot := range model.Slot(lastTestSlot + 1) {
-				highest := max(a.RemoveExpired(slot).Kilowatts, b.RemoveExpired(slot).Kilowatts, c.RemoveExpired(slot).Kilowatts)
-				if actual := joined.RemoveExpired(slot).Kilowatts; actual < highest || actual > highest && slot%lastTestSlot == 0 || !joined.Covers(a) {
-					t.Fatalf("slot=%d: joined=%+v, expected %d kW", slot, joined, highest)
-				}
+		a, b, c := drawHold(t).Join(drawHold(t)), drawHold(t).Join(drawHold(t)), drawHold(t)
+		highest, lowest := listValues(a), listValues(a)
+		for index, value := range listValues(b) {
+			highest[index], lowest[index] = max(highest[index], value), min(lowest[index], value)
+		}
+		joined := a.Join(b).Join(c)
+		if listValues(a.Join(b)) != highest || listValues(a.Intersect(b)) != lowest || joined != c.Join(b).Join(a) || !joined.Covers(a) {
+			t.Fatalf("a=%v b=%v c=%v: join=%v intersection=%v", a, b, c, a.Join(b), a.Intersect(b))
+		}
+		for limit := 1; limit <= MaxSteps; limit++ {
+			if limited := joined.LimitSteps(limit); len(limited.ListSteps()) > limit || !limited.Covers(joined) {
+				t.Fatalf("limit=%d: %v, expected to cover %v", limit, limited, joined)
 			}
 		}
 	})

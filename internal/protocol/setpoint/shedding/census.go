@@ -1,6 +1,7 @@
 package shedding
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -10,12 +11,22 @@ import (
 const (
 	// maxUncountedSites bounds Census.uncounted.
 	maxUncountedSites = 16
-	// Census.corrections takes about 32 bytes: 2 for each run of sites, and 6 for each distinct bound.
-	maxCorrectionCost, correctionBoundCost = 16, 3
+	// Census.corrections takes about 32 bytes: 2 for each run of sites, and 6 for each step of a distinct bound.
+	maxCorrectionCost, correctionStepCost = 16, 3
 )
 
 // noHolds is the correction of a site without holds. The zero bound means that a site has no correction.
 var noHolds = bounds.Bound{Last: Forever}
+
+func newCorrection(site model.NodeID, holds bounds.Bound) bounds.Table {
+	return bounds.NewSiteTable(cmp.Or(holds, noHolds), site)
+}
+
+// truncateCorrections removes the highest sites until table fits, and at least minOmittedCount of them.
+func truncateCorrections(table bounds.Table, minOmittedCount int) (truncated bounds.Table, omittedCount int) {
+	omittedCount = max(minOmittedCount, bounds.EndSite-table.FindPrefixEnd(maxCorrectionCost, correctionStepCost))
+	return table.RemoveSitesFrom(bounds.EndSite - omittedCount), omittedCount
+}
 
 // Census is what a set of sites states about their holds, in their acknowledgements of one slot: the anchor.
 // The zero value states that no site has a hold, and takes no bytes. In a certificate it changes nothing.
@@ -58,9 +69,7 @@ func (c *Census) Merge(other *Census) {
 	}
 	c.limit, c.shownSince = max(c.limit, other.limit), max(c.shownSince, other.shownSince)
 	c.requests.merge(other.requests, c.limit)
-	c.corrections = c.corrections.Join(other.corrections)
-	c.omittedCount = max(c.omittedCount, other.omittedCount, bounds.EndSite-c.corrections.FindPrefixEnd(maxCorrectionCost, correctionBoundCost))
-	c.corrections = c.corrections.RemoveSitesFrom(bounds.EndSite - c.omittedCount)
+	c.corrections, c.omittedCount = truncateCorrections(c.corrections.Join(other.corrections), max(c.omittedCount, other.omittedCount))
 	uncounted := mergeSites(c.uncounted, other.uncounted)
 	c.uncounted = uncounted[:min(len(uncounted), maxUncountedSites)]
 	c.isIncomplete = c.isIncomplete || other.isIncomplete || len(uncounted) > maxUncountedSites

@@ -4,7 +4,7 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
 // A census that is present is encoded relative to its anchor, with the fields of fields.go:
 //
-//	census   flags varint, [limit], [request...], [corrections table], [uncounted sites], [age of shownSince, plus 1]
+//	census   flags varint, [limit], [request...], [corrections], [uncounted sites], [age of shownSince, plus 1]
 //	request  varint(site * 16 + is standing * 8 + has successor * 4 + interface), kW, lifetime
 const (
 	censusHasRequests = 1 << iota
@@ -36,7 +36,7 @@ func (r ranking) getTableContext(slot model.Slot) tableContext {
 	if len(r) == 0 {
 		return tableContext{slot: slot}
 	}
-	return tableContext{slot, r[len(r)-1].Kilowatts, r[len(r)-1].Site}
+	return tableContext{slot: slot, kilowatts: r[len(r)-1].Kilowatts, site: r[len(r)-1].Site}
 }
 
 // Append encodes a census of anchor that is present.
@@ -51,7 +51,7 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 		buffer = appendLifetime(appendVarint(buffer, request.Kilowatts), anchor, request.Last)
 	}
 	if !c.corrections.IsEmpty() {
-		buffer = appendTable(buffer, c.corrections, c.requests.getTableContext(anchor))
+		buffer = appendCorrections(buffer, c.corrections, c.requests.getTableContext(anchor))
 	}
 	if buffer = appendSites(buffer, c.uncounted); c.shownSince != 0 {
 		buffer = appendVarint(buffer, anchor+1-c.shownSince)
@@ -78,7 +78,7 @@ func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Cens
 		reader.requireTrue(len(census.requests) <= census.limit)
 	}
 	if flags&censusHasCorrections != 0 {
-		census.corrections = reader.readTable(census.requests.getTableContext(anchor))
+		census.corrections = reader.readCorrections(census.requests.getTableContext(anchor))
 	}
 	if flags&censusHasUncounted != 0 {
 		census.uncounted = reader.readSites(maxUncountedSites)

@@ -36,7 +36,7 @@ func (s *State) GetSummary() Summary {
 	return Summary{
 		OutputKilowatts: s.policy.Output, LatchKilowatts: s.policy.Latch, FloorKilowatts: s.floor, RetainedKilowatts: s.retained,
 		FloorCount: s.floorCount, NeedsCommand: s.NeedsCommand(), IsShadow: s.isShadow, IsOrderAdditive: s.policy.IsOrderAdditive,
-		Order: s.order, Blocked: s.blocked, RewoundSlots: s.rewoundSlots, ImplicitSources: s.usedSources &^ model.DeclarableSources,
+		Order: s.order, Blocked: s.blocked, RewoundSlots: s.rewoundSlots, ImplicitSources: s.GetUsedSources() &^ model.DeclarableSources,
 		EarlierFloors: s.earlierFloors, OmitsHoldsAboveFloor: s.omitsHoldsAboveFloor,
 		HasUnknownHolds: true, Bounds: s.getAllBounds().RemoveFunc(bounds.Table{}, func(own, _ bounds.Bound) bool {
 			return own.Kilowatts <= min(s.floor, s.policy.Output)
@@ -47,13 +47,13 @@ func (s *State) GetSummary() Summary {
 // newConvertedState returns the state of a refused slot in which any declared source can have a hold,
 // and whose output can have changed just now.
 func newConvertedState(slot model.Slot, summary *Summary) State {
-	timer := policy.Timer{Start: slot, IsPending: true}
+	timer, sources := policy.Timer{Start: slot, IsPending: true}, model.DeclarableSources|summary.ImplicitSources
 	s := State{
 		floor: summary.FloorKilowatts, floorCount: summary.FloorCount, retained: summary.RetainedKilowatts,
-		base: summary.Bounds, hasUnknownBounds: summary.HasUnknownHolds, countedAnchor: slot,
+		base: summary.Bounds.SelectSources(sources), hasUnknownBounds: summary.HasUnknownHolds, countedAnchor: slot,
 		earlierFloors: summary.EarlierFloors, omitsHoldsAboveFloor: summary.OmitsHoldsAboveFloor,
-		usedSources: model.DeclarableSources | summary.ImplicitSources,
-		isShadow:    summary.IsShadow, order: summary.Order, blocked: summary.Blocked, rewoundSlots: summary.RewoundSlots,
+		unknownSources: model.SourceSet(packBit(summary.HasUnknownHolds, uint64(sources))),
+		isShadow:       summary.IsShadow, order: summary.Order, blocked: summary.Blocked, rewoundSlots: summary.RewoundSlots,
 		policy: policy.State{
 			Output: summary.OutputKilowatts, Latch: min(summary.LatchKilowatts, summary.OutputKilowatts),
 			NeedsCommand: summary.NeedsCommand, IsOrderAdditive: summary.IsOrderAdditive, HoldTimer: timer, StepTimer: timer,
@@ -86,7 +86,7 @@ func (s *State) coverUnknownHolds(cluster, previous *model.Cluster) {
 		}
 	}
 	if bound.Kilowatts > 0 {
-		s.base, s.usedSources = s.base.Join(bounds.NewUniformTable(bound)), s.usedSources|model.DeclarableSources
+		s.base = s.base.Join(bounds.NewUniformTable(bound.SelectSources(s.unknownSources | model.DeclarableSources)))
 	}
 }
 
@@ -111,7 +111,7 @@ func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputStat
 	}
 	s := newConvertedState(slot, &summary)
 	s.releaseSlot, s.isReleasePartial, s.unblocked = previous.releaseSlot, previous.isReleasePartial, previous.unblocked
-	s.lastCommand, s.commandSlot = previous.lastCommand, previous.commandSlot
+	s.lastCommand, s.commandSlot, s.numberingVersion = previous.lastCommand, previous.commandSlot, previous.numberingVersion
 	s.advanceTo(slot)
 	return s.encode()
 }
@@ -147,8 +147,10 @@ func DetachState(slot model.Slot, value model.Value, target model.Slot) model.Ou
 		return max(1, moved-slot+target)
 	}
 	s.base = s.getAllBounds().MapBounds(func(bound bounds.Bound) bounds.Bound {
-		bound.Last = moveSlot(bound.Last)
-		return bound
+		return bound.MapSteps(func(step bounds.Step) bounds.Step {
+			step.Last = moveSlot(step.Last)
+			return step
+		})
 	})
 	for _, moved := range []*model.Slot{&s.order.Last, &s.policy.HoldTimer.Start, &s.policy.StepTimer.Start} {
 		*moved = moveSlot(*moved)

@@ -45,6 +45,9 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.advanceTo(slot)
 	offer.RemoveInadmissible(cluster, &s)
 	ended := s.adoptConfiguration(cluster, &base, evidence.Unlisted)
+	if base.HasOtherEpoch {
+		s.renumberSources(base.Cluster, cmp.Or(base.NextCluster, cluster), &offer)
+	}
 	offer.raises.setTable(offer.raises.table.RemoveSites(ended))
 	commandKind := s.applyOldestCommand(cluster, offer.commands, evidence.MarkedSlot)
 	if s.releaseSlot == slot {
@@ -115,7 +118,7 @@ func (s *State) adoptConfiguration(cluster *model.Cluster, base *Base, unlisted 
 	if base.HasOtherEpoch {
 		withoutHolds = s.adoptEpoch(cmp.Or(base.NextCluster, cluster), previous, unlisted)
 	}
-	s.hasUnknownBounds, s.omitsHoldsAboveFloor = false, false
+	s.hasUnknownBounds, s.omitsHoldsAboveFloor, s.unknownSources = false, false, 0
 	return withoutHolds
 }
 
@@ -141,7 +144,6 @@ func (s *State) adoptEpoch(cluster, previous *model.Cluster, unlisted []model.No
 	}
 	s.clearBounds(bounds.NewMask(withoutHolds...))
 	s.discardEarlierCensuses()
-	s.usedSources = convertSources(s.usedSources, previous, cluster)
 	// A policy without a minimum hold keeps no timer, so the first minimum hold counts from this slot.
 	if cluster.Policy.MinHold > 0 && s.policy.HoldTimer == (policy.Timer{}) && s.policy.Output > 0 {
 		s.policy.HoldTimer = policy.Timer{Start: s.slot, IsPending: true}
@@ -160,20 +162,6 @@ func hasRemovedSource(site model.NodeID, previous, next *model.Cluster) bool {
 	})
 }
 
-// convertSources returns the set that has in next the names that sources has in previous, or all names if previous is nil.
-func convertSources(sources model.SourceSet, previous, next *model.Cluster) model.SourceSet {
-	if previous == nil || sources&model.DeclarableSources == model.DeclarableSources {
-		return sources | model.DeclarableSources
-	}
-	converted := sources &^ model.DeclarableSources
-	for _, name := range previous.GetSourceNames() {
-		if sources&previous.FindSource(name) != 0 {
-			converted |= next.FindSource(name)
-		}
-	}
-	return converted
-}
-
 // selectSetpoint takes the k-th highest proposal.
 func (s *State) selectSetpoint(cluster *model.Cluster, offer *Offer) {
 	if !offer.HasSetpoint(cluster) {
@@ -186,17 +174,17 @@ func (s *State) selectSetpoint(cluster *model.Cluster, offer *Offer) {
 }
 
 func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evidence) {
-	if s.getAllBounds().IsEmpty() {
-		s.usedSources = 0
+	if evidence.MarkedSlot == 0 {
+		s.applyLowerings(&offer.lowerings)
 	}
 	if offer.awaitsCensus || !offer.raises.table.IsEmpty() {
 		s.addRaises(cluster, offer.raises.table, evidence.Unlisted)
-		s.usedSources |= offer.raises.sources
 	}
 	// A site that has missed a release or a block takes a rewrite for covered, and offers it without a raise.
 	for _, hold := range offer.holds {
 		if s.slot-s.getMinCheckedSlot(hold.Site) < MaxCensusAge && s.GetBound(hold.Site).Kilowatts == 0 {
-			s.addRaises(cluster, bounds.NewSiteTable(bounds.Bound{Kilowatts: hold.Kilowatts, Last: Forever}, hold.Site), nil)
+			bound := bounds.NewBound(bounds.Step{Kilowatts: hold.Kilowatts, Sources: model.DeclarableSources, Last: Forever})
+			s.addRaises(cluster, bounds.NewSiteTable(bound, hold.Site), nil)
 		}
 	}
 }

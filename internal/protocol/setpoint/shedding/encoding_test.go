@@ -22,7 +22,17 @@ func generateWrite(random *rand.Rand, cluster *model.Cluster, site model.NodeID,
 	}
 	checkedSlot := slot - 1 - model.Slot(random.IntN(2))
 	offer.AddStandingRequest(cluster, &State{}, slot, Request{Site: site, Kilowatts: hold.Kilowatts, CheckedSlot: checkedSlot})
-	offer.AddRaise(site, 1<<random.IntN(model.MaxSourceCount+1), hold, checkedSlot)
+	hold = hold.SelectSources(1 << random.IntN(model.MaxSourceCount+1))
+	for range random.IntN(2) * random.IntN(2*bounds.MaxSteps) {
+		hold = hold.Join(bounds.NewBound(bounds.Step{
+			Kilowatts: 1 + random.Uint32N(hold.Kilowatts), Sources: 1 << random.IntN(model.MaxSourceCount+1),
+			Last: slot + 100 + model.Slot(random.IntN(MaxStandingSlots-100)),
+		}))
+	}
+	offer.AddRaise(site, hold, checkedSlot, 0)
+	if random.IntN(4) == 0 {
+		offer.lowerings = lowerings{anchor: checkedSlot, table: newCorrection(site, hold.LimitSteps(bounds.MaxSteps))}
+	}
 	return offer, hold
 }
 
@@ -43,7 +53,7 @@ func TestOffersAndCensusesMergeAlikeInAnyOrderAndSurviveTheirEncodings(t *testin
 		var censuses []Census
 		for _, site := range random.Perm(60)[:1+random.IntN(40)] {
 			offer, hold := generateWrite(random, cluster, model.NodeID(site), encodingSlot)
-			if random.IntN(8) == 0 {
+			if offer.raises.numberingVersion = random.Uint64N(1 + seed%2); random.IntN(8) == 0 {
 				offer.raises.table = bounds.NewUniformTable(hold)
 			}
 			stated := Statement{Site: model.NodeID(site), Holds: hold, IsUncounted: random.IntN(3) == 0}

@@ -13,31 +13,27 @@ const maxCommandsPerOffer = 2
 // raises covers the holds that no decision is known to protect. The zero value has none.
 type raises struct {
 	table bounds.Table
-	// timed joins the expiring parts of the merged tables, even those that a lasting part covers.
-	// Without it, table would depend on the order of the merges. It is not encoded.
-	timed   bounds.Table
-	sources model.SourceSet
 	// checkedSlot is the lowest Request.CheckedSlot of the holds.
 	checkedSlot model.Slot
+	// numberingVersion is the State.GetNumberingVersion of the sources in table. A merge keeps only the newest.
+	numberingVersion uint64
 }
 
 func (r *raises) merge(other raises) (hasChanged bool) {
-	if other.table.IsEmpty() {
+	if other.table.IsEmpty() || other.numberingVersion < r.numberingVersion {
 		return false
 	}
-	if r.table.IsEmpty() {
-		*r = raises{table: other.table, sources: other.sources, checkedSlot: other.checkedSlot}
+	if r.table.IsEmpty() || other.numberingVersion > r.numberingVersion {
+		*r = other
 		return true
 	}
-	previous := *r
-	r.timed = r.timed.Join(r.table.SelectTimed()).Join(other.table.SelectTimed())
-	r.table = r.table.Join(other.table).RemoveExpired(Forever).Join(r.timed)
-	r.sources, r.checkedSlot = r.sources|other.sources, min(r.checkedSlot, other.checkedSlot)
-	return r.sources != previous.sources || !r.table.Equal(previous.table)
+	previous := r.table
+	r.table, r.checkedSlot = r.table.Join(other.table), min(r.checkedSlot, other.checkedSlot)
+	return !r.table.Equal(previous)
 }
 
 func (r *raises) setTable(table bounds.Table) {
-	if r.table, r.timed = table, (bounds.Table{}); table.IsEmpty() {
+	if r.table = table; table.IsEmpty() {
 		*r = raises{}
 	}
 }
@@ -48,9 +44,10 @@ type Offer struct {
 	// candidates holds the highest proposals for the slot, and holds the highest standing ones above 0 kW.
 	candidates, holds ranking
 	// overdue has the holds of the previous slot that it does not reflect. They can raise the floor, but cannot be the setpoint.
-	overdue  ranking
-	raises   raises
-	commands []command
+	overdue   ranking
+	raises    raises
+	lowerings lowerings
+	commands  []command
 	// awaitsCensus is set if a site has lowered a hold.
 	awaitsCensus bool
 	// spareMask has the bit of each spare site whose standing request was merged.
@@ -77,16 +74,18 @@ func (o *Offer) AddStandingRequest(cluster *model.Cluster, observed *State, slot
 	}
 }
 
-// AddRaise asks for a bound that covers hold, which source has written at site. checkedSlot is as in a Request.
-func (o *Offer) AddRaise(site model.NodeID, source model.SourceSet, hold bounds.Bound, checkedSlot model.Slot) {
-	o.raises.merge(raises{table: bounds.NewSiteTable(hold, site), sources: source, checkedSlot: checkedSlot})
+// AddRaise asks for a bound that covers hold at site. checkedSlot is as in a Request.
+func (o *Offer) AddRaise(site model.NodeID, hold bounds.Bound, checkedSlot model.Slot, numberingVersion uint64) {
+	o.raises.merge(raises{table: bounds.NewSiteTable(hold, site), checkedSlot: checkedSlot, numberingVersion: numberingVersion})
 }
 
 // RequestCensus keeps the slot from being steady, so that its census is applied without delay.
 func (o *Offer) RequestCensus() { o.awaitsCensus = true }
 
-// HasWrite reports whether the offer has a raise or requests a census.
-func (o *Offer) HasWrite() bool { return o.awaitsCensus || !o.raises.table.IsEmpty() }
+// HasWrite reports whether the offer has a raise or a lowering, or requests a census.
+func (o *Offer) HasWrite() bool {
+	return o.awaitsCensus || !o.raises.table.IsEmpty() || !o.lowerings.table.IsEmpty()
+}
 
 // IsEmpty reports whether the offer has no proposal for its slot, no write and no command.
 func (o *Offer) IsEmpty() bool { return len(o.candidates) == 0 && !o.HasWrite() && !o.HasCommand() }
@@ -127,6 +126,7 @@ func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 	hasChanged = o.holds.merge(other.holds, limit) || hasChanged
 	hasChanged = o.overdue.merge(other.overdue, limit) || hasChanged
 	hasChanged = o.raises.merge(other.raises) || hasChanged
+	hasChanged = o.lowerings.merge(other.lowerings) || hasChanged
 	return o.mergeCommands(other.commands) || hasChanged
 }
 
@@ -134,7 +134,7 @@ func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 func (o *Offer) RoundRaises(cluster *model.Cluster, state *State) {
 	renewals := state.selectRenewals(cluster, o.raises.table)
 	rounded := state.roundSites(cluster, o.raises.table.RemoveSites(renewals), nil, getTableLimits(cluster).raisedSites)
-	o.raises.setTable(rounded.Join(renewals))
+	o.raises.setTable(rounded.Join(renewals).LimitSteps(bounds.MaxSteps))
 }
 
 func (o *Offer) mergeCommands(other []command) (hasChanged bool) {
@@ -175,7 +175,7 @@ func (o *Offer) RemoveInadmissible(cluster *model.Cluster, state *State) {
 		}
 		return !cluster.IsMember(r.Site) || r.Kilowatts > cluster.GetProposalCap(r.Site) || state.IsBlocked(r.Site)
 	})
-	if o.raises.table.IsEmpty() || o.raises.checkedSlot < state.releaseSlot {
+	if o.raises.table.IsEmpty() || o.raises.checkedSlot < state.releaseSlot || o.raises.numberingVersion < state.numberingVersion {
 		o.raises = raises{}
 		return
 	}
@@ -193,12 +193,11 @@ func (o *Offer) GetOverdue(state *State) (overdue Offer, hasRequests bool) {
 	})
 	if table := o.raises.table; !table.IsEmpty() && o.raises.checkedSlot >= state.releaseSlot {
 		overdue.raises = o.raises
-		if decided := state.getAllBounds(); o.raises.sources&^state.usedSources == 0 {
-			// The decision omits the unlisted sites from a raise of all sites.
-			overdue.raises.setTable(table.RemoveFunc(decided, func(own, bound bounds.Bound) bool {
-				return bound.Covers(own) || own == table.GetDefault() && decided.GetDefault().Covers(own)
-			}))
-		}
+		decided := state.getAllBounds()
+		// The decision omits the unlisted sites from a raise of all sites.
+		overdue.raises.setTable(table.RemoveFunc(decided, func(own, bound bounds.Bound) bool {
+			return bound.Covers(own) || own == table.GetDefault() && decided.GetDefault().Covers(own)
+		}))
 	}
 	return overdue, len(overdue.overdue) > 0 || overdue.HasWrite()
 }

@@ -4,14 +4,17 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 )
 
 // An offer is encoded relative to its slot, with the fields of fields.go:
 //
-//	offer    header varint, [count], request..., [count, hold...], [spare mask], [raises], [count, overdue hold...], [count, command...]
+//	offer    header varint, [count], request..., [count, hold...], [spare mask], [raises], [lowerings],
+//	         [count, overdue hold...], [count, command...]
 //	header   bits 1-0: the number of candidates, or offerHasCount; above them a flag for each optional part
 //	request  varint(site * 4 + kind), then the fields that the kind names. The holds omit those that are candidates.
-//	raises   varint(sources * 2 + has age), [age of the checked slot], table
+//	raises   varint(common sources * 4 + has version * 2 + has age), [age of the checked slot], [numbering version], table
+//	lowerings  age of the anchor, then the fields of appendCorrections
 //	command  age, then the fields of appendCommand
 const (
 	offerCountMask    = 3
@@ -22,6 +25,7 @@ const (
 	offerHasHolds     = 1 << 5
 	offerHasOverdue   = 1 << 6
 	offerHasCommands  = 1 << 7
+	offerHasLowerings = 1 << 8
 )
 
 // Kinds of requests.
@@ -45,7 +49,8 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 	holds := removeFunc(o.holds, func(r Request) bool { return slices.Contains(o.candidates, r) })
 	buffer = appendVarint(buffer, uint64(min(len(o.candidates), offerHasCount))|packBit(o.HasSpare(), offerHasSpares)|
 		packBit(!o.raises.table.IsEmpty(), offerHasRaises)|packBit(o.awaitsCensus, offerAwaitsCensus)|packBit(len(holds) > 0, offerHasHolds)|
-		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(o.HasCommand(), offerHasCommands))
+		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(o.HasCommand(), offerHasCommands)|
+		packBit(!o.lowerings.table.IsEmpty(), offerHasLowerings))
 	if len(o.candidates) >= offerHasCount {
 		buffer = appendVarint(buffer, len(o.candidates))
 	}
@@ -57,10 +62,19 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 		buffer = appendVarint(buffer, o.spareMask)
 	}
 	if age := slot - o.raises.checkedSlot; !o.raises.table.IsEmpty() {
-		if buffer = appendVarint(buffer, uint64(o.raises.sources)<<1|packBit(age != 1, 1)); age != 1 {
+		context := o.candidates.getTableContext(slot)
+		context.sources = selectCommonSources(o.raises.table)
+		version := o.raises.numberingVersion
+		if buffer = appendVarint(buffer, uint64(context.sources)<<2|packBit(version != 0, 2)|packBit(age != 1, 1)); age != 1 {
 			buffer = appendVarint(buffer, age)
 		}
-		buffer = appendTable(buffer, o.raises.table, o.candidates.getTableContext(slot))
+		if version != 0 {
+			buffer = appendVarint(buffer, version)
+		}
+		buffer = appendTable(buffer, o.raises.table, context)
+	}
+	if !o.lowerings.table.IsEmpty() {
+		buffer = appendCorrections(appendVarint(buffer, slot-o.lowerings.anchor), o.lowerings.table, o.candidates.getTableContext(slot))
 	}
 	return appendList(appendList(buffer, o.overdue, appendElement), o.commands, func(buffer []byte, c command) []byte {
 		return appendCommand(appendVarint(buffer, slot-c.issued), c)
@@ -99,7 +113,7 @@ func appendCommand(buffer []byte, c command) []byte {
 // ok is false for malformed input. The offer does not alias buffer.
 func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: slot, clusterSize: clusterSize}
-	header := reader.readVarint(2*offerHasCommands - 1)
+	header := reader.readVarint(2*offerHasLowerings - 1)
 	candidateCount := int(header & offerCountMask)
 	if candidateCount == offerHasCount {
 		candidateCount = reader.readCount(model.MaxConfirmationCount)
@@ -112,6 +126,9 @@ func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, r
 	}
 	if header&offerHasRaises != 0 {
 		offer.raises = reader.readRaises(offer.candidates.getTableContext(slot))
+	}
+	if header&offerHasLowerings != 0 {
+		offer.lowerings = reader.readLowerings(offer.candidates.getTableContext(slot))
 	}
 	if offer.overdue = reader.readHolds(header&offerHasOverdue != 0); header&offerHasCommands != 0 {
 		offer.commands = readSortedList(&reader, maxCommandsPerOffer, func() command {
@@ -127,13 +144,23 @@ func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, r
 }
 
 func (r *fieldReader) readRaises(context tableContext) raises {
-	packed := r.readVarint(uint64(model.AllSources)<<1 | 1)
-	result := raises{sources: model.SourceSet(packed >> 1), checkedSlot: r.slot - 1}
+	packed := r.readVarint(uint64(bounds.AnySource)<<2 | 3)
+	context.sources = model.SourceSet(packed >> 2)
+	result := raises{checkedSlot: r.slot - 1}
 	if packed&1 != 0 {
 		result.checkedSlot = r.readAge(maxAge)
 	}
+	if packed&2 != 0 {
+		result.numberingVersion = r.readVarint(maxSlot)
+	}
 	table := r.readTable(context)
 	result.setTable(table.LimitKilowatts(table))
+	return result
+}
+
+func (r *fieldReader) readLowerings(context tableContext) lowerings {
+	result := lowerings{anchor: r.readAge(MaxCensusAge), table: r.readCorrections(context)}
+	r.requireTrue(result.anchor < r.slot && !result.table.IsEmpty())
 	return result
 }
 

@@ -26,7 +26,7 @@ func (s *State) completePartialRelease(evidence *Evidence) bounds.Table {
 		s.retained = 0
 	}
 	s.releaseSlot, s.isReleasePartial, s.pendingSlot, s.idleSince = s.slot, true, 0, 0
-	s.usedSources &^= model.MigratedSource
+	s.mapTables(func(table bounds.Table) bounds.Table { return table.SelectSources(^model.MigratedSource) })
 	s.discardEarlierCensuses()
 	return bounds.NewMask(evidence.Excluded...)
 }

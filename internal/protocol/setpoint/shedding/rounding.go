@@ -107,11 +107,18 @@ func (s *State) roundBounds(cluster *model.Cluster, absent []model.NodeID) {
 			s.base = explicit
 		}
 	}
-	s.mapTables(func(table bounds.Table) bounds.Table {
-		return newRounding(cluster, absent).RoundTable(table, func(table bounds.Table) bool {
-			return measureTable(table, s.slot) <= maxTableBytes
-		})
-	})
+	s.mapTables(func(table bounds.Table) bounds.Table { return s.roundToMaxBytes(cluster, table, absent) })
+}
+
+// roundToMaxBytes rounds table up until its encoding takes at most maxTableBytes.
+func (s *State) roundToMaxBytes(cluster *model.Cluster, table bounds.Table, absent []model.NodeID) bounds.Table {
+	isShortEnough := func(table bounds.Table) bool { return measureTable(table, s.slot) <= maxTableBytes }
+	if table = table.LimitSteps(bounds.MaxSteps); isShortEnough(table) {
+		return table
+	}
+	// RoundTable keeps up to k bounds apart, which fit with two steps each.
+	rounded := newRounding(cluster, absent).RoundTable(table, func(table bounds.Table) bool { return isShortEnough(table.LimitSteps(2)) })
+	return rounded.LimitSteps(2)
 }
 
 func (s *State) roundNewRaises(cluster *model.Cluster, raises bounds.Table, absent []model.NodeID) bounds.Table {
@@ -145,8 +152,9 @@ func (s *State) roundBaseDuringWrites(cluster *model.Cluster, raises bounds.Tabl
 // isRenewed is Statement.IsRenewed.
 func (s *State) selectCorrection(cluster *model.Cluster, site model.NodeID, holds bounds.Bound, isRenewed bool) (bounds.Bound, bool) {
 	bound := s.GetBound(site)
-	if bound == holds || !bound.Covers(holds) {
-		return holds, bound != holds
+	isCovered := bound.Covers(holds)
+	if holds = holds.LimitSteps(bounds.MaxSteps); !isCovered || holds.Covers(bound) {
+		return holds, !isCovered
 	}
 	limits, hasRaises := getTableLimits(cluster), false
 	staysExact := isRenewed && countSites(cluster, s.getAllBounds()) <= getRenewalLimit(cluster)

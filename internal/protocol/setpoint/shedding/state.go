@@ -56,8 +56,10 @@ type State struct {
 	raiseLists []raiseList
 	// hasUnknownBounds and omitsHoldsAboveFloor are Summary.HasUnknownHolds and OmitsHoldsAboveFloor in a converted state.
 	hasUnknownBounds, omitsHoldsAboveFloor bool
-	// usedSources has the source names that have raised a bound since all bounds were 0.
-	usedSources model.SourceSet
+	// unknownSources can own the unknown holds. It is 0 unless hasUnknownBounds is set.
+	unknownSources model.SourceSet
+	// numberingVersion belongs to source_numbering.go.
+	numberingVersion uint64
 	// Only a census with an anchor above countedAnchor applies. hasCensus means that the one of countedAnchor was applied.
 	countedAnchor model.Slot
 	hasCensus     bool
@@ -106,8 +108,10 @@ func (s *State) IsReleasePartial() bool { return s.isReleasePartial }
 // GetPendingSlot returns the slot of a model.CommandReleaseAbsent that waits for its census, or 0.
 func (s *State) GetPendingSlot() model.Slot { return s.pendingSlot }
 
-// GetUsedSources returns a superset of the source names that have a confirmed hold above 0 kW at any site.
-func (s *State) GetUsedSources() model.SourceSet { return s.usedSources }
+// GetUsedSources returns a superset of the sources that have a confirmed hold above 0 kW at any site.
+func (s *State) GetUsedSources() model.SourceSet {
+	return s.getAllBounds().GetSources() | s.unknownSources
+}
 
 // GetCountedAnchor returns the newest anchor whose census can no longer apply, and whether that census was applied.
 func (s *State) GetCountedAnchor() (anchor model.Slot, wasApplied bool) {

@@ -1,9 +1,11 @@
 package shedding
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/policy"
 )
 
@@ -86,16 +88,14 @@ var stateFields = [...]stateField{
 	newSlotField(func(s *State) *model.Slot { return &s.pendingSlot }),
 	newSlotField(func(s *State) *model.Slot { return &s.idleSince }),
 	newSlotField(func(s *State) *model.Slot { return &s.rewoundSlots }),
-	newFlagField(func(s *State) *bool { return &s.hasUnknownBounds }),
+	{func(s *State) bool { return s.hasUnknownBounds }, writeUnknownSources, readUnknownSources},
 	{func(s *State) bool { return s.commandSlot != 0 }, writeLastCommand, readLastCommand},
 	{func(s *State) bool { return s.earlierFloors != EarlierFloors{} }, writeEarlierFloors, readEarlierFloors},
 	newFlagField(func(s *State) *bool { return &s.omitsHoldsAboveFloor }),
+	{func(s *State) bool { return s.numberingVersion != 0 }, writeNumberingVersion, readNumberingVersion},
 }
 
-// hasBounds is also true for unknown bounds with implicit sources, which coverUnknownHolds cannot infer.
-func (s *State) hasBounds() bool {
-	return !s.base.IsEmpty() || len(s.raiseLists) > 0 || s.hasUnknownBounds && s.usedSources&^model.DeclarableSources != 0
-}
+func (s *State) hasBounds() bool { return !s.base.IsEmpty() || len(s.raiseLists) > 0 }
 
 func (s *State) getDefaultFloor(hasBounds bool) uint32 {
 	if hasBounds {
@@ -187,44 +187,65 @@ const baseSlotPeriod = 1024
 // maxListSpan is the longest encoded distance from a raise list's first slot to its last. No write waits for longer.
 const maxListSpan = MaxCensusAge
 
-func (s *State) getTableContext(slot model.Slot) tableContext {
-	return tableContext{slot, s.policy.Output, s.setpoint.Proposer}
+func (s *State) getTableContext(slot model.Slot, sources model.SourceSet) tableContext {
+	return tableContext{slot, s.policy.Output, s.setpoint.Proposer, sources}
 }
 
 // getListContext prefers the last expiry in the encoding of the base to slot, because holds tend to have equal durations.
-func (s *State) getListContext(slot model.Slot) tableContext {
-	context := s.getTableContext(slot)
+func (s *State) getListContext(slot model.Slot, sources model.SourceSet) tableContext {
+	context := s.getTableContext(slot, sources)
 	for _, group := range s.base.ListGroups() {
 		context.advanceSlot(group.Bound)
 	}
 	return context
 }
 
-// writeBounds encodes varint((used sources * 2 + has base) * 3 + list count), [base], list...
-// A list is varint((age of its last slot * (maxListSpan + 1) + span) * 2 + is stale), table.
+// writeBounds encodes varint((common sources * 2 + has base) * 3 + list count), [base], list...
+// A list is varint(((age of its last slot * (maxListSpan + 1) + span) * 2 + has sources) * 2 + is stale), [common sources], table.
+// The first common sources are those of the first table. A list omits its own if they equal the previous ones.
 func writeBounds(buffer []byte, s *State) []byte {
-	buffer = appendVarint(buffer, (uint64(s.usedSources)<<1|packBit(!s.base.IsEmpty(), 1))*3+uint64(len(s.raiseLists)))
+	sources := selectCommonSources(s.base)
+	if s.base.IsEmpty() {
+		sources = selectCommonSources(s.raiseLists[0].table)
+	}
+	buffer = appendVarint(buffer, (uint64(sources)<<1|packBit(!s.base.IsEmpty(), 1))*3+uint64(len(s.raiseLists)))
 	if !s.base.IsEmpty() {
-		buffer = appendTable(buffer, s.base, s.getTableContext(s.slot-s.slot%baseSlotPeriod))
+		buffer = appendTable(buffer, s.base, s.getTableContext(s.slot-s.slot%baseSlotPeriod, sources))
 	}
 	for _, list := range s.raiseLists {
 		slots := (s.slot-list.last)*(maxListSpan+1) + min(list.last-list.first, maxListSpan)
-		buffer = appendTable(appendVarint(buffer, uint64(slots)<<1|packBit(list.isStale, 1)), list.table, s.getListContext(list.last))
+		listSources := cmp.Or(selectCommonSources(list.table), sources)
+		if buffer = appendVarint(buffer, uint64(slots)<<2|packBit(listSources != sources, 2)|packBit(list.isStale, 1)); listSources != sources {
+			buffer, sources = appendVarint(buffer, listSources), listSources
+		}
+		buffer = appendTable(buffer, list.table, s.getListContext(list.last, sources))
 	}
 	return buffer
 }
 
 func readBounds(r *fieldReader, s *State) {
-	packed := r.readVarint(uint64(model.AllSources|model.MigratedSource)*6 + 5)
-	if s.usedSources = model.SourceSet(packed / 6); packed/3%2 != 0 {
-		s.base = r.readTable(s.getTableContext(s.slot - s.slot%baseSlotPeriod))
+	packed := r.readVarint(uint64(bounds.AnySource)*6 + 5)
+	sources := model.SourceSet(packed / 6)
+	if packed/3%2 != 0 {
+		s.base = r.readTable(s.getTableContext(s.slot-s.slot%baseSlotPeriod, sources))
 	}
 	for range packed % 3 {
 		header := r.readVarint(maxSlot)
-		list := raiseList{last: s.slot - model.Slot(header>>1)/(maxListSpan+1), isStale: header&1 != 0}
-		list.first, list.table = list.last-model.Slot(header>>1)%(maxListSpan+1), r.readTable(s.getListContext(list.last))
+		if header&2 != 0 {
+			sources = r.readSources()
+		}
+		list := raiseList{last: s.slot - model.Slot(header>>2)/(maxListSpan+1), isStale: header&1 != 0}
+		list.first, list.table = list.last-model.Slot(header>>2)%(maxListSpan+1), r.readTable(s.getListContext(list.last, sources))
 		s.raiseLists = append(s.raiseLists, list)
 	}
+}
+
+func writeUnknownSources(buffer []byte, s *State) []byte {
+	return appendVarint(buffer, s.unknownSources)
+}
+
+func readUnknownSources(r *fieldReader, s *State) {
+	s.hasUnknownBounds, s.unknownSources = true, r.readSources()
 }
 
 func writeCountedAnchor(buffer []byte, s *State) []byte {

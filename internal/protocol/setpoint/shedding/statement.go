@@ -1,8 +1,6 @@
 package shedding
 
 import (
-	"cmp"
-
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 )
@@ -44,9 +42,10 @@ func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Cens
 	if statement.IsUncounted {
 		census.uncounted = []model.NodeID{statement.Site}
 	}
-	correction, isUseful := anchor.selectCorrection(cluster, statement.Site, statement.Holds.Join(statement.Inherited), statement.IsRenewed)
+	holds := statement.Holds.Join(statement.Inherited)
+	correction, isUseful := anchor.selectCorrection(cluster, statement.Site, holds, statement.IsRenewed)
 	if isUseful && (!statement.IsUncounted || statement.Inherited.Kilowatts > 0) {
-		census.corrections = bounds.NewSiteTable(cmp.Or(correction, noHolds), statement.Site)
+		census.corrections = newCorrection(statement.Site, correction)
 	}
 	if census.getFlags() != 0 {
 		census.limit = cluster.GetConfirmationCount()

@@ -12,14 +12,20 @@ import (
 // and is omitted if its bound is zero, unless it is the only one.
 // The first last slot is relative to tableContext.slot, and each further one to the one before.
 //
-//	group   header byte, [kW], [residual kW], [last slot, signed], [run count], run...
+//	group   header byte, [kW], [last slot, signed], [step...], [run count], run...
+//	step    varint(sources * 4 + has successor * 2 + has last slot), kW, [last slot, signed]
 //	header  bits 1-0: the kind of bound; bit 2: has a last slot; bit 3: another group follows; bits 7-4: the kind of set
 //	run     [0, length if above 1], the distance from the end of the previous run, or from -1
 const (
 	boundZero = iota
+	// These two kinds have one step, for the sources of the context.
 	boundOfContext
 	boundExplicit
-	boundWithResidual
+	boundWithSteps
+
+	stepHasLast      = 1
+	stepHasSuccessor = 2
+	stepSourcesShift = 2
 
 	groupBoundMask    = 3
 	groupHasLast      = 1 << 2
@@ -38,6 +44,7 @@ type tableContext struct {
 	slot      model.Slot
 	kilowatts uint32
 	site      model.NodeID
+	sources   model.SourceSet
 }
 
 func (c *tableContext) getRuns() []bounds.Run {
@@ -52,7 +59,38 @@ func (c *tableContext) advanceSlot(encoded bounds.Bound) {
 
 // measureTable returns an upper bound on the encoded length of table in a state of slot.
 func measureTable(table bounds.Table, slot model.Slot) int {
-	return len(appendTable(nil, table, tableContext{slot: slot - baseSlotPeriod, site: model.MaxControllers}))
+	return len(appendTable(nil, table, tableContext{slot: slot - baseSlotPeriod, site: model.MaxControllers, sources: selectCommonSources(table)}))
+}
+
+// selectCommonSources returns the tableContext.sources with which table is shortest: those of the most groups with one step.
+func selectCommonSources(table bounds.Table) (common model.SourceSet) {
+	if common = table.GetSources(); common&(common-1) == 0 {
+		return common
+	}
+	groupCounts := map[model.SourceSet]int{}
+	for _, group := range table.ListGroups() {
+		if sources := group.GetSources(); sources != 0 && !group.HasLowerSteps() {
+			if groupCounts[sources]++; groupCounts[sources] > groupCounts[common] {
+				common = sources
+			}
+		}
+	}
+	return common
+}
+
+// appendCorrections encodes varint(common sources), table.
+func appendCorrections(buffer []byte, table bounds.Table, context tableContext) []byte {
+	context.sources = selectCommonSources(table)
+	return appendTable(appendVarint(buffer, context.sources), table, context)
+}
+
+func (r *fieldReader) readCorrections(context tableContext) bounds.Table {
+	context.sources = r.readSources()
+	return r.readTable(context)
+}
+
+func (r *fieldReader) readSources() model.SourceSet {
+	return model.SourceSet(r.readVarint(uint64(bounds.AnySource)))
 }
 
 func appendTable(buffer []byte, table bounds.Table, context tableContext) []byte {
@@ -72,14 +110,14 @@ func appendGroup(buffer []byte, group bounds.Group, context tableContext, hasSuc
 	buffer = append(buffer, 0)
 	switch {
 	case group.Bound == bounds.Bound{}:
-	case group.Residual > 0:
-		header, buffer = header|boundWithResidual, appendVarint(appendVarint(buffer, group.Kilowatts), group.Residual)
+	case group.Kilowatts > 0 && (group.HasLowerSteps() || group.GetSources() != context.sources):
+		header, buffer = header|boundWithSteps, appendSteps(buffer, group.ListSteps(), context.slot)
 	case group.Kilowatts == context.kilowatts:
 		header |= boundOfContext
 	default:
 		header, buffer = header|boundExplicit, appendVarint(buffer, group.Kilowatts)
 	}
-	if group.Bound != (bounds.Bound{}) && group.Last != Forever {
+	if kind := header & groupBoundMask; kind != boundZero && kind != boundWithSteps && group.Last != Forever {
 		header, buffer = header|groupHasLast, binary.AppendVarint(buffer, int64(group.Last-context.slot))
 	}
 	setKind := len(group.Runs)
@@ -95,6 +133,16 @@ func appendGroup(buffer []byte, group bounds.Group, context tableContext, hasSuc
 			buffer = appendVarint(append(buffer, 0), run.End-run.First)
 		}
 		buffer, previousEnd = appendVarint(buffer, run.First-previousEnd), run.End
+	}
+	return buffer
+}
+
+func appendSteps(buffer []byte, steps []bounds.Step, slot model.Slot) []byte {
+	for index, step := range steps {
+		flags := packBit(step.Last != Forever, stepHasLast) | packBit(index+1 < len(steps), stepHasSuccessor)
+		if buffer = appendVarint(appendVarint(buffer, uint64(step.Sources)<<stepSourcesShift|flags), step.Kilowatts); step.Last != Forever {
+			buffer = binary.AppendVarint(buffer, int64(step.Last-slot))
+		}
 	}
 	return buffer
 }
@@ -126,16 +174,40 @@ func (r *fieldReader) readBound(header byte, context tableContext) bounds.Bound 
 	case boundOfContext:
 	case boundExplicit:
 		bound.Kilowatts = r.readKilowatts()
-	case boundWithResidual:
-		bound.Kilowatts, bound.Residual = r.readKilowatts(), r.readKilowatts()
-		r.requireTrue(bound.Residual < bound.Kilowatts && header&groupHasLast != 0)
+	case boundWithSteps:
+		r.requireTrue(header&groupHasLast == 0)
+		return r.readSteps(context.slot)
 	}
 	if header&groupHasLast != 0 {
-		zigzag := r.readVarint(maxAge)
-		bound.Last = context.slot + (model.Slot(zigzag>>1) ^ -model.Slot(zigzag&1))
-		r.requireTrue(bound.Last > 0)
+		bound.Last = r.readLastSlot(context.slot)
 	}
-	return bound
+	if bound.Kilowatts == 0 {
+		return noHolds
+	}
+	r.requireTrue(context.sources != 0)
+	return bound.SelectSources(context.sources)
+}
+
+func (r *fieldReader) readSteps(slot model.Slot) bounds.Bound {
+	var steps []bounds.Step
+	for hasNext := true; hasNext && !r.hasFailed; {
+		packed := r.readVarint(uint64(bounds.AnySource+1)<<stepSourcesShift - 1)
+		step := bounds.Step{Kilowatts: r.readKilowatts(), Sources: model.SourceSet(packed >> stepSourcesShift), Last: Forever}
+		if packed&stepHasLast != 0 {
+			step.Last = r.readLastSlot(slot)
+		}
+		steps, hasNext = append(steps, step), packed&stepHasSuccessor != 0
+		r.requireTrue(step.Kilowatts > 0 && step.Sources != 0)
+	}
+	return bounds.NewBound(steps...)
+}
+
+// readLastSlot reads a slot that is relative to origin.
+func (r *fieldReader) readLastSlot(origin model.Slot) model.Slot {
+	zigzag := r.readVarint(maxAge)
+	last := origin + (model.Slot(zigzag>>1) ^ -model.Slot(zigzag&1))
+	r.requireTrue(last > 0)
+	return last
 }
 
 func (r *fieldReader) readRuns(setKind int, context tableContext) (runs []bounds.Run) {

@@ -88,12 +88,14 @@ func TestRestartedSiteInheritsItsBoundUntilEachUsedSourceWrites(t *testing.T) {
 	g.requireNoError(g.controllers[1].WithdrawProposal(operator, g.slot))
 	g.requireOutput(10, 900)
 	testutil.RequireEqual(t, "bounds", g.getStatus().Bounds, []model.SiteBound{{Site: 1, Kilowatts: 900, IsInherited: true}})
-	testutil.RequireEqual(t, "withdrawal", g.describeWrite(1, operator), "protected")
+	testutil.RequireEqual(t, "withdrawal", g.describeWrite(1, operator), "confirmed")
+	testutil.RequireEqual(t, "sources", g.controllers[1].GetObserved().GetBound(1).GetSources(), g.cluster.FindSource("modbus"))
 	testutil.RequireEqual(t, "names the source", strings.Contains(g.controllers[1].ExplainWrite(operator), "write: modbus."), true)
 
 	stranger := model.Source{Interface: model.InterfaceModbus, IsAmbiguous: true}
 	g.requireNoError(g.setRequest(1, model.ProposalRequest{Source: stranger, SlotCount: 8, HoldsUntilLowered: true}))
 	g.requireOutput(10, 900)
+	testutil.RequireEqual(t, "ambiguous write", g.describeWrite(1, stranger), "protected")
 	g.writeRegister(1, 100)
 	g.requireFall(100)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
@@ -58,12 +59,13 @@ func (r *Registry) GetCensus(anchor Anchor, output model.Actuation) shedding.Cen
 	if state.GetSlot() != anchor.Slot {
 		state = new(shedding.DecodeState(anchor.Slot, anchor.Value))
 	}
-	stated := r.buildStatement(anchor.Slot)
+	stated := r.buildStatement(anchor.Cluster, anchor.Slot)
 	stated.IsUncounted, stated.AwaitsCensus, stated.Output = r.hasMissedCommand(state), r.isAwaitingCensus(anchor.Slot), output
 	// A configuration that the site lacks can have removed the source.
 	stated.Highest.IsStanding = stated.Highest.IsStanding && anchor.Cluster != nil
-	if !stated.IsUncounted && !r.canStateHolds(state, anchor.Cluster) {
-		stated.IsUncounted, stated.Inherited = true, r.inherited.RemoveExpired(anchor.Slot)
+	if !stated.IsUncounted && state.GetPendingSlot() == 0 {
+		inherited, isKnown := r.getInheritedBound(anchor.Cluster, anchor.Slot)
+		stated.IsUncounted, stated.Inherited = !isKnown || inherited.Kilowatts > 0, inherited
 	}
 	if r.newestStatedAnchor = max(r.newestStatedAnchor, anchor.Slot); state.GetPendingSlot() > r.observed.GetReleaseSlot() {
 		r.statedPendingAnchor, r.statedPendingSlot = max(r.statedPendingAnchor, anchor.Slot), max(r.statedPendingSlot, state.GetPendingSlot())
@@ -79,20 +81,16 @@ func (r *Registry) hasMissedCommand(anchor *shedding.State) bool {
 		(anchor.GetReleaseSlot() != observed.GetReleaseSlot() || anchor.GetBlockedThrough(id) != observed.GetBlockedThrough(id))
 }
 
-// canStateHolds reports whether the known writes include all holds of the site in anchor, whose configuration is cluster.
-func (r *Registry) canStateHolds(anchor *shedding.State, cluster *model.Cluster) bool {
-	return r.knowsAllHolds || anchor.GetPendingSlot() != 0 || cluster != nil && len(r.listUnknownSources(cluster, anchor.GetSlot())) == 0
-}
-
-// buildStatement describes the known holds in slot.
-func (r *Registry) buildStatement(slot model.Slot) shedding.Statement {
+// buildStatement describes the known holds in slot. cluster numbers their sources, as in source.getSourceSet.
+func (r *Registry) buildStatement(cluster *model.Cluster, slot model.Slot) shedding.Statement {
 	stated := shedding.Statement{Site: r.config.ID}
 	for index := range r.sources {
 		w := r.sources[index].findWrite(slot)
 		if w == nil || w.last < slot {
 			continue
 		}
-		stated.Holds, stated.HasStandingRequest = stated.Holds.Join(w.getHold(slot)), true
+		hold := w.getHold(slot).SelectSources(r.sources[index].getSourceSet(cluster))
+		stated.Holds, stated.HasStandingRequest = stated.Holds.Join(hold), true
 		if cmp.Or(cmp.Compare(w.kilowatts, stated.Highest.Kilowatts), cmp.Compare(w.last, stated.Highest.Last)) > 0 {
 			stated.Highest = shedding.Request{Site: r.config.ID, Kilowatts: w.kilowatts, Last: w.last, Interface: w.sourceInterface}
 			stated.Highest.IsStanding, stated.IsRenewed = slot <= w.offeredThrough, w.isRenewal
@@ -110,7 +108,8 @@ func (r *Registry) wasCounted(anchor model.Slot) bool {
 	}
 	// The coordinators can have used another certifier's certificate, which counts the site out.
 	if certificate.Census.HasCorrection(r.config.ID) {
-		return r.buildStatement(anchor).Holds.Covers(r.observed.GetCountedBound(r.config.ID))
+		holds := r.buildStatement(r.observedCluster, anchor).Holds
+		return holds.LimitSteps(bounds.MaxSteps).Covers(r.observed.GetCountedBound(r.config.ID))
 	}
 	return decided.Roster.Lists(r.config.ID) != certificate.Toggles.Contains(r.config.ID)
 }

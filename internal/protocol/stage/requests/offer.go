@@ -1,6 +1,9 @@
 package requests
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
@@ -18,6 +21,9 @@ type Submission struct {
 // An unchanged proposal is suppressed by a state that is at most maxStateAge slots old.
 func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxStateAge model.Slot) Submission {
 	offer, standing := r.buildOffer(slot)
+	if age := slot - r.observed.GetSlot(); r.observed.IsSuspended() && age > 0 && age <= maxStateAge {
+		r.addLowering(&offer)
+	}
 	submission := Submission{Proposal: offer.GetHighest(), Offer: offer}
 	submission.IsSuppressible = submission.Proposal == standing.GetProposal() && r.observed.Suppresses(standing) &&
 		slot-r.observed.GetSlot() <= maxStateAge
@@ -26,6 +32,22 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 	}
 	r.commands.AddOldest(r.config.Cluster, &r.observed, slot, &submission.Offer)
 	return submission
+}
+
+// addLowering states the site's holds in offer, if a lowering waits for a census that a disarmed cluster does not take.
+func (r *Registry) addLowering(offer *shedding.Offer) {
+	anchor, cluster := r.observed.GetSlot(), r.observedCluster
+	inherited, isKnown := r.getInheritedBound(cluster, anchor)
+	hasOpenLowering := slices.ContainsFunc(r.sources, func(writer source) bool {
+		w := writer.findWrite(anchor)
+		return w != nil && w.isLowering && writer.isOpen(w)
+	})
+	if cluster == nil || !isKnown || !hasOpenLowering {
+		return
+	}
+	if offer.AddLowering(cluster, &r.observed, r.config.ID, r.buildStatement(cluster, anchor).Holds.Join(inherited)) {
+		r.newestStatedAnchor = max(r.newestStatedAnchor, anchor)
+	}
 }
 
 // buildOffer returns the offer of the sources for slot, and their highest standing request, if any.
@@ -50,7 +72,7 @@ func (r *Registry) buildOffer(slot model.Slot) (offer shedding.Offer, standing s
 			standing = shedding.Request{Site: id, Kilowatts: w.kilowatts, IsStanding: true, CheckedSlot: checkedSlot}
 		}
 		if hold := w.getHold(slot); hold.Kilowatts > 0 && !w.isCovered {
-			offer.AddRaise(id, cluster.FindSource(writer.name), hold, checkedSlot)
+			offer.AddRaise(id, hold.SelectSources(writer.getSourceSet(cmp.Or(r.checkedCluster, cluster))), checkedSlot, r.numberingVersion)
 		}
 	}
 	if standing.IsStanding {

@@ -1,7 +1,6 @@
 package requests
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -51,13 +50,14 @@ func (r *Registry) updateProgress() {
 // isCovered returns write.isCovered for the observed state.
 func (r *Registry) isCovered(writer *source, w *write) bool {
 	state, cluster, hold := &r.observed, r.observedCluster, w.getHold(w.first)
-	if cluster == nil || hold.Kilowatts == 0 || !state.GetBound(r.config.ID).Covers(hold) {
+	if cluster == nil || hold.Kilowatts == 0 {
 		return false
 	}
-	// Without its bit, the source would count as having no hold after a restart.
-	isSourceUsed := state.GetUsedSources()&cluster.FindSource(writer.name) != 0
+	if hold = hold.SelectSources(writer.getSourceSet(cluster)); hold.Kilowatts == 0 || !state.GetBound(r.config.ID).Covers(hold) {
+		return false
+	}
 	isShed := cluster.GetConfirmationCount() > 1 || state.GetFloor() >= hold.Kilowatts
-	return isSourceUsed && isShed && (w.isCovered || state.ProtectsHold(r.config.ID, hold, w.statedFrom))
+	return isShed && (w.isCovered || state.ProtectsHold(r.config.ID, hold, w.statedFrom))
 }
 
 // advanceWrite records the progress of the open write of writer at index.
@@ -69,7 +69,7 @@ func (r *Registry) advanceWrite(writer *source, index int) {
 		progress.ProtectedID = max(progress.ProtectedID, w.id)
 	}
 	switch {
-	case w.id <= progress.ProtectedID && (!w.isLowering || r.isLoweringDecided(w)):
+	case w.id <= progress.ProtectedID && (!w.isLowering || r.isLoweringDecided(writer, w)):
 		progress.ConfirmedID, writer.recentHolds = w.id, bounds.Bound{}
 		for _, later := range writer.writes[index:] {
 			writer.recentHolds = writer.recentHolds.Join(later.getHold(later.first))
@@ -80,15 +80,15 @@ func (r *Registry) advanceWrite(writer *source, index int) {
 }
 
 // isLoweringDecided reports whether the site's bound reflects a statement that includes w.
-func (r *Registry) isLoweringDecided(w *write) bool {
+func (r *Registry) isLoweringDecided(writer *source, w *write) bool {
 	state, id := &r.observed, r.config.ID
 	anchor, wasApplied := state.GetCountedAnchor()
 	if anchor < w.statedFrom {
 		return false
 	}
 	// The raises of the slot before w.first can be decided one slot late.
-	holds := r.buildStatement(anchor).Holds
-	if holds.Covers(state.GetBound(id)) {
+	holds := r.buildStatement(r.observedCluster, anchor).Holds
+	if r.observedCluster != nil && holds.Covers(r.getSourceBound(writer)) {
 		return true
 	}
 	return wasApplied && r.wasCounted(anchor) && !state.HasRaiseThrough(id, holds, w.first)
@@ -107,7 +107,13 @@ func (r *Registry) isAwaitingCensus(anchor model.Slot) bool {
 
 // ExplainWrite says what the newest write of client waits for.
 func (r *Registry) ExplainWrite(client model.Source) string {
-	progress, unknown := r.GetWriteProgress(client), r.listUnknownSources(r.config.Cluster, min(shedding.Forever-1, cmp.Or(r.inherited.Last, shedding.Forever)))
+	progress, cluster := r.GetWriteProgress(client), r.config.Cluster
+	slot := r.observed.GetSlot()
+	if writer := r.findSource(client.GetDeclaredName()); writer != nil {
+		slot = max(slot, writer.writes[len(writer.writes)-1].first)
+	}
+	inherited, _ := r.getInheritedBound(cluster, slot)
+	unknown := inherited.GetSources()
 	switch isProtected := progress.NewestID <= progress.ProtectedID; {
 	case progress.NewestID <= progress.DiscardedID:
 		return "the write has ended before a decision confirmed it"
@@ -115,13 +121,13 @@ func (r *Registry) ExplainWrite(client model.Source) string {
 		return "the write is in force, but no hold is confirmed until the release of the absent sites' holds is complete"
 	case !isProtected:
 		return "the write is in force, but no decision that reflects it has arrived"
-	case len(unknown) > 0 && r.hasMigratedHolds():
+	case unknown&model.MigratedSource != 0:
 		return fmt.Sprintf("the write is in force, but any client of controller %d can own a hold from before the upgrade. "+
 			"Run `gridpact release --absent` once every source has written again", r.config.ID)
-	case client.IsAmbiguous && slices.Contains(unknown, client.GetDeclaredName()):
+	case client.IsAmbiguous && unknown&cluster.FindSource(client.GetDeclaredName()) != 0:
 		return fmt.Sprintf("the write is in force, but another client can own the hold from before the restart of controller %d. "+
 			"Name the client with --%s-source, or run `gridpact release --absent`", r.config.ID, client.Interface)
-	case len(unknown) > 0:
+	case unknown != 0:
 		return r.explainInheritedBound(unknown)
 	default:
 		return "the write is in force, but no decision has ended the previous hold yet"
@@ -129,13 +135,15 @@ func (r *Registry) ExplainWrite(client model.Source) string {
 }
 
 // explainInheritedBound names those of unknownSources under which a client can write.
-func (r *Registry) explainInheritedBound(unknownSources []string) string {
+func (r *Registry) explainInheritedBound(unknownSources model.SourceSet) string {
 	bound := "its bound"
 	if kilowatts := r.observed.GetBound(r.config.ID).Kilowatts; kilowatts != bounds.Unlimited.Kilowatts {
 		bound = fmt.Sprintf("its bound of %d kW", kilowatts)
 	}
 	condition := ", because an unmapped client can own a hold"
-	names := slices.DeleteFunc(unknownSources, func(name string) bool { return !model.IsDeclarableSource(name) })
+	names := slices.DeleteFunc(slices.Clone(r.config.Cluster.GetSourceNames()), func(name string) bool {
+		return r.config.Cluster.FindSource(name)&unknownSources == 0
+	})
 	if len(names) > 0 {
 		condition = " until these sources write: " + strings.Join(names, ", ")
 	}

@@ -1,13 +1,10 @@
 // Package requests is a site's part of the holds. It keeps what the site's clients have written, in memory only, states
-// that in offers and censuses, and finds out from the decisions when a write is safe. docs/architecture.md has the rules.
+// that in offers and censuses, and finds out from the decisions when a write is safe. docs/protocol/requests.md has the rules.
 package requests
 
 import (
-	"slices"
-
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
-	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
@@ -40,13 +37,13 @@ type Registry struct {
 	observedCluster *model.Cluster
 	// checkedSlot is the newest observed slot whose configuration the site had.
 	checkedSlot model.Slot
-	lastWriteID uint64
-	// knowsAllHolds is set once no hold of an earlier process can stand, under any source name.
-	knowsAllHolds bool
-	// inherited covers those holds until then. It is zero until the site has seen a state from after its start.
-	inherited bounds.Bound
+	// checkedCluster and numberingVersion are those of checkedSlot. They number the sources of the raises.
+	checkedCluster   *model.Cluster
+	numberingVersion uint64
+	lastWriteID      uint64
 	// endedThrough is the newest first slot of the requests that a command has ended.
 	endedThrough model.Slot
+	inheritance
 	censuses
 }
 
@@ -93,14 +90,14 @@ func (r *Registry) ObserveValue(decided Anchor) []shedding.CommandResult {
 	previousRelease := r.observed.GetReleaseSlot()
 	r.observed, r.observedCluster = shedding.DecodeState(decided.Slot, decided.Value), decided.Cluster
 	if decided.Cluster != nil {
-		r.checkedSlot = decided.Slot
+		r.checkedSlot, r.checkedCluster, r.numberingVersion = decided.Slot, decided.Cluster, r.observed.GetNumberingVersion()
 	}
 	if r.observed.GetReleaseSlot() > previousRelease {
 		r.applyRelease()
 	}
 	// A write for a later slot can follow an unblock.
 	r.endRequestsThrough(min(r.observed.GetBlockedThrough(r.config.ID), decided.Slot), true)
-	r.endInheritance()
+	r.updateInheritance()
 	for index := range r.sources {
 		r.sources[index].deleteOldWrites(decided.Slot - shedding.MaxCensusAge)
 	}
@@ -143,45 +140,4 @@ func (r *Registry) applyRelease() {
 	if r.statedPendingSlot <= releaseSlot {
 		r.statedPendingSlot = 0
 	}
-}
-
-// endInheritance marks the sources as known of which the observed state shows that they have no confirmed hold.
-func (r *Registry) endInheritance() {
-	if r.knowsAllHolds || r.observedCluster == nil || !r.config.IsAfterStart(r.observed.GetSlot()) {
-		return
-	}
-	if bound := r.observed.GetBound(r.config.ID); r.inherited.Kilowatts == 0 || r.inherited.Covers(bound) {
-		r.inherited = bound
-	}
-	if r.inherited.Kilowatts == 0 {
-		r.knowsAllHolds = true
-		return
-	}
-	for _, name := range r.listUnknownSources(r.observedCluster, 0) {
-		if r.observedCluster.FindSource(name)&r.observed.GetUsedSources() == 0 {
-			r.getSource(name).knownFrom = 0
-		}
-	}
-	// No census of an earlier anchor applies any more.
-	countedAnchor, _ := r.observed.GetCountedAnchor()
-	r.knowsAllHolds = len(r.listUnknownSources(r.observedCluster, countedAnchor+1)) == 0
-}
-
-// listUnknownSources returns the sources that cluster declares for the site, and that can have a hold of an earlier
-// process in slot. While there is one, the site inherits its bound: it cannot state its holds.
-func (r *Registry) listUnknownSources(cluster *model.Cluster, slot model.Slot) []string {
-	if r.knowsAllHolds || r.inherited.Kilowatts > 0 && r.inherited.RemoveExpired(slot).Kilowatts == 0 {
-		return nil
-	}
-	names := append(slices.Clone(cluster.GetSourceNames()), model.InterfaceLab.String())
-	return slices.DeleteFunc(names, func(name string) bool {
-		writer := r.findSource(name)
-		isKnown := writer != nil && writer.knownFrom <= slot && !r.hasMigratedHolds()
-		return cluster.FindSource(name)&cluster.GetSiteSources(r.config.ID) == 0 || isKnown
-	})
-}
-
-// hasMigratedHolds reports whether the observed bounds can cover a hold of model.MigratedSource.
-func (r *Registry) hasMigratedHolds() bool {
-	return r.observed.GetUsedSources()&model.MigratedSource != 0
 }

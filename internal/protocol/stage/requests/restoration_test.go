@@ -236,7 +236,13 @@ func TestReleaseResumesAfterADroppedRise(t *testing.T) {
 					g.marked = g.marked[:len(g.marked)-1]
 				}
 				g.runDisarmedRequest(800)
-				testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(expected[0], 200)), expected)
+				// The first step of a marked release is applied during the outage.
+				var outputs []uint32
+				if isReleaseMarked {
+					outputs = []uint32{g.controllers[0].output.Kilowatts}
+				}
+				outputs = append(outputs, g.listAppliedOutputs(expected[0], 200)...)
+				testutil.RequireEqual(t, "applied outputs", slices.Compact(outputs), expected)
 			})
 		}
 	}

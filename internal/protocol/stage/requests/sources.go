@@ -27,7 +27,7 @@ type write struct {
 	isCovered bool
 }
 
-// getHold returns the bound that the write needs in slot.
+// getHold returns the value and the expiry that the write holds in slot, for any source.
 func (w *write) getHold(slot model.Slot) bounds.Bound {
 	if w.kilowatts == 0 || w.last < slot {
 		return bounds.Bound{}
@@ -47,6 +47,18 @@ type source struct {
 	recentHolds bounds.Bound
 	// reportedID is the progress.ConfirmedID that ReportConfirmations has last passed on.
 	reportedID uint64
+}
+
+// getSourceSet returns the bit of the source in cluster. If cluster is nil, it returns each bit that the source can have.
+func (s *source) getSourceSet(cluster *model.Cluster) model.SourceSet {
+	switch {
+	case cluster != nil:
+		return cluster.FindSource(s.name)
+	case model.IsDeclarableSource(s.name):
+		return model.DeclarableSources
+	default:
+		return model.AllSources &^ model.DeclarableSources
+	}
 }
 
 // findWrite returns the write that is in force in slot, or nil.
@@ -171,7 +183,7 @@ func (r *Registry) acceptWrite(client model.Source, next write) error {
 func (r *Registry) getReplacedHolds(writer *source, slot model.Slot) bounds.Bound {
 	if !r.knowsAllHolds && writer.knownFrom == shedding.Forever {
 		// The last slot of an inherited hold is unknown, so only a lower value counts as a lowering.
-		writer.recentHolds = bounds.Bound{Kilowatts: r.observed.GetBound(r.config.ID).Kilowatts}
+		writer.recentHolds = bounds.Bound{Kilowatts: r.getSourceBound(writer).Kilowatts}
 		// A census of the previous process can still raise the bound.
 		if countedAnchor, _ := r.observed.GetCountedAnchor(); !r.config.IsAfterStart(countedAnchor) {
 			writer.recentHolds.Kilowatts = bounds.Unlimited.Kilowatts
@@ -180,4 +192,9 @@ func (r *Registry) getReplacedHolds(writer *source, slot model.Slot) bounds.Boun
 		writer.recentHolds = writer.recentHolds.RemoveExpired(slot - shedding.MaxCensusAge)
 	}
 	return writer.recentHolds
+}
+
+// getSourceBound returns the part of the site's observed bound that can cover a hold of writer.
+func (r *Registry) getSourceBound(writer *source) bounds.Bound {
+	return r.observed.GetBound(r.config.ID).SelectSources(writer.getSourceSet(r.observedCluster) | model.MigratedSource)
 }

@@ -1,0 +1,29 @@
+package shedding
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// Site 2 raises in every slot, and the lowerings of site 1 have an anchor that is three slots old.
+func TestLoweringEndsOnlyTheRaisesUpToItsAnchor(t *testing.T) {
+	const raiseIndex, anchorAge = 5, 3
+	cluster, base := new(model.NewCluster(3, 1, 1)), Base{}
+	var actual []uint32
+	for index := range model.Slot(12) {
+		var offer Offer
+		slot := encodingSlot + index
+		offer.AddRaise(2, bounds.Bound{Kilowatts: 100, Last: slot + 100}, slot-1, 0)
+		if index == raiseIndex {
+			offer.AddRaise(1, bounds.Bound{Kilowatts: 800, Last: Forever}, slot-1, 0)
+		}
+		offer.lowerings = lowerings{anchor: slot - anchorAge, table: newCorrection(1, bounds.Bound{})}
+		base.Value.Proposal, base.Value.Output = Decide(cluster, slot, base, offer, &Evidence{})
+		base.Slot = slot
+		actual = append(actual, new(DecodeState(slot, base.Value)).GetBound(1).Kilowatts)
+	}
+	testutil.RequireEqual(t, "bound kW", actual[raiseIndex:], []uint32{800, 800, 800, 0, 0, 0, 0})
+}

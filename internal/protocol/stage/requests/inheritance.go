@@ -1,0 +1,55 @@
+package requests
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+)
+
+// inheritance is what a process knows about the holds of the site's earlier processes. Each step of a bound names its
+// sources, so a source's first write ends exactly that source's part.
+type inheritance struct {
+	// knowsAllHolds is set once no hold of an earlier process can stand, under any source name.
+	knowsAllHolds bool
+	// inherited covers those holds until then. It is the intersection of the site's bounds since the start, so that
+	// later rounding does not raise it. inheritedCluster numbers its sources, and is nil before the first such bound.
+	inherited        bounds.Bound
+	inheritedCluster *model.Cluster
+}
+
+// updateInheritance follows each observed state.
+func (r *Registry) updateInheritance() {
+	cluster := r.observedCluster
+	if r.knowsAllHolds || cluster == nil || !r.config.IsAfterStart(r.observed.GetSlot()) {
+		return
+	}
+	bound := r.observed.GetBound(r.config.ID)
+	if r.inheritedCluster != nil {
+		bound = bound.Intersect(r.inherited.ConvertSources(r.inheritedCluster, cluster))
+	}
+	r.inherited, r.inheritedCluster = bound, cluster
+	// No census of an earlier anchor applies any more.
+	countedAnchor, _ := r.observed.GetCountedAnchor()
+	remaining, _ := r.getInheritedBound(cluster, countedAnchor+1)
+	r.knowsAllHolds = remaining.Kilowatts == 0
+}
+
+// getInheritedBound covers the holds of earlier processes that can stand in slot, whose configuration is cluster.
+// isKnown is false if the site cannot state such a bound yet, or needs cluster for it and that is nil.
+func (r *Registry) getInheritedBound(cluster *model.Cluster, slot model.Slot) (bound bounds.Bound, isKnown bool) {
+	if r.knowsAllHolds || cluster == nil {
+		return bounds.Bound{}, r.knowsAllHolds
+	}
+	unknown := cluster.GetSiteSources(r.config.ID)
+	if r.inheritedCluster == nil {
+		return bounds.Bound{}, unknown == 0
+	}
+	// Several loopback clients share the bit of the lab's source, and none of them owns it.
+	for _, name := range append(slices.Clone(cluster.GetSourceNames()), model.InterfaceLab.String()) {
+		if writer := r.findSource(name); writer != nil && writer.knownFrom <= slot {
+			unknown &^= cluster.FindSource(name)
+		}
+	}
+	return r.inherited.ConvertSources(r.inheritedCluster, cluster).SelectSources(unknown | model.MigratedSource).RemoveExpired(slot), true
+}
