@@ -8,5 +8,5 @@
 - **Left:** a pair that fails while writes are omitted, or beyond the 32, still prevents a fall. The former may have made one of those writes. crash_during_partition_prevents_fall.py is the expected failure.
   `TestOmittedWriteLeavesNoTraceOnTheOtherReplicas` runs both: the pair stores a hold before it fails, or does not. All decisions are equal, and so are the disks of the running controllers.
 - **Not chosen:** waiving them, which would disregard their confirmed holds too. Letting each replica remember it, which a restart or the partition itself would erase.
-- **Tests:** `TestSiteThatWasUnlistedBeforeWritesWereOmittedNeedsOnlyTwoReplicas`; repro/requests/omitted_writes_prevent_fall.py. No Spin model has this rule; it concerns only unconfirmed writes.
+- **Tests:** `TestSiteThatWasUnlistedBeforeWritesWereOmittedNeedsOnlyTwoReplicas`; repro/holds/omitted_writes_prevent_fall.py. No Spin model has this rule; it concerns only unconfirmed writes.
 - **Cost:** about one byte per site while writes are omitted. At first, such a site lost an unconfirmed hold if it wrote and failed again before it was listed. It now registers that write, which ends its exemption (`TestOmittedWriteEndsTheExemptionOfAnUnlistedSite`).

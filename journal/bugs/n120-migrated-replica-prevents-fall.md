@@ -10,5 +10,5 @@
     The flag is written with the record, so that also holds for an old disk.
   - The exception is a directory of format 2 that bdbd3e2 never opened. It is the one old disk, so the second intact copy has the hold.
 - **Rejected:** one intact copy beside two migrated ones, because of that exception. Nor may the site count its own migrated copy, because it counts those of its replicas.
-- **Tests:** `TestReplicaThatMissedTheUpgradeCountsBesideTwoIntactCopies`, `TestOneIntactReplicaVerifiesNoMigratedCopy`; repro/requests/migrated_replica_prevents_fall.py.
+- **Tests:** `TestReplicaThatMissedTheUpgradeCountsBesideTwoIntactCopies`, `TestOneIntactReplicaVerifiesNoMigratedCopy`; repro/upgrade/migrated_replica_prevents_fall.py.
 - **Cost:** none. If two replicas of an absent holder have missed the upgrade, the fall still waits, as in [N30](n30-upgrade-trusts-stale-copies.md).

@@ -8,6 +8,6 @@
   If that rise turns out to be applied, the order is reinstated from `unappliedRise.orderKilowatts`, without its origin.
 - **Built and replaced:** revoking the authorization at that expiry. The output then stayed at 300,000 kW until another command.
 - **Checks that were wrong:** `computeFinalOutput` and the checker now require the fall to end exactly at the order's value (`TestExpiredOrderEndsItsStepsAtItsValue`).
-- **Tests:** `TestTimedOrderBoundsEveryStepOfItsFall`, `TestOrderThatExpiresWithinAWithheldRiseBoundsItsFallOnceThatIsApplied`; short_order_in_step_interval_restores_all, policy_change_outlasts_timed_order and outage_unbounds_order_within_rise in repro/requests.
+- **Tests:** `TestTimedOrderBoundsEveryStepOfItsFall`, `TestOrderThatExpiresWithinAWithheldRiseBoundsItsFallOnceThatIsApplied`; short_order_in_step_interval_restores_all, policy_change_outlasts_timed_order and outage_unbounds_order_within_rise in repro/policy.
   `TestRandomOperationsRestoreOnlyWhatACommandAllows` mixes commands, rises, outages and changes of the policy. It reported 46 errors in its 400 sequences before N250 to N252, and none in 10,000 afterwards.
 - **Cost:** the status shows such an order beyond its `slot_count`, for as long as its steps take. A coordinator of e768466 still lets it expire.

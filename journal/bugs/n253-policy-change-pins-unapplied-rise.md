@@ -6,5 +6,5 @@
 - **Fix:** the pin falls with a dropped rise. A pinned state follows its unapplied rise even if the new policy delays no fall.
 - **Rejected,** by argument: pinning only the applied part. In an armed cluster, a change just after a rise would then move the output.
 - **Checker:** its lower bound under a pin required that rise too. It now requires the applied output, and the rise once that is applied (`TestPinProtectsAnUnappliedRiseOnlyOnceItIsApplied`).
-- **Tests:** `TestPolicyChangeKeepsOnlyTheAppliedPartOfAReleasedRise`; repro/requests/policy_change_sheds_released_request.py.
+- **Tests:** `TestPolicyChangeKeepsOnlyTheAppliedPartOfAReleasedRise`; repro/policy/policy_change_sheds_released_request.py.
 - **Cost:** none.

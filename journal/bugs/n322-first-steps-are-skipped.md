@@ -11,4 +11,4 @@
   But the fix was partial, and no loss of datagrams may raise the output. A coordinator cannot tell a certificate that was never issued from one that reached only others.
 - **Not built:** a census in which any controller that has applied the fall vetoes the rise. A census states only the highest output, so that needs a new wire format.
 - **No workaround:** an `order` of the output that equipment shows is refused while the cluster is disarmed.
-- **Tests:** `TestKnownIssueFirstStepsAreSkipped` and `requests/first_policy_skips_steps` in repro/ are expected to fail.
+- **Tests:** `TestKnownIssueFirstStepsAreSkipped` and `policy/first_policy_skips_steps` in repro/ are expected to fail.

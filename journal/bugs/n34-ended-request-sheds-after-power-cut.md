@@ -5,7 +5,7 @@
 - **Cause:** the site restarted [without its last output](d9-power-cut-restores-output.md), and so stated the whole rise as applied. That overrode every controller that knew better.
 - **Fix:** the census says whether any controller knows its output. Lost outputs count only if none does.
 - **Rejected:** stating nothing for a lost output. A power cut of all sites just after a rise would then skip its minimum hold and steps.
-- **Tests:** `TestLostOutputCountsAsAppliedOnlyIfNoOutputIsKnown`; `requests/ended_request_sheds_after_power_cut` in repro/. The Spin model has one controller, and does not cover this.
+- **Tests:** `TestLostOutputCountsAsAppliedOnlyIfNoOutputIsKnown`; `policy/ended_request_sheds_after_power_cut` in repro/. The Spin model has one controller, and does not cover this.
 - **Cost:** by the encoding, up to 2 bytes in each acknowledgement of a withheld slot, under a restoration policy.
 - **Limits:** if every site in the census has lost its output, the rise is shed. If only the sites that applied it have, and no decision reflects its mark, the policy does not protect it after its request ends, as if they were absent.
 

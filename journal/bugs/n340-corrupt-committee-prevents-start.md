@@ -6,4 +6,4 @@
 - **Symptom:** both copies of `committee` and of the configuration are corrupt, and `identity` is intact. The controller exits, and its message says to move the directory away. The guarantees promise a repair.
 - **Cause:** `bindCommittee` cannot compare the cluster file with the committee for which the votes were stored. Starting anyway could give a slot a second outcome.
 - **No fix was attempted.** The controller could start as if its disk were empty.
-- **Test:** `corrupt_committee_prevents_start` in repro/requests is expected to fail.
+- **Test:** `corrupt_committee_prevents_start` in repro/disks is expected to fail.

@@ -7,7 +7,7 @@
 - **Fix:** a rise suspends the release or order, which resumes if all of the rise is dropped. A mark from before a rise covers none of it. The model holds without the exemption; it has no commands.
 - **Wrong guess:** the first draft treated the second cause as a special case of releases. Its test showed 300, 400 and 300 kW in a row.
 - **Checker:** it also ended a release at a decided rise. After an interruption it now does so only if the rise is applied.
-- **Tests:** `TestReleaseResumesAfterADroppedRise`, `TestAppliedRiseEndsARelease`, `TestOnlyAnAppliedRiseEndsARelease`, the variant `BROKEN_OLD_MARK_COUNTS`; `requests/dropped_rise_cancels_release` in repro/.
+- **Tests:** `TestReleaseResumesAfterADroppedRise`, `TestAppliedRiseEndsARelease`, `TestOnlyAnAppliedRiseEndsARelease`, the variant `BROKEN_OLD_MARK_COUNTS`; `policy/dropped_rise_cancels_release` in repro/.
 - **Cost:** by the encoding, about 3 bytes in the value, from the first rise after a command until its mark.
 
 ## Three more causes

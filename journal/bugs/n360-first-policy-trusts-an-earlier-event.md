@@ -7,4 +7,4 @@
 - **Fix:** a site's later output supersedes its marked rise. It has no cost in messages or bytes.
 - **Left:** the site that was down, in 2 of 5 runs of its script. A census merges outputs by their maximum, without their slots. So it is the same in two runs: the site with 200,000 kW has missed the fall; or it alone has applied the new rise.
   Ignoring that site would restore applied load without the minimum hold in the second run. The slot of each output would tell them apart, but needs another wire format, which was not attempted.
-- **Tests:** `TestLaterOutputSupersedesAMarkedRise`; `first_policy_takes_earlier_event_for_applied` in repro/requests. `first_policy_trusts_stale_output` is expected to fail.
+- **Tests:** `TestLaterOutputSupersedesAMarkedRise`; `first_policy_takes_earlier_event_for_applied` in repro/policy. `first_policy_trusts_stale_output` is expected to fail.

@@ -5,4 +5,4 @@
 - **Cause:** the change pins the output. A block ended the pin and kept its value as the last setpoint, and only a pin falls with a dropped rise.
 - **Fix:** a block or an unblock keeps the pin while part of the output is unapplied.
 - **Cost:** the applied part then stays until the next setpoint, release or order, as after any change of the policy.
-- **Tests:** `TestBlockKeepsThePinOfAnUnappliedRise`; `block_after_policy_change_sheds_ended_request` in repro/requests.
+- **Tests:** `TestBlockKeepsThePinOfAnUnappliedRise`; `block_after_policy_change_sheds_ended_request` in repro/policy.

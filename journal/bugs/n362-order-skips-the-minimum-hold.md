@@ -6,4 +6,4 @@
 - **Fix:** if the first mark that covers the order's value is one of the order itself, the order is the rise, and the minimum hold applies.
 - **Rejected:** revoking once the cluster is disarmed, which misses outages of under a second.
 - **Cost:** if sites have applied the rise but the coordinators have missed its mark, the order's value stays for a minimum hold after the order ends.
-- **Tests:** `TestOrderBelowARiseLiftsTheMinHoldOnlyIfThatRiseIsApplied`; `order_below_unapplied_rise_skips_min_hold` in repro/requests.
+- **Tests:** `TestOrderBelowARiseLiftsTheMinHoldOnlyIfThatRiseIsApplied`; `order_below_unapplied_rise_skips_min_hold` in repro/policy.

@@ -5,4 +5,4 @@
 - **Cause:** without that key, the order's authorization outlasted the order, and then looked like that of a release.
 - **Fix:** the authorization ends with the order that bounds it. The minimum hold stays lifted, so the steps go on under the old policy.
 - **Cost:** after such a change, the output waits where it is, which can be above the expired order.
-- **Tests:** `TestExpiredOrderDoesNotLiftALaterWaitForARelease`; `expired_order_lifts_later_wait` in repro/requests.
+- **Tests:** `TestExpiredOrderDoesNotLiftALaterWaitForARelease`; `expired_order_lifts_later_wait` in repro/policy.

@@ -9,6 +9,6 @@
   The resumed state is withheld until a census, as after any outage, so an ended hold is not shed. The exceptions of [W1](../../docs/known-issues.md) now apply to a resume too.
 - **Rejected,** by argument: taking the output of the newest history record, as a rewind does. That output is pinned, so an ended request would be shed.
   A checkpoint for every rise would add two flushes on each acceptor's disk, just when an event needs its votes.
-- **Tests:** `TestResumeShedsOnlyTheStandingRequestsOfAnOutage`; repro/requests/resume_prefers_release_to_later_hold.py.
+- **Tests:** `TestResumeShedsOnlyTheStandingRequestsOfAnOutage`; repro/resume/resume_prefers_release_to_later_hold.py.
 - **Cost:** one checkpoint per new maximum of the output in an outage, and per new minimum of the setpoint after it. None while the cluster is armed.
 - **What is left:** an unapplied rise is still only in the votes if every controller stops within L+4 slots of the last marked slot.

@@ -6,4 +6,4 @@
 - **Fix:** a demand that can be stale does not end the wait. While the cluster is disarmed, a demand that rises to the output suspends the release, as a rise does.
   A controller with an equal output does not apply such a withheld state, because its census would end the release.
 - **Cost:** after such an outage, outputs can be invalid until one census has run.
-- **Tests:** `TestEqualRequestInAnOutageKeepsTheWaitForARelease`, `TestEqualRequestEndsAReleaseOnlyIfItOutlastsTheOutage` and `TestEqualOutputDoesNotApplyAStateThatSuspendsARelease`; the two `equal_request_in_outage` scripts in repro/requests.
+- **Tests:** `TestEqualRequestInAnOutageKeepsTheWaitForARelease`, `TestEqualRequestEndsAReleaseOnlyIfItOutlastsTheOutage` and `TestEqualOutputDoesNotApplyAStateThatSuspendsARelease`; the two `equal_request_in_outage` scripts in repro/policy.
