@@ -37,6 +37,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Deltas of the output state, and rounded bounds](state-deltas.md)
 - [What no design of holds can tell apart](limits-of-holds.md)
 - [A policy that never undoes a decided output](restoration-policy.md)
+- [What a suspension withholds, and when it ends](suspension.md)
 - [Changes of a share without a change of the output](shares-and-the-policy.md)
 - [Which client owns a source name](source-names.md)
 - [Shedding whole feeders](feeders.md)

@@ -338,7 +338,7 @@ func (l *lockstep) deliverCertificate(anchor model.Slot) {
 		evidence, isRise := site.registry.GetEvidence(l.getNextSlot()), kilowatts > site.output.Kilowatts
 		isWithheld := l.defect != nothingIsWithheld && state.IsWithheld(due.anchor.Cluster, site.output.Kilowatts, evidence)
 		if site.output.Kilowatts != kilowatts && !isWithheld {
-			site.output = model.Actuation{Kilowatts: kilowatts, ChangedAt: l.getNextSlot().GetStart()}
+			site.output = model.Actuation{Slot: anchor, Kilowatts: kilowatts, ChangedAt: l.getNextSlot().GetStart()}
 		}
 		if site.output.Kilowatts == kilowatts {
 			due.seen.RaisesOutput = isRise && (due.seen.RaisesOutput || due.seen.ActionDelay == 0)

@@ -141,7 +141,7 @@ func (m *Model) getOutputRange(seen *Observation, demand, order Range) Range {
 		return r.output
 	case m.mayBeSuspended && seen.RaisesOutput:
 		// A suspended slot may shed less than the demand, but no further load for a request that has ended.
-		return Range{min(output.Low, max(r.output.Low, r.shownKilowatts)), max(output.High, min(r.output.High, r.shownKilowatts))}
+		return Range{min(output.Low, r.output.Low), max(output.High, min(r.output.High, r.shownKilowatts))}
 	case m.mayBeSuspended && seen.isApplied():
 		return output.getUnion(r.output.getMaximum(Range{Low: r.shownKilowatts}))
 	case m.mayBeSuspended:

@@ -225,3 +225,16 @@ func TestLongerRunsMeetTheSpecification(t *testing.T) {
 		}
 	}
 }
+
+// A search with four events found these runs too. In each, sites apply a suspended state.
+func TestLongerRunsWithAnOutageMeetTheSpecification(t *testing.T) {
+	for spaceName, schedule := range map[string][]scheduledEvent{
+		"timeout":  {{0, "lower"}, {1, "outage"}, {1, "restart"}, {43, "modbus"}},
+		"additive": {{0, "timed_order"}, {1, "outage"}, {9, "outage"}, {1, "timed_order"}},
+	} {
+		searched := listSearchSpaces()[spaceName]
+		if violation := searched.runSchedule(conditions{2, true}, "", schedule); violation != "" {
+			t.Errorf("%s: %s", spaceName, violation)
+		}
+	}
+}

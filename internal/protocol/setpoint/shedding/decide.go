@@ -24,7 +24,7 @@ type Evidence struct {
 	// ActionDelay and Stride are those of the slot.
 	ActionDelay model.Slot
 	Stride      model.Stride
-	// MarkedSlot is the newest marked slot with an output that is due, or 0 if that is too old to keep a controller armed.
+	// MarkedSlot is at most the newest marked slot with an output that is due. It is 0 if no mark is recent, due or not.
 	MarkedSlot model.Slot
 	// Unlisted holds the ascending sites that the newest roster does not list.
 	Unlisted []model.NodeID

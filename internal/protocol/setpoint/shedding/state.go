@@ -90,7 +90,7 @@ func (s *State) IsStanding() bool { return s.isStanding }
 // GetFloor returns the value below which the holds keep the output from falling.
 func (s *State) GetFloor() uint32 { return s.floor }
 
-// IsSuspended reports whether the state must not change any controller's output.
+// IsSuspended reports whether the output ignores the demand, because of an outage. See IsWithheld.
 func (s *State) IsSuspended() bool { return s.policy.IsSuspended }
 
 // NeedsCommand reports whether some load is restored only after a release or an order, under any later policy.

@@ -45,6 +45,18 @@ type censuses struct {
 
 func getRoundIndex(anchor model.Slot) uint64 { return uint64(anchor) % keptRounds }
 
+// mayApplyOtherOutput reports whether a slot between those of output and anchor has another output, and can still be applied.
+func (r *Registry) mayApplyOtherOutput(output model.Actuation, anchor Anchor) bool {
+	for slot := max(output.Slot, anchor.Slot-keptRounds) + 1; slot < anchor.Slot; slot++ {
+		value := r.config.FindAnchor(slot).Value
+		isRecent := slot+roster.ParseID(value.Roster).ActionDelay+shedding.ArmedSlots >= anchor.Slot
+		if isRecent && value.Output.Present && value.Output.Kilowatts != output.Kilowatts {
+			return true
+		}
+	}
+	return false
+}
+
 // GetCensus returns what the controller states in its acknowledgement of anchor. output is its last output.
 // The result never changes for one anchor, so that all certifiers arrive at the same census.
 func (r *Registry) GetCensus(anchor Anchor, output model.Actuation) shedding.Census {
@@ -61,6 +73,10 @@ func (r *Registry) GetCensus(anchor Anchor, output model.Actuation) shedding.Cen
 	}
 	stated := r.buildStatement(anchor.Cluster, anchor.Slot)
 	stated.IsUncounted, stated.AwaitsCensus, stated.Output = r.hasMissedCommand(state), r.isAwaitingCensus(anchor.Slot), output
+	// No timer may count from when the site first showed output, if an earlier slot can still interrupt that.
+	if r.mayApplyOtherOutput(output, anchor) {
+		stated.Output.ChangedAt = 0
+	}
 	// A configuration that the site lacks can have removed the source.
 	stated.Highest.IsStanding = stated.Highest.IsStanding && anchor.Cluster != nil
 	if !stated.IsUncounted && state.GetPendingSlot() == 0 {

@@ -191,7 +191,7 @@ func (g *grid) applyOutputs() {
 	for index := range g.controllers {
 		c, kilowatts := &g.controllers[index], marked.Value.Output.Kilowatts
 		if !c.isDown && c.output.Kilowatts != kilowatts && g.mayApplyOutput(marked, c.output.Kilowatts) {
-			c.output = model.Actuation{Kilowatts: kilowatts, ChangedAt: g.slot.GetStart()}
+			c.output = model.Actuation{Slot: marked.Slot, Kilowatts: kilowatts, ChangedAt: g.slot.GetStart()}
 		}
 	}
 }
