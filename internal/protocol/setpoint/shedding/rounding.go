@@ -23,6 +23,8 @@ const (
 	// maxChangingRuns is how many runs of sites a raise list has before it names all holders instead.
 	// That set changes little from slot to slot.
 	maxChangingRuns = 16
+	// maxSilentRuns is how many runs of holders without a raise such a list still omits.
+	maxSilentRuns = 8
 	// fastLinkKbitPerSecond is the rate of a typical acceptor from which a cluster uses the larger tableLimits.
 	fastLinkKbitPerSecond = 1000
 )
@@ -124,8 +126,11 @@ func (s *State) roundToMaxBytes(cluster *model.Cluster, table bounds.Table, abse
 func (s *State) roundNewRaises(cluster *model.Cluster, raises bounds.Table, absent []model.NodeID) bounds.Table {
 	if raises = s.roundValues(cluster, raises); raises.CountRuns() > maxChangingRuns && raises.GetDefault().Kilowatts == 0 {
 		groups, others := raises.ListGroups(), s.getAllBounds().RemoveSites(bounds.NewMask(absent...)).RemoveSites(raises)
-		lowestPositive := groups[len(groups)-2].Bound
-		raises = raises.Join(bounds.NewUniformTable(lowestPositive).SelectSites(others))
+		// If all holders but a few raise, those few have probably just failed, and could never lower their bounds again.
+		if others.CountRuns() > maxSilentRuns {
+			lowestPositive := groups[len(groups)-2].Bound
+			raises = raises.Join(bounds.NewUniformTable(lowestPositive).SelectSites(others))
+		}
 	}
 	return s.roundSites(cluster, raises, absent, getTableLimits(cluster).raisedSites)
 }
