@@ -37,6 +37,7 @@ Runs of 10 that end with load shed after all running sites have written 0 kW. Th
 The second row is the cost of the design. When too many sites raise at once to be named, all listed sites are raised, and a site that has just died is still listed.
 `emergency/zone` and `emergency/hurricane` therefore need `release --absent`. In return, `mass-outage-prevents-fall.yaml` needs no command any more.
 With 40 holders among 2,500 sites, of which 250 fail, three seeds ended at 0, 840 and 837 MW before, and at 0, 225 and 0 MW after.
+[Later changes](sources-in-bounds.md#sites-that-have-just-failed) removed the 225 MW, and the second row for up to 384 sites.
 
 ## Cost
 

@@ -34,6 +34,12 @@ Each table states its most common set of sources once, so a cluster with one sou
   a site that restarts first inherits the value under the wrong name. Raises now state a numbering version.
 - **The specification** no longer excuses a confirmed lowering at an inheriting site. It also ends each source's value by that source's own expiry and writes.
 
+## Results
+
+All figures are simulated. The search with four events passes `losses`, `sources`, `commands`, `count_2` and `outages`: 2.2 million runs.
+The earlier engine violates the new specification with three events. Two campaigns of 150 runs, one with `--holders`, had no failure.
+On one seed each of `storm`, `tiered`, `standing`, `emergency/rise` and `emergency/restore`, validity is equal, and bytes and median decision times differ by at most 0.2%.
+
 ## The limit that remains of N501
 
 In run A, a relay's 50 MW is decided and confirmed, the site loses its links or the cluster its quorum, and the site restarts with an old or empty disk.
@@ -41,3 +47,25 @@ Run B is the same, but the relay writes 0 kW between the loss and the restart. N
 A must shed 50 MW, because a confirmed hold is never lost. So B does, until the relay writes again.
 
 Once rounding has given a bound to all sites, offers lower none. That is a choice: each site would offer in every slot of an outage, which an overload may have caused.
+
+## Sites that have just failed
+
+Two kinds of rounding raised a site that had failed too recently for any roster or certificate to show it. No guard was involved.
+
+**A raise list with over 16 runs named all holders**, so that its bytes change little. In the national scenario, a site that had asked for at most 150 MW thus got the others' next value, 225 MW.
+The list now omits up to 8 runs of silent holders. Of nine seeds, six end at 0 and three at 150 to 154 MW. With 40 staggered holders among 380 sites, that costs 2% more bytes and 0.5 ms.
+
+**More than 48 raises became a raise of all listed sites.** A bitmap names any set of up to 384 sites in the same 48 bytes.
+
+| Scenario | Without a bitmap | With one | Chosen |
+|---|---|---|---|
+| 200 sites, 3 of which fail just before 200, or 150, raise: runs that need a command | 10 of 10, 10 of 10 | 0 of 10, 0 of 10 | Yes |
+| 250 of 380 sites raise: median decision, kB per slot (3 seeds) | 87.7 ms, 70.4 | 87.0 ms, 69.7 | Yes |
+| 80 of 120 sites at 256 kbit/s: slots on time (3 seeds) | 100% | 99.3% | No |
+| `emergency/step`, 1,000 sites: p99.9 of the decision, valid outputs (1 seed, 160 slots) | 126 ms, 100% | 158 ms, 99.4% | No |
+| `emergency/rise`, likewise | 129 ms, 100% | 188 ms, 98.8% | No |
+
+Larger clusters therefore still need `release --absent`. Two other options were not built:
+
+- Drop a rounded raise if the next census does not count its site. That site can have replied to its client, so no rounded write could be protected before the census.
+- Let relays name their silent children. That is short only if nearly all sites raise, and misses the children of a failed relay.

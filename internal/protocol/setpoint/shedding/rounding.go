@@ -33,6 +33,8 @@ const (
 type tableLimits struct {
 	// raisedSites is how many scattered sites the raises of one offer or list name, and holders how many the base does.
 	raisedSites, holders int
+	// bitmapSites is the size of a cluster up to which raises name any number of sites: its bitmap has raisedSites bytes.
+	bitmapSites int
 	// exactHolders is how many holders keep their own values while writes go on.
 	exactHolders int
 	// correctedBytes is the length of the base from which sites stop asking for values of their own.
@@ -47,7 +49,7 @@ func getTableLimits(cluster *model.Cluster) tableLimits {
 	if link.RateKbitPerSecond < fastLinkKbitPerSecond {
 		return tableLimits{raisedSites: 16, holders: 32, exactHolders: 8, correctedBytes: 48}
 	}
-	return tableLimits{raisedSites: 48, holders: 112, exactHolders: 16, correctedBytes: 96}
+	return tableLimits{raisedSites: 48, holders: 112, bitmapSites: 384, exactHolders: 16, correctedBytes: 96}
 }
 
 // getRenewalLimit returns how many holders keep their own values while all of them renew in one slot.
@@ -88,6 +90,9 @@ func (s *State) roundValues(cluster *model.Cluster, table bounds.Table) bounds.T
 
 // roundSites is roundValues, and raises all sites but the absent ones if table has more than limit scattered sites.
 func (s *State) roundSites(cluster *model.Cluster, table bounds.Table, absent []model.NodeID, limit int) bounds.Table {
+	if cluster.GetSize() <= getTableLimits(cluster).bitmapSites {
+		return s.roundValues(cluster, table)
+	}
 	return newRounding(cluster, absent).RoundTable(s.roundValues(cluster, table), func(table bounds.Table) bool {
 		return table.GetDefault().Kilowatts > 0 || table.CountRuns() <= limit/4 || countSites(cluster, table) <= limit
 	})

@@ -12,7 +12,8 @@ import (
 // and is omitted if its bound is zero, unless it is the only one.
 // The first last slot is relative to tableContext.slot, and each further one to the one before.
 //
-//	group   header byte, [kW], [last slot, signed], [step...], [run count], run...
+//	group   header byte, [kW], [last slot, signed], [step...], then [run count], run... or a bitmap
+//	bitmap  byte count, then one bit for each site from 0 on, the lowest bit first
 //	step    varint(sources * 4 + has successor * 2 + has last slot), kW, [last slot, signed]
 //	header  bits 1-0: the kind of bound; bit 2: has a last slot; bit 3: another group follows; bits 7-4: the kind of set
 //	run     [0, length if above 1], the distance from the end of the previous run, or from -1
@@ -34,7 +35,8 @@ const (
 
 	// The kinds of sets from 1 to maxInlineRuns are run counts.
 	setDefault    = 0
-	maxInlineRuns = 13
+	maxInlineRuns = 12
+	setAsBitmap   = 13
 	setOfContext  = 14
 	setWithCount  = 15
 )
@@ -120,15 +122,29 @@ func appendGroup(buffer []byte, group bounds.Group, context tableContext, hasSuc
 	if kind := header & groupBoundMask; kind != boundZero && kind != boundWithSteps && group.Last != Forever {
 		header, buffer = header|groupHasLast, binary.AppendVarint(buffer, int64(group.Last-context.slot))
 	}
-	setKind := len(group.Runs)
-	if slices.Equal(group.Runs, context.getRuns()) {
-		setKind, group.Runs = setOfContext, nil
-	} else if setKind > maxInlineRuns {
-		setKind, buffer = setWithCount, appendVarint(buffer, len(group.Runs))
-	}
+	buffer, setKind := appendSet(buffer, group.Runs, context)
 	buffer[headerIndex] = byte(header) | byte(setKind)<<groupSetShift
+	return buffer
+}
+
+// appendSet encodes the sites of runs in the shortest form.
+func appendSet(buffer []byte, runs []bounds.Run, context tableContext) (result []byte, setKind int) {
+	switch {
+	case slices.Equal(runs, context.getRuns()):
+		return buffer, setOfContext
+	case len(runs) <= maxInlineRuns:
+		return appendRuns(buffer, runs), len(runs)
+	}
+	listed := appendRuns(appendVarint(buffer, len(runs)), runs)
+	if len(listed)-len(buffer) <= 1+countBitmapBytes(runs) {
+		return listed, setWithCount
+	}
+	return appendBitmap(buffer, runs), setAsBitmap
+}
+
+func appendRuns(buffer []byte, runs []bounds.Run) []byte {
 	previousEnd := -1
-	for _, run := range group.Runs {
+	for _, run := range runs {
 		if run.End > run.First+1 {
 			buffer = appendVarint(append(buffer, 0), run.End-run.First)
 		}
@@ -215,6 +231,8 @@ func (r *fieldReader) readRuns(setKind int, context tableContext) (runs []bounds
 	switch setKind {
 	case setOfContext:
 		return context.getRuns()
+	case setAsBitmap:
+		return r.readBitmap()
 	case setWithCount:
 		count = r.readCount(len(r.buffer))
 	}
@@ -228,6 +246,32 @@ func (r *fieldReader) readRuns(setKind int, context tableContext) (runs []bounds
 			return nil
 		}
 		runs, previousEnd = append(runs, run), run.End
+	}
+	return runs
+}
+
+func countBitmapBytes(runs []bounds.Run) int { return (runs[len(runs)-1].End + 7) / 8 }
+
+func appendBitmap(buffer []byte, runs []bounds.Run) []byte {
+	bitmap := make([]byte, countBitmapBytes(runs))
+	for _, run := range runs {
+		for site := run.First; site < run.End; site++ {
+			bitmap[site/8] |= 1 << (site % 8)
+		}
+	}
+	return append(appendVarint(buffer, len(bitmap)), bitmap...)
+}
+
+func (r *fieldReader) readBitmap() (runs []bounds.Run) {
+	bitmap := r.readString(model.MaxControllers / 8)
+	for site := range 8 * len(bitmap) {
+		switch last := len(runs) - 1; {
+		case bitmap[site/8]>>(site%8)&1 == 0:
+		case last >= 0 && runs[last].End == site:
+			runs[last].End++
+		default:
+			runs = append(runs, bounds.Run{First: site, End: site + 1})
+		}
 	}
 	return runs
 }
