@@ -4,46 +4,42 @@
 loads and caps, and restart in an emergency. Expected: each is live within 2 s (docs/guarantees.md#what-to-expect-under-faults); the
 script allows 5 s. --control declares no trunks. Needs about 4 cores."""
 import random
+import tempfile
+import time
 
-from harness import *
+from harness.scenarios.scale import create_large_cluster
+from harness.script import IS_CONTROL, report_result
+from harness.settings import API_PORT
 
 SIZE, MAX_FAULTS, LIMIT_S = 500, 30, 5
 generator = random.Random(1)
-cluster = Cluster(3, 1)
-shutil.rmtree(cluster.directory)
-os.mkdir(cluster.directory)
+inventory_file = tempfile.NamedTemporaryFile(suffix='.csv')
 
 
 def write_inventory():
     """Write an inventory with new random loads and caps, and return its path."""
-    path = cluster.directory + '/inventory.csv'
-    with open(path, 'w') as inventory:
+    with open(inventory_file.name, 'w') as inventory:
         print('name,address,zone,link,rate_kbit_s,delay_ms,budget_per_slot,sheddable_kw,proposal_cap_kw', file=inventory)
         for i in range(SIZE):
             link = 'fibre,10000,2,512' if i % 4 == 0 else 'channel,64,9,16'
             print(f'site{i},127.0.0.1:{API_PORT + i},zone{i // 25},{link},{generator.randrange(500, 90000)},{generator.randrange(50000, 900000)}', file=inventory)
-    return path
+    return inventory_file.name
 
 
-subprocess.run([cluster.binary, 'init', '--dir', cluster.directory, '--inventory', write_inventory(), '--max-faults', str(MAX_FAULTS),
-                *([] if IS_CONTROL else ['--trunk-kbit-s', '2000'])], check=True, capture_output=True)
-cluster.ids = list(range(SIZE))
-committee = json.loads(re.search(r'committee: (\[[^]]*])', open(cluster.directory + '/cluster.yaml').read())[1])
-observer, absent = committee[0], generator.sample([i for i in cluster.list_others(committee) if i % 4 == 0], MAX_FAULTS)
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(0)
+cluster = create_large_cluster(SIZE, MAX_FAULTS, ['--inventory', write_inventory(), *([] if IS_CONTROL else ['--trunk-kbit-s', '2000'])])
+observer, absent = cluster.committee[0], generator.sample([i for i in cluster.list_others(cluster.committee) if i % 4 == 0], MAX_FAULTS)
+cluster.start_and_wait_for_output(0)
 cluster.kill_nodes(absent)
 time.sleep(2)
-status, text = cluster.run_cli(observer, 'config', 'apply', write_inventory(), timeout_s=120)
-assert status == 0, f'config apply: status={status} output={text[-500:]}'
-assert cluster.put_proposal(observer, 50000)[0] == 200
+cluster.cli.run_with_address(observer, 'config', 'apply', write_inventory(), timeout_s=120)
+assert cluster.http.put_proposal(observer, 50000).status == 200
 cluster.wait_for_output(50000)
 time.sleep(6)
 start, live_after_s = time.time(), {}
 cluster.start_nodes(absent)
 while len(live_after_s) < len(absent) and time.time() < start + 30:
     for i in absent:
-        if i not in live_after_s and cluster.get_json(i, '/healthz').get('live'):
+        if i not in live_after_s and cluster.http.get_json(i, '/healthz').get('live'):
             live_after_s[i] = round(time.time() - start, 1)
     time.sleep(0.1)
 delays_s = sorted(live_after_s.get(i, 30) for i in absent)

@@ -7,7 +7,8 @@ import os
 import subprocess
 import time
 
-from harness import IS_CONTROL, Cluster, report_result
+from harness.scenarios.scale import create_large_cluster
+from harness.script import IS_CONTROL, report_result
 
 SIZE, STARVATION_S, LIMIT_S = 300, 30, 5
 BUSY_LOOP_COUNT = 300
@@ -32,17 +33,16 @@ def starve_controllers() -> None:
     set_affinity(all_cores)
 
 
-cluster = Cluster(SIZE, 10, ['--zones', '10'])
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(0)
-cluster.put_proposal(1, 50000)
+cluster = create_large_cluster(SIZE, 10, ['--zones', '10'])
+cluster.start_and_wait_for_output(0)
+cluster.http.put_proposal(1, 50000)
 cluster.wait_for_output(50000)
 if not IS_CONTROL:
     starve_controllers()
 start = time.monotonic()
 cluster.wait_for_output(50000)
-recovery_s, status = time.monotonic() - start, cluster.get_json(0, '/v1/status')
-cluster.put_proposal(2, 70000)
+recovery_s, status = time.monotonic() - start, cluster.http.get_status(0)
+cluster.http.put_proposal(2, 70000)
 cluster.wait_for_output(70000)
 report_result(recovery_s > LIMIT_S, f'expected valid outputs within {LIMIT_S} s, got recovery_s={recovery_s:.1f} '
               f'stride_slots={status.get("stride_slots")} action_delay_slots={status["action_delay_slots"]}')
