@@ -11,8 +11,9 @@ import (
 const (
 	// ArmedSlots is for how many slots after its anchor is due a certificate keeps a controller armed.
 	ArmedSlots = 4
-	// MaxCensusAge is the age from which a census is ignored. It must exceed the longest action delay.
-	MaxCensusAge = 34
+	// MaxCensusAge is the age from which a census is ignored. It exceeds the age of every certificate that keeps a
+	// controller armed: the longest action delay of 31, ArmedSlots, and the slots that the longest stride refuses.
+	MaxCensusAge = 31 + ArmedSlots + model.MaxStrideSlots
 )
 
 // Order is an operator's demand. It needs no confirmation. The zero value is "none".
