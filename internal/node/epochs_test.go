@@ -181,8 +181,9 @@ func TestNewSitesDoNotStartAClusterOfTheirOwn(t *testing.T) {
 		cluster.startController(id, nil)
 		cluster.waitForLiveness(id, false)
 	}
-	cluster.applyFile(0, cluster.configPath, 1, "no members yet")
+	cluster.applyFile(0, cluster.configPath, 1, "no members yet", "even if they already run")
 	cluster.waitForOutcome(0, getCurrentSlot()+20)
+	runProgram(t, 1, cluster.listClientArguments(5, "resume"), "5 have not answered", "config apply")
 	testutil.RequireEqual(t, "newest decision of a new site", cluster.getStatus(5).NewestDecidedSlot, 0)
 
 	editFile(t, cluster.configPath, "committee: .*", "committee: []")

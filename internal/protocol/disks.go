@@ -41,6 +41,9 @@ func (e *Engine) observeDecidedState(decide *wire.Decide) {
 
 // explainDiskWait returns why nothing is decided although a majority of the acceptors answers.
 func (e *Engine) explainDiskWait() string {
+	if err := e.transfer.CheckResume(); err != nil {
+		return "nothing is decided, because " + err.Error()
+	}
 	if e.log.HasClusterRun() {
 		return reasonWaitingForDisks
 	}
@@ -62,6 +65,9 @@ func (e *Engine) submitResume() (commandID uint64, err error) {
 	}
 	if reason := e.explainFutureState(); reason != "" {
 		return 0, fmt.Errorf("%w: %s", model.ErrRefused, reason)
+	}
+	if err := e.transfer.CheckResume(); err != nil {
+		return 0, fmt.Errorf("%w: %w", model.ErrRefused, err)
 	}
 	e.isResumePending = true
 	e.transfer.SubmitResume()

@@ -83,7 +83,8 @@ func (t *Transitions) selectScheduledEpoch(previous *model.Cluster, draft *wire.
 func checkAcceptors(name string, cluster, current *model.Cluster, members *roster.Roster) error {
 	absent := slices.DeleteFunc(slices.Sorted(slices.Values(cluster.Committee)), func(id model.NodeID) bool { return current.IsMember(id) && members.Lists(id) })
 	if len(absent) > cluster.MaxFaults {
-		return fmt.Errorf("acceptors %v of the %s committee are down or no members yet, expected at most its max_faults=%d: start them, or add them in earlier changes", absent, name, cluster.MaxFaults)
+		return fmt.Errorf("acceptors %v of the %s committee are down or no members yet, expected at most its max_faults=%d: "+
+			"start those that are down, and add new sites in an earlier change, even if they already run", absent, name, cluster.MaxFaults)
 	}
 	// A site that has never run has no vote log. As an acceptor it would count as a lost disk, beside max_faults real ones.
 	neverListed := slices.DeleteFunc(members.ListAbsent(roster.DefectInTransition), func(id model.NodeID) bool {

@@ -265,7 +265,7 @@ func (t *Transfer) finishIfComplete() {
 	case t.isResuming && t.GetNewestStateSlot() >= t.ctx.Slot:
 		// No earlier slot can continue that state, and the horizons that would stop the votes are lost.
 		return
-	case hasAskedAll && t.isResuming && hasAskedOthers:
+	case hasAskedAll && t.isResuming && hasAskedOthers && t.CheckResume() == nil:
 		if r.hasData {
 			t.log.DistrustToken()
 		}
