@@ -62,6 +62,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Link discovery from existing traffic](discovery.md)
 - [Link discovery on real hosts](discovery-on-real-hosts.md)
 - [Undeclared delays of up to 400 ms (N270)](long-delays.md)
+- [Late censuses, sites that were never added, and two false reports](late-censuses-and-unadded-sites.md)
 - [An agreed stride under overload](stride.md)
 - [Overload is one state machine](overload-states.md)
 - [One backoff](backoff.md). No longer present: the drain interval, and the capacity rule.
