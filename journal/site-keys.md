@@ -35,6 +35,24 @@ The price: a site that knows no running peer's key needs a current cluster file.
 **The engine, not the key, revokes a removed id.** Dropping its public key would leave a site that was down unaware of its removal, and the open slots of a removed committee pending forever.
 So its datagrams still authenticate under its own id, and `protocol/revocation.go` ignores all but queries and requested votes.
 
+## Restored backups (N509)
+
+All data directories went back to an epoch whose private keys `key replace` had deleted. A cluster file of a later epoch supplied the keys only until its controller was live.
+
+| Option | Verdict |
+|---|---|
+| Keep the old private keys | The restore would make every replaced key valid again |
+| Keep accepting both the file's keys and the stored ones | The same |
+| The controllers apply the file's keys as a change of their own | One edited file could start a change, and repeat it for ever |
+| **The file's keys override the stored ones that they replaced, and the next change stores them** | Chosen. The file's removals count too, but an operator must store those |
+
+Epoch numbers repeat after a restore, so the old file can still look newer. Hence a key that a loaded epoch has had overrides nothing, and the first change may not skip the file's key.
+
+The first version still accepted a removed site until its peers were live, because a cluster file keeps the keys of removed sites. The test on real processes showed that.
+
+Without such a file, the cluster must wait. In one run, site A replaces its key after the backup. In the other, someone who has A's old key and the cluster key runs the same steps
+on another host. The peers' restored files are equal in both, and so are the datagrams, up to the random new key. Accepting the first would accept the second.
+
 ## Measurements
 
 On an AMD EPYC, `go test -bench . ./internal/sitekey`: a tag takes 0.24 µs, 4.2 µs if its HMAC state was evicted, and a secret 48 µs.

@@ -83,7 +83,7 @@ func (s *service) checkChange(ctx context.Context, edited *config.Config) (chang
 	}
 	next, err := config.BuildSuccessor(current.Content, edited, status.Unlisted...)
 	if err == nil {
-		err = checkAddressChanges(current.Content, next, status.Unlisted)
+		err = errors.Join(current.KeyOverrides.ReplaceKeys(next), checkAddressChanges(current.Content, next, status.Unlisted))
 	}
 	if err != nil {
 		return nil, result, fmt.Errorf("%w: %w", model.ErrRefused, err)

@@ -25,6 +25,8 @@ type Configuration struct {
 	BeforeStart *Configuration
 	// uncertainFromSlot, unless 0, is the first slot that can belong to a later epoch.
 	uncertainFromSlot model.Slot
+	// KeyOverrides holds the public keys of Content that the cluster file has replaced or revoked.
+	KeyOverrides config.KeyOverrides
 }
 
 // NewConfiguration returns the view of controller id on record.

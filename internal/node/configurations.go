@@ -77,6 +77,7 @@ func (n *Node) loadConfigurations(now model.Instant, lastOutputSlot model.Slot) 
 		}
 	}
 	n.epochs.current, n.addresses.prefersFile = current, n.options.Config.Epoch > current.Record.Epoch
+	n.loadKeyOverrides()
 	if n.publishConfiguration(now); n.GetConfiguration().FileState != client.ClusterFileCurrent {
 		n.logger.Info("using the stored configuration instead of the cluster file", "epoch", current.Record.Epoch, "cluster_file", n.GetConfiguration().FileState)
 	} else if file := n.options.Config; file.IsJoining(n.options.ID) && !current.Record.IsCommitted {
@@ -157,6 +158,7 @@ func (n *Node) publishConfiguration(now model.Instant) {
 		state.pending = nil
 	}
 	published.BeforeStart = state.beforeStart
+	published.KeyOverrides = n.siteKeys.overrides.SelectApplicable(published.Content)
 	published.Epochs = slices.DeleteFunc(slices.Clone(state.committed), func(held *backend.Configuration) bool { return held.Record.Epoch > epoch })
 	switch state.fileProblem = ""; {
 	case !published.Record.IsCommitted || state.fileEpoch >= epoch:

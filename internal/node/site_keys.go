@@ -27,7 +27,9 @@ type siteKeyState struct {
 	previousExpiry    time.Duration
 	// accepted holds the configurations of the keyring, the signing one first.
 	accepted []*config.Config
-	isLive   bool
+	// overrides applies to each of accepted.
+	overrides config.KeyOverrides
+	isLive    bool
 }
 
 // loadSiteKeys returns no keys if the file is missing, unless isRequired.
@@ -59,6 +61,24 @@ func (n *Node) loadStartSiteKeys(start *config.Config) (err error) {
 	return nil
 }
 
+// loadKeyOverrides keeps a restored data directory from undoing the replacements and removals in the cluster file.
+func (n *Node) loadKeyOverrides() {
+	file, current := n.options.Config, n.epochs.current
+	// A removed controller needs its stored key to learn of its removal.
+	if file.Epoch <= current.Record.Epoch || !current.Record.IsCommitted || !file.Cluster.IsMember(n.options.ID) {
+		return
+	}
+	var committed []*config.Config
+	for _, epoch := range n.epochs.committed {
+		committed = append(committed, epoch.Content)
+	}
+	var pending *config.Config
+	if n.epochs.pending != nil {
+		pending = n.epochs.pending.Content
+	}
+	n.siteKeys.overrides = file.FindKeyOverrides(committed, pending)
+}
+
 // listAcceptedConfigurations returns the configurations whose keys a peer can be using, the signing one first.
 func (n *Node) listAcceptedConfigurations(now time.Duration) []*config.Config {
 	accepted := n.listPeerConfigurations()
@@ -80,6 +100,10 @@ func (n *Node) updateSiteKeys(now model.Instant) {
 	}
 	if accepted := n.listAcceptedConfigurations(now.Monotonic); !slices.Equal(accepted, state.accepted) {
 		state.accepted = accepted
+		// The overlap with the previous epoch must not revive its overridden keys.
+		if !slices.Contains(accepted, state.previous) {
+			state.overrides = state.overrides.SelectApplicable(state.current)
+		}
 		n.setSiteKeys(state.file)
 	}
 }
@@ -87,7 +111,7 @@ func (n *Node) updateSiteKeys(now model.Instant) {
 func (n *Node) setSiteKeys(file sitekey.File) {
 	var directories []sitekey.Directory
 	for _, configuration := range n.siteKeys.accepted {
-		directories = append(directories, configuration.BuildKeyDirectory())
+		directories = append(directories, n.siteKeys.overrides.BuildKeyDirectory(configuration))
 	}
 	n.siteKeys.file = file
 	n.keyring.SetSiteKeys(file, directories...)
@@ -108,7 +132,11 @@ func (n *Node) lacksPendingKey() bool {
 // describeSiteKeyProblem returns "" if the controller has the private keys that it needs.
 func (n *Node) describeSiteKeyProblem() string {
 	current, id := n.epochs.current, n.options.ID
-	switch {
+	switch overrideCount := len(n.GetConfiguration().KeyOverrides); {
+	case overrideCount > 0 && n.siteKeys.file.CanActAs(n.options.Config.Controllers[id].PublicKey):
+		return fmt.Sprintf("the cluster file of epoch %d has replaced or revoked %d public keys of the stored epoch %d, so those "+
+			"are refused. To store that, delete any removed site from the output of `gridpact config show`, and apply it",
+			n.options.Config.Epoch, overrideCount, current.Record.Epoch)
 	case current.Cluster.IsMember(id) && !n.siteKeys.file.CanActAs(current.Content.Controllers[id].PublicKey):
 		return fmt.Sprintf("%s lacks the private key of this site's public_key in epoch %d. Install that key, or put the "+
 			"output of `gridpact key generate` into the configuration", n.options.SiteKeyFile, current.Record.Epoch)

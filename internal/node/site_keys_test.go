@@ -111,6 +111,60 @@ func TestClusterMovesToSiteKeysAndReplacesOneWhileItRuns(t *testing.T) {
 	cluster.waitForEpoch(3, 0, 1, 2)
 }
 
+func TestRestoredDirectoriesKeepTheReplacementsAndRemovalsOfTheClusterFile(t *testing.T) {
+	const size, replacedID, removedID = 6, 2, 5
+	cluster := newTestCluster(t, size, 1)
+	cluster.startAll(nil)
+	cluster.waitForEpoch(1, 0, 1, 2, 3, 4, 5)
+	for id := range size {
+		cluster.processes[id].stop(syscall.SIGTERM)
+		testutil.RequireNoError(t, os.CopyFS(cluster.getPath("backup", id), os.DirFS(cluster.getPath("data", id))))
+	}
+	cluster.startAll(nil)
+	cluster.waitForEpoch(1, 0, 1, 2, 3, 4, 5)
+	testutil.RequireNoError(t, os.Link(cluster.getSiteKeyPath(replacedID), cluster.getPath("old-key", replacedID)))
+	cluster.runKeyCommand("replace", replacedID)
+	cluster.waitForEpoch(2, 0, 1, 2, 3, 4, 5)
+	edited := cluster.saveConfiguration(0, "edited.yaml")
+	editFile(t, edited, `.*\{id: 5,.*\n`, "")
+	cluster.applyFile(0, edited, 0)
+	cluster.configPath = cluster.saveConfiguration(0, "current.yaml")
+	for id := range size {
+		cluster.processes[id].stop(syscall.SIGKILL)
+		testutil.RequireNoError(t, os.RemoveAll(cluster.getPath("data", id)))
+		testutil.RequireNoError(t, os.Rename(cluster.getPath("backup", id), cluster.getPath("data", id)))
+	}
+	for id := range size {
+		cluster.startController(id, nil)
+	}
+	cluster.waitForEpoch(1, 0, 1, 2, 3, 4)
+	cluster.waitForLog(0, "has replaced or revoked 2 public keys")
+
+	checkOldKeysAreRefused := func() {
+		cluster.processes[replacedID].stop(syscall.SIGKILL)
+		cluster.startController(replacedID, nil, "--site-key", cluster.getPath("old-key", replacedID))
+		time.Sleep(3 * time.Second)
+		// The rest of the reason depends on whether these two, which accept each other, have exchanged a datagram.
+		const reason = "the clock is not verified"
+		for _, id := range []int{replacedID, removedID} {
+			if status := cluster.getStatus(id); status.Live || !strings.Contains(status.Reason, reason) {
+				t.Fatalf("controller %d: live=%t reason=%q, expected %q", id, status.Live, status.Reason, reason)
+			}
+		}
+	}
+	checkOldKeysAreRefused()
+	cluster.processes[replacedID].stop(syscall.SIGKILL)
+	cluster.startController(replacedID, nil)
+	cluster.waitForEpoch(1, 0, 1, 2, 3, 4)
+
+	edited = cluster.saveConfiguration(0, "third-key.yaml")
+	setPublicKey(t, edited, replacedID, sitekey.GeneratePrivateKey().Public.String())
+	cluster.applyFile(0, edited, 1, "apply the unedited output")
+	cluster.applyFile(0, cluster.saveConfiguration(0, "unedited.yaml"), 0, "public_key")
+	cluster.waitForEpoch(2, 0, 1, 2, 3, 4)
+	checkOldKeysAreRefused()
+}
+
 func TestWrongKeysLeaveTheRunningOnesInForce(t *testing.T) {
 	cluster := newTestCluster(t, 3, 1)
 	cluster.startAll(nil)

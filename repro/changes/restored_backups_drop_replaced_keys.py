@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N509
 """Every site replaces its key, and gets the result of `config show` as its cluster file. All data directories are then restored from earlier backups.
 
 Expected: the outputs become valid, and are still valid 20 s later. --control replaces no key.
