@@ -5,5 +5,5 @@
 - **Cause:** the limit of N80 needs the pending configuration, and the check at the end of the preparation covered only `max_excluded`.
 - **Fix:** that check, which also runs at the submission, refuses a change in which maintenance takes the read quorum of a further site.
 - **Also:** the script of N80 had its hold at a site whose group keeps its quorum. It now uses site 2.
-- **Tests:** `TestMaintenanceDuringTheDownloadAbandonsAChangeOfTheReplicaGroups`; repro/changes/maintenance_during_download.py.
+- **Tests:** `TestMaintenanceDuringTheDownloadAbandonsAChangeOfTheReplicaGroups`; repro/maintenance/maintenance_during_download.py.
 - **Cost:** such a change must be repeated after the maintenance.

@@ -10,4 +10,4 @@
 
 **Cost:** while a site is joining or leaving, each value is about 7 bytes longer.
 
-**Tests:** `TestAddedSitesThatNeverRanDoNotCountTowardMaxExcluded`; `repro/changes/acceptor_restart_disarms_with_added_sites.py`.
+**Tests:** `TestAddedSitesThatNeverRanDoNotCountTowardMaxExcluded`; `repro/configuration/acceptor_restart_disarms_with_added_sites.py`.

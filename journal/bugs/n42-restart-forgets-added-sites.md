@@ -5,7 +5,7 @@
 - **Cause:** only the roster recorded those sites, and rosters existed only in memory.
 - **Fix:** each controller stores the set when it changes, in the file `transitions`. The ID of a roster, which is part of every vote, has a hash of the set.
   A coordinator that lacks the roster uses its stored set if the hash matches. At the first slot of a term it adds the sites of the new epoch.
-- **Tests:** `TestAddedSitesThatNeverRanStayExemptAfterARestartOfAllControllers`, whose 9 runs all fail without the fix; `TestIDMatchesOnlyItsOwnTransitions`; repro/changes/late_link_disarms_with_added_sites.py.
+- **Tests:** `TestAddedSitesThatNeverRanStayExemptAfterARestartOfAllControllers`, whose 9 runs all fail without the fix; `TestIDMatchesOnlyItsOwnTransitions`; repro/configuration/late_link_disarms_with_added_sites.py.
 - **Cost:** one synced file on each controller whenever a site joins. The hash takes 16 unused bits of the ID, and makes the data directory's format 5.
 
 | Option | Verdict |

@@ -4,5 +4,5 @@
 - **Symptom:** `block NAME` got 400, because the name fitted two controllers.
 - **Cause:** `findController` also matched removed IDs.
 - **Fix:** a member takes precedence. A removed site can still be selected, to end its block.
-- **Tests:** `TestNameOfAReplacedSiteSelectsTheMember`; `changes/replaced_site_cannot_be_blocked_by_name` in repro/.
+- **Tests:** `TestNameOfAReplacedSiteSelectsTheMember`; `configuration/replaced_site_cannot_be_blocked_by_name` in repro/.
 - **Cost:** none.

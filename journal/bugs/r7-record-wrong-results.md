@@ -12,5 +12,5 @@
 Reading the code showed one more: the entry of a write that was not confirmed has no slot, and so ended its own request, which then read NOT APPLIED. The two entries are now merged.
 
 - **Rejected:** logging the lapse of a proposal. It would replace "unknown" by an answer, but needs a timer per source, and a crash loses it.
-- **Tests:** `TestOnlyAStandingRequestIsApplied`, `TestCutOffSiteKeepsTheShareOfItsEpoch`, `TestUntakenAndUnconfirmedShares`; `reports/record_request_results_wrong`, `reports/record_invents_zero_output`, `changes/report_misses_untaken_share`.
+- **Tests:** `TestOnlyAStandingRequestIsApplied`, `TestCutOffSiteKeepsTheShareOfItsEpoch`, `TestUntakenAndUnconfirmedShares`; `reports/record_request_results_wrong`, `reports/record_invents_zero_output`, `reports/report_misses_untaken_share`.
 - **Cost:** none. JSON keeps `output_kw: 0` without an output, so that readers keep working; `applied_slot` is absent then.

@@ -4,25 +4,31 @@
 Expected (G21, C4): service returns within 2 s of each repair; this script allows 10 s. A refusal of the change is also correct.
 --control: no site is added.
 """
-from harness import *
+import time
 
-cluster = Cluster(9, 1, ['--sheddable-kw', '20000'])
-cluster.start_nodes(cluster.ids)
-cluster.wait_for_output(0)
+from harness import firewall
+from harness.cluster import Cluster
+from harness.cluster_file import add_entry
+from harness.script import IS_CONTROL, report_result
+from harness.settings import HTTP_OUTPUTS
+from harness.timing import poll_until
+
+cluster = Cluster(9, 1, ['--zones', '9', '--sheddable-kw', '20000'], clients=HTTP_OUTPUTS)
+cluster.start_and_wait_for_output(0)
 if not IS_CONTROL:
-    document = cluster.show_configuration(0)
+    document = cluster.cli.show_document(0)
     for index in range(600):
         add_entry(document, sheddable_kw=0, address=f'127.1.{index // 250}.{index % 250 + 1}:13000', zone=f'new-{index % 20}')
-    exit_status, text = cluster.try_configuration(0, document)
-    if exit_status != 0:
-        report_result(False, 'expected a refusal or a recovery within 10 s, got ' + text.splitlines()[-1])
-    cluster.wait_until_stable(0)
+    result = cluster.cli.apply_document(0, document, check=False)
+    if result.exit_status != 0:
+        report_result(False, 'expected a refusal or a recovery within 10 s, got ' + result.text.splitlines()[-1])
+    cluster.http.wait_for_stage(0, 'stable')
 recovery_times_s = []
 while len(recovery_times_s) < 3 and max(recovery_times_s, default=0) < 10:
     cluster.wait_for_output(0)
-    cluster.drop_all_datagrams()
+    firewall.drop_all_datagrams()
     time.sleep(5)
-    cluster.clear_rules()
+    firewall.clear_rules()
     repair_time = time.time()
     poll_until(lambda: cluster.has_output(0, [0]), 45)
     recovery_times_s.append(round(time.time() - repair_time, 1))

@@ -7,53 +7,60 @@ Acceptor 0 takes the record, and acceptor 1 refuses it. The operator does what t
 Control: the same without `config offline install`.
 Expected: a new request is shed at all controllers within 20 s, or at the latest 10 s after `resume`.
 """
-from harness import *
+import os
+import re
+import time
 
-SUCCESSION_KIND = 28
+from harness import firewall
+from harness.cluster import Cluster
+from harness.cluster_file import parse_document
+from harness.script import IS_CONTROL, report_result
+from harness.settings import HTTP_OUTPUTS
+from harness.timing import poll_until, start_thread, wait_until
 
-cluster = Cluster(7, 1)
+cluster = Cluster(7, 1, ['--zones', '7'], clients=HTTP_OUTPUTS)
 cluster.start_nodes(cluster.ids)
-wait_until(lambda: cluster.put_proposal(6, 1000)[0] == 200)
+cluster.http.put_confirmed_proposal(6, 1000, 100000)
 cluster.wait_for_output(1000)
 absent, origin = cluster.committee[:2]
 time.sleep(1)
 cluster.kill_nodes([absent])
-document = cluster.show_configuration(origin)
+document = cluster.cli.show_document(origin)
 document['committee'] = cluster.committee[1:] + [next(i for i in cluster.ids if i not in cluster.committee)]
-start_thread(cluster.try_configuration, origin, document)
+start_thread(lambda: cluster.cli.apply_document(origin, document, check=False))
 # The network fails after the seal and before the choice. To make that instant repeatable, requests of phase 2 (accept) are dropped in advance.
-run_nft(f'add rule inet probe input meta l4proto udp @th,67,5 {SUCCESSION_KIND} @th,104,24 0x020002 counter drop')
-wait_until(lambda: 'packets 0 ' not in run_nft('list chain inet probe input'))
-cluster.drop_all_datagrams()
+firewall.drop_all_datagrams(firewall.SUCCESSION_ACCEPTS)
+wait_until(firewall.count_drops)
+firewall.drop_all_datagrams()
 time.sleep(1)
-cluster.kill_nodes(list(cluster.processes), signal.SIGTERM)
+cluster.stop_nodes()
 
-document = parse_cluster_file(cluster.run_checked('config', 'show', '--data-dir', cluster.get_data_directory(origin)))
+document = parse_document(cluster.cli.run_with_data_directory(origin, 'config', 'show').stdout)
 assert document['epoch'] == 1, f'stored epoch={document["epoch"]}, expected 1'
 document['link']['delay_ms'] = 6
 record_path = cluster.directory + '/record'
-assert any(cluster.run_command('config', 'offline', 'prepare', cluster.write_cluster_file(document), '--data-dir', cluster.get_data_directory(i), '--out', record_path)[0] == 0
+assert any(cluster.cli.run_with_data_directory(i, 'config', 'offline', 'prepare', cluster.write_document(document), '--out', record_path, check=False).exit_status == 0
            for i in (origin, absent)), 'expected a record'
 for i in [] if IS_CONTROL else cluster.committee:
-    status, text = cluster.run_command('config', 'offline', 'install', record_path, '--data-dir', cluster.get_data_directory(i))
-    print(f'install on acceptor {i}: status={status} {text}')
-    if status != 0:
-        for name in re.findall(r'delete the file "(.*?)"', text):
+    result = cluster.cli.run_with_data_directory(i, 'config', 'offline', 'install', record_path, check=False)
+    print(f'install on acceptor {i}: status={result.exit_status} {result.text}')
+    if result.exit_status != 0:
+        for name in re.findall(r'delete the file "(.*?)"', result.text):
             os.remove(f'{cluster.get_data_directory(absent)}/{name}')
         break
 
 
 def is_request_shed():
-    cluster.put_proposal(6, 50000)
+    cluster.http.put_proposal(6, 50000, 100000)
     time.sleep(0.6)
     return cluster.has_output(50000, [i for i in cluster.ids if i != absent])
 
 
-cluster.clear_rules()
+firewall.clear_rules()
 cluster.start_nodes(cluster.ids)
 is_shed = poll_until(is_request_shed, 20)
 if not is_shed:
-    print('resume:', cluster.run_command('resume', cluster.get_address_flag(origin)))
+    print('resume:', cluster.cli.run_with_address(origin, 'resume', check=False))
     is_shed = poll_until(is_request_shed, 10)
-cluster.print_statuses()
+cluster.http.print_statuses(sorted(cluster.processes))
 report_result(not is_shed, f'is_shed={is_shed}')
