@@ -127,6 +127,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [The lab outside the node, and the link model on real processes](real-links.md)
 - [Changes of the configuration in the lab](changes-in-the-lab.md)
 - [Tests of real processes on a starved host](tests-on-a-starved-host.md)
+- [One harness for the fault scripts](fault-script-harness.md)
 - [Independent audit](audit.md)
 - [Auditing outputs](audit-outputs.md)
 - [Auditing emergencies](audit-emergencies.md)
