@@ -5,7 +5,7 @@
 - **Cause:** the replica states the ended hold from its copy, and no running member corrects that.
 - **Fix:** a replica omits a hold if the anchor lists no read quorum of the group, and its site is no holder there, or is waived. The hold must be from before the replica's start, or before a state with that holder.
   Such a census never states the site, so it equals one from which this replica is absent too. No confirmed hold can depend on it.
-- **Tests:** `TestReplicaThatMissedAWithdrawalDoesNotReviveTheHold`; repro/requests/stale_replica_revives_withdrawn_hold.py and cut_replica_revives_withdrawn_hold.py.
+- **Tests:** `TestReplicaThatMissedAWithdrawalDoesNotReviveTheHold`; repro/holds/stale_peer_revives_withdrawn_hold.py and cut_replica_revives_withdrawn_hold.py.
   The property test `TestStoredHoldOutlastsALateRegistration` came first. It fails within 10 seeds for the second and the third attempt below, and passed 2,000 with the fix.
 - **Cost:** an unconfirmed hold that no decision has registered no longer keeps load shed if three members are absent and the fourth restarts. That run cannot be told from this bug's, in which a withdrawal was confirmed.
 - **Left:** the stale replica returns beside one with an empty disk, while the other two are down (`TestKnownIssueStaleReplicaRevivesAHoldBesideAnEmptyDisk`). The two are a read quorum, and state the hold.

@@ -4,5 +4,5 @@
 - **Symptom:** with three of a group destroyed, released and blocked, the change stayed in `preparing`.
 - **Cause:** one verified replica no longer verifies an incoming copy, and the handover ignored blocks and waivers.
 - **Fix:** it does not wait for the copy of a blocked or waived site.
-- **Tests:** `TestHandoverDoesNotWaitForTheCopyOfABlockedOrWaivedSite`; `requests/removal_waits_for_dead_replica` in repro/.
+- **Tests:** `TestHandoverDoesNotWaitForTheCopyOfABlockedOrWaivedSite`; `configuration/removal_waits_for_dead_sites` in repro/.
 - **Cost:** none.
