@@ -20,6 +20,10 @@ It raised a flush from 3 to 18 µs on ext4. Commands, epochs and the first four 
 Later states can still be lost, so every site gets a bound up to the load that the floor keeps shed, also if the survivor kept running.
 Bounds above that load are kept exactly, with their lifetimes. Otherwise a hold that began and expired during an outage would be shed afterwards.
 
+With a confirmation count above 1, every site first got an unlimited bound, because a confirmed hold can exceed the floor. That kept the next event shed (N504), and was needless:
+a hold above the floor changes the summary, so the checkpoint has it. If a later output shows that the checkpoint is old, every site gets the higher of the two floors,
+because a fall shows the end of only one of the holds.
+
 **The limit.** In one run a change is decided, and no surviving disk syncs it before the power fails. In the other it never happens. The survivors are equal, so both lose it.
 
 ## Added sites that never ran (N351)

@@ -57,14 +57,28 @@ Two runs of 10 real processes ended with the same value: setpoint 0, output 50,0
 1. The cluster was disarmed. Site 5 asked for 50,000 kW for 2 s, which nobody applied.
 2. Site 5 had a confirmed and applied hold of 50,000 kW. It stopped, and the cluster was disarmed.
 
-So no conversion of the value can drop the first and keep the second. The disks differ, so a fix exists. Neither option is built:
+So no conversion of the value can drop the first and keep the second. The disks differ, so the sites must be asked.
 
-| Option | Obstacle |
+| Option | Verdict |
 |---|---|
-| Stay suspended until a census shows the applied outputs | It needs a census field, and lowers a decided output. A hold that was confirmed during the outage is unapplied too, and the value need not name it |
-| Each site bounds its inheritance by its request file | An old backup hides a confirmed hold (N30) |
+| Each site bounds its inheritance by its own request file | An old backup hides a confirmed hold (N30) |
+| Every site proposes the holds in its files again | A replica that missed a withdrawal revives the hold, and the output dips while the holder is absent |
+| Refuse to convert a withheld state | Sites that have converted cannot go back, so neither release would have a quorum |
+| Drop every rise that no site has applied | Loses a hold that still stands |
+| Stay disarmed until an operator decides | Never wrong, but a standing hold would wait for a person too |
+| **Stay suspended until a census of the applied outputs and the request files decides** | Chosen |
 
-The upgrade steps stop the committee first. Nothing is then decided during the rest of the stop: the same request got a 503, and the output stayed 0 kW.
+The census confirms the rise if one site has applied it, or its holder's files have a standing hold. A replica's copy counts only while the holder is absent.
+The census refutes the rise only if it counts every member, each in the process that has read its files. That needs no knowledge of the replica groups, and
+tolerates more old disks than 1fb2fd03 did. The rule is in `shedding/verification.go`, and reads no released format. It is still the one part of `Decide` that only an upgrade uses.
+
+The cost is a wait. With an ended, unapplied request and a dead site, a second restart or a stale replica, the cluster sheds nothing until `release --absent`, which every upgrade needs anyway.
+A site's last output and a standing hold both confirm at the first census, so an ordinary upgrade does not wait.
+
+## Holds of unknown value
+
+With k above 1, a released value names the holders but not their values, so they keep unlimited bounds until the upgrade's `release --absent`. If the operator omits that step,
+k such sites keep a later event shed. The request files could narrow those bounds while every site runs. That is not built, because the same step also ends every other migrated hold.
 
 ## Added sites that never ran (N205)
 

@@ -12,14 +12,12 @@ import (
 	"sync"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 // stagedSuffix marks the durable copy of a converted file that has yet to replace the released one.
 const stagedSuffix = ".upgrade"
-
-// obsoleteFileNames held the replicated requests. The converted bounds cover every hold in them.
-var obsoleteFileNames = []string{"requests-0", "requests-1"}
 
 // FS presents each data directory that it lists in the current format. It converts a released one in memory, and
 // stores the result just before the first change of that directory. So a directory that package storage refuses stays as
@@ -33,6 +31,8 @@ type FS struct {
 	unstored sync.Map
 	// mutex is held across a conversion, and across storing one.
 	mutex sync.Mutex
+	// storedHolds requires mutex.
+	storedHolds shedding.StoredHolds
 }
 
 // NewFS returns the FS for one user that locks a directory before it lists it. committee is that of the cluster file,
@@ -41,6 +41,14 @@ func NewFS(fs storage.FS, committee []model.NodeID) *FS { return &FS{FS: fs, com
 
 // NewReadOnlyFS returns the FS for storage.OpenReader and storage.ReadConfigurations. It never stores a conversion.
 func NewReadOnlyFS(fs storage.FS) *FS { return &FS{FS: fs, isReadOnly: true} }
+
+// GetStoredHolds returns the holds in the request files of the last directory that f has converted, or the zero value.
+// Storing the conversion deletes those files.
+func (f *FS) GetStoredHolds() shedding.StoredHolds {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.storedHolds
+}
 
 func (f *FS) getUnstoredFiles(directory string) convertedFiles {
 	value, _ := f.unstored.Load(filepath.Clean(directory))
@@ -71,6 +79,7 @@ func (f *FS) loadFiles(path string, names []string) (convertedFiles, error) {
 	case err != nil || source.Version == 0:
 		return nil, err
 	case source.Version < storage.FormatVersion:
+		f.storedHolds = readStoredHolds(f.FS, path)
 		return f.convertDirectory(path, source)
 	case f.isReadOnly || !slices.ContainsFunc(names, isLeftover):
 		return nil, nil
@@ -88,7 +97,7 @@ func (f *FS) loadFiles(path string, names []string) (convertedFiles, error) {
 
 func isStaged(name string) bool { return strings.HasSuffix(name, stagedSuffix) }
 
-func isLeftover(name string) bool { return isStaged(name) || slices.Contains(obsoleteFileNames, name) }
+func isLeftover(name string) bool { return isStaged(name) || slices.Contains(requestFileNames, name) }
 
 // storeConversion makes the conversion of directory durable, unless it is already. It can be repeated after a failure.
 func (f *FS) storeConversion(directory string) error {

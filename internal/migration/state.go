@@ -16,6 +16,8 @@ type releasedState struct {
 	shedding.Summary
 	// isFallAuthorized means that a release or an order has allowed the fall that is in progress.
 	isFallAuthorized bool
+	// unappliedKilowatts is the part of the output that no site was known to have applied, under a restoration policy.
+	unappliedKilowatts uint32
 	// hasHolderSection is false if any site can be a holder. With k = 1 and a floor of 0, none is then.
 	hasHolderSection bool
 	// holders is a superset of the sites that have a confirmed hold, if areHoldersKnown.
@@ -89,6 +91,7 @@ func (c valueConverter) convertVote(slot model.Slot, value model.Value) model.Va
 func (c valueConverter) convertCheckpoint(slot model.Slot, value model.Value) model.Value {
 	summary := readState(slot, value)
 	summary.FloorKilowatts, summary.LatchKilowatts, summary.HasUnknownHolds = summary.OutputKilowatts, summary.OutputKilowatts, true
+	summary.Verification = shedding.Verification{}
 	return c.replaceState(slot, value, summary)
 }
 

@@ -84,6 +84,23 @@ func (s *releasedState) readFormat3(r *fieldReader, setpoint model.Proposal) {
 	}
 	// No listed holder need account for a pin, or for a hold of format 2.
 	s.areHoldersKnown = s.areHoldersKnown && !r.hasFlag(flagPinned|flagInherited)
+	s.Verification.UnverifiedKilowatts = s.getUnverifiedKilowatts(r)
+}
+
+// getUnverifiedKilowatts returns the part of the output that can be an unapplied rise whose request has ended.
+func (s *releasedState) getUnverifiedKilowatts(r *fieldReader) uint32 {
+	// Every restoration policy kept the timer of the minimum hold.
+	hasPolicy, isHeld := r.hasFlag(flagMinHoldStart|flagMinHoldEnd|flagUnapplied), s.FloorKilowatts == s.OutputKilowatts
+	switch {
+	case r.hasFlag(flagPinned | flagInherited):
+		return 0
+	case hasPolicy && (isHeld || r.hasFlag(flagWithheld)):
+		return s.unappliedKilowatts
+	case !hasPolicy && isHeld:
+		return s.OutputKilowatts
+	default:
+		return 0
+	}
 }
 
 func (s *releasedState) readDemandSections(r *fieldReader, setpoint model.Proposal) {
@@ -141,7 +158,8 @@ func (s *releasedState) readCommandSections(r *fieldReader) {
 func (s *releasedState) readProgressSections(r *fieldReader) {
 	r.skipSection(flagMinHoldStart, 1)
 	r.skipSection(flagStepStart, 1)
-	r.skipSection(flagUnapplied, 2)
+	s.unappliedKilowatts = r.readKilowattsSection(flagUnapplied, 0)
+	r.skipSection(flagUnapplied, 1)
 	r.skipSection(flagWithheld, 3)
 	if r.hasFlag(flagEarlierFloor) {
 		packed := r.readVarint(1<<35 - 1)

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"os"
@@ -109,6 +110,31 @@ func TestConvertedHoldsBelongToTheMigratedSource(t *testing.T) {
 			state := shedding.DecodeState(v.Slot, value)
 			testutil.RequireEqual(t, name+" "+v.Encoded, state.GetUsedSources()&model.MigratedSource, model.MigratedSource)
 		}
+	}
+}
+
+func TestUpgradeKeepsEarlierFloorsAndVerifiesUnappliedRises(t *testing.T) {
+	const heldFlags = format3Marker | flagStanding
+	for name, test := range map[string]struct {
+		varints               []uint64
+		expectedUnverified    uint32
+		expectedEarlierFloors shedding.EarlierFloors
+	}{
+		"no hold":                {varints: []uint64{format3Marker}},
+		"no policy":              {varints: []uint64{heldFlags}, expectedUnverified: 700},
+		"applied under a policy": {varints: []uint64{heldFlags | flagMinHoldStart, 2}},
+		"partly applied":         {varints: []uint64{heldFlags | flagUnapplied, 200, 1}, expectedUnverified: 200},
+		"withheld without hold":  {varints: []uint64{format3Marker | flagUnapplied | flagWithheld, 200, 1, 0, 0, 0}, expectedUnverified: 200},
+		"earlier floor":          {[]uint64{heldFlags | 2<<confirmationShift | flagEarlierFloor, 300*8 + 1}, 700, shedding.EarlierFloors{0, 300}},
+	} {
+		value, encoded := (&stateVector{Setpoint: 700, Output: 700}).getValue(), []byte(nil)
+		for _, varint := range test.varints {
+			encoded = binary.AppendUvarint(encoded, varint)
+		}
+		value.Output.Encoded = string(encoded)
+		state := shedding.DecodeState(1000, valueConverter{}.convertVote(1000, value))
+		testutil.RequireEqual(t, name+": unverified kW", state.GetSummary().Verification.UnverifiedKilowatts, test.expectedUnverified)
+		testutil.RequireEqual(t, name+": earlier floors", state.GetSummary().EarlierFloors, test.expectedEarlierFloors)
 	}
 }
 

@@ -27,6 +27,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 	"github.com/mistral-grid/gridpact/internal/sitekey"
 	"github.com/mistral-grid/gridpact/internal/storage"
 )
@@ -152,7 +153,7 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	if err := n.startEngine(start, recovered); err != nil {
+	if err := n.startEngine(start, recovered, files.GetStoredHolds()); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), store.Close())
 	}
 	n.loadUsage()
@@ -160,7 +161,7 @@ func Open(options Options) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) startEngine(start *config.Config, recovered storage.Recovered) error {
+func (n *Node) startEngine(start *config.Config, recovered storage.Recovered, storedHolds shedding.StoredHolds) error {
 	id := n.options.ID
 	topology := overlay.NewTopology(start.Cluster)
 	if recovered.Disk == model.DiskEmpty && topology.IsAcceptor(id) {
@@ -175,6 +176,7 @@ func (n *Node) startEngine(start *config.Config, recovered storage.Recovered) er
 		ID: id, Topology: topology, Attachment: config.Encode(start).Attachment, Configurations: recovered.Configurations, Authenticator: n.keyring, History: &engineHistory{Store: n.store},
 		Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, LastOutput: lastOutput, Seed: rand.Uint64(),
 		RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, IsInMaintenance: n.store.WasInMaintenance(),
+		StoredHolds: storedHolds,
 	}, now)
 	if err := n.loadConfigurations(now, lastOutput.Slot); err != nil {
 		return err

@@ -61,6 +61,8 @@ type Config struct {
 	Disk model.DiskState
 	// LastOutput is the output before the start. It is shown, flagged invalid, until a slot is applied.
 	LastOutput model.Actuation
+	// StoredHolds is zero unless this process has converted the data directory.
+	StoredHolds shedding.StoredHolds
 	// Transitions is the last stored Effects.Transitions.
 	Transitions model.Transitions
 	// IsInMaintenance is the stored argument of the last SetMaintenance.
@@ -185,7 +187,9 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.lease = lease.New(ctx, e.decisions.Table, e.clock, func() string { return e.explainFence(ctx.Instant) })
 	frame := e.clock.GetFrame()
 
-	e.requests = requests.NewRegistry(requests.Config{Cluster: cluster, ID: config.ID, FindAnchor: e.findAnchor, IsAfterStart: e.isAfterStart})
+	e.requests = requests.NewRegistry(requests.Config{
+		Cluster: cluster, ID: config.ID, FindAnchor: e.findAnchor, IsAfterStart: e.isAfterStart, StoredHolds: config.StoredHolds,
+	})
 	e.collection = collection.New(ctx, e.schedule, e.requests, e.transitions)
 	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame, e.requests, e.transitions)
 	e.acceptor = rounds.NewAcceptor(ctx, e.schedule, e.log, frame)

@@ -93,6 +93,10 @@ func (e *Engine) explainDisarming() string {
 	if limit := e.schedule.Topology.Cluster.MaxExcluded; len(members.OmitInTransition(members.Unlisted)) > limit {
 		return fmt.Sprintf("no setpoint can be applied: %d controllers are down, cut off or configured differently, and max_excluded is %d", len(members.Unlisted), limit)
 	}
+	if e.requests.GetObserved().IsUnverified() {
+		return "a rise from before the upgrade was never applied, and its request can have ended. Start every controller, " +
+			"or let every source write again and run `gridpact release --absent`"
+	}
 	if e.actuation.IsWithholding() {
 		return "no setpoint could be applied for a time, and the output is applied again once a census shows which requests still stand" + e.explainSlowLinks()
 	}

@@ -23,6 +23,9 @@ const PaddingEntry = paddingEntry
 // ListVoteFileNames returns the names of the two files of the vote log.
 func ListVoteFileNames() [2]string { return voteFileNames }
 
+// HasValidChecksum reports whether block ends with the checksum of its other bytes.
+func HasValidChecksum(block []byte) bool { return verifyChecksum(block, 0) }
+
 // ValueConverter returns the value that replaces value, a stored value of slot.
 type ValueConverter func(slot model.Slot, value model.Value) model.Value
 

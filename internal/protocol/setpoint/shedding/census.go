@@ -52,6 +52,8 @@ type Census struct {
 	// shownSince is the newest slot in which a site's output became that of the anchor. It is the slot after the anchor
 	// if a site has another output, and 0 unless an outage has interrupted a timer of the anchor.
 	shownSince model.Slot
+	// disks is zero unless the anchor is unverified.
+	disks diskCensus
 }
 
 // IsPresent reports whether c differs from the zero value.
@@ -69,6 +71,7 @@ func (c *Census) Merge(other *Census) {
 	}
 	c.limit, c.shownSince = max(c.limit, other.limit), max(c.shownSince, other.shownSince)
 	c.requests.merge(other.requests, c.limit)
+	c.disks.mergeCensus(&other.disks, c.limit)
 	c.corrections, c.omittedCount = truncateCorrections(c.corrections.Join(other.corrections), max(c.omittedCount, other.omittedCount))
 	uncounted := mergeSites(c.uncounted, other.uncounted)
 	c.uncounted = uncounted[:min(len(uncounted), maxUncountedSites)]
@@ -137,7 +140,7 @@ func CertifyCensus(cluster *model.Cluster, anchor *State, merged Census, exclude
 	merged.corrections = merged.corrections.RemoveFunc(merged.lowerToRequests(joined.base), func(correction, implied bounds.Bound) bool {
 		return correction == implied || correction == noHolds && implied.Last < anchor.slot
 	})
-	hasEffect := applied.applyCensus(cluster, anchor.slot, &merged, excluded) || anchor.pendingSlot != 0 ||
+	hasEffect := applied.applyCensus(cluster, anchor.slot, &merged, excluded) || anchor.pendingSlot != 0 || anchor.IsUnverified() ||
 		merged.shownSince != 0 || merged.isOutputShown || anchor.isRetainingSetpoint() && applied.hasAnyHold(&merged)
 	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.uncounted, recent.uncounted)
 	if !hasEffect && (anchor.floor == 0 || isRepetition) {

@@ -4,7 +4,8 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
 // A census that is present is encoded relative to its anchor, with the fields of fields.go:
 //
-//	census   flags varint, [limit], [request...], [corrections], [uncounted sites], [age of shownSince, plus 1]
+//	census   flags varint, [limit], [request...], [corrections], [uncounted sites], [age of shownSince, plus 1], [disks]
+//	disks    varint(shown kW * 4 + has requests * 2 + is incomplete), [request...]
 //	request  varint(site * 16 + is standing * 8 + has successor * 4 + interface), kW, lifetime
 const (
 	censusHasRequests = 1 << iota
@@ -16,6 +17,7 @@ const (
 	censusIsIncomplete
 	censusHasShownSince
 	censusIsOutputShown
+	censusHasDisks
 
 	interfaceMask       = 3
 	requestHasSuccessor = 4
@@ -28,7 +30,7 @@ func (c *Census) getFlags() uint64 {
 		packBit(!c.corrections.IsEmpty(), censusHasCorrections) | packBit(c.isAwaited, censusIsAwaited) |
 		packBit(c.hasStandingRequest, censusHasStandingRequest) | packBit(len(c.uncounted) > 0, censusHasUncounted) |
 		packBit(c.isIncomplete, censusIsIncomplete) | packBit(c.shownSince != 0, censusHasShownSince) |
-		packBit(c.isOutputShown, censusIsOutputShown)
+		packBit(c.isOutputShown, censusIsOutputShown) | packBit(c.disks.isPresent(), censusHasDisks)
 }
 
 // getTableContext returns the context of a table that follows r in a message of slot.
@@ -44,25 +46,47 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 	if buffer = appendVarint(buffer, c.getFlags()); c.limit > 1 {
 		buffer = appendVarint(buffer, c.limit)
 	}
-	for index, request := range c.requests {
-		flags := uint64(request.Interface) | packBit(index+1 < len(c.requests), requestHasSuccessor) |
-			packBit(request.IsStanding, requestIsStanding)
-		buffer = appendVarint(buffer, uint64(request.Site)<<requestSiteShift|flags)
-		buffer = appendLifetime(appendVarint(buffer, request.Kilowatts), anchor, request.Last)
-	}
+	buffer = appendCensusRequests(buffer, c.requests, anchor)
 	if !c.corrections.IsEmpty() {
 		buffer = appendCorrections(buffer, c.corrections, c.requests.getTableContext(anchor))
 	}
 	if buffer = appendSites(buffer, c.uncounted); c.shownSince != 0 {
 		buffer = appendVarint(buffer, anchor+1-c.shownSince)
 	}
+	if disks := &c.disks; disks.isPresent() {
+		buffer = appendVarint(buffer, uint64(disks.shownKilowatts)<<2|packBit(len(disks.holds) > 0, 2)|packBit(disks.isIncomplete, 1))
+		buffer = appendCensusRequests(buffer, disks.holds, anchor)
+	}
 	return buffer
+}
+
+func appendCensusRequests(buffer []byte, requests ranking, anchor model.Slot) []byte {
+	for index, request := range requests {
+		flags := uint64(request.Interface) | packBit(index+1 < len(requests), requestHasSuccessor) |
+			packBit(request.IsStanding, requestIsStanding)
+		buffer = appendVarint(buffer, uint64(request.Site)<<requestSiteShift|flags)
+		buffer = appendLifetime(appendVarint(buffer, request.Kilowatts), anchor, request.Last)
+	}
+	return buffer
+}
+
+// readCensusRequests reads 1 to limit requests.
+func (r *fieldReader) readCensusRequests(limit int) (requests ranking) {
+	for hasNext := true; hasNext; {
+		packed := r.readVarint(uint64(r.clusterSize)<<requestSiteShift - 1)
+		request := Request{Site: model.NodeID(packed >> requestSiteShift), Interface: model.Interface(packed & interfaceMask)}
+		request.Kilowatts, request.Last, request.IsStanding = r.readKilowatts(), r.readLifetime(), packed&requestIsStanding != 0
+		requests, hasNext = append(requests, request), packed&requestHasSuccessor != 0
+		r.requireTrue(len(requests) <= limit)
+	}
+	r.requireTrue(requests.isNormalized())
+	return requests
 }
 
 // ParseCensus decodes the census of anchor at the start of buffer, and returns the bytes after it. ok is false for malformed input.
 func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Census, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: anchor, clusterSize: clusterSize}
-	flags := reader.readVarint(2*censusIsOutputShown - 1)
+	flags := reader.readVarint(2*censusHasDisks - 1)
 	census = Census{
 		limit: 1, isAwaited: flags&censusIsAwaited != 0, isOutputShown: flags&censusIsOutputShown != 0,
 		hasStandingRequest: flags&censusHasStandingRequest != 0, isIncomplete: flags&censusIsIncomplete != 0,
@@ -70,12 +94,8 @@ func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Cens
 	if flags&censusHasLimit != 0 {
 		census.limit = reader.readCount(model.MaxConfirmationCount)
 	}
-	for hasNext := flags&censusHasRequests != 0; hasNext; {
-		packed := reader.readVarint(uint64(clusterSize)<<requestSiteShift - 1)
-		request := Request{Site: model.NodeID(packed >> requestSiteShift), Interface: model.Interface(packed & interfaceMask)}
-		request.Kilowatts, request.Last, request.IsStanding = reader.readKilowatts(), reader.readLifetime(), packed&requestIsStanding != 0
-		census.requests, hasNext = append(census.requests, request), packed&requestHasSuccessor != 0
-		reader.requireTrue(len(census.requests) <= census.limit)
+	if flags&censusHasRequests != 0 {
+		census.requests = reader.readCensusRequests(census.limit)
 	}
 	if flags&censusHasCorrections != 0 {
 		census.corrections = reader.readCorrections(census.requests.getTableContext(anchor))
@@ -87,7 +107,13 @@ func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Cens
 		census.shownSince = reader.readAge(maxAge) + 1
 		reader.requireTrue(census.shownSince > 0)
 	}
-	if reader.hasFailed || !census.requests.isNormalized() {
+	if flags&censusHasDisks != 0 {
+		packed := reader.readVarint(1<<34 - 1)
+		if census.disks = (diskCensus{shownKilowatts: uint32(packed >> 2), isIncomplete: packed&1 != 0}); packed&2 != 0 {
+			census.disks.holds = reader.readCensusRequests(census.limit)
+		}
+	}
+	if reader.hasFailed {
 		return Census{}, nil, false
 	}
 	return census, reader.buffer, true

@@ -28,6 +28,7 @@ type Summary struct {
 	ImplicitSources model.SourceSet
 	// RewoundSlots is State.GetRewoundSlots.
 	RewoundSlots model.Slot
+	Verification Verification
 }
 
 // GetSummary returns the summary of s. It has only the bounds above the load that the floor keeps shed, so that a
@@ -37,7 +38,7 @@ func (s *State) GetSummary() Summary {
 		OutputKilowatts: s.policy.Output, LatchKilowatts: s.policy.Latch, FloorKilowatts: s.floor, RetainedKilowatts: s.retained,
 		FloorCount: s.floorCount, NeedsCommand: s.NeedsCommand(), IsShadow: s.isShadow, IsOrderAdditive: s.policy.IsOrderAdditive,
 		Order: s.order, Blocked: s.blocked, RewoundSlots: s.rewoundSlots, ImplicitSources: s.GetUsedSources() &^ model.DeclarableSources,
-		EarlierFloors: s.earlierFloors, OmitsHoldsAboveFloor: s.omitsHoldsAboveFloor,
+		EarlierFloors: s.earlierFloors, OmitsHoldsAboveFloor: s.omitsHoldsAboveFloor, Verification: s.verification,
 		HasUnknownHolds: true, Bounds: s.getAllBounds().RemoveFunc(bounds.Table{}, func(own, _ bounds.Bound) bool {
 			return own.Kilowatts <= min(s.floor, s.policy.Output)
 		}),
@@ -51,7 +52,7 @@ func newConvertedState(slot model.Slot, summary *Summary) State {
 	s := State{
 		floor: summary.FloorKilowatts, floorCount: summary.FloorCount, retained: summary.RetainedKilowatts,
 		base: summary.Bounds.SelectSources(sources), hasUnknownBounds: summary.HasUnknownHolds, countedAnchor: slot,
-		earlierFloors: summary.EarlierFloors, omitsHoldsAboveFloor: summary.OmitsHoldsAboveFloor,
+		earlierFloors: summary.EarlierFloors, omitsHoldsAboveFloor: summary.OmitsHoldsAboveFloor, verification: summary.Verification,
 		unknownSources: model.SourceSet(packBit(summary.HasUnknownHolds, uint64(sources))),
 		isShadow:       summary.IsShadow, order: summary.Order, blocked: summary.Blocked, rewoundSlots: summary.RewoundSlots,
 		policy: policy.State{
@@ -132,7 +133,7 @@ func (s *Summary) replaceOutput(slot model.Slot, kilowatts uint32) {
 	if kilowatts > s.FloorKilowatts && 0 < s.FloorCount && s.FloorCount <= len(s.EarlierFloors) {
 		s.EarlierFloors[s.FloorCount-1], s.FloorCount = s.FloorKilowatts, 0
 	}
-	s.LatchKilowatts, s.FloorKilowatts, s.RetainedKilowatts = kilowatts, kilowatts, 0
+	s.LatchKilowatts, s.FloorKilowatts, s.RetainedKilowatts, s.Verification = kilowatts, kilowatts, 0, Verification{}
 }
 
 // DetachState returns the output state of value, the value of slot, for use in target, an earlier, refused slot. Each

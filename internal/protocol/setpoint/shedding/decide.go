@@ -66,6 +66,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.selectSetpoint(cluster, &offer)
 	s.updateBounds(cluster, &offer, evidence)
 	s.updateFloor(cluster, &offer)
+	s.verifyOutput(cluster, evidence, hasCensus)
 	if s.hasBounds() {
 		s.roundBounds(cluster, mergeSites(evidence.Unlisted, evidence.Excluded, s.blocked))
 	}
@@ -194,7 +195,7 @@ func (s *State) updateRetained(evidence *Evidence, hasCensus, hasNewOrder bool) 
 	switch {
 	case hasNewOrder:
 		s.retained = 0
-	case s.setpoint.Present && evidence.MarkedSlot == 0:
+	case s.setpoint.Present && (evidence.MarkedSlot == 0 || s.IsUnverified()):
 		// A proposal that ends during an outage must not be shed afterwards.
 		s.retained = min(s.retained, s.setpoint.Kilowatts)
 	case s.setpoint.Present:
@@ -215,13 +216,16 @@ func (s *State) advancePolicy(cluster *model.Cluster, evidence *Evidence, comman
 		HasRelease: commandKind == model.CommandRelease, HasNewOrder: commandKind == model.CommandOrder,
 		MarkedSlot: evidence.MarkedSlot, ArmedSlots: ArmedSlots + evidence.Stride.CountSlots() - 1,
 	}
+	if s.IsUnverified() {
+		input.MarkedSlot = 0
+	}
 	if shownSince := evidence.Census.shownSince; shownSince <= evidence.Anchor {
 		input.ShownSince = shownSince
 	}
 	s.raiseLists = slices.Clone(s.raiseLists)
 	for index := range s.raiseLists {
 		list := &s.raiseLists[index]
-		list.isStale = list.isStale || evidence.MarkedSlot == 0
+		list.isStale = list.isStale || input.MarkedSlot == 0
 		input.IsDemandStale = input.IsDemandStale || list.isStale && s.floor > s.setpoint.Kilowatts
 	}
 	s.policy = policy.Advance(s.policy, cluster, input)

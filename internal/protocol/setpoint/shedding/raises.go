@@ -42,7 +42,9 @@ func (s *State) getAllBounds() bounds.Table {
 // ProtectsHold reports whether the bound of site covers hold until the site states less, given that it states the hold
 // in every census from the anchor first on.
 func (s *State) ProtectsHold(site model.NodeID, hold bounds.Bound, first model.Slot) bool {
-	return s.countedAnchor >= first && s.GetBound(site).Covers(hold) || slices.ContainsFunc(s.raiseLists, func(list raiseList) bool {
+	// A verification can lower the base to the highest raise.
+	isCounted := s.countedAnchor >= first && !s.IsUnverified()
+	return isCounted && s.GetBound(site).Covers(hold) || slices.ContainsFunc(s.raiseLists, func(list raiseList) bool {
 		return list.last >= first && list.table.GetBound(site).Covers(hold)
 	})
 }

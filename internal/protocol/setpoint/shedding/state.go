@@ -46,6 +46,8 @@ type State struct {
 	retained uint32
 	policy   policy.State
 	isShadow bool
+	// verification keeps the policy suspended. See verification.go.
+	verification Verification
 
 	// floor is a value that k sites have offered in standing requests, and that the bounds of floorCount sites still reach.
 	// floorCount is the lowest k since that rise. See floor.go.

@@ -92,6 +92,7 @@ var stateFields = [...]stateField{
 	{func(s *State) bool { return s.commandSlot != 0 }, writeLastCommand, readLastCommand},
 	{func(s *State) bool { return s.earlierFloors != EarlierFloors{} }, writeEarlierFloors, readEarlierFloors},
 	newFlagField(func(s *State) *bool { return &s.omitsHoldsAboveFloor }),
+	{(*State).IsUnverified, writeVerification, readVerification},
 	{func(s *State) bool { return s.numberingVersion != 0 }, writeNumberingVersion, readNumberingVersion},
 }
 
@@ -275,6 +276,14 @@ func readEarlierFloors(r *fieldReader, s *State) {
 	for index := range s.earlierFloors {
 		s.earlierFloors[index] = r.readKilowatts()
 	}
+}
+
+func writeVerification(buffer []byte, s *State) []byte {
+	return appendVarint(appendVarint(buffer, s.verification.UnverifiedKilowatts), s.verification.raisedKilowatts)
+}
+
+func readVerification(r *fieldReader, s *State) {
+	s.verification = Verification{UnverifiedKilowatts: r.readKilowatts(), raisedKilowatts: r.readKilowatts()}
 }
 
 // writeOrder encodes kW, the last slot or 0 for Forever, origin, varint(interface * 2 + has origin).

@@ -23,6 +23,8 @@ type Statement struct {
 	AwaitsCensus bool
 	// Output is the site's last output.
 	Output model.Actuation
+	// Stored is read only if the anchor is unverified.
+	Stored StoredHolds
 }
 
 // NewCensus returns one site's census of anchor. It omits whatever can neither change the state nor name a hold
@@ -32,6 +34,7 @@ func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Cens
 		hasStandingRequest: statement.HasStandingRequest && anchor.isRetainingSetpoint(),
 		isAwaited:          statement.AwaitsCensus,
 		shownSince:         anchor.getShownSince(statement.Output),
+		disks:              anchor.newDiskCensus(cluster, statement),
 	}
 	if output := anchor.policy.Output; anchor.IsSuspended() && output > anchor.setpoint.Kilowatts {
 		census.isOutputShown = statement.Output.Kilowatts == output

@@ -10,7 +10,8 @@ func (s *State) IsWithheld(cluster *model.Cluster, shownKilowatts uint32, eviden
 	if !s.IsSuspended() || s.policy.Output <= shownKilowatts {
 		return s.IsBelowDemand()
 	}
-	return evidence.Anchor != s.slot || !evidence.Census.isOutputShown && s.predictOutput(cluster, *evidence) < s.policy.Output
+	return evidence.Anchor != s.slot ||
+		!evidence.Census.isOutputShown && (s.IsUnverified() || s.predictOutput(cluster, *evidence) < s.policy.Output)
 }
 
 // predictOutput returns the output of the next slot, if that has the setpoint of s and the certificate of s as its evidence.

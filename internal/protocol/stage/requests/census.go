@@ -99,7 +99,7 @@ func (r *Registry) hasMissedCommand(anchor *shedding.State) bool {
 
 // buildStatement describes the known holds in slot. cluster numbers their sources, as in source.getSourceSet.
 func (r *Registry) buildStatement(cluster *model.Cluster, slot model.Slot) shedding.Statement {
-	stated := shedding.Statement{Site: r.config.ID}
+	stated := shedding.Statement{Site: r.config.ID, Stored: r.config.StoredHolds}
 	for index := range r.sources {
 		w := r.sources[index].findWrite(slot)
 		if w == nil || w.last < slot {
