@@ -71,7 +71,8 @@ func makeConvertedVotes(first model.Slot, count int) []model.Vote {
 		vote := &votes[index]
 		kilowatts := vote.Value.Output.Kilowatts
 		vote.Value.Output = shedding.ConvertState(vote.Slot, vote.Value.Proposal, shedding.Summary{
-			OutputKilowatts: kilowatts, LatchKilowatts: kilowatts, RetainedKilowatts: kilowatts, HasUnknownHolds: true,
+			OmitsHoldsAboveFloor: true,
+			OutputKilowatts:      kilowatts, LatchKilowatts: kilowatts, RetainedKilowatts: kilowatts, HasUnknownHolds: true,
 			Order: shedding.Order{Kilowatts: kilowatts, Last: shedding.Forever}, ImplicitSources: model.MigratedSource,
 		})
 	}
