@@ -50,8 +50,11 @@ Epoch numbers repeat after a restore, so the old file can still look newer. Henc
 
 The first version still accepted a removed site until its peers were live, because a cluster file keeps the keys of removed sites. The test on real processes showed that.
 
-Without such a file, the cluster must wait. In one run, site A replaces its key after the backup. In the other, someone who has A's old key and the cluster key runs the same steps
+Without such a file, the cluster waits. In one run, site A replaces its key after the backup. In the other, someone who has A's old key and the cluster key runs the same steps
 on another host. The peers' restored files are equal in both, and so are the datagrams, up to the random new key. Accepting the first would accept the second.
+
+That does not make the wait necessary, because the restored epoch already accepts whoever has A's old key. A signature of the new key by the old one would admit nobody else.
+It is not built: site keys cannot sign, and the operator has lost every record of the change.
 
 ## Measurements
 

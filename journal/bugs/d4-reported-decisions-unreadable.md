@@ -94,7 +94,7 @@ A repeated vote takes 8 more bytes on the disk. The set ends at ballot 63, which
 
 `TestExploreStoredVotes` compares the rules with what the readable votes imply ([sizes](../../spec/README.md#stored-votes)). They never close a slot with two possible outcomes.
 Without adopted copies, they close every other one. With copies, 20 of 806 such groups stay open among 3 acceptors, and none of 60 among 5, with fewer ballots.
-In the seven that we read, a copy proves one unknown voter, who completes the majority. Counting that voter is unsafe in general: it can be a counted acceptor whose disk is old. We left those open.
+In the seven that we read, a copy proves one unknown voter, who completes the majority. Counting that voter is unsafe in general: it can be a counted acceptor whose disk is old. They remain a known issue: `TestKnownIssueAdoptedVotesLeaveAChosenSlotPending`.
 
 The first version of that search let old disks hide only the last ballot. It called groups decidable in which an earlier hidden vote gives a second outcome.
 

@@ -10,12 +10,13 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // The search of stored votes runs the ballots of one slot in ascending order, each with every quorum of promises and
 // every set of voters. Then all acceptors restart: some stay absent, and t others can have old disks.
 // The states are grouped by the votes that can be read. Recovery must close the slot exactly if all states of a group
-// lead to the same decision, except as storedVoteConfig.unprovenCount states.
+// lead to the same decision.
 const maxSearchedAcceptors = 5
 
 // voteID is an index into storedVoteSearch.votes. 0 is no vote.
@@ -199,9 +200,6 @@ type storedVoteConfig struct {
 	acceptorCount, absentCount int
 	lastReadableBallot         model.Ballot
 	hasAdoption, hasRecovery   bool
-	// unprovenCount is the number of groups with one outcome in which the slot stays pending. Their majority needs
-	// the unknown voter of an adopted copy. No rule counts it, because in other groups it is one of the counted voters.
-	unprovenCount int
 }
 
 func searchStoredVotes(config storedVoteConfig) *storedVoteSearch {
@@ -225,37 +223,53 @@ func searchStoredVotes(config storedVoteConfig) *storedVoteSearch {
 	return s
 }
 
+// countUnprovenGroups returns the number of groups with one outcome in which the slot stays pending.
+// It fails the test if recovery closes a slot with another outcome than all states of its group have.
+func countUnprovenGroups(t *testing.T, config storedVoteConfig) (unprovenCount int) {
+	search := searchStoredVotes(config)
+	outcomes, pendingCount := search.groupOutcomes(), 0
+	for readable, expected := range outcomes {
+		if expected == allValues {
+			expected, pendingCount = 0, pendingCount+1
+		}
+		actual, promises := search.findChosenValues(readable[config.absentCount:config.acceptorCount])
+		if actual == 0 && expected != 0 {
+			unprovenCount++
+		} else if actual != expected {
+			t.Fatalf("promises=%+v: chosen value set=%02b, expected %02b", promises, actual, expected)
+		}
+	}
+	if pendingCount == 0 || pendingCount == len(outcomes) {
+		t.Errorf("pendingCount=%d of %d groups, expected both pending and closed ones", pendingCount, len(outcomes))
+	}
+	t.Logf("states=%d groups=%d pending=%d", len(search.states), len(outcomes), pendingCount)
+	return unprovenCount
+}
+
 func TestExploreStoredVotes(t *testing.T) {
 	for _, config := range []storedVoteConfig{
-		{acceptorCount: 3, absentCount: 1, lastReadableBallot: 4, hasAdoption: true, unprovenCount: 6},
 		{acceptorCount: 3, absentCount: 1, lastReadableBallot: 4, hasRecovery: true},
-		{acceptorCount: 3, absentCount: 1, lastReadableBallot: 4, hasAdoption: true, hasRecovery: true, unprovenCount: 20},
 		{acceptorCount: 5, absentCount: 1, lastReadableBallot: 3},
 		{acceptorCount: 5, absentCount: 2, lastReadableBallot: 3},
 		{acceptorCount: 5, absentCount: 1, lastReadableBallot: 1, hasAdoption: true, hasRecovery: true},
 	} {
 		t.Run(fmt.Sprint(config), func(t *testing.T) {
 			t.Parallel()
-			search := searchStoredVotes(config)
-			outcomes, pendingCount, unprovenCount := search.groupOutcomes(), 0, 0
-			for readable, expected := range outcomes {
-				if expected == allValues {
-					expected, pendingCount = 0, pendingCount+1
-				}
-				actual, promises := search.findChosenValues(readable[config.absentCount:config.acceptorCount])
-				if actual == 0 && expected != 0 {
-					unprovenCount++
-				} else if actual != expected {
-					t.Fatalf("promises=%+v: chosen value set=%02b, expected %02b", promises, actual, expected)
-				}
+			testutil.RequireEqual(t, "unprovenCount", countUnprovenGroups(t, config), 0)
+		})
+	}
+}
+
+// The majority of these groups needs the unknown voter of an adopted copy. No rule counts it, because in other groups
+// it is one of the counted voters.
+func TestKnownIssueAdoptedVotesLeaveAChosenSlotPending(t *testing.T) {
+	for hasRecovery, faultyCount := range map[bool]int{false: 6, true: 20} {
+		t.Run(fmt.Sprint("hasRecovery=", hasRecovery), func(t *testing.T) {
+			t.Parallel()
+			config := storedVoteConfig{
+				acceptorCount: 3, absentCount: 1, lastReadableBallot: 4, hasAdoption: true, hasRecovery: hasRecovery,
 			}
-			if unprovenCount != config.unprovenCount {
-				t.Errorf("unprovenCount=%d, expected %d", unprovenCount, config.unprovenCount)
-			}
-			if pendingCount == 0 || pendingCount == len(outcomes) {
-				t.Errorf("pendingCount=%d of %d groups, expected both pending and closed ones", pendingCount, len(outcomes))
-			}
-			t.Logf("states=%d groups=%d pending=%d", len(search.states), len(outcomes), pendingCount)
+			testutil.ExpectFailure(t, "D4", "unprovenCount", countUnprovenGroups(t, config), faultyCount, 0)
 		})
 	}
 }
