@@ -44,6 +44,8 @@ type certifierSlot struct {
 	isVerdictIssued bool
 	// timedOut are the controllers whose timeout has expired, in this round or in one from which it inherits.
 	timedOut roster.Set
+	// inheritedTimeouts are those of timedOut that an earlier round has reported.
+	inheritedTimeouts roster.Set
 	// lateAckCount counts the acknowledgements that covered a position after the end of the anchor's verdict, the last of them at lastLateAckAt.
 	lateAckCount  int
 	lastLateAckAt time.Duration

@@ -77,7 +77,7 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 		index := round.layout.GetIndex(id)
 		hasIgnoredPolls := c.ctx.Now >= round.getAnswerTime(index) && (round.hasParentReported(index) || round.polls[index].count > 1)
 		observation.Missing = append(observation.Missing, id)
-		if round.timedOut.Contains(id) || hasIgnoredPolls && c.canUnlistBeforeTimeout(round, index) {
+		if round.hasConclusiveTimeout(index) || hasIgnoredPolls && c.canUnlistBeforeTimeout(round, index) {
 			observation.Failed = append(observation.Failed, id)
 		}
 	}

@@ -64,6 +64,17 @@ func (r *certifierSlot) getTimeout(index int) time.Duration {
 	return max(askedAt+model.ToleratedPause, sent.firstAt+position.Hop) + position.Hop + r.getQueueAllowance()
 }
 
+// hasConclusiveTimeout reports whether a timeout justifies unlisting the occupant of a missing position. If its round
+// trip exceeds model.ToleratedPause, the timeout can expire before a certifier's poll is answered, so two lost
+// datagrams cause it. The occupant must then be missing from a second round too.
+func (r *certifierSlot) hasConclusiveTimeout(index int) bool {
+	id := r.layout.GetOccupant(index)
+	if 2*r.layout.Positions[index].Hop > model.ToleratedPause {
+		return r.inheritedTimeouts.Contains(id)
+	}
+	return r.timedOut.Contains(id)
+}
+
 // mayBeCutOff reports whether silentCount is twice the number of acknowledgements, and these include no majority of the acceptors.
 func (c *Certifier) mayBeCutOff(round *certifierSlot, silentCount int) bool {
 	topology := c.schedule.Topology.GetTopologyOf(round.anchor.Roster)
@@ -162,6 +173,7 @@ func (c *Certifier) passOnTimeouts(anchor *decisions.Entry) {
 // HandleTimeout takes the timeouts that the round of an active anchor inherits.
 func (c *Certifier) HandleTimeout(timeout *wire.Timeout) {
 	round := c.slots.Get(timeout.Anchor)
+	round.inheritedTimeouts = round.inheritedTimeouts.Union(timeout.IDs)
 	if round.timedOut = round.timedOut.Union(timeout.IDs); round.anchor != nil {
 		c.tryCertify(round)
 	}
