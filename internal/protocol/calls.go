@@ -30,8 +30,11 @@ func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait ti
 		if !e.acceptsMessage(received.Sender, message) {
 			continue
 		}
-		if _, isDecide := message.(*wire.Decide); isDecide {
+		switch m := message.(type) {
+		case *wire.Decide:
 			e.clock.ObserveTimestamp(received.SentAt)
+		case *wire.ProbeReply:
+			e.clock.ObserveReplyTimestamp(m, received.SentAt)
 		}
 		e.dispatchMessage(received.Sender, message)
 	}

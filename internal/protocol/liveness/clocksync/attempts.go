@@ -82,6 +82,11 @@ func (s *Synchronizer) getRoundTrip() time.Duration {
 	return 2 * s.schedule.GetOwnPath().GetHop(s.schedule.GetTiming().Core)
 }
 
+// getIdleRoundTrip is getRoundTrip without the allowance for queues, which on narrow links would hide a fast clock.
+func (s *Synchronizer) getIdleRoundTrip() time.Duration {
+	return 2 * s.schedule.GetOwnPath().GetIdleHop(s.schedule.GetTiming().Core)
+}
+
 // getOwnHop returns the hop between two links like this controller's, as it is measured.
 func (s *Synchronizer) getOwnHop() time.Duration {
 	own := s.schedule.GetOwnPath()
@@ -260,7 +265,8 @@ func (s *Synchronizer) ObserveTimestamp(sentAt time.Duration) {
 	s.implausibleTimestampCount++
 	// Neither a delay nor a wide frame explains a timestamp from the future, so a single one starts a check.
 	isFromFuture := s.frame.Measured && sentAt > s.ctx.Now+timeconst.ClockTolerance+timeconst.SkewAllowance
-	if !s.frame.Measured || !isFromFuture && -age < min(s.bound/3, limit/2) && age < min(hop+s.bound/3, limit) {
+	isTooOld := s.ctx.Now-sentAt > s.getIdleRoundTrip()+timeconst.ClockTolerance+timeconst.SkewAllowance
+	if !s.frame.Measured || !isFromFuture && !isTooOld && -age < min(s.bound/3, limit/2) && age < min(hop+s.bound/3, limit) {
 		// A sender whose oscillator has the same fault must not reset the count.
 		s.implausibleTimestampCount /= 2
 	}

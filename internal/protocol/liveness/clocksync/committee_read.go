@@ -67,11 +67,15 @@ func (s *Synchronizer) isProbeDue(target *member, since time.Duration) bool {
 // committeeRead is an acceptor's rolling poll of the committee. It runs while there are waiters.
 type committeeRead struct {
 	waiters []waiter
-	// members is indexed like the committee.
+	// members is indexed like the committee. A dependent allocates it for its first direct probe.
 	members []member
 	cursor  int
 	// repliers lists the acceptors that have answered a dependent.
 	repliers []model.NodeID
+	// directProbeCredit is how many more direct probes may be sent, and directCursor selects their targets in turn.
+	directProbeCredit, directCursor int
+	// directToken is that of the last direct probe, or 0.
+	directToken uint64
 }
 
 // resetRead drops all waiters and answers. An acceptor needs members before its first read, because they also hold the answers to its checks.
@@ -244,36 +248,16 @@ func (s *Synchronizer) recordSample(from model.NodeID, answer sample) {
 		return
 	}
 	read.members[index] = member{sample: answer, hasAnswered: true, conflict: read.members[index].conflict, narrowest: chooseNarrowest(read.members[index].narrowest, &answer)}
-	s.recordConflict(&read.members[index])
+	s.recordConflict(&read.members[index], clock.Frame{Interval: answer.interval, Measured: answer.hasClock, UpdatedAt: answer.sentAt})
 	if !answer.hasClock || s.frame.IsCurrent(now) && (answer.interval.Low > s.frame.High+s.bound || answer.interval.High < s.frame.Low-s.bound) {
 		read.members[index].hasWrongClock, s.WrongClocks = true, append(s.WrongClocks, from)
 	}
 	// The answer to a check shows that one of the two clocks is wrong, and only a read shows which.
 	if answer.sentAt == s.probedAt && answer.hasClock && !answer.interval.Widen(timeconst.ClockTolerance).Contains(s.ctx.Now-now.Monotonic) {
 		s.startOwnRead()
+		s.startDirectProbes()
 	}
 	s.continueRead(s.getProbeInterval())
-}
-
-// recordConflict fences the controller once so many members have refuted its wall clock that no majority agrees with
-// it. Under reordering that happens long before a frame does, which needs fast answers from a majority in one read.
-func (s *Synchronizer) recordConflict(source *member) {
-	now, reading := s.ctx.Instant, clock.Frame{Interval: source.interval, Measured: source.hasClock, UpdatedAt: source.sentAt, ExpiresAt: source.sentAt + 2*timeconst.ProbeTimeout}
-	if !reading.Refutes(now, timeconst.ClockTolerance) || s.hasStepped(now) {
-		return
-	}
-	source.conflict = reading
-	s.implausibleTimestampCount, s.isCheckPending = implausibleTimestampLimit, true
-	agreeingCount := 0
-	for index := range s.read.members {
-		if conflict := &s.read.members[index].conflict; !conflict.IsCurrent(now) || !conflict.Refutes(now, timeconst.ClockTolerance) {
-			agreeingCount++
-		}
-	}
-	if agreeingCount < s.term.Quorums.Majority {
-		s.replaceReference(reading)
-		s.HasUnhandledReading = true
-	}
 }
 
 // ListWrongClocks returns the acceptors whose last answer to this one, if it is recent, had a wrong clock or withheld it.

@@ -36,12 +36,6 @@ func (s *Synchronizer) measureFrame(stated wire.TermFrame, sentAt, hold time.Dur
 // chooseAcceptor takes the acceptors in turn, so that a dead or faulty one is not asked twice before the others.
 // It skips those that are unlisted, weak or busy, until a whole pass has had no answer.
 func (s *Synchronizer) chooseAcceptor() (id model.NodeID) {
-	// An acceptor that has refuted the clock goes first, because another can have the same drift.
-	for index := range s.read.members {
-		if peer := &s.read.members[index]; s.unansweredCount == 1 && peer.conflict.IsCurrent(s.ctx.Instant) && peer.conflict.UpdatedAt == peer.sentAt {
-			return s.term.Committee[index]
-		}
-	}
 	if s.targets == nil {
 		s.targets = slices.DeleteFunc(slices.Clone(s.term.Committee), func(id model.NodeID) bool { return id == s.ctx.ID })
 		s.ctx.Random.Shuffle(len(s.targets), func(a, b int) { s.targets[a], s.targets[b] = s.targets[b], s.targets[a] })
@@ -60,6 +54,12 @@ func (s *Synchronizer) chooseAcceptor() (id model.NodeID) {
 // createToken encodes the send time, so that a reply proves a round trip within this run.
 func (s *Synchronizer) createToken() uint64 { return s.tokenSalt + uint64(s.ctx.Instant.Monotonic) }
 
+// decodeToken returns the monotonic send time in token, and whether a probe of this run that was held for hold can have it.
+func (s *Synchronizer) decodeToken(token uint64, hold time.Duration) (sentAt time.Duration, isRecent bool) {
+	monotonic, sentAt := s.ctx.Instant.Monotonic, time.Duration(token-s.tokenSalt)
+	return sentAt, sentAt >= max(monotonic-timeconst.ProbeTimeout, s.startedAt) && sentAt <= monotonic-hold
+}
+
 func (s *Synchronizer) sendReply(to model.NodeID, reply *wire.ProbeReply) {
 	reply.SyncDuration, reply.HasDiskFailed = s.log.GetSlowSync(s.ctx.Instant.Monotonic), s.log.Failure != nil
 	reply.Disk, reply.IsWaitingForDisks = s.log.GetDiskStatus(), s.IsWaitingForDisks()
@@ -73,11 +73,16 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 		s.configurations.ObserveConfigurationID(from, reply.Configuration)
 		return
 	}
-	monotonic, sentAt := s.ctx.Instant.Monotonic, time.Duration(reply.Token-s.tokenSalt)
+	if sentAt, isDirect := s.decodeToken(reply.Token^directTokenFlag, reply.Hold); isDirect {
+		s.handleDirectReply(from, reply, sentAt)
+		return
+	}
+	monotonic := s.ctx.Instant.Monotonic
+	sentAt, isRecent := s.decodeToken(reply.Token, reply.Hold)
 	if sentAt >= s.startedAt && sentAt <= monotonic-reply.Hold {
 		s.observeRoundTrip(monotonic - sentAt - reply.Hold)
 	}
-	if sentAt < max(monotonic-timeconst.ProbeTimeout, s.startedAt) || sentAt > monotonic-reply.Hold || !s.term.IsAcceptor(from) || !s.configurations.ObserveConfigurationID(from, reply.Configuration) {
+	if !isRecent || !s.term.IsAcceptor(from) || !s.configurations.ObserveConfigurationID(from, reply.Configuration) {
 		return
 	}
 	s.log.RestoreSeal(reply.Seal)

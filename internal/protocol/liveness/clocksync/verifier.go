@@ -50,7 +50,7 @@ func (v *verifier) observeWallClock(now model.Instant) {
 		v.expectWallClock(previous)
 		v.correctionCount = 0
 	}
-	if v.expected.GetWidth() > 2*timeconst.SkewAllowance && now.Monotonic < v.getVerifiedUntil(&v.frame, now, v.bound) {
+	if v.isReferenceMeasured() && now.Monotonic < v.getVerifiedUntil(&v.frame, now, v.bound) {
 		v.followWallClock(now)
 	}
 }
@@ -99,6 +99,8 @@ func (v *verifier) observeFrame(frame *clock.Frame, now model.Instant, bound, ta
 		v.expectWallClock(now)
 	case !isRefuted && !hasStepped:
 		v.followWallClock(now)
+	case v.isReferenceMeasured() && frame.GetWidth() <= 2*bound:
+		v.extendReference(frame.GetMiddle(), offset)
 	}
 	v.formerReferences = slices.DeleteFunc(v.formerReferences, func(former clock.Frame) bool {
 		// A reference can be off by the tolerance itself, so one just outside the frame is excluded only if the frame is centered on the clock.
@@ -106,6 +108,21 @@ func (v *verifier) observeFrame(frame *clock.Frame, now model.Instant, bound, ta
 		isNear := frame.Widen(timeconst.ClockTolerance).Contains(former.GetMiddle()) && 2*(offset-middle).Abs() >= (former.GetMiddle()-middle).Abs()
 		return excludesMiddle(frame, &former) && !isNear || interval.Contains(v.expected.GetMiddle()) && !v.hasStepped(now)
 	})
+}
+
+// isReferenceMeasured reports whether expected is a reading that has refuted the wall clock.
+func (v *verifier) isReferenceMeasured() bool {
+	return v.expected.GetWidth() > 2*timeconst.SkewAllowance
+}
+
+// extendReference extends expected past estimate, but only away from wallOffset, that of the refuted wall clock.
+// The oscillator can keep drifting after the refutation, and a correcting step would then overshoot expected.
+func (v *verifier) extendReference(estimate, wallOffset time.Duration) {
+	if wallOffset < v.expected.Low {
+		v.expected.High = max(v.expected.High, estimate+timeconst.ClockTolerance)
+	} else {
+		v.expected.Low = min(v.expected.Low, estimate-timeconst.ClockTolerance)
+	}
 }
 
 func (v *verifier) replaceReference(reference clock.Frame) {

@@ -34,3 +34,9 @@ func (t *Topology) GetDependentMargin(slot model.Slot, members *roster.Roster, i
 func getProbeAllowance(own, voter Path) time.Duration {
 	return max(0, own.SerializationDelay+voter.SerializationDelay-timeconst.SkewAllowance)
 }
+
+// GetIdleHop is GetHop for a datagram that waits in no queue.
+func (p Path) GetIdleHop(other Path) time.Duration {
+	p.queueDelay = 0
+	return p.GetHop(other)
+}
