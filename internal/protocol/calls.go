@@ -87,6 +87,9 @@ func (e *Engine) checkDeliverable() error {
 	if e.explainConfiguration() != "" || e.explainAbsence() != "" || !e.clock.GetFrame().IsCurrent(e.ctx.Instant) || e.schedule.IsStalled() || e.requests.GetObserved().GetSlot() == 0 {
 		return fmt.Errorf("%w: %s", model.ErrUndeliverable, e.explainFence(e.ctx.Instant))
 	}
+	if err := e.clock.CheckTimeUncertainty(e.ctx.Instant); err != nil {
+		return fmt.Errorf("%w: %w", model.ErrUndeliverable, err)
+	}
 	newestSlot := e.decisions.NewestDecided
 	for slot := newestSlot; slot > newestSlot-undeliveredSlots-e.decisions.GetActionDelay(); slot-- {
 		// A controller without an uplink gets the decisions, but cannot ask for their roster.

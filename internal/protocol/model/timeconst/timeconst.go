@@ -100,6 +100,10 @@ const (
 const (
 	// ClockTolerance is the offset from the committee's time that never fences a controller on its scheduled link.
 	ClockTolerance = 12 * time.Millisecond
+	// MaxCommandDeferral is the longest wait of a release or an order for cut-offs: three quarters of its lifetime.
+	MaxCommandDeferral = model.CommandLifetimeSlots * model.SlotDuration * 3 / 4
+	// MaxClockBound limits the clock bound of any link, so that this wait covers two clocks and an early cut-off.
+	MaxClockBound = (MaxCommandDeferral - MaxCutOffLead) / 2
 	// MaxTimestampCorrection limits how far timestamps widen the lease frame, and so what a peer's wrong clock or a queue can cost.
 	MaxTimestampCorrection = 40 * time.Millisecond
 	// ProbeTimeout is the longest round trip of a probe, including the time for which it is held.

@@ -12,7 +12,7 @@ import (
 // on the configuration and the agreed roster: on the link of id, and on that of the slowest acceptor of a quorum.
 func (t *Topology) GetClockBound(slot model.Slot, members *roster.Roster, id model.NodeID) time.Duration {
 	own, voter := t.GetPath(id, members.GetSlowdown(id)), t.GetTree(slot, members).Timing.voter
-	return own.getUncertainty(voter) + getProbeAllowance(own, voter) + timeconst.ClockTolerance
+	return min(own.getUncertainty(voter)+getProbeAllowance(own, voter)+timeconst.ClockTolerance, timeconst.MaxClockBound)
 }
 
 // GetDeclaredUncertainty returns how far the ends of the clock frame of id lie from the committee's time at most, if all links are as declared.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -186,7 +187,7 @@ func runDeferredRelease(t *testing.T, leadSlots model.Slot) (kilowatts uint32) {
 	g := newGridWithZeroProposer(t, model.Policy{})
 	id, err := g.controllers[2].SubmitCommand(releaseCommand, g.slot-1)
 	g.requireNoError(err)
-	g.controllers[2].DeferCommand(id, g.slot-1, g.slot-1+leadSlots)
+	g.controllers[2].DeferCommand(id, g.slot-1+leadSlots)
 	g.runSlots(int(leadSlots))
 	g.writeRegister(1, 400)
 	g.runSlots(12)
@@ -197,6 +198,7 @@ func TestReleaseWaitsForAClockThatIsThreeSecondsAhead(t *testing.T) {
 	testutil.RequireEqual(t, "output", runDeferredRelease(t, 12), 0)
 }
 
-func TestKnownIssueProposalOutlastsTheWaitOfARelease(t *testing.T) {
-	testutil.ExpectFailure(t, "N72", "output", runDeferredRelease(t, 14), 400, 0)
+func TestReleaseWaitsForTheLargestDifferenceOfUsableClocks(t *testing.T) {
+	leadSlots := model.GetSlot(2*timeconst.MaxClockBound + timeconst.MaxCutOffLead + model.SlotDuration - 1)
+	testutil.RequireEqual(t, "output", runDeferredRelease(t, leadSlots), 0)
 }
