@@ -102,7 +102,9 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 	// A probe after probedAt is from continueFloorConfirmation, and is no attempt.
 	if s.adoptDiskWait(reply.IsWaitingForDisks); reply.HasClock && sentAt <= s.probedAt {
 		frame.Insets = clock.Insets{Low: reply.LowInset, High: reply.HighInset}
-		s.adoptReading(&reading{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin})
+		if !s.disputeFrame(&frame) {
+			s.adoptReading(&reading{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin})
+		}
 		s.finishAttempt()
 	}
 	if !slices.Contains(s.read.repliers, from) {
