@@ -1,4 +1,4 @@
-# N522: no recovery
+# Two lost datagrams unlisted a running site.
 name: losses-behind-a-satellite-delay
 seed: 1
 controllers: 40

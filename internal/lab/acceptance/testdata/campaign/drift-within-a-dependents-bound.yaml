@@ -1,4 +1,4 @@
-# N523: had the valid output
+# A dependent's frame hid a slow clock, and its valid output changed 82 ms late.
 name: drift-within-a-dependents-bound
 controllers: 12
 max_faults: 3
