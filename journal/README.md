@@ -26,6 +26,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Acting without waiting for the roster](timeout-certificate.md)
 - [Are the counts exact under faults?](exact-counts.md)
 - [The safety argument for clocks](clock-safety.md)
+- [Direct probes of a suspect clock (N523)](direct-clock-probes.md)
 - [Clock bounds, steps and probes](clock-verification.md)
 - [Three cases in which outputs still differ (N521 to N523)](remaining-splits.md)
 - [Maintenance, clean shutdown and upgrades](maintenance-and-upgrades.md)

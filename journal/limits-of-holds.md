@@ -43,4 +43,8 @@ L is the present action delay. In campaign seed 3051, with up to 12 controllers,
 - **Run 2:** its clock is right, and the same delay is in the other direction. It accepts the proposal 4 s later, just after the release.
 
 Every controller sees the same timestamps and round trips. Run 2 must shed, so run 1 does.
-A release that waited longer would end both, but a command expires after 4 s. That lifetime is a choice, so N72 remains a known issue.
+A release that waited longer would end both, but a command expires after 4 s. **Both runs now refuse the proposal.** The site can measure that its time is that uncertain.
+No clock bound exceeds 1.39 s, so two bounds and an early cut-off fit the wait of 3 s. The limit alone would be no fix, because an unverified site
+accepts proposals too. So a controller whose frame allows a larger error refuses writes and commands.
+Ending every proposal that a site accepted before it saw the release was rejected: a site that misses decisions would lose a request made after the release's reply.
+The wait still follows the agreed bounds, so it does not cover an unverified clock whose offset an unrecorded delay hides.

@@ -58,3 +58,10 @@ With 50 sites, none of 12 runs fails; with 40 sites and 1% loss, 4 of 12 do.
 In the one traced run, with 40 sites, the action delay is at its maximum of 31 slots, and the stride is 4. A lease's slot is usually 11 to 17 slots old,
 and both sites that were fenced late in the run had one of 23 slots. That margin of 1.5 s is less than two round trips, so one failed repair probably
 ends a lease. The lost datagrams were not traced. A longer action delay needs another bit in the [roster ID](long-delays.md); more copies of the decision would need none.
+
+**That guess was wrong.** In 10 traced runs, 15 of 17 late fences were unlistings. In two of three traced cases, a site's acknowledgement and its answer to the parent's poll were lost;
+in the third, the poll was late. The timeout allows 300 ms, less than a round trip, so it expired before any certifier's poll was answered.
+Such a site is now unlisted only if a later round inherits the timeout and misses it too, which delays the unlisting of a crashed one by an instance.
+With 40 sites, 0 of 48 runs then fail to recover, against 8 of 24. Outputs still differ for up to 2 s in 21 of 48 runs (7 of 24 before), also without a late fence. That is not traced.
+
+N523 continues in [its own entry](direct-clock-probes.md).
