@@ -187,7 +187,7 @@ func runDeferredRelease(t *testing.T, leadSlots model.Slot) (kilowatts uint32) {
 	g := newGridWithZeroProposer(t, model.Policy{})
 	id, err := g.controllers[2].SubmitCommand(releaseCommand, g.slot-1)
 	g.requireNoError(err)
-	g.controllers[2].DeferCommand(id, g.slot-1+leadSlots)
+	g.controllers[2].DeferCommand(id, g.slot-1, g.slot-1+leadSlots)
 	g.runSlots(int(leadSlots))
 	g.writeRegister(1, 400)
 	g.runSlots(12)
