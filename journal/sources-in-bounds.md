@@ -46,7 +46,8 @@ In run A, a relay's 50 MW is decided and confirmed, the site loses its links or 
 Run B is the same, but the relay writes 0 kW between the loss and the restart. No decision follows that write, and the disk is as in A.
 A must shed 50 MW, because a confirmed hold is never lost. So B does, until the relay writes again.
 
-Once rounding has given a bound to all sites, offers lower none. That is a choice: each site would offer in every slot of an outage, which an overload may have caused.
+At first, offers lowered nothing once rounding had given a bound to all sites, which left N501 open for many holders.
+Now every site with too high a bound offers while a rise is deferred that nobody asks for. They do so lowest first and within the table's size, as in a census.
 
 ## Sites that have just failed
 
@@ -69,3 +70,11 @@ Larger clusters therefore still need `release --absent`. Two other options were 
 
 - Drop a rounded raise if the next census does not count its site. That site can have replied to its client, so no rounded write could be protected before the census.
 - Let relays name their silent children. That is short only if nearly all sites raise, and misses the children of a failed relay.
+
+## Later finds
+
+| Found by | Cause | Fix |
+|---|---|---|
+| Campaign seeds 890166 and 890928 | Rounding of the base gave an inheriting site's bound to all holders, with their later expiries. Each further restart inherited it again, so an ended value could stay shed for ever | Rounding leaves the newest census's uncounted sites out, as it does absent ones. Such a census is therefore not omitted while there are many holders |
+| Campaign seed 890566 | `release --absent` began within a restarted site's guard. The site could not tell that it followed the start, and kept inheriting | The completion's slot decides that. The release waits up to 8 slots for such a site |
+| A test of seven sites with three holds each | Corrections stopped at 96 bytes, a limit that had assumed one step per site | Up to 16 holders with several holds may use the table's reserve |

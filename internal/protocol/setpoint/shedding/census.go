@@ -130,6 +130,9 @@ func (s *State) applyCensus(cluster *model.Cluster, anchor model.Slot, census *C
 // A census that cannot change the state only names the holds in the status. It is omitted if there is no floor,
 // or if it names the same as recent, which every site has received.
 func CertifyCensus(cluster *model.Cluster, anchor *State, merged Census, excluded []model.NodeID, recent *Census) Census {
+	if anchor.defersPartialRelease(&merged) {
+		return Census{}
+	}
 	merged.limit = max(merged.limit, cluster.GetConfirmationCount())
 	// Sites omit the holds below a standing setpoint, and rely on the statements of the sites that confirm it.
 	if merged.requests.getConfirmed(merged.limit) < anchor.getStandingSetpoint() {
@@ -143,7 +146,8 @@ func CertifyCensus(cluster *model.Cluster, anchor *State, merged Census, exclude
 	hasEffect := applied.applyCensus(cluster, anchor.slot, &merged, excluded) || anchor.pendingSlot != 0 || anchor.IsUnverified() ||
 		merged.shownSince != 0 || merged.isOutputShown || anchor.isRetainingSetpoint() && applied.hasAnyHold(&merged)
 	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.uncounted, recent.uncounted)
-	if !hasEffect && (anchor.floor == 0 || isRepetition) {
+	limitsRounding := len(merged.uncounted) > 0 && countSites(cluster, joined.base) > getTableLimits(cluster).exactHolders
+	if !hasEffect && !limitsRounding && (anchor.floor == 0 || isRepetition) {
 		return Census{}
 	}
 	return merged

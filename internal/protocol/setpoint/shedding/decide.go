@@ -68,7 +68,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.updateFloor(cluster, &offer)
 	s.verifyOutput(cluster, evidence, hasCensus)
 	if s.hasBounds() {
-		s.roundBounds(cluster, mergeSites(evidence.Unlisted, evidence.Excluded, s.blocked))
+		s.roundBounds(cluster, mergeSites(evidence.Unlisted, evidence.Excluded, evidence.Census.uncounted, s.blocked))
 	}
 	// The hold behind the floor has probably ended, and only a census can show that.
 	if wasFloorOffered && s.getStandingSetpoint() < s.floor {

@@ -31,11 +31,21 @@ func (l *lowerings) merge(other lowerings) (hasChanged bool) {
 	return l.anchor != previous.anchor || !l.table.Equal(previous.table)
 }
 
+// needsLowering reports whether a lower bound for site is worth an offer. hasLowered means that one of its own holds has ended.
+func (s *State) needsLowering(cluster *model.Cluster, site model.NodeID, hasLowered bool) bool {
+	table := s.getAllBounds()
+	if hasLowered && countSites(cluster, table) <= getTableLimits(cluster).holders {
+		return true
+	}
+	// A deferred rise that nobody offers has probably ended, but any rounded bound keeps it. The lowest sites offer first.
+	return s.floor > max(s.policy.Output, s.getStandingSetpoint()) && s.mayHaveFewHolders(cluster, table, site)
+}
+
 // AddLowering states that holds covers all holds of site in anchor, a decided state. It reports false, and adds
-// nothing, if the bound is not higher, or if rounding has given a bound to more sites than offers can lower.
-func (o *Offer) AddLowering(cluster *model.Cluster, anchor *State, site model.NodeID, holds bounds.Bound) bool {
+// nothing, unless the bound is higher and State.needsLowering holds.
+func (o *Offer) AddLowering(cluster *model.Cluster, anchor *State, site model.NodeID, holds bounds.Bound, hasLowered bool) bool {
 	holds = holds.LimitSteps(bounds.MaxSteps)
-	if holds.Covers(anchor.GetBound(site)) || countSites(cluster, anchor.getAllBounds()) > getTableLimits(cluster).holders {
+	if holds.Covers(anchor.GetBound(site)) || !anchor.needsLowering(cluster, site, hasLowered) {
 		return false
 	}
 	return o.lowerings.merge(lowerings{anchor: anchor.slot, table: newCorrection(site, holds)})

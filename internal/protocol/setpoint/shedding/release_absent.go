@@ -16,6 +16,14 @@ const idleResolutionSlots = 8
 // GetPartialReleaseSlots returns for how many slots a partial release waits for its census.
 func GetPartialReleaseSlots(actionDelay model.Slot) model.Slot { return 2*actionDelay + 10 }
 
+// maxDeferralSlots is for how many slots a partial release waits for a site that has just started.
+const maxDeferralSlots = 8
+
+// defersPartialRelease reports whether census, whose anchor is s, has a site that would keep its inherited bound after the release.
+func (s *State) defersPartialRelease(census *Census) bool {
+	return s.pendingSlot != 0 && len(census.uncounted) > 0 && s.slot < s.pendingSlot+maxDeferralSlots
+}
+
 // completePartialRelease follows the census of evidence. It returns the mask of the sites whose holds end in this slot.
 func (s *State) completePartialRelease(evidence *Evidence) bounds.Table {
 	if s.pendingSlot == 0 || evidence.Anchor < s.pendingSlot {

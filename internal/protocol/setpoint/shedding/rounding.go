@@ -98,7 +98,8 @@ func (s *State) roundSites(cluster *model.Cluster, table bounds.Table, absent []
 	})
 }
 
-// roundBounds runs after the floor has followed the exact bounds. absent is ascending.
+// roundBounds runs after the floor has followed the exact bounds. absent is ascending, and includes the sites that inherit
+// a bound. If rounding gave such a bound to the others, each restart would pass on a value that no client holds any more.
 func (s *State) roundBounds(cluster *model.Cluster, absent []model.NodeID) {
 	s.raiseLists = slices.Clone(s.raiseLists)
 	if last := len(s.raiseLists) - 1; last >= 0 && s.raiseLists[last].last == s.slot && !s.raiseLists[last].table.IsEmpty() {
@@ -178,7 +179,7 @@ func (s *State) selectCorrection(cluster *model.Cluster, site model.NodeID, hold
 	groupSize := s.base.CountSites(cluster.GetSize(), func(other bounds.Bound) bool { return other == bound })
 	switch {
 	case groupSize > limits.holders:
-		return holds, holds.Kilowatts == 0 && s.mayHaveFewHolders(cluster, site) && measureTable(s.base, s.slot) < maxTableBytes*3/4
+		return holds, holds.Kilowatts == 0 && s.mayHaveFewHolders(cluster, s.base, site)
 	case groupSize <= 1 || holds.Kilowatts == 0:
 		return holds, true
 	case hasRaises && groupSize > limits.exactHolders:
@@ -193,17 +194,20 @@ func (s *State) selectCorrection(cluster *model.Cluster, site model.NodeID, hold
 	}
 	length := measureTable(s.base, s.slot)
 	isFarAbove := shared.Kilowatts/2 >= holds.Kilowatts || shared.Last == Forever && holds.Last != Forever
-	if length < limits.correctedBytes || isFarAbove && length < limits.correctedBytes+reservedTableBytes {
+	// Few holders with several holds each need the reserve to get their own values back.
+	needsReserve := isFarAbove || holds.HasLowerSteps() && countSites(cluster, s.base) <= limits.exactHolders
+	if length < limits.correctedBytes || needsReserve && length < limits.correctedBytes+reservedTableBytes {
 		return holds, true
 	}
 	return shared, shared != bound && length < limits.correctedBytes+reservedTableBytes
 }
 
-// mayHaveFewHolders reports whether a correction of site can help to replace a base that raises all sites by a list
+// mayHaveFewHolders reports whether a correction of site can help to replace a table that raises all sites by a list
 // of holders. Censuses correct the lowest sites first, so those below site show how many holders there are.
-func (s *State) mayHaveFewHolders(cluster *model.Cluster, site model.NodeID) bool {
+func (s *State) mayHaveFewHolders(cluster *model.Cluster, table bounds.Table, site model.NodeID) bool {
 	const sitesPerCensus = 400
-	lowerSites := s.base.RemoveSitesFrom(int(site))
+	lowerSites := table.RemoveSitesFrom(int(site))
 	limit := getTableLimits(cluster).holders
-	return lowerSites.CountRuns() <= limit && countSites(cluster, lowerSites) <= limit+min(sitesPerCensus, cluster.GetSize()/8)
+	return lowerSites.CountRuns() <= limit && countSites(cluster, lowerSites) <= limit+min(sitesPerCensus, cluster.GetSize()/8) &&
+		measureTable(table, s.slot) < maxTableBytes*3/4
 }

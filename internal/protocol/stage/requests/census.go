@@ -79,7 +79,7 @@ func (r *Registry) GetCensus(anchor Anchor, output model.Actuation) shedding.Cen
 	}
 	// A configuration that the site lacks can have removed the source.
 	stated.Highest.IsStanding = stated.Highest.IsStanding && anchor.Cluster != nil
-	if !stated.IsUncounted && state.GetPendingSlot() == 0 {
+	if !stated.IsUncounted && !r.canReleaseInheritance(state) {
 		inherited, isKnown := r.getInheritedBound(anchor.Cluster, anchor.Slot)
 		stated.IsUncounted, stated.Inherited = !isKnown || inherited.Kilowatts > 0, inherited
 	}

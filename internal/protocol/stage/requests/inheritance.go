@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
 // inheritance is what a process knows about the holds of the site's earlier processes. Each step of a bound names its
@@ -52,4 +53,10 @@ func (r *Registry) getInheritedBound(cluster *model.Cluster, slot model.Slot) (b
 		}
 	}
 	return r.inherited.ConvertSources(r.inheritedCluster, cluster).SelectSources(unknown | model.MigratedSource).RemoveExpired(slot), true
+}
+
+// canReleaseInheritance reports whether the site inherits nothing once the census of anchor completes a partial release.
+// It cannot act on a completion that an earlier process can have seen, because that process can have confirmed a hold afterwards.
+func (r *Registry) canReleaseInheritance(anchor *shedding.State) bool {
+	return anchor.GetPendingSlot() != 0 && (r.config.IsAfterStart(anchor.GetSlot()+1) || anchor.GetBound(r.config.ID).Kilowatts == 0)
 }

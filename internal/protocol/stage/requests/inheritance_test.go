@@ -1,11 +1,14 @@
 package requests_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/stage/requests"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -113,5 +116,58 @@ func TestRequestThatEndedWhileDisarmedShedsNothingAfterItsSiteFails(t *testing.T
 			g.isDisarmed = false
 			testutil.RequireEqual(t, "highest output kW", slices.Max(g.listAppliedOutputs(0, 60)), 0)
 		})
+	}
+}
+
+// The restart guard covers some slots after the start. The corrections of the lower sites fill the completing census.
+func TestPartialReleaseDirectlyAfterARestartEndsTheInheritedHolds(t *testing.T) {
+	const siteCount = 12
+	for guardSlots := range model.Slot(8) {
+		g := newGrid(t, siteCount, model.Policy{})
+		for id := range model.NodeID(siteCount) {
+			g.writeRegister(id, 900)
+		}
+		g.runSlots(10)
+		firstNewSlot := g.slot + guardSlots
+		g.controllers[siteCount-1].Registry = requests.NewRegistry(requests.Config{
+			Cluster: g.cluster, ID: siteCount - 1,
+			FindAnchor:   func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
+			IsAfterStart: func(slot model.Slot) bool { return slot >= firstNewSlot },
+		})
+		g.submitCommand(0, releaseAbsentCommand)
+		for factor := 14; factor >= 0; factor-- {
+			for id := range model.NodeID(siteCount - 1) {
+				g.writeRegister(id, uint32(factor)*(20-uint32(id)))
+			}
+			g.runSlots(1)
+		}
+		g.requireResults(0, nil)
+		g.runSlots(4)
+		g.requireOutput(4, 0)
+	}
+}
+
+func TestCensusesCorrectTheBoundsOfFewSitesWithSeveralHolds(t *testing.T) {
+	const siteCount = 7
+	for seed := range uint64(20) {
+		g, random := newGrid(t, siteCount, model.Policy{}), rand.New(rand.NewPCG(seed, 0))
+		var expected [siteCount]bounds.Bound
+		for id := range model.NodeID(siteCount) {
+			for index, name := range g.cluster.GetSourceNames() {
+				step := bounds.Step{Kilowatts: 1 + random.Uint32N(900_000), Sources: g.cluster.FindSource(name), Last: bounds.Forever}
+				request := model.ProposalRequest{Source: model.Source{DeclaredName: name}, Kilowatts: step.Kilowatts, SlotCount: 9000 * int64(id+1)}
+				if request.HoldsUntilLowered = index > 0; index == 0 {
+					step.Last = g.slot + model.Slot(request.SlotCount) - 1
+				}
+				g.requireNoError(g.setRequest(id, request))
+				expected[id] = expected[id].Join(bounds.NewBound(step))
+			}
+		}
+		g.runSlots(20)
+		for id := range model.NodeID(siteCount) {
+			if actual := g.controllers[0].GetObserved().GetBound(id); actual != expected[id] {
+				t.Fatalf("seed=%d site=%d: bound=%v, expected %v", seed, id, actual, expected[id])
+			}
+		}
 	}
 }

@@ -34,7 +34,7 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 	return submission
 }
 
-// addLowering states the site's holds in offer, if a lowering waits for a census that a disarmed cluster does not take.
+// addLowering states the site's holds in offer, if its bound waits for a census that a disarmed cluster does not take.
 func (r *Registry) addLowering(offer *shedding.Offer) {
 	anchor, cluster := r.observed.GetSlot(), r.observedCluster
 	inherited, isKnown := r.getInheritedBound(cluster, anchor)
@@ -42,10 +42,10 @@ func (r *Registry) addLowering(offer *shedding.Offer) {
 		w := writer.findWrite(anchor)
 		return w != nil && w.isLowering && writer.isOpen(w)
 	})
-	if cluster == nil || !isKnown || !hasOpenLowering {
+	if cluster == nil || !isKnown {
 		return
 	}
-	if offer.AddLowering(cluster, &r.observed, r.config.ID, r.buildStatement(cluster, anchor).Holds.Join(inherited)) {
+	if offer.AddLowering(cluster, &r.observed, r.config.ID, r.buildStatement(cluster, anchor).Holds.Join(inherited), hasOpenLowering) {
 		r.newestStatedAnchor = max(r.newestStatedAnchor, anchor)
 	}
 }

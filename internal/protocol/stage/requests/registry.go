@@ -137,7 +137,7 @@ func (r *Registry) applyRelease() {
 				return w.kilowatts > 0 && (w.first <= r.statedPendingSlot || w.isCovered && w.first <= releaseSlot)
 			}, false)
 		}
-		r.knowsAllHolds = r.knowsAllHolds || r.config.IsAfterStart(r.statedPendingSlot)
+		r.knowsAllHolds = r.knowsAllHolds || r.config.IsAfterStart(releaseSlot)
 	}
 	if r.statedPendingSlot <= releaseSlot {
 		r.statedPendingSlot = 0
