@@ -63,5 +63,6 @@ ends a lease. The lost datagrams were not traced. A longer action delay needs an
 in the third, the poll was late. The timeout allows 300 ms, less than a round trip, so it expired before any certifier's poll was answered.
 Such a site is now unlisted only if a later round inherits the timeout and misses it too, which delays the unlisting of a crashed one by an instance.
 With 40 sites, 0 of 48 runs then fail to recover, against 8 of 24. Outputs still differ for up to 2 s in 21 of 48 runs (7 of 24 before), also without a late fence. That is not traced.
+With 200 sites and the reference loss, 3 of 7 runs still fail the recovery check.
 
 N523 continues in [its own entry](direct-clock-probes.md).
