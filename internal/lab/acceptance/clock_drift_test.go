@@ -19,8 +19,9 @@ func TestDriftOnNarrowLinksSplitsNoValidOutput(t *testing.T) {
 			source.Seed += seedOffset
 			source.Faults[0].DriftPPM *= driftSign
 			summary, err := sim.Run(t.Context(), source, sim.Options{})
-			// A late return after the correcting step is known issue S15.
-			if err != nil && !strings.Contains(err.Error(), "no recovery") {
+			// A late return after the correcting step is known issue S15. The run that showed N523 must have none.
+			isOriginalRun := seedOffset == 0 && driftSign > 0
+			if err != nil && (isOriginalRun || !strings.Contains(err.Error(), "no recovery")) {
 				t.Fatalf("driftSign=%v: %v", driftSign, err)
 			}
 			if summary.ViolationCount > 0 {
