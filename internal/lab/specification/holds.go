@@ -129,8 +129,23 @@ func (m *Model) beginWrites(seen *Observation) {
 		}
 		if !m.cluster.IsMember(id) {
 			if s.allowEnd(m.slot); slices.Contains(m.admission.Removed, id) {
+				m.keepRoundedValue(s)
 				s.endWrites(slotRange{m.slot, m.slot})
 			}
+		}
+	}
+}
+
+// keepRoundedValue precedes the end of the holds of ended. If other sites can have been rounded up to its value,
+// only their census shows that they hold less, as after a withdrawal.
+func (m *Model) keepRoundedValue(ended *site) {
+	kilowatts := ended.getUnretractedKilowatts(0)
+	if kilowatts == 0 {
+		return
+	}
+	for index := range m.sites {
+		if s := &m.sites[index]; s.roundedKilowatts >= kilowatts && len(s.sources) > 0 && m.cluster.IsMember(model.NodeID(index)) {
+			s.sources[0].unretracted.addValue(m.slot, kilowatts)
 		}
 	}
 }
