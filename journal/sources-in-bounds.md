@@ -77,6 +77,7 @@ Larger clusters therefore still need `release --absent`. Two other options were 
 |---|---|---|
 | Campaign seeds 890166 and 890928 | Rounding of the base gave an inheriting site's bound to all holders, with their later expiries. Each further restart inherited it again, so an ended value could stay shed for ever | Rounding leaves the newest census's uncounted sites out, as it does absent ones. Such a census is therefore not omitted while there are many holders |
 | Campaign seed 890566 | `release --absent` began within a restarted site's guard. The site could not tell that it followed the start, and kept inheriting | The completion's slot decides that. The release waits up to 8 slots for such a site |
+| Campaign seed 850256 | A regression. After a release, a hold that was offered without a raise got all declarable sources, so restarted sites waited for sources that never write | It gets the sources in use, as before |
 | A test of seven sites with three holds each | Corrections stopped at 96 bytes, a limit that had assumed one step per site | Up to 16 holders with several holds may use the table's reserve |
 
 Campaign seed 840074 showed an error of the specification. It required a fall in the slot after a holder's removal, although four other sites had been rounded up to that holder's value.

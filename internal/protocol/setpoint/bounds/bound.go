@@ -13,8 +13,10 @@ import (
 const (
 	// Forever is the last slot of a step that does not expire.
 	Forever model.Slot = math.MaxInt64
+	// UnnamedSource owns an unconfirmed hold that was offered without a raise. No restarted site inherits it.
+	UnnamedSource = model.MigratedSource << 1
 	// AnySource contains every source that can own a hold.
-	AnySource = model.AllSources | model.MigratedSource
+	AnySource = model.AllSources | model.MigratedSource | UnnamedSource
 	// MaxSteps is the number of steps of a bound beyond which it is rounded up.
 	MaxSteps = 4
 

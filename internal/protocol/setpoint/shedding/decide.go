@@ -184,7 +184,9 @@ func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evi
 	// A site that has missed a release or a block takes a rewrite for covered, and offers it without a raise.
 	for _, hold := range offer.holds {
 		if s.slot-s.getMinCheckedSlot(hold.Site) < MaxCensusAge && s.GetBound(hold.Site).Kilowatts == 0 {
-			bound := bounds.NewBound(bounds.Step{Kilowatts: hold.Kilowatts, Sources: model.DeclarableSources, Last: Forever})
+			// An offer names no source. One that no site uses may never write, and so must not be inherited.
+			sources := s.GetUsedSources()&^model.MigratedSource | bounds.UnnamedSource
+			bound := bounds.NewBound(bounds.Step{Kilowatts: hold.Kilowatts, Sources: sources, Last: Forever})
 			s.addRaises(cluster, bounds.NewSiteTable(bound, hold.Site), nil)
 		}
 	}

@@ -196,5 +196,6 @@ func (r *Registry) getReplacedHolds(writer *source, slot model.Slot) bounds.Boun
 
 // getSourceBound returns the part of the site's observed bound that can cover a hold of writer.
 func (r *Registry) getSourceBound(writer *source) bounds.Bound {
-	return r.observed.GetBound(r.config.ID).SelectSources(writer.getSourceSet(r.observedCluster) | model.MigratedSource)
+	sources := writer.getSourceSet(r.observedCluster) | model.MigratedSource | bounds.UnnamedSource
+	return r.observed.GetBound(r.config.ID).SelectSources(sources)
 }
