@@ -75,7 +75,26 @@ func loseTestWrite(record *Record, isConfirmed bool) {
 	record.Processes[1].Killed = getTestInstant(-10)
 }
 
+// releaseCutOffTestHold cuts off the site of addTestHold, and ends its hold with release --absent in laterSlot.
+func releaseCutOffTestHold(record *Record) {
+	addTestHold(record, laterSlot-1)
+	addTestFaults(record, faultCut, 500, 4000, 1)
+	record.Commands = []Command{newTestCommand(Command{Kind: commandReleaseAbsent}, laterSlot)}
+}
+
+func TestAbsentReleaseCheckAcceptsAnEndedHold(t *testing.T) {
+	record := newCorrectRecord()
+	releaseCutOffTestHold(record)
+	if report := checkRecord(record); report.comparisons[releaseAbsentCheck] == 0 || len(report.findings[releaseAbsentCheck]) > 0 {
+		t.Errorf("expected comparisons and no finding of %s:\n%s", releaseAbsentCheck.Name, report.formatText(3))
+	}
+}
+
 var badBoundRecords = []badRecord{
+	{"returning site revives a released hold", releaseAbsentCheck, func(r *Record) {
+		releaseCutOffTestHold(r)
+		setTestOutputs(r, laterSlot+6, laterSlot+6, heldKilowatts)
+	}},
 	{"confirmed write is lost", lowerBoundCheck, func(r *Record) { loseTestWrite(r, true) }},
 	{"no confirmation without a fault", proposalAcceptedCheck, func(r *Record) {
 		addIgnoredRequests(r, 1)

@@ -20,16 +20,25 @@ import (
 // clientTimeout exceeds changeLimit, so that a slow change is measured.
 const clientTimeout = 2 * changeLimit
 
-// runClient runs a gridpact command against controller, and decodes its JSON output into reply.
-func (c *cluster) runClient(controller int, reply any, arguments ...string) error {
+// runBinary returns the standard output of a gridpact command.
+func (c *cluster) runBinary(arguments ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), clientTimeout)
 	defer cancel()
 	var errorOutput bytes.Buffer
-	command := exec.CommandContext(ctx, c.options.binary, append(arguments, "--json", "--address", c.getNode(controller).url)...)
+	command := exec.CommandContext(ctx, c.options.binary, arguments...)
 	command.Stderr = &errorOutput
 	output, err := command.Output()
 	if err != nil {
-		return fmt.Errorf("gridpact %s at controller %d: %w: %s", strings.Join(arguments, " "), controller, err, bytes.TrimSpace(errorOutput.Bytes()))
+		return nil, fmt.Errorf("gridpact %s: %w: %s", strings.Join(arguments, " "), err, bytes.TrimSpace(errorOutput.Bytes()))
+	}
+	return output, nil
+}
+
+// runClient runs a gridpact command against controller, and decodes its JSON output into reply.
+func (c *cluster) runClient(controller int, reply any, arguments ...string) error {
+	output, err := c.runBinary(append(arguments, "--json", "--address", c.getNode(controller).url)...)
+	if err != nil {
+		return err
 	}
 	return json.Unmarshal(output, reply)
 }
@@ -132,10 +141,14 @@ func (c *cluster) applyFile(kind ChangeKind, file clusterFile, origins ...int) C
 		change.Failure = err.Error()
 	}
 	change.Received, change.EpochNumber, change.StartSlot = getNow(), reply.Number, reply.StartSlot
+	c.addChange(change)
+	return change
+}
+
+func (c *cluster) addChange(change Change) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.record.Changes = append(c.record.Changes, change)
-	return change
 }
 
 // changeConfiguration applies a file that must come into force.

@@ -35,7 +35,8 @@ func (c *checker) classifyCommand(command Command, proposal *request) (mayEnd, m
 	for slot := period.first; slot <= period.last && !isAbsent; slot++ {
 		isAbsent = c.isCountedOut(process.Controller, slot)
 	}
-	mustEnd = process.Exited < command.Sent
+	mustEnd = process.Exited < command.Sent ||
+		c.hasFaultThroughout(process.Controller, interval{command.Sent - recoveryLimit, command.Received}, faultCut)
 	return isAbsent || mustEnd, mustEnd
 }
 
@@ -89,6 +90,41 @@ func (c *checker) checkCommands() {
 		if !c.verify(commandReplyCheck, hasSlot && (command.ExpectedStatus == anyStatus || command.ExpectedStatus == command.StatusCode)) {
 			c.addFinding(commandReplyCheck, getSlot(command.Received), "controller %d answered %s at %s with status %d and slot %d, expected status %d",
 				command.Controller, command.Kind, formatTime(command.Sent), command.StatusCode, command.Slot, command.ExpectedStatus)
+		}
+	}
+}
+
+// checkAbsentReleases checks that no value which a release --absent had to end is the output from the command's slot on.
+// It leaves a value to the bounds if several requests have it, or if rounding can have put it into another site's bound.
+func (c *checker) checkAbsentReleases(requests []*request) {
+	requestCounts := map[int64]int{}
+	for _, sent := range requests {
+		requestCounts[sent.SetpointKilowatts]++
+	}
+	for _, command := range c.Commands {
+		if command.Kind != commandReleaseAbsent || command.Slot == 0 {
+			continue
+		}
+		period := interval{c.getPeriodBetweenReleases(command.Sent).start, command.Sent}
+		for _, sent := range requests {
+			isIdentifiable := sent.SetpointKilowatts > 0 && requestCounts[sent.SetpointKilowatts] == 1
+			if !isIdentifiable || sent.Sent < period.start || sent.Received > period.end {
+				continue
+			}
+			_, mustEnd := c.classifyCommand(command, sent)
+			if carriers, _ := c.listCarriers(sent, requests); mustEnd && len(carriers) == 1 {
+				c.checkReleasedRequest(sent, command.Slot)
+			}
+		}
+	}
+}
+
+func (c *checker) checkReleasedRequest(released *request, releaseSlot Slot) {
+	for slot := releaseSlot; slot <= getSlot(c.End); slot++ {
+		if c.appliedAt[slot] != 0 && !c.verify(releaseAbsentCheck, c.outputs[slot] != released.SetpointKilowatts) {
+			c.addFinding(releaseAbsentCheck, slot,
+				"the output is %d kW, a request of controller %d that release --absent ended in slot %d",
+				c.outputs[slot], released.process.Controller, releaseSlot)
 		}
 	}
 }

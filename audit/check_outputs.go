@@ -87,7 +87,7 @@ func (c *checker) indexActionDelays() {
 	for _, process := range c.Processes {
 		for _, status := range process.Statuses {
 			if slot := getSlot(status.Received); status.ActionDelay != 0 && (status.Live || status.NewestDecided+status.ActionDelay >= slot) {
-				reported[slot] = mergeDelays(reported[slot], slotRange{status.ActionDelay, status.ActionDelay})
+				reported[slot] = mergeRanges(reported[slot], slotRange{status.ActionDelay, status.ActionDelay})
 			}
 		}
 	}
@@ -96,7 +96,7 @@ func (c *checker) indexActionDelays() {
 	for index, reportSlot := range slots {
 		delays := reported[reportSlot]
 		for slot := slots[max(0, index-1)] - delays.last; slot <= slots[min(index+1, len(slots)-1)]+delays.last; slot++ {
-			c.actionDelays[slot] = mergeDelays(c.actionDelays[slot], delays)
+			c.actionDelays[slot] = mergeRanges(c.actionDelays[slot], delays)
 		}
 	}
 	for _, slot := range c.listSlots() {
@@ -104,8 +104,8 @@ func (c *checker) indexActionDelays() {
 	}
 }
 
-// mergeDelays accepts the zero value for known.
-func mergeDelays(known, added slotRange) slotRange {
+// mergeRanges accepts the zero value for known.
+func mergeRanges(known, added slotRange) slotRange {
 	return slotRange{min(cmp.Or(known.first, added.first), added.first), max(known.last, added.last)}
 }
 

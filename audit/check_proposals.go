@@ -11,6 +11,8 @@ type request struct {
 	process *Process
 	// lead is 1 on a slow link, whose cut-off precedes the start of the slot, and otherwise 0.
 	lead Slot
+	// strideDelay is how many slots a stride can put between the cut-off and the first slot.
+	strideDelay Slot
 	// uncertainty is how many slots later than FirstSlot to LastSlot the range of a Modbus or unconfirmed write can be.
 	uncertainty Slot
 	// next is the source's next request, possibly to a later process, or nil.
@@ -36,6 +38,7 @@ func (c *checker) listRequests() (requests []*request) {
 			process := c.Processes[processIndex]
 			for _, proposal := range process.Proposals {
 				added := &request{Proposal: proposal, process: process}
+				added.strideDelay = c.getStrides(interval{proposal.Sent, proposal.Received}).last - 1
 				if c.hasSlowLink(process, proposal.Sent) {
 					added.lead = 1
 				}
@@ -43,7 +46,7 @@ func (c *checker) listRequests() (requests []*request) {
 					tolerance := c.getClockTolerance(process.Controller, interval{proposal.Sent, proposal.Received})
 					shift := getSlot(proposal.Sent) - getSlot(proposal.Sent-tolerance)
 					added.FirstSlot, added.LastSlot = added.FirstSlot-shift, added.LastSlot-shift
-					added.uncertainty = getSlot(proposal.Received+tolerance) - getSlot(proposal.Sent-tolerance) + added.lead
+					added.uncertainty = getSlot(proposal.Received+tolerance) - getSlot(proposal.Sent-tolerance) + added.lead + added.strideDelay
 				}
 				if previous := newest[proposal.Modbus]; previous != nil {
 					previous.next = added
@@ -134,7 +137,8 @@ func (c *checker) checkProposalReply(sent *request) {
 		cutOff, hasSlotCount = sent.LastSlot+1, true
 	}
 	tolerance := c.getClockTolerance(controller, interval{sent.Sent, sent.Received})
-	isNextCutOff := cutOff > getSlot(sent.Sent-tolerance) && cutOff <= getSlot(sent.Received+tolerance)+1+sent.lead
+	latest := getSlot(sent.Received+tolerance) + 1 + sent.lead + sent.strideDelay
+	isNextCutOff := cutOff > getSlot(sent.Sent-tolerance) && cutOff <= latest-latest%(sent.strideDelay+1)
 	if !c.verify(proposalReplyCheck, isNextCutOff && hasSlotCount) {
 		c.addFinding(proposalReplyCheck, getSlot(sent.Sent), "controller %d answered a request from %s to %s for %d slots with slots %d to %d",
 			controller, formatTime(sent.Sent), formatTime(sent.Received), sent.SlotCount, sent.FirstSlot, sent.LastSlot)

@@ -20,6 +20,7 @@ func (c *checker) checkReplies() {
 		c.checkProbes(badRequestCheck, process, process.BadRequests)
 		c.checkProbes(mistakeCheck, process, process.Mistakes)
 		c.checkProbes(operationCheck, process, process.Operations)
+		c.checkProbes(revokedKeyCheck, process, process.Revocations)
 		c.checkProbes(eventResumeCheck, process, process.Resumptions)
 	}
 }

@@ -68,6 +68,12 @@ func (c *checker) checkValidRead(read validRead, firstReads map[Slot]validRead) 
 // isDueOutput reports whether the newest slot that is due during slot leaves the output at kilowatts.
 func (c *checker) isDueOutput(slot Slot, kilowatts int64) bool {
 	delays := c.getActionDelays(slot)
+	// After a rise of the action delay, the newest due slot can be one that was applied under the previous delay.
+	for newer := slot - 1; newer > slot-delays.first; newer-- {
+		if at := c.appliedAt[newer]; at != 0 && at < slot.getStart() && newer+c.getActionDelays(newer).first <= slot {
+			return c.outputs[newer] == kilowatts
+		}
+	}
 	for delay := delays.first; delay <= delays.last; delay++ {
 		if output, found := c.getOutputAfter(slot - delay); found && output == kilowatts {
 			return true

@@ -56,6 +56,8 @@ type checker struct {
 	appliedAt map[Slot]Instant
 	// actionDelays has the range of action_delay_slots that controllers reported around each slot.
 	actionDelays map[Slot]slotRange
+	// strides has the range of stride_slots that controllers reported in each slot.
+	strides map[Slot]slotRange
 	// lastBoundSlots caches the results of getLastBoundSlot.
 	lastBoundSlots map[*request]Slot
 }
@@ -81,6 +83,7 @@ func checkRecord(record *Record) *Report {
 	c.checkOutcomes()
 	c.indexOutputs()
 	c.indexActionDelays()
+	c.indexStrides()
 	c.marks = c.groupMarks()
 	c.checkOutputsReachSetpoints()
 	requests := c.listRequests()
@@ -90,6 +93,8 @@ func checkRecord(record *Record) *Report {
 	c.checkBounds(requests, standing)
 	c.checkShedTime(standing)
 	c.checkCommands()
+	c.checkAbsentReleases(requests)
+	c.checkStrides(requests, standing)
 	c.checkChanges()
 	c.checkStoredOutcomes()
 	c.checkMarks()

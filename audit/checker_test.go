@@ -163,6 +163,9 @@ var badRecords = []badRecord{
 	{"edited cluster file accepted", mistakeCheck, func(r *Record) {
 		r.Processes[1].Mistakes = []Probe{{Expected: "exit status 2", Actual: "signal: killed"}}
 	}},
+	{"request succeeds with a revoked key", revokedKeyCheck, func(r *Record) {
+		r.Processes[1].Revocations = []Probe{{Expected: "success=false", Actual: "success=true"}}
+	}},
 	{"valid while not armed", statusFieldsCheck, func(r *Record) {
 		getTestStatus(r.Processes[1]).Armed, getTestStatus(r.Processes[1]).HasReason = false, true
 	}},
@@ -198,7 +201,7 @@ var badRecords = []badRecord{
 
 func TestChecksRejectBadRecords(t *testing.T) {
 	tested := map[Check]bool{}
-	for _, test := range slices.Concat(badRecords, badOutputRecords, badBoundRecords, badChangeRecords) {
+	for _, test := range slices.Concat(badRecords, badOutputRecords, badBoundRecords, badChangeRecords, badStrideRecords) {
 		tested[test.expected] = true
 		t.Run(test.name, func(t *testing.T) {
 			record := newCorrectRecord()

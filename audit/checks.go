@@ -71,6 +71,12 @@ var (
 	epochAgreementCheck   = Check{"epoch-agreement", never}
 	outOfServiceCheck     = Check{"out-of-service", never}
 	operationCheck        = Check{"operation-status", alarmLagLimit}
+	releaseAbsentCheck    = Check{"release-absent", never}
+	revokedKeyCheck       = Check{"revoked-key", never}
+	strideSlotsCheck      = Check{"stride-slots", never}
+	strideProposalCheck   = Check{"stride-proposal", recoveryLagLimit}
+	strideCountsCheck     = Check{"stride-counts", recoveryLagLimit}
+	strideEndCheck        = Check{"stride-end", alarmLagLimit}
 
 	allChecks = []Check{
 		recordCompleteCheck, agreementCheck, validityCheck, proposalReplyCheck, keptDiskCheck, durabilityCheck,
@@ -82,6 +88,7 @@ var (
 		highestCheck, stragglersCheck, healthyIncludedCheck, restartTimeCheck, repairTimeCheck, slowdownEndCheck, historyFilledCheck,
 		armedCurrentCheck, lowerBoundCheck, upperBoundCheck, shedTimeCheck, holdEndCheck, catchUpCheck, validInTimeCheck, commandReplyCheck, proposalAcceptedCheck,
 		changeReplyCheck, changeTimeCheck, epochOriginCheck, epochAgreementCheck, outOfServiceCheck, operationCheck,
+		releaseAbsentCheck, revokedKeyCheck, strideSlotsCheck, strideProposalCheck, strideCountsCheck, strideEndCheck,
 	}
 )
 

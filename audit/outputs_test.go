@@ -35,10 +35,14 @@ func setTestOutputs(record *Record, first, last Slot, kilowatts int64) {
 	}
 }
 
-func setTestOutcome(record *Record, outcome Outcome) {
+func setTestOutcome(record *Record, outcome Outcome) { setSlotOutcome(record, testSlot, outcome) }
+
+func setSlotOutcome(record *Record, slot Slot, outcome Outcome) {
+	isOutcome := func(event Event) bool { return event.Type == eventOutcome && event.Slot == slot }
 	for _, process := range record.Processes {
-		getTestEvent(process, eventOutcome, 0).Outcome = outcome
-		getTestRead(process).Outcome, getTestRead(process).HasSetpoint = outcome, outcome.Decided
+		process.Events[slices.IndexFunc(process.Events, isOutcome)].Outcome = outcome
+		read := &process.Reads[slot-firstTestSlot]
+		read.Outcome, read.HasSetpoint = outcome, outcome.Decided
 	}
 }
 
@@ -196,4 +200,18 @@ func TestOutputChecksAcceptCorrectRecords(t *testing.T) {
 			r.Processes[0].Proposals = slices.Insert(r.Processes[0].Proposals, int(testSlot-firstTestSlot)+1, newTestProposal(testSlot, 0, true))
 		},
 	})
+}
+
+func TestAppliedSlotStaysDueWhenTheActionDelayRises(t *testing.T) {
+	c := checker{
+		Record:       &Record{Start: firstTestSlot.getStart()},
+		outputs:      map[Slot]int64{testSlot - 4: 100, testSlot: 200},
+		appliedAt:    map[Slot]Instant{testSlot: (testSlot + 1).getStart()},
+		actionDelays: map[Slot]slotRange{testSlot + 7: {11, 11}},
+	}
+	for kilowatts, expected := range map[int64]bool{100: false, 200: true} {
+		if actual := c.isDueOutput(testSlot+7, kilowatts); actual != expected {
+			t.Errorf("isDueOutput(%d kW)=%t, expected %t", kilowatts, actual, expected)
+		}
+	}
 }

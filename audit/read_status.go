@@ -26,6 +26,7 @@ func (n *node) getStatus() *Status {
 		Reason      string
 		Epoch       int
 		ActionDelay Slot `json:"action_delay_slots"`
+		Stride      Slot `json:"stride_slots"`
 		Link        struct{ Declared, Scheduled json.RawMessage }
 		Counters    struct {
 			SentDatagrams int64 `json:"sent_datagrams"`
@@ -46,7 +47,7 @@ func (n *node) getStatus() *Status {
 	status := &Status{
 		Source: sourceStatus, Earliest: sent, Received: getNow(), Slot: reply.Slot, Live: reply.Live, HasReason: reply.Reason != "",
 		Valid: reply.Output.Valid, NewestDecided: reply.NewestDecided, OutputSlot: reply.Output.Slot, OutputDepth: reply.Output.Depth,
-		SentDatagrams: reply.Counters.SentDatagrams, Epoch: reply.Epoch,
+		SentDatagrams: reply.Counters.SentDatagrams, Epoch: reply.Epoch, Stride: reply.Stride,
 	}
 	// A release without these fields acts whenever it is live, at the first boundary.
 	status.Armed, status.ActionDelay = reply.Live, max(1, reply.ActionDelay)

@@ -21,7 +21,7 @@ type Slot int64
 const (
 	slotLength     = 250 * time.Millisecond
 	knowledgeDepth = 2
-	recordVersion  = 6
+	recordVersion  = 7
 	never          = Instant(math.MaxInt64 / 2) // Halved so that adding a duration cannot overflow.
 	noProcess      = -1
 )
@@ -102,7 +102,7 @@ type Process struct {
 	// RefusedProposals were answered with "nothing changed", and Proposals are all others.
 	Proposals, RefusedProposals []Proposal
 	// BadRequests, Resumptions, Mistakes and Operations have the requests whose replies the documentation fixes.
-	BadRequests, Resumptions, Mistakes, Operations []Probe
+	BadRequests, Resumptions, Mistakes, Operations, Revocations []Probe
 }
 
 // getLastEventTime returns Started if the process sent no event.
@@ -167,6 +167,7 @@ type Status struct {
 	// IsSlowed means that the cluster schedules the controller's link as slower than declared.
 	IsSlowed      bool
 	ActionDelay   Slot
+	Stride        Slot
 	NewestDecided Slot
 	ValidUntil    Instant
 	SentDatagrams int64
@@ -224,6 +225,8 @@ const (
 	// faultInboundCut drops only theirs, so the controller's proposals still arrive.
 	faultInboundCut FaultKind = "inbound cut"
 	faultSlow       FaultKind = "slow"
+	// faultStride is the part of an overload from the repair of the links until the end of its stride.
+	faultStride FaultKind = "stride"
 	// faultClock is an offset above clockAllowance.
 	faultClock     FaultKind = "clock"
 	faultDuplicate FaultKind = "duplicate"

@@ -6,7 +6,7 @@ import (
 )
 
 func TestOmittingTimingChecksKeepsEveryOtherFailure(t *testing.T) {
-	for maxLagLimit, expectedCount := range map[time.Duration]int{roundLagLimit: 8, alarmLagLimit: 20} {
+	for maxLagLimit, expectedCount := range map[time.Duration]int{roundLagLimit: 8, alarmLagLimit: 23} {
 		omittedCount := 0
 		for _, check := range allChecks {
 			report := checkRecord(newCorrectRecord())

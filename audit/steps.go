@@ -43,6 +43,7 @@ var faultSteps = map[string]faultStep{
 
 	"late-certificates":  {scopeAny, (*injector).delayCertificates},
 	"slow-links":         {scopeAny, (*injector).slowDownLinks},
+	"stride":             {scopeUnconfirmed, (*injector).causeStride},
 	"one-way-cuts":       {scopeAny, (*injector).cutOneWay},
 	"partition-minority": {scopeAny, func(i *injector) { i.partitionCluster(i.options.maxFaults) }},
 	"partition-halves":   {scopeAny, func(i *injector) { i.partitionCluster(i.options.controllerCount / 2) }},
@@ -76,6 +77,7 @@ var faultSteps = map[string]faultStep{
 	"destroyed-site":    {scopeUnconfirmed, (*injector).destroySiteAfterWrites},
 	"inherited-hold":    {scopeUnconfirmed, (*injector).writeZeroBesideInheritedHold},
 	"release-absent":    {scopeUnconfirmed, (*injector).releaseDeadHolder},
+	"release-cut-off":   {scopeUnconfirmed, (*injector).releaseCutOffHolder},
 	"unconfirmed-write": {scopeUnconfirmed, (*injector).writeWithoutUplink},
 	"misfire":           {scopeConfirmed, (*injector).misfireAfterEvent},
 	"block-absent-site": {scopeUnconfirmed, (*injector).blockAbsentSite},
@@ -87,6 +89,8 @@ var faultSteps = map[string]faultStep{
 
 	"add-sites":             {scopeChanging, (*injector).addSites},
 	"remove-sites":          {scopeChanging, (*injector).removeSites},
+	"replace-key":           {scopeChanging, (*injector).replaceSiteKeys},
+	"revoke-site":           {scopeChanging, (*injector).revokeSite},
 	"replace-committee":     {scopeChanging, (*injector).replaceCommittee},
 	"raise-max-faults":      {scopeChanging, (*injector).raiseMaxFaults},
 	"restart-during-change": {scopeChanging, (*injector).restartDuringChange},

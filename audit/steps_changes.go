@@ -60,7 +60,8 @@ func (i *injector) addSites() {
 	origin, added := sites[1], idRange{i.options.controllerCount, i.options.controllerCount + i.getSitesPerChange() - 1}.listControllers()
 	file, _ := i.showConfiguration(origin)
 	for index, controller := range added {
-		file += clusterFile(fmt.Sprintf("  - {id: %d, name: site-%[1]d, address: '127.0.0.1:%d', zone: zone-%d}\n", controller, basePort+controller, index))
+		file += clusterFile(fmt.Sprintf("  - {id: %d, name: site-%[1]d, address: '127.0.0.1:%d', public_key: %s, zone: zone-%d}\n",
+			controller, basePort+controller, i.generateSiteKey(controller), index))
 	}
 	startSites := func(controllers []int, file clusterFile) {
 		path := i.saveFile(file)
@@ -95,12 +96,7 @@ func (i *injector) removeSites() {
 	defer i.holdDuringStages(remaining)()
 	i.submitProposal(removed[1], Proposal{SetpointKilowatts: stageKilowatts * 5 / 2, Modbus: true})
 	outdated, _ := i.showConfiguration(remaining)
-	file := outdated.omitCommittee()
-	for _, controller := range removed {
-		file = file.replaceLine(fmt.Sprintf("- {id: %d,", controller), "")
-		i.addAbsence(Fault{Controller: controller, Kind: absenceRemoval, Start: getNow(), End: never})
-	}
-	i.applyFile(changeRequired, file, removed[2])
+	i.applyFile(changeRequired, i.beginRemoval(outdated, removed), removed[2])
 	i.proposeRepeatedly(removed[:3], 2*slotLength)
 	i.recordNewEpochs(remaining)
 	i.killNodes(removed[:2])
@@ -109,6 +105,15 @@ func (i *injector) removeSites() {
 	i.applyFile(changeMistaken, outdated, remaining)
 	i.proposeRepeatedly(removed[:3], 3*time.Second)
 	i.killNodes(removed)
+}
+
+// beginRemoval records the absences of removed, and returns file without those sites.
+func (i *injector) beginRemoval(file clusterFile, removed []int) clusterFile {
+	for _, controller := range removed {
+		file = file.replaceLine(fmt.Sprintf("- {id: %d,", controller), "")
+		i.addAbsence(Fault{Controller: controller, Kind: absenceRemoval, Start: getNow(), End: never})
+	}
+	return file.omitCommittee()
 }
 
 // drawCommittee returns a committee of the size of epoch's, with as few of its acceptors as possible.

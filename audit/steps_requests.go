@@ -128,6 +128,26 @@ func (i *injector) releaseDeadHolder() {
 	i.releaseHolds(other)
 }
 
+// releaseCutOffHolder ends the holds of a site that is cut off, and so misses the command. They must stay ended after
+// its return, also when the lower hold of a running site ends.
+func (i *injector) releaseCutOffHolder() {
+	defer i.setLoadPattern(patternNone)()
+	holders, other := i.drawHolders(2)
+	cutOff, running := holders[0], holders[1]
+	i.confirmProposal(running, Proposal{SetpointKilowatts: i.createSetpoint(60), Modbus: true})
+	i.confirmProposal(cutOff, Proposal{SetpointKilowatts: i.createSetpoint(70), Modbus: true})
+	i.establishOutput(cutOff, Proposal{SetpointKilowatts: i.createSetpoint(80), SlotCount: daySlots})
+	i.runImpaired(faultCut, newCut(idRange{cutOff, cutOff}), func() {
+		time.Sleep(stepInterval)
+		i.runCommand(Command{Kind: commandReleaseAbsent, Controller: other})
+		time.Sleep(time.Second)
+	})
+	time.Sleep(3 * time.Second)
+	i.submitProposal(running, Proposal{Modbus: true})
+	time.Sleep(observationLength)
+	i.releaseHolds(other)
+}
+
 // writeWithoutUplink writes over each interface just after the site has become unable to send.
 func (i *injector) writeWithoutUplink() {
 	defer i.setLoadPattern(patternNone)()

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+// strideLimit is the documented 12 s until a stride falls, and 4 s until every controller has that roster.
+const strideLimit = 16 * time.Second
+
+func (c *checker) indexStrides() {
+	c.strides = map[Slot]slotRange{}
+	for _, process := range c.Processes {
+		for _, status := range process.Statuses {
+			if slot := getSlot(status.Received); status.Stride != 0 {
+				c.strides[slot] = mergeRanges(c.strides[slot], slotRange{status.Stride, status.Stride})
+			}
+		}
+	}
+}
+
+// getStrides returns the lowest and the highest stride that controllers reported within recoveryLimit of period.
+func (c *checker) getStrides(period interval) (strides slotRange) {
+	for slot := getSlot(period.start) - recoverySlots; slot <= getSlot(period.end)+recoverySlots; slot++ {
+		if reported, found := c.strides[slot]; found {
+			strides = mergeRanges(strides, reported)
+		}
+	}
+	return slotRange{max(1, strides.first), max(1, strides.last)}
+}
+
+// getStableStride returns the stride that all controllers reported within recoveryLimit of slot, or 0 if they differ.
+func (c *checker) getStableStride(slot Slot) Slot {
+	if strides := c.getStrides(interval{slot.getStart(), slot.getStart()}); strides.first == strides.last {
+		return strides.first
+	}
+	return 0
+}
+
+// checkStrides checks the slots and the proposals under a stable stride, and that each stride ends.
+func (c *checker) checkStrides(requests []*request, standing map[Slot][]standingProposal) {
+	hasCompleteCounts := map[Slot]bool{}
+	for _, process := range c.Processes {
+		for _, read := range process.Reads {
+			hasCompleteCounts[read.Slot] = hasCompleteCounts[read.Slot] || read.Counts.Complete
+		}
+	}
+	for _, slot := range c.listSlots() {
+		c.checkStrideEnd(slot)
+		stride := c.getStableStride(slot)
+		if stride <= 1 {
+			continue
+		}
+		if slot%stride != 0 && !c.verify(strideSlotsCheck, c.outcomes[slot].Refused) {
+			c.addFinding(strideSlotsCheck, slot, "outcome %+v at stride_slots=%d, expected refused", c.outcomes[slot], stride)
+		}
+		// The acknowledgements of the next instance carry the counts. counts-kernel compares their values.
+		// An instance that a later one has overtaken has no output, and gets its mark from that one.
+		_, isAcknowledged := c.outputs[slot-slot%stride+stride]
+		if isAcknowledged && !c.verify(strideCountsCheck, hasCompleteCounts[slot]) {
+			c.addFinding(strideCountsCheck, slot, "no controller has complete counts at stride_slots=%d", stride)
+		}
+	}
+	for _, sent := range requests {
+		// Only these replies name a first slot.
+		if sent.isConfirmed() && !sent.Modbus && !sent.Withdrawal {
+			c.checkStrideProposal(sent, standing[sent.FirstSlot])
+		}
+	}
+}
+
+func (c *checker) checkStrideProposal(sent *request, standing []standingProposal) {
+	slot, controller := sent.FirstSlot, sent.process.Controller
+	stride := c.getStableStride(slot)
+	if stride <= 1 {
+		return
+	}
+	if !c.verify(strideSlotsCheck, slot%stride == 0) {
+		c.addFinding(strideSlotsCheck, slot, "controller %d named it as first_slot at stride_slots=%d", controller, stride)
+	}
+	isCertain := slices.Contains(standing, standingProposal{sent, true})
+	if !isCertain || c.getConfirmationCount(slot) > 1 {
+		return
+	}
+	// A later slot can be due first if the action delay falls.
+	isApplied, delays := c.appliedAt[slot] != 0, c.getActionDelays(slot)
+	if !c.verify(strideProposalCheck, c.outputs[slot] >= sent.SetpointKilowatts && (isApplied || delays.first < delays.last)) {
+		c.addFinding(strideProposalCheck, slot, "controller %d named it as first_slot of %d kW; output=%d kW, applied=%t",
+			controller, sent.SetpointKilowatts, c.outputs[slot], isApplied)
+	}
+}
+
+// checkStrideEnd takes the stride at the start of the run for the minimum that the declared links need.
+func (c *checker) checkStrideEnd(slot Slot) {
+	actual, expected := c.strides[slot].last, c.getStrides(interval{c.Start, c.Start}).first
+	period := interval{slot.getStart() - strideLimit, (slot + 1).getStart()}
+	hasCause := slices.ContainsFunc(c.Faults, func(fault Fault) bool {
+		return fault.Kind != faultStride && period.overlaps(interval{fault.Start, fault.End})
+	})
+	if actual > expected && !c.verify(strideEndCheck, hasCause) {
+		c.addFinding(strideEndCheck, slot, "stride_slots=%d after %v without a fault, expected %d", actual, strideLimit, expected)
+	}
+}
