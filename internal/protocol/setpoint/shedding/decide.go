@@ -49,6 +49,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 		s.renumberSources(base.Cluster, cmp.Or(base.NextCluster, cluster), &offer)
 	}
 	offer.raises.setTable(offer.raises.table.RemoveSites(ended))
+	offer.removeRequests(func(r Request) bool { return r.IsStanding && ended.GetBound(r.Site) != bounds.Bound{} })
 	commandKind := s.applyOldestCommand(cluster, offer.commands, evidence.MarkedSlot)
 	if s.releaseSlot == slot {
 		offer.removePositiveRequests()
