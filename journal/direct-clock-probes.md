@@ -25,7 +25,15 @@ Each refuting sample pays for two more probes. So sampling dies out unless over 
 Rejected by argument: the reply's datagram timestamp as the sample, because it includes an estimate of the sender's queue; and invalidating the
 output by one-way timestamps, which cannot prove that a clock is fast.
 
-## Left
+## Acceptors with the same drift
 
-In the remaining run, an acceptor's first two checks went to acceptors with the same drift, and its output changed 3 ms earlier than the checker allows.
-Direct probes after every check would cover that, but add probes under overload. That was not tried.
+Two samples from such acceptors end the sampling, and a check that reaches one does not start it. The next check is up to a second away.
+
+| Fast clocks | Runs with a split |
+|---|--:|
+| The changes above | 5 of 600 |
+| An acceptor samples after any check, while timestamps are implausible and the cluster is not stalled | 2 of 1,000 |
+| For 6 s after a contradicting reply, each implausible timestamp restarts the sampling | 2 of 1,500 |
+| Both, as built | 0 of 1,500 |
+
+Two of the last 1,500 runs still fail another check, without a violation. A delay alone contradicts no clock, so the second rule adds no probes under overload.

@@ -48,6 +48,8 @@ type attempts struct {
 	// implausibleTimestampCount rises with each decision whose age does not fit the schedule, and is halved by any other.
 	implausibleTimestampCount int
 	isCheckPending            bool
+	// suspectUntil is the monotonic time at which the last reply that contradicted the wall clock expires.
+	suspectUntil time.Duration
 	// decisionOffset is the last decision's timestamp minus the monotonic time at which it was processed, or 0 before the first.
 	decisionOffset time.Duration
 	// targets holds the other acceptors in a random order, and targetIndex the position of the last one chosen.
@@ -271,6 +273,10 @@ func (s *Synchronizer) ObserveTimestamp(sentAt time.Duration) {
 		s.implausibleTimestampCount /= 2
 	}
 	s.isCheckPending = s.isCheckPending || isFromFuture || s.implausibleTimestampCount >= implausibleTimestampLimit
+	// Acceptors with the same drift can have ended the sampling. The next check would be up to a second away.
+	if (isFromFuture || isTooOld) && s.ctx.Instant.Monotonic < s.suspectUntil {
+		s.startDirectProbes()
+	}
 	s.decisionOffset = sentAt - s.ctx.Instant.Monotonic
 	s.UpdateLeaseFrame()
 }

@@ -253,8 +253,12 @@ func (s *Synchronizer) recordSample(from model.NodeID, answer sample) {
 		read.members[index].hasWrongClock, s.WrongClocks = true, append(s.WrongClocks, from)
 	}
 	// The answer to a check shows that one of the two clocks is wrong, and only a read shows which.
-	if answer.sentAt == s.probedAt && answer.hasClock && !answer.interval.Widen(timeconst.ClockTolerance).Contains(s.ctx.Now-now.Monotonic) {
+	isCheck := answer.sentAt == s.probedAt
+	if isCheck && answer.hasClock && !answer.interval.Widen(timeconst.ClockTolerance).Contains(s.ctx.Now-now.Monotonic) {
 		s.startOwnRead()
+		s.startDirectProbes()
+	} else if isCheck && s.implausibleTimestampCount > 0 && !s.schedule.IsStalled() {
+		// The acceptor that agrees can have the same drift.
 		s.startDirectProbes()
 	}
 	s.continueRead(s.getProbeInterval())

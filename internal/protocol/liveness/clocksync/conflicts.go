@@ -47,7 +47,7 @@ func (s *Synchronizer) recordConflict(source *member, reading clock.Frame) bool 
 	if !reading.Refutes(now, timeconst.ClockTolerance) || s.hasStepped(now) {
 		return false
 	}
-	source.conflict = reading
+	source.conflict, s.suspectUntil = reading, now.Monotonic+conflictValidity
 	s.implausibleTimestampCount, s.isCheckPending = implausibleTimestampLimit, true
 	if s.isRefutedByCommittee(conflictValidity) {
 		s.replaceReference(reading)
@@ -66,6 +66,7 @@ func (s *Synchronizer) ObserveReplyTimestamp(reply *wire.ProbeReply, timestamp t
 	now, remote := s.ctx.Instant, clock.Interval{Low: timestamp, High: timestamp + wire.TimestampUnit}
 	interval := clock.Measure(remote, sentAt+reply.Hold, now.Monotonic)
 	if !interval.Widen(timeconst.ClockTolerance).Contains(now.Wall - now.Monotonic) {
+		s.suspectUntil = now.Monotonic + conflictValidity
 		s.startDirectProbes()
 	}
 }

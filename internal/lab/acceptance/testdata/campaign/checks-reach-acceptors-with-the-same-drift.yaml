@@ -1,5 +1,5 @@
-# N523: had the valid output
-name: acceptors-drift-together
+# The first two checks of a drifting acceptor go to acceptors with the same drift.
+name: checks-reach-acceptors-with-the-same-drift
 controllers: 12
 max_faults: 3
 zones: 3
