@@ -92,6 +92,7 @@ type Link struct {
 	LossPercent        float64 `json:"loss_percent"`
 	BudgetPerSlot      int     `json:"budget_per_slot"`
 	OverheadBytes      int     `json:"overhead_bytes"`
+	IsMetered          bool    `json:"metered,omitempty"`
 }
 
 // MeasuredLink holds what a controller has measured. A value is nil before its first measurement.

@@ -184,7 +184,8 @@ func convertLinkStatus(link model.LinkStatus) client.LinkStatus {
 
 func convertLink(link model.Link) client.Link {
 	return client.Link{
-		RateKbitPerSecond: link.RateKbitPerSecond, LossPercent: link.LossPercent, BudgetPerSlot: link.BudgetPerSlot, OverheadBytes: link.OverheadBytes,
+		RateKbitPerSecond: link.RateKbitPerSecond, LossPercent: link.LossPercent, BudgetPerSlot: link.BudgetPerSlot,
+		OverheadBytes: link.OverheadBytes, IsMetered: link.IsMetered,
 		DelayMilliseconds: convertToTruncatedMilliseconds(link.Delay), JitterMilliseconds: convertToTruncatedMilliseconds(link.Jitter),
 	}
 }

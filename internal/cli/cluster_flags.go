@@ -28,7 +28,7 @@ func (f *ClusterFlags) BuildScenario(command *cobra.Command) (*scenario.Scenario
 	source.Depth, source.Zones = f.Depth, min(scenario.ReferenceZones, f.ControllerCount)
 	source.Link = scenario.Link{
 		RateKbitPerSecond: &link.rateKbitPerSecond, DelayMs: &link.delayMs, JitterMs: &link.jitterMs, LossPercent: &link.lossPercent,
-		BudgetPerSlot: &link.budgetPerSlot, OverheadBytes: &link.overheadBytes,
+		BudgetPerSlot: &link.budgetPerSlot, OverheadBytes: &link.overheadBytes, IsMetered: &link.isMetered,
 	}
 	return source, source.Validate()
 }

@@ -12,6 +12,7 @@ import (
 type LinkFlags struct {
 	rateKbitPerSecond, delayMs, jitterMs, lossPercent float64
 	budgetPerSlot, overheadBytes                      int
+	isMetered                                         bool
 }
 
 // RegisterFlags adds the flags to command.
@@ -23,6 +24,7 @@ func (f *LinkFlags) RegisterFlags(command *cobra.Command) {
 	flags.Float64Var(&f.lossPercent, "loss-percent", link.LossPercent, "datagrams lost")
 	flags.IntVar(&f.budgetPerSlot, "budget-per-slot", link.BudgetPerSlot, "datagrams per slot in each direction of a link")
 	flags.IntVar(&f.overheadBytes, "overhead-bytes", link.OverheadBytes, "framing and tunnel bytes of each datagram, beyond the IP and UDP headers")
+	flags.BoolVar(&f.isMetered, "metered", false, "the link is billed by volume, so slots that change nothing save its bytes")
 }
 
 // SetIfGiven sets *target to value if the command line has the flag flagName.
@@ -40,6 +42,7 @@ func (f *LinkFlags) OverrideLink(command *cobra.Command, link model.Link) model.
 	SetIfGiven(command, "loss-percent", &link.LossPercent, f.lossPercent)
 	SetIfGiven(command, "budget-per-slot", &link.BudgetPerSlot, f.budgetPerSlot)
 	SetIfGiven(command, "overhead-bytes", &link.OverheadBytes, f.overheadBytes)
+	SetIfGiven(command, "metered", &link.IsMetered, f.isMetered)
 	return link
 }
 

@@ -32,6 +32,7 @@ const (
 	columnLoss
 	columnBudget
 	columnOverhead
+	columnMetered
 	columnSheddable
 	columnProposalCap
 	columnPublicKey
@@ -56,6 +57,7 @@ var (
 		columnLoss:        {Name: "loss_percent", Optional: true, Aliases: []string{"loss", "packet loss"}, Units: csvtable.Units{"percent": 1}},
 		columnBudget:      {Name: "budget_per_slot", Optional: true},
 		columnOverhead:    {Name: "overhead_bytes", Optional: true, Aliases: []string{"overhead"}, Units: csvtable.Units{"bytes": 1, "b": 1}},
+		columnMetered:     {Name: "metered", Optional: true, Aliases: []string{"metered link", "is metered"}},
 		columnSheddable:   {Name: "sheddable_kw", Optional: true, Aliases: []string{"sheddable", "sheddable load"}, Units: csvtable.PowerUnits, HasThousands: true},
 		columnProposalCap: {Name: "proposal_cap_kw", Optional: true, Aliases: []string{"proposal cap"}, Units: csvtable.PowerUnits, HasThousands: true},
 	}
@@ -145,6 +147,7 @@ func parseInventoryRow(row csvtable.Row, defaultPort int) (inventoryRow, error) 
 		link: linkDocument{
 			parser.parseNumber(columnRate), parser.parseNumber(columnDelay), parser.parseNumber(columnJitter), parser.parseNumber(columnLoss),
 			parser.parseInteger(columnBudget, model.MinBudgetPerSlot, math.MaxInt32), parser.parseInteger(columnOverhead, 0, model.MaxOverheadBytes),
+			parser.parseBoolean(columnMetered),
 		},
 		sheddableKilowatts: parser.parseKilowatts(columnSheddable), proposalCap: parser.parseKilowatts(columnProposalCap),
 	}

@@ -76,12 +76,13 @@ type linkDocument struct {
 	LossPercent        *float64 `yaml:"loss_percent"`
 	BudgetPerSlot      *int     `yaml:"budget_per_slot"`
 	OverheadBytes      *int     `yaml:"overhead_bytes"`
+	IsMetered          *bool    `yaml:"metered"`
 }
 
 func newLinkDocument(link model.Link) linkDocument {
 	return linkDocument{
 		&link.RateKbitPerSecond, new(timeutil.ConvertToMilliseconds(link.Delay)), new(timeutil.ConvertToMilliseconds(link.Jitter)),
-		&link.LossPercent, &link.BudgetPerSlot, &link.OverheadBytes,
+		&link.LossPercent, &link.BudgetPerSlot, &link.OverheadBytes, &link.IsMetered,
 	}
 }
 
@@ -100,5 +101,6 @@ func (d linkDocument) applyTo(base model.Link) model.Link {
 		LossPercent:       getValueOr(d.LossPercent, base.LossPercent),
 		BudgetPerSlot:     getValueOr(d.BudgetPerSlot, base.BudgetPerSlot),
 		OverheadBytes:     getValueOr(d.OverheadBytes, base.OverheadBytes),
+		IsMetered:         getValueOr(d.IsMetered, base.IsMetered),
 	}
 }

@@ -25,12 +25,13 @@ type Link struct {
 	LossPercent       float64 `json:"loss_percent"`
 	BudgetPerSlot     int     `json:"budget_per_slot"`
 	OverheadBytes     int     `json:"overhead_bytes"`
+	IsMetered         bool    `json:"metered,omitempty"`
 }
 
 func convertLink(link model.Link) Link {
 	return Link{
 		link.RateKbitPerSecond, timeutil.ConvertToMilliseconds(link.Delay), timeutil.ConvertToMilliseconds(link.Jitter),
-		link.LossPercent, link.BudgetPerSlot, link.OverheadBytes,
+		link.LossPercent, link.BudgetPerSlot, link.OverheadBytes, link.IsMetered,
 	}
 }
 

@@ -15,6 +15,9 @@ func (l Link) String() string {
 	if l.OverheadBytes > 0 {
 		text += fmt.Sprintf(", %d bytes of overhead", l.OverheadBytes)
 	}
+	if l.IsMetered {
+		text += ", metered"
+	}
 	return text
 }
 

@@ -71,6 +71,9 @@ func ComputeClusterDigest(cluster *model.Cluster) uint32 {
 		link, zone := cluster.GetLink(id), cluster.Zones[id]
 		appendNumbers(int64(id), int64(id)-previousByZone[zone], int64(cluster.GetProposalCap(id)), convertToThousandths(link.RateKbitPerSecond),
 			int64(link.Delay), int64(link.Jitter), convertToThousandths(link.LossPercent), int64(link.BudgetPerSlot), int64(link.OverheadBytes))
+		if link.IsMetered {
+			appendNumbers(-1)
+		}
 		previousByZone[zone] = int64(id) + 1
 	}
 	return crc32.ChecksumIEEE(content)

@@ -17,6 +17,7 @@ type LinkClass struct {
 	DuplicatePercent  float64 `json:"duplicate_percent"`
 	BudgetPerSlot     int     `json:"budget_per_slot"`
 	OverheadBytes     int     `json:"overhead_bytes"`
+	IsMetered         bool    `json:"metered,omitempty"`
 	BurstMs           float64 `json:"burst_ms"`
 	ZoneDelayMs       float64 `json:"zone_delay_ms,omitempty"`
 
@@ -50,7 +51,8 @@ func summarizeLinkClasses(rows []SlotResult, links *history.LinkClasses) []LinkC
 		classes[index] = LinkClass{
 			RateKbitPerSecond: profile.RateKbitPerSecond, DelayMs: timeutil.ConvertToMilliseconds(profile.Delay), JitterMs: timeutil.ConvertToMilliseconds(profile.Jitter),
 			LossPercent: profile.LossPercent, DuplicatePercent: profile.DuplicatePercent, BudgetPerSlot: profile.BudgetPerSlot,
-			OverheadBytes: profile.OverheadBytes, BurstMs: timeutil.ConvertToMilliseconds(profile.Burst), ZoneDelayMs: timeutil.ConvertToMilliseconds(profile.ZoneDelay),
+			OverheadBytes: profile.OverheadBytes, IsMetered: profile.IsMetered,
+			BurstMs: timeutil.ConvertToMilliseconds(profile.Burst), ZoneDelayMs: timeutil.ConvertToMilliseconds(profile.ZoneDelay),
 		}
 	}
 	for _, index := range links.Indexes {

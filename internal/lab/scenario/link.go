@@ -19,6 +19,7 @@ type Link struct {
 	DuplicatePercent  *float64 `yaml:"duplicate_percent,omitempty"`
 	BudgetPerSlot     *int     `yaml:"budget_per_slot,omitempty"`
 	OverheadBytes     *int     `yaml:"overhead_bytes,omitempty"`
+	IsMetered         *bool    `yaml:"metered,omitempty"`
 	BurstMs           *float64 `yaml:"burst_ms,omitempty"`
 	ZoneDelayMs       *float64 `yaml:"zone_delay_ms,omitempty"`
 }
@@ -105,6 +106,7 @@ func (l *Link) UpdateProfile(profile *linkmodel.Profile) {
 	profile.DuplicatePercent = *cmp.Or(l.DuplicatePercent, &profile.DuplicatePercent)
 	profile.BudgetPerSlot = *cmp.Or(l.BudgetPerSlot, &profile.BudgetPerSlot)
 	profile.OverheadBytes = *cmp.Or(l.OverheadBytes, &profile.OverheadBytes)
+	profile.IsMetered = *cmp.Or(l.IsMetered, &profile.IsMetered)
 	if l.BurstMs != nil {
 		profile.Burst = ConvertMilliseconds(*l.BurstMs)
 	}

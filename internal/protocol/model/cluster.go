@@ -32,6 +32,8 @@ type Link struct {
 	BudgetPerSlot     int
 	// OverheadBytes is the framing and tunnel overhead of each datagram, beyond HeaderOverheadBytes.
 	OverheadBytes int
+	// IsMetered means that, in a slot that changes nothing, the link's bytes count for more than DecisionDeadline.
+	IsMetered bool `json:",omitempty"`
 }
 
 // GetReferenceLink returns the default link.
