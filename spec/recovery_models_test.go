@@ -23,6 +23,11 @@ func listRecoveryModelSizes() []modelSize {
 		{name: "recovery_5_acceptors_all_empty", file: recovery, parameters: formatRecovery(5, 1, 1, 5, 0), large: true},
 		{name: "recovery_3_acceptors_with_slack", file: recovery, parameters: formatRecovery(3, 0, 1, 3, 0), goals: []string{"GOAL_CLOSED_BEYOND_MAX_FAULTS"}},
 		{name: "recovery_5_acceptors_two_old_or_empty", file: recovery, parameters: formatRecovery(5, 2, 1, 2, 2), large: true},
+		{name: "stored_votes_3_acceptors", file: "stored_votes.pml", parameters: "ACCEPTORS=3 BALLOTS=4", variants: []string{
+			"BROKEN_UNKNOWN_VOTER_ALWAYS_COUNTS", "BROKEN_TWO_VOTES_IN_ROUND_1", "BROKEN_OLD_DISK_COUNTS_AS_INTACT",
+		}},
+		{name: "stored_votes_5_acceptors", file: "stored_votes.pml", parameters: "ACCEPTORS=5 BALLOTS=3"},
+		{name: "stored_votes_5_acceptors_4_ballots", file: "stored_votes.pml", parameters: "ACCEPTORS=5 BALLOTS=4", large: true},
 		{name: "disks_3_acceptors", file: "disks.pml", parameters: "ACCEPTORS=3 MAX_FAULTS=1",
 			variants: []string{"BROKEN_ALL_EMPTY_IS_FIRST_START", "BROKEN_TOKEN_KEPT", "BROKEN_COPIED_DISK_COUNTS"},
 			goals:    []string{"FIRST_START", "CATCH_UP_FROM_COPIES"}},

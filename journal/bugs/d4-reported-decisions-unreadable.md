@@ -93,8 +93,8 @@ The tests are in `recovery_evidence_test.go`, and each case fails without the ch
 A repeated vote takes 8 more bytes on the disk. The set ends at ballot 63, which is round 62.
 
 `TestExploreStoredVotes` compares the rules with what the readable votes imply ([sizes](../../spec/README.md#stored-votes)). They never close a slot with two possible outcomes.
-Without adopted copies, they close every other one. With copies, 20 of 806 such groups stay open among 3 acceptors, and none of 60 among 5, with fewer ballots.
-In the seven that we read, a copy proves one unknown voter, who completes the majority. Counting that voter is unsafe in general: it can be a counted acceptor whose disk is old. They remain a known issue: `TestKnownIssueAdoptedVotesLeaveAChosenSlotPending`.
+Without adopted copies, they close every other one. With copies, 20 of 806 such groups stayed open among 3 acceptors, and none of 60 among 5, with fewer ballots.
+In the seven that we read, a copy proves one unknown voter, who completes the majority. Counting that voter is unsafe in general: it can be a counted acceptor whose disk is old. [A later rule](#the-unknown-voter-of-a-copy) closes them.
 
 The first version of that search let old disks hide only the last ballot. It called groups decidable in which an earlier hidden vote gives a second outcome.
 
@@ -103,6 +103,36 @@ The first version of that search let old disks hide only the last ballot. It cal
 | Assume at most K old disks in recovery, as the output chain does | It would close every slot with 37 of 67 acceptors, but weakens promise 1 |
 | Take a disk as current if it has passed the slot's rounds | Dropped on paper. It can still hide a later recovery, which chose a minority's vote of an absent acceptor |
 | Count a majority for one setpoint in any ballots | Unsafe: a ballot between them can have another. Spin finds that (`BROKEN_BALLOT_GAP_IGNORED`) |
+
+## The unknown voter of a copy
+
+We first suspected that the 20 groups had one outcome only within the search's bounds. That was wrong: in each, a majority has voted, however many disks are old.
+They are these ten, for each of two values. R is a vote that an intact acceptor cast in a recovery ballot, and parentheses hold the acceptor's earlier ballots.
+
+| One disk | The other | Why the copy's voter is a further acceptor |
+|---|---|---|
+| No vote; R; or a copy of 2 | Copy of 2 (1) | Ballots 1 and 2 both belong to round 1, in which an acceptor votes once |
+| 1; or R (1) | Copy of 2 | The same |
+| R (2) | Copy of 3 | R follows all round votes of its acceptor, and lists them |
+| R (3); R (1, 3); or R (2, 3) | Copy of 4 | The same |
+| R (3) | Copy of 4 (1) | The same |
+
+So a ballot that only copies show adds one voter to its sequence, if every counted voter's disk excludes a vote in it. Copies of both ballots of round 1 add two.
+The rule closes all 20. `stored_votes.pml` checks it with any number of old disks, and finds a violation if that voter always counts.
+
+The rule needs the copied vote to be durable. Promises already waited for its sync, but a `StateReply` did not. A crash could then remove one vote of the majority without a lost disk,
+and t lost disks the others. We found that by reading the code; neither search models syncs. A reply with a round's vote now waits for a running sync, and a failed or stalled disk
+drops it (`TestStateReplyReportsAVoteOnlyAfterItsSync`). A reply with a decided state does not wait.
+
+The search had copied only the highest vote. Each acceptor now copies any, which gives 990 groups with one outcome. The rules close 988. The other two are one pair of disks, for each value:
+a copy of 1, and a copy of 4 (3). They have one outcome only if at most one disk is old. `TestAmbiguousPromisesFollowTwoDifferentDecisions` runs the real acceptors and coordinators twice:
+
+- In both runs, C votes for v in ballot 1, A for w in ballot 2, and B for v in ballots 3 and 4.
+- A and C choose the value of ballot 5. With the promises of B and C, that is v. With those of A and C, it is w.
+- C stays down. A returns without a vote, and B with that of ballot 3. Delayed messages make A copy ballot 1, and B ballot 4.
+
+The guarantees allow those two old disks if more than t controllers have the decision, and a leader closes a slot from votes before it has asked them. So the slot stays `pending`.
+These runs do not exclude a rule that first asks the witnesses, and then relies on at most t old disks. We did not build it: it must enumerate which disks are old, and it would be the only proof from votes that a further lost disk breaks.
 
 ## The limit
 

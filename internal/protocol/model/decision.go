@@ -53,7 +53,8 @@ type Vote struct {
 	Promised Ballot
 	Accepted Ballot
 	Value    Value
-	// IsAdopted marks a copy of another acceptor's vote. Recovery prefers its value like that of a vote, but it never counts toward a chosen value.
+	// IsAdopted marks a copy of another acceptor's vote. Recovery prefers its value like that of a vote,
+	// but never counts its holder as a voter.
 	IsAdopted bool
 	Evidence  VoteEvidence
 }

@@ -88,6 +88,12 @@ func (l *Log) FinishCatchUp(newest consensus.Predecessor, diskState model.DiskSt
 	l.Persist(max(l.Horizon+1, l.startFloor), votes, func() {})
 }
 
+// MayBeUnsynced reports whether state can be a round's vote that a crash would remove from this log.
+func (l *Log) MayBeUnsynced(state consensus.Predecessor) bool {
+	return l.synced < l.requested && l.Acceptor != nil && l.disk.State.HasVoteLog() &&
+		consensus.IsRoundBallot(state.Ballot) && l.Acceptor.HasAccepted(state.Slot)
+}
+
 // GetPredecessor returns the newest state before slot that the controller has voted for, or has got while it caught up.
 func (l *Log) GetPredecessor(slot model.Slot) (newest consensus.Predecessor) {
 	if l.Acceptor != nil {

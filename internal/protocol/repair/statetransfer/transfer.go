@@ -181,7 +181,7 @@ func (t *Transfer) continueSweep(s *sweep, message wire.Message, receiverCount i
 // HandleRequest answers with the newest state that the controller knows.
 func (t *Transfer) HandleRequest(from model.NodeID, request *wire.StateRequest) {
 	if request.IsPoll {
-		t.sendState(from, request, t.schedule.Decisions.GetStoredPredecessor(request.Floor+1))
+		t.ctx.Reply(from, budget.Reply, t.newReply(request, t.schedule.Decisions.GetStoredPredecessor(request.Floor+1)))
 		return
 	}
 	if request.Floor > t.ctx.Slot {
@@ -198,22 +198,33 @@ func (t *Transfer) HandleRequest(from model.NodeID, request *wire.StateRequest) 
 	}
 }
 
+// sendReply reports a round's vote only once it is synced, because recovery counts an adopted copy as proof of a
+// durable vote. With a failed or stalled disk, such a reply is dropped.
 func (t *Transfer) sendReply(to model.NodeID, request *wire.StateRequest) {
 	newest := t.getNewestState()
-	t.sendState(to, request, newest)
-	// The state has only a hash of the sites that are exempt from max_excluded, and an empty disk lacks their list.
-	if transitions := t.schedule.Decisions.DescribeTransitions(newest.Value.Roster); transitions != nil {
-		t.ctx.Reply(to, budget.Reply, transitions)
+	reply := t.newReply(request, newest)
+	send := func() {
+		t.ctx.Reply(to, budget.Reply, reply)
+		// The state has only a hash of the sites that are exempt from max_excluded, and an empty disk lacks their list.
+		if transitions := t.schedule.Decisions.DescribeTransitions(newest.Value.Roster); transitions != nil {
+			t.ctx.Reply(to, budget.Reply, transitions)
+		}
+	}
+	switch {
+	case !t.log.MayBeUnsynced(newest):
+		send()
+	case t.log.Failure == nil && !t.log.IsStalled(t.ctx.Instant.Monotonic):
+		t.log.Persist(0, nil, send)
 	}
 }
 
-func (t *Transfer) sendState(to model.NodeID, request *wire.StateRequest, newest consensus.Predecessor) {
+func (t *Transfer) newReply(request *wire.StateRequest, newest consensus.Predecessor) *wire.StateReply {
 	origin, _ := t.schedule.Decisions.History.GetOldestSlot()
 	reply := &wire.StateReply{Token: request.Token, Disk: t.log.GetDiskStatus(), Newest: newest, Origin: origin, Configuration: t.Configuration}
 	if storedSlot := t.getNewestStoredSlot(); !request.IsPoll && storedSlot > max(newest.Slot, newest.Applied.Slot) {
 		reply.NewestStored = storedSlot
 	}
-	t.ctx.Reply(to, budget.Reply, reply)
+	return reply
 }
 
 func (t *Transfer) getNewestStoredSlot() model.Slot {

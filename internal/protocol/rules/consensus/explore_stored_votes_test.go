@@ -10,7 +10,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
-	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // The search of stored votes runs the ballots of one slot in ascending order, each with every quorum of promises and
@@ -18,6 +17,8 @@ import (
 // The states are grouped by the votes that can be read. Recovery must close the slot exactly if all states of a group
 // lead to the same decision.
 const maxSearchedAcceptors = 5
+
+const maxReadableBallot = 4
 
 // voteID is an index into storedVoteSearch.votes. 0 is no vote.
 type voteID uint16
@@ -28,20 +29,21 @@ type acceptorVotes struct{ last, readable voteID }
 type storedVoteState struct {
 	// acceptors holds the absent ones, then those that can have old disks, then the others.
 	acceptors [maxSearchedAcceptors]acceptorVotes
-	// predecessor is the vote that an adoption copies.
-	predecessor voteID
+	// votedValues holds the value of each readable round ballot that has a vote. An adoption copies any of them.
+	votedValues [maxReadableBallot + 1]valueSet
 }
 
 type storedVoteSearch struct {
-	quorums     consensus.Quorums
-	absentCount int
-	states      map[storedVoteState]bool
-	votes       []model.Vote
-	voteIDs     map[model.Vote]voteID
+	quorums      consensus.Quorums
+	absentCount  int
+	oldDiskCount int
+	states       map[storedVoteState]bool
+	votes        []model.Vote
+	voteIDs      map[model.Vote]voteID
 }
 
 // countUnreliable returns how many acceptors can have cast a vote that recovery does not read.
-func (s *storedVoteSearch) countUnreliable() int { return s.absentCount + s.quorums.MaxFaults }
+func (s *storedVoteSearch) countUnreliable() int { return s.absentCount + s.oldDiskCount }
 
 func (s *storedVoteSearch) internVote(vote model.Vote) voteID {
 	if _, found := s.voteIDs[vote]; !found {
@@ -106,6 +108,8 @@ type searchedBallot struct {
 	voterCount int
 	// isUnreadable keeps its votes off all disks that recovery reads.
 	isUnreadable bool
+	// isAdoptable records its value in storedVoteState.votedValues.
+	isAdoptable bool
 }
 
 // addSuccessors proposes value to each subset of the voters.
@@ -118,6 +122,9 @@ func (s *storedVoteSearch) addSuccessors(state storedVoteState, searched searche
 		}
 		id := s.internVote(vote)
 		for _, successor := range successors {
+			if searched.isAdoptable {
+				successor.votedValues[searched.ballot] = getValueSet(value)
+			}
 			if successor.acceptors[index].last = id; index < s.countUnreliable() {
 				successors = append(successors, successor)
 			}
@@ -147,22 +154,21 @@ func (s *storedVoteSearch) runBallot(searched searchedBallot) {
 	}
 }
 
-func (s *storedVoteSearch) selectPredecessors() {
-	for _, state := range s.takeStates() {
-		state.predecessor = s.findHighestVote(state, 1<<maxSearchedAcceptors-1)
-		s.addState(state)
-	}
-}
-
-// runAdoption lets each subset of the running acceptors copy the predecessor after their restart.
+// runAdoption lets each running acceptor copy the vote of any adoptable ballot, or none, after its restart.
 func (s *storedVoteSearch) runAdoption() {
 	for index := s.absentCount; index < s.quorums.CommitteeSize; index++ {
 		for state := range maps.Clone(s.states) {
-			vote, readable := s.votes[state.predecessor], &state.acceptors[index].readable
-			predecessor := consensus.Predecessor{Slot: vote.Slot, Ballot: vote.Accepted, Value: vote.Value}
-			if copied, hasChanged := s.restoreAcceptor(*readable).Adopt(predecessor, false); hasChanged {
-				*readable = s.internVote(copied)
-				s.states[state] = true
+			readable := state.acceptors[index].readable
+			for ballot, values := range state.votedValues {
+				if values == 0 {
+					continue
+				}
+				value := exploredValues[bits.TrailingZeros(uint(values))]
+				predecessor := consensus.Predecessor{Slot: exploredSlot, Ballot: model.Ballot(ballot), Value: value}
+				if copied, hasChanged := s.restoreAcceptor(readable).Adopt(predecessor, false); hasChanged {
+					state.acceptors[index].readable = s.internVote(copied)
+					s.states[state] = true
+				}
 			}
 		}
 	}
@@ -200,18 +206,18 @@ type storedVoteConfig struct {
 	acceptorCount, absentCount int
 	lastReadableBallot         model.Ballot
 	hasAdoption, hasRecovery   bool
+	// extraOldDiskCount is the number of old disks beyond t. The guarantees allow them if over t controllers have the decision.
+	extraOldDiskCount int
 }
 
 func searchStoredVotes(config storedVoteConfig) *storedVoteSearch {
 	s := &storedVoteSearch{
 		quorums: consensus.NewQuorums(config.acceptorCount, config.acceptorCount/2), absentCount: config.absentCount,
-		states: map[storedVoteState]bool{{}: true}, votes: []model.Vote{{}}, voteIDs: map[model.Vote]voteID{},
+		oldDiskCount: config.acceptorCount/2 + config.extraOldDiskCount,
+		states:       map[storedVoteState]bool{{}: true}, votes: []model.Vote{{}}, voteIDs: map[model.Vote]voteID{},
 	}
 	for ballot := range config.lastReadableBallot {
-		s.runBallot(searchedBallot{ballot: ballot + 1, voterCount: config.acceptorCount})
-	}
-	if config.hasAdoption {
-		s.selectPredecessors()
+		s.runBallot(searchedBallot{ballot: ballot + 1, voterCount: config.acceptorCount, isAdoptable: config.hasAdoption})
 	}
 	// This ballot stands for all later rounds.
 	lastBallot := consensus.GetGatheredBallot(consensus.MaxRound)
@@ -223,9 +229,9 @@ func searchStoredVotes(config storedVoteConfig) *storedVoteSearch {
 	return s
 }
 
-// countUnprovenGroups returns the number of groups with one outcome in which the slot stays pending.
+// listUnprovenGroups returns the promises of the groups with one outcome in which the slot stays pending.
 // It fails the test if recovery closes a slot with another outcome than all states of its group have.
-func countUnprovenGroups(t *testing.T, config storedVoteConfig) (unprovenCount int) {
+func listUnprovenGroups(t *testing.T, config storedVoteConfig) (unproven [][]consensus.Run) {
 	search := searchStoredVotes(config)
 	outcomes, pendingCount := search.groupOutcomes(), 0
 	for readable, expected := range outcomes {
@@ -234,7 +240,8 @@ func countUnprovenGroups(t *testing.T, config storedVoteConfig) (unprovenCount i
 		}
 		actual, promises := search.findChosenValues(readable[config.absentCount:config.acceptorCount])
 		if actual == 0 && expected != 0 {
-			unprovenCount++
+			slices.SortFunc(promises, func(a, b consensus.Run) int { return cmp.Compare(a.Accepted, b.Accepted) })
+			unproven = append(unproven, promises)
 		} else if actual != expected {
 			t.Fatalf("promises=%+v: chosen value set=%02b, expected %02b", promises, actual, expected)
 		}
@@ -243,7 +250,7 @@ func countUnprovenGroups(t *testing.T, config storedVoteConfig) (unprovenCount i
 		t.Errorf("pendingCount=%d of %d groups, expected both pending and closed ones", pendingCount, len(outcomes))
 	}
 	t.Logf("states=%d groups=%d pending=%d", len(search.states), len(outcomes), pendingCount)
-	return unprovenCount
+	return unproven
 }
 
 func TestExploreStoredVotes(t *testing.T) {
@@ -252,24 +259,16 @@ func TestExploreStoredVotes(t *testing.T) {
 		{acceptorCount: 5, absentCount: 1, lastReadableBallot: 3},
 		{acceptorCount: 5, absentCount: 2, lastReadableBallot: 3},
 		{acceptorCount: 5, absentCount: 1, lastReadableBallot: 1, hasAdoption: true, hasRecovery: true},
+		{acceptorCount: 5, absentCount: 1, lastReadableBallot: 2, hasAdoption: true},
+		{acceptorCount: 5, absentCount: 2, lastReadableBallot: 2, hasAdoption: true},
+		{acceptorCount: 3, absentCount: 1, lastReadableBallot: 3, hasAdoption: true, hasRecovery: true},
+		{acceptorCount: 3, absentCount: 1, lastReadableBallot: 4, hasAdoption: true, extraOldDiskCount: 1},
 	} {
 		t.Run(fmt.Sprint(config), func(t *testing.T) {
 			t.Parallel()
-			testutil.RequireEqual(t, "unprovenCount", countUnprovenGroups(t, config), 0)
-		})
-	}
-}
-
-// The majority of these groups needs the unknown voter of an adopted copy. No rule counts it, because in other groups
-// it is one of the counted voters.
-func TestKnownIssueAdoptedVotesLeaveAChosenSlotPending(t *testing.T) {
-	for hasRecovery, faultyCount := range map[bool]int{false: 6, true: 20} {
-		t.Run(fmt.Sprint("hasRecovery=", hasRecovery), func(t *testing.T) {
-			t.Parallel()
-			config := storedVoteConfig{
-				acceptorCount: 3, absentCount: 1, lastReadableBallot: 4, hasAdoption: true, hasRecovery: hasRecovery,
+			for _, promises := range listUnprovenGroups(t, config) {
+				t.Errorf("promises=%+v leave the slot pending, expected a chosen value", promises)
 			}
-			testutil.ExpectFailure(t, "D4", "unprovenCount", countUnprovenGroups(t, config), faultyCount, 0)
 		})
 	}
 }

@@ -15,7 +15,8 @@ import (
 //  1. One replier holds a copy of the decision.
 //  2. A majority has voted in one recovery ballot while intact. That is a quorum of the accept phase.
 //  3. A majority has voted within consecutive round ballots that all have the setpoint. The promises of any higher
-//     ballot include one of those votes, and no ballot between has another setpoint.
+//     ballot include one of those votes, and no ballot between has another setpoint. An adopted copy proves that some
+//     acceptor has synced a vote in its ballot. That unknown voter counts if it cannot be an identified one.
 
 // maxEvidenceBallot is the highest ballot that fits in model.VoteEvidence.EarlierBallots.
 const maxEvidenceBallot = 63
@@ -39,39 +40,77 @@ type slotProposal struct {
 
 // proposalTally counts the reported votes for one setpoint of one slot.
 type proposalTally struct {
-	replyCount int
 	// voters has a key for each ballot that is known to have the setpoint. It holds the reply indexes of the votes that count.
 	voters map[model.Ballot][]int
+	// evidenceEnds holds the result of getEvidenceEnd for each reply index.
+	evidenceEnds []model.Ballot
+}
+
+// getEvidenceEnd returns the highest ballot up to which vote lists all of its acceptor's votes, within any sequence of
+// consecutive ballots with one setpoint in which it lists one. An old disk can hide votes only in higher ballots.
+func getEvidenceEnd(vote model.Vote) model.Ballot {
+	switch {
+	case vote.Evidence.WasIntact:
+		// No round vote follows a vote in a recovery ballot.
+		return maxEvidenceBallot
+	case !vote.IsAdopted && IsRoundBallot(vote.Accepted):
+		return min(vote.Accepted, maxEvidenceBallot)
+	default:
+		return model.Ballot(bits.Len64(vote.Evidence.EarlierBallots >> 1))
+	}
 }
 
 func (t *proposalTally) addVote(vote model.Vote) {
+	replyIndex := len(t.evidenceEnds)
 	for earlier := vote.Evidence.EarlierBallots; earlier != 0; earlier &= earlier - 1 {
 		ballot := model.Ballot(bits.TrailingZeros64(earlier))
-		t.voters[ballot] = append(t.voters[ballot], t.replyCount)
+		t.voters[ballot] = append(t.voters[ballot], replyIndex)
 	}
 	voters := t.voters[vote.Accepted]
 	// A copy ignores promises, so it shows only the setpoint of its ballot.
 	if !vote.IsAdopted && (IsRoundBallot(vote.Accepted) || vote.Evidence.WasIntact) {
-		voters = append(voters, t.replyCount)
+		voters = append(voters, replyIndex)
 	}
 	t.voters[vote.Accepted] = voters
-	t.replyCount++
+	t.evidenceEnds = append(t.evidenceEnds, getEvidenceEnd(vote))
+}
+
+// countUnknownVoters returns how many acceptors other than voters must have voted in copiedBallots. Those are the
+// ballots of one sequence that only copies show, in ascending order.
+func (t *proposalTally) countUnknownVoters(voters map[int]bool, copiedBallots []model.Ballot) int {
+	// Round 1 has two ballots, and an acceptor votes once per round. Its later votes in the sequence list that vote.
+	firstRoundCount, _ := slices.BinarySearch(copiedBallots, GetGatheredBallot(2))
+	if firstRoundCount > 0 || len(copiedBallots) == 0 {
+		return firstRoundCount
+	}
+	for voter := range voters {
+		if t.evidenceEnds[voter] < copiedBallots[0] {
+			return 0
+		}
+	}
+	return 1
 }
 
 // hasMajority reports whether one recovery ballot, or one sequence of consecutive round ballots, has majority voters.
 func (t *proposalTally) hasMajority(majority int) bool {
-	if t.replyCount < majority {
+	const maxUnknownVoters = 2
+	if len(t.evidenceEnds)+maxUnknownVoters < majority {
 		return false
 	}
 	voters := map[int]bool{}
+	var copiedBallots []model.Ballot
 	for _, ballot := range slices.Sorted(maps.Keys(t.voters)) {
 		if _, hasPrevious := t.voters[ballot-1]; !hasPrevious || !IsRoundBallot(ballot) {
 			clear(voters)
+			copiedBallots = nil
+		}
+		if len(t.voters[ballot]) == 0 && ballot <= maxEvidenceBallot {
+			copiedBallots = append(copiedBallots, ballot)
 		}
 		for _, voter := range t.voters[ballot] {
 			voters[voter] = true
 		}
-		if len(voters) >= majority {
+		if len(voters)+t.countUnknownVoters(voters, copiedBallots) >= majority {
 			return true
 		}
 	}
