@@ -239,3 +239,15 @@ func TestAddressErrorsNameTheCause(t *testing.T) {
 		requireErrorText(t, err, expected)
 	}
 }
+
+func TestInventoryMarksMeteredLinks(t *testing.T) {
+	const content = "name,address,zone,Metered\nA,10.1.0.2,N,\nB,10.2.0.2,S,Yes\nC,10.3.0.2,E,no\n"
+	config, _, err := LoadInventory(writeTemporaryFile(t, content), newInventoryOptions())
+	testutil.RequireNoError(t, err)
+	var actual []bool
+	for _, id := range config.Cluster.ListMembers() {
+		actual = append(actual, config.Cluster.GetLink(id).IsMetered)
+	}
+	testutil.RequireEqual(t, "metered links", actual, []bool{false, true, false})
+	requireRoundTrip(t, config)
+}
