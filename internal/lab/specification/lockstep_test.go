@@ -336,7 +336,7 @@ func (l *lockstep) deliverCertificate(anchor model.Slot) {
 		site.registry.ObserveCertificate(*due.certificate)
 		l.replyToWrites(site)
 		evidence, isRise := site.registry.GetEvidence(l.getNextSlot()), kilowatts > site.output.Kilowatts
-		isWithheld := l.defect != nothingIsWithheld && state.IsWithheld(due.anchor.Cluster, site.output.Kilowatts, evidence)
+		isWithheld := l.defect != nothingIsWithheld && state.IsWithheld(due.anchor.Cluster, &site.output, evidence)
 		if site.output.Kilowatts != kilowatts && !isWithheld {
 			site.output = model.Actuation{Slot: anchor, Kilowatts: kilowatts, ChangedAt: l.getNextSlot().GetStart()}
 		}

@@ -3,6 +3,7 @@
 package policy
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -27,8 +28,9 @@ type State struct {
 	IsOrderAdditive bool
 	// NeedsCommand means that only a release or an order lowers Latch.
 	NeedsCommand bool
-	// IsSuspended means that Output ignores the demand, because later slots cannot know whether a site has applied it.
-	IsSuspended          bool
+	// SuspendedSince is the last slot before the present suspension, or 0. During one, Output ignores the demand,
+	// because later slots cannot know whether a site has applied it.
+	SuspendedSince       model.Slot
 	HoldTimer, StepTimer Timer
 }
 
@@ -84,6 +86,7 @@ func (t Timer) hasElapsed(durationSlots, slot model.Slot) bool {
 func Advance(s State, cluster *model.Cluster, input Input) State {
 	settings := &cluster.Policy
 	s.HoldTimer, s.StepTimer = s.HoldTimer.observeMark(s.Slot, &input), s.StepTimer.observeMark(s.Slot, &input)
+	previousSlot := s.Slot
 	s.Slot = input.Slot
 	s.applyCommand(settings, &input)
 
@@ -92,11 +95,12 @@ func Advance(s State, cluster *model.Cluster, input Input) State {
 		demand, riseLevel = input.Demand, s.Latch
 	}
 	isRiseStale := input.IsDemandStale && demand > riseLevel && demand == input.Demand
-	if s.IsSuspended = input.MarkedSlot == 0 || s.IsSuspended && isRiseStale; s.IsSuspended {
+	if input.MarkedSlot == 0 || s.SuspendedSince != 0 && isRiseStale {
+		s.SuspendedSince = cmp.Or(s.SuspendedSince, previousSlot, s.Slot)
 		s.HoldTimer, s.StepTimer = s.HoldTimer.postpone(s.Slot), s.StepTimer.postpone(s.Slot)
 		return s
 	}
-	if demand > riseLevel {
+	if s.SuspendedSince = 0; demand > riseLevel {
 		s.Latch, s.HoldTimer = demand, Timer{Start: s.Slot, IsPending: true}
 	}
 	if s.NeedsCommand {

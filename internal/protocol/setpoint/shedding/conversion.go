@@ -153,7 +153,7 @@ func DetachState(slot model.Slot, value model.Value, target model.Slot) model.Ou
 			return step
 		})
 	})
-	for _, moved := range []*model.Slot{&s.order.Last, &s.policy.HoldTimer.Start, &s.policy.StepTimer.Start} {
+	for _, moved := range []*model.Slot{&s.order.Last, &s.policy.HoldTimer.Start, &s.policy.StepTimer.Start, &s.policy.SuspendedSince} {
 		*moved = moveSlot(*moved)
 	}
 	s.raiseLists, s.unblocked, s.lastCommand, s.commandSlot = nil, nil, command{}, 0

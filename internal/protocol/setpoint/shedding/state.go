@@ -94,7 +94,7 @@ func (s *State) IsStanding() bool { return s.isStanding }
 func (s *State) GetFloor() uint32 { return s.floor }
 
 // IsSuspended reports whether the output ignores the demand, because of an outage. See IsWithheld.
-func (s *State) IsSuspended() bool { return s.policy.IsSuspended }
+func (s *State) IsSuspended() bool { return s.policy.SuspendedSince != 0 }
 
 // NeedsCommand reports whether some load is restored only after a release or an order, under any later policy.
 func (s *State) NeedsCommand() bool { return s.policy.NeedsCommand && s.policy.Latch > 0 }

@@ -75,7 +75,7 @@ var stateFields = [...]stateField{
 
 	{func(s *State) bool { return s.floor > 0 && s.floorCount != 1 }, writeFloorCount, readFloorCount},
 	newKilowattsField(func(s *State) *uint32 { return &s.policy.Latch }, func(s *State) uint32 { return s.policy.Output }),
-	newFlagField(func(s *State) *bool { return &s.policy.IsSuspended }),
+	newSlotField(func(s *State) *model.Slot { return &s.policy.SuspendedSince }),
 	newFlagField(func(s *State) *bool { return &s.policy.NeedsCommand }),
 	newFlagField(func(s *State) *bool { return &s.isShadow }),
 	newTimerField(func(s *State) *policy.Timer { return &s.policy.HoldTimer }),

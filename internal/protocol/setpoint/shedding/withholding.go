@@ -2,12 +2,16 @@ package shedding
 
 import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
-// IsWithheld reports whether a controller that shows shownKilowatts must not apply s, although its slot is marked and due.
+// IsWithheld reports whether a controller with the output shown must not apply s, although its slot is marked and due.
 // evidence is that of the controller's newest due certificate. Only a suspended state is withheld: if it would restore
 // load or arm the controller below the demand, or if it would shed load for a request that can have ended.
 // An output that another site already shows is exempt from the latter, because withholding it would prolong a split.
-func (s *State) IsWithheld(cluster *model.Cluster, shownKilowatts uint32, evidence *Evidence) bool {
-	if !s.IsSuspended() || s.policy.Output <= shownKilowatts {
+func (s *State) IsWithheld(cluster *model.Cluster, shown *model.Actuation, evidence *Evidence) bool {
+	// A suspension keeps the output of the slot before it. So s stems from old disks, beyond the assumptions.
+	if s.IsSuspended() && shown.Slot >= s.policy.SuspendedSince && s.policy.Output < shown.Kilowatts {
+		return true
+	}
+	if !s.IsSuspended() || s.policy.Output <= shown.Kilowatts {
 		return s.IsBelowDemand()
 	}
 	return evidence.Anchor != s.slot ||

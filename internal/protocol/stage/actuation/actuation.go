@@ -94,7 +94,7 @@ func (a *Actuation) isWithheld(entry *decisions.Entry) bool {
 	if !a.hasApplied() && state.IsBelowDemand() {
 		return true
 	}
-	return state.IsSuspended() && state.IsWithheld(cluster, a.output.Kilowatts, a.getEvidence(a.ctx.Slot))
+	return state.IsSuspended() && state.IsWithheld(cluster, &a.output, a.getEvidence(a.ctx.Slot))
 }
 
 // IsWithholding reports whether the newest marked slot would change the output, and must not.

@@ -202,7 +202,7 @@ func (g *grid) mayApplyOutput(marked requests.Anchor, shownKilowatts uint32) boo
 	if learners := g.listLearners(); len(learners) > 0 {
 		evidence = g.controllers[learners[0]].GetEvidence(g.slot)
 	}
-	return marked.Slot != 0 && !state.IsWithheld(marked.Cluster, shownKilowatts, evidence)
+	return marked.Slot != 0 && !state.IsWithheld(marked.Cluster, &model.Actuation{Kilowatts: shownKilowatts}, evidence)
 }
 
 func (g *grid) decideValue(coordinator model.NodeID) requests.Anchor {

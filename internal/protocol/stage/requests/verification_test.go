@@ -52,7 +52,7 @@ func (g *grid) requireWithheldRise() {
 	for range 50 {
 		g.requireOutput(1, unverifiedKilowatts)
 		state := shedding.DecodeState(g.base.Slot, g.base.Value)
-		if !state.IsWithheld(g.cluster, 0, g.controllers[0].GetEvidence(g.slot)) {
+		if !state.IsWithheld(g.cluster, &model.Actuation{}, g.controllers[0].GetEvidence(g.slot)) {
 			g.t.Fatalf("slot=%d: the state can be applied, expected it to be withheld", g.base.Slot-firstTestSlot)
 		}
 	}
