@@ -12,6 +12,8 @@ import (
 const (
 	// maxActionDelay is the longest number of slots from a slot's start to the boundary at which it is first applied.
 	maxActionDelay = 16
+	// maxUnobservedActionDelay is the documented limit of the action delay, to which it can rise while no slot is applied.
+	maxUnobservedActionDelay = 31
 	// maxMarkDelaySlots is how long after its due slot a steady slot can get its mark.
 	maxMarkDelaySlots = 2
 	// maxStride is the longest distance between two consensus instances.
@@ -173,7 +175,7 @@ func countMembers(ids *bitset.BitSet, cluster *model.Cluster) (count int) {
 func (p *progress) mayHaveRecentMark(seen *Observation, actionDelay model.Slot) bool {
 	decisionSlot := seen.Slot + max(actionDelay+armedSlots, model.Slot(seen.DecisionDelay))
 	if !seen.HasFixedActionDelay {
-		actionDelay = maxActionDelay
+		actionDelay = maxUnobservedActionDelay
 	}
 	for earlier := max(0, seen.Slot-actionDelay-armedSlots-min(actionDelay, maxStride)); earlier < seen.Slot; earlier++ {
 		if marked := p.markSlots[earlier%maxResponseSlots]; marked != 0 && marked <= decisionSlot {

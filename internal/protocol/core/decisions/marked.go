@@ -44,7 +44,7 @@ func (t *Table) FindArmingMark(slot model.Slot) (markedSlot, dueSlot model.Slot)
 	}
 	// The other coordinators are most likely to have the oldest of these marks too.
 	for later := markedSlot + 1; later < slot; later++ {
-		if entry := t.FindDecided(later); entry.isMarkedWithOutput() && entry.getApplySlot() > slot {
+		if entry := t.FindDecided(later); entry.isMarkedWithOutput() && entry.getApplySlot() > slot && t.IsMarkRecent(entry, slot) {
 			return markedSlot, entry.getApplySlot()
 		}
 	}

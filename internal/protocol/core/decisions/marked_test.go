@@ -25,6 +25,8 @@ func TestMarkThatIsNotDueEndsAnOutage(t *testing.T) {
 			t.Errorf("gapSlots=%d: markedSlot=%d dueSlot=%d, expected %d and %d", gapSlots, markedSlot, dueSlot, testSlot, expectedDueSlot)
 		}
 		table.FindDecided(testSlot + gapSlots).Level = 0
+		// A late verdict does not make an old mark recent.
+		table.FindDecided(testSlot).ActSlot = expectedDueSlot
 		if markedSlot, _ := table.FindArmingMark(expectedDueSlot - 1); markedSlot != 0 {
 			t.Errorf("gapSlots=%d: markedSlot=%d without the later mark, expected 0", gapSlots, markedSlot)
 		}
