@@ -34,4 +34,6 @@ type Usage struct {
 	Yesterday ByteCounts `json:"yesterday"`
 	ThisMonth ByteCounts `json:"this_month"`
 	LastMonth ByteCounts `json:"last_month"`
+	// ProjectedMonthBytes is the expected total of both directions at the end of the month. It is 0 in a process's first minute.
+	ProjectedMonthBytes uint64 `json:"projected_month_bytes,omitempty"`
 }

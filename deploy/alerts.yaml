@@ -174,3 +174,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} withholds datagrams to stay within link.budget_per_slot."
+      # Replace 1e9 by the bytes of your plan, less the link's other traffic.
+      - alert: GridpactDataPlanWillBeExceeded
+        expr: gridpact_link_projected_month_bytes > 1e9 and gridpact_link_metered == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will use {{ $value | humanize }}B on its metered link this month."

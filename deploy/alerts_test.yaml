@@ -332,3 +332,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: gridpact}
             exp_annotations: {summary: "Sites have been in maintenance for 8 hours, with invalid outputs. gridpact status names them."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_link_projected_month_bytes{instance="a"}', values: 1300000000x90}
+      - {series: 'gridpact_link_metered{instance="a"}', values: 1x90}
+      - {series: 'gridpact_link_projected_month_bytes{instance="b"}', values: 900000000x90}
+      - {series: 'gridpact_link_metered{instance="b"}', values: 1x90}
+      - {series: 'gridpact_link_projected_month_bytes{instance="c"}', values: 9000000000x90}
+      - {series: 'gridpact_link_metered{instance="c"}', values: 0x90}
+    alert_rule_test:
+      - {alertname: GridpactDataPlanWillBeExceeded, eval_time: 50m}
+      - alertname: GridpactDataPlanWillBeExceeded
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a will use 1.3GB on its metered link this month."}

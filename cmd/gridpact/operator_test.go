@@ -107,6 +107,7 @@ Link        declared: 1000 kbit/s, delay 5 ms + jitter 2 ms, 0.1% loss
             scheduled as slower: 256 kbit/s, delay 5 ms + jitter 2 ms, 0.1% loss
             measured: 300 kbit/s, round trip 31.0 ms, 1.5% loss
 Usage       today: 0.0 MB sent, 0.0 MB received; this month: 0.0 MB sent, 0.0 MB received
+Projection  0.74 GB by the end of the month
 Counted out 0 3 (may not follow the output, with 5000 kW of sheddable load)
 `
 	if actual := runCommand(t, "status "+controller.address, 0); actual != expected {

@@ -90,6 +90,9 @@ func (t *statusText) addUsage(usage client.Usage) {
 		return fmt.Sprintf("%.1f MB sent, %.1f MB received", float64(counts.Sent)/1e6, float64(counts.Received)/1e6)
 	}
 	t.addLine("Usage", "today: %s; this month: %s", formatCounts(usage.Today), formatCounts(usage.ThisMonth))
+	if usage.ProjectedMonthBytes > 0 {
+		t.addLine("Projection", "%.2f GB by the end of the month", float64(usage.ProjectedMonthBytes)/1e9)
+	}
 }
 
 func (t *statusText) addOutput(status client.Status) {

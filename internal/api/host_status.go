@@ -24,6 +24,7 @@ func convertUsage(usage model.Usage) client.Usage {
 	return client.Usage{
 		Today: client.ByteCounts(usage.Today), Yesterday: client.ByteCounts(usage.Yesterday),
 		ThisMonth: client.ByteCounts(usage.ThisMonth), LastMonth: client.ByteCounts(usage.LastMonth),
+		ProjectedMonthBytes: usage.ProjectedMonthBytes,
 	}
 }
 
@@ -38,6 +39,10 @@ func (s metricSink) addHost(host model.HostStatus) {
 	s.addCounter("duplicate_id_datagrams_total", "Datagrams dropped because they came from a second process with a peer's id.", host.DuplicateIDDatagrams, nil)
 	s.addGauge("clock_rate_error_ratio", "How much faster the wall clock runs than the oscillator.", host.ClockRatePPM/1e6)
 	usage := host.Usage
+	if usage.ProjectedMonthBytes > 0 {
+		s.addGauge("link_projected_month_bytes", "Expected protocol traffic of this calendar month, in both directions.",
+			float64(usage.ProjectedMonthBytes))
+	}
 	for period, counts := range map[string]model.ByteCounts{"today": usage.Today, "yesterday": usage.Yesterday, "this_month": usage.ThisMonth, "last_month": usage.LastMonth} {
 		for direction, byteCount := range map[string]uint64{"sent": counts.Sent, "received": counts.Received} {
 			s.addMetric("link_usage_bytes", "Protocol traffic in a calendar period in UTC, with headers and link overhead.",

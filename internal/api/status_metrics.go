@@ -138,6 +138,7 @@ func (s metricSink) addLink(link model.LinkStatus) {
 	addValues("declared", link.Declared.RateKbitPerSecond, 2*link.Declared.Delay+link.Declared.Jitter, link.Declared.LossPercent)
 	addValues("scheduled", link.Scheduled.RateKbitPerSecond, 2*link.Scheduled.Delay+link.Scheduled.Jitter, link.Scheduled.LossPercent)
 	addValues("measured", link.MeasuredRateKbitPerSecond, link.MeasuredRoundTrip, link.MeasuredLossPercent)
+	s.addFlag("link_metered", "1 if the link is declared as metered.", link.Declared.IsMetered, nil)
 	s.addFlag("link_downgraded", "1 while the schedule assumes a slower link than the declared one.", link.Scheduled != link.Declared, nil)
 }
 

@@ -46,7 +46,7 @@ func TestStatusDuringEmergency(t *testing.T) {
 				"replayed_datagrams": 0, "throttled_datagrams": 0, "conflicting_decisions": 3},
 			"host": {"problems": [{"kind": "clock_rate", "reason": "fast"}], "unsent_datagrams": 1, "unread_datagrams": 2, "duplicate_id_datagrams": 3, "clock_rate_ppm": 500},
 			"usage": {"today": {"sent_bytes": 1, "received_bytes": 2}, "yesterday": {"sent_bytes": 3, "received_bytes": 4},
-				"this_month": {"sent_bytes": 5, "received_bytes": 6}, "last_month": {"sent_bytes": 7, "received_bytes": 8}}}`)
+				"this_month": {"sent_bytes": 5, "received_bytes": 6}, "last_month": {"sent_bytes": 7, "received_bytes": 8}, "projected_month_bytes": 740000000}}`)
 	}
 }
 

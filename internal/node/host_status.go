@@ -115,6 +115,6 @@ func (n *Node) addHostStatus(now model.Instant, status *model.Status) {
 	n.updateUsage(now)
 	status.Host = model.HostStatus{
 		Problems: n.host.problems, UnsentDatagrams: drops.UnsentCount, UnreadDatagrams: drops.UnreadCount,
-		DuplicateIDDatagrams: n.host.duplicateIDCount, ClockRatePPM: n.host.checker.GetClockRatePPM(), Usage: n.usage.meter.GetUsage(now.Wall),
+		DuplicateIDDatagrams: n.host.duplicateIDCount, ClockRatePPM: n.host.checker.GetClockRatePPM(), Usage: n.getUsage(now),
 	}
 }

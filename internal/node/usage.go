@@ -34,6 +34,7 @@ func (t *trafficCount) takeLinkBytes(overheadBytes int) uint64 {
 // usageState counts what the carrier sees: rejected datagrams too, but none that the kernel did not send. Node.mutex guards it.
 type usageState struct {
 	meter usage.Meter
+	rate  usage.RateEstimator
 	// sent and received are not in meter yet.
 	sent, received trafficCount
 }
@@ -44,7 +45,15 @@ func (n *Node) updateUsage(now model.Instant) {
 	if n.isIPv6() {
 		overheadBytes += ipv6ExtraBytes
 	}
-	n.usage.meter.AddBytes(now.Wall, model.ByteCounts{Sent: n.usage.sent.takeLinkBytes(overheadBytes), Received: n.usage.received.takeLinkBytes(overheadBytes)})
+	counts := model.ByteCounts{Sent: n.usage.sent.takeLinkBytes(overheadBytes), Received: n.usage.received.takeLinkBytes(overheadBytes)}
+	n.usage.meter.AddBytes(now.Wall, counts)
+	n.usage.rate.AddBytes(now.Monotonic, counts)
+}
+
+func (n *Node) getUsage(now model.Instant) model.Usage {
+	result := n.usage.meter.GetUsage(now.Wall)
+	result.ProjectedMonthBytes = n.usage.rate.ProjectMonth(now.Wall, result.ThisMonth)
+	return result
 }
 
 func (n *Node) loadUsage() {

@@ -21,6 +21,7 @@ func (b *Backend) SetEmergency(isShadow bool) {
 			Usage: model.Usage{
 				Today: model.ByteCounts{Sent: 1, Received: 2}, Yesterday: model.ByteCounts{Sent: 3, Received: 4},
 				ThisMonth: model.ByteCounts{Sent: 5, Received: 6}, LastMonth: model.ByteCounts{Sent: 7, Received: 8},
+				ProjectedMonthBytes: 740_000_000,
 			},
 		}
 		status.Link = model.LinkStatus{Declared: model.GetReferenceLink(), Scheduled: scheduled, MeasuredRoundTrip: 31 * time.Millisecond, MeasuredRateKbitPerSecond: 300, MeasuredLossPercent: 1.5}

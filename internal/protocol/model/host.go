@@ -43,6 +43,8 @@ type ByteCounts struct {
 // Usage is the traffic by calendar day and month in UTC.
 type Usage struct {
 	Today, Yesterday, ThisMonth, LastMonth ByteCounts
+	// ProjectedMonthBytes is the expected total of both directions at the end of the month, or 0 if that is unknown.
+	ProjectedMonthBytes uint64
 }
 
 // HostStatus is the part of Status that the driver sets. Its counts are totals since the start.
