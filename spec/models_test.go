@@ -132,7 +132,7 @@ func listModelSizes() []modelSize {
 		{name: "validity_3_slots_short_lease", file: validity, parameters: "SLOTS=3 MAX_DELAY=3 LEASE_SLOTS=2", variants: []string{"BROKEN_GAP_AFTER_EXPIRED_LEASE"}},
 		{name: "validity_4_slots", file: validity, parameters: "SLOTS=4 MAX_DELAY=2 LEASE_SLOTS=3", large: true},
 		{name: "validity_4_slots_short_lease", file: validity, parameters: "SLOTS=4 MAX_DELAY=2 LEASE_SLOTS=2", large: true},
-	}, slices.Concat(listCommandModelSizes(), listEpochModelSizes(), listTermModelSizes(), listRecoveryModelSizes())...)
+	}, slices.Concat(listActionTimeModelSizes(), listCommandModelSizes(), listEpochModelSizes(), listTermModelSizes(), listRecoveryModelSizes())...)
 }
 
 func TestModelsHold(t *testing.T) {
