@@ -51,8 +51,8 @@ func (e *Engine) HandleTimer(now model.Instant, effects *Effects) {
 	}
 }
 
-// ObserveClock crosses a slot boundary that has passed, and runs no other timer.
-// It precedes each read, so that the output changes at the boundary itself.
+// ObserveClock crosses a slot boundary or a due time that has passed, and runs no other timer.
+// It precedes each read, so that the output changes at the due time itself.
 func (e *Engine) ObserveClock(now model.Instant, effects *Effects) {
 	e.beginCall(now, effects).endCall()
 }
@@ -183,6 +183,7 @@ func (e *Engine) observeTime(now model.Instant) {
 	}
 	e.lease.Update()
 	e.isOutputDirty = e.isOutputDirty || wasLive != e.lease.IsLiveAt(now) || step >= time.Millisecond || previous < ctx.Slot.GetStart()
+	e.passDueTimes(step)
 	if slot > ctx.Slot || hasGoneBack {
 		// After a step, the instant at which the clock passed the boundary is unknown.
 		enteredAt := ctx.Now
@@ -190,7 +191,20 @@ func (e *Engine) observeTime(now model.Instant) {
 			enteredAt = max(slot.GetStart(), ctx.Now-elapsed)
 		}
 		e.startSlot(slot, enteredAt)
+		e.passDueTimes(step)
 		e.drainPendingWork()
+	}
+}
+
+// passDueTimes updates the output as of each due time within the entered slot that has passed. After a step of the
+// clock or a long pause, it updates the output only as of the present time.
+func (e *Engine) passDueTimes(step time.Duration) {
+	for dueAt := e.actuation.GetNextDue(); dueAt <= e.ctx.Now; dueAt = e.actuation.GetNextDue() {
+		if step >= time.Millisecond || e.ctx.Now-dueAt >= model.SlotDuration {
+			e.isOutputDirty = true
+			return
+		}
+		e.actuation.Update(dueAt, e.getStanding(e.ctx.Instant))
 	}
 }
 

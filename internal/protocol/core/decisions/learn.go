@@ -113,8 +113,8 @@ func (w *Writer) recordDecision(entry *Entry, decision model.Decision) {
 	w.ctx.Emit(event)
 }
 
-// Mark records that the slots of a certificate are known to its levels, counting out excluded, and may be applied from the start of actSlot.
-func (w *Writer) Mark(certificate *wire.Certificate, excluded roster.Set, actSlot model.Slot) {
+// Mark records that the slots of a certificate are known to its levels, counting out excluded, and may be applied from actAt.
+func (w *Writer) Mark(certificate *wire.Certificate, excluded roster.Set, actAt time.Duration) {
 	w.adoptCertifiedReference(w.Load(certificate.Anchor), excluded)
 	epoch := w.Load(certificate.Anchor).Value.Epoch.GetEpoch()
 	for age := len(certificate.Levels) - 1; age >= 0; age-- {
@@ -124,14 +124,14 @@ func (w *Writer) Mark(certificate *wire.Certificate, excluded roster.Set, actSlo
 			continue
 		}
 		if entry := w.FindDecided(slot); entry != nil {
-			w.markEntry(entry, depth, epoch, excluded, actSlot)
+			w.markEntry(entry, depth, epoch, excluded, actAt)
 		}
 	}
 }
 
-func (w *Writer) markEntry(entry *Entry, depth uint8, epoch uint32, excluded roster.Set, actSlot model.Slot) {
-	if entry.Level == 0 || actSlot < entry.ActSlot {
-		entry.ActSlot = actSlot
+func (w *Writer) markEntry(entry *Entry, depth uint8, epoch uint32, excluded roster.Set, actAt time.Duration) {
+	if entry.Level == 0 || actAt < entry.ActAt {
+		entry.ActAt = actAt
 	}
 	for entry.Level < depth {
 		entry.Level++
@@ -144,10 +144,10 @@ func (w *Writer) markEntry(entry *Entry, depth uint8, epoch uint32, excluded ros
 	}
 }
 
-// AllowActionWhenDue lets a slot that is marked be applied from its due slot on.
+// AllowActionWhenDue lets a slot that is marked be applied as soon as it is due.
 func (w *Writer) AllowActionWhenDue(slot model.Slot) {
 	if entry := w.FindDecided(slot); entry != nil && entry.Level > 0 {
-		entry.ActSlot = min(entry.ActSlot, entry.GetDueSlot())
+		entry.ActAt = min(entry.ActAt, entry.GetDueTime())
 	}
 }
 

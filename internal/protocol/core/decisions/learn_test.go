@@ -76,13 +76,13 @@ func TestMarksAreReportedPerDepthAndStoredWithAllExclusions(t *testing.T) {
 	f := newFixture()
 	f.Decide(slot-2, 100)
 	f.Decide(slot, 100)
-	f.Decisions.Mark(&wire.Certificate{Anchor: slot, Levels: knowledge.Levels{1, 2, 8}}, roster.Set{4}, slot+2)
-	f.Decisions.Mark(&wire.Certificate{Anchor: slot, Levels: knowledge.Levels{2}}, roster.Set{3}, slot+1)
+	f.Decisions.Mark(&wire.Certificate{Anchor: slot, Levels: knowledge.Levels{1, 2, 8}}, roster.Set{4}, (slot + 2).GetStart())
+	f.Decisions.Mark(&wire.Certificate{Anchor: slot, Levels: knowledge.Levels{2}}, roster.Set{3}, (slot + 1).GetStart())
 	if events, levels := f.TakeEvents(model.EventKnown), f.Decisions.GetLevels(slot); len(events) != 4 || levels != (knowledge.Levels{2, 0, 2}) {
 		t.Errorf("events=%+v levels=%v, expected depths 1 and 2 of the two decided slots", events, levels[:4])
 	}
 	f.SetTime((slot + 4).GetStart())
-	if record, _ := f.History.GetRecord(slot); record.KnownDepth != 2 || !slices.Equal(record.Excluded, []model.NodeID{3, 4}) || f.Decisions.Load(slot).ActSlot != slot+1 {
+	if record, _ := f.History.GetRecord(slot); record.KnownDepth != 2 || !slices.Equal(record.Excluded, []model.NodeID{3, 4}) || f.Decisions.Load(slot).ActAt != (slot+1).GetStart() {
 		t.Errorf("record=%+v, expected depth 2 without controllers 3 and 4, and the earlier boundary", record)
 	}
 }
@@ -174,7 +174,7 @@ func TestOutputIsSteadyOnlyAfterAnUnbrokenMarkedRunOfItsValue(t *testing.T) {
 			}
 		}
 		if test.isMarked {
-			f.Decisions.Mark(&wire.Certificate{Anchor: slot - 3, Levels: knowledge.Levels{1}}, nil, slot-2)
+			f.Decisions.Mark(&wire.Certificate{Anchor: slot - 3, Levels: knowledge.Levels{1}}, nil, (slot - 2).GetStart())
 		}
 		if f.Decisions.HasSteadyOutput(slot, 5) != test.isSteady {
 			t.Errorf("%+v: isSteady=%t", test, !test.isSteady)

@@ -1,17 +1,20 @@
 package decisions
 
 import (
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
-// FindNewestMarked returns the newest entry with an output that is due during slot, is known to depth 1, and whose verdict's boundary has come.
+// FindNewestMarked returns the newest entry with an output that is known to depth 1, and whose GetApplyTime is at most now.
 // It returns nil if there is none after the slot appliedSlot.
-func (t *Table) FindNewestMarked(slot, appliedSlot model.Slot) *Entry {
-	for earlier := slot - 1; earlier > max(appliedSlot, slot-2-knowledge.WindowSlots); earlier-- {
+func (t *Table) FindNewestMarked(now time.Duration, appliedSlot model.Slot) *Entry {
+	slot := model.GetSlot(now)
+	for earlier := slot; earlier > max(appliedSlot, slot-2-knowledge.WindowSlots); earlier-- {
 		entry := t.FindDecided(earlier)
-		if !entry.isMarkedWithOutput() || entry.getApplySlot() > slot {
+		if !entry.isMarkedWithOutput() || entry.GetApplyTime() > now {
 			continue
 		}
 		// The slot's own configuration gives the share and the shadow mode. A new member can mark a slot from before its epoch.
@@ -37,15 +40,15 @@ func (t *Table) IsMarkRecent(entry *Entry, slot model.Slot) bool {
 // it is the newest marked slot that is, or else a slot before all that FindNewestMarked considers.
 func (t *Table) FindArmingMark(slot model.Slot) (markedSlot, dueSlot model.Slot) {
 	markedSlot = max(1, slot-2-knowledge.WindowSlots)
-	if due := t.FindNewestMarked(slot, 0); due != nil {
+	if due := t.FindNewestMarked(slot.GetStart(), 0); due != nil {
 		if markedSlot = due.GetSlot(); t.IsMarkRecent(due, slot) {
 			return markedSlot, slot
 		}
 	}
 	// The other coordinators are most likely to have the oldest of these marks too.
 	for later := markedSlot + 1; later < slot; later++ {
-		if entry := t.FindDecided(later); entry.isMarkedWithOutput() && entry.getApplySlot() > slot && t.IsMarkRecent(entry, slot) {
-			return markedSlot, entry.getApplySlot()
+		if entry := t.FindDecided(later); entry.isMarkedWithOutput() && entry.GetApplySlot() > slot && t.IsMarkRecent(entry, slot) {
+			return markedSlot, entry.GetApplySlot()
 		}
 	}
 	return 0, slot
@@ -56,5 +59,10 @@ func (e *Entry) isMarkedWithOutput() bool {
 	return e != nil && e.Level > 0 && e.Record.HasOutput && e.HasValue()
 }
 
-// getApplySlot returns the first slot in which a marked entry and its verdict are both due.
-func (e *Entry) getApplySlot() model.Slot { return max(e.ActSlot, e.GetDueSlot()) }
+// GetApplyTime returns the time from which a marked entry and its verdict are both due.
+func (e *Entry) GetApplyTime() time.Duration { return max(e.ActAt, e.GetDueTime()) }
+
+// GetApplySlot returns the first slot that starts at or after GetApplyTime.
+func (e *Entry) GetApplySlot() model.Slot {
+	return model.GetSlot(e.GetApplyTime() + model.SlotDuration - 1)
+}

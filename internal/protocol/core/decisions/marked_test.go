@@ -26,7 +26,7 @@ func TestMarkThatIsNotDueEndsAnOutage(t *testing.T) {
 		}
 		table.FindDecided(testSlot + gapSlots).Level = 0
 		// A late verdict does not make an old mark recent.
-		table.FindDecided(testSlot).ActSlot = expectedDueSlot
+		table.FindDecided(testSlot).ActAt = expectedDueSlot.GetStart()
 		if markedSlot, _ := table.FindArmingMark(expectedDueSlot - 1); markedSlot != 0 {
 			t.Errorf("gapSlots=%d: markedSlot=%d without the later mark, expected 0", gapSlots, markedSlot)
 		}

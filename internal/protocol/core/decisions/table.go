@@ -4,6 +4,7 @@ package decisions
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -42,8 +43,8 @@ type Entry struct {
 	Hops uint8
 	// StateBytes is how many bytes the output state of Value took in a typical message.
 	StateBytes int
-	// ActSlot is the slot from whose start the marks let the slot be applied.
-	ActSlot model.Slot
+	// ActAt is the time from which the marks let the slot be applied.
+	ActAt time.Duration
 
 	// isDirty is set while the history lacks a change of Record.
 	isDirty bool
@@ -57,7 +58,12 @@ func (e *Entry) GetSlot() model.Slot { return e.Record.Slot }
 // HasValue reports whether the whole decided value is known.
 func (e *Entry) HasValue() bool { return e.Value.Roster != roster.UnknownID }
 
-// GetDueSlot returns the slot from whose start the entry is due. Without the value it is the earliest possible.
+// GetDueTime returns the time from which the entry is due. Without the value it is the earliest possible.
+func (e *Entry) GetDueTime() time.Duration {
+	return e.GetSlot().GetStart() + roster.ParseID(e.Value.Roster).GetActionTime()
+}
+
+// GetDueSlot returns the first later slot at whose start the entry is due.
 func (e *Entry) GetDueSlot() model.Slot {
 	return e.GetSlot() + max(1, roster.ParseID(e.Value.Roster).ActionDelay)
 }

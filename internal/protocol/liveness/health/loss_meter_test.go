@@ -24,7 +24,7 @@ func TestLinkIsLossyAtManyTimesTheDeclaredLoss(t *testing.T) {
 			if layout := f.Schedule.GetLayout(anchor); index%lossPeriod != 0 {
 				meter.ObserveSender(f.Schedule.GetOccupant(anchor, layout, layout.GetPosition(f.ID).Parent), anchor)
 			}
-			f.Decisions.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, nil, anchor+1)
+			f.Decisions.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, nil, (anchor + 1).GetStart())
 		}
 		if meter.IsLossy() != expected {
 			t.Errorf("lossPeriod=%d: isLossy=%t, expected %t", lossPeriod, meter.IsLossy(), expected)
@@ -54,7 +54,7 @@ func TestRelayIsLossyIfItKeepsMissingSeveralChildrenThatAreUp(t *testing.T) {
 					excluded = append(excluded, layout.GetOccupant(child))
 				}
 			}
-			f.Decisions.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, roster.NewSet(excluded), anchor+1)
+			f.Decisions.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, roster.NewSet(excluded), (anchor + 1).GetStart())
 		}
 		if meter.IsLossy() != test.expected {
 			t.Errorf("%+v: isLossy=%t", test, meter.IsLossy())
@@ -74,7 +74,7 @@ func TestLossesUnderExhaustedBudgetsDoNotMakeALinkLossy(t *testing.T) {
 			f.SetTime(anchor.GetStart())
 			meter.StartSlot()
 			f.Learn(componenttest.NewDecide(anchor, 0, members))
-			f.Decisions.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, nil, anchor+1)
+			f.Decisions.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, nil, (anchor + 1).GetStart())
 		}
 		if meter.IsLossy() != expected {
 			t.Errorf("addedDelay=%d: isLossy=%t, expected %t", addedDelay, meter.IsLossy(), expected)

@@ -83,11 +83,7 @@ func (l *Lease) findListing(slot model.Slot) *decisions.Entry {
 
 // findPreviousListing is findListing for the last slot before slot that is not skipped.
 func (l *Lease) findPreviousListing(slot model.Slot) *decisions.Entry {
-	previous := slot - 1
-	for l.decisions.IsSkipped(previous) {
-		previous--
-	}
-	return l.findListing(previous)
+	return l.findListing(getPreviousSlot(l.decisions, slot))
 }
 
 // Renew takes the lease from the newest slot that grants one.

@@ -49,7 +49,35 @@ func getLookbackEnd(entry *decisions.Entry) time.Duration {
 
 // getLeaseEnd returns when the leases from a slot end: so late that the verdict of the next slot can just count their holders out.
 func getLeaseEnd(slots *decisions.Table, entry *decisions.Entry) time.Duration {
-	return (entry.GetDueSlot() + 1).GetStart() - slots.Topology.GetTree(entry.GetSlot(), entry.Roster).Timing.GetLeaseMargin()
+	return entry.GetDueTime() + model.SlotDuration - slots.Topology.GetTree(entry.GetSlot(), entry.Roster).Timing.GetLeaseMargin()
+}
+
+// CanActAt reports whether a certificate of anchor may change outputs at dueAt. A controller that has not learned anchor
+// yet reports its output as valid until its lease ends, or until the next slot boundary if that is earlier. So between
+// two boundaries, the leases from all earlier slots must have ended. They have, unless the action time has just fallen.
+func CanActAt(slots *decisions.Table, anchor *decisions.Entry, dueAt time.Duration) bool {
+	for later := anchor; dueAt%model.SlotDuration != 0 && getLookbackEnd(later) > dueAt; {
+		if later = slots.FindDecided(getPreviousSlot(slots, later.GetSlot())); later == nil || !later.HasValue() {
+			return false
+		}
+		end := later.GetDueTime() + model.SlotDuration
+		if later.Roster != nil && slots.MatchesSchedule(later.Roster) {
+			end = getLeaseEnd(slots, later)
+		}
+		if end > dueAt {
+			return false
+		}
+	}
+	return true
+}
+
+// getPreviousSlot returns the last slot before slot that is not skipped.
+func getPreviousSlot(slots *decisions.Table, slot model.Slot) model.Slot {
+	previous := slot - 1
+	for slots.IsSkipped(previous) {
+		previous--
+	}
+	return previous
 }
 
 // GetLastLeaseEnd returns a time by which the leases have ended that slots before entry granted to the

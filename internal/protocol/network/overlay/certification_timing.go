@@ -7,7 +7,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
-	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 const (
@@ -38,7 +37,9 @@ type CertificationTiming struct {
 	VerdictSpread, VerdictTail time.Duration
 	// CertificateHop is the time from a certifier's send until the last head has the certificate.
 	CertificateHop time.Duration
-	// ActionDelay is L: the boundaries that decision, acknowledgement, certificate and its repair need on the slowest link.
+	// ActionTime is the time that decision, acknowledgement, certificate and its repair need on the slowest link.
+	ActionTime time.Duration
+	// ActionDelay is L: ActionTime, rounded up to whole slots.
 	ActionDelay model.Slot
 }
 
@@ -127,14 +128,14 @@ func (b *builder) deriveActionDelay() {
 	// The certifiers poll the relays whose acknowledgements are lost, or whose head is dead.
 	polls := time.Duration(2*timing.RepairAttempts) * timing.RoundTrip
 	verdictTime := timing.Announce + timing.getQueueAllowance() + timing.AckTimeout + polls + timing.VerdictTail
-	timing.ActionDelay = min(countSlots(max(verdictTime-maxOverlap, leaseTime+timing.GetLeaseMargin())), roster.MaxActionDelay)
+	b.setActionTime(max(verdictTime-maxOverlap, leaseTime+timing.GetLeaseMargin()))
 	// The repair overlaps the broadcast only as far as that saves a slot, or leaves time to poll a long link: one burst of loss takes all copies of its acknowledgement.
 	if longLinkLossPercent <= maxUnrepairedLossPercent {
 		verdictTime += longRoundTrip
 	}
-	timing.VerdictTail -= min(maxOverlap, max(0, verdictTime-timing.ActionDelay.GetStart()))
+	timing.VerdictTail -= min(maxOverlap, max(0, verdictTime-timing.ActionTime))
 	// Half of the time that is left goes to the certifiers, and half to the repair.
-	spareAttempts := max(0, min(maxSpareAttempts, (timing.ActionDelay.GetStart()-verdictTime)/(4*timing.SlowestHop)))
+	spareAttempts := max(0, min(maxSpareAttempts, (timing.ActionTime-verdictTime)/(4*timing.SlowestHop)))
 	timing.VerdictAttempts += int(spareAttempts)
 	timing.VerdictTail += spareAttempts * 2 * timing.SlowestHop
 }
@@ -168,17 +169,17 @@ func (t *Timing) GetVerdictRepair(position *Position) time.Duration {
 
 // GetVerdictOverdueTime returns a hop after the last arrival of a slot's first verdict at position, if none is lost.
 // Where some links are far slower than the others, a relay that repairs its verdict then still reaches them in time.
-func (t *Timing) GetVerdictOverdueTime(dueSlot model.Slot, position *Position) time.Duration {
-	issuedAt := t.GetVerdictEnd(dueSlot) + t.CertificateHop
+func (t *Timing) GetVerdictOverdueTime(dueAt time.Duration, position *Position) time.Duration {
+	issuedAt := t.GetVerdictEnd(dueAt) + t.CertificateHop
 	return issuedAt + max(position.Arrival, t.Spread)*9/8 + t.getHostJitter() + t.getQueueAllowance() + position.Hop
 }
 
-// GetVerdictEnd returns the last time at which a certifier can contribute to the verdict of a slot that is due at dueSlot.
-func (t *Timing) GetVerdictEnd(dueSlot model.Slot) time.Duration {
-	return dueSlot.GetStart() - t.VerdictTail
+// GetVerdictEnd returns the last time at which a certifier can contribute to the verdict of a slot that is due at dueAt.
+func (t *Timing) GetVerdictEnd(dueAt time.Duration) time.Duration {
+	return dueAt - t.VerdictTail
 }
 
 // GetSecondVerdictEnd is GetVerdictEnd for a second verdict, whose copy replaces one attempt of the repair.
-func (t *Timing) GetSecondVerdictEnd(dueSlot model.Slot) time.Duration {
-	return t.GetVerdictEnd(dueSlot) + max(0, t.RoundTrip-t.getQueueAllowance()) + timeconst.HostAllowance
+func (t *Timing) GetSecondVerdictEnd(dueAt time.Duration) time.Duration {
+	return t.GetVerdictEnd(dueAt) + max(0, t.RoundTrip-t.getQueueAllowance()) + timeconst.HostAllowance
 }

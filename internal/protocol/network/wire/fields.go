@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
@@ -49,10 +50,17 @@ func (c *coder) codeSetpoint(proposal *model.Proposal) {
 
 // codeRosterID codes a recent draft without transitions as its age times 4 plus its author, followed by
 // its timing if hasTiming. A stride above model.Stride1 precedes the timing, as a byte whose action delay is 0.
-// Any other ID is roster.InitialAuthor, followed by the whole ID.
+// With an advance, the timing is one byte for model.MaxStride plus the action delay, which equals the lookback,
+// and one for the advance in milliseconds. Any other ID is roster.InitialAuthor, followed by the whole ID.
 func (c *coder) codeRosterID(id *model.RosterID, hasTiming bool) {
 	name, packed := roster.ParseID(*id), uint64(roster.InitialAuthor)
 	hasShortTiming := name.ActionDelay > 0 && max(name.ActionDelay, name.Lookback) <= roster.MaxShortActionDelay
+	timing := uint8(name.ActionDelay<<4 | name.Lookback)
+	first, advance := cmp.Or(uint8(name.Stride), timing), uint8(name.Advance.Milliseconds())
+	if advance > 0 {
+		first = uint8(model.MaxStride) + uint8(name.ActionDelay)
+		hasShortTiming = hasShortTiming && name.Lookback == name.ActionDelay && first < 1<<4
+	}
 	if age := c.baseSlot - name.Anchor; !name.IsInitial() && !name.HasTransitions && hasShortTiming && age >= 0 && age < 1<<26 {
 		packed = uint64(age)*4 + uint64(name.Author)
 	}
@@ -60,25 +68,29 @@ func (c *coder) codeRosterID(id *model.RosterID, hasTiming bool) {
 		codeUnsigned(c, id, math.MaxUint64)
 		return
 	}
-	timing := uint8(name.ActionDelay<<4 | name.Lookback)
-	first, stride := cmp.Or(uint8(name.Stride), timing), model.Stride1
-	if codeDefault(c, !hasTiming, &first, 1<<4|1, c.codeByte); first > 0 && first <= uint8(model.MaxStride) {
-		stride = model.Stride(first)
+	stride := model.Stride1
+	switch codeDefault(c, !hasTiming, &first, 1<<4|1, c.codeByte); {
+	case first == 0 || first >= 1<<4:
+		timing, advance = first, 0
+	case first <= uint8(model.MaxStride):
+		stride, advance = model.Stride(first), 0
 		c.codeByte(&timing)
-	} else {
-		timing = first
+	default:
+		timing = (first - uint8(model.MaxStride)) * (1<<4 | 1)
+		c.codeByte(&advance)
 	}
 	if c.isDecoding {
 		*id = roster.Name{
 			Anchor: c.baseSlot - model.Slot(packed/4), Author: int(packed % 4),
 			ActionDelay: model.Slot(timing >> 4), Lookback: model.Slot(timing & 15), Stride: stride,
+			Advance: time.Duration(advance) * time.Millisecond,
 		}.GetID()
 	}
 }
 
 func hasRosterTiming(id model.RosterID) bool {
 	name := roster.ParseID(id)
-	return name.ActionDelay != 1 || name.Lookback != 1 || name.Stride != model.Stride1
+	return name.ActionDelay != 1 || name.Lookback != 1 || name.Stride != model.Stride1 || name.Advance != 0
 }
 
 func (c *coder) codeOffer(offer *shedding.Offer, slot model.Slot) {

@@ -3,6 +3,7 @@ package roster
 import (
 	"fmt"
 	"hash/crc32"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -12,6 +13,9 @@ import (
 //
 //	| stride above 1:1 | has transitions:1 | stride of 4:1 | high bits of the action delay and the lookback:2 |
 //	| their hash:13 and anchor, or an initial roster's slowdown and digest | author:2 | action delay:4 | lookback:4 |
+//
+// In a draft under model.Stride1, bits 54 to 61 hold Name.Advance in milliseconds. The hash of any transitions
+// replaces the lower five of them.
 const (
 	// UnknownID marks a decision that came from a history or from recovery, which store no rosters.
 	UnknownID model.RosterID = 0
@@ -33,6 +37,11 @@ const (
 	transitionsHashMask                       = 1<<13 - 1
 	// transitionsHashShift is the position of Name.TransitionsHash in an ID.
 	transitionsHashShift = 46
+	// advanceShift is the position of Name.Advance in an ID. With transitions, it is a multiple of coarseAdvanceStep.
+	advanceShift, coarseAdvanceStep = 54, 32 * time.Millisecond
+	// coarseAdvanceFlag, the highest bit of the anchor, is set in an ID with both transitions and an advance.
+	// Without it, the bits of the advance belong to a hash that data format 5 has stored.
+	coarseAdvanceFlag model.RosterID = 1 << (transitionsHashShift - 1)
 	// committeeRolesFlag is set in the Anchor of an initial roster that gives the rotating roles to the acceptors.
 	committeeRolesFlag model.Slot = 1 << 48
 )
@@ -43,8 +52,10 @@ type Name struct {
 	// decision of that slot fixes the certifiers, and each drafts once, so an ID never names two rosters.
 	Anchor model.Slot
 	Author int
-	// ActionDelay is L: a slot s that decides this roster is due from the start of s+L.
+	// ActionDelay is L: a slot s that decides this roster is due from Advance before the start of s+L.
 	ActionDelay model.Slot
+	// Advance is less than a slot. An ID can state less than this; see roundAdvance.
+	Advance time.Duration
 	// Lookback covers the action delays of earlier slots: a+L(a) < s+Lookback for each a < s.
 	Lookback model.Slot
 	// Stride selects the slot that runs the next consensus instance.
@@ -55,6 +66,22 @@ type Name struct {
 	TransitionsHash uint16
 }
 
+// GetActionTime returns the time from a slot's start until it is due.
+func (n Name) GetActionTime() time.Duration { return n.ActionDelay.GetStart() - n.Advance }
+
+// roundAdvance returns the longest advance up to n.Advance that the ID of n can state.
+func (n Name) roundAdvance() time.Duration {
+	advance := min(n.Advance, model.SlotDuration-time.Millisecond)
+	switch {
+	case n.IsInitial() || n.Stride != model.Stride1:
+		return 0
+	case n.HasTransitions:
+		return advance.Truncate(coarseAdvanceStep)
+	default:
+		return advance.Truncate(time.Millisecond)
+	}
+}
+
 // GetID returns the name as an ID. Above MaxShortActionDelay, the ID states at least model.Stride2.
 func (n Name) GetID() model.RosterID {
 	id := model.RosterID(n.Anchor)<<10 | model.RosterID(n.Author)<<8 | model.RosterID(n.ActionDelay&15)<<4 | model.RosterID(n.Lookback&15)
@@ -62,8 +89,12 @@ func (n Name) GetID() model.RosterID {
 		id |= model.RosterID(n.ActionDelay>>4)<<longDelayShift | model.RosterID(n.Lookback>>4)<<longLookbackShift
 		n.Stride = max(n.Stride, model.Stride2)
 	}
+	id |= model.RosterID(n.roundAdvance().Milliseconds()) << advanceShift
 	if n.HasTransitions {
 		id |= transitionsFlag | model.RosterID(n.TransitionsHash)<<transitionsHashShift
+		if n.roundAdvance() > 0 {
+			id |= coarseAdvanceFlag
+		}
 	}
 	return id | [...]model.RosterID{model.Stride2: strideFlag, model.Stride4: strideFlag | longStrideFlag}[n.Stride]
 }
@@ -78,11 +109,20 @@ func ParseID(id model.RosterID) Name {
 		name.ActionDelay |= model.Slot(id>>longDelayShift&1) << 4
 		name.Lookback |= model.Slot(id>>longLookbackShift&1) << 4
 	}
-	name.Anchor = model.Slot(id & (1<<longLookbackShift - 1) >> 10)
-	if name.HasTransitions && !name.IsInitial() {
-		name.TransitionsHash = uint16(id >> transitionsHashShift & transitionsHashMask)
-		name.Anchor ^= model.Slot(name.TransitionsHash) << (transitionsHashShift - 10)
+	name.Advance = time.Duration(uint8(id>>advanceShift)) * time.Millisecond
+	if name.Advance = name.roundAdvance(); name.HasTransitions && name.Advance > 0 {
+		if id&coarseAdvanceFlag == 0 {
+			name.Advance = 0
+		}
+		id &^= coarseAdvanceFlag
 	}
+	anchorEnd := advanceShift
+	if name.IsInitial() {
+		anchorEnd = longLookbackShift
+	} else if name.HasTransitions {
+		anchorEnd, name.TransitionsHash = transitionsHashShift, uint16(id>>transitionsHashShift&transitionsHashMask)
+	}
+	name.Anchor = model.Slot(id & (1<<anchorEnd - 1) >> 10)
 	return name
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
@@ -29,18 +30,13 @@ type Standing struct {
 	Now, Lag, Lead time.Duration
 }
 
-// countSlotsTo returns the slot of Now+offset minus that of Now.
-func (s Standing) countSlotsTo(offset time.Duration) model.Slot {
-	return model.GetSlot(s.Now+offset) - model.GetSlot(s.Now)
-}
-
 // getNextBoundary returns the protocol time at which the time Now+offset enters its next slot.
 func (s Standing) getNextBoundary(offset time.Duration) time.Duration {
 	return (model.GetSlot(s.Now+offset) + 1).GetStart() - offset
 }
 
-// timerBoundary calls for an Update.
-const timerBoundary step.TimerKind = 0
+// timerUpdate calls for an Update before the next slot boundary.
+const timerUpdate step.TimerKind = 0
 
 // Actuation belongs to one controller.
 type Actuation struct {
@@ -52,7 +48,8 @@ type Actuation struct {
 	// output has no flags. value is that of its slot, or zero for the output from before the start.
 	output model.Actuation
 	value  model.Value
-	// applySlot is the slot in which the output was applied.
+	// dueAt is the time from which the applied slot and its verdict were due. applySlot is the slot in which it was applied.
+	dueAt     time.Duration
 	applySlot model.Slot
 	// isShadow is the mode of the applied slot.
 	isShadow bool
@@ -94,12 +91,12 @@ func (a *Actuation) isWithheld(entry *decisions.Entry) bool {
 	if !a.hasApplied() && state.IsBelowDemand() {
 		return true
 	}
-	return state.IsSuspended() && state.IsWithheld(cluster, &a.output, a.getEvidence(a.ctx.Slot))
+	return state.IsSuspended() && state.IsWithheld(cluster, &a.output, a.getEvidence(max(a.ctx.Slot, entry.GetApplySlot())))
 }
 
 // IsWithholding reports whether the newest marked slot would change the output, and must not.
 func (a *Actuation) IsWithholding() bool {
-	entry := a.decisions.FindNewestMarked(a.ctx.Slot, 0)
+	entry := a.decisions.FindNewestMarked(max(a.ctx.Now, a.ctx.Slot.GetStart()), 0)
 	return entry != nil && a.decisions.IsMarkRecent(entry, a.ctx.Slot) && a.isWithheld(entry)
 }
 
@@ -110,15 +107,15 @@ func (a *Actuation) applyNewest(since time.Duration, standing Standing) (hasAppl
 		appliedSlot = a.output.Slot
 	}
 	// A frame that is slightly ahead of the wall clock can come from a fast oscillator, so a slot must then be due by both.
-	currentSlot := a.ctx.Slot + standing.countSlotsTo(-standing.Lag)
-	if lead := a.ctx.Slot.GetStart() - a.ctx.Instant.Wall; lead > 0 && lead < time.Second {
-		currentSlot = min(currentSlot, model.GetSlot(a.ctx.Instant.Wall))
+	earliest := standing.Now - standing.Lag
+	if a.ctx.Slot.GetStart()-a.ctx.Instant.Wall < time.Second {
+		earliest = min(earliest, a.ctx.Instant.Wall)
 	}
-	entry := a.decisions.FindNewestMarked(currentSlot, appliedSlot)
+	entry := a.decisions.FindNewestMarked(earliest, appliedSlot)
 	if entry == nil || a.isWithheld(entry) {
 		return false
 	}
-	a.applySlot, a.output.KnownDepth = currentSlot, entry.Record.KnownDepth
+	a.dueAt, a.applySlot, a.output.KnownDepth = entry.GetApplyTime(), model.GetSlot(earliest), entry.Record.KnownDepth
 	wasShadow := a.isShadow
 	a.isShadow = a.decisions.FindTopology(entry.Value.Epoch).Cluster.Policy.IsShadow
 	// Equipment sees 0 kW in shadow mode.
@@ -141,20 +138,22 @@ func (a *Actuation) leavesOutput(entry *decisions.Entry) bool {
 	return entry.Record.HasOutput && entry.Record.OutputKilowatts == a.output.Kilowatts
 }
 
-// isCurrent reports whether, during slot, the controller has every decision from the applied slot to the newest due one and to
+// isCurrent reports whether, at now, the controller has every decision from the applied slot to the newest due one and to
 // leaseSlot, and each due one leaves the output as it is. Two such outputs are equal: while the lease lasts, no certificate
 // counts the controller out of a later slot, so no controller applies a later slot that this one lacks.
-func (a *Actuation) isCurrent(slot, leaseSlot model.Slot) bool {
-	if !a.hasApplied() || a.output.Slot >= slot {
+func (a *Actuation) isCurrent(now time.Duration, leaseSlot model.Slot) bool {
+	// After a step back, other controllers can be before the due time of the applied slot.
+	if !a.hasApplied() || now < a.dueAt-timeconst.SkewAllowance {
 		return false
 	}
+	slot := model.GetSlot(now)
 	lastRequired := max(leaseSlot, slot-a.decisions.GetActionDelay())
 	for later := max(a.decisions.NewestDecided, lastRequired); later > a.output.Slot; later-- {
 		// Recovery closes a skipped slot, and the history must show that before long.
 		if a.decisions.IsSkipped(later) && later > slot-2*roster.MaxShortActionDelay {
 			continue
 		}
-		if entry := a.decisions.FindDecided(later); entry == nil && later <= lastRequired || entry != nil && entry.GetDueSlot() <= slot && !a.leavesOutput(entry) {
+		if entry := a.decisions.FindDecided(later); entry == nil && later <= lastRequired || entry != nil && entry.GetDueTime() <= now && !a.leavesOutput(entry) {
 			return false
 		}
 	}
@@ -193,16 +192,16 @@ func (a *Actuation) getLastCurrentSlot() model.Slot {
 
 // Read returns the output during slot. It changes no state. ValidUntil is not set.
 func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
-	output := a.output
+	output, now := a.output, max(standing.Now, slot.GetStart())
 	if entry := a.decisions.FindDecided(output.Slot); entry != nil {
 		output.KnownDepth = max(output.KnownDepth, entry.Record.KnownDepth)
 	}
 	// Equipment follows an armed output. A certificate arrives before its slot is due, and until then the output can be of any age.
 	output.Armed = standing.IsLive && a.hasApplied() && !a.isOutputStale &&
 		slot <= min(standing.NewestAnchor+a.decisions.GetActionDelay()+a.decisions.GetArmedSlots(), a.getLastCurrentSlot()+shedding.ArmedSlots)
-	output.Valid = output.Armed && !a.isBelowDemand && !standing.IsSlotAhead && a.isCurrent(slot, standing.LeaseSlot)
+	output.Valid = output.Armed && !a.isBelowDemand && !standing.IsSlotAhead && a.isCurrent(now, standing.LeaseSlot)
 	if output.Valid && standing.Lag+standing.Lead > 0 {
-		output.Valid = a.applySlot <= slot+standing.countSlotsTo(-standing.Lag) && a.isCurrent(slot+standing.countSlotsTo(standing.Lead), standing.LeaseSlot)
+		output.Valid = max(a.dueAt, a.applySlot.GetStart()) <= now-standing.Lag && a.isCurrent(now+standing.Lead, standing.LeaseSlot)
 	}
 	return output
 }
@@ -213,10 +212,34 @@ func (a *Actuation) GetLastOutput() model.Actuation { return a.output }
 // GetApplied returns the slot of the output and its value, which is zero until this process has applied a slot.
 func (a *Actuation) GetApplied() (model.Slot, model.Value) { return a.output.Slot, a.value }
 
-// Update applies what has become due, and reports changes as of the protocol time since. Every read
-// calls it first, so a change at a slot boundary is visible from the boundary on, however late the process wakes.
+// findNextDueTimes returns the next protocol times after standing.Now at which a marked slot can be applied, and at
+// which a slot with another output becomes due. Each is at most the next slot boundary.
+func (a *Actuation) findNextDueTimes(standing Standing) (applyAt, changeAt time.Duration) {
+	applyAt, changeAt = (a.ctx.Slot + 1).GetStart(), (a.ctx.Slot + 1).GetStart()
+	for slot := a.ctx.Slot + 1; a.decisions.IsInWindow(slot) && (slot > a.output.Slot || !a.hasApplied()); slot-- {
+		entry := a.decisions.FindDecided(slot)
+		if entry == nil {
+			continue
+		}
+		if at := entry.GetApplyTime() + standing.Lag; entry.Level > 0 && at > standing.Now {
+			applyAt = min(applyAt, at)
+		}
+		if at := entry.GetDueTime() - standing.Lead; at > standing.Now && !a.leavesOutput(entry) {
+			changeAt = min(changeAt, at)
+		}
+	}
+	// At a boundary of the latest time, a further decision is required.
+	if at := standing.getNextBoundary(standing.Lead); standing.Lead > 0 && !a.isCurrent(at+standing.Lead, standing.LeaseSlot) {
+		changeAt = min(changeAt, at)
+	}
+	return applyAt, changeAt
+}
+
+// Update applies what is due at the protocol time since, and reports changes as of that time. Every read
+// calls it first, so a change is visible from its due time on, however late the process wakes.
 func (a *Actuation) Update(since time.Duration, standing Standing) {
 	ctx, at := a.ctx, a.ctx.ConvertToMonotonic(since)
+	standing.Now = max(since, ctx.Slot.GetStart())
 	// A process that was paused reports when its flags really fell.
 	if end := min(a.currentUntil, standing.LeaseEnd); a.reported.Valid && end < at-time.Millisecond {
 		lapsed := a.reported
@@ -228,18 +251,17 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 	output := a.Read(ctx.Slot, standing)
 	// The output can outlast the entry of its slot.
 	a.output.KnownDepth = output.KnownDepth
-	if output.Valid && (!standing.IsLive || output.Slot >= ctx.Slot) {
-		panic(fmt.Sprintf("actuation: valid output=%+v in slot=%d with isLive=%t, expected a live controller and an earlier slot", output, ctx.Slot, standing.IsLive))
+	if output.Valid && (!standing.IsLive || output.Slot > ctx.Slot) {
+		panic(fmt.Sprintf("actuation: valid output=%+v in slot=%d with isLive=%t, expected a live controller and no later slot", output, ctx.Slot, standing.IsLive))
 	}
-	boundary := (ctx.Slot + 1).GetStart()
-	if standing.Lag+standing.Lead > 0 {
-		a.SetTimer(timerBoundary, 0, min(standing.getNextBoundary(-standing.Lag), standing.getNextBoundary(standing.Lead)))
-		if !a.isCurrent(ctx.Slot+standing.countSlotsTo(standing.Lead)+1, standing.LeaseSlot) {
-			boundary = min(boundary, standing.getNextBoundary(standing.Lead))
-		}
+	applyAt, changeAt := a.findNextDueTimes(standing)
+	if updateAt := min(applyAt, changeAt, standing.getNextBoundary(-standing.Lag)); updateAt < (ctx.Slot + 1).GetStart() {
+		a.SetTimer(timerUpdate, 0, updateAt)
+	} else {
+		a.CancelTimer(timerUpdate, 0)
 	}
-	// A step of the clock within its bound moves the boundary.
-	if until := ctx.ConvertToMonotonic(boundary); output.Valid && (hasApplied || a.currentSlot != ctx.Slot || (until-a.currentUntil).Abs() >= time.Millisecond) {
+	// A step of the clock within its bound moves the end of the validity.
+	if until := ctx.ConvertToMonotonic(changeAt); output.Valid && (hasApplied || a.currentSlot != ctx.Slot || (until-a.currentUntil).Abs() >= time.Millisecond) {
 		a.currentSlot, a.currentUntil = ctx.Slot, until
 		ctx.Emit(model.Event{Kind: model.EventOutputCurrent, At: at, Slot: output.Slot, Until: a.currentUntil})
 	} else if !output.Valid && a.currentSlot != 0 {

@@ -47,7 +47,7 @@ func (f *fixture) decideSlot(decided model.Slot, kilowatts uint32, actionDelay m
 
 // certifySlot marks only anchor, for use from actSlot.
 func (f *fixture) certifySlot(anchor, actSlot model.Slot) {
-	f.Decisions.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, nil, actSlot)
+	f.Decisions.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, nil, actSlot.GetStart())
 	f.standing.NewestAnchor = max(f.standing.NewestAnchor, anchor)
 }
 

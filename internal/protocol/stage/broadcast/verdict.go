@@ -24,7 +24,7 @@ const usualTotalBytes = 20
 func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout, state *slotState) {
 	slot, timing := entry.GetSlot(), &layout.Timing
 	if state.isHead && state.issued == nil {
-		deadline := timing.GetVerdictEnd(entry.GetDueSlot()) + timing.CertificateHop
+		deadline := timing.GetVerdictEnd(entry.GetDueTime()) + timing.CertificateHop
 		// The verdict of a steady slot holds the previous slot's certificate, and shares the decision's datagram.
 		if b.SetTimer(timerVerdictDeadline, slot, deadline); entry.IsSteady && !b.awaitsSteadyCertificate(slot, timing) || deadline <= b.ctx.Now || state.isCandidateFinal(slot) {
 			b.issueVerdict(slot, state)
@@ -35,7 +35,7 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 	}
 	if state.verdict == nil && b.ctx.Slot <= entry.GetDueSlot() {
 		position := b.getMeasuredPosition(layout)
-		dueAt := min(timing.GetVerdictOverdueTime(entry.GetDueSlot(), &position), entry.GetDueSlot().GetStart()-timing.GetVerdictRepair(&position))
+		dueAt := min(timing.GetVerdictOverdueTime(entry.GetDueTime(), &position), entry.GetDueTime()-timing.GetVerdictRepair(&position))
 		b.scheduleRepair(slot, wire.ItemVerdict, max(dueAt, b.ctx.Now+timing.Spread))
 	}
 }
@@ -69,7 +69,7 @@ func (b *Broadcast) getLatestVerdictRetry(slot model.Slot, layout *overlay.Layou
 	case !entry.HasValue() || answerDueAt >= lease.GetExpiry(entry):
 		return model.Never
 	case b.ctx.Slot < entry.GetDueSlot():
-		return max(answerDueAt, entry.GetDueSlot().GetStart()-layout.Timing.GetVerdictRepair(&position))
+		return max(answerDueAt, entry.GetDueTime()-layout.Timing.GetVerdictRepair(&position))
 	case entry.Level == 0 && !entry.IsSteady:
 		return max(answerDueAt, b.ctx.Now+model.SlotDuration/2)
 	default:
@@ -148,7 +148,7 @@ func (b *Broadcast) issueVerdict(slot model.Slot, state *slotState) {
 	entry, layout, isSecond := b.decisions.Load(slot), b.schedule.GetLayout(slot), state.issued != nil
 	verdict := &wire.Verdict{Slot: slot, Certificate: state.candidate.Certificate, Totals: slices.Clone(state.candidate.Totals)}
 	// A certificate that expires when its verdict is due could not be used by those that repair the verdict.
-	if anchor := b.decisions.FindDecided(verdict.Certificate.Anchor); anchor != nil && lease.GetVerdictExpiry(anchor, entry) <= entry.GetDueSlot().GetStart() {
+	if anchor := b.decisions.FindDecided(verdict.Certificate.Anchor); anchor != nil && lease.GetVerdictExpiry(anchor, entry) <= entry.GetDueTime() {
 		verdict.Certificate = wire.Certificate{}
 	}
 	if isSecond && verdict.Certificate.Anchor <= state.issued.Certificate.Anchor {

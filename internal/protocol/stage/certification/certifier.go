@@ -142,7 +142,7 @@ func (c *Certifier) StartRound(anchor *decisions.Entry) {
 	}
 	round.pendingAckCount, round.polls = 2*len(layout.Heads), map[int]poll{}
 	c.SetTimer(timerPoll, slot, round.announcedAt+timing.AckTimeout)
-	c.SetTimer(timerFinalTotal, slot, timing.GetVerdictEnd(anchor.GetDueSlot()+1))
+	c.SetTimer(timerFinalTotal, slot, timing.GetVerdictEnd(anchor.GetDueTime()+model.SlotDuration))
 	c.scheduleDraft(round, round.announcedAt+timing.AckTimeout)
 	for _, early := range round.early {
 		c.HandleAck(early.from, early.ack)
@@ -169,7 +169,7 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 	if round.tally.Add(first, end, &ack.Statement) {
 		// The children of a crashed relay answer late because they are polled late, and not because their links are slow.
 		isPromptAnswer := !ack.ForGroup && round.polls[first].count > 0 && !round.hasParentReported(first) && c.ctx.Now <= round.getAnswerTime(first)+round.layout.Timing.Hop/2
-		if c.ctx.Now > round.layout.Timing.GetVerdictEnd(round.anchor.GetDueSlot()) && !isPromptAnswer {
+		if c.ctx.Now > round.layout.Timing.GetVerdictEnd(round.anchor.GetDueTime()) && !isPromptAnswer {
 			round.lateAckCount, round.lastLateAckAt = round.lateAckCount+1, c.ctx.Now
 		}
 		if ack.ForGroup {
@@ -243,11 +243,12 @@ func (c *Certifier) findNextEntry(round *certifierSlot) *decisions.Entry {
 
 // verdictTarget is the verdict that carries a certificate.
 type verdictTarget struct {
-	slot, dueSlot model.Slot
-	timing        *overlay.Timing
+	slot   model.Slot
+	dueAt  time.Duration
+	timing *overlay.Timing
 }
 
-func (v verdictTarget) getEnd() time.Duration { return v.timing.GetVerdictEnd(v.dueSlot) }
+func (v verdictTarget) getEnd() time.Duration { return v.timing.GetVerdictEnd(v.dueAt) }
 
 // selectVerdict returns the verdict for a certificate that is sent at sendTime. It is the anchor's while there
 // is time. Otherwise, and for a steady anchor, it is the next slot's. ok is false if sendTime is too late for both.
@@ -255,19 +256,19 @@ func (c *Certifier) selectVerdict(round *certifierSlot, sendTime time.Duration) 
 	// The roster can lack a slowdown that the certifier has already measured.
 	own, core := c.schedule.GetOwnPath(), round.layout.Timing.Core
 	sendTime += max(0, own.GetHop(core)-round.layout.Timing.Hop+time.Duration(len(round.layout.Heads))*(own.SerializationDelay-core.SerializationDelay))
-	target = verdictTarget{round.anchor.GetSlot(), round.anchor.GetDueSlot(), &round.layout.Timing}
+	target = verdictTarget{round.anchor.GetSlot(), round.anchor.GetDueTime(), &round.layout.Timing}
 	if !round.anchor.IsSteady && !round.isVerdictIssued && sendTime <= target.getEnd()+timeconst.SkewAllowance/2 {
 		return target, true
 	}
-	target.slot, target.dueSlot = round.getNextInstance(), target.dueSlot+round.getNextInstance()-target.slot
+	target.slot, target.dueAt = round.getNextInstance(), target.dueAt+(round.getNextInstance()-target.slot).GetStart()
 	if next := c.decisions.FindDecided(target.slot); next != nil && next.HasValue() {
-		target.dueSlot, target.timing = next.GetDueSlot(), &c.schedule.GetLayout(target.slot).Timing
+		target.dueAt, target.timing = next.GetDueTime(), &c.schedule.GetLayout(target.slot).Timing
 	}
 	// Links that are slower than scheduled would not carry a second verdict in time.
 	if round.isSlow() {
 		return target, sendTime <= target.getEnd()
 	}
-	return target, sendTime <= target.timing.GetSecondVerdictEnd(target.dueSlot)
+	return target, sendTime <= target.timing.GetSecondVerdictEnd(target.dueAt)
 }
 
 // buildCertificate returns the strongest certificate that counts out the missing controllers. It returns false if some controllers
@@ -276,7 +277,7 @@ func (c *Certifier) buildCertificate(round *certifierSlot, statement *knowledge.
 	anchor, missing := round.anchor, round.listMissing()
 	certificate := wire.Certificate{Anchor: anchor.GetSlot(), Levels: statement.Levels, Toggles: anchor.Roster.Unlisted.Toggle(missing)}
 	certificate.Census = c.certifyCensus(anchor, statement.Census, missing)
-	notBefore, limit := lease.GetLastLeaseEnd(c.decisions, anchor, missing), target.dueSlot.GetStart()-round.layout.Timing.Uncertainty
+	notBefore, limit := lease.GetLastLeaseEnd(c.decisions, anchor, missing), target.dueAt-round.layout.Timing.Uncertainty
 	if listed := slices.DeleteFunc(slices.Clone(missing), anchor.Roster.Unlisted.Contains); len(listed) > 0 {
 		next := c.findNextEntry(round)
 		if target.slot > anchor.GetSlot() && next != nil && next.Roster.Unlisted.Includes(listed) && lease.GetLastLeaseEnd(c.decisions, next, listed) <= limit {
@@ -287,7 +288,7 @@ func (c *Certifier) buildCertificate(round *certifierSlot, statement *knowledge.
 		}
 	}
 	certificate.NotBefore = (notBefore - anchor.GetSlot().GetStart() + time.Millisecond - 1).Truncate(time.Millisecond)
-	return certificate, notBefore <= limit
+	return certificate, notBefore <= limit && lease.CanActAt(c.decisions, anchor, target.dueAt)
 }
 
 // assertCertificate panics unless certificate may go into the verdict of slot.

@@ -123,7 +123,7 @@ func TestNextRosterLetsTheNextVerdictCountOutAfterTheLastLease(t *testing.T) {
 	if certificates := f.takeCertificates(f.getPauseEnd(silent)); len(certificates) > 0 {
 		t.Fatalf("certificate=%+v, expected none while the controller may only be paused", certificates[0])
 	}
-	certificates, leaseEnd := f.takeCertificates(f.layout.Timing.GetVerdictEnd(slot+2)), 2*model.SlotDuration-f.layout.Timing.GetLeaseMargin()
+	certificates, leaseEnd := f.takeCertificates(f.layout.Timing.GetVerdictEnd((slot + 2).GetStart())), 2*model.SlotDuration-f.layout.Timing.GetLeaseMargin()
 	if len(certificates) == 0 || certificates[0].Slot != slot+1 || !slices.Equal(certificates[0].Certificate.Toggles, roster.Set{silent}) || certificates[0].Certificate.NotBefore < leaseEnd ||
 		certificates[0].Certificate.Levels != groupLevels {
 		t.Errorf("certificates=%+v, expected one for the next verdict, without controller=%d, from %v", certificates, silent, leaseEnd)

@@ -39,7 +39,7 @@ func (c *Certifier) isMarkLate(slot model.Slot) bool {
 		return c.decisions.IsSkipped(slot) && c.decisions.IsInstance(slot)
 	}
 	// No action delay helps while too many are unlisted.
-	return (entry.Level == 0 || entry.ActSlot > entry.GetDueSlot()) && (entry.Roster != c.decisions.GetDecidedRoster(slot-timeconst.ConditionPeriod) || len(entry.Roster.OmitInTransition(entry.Roster.Unlisted)) <= c.schedule.Topology.Cluster.MaxExcluded)
+	return (entry.Level == 0 || entry.ActAt > entry.GetDueTime()) && (entry.Roster != c.decisions.GetDecidedRoster(slot-timeconst.ConditionPeriod) || len(entry.Roster.OmitInTransition(entry.Roster.Unlisted)) <= c.schedule.Topology.Cluster.MaxExcluded)
 }
 
 // countLateMarks returns for how many of the last slotCount slots isMarkLate holds.
@@ -90,7 +90,7 @@ func (c *Certifier) countLapses() (lapseCount, lateCount, crashCount int) {
 func (c *Certifier) areDecisionsLate(round *certifierSlot, timing *overlay.Timing, currentDelay model.Slot) bool {
 	anchor, arrival, lateCount := round.anchor.GetSlot(), round.layout.GetPosition(c.ctx.ID).Arrival, 0
 	for slot := anchor; slot > anchor-timeconst.ConditionPeriod; slot-- {
-		if entry := c.decisions.FindDecided(slot); entry != nil && entry.IsTimely && entry.Record.DecidedAt-arrival+timing.AckTime > timing.GetVerdictEnd(slot+timing.ActionDelay) {
+		if entry := c.decisions.FindDecided(slot); entry != nil && entry.IsTimely && entry.Record.DecidedAt-arrival+timing.AckTime > timing.GetVerdictEnd((slot+timing.ActionDelay).GetStart()) {
 			lateCount++
 		}
 	}

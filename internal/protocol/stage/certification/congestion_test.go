@@ -38,7 +38,7 @@ func TestRepeatedLapsesWithoutACrashRaiseTheActionDelay(t *testing.T) {
 					excluded = excluded.Union(roster.Set{model.NodeID(age)})
 				}
 			}
-			f.Decisions.Mark(&wire.Certificate{Anchor: slot - age, Levels: knowledge.Levels{1}}, excluded, actSlot)
+			f.Decisions.Mark(&wire.Certificate{Anchor: slot - age, Levels: knowledge.Levels{1}}, excluded, actSlot.GetStart())
 		}
 		f.acknowledgeGroups(0)
 		if added := f.takeNextRoster().GetName().ActionDelay - f.layout.Timing.ActionDelay; added != test.expectedAddedDelay {
@@ -86,7 +86,7 @@ func TestSingleLateMarksOfCrashesRaiseNoActionDelayOnTightLinks(t *testing.T) {
 		if age%3 == 0 {
 			actSlot++
 		}
-		f.Decisions.Mark(&wire.Certificate{Anchor: slot - age, Levels: knowledge.Levels{1}}, roster.Set{model.NodeID(age)}, actSlot)
+		f.Decisions.Mark(&wire.Certificate{Anchor: slot - age, Levels: knowledge.Levels{1}}, roster.Set{model.NodeID(age)}, actSlot.GetStart())
 	}
 	f.acknowledgeGroups(0)
 	if actual := f.takeNextRoster().GetName().ActionDelay; actual != f.layout.Timing.ActionDelay {
@@ -113,7 +113,7 @@ func TestActionDelayStopsRisingOnceMarksAreOnTime(t *testing.T) {
 			if age >= congestionAge || slices.Contains(test.lateAges, age) {
 				actSlot++
 			}
-			f.Decisions.Mark(&wire.Certificate{Anchor: slot - age, Levels: knowledge.Levels{1}}, nil, actSlot)
+			f.Decisions.Mark(&wire.Certificate{Anchor: slot - age, Levels: knowledge.Levels{1}}, nil, actSlot.GetStart())
 		}
 		f.acknowledgeGroups(0)
 		if actual := f.takeNextRoster().GetName().ActionDelay; actual != test.expected {

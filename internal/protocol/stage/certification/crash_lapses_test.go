@@ -22,7 +22,7 @@ func TestCrashesThatThePreviousMarkCountsOutRaiseNoActionDelay(t *testing.T) {
 		case lateAge:
 			actSlot++
 		}
-		f.Decisions.Mark(&wire.Certificate{Anchor: slot - age, Levels: knowledge.Levels{1}}, excluded, actSlot)
+		f.Decisions.Mark(&wire.Certificate{Anchor: slot - age, Levels: knowledge.Levels{1}}, excluded, actSlot.GetStart())
 	}
 	f.acknowledgeGroups(0)
 	testutil.RequireEqual(t, "action delay", f.takeNextRoster().GetName().ActionDelay, f.layout.Timing.ActionDelay)

@@ -1,6 +1,8 @@
 package certification
 
 import (
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/core/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
@@ -21,7 +23,7 @@ type markerSlot struct {
 
 // MarkRecorder is the part of decisions.Writer that takes what a verdict shows.
 type MarkRecorder interface {
-	Mark(certificate *wire.Certificate, excluded roster.Set, actSlot model.Slot)
+	Mark(certificate *wire.Certificate, excluded roster.Set, actAt time.Duration)
 	AllowActionWhenDue(slot model.Slot)
 	RecordTotal(total *wire.Total)
 }
@@ -93,7 +95,7 @@ func (m *Marker) UsePending(slot model.Slot) {
 	if state.pending = nil; bounds.High >= lease.GetVerdictExpiry(anchor, entry) {
 		return
 	}
-	m.recorder.Mark(certificate, anchor.Roster.Unlisted.Toggle(certificate.Toggles), entry.GetDueSlot())
+	m.recorder.Mark(certificate, anchor.Roster.Unlisted.Toggle(certificate.Toggles), entry.GetDueTime())
 	// The others apply the previous slot when it is due. So can a controller that has lost its verdict.
 	if previous := m.decisions.FindDirectPredecessor(slot); followsCertificate && previous != nil {
 		m.recorder.AllowActionWhenDue(previous.GetSlot())

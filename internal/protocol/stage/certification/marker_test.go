@@ -32,7 +32,7 @@ func TestCertificateWaitsForItsDecisionAndNamesTheExcluded(t *testing.T) {
 	f.Learn(componenttest.NewDecide(slot, 100, f.NewRoster(slot-1, 2, roster.Roster{Unlisted: roster.Set{5, 7}})))
 	f.SetTime(f.Now + time.Millisecond)
 	marker.UsePending(slot)
-	if events := f.TakeEvents(model.EventKnown); len(events) != 1 || !slices.Equal(events[0].Excluded, []model.NodeID{7, 9}) || f.Decisions.Load(slot).ActSlot != slot+2 || marker.NewestAnchor != slot {
+	if events := f.TakeEvents(model.EventKnown); len(events) != 1 || !slices.Equal(events[0].Excluded, []model.NodeID{7, 9}) || f.Decisions.Load(slot).ActAt != (slot+2).GetStart() || marker.NewestAnchor != slot {
 		t.Errorf("events=%+v entry=%+v, expected one mark without controllers 7 and 9, for slot+2", events, *f.Decisions.Load(slot))
 	}
 }
@@ -88,7 +88,7 @@ func TestCertificateWaitsForItsAnchorsRoster(t *testing.T) {
 	f.Decisions.RememberRoster(members)
 	f.Decisions.ResolveRoster(anchor)
 	f.SetTime(f.Now + time.Millisecond)
-	if marker.UsePending(slot + 1); anchor.Level != 1 || anchor.ActSlot != slot+2 {
+	if marker.UsePending(slot + 1); anchor.Level != 1 || anchor.ActAt != (slot+2).GetStart() {
 		t.Errorf("entry=%+v, expected depth 1, from the boundary at which the verdict's slot is due", *anchor)
 	}
 }

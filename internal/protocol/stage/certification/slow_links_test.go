@@ -64,8 +64,8 @@ func TestAnswersOfACrashedRelaysChildrenDoNotMakeTheRoundSlow(t *testing.T) {
 	f.acknowledgeGroups(0, missing...)
 	timing, hasCertified := &f.layout.Timing, false
 	// The children are polled after the end of the verdict.
-	f.SetTime(timing.GetVerdictEnd(slot+timing.ActionDelay) - timing.Hop)
-	for end := timing.GetVerdictEnd(slot + timing.ActionDelay + 1); f.Now < end+timing.RoundTrip; {
+	f.SetTime(timing.GetVerdictEnd((slot + timing.ActionDelay).GetStart()) - timing.Hop)
+	for end := timing.GetVerdictEnd((slot + timing.ActionDelay + 1).GetStart()); f.Now < end+timing.RoundTrip; {
 		f.RunUntil(f.Now+timing.Hop, f)
 		sent := componenttest.TakeSent[wire.Message](f.Fixture)
 		for index, message := range sent.Messages {

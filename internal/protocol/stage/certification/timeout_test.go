@@ -29,7 +29,7 @@ func TestTimeoutCertificateFollowsThePauseAndStatesOnlyDepth1OfItsAnchor(t *test
 	if certificates := f.takeCertificates(f.getPauseEnd(silent)); len(certificates) > 0 {
 		t.Fatalf("certificate=%+v, expected none while the controller may only be paused", certificates[0])
 	}
-	certificates, leaseEnd := f.takeCertificates(f.layout.Timing.GetVerdictEnd(slot+2)), model.SlotDuration-f.layout.Timing.GetLeaseMargin()
+	certificates, leaseEnd := f.takeCertificates(f.layout.Timing.GetVerdictEnd((slot + 2).GetStart())), model.SlotDuration-f.layout.Timing.GetLeaseMargin()
 	if len(certificates) == 0 {
 		t.Fatal("no certificate by the end of the next verdict")
 	}
@@ -53,7 +53,7 @@ func TestTimeoutIsSentToTheCertifiersOfTheNextRound(t *testing.T) {
 	f.acknowledgeGroups(0, silent)
 	f.RunUntil((slot+1).GetStart()+f.layout.Timing.Announce, f)
 	f.StartRound(f.Learn(componenttest.NewDecide(slot+1, 200, f.layout.Roster)))
-	f.RunUntil(f.layout.Timing.GetVerdictEnd(slot+2)-f.layout.Timing.Hop, f)
+	f.RunUntil(f.layout.Timing.GetVerdictEnd((slot+2).GetStart())-f.layout.Timing.Hop, f)
 	sent := componenttest.TakeSent[*wire.Timeout](f.Fixture)
 	if !roster.NewSet(sent.To).Includes(f.Schedule.GetRoles(slot+2).GetCertifiers()) || sent.Messages[0].Anchor != slot+1 || !slices.Equal(sent.Messages[0].IDs, roster.Set{silent}) {
 		t.Errorf("timeouts=%+v to %v, expected controller=%d for the next round", sent.Messages, sent.To, silent)
@@ -104,7 +104,7 @@ func TestRepairedDecisionDoesNotMakeTheTimeoutCertificateMissTheNextVerdict(t *t
 	if certificates := f.takeCertificates(f.getPauseEnd(silent)); len(certificates) > 0 {
 		t.Fatalf("certificate=%+v, expected none while the controller may only be paused", certificates[0])
 	}
-	if len(f.takeCertificates(timing.GetVerdictEnd(slot+2)-timing.CertificateHop)) == 0 {
+	if len(f.takeCertificates(timing.GetVerdictEnd((slot+2).GetStart())-timing.CertificateHop)) == 0 {
 		t.Error("no certificate by the end of the next verdict")
 	}
 }
@@ -124,7 +124,7 @@ func TestPausedCertifierReadsQueuedAcknowledgementsBeforeATimeoutExpires(t *test
 	f := newCertifier(nil, nil)
 	late := componenttest.ListOccupants(f.Topology, f.layout.GetPosition(componenttest.FindRelay(f.Topology)).Children[:2]...)
 	f.acknowledgeGroups(0, late...)
-	f.SetTime(f.layout.Timing.GetVerdictEnd(slot + 2))
+	f.SetTime(f.layout.Timing.GetVerdictEnd((slot + 2).GetStart()))
 	for _, id := range late {
 		f.HandleAck(id, newAck())
 	}
@@ -162,7 +162,7 @@ func TestTimeoutIsNotPassedOnOnceALaterCertificateIncludesItsController(t *testi
 	f.acknowledgeGroups(0, findLeafID())
 	f.RunUntil((slot+2).GetStart()+f.layout.Timing.Announce, f)
 	f.Learn(componenttest.NewDecide(slot+1, 200, f.layout.Roster))
-	f.Decisions.Mark(&wire.Certificate{Anchor: slot + 1, Levels: knowledge.Levels{1}}, nil, slot+2)
+	f.Decisions.Mark(&wire.Certificate{Anchor: slot + 1, Levels: knowledge.Levels{1}}, nil, (slot + 2).GetStart())
 	f.StartRound(f.Learn(componenttest.NewDecide(slot+2, 200, f.layout.Roster)))
 	if sent := componenttest.TakeSent[*wire.Timeout](f.Fixture); len(sent.To) > 0 {
 		t.Errorf("timeout=%+v, expected none", sent.Messages[0])
