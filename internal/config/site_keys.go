@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -23,16 +24,28 @@ func GetSiteKeyPath(clusterFilePath string, id model.NodeID) string {
 }
 
 // LoadSiteKeys reads a site's key file. It refuses one to which other users have access.
-func LoadSiteKeys(path string) (sitekey.File, error) {
+func LoadSiteKeys(path string) (sitekey.File, error) { return new(SiteKeyLoader).LoadFile(path) }
+
+// SiteKeyLoader parses a key file only if its content has changed, because that takes a scalar multiplication.
+// The zero value is ready. It is not safe for concurrent use.
+type SiteKeyLoader struct {
+	content []byte
+	keys    sitekey.File
+}
+
+// LoadFile is LoadSiteKeys. The caller must not modify the result.
+func (l *SiteKeyLoader) LoadFile(path string) (sitekey.File, error) {
 	content, err := ReadPrivateFile(path)
 	if err != nil {
 		return nil, err
 	}
-	keys, err := sitekey.ParseFile(content)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if l.keys == nil || !bytes.Equal(content, l.content) {
+		if l.keys, err = sitekey.ParseFile(content); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		l.content = content
 	}
-	return keys, nil
+	return l.keys, nil
 }
 
 // CreateSiteKey writes a fresh key to path, which must not exist. It gets the owner of the

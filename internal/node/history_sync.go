@@ -28,13 +28,19 @@ func getHistorySyncOffset(id model.NodeID) time.Duration {
 	return index%slotCount*model.SlotDuration + windowStart + index/slotCount%stepCount*step
 }
 
+// getBackgroundDelay returns the time until the next run of periodic work, which starts
+// at the same offset in a slot as the syncs. interval must be a multiple of a slot.
+func (n *Node) getBackgroundDelay(interval time.Duration) time.Duration {
+	return interval - (timeutil.GetUnixTime()-getHistorySyncOffset(n.options.ID))%interval
+}
+
 func (n *Node) runHistorySyncs(ctx context.Context) {
 	defer n.bufferFinalRecords()
-	offset, usageSavedAt := getHistorySyncOffset(n.options.ID), time.Now()
+	usageSavedAt := time.Now()
 	var overflowError error
 	// The first check opens the handles from which lost files are restored. The next one reports any loss again.
 	_ = n.store.CheckFiles()
-	for count := int(n.options.ID); timeutil.SleepUnlessDone(ctx, historySyncInterval-(timeutil.GetUnixTime()-offset)%historySyncInterval); count++ {
+	for count := int(n.options.ID); timeutil.SleepUnlessDone(ctx, n.getBackgroundDelay(historySyncInterval)); count++ {
 		n.journalHeartbeat()
 		sync := n.store.SyncOutputs
 		if count%syncsPerFullSync == 0 {

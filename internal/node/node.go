@@ -73,6 +73,8 @@ type Node struct {
 	firstStartToken config.FirstStartToken
 	// Only runVoteSyncs uses these results of markDirectory.
 	isDirectoryMarked, hasMarkingFailed bool
+	// After Open, only runReloads uses siteKeyLoader.
+	siteKeyLoader config.SiteKeyLoader
 	// hasDiskFailed changes only under the mutex.
 	hasDiskFailed atomic.Bool
 	// storedConflictCount counts the conflicts that the history found, and the engine did not.

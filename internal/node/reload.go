@@ -21,8 +21,6 @@ func (n *Node) Reload() { sendSignal(n.reloadRequested) }
 
 // runReloads applies changes of the key file. An unusable file leaves the keys as they are, and is logged once.
 func (n *Node) runReloads(ctx context.Context) {
-	ticker := time.NewTicker(config.KeyReloadInterval)
-	defer ticker.Stop()
 	n.readNeighborTable()
 	var loggedError string
 	for {
@@ -30,7 +28,7 @@ func (n *Node) runReloads(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-time.After(n.getBackgroundDelay(config.KeyReloadInterval)):
 		case <-n.reloadRequested:
 			isRequested, loggedError = true, ""
 			n.readNeighborTable()

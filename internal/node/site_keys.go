@@ -15,8 +15,8 @@ import (
 const (
 	// SiteKeyOverlap is for how long a controller still accepts the keys of the previous epoch.
 	SiteKeyOverlap = 10 * time.Second
-	// derivationBatchCount secrets take 0.4 ms, for which the event loop can lack its processor.
-	derivationBatchCount = 8
+	// derivationTimeLimit bounds one batch of secrets, during which the event loop can lack its processor.
+	derivationTimeLimit = 2 * time.Millisecond
 )
 
 // siteKeyState says which public keys apply. Node.mutex guards it.
@@ -34,7 +34,7 @@ type siteKeyState struct {
 
 // loadSiteKeys returns no keys if the file is missing, unless isRequired.
 func (n *Node) loadSiteKeys(isRequired bool) (sitekey.File, error) {
-	file, err := config.LoadSiteKeys(n.options.SiteKeyFile)
+	file, err := n.siteKeyLoader.LoadFile(n.options.SiteKeyFile)
 	switch {
 	case !errors.Is(err, fs.ErrNotExist):
 		return file, err
@@ -149,16 +149,23 @@ func (n *Node) describeSiteKeyProblem() string {
 }
 
 // deriveSecrets computes one batch of the pairs' secrets ahead of their first use, without the mutex.
+// A head or a coordinator needs those of the whole committee within one slot, so they fill the batch.
+// Other peers are first met a few at a time, and a batch has only one of them. See journal/site-keys.md.
 func (n *Node) deriveSecrets() {
-	n.mutex.Lock()
-	derivations := n.keyring.ListDerivations(n.epochs.current.Cluster.Committee, derivationBatchCount)
-	n.mutex.Unlock()
-	for index := range derivations {
-		derivations[index].ComputeSecret()
-	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	for index := range derivations {
-		derivations[index].StoreSecret()
+	for start := time.Now(); time.Since(start) < derivationTimeLimit; {
+		n.mutex.Lock()
+		committee := n.epochs.current.Cluster.Committee
+		derivation, isForAcceptor := n.keyring.FindDerivation(committee)
+		n.mutex.Unlock()
+		if derivation == nil {
+			return
+		}
+		derivation.ComputeSecret()
+		n.mutex.Lock()
+		derivation.StoreSecret()
+		n.mutex.Unlock()
+		if !isForAcceptor && !slices.Contains(committee, n.options.ID) {
+			return
+		}
 	}
 }

@@ -1,37 +1,46 @@
 package sitekey
 
 import (
-	"crypto/hkdf"
-	"crypto/sha256"
-	"fmt"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
-// maxCachedPairCount bounds the HMAC states, which take about 1 kB each. A miss takes a few microseconds.
-const maxCachedPairCount = 256
+// cachedPairCount is the size of the direct-mapped cache of pair keys. A miss costs three HMACs for each cluster key.
+const cachedPairCount = 256
+
+// cachedPair holds the keys that follow from secret and the cluster keys.
+type cachedPair struct {
+	isValid       bool
+	secret        pairSecret
+	authenticator wire.Keyring
+}
 
 // Keyring is the wire.Authenticator of one site. It is not safe for concurrent use.
 type Keyring struct {
 	id          model.NodeID
-	clusterID   string
 	clusterKeys [][]byte
 	// The first table that has a peer signs for it. All verify.
-	tables         []*secretTable
-	authenticators map[pairSecret]*wire.Keyring
+	tables []*secretTable
+	pairs  [cachedPairCount]cachedPair
 }
 
 // NewKeyring returns the keyring of site id. Call SetClusterKeys and SetSiteKeys before use.
 func NewKeyring(clusterID string, id model.NodeID) *Keyring {
-	return &Keyring{id: id, clusterID: clusterID, authenticators: map[pairSecret]*wire.Keyring{}}
+	keyring, authenticator := &Keyring{id: id}, wire.NewKeyring(clusterID)
+	for index := range keyring.pairs {
+		keyring.pairs[index].authenticator = *authenticator
+	}
+	return keyring
 }
 
 // SetClusterKeys makes the keyring sign under signingKey, and accept it and otherKeys.
 func (k *Keyring) SetClusterKeys(signingKey []byte, otherKeys ...[]byte) {
 	k.clusterKeys = append([][]byte{signingKey}, otherKeys...)
-	clear(k.authenticators)
+	for index := range k.pairs {
+		k.pairs[index].isValid = false
+	}
 }
 
 // SetSiteKeys makes the keyring sign under the first of directories, and accept all of them.
@@ -57,7 +66,7 @@ func (k *Keyring) Sign(peer model.NodeID, message []byte) wire.Tag {
 	for _, requiresEntry := range []bool{true, false} {
 		for _, table := range k.tables {
 			if secret, isUsable := table.getSecret(peer); isUsable && (int(peer) < len(table.Keys) || !requiresEntry) {
-				return k.getAuthenticator(secret).Sign(peer, message)
+				return k.getAuthenticator(peer, secret).Sign(peer, message)
 			}
 		}
 	}
@@ -67,38 +76,33 @@ func (k *Keyring) Sign(peer model.NodeID, message []byte) wire.Tag {
 // Verify implements wire.Authenticator.
 func (k *Keyring) Verify(peer model.NodeID, message []byte, tag wire.Tag) bool {
 	for _, table := range k.tables {
-		if secret, isUsable := table.getSecret(peer); isUsable && k.getAuthenticator(secret).Verify(peer, message, tag) {
+		if secret, isUsable := table.getSecret(peer); isUsable && k.getAuthenticator(peer, secret).Verify(peer, message, tag) {
 			return true
 		}
 	}
 	return false
 }
 
-func (k *Keyring) getAuthenticator(secret pairSecret) *wire.Keyring {
-	authenticator := k.authenticators[secret]
-	if authenticator == nil {
-		if len(k.authenticators) >= maxCachedPairCount {
-			clear(k.authenticators)
+// getAuthenticator serves both directions, because each message names its sender and its receiver.
+// The result is valid until the next call.
+func (k *Keyring) getAuthenticator(peer model.NodeID, secret pairSecret) *wire.Keyring {
+	pair := &k.pairs[peer%cachedPairCount]
+	if !pair.isValid || pair.secret != secret {
+		pair.isValid, pair.secret = true, secret
+		signingKey := derivePairKey(secret, k.clusterKeys[0])
+		pair.authenticator.SetKeys(signingKey[:])
+		for _, clusterKey := range k.clusterKeys[1:] {
+			otherKey := derivePairKey(secret, clusterKey)
+			pair.authenticator.AddKey(otherKey[:])
 		}
-		authenticator = k.buildAuthenticator(secret)
-		k.authenticators[secret] = authenticator
 	}
-	return authenticator
+	return &pair.authenticator
 }
 
-// buildAuthenticator serves both directions, because each message names its sender and its receiver.
-func (k *Keyring) buildAuthenticator(secret pairSecret) *wire.Keyring {
-	var pairKeys [][]byte
-	for _, clusterKey := range k.clusterKeys {
-		pairKey, err := hkdf.Key(sha256.New, secret[:], clusterKey, "gridpact pair key", sha256.Size)
-		if err != nil {
-			panic(fmt.Sprintf("sitekey: HKDF refuses a salt of %d bytes: %v", len(clusterKey), err))
-		}
-		pairKeys = append(pairKeys, pairKey)
-	}
-	authenticator := wire.NewKeyring(k.clusterID)
-	authenticator.SetKeys(pairKeys[0], pairKeys[1:]...)
-	return authenticator
+// derivePairKey returns the first block of HKDF-SHA-256, as in RFC 5869, with clusterKey as the salt.
+func derivePairKey(secret pairSecret, clusterKey []byte) wire.Digest {
+	extracted := wire.ComputeHMAC(clusterKey, secret[:])
+	return wire.ComputeHMAC(extracted[:], []byte("gridpact pair key\x01"))
 }
 
 // Derivation computes one pair's secret ahead of its first use, which would otherwise delay a datagram.
@@ -108,26 +112,22 @@ type Derivation struct {
 	result secretEntry
 }
 
-// ListDerivations returns up to maxCount of the derivations that are still to do, those of preferredPeers first.
-func (k *Keyring) ListDerivations(preferredPeers []model.NodeID, maxCount int) (derivations []Derivation) {
+// FindDerivation returns a derivation that is still to do, and whether it is for one of preferredPeers.
+// Those come first. The result is nil if all secrets are known.
+func (k *Keyring) FindDerivation(preferredPeers []model.NodeID) (derivation *Derivation, isPreferred bool) {
 	for _, table := range k.tables {
-		addPeer := func(peer model.NodeID) {
-			derivation := Derivation{table: table, peer: peer}
-			if len(derivations) < maxCount && table.lacksSecret(peer) && !slices.Contains(derivations, derivation) {
-				derivations = append(derivations, derivation)
-			}
-		}
-		for _, peer := range preferredPeers {
-			addPeer(peer)
-		}
-		for table.firstMissing < len(table.Keys) && !table.lacksSecret(model.NodeID(table.firstMissing)) {
-			table.firstMissing++
-		}
-		for peer := table.firstMissing; peer < len(table.Keys) && len(derivations) < maxCount; peer++ {
-			addPeer(model.NodeID(peer))
+		if index := slices.IndexFunc(preferredPeers, table.lacksSecret); index >= 0 {
+			return &Derivation{table: table, peer: preferredPeers[index]}, true
 		}
 	}
-	return derivations
+	for _, table := range k.tables {
+		for ; table.firstMissing < len(table.Keys); table.firstMissing++ {
+			if peer := model.NodeID(table.firstMissing); table.lacksSecret(peer) {
+				return &Derivation{table: table, peer: peer}, false
+			}
+		}
+	}
+	return nil, false
 }
 
 // ComputeSecret is the slow part. It may run concurrently with the keyring's methods.

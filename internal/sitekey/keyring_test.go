@@ -1,10 +1,13 @@
 package sitekey
 
 import (
+	"crypto/hkdf"
+	"crypto/sha256"
 	"slices"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -97,7 +100,11 @@ func TestLowOrderPublicKeyAuthenticatesNobody(t *testing.T) {
 }
 
 func runDerivations(keyring *Keyring, preferredPeers []model.NodeID, maxCount int) (peers []model.NodeID) {
-	for _, derivation := range keyring.ListDerivations(preferredPeers, maxCount) {
+	for range maxCount {
+		derivation, _ := keyring.FindDerivation(preferredPeers)
+		if derivation == nil {
+			break
+		}
 		derivation.ComputeSecret()
 		derivation.StoreSecret()
 		peers = append(peers, derivation.peer)
@@ -123,6 +130,23 @@ func TestEachSecretIsDerivedOnce(t *testing.T) {
 	testutil.RequireEqual(t, "replaced key", isAccepted(newTestKeyring(2, files[2], directory), keyring), false)
 }
 
+func TestPairKeyEqualsTheStandardLibrary(t *testing.T) {
+	secret, clusterKey := pairSecret{1, 2, 3}, []byte("cluster key")
+	expected, err := hkdf.Key(sha256.New, secret[:], clusterKey, "gridpact pair key", sha256.Size)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "pair key", derivePairKey(secret, clusterKey), wire.Digest(expected))
+}
+
+func TestPeersThatShareACacheEntryKeepTheirOwnKeys(t *testing.T) {
+	files, directory := newSites(cachedPairCount + 2)
+	receiver := newTestKeyring(0, files[0], directory)
+	first := newTestKeyring(1, files[1], directory)
+	second := newTestKeyring(1+cachedPairCount, files[1+cachedPairCount], directory)
+	testutil.RequireEqual(t, "first peer", isAccepted(first, receiver), true)
+	testutil.RequireEqual(t, "first peer's tag", receiver.Verify(second.id, testMessage, first.Sign(0, testMessage)), false)
+	testutil.RequireEqual(t, "both peers", isAccepted(second, receiver) && isAccepted(first, receiver), true)
+}
+
 func BenchmarkSign(b *testing.B) {
 	files, directory := newSites(1000)
 	keyring := newTestKeyring(0, files[0], directory)
@@ -138,7 +162,7 @@ func BenchmarkSign(b *testing.B) {
 
 func BenchmarkComputeSecret(b *testing.B) {
 	files, directory := newSites(2)
-	derivation := newTestKeyring(0, files[0], directory).ListDerivations(nil, 1)[0]
+	derivation, _ := newTestKeyring(0, files[0], directory).FindDerivation(nil)
 	for b.Loop() {
 		derivation.ComputeSecret()
 	}

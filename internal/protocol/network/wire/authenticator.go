@@ -4,7 +4,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
-	"hash"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -23,46 +22,42 @@ type Authenticator interface {
 
 // Keyring is the HMAC-SHA-256 Authenticator. It is not safe for concurrent use.
 type Keyring struct {
-	context []byte
-	// macs[0] signs. All verify.
-	macs   []hash.Hash
-	digest []byte
+	context Digest
+	// macKeys[0] signs. All verify.
+	macKeys []Digest
 }
 
 // NewKeyring returns a keyring whose tags bind the wire version and the cluster's ID. All peers share its keys. Call SetKeys before use.
 func NewKeyring(clusterID string) *Keyring {
-	digest := sha256.Sum256(fmt.Appendf(nil, "gridpact wire %d %q", Version, clusterID))
-	return &Keyring{context: digest[:]}
+	return &Keyring{context: sha256.Sum256(fmt.Appendf(nil, "gridpact wire %d %q", Version, clusterID))}
 }
 
 // SetKeys makes the keyring sign with signingKey, and accept it and otherKeys.
 func (k *Keyring) SetKeys(signingKey []byte, otherKeys ...[]byte) {
-	k.macs = nil
-	for _, key := range append([][]byte{signingKey}, otherKeys...) {
-		derivation := hmac.New(sha256.New, key)
-		derivation.Write(k.context)
-		k.macs = append(k.macs, hmac.New(sha256.New, derivation.Sum(nil)))
+	k.macKeys = k.macKeys[:0]
+	k.AddKey(signingKey)
+	for _, key := range otherKeys {
+		k.AddKey(key)
 	}
 }
 
+// AddKey makes the keyring accept key too.
+func (k *Keyring) AddKey(key []byte) { k.macKeys = append(k.macKeys, ComputeHMAC(key, k.context[:])) }
+
 // Sign returns the tag of message under the signing key.
-func (k *Keyring) Sign(_ model.NodeID, message []byte) Tag {
-	return Tag(k.computeTag(k.macs[0], message))
-}
+func (k *Keyring) Sign(_ model.NodeID, message []byte) Tag { return k.computeTag(0, message) }
 
 // Verify reports whether any key yields tag for message.
 func (k *Keyring) Verify(_ model.NodeID, message []byte, tag Tag) bool {
-	for _, mac := range k.macs {
-		if hmac.Equal(k.computeTag(mac, message), tag[:]) {
+	for index := range k.macKeys {
+		if expected := k.computeTag(index, message); hmac.Equal(expected[:], tag[:]) {
 			return true
 		}
 	}
 	return false
 }
 
-func (k *Keyring) computeTag(mac hash.Hash, message []byte) []byte {
-	mac.Reset()
-	mac.Write(message)
-	k.digest = mac.Sum(k.digest[:0])
-	return k.digest[:TagSizeBytes]
+func (k *Keyring) computeTag(keyIndex int, message []byte) Tag {
+	digest := ComputeHMAC(k.macKeys[keyIndex][:], message)
+	return Tag(digest[:])
 }
