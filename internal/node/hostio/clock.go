@@ -21,8 +21,10 @@ import (
 // Linux clock does both: the monotonic time is CLOCK_MONOTONIC_RAW plus the time
 // spent in suspend, which is CLOCK_BOOTTIME minus CLOCK_MONOTONIC.
 type Clock struct {
-	mutex     sync.Mutex
-	suspended time.Duration
+	mutex sync.Mutex
+	// suspended includes each suspend before suspendCheckTime.
+	suspended        time.Duration
+	suspendCheckTime time.Time
 	// anchor is the last reading from the kernel, which ended at anchorTime. latest is the last result.
 	anchor, latest model.Instant
 	anchorTime     time.Time
@@ -30,15 +32,15 @@ type Clock struct {
 
 // ReadInstant reads both clocks. Within maxAnchorAge of a reading from the kernel, it
 // extrapolates with the runtime's clock, which needs no system call. A slew of 100 ppm
-// then adds an error of 0.1 µs. A step or a suspend separates the runtime's two clocks.
+// then adds an error of 0.1 µs.
 func (c *Clock) ReadInstant() model.Instant {
-	const maxAnchorAge, maxDivergence = time.Millisecond, 2 * time.Microsecond
+	const maxAnchorAge = time.Millisecond
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	current := time.Now()
 	age := current.Sub(c.anchorTime)
 	now := model.Instant{Wall: time.Duration(current.UnixNano()), Monotonic: c.anchor.Monotonic + age}
-	if age > maxAnchorAge || (now.Wall-c.anchor.Wall-age).Abs() > maxDivergence {
+	if age > maxAnchorAge || hasDiverged(c.anchorTime, current) {
 		c.readAnchor(current)
 		now = c.anchor
 	}
@@ -46,21 +48,37 @@ func (c *Clock) ReadInstant() model.Instant {
 	return c.latest
 }
 
+// hasDiverged reports whether the runtime's wall and monotonic clocks have advanced by
+// different amounts from start to end. A step or a suspend causes that, and a slew does not.
+func hasDiverged(start, end time.Time) bool {
+	const maxDivergence = 2 * time.Microsecond
+	return (time.Duration(end.UnixNano()-start.UnixNano()) - end.Sub(start)).Abs() > maxDivergence
+}
+
 // readAnchor repeats a reading that was preempted, which would look like a clock step.
 func (c *Clock) readAnchor(start time.Time) {
 	const maxReadDuration, maxReadCount = 100 * time.Microsecond, 8
 	for range maxReadCount {
-		boot := readClock(unix.CLOCK_BOOTTIME)
-		// CLOCK_MONOTONIC is read later, so each difference is a lower bound.
-		c.suspended = max(c.suspended, boot-readClock(unix.CLOCK_MONOTONIC))
+		c.updateSuspended(start)
 		raw := readClock(unix.CLOCK_MONOTONIC_RAW)
 		c.anchorTime = time.Now()
 		c.anchor = model.Instant{Wall: time.Duration(c.anchorTime.UnixNano()), Monotonic: raw + c.suspended}
-		if c.anchorTime.Sub(start) <= maxReadDuration {
+		if c.anchorTime.Sub(start) <= maxReadDuration && !hasDiverged(start, c.anchorTime) {
 			return
 		}
-		start = c.anchorTime
+		// A preempted reading underestimates the time in suspend too.
+		start, c.suspendCheckTime = c.anchorTime, time.Time{}
 	}
+}
+
+// updateSuspended reads the kernel's clocks if the host can have been suspended before now, and at least once a second.
+func (c *Clock) updateSuspended(now time.Time) {
+	if now.Sub(c.suspendCheckTime) < time.Second && !hasDiverged(c.suspendCheckTime, now) {
+		return
+	}
+	boot := readClock(unix.CLOCK_BOOTTIME)
+	// CLOCK_MONOTONIC is read later, so each difference is a lower bound.
+	c.suspended, c.suspendCheckTime = max(c.suspended, boot-readClock(unix.CLOCK_MONOTONIC)), now
 }
 
 func readClock(clockID uintptr) time.Duration {

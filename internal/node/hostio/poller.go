@@ -4,18 +4,21 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// Poller waits for a socket and one timer. The runtime rounds its own timers up
-// to 1 ms, so the timer is a timerfd. Both descriptors are in an epoll instance,
-// on which one goroutine waits in the runtime's poller, without a thread of its own.
+// Poller waits for sockets and one timer in the runtime's poller, without a thread of its own.
+//
+// The runtime rounds its own timers up to 1 ms, so the timer is a timerfd. The runtime also waits for
+// writability, which each transmitted datagram signals, so the sockets are in an epoll instance that
+// passes on only their readability. The runtime's poller is edge-triggered, so neither file is ever read.
 type Poller struct {
-	epoll                  *os.File
-	epollDescriptor, timer int
+	epoll, timer                     *os.File
+	epollDescriptor, timerDescriptor int
 }
 
 // NewPoller returns a poller whose timer is not set.
@@ -29,8 +32,8 @@ func NewPoller(socket *Socket) (*Poller, error) {
 		return nil, errors.Join(fmt.Errorf("create epoll instance: %w", err), unix.Close(timer))
 	}
 	err = unix.SetNonblock(epoll, true)
-	poller := &Poller{epoll: os.NewFile(uintptr(epoll), "epoll"), epollDescriptor: epoll, timer: timer}
-	if err := errors.Join(err, poller.addDescriptor(timer), poller.addDescriptor(socket.descriptor)); err != nil {
+	poller := &Poller{os.NewFile(uintptr(epoll), "epoll"), os.NewFile(uintptr(timer), "timerfd"), epoll, timer}
+	if err := errors.Join(err, poller.addDescriptor(socket.descriptor)); err != nil {
 		return nil, errors.Join(fmt.Errorf("configure epoll instance: %w", err), poller.Close())
 	}
 	return poller, nil
@@ -44,7 +47,8 @@ func (p *Poller) addDescriptor(descriptor int) error {
 // SetTimer replaces the timer. It expires at once if delay is not positive.
 func (p *Poller) SetTimer(delay time.Duration) {
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(1, int64(delay)))}
-	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0); errno != 0 {
+	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timerDescriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	if errno != 0 {
 		panic("timerfd_settime: " + errno.Error())
 	}
 }
@@ -54,31 +58,36 @@ type Readiness struct {
 	HasTimerExpired, IsReadable bool
 }
 
-// Run calls handle once, then whenever a datagram arrives or the timer expires,
-// until handle returns true. If the timer has expired, or if it leaves datagrams
-// in the socket, handle must set the timer.
+// Run calls handle once for each kind of readiness, then whenever a datagram arrives or the timer expires, until
+// handle returns true. The calls do not overlap. If it leaves datagrams in the socket, handle must set the timer.
 func (p *Poller) Run(handle func(Readiness) (done bool)) error {
-	connection, err := p.epoll.SyscallConn()
+	var mutex sync.Mutex
+	isDone := false
+	serveFile := func(file, otherFile *os.File, readiness Readiness) error {
+		err := serveEdges(file, func(uintptr) bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			isDone = isDone || handle(readiness)
+			return isDone
+		})
+		return errors.Join(err, otherFile.SetReadDeadline(time.Now()))
+	}
+	timerResult := make(chan error)
+	go func() { timerResult <- serveFile(p.timer, p.epoll, Readiness{HasTimerExpired: true}) }()
+	if err := errors.Join(serveFile(p.epoll, p.timer, Readiness{IsReadable: true}), <-timerResult); !isDone {
+		return err
+	}
+	return nil
+}
+
+// serveEdges calls handle once, and then each time that file signals readability, until handle returns true.
+func serveEdges(file *os.File, handle func(descriptor uintptr) (done bool)) error {
+	connection, err := file.SyscallConn()
 	if err != nil {
 		return err
 	}
-	var events [2]unix.EpollEvent
-	return connection.Read(func(epoll uintptr) bool {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&events)), uintptr(len(events)), 0, 0, 0)
-		if errno != 0 {
-			return handle(Readiness{HasTimerExpired: true, IsReadable: true})
-		}
-		var readiness Readiness
-		for _, event := range events[:count] {
-			if int(event.Fd) == p.timer {
-				readiness.HasTimerExpired = true
-			} else {
-				readiness.IsReadable = true
-			}
-		}
-		return handle(readiness)
-	})
+	return connection.Read(handle)
 }
 
 // Close releases the poller. Run must have returned.
-func (p *Poller) Close() error { return errors.Join(p.epoll.Close(), unix.Close(p.timer)) }
+func (p *Poller) Close() error { return errors.Join(p.epoll.Close(), p.timer.Close()) }
