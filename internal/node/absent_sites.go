@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	searchPageSlots = 256
+	// A search doubles its pages from minSearchPageSlots, which usually reaches the last contact of a site that has just left.
+	minSearchPageSlots, maxSearchPageSlots = 16, 256
 	// searchIdleFactor is how many times as long as a page took a search then sleeps. It can read days of history.
 	searchIdleFactor = 9
 )
@@ -36,9 +37,10 @@ func (n *Node) trackAbsentSites(ctx context.Context) (stop func()) {
 
 func (n *Node) findAbsentSites(ctx context.Context, query lastcontact.Query) []model.AbsentSite {
 	return lastcontact.FindSites(query, n.GetConfiguration(), func(yield func(model.SlotRecord) bool) {
-		for last, found := query.Slot, true; found; last, found = n.store.FindNewestStored(0, last-searchPageSlots) {
+		pageSlots := model.Slot(minSearchPageSlots)
+		for last, found := query.Slot, true; found; pageSlots = min(2*pageSlots, maxSearchPageSlots) {
 			start := time.Now()
-			for _, record := range slices.Backward(n.listRecords(last-searchPageSlots+1, last, query.Slot)) {
+			for _, record := range slices.Backward(n.listRecords(last-pageSlots+1, last, query.Slot)) {
 				if !yield(record) {
 					return
 				}
@@ -46,6 +48,7 @@ func (n *Node) findAbsentSites(ctx context.Context, query lastcontact.Query) []m
 			if !timeutil.SleepUnlessDone(ctx, searchIdleFactor*time.Since(start)) {
 				return
 			}
+			last, found = n.store.FindNewestStored(0, last-pageSlots)
 		}
 	})
 }

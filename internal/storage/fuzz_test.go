@@ -120,10 +120,11 @@ func FuzzIdentityFile(f *testing.F) {
 }
 
 func FuzzDecodeCheckpoint(f *testing.F) {
-	f.Add(encodeCheckpointBlock(1, 2, model.Checkpoint{Slot: 3, Value: model.Value{Output: model.OutputState{Encoded: "state"}}})[8:200])
+	var encoder checkpointEncoder
+	f.Add(new(checkpointEncoder).encodeBlock(1, 2, model.Checkpoint{Slot: 3, Value: model.Value{Output: model.OutputState{Encoded: "state"}}})[8:200])
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		rewindSlot, checkpoint := decodeCheckpoint(payload)
-		if _, actual := decodeCheckpoint(encodeCheckpointBlock(0, rewindSlot, checkpoint)[8:]); actual != checkpoint {
+		if _, actual := decodeCheckpoint(encoder.encodeBlock(0, rewindSlot, checkpoint)[8:]); actual != checkpoint {
 			t.Errorf("checkpoint=%+v, expected %+v", actual, checkpoint)
 		}
 	})

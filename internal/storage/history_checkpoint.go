@@ -35,6 +35,7 @@ type checkpointFile struct {
 	writtenSlot, syncedSlot model.Slot
 	// rewindSlot is that of the directory.
 	rewindSlot model.Slot
+	encoder    checkpointEncoder
 }
 
 // GetCheckpoint implements model.History.
@@ -44,21 +45,30 @@ func (h *history) GetCheckpoint() model.Checkpoint {
 	return h.checkpoint
 }
 
-// encodeCheckpointBlock names the directory's last rewind, so that a repeated Rewind does not move the checkpoint twice.
-func encodeCheckpointBlock(sequence uint64, rewindSlot model.Slot, checkpoint model.Checkpoint) []byte {
-	record := byteOrder.AppendUint64(make([]byte, 0, checkpointRecordSizeBytes), sequence)
+// checkpointEncoder reuses its buffers, because an output that keeps changing has a checkpoint in every slot.
+type checkpointEncoder struct {
+	entries []voteEntry
+	block   [checkpointBlockSizeBytes]byte
+}
+
+// encodeBlock names the directory's last rewind, so that a repeated Rewind does not move the checkpoint twice.
+// The result is valid until the next call.
+func (e *checkpointEncoder) encodeBlock(sequence uint64, rewindSlot model.Slot, checkpoint model.Checkpoint) []byte {
+	record := byteOrder.AppendUint64(e.block[:0], sequence)
 	record = byteOrder.AppendUint64(record, uint64(rewindSlot))
 	vote := model.Vote{Slot: checkpoint.Slot, Promised: checkpoint.Ballot, Accepted: checkpoint.Ballot, Value: checkpoint.Value}
-	for _, entry := range appendVoteEntries(nil, 0, []model.Vote{vote}) {
-		record = append(record, entry.payload[:]...)
+	e.entries = appendVoteEntries(e.entries[:0], 0, []model.Vote{vote})
+	for index := range e.entries {
+		record = append(record, e.entries[index].payload[:]...)
 	}
+	clear(record[len(record):checkpointRecordSizeBytes])
 	record = record[:checkpointRecordSizeBytes]
 	putChecksum(record, 0)
-	return bytes.Repeat(record, 2)
+	return append(record, record...)
 }
 
 func encodeCheckpointFile(rewindSlot model.Slot, checkpoint model.Checkpoint) []byte {
-	return bytes.Repeat(encodeCheckpointBlock(0, rewindSlot, checkpoint), 2)
+	return bytes.Repeat(new(checkpointEncoder).encodeBlock(0, rewindSlot, checkpoint), 2)
 }
 
 // decodeCheckpoint takes a record from its rewind slot on. It returns no checkpoint if that is truncated.
@@ -107,7 +117,7 @@ func (s *Store) flushCheckpoint() {
 		return
 	}
 	f.sequence++
-	block := encodeCheckpointBlock(f.sequence, f.rewindSlot, checkpoint)
+	block := f.encoder.encodeBlock(f.sequence, f.rewindSlot, checkpoint)
 	if _, err := f.handle.WriteAt(block, f.blockIndex*checkpointBlockSizeBytes); err != nil {
 		f.closeHandle()
 		return
