@@ -116,6 +116,7 @@ func newDocument(config *Config) document {
 	for _, class := range classes {
 		result.LinkClasses[class.Name] = newLinkDocument(class.Link)
 	}
+	result.Controllers = slices.Grow(result.Controllers, len(config.Controllers))
 	for id, controller := range config.Controllers {
 		entry := controllerDocument{ID: id, Name: controller.Name, Address: controller.Address.String(), Zone: controller.Zone}
 		entry.PublicKey = controller.PublicKey.String()

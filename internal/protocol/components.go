@@ -48,6 +48,8 @@ type Config struct {
 	// Topology and Attachment are those of the cluster file. The first may be shared by engines that run on one goroutine.
 	Topology   *overlay.Topology
 	Attachment []byte
+	// SharedFile is nil, or catalog.NewSharedFile of Topology. It replaces Attachment.
+	SharedFile *catalog.Item
 	// Configurations holds the stored records in ascending order of epoch. A committed one wins over the cluster file.
 	Configurations []model.ConfigurationRecord
 	Authenticator  wire.Authenticator
@@ -71,6 +73,13 @@ type Config struct {
 	MaxProtocolVersion int
 	// Seed must be random, and different at each start.
 	Seed uint64
+}
+
+func (c *Config) buildCatalog() *catalog.Catalog {
+	if c.SharedFile != nil {
+		return catalog.NewWithFile(c.ID, c.Topology, c.SharedFile, c.Configurations)
+	}
+	return catalog.New(c.ID, c.Topology, c.Attachment, c.Configurations)
 }
 
 // timed is a component that has timers.
@@ -158,7 +167,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e := &Engine{ctx: step.Context{
 		ID: config.ID, Instant: now, Now: now.Wall, Random: rand.New(rand.NewPCG(config.Seed, uint64(config.ID))),
 	}}
-	e.catalog = catalog.New(config.ID, config.Topology, config.Attachment, config.Configurations)
+	e.catalog = config.buildCatalog()
 	e.epochs = epochs.NewTracker(&e.ctx, e.catalog, cmp.Or(config.MaxProtocolVersion, model.ProtocolVersion))
 	topology := e.epochs.GetStartTopology()
 	cluster := &topology.Cluster

@@ -24,6 +24,12 @@ func parseConfigurationName(name string) (epoch uint32, isConfiguration bool) {
 	return uint32(number), err == nil && name == formatConfigurationName(uint32(number))
 }
 
+// IsConfigurationFile reports whether path names a file that SaveConfiguration writes.
+func IsConfigurationFile(path string) bool {
+	_, isConfiguration := parseConfigurationName(filepath.Base(path))
+	return isConfiguration
+}
+
 // SaveConfiguration durably and atomically stores record, in place of any other of its epoch.
 func (s *Store) SaveConfiguration(record model.ConfigurationRecord) error {
 	s.syncMutex.Lock()

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
@@ -77,4 +78,21 @@ func ComputeClusterDigest(cluster *model.Cluster) uint32 {
 		previousByZone[zone] = int64(id) + 1
 	}
 	return crc32.ChecksumIEEE(content)
+}
+
+type configurationDigest struct {
+	hash   model.ConfigurationHash
+	digest uint32
+}
+
+// lastDigest caches the last result of getClusterDigest, which every controller of a simulation calls in turn.
+var lastDigest atomic.Pointer[configurationDigest]
+
+func getClusterDigest(configuration *model.Configuration) uint32 {
+	cached := lastDigest.Load()
+	if cached == nil || cached.hash != configuration.Hash || cached.hash == 0 {
+		cached = &configurationDigest{configuration.Hash, ComputeClusterDigest(&configuration.Cluster)}
+		lastDigest.Store(cached)
+	}
+	return cached.digest
 }

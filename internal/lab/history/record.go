@@ -228,7 +228,7 @@ func ConvertEvent(controller model.NodeID, event *model.Event, trueNow model.Ins
 			return Record{}, false
 		}
 		record.Epoch, record.Slot, record.ConfigurationHash = configuration.Epoch, configuration.StartSlot, configuration.Hash
-		record.ClusterDigest = ComputeClusterDigest(&configuration.Cluster)
+		record.ClusterDigest = getClusterDigest(configuration)
 	default:
 	}
 	return record, true

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 // configurationWriter stores a process's configuration records, as the node does: one batch at a time, which is repeated until it succeeds.
@@ -51,6 +52,7 @@ func (s *shard) finishConfigurationSync(host *controller) {
 			return
 		}
 	}
+	host.disk.files.ShareSectors(&s.configurationSectors, storage.IsConfigurationFile)
 	host.process.engine.HandleConfigurationSync(host.clock.getInstant(s.now), writer.syncingSequence, &s.output)
 	writer.records = writer.records[writer.syncingCount:]
 	s.scheduleConfigurationSync(host, s.now)

@@ -94,6 +94,9 @@ func (s *shard) handleTick(host *controller) {
 // startProcess retries, as a service manager does, while a disk fault prevents the start.
 func (s *shard) startProcess(host *controller) {
 	config := protocol.Config{ID: host.id, Topology: s.getFileTopology(host.id), Authenticator: &host.authenticator, Seed: s.random.Uint64(), IsInMaintenance: host.maintenance.isOn}
+	if config.Topology == s.topology {
+		config.SharedFile = s.sharedFile
+	}
 	writer, err := s.openStore(host, &config)
 	if host.isStartPending = err != nil; host.isStartPending {
 		if errors.Is(err, storage.ErrUnknownOwner) && host.disk.hadBitFlips {

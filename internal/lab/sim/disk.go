@@ -80,7 +80,10 @@ func (d *disk) replaceFiles(choice scenario.Disk) {
 
 // openStore returns the writer of a new process, and fills in the recovered part of config.
 func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter, error) {
-	identity := storage.Identity{ClusterID: "simulation", ControllerID: host.id, Committee: storage.NewCommittee(&config.Topology.Cluster)}
+	// With its committee stated, the cluster is not sorted again for each controller.
+	cluster := config.Topology.Cluster
+	cluster.Committee = config.Topology.Committee
+	identity := storage.Identity{ClusterID: "simulation", ControllerID: host.id, Committee: storage.NewCommittee(&cluster)}
 	store, recovered, err := storage.Open(host.disk.files, dataDirectory, identity, s.cluster.RetentionSlots)
 	if err != nil {
 		host.disk.files.KillProcess()

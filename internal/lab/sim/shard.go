@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 )
 
 // shard simulates a part of the controllers. Within a window, it writes only to
@@ -19,6 +20,8 @@ type shard struct {
 	// topology is shared by the engines of the shard.
 	topology *overlay.Topology
 	random   *rand.Rand
+	// configurationSectors holds one copy of the configurations on the shard's disks.
+	configurationSectors memfs.SectorPool
 
 	windowEnds chan time.Duration
 

@@ -19,6 +19,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
 )
 
 // Options configures a run. The zero value writes nothing.
@@ -61,6 +62,8 @@ type simulation struct {
 	files       []model.Cluster
 	operators   []changeOperator
 	controllers []controller
+	// sharedFile is the encoded form of cluster.
+	sharedFile *catalog.Item
 	// profiles holds the present real links. They change only between windows.
 	profiles []linkmodel.Profile
 	shards   []*shard
@@ -148,7 +151,7 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 			simulation: s, topology: overlay.NewTopology(cluster), random: source.NewRandom(scenario.StreamSimulator, index), now: s.launchSlot.GetStart(),
 		})
 	}
-	s.mainShard = s.shards[0]
+	s.mainShard, s.sharedFile = s.shards[0], catalog.NewSharedFile(s.shards[0].topology)
 	for id := range s.controllers {
 		s.shards[id%shardCount].addController(model.NodeID(id))
 	}

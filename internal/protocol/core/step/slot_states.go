@@ -34,6 +34,11 @@ func (s *SlotStates[T]) Get(slot model.Slot) *T {
 	return state
 }
 
+// ContainsFunc reports whether any state matches.
+func (s *SlotStates[T]) ContainsFunc(matches func(*T) bool) bool {
+	return slices.ContainsFunc(s.states, func(entry slotState[T]) bool { return matches(entry.state) })
+}
+
 // Retain drops the states of the slots for which isActive is false.
 func (s *SlotStates[T]) Retain(isActive func(model.Slot) bool) {
 	s.states = slices.DeleteFunc(s.states, func(entry slotState[T]) bool { return !isActive(entry.slot) })

@@ -118,9 +118,9 @@ func (p *Peers) HandleTimer(step.Timer) {
 	if earlier == nil {
 		return
 	}
-	absent := slices.DeleteFunc(slices.Clone(newest.Unlisted), earlier.Lists)
-	for _, id := range absent {
-		if !p.absent.Contains(id) && !isAbsencePlanned(newest, id) && !isAbsencePlanned(earlier, id) {
+	absent := newest.Unlisted.Intersect(earlier.Unlisted)
+	for _, id := range absent.Subtract(p.absent) {
+		if !isAbsencePlanned(newest, id) && !isAbsencePlanned(earlier, id) {
 			p.emitProblem(id, problemAbsent)
 		}
 	}

@@ -41,6 +41,7 @@ type Topology struct {
 	stride       int
 	shapes       []*builder
 	trees        []*Tree
+	rosterTrees  []*rosterTree
 	layouts      []*Layout
 	roles        []*Roles
 	// declaredVoter is Timing.voter while all links are as declared.
@@ -160,7 +161,19 @@ func getCached[T any](cache *[]*T, capacity int, matches func(*T) bool, build fu
 
 // GetTree returns the tree that the links of members call for in slot. Like GetLayout and GetRoles, it follows the epoch of the roster.
 func (t *Topology) GetTree(slot model.Slot, members *roster.Roster) *Tree {
-	return t.GetTopologyOf(members).getTree(int(slot/RotationSlots), members)
+	own, rotation := t.GetTopologyOf(members), int(slot/RotationSlots)
+	if members.ID == roster.UnknownID || members.Topology == nil {
+		return own.getTree(rotation, members)
+	}
+	return getCached(&own.rosterTrees, cachedLayouts,
+		func(cached *rosterTree) bool { return cached.id == members.ID && cached.rotation == rotation },
+		func() *rosterTree { return &rosterTree{members.ID, own.getTree(rotation, members)} }).Tree
+}
+
+// rosterTree is the tree of a decided roster. Each slot asks for it several times, and getTree reads the whole roster.
+type rosterTree struct {
+	id model.RosterID
+	*Tree
 }
 
 func (t *Topology) getTree(rotation int, members *roster.Roster) *Tree {
@@ -182,7 +195,8 @@ func (t *Topology) getTree(rotation int, members *roster.Roster) *Tree {
 // needsSlowerLinks reports whether members lists too few of the links that tree is timed for, so that slower ones must coordinate or complete a quorum.
 func (t *Topology) needsSlowerLinks(tree *Tree, members *roster.Roster) bool {
 	needsReserve := func(regular, reserve []model.NodeID, requiredCount int) bool {
-		if len(regular)-len(members.Unlisted) >= requiredCount {
+		if len(regular)-len(members.Unlisted) >= requiredCount ||
+			countListed(regular[:min(len(regular), 4*requiredCount)], members) >= requiredCount {
 			return false
 		}
 		listedCount := countListed(regular, members)

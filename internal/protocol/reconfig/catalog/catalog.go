@@ -2,6 +2,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -14,13 +15,15 @@ import (
 type Item struct {
 	*model.Configuration
 	Record []byte
+	// firstEpoch is the result of BuildCommitted(0) for an item from NewSharedFile, and else nil.
+	firstEpoch *Item
 }
 
 // NewItem returns the item of a valid configuration that is not committed, and sets its Hash.
 func NewItem(configuration model.Configuration) *Item {
 	body := encodeBody(&configuration)
 	configuration.Hash = computeHash(body)
-	return &Item{&configuration, encodeRecord(body, false, 0)}
+	return &Item{Configuration: &configuration, Record: encodeRecord(body, false, 0)}
 }
 
 // GetBody returns the part of the record that Hash covers.
@@ -31,9 +34,12 @@ func (i *Item) BuildPendingRecord() []byte { return encodeRecord(i.GetBody(), fa
 
 // BuildCommitted returns the item as the committed configuration of an epoch that begins with startSlot.
 func (i *Item) BuildCommitted(startSlot model.Slot) *Item {
+	if startSlot == 0 && i.firstEpoch != nil {
+		return i.firstEpoch
+	}
 	committed := *i.Configuration
 	committed.IsCommitted, committed.StartSlot = true, startSlot
-	return &Item{&committed, encodeRecord(i.GetBody(), true, startSlot)}
+	return &Item{Configuration: &committed, Record: encodeRecord(i.GetBody(), true, startSlot)}
 }
 
 // Catalog belongs to one controller.
@@ -48,14 +54,33 @@ type Catalog struct {
 	pending *Item
 }
 
+func newFileItem(topology *overlay.Topology, attachment []byte) *Item {
+	content := model.ConfigurationContent{Cluster: topology.Cluster, ProtocolVersion: 1, Attachment: attachment}
+	content.Cluster.Committee = topology.Committee
+	return NewItem(model.Configuration{Epoch: 1, ConfigurationContent: content})
+}
+
+// NewSharedFile returns a cluster file without an attachment as epoch 1. All catalogs that NewWithFile
+// creates from it share its record, also once they have committed it.
+func NewSharedFile(topology *overlay.Topology) *Item {
+	file := newFileItem(topology, nil)
+	file.firstEpoch = file.BuildCommitted(0)
+	return file
+}
+
 // New returns the catalog of controller id. It ignores stored records that are unreadable, because peers can replace them.
 func New(id model.NodeID, fileTopology *overlay.Topology, fileAttachment []byte, stored []model.ConfigurationRecord) *Catalog {
-	content := model.ConfigurationContent{Cluster: fileTopology.Cluster, ProtocolVersion: 1, Attachment: fileAttachment}
-	content.Cluster.Committee = fileTopology.Committee
-	c := &Catalog{id: id, fileTopology: fileTopology, file: NewItem(model.Configuration{Epoch: 1, ConfigurationContent: content})}
+	return NewWithFile(id, fileTopology, newFileItem(fileTopology, fileAttachment), stored)
+}
+
+// NewWithFile is New for a cluster file that is encoded already.
+func NewWithFile(id model.NodeID, fileTopology *overlay.Topology, file *Item, stored []model.ConfigurationRecord) *Catalog {
+	c := &Catalog{id: id, fileTopology: fileTopology, file: file}
 	for _, record := range stored {
-		if configuration, err := ParseRecord(record.Encoded); err == nil {
-			c.AddItem(&Item{configuration, record.Encoded})
+		if file.firstEpoch != nil && bytes.Equal(record.Encoded, file.firstEpoch.Record) {
+			c.AddItem(file.firstEpoch)
+		} else if configuration, err := ParseRecord(record.Encoded); err == nil {
+			c.AddItem(&Item{Configuration: configuration, Record: record.Encoded})
 		}
 	}
 	return c

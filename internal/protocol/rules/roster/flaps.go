@@ -7,8 +7,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 )
 
+// removal holds the controllers that the roster of slot has unlisted.
 type removal struct {
-	id   model.NodeID
+	ids  Set
 	slot model.Slot
 }
 
@@ -27,30 +28,31 @@ func (f *FlapTracker) Observe(slot model.Slot, previous, current *Roster) (flapp
 	if previous.ID == current.ID {
 		return nil
 	}
-	for _, id := range current.Unlisted {
-		if !previous.Lists(id) || current.GetAbsence(id) != 0 {
-			continue
-		}
-		f.removals = append(f.removals, removal{id, slot})
-		count := 0
-		for _, entry := range f.removals {
-			if entry.id == id {
-				count++
+	removed := current.Unlisted.Subtract(previous.Unlisted).Subtract(current.ListAbsent(PlannedAbsences))
+	if len(removed) == 0 {
+		return nil
+	}
+	if f.removals = append(f.removals, removal{removed, slot}); len(f.removals) < timeconst.FlapCount {
+		return nil
+	}
+	earlierCounts := map[model.NodeID]int{}
+	for _, earlier := range f.removals[:len(f.removals)-1] {
+		for _, id := range earlier.ids.Intersect(removed) {
+			if earlierCounts[id]++; earlierCounts[id] == timeconst.FlapCount-1 {
+				flapping = append(flapping, id)
 			}
 		}
-		if count >= timeconst.FlapCount {
-			f.damped = append(f.damped, removal{id, slot})
-			flapping = append(flapping, id)
-		}
+	}
+	if flapping = NewSet(flapping); len(flapping) > 0 {
+		f.damped = append(f.damped, removal{flapping, slot})
 	}
 	return flapping
 }
 
 // ListDamped returns the controllers that must stay unlisted.
-func (f *FlapTracker) ListDamped() Set {
-	ids := make([]model.NodeID, len(f.damped))
-	for index, entry := range f.damped {
-		ids[index] = entry.id
+func (f *FlapTracker) ListDamped() (ids Set) {
+	for _, entry := range f.damped {
+		ids = ids.Union(entry.ids)
 	}
-	return NewSet(ids)
+	return ids
 }

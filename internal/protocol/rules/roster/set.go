@@ -17,7 +17,29 @@ func (s Set) Contains(id model.NodeID) bool {
 
 // Includes reports whether every member of other is a member of s.
 func (s Set) Includes(other Set) bool {
-	return !slices.ContainsFunc(other, func(id model.NodeID) bool { return !s.Contains(id) })
+	if len(other) >= len(s) {
+		return len(other) == len(s) && (len(s) == 0 || &s[0] == &other[0] || slices.Equal(s, other))
+	}
+	for _, id := range other {
+		if s = s.skipBelow(id); len(s) == 0 || s[0] != id {
+			return false
+		}
+	}
+	return true
+}
+
+// skipBelow returns the members from id on. Its exponential search takes time logarithmic in the number skipped,
+// so a merge is linear for similar sets, and logarithmic in the larger one if the other is small.
+func (s Set) skipBelow(id model.NodeID) Set {
+	end := 0
+	for end < len(s) && s[end] < id {
+		end = 2*end + 1
+	}
+	if end <= 1 {
+		return s[end:]
+	}
+	index, _ := slices.BinarySearch(s[:min(end, len(s))], id)
+	return s[index:]
 }
 
 // Union returns the union. It returns s itself if other adds nothing.
@@ -28,7 +50,7 @@ func (s Set) Union(other Set) Set {
 	if s.Includes(other) {
 		return s
 	}
-	return NewSet(slices.Concat(s, other))
+	return s.mergeSet(other, true)
 }
 
 // Toggle returns the symmetric difference. It returns s itself if other is empty.
@@ -36,10 +58,38 @@ func (s Set) Toggle(other Set) Set {
 	if len(other) == 0 {
 		return s
 	}
-	return NewSet(slices.DeleteFunc(slices.Concat(s, other), func(id model.NodeID) bool {
-		return s.Contains(id) && other.Contains(id)
-	}))
+	return s.mergeSet(other, false)
 }
+
+// mergeSet returns the members of exactly one of the sets, and those of both if keepsCommon is set.
+func (s Set) mergeSet(other Set, keepsCommon bool) Set {
+	merged := Set{}
+	for _, id := range other {
+		rest := s.skipBelow(id)
+		merged, s = append(merged, s[:len(s)-len(rest)]...), rest
+		isCommon := len(s) > 0 && s[0] == id
+		if isCommon {
+			s = s[1:]
+		}
+		if keepsCommon || !isCommon {
+			merged = append(merged, id)
+		}
+	}
+	return append(merged, s...)
+}
+
+// Subtract returns the members of s that are not in other.
+func (s Set) Subtract(other Set) (difference Set) {
+	for _, id := range s {
+		if other = other.skipBelow(id); len(other) == 0 || other[0] != id {
+			difference = append(difference, id)
+		}
+	}
+	return difference
+}
+
+// Intersect returns the members of both sets. It returns s itself if other includes it.
+func (s Set) Intersect(other Set) Set { return s.Toggle(s.Subtract(other)) }
 
 // NewSet sorts ids in place and removes duplicates.
 func NewSet(ids []model.NodeID) Set {

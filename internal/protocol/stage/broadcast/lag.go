@@ -33,6 +33,9 @@ func (b *Broadcast) getFirstPullTime(slot model.Slot) time.Duration {
 
 // resumeWaitingPulls follows each new decision, which can bring the results of getFirstPullTime forward.
 func (b *Broadcast) resumeWaitingPulls() {
+	if !b.slots.ContainsFunc(func(state *slotState) bool { return state.isPullWaiting }) {
+		return
+	}
 	for slot := b.ctx.Slot; b.schedule.IsActive(slot); slot-- {
 		if state := b.slots.Find(slot); state != nil && state.isPullWaiting && !b.decisions.Load(slot).HasValue() {
 			b.SetTimer(step.TimerKind(wire.ItemDecision), slot, b.ctx.Now)
