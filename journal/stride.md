@@ -67,12 +67,26 @@ On real processes, 300 controllers shared one core with 300 busy loops for 30 s.
 6.0 s after that, on a host with other load. **Without strides it took 1.7 s**, in one run. Each run ended with an action
 delay of 8 instead of 1, for which both the first lease and the first mark wait.
 
+## A restart of all while the acceptors' links are narrow
+
+In 5011825, 785 sites restart, and all acceptors have an undeclared 128 kbit/s. The first guess was that probes and offers fill those links.
+They do so only for 4 s. After that the links were mostly idle: the send limit had fallen with the measured rate, and each head or
+coordinator reserved 15/16 of it for proposals, which need a horizon read first. Under half of the acceptors' probes of each other were answered.
+
+| Variant, on `restart-with-narrow-acceptors.yaml` | Time to service, seeds 1 and 2 |
+|---|---|
+| Before | 30 s, and none within 49 s |
+| Offers only in the slots that gather | 35 s, and none |
+| **A stall reserves at most a quarter of the budget** | 14 and 17 s; 15 and 22 s on two other seeds |
+| Both | 15 and 18 s |
+
+5011825 now recovers after 15 s. Beyond the first 4 s, that time is not traced.
+
 ## What is left
 
 | Scenario | State |
 |---|---|
 | 14000499: 93 sites, t = 27, undeclared 64 kbit/s | 2 of 8 seeds end with sites fenced. An instance takes about 1 s, and each stall discards the discovered slowdowns |
-| 5011825: 785 sites restart at once, and all acceptors have an undeclared 128 kbit/s | No service after 40 s. Probes and offers fill the acceptors' links. Withholding the offers did not help |
 | 5019651: 936 sites, bursts of 100 ms | Single outputs lapse. No stride is taken |
 | 9604402 | The scenario never starts an acceptor that its change adds ([N273](bugs/n273-campaign-kills-an-added-acceptor.md)) |
 

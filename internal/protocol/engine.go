@@ -244,5 +244,9 @@ func (e *Engine) estimateDutyDatagrams() int {
 	if roles.HasRootDuty(e.ctx.ID) {
 		estimate += roles.Source.Timing.ProposeFanOut + len(roles.Heads)
 	}
+	// A stall can depend on probes and their replies. On a narrow link, the full estimate would reserve their budget too.
+	if e.schedule.IsStalled() {
+		return min(estimate, e.ctx.Governor.GetBudget()/4)
+	}
 	return estimate
 }
