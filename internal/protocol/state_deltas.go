@@ -42,8 +42,8 @@ func (e *Engine) deferDelta(from model.NodeID, delta *wire.UnresolvedDelta) {
 
 func (e *Engine) handleReference(from model.NodeID, message *wire.Reference) {
 	if !message.IsReply {
-		if encoded, isKnown := e.decisions.FindState(message.Slot); isKnown {
-			reference := wire.StateReference{Slot: message.Slot, Encoded: encoded}
+		if value, isKnown := e.decisions.FindValue(message.Slot); isKnown {
+			reference := wire.StateReference{Slot: message.Slot, Value: value}
 			e.ctx.Reply(from, budget.Reply, &wire.Reference{StateReference: reference, IsReply: true})
 		}
 		return

@@ -29,7 +29,7 @@ func (t *Table) hasRecentCertificate() bool {
 
 func (w *Writer) adoptCertifiedReference(anchor *Entry, excluded roster.Set) {
 	if slot := anchor.GetSlot(); slot > w.certifiedSlot && anchor.Value.Output.Present {
-		w.reference = wire.StateReference{Slot: slot, Encoded: anchor.Value.Output.Encoded}
+		w.reference = wire.StateReference{Slot: slot, Value: anchor.Value}
 		w.certifiedSlot, w.certifiedExcluded = slot, excluded
 	}
 }
@@ -37,7 +37,7 @@ func (w *Writer) adoptCertifiedReference(anchor *Entry, excluded roster.Set) {
 // advanceReference precedes the recording of a new decision.
 func (w *Writer) advanceReference() {
 	if newest := &w.newestValue; newest.Slot > w.reference.Slot && !w.hasRecentCertificate() {
-		w.reference = wire.StateReference{Slot: newest.Slot, Encoded: newest.Value.Output.Encoded}
+		w.reference = wire.StateReference{Slot: newest.Slot, Value: newest.Value}
 	}
 }
 
@@ -47,25 +47,31 @@ func (t *Table) getReference() wire.StateReference {
 	return reference
 }
 
-// SelectReference returns the reference for a message to receiver.
-func (t *Table) SelectReference(receiver model.NodeID) wire.StateReference {
+// SelectReference returns the reference for a datagram to receiver that starts with the message first.
+func (t *Table) SelectReference(receiver model.NodeID, first wire.Message) wire.StateReference {
 	reference := t.getReference()
+	// Each decision would repeat a change until a certificate covers it. A steady one has the time for a receiver to fetch the previous value.
+	if decide, isDecide := first.(*wire.Decide); isDecide && decide.IsSteady {
+		if previous := t.FindDecided(decide.Slot - 1); previous != nil && previous.IsSteady && previous.Value != reference.Value {
+			reference.Slot, reference.Value = previous.GetSlot(), previous.Value
+		}
+	}
 	reference.IsUnconfirmed = reference.IsUnconfirmed || t.certifiedExcluded.Contains(receiver)
 	return reference
 }
 
-// FindState returns the encoded output state of a decided slot, and false unless that is in memory.
-func (t *Table) FindState(slot model.Slot) (encoded string, isKnown bool) {
+// FindValue returns the value of a decided slot, and false unless that is in memory.
+func (t *Table) FindValue(slot model.Slot) (value model.Value, isKnown bool) {
 	if entry := t.FindDecided(slot); entry != nil && entry.HasValue() {
-		return entry.Value.Output.Encoded, true
+		return entry.Value, true
 	}
 	if index := slices.IndexFunc(t.fetchedStates, func(state wire.StateReference) bool { return state.Slot == slot }); index >= 0 {
-		return t.fetchedStates[index].Encoded, true
+		return t.fetchedStates[index].Value, true
 	}
-	return t.reference.Encoded, slot == t.reference.Slot
+	return t.reference.Value, slot == t.reference.Slot
 }
 
-// RememberState makes a state that a peer has sent known to FindState.
+// RememberState makes a state that a peer has sent known to FindValue.
 func (w *Writer) RememberState(state wire.StateReference) {
 	w.fetchedStates = append(w.fetchedStates[max(0, len(w.fetchedStates)+1-maxFetchedStates):], state)
 }

@@ -55,7 +55,7 @@ func New(config Config) *Transport {
 	endpoint := wire.NewEndpoint(config.ID, config.ClusterSize, config.Authenticator, config.StartedAt, restartMargin)
 	endpoint.GetTagContext = config.GetTagContext
 	if config.References != nil {
-		endpoint.FindState = config.References.FindState
+		endpoint.FindValue = config.References.FindValue
 	}
 	return &Transport{
 		endpoint: endpoint, references: config.References,
@@ -164,15 +164,15 @@ func (t *Transport) ListRejectedPeers(since time.Duration) (peers []model.NodeID
 	return peers
 }
 
-// References supplies the output states against which messages carry deltas.
+// References supplies the values against which messages carry deltas.
 type References interface {
-	SelectReference(receiver model.NodeID) wire.StateReference
-	FindState(slot model.Slot) (encoded string, isKnown bool)
+	SelectReference(receiver model.NodeID, first wire.Message) wire.StateReference
+	FindValue(slot model.Slot) (value model.Value, isKnown bool)
 }
 
 func (t *Transport) selectReference(bundle *step.Bundle) (reference wire.StateReference) {
 	if t.references != nil {
-		reference = t.references.SelectReference(bundle.To)
+		reference = t.references.SelectReference(bundle.To, bundle.GetMessages()[0])
 	}
 	// The receiver of a reply may have asked after a restart.
 	reference.IsUnconfirmed = reference.IsUnconfirmed || bundle.IsReply && bundle.CopyIndex == 0

@@ -20,12 +20,15 @@ type coder struct {
 	// baseSlot is the slot of the datagram's timestamp. Slots are coded relative to it.
 	baseSlot    model.Slot
 	clusterSize int
-	// If states is set, encoding can send an output state as a delta against reference. Decoding gets the reference from
-	// findState, or else sets missingSlot and leaves the state empty.
+	// If states is set, encoding can send a value or its output state as a delta against reference. Decoding gets the
+	// reference from findValue, or else sets missingSlot.
 	states      *StateEncoder
 	reference   StateReference
-	findState   func(model.Slot) (string, bool)
+	findValue   ValueFinder
 	missingSlot model.Slot
+	// nextMessage follows in the same datagram. includesNext is set if this message's encoding stands for that one too.
+	nextMessage  Message
+	includesNext bool
 }
 
 type integer interface {

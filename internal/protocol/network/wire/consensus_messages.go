@@ -11,7 +11,7 @@ import (
 // slot's datagrams that ends with this one.
 
 // MaxIndex bounds the index of a coordinator or a head.
-const MaxIndex = 15
+const MaxIndex = 63
 
 // OfferTarget is the role in which the receiver gets an offer.
 type OfferTarget uint8
@@ -72,7 +72,7 @@ func (m *Propose) code(c *coder) {
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
 	codeDefault(c, isPrepared, &m.Ballot, consensus.PreparedBallot, c.codeBallot)
 	c.require(m.Ballot != 0 && m.Ballot < consensus.GetGatheredBallot(consensus.MaxRound))
-	c.codeValue(&m.Value)
+	c.codeVotedValue(m.Slot, &m.Value, m.IsSteady)
 }
 
 // Report is an acceptor's vote and promise.
@@ -123,7 +123,7 @@ func (m *Report) code(c *coder) {
 		m.Round, m.Accepted, m.Binding = 2, consensus.PreparedBallot, true
 	}
 	if m.Accepted != 0 {
-		c.codeValue(&m.Value)
+		c.codeVotedValue(m.Slot, &m.Value, m.IsSteady)
 	}
 }
 
@@ -154,8 +154,12 @@ type Decide struct {
 func (m *Decide) code(c *coder) {
 	// The receiver of a poll can be silent because it has restarted.
 	c.reference.IsUnconfirmed = c.reference.IsUnconfirmed || m.IsPoll
+	isUnchanged := c.codeUnchangedDecide(m)
+	if isUnchanged {
+		return
+	}
 	isSecondRound, hasSkipped := m.Round == 2, m.SkippedCount != 0
-	c.codeFlags(&m.IsTimely, &m.IsSteady, &m.IsPoll, &isSecondRound, &hasSkipped, &m.ImpliesSlots)
+	c.codeFlags(&isUnchanged, &m.IsTimely, &m.IsSteady, &m.IsPoll, &isSecondRound, &hasSkipped, &m.ImpliesSlots)
 	codeOptional(hasSkipped, &m.SkippedCount, c.codeSkippedCount)
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
 	c.codeValue(&m.Value)

@@ -52,8 +52,8 @@ var (
 type Endpoint struct {
 	// GetTagContext, unless it is nil, returns what the tag of a datagram binds whose timestamp is in a slot.
 	GetTagContext func(model.Slot) uint64
-	// FindState, unless it is nil, returns the encoded output state of a decided slot. Open returns an UnresolvedDelta without it.
-	FindState func(model.Slot) (encoded string, isKnown bool)
+	// FindValue, unless it is nil, resolves the references of deltas. Open returns an UnresolvedDelta for an unknown one.
+	FindValue ValueFinder
 
 	states        StateEncoder
 	id            model.NodeID
@@ -98,7 +98,8 @@ func (e *Endpoint) SealWithReference(receiver model.NodeID, unixTime time.Durati
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(timestamp>>16))
 	}
 	e.scratch = binary.BigEndian.AppendUint16(buffer, uint16(timestamp))
-	for index, message := range messages {
+	for index := 0; index < len(messages); index++ {
+		message := messages[index]
 		if index > 0 {
 			e.scratch = append(e.scratch, byte(getKind(message)))
 		}
@@ -107,7 +108,12 @@ func (e *Endpoint) SealWithReference(receiver model.NodeID, unixTime time.Durati
 		if _, belongsToRounds := GetSlot(message); !belongsToRounds {
 			e.coder.reference = StateReference{}
 		}
-		message.code(&e.coder)
+		if index+1 < len(messages) {
+			e.coder.nextMessage = messages[index+1]
+		}
+		if message.code(&e.coder); e.coder.includesNext {
+			index++
+		}
 		e.scratch = e.coder.buffer
 	}
 	tag := e.authenticator.Sign(receiver, e.scratch)
@@ -158,9 +164,9 @@ func parseEnvelope(datagram []byte, nowMilliseconds int64, clusterSize int) (env
 }
 
 // decodeBody appends the datagram's messages to messages.
-func (c *coder) decodeBody(messages []Message, parsed *envelope, clusterSize int, findState func(model.Slot) (string, bool)) ([]Message, error) {
+func (c *coder) decodeBody(messages []Message, parsed *envelope, clusterSize int, findValue ValueFinder) ([]Message, error) {
 	for next, body := parsed.kind, parsed.body; next.isKnown(); next, body = kind(c.buffer[0]), c.buffer[1:] {
-		*c = coder{buffer: body, isDecoding: true, baseSlot: getTimestampSlot(parsed.timestamp), clusterSize: clusterSize, findState: findState}
+		*c = coder{buffer: body, isDecoding: true, baseSlot: getTimestampSlot(parsed.timestamp), clusterSize: clusterSize, findValue: findValue}
 		message := messageTypes[next].create()
 		if message.code(c); c.hasFailed {
 			return nil, ErrMalformed
@@ -170,7 +176,10 @@ func (c *coder) decodeBody(messages []Message, parsed *envelope, clusterSize int
 			decoder.buffer, decoder.missingSlot = slices.Clone(body), 0
 			message = &UnresolvedDelta{c.missingSlot, next, decoder}
 		}
-		if messages = append(messages, message); len(c.buffer) == 0 {
+		if messages = append(messages, message); c.includesNext {
+			messages = append(messages, c.nextMessage)
+		}
+		if len(c.buffer) == 0 {
 			break
 		}
 	}
@@ -206,13 +215,13 @@ func (e *Endpoint) Open(now model.Instant, datagram []byte) (Received, error) {
 	if !received.HasFullTimestamp && !e.replays.isFresh(now.Monotonic, now.Wall-received.SentAt) || !e.replays.insert(now.Monotonic, parsed.tag) {
 		return received, ErrReplayed
 	}
-	e.messages, err = e.coder.decodeBody(e.messages[:0], &parsed, e.clusterSize, e.FindState)
+	e.messages, err = e.coder.decodeBody(e.messages[:0], &parsed, e.clusterSize, e.FindValue)
 	received.Messages = e.messages
 	return received, err
 }
 
 // Decode returns the messages of a datagram that was sent near unixTime, without verifying it.
-// An output state that was sent as a delta against an earlier slot has an empty Encoded.
+// A value or an encoded output state that was sent as a delta against an earlier slot is left zero.
 func Decode(datagram []byte, unixTime time.Duration) ([]Message, error) {
 	parsed, err := parseEnvelope(datagram, unixTime.Milliseconds(), model.MaxControllers)
 	if err != nil {

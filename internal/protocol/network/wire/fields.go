@@ -175,19 +175,6 @@ func (c *coder) codeLevels(levels *knowledge.Levels) {
 	}
 }
 
-// codeCounts codes all fields but Complete. The bytes are those beyond the fixed size of the datagrams.
-func (c *coder) codeCounts(counts *model.Counts) {
-	c.codeUint32(&counts.Datagrams)
-	fixedBytes := counts.Datagrams * (model.HeaderOverheadBytes + MinDatagramBytes)
-	codeMapped(c, &counts.Bytes, uint64(counts.Bytes-fixedBytes), math.MaxUint32, func(encoded uint64) uint32 { return uint32(encoded) + fixedBytes })
-	c.codeUint32(&counts.Calls)
-	// Up to 3 rounds and 31 hops take one byte.
-	packed := uint32(counts.Hops&31) | uint32(counts.Rounds)<<5 | uint32(counts.Hops>>5)<<13
-	if codeUnsigned(c, &packed, math.MaxUint16); c.isDecoding {
-		counts.Rounds, counts.Hops = uint8(packed>>5), uint8(packed&31|packed>>13<<5)
-	}
-}
-
 func (c *coder) codeRuns(runs *[]consensus.Run) {
 	slotCount := 0
 	codeList(c, runs, consensus.MaxRuns, func(run *consensus.Run) {

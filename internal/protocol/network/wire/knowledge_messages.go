@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -27,24 +26,24 @@ type Ack struct {
 func (m *Ack) code(c *coder) {
 	hasMissing, hasUncounted, hasVotes := len(m.Missing) > 0, len(m.Uncounted) > 0, m.Votes != roster.Votes{}
 	hasRequests, hasReturning, hasCensus := len(m.Requests) > 0, len(m.Returning) > 0, m.Census.IsPresent()
-	hasEarlierCounts, hasSeveralEarlierCounts := m.EarlierSlotCount > 0, m.EarlierSlotCount > 1
+	hasEarlierCounts := m.EarlierSlotCount > 0
 	hasSyncedHolders := len(m.Readiness.SyncedHolders) > 0
 	c.codeFlags(&m.ForSubtree, &m.ForGroup, &hasEarlierCounts, &hasMissing, &hasCensus, &hasUncounted, &hasVotes, &hasRequests, &hasReturning, &m.IsBypass,
-		&m.Readiness.HasUnready, &hasSyncedHolders, &m.Readiness.HasOutdatedBuild, &hasSeveralEarlierCounts)
+		&m.Readiness.HasUnready, &hasSyncedHolders, &m.Readiness.HasOutdatedBuild)
 	c.codeSlot(&m.Anchor)
 	if m.ForGroup {
 		codeUnsigned(c, &m.Group, MaxIndex)
 	}
 	c.codeLevels(&m.Levels)
-	c.codeCounts(&m.Counts)
 	if hasEarlierCounts {
-		codeDefault(c, !hasSeveralEarlierCounts, &m.EarlierSlotCount, 1, func(count *int) {
-			codeUnsigned(c, count, uint64(len(m.EarlierCounts)))
-		})
+		codeUnsigned(c, &m.EarlierSlotCount, uint64(len(m.EarlierCounts)))
 	}
-	for index := range min(m.EarlierSlotCount, len(m.EarlierCounts)) {
-		c.codeCounts(&m.EarlierCounts[index])
-	}
+	c.codeCountSeries(1+min(m.EarlierSlotCount, len(m.EarlierCounts)), func(index int) *model.Counts {
+		if index == 0 {
+			return &m.Counts
+		}
+		return &m.EarlierCounts[index-1]
+	})
 	codeOptional(hasMissing, &m.Missing, c.codeOffsets)
 	codeOptional(hasUncounted, &m.Uncounted, c.codeOffsets)
 	codeOptional(hasVotes, &m.Votes, c.codeVotes)
@@ -98,9 +97,8 @@ func (m *Verdict) code(c *coder) {
 	impliedCount := m.Slot - 1 - certificate.Anchor
 	hasImpliedSlots := isPrevious && impliedCount > 0
 	hasToggles, hasNotBefore, hasCensus := len(certificate.Toggles) > 0, certificate.NotBefore > 0, certificate.Census.IsPresent()
-	// Most verdicts have one total, that of the slot before the anchor, with the certificate's toggles.
-	hasUsualTotal := len(m.Totals) == 1 && m.Totals[0].Slot == certificate.Anchor-1 && slices.Equal(m.Totals[0].Toggles, certificate.Toggles)
-	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotal, &m.FollowsCertificate, &hasCensus, &m.IsUrgent, &m.FollowsLateCertificate,
+	hasUsualTotals := m.hasUsualTotals()
+	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotals, &m.FollowsCertificate, &hasCensus, &m.IsUrgent, &m.FollowsLateCertificate,
 		&hasImpliedSlots)
 	c.codeSlot(&m.Slot)
 	codeDefault(c, !hasImpliedSlots, &impliedCount, 0, func(count *model.Slot) { codeUnsigned(c, count, model.MaxStrideSlots-1) })
@@ -117,22 +115,7 @@ func (m *Verdict) code(c *coder) {
 	if hasCensus {
 		c.codeCensus(&certificate.Census, certificate.Anchor)
 	}
-	if hasUsualTotal {
-		if c.isDecoding {
-			m.Totals = []Total{{Slot: certificate.Anchor - 1, Toggles: certificate.Toggles}}
-		}
-		c.require(certificate.Anchor > 0)
-		c.codeCounts(&m.Totals[0].Counts)
-		return
-	}
-	codeList(c, &m.Totals, MaxTotals, func(total *Total) {
-		c.codeSlot(&total.Slot)
-		c.codeCounts(&total.Counts)
-		difference := total.Toggles.Toggle(certificate.Toggles)
-		if c.codeMembers(&difference); c.isDecoding && !slices.Equal(difference, certificate.Toggles) {
-			total.Toggles = difference.Toggle(certificate.Toggles)
-		}
-	})
+	c.codeTotals(m, hasUsualTotals)
 }
 
 // Roster defines the roster ID as a change of BaseID or, if that is roster.UnknownID, of the initial roster with Digest.

@@ -67,7 +67,7 @@ func listExamples() []Message {
 		&ProbeReply{Token: 9, Term: 4, Seal: seal},
 		&StateRequest{Token: 9, Floor: testSlot - 2, IsHandover: true, WriteBack: consensus.Predecessor{Slot: testSlot - 3, Ballot: 2, Value: value}},
 		&Reference{StateReference: StateReference{Slot: testSlot - 9}},
-		&Reference{StateReference: StateReference{Slot: testSlot - 9, Encoded: "\x01\x02"}, IsReply: true},
+		&Reference{StateReference: StateReference{Slot: testSlot - 9, Value: heldValue}, IsReply: true},
 		&Succession{Step: StepRequest, Term: 4, Request: succession.Request{Phase: succession.PhaseAccept, Ballot: seal.Accepted, Successor: seal.Successor}},
 		&Succession{Step: StepReply, Term: 4, Reply: succession.Reply{Phase: succession.PhasePrepare, Ballot: seal.Promised, Seal: seal, SealedFrom: testSlot + 20, IsRestarted: true}},
 		&Decide{Slot: testSlot, Value: model.Value{Proposal: proposal, Roster: value.Roster, Output: model.OutputState{Present: true, Kilowatts: 750_000, Encoded: "\x07"}}, Round: 2},

@@ -28,5 +28,5 @@ func (m *PairVote) code(c *coder) {
 	c.codeIndexAndFlags(&m.Stage, &m.IsSteady)
 	c.require(m.Stage <= PairUnmatched)
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
-	c.codeValue(&m.Value)
+	c.codeVotedValue(m.Slot, &m.Value, m.IsSteady)
 }

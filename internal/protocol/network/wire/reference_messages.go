@@ -2,7 +2,7 @@ package wire
 
 import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
-// Reference asks the sender of a delta for the encoded output state of the decided Slot, or is the reply.
+// Reference asks the sender of a delta for the value of the decided Slot, or is the reply.
 type Reference struct {
 	StateReference
 	IsReply bool
@@ -11,11 +11,11 @@ type Reference struct {
 func (m *Reference) code(c *coder) {
 	c.codeFlags(&m.IsReply)
 	if c.codeSlot(&m.Slot); m.IsReply {
-		c.codeString(&m.Encoded, model.MaxOutputStateBytes)
+		c.codeValue(&m.Value)
 	}
 }
 
-// UnresolvedDelta stands for a received message whose output state is a delta against one that the receiver lacks.
+// UnresolvedDelta stands for a received message whose value is a delta against one that the receiver lacks.
 // It cannot be sent.
 type UnresolvedDelta struct {
 	ReferenceSlot model.Slot

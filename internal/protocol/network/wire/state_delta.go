@@ -25,10 +25,13 @@ const (
 	maxFullStateBytes = 32
 )
 
-// StateReference is the encoded output state of a decided slot. The zero value is the empty reference.
+// ValueFinder returns the value of a decided slot, and false unless that is in memory.
+type ValueFinder func(model.Slot) (value model.Value, isKnown bool)
+
+// StateReference is the value of a decided slot. The zero value is the empty reference.
 type StateReference struct {
-	Slot    model.Slot
-	Encoded string
+	Slot  model.Slot
+	Value model.Value
 	// IsUnconfirmed means that the receiver may have to fetch the state, which takes a round trip. It is not encoded.
 	IsUnconfirmed bool
 }
@@ -126,7 +129,7 @@ func (e *StateEncoder) CountBytes(reference StateReference, encoded string) int 
 	if len(encoded) <= 1 {
 		return len(encoded)
 	}
-	return min(len(encoded), 1+len(e.encodeEdits(reference.selectFor(encoded).Encoded, encoded)))
+	return min(len(encoded), 1+len(e.encodeEdits(reference.selectFor(encoded).Value.Output.Encoded, encoded)))
 }
 
 // prefersDelta reports whether an encoding coder sends encoded as a delta.
@@ -141,7 +144,7 @@ func (c *coder) codeStateDelta(encoded *string) {
 		return
 	}
 	reference := c.reference.selectFor(*encoded)
-	edits, distance := c.states.encodeEdits(reference.Encoded, *encoded), uint64(0)
+	edits, distance := c.states.encodeEdits(reference.Value.Output.Encoded, *encoded), uint64(0)
 	if reference.Slot != 0 {
 		distance = 1 + encodeZigzag(int64(c.baseSlot-reference.Slot))
 	}
@@ -152,12 +155,10 @@ func (c *coder) decodeStateDelta() string {
 	var header uint64
 	codeUnsigned(c, &header, maxSlotDistance)
 	reference, isKnown := "", header/2 == 0
-	if !isKnown && c.findState != nil {
-		slot := c.baseSlot - model.Slot(decodeZigzag(header/2-1))
-		c.require(slot > 0)
-		if reference, isKnown = c.findState(slot); !isKnown {
-			c.missingSlot = slot
-		}
+	if !isKnown {
+		var value model.Value
+		value, isKnown = c.resolveReference(c.baseSlot - model.Slot(decodeZigzag(header/2-1)))
+		reference = value.Output.Encoded
 	}
 	source, cursor := []byte(reference), 0
 	for hasNext := header%2 != 0; hasNext && !c.hasFailed; {

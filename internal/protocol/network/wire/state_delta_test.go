@@ -13,12 +13,16 @@ func newStateDecide(encoded string) *Decide {
 	return &Decide{Slot: testSlot, Round: 2, Value: value}
 }
 
-// transmitWithReference returns what a receiver decodes that holds the reference if isKnown, and the datagram's length.
+// transmitWithReference is transmitWithValue for a reference with the encoded output state reference.
 func transmitWithReference(reference string, isKnown bool, messages ...Message) ([]Message, int, error) {
-	datagram := newEndpointWith(senderID, acceptAll{}).
-		SealWithReference(receiverID, testNow.Wall, StateReference{Slot: testSlot - 2, Encoded: reference}, messages...)
+	return transmitWithValue(StateReference{Slot: testSlot - 2, Value: newStateDecide(reference).Value}, isKnown, messages...)
+}
+
+// transmitWithValue returns what a receiver decodes that holds the reference if isKnown, and the datagram's length.
+func transmitWithValue(reference StateReference, isKnown bool, messages ...Message) ([]Message, int, error) {
+	datagram := newEndpointWith(senderID, acceptAll{}).SealWithReference(receiverID, testNow.Wall, reference, messages...)
 	receiver := newEndpointWith(receiverID, acceptAll{})
-	receiver.FindState = func(slot model.Slot) (string, bool) { return reference, isKnown && slot == testSlot-2 }
+	receiver.FindValue = func(slot model.Slot) (model.Value, bool) { return reference.Value, isKnown && slot == reference.Slot }
 	received, err := receiver.Open(testNow, datagram)
 	return received.Messages, len(datagram), err
 }
@@ -79,7 +83,8 @@ func TestReceiverWithoutTheReferenceDecodesAShortPollButNoDelta(t *testing.T) {
 func FuzzDecodeStateDelta(f *testing.F) {
 	f.Add("reference", []byte{9, 2, 7, 1, 'x', 3, 0})
 	f.Fuzz(func(t *testing.T, reference string, delta []byte) {
-		decoder := coder{buffer: delta, isDecoding: true, findState: func(model.Slot) (string, bool) { return reference, true }}
+		findValue := func(model.Slot) (model.Value, bool) { return newStateDecide(reference).Value, true }
+		decoder := coder{buffer: delta, isDecoding: true, baseSlot: testSlot, findValue: findValue}
 		if state := decoder.decodeStateDelta(); !decoder.hasFailed && len(state) > model.MaxOutputStateBytes {
 			t.Errorf("state has %d bytes, expected at most %d", len(state), model.MaxOutputStateBytes)
 		}
