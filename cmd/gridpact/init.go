@@ -23,6 +23,7 @@ type initOptions struct {
 	directory, inventoryPath, feedersPath                  string
 	inventoryFormat                                        csvtable.Format
 	controllerCount, maxFaults, zoneCount, depth, basePort int
+	pauseAllowance                                         pauseAllowanceFlag
 	link                                                   cli.LinkFlags
 	trunkKbitPerSecond                                     float64
 	maxSetpointKilowatts, sheddableKilowatts, proposalCap  uint32
@@ -48,6 +49,7 @@ func newInitCommand() *cobra.Command {
 	flags.IntVar(&options.maxFaults, "max-faults", 0, "most controllers that may be down at once (t)")
 	flags.IntVar(&options.zoneCount, "zones", 1, "number of zones, as contiguous id ranges")
 	flags.IntVar(&options.depth, "depth", 2, "knowledge depth, 1 to 8")
+	options.pauseAllowance.registerFlag(command)
 	flags.IntVar(&options.basePort, "base-port", config.DefaultBasePort, "port of controller 0; with --inventory, the port of addresses without one")
 	options.link.RegisterFlags(command)
 	cli.AddTrunkFlag(command, &options.trunkKbitPerSecond)
@@ -134,6 +136,9 @@ func (o *initOptions) buildConfig(command *cobra.Command) (clusterConfig *config
 		return nil, nil, err
 	}
 	cli.SetIfGiven(command, "max-setpoint-kw", &cluster.MaxSetpointKilowatts, o.maxSetpointKilowatts)
+	if err := o.pauseAllowance.overrideCluster(command, cluster); err != nil {
+		return nil, nil, err
+	}
 	if err := clusterConfig.Validate(); err != nil {
 		return nil, nil, err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,7 @@ type planFlags struct {
 	configPath         string
 	trunkKbitPerSecond float64
 	options            plan.Options
+	pauseAllowance     pauseAllowanceFlag
 	printsJSON         bool
 }
 
@@ -33,6 +35,7 @@ func newPlanCommand() *cobra.Command {
 		RunE:    func(command *cobra.Command, _ []string) error { return flags.printPlan(command) },
 	}
 	flags.RegisterFlags(command)
+	flags.pauseAllowance.registerFlag(command)
 	cli.AddTrunkFlag(command, &flags.trunkKbitPerSecond)
 	command.Flags().StringVar(&flags.configPath, "config", "", "take the parameters from this cluster `file`; other flags override them, and link flags its default link")
 	command.Flags().IntVar(&flags.options.SlotCount, "slots", 0, "simulated slots of the storm and of the quiet day (default: by cluster size)")
@@ -48,7 +51,7 @@ func (f *planFlags) printPlan(command *cobra.Command) error {
 	cluster, err := f.buildCluster(command)
 	if err == nil {
 		cli.SetIfGiven(command, "trunk-kbit-s", &cluster.TrunkKbitPerSecond, f.trunkKbitPerSecond)
-		err = cluster.Validate()
+		err = cmp.Or(f.pauseAllowance.overrideCluster(command, &cluster), cluster.Validate())
 	}
 	if err != nil {
 		return newUsageError(err)

@@ -15,7 +15,7 @@ import (
 
 // Version 2 added the link classes, overhead_bytes, trunk_kbit_s, the committee, the policy and the keys of a controller after its zone.
 // Version 3 added epoch, initial_controller_count, protocol_version and removed controllers, which an edited file of version 2 may use too.
-// Version 4 added public_key, command_sites, sources, feeders, order_mode and absent_hold_timeout_ms.
+// Version 4 added public_key, command_sites, sources, feeders, order_mode, absent_hold_timeout_ms and pause_allowance_ms.
 const clusterFileVersion = 4
 
 // document is the YAML form of Config. A pointer marks a key without a fixed default.
@@ -28,6 +28,7 @@ type document struct {
 	MaxFaults              int                     `yaml:"max_faults" required:"true"`
 	Depth                  int                     `yaml:"depth"`
 	MaxExcluded            *int                    `yaml:"max_excluded"`
+	PauseAllowanceMs       float64                 `yaml:"pause_allowance_ms"`
 	MaxSetpointKilowatts   *uint32                 `yaml:"max_setpoint_kw"`
 	RetentionSlots         int64                   `yaml:"retention_slots"`
 	KeyFile                string                  `yaml:"key_file"`
@@ -81,7 +82,8 @@ func newDefaultDocument() document {
 	defaults := New(nil, 0)
 	return document{
 		ProtocolVersion: defaults.ProtocolVersion, Depth: defaults.Cluster.Depth, RetentionSlots: defaults.Cluster.RetentionSlots,
-		KeyFile: defaults.KeyFile, API: apiDocument{ListenHost: defaults.API.ListenHost.String()},
+		PauseAllowanceMs: timeutil.ConvertToMilliseconds(model.DefaultPauseAllowance),
+		KeyFile:          defaults.KeyFile, API: apiDocument{ListenHost: defaults.API.ListenHost.String()},
 	}
 }
 
@@ -112,6 +114,7 @@ func newDocument(config *Config) document {
 		CommandSites:       config.CommandSites,
 		Feeders:            config.formatFeederBlock(),
 	}
+	result.PauseAllowanceMs = timeutil.ConvertToMilliseconds(cluster.GetPauseAllowance())
 	classes, classNumbers := config.indexLinks()
 	for _, class := range classes {
 		result.LinkClasses[class.Name] = newLinkDocument(class.Link)
@@ -270,6 +273,11 @@ func (d *document) buildConfig() (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	pauseAllowance := ConvertToDuration(d.PauseAllowanceMs)
+	if err := model.ValidatePauseAllowance(pauseAllowance); err != nil {
+		return nil, err
+	}
+	cluster.SetPauseAllowance(pauseAllowance)
 	defaultMaxSetpoint, err := GetDefaultMaxSetpoint(&cluster.Policy)
 	if err != nil {
 		return nil, err

@@ -107,7 +107,7 @@ func comparePauses(ctx context.Context, source *scenario.Scenario) (*Table, erro
 		protocol.onRoundStart = func(slot model.Slot, round, coordinator int) {
 			if round == 1 && slot%pausePeriodSlots == faultSlot {
 				for _, id := range append(random.Perm(protocol.tree.getLeafCount())[:randomCount], coordinator) {
-					protocol.resumeTimes[id] = protocol.now + model.ToleratedPause
+					protocol.resumeTimes[id] = protocol.now + model.DefaultPauseAllowance
 				}
 			}
 		}
@@ -117,7 +117,7 @@ func comparePauses(ctx context.Context, source *scenario.Scenario) (*Table, erro
 	table.addResult("single coordinator", runVariant(coordinatorOptions{}))
 	table.addResult("single coordinator, checks its clock on waking", runVariant(coordinatorOptions{checksClock: true}))
 	newPause := func(target scenario.Target) scenario.Fault {
-		durationMs := float64(model.ToleratedPause / time.Millisecond)
+		durationMs := float64(model.DefaultPauseAllowance / time.Millisecond)
 		return scenario.Fault{AtSlot: faultSlot, Action: scenario.ActionPause, Target: &target, DurationMs: &durationMs, EverySlots: new(pausePeriodSlots)}
 	}
 	return table, table.addEngineResult(ctx, source, pauseSlots, 0,

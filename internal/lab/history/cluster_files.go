@@ -63,6 +63,9 @@ func ComputeClusterDigest(cluster *model.Cluster) uint32 {
 	if policy.IsOrderAdditive || policy.AbsentHoldTimeout != 0 {
 		appendNumbers(convertFlag(policy.IsOrderAdditive), int64(policy.AbsentHoldTimeout))
 	}
+	if cluster.PauseAllowance != 0 {
+		appendNumbers(int64(cluster.PauseAllowance))
+	}
 	for _, id := range slices.Sorted(slices.Values(membership.GetCommittee(cluster))) {
 		appendNumbers(int64(id))
 	}

@@ -87,7 +87,7 @@ func (m *meter) startFault(controller *controller, record *history.Record) {
 		return
 	}
 	controller.unhealthyUntil = model.Never
-	if record.Until-record.At > model.ToleratedPause+history.Resolution {
+	if record.Until-record.At > m.epochs.GetEpoch(m.presentSlot).GetPauseAllowance()+history.Resolution {
 		controller.excludableUntil = model.Never
 	}
 	m.endRecovery(controller, record.At)

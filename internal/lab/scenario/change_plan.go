@@ -126,7 +126,8 @@ func (e *fileEditor) applyChange(base *model.Cluster, change *Change) error {
 	}
 	e.editLinks(base, change)
 	e.editPolicy(base, change)
-	if err := cluster.Validate(); err != nil {
+	setPauseAllowance(cluster, change.PauseAllowanceMs)
+	if err := cmp.Or(validatePauseAllowance(change.PauseAllowanceMs), cluster.Validate()); err != nil {
 		return err
 	}
 	e.selectCommittee(base, e.selectMembers(change.ReplacedAcceptors, base, cluster))

@@ -23,6 +23,8 @@ type Scenario struct {
 	MaxExcluded *int `yaml:"max_excluded,omitempty"`
 	Zones       int  `yaml:"zones"`
 	Depth       int  `yaml:"depth"`
+	// PauseAllowanceMs is nil for the default of the cluster file.
+	PauseAllowanceMs *float64 `yaml:"pause_allowance_ms,omitempty"`
 	// Slots is the number of measured slots. They are numbered from 0.
 	Slots              int            `yaml:"slots" required:"true"`
 	Seed               int64          `yaml:"seed"`
@@ -110,8 +112,16 @@ func (s *Scenario) configureCluster() (model.Cluster, [][]model.NodeID) {
 	cluster.Depth, cluster.Policy = s.Depth, s.Policy.convertToModel()
 	cluster.Link, cluster.TrunkKbitPerSecond = s.getBaseProfile().Link, s.TrunkKbitPerSecond
 	cluster.MaxExcluded = *cmp.Or(s.MaxExcluded, new(model.NewCluster(s.countInitialMembers(), s.MaxFaults, 1).MaxExcluded))
+	setPauseAllowance(&cluster, s.PauseAllowanceMs)
 	targets := s.declareLinks(&cluster)
 	return cluster, targets
+}
+
+// setPauseAllowance applies the key pause_allowance_ms, unless milliseconds is nil.
+func setPauseAllowance(cluster *model.Cluster, milliseconds *float64) {
+	if milliseconds != nil {
+		cluster.SetPauseAllowance(ConvertMilliseconds(*milliseconds))
+	}
 }
 
 // ConvertMilliseconds converts the value of a key that ends in _ms.

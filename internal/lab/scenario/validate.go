@@ -13,6 +13,7 @@ func (s *Scenario) Validate() error {
 	if err := cmp.Or(
 		checkRange("controllers", s.Controllers, model.MinControllers, model.MaxControllers),
 		checkRange("max_faults", s.MaxFaults, 0, (s.Controllers-1)/2),
+		validatePauseAllowance(s.PauseAllowanceMs),
 		checkRange("zones", s.Zones, 1, s.Controllers),
 		checkRange("the length of link_overrides", len(s.LinkOverrides), 0, model.MaxControllers),
 		checkRange("slots", s.Slots, 1, MaxSlots),
@@ -67,6 +68,13 @@ func checkOptionalRange[T int | float64](key string, value *T, low, high T) erro
 		return nil
 	}
 	return checkRange(key, *value, low, high)
+}
+
+func validatePauseAllowance(milliseconds *float64) error {
+	if milliseconds == nil {
+		return nil
+	}
+	return model.ValidatePauseAllowance(ConvertMilliseconds(*milliseconds))
 }
 
 func addPrefix(prefix string, err error) error {

@@ -81,6 +81,8 @@ type Cluster struct {
 	Policy    Policy
 	// Removed holds the ascending IDs of former members. They keep their entries in the lists by controller.
 	Removed []NodeID `json:",omitempty"`
+	// PauseAllowance is 0 for DefaultPauseAllowance; see GetPauseAllowance.
+	PauseAllowance time.Duration `json:",omitempty"`
 }
 
 // GetLink returns the declared link of a controller, or the default link for an ID of a later epoch.

@@ -13,9 +13,6 @@ const DecisionDeadline = 150 * time.Millisecond
 // SlotsPerAllowedMiss states the service target: 99.9% of the slots meet DecisionDeadline.
 const SlotsPerAllowedMiss = 1000
 
-// ToleratedPause is the longest absence for which marks wait.
-const ToleratedPause = 300 * time.Millisecond
-
 // Never is the deadline of a timer that is not set.
 const Never = time.Duration(1<<63 - 1)
 

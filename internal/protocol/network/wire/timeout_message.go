@@ -5,7 +5,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
-// Timeout tells a certifier of Anchor that the controllers in IDs were silent for longer than model.ToleratedPause in an earlier round.
+// Timeout tells a certifier of Anchor that the controllers in IDs were silent for longer than the pause allowance in an earlier round.
 type Timeout struct {
 	Anchor model.Slot
 	IDs    roster.Set

@@ -42,6 +42,8 @@ type certifierSlot struct {
 	hasCertified bool
 	// isVerdictIssued is set if the heads have issued the anchor's verdict with an earlier certificate.
 	isVerdictIssued bool
+	// pauseAllowance is that of the anchor's epoch.
+	pauseAllowance time.Duration
 	// timedOut are the controllers whose timeout has expired, in this round or in one from which it inherits.
 	timedOut roster.Set
 	// inheritedTimeouts are those of timedOut that an earlier round has reported.
@@ -133,6 +135,7 @@ func (c *Certifier) StartRound(anchor *decisions.Entry) {
 	round, layout := c.slots.Get(slot), c.schedule.GetLayout(slot)
 	timing := &layout.Timing
 	round.anchor, round.layout, round.index, round.tally = anchor, layout, index, knowledge.NewTally(0, len(layout.Positions))
+	round.pauseAllowance = c.schedule.Topology.GetTopologyOf(anchor.Roster).Cluster.GetPauseAllowance()
 	round.announcedAt = max(c.ctx.Now-layout.GetPosition(c.ctx.ID).Arrival, slot.GetStart()+timing.Announce) + broadcast.GetExtraDelay(c.schedule, anchor)
 	// A decision that a repair brought must not delay the polls.
 	for _, early := range round.early {

@@ -12,7 +12,7 @@ import (
 )
 
 // A round waits for a missing controller until its timeout: the time by which its acknowledgement arrives even after a
-// pause of model.ToleratedPause. The next rounds inherit the timeout, and later ones find the controller unlisted.
+// pause as long as the allowance. The next rounds inherit the timeout, and later ones find the controller unlisted.
 
 // isRecentlyListed reports whether the roster of slot or the one before can list id. A controller that was only just unlisted can still be within a tolerated pause.
 func (c *Certifier) isRecentlyListed(slot model.Slot, id model.NodeID) bool {
@@ -61,15 +61,15 @@ func (r *certifierSlot) getTimeout(index int) time.Duration {
 		// The leaf pulls the decision, and acknowledges to its grandparent.
 		askedAt = r.announcedAt + r.layout.Timing.GetPullOffset(position) - r.layout.Timing.Announce + 2*position.Hop
 	}
-	return max(askedAt+model.ToleratedPause, sent.firstAt+position.Hop) + position.Hop + r.getQueueAllowance()
+	return max(askedAt+r.pauseAllowance, sent.firstAt+position.Hop) + position.Hop + r.getQueueAllowance()
 }
 
 // hasConclusiveTimeout reports whether a timeout justifies unlisting the occupant of a missing position. If its round
-// trip exceeds model.ToleratedPause, the timeout can expire before a certifier's poll is answered, so two lost
+// trip exceeds the pause allowance, the timeout can expire before a certifier's poll is answered, so two lost
 // datagrams cause it. The occupant must then be missing from a second round too.
 func (r *certifierSlot) hasConclusiveTimeout(index int) bool {
 	id := r.layout.GetOccupant(index)
-	if 2*r.layout.Positions[index].Hop > model.ToleratedPause {
+	if 2*r.layout.Positions[index].Hop > r.pauseAllowance {
 		return r.inheritedTimeouts.Contains(id)
 	}
 	return r.timedOut.Contains(id)

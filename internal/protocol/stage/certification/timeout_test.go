@@ -16,7 +16,7 @@ import (
 // getPauseEnd returns when the acknowledgement of id arrives if a tolerated pause begins just before the decision reaches it.
 func (f *certifierFixture) getPauseEnd(id model.NodeID) time.Duration {
 	position := f.layout.GetPosition(id)
-	return slot.GetStart() + f.layout.Timing.Announce + position.Arrival + model.ToleratedPause + position.Hop
+	return slot.GetStart() + f.layout.Timing.Announce + position.Arrival + model.DefaultPauseAllowance + position.Hop
 }
 
 func TestTimeoutCertificateFollowsThePauseAndStatesOnlyDepth1OfItsAnchor(t *testing.T) {
@@ -89,8 +89,8 @@ func TestBypassThatCrossesAPollDoesNotDelayTheTimeoutsOfItsSiblings(t *testing.T
 	for _, id := range f.pollBelowSilentRelay(t)[1:] {
 		f.HandleAck(id, bypass)
 	}
-	if len(f.takeCertificates(f.Now+model.ToleratedPause)) == 0 {
-		t.Error("no certificate within ToleratedPause of the poll, expected the timeout to start with the pull")
+	if len(f.takeCertificates(f.Now+model.DefaultPauseAllowance)) == 0 {
+		t.Error("no certificate within DefaultPauseAllowance of the poll, expected the timeout to start with the pull")
 	}
 }
 
@@ -115,7 +115,7 @@ func TestTimeoutStartsWithThePollBelowARelayThatLostAcknowledgements(t *testing.
 	for _, id := range children[1:] {
 		f.HandleAck(id, newAck())
 	}
-	if certificates := f.takeCertificates(f.Now + f.layout.Timing.RoundTrip + model.ToleratedPause - 2*time.Millisecond); len(certificates) > 0 {
+	if certificates := f.takeCertificates(f.Now + f.layout.Timing.RoundTrip + model.DefaultPauseAllowance - 2*time.Millisecond); len(certificates) > 0 {
 		t.Errorf("certificate=%+v, expected none while controller=%d may have paused just before its poll", certificates[0], children[0])
 	}
 }
