@@ -22,6 +22,9 @@ func (s *Schedule) ChooseRepairPeer(isSuitable func(model.NodeID) bool) model.No
 			continue
 		}
 		path := s.Topology.GetPath(peer, s.newest.Network)
+		if path.IsMetered && !s.timing.Core.IsMetered && !s.HasTightBudget() {
+			continue
+		}
 		if s.ctx.Random.IntN(s.timing.Core.Budget) < path.Budget && path.CanServe(own) && isSuitable(peer) && s.HasSpareBudget(peer) {
 			return peer
 		}

@@ -30,6 +30,12 @@ const (
 
 // Time that a slot may spend to save datagrams or timers. The reference link decides about 50 ms before the deadline.
 const (
+	// DecisionGoal is the latency below which a slot that changes the output spends no datagrams to be faster.
+	// The rest of model.DecisionDeadline is reserved for a slot in which every site offers, and for slow hosts.
+	DecisionGoal = 80 * time.Millisecond
+	// MeteredPenalty is the delay that a metered link counts as having in addition when roles are assigned.
+	// An unmetered link that is slower by more would make every slot miss model.DecisionDeadline.
+	MeteredPenalty = 40 * time.Millisecond
 	// MaxLeadFreeCollect is how long the collection may take to spare slow leaves a cut-off of their own.
 	MaxLeadFreeCollect = 38 * time.Millisecond
 	// MaxCutOffLead keeps the cut-off of a slow leaf within the slot before.

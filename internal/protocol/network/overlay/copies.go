@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 )
 
@@ -44,25 +45,51 @@ func (b *builder) deriveArrivals() {
 	}
 }
 
-// countCopies returns how many copies of the decision a position gets from other groups. A leaf gets some only where a repair would
-// be too late. A relay's loss makes its whole subtree ask, and one of those attempts may fail, so it needs time for a second attempt.
-func (b *builder) countCopies(index int) int {
+// Urgency is what a slot changes. It determines how many datagrams are spent on the latency of its decision.
+type Urgency uint8
+
+// Urgencies, in ascending order.
+const (
+	// UrgencySteady is that of a steady slot.
+	UrgencySteady Urgency = iota
+	// UrgencyUnchanged is that of any other slot that keeps the output.
+	UrgencyUnchanged
+	// UrgencyChanged is that of a slot that changes the output.
+	UrgencyChanged
+)
+
+// planCopies returns how many copies of the decision the position at index gets from other groups, and from which urgency on.
+// Every slot has the copies that model.DecisionDeadline needs, except on a metered link. A slot that changes the output
+// also has those that timeconst.DecisionGoal needs, if over 0.1% of the slots need a repair, and they arrive before it.
+func (b *builder) planCopies(index int) (count int, urgency Urgency) {
 	position, path, timing := &b.Positions[index], b.getPathAt(index), &b.Timing
-	arrival, repairEnd := timing.Announce+position.Arrival, timing.getRepairEnd(position)
+	// Under a tight budget, the copies would displace the datagrams of the senders' other roles.
+	if position.IsHead() || path.Budget < model.MinBudgetPerSlot && position.IsLeaf() ||
+		b.core.HasTightBudget() && !b.isRingIdle && !position.IsSlow {
+		return 0, UrgencyChanged
+	}
+	count = maxCopies
+	if path.Budget < minCopyBudget || position.IsSlow && !position.IsLossy && b.links.IsPreferred(b.occupants[index]) {
+		count = 1
+	}
+	repairEnd := timing.getRepairEnd(position)
+	savesDeadline := repairEnd > model.DecisionDeadline && (position.IsSlow || timing.Announce+position.Arrival <= model.DecisionDeadline)
+	isLossFrequent := path.LossPercent/100*float64(len(b.Positions)) > maxRepairFailure
+	savesTime := repairEnd > timeconst.DecisionGoal && isLossFrequent && !position.IsSlow && !b.core.HasTightBudget() &&
+		b.core.getBurst(timing.serializations) <= timing.RoundTrip
+	// The whole subtree of a relay pulls after one loss. One of those attempts may fail, so it needs time for a second.
+	isCriticalRelay := !position.IsLeaf() && (position.IsLossy || repairEnd+2*position.Hop > model.DecisionDeadline)
 	switch {
-	case b.core.HasTightBudget() && !b.isRingIdle && !position.IsSlow:
-		// The copies would take the budget of the senders' other roles.
-		return 0
-	case position.IsHead() || !position.IsLeaf() && !position.IsLossy && repairEnd+2*position.Hop <= model.DecisionDeadline:
-		return 0
-	case !position.IsLeaf():
-		return 1
-	case path.Budget < model.MinBudgetPerSlot || repairEnd <= model.DecisionDeadline || !position.IsSlow && arrival > model.DecisionDeadline:
-		return 0
-	case path.Budget < minCopyBudget || position.IsSlow && !position.IsLossy && b.links.IsPreferred(b.occupants[index]):
-		return 1
+	case savesDeadline && !path.IsMetered:
+		return count, UrgencySteady
+	case isCriticalRelay && savesTime:
+		return count, UrgencyUnchanged
+	case isCriticalRelay:
+		return 1, UrgencyUnchanged
+	case savesDeadline || savesTime:
+		return count, UrgencyChanged
 	default:
-		return maxCopies
+		return 0, UrgencyChanged
 	}
 }
 
@@ -85,14 +112,15 @@ type copyRequest struct {
 }
 
 // addCopies serves the slow leaves before all others, from the level of their parents. The other copies
-// follow the sender's children, and early leaves send them too: first the relays' copies, then the leaves' first, then their second.
+// follow the sender's children, and early leaves send them too: first one for each relay, then the leaves' first, then all second ones.
 func (b *builder) addCopies() {
 	depths, groups, senders := make([]int, len(b.Positions)), make([]uint, len(b.Positions)), make([]int, 0, len(b.Positions))
 	var requests [1 + maxCopies][]copyRequest
 	relaysByDepth, slowRequestsByDepth := map[int][]int{}, map[int][]copyRequest{}
 	for index := range b.Positions {
-		position, copyCount := &b.Positions[index], b.countCopies(index)
-		if !position.IsHead() {
+		position := &b.Positions[index]
+		copyCount, urgency := b.planCopies(index)
+		if position.CopyUrgency = urgency; !position.IsHead() {
 			depths[index] = depths[position.Parent] + 1
 		}
 		if !position.IsLeaf() {
@@ -102,14 +130,14 @@ func (b *builder) addCopies() {
 			if position.AckCopies = copyCount; !b.hasRoomForAckCopies(position.Parent) {
 				position.AckCopies = min(copyCount, 1)
 			}
-		} else {
+		} else if !b.getPathAt(index).IsMetered || b.core.IsMetered {
 			senders = append(senders, index)
 		}
 		if copyCount == 0 {
 			continue
 		}
 		// The leaf's repair would miss the deadline. An earlier request would only delay the broadcast of a slot that is slightly late.
-		if position.IsLeaf() && !position.IsSlow {
+		if position.IsLeaf() && !position.IsSlow && b.Timing.getRepairEnd(position) > model.DecisionDeadline {
 			position.pullFloor = model.DecisionDeadline
 		}
 		groups[index] = 1 << position.Group
@@ -118,7 +146,7 @@ func (b *builder) addCopies() {
 			switch {
 			case position.IsSlow:
 				slowRequestsByDepth[depths[index]-1] = append(slowRequestsByDepth[depths[index]-1], request)
-			case position.IsLeaf():
+			case position.IsLeaf() || rank > 0:
 				requests[1+rank] = append(requests[1+rank], request)
 			default:
 				requests[0] = append(requests[0], request)

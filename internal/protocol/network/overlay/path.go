@@ -25,6 +25,8 @@ type Path struct {
 	LossPercent        float64
 	// Budget is the link's capacity in datagrams per slot.
 	Budget int
+	// IsMetered is model.Link.IsMetered.
+	IsMetered bool
 	// trunkDelay is the transmission time on one trunk.
 	trunkDelay time.Duration
 	// queueDelay is how long a datagram waits behind those of the controller's other roles.
@@ -37,6 +39,7 @@ func (t *Topology) GetPath(id model.NodeID, slowdown roster.Slowdown) Path {
 	path := Path{
 		SerializationDelay: link.GetSerializationTime(model.TypicalPayloadBytes) + time.Duration(slowdown.Serialization)*roster.SerializationUnit,
 		Delay:              link.Delay + time.Duration(slowdown.Delay)*roster.DelayUnit, Jitter: link.Jitter, LossPercent: link.LossPercent, Budget: link.BudgetPerSlot,
+		IsMetered: link.IsMetered,
 	}
 	if rate := t.Cluster.TrunkKbitPerSecond; rate > 0 {
 		path.trunkDelay = model.Link{RateKbitPerSecond: rate, OverheadBytes: link.OverheadBytes}.GetSerializationTime(model.TypicalPayloadBytes)
@@ -105,13 +108,21 @@ func (p Path) getCost() time.Duration {
 	if p.HasTightBudget() {
 		spacing = max(spacing, model.SlotDuration/time.Duration(p.Budget)-model.SlotDuration/ampleBudget)
 	}
-	return p.Delay + p.Jitter + 8*spacing + time.Duration(p.LossPercent*float64(4*time.Millisecond))
+	return p.Delay + p.Jitter + 8*spacing + time.Duration(p.LossPercent*float64(4*time.Millisecond)) + p.getMeteredPenalty()
+}
+
+func (p Path) getMeteredPenalty() time.Duration {
+	if p.IsMetered {
+		return timeconst.MeteredPenalty
+	}
+	return 0
 }
 
 func (p Path) getWorst(other Path) Path {
 	return Path{
 		max(p.SerializationDelay, other.SerializationDelay), max(p.Delay, other.Delay), max(p.Jitter, other.Jitter),
-		max(p.LossPercent, other.LossPercent), min(p.Budget, other.Budget), max(p.trunkDelay, other.trunkDelay), max(p.queueDelay, other.queueDelay),
+		max(p.LossPercent, other.LossPercent), min(p.Budget, other.Budget), p.IsMetered || other.IsMetered,
+		max(p.trunkDelay, other.trunkDelay), max(p.queueDelay, other.queueDelay),
 	}
 }
 

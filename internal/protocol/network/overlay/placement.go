@@ -105,8 +105,9 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 		capable = slices.Clone(order)
 	}
 	capable = b.removeSmallBudgets(capable, minRootBudget, b.PreparedSetSize)
-	standard := b.getCost(capable[min(len(capable), max(min(minCoreCount, len(order)/4), b.getRemainingFaults()+b.PreparedSetSize))-1])
-	capable = slices.DeleteFunc(capable, func(id model.NodeID) bool { return b.paths[id].getCost() > standard*5/4 })
+	standard := capable[min(len(capable), max(min(minCoreCount, len(order)/4), b.getRemainingFaults()+b.PreparedSetSize))-1]
+	maxCost := b.getCost(standard) + (b.getCost(standard)-b.paths[standard].getMeteredPenalty())/4
+	capable = slices.DeleteFunc(capable, func(id model.NodeID) bool { return b.paths[id].getCost() > maxCost })
 	capable = b.removeSmallBudgets(capable, ampleBudget, b.getRemainingFaults()+b.PreparedSetSize)
 	b.core = b.paths[capable[0]]
 	nonAcceptorCount := 0
@@ -156,7 +157,8 @@ func (b *builder) growForest(order []model.NodeID, maxDepth int) (grown forest) 
 		latency := max(path.GetLatency(b.core)-path.Jitter/2, timeconst.MinHop/3)
 		senders = append(senders, sender{id: id, gap: path.SerializationDelay, fanOutLimit: min(fanOutLimit, maxFanOut), depth: depth})
 		if grown.depth, grown.duration = max(grown.depth, depth), max(grown.duration, arrival); depth < maxDepth {
-			queue.addSender(arrival+latency+timeconst.RelayPenalty, len(senders)-1)
+			penalty := timeconst.RelayPenalty + max(0, path.getMeteredPenalty()-b.core.getMeteredPenalty())
+			queue.addSender(arrival+latency+penalty, len(senders)-1)
 		}
 		return &senders[len(senders)-1]
 	}

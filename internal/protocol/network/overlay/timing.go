@@ -38,8 +38,11 @@ type Timing struct {
 	HasTightBudget bool
 	// RingBudget is the sum of the budgets of those links, as far as their trunks carry it.
 	RingBudget int
-	// HasSlack is set if a slot that takes one more hop, with a verdict in its datagrams, still meets the deadline after a repair.
-	HasSlack bool
+	// AllowsSteadySlots is unset on links near their capacity, whose overload control needs every slot's acknowledgements.
+	AllowsSteadySlots bool
+	// RelaysSteadyDecision makes the acceptors of a steady slot report to three heads only, which inform the others. That
+	// takes one more hop. It is set if a repair then still meets the deadline or, where no slot can, precedes the next slot.
+	RelaysSteadyDecision bool
 	// FeedsCoordinators makes the heads send the decision to the next slot's coordinators, for which the tree is too slow.
 	FeedsCoordinators bool
 	// AlwaysGathers is set if even that is too slow for the prepared ballot, and a gathered one is faster.
@@ -79,7 +82,6 @@ func (b *builder) deriveTiming() {
 	b.deriveCollection()
 	b.addCopies()
 	b.deriveArrivals()
-	b.assignLateCopies()
 	b.deriveCollectionLimits()
 	b.deriveRounds()
 	b.deriveAcknowledgement()
@@ -98,7 +100,10 @@ func (b *builder) hasLostFastQuorum() bool {
 func (b *builder) deriveRounds() {
 	timing, voteHop := &b.Timing, b.core.GetHop(b.lastVoter)+b.lastVoter.getBurst(consensus.CoordinatorsPerRound)-b.core.getBurst(consensus.CoordinatorsPerRound)
 	pull := timing.Announce + timing.Spread
-	timing.HasSlack = pull+3*timing.Hop+timing.RoundTrip <= model.DecisionDeadline
+	// The verdict in a steady slot's datagrams and the later pull take up to two further hops.
+	steadyRepairEnd := pull + timing.Hop + min(2*timing.Hop, 4*timeconst.SkewAllowance) + timing.RoundTrip
+	timing.RelaysSteadyDecision = steadyRepairEnd <= model.DecisionDeadline || pull > model.DecisionDeadline && steadyRepairEnd <= model.SlotDuration
+	timing.AllowsSteadySlots = !timing.AlwaysGathers && (!b.core.HasTightRate() || steadyRepairEnd <= model.DecisionDeadline)
 	timing.FeedsCoordinators = pull+timing.RoundTrip > model.SlotDuration+timing.Collect/2
 	timing.VoteHop, timing.voter = voteHop, b.lastVoter
 	timing.Reoffer = timing.Hop + b.core.getBurst(2*len(b.Heads)) + timeconst.HostAllowance + timeconst.SkewAllowance

@@ -36,8 +36,8 @@ type Position struct {
 	// IsNarrow, IsLossy and Capacity describe the occupant's link.
 	IsNarrow, IsLossy bool
 	Capacity          int
-	// lateCopyReceiver is the leaf that gets a copy of a late decision from here. Index 0 is a head, and means none.
-	lateCopyReceiver int
+	// CopyUrgency is the lowest urgency of a slot in which the occupant gets its copies of the decision.
+	CopyUrgency Urgency
 	// pullFloor is the earliest offset at which the occupant asks its peers for the decision.
 	pullFloor time.Duration
 	// AckCopies is how often the occupant repeats its acknowledgement, because a poll would take too long.

@@ -7,13 +7,18 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 )
 
 // getVoteTime returns the part of an acceptor's round trip that its own link causes, or model.Never if the link cannot carry an acceptor.
+// It includes timeconst.MeteredPenalty.
 func getVoteTime(link model.Link) time.Duration {
 	if !canCarryAcceptor(link) {
 		return model.Never
+	}
+	if link.IsMetered {
+		link.Delay += timeconst.MeteredPenalty
 	}
 	return 2*(link.Delay+link.Jitter) + 4*link.GetSerializationTime(model.TypicalPayloadBytes)
 }

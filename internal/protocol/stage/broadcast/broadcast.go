@@ -72,7 +72,7 @@ func (b *Broadcast) StartSlot() {
 	}
 	layout := b.schedule.GetLayout(slot)
 	dueAt := slot.GetStart() + layout.Timing.GetPullOffset(layout.GetPosition(b.ctx.ID))
-	if previous := b.decisions.GetPredecessor(slot); layout.Timing.HasSlack && b.decisions.HasSteadyOutput(slot, previous.Value.Output.Kilowatts) {
+	if previous := b.decisions.GetPredecessor(slot); layout.Timing.RelaysSteadyDecision && b.decisions.HasSteadyOutput(slot, previous.Value.Output.Kilowatts) {
 		dueAt += layout.Timing.Hop + 2*timeconst.SkewAllowance
 	}
 	// Round 1 can wait for offers until CollectLimit without any fault, and tight budgets have no room for a pull by every controller.
@@ -153,11 +153,25 @@ func (b *Broadcast) isInOutbox(receiver model.NodeID, decide *wire.Decide) bool 
 	})
 }
 
-// listReceivers returns the occupants of positions that a decision is sent to. A steady slot has time for repairs, and needs no copies.
-func listReceivers(entry *decisions.Entry, layout *overlay.Layout, sender int) (ids []model.NodeID) {
+// getUrgency returns the urgency of a decided slot. Without the previous decision, the output counts as changed.
+func (b *Broadcast) getUrgency(entry *decisions.Entry) overlay.Urgency {
+	previous := b.decisions.FindDecided(b.decisions.GetPreviousInstance(entry.GetSlot()))
+	switch {
+	case entry.IsSteady:
+		return overlay.UrgencySteady
+	case previous != nil && previous.Record.OutputKilowatts == entry.Record.OutputKilowatts:
+		return overlay.UrgencyUnchanged
+	default:
+		return overlay.UrgencyChanged
+	}
+}
+
+// listReceivers returns who gets the decision of entry from the position sender: its children, and the copies for the slot's urgency.
+func (b *Broadcast) listReceivers(entry *decisions.Entry, layout *overlay.Layout, sender int) (ids []model.NodeID) {
+	urgency := b.getUrgency(entry)
 	for _, index := range layout.Positions[sender].Receivers {
 		id, position := layout.GetOccupant(index), &layout.Positions[index]
-		if position.Parent == sender || layout.Roster.Lists(id) && (position.IsSlow || !entry.IsSteady) {
+		if position.Parent == sender || urgency >= position.CopyUrgency && layout.Roster.Lists(id) {
 			ids = append(ids, id)
 		}
 	}
@@ -181,7 +195,7 @@ func (b *Broadcast) Announce(entry *decisions.Entry, index int, directReceivers 
 				}
 			}
 		}
-	case entry.IsSteady:
+	case entry.IsSteady && layout.Timing.RelaysSteadyDecision:
 		// Only the coordinators of round 2 got votes. Each other head hears from two of them.
 		for group := consensus.CoordinatorsPerRound; group < len(heads); group++ {
 			if group%consensus.CoordinatorsPerRound != index {
@@ -236,12 +250,9 @@ func (b *Broadcast) Forward(from model.NodeID, entry *decisions.Entry) {
 			coordinators := b.schedule.GetRoles(slot + 1).Coordinators
 			fedCoordinators = []model.NodeID{coordinators[2*state.group%len(coordinators)], coordinators[(2*state.group+1)%len(coordinators)]}
 		}
-		receivers = slices.Concat(fedCoordinators, listReceivers(entry, layout, layout.Heads[state.group]))
+		receivers = slices.Concat(fedCoordinators, b.listReceivers(entry, layout, layout.Heads[state.group]))
 	}
-	receivers = append(receivers, listReceivers(entry, layout, layout.GetIndex(b.ctx.ID))...)
-	if receiver, found := layout.FindLateCopyReceiver(b.ctx.ID, entry.Record.DecidedAt-slot.GetStart()); found && !b.decisions.HasSteadyOutput(slot, entry.Value.Output.Kilowatts) {
-		receivers = append(receivers, receiver)
-	}
+	receivers = append(receivers, b.listReceivers(entry, layout, layout.GetIndex(b.ctx.ID))...)
 	state.hasForwarded, state.wasTimely, state.receivers = true, entry.IsTimely, receivers
 	short, long := b.classifyRoster(entry, layout)
 	// Behind the schedule, the next proposals wait for the roster, which must not queue behind the tree.

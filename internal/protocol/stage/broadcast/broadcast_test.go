@@ -91,13 +91,13 @@ func TestSteadyDecisionHasNoCopiesAndCarriesTheVerdict(t *testing.T) {
 	}
 }
 
-func TestLeafCopiesADecisionOnlyIfARepairWouldMissTheDeadline(t *testing.T) {
-	for offset, expectedCount := range map[time.Duration]int{110 * time.Millisecond: 0, 135 * time.Millisecond: 1, 149 * time.Millisecond: 0} {
-		f := newFixture(componenttest.FindLeaf)
-		f.takePulls(slot.GetStart()+offset, wire.ItemDecision)
-		f.Forward(0, f.Decide(slot, 200))
-		if sent := componenttest.TakeSent[*wire.Decide](f.Fixture); len(sent.To) != expectedCount {
-			t.Errorf("offset=%v: copies to %v, expected %d", offset, sent.To, expectedCount)
+func TestCopiesAreSentOnlyIfTheOutputChanges(t *testing.T) {
+	for kilowatts, expectsCopies := range map[uint32]bool{100: false, 200: true} {
+		f := newFixture(findHead)
+		f.Forward(0, f.Decide(slot, kilowatts))
+		sent, childCount := componenttest.TakeSent[*wire.Decide](f.Fixture), len(f.listChildren(f.layout.Heads[1]))
+		if len(sent.To) < childCount || len(sent.To) > childCount != expectsCopies {
+			t.Errorf("kilowatts=%d: %d receivers for %d children, expected copies=%t", kilowatts, len(sent.To), childCount, expectsCopies)
 		}
 	}
 }

@@ -262,7 +262,7 @@ func (a *Acceptor) awaitMatch(from model.NodeID, state *acceptorSlot, propose *w
 	a.SetTimer(timerUnmatched, slot, state.unmatchedAt)
 }
 
-// sendReport addresses the coordinators of the report's round. A vote of round 1 goes to all heads, unless the slot is steady.
+// sendReport addresses the coordinators of the report's round. A vote of round 1 goes to all heads, unless three of them relay a steady decision.
 // addressee is wire.Report.Addressee.
 func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report, addressee int) {
 	if !a.schedule.IsActive(slot) {
@@ -270,7 +270,7 @@ func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report, addresse
 	}
 	roles, isSteady := a.schedule.GetRoles(slot), a.slots.Get(slot).isSteady
 	receivers := roles.GetCoordinators(report.Round)
-	if report.Round == 2 && report.Accepted != 0 && !isSteady {
+	if report.Round == 2 && report.Accepted != 0 && (!isSteady || !roles.Source.Timing.RelaysSteadyDecision) {
 		receivers = roles.Heads
 	} else if report.Round > 2 && consensus.GetRound(report.Accepted) == report.Round-1 {
 		receivers = roles.ListAnnouncers(report.Round)

@@ -333,7 +333,10 @@ func (c *Coordinator) isSteady(slot model.Slot, value model.Value) bool {
 		return false
 	}
 	members := c.decisions.FindRoster(value.Roster)
-	return c.schedule.GetTiming().HasSlack && value.Output.Present && members != nil && members == c.decisions.GetDecidedRoster(slot-1) && c.decisions.HasSteadyOutput(slot, value.Output.Kilowatts)
+	if members == nil || members.GetName().Stride > model.Stride1 || !c.schedule.GetTiming().AllowsSteadySlots {
+		return false
+	}
+	return value.Output.Present && members == c.decisions.GetDecidedRoster(slot-1) && c.decisions.HasSteadyOutput(slot, value.Output.Kilowatts)
 }
 
 // passOnRoster gives a roster that the previous slot did not have to those who announce the decision.

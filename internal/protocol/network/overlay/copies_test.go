@@ -1,0 +1,73 @@
+package overlay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+)
+
+// newMixedTopology returns size controllers on the link common, of which every period-th has the link rare.
+func newMixedTopology(size int, common, rare model.Link, period int) *overlay.Topology {
+	cluster := model.NewCluster(size, 30, 20)
+	for id := range size {
+		if cluster.Links = append(cluster.Links, common); id%period == 0 {
+			cluster.Links[id] = rare
+		}
+	}
+	return overlay.NewTopology(cluster)
+}
+
+func newLinkWithDelay(link model.Link, delayMs int) model.Link {
+	link.Delay = time.Duration(delayMs) * time.Millisecond
+	return link
+}
+
+// countCopies returns how many copies of a decision with urgency each controller gets.
+func countCopies(layout *overlay.Layout, urgency overlay.Urgency) map[model.NodeID]int {
+	counts := map[model.NodeID]int{}
+	for sender, position := range layout.Positions {
+		for _, index := range position.Receivers {
+			if receiver := &layout.Positions[index]; receiver.Parent != sender && urgency >= receiver.CopyUrgency {
+				counts[layout.GetOccupant(index)]++
+			}
+		}
+	}
+	return counts
+}
+
+func TestSteadySlotsHaveCopiesOnlyWhereTheDeadlineNeedsThem(t *testing.T) {
+	for delayMs, expectedSteadyCount := range map[int]int{5: 0, 9: 0, 13: 1000, 25: 0, 40: 0} {
+		link := newLinkWithDelay(model.GetReferenceLink(), delayMs)
+		topology := newMixedTopology(1000, link, link, 1)
+		layout := topology.GetLayout(slot, topology.Initial)
+		steady, changed := countCopies(layout, overlay.UrgencySteady), countCopies(layout, overlay.UrgencyChanged)
+		if len(steady) != expectedSteadyCount || len(changed) != 1000 {
+			t.Errorf("delay_ms=%d: %d controllers get copies in a steady slot and %d in a change, expected %d and 1000",
+				delayMs, len(steady), len(changed), expectedSteadyCount)
+		}
+	}
+}
+
+func TestMeteredLinksGetNoRoleAndCopiesOnlyOfChanges(t *testing.T) {
+	for _, delayMs := range []int{2, 13, 40} {
+		unmetered := newLinkWithDelay(model.GetReferenceLink(), 13)
+		metered := newLinkWithDelay(unmetered, delayMs)
+		metered.IsMetered = true
+		topology := newMixedTopology(1000, metered, unmetered, 3)
+		for _, duty := range topology.ListDuties(slot, nil, nil) {
+			if topology.Cluster.GetLink(duty.ID).IsMetered {
+				t.Fatalf("delay_ms=%d: duty=%+v is on a metered link", delayMs, duty)
+			}
+		}
+		layout := topology.GetLayout(slot, topology.Initial)
+		unchanged, changed := countCopies(layout, overlay.UrgencyUnchanged), countCopies(layout, overlay.UrgencyChanged)
+		for id := model.NodeID(1); id < 1000; id += 3 {
+			if sentCount := len(layout.GetPosition(id).Receivers); sentCount > 0 || unchanged[id] > 0 || changed[id] == 0 {
+				t.Fatalf("delay_ms=%d: id=%d sends %d copies and gets %d, or %d in a change; expected 0, 0 and at least 1",
+					delayMs, id, sentCount, unchanged[id], changed[id])
+			}
+		}
+	}
+}
