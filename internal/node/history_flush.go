@@ -37,7 +37,8 @@ func (f *flushHandoff) requestFlush() bool {
 		return false
 	}
 	f.timer.Reset(flushTimeout)
-	defer f.timer.Stop()
+	// A stopped timer can stay in the runtime's heap, and then wakes two threads at its deadline. An expired one is removed.
+	defer f.timer.Reset(0)
 	for f.completedCount.Load() < count {
 		select {
 		case <-f.completed:

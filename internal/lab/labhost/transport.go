@@ -29,6 +29,8 @@ type emulatedTransport struct {
 	// sendLimit is the number of datagrams that Send still accepts, or noSendLimit.
 	sendLimit int
 	packets   []hostio.Packet
+	// outgoing is the argument of inner.Send. As a field it needs no allocation.
+	outgoing protocol.Datagram
 }
 
 // Run does not call handle for a wake-up that only sends held datagrams.
@@ -121,7 +123,7 @@ func (t *emulatedTransport) sendDueDatagrams() model.Instant {
 		t.link.network.SetSendLateness(datagram.payload, now.Monotonic-datagram.due)
 		// Counting first keeps the count exact if SIGKILL arrives during the system call.
 		t.sentDatagrams.Add(1)
-		if !t.inner.Send(now, datagram.peer, &protocol.Datagram{Payload: datagram.payload}) {
+		if t.outgoing.Payload = datagram.payload; !t.inner.Send(now, datagram.peer, &t.outgoing) {
 			t.sentDatagrams.Add(^uint64(0))
 			t.link.recorder.getTraffic(datagram.slot).LostDatagrams++
 		}
