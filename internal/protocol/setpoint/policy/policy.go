@@ -11,7 +11,7 @@ import (
 
 // Timer measures for how long equipment has seen a change of the output. The zero value has elapsed.
 type Timer struct {
-	// Start is the lowest slot whose mark covers the change while IsPending, and then the slot that applied it.
+	// Start is the lowest slot whose mark covers the change while IsPending, and then a slot by whose start it was applied.
 	Start     model.Slot
 	IsPending bool
 	// IsInterrupted means that the timer is pending because of an outage, during which the change may have been applied.
@@ -37,6 +37,8 @@ type State struct {
 // Input has everything else that the policy reads in one slot. Its values are in kW.
 type Input struct {
 	Slot model.Slot
+	// IsDueWithinSlot means that Slot can be applied before its end.
+	IsDueWithinSlot bool
 	// Demand is what the proposals and holds ask for. Order is 0 without an order.
 	Demand, Order uint32
 	// HasRelease and HasNewOrder describe the command of this slot.
@@ -77,9 +79,13 @@ func (t Timer) postpone(slot model.Slot) Timer {
 	return t
 }
 
-// hasElapsed reports whether durationSlots have passed by the earliest time at which slot can be applied.
-func (t Timer) hasElapsed(durationSlots, slot model.Slot) bool {
-	return durationSlots == 0 || t.Start == 0 || !t.IsPending && slot+1-t.Start >= durationSlots
+// hasElapsed reports whether durationSlots have passed by the earliest time at which input.Slot can be applied.
+func (t Timer) hasElapsed(durationSlots model.Slot, input *Input) bool {
+	applySlot := input.Slot + 1
+	if input.IsDueWithinSlot {
+		applySlot = input.Slot
+	}
+	return durationSlots == 0 || t.Start == 0 || !t.IsPending && applySlot-t.Start >= durationSlots
 }
 
 // Advance returns the state of input.Slot, which must exceed s.Slot.
@@ -105,7 +111,7 @@ func Advance(s State, cluster *model.Cluster, input Input) State {
 	}
 	if s.NeedsCommand {
 		s.Latch = max(s.Latch, demand)
-	} else if s.HoldTimer.hasElapsed(CountSlots(settings.MinHold), s.Slot) {
+	} else if s.HoldTimer.hasElapsed(CountSlots(settings.MinHold), &input) {
 		s.Latch = min(s.Latch, demand)
 	}
 	target := max(demand, s.Latch)
@@ -113,8 +119,8 @@ func Advance(s State, cluster *model.Cluster, input Input) State {
 		// The maximum limits only a rise, so that lowering it restores no load.
 		target = max(target, input.Order, addUpTo(target, input.Order, max(cluster.MaxSetpointKilowatts, s.Output)))
 	}
-	s.moveOutput(settings, target)
-	s.clearUnusedTimers(settings)
+	s.moveOutput(settings, target, &input)
+	s.clearUnusedTimers(settings, &input)
 	return s
 }
 
@@ -149,22 +155,22 @@ func (s *State) applyCommand(settings *model.Policy, input *Input) {
 	s.NeedsCommand = settings.RestoresOnlyOnRelease || s.NeedsCommand && s.Latch > 0
 }
 
-func (s *State) moveOutput(settings *model.Policy, target uint32) {
+func (s *State) moveOutput(settings *model.Policy, target uint32, input *Input) {
 	switch {
 	case target >= s.Output || settings.RestoreStepKilowatts == 0:
 		s.Output = target
-	case s.StepTimer.hasElapsed(max(1, CountSlots(settings.RestoreInterval)), s.Slot):
+	case s.StepTimer.hasElapsed(max(1, CountSlots(settings.RestoreInterval)), input):
 		s.Output -= min(s.Output-target, settings.RestoreStepKilowatts)
 		s.StepTimer = Timer{Start: s.Slot, IsPending: true}
 	}
 }
 
 // clearUnusedTimers keeps the value short, and independent of the coordinator's marks unless settings need them.
-func (s *State) clearUnusedTimers(settings *model.Policy) {
+func (s *State) clearUnusedTimers(settings *model.Policy, input *Input) {
 	if settings.MinHold == 0 || s.Output == 0 {
 		s.HoldTimer = Timer{}
 	}
-	hasLastStepEnded := s.Output == 0 && s.StepTimer.hasElapsed(CountSlots(settings.RestoreInterval), s.Slot)
+	hasLastStepEnded := s.Output == 0 && s.StepTimer.hasElapsed(CountSlots(settings.RestoreInterval), input)
 	if settings.RestoreStepKilowatts == 0 || hasLastStepEnded {
 		s.StepTimer = Timer{}
 	}

@@ -49,7 +49,7 @@ type Census struct {
 	isAwaited bool
 	// isOutputShown is set if the anchor is suspended with an output above its setpoint, and a site shows that output.
 	isOutputShown bool
-	// shownSince is the newest slot in which a site's output became that of the anchor. It is the slot after the anchor
+	// shownSince is the first slot at whose start all sites had the output of the anchor. It is the slot after the anchor
 	// if a site has another output, and 0 unless an outage has interrupted a timer of the anchor.
 	shownSince model.Slot
 	// disks is zero unless the anchor is unverified.

@@ -24,6 +24,8 @@ type Evidence struct {
 	// ActionDelay and Stride are those of the slot.
 	ActionDelay model.Slot
 	Stride      model.Stride
+	// IsDueWithinSlot means that the action time of the slot is below model.SlotDuration.
+	IsDueWithinSlot bool
 	// MarkedSlot is at most the newest marked slot with an output that is due. It is 0 if no mark is recent, due or not.
 	MarkedSlot model.Slot
 	// Unlisted holds the ascending sites that the newest roster does not list.
@@ -215,7 +217,7 @@ func (s *State) hasAnyHold(census *Census) bool {
 
 func (s *State) advancePolicy(cluster *model.Cluster, evidence *Evidence, commandKind model.CommandKind) {
 	input := policy.Input{
-		Slot: s.slot, Demand: s.getDemand(), Order: s.order.Kilowatts,
+		Slot: s.slot, Demand: s.getDemand(), Order: s.order.Kilowatts, IsDueWithinSlot: evidence.IsDueWithinSlot,
 		HasRelease: commandKind == model.CommandRelease, HasNewOrder: commandKind == model.CommandOrder,
 		MarkedSlot: evidence.MarkedSlot, ArmedSlots: ArmedSlots + evidence.Stride.CountSlots() - 1,
 	}

@@ -58,7 +58,7 @@ func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Cens
 
 // getShownSince returns Census.shownSince for a site with output.
 func (s *State) getShownSince(output model.Actuation) model.Slot {
-	switch changeSlot := model.GetSlot(output.ChangedAt); {
+	switch changeSlot := model.GetSlot(output.ChangedAt + model.SlotDuration - 1); {
 	case !s.policy.HoldTimer.IsInterrupted && !s.policy.StepTimer.IsInterrupted:
 		return 0
 	case output.Kilowatts != s.policy.Output || changeSlot <= 0:

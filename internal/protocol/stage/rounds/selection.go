@@ -191,6 +191,7 @@ func (c *Coordinator) collectEvidence(slot model.Slot, rosterID model.RosterID) 
 		evidence, markedSlot = c.evidence.GetEvidence(slot), 0
 	}
 	evidence.ActionDelay, evidence.Stride, evidence.MarkedSlot = name.ActionDelay, name.Stride, markedSlot
+	evidence.IsDueWithinSlot = name.GetActionTime() < model.SlotDuration
 	return evidence
 }
 
