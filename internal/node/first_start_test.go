@@ -7,7 +7,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -38,14 +37,14 @@ func TestTokensPermitOneFirstStartAndResumeEndsTheWaitAfterALoss(t *testing.T) {
 
 func TestRestoredDirectoriesCountForNoQuorumUntilTheyHaveCaughtUp(t *testing.T) {
 	for name, script := range map[string]string{
-		"new directory":  `mv "$0" "$0.backup"; cp -r "$0.backup" "$0"`,
-		"existing files": `cp -r "$0" "$0.backup"; cp -r "$0.backup/." "$0"`,
+		"new directory":  `mv "$0" "$0.moved"; cp -r "$0.moved" "$0"`,
+		"existing files": `cp -r "$0.backup/." "$0"`,
 	} {
 		t.Run(name, func(t *testing.T) { checkRestoredDirectories(t, script) })
 	}
 }
 
-// checkRestoredDirectories runs restoreScript with each data directory as $0.
+// checkRestoredDirectories runs restoreScript with each data directory as $0, and an earlier backup at $0.backup.
 func checkRestoredDirectories(t *testing.T, restoreScript string) {
 	const size, absentID = 5, 4
 	cluster := newTestCluster(t, size, 2)
@@ -62,14 +61,18 @@ func checkRestoredDirectories(t *testing.T, restoreScript string) {
 		for id := range size {
 			cluster.waitForLiveness(id, true)
 			testutil.WaitUntil(t, conditionTimeout, "the directory is marked", func() bool {
-				info, err := os.Stat(filepath.Join(cluster.getPath("data", id), storage.BirthMarkerName))
-				return err == nil && info.Size() > 0 && !storage.IsCopiedDirectory(cluster.getPath("data", id))
+				path := cluster.getPath("data", id)
+				marker, err := os.ReadFile(filepath.Join(path, storage.BirthMarkerName))
+				backupMarker, _ := os.ReadFile(filepath.Join(path+".backup", storage.BirthMarkerName))
+				return err == nil && string(marker) != string(backupMarker) && !storage.IsCopiedDirectory(path)
 			})
 		}
 	}
 	for id := range size {
 		cluster.startController(id, nil)
 	}
+	waitUntilMarked()
+	restartOthers(func(path string) { testutil.RequireNoError(t, os.CopyFS(path+".backup", os.DirFS(path))) })
 	waitUntilMarked()
 	cluster.processes[absentID].stop(syscall.SIGKILL)
 	restartOthers(func(path string) {
@@ -81,15 +84,9 @@ func checkRestoredDirectories(t *testing.T, restoreScript string) {
 	})
 	cluster.startController(absentID, nil)
 	waitUntilMarked()
-	// A chown while the controllers run must not make the next start wait.
-	time.Sleep(200 * time.Millisecond)
-	for id := range size {
-		for _, name := range storage.ListVoteFileNames() {
-			testutil.RequireNoError(t, os.Chown(filepath.Join(cluster.getPath("data", id), name), os.Getuid(), os.Getgid()))
-		}
-	}
-	waitUntilMarked()
 	cluster.processes[absentID].stop(syscall.SIGKILL)
-	restartOthers(func(string) {})
+	restartOthers(func(path string) {
+		testutil.RequireNoError(t, exec.Command("chown", "-R", "--reference", path, path).Run())
+	})
 	cluster.waitForLiveness(0, true)
 }

@@ -71,8 +71,6 @@ type Node struct {
 	reportSyncs                       reportSyncs
 	// firstStartToken, unless empty, must be removed before the first write to the vote log. Only runVoteSyncs changes it.
 	firstStartToken config.FirstStartToken
-	// Only runVoteSyncs uses these results of markDirectory.
-	isDirectoryMarked, hasMarkingFailed bool
 	// After Open, only runReloads uses siteKeyLoader.
 	siteKeyLoader config.SiteKeyLoader
 	// hasDiskFailed changes only under the mutex.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -41,6 +40,9 @@ func (n *Node) queueVotes(output *protocol.Effects) error {
 
 // runVoteSyncs also recovers from disk failures, so that no append overlaps a recovery.
 func (n *Node) runVoteSyncs(ctx context.Context) {
+	marker := newDirectoryMarker(n.options.DataDirectory, n.logger)
+	stopMarkings := marker.startMarkings()
+	defer stopMarkings()
 	var batch voteBatch
 	for {
 		if !n.hasDiskFailed.Load() {
@@ -49,9 +51,9 @@ func (n *Node) runVoteSyncs(ctx context.Context) {
 				return
 			case <-n.votesQueued:
 			}
-			n.syncPendingVotes(&batch)
+			n.syncPendingVotes(&batch, marker)
 		} else if timeutil.SleepUnlessDone(ctx, diskRecoveryInterval) {
-			n.recoverDisk(&batch)
+			n.recoverDisk(&batch, marker)
 		} else {
 			return
 		}
@@ -59,7 +61,7 @@ func (n *Node) runVoteSyncs(ctx context.Context) {
 }
 
 // syncPendingVotes uses batch as its buffer. It returns false if the append failed.
-func (n *Node) syncPendingVotes(batch *voteBatch) (isSynced bool) {
+func (n *Node) syncPendingVotes(batch *voteBatch, marker *directoryMarker) (isSynced bool) {
 	n.mutex.Lock()
 	*batch, n.pendingVotes = n.pendingVotes, voteBatch{votes: batch.votes[:0]}
 	n.mutex.Unlock()
@@ -81,25 +83,9 @@ func (n *Node) syncPendingVotes(batch *voteBatch) (isSynced bool) {
 		}
 	})
 	if err == nil {
-		n.markDirectory()
+		marker.recordAppend(batch.horizon)
 	}
 	return err == nil
-}
-
-// markDirectory follows each append to the vote log, which shows that the acceptor has caught up. If another program
-// has changed the vote files meanwhile, as chown does, it replaces them, so that the next start can trust them.
-func (n *Node) markDirectory() {
-	directory := n.options.DataDirectory
-	if n.hasMarkingFailed {
-		return
-	}
-	if n.isDirectoryMarked && (!storage.HasUnstampedVoteFile(directory) || n.store.RewriteVoteLog() != nil) {
-		return
-	}
-	err := storage.MarkOriginalDirectory(directory)
-	if n.isDirectoryMarked, n.hasMarkingFailed = err == nil, err != nil; err != nil {
-		n.logger.Warn("the data directory may not be distinguished from a restored copy", "error", err)
-	}
 }
 
 func (n *Node) removeFirstStartToken() error {
@@ -114,8 +100,8 @@ func (n *Node) removeFirstStartToken() error {
 }
 
 // recoverDisk lets the engine vote again if every write that it has requested is durable.
-func (n *Node) recoverDisk(batch *voteBatch) {
-	if n.diskMonitor.observeBufferedWrite(n.store.Recover) != nil || !n.syncPendingVotes(batch) {
+func (n *Node) recoverDisk(batch *voteBatch, marker *directoryMarker) {
+	if n.diskMonitor.observeBufferedWrite(n.store.Recover) != nil || !n.syncPendingVotes(batch, marker) {
 		return
 	}
 	_ = n.callEngine(func(now model.Instant) {

@@ -2,81 +2,127 @@ package storage
 
 import (
 	"bytes"
-	"errors"
-	"os"
 	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// BirthMarkerName is the file of a data directory that holds its own birth time.
-// No program can set that time, so a copy of the file has another one. A snapshot of the file system keeps it.
+// BirthMarkerName is the file by which an acceptor recognizes a restored backup. It holds the identity of its own
+// inode, which no program can set, and a horizon that the vote log has synced. MarkOriginalDirectory replaces the inode,
+// so older contents mismatch even if they are restored in place. A restore that omits the marker leaves the vote log
+// behind that horizon. A crash causes neither, because the marker is synced before it is renamed.
 //
-//	0 seconds (8) | 8 nanoseconds (4)
+//	0 inode identity (12) | 12 horizon (8)
 const BirthMarkerName = "birth"
 
-// readBirthTime returns zeros if the file does not exist, or its file system records no birth time.
-func readBirthTime(path string) []byte {
+const inodeIdentitySizeBytes = 12
+
+type birthMarker struct {
+	inodeIdentity []byte
+	horizon       model.Slot
+}
+
+func (m birthMarker) encodeFile() []byte {
+	return encodeCheckedFile(BirthMarkerName, byteOrder.AppendUint64(bytes.Clone(m.inodeIdentity), uint64(m.horizon)))
+}
+
+func readBirthMarker(fs FS, directory string) (marker birthMarker, isIntact bool) {
+	contents, _ := ReadFile(fs, filepath.Join(directory, BirthMarkerName))
+	payload, _ := decodeCheckedFile(BirthMarkerName, contents)
+	if len(payload) != inodeIdentitySizeBytes+8 {
+		return birthMarker{}, false
+	}
+	horizon := model.Slot(byteOrder.Uint64(payload[inodeIdentitySizeBytes:]))
+	return birthMarker{payload[:inodeIdentitySizeBytes], horizon}, true
+}
+
+func (m birthMarker) isAheadOfVoteLog(fs FS, directory string) bool {
+	log, _, err := readVoteLog(fs, directory)
+	return err == nil && log.horizon < m.horizon
+}
+
+// readInodeIdentity returns the birth time of path, or zeros if there is none. On Btrfs it returns the inode number,
+// which increases with each new file there, because older kernels omit the birth time from the Btrfs log.
+func readInodeIdentity(path string) []byte {
+	identity := make([]byte, inodeIdentitySizeBytes)
 	var status unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
-		status.Btime = unix.StatxTimestamp{}
+	var fileSystem unix.Statfs_t
+	switch {
+	case unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_INO, &status) != nil:
+	case unix.Statfs(path, &fileSystem) == nil && uint32(fileSystem.Type) == unix.BTRFS_SUPER_MAGIC:
+		byteOrder.PutUint64(identity, status.Ino)
+	case status.Mask&unix.STATX_BTIME != 0:
+		byteOrder.PutUint64(identity, uint64(status.Btime.Sec))
+		byteOrder.PutUint32(identity[8:], status.Btime.Nsec)
 	}
-	return byteOrder.AppendUint32(byteOrder.AppendUint64(nil, uint64(status.Btime.Sec)), status.Btime.Nsec)
+	return identity
 }
 
-// IsCopiedDirectory reports whether directory is a copy of one that MarkOriginalDirectory has marked, or another
-// program has changed its vote files since.
+// IsCopiedDirectory reports whether directory is a copy, or was overwritten with a backup from before the last
+// MarkOriginalDirectory.
 func IsCopiedDirectory(directory string) bool {
-	path := filepath.Join(directory, BirthMarkerName)
-	contents, _ := os.ReadFile(path)
-	recorded, isIntact := decodeCheckedFile(BirthMarkerName, contents)
+	fs := OSFS{IsReadOnly: true}
+	marker, isIntact := readBirthMarker(fs, directory)
 	if !isIntact {
-		return hasBackdatedVoteLog(directory)
+		return isCopyOfEarlierFormat(directory)
 	}
-	return !bytes.Equal(recorded, readBirthTime(path)) || HasUnstampedVoteFile(directory)
+	return !bytes.Equal(marker.inodeIdentity, readInodeIdentity(filepath.Join(directory, BirthMarkerName))) ||
+		marker.isAheadOfVoteLog(fs, directory)
 }
 
-// hasBackdatedVoteLog recognizes a restored directory of an earlier release, which has neither a marker nor
-// write stamps, if the restore has preserved the modification times.
-func hasBackdatedVoteLog(directory string) bool {
-	// A rename sets the change time of a new vote file one sync after its modification time.
-	const maxSyncDuration = time.Second
-	var modifiedAt, changedAt int64
+// isCopyOfEarlierFormat recognizes a copy of a directory whose format has no marker, if the copy has preserved the
+// modification times: a vote file was then modified before it was created.
+func isCopyOfEarlierFormat(directory string) bool {
+	source, err := ReadConversionSource(OSFS{IsReadOnly: true}, directory)
+	if err != nil || source.Version == FormatVersion {
+		return false
+	}
+	convertTime := func(value unix.StatxTimestamp) time.Time { return time.Unix(value.Sec, int64(value.Nsec)) }
 	for _, name := range voteFileNames {
-		var status unix.Stat_t
-		if unix.Stat(filepath.Join(directory, name), &status) == nil && !hasStampSignature(&status) {
-			modifiedAt, changedAt = max(modifiedAt, status.Mtim.Nano()), max(changedAt, status.Ctim.Nano())
+		const mask = unix.STATX_BTIME | unix.STATX_MTIME | unix.STATX_CTIME
+		var status unix.Statx_t
+		if unix.Statx(unix.AT_FDCWD, filepath.Join(directory, name), 0, mask, &status) != nil || status.Mask&mask != mask {
+			continue
+		}
+		// A write after a backward clock step also puts the change time before the birth time.
+		createdAt := convertTime(status.Btime)
+		if convertTime(status.Mtime).Before(createdAt) && !convertTime(status.Ctime).Before(createdAt) {
+			return true
 		}
 	}
-	return time.Duration(changedAt-modifiedAt) > maxSyncDuration
+	return false
 }
 
-// preserveCopyEvidence keeps the result of IsCopiedDirectory when the file at newPath replaces the vote file at path.
-func preserveCopyEvidence(path, newPath string) error {
-	if hasWriteStamp(path) {
-		_ = setWriteStamp(newPath) // Without the stamp the directory counts as a copy, which is safe.
-		return nil
-	}
+// preserveCopyEvidence precedes the replacement of path. It keeps the result of IsCopiedDirectory through a migration,
+// which replaces the identity file first.
+func preserveCopyEvidence(path string) error {
 	directory := filepath.Dir(path)
-	if !hasBackdatedVoteLog(directory) {
+	if filepath.Base(path) != identityFileName || !isCopyOfEarlierFormat(directory) {
 		return nil
 	}
-	// No birth time equals this payload.
-	return ReplaceFile(OSFS{}, filepath.Join(directory, BirthMarkerName), encodeCheckedFile(BirthMarkerName, []byte{0}))
+	mismatch := birthMarker{inodeIdentity: bytes.Repeat([]byte{0xff}, inodeIdentitySizeBytes)}
+	return ReplaceFile(OSFS{}, filepath.Join(directory, BirthMarkerName), mismatch.encodeFile())
 }
 
-// MarkOriginalDirectory makes IsCopiedDirectory false for directory, and true for later copies of it.
-// It does not sync the marker, because a power cut that loses the write leaves the result of the previous start.
-func MarkOriginalDirectory(directory string) error {
-	if err := stampVoteFiles(directory); err != nil {
-		return err
+// MarkOriginalDirectory durably makes IsCopiedDirectory false for directory, and true for its copies and after the
+// restore of an earlier backup. The vote log must have synced syncedHorizon.
+func MarkOriginalDirectory(directory string, syncedHorizon model.Slot) error {
+	return replaceFileFunc(OSFS{}, filepath.Join(directory, BirthMarkerName), func(temporaryPath string) []byte {
+		return birthMarker{readInodeIdentity(temporaryPath), syncedHorizon}.encodeFile()
+	})
+}
+
+// rewindBirthMarker clears the marker's horizon before rewindVotes lowers that of the log. It preserves both kinds of
+// evidence: it keeps the inode, and skips a marker that is ahead already.
+func (d *dataDirectory) rewindBirthMarker(*RewindReport) error {
+	marker, isIntact := readBirthMarker(d.fs, d.path)
+	if !isIntact || marker.isAheadOfVoteLog(d.fs, d.path) {
+		return nil
 	}
-	path := filepath.Join(directory, BirthMarkerName)
-	file, err := OSFS{}.OpenFile(path, true)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(encodeCheckedFile(BirthMarkerName, readBirthTime(path)), 0)
-	return errors.Join(err, file.Close())
+	marker.horizon = 0
+	contents := marker.encodeFile()
+	return overwriteCopies(d.fs, filepath.Join(d.path, BirthMarkerName), contents, len(contents)/2)
 }

@@ -103,6 +103,11 @@ func syncFile(fs FS, path string) error {
 
 // ReplaceFile durably and atomically sets the contents of path.
 func ReplaceFile(fs FS, path string, contents []byte) error {
+	return replaceFileFunc(fs, path, func(string) []byte { return contents })
+}
+
+// replaceFileFunc is ReplaceFile for contents that depend on the new inode, which exists at temporaryPath.
+func replaceFileFunc(fs FS, path string, buildContents func(temporaryPath string) []byte) error {
 	temporaryPath := path + ".tmp"
 	if err := removeIfPresent(fs, temporaryPath); err != nil {
 		return err
@@ -111,7 +116,7 @@ func ReplaceFile(fs FS, path string, contents []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeAndSync(file, contents, 0), file.Close()); err != nil {
+	if err := errors.Join(writeAndSync(file, buildContents(temporaryPath), 0), file.Close()); err != nil {
 		// On a full disk, the partial file would keep the last free space.
 		return errors.Join(err, removeIfPresent(fs, temporaryPath))
 	}

@@ -156,9 +156,6 @@ func (fs OSFS) OpenFile(path string, create bool) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if isVoteFile(filepath.Base(path)) {
-		return stampedFile{osFile{file}}, nil
-	}
 	return osFile{file}, nil
 }
 
@@ -171,10 +168,8 @@ func (f readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, f.writeErr
 
 // RenameFile implements FS.
 func (OSFS) RenameFile(oldPath, newPath string) error {
-	if isVoteFile(filepath.Base(newPath)) {
-		if err := preserveCopyEvidence(newPath, oldPath); err != nil {
-			return err
-		}
+	if err := preserveCopyEvidence(newPath); err != nil {
+		return err
 	}
 	return os.Rename(oldPath, newPath)
 }

@@ -87,7 +87,10 @@ func (d *dataDirectory) rewindDirectory(identity Identity, rewindSlots []model.S
 		return report, err
 	}
 	// These steps read the archive, so that a repeated call has the same result.
-	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindEmptyLog, d.rewindTransitions, d.rewindOverflow, d.rewindHistory} {
+	for _, step := range []func(*RewindReport) error{
+		d.rewindBirthMarker, d.rewindJournal, d.rewindVotes, d.rewindEmptyLog,
+		d.rewindTransitions, d.rewindOverflow, d.rewindHistory,
+	} {
 		if err := step(&report); err != nil {
 			return report, err
 		}

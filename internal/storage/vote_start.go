@@ -17,13 +17,6 @@ func (l *voteLog) startLog(isIntact bool) error {
 	return l.failure
 }
 
-// RewriteVoteLog stores the vote log in memory anew, whatever its files now hold. A failure makes the next append fail.
-func (s *Store) RewriteVoteLog() error {
-	s.votes.appendMutex.Lock()
-	defer s.votes.appendMutex.Unlock()
-	return s.votes.startLog(s.votes.failure == nil)
-}
-
 // reuseFiles starts a generation in preallocated space.
 func (l *voteLog) reuseFiles() error {
 	if err := l.closeFiles(); err != nil {

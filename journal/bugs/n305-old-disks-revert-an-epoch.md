@@ -31,7 +31,7 @@ The tests are in `copied_disks_test.go`, and `TestRestoredDirectoriesCountForNoQ
 
 ## A restore over the existing files
 
-Such a restore overwrites the marker in place, or skips it, so only the times of the vote files show it.
+Such a restore overwrites the marker in place, or skips it, so a marker that never changes misses it.
 
 | Evidence | Verdict |
 |---|---|
@@ -39,19 +39,31 @@ Such a restore overwrites the marker in place, or skips it, so only the times of
 | It stores their change times at a stop | Every crash would look like a restore |
 | It stores a lease on their change times | One more sync per lease, and a restore within the lease is missed |
 | Each append stores its time | Changes the format, and compares the process's clock with the file system's |
-| The change time is far from the modification time | Misses `cp` without `-p`. Kept for directories of earlier releases, which have nothing else |
-| That, and each write leaves fixed digits in the modification time | **Chosen.** Both times are in one inode, so a power cut keeps them together. It costs six system calls per append, and no sync |
+| The change time is far from the modification time | Misses `cp` without `-p`, and Btrfs sets the change time when it replays its log |
+| That, and each write leaves fixed digits in the modification time | Built, and removed: see below |
+| Each vote file stores its birth time, and gets a new inode every few seconds | Writes 128 KiB each time while votes wait, and starts, rewinds and migrations must pass on a mismatch |
+| The marker's name holds the horizon | Needs no sync, but a backup of a running controller can miss the renamed file |
+| The marker gets a new inode every 10 s, and stores a synced horizon | **Chosen.** Old contents name an old inode, and old vote files are behind the horizon |
 
-A start, a rewind and a migration all replace the vote files. `OSFS` passes a stamp on and never adds one, so none of them hides a restore.
-`write_stamp_test.go` runs 12 forms of `rsync`, `cp`, `mv` and `tar`. The marker alone recognized one of them.
+The marker is synced before its rename, and after the votes whose horizon it states, so every state after a crash is consistent. It has its own goroutine.
+Starts and migrations keep the inode and the horizon. A rewind lowers the log's horizon, so it clears the marker's in place, unless that was ahead already.
+`restore_test.go` runs 13 forms of `rsync`, `cp`, `mv` and `tar`. A constant marker recognized one of the first 12.
 
-Two events are mistaken for a restore: a crash in the microseconds between a write and its stamp, and a `chown` or `chmod` of a stopped controller's files,
-which leaves the same times as `cp -a`. Such an acceptor catches up from the next decision. If most are affected, the cluster needs all acceptors, or `resume`.
-A running acceptor rewrites its log from memory after such a change, or a `chown` would still count at a power cut months later.
+On Btrfs the identity is the inode number. As we recall, kernels before 2025 do not log a new file's birth time, and the marker is always new. We had no such kernel to test.
+
+A directory of an earlier release has no marker. It is a copy if a vote file was modified before its birth, which misses a restore in place.
+
+### The failed design: stamps in the modification time
+
+Wrong guess: both times are in one inode, so a power cut keeps them together. Intact disks counted as copies, and five of seven acceptors did not resume
+after 18 of 251 power cuts on Btrfs. By reading, there are four causes: SIGKILL can separate a write from its stamp, `fdatasync` stores no times, a pause of 100 ms
+separates the two times, and a log replay sets the change time. `chown` counted as a restore too, and each append took six more system calls.
 
 ## The limit
 
-A snapshot of the file system or the machine keeps all times. For that, the two runs above remain equal. The third disk assumption states that limit, and this scenario shows it:
+A backup that is newer than the marker, and restored over the existing files, is not recognized. Closing those 10 s would take a sync of metadata per vote.
+
+A snapshot of the file system or the machine keeps all inodes. For that, the two runs above remain equal. The third disk assumption states that limit, and this scenario shows it:
 
 ```yaml
 name: two-old-disks-revert-an-epoch
