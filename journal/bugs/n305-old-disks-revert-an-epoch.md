@@ -53,6 +53,14 @@ On Btrfs the identity is the inode number. As we recall, kernels before 2025 do 
 
 A directory of an earlier release has no marker. It is a copy if a vote file was modified before its birth, which misses a restore in place.
 
+| Real processes | Stamps | Renewed marker |
+|---|---|---|
+| Power cuts on Btrfs after which 5 of 7 acceptors did not resume (`power_cut_marks_disks_as_copies.py`) | 2 of 54 | 0 of 68 |
+| The same on ext4, and on XFS | Not run | 0 of 71, 0 of 69 |
+| The same on Btrfs, with every cut during the votes | 18 of 251 | 0 of 61 |
+| An acceptor's writes per day on ext4, from one run of 90 s | 3,059 MB | 3,570 MB |
+| The same with `lazytime` | 3,110 MB | 3,582 MB |
+
 ### The failed design: stamps in the modification time
 
 Wrong guess: both times are in one inode, so a power cut keeps them together. Intact disks counted as copies, and five of seven acceptors did not resume
