@@ -74,7 +74,6 @@ func (o *nodeOptions) loadConfig(lab *labcontrol.Server) (*config.Config, error)
 	if lab != nil && lab.Settings.Config != nil {
 		return lab.Settings.Config, nil
 	}
-	defer node.ReleaseStartupMemory()
 	return config.LoadEdited(*o.configPath)
 }
 
@@ -171,6 +170,7 @@ func (o *nodeOptions) runController(signalContext context.Context, logOutput io.
 		return newUsageError(err)
 	}
 	defer controller.Close()
+	node.ReleaseStartupMemory()
 	var served backend.Backend = controller
 	if o.lab {
 		served = lab.WrapBackend(controller)

@@ -99,6 +99,10 @@ func (n *Node) addConfiguration(record *model.Configuration) (view *backend.Conf
 		if view, err = backend.NewConfiguration(n.options.ID, record); err != nil {
 			return nil, err
 		}
+		view.ShareControllers(n.options.Config)
+		if state.current != nil {
+			view.ShareControllers(state.current.Content)
+		}
 		state.matchesFile[record.Hash] = n.options.Config.MatchesEpoch(view.Content)
 	}
 	index, isListed := slices.BinarySearchFunc(state.committed, record.Epoch, func(held *backend.Configuration, epoch uint32) int { return cmp.Compare(held.Record.Epoch, epoch) })

@@ -14,6 +14,9 @@ const (
 	busyCPUFraction = 0.1
 	// busyHoldTime is how long the process then keeps it.
 	busyHoldTime = time.Minute
+
+	heapGrowthBytes = 3 << 20
+	minGCPercent = 25
 )
 
 // ParallelismLimiter gives the process one P, and two while it is busy. The second keeps API requests from
@@ -60,6 +63,16 @@ func (l *ParallelismLimiter) updateLimit(now time.Duration) {
 	}
 }
 
-// ReleaseStartupMemory returns the cluster file's parse tree to the kernel. A
-// controller allocates so little that the runtime would keep it for minutes.
-func ReleaseStartupMemory() { debug.FreeOSMemory() }
+// ReleaseStartupMemory returns the garbage of the start to the kernel: a controller allocates so little that
+// the runtime would keep it for minutes. Unless the environment sets GOGC, it also keeps the heap's growth
+// between two collections near heapGrowthBytes, because most of a large cluster's heap never becomes garbage.
+func ReleaseStartupMemory() {
+	// The first collection empties the pools, in which encoding/json keeps a buffer of the configuration's size.
+	runtime.GC()
+	debug.FreeOSMemory()
+	if os.Getenv("GOGC") == "" {
+		var statistics runtime.MemStats
+		runtime.ReadMemStats(&statistics)
+		debug.SetGCPercent(min(100, max(minGCPercent, int(100*heapGrowthBytes/statistics.HeapAlloc))))
+	}
+}
