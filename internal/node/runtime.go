@@ -16,7 +16,7 @@ const (
 	busyHoldTime = time.Minute
 
 	heapGrowthBytes = 3 << 20
-	minGCPercent = 25
+	minGCPercent    = 25
 )
 
 // ParallelismLimiter gives the process one P, and two while it is busy. The second keeps API requests from

@@ -76,6 +76,8 @@ func (s *Summary) WriteText(output io.Writer) error {
 	if !s.Simulated {
 		addLine("host", "%.2f cores, %.1f MB per controller, %d UDP datagrams, %d unexpected exits",
 			s.CPUCores, s.MemoryMBPerController, s.UDPDatagramsTotal, s.UnexpectedExits)
+	} else if s.CPUCores > 0 {
+		addLine("host", "%.2f cores, by the CPU model", s.CPUCores)
 	}
 	if delay := s.HostDelayMs; delay != nil {
 		addLine("host delay", "mean %v, max %v; %d slots late at a controller whose host was on time", delay.Mean, delay.Max, *s.UndelayedLateSlots)

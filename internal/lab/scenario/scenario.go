@@ -49,6 +49,10 @@ type Simulator struct {
 	FsyncMs float64 `yaml:"fsync_ms"`
 	// HostDelayMs bounds the scheduling delay that a shared host adds at the start of each slot.
 	HostDelayMs float64 `yaml:"host_delay_ms,omitempty"`
+	// CPUFactor multiplies the CPU times of a server core. With 0, the controllers take no CPU time.
+	CPUFactor float64 `yaml:"cpu_factor,omitempty"`
+	// ControllersPerCore is how many controllers share a core. 0 means 1.
+	ControllersPerCore int `yaml:"controllers_per_core,omitempty"`
 	// RecoverySlots, if not 0, is the number of final measured slots in which the
 	// cluster must be fully recovered from all faults.
 	RecoverySlots int `yaml:"recovery_slots,omitempty"`

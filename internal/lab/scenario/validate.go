@@ -19,6 +19,7 @@ func (s *Scenario) Validate() error {
 		checkRange("slots", s.Slots, 1, MaxSlots),
 		checkRange("simulator.clock_offset_ms", s.Simulator.ClockOffsetMs, 0, 1000),
 		checkRange("simulator.host_delay_ms", s.Simulator.HostDelayMs, 0, 100),
+		s.Simulator.validateProcessors(),
 		checkRange("simulator.fsync_ms", s.Simulator.FsyncMs, 0, 1000),
 		checkRange("simulator.recovery_slots", s.Simulator.RecoverySlots, 0, s.Slots),
 		checkRange("simulator.second_source_lag_slots", s.Simulator.SecondSourceLagSlots, 0, MaxSlots),
@@ -82,4 +83,12 @@ func addPrefix(prefix string, err error) error {
 		return nil
 	}
 	return errors.New(prefix + err.Error())
+}
+
+func (s *Simulator) validateProcessors() error {
+	if s.ControllersPerCore > 1 && s.CPUFactor == 0 {
+		return fmt.Errorf("simulator.controllers_per_core=%d has no effect, expected simulator.cpu_factor above 0", s.ControllersPerCore)
+	}
+	return cmp.Or(checkRange("simulator.cpu_factor", s.CPUFactor, 0, 1000),
+		checkRange("simulator.controllers_per_core", s.ControllersPerCore, 0, 1000))
 }

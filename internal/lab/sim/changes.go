@@ -23,7 +23,7 @@ func (s *shard) getFileTopology(id model.NodeID) *overlay.Topology {
 	if s.cluster.IsMember(id) {
 		return s.topology
 	}
-	return overlay.NewTopology(s.files[slices.IndexFunc(s.files, func(file model.Cluster) bool { return file.IsMember(id) })])
+	return s.newTopology(s.files[slices.IndexFunc(s.files, func(file model.Cluster) bool { return file.IsMember(id) })])
 }
 
 // findFileIndex returns the index of the cluster file that is in force at a running controller, or -1.

@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 )
@@ -30,6 +31,9 @@ type controller struct {
 	authenticator checksumAuthenticator
 	disk          disk
 	maintenance   maintenance
+	// processor is nil if CPU time is free. isRunnable is true while the controller is in its run queue.
+	processor  *processor
+	isRunnable bool
 	// isStartPending is true while a queued eventLaunch is to start the process.
 	isStartPending bool
 	id             model.NodeID
@@ -52,6 +56,8 @@ type process struct {
 	standing      [len(clientSources)]standingProposal
 	awaitedWrites []awaitedWrite
 	operators     operatorClients
+	// cachedKeys identifies the items that the engine would hold if it did not share its topology.
+	cachedKeys [overlay.ItemKindCount][]uint64
 	// shutdown is nil before SIGTERM.
 	shutdown *shutdown
 }
@@ -60,7 +66,7 @@ type process struct {
 func (s *shard) addController(id model.NodeID) {
 	offsetRange := scenario.ConvertMilliseconds(s.scenario.Simulator.ClockOffsetMs)
 	s.controllers[id] = controller{
-		id: id, shard: s,
+		id: id, shard: s, processor: s.assignProcessor(),
 		clock: newClock(s.now, s.drawDuration(time.Hour), s.drawDuration(offsetRange)-offsetRange/2),
 		link:  linkmodel.NewAccessLink(id, s.profiles, s.random.Uint64()),
 		disk:  disk{files: memfs.New(), hasToken: s.topology.IsAcceptor(id)},
@@ -152,6 +158,9 @@ func (s *shard) resumeProcess(host *controller) {
 // applyOutput performs the effects of the engine call that has just returned. It can kill the process.
 func (s *shard) applyOutput(host *controller) {
 	output, running := &s.output, host.process
+	if host.processor != nil {
+		s.chargeEffects(host)
+	}
 	s.writeRecords(host)
 	for index := range output.Events {
 		s.publishEvent(host, &output.Events[index])
@@ -191,7 +200,7 @@ func (s *shard) publishEvent(host *controller, published *model.Event) {
 // later, the queued event finds that out, which halves the queue operations.
 func (s *shard) scheduleWake(host *controller) {
 	running := host.process
-	if running == nil || running.isPaused {
+	if running == nil || running.isPaused || host.isRunnable {
 		return
 	}
 	if at := max(s.now, host.clock.getTrueTime(running.engine.GetNextWake())); at < running.wakeAt {
@@ -209,9 +218,16 @@ func (s *shard) handleWake(host *controller) {
 	now := host.clock.getInstant(s.now)
 	if running.isPaused || running.engine.GetNextWake() > now.Monotonic {
 		s.scheduleWake(host)
-		return
+	} else if host.processor != nil {
+		s.markRunnable(host)
+	} else {
+		s.runTimer(host)
 	}
-	running.engine.HandleTimer(now, &s.output)
+}
+
+func (s *shard) runTimer(host *controller) {
+	running := host.process
+	running.engine.HandleTimer(host.clock.getInstant(s.now), &s.output)
 	s.applyOutput(host)
 	if running.wakeAt != s.now {
 		running.repeatedWakeCount = 0

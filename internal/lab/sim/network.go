@@ -19,6 +19,8 @@ type packet struct {
 	sentAt, departure time.Duration
 	// socketWait is for how long the receiving process was not scheduled.
 	socketWait time.Duration
+	// queuedAt is when the packet entered a socket queue.
+	queuedAt time.Duration
 	// delay is the time between the two trunks.
 	delay    time.Duration
 	from, to model.NodeID
@@ -72,12 +74,13 @@ func (s *shard) sendDatagrams(sender *controller, datagrams []protocol.Datagram,
 			record.Traffic.AddSent(datagram.Payload)
 			s.addRecord(record)
 		}
-		transmission := sender.link.Send(s.now, datagram.Slot, datagram.To, len(datagram.Payload))
-		sent := packet{payload: datagram.Payload, senderExit: senderExit, sentAt: s.now, departure: transmission.Departure, from: sender.id, to: datagram.To}
+		sentAt := s.chargeCPUTime(sender, sendCost)
+		transmission := sender.link.Send(sentAt, datagram.Slot, datagram.To, len(datagram.Payload))
+		sent := packet{payload: datagram.Payload, senderExit: senderExit, sentAt: sentAt, departure: transmission.Departure, from: sender.id, to: datagram.To}
 		if s.options.DropDatagram != nil && s.options.DropDatagram(s.describePacket(s.now, &sent, "")) {
 			transmission = linkmodel.Transmission{Fate: linkmodel.FateLost}
 		}
-		sender.traffic.QueueDelay = max(sender.traffic.QueueDelay, sent.departure-s.now)
+		sender.traffic.QueueDelay = max(sender.traffic.QueueDelay, sent.departure-sentAt)
 		if transmission.Fate != linkmodel.FateForwarded {
 			sender.traffic.LostDatagrams++
 			s.tracePacket(&sent, Fate(transmission.Fate.String()))
@@ -121,10 +124,13 @@ func (s *shard) handleDelivery(receiver *controller, index uint32) {
 	switch running := receiver.process; {
 	case running == nil:
 		s.tracePacket(&delivered, FateReceiverDead)
-	case !running.isPaused:
+	case !running.isPaused && receiver.processor == nil:
 		s.deliverPacket(receiver, &delivered)
 	case len(running.socketQueue) < socketQueueLength:
-		running.socketQueue = append(running.socketQueue, delivered)
+		delivered.queuedAt = s.now
+		if running.socketQueue = append(running.socketQueue, delivered); !running.isPaused {
+			s.markRunnable(receiver)
+		}
 	default:
 		s.advanceTraffic(receiver)
 		receiver.traffic.LostDatagrams++

@@ -22,6 +22,8 @@ const (
 	eventWithdrawal
 	// eventTick: the controller does its periodic work.
 	eventTick
+	// eventDispatch: the controller is first in the run queue of its core.
+	eventDispatch
 )
 
 // event holds no pointer, so the garbage collector does not scan the queue.

@@ -34,6 +34,11 @@ type shard struct {
 	// output is shared by all engine calls, and is empty between them.
 	output protocol.Effects
 
+	// processors holds the cores of the first assignedCount controllers. usages lists the items of the current engine call.
+	processors    []*processor
+	assignedCount int
+	usages        []itemUsage
+
 	votes   voteAudit
 	records []history.Record
 	traces  []trace
@@ -47,7 +52,7 @@ func (s *shard) runEvents(end time.Duration) {
 	defer s.recoverPanic(&next.controller)
 	for s.failure == nil && s.queue.getNextTime() < end {
 		next = s.queue.pop()
-		s.now = next.at
+		s.now, s.usages = next.at, s.usages[:0]
 		target := &s.controllers[next.controller]
 		if s.scenario.Simulator.HostDelayMs > 0 && s.delayEvent(target, next) {
 			continue
@@ -73,6 +78,8 @@ func (s *shard) runEvents(end time.Duration) {
 			s.withdrawProposal(target, next.sourceIndex)
 		case eventTick:
 			s.handleTick(target)
+		case eventDispatch:
+			s.handleDispatch(target)
 		}
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
 )
 
@@ -108,7 +107,7 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (summa
 	failure := cmp.Or(s.runPhases(ctx), s.finishWindow())
 	s.flushRecords(s.mainShard.now)
 	s.recording.Wait()
-	summary, err = s.recorder.Close(history.Resources{})
+	summary, err = s.recorder.Close(history.Resources{CPUCores: s.getCPUCores()})
 	return summary, cmp.Or(failure, err)
 }
 
@@ -129,7 +128,8 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 	if err != nil {
 		return nil, err
 	}
-	shardCount := min(max(source.Controllers/minShardSize, 1), maxShardCount)
+	// The controllers of one core belong to one shard.
+	shardCount := min(max(source.Controllers/max(minShardSize, source.Simulator.ControllersPerCore), 1), maxShardCount)
 	s := &simulation{
 		scenario: source, options: options, cluster: cluster, profiles: profiles, recorder: recorder, files: files,
 		controllers:    make([]controller, source.Controllers),
@@ -147,9 +147,8 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 		!options.IsSequential && options.DropDatagram == nil
 	s.launchSlot = baseSlot + model.Slot(source.NewRandom(scenario.StreamSimulator).Int64N(1<<24))
 	for index := range shardCount {
-		s.shards = append(s.shards, &shard{
-			simulation: s, topology: overlay.NewTopology(cluster), random: source.NewRandom(scenario.StreamSimulator, index), now: s.launchSlot.GetStart(),
-		})
+		added := &shard{simulation: s, random: source.NewRandom(scenario.StreamSimulator, index), now: s.launchSlot.GetStart()}
+		added.topology, s.shards = added.newTopology(cluster), append(s.shards, added)
 	}
 	s.mainShard, s.sharedFile = s.shards[0], catalog.NewSharedFile(s.shards[0].topology)
 	for id := range s.controllers {

@@ -49,6 +49,8 @@ type Topology struct {
 	// hash is the argument of DeriveTopology, or 0. derived caches the results of that method.
 	hash    model.ConfigurationHash
 	derived []*Topology
+	// observeUsage can be nil.
+	observeUsage UsageObserver
 }
 
 // NewTopology requires a validated cluster.
@@ -65,7 +67,11 @@ func NewTopologyWithStride(cluster model.Cluster, stride int) *Topology {
 func (t *Topology) DeriveTopology(configuration *model.Configuration) *Topology {
 	return getCached(&t.derived, cachedTopologies,
 		func(derived *Topology) bool { return derived.hash == configuration.Hash },
-		func() *Topology { return buildTopology(configuration, t.stride) })
+		func() *Topology {
+			derived := buildTopology(configuration, t.stride)
+			derived.observeUsage = t.observeUsage
+			return derived
+		})
 }
 
 // GetTopologyOf returns the topology of the epoch in which members was decided, or t for a roster that no decision names.
@@ -109,6 +115,8 @@ func buildTopology(configuration *model.Configuration, stride int) *Topology {
 	}
 	t.Initial = roster.NewInitial(digest, roster.Slowdown{}, delay, delay).AddStride(t.chooseMinStride(sample.Tree))
 	t.Initial.Topology, t.declaredVoter = t, sample.Timing.voter
+	// No slot has the rotation of the sample.
+	t.shapes, t.trees = nil, nil
 	return t
 }
 
@@ -161,19 +169,29 @@ func getCached[T any](cache *[]*T, capacity int, matches func(*T) bool, build fu
 
 // GetTree returns the tree that the links of members call for in slot. Like GetLayout and GetRoles, it follows the epoch of the roster.
 func (t *Topology) GetTree(slot model.Slot, members *roster.Roster) *Tree {
-	own, rotation := t.GetTopologyOf(members), int(slot/RotationSlots)
-	if members.ID == roster.UnknownID || members.Topology == nil {
-		return own.getTree(rotation, members)
-	}
-	return getCached(&own.rosterTrees, cachedLayouts,
-		func(cached *rosterTree) bool { return cached.id == members.ID && cached.rotation == rotation },
-		func() *rosterTree { return &rosterTree{members.ID, own.getTree(rotation, members)} }).Tree
+	cached := t.GetTopologyOf(members).getRosterTree(int(slot/RotationSlots), members)
+	t.reportTree(cached.keys)
+	return cached.Tree
 }
 
-// rosterTree is the tree of a decided roster. Each slot asks for it several times, and getTree reads the whole roster.
+// rosterTree is the tree of one roster.
 type rosterTree struct {
 	id model.RosterID
 	*Tree
+	keys treeKeys
+}
+
+// getRosterTree caches the trees of decided rosters. Each slot asks for one several times, and getTree reads the whole roster.
+func (t *Topology) getRosterTree(rotation int, members *roster.Roster) *rosterTree {
+	build := func() *rosterTree {
+		tree := t.getTree(rotation, members)
+		return &rosterTree{members.ID, tree, t.computeTreeKeys(tree)}
+	}
+	if members.ID == roster.UnknownID || members.Topology == nil {
+		return build()
+	}
+	return getCached(&t.rosterTrees, cachedLayouts,
+		func(cached *rosterTree) bool { return cached.id == members.ID && cached.rotation == rotation }, build)
 }
 
 func (t *Topology) getTree(rotation int, members *roster.Roster) *Tree {
@@ -218,15 +236,22 @@ func (t *Topology) getTreeForLinks(rotation int, links roster.Roster, hasSlowDis
 // GetLayout returns the layout of slot under members.
 func (t *Topology) GetLayout(slot model.Slot, members *roster.Roster) *Layout {
 	own, rotation := t.GetTopologyOf(members), int(slot/RotationSlots)
-	return getCached(&own.layouts, cachedLayouts,
+	layout := getCached(&own.layouts, cachedLayouts,
 		func(layout *Layout) bool { return layout.Roster.ID == members.ID && layout.rotation == rotation },
 		func() *Layout { return own.buildLayout(rotation, members) })
+	own.reportLayout(layout)
+	return layout
 }
 
 // GetRoles returns the rotating roles of slot, given the roster of the slot before it.
 func (t *Topology) GetRoles(slot model.Slot, previous *roster.Roster) *Roles {
 	own := t.GetTopologyOf(previous)
-	return getCached(&own.roles, cachedRoles,
+	roles := getCached(&own.roles, cachedRoles,
 		func(roles *Roles) bool { return roles.Slot == slot && roles.Source.Roster.ID == previous.ID },
-		func() *Roles { return own.buildRoles(slot, own.GetLayout(slot-1, previous)) })
+		func() *Roles {
+			own.evictUnusedTrees(slot)
+			return own.buildRoles(slot, own.GetLayout(slot-1, previous))
+		})
+	own.reportLayout(roles.Source)
+	return roles
 }

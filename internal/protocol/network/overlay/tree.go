@@ -119,10 +119,14 @@ func (b *builder) applySlowdowns() {
 	}
 }
 
+func (t *Topology) hasManySlowdowns(links *roster.Roster) bool {
+	return 3*len(links.Conditions) >= t.Cluster.CountMembers()
+}
+
 // getShape leaves out a few slowdowns, which then move only the controllers that have them, so that the other roles stay where they are.
 // Many count like declared links, because the rest may be too few for the roles.
 func (t *Topology) getShape(rotation int, links roster.Roster) *builder {
-	if 3*len(links.Conditions) >= t.Cluster.CountMembers() {
+	if t.hasManySlowdowns(&links) {
 		return t.buildShape(rotation, links)
 	}
 	return getCached(&t.shapes, cachedShapes,

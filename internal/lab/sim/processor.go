@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+)
+
+// CPU times on the reference core, for which simulator.cpu_factor is 1. journal/cpu-model.md has the calibration.
+const (
+	// wakeCost covers the kernel's and the runtime's work to resume a blocked process, and its cold caches.
+	wakeCost    = 60 * time.Microsecond
+	timerCost   = 25 * time.Microsecond
+	receiveCost = 25 * time.Microsecond
+	sendCost    = 20 * time.Microsecond
+	// writeCost is charged for an engine call that stores records or votes.
+	writeCost = 25 * time.Microsecond
+	eventCost = 300 * time.Nanosecond
+	// timeSlice is how long a process with further input keeps a core that others wait for.
+	timeSlice = 3 * time.Millisecond
+)
+
+// buildCosts holds the time to build an item, per controller of the cluster.
+var buildCosts = [overlay.ItemKindCount]time.Duration{
+	overlay.ItemShape: 600 * time.Nanosecond, overlay.ItemTree: 1300 * time.Nanosecond, overlay.ItemLayout: 12 * time.Nanosecond,
+}
+
+// processor is one core, which serves its controllers in round-robin order. An engine call is not preempted.
+type processor struct {
+	// busyUntil is the end of the work that was charged so far, and busyTime the sum of that in the measured slots.
+	busyUntil, busyTime time.Duration
+	// runQueue holds the controllers with input. An eventDispatch is queued while it is not empty.
+	runQueue []model.NodeID
+	// sliceEnd is the end of the time slice of runQueue[0], or 0 before that has begun.
+	sliceEnd time.Duration
+}
+
+// itemUsage is one call of an overlay.UsageObserver.
+type itemUsage struct {
+	kind overlay.ItemKind
+	key  uint64
+}
+
+// assignProcessor returns the core of the shard's next controller, or nil if CPU time is free.
+func (s *shard) assignProcessor() *processor {
+	settings := &s.scenario.Simulator
+	if settings.CPUFactor == 0 {
+		return nil
+	}
+	if s.assignedCount%max(settings.ControllersPerCore, 1) == 0 {
+		s.processors = append(s.processors, new(processor))
+	}
+	s.assignedCount++
+	return s.processors[len(s.processors)-1]
+}
+
+// newTopology returns a topology whose items the shard charges to the controllers that use them.
+func (s *shard) newTopology(cluster model.Cluster) *overlay.Topology {
+	topology := overlay.NewTopology(cluster)
+	if s.scenario.Simulator.CPUFactor > 0 {
+		topology.SetUsageObserver(func(kind overlay.ItemKind, key uint64) { s.usages = append(s.usages, itemUsage{kind, key}) })
+	}
+	return topology
+}
+
+// chargeCPUTime occupies the core of host for a time on the reference core, and returns when that work ends.
+func (s *shard) chargeCPUTime(host *controller, referenceTime time.Duration) time.Duration {
+	core := host.processor
+	if core == nil {
+		return s.now
+	}
+	duration := time.Duration(float64(referenceTime) * s.scenario.Simulator.CPUFactor)
+	if index := model.GetSlot(s.now) - s.firstSlot; index >= 0 && index < model.Slot(s.scenario.Slots) {
+		core.busyTime += duration
+	}
+	core.busyUntil = max(core.busyUntil, s.now) + duration
+	return core.busyUntil
+}
+
+// chargeEffects charges the items and the output of the engine call that has just returned, except for its datagrams.
+func (s *shard) chargeEffects(host *controller) {
+	cost := time.Duration(len(s.output.Events)) * eventCost
+	if len(s.output.Records) > 0 || s.output.SyncSequence != 0 {
+		cost += writeCost
+	}
+	for _, usage := range s.usages {
+		if keys := &host.process.cachedKeys[usage.kind]; !slices.Contains(*keys, usage.key) {
+			*keys = append((*keys)[max(0, len(*keys)+1-usage.kind.GetCacheCapacity()):], usage.key)
+			cost += buildCosts[usage.kind] * time.Duration(len(s.controllers))
+		}
+	}
+	if s.usages = s.usages[:0]; cost > 0 {
+		s.observeHostDelay(host, s.chargeCPUTime(host, cost)-s.now)
+	}
+}
+
+func (s *shard) observeHostDelay(host *controller, delay time.Duration) {
+	s.advanceTraffic(host)
+	host.traffic.HostDelay = max(host.traffic.HostDelay, delay)
+}
+
+// markRunnable queues host for its core.
+func (s *shard) markRunnable(host *controller) {
+	if core := host.processor; !host.isRunnable {
+		if host.isRunnable, core.runQueue = true, append(core.runQueue, host.id); len(core.runQueue) == 1 {
+			s.scheduleDispatch(core)
+		}
+	}
+}
+
+func (s *shard) scheduleDispatch(core *processor) {
+	s.queue.push(event{at: max(s.now, core.busyUntil), kind: eventDispatch, controller: core.runQueue[0]})
+}
+
+// handleDispatch does the next step of host, which is first in its run queue.
+func (s *shard) handleDispatch(host *controller) {
+	core := host.processor
+	switch {
+	case s.now < core.busyUntil:
+	case core.sliceEnd == 0:
+		core.sliceEnd = s.chargeCPUTime(host, wakeCost) + timeSlice
+	case s.now >= core.sliceEnd && len(core.runQueue) > 1 && s.hasInput(host):
+		s.handleNextInput(host)
+		core.runQueue, core.sliceEnd = append(core.runQueue[1:], host.id), 0
+	case s.hasInput(host):
+		s.handleNextInput(host)
+	default:
+		core.runQueue, core.sliceEnd, host.isRunnable = core.runQueue[1:], 0, false
+		s.scheduleWake(host)
+	}
+	if len(core.runQueue) > 0 {
+		s.scheduleDispatch(core)
+	}
+}
+
+func (s *shard) hasInput(host *controller) bool {
+	return host.canAnswer() &&
+		(len(host.process.socketQueue) > 0 || host.process.engine.GetNextWake() <= host.clock.getInstant(s.now).Monotonic)
+}
+
+// handleNextInput passes the engine one queued datagram or, like the node only after the last of those, its timer.
+func (s *shard) handleNextInput(host *controller) {
+	running := host.process
+	if len(running.socketQueue) == 0 {
+		s.observeHostDelay(host, s.now-host.clock.getTrueTime(running.engine.GetNextWake()))
+		s.chargeCPUTime(host, timerCost)
+		s.runTimer(host)
+		return
+	}
+	queued := running.socketQueue[0]
+	running.socketQueue, queued.socketWait = running.socketQueue[1:], s.now-queued.queuedAt
+	s.observeHostDelay(host, queued.socketWait)
+	s.chargeCPUTime(host, receiveCost)
+	s.deliverPacket(host, &queued)
+}
+
+// getCPUCores returns the mean number of busy cores in the measured slots.
+func (s *simulation) getCPUCores() float64 {
+	var busyTime time.Duration
+	for _, shard := range s.shards {
+		for _, core := range shard.processors {
+			busyTime += core.busyTime
+		}
+	}
+	return float64(busyTime) / float64(time.Duration(s.scenario.Slots)*model.SlotDuration)
+}

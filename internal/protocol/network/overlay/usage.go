@@ -1,0 +1,67 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"hash/fnv"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+)
+
+// ItemKind is a kind of item that a Topology builds and caches.
+type ItemKind int
+
+// The items whose cost grows with the cluster.
+const (
+	ItemShape ItemKind = iota
+	ItemTree
+	ItemLayout
+	ItemKindCount
+)
+
+// GetCacheCapacity returns how many items of the kind a Topology keeps. It evicts the least recently built one.
+func (k ItemKind) GetCacheCapacity() int {
+	return [...]int{cachedShapes, cachedTrees, cachedLayouts}[k]
+}
+
+// UsageObserver receives each item that a call needs, cached or not. Equal items have equal keys.
+// Engines that share a Topology can thus each be charged for what it would have built alone.
+type UsageObserver func(kind ItemKind, key uint64)
+
+// SetUsageObserver applies to t, and to the topologies that are derived from it afterwards.
+func (t *Topology) SetUsageObserver(observer UsageObserver) { t.observeUsage = observer }
+
+// treeKeys identifies a tree and its shape to a UsageObserver.
+type treeKeys struct{ shape, tree uint64 }
+
+func (t *Topology) computeLinksKey(rotation int, links *roster.Roster, hasSlowDisks bool) uint64 {
+	hash := fnv.New64a()
+	for _, part := range []any{t.hash, int64(rotation), hasSlowDisks, links.Network, links.Conditions, links.Unlisted} {
+		_ = binary.Write(hash, binary.BigEndian, part) // Each part has a fixed size, and a hash accepts all writes.
+	}
+	return hash.Sum64()
+}
+
+func (t *Topology) computeTreeKeys(tree *Tree) (keys treeKeys) {
+	if t.observeUsage == nil {
+		return keys
+	}
+	shapeLinks := roster.Roster{Network: tree.links.Network}
+	if t.hasManySlowdowns(&tree.links) {
+		shapeLinks.Conditions = tree.links.Conditions
+	}
+	return treeKeys{t.computeLinksKey(tree.rotation, &shapeLinks, false), t.computeLinksKey(tree.rotation, &tree.links, tree.hasSlowDisks)}
+}
+
+func (t *Topology) reportTree(keys treeKeys) {
+	if t.observeUsage != nil {
+		t.observeUsage(ItemShape, keys.shape)
+		t.observeUsage(ItemTree, keys.tree)
+	}
+}
+
+func (t *Topology) reportLayout(layout *Layout) {
+	if t.observeUsage != nil {
+		t.reportTree(t.getRosterTree(layout.rotation, layout.Roster).keys)
+		t.observeUsage(ItemLayout, uint64(layout.Roster.ID)+uint64(layout.rotation)<<32)
+	}
+}
