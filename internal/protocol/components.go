@@ -198,6 +198,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 
 	e.requests = requests.NewRegistry(requests.Config{
 		Cluster: cluster, ID: config.ID, FindAnchor: e.findAnchor, IsAfterStart: e.isAfterStart, StoredHolds: config.StoredHolds,
+		TakeRoundRequest: func(slot model.Slot) bool { return e.acknowledger.TakeRoundRequest(slot) },
 	})
 	e.collection = collection.New(ctx, e.schedule, e.requests, e.transitions)
 	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame, e.requests, e.transitions)

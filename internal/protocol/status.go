@@ -11,7 +11,7 @@ import (
 )
 
 func (e *Engine) getStanding(now model.Instant) actuation.Standing {
-	standing := actuation.Standing{IsLive: e.lease.IsLiveAt(now), LeaseEnd: e.lease.GetEnd(), LeaseSlot: e.lease.GetSlot(), NewestAnchor: e.marker.NewestAnchor, Now: e.clock.GetProtocolTime(now)}
+	standing := actuation.Standing{IsLive: e.lease.IsLiveAt(now), LeaseEnd: e.lease.GetEnd(), LeaseSlot: e.lease.GetSlot(), NewestAnchor: e.decisions.GetMarkAgeOrigin(e.marker.NewestAnchor), Now: e.clock.GetProtocolTime(now)}
 	standing.IsSlotAhead = standing.Now < e.ctx.Slot.GetStart()-timeconst.SkewAllowance
 	standing.IsInMaintenance = e.absence.IsInMaintenance
 	standing.Lag, standing.Lead = e.clock.GetStepUncertainty(now)

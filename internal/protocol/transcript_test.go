@@ -17,7 +17,7 @@ import (
 )
 
 // transcriptSlot is past the link tests and clock reads that follow a start.
-const transcriptSlot = 40
+const transcriptSlot = 38
 
 var (
 	zeroFieldPattern = regexp.MustCompile(`\w+:(0|0s|false|<nil>|\[\]|\{\}|)( |(\}))`)

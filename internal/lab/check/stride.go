@@ -42,7 +42,8 @@ func (c *Checker) checkImpliedSlot(state *slotState) {
 
 // getLastSummingSlot returns the last slot whose acknowledgements can sum the counts of slot.
 func (c *Checker) getLastSummingSlot(slot model.Slot) model.Slot {
-	last := slot + 2
+	const steadyAckPeriod = 4
+	last := max(slot+2, slot-slot%steadyAckPeriod+steadyAckPeriod)
 	for c.findSlot(last) != nil && c.findSlot(last).rounds.isImplied {
 		last++
 	}

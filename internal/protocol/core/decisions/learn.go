@@ -47,6 +47,7 @@ func (w *Writer) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged 
 	}
 	entry.Value, entry.IsTimely, entry.IsSteady = *value, decide.IsTimely, decide.IsSteady
 	entry.ImpliesSlots = decide.IsTimely || decide.ImpliesSlots
+	entry.skipsAckRound = decide.IsSteady && !w.isAckRoundDue(decide.Slot, value)
 	w.advanceReference()
 	entry.StateBytes = w.CountStateBytes(*value)
 	if decide.IsTimely {

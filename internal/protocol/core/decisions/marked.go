@@ -32,7 +32,8 @@ func (t *Table) GetArmedSlots() model.Slot {
 
 // IsMarkRecent reports whether the mark of entry can keep a controller armed during slot.
 func (t *Table) IsMarkRecent(entry *Entry, slot model.Slot) bool {
-	return slot <= max(entry.GetDueSlot(), entry.GetSlot()+t.GetActionDelay())+t.GetArmedSlots()
+	actionDelay := max(entry.GetDueSlot()-entry.GetSlot(), t.GetActionDelay())
+	return slot <= t.GetMarkAgeOrigin(entry.GetSlot())+actionDelay+t.GetArmedSlots()
 }
 
 // FindArmingMark returns a markedSlot of 0 if the marks show an outage during slot. Otherwise a recent mark is due from

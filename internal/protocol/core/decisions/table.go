@@ -49,7 +49,8 @@ type Entry struct {
 	// isDirty is set while the history lacks a change of Record.
 	isDirty bool
 	// isSkipped is set if the SkippedCount of a later slot includes this one.
-	isSkipped bool
+	isSkipped     bool
+	skipsAckRound bool
 }
 
 // GetSlot returns the entry's slot.
@@ -184,24 +185,6 @@ func (t *Table) GetPredecessor(slot model.Slot) consensus.Predecessor {
 		}
 	}
 	return consensus.Predecessor{}
-}
-
-// HasSteadyOutput reports whether the slots before slot have long had the output kilowatts, and are being marked.
-func (t *Table) HasSteadyOutput(slot model.Slot, kilowatts uint32) bool {
-	// The certificates of steady slots do not wait for the action delay. This age allows for the loss of one; more could disarm the outputs.
-	const maxUnmarkedAge = 5
-	oldest := slot - 2 - t.GetActionDelay()
-	for earlier := slot - 1; earlier >= oldest; earlier-- {
-		entry := t.FindDecided(earlier)
-		if entry == nil || !entry.Record.HasOutput || entry.Record.OutputKilowatts != kilowatts || earlier == max(oldest, slot-maxUnmarkedAge) && entry.Level == 0 {
-			return false
-		}
-		// A new epoch changes the shares. The first roster of a scheduled one needs the rounds of the slots before it.
-		if epoch := entry.Value.Epoch; epoch.Stage == model.StageStarting && epoch.Since > oldest || epoch.Stage == model.StageScheduled && epoch.Since-slot <= 2*(slot-oldest) {
-			return false
-		}
-	}
-	return true
 }
 
 func (t *Table) flushRecord(entry *Entry) {

@@ -50,6 +50,8 @@ type Offer struct {
 	commands  []command
 	// awaitsCensus is set if a site has lowered a hold.
 	awaitsCensus bool
+	// RequestsAckRound keeps the slot from being steady. Unlike awaitsCensus, it has no effect on the value.
+	RequestsAckRound bool
 	// spareMask has the bit of each spare site whose standing request was merged.
 	spareMask uint16
 }
@@ -120,7 +122,8 @@ func (o *Offer) CanRaiseSetpoint(earlier *Offer) bool {
 // It is commutative, associative and idempotent, so coordinators that get the same offers in any order propose the same value.
 func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 	limit := cluster.GetConfirmationCount()
-	hasChanged = other.awaitsCensus && !o.awaitsCensus
+	hasChanged = other.awaitsCensus && !o.awaitsCensus || other.RequestsAckRound && !o.RequestsAckRound
+	o.RequestsAckRound = o.RequestsAckRound || other.RequestsAckRound
 	o.spareMask, o.awaitsCensus = o.spareMask|other.spareMask, o.awaitsCensus || other.awaitsCensus
 	hasChanged = o.candidates.merge(other.candidates, limit) || hasChanged
 	hasChanged = o.holds.merge(other.holds, limit) || hasChanged

@@ -17,15 +17,16 @@ import (
 //	lowerings  age of the anchor, then the fields of appendCorrections
 //	command  age, then the fields of appendCommand
 const (
-	offerCountMask    = 3
-	offerHasCount     = 3
-	offerHasSpares    = 1 << 2
-	offerHasRaises    = 1 << 3
-	offerAwaitsCensus = 1 << 4
-	offerHasHolds     = 1 << 5
-	offerHasOverdue   = 1 << 6
-	offerHasCommands  = 1 << 7
-	offerHasLowerings = 1 << 8
+	offerCountMask        = 3
+	offerHasCount         = 3
+	offerHasSpares        = 1 << 2
+	offerHasRaises        = 1 << 3
+	offerAwaitsCensus     = 1 << 4
+	offerHasHolds         = 1 << 5
+	offerHasOverdue       = 1 << 6
+	offerHasCommands      = 1 << 7
+	offerHasLowerings     = 1 << 8
+	offerRequestsAckRound = 1 << 9
 )
 
 // Kinds of requests.
@@ -50,7 +51,7 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 	buffer = appendVarint(buffer, uint64(min(len(o.candidates), offerHasCount))|packBit(o.HasSpare(), offerHasSpares)|
 		packBit(!o.raises.table.IsEmpty(), offerHasRaises)|packBit(o.awaitsCensus, offerAwaitsCensus)|packBit(len(holds) > 0, offerHasHolds)|
 		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(o.HasCommand(), offerHasCommands)|
-		packBit(!o.lowerings.table.IsEmpty(), offerHasLowerings))
+		packBit(!o.lowerings.table.IsEmpty(), offerHasLowerings)|packBit(o.RequestsAckRound, offerRequestsAckRound))
 	if len(o.candidates) >= offerHasCount {
 		buffer = appendVarint(buffer, len(o.candidates))
 	}
@@ -113,7 +114,8 @@ func appendCommand(buffer []byte, c command) []byte {
 // ok is false for malformed input. The offer does not alias buffer.
 func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: slot, clusterSize: clusterSize}
-	header := reader.readVarint(2*offerHasLowerings - 1)
+	header := reader.readVarint(2*offerRequestsAckRound - 1)
+	offer.RequestsAckRound = header&offerRequestsAckRound != 0
 	candidateCount := int(header & offerCountMask)
 	if candidateCount == offerHasCount {
 		candidateCount = reader.readCount(model.MaxConfirmationCount)

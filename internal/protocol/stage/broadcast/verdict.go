@@ -17,7 +17,7 @@ import (
 // Each decided slot has one verdict: the newest certificate, or that there is none. So a
 // controller that lacks it has lost a datagram, and need not guess whether a certificate exists.
 
-// Totals beyond usualTotalBytes for each slot of the stride may lengthen the broadcast of a verdict by timeconst.MaxTotalsDelay.
+// Totals beyond usualTotalBytes for each slot of the stride, or each two steady slots, may lengthen the broadcast of a verdict by timeconst.MaxTotalsDelay.
 const usualTotalBytes = 20
 
 // awaitVerdict schedules the head's verdict, and the repair of the controller's own.
@@ -26,7 +26,7 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 	if state.isHead && state.issued == nil {
 		deadline := timing.GetVerdictEnd(entry.GetDueTime()) + timing.CertificateHop
 		// The verdict of a steady slot holds the previous slot's certificate, and shares the decision's datagram.
-		if b.SetTimer(timerVerdictDeadline, slot, deadline); entry.IsSteady && !b.awaitsSteadyCertificate(slot, timing) || deadline <= b.ctx.Now || state.isCandidateFinal(slot) {
+		if b.SetTimer(timerVerdictDeadline, slot, deadline); entry.IsSteady && !b.awaitsSteadyCertificate(slot) || deadline <= b.ctx.Now || state.isCandidateFinal(slot) {
 			b.issueVerdict(slot, state)
 		}
 	}
@@ -41,11 +41,10 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 }
 
 // awaitsSteadyCertificate reports whether the certificate of the steady slot before slot is still under way, because
-// some link takes over a slot to acknowledge. No other verdict can carry it. Only even steady slots have one.
-func (b *Broadcast) awaitsSteadyCertificate(slot model.Slot, timing *overlay.Timing) bool {
+// an acknowledgement is late. No other verdict can carry it.
+func (b *Broadcast) awaitsSteadyCertificate(slot model.Slot) bool {
 	previous := b.decisions.FindDecided(slot - 1)
-	return timing.AckTime > model.SlotDuration && slot%2 == 1 && previous != nil && previous.IsSteady &&
-		b.slots.Get(slot).candidate.Certificate.Anchor < slot-1
+	return previous != nil && previous.IsSteady && !previous.SkipsAckRound() && b.slots.Get(slot).candidate.Certificate.Anchor < slot-1
 }
 
 // getMeasuredPosition returns the controller's position, with a slowdown that it has measured and layout can lack.
@@ -165,7 +164,7 @@ func (b *Broadcast) issueVerdict(slot model.Slot, state *slotState) {
 
 // LimitTotals drops the last totals of a verdict whose lists of uncounted controllers would delay its broadcast.
 func LimitTotals(layout *overlay.Layout, verdict *wire.Verdict) {
-	usualBytes := usualTotalBytes * int(layout.Roster.GetName().Stride.CountSlots())
+	usualBytes := usualTotalBytes * max(int(layout.Roster.GetName().Stride.CountSlots()), (len(verdict.Totals)+1)/2)
 	for len(verdict.Totals) > 0 && layout.Timing.GetSpreadDelay(wire.MeasureBody(verdict.Slot, &wire.Verdict{Slot: verdict.Slot, Totals: verdict.Totals})-usualBytes) > timeconst.MaxTotalsDelay {
 		verdict.Totals = verdict.Totals[:len(verdict.Totals)-1]
 	}

@@ -96,6 +96,8 @@ type Acknowledger struct {
 	slots     step.SlotStates[acknowledgerSlot]
 	// undecidedCounts holds the slots whose counts the controller has stated before it had their decision.
 	undecidedCounts step.SlotStates[struct{}]
+	// roundRequestCount counts the results of TakeRoundRequest that were true since the controller last needed no round.
+	roundRequestCount int
 }
 
 // NewAcknowledger returns an acknowledger that states the levels that marker has marked.
@@ -145,13 +147,10 @@ func isCurrent(ctx *step.Context, slotSchedule *schedule.Schedule, anchor *decis
 	return ctx.Slot <= anchor.GetSlot()+maxAge || ctx.Slot <= model.GetSlot(anchor.Record.DecidedAt)+maxAge && slotSchedule.Overload.AreRolesFailing()
 }
 
-// skipsRound reports whether a slot has no acknowledgement round. That holds for every second steady slot, and saves a fifth of the traffic.
-func skipsRound(entry *decisions.Entry) bool { return entry.IsSteady && entry.GetSlot()%2 == 1 }
-
 // StartRound begins the round of a slot whose decision and roster the controller holds. group is its index as a head, or -1.
 func (a *Acknowledger) StartRound(entry *decisions.Entry, group int) {
 	state := a.slots.Get(entry.GetSlot())
-	if state.isSkipped, state.group = skipsRound(entry), group; !state.isSkipped {
+	if state.isSkipped, state.group = entry.SkipsAckRound(), group; !state.isSkipped {
 		a.sendFirstAcks(entry)
 	}
 }
@@ -182,7 +181,9 @@ func (a *Acknowledger) sendFirstAcks(entry *decisions.Entry) {
 	if position := &layout.Positions[index]; position.IsLeaf() || !matchesSchedule {
 		parent, class := a.schedule.GetOccupant(slot, layout, position.Parent), a.schedule.GetClass(slot)
 		a.ctx.Reply(parent, a.schedule.GetEssentialClass(slot), own)
-		a.ctx.SendCopies(parent, class, own, position.AckCopies)
+		if !entry.IsSteady || !a.schedule.GetOwnPath().IsMetered {
+			a.ctx.SendCopies(parent, class, own, position.AckCopies)
+		}
 		a.scheduleBypass(own)
 	} else {
 		a.startCollector(entry, roleRelay, index, &own.Statement)
@@ -205,7 +206,8 @@ func (a *Acknowledger) startCollector(entry *decisions.Entry, role, index int, o
 // IsReturning reports whether the controller is back after an absence for which no round waits.
 func (a *Acknowledger) IsReturning(entry *decisions.Entry) bool {
 	slot := entry.GetSlot()
-	return a.decisions.GetDecidedRoster(slot-1) == nil && slot-a.marker.NewestAnchor > timeconst.ReturningSlots && (entry.Roster == nil || !entry.Roster.Lists(a.ctx.ID))
+	markAge := slot - a.decisions.GetMarkAgeOrigin(a.marker.NewestAnchor)
+	return a.decisions.GetDecidedRoster(slot-1) == nil && markAge > timeconst.ReturningSlots && (entry.Roster == nil || !entry.Roster.Lists(a.ctx.ID))
 }
 
 func (a *Acknowledger) buildOwnStatement(entry *decisions.Entry) (statement knowledge.Statement) {

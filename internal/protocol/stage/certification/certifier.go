@@ -129,7 +129,7 @@ func (c *Certifier) StartRound(anchor *decisions.Entry) {
 	}
 	c.passOnTimeouts(anchor)
 	index := slices.Index(c.schedule.GetRoles(slot+1).GetCertifiers(), c.ctx.ID)
-	if index < 0 || skipsRound(anchor) || !c.decisions.MatchesSchedule(anchor.Roster) || !isCurrent(c.ctx, c.schedule, anchor) || c.slots.Get(slot).anchor != nil {
+	if index < 0 || anchor.SkipsAckRound() || !c.decisions.MatchesSchedule(anchor.Roster) || !isCurrent(c.ctx, c.schedule, anchor) || c.slots.Get(slot).anchor != nil {
 		return
 	}
 	round, layout := c.slots.Get(slot), c.schedule.GetLayout(slot)
@@ -336,7 +336,11 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 	}
 	round.assertCertificate(&certificate, slot)
 	round.hasCertified = true
-	verdict := &wire.Verdict{Slot: slot, ToHead: true, IsUrgent: slot > anchor.GetSlot() && c.expectsSlowRound(round, &statement), Totals: c.takeTotals(round, &statement), Certificate: certificate}
+	verdict := &wire.Verdict{Slot: slot, ToHead: true, IsUrgent: slot > anchor.GetSlot() && c.expectsSlowRound(round, &statement), Certificate: certificate}
+	// The totals of the steady slots before a change would delay its certificate. publishFinalTotal offers them later.
+	if slot > anchor.GetSlot() || !c.decisions.FindDecided(anchor.GetSlot()-1).SkipsAckRound() {
+		verdict.Totals = c.takeTotals(round, &statement)
+	}
 	broadcast.LimitTotals(round.layout, verdict)
 	c.ctx.SendToAll(c.schedule.GetRoles(slot).Heads, c.schedule.GetClass(slot), verdict)
 	if verdict.IsUrgent {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
@@ -28,11 +29,17 @@ func (a *Acknowledger) getCounts(slot model.Slot) (model.Counts, bool) {
 // countSlotsWithoutRound returns how many slots directly before anchor can have had no acknowledgement round.
 // A total needs the part of every counted controller, so one that lacks the previous decision presumes at least one.
 func (a *Acknowledger) countSlotsWithoutRound(anchor model.Slot, statement *knowledge.Statement) int {
-	impliedCount := int(anchor - 1 - a.decisions.GetPreviousInstance(anchor))
-	if previous := a.decisions.Load(anchor - 1); skipsRound(previous) || !previous.HasValue() || statement.Counts.Rounds == 0 {
-		return max(1, impliedCount)
+	count := int(anchor - 1 - a.decisions.GetPreviousInstance(anchor))
+	if !a.decisions.Load(anchor-1).HasValue() || statement.Counts.Rounds == 0 {
+		count = max(1, count)
 	}
-	return impliedCount
+	for slot := anchor - 1; slot%timeconst.SteadyAckPeriod != 0; slot-- {
+		if entry := a.decisions.Load(slot); entry.HasValue() && !entry.SkipsAckRound() {
+			break
+		}
+		count = max(count, int(anchor-slot))
+	}
+	return count
 }
 
 // addCounts adds the controller's counts to its statement for anchor, or names it as uncounted.

@@ -17,13 +17,27 @@ func (f *acknowledgerFixture) startSteadyRound(anchor model.Slot) *decisions.Ent
 	return entry
 }
 
-func TestEverySecondSteadySlotIsAcknowledgedWithTheCountsOfTwo(t *testing.T) {
+func TestEveryFourthSteadySlotIsAcknowledgedWithTheCountsOfFour(t *testing.T) {
 	f := newAcknowledger(componenttest.FindLeaf)
-	if f.startSteadyRound(slot + 1); len(f.Outbox) > 0 {
-		t.Errorf("acknowledgements to %v in an odd steady slot, expected none", f.takeAcks().To)
+	for skipped := slot + 1; skipped < slot+4; skipped++ {
+		if f.startSteadyRound(skipped); len(f.Outbox) > 0 {
+			t.Errorf("acknowledgements to %v in slot %d, expected none", f.takeAcks().To, skipped)
+		}
 	}
+	f.startSteadyRound(slot + 4)
+	if acks := f.takeAcks().Messages; len(acks) != 1 || acks[0].EarlierSlotCount != 3 || acks[0].Counts.Datagrams != 3 || acks[0].EarlierCounts[2].Datagrams != 3 {
+		t.Errorf("acknowledgements=%+v, expected one with the counts of four slots", acks)
+	}
+}
+
+func TestEverySecondSteadySlotIsAcknowledgedWhileTheStateChanges(t *testing.T) {
+	f := newAcknowledger(componenttest.FindLeaf)
+	earlier := componenttest.NewDecide(slot-2, 100, f.Topology.Initial)
+	earlier.Value.Output.Encoded = "\x01"
+	f.Learn(earlier)
+	f.startSteadyRound(slot + 1)
 	f.startSteadyRound(slot + 2)
-	if acks := f.takeAcks().Messages; len(acks) != 1 || acks[0].EarlierSlotCount != 1 || acks[0].Counts.Datagrams != 3 || acks[0].EarlierCounts[0].Datagrams != 3 {
+	if acks := f.takeAcks().Messages; len(acks) != 1 || acks[0].Anchor != slot+2 || acks[0].EarlierSlotCount != 1 {
 		t.Errorf("acknowledgements=%+v, expected one with the counts of two slots", acks)
 	}
 }
@@ -39,11 +53,11 @@ func TestPolledRelayJoinsARoundThatItSkipped(t *testing.T) {
 func TestEarlierCountsAreDroppedUnlessEveryCountedChildStatesThem(t *testing.T) {
 	for _, isStatedByAll := range []bool{true, false} {
 		f := newAcknowledger(componenttest.FindRelay)
-		f.startSteadyRound(slot + 1)
-		f.startSteadyRound(slot + 2)
+		f.startSteadyRound(slot + 3)
+		f.startSteadyRound(slot + 4)
 		for index, id := range f.children {
 			ack := newAck()
-			if ack.Anchor = slot + 2; isStatedByAll || index > 0 {
+			if ack.Anchor = slot + 4; isStatedByAll || index > 0 {
 				ack.EarlierSlotCount = 1
 			}
 			f.HandleAck(id, ack)

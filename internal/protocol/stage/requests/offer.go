@@ -31,6 +31,7 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 		submission.Offer = shedding.Offer{}
 	}
 	r.commands.AddOldest(r.config.Cluster, &r.observed, slot, &submission.Offer)
+	submission.Offer.RequestsAckRound = r.config.TakeRoundRequest != nil && r.config.TakeRoundRequest(slot)
 	return submission
 }
 

@@ -25,6 +25,8 @@ type Config struct {
 	FindAnchor func(model.Slot) Anchor
 	// IsAfterStart reports whether a slot is known to follow every decision that an earlier process of the site has seen.
 	IsAfterStart func(model.Slot) bool
+	// TakeRoundRequest, unless it is nil, is certification.Acknowledger.TakeRoundRequest.
+	TakeRoundRequest func(model.Slot) bool
 	// StoredHolds is zero unless this process has converted the data directory.
 	StoredHolds shedding.StoredHolds
 }

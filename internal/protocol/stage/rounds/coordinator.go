@@ -305,7 +305,7 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 		state.proposedRound = state.round
 	}
 	c.CancelTimer(timerPropose, slot)
-	propose.Hops, propose.IsSteady = c.decisions.Load(slot).GetNextHops(), c.isSteady(slot, propose.Value)
+	propose.Hops, propose.IsSteady = c.decisions.Load(slot).GetNextHops(), !state.offers.content.RequestsAckRound && c.isSteady(slot, propose.Value)
 	if propose.Ballot == consensus.PreparedBallot {
 		c.ctx.SendToAll(c.listPreparedReceivers(&propose), c.schedule.GetClass(slot), &propose)
 	} else {

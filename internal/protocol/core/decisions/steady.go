@@ -1,0 +1,56 @@
+package decisions
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+)
+
+// SkipsAckRound reports whether the slot has no acknowledgement round. It is false for a nil entry.
+func (e *Entry) SkipsAckRound() bool { return e != nil && e.skipsAckRound }
+
+// isAckRoundDue reports whether the steady slot with value has an acknowledgement round. Censuses correct the bounds
+// in parts, and each stage of a change of the configuration waits for a round. So the period is 2 while such work is in progress.
+func (t *Table) isAckRoundDue(slot model.Slot, value *model.Value) bool {
+	earlier := t.FindDecided(slot - timeconst.SteadyAckPeriod)
+	hasChanged := earlier != nil && earlier.HasValue() && earlier.Value.Output != value.Output
+	return slot%timeconst.SteadyAckPeriod == 0 || slot%2 == 0 && (hasChanged || value.Epoch.Stage != model.StageStable)
+}
+
+// GetMarkAgeOrigin returns the slot from which the age of the mark of anchor counts. Every limit on that age allows for one slot
+// without an acknowledgement round. Further such slots are no sign of a failure, and so do not count.
+func (t *Table) GetMarkAgeOrigin(anchor model.Slot) model.Slot {
+	nextRound := anchor + 1
+	for t.FindDecided(nextRound).SkipsAckRound() {
+		nextRound++
+	}
+	return max(anchor, nextRound-2)
+}
+
+// isMarkOverdue reports whether no mark has its GetMarkAgeOrigin at slot or later.
+func (t *Table) isMarkOverdue(slot model.Slot) bool {
+	for anchor := slot; anchor > slot-timeconst.SteadyAckPeriod; anchor-- {
+		if entry := t.FindDecided(anchor); entry != nil && entry.Level > 0 {
+			return t.GetMarkAgeOrigin(anchor) < slot
+		}
+	}
+	return true
+}
+
+// HasSteadyOutput reports whether the slots before slot have long had the output kilowatts, and are being marked.
+func (t *Table) HasSteadyOutput(slot model.Slot, kilowatts uint32) bool {
+	// The certificates of steady slots do not wait for the action delay. If one is missing at this age, that of slot still keeps the outputs armed.
+	const maxUnmarkedAge = 4
+	oldest := slot - 2 - t.GetActionDelay()
+	for earlier := slot - 1; earlier >= oldest; earlier-- {
+		entry := t.FindDecided(earlier)
+		if entry == nil || !entry.Record.HasOutput || entry.Record.OutputKilowatts != kilowatts {
+			return false
+		}
+		// A new epoch changes the shares. The first roster of a scheduled one needs the rounds of the slots before it.
+		epoch := entry.Value.Epoch
+		if epoch.Stage == model.StageStarting && epoch.Since > oldest || epoch.Stage == model.StageScheduled && epoch.Since-slot <= 2*(slot-oldest) {
+			return false
+		}
+	}
+	return !t.isMarkOverdue(max(oldest, slot-maxUnmarkedAge))
+}
