@@ -50,10 +50,15 @@ func (s *outputSet) addSet(other *outputSet) {
 }
 
 // describeSite returns the bounds for the site id, whose last output is one of s.
-func (s *outputSet) describeSite(id model.NodeID) model.AbsentSite {
+// tables caches the table of each configuration, whose construction visits every site.
+func (s *outputSet) describeSite(id model.NodeID, tables map[*model.Cluster]shares.Table) model.AbsentSite {
 	site := model.AbsentSite{ID: id, IsKnown: true, MinKilowatts: math.MaxUint32}
 	for cluster, bounds := range s.bounds {
-		table := shares.NewTable(cluster)
+		table, isCached := tables[cluster]
+		if !isCached {
+			table = shares.NewTable(cluster)
+			tables[cluster] = table
+		}
 		for _, output := range bounds {
 			kilowatts := table.GetSiteKilowatts(id, shares.GetEquipmentKilowatts(cluster, output))
 			site.MinKilowatts, site.MaxKilowatts = min(site.MinKilowatts, kilowatts), max(site.MaxKilowatts, kilowatts)
@@ -102,7 +107,7 @@ func (q Query) getSettlingSlots() int { return 2*q.ActionDelay + 2 }
 // records yields the stored slots in descending order, from the query's slot.
 func FindSites(query Query, configuration *backend.Configuration, records iter.Seq[model.SlotRecord]) []model.AbsentSite {
 	var found []model.AbsentSite
-	searches := map[model.NodeID]*siteSearch{}
+	searches, tables := map[model.NodeID]*siteSearch{}, map[*model.Cluster]shares.Table{}
 	for _, id := range query.Sites {
 		searches[id] = &siteSearch{}
 	}
@@ -128,7 +133,7 @@ func FindSites(query Query, configuration *backend.Configuration, records iter.S
 				isAnyIncluded = isAnyIncluded || isIncluded
 				isSettled := search.includedCount >= minSettlingMarks && int(search.lastIncluded-record.Slot)+1 >= query.getSettlingSlots()
 				if isSettled && !search.candidates.isIncomplete {
-					found = append(found, search.candidates.describeSite(id))
+					found = append(found, search.candidates.describeSite(id, tables))
 				}
 				return isSettled || search.candidates.isIncomplete
 			})
