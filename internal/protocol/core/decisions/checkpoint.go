@@ -41,7 +41,7 @@ func (w *Writer) updateCheckpoint(entry *Entry) {
 	if slot <= previous.Slot {
 		return
 	}
-	state := shedding.DecodeState(slot, entry.Value)
+	state := w.States.DecodeState(slot, entry.Value)
 	summary, commandSlot := state.GetSummary(), state.GetLastCommandSlot()
 	needsSync := !last.isWritten || commandSlot > last.commandSlot ||
 		entry.Value.Epoch != previous.Value.Epoch || !hasSameTransitions(entry.Value.Roster, previous.Value.Roster)

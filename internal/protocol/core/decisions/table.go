@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
 const (
@@ -92,6 +93,8 @@ type Table struct {
 	NewestTimely model.Slot
 	// ConflictCount counts the decisions that contradicted a known one.
 	ConflictCount uint64
+	// States decodes the values of recent slots.
+	States shedding.StateCache
 
 	ctx     *step.Context
 	entries [windowSlots]Entry

@@ -86,7 +86,7 @@ func (a *Actuation) isWithheld(entry *decisions.Entry) bool {
 	if entry.Value.Output.Kilowatts != a.output.Kilowatts && !a.decisions.IsMarkRecent(entry, a.ctx.Slot) {
 		return true
 	}
-	state, cluster := shedding.DecodeState(entry.GetSlot(), entry.Value), &a.decisions.FindTopology(entry.Value.Epoch).Cluster
+	state, cluster := a.decisions.States.DecodeState(entry.GetSlot(), entry.Value), &a.decisions.FindTopology(entry.Value.Epoch).Cluster
 	// An output from the disk can be lower than what the equipment has shed.
 	if !a.hasApplied() && state.IsBelowDemand() {
 		return true
@@ -123,7 +123,7 @@ func (a *Actuation) applyNewest(since time.Duration, standing Standing) (hasAppl
 		a.output.ChangedAt = since
 	}
 	a.output.Slot, a.output.Kilowatts, a.output.Epoch, a.value = entry.GetSlot(), entry.Record.OutputKilowatts, entry.Value.Epoch.GetEpoch(), entry.Value
-	state := shedding.DecodeState(entry.GetSlot(), entry.Value)
+	state := a.decisions.States.DecodeState(entry.GetSlot(), entry.Value)
 	a.isBelowDemand = state.IsBelowDemand()
 	a.recordApplied(entry, since)
 	a.ctx.Emit(model.Event{Kind: model.EventApplied, At: a.ctx.ConvertToMonotonic(since), Slot: a.output.Slot, Epoch: a.output.Epoch, Decision: entry.Record.Decision})

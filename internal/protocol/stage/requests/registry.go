@@ -21,6 +21,8 @@ type Anchor struct {
 type Config struct {
 	Cluster *model.Cluster
 	ID      model.NodeID
+	// States can be nil.
+	States *shedding.StateCache
 	// FindAnchor returns a recent decided slot, or the zero value.
 	FindAnchor func(model.Slot) Anchor
 	// IsAfterStart reports whether a slot is known to follow every decision that an earlier process of the site has seen.
@@ -92,7 +94,7 @@ func (r *Registry) ObserveValue(decided Anchor) []shedding.CommandResult {
 		return nil
 	}
 	previousRelease := r.observed.GetReleaseSlot()
-	r.observed, r.observedCluster = shedding.DecodeState(decided.Slot, decided.Value), decided.Cluster
+	r.observed, r.observedCluster = r.config.States.DecodeState(decided.Slot, decided.Value), decided.Cluster
 	if decided.Cluster != nil {
 		r.checkedSlot, r.checkedCluster, r.numberingVersion = decided.Slot, decided.Cluster, r.observed.GetNumberingVersion()
 	}
