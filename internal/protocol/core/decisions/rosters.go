@@ -14,6 +14,7 @@ const cachedRosters = 24
 type rosters struct {
 	// cache holds the lists seen lately, most recently used last.
 	cache []*roster.Roster
+	parts wire.RosterAssembler
 	// newest is the roster of newestSlot, the newest slot whose list is known.
 	newest     *roster.Roster
 	newestSlot model.Slot
@@ -56,6 +57,9 @@ func (w *Writer) RememberRoster(members *roster.Roster) {
 
 // LearnRoster takes a list from a message, and reports whether it is new.
 func (w *Writer) LearnRoster(message *wire.Roster) bool {
+	if message = w.parts.AddMessage(message); message == nil {
+		return false
+	}
 	base := &roster.Roster{Digest: message.Digest}
 	if message.BaseID != roster.UnknownID {
 		base = w.FindRoster(message.BaseID)

@@ -37,6 +37,8 @@ type Bundle struct {
 	classes  [maxBundleLength + 1]budget.Class
 	length   int
 	isClosed bool
+	// isPart is set for a result of SplitBundle, which is never split again.
+	isPart bool
 }
 
 // GetMessages returns the messages in order.
@@ -94,21 +96,30 @@ func (c *Context) CloseBundles() {
 	}
 }
 
-// SplitBundle appends each message of the bundle with index to the outbox, as a datagram of its own. It reports false if there is only one.
-// The governor has admitted one datagram, and can withhold the others.
-func (c *Context) SplitBundle(index int) bool {
-	bundle := c.Outbox[index]
-	if bundle.length == 1 {
+// SplitBundle appends each message of the bundle with index to the outbox, in the datagrams of wire.FitMessage. It reports
+// false if a message fits none. The governor has admitted one datagram, and can withhold the others.
+func (c *Context) SplitBundle(index int) (isComplete bool) {
+	bundle, isFirst := c.Outbox[index], true
+	if bundle.isPart {
 		return false
 	}
+	isComplete = true
 	for rank, message := range bundle.GetMessages() {
-		if rank == 0 || c.Governor.Admit(bundle.classes[rank]) {
-			part := Bundle{To: bundle.To, IsReply: bundle.IsReply || rank > 0, isClosed: true, isCharged: true, chargedSlot: c.Slot}
-			part.appendMessage(bundle.classes[rank], message)
-			c.Outbox = append(c.Outbox, part)
+		// Each part gets its own echo when it is sealed.
+		if _, isEcho := message.(*wire.Echo); isEcho {
+			continue
+		}
+		fitted := wire.FitMessage(c.Slot, message)
+		isComplete = isComplete && len(fitted) > 0
+		for _, content := range fitted {
+			if isFirst || c.Governor.Admit(bundle.classes[rank]) {
+				part := Bundle{To: bundle.To, IsReply: bundle.IsReply || !isFirst, isClosed: true, isCharged: true, isPart: true, chargedSlot: c.Slot}
+				part.appendMessage(bundle.classes[rank], content)
+				c.Outbox, isFirst = append(c.Outbox, part), false
+			}
 		}
 	}
-	return true
+	return isComplete
 }
 
 func (c *Context) enqueue(bundle Bundle, class budget.Class, message wire.Message) bool {

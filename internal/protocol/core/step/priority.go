@@ -75,7 +75,7 @@ func supersedes(newer, older wire.Message) bool {
 		return isSameKind && last.Slot == next.Slot && (next.IsPoll == last.IsPoll)
 	case *wire.Roster:
 		last, isSameKind := older.(*wire.Roster)
-		return isSameKind && last.ID == next.ID && last.BaseID == next.BaseID
+		return isSameKind && last.ID == next.ID && last.BaseID == next.BaseID && last.Part == next.Part
 	case *wire.Draft:
 		last, isSameKind := older.(*wire.Draft)
 		return isSameKind && last.ID == next.ID

@@ -30,6 +30,8 @@ const (
 	ProblemRetention = time.Minute
 	// maxCurrentAge is how long an observed problem explains the absence of a peer, which can have stopped since.
 	maxCurrentAge = 5 * time.Second
+	// maxAbsenceEvents bounds the events for controllers that become absent together. The log takes fewer, and the status lists all.
+	maxAbsenceEvents = 64
 )
 
 const timerReport step.TimerKind = 0
@@ -119,10 +121,11 @@ func (p *Peers) HandleTimer(step.Timer) {
 		return
 	}
 	absent := newest.Unlisted.Intersect(earlier.Unlisted)
-	for _, id := range absent.Subtract(p.absent) {
-		if !isAbsencePlanned(newest, id) && !isAbsencePlanned(earlier, id) {
-			p.emitProblem(id, problemAbsent)
-		}
+	unplanned := slices.DeleteFunc(absent.Subtract(p.absent), func(id model.NodeID) bool {
+		return isAbsencePlanned(newest, id) || isAbsencePlanned(earlier, id)
+	})
+	for _, id := range unplanned[:min(len(unplanned), maxAbsenceEvents)] {
+		p.emitProblem(id, problemAbsent)
 	}
 	for _, entry := range newest.Conditions {
 		if p.conditions.Find(entry.ID) == (roster.Condition{}) && !isAbsencePlanned(newest, entry.ID) {
@@ -181,8 +184,8 @@ func (p *Peers) listAgreed() (problems []model.PeerProblem) {
 	// A peer that only sometimes acknowledges in time is listed in some slots.
 	for slot := newestSlot - timeconst.ReactionSlots; slot < newestSlot; slot++ {
 		if earlier := p.decisions.GetDecidedRoster(slot); earlier != nil && earlier != newest {
-			for _, id := range earlier.Unlisted {
-				if newest.Lists(id) && !isAbsencePlanned(earlier, id) {
+			for _, id := range earlier.Unlisted.Subtract(newest.Unlisted) {
+				if !isAbsencePlanned(earlier, id) {
 					problems = append(problems, model.PeerProblem{ID: id, Reason: problemAbsent})
 				}
 			}

@@ -124,20 +124,23 @@ type Roster struct {
 	Digest     uint32
 	// Conversion, unless 0, is the short hash of a later configuration to which the base is converted first.
 	Conversion uint32
+	// Part, unless it is zero, is the range of controllers whose toggles and changes the message holds. See FitMessage.
+	Part IDRange
 	roster.Delta
 }
 
 func (m *Roster) code(c *coder) {
 	hasBase, hasTiming := m.BaseID != roster.UnknownID, hasRosterTiming(m.ID) || m.BaseID != roster.UnknownID && hasRosterTiming(m.BaseID)
 	hasToggles, hasChanges, hasNetwork := len(m.UnlistedToggles) > 0, len(m.Changes) > 0, m.Network != roster.Slowdown{}
-	hasConversion := m.Conversion != 0
-	c.codeFlags(&hasBase, &hasTiming, &hasToggles, &hasChanges, &hasNetwork, &hasConversion)
+	hasConversion, isPart := m.Conversion != 0, m.Part != IDRange{}
+	c.codeFlags(&hasBase, &hasTiming, &hasToggles, &hasChanges, &hasNetwork, &hasConversion, &isPart)
 	c.codeRosterID(&m.ID, hasTiming)
 	if hasBase {
 		c.codeRosterID(&m.BaseID, hasTiming)
 	}
 	codeOptional(!hasBase || hasConversion, &m.Digest, c.codeUint32)
 	codeOptional(hasConversion, &m.Conversion, c.codeUint32)
+	codeOptional(isPart, &m.Part, c.codeIDRange)
 	codeOptional(hasToggles, &m.UnlistedToggles, c.codeMembers)
 	codeOptional(hasChanges, &m.Changes, c.codeEntries)
 	codeOptional(hasNetwork, &m.Network, c.codeSlowdown)
