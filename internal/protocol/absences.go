@@ -76,7 +76,7 @@ func (e *Engine) explainAbsence() string {
 func (e *Engine) handleHeadOffer(from model.NodeID, offer *wire.Offer) {
 	slot := offer.Slot
 	if offer.Round == 1 && !absence.IsListedIn(e.decisions.Table, from, slot-e.decisions.GetActionDelay()-1, slot-1) &&
-		from != e.schedule.GetHead(e.schedule.GetLayout(slot-1).GetCollectorSlot(slot), offer.Group) {
+		from != e.schedule.GetCollector(slot, e.schedule.GetLayout(slot-1), offer.Group) {
 		offer = new(*offer)
 		offer.Group = wire.MaxIndex
 	}

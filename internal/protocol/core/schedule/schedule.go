@@ -182,13 +182,24 @@ func (s *Schedule) GetRoles(slot model.Slot) *overlay.Roles {
 
 // GetHead returns the head of a group in slot.
 func (s *Schedule) GetHead(slot model.Slot, group int) model.NodeID {
+	heads := s.getRoutingRoles(slot).Heads
+	return heads[group%len(heads)]
+}
+
+// GetCollector returns the collector of group for the offers of slot, which follow layout.
+func (s *Schedule) GetCollector(slot model.Slot, layout *overlay.Layout, group int) model.NodeID {
+	collectors := s.getRoutingRoles(layout.GetCollectorSlot(slot)).Collectors
+	return collectors[group%len(collectors)]
+}
+
+// getRoutingRoles is GetRoles for a sender that must address the heads or the collectors of slot.
+func (s *Schedule) getRoutingRoles(slot model.Slot) *overlay.Roles {
 	members := s.getRoundRoster(slot)
 	// A controller that has just returned knows only the slot's own roster, which is nearly the previous one.
 	if own := s.Decisions.GetDecidedRoster(slot); own != nil && (members == s.Topology.Initial || s.FindRoundSource(slot) == nil) {
 		members = own
 	}
-	heads := s.Topology.GetRoles(slot, members).Heads
-	return heads[group%len(heads)]
+	return s.Topology.GetRoles(slot, members)
 }
 
 // GetLayout returns the layout under the slot's own roster, or the best substitute while that is unknown.

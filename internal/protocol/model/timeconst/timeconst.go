@@ -24,15 +24,18 @@ const (
 	QueuedDatagrams = 4
 	// MaxHostDelay bounds the scheduling delay that a head presumes: 15 ms at a leaf and at its relay, as measured with 100 controllers per host.
 	MaxHostDelay = 30 * time.Millisecond
-	// HostDelayPerSender is how long a head waits after an offer, for each sender so far. The 50 senders of a full group give 6 ms, a shared host's usual delay.
-	HostDelayPerSender = 120 * time.Microsecond
+	// HostDelayPerSender is how long a head waits after an offer, for each sender so far.
+	// MaxDelayedSenders bounds that at 6 ms, a shared host's usual delay.
+	HostDelayPerSender, MaxDelayedSenders = 120 * time.Microsecond, 50
 )
 
 // Time that a slot may spend to save datagrams or timers. The reference link decides about 50 ms before the deadline.
 const (
 	// DecisionGoal is the latency below which a slot that changes the output spends no datagrams to be faster.
 	// The rest of model.DecisionDeadline is reserved for a slot in which every site offers, and for slow hosts.
-	DecisionGoal = 80 * time.Millisecond
+	DecisionGoal = 85 * time.Millisecond
+	// DatagramPrice is the latency that a layout must save to justify one more datagram per controller and slot.
+	DatagramPrice = 5 * time.Millisecond
 	// MeteredPenalty is the delay that a metered link counts as having in addition when roles are assigned.
 	// An unmetered link that is slower by more would make every slot miss model.DecisionDeadline.
 	MeteredPenalty = 40 * time.Millisecond

@@ -20,7 +20,7 @@ type balancer struct {
 // that room, the heads thus alternate, instead of being the same few least loaded controllers in every slot.
 // If every slot gathers, the coordinators have as much load, so the previous heads would only overload that role.
 func (t *Topology) newBalancer(source *Layout, slot model.Slot) *balancer {
-	b, ringStart := &balancer{}, getRingStart(uint64(slot), t.stride, len(source.ring))
+	b, ringStart := &balancer{}, t.getTurnStart(slot, source.Tree)
 	var unassignedBudgets []int
 	for offset := range source.ring {
 		index := (ringStart + offset) % len(source.ring)

@@ -14,25 +14,49 @@ const (
 
 // CollectionTiming is the part of a slot's schedule that precedes the first proposal.
 type CollectionTiming struct {
-	// Collect is the offset by which round 1's coordinators have an offer from each running head.
+	// Collect is the offset by which round 1's coordinators have an offer from each running collector.
 	// CollectLimit is the offset by which they have its final offer, if every site offers.
 	Collect, CollectLimit time.Duration
-	// OfferTimeout is how much later than another head's offer that of a running head can arrive.
+	// IdleCollect is the offset by which they have all final offers if no offer queues at a collector, and no host is late.
+	IdleCollect time.Duration
+	// CollectorWait is how long a collector allows for clock offsets. Among many collectors that is less than
+	// timeconst.SkewAllowance, because a raise still reaches the coordinators while they receive the other offers.
+	CollectorWait time.Duration
+	// CrashTimeout replaces OfferTimeout if so few collectors are silent that they have probably crashed.
+	CrashTimeout time.Duration
+	// OfferTimeout is how much later than another collector's offer that of a running collector can arrive.
 	OfferTimeout time.Duration
 	// MaxOfferBytes is the UDP payload of an offer with confirmation_count requests.
 	MaxOfferBytes int
 }
 
+// getLastOfferHop returns the typical time from the offers of collectorCount collectors until a majority of the coordinators has them.
+// A collector addresses the coordinators one after another, and they receive from all collectors at once.
+func (b *builder) getLastOfferHop(collectorCount int) time.Duration {
+	return b.core.GetLatency(b.core) + b.core.getBurst(b.PreparedSetSize/2+collectorCount) - b.core.Jitter/2
+}
+
+// getCollectorWait returns CollectionTiming.CollectorWait.
+func (b *builder) getCollectorWait(collectorCount int) time.Duration {
+	return max(0, timeconst.SkewAllowance-b.core.getBurst(max(0, collectorCount-maxBaseHeadCount)))
+}
+
 // deriveCollection sets the offers' deadlines, Collect and Announce.
 func (b *builder) deriveCollection() {
 	timing := &b.Timing
-	// A head addresses the coordinators one after another, and they receive from all heads at once.
-	lastHop := b.core.GetLatency(b.core) + b.core.getBurst(b.PreparedSetSize/2+len(b.Heads)) - b.core.Jitter/2
+	b.placeCollectors()
+	timing.CollectorWait = b.getCollectorWait(len(b.Collectors))
+	lastHop := b.getLastOfferHop(len(b.Collectors))
 	typicalCollect := b.deriveOfferDeadlines(timing.Hop) + lastHop
-	if spare := timeconst.MaxLeadFreeCollect - typicalCollect; spare > 0 {
+	// Rather than move the cut-off of a slow leaf, the collection waits about one more hop, if the other sites stay on time.
+	slack := model.DecisionDeadline - typicalCollect - timing.VoteTime - timing.Spread
+	if spare := max(timeconst.MaxLeadFreeCollect-typicalCollect, min(slack, timing.Hop+timeconst.SkewAllowance)); spare > 0 {
 		typicalCollect = b.deriveOfferDeadlines(timing.Hop+spare) + lastHop
 	}
 	timing.Collect = max(typicalCollect+timeconst.SkewAllowance+b.core.Jitter/2, timing.RoundTrip)
+	for group := range b.Collectors {
+		timing.IdleCollect = max(timing.IdleCollect, b.Collectors[group].OfferDeadline+timing.CollectorWait+lastHop)
+	}
 	timing.Announce = typicalCollect + timing.VoteTime
 }
 
@@ -40,92 +64,94 @@ func (b *builder) deriveCollection() {
 func (b *builder) deriveCollectionLimits() {
 	timing := &b.Timing
 	timing.MaxOfferBytes = model.TypicalPayloadBytes + offerEntryBytes*b.Cluster.GetConfirmationCount()
-	// The two heads' clocks, deadlines and egress queues differ.
+	// The two collectors' clocks, deadlines and egress queues differ.
 	timing.OfferTimeout = max(2*timeconst.SkewAllowance, timing.Hop/2+b.core.getBurst(timeconst.QueuedDatagrams-1)) + b.core.queueDelay + timing.getQueueAllowance()
-	lastBurst := time.Duration(b.PreparedSetSize/2+len(b.Heads)) * b.core.GetSerializationTime(timing.MaxOfferBytes)
+	timing.CrashTimeout = timing.CollectorWait + b.core.queueDelay + timing.getQueueAllowance()
+	lastBurst := time.Duration(b.PreparedSetSize/2+len(b.Collectors)) * b.core.GetSerializationTime(timing.MaxOfferBytes)
 	timing.CollectLimit = max(b.deriveOfferLimits()+timeconst.SkewAllowance+lastBurst, timing.Collect) + timing.Hop
 }
 
-// extendCollection raises CollectLimit to the latest offset from which round 1 can end in its window. Other traffic can share a head's ingress.
+// extendCollection raises CollectLimit to the latest offset from which round 1 can end in its window. Other traffic can share a collector's ingress.
 func (b *builder) extendCollection(limit time.Duration) {
-	for _, head := range b.Heads {
-		b.Positions[head].OfferLimit += limit - b.Timing.CollectLimit
+	for group := range b.Collectors {
+		b.Collectors[group].OfferLimit += limit - b.Timing.CollectLimit
 	}
 	b.Timing.CollectLimit = limit
 }
 
-// deriveOfferDeadlines gives a leaf whose hop exceeds hopLimit a lead. It returns when the heads typically offer.
+// deriveOfferDeadlines gives a leaf whose hop exceeds hopLimit a lead. It returns when the collectors typically offer.
 func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Duration) {
 	for index := len(b.Positions) - 1; index >= 0; index-- {
 		position, path := &b.Positions[index], b.getPathAt(index)
-		position.OfferDeadline, position.Lead = 0, 0
-		if position.IsSlow && position.Hop > hopLimit {
+		if position.Lead = 0; position.IsSlow && position.Hop > hopLimit {
 			// The offer can queue behind the leaf's acknowledgement and its copies.
 			position.Lead = min(position.Hop-b.Timing.Hop+path.getBurst(1+maxCopies), timeconst.MaxCutOffLead)
 		}
-		for _, childIndex := range position.Children {
-			child, childPath := &b.Positions[childIndex], b.getPathAt(childIndex)
-			// A head allows for queues as long as its own, and a child can have a longer one.
-			queueExcess := max(0, childPath.getBurst(len(child.Children))-path.getBurst(len(position.Children)))
-			position.OfferDeadline = max(position.OfferDeadline, child.OfferDeadline+queueExcess-child.Lead+path.GetLatency(childPath))
+		position.OfferDeadline = b.getOfferDeadline(b.listOfferSources(position), path)
+	}
+	for group := range b.Collectors {
+		collector := &b.Collectors[group]
+		collector.OfferDeadline = b.getOfferDeadline(collector.Children, b.core)
+		// Most relays have an offer in a typical slot, and a tenth of the sites.
+		queueTime := b.core.getBurst(len(collector.Children))
+		if b.directCollectorCount > 0 {
+			queueTime /= 10
 		}
-		if position.IsHead() {
-			queueTime := path.getBurst(len(position.Children))
-			latest = max(latest, position.OfferDeadline+max(timeconst.SkewAllowance+queueTime/5, queueTime*2/3))
-		}
+		latest = max(latest, collector.OfferDeadline+max(b.Timing.CollectorWait+queueTime/5, queueTime*2/3))
 	}
 	return latest
 }
 
-// deriveOfferLimits sets each Position.OfferLimit, and returns the latest. The ingress of a position
-// receives an offer from each leaf, two from each relay, and backup offers from other groups.
-func (b *builder) deriveOfferLimits() (latest time.Duration) {
-	backupCounts := make([]int, len(b.Positions))
-	for index := range b.Positions {
-		if !b.Positions[index].IsHead() {
-			backupCounts[b.GetBackupParent(index)]++
-		}
+// getOfferDeadline returns Position.OfferDeadline for a receiver with path, to which the positions sources offer.
+func (b *builder) getOfferDeadline(sources []int, path Path) (deadline time.Duration) {
+	for _, index := range sources {
+		source, sourcePath := &b.Positions[index], b.getPathAt(index)
+		// A collector allows for queues as long as its own, and a relay can have a longer one.
+		queueExcess := max(0, sourcePath.getBurst(len(b.listOfferSources(source)))-path.getBurst(len(sources)))
+		deadline = max(deadline, source.OfferDeadline+queueExcess-source.Lead+path.GetLatency(sourcePath))
 	}
-	for index := len(b.Positions) - 1; index >= 0; index-- {
-		position, path := &b.Positions[index], b.getPathAt(index)
-		if position.IsLeaf() {
+	return deadline
+}
+
+// deriveOfferLimits sets each Position.OfferLimit, and returns the latest.
+func (b *builder) deriveOfferLimits() (latest time.Duration) {
+	relayBackupCounts, collectorBackupCounts := make([]int, len(b.Positions)), make([]int, len(b.Collectors))
+	for index := range b.Positions {
+		if b.Positions[index].IsHead() {
 			continue
 		}
-		offerTime := path.GetSerializationTime(b.Timing.MaxOfferBytes)
-		queueEnd := position.OfferDeadline + timeconst.SkewAllowance + path.getBurst(timeconst.QueuedDatagrams+len(position.Children)+backupCounts[index])
-		var finalArrivals []time.Duration
-		for _, childIndex := range position.Children {
-			if child := &b.Positions[childIndex]; !child.IsLeaf() {
-				finalArrivals = append(finalArrivals, child.OfferLimit+child.Hop+offerTime)
-			}
+		if _, backup := b.GetOfferReceivers(index); backup.IsCollector {
+			collectorBackupCounts[backup.Index]++
+		} else {
+			relayBackupCounts[backup.Index]++
 		}
-		position.OfferLimit = getQueueEnd(append(finalArrivals, queueEnd), offerTime)
-		latest = max(latest, position.OfferLimit)
+	}
+	for index := len(b.Positions) - 1; index >= 0 && b.directCollectorCount == 0; index-- {
+		if position := &b.Positions[index]; !position.IsLeaf() {
+			position.OfferLimit = b.getOfferLimit(position, b.getPathAt(index), relayBackupCounts[index])
+		}
+	}
+	for group := range b.Collectors {
+		collector := &b.Collectors[group]
+		collector.OfferLimit = b.getOfferLimit(collector, b.core, collectorBackupCounts[group])
+		latest = max(latest, collector.OfferLimit)
 	}
 	return latest
+}
+
+// getOfferLimit returns the OfferLimit of position. Its ingress receives an offer
+// from each leaf, two from each relay, and backupCount offers from other groups.
+func (b *builder) getOfferLimit(position *Position, path Path, backupCount int) time.Duration {
+	offerTime := path.GetSerializationTime(b.Timing.MaxOfferBytes)
+	queueTime := path.getBurst(timeconst.QueuedDatagrams + len(position.Children) + backupCount)
+	arrivals := []time.Duration{position.OfferDeadline + timeconst.SkewAllowance + queueTime}
+	for _, index := range position.Children {
+		if child := &b.Positions[index]; b.MergesOffers(child) {
+			arrivals = append(arrivals, child.OfferLimit+child.Hop+offerTime)
+		}
+	}
+	return getQueueEnd(arrivals, offerTime)
 }
 
 // GetDraftEnd returns the offset until which drafts arrive. No coordinator proposes before it.
 func (t *Timing) GetDraftEnd() time.Duration { return t.Collect * 2 / 3 }
-
-// GetCollectorSlot returns the slot whose heads collect the offers of slot: the newest that is due, because until then
-// its own traffic occupies their links. In a small cluster all links are busy, and the roles' loads assume the previous slot.
-func (l *Layout) GetCollectorSlot(slot model.Slot) model.Slot {
-	strideSlots := l.Roster.GetName().Stride.CountSlots()
-	if l.isRingIdle {
-		return slot - max(l.Timing.ActionDelay, strideSlots)
-	}
-	return slot - strideSlots
-}
-
-// GetBackupParent returns a position in another group, so that a second copy of an offer shares no relay with the first.
-func (t *Tree) GetBackupParent(index int) int {
-	other := (index + len(t.Positions)/2) % len(t.Positions)
-	if group := t.Positions[index].Group; t.Positions[other].Group == group {
-		other = t.Heads[(group+1)%len(t.Heads)]
-	}
-	if t.Positions[other].IsLeaf() {
-		return t.Positions[other].Parent
-	}
-	return other
-}

@@ -21,6 +21,9 @@ func (p Path) IsNarrow() bool {
 	return model.GetCapacity(membership.NarrowCapacity, p.SerializationDelay) < membership.NarrowCapacity
 }
 
+// getDecisionLimit returns to how many receivers a position with this path can send a decision, copies included.
+func (p Path) getDecisionLimit() int { return p.Budget / 2 }
+
 // deriveArrivals sets each position's Hop and Arrival from the send orders, and Timing.Spread.
 func (b *builder) deriveArrivals() {
 	b.Timing.Spread = 0
@@ -58,6 +61,11 @@ const (
 	UrgencyChanged
 )
 
+// isLossFrequent reports whether links like path lose a decision in too many slots for the 99.9th percentile to ignore.
+func (b *builder) isLossFrequent(path Path) bool {
+	return path.LossPercent/100*float64(len(b.paths)) > maxRepairFailure
+}
+
 // planCopies returns how many copies of the decision the position at index gets from other groups, and from which urgency on.
 // Every slot has the copies that model.DecisionDeadline needs, except on a metered link. A slot that changes the output
 // also has those that timeconst.DecisionGoal needs, if over 0.1% of the slots need a repair, and they arrive before it.
@@ -74,8 +82,7 @@ func (b *builder) planCopies(index int) (count int, urgency Urgency) {
 	}
 	repairEnd := timing.getRepairEnd(position)
 	savesDeadline := repairEnd > model.DecisionDeadline && (position.IsSlow || timing.Announce+position.Arrival <= model.DecisionDeadline)
-	isLossFrequent := path.LossPercent/100*float64(len(b.Positions)) > maxRepairFailure
-	savesTime := repairEnd > timeconst.DecisionGoal && isLossFrequent && !position.IsSlow && !b.core.HasTightBudget() &&
+	savesTime := repairEnd > timeconst.DecisionGoal && b.isLossFrequent(path) && !position.IsSlow && !b.core.HasTightBudget() &&
 		b.core.getBurst(timing.serializations) <= timing.RoundTrip
 	// The whole subtree of a relay pulls after one loss. One of those attempts may fail, so it needs time for a second.
 	isCriticalRelay := !position.IsLeaf() && (position.IsLossy || repairEnd+2*position.Hop > model.DecisionDeadline)
@@ -108,13 +115,13 @@ func (b *builder) hasRoomForAckCopies(parent int) bool {
 // copyRequest is one copy that a position needs. groups has a bit for each group from which the position already gets the decision.
 type copyRequest struct {
 	receiver int
-	groups   *uint
+	groups   *uint64
 }
 
-// addCopies serves the slow leaves before all others, from the level of their parents. The other copies
-// follow the sender's children, and early leaves send them too: first one for each relay, then the leaves' first, then all second ones.
+// addCopies serves the slow leaves from the level of their parents, and first unless the others would then be late.
+// The other copies follow the sender's children, and early leaves send them too: first one for each relay, then the leaves' first, then all second ones.
 func (b *builder) addCopies() {
-	depths, groups, senders := make([]int, len(b.Positions)), make([]uint, len(b.Positions)), make([]int, 0, len(b.Positions))
+	depths, groups, senders := make([]int, len(b.Positions)), make([]uint64, len(b.Positions)), make([]int, 0, len(b.Positions))
 	var requests [1 + maxCopies][]copyRequest
 	relaysByDepth, slowRequestsByDepth := map[int][]int{}, map[int][]copyRequest{}
 	for index := range b.Positions {
@@ -153,10 +160,26 @@ func (b *builder) addCopies() {
 			}
 		}
 	}
-	for depth := range len(relaysByDepth) {
-		b.assignCopies(slowRequestsByDepth[depth], relaysByDepth[depth], true)
+	slack := model.DecisionDeadline - b.Timing.Announce - b.Timing.Spread
+	areSlowFirst := slack < 0 || slack > b.Timing.Hop
+	if !areSlowFirst {
+		b.assignCopies(slices.Concat(requests[:]...), senders, false)
 	}
-	b.assignCopies(slices.Concat(requests[:]...), senders, false)
+	for depth := range len(relaysByDepth) {
+		b.assignCopies(slowRequestsByDepth[depth], relaysByDepth[depth], areSlowFirst)
+	}
+	if areSlowFirst {
+		b.assignCopies(slices.Concat(requests[:]...), senders, false)
+	}
+}
+
+// countCopysets returns into how many disjoint sets the groups are divided. Copies stay within a set. Without relays, a site misses
+// the decision if its three heads have failed, and few distinct triples make that improbable for the whole slot (copyset replication).
+func (b *builder) countCopysets() int {
+	if len(b.relays) > 0 {
+		return 1
+	}
+	return len(b.Heads) / (1 + maxCopies)
 }
 
 // assignCopies gives each request to the sender whose copy arrives first, within half of its budget. It goes before or after the sender's present receivers.
@@ -165,7 +188,9 @@ func (b *builder) assignCopies(requests []copyRequest, senders []int, goesFirst 
 		return
 	}
 	queues, ranks := make([]senderQueue, len(b.Heads)), make([]int, len(b.Positions))
-	isFull := func(index int) bool { return len(b.Positions[index].Receivers) >= b.getPathAt(index).Budget/2 }
+	isFull := func(index int) bool {
+		return len(b.Positions[index].Receivers) >= b.getPathAt(index).getDecisionLimit()
+	}
 	for _, index := range senders {
 		position, path := &b.Positions[index], b.getPathAt(index)
 		if !goesFirst {
@@ -175,10 +200,11 @@ func (b *builder) assignCopies(requests []copyRequest, senders []int, goesFirst 
 			queues[position.Group].addSender(position.Arrival+path.getBurst(ranks[index])+path.GetLatency(b.core), index)
 		}
 	}
+	copysetCount := b.countCopysets()
 	for _, request := range requests {
 		best := -1
-		for group, queue := range queues {
-			if *request.groups>>group&1 == 0 && len(queue) > 0 && (best < 0 || queue[0] < queues[best][0]) {
+		for group := b.Positions[request.receiver].Group % copysetCount; group < len(queues); group += copysetCount {
+			if queue := queues[group]; *request.groups>>group&1 == 0 && len(queue) > 0 && (best < 0 || queue[0] < queues[best][0]) {
 				best = group
 			}
 		}

@@ -113,8 +113,8 @@ func (t *Tree) getGroupLoad(group int) int {
 
 // listRoleLoads returns the load of each coordinator of round 1, each head and each certifier, in that order.
 func (t *Topology) listRoleLoads(source *Layout) []int {
-	// A coordinator gets two offers from each head, and a draft from each certifier.
-	coordinatorLoad := 2*len(source.Heads) + CertifierCount
+	// A coordinator gets two offers from each collector, and a draft from each certifier.
+	coordinatorLoad := 2*len(source.Collectors) + CertifierCount
 	if source.Timing.AlwaysGathers {
 		coordinatorLoad += len(t.Committee)
 	}
@@ -126,11 +126,14 @@ func (t *Topology) listRoleLoads(source *Layout) []int {
 	return append(loads, slices.Repeat([]int{len(source.Heads)}, CertifierCount)...)
 }
 
-// getPreviousHeadLoad returns the load of the previous slot's head of group, which collects this slot's offers.
+// getPreviousHeadLoad returns the load of the previous slot's head or collector of group, with this slot's offers.
 func (t *Topology) getPreviousHeadLoad(source *Layout, group int) int {
-	load := childOfferLoad * len(source.Positions[source.Heads[group]].Children)
+	load := 0
+	if group < len(source.Collectors) {
+		load = childOfferLoad * len(source.Collectors[group].Children)
+	}
 	// On slow links, the datagrams of its own slot arrive in this slot too.
-	if source.Timing.Announce+source.Timing.RoundTrip > model.SlotDuration {
+	if group < len(source.Heads) && source.Timing.Announce+source.Timing.RoundTrip > model.SlotDuration {
 		load += source.getGroupLoad(group)
 	}
 	return load
@@ -148,7 +151,7 @@ func (r *Roles) GetSpareBudget(id model.NodeID, previous *Roles) int {
 			spare -= loads[rank]
 		}
 	}
-	if group := slices.Index(previous.Heads, id); group >= 0 && group < len(r.Source.Heads) {
+	if group := max(slices.Index(previous.Heads, id), slices.Index(previous.Collectors, id)); group >= 0 {
 		spare -= r.topology.getPreviousHeadLoad(r.Source, group)
 	}
 	return spare

@@ -128,11 +128,22 @@ func TestCopiesAndBackupOffersTakeAnotherGroup(t *testing.T) {
 					t.Errorf("index=%d sends a copy to index=%d of its own group", index, receiver)
 				}
 			}
-			if backup := &layout.Positions[layout.GetBackupParent(index)]; backup.Group == position.Group || backup.IsLeaf() {
-				t.Errorf("index=%d has the backup parent %+v, expected a relay or a head of another group", index, *backup)
+			if position.IsHead() {
+				continue
+			}
+			primary, backup := layout.GetOfferReceivers(index)
+			if getGroup(layout, primary) == getGroup(layout, backup) || !backup.IsCollector && layout.Positions[backup.Index].IsLeaf() {
+				t.Errorf("index=%d offers to %+v and %+v, expected relays or collectors of two groups", index, primary, backup)
 			}
 		}
 	})
+}
+
+func getGroup(layout *overlay.Layout, receiver overlay.OfferReceiver) int {
+	if receiver.IsCollector {
+		return receiver.Index
+	}
+	return layout.Positions[receiver.Index].Group
 }
 
 func TestRolesGoToDistinctListedControllers(t *testing.T) {

@@ -2,20 +2,16 @@ package overlay
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 const (
-	maxHeadCount = 8
-	maxFanOut    = 48
 	// minCoreCount is how many of the best links set the standard for the rotating roles.
 	minCoreCount = 24
 	// minIdleRingSize is the smallest ring that does without acceptors and relays.
@@ -59,6 +55,11 @@ func (t *Topology) listNonAcceptors() (ids []model.NodeID) {
 			ids = append(ids, model.NodeID(id))
 		}
 	}
+	return t.scatterIDs(ids)
+}
+
+// scatterIDs reorders ids in place, with neighbors in different zones.
+func (t *Topology) scatterIDs(ids []model.NodeID) []model.NodeID {
 	// Sites whose ids follow a pattern often share a supplier or a power source, so neighbors must not have evenly spaced ids.
 	slices.SortFunc(ids, func(first, second model.NodeID) int { return cmp.Compare(hashID(first), hashID(second)) })
 	return membership.InterleaveZones(ids, t.Cluster.Zones)
@@ -106,7 +107,10 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 	}
 	capable = b.removeSmallBudgets(capable, minRootBudget, b.PreparedSetSize)
 	standard := capable[min(len(capable), max(min(minCoreCount, len(order)/4), b.getRemainingFaults()+b.PreparedSetSize))-1]
-	maxCost := b.getCost(standard) + (b.getCost(standard)-b.paths[standard].getMeteredPenalty())/4
+	maxCost := b.getCost(standard)
+	if !b.hasExclusiveCore {
+		maxCost += (maxCost - b.paths[standard].getMeteredPenalty()) / 4
+	}
 	capable = slices.DeleteFunc(capable, func(id model.NodeID) bool { return b.paths[id].getCost() > maxCost })
 	capable = b.removeSmallBudgets(capable, ampleBudget, b.getRemainingFaults()+b.PreparedSetSize)
 	b.core = b.paths[capable[0]]
@@ -131,95 +135,6 @@ func (b *builder) reserveCore(order, capable []model.NodeID) []model.NodeID {
 	return append(others, capable...)
 }
 
-// sender is a position while the tree grows.
-type sender struct {
-	id       model.NodeID
-	children []*sender
-	// gap is the time between its sends.
-	gap                time.Duration
-	fanOutLimit, depth int
-}
-
-// forest is a candidate for the tree.
-type forest struct {
-	heads []*sender
-	// depth is the most hops below a head. duration is the time of one collection and one broadcast.
-	depth    int
-	duration time.Duration
-}
-
-// growForest builds the fastest broadcast forest in the postal model (Bar-Noy and Kipnis), within the budgets and maxDepth: each
-// controller in order goes to the informed position whose next send arrives first. If they do not fit, the duration is model.Never.
-func (b *builder) growForest(order []model.NodeID, maxDepth int) (grown forest) {
-	queue := make(senderQueue, 0, len(order)+maxHeadCount)
-	senders := make([]sender, 0, len(order)+maxHeadCount)
-	addSender := func(id model.NodeID, path Path, arrival time.Duration, depth, fanOutLimit int) *sender {
-		latency := max(path.GetLatency(b.core)-path.Jitter/2, timeconst.MinHop/3)
-		senders = append(senders, sender{id: id, gap: path.SerializationDelay, fanOutLimit: min(fanOutLimit, maxFanOut), depth: depth})
-		if grown.depth, grown.duration = max(grown.depth, depth), max(grown.duration, arrival); depth < maxDepth {
-			penalty := timeconst.RelayPenalty + max(0, path.getMeteredPenalty()-b.core.getMeteredPenalty())
-			queue.addSender(arrival+latency+penalty, len(senders)-1)
-		}
-		return &senders[len(senders)-1]
-	}
-	acceptorBudget := math.MaxInt
-	for _, id := range b.Committee {
-		acceptorBudget = min(acceptorBudget, b.paths[id].Budget)
-	}
-	// An acceptor votes to the heads one after another.
-	for group := range max(consensus.CoordinatorsPerRound, min(int(math.Round(math.Sqrt(float64(len(order)))/4)), maxHeadCount, acceptorBudget/4)) {
-		grown.heads = append(grown.heads, addSender(0, b.core, b.core.getBurst(group), 0, b.getHeadFanOutLimit()))
-	}
-	for _, id := range order {
-		if len(queue) == 0 {
-			return forest{duration: model.Never}
-		}
-		parent, arrival := &senders[queue[0].getIndex()], queue[0].getDuration()
-		if len(parent.children) == 0 {
-			arrival -= timeconst.RelayPenalty
-		}
-		queue.advanceFirst(arrival+parent.gap, len(parent.children)+1 >= parent.fanOutLimit)
-		parent.children = append(parent.children, addSender(id, b.paths[id], arrival, parent.depth+1, b.getRelayFanOutLimit(id)))
-	}
-	grown.duration += time.Duration(grown.depth) * b.core.GetLatency(b.core)
-	return grown
-}
-
-// growTree removes levels from the fastest broadcast forest as long as the collection gains more than the broadcast loses.
-func (b *builder) growTree(order []model.NodeID) {
-	best := b.growForest(order, math.MaxInt)
-	for {
-		flatter := b.growForest(order, best.depth-1)
-		if flatter.duration >= best.duration {
-			break
-		}
-		best = flatter
-	}
-	positionCount := len(order) + len(best.heads)
-	b.Positions, b.occupants = make([]Position, 0, positionCount), make([]model.NodeID, 0, positionCount)
-	for group, head := range best.heads {
-		b.Heads = append(b.Heads, b.appendPosition(head, NoParent, group))
-	}
-	positions := b.indexPositions(b.occupants)
-	for _, id := range order {
-		if index := int(positions[id]); !b.Positions[index].IsLeaf() {
-			b.relays = append(b.relays, index)
-		}
-	}
-}
-
-// appendPosition numbers the subtree of source, and returns its index.
-func (b *builder) appendPosition(source *sender, parent, group int) int {
-	index := len(b.Positions)
-	b.Positions, b.occupants = append(b.Positions, Position{Parent: parent, Group: group}), append(b.occupants, source.id)
-	children := make([]int, len(source.children))
-	for rank, child := range source.children {
-		children[rank] = b.appendPosition(child, index, group)
-	}
-	b.Positions[index].Children, b.Positions[index].End = children, len(b.Positions)
-	return index
-}
-
 // chooseRing gives the rotating roles to controllers without another role, as far as there are enough.
 func (b *builder) chooseRing(order, capable []model.NodeID) {
 	positions, isTaken := b.indexPositions(b.occupants), make([]bool, len(b.paths))
@@ -236,6 +151,10 @@ func (b *builder) chooseRing(order, capable []model.NodeID) {
 	minSize := b.Cluster.MaxFaults + minCoreCount/2
 	if len(b.ring) < max(minIdleRingSize, minSize) {
 		take(&b.ring, capable, isLeaf)
+	}
+	// Many heads span a large part of a short ring, so acceptors that vote in sequence, and can fail together, must not be adjacent.
+	if b.hasSmallCore && len(b.Heads) > maxBaseHeadCount {
+		b.scatterIDs(b.ring)
 	}
 	b.idleSpareCount, b.isRingIdle = len(b.ring), len(b.ring) >= max(minIdleRingSize, minSize)
 	b.spares = slices.Concat(b.ring, slices.DeleteFunc(slices.Clone(order), func(id model.NodeID) bool { return isTaken[id] || !isLeaf(id) }))

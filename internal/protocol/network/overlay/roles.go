@@ -23,6 +23,8 @@ type Roles struct {
 	// Coordinators are those of the prepared ballot.
 	Coordinators []model.NodeID
 	Heads        []model.NodeID
+	// Collectors receive the offers of a later slot. They are the heads, and the candidates after the certifiers if those are too few.
+	Collectors []model.NodeID
 
 	certifiers []model.NodeID
 	topology   *Topology
@@ -55,7 +57,7 @@ func (t *Topology) buildRoles(slot model.Slot, source *Layout) *Roles {
 	// The slots after an instance have the roles of the next one, so that a stride skips no turn.
 	stride := source.Roster.GetName().Stride
 	turn := stride.RoundUp(slot) / stride.CountSlots()
-	roles := &Roles{Slot: slot, Source: source, topology: t, turn: turn, ringStart: getRingStart(uint64(turn), t.stride, len(source.ring))}
+	roles := &Roles{Slot: slot, Source: source, topology: t, turn: turn, ringStart: t.getTurnStart(turn, source.Tree)}
 	if source.Roster.GetName().HasCommitteeRoles() {
 		roles.balanced = t.listCommitteeCandidates(turn)
 	} else if !source.isRingIdle {
@@ -71,10 +73,28 @@ func (t *Topology) buildRoles(slot model.Slot, source *Layout) *Roles {
 		candidates = append(candidates, candidates[index])
 	}
 	roles.Coordinators, roles.Heads, roles.certifiers = candidates[:t.PreparedSetSize], candidates[t.PreparedSetSize:headsEnd], candidates[headsEnd:]
+	roles.assignCollectors()
 	if source.Roster.GetName().HasCommitteeRoles() {
 		roles.assignCommitteeCertifiers(headsEnd)
 	}
 	return roles
+}
+
+// getTurnStart returns the index in the ring of the first candidate of turn. The step grows with the number of roles.
+func (t *Topology) getTurnStart(turn model.Slot, tree *Tree) int {
+	addedCount := max(0, len(tree.Heads)-maxBaseHeadCount, len(tree.Collectors)-maxBaseHeadCount)
+	return getRingStart(uint64(turn), t.stride+addedCount, len(tree.ring))
+}
+
+// assignCollectors sets r.Collectors. It repeats candidates if there are too few.
+func (r *Roles) assignCollectors() {
+	count, firstRank := len(r.Source.Collectors), r.getFirstRoundsCount()
+	if r.Collectors = slices.Clip(r.Heads[:min(count, len(r.Heads))]); count > len(r.Heads) {
+		candidates := r.listCandidates(firstRank + count - len(r.Heads))
+		for rank := firstRank; len(r.Collectors) < count; rank++ {
+			r.Collectors = append(r.Collectors, candidates[rank%len(candidates)])
+		}
+	}
 }
 
 func (r *Roles) getFirstRoundsCount() int {

@@ -106,7 +106,7 @@ func (b *builder) deriveRounds() {
 	timing.AllowsSteadySlots = !timing.AlwaysGathers && (!b.core.HasTightRate() || steadyRepairEnd <= model.DecisionDeadline)
 	timing.FeedsCoordinators = pull+timing.RoundTrip > model.SlotDuration+timing.Collect/2
 	timing.VoteHop, timing.voter = voteHop, b.lastVoter
-	timing.Reoffer = timing.Hop + b.core.getBurst(2*len(b.Heads)) + timeconst.HostAllowance + timeconst.SkewAllowance
+	timing.Reoffer = timing.Hop + b.core.getBurst(len(b.Heads)+len(b.Collectors)) + timeconst.HostAllowance + timeconst.SkewAllowance
 	// A promise carries the acceptor's previous vote.
 	timing.Gather = voteHop + b.core.getBurst(len(b.Committee))*5/4 + timeconst.HostAllowance + timeconst.SkewAllowance
 	proposeTime := voteHop + b.core.getBurst(timing.GatherFanOut) + timeconst.HostAllowance + timing.SyncTime
@@ -150,6 +150,16 @@ func (t *Timing) GetRound(slot model.Slot, unixTime time.Duration) int {
 		return 2 + int(elapsed/t.Round)
 	}
 	return 1
+}
+
+// GetRosterAllowance returns by how much a roster in the decision's datagrams may delay their broadcast. That is most
+// of the hop that a separate roster takes, unless the slot would then miss timeconst.DecisionGoal or model.DecisionDeadline.
+func (t *Timing) GetRosterAllowance() time.Duration {
+	allowance, end := t.Hop*3/4, t.Announce+t.Spread
+	if end > model.DecisionDeadline+t.Hop {
+		return allowance
+	}
+	return min(allowance, max(timeconst.HostAllowance, timeconst.DecisionGoal-end))
 }
 
 // GetSpreadDelay returns how much later a broadcast ends if each of its datagrams has extraBytes more.

@@ -20,7 +20,7 @@ const (
 	// defaultStride is how far the coordinators advance in each slot: beyond those of a slot's first nine rounds.
 	defaultStride = 37
 	// scheduleVersion must rise with any change in how a roster maps to the tree, the roles or the lease margin. The digest samples only one roster.
-	scheduleVersion = 6
+	scheduleVersion = 7
 
 	cachedShapes, cachedTrees, cachedLayouts, cachedRoles, cachedTopologies = 2, 6, 8, 16, 2
 )

@@ -56,8 +56,12 @@ type Tree struct {
 	// Heads holds the position of each head.
 	Heads  []int
 	Timing Timing
+	// Collectors holds the roots of the collection, by group. They are copies of the heads' positions, unless directCollectorCount is set.
+	Collectors []Position
 
-	rotation int
+	// directCollectorCount is 0 if offers go up the tree. Otherwise every controller offers directly to one of so many collectors.
+	directCollectorCount int
+	rotation             int
 	// links holds the slowdowns for which the tree was built. Its Unlisted is empty unless Topology.needsSlowerLinks holds.
 	links        roster.Roster
 	hasSlowDisks bool
@@ -90,6 +94,8 @@ type builder struct {
 	core, voter, lastVoter Path
 	// hasSmallCore is set if the rotating roles can need the acceptors, because relays take up to half of the others.
 	hasSmallCore bool
+	// hasExclusiveCore keeps the rotating roles from links that are up to a quarter worse than the best.
+	hasExclusiveCore bool
 	// maxRelayBudget caches getMaxRelayBudget.
 	maxRelayBudget int
 	// trunkCost caches getTrunkCost.
@@ -106,9 +112,10 @@ func (t *Topology) buildShape(rotation int, links roster.Roster) *builder {
 	b.applySlowdowns()
 	b.trunkCost = b.getTrunkCost()
 	order := b.rankControllers()
-	capable := b.findCore(order)
-	b.maxRelayBudget = b.getMaxRelayBudget(order)
-	b.growTree(b.reserveCore(order, capable))
+	best := b.chooseCandidate(order)
+	capable := b.selectCore(order, best.hasExclusiveCore)
+	b.directCollectorCount = best.directCollectorCount
+	b.numberPositions(best.forest, b.reserveCore(order, capable))
 	b.chooseRing(order, capable)
 	return b
 }

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
@@ -67,11 +68,16 @@ func (b *builder) rankAcceptors() {
 	}
 }
 
+// getVoteTime returns Timing.VoteTime for acceptors with the path voter that vote alone.
+// Votes leave while the proposals are still being sent, so the two bursts overlap.
+func (b *builder) getVoteTime(voter Path) time.Duration {
+	return 2*b.core.GetLatency(voter) - voter.Jitter + b.core.getBurst(b.Quorums.Majority) + timeconst.HostAllowance
+}
+
 // planVotes chooses between pairs and single votes, and sets the spares and the time that the votes take.
 func (b *builder) planVotes() {
 	timing, majority := &b.Timing, b.Quorums.Majority
-	// Votes leave while the proposals are still being sent, so the two bursts overlap.
-	timing.VoteTime = 2*b.core.GetLatency(b.voter) - b.voter.Jitter + b.core.getBurst(majority) + timeconst.HostAllowance
+	timing.VoteTime = b.getVoteTime(b.voter)
 	// The spares cover a failure of two fifths of a quorum at one instant, as far as they leave a head's budget to its subtree.
 	reportCount, spareCount, maxReportCount := majority, majority*2/5, b.core.Budget*3/8
 	partnerHop := b.voter.GetLatency(b.voter) - b.voter.Jitter/2

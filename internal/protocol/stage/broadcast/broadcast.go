@@ -188,9 +188,12 @@ func (b *Broadcast) Announce(entry *decisions.Entry, index int, directReceivers 
 		// The heads may be dead, so each announcer also takes a share of the level below them. In a
 		// small cluster the other announcers are often dead too, and the whole level costs little.
 		receivers = slices.Clone(heads)
+		// The shares take at most half of the budget.
+		maxChildCount := consensus.CoordinatorsPerRound * max(1, layout.Timing.Core.Budget/2/len(layout.Heads))
 		for _, head := range layout.Heads {
-			for rank, child := range layout.Positions[head].Children {
-				if (head+rank-index)%consensus.CoordinatorsPerRound == 0 || len(layout.Positions[head].Children) <= consensus.CoordinatorsPerRound {
+			children := layout.Positions[head].Children
+			for rank, child := range children[:min(len(children), maxChildCount)] {
+				if (head+rank-index)%consensus.CoordinatorsPerRound == 0 || len(children) <= consensus.CoordinatorsPerRound {
 					receivers = append(receivers, layout.GetOccupant(child))
 				}
 			}

@@ -128,9 +128,10 @@ func (c *Collection) passCutOff(slot model.Slot) {
 	state.relay.isDirty = state.relay.content.Merge(&own, c.epochs.SelectOfferCluster(&c.schedule.Topology.Cluster)) || state.relay.isDirty || c.IsLeaving && state.layout.Roster.Lists(c.ctx.ID)
 	c.forwardAsRelay(slot, state)
 	if needsBackup {
-		c.sendUp(slot, state.layout, state.layout.GetBackupParent(state.layout.GetIndex(c.ctx.ID)), &wire.Offer{Slot: slot, Hops: 1, Content: own})
+		_, backup := state.layout.GetOfferReceivers(state.layout.GetIndex(c.ctx.ID))
+		c.sendUp(slot, state.layout, backup, &wire.Offer{Slot: slot, Hops: 1, Content: own})
 	}
-	state.group = slices.Index(c.schedule.GetRoles(state.layout.GetCollectorSlot(slot)).Heads, c.ctx.ID)
+	state.group = slices.Index(c.schedule.GetRoles(state.layout.GetCollectorSlot(slot)).Collectors, c.ctx.ID)
 	c.forwardAsHead(slot, state)
 	c.offerOverdue(slot)
 }
@@ -186,22 +187,25 @@ func (c *Collection) takeMerged(slot model.Slot, layout *overlay.Layout, positio
 }
 
 func (c *Collection) forwardAsRelay(slot model.Slot, state *slotState) {
-	position := state.layout.GetPosition(c.ctx.ID)
+	position := state.layout.GetOfferPosition(c.ctx.ID)
+	receiver, _ := state.layout.GetOfferReceivers(state.layout.GetIndex(c.ctx.ID))
 	// A provisional offer is followed by the timer of the final one.
 	for {
-		offer := c.takeMerged(slot, state.layout, position, &state.relay, timerRelay, state.relay.isDirty)
+		offer := c.takeMerged(slot, state.layout, &position, &state.relay, timerRelay, state.relay.isDirty)
 		if offer == nil {
 			return
 		}
-		c.sendUp(slot, state.layout, position.Parent, offer)
+		c.sendUp(slot, state.layout, receiver, offer)
 	}
 }
 
-func (c *Collection) sendUp(slot model.Slot, layout *overlay.Layout, receiver int, offer *wire.Offer) {
-	if layout.Positions[receiver].IsHead() {
-		offer.Target = wire.ToHead
+func (c *Collection) sendUp(slot model.Slot, layout *overlay.Layout, receiver overlay.OfferReceiver, offer *wire.Offer) {
+	if !receiver.IsCollector {
+		c.ctx.Send(layout.GetOccupant(receiver.Index), c.schedule.GetClass(slot), offer)
+		return
 	}
-	c.ctx.Send(c.schedule.GetOccupant(layout.GetCollectorSlot(slot), layout, receiver), c.schedule.GetClass(slot), offer)
+	offer.Target = wire.ToHead
+	c.ctx.Send(c.schedule.GetCollector(slot, layout, receiver.Index), c.schedule.GetClass(slot), offer)
 }
 
 // forwardAsHead offers even if it has nothing, so that the coordinators need not wait for their deadline.
@@ -211,7 +215,7 @@ func (c *Collection) forwardAsHead(slot model.Slot, state *slotState) {
 	if group < 0 {
 		group = wire.MaxIndex
 	}
-	position := &state.layout.Positions[state.layout.Heads[min(group, len(state.layout.Heads)-1)]]
+	position := &state.layout.Collectors[min(group, len(state.layout.Collectors)-1)]
 	for !c.decisions.Load(slot).IsDecided {
 		// An offer after the final one can divide the coordinators, so only a higher setpoint is worth it.
 		offer := c.takeMerged(slot, state.layout, position, head, timerHead, head.content.CanRaiseSetpoint(&head.sent) || head.sentStage == stageSilent && (state.group >= 0 || head.isDirty))

@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -27,13 +28,13 @@ type roundOffers struct {
 	round   int
 	content shedding.Offer
 	// offeredGroups has one bit for each head that has offered, and finalGroups for each whose final offer has arrived.
-	offeredGroups, finalGroups uint32
+	offeredGroups, finalGroups uint64
 	// raisedAt is when a head last changed content after its final offer, or 0.
 	lastAt, raisedAt time.Duration
 }
 
 func (o *roundOffers) addOffer(offer *wire.Offer, cluster *model.Cluster, now time.Duration) {
-	group, hasChanged := uint32(1)<<offer.Group, o.content.Merge(&offer.Content, cluster)
+	group, hasChanged := uint64(1)<<offer.Group, o.content.Merge(&offer.Content, cluster)
 	o.offeredGroups, o.lastAt = o.offeredGroups|group, now
 	if hasChanged && o.finalGroups&group != 0 && !offer.Complete && offer.Group != wire.MaxIndex {
 		o.raisedAt = now
@@ -85,6 +86,18 @@ func (c *Coordinator) HandleDraft(draft *wire.Draft) {
 // raiseTimeout is how long a coordinator waits after an offer that has raised a final one.
 const raiseTimeout = 2 * timeconst.SkewAllowance
 
+// collectorsPerCrash is the number of collectors among which a single silent one counts as crashed after Timing.CrashTimeout.
+const collectorsPerCrash = 8
+
+// getRaiseEnd returns until when a coordinator that has the final offers waits for raises.
+func (o *roundOffers) getRaiseEnd(timing *overlay.Timing) time.Duration {
+	// If the collectors do not allow for every clock offset, a raise can be queued directly behind the last offer.
+	if timing.CollectorWait < timeconst.SkewAllowance {
+		return max(o.raisedAt+raiseTimeout, o.lastAt+timing.Core.GetSerializationTime(timing.MaxOfferBytes))
+	}
+	return o.raisedAt + raiseTimeout
+}
+
 // getOfferGrace returns how long a coordinator waits after an offer. Offers that arrive
 // back to back come from a queue, which can hold the missing ones too.
 func getOfferGrace(timing *overlay.Timing) time.Duration {
@@ -100,7 +113,7 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 		return timing.GetRoundStart(slot, state.round) + timing.Reoffer
 	}
 	roles := c.schedule.GetRoles(slot)
-	allGroups := uint32(1)<<len(roles.Heads) - 1
+	allGroups := uint64(1)<<len(roles.Collectors) - 1
 	offered, final := offers.offeredGroups&allGroups, offers.finalGroups&allGroups
 	if final == allGroups {
 		dueOffset := timing.GetDraftEnd()
@@ -118,23 +131,28 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 			}
 		}
 		// A raise shows that senders are late. Coordinators that proposed between several raises would have no majority.
-		return max(slot.GetStart()+dueOffset, offers.raisedAt+raiseTimeout)
+		return max(slot.GetStart()+dueOffset, offers.getRaiseEnd(timing))
 	}
 	// The heads keep the timing that they had at the cut-off, and address a new coordinator only once they have the previous decision.
 	atCutOff := c.getRolesAtCutOff(slot)
 	if atCutOff.Source.Timing.Collect > timing.Collect {
 		timing = &atCutOff.Source.Timing
 	}
-	dueAt := slot.GetStart() + timing.CollectLimit
+	dueAt, timeout := slot.GetStart()+timing.CollectLimit, timing.OfferTimeout
 	if offered != 0 && final == offered {
 		dueAt = slot.GetStart() + timing.Collect
+		// Late hosts would silence more collectors. The new offers to a crashed one have backups at the others.
+		silentCount := len(roles.Collectors) - bits.OnesCount64(final)
+		if silentCount*collectorsPerCrash <= len(roles.Collectors) && offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
+			dueAt, timeout = max(slot.GetStart()+timing.IdleCollect, offers.getRaiseEnd(timing)), timing.CrashTimeout
+		}
 	}
 	if previous := c.decisions.FindDecided(slot - 1); previous != nil && !slices.Contains(atCutOff.Coordinators, c.ctx.ID) {
 		dueAt = max(dueAt, previous.Record.DecidedAt+timing.Spread+timing.Hop)
 	}
 	// In a gathered round 1, offers also queue behind the acceptors' reports, unless those were sent after them.
 	queuedUntil := min(state.lastReportAt, slot.GetStart()+timing.Collect+timing.Hop)
-	return max(dueAt, max(offers.lastAt, queuedUntil)+timing.OfferTimeout)
+	return max(dueAt, max(offers.lastAt, queuedUntil)+timeout)
 }
 
 // getRolesAtCutOff returns the roles of slot under the newest roster that this controller had at the slot's start.
