@@ -22,9 +22,9 @@ import (
 // spent in suspend, which is CLOCK_BOOTTIME minus CLOCK_MONOTONIC.
 type Clock struct {
 	mutex sync.Mutex
-	// suspended includes each suspend before suspendCheckTime.
-	suspended        time.Duration
-	suspendCheckTime time.Time
+	// suspended includes each suspend before suspendCheckTime, whose result of getWallOffset is wallOffset.
+	suspended, wallOffset time.Duration
+	suspendCheckTime      time.Time
 	// anchor is the last reading from the kernel, which ended at anchorTime. latest is the last result.
 	anchor, latest model.Instant
 	anchorTime     time.Time
@@ -40,7 +40,7 @@ func (c *Clock) ReadInstant() model.Instant {
 	current := time.Now()
 	age := current.Sub(c.anchorTime)
 	now := model.Instant{Wall: time.Duration(current.UnixNano()), Monotonic: c.anchor.Monotonic + age}
-	if age > maxAnchorAge || hasDiverged(c.anchorTime, current) {
+	if age > maxAnchorAge || c.hasDiverged(current) {
 		c.readAnchor(current)
 		now = c.anchor
 	}
@@ -48,11 +48,17 @@ func (c *Clock) ReadInstant() model.Instant {
 	return c.latest
 }
 
-// hasDiverged reports whether the runtime's wall and monotonic clocks have advanced by
-// different amounts from start to end. A step or a suspend causes that, and a slew does not.
-func hasDiverged(start, end time.Time) bool {
+var processStart = time.Now()
+
+// getWallOffset returns the difference between the runtime's wall and monotonic clocks at now.
+func getWallOffset(now time.Time) time.Duration {
+	return time.Duration(now.UnixNano()) - now.Sub(processStart)
+}
+
+// hasDiverged reports whether wallOffset is outdated at now. A step or a suspend causes that, and a slew does not.
+func (c *Clock) hasDiverged(now time.Time) bool {
 	const maxDivergence = 2 * time.Microsecond
-	return (time.Duration(end.UnixNano()-start.UnixNano()) - end.Sub(start)).Abs() > maxDivergence
+	return (getWallOffset(now) - c.wallOffset).Abs() > maxDivergence
 }
 
 // readAnchor repeats a reading that was preempted, which would look like a clock step.
@@ -63,7 +69,7 @@ func (c *Clock) readAnchor(start time.Time) {
 		raw := readClock(unix.CLOCK_MONOTONIC_RAW)
 		c.anchorTime = time.Now()
 		c.anchor = model.Instant{Wall: time.Duration(c.anchorTime.UnixNano()), Monotonic: raw + c.suspended}
-		if c.anchorTime.Sub(start) <= maxReadDuration && !hasDiverged(start, c.anchorTime) {
+		if c.anchorTime.Sub(start) <= maxReadDuration && !c.hasDiverged(c.anchorTime) {
 			return
 		}
 		// A preempted reading underestimates the time in suspend too.
@@ -73,12 +79,13 @@ func (c *Clock) readAnchor(start time.Time) {
 
 // updateSuspended reads the kernel's clocks if the host can have been suspended before now, and at least once a second.
 func (c *Clock) updateSuspended(now time.Time) {
-	if now.Sub(c.suspendCheckTime) < time.Second && !hasDiverged(c.suspendCheckTime, now) {
+	if now.Sub(c.suspendCheckTime) < time.Second && !c.hasDiverged(now) {
 		return
 	}
 	boot := readClock(unix.CLOCK_BOOTTIME)
 	// CLOCK_MONOTONIC is read later, so each difference is a lower bound.
-	c.suspended, c.suspendCheckTime = max(c.suspended, boot-readClock(unix.CLOCK_MONOTONIC)), now
+	c.suspended = max(c.suspended, boot-readClock(unix.CLOCK_MONOTONIC))
+	c.suspendCheckTime, c.wallOffset = now, getWallOffset(now)
 }
 
 func readClock(clockID uintptr) time.Duration {

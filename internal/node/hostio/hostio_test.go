@@ -118,6 +118,22 @@ func TestRawFileFollowsReaderAtAndWriterAtContracts(t *testing.T) {
 	}
 }
 
+func TestFirstReadingAfterASuspendIncludesIt(t *testing.T) {
+	const suspendDuration = time.Hour
+	var clock Clock
+	clock.ReadInstant()
+	// This is the state of a reading from before a suspend, in which only the wall clock and CLOCK_BOOTTIME advance.
+	clock.suspended -= suspendDuration
+	clock.wallOffset -= suspendDuration
+	clock.anchor.Wall -= suspendDuration
+	clock.anchor.Monotonic -= suspendDuration
+	clock.latest = clock.anchor
+	before := clock.latest
+	if elapsed := clock.ReadInstant().Monotonic - before.Monotonic; elapsed < suspendDuration-time.Second {
+		t.Fatalf("elapsed=%v, expected %v", elapsed, suspendDuration)
+	}
+}
+
 func TestMonotonicTimeNeverDecreases(t *testing.T) {
 	var clock Clock
 	first := clock.ReadInstant()
