@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -46,15 +47,18 @@ func NewFrontier(source *scenario.Scenario, parameter *Parameter, values []float
 	return frontier, nil
 }
 
-// WriteResults writes frontier-KEY.csv for the runs of Scenarios, and returns the results as text.
+// WriteResults writes frontier-KEY.csv and frontier-KEY.svg for the runs of Scenarios, and returns the results as text.
 func (f *Frontier) WriteResults(outputDirectory string, runs []Run) (string, error) {
-	header := []string{f.parameter.Key, "slots", "on_time_fraction", "p50_ms", "p999_ms", "roofline_ms", "applied_fraction", "over_budget_slots", "violations"}
+	header := []string{
+		f.parameter.Key, "slots", "on_time_fraction", "p50_ms", "p999_ms", "roofline_ms", "applied_fraction", "over_budget_slots", "violations",
+		"datagrams", "bytes",
+	}
 	var rows [][]string
 	var notes []string
 	for index, run := range runs {
 		value, roofline := fmt.Sprintf("%.12g", f.values[index]), formatDecimal(getRoofline(run.Scenario).SequentialMs, 1)
 		if run.Err != nil {
-			rows = append(rows, []string{value, "0", "", "", "", roofline, "", "", ""})
+			rows = append(rows, []string{value, "0", "", "", "", roofline, "", "", "", "", ""})
 			notes = append(notes, fmt.Sprintf("%s=%s did not finish: %.200s", f.parameter.Key, value, run.Err))
 			continue
 		}
@@ -62,6 +66,7 @@ func (f *Frontier) WriteResults(outputDirectory string, runs []Run) (string, err
 		rows = append(rows, []string{
 			value, fmt.Sprint(summary.Slots), formatDecimal(summary.OnTimeFraction, 5), formatLatency(summary.DecisionMs.P50), formatLatency(summary.DecisionMs.P999),
 			roofline, formatDecimal(summary.AppliedFraction, 5), fmt.Sprint(summary.OverBudgetSlots), fmt.Sprint(summary.ViolationCount),
+			formatDecimal(summary.DatagramsPerSlot.Mean, 0), formatDecimal(summary.BytesPerSlot.Mean, 0),
 		})
 	}
 	notes = append(notes, f.describeLastValue(runs), f.parameter.describeLimit(f.Scenarios[0], f.parameter))
@@ -69,7 +74,7 @@ func (f *Frontier) WriteResults(outputDirectory string, runs []Run) (string, err
 		notes = append(notes, fmt.Sprintf("%d slots cannot establish 99.9%%: use --slots %d or more.", slotCount, 10*minSlotsForTarget))
 	}
 	text := texttable.FormatMarkdown(header, rows) + "\n" + strings.Join(notes, "\n")
-	return text, writeCSV(outputDirectory, "frontier-"+f.parameter.Key+".csv", header, rows)
+	return text, cmp.Or(writeCSV(outputDirectory, "frontier-"+f.parameter.Key+".csv", header, rows), f.writeFigure(outputDirectory, runs))
 }
 
 // describeLastValue names the hardest value at which the target holds, as it does at all easier ones.

@@ -71,6 +71,10 @@ func TestFrontierFindsLastDelayThatHolds(t *testing.T) {
 	if rows := readRows(directory, "frontier-delay_ms.csv"); len(rows) != 4 || rows[1][2] != "1.00000" || rows[3][2] != "0.00000" {
 		t.Errorf("rows=%v, expected all slots on time at 2 ms, and none at 45 ms", rows)
 	}
+	if image := string(mustGetValue(os.ReadFile(filepath.Join(directory, "frontier-delay_ms.svg")))); !strings.Contains(image, "p99.9") ||
+		!strings.Contains(image, "delay_ms") || strings.Contains(image, "NaN") {
+		t.Errorf("image=%s, expected the p99.9 by delay_ms, without NaN", image)
+	}
 	if source.Link.DelayMs != nil {
 		t.Errorf("delay_ms=%v in the source scenario, expected it to stay unset", *source.Link.DelayMs)
 	}
