@@ -103,12 +103,18 @@ func FormatClusterFile(config *Config) ([]byte, error) {
 
 // RenderClusterFile returns a valid configuration as a cluster file of the newest version. Paths are written as they are.
 func RenderClusterFile(config *Config) ([]byte, error) {
+	parameters := newDocument(config)
+	controllerLines, err := formatControllerLines(parameters.Controllers)
+	if err != nil {
+		return nil, err
+	}
+	parameters.Controllers = nil
 	var root yaml.Node
-	if err := root.Encode(newDocument(config)); err != nil {
+	if err := root.Encode(parameters); err != nil {
 		return nil, err
 	}
 	root.HeadComment = "gridpact cluster file. Once the cluster has run, an edit takes effect through `gridpact config apply`."
-	// Each link class and each controller takes one line.
+	// Each link class takes one line.
 	for _, value := range root.Content {
 		for _, entry := range value.Content {
 			if entry.Kind == yaml.MappingNode {
@@ -122,11 +128,12 @@ func RenderClusterFile(config *Config) ([]byte, error) {
 	if err := errors.Join(encoder.Encode(&root), encoder.Close()); err != nil {
 		return nil, err
 	}
+	file := bytes.Replace(content.Bytes(), []byte("\ncontrollers: []\n"), controllerLines, 1)
 	// Long names can take a valid configuration beyond the limits of a file.
-	if content.Len() > MaxClusterFileBytes {
-		return nil, fmt.Errorf("%w: size=%d bytes, expected at most %d", ErrUnloadable, content.Len(), MaxClusterFileBytes)
+	if len(file) > MaxClusterFileBytes {
+		return nil, fmt.Errorf("%w: size=%d bytes, expected at most %d", ErrUnloadable, len(file), MaxClusterFileBytes)
 	}
-	return content.Bytes(), nil
+	return file, nil
 }
 
 // WriteDirectory creates directory if needed, writes the cluster file, fresh keys and the first-start tokens
