@@ -23,7 +23,15 @@ type Item struct {
 func NewItem(configuration model.Configuration) *Item {
 	body := encodeBody(&configuration)
 	configuration.Hash = computeHash(body)
-	return &Item{Configuration: &configuration, Record: encodeRecord(body, false, 0)}
+	return bindRecord(&configuration, encodeRecord(body, false, 0))
+}
+
+// bindRecord makes the attachment alias the end of record, as ParseRecord does, so that no second copy stays in memory.
+func bindRecord(configuration *model.Configuration, record []byte) *Item {
+	if size := len(configuration.Attachment); size > 0 {
+		configuration.Attachment = record[len(record)-size:]
+	}
+	return &Item{Configuration: configuration, Record: record}
 }
 
 // GetBody returns the part of the record that Hash covers.
@@ -39,7 +47,7 @@ func (i *Item) BuildCommitted(startSlot model.Slot) *Item {
 	}
 	committed := *i.Configuration
 	committed.IsCommitted, committed.StartSlot = true, startSlot
-	return &Item{Configuration: &committed, Record: encodeRecord(i.GetBody(), true, startSlot)}
+	return bindRecord(&committed, encodeRecord(i.GetBody(), true, startSlot))
 }
 
 // Catalog belongs to one controller.

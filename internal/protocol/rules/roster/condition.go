@@ -128,6 +128,12 @@ func (e Entries) Override(changes Entries) Entries {
 
 // normalize drops the slowdowns that network covers, and the entries that state nothing.
 func (e Entries) normalize(network Slowdown) (normalized Entries) {
+	needsChange := func(entry Entry) bool {
+		return entry.Condition == Condition{} || entry.Slowdown.removeCovered(network) != entry.Slowdown
+	}
+	if len(e) > 0 && !slices.ContainsFunc(e, needsChange) {
+		return e
+	}
 	for _, entry := range e {
 		if entry.Slowdown = entry.Slowdown.removeCovered(network); entry.Condition != (Condition{}) {
 			normalized = append(normalized, entry)

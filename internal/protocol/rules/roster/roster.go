@@ -92,7 +92,7 @@ func (r *Roster) endTransitions() {
 
 // OmitInTransition returns ids without those that have DefectInTransition. Their absence does not count toward max_excluded.
 func (r *Roster) OmitInTransition(ids Set) Set {
-	return slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return r.Conditions.Find(id).Defects&DefectInTransition != 0 })
+	return ids.Toggle(r.ListAbsent(DefectInTransition).Intersect(ids))
 }
 
 // HasSameContent reports whether the rosters differ at most in their IDs.
@@ -112,6 +112,9 @@ type Delta struct {
 func (r *Roster) GetDelta(base *Roster) Delta {
 	delta := Delta{UnlistedToggles: base.Unlisted.Toggle(r.Unlisted), Network: r.Network}
 	predicted := base.Conditions.normalize(r.Network)
+	if slices.Equal(predicted, r.Conditions) {
+		return delta
+	}
 	for _, entry := range predicted.Override(r.Conditions) {
 		if condition := r.Conditions.Find(entry.ID); condition != predicted.Find(entry.ID) {
 			delta.Changes = append(delta.Changes, Entry{entry.ID, condition})

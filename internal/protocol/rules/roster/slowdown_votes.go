@@ -191,7 +191,7 @@ func draftLinks(base *Roster, cluster *model.Cluster, reports *LinkReports) (Slo
 			return cmp.Compare(int(a.Slowdown.Delay)+int(a.Slowdown.Serialization), int(b.Slowdown.Delay)+int(b.Slowdown.Serialization))
 		})
 		network = network.Max(smallest.Slowdown)
-		conditions = slices.DeleteFunc(conditions.normalize(network), func(entry Entry) bool { return entry.ID == smallest.ID })
+		conditions = slices.DeleteFunc(slices.Clone(conditions.normalize(network)), func(entry Entry) bool { return entry.ID == smallest.ID })
 	}
 	return network, conditions
 }
