@@ -164,6 +164,7 @@ func Open(options Options) (*Node, error) {
 func (n *Node) startEngine(start *config.Config, recovered storage.Recovered, storedHolds shedding.StoredHolds) error {
 	id := n.options.ID
 	topology := overlay.NewTopology(start.Cluster)
+	topology.SetBackgroundRunner(n.runInBackground)
 	if recovered.Disk == model.DiskEmpty && topology.IsAcceptor(id) {
 		recovered.Disk = n.classifyEmptyDisk(start)
 	}
@@ -183,6 +184,16 @@ func (n *Node) startEngine(start *config.Config, recovered storage.Recovered, st
 	}
 	n.store.BufferShadowMode(now.Wall, n.GetConfiguration().GetOutputConfiguration(lastOutput).Cluster.Policy.IsShadow)
 	return nil
+}
+
+// runInBackground implements overlay.BackgroundRunner.
+func (n *Node) runInBackground(work, finish func()) {
+	go func() {
+		work()
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		finish()
+	}()
 }
 
 // classifyEmptyDisk returns the state of an acceptor without a vote log that starts on the configuration start.

@@ -121,11 +121,11 @@ func (e *Engine) handleConfigurationChange() {
 	e.adoptConfigurations()
 	e.resolveRecentRosters(e.ctx.ID)
 	e.distributor.UpdateNeed()
-	// Building a tree takes a millisecond, which the first slot of the epoch cannot spare.
+	// Building a tree takes milliseconds, which the first slot of the epoch cannot spare.
 	if e.epochs.GetPending() != nil {
 		if next := e.epochs.FindTopologyOf(e.catalog.GetPending()); next != nil {
 			members, _ := e.decisions.GetNewestRoster()
-			next.GetTree(e.ctx.Slot, next.ConvertRoster(&e.schedule.Topology.Cluster, members))
+			next.PrefetchTree(e.ctx.Slot, next.ConvertRoster(&e.schedule.Topology.Cluster, members))
 		}
 	}
 }

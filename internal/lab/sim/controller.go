@@ -58,6 +58,8 @@ type process struct {
 	operators     operatorClients
 	// cachedKeys identifies the items that the engine would hold if it did not share its topology.
 	cachedKeys [overlay.ItemKindCount][]uint64
+	// backgroundWork is the time that the prefetches still need on the reference core.
+	backgroundWork time.Duration
 	// shutdown is nil before SIGTERM.
 	shutdown *shutdown
 }

@@ -20,11 +20,14 @@ const (
 	eventCost = 300 * time.Nanosecond
 	// timeSlice is how long a process with further input keeps a core that others wait for.
 	timeSlice = 3 * time.Millisecond
+	// goroutineSlice is how long background work runs until the Go runtime preempts it.
+	goroutineSlice = 10 * time.Millisecond
 )
 
 // buildCosts holds the time to build an item, per controller of the cluster.
 var buildCosts = [overlay.ItemKindCount]time.Duration{
-	overlay.ItemShape: 600 * time.Nanosecond, overlay.ItemTree: 1300 * time.Nanosecond, overlay.ItemLayout: 12 * time.Nanosecond,
+	overlay.ItemShape: 1250 * time.Nanosecond, overlay.ItemTree: 1100 * time.Nanosecond,
+	overlay.ItemPatch: 130 * time.Nanosecond, overlay.ItemLayout: 4 * time.Nanosecond,
 }
 
 // processor is one core, which serves its controllers in round-robin order. An engine call is not preempted.
@@ -35,12 +38,6 @@ type processor struct {
 	runQueue []model.NodeID
 	// sliceEnd is the end of the time slice of runQueue[0], or 0 before that has begun.
 	sliceEnd time.Duration
-}
-
-// itemUsage is one call of an overlay.UsageObserver.
-type itemUsage struct {
-	kind overlay.ItemKind
-	key  uint64
 }
 
 // assignProcessor returns the core of the shard's next controller, or nil if CPU time is free.
@@ -60,7 +57,7 @@ func (s *shard) assignProcessor() *processor {
 func (s *shard) newTopology(cluster model.Cluster) *overlay.Topology {
 	topology := overlay.NewTopology(cluster)
 	if s.scenario.Simulator.CPUFactor > 0 {
-		topology.SetUsageObserver(func(kind overlay.ItemKind, key uint64) { s.usages = append(s.usages, itemUsage{kind, key}) })
+		topology.SetUsageObserver(func(usage overlay.Usage) { s.usages = append(s.usages, usage) })
 	}
 	return topology
 }
@@ -86,9 +83,13 @@ func (s *shard) chargeEffects(host *controller) {
 		cost += writeCost
 	}
 	for _, usage := range s.usages {
-		if keys := &host.process.cachedKeys[usage.kind]; !slices.Contains(*keys, usage.key) {
-			*keys = append((*keys)[max(0, len(*keys)+1-usage.kind.GetCacheCapacity()):], usage.key)
-			cost += buildCosts[usage.kind] * time.Duration(len(s.controllers))
+		if keys := &host.process.cachedKeys[usage.Kind]; !slices.Contains(*keys, usage.Key) {
+			*keys = append((*keys)[max(0, len(*keys)+1-usage.Kind.GetCacheCapacity()):], usage.Key)
+			if buildTime := buildCosts[usage.Kind] * time.Duration(len(s.controllers)); usage.IsPrefetch {
+				host.process.backgroundWork += buildTime
+			} else {
+				cost += buildTime
+			}
 		}
 	}
 	if s.usages = s.usages[:0]; cost > 0 {
@@ -126,6 +127,11 @@ func (s *shard) handleDispatch(host *controller) {
 		core.runQueue, core.sliceEnd = append(core.runQueue[1:], host.id), 0
 	case s.hasInput(host):
 		s.handleNextInput(host)
+	case host.canAnswer() && host.process.backgroundWork > 0:
+		part := min(host.process.backgroundWork, time.Duration(float64(goroutineSlice)/s.scenario.Simulator.CPUFactor))
+		host.process.backgroundWork -= part
+		s.chargeCPUTime(host, part)
+		core.runQueue, core.sliceEnd = append(core.runQueue[1:], host.id), 0
 	default:
 		core.runQueue, core.sliceEnd, host.isRunnable = core.runQueue[1:], 0, false
 		s.scheduleWake(host)

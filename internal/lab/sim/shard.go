@@ -37,7 +37,7 @@ type shard struct {
 	// processors holds the cores of the first assignedCount controllers. usages lists the items of the current engine call.
 	processors    []*processor
 	assignedCount int
-	usages        []itemUsage
+	usages        []overlay.Usage
 
 	votes   voteAudit
 	records []history.Record

@@ -112,9 +112,9 @@ func (p *Peers) HandleTimer(step.Timer) {
 		p.Report(id, ProblemAuthentication)
 	}
 	newest, newestSlot := p.decisions.GetNewestRoster()
-	// Building a tree takes a millisecond, which the first slot of a rotation cannot spare.
+	// Building a tree takes milliseconds, which the first slot of a rotation cannot spare.
 	if next := p.ctx.Slot + 2*timeconst.ReactionSlots + model.Slot(p.ctx.ID%timeconst.RotationLeadSlots); next/overlay.RotationSlots > p.ctx.Slot/overlay.RotationSlots {
-		p.schedule.Topology.GetTree(next, newest)
+		p.schedule.Topology.PrefetchTree(next, newest)
 	}
 	earlier := p.decisions.GetDecidedRoster(newestSlot - timeconst.ReactionSlots)
 	if earlier == nil {

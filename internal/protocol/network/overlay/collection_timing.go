@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -81,7 +82,7 @@ func (b *builder) extendCollection(limit time.Duration) {
 
 // deriveOfferDeadlines gives a leaf whose hop exceeds hopLimit a lead. It returns when the collectors typically offer.
 func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Duration) {
-	for index := len(b.Positions) - 1; index >= 0; index-- {
+	for _, index := range slices.Backward(b.listStale()) {
 		position, path := &b.Positions[index], b.getPathAt(index)
 		if position.Lead = 0; position.IsSlow && position.Hop > hopLimit {
 			// The offer can queue behind the leaf's acknowledgement and its copies.
@@ -113,27 +114,38 @@ func (b *builder) getOfferDeadline(sources []int, path Path) (deadline time.Dura
 	return deadline
 }
 
-// deriveOfferLimits sets each Position.OfferLimit, and returns the latest.
-func (b *builder) deriveOfferLimits() (latest time.Duration) {
-	relayBackupCounts, collectorBackupCounts := make([]int, len(b.Positions)), make([]int, len(b.Collectors))
+// backupCounts holds how many backup offers each position and each collector can receive.
+type backupCounts struct{ relays, collectors []uint16 }
+
+func (b *builder) countBackupOffers() *backupCounts {
+	if b.base != nil {
+		return b.base.backupCounts
+	}
+	counts := &backupCounts{make([]uint16, len(b.Positions)), make([]uint16, len(b.Collectors))}
 	for index := range b.Positions {
 		if b.Positions[index].IsHead() {
 			continue
 		}
 		if _, backup := b.GetOfferReceivers(index); backup.IsCollector {
-			collectorBackupCounts[backup.Index]++
+			counts.collectors[backup.Index]++
 		} else {
-			relayBackupCounts[backup.Index]++
+			counts.relays[backup.Index]++
 		}
 	}
-	for index := len(b.Positions) - 1; index >= 0 && b.directCollectorCount == 0; index-- {
-		if position := &b.Positions[index]; !position.IsLeaf() {
-			position.OfferLimit = b.getOfferLimit(position, b.getPathAt(index), relayBackupCounts[index])
+	return counts
+}
+
+// deriveOfferLimits sets each Position.OfferLimit, and returns the latest.
+func (b *builder) deriveOfferLimits() (latest time.Duration) {
+	counts := b.countBackupOffers()
+	for _, index := range slices.Backward(b.listStale()) {
+		if position := &b.Positions[index]; b.MergesOffers(position) {
+			position.OfferLimit = b.getOfferLimit(position, b.getPathAt(index), int(counts.relays[index]))
 		}
 	}
 	for group := range b.Collectors {
 		collector := &b.Collectors[group]
-		collector.OfferLimit = b.getOfferLimit(collector, b.core, collectorBackupCounts[group])
+		collector.OfferLimit = b.getOfferLimit(collector, b.core, int(counts.collectors[group]))
 		latest = max(latest, collector.OfferLimit)
 	}
 	return latest

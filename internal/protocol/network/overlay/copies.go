@@ -28,7 +28,7 @@ func (p Path) getDecisionLimit() int { return p.Budget / 2 }
 func (b *builder) deriveArrivals() {
 	b.Timing.Spread = 0
 	serializations := make([]int, len(b.Positions))
-	for index := range b.Positions {
+	for _, index := range b.listStale() {
 		position, path := &b.Positions[index], b.getPathAt(index)
 		position.IsNarrow, position.IsLossy, position.Capacity = path.IsNarrow(), path.LossPercent >= lossyPercent, path.Budget
 		if position.IsHead() {
@@ -112,6 +112,22 @@ func (b *builder) hasRoomForAckCopies(parent int) bool {
 	return !path.HasTightBudget() && maxCopies*slowCount <= path.Budget/8
 }
 
+// applyCopyPlan stores the result of planCopies in the position at index, and returns the number of copies.
+func (b *builder) applyCopyPlan(index int) (copyCount int) {
+	position := &b.Positions[index]
+	copyCount, position.CopyUrgency = b.planCopies(index)
+	if position.AckCopies, position.pullFloor = 0, 0; position.IsSlow {
+		if position.AckCopies = copyCount; !b.hasRoomForAckCopies(position.Parent) {
+			position.AckCopies = min(copyCount, 1)
+		}
+	}
+	// The leaf's repair would miss the deadline. An earlier request would only delay the broadcast of a slot that is slightly late.
+	if copyCount > 0 && position.IsLeaf() && !position.IsSlow && b.Timing.getRepairEnd(position) > model.DecisionDeadline {
+		position.pullFloor = model.DecisionDeadline
+	}
+	return copyCount
+}
+
 // copyRequest is one copy that a position needs. groups has a bit for each group from which the position already gets the decision.
 type copyRequest struct {
 	receiver int
@@ -126,26 +142,18 @@ func (b *builder) addCopies() {
 	relaysByDepth, slowRequestsByDepth := map[int][]int{}, map[int][]copyRequest{}
 	for index := range b.Positions {
 		position := &b.Positions[index]
-		copyCount, urgency := b.planCopies(index)
-		if position.CopyUrgency = urgency; !position.IsHead() {
+		copyCount := b.applyCopyPlan(index)
+		if !position.IsHead() {
 			depths[index] = depths[position.Parent] + 1
 		}
 		if !position.IsLeaf() {
 			relaysByDepth[depths[index]] = append(relaysByDepth[depths[index]], index)
 		}
-		if position.IsSlow {
-			if position.AckCopies = copyCount; !b.hasRoomForAckCopies(position.Parent) {
-				position.AckCopies = min(copyCount, 1)
-			}
-		} else if !b.getPathAt(index).IsMetered || b.core.IsMetered {
+		if !position.IsSlow && (!b.getPathAt(index).IsMetered || b.core.IsMetered) {
 			senders = append(senders, index)
 		}
 		if copyCount == 0 {
 			continue
-		}
-		// The leaf's repair would miss the deadline. An earlier request would only delay the broadcast of a slot that is slightly late.
-		if position.IsLeaf() && !position.IsSlow && b.Timing.getRepairEnd(position) > model.DecisionDeadline {
-			position.pullFloor = model.DecisionDeadline
 		}
 		groups[index] = 1 << position.Group
 		request := copyRequest{index, &groups[index]}

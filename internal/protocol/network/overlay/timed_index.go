@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 )
@@ -35,28 +34,30 @@ func sortByDuration[T any](items []T, getDuration func(T) time.Duration) []T {
 // senderQueue is a heap of senders by the arrival of their next send.
 type senderQueue []timedIndex
 
-func (q *senderQueue) Len() int           { return len(*q) }
-func (q *senderQueue) Less(i, j int) bool { return (*q)[i] < (*q)[j] }
-func (q *senderQueue) Swap(i, j int)      { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
-func (q *senderQueue) Push(key any)       { *q = append(*q, key.(timedIndex)) }
-
-func (q *senderQueue) Pop() any {
-	*q = (*q)[:len(*q)-1]
-	return nil
-}
-
-// addSender is heap.Push without its allocation.
+// addSender and advanceFirst are heap.Push and heap.Fix, which take twice as long through their interface.
 func (q *senderQueue) addSender(nextArrival time.Duration, index int) {
-	*q = append(*q, newTimedIndex(nextArrival, index))
-	heap.Fix(q, len(*q)-1)
+	added, hole := newTimedIndex(nextArrival, index), len(*q)
+	*q = append(*q, added)
+	for ; hole > 0 && added < (*q)[(hole-1)/2]; hole = (hole - 1) / 2 {
+		(*q)[hole] = (*q)[(hole-1)/2]
+	}
+	(*q)[hole] = added
 }
 
 // advanceFirst gives the first sender its nextArrival, or removes it if it isFull.
 func (q *senderQueue) advanceFirst(nextArrival time.Duration, isFull bool) {
+	keys, moved, hole := *q, newTimedIndex(nextArrival, (*q)[0].getIndex()), 0
 	if isFull {
-		heap.Pop(q)
-	} else {
-		(*q)[0] = newTimedIndex(nextArrival, (*q)[0].getIndex())
-		heap.Fix(q, 0)
+		moved, *q = keys[len(keys)-1], keys[:len(keys)-1]
 	}
+	for child, count := 1, len(*q); child < count; child = 2*hole + 1 {
+		if child+1 < count && keys[child+1] < keys[child] {
+			child++
+		}
+		if moved <= keys[child] {
+			break
+		}
+		keys[hole], hole = keys[child], child
+	}
+	keys[hole] = moved
 }

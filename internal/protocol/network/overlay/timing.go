@@ -69,18 +69,16 @@ func countSlots(duration time.Duration) model.Slot {
 	return model.GetSlot(duration + model.SlotDuration - 1)
 }
 
-func (b *builder) deriveTiming() {
+// deriveTiming calls addCopies once the arrivals without copies are known.
+func (b *builder) deriveTiming(addCopies func()) {
 	timing := &b.Timing
 	timing.Core, timing.Hop = b.core, b.core.GetHop(b.core)
 	timing.RoundTrip = 2 * timing.Hop
 	timing.RingBudget = b.sumCoreBudgets(b.ring)
 	timing.HasTightBudget = b.core.HasTightBudget() || timing.RingBudget < maxConcurrentGathers*consensus.CoordinatorsPerRound*len(b.Committee) || b.hasLostFastQuorum()
-	for index := range b.Positions {
-		b.Positions[index].Receivers = slices.Clone(b.Positions[index].Children)
-	}
 	b.deriveArrivals()
 	b.deriveCollection()
-	b.addCopies()
+	addCopies()
 	b.deriveArrivals()
 	b.deriveCollectionLimits()
 	b.deriveRounds()

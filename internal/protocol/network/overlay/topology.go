@@ -49,8 +49,8 @@ type Topology struct {
 	// hash is the argument of DeriveTopology, or 0. derived caches the results of that method.
 	hash    model.ConfigurationHash
 	derived []*Topology
-	// observeUsage can be nil.
-	observeUsage UsageObserver
+	hooks
+	isPrefetching bool
 }
 
 // NewTopology requires a validated cluster.
@@ -69,7 +69,7 @@ func (t *Topology) DeriveTopology(configuration *model.Configuration) *Topology 
 		func(derived *Topology) bool { return derived.hash == configuration.Hash },
 		func() *Topology {
 			derived := buildTopology(configuration, t.stride)
-			derived.observeUsage = t.observeUsage
+			derived.hooks = t.hooks
 			return derived
 		})
 }
@@ -170,7 +170,7 @@ func getCached[T any](cache *[]*T, capacity int, matches func(*T) bool, build fu
 // GetTree returns the tree that the links of members call for in slot. Like GetLayout and GetRoles, it follows the epoch of the roster.
 func (t *Topology) GetTree(slot model.Slot, members *roster.Roster) *Tree {
 	cached := t.GetTopologyOf(members).getRosterTree(int(slot/RotationSlots), members)
-	t.reportTree(cached.keys)
+	t.reportTree(cached.keys, false)
 	return cached.Tree
 }
 

@@ -100,6 +100,9 @@ type builder struct {
 	maxRelayBudget int
 	// trunkCost caches getTrunkCost.
 	trunkCost time.Duration
+	// base is set in a shape by its first patch. stale caches listStale.
+	base  *patchBase
+	stale []int
 }
 
 // buildShape returns a builder that has the positions and the ring for links, and no schedule yet.
@@ -142,6 +145,13 @@ func (t *Topology) getShape(rotation int, links roster.Roster) *builder {
 }
 
 func (t *Topology) buildTree(rotation int, links roster.Roster, hasSlowDisks bool) *Tree {
+	if t.isPatched(&links) {
+		return t.buildPatch(rotation, links, hasSlowDisks)
+	}
+	return t.buildCompleteTree(rotation, links, hasSlowDisks).Tree
+}
+
+func (t *Topology) buildCompleteTree(rotation int, links roster.Roster, hasSlowDisks bool) *builder {
 	// A decision takes the previous roster's tree, so the positions must not depend on who is unlisted.
 	unlisted := links.Unlisted
 	links.Unlisted = nil
@@ -157,8 +167,11 @@ func (t *Topology) buildTree(rotation int, links roster.Roster, hasSlowDisks boo
 	}
 	b.rankAcceptors()
 	b.planVotes()
-	b.deriveTiming()
-	return b.Tree
+	for index := range b.Positions {
+		b.Positions[index].Receivers = slices.Clone(b.Positions[index].Children)
+	}
+	b.deriveTiming(b.addCopies)
+	return &b
 }
 
 // findToleratedConditions keeps the roles with controllers that can still fill them, if the budgets of the others have no room for more.

@@ -14,24 +14,33 @@ type ItemKind int
 const (
 	ItemShape ItemKind = iota
 	ItemTree
+	ItemPatch
 	ItemLayout
 	ItemKindCount
 )
 
 // GetCacheCapacity returns how many items of the kind a Topology keeps. It evicts the least recently built one.
 func (k ItemKind) GetCacheCapacity() int {
-	return [...]int{cachedShapes, cachedTrees, cachedLayouts}[k]
+	return [...]int{cachedShapes, cachedTrees, cachedTrees, cachedLayouts}[k]
 }
 
 // UsageObserver receives each item that a call needs, cached or not. Equal items have equal keys.
 // Engines that share a Topology can thus each be charged for what it would have built alone.
-type UsageObserver func(kind ItemKind, key uint64)
+type UsageObserver func(Usage)
+
+// Usage is one use of an item.
+type Usage struct {
+	Kind ItemKind
+	Key  uint64
+	// IsPrefetch is set in PrefetchTree.
+	IsPrefetch bool
+}
 
 // SetUsageObserver applies to t, and to the topologies that are derived from it afterwards.
 func (t *Topology) SetUsageObserver(observer UsageObserver) { t.observeUsage = observer }
 
-// treeKeys identifies a tree and its shape to a UsageObserver.
-type treeKeys struct{ shape, tree uint64 }
+// treeKeys identifies a tree and its shape to a UsageObserver. Unless patch is 0, tree identifies its base.
+type treeKeys struct{ shape, tree, patch uint64 }
 
 func (t *Topology) computeLinksKey(rotation int, links *roster.Roster, hasSlowDisks bool) uint64 {
 	hash := fnv.New64a()
@@ -49,19 +58,26 @@ func (t *Topology) computeTreeKeys(tree *Tree) (keys treeKeys) {
 	if t.hasManySlowdowns(&tree.links) {
 		shapeLinks.Conditions = tree.links.Conditions
 	}
-	return treeKeys{t.computeLinksKey(tree.rotation, &shapeLinks, false), t.computeLinksKey(tree.rotation, &tree.links, tree.hasSlowDisks)}
+	keys.shape, keys.tree = t.computeLinksKey(tree.rotation, &shapeLinks, false), t.computeLinksKey(tree.rotation, &tree.links, tree.hasSlowDisks)
+	if t.isPatched(&tree.links) && keys.tree != keys.shape {
+		keys.tree, keys.patch = keys.shape, keys.tree
+	}
+	return keys
 }
 
-func (t *Topology) reportTree(keys treeKeys) {
+func (t *Topology) reportTree(keys treeKeys, isPrefetch bool) {
 	if t.observeUsage != nil {
-		t.observeUsage(ItemShape, keys.shape)
-		t.observeUsage(ItemTree, keys.tree)
+		t.observeUsage(Usage{ItemShape, keys.shape, isPrefetch})
+		t.observeUsage(Usage{ItemTree, keys.tree, isPrefetch})
+		if keys.patch != 0 {
+			t.observeUsage(Usage{ItemPatch, keys.patch, isPrefetch})
+		}
 	}
 }
 
 func (t *Topology) reportLayout(layout *Layout) {
 	if t.observeUsage != nil {
-		t.reportTree(t.getRosterTree(layout.rotation, layout.Roster).keys)
-		t.observeUsage(ItemLayout, uint64(layout.Roster.ID)+uint64(layout.rotation)<<32)
+		t.reportTree(t.getRosterTree(layout.rotation, layout.Roster).keys, false)
+		t.observeUsage(Usage{ItemLayout, uint64(layout.Roster.ID) + uint64(layout.rotation)<<32, false})
 	}
 }

@@ -1,0 +1,221 @@
+package overlay
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+)
+
+// Every controller needs the tree of a new slowdown at once, between receiving the decision and forwarding it. In a large
+// cluster, that tree is therefore a patch of the one without slowdowns: the slow links swap positions with early leaves, and the
+// schedule is derived again only above those positions. See journal/tree-patches.md.
+
+const (
+	// minPatchedMembers is the size from which a complete tree takes about 2 ms on a server core.
+	minPatchedMembers = 2000
+	// membersPerPatchedLink bounds the slowdowns of a patch. With more, it would derive most of the tree again.
+	membersPerPatchedLink = 20
+)
+
+// patchBase is the tree of a shape without slowdowns, with the indexes that its patches need.
+type patchBase struct {
+	*Tree
+	voter     Path
+	positions []uint16
+	// hasCopies is indexed by position.
+	hasCopies []bool
+	// relaysByDepth holds the heads, and the relays of each level below them.
+	relaysByDepth map[int][]int
+	backupCounts  *backupCounts
+	// earlyLeaves holds the first leaves of each link, in order of arrival.
+	earlyLeaves map[Path][]int
+	// extremes holds the positions that determine the maxima of Timing.
+	extremes []int
+}
+
+// isPatched reports whether the tree for links is a patchBase or a patch of one.
+func (t *Topology) isPatched(links *roster.Roster) bool {
+	memberCount := t.Cluster.CountMembers()
+	return memberCount >= minPatchedMembers && membersPerPatchedLink*len(links.Conditions) <= memberCount && len(links.Unlisted) == 0
+}
+
+// listStale returns the positions whose schedule the builder derives, in ascending order. With each, it holds its parent.
+func (b *builder) listStale() []int {
+	if b.stale == nil {
+		b.stale = make([]int, len(b.Positions))
+		for index := range b.stale {
+			b.stale[index] = index
+		}
+	}
+	return b.stale
+}
+
+// walkToHead yields index and its ancestors.
+func (t *Tree) walkToHead(index int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for next := index; next != NoParent && yield(next); next = t.Positions[next].Parent {
+		}
+	}
+}
+
+func (t *Tree) getDepth(index int) int { return len(slices.Collect(t.walkToHead(index))) - 1 }
+
+func newPatchBase(b *builder) *patchBase {
+	base := &patchBase{
+		Tree: b.Tree, voter: b.voter, positions: b.indexPositions(b.occupants), extremes: b.findExtremes(), earlyLeaves: b.findEarlyLeaves(),
+		hasCopies: make([]bool, len(b.Positions)), relaysByDepth: map[int][]int{}, backupCounts: b.countBackupOffers(),
+	}
+	for index := range b.Positions {
+		position := &b.Positions[index]
+		// The patches share the list until they insert into it.
+		position.Receivers = slices.Clip(position.Receivers)
+		for _, receiver := range position.Receivers {
+			base.hasCopies[receiver] = base.hasCopies[receiver] || b.Positions[receiver].Parent != index
+		}
+		if !position.IsLeaf() {
+			depth := b.getDepth(index)
+			base.relaysByDepth[depth] = append(base.relaysByDepth[depth], index)
+		}
+	}
+	return base
+}
+
+func (b *builder) findEarlyLeaves() map[Path][]int {
+	leavesByPath := map[Path][]int{}
+	leaves := slices.DeleteFunc(slices.Clone(b.listStale()), func(index int) bool { return !b.Positions[index].IsLeaf() })
+	for _, index := range sortByDuration(leaves, func(index int) time.Duration { return b.Positions[index].Arrival }) {
+		if early := leavesByPath[b.getPathAt(index)]; len(early) <= len(b.Positions)/membersPerPatchedLink {
+			leavesByPath[b.getPathAt(index)] = append(early, index)
+		}
+	}
+	return leavesByPath
+}
+
+// findExtremes returns the latest position of each kind, and enough long links to exceed maxUnrepairedLossPercent.
+func (b *builder) findExtremes() (extremes []int) {
+	type kind struct {
+		path           Path
+		hop, pullFloor time.Duration
+		ackCopies      int
+		isSlow         bool
+	}
+	latest, longLinkLossPercent := map[kind]int{}, 0.0
+	for index := range b.Positions {
+		position := &b.Positions[index]
+		key := kind{b.getPathAt(index), position.Hop, position.pullFloor, position.AckCopies, position.IsSlow}
+		if other, found := latest[key]; !found || position.Arrival > b.Positions[other].Arrival {
+			latest[key] = index
+		}
+		if position.AckCopies > 0 && key.path.LossPercent > 0 && longLinkLossPercent <= maxUnrepairedLossPercent {
+			extremes, longLinkLossPercent = append(extremes, index), longLinkLossPercent+key.path.LossPercent
+		}
+	}
+	return append(extremes, slices.Sorted(maps.Values(latest))...)
+}
+
+// buildPatch requires isPatched.
+func (t *Topology) buildPatch(rotation int, links roster.Roster, hasSlowDisks bool) *Tree {
+	shape := t.getShape(rotation, links)
+	if shape.base == nil {
+		shape.base = newPatchBase(t.buildCompleteTree(rotation, shape.links, false))
+	}
+	if len(links.Conditions) == 0 && !hasSlowDisks {
+		return shape.base.Tree
+	}
+	b := *shape
+	b.Tree = new(*b.base.Tree)
+	b.links, b.hasSlowDisks, b.Timing, b.votePlan = links, hasSlowDisks, shape.Timing, shape.votePlan
+	b.Positions, b.occupants = slices.Clone(b.Positions), slices.Clone(b.occupants)
+	// The paths are those of the shape, because a copy would take longer than the patch.
+	b.applySlowdowns()
+	defer b.revertSlowdowns()
+	b.findToleratedConditions()
+	leaves := b.markChangedPositions()
+	b.rankAcceptors()
+	// The acknowledgement of an acceptor depends on the slowest link of the quorum.
+	if b.planVotes(); b.voter != b.base.voter {
+		b.markAcceptorsStale()
+	}
+	b.deriveTiming(func() { b.addLeafCopies(leaves) })
+	return b.Tree
+}
+
+func (b *builder) revertSlowdowns() {
+	for _, entry := range b.links.Conditions {
+		b.paths[entry.ID] = b.GetPath(entry.ID, b.links.Network)
+	}
+}
+
+// markStale adds indexes and their ancestors to listStale.
+func (b *builder) markStale(indexes []int) {
+	for _, index := range indexes {
+		b.stale = slices.AppendSeq(b.stale, b.walkToHead(index))
+	}
+	slices.Sort(b.stale)
+	b.stale = slices.Compact(b.stale)
+}
+
+// markAcceptorsStale follows markChangedPositions, which has marked both positions of each swap.
+func (b *builder) markAcceptorsStale() {
+	indexes := make([]int, len(b.Committee))
+	for rank, id := range b.Committee {
+		indexes[rank] = int(b.base.positions[id])
+	}
+	b.markStale(indexes)
+}
+
+// markChangedPositions replaces the slow relays, and returns the leaves whose links differ from those of the base.
+func (b *builder) markChangedPositions() (leaves []int) {
+	positions, changed := slices.Clone(b.base.positions), slices.Concat(b.base.extremes, b.Heads)
+	b.replaceRelays(b.occupants, positions, &b.links)
+	var ids []model.NodeID
+	for _, entry := range b.links.Conditions {
+		former, index := int(b.base.positions[entry.ID]), int(positions[entry.ID])
+		if changed = append(append(changed, former, index), b.Positions[former].Children...); b.Positions[index].IsLeaf() {
+			ids = append(ids, entry.ID)
+		}
+	}
+	leaves = b.moveToEarlyLeaves(ids, positions)
+	b.markStale(append(changed, leaves...))
+	return leaves
+}
+
+// moveToEarlyLeaves is placeLeaves for ids, and returns their new positions. Each swaps with a leaf that has
+// the link for which the base has timed its position.
+func (b *builder) moveToEarlyLeaves(ids []model.NodeID, positions []uint16) (leaves []int) {
+	slices.SortStableFunc(ids, func(first, second model.NodeID) int { return cmp.Compare(b.getCost(second), b.getCost(first)) })
+	takenCounts := map[Path]int{}
+	for _, id := range ids {
+		from := positions[id]
+		path := b.GetPath(b.base.occupants[from], b.links.Network)
+		to := b.base.earlyLeaves[path][takenCounts[path]]
+		takenCounts[path]++
+		displaced := b.occupants[to]
+		b.occupants[from], b.occupants[to], positions[displaced], positions[id] = displaced, id, from, uint16(to)
+		leaves = append(leaves, to)
+	}
+	return leaves
+}
+
+// addLeafCopies is addCopies for those of leaves that have no copies in the base. The new copies delay no other receiver.
+func (b *builder) addLeafCopies(leaves []int) {
+	requestsByDepth := map[int][]copyRequest{}
+	for _, index := range leaves {
+		if count := b.applyCopyPlan(index); !b.base.hasCopies[index] {
+			depth, request := b.getDepth(index)-1, copyRequest{index, new(uint64(1) << b.Positions[index].Group)}
+			requestsByDepth[depth] = append(requestsByDepth[depth], slices.Repeat([]copyRequest{request}, count)...)
+		}
+	}
+	for depth := range len(b.base.relaysByDepth) {
+		relays := b.base.relaysByDepth[depth]
+		b.assignCopies(requestsByDepth[depth], relays, false)
+		b.markStale(slices.DeleteFunc(slices.Clone(relays), func(index int) bool {
+			return len(b.Positions[index].Receivers) == len(b.base.Positions[index].Receivers)
+		}))
+	}
+}
