@@ -109,6 +109,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [The engine as components](engine-components.md)
 - [The engine's layers](engine-layers.md)
 - [The controller's event loop](event-loop.md)
+- [A controller's CPU time](controller-cpu.md)
 - [What a controller checks about its host](host-checks.md)
 - [Storage](storage.md)
 - [The history's write buffer](write-buffer.md)

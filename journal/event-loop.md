@@ -27,6 +27,8 @@ Wrong guess: that one P is cheapest. It gains nothing, because the loop never re
 worse (one run each, 1,000 processes: p99 host delay 29 ms against 19 ms, 6.2 cores both), so the controller used two.
 With background writes, one became [much cheaper](discovery-on-real-hosts.md), and only a busy process now gets the second.
 
+The timerfd [later](controller-cpu.md) moved directly into the runtime's poller, which saves a system call per wake-up.
+
 API requests and sync completions take a mutex and call the engine directly. A channel into the loop would add a thread hand-over to each.
 
 ## The disk on the loop

@@ -58,14 +58,16 @@ It is not built: site keys cannot sign, and the operator has lost every record o
 
 ## Measurements
 
-On an AMD EPYC, `go test -bench . ./internal/sitekey`: a tag takes 0.24 µs, 4.2 µs if its HMAC state was evicted, and a secret 48 µs.
+On an AMD EPYC, `go test -bench . ./internal/sitekey`: a tag takes 0.38 µs, 1.4 µs if its pair's key was evicted, and a secret 48 µs.
+With `crypto/hmac`, which allocates for each key, a tag took 0.24 and 4.2 µs.
 
 | When secrets are derived | Result |
 |---|---|
 | All at the start | 48 ms for each of 1,000 processes, or 1.5 s of a 32-core host (computed) |
 | The committee's at the start, the rest in the background | X25519 took 15% of the CPU time of a restart of 140 processes on 4 cores. Service returned after 2.1 to 2.4 s, against 1.6 s at 1fb2fd03; other changes lay in between |
 | On first use, and 16 per slot in a goroutine of its own | 1,000 peers are complete after 21 s. The first 80 s of the storm took 6.6 cores, against 4.8 at 1fb2fd03; other changes lay in between |
-| **On first use, and 8 at each reload of the keys, the committee first** | Chosen. It adds no wake-up. 1,000 peers are complete after 4 minutes, and 10,000 after 42. Until then a new peer delays one datagram by 48 µs |
+| On first use, and 8 at each reload of the keys, the committee first | It adds no wake-up. 1,000 peers are complete after 4 minutes, and 10,000 after 42. Until then a new peer delays one datagram by 48 µs |
+| **On first use, and at each reload 2 ms of the committee's, or else one other. An acceptor always takes 2 ms** | Chosen for its [CPU time](controller-cpu.md). The committee takes 4 to 6 s instead of 17, but 1,000 peers take 31 minutes, and 10,000 take 5.5 hours. Until then a head with 11 new relays loses 0.5 ms, or 11 ms on a processor that is 20 times slower (all computed) |
 
 The storm on 1,000 real processes, 200 slots, three alternating runs on one 32-core host, with the second option (9b5403c2 against d0ad70f6):
 
