@@ -85,7 +85,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 
 // advanceTo makes s the state of a later, refused slot.
 func (s *State) advanceTo(slot model.Slot) {
-	s.slot, s.setpoint, s.isStanding, s.hasSpares = slot, model.Proposal{}, false, false
+	s.slot, s.setpoint, s.isStanding = slot, model.Proposal{}, false
 	if s.order.Last < slot {
 		s.order = Order{}
 	}
@@ -168,13 +168,16 @@ func hasRemovedSource(site model.NodeID, previous, next *model.Cluster) bool {
 
 // selectSetpoint takes the k-th highest proposal.
 func (s *State) selectSetpoint(cluster *model.Cluster, offer *Offer) {
-	if !offer.HasSetpoint(cluster) {
+	previousBucketCount := s.spareBucketCount
+	if s.spareBucketCount = 0; !offer.HasSetpoint(cluster) {
 		return
 	}
 	confirming := offer.candidates[:cluster.GetConfirmationCount()]
 	s.setpoint = confirming[len(confirming)-1].GetProposal()
 	s.isStanding = !slices.ContainsFunc(confirming, func(r Request) bool { return !r.IsStanding })
-	s.hasSpares = s.isStanding && offer.hasEnoughSpares(cluster)
+	if s.isStanding {
+		s.spareBucketCount = offer.selectSpareBuckets(cluster, previousBucketCount)
+	}
 }
 
 func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evidence) {

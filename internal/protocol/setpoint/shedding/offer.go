@@ -52,8 +52,8 @@ type Offer struct {
 	awaitsCensus bool
 	// RequestsAckRound keeps the slot from being steady. Unlike awaitsCensus, it has no effect on the value.
 	RequestsAckRound bool
-	// spareMask has the bit of each spare site whose standing request was merged.
-	spareMask uint16
+	// spareMask has the bits of the lowest buckets of sites from which a standing request was merged.
+	spareMask uint64
 }
 
 // NewOffer returns an offer of one proposal that stands for one slot.
@@ -72,7 +72,7 @@ func (o *Offer) AddStandingRequest(cluster *model.Cluster, observed *State, slot
 		request.CheckedSlot = min(request.CheckedSlot, max(slot-usualZeroAge, observed.getMinCheckedSlot(request.Site)))
 	}
 	if o.candidates.merge(ranking{request}, 1) {
-		o.spareMask = getSpareBit(cluster, slot, request.Site)
+		o.addSpare(cluster, slot, request.Site)
 	}
 }
 
@@ -124,7 +124,8 @@ func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 	limit := cluster.GetConfirmationCount()
 	hasChanged = other.awaitsCensus && !o.awaitsCensus || other.RequestsAckRound && !o.RequestsAckRound
 	o.RequestsAckRound = o.RequestsAckRound || other.RequestsAckRound
-	o.spareMask, o.awaitsCensus = o.spareMask|other.spareMask, o.awaitsCensus || other.awaitsCensus
+	o.awaitsCensus = o.awaitsCensus || other.awaitsCensus
+	o.mergeSpares(cluster, other.spareMask)
 	hasChanged = o.candidates.merge(other.candidates, limit) || hasChanged
 	hasChanged = o.holds.merge(other.holds, limit) || hasChanged
 	hasChanged = o.overdue.merge(other.overdue, limit) || hasChanged

@@ -48,7 +48,7 @@ const usualZeroAge = 4
 // Append encodes the offer, which must have been built for slot.
 func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 	holds := removeFunc(o.holds, func(r Request) bool { return slices.Contains(o.candidates, r) })
-	buffer = appendVarint(buffer, uint64(min(len(o.candidates), offerHasCount))|packBit(o.HasSpare(), offerHasSpares)|
+	buffer = appendVarint(buffer, uint64(min(len(o.candidates), offerHasCount))|packBit(o.spareMask != 0, offerHasSpares)|
 		packBit(!o.raises.table.IsEmpty(), offerHasRaises)|packBit(o.awaitsCensus, offerAwaitsCensus)|packBit(len(holds) > 0, offerHasHolds)|
 		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(o.HasCommand(), offerHasCommands)|
 		packBit(!o.lowerings.table.IsEmpty(), offerHasLowerings)|packBit(o.RequestsAckRound, offerRequestsAckRound))
@@ -59,7 +59,7 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 	for _, candidate := range o.candidates {
 		buffer = appendElement(buffer, candidate)
 	}
-	if buffer = appendList(buffer, holds, appendElement); o.HasSpare() {
+	if buffer = appendList(buffer, holds, appendElement); o.spareMask != 0 {
 		buffer = appendVarint(buffer, o.spareMask)
 	}
 	if age := slot - o.raises.checkedSlot; !o.raises.table.IsEmpty() {
@@ -124,7 +124,7 @@ func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, r
 	offer.holds = reader.readHolds(header&offerHasHolds != 0)
 	offer.holds.merge(removeFunc(offer.candidates, func(r Request) bool { return !r.isHold() }), model.MaxConfirmationCount)
 	if header&offerHasSpares != 0 {
-		offer.spareMask = uint16(reader.readVarint(1<<spareMaskBits - 1))
+		offer.spareMask = reader.readVarint(1<<maxSpareBuckets - 1)
 	}
 	if header&offerHasRaises != 0 {
 		offer.raises = reader.readRaises(offer.candidates.getTableContext(slot))

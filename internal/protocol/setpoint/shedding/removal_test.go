@@ -24,7 +24,7 @@ func TestRemovedControllersDoNotReduceTheSpares(t *testing.T) {
 		cluster.Removed = append(cluster.Removed, id)
 	}
 	for _, id := range cluster.ListMembers() {
-		if getSpareBit(&cluster, 100, id) != 0 {
+		if getSpareBit(&cluster, 100, id)&(1<<(1+newSpareMargin)-1) != 0 {
 			spareCount++
 		}
 	}

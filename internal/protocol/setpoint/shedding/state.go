@@ -40,8 +40,10 @@ type unblock struct {
 type State struct {
 	slot     model.Slot
 	setpoint model.Proposal
-	// isStanding means that every request that confirms the setpoint is standing. hasSpares implies it; see Suppresses.
-	isStanding, hasSpares bool
+	// isStanding means that every request that confirms the setpoint is standing.
+	isStanding bool
+	// spareBucketCount is how many buckets of sites are spares. It is 0 unless isStanding and enough of them have offered; see Suppresses.
+	spareBucketCount int
 	// retained is the last setpoint, which refused slots keep while no site has a hold.
 	retained uint32
 	policy   policy.State

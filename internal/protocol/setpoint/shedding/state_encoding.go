@@ -66,7 +66,7 @@ const (
 // stateFields has the seven most frequent fields first, because their flags take one byte.
 var stateFields = [...]stateField{
 	newFlagField(func(s *State) *bool { return &s.isStanding }),
-	newFlagField(func(s *State) *bool { return &s.hasSpares }),
+	{func(s *State) bool { return s.isStanding && s.spareBucketCount > 0 }, writeSpareBuckets, readSpareBuckets},
 	{(*State).hasBounds, writeBounds, readBounds},
 	newKilowattsField(func(s *State) *uint32 { return &s.floor }, func(s *State) uint32 { return s.getDefaultFloor(s.hasBounds()) }),
 	newKilowattsField(func(s *State) *uint32 { return &s.retained }, func(s *State) uint32 { return s.getDefaultRetained(s.hasBounds()) }),
@@ -114,7 +114,7 @@ func (s *State) getDefaultRetained(hasBounds bool) uint32 {
 
 // encode first clears the fields that no later slot reads, so that a quiet cluster has an empty encoding.
 func (s *State) encode() model.OutputState {
-	s.isStanding = s.isStanding && (s.setpoint.Kilowatts > 0 || s.hasSpares)
+	s.isStanding = s.isStanding && (s.setpoint.Kilowatts > 0 || s.spareBucketCount > 0)
 	s.isReleasePartial = s.isReleasePartial && s.releaseSlot != 0
 	s.policy.NeedsCommand, s.policy.IsOrderAdditive = s.NeedsCommand(), s.policy.IsOrderAdditive && s.order.isPresent()
 	var flags uint64
@@ -149,15 +149,21 @@ func DecodeState(slot model.Slot, value model.Value) State {
 		flags = reader.readVarint(1<<len(stateFields) - 1)
 	}
 	// The states of a quiet cluster need no allocation.
-	if flags < stateHasBounds && reader.isComplete() {
-		return newDefaultState(slot, &value, flags)
+	if flags < stateHasBounds {
+		s, rest := newDefaultState(slot, &value, flags), reader
+		if flags&stateHasSpares != 0 {
+			readSpareBuckets(&rest, &s)
+		}
+		if rest.isComplete() {
+			return s
+		}
 	}
 	return readStateFields(reader, newDefaultState(slot, &value, flags), flags)
 }
 
 func newDefaultState(slot model.Slot, value *model.Value, flags uint64) State {
 	s := State{
-		slot: slot, setpoint: value.Proposal, isStanding: flags&stateIsStanding != 0, hasSpares: flags&stateHasSpares != 0,
+		slot: slot, setpoint: value.Proposal, isStanding: flags&stateIsStanding != 0,
 		countedAnchor: max(0, slot-MaxCensusAge), policy: policy.State{Slot: slot, Output: value.Output.Kilowatts, Latch: value.Output.Kilowatts},
 	}
 	s.floor, s.retained = s.getDefaultFloor(flags&stateHasBounds != 0), s.getDefaultRetained(flags&stateHasBounds != 0)

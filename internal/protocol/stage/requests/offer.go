@@ -27,7 +27,7 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 	submission := Submission{Proposal: offer.GetHighest(), Offer: offer}
 	submission.IsSuppressible = submission.Proposal == standing.GetProposal() && r.observed.Suppresses(standing) &&
 		slot-r.observed.GetSlot() <= maxStateAge
-	if submission.IsSuppressible && submission.Proposal == previous && !offer.HasSpare() && !offer.HasWrite() {
+	if submission.IsSuppressible && submission.Proposal == previous && !r.observed.HasSpare(&offer) && !offer.HasWrite() {
 		submission.Offer = shedding.Offer{}
 	}
 	r.commands.AddOldest(r.config.Cluster, &r.observed, slot, &submission.Offer)

@@ -1,0 +1,51 @@
+package requests_test
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// rewriteZero makes each site whose ID is a multiple of spacing write 0 kW, as a Modbus master does, and runs one second.
+// It returns the most sites that have offered in one slot.
+func (g *grid) rewriteZero(spacing int) (maxOfferCount int) {
+	for id := 0; id < len(g.controllers); id += spacing {
+		g.writeRegister(model.NodeID(id), 0)
+	}
+	for range 4 {
+		g.runSlots(1)
+		maxOfferCount = max(maxOfferCount, g.offerCount)
+	}
+	return maxOfferCount
+}
+
+func TestFewSitesRepeatAnUnchangedRewriteWhateverShareWrites(t *testing.T) {
+	for _, spacing := range []int{1, 3, 10} {
+		g := newGrid(t, 1000, model.Policy{})
+		for range 12 {
+			g.rewriteZero(spacing)
+		}
+		expected := g.base.Value
+		if offerCount := g.rewriteZero(spacing); offerCount < 5 || offerCount > 20 {
+			t.Errorf("spacing=%d: %d sites offer, expected 5 to 20", spacing, offerCount)
+		}
+		testutil.RequireEqual(t, "value", g.base.Value, expected)
+	}
+}
+
+func TestSampleOfSparesGrowsWhenMostWritersStop(t *testing.T) {
+	g := newGrid(t, 1000, model.Policy{})
+	g.rewriteZero(1)
+	g.rewriteZero(1)
+	for range 10 {
+		g.rewriteZero(9)
+		testutil.RequireEqual(t, "has a setpoint", g.base.Value.Present, true)
+	}
+	if g.offerCount < 5 || g.offerCount > 20 {
+		t.Errorf("%d sites offer, expected 5 to 20", g.offerCount)
+	}
+	g.controllers[g.base.Value.Proposer].isDown = true
+	g.runSlots(1)
+	testutil.RequireEqual(t, "has a setpoint without its proposer", g.base.Value.Present, true)
+}
