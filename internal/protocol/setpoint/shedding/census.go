@@ -146,7 +146,10 @@ func CertifyCensus(cluster *model.Cluster, anchor *State, merged Census, exclude
 	hasEffect := applied.applyCensus(cluster, anchor.slot, &merged, excluded) || anchor.pendingSlot != 0 || anchor.IsUnverified() ||
 		merged.shownSince != 0 || merged.isOutputShown || anchor.isRetainingSetpoint() && applied.hasAnyHold(&merged)
 	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.uncounted, recent.uncounted)
-	limitsRounding := len(merged.uncounted) > 0 && countSites(cluster, joined.base) > getTableLimits(cluster).exactHolders
+	// An uncounted site can have just started. It would inherit a bound that rounding gave it, also in the first rise.
+	limits := getTableLimits(cluster)
+	mayRaiseAllSites := cluster.GetSize() > max(limits.bitmapSites, limits.raisedSites)
+	limitsRounding := len(merged.uncounted) > 0 && (mayRaiseAllSites || countSites(cluster, joined.base) > limits.exactHolders)
 	if !hasEffect && !limitsRounding && (anchor.floor == 0 || isRepetition) {
 		return Census{}
 	}

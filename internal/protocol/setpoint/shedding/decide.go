@@ -185,7 +185,7 @@ func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evi
 		s.applyLowerings(&offer.lowerings)
 	}
 	if offer.awaitsCensus || !offer.raises.table.IsEmpty() {
-		s.addRaises(cluster, offer.raises.table, evidence.Unlisted)
+		s.addRaises(cluster, offer.raises.table, mergeSites(evidence.Unlisted, evidence.Census.uncounted))
 	}
 	// A site that has missed a release or a block takes a rewrite for covered, and offers it without a raise.
 	for _, hold := range offer.holds {

@@ -138,7 +138,36 @@ func (s *State) roundNewRaises(cluster *model.Cluster, raises bounds.Table, abse
 			raises = raises.Join(bounds.NewUniformTable(lowestPositive).SelectSites(others))
 		}
 	}
+	if s.repeatsListedSites(raises) {
+		return raises
+	}
 	return s.roundSites(cluster, raises, absent, getTableLimits(cluster).raisedSites)
+}
+
+// hasOneGroup reports whether table lists sites, all of which have the same bound.
+func hasOneGroup(table bounds.Table) bool {
+	return table.GetDefault().Kilowatts == 0 && len(table.ListGroups()) == 2
+}
+
+// repeatsListedSites reports whether raises names nearly the same sites as a group of an earlier table. A delta then copies that
+// list, so rounding up all sites would save no bytes, and censuses would take many slots to correct it.
+func (s *State) repeatsListedSites(raises bounds.Table) bool {
+	if raises.CountRuns() <= maxChangingRuns || !hasOneGroup(raises) {
+		return false
+	}
+	tables := []bounds.Table{s.base}
+	if first := s.raiseLists[0]; first.last < s.slot {
+		tables = append(tables, first.table)
+	}
+	for _, table := range tables {
+		for _, group := range table.ListGroups() {
+			sites := table.RemoveFunc(bounds.Table{}, func(own, _ bounds.Bound) bool { return own != group.Bound })
+			if sites.RemoveSites(raises).CountRuns()+raises.RemoveSites(sites).CountRuns() <= maxExactRaises {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // roundBaseDuringWrites leaves the bounds of the absent sites as they are. raises is the table of the newest list.

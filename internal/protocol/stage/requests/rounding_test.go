@@ -1,0 +1,55 @@
+package requests_test
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/stage/requests"
+)
+
+// idleSiteID is no multiple of 10.
+const idleSiteID model.NodeID = 995
+
+// proposeAtEveryTenthSite raises more sites of 1,000 than a raise list names.
+func (g *grid) proposeAtEveryTenthSite(kilowatts uint32) {
+	for id := 0; id < len(g.controllers); id += 10 {
+		g.proposeLoad(model.NodeID(id), kilowatts, shedding.MaxStandingSlots)
+	}
+}
+
+func TestStartingSiteInheritsNothingFromARaiseOfAllSites(t *testing.T) {
+	g := newGrid(t, 1000, model.Policy{})
+	floor := g.slot + 3
+	g.controllers[idleSiteID].Registry = requests.NewRegistry(requests.Config{
+		Cluster: g.cluster, ID: idleSiteID,
+		FindAnchor:   func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
+		IsAfterStart: func(slot model.Slot) bool { return slot > floor },
+	})
+	g.runSlots(2)
+	g.proposeAtEveryTenthSite(600)
+	g.requireOutput(8, 600)
+	g.proposeAtEveryTenthSite(300)
+	g.requireFall(300)
+}
+
+func TestChangeOfAllHoldersRaisesNoOtherSite(t *testing.T) {
+	const maxDeltaBytes = 32
+	g := newGrid(t, 1000, model.Policy{})
+	g.proposeAtEveryTenthSite(600)
+	g.runSlots(30)
+	for _, kilowatts := range []uint32{900, 300} {
+		g.proposeAtEveryTenthSite(kilowatts)
+		for range 4 {
+			reference := wire.StateReference{Slot: g.base.Slot, Value: g.base.Value}
+			g.runSlots(1)
+			state := shedding.DecodeState(g.base.Slot, g.base.Value)
+			deltaBytes := new(wire.StateEncoder).CountBytes(reference, g.base.Value.Output.Encoded)
+			if bound := state.GetBound(idleSiteID); bound.Kilowatts != 0 || deltaBytes > maxDeltaBytes {
+				t.Fatalf("kilowatts=%d: bound=%+v deltaBytes=%d, expected no bound and at most %d", kilowatts, bound, deltaBytes, maxDeltaBytes)
+			}
+		}
+		g.requireOutput(1, kilowatts)
+	}
+}
