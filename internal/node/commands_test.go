@@ -87,7 +87,7 @@ func TestShortOrderThatEndsThePreviousOneIsNotRefused(t *testing.T) {
 	c := newTestCluster(t, 3, 1)
 	c.startAll(nil)
 	c.runClientCommand(1, 0, "release")
-	// Only every second steady slot is applied, so one of two orders in slots of different parity is skipped.
+	// At most every second steady slot is applied, so one of two orders in slots of different parity is skipped.
 	for parity := range model.Slot(2) {
 		c.runClientCommand(1, 0, "order", "5000")
 		steadySlot := model.Slot(c.getStatus(1).Slot)/2*2 + 8 + parity
