@@ -77,7 +77,7 @@ func (b *builder) deriveAcknowledgement() {
 		ackTime = getQueueEnd(arrivals, path.SerializationDelay*9/8)
 		return ackTime, max(ackTime, ackTimeout)
 	}
-	for index := len(b.Positions) - 1; index >= 0; index-- {
+	for _, index := range slices.Backward(b.listStale()) {
 		position, path := &b.Positions[index], b.getPathAt(index)
 		position.AckTime, position.AckTimeout = derive(position.Children, position.Arrival, path)
 		position.AckTime = max(position.AckTime, path.getBurst(len(position.Receivers)), b.getVoteBacklog(index))
@@ -97,7 +97,7 @@ func (b *builder) deriveActionDelay() {
 	timing.VerdictAttempts = timing.RepairAttempts
 	var leaseTime, minTail, longRoundTrip time.Duration
 	var longLinkLossPercent float64
-	for index := range b.Positions {
+	for _, index := range b.listStale() {
 		position, uncertainty := &b.Positions[index], b.getPathAt(index).getUncertainty(b.lastVoter)
 		// A verdict is larger than a decision.
 		arrival := position.Arrival*9/8 + b.getPathAt(index).SerializationDelay/2
