@@ -10,3 +10,10 @@
 - **Scope:** with a declared and real loss of 0.4% instead of 0.2%, changes act after 500 ms, and 6 of 6 short runs were valid throughout.
 - **Fix:** [deltas and rounded bounds](../state-deltas.md) keep the values short. With 200 sites and 6 seeds, outputs were valid for 95 to 99% of the time before, and for 99 to 100% after.
 - **Left:** with the seeds 4 and 10 of 10, one site is still disarmed, for 11 and 5 ms (`TestKnownIssueBurstsDisarmASiteWithLongValues`).
+
+## The remaining cause
+
+In the seeds 2 and 9, a decision of 135 to 187 bytes is due at a leaf about 90 ms into the slot, and its lease ends at 189 ms.
+An outage of 100 ms that starts just before the decision covers that whole interval. Every pull and poll in it is lost, so faster repair cannot help.
+The schedule lets a lease outlast such an outage only from a declared loss of 0.3%, and this link has 0.2%.
+A fix needs an earlier decision, a later end of the lease, or an action delay of 2 on such links. None was tried.
