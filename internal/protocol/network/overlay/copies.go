@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
@@ -26,7 +27,7 @@ func (p Path) getDecisionLimit() int { return p.Budget / 2 }
 
 // deriveArrivals sets each position's Hop and Arrival from the send orders, and Timing.Spread.
 func (b *builder) deriveArrivals() {
-	b.Timing.Spread = 0
+	b.Timing.Spread, b.Timing.lastArrival = 0, 0
 	serializations := make([]int, len(b.Positions))
 	for _, index := range b.listStale() {
 		position, path := &b.Positions[index], b.getPathAt(index)
@@ -40,6 +41,7 @@ func (b *builder) deriveArrivals() {
 				serializations[receiver] = serializations[index] + rank + 2
 				b.Timing.serializations = max(b.Timing.serializations, serializations[receiver])
 				child.Hop, child.Arrival = path.GetHop(childPath), position.Arrival+path.getBurst(rank)+path.GetLatency(childPath)
+				b.Timing.lastArrival = max(b.Timing.lastArrival, child.Arrival)
 				if child.IsSlow = child.IsLeaf() && child.Hop > 2*b.Timing.Hop; !child.IsSlow {
 					b.Timing.Spread = max(b.Timing.Spread, child.Arrival)
 				}
@@ -66,9 +68,21 @@ func (b *builder) isLossFrequent(path Path) bool {
 	return path.LossPercent/100*float64(len(b.paths)) > maxRepairFailure
 }
 
+// canMeetDeadline reports whether a decision without loss reaches the leaves that are not slow
+// by model.DecisionDeadline. Timing.Spread has the full jitter of each hop, which is rare.
+func (b *builder) canMeetDeadline() bool {
+	return b.Timing.Announce+b.Timing.Spread-2*b.core.Jitter <= model.DecisionDeadline
+}
+
+// hasRoomForCopies reports whether the budgets and the trunks carry maxCopies for every controller.
+// A longer queue on a trunk would look like a slower link to its whole zone.
+func (b *builder) hasRoomForCopies() bool {
+	return !b.core.HasTightBudget() && (1+maxCopies)*time.Duration(b.maxZoneSize)*b.core.trunkDelay <= timeconst.MinTotalLateness/2
+}
+
 // planCopies returns how many copies of the decision the position at index gets from other groups, and from which urgency on.
 // Every slot has the copies that model.DecisionDeadline needs, except on a metered link. A slot that changes the output
-// also has those that timeconst.DecisionGoal needs, if over 0.1% of the slots need a repair, and they arrive before it.
+// also has them where a repair would be later than a copy, than timeconst.DecisionGoal, and than the slowest leaf.
 func (b *builder) planCopies(index int) (count int, urgency Urgency) {
 	position, path, timing := &b.Positions[index], b.getPathAt(index), &b.Timing
 	// Under a tight budget, the copies would displace the datagrams of the senders' other roles.
@@ -81,9 +95,9 @@ func (b *builder) planCopies(index int) (count int, urgency Urgency) {
 		count = 1
 	}
 	repairEnd := timing.getRepairEnd(position)
-	savesDeadline := repairEnd > model.DecisionDeadline && (position.IsSlow || timing.Announce+position.Arrival <= model.DecisionDeadline)
-	savesTime := repairEnd > timeconst.DecisionGoal && b.isLossFrequent(path) && !position.IsSlow && !b.core.HasTightBudget() &&
-		b.core.getBurst(timing.serializations) <= timing.RoundTrip
+	savesDeadline := repairEnd > model.DecisionDeadline && (position.IsSlow || b.canMeetDeadline())
+	savesTime := repairEnd > max(timeconst.DecisionGoal, timing.Announce+timing.lastArrival) && !position.IsSlow &&
+		b.isLossFrequent(path) && b.hasRoomForCopies() && b.core.getBurst(timing.serializations) <= timing.RoundTrip
 	// The whole subtree of a relay pulls after one loss. One of those attempts may fail, so it needs time for a second.
 	isCriticalRelay := !position.IsLeaf() && (position.IsLossy || repairEnd+2*position.Hop > model.DecisionDeadline)
 	switch {

@@ -71,3 +71,19 @@ func TestMeteredLinksGetNoRoleAndCopiesOnlyOfChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestLeavesGetNoCopiesThatGainNothing(t *testing.T) {
+	withTrunks := model.NewCluster(1000, 30, 20)
+	withTrunks.TrunkKbitPerSecond = 2000
+	for name, topology := range map[string]*overlay.Topology{
+		"narrow trunks": overlay.NewTopology(withTrunks),
+		"slower leaves": newMixedTopology(1000, model.GetReferenceLink(), newLinkWithDelay(model.GetReferenceLink(), 50), 20),
+	} {
+		layout := topology.GetLayout(slot, topology.Initial)
+		for id := range countCopies(layout, overlay.UrgencyChanged) {
+			if position := layout.GetPosition(id); position.IsLeaf() && !position.IsSlow {
+				t.Fatalf("%s: id=%d gets a copy, expected none", name, id)
+			}
+		}
+	}
+}

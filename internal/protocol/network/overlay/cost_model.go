@@ -139,7 +139,7 @@ func (b *builder) evaluateCandidate(grown forest, directCollectorCount int) cand
 	repairEnd := grown.duration - time.Duration(grown.depth)*hop + 3*hop
 	sendCount := (1 + maxCopies) * memberCount
 	announceTime := collectTime + b.getVoteTime(b.core)
-	if announceTime+repairEnd <= model.DecisionDeadline && !b.isLossFrequent(b.core) {
+	if announceTime+repairEnd <= model.DecisionDeadline && (!b.isLossFrequent(b.core) || !b.hasRoomForCopies()) {
 		sendCount = memberCount
 	}
 	latency := announceTime + grown.getSendEnd(sendCount, repairEnd)

@@ -57,6 +57,8 @@ type Timing struct {
 	// ActiveSlots is the age at which rounds stop, and recovery takes over.
 	ActiveSlots model.Slot
 
+	// lastArrival is Spread with the slow leaves.
+	lastArrival time.Duration
 	// serializations is the longest sequence of transmissions that takes a message down the tree.
 	serializations int
 	// Cycle is the least time from the votes of one slot to those of the next.

@@ -39,6 +39,7 @@ type Topology struct {
 	isAcceptor   []bool
 	nonAcceptors []model.NodeID
 	stride       int
+	maxZoneSize  int
 	shapes       []*builder
 	trees        []*Tree
 	rosterTrees  []*rosterTree
@@ -107,6 +108,11 @@ func buildTopology(configuration *model.Configuration, stride int) *Topology {
 		t.isAcceptor[id] = true
 	}
 	t.nonAcceptors = t.listNonAcceptors()
+	zoneSizes := map[int]int{}
+	for _, id := range cluster.ListMembers() {
+		zoneSizes[cluster.Zones[id]]++
+		t.maxZoneSize = max(t.maxZoneSize, zoneSizes[cluster.Zones[id]])
+	}
 	sample := t.buildLayout(1, &roster.Roster{})
 	delay, digest := sample.Timing.ActionDelay, t.computeDigest(sample)
 	// No roster may belong to two epochs, even if their schedules are equal.

@@ -205,7 +205,8 @@ func TestLeafBypassesOnlyAParentThatHasNotSentTheDecision(t *testing.T) {
 		hasParentSent              bool
 		ackCount, nextSlotAckCount int
 	}{
-		{broadcast.OriginPush, false, 1, 0}, {broadcast.OriginPull, false, 2, 0}, {broadcast.OriginPull, true, 1, 0},
+		{broadcast.OriginPush, false, 2, 0}, {broadcast.OriginPush, true, 1, 0},
+		{broadcast.OriginPull, false, 2, 0}, {broadcast.OriginPull, true, 1, 0},
 		{broadcast.OriginMassPull, false, 1, 1}, {broadcast.OriginMassPull, true, 1, 0},
 	} {
 		f := newAcknowledger(func(topology *overlay.Topology) model.NodeID {

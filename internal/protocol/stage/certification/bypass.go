@@ -31,7 +31,7 @@ func (a *Acknowledger) ObserveSender(from model.NodeID, slot model.Slot, origin 
 	}
 }
 
-// scheduleBypass bypasses the parent of a leaf that had to pull the decision, or that has it as a head.
+// scheduleBypass bypasses the parent of a leaf that has the decision from a pull, from a copy, or as a head.
 func (a *Acknowledger) scheduleBypass(ack *wire.Ack) {
 	state, layout, isSteady := a.slots.Get(ack.Anchor), a.schedule.GetLayout(ack.Anchor), a.decisions.Load(ack.Anchor).IsSteady
 	switch state.deferredAck = ack; {
@@ -46,7 +46,7 @@ func (a *Acknowledger) scheduleBypass(ack *wire.Ack) {
 		// A head has the decision before its parent and never pulls it, so it bypasses when its siblings would.
 		position := layout.GetPosition(a.ctx.ID)
 		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.Timing.GetPullOffset(position)-layout.Timing.Announce+2*position.Hop)
-	case layout.GetPosition(a.ctx.ID).IsSlow && !a.hasHeardFromParent(ack.Anchor):
+	case !a.hasHeardFromParent(ack.Anchor):
 		// A copy has arrived, so the leaf pulls nothing. The parent's datagram can be a hop behind it.
 		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop)
 	}
