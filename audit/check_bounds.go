@@ -145,8 +145,11 @@ func (c *checker) createObservation(slot Slot, proposals []standingProposal) spe
 	output, hasOutput := c.outputs[slot]
 	seen.IsDecided, seen.Decision = outcome.isKnown(), model.Decision{Proposal: convertOutcome(outcome), HasOutput: hasOutput, OutputKilowatts: uint32(output)}
 	seen.IsFaultFree = c.isFaultFree(getRecoveryPeriod(slot, slotLength)) && c.HostLag[slot] <= recoveryLagLimit
+	advance := c.getAdvances(slot).longest
+	seen.DueAt = (slot + c.getActionDelays(slot).first).getStart() - advance
 	if seen.MayHaveLateMark = true; c.appliedAt[slot] != 0 {
-		seen.ActionDelay = int(getSlot(c.appliedAt[slot]+eventTimeTolerance) - slot)
+		seen.ActionDelay = int(getSlot(c.appliedAt[slot]+eventTimeTolerance+advance) - slot)
+		seen.Advance = min(advance, max(0, (slot+Slot(seen.ActionDelay)).getStart()-c.appliedAt[slot]))
 	}
 	if marks := c.marks[markKey{slot, 1}]; marks != nil {
 		// A later mark, as after a restart, can have the exclusions of a much newer slot.

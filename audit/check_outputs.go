@@ -83,25 +83,46 @@ func (c *checker) lacksRecentMark(slot Slot) bool {
 // indexActionDelays spreads each reported delay over its own length and one slot each way, because a slot can be applied under the delay of another.
 // Across slots in which no controller with a current decision reported one, it also reaches the neighbouring reports.
 func (c *checker) indexActionDelays() {
-	reported := map[Slot]slotRange{}
+	reported, advances := map[Slot]slotRange{}, map[Slot]advanceRange{}
 	for _, process := range c.Processes {
 		for _, status := range process.Statuses {
 			if slot := getSlot(status.Received); status.ActionDelay != 0 && (status.Live || status.NewestDecided+status.ActionDelay >= slot) {
 				reported[slot] = mergeRanges(reported[slot], slotRange{status.ActionDelay, status.ActionDelay})
+				c.longestAdvance = max(c.longestAdvance, status.Advance)
+				mergeAdvances(advances, slot, advanceRange{status.Advance, status.Advance})
 			}
 		}
 	}
-	c.actionDelays = map[Slot]slotRange{}
+	c.actionDelays, c.advances = map[Slot]slotRange{}, map[Slot]advanceRange{}
 	slots := slices.Sorted(maps.Keys(reported))
 	for index, reportSlot := range slots {
 		delays := reported[reportSlot]
 		for slot := slots[max(0, index-1)] - delays.last; slot <= slots[min(index+1, len(slots)-1)]+delays.last; slot++ {
 			c.actionDelays[slot] = mergeRanges(c.actionDelays[slot], delays)
+			mergeAdvances(c.advances, slot, advances[reportSlot])
 		}
 	}
 	for _, slot := range c.listSlots() {
 		c.totals[fmt.Sprintf("slots with an action delay of up to %d", c.getActionDelays(slot).last)]++
 	}
+}
+
+// advanceRange bounds how long before a slot boundary the outputs change.
+type advanceRange struct{ shortest, longest time.Duration }
+
+func mergeAdvances(advances map[Slot]advanceRange, slot Slot, added advanceRange) {
+	if known, found := advances[slot]; found {
+		added = advanceRange{min(known.shortest, added.shortest), max(known.longest, added.longest)}
+	}
+	advances[slot] = added
+}
+
+// getAdvances allows any advance of the run in a slot around which no controller has reported one.
+func (c *checker) getAdvances(slot Slot) advanceRange {
+	if advances, found := c.advances[slot]; found {
+		return advances
+	}
+	return advanceRange{longest: c.longestAdvance}
 }
 
 // mergeRanges accepts the zero value for known.
@@ -160,7 +181,7 @@ func (c *checker) checkFaultFreeOutputs(process *Process, faultFreeSlots []Slot)
 
 // checkOutputSlot checks that a slot that is the output at an instant is due, is known to depth 1, and leaves that output.
 func (c *checker) checkOutputSlot(processIndex int, slot Slot, kilowatts int64, at Instant) {
-	marked, due := c.getLevels(processIndex, slot)[1], (slot + c.getActionDelays(slot).first).getStart()
+	marked, due := c.getLevels(processIndex, slot)[1], (slot+c.getActionDelays(slot).first).getStart()-c.getAdvances(slot).longest
 	if process := c.Processes[processIndex]; process.Exited != never && process.getLastEventTime() < at {
 		marked = min(marked, at) // The kill can have dropped the event. status-fields checks the depth in the reply itself.
 	}

@@ -66,6 +66,7 @@ func (c *checker) checkStatusFields(process *Process, status Status) {
 	holds := status.HasOutput == (status.OutputSlot != 0) && (!hasSlot || getSlot(status.Earliest) <= status.Slot && status.Slot <= getSlot(status.Received))
 	if status.Source == sourceStatus {
 		holds = holds && status.HasReason != status.Armed && status.Valid == (status.ValidUntil != 0)
+		holds = holds && 0 <= status.Advance && status.Advance < slotLength
 	}
 	holds = holds && (!status.HasOutput || status.OutputDepth >= 1 || isRestoredOutput(process, status))
 	holds = holds && (status.Live || !status.Armed) && (status.Armed || !status.Valid)

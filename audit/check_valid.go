@@ -1,6 +1,9 @@
 package main
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // validRead is a reply with valid=true.
 type validRead struct {
@@ -8,9 +11,16 @@ type validRead struct {
 	Status
 }
 
+// phase is a part of a slot in which no output changes. Phase 2s is slot s until the due time within it, and 2s+1 the rest.
+type phase int64
+
+func getPhase(at Instant, advance time.Duration) phase {
+	return phase(getSlot(at) + getSlot(at+advance))
+}
+
 // checkValidReads checks the valid and armed flags as the equipment that reads them relies on them.
 func (c *checker) checkValidReads() {
-	firstReads, blockedSlots := map[Slot]validRead{}, c.findBlockedSlots()
+	firstReads, blockedSlots := map[phase]validRead{}, c.findBlockedSlots()
 	var wrongClockReads []validRead
 	for _, process := range c.Processes {
 		for _, status := range process.Statuses {
@@ -30,10 +40,11 @@ func (c *checker) checkValidReads() {
 	}
 	for _, read := range wrongClockReads {
 		// Its slot number is meaningless, so it is compared at the host's time.
-		isEqual := false
-		for slot := getSlot(read.Earliest - clockAllowance); slot <= getSlot(read.Received+clockAllowance); slot++ {
-			other, found := firstReads[slot]
-			isEqual = isEqual || !found || other.SetpointKilowatts == read.SetpointKilowatts
+		isEqual, advances := false, c.getAdvances(getSlot(read.Earliest))
+		last := getPhase(read.Received+clockAllowance, advances.longest)
+		for index := getPhase(read.Earliest-clockAllowance, advances.shortest); index <= last; index++ {
+			other, found := firstReads[index]
+			isEqual = isEqual || !found && (index%2 == 0 || advances.longest > 0) || found && other.SetpointKilowatts == read.SetpointKilowatts
 		}
 		if !c.verify(validEqualCheck, isEqual) {
 			c.addFinding(validEqualCheck, getSlot(read.Earliest), "controller %d was valid at %d kW with a wrong clock, and others at another value", read.controller, read.SetpointKilowatts)
@@ -41,22 +52,28 @@ func (c *checker) checkValidReads() {
 	}
 }
 
-// checkValidRead compares a read, for each slot until valid_until, with the other valid reads and with the newest due slot.
+// checkValidRead compares a read, for each phase until valid_until, with the other valid reads and with the newest due slot.
 // The first comparison uses nothing but reads.
-func (c *checker) checkValidRead(read validRead, firstReads map[Slot]validRead) {
-	isDue, last := read.Live && read.HasOutput, read.Slot
+func (c *checker) checkValidRead(read validRead, firstReads map[phase]validRead) {
+	// The output was valid at some instant up to validFrom, and from then until validThrough at least.
+	validFrom, validThrough := min(read.Received, (read.Slot+1).getStart()-1), max(read.Earliest, read.Slot.getStart())
+	isDue, advances := read.Live && read.HasOutput, c.getAdvances(read.Slot)
 	if read.Source == sourceStatus {
-		isDue, last = isDue && read.ValidUntil > max(read.Earliest, read.Slot.getStart()), min(getSlot(read.ValidUntil-eventTimeTolerance-1), read.Slot+recoverySlots)
+		isDue, validThrough = isDue && read.ValidUntil > validThrough, max(validThrough, read.ValidUntil-eventTimeTolerance-1)
 	}
-	for slot := read.Slot; slot <= max(last, read.Slot); slot++ {
-		other, found := firstReads[slot]
+	first, last := getPhase(validFrom, advances.longest), getPhase(min(validThrough, (read.Slot+recoverySlots).getStart()), advances.shortest)
+	if first > last {
+		isDue = isDue && (c.isOutputOfPhase(last, read.SetpointKilowatts) || c.isOutputOfPhase(first, read.SetpointKilowatts))
+	}
+	for index := first; index <= last; index++ {
+		other, found := firstReads[index]
 		if !found {
-			firstReads[slot] = read
+			firstReads[index] = read
 		} else if !c.verify(validEqualCheck, other.SetpointKilowatts == read.SetpointKilowatts) {
-			c.addFinding(validEqualCheck, slot, "controller %d was valid at %d kW (%s at %s), and controller %d at %d kW (%s at %s)",
+			c.addFinding(validEqualCheck, Slot(index/2), "controller %d was valid at %d kW (%s at %s), and controller %d at %d kW (%s at %s)",
 				read.controller, read.SetpointKilowatts, read.Source, formatTime(read.Received), other.controller, other.SetpointKilowatts, other.Source, formatTime(other.Received))
 		}
-		isDue = isDue && c.isDueOutput(slot, read.SetpointKilowatts)
+		isDue = isDue && c.isOutputOfPhase(index, read.SetpointKilowatts)
 	}
 	if !c.verify(validOutputCheck, isDue) {
 		c.addFinding(validOutputCheck, read.Slot, "controller %d answered %s after %s (after a pause: %t) with live=%t and %d kW of slot %d, valid until %s; the previous slot leaves %d kW, and the action delays are %v",
@@ -65,7 +82,12 @@ func (c *checker) checkValidRead(read validRead, firstReads map[Slot]validRead) 
 	}
 }
 
-// isDueOutput reports whether the newest slot that is due during slot leaves the output at kilowatts.
+// isOutputOfPhase reports whether kilowatts can be the output in a phase. A change can be postponed from its due time to the boundary.
+func (c *checker) isOutputOfPhase(index phase, kilowatts int64) bool {
+	return c.isDueOutput(Slot(index/2), kilowatts) || c.isDueOutput(Slot((index+1)/2), kilowatts)
+}
+
+// isDueOutput reports whether the newest slot that is due at the start of slot leaves the output at kilowatts.
 func (c *checker) isDueOutput(slot Slot, kilowatts int64) bool {
 	delays := c.getActionDelays(slot)
 	// After a rise of the action delay, the newest due slot can be one that was applied under the previous delay.

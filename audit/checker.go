@@ -56,6 +56,9 @@ type checker struct {
 	appliedAt map[Slot]Instant
 	// actionDelays has the range of action_delay_slots that controllers reported around each slot.
 	actionDelays map[Slot]slotRange
+	// advances has the same for Status.Advance.
+	advances       map[Slot]advanceRange
+	longestAdvance time.Duration
 	// strides has the range of stride_slots that controllers reported in each slot.
 	strides map[Slot]slotRange
 	// lastBoundSlots caches the results of getLastBoundSlot.

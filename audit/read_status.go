@@ -20,15 +20,16 @@ func (n *node) getHealth() *Status {
 // getStatus returns nil if the controller does not answer.
 func (n *node) getStatus() *Status {
 	var reply struct {
-		Slot        Slot
-		Live        bool
-		Armed       *bool
-		Reason      string
-		Epoch       int
-		ActionDelay Slot `json:"action_delay_slots"`
-		Stride      Slot `json:"stride_slots"`
-		Link        struct{ Declared, Scheduled json.RawMessage }
-		Counters    struct {
+		Slot         Slot
+		Live         bool
+		Armed        *bool
+		Reason       string
+		Epoch        int
+		ActionDelay  Slot  `json:"action_delay_slots"`
+		ActionTimeMs int64 `json:"action_time_ms"`
+		Stride       Slot  `json:"stride_slots"`
+		Link         struct{ Declared, Scheduled json.RawMessage }
+		Counters     struct {
 			SentDatagrams int64 `json:"sent_datagrams"`
 		}
 		NewestDecided Slot `json:"newest_decided_slot"`
@@ -51,6 +52,9 @@ func (n *node) getStatus() *Status {
 	}
 	// A release without these fields acts whenever it is live, at the first boundary.
 	status.Armed, status.ActionDelay = reply.Live, max(1, reply.ActionDelay)
+	if reply.ActionTimeMs != 0 {
+		status.Advance = status.ActionDelay.getStart() - time.Duration(reply.ActionTimeMs)*time.Millisecond
+	}
 	if reply.Armed != nil {
 		status.Armed = *reply.Armed
 		n.reportsArmed.Store(true)

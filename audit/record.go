@@ -165,8 +165,10 @@ type Status struct {
 	HasReason bool
 	Epoch     int
 	// IsSlowed means that the cluster schedules the controller's link as slower than declared.
-	IsSlowed      bool
-	ActionDelay   Slot
+	IsSlowed    bool
+	ActionDelay Slot
+	// Advance is by how much action_time_ms is shorter than ActionDelay.
+	Advance       time.Duration
 	Stride        Slot
 	NewestDecided Slot
 	ValidUntil    Instant

@@ -181,7 +181,9 @@ type Status struct {
 	StrideSlots int `json:"stride_slots"`
 	// StrideReason says why StrideSlots is above 1.
 	StrideReason string `json:"stride_reason,omitempty"`
-	// ActionDelaySlots is the agreed number of slot boundaries from a slot's start until it is due.
+	// ActionTimeMilliseconds is the agreed time from a slot's start until it is due.
+	ActionTimeMilliseconds int64 `json:"action_time_ms"`
+	// ActionDelaySlots is the same time in slots, rounded up.
 	ActionDelaySlots int        `json:"action_delay_slots"`
 	Link             LinkStatus `json:"link"`
 	ClockVerified    bool       `json:"clock_verified"`

@@ -9,24 +9,18 @@
  * Each slot's roster lists the holder or not, and has any action delay up to MAX_DELAY. Its lookback is
  * the least that rounds.selectRoster permits; a larger one only removes behaviors. One slot may be late,
  * and the next may then skip it as a base. chain.pml establishes that no slot skips a timely one.
- * A slot is due up to MAX_ADVANCE ticks before the boundary of its action delay, and its leases end as much earlier.
- * The lookback and the expiry of certificates stay whole slots.
  * Messages take any time. The other rules are those of the packages lease and certification.
  *
  * now is the committee's time, in ticks. A controller's frame gives it bounds Low <= now <= High, each
  * up to its own uncertainty away. Every test is monotonic in a bound, so it takes the least safe reading.
  *
- * Parameters: SLOTS, MAX_DELAY, MAX_ADVANCE, RESTARTS and TIMEOUTS (0 or 1), and FRAME_SKEW: by how many ticks the committee's clocks
+ * Parameters: SLOTS, MAX_DELAY, RESTARTS and TIMEOUTS (0 or 1), and FRAME_SKEW: by how many ticks the committee's clocks
  * can have moved between the holder's frame and the user's. Each BROKEN_ macro removes one rule.
  */
 #include "bits.h"
 
 #ifndef FRAME_SKEW
 #define FRAME_SKEW 1
-#endif
-
-#ifndef MAX_ADVANCE
-#define MAX_ADVANCE 0
 #endif
 
 #ifndef TIMEOUTS
@@ -46,7 +40,7 @@
 #endif
 
 byte listed; /* mask of the slots whose rosters list the holder */
-byte delay[SLOTS], advance[SLOTS], lookback[SLOTS];
+byte delay[SLOTS], lookback[SLOTS];
 byte late_slot, anchor, now;
 
 /* The holder. first_slot is the first one that was decided after its start. */
@@ -86,24 +80,11 @@ hidden byte first, granting;
 
 /* Slower links have both a longer action delay and a wider margin. */
 #define MARGIN(slot) delay[slot]
-#define LEASE_END(slot, margin) (START((slot) + delay[slot] + 1) - advance[slot] - (margin))
-
-#ifdef BROKEN_ADVANCED_LOOKBACK
-#define LOOKBACK_END(slot) (START((slot) + lookback[slot]) - advance[slot])
-#else
+#define LEASE_END(slot, margin) (START((slot) + delay[slot] + 1) - (margin))
 #define LOOKBACK_END(slot) START((slot) + lookback[slot])
-#endif
 
-#ifdef BROKEN_HOLDER_IGNORES_ADVANCE
-#define HOLDER_LEASE_END(slot) (LEASE_END(slot, MARGIN(slot)) + advance[slot])
-#else
-#define HOLDER_LEASE_END(slot) LEASE_END(slot, MARGIN(slot))
-#endif
-
-#if defined(BROKEN_MARGIN_OF_LATER_ROSTER)
+#ifdef BROKEN_MARGIN_OF_LATER_ROSTER
 #define ASSUMED_LEASE_END(later) LEASE_END((later) - 1, MARGIN(later))
-#elif defined(BROKEN_ADVANCE_OF_LATER_ROSTER)
-#define ASSUMED_LEASE_END(later) (LEASE_END((later) - 1, MARGIN((later) - 1)) + advance[(later) - 1] - advance[later])
 #else
 #define ASSUMED_LEASE_END(later) LEASE_END((later) - 1, MARGIN((later) - 1))
 #endif
@@ -215,8 +196,6 @@ inline decide_rosters() {
 		fi;
 		select(base : 1 .. MAX_DELAY);
 		delay[slot] = base;
-		select(base : 0 .. MAX_ADVANCE);
-		advance[slot] = base;
 		if
 		:: slot == 0 || (slot == 1 && late_slot == 0) -> lookback[slot] = delay[slot]
 		:: slot >= 1 -> base = slot - 1; lookback[slot] = MAX(delay[slot], MIN_LOOKBACK - GAP)
@@ -257,7 +236,7 @@ inline assert_fenced() {
 		:: first > 0 && !(first <= granting && IS_SKIPPED(first - 1)) && HAS(listed, granting) && MAY_GRANT(granting) && !BREAKS_RUN(first - 1) ->
 			first--;
 			assert(!HAS(listed, first) || LACKS_DECISION(first) || LACKS_DECISION(granting) || HOLDER_LOW < LEASE_START(first) + SKEW_ALLOWANCE ||
-				HOLDER_HIGH >= HOLDER_LEASE_END(granting) - SKEW_ALLOWANCE)
+				HOLDER_HIGH >= LEASE_END(granting, MARGIN(granting)) - SKEW_ALLOWANCE)
 		:: else -> break
 		od
 	}

@@ -199,7 +199,7 @@ func formatHold(hold client.Hold, currentSlot int64, openEnd string) string {
 
 func (t *statusText) addProgress(status client.Status) {
 	t.addLine("Slot", "%d in epoch %d; action delay %v; roles: %s", status.Slot, status.Epoch,
-		time.Duration(status.ActionDelaySlots)*model.SlotDuration, cmp.Or(strings.Join(status.Roles, ", "), "none"))
+		time.Duration(status.ActionTimeMilliseconds)*time.Millisecond, cmp.Or(strings.Join(status.Roles, ", "), "none"))
 	if status.StrideSlots > 1 {
 		t.addLine("Stride", "%d slots: %s", status.StrideSlots, status.StrideReason)
 	}

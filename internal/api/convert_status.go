@@ -36,6 +36,7 @@ func (s *service) convertStatus(status model.Status) client.Status {
 		OverloadState:            status.OverloadState,
 		StrideSlots:              int(status.Stride.CountSlots()),
 		StrideReason:             status.StrideReason,
+		ActionTimeMilliseconds:   status.ActionTime.Milliseconds(),
 		ActionDelaySlots:         status.ActionDelay,
 		Link:                     convertLinkStatus(status.Link),
 		ClockVerified:            status.ClockVerified,

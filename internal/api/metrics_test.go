@@ -35,7 +35,7 @@ func TestMetricsDuringEmergencyInShadowMode(t *testing.T) {
 	f := startFixture(t, newOptions())
 	f.backend.SetEmergency(true)
 	metrics := f.assertMetrics(nil,
-		"armed 1", "epoch 1", "action_delay_slots 2", "conflicting_decisions_total 3", "holds 2", "order_active 1", "blocked_controllers 1", "restoring 1",
+		"armed 1", "epoch 1", "action_time_seconds 0.375", "action_delay_slots 2", "conflicting_decisions_total 3", "holds 2", "order_active 1", "blocked_controllers 1", "restoring 1",
 		"shadow_mode 1", "output_watts 0", "output_share_watts 0", "output_intended_watts 700000", "output_intended_share_watts 140000", "output_age_seconds 0.5",
 		"counted_out_controllers 2", "counted_out_load_watts 5e+06", "link_downgraded 1", "audit_write_failed 0", "audit_dropped_entries_total 0",
 		`link_rate_bytes_per_second{view="declared"} 125000`, `link_rate_bytes_per_second{view="scheduled"} 32000`, `link_rate_bytes_per_second{view="measured"} 37500`,

@@ -30,7 +30,8 @@ func (s metricSink) addState(status model.Status) {
 	}
 	s.addGauge("clock_offset_seconds", "Host clock minus the committee's clock.", status.ClockOffset.Seconds())
 	s.addGauge("stride_slots", "Slots from one consensus instance to the next. Above 1, the slots between are refused.", float64(status.Stride.CountSlots()))
-	s.addGauge("action_delay_slots", "Slot boundaries from the start of a slot until it is due.", float64(status.ActionDelay))
+	s.addGauge("action_time_seconds", "Time from the start of a slot until it is due.", status.ActionTime.Seconds())
+	s.addGauge("action_delay_slots", "Action time in slots, rounded up.", float64(status.ActionDelay))
 	s.addGauge("slot", "Current slot.", float64(status.Slot))
 	s.addGauge("newest_decided_slot", "Newest slot whose outcome is known here, or 0.", float64(status.NewestDecidedSlot))
 	s.addGauge("unlisted_controllers", "Controllers that the newest roster does not list.", float64(len(status.Unlisted)))

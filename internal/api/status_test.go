@@ -32,7 +32,7 @@ func TestStatusDuringEmergency(t *testing.T) {
 			"setpoint": {"setpoint_kw": 100, "proposer": {"id": 2, "name": "C"}},
 			"holds": [{"setpoint_kw": 600, "owner": {"id": 0, "name": "A"}, "interface": "modbus", "last_slot": null}, {"setpoint_kw": 500, "owner": null, "last_slot": 7200000008}],
 			"order": {"setpoint_kw": 700, "owner": {"id": 1, "name": "B"}, "interface": "http", "last_slot": 7200000004},
-			"blocked": [{"id": 3, "name": "D"}], "restoring": true, "action_delay_slots": 2, "stride_slots": 1,
+			"blocked": [{"id": 3, "name": "D"}], "restoring": true, "action_time_ms": 375, "action_delay_slots": 2, "stride_slots": 1,
 			"shedding_state_unknown": false, "retained_kw": 0, "fall_pending": false, "absent_groups": [], "unserved_request": null,
 			"bounds": [], "release_pending": false, "needs_command": false,
 			"balance": {"shortfall_kw": 0, "untaken_kw": 0, "unconfirmed_kw": 0, "stranded_kw": 0, "sites": []},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/check"
 	"github.com/mistral-grid/gridpact/internal/lab/report"
@@ -37,8 +38,9 @@ type Prediction struct {
 	OutputChangeCount int64               `json:"output_changes"`
 	// StrideSlots is the longest agreed interval between consensus instances.
 	StrideSlots int `json:"stride_slots"`
-	// ActionDelaySlots is the largest agreed number of boundaries from a slot's start until it is due.
-	ActionDelaySlots int `json:"action_delay_slots"`
+	// ActionTimeMs is the longest agreed time from a slot's start until it is due, and ActionDelaySlots the same in slots, rounded up.
+	ActionTimeMs     int64 `json:"action_time_ms"`
+	ActionDelaySlots int   `json:"action_delay_slots"`
 	// DatagramsPerSlot and BytesPerSlot are means of the whole cluster.
 	DatagramsPerSlot float64 `json:"datagrams_per_slot"`
 	BytesPerSlot     float64 `json:"bytes_per_slot"`
@@ -94,9 +96,10 @@ var errNeverLive = errors.New("the simulated cluster did not become live")
 func predictScenario(ctx context.Context, source *scenario.Scenario, linkNames map[model.Link]string) (*Prediction, error) {
 	cluster := source.GetCluster()
 	meter := newTrafficMeter(&cluster, source.Slots)
-	actionDelay, stride := 0, model.Stride1
+	actionTime, actionDelay, stride := time.Duration(0), 0, model.Stride1
 	summary, err := sim.Run(ctx, source, sim.Options{OnDatagram: meter.addDatagram, OnStatus: func(at sim.Time, status model.Status) {
 		if meter.addStatus(at, status); !at.IsWarmUp {
+			actionTime = max(actionTime, status.ActionTime)
 			actionDelay, stride = max(actionDelay, status.ActionDelay), max(stride, status.Stride)
 		}
 	}})
@@ -113,7 +116,7 @@ func predictScenario(ctx context.Context, source *scenario.Scenario, linkNames m
 		DatagramsPerSlot: summary.DatagramsPerSlot.Mean, BytesPerSlot: summary.BytesPerSlot.Mean,
 		BusiestLinkDatagrams: summary.BusiestLinkDatagrams, OverBudgetSlots: summary.OverBudgetSlots,
 		OutputChangeCount: summary.OutputChanges, ActionDelaySlots: actionDelay, StrideSlots: int(stride.CountSlots()), Violations: summary.Violations,
-		Traffic: meter.total.getTraffic(source.Slots), LinkClasses: listLinkClasses(summary, meter, linkNames),
+		ActionTimeMs: actionTime.Milliseconds(), Traffic: meter.total.getTraffic(source.Slots), LinkClasses: listLinkClasses(summary, meter, linkNames),
 	}
 	if summary.OutputChanges > 0 {
 		prediction.ActionP50Ms, prediction.ActionP99Ms = summary.ActionMs.P50, summary.ActionMs.P99

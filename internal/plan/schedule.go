@@ -25,9 +25,13 @@ type Schedule struct {
 func GetSchedule(cluster *model.Cluster) Schedule {
 	topology := overlay.NewTopology(*cluster)
 	tree := topology.GetTree(0, topology.Initial)
+	actionTime := tree.Timing.ActionTime
+	if name := topology.Initial.GetName(); name.Stride > model.Stride1 {
+		actionTime = name.GetActionTime()
+	}
 	schedule := Schedule{
 		ControllerCount: cluster.CountMembers(), AcceptorCount: len(topology.Committee),
-		ActionMs: topology.Initial.GetName().ActionDelay.GetStart().Milliseconds(), MinStrideSlots: int64(topology.GetMinStride().CountSlots()),
+		ActionMs: actionTime.Milliseconds(), MinStrideSlots: int64(topology.GetMinStride().CountSlots()),
 	}
 	for _, position := range tree.Positions {
 		schedule.DecisionMs = max(schedule.DecisionMs, (tree.Timing.Announce + position.Arrival).Milliseconds())

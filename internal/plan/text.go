@@ -77,6 +77,7 @@ func (p *Plan) printPredictions(table textTable) {
 		p.printRow(table, fmt.Sprintf("  Depth %d, p50", p.Input.Depth), func(run *Prediction) any { return run.FullDepthMs })
 	}
 	p.printRow(table, "  Stride, slots", func(run *Prediction) any { return run.StrideSlots })
+	p.printRow(table, "  Action time, ms", func(run *Prediction) any { return run.ActionTimeMs })
 	p.printRow(table, "  Action delay, slots", func(run *Prediction) any { return run.ActionDelaySlots })
 	p.printRow(table, "  Output changes", func(run *Prediction) any { return run.OutputChangeCount })
 	p.printRow(table, "  Action, p50", func(run *Prediction) any { return formatIf(run.OutputChangeCount > 0, "%v", run.ActionP50Ms) })

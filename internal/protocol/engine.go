@@ -96,6 +96,11 @@ func (e *Engine) dispatchMessage(from model.NodeID, message wire.Message) {
 		e.certifier.HandleTimeout(m)
 	case *wire.Verdict:
 		e.handleVerdict(from, m)
+	case *wire.Postponement:
+		if e.broadcast.HandlePostponement(m) {
+			e.decisions.RecordPostponement(m.Slot)
+			e.isOutputDirty = true
+		}
 	case *wire.Draft:
 		e.transitions.HandleDraft(m)
 		e.coordinator.HandleDraft(m)

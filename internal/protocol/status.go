@@ -20,10 +20,11 @@ func (e *Engine) getStanding(now model.Instant) actuation.Standing {
 
 // GetOutput computes the output and its flags at now. It changes no state, so the caller first calls ObserveClock.
 func (e *Engine) GetOutput(now model.Instant) model.Actuation {
+	standing := e.getStanding(now)
 	// A small step back across a boundary leaves the slot as it is.
-	output := e.actuation.Read(max(e.ctx.Slot, model.GetSlot(e.clock.GetProtocolTime(now))), e.getStanding(now))
+	output := e.actuation.Read(max(e.ctx.Slot, model.GetSlot(standing.Now)), standing)
 	// No step of the wall clock extends the monotonic time.
-	if until := min(e.actuation.GetCurrentUntil(), e.lease.GetEnd()); output.Valid && now.Monotonic < until {
+	if until := e.actuation.GetValidUntil(now.Monotonic, standing); output.Valid && now.Monotonic < until {
 		output.ValidUntil = (now.Wall + until - now.Monotonic).Round(time.Microsecond)
 	} else {
 		output.Valid = false
@@ -42,6 +43,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 		Maintenance: e.absence.GetMaintenanceState(), InMaintenance: members.ListAbsent(roster.DefectMaintenance),
 		PeerProblems: e.peers.ListProblems(now.Monotonic), Counters: e.transport.GetCounters(),
 	}
+	status.ActionTime = members.GetName().GetActionTime()
 	status.WrongClocks = members.ListAbsent(roster.DefectClock)
 	status.Counters.ThrottledDatagrams += e.ctx.Governor.GetRefusedCount()
 	status.Counters.ConflictingDecisions = e.decisions.ConflictCount

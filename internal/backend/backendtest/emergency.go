@@ -15,6 +15,7 @@ func (b *Backend) SetEmergency(isShadow bool) {
 	b.UpdateState(func(state *State) {
 		status, scheduled := &state.Status, model.GetReferenceLink()
 		scheduled.RateKbitPerSecond = 256
+		status.ActionTime = 3 * model.SlotDuration / 2
 		status.Roles, status.ActionDelay, status.Counters.ConflictingDecisions = []model.Role{model.RoleRelay}, 2, 3
 		status.Host = model.HostStatus{
 			Problems: []model.HostProblem{{Kind: model.HostProblemClockRate, Reason: "fast"}}, UnsentDatagrams: 1, UnreadDatagrams: 2, DuplicateIDDatagrams: 3, ClockRatePPM: 500,

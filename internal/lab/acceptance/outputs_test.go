@@ -58,7 +58,9 @@ link: {loss_percent: 0, delay_ms: %d}
 			invalidCount := 0
 			for index := 8; index < slotCount; index++ {
 				status := result.statuses[learnerID][index]
-				if expected := result.slots[index-status.ActionDelay].OutputKilowatts; !status.Output.Valid {
+				// The statuses are from three quarters into the slot. By then the next slot can have acted early.
+				dueIndex := max(index-status.ActionDelay, index-int(status.Slot-result.statuses[0][index].Output.Slot))
+				if expected := result.slots[dueIndex].OutputKilowatts; !status.Output.Valid {
 					invalidCount++
 				} else if int(status.Output.Kilowatts) != expected {
 					t.Errorf("slot %d: output=%+v is valid, but %d kW is due", index, status.Output, expected)

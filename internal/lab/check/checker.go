@@ -40,6 +40,8 @@ type Checker struct {
 	untracedOutputs []untracedOutput
 	// needlessRefusalCount counts the slots that a stride has refused since an instance last missed the deadline.
 	needlessRefusalCount int
+	// dueTimes holds the due times of the recent slots and the boundaries that follow them, in ascending order.
+	dueTimes []time.Duration
 	// newestAppliedSlot and newestMarkedSlot are the newest slots that any controller has applied and marked.
 	newestAppliedSlot, newestMarkedSlot model.Slot
 	// actionDelay is that of the last slot that was applied for the first time.

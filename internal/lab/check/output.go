@@ -1,7 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -33,8 +35,9 @@ func (c *Checker) checkApplied(record *history.Record) {
 		controller.appliedSlot, controller.appliedKilowatts = slot, record.Decision.OutputKilowatts
 	}
 	c.newestAppliedSlot = max(c.newestAppliedSlot, slot)
-	if record.At < (slot+1).GetStart()-c.getClockError(id, record.At) && record.At >= controller.clock.faultUntil {
-		reject(PromiseKnowledge, "before the slot's end")
+	dueAt := cmp.Or(record.Until, (slot + 1).GetStart())
+	if record.At < dueAt-c.getClockError(id, record.At) && record.At >= controller.clock.faultUntil {
+		reject(PromiseKnowledge, "before it was due at "+formatOffset(dueAt, slot))
 	}
 	state := c.getOrCreateSlot(slot)
 	if state == nil {
@@ -42,9 +45,14 @@ func (c *Checker) checkApplied(record *history.Record) {
 		return
 	}
 	state.observation.RaisesOutput = isRise && (state.observation.RaisesOutput || state.observation.ActionDelay == 0)
-	actionDelay := model.GetSlot(record.At+model.SlotDuration/2) - slot
+	c.observeDueTime(state, record)
+	dueSlot := model.GetSlot(dueAt + model.SlotDuration - 1)
+	actionDelay, advance := model.GetSlot(record.At+model.SlotDuration/2)-slot, time.Duration(0)
+	if dueAt < dueSlot.GetStart() && record.At+c.committee.step < dueAt+(dueSlot.GetStart()-dueAt)/2 {
+		actionDelay, advance = dueSlot-slot, dueSlot.GetStart()-dueAt
+	}
 	if seen := &state.observation; seen.ActionDelay == 0 {
-		c.actionDelay, seen.ActionDelay = actionDelay, int(actionDelay)
+		c.actionDelay, seen.ActionDelay, seen.Advance = actionDelay, int(actionDelay), advance
 	}
 	if c.mayHaveLostEvent(id, slot.GetStart(), record.At) {
 		return

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -42,8 +43,9 @@ func (c *Checker) observeRecord(record *history.Record) {
 	case history.KindCommandSucceeded:
 		c.specified.AddCommandSuccess(record)
 	case history.KindDecided:
-		if state := c.getOrCreateSlot(record.Slot); state != nil && state.observation.DecisionDelay == 0 {
-			state.observation.DecisionDelay = max(1, int(model.GetSlot(record.At)-record.Slot)+1)
+		if state := c.getOrCreateSlot(record.Slot); state != nil {
+			state.observation.DecisionDelay = cmp.Or(state.observation.DecisionDelay, max(1, int(model.GetSlot(record.At)-record.Slot)+1))
+			c.observeDueTime(state, record)
 		}
 	case history.KindProposed:
 		// After its clock has gone back, a controller can propose twice for one slot.

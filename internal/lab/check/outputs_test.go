@@ -147,7 +147,11 @@ func TestValidOutputsAreEqual(t *testing.T) {
 			}
 			setClockSteps(r, -lag)
 			shiftOutput(r, delay)
-			r.Edit(func(record *record) bool { return record.Kind.IsEngineEvent() }, func(record *record) { record.At, record.Until = record.At+lag, record.Until+lag })
+			r.Edit(func(record *record) bool { return record.Kind.IsEngineEvent() }, func(record *record) {
+				if record.At += lag; record.Until != 0 {
+					record.Until += lag
+				}
+			})
 		}
 	}
 	readOldOutput := func(offset time.Duration, isValid bool) func(*run) {

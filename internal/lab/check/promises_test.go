@@ -235,7 +235,7 @@ func TestKnowledge(t *testing.T) {
 		{"applied without depth 1", func(r *run) { r.SetTime(matchMarks(1, targetIndex, 2), getTime(targetIndex, 260*ms)) }, "without depth 1"},
 		{"applied before the slot's end", func(r *run) {
 			r.SetTime(matchRecords(history.KindApplied, targetIndex, 2), getTime(targetIndex, 200*ms))
-		}, "before the slot's end"},
+		}, "before it was due at +250.000 ms"},
 	})
 }
 

@@ -4,8 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
+
+// dueTimeRetention exceeds a slot plus the largest clock error.
+const dueTimeRetention = 2 * time.Second
 
 // validSpan is a time within one slot in which each read of a controller's output returns one value, flagged valid.
 type validSpan struct {
@@ -39,23 +43,48 @@ func (c *Checker) flushValidTime(id model.NodeID, now time.Duration) {
 	c.controllers[id].validSpan = validSpan{}
 }
 
-// compareValidSpan requires that two valid outputs are equal, except within their controllers' clock errors of a slot boundary in the committee's time.
+// compareValidSpan requires that two valid outputs are equal, except within their controllers' clock errors of one of dueTimes in the committee's time.
 func (c *Checker) compareValidSpan(span validSpan) {
 	state := c.findSlot(model.GetSlot(span.start))
 	if state == nil {
 		return
 	}
 	clockError, step := c.getClockError(span.controller, span.start), c.committee.step
-	for slot := model.GetSlot(span.start + step); slot.GetStart()-step < span.end; slot++ {
-		inner := span
-		inner.start, inner.end = max(span.start, slot.GetStart()-step+clockError), min(span.end, (slot+1).GetStart()-step-clockError)
-		if inner.start < inner.end && !state.hasOutputMismatch {
-			c.addValidSpan(state, inner)
-		}
+	dueTimes, inner := c.dueTimes, span
+	// In a history without due times, each slot is due at a boundary.
+	if slot := model.GetSlot(span.start + step); len(dueTimes) == 0 {
+		dueTimes = []time.Duration{slot.GetStart(), (slot + 1).GetStart(), (slot + 2).GetStart()}
+	}
+	for _, dueAt := range dueTimes {
+		inner.end = min(span.end, dueAt-step-clockError)
+		c.addValidSpan(state, inner)
+		inner.start = max(inner.start, dueAt-step+clockError)
+	}
+	inner.end = span.end
+	c.addValidSpan(state, inner)
+}
+
+// observeDueTime requires that all decided and applied records of a slot that state a due time state the same.
+func (c *Checker) observeDueTime(state *slotState, record *history.Record) {
+	switch seen := &state.observation; {
+	case record.Until == 0 || record.Until == seen.DueAt:
+	case seen.DueAt == 0:
+		seen.DueAt = record.Until
+		c.dueTimes = slices.DeleteFunc(c.dueTimes, func(dueAt time.Duration) bool { return dueAt < c.now+c.committee.step-dueTimeRetention })
+		c.dueTimes = append(c.dueTimes, seen.DueAt, model.GetSlot(seen.DueAt+model.SlotDuration-1).GetStart())
+		slices.Sort(c.dueTimes)
+		c.dueTimes = slices.Compact(c.dueTimes)
+	default:
+		c.addViolation(newViolation(PromiseAgreement, state.slot, listIDs(record.Controller),
+			"controller %d has the slot due at %s, and another at %s",
+			record.Controller, formatOffset(record.Until, state.slot), formatOffset(seen.DueAt, state.slot)))
 	}
 }
 
 func (c *Checker) addValidSpan(state *slotState, span validSpan) {
+	if span.start >= span.end || state.hasOutputMismatch {
+		return
+	}
 	for index := range state.validSpans {
 		other := &state.validSpans[index]
 		if other.contains(&span) {

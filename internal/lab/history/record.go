@@ -216,6 +216,9 @@ func ConvertEvent(controller model.NodeID, event *model.Event, trueNow model.Ins
 	switch record.Kind {
 	case KindLease, KindOutputCurrent:
 		record.Until = event.Until + offset
+	case KindDecided, KindApplied:
+		// Until is the agreed due time, which no clock fault shifts. Formats before 6 lack it.
+		record.Until = event.DueAt
 	case KindOutputChanged:
 		record.SetOutput(&event.Output)
 	case KindConflict:

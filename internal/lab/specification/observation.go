@@ -3,6 +3,7 @@ package specification
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -34,6 +35,10 @@ type Observation struct {
 	IsDecided bool
 	// These count the boundaries from the slot's start until it was first decided, marked and applied. 0 means never.
 	DecisionDelay, MarkDelay, ActionDelay int
+	// DueAt is the agreed time from which the slot may be applied, or 0 if the history does not show it.
+	DueAt time.Duration
+	// Advance is how long before the boundary of ActionDelay the slot was first applied.
+	Advance time.Duration
 	// RaisesOutput means that the slot was applied, and raised the output of every controller that applied it.
 	RaisesOutput bool
 	// IsFaultFree means that no fault had an effect, and that no link is slower than declared.

@@ -10,8 +10,8 @@ import (
 // timer bounds a minimum hold or a step interval. It may run from when equipment saw its change, and must run once
 // the coordinators have had the mark of that change.
 type timer struct {
-	// shownSlot is the earliest slot in which equipment can have seen the change, or 0.
-	shownSlot model.Slot
+	// shownAt is the earliest time at which equipment can have seen the change, or 0.
+	shownAt time.Duration
 	// changeSlot is the newest slot that can have made a change, or 0. latestStart applies unless isPending.
 	changeSlot, latestStart model.Slot
 	isPending               bool
@@ -30,7 +30,7 @@ func (t *timer) mayHaveElapsed(duration time.Duration, seen *Observation) bool {
 	if delay <= 0 {
 		delay = 1 + maxMarkDelaySlots
 	}
-	return t.shownSlot == 0 || duration == 0 || seen.Slot+delay >= t.shownSlot+countSlots(duration)
+	return t.shownAt == 0 || duration == 0 || (seen.Slot+delay).GetStart()-seen.Advance >= t.shownAt+duration
 }
 
 func (t *timer) hasElapsed(duration time.Duration, slot model.Slot) bool {
@@ -48,6 +48,8 @@ type restoration struct {
 	// lastManualSlot is the last slot with RestoresOnlyOnRelease.
 	lastManualSlot model.Slot
 	minHold, step  timer
+	// isDueWithinSlot means that the newest slot with a known due time was due before its end.
+	isDueWithinSlot bool
 	// shownKilowatts is the output of the newest applied slot. The next step starts from stepKilowatts, which is lower
 	// after a later slot without steps.
 	shownKilowatts, stepKilowatts uint32
@@ -116,6 +118,9 @@ func (m *Model) applyOrder(requested, order, output uint32) uint32 {
 // getOutputRange takes the demand without the order.
 func (m *Model) getOutputRange(seen *Observation, demand, order Range) Range {
 	r, policy := &m.restoration, &m.cluster.Policy
+	if seen.DueAt != 0 {
+		r.isDueWithinSlot = seen.DueAt < (seen.Slot + 1).GetStart()
+	}
 	if policy.RestoresOnlyOnRelease || r.needsCommand || !r.minHold.mayHaveElapsed(policy.MinHold, seen) {
 		demand.Low = max(demand.Low, r.latch.Low)
 	}
@@ -131,7 +136,7 @@ func (m *Model) getOutputRange(seen *Observation, demand, order Range) Range {
 		if r.step.mayHaveElapsed(policy.RestoreInterval, seen) {
 			stepped.Low = subtractKilowatts(stepped.Low, policy.RestoreStepKilowatts)
 		}
-		if r.step.hasElapsed(policy.RestoreInterval, m.slot) {
+		if r.step.hasElapsed(policy.RestoreInterval, m.getTimerSlot()) {
 			stepped.High = subtractKilowatts(stepped.High, policy.RestoreStepKilowatts)
 		}
 		output = output.getMaximum(stepped)
@@ -150,8 +155,16 @@ func (m *Model) getOutputRange(seen *Observation, demand, order Range) Range {
 	return output
 }
 
+// getTimerSlot returns the last slot that has certainly ended when the present one is due. Timers count only whole slots.
+func (m *Model) getTimerSlot() model.Slot {
+	if m.restoration.isDueWithinSlot {
+		return m.slot - 1
+	}
+	return m.slot
+}
+
 func (m *Model) mayBeInMinHold() bool {
-	return m.cluster.Policy.MinHold > 0 && !m.restoration.minHold.hasElapsed(m.cluster.Policy.MinHold, m.slot)
+	return m.cluster.Policy.MinHold > 0 && !m.restoration.minHold.hasElapsed(m.cluster.Policy.MinHold, m.getTimerSlot())
 }
 
 // advanceRestoration takes the slot's output, which is a range only if the decision has none.
@@ -178,7 +191,7 @@ func (m *Model) advanceRestoration(seen *Observation, demand, order, output Rang
 	m.advanceLatch(seen, demand, mayRise)
 	r.output, r.latch.High = output, min(r.latch.High, output.High)
 	if policy.RestoreStepKilowatts == 0 {
-		r.stepKilowatts, r.step.shownSlot = min(r.stepKilowatts, output.Low), 0
+		r.stepKilowatts, r.step.shownAt = min(r.stepKilowatts, output.Low), 0
 	}
 	m.startTimer(&r.minHold, seen)
 	m.startTimer(&r.step, seen)
@@ -220,20 +233,20 @@ func (m *Model) startTimer(t *timer, seen *Observation) {
 
 // showOutput takes an applied slot. If hasRisen, the policy must now protect riseKilowatts.
 func (r *restoration) showOutput(seen *Observation, hasRisen bool, riseKilowatts uint32) {
-	shownSlot, kilowatts := seen.Slot+model.Slot(seen.ActionDelay), seen.Decision.OutputKilowatts
+	shownAt, kilowatts := (seen.Slot+model.Slot(seen.ActionDelay)).GetStart()-seen.Advance, seen.Decision.OutputKilowatts
 	// A late decision takes a mark that has only just arrived for one from the start of its slot.
 	if seen.MayHaveLateMark {
-		shownSlot = max(seen.Slot+1, shownSlot-maxMarkDelaySlots)
+		shownAt = max((seen.Slot+1).GetStart()-seen.Advance, shownAt-maxMarkDelaySlots*model.SlotDuration)
 	}
-	r.minHold.shownSlot, r.step.shownSlot = min(r.minHold.shownSlot, shownSlot), min(r.step.shownSlot, shownSlot)
+	r.minHold.shownAt, r.step.shownAt = min(r.minHold.shownAt, shownAt), min(r.step.shownAt, shownAt)
 	if r.hasCommand {
 		riseKilowatts = min(riseKilowatts, r.commandKilowatts)
 	}
 	if hasRisen {
-		r.latch.Low, r.minHold.shownSlot = max(r.latch.Low, riseKilowatts), shownSlot
+		r.latch.Low, r.minHold.shownAt = max(r.latch.Low, riseKilowatts), shownAt
 	}
 	if kilowatts < r.stepKilowatts {
-		r.step.shownSlot = shownSlot
+		r.step.shownAt = shownAt
 	}
 	r.shownKilowatts, r.stepKilowatts, r.hasCommand = kilowatts, kilowatts, false
 }

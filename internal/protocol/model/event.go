@@ -60,9 +60,11 @@ type Event struct {
 	Peer  NodeID
 	// Epoch is that whose members Excluded refers to: of the value for EventDecided, where it is 0 for a decision from a history,
 	// of the certificate's anchor for EventKnown, and of the applied slot for EventApplied.
-	Epoch    uint32
-	At       time.Duration
-	Until    time.Duration
+	Epoch uint32
+	At    time.Duration
+	Until time.Duration
+	// DueAt is the Unix time at which Slot is due, for EventApplied, and for EventDecided unless that comes from a history.
+	DueAt    time.Duration
 	Slot     Slot
 	Decision Decision
 	Counts   Counts

@@ -94,7 +94,8 @@ type Status struct {
 	Stride Stride
 	// StrideReason says why Stride is above Stride1, or is empty.
 	StrideReason string
-	// ActionDelay is the agreed number of boundaries from a slot's start until it is due.
+	// ActionTime is the agreed time from a slot's start until it is due, and ActionDelay the same in slots, rounded up.
+	ActionTime    time.Duration
 	ActionDelay   int
 	Link          LinkStatus
 	ClockVerified bool

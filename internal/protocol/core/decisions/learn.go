@@ -109,7 +109,7 @@ func (w *Writer) recordDecision(entry *Entry, decision model.Decision) {
 		event.Excluded = members.Unlisted
 	}
 	if entry.HasValue() {
-		event.Epoch = entry.Value.Epoch.GetEpoch()
+		event.Epoch, event.DueAt = entry.Value.Epoch.GetEpoch(), entry.GetDueTime()
 	}
 	w.ctx.Emit(event)
 }
@@ -126,6 +126,7 @@ func (w *Writer) Mark(certificate *wire.Certificate, excluded roster.Set, actAt 
 		}
 		if entry := w.FindDecided(slot); entry != nil {
 			w.markEntry(entry, depth, epoch, excluded, actAt)
+			entry.ActsEarly = entry.ActsEarly || age == 0 && certificate.ActsEarly
 		}
 	}
 }
@@ -145,10 +146,10 @@ func (w *Writer) markEntry(entry *Entry, depth uint8, epoch uint32, excluded ros
 	}
 }
 
-// AllowActionWhenDue lets a slot that is marked be applied as soon as it is due.
+// AllowActionWhenDue lets a slot that is marked be applied from its due slot on.
 func (w *Writer) AllowActionWhenDue(slot model.Slot) {
 	if entry := w.FindDecided(slot); entry != nil && entry.Level > 0 {
-		entry.ActAt = min(entry.ActAt, entry.GetDueTime())
+		entry.ActAt = min(entry.ActAt, entry.GetDueBoundary())
 	}
 }
 

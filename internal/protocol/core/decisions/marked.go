@@ -60,8 +60,13 @@ func (e *Entry) isMarkedWithOutput() bool {
 	return e != nil && e.Level > 0 && e.Record.HasOutput && e.HasValue()
 }
 
-// GetApplyTime returns the time from which a marked entry and its verdict are both due.
-func (e *Entry) GetApplyTime() time.Duration { return max(e.ActAt, e.GetDueTime()) }
+// GetApplyTime returns the time from which a marked entry is applied: its due time, or else the boundary by which it and its verdict are due.
+func (e *Entry) GetApplyTime() time.Duration {
+	if e.ActsEarly {
+		return e.GetDueTime()
+	}
+	return max(e.ActAt, e.GetDueBoundary())
+}
 
 // GetApplySlot returns the first slot that starts at or after GetApplyTime.
 func (e *Entry) GetApplySlot() model.Slot {

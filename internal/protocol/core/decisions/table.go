@@ -44,8 +44,10 @@ type Entry struct {
 	Hops uint8
 	// StateBytes is how many bytes the output state of Value took in a typical message.
 	StateBytes int
-	// ActAt is the time from which the marks let the slot be applied.
+	// ActAt is the boundary from which the marks let the slot be applied.
 	ActAt time.Duration
+	// ActsEarly is set if the slot's own certificate lets it be applied at its due time, and IsPostponed if no certificate does.
+	ActsEarly, IsPostponed bool
 
 	// isDirty is set while the history lacks a change of Record.
 	isDirty bool

@@ -20,7 +20,7 @@ func (s *Schedule) getDueSlotOutcome() overload.Outcome {
 	if entry := s.Decisions.FindDecided(s.Decisions.GetPreviousInstance(s.ctx.Slot + 1 - s.Decisions.GetActionDelay())); entry != nil && entry.IsTimely && entry.Roster != nil {
 		layout := s.GetLayout(entry.GetSlot())
 		// The action delay that congestion has added must not hide the congestion from the backoff.
-		dueAt := entry.GetDueTime() - max(0, s.GetAddedDelay()-timeconst.MinAddedDelay).GetStart()
+		dueAt := entry.GetDueBoundary() - max(0, s.GetAddedDelay()-timeconst.MinAddedDelay).GetStart()
 		if entry.Record.DecidedAt-layout.GetPosition(s.ctx.ID).Arrival+layout.Timing.AckTime <= layout.Timing.GetVerdictEnd(dueAt) {
 			return overload.SlotOnTime
 		}

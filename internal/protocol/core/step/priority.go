@@ -27,7 +27,7 @@ func getPriority(class budget.Class, message wire.Message) Priority {
 		return PriorityOffer
 	case *wire.Probe, *wire.ProbeReply:
 		return PriorityClock
-	case *wire.Ack, *wire.Verdict, *wire.Timeout, *wire.Pull:
+	case *wire.Ack, *wire.Verdict, *wire.Postponement, *wire.Timeout, *wire.Pull:
 		return PriorityKnowledge
 	}
 	if class <= budget.Old {

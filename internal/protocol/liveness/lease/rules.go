@@ -49,26 +49,7 @@ func getLookbackEnd(entry *decisions.Entry) time.Duration {
 
 // getLeaseEnd returns when the leases from a slot end: so late that the verdict of the next slot can just count their holders out.
 func getLeaseEnd(slots *decisions.Table, entry *decisions.Entry) time.Duration {
-	return entry.GetDueTime() + model.SlotDuration - slots.Topology.GetTree(entry.GetSlot(), entry.Roster).Timing.GetLeaseMargin()
-}
-
-// CanActAt reports whether a certificate of anchor may change outputs at dueAt. A controller that has not learned anchor
-// yet reports its output as valid until its lease ends, or until the next slot boundary if that is earlier. So between
-// two boundaries, the leases from all earlier slots must have ended. They have, unless the action time has just fallen.
-func CanActAt(slots *decisions.Table, anchor *decisions.Entry, dueAt time.Duration) bool {
-	for later := anchor; dueAt%model.SlotDuration != 0 && getLookbackEnd(later) > dueAt; {
-		if later = slots.FindDecided(getPreviousSlot(slots, later.GetSlot())); later == nil || !later.HasValue() {
-			return false
-		}
-		end := later.GetDueTime() + model.SlotDuration
-		if later.Roster != nil && slots.MatchesSchedule(later.Roster) {
-			end = getLeaseEnd(slots, later)
-		}
-		if end > dueAt {
-			return false
-		}
-	}
-	return true
+	return entry.GetDueBoundary() + model.SlotDuration - slots.Topology.GetTree(entry.GetSlot(), entry.Roster).Timing.GetLeaseMargin()
 }
 
 // getPreviousSlot returns the last slot before slot that is not skipped.

@@ -39,8 +39,10 @@ type CertificationTiming struct {
 	CertificateHop time.Duration
 	// ActionTime is the time that decision, acknowledgement, certificate and its repair need on the slowest link.
 	ActionTime time.Duration
-	// ActionDelay is L: ActionTime, rounded up to whole slots.
+	// ActionDelay is L: ActionTime, rounded up to whole slots. Both also leave time to renew the leases.
 	ActionDelay model.Slot
+	// earlyVerdictTail is the VerdictTail before ActionTime, which has no spare attempts.
+	earlyVerdictTail time.Duration
 }
 
 // getQueueEnd returns when an ingress has received datagrams that arrive at the given times.
@@ -128,14 +130,14 @@ func (b *builder) deriveActionDelay() {
 	// The certifiers poll the relays whose acknowledgements are lost, or whose head is dead.
 	polls := time.Duration(2*timing.RepairAttempts) * timing.RoundTrip
 	verdictTime := timing.Announce + timing.getQueueAllowance() + timing.AckTimeout + polls + timing.VerdictTail
-	b.setActionTime(max(verdictTime-maxOverlap, leaseTime+timing.GetLeaseMargin()))
+	b.setActionTime(max(verdictTime-maxOverlap, leaseTime+timing.GetLeaseMargin()), verdictTime)
 	// The repair overlaps the broadcast only as far as that saves a slot, or leaves time to poll a long link: one burst of loss takes all copies of its acknowledgement.
 	if longLinkLossPercent <= maxUnrepairedLossPercent {
 		verdictTime += longRoundTrip
 	}
-	timing.VerdictTail -= min(maxOverlap, max(0, verdictTime-timing.ActionTime))
+	timing.VerdictTail -= min(maxOverlap, max(0, verdictTime-timing.ActionDelay.GetStart()))
 	// Half of the time that is left goes to the certifiers, and half to the repair.
-	spareAttempts := max(0, min(maxSpareAttempts, (timing.ActionTime-verdictTime)/(4*timing.SlowestHop)))
+	spareAttempts := max(0, min(maxSpareAttempts, (timing.ActionDelay.GetStart()-verdictTime)/(4*timing.SlowestHop)))
 	timing.VerdictAttempts += int(spareAttempts)
 	timing.VerdictTail += spareAttempts * 2 * timing.SlowestHop
 }

@@ -74,10 +74,17 @@ type Certificate struct {
 	NotBefore time.Duration
 	// Census, if it is present, merges the statements of every controller but the excluded.
 	Census shedding.Census
+	// ActsEarly lets Anchor be applied at its due time, and not only from the boundary after that. Only the verdict of Anchor has it.
+	ActsEarly bool
+}
+
+// Supersedes reports whether c has a newer anchor than other, or acts earlier.
+func (c *Certificate) Supersedes(other *Certificate) bool {
+	return c.Anchor > other.Anchor || c.Anchor == other.Anchor && c.ActsEarly && !other.ActsEarly
 }
 
 // Verdict is the one broadcast that follows the decision of Slot: the newest certificate,
-// or that there is none. Its marks take effect on the output when Slot is due.
+// or that there is none. Its marks take effect on the output at the boundary by which Slot is due.
 type Verdict struct {
 	Slot model.Slot
 	// ToHead is set by a certifier, which offers the content to the heads of Slot.
@@ -99,7 +106,8 @@ func (m *Verdict) code(c *coder) {
 	hasToggles, hasNotBefore, hasCensus := len(certificate.Toggles) > 0, certificate.NotBefore > 0, certificate.Census.IsPresent()
 	hasUsualTotals := m.hasUsualTotals()
 	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotals, &m.FollowsCertificate, &hasCensus, &m.IsUrgent, &m.FollowsLateCertificate,
-		&hasImpliedSlots)
+		&hasImpliedSlots, &certificate.ActsEarly)
+	c.require(isOwn || !certificate.ActsEarly)
 	c.codeSlot(&m.Slot)
 	codeDefault(c, !hasImpliedSlots, &impliedCount, 0, func(count *model.Slot) { codeUnsigned(c, count, model.MaxStrideSlots-1) })
 	if c.isDecoding && isOwn {

@@ -40,6 +40,7 @@ const (
 	kindChunkRequest
 	kindChunk
 	kindSuccession
+	kindPostponement
 	kindCount
 )
 
@@ -87,6 +88,7 @@ var messageTypes = [kindCount]messageType{
 	kindChunkRequest: describeType[ChunkRequest](),
 	kindChunk:        describeType[Chunk](),
 	kindSuccession:   describeType[Succession](),
+	kindPostponement: describeType[Postponement](),
 }
 
 func (k kind) isKnown() bool { return k > 0 && k < kindCount }
@@ -135,6 +137,8 @@ func GetSlot(message Message) (model.Slot, bool) {
 	case *Timeout:
 		return m.Anchor, true
 	case *Verdict:
+		return m.Slot, true
+	case *Postponement:
 		return m.Slot, true
 	case *Draft:
 		return m.Slot, true

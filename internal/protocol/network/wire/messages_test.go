@@ -93,6 +93,8 @@ func listExamples() []Message {
 		&Roster{ID: value.Roster, Digest: math.MaxUint32, Delta: roster.Delta{UnlistedToggles: roster.Set{4, 600}}},
 		&Roster{ID: value.Roster, BaseID: heldValue.Roster, Delta: roster.Delta{Changes: entries, Network: roster.Slowdown{Delay: 4}}},
 		&Timeout{Anchor: testSlot + 1, IDs: dense},
+		&Postponement{Slot: testSlot}, &Postponement{Slot: testSlot, ToHead: true, Index: 2},
+		&Verdict{Slot: testSlot, Certificate: Certificate{Anchor: testSlot, Levels: knowledge.Levels{1}, ActsEarly: true}},
 		&Draft{Slot: testSlot + 1, Anchor: testSlot, ID: heldValue.Roster},
 		&Probe{Token: math.MaxUint64, ForCommittee: true},
 		&ProbeReply{Token: 5, Hold: time.Millisecond, HasClock: true, Time: testNow.Wall, Width: 9 * time.Millisecond, Validity: time.Minute, Horizon: testSlot + 2},

@@ -25,6 +25,8 @@ const (
 	MaxActionDelay = 31
 	// MaxShortActionDelay is their bound under model.Stride1.
 	MaxShortActionDelay = 15
+	// MaxAdvance bounds Name.Advance.
+	MaxAdvance = model.SlotDuration - time.Millisecond
 	// Like longStrideFlag, these high bits count only with strideFlag.
 	longDelayShift, longLookbackShift = 60, 59
 	// An initial name states a delay up to maxExactDelay exactly, and a longer one in steps of coarseDelayStep.
@@ -54,7 +56,7 @@ type Name struct {
 	Author int
 	// ActionDelay is L: a slot s that decides this roster is due from Advance before the start of s+L.
 	ActionDelay model.Slot
-	// Advance is less than a slot. An ID can state less than this; see roundAdvance.
+	// Advance is at most MaxAdvance. An ID can state less than this; see roundAdvance.
 	Advance time.Duration
 	// Lookback covers the action delays of earlier slots: a+L(a) < s+Lookback for each a < s.
 	Lookback model.Slot
@@ -71,7 +73,7 @@ func (n Name) GetActionTime() time.Duration { return n.ActionDelay.GetStart() - 
 
 // roundAdvance returns the longest advance up to n.Advance that the ID of n can state.
 func (n Name) roundAdvance() time.Duration {
-	advance := min(n.Advance, model.SlotDuration-time.Millisecond)
+	advance := min(n.Advance, MaxAdvance)
 	switch {
 	case n.IsInitial() || n.Stride != model.Stride1:
 		return 0

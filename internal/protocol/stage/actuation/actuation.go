@@ -7,6 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/liveness/lease"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
@@ -126,7 +127,10 @@ func (a *Actuation) applyNewest(since time.Duration, standing Standing) (hasAppl
 	state := a.decisions.States.DecodeState(entry.GetSlot(), entry.Value)
 	a.isBelowDemand = state.IsBelowDemand()
 	a.recordApplied(entry, since)
-	a.ctx.Emit(model.Event{Kind: model.EventApplied, At: a.ctx.ConvertToMonotonic(since), Slot: a.output.Slot, Epoch: a.output.Epoch, Decision: entry.Record.Decision})
+	a.ctx.Emit(model.Event{
+		Kind: model.EventApplied, At: a.ctx.ConvertToMonotonic(since), DueAt: entry.GetDueTime(),
+		Slot: a.output.Slot, Epoch: a.output.Epoch, Decision: entry.Record.Decision,
+	})
 	return true
 }
 
@@ -153,7 +157,7 @@ func (a *Actuation) isCurrent(now time.Duration, leaseSlot model.Slot) bool {
 		if a.decisions.IsSkipped(later) && later > slot-2*roster.MaxShortActionDelay {
 			continue
 		}
-		if entry := a.decisions.FindDecided(later); entry == nil && later <= lastRequired || entry != nil && entry.GetDueTime() <= now && !a.leavesOutput(entry) {
+		if entry := a.decisions.FindDecided(later); entry == nil && later <= lastRequired || entry != nil && entry.GetEarliestApplyTime() <= now && !a.leavesOutput(entry) {
 			return false
 		}
 	}
@@ -224,7 +228,7 @@ func (a *Actuation) findNextDueTimes(standing Standing) (applyAt, changeAt time.
 		if at := entry.GetApplyTime() + standing.Lag; entry.Level > 0 && at > standing.Now {
 			applyAt = min(applyAt, at)
 		}
-		if at := entry.GetDueTime() - standing.Lead; at > standing.Now && !a.leavesOutput(entry) {
+		if at := entry.GetEarliestApplyTime() - standing.Lead; at > standing.Now && !a.leavesOutput(entry) {
 			changeAt = min(changeAt, at)
 		}
 	}
@@ -270,7 +274,7 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 			ctx.Emit(model.Event{Kind: model.EventOutputCurrent, At: at, Slot: output.Slot, Until: at})
 		}
 	}
-	a.reportOutput(at, min(a.currentUntil, standing.LeaseEnd), output)
+	a.reportOutput(at, a.GetValidUntil(ctx.Instant.Monotonic, standing), output)
 }
 
 func (a *Actuation) reportOutput(at, validUntil time.Duration, output model.Actuation) {
@@ -281,5 +285,7 @@ func (a *Actuation) reportOutput(at, validUntil time.Duration, output model.Actu
 	}
 }
 
-// GetCurrentUntil returns the monotonic time until which the output was last found valid.
-func (a *Actuation) GetCurrentUntil() time.Duration { return a.currentUntil }
+// GetValidUntil returns until when a read at now may rely on an output that was last found valid. Both times are monotonic.
+func (a *Actuation) GetValidUntil(now time.Duration, standing Standing) time.Duration {
+	return min(a.currentUntil, lease.GetValidityLimit(a.decisions, standing.LeaseSlot, standing.LeaseEnd, now))
+}

@@ -17,7 +17,10 @@ import (
 )
 
 // The timers of the repairs have the kinds of their items.
-const timerVerdictDeadline = step.TimerKind(wire.ItemCount)
+const (
+	timerVerdictDeadline = step.TimerKind(wire.ItemCount) + iota
+	timerBoundaryRepair
+)
 
 type slotState struct {
 	// isHead is set once the controller has sent the decision to group.
@@ -34,6 +37,8 @@ type slotState struct {
 	verdict, issued *wire.Verdict
 	candidate       wire.Verdict
 	repairs         [wire.ItemCount]repair
+	// postponingCertifiers has one bit for each certifier that has sent its postponement to this head.
+	postponingCertifiers uint8
 }
 
 // Lease tells the monotonic time at which the controller's lease ends.
@@ -90,8 +95,12 @@ func (b *Broadcast) StartSlot() {
 func (b *Broadcast) HandleTimer(timer step.Timer) {
 	switch {
 	case !b.schedule.IsActive(timer.Slot):
+	case timer.Kind == timerBoundaryRepair:
+		b.restartVerdictRepair(timer.Slot)
 	case timer.Kind == timerVerdictDeadline:
 		b.issueVerdict(timer.Slot, b.slots.Get(timer.Slot))
+	case wire.Item(timer.Kind) == wire.ItemVerdict && b.hasUnreceivedCertificate(timer.Slot):
+		b.ctx.Send(b.ctx.ID, b.schedule.GetClass(timer.Slot), b.slots.Get(timer.Slot).issued)
 	default:
 		b.pullItem(timer.Slot, wire.Item(timer.Kind))
 	}

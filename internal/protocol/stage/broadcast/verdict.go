@@ -24,9 +24,9 @@ const usualTotalBytes = 20
 func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout, state *slotState) {
 	slot, timing := entry.GetSlot(), &layout.Timing
 	if state.isHead && state.issued == nil {
-		deadline := timing.GetVerdictEnd(entry.GetDueTime()) + timing.CertificateHop
+		deadline := b.getVerdictDeadline(entry, state)
 		// The verdict of a steady slot holds the previous slot's certificate, and shares the decision's datagram.
-		if b.SetTimer(timerVerdictDeadline, slot, deadline); entry.IsSteady && !b.awaitsSteadyCertificate(slot) || deadline <= b.ctx.Now || state.isCandidateFinal(slot) {
+		if b.SetTimer(timerVerdictDeadline, slot, deadline); entry.IsSteady && !b.awaitsSteadyCertificate(slot) || deadline <= b.ctx.Now {
 			b.issueVerdict(slot, state)
 		}
 	}
@@ -35,7 +35,11 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 	}
 	if state.verdict == nil && b.ctx.Slot <= entry.GetDueSlot() {
 		position := b.getMeasuredPosition(layout)
-		dueAt := min(timing.GetVerdictOverdueTime(entry.GetDueTime(), &position), entry.GetDueTime()-timing.GetVerdictRepair(&position))
+		dueAt := min(timing.GetVerdictOverdueTime(entry.GetDueBoundary(), &position), entry.GetDueBoundary()-timing.GetVerdictRepair(&position))
+		if b.decisions.MayActEarly(entry) && !entry.IsPostponed && dueAt > b.ctx.Now+timing.Spread {
+			b.SetTimer(timerBoundaryRepair, slot, dueAt)
+			dueAt = min(dueAt, timing.GetEarlyRepairTime(entry.GetDueTime(), &position))
+		}
 		b.scheduleRepair(slot, wire.ItemVerdict, max(dueAt, b.ctx.Now+timing.Spread))
 	}
 }
@@ -68,7 +72,7 @@ func (b *Broadcast) getLatestVerdictRetry(slot model.Slot, layout *overlay.Layou
 	case !entry.HasValue() || answerDueAt >= lease.GetExpiry(entry):
 		return model.Never
 	case b.ctx.Slot < entry.GetDueSlot():
-		return max(answerDueAt, entry.GetDueTime()-layout.Timing.GetVerdictRepair(&position))
+		return max(answerDueAt, entry.GetDueBoundary()-layout.Timing.GetVerdictRepair(&position))
 	case entry.Level == 0 && !entry.IsSteady:
 		return max(answerDueAt, b.ctx.Now+model.SlotDuration/2)
 	default:
@@ -108,9 +112,28 @@ func (b *Broadcast) getAnchor(slot model.Slot) model.Slot {
 	return 0
 }
 
-// isCandidateFinal reports whether the head of slot gains nothing by waiting for another certificate.
-func (s *slotState) isCandidateFinal(slot model.Slot) bool {
-	return s.candidate.Certificate.Anchor == slot || s.candidate.IsUrgent
+// getVerdictDeadline returns until when the head of entry waits for a certificate that supersedes its candidate.
+// The certifiers can disagree on whether there is time to act early, and all heads must choose alike.
+func (b *Broadcast) getVerdictDeadline(entry *decisions.Entry, state *slotState) time.Duration {
+	timing, certificate := &b.schedule.GetLayout(entry.GetSlot()).Timing, &state.candidate.Certificate
+	switch {
+	case state.candidate.IsUrgent || certificate.ActsEarly:
+		return b.ctx.Now
+	case certificate.Anchor != entry.GetSlot():
+		return timing.GetVerdictEnd(entry.GetDueBoundary()) + timing.CertificateHop
+	case b.decisions.MayActEarly(entry):
+		return timing.GetEarlyVerdictEnd(entry.GetDueTime()) + timing.CertificateHop
+	default:
+		return b.ctx.Now
+	}
+}
+
+// hasUnreceivedCertificate reports whether the controller lacks a verdict of slot, but has issued that slot's certificate
+// as the head of another group. It then needs no peer for the repair.
+func (b *Broadcast) hasUnreceivedCertificate(slot model.Slot) bool {
+	state := b.slots.Get(slot)
+	return state.verdict == nil && state.issued != nil && state.issued.Certificate.Anchor == slot &&
+		state.group != b.schedule.GetLayout(slot).GetPosition(b.ctx.ID).Group
 }
 
 // HandleCandidate takes what a certifier offers to this controller as a head of an active slot.
@@ -125,7 +148,7 @@ func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
 			candidate.Totals[index] = total
 		}
 	}
-	if offered.Certificate.Anchor <= candidate.Certificate.Anchor {
+	if !offered.Certificate.Supersedes(&candidate.Certificate) {
 		return
 	}
 	previousSlot := b.decisions.GetPreviousInstance(slot)
@@ -136,7 +159,10 @@ func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
 	}
 	// Other groups can have received a certificate that reaches this head late, so it is forwarded even after the boundary.
 	// Certifiers that do not take the slot for a steady one offer its certificate for no other verdict.
-	if state.issued == nil && (entry.IsSteady || state.isCandidateFinal(slot)) || state.issued != nil && (!entry.IsSteady || candidate.Certificate.Anchor == slot) {
+	deadline := b.getVerdictDeadline(entry, state)
+	if state.issued == nil && !entry.IsSteady && deadline > b.ctx.Now {
+		b.SetTimer(timerVerdictDeadline, slot, deadline)
+	} else if state.issued == nil || !entry.IsSteady || candidate.Certificate.Anchor == slot {
 		b.issueVerdict(slot, state)
 	}
 }
@@ -147,10 +173,10 @@ func (b *Broadcast) issueVerdict(slot model.Slot, state *slotState) {
 	entry, layout, isSecond := b.decisions.Load(slot), b.schedule.GetLayout(slot), state.issued != nil
 	verdict := &wire.Verdict{Slot: slot, Certificate: state.candidate.Certificate, Totals: slices.Clone(state.candidate.Totals)}
 	// A certificate that expires when its verdict is due could not be used by those that repair the verdict.
-	if anchor := b.decisions.FindDecided(verdict.Certificate.Anchor); anchor != nil && lease.GetVerdictExpiry(anchor, entry) <= entry.GetDueTime() {
+	if anchor := b.decisions.FindDecided(verdict.Certificate.Anchor); anchor != nil && lease.GetVerdictExpiry(anchor, entry) <= entry.GetDueBoundary() {
 		verdict.Certificate = wire.Certificate{}
 	}
-	if isSecond && verdict.Certificate.Anchor <= state.issued.Certificate.Anchor {
+	if isSecond && !verdict.Certificate.Supersedes(&state.issued.Certificate) {
 		return
 	}
 	previousSlot := b.decisions.GetPreviousInstance(slot)
@@ -179,15 +205,19 @@ func (b *Broadcast) copySecondVerdict(layout *overlay.Layout, verdict *wire.Verd
 	b.ctx.Send(layout.GetOccupant(first+(index-first+max(1, (size-1)/2))%size), b.schedule.GetClass(verdict.Slot), verdict)
 }
 
-// sendToChildren forwards a verdict from the position sender. A head sends a second verdict twice.
-func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *wire.Verdict, isSecond bool) {
-	var children []model.NodeID
+// listChildren returns the occupants of the children of the position sender, in the order in which it sends to them.
+func listChildren(layout *overlay.Layout, sender int) (children []model.NodeID) {
 	for _, child := range layout.Positions[sender].Receivers {
 		if layout.Positions[child].Parent == sender {
 			children = append(children, layout.GetOccupant(child))
 		}
 	}
-	class := b.schedule.GetClass(verdict.Slot)
+	return children
+}
+
+// sendToChildren forwards a verdict from the position sender. A head sends a second verdict twice.
+func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *wire.Verdict, isSecond bool) {
+	children, class := listChildren(layout, sender), b.schedule.GetClass(verdict.Slot)
 	b.ctx.SendToAll(children, class, verdict)
 	for index := 0; isSecond && layout.Positions[sender].IsHead() && index < len(children); index++ {
 		b.ctx.SendCopies(children[index], class, verdict, 1)
@@ -197,7 +227,7 @@ func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *
 // HandleVerdict forwards the verdict of an active slot, and reports whether it says more than the one held.
 func (b *Broadcast) HandleVerdict(from model.NodeID, verdict *wire.Verdict) (isNew bool) {
 	slot, state := verdict.Slot, b.slots.Get(verdict.Slot)
-	if state.verdict != nil && verdict.Certificate.Anchor <= state.verdict.Certificate.Anchor {
+	if state.verdict != nil && !verdict.Certificate.Supersedes(&state.verdict.Certificate) {
 		return false
 	}
 	isSecond := state.verdict != nil

@@ -27,6 +27,7 @@ const (
 	timerCertify
 	timerFinalTotal
 	timerRepeatDraft
+	timerPostpone
 )
 
 // certifierSlot is the root of one acknowledgement round. The three certifiers work independently.
@@ -40,6 +41,8 @@ type certifierSlot struct {
 	// announcedAt estimates when the heads announced the decision, plus the delay that a large roster adds.
 	announcedAt  time.Duration
 	hasCertified bool
+	// mayActEarly is set while the certifier can still choose between an early certificate and a postponement.
+	mayActEarly bool
 	// isVerdictIssued is set if the heads have issued the anchor's verdict with an earlier certificate.
 	isVerdictIssued bool
 	// pauseAllowance is that of the anchor's epoch.
@@ -116,6 +119,8 @@ func (c *Certifier) HandleTimer(timer step.Timer) {
 		c.expireTimeouts(round)
 	case timerCertify:
 		c.tryCertify(round)
+	case timerPostpone:
+		c.postponeAction(round)
 	case timerFinalTotal:
 		c.publishFinalTotal(round)
 	}
@@ -145,7 +150,8 @@ func (c *Certifier) StartRound(anchor *decisions.Entry) {
 	}
 	round.pendingAckCount, round.polls = 2*len(layout.Heads), map[int]poll{}
 	c.SetTimer(timerPoll, slot, round.announcedAt+timing.AckTimeout)
-	c.SetTimer(timerFinalTotal, slot, timing.GetVerdictEnd(anchor.GetDueTime()+model.SlotDuration))
+	c.SetTimer(timerFinalTotal, slot, timing.GetVerdictEnd(anchor.GetDueBoundary()+model.SlotDuration))
+	c.schedulePostponement(round)
 	c.scheduleDraft(round, round.announcedAt+timing.AckTimeout)
 	for _, early := range round.early {
 		c.HandleAck(early.from, early.ack)
@@ -172,7 +178,7 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 	if round.tally.Add(first, end, &ack.Statement) {
 		// The children of a crashed relay answer late because they are polled late, and not because their links are slow.
 		isPromptAnswer := !ack.ForGroup && round.polls[first].count > 0 && !round.hasParentReported(first) && c.ctx.Now <= round.getAnswerTime(first)+round.layout.Timing.Hop/2
-		if c.ctx.Now > round.layout.Timing.GetVerdictEnd(round.anchor.GetDueTime()) && !isPromptAnswer {
+		if c.ctx.Now > round.layout.Timing.GetVerdictEnd(round.anchor.GetDueBoundary()) && !isPromptAnswer {
 			round.lateAckCount, round.lastLateAckAt = round.lateAckCount+1, c.ctx.Now
 		}
 		if ack.ForGroup {
@@ -253,19 +259,23 @@ type verdictTarget struct {
 
 func (v verdictTarget) getEnd() time.Duration { return v.timing.GetVerdictEnd(v.dueAt) }
 
+// getSendDelay returns what a slowdown adds to the way to the heads, if the certifier has measured it and the roster lacks it.
+func (c *Certifier) getSendDelay(round *certifierSlot) time.Duration {
+	own, core := c.schedule.GetOwnPath(), round.layout.Timing.Core
+	return max(0, own.GetHop(core)-round.layout.Timing.Hop+time.Duration(len(round.layout.Heads))*(own.SerializationDelay-core.SerializationDelay))
+}
+
 // selectVerdict returns the verdict for a certificate that is sent at sendTime. It is the anchor's while there
 // is time. Otherwise, and for a steady anchor, it is the next slot's. ok is false if sendTime is too late for both.
 func (c *Certifier) selectVerdict(round *certifierSlot, sendTime time.Duration) (target verdictTarget, ok bool) {
-	// The roster can lack a slowdown that the certifier has already measured.
-	own, core := c.schedule.GetOwnPath(), round.layout.Timing.Core
-	sendTime += max(0, own.GetHop(core)-round.layout.Timing.Hop+time.Duration(len(round.layout.Heads))*(own.SerializationDelay-core.SerializationDelay))
-	target = verdictTarget{round.anchor.GetSlot(), round.anchor.GetDueTime(), &round.layout.Timing}
+	sendTime += c.getSendDelay(round)
+	target = verdictTarget{round.anchor.GetSlot(), round.anchor.GetDueBoundary(), &round.layout.Timing}
 	if !round.anchor.IsSteady && !round.isVerdictIssued && sendTime <= target.getEnd()+timeconst.SkewAllowance/2 {
 		return target, true
 	}
 	target.slot, target.dueAt = round.getNextInstance(), target.dueAt+(round.getNextInstance()-target.slot).GetStart()
 	if next := c.decisions.FindDecided(target.slot); next != nil && next.HasValue() {
-		target.dueAt, target.timing = next.GetDueTime(), &c.schedule.GetLayout(target.slot).Timing
+		target.dueAt, target.timing = next.GetDueBoundary(), &c.schedule.GetLayout(target.slot).Timing
 	}
 	// Links that are slower than scheduled would not carry a second verdict in time.
 	if round.isSlow() {
@@ -291,7 +301,7 @@ func (c *Certifier) buildCertificate(round *certifierSlot, statement *knowledge.
 		}
 	}
 	certificate.NotBefore = (notBefore - anchor.GetSlot().GetStart() + time.Millisecond - 1).Truncate(time.Millisecond)
-	return certificate, notBefore <= limit && lease.CanActAt(c.decisions, anchor, target.dueAt)
+	return certificate, notBefore <= limit
 }
 
 // assertCertificate panics unless certificate may go into the verdict of slot.
@@ -342,6 +352,7 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 		verdict.Totals = c.takeTotals(round, &statement)
 	}
 	broadcast.LimitTotals(round.layout, verdict)
+	verdict.Certificate.ActsEarly = c.chooseEarlyAction(round, verdict)
 	c.ctx.SendToAll(c.schedule.GetRoles(slot).Heads, c.schedule.GetClass(slot), verdict)
 	if verdict.IsUrgent {
 		c.ctx.SendToAll(c.schedule.GetRoles(slot+1).GetCertifiers(), c.schedule.GetClass(slot), verdict)

@@ -39,7 +39,7 @@ func (c *Certifier) isMarkLate(slot model.Slot) bool {
 		return c.decisions.IsSkipped(slot) && c.decisions.IsInstance(slot)
 	}
 	// No action delay helps while too many are unlisted.
-	return (entry.Level == 0 || entry.ActAt > entry.GetDueTime()) && (entry.Roster != c.decisions.GetDecidedRoster(slot-timeconst.ConditionPeriod) || len(entry.Roster.OmitInTransition(entry.Roster.Unlisted)) <= c.schedule.Topology.Cluster.MaxExcluded)
+	return (entry.Level == 0 || entry.ActAt > entry.GetDueBoundary()) && (entry.Roster != c.decisions.GetDecidedRoster(slot-timeconst.ConditionPeriod) || len(entry.Roster.OmitInTransition(entry.Roster.Unlisted)) <= c.schedule.Topology.Cluster.MaxExcluded)
 }
 
 // countLateMarks returns for how many of the last slotCount slots isMarkLate holds.

@@ -168,8 +168,9 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	name.SetStride(c.chooseStride(round, base, draft), c.schedule.Topology.GetTree(slot, draft).Timing.ActionDelay)
 	name.SetTransitions(draft.ListAbsent(roster.DefectInTransition), draft.ListAbsent(roster.DefectMaintenance)...)
 	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback())
+	name.Advance = c.chooseAdvance(name, base, draft)
 	draft.ID, round.draft, round.baseID = name.GetID(), draft, base.ID
-	hasSameTiming := name.ActionDelay == baseName.ActionDelay && name.Lookback == baseName.Lookback && name.Stride == baseName.Stride
+	hasSameTiming := draft.GetName().GetActionTime() == baseName.GetActionTime() && name.Lookback == baseName.Lookback && name.Stride == baseName.Stride
 	if !draft.HasSameContent(base) || round.nextEpoch != round.anchor.Value.Epoch || !hasSameTiming || baseName.IsInitial() || slot-baseName.Anchor > maxRosterAge || round.competingMissing > draft.CountMissing() {
 		c.sendDraft(round)
 	}

@@ -95,7 +95,7 @@ func (m *Marker) UsePending(slot model.Slot) {
 	if state.pending = nil; bounds.High >= lease.GetVerdictExpiry(anchor, entry) {
 		return
 	}
-	m.recorder.Mark(certificate, anchor.Roster.Unlisted.Toggle(certificate.Toggles), entry.GetDueTime())
+	m.recorder.Mark(certificate, anchor.Roster.Unlisted.Toggle(certificate.Toggles), entry.GetDueBoundary())
 	// The others apply the previous slot when it is due. So can a controller that has lost its verdict.
 	if previous := m.decisions.FindDirectPredecessor(slot); followsCertificate && previous != nil {
 		m.recorder.AllowActionWhenDue(previous.GetSlot())

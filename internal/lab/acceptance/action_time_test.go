@@ -1,0 +1,82 @@
+package acceptance_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+)
+
+func getScheduledActionTime(source *scenario.Scenario) time.Duration {
+	topology := getTopology(source)
+	return topology.GetTree(0, topology.Initial).Timing.ActionTime
+}
+
+// parseStepScenario returns a scenario whose output rises in slot 8, and whose request ends in slot 9.
+func parseStepScenario(t *testing.T, delayMs int, extraKeys string) *scenario.Scenario {
+	return parseScenario(t, mediumCluster+"slots: 24\nlink: {loss_percent: 0, delay_ms: %d}\n%s%s",
+		delayMs, writeProposals(t, "", "8,7,300", "8,41,300", "9,7,0", "9,41,0"), extraKeys)
+}
+
+// checkRise requires that all outputs rise together, actionTime after the start of slot 8, and are valid throughout.
+func (r *runResult) checkRise(actionTime time.Duration) {
+	r.t.Helper()
+	if math.Abs(float64(r.ShedMs.Max)-float64(actionTime.Milliseconds())) > 0.5 ||
+		r.OutputMismatchMs.Longest > 0.5 || r.ValidFraction < 0.9999 {
+		r.t.Errorf("shed_ms=%v output_mismatch_ms=%v valid_fraction=%v, expected equal and valid outputs that rise after %v",
+			r.ShedMs, r.OutputMismatchMs, r.ValidFraction, actionTime)
+	}
+}
+
+func TestOutputsChangeAtTheScheduledActionTime(t *testing.T) {
+	t.Parallel()
+	for _, delayMs := range []int{5, 12, 20} {
+		t.Run(fmt.Sprint("delay_ms=", delayMs), func(t *testing.T) {
+			t.Parallel()
+			source := parseStepScenario(t, delayMs, "")
+			actionTime, requestedSlots := getScheduledActionTime(source), map[model.Slot]bool{}
+			if actionTime%model.SlotDuration == 0 {
+				t.Fatalf("action time=%v, expected one between two boundaries", actionTime)
+			}
+			// One controller gets each verdict only by a repair.
+			runSimulation(t, source, sim.Options{DropDatagram: func(datagram sim.TracedDatagram) bool {
+				if pull, isPull := findMessage[*wire.Pull](&datagram); isPull && datagram.From == learnerID {
+					requestedSlots[pull.Slot] = true
+				}
+				verdict, isVerdict := findMessage[*wire.Verdict](&datagram)
+				return isVerdict && datagram.To == learnerID && verdict.Certificate.ActsEarly && !verdict.ToHead && !requestedSlots[verdict.Slot]
+			}}).checkRise(actionTime)
+		})
+	}
+}
+
+func TestChangeThatMissesItsDueTimeActsAtTheBoundaryAndStaysValid(t *testing.T) {
+	t.Parallel()
+	fault := fmt.Sprintf("faults: [{at_slot: 8, offset_ms: 20, action: pause, target: {ids: [%d]}, duration_ms: 280}]", learnerID)
+	runSimulation(t, parseStepScenario(t, 16, fault), sim.Options{}).checkRise(2 * model.SlotDuration)
+}
+
+// The rise misses its due time, and the fall does not.
+func TestEarlyActionShortensNoMinimumHold(t *testing.T) {
+	t.Parallel()
+	keys := "policy: {min_hold_s: 2}\nfaults: [{at_slot: 8, offset_ms: 10, action: pause, target: {ids: [%d]}, duration_ms: 130}]"
+	result := runSimulationWithEvents(t, parseStepScenario(t, 3, fmt.Sprintf(keys, learnerID)), sim.Options{})
+	var changeTimes []time.Duration
+	for _, traced := range result.events {
+		isShedding := len(changeTimes)%2 == 1
+		if traced.Controller == 0 && traced.Event.Kind == model.EventApplied && traced.Event.Decision.OutputKilowatts > 0 != isShedding {
+			changeTimes = append(changeTimes, getElapsed(traced.Time).Round(time.Millisecond))
+		}
+	}
+	if len(changeTimes) != 2 || changeTimes[0]%model.SlotDuration != 0 || changeTimes[1]%model.SlotDuration == 0 {
+		t.Fatalf("changes at %v, expected a rise at a boundary and a fall between two", changeTimes)
+	}
+	if held := changeTimes[1] - changeTimes[0]; held < 2*time.Second || held > 2*time.Second+model.SlotDuration {
+		t.Errorf("the output was held for %v, expected min_hold_s=2, and at most one slot more", held)
+	}
+}

@@ -1,0 +1,40 @@
+package broadcast_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/core/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+)
+
+const actionTime = 240 * time.Millisecond
+
+func TestHeadPrefersAnEarlyCertificateThatArrivesSecond(t *testing.T) {
+	for _, hasEarlyCertificate := range []bool{true, false} {
+		f := newFixture(findHead)
+		entry := f.DecideWithActionTime(slot, 200, actionTime)
+		f.Forward(0, entry)
+		f.HandleCandidate(newVerdict(slot))
+		second := newVerdict(slot)
+		second.Certificate.ActsEarly = hasEarlyCertificate
+		f.HandleCandidate(second)
+		f.RunUntil(f.layout.Timing.GetEarlyVerdictEnd(entry.GetDueTime())+f.layout.Timing.CertificateHop, f)
+		issued := componenttest.TakeSent[*wire.Verdict](f.Fixture)
+		if !slices.Equal(issued.To, f.listChildren(f.layout.Heads[1])) || issued.Messages[0].Certificate.ActsEarly != hasEarlyCertificate {
+			t.Errorf("verdicts=%+v to %v, expected one with ActsEarly=%t to each child", issued.Messages, issued.To, hasEarlyCertificate)
+		}
+	}
+}
+
+func TestHeadForwardsAPostponementOnlyFromAllCertifiers(t *testing.T) {
+	f := newFixture(findHead)
+	f.Forward(0, f.DecideWithActionTime(slot, 200, actionTime))
+	for step, certifierIndex := range []int{0, 2, 2, 1, 1} {
+		f.HandlePostponement(&wire.Postponement{Slot: slot, ToHead: true, Index: certifierIndex})
+		if sent := componenttest.TakeSent[*wire.Postponement](f.Fixture); len(sent.To) > 0 != (step == 3) {
+			t.Errorf("step=%d: postponements to %v, expected them once, after the third certifier's", step, sent.To)
+		}
+	}
+}

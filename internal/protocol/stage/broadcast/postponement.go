@@ -1,0 +1,44 @@
+package broadcast
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+)
+
+// HandlePostponement takes a postponement of an active slot, and reports whether it is new and holds for all certifiers.
+// A postponement is not repaired. A controller that lacks it only asks for the verdict, and is invalid, until the boundary.
+func (b *Broadcast) HandlePostponement(postponement *wire.Postponement) (isPostponed bool) {
+	const allCertifiers = 1<<overlay.CertifierCount - 1
+	slot, state := postponement.Slot, b.slots.Get(postponement.Slot)
+	layout := b.schedule.GetLayout(slot)
+	if postponement.ToHead {
+		wasComplete := state.postponingCertifiers == allCertifiers
+		if state.postponingCertifiers |= 1 << postponement.Index; !wasComplete && state.postponingCertifiers == allCertifiers && state.isHead {
+			b.sendPostponement(slot, layout, layout.Heads[state.group%len(layout.Heads)])
+		}
+		return false
+	}
+	if b.decisions.Load(slot).IsPostponed {
+		return false
+	}
+	b.sendPostponement(slot, layout, layout.GetIndex(b.ctx.ID))
+	if b.HasTimer(timerBoundaryRepair, slot) && state.verdict == nil {
+		b.CancelTimer(step.TimerKind(wire.ItemVerdict), slot)
+	}
+	return true
+}
+
+// restartVerdictRepair gives the repair before the boundary all its attempts, whatever the repair before the due time has used.
+func (b *Broadcast) restartVerdictRepair(slot model.Slot) {
+	if state := b.slots.Get(slot); state.verdict == nil {
+		early := &state.repairs[wire.ItemVerdict]
+		*early = repair{subscribers: early.subscribers, peers: early.peers}
+		b.scheduleRepair(slot, wire.ItemVerdict, b.ctx.Now)
+	}
+}
+
+func (b *Broadcast) sendPostponement(slot model.Slot, layout *overlay.Layout, sender int) {
+	b.ctx.SendToAll(listChildren(layout, sender), b.schedule.GetClass(slot), &wire.Postponement{Slot: slot})
+}
