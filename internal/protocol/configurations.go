@@ -122,17 +122,17 @@ func (e *Engine) handleConfigurationChange() {
 	e.resolveRecentRosters(e.ctx.ID)
 	e.distributor.UpdateNeed()
 	// Building a tree takes milliseconds, which the first slot of the epoch cannot spare.
-	if e.epochs.GetPending() != nil {
-		if next := e.epochs.FindTopologyOf(e.catalog.GetPending()); next != nil {
-			members, _ := e.decisions.GetNewestRoster()
-			next.PrefetchTree(e.ctx.Slot, next.ConvertRoster(&e.schedule.Topology.Cluster, members))
-		}
+	if next := e.catalog.GetPending(); e.epochs.GetPending() != nil && e.epochs.CanRunUnder(next) {
+		members, _ := e.decisions.GetNewestRoster()
+		e.catalog.GetFileTopology().PrefetchTopology(next.Configuration, e.ctx.Slot, &e.schedule.Topology.Cluster, members)
 	}
 }
 
 func (e *Engine) getReadiness(anchor *decisions.Entry) knowledge.Readiness {
 	readiness := e.epochs.GetReadiness(anchor.Value.Epoch)
-	if state := anchor.Value.Epoch; state.Stage == model.StagePreparing && state.Hash == e.unusableConfiguration {
+	state := anchor.Value.Epoch
+	isUnusable := state.Hash == e.unusableConfiguration || e.catalog.GetFileTopology().IsDeriving(state.Hash)
+	if state.Stage == model.StagePreparing && isUnusable {
 		readiness.HasUnready = true
 	}
 	return readiness

@@ -8,17 +8,21 @@ import (
 )
 
 // BackgroundRunner calls work on any goroutine, and afterwards finish in mutual exclusion with all other uses of the Topology.
-// It may omit either. They only fill caches, so their timing changes no result.
+// They only fill caches, so their timing changes no tree.
 type BackgroundRunner func(work, finish func())
 
 // hooks holds the functions of a driver, which can be nil. Derived topologies inherit them.
 type hooks struct {
 	observeUsage    UsageObserver
 	runInBackground BackgroundRunner
+	// isDeriving holds the configurations for which runInBackground builds a topology.
+	isDeriving map[model.ConfigurationHash]bool
 }
 
 // SetBackgroundRunner applies to t, and to the topologies that are derived from it afterwards.
-func (t *Topology) SetBackgroundRunner(runner BackgroundRunner) { t.runInBackground = runner }
+func (t *Topology) SetBackgroundRunner(runner BackgroundRunner) {
+	t.runInBackground, t.isDeriving = runner, map[model.ConfigurationHash]bool{}
+}
 
 // PrefetchTree caches the result of GetTree. With a BackgroundRunner, it builds the first tree of a rotation in the background.
 func (t *Topology) PrefetchTree(slot model.Slot, members *roster.Roster) {
@@ -47,3 +51,29 @@ func (t *Topology) startPrefetch(rotation int, members roster.Roster) {
 		}
 	})
 }
+
+// PrefetchTopology caches the result of DeriveTopology, with its tree of slot for members, a roster of previous.
+func (t *Topology) PrefetchTopology(configuration *model.Configuration, slot model.Slot, previous *model.Cluster, members *roster.Roster) {
+	isDerived := func(derived *Topology) bool { return derived.hash == configuration.Hash }
+	if t.runInBackground == nil || slices.ContainsFunc(t.derived, isDerived) {
+		derived := t.DeriveTopology(configuration)
+		derived.PrefetchTree(slot, derived.ConvertRoster(previous, members))
+		return
+	}
+	if t.IsDeriving(configuration.Hash) {
+		return
+	}
+	t.isDeriving[configuration.Hash], members = true, new(*members)
+	var derived *Topology
+	t.runInBackground(func() {
+		derived = buildTopology(configuration, t.stride)
+		derived.GetTree(slot, derived.ConvertRoster(previous, members))
+	}, func() {
+		derived.hooks = t.hooks
+		delete(t.isDeriving, configuration.Hash)
+		getCached(&t.derived, cachedTopologies, isDerived, func() *Topology { return derived })
+	})
+}
+
+// IsDeriving reports whether the background work of PrefetchTopology for hash is unfinished.
+func (t *Topology) IsDeriving(hash model.ConfigurationHash) bool { return t.isDeriving[hash] }

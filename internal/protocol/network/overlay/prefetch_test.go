@@ -33,3 +33,22 @@ func TestPrefetchBuildsTheNextRotationOnceAndConcurrently(t *testing.T) {
 	other := NewTopology(topology.Cluster)
 	testutil.RequireEqual(t, "tree", prefetched, other.GetTree(nextSlot, other.Initial))
 }
+
+func TestPrefetchDerivesATopologyOnceAndReportsThatItRuns(t *testing.T) {
+	topology := NewTopology(model.NewCluster(100, 5, 4))
+	next := &model.Configuration{Epoch: 2, Hash: 7, ConfigurationContent: model.ConfigurationContent{Cluster: model.NewCluster(120, 5, 4)}}
+	var jobs []func()
+	topology.SetBackgroundRunner(func(work, finish func()) { jobs = append(jobs, func() { work(); finish() }) })
+	prefetchNext := func() { topology.PrefetchTopology(next, 6*RotationSlots, &topology.Cluster, topology.Initial) }
+	prefetchNext()
+	prefetchNext()
+	testutil.RequireEqual(t, "is deriving before the job's end", topology.IsDeriving(next.Hash), true)
+	jobs[0]()
+	prefetchNext()
+	testutil.RequireEqual(t, "background jobs", len(jobs), 1)
+	testutil.RequireEqual(t, "is deriving after the job's end", topology.IsDeriving(next.Hash), false)
+
+	derived := topology.DeriveTopology(next)
+	testutil.RequireEqual(t, "cached trees", len(derived.trees), 1)
+	testutil.RequireEqual(t, "initial roster", derived.Initial.ID, NewTopology(topology.Cluster).DeriveTopology(next).Initial.ID)
+}

@@ -166,3 +166,6 @@ func (c *Catalog) BuildTopology(item *Item) *overlay.Topology {
 	}
 	return c.fileTopology.DeriveTopology(item.Configuration)
 }
+
+// GetFileTopology returns the topology from which BuildTopology derives all others.
+func (c *Catalog) GetFileTopology() *overlay.Topology { return c.fileTopology }

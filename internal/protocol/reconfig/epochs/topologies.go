@@ -25,9 +25,14 @@ func (t *Tracker) FindTopologyByHash(shortHash uint32) *overlay.Topology {
 	return nil
 }
 
+// CanRunUnder reports whether the controller is a member of item, which can be nil, and implements its protocol version.
+func (t *Tracker) CanRunUnder(item *catalog.Item) bool {
+	return item != nil && item.Cluster.IsMember(t.ctx.ID) && item.ProtocolVersion <= t.MaxProtocolVersion
+}
+
 // FindTopologyOf is FindTopology for a configuration, which can be nil.
 func (t *Tracker) FindTopologyOf(item *catalog.Item) *overlay.Topology {
-	if item == nil || !item.Cluster.IsMember(t.ctx.ID) || item.ProtocolVersion > t.MaxProtocolVersion {
+	if !t.CanRunUnder(item) {
 		return nil
 	}
 	if t.topologies[item.Hash] == nil {
