@@ -46,6 +46,8 @@ type Conn struct {
 	lastEvent        atomic.Uint64
 	isPinned         atomic.Bool
 	writtenByteCount atomic.Uint64
+	// isResetForBackoff is set if waitForAcknowledgement has closed the connection.
+	isResetForBackoff atomic.Bool
 	// repliedAt is nil before the first Write, closedAt before Close, and probedAt before WaitForPendingClose.
 	repliedAt, closedAt, probedAt atomic.Pointer[time.Time]
 }
@@ -119,8 +121,8 @@ func (c *Conn) GetSendProgress() (acknowledgedByteCount uint64, isComplete bool)
 	return info.Bytes_acked, info.Unacked == 0 && info.Notsent_bytes == 0
 }
 
-// isClosedByClient reports whether a FIN or a reset has arrived, even behind unread data.
-func (c *Conn) isClosedByClient() bool { return c.readTCPInfo().State != unix.BPF_TCP_ESTABLISHED }
+// isClosed reports whether a FIN or a reset has arrived, even behind unread data, or Close has been called.
+func (c *Conn) isClosed() bool { return c.readTCPInfo().State != unix.BPF_TCP_ESTABLISHED }
 
 // WaitForPendingClose gives the FIN of a client that has closed the connection the time to arrive. After
 // a network failure, TCP retransmits one segment, and sends the rest only when that one is acknowledged.
@@ -147,7 +149,7 @@ func (c *Conn) ProbeClient(sendProbe func()) {
 		sendProbe()
 		c.probedAt.Store(nil)
 		c.WaitForPendingClose()
-		if c.isClosedByClient() || c.readTCPInfo().Total_retrans == retransmissionCount {
+		if c.isClosed() || c.readTCPInfo().Total_retrans == retransmissionCount {
 			return
 		}
 	}
@@ -155,10 +157,26 @@ func (c *Conn) ProbeClient(sendProbe func()) {
 
 // waitForAcknowledgement returns when the client's host has acknowledged the first byteCount written bytes, or either
 // side has closed, at the latest after unreachableClientTimeout. A host answers new data for a closed socket with a reset.
+// Instead of waiting for a long backoff, it resets the connection, so that the client can repeat its write on a new one.
 func (c *Conn) waitForAcknowledgement(byteCount uint64) {
-	for !c.isClosedByClient() && c.readTCPInfo().Bytes_acked < byteCount {
+	for info := c.readTCPInfo(); info.Bytes_acked < byteCount && !c.isClosed(); info = c.readTCPInfo() {
+		if isInLongBackoff(&info) {
+			c.isResetForBackoff.Store(true)
+			// A FIN would be queued behind the unacknowledged data, whereas a reset is sent at once.
+			_ = c.socket.SetLinger(0)
+			_ = c.Close()
+			return
+		}
 		time.Sleep(acknowledgementPollInterval)
 	}
+}
+
+// isInLongBackoff reports whether the last retransmission is lost, and the next is over maxRetransmissionTimeout away.
+// That is impossible where limitRetransmissionBackoff has an effect.
+func isInLongBackoff(info *unix.TCPInfo) bool {
+	timeout, elapsed := time.Duration(info.Rto)*time.Microsecond, time.Duration(info.Last_data_sent)*time.Millisecond
+	initialTimeout := timeout >> info.Backoff
+	return info.Unacked > 0 && elapsed > initialTimeout && timeout-elapsed > maxRetransmissionTimeout
 }
 
 // readTCPInfo returns the zero value after Close.

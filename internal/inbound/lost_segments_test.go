@@ -101,16 +101,26 @@ func duplicatePeerDescriptor(t *testing.T, connection net.Conn) (descriptor int)
 func isRetransmitting(info *unix.TCPInfo) bool { return info.Retransmits > 0 }
 
 func TestAbandonedWriteDoesNotRunIfTheServersDataIsLost(t *testing.T) {
-	checkWritesWithLostServerData(t, false)
+	checkWritesWithLostServerData(t, lossOptions{})
 }
 
 func TestAbandonedWriteDoesNotRunIfTheServersDataStaysLost(t *testing.T) {
-	checkWritesWithLostServerData(t, true)
+	checkWritesWithLostServerData(t, lossOptions{isLong: true})
 }
 
-// checkWritesWithLostServerData drops each FIN of the client. If isLossLong, it drops the server's data until the write
-// has run, or for 3 s.
-func checkWritesWithLostServerData(t *testing.T, isLossLong bool) {
+func TestAbandonedWriteDoesNotRunIfTheServersDataStaysLostWithTheDefaultBackoff(t *testing.T) {
+	checkWritesWithLostServerData(t, lossOptions{isLong: true, hasDefaultBackoff: true})
+}
+
+type lossOptions struct {
+	// isLong drops the server's data until the write has run, or for 3 s.
+	isLong bool
+	// hasDefaultBackoff emulates Linux before 6.15.
+	hasDefaultBackoff bool
+}
+
+// checkWritesWithLostServerData drops each FIN of the client.
+func checkWritesWithLostServerData(t *testing.T, loss lossOptions) {
 	for name, test := range map[string]struct {
 		protocol                 model.Interface
 		losesReply, losesNewData bool
@@ -122,7 +132,7 @@ func checkWritesWithLostServerData(t *testing.T, isLossLong bool) {
 		"HTTP with a lost reply":     {model.InterfaceHTTP, true, true},
 	} {
 		for _, isClosed := range []bool{true, false} {
-			if isLossLong && !test.losesNewData {
+			if loss.isLong && !test.losesNewData {
 				continue
 			}
 			t.Run(fmt.Sprint(name, " isClosed=", isClosed), func(t *testing.T) {
@@ -136,6 +146,9 @@ func checkWritesWithLostServerData(t *testing.T, isLossLong bool) {
 				}
 				if time.Sleep(model.SlotDuration); test.losesNewData {
 					dropFlaggedSegments(t, client, flagPSH)
+				}
+				if loss.hasDefaultBackoff {
+					restoreDefaultBackoff(t, server)
 				}
 				if test.losesReply {
 					if f.controller.SetOutput(fieldbustest.NewOutput(7)); test.protocol != model.InterfaceIEC104 {
@@ -154,7 +167,11 @@ func checkWritesWithLostServerData(t *testing.T, isLossLong bool) {
 					waitForTCPInfo(t, server, "the write has arrived, and data is lost twice", func(info *unix.TCPInfo) bool {
 						return info.Bytes_received >= uint64(len(f.opening)+len(f.oneWrite)) && info.Total_retrans > 0
 					})
-					for end := time.Now().Add(3 * time.Second); isLossLong && len(f.controller.ListProposals()) == 0 && time.Now().Before(end); {
+					if loss.isLong && !isClosed && (loss.hasDefaultBackoff || !canLimitBackoff(server)) {
+						f.requireResetAndRepeatWrite(t, connection, server)
+						return
+					}
+					for end := time.Now().Add(3 * time.Second); loss.isLong && len(f.controller.ListProposals()) == 0 && time.Now().Before(end); {
 						time.Sleep(10 * time.Millisecond)
 					}
 					detachFilter(t, client)

@@ -25,6 +25,9 @@ const (
 
 var errClientClosed = fmt.Errorf("%w: the client closed its connection before the request could run", model.ErrRefused)
 
+var errResetForBackoff = fmt.Errorf(
+	"%w: the controller reset the connection, because its earlier data was lost; repeat the request", model.ErrRefused)
+
 // ErrOrderUnknown refuses a write that its client can have sent before the source's last one. A client that still wants it can repeat it.
 var ErrOrderUnknown = errors.New("the source has written on another connection, possibly after it sent this request; repeat the request if it is current")
 
@@ -57,10 +60,18 @@ func (w Write) IsCurrent() bool { return time.Since(w.Connection.openedAt) < con
 
 // CheckClient returns an error that wraps model.ErrRefused if the client has stopped waiting for the reply.
 func (w Write) CheckClient() error {
-	if !w.IsCurrent() && (w.ProbeClient() != nil || w.Connection.isClosedByClient()) {
-		return errClientClosed
+	if !w.IsCurrent() && (w.ProbeClient() != nil || w.Connection.isClosed()) {
+		return w.getCloseError()
 	}
 	return nil
+}
+
+// getCloseError returns the refusal of w, whose connection has ended.
+func (w Write) getCloseError() error {
+	if w.Connection.isResetForBackoff.Load() {
+		return errResetForBackoff
+	}
+	return errClientClosed
 }
 
 // canPrecede reports whether the client can have sent w before other, although other ran first.
@@ -147,8 +158,8 @@ func (g *WriteGuard) RunWrite(source string, write Write, applyWrite func() erro
 	}
 	last := g.sources[source]
 	switch lead := last.receivedAt.Sub(write.ReceivedAt); {
-	case probeError != nil, write.Connection.isClosedByClient() && (write.canPrecede(last) || !write.IsCurrent()):
-		return errClientClosed
+	case probeError != nil, write.Connection.isClosed() && (write.canPrecede(last) || !write.IsCurrent()):
+		return write.getCloseError()
 	case last.connection != write.Connection && (lead > concurrencyWindow || lead > 0 && write.WasBlocked):
 		return fmt.Errorf("%w: superseded by a request of the same source that arrived %v later", model.ErrRefused, lead.Round(time.Millisecond))
 	case !write.TimeTag.IsZero() && write.TimeTag.Before(last.timeTag) && time.Until(last.timeTag) <= MaxTimeTagSkew:

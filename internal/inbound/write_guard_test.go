@@ -135,7 +135,7 @@ func TestClosedConnectionIsServedOnlyWhileNew(t *testing.T) {
 	f := newGuardFixture(t)
 	client, server := f.openConnection()
 	testutil.RequireNoError(t, client.(*net.TCPConn).CloseWrite())
-	testutil.WaitUntil(t, ioTimeout, "the FIN arrives", server.isClosedByClient)
+	testutil.WaitUntil(t, ioTimeout, "the FIN arrives", server.isClosed)
 	write := newWrite(server, time.Now())
 	server.openedAt = time.Now().Add(time.Hour) // The connection stays new on a loaded host.
 	f.requireResult("a", write, "")

@@ -62,5 +62,5 @@ A write now waits until all earlier data is acknowledged, or the connection ends
 | `TCP_USER_TIMEOUT` of 150 s | Keeps that cap from closing every connection after a failure of 15 s (computed from `tcp_retries2`) |
 | IEC 104 repeats a retransmitted probe | A master can read the probe, and close while its acknowledgement is lost. Its host acknowledges the duplicate, and resets only at new data |
 
-The option needs Linux 6.15. On older kernels N291's delay is back, because waiting is preferred to a wrong action.
+The option needs Linux 6.15. On older kernels a long wait [ends with a reset](n291-command-waits-for-tcp-backoff.md#linux-before-615).
 Modbus and HTTP have no probe to repeat. If the client has read the earlier reply, the server sees the pair of runs under "A lost FIN" again.

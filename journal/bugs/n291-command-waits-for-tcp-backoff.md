@@ -8,3 +8,20 @@
 - **Not attempted:** a reset that makes the master reconnect, which drops a command that is sent only once; and a socket option that bounds the backoff.
 - **Test:** repro/interfaces/iec104_command_waits_after_lan_recovery.py, which now measures 0.5 s.
 - **Later:** the wait is [back, with that socket option](n12-closed-write-runs.md#the-wait-without-a-bound).
+
+## Linux before 6.15
+
+These kernels lack the option. Until the server's data is acknowledged, a new write looks like an abandoned one, so it
+cannot run. The server now refuses it and resets the connection if the last retransmission has been unanswered for one
+timeout without backoff, and the next is over 1 s away. That never holds under the option, so newer kernels are unchanged.
+
+| Option | Result |
+|---|---|
+| Reset when the backoff is long | **Built.** `TestWriteDoesNotWaitForTheDefaultBackoff` requires the repeated write within 2 s on all three protocols, where the wait was over 6 s |
+| Reset after a fixed wait | Not built: it would also reset slow links and newer kernels, and adds that wait to the command |
+| Close with a FIN | Not built: the FIN is queued behind the lost data |
+| Run the write after a bounded wait | Built earlier. It is N12 |
+
+**Cost:** a client that never repeats a write gets an error, where its write used to act late. If the reset is lost too,
+the client notices at its next segment or its own timeout. No older kernel was available: the tests restore its backoff
+on the server's socket.

@@ -1,4 +1,5 @@
 """An IEC 60870-5-104 master."""
+import contextlib
 import socket
 import struct
 import time
@@ -13,6 +14,7 @@ REPORT_CAUSES = (3, 5, 20)  # Spontaneous, requested, and station interrogation.
 SETPOINT_TYPE, TIME_TAGGED_SETPOINT_TYPE, FLOAT_TYPES = 50, 63, (13, 36)
 OBJECT_SIZES_BY_TYPE = {1: 4, 30: 11, 13: 8, 36: 15}
 PROPOSAL_ADDRESS = 2000
+TCP_RTO_MAX_MS = 44
 
 
 def encode_command(type_id: int, object_address: int, element: bytes) -> bytes:
@@ -86,6 +88,25 @@ class IEC104Master:
         utc, milliseconds = time.gmtime(time_tag_s), int(time_tag_s % 60 * 1000)
         tag = struct.pack('<H5B', milliseconds, utc.tm_min, utc.tm_hour, utc.tm_mday, utc.tm_mon, utc.tm_year % 100)
         return self.send_command(TIME_TAGGED_SETPOINT_TYPE, PROPOSAL_ADDRESS, element + tag)
+
+
+def receive_frames_and_repeat_after_reset(master: IEC104Master, i: int, kilowatts: int) -> None:
+    """Read from controller i until an error. Only on Linux before 6.15, repeat the proposal after a reset."""
+    source_host = master.socket.getsockname()[0]
+    try:
+        while True:
+            master.receive_frame(60)
+    except ConnectionError:
+        if not can_limit_backoff():
+            master = IEC104Master(i, source_host)
+            master.send_setpoint(kilowatts)
+            receive_frames_and_repeat_after_reset(master, i, kilowatts)
+
+
+def can_limit_backoff() -> bool:
+    with socket.socket() as unconnected, contextlib.suppress(OSError):
+        return unconnected.getsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS) > 0
+    return False
 
 
 def send_confirmed_setpoint(i: int, kilowatts: int) -> None:

@@ -6,10 +6,10 @@ import time
 
 from harness import firewall
 from harness.cluster import Cluster
-from harness.iec104 import IEC104Master, encode_setpoint
+from harness.iec104 import IEC104Master, can_limit_backoff, encode_setpoint, receive_frames_and_repeat_after_reset
 from harness.script import IS_CONTROL, report_result
 from harness.settings import ALL_PROTOCOLS
-from harness.timing import wait_until
+from harness.timing import start_thread, wait_until
 
 SOURCE_HOST, SITE, OBSERVER, KILOWATTS = '127.0.0.9', 4, 0, 80000
 cluster = Cluster(5, 1, clients=ALL_PROTOCOLS)
@@ -25,6 +25,8 @@ master.send_asdu(encode_setpoint(KILOWATTS))
 time.sleep(1)
 if not IS_CONTROL:
     master.socket.close()
+elif not can_limit_backoff():
+    start_thread(lambda: receive_frames_and_repeat_after_reset(master, SITE, KILOWATTS))
 DROP_FINS = f'ip saddr {SOURCE_HOST} tcp flags & fin != 0 drop'
 DROP_DATA = f'ip daddr {SOURCE_HOST} tcp flags & psh != 0 counter drop'
 firewall.replace_rules(DROP_FINS, DROP_DATA)

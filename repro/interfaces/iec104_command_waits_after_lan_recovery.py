@@ -6,24 +6,18 @@ import time
 
 from harness import firewall
 from harness.cluster import Cluster
-from harness.iec104 import IEC104Master, encode_setpoint
+from harness.iec104 import IEC104Master, encode_setpoint, receive_frames_and_repeat_after_reset
 from harness.script import IS_CONTROL, report_result
 from harness.settings import ALL_PROTOCOLS
 from harness.timing import start_thread
 
 SOURCE_HOST, SITE, OBSERVER, KILOWATTS, OUTAGE_S = '127.0.0.9', 4, 0, 8000, 7.5
 
-
-def receive_frames():
-    while True:
-        master.receive_frame(60)
-
-
 cluster = Cluster(5, 1, clients=ALL_PROTOCOLS)
 cluster.start_and_wait_for_output(0)
 master = IEC104Master(SITE, SOURCE_HOST)
 threading.excepthook = lambda _: None
-start_thread(receive_frames)
+start_thread(lambda: receive_frames_and_repeat_after_reset(master, SITE, KILOWATTS))
 time.sleep(2)
 firewall.add_rules(f'ip daddr {SOURCE_HOST} drop', f'ip saddr {SOURCE_HOST} drop')
 recovery_time = time.time() + OUTAGE_S
