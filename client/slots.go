@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// rateLimitDelay is the wait after a 429 reply, which comes from a proxy or an earlier release of the controller.
+	// rateLimitDelay is the wait after a 429 reply, which comes from a proxy.
 	rateLimitDelay = time.Second
 	// prefetchedPageCount is the number of requests that run while the caller processes a page.
 	prefetchedPageCount = 2

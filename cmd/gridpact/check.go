@@ -16,6 +16,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/inputfile"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/report"
+	"github.com/mistral-grid/gridpact/internal/migration/labhistory"
 )
 
 type checkOptions struct {
@@ -93,7 +94,7 @@ func openHistories(ctx context.Context, directories []string, options checkOptio
 			return nil, err
 		}
 		context.AfterFunc(ctx, func() { _ = file.Close() })
-		reader, err := history.NewReader(file, file.Name())
+		reader, err := labhistory.NewReader(file, file.Name())
 		if err != nil {
 			return nil, err
 		}

@@ -9,4 +9,5 @@
 //
 // Configurations are never rewritten, because votes and peers name them by the hash of their bytes. Each later setting
 // has its default as its zero value. The history and the output journal hold no output states, and stay as they are.
+// Package storage therefore decodes the history cells of version 1 itself.
 package migration

@@ -38,38 +38,15 @@ const (
 	maxBlockBytes         = 64 << 20
 )
 
-// blockLayout holds the numbers that differ between format versions.
-type blockLayout struct {
-	fieldCount int
-	kindCount  Kind
-	// migrateRecord derives the fields that the format lacks.
-	migrateRecord func(*Record)
+// Layout holds what differs between format versions.
+type Layout struct {
+	FieldCount int
+	KindCount  Kind
+	// MigrateRecord, unless it is nil, derives the fields that the format lacks.
+	MigrateRecord func(*Record)
 }
 
-var layoutsByVersion = map[byte]blockLayout{
-	2:             {fieldCount: 20, kindCount: KindStealTime + 1, migrateRecord: migrateFormat2Record},
-	3:             {fieldCount: 28, kindCount: KindProposalRefused + 1, migrateRecord: migrateFormat3Record},
-	4:             {fieldCount: 37, kindCount: KindConfigurationChanged + 1, migrateRecord: func(*Record) {}},
-	5:             {fieldCount: 37, kindCount: KindRequestConfirmed + 1, migrateRecord: func(*Record) {}},
-	formatVersion: {fieldCount: fieldCount, kindCount: kindCount, migrateRecord: func(*Record) {}},
-}
-
-// migrateFormat2Record sets the output, which was the setpoint in format 2.
-func migrateFormat2Record(record *Record) {
-	if decision := &record.Decision; decision.Present && record.Kind != KindProposed {
-		decision.HasOutput, decision.OutputKilowatts = true, decision.Kilowatts
-	}
-}
-
-// migrateFormat3Record sets the command, which was always a release in format 3, and the lifetime of a request whose hold ends with it.
-func migrateFormat3Record(record *Record) {
-	if record.Kind == KindCommandRequested {
-		record.Command = model.CommandRelease
-	}
-	if record.Kind == KindRequested && record.Decision.Present && record.Until != model.Never {
-		record.SlotCount = int64(model.GetSlot(record.Until) - record.Slot)
-	}
-}
+var currentLayout = Layout{FieldCount: fieldCount, KindCount: kindCount}
 
 type fields [fieldCount]int64
 

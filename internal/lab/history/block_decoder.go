@@ -13,7 +13,7 @@ import (
 var errMalformedBlock = errors.New("malformed block")
 
 type blockDecoder struct {
-	layout         blockLayout
+	layout         Layout
 	previous       predictor
 	columns        [columnCount][]byte
 	remainingCount int64
@@ -35,7 +35,7 @@ func (d *blockDecoder) loadBlock(block []byte) error {
 	*d = blockDecoder{layout: d.layout}
 	recordCount := d.readValue(&block)
 	var lengths [columnCount]int64
-	for index := range columnFirstField + d.layout.fieldCount {
+	for index := range columnFirstField + d.layout.FieldCount {
 		lengths[index] = d.readValue(&block)
 	}
 	for index, length := range lengths {
@@ -55,7 +55,7 @@ func (d *blockDecoder) loadBlock(block []byte) error {
 func (d *blockDecoder) decodeRecord(record *Record) error {
 	d.remainingCount--
 	context, mask := d.readValue(&d.columns[columnContext]), uint64(d.readValue(&d.columns[columnMask]))
-	firstMarkContext, listBit := int64(d.layout.kindCount), uint64(1)<<d.layout.fieldCount
+	firstMarkContext, listBit := int64(d.layout.KindCount), uint64(1)<<d.layout.FieldCount
 	if context < 0 || context > firstMarkContext+model.MaxDepth || mask >= 2*listBit {
 		return fmt.Errorf("%w: context=%d, mask=%#x", errMalformedBlock, context, mask)
 	}
@@ -76,7 +76,9 @@ func (d *blockDecoder) decodeRecord(record *Record) error {
 	record.At, record.Controller = time.Duration(d.previous.time)*Resolution, model.NodeID(d.previous.controller)
 	record.Excluded = d.previous.excluded[context]
 	setFields(record, values)
-	d.layout.migrateRecord(record)
+	if d.layout.MigrateRecord != nil {
+		d.layout.MigrateRecord(record)
+	}
 	if d.isMalformed {
 		return fmt.Errorf("%w: a column ends early", errMalformedBlock)
 	}

@@ -132,7 +132,7 @@ func TestUnusableFilesAreExplained(t *testing.T) {
 	newer[len(magic)]++
 	for expected, content := range map[string][]byte{
 		"not a gridpact history":       []byte("slot,state,setpoint_kw\n"),
-		"version=7, expected 2 to 6":   newer,
+		"version=7, expected 6 to 6":   newer,
 		"data follows the trailer":     append(slices.Clone(file), 0),
 		"controller=5, expected":       encodeHistory(t, newTestHeader(), listDecisions(1, testSize, 0), Resources{}),
 		"links.indexes[4]=1, expected": encodeHistory(t, &Header{Cluster: newTestHeader().Cluster, Links: &LinkClasses{Profiles: make([]linkmodel.Profile, 1), Indexes: []int{0, 0, 0, 0, 1}}}, nil, Resources{}),
@@ -223,7 +223,7 @@ func FuzzBlock(f *testing.F) {
 	seed.addRecord(&Record{Kind: KindTraffic, Controller: 4, Traffic: Traffic{SentDatagrams: 3}})
 	f.Add(seed.appendBlock(nil))
 	f.Fuzz(func(t *testing.T, block []byte) {
-		reader := Reader{Header: *newTestHeader(), decoder: blockDecoder{layout: layoutsByVersion[formatVersion]}}
+		reader := Reader{Header: *newTestHeader(), decoder: blockDecoder{layout: currentLayout}}
 		err := wrapCorruption(reader.decoder.loadBlock(block))
 		for err == nil && reader.decoder.remainingCount > 0 {
 			err = reader.ReadRecord(new(Record))

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -23,20 +25,25 @@ type Reader struct {
 	recordCount  int64
 }
 
-// NewReader reads the start of a history. Errors begin with name.
+// NewReader reads the start of a history of the current format. Errors begin with name.
 func NewReader(input io.Reader, name string) (*Reader, error) {
+	return NewReaderWithLayouts(input, name, nil)
+}
+
+// NewReaderWithLayouts is NewReader, but also accepts the earlier format versions that are the keys of layouts.
+func NewReaderWithLayouts(input io.Reader, name string, layouts map[byte]Layout) (*Reader, error) {
 	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockBytes))
 	if err != nil {
 		return nil, err
 	}
 	reader := &Reader{name: name, input: input, decompressor: decompressor}
-	if err := reader.readHeader(); err != nil {
+	if err := reader.readHeader(layouts); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return reader, nil
 }
 
-func (r *Reader) readHeader() error {
+func (r *Reader) readHeader(earlierLayouts map[byte]Layout) error {
 	start := make([]byte, len(magic)+1)
 	if err := readBytes(r.input, start); err != nil {
 		return err
@@ -44,9 +51,12 @@ func (r *Reader) readHeader() error {
 	if string(start[:len(magic)]) != magic {
 		return errors.New("not a gridpact history")
 	}
-	layout, isKnown := layoutsByVersion[start[len(magic)]]
+	layouts := map[byte]Layout{formatVersion: currentLayout}
+	maps.Copy(layouts, earlierLayouts)
+	layout, isKnown := layouts[start[len(magic)]]
 	if !isKnown {
-		return fmt.Errorf("history format version=%d, expected 2 to %d", start[len(magic)], formatVersion)
+		oldestVersion := slices.Min(slices.Collect(maps.Keys(layouts)))
+		return fmt.Errorf("history format version=%d, expected %d to %d", start[len(magic)], oldestVersion, formatVersion)
 	}
 	r.decoder.layout = layout
 	frameType, payload, err := r.readRequiredFrame()

@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/history/historytest"
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
+	"github.com/mistral-grid/gridpact/internal/migration/labhistory"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -124,7 +125,7 @@ func compareWithOriginalResults(t *testing.T, directory string, unverifiableOutp
 	file, err := os.Open(directory + "/history.bin")
 	requireNoError(err)
 	defer func() { _ = file.Close() }()
-	reader, err := history.NewReader(file, file.Name())
+	reader, err := labhistory.NewReader(file, file.Name())
 	requireNoError(err)
 	merger, err := history.NewMerger([]*history.Reader{reader}, 0)
 	requireNoError(err)
