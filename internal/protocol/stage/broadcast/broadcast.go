@@ -71,6 +71,7 @@ func (b *Broadcast) getLeaseEnd() time.Duration { return b.ctx.ConvertToProtocol
 
 // StartSlot schedules the repair of the new slot's decision.
 func (b *Broadcast) StartSlot() {
+	b.subscribeBeforeDuty()
 	slot := b.ctx.Slot
 	if b.slots.Retain(b.schedule.IsActive); b.schedule.IsStalled() || b.decisions.Load(slot).HasValue() {
 		return

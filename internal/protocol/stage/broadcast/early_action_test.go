@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
@@ -35,6 +37,17 @@ func TestHeadForwardsAPostponementOnlyFromAllCertifiers(t *testing.T) {
 		f.HandlePostponement(&wire.Postponement{Slot: slot, ToHead: true, Index: certifierIndex})
 		if sent := componenttest.TakeSent[*wire.Postponement](f.Fixture); len(sent.To) > 0 != (step == 3) {
 			t.Errorf("step=%d: postponements to %v, expected them once, after the third certifier's", step, sent.To)
+		}
+	}
+}
+
+func TestCoordinatorAsksForAnEarlyVerdictBeforeItsProposals(t *testing.T) {
+	coordinatorID := componenttest.GetRoles(componenttest.NewTopology(), slot+1).Coordinators[0]
+	for id, expectedCount := range map[model.NodeID]int{coordinatorID: 2, componenttest.FindLeaf(componenttest.NewTopology()): 0} {
+		f := newFixture(func(*overlay.Topology) model.NodeID { return id })
+		f.Forward(0, f.DecideWithActionTime(slot, 200, model.SlotDuration+80*time.Millisecond))
+		if pulls := f.takePulls((slot + 1).GetStart(), wire.ItemVerdict); len(pulls.To) != expectedCount {
+			t.Errorf("controller=%d: pulls to %v by the start of the next slot, expected %d", id, pulls.To, expectedCount)
 		}
 	}
 }

@@ -42,3 +42,19 @@ func (b *Broadcast) restartVerdictRepair(slot model.Slot) {
 func (b *Broadcast) sendPostponement(slot model.Slot, layout *overlay.Layout, sender int) {
 	b.ctx.SendToAll(listChildren(layout, sender), b.schedule.GetClass(slot), &wire.Postponement{Slot: slot})
 }
+
+// subscribeBeforeDuty asks for each missing verdict that can act early within the new slot, if the controller has a rotating
+// role in that. The scheduled pull could wait behind the role's burst of datagrams until after the due time.
+func (b *Broadcast) subscribeBeforeDuty() {
+	for slot := b.ctx.Slot - 1; slot > b.ctx.Slot-b.decisions.GetActionDelay() && b.schedule.IsActive(slot); slot-- {
+		if !b.HasTimer(timerBoundaryRepair, slot) || b.slots.Get(slot).verdict != nil {
+			continue
+		}
+		entry := b.decisions.Load(slot)
+		if !entry.IsPostponed && entry.GetDueSlot() == b.ctx.Slot+1 && b.schedule.GetRoles(b.ctx.Slot).HasRootDuty(b.ctx.ID) {
+			for _, peer := range b.choosePeers(b.schedule.GetLayout(slot), peersPerAttempt, nil) {
+				b.sendPull(peer, slot, wire.ItemVerdict, true)
+			}
+		}
+	}
+}
