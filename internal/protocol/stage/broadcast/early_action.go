@@ -39,8 +39,11 @@ func (b *Broadcast) restartVerdictRepair(slot model.Slot) {
 	}
 }
 
+// sendPostponement sends nothing unless that leaves the budget for two verdicts. One that waited for the budget would divide the outputs.
 func (b *Broadcast) sendPostponement(slot model.Slot, layout *overlay.Layout, sender int) {
-	b.ctx.SendToAll(listChildren(layout, sender), b.schedule.GetClass(slot), &wire.Postponement{Slot: slot})
+	if children, class := listChildren(layout, sender), b.schedule.GetClass(slot); b.ctx.Governor.GetRemaining(class) >= 3*len(children) {
+		b.ctx.SendToAll(children, class, &wire.Postponement{Slot: slot})
+	}
 }
 
 // subscribeBeforeDuty asks for each missing verdict that can act early within the new slot, if the controller has a rotating

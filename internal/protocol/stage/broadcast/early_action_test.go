@@ -51,3 +51,13 @@ func TestCoordinatorAsksForAnEarlyVerdictBeforeItsProposals(t *testing.T) {
 		}
 	}
 }
+
+func TestPostponementLeavesTheBudgetToTheVerdict(t *testing.T) {
+	f := newFixture(componenttest.FindRelay)
+	f.DecideWithActionTime(slot, 200, actionTime)
+	f.Governor.SetBudget(2 * len(f.layout.GetPosition(f.ID).Children))
+	f.Governor.StartSlot(0)
+	if !f.HandlePostponement(&wire.Postponement{Slot: slot}) || len(f.Outbox) > 0 {
+		t.Errorf("outbox=%v, expected a postponement that is accepted, but not forwarded", f.Outbox)
+	}
+}

@@ -50,10 +50,13 @@ func (c *Certifier) chooseEarlyAction(round *certifierSlot, verdict *wire.Verdic
 
 // postponeAction tells the heads that this certifier offers no early certificate, unless it has made its choice.
 func (c *Certifier) postponeAction(round *certifierSlot) {
-	if slot := round.anchor.GetSlot(); round.mayActEarly {
-		round.mayActEarly = false
-		c.ctx.SendToAll(c.schedule.GetRoles(slot).Heads, c.schedule.GetClass(slot), &wire.Postponement{Slot: slot, ToHead: true, Index: round.index})
+	slot := round.anchor.GetSlot()
+	heads, class := c.schedule.GetRoles(slot).Heads, c.schedule.GetClass(slot)
+	// The certificate and the draft need the budget more.
+	if round.mayActEarly && c.ctx.Governor.GetRemaining(class) >= 3*len(heads) {
+		c.ctx.SendToAll(heads, class, &wire.Postponement{Slot: slot, ToHead: true, Index: round.index})
 	}
+	round.mayActEarly = false
 }
 
 // chooseAdvance returns the roster.Name.Advance of draft, whose name has its final action delay. That gives the
