@@ -5,17 +5,13 @@ import signal
 import time
 
 from harness.cluster import Cluster
+from harness.scenarios.holds import start_with_hold
 from harness.script import IS_CONTROL, report_result
-from harness.timing import sleep_until_offset
 
 cluster = Cluster(19, 4)
 sites = [11, 15, 2, 7]
 source = cluster.list_others(sites)[0]
-cluster.start_and_wait_for_output(0)
-cluster.http.put_confirmed_proposal(source, 80000)
-cluster.wait_for_output(80000)
-time.sleep(2)
-sleep_until_offset(150)
+start_with_hold(cluster, source, 80000)
 cluster.kill_nodes(sites, signal.SIGKILL if IS_CONTROL else signal.SIGTERM)
 time.sleep(3)
 cluster.start_nodes(sites[1:])

@@ -6,17 +6,14 @@ import sys
 import time
 
 from harness.cluster import Cluster
+from harness.scenarios.holds import start_with_hold
 from harness.script import IS_CONTROL, report_result
-from harness.timing import join_threads, sleep_until_offset, start_thread
+from harness.timing import join_threads, start_thread
 
 cluster = Cluster(19, 4)
 sites = [11, 15, 2, 7]
 source = cluster.list_others(sites)[0]
-cluster.start_and_wait_for_output(0)
-cluster.http.put_confirmed_proposal(source, 80000)
-cluster.wait_for_output(80000)
-time.sleep(2)
-sleep_until_offset(150)
+start_with_hold(cluster, source, 80000)
 join_threads([start_thread(lambda i: print(i, cluster.http.send_request(i, 'PUT', '/v1/maintenance')), i) for i in sites[1 if IS_CONTROL else 0:]])
 time.sleep(3)
 for i in sites[1:2] if '--one-returns' in sys.argv else sites[1:]:

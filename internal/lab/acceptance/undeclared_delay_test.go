@@ -8,6 +8,15 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// undeclaredDelayScenario takes the slot count, the seed, the target and the delay in milliseconds.
+const undeclaredDelayScenario = `controllers: 9
+max_faults: 2
+slots: %d
+seed: %d
+proposals: {pattern: stages, per_slot: 2, stage_count: 4, mean_hold_slots: 10}
+faults: [{at_slot: 10, action: link_change, target: {%s}, link: {delay_ms: %d}}]
+simulator: {recovery_slots: 40}`
+
 // The runs outlast the frames from before the delay. The recovery audit also requires a complete history at each controller.
 func TestClocksStayVerifiedBehindAnUndeclaredDelay(t *testing.T) {
 	t.Parallel()
@@ -16,13 +25,8 @@ func TestClocksStayVerifiedBehindAnUndeclaredDelay(t *testing.T) {
 		for seed := 1; seed <= seedCount; seed++ {
 			t.Run(fmt.Sprintf("%s/seed=%d", target, seed), func(t *testing.T) {
 				t.Parallel()
-				result := runSimulationWithStatuses(t, parseScenario(t, `controllers: 9
-max_faults: 2
-slots: %d
-seed: %d
-proposals: {pattern: stages, per_slot: 2, stage_count: 4, mean_hold_slots: 10}
-faults: [{at_slot: 10, action: link_change, target: {%s}, link: {delay_ms: %d}}]
-simulator: {recovery_slots: 40}`, slotCount, seed, target, delayMs), sim.Options{})
+				delayed := parseScenario(t, undeclaredDelayScenario, slotCount, seed, target, delayMs)
+				result := runSimulationWithStatuses(t, delayed, sim.Options{})
 				result.checkStatuses(0, slotCount, "a verified clock", func(status *model.Status) bool { return status.ClockVerified })
 			})
 		}
@@ -37,13 +41,8 @@ func TestClusterStaysArmedOnASatelliteFallback(t *testing.T) {
 		for seed := 1; seed <= seedCount; seed++ {
 			t.Run(fmt.Sprintf("delay_ms=%d/seed=%d", delayMs, seed), func(t *testing.T) {
 				t.Parallel()
-				result := runSimulationWithStatuses(t, parseScenario(t, `controllers: 9
-max_faults: 2
-slots: %d
-seed: %d
-proposals: {pattern: stages, per_slot: 2, stage_count: 4, mean_hold_slots: 10}
-faults: [{at_slot: 10, action: link_change, target: {all: true}, link: {delay_ms: %d}}]
-simulator: {recovery_slots: 40}`, slotCount, seed, delayMs), sim.Options{})
+				delayed := parseScenario(t, undeclaredDelayScenario, slotCount, seed, "all: true", delayMs)
+				result := runSimulationWithStatuses(t, delayed, sim.Options{})
 				result.checkStatuses(settledSlot, slotCount, "an armed output", func(status *model.Status) bool { return status.Output.Armed })
 			})
 		}

@@ -26,7 +26,7 @@ func TestQuickCampaign(t *testing.T) {
 	}
 	var expectedSlots int64
 	for seed := range int64(runCount) {
-		expectedSlots += int64(GenerateScenario(seed+1, maxControllers).Slots)
+		expectedSlots += int64(generateScenario(seed+1, maxControllers, false).Slots)
 	}
 	if result.SlotCount != expectedSlots || result.DecisionCount < result.SlotCount || result.MarkCount < result.SlotCount {
 		t.Errorf("%d slots, %d decisions, %d marks, expected %d slots and more of the others", result.SlotCount, result.DecisionCount, result.MarkCount, expectedSlots)
@@ -58,7 +58,7 @@ func TestCampaignFailsWhenEveryDiskLosesSyncedData(t *testing.T) {
 		t.Fatalf("failures=%v error=%v, expected none without the data loss", result.Failures, err)
 	}
 	result, err := runScenarios(t.Context(), options, func(seed int64, maxControllers int) *scenario.Scenario {
-		generated := GenerateScenario(seed, maxControllers)
+		generated := generateScenario(seed, maxControllers, false)
 		// The data loss would also undo a command, which is a failure of another kind.
 		generated.Faults = append(slices.DeleteFunc(generated.Faults, func(fault scenario.Fault) bool { return fault.Action.IsCommand() }), dataLoss)
 		// A cluster without any data waits for an operator, so it cannot pass the recovery check.
@@ -78,7 +78,7 @@ func TestCampaignFailsWhenEveryDiskLosesSyncedData(t *testing.T) {
 func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 	seenActions, largestSize, changingCount := map[scenario.Action]bool{}, 0, 0
 	for seed := range int64(300) {
-		generated := GenerateScenario(seed, DefaultMaxControllers)
+		generated := generateScenario(seed, DefaultMaxControllers, false)
 		if err := generated.Validate(); err != nil {
 			t.Fatalf("seed=%d: %v", seed, err)
 		}
@@ -134,7 +134,7 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 func TestWrittenScenarioEqualsTheGeneratedOne(t *testing.T) {
 	directory := t.TempDir()
 	for seed := range int64(50) {
-		failure := Failure{GenerateScenario(seed, DefaultMaxControllers), "first line\nsecond line"}
+		failure := Failure{generateScenario(seed, DefaultMaxControllers, false), "first line\nsecond line"}
 		path, err := failure.WriteScenario(directory)
 		if err != nil {
 			t.Fatal(err)

@@ -29,11 +29,7 @@ const (
 	maxFaultTolerance = 30
 )
 
-// GenerateScenario derives a cluster, its links, a workload, a policy, changes and faults from the seed.
-func GenerateScenario(seed int64, maxControllers int) *scenario.Scenario {
-	return generateScenario(seed, maxControllers, false)
-}
-
+// generateScenario derives a cluster, its links, a workload, a policy, changes and faults from the seed.
 func generateScenario(seed int64, maxControllers int, killsPermanently bool) *scenario.Scenario {
 	generated := scenario.New(0, 0, SlotsPerRun)
 	generated.Name, generated.Seed = fmt.Sprintf("campaign-%d", seed), seed

@@ -11,7 +11,7 @@ import (
 // A change that adds a site as an acceptor must be abandoned unless that site runs.
 func TestNoAddedAcceptorIsKilledBeforeItsChange(t *testing.T) {
 	for seed, maxControllers := range map[int64]int{18191: 40, 9604402: DefaultMaxControllers} {
-		generated := GenerateScenario(seed, maxControllers)
+		generated := generateScenario(seed, maxControllers, false)
 		for _, change := range generated.PlanChanges() {
 			for _, id := range change.Added {
 				isKilled := slices.ContainsFunc(generated.Faults, func(fault scenario.Fault) bool {
@@ -28,7 +28,7 @@ func TestNoAddedAcceptorIsKilledBeforeItsChange(t *testing.T) {
 // A change is refused while more than max_faults acceptors of its new committee are down or no members yet.
 func TestPermanentKillLeavesEnoughAcceptorsForEachChange(t *testing.T) {
 	for _, seed := range []int64{86002198, 87000385} {
-		generated := GenerateScenario(seed, 16)
+		generated := generateScenario(seed, 16, false)
 		var killedIDs []int
 		for _, fault := range generated.Faults {
 			if fault.Action == scenario.ActionKill && fault.DurationMs == nil && fault.AtSlot < lastFaultSlot {

@@ -5,11 +5,12 @@ import time
 from collections.abc import Iterable, Sequence
 from typing import NoReturn
 
+from harness import firewall
 from harness.cluster import Cluster
 from harness.cluster_file import TextEdit, set_key, set_policy
 from harness.script import IS_CONTROL, report_result
 from harness.settings import MODBUS_OUTPUTS
-from harness.timing import join_threads, run_in_parallel, start_thread, wait_until
+from harness.timing import join_threads, run_in_parallel, sleep_until_offset, start_thread, wait_until
 
 
 def start_policy_cluster(size: int = 7, max_faults: int = 2, policy: str = '', node_flags: Iterable[str] = (),
@@ -20,6 +21,15 @@ def start_policy_cluster(size: int = 7, max_faults: int = 2, policy: str = '', n
     cluster.edit_cluster_file(lambda text: edit_text(set_policy(text, policy)))
     cluster.start_and_wait_for_output(0)
     return cluster
+
+
+def start_with_hold(cluster: Cluster, holder: int, hold_kw: int) -> None:
+    """Start cluster, and return 150 ms into a slot, at least 2 s after the output has risen to hold_kw."""
+    cluster.start_and_wait_for_output(0)
+    cluster.http.put_confirmed_proposal(holder, hold_kw)
+    cluster.wait_for_output(hold_kw)
+    time.sleep(2)
+    sleep_until_offset(150)
 
 
 def put_confirmed_proposals(cluster: Cluster, ids: Iterable[int], kilowatts: int) -> None:
@@ -56,6 +66,26 @@ def report_fall_after_requests_end(cluster: Cluster, ids: Sequence[int], current
     join_threads(start_proposals(cluster, ids, 0))
     time.sleep(15)
     report_output(cluster, ids[0], 0, '15 s after every request fell to 0 kW')
+
+
+def report_fall_after_partitioned_rise(isolated_ids: Sequence[int]) -> NoReturn:
+    """Of the idle sites 20, 18, 5 and 8, two crash. The others raise their requests while isolated_ids are cut off."""
+    cluster = Cluster(24, 4)
+    idle_sites = [20, 18, 5, 8]
+    relay_sites = cluster.list_others(idle_sites)
+    cluster.start_and_wait_for_output(0)
+    time.sleep(4)
+    cluster.kill_nodes(idle_sites[:2])
+    time.sleep(4)
+    join_threads(start_proposals(cluster, relay_sites, 50000))
+    cluster.wait_for_output(50000)
+    if isolated_ids:
+        firewall.isolate_nodes(isolated_ids)
+    writers = start_proposals(cluster, relay_sites, 60000)
+    time.sleep(4)
+    firewall.clear_rules()
+    join_threads(writers)
+    report_fall_after_requests_end(cluster, relay_sites, 60000)
 
 
 def report_hold_after_crash(cluster: Cluster, holder: int, hold_kw: int) -> NoReturn:
