@@ -39,7 +39,10 @@ func (b *builder) getLastOfferHop(collectorCount int) time.Duration {
 
 // getCollectorWait returns CollectionTiming.CollectorWait.
 func (b *builder) getCollectorWait(collectorCount int) time.Duration {
-	return max(0, timeconst.SkewAllowance-b.core.getBurst(max(0, collectorCount-maxBaseHeadCount)))
+	if collectorCount <= maxBaseHeadCount {
+		return timeconst.SkewAllowance
+	}
+	return max(0, timeconst.SkewAllowance-b.core.getBurst(collectorCount)/2)
 }
 
 // deriveCollection sets the offers' deadlines, Collect and Announce.

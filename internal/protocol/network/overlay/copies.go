@@ -25,6 +25,9 @@ func (p Path) IsNarrow() bool {
 // getDecisionLimit returns to how many receivers a position with this path can send a decision, copies included.
 func (p Path) getDecisionLimit() int { return p.Budget / 2 }
 
+// getCopyGap returns the time between two copies, each with a short roster. A long burst gets later by more than a short one.
+func (p Path) getCopyGap() time.Duration { return p.SerializationDelay * 7 / 6 }
+
 // deriveArrivals sets each position's Hop and Arrival from the send orders, and Timing.Spread.
 func (b *builder) deriveArrivals() {
 	b.Timing.Spread, b.Timing.lastArrival = 0, 0
@@ -195,13 +198,17 @@ func (b *builder) addCopies() {
 	}
 }
 
-// countCopysets returns into how many disjoint sets the groups are divided. Copies stay within a set. Without relays, a site misses
-// the decision if its three heads have failed, and few distinct triples make that improbable for the whole slot (copyset replication).
-func (b *builder) countCopysets() int {
+// getCopyset returns the range of the groups that send copies to group. Without relays, a site misses the decision if its
+// three heads have failed. Disjoint sets make that improbable for the whole slot, and adjacent heads are in different zones.
+func (b *builder) getCopyset(group int) (first, end int) {
+	const size = 1 + maxCopies
 	if len(b.relays) > 0 {
-		return 1
+		return 0, len(b.Heads)
 	}
-	return len(b.Heads) / (1 + maxCopies)
+	if first = group - group%size; first+2*size <= len(b.Heads) {
+		return first, first + size
+	}
+	return (len(b.Heads)/size - 1) * size, len(b.Heads)
 }
 
 // assignCopies gives each request to the sender whose copy arrives first, within half of its budget. It goes before or after the sender's present receivers.
@@ -219,13 +226,12 @@ func (b *builder) assignCopies(requests []copyRequest, senders []int, goesFirst 
 			ranks[index] = len(position.Receivers)
 		}
 		if !isFull(index) {
-			queues[position.Group].addSender(position.Arrival+path.getBurst(ranks[index])+path.GetLatency(b.core), index)
+			queues[position.Group].addSender(position.Arrival+time.Duration(ranks[index])*path.getCopyGap()+path.GetLatency(b.core), index)
 		}
 	}
-	copysetCount := b.countCopysets()
 	for _, request := range requests {
 		best := -1
-		for group := b.Positions[request.receiver].Group % copysetCount; group < len(queues); group += copysetCount {
+		for group, end := b.getCopyset(b.Positions[request.receiver].Group); group < end; group++ {
 			if queue := queues[group]; *request.groups>>group&1 == 0 && len(queue) > 0 && (best < 0 || queue[0] < queues[best][0]) {
 				best = group
 			}
@@ -235,7 +241,7 @@ func (b *builder) assignCopies(requests []copyRequest, senders []int, goesFirst 
 			b.Positions[index].Receivers = slices.Insert(b.Positions[index].Receivers, ranks[index], request.receiver)
 			ranks[index]++
 			*request.groups |= 1 << best
-			queues[best].advanceFirst(arrival+b.getPathAt(index).SerializationDelay, isFull(index))
+			queues[best].advanceFirst(arrival+b.getPathAt(index).getCopyGap(), isFull(index))
 		}
 	}
 }

@@ -50,9 +50,14 @@ func (b *builder) growForest(order []model.NodeID, headCount, maxDepth int) (gro
 		}
 		return &senders[len(senders)-1]
 	}
+	headFanOutLimit := b.getHeadFanOutLimit()
+	// Each head of a flat forest also sends the copies for its neighbors, so their groups must be equal.
+	if maxDepth == 1 && headCount > maxBaseHeadCount {
+		headFanOutLimit = min(headFanOutLimit, (len(order)+headCount-1)/headCount)
+	}
 	// An acceptor votes to the heads one after another.
 	for group := range headCount {
-		grown.heads = append(grown.heads, addSender(0, b.core, b.core.getBurst(group), 0, b.getHeadFanOutLimit()))
+		grown.heads = append(grown.heads, addSender(0, b.core, b.core.getBurst(group), 0, headFanOutLimit))
 	}
 	for _, id := range order {
 		if len(queue) == 0 {

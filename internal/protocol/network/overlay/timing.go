@@ -154,12 +154,17 @@ func (t *Timing) GetRound(slot model.Slot, unixTime time.Duration) int {
 
 // GetRosterAllowance returns by how much a roster in the decision's datagrams may delay their broadcast. That is most
 // of the hop that a separate roster takes, unless the slot would then miss timeconst.DecisionGoal or model.DecisionDeadline.
-func (t *Timing) GetRosterAllowance() time.Duration {
-	allowance, end := t.Hop*3/4, t.Announce+t.Spread
-	if end > model.DecisionDeadline+t.Hop {
+func (t *Tree) GetRosterAllowance() time.Duration {
+	allowance, end := t.Timing.Hop*3/4, t.Timing.Announce+t.Timing.Spread
+	if end > model.DecisionDeadline+t.Timing.Hop {
 		return allowance
 	}
-	return min(allowance, max(timeconst.HostAllowance, timeconst.DecisionGoal-end))
+	minAllowance := timeconst.HostAllowance
+	// Timing.GetSpreadDelay omits the copies, which are most of the burst of a head without relays.
+	if len(t.relays) == 0 {
+		minAllowance /= 2
+	}
+	return min(allowance, max(minAllowance, timeconst.DecisionGoal-end))
 }
 
 // GetSpreadDelay returns how much later a broadcast ends if each of its datagrams has extraBytes more.

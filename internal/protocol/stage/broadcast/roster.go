@@ -32,7 +32,7 @@ func (b *Broadcast) describeRoster(entry *decisions.Entry) *wire.Roster {
 // classifyRoster returns the result of describeRoster as long if it would delay the tree too much, and else as short.
 func (b *Broadcast) classifyRoster(entry *decisions.Entry, layout *overlay.Layout) (short, long *wire.Roster) {
 	members := b.describeRoster(entry)
-	if members != nil && layout.Timing.GetSpreadDelay(wire.MeasureBody(b.ctx.Slot, members)) > layout.Timing.GetRosterAllowance() {
+	if members != nil && layout.Timing.GetSpreadDelay(wire.MeasureBody(b.ctx.Slot, members)) > layout.GetRosterAllowance() {
 		return nil, members
 	}
 	return members, nil

@@ -75,7 +75,7 @@ func (f *certifierFixture) pollBelowSilentRelay(t *testing.T) []model.NodeID {
 	relay := componenttest.FindRelay(f.Topology)
 	children := componenttest.ListOccupants(f.Topology, f.layout.GetPosition(relay).Children...)
 	f.acknowledgeGroups(0, append([]model.NodeID{relay}, children...)...)
-	for polled := (roster.Set{}); !polled.Includes(children[:2]); polled = polled.Union(roster.NewSet(componenttest.TakeSent[*wire.Decide](f.Fixture).To)) {
+	for polled := (roster.Set{}); !polled.Includes(roster.NewSet([]model.NodeID{children[0], children[1]})); polled = polled.Union(roster.NewSet(componenttest.TakeSent[*wire.Decide](f.Fixture).To)) {
 		if f.RunUntil(f.Now+time.Millisecond, f); f.Slot > slot {
 			t.Fatalf("polls to %v, expected to the children of the relay", polled)
 		}
