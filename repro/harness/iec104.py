@@ -90,17 +90,20 @@ class IEC104Master:
         return self.send_command(TIME_TAGGED_SETPOINT_TYPE, PROPOSAL_ADDRESS, element + tag)
 
 
-def receive_frames_and_repeat_after_reset(master: IEC104Master, i: int, kilowatts: int) -> None:
-    """Read from controller i until an error. Only on Linux before 6.15, repeat the proposal after a reset."""
-    source_host = master.socket.getsockname()[0]
-    try:
+def receive_frames_until_closed(master: IEC104Master) -> None:
+    with contextlib.suppress(ConnectionError):
         while True:
             master.receive_frame(60)
-    except ConnectionError:
-        if not can_limit_backoff():
-            master = IEC104Master(i, source_host)
-            master.send_setpoint(kilowatts)
-            receive_frames_and_repeat_after_reset(master, i, kilowatts)
+
+
+def receive_frames_and_repeat_after_reset(master: IEC104Master, i: int, kilowatts: int) -> None:
+    """Read from controller i until it closes. Only on Linux before 6.15, then repeat the proposal once."""
+    source_host = master.socket.getsockname()[0]
+    receive_frames_until_closed(master)
+    if not can_limit_backoff():
+        master = IEC104Master(i, source_host)
+        master.send_setpoint(kilowatts)
+        receive_frames_until_closed(master)
 
 
 def can_limit_backoff() -> bool:
