@@ -99,7 +99,7 @@ Hold        600 kW from 0 (A) over modbus, until it is lowered or released
 Hold        500 kW from a site that is not known here, through slot 7200000008 (2s left)
 Restoring   the restoration policy keeps the output above the setpoint and the holds
 Blocked     3 (D)
-Slot        7200000000 in epoch 1; action delay 500ms; roles: relay
+Slot        7200000000 in epoch 1; action delay 375ms; roles: relay
 Decided     slot 7199999999
 Clock       verified; offset +0.0 ms
 Datagrams   0 sent, 0 received, 0 throttled; dropped: 0 malformed, 0 forged, 0 replayed
