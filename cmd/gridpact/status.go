@@ -246,10 +246,7 @@ func (t *statusText) addPeers(status client.Status) {
 		}
 		t.addLine("Counted out", "%s (may not follow the output%s)", formatIDList(status.CountedOut), load)
 	}
-	for _, site := range status.Balance.Sites {
-		lastValue, deviation := dashboard.DescribeAbsentSite(site)
-		t.addLine("Absent", "%s: %s at its last contact; %s", formatSite(site.Site), lastValue, deviation)
-	}
+	t.addAbsentSites(&status.Balance)
 	if len(status.Unlisted) > 0 {
 		t.addLine("Unlisted", "%s (absent or fenced)", formatIDList(status.Unlisted))
 	}
@@ -259,7 +256,5 @@ func (t *statusText) addPeers(status client.Status) {
 	if len(status.Weak) > 0 {
 		t.addLine("Weak", "%s (slow or recently absent, so given no heavy role)", formatIDList(status.Weak))
 	}
-	for _, problem := range status.PeerProblems {
-		t.addLine("Peer", "%s: %s", formatControllerLabel(problem.ID, problem.Name), problem.Reason)
-	}
+	t.addPeerProblems(status.PeerProblems)
 }
