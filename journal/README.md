@@ -55,6 +55,8 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [A fall of the action delay skips slots](falling-action-delay.md)
 - [A paced send queue with priorities](send-queue.md)
 - [Outputs that differed for 32 s in a mostly cellular grid](metro-core.md)
+- [CPU time in the simulator](cpu-model.md)
+- [A controller of 10,000 sites: patched trees, memory and long lists](tree-patches.md)
 - [Baselines](baselines.md)
 - [Predicting latency and traffic](plan.md). No longer present: the analytic model.
 

@@ -127,3 +127,18 @@ func BenchmarkTreeOfTenThousandControllers(b *testing.B) {
 		})
 	}
 }
+
+func TestLargeClusterKeepsMostOfItsTreeAfterASlowdown(t *testing.T) {
+	topology := NewTopology(model.NewCluster(minPatchedMembers, 30, 20))
+	links := drawSlowdowns(rand.New(rand.NewPCG(5, 6)), topology, 1)
+	base, next := topology.GetTree(patchRotation*RotationSlots, topology.Initial), topology.GetTree(patchRotation*RotationSlots, &links)
+	rebuiltCount := 0
+	for _, index := range base.relays {
+		if &base.Positions[index].Receivers[0] != &next.Positions[index].Receivers[0] {
+			rebuiltCount++
+		}
+	}
+	if limit := maxCopies * len(links.Conditions); rebuiltCount > limit {
+		t.Errorf("%d of %d relays have a new list of receivers, expected at most %d", rebuiltCount, len(base.relays), limit)
+	}
+}
