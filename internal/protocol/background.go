@@ -13,8 +13,9 @@ import (
 
 // poll is a request for the controller's acknowledgement.
 type poll struct {
-	from  model.NodeID
-	entry *decisions.Entry
+	from                model.NodeID
+	entry               *decisions.Entry
+	asksForDirectAnswer bool
 }
 
 func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {

@@ -153,7 +153,7 @@ func (e *Engine) handleDecide(from model.NodeID, decide *wire.Decide) {
 	if !decide.IsPoll {
 		e.lossMeter.ObserveSender(from, decide.Slot)
 	} else if entry.HasValue() && e.epochs.FindTopology(entry.Value.Epoch) != nil {
-		e.polls = append(e.polls, poll{from, entry})
+		e.polls = append(e.polls, poll{from, entry, decide.AsksForDirectAnswer})
 	}
 }
 
@@ -223,6 +223,9 @@ func (e *Engine) acknowledgeDecisions() {
 		e.acknowledger.StartRound(entry, e.broadcast.GetGroup(entry.GetSlot()))
 	}
 	for _, request := range e.polls {
+		if request.asksForDirectAnswer {
+			e.acknowledger.AnswerCertifiers(request.entry)
+		}
 		e.acknowledger.AnswerPoll(request.from, request.entry)
 	}
 	e.unacknowledged, e.polls = e.unacknowledged[:0], e.polls[:0]

@@ -30,6 +30,8 @@ const CertificateLifetime = 2 * model.SlotDuration
 type CertificationTiming struct {
 	// AckTime is how long after the announcement the certifiers have all acknowledgements, without loss. AckTimeout allows for the parents' polls.
 	AckTime, AckTimeout time.Duration
+	// HasDirectAnswers is set if the budgets let a controller answer its parent's poll to the certifiers too.
+	HasDirectAnswers bool
 	// RepairAttempts is how many round trips the schedule sets aside for each repair. VerdictAttempts adds those for which L has room.
 	RepairAttempts, VerdictAttempts int
 	// VerdictSpread is the time from a head's verdict until it has reached everyone, and VerdictTail the time from a
@@ -86,6 +88,7 @@ func (b *builder) deriveAcknowledgement() {
 		position.AckTimeout = max(position.AckTimeout, position.AckTime)
 	}
 	b.Timing.AckTime, b.Timing.AckTimeout = derive(b.Heads, 0, b.core)
+	b.Timing.HasDirectAnswers = b.hasRoomForDirectAnswers()
 }
 
 func (b *builder) deriveActionDelay() {
@@ -129,8 +132,11 @@ func (b *builder) deriveActionDelay() {
 	timing.VerdictTail += timing.CertificateHop + timing.getHostJitter() + timing.getQueueAllowance()/2
 	// The certifiers poll the relays whose acknowledgements are lost, or whose head is dead.
 	polls := time.Duration(2*timing.RepairAttempts) * timing.RoundTrip
-	verdictTime := timing.Announce + timing.getQueueAllowance() + timing.AckTimeout + polls + timing.VerdictTail
-	b.setActionTime(max(verdictTime-maxOverlap, leaseTime+timing.GetLeaseMargin()), verdictTime)
+	verdictTime := timing.getVerdictTime(timing.AckTimeout + polls)
+	// L can do without those polls, as long as the next slot's verdict has time for a timeout certificate.
+	directTime := min(verdictTime, b.getDirectVerdictTime())
+	timeoutTime := min(verdictTime, b.getLastTimeout()+timing.VerdictTail-model.SlotDuration)
+	b.setActionTime(max(max(directTime, timeoutTime)-maxOverlap, leaseTime+timing.GetLeaseMargin()), directTime)
 	// The repair overlaps the broadcast only as far as that saves a slot, or leaves time to poll a long link: one burst of loss takes all copies of its acknowledgement.
 	if longLinkLossPercent <= maxUnrepairedLossPercent {
 		verdictTime += longRoundTrip

@@ -145,8 +145,8 @@ type Decide struct {
 	// ImpliesSlots states that a decision which is not timely still refuses the slots before the next instance.
 	ImpliesSlots bool
 	IsSteady     bool
-	// IsPoll asks for an Ack to the sender.
-	IsPoll bool
+	// IsPoll asks for an Ack to the sender and, with AsksForDirectAnswer, to the certifiers.
+	IsPoll, AsksForDirectAnswer bool
 	// SkippedCount is how many slots directly before this one can never be timely.
 	SkippedCount model.Slot
 }
@@ -159,7 +159,8 @@ func (m *Decide) code(c *coder) {
 		return
 	}
 	isSecondRound, hasSkipped := m.Round == 2, m.SkippedCount != 0
-	c.codeFlags(&isUnchanged, &m.IsTimely, &m.IsSteady, &m.IsPoll, &isSecondRound, &hasSkipped, &m.ImpliesSlots)
+	c.codeFlags(&isUnchanged, &m.IsTimely, &m.IsSteady, &m.IsPoll, &isSecondRound, &hasSkipped, &m.ImpliesSlots,
+		&m.AsksForDirectAnswer)
 	codeOptional(hasSkipped, &m.SkippedCount, c.codeSkippedCount)
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
 	c.codeValue(&m.Value)

@@ -62,7 +62,10 @@ type collector struct {
 	lastAckAt time.Duration
 	// overdueCount is how many leaves were overdue when their polls were last postponed.
 	overdueCount int
-	isComplete   bool
+	// hasDirectAnswers is unset in a steady slot, for whose certificate no output waits.
+	hasDirectAnswers bool
+	// isSettled is set once the collector waits for no child, and isComplete once it lacks no awaited controller.
+	isSettled, isComplete bool
 }
 
 // receivedAck is an acknowledgement with its sender.
@@ -136,7 +139,7 @@ func (a *Acknowledger) HandleTimer(timer step.Timer) {
 	case timer.Kind == getAckTimer(role):
 		a.sendMerged(entry, state.collectors[role])
 	default:
-		a.pollLeaves(entry, role, state.collectors[role])
+		a.pollChildren(entry, role, state.collectors[role])
 	}
 }
 
@@ -198,6 +201,7 @@ func (a *Acknowledger) startCollector(entry *decisions.Entry, role, index int, o
 	layout := a.schedule.GetLayout(entry.GetSlot())
 	started := &collector{position: index, tally: knowledge.NewTally(index, layout.Positions[index].End), startedAt: a.ctx.Now + broadcast.GetExtraDelay(a.schedule, entry)}
 	a.slots.Get(entry.GetSlot()).collectors[role] = started
+	started.hasDirectAnswers = layout.Timing.HasDirectAnswers && !entry.IsSteady
 	started.tally.Add(index, index+1, own)
 	a.schedulePoll(entry, role, started)
 	a.advanceCollector(entry, role, started)
@@ -254,7 +258,8 @@ func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *decisions.Entry) {
 		return
 	}
 	state.answered = append(state.answered, to)
-	ack := &wire.Ack{Anchor: entry.GetSlot()}
+	// An answer that overtakes a bypass must not suggest that the parent has lost acknowledgements, which delays timeouts.
+	ack := &wire.Ack{Anchor: entry.GetSlot(), IsBypass: state.hasBypassed}
 	if relay := state.collectors[roleRelay]; relay != nil {
 		ack.ForSubtree, ack.Statement = true, a.mergeStatements(relay)
 	} else {
@@ -294,6 +299,7 @@ func (a *Acknowledger) HandleAck(from model.NodeID, ack *wire.Ack) {
 	first, end := getRange(layout, from, ack)
 	for role, target := range state.collectors {
 		if target != nil && !ack.ForGroup && first > target.position && target.tally.Add(first, end, &ack.Statement) {
+			a.resumePolls(entry, role, target)
 			a.advanceCollector(entry, role, target)
 		}
 	}
@@ -305,10 +311,17 @@ func (a *Acknowledger) advanceCollector(entry *decisions.Entry, role int, source
 	slot, layout := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot())
 	switch {
 	case !source.isComplete && !source.tally.IsMissing(func(index int) bool { return a.isAwaited(entry, layout.GetOccupant(index)) }):
-		source.isComplete = true
+		source.isSettled, source.isComplete = true, true
 		a.CancelTimer(getAckTimer(role), slot)
 		a.CancelTimer(getPollTimer(role), slot)
 		a.sendMerged(entry, source)
+	case !source.isSettled && source.hasDirectAnswers && !a.awaitsChild(entry, source):
+		source.isSettled = true
+		a.CancelTimer(getAckTimer(role), slot)
+		// This early report must not delay the batch that is due at AckTimeout.
+		lastAckAt := source.lastAckAt
+		a.sendMerged(entry, source)
+		source.lastAckAt = lastAckAt
 	case !a.HasTimer(getAckTimer(role), slot):
 		// After a complete acknowledgement, only unlisted controllers add to it. They are listed again if it reaches the draft.
 		interval := layout.Timing.RoundTrip
@@ -336,7 +349,10 @@ func (a *Acknowledger) sendMerged(entry *decisions.Entry, source *collector) {
 		ack.Group = position.Group
 		a.ctx.SendToAll(a.schedule.GetRoles(slot+1).GetCertifiers(), class, ack)
 	case source.ackCount == 1:
-		a.ctx.Reply(a.schedule.GetOccupant(slot, layout, position.Parent), class, ack)
+		parent := a.schedule.GetOccupant(slot, layout, position.Parent)
+		if a.ctx.Reply(parent, class, ack); layout.Timing.HasRelayAckCopies() && !entry.IsSteady {
+			a.ctx.SendCopies(parent, a.schedule.GetClass(slot), ack, 1)
+		}
 		a.bypassParent(ack)
 	default:
 		a.ctx.Send(a.schedule.GetOccupant(slot, layout, position.Parent), class, ack)

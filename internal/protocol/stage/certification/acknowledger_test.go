@@ -122,15 +122,44 @@ func TestRelayPollsASilentLeafAndReportsItAsMissingAndThenAsPresent(t *testing.T
 	f.StartRound(f.Decide(slot, 200), -1)
 	f.acknowledgeFrom(f.children[1:])
 	f.RunUntil(slot.GetStart()+f.position.AckTimeout-1, f)
-	if polls := componenttest.TakeSent[*wire.Decide](f.Fixture); !slices.Equal(roster.NewSet(polls.To), f.children[:1]) || !polls.Messages[0].IsPoll {
-		t.Fatalf("polls to %v, expected only to controller=%d", polls.To, f.children[0])
+	sent := componenttest.TakeSent[wire.Message](f.Fixture)
+	parent := f.Schedule.GetOccupant(slot, componenttest.GetLayout(f.Topology), f.position.Parent)
+	if !slices.Equal(sent.To, []model.NodeID{f.children[0], f.children[0], parent}) {
+		t.Fatalf("messages to %v, expected two polls to controller=%d and a report to the parent", sent.To, f.children[0])
 	}
-	for _, expected := range [][]uint16{{1}, nil} {
-		f.RunUntil(f.Now+f.position.Hop, f)
-		if sent := f.takeAcks(); len(sent.To) != 1 || !slices.Equal(sent.Messages[0].Missing, expected) {
-			t.Fatalf("acknowledgements=%+v, expected one with missing=%v", sent.Messages, expected)
+	poll, report := sent.Messages[0].(*wire.Decide), sent.Messages[2].(*wire.Ack)
+	if !poll.IsPoll || !poll.AsksForDirectAnswer || !slices.Equal(report.Missing, []uint16{1}) {
+		t.Fatalf("poll=%+v report=%+v, expected a request for a direct answer and missing=[1]", poll, report)
+	}
+	f.RunUntil(f.Now+f.position.Hop, f)
+	f.acknowledgeFrom(f.children[:1])
+	if acks := f.takeAcks().Messages; len(acks) != 1 || len(acks[0].Missing) > 0 {
+		t.Errorf("acknowledgements=%+v, expected only a complete one", acks)
+	}
+}
+
+func TestRelayAsksForNoDirectAnswerIfMoreLeavesAreSilentThanLossExplains(t *testing.T) {
+	f := newAcknowledger(componenttest.FindRelay)
+	f.StartRound(f.Decide(slot, 200), -1)
+	f.RunUntil(f.Now+model.SlotDuration/2, f)
+	var redirected []model.NodeID
+	polls := componenttest.TakeSent[*wire.Decide](f.Fixture)
+	for index, poll := range polls.Messages {
+		if poll.AsksForDirectAnswer {
+			redirected = append(redirected, polls.To[index])
 		}
-		f.acknowledgeFrom(f.children[:1])
+	}
+	if !roster.NewSet(polls.To).Includes(roster.NewSet(f.children)) || len(roster.NewSet(redirected)) > 2 {
+		t.Errorf("polls to %v, redirected=%v; expected polls to all children, and at most 2 redirected", polls.To, redirected)
+	}
+}
+
+func TestDirectAnswerGoesToEachCertifierOnce(t *testing.T) {
+	f := newAcknowledger(componenttest.FindLeaf)
+	f.AnswerCertifiers(f.Decide(slot, 200))
+	f.AnswerCertifiers(f.Decide(slot, 200))
+	if actual, expected := f.takeAcks().To, f.Schedule.GetRoles(slot+1).GetCertifiers(); !slices.Equal(actual, expected) {
+		t.Errorf("answers to %v, expected to %v", actual, expected)
 	}
 }
 

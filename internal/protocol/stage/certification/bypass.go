@@ -18,6 +18,7 @@ type bypassing struct {
 	origin  broadcast.Origin
 	// deferredAck waits for timerBypass.
 	deferredAck *wire.Ack
+	hasBypassed bool
 }
 
 // ObserveSender records a sender of the decision of an active slot.
@@ -34,7 +35,7 @@ func (a *Acknowledger) ObserveSender(from model.NodeID, slot model.Slot, origin 
 // scheduleBypass bypasses the parent of a leaf that has the decision from a pull, from a copy, or as a head.
 func (a *Acknowledger) scheduleBypass(ack *wire.Ack) {
 	state, layout, isSteady := a.slots.Get(ack.Anchor), a.schedule.GetLayout(ack.Anchor), a.decisions.Load(ack.Anchor).IsSteady
-	switch state.deferredAck = ack; {
+	switch {
 	case state.origin == broadcast.OriginPull && !isSteady:
 		// A parent that had to pull the decision too forwards it one hop later.
 		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop)
@@ -49,7 +50,10 @@ func (a *Acknowledger) scheduleBypass(ack *wire.Ack) {
 	case !a.hasHeardFromParent(ack.Anchor):
 		// A copy has arrived, so the leaf pulls nothing. The parent's datagram can be a hop behind it.
 		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop)
+	default:
+		return
 	}
+	state.deferredAck = ack
 }
 
 // hasHeardFromParent reports whether the controller's parent has sent it the decision of slot.
@@ -62,13 +66,14 @@ func (a *Acknowledger) hasHeardFromParent(slot model.Slot) bool {
 // bypassParent sends ack to the collector above the controller's parent, unless the parent has sent the decision.
 func (a *Acknowledger) bypassParent(ack *wire.Ack) {
 	slot, layout, class := ack.Anchor, a.schedule.GetLayout(ack.Anchor), a.schedule.GetClass(ack.Anchor)
+	if a.hasHeardFromParent(slot) {
+		return
+	}
 	bypass := *ack
-	bypass.IsBypass = true
-	switch parent := layout.GetPosition(a.ctx.ID).Parent; {
-	case a.hasHeardFromParent(slot):
-	case layout.Positions[parent].IsHead():
+	bypass.IsBypass, a.slots.Get(slot).hasBypassed = true, true
+	if parent := layout.GetPosition(a.ctx.ID).Parent; layout.Positions[parent].IsHead() {
 		a.ctx.SendToAll(a.schedule.GetRoles(slot+1).GetCertifiers(), class, &bypass)
-	default:
+	} else {
 		a.ctx.Send(a.schedule.GetOccupant(slot, layout, layout.Positions[parent].Parent), class, &bypass)
 	}
 }

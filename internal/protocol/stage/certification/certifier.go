@@ -185,8 +185,10 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 			round.limitAnnouncedAt(c.ctx.Now, first)
 		}
 		// A bypass that has crossed a poll is no answer to it.
-		if round.polls[first].count > 0 && !ack.IsBypass && !round.hasParentReported(first) {
-			round.failedCollectors = append(round.failedCollectors, round.layout.Positions[first].Parent)
+		if parent := round.layout.Positions[first].Parent; ack.IsBypass {
+			round.bypassedCollectors = append(round.bypassedCollectors, parent)
+		} else if round.polls[first].count > 0 && !round.hasParentReported(first) {
+			round.failedCollectors = append(round.failedCollectors, parent)
 		}
 		c.redraftForSlowLink(round, ack.Requests)
 		c.tryCertify(round)
@@ -194,13 +196,17 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 }
 
 // limitAnnouncedAt corrects announcedAt, which is too late if a repair brought the decision. The position head
-// has reported at now. If it lacks a listed controller, it has waited for its AckTimeout.
+// has reported at now. If it lacks a listed controller, it has waited for its AckTimeout or, with direct answers, its AckTime.
 func (r *certifierSlot) limitAnnouncedAt(now time.Duration, head int) {
 	isListedBelow := func(index int) bool {
 		return index > head && index < r.layout.Positions[head].End && r.layout.Roster.Lists(r.layout.GetOccupant(index))
 	}
+	waitTime := r.layout.Positions[head].AckTimeout
+	if r.layout.Timing.HasDirectAnswers {
+		waitTime = r.layout.Positions[head].AckTime
+	}
 	if r.tally.IsMissing(isListedBelow) {
-		r.announcedAt = min(r.announcedAt, max(now-r.layout.Positions[head].AckTimeout, r.anchor.GetSlot().GetStart()+r.layout.Timing.Announce))
+		r.announcedAt = min(r.announcedAt, max(now-waitTime, r.anchor.GetSlot().GetStart()+r.layout.Timing.Announce))
 	}
 }
 

@@ -12,16 +12,25 @@ import (
 
 // A parent repeats the decision to a leaf whose acknowledgement is overdue. That repairs the loss of
 // either datagram, and shows that a leaf that stays silent has been so since this moment.
+//
+// With direct answers, relays are polled too. The child then also answers the certifiers, and its parent reports at
+// once. The poll and that answer take two hops, as a relay's report does through the head, so the loss costs no time.
 
-// listUnpolled returns the silent leaves that were not polled yet: those that are overdue at now, and when the next one is.
+// listUnpolled returns the silent children that were not polled yet: those that are overdue at now, and when the next one is.
 func (c *collector) listUnpolled(layout *overlay.Layout, now time.Duration) (overdue []int, nextDue time.Duration) {
 	position, nextDue := &layout.Positions[c.position], model.Never
+	queueTime := layout.Timing.Core.SerializationDelay
+	if c.hasDirectAnswers {
+		// A needless poll causes a further report of each collector above the child.
+		queueTime *= timeconst.QueuedDatagrams
+	}
 	for _, index := range position.Children {
 		child := &layout.Positions[index]
-		if !child.IsLeaf() || c.tally.Covers(index) || slices.Contains(c.polled, index) || !layout.Roster.Lists(layout.GetOccupant(index)) {
+		isPollable := child.IsLeaf() || c.hasDirectAnswers
+		if !isPollable || c.tally.Covers(index) || slices.Contains(c.polled, index) || !layout.Roster.Lists(layout.GetOccupant(index)) {
 			continue
 		}
-		if dueAt := c.startedAt + child.Arrival - position.Arrival + child.AckTime + child.Hop + layout.Timing.Core.SerializationDelay; dueAt <= now {
+		if dueAt := c.startedAt + child.Arrival - position.Arrival + child.AckTime + child.Hop + queueTime; dueAt <= now {
 			overdue = append(overdue, index)
 		} else {
 			nextDue = min(nextDue, dueAt)
@@ -38,7 +47,7 @@ func (a *Acknowledger) schedulePoll(entry *decisions.Entry, role int, source *co
 	}
 }
 
-func (a *Acknowledger) pollLeaves(entry *decisions.Entry, role int, source *collector) {
+func (a *Acknowledger) pollChildren(entry *decisions.Entry, role int, source *collector) {
 	layout, class := a.schedule.GetLayout(entry.GetSlot()), a.schedule.GetClass(entry.GetSlot())
 	overdue, _ := source.listUnpolled(layout, a.ctx.Now)
 	isLoss := len(source.polled)+len(overdue) <= maxLostLeaves
@@ -48,13 +57,51 @@ func (a *Acknowledger) pollLeaves(entry *decisions.Entry, role int, source *coll
 		a.SetTimer(getPollTimer(role), entry.GetSlot(), a.ctx.Now+a.schedule.Backoff.GetDelay(layout.Positions[source.position].AckTime, 0))
 		return
 	}
+	source.polled = append(source.polled, overdue...)
 	for _, index := range overdue {
 		id, poll := layout.GetOccupant(index), buildPoll(entry)
+		poll.AsksForDirectAnswer = source.isRedirected(layout, index)
 		// Two polls at once make a second loss harmless.
 		if a.ctx.Send(id, class, poll); isLoss && !layout.Positions[index].IsNarrow {
 			a.ctx.SendCopies(id, class, poll, 1)
 		}
 	}
-	source.polled = append(source.polled, overdue...)
-	a.schedulePoll(entry, role, source)
+	if a.schedulePoll(entry, role, source); source.hasDirectAnswers && isLoss && len(overdue) > 0 {
+		a.advanceCollector(entry, role, source)
+	}
+}
+
+// resumePolls ends the postponement of the polls once loss explains the children that are still overdue.
+func (a *Acknowledger) resumePolls(entry *decisions.Entry, role int, source *collector) {
+	if source.overdueCount == 0 || !source.hasDirectAnswers {
+		return
+	}
+	overdue, _ := source.listUnpolled(a.schedule.GetLayout(entry.GetSlot()), a.ctx.Now)
+	if len(source.polled)+len(overdue) <= maxLostLeaves {
+		source.overdueCount = 0
+		a.schedulePoll(entry, role, source)
+	}
+}
+
+// isRedirected reports whether the collector asks the child at index for a direct answer.
+// The certifiers' budgets have no room for more answers than loss explains.
+func (c *collector) isRedirected(layout *overlay.Layout, index int) bool {
+	return c.hasDirectAnswers && len(c.polled) <= maxLostLeaves && slices.Contains(c.polled, index) &&
+		layout.Timing.CanAnswerDirectly(&layout.Positions[index])
+}
+
+// awaitsChild reports whether source lacks the acknowledgement of a child that no direct answer replaces.
+func (a *Acknowledger) awaitsChild(entry *decisions.Entry, source *collector) bool {
+	layout := a.schedule.GetLayout(entry.GetSlot())
+	return slices.ContainsFunc(layout.Positions[source.position].Children, func(index int) bool {
+		return !source.tally.Covers(index) && !source.isRedirected(layout, index) &&
+			(!layout.Positions[index].IsLeaf() || a.isAwaited(entry, layout.GetOccupant(index)))
+	})
+}
+
+// AnswerCertifiers answers a poll that asks for a direct answer, as if each certifier had sent it.
+func (a *Acknowledger) AnswerCertifiers(entry *decisions.Entry) {
+	for _, certifier := range a.schedule.GetRoles(entry.GetSlot() + 1).GetCertifiers() {
+		a.AnswerPoll(certifier, entry)
+	}
 }

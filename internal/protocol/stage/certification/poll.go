@@ -22,6 +22,8 @@ type polling struct {
 	// failedCollectors are the positions that had not reported when a child's answer to a poll covered the
 	// child. Such a position can have received the acknowledgements of its other children too, and crashed.
 	failedCollectors []int
+	// bypassedCollectors are the positions that have not sent the decision to some child, so they failed before that.
+	bypassedCollectors []int
 }
 
 // poll describes the polls that were sent to one position.

@@ -36,7 +36,7 @@ func (c *Certifier) listAwaited(round *certifierSlot) []int {
 
 // mayHaveLostAcks reports whether the children of a missing position can have acknowledged to it alone.
 func (r *certifierSlot) mayHaveLostAcks(index int) bool {
-	return r.anchor.IsSteady || slices.Contains(r.failedCollectors, index)
+	return r.anchor.IsSteady || slices.Contains(r.failedCollectors, index) && !slices.Contains(r.bypassedCollectors, index)
 }
 
 // isBypassed reports whether the children of a missing position acknowledge to the collector above it.
@@ -53,7 +53,7 @@ func (r *certifierSlot) getTimeout(index int) time.Duration {
 		return model.Never
 	}
 	// askedAt is the last time at which a pause can begin before the acknowledgement has left.
-	askedAt := r.announcedAt + position.Arrival + max(position.AckTimeout, position.Hop)
+	askedAt := r.announcedAt + position.GetLastAckOffset()
 	switch {
 	case !hasParentReported && r.mayHaveLostAcks(position.Parent):
 		askedAt = sent.firstAt + position.Hop

@@ -94,11 +94,24 @@ func TestBypassThatCrossesAPollDoesNotDelayTheTimeoutsOfItsSiblings(t *testing.T
 	}
 }
 
+func TestAnswerBelowABypassedRelayDoesNotDelayTheTimeoutsOfItsSiblings(t *testing.T) {
+	f, bypass := newCertifier(nil, nil), newAck()
+	bypass.IsBypass = true
+	children := f.pollBelowSilentRelay(t)
+	f.HandleAck(children[1], newAck())
+	for _, id := range children[2:] {
+		f.HandleAck(id, bypass)
+	}
+	if len(f.takeCertificates(f.Now+model.DefaultPauseAllowance)) == 0 {
+		t.Error("no certificate within DefaultPauseAllowance of the poll, expected the timeout to start with the pull")
+	}
+}
+
 func TestRepairedDecisionDoesNotMakeTheTimeoutCertificateMissTheNextVerdict(t *testing.T) {
 	f, silent := newCertifier(nil, nil), findLeafID()
 	timing := &f.layout.Timing
 	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log, f.Stubs.CertifyCensus, f.Stubs.ConcludeRound)
-	f.SetTime(slot.GetStart() + timing.Announce + timing.AckTimeout)
+	f.SetTime(slot.GetStart() + timing.Announce + timing.AckTime)
 	f.StartRound(f.Decisions.Load(slot))
 	f.acknowledgeGroups(0, silent)
 	if certificates := f.takeCertificates(f.getPauseEnd(silent)); len(certificates) > 0 {
