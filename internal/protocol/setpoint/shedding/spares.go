@@ -85,8 +85,9 @@ func (s *State) HasSpare(offer *Offer) bool { return offer.spareMask&(1<<s.spare
 
 // Suppresses reports whether a site other than a spare may stop repeating request: the
 // setpoint is standing and outranks it, and enough spares have offered to replace that setpoint.
+// Any spare replaces 0 kW, so that the site that wins ties does not offer for good.
 func (s *State) Suppresses(request Request) bool {
-	return s.spareBucketCount > 0 && request.IsStanding && s.setpoint.Exceeds(request.GetProposal())
+	return s.spareBucketCount > 0 && request.IsStanding && (request.Kilowatts == 0 || s.setpoint.Exceeds(request.GetProposal()))
 }
 
 func writeSpareBuckets(buffer []byte, s *State) []byte {

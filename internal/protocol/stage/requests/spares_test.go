@@ -49,3 +49,16 @@ func TestSampleOfSparesGrowsWhenMostWritersStop(t *testing.T) {
 	g.runSlots(1)
 	testutil.RequireEqual(t, "has a setpoint without its proposer", g.base.Value.Present, true)
 }
+
+func TestProposerOfAZeroSetpointRotates(t *testing.T) {
+	const rotationSlots = 1024
+	g := newGrid(t, 100, model.Policy{})
+	g.rewriteZero(1)
+	first := g.base.Value.Proposer
+	for range rotationSlots / 4 {
+		g.rewriteZero(1)
+	}
+	if proposal := g.base.Value.Proposal; !proposal.Present || proposal.Proposer == first {
+		t.Errorf("setpoint=%+v, expected one from another site than %d, whose link would carry an offer in every slot", proposal, first)
+	}
+}
