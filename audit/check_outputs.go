@@ -143,7 +143,7 @@ func (c *checker) getOutputAfter(slot Slot) (kilowatts int64, found bool) {
 }
 
 // checkFaultFreeOutputs checks that, without faults, a process stays live, applies each change of the output when it
-// is due and any other slot at most two slots later, and answers valid. A newer slot can take the place of either.
+// is due and any other slot at most four slots later, and answers valid. A newer slot can take the place of either.
 func (c *checker) checkFaultFreeOutputs(process *Process, faultFreeSlots []Slot) {
 	applied, fencedIn := listAppliedEvents(process), map[Slot]bool{}
 	for _, event := range process.Events {
@@ -162,13 +162,14 @@ func (c *checker) checkFaultFreeOutputs(process *Process, faultFreeSlots []Slot)
 			continue
 		}
 		due := slot + c.getActionDelays(slot).last
-		if c.isAbsent(process.Controller, interval{slot.getStart() - recoveryLimit, (due + 3).getStart()}) {
+		if c.isAbsent(process.Controller, interval{slot.getStart() - recoveryLimit, (due + 5).getStart()}) {
 			continue
 		}
 		deadline := due.getStart() + eventTimeTolerance
 		previous, _ := c.getOutputAfter(slot - 1)
 		if output, _ := c.getOutputAfter(slot); output == previous {
-			deadline += 2 * slotLength
+			// Every fourth steady slot is acknowledged, and the next slot carries its certificate.
+			deadline += time.Duration(max(2, 1+(4-slot%4)%4)) * slotLength
 		}
 		newest := applied.getLastBefore(deadline).Slot
 		isApplied := newest >= slot || !c.isFaultFree(interval{slot.getStart(), deadline + slotLength})
