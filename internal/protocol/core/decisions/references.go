@@ -50,14 +50,22 @@ func (t *Table) getReference() wire.StateReference {
 // SelectReference returns the reference for a datagram to receiver that starts with the message first.
 func (t *Table) SelectReference(receiver model.NodeID, first wire.Message) wire.StateReference {
 	reference := t.getReference()
-	// Each decision would repeat a change until a certificate covers it. A steady one has the time for a receiver to fetch the previous value.
-	if decide, isDecide := first.(*wire.Decide); isDecide && decide.IsSteady {
-		if previous := t.FindDecided(decide.Slot - 1); previous != nil && previous.IsSteady && previous.Value != reference.Value {
+	// Each message would repeat a change until a certificate covers it. A steady slot has the time for a receiver to fetch the previous value.
+	if slot, isSteady := wire.GetSteadySlot(first); isSteady {
+		previous := t.FindDecided(slot - 1)
+		if previous != nil && previous.HasValue() && !previous.IsDerived && previous.Value != reference.Value && followsBroadcast(first, previous) {
 			reference.Slot, reference.Value = previous.GetSlot(), previous.Value
 		}
 	}
 	reference.IsUnconfirmed = reference.IsUnconfirmed || t.certifiedExcluded.Contains(receiver)
 	return reference
+}
+
+// followsBroadcast reports whether message will probably reach its receiver after the decision of previous. A decision takes the
+// same tree. A vote takes a shorter path, so the broadcast of previous must have had the time to end.
+func followsBroadcast(message wire.Message, previous *Entry) bool {
+	_, isDecide := message.(*wire.Decide)
+	return isDecide && previous.IsSteady || previous.Record.DecidedAt <= previous.GetSlot().GetStart()+model.DecisionDeadline
 }
 
 // FindValue returns the value of a decided slot, and false unless that is in memory.

@@ -5,6 +5,22 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 // The value of a steady slot usually equals that of the reference. A message then carries only the reference's age:
 // the message's slot minus that of the reference. See journal/steady-bytes.md.
 
+// GetSteadySlot returns the slot of a proposal, a vote or a decision, and whether the message states that this slot is steady.
+func GetSteadySlot(message Message) (slot model.Slot, isSteady bool) {
+	switch m := message.(type) {
+	case *Propose:
+		return m.Slot, m.IsSteady
+	case *PairVote:
+		return m.Slot, m.IsSteady
+	case *Report:
+		return m.Slot, m.IsSteady
+	case *Decide:
+		return m.Slot, m.IsSteady
+	default:
+		return 0, false
+	}
+}
+
 // getUnchangedAge returns the age of the reference at slot, or 0 unless the reference can replace value.
 func (c *coder) getUnchangedAge(slot model.Slot, value *model.Value) int {
 	reference := c.reference.selectFor(value.Output.Encoded)

@@ -78,7 +78,8 @@ func (b *Broadcast) StartSlot() {
 	}
 	layout := b.schedule.GetLayout(slot)
 	dueAt := slot.GetStart() + layout.Timing.GetPullOffset(layout.GetPosition(b.ctx.ID))
-	if previous := b.decisions.GetPredecessor(slot); layout.Timing.RelaysSteadyDecision && b.decisions.HasSteadyOutput(slot, previous.Value.Output.Kilowatts) {
+	mayBeSteady := b.decisions.HasSteadyOutput(slot, b.decisions.GetPredecessor(slot).Value.Output.Kilowatts)
+	if layout.Timing.RelaysSteadyDecision && mayBeSteady {
 		dueAt += layout.Timing.Hop + 2*timeconst.SkewAllowance
 	}
 	// Round 1 can wait for offers until CollectLimit without any fault, and tight budgets have no room for a pull by every controller.
@@ -87,7 +88,12 @@ func (b *Broadcast) StartSlot() {
 	}
 	// A long value lengthens the votes as much as the broadcast, and the next one is probably as long.
 	if previous := b.decisions.FindDecided(b.decisions.NewestDecided); previous != nil && previous.Value.Output.Encoded != "" {
-		dueAt += 2 * GetExtraDelay(b.schedule, previous)
+		extraDelay := GetExtraDelay(b.schedule, previous)
+		lastTimelyAt := slot.GetStart() + model.DecisionDeadline - 2*layout.GetPosition(b.ctx.ID).Hop
+		// The deltas of a steady slot are about half as long, because their reference is newer.
+		if dueAt += 2 * extraDelay; mayBeSteady && dueAt-extraDelay <= lastTimelyAt {
+			dueAt = min(dueAt, lastTimelyAt)
+		}
 	}
 	b.scheduleRepair(slot, wire.ItemDecision, dueAt)
 }
