@@ -125,9 +125,10 @@ var badBoundRecords = []badRecord{
 		getTestStatus(r.Processes[2]).ActionDelay = 2
 		removeAppliedEvents(r.Processes[1], testSlot, testSlot+1)
 	}},
-	{"three unchanged slots are not applied", outputOnTimeCheck, func(r *Record) {
+	{"acknowledged slot is applied three slots late", outputOnTimeCheck, func(r *Record) {
 		addTestHold(r, lastTestSlot)
-		removeAppliedEvents(r.Processes[1], laterSlot, laterSlot+1, laterSlot+2)
+		const anchor = laterSlot - laterSlot%4
+		removeAppliedEvents(r.Processes[1], anchor, anchor+1, anchor+2)
 	}},
 	{"uncounted although another clock jumped", countsPresentCheck, func(r *Record) {
 		addTestFaults(r, faultClock, -5000, -4900, 2)
