@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"runtime/pprof"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 )
+
+// From largeControllerCount on, a simulation has over 1 GB of live data, which the default GOGC would double.
+const largeControllerCount, largeGCPercent = 5000, 60
 
 type simFlags struct {
 	cli.ScenarioFlags
@@ -45,6 +49,9 @@ func (f *simFlags) simulateScenario(command *cobra.Command, path string) (err er
 	source, err := f.LoadScenario(command, path)
 	if err != nil {
 		return err
+	}
+	if source.Controllers >= largeControllerCount && os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(largeGCPercent))
 	}
 	if f.cpuProfilePath != "" {
 		stopProfile, startError := startCPUProfile(f.cpuProfilePath)
