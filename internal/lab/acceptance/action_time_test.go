@@ -80,3 +80,18 @@ func TestEarlyActionShortensNoMinimumHold(t *testing.T) {
 		t.Errorf("the output was held for %v, expected min_hold_s=2, and at most one slot more", held)
 	}
 }
+
+func TestThousandSitesShedWithinTheirTargets(t *testing.T) {
+	t.Parallel()
+	for name, limitMs := range map[string]time.Duration{"shed-5ms": 200, "shed-10ms": 275, "shed-20ms": 425} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := loadScenario(t, "growth/"+name)
+			source.Slots, source.Proposals.MeanHoldSlots = 20, 3
+			result := runSimulation(t, source, sim.Options{})
+			if result.checkLatency("slowest shed", result.ShedMs.Max, limitMs*time.Millisecond); result.ShedMs.Max <= 0 || result.ValidFraction < 0.995 {
+				t.Errorf("shed_ms=%v valid_fraction=%v, expected a rise and valid outputs", result.ShedMs, result.ValidFraction)
+			}
+		})
+	}
+}
