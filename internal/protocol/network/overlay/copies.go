@@ -152,7 +152,7 @@ type copyRequest struct {
 }
 
 // addCopies serves the slow leaves from the level of their parents, and first unless the others would then be late.
-// The other copies follow the sender's children, and early leaves send them too: first one for each relay, then the leaves' first, then all second ones.
+// The other copies follow the sender's children, and early leaves send them too: first one for each relay or child of a head, then the leaves' first, then all second ones.
 func (b *builder) addCopies() {
 	depths, groups, senders := make([]int, len(b.Positions)), make([]uint64, len(b.Positions)), make([]int, 0, len(b.Positions))
 	var requests [1 + maxCopies][]copyRequest
@@ -178,7 +178,7 @@ func (b *builder) addCopies() {
 			switch {
 			case position.IsSlow:
 				slowRequestsByDepth[depths[index]-1] = append(slowRequestsByDepth[depths[index]-1], request)
-			case position.IsLeaf() || rank > 0:
+			case position.IsLeaf() && depths[index] > 1 || rank > 0:
 				requests[1+rank] = append(requests[1+rank], request)
 			default:
 				requests[0] = append(requests[0], request)
@@ -189,12 +189,24 @@ func (b *builder) addCopies() {
 	areSlowFirst := slack < 0 || slack > b.Timing.Hop
 	if !areSlowFirst {
 		b.assignCopies(slices.Concat(requests[:]...), senders, false)
+		b.moveSlowReceiversLast(senders)
 	}
 	for depth := range len(relaysByDepth) {
 		b.assignCopies(slowRequestsByDepth[depth], relaysByDepth[depth], areSlowFirst)
 	}
 	if areSlowFirst {
 		b.assignCopies(slices.Concat(requests[:]...), senders, false)
+	}
+}
+
+// moveSlowReceiversLast partitions the Receivers of each of the positions senders stably.
+func (b *builder) moveSlowReceiversLast(senders []int) {
+	isSlow := func(index int) bool { return b.Positions[index].IsSlow }
+	for _, sender := range senders {
+		if position := &b.Positions[sender]; slices.ContainsFunc(position.Receivers, isSlow) {
+			slow := slices.DeleteFunc(slices.Clone(position.Receivers), func(index int) bool { return !isSlow(index) })
+			position.Receivers = append(slices.DeleteFunc(position.Receivers, isSlow), slow...)
+		}
 	}
 }
 

@@ -87,3 +87,18 @@ func TestLeavesGetNoCopiesThatGainNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestFewUnmeteredLinksTakeAllRolesIfTheirBudgetsSuffice(t *testing.T) {
+	cluster, metered := model.NewCluster(80, 3, 4), newLinkWithDelay(model.GetReferenceLink(), 25)
+	metered.IsMetered = true
+	for id := range cluster.GetSize() {
+		if cluster.Links = append(cluster.Links, metered); id%8 == 0 {
+			cluster.Links[id] = fibreLink
+		}
+	}
+	for _, duty := range overlay.NewTopology(cluster).ListDuties(slot, nil, nil) {
+		if cluster.GetLink(duty.ID).IsMetered {
+			t.Fatalf("duty=%+v is on a metered link", duty)
+		}
+	}
+}

@@ -97,6 +97,19 @@ func (b *builder) removeSmallBudgets(ids []model.NodeID, budget, minCount int) [
 	return large
 }
 
+// countUnmeteredCore returns how many of capable precede the first metered link, if their budgets
+// carry all roles in an emergency. Otherwise it returns len(capable).
+func (b *builder) countUnmeteredCore(capable []model.NodeID) int {
+	count, budget := 0, 0
+	for ; count < len(capable) && !b.paths[capable[count]].IsMetered; count++ {
+		budget += b.paths[capable[count]].Budget
+	}
+	if budget < peakDatagramsPerMember*b.Cluster.CountMembers() {
+		return len(capable)
+	}
+	return count
+}
+
 // findCore sets b.core, and returns the controllers whose links are fit for the rotating roles, best first.
 func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 	capable := slices.DeleteFunc(slices.Clone(order), func(id model.NodeID) bool {
@@ -106,7 +119,8 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 		capable = slices.Clone(order)
 	}
 	capable = b.removeSmallBudgets(capable, minRootBudget, b.PreparedSetSize)
-	standard := capable[min(len(capable), max(min(minCoreCount, len(order)/4), b.getRemainingFaults()+b.PreparedSetSize))-1]
+	preferredCount := min(minCoreCount, len(order)/4, b.countUnmeteredCore(capable))
+	standard := capable[min(len(capable), max(preferredCount, b.getRemainingFaults()+b.PreparedSetSize))-1]
 	maxCost := b.getCost(standard)
 	if !b.hasExclusiveCore {
 		maxCost += (maxCost - b.paths[standard].getMeteredPenalty()) / 4

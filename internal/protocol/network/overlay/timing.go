@@ -103,7 +103,9 @@ func (b *builder) deriveRounds() {
 	// The verdict in a steady slot's datagrams and the later pull take up to two further hops.
 	steadyRepairEnd := pull + timing.Hop + min(2*timing.Hop, 4*timeconst.SkewAllowance) + timing.RoundTrip
 	timing.RelaysSteadyDecision = steadyRepairEnd <= model.DecisionDeadline || pull > model.DecisionDeadline && steadyRepairEnd <= model.SlotDuration
-	timing.AllowsSteadySlots = !timing.AlwaysGathers && (!b.core.HasTightRate() || steadyRepairEnd <= model.DecisionDeadline)
+	// Under a tight budget pulls are late, so the polls of a slot that is not steady are the faster repair.
+	needsPolls := b.core.HasTightRate() || b.core.HasTightBudget() && !b.core.IsMetered
+	timing.AllowsSteadySlots = !timing.AlwaysGathers && (!needsPolls || steadyRepairEnd <= model.DecisionDeadline)
 	timing.FeedsCoordinators = pull+timing.RoundTrip > model.SlotDuration+timing.Collect/2
 	timing.VoteHop, timing.voter = voteHop, b.lastVoter
 	timing.Reoffer = timing.Hop + b.core.getBurst(len(b.Heads)+len(b.Collectors)) + timeconst.HostAllowance + timeconst.SkewAllowance

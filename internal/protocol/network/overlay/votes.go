@@ -150,11 +150,12 @@ func (r *Roles) ListAddressees(isSteady bool) []model.NodeID {
 	return addressees[:count]
 }
 
-// ListProposalReceivers returns the addressees in the send order of one coordinator. A slow disk should start its sync as early as
-// possible, and an addressee needs only a majority of the proposals. So each of five coordinators then defers a different fifth of them.
+// ListProposalReceivers returns the addressees in the send order of one coordinator. An addressee needs only a majority of
+// the proposals. So where acceptors vote alone, each of five coordinators defers a different fifth of them. The votes then
+// leave no gap on the heads' links, and slow disks start their syncs earlier.
 func (r *Roles) ListProposalReceivers(coordinatorIndex int, isSteady bool) []model.NodeID {
 	addressees := r.ListAddressees(isSteady)
-	if r.Source.Timing.SyncTime == 0 || len(r.Coordinators) <= consensus.CoordinatorsPerRound {
+	if r.Source.Timing.PartnerHop > 0 || len(r.Coordinators) <= consensus.CoordinatorsPerRound {
 		return addressees
 	}
 	var early, deferred []model.NodeID
