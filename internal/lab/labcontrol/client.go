@@ -27,6 +27,7 @@ type Client struct {
 	memory *sharedMemory
 	closed bool
 	buffer bytes.Buffer
+	codec  recordCodec
 }
 
 // Attach adds --lab and the three descriptors to a gridpact node command, whose
@@ -48,7 +49,7 @@ func Attach(command *exec.Cmd, settings Settings) (*Client, error) {
 	command.ExtraFiles = []*os.File{os.NewFile(uintptr(sockets[1]), "lab socket"), memoryFile, settings.Network.file}
 	return &Client{
 		socket: os.NewFile(uintptr(sockets[0]), "lab socket"), childFiles: command.ExtraFiles[:2],
-		memory: memory,
+		memory: memory, codec: newRecordCodec(),
 	}, nil
 }
 
@@ -79,16 +80,18 @@ func (c *Client) Send(command Command) error {
 func (c *Client) ReadRecords(records []history.Record) ([]history.Record, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	// The flag is read first, so that no record follows ErrOverflow.
+	hasOverflowed := c.memory.overflowed.Load()
 	c.buffer.Reset()
 	if _, err := c.buffer.ReadFrom(c.memory); err != nil {
 		return records, err
 	}
 	for rest := c.buffer.Bytes(); len(rest) > 0; {
 		var record history.Record
-		record, rest = decodeRecord(rest)
+		record, rest = c.codec.decodeRecord(rest)
 		records = append(records, record)
 	}
-	if c.memory.overflowed.Load() {
+	if hasOverflowed {
 		return records, ErrOverflow
 	}
 	return records, nil

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	memoryVersion = 2
+	memoryVersion = 3
 	ringSizeBytes = 128 << 10
 	// The memory file holds a sharedMemory, then the settings as JSON.
 	settingsOffset = int64(unsafe.Sizeof(sharedMemory{}))

@@ -19,6 +19,7 @@ type Server struct {
 	Settings Settings
 	memory   *sharedMemory
 	commands *json.Decoder
+	codec    recordCodec
 	batch    []byte
 }
 
@@ -54,6 +55,7 @@ func OpenInherited() (*Server, error) {
 	return &Server{
 		Settings: settings,
 		memory:   memory,
+		codec:    newRecordCodec(),
 		commands: json.NewDecoder(os.NewFile(commandDescriptor, "lab socket")),
 	}, nil
 }
@@ -68,7 +70,7 @@ func (s *Server) ReceiveCommand() (command Command, err error) {
 func (s *Server) WriteRecords(records []history.Record) {
 	s.batch = s.batch[:0]
 	for index := range records {
-		s.batch = appendRecord(s.batch, records[index])
+		s.batch = s.codec.appendRecord(s.batch, records[index])
 	}
 	_, _ = s.memory.Write(s.batch)
 }
