@@ -14,6 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 const maxQueuedTasks = 64
@@ -131,6 +132,7 @@ func (c *controller) superviseProcess(current *process) {
 	current.waitForExit(c.id, cluster.log)
 	c.isRunning.Store(false)
 	c.collectRecords(current)
+	c.endTruncatedRecords(timeutil.GetUnixTime())
 	state := current.command.ProcessState
 	cluster.exitedDatagrams.Add(current.lab.GetSentDatagrams())
 	cluster.exitedCPUNanoseconds.Add(int64(state.UserTime() + state.SystemTime()))

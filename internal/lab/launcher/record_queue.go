@@ -2,11 +2,13 @@ package launcher
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
@@ -17,6 +19,9 @@ type recordQueue struct {
 	mutex    sync.Mutex
 	pending  []history.Record
 	observed observation
+	// lastRecordAt is the newest time of a record from a ring. After an overflow, isTruncated is set.
+	lastRecordAt time.Duration
+	isTruncated  bool
 }
 
 // observation is what the collected records say about one controller.
@@ -46,16 +51,23 @@ func (c *controller) collectRecords(source *process) {
 	if source == nil {
 		return
 	}
+	if err := c.queueRecords(source.lab.ReadRecords); err != nil {
+		c.cluster.fail(fmt.Errorf("read the records of controller %d: %w", c.id, err))
+	}
+}
+
+// queueRecords queues what readRecords appends, and returns its error. After an overflow it records a pause from the
+// last record on, as for an interrupted launcher, so the checker counts claims about the lost records as unverifiable.
+func (c *controller) queueRecords(readRecords func([]history.Record) ([]history.Record, error)) error {
 	queue := &c.records
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	firstIndex := len(queue.pending)
 	var err error
-	if queue.pending, err = source.lab.ReadRecords(queue.pending); err != nil {
-		c.cluster.fail(fmt.Errorf("read the records of controller %d: %w", c.id, err))
-	}
+	queue.pending, err = readRecords(queue.pending)
 	observed := &queue.observed
 	for index := firstIndex; index < len(queue.pending); index++ {
+		queue.lastRecordAt = max(queue.lastRecordAt, queue.pending[index].At)
 		switch record := &queue.pending[index]; {
 		case record.Kind == history.KindLease || record.Kind == history.KindFenced:
 			observed.leaseEnd = record.Until
@@ -66,6 +78,25 @@ func (c *controller) collectRecords(source *process) {
 		case record.Kind == history.KindKnown && int(record.Depth) == observed.cluster.Depth:
 			observed.markedSlot = max(observed.markedSlot, record.Slot)
 		}
+	}
+	if errors.Is(err, labcontrol.ErrOverflow) && !queue.isTruncated {
+		queue.isTruncated = true
+		queue.pending = append(queue.pending, history.Record{
+			Kind: history.KindFaultStarted, Fault: history.FaultPause, Controller: c.id, At: queue.lastRecordAt, Until: model.Never,
+		})
+	}
+	return err
+}
+
+// endTruncatedRecords records a kill at exitTime if the ring has overflowed, which ends the unverifiable period.
+func (c *controller) endTruncatedRecords(exitTime time.Duration) {
+	queue := &c.records
+	queue.mutex.Lock()
+	wasTruncated := queue.isTruncated
+	queue.isTruncated = false
+	queue.mutex.Unlock()
+	if wasTruncated {
+		c.addRecord(history.Record{Kind: history.KindFaultStarted, Fault: history.FaultKill, At: exitTime, Until: model.Never})
 	}
 }
 
