@@ -43,6 +43,16 @@ decision, which takes 50 × 26 ms per core. That is a stall, after which the lin
 [Patched trees](tree-patches.md) remove that. Whether the real run had such slowdowns was not recorded, so this is a
 sufficient cause with matching CPU time, not a proven one. A run at a factor of 5 was stopped during its warm-up.
 
+## A processor that is 20 times slower
+
+`ten-thousand-hurricane` with three slow links, a factor of 20 and patched trees has no violation. But only 66% of its
+slots are on time, the slowest takes 762 ms, and the outputs are valid for 86% of the time. In a run of its first 40
+slots, the rosters recorded up to 346 slowdowns where 3 were real. A datagram has the timestamp of its engine call's
+start, and a patch takes 26 ms there, so receivers probably take the sender's CPU time for a delay of their own links.
+
+Holding a call's datagrams for an immediate timer whenever the roster's conditions changed gave no clear gain, and was
+dropped: 60% of those 40 slots were on time instead of 53%, but 69% valid instead of 75%, with 20 trees instead of 15.
+
 ## The simulator's own cost
 
 `ten-thousand-hurricane` took 292 CPU-seconds and 8.4 GB. With identical histories it took 179 s and 4.5 GB after these
@@ -57,11 +67,14 @@ changes, whose shares come from the first profile:
 | Share the cluster file's record | 3% | 880 MB |
 | Share the sectors of stored configurations | | about 900 MB |
 
+Later changes of the protocol raised it to 5.1 GB. A GOGC of 60 from 5,000 controllers on gives 3.7 GB and 204 s.
+
 At 1,000 controllers these gain little. That profile is flat: `roster.ParseID` leads with 3.5%, and since it is a few
 shifts, the time is presumably the cache miss for the roster. A gain there needs fewer cache lines per engine.
 
 ## Next steps
 
+- Trace the false slowdowns on slow processors. Try a timestamp that is read when the datagram is sealed.
 - Calibrate each cost by itself on an idle host, and on an ARM computer.
 - Charge the start of a process, and the decoding of a configuration.
 - Each restart parses its stored configuration on the main goroutine: 13 s for 2,000 restarts at 10,000. Later epochs

@@ -72,5 +72,5 @@ are on time, and the outputs are valid for 96% of the time.
 
 - Run 10,000 real processes. No live controller of that size was measured, nor a whole `config apply` or `record`.
 - Store positions in chunks that patches share. That removes the copy, and the 2 MB per patch.
-- A coordinator whose rounds fail builds complete trees for trial slowdowns of the network, 25 ms each.
+- A coordinator can build complete trees for trial slowdowns of the network, 25 ms each.
 - `/v1/cluster` and the dashboard build a second topology, of about 4 MB. The snapshot should list only changes.
