@@ -138,36 +138,36 @@ func (s *State) roundNewRaises(cluster *model.Cluster, raises bounds.Table, abse
 			raises = raises.Join(bounds.NewUniformTable(lowestPositive).SelectSites(others))
 		}
 	}
-	if s.repeatsListedSites(raises) {
-		return raises
+	rounded := s.roundSites(cluster, raises, absent, getTableLimits(cluster).raisedSites)
+	if rounded.GetDefault() != raises.GetDefault() {
+		if holders, isFound := s.roundToListedSites(raises, absent); isFound {
+			return holders
+		}
 	}
-	return s.roundSites(cluster, raises, absent, getTableLimits(cluster).raisedSites)
+	return rounded
 }
 
-// hasOneGroup reports whether table lists sites, all of which have the same bound.
-func hasOneGroup(table bounds.Table) bool {
-	return table.GetDefault().Kilowatts == 0 && len(table.ListGroups()) == 2
-}
-
-// repeatsListedSites reports whether raises names nearly the same sites as a group of an earlier table. A delta then copies that
-// list, so rounding up all sites would save no bytes, and censuses would take many slots to correct it.
-func (s *State) repeatsListedSites(raises bounds.Table) bool {
-	if raises.CountRuns() <= maxChangingRuns || !hasOneGroup(raises) {
-		return false
+// roundToListedSites extends raises, if it has one bound, to the sites of a group of an earlier table that includes it. A delta then
+// copies that list, so a raise of all sites would save no bytes, and censuses would take many slots to correct it.
+// Like that raise, the result is the same for coordinators that lack some of the offers.
+func (s *State) roundToListedSites(raises bounds.Table, absent []model.NodeID) (rounded bounds.Table, isFound bool) {
+	raised := raises.ListGroups()
+	if len(raised) != 2 {
+		return bounds.Table{}, false
 	}
-	tables := []bounds.Table{s.base}
+	tables, silent := []bounds.Table{s.base}, bounds.NewMask(absent...).RemoveSites(raises)
 	if first := s.raiseLists[0]; first.last < s.slot {
 		tables = append(tables, first.table)
 	}
 	for _, table := range tables {
 		for _, group := range table.ListGroups() {
 			sites := table.RemoveFunc(bounds.Table{}, func(own, _ bounds.Bound) bool { return own != group.Bound })
-			if sites.RemoveSites(raises).CountRuns()+raises.RemoveSites(sites).CountRuns() <= maxExactRaises {
-				return true
+			if raises.RemoveSites(sites).IsEmpty() && sites.SelectSites(silent).CountRuns() <= maxExactRaises {
+				return bounds.NewUniformTable(raised[0].Bound).SelectSites(sites).RemoveSites(silent), true
 			}
 		}
 	}
-	return false
+	return bounds.Table{}, false
 }
 
 // roundBaseDuringWrites leaves the bounds of the absent sites as they are. raises is the table of the newest list.

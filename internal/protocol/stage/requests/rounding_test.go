@@ -53,3 +53,19 @@ func TestChangeOfAllHoldersRaisesNoOtherSite(t *testing.T) {
 		g.requireOutput(1, kilowatts)
 	}
 }
+
+func TestLateOffersDoNotDivideTheCoordinatorsWhenAllHoldersRaise(t *testing.T) {
+	var values [2]model.Value
+	for index := range values {
+		g := newGrid(t, 1000, model.Policy{})
+		g.proposeAtEveryTenthSite(600)
+		g.runSlots(30)
+		g.proposeAtEveryTenthSite(900)
+		g.controllers[500].losesOffers = index == 1
+		g.runSlots(1)
+		values[index] = g.base.Value
+	}
+	if values[0] != values[1] {
+		t.Errorf("state=%x without one offer, expected %x", values[1].Output.Encoded, values[0].Output.Encoded)
+	}
+}
