@@ -62,7 +62,7 @@ type collector struct {
 	lastAckAt time.Duration
 	// overdueCount is how many leaves were overdue when their polls were last postponed.
 	overdueCount int
-	// hasDirectAnswers is unset in a steady slot, for whose certificate no output waits.
+	// hasDirectAnswers is unset in a steady slot, and in one that is too late for its action time.
 	hasDirectAnswers bool
 	// isSettled is set once the collector waits for no child, and isComplete once it lacks no awaited controller.
 	isSettled, isComplete bool
@@ -201,7 +201,8 @@ func (a *Acknowledger) startCollector(entry *decisions.Entry, role, index int, o
 	layout := a.schedule.GetLayout(entry.GetSlot())
 	started := &collector{position: index, tally: knowledge.NewTally(index, layout.Positions[index].End), startedAt: a.ctx.Now + broadcast.GetExtraDelay(a.schedule, entry)}
 	a.slots.Get(entry.GetSlot()).collectors[role] = started
-	started.hasDirectAnswers = layout.Timing.HasDirectAnswers && !entry.IsSteady
+	lateness := a.ctx.Now - entry.GetSlot().GetStart() - layout.Timing.Announce - layout.Positions[index].Arrival
+	started.hasDirectAnswers = layout.Timing.HasDirectAnswers && !entry.IsSteady && lateness <= layout.Timing.RoundTrip
 	started.tally.Add(index, index+1, own)
 	a.schedulePoll(entry, role, started)
 	a.advanceCollector(entry, role, started)

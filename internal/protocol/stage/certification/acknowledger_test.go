@@ -163,6 +163,15 @@ func TestDirectAnswerGoesToEachCertifierOnce(t *testing.T) {
 	}
 }
 
+func TestLatePollGetsNoDirectAnswer(t *testing.T) {
+	f := newAcknowledger(componenttest.FindLeaf)
+	timing := f.Schedule.GetTiming()
+	f.SetTime(slot.GetStart() + timing.Announce + timing.AckTimeout)
+	if f.AnswerCertifiers(f.Decide(slot, 200)); len(f.Outbox) > 0 {
+		t.Errorf("answers to %v, expected none once the certifiers poll", f.takeAcks().To)
+	}
+}
+
 func TestRelayDoesNotWaitForAnUnlistedLeaf(t *testing.T) {
 	f := newAcknowledger(componenttest.FindRelay)
 	f.StartRound(f.Learn(componenttest.NewDecide(slot, 200, f.NewRoster(slot-1, 1, roster.Roster{Unlisted: f.children[:1]}))), -1)

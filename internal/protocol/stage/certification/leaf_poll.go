@@ -99,8 +99,13 @@ func (a *Acknowledger) awaitsChild(entry *decisions.Entry, source *collector) bo
 	})
 }
 
-// AnswerCertifiers answers a poll that asks for a direct answer, as if each certifier had sent it.
+// AnswerCertifiers answers a poll that asks for a direct answer, as if each certifier had sent it. It sends nothing
+// that would arrive after the certifiers start their own polls. When many links are slow, only those keep within the budget.
 func (a *Acknowledger) AnswerCertifiers(entry *decisions.Entry) {
+	timing := &a.schedule.GetLayout(entry.GetSlot()).Timing
+	if a.ctx.Now+a.schedule.GetOwnPath().GetHop(timing.Core) > entry.GetSlot().GetStart()+timing.Announce+timing.AckTimeout {
+		return
+	}
 	for _, certifier := range a.schedule.GetRoles(entry.GetSlot() + 1).GetCertifiers() {
 		a.AnswerPoll(certifier, entry)
 	}
