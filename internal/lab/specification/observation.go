@@ -13,7 +13,8 @@ import (
 const (
 	// maxActionDelay is the longest number of slots from a slot's start to the boundary at which it is first applied.
 	maxActionDelay = 16
-	// maxUnobservedActionDelay is the documented limit of the action delay, to which it can rise while no slot is applied.
+	// maxUnobservedActionDelay is the documented limit of the action delay, to which it can rise
+	// while no slot is applied. It exceeds maxActionDelay only on links that also delay the decisions.
 	maxUnobservedActionDelay = 31
 	// maxMarkDelaySlots is how long after its due slot a steady slot can get its mark.
 	maxMarkDelaySlots = 2
@@ -180,7 +181,10 @@ func countMembers(ids *bitset.BitSet, cluster *model.Cluster) (count int) {
 func (p *progress) mayHaveRecentMark(seen *Observation, actionDelay model.Slot) bool {
 	decisionSlot := seen.Slot + max(actionDelay+armedSlots, model.Slot(seen.DecisionDelay))
 	if !seen.HasFixedActionDelay {
-		actionDelay = maxUnobservedActionDelay
+		actionDelay = maxActionDelay
+		if seen.DecisionDelay >= armedSlots {
+			actionDelay = maxUnobservedActionDelay
+		}
 	}
 	for earlier := max(0, seen.Slot-actionDelay-armedSlots-min(actionDelay, maxStride)); earlier < seen.Slot; earlier++ {
 		if marked := p.markSlots[earlier%maxResponseSlots]; marked != 0 && marked <= decisionSlot {
