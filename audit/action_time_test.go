@@ -29,6 +29,11 @@ func TestChecksFollowTheActionTime(t *testing.T) {
 	}
 	for check, change := range map[Check]func(*Record){
 		outputDepthCheck: func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).At -= 2 * time.Millisecond },
+		outputOnTimeCheck: forEachProcess(func(p *Process) {
+			for index := range p.Statuses {
+				p.Statuses[index].Advance += 10 * time.Millisecond
+			}
+		}),
 		validEqualCheck:  func(r *Record) { getTestStatus(r.Processes[1]).SetpointKilowatts-- },
 		validOutputCheck: func(r *Record) { getTestStatus(r.Processes[1]).SetpointKilowatts -= 2 },
 	} {

@@ -30,6 +30,30 @@ func (c *checker) checkOutputs() {
 		}
 		c.checkFaultFreeOutputs(process, faultFreeSlots)
 	}
+	c.checkActionTimes(faultFreeSlots)
+}
+
+// checkActionTimes checks that at least half of the fault-free changes that are due before a boundary act then.
+// A lost datagram or a late offer can postpone any single one.
+func (c *checker) checkActionTimes(faultFreeSlots []Slot) {
+	const minChangeCount = 8
+	var postponedSlots []Slot
+	changeCount := 0
+	for _, slot := range faultFreeSlots {
+		previous, _ := c.getOutputAfter(slot - 1)
+		advance := c.getAdvances(slot).shortest
+		if advance == 0 || c.appliedAt[slot] == 0 || c.outputs[slot] == previous {
+			continue
+		}
+		if changeCount++; c.appliedAt[slot] > (slot+c.getActionDelays(slot).last).getStart()-advance+eventTimeTolerance {
+			postponedSlots = append(postponedSlots, slot)
+		}
+	}
+	c.totals["fault-free changes that act before a boundary"] += changeCount - len(postponedSlots)
+	if changeCount >= minChangeCount && !c.verify(outputOnTimeCheck, 2*len(postponedSlots) <= changeCount) {
+		c.addFinding(outputOnTimeCheck, postponedSlots[0], "%d of %d fault-free changes missed action_time_ms, expected at most half",
+			len(postponedSlots), changeCount)
+	}
 }
 
 // indexOutputs checks that all reads and applied events give a slot one output.

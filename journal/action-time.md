@@ -61,8 +61,22 @@ The differences are clock offsets: none lasts over 0.1 ms. Validity still falls 
 
 In the reference storm a quarter of the changes are late, so the advance ends after six of them, and the storm acts at 250 ms as before.
 
+Where a change misses the action time, validity is lower than without an advance. Seeds 41 and 42; 64 slots, or 120 for the last two:
+
+| Valid | Off | On |
+|---|---|---|
+| `step` | 1.000, 1.000 | 0.998, 0.999 |
+| `zone` | 0.970, 0.970 | 0.966, 0.952 |
+| `zone-lte` | 0.955, 0.955 | 0.951, 0.953 |
+| `combined` | 0.864, 0.849 | 0.830, 0.846 |
+| `cellular` | 0.966, 0.825 | 0.964, 0.806 |
+| `tiered` | 0.726, 0.734 | 0.726, 0.734 |
+
+Outputs differed no longer in any of these runs. `step` acts at 250 ms, because the action time has no room for the collection when every site offers.
+
 ## Next steps
 
+- **The remaining loss of validity.** Not traced for the runs above. The likely cause is a postponement that is not sent for lack of budget, which the tree could reserve.
 - **An earlier instant after a crash.** The timeout is known about 420 ms after the cut-off on the reference link, and the next slot's early
   verdict closes at about 380. So with the default `pause_allowance_ms`, that instant is useless. A third instant needs a verdict whose loss every controller can detect.
   By the schedule it would gain about 15 ms on the reference link, and 100 ms on links of 16 ms.
