@@ -1,0 +1,87 @@
+# One cost model for the layout and the copies
+
+All figures are simulated, in ms from the cut-off until the last healthy controller has the decision. Unless stated
+otherwise they are of `scenarios/growth`, with one seed.
+
+## Problem
+
+A decision took seven hops and a repair on every network: site, relay, head, coordinator, acceptor, head, relay, site.
+The schedule also had cliffs. Copies ended where 150 ms was out of reach, so 16 ms links took 192 ms. Steady slots ended
+above 6 ms, so a quiet slot took 4,255 datagrams or more at 10 ms, and about 2,000 at 5 ms. Links within a quarter of
+the best one's cost shared the roles, so at 20 ms, 1 Mbit/s counted as equal to fibre.
+
+## Roofline
+
+A hop takes the delay and about 2 ms. A datagram takes g = 0.43 ms at 1 Mbit/s, and a tenth of that on fibre.
+
+| Hop removed | Its price at 1 Mbit/s and 1,000 sites | Pays from |
+|---|---|---|
+| Relay, on the way up | A budget of 128 holds both offers of 50 sites, so there are 20 collectors. Their offers take 20g at a coordinator, and those of all sites 100g at a collector | 9 ms, if the slot in which all sites offer counts as much as a typical one |
+| Relay, on the way down | Three sends per site from 32 heads take about 110g, against 27g and a hop | About 30 ms, but the heads' budgets forbid it. On fibre, at any delay |
+
+So 1 Mbit/s takes six hops and 20g + 34g + 27g, which is 143 ms at 16 ms. Fibre takes five hops and about 12 ms.
+
+## The model
+
+`overlay/cost_model.go` states the objective. Candidates differ in the core (with or without slightly worse links), the
+number of heads, the depth, and the offers' route. A layout that reaches 85 ms is not improved, so small and fast
+clusters keep theirs. It runs when the core's links change or the relays rotate, and not for other changes of the roster.
+
+| 1,000 sites | Heads | Collectors | Hops | Copies in a steady slot |
+|---|--:|--:|--:|---|
+| 1 to 4 ms | 8 | The heads | 7, and the partner | No |
+| 5 to 8 ms | 10 to 13 | The heads | 7, and up to 7 ms the partner | No |
+| 9 to 11 ms | 13 | 20 | 6 | No |
+| 12 to 17 ms | 10 to 13 | 20 | 6 | Yes: a repair would miss 150 ms |
+| 18 to 40 ms | 13 | 20 | 6 | No: a copy would miss it too |
+| 20 ms, a tenth on fibre | 17 | The heads | 5 | Yes |
+
+Pair votes, the five coordinators and the number of copies are not terms of that objective. Pairs keep their own rule
+(3 ms for half of the reports), and `planCopies` compares a copy with a repair for each position.
+
+## What each change gained
+
+| Change, by itself | Scenario | Before | After |
+|---|---|--:|--:|
+| Two copies in slots that change the output | storm-5ms, p50 and slowest of 60 | 98, 106 | 84, 88 |
+| Copies, 20 collectors and 13 heads | storm-16ms, p50 | 192 | 142 |
+| The same | storm-20ms-fibre, p50 | 227 | 160 |
+| Only fibre in the core, and no relays | storm-20ms-fibre, p50 | 160 | 116 |
+| Copysets of three heads, then acceptors scattered over the ring | storm-20ms-fibre, late slots of the mass failure | 2 | 1, then 0 or 1 |
+| A shorter timeout for one silent collector in eight | storm-5ms, first decision after a head's crash | 67.5 | Under 64.5 |
+| Heads wait 1.3 ms less for clock offsets | storm-5ms, p99.9 of 1,000 | 90.1 | 88.0 |
+| Different send orders of the coordinators, and early copies for the heads' children | storm-16ms, slowest slot of the mass failure | 152.7 | 147.9 |
+| No early cut-off on LTE | national, slowest wired and slowest LTE site | 129, 143 | 151, 176 |
+| Wired sites and their copies before LTE sites | national, the same | 151, 177 | 148, 178 |
+| Direct offers leave time for a repair | quiet-10ms, datagrams | 4,255 | 2,489 |
+| Few unmetered links form the core | quiet-cellular with 80 sites, p50 and LTE bytes | 342, 233 | 66, 78 |
+
+A slot that changes the output costs 5,700 datagrams instead of 3,700. On lossy links its calls therefore exceed
+(d+1)(n-2). Without loss there are no such copies, and the calls stay below that.
+
+## Failures and wrong guesses
+
+- **Direct offers at 5 ms** gave the storm 76 ms. But the first decision of `emergency/step` came at 100 ms instead of 85,
+  `rise` took 500 ms to shed instead of 250, and `slow-hosts` missed 5 slots instead of 2. So the objective includes that slot.
+  Backup offers that leave 2 ms after the first ones would remove half of the queue; that is untried.
+- **Copies hid dead relays.** A leaf bypassed its parent only after a pull. With ten relays killed at once, the certifiers
+  could not poll all orphans, and counted out 13 healthy sites. Now a copy starts the bypass too.
+- **Copies overloaded 2 Mbit/s trunks**, and 8 of 120 slots were late. They also gained only 8 ms for 2,200
+  datagrams in `cellular`, where LTE leaves are last anyway. Both cases now get none.
+- **Copies confused link discovery.** Their random gaps lowered a recovered link's slowdown in steps, and the last step
+  never came. An estimate below twice the declared time now ends the slowdown, unless a queue shows it.
+- **Random triples of heads** made the loss of any three heads a late slot. Sets of every twelfth head
+  still had one late slot in `national`, and sets of adjacent heads, which are in different zones, none.
+- **29 heads** won on 30 ms links by a small margin, and left the certifiers no budget for polls. Heads are limited to an eighth of the budget.
+- **Steady slots under a budget of 32** took up to 681 ms instead of 389, because pulls are late there. They stay off
+  unless those links are metered. They also stay off under a stride, at low rates, and where every slot gathers.
+
+## Next steps
+
+1. storm-16ms has 2 ms of margin at p99.9, and national's wired sites have 2 ms in their slowest slot. Real hosts need more.
+   Two heads that each count half of the votes would save about 3 ms at 1 Mbit/s.
+2. Two dead heads of one copyset leave 180 sites with one path. A fourth path in the slots after a crash would cover that.
+3. A slot that keeps the output but is not steady has no copies, and takes about 105 ms at 5 ms.
+4. Leaves whose hop exceeds about twice the core's still have an earlier cut-off, as before.
+5. Ten unmetered fibre sites among 80 form the core only if the others are declared `metered`.
+6. A verdict of the previous slot can queue ahead of a decision at a relay, for up to 9 ms.
