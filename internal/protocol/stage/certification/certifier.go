@@ -196,17 +196,14 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 }
 
 // limitAnnouncedAt corrects announcedAt, which is too late if a repair brought the decision. The position head
-// has reported at now. If it lacks a listed controller, it has waited for its AckTimeout or, with direct answers, its AckTime.
+// has reported at now. If it lacks a listed controller, it has waited for its AckTimeout.
+// With direct answers it can have waited two hops less, which its own hop and the one in GetLastAckOffset cover.
 func (r *certifierSlot) limitAnnouncedAt(now time.Duration, head int) {
 	isListedBelow := func(index int) bool {
 		return index > head && index < r.layout.Positions[head].End && r.layout.Roster.Lists(r.layout.GetOccupant(index))
 	}
-	waitTime := r.layout.Positions[head].AckTimeout
-	if r.layout.Timing.HasDirectAnswers {
-		waitTime = r.layout.Positions[head].AckTime
-	}
 	if r.tally.IsMissing(isListedBelow) {
-		r.announcedAt = min(r.announcedAt, max(now-waitTime, r.anchor.GetSlot().GetStart()+r.layout.Timing.Announce))
+		r.announcedAt = min(r.announcedAt, max(now-r.layout.Positions[head].AckTimeout, r.anchor.GetSlot().GetStart()+r.layout.Timing.Announce))
 	}
 }
 

@@ -107,11 +107,25 @@ func TestAnswerBelowABypassedRelayDoesNotDelayTheTimeoutsOfItsSiblings(t *testin
 	}
 }
 
+func TestEarlyReportOfALateSlotShortensNoTimeout(t *testing.T) {
+	const lateness = 15 * time.Millisecond
+	f, silent := newCertifier(nil, nil), findLeafID()
+	announcedAt := slot.GetStart() + f.layout.Timing.Announce + lateness
+	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log, f.Stubs.CertifyCensus, f.Stubs.ConcludeRound)
+	f.SetTime(announcedAt + f.layout.GetPosition(f.ID).Arrival)
+	f.StartRound(f.Decisions.Load(slot))
+	f.SetTime(announcedAt + f.layout.Timing.AckTime)
+	f.acknowledgeGroups(0, silent)
+	if certificates := f.takeCertificates(f.getPauseEnd(silent) + lateness); len(certificates) > 0 {
+		t.Errorf("certificate=%+v, expected none while the controller may only be paused", certificates[0])
+	}
+}
+
 func TestRepairedDecisionDoesNotMakeTheTimeoutCertificateMissTheNextVerdict(t *testing.T) {
 	f, silent := newCertifier(nil, nil), findLeafID()
 	timing := &f.layout.Timing
 	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log, f.Stubs.CertifyCensus, f.Stubs.ConcludeRound)
-	f.SetTime(slot.GetStart() + timing.Announce + timing.AckTime)
+	f.SetTime(slot.GetStart() + timing.Announce + timing.AckTimeout)
 	f.StartRound(f.Decisions.Load(slot))
 	f.acknowledgeGroups(0, silent)
 	if certificates := f.takeCertificates(f.getPauseEnd(silent)); len(certificates) > 0 {
