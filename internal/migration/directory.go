@@ -33,7 +33,7 @@ func (f *FS) convertDirectory(path string, source *storage.ConversionSource) (co
 	// Every release after format 2 stored a configuration with its first decision.
 	converter := valueConverter{isShadow: len(configurations) == 0 && reader.WasInShadowMode()}
 	if source.HasVoteLog {
-		for index, contents := range storage.ConvertVoteLog(padVoteFiles(voteFiles), converter.convertVote) {
+		for index, contents := range storage.ConvertVoteLog(padVoteFiles(voteFiles), converter.convertStoredVote) {
 			files[storage.ListVoteFileNames()[index]] = contents
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
@@ -84,6 +85,15 @@ type valueConverter struct {
 
 func (c valueConverter) convertVote(slot model.Slot, value model.Value) model.Value {
 	return c.replaceState(slot, value, readState(slot, value))
+}
+
+// convertStoredVote also flags a round's vote that can have replaced another, which no released format records.
+func (c valueConverter) convertStoredVote(vote model.Vote) model.Vote {
+	vote.Value = c.convertVote(vote.Slot, vote.Value)
+	if consensus.IsRoundBallot(vote.Accepted) && (vote.IsAdopted || vote.Accepted >= consensus.GetGatheredBallot(2)) {
+		vote.Evidence.EarlierBallots |= model.UnlistedBallots
+	}
+	return vote
 }
 
 // convertCheckpoint allows for what a released version changed without a new checkpoint: any hold up to the output, and

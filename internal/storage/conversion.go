@@ -72,14 +72,13 @@ func (s *ConversionSource) EncodeIdentity(prunedEnd model.Slot) []byte {
 	return encodeIdentityFile(header)
 }
 
-// ConvertVoteLog returns the files of a vote log with the contents of files, and converted values. A missing file is
+// ConvertVoteLog returns the files of a vote log with the contents of files, and converted votes. A missing file is
 // nil. A log that has lost votes still counts as corrupt.
-func ConvertVoteLog(files [2][]byte, convert ValueConverter) (converted [2][]byte) {
+func ConvertVoteLog(files [2][]byte, convert func(model.Vote) model.Vote) (converted [2][]byte) {
 	log := newVoteLog(nil, "")
 	recovered := log.replayFiles(files)
 	for _, vote := range recovered.Votes {
-		vote.Value = convert(vote.Slot, vote.Value)
-		log.votes[vote.Slot] = vote
+		log.votes[vote.Slot] = convert(vote)
 	}
 	// Only generation 1 is complete without the other file.
 	log.generation = max(log.generation, 1)

@@ -76,6 +76,13 @@ func makeConvertedVotes(first model.Slot, count int) []model.Vote {
 			Order: shedding.Order{Kilowatts: kilowatts, Last: shedding.Forever}, ImplicitSources: model.MigratedSource,
 		})
 	}
+	return flagUnlistedBallots(votes)
+}
+
+func flagUnlistedBallots(votes []model.Vote) []model.Vote {
+	for index := range votes {
+		votes[index].Evidence.EarlierBallots = model.UnlistedBallots
+	}
 	return votes
 }
 
@@ -93,7 +100,7 @@ func requireVersion1Contents(t *testing.T, store *storage.Store, recovered stora
 	t.Helper()
 	newest := makeRecord(baseSlot + 39)
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
-		Horizon: baseSlot + 43, Votes: makeVotes(baseSlot+35, 6),
+		Horizon: baseSlot + 43, Votes: flagUnlistedBallots(makeVotes(baseSlot+35, 6)),
 		LastOutput: model.Actuation{Slot: newest.Slot, Kilowatts: newest.Kilowatts, KnownDepth: newest.KnownDepth},
 	})
 	requireRecords(t, store, makeVersion1Records())
@@ -188,7 +195,7 @@ func TestReaderReadsBothVersionsAndModifiesNothing(t *testing.T) {
 func TestVersion2DirectoryOpensWhole(t *testing.T) {
 	store, recovered := openReleasedStore(t, loadGoldenDisk(t, "v2"), testCommittee)
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
-		Horizon: baseSlot + 43, Votes: append(makeVotes(baseSlot+35, 3), makeConvertedVotes(baseSlot+38, 3)...),
+		Horizon: baseSlot + 43, Votes: append(flagUnlistedBallots(makeVotes(baseSlot+35, 3)), makeConvertedVotes(baseSlot+38, 3)...),
 		LastOutput: model.Actuation{Slot: baseSlot + 4, Kilowatts: 60_000, KnownDepth: 1, ChangedAt: getTime(1)},
 	})
 	requireRecords(t, store, makeRecords(baseSlot-20, 60))

@@ -124,6 +124,9 @@ The rule needs the copied vote to be durable. Promises already waited for its sy
 and t lost disks the others. We found that by reading the code; neither search models syncs. A reply with a round's vote now waits for a running sync, and a failed or stalled disk
 drops it (`TestStateReplyReportsAVoteOnlyAfterItsSync`). A reply with a decided state does not wait.
 
+The rule also needs each counted vote to list its earlier ballots, and released formats store none. A later review found that it then counted one acceptor twice,
+and closed a slot for which no majority had voted. The migration now flags such votes, and no unknown voter counts beside one (`TestConvertedVoteAndItsOwnCopyAreNoMajority`).
+
 The search had copied only the highest vote. Each acceptor now copies any, which gives 990 groups with one outcome. The rules close 988. The other two are one pair of disks, for each value:
 a copy of 1, and a copy of 4 (3). They have one outcome only if at most one disk is old. `TestAmbiguousPromisesFollowTwoDifferentDecisions` runs the real acceptors and coordinators twice:
 

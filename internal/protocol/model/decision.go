@@ -62,10 +62,15 @@ type Vote struct {
 // VoteEvidence lets recovery prove from a majority of stored votes that their setpoint is chosen. The zero value proves nothing.
 type VoteEvidence struct {
 	// EarlierBallots has bit b set if the vote replaces the acceptor's own vote for the same Proposal in round ballot b.
+	// Bit 0 is UnlistedBallots.
 	EarlierBallots uint64
 	// WasIntact marks a vote in a recovery ballot whose acceptor had neither restarted nor lost data since the slot.
 	WasIntact bool
 }
+
+// UnlistedBallots in VoteEvidence.EarlierBallots means that the acceptor can have voted in further round ballots,
+// because data formats before 6 stored only the last. No vote has ballot 0.
+const UnlistedBallots = 1 << 0
 
 // Decision is the outcome of a slot.
 type Decision struct {

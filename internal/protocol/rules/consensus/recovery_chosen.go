@@ -48,8 +48,11 @@ type proposalTally struct {
 
 // getEvidenceEnd returns the highest ballot up to which vote lists all of its acceptor's votes, within any sequence of
 // consecutive ballots with one setpoint in which it lists one. An old disk can hide votes only in higher ballots.
+// The result is 0 for a vote with model.UnlistedBallots.
 func getEvidenceEnd(vote model.Vote) model.Ballot {
 	switch {
+	case vote.Evidence.EarlierBallots&model.UnlistedBallots != 0:
+		return 0
 	case vote.Evidence.WasIntact:
 		// No round vote follows a vote in a recovery ballot.
 		return maxEvidenceBallot
@@ -62,7 +65,7 @@ func getEvidenceEnd(vote model.Vote) model.Ballot {
 
 func (t *proposalTally) addVote(vote model.Vote) {
 	replyIndex := len(t.evidenceEnds)
-	for earlier := vote.Evidence.EarlierBallots; earlier != 0; earlier &= earlier - 1 {
+	for earlier := vote.Evidence.EarlierBallots &^ model.UnlistedBallots; earlier != 0; earlier &= earlier - 1 {
 		ballot := model.Ballot(bits.TrailingZeros64(earlier))
 		t.voters[ballot] = append(t.voters[ballot], replyIndex)
 	}
@@ -78,17 +81,20 @@ func (t *proposalTally) addVote(vote model.Vote) {
 // countUnknownVoters returns how many acceptors other than voters must have voted in copiedBallots. Those are the
 // ballots of one sequence that only copies show, in ascending order.
 func (t *proposalTally) countUnknownVoters(voters map[int]bool, copiedBallots []model.Ballot) int {
+	if len(copiedBallots) == 0 {
+		return 0
+	}
+	count, requiredEnd := 1, copiedBallots[0]
 	// Round 1 has two ballots, and an acceptor votes once per round. Its later votes in the sequence list that vote.
-	firstRoundCount, _ := slices.BinarySearch(copiedBallots, GetGatheredBallot(2))
-	if firstRoundCount > 0 || len(copiedBallots) == 0 {
-		return firstRoundCount
+	if firstRoundCount, _ := slices.BinarySearch(copiedBallots, GetGatheredBallot(2)); firstRoundCount > 0 {
+		count, requiredEnd = firstRoundCount, PreparedBallot
 	}
 	for voter := range voters {
-		if t.evidenceEnds[voter] < copiedBallots[0] {
+		if t.evidenceEnds[voter] < requiredEnd {
 			return 0
 		}
 	}
-	return 1
+	return count
 }
 
 // hasMajority reports whether one recovery ballot, or one sequence of consecutive round ballots, has majority voters.
