@@ -108,12 +108,48 @@ func TestControllerThatStaysUnlistedStopsRequestingRounds(t *testing.T) {
 	}
 }
 
-func TestSteadyCertificateThatMissesTheNextDecisionKeepsItsTotals(t *testing.T) {
+// One loss makes the certificate later than the next decision. The relay's answer to the poll also overlaps a bypass of its child.
+func TestLostAcknowledgementOfARelayCostsNoSteadyCounts(t *testing.T) {
 	t.Parallel()
-	runInEachSteadyPhase(t, func(t *testing.T, pauseSlot int) {
-		fault := fmt.Sprintf("{at_slot: %d, offset_ms: 40, action: pause, target: {ids: [%d]}, duration_ms: 290}", pauseSlot, learnerID)
-		if result := runSteadyCluster(t, fault, sim.Options{}); result.CountedFraction != 1 {
-			t.Errorf("counted_fraction=%v, expected 1", result.CountedFraction)
+	for _, hasBypass := range []bool{false, true} {
+		var relayID, leafID model.NodeID
+		var anchor model.Slot
+		hasLostAck := false
+		source := parseScenario(t, "controllers: 200\nmax_faults: 4\nzones: 4\nslots: 32\nlink: {delay_ms: 30, loss_percent: 0, budget_per_slot: 64}\n%s",
+			writeProposals(t, ", slot_count: 100", "0,21,0"))
+		result := runSimulation(t, source, sim.Options{DropDatagram: func(datagram sim.TracedDatagram) bool {
+			ack, isAck := findMessage[*wire.Ack](&datagram)
+			decide, isDecide := findMessage[*wire.Decide](&datagram)
+			switch {
+			case anchor == 0 && isAck && ack.ForSubtree && isSentIn(&datagram, 12, 32):
+				relayID, anchor = datagram.From, ack.Anchor+timeconst.SteadyAckPeriod
+			case datagram.From != relayID:
+			case isDecide && decide.Slot < anchor:
+				leafID = datagram.To
+			case isDecide:
+				return hasBypass && decide.Slot == anchor && datagram.To == leafID
+			case isAck && ack.Anchor == anchor && len(ack.Missing) == 0 && !hasLostAck:
+				hasLostAck = true
+				return true
+			case isAck:
+				return ack.Anchor == anchor && !hasLostAck
+			}
+			return false
+		}})
+		if !hasLostAck || result.CountedFraction != 1 {
+			t.Errorf("hasBypass=%t: hasLostAck=%t counted_fraction=%v, expected a loss and 1", hasBypass, hasLostAck, result.CountedFraction)
 		}
-	})
+	}
+}
+
+func TestSpecificationFixesTheOutputOfSteadySlotsWithASiteDown(t *testing.T) {
+	t.Parallel()
+	result := runSimulation(t, parseScenario(t, `controllers: 40
+max_faults: 4
+slots: 400
+proposals: {pattern: stages, per_slot: 5, stage_count: 4, mean_hold_slots: 40, min_kw: 0, max_kw: 900000}
+faults: [{at_slot: 10, action: kill, target: {ids: [33]}}]`), sim.Options{})
+	if actual := result.Coverage.ExactOutputSlots; actual < 300 {
+		t.Errorf("exact_output_slots=%d, expected at least 300 of 400", actual)
+	}
 }

@@ -16,8 +16,10 @@ const (
 	// maxUnobservedActionDelay is the documented limit of the action delay, to which it can rise
 	// while no slot is applied. It exceeds maxActionDelay only on links that also delay the decisions.
 	maxUnobservedActionDelay = 31
-	// maxMarkDelaySlots is how long after its due slot a steady slot can get its mark.
+	// maxMarkDelaySlots is how long after its due slot a steady slot can get its mark, if it or the next slot is acknowledged.
 	maxMarkDelaySlots = 2
+	// steadyAckPeriod divides the slots that are always acknowledged.
+	steadyAckPeriod = 4
 	// maxStride is the longest distance between two consensus instances.
 	maxStride = 4
 	// armedSlots is how long a due certificate lets the output change.
@@ -129,7 +131,8 @@ func (p *progress) observeProgress(seen *Observation, cluster *model.Cluster) {
 	p.responseSlots = 3*delay + 6
 
 	hasMark := seen.Decision.HasOutput && seen.MarkDelay != 0
-	isTimely := hasMark && seen.MarkDelay <= delay+maxMarkDelaySlots && !seen.mayCoordinatorsLackMarks(cluster)
+	slotsToRound := int((steadyAckPeriod - seen.Slot%steadyAckPeriod) % steadyAckPeriod)
+	isTimely := hasMark && seen.MarkDelay <= delay+max(maxMarkDelaySlots, slotsToRound+1) && !seen.mayCoordinatorsLackMarks(cluster)
 	isImplied := seen.Decision.IsImplied() && seen.Slot-p.lastTimelySlot < maxStride
 	if !isImplied {
 		// Only an applied slot shows the action delay, which can have risen during an outage.

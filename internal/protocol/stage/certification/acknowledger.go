@@ -267,6 +267,13 @@ func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *decisions.Entry) {
 		ack.Statement = a.buildOwnStatement(entry)
 	}
 	a.ctx.Reply(to, a.schedule.GetEssentialClass(entry.GetSlot()), ack)
+	// If a child has bypassed this relay, only the parent can count it once. A steady round would lose the counts of several slots.
+	if slot := entry.GetSlot(); entry.IsSteady && ack.ForSubtree && len(state.answered) == 1 {
+		layout := a.schedule.GetLayout(slot)
+		if parent := a.schedule.GetOccupant(slot, layout, layout.GetPosition(a.ctx.ID).Parent); parent != to {
+			a.ctx.Send(parent, a.schedule.GetClass(slot), ack)
+		}
+	}
 }
 
 // getRange returns the positions [first, end) that an acknowledgement is about.
