@@ -107,3 +107,35 @@ func TestTrackerRetriesAndDiscardsTheResultOfAnEndedAbsence(t *testing.T) {
 		testutil.RequireEqual(t, "sites", tracker.ListSites(), []model.AbsentSite{{ID: site, IsKnown: true, MaxKilowatts: 3}})
 	})
 }
+
+func TestMassOutageTakesOneSearchAfterADelayOrARead(t *testing.T) {
+	for _, isRead := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			queries := make(chan Query, 20)
+			tracker := NewTracker(func(_ context.Context, query Query) (found []model.AbsentSite) {
+				queries <- query
+				for _, id := range query.Sites {
+					found = append(found, model.AbsentSite{ID: id, IsKnown: true})
+				}
+				return found
+			})
+			var last Query
+			for slot := range model.Slot(10) {
+				last = Query{Slot: slot}
+				for offset := range model.NodeID(250) {
+					last.Sites = append(last.Sites, model.NodeID(slot)+offset)
+				}
+				tracker.ObserveApplied(t.Context(), last)
+				time.Sleep(model.SlotDuration)
+			}
+			if isRead {
+				tracker.ListSites()
+			} else {
+				time.Sleep(250 * delayPerSite)
+			}
+			synctest.Wait()
+			testutil.RequireEqual(t, "search count", len(queries), 1)
+			testutil.RequireEqual(t, "query", <-queries, last)
+		})
+	}
+}

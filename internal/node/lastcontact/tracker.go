@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
@@ -14,6 +15,13 @@ import (
 // firstRetryInterval doubles with each further search for a site. Catch-up and recovery fill the history meanwhile.
 const firstRetryInterval = model.SlotDuration
 
+const (
+	// With more than maxPromptSites absent, each search first waits delayPerSite for each of those, or until ListSites is
+	// called. The sites that leave meanwhile join it. In a mass outage, every controller would otherwise search in every slot.
+	maxPromptSites = 64
+	delayPerSite   = 20 * time.Millisecond
+)
+
 // Tracker holds the absent sites of the applied slot. It is safe for concurrent use.
 type Tracker struct {
 	findSites func(context.Context, Query) []model.AbsentSite
@@ -22,6 +30,9 @@ type Tracker struct {
 	mutex    sync.Mutex
 	excluded roster.Set
 	absences map[model.NodeID]*absence
+	// waiting is a search that has not begun, or nil. nextRead, unless nil, is closed by ListSites.
+	waiting  *searchHandle
+	nextRead chan struct{}
 }
 
 // absence is one uninterrupted absence of a site.
@@ -32,6 +43,8 @@ type absence struct {
 
 // searchHandle cancels a search once all of its sites have returned.
 type searchHandle struct {
+	// query changes only while the search is Tracker.waiting.
+	query     Query
 	siteCount int
 	cancel    context.CancelFunc
 }
@@ -62,21 +75,63 @@ func (t *Tracker) ObserveApplied(ctx context.Context, applied Query) {
 	if applied.Sites = slices.DeleteFunc(slices.Clone(applied.Sites), previous.Contains); len(applied.Sites) == 0 {
 		return
 	}
-	search := &searchHandle{siteCount: len(applied.Sites)}
-	ctx, search.cancel = context.WithCancel(ctx)
-	for _, id := range applied.Sites {
-		t.absences[id] = &absence{model.AbsentSite{ID: id}, search}
+	if t.waiting == nil || t.waiting.siteCount == 0 || t.getSearchDelay() == 0 {
+		search := new(searchHandle)
+		ctx, search.cancel = context.WithCancel(ctx)
+		t.waiting = search
+		t.searches.Go(func() { t.runSearch(ctx, search) })
 	}
-	t.searches.Go(func() { t.runSearch(ctx, applied, search) })
+	for _, id := range applied.Sites {
+		t.absences[id] = &absence{model.AbsentSite{ID: id}, t.waiting}
+	}
+	t.waiting.siteCount += len(applied.Sites)
+	applied.Sites = roster.Set(t.waiting.query.Sites).Intersect(t.excluded).Union(applied.Sites)
+	t.waiting.query = applied
 }
 
-func (t *Tracker) runSearch(ctx context.Context, query Query, search *searchHandle) {
+// getSearchDelay requires the mutex.
+func (t *Tracker) getSearchDelay() time.Duration {
+	if len(t.excluded) <= maxPromptSites {
+		return 0
+	}
+	return time.Duration(len(t.excluded)) * delayPerSite
+}
+
+// waitForDemand reports false if ctx ends before getSearchDelay has passed or ListSites is called.
+func (t *Tracker) waitForDemand(ctx context.Context) bool {
+	t.mutex.Lock()
+	if t.nextRead == nil {
+		t.nextRead = make(chan struct{})
+	}
+	delay, nextRead := t.getSearchDelay(), t.nextRead
+	t.mutex.Unlock()
+	if delay == 0 {
+		return true
+	}
+	select {
+	case <-nextRead:
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// takeQuery closes search to further sites.
+func (t *Tracker) takeQuery(search *searchHandle) Query {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.waiting == search {
+		t.waiting = nil
+	}
+	return search.query
+}
+
+func (t *Tracker) runSearch(ctx context.Context, search *searchHandle) {
 	defer search.cancel()
-	for interval := firstRetryInterval; ; interval *= 2 {
+	isNeeded, query := t.waitForDemand(ctx), t.takeQuery(search)
+	for interval := firstRetryInterval; isNeeded; interval *= 2 {
 		query.Sites = t.storeResults(search, t.findSites(ctx, query))
-		if len(query.Sites) == 0 || !timeutil.SleepUnlessDone(ctx, interval) {
-			return
-		}
+		isNeeded = len(query.Sites) > 0 && timeutil.SleepUnlessDone(ctx, interval) && t.waitForDemand(ctx)
 	}
 }
 
@@ -101,6 +156,10 @@ func (t *Tracker) storeResults(search *searchHandle, found []model.AbsentSite) (
 func (t *Tracker) ListSites() (sites []model.AbsentSite) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.nextRead != nil {
+		close(t.nextRead)
+		t.nextRead = nil
+	}
 	for _, id := range t.excluded {
 		sites = append(sites, t.absences[id].AbsentSite)
 	}
