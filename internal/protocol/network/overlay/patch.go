@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -42,6 +43,26 @@ type patchBase struct {
 func (t *Topology) isPatched(links *roster.Roster) bool {
 	memberCount := t.Cluster.CountMembers()
 	return memberCount >= minPatchedMembers && membersPerPatchedLink*len(links.Conditions) <= memberCount && len(links.Unlisted) == 0
+}
+
+// roundNetwork returns the slowdown of all links for which a tree is built. Each value needs a complete
+// tree, so a large cluster rounds the small delays, which vary with the hosts' load, up to a power of two.
+func (t *Topology) roundNetwork(network roster.Slowdown) roster.Slowdown {
+	const minRoundedDelay, maxRoundedDelay = 8, 64
+	if network.Delay > 0 && network.Delay < maxRoundedDelay && t.Cluster.CountMembers() >= minPatchedMembers {
+		network.Delay = max(minRoundedDelay, uint16(1)<<bits.Len16(network.Delay-1))
+	}
+	return network
+}
+
+// GetTreeIntervalSlots returns the mean interval between new trees at which a controller
+// spends as much time on them as in a cluster of 1,000. It is 0 below minPatchedMembers.
+func (t *Topology) GetTreeIntervalSlots() model.Slot {
+	const membersPerSlot = 300
+	if memberCount := t.Cluster.CountMembers(); memberCount >= minPatchedMembers {
+		return model.Slot(memberCount / membersPerSlot)
+	}
+	return 0
 }
 
 // listStale returns the positions whose schedule the builder derives, in ascending order. With each, it holds its parent.

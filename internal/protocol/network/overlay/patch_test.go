@@ -142,3 +142,15 @@ func TestLargeClusterKeepsMostOfItsTreeAfterASlowdown(t *testing.T) {
 		t.Errorf("%d of %d relays have a new list of receivers, expected at most %d", rebuiltCount, len(base.relays), limit)
 	}
 }
+
+func TestLargeClusterNeedsFewTreesForSmallDelaysOfAllLinks(t *testing.T) {
+	topology, trees := NewTopology(model.NewCluster(minPatchedMembers, 30, 20)), map[*Tree]bool{}
+	for delay := range uint16(33) {
+		network := roster.Slowdown{Delay: delay}
+		tree := topology.GetTree(patchRotation*RotationSlots, &roster.Roster{Network: network})
+		if trees[tree] = true; tree.Timing.Core.Delay < topology.GetPath(0, network).Delay {
+			t.Errorf("delay=%d: the tree is timed for only %v", delay, tree.Timing.Core.Delay)
+		}
+	}
+	testutil.RequireEqual(t, "distinct trees", len(trees), 4)
+}

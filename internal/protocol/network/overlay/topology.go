@@ -22,7 +22,7 @@ const (
 	// scheduleVersion must rise with any change in how a roster maps to the tree, the roles or the lease margin. The digest samples only one roster.
 	scheduleVersion = 7
 
-	cachedShapes, cachedTrees, cachedLayouts, cachedRoles, cachedTopologies = 2, 6, 8, 16, 2
+	cachedShapes, cachedTrees, cachedLayouts, cachedRoles, cachedTopologies = 3, 6, 8, 16, 2
 )
 
 // Topology holds a cluster and caches its schedules. It is not safe for concurrent use.
@@ -207,7 +207,7 @@ func (t *Topology) getTree(rotation int, members *roster.Roster) *Tree {
 			slow = append(slow, roster.Entry{ID: entry.ID, Condition: roster.Condition{Slowdown: entry.Slowdown}})
 		}
 	}
-	links, hasSlowDisks := roster.Roster{Network: members.Network, Conditions: slow}, t.needsSlowDisks(members)
+	links, hasSlowDisks := roster.Roster{Network: t.roundNetwork(members.Network), Conditions: slow}, t.needsSlowDisks(members)
 	tree := t.getTreeForLinks(rotation, links, hasSlowDisks)
 	if !t.needsSlowerLinks(tree, members) {
 		return tree
