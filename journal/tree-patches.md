@@ -70,7 +70,7 @@ are on time, and the outputs are valid for 96% of the time.
 
 ## Next steps
 
-- Run 10,000 real processes. No live controller of that size was measured, nor a whole `config apply` or `record`.
+- [10,000 real processes](ten-thousand-processes.md) still collapse. At that size, nobody has timed a whole `config apply` or `record`.
 - Store positions in chunks that patches share. That removes the copy, and the 2 MB per patch.
 - A coordinator can build complete trees for trial slowdowns of the network, 25 ms each.
 - `/v1/cluster` and the dashboard build a second topology, of about 4 MB. The snapshot should list only changes.
