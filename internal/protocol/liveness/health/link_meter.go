@@ -3,6 +3,7 @@ package health
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/schedule"
@@ -57,6 +58,8 @@ type LinkMeter struct {
 	roundTrip                          time.Duration
 	// hostDelay is the moving mean of how late the process has woken for a slot. It can send datagrams as late.
 	hostDelay time.Duration
+	// lastSender sent the last datagram.
+	lastSender model.NodeID
 	// peakSocketWait is the longest wait of a datagram for the process. It halves in each slot.
 	peakSocketWait time.Duration
 	// remoteSampleSlot is the slot of the last round trip that remoteDelay has taken.
@@ -225,7 +228,7 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 	m.peakSocketWait = max(m.peakSocketWait, min(socketWait, model.SlotDuration))
 	overhead := own.GetOverhead(sender, payloadBytes) + wire.TimestampUnit/2
 	delay := transit - overhead
-	isQueued := m.observeGap(arrivedAt, received.SentAt, payloadBytes, own)
+	isQueued := m.observeGap(received, arrivedAt, payloadBytes, own)
 	if isQueued {
 		// It has waited for an unknown time, so the datagram ahead of it is the better sample.
 		delay = min(delay, m.lastDelay)
@@ -310,11 +313,20 @@ func (m *LinkMeter) quantizeDelay(delay time.Duration) uint16 {
 	return roster.Quantize(delay+min(delay/4, timeconst.MaxJitterMargin)-link.Delay-link.Jitter, roster.DelayUnit, limit)
 }
 
+// repeatsDecision reports whether received holds a decision that the controller already has, other than in a poll.
+func (m *LinkMeter) repeatsDecision(received *wire.Received) bool {
+	return slices.ContainsFunc(received.Messages, func(message wire.Message) bool {
+		decide, isDecide := message.(*wire.Decide)
+		return isDecide && !decide.IsPoll && m.schedule.Decisions.FindDecided(decide.Slot) != nil
+	})
+}
+
 // observeGap passes the time since the last datagram to the rate estimator, and reports whether this one has waited behind that.
-func (m *LinkMeter) observeGap(arrivedAt, sentAt time.Duration, payloadBytes int, own overlay.Path) (isQueued bool) {
+func (m *LinkMeter) observeGap(received *wire.Received, arrivedAt time.Duration, payloadBytes int, own overlay.Path) (isQueued bool) {
 	link := m.schedule.Topology.Cluster.GetLink(m.ctx.ID)
-	gap, sendGap := max(0, arrivedAt-m.lastArrival), sentAt-m.lastSentAt
-	m.lastArrival, m.lastSentAt = arrivedAt, sentAt
+	gap, sendGap := max(0, arrivedAt-m.lastArrival), received.SentAt-m.lastSentAt
+	isCopy := received.Sender != m.lastSender && m.repeatsDecision(received)
+	m.lastArrival, m.lastSentAt, m.lastSender = arrivedAt, received.SentAt, received.Sender
 	if gap > model.SlotDuration {
 		return false
 	}
@@ -322,6 +334,10 @@ func (m *LinkMeter) observeGap(arrivedAt, sentAt time.Duration, payloadBytes int
 	spacing := gap * time.Duration(model.TypicalPayloadBytes+headerBytes) / time.Duration(payloadBytes+headerBytes)
 	if spacing > declared+roster.MaxSerialization {
 		return false
+	}
+	// The copies of a decision arrive at random gaps, which would outnumber those of a rate check in each batch.
+	if isCopy && !own.IsNarrow() {
+		return spacing <= own.SerializationDelay*5/4
 	}
 	showsRecovery := m.measured.Serialization > 0 && spacing < max(own.SerializationDelay/2, declared+roster.SerializationUnit/2)
 	if low, high, isComplete := m.rate.observeGap(gapSample{spacing, 2*sendGap <= gap || m.wasOverloaded, showsRecovery}, m.ctx.Slot); isComplete {
