@@ -69,7 +69,8 @@ A slot that changes the output costs 5,700 datagrams instead of 3,700. On lossy 
 - **Copies overloaded 2 Mbit/s trunks**, and 8 of 120 slots were late. They also gained only 8 ms for 2,200
   datagrams in `cellular`, where LTE leaves are last anyway. Both cases now get none.
 - **Copies confused link discovery.** Their random gaps lowered a recovered link's slowdown in steps, and the last step
-  never came. An estimate below twice the declared time now ends the slowdown, unless a queue shows it.
+  never came. The rate estimator now skips them. With 100 sites that all fall to 256 kbit/s, it still takes about 22 slots
+  instead of 16 to record the rate, and 28 slots instead of 23 are late (means of 8 seeds).
 - **Random triples of heads** made the loss of any three heads a late slot. Sets of every twelfth head
   still had one late slot in `national`, and sets of adjacent heads, which are in different zones, none.
 - **29 heads** won on 30 ms links by a small margin, and left the certifiers no budget for polls. Heads are limited to an eighth of the budget.
