@@ -268,7 +268,7 @@ func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *decisions.Entry) {
 	}
 	a.ctx.Reply(to, a.schedule.GetEssentialClass(entry.GetSlot()), ack)
 	// If a child has bypassed this relay, only the parent can count it once. A steady round would lose the counts of several slots.
-	if slot := entry.GetSlot(); entry.IsSteady && ack.ForSubtree && len(state.answered) == 1 {
+	if slot := entry.GetSlot(); entry.IsSteady && ack.ForSubtree && state.collectors[roleRelay].ackCount > 0 && len(state.answered) == 1 {
 		layout := a.schedule.GetLayout(slot)
 		if parent := a.schedule.GetOccupant(slot, layout, layout.GetPosition(a.ctx.ID).Parent); parent != to {
 			a.ctx.Send(parent, a.schedule.GetClass(slot), ack)
