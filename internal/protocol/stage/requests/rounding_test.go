@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/requests"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // idleSiteID is no multiple of 10.
@@ -19,7 +20,10 @@ func (g *grid) proposeAtEveryTenthSite(kilowatts uint32) {
 	}
 }
 
-func TestStartingSiteInheritsNothingFromARaiseOfAllSites(t *testing.T) {
+// runRiseAfterStart raises 100 sites to 600 kW once idleSiteID has acknowledged slotCount slots, all below its restart guard's floor.
+// It returns the output after those sites have lowered their proposals to 300 kW.
+func runRiseAfterStart(t *testing.T, slotCount int) uint32 {
+	t.Helper()
 	g := newGrid(t, 1000, model.Policy{})
 	floor := g.slot + 3
 	g.controllers[idleSiteID].Registry = requests.NewRegistry(requests.Config{
@@ -27,11 +31,20 @@ func TestStartingSiteInheritsNothingFromARaiseOfAllSites(t *testing.T) {
 		FindAnchor:   func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
 		IsAfterStart: func(slot model.Slot) bool { return slot > floor },
 	})
-	g.runSlots(2)
+	g.runSlots(slotCount)
 	g.proposeAtEveryTenthSite(600)
 	g.requireOutput(8, 600)
 	g.proposeAtEveryTenthSite(300)
-	g.requireFall(300)
+	g.runSlots(4)
+	return g.getOutput()
+}
+
+func TestStartingSiteInheritsNothingFromARaiseOfAllSites(t *testing.T) {
+	testutil.RequireEqual(t, "output", runRiseAfterStart(t, 2), 300)
+}
+
+func TestKnownIssueSiteInheritsARaiseBeforeItsFirstCertificate(t *testing.T) {
+	testutil.ExpectFailure(t, "N560", "output", runRiseAfterStart(t, 0), 600, 300)
 }
 
 func TestChangeOfAllHoldersRaisesNoOtherSite(t *testing.T) {
