@@ -153,3 +153,13 @@ faults: [{at_slot: 10, action: kill, target: {ids: [33]}}]`), sim.Options{})
 		t.Errorf("exact_output_slots=%d, expected at least 300 of 400", actual)
 	}
 }
+
+func TestToleratedPauseCostsNoSteadyCounts(t *testing.T) {
+	t.Parallel()
+	runInEachSteadyPhase(t, func(t *testing.T, pauseSlot int) {
+		fault := fmt.Sprintf("{at_slot: %d, offset_ms: 40, action: pause, target: {ids: [%d]}, duration_ms: 290}", pauseSlot, learnerID)
+		if result := runSteadyCluster(t, fault, sim.Options{}); result.CountedFraction != 1 {
+			t.Errorf("counted_fraction=%v, expected 1", result.CountedFraction)
+		}
+	})
+}
