@@ -75,7 +75,8 @@ func (s *Schedule) GetRoundEnd(slot model.Slot, round int) time.Duration {
 	if round < 1 {
 		panic(fmt.Sprintf("schedule: slot=%d round=%d, expected at least 1", slot, round))
 	}
-	return s.GetFirstRoundTiming(slot).GetRoundStart(slot, 2) + time.Duration(round-1)*s.timing.Round + time.Duration(round)*s.getRoundStretch()
+	firstRoundEnd := s.GetFirstRoundTiming(slot).GetRoundStart(slot, 2) + s.GetDecisionSizeDelay()
+	return firstRoundEnd + time.Duration(round-1)*s.timing.Round + time.Duration(round)*s.getRoundStretch()
 }
 
 // GetFirstRoundTiming returns the slowest schedule that a participant of round 1 of slot can follow. After

@@ -80,7 +80,8 @@ func (b *Broadcast) scheduleRepair(slot model.Slot, item wire.Item, dueAt time.D
 		state.dueAt = dueAt
 		// A later repair of the verdict would make the outputs differ.
 		if item == wire.ItemDecision {
-			dueAt += b.lateness.getDelay(b.schedule.GetTiming().Hop, b.schedule.GetLayout(slot).GetPosition(b.ctx.ID).IsLossy)
+			measuredDelay := b.lateness.getDelay(b.schedule.GetTiming().Hop, b.schedule.GetLayout(slot).GetPosition(b.ctx.ID).IsLossy)
+			dueAt += max(measuredDelay, b.schedule.GetDecisionSizeDelay())
 		}
 		b.SetTimer(step.TimerKind(item), slot, dueAt)
 	}

@@ -143,7 +143,8 @@ func (a *Acceptor) expectsPreparedBallot(slot model.Slot) bool {
 // getRoundLength returns the time between two timeouts. It leaves a gathered ballot its time if the acceptors enter the round a round trip apart.
 func (p *participant) getRoundLength() time.Duration {
 	timing := p.schedule.GetTiming()
-	return max(p.schedule.Backoff.StretchRoundTimeout(timing.Round), timing.Round*4/5+2*timing.VoteHop) + 2*p.schedule.GetUnscheduledDelay()
+	stretched := max(p.schedule.Backoff.StretchRoundTimeout(timing.Round), timing.Round+p.schedule.GetRoundSizeDelay())
+	return max(stretched, timing.Round*4/5+2*timing.VoteHop) + 2*p.schedule.GetUnscheduledDelay()
 }
 
 // getFirstTimeout returns the end of round 1 if that could begin at startedAt. It allows for a gathered ballot, and for a prepared
