@@ -45,14 +45,17 @@ the code of its time, so its figures, package names and rules can be outdated. T
 
 ### Latency and traffic
 
+- [One cost model for the layout and the copies](cost-model.md)
 - [Decision latency](latency.md). No longer present: a new tree in every slot, and its repairs.
 - [A faster and cheaper slot](faster-slot.md)
 - [A slot for narrower links and slower hosts](wider-slot.md)
 - [Final offers, and priority for offers](final-offers.md)
 - [Acknowledging every second steady slot](steady-acknowledgements.md)
+- [The bytes of a steady slot](steady-bytes.md)
 - [A schedule that follows the links](mixed-links.md)
 - [Overlapping roles on small budgets](overlapping-roles.md)
 - [A fall of the action delay skips slots](falling-action-delay.md)
+- [The action time in milliseconds](action-time.md)
 - [A paced send queue with priorities](send-queue.md)
 - [Outputs that differed for 32 s in a mostly cellular grid](metro-core.md)
 - [CPU time in the simulator](cpu-model.md)
@@ -67,6 +70,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Undeclared delays of up to 400 ms (N270)](long-delays.md)
 - [Late censuses, sites that were never added, and two false reports](late-censuses-and-unadded-sites.md)
 - [An agreed stride under overload](stride.md)
+- [Timeouts for long values](long-value-timeouts.md)
 - [Overload is one state machine](overload-states.md)
 - [One backoff](backoff.md). No longer present: the drain interval, and the capacity rule.
 - [How a cluster leaves a stall](stall-rules.md). No longer present: roles for the acceptors in only three of five

@@ -9,11 +9,27 @@
   But a tolerated pause is such a lapse too. With one pause in 5 s on the reference link, the share of applied slots that the report gives fell from 58% to 31%, because the action delay stayed at 2. It was not kept.
 - **Scope:** with a declared and real loss of 0.4% instead of 0.2%, changes act after 500 ms, and 6 of 6 short runs were valid throughout.
 - **Fix:** [deltas and rounded bounds](../state-deltas.md) keep the values short. With 200 sites and 6 seeds, outputs were valid for 95 to 99% of the time before, and for 99 to 100% after.
-- **Left:** with the seeds 4 and 10 of 10, one site is still disarmed, for 11 and 5 ms (`TestKnownIssueBurstsDisarmASiteWithLongValues`).
+- **Left:** with the seeds 4 and 10 of 10, one site is still disarmed, for 11 and 5 ms.
 
 ## The remaining cause
 
 In the seeds 2 and 9, a decision of 135 to 187 bytes is due at a leaf about 90 ms into the slot, and its lease ends at 189 ms.
 An outage of 100 ms that starts just before the decision covers that whole interval. Every pull and poll in it is lost, so faster repair cannot help.
 The schedule lets a lease outlast such an outage only from a declared loss of 0.3%, and this link has 0.2%.
-A fix needs an earlier decision, a later end of the lease, or an action delay of 2 on such links. None was tried.
+A fix needs an earlier decision, a later end of the lease, or an action delay of 2 on such links.
+
+## The second fix
+
+The action delay now lets a lease outlast that outage on every link that declares more loss than the reference link. It counts from a long decision,
+whose coordinators have waited for a lost offer.
+
+| The lease allows for | 5019651: fences in 90 slots, without its later faults | Cost |
+|---|--:|---|
+| A long value | 2 | |
+| Also the whole collection limit | 0 | With 0.2% loss and 20 ms, the action time rises from 320-422 ms to 501 ms at every size |
+| **Also one offer timeout** | 0 | See below |
+
+Of 48 schedules with 20 to 1,000 sites, 256 or 1,000 kbit/s, 0 to 20 ms and a `confirmation_count` of 1 or 8, the action delay rises in none at 0.1% loss,
+in 18 at 0.2%, and in 2 at 1%. Their action time rises by 60 ms on average, and by at most 110 ms. A lease in milliseconds would avoid most of that.
+
+A link that declares at most 0.1% still gets no such lease, because that would double the action delay of the reference link.

@@ -75,17 +75,6 @@ func TestOutputsStayValidWithLongValuesAndBurstsOfLoss(t *testing.T) {
 	runWithSeeds(t, parseScenario(t, longValuesWithBursts), 3)
 }
 
-// About one seed in five fails, and any change of the timing selects other ones.
-func TestKnownIssueBurstsDisarmASiteWithLongValues(t *testing.T) {
-	t.Parallel()
-	const expectedFailure = "was disarmed for"
-	source, hasFailed := parseScenario(t, longValuesWithBursts), false
-	for source.Seed = 4; source.Seed <= 30 && !hasFailed; source.Seed++ {
-		hasFailed = findScenarioFailure(t, source, expectedFailure) == expectedFailure
-	}
-	testutil.ExpectFailure(t, "N274", "a site is disarmed", hasFailed, true, false)
-}
-
 func TestFewSitesThatKeepWritingOnNarrowLinksStayArmed(t *testing.T) {
 	t.Parallel()
 	runWithSeeds(t, parseScenario(t, `controllers: 8

@@ -21,3 +21,12 @@ func TestLongValuesUnderAStrideCauseNoBacklog(t *testing.T) {
 		t.Errorf("mean valid_fraction=%.3f, expected at least %v", validFraction, minValidFraction)
 	}
 }
+
+// The recovery audit covers only the last 12 slots, so this test checks all of them.
+func TestLeasesOutlastABurstOfLossAfterALongDecision(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, longValuesWithBursts)
+	for source.Seed = 4; source.Seed <= 10; source.Seed++ {
+		runSimulationWithEvents(t, source, sim.Options{}).checkNoFence()
+	}
+}

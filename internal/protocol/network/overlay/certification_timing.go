@@ -16,8 +16,6 @@ const (
 	maxSpareAttempts = 2
 	// maxRepairFailure is the tolerated probability that a slot's repairs leave some controller out.
 	maxRepairFailure = 1e-3
-	// toleratedOutage is a handover or a rerouting of a lossy link. A lease outlasts one that begins just before the decision arrives.
-	toleratedOutage = 100 * time.Millisecond
 	// maxUnrepairedLossPercent is the total loss of the long links up to which a late verdict may rely on its copies alone.
 	// If that loss comes in bursts, it is both the share of late verdicts and the chance that one of them misses a link.
 	maxUnrepairedLossPercent = 10
@@ -45,6 +43,8 @@ type CertificationTiming struct {
 	ActionDelay model.Slot
 	// earlyVerdictTail is the VerdictTail before ActionTime, which has no spare attempts.
 	earlyVerdictTail time.Duration
+	// expiryLead is how long before a slot is due the upper bound of a wide clock interval can pass the expiry of its certificate.
+	expiryLead time.Duration
 }
 
 // getQueueEnd returns when an ingress has received datagrams that arrive at the given times.
@@ -106,26 +106,23 @@ func (b *builder) deriveActionDelay() {
 		position, uncertainty := &b.Positions[index], b.getPathAt(index).getUncertainty(b.lastVoter)
 		// A verdict is larger than a decision.
 		arrival := position.Arrival*9/8 + b.getPathAt(index).SerializationDelay/2
-		timing.VerdictSpread, timing.VerdictTail = max(timing.VerdictSpread, arrival), max(timing.VerdictTail, arrival+timing.GetVerdictRepair(position))
+		timing.VerdictSpread, timing.VerdictTail = max(timing.VerdictSpread, arrival), max(timing.VerdictTail, arrival+timing.getVerdictRepairTime(position))
 		// On a long link, requests that leave before the verdict exists bring copies one hop after the peers have it.
 		if position.AckCopies > 0 {
 			minTail = max(minTail, arrival, timing.Spread*9/8+position.Hop*5/4+timeconst.HostAllowance)
 			longRoundTrip, longLinkLossPercent = max(longRoundTrip, 2*position.Hop), longLinkLossPercent+b.getPathAt(index).LossPercent
 		} else {
-			minTail = max(minTail, arrival+timing.GetVerdictRepair(position))
+			minTail = max(minTail, arrival+timing.getVerdictRepairTime(position))
 		}
 		timing.Uncertainty = max(timing.Uncertainty, uncertainty)
 		timing.probeAllowance = max(timing.probeAllowance, getProbeAllowance(b.getPathAt(index), b.lastVoter))
 		timing.SlowestHop = max(timing.SlowestHop, position.Hop)
-		repairTime := 2 * position.Hop
-		if position.IsLossy && !position.IsSlow {
-			repairTime += toleratedOutage
-		}
-		leaseTime = max(leaseTime, timing.GetPullOffset(position)+repairTime+uncertainty)
+		leaseTime = max(leaseTime, b.getLeaseRenewalOffset(index)+uncertainty)
 	}
 	// The far end of a wide frame passes a certificate's expiry before the slot is due, so the certificate must be usable earlier.
 	expiryLead := max(0, timing.Uncertainty-CertificateLifetime)
 	timing.Uncertainty, timing.VerdictTail, minTail = timing.Uncertainty+expiryLead, timing.VerdictTail+expiryLead, minTail+expiryLead
+	timing.expiryLead = expiryLead
 	timing.CertificateHop = timing.Hop + b.core.getBurst(len(b.Heads)-1)*9/8 + timeconst.SkewAllowance
 	maxOverlap := max(0, timing.VerdictTail-minTail)
 	// A verdict has no fixed phase within the slot, so it waits for half of another broadcast on average.
@@ -172,6 +169,11 @@ func (t *Timing) getQueueAllowance() time.Duration {
 
 // GetVerdictRepair returns how long before a slot is due the occupant of position asks its peers for the verdict.
 func (t *Timing) GetVerdictRepair(position *Position) time.Duration {
+	return t.getVerdictRepairTime(position) + t.expiryLead
+}
+
+// getVerdictRepairTime returns the duration of the scheduled attempts of that repair.
+func (t *Timing) getVerdictRepairTime(position *Position) time.Duration {
 	return time.Duration(t.VerdictAttempts)*2*position.Hop + position.Hop/4 + timeconst.HostAllowance
 }
 

@@ -1,0 +1,25 @@
+package overlay
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// toleratedOutage is the duration of a handover or a rerouting, during which a link loses every datagram.
+const toleratedOutage = 100 * time.Millisecond
+
+// getLeaseRenewalOffset returns the offset by which the occupant of the position at index has the decision that renews its lease.
+//
+// Loss above that of the reference link can consist of outages. No repair succeeds during one, so the offset allows for an
+// outage that begins just before the arrival of a long decision, whose coordinators have waited for a lost offer.
+func (b *builder) getLeaseRenewalOffset(index int) time.Duration {
+	timing, position := &b.Timing, &b.Positions[index]
+	repairEnd := timing.getRepairEnd(position)
+	if position.IsSlow || b.getPathAt(index).LossPercent <= model.GetReferenceLink().LossPercent {
+		return repairEnd
+	}
+	extraBytes := b.getLongPayloadBytes() - model.TypicalPayloadBytes
+	sizeDelay := timing.GetAnnounceDelay(extraBytes) + timing.GetSpreadDelay(extraBytes)
+	return repairEnd + timing.OfferTimeout + sizeDelay + toleratedOutage
+}

@@ -1,0 +1,40 @@
+# Timeouts for long values
+
+All figures are simulated.
+
+## Problem
+
+`hundreds-write-on-narrow-links` failed or passed with each change of the random draws. Even a run that passed fenced all
+296 sites for over a second, after the last fault, when all sites began to write.
+
+Its links carry 128 kbit/s, and the stride is 2. Within seven instances, proposals and votes grow from 27 to 145 bytes. The timeouts assumed
+typical datagrams, so round 1 timed out while its proposals were still being sent. The reports of 29 acceptors then occupied
+each coordinator's link for 310 ms, so round 3 began too, and the sites sent 800 to 1,600 pulls per instance. The next instance started behind those
+queues. The stride rose about 14 slots later, and a lease lasts 8.
+
+## Options
+
+`long-values-under-a-stride.yaml` has those links and writes, without faults, for 50 slots. The shares count the statuses of all sites, once per slot.
+
+| Change, with the seeds 4 to 12 | Runs with invalid outputs | Invalid, mean | Disarmed, mean | Slowest decision at one site |
+|---|--:|--:|--:|--:|
+| None | 8 | 11.8% | 3.2% | 1,535 ms |
+| The stride rises after 2 overruns instead of 4 | 8 | 10.2% | 4.1% | 1,535 ms |
+| Round 1 allows for the size of the whole state | 3 | 0.9% | 0 | 1,222 ms |
+| So do later rounds | 2 | 2.5% | 0.9% | 1,555 ms |
+| So does the first pull | 0 | 0 | 0 | 987 ms |
+| All three, by the size of the newest delta | 4 | 2.0% | 0.02% | 1,100 ms |
+| **All three, by twice that, up to the whole state** | 0 | 0 | 0 | 950 ms |
+
+A stride that reacts sooner gains nothing, because its roster waits in the same backlog. The whole state would delay
+repairs for as long as many sites hold, although the deltas are short then. The newest delta alone lags behind the growth.
+The last row also has no invalid output with the seeds 1 to 3 and 13 to 15.
+
+The cost is that a crashed coordinator or a lost decision is noticed later while values are long: by about 100 ms on these links.
+Without a stride nothing changes, so that cost cannot reach a network that meets 150 ms.
+
+## Next steps
+
+- The original scenario also collapses at a stride of 1, where the writes coincide with shutdowns and an undeclared delay.
+  The same rule may help on every link that is too slow for 150 ms. That was not tried.
+- `getLongPayloadBytes` predicts 114 bytes for these values, so the minimum stride rests on too short a size.
