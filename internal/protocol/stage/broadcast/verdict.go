@@ -196,15 +196,6 @@ func LimitTotals(layout *overlay.Layout, verdict *wire.Verdict) {
 	}
 }
 
-// copySecondVerdict sends a slot's second verdict to a controller below another relay of the group. One that
-// holds the first verdict cannot notice that its parent has lost the second, has failed, or is congested.
-func (b *Broadcast) copySecondVerdict(layout *overlay.Layout, verdict *wire.Verdict) {
-	index := layout.GetIndex(b.ctx.ID)
-	first := layout.Heads[layout.Positions[index].Group] + 1
-	size := layout.Positions[first-1].End - first
-	b.ctx.Send(layout.GetOccupant(first+(index-first+max(1, (size-1)/2))%size), b.schedule.GetClass(verdict.Slot), verdict)
-}
-
 // listChildren returns the occupants of the children of the position sender, in the order in which it sends to them.
 func listChildren(layout *overlay.Layout, sender int) (children []model.NodeID) {
 	for _, child := range layout.Positions[sender].Receivers {
