@@ -73,10 +73,13 @@ Seed 2 kept 600 MW shed for requests of 300 MW, without a fault. A site learns w
 restart guard's floor. A lost clock probe delays its horizon read, and so raises the floor by several slots. A raise of all sites in those slots
 becomes its inheritance.
 
-Certificates now name such uncounted sites before any rise, and rounding omits them. That leaves a raise before the site's first due certificate,
-as with seed 404 of `quiet-cellular`, and starts of more than 16 sites. The site there had seen a timely state without a bound, two slots
-after its start by the committee's clock. Trusting that state would fix it, but a step back of the clocks could then lose a confirmed hold.
-A site that can prove its first start has nothing to inherit; that is untried.
+Certificates now name such uncounted sites before any rise, and rounding omits them. We took that for the fix, but three of five new seeds of
+`quiet-cellular` still failed, because their raise preceded the cluster's first certificate. So in its first 12 slots, a cluster now defers a
+raise of all sites until a certificate names every uncounted one. The output still follows the setpoint; only the confirmation waits.
+
+That leaves a listed site that restarts within about a second of such a raise, before any certificate has missed it or named it. The state then
+looks the same as if its previous process had written the hold. Its start time by the committee's clock would tell the two apart,
+but a step back of the clocks could then lose a confirmed hold.
 
 ## Next steps
 

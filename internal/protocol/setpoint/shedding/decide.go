@@ -37,6 +37,8 @@ type Evidence struct {
 	Excluded []model.NodeID
 	// HasLaterSetpoint is set if a slot after Anchor has a setpoint.
 	HasLaterSetpoint bool
+	// IsStarting is set if the coordinator knows only the last few slots, as after a start of the whole cluster.
+	IsStarting bool
 }
 
 // Decide returns the setpoint of slot, which is absent for a refused slot, and the output state,
@@ -185,7 +187,13 @@ func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evi
 		s.applyLowerings(&offer.lowerings)
 	}
 	if offer.awaitsCensus || !offer.raises.table.IsEmpty() {
-		s.addRaises(cluster, offer.raises.table, mergeSites(evidence.Unlisted, evidence.Census.uncounted))
+		raises, limit := offer.raises.table, getTableLimits(cluster).raisedSites
+		// Only a certificate names the sites that would inherit a raise of all sites. Until then the writes stay unconfirmed, and are offered again.
+		namesUncounted := evidence.Anchor != 0 && len(evidence.Census.uncounted) < maxUncountedSites
+		if evidence.IsStarting && !namesUncounted && s.roundSites(cluster, raises, nil, limit).GetDefault().Kilowatts > 0 {
+			raises = bounds.Table{}
+		}
+		s.addRaises(cluster, raises, mergeSites(evidence.Unlisted, evidence.Excluded, evidence.Census.uncounted))
 	}
 	// A site that has missed a release or a block takes a rewrite for covered, and offers it without a raise.
 	for _, hold := range offer.holds {

@@ -20,31 +20,33 @@ func (g *grid) proposeAtEveryTenthSite(kilowatts uint32) {
 	}
 }
 
-// runRiseAfterStart raises 100 sites to 600 kW once idleSiteID has acknowledged slotCount slots, all below its restart guard's floor.
+// runRiseAfterStart raises 100 sites to 600 kW once siteCount others have acknowledged slotCount slots, all below their restart guards' floors.
 // It returns the output after those sites have lowered their proposals to 300 kW.
-func runRiseAfterStart(t *testing.T, slotCount int) uint32 {
-	t.Helper()
-	g := newGrid(t, 1000, model.Policy{})
+func (g *grid) runRiseAfterStart(siteCount model.NodeID, slotCount int) uint32 {
+	g.t.Helper()
 	floor := g.slot + 3
-	g.controllers[idleSiteID].Registry = requests.NewRegistry(requests.Config{
-		Cluster: g.cluster, ID: idleSiteID,
-		FindAnchor:   func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
-		IsAfterStart: func(slot model.Slot) bool { return slot > floor },
-	})
+	for id := idleSiteID; id > idleSiteID-10*siteCount; id -= 10 {
+		g.controllers[id].Registry = requests.NewRegistry(requests.Config{
+			Cluster: g.cluster, ID: id,
+			FindAnchor:   func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
+			IsAfterStart: func(slot model.Slot) bool { return slot > floor },
+		})
+	}
 	g.runSlots(slotCount)
 	g.proposeAtEveryTenthSite(600)
-	g.requireOutput(8, 600)
+	g.runSlots(12)
+	g.requireOutput(1, 600)
 	g.proposeAtEveryTenthSite(300)
 	g.runSlots(4)
 	return g.getOutput()
 }
 
 func TestStartingSiteInheritsNothingFromARaiseOfAllSites(t *testing.T) {
-	testutil.RequireEqual(t, "output", runRiseAfterStart(t, 2), 300)
+	testutil.RequireEqual(t, "output", newGrid(t, 1000, model.Policy{}).runRiseAfterStart(1, 2), 300)
 }
 
 func TestKnownIssueSiteInheritsARaiseBeforeItsFirstCertificate(t *testing.T) {
-	testutil.ExpectFailure(t, "N560", "output", runRiseAfterStart(t, 0), 600, 300)
+	testutil.ExpectFailure(t, "N560", "output", newGrid(t, 1000, model.Policy{}).runRiseAfterStart(1, 0), 600, 300)
 }
 
 func TestChangeOfAllHoldersRaisesNoOtherSite(t *testing.T) {
@@ -80,5 +82,14 @@ func TestLateOffersDoNotDivideTheCoordinatorsWhenAllHoldersRaise(t *testing.T) {
 	}
 	if values[0] != values[1] {
 		t.Errorf("state=%x without one offer, expected %x", values[1].Output.Encoded, values[0].Output.Encoded)
+	}
+}
+
+func TestStartingClusterRaisesAllSitesOnlyOnceACertificateNamesTheLateOnes(t *testing.T) {
+	for _, siteCount := range []model.NodeID{1, 40} {
+		g := newGrid(t, 1000, model.Policy{})
+		g.slot += 2 * shedding.MaxCensusAge
+		g.restartCluster()
+		testutil.RequireEqual(t, "output", g.runRiseAfterStart(siteCount, 0), 300)
 	}
 }
