@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -41,7 +40,7 @@ func (s *Station) ReadState(ctx context.Context) (State, error) {
 	}
 	configuration := s.controller.GetConfiguration()
 	cluster, id := &configuration.Cluster, configuration.ID
-	output := configuration.NewOutput(status.Output, time.Duration(time.Now().UnixNano()))
+	output := configuration.NewOutput(status.Output, status.ReadAt)
 	countedOutLoad := backend.SumSheddableLoad(cluster, s.countedOut.Load().([]model.NodeID)...)
 	return State{
 		Output: output, CurrentSlot: status.Slot, Live: status.Live,

@@ -183,8 +183,10 @@ func (l *link) sendMessage(message *asdu.ASDU) error {
 	if !l.isThrottled() {
 		l.acknowledgedSequence, l.acknowledgementDeadline = l.receiveSequence, time.Time{}
 	}
+	// The master can act on the frame before writeFrame returns, so a later time would prove too much.
+	sentAt := time.Now()
 	l.writeFrame(apci.NewI(l.sendSequence, l.acknowledgedSequence, encoded))
-	l.sendSequence, l.unacknowledged = apci.SeqNext(l.sendSequence), append(l.unacknowledged, sentFrame{sentAt: time.Now()})
+	l.sendSequence, l.unacknowledged = apci.SeqNext(l.sendSequence), append(l.unacknowledged, sentFrame{sentAt: sentAt})
 	return l.err
 }
 

@@ -34,6 +34,7 @@ func (n *Node) GetStatus(context.Context) (status model.Status, err error) {
 		// The counters already include the datagrams that this call has queued.
 		n.applyOutput(now)
 		status = n.engine.GetStatus(now)
+		status.ReadAt = now.Wall
 		status.Counters.ConflictingDecisions += n.storedConflictCount.Load()
 		status.AbsentSites = n.absentSites.ListSites()
 		n.addHostStatus(now, &status)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
@@ -123,7 +124,9 @@ func (b *Backend) GetSourceMap() *sourcemap.Map { return &b.sources }
 func (b *Backend) GetStatus(context.Context) (model.Status, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.state.Status, b.state.Error
+	status := b.state.Status
+	status.ReadAt = cmp.Or(status.ReadAt, time.Duration(time.Now().UnixNano()))
+	return status, b.state.Error
 }
 
 // GetOutput implements backend.Backend.

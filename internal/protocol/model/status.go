@@ -75,6 +75,8 @@ type Status struct {
 	ID   NodeID
 	Slot Slot
 	Live bool
+	// ReadAt is the Unix time at which the node read the status from the engine.
+	ReadAt time.Duration
 	// Epoch numbers the configuration in force, from 1.
 	Epoch         uint32
 	Configuration ConfigurationStatus
