@@ -188,6 +188,6 @@ func TestDelayedCommandOverridesNoLaterOne(t *testing.T) {
 func TestOrderEndsOnTimeWithoutProposals(t *testing.T) {
 	c := startClusterWithPolicy(t, clusterSize, model.Policy{})
 	testutil.RequireNoError(t, c.submitCommand(1, model.Command{Kind: model.CommandOrder, Kilowatts: 60_000, SlotCount: 8}))
-	c.requireOutputs(2400*time.Millisecond, 0, 60_000)
+	c.requireOutputs(2300*time.Millisecond, 0, 60_000)
 	c.requireOutputs(200*time.Millisecond, 60_000, 0)
 }

@@ -44,3 +44,9 @@ That variant is worth finishing. It is not in the code, because the cost bounds 
 A longer action delay would give the certificates more time, but delay every action.
 
 `TestKnownIssueCrashEverySlotActsLate` adds the three lost datagrams of seed 119 to each slot. 6 of 8 seeds then fail, and it stops at the first of at most 10.
+
+## Closed by a shorter schedule
+
+These links now have an action time of 997 ms, so the same two further slots would end at 1,500 ms. The repair is unchanged.
+With the added losses, seeds 1 to 10 stay within the limit, and seeds 11 to 30 take at most 1,247 ms.
+The test is now `TestCrashInEverySlotActsInTimeDespiteLostVerdicts`.

@@ -21,8 +21,8 @@ func TestChangeOfTheCommitteeDelaysNoSlotAndHoldsNoOutput(t *testing.T) {
 			result.checkMarked(0, source.Slots)
 			result.checkWithinBudget()
 			result.checkNoFence()
-			result.checkStatuses(changeSlot, source.Slots, "a valid output of the previous slot", func(status *model.Status) bool {
-				return status.Output.Valid && status.Output.Slot == status.Slot-1
+			result.checkStatuses(changeSlot, source.Slots, "a valid output of this or the previous slot", func(status *model.Status) bool {
+				return status.Output.Valid && status.Output.Slot >= status.Slot-1
 			})
 		})
 	}

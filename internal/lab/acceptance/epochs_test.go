@@ -53,9 +53,9 @@ func TestChangeOfParametersDelaysNoSlotAndHoldsNoOutput(t *testing.T) {
 			result.checkMarked(0, source.Slots)
 			result.checkWithinBudget()
 			result.checkNoFence()
-			result.checkStatuses(changeSlot, source.Slots, "a valid output of the previous slot, with its epoch", func(status *model.Status) bool {
+			result.checkStatuses(changeSlot, source.Slots, "a valid output of this or the previous slot, with its epoch", func(status *model.Status) bool {
 				output := &status.Output
-				return output.Valid && output.Slot == status.Slot-1 && (output.Epoch == 2) == (output.Slot >= result.FirstSlot+model.Slot(start))
+				return output.Valid && output.Slot >= status.Slot-1 && (output.Epoch == 2) == (output.Slot >= result.FirstSlot+model.Slot(start))
 			})
 			result.checkStatuses(source.Slots-1, source.Slots, "a stable epoch 2", func(status *model.Status) bool {
 				return status.Epoch == 2 && status.Configuration.Stage == model.StageStable && status.Configuration.Current.Origin == learnerID

@@ -7,10 +7,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
+// allCertifiers is slotState.postponingCertifiers once the slot is postponed.
+const allCertifiers = 1<<overlay.CertifierCount - 1
+
 // HandlePostponement takes a postponement of an active slot, and reports whether it is new and holds for all certifiers.
 // A postponement is not repaired. A controller that lacks it only asks for the verdict, and is invalid, until the boundary.
 func (b *Broadcast) HandlePostponement(postponement *wire.Postponement) (isPostponed bool) {
-	const allCertifiers = 1<<overlay.CertifierCount - 1
 	slot, state := postponement.Slot, b.slots.Get(postponement.Slot)
 	layout := b.schedule.GetLayout(slot)
 	if postponement.ToHead {
@@ -43,6 +45,14 @@ func (b *Broadcast) restartVerdictRepair(slot model.Slot) {
 func (b *Broadcast) sendPostponement(slot model.Slot, layout *overlay.Layout, sender int) {
 	if children, class := listChildren(layout, sender), b.schedule.GetClass(slot); b.ctx.Governor.GetRemaining(class) >= 3*len(children) {
 		b.ctx.SendToAll(children, class, &wire.Postponement{Slot: slot})
+	}
+}
+
+// addPostponement precedes a verdict of slot to children. It shares the verdict's datagrams, so it needs no budget.
+func (b *Broadcast) addPostponement(slot model.Slot, children []model.NodeID) {
+	entry := b.decisions.Load(slot)
+	if (entry.IsPostponed || b.slots.Get(slot).postponingCertifiers == allCertifiers) && b.ctx.Now < entry.GetDueBoundary() {
+		b.ctx.SendToAll(children, b.schedule.GetClass(slot), &wire.Postponement{Slot: slot})
 	}
 }
 

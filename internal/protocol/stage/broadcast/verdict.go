@@ -209,6 +209,7 @@ func listChildren(layout *overlay.Layout, sender int) (children []model.NodeID) 
 // sendToChildren forwards a verdict from the position sender. A head sends a second verdict twice.
 func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *wire.Verdict, isSecond bool) {
 	children, class := listChildren(layout, sender), b.schedule.GetClass(verdict.Slot)
+	b.addPostponement(verdict.Slot, children)
 	b.ctx.SendToAll(children, class, verdict)
 	for index := 0; isSecond && layout.Positions[sender].IsHead() && index < len(children); index++ {
 		b.ctx.SendCopies(children[index], class, verdict, 1)

@@ -71,12 +71,11 @@ func (c *Certifier) chooseAdvance(name roster.Name, base, draft *roster.Roster) 
 	return timing.GetAdvance()
 }
 
-// countLateChanges returns how many changes of the output within congestionSlots were marked to act after their due time, but
-// less than two slots after. Later marks follow an outage, which says nothing about the action time.
+// countLateChanges returns how many changes of the output within congestionSlots were marked to act after their due time.
 func (c *Certifier) countLateChanges() (count int) {
 	for slot := c.ctx.Slot; slot > c.ctx.Slot-congestionSlots; slot-- {
 		if entry := c.decisions.FindDecided(slot); entry != nil && entry.Level > 0 && entry.IsTimely {
-			if lateness := entry.GetApplyTime() - entry.GetDueTime(); lateness > 0 && lateness < 2*model.SlotDuration && c.decisions.MayChangeOutput(slot) {
+			if entry.GetApplyTime() > entry.GetDueTime() && c.decisions.MayChangeOutput(slot) {
 				count++
 			}
 		}

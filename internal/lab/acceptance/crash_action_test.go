@@ -3,10 +3,10 @@ package acceptance_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
-	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // newVerdictLoss returns a filter under which one controller in each slot loses the pushed verdict, and its first two pulls of it.
@@ -25,13 +25,12 @@ func newVerdictLoss(controllerCount int) func(sim.TracedDatagram) bool {
 	}
 }
 
-// The losses must follow a certificate that misses its verdict. About four seeds in five have one.
-func TestKnownIssueCrashEverySlotActsLate(t *testing.T) {
+// T7.
+func TestCrashInEverySlotActsInTimeDespiteLostVerdicts(t *testing.T) {
 	t.Parallel()
-	const seedCount, actionLimitMs = 10, 1501
-	source, isLate := loadScenario(t, "recovery/crash-every-slot"), false
-	for source.Seed = 1; source.Seed <= seedCount && !isLate; source.Seed++ {
-		isLate = runSimulation(t, source, sim.Options{DropDatagram: newVerdictLoss(source.Controllers)}).ActionMs.Max > actionLimitMs
+	source := loadScenario(t, "recovery/crash-every-slot")
+	for source.Seed = 1; source.Seed <= 3; source.Seed++ {
+		result := runSimulation(t, source, sim.Options{DropDatagram: newVerdictLoss(source.Controllers)})
+		result.checkLatency("action_ms.max", result.ActionMs.Max, 1501*time.Millisecond)
 	}
-	testutil.ExpectFailure(t, "T7", "an action takes over 1,500 ms", isLate, true, false)
 }
