@@ -93,6 +93,9 @@ func (c *CatchUp) trackEndedSlots() {
 	// On a slow link, a slot's decision is not due until a later slot.
 	timing := c.schedule.GetTiming()
 	first, last := c.trackedThrough+1, c.ctx.Slot-1-model.GetSlot(timing.GetPullOffset(c.schedule.GetLayout(c.ctx.Slot).GetPosition(c.ctx.ID)))
+	// A fetched record lacks its due time, so one that changes the output invalidates that at once.
+	// The broadcast therefore repairs a slot alone until two round trips before it is due.
+	last = min(last, c.ctx.Slot-timing.ActionDelay+2+model.GetSlot(4*timing.SlowestHop))
 	// Under tight budgets, the slots after the newest decision are still waiting for their rounds.
 	if c.schedule.HasTightBudget() && !c.schedule.IsStalled() {
 		last = min(last, c.decisions.NewestDecided-1)
