@@ -38,3 +38,6 @@ Without a stride nothing changes, so that cost cannot reach a network that meets
 - The original scenario also collapses at a stride of 1, where the writes coincide with shutdowns and an undeclared delay.
   The same rule may help on every link that is too slow for 150 ms. That was not tried.
 - `getLongPayloadBytes` predicts 114 bytes for these values, so the minimum stride rests on too short a size.
+- At a stride of 1, the 64 kbit/s case of `TestTightNetworksReturnToServiceAfterAnOutage` takes a third round (T1) with 9 of 24 seeds, and with 10 without this rule.
+  In one trace, two raises reached the three coordinators on both sides of their proposals, so each had other offers.
+  A wait of two transmission times after each raise gained nothing: 10 of 25 seeds, against 9.

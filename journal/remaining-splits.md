@@ -65,4 +65,14 @@ Such a site is now unlisted only if a later round inherits the timeout and misse
 With 40 sites, 0 of 48 runs then fail to recover, against 8 of 24. Outputs still differ for up to 2 s in 21 of 48 runs (7 of 24 before), also without a late fence. That is not traced.
 With 200 sites and the reference loss, 3 of 7 runs still fail the recovery check.
 
+Two causes were traced later:
+
+| Cause | Fix | With 40 sites, before and after |
+|---|---|---|
+| A lost verdict was repaired 200 ms before its slot was due. The upper bound of the site's clock interval had passed the certificate's expiry by then, so the site acted an instance late | The repair starts earlier by the lead that the certifiers already had | Outputs differ in 12 and 0 of 48 runs |
+| Catch-up fetched a late decision's record before the broadcast had repaired it. A record lacks its due time, so a change made the output invalid 4.5 s early | Catch-up waits until two round trips before the slot is due | After slot 120, some site is invalid in 21 and 0 of 21 runs |
+
+With 200 sites and both fixes, 12 of 12 runs recover, and none has differing outputs. In 5 of them, all outputs are still invalid for 1 or 2 s in all after slot 120,
+and a change acts one instance late. That is not traced. The action delay is at its maximum, so the certifiers probably lack the time for a poll.
+
 N523 continues in [its own entry](direct-clock-probes.md).

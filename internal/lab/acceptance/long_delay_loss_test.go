@@ -22,3 +22,20 @@ func TestLossBehindALongDelayLeavesOutputsEqualAndValid(t *testing.T) {
 		result.checkStatuses(settledSlot, source.Slots, "a valid output", func(status *model.Status) bool { return status.Output.Valid })
 	}
 }
+
+func TestKnownIssueChangeActsLateBehindALongDelay(t *testing.T) {
+	t.Parallel()
+	const seedCount, settledSlot = 12, 120
+	source := parseScenario(t, `controllers: 200
+max_faults: 6
+slots: 480
+proposals: {pattern: stages, per_slot: 2, stage_count: 4, mean_hold_slots: 10}
+faults: [{at_slot: 10, action: link_change, target: {all: true}, link: {delay_ms: 400}}]`)
+	wasInvalid := false
+	for source.Seed = 2; source.Seed <= seedCount && !wasInvalid; source.Seed++ {
+		runSimulation(t, source, sim.Options{OnStatus: func(at sim.Time, status model.Status) {
+			wasInvalid = wasInvalid || !at.IsWarmUp && at.SlotIndex >= settledSlot && !status.Output.Valid
+		}})
+	}
+	testutil.ExpectFailure(t, "N522", "an output is invalid after the discovery", wasInvalid, true, false)
+}
