@@ -35,7 +35,7 @@ type Census struct {
 	limit int
 	// requests holds the highest hold of each of the highest sites. Every other counted site holds at most the limit-th value.
 	requests ranking
-	// corrections has the exact holds of some sites whose bounds in the anchor differ from those.
+	// corrections has the holds, exact or rounded up, of some sites whose bounds in the anchor differ from those.
 	corrections bounds.Table
 	// omittedCount is how many of the highest sites a merge has had no room to correct. It is not encoded.
 	omittedCount int
@@ -59,7 +59,7 @@ type Census struct {
 // IsPresent reports whether c differs from the zero value.
 func (c *Census) IsPresent() bool { return c.limit > 0 }
 
-// HasCorrection reports whether c has the exact holds of site.
+// HasCorrection reports whether c.corrections has an entry for site.
 func (c *Census) HasCorrection(site model.NodeID) bool {
 	return c.corrections.GetBound(site) != bounds.Bound{}
 }
@@ -109,7 +109,8 @@ func (s *State) applyCensus(cluster *model.Cluster, anchor model.Slot, census *C
 	absent := bounds.NewMask(withSources...)
 	uncounted := absent.Join(bounds.NewMask(census.uncounted...))
 	corrected := census.corrections.LimitKilowatts(census.corrections)
-	stated := census.lowerToRequests(s.base).RemoveSites(census.corrections).Join(corrected)
+	// selectCorrection can round a correction up to another site's bound, so census.requests limits the corrections too.
+	stated := census.lowerToRequests(s.base.RemoveSites(census.corrections).Join(corrected))
 	s.base = stated.RemoveSites(absent).Join(s.base.SelectSites(absent)).RemoveExpired(anchor)
 
 	// A counted site has deleted the requests that its block has ended.
