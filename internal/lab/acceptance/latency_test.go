@@ -6,17 +6,19 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 )
 
-// The first 32 slots include the mass failure, a pause, and the crash of a head.
+// The first 32 slots include the mass failure, a pause, and the crash of a head. The limits are means of 1,000
+// slots, so storm-5ms runs until the rosters and polls of the mass failure no longer dominate its mean.
 func TestStormsMeetTheirLatencyAndDatagramLimits(t *testing.T) {
 	t.Parallel()
 	for name, limits := range map[string]struct {
 		latency       float64
 		datagramCount float64
-	}{"storm-5ms": {90, 6000}, "storm-16ms": {150, 7500}, "storm-20ms-fibre": {150, 7500}} {
+		slotCount     int
+	}{"storm-5ms": {90, 6000, 96}, "storm-16ms": {150, 7500, 32}, "storm-20ms-fibre": {150, 7500, 32}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source := loadScenario(t, "growth/"+name)
-			source.Slots = 32
+			source.Slots = limits.slotCount
 			result := runSimulation(t, source, sim.Options{})
 			result.checkWithinBudget()
 			// The targets allow one later slot in 1,000. Slot 0 keeps the output of the warm-up, and so has fewer copies.

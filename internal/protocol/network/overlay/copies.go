@@ -133,6 +133,7 @@ func (b *builder) hasRoomForAckCopies(parent int) bool {
 func (b *builder) applyCopyPlan(index int) (copyCount int) {
 	position := &b.Positions[index]
 	copyCount, position.CopyUrgency = b.planCopies(index)
+	position.HasCopies = copyCount > 0
 	if position.AckCopies, position.pullFloor = 0, 0; position.IsSlow {
 		if position.AckCopies = copyCount; !b.hasRoomForAckCopies(position.Parent) {
 			position.AckCopies = min(copyCount, 1)

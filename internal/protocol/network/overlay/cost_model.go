@@ -103,8 +103,8 @@ func (b *builder) getHeadCountRange(memberCount, coreSize int) (baseCount, maxCo
 	}
 	baseCount = int(math.Round(math.Sqrt(float64(memberCount)) / 4))
 	baseCount = max(consensus.CoordinatorsPerRound, min(baseCount, maxBaseHeadCount, maxCount))
-	// A certifier reserves two datagrams for each head, and needs the rest of its budget for polls.
-	maxCount = min(maxCount, b.core.Budget/8)
+	// A certifier reserves two datagrams for each head, and needs the rest of its budget for polls and bypasses.
+	maxCount = min(maxCount, (b.core.Budget-minRootBudget)/8)
 	return baseCount, min(maxCount, b.getRootLimit(coreSize), baseCount+memberCount/b.getHeadDatagrams())
 }
 

@@ -38,6 +38,8 @@ type Position struct {
 	Capacity          int
 	// CopyUrgency is the lowest urgency of a slot in which the occupant gets its copies of the decision.
 	CopyUrgency Urgency
+	// HasCopies is unset if it gets none in any slot.
+	HasCopies bool
 	// pullFloor is the earliest offset at which the occupant asks its peers for the decision.
 	pullFloor time.Duration
 	// AckCopies is how often the occupant repeats its acknowledgement, because a poll would take too long.
@@ -186,6 +188,9 @@ func (b *builder) findToleratedConditions() {
 		}
 	}
 }
+
+// CountRelays returns the number of positions with children, other than the heads.
+func (t *Tree) CountRelays() int { return len(t.relays) }
 
 // IsFit reports whether id should get roles under members.
 func (t *Tree) IsFit(members *roster.Roster, id model.NodeID) bool {

@@ -95,6 +95,12 @@ func (b *Broadcast) StartSlot() {
 			dueAt = min(dueAt, lastTimelyAt)
 		}
 	}
+	// While the output keeps changing, copies cover a loss. A missing decision is then late, as on busy hosts, and
+	// pulls by all controllers would delay it further. So they wait for as long as two attempts still meet the deadline.
+	position, previous := layout.GetPosition(b.ctx.ID), b.decisions.FindDecided(slot-1)
+	if position.HasCopies && position.CopyUrgency == overlay.UrgencyChanged && previous != nil && b.hasChangedOutput(previous) {
+		dueAt = max(dueAt, slot.GetStart()+model.DecisionDeadline-4*position.Hop)
+	}
 	b.scheduleRepair(slot, wire.ItemDecision, dueAt)
 }
 
@@ -167,6 +173,11 @@ func (b *Broadcast) isInOutbox(receiver model.NodeID, decide *wire.Decide) bool 
 			return isDecide && *queued == *decide
 		})
 	})
+}
+
+// hasChangedOutput reports whether entry is known to have another output than the instance before it.
+func (b *Broadcast) hasChangedOutput(entry *decisions.Entry) bool {
+	return b.decisions.FindDecided(b.decisions.GetPreviousInstance(entry.GetSlot())) != nil && b.getUrgency(entry) == overlay.UrgencyChanged
 }
 
 // getUrgency returns the urgency of a decided slot. Without the previous decision, the output counts as changed.

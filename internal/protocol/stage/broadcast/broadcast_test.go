@@ -102,6 +102,19 @@ func TestCopiesAreSentOnlyIfTheOutputChanges(t *testing.T) {
 	}
 }
 
+func TestPullWaitsForTheCopiesWhileTheOutputChanges(t *testing.T) {
+	for kilowatts, expectsEarlyPull := range map[uint32]bool{100: true, 200: false} {
+		f := newFixture(componenttest.FindLeaf)
+		f.Forward(0, f.Decide(slot, kilowatts))
+		hasEarlyPull := len(f.takePulls(f.getDueTime(slot+1), wire.ItemDecision).To) > 0
+		end := (slot + 1).GetStart() + model.DecisionDeadline - 2*f.layout.Timing.RoundTrip
+		if hasEarlyPull != expectsEarlyPull || len(f.takePulls(end, wire.ItemDecision).To) == 0 {
+			t.Errorf("kilowatts=%d: hasEarlyPull=%t, expected %t and a pull two round trips before the deadline",
+				kilowatts, hasEarlyPull, expectsEarlyPull)
+		}
+	}
+}
+
 func TestOverdueDecisionIsPulledFromTwoIndependentLeaves(t *testing.T) {
 	f := newFixture(componenttest.FindLeaf)
 	if pulls := f.takePulls(f.getDueTime(slot)-1, wire.ItemDecision); len(pulls.To) > 0 {
@@ -128,7 +141,7 @@ func TestRepairBacksOffAfterRepeatedLatenessButNotAfterOneLoss(t *testing.T) {
 		if pulls := f.takePulls(arrival, wire.ItemDecision); len(pulls.To) > 0 != test.expectsPull {
 			t.Errorf("index=%d: pulls to %v, expected %+v", index, pulls.To, test)
 		}
-		f.Forward(0, f.Decide(decided, uint32(index)))
+		f.Forward(0, f.Decide(decided, 100))
 	}
 }
 

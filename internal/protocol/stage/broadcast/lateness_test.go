@@ -25,7 +25,7 @@ func TestPullOnALossyLinkAllowsForLatenessInEverySecondSlot(t *testing.T) {
 	f.StartSlot()
 	for index := range model.Slot(slotCount) {
 		f.takePulls(f.getDueTime(slot+index)+time.Duration(index%2)*lateness, wire.ItemDecision)
-		f.Forward(f.Schedule.GetRoles(slot + index).Heads[0], f.Decide(slot+index, uint32(index)))
+		f.Forward(f.Schedule.GetRoles(slot + index).Heads[0], f.Decide(slot+index, 100))
 	}
 	pullAt := f.getDueTime(slot+slotCount) + lateness
 	testutil.RequireEqual(t, "early pull count", len(f.takePulls(pullAt-1, wire.ItemDecision).To), 0)

@@ -39,7 +39,7 @@ func TestPulledDecisionsDoNotDelayLaterPulls(t *testing.T) {
 			t.Fatalf("no pull at the due time after %d lost decisions", decided-slot)
 		}
 		f.RunUntil(f.Now+f.layout.Timing.RoundTrip-1, f)
-		f.Forward(pulls.To[0], f.Decide(decided, uint32(decided-slot)))
+		f.Forward(pulls.To[0], f.Decide(decided, 100))
 	}
 }
 
@@ -100,7 +100,7 @@ func TestOnlyTheFirstPullOfAFastLinkIgnoresItsBacklog(t *testing.T) {
 func TestNarrowLinkAsksOnePeerAfterARepairedSlot(t *testing.T) {
 	f := newNarrowFixture()
 	slowdown := f.Schedule.GetMeasuredSlowdown()
-	f.Forward(f.takePulls(f.getDueTime(slot), wire.ItemDecision).To[0], f.Decide(slot, 200))
+	f.Forward(f.takePulls(f.getDueTime(slot), wire.ItemDecision).To[0], f.Decide(slot, 100))
 	f.Schedule.SetMeasuredSlowdown(slowdown)
 	if pulls := f.takePulls(f.getDueTime(slot+1), wire.ItemDecision); len(pulls.To) != 1 || !pulls.Messages[0].Subscribes {
 		t.Errorf("pulls to %v, expected one that subscribes", pulls.To)

@@ -250,6 +250,8 @@ func TestLeafBypassesOnlyAParentThatHasNotSentTheDecision(t *testing.T) {
 		f := newAcknowledger(func(topology *overlay.Topology) model.NodeID {
 			return componenttest.ListOccupants(topology, componenttest.GetLayout(topology).GetPosition(componenttest.FindRelay(topology)).Children...)[0]
 		})
+		// Without a recent mark, a leaf presumes a mass failure.
+		f.Decide(slot-1, 100).Level = 1
 		if f.ObserveSender(f.ID, slot, test.origin); test.hasParentSent {
 			f.ObserveSender(componenttest.FindRelay(f.Topology), slot, broadcast.OriginPush)
 		}

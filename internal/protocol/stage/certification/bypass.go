@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/broadcast"
 )
@@ -47,13 +48,30 @@ func (a *Acknowledger) scheduleBypass(ack *wire.Ack) {
 		// A head has the decision before its parent and never pulls it, so it bypasses when its siblings would.
 		position := layout.GetPosition(a.ctx.ID)
 		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.Timing.GetPullOffset(position)-layout.Timing.Announce+2*position.Hop)
-	case !a.hasHeardFromParent(ack.Anchor):
+	case a.hasHeardFromParent(ack.Anchor):
+		return
+	case !layout.GetPosition(a.ctx.ID).IsSlow && isBesideRelays(layout, a.ctx.ID):
+		// The relays of failed heads fill the certifiers' budgets, so those poll the few leaves as far as they have room.
+		return
+	case !layout.GetPosition(a.ctx.ID).IsSlow && a.showsMassFailure(ack.Anchor, layout):
+		a.SetTimer(timerBypass, ack.Anchor, max((ack.Anchor+1).GetStart(), a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop))
+	default:
 		// A copy has arrived, so the leaf pulls nothing. The parent's datagram can be a hop behind it.
 		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop)
-	default:
-		return
 	}
 	state.deferredAck = ack
+}
+
+// isBesideRelays reports whether the parent of id is a head that has relays too. Those are its first children.
+func isBesideRelays(layout *overlay.Layout, id model.NodeID) bool {
+	parent := &layout.Positions[layout.GetPosition(id).Parent]
+	return parent.IsHead() && !layout.Positions[parent.Children[0]].IsLeaf()
+}
+
+// showsMassFailure is broadcast.OriginMassPull for a leaf that has the decision of slot from a copy:
+// that is overdue, or the marks have stopped.
+func (a *Acknowledger) showsMassFailure(slot model.Slot, layout *overlay.Layout) bool {
+	return a.ctx.Now > slot.GetStart()+layout.Timing.Announce+layout.Timing.Spread || !a.schedule.HasRecentMark()
 }
 
 // hasHeardFromParent reports whether the controller's parent has sent it the decision of slot.

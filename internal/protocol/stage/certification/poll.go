@@ -44,6 +44,19 @@ func (r *certifierSlot) countExpectedAcks(index int) int {
 	return 1
 }
 
+// getBypassReserve returns the ingress budget that polls leave to bypasses. The relays of a silent head
+// bypass it with each further acknowledgement of their subtrees. The usual margin covers one such head.
+func (r *certifierSlot) getBypassReserve() int {
+	silentCount, budget := 0, r.layout.Timing.Core.Budget
+	for _, head := range r.layout.Heads {
+		if !r.tally.Covers(head) {
+			silentCount++
+		}
+	}
+	relaysPerHead := r.layout.CountRelays() / len(r.layout.Heads)
+	return min(max(0, silentCount-1)*relaysPerHead, budget/3)
+}
+
 // getAnswerTime returns when the answer to the first poll of a position is overdue, or model.Never.
 func (r *certifierSlot) getAnswerTime(index int) time.Duration {
 	if sent := r.polls[index]; sent.count > 0 {
@@ -119,7 +132,8 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 	class, request := c.schedule.GetClass(slot), buildPoll(round.anchor)
 	// The certificate and the draft are reserved, and a sixteenth of the budget for other duties.
 	reserved := len(layout.Heads) + c.schedule.Topology.PreparedSetSize + overlay.CertifierCount
-	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, c.ctx.Governor.GetIngressRemaining()-round.pendingAckCount) - timing.Core.Budget/16
+	ingressRemaining := c.ctx.Governor.GetIngressRemaining() - round.pendingAckCount - round.getBypassReserve()
+	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, ingressRemaining) - timing.Core.Budget/16
 	// The backoff of an outage on fast links shows no queue. Running controllers behind dead relays would time out unpolled.
 	followsOutage := round.anchor.Roster.GetName().HasCommitteeRoles() && !timing.HasTightBudget && c.schedule.GetMeasuredSlowdown() == roster.Slowdown{}
 	if remaining = max(0, remaining); !followsOutage {

@@ -141,9 +141,10 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 	dueAt, timeout := slot.GetStart()+timing.CollectLimit, timing.OfferTimeout
 	if offered != 0 && final == offered {
 		dueAt = slot.GetStart() + timing.Collect
-		// Late hosts would silence more collectors. The new offers to a crashed one have backups at the others.
+		// Late hosts would silence more collectors, or delay the others. The new offers to a crashed one have backups at the others.
 		silentCount := len(roles.Collectors) - bits.OnesCount64(final)
-		if silentCount*collectorsPerCrash <= len(roles.Collectors) && offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
+		areOthersOnTime := offers.lastAt <= slot.GetStart()+timing.IdleCollect+timeconst.HostAllowance
+		if areOthersOnTime && silentCount*collectorsPerCrash <= len(roles.Collectors) && offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
 			dueAt, timeout = max(slot.GetStart()+timing.IdleCollect, offers.getRaiseEnd(timing)), timing.CrashTimeout
 		}
 	}
