@@ -21,8 +21,8 @@ func (g *grid) proposeAtEveryTenthSite(kilowatts uint32) {
 }
 
 // runRiseAfterStart raises 100 sites to 600 kW once siteCount others have acknowledged slotCount slots, all below their restart guards' floors.
-// It returns the output after those sites have lowered their proposals to 300 kW.
-func (g *grid) runRiseAfterStart(siteCount model.NodeID, slotCount int) uint32 {
+// The 100 sites then lower their proposals to 300 kW.
+func (g *grid) runRiseAfterStart(siteCount model.NodeID, slotCount int) *grid {
 	g.t.Helper()
 	floor := g.slot + 3
 	for id := idleSiteID; id > idleSiteID-10*siteCount; id -= 10 {
@@ -34,19 +34,23 @@ func (g *grid) runRiseAfterStart(siteCount model.NodeID, slotCount int) uint32 {
 	}
 	g.runSlots(slotCount)
 	g.proposeAtEveryTenthSite(600)
-	g.runSlots(12)
-	g.requireOutput(1, 600)
+	// The first slot after an outage is suspended.
+	if g.findMarked().Slot == 0 {
+		g.runSlots(1)
+	}
+	g.requireOutput(12, 600)
 	g.proposeAtEveryTenthSite(300)
-	g.runSlots(4)
-	return g.getOutput()
+	return g
 }
 
 func TestStartingSiteInheritsNothingFromARaiseOfAllSites(t *testing.T) {
-	testutil.RequireEqual(t, "output", newGrid(t, 1000, model.Policy{}).runRiseAfterStart(1, 2), 300)
+	newGrid(t, 1000, model.Policy{}).runRiseAfterStart(1, 2).requireFall(300)
 }
 
 func TestKnownIssueSiteInheritsARaiseBeforeItsFirstCertificate(t *testing.T) {
-	testutil.ExpectFailure(t, "N560", "output", newGrid(t, 1000, model.Policy{}).runRiseAfterStart(1, 0), 600, 300)
+	g := newGrid(t, 1000, model.Policy{}).runRiseAfterStart(1, 0)
+	g.runSlots(4)
+	testutil.ExpectFailure(t, "N560", "output", g.getOutput(), 600, 300)
 }
 
 func TestChangeOfAllHoldersRaisesNoOtherSite(t *testing.T) {
@@ -90,6 +94,6 @@ func TestStartingClusterRaisesAllSitesOnlyOnceACertificateNamesTheLateOnes(t *te
 		g := newGrid(t, 1000, model.Policy{})
 		g.slot += 2 * shedding.MaxCensusAge
 		g.restartCluster()
-		testutil.RequireEqual(t, "output", g.runRiseAfterStart(siteCount, 0), 300)
+		g.runRiseAfterStart(siteCount, 0).requireFall(300)
 	}
 }
