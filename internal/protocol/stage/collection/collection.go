@@ -171,7 +171,7 @@ func (c *Collection) getIdleTime(layout *overlay.Layout) time.Duration {
 
 // takeMerged returns the next offer of position if that is due, and else sets the timer of kind. hasNewContent states that source has something to pass on.
 func (c *Collection) takeMerged(slot model.Slot, layout *overlay.Layout, position *overlay.Position, source *merger, kind step.TimerKind, hasNewContent bool) *wire.Offer {
-	if !hasNewContent && source.sentStage != stageProvisional {
+	if !hasNewContent && !source.isFinalOfferPending() {
 		return nil
 	}
 	start := slot.GetStart()

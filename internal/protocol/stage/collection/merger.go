@@ -35,6 +35,8 @@ type merger struct {
 	queueTime    time.Duration
 	lastOfferAt  time.Duration
 	senderStages map[model.NodeID]stage
+	// hasProvisionalSender is set once any sender has announced a final offer.
+	hasProvisionalSender bool
 
 	// sentStage and sentAt describe the last offer. finalCount counts those that were not provisional, and sent is the content of the last of them.
 	sent       shedding.Offer
@@ -47,7 +49,7 @@ func (m *merger) recordOffer(from model.NodeID, offer *wire.Offer, now time.Dura
 	m.lastOfferAt = now
 	reached := stageFinal
 	if offer.IsProvisional {
-		reached = stageProvisional
+		reached, m.hasProvisionalSender = stageProvisional, true
 	} else if offer.Complete {
 		reached = stageComplete
 	}
@@ -62,6 +64,11 @@ func (m *merger) recordSend(sent stage, now time.Duration) {
 		m.isDirty, m.sent = false, m.content
 		m.finalCount++
 	}
+}
+
+// isFinalOfferPending reports whether the position has announced a final offer, or has yet to forward a sender's announcement.
+func (m *merger) isFinalOfferPending() bool {
+	return m.sentStage == stageProvisional || m.sentStage == stageSilent && m.hasProvisionalSender
 }
 
 // isComplete reports whether every child of position has sent a complete offer. An unlisted one counts too, because it can have returned.
@@ -107,6 +114,9 @@ func (m *merger) getNextOffer(layout *overlay.Layout, position *overlay.Position
 	expectedAt := position.OfferDeadline + relayDelay + timeconst.SkewAllowance/2
 	if position.IsHead() {
 		expectedAt = max(layout.Timing.Collect-layout.Timing.Hop-timeconst.SkewAllowance, position.OfferDeadline+timeconst.SkewAllowance)
+	} else if !layout.Positions[position.Parent].IsHead() {
+		// The collector allows relayDelay only once, and the announcement can be queued again at the next relay.
+		expectedAt -= relayDelay
 	}
 	dueAt = min(max(receivedAt+idleTime, m.getCloseOffset(layout, position, relayDelay)), position.OfferLimit)
 	if m.sentStage == stageSilent && dueAt > max(expectedAt, now) {

@@ -83,3 +83,18 @@ func TestHeadRepeatsItsOfferToACoordinatorThatALateRosterAdds(t *testing.T) {
 		t.Errorf("offers to %v, expected one to each of %v", actual, expected)
 	}
 }
+
+func TestRelayWithoutAnOfferForwardsAProvisionalOne(t *testing.T) {
+	f := newFixture(componenttest.FindRelay)
+	position := f.layout.GetPosition(f.ID)
+	f.RunUntil(next.GetStart(), f)
+	f.HandleOffer(199, &wire.Offer{Slot: next, Target: wire.ToRelay, IsProvisional: true})
+	// A busy ingress postpones the final offer.
+	for offset := time.Duration(0); offset < position.OfferLimit; offset += f.layout.Timing.Core.SerializationDelay {
+		f.RunUntil(next.GetStart()+offset, f)
+		f.ReceivedAt = f.Now
+	}
+	if offers := f.takeOffers(f.Now).Messages; len(offers) != 1 || !offers[0].IsProvisional {
+		t.Errorf("offers=%+v, expected one provisional offer", offers)
+	}
+}
