@@ -33,11 +33,18 @@ The last row also has no invalid output with the seeds 1 to 3 and 13 to 15.
 The cost is that a crashed coordinator or a lost decision is noticed later while values are long: by about 100 ms on these links.
 Without a stride nothing changes, so that cost cannot reach a network that meets 150 ms.
 
+## Two faults of the collection on 64 kbit/s
+
+With 30 sites that all write, 8 of 18 runs had a slot with a third round. Backup offers made collectors send again after their complete offers.
+Those raises reached the three coordinators on both sides of their proposals, so each proposed another value. A wait of two transmission
+times after each raise left 5 of 18. Ignoring raises once every group is complete left none.
+
+With 120 sites, a relay without an offer dropped its child's provisional one, and a request from below both lost in 11 slots in a row.
+Each relay now forwards it, and one below another relay sends it earlier. In four runs, the refused slots fell from 29 to 5 of 320.
+In two others they fell only from 55 to 47 of 160; the one that was checked had taken a stride.
+
 ## Next steps
 
 - The original scenario also collapses at a stride of 1, where the writes coincide with shutdowns and an undeclared delay.
   The same rule may help on every link that is too slow for 150 ms. That was not tried.
 - `getLongPayloadBytes` predicts 114 bytes for these values, so the minimum stride rests on too short a size.
-- At a stride of 1, the 64 kbit/s case of `TestTightNetworksReturnToServiceAfterAnOutage` takes a third round (T1) with 9 of 24 seeds, and with 10 without this rule.
-  In one trace, two raises reached the three coordinators on both sides of their proposals, so each had other offers.
-  A wait of two transmission times after each raise gained nothing: 10 of 25 seeds, against 9.

@@ -29,6 +29,9 @@ type roundOffers struct {
 	content shedding.Offer
 	// offeredGroups has one bit for each head that has offered, and finalGroups for each whose final offer has arrived.
 	offeredGroups, finalGroups uint64
+	// completeGroups has one bit for each head to which all of its sites have offered. primaryContent omits its later offers.
+	completeGroups uint64
+	primaryContent shedding.Offer
 	// raisedAt is when a head last changed content after its final offer, or 0.
 	lastAt, raisedAt time.Duration
 }
@@ -42,6 +45,21 @@ func (o *roundOffers) addOffer(offer *wire.Offer, cluster *model.Cluster, now ti
 	if !offer.IsProvisional {
 		o.finalGroups |= group
 	}
+	if o.completeGroups&group == 0 {
+		o.primaryContent.Merge(&offer.Content, cluster)
+	}
+	if offer.Complete && offer.Group != wire.MaxIndex {
+		o.completeGroups |= group
+	}
+}
+
+// selectContent returns the offers from which the value is computed. If all groupCount groups are complete, their later
+// offers only repeat other groups' sites. These can be rounded differently, so they would give each coordinator another value.
+func (o *roundOffers) selectContent(groupCount int) shedding.Offer {
+	if o.completeGroups == uint64(1)<<groupCount-1 {
+		return o.primaryContent
+	}
+	return o.content
 }
 
 type selection struct {
@@ -192,7 +210,8 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 		Slot: base.Slot, Value: base.Value, HasOtherEpoch: epoch.State.GetEpoch() != base.Value.Epoch.GetEpoch(),
 		Cluster: epoch.PredecessorCluster, NextCluster: &epoch.Topology.Cluster,
 	}
-	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot, parent, state.offers.content, c.collectEvidence(slot, value.Roster))
+	content := state.offers.selectContent(len(c.schedule.GetRoles(slot).Collectors))
+	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot, parent, content, c.collectEvidence(slot, value.Roster))
 	// The previous committee has adopted a vote before it handed that over. No other committee may run a ballot for its slot.
 	if base.Slot >= state.term.FirstSlot && c.inheritsUndecidedSetpoint(slot, base, value) && !c.isAdoptionComplete(state) {
 		value.Output = model.OutputState{}
