@@ -1,7 +1,7 @@
 # The action time in milliseconds
 
 Outputs changed L whole slots after the cut-off. With 1,000 controllers, the schedule needed 230, 337 and 569 ms on links of
-5, 10 and 20 ms, and outputs changed after 250, 500 and 750. `national` needed 755 ms and took 1,000. All figures here are simulated.
+5, 10 and 20 ms, and outputs changed after 250, 500 and 750. `national` needed 755 ms and took 1,000. Figures are simulated unless stated.
 
 ## Options
 
@@ -72,11 +72,17 @@ Where a change misses the action time, validity is lower than without an advance
 | `cellular` | 0.966, 0.825 | 0.964, 0.806 |
 | `tiered` | 0.726, 0.734 | 0.726, 0.734 |
 
-Outputs differed no longer in any of these runs. `step` acts at 250 ms, because the action time has no room for the collection when every site offers.
+Outputs differed no longer in any of these runs. `step` can miss the action time, which has no room for the collection when every site offers.
+The postponement now also shares the verdict's datagrams, which needs no budget. `zone` then loses 0.001 in each of three seeds of 52 slots. The other rows were not measured again.
+
+`national` takes 750 ms at most with seeds 2, 3 and 41, but 1,000 ms with seed 1, where it takes 750 without an advance. In slot 200 the polls start 13 ms later,
+so the timeouts miss the next verdict. Omitting the certifiers' postponement changed nothing; why the polls are later is not known.
+
+The one real run had 200 processes on four cores, without faults. The advance ended by itself after six misses. Validity was 0.998 instead of 1, and outputs never differed.
 
 ## Next steps
 
-- **The remaining loss of validity.** Not traced for the runs above. The likely cause is a postponement that is not sent for lack of budget, which the tree could reserve.
+- **A smaller advance on busy hosts.** Six misses end all of it. Halving it would keep a part of the gain.
 - **An earlier instant after a crash.** The timeout is known about 420 ms after the cut-off on the reference link, and the next slot's early
   verdict closes at about 380. So with the default `pause_allowance_ms`, that instant is useless. A third instant needs a verdict whose loss every controller can detect.
   By the schedule it would gain about 15 ms on the reference link, and 100 ms on links of 16 ms.
