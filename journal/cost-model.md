@@ -59,6 +59,34 @@ Pair votes, the five coordinators and the number of copies are not terms of that
 A slot that changes the output costs 5,700 datagrams instead of 3,700. On lossy links its calls therefore exceed
 (d+1)(n-2). Without loss there are no such copies, and the calls stay below that.
 
+## Results
+
+| Scenario, in full | p50 | p99.9 | Late slots | Datagrams |
+|---|--:|--:|--:|--:|
+| storm-5ms | 83 | 88.3 | 0 of 1,000 | 5,717 |
+| storm-16ms | 142 | 148.5 | 1 of 1,000 | 6,265 |
+| storm-20ms-fibre | 117 | 128.6 | 0 of 1,000 | 6,612 |
+| ten-thousand-hurricane | 71 | 88.0 | 0 of 100 | 31,949 |
+
+`scripts/sweep-links.sh scenarios/storm.yaml DIR --slots 48` gave these medians. At 30 ms the cluster takes a stride of
+2, as it did before, and at 40 ms it does not; that cliff is in `chooseMinStride`.
+
+| Delay, ms | 1 | 3 | 5 | 7 | 10 | 13 | 16 | 20 | 25 | 40 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| p50 | 61 | 68 | 83 | 100 | 106 | 124 | 142 | 166 | 196 | 286 |
+| Roofline if every site offers | 44 | 64 | 79 | 94 | 116 | 137 | 156 | 180 | 209 | 298 |
+
+| Rate, kbit/s | 128 | 256 | 512 | 1,000 | 2,000 | 4,000 | 10,000 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| p50 | 334 | 181 | 123 | 83 | 68 | 74 | 70 |
+| Roofline if every site offers | 241 | 153 | 109 | 79 | 61 | 49 | 41 |
+
+`plan` simulates the same engine. At 16 ms and at 256 kbit/s, its median and traffic were within 3% of the sweep's, and
+its slowest slot within 10%.
+
+With 100 real processes at 18 ms on a loaded host, the median fell from 157 to 122 ms, in one run each. The highest
+proposal won in 97 of 100 slots instead of all, with host delays of up to 38 ms instead of 14.
+
 ## Failures and wrong guesses
 
 - **Direct offers at 5 ms** gave the storm 76 ms. But the first decision of `emergency/step` came at 100 ms instead of 85,
@@ -66,6 +94,9 @@ A slot that changes the output costs 5,700 datagrams instead of 3,700. On lossy 
   Backup offers that leave 2 ms after the first ones would remove half of the queue; that is untried.
 - **Copies hid dead relays.** A leaf bypassed its parent only after a pull. With ten relays killed at once, the certifiers
   could not poll all orphans, and counted out 13 healthy sites. Now a copy starts the bypass too.
+- **Those bypasses then exceeded budgets**, with 300 or 450 sites down. Deferring them all to the next slot lowered the
+  validity of `busiest-moment` from 72% to 66%. So they are deferred only after a late decision or without recent marks,
+  and a certifier reserves budget for the relays of silent heads. Leaves beside relays do not bypass their head; the gain of that alone is unmeasured.
 - **Copies overloaded 2 Mbit/s trunks**, and 8 of 120 slots were late. They also gained only 8 ms for 2,200
   datagrams in `cellular`, where LTE leaves are last anyway. Both cases now get none.
 - **Copies confused link discovery.** Their random gaps lowered a recovered link's slowdown in steps, and the last step
