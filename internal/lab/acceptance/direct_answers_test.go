@@ -51,3 +51,13 @@ func TestDirectAnswersOverSlowerLinksStayWithinTheCertifiersBudgets(t *testing.T
 		}
 	}
 }
+
+func TestUndeclaredJitterCausesNoLastingDirectAnswers(t *testing.T) {
+	t.Parallel()
+	source := loadScenario(t, "storm")
+	overrides := parseScenario(t, smallCluster+"slots: 1\nlink_overrides: [{target: {every: 1}, jitter_ms: 6}]").LinkOverrides
+	source.Slots, source.LinkOverrides = 24, overrides
+	result := runSimulation(t, source, sim.Options{})
+	result.checkWithinBudget()
+	result.checkLatency("action_ms.max", result.ActionMs.Max, 505*time.Millisecond)
+}

@@ -46,7 +46,8 @@ type Schedule struct {
 	// narrowReporters holds the acceptors whose last report stated a low rate.
 	narrowReporters map[model.NodeID]bool
 	// measured is the slowdown of this controller's own link, agreed or not. It paces only what this controller sends.
-	measured roster.Slowdown
+	measured  roster.Slowdown
+	hostDelay time.Duration
 	// startedAt is the monotonic time of the controller's start.
 	startedAt time.Duration
 	// termTopology is nil, or belongs to the newest term, which begins with termFirstSlot.
@@ -135,6 +136,12 @@ func (s *Schedule) GetOwnPath() overlay.Path {
 
 // SetMeasuredSlowdown takes the slowdown of the controller's own link, agreed or not.
 func (s *Schedule) SetMeasuredSlowdown(measured roster.Slowdown) { s.measured = measured }
+
+// SetHostDelay takes how late the process has recently handled its timers and datagrams.
+func (s *Schedule) SetHostDelay(delay time.Duration) { s.hostDelay = delay }
+
+// GetHostDelay returns the last argument of SetHostDelay.
+func (s *Schedule) GetHostDelay() time.Duration { return s.hostDelay }
 
 // GetMeasuredSlowdown returns the last argument of SetMeasuredSlowdown.
 func (s *Schedule) GetMeasuredSlowdown() roster.Slowdown { return s.measured }

@@ -126,6 +126,7 @@ func (m *LinkMeter) AdoptRoster(members *roster.Roster) {
 func (m *LinkMeter) StartSlot() {
 	// The limit keeps a single pause from hiding a slow link.
 	m.hostDelay += (min(m.ctx.Now-m.ctx.Slot.GetStart(), 2*m.hostDelay+2*timeconst.SkewAllowance) - m.hostDelay) / timeconst.ReactionSlots
+	m.schedule.SetHostDelay(max(m.hostDelay, m.peakSocketWait))
 	m.peakSocketWait /= 2
 	m.overloadDetector = overloadDetector{wasOverloaded: m.IsOverloaded()}
 	m.separatesZones = m.needsSeparateZones()

@@ -62,7 +62,8 @@ type collector struct {
 	lastAckAt time.Duration
 	// overdueCount is how many leaves were overdue when their polls were last postponed.
 	overdueCount int
-	// hasDirectAnswers is unset in a steady slot, and in one that is too late for its action time.
+	// jitter is how long after an acknowledgement is due its sender is polled.
+	jitter           time.Duration
 	hasDirectAnswers bool
 	// isSettled is set once the collector waits for no child, and isComplete once it lacks no awaited controller.
 	isSettled, isComplete bool
@@ -99,6 +100,8 @@ type Acknowledger struct {
 	slots     step.SlotStates[acknowledgerSlot]
 	// undecidedCounts holds the slots whose counts the controller has stated before it had their decision.
 	undecidedCounts step.SlotStates[struct{}]
+	// jitter is the decaying maximum that measureJitter has found.
+	jitter time.Duration
 	// roundRequestCount counts the results of TakeRoundRequest that were true since the controller last needed no round.
 	roundRequestCount int
 }
@@ -111,6 +114,7 @@ func NewAcknowledger(ctx *step.Context, slotSchedule *schedule.Schedule, marker 
 // StartSlot drops old state. A controller whose acknowledgements are too slow to get it listed tells the certifiers of its link directly.
 func (a *Acknowledger) StartSlot() {
 	a.slots.Retain(a.schedule.IsActive)
+	a.jitter -= a.jitter / jitterDecayDivisor
 	a.undecidedCounts.Retain(a.decisions.IsInWindow)
 	members, _ := a.decisions.GetNewestRoster()
 	if members.Lists(a.ctx.ID) || a.schedule.IsStalled() || a.ctx.Slot%2 != 0 || !a.decisions.IsInstance(a.ctx.Slot) || members.GetAbsence(a.ctx.ID) != 0 && a.reporter.IsAbsent() {
@@ -201,8 +205,9 @@ func (a *Acknowledger) startCollector(entry *decisions.Entry, role, index int, o
 	layout := a.schedule.GetLayout(entry.GetSlot())
 	started := &collector{position: index, tally: knowledge.NewTally(index, layout.Positions[index].End), startedAt: a.ctx.Now + broadcast.GetExtraDelay(a.schedule, entry)}
 	a.slots.Get(entry.GetSlot()).collectors[role] = started
-	lateness := a.ctx.Now - entry.GetSlot().GetStart() - layout.Timing.Announce - layout.Positions[index].Arrival
-	started.hasDirectAnswers = layout.Timing.HasDirectAnswers && !entry.IsSteady && lateness <= layout.Timing.RoundTrip
+	if started.hasDirectAnswers = a.mayAskForDirectAnswers(entry, &layout.Timing, &layout.Positions[index]); started.hasDirectAnswers {
+		started.jitter = a.jitter
+	}
 	started.tally.Add(index, index+1, own)
 	a.schedulePoll(entry, role, started)
 	a.advanceCollector(entry, role, started)
@@ -306,7 +311,13 @@ func (a *Acknowledger) HandleAck(from model.NodeID, ack *wire.Ack) {
 	entry, layout := a.decisions.Load(ack.Anchor), a.schedule.GetLayout(ack.Anchor)
 	first, end := getRange(layout, from, ack)
 	for role, target := range state.collectors {
-		if target != nil && !ack.ForGroup && first > target.position && target.tally.Add(first, end, &ack.Statement) {
+		if target == nil || ack.ForGroup || first <= target.position {
+			continue
+		}
+		if !target.tally.Covers(first) {
+			a.measureJitter(layout, target, first)
+		}
+		if target.tally.Add(first, end, &ack.Statement) {
 			a.resumePolls(entry, role, target)
 			a.advanceCollector(entry, role, target)
 		}

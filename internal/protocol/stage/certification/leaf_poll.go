@@ -16,21 +16,26 @@ import (
 // With direct answers, relays are polled too. The child then also answers the certifiers, and its parent reports at
 // once. The poll and that answer take two hops, as a relay's report does through the head, so the loss costs no time.
 
-// listUnpolled returns the silent children that were not polled yet: those that are overdue at now, and when the next one is.
-func (c *collector) listUnpolled(layout *overlay.Layout, now time.Duration) (overdue []int, nextDue time.Duration) {
-	position, nextDue := &layout.Positions[c.position], model.Never
-	queueTime := layout.Timing.Core.SerializationDelay
+// getAckDueTime returns when the schedule expects the acknowledgement of the child at index.
+func (c *collector) getAckDueTime(layout *overlay.Layout, index int) time.Duration {
+	child, queueTime := &layout.Positions[index], layout.Timing.Core.SerializationDelay
 	if c.hasDirectAnswers {
 		// A needless poll causes a further report of each collector above the child.
 		queueTime *= timeconst.QueuedDatagrams
 	}
+	return c.startedAt + child.Arrival - layout.Positions[c.position].Arrival + child.AckTime + child.Hop + queueTime
+}
+
+// listUnpolled returns the silent children that were not polled yet: those that are overdue at now, and when the next one is.
+func (c *collector) listUnpolled(layout *overlay.Layout, now time.Duration) (overdue []int, nextDue time.Duration) {
+	position, nextDue := &layout.Positions[c.position], model.Never
 	for _, index := range position.Children {
 		child := &layout.Positions[index]
 		isPollable := child.IsLeaf() || c.hasDirectAnswers
 		if !isPollable || c.tally.Covers(index) || slices.Contains(c.polled, index) || !layout.Roster.Lists(layout.GetOccupant(index)) {
 			continue
 		}
-		if dueAt := c.startedAt + child.Arrival - position.Arrival + child.AckTime + child.Hop + queueTime; dueAt <= now {
+		if dueAt := c.getAckDueTime(layout, index) + c.jitter; dueAt <= now {
 			overdue = append(overdue, index)
 		} else {
 			nextDue = min(nextDue, dueAt)

@@ -1,0 +1,36 @@
+package certification
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+)
+
+// Direct answers presume that an overdue acknowledgement is lost. Where links or hosts add more jitter than
+// scheduled, most are only late. Their direct answers would use up the budgets that the certifiers need for polls.
+
+const (
+	// jitterDecayDivisor halves the measured jitter in about 90 slots.
+	jitterDecayDivisor = 128
+	// maxIdleHostDelay is the timer lateness that timeconst.HostAllowance covers.
+	maxIdleHostDelay = timeconst.HostAllowance / 2
+)
+
+// mayAskForDirectAnswers reports whether the collector that starts now at position does so. It does not in
+// a steady slot, in one that is too late for its action time, or on a busy host.
+func (a *Acknowledger) mayAskForDirectAnswers(entry *decisions.Entry, timing *overlay.Timing, position *overlay.Position) bool {
+	lateness := a.ctx.Now - entry.GetSlot().GetStart() - timing.Announce - position.Arrival
+	return timing.HasDirectAnswers && !entry.IsSteady && lateness <= timing.RoundTrip &&
+		a.schedule.GetHostDelay() <= maxIdleHostDelay
+}
+
+// measureJitter takes the first acknowledgement of the child at index. Later rounds poll twice its lateness later,
+// unless it is late enough to be the answer to a poll.
+func (a *Acknowledger) measureJitter(layout *overlay.Layout, source *collector, index int) {
+	if !source.hasDirectAnswers || layout.Positions[index].Parent != source.position || !layout.Roster.Lists(layout.GetOccupant(index)) {
+		return
+	}
+	if lateness := a.ctx.Now - source.getAckDueTime(layout, index); lateness < 2*layout.Timing.Core.Delay {
+		a.jitter = max(a.jitter, min(2*lateness, layout.Timing.RoundTrip))
+	}
+}
