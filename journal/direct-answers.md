@@ -34,6 +34,7 @@ the output is invalid from the earlier time on: 120 slots of `storm-16ms` were v
 
 - **Polls stayed postponed.** A parent with three overdue children waited a whole `AckTime`, although two were only a
   millisecond late. 2% of the changes missed 198 ms. Resuming once loss explains the rest gave 0 misses in 376 changes.
+  With the later polls for jitter, described below, another run had 2 in 110.
 - **The bound of two direct answers per parent was not enough.** When a fifth of the links fell back to LTE, a certifier
   got up to 273 datagrams in a slot. An answer is now omitted if it would arrive after the certifiers' polls start.
 - **The shorter schedule on long links.** With 100 controllers 50 ms apart and a crash in every slot, the slowest action
@@ -41,6 +42,24 @@ the output is invalid from the earlier time on: 120 slots of `storm-16ms` were v
 - **Giving the saved time to spare repairs of the verdict** lowered the storm's validity from 70% to 65%, probably
   because timeout certificates missed the earlier deadline.
 - **Presuming that a head reports a missing leaf at `AckTime`** delayed the timeouts after a report at its deadline.
+
+## Real hosts
+
+Direct answers broke the storm on 1,000 real processes on one host. Acknowledgements there are late and not lost, about
+100 children per slot were asked, and their answers used up the certifiers' budgets. The simulator's CPU model did not
+show it. An undeclared jitter of 6 ms did: 35% valid instead of 74%.
+
+| Real storm, 48 slots, one run each | Valid | Slowest action, ms | Slots over budget | Datagrams |
+|---|--:|--:|--:|--:|
+| Direct answers and copies of the decision | 19% | 2,271 | 34 | 7,160 |
+| No copies | 73% | 750 | 3 | 4,436 |
+| No direct answers | 79% | 500 | 0 | 6,233 |
+| Neither on a host that wakes over 1 ms late | 80% | 500 | 0 | 4,124 |
+
+A busy host now asks for no direct answer. A parent also polls later by twice the lateness that it has measured, which
+restores the 74% under jitter. The copies stay, because they decide 5 ms sooner. In three alternating runs of 100 slots,
+1fb2fd03 was valid for 75.1% and this version for 74.0 to 74.2%. Both acted within 500 ms, with equal outputs and no
+slot over budget. So the earlier action time gains nothing in the storm on a shared host.
 
 ## Crashes
 
