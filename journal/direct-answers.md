@@ -24,7 +24,7 @@ verdict's repair must precede the action, or outputs differ. It adds 21 and 55 m
 | Action time, ms | 5 ms | 10 ms | 16 ms | 20 ms | `national` | 10,000 sites |
 |---|--:|--:|--:|--:|--:|--:|
 | Before | 232 | 325 | 448 | 547 | 500 | 172 |
-| After | 198 | 260 | 347 | 422 | 431 | 163 |
+| After | 198 | 270 | 357 | 422 | 431 | 163 |
 
 The price is slack. A slot in which every site offers now misses the action time, and acts at the boundary:
 `emergency/step` takes 250 ms instead of 232. On 20 ms links, `emergency/rise` takes 500 instead of 547. After a crash
@@ -37,6 +37,7 @@ the output is invalid from the earlier time on: 120 slots of `storm-16ms` were v
   With the later polls for jitter, described below, another run had 2 in 110.
 - **The bound of two direct answers per parent was not enough.** When a fifth of the links fell back to LTE, a certifier
   got up to 273 datagrams in a slot. An answer is now omitted if it would arrive after the certifiers' polls start.
+- **260 ms on 10 ms links** was missed by 2 of 30 changes, which then took 500. The margin doubles where a miss costs so much.
 - **The shorter schedule on long links.** With 100 controllers 50 ms apart and a crash in every slot, the slowest action
   rose from 1,250 to 1,750 ms. Such links keep the certifiers' polls.
 - **Giving the saved time to spare repairs of the verdict** lowered the storm's validity from 70% to 65%, probably

@@ -39,7 +39,12 @@ func (b *builder) getDirectVerdictTime() time.Duration {
 	if !timing.HasDirectAnswers || timing.RepairAttempts > 1 || timing.Announce+timing.Spread > model.SlotDuration {
 		return model.Never
 	}
-	return timing.getVerdictTime(b.getSingleLossTime() + certificateMargin)
+	verdictTime := timing.getVerdictTime(b.getSingleLossTime() + certificateMargin)
+	// A change that misses this time waits for the next boundary. If that costs over half a slot, the margin doubles.
+	if offset := verdictTime % model.SlotDuration; offset < model.SlotDuration/2 {
+		verdictTime += min(certificateMargin, model.SlotDuration/2-offset)
+	}
+	return verdictTime
 }
 
 // getSingleLossTime returns Timing.AckTime after the worst loss of one datagram, with Timing.HasDirectAnswers.
