@@ -22,6 +22,8 @@ The [architecture](../docs/protocol/requests.md) has the rules, and [deltas](sta
 - **The inherited bound is a copy** of the first one seen after the start. Otherwise each later write became part of it. A write before that decision still does.
 - **Used source names.** Without them, a restarted site waits for sources that never write. The set is converted by name when an epoch reorders the names.
 - **`release --absent` ends inheritance only when it completes**, so a failed command ends nothing.
+- **A census's requests also limit its corrections**, which can be rounded up. Otherwise the output fell only some slots after a confirmed lowering: in 3 of 30 fault-free runs with 19 staggered writers, against none now.
+- **A lowering waits for other sites' earlier raises above its value.** A late relay passes on only the raises that the decision lacks, so their rounded value can outlast its owner's entry. Allowing that in the specification would have weakened the confirmation. Of 20 seeds of one scenario, 7 failed before, and 3 when it waited only for raises up to the replaced value. None fails now. The wait stays within that for the site's own raises.
 
 ## Falls that need a command
 

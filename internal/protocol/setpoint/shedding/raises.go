@@ -56,6 +56,13 @@ func (s *State) HasRaiseThrough(site model.NodeID, hold bounds.Bound, slot model
 	})
 }
 
+// HasRaiseAbove reports whether a raise list that began by slot gives any site a bound above kilowatts.
+func (s *State) HasRaiseAbove(kilowatts uint32, slot model.Slot) bool {
+	return slices.ContainsFunc(s.raiseLists, func(list raiseList) bool {
+		return list.first <= slot && list.table.GetRankedKilowatts(1, bounds.EndSite) > kilowatts
+	})
+}
+
 // mapTables replaces the base and the table of each raise list by the result of convert.
 func (s *State) mapTables(convert func(bounds.Table) bounds.Table) {
 	s.base, s.raiseLists = convert(s.base), slices.Clone(s.raiseLists)

@@ -88,6 +88,10 @@ func (r *Registry) isLoweringDecided(writer *source, w *write) bool {
 	}
 	// The raises of the slot before w.first can be decided one slot late.
 	holds := r.buildStatement(r.observedCluster, anchor).Holds
+	// Other sites' raises can have been rounded up because of the replaced hold, even in a list that lacks this site.
+	if state.HasRaiseAbove(holds.Kilowatts, w.first) {
+		return false
+	}
 	if r.observedCluster != nil && holds.Covers(r.getSourceBound(writer)) {
 		return true
 	}
