@@ -176,6 +176,7 @@ These are model-labelled.
 - [Review of the tests that changed after bdbd3e2](review-of-replaced-tests.md)
 - [Review of the tests and known issues that per-site bounds and strides replaced](review-of-holds-strides-and-limits.md)
 - [Review of the known issues that were closed after eed5076b](review-of-closed-issues.md)
+- [Review of what the speed work replaced](review-of-speed-work.md)
 
 ## Bugs
 
