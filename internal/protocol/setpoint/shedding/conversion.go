@@ -64,6 +64,9 @@ func newConvertedState(slot model.Slot, summary *Summary) State {
 	return s
 }
 
+// HasUnknownBounds reports whether s is a converted state whose bounds can omit confirmed holds.
+func (s *State) HasUnknownBounds() bool { return s.hasUnknownBounds }
+
 // coverUnknownHolds completes a converted state in the first slot after it, which knows the configurations.
 // previous is that of the state, or nil if it is unknown.
 func (s *State) coverUnknownHolds(cluster, previous *model.Cluster) {

@@ -93,17 +93,17 @@ func (r *Registry) ObserveValue(decided Anchor) []shedding.CommandResult {
 	if !decided.Value.Output.Present || decided.Slot <= r.observed.GetSlot() {
 		return nil
 	}
-	previousRelease := r.observed.GetReleaseSlot()
+	previous, previousCluster := r.observed, r.observedCluster
 	r.observed, r.observedCluster = r.config.States.DecodeState(decided.Slot, decided.Value), decided.Cluster
 	if decided.Cluster != nil {
 		r.checkedSlot, r.checkedCluster, r.numberingVersion = decided.Slot, decided.Cluster, r.observed.GetNumberingVersion()
 	}
-	if r.observed.GetReleaseSlot() > previousRelease {
+	if r.observed.GetReleaseSlot() > previous.GetReleaseSlot() {
 		r.applyRelease()
 	}
 	// A write for a later slot can follow an unblock.
 	r.endRequestsThrough(min(r.observed.GetBlockedThrough(r.config.ID), decided.Slot), true)
-	r.updateInheritance()
+	r.updateInheritance(&previous, previousCluster)
 	for index := range r.sources {
 		r.sources[index].deleteOldWrites(decided.Slot - shedding.MaxCensusAge)
 	}

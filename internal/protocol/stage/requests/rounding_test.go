@@ -20,11 +20,8 @@ func (g *grid) proposeAtEveryTenthSite(kilowatts uint32) {
 	}
 }
 
-// runRiseAfterStart raises 100 sites to 600 kW once siteCount others have acknowledged slotCount slots, all below their restart guards' floors.
-// The 100 sites then lower their proposals to 300 kW.
-func (g *grid) runRiseAfterStart(siteCount model.NodeID, slotCount int) *grid {
-	g.t.Helper()
-	floor := g.slot + 3
+// restartIdleSites restarts siteCount sites, the highest of which is idleSiteID, with the restart floor floor.
+func (g *grid) restartIdleSites(siteCount model.NodeID, floor model.Slot) {
 	for id := idleSiteID; id > idleSiteID-10*siteCount; id -= 10 {
 		g.controllers[id].Registry = requests.NewRegistry(requests.Config{
 			Cluster: g.cluster, ID: id,
@@ -32,6 +29,13 @@ func (g *grid) runRiseAfterStart(siteCount model.NodeID, slotCount int) *grid {
 			IsAfterStart: func(slot model.Slot) bool { return slot > floor },
 		})
 	}
+}
+
+// runRiseAfterStart raises 100 sites to 600 kW once siteCount others have acknowledged slotCount slots, all below their restart guards' floors.
+// The 100 sites then lower their proposals to 300 kW.
+func (g *grid) runRiseAfterStart(siteCount model.NodeID, slotCount int) *grid {
+	g.t.Helper()
+	g.restartIdleSites(siteCount, g.slot+3)
 	g.runSlots(slotCount)
 	g.proposeAtEveryTenthSite(600)
 	// The first slot after an outage is suspended.
@@ -51,6 +55,82 @@ func TestKnownIssueSiteInheritsARaiseBeforeItsFirstCertificate(t *testing.T) {
 	g := newGrid(t, 1000, model.Policy{}).runRiseAfterStart(1, 0)
 	g.runSlots(4)
 	testutil.ExpectFailure(t, "N560", "output", g.getOutput(), 600, 300)
+	g.releaseInheritedBound()
+}
+
+// releaseInheritedBound requires that the status lists only idleSiteID, and that `release --absent` lowers the output to 300 kW.
+func (g *grid) releaseInheritedBound() {
+	g.t.Helper()
+	if listed := g.getStatus().Bounds; len(listed) != 1 || listed[0].Site != idleSiteID || !listed[0].IsInherited {
+		g.t.Fatalf("bounds=%+v, expected only the inherited bound of site %d", listed, idleSiteID)
+	}
+	g.submitCommand(0, releaseAbsentCommand)
+	g.runSlots(4)
+	g.requireOutput(4, 300)
+}
+
+// A census names only 16 of the 40 restarted sites, so rounding raises the other 24.
+func TestRestartedSiteInheritsNoRaiseAboveItsRestartFloor(t *testing.T) {
+	newGrid(t, 1000, model.Policy{}).runRiseAfterStart(40, 4).requireFall(300)
+}
+
+// Rounding removes the hold from the base, because the new raise list covers it.
+func TestConfirmedHoldSurvivesARaiseAboveTheRestartFloor(t *testing.T) {
+	for _, observedSlotCount := range []int{0, 2} {
+		g := newGrid(t, 1000, model.Policy{})
+		g.proposeLoad(idleSiteID, 450, shedding.MaxStandingSlots)
+		g.runSlots(4)
+		g.restartIdleSites(40, g.slot+model.Slot(observedSlotCount)-1)
+		g.runSlots(observedSlotCount)
+		g.proposeAtEveryTenthSite(600)
+		g.requireOutput(12, 600)
+		g.proposeAtEveryTenthSite(300)
+		if g.runSlots(30); g.getOutput() < 450 {
+			t.Errorf("observedSlotCount=%d: output=%d, expected at least 450", observedSlotCount, g.getOutput())
+		}
+	}
+}
+
+// The state of a resume omits the bounds up to the output, and the next slot restores them.
+func TestConfirmedHoldSurvivesAConvertedStateAtTheRestartFloor(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	g.proposeLoad(1, 450, shedding.MaxStandingSlots)
+	g.runSlots(4)
+	state := shedding.DecodeState(g.base.Slot, g.base.Value)
+	g.base.Value.Output = shedding.ConvertState(g.base.Slot, g.base.Value.Proposal, state.GetSummary())
+	g.restartController(1)
+	g.controllers[1].ObserveValue(requests.Anchor{Slot: g.base.Slot, Value: g.base.Value, Cluster: g.cluster})
+	g.requireOutput(30, 450)
+}
+
+// The decided value is the same whether or not the site has a confirmed hold, so its next process must inherit the bound.
+func TestRoundedRaiseBeforeARestartIsInheritedUntilReleaseAbsent(t *testing.T) {
+	values := map[bool]model.Value{}
+	for _, hasHold := range []bool{false, true} {
+		g := newGrid(t, 1000, model.Policy{})
+		// The highest site ID is the proposer in both runs.
+		g.proposeLoad(999, 600, shedding.MaxStandingSlots)
+		if g.proposeAtEveryTenthSite(600); hasHold {
+			g.proposeLoad(idleSiteID, 600, shedding.MaxStandingSlots)
+		}
+		g.collectOffers()
+		anchor := g.decideValue(0)
+		g.controllers[idleSiteID].ObserveValue(anchor)
+		if progress := g.controllers[idleSiteID].GetWriteProgress(operator); hasHold && progress.ConfirmedID == 0 {
+			t.Fatalf("progress=%+v, expected a confirmed write", progress)
+		}
+		values[hasHold] = g.base.Value
+		g.restartIdleSites(1, g.slot)
+		g.certifyAnchor(anchor, g.listLearners())
+		g.slot++
+		g.proposeLoad(999, 300, shedding.MaxStandingSlots)
+		g.proposeAtEveryTenthSite(300)
+		g.requireOutput(12, 600)
+		g.releaseInheritedBound()
+	}
+	if values[false] != values[true] {
+		t.Errorf("value=%+v without the hold, expected %+v", values[false], values[true])
+	}
 }
 
 func TestChangeOfAllHoldersRaisesNoOtherSite(t *testing.T) {
