@@ -37,3 +37,9 @@ Two samples from such acceptors end the sampling, and a check that reaches one d
 | Both, as built | 0 of 1,500 |
 
 Two of the last 1,500 runs still fail another check, without a violation. A delay alone contradicts no clock, so the second rule adds no probes under overload.
+
+## Backoff after the correction
+
+Each read that refutes the clock doubles the retry delay and the probe interval. On seed 109 the corrected acceptor waited 1.8 s for its next
+read, which then took 0.9 s. A step back to the reference now resets the retry count. With fast clocks on seeds 1 to 201, late returns
+fell from 6 to 1 (seed 72, not traced), and no run has a split before or after.

@@ -245,6 +245,16 @@ func (s *Synchronizer) finishAttempt() {
 	}
 }
 
+// resetBackoffAfterCorrection clears retryCount if the wall clock has stepped back to expected between lastInstant and now.
+// The earlier attempts failed because of the clock's offset, and a frame from before the end of a drift may not verify the corrected clock.
+func (s *Synchronizer) resetBackoffAfterCorrection(now model.Instant) {
+	previous := s.lastInstant
+	stepSize := (now.Wall - now.Monotonic - (previous.Wall - previous.Monotonic)).Abs()
+	if stepSize > timeconst.ClockTolerance && s.hasStepped(previous) && !s.hasStepped(now) {
+		s.retryCount = 0
+	}
+}
+
 // isCheckDue reports whether a probe should test the own oscillator, or ask an acceptor why nothing is decided.
 func (s *Synchronizer) isCheckDue() bool {
 	period := timeconst.MaxClockCheckPeriod

@@ -40,6 +40,7 @@ func (s *Synchronizer) GetLeaseFrame() *clock.Frame { return &s.leaseFrame }
 // Until it is corrected, only timestamps show such a drift: no datagram arrives before it was sent, and the fastest takes less than the frame's round trip.
 func (s *Synchronizer) UpdateLeaseFrame() {
 	now := s.ctx.Instant
+	s.resetBackoffAfterCorrection(now)
 	s.observeWallClock(now)
 	if s.leaseFrame = s.frame; s.frame.Measured && !s.frame.Refutes(now, model.SlotDuration) {
 		offset := now.Wall - now.Monotonic
