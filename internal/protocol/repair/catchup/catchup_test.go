@@ -220,3 +220,14 @@ func TestGapExpiresWhileTheDiskStalls(t *testing.T) {
 		t.Errorf("gaps=%+v, expected none before the retention", f.ListOpenGaps())
 	}
 }
+
+func TestDecisionInsideAnOpenGapDoesNotStarveOlderSlots(t *testing.T) {
+	f, server := newFixture(0), newFixture(1)
+	f.ExtendHistory(slot - 10)
+	f.fetchFrom(server, 10)
+	f.History.Store(slot-3, slot-3, 100)
+	server.History.Store(slot-5, slot-5, 100)
+	if f.fetchFrom(server, 40); !f.Decisions.HasStoredDecision(slot - 5) {
+		t.Errorf("slot-5 is still missing after 40 slots, gaps=%+v", f.ListOpenGaps())
+	}
+}

@@ -21,6 +21,8 @@ const (
 	minOpenAttempts = 2
 	// maxPrunedAttempts is how often peers are asked for slots that some controller has pruned. Recovery never closes those.
 	maxPrunedAttempts = 16
+	// minSplitAttempts is how often peers are asked for an open gap before it may be split. Recovery normally closes it earlier.
+	minSplitAttempts = 16
 )
 
 // Gap is a range of slots in which the history may lack decisions.
@@ -187,7 +189,7 @@ func (c *CatchUp) narrowGap(index int) *Gap {
 	if run.last < g.Last {
 		g.Last, g.attempts = run.last, 0
 	}
-	if g.isOpen() || !run.followsStored {
+	if !run.followsStored || g.isOpen() && !c.hasStarvedRun(g, run) {
 		return g
 	}
 	older := Gap{First: g.First, Last: run.first - 1, retryAt: c.slotCount}
@@ -200,4 +202,14 @@ func (c *CatchUp) narrowGap(index int) *Gap {
 	}
 	c.gaps = slices.Insert(c.gaps, index, older)
 	return &c.gaps[index+1]
+}
+
+// hasStarvedRun reports whether the open gap g has missing slots before its newest run that no fetch covers.
+// A decision that arrives outside a batch divides the missing slots without resetting g.attempts.
+func (c *CatchUp) hasStarvedRun(g *Gap, newest scan) bool {
+	if g.attempts < minSplitAttempts || g.countWindows() > 1 {
+		return false
+	}
+	_, found := c.FindMissingRun(Gap{First: g.First, Last: newest.first - 1})
+	return found
 }
