@@ -18,15 +18,17 @@ type balancer struct {
 // newBalancer returns the preferred members of the ring in the order of slot, with the heads fixed.
 // A head whose ring index and slot differ in parity needs room for occasionalLoad too. Where budgets lack
 // that room, the heads thus alternate, instead of being the same few least loaded controllers in every slot.
-// If every slot gathers, the coordinators have as much load, so the previous heads would only overload that role.
+// If every slot gathers, the coordinators have as much load. The heads then alternate only if the votes of two slots,
+// which a draining backlog delivers together, exceed a budget.
 func (t *Topology) newBalancer(source *Layout, slot model.Slot) *balancer {
 	b, ringStart := &balancer{}, t.getTurnStart(slot, source.Tree)
 	var unassignedBudgets []int
+	alternatesHeads := !source.Timing.AlwaysGathers || 2*source.Timing.GatherFanOut > source.Timing.Core.Budget
 	for offset := range source.ring {
 		index := (ringStart + offset) % len(source.ring)
 		if id := source.ring[index]; source.IsFit(source.Roster, id) {
 			budget := t.getUnassignedBudget(source, id)
-			if unassignedBudgets = append(unassignedBudgets, budget); !source.Timing.AlwaysGathers && (slot+model.Slot(index))%2 != 0 {
+			if unassignedBudgets = append(unassignedBudgets, budget); alternatesHeads && (slot+model.Slot(index))%2 != 0 {
 				budget -= occasionalLoad
 			}
 			b.candidates, b.spareBudgets = append(b.candidates, id), append(b.spareBudgets, budget)
