@@ -54,7 +54,13 @@ func (a *Acknowledger) scheduleBypass(ack *wire.Ack) {
 		// The relays of failed heads fill the certifiers' budgets, so those poll the few leaves as far as they have room.
 		return
 	case !layout.GetPosition(a.ctx.ID).IsSlow && a.showsMassFailure(ack.Anchor, layout):
-		a.SetTimer(timerBypass, ack.Anchor, max((ack.Anchor+1).GetStart(), a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop))
+		firstSlot := ack.Anchor + 1
+		// When a partition ends, many leaves get the previous slot's decision at once.
+		// If they can exceed a certifier's budget, half of them use that of the next slot.
+		if a.ctx.ID%2 != 0 && layout.Timing.ActionDelay == 1 && len(layout.Positions) > 4*layout.Timing.Core.Budget {
+			firstSlot = max(firstSlot, a.ctx.Slot+1)
+		}
+		a.SetTimer(timerBypass, ack.Anchor, max(firstSlot.GetStart(), a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop))
 	default:
 		// A copy has arrived, so the leaf pulls nothing. The parent's datagram can be a hop behind it.
 		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop)
