@@ -7,6 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // newVerdictLoss returns a filter under which one controller in each slot loses the pushed verdict, and its first two pulls of it.
@@ -33,4 +34,16 @@ func TestCrashInEverySlotActsInTimeDespiteLostVerdicts(t *testing.T) {
 		result := runSimulation(t, source, sim.Options{DropDatagram: newVerdictLoss(source.Controllers)})
 		result.checkLatency("action_ms.max", result.ActionMs.Max, 1501*time.Millisecond)
 	}
+}
+
+func TestKnownIssueCrashEverySlotActsLate(t *testing.T) {
+	t.Parallel()
+	const seedCount, actionLimitMs = 21, 1501
+	source, isLate := loadScenario(t, "recovery/crash-every-slot"), false
+	source.Link.DelayMs = new(54.0)
+	for source.Seed = seedCount - 1; source.Seed >= 0 && !isLate; source.Seed-- {
+		result := runSimulation(t, source, sim.Options{DropDatagram: newVerdictLoss(source.Controllers)})
+		isLate = result.ActionMs.Max > actionLimitMs
+	}
+	testutil.ExpectFailure(t, "T7", "an action takes over 1,500 ms", isLate, true, false)
 }
