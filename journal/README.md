@@ -113,6 +113,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 
 ### Engine, host and storage
 
+- [10,000 real processes on several machines](ten-thousand-processes.md)
 - [The engine as components](engine-components.md)
 - [The engine's layers](engine-layers.md)
 - [The controller's event loop](event-loop.md)

@@ -88,3 +88,17 @@ slots stayed undecided. Why the whole range is later than at 1fb2fd03 is not kno
   slowly.
 - Bypasses after a mass failure exceed the budgets of heads and certifiers, with up to 190 datagrams.
 - The deadline of a second verdict ignores its size.
+
+## Deferred bypasses under jitter (N561)
+
+A leaf whose copy of the decision is overdue presumes a mass failure, and defers its bypass to the next slot. Undeclared jitter triggers that too.
+These simulations vary how overdue the copy must be. The first is the storm with 4 ms more jitter, in which 1fb2fd03 takes 750 ms on 4 of 6 seeds.
+
+| Overdue by | Seeds on which the slot of 27 crashes takes over 505 ms | Busiest link of `blackout`, on a budget of 128 |
+|---|---|---|
+| Any time, as built | 4 of 6 | 128 |
+| One hop | 2 of 4 | 128 |
+| Two hops | 0 of 4 | 129 |
+| Five hops | 0 of 4 | 139 |
+
+No threshold meets both, because nothing bounds the bypasses that a certifier is sent. That bound is the next step.

@@ -66,3 +66,8 @@ in steps from the old value.
 
 So the first slot that changes the output is decided after its coordinators have a mark. That adds the time from the start of s to its
 certificate: 1 s in the runs above.
+
+## A state from old disks
+
+With old disks on all acceptors, which is beyond the assumptions, rule B made running sites apply the old state's lower output.
+A suspended state now names the last slot before its suspension. A site whose own output is of that slot or a later one, and higher, withholds it.
