@@ -17,12 +17,14 @@ type Feeders struct {
 	names          []string
 	slot           model.Slot
 	now            time.Duration
+	inhibits       model.FeederInhibits
 	inhibitSources []model.Source
 }
 
 // SetFeeders gives the site a table of only its own feeders. names has the same indexes.
 func (b *Backend) SetFeeders(table model.FeederTable, names []string) *Feeders {
-	feeders := &Feeders{owner: b, site: allocation.NewSite(allocation.NewMeritOrder(table), table[0].Site), names: names}
+	feeders := &Feeders{owner: b, site: allocation.NewSite(table[0].Site), names: names}
+	feeders.site.AdoptOrder(allocation.NewMeritOrder(table), model.DefaultBreakerTimeout)
 	b.feeders.Store(feeders)
 	return feeders
 }
@@ -49,8 +51,8 @@ func (f *Feeders) ApplyWindow(elapsed time.Duration, feederCount int) (report al
 		f.slot, f.now = f.slot+1, f.now+elapsed
 		decision := allocation.Decision{Slot: f.slot, OutputKilowatts: uint32(feederCount)}
 		decision.Count = feederCount
-		report = f.site.PlanSlot(f.now, decision, allocation.Report{})
-		f.site.ApplySlot(f.now, decision, allocation.Report{})
+		report = f.site.PlanSlot(f.now, decision)
+		f.site.ApplySlot(f.now, decision)
 	})
 	return report
 }
@@ -64,7 +66,7 @@ func (f *Feeders) ListInhibitSources() (sources []model.Source) {
 // ListFeeders implements backend.FeederBackend.
 func (f *Feeders) ListFeeders(context.Context) (list backend.FeederList, err error) {
 	f.owner.UpdateState(func(state *State) {
-		list.IsSiteInhibited, err = f.site.IsInhibited(), state.Error
+		list.IsSiteInhibited, err = f.inhibits.IsSiteInhibited, state.Error
 		for index, status := range f.site.AppendStatuses(nil, f.now) {
 			list.Feeders = append(list.Feeders, backend.Feeder{FeederStatus: status, Name: f.names[index]})
 		}
@@ -89,10 +91,12 @@ func (f *Feeders) SetInhibit(_ context.Context, inhibit backend.Inhibit, source 
 			return
 		}
 		if f.inhibitSources = append(f.inhibitSources, source); inhibit.IsForSite {
-			f.site.SetSiteInhibit(inhibit.IsOn)
-		} else {
-			err = f.site.SetFeederInhibit(inhibit.Point, inhibit.IsOn)
+			f.inhibits.IsSiteInhibited = inhibit.IsOn
+		} else if err = f.site.RecordReading(f.now, inhibit.Point, model.FeederReading{}); err == nil {
+			// The empty reading has only checked the point.
+			f.inhibits = f.inhibits.SetPoint(inhibit.Point, inhibit.IsOn)
 		}
+		f.site.SetInhibits(f.inhibits)
 	})
 	return err
 }

@@ -15,7 +15,7 @@ const (
 	EventDecided
 	// EventKnown: Slot is marked to Depth, counting out Excluded. Each depth has its own event.
 	EventKnown
-	// EventApplied: the output became Decision.OutputKilowatts, from Slot.
+	// EventApplied: the output became Decision.OutputKilowatts, from Slot, whose Window selects the feeders.
 	EventApplied
 	// EventOutputCurrent: the output, that of the applied Slot, is current from At to Until. This replaces
 	// the earlier claim, so Until = At revokes it. The output is valid while it is current and the controller is live.
@@ -50,6 +50,8 @@ const (
 	// EventCommandApplied: the timely decision of Slot names Command. Every controller that learns such a decision
 	// reports it, so one command can have several events.
 	EventCommandApplied
+	// EventFeederCommand: the command of a feeder of this site has changed, as Feeder states. Slot is the applied slot.
+	EventFeederCommand
 )
 
 // Event reports a change of the controller's state. At and Until are monotonic times.
@@ -78,6 +80,8 @@ type Event struct {
 	Configuration *Configuration
 	Request       *ProposalRequest
 	Command       *AppliedCommand
+	Feeder        FeederChange
+	Window        FeederWindow
 }
 
 // AppliedCommand is an operator's command as the decided state records it. Source includes the user's name.

@@ -1,5 +1,7 @@
 package model
 
+import "slices"
+
 // FeederCommand is what a controller asks of a breaker. The values are those of an IEC 104 double point.
 type FeederCommand uint8
 
@@ -41,4 +43,57 @@ type FeederStatus struct {
 	Reading FeederReading
 	// IsInhibited is the feeder's own inhibit, which is independent of the site's.
 	IsInhibited bool
+}
+
+// FeederInhibits names the feeders of one site that get no commands.
+type FeederInhibits struct {
+	IsSiteInhibited bool
+	// Points can include points that the current configuration lacks.
+	Points []uint8
+}
+
+// SetPoint returns i with the inhibit of point set or cleared. It does not modify i.Points.
+func (i FeederInhibits) SetPoint(point uint8, isInhibited bool) FeederInhibits {
+	i.Points = slices.DeleteFunc(slices.Clone(i.Points), func(other uint8) bool { return other == point })
+	if isInhibited {
+		i.Points = append(i.Points, point)
+	}
+	return i
+}
+
+// FeederChange is a new command for the feeder at Point.
+type FeederChange struct {
+	Point   uint8
+	Command FeederCommand
+	// Kilowatts is the feeder's load when it last entered the window. It is an estimate without a meter.
+	Kilowatts uint32
+}
+
+// FeederWindow is an allocation.Window.
+type FeederWindow struct{ Offset, Count int }
+
+// FeederTotals describes the feeders of all sites. It is the zero value in a cluster without a feeder table.
+type FeederTotals struct {
+	// FeederCount is the number of feeders that are not exempt.
+	FeederCount int
+	// Slot is the newest slot whose certificate has summed the reports of all listed sites, or 0.
+	// The fields up to IsWindowAtLimit describe that slot.
+	Slot                      Slot
+	WindowOffset, WindowCount int
+	// OutputKilowatts is 0 in shadow mode.
+	OutputKilowatts uint32
+	// ShedKilowatts is the pre-trip load of the window's feeders that are confirmed open, PendingKilowatts that of the
+	// ones that are about to open, and StrandedKilowatts that of all other feeders that may be open.
+	ShedKilowatts, PendingKilowatts, StrandedKilowatts int64
+	// LoadPercent is the ratio of measured to nominal load by which windows are estimated.
+	LoadPercent int
+	// IsWindowAtLimit is an alarm: the window cannot grow, and does not cover the output.
+	IsWindowAtLimit bool
+
+	// AvailableSlot is the newest such slot with a survey, or 0. The remaining fields describe it.
+	AvailableSlot Slot
+	// AvailableKilowatts is the load of the listed sites' feeders that are neither exempt nor inhibited, shed or not.
+	AvailableKilowatts int64
+	// IsLoadFactorClamped is an alarm: the meters or the nominal loads are implausible.
+	IsLoadFactorClamped bool
 }

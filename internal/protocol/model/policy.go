@@ -1,6 +1,9 @@
 package model
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Policy is the agreed shedding policy. With the zero value, the output follows the highest proposal and the holds.
 type Policy struct {
@@ -28,8 +31,20 @@ type Policy struct {
 	SourceNames []string `json:",omitempty"`
 	// SiteSources holds the sources that each controller declares. If it is empty, each declares all.
 	SiteSources []SourceSet `json:",omitempty"`
-	// Feeders is empty in a cluster that sheds by shares. Controllers refuse any other: see config.CheckSupported.
+	// Feeders is empty in a cluster that sheds by shares.
 	Feeders FeederTable `json:",omitempty"`
+	// RotationPeriod, unless it is 0, is the time after which other feeders of the same priority replace a shed one.
+	RotationPeriod time.Duration `json:",omitempty"`
+	// BreakerTimeout is 0 for DefaultBreakerTimeout; see GetBreakerTimeout.
+	BreakerTimeout time.Duration `json:",omitempty"`
+}
+
+// DefaultBreakerTimeout is the default of Policy.BreakerTimeout.
+const DefaultBreakerTimeout = time.Second
+
+// GetBreakerTimeout returns the time after a command to open from which other feeders replace an unconfirmed one.
+func (p *Policy) GetBreakerTimeout() time.Duration {
+	return cmp.Or(p.BreakerTimeout, DefaultBreakerTimeout)
 }
 
 // MaxConfirmationCount bounds Policy.ConfirmationCount, and so the size of an offer.

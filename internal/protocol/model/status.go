@@ -90,6 +90,7 @@ type Status struct {
 	Output        Actuation
 	// Shedding is the state behind the output of the applied slot.
 	Shedding SheddingStatus
+	Feeders  FeederTotals
 	// OverloadState is the name of the controller's overload.State.
 	OverloadState string
 	// Stride is the agreed interval between consensus instances.

@@ -6,6 +6,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
@@ -26,10 +27,10 @@ type Ack struct {
 func (m *Ack) code(c *coder) {
 	hasMissing, hasUncounted, hasVotes := len(m.Missing) > 0, len(m.Uncounted) > 0, m.Votes != roster.Votes{}
 	hasRequests, hasReturning, hasCensus := len(m.Requests) > 0, len(m.Returning) > 0, m.Census.IsPresent()
-	hasEarlierCounts := m.EarlierSlotCount > 0
+	hasEarlierCounts, hasFeeders := m.EarlierSlotCount > 0, m.Feeders != allocation.Report{}
 	hasSyncedHolders := len(m.Readiness.SyncedHolders) > 0
 	c.codeFlags(&m.ForSubtree, &m.ForGroup, &hasEarlierCounts, &hasMissing, &hasCensus, &hasUncounted, &hasVotes, &hasRequests, &hasReturning, &m.IsBypass,
-		&m.Readiness.HasUnready, &hasSyncedHolders, &m.Readiness.HasOutdatedBuild)
+		&m.Readiness.HasUnready, &hasSyncedHolders, &m.Readiness.HasOutdatedBuild, &hasFeeders)
 	c.codeSlot(&m.Anchor)
 	if m.ForGroup {
 		codeUnsigned(c, &m.Group, MaxIndex)
@@ -50,6 +51,7 @@ func (m *Ack) code(c *coder) {
 	codeOptional(hasRequests, &m.Requests, c.codeEntries)
 	codeOptional(hasReturning, &m.Returning, c.codeMembers)
 	codeOptional(hasSyncedHolders, &m.Readiness.SyncedHolders, c.codeMembers)
+	codeOptional(hasFeeders, &m.Feeders, c.codeFeederReport)
 	if hasCensus {
 		c.codeCensus(&m.Census, m.Anchor)
 	}
@@ -74,6 +76,8 @@ type Certificate struct {
 	NotBefore time.Duration
 	// Census, if it is present, merges the statements of every controller but the excluded.
 	Census shedding.Census
+	// Feeders is the sum of the same controllers' reports.
+	Feeders allocation.Report
 	// ActsEarly lets Anchor be applied at its due time, and not only from the boundary after that. Only the verdict of Anchor has it.
 	ActsEarly bool
 }
@@ -104,9 +108,9 @@ func (m *Verdict) code(c *coder) {
 	impliedCount := m.Slot - 1 - certificate.Anchor
 	hasImpliedSlots := isPrevious && impliedCount > 0
 	hasToggles, hasNotBefore, hasCensus := len(certificate.Toggles) > 0, certificate.NotBefore > 0, certificate.Census.IsPresent()
-	hasUsualTotals := m.hasUsualTotals()
+	hasUsualTotals, hasFeeders := m.hasUsualTotals(), certificate.Feeders != allocation.Report{}
 	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotals, &m.FollowsCertificate, &hasCensus, &m.IsUrgent, &m.FollowsLateCertificate,
-		&hasImpliedSlots, &certificate.ActsEarly)
+		&hasImpliedSlots, &certificate.ActsEarly, &hasFeeders)
 	c.require(isOwn || !certificate.ActsEarly)
 	c.codeSlot(&m.Slot)
 	codeDefault(c, !hasImpliedSlots, &impliedCount, 0, func(count *model.Slot) { codeUnsigned(c, count, model.MaxStrideSlots-1) })
@@ -123,6 +127,7 @@ func (m *Verdict) code(c *coder) {
 	if hasCensus {
 		c.codeCensus(&certificate.Census, certificate.Anchor)
 	}
+	codeOptional(hasFeeders, &certificate.Feeders, c.codeFeederReport)
 	c.codeTotals(m, hasUsualTotals)
 }
 

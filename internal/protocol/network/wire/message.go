@@ -41,6 +41,7 @@ const (
 	kindChunk
 	kindSuccession
 	kindPostponement
+	kindWitness
 	kindCount
 )
 
@@ -89,6 +90,7 @@ var messageTypes = [kindCount]messageType{
 	kindChunk:        describeType[Chunk](),
 	kindSuccession:   describeType[Succession](),
 	kindPostponement: describeType[Postponement](),
+	kindWitness:      describeType[Witness](),
 }
 
 func (k kind) isKnown() bool { return k > 0 && k < kindCount }

@@ -20,6 +20,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/succession"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
@@ -93,6 +94,11 @@ func listExamples() []Message {
 		&Roster{ID: value.Roster, Digest: math.MaxUint32, Delta: roster.Delta{UnlistedToggles: roster.Set{4, 600}}},
 		&Roster{ID: value.Roster, BaseID: heldValue.Roster, Delta: roster.Delta{Changes: entries, Network: roster.Slowdown{Delay: 4}}},
 		&Timeout{Anchor: testSlot + 1, IDs: dense},
+		&Witness{Site: 3}, &Witness{Version: testSlot, Report: allocation.Report{OffKilowatts: 8000}, IsReply: true},
+		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Census: census, Feeders: allocation.Report{IsUnknown: true}}},
+		&Verdict{Slot: testSlot, Certificate: Certificate{Anchor: testSlot, Census: census, Feeders: allocation.Report{
+			PendingKilowatts: 1, StrandedKilowatts: 2, AvailableKilowatts: 1 << 33, MeteredKilowatts: 4, UnmeteredKilowatts: 5,
+		}}},
 		&Postponement{Slot: testSlot}, &Postponement{Slot: testSlot, ToHead: true, Index: 2},
 		&Verdict{Slot: testSlot, Certificate: Certificate{Anchor: testSlot, Levels: knowledge.Levels{1}, ActsEarly: true}},
 		&Draft{Slot: testSlot + 1, Anchor: testSlot, ID: heldValue.Roster},

@@ -2,6 +2,7 @@ package epochs
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
@@ -13,6 +14,17 @@ import (
 var errAdditiveOrder = errors.New("under a restoration policy, order_mode: add can restore load when the standing order ends; " +
 	"change order_mode while no order stands, and separately from the committee")
 
+var (
+	errFeedersInUse = errors.New("the feeder table cannot change while load is shed, so no site with feeders can be " +
+		"removed either; apply the change once the output is 0 kW, and inhibit a feeder that must not be shed meanwhile")
+	errFeedersWithCommittee = errors.New("a change of the committee or max_faults must not also change the feeder table, " +
+		"because it cannot be abandoned if load is shed meanwhile; to remove an acceptor, delete its feeders first")
+)
+
+func changesFeeders(current, next *model.Cluster) bool {
+	return !slices.Equal(current.Policy.Feeders, next.Policy.Feeders)
+}
+
 // isRestorationRestricted includes load that still waits for a release after its policy has been removed.
 func isRestorationRestricted(current *model.Cluster, base consensus.Predecessor) bool {
 	state := shedding.DecodeState(base.Slot, base.Value)
@@ -20,9 +32,13 @@ func isRestorationRestricted(current *model.Cluster, base consensus.Predecessor)
 }
 
 // checkRestoration returns an error if next, as the successor of current after the state base, restores load that the
-// restoration policy keeps shed. The output can rise while a change is prepared, so the origin, the certifiers and
+// restoration policy keeps shed, or changes the feeders that a window selects.
+// The output can rise while a change is prepared, so the origin, the certifiers and
 // finally the coordinators of the epoch's first slot all check this.
 func checkRestoration(current, next *model.Cluster, base consensus.Predecessor) error {
+	if shares.GetEquipmentKilowatts(current, base.Value.Output.Kilowatts) > 0 && changesFeeders(current, next) {
+		return errFeedersInUse
+	}
 	if !isRestorationRestricted(current, base) {
 		return nil
 	}
@@ -35,6 +51,9 @@ func checkRestoration(current, next *model.Cluster, base consensus.Predecessor) 
 
 // checkTermRestoration is checkRestoration for any output. A sealed change of the committee cannot be abandoned.
 func checkTermRestoration(current, next *model.Cluster, base consensus.Predecessor) error {
+	if changesFeeders(current, next) {
+		return errFeedersWithCommittee
+	}
 	if isRestorationRestricted(current, base) && isOrderMadeAdditive(current, next) {
 		return errAdditiveOrder
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
@@ -27,6 +28,8 @@ type Statement struct {
 	// Census is what the covered positions state about the standing requests.
 	Census    shedding.Census
 	Readiness Readiness
+	// Feeders is the sum over all covered positions, also the Uncounted.
+	Feeders allocation.Report
 }
 
 // Readiness is what controllers state about a change of the configuration that the anchor names. Each flag holds if it does for any of them.
@@ -104,6 +107,8 @@ type piece struct {
 	first, end         int
 	missing, uncounted []uint16
 	sums               Sums
+	// feeders is nil for the zero value.
+	feeders *allocation.Report
 }
 
 func (p *piece) getCountedSize() int { return p.end - p.first - len(p.missing) - len(p.uncounted) }
@@ -137,6 +142,8 @@ type Tally struct {
 	returning  roster.Set
 	census     shedding.Census
 	readiness  Readiness
+	// hasFeederReports is set once any statement has had Feeders.
+	hasFeederReports bool
 }
 
 // NewTally returns an empty tally.
@@ -153,7 +160,10 @@ func (t *Tally) Add(first, end int, statement *Statement) (hasGained bool) {
 	if len(t.pieces) == 0 {
 		t.levels = statement.Levels
 	}
-	added := piece{first, end, statement.Missing, statement.Uncounted, statement.Sums}
+	added := piece{first, end, statement.Missing, statement.Uncounted, statement.Sums, nil}
+	if statement.Feeders != (allocation.Report{}) {
+		added.feeders, t.hasFeederReports = new(statement.Feeders), true
+	}
 	added.visitCovered(func(position int) bool {
 		hasGained = hasGained || !t.Covers(position)
 		t.covered.Set(uint(position - t.first))
@@ -170,7 +180,8 @@ func (t *Tally) Add(first, end int, statement *Statement) (hasGained bool) {
 	index, found := slices.BinarySearchFunc(t.pieces, first, func(p piece, first int) int { return cmp.Compare(p.first, first) })
 	if !found {
 		t.pieces = slices.Insert(t.pieces, index, added)
-	} else if old := t.pieces[index]; added.getCountedSize() > old.getCountedSize() {
+	} else if old := t.pieces[index]; added.getCountedSize() > old.getCountedSize() ||
+		added.getCountedSize() == old.getCountedSize() && old.hasUnknownFeeders() {
 		t.pieces[index] = added
 	}
 	return hasGained
@@ -204,6 +215,7 @@ func (t *Tally) ListMissing() (positions []int) {
 // Merge returns one statement for the whole range. Its sums come from disjoint statements only.
 func (t *Tally) Merge() Statement {
 	merged := Statement{Levels: t.levels, Requests: t.requests, Returning: t.returning, Census: t.census, Readiness: t.readiness}
+	merged.Feeders = t.sumFeederReports()
 	counted := bitset.New(t.covered.Len())
 	for index := range t.pieces {
 		part := &t.pieces[index]

@@ -16,6 +16,8 @@ const (
 	// rotationStepCount steps replace the marginal class's part of the window once.
 	rotationStepCount = 50
 	slotsPerDay       = model.Slot(24 * time.Hour / model.SlotDuration)
+	// surveyPeriodSlots is a multiple of every stride, and of the period of the steady slots' acknowledgement rounds.
+	surveyPeriodSlots = 64
 )
 
 // Certificate is the sum of the reports with which sites and witnesses acknowledged Slot.
@@ -31,8 +33,16 @@ type Decision struct {
 	Slot model.Slot
 	// OutputKilowatts is the output that equipment sees, which is 0 in shadow mode.
 	OutputKilowatts uint32
+	// IsSuspended is set during an outage, in which the sites apply no slot.
+	IsSuspended bool
 	State
 }
+
+// IsAtLimit reports whether the window cannot cover the output, because it has reached its limit or has every feeder.
+func (d Decision) IsAtLimit() bool { return d.ExpectedKilowatts < d.OutputKilowatts }
+
+// IsSurvey reports whether the reports of the slot include the available load.
+func (d Decision) IsSurvey() bool { return d.LoadPercent == 0 || d.Slot%surveyPeriodSlots == 0 }
 
 // Input is what a coordinator knows besides the previous decision.
 type Input struct {
@@ -45,65 +55,106 @@ type Input struct {
 	Certificate Certificate
 }
 
-// Decide returns the decision that follows previous. It takes O(log² n) time for n feeders.
-// The merit order must be that of previous, unless its window is empty.
+// Decide returns the decision that follows previous. It takes O(log² n) time for n feeders, besides sorting those of
+// unlisted sites when the window changes. The merit order must be that of previous, unless its window is empty.
 func Decide(previous Decision, input Input) Decision {
-	next := Decision{Slot: input.Slot, OutputKilowatts: input.OutputKilowatts}
+	next := Decision{Slot: input.Slot, OutputKilowatts: input.OutputKilowatts, State: previous.State}
+	// Coordinators with different certificates would propose different windows for a rise.
+	if input.OutputKilowatts <= previous.OutputKilowatts && input.Certificate.IsComplete {
+		next.LoadPercent = input.Certificate.adjustLoadPercent(previous.LoadPercent)
+	}
 	if input.OutputKilowatts == 0 {
+		next.State = State{LoadPercent: next.LoadPercent}
 		return next
 	}
-	isFirstRise, certificate := previous.OutputKilowatts == 0, input.Certificate
-	if next.State = previous.State; isFirstRise {
+	if !previous.hasWindow() {
 		// Events on different days start with different customers.
-		next.Offset = int(uint32(input.Slot/slotsPerDay) * fibonacciMultiplier >> 8)
+		next.Offset = int(uint32(input.Slot/slotsPerDay) * fibonacciMultiplier >> (32 - offsetBits))
 	}
-	// A fresh certificate describes the current window.
-	isFresh := !isFirstRise && certificate.IsComplete && certificate.Slot >= previous.Slot-model.Slot(previous.AgeSlots)
-	expected := int64(next.ExpectedKilowatts)
-	if isFresh {
-		expected = certificate.OffKilowatts + certificate.PendingKilowatts
-	}
-	isRotationConfirmed := next.Phase == PhaseRotating && isFresh && certificate.PendingKilowatts == 0
-	if input.OutputKilowatts < previous.OutputKilowatts || isRotationConfirmed {
-		next.Phase = PhaseTrimming
-	}
-
-	window := next.Window
-	switch surplus := expected - int64(input.OutputKilowatts); {
-	case surplus < 0:
-		next.Window, next.Phase = input.coverShortfall(window, -surplus), PhaseHolding
-	case next.Phase == PhaseTrimming && isFresh:
-		if next.Window = input.trimSurplus(window, surplus); next.Window == window {
-			next.Phase = PhaseHolding
-		}
-	case next.Phase == PhaseHolding && input.getRotationStep(input.Slot) > input.getRotationStep(previous.Slot):
-		next.Window, next.Phase = input.extendForRotation(window), PhaseRotating
-	}
-
-	expected += certificate.estimateKilowatts(input.Order.SumKilowatts(next.Window) - input.Order.SumKilowatts(window))
-	next.ExpectedKilowatts, next.AgeSlots = uint32(min(max(expected, 0), math.MaxUint32)), 0
-	if !isFirstRise && next.Window == window {
+	input.updateWindow(previous, &next)
+	if next.AgeSlots = 0; next.Window == previous.Window {
 		next.AgeSlots = uint8(min(model.Slot(previous.AgeSlots)+input.Slot-previous.Slot, maxAgeSlots))
 	}
 	return next
 }
 
+// updateWindow applies the certificate to next, which starts with the state of previous, and then the first matching rule.
+func (i *Input) updateWindow(previous Decision, next *Decision) {
+	// A fresh certificate describes the current window.
+	isFresh := previous.hasWindow() && i.Certificate.IsComplete &&
+		i.Certificate.Slot >= previous.Slot-model.Slot(previous.AgeSlots)
+	if isFresh {
+		next.setExpectedLoad(i.Certificate.OffKilowatts + i.Certificate.PendingKilowatts)
+	}
+	isConfirmed, isFall := isFresh && i.Certificate.PendingKilowatts == 0, i.OutputKilowatts < previous.OutputKilowatts
+	if isConfirmed {
+		next.OpeningCount = 0
+	}
+	if isFall || next.Phase == PhaseRotating && isConfirmed {
+		next.Phase = PhaseTrimming
+	}
+	switch surplus := int64(next.ExpectedKilowatts) - int64(i.OutputKilowatts); {
+	case surplus < 0:
+		next.Phase = PhaseHolding
+		next.replaceWindow(i.Order, i.coverShortfall(next.State, -surplus))
+	case isFall && previous.IsSuspended && next.OpeningCount > 0:
+		i.retractOpenings(&next.State)
+	case next.Phase == PhaseTrimming && isFresh:
+		if next.replaceWindow(i.Order, i.trimSurplus(next.Window, surplus)); next.Window == previous.Window {
+			next.Phase = PhaseHolding
+		}
+	case next.Phase == PhaseHolding && i.getRotationStep(i.Slot) > i.getRotationStep(previous.Slot):
+		next.Phase = PhaseRotating
+		next.replaceWindow(i.Order, i.extendForRotation(next.State))
+	}
+}
+
+func (s *State) setExpectedLoad(kilowatts int64) {
+	s.ExpectedKilowatts = uint32(min(max(kilowatts, 0), math.MaxUint32))
+}
+
+// replaceWindow adjusts ExpectedKilowatts by the estimated load of the added or removed feeders.
+func (s *State) replaceWindow(order *ListedOrder, window Window) {
+	if window == s.Window {
+		return
+	}
+	nominalChange := order.SumKilowatts(window) - order.SumKilowatts(s.Window)
+	s.setExpectedLoad(int64(s.ExpectedKilowatts) + s.estimateKilowatts(nominalChange))
+	s.OpeningCount = min(s.OpeningCount+max(window.Count-s.Count, 0), window.Count)
+	s.Window = window
+}
+
+// retractOpenings removes the newest unconfirmed feeders that the output does not need. They stem from a rise that an
+// outage has kept from the sites. Trimming takes several slots, in which their breakers would open and close again.
+func (i *Input) retractOpenings(state *State) {
+	estimateWithout := func(count int) int64 {
+		return state.estimateKilowatts(i.Order.SumKilowatts(state.addFeeders(-count)))
+	}
+	removedCount := sort.Search(state.OpeningCount, func(count int) bool {
+		return estimateWithout(count+1) < int64(i.OutputKilowatts)
+	})
+	if removedCount > 0 {
+		state.setExpectedLoad(estimateWithout(removedCount))
+		state.Window, state.OpeningCount = state.addFeeders(-removedCount), state.OpeningCount-removedCount
+	}
+}
+
 func (w Window) addFeeders(count int) Window { return Window{w.Offset, w.Count + count} }
 
-// countAddableFeeders returns how many feeders window can gain until it reaches its limit. The last one may
-// cross the limit, because a single feeder above it would otherwise block all feeders of a higher rank.
-func (i *Input) countAddableFeeders(window Window) int {
+// countAddableFeeders returns how many feeders the window of state can gain until it reaches its limit. The last one
+// may cross the limit, because a single feeder above it would otherwise block all feeders of a higher rank.
+func (i *Input) countAddableFeeders(state State) int {
 	limit := int64(i.OutputKilowatts)*maxWindowFactor + windowMarginKilowatts
-	return sort.Search(i.Order.CountFeeders()-window.Count, func(count int) bool {
-		return i.Certificate.estimateKilowatts(i.Order.SumKilowatts(window.addFeeders(count))) >= limit
+	return sort.Search(i.Order.CountFeeders()-state.Count, func(count int) bool {
+		return state.estimateKilowatts(i.Order.SumKilowatts(state.addFeeders(count))) >= limit
 	})
 }
 
 // coverShortfall adds the fewest feeders whose estimated load covers shortfallKilowatts.
-func (i *Input) coverShortfall(window Window, shortfallKilowatts int64) Window {
-	nominal := i.Order.SumKilowatts(window)
-	return window.addFeeders(sort.Search(i.countAddableFeeders(window), func(count int) bool {
-		return i.Certificate.estimateKilowatts(i.Order.SumKilowatts(window.addFeeders(count))-nominal) >= shortfallKilowatts
+func (i *Input) coverShortfall(state State, shortfallKilowatts int64) Window {
+	nominal := i.Order.SumKilowatts(state.Window)
+	return state.addFeeders(sort.Search(i.countAddableFeeders(state), func(count int) bool {
+		return state.estimateKilowatts(i.Order.SumKilowatts(state.addFeeders(count))-nominal) >= shortfallKilowatts
 	}))
 }
 
@@ -131,9 +182,10 @@ func (i *Input) getRotationStep(slot model.Slot) model.Slot {
 }
 
 // extendForRotation adds the feeders of one rotation step. They never come from a later class.
-func (i *Input) extendForRotation(window Window) Window {
+func (i *Input) extendForRotation(state State) Window {
+	window := state.Window
 	start, end := i.Order.findMarginalClass(window)
 	step, marginalCount := int(i.getRotationStep(i.Slot)%rotationStepCount), window.Count-start
 	count := marginalCount*(step+1)/rotationStepCount - marginalCount*step/rotationStepCount
-	return window.addFeeders(min(count, end-window.Count, i.countAddableFeeders(window)))
+	return window.addFeeders(min(count, end-window.Count, i.countAddableFeeders(state)))
 }

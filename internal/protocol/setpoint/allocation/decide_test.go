@@ -11,28 +11,34 @@ import (
 )
 
 func TestStateLayout(t *testing.T) {
-	state := State{Window: Window{0x010203, 0x040506}, ExpectedKilowatts: 0x0708090a, AgeSlots: 5, Phase: PhaseTrimming}
-	testutil.RequireEqual(t, "encoding", fmt.Sprintf("%x", AppendState(nil, state)), "0102030405060708090a85")
-	testutil.RequireEqual(t, "length at output 0", len(AppendState(nil, State{})), 0)
+	decision := Decision{Slot: 70, OutputKilowatts: 1000, State: State{
+		Window: Window{300, 9}, OpeningCount: 2, ExpectedKilowatts: 1003, AgeSlots: 5, Phase: PhaseTrimming, LoadPercent: 96,
+	}}
+	for ; decision.AgeSlots < maxAgeSlots; decision.Slot, decision.AgeSlots = decision.Slot+1, decision.AgeSlots+1 {
+		testutil.RequireEqual(t, "encoding", fmt.Sprintf("%x", AppendState(nil, decision)), "60ac0209070683")
+	}
+	testutil.RequireEqual(t, "length at output 0", len(AppendState(nil, Decision{State: State{LoadPercent: 96}})), 1)
+	testutil.RequireEqual(t, "length without feeders", len(AppendState(nil, Decision{OutputKilowatts: 1000})), 0)
 }
 
 func FuzzParseState(f *testing.F) {
-	f.Add([]byte("\x01\x02\x03\x04\x05\x06\x07\x08\x09\x0a\x85"), uint32(5))
-	f.Add(make([]byte, StateBytes), uint32(0))
+	f.Add([]byte("\x60\xac\x02\x09\x07\x06\x83"), uint32(5))
+	f.Add(make([]byte, MaxStateBytes), uint32(0))
 	order := NewMeritOrder(generateTable(rand.New(rand.NewPCG(1, 1)), 20)).ExcludeSites(nil)
 	f.Fuzz(func(t *testing.T, encoded []byte, outputKilowatts uint32) {
-		state, err := ParseState(encoded)
+		state, err := ParseState(encoded, 1, 1000)
 		if err != nil {
 			return
 		}
-		if actual := AppendState(nil, state); !bytes.Equal(actual, encoded) {
+		previous := Decision{Slot: 1, OutputKilowatts: 1000, IsSuspended: outputKilowatts%2 == 0, State: state}
+		if actual := AppendState(nil, previous); !bytes.Equal(actual, encoded) {
 			t.Fatalf("encoding=%x, expected %x", actual, encoded)
 		}
-		next := Decide(Decision{Slot: 1, OutputKilowatts: 1000, State: state}, Input{
+		next := Decide(previous, Input{
 			Slot: 2, OutputKilowatts: outputKilowatts, Order: order, RotationPeriod: model.SlotDuration,
 			Certificate: Certificate{Slot: 1, IsComplete: true, Report: Report{OffKilowatts: 50_000}},
 		})
-		parsed, err := ParseState(AppendState(nil, next.State))
+		parsed, err := ParseState(AppendState(nil, next), next.Slot, outputKilowatts)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "next state", parsed, next.State)
 	})
@@ -89,16 +95,16 @@ func BenchmarkLargestFleet(b *testing.B) {
 	}
 	order := NewMeritOrder(table)
 	input := Input{Slot: 1, OutputKilowatts: 5_000_000, Order: order.ExcludeSites(unlisted)}
-	decision, site := Decide(Decision{}, input), NewSite(order, 1)
+	decision, site := Decide(Decision{}, input), newSiteWithOrder(order, 1)
 	for name, run := range map[string]func(){
 		"NewMeritOrder": func() { NewMeritOrder(table) },
-		"ExcludeSites":  func() { order.ExcludeSites(unlisted) },
+		"ExcludeSites":  func() { order.ExcludeSites(unlisted).indexUnlistedFeeders() },
 		"Decide rise":   func() { Decide(Decision{}, input) },
 		"Decide steady": func() { Decide(decision, input) },
 		"plan and apply": func() {
 			next := decision
 			next.Slot = site.plannedSlot + 1
-			site.ApplySlot(0, next, Report{})
+			site.ApplySlot(0, next)
 		},
 	} {
 		b.Run(name, func(b *testing.B) {

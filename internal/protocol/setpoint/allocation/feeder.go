@@ -36,8 +36,9 @@ type siteFeeder struct {
 	latchedKilowatts int64
 	isLatchMetered   bool
 
-	command              model.FeederCommand
-	confirmationDeadline time.Duration
+	// reportedCommand is the last command that Site.ReportChanges has passed on.
+	command, reportedCommand model.FeederCommand
+	confirmationDeadline     time.Duration
 	// mayBeOpen is set from a command to open until the breaker reports closed without that command.
 	mayBeOpen bool
 	// isConfirmedOpen is set if the breaker's last report since then is open. Silence does not clear it.
@@ -75,12 +76,12 @@ func (f *siteFeeder) clampLoad(kilowatts int32) int64 {
 	return min(max(int64(kilowatts), 0), int64(f.NominalKilowatts)*maxLoadPercent/100)
 }
 
-func (f *siteFeeder) latchEstimate(fleet Report) {
-	f.latchedKilowatts, f.isLatchMetered = fleet.estimateKilowatts(int64(f.NominalKilowatts)), false
+func (f *siteFeeder) latchEstimate(state State) {
+	f.latchedKilowatts, f.isLatchMetered = state.estimateKilowatts(int64(f.NominalKilowatts)), false
 }
 
 // enterWindow latches the pre-trip load and makes the selection.
-func (f *siteFeeder) enterWindow(now time.Duration, fleet Report) {
+func (f *siteFeeder) enterWindow(now time.Duration, state State) {
 	switch reading := f.getReading(now); {
 	case f.mayBeOpen && reading.Breaker != model.BreakerClosed && reading.Kilowatts == 0:
 		// The feeder has not been restored since its last entry, so that latch still applies.
@@ -92,16 +93,16 @@ func (f *siteFeeder) enterWindow(now time.Duration, fleet Report) {
 	case reading.HasKilowatts:
 		f.latchedKilowatts, f.isLatchMetered = f.clampLoad(reading.Kilowatts), true
 	default:
-		f.latchEstimate(fleet)
+		f.latchEstimate(state)
 	}
 	if f.selection = selectionSkipped; f.latchedKilowatts > 0 {
 		f.selection = selectionShed
 	}
 }
 
-func (f *siteFeeder) commandOpen(now time.Duration) {
+func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration) {
 	if f.command != model.FeederCommandOpen {
-		f.command, f.confirmationDeadline, f.mayBeOpen = model.FeederCommandOpen, now+BreakerTimeout, true
+		f.command, f.confirmationDeadline, f.mayBeOpen = model.FeederCommandOpen, now+breakerTimeout, true
 		f.isConfirmedOpen = f.getReading(now).Breaker == model.BreakerOpen
 	}
 }
@@ -127,5 +128,7 @@ func (f *siteFeeder) addAvailableLoad(report *Report, now time.Duration) {
 	if isMetered {
 		report.AvailableKilowatts += kilowatts
 		report.MeteredKilowatts += int64(f.NominalKilowatts)
+	} else {
+		report.UnmeteredKilowatts += int64(f.NominalKilowatts)
 	}
 }

@@ -3,8 +3,6 @@
 // All controllers derive one MeritOrder from the feeder table. The coordinators compute a State, whose Window
 // selects the feeders to open (Decide). Each Site turns windows into breaker commands, and reports the load that it
 // has disconnected. The sum of the reports is an input of the next Decide. The package is pure and uses only integers.
-//
-// The engine does not call this package yet: see journal/feeders.md.
 package allocation
 
 import (
@@ -106,18 +104,29 @@ func (s rankSet) containsRank(rank int) bool {
 	return rank != exemptRank && (rank < s.prefixEnd || rank >= s.start && rank < s.end)
 }
 
-// ListedOrder is a MeritOrder in which the feeders of unlisted sites have no load.
+// ContainsFeeder reports whether window selects the feeder at tableIndex.
+func (o *MeritOrder) ContainsFeeder(window Window, tableIndex int) bool {
+	return o.resolveWindow(window).containsRank(o.ranks[tableIndex])
+}
+
+// ListedOrder is a MeritOrder in which the feeders of unlisted sites have no load. It is not safe for concurrent use.
 type ListedOrder struct {
 	*MeritOrder
+	unlisted []model.NodeID
 	// unlistedRanks is ascending, and unlistedPrefixKilowatts[i] is the nominal load of its first i entries.
+	// Most slots change no window, so both are built at their first use.
 	unlistedRanks           []int
 	unlistedPrefixKilowatts []int64
 }
 
-// ExcludeSites returns the order for a roster. Its cost is proportional to the feeders of the distinct sites unlisted.
+// ExcludeSites returns the order for a roster that does not list the distinct sites unlisted.
 func (o *MeritOrder) ExcludeSites(unlisted []model.NodeID) *ListedOrder {
+	return &ListedOrder{MeritOrder: o, unlisted: unlisted}
+}
+
+func (o *ListedOrder) indexUnlistedFeeders() {
 	var ranks []int
-	for _, site := range unlisted {
+	for _, site := range o.unlisted {
 		start, end := o.table.FindSite(site)
 		ranks = append(ranks, o.ranks[start:end]...)
 	}
@@ -127,11 +136,14 @@ func (o *MeritOrder) ExcludeSites(unlisted []model.NodeID) *ListedOrder {
 	for index, rank := range ranks {
 		sums[index+1] = sums[index] + o.prefixKilowatts[rank+1] - o.prefixKilowatts[rank]
 	}
-	return &ListedOrder{o, ranks, sums}
+	o.unlistedRanks, o.unlistedPrefixKilowatts = ranks, sums
 }
 
 // SumKilowatts returns the nominal load of the listed sites' feeders in window.
 func (o *ListedOrder) SumKilowatts(window Window) int64 {
+	if o.unlistedPrefixKilowatts == nil {
+		o.indexUnlistedFeeders()
+	}
 	sumBelow := func(rank int) int64 {
 		return o.prefixKilowatts[rank] - o.unlistedPrefixKilowatts[sort.SearchInts(o.unlistedRanks, rank)]
 	}

@@ -19,15 +19,30 @@ type Report struct {
 	// AvailableKilowatts is the load of the metered feeders that can be shed, with open ones at their pre-trip load.
 	// MeteredKilowatts is the nominal load of the same feeders.
 	AvailableKilowatts, MeteredKilowatts int64
+	// UnmeteredKilowatts is the nominal load of the other feeders that can be shed.
+	UnmeteredKilowatts int64
+	// IsUnknown is set if the loads of a site are missing from the sum. All other fields are then 0.
+	IsUnknown bool
+}
+
+// OmitSurvey returns r without the loads that only a survey states.
+func (r Report) OmitSurvey() Report {
+	r.AvailableKilowatts, r.MeteredKilowatts, r.UnmeteredKilowatts = 0, 0, 0
+	return r
 }
 
 // AddReport adds the report of other sites to r.
 func (r *Report) AddReport(other Report) {
+	if r.IsUnknown || other.IsUnknown {
+		*r = Report{IsUnknown: true}
+		return
+	}
 	r.OffKilowatts += other.OffKilowatts
 	r.PendingKilowatts += other.PendingKilowatts
 	r.StrandedKilowatts += other.StrandedKilowatts
 	r.AvailableKilowatts += other.AvailableKilowatts
 	r.MeteredKilowatts += other.MeteredKilowatts
+	r.UnmeteredKilowatts += other.UnmeteredKilowatts
 }
 
 // GetLoadPercent returns the load factor, which is 100 without meters. isClamped indicates faulty meters or ratings.
@@ -40,10 +55,21 @@ func (r Report) GetLoadPercent() (percent int64, isClamped bool) {
 	return percent, percent != measured
 }
 
-// estimateKilowatts scales a nominal load by the load factor.
-func (r Report) estimateKilowatts(nominalKilowatts int64) int64 {
+// adjustLoadPercent returns the State.LoadPercent that follows current. A change of less than one percentage point
+// is ignored, because a changed value costs bytes in a steady slot.
+func (r Report) adjustLoadPercent(current uint8) uint8 {
+	deviation := 100*r.AvailableKilowatts - int64(current)*r.MeteredKilowatts
+	if r.MeteredKilowatts+r.UnmeteredKilowatts == 0 || current != 0 && max(deviation, -deviation) < r.MeteredKilowatts {
+		return current
+	}
 	percent, _ := r.GetLoadPercent()
-	return nominalKilowatts * percent / 100
+	return uint8(percent)
+}
+
+// EstimateAvailableKilowatts returns the load of all feeders that can be shed, with or without a meter.
+func (r Report) EstimateAvailableKilowatts() int64 {
+	percent, _ := r.GetLoadPercent()
+	return r.AvailableKilowatts + r.UnmeteredKilowatts*percent/100
 }
 
 // ConvertToAbsent returns what a witness, which is a peer that stores a site's last report r, states while that

@@ -136,7 +136,7 @@ func (s *simulation) requireInvariant(holds bool, invariant string) {
 
 func (s *simulation) startSite(id int) {
 	site := &s.sites[id]
-	site.Site = NewSite(s.order.MeritOrder, model.NodeID(id))
+	site.Site = newSiteWithOrder(s.order.MeritOrder, model.NodeID(id))
 	for point := range site.breakers {
 		s.sendReading(site, point)
 	}
@@ -213,7 +213,7 @@ func (s *simulation) applyDueSlot(site *simulatedSite) {
 	if !site.isLive(s.slot) {
 		return
 	}
-	site.ApplySlot(s.getTime(), due, s.certificates[0].Report)
+	site.ApplySlot(s.getTime(), due)
 	s.statuses = site.AppendStatuses(s.statuses[:0], s.getTime())
 	for point, status := range s.statuses {
 		if breaker := &site.breakers[point]; status.Command != breaker.command && status.Command != model.FeederCommandNone {
@@ -255,7 +255,7 @@ func (s *simulation) collectReports(decision Decision) Certificate {
 		site, hasWitness := &s.sites[id], s.replicateReport(id)
 		switch {
 		case site.isLive(s.slot):
-			site.witnessedReport = site.PlanSlot(s.getTime(), decision, s.certificates[0].Report)
+			site.witnessedReport = site.PlanSlot(s.getTime(), decision)
 			certificate.AddReport(site.witnessedReport)
 		case site.isListed:
 			certificate.IsComplete = false
@@ -287,9 +287,10 @@ func (s *simulation) replicateReport(id int) (hasWitness bool) {
 
 // checkTransition enumerates the feeders, so that it does not depend on the prefix sums.
 func (s *simulation) checkTransition(previous, next Decision, input Input) {
-	parsed, err := ParseState(AppendState(nil, next.State))
+	parsed, err := ParseState(AppendState(nil, next), next.Slot, next.OutputKilowatts)
 	s.requireInvariant(err == nil && parsed == next.State, "the state survives its encoding")
-	s.requireInvariant(next.OutputKilowatts > 0 || next.State == State{}, "an output of 0 has no state")
+	s.requireInvariant(next.OutputKilowatts > 0 || next.State == State{LoadPercent: next.LoadPercent},
+		"an output of 0 has no window")
 	stepSlots := model.Slot(s.rotationPeriod / model.SlotDuration / rotationStepCount)
 	isRotationSlot := stepSlots > 0 && next.Slot%stepSlots == 0
 	s.mayTrim = next.OutputKilowatts < previous.OutputKilowatts || isRotationSlot || s.mayTrim && previous.Phase != PhaseHolding
@@ -320,7 +321,7 @@ func (s *simulation) checkTransition(previous, next Decision, input Input) {
 		_, classEnd := s.order.findMarginalClass(previous.Window)
 		s.requireInvariant(min(int64(previous.ExpectedKilowatts), reported) < output || isRotationSlot && next.Count <= classEnd,
 			"growth needs a shortfall, or a rotation step within the class")
-		s.requireInvariant(input.Certificate.estimateKilowatts(windowKilowatts-slices.Max(added)) < 2*output+100_000,
+		s.requireInvariant(next.estimateKilowatts(windowKilowatts-slices.Max(added)) < 2*output+100_000,
 			"at most one feeder crosses the growth limit")
 	}
 	if removed != nil {

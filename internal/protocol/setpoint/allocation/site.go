@@ -11,8 +11,6 @@ import (
 const (
 	// ReadingTimeout is the age from which a measured load or a breaker position counts as none.
 	ReadingTimeout = 30 * time.Second
-	// BreakerTimeout is the time after a command to open from which an unconfirmed breaker counts as 0 kW.
-	BreakerTimeout = time.Second
 	// ReturnDelay is the time for which a returning site closes no breaker. Its witness has counted the load
 	// outside the window as off, so the replacements for that load must open first.
 	ReturnDelay = 3 * time.Second
@@ -20,9 +18,11 @@ const (
 
 // Site turns decisions into commands for the breakers of one site. Each now is a nonnegative monotonic time.
 type Site struct {
-	order       *MeritOrder
-	feeders     []siteFeeder
-	isInhibited bool
+	id             model.NodeID
+	order          *MeritOrder
+	breakerTimeout time.Duration
+	feeders        []siteFeeder
+	inhibits       model.FeederInhibits
 
 	// plannedSlot is the newest slot that was given to PlanSlot, and report is the result.
 	plannedSlot model.Slot
@@ -32,13 +32,24 @@ type Site struct {
 	closeTime time.Duration
 }
 
-// NewSite returns the state of site id after a start. It has no commands until a slot is applied.
-func NewSite(order *MeritOrder, id model.NodeID) *Site {
-	site := &Site{order: order, isAbsent: true}
-	for index, end := order.table.FindSite(id); index < end; index++ {
-		site.feeders = append(site.feeders, siteFeeder{Feeder: order.table[index], rank: order.ranks[index]})
+// NewSite returns the state of site id after a start. It has no feeders until AdoptOrder, and no commands until ApplySlot.
+func NewSite(id model.NodeID) *Site { return &Site{id: id} }
+
+// AdoptOrder replaces the feeders with those in order, or with none if that is nil. A point that remains keeps its state.
+func (s *Site) AdoptOrder(order *MeritOrder, breakerTimeout time.Duration) {
+	var feeders []siteFeeder
+	if order != nil {
+		for index, end := order.table.FindSite(s.id); index < end; index++ {
+			var feeder siteFeeder
+			if previous, err := s.findFeeder(order.table[index].Point); err == nil {
+				feeder = *previous
+			}
+			feeder.Feeder, feeder.rank = order.table[index], order.ranks[index]
+			feeders = append(feeders, feeder)
+		}
 	}
-	return site
+	s.order, s.breakerTimeout, s.feeders = order, breakerTimeout, feeders
+	s.SetInhibits(s.inhibits)
 }
 
 func (s *Site) findFeeder(point uint8) (*siteFeeder, error) {
@@ -60,29 +71,20 @@ func (s *Site) RecordReading(now time.Duration, point uint8, reading model.Feede
 	return err
 }
 
-// SetFeederInhibit withdraws all commands from a feeder, or permits them again. An inhibit moves no breaker.
-func (s *Site) SetFeederInhibit(point uint8, isInhibited bool) error {
-	feeder, err := s.findFeeder(point)
-	if err == nil {
-		feeder.isInhibited = isInhibited
+// SetInhibits withdraws all commands from the inhibited feeders, and permits them for the others. It moves no breaker.
+func (s *Site) SetInhibits(inhibits model.FeederInhibits) {
+	s.inhibits = model.FeederInhibits{IsSiteInhibited: inhibits.IsSiteInhibited, Points: slices.Clone(inhibits.Points)}
+	for index := range s.feeders {
+		feeder := &s.feeders[index]
+		feeder.isInhibited = slices.Contains(inhibits.Points, feeder.Point)
 		s.enforceInhibit(feeder)
 	}
-	return err
 }
 
-// SetSiteInhibit acts like SetFeederInhibit on all feeders, and leaves their own inhibits as they are.
-func (s *Site) SetSiteInhibit(isInhibited bool) {
-	s.isInhibited = isInhibited
-	for index := range s.feeders {
-		s.enforceInhibit(&s.feeders[index])
-	}
-}
-
-// IsInhibited returns the value of SetSiteInhibit.
-func (s *Site) IsInhibited() bool { return s.isInhibited }
-
+// isControllable includes a feeder that an epoch has exempted while its site was absent, until its breaker has closed.
 func (s *Site) isControllable(feeder *siteFeeder) bool {
-	return !s.isInhibited && !feeder.isInhibited && feeder.rank != exemptRank
+	return !s.inhibits.IsSiteInhibited && !feeder.isInhibited &&
+		(feeder.rank != exemptRank || feeder.mayBeOpen && feeder.command != model.FeederCommandNone)
 }
 
 // enforceInhibit lets an inhibited feeder count as off only until its breaker is closed locally.
@@ -99,18 +101,19 @@ func (s *Site) enforceInhibit(feeder *siteFeeder) {
 // MarkAbsent records that a roster has unlisted the site. The next planned slot is then a return.
 func (s *Site) MarkAbsent() { s.isAbsent = true }
 
-// PlanSlot returns the report with which a listed site acknowledges decision. fleet is the sum in the newest
-// certificate. It changes no command. For a slot that is not newer than the last one, it repeats the last report.
-func (s *Site) PlanSlot(now time.Duration, decision Decision, fleet Report) Report {
+// PlanSlot returns the report with which a listed site acknowledges decision. It changes no command.
+// For a slot that is not newer than the last one, it repeats the last report.
+func (s *Site) PlanSlot(now time.Duration, decision Decision) Report {
 	if decision.Slot <= s.plannedSlot {
 		return s.report
 	}
-	ranks, isWindowFull := s.order.resolveWindow(decision.Window), decision.Count >= s.order.CountFeeders()
-	if s.plannedSlot == 0 && decision.OutputKilowatts > 0 {
-		s.adoptOpenBreakers(now, ranks, fleet)
+	ranks, isStarting, isAtLimit := s.order.resolveWindow(decision.Window), s.plannedSlot == 0, decision.IsAtLimit()
+	if isStarting && decision.OutputKilowatts > 0 {
+		s.adoptOpenBreakers(now, ranks, decision.State)
 	}
-	isReplaced := s.isAbsent && !isWindowFull && fleet.OffKilowatts >= int64(decision.OutputKilowatts)
-	if s.isAbsent {
+	// If no opening is pending anywhere, the previous process has not reported its closed feeders either.
+	isReplaced := !isAtLimit && (s.isAbsent || isStarting && decision.OpeningCount == 0)
+	if s.isAbsent || isStarting {
 		s.closeTime = now + ReturnDelay
 	}
 	s.plannedSlot, s.report, s.isAbsent = decision.Slot, Report{}, false
@@ -121,8 +124,8 @@ func (s *Site) PlanSlot(now time.Duration, decision Decision, fleet Report) Repo
 			feeder.lastWindowSlot = decision.Slot
 			if isReplaced && !feeder.mayBeOpen && feeder.selection != selectionSkipped {
 				feeder.selection = selectionDeferred
-			} else if feeder.selection == selectionNone || feeder.selection == selectionDeferred && isWindowFull {
-				feeder.enterWindow(now, fleet)
+			} else if feeder.selection == selectionNone || feeder.selection == selectionDeferred && isAtLimit {
+				feeder.enterWindow(now, decision.State)
 			}
 			s.enforceInhibit(feeder)
 		}
@@ -136,20 +139,20 @@ func (s *Site) PlanSlot(now time.Duration, decision Decision, fleet Report) Repo
 
 // adoptOpenBreakers handles a start during an event. The previous process may have opened any breaker that
 // reports open, and any in the window that reports nothing. Their pre-trip loads are lost, so they are estimated.
-func (s *Site) adoptOpenBreakers(now time.Duration, ranks rankSet, fleet Report) {
+func (s *Site) adoptOpenBreakers(now time.Duration, ranks rankSet, state State) {
 	for index := range s.feeders {
 		feeder := &s.feeders[index]
 		breaker := feeder.getReading(now).Breaker
 		feeder.isConfirmedOpen = breaker == model.BreakerOpen && feeder.rank != exemptRank
 		feeder.mayBeOpen = feeder.isConfirmedOpen || breaker == model.BreakerUnknown && ranks.containsRank(feeder.rank)
-		feeder.latchEstimate(fleet)
+		feeder.latchEstimate(state)
 	}
 }
 
 // ApplySlot sets the commands for a decision that is due and marked. The caller passes slots in ascending
 // order, and only while the site is listed: other sites replace the feeders of an unlisted one.
-func (s *Site) ApplySlot(now time.Duration, decision Decision, fleet Report) {
-	s.PlanSlot(now, decision, fleet)
+func (s *Site) ApplySlot(now time.Duration, decision Decision) {
+	s.PlanSlot(now, decision)
 	if s.isAbsent {
 		// The decision was planned before the absence, and other sites have replaced this one since.
 		return
@@ -166,10 +169,22 @@ func (s *Site) ApplySlot(now time.Duration, decision Decision, fleet Report) {
 		case !s.isControllable(feeder):
 		case ranks.containsRank(feeder.rank):
 			if feeder.selection == selectionShed {
-				feeder.commandOpen(now)
+				feeder.commandOpen(now, s.breakerTimeout)
 			}
 		case hasLeft:
 			feeder.command = model.FeederCommandClose
+		}
+	}
+}
+
+// ReportChanges calls handleChange for each command that has changed since the last call.
+func (s *Site) ReportChanges(handleChange func(model.FeederChange)) {
+	for index := range s.feeders {
+		if feeder := &s.feeders[index]; feeder.command != feeder.reportedCommand {
+			feeder.reportedCommand = feeder.command
+			handleChange(model.FeederChange{
+				Point: feeder.Point, Command: feeder.command, Kilowatts: uint32(feeder.latchedKilowatts),
+			})
 		}
 	}
 }

@@ -17,21 +17,27 @@ const (
 // Decisions whose windows exclude or include the feeder of siteFixture.
 var (
 	released = Decision{}
-	outside  = Decision{OutputKilowatts: 1000, State: State{Window: Window{Count: 1}}}
-	inside   = Decision{OutputKilowatts: 9000, State: State{Window: Window{Count: 2}}}
-	full     = Decision{OutputKilowatts: 9000, State: State{Window: Window{Count: 3}}}
+	outside  = Decision{OutputKilowatts: 1000, State: State{Window: Window{Count: 1}, ExpectedKilowatts: 1000}}
+	inside   = Decision{OutputKilowatts: 9000, State: State{Window: Window{Count: 2}, ExpectedKilowatts: 9000}}
+	full     = Decision{OutputKilowatts: 9000, State: State{Window: Window{Count: 3}, ExpectedKilowatts: 2000}}
 )
 
 // siteFixture is a site with one feeder of 8,000 kW, which is in the second of three classes.
 type siteFixture struct {
 	*Site
-	t     *testing.T
-	now   time.Duration
-	fleet Report
+	t           *testing.T
+	now         time.Duration
+	loadPercent uint8
+}
+
+func newSiteWithOrder(order *MeritOrder, id model.NodeID) *Site {
+	site := NewSite(id)
+	site.AdoptOrder(order, model.DefaultBreakerTimeout)
+	return site
 }
 
 func newSiteFixture(t *testing.T) *siteFixture {
-	return &siteFixture{t: t, Site: NewSite(NewMeritOrder(model.FeederTable{
+	return &siteFixture{t: t, Site: newSiteWithOrder(NewMeritOrder(model.FeederTable{
 		{Site: 0, Priority: 2, NominalKilowatts: 8000}, {Site: 1, Priority: 1, NominalKilowatts: 1000},
 		{Site: 2, Priority: 3, NominalKilowatts: 1000},
 	}), 0)}
@@ -61,11 +67,10 @@ func (f *siteFixture) sendReading(kilowatts int32, breaker model.BreakerPosition
 // requireSlot plans and applies decision as the next slot. It ignores the available load.
 func (f *siteFixture) requireSlot(decision Decision, expectedCommand model.FeederCommand, expected Report) {
 	f.t.Helper()
-	decision.Slot = f.plannedSlot + 1
-	report := f.PlanSlot(f.now, decision, f.fleet)
-	report.AvailableKilowatts, report.MeteredKilowatts = 0, 0
+	decision.Slot, decision.LoadPercent = f.plannedSlot+1, f.loadPercent
+	report := f.PlanSlot(f.now, decision).OmitSurvey()
 	f.now += model.SlotDuration
-	f.ApplySlot(f.now, decision, f.fleet)
+	f.ApplySlot(f.now, decision)
 	testutil.RequireEqual(f.t, "report", report, expected)
 	testutil.RequireEqual(f.t, "command", f.AppendStatuses(nil, f.now)[0].Command, expectedCommand)
 }
@@ -78,7 +83,7 @@ func TestEntryLatchesTheClampedReading(t *testing.T) {
 	f.requireSlot(inside, commandOpen, Report{OffKilowatts: 12_000})
 	testutil.RequireEqual(t, "available kW", f.report.AvailableKilowatts, 12_000)
 	f.requireSlot(outside, commandClose, Report{StrandedKilowatts: 12_000})
-	f.now += BreakerTimeout
+	f.now += model.DefaultBreakerTimeout
 	f.sendReading(6000, model.BreakerClosed)
 	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 6000})
 }
@@ -86,11 +91,11 @@ func TestEntryLatchesTheClampedReading(t *testing.T) {
 func TestStaleReadingCountsAsNone(t *testing.T) {
 	f := newRunningSiteFixture(t)
 	f.sendReading(-500, model.BreakerOpen)
-	f.now, f.fleet = f.now+ReadingTimeout, Report{AvailableKilowatts: 60, MeteredKilowatts: 100}
+	f.now, f.loadPercent = f.now+ReadingTimeout, 60
 	testutil.RequireEqual(t, "reading", f.AppendStatuses(nil, f.now)[0].Reading, model.FeederReading{})
 	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 4800})
 	testutil.RequireEqual(t, "metered kW", f.report.MeteredKilowatts, 0)
-	f.now += BreakerTimeout
+	f.now += model.DefaultBreakerTimeout
 	f.requireSlot(inside, commandOpen, Report{StrandedKilowatts: 4800})
 }
 
@@ -125,18 +130,15 @@ func TestBreakerCountsOnlyWhileItIsOpen(t *testing.T) {
 }
 
 func TestInhibitMovesNoBreaker(t *testing.T) {
-	for _, setInhibit := range []func(*Site, bool){
-		(*Site).SetSiteInhibit,
-		func(site *Site, isInhibited bool) { testutil.RequireNoError(t, site.SetFeederInhibit(0, isInhibited)) },
-	} {
+	for _, inhibits := range []model.FeederInhibits{{IsSiteInhibited: true}, {Points: []uint8{0}}} {
 		f := newSheddingSiteFixture(t)
-		setInhibit(f.Site, true)
+		f.SetInhibits(inhibits)
 		f.requireSlot(inside, commandNone, Report{OffKilowatts: 7000})
 		f.requireSlot(released, commandNone, Report{StrandedKilowatts: 7000})
 		f.sendReading(7000, model.BreakerClosed)
 		f.requireSlot(inside, commandNone, Report{})
 		testutil.RequireEqual(t, "available kW", f.report.AvailableKilowatts, 0)
-		setInhibit(f.Site, false)
+		f.SetInhibits(model.FeederInhibits{})
 		f.requireSlot(inside, commandNone, Report{})
 		f.requireSlot(outside, commandClose, Report{})
 		f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
@@ -157,14 +159,12 @@ func TestReturningSiteDelaysClosingUnlessReleased(t *testing.T) {
 func TestReplacedFeederOpensOnlyInAFullWindow(t *testing.T) {
 	f := newRunningSiteFixture(t)
 	f.MarkAbsent()
-	f.fleet.OffKilowatts = 9000
 	f.requireSlot(inside, commandClose, Report{})
 	f.requireSlot(full, commandOpen, Report{PendingKilowatts: 7000})
 }
 
 func TestRestartDuringAnEventClosesNoBreakerInTheWindow(t *testing.T) {
 	f := newSiteFixture(t)
-	f.fleet.OffKilowatts = 9000
 	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 8000})
 	f.sendReading(0, model.BreakerOpen)
 	f.requireSlot(inside, commandOpen, Report{OffKilowatts: 8000})
@@ -173,8 +173,8 @@ func TestRestartDuringAnEventClosesNoBreakerInTheWindow(t *testing.T) {
 func TestDecisionFromBeforeAnAbsenceIsNotApplied(t *testing.T) {
 	f, decision := newRunningSiteFixture(t), inside
 	decision.Slot = f.plannedSlot + 1
-	f.PlanSlot(f.now, decision, f.fleet)
+	f.PlanSlot(f.now, decision)
 	f.MarkAbsent()
-	f.ApplySlot(f.now, decision, f.fleet)
+	f.ApplySlot(f.now, decision)
 	testutil.RequireEqual(t, "command", f.AppendStatuses(nil, f.now)[0].Command, commandClose)
 }

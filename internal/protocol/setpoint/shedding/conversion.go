@@ -116,6 +116,7 @@ func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputStat
 	s := newConvertedState(slot, &summary)
 	s.releaseSlot, s.isReleasePartial, s.unblocked = previous.releaseSlot, previous.isReleasePartial, previous.unblocked
 	s.lastCommand, s.commandSlot, s.numberingVersion = previous.lastCommand, previous.commandSlot, previous.numberingVersion
+	s.feeders = previous.feeders.Recover(s.GetAllocation().OutputKilowatts)
 	s.advanceTo(slot)
 	return s.encode()
 }

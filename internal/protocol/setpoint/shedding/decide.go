@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/policy"
 )
@@ -39,6 +40,10 @@ type Evidence struct {
 	HasLaterSetpoint bool
 	// IsStarting is set if the coordinator knows only the last few slots, as after a start of the whole cluster.
 	IsStarting bool
+
+	// FeederOrder is that of the slot's epoch and roster, or nil without a feeder table. FeederReports belongs to Anchor.
+	FeederOrder   *allocation.ListedOrder
+	FeederReports allocation.Certificate
 }
 
 // Decide returns the setpoint of slot, which is absent for a refused slot, and the output state,
@@ -46,6 +51,7 @@ type Evidence struct {
 func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evidence *Evidence) (model.Proposal, model.OutputState) {
 	s := DecodeState(base.Slot, base.Value)
 	wasFloorOffered := s.floor > 0 && s.getStandingSetpoint() >= s.floor
+	previousAllocation := s.GetAllocation()
 	s.advanceTo(slot)
 	offer.RemoveInadmissible(cluster, &s)
 	ended := s.adoptConfiguration(cluster, &base, evidence.Unlisted)
@@ -82,6 +88,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.updateRetained(evidence, hasCensus, commandKind == model.CommandOrder && !cluster.Policy.IsOrderAdditive)
 	s.advancePolicy(cluster, evidence, commandKind)
 	s.runPartialReleaseTimers(cluster, &offer, evidence)
+	s.selectFeeders(cluster, previousAllocation, evidence)
 	return s.setpoint, s.encode()
 }
 

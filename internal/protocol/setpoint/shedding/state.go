@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/policy"
 )
@@ -84,6 +85,8 @@ type State struct {
 	commandSlot model.Slot
 	// rewoundSlots is by how much all rewinds together have moved the state back.
 	rewoundSlots model.Slot
+	// feeders belongs to feeders.go.
+	feeders allocation.State
 }
 
 // GetSlot returns the slot of the state.

@@ -5,12 +5,14 @@ import (
 	"fmt"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/policy"
 )
 
 // model.OutputState.Encoded is empty, or a varint with one flag for each of stateFields, followed by the fields whose
-// flags are set. A field that lasts has absolute slots. It therefore keeps its bytes from slot to slot, and package
+// flags are set, and by the result of allocation.AppendState.
+// A field that lasts has absolute slots. It therefore keeps its bytes from slot to slot, and package
 // wire sends only the bytes that differ from an earlier state.
 
 // stateField is one optional part of a state. Without it, decoding leaves the default that isPresent tests for.
@@ -128,7 +130,7 @@ func (s *State) encode() model.OutputState {
 		}
 	}
 	output := model.OutputState{Present: true, Kilowatts: s.policy.Output}
-	if flags != 0 {
+	if body = allocation.AppendState(body, s.GetAllocation()); flags != 0 || len(body) > 0 {
 		output.Encoded = string(append(appendVarint(nil, flags), body...))
 	}
 	if len(output.Encoded) > model.MaxOutputStateBytes {
@@ -154,7 +156,7 @@ func DecodeState(slot model.Slot, value model.Value) State {
 		if flags&stateHasSpares != 0 {
 			readSpareBuckets(&rest, &s)
 		}
-		if rest.isComplete() {
+		if readFeeders(&rest, &s); rest.isComplete() {
 			return s
 		}
 	}
@@ -182,7 +184,7 @@ func readStateFields(reader fieldReader, s State, flags uint64) State {
 	if s.floor == 0 {
 		s.floorCount = 0
 	}
-	if !reader.isComplete() {
+	if readFeeders(&reader, &s); !reader.isComplete() {
 		return fallback
 	}
 	return s

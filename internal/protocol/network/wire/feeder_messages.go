@@ -1,0 +1,43 @@
+package wire
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
+)
+
+// maxReportKilowatts exceeds the highest load of any feeder table, and keeps sums far from overflow.
+const maxReportKilowatts = 1 << 35
+
+// Witness carries the sender's copy of the feeder report of Site. The sender is Site or one of its witnesses.
+type Witness struct {
+	Site model.NodeID
+	// Version is the slot in which Site last changed Report, or 0 if the sender has no copy.
+	Version model.Slot
+	Report  allocation.Report
+	IsReply bool
+}
+
+func (m *Witness) code(c *coder) {
+	c.codeFlags(&m.IsReply)
+	c.codeNode(&m.Site)
+	c.codeSlot(&m.Version)
+	c.codeFeederReport(&m.Report)
+}
+
+// codeFeederReport codes a flag for each load above 0 and for IsUnknown, and then those loads.
+func (c *coder) codeFeederReport(report *allocation.Report) {
+	loads := [...]*int64{
+		&report.OffKilowatts, &report.PendingKilowatts, &report.StrandedKilowatts,
+		&report.AvailableKilowatts, &report.MeteredKilowatts, &report.UnmeteredKilowatts,
+	}
+	var isSet [len(loads)]bool
+	for index, load := range loads {
+		isSet[index] = *load != 0
+	}
+	c.codeFlags(&isSet[0], &isSet[1], &isSet[2], &isSet[3], &isSet[4], &isSet[5], &report.IsUnknown)
+	for index, load := range loads {
+		if isSet[index] {
+			codeUnsigned(c, load, maxReportKilowatts)
+		}
+	}
+}

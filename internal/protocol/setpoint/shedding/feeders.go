@@ -1,0 +1,37 @@
+package shedding
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
+)
+
+// GetAllocation returns the part of the state that selects feeders.
+func (s *State) GetAllocation() allocation.Decision {
+	return allocation.Decision{
+		Slot: s.slot, OutputKilowatts: uint32(packBit(!s.isShadow, uint64(s.policy.Output))),
+		IsSuspended: s.IsSuspended(), State: s.feeders,
+	}
+}
+
+// selectFeeders follows the computation of the output. previous is the allocation of the base.
+func (s *State) selectFeeders(cluster *model.Cluster, previous allocation.Decision, evidence *Evidence) {
+	if s.feeders = (allocation.State{}); evidence.FeederOrder == nil {
+		return
+	}
+	input := allocation.Input{
+		Slot: s.slot, OutputKilowatts: s.GetAllocation().OutputKilowatts,
+		Order: evidence.FeederOrder, Certificate: evidence.FeederReports,
+	}
+	if !s.IsSuspended() {
+		input.RotationPeriod = cluster.Policy.RotationPeriod
+	}
+	s.feeders = allocation.Decide(previous, input).State
+}
+
+// readFeeders reads all remaining bytes. They have no flag, because that would add 4 bytes to the value of a rise.
+func readFeeders(r *fieldReader, s *State) {
+	var err error
+	s.feeders, err = allocation.ParseState(r.buffer, s.slot, s.GetAllocation().OutputKilowatts)
+	r.buffer = nil
+	r.requireTrue(err == nil)
+}
