@@ -45,3 +45,19 @@ Such short runs do not contain the long split, and their mismatch is mostly chan
 - A site could not simply apply an expired certificate. Another site can have become live since, without that decision.
 - The trunks of the two fibre zones queue each broadcast, so some sites there still report a small slowdown at times. The schedule does not model that queue.
 - The bypasses exceed a head's budget by up to a third, for a few slots after a mass failure.
+
+## A returning relay that could not pull its roster
+
+With seed 5303, outputs differed for 2.75 s after the 27 sites returned. The first guess was the bypasses, because 54 slots
+were over budget. That was wrong: only site 571 differed, and its ingress was within its budget.
+
+571 is declared as fibre, and runs on LTE. The decided rosters record that, so it is a leaf. After 15 s without decisions it
+fell back to the initial roster, under which it relays to 42 sites. Those decisions and verdicts filled its link. The pull
+of the roster waits for an idle link, and has a lower priority in the send queue, so none left for 12 slots.
+
+A controller without a recent roster now forwards nothing. Nobody depends on it under a layout that only it uses.
+
+| Outputs differ | Before | After |
+|---|---|---|
+| `metro-core`, seed 5303 | 2,754 ms | 4 ms |
+| `slow-relays-return` (300 sites), 24 seeds | Over 1 s in 10, and up to 9.5 s | At most 2 ms |

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // Nine tenths of the sites are cellular. The fault takes 27 of the 94 fibre sites that have all relay and rotating roles.
@@ -20,5 +22,16 @@ func TestOutputsStayEqualWhenScarceFastSitesAreCutOff(t *testing.T) {
 	result.checkSlots(settledSlot, source.Slots, "a mark", func(slot *slotRow) bool { return slot.KnownDepth > 0 })
 	if result.BusiestLinkDatagrams > 2*fibreBudget {
 		t.Errorf("busiest_link_datagrams=%d, expected at most %d", result.BusiestLinkDatagrams, 2*fibreBudget)
+	}
+}
+
+// The returning sites are relays under the initial roster, and their links cannot carry those duties.
+func TestOutputsStayEqualWhenSlowRelaysReturn(t *testing.T) {
+	t.Parallel()
+	source, err := scenario.Load("testdata/slow-relays-return.yaml")
+	testutil.RequireNoError(t, err)
+	for _, source.Seed = range []int64{6, 9, 10} {
+		result := runSimulation(t, source, sim.Options{})
+		result.checkLatency("output_mismatch_ms", result.OutputMismatchMs.Total, 300*time.Millisecond)
 	}
 }

@@ -264,10 +264,31 @@ func (b *Broadcast) Forward(from model.NodeID, entry *decisions.Entry) {
 		if b.finishRepair(from, slot, wire.ItemDecision); b.GetOrigin(from, slot) != OriginPush {
 			b.pullEarlierDecisions(from, slot)
 		}
-		if group := slices.Index(b.schedule.GetRoles(slot).Heads, b.ctx.ID); group >= 0 && !state.isHead {
+		group := slices.Index(b.schedule.GetRoles(slot).Heads, b.ctx.ID)
+		if group >= 0 && !state.isHead && b.knowsPosition(slot) {
 			state.isHead, state.group = true, group
 		}
 	}
+	if state.hasForwarded = true; b.knowsPosition(slot) {
+		b.forwardToChildren(entry, layout, state)
+	}
+	b.serveSubscribers(slot, wire.ItemDecision)
+	b.scheduleRosterRepair(entry, layout)
+	if b.awaitVerdict(entry, layout, state); b.GetOrigin(state.sender, slot) == OriginPull {
+		b.advanceVerdictRepairs(slot, &layout.Timing)
+	}
+}
+
+// knowsPosition reports whether the controller has announced slot, or holds its roster or a recent one.
+// Otherwise its layout is that of the initial roster, which records no slowdown. A relay's duties in that layout can
+// saturate its link, and so delay the repair of the roster that ends them.
+func (b *Broadcast) knowsPosition(slot model.Slot) bool {
+	return b.slots.Get(slot).isHead || b.schedule.FindRoundSource(slot+1) != nil
+}
+
+// forwardToChildren sends the decision and the roster of entry from each of the controller's positions in layout.
+func (b *Broadcast) forwardToChildren(entry *decisions.Entry, layout *overlay.Layout, state *slotState) {
+	slot := entry.GetSlot()
 	// Those that already have the decision get only the roster.
 	previous := state.receivers
 	if state.wasTimely != entry.IsTimely {
@@ -283,7 +304,7 @@ func (b *Broadcast) Forward(from model.NodeID, entry *decisions.Entry) {
 		receivers = slices.Concat(fedCoordinators, b.listReceivers(entry, layout, layout.Heads[state.group]))
 	}
 	receivers = append(receivers, b.listReceivers(entry, layout, layout.GetIndex(b.ctx.ID))...)
-	state.hasForwarded, state.wasTimely, state.receivers = true, entry.IsTimely, receivers
+	state.wasTimely, state.receivers = entry.IsTimely, receivers
 	short, long := b.classifyRoster(entry, layout)
 	// Behind the schedule, the next proposals wait for the roster, which must not queue behind the tree.
 	if long != nil && b.ctx.Now > (slot+1).GetStart()+layout.Timing.Collect-layout.Timing.Spread {
@@ -295,10 +316,5 @@ func (b *Broadcast) Forward(from model.NodeID, entry *decisions.Entry) {
 		b.ctx.SendToAll(slices.DeleteFunc(slices.Clone(receivers), func(id model.NodeID) bool { return !slices.Contains(previous, id) }), b.schedule.GetClass(slot), short)
 	} else if long != nil {
 		b.sendLongRoster(slot, long, append(fedCoordinators, b.listRosterReceivers(layout, state, long)...))
-	}
-	b.serveSubscribers(slot, wire.ItemDecision)
-	b.scheduleRosterRepair(entry, layout)
-	if b.awaitVerdict(entry, layout, state); b.GetOrigin(state.sender, slot) == OriginPull {
-		b.advanceVerdictRepairs(slot, &layout.Timing)
 	}
 }

@@ -233,8 +233,10 @@ func (b *Broadcast) HandleVerdict(from model.NodeID, verdict *wire.Verdict) (isN
 	if anchor := b.getAnchor(previous); b.schedule.IsActive(previous) && (verdict.FollowsCertificate && anchor < previous || verdict.FollowsLateCertificate && anchor == 0) {
 		b.reopenVerdictRepair(previous, b.ctx.Now+layout.Timing.Hop)
 	}
-	if b.sendToChildren(layout, layout.GetIndex(b.ctx.ID), verdict, isSecond); isSecond {
-		b.copySecondVerdict(layout, verdict)
+	if b.knowsPosition(slot) {
+		if b.sendToChildren(layout, layout.GetIndex(b.ctx.ID), verdict, isSecond); isSecond {
+			b.copySecondVerdict(layout, verdict)
+		}
 	}
 	b.serveSubscribers(slot, wire.ItemVerdict)
 	// A head is a leaf too. That repairs a burst of loss that took the copies of all certifiers.
