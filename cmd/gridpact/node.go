@@ -91,13 +91,16 @@ func (o *nodeOptions) buildOptions(lab *labcontrol.Server, logOutput io.Writer) 
 		return options, nil, errors.New("--data-dir is empty, expected a directory")
 	}
 	id := model.NodeID(o.id)
-	if start, err = node.ReadStartConfig(clusterConfig, id, o.dataDirectory); err != nil {
+	stored, err := node.ReadStartConfig(clusterConfig, id, o.dataDirectory)
+	if err != nil {
 		return options, nil, err
 	}
+	start = new(*stored.Content)
 	start.API = clusterConfig.API
 	options = node.Options{
 		Config: clusterConfig, ID: id, DataDirectory: o.dataDirectory, HasFixedListenAddress: o.listenAddress.IsValid(),
 		Logger:       o.newLogger(logOutput).With("name", start.Controllers[id].Name),
+		Start:        stored,
 		SiteKeyFile:  o.getSiteKeyPath(*o.configPath, id),
 		InlineWrites: !o.backgroundWrites,
 	}
@@ -142,6 +145,7 @@ func (o *nodeOptions) runController(signalContext context.Context, logOutput io.
 	signal.Notify(reloadSignals, syscall.SIGHUP)
 	signal.Ignore(syscall.SIGPIPE)
 	parallelism := node.LimitParallelism()
+	node.DeferCollections()
 	ctx, cancel := context.WithCancel(context.WithoutCancel(signalContext))
 	defer cancel()
 	var labServer *labcontrol.Server

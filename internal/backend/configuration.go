@@ -35,8 +35,13 @@ func NewConfiguration(id model.NodeID, record *model.Configuration) (*Configurat
 	if err != nil {
 		return nil, err
 	}
+	return NewDecodedConfiguration(id, record, content), nil
+}
+
+// NewDecodedConfiguration is NewConfiguration for a caller that has the result of config.Decode.
+func NewDecodedConfiguration(id model.NodeID, record *model.Configuration, content *config.Config) *Configuration {
 	names, zoneNames := content.ListNames()
-	return &Configuration{ID: id, Cluster: record.Cluster, Names: names, ZoneNames: zoneNames, Record: record, Content: content}, nil
+	return &Configuration{ID: id, Cluster: record.Cluster, Names: names, ZoneNames: zoneNames, Record: record, Content: content}
 }
 
 // GetName returns "" for a controller that has no name or no entry.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -132,6 +133,17 @@ func (c *Config) GetCommitteeProblem() string {
 
 // MatchesEpoch reports whether the cluster file c describes the configuration of an epoch.
 func (c *Config) MatchesEpoch(epoch *Config) bool {
+	// Diff takes a millisecond per 1,000 controllers, and an unchanged file needs none.
+	if slices.Equal(c.Controllers, epoch.Controllers) && reflect.DeepEqual(c.copyParameters(), epoch.copyParameters()) {
+		return true
+	}
 	return slices.Equal(c.Cluster.ListMembers(), epoch.Cluster.ListMembers()) &&
 		!slices.ContainsFunc(Diff(epoch, c), func(change Change) bool { return change.Key != CommitteeKey || c.OpenCommittee == nil })
+}
+
+// copyParameters returns c without its controllers, and without the fields that Diff ignores.
+func (c *Config) copyParameters() Config {
+	copied := *c
+	copied.Controllers, copied.Epoch, copied.InitialControllerCount, copied.KeyFile, copied.API = nil, 0, 0, "", API{}
+	return copied
 }

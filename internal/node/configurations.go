@@ -8,10 +8,8 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
-	"github.com/mistral-grid/gridpact/internal/migration"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/securitylog"
-	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 // epochState holds the decoded configurations of the engine. Node.mutex guards it.
@@ -28,30 +26,6 @@ type epochState struct {
 	fileEpoch uint32
 	// fileProblem describes an edit of the cluster file that is not in force, or is empty.
 	fileProblem string
-}
-
-// ReadStartConfig returns the configuration on which controller id starts: the newest one in dataDirectory, or else the cluster file.
-func ReadStartConfig(file *config.Config, id model.NodeID, dataDirectory string) (*config.Config, error) {
-	records, err := storage.ReadConfigurations(migration.NewReadOnlyFS(storage.OSFS{IsReadOnly: true}), dataDirectory, storage.RecentEpochs)
-	if err != nil {
-		return nil, err
-	}
-	return selectStartConfig(file, id, records)
-}
-
-func selectStartConfig(file *config.Config, id model.NodeID, records []model.ConfigurationRecord) (*config.Config, error) {
-	if newest := storage.FindNewestCommitted(records); newest != nil && int(id) < newest.Cluster.GetSize() {
-		if stored, err := config.Decode(newest); err != nil || stored.ClusterID == file.ClusterID {
-			return stored, err
-		}
-	}
-	if int(id) >= len(file.Controllers) {
-		return nil, fmt.Errorf("--id=%d, expected 0 to %d", id, len(file.Controllers)-1)
-	}
-	if !file.Cluster.IsMember(id) {
-		return nil, fmt.Errorf("--id=%d was removed from the cluster, expected the id of a member", id)
-	}
-	return file, config.CheckSupported(&file.Cluster)
 }
 
 // loadConfigurations takes the configurations of a new engine. lastOutputSlot is that of the previous process.
@@ -96,9 +70,11 @@ func (n *Node) addConfiguration(record *model.Configuration) (view *backend.Conf
 		}
 	}
 	if view == nil {
-		if view, err = backend.NewConfiguration(n.options.ID, record); err != nil {
+		content, err := n.options.Start.decodeRecord(record)
+		if err != nil {
 			return nil, err
 		}
+		view = backend.NewDecodedConfiguration(n.options.ID, record, content)
 		view.ShareControllers(n.options.Config)
 		if state.current != nil {
 			view.ShareControllers(state.current.Content)

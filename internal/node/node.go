@@ -38,6 +38,8 @@ type Options struct {
 	Config        *config.Config
 	ID            model.NodeID
 	DataDirectory string
+	// Start is the result of ReadStartConfig, or zero. It saves Open from decoding that configuration again.
+	Start StartConfig
 	// SiteKeyFile may be missing while the configuration has no public key for ID.
 	SiteKeyFile string
 	Host        Host
@@ -146,23 +148,24 @@ func Open(options Options) (*Node, error) {
 	if n.auditLog, err = auditlog.Open(options.Host.FS, options.DataDirectory, n.logger); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	start, err := selectStartConfig(clusterConfig, options.ID, recovered.Configurations)
+	n.options.Start, err = selectStartConfig(clusterConfig, options.ID, recovered.Configurations, options.Start)
 	if err == nil {
-		err = n.loadStartSiteKeys(start)
+		err = n.loadStartSiteKeys(n.options.Start.Content)
 	}
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	if err := n.startEngine(start, recovered, files.GetStoredHolds()); err != nil {
+	if err := n.startEngine(recovered, files.GetStoredHolds()); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), store.Close())
 	}
+	n.options.Start = StartConfig{} // Its lists are copies of those in n.epochs.
 	n.loadUsage()
 	n.reportRecovery(recovered)
 	return n, nil
 }
 
-func (n *Node) startEngine(start *config.Config, recovered storage.Recovered, storedHolds shedding.StoredHolds) error {
-	id := n.options.ID
+func (n *Node) startEngine(recovered storage.Recovered, storedHolds shedding.StoredHolds) error {
+	id, start := n.options.ID, n.options.Start.Content
 	topology := overlay.NewTopology(start.Cluster)
 	topology.SetBackgroundRunner(n.runInBackground)
 	if recovered.Disk == model.DiskEmpty && topology.IsAcceptor(id) {
@@ -174,7 +177,7 @@ func (n *Node) startEngine(start *config.Config, recovered storage.Recovered, st
 	lastOutput := n.journalStart(recovered.LastOutput)
 	now := n.readClock()
 	n.engine = protocol.NewEngine(protocol.Config{
-		ID: id, Topology: topology, Attachment: config.Encode(start).Attachment, Configurations: recovered.Configurations, Authenticator: n.keyring, History: &engineHistory{Store: n.store},
+		ID: id, Topology: topology, Attachment: n.options.Start.getAttachment(), Configurations: recovered.Configurations, Authenticator: n.keyring, History: &engineHistory{Store: n.store},
 		Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, LastOutput: lastOutput, Seed: rand.Uint64(),
 		RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, IsInMaintenance: n.store.WasInMaintenance(),
 		StoredHolds: storedHolds,

@@ -63,6 +63,15 @@ func (l *ParallelismLimiter) updateLimit(now time.Duration) {
 	}
 }
 
+// DeferCollections lets the heap grow to 16 MB before the first collection, which covers a start with 1,000
+// controllers. ReleaseStartupMemory ends that. It changes nothing if the environment sets GOGC.
+func DeferCollections() {
+	const startupGCPercent = 400
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(startupGCPercent)
+	}
+}
+
 // ReleaseStartupMemory returns the garbage of the start to the kernel: a controller allocates so little that
 // the runtime would keep it for minutes. Unless the environment sets GOGC, it also keeps the heap's growth
 // between two collections near heapGrowthBytes, because most of a large cluster's heap never becomes garbage.

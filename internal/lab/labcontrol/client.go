@@ -37,7 +37,7 @@ func Attach(command *exec.Cmd, settings Settings) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := json.NewEncoder(io.NewOffsetWriter(memoryFile, settingsOffset)).Encode(settings); err != nil {
+	if err := writeSettings(io.NewOffsetWriter(memoryFile, settingsOffset), settings); err != nil {
 		return nil, errors.Join(err, unmapMemory(memory), memoryFile.Close())
 	}
 	memory.version = memoryVersion

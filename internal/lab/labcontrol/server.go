@@ -31,8 +31,8 @@ func OpenInherited() (*Server, error) {
 	}
 	memoryFile := os.NewFile(memoryDescriptor, "lab memory")
 	defer memoryFile.Close()
-	var settings Settings
-	if err := json.NewDecoder(io.NewSectionReader(memoryFile, settingsOffset, math.MaxInt32)).Decode(&settings); err != nil {
+	settings, err := readSettings(io.NewSectionReader(memoryFile, settingsOffset, math.MaxInt32))
+	if err != nil {
 		return nil, fmt.Errorf("read lab settings: %w", err)
 	}
 	memory, err := mapMemory[sharedMemory](memoryFile)
