@@ -77,29 +77,10 @@ Certificates now name such uncounted sites before any rise, and rounding omits t
 `quiet-cellular` still failed, because their raise preceded the cluster's first certificate. So in its first 12 slots, a cluster now defers a
 raise of all sites until a certificate names every uncounted one. The output still follows the setpoint; only the confirmation waits.
 
-That leaves a listed site that restarts within about a second of such a raise, before any certificate has missed it or named it. The state then
-looks the same as if its previous process had written the hold. Its start time by the committee's clock would tell the two apart,
-but a step back of the clocks could then lose a confirmed hold.
-
-### Which raises can be distinguished
-
-All results are from the lockstep tests with 1,000 sites in `rounding_test.go`.
-
-| Slot of the raise | State |
-|---|---|
-| Above the restart floor | Fixed, if the site has the timely decision of the floor's slot, in the same epoch. That state covers every hold that an earlier process has confirmed, so it limits the inherited bound. With 40 restarted sites, of which a census names 16, the output stayed at 600 kW, and now falls to 300 kW. No value is longer |
-| Decided before the restart | A limit of rounding. In run A, the site writes 600 kW in that slot, confirms it and restarts. In run B, it writes nothing. The decided values are equal, and A must keep 600 kW |
-| After the restart, up to the floor | Still N560, unless a certificate has missed or named the site. Its effect is the accepted cost of rounding: the status names the site, and `release --absent` ends a bound that an exact table would not have. It is no proven limit. A horizon read after the slot's votes returns the same floor as in run A, but an earlier read returns a lower one |
-
-Two simpler rules lose a confirmed hold:
-
-- **Ignore each raise list that begins above the floor.** Rounding removes from the base what the newest list covers, so that list can be the only record of an older hold. Not built.
-- **Use any state of the floor's slot.** A converted state omits the bounds up to the output, which the next slot restores. A test of that rule lost a hold of 450 kW.
+[Single restarts](inherited-rounding.md) needed two more rules.
 
 ## Next steps
 
-- N560. Each vote stores a horizon L+1 slots ahead, so the last L+1 slots up to a read horizon were undecided at the start. Using that needs a proof in `horizon.pml`
-  that covers lost horizons and a falling L, and the state before the raise, which a restarted site does not observe today.
 - The proposer of a positive setpoint still offers in every slot, on two paths, and so does each proposer where there are only a few. Such a site exceeds 1 GB.
 - Totals on request would save about 7 kB per slot. A rise from 0 kW still needs its 18 corrections.
 - With 100 sites, links of 100 ms or 64 kbit/s had no steady slots at all.

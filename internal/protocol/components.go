@@ -197,7 +197,8 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	frame := e.clock.GetFrame()
 
 	e.requests = requests.NewRegistry(requests.Config{
-		Cluster: cluster, ID: config.ID, States: &e.decisions.States, FindAnchor: e.findAnchor, IsAfterStart: e.isAfterStart, StoredHolds: config.StoredHolds,
+		Cluster: cluster, ID: config.ID, States: &e.decisions.States, FindAnchor: e.findAnchor, IsAfterStart: e.isAfterStart,
+		FetchStartAnchor: e.fetchStartAnchor, StoredHolds: config.StoredHolds,
 		TakeRoundRequest: func(slot model.Slot) bool { return e.acknowledger.TakeRoundRequest(slot) },
 	})
 	e.collection = collection.New(ctx, e.schedule, e.requests, e.transitions)

@@ -28,6 +28,20 @@ func (e *Engine) isAfterStart(slot model.Slot) bool {
 	return e.log.Guard.IsAboveFloor(slot)
 }
 
+// fetchStartAnchor is requests.Config.FetchStartAnchor.
+func (e *Engine) fetchStartAnchor() requests.Anchor {
+	first := e.clock.GetLastDecidableSlot()
+	for slot := first; slot <= e.decisions.NewestDecided && slot < first+shedding.MaxCensusAge; slot++ {
+		if entry := e.decisions.FindDecided(slot); entry != nil && entry.IsTimely && entry.Value.Output.Present {
+			return e.findConfiguredAnchor(slot)
+		}
+		if slot == first {
+			e.broadcast.RequestDecision(slot)
+		}
+	}
+	return requests.Anchor{}
+}
+
 // CancelCommand stops offering a command whose client has gone. An offer that was already sent can still be applied.
 func (e *Engine) CancelCommand(commandID uint64) { e.requests.CancelCommand(commandID) }
 

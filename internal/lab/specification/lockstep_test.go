@@ -115,7 +115,8 @@ func (l *lockstep) startSite(id model.NodeID) {
 	start := l.getNextSlot()
 	l.sites[id] = lockstepSite{isCut: l.sites[id].isCut, registry: requests.NewRegistry(requests.Config{
 		Cluster: cmp.Or(l.base.Cluster, l.cluster), ID: id, FindAnchor: l.findAnchor,
-		IsAfterStart: func(slot model.Slot) bool { return slot >= start || l.defect == restartTrustsOldDecision },
+		IsAfterStart:     func(slot model.Slot) bool { return slot >= start || l.defect == restartTrustsOldDecision },
+		FetchStartAnchor: func() requests.Anchor { return l.findAnchor(start - 1) },
 	})}
 	if l.defect == restartTrustsOldDecision {
 		l.sites[id].registry.ObserveValue(l.findAnchor(firstSlot))

@@ -28,6 +28,16 @@ func (l *Log) CompleteHorizonRead(quorumHorizon, startSlot model.Slot) {
 	}
 }
 
+// GetLastVoteSlot returns a slot after which neither this acceptor nor an earlier committee has voted. The floor covers the votes of
+// earlier processes, so an old disk hides none. The result is 0 without a floor, or if a later committee can have voted.
+func (l *Log) GetLastVoteSlot() model.Slot {
+	term := l.Terms.GetCurrent()
+	if !l.guard.HasFloor() || l.GetSeal().IsPresent() || term != l.Terms.GetNewest() || l.Terms.IsOutdated() {
+		return 0
+	}
+	return max(l.lastVoteSlot, l.guard.GetFloor(), term.FirstSlot-1)
+}
+
 // suspendWithoutSlack keeps a controller outside the committee from coordinating if its horizon read can have ended with a bare majority,
 // from which one lost disk can hide a horizon. Its floor still serves for leases, which assume clocks that do not go back.
 func (l *Log) suspendWithoutSlack() {

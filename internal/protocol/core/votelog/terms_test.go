@@ -58,6 +58,22 @@ func TestSealStopsVotesUntilTheSuccessorIsSynced(t *testing.T) {
 	testutil.RequireEqual(t, "CanVoteIn the new term", f.log.CanVoteIn(startSlot+1), true)
 }
 
+func TestLastVoteSlotCoversEarlierProcessesAndIsWithheldWhileSealed(t *testing.T) {
+	const floor = componenttest.Slot + 2
+	f := newTermFixture()
+	testutil.RequireEqual(t, "slot without a floor", f.log.GetLastVoteSlot(), 0)
+	f.log.CompleteHorizonRead(floor, 0)
+	testutil.RequireEqual(t, "slot without a vote", f.log.GetLastVoteSlot(), floor)
+	f.log.ObserveHorizon(floor + 1)
+	f.log.Persist(floor+3, []model.Vote{{Slot: floor + 1, Accepted: consensus.PreparedBallot}}, func() {})
+	testutil.RequireEqual(t, "slot with an unsynced vote", f.log.GetLastVoteSlot(), floor+1)
+	f.requestSeal()
+	testutil.RequireEqual(t, "slot while sealed", f.log.GetLastVoteSlot(), 0)
+	f.log.AdoptConfigurations(f.configurations)
+	f.log.Terms.EnterTerm(1)
+	testutil.RequireEqual(t, "slot in the new term", f.log.GetLastVoteSlot(), startSlot-1)
+}
+
 func TestSealOrTermOfAPeerStopsVotesAtOnce(t *testing.T) {
 	for name, observe := range map[string]func(*votelog.Log){
 		"seal": func(log *votelog.Log) { log.RestoreSeal(model.Seal{Successor: model.Successor{Epoch: 2, Hash: 7}}) },

@@ -43,7 +43,9 @@ type Log struct {
 	guard consensus.Guard
 	// startFloor is the floor that the horizon read gave.
 	startFloor model.Slot
-	disk       model.DiskStatus
+	// lastVoteSlot is the newest slot in which this process has voted.
+	lastVoteSlot model.Slot
+	disk         model.DiskStatus
 	// newestState is the newest output state that this process knows to be decided, or has got while it caught up.
 	newestState consensus.Predecessor
 	// waivedUntil is the monotonic time until which a horizon read needs only a majority of current disks.
@@ -85,6 +87,11 @@ func (l *Log) CanVote() bool {
 // Persist writes votes and the recovery state, and raises the stored horizon. It calls run once they, and all earlier writes, are synced.
 func (l *Log) Persist(horizon model.Slot, votes []model.Vote, run func()) {
 	l.assertWritable(votes)
+	for _, vote := range votes {
+		if vote.Accepted != 0 {
+			l.lastVoteSlot = max(l.lastVoteSlot, vote.Slot)
+		}
+	}
 	if horizon > l.Horizon || len(votes) > 0 || l.getRecoveryState() != l.writtenRecoveryState {
 		l.Horizon = max(l.Horizon, horizon)
 		l.disk.HasData = l.disk.HasData || len(votes) > 0

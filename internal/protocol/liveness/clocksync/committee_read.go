@@ -27,6 +27,7 @@ type sample struct {
 	hasFrame        bool
 	interval        clock.Interval
 	horizon, origin model.Slot
+	lastVoteSlot    model.Slot
 	disk            model.DiskStatus
 }
 
@@ -95,7 +96,8 @@ func (s *Synchronizer) takeOwnSample() sample {
 	// Their frames would then refute the corrected clocks. A horizon can be seconds ahead of a correct clock, but a vote cannot.
 	isBehindVotes := !frame.Measured && (now.Wall+clock.MaxHorizonLead < s.log.Horizon.GetStart() ||
 		now.Wall+clock.MaxVoteLead+s.GetBound() < s.log.GetPredecessor(math.MaxInt64).Slot.GetStart())
-	return sample{sentAt: now.Monotonic, hasClock: !isRefuted && !isBehindVotes, interval: clock.Interval{Low: offset, High: offset}, horizon: s.log.Horizon, origin: origin, disk: s.log.GetDiskStatus()}
+	return sample{sentAt: now.Monotonic, hasClock: !isRefuted && !isBehindVotes, interval: clock.Interval{Low: offset, High: offset},
+		horizon: s.log.Horizon, origin: origin, lastVoteSlot: s.log.GetLastVoteSlot(), disk: s.log.GetDiskStatus()}
 }
 
 // HandleProbe answers a probe, if the controller is an acceptor.
@@ -129,7 +131,7 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 		}
 		own := s.takeOwnSample()
 		s.sendReply(from, &wire.ProbeReply{Token: probe.Token, HasClock: own.hasClock, Time: s.ctx.Instant.Wall, Validity: s.getValidityFor(from), Horizon: own.horizon, Origin: own.origin, Seal: s.log.GetSeal(),
-			PreviousFrame: s.describePreviousFrame(probe.RequestsPreviousFrame)})
+			LastVoteSlot: own.lastVoteSlot, PreviousFrame: s.describePreviousFrame(probe.RequestsPreviousFrame)})
 	}
 }
 

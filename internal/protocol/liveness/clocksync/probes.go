@@ -96,14 +96,16 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 	frame := s.measureFrame(wire.TermFrame{Term: reply.Term - reply.FrameTermAge, Time: reply.Time, Width: reply.Width, Validity: reply.Validity}, sentAt, reply.Hold)
 	s.unansweredCount, s.reportedHorizon = 0, max(s.reportedHorizon, reply.Horizon)
 	if s.isAcceptor {
-		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, hasFrame: reply.Validity > 0, interval: frame.Interval, horizon: reply.Horizon, origin: reply.Origin, disk: reply.Disk})
+		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, hasFrame: reply.Validity > 0, interval: frame.Interval,
+			horizon: reply.Horizon, origin: reply.Origin, lastVoteSlot: reply.LastVoteSlot, disk: reply.Disk})
 		return
 	}
 	// A probe after probedAt is from continueFloorConfirmation, and is no attempt.
 	if s.adoptDiskWait(reply.IsWaitingForDisks); reply.HasClock && sentAt <= s.probedAt {
 		frame.Insets = clock.Insets{Low: reply.LowInset, High: reply.HighInset}
 		if !s.disputeFrame(&frame) {
-			s.adoptReading(&reading{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin})
+			s.adoptReading(&reading{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin,
+				lastVoteSlot: reply.LastVoteSlot})
 		}
 		s.finishAttempt()
 	}

@@ -3,6 +3,7 @@
 package clocksync
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
@@ -22,7 +23,9 @@ type reading struct {
 	frame           clock.Frame
 	hasHorizon      bool
 	horizon, origin model.Slot
-	disks           consensus.DiskTally
+	// lastVoteSlot is a slot after which a majority had cast no vote, or 0.
+	lastVoteSlot model.Slot
+	disks        consensus.DiskTally
 }
 
 // DiskReport is what an acceptor last said about its disk.
@@ -66,6 +69,8 @@ type Synchronizer struct {
 	lastReadingWidth time.Duration
 	// startSlot is the last slot in which an earlier process can have acted, or 0 until the committee's time is known.
 	startSlot model.Slot
+	// lastDecidableSlot is the result of GetLastDecidableSlot.
+	lastDecidableSlot model.Slot
 	// reportedHorizon is the highest horizon in any reply.
 	reportedHorizon model.Slot
 	tokenSalt       uint64
@@ -153,6 +158,10 @@ func (s *Synchronizer) GetStartSlot() model.Slot {
 	return s.startSlot
 }
 
+// GetLastDecidableSlot returns the newest slot that can have been decided when this process started, or 0 while that is unknown.
+// It follows from the order of messages: a majority has answered this process before it voted in any later slot.
+func (s *Synchronizer) GetLastDecidableSlot() model.Slot { return s.lastDecidableSlot }
+
 // HasRecentReply reports whether an acceptor has answered within the last second.
 func (s *Synchronizer) HasRecentReply() bool {
 	return s.repliedAt != 0 && s.ctx.Instant.Monotonic-s.repliedAt < time.Second
@@ -182,6 +191,8 @@ func (s *Synchronizer) adoptReading(result *reading) {
 	}
 	if result.hasHorizon {
 		s.log.CompleteHorizonRead(result.horizon, startSlot)
+		floor := s.log.Guard.GetFloor()
+		s.lastDecidableSlot = cmp.Or(s.lastDecidableSlot, min(result.lastVoteSlot, floor), floor)
 	}
 	s.HasUnhandledReading, s.Origin = true, result.origin
 }

@@ -40,11 +40,15 @@ func (s *Synchronizer) addWaiter(added waiter) {
 
 // summarizeSamples merges the answers to the probes sent from since on, and returns their count.
 func (s *Synchronizer) summarizeSamples(since time.Duration) (result reading, intervals []clock.Interval, count int) {
+	var lastVoteSlots []model.Slot
 	add := func(answer sample) {
 		count++
 		result.disks.AddAnswer(answer.disk)
 		if answer.hasClock {
 			intervals = append(intervals, answer.interval)
+		}
+		if answer.lastVoteSlot != 0 {
+			lastVoteSlots = append(lastVoteSlots, answer.lastVoteSlot)
 		}
 		result.horizon = max(result.horizon, answer.horizon)
 		if result.origin == 0 || answer.origin != 0 && answer.origin < result.origin {
@@ -60,6 +64,10 @@ func (s *Synchronizer) summarizeSamples(since time.Duration) (result reading, in
 		}
 	}
 	result.hasHorizon = s.log.IsHorizonReadComplete(s.term.Quorums, &result.disks)
+	if majority := s.term.Quorums.Majority; len(lastVoteSlots) >= majority {
+		slices.Sort(lastVoteSlots)
+		result.lastVoteSlot = lastVoteSlots[majority-1]
+	}
 	return result, intervals, count
 }
 
@@ -120,7 +128,8 @@ func (s *Synchronizer) serveDependent(w waiter) (isDone bool) {
 // replyToDependent sends result, with this acceptor's frame if that is current.
 func (s *Synchronizer) replyToDependent(w waiter, result reading) {
 	frame, monotonic := &s.frame, s.ctx.Instant.Monotonic
-	reply := &wire.ProbeReply{Token: w.token, Hold: monotonic - w.arrivedAt, HasHorizon: result.hasHorizon, Horizon: result.horizon, Origin: result.origin}
+	reply := &wire.ProbeReply{Token: w.token, Hold: monotonic - w.arrivedAt, HasHorizon: result.hasHorizon,
+		Horizon: result.horizon, LastVoteSlot: result.lastVoteSlot, Origin: result.origin}
 	if frame.IsCurrent(s.ctx.Instant) {
 		interval := frame.GetInterval(monotonic)
 		reply.HasClock, reply.Time, reply.Width, reply.Validity = true, monotonic+interval.Low, interval.GetWidth(), frame.ExpiresAt-monotonic

@@ -56,6 +56,9 @@ type ProbeReply struct {
 	FrameTermAge  model.TermID
 	PreviousFrame TermFrame
 	Horizon       model.Slot
+	// LastVoteSlot is a slot after which the sender had cast no vote when the probe arrived, or 0 if it can state none.
+	// In the reply to ForCommittee, that holds for a majority of the committee.
+	LastVoteSlot model.Slot
 	// Origin is the oldest stored decision, or 0 if there is none.
 	Origin model.Slot
 	// SyncDuration is that of the sender's last vote if it was slow, and else 0.
@@ -72,8 +75,10 @@ type ProbeReply struct {
 
 func (m *ProbeReply) code(c *coder) {
 	hasTerm, hasSeal, hasEarlierFrame, hasInsets := m.Term != 0, m.Seal.IsPresent(), m.FrameTermAge != 0, max(m.LowInset, m.HighInset) >= time.Millisecond
-	hasPreviousFrame := m.PreviousFrame.Validity >= time.Millisecond
-	if c.codeFlags(&m.HasClock, &m.HasHorizon, &m.HasDiskFailed, &hasTerm, &hasSeal, &hasEarlierFrame, &hasInsets, &hasPreviousFrame); hasTerm {
+	hasPreviousFrame, hasLastVoteSlot := m.PreviousFrame.Validity >= time.Millisecond, m.LastVoteSlot != 0
+	c.codeFlags(&m.HasClock, &m.HasHorizon, &m.HasDiskFailed, &hasTerm, &hasLastVoteSlot, &hasEarlierFrame, &hasInsets,
+		&hasPreviousFrame, &hasSeal)
+	if hasTerm {
 		codeUnsigned(c, &m.Term, math.MaxUint32)
 	}
 	if hasEarlierFrame {
@@ -100,6 +105,7 @@ func (m *ProbeReply) code(c *coder) {
 	c.codeDuration(&m.Width)
 	c.codeDuration(&m.Validity)
 	c.codeSlot(&m.Horizon)
+	codeOptional(hasLastVoteSlot, &m.LastVoteSlot, c.codeSlot)
 	c.codeSlot(&m.Origin)
 	c.codeDuration(&m.SyncDuration)
 	c.codeDiskStatus(&m.Disk, &m.IsWaitingForDisks)

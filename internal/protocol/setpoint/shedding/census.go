@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxUncountedSites bounds Census.uncounted.
+	// maxUncountedSites bounds Census.uncounted and Offer.startingSites.
 	maxUncountedSites = 16
 	// Census.corrections takes about 32 bytes: 2 for each run of sites, and 6 for each step of a distinct bound.
 	maxCorrectionCost, correctionStepCost = 16, 3
@@ -148,9 +148,8 @@ func CertifyCensus(cluster *model.Cluster, anchor *State, merged Census, exclude
 		merged.shownSince != 0 || merged.isOutputShown || anchor.isRetainingSetpoint() && applied.hasAnyHold(&merged)
 	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.uncounted, recent.uncounted)
 	// An uncounted site can have just started. It would inherit a bound that rounding gave it, also in the first rise.
-	limits := getTableLimits(cluster)
-	mayRaiseAllSites := cluster.GetSize() > max(limits.bitmapSites, limits.raisedSites)
-	limitsRounding := len(merged.uncounted) > 0 && (mayRaiseAllSites || countSites(cluster, joined.base) > limits.exactHolders)
+	limitsRounding := len(merged.uncounted) > 0 &&
+		(mayRaiseAllSites(cluster) || countSites(cluster, joined.base) > getTableLimits(cluster).exactHolders)
 	if !hasEffect && !limitsRounding && (anchor.floor == 0 || isRepetition) {
 		return Census{}
 	}

@@ -79,7 +79,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.updateFloor(cluster, &offer)
 	s.verifyOutput(cluster, evidence, hasCensus)
 	if s.hasBounds() {
-		s.roundBounds(cluster, mergeSites(evidence.Unlisted, evidence.Excluded, evidence.Census.uncounted, s.blocked))
+		s.roundBounds(cluster, mergeSites(evidence.Unlisted, evidence.Excluded, evidence.Census.uncounted, offer.startingSites, s.blocked))
 	}
 	// The hold behind the floor has probably ended, and only a census can show that.
 	if wasFloorOffered && s.getStandingSetpoint() < s.floor {
@@ -195,12 +195,13 @@ func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evi
 	}
 	if offer.awaitsCensus || !offer.raises.table.IsEmpty() {
 		raises, limit := offer.raises.table, getTableLimits(cluster).raisedSites
-		// Only a certificate names the sites that would inherit a raise of all sites. Until then the writes stay unconfirmed, and are offered again.
+		// Only a certificate names all the sites that would inherit a raise of all sites.
+		// Until then the writes stay unconfirmed, and are offered again.
 		namesUncounted := evidence.Anchor != 0 && len(evidence.Census.uncounted) < maxUncountedSites
 		if evidence.IsStarting && !namesUncounted && s.roundSites(cluster, raises, nil, limit).GetDefault().Kilowatts > 0 {
 			raises = bounds.Table{}
 		}
-		s.addRaises(cluster, raises, mergeSites(evidence.Unlisted, evidence.Excluded, evidence.Census.uncounted))
+		s.addRaises(cluster, raises, mergeSites(evidence.Unlisted, evidence.Excluded, evidence.Census.uncounted, offer.startingSites))
 	}
 	// A site that has missed a release or a block takes a rewrite for covered, and offers it without a raise.
 	for _, hold := range offer.holds {

@@ -52,6 +52,8 @@ type Offer struct {
 	awaitsCensus bool
 	// RequestsAckRound keeps the slot from being steady. Unlike awaitsCensus, it has no effect on the value.
 	RequestsAckRound bool
+	// startingSites holds the lowest sites, in ascending order, that have just started and ask for no raise.
+	startingSites []model.NodeID
 	// spareMask has the bits of the lowest buckets of sites from which a standing request was merged.
 	spareMask uint64
 }
@@ -79,6 +81,14 @@ func (o *Offer) AddStandingRequest(cluster *model.Cluster, observed *State, slot
 // AddRaise asks for a bound that covers hold at site. checkedSlot is as in a Request.
 func (o *Offer) AddRaise(site model.NodeID, hold bounds.Bound, checkedSlot model.Slot, numberingVersion uint64) {
 	o.raises.merge(raises{table: bounds.NewSiteTable(hold, site), checkedSlot: checkedSlot, numberingVersion: numberingVersion})
+}
+
+// AddStartingSite excludes site from a raise of all sites, which it could not tell from a hold of its previous process.
+// It must follow the site's calls of AddRaise.
+func (o *Offer) AddStartingSite(cluster *model.Cluster, site model.NodeID) {
+	if o.raises.table.IsEmpty() && mayRaiseAllSites(cluster) && cluster.GetSiteSources(site) != 0 {
+		o.startingSites = []model.NodeID{site}
+	}
 }
 
 // RequestCensus keeps the slot from being steady, so that its census is applied without delay.
@@ -126,6 +136,11 @@ func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 	o.RequestsAckRound = o.RequestsAckRound || other.RequestsAckRound
 	o.awaitsCensus = o.awaitsCensus || other.awaitsCensus
 	o.mergeSpares(cluster, other.spareMask)
+	if len(other.startingSites) > 0 {
+		sites := mergeSites(o.startingSites, other.startingSites)
+		sites = sites[:min(len(sites), maxUncountedSites)]
+		hasChanged, o.startingSites = hasChanged || !slices.Equal(sites, o.startingSites), sites
+	}
 	hasChanged = o.candidates.merge(other.candidates, limit) || hasChanged
 	hasChanged = o.holds.merge(other.holds, limit) || hasChanged
 	hasChanged = o.overdue.merge(other.overdue, limit) || hasChanged

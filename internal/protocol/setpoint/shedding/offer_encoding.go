@@ -10,7 +10,7 @@ import (
 // An offer is encoded relative to its slot, with the fields of fields.go:
 //
 //	offer    header varint, [count], request..., [count, hold...], [spare mask], [raises], [lowerings],
-//	         [count, overdue hold...], [count, command...]
+//	         [count, overdue hold...], [count, command...], [starting sites]
 //	header   bits 1-0: the number of candidates, or offerHasCount; above them a flag for each optional part
 //	request  varint(site * 4 + kind), then the fields that the kind names. The holds omit those that are candidates.
 //	raises   varint(common sources * 4 + has version * 2 + has age), [age of the checked slot], [numbering version], table
@@ -27,6 +27,7 @@ const (
 	offerHasCommands      = 1 << 7
 	offerHasLowerings     = 1 << 8
 	offerRequestsAckRound = 1 << 9
+	offerHasStartingSites = 1 << 10
 )
 
 // Kinds of requests.
@@ -51,7 +52,8 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 	buffer = appendVarint(buffer, uint64(min(len(o.candidates), offerHasCount))|packBit(o.spareMask != 0, offerHasSpares)|
 		packBit(!o.raises.table.IsEmpty(), offerHasRaises)|packBit(o.awaitsCensus, offerAwaitsCensus)|packBit(len(holds) > 0, offerHasHolds)|
 		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(o.HasCommand(), offerHasCommands)|
-		packBit(!o.lowerings.table.IsEmpty(), offerHasLowerings)|packBit(o.RequestsAckRound, offerRequestsAckRound))
+		packBit(!o.lowerings.table.IsEmpty(), offerHasLowerings)|packBit(o.RequestsAckRound, offerRequestsAckRound)|
+		packBit(len(o.startingSites) > 0, offerHasStartingSites))
 	if len(o.candidates) >= offerHasCount {
 		buffer = appendVarint(buffer, len(o.candidates))
 	}
@@ -77,9 +79,10 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 	if !o.lowerings.table.IsEmpty() {
 		buffer = appendCorrections(appendVarint(buffer, slot-o.lowerings.anchor), o.lowerings.table, o.candidates.getTableContext(slot))
 	}
-	return appendList(appendList(buffer, o.overdue, appendElement), o.commands, func(buffer []byte, c command) []byte {
+	buffer = appendList(appendList(buffer, o.overdue, appendElement), o.commands, func(buffer []byte, c command) []byte {
 		return appendCommand(appendVarint(buffer, slot-c.issued), c)
 	})
+	return appendSites(buffer, o.startingSites)
 }
 
 func appendRequest(buffer []byte, slot model.Slot, r Request) []byte {
@@ -114,7 +117,7 @@ func appendCommand(buffer []byte, c command) []byte {
 // ok is false for malformed input. The offer does not alias buffer.
 func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: slot, clusterSize: clusterSize}
-	header := reader.readVarint(2*offerRequestsAckRound - 1)
+	header := reader.readVarint(2*offerHasStartingSites - 1)
 	offer.RequestsAckRound = header&offerRequestsAckRound != 0
 	candidateCount := int(header & offerCountMask)
 	if candidateCount == offerHasCount {
@@ -138,6 +141,9 @@ func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, r
 			reader.requireTrue(c.kind != 0)
 			return c
 		}, compareCommands)
+	}
+	if header&offerHasStartingSites != 0 {
+		offer.startingSites = reader.readSites(maxUncountedSites)
 	}
 	if reader.hasFailed {
 		return Offer{}, nil, false

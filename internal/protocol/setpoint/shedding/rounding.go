@@ -52,6 +52,11 @@ func getTableLimits(cluster *model.Cluster) tableLimits {
 	return tableLimits{raisedSites: 48, holders: 112, bitmapSites: 384, exactHolders: 16, correctedBytes: 96}
 }
 
+func mayRaiseAllSites(cluster *model.Cluster) bool {
+	limits := getTableLimits(cluster)
+	return cluster.GetSize() > max(limits.bitmapSites, limits.raisedSites)
+}
+
 // getRenewalLimit returns how many holders keep their own values while all of them renew in one slot.
 func getRenewalLimit(cluster *model.Cluster) int {
 	const maxShallowTreeSize = 100

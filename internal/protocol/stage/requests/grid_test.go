@@ -88,8 +88,9 @@ func (g *grid) restartController(id model.NodeID) {
 	startSlot := g.slot
 	g.controllers[id] = controller{output: g.controllers[id].output, Registry: requests.NewRegistry(requests.Config{
 		Cluster: g.cluster, ID: id,
-		FindAnchor:   func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
-		IsAfterStart: func(slot model.Slot) bool { return slot >= startSlot },
+		FindAnchor:       func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
+		IsAfterStart:     func(slot model.Slot) bool { return slot >= startSlot },
+		FetchStartAnchor: func() requests.Anchor { return g.anchors[startSlot-1] },
 	})}
 }
 
@@ -161,7 +162,7 @@ func (g *grid) collectOffers() {
 			continue
 		}
 		submission := c.PassCutOff(g.slot, c.lastProposal, 1)
-		if c.lastProposal = submission.Proposal; c.isCutOff || c.losesOffers || submission.Offer.IsEmpty() {
+		if c.lastProposal = submission.Proposal; c.isCutOff || c.losesOffers || !new(shedding.Offer).Merge(&submission.Offer, g.cluster) {
 			continue
 		}
 		offer, rest, ok := shedding.ParseOffer(submission.Offer.Append(nil, g.slot), g.slot, g.cluster.GetSize())

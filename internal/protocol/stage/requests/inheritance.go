@@ -17,13 +17,13 @@ type inheritance struct {
 	// later rounding does not raise it. inheritedCluster numbers its sources, and is nil before the first such bound.
 	inherited        bounds.Bound
 	inheritedCluster *model.Cluster
-	// hasExcludedRaise is set if inherited omits a raise of the first slot after the start. That can be an earlier process's
+	// hasExcludedRaise is set if inherited omits a raise that was decided after the start. That can be an earlier process's
 	// unconfirmed write, so knowsAllHolds then waits for a bound of 0, and a source's first lower write waits for a census.
 	hasExcludedRaise bool
 }
 
-// updateInheritance follows each observed state. previous is the state observed before, and previousCluster its configuration or nil.
-func (r *Registry) updateInheritance(previous *shedding.State, previousCluster *model.Cluster) {
+// updateInheritance follows each observed state.
+func (r *Registry) updateInheritance() {
 	cluster := r.observedCluster
 	if r.knowsAllHolds || cluster == nil || !r.config.IsAfterStart(r.observed.GetSlot()) {
 		return
@@ -32,9 +32,9 @@ func (r *Registry) updateInheritance(previous *shedding.State, previousCluster *
 	bound := observedBound
 	if r.inheritedCluster != nil {
 		bound = bound.Intersect(r.inherited.ConvertSources(r.inheritedCluster, cluster))
-	} else if previousCluster == cluster && r.coversEarlierHolds(previous) {
-		bound = bound.Intersect(previous.GetBound(r.config.ID))
-		r.hasExcludedRaise = !bound.Covers(observedBound)
+	}
+	if limited := r.limitToStartBound(bound); !limited.Covers(bound) {
+		bound, r.hasExcludedRaise = limited, true
 	}
 	r.inherited, r.inheritedCluster = bound, cluster
 	// No census of an earlier anchor applies any more.
@@ -43,10 +43,20 @@ func (r *Registry) updateInheritance(previous *shedding.State, previousCluster *
 	r.knowsAllHolds = remaining.Kilowatts == 0 && (!r.hasExcludedRaise || observedBound.Kilowatts == 0)
 }
 
-// coversEarlierHolds reports whether the site's bound in previous covers every hold that an earlier process has confirmed.
-// That requires that no such process has seen a later decision.
-func (r *Registry) coversEarlierHolds(previous *shedding.State) bool {
-	return r.config.IsAfterStart(previous.GetSlot()+1) && !previous.HasUnknownBounds()
+// limitToStartBound removes from bound what no earlier process can have confirmed, because it was decided after the start.
+func (r *Registry) limitToStartBound(bound bounds.Bound) bounds.Bound {
+	if bound.Kilowatts == 0 || r.config.FetchStartAnchor == nil {
+		return bound
+	}
+	anchor := r.config.FetchStartAnchor()
+	if anchor.Cluster == nil {
+		return bound
+	}
+	state := shedding.DecodeState(anchor.Slot, anchor.Value)
+	if state.HasUnknownBounds() {
+		return bound
+	}
+	return bound.Intersect(state.GetBound(r.config.ID).ConvertSources(anchor.Cluster, r.observedCluster))
 }
 
 // getInheritedBound covers the holds of earlier processes that can stand in slot, whose configuration is cluster.

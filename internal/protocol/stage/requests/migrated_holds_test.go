@@ -12,6 +12,7 @@ import (
 func (g *grid) restartFromSummary(summary shedding.Summary) {
 	g.runSlots(4)
 	g.base.Value = model.Value{Output: shedding.ConvertState(g.base.Slot, model.Proposal{}, summary)}
+	delete(g.anchors, g.base.Slot)
 	g.restartCluster()
 	g.requireOutput(10, summary.OutputKilowatts)
 }

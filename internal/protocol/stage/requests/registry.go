@@ -27,6 +27,9 @@ type Config struct {
 	FindAnchor func(model.Slot) Anchor
 	// IsAfterStart reports whether a slot is known to follow every decision that an earlier process of the site has seen.
 	IsAfterStart func(model.Slot) bool
+	// FetchStartAnchor, unless it is nil, returns the oldest known timely decision that is at least as new as every decision
+	// that an earlier process of the site has seen, or the zero value. It asks peers for an older one, if there can be any.
+	FetchStartAnchor func() Anchor
 	// TakeRoundRequest, unless it is nil, is certification.Acknowledger.TakeRoundRequest.
 	TakeRoundRequest func(model.Slot) bool
 	// StoredHolds is zero unless this process has converted the data directory.
@@ -47,6 +50,7 @@ type Registry struct {
 	checkedCluster   *model.Cluster
 	numberingVersion uint64
 	lastWriteID      uint64
+	cutOffCount      int64
 	// endedThrough is the newest first slot of the requests that a command has ended.
 	endedThrough model.Slot
 	inheritance
@@ -93,17 +97,17 @@ func (r *Registry) ObserveValue(decided Anchor) []shedding.CommandResult {
 	if !decided.Value.Output.Present || decided.Slot <= r.observed.GetSlot() {
 		return nil
 	}
-	previous, previousCluster := r.observed, r.observedCluster
+	previousReleaseSlot := r.observed.GetReleaseSlot()
 	r.observed, r.observedCluster = r.config.States.DecodeState(decided.Slot, decided.Value), decided.Cluster
 	if decided.Cluster != nil {
 		r.checkedSlot, r.checkedCluster, r.numberingVersion = decided.Slot, decided.Cluster, r.observed.GetNumberingVersion()
 	}
-	if r.observed.GetReleaseSlot() > previous.GetReleaseSlot() {
+	if r.observed.GetReleaseSlot() > previousReleaseSlot {
 		r.applyRelease()
 	}
 	// A write for a later slot can follow an unblock.
 	r.endRequestsThrough(min(r.observed.GetBlockedThrough(r.config.ID), decided.Slot), true)
-	r.updateInheritance(&previous, previousCluster)
+	r.updateInheritance()
 	for index := range r.sources {
 		r.sources[index].deleteOldWrites(decided.Slot - shedding.MaxCensusAge)
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/requests"
-	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // idleSiteID is no multiple of 10.
@@ -21,12 +20,14 @@ func (g *grid) proposeAtEveryTenthSite(kilowatts uint32) {
 }
 
 // restartIdleSites restarts siteCount sites, the highest of which is idleSiteID, with the restart floor floor.
-func (g *grid) restartIdleSites(siteCount model.NodeID, floor model.Slot) {
+// Their horizon reads complete at the end of lastDecidableSlot.
+func (g *grid) restartIdleSites(siteCount model.NodeID, lastDecidableSlot, floor model.Slot) {
 	for id := idleSiteID; id > idleSiteID-10*siteCount; id -= 10 {
 		g.controllers[id].Registry = requests.NewRegistry(requests.Config{
 			Cluster: g.cluster, ID: id,
-			FindAnchor:   func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
-			IsAfterStart: func(slot model.Slot) bool { return slot > floor },
+			FindAnchor:       func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
+			IsAfterStart:     func(slot model.Slot) bool { return g.slot > lastDecidableSlot && slot > floor },
+			FetchStartAnchor: func() requests.Anchor { return g.anchors[lastDecidableSlot] },
 		})
 	}
 }
@@ -35,7 +36,7 @@ func (g *grid) restartIdleSites(siteCount model.NodeID, floor model.Slot) {
 // The 100 sites then lower their proposals to 300 kW.
 func (g *grid) runRiseAfterStart(siteCount model.NodeID, slotCount int) *grid {
 	g.t.Helper()
-	g.restartIdleSites(siteCount, g.slot+3)
+	g.restartIdleSites(siteCount, g.slot+3, g.slot+3)
 	g.runSlots(slotCount)
 	g.proposeAtEveryTenthSite(600)
 	// The first slot after an outage is suspended.
@@ -51,11 +52,37 @@ func TestStartingSiteInheritsNothingFromARaiseOfAllSites(t *testing.T) {
 	newGrid(t, 1000, model.Policy{}).runRiseAfterStart(1, 2).requireFall(300)
 }
 
-func TestKnownIssueSiteInheritsARaiseBeforeItsFirstCertificate(t *testing.T) {
-	g := newGrid(t, 1000, model.Policy{}).runRiseAfterStart(1, 0)
-	g.runSlots(4)
-	testutil.ExpectFailure(t, "N560", "output", g.getOutput(), 600, 300)
-	g.releaseInheritedBound()
+func TestRestartedSiteInheritsNoRaiseThatFollowsItsHorizonRead(t *testing.T) {
+	for _, siteCount := range []model.NodeID{1, 40} {
+		g := newGrid(t, 1000, model.Policy{})
+		g.restartIdleSites(siteCount, g.slot-1, g.slot+3)
+		g.requireRiseAndFall()
+	}
+}
+
+func TestOfferExcludesAStartingSiteFromARaiseOfAllSites(t *testing.T) {
+	g := newGrid(t, 1000, model.Policy{})
+	g.restartIdleSites(16, g.slot+1, g.slot+3)
+	g.requireRiseAndFall()
+}
+
+func TestStartingSiteGetsItsOwnRaiseInTheFirstSlot(t *testing.T) {
+	g := newGrid(t, 1000, model.Policy{})
+	g.restartIdleSites(1, g.slot+1, g.slot+3)
+	g.proposeAtEveryTenthSite(600)
+	g.proposeLoad(idleSiteID, 600, shedding.MaxStandingSlots)
+	g.runSlots(1)
+	if progress := g.controllers[idleSiteID].GetWriteProgress(operator); progress.ProtectedID == 0 {
+		t.Errorf("progress=%+v, expected a protected write", progress)
+	}
+}
+
+func (g *grid) requireRiseAndFall() {
+	g.t.Helper()
+	g.proposeAtEveryTenthSite(600)
+	g.requireOutput(12, 600)
+	g.proposeAtEveryTenthSite(300)
+	g.requireFall(300)
 }
 
 // releaseInheritedBound requires that the status lists only idleSiteID, and that `release --absent` lowers the output to 300 kW.
@@ -80,7 +107,7 @@ func TestConfirmedHoldSurvivesARaiseAboveTheRestartFloor(t *testing.T) {
 		g := newGrid(t, 1000, model.Policy{})
 		g.proposeLoad(idleSiteID, 450, shedding.MaxStandingSlots)
 		g.runSlots(4)
-		g.restartIdleSites(40, g.slot+model.Slot(observedSlotCount)-1)
+		g.restartIdleSites(40, g.slot-1, g.slot+model.Slot(observedSlotCount)-1)
 		g.runSlots(observedSlotCount)
 		g.proposeAtEveryTenthSite(600)
 		g.requireOutput(12, 600)
@@ -99,7 +126,8 @@ func TestConfirmedHoldSurvivesAConvertedStateAtTheRestartFloor(t *testing.T) {
 	state := shedding.DecodeState(g.base.Slot, g.base.Value)
 	g.base.Value.Output = shedding.ConvertState(g.base.Slot, g.base.Value.Proposal, state.GetSummary())
 	g.restartController(1)
-	g.controllers[1].ObserveValue(requests.Anchor{Slot: g.base.Slot, Value: g.base.Value, Cluster: g.cluster})
+	g.anchors[g.base.Slot] = requests.Anchor{Slot: g.base.Slot, Value: g.base.Value, Cluster: g.cluster}
+	g.controllers[1].ObserveValue(g.anchors[g.base.Slot])
 	g.requireOutput(30, 450)
 }
 
@@ -120,7 +148,7 @@ func TestRoundedRaiseBeforeARestartIsInheritedUntilReleaseAbsent(t *testing.T) {
 			t.Fatalf("progress=%+v, expected a confirmed write", progress)
 		}
 		values[hasHold] = g.base.Value
-		g.restartIdleSites(1, g.slot)
+		g.restartIdleSites(1, g.slot, g.slot)
 		g.certifyAnchor(anchor, g.listLearners())
 		g.slot++
 		g.proposeLoad(999, 300, shedding.MaxStandingSlots)
