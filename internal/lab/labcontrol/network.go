@@ -25,8 +25,6 @@ type networkMemory struct {
 	// profileIndices is indexed by controller. An entry of profiles never changes once it is in use, so readers need no lock.
 	profileIndices [model.MaxControllers]atomic.Uint32
 	profiles       [maxProfileCount]linkmodel.Profile
-	// Each entry of lateSends holds a payload's checksum in its high half, and microseconds in its low half.
-	lateSends [lateSendCount]atomic.Uint64
 }
 
 // Network is the emulated state that the controllers of one host share: every

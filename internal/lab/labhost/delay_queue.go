@@ -19,6 +19,15 @@ type heldDatagram struct {
 	slot    model.Slot
 	peer    netip.AddrPort
 	payload []byte
+	// isPeerEmulated is set for an outgoing datagram whose receiver removes the trailer of appendLateness.
+	isPeerEmulated bool
+	// lateness is that of the process that has sent an incoming datagram.
+	lateness time.Duration
+}
+
+// getArrivalTime returns the Unix time at which a real link would have delivered an incoming datagram.
+func (d *heldDatagram) getArrivalTime(now model.Instant) time.Duration {
+	return now.Wall - (now.Monotonic - d.due) - d.lateness
 }
 
 // delayQueue holds datagrams in order of due time, and of insertion among equal times.

@@ -106,7 +106,7 @@ func (l *emulatedLink) holdDatagram(now model.Instant, address netip.AddrPort, d
 		traffic.LostDatagrams++
 	}
 	for _, arrival := range transmission.Arrivals[:transmission.CopyCount] {
-		held := heldDatagram{slot: datagram.Slot, peer: address, payload: datagram.Payload}
+		held := heldDatagram{slot: datagram.Slot, peer: address, payload: datagram.Payload, isPeerEmulated: to == datagram.To}
 		if l.usesTrunks(to) {
 			held.due, held.delay = transmission.Departure, arrival-transmission.Departure
 			l.enqueueDatagram(&l.departures, held, linkmodel.FateForwarded)
@@ -126,12 +126,17 @@ func (l *emulatedLink) takeOutgoing(now model.Instant) (datagram heldDatagram, i
 		held.due += wait + held.delay
 		l.enqueueDatagram(&l.egress, held, fate)
 	}
-	return l.removeDue(now, &l.egress)
+	if datagram, isDue = l.removeDue(now, &l.egress); datagram.isPeerEmulated {
+		datagram.payload = appendLateness(datagram.payload, now.Monotonic-datagram.due)
+	}
+	return datagram, isDue
 }
 
 // interceptPacket takes a packet from the socket, and returns false if the engine is to get it now, with the time at which it left the ingress.
 // It uses the kernel's receive time, so that a paused or late process does not change what its link did.
 func (l *emulatedLink) interceptPacket(now model.Instant, packet *hostio.Packet) bool {
+	var lateness time.Duration
+	packet.Payload, lateness = cutLateness(packet.Payload)
 	from, isController := l.idsByAddress[packet.From]
 	if !isController {
 		return false
@@ -139,7 +144,10 @@ func (l *emulatedLink) interceptPacket(now model.Instant, packet *hostio.Packet)
 	l.refreshProfiles()
 	age := max(0, now.Wall-packet.ReceivedAt)
 	l.recorder.observeHostDelay(now, age)
-	held := heldDatagram{due: now.Monotonic - age, slot: model.GetSlot(packet.ReceivedAt), peer: packet.From, payload: packet.Payload}
+	held := heldDatagram{
+		due: now.Monotonic - age, slot: model.GetSlot(packet.ReceivedAt),
+		peer: packet.From, payload: packet.Payload, lateness: lateness,
+	}
 	var fate linkmodel.Fate
 	queue := &l.ingress
 	if l.usesTrunks(from) {
@@ -150,7 +158,7 @@ func (l *emulatedLink) interceptPacket(now model.Instant, packet *hostio.Packet)
 	} else {
 		l.advanceTrunkExits(now, held.due)
 		if fate = l.passIngress(now, &held); fate == linkmodel.FateForwarded && held.due <= now.Monotonic && l.ingress.getNextDue() == model.Never {
-			packet.ReceivedAt = now.Wall - (now.Monotonic - held.due)
+			packet.ReceivedAt = held.getArrivalTime(now)
 			return false
 		}
 	}

@@ -180,3 +180,20 @@ func TestDatagramToASiteAddedAfterTheLaunchIsSent(t *testing.T) {
 		t.Errorf("isDue=%t peer=%v, expected a datagram to %v", isDue, sent.peer, address)
 	}
 }
+
+func TestLateSenderDelaysTheDeliveryButNotTheArrivalTime(t *testing.T) {
+	profiles := slices.Repeat([]linkmodel.Profile{newLosslessProfile(1000)}, 2)
+	// The two networks share no memory, as on two hosts.
+	sending, receiving := newTestNetwork(t, profiles, 0), newTestNetwork(t, profiles, 0)
+	sending.sendDatagrams(0, 1, 1)
+	dueTime := sending.links[0].getNextSendTime()
+	sending.elapsed = dueTime + 40*time.Millisecond
+	now := sending.readClock(0)
+	sent, _ := sending.links[0].takeOutgoing(now)
+	packet := hostio.Packet{From: sending.addresses[0], Payload: sent.payload, ReceivedAt: now.Wall}
+	testutil.RequireEqual(t, "is held", receiving.links[1].interceptPacket(now, &packet), false)
+	testutil.RequireEqual(t, "payload", packet.Payload, make([]byte, payloadBytes))
+	if offset := packet.ReceivedAt - testSlot.GetStart(); (offset - dueTime).Abs() > time.Microsecond {
+		t.Errorf("arrival offset=%v, expected %v", offset, dueTime)
+	}
+}

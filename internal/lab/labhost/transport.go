@@ -76,14 +76,13 @@ func (t *emulatedTransport) ReceiveBatch() ([]hostio.Packet, bool) {
 		if !isDue {
 			return t.packets, hasMore
 		}
-		t.appendPacket(hostio.Packet{From: datagram.peer, Payload: datagram.payload, ReceivedAt: now.Wall - (now.Monotonic - datagram.due)})
+		t.appendPacket(hostio.Packet{From: datagram.peer, Payload: datagram.payload, ReceivedAt: datagram.getArrivalTime(now)})
 	}
 }
 
-// appendPacket converts the arrival time to the stepped clock. It deducts the lateness of
-// the sending process, because a real link needs no process to deliver what it has accepted.
+// appendPacket converts the arrival time to the stepped clock.
 func (t *emulatedTransport) appendPacket(packet hostio.Packet) {
-	packet.ReceivedAt += time.Duration(t.clock.step.Load()) - t.link.network.GetSendLateness(packet.Payload)
+	packet.ReceivedAt += time.Duration(t.clock.step.Load())
 	t.packets = append(t.packets, packet)
 }
 
@@ -120,7 +119,6 @@ func (t *emulatedTransport) sendDueDatagrams() model.Instant {
 		if !isDue {
 			return now
 		}
-		t.link.network.SetSendLateness(datagram.payload, now.Monotonic-datagram.due)
 		// Counting first keeps the count exact if SIGKILL arrives during the system call.
 		t.sentDatagrams.Add(1)
 		if t.outgoing.Payload = datagram.payload; !t.inner.Send(now, datagram.peer, &t.outgoing) {
