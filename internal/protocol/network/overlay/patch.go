@@ -14,13 +14,16 @@ import (
 
 // Every controller needs the tree of a new slowdown at once, between receiving the decision and forwarding it. In a large
 // cluster, that tree is therefore a patch of the one without slowdowns: the slow links swap positions with early leaves, and the
-// schedule is derived again only above those positions. See journal/tree-patches.md.
+// schedule is derived again only above those positions. A small delay of all links moves no position.
+// See journal/tree-patches.md.
 
 const (
 	// minPatchedMembers is the size from which a complete tree takes about 2 ms on a server core.
 	minPatchedMembers = 2000
 	// membersPerPatchedLink bounds the slowdowns of a patch. With more, it would derive most of the tree again.
 	membersPerPatchedLink = 20
+	// minBaseDelay is the least delay of all links, in roster.DelayUnit, for which a flatter shape can be faster.
+	minBaseDelay = 8
 )
 
 // patchBase is the tree of a shape without slowdowns, with the indexes that its patches need.
@@ -45,24 +48,14 @@ func (t *Topology) isPatched(links *roster.Roster) bool {
 	return memberCount >= minPatchedMembers && membersPerPatchedLink*len(links.Conditions) <= memberCount && len(links.Unlisted) == 0
 }
 
-// roundNetwork returns the slowdown of all links for which a tree is built. Each value needs a complete
-// tree, so a large cluster rounds the small delays, which vary with the hosts' load, up to a power of two.
-func (t *Topology) roundNetwork(network roster.Slowdown) roster.Slowdown {
-	const minRoundedDelay, maxRoundedDelay = 8, 64
-	if network.Delay > 0 && network.Delay < maxRoundedDelay && t.Cluster.CountMembers() >= minPatchedMembers {
-		network.Delay = max(minRoundedDelay, uint16(1)<<bits.Len16(network.Delay-1))
+// getBaseLinks returns the links of the patchBase from which the tree for links is derived. A delay of all
+// links is rounded down to a power of two, or to 0 below minBaseDelay. The patch adds the remainder to the times.
+func getBaseLinks(links *roster.Roster) roster.Roster {
+	network := roster.Slowdown{Serialization: links.Network.Serialization}
+	if delay := links.Network.Delay; delay >= minBaseDelay {
+		network.Delay = 1 << (bits.Len16(delay) - 1)
 	}
-	return network
-}
-
-// GetTreeIntervalSlots returns the mean interval between new trees at which a controller
-// spends as much time on them as in a cluster of 1,000. It is 0 below minPatchedMembers.
-func (t *Topology) GetTreeIntervalSlots() model.Slot {
-	const membersPerSlot = 300
-	if memberCount := t.Cluster.CountMembers(); memberCount >= minPatchedMembers {
-		return model.Slot(memberCount / membersPerSlot)
-	}
-	return 0
+	return roster.Roster{Network: network}
 }
 
 // listStale returns the positions whose schedule the builder derives, in ascending order. With each, it holds its parent.
@@ -141,11 +134,11 @@ func (b *builder) findExtremes() (extremes []int) {
 
 // buildPatch requires isPatched.
 func (t *Topology) buildPatch(rotation int, links roster.Roster, hasSlowDisks bool) *Tree {
-	shape := t.getShape(rotation, links)
+	shape := t.getShape(rotation, getBaseLinks(&links))
 	if shape.base == nil {
 		shape.base = newPatchBase(t.buildCompleteTree(rotation, shape.links, false))
 	}
-	if len(links.Conditions) == 0 && !hasSlowDisks {
+	if len(links.Conditions) == 0 && links.Network == shape.links.Network && !hasSlowDisks {
 		return shape.base.Tree
 	}
 	b := *shape
@@ -153,6 +146,7 @@ func (t *Topology) buildPatch(rotation int, links roster.Roster, hasSlowDisks bo
 	b.links, b.hasSlowDisks, b.Timing, b.votePlan = links, hasSlowDisks, shape.Timing, shape.votePlan
 	b.Positions, b.occupants = slices.Clone(b.Positions), slices.Clone(b.occupants)
 	// The paths are those of the shape, because a copy would take longer than the patch.
+	b.delayAllPaths(b.getAddedDelay())
 	b.applySlowdowns()
 	defer b.revertSlowdowns()
 	b.findToleratedConditions()
@@ -166,10 +160,28 @@ func (t *Topology) buildPatch(rotation int, links roster.Roster, hasSlowDisks bo
 	return b.Tree
 }
 
+// getAddedDelay returns the delay of all links for which the base does not allow.
+func (b *builder) getAddedDelay() time.Duration {
+	return time.Duration(b.links.Network.Delay-b.base.links.Network.Delay) * roster.DelayUnit
+}
+
+func (b *builder) delayAllPaths(delay time.Duration) {
+	if delay == 0 {
+		return
+	}
+	for id := range b.paths {
+		b.paths[id].Delay += delay
+	}
+	if b.core.Delay += delay; b.trunkCost > 0 {
+		b.trunkCost += delay
+	}
+}
+
 func (b *builder) revertSlowdowns() {
 	for _, entry := range b.links.Conditions {
 		b.paths[entry.ID] = b.GetPath(entry.ID, b.links.Network)
 	}
+	b.delayAllPaths(-b.getAddedDelay())
 }
 
 // markStale adds indexes and their ancestors to listStale.
@@ -193,6 +205,10 @@ func (b *builder) markAcceptorsStale() {
 // markChangedPositions replaces the slow relays, and returns the leaves whose links differ from those of the base.
 func (b *builder) markChangedPositions() (leaves []int) {
 	positions, changed := slices.Clone(b.base.positions), slices.Concat(b.base.extremes, b.Heads)
+	// A delay of all links changes only those times of a leaf that its parent derives.
+	if b.getAddedDelay() > 0 {
+		changed = append(changed, b.relays...)
+	}
 	b.replaceRelays(b.occupants, positions, &b.links)
 	var ids []model.NodeID
 	for _, entry := range b.links.Conditions {
@@ -213,7 +229,7 @@ func (b *builder) moveToEarlyLeaves(ids []model.NodeID, positions []uint16) (lea
 	takenCounts := map[Path]int{}
 	for _, id := range ids {
 		from := positions[id]
-		path := b.GetPath(b.base.occupants[from], b.links.Network)
+		path := b.GetPath(b.base.occupants[from], b.base.links.Network)
 		to := b.base.earlyLeaves[path][takenCounts[path]]
 		takenCounts[path]++
 		displaced := b.occupants[to]

@@ -78,6 +78,16 @@ func requireCoveredLinks(t *testing.T, topology *Topology, tree *Tree) {
 	}
 }
 
+func requireSimilarTiming(t *testing.T, patched, complete *Tree) {
+	t.Helper()
+	actual, expected := &patched.Timing, &complete.Timing
+	t.Log(patched.links.Network.Delay, len(patched.links.Conditions),
+		actual.Announce+actual.Spread, expected.Announce+expected.Spread, actual.ActionTime, expected.ActionTime)
+	if actual.Announce+actual.Spread > (expected.Announce+expected.Spread)*11/10 || actual.ActionTime > expected.ActionTime*5/4 {
+		t.Errorf("timing=%+v, expected about %+v", *actual, *expected)
+	}
+}
+
 func TestPatchedTreeCoversEveryLinkAndIsAboutAsFastAsACompleteOne(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, cluster := range []model.Cluster{model.NewCluster(2500, 30, 20), newTieredCluster(2500)} {
@@ -86,11 +96,7 @@ func TestPatchedTreeCoversEveryLinkAndIsAboutAsFastAsACompleteOne(t *testing.T) 
 			links := drawSlowdowns(random, topology, count)
 			patched, complete := topology.buildPatch(patchRotation, links, false), topology.buildCompleteTree(patchRotation, links, false)
 			requireCoveredLinks(t, topology, patched)
-			actual, expected := &patched.Timing, &complete.Timing
-			t.Log(count, actual.Announce+actual.Spread, expected.Announce+expected.Spread, actual.ActionTime, expected.ActionTime)
-			if actual.Announce+actual.Spread > (expected.Announce+expected.Spread)*11/10 || actual.ActionTime > expected.ActionTime*5/4 {
-				t.Errorf("count=%d: timing=%+v, expected about %+v", count, *actual, *expected)
-			}
+			requireSimilarTiming(t, patched, complete.Tree)
 		}
 	}
 }
@@ -101,7 +107,10 @@ func TestPatchedTreeDoesNotDependOnEarlierPatches(t *testing.T) {
 	links := drawSlowdowns(random, used, 20)
 	expected, first := NewTopology(used.Cluster).buildTree(patchRotation, links, false), used.buildTree(patchRotation, links, false)
 	for _, count := range []int{100, 100, 500} {
-		used.buildTree(patchRotation, drawSlowdowns(random, used, count), true)
+		other := drawSlowdowns(random, used, count)
+		used.buildTree(patchRotation, other, true)
+		other.Network.Delay = 7
+		used.buildTree(patchRotation, other, false)
 	}
 	testutil.RequireEqual(t, "first tree", first, expected)
 	testutil.RequireEqual(t, "later tree", used.buildTree(patchRotation, links, false), expected)
@@ -112,7 +121,10 @@ func BenchmarkTreeOfTenThousandControllers(b *testing.B) {
 	builds := map[string]func(){
 		"shape":    func() { topology.buildShape(patchRotation, roster.Roster{}) },
 		"complete": func() { topology.buildCompleteTree(patchRotation, roster.Roster{}, false) },
-		"layout":   func() { topology.buildLayout(patchRotation, topology.Initial) },
+		"delay of all links": func() {
+			topology.buildPatch(patchRotation, roster.Roster{Network: roster.Slowdown{Delay: 3}}, false)
+		},
+		"layout": func() { topology.buildLayout(patchRotation, topology.Initial) },
 	}
 	for _, count := range []int{1, 150} {
 		links := drawSlowdowns(rand.New(rand.NewPCG(1, 2)), topology, count)
@@ -143,14 +155,25 @@ func TestLargeClusterKeepsMostOfItsTreeAfterASlowdown(t *testing.T) {
 	}
 }
 
-func TestLargeClusterNeedsFewTreesForSmallDelaysOfAllLinks(t *testing.T) {
-	topology, trees := NewTopology(model.NewCluster(minPatchedMembers, 30, 20)), map[*Tree]bool{}
-	for delay := range uint16(33) {
-		network := roster.Slowdown{Delay: delay}
-		tree := topology.GetTree(patchRotation*RotationSlots, &roster.Roster{Network: network})
-		if trees[tree] = true; tree.Timing.Core.Delay < topology.GetPath(0, network).Delay {
-			t.Errorf("delay=%d: the tree is timed for only %v", delay, tree.Timing.Core.Delay)
+func TestSmallDelayOfAllLinksNeedsNoNewShapeInALargeCluster(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	for _, cluster := range []model.Cluster{model.NewCluster(2500, 30, 20), newTieredCluster(2500)} {
+		topology := NewTopology(cluster)
+		for _, delay := range []uint16{1, 3, 7, 15, 18, 100, 400} {
+			for _, links := range []roster.Roster{{}, drawSlowdowns(random, topology, 20)} {
+				links.Network.Delay = delay
+				for index := range links.Conditions {
+					links.Conditions[index].Slowdown.Delay += delay
+				}
+				patched := topology.GetTree(patchRotation*RotationSlots, &links)
+				requireCoveredLinks(t, topology, patched)
+				// A flatter shape can be faster, but must not be needed for the deadline.
+				if patched.Timing.Announce+patched.Timing.Spread > model.DecisionDeadline {
+					complete := NewTopology(cluster).buildCompleteTree(patchRotation, links, false)
+					requireSimilarTiming(t, patched, complete.Tree)
+				}
+			}
+			testutil.RequireEqual(t, "has only the declared shape", len(topology.shapes) == 1, delay < minBaseDelay)
 		}
 	}
-	testutil.RequireEqual(t, "distinct trees", len(trees), 4)
 }

@@ -207,7 +207,7 @@ func (t *Topology) getTree(rotation int, members *roster.Roster) *Tree {
 			slow = append(slow, roster.Entry{ID: entry.ID, Condition: roster.Condition{Slowdown: entry.Slowdown}})
 		}
 	}
-	links, hasSlowDisks := roster.Roster{Network: t.roundNetwork(members.Network), Conditions: slow}, t.needsSlowDisks(members)
+	links, hasSlowDisks := roster.Roster{Network: members.Network, Conditions: slow}, t.needsSlowDisks(members)
 	tree := t.getTreeForLinks(rotation, links, hasSlowDisks)
 	if !t.needsSlowerLinks(tree, members) {
 		return tree

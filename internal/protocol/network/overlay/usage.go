@@ -58,6 +58,9 @@ func (t *Topology) computeTreeKeys(tree *Tree) (keys treeKeys) {
 	if t.hasManySlowdowns(&tree.links) {
 		shapeLinks.Conditions = tree.links.Conditions
 	}
+	if t.isPatched(&tree.links) {
+		shapeLinks = getBaseLinks(&tree.links)
+	}
 	keys.shape, keys.tree = t.computeLinksKey(tree.rotation, &shapeLinks, false), t.computeLinksKey(tree.rotation, &tree.links, tree.hasSlowDisks)
 	if t.isPatched(&tree.links) && keys.tree != keys.shape {
 		keys.tree, keys.patch = keys.shape, keys.tree

@@ -68,7 +68,7 @@ func (c *Certifier) canUnlistBeforeTimeout(round *certifierSlot, index int) bool
 // observeRound returns what the round has shown about the controllers.
 func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) roster.Observation {
 	statement, missing := round.tally.Merge(), round.listMissing()
-	observation := roster.Observation{LinkReports: roster.LinkReports{Requests: c.schedule.SelectRequests(round.anchor.GetSlot(), statement.Requests), Votes: c.schedule.SelectVotes(round.anchor.GetSlot(), statement.Votes), Committee: c.schedule.Topology.Committee}, Damped: c.Flaps.ListDamped()}
+	observation := roster.Observation{LinkReports: roster.LinkReports{Requests: c.schedule.SelectRequests(round.anchor.GetSlot(), statement.Requests), Votes: statement.Votes, Committee: c.schedule.Topology.Committee}, Damped: c.Flaps.ListDamped()}
 	for _, id := range missing {
 		// The second condition holds for a controller that a later round has listed again.
 		if statement.Returning.Contains(id) || base.Lists(id) && !round.anchor.Roster.Lists(id) {
