@@ -8,6 +8,9 @@ One host carries at most 3,000 processes, so it cannot show whether 10,000 now s
 
 They do not stay live. The next question is where their CPU time goes during the collapse, which takes a profile of a whole machine.
 
+After the changes below: do false slowdowns and new trees still occur among 10,000 processes, and what else in a
+controller's CPU time and memory grows with the cluster? The simulator has no Go runtime, storage or tunnels.
+
 ## Result
 
 Do 10,000 real controllers stay live with [patched trees](tree-patches.md)? No. `ten-thousand-hurricane` ran twice on 25

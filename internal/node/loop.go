@@ -129,7 +129,7 @@ func (n *Node) applyOutput(now model.Instant) {
 	}
 	host.Observer.BeginEffects(now, output)
 	for index := range output.Datagrams {
-		n.sendDatagram(now, &output.Datagrams[index])
+		n.sendDatagram(&output.Datagrams[index])
 	}
 	var diskError error
 	if output.SyncSequence != 0 {
@@ -160,10 +160,11 @@ func (n *Node) applyOutput(now model.Instant) {
 	}
 }
 
-// sendDatagram reads the clock around the send, because the slot of the engine call at now can have ended.
-func (n *Node) sendDatagram(now model.Instant, datagram *protocol.Datagram) {
+// sendDatagram reads the clock around the send, because the slot of the engine call can have ended.
+func (n *Node) sendDatagram(datagram *protocol.Datagram) {
 	time.Sleep(n.engine.GetSendDelay(n.readClock().Monotonic))
-	n.engine.BeginSend(n.readClock().Monotonic, datagram)
+	now := n.readClock()
+	n.engine.BeginSend(now.Monotonic, datagram)
 	if address := n.addresses.getDestination(now.Monotonic, datagram.To); address.IsValid() && n.options.Host.Transport.Send(now, address, datagram) {
 		n.usage.sent.addDatagram(datagram.Payload)
 		n.engine.EndSend(n.readClock().Monotonic, datagram)

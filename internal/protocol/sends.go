@@ -18,9 +18,10 @@ func (e *Engine) GetSendDelay(now time.Duration) time.Duration {
 	return max(0, model.GetSlot(protocolTime+maxSendDuration).GetStart()-protocolTime)
 }
 
-// BeginSend moves datagram to the counts and the budget of the slot of now.
+// BeginSend moves datagram to the counts and the budget of the slot of now, and corrects its timestamp.
 func (e *Engine) BeginSend(now time.Duration, datagram *Datagram) {
 	e.transport.BeginSend(&e.ctx, now, datagram)
+	e.linkMeter.PostponeEgress(e.transport.CorrectTimestamp(&e.ctx, now, datagram))
 }
 
 // EndSend makes the controller uncounted if the slot has changed since BeginSend.

@@ -63,6 +63,10 @@ func (s *shard) sendDatagrams(sender *controller, datagrams []protocol.Datagram,
 	}
 	slot := s.advanceTraffic(sender)
 	for _, datagram := range datagrams {
+		sentAt := s.chargeCPUTime(sender, sendCost)
+		if sentAt > s.now {
+			sender.process.engine.BeginSend(sender.clock.getInstant(sentAt).Monotonic, &datagram)
+		}
 		if datagram.Slot < slot-1 || datagram.Slot > slot+1 {
 			// The sender's clock is far off. The link and the record follow the true time.
 			datagram.Slot = slot
@@ -74,7 +78,6 @@ func (s *shard) sendDatagrams(sender *controller, datagrams []protocol.Datagram,
 			record.Traffic.AddSent(datagram.Payload)
 			s.addRecord(record)
 		}
-		sentAt := s.chargeCPUTime(sender, sendCost)
 		transmission := sender.link.Send(sentAt, datagram.Slot, datagram.To, len(datagram.Payload))
 		sent := packet{payload: datagram.Payload, senderExit: senderExit, sentAt: sentAt, departure: transmission.Departure, from: sender.id, to: datagram.To}
 		if s.options.DropDatagram != nil && s.options.DropDatagram(s.describePacket(s.now, &sent, "")) {

@@ -1,6 +1,10 @@
 package step
 
-import "github.com/mistral-grid/gridpact/internal/protocol/model"
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
 
 // Datagram is one authenticated UDP payload. The receiver of an Effects owns Payload.
 type Datagram struct {
@@ -10,6 +14,8 @@ type Datagram struct {
 	Payload []byte
 	// IsReply is set if the datagram starts no call.
 	IsReply bool
+	// QueueTime is how long after the engine call the timestamp assumes that the datagram leaves.
+	QueueTime time.Duration
 }
 
 // Turn reports that the Datagrams of an Effects include a coordinator's broadcast.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 // Flush counts a datagram in the slot of its engine call. A real host can be descheduled after that, and send it in a later slot.
@@ -21,6 +22,17 @@ func (t *Transport) BeginSend(ctx *step.Context, startedAt time.Duration, datagr
 		t.countDatagram(datagram, 1)
 		ctx.Governor.ChargeNextSlot()
 	}
+}
+
+// CorrectTimestamp makes the timestamp of datagram allow for its send at the monotonic time startedAt, so that the
+// receiver does not take this host's CPU time or pause for link delay. The later datagrams of the engine call queue
+// behind it. It returns by how much that queue has been postponed since the last call.
+func (t *Transport) CorrectTimestamp(ctx *step.Context, startedAt time.Duration, datagram *step.Datagram) time.Duration {
+	postponement := max(0, startedAt-ctx.Instant.Monotonic-datagram.QueueTime-t.sendDelay).Truncate(wire.TimestampUnit)
+	if t.sendDelay += postponement; t.sendDelay > 0 {
+		t.endpoint.AdvanceTimestamp(datagram.To, datagram.Payload, ctx.Now, t.sendDelay)
+	}
+	return postponement
 }
 
 // EndSend invalidates the counts, and charges both slots, if the send has spanned a slot boundary, because the datagram can have left on either side.

@@ -52,7 +52,7 @@ func getReleaseTime(ctx *step.Context, meter Meter, bundle *step.Bundle, offerDe
 // Flush seals the bundles of the outbox into the effects, as far as the link and its budget have room for them.
 // Until the protocol time offerDeadline, it keeps the link free for offers.
 func (t *Transport) Flush(ctx *step.Context, meter Meter, offerDeadline time.Duration) {
-	if t.nextRelease = model.Never; len(ctx.Outbox) == 0 {
+	if t.nextRelease, t.sendDelay = model.Never, 0; len(ctx.Outbox) == 0 {
 		return
 	}
 	slices.SortStableFunc(ctx.Outbox, func(a, b step.Bundle) int { return cmp.Compare(a.Priority, b.Priority) })

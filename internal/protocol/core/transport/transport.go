@@ -35,6 +35,8 @@ type Transport struct {
 	rejectedAt map[model.NodeID]time.Duration
 	// nextRelease is the result of GetNextRelease.
 	nextRelease time.Duration
+	// sendDelay is by how much the host has delayed the datagrams of the last Flush so far.
+	sendDelay time.Duration
 }
 
 // Config holds what a Transport needs to start.
@@ -111,7 +113,9 @@ func (t *Transport) sendBundle(ctx *step.Context, meter Meter, index int) {
 	meter.ObserveSent(len(payload))
 	t.counters.SentDatagrams++
 	t.counters.SentBytes += uint64(len(payload) + model.HeaderOverheadBytes)
-	datagram := step.Datagram{To: bundle.To, Slot: ctx.Slot, Payload: payload, IsReply: bundle.IsReply}
+	datagram := step.Datagram{
+		To: bundle.To, Slot: ctx.Slot, Payload: payload, IsReply: bundle.IsReply, QueueTime: bundle.QueueTime,
+	}
 	t.countDatagram(&datagram, 1)
 	ctx.Effects.Datagrams = append(ctx.Effects.Datagrams, datagram)
 }

@@ -7,3 +7,6 @@ import "time"
 func (m *LinkMeter) GetBacklog() time.Duration {
 	return max(0, max(m.egressFreeAt, m.lastArrival+2*m.schedule.GetOwnPath().SerializationDelay)-m.ctx.Instant.Monotonic)
 }
+
+// PostponeEgress records that the host has given the queued datagrams to the link later than assumed, by delay.
+func (m *LinkMeter) PostponeEgress(delay time.Duration) { m.egressFreeAt += delay }

@@ -1,0 +1,22 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// Each real slowdown makes every controller build a tree, between the start of an engine call and its sends.
+func TestCPUTimeIsNotTakenForLinkDelay(t *testing.T) {
+	source := parseScenario(t, `simulator: {cpu_factor: 40}
+faults:
+  - {at_slot: 2, action: link_change, target: {ids: [5]}, link: {delay_ms: 25}}
+  - {at_slot: 4, action: link_change, target: {ids: [10]}, link: {delay_ms: 25}}
+  - {at_slot: 6, action: link_change, target: {ids: [15]}, link: {delay_ms: 25}}`)
+	source.Controllers, source.Slots = 400, 24
+	var weak roster.Set
+	runWithoutViolation(t, source, Options{OnStatus: func(_ Time, status model.Status) { weak = weak.Union(status.Weak) }})
+	testutil.RequireEqual(t, "weak controllers", weak, roster.Set{5, 10, 15})
+}
