@@ -7,8 +7,6 @@ import (
 	"net/url"
 )
 
-// Controllers of this version refuse a feeder table, so they answer each request in this file with status 404.
-
 // FeederCommand is what a controller asks of a breaker.
 type FeederCommand string
 

@@ -43,7 +43,7 @@ func newConfigApplyCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and show the change without making it")
 	flags.Uint32Var(&options.baseEpoch, "base-epoch", 0, "newest epoch whose changes FILE may undo (default: the one from which it stems)")
-	flags.BoolVar(&options.isFeederTable, "feeders", false, "FILE is a feeder table"+unsupportedFeedersUsage)
+	flags.BoolVar(&options.isFeederTable, "feeders", false, "FILE is a feeder table")
 	addInventoryFormatFlags(command, &options.inventory.Format)
 	flags.IntVar(&options.inventory.DefaultPort, "base-port", 0, "inventory: port of a new site without one (default: that of the first controller)")
 	flags.Uint32Var(&options.sheddableKilowatts, "sheddable-kw", 0, "inventory: sheddable load of a new site without one")

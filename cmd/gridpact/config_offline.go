@@ -45,9 +45,6 @@ func newOfflinePrepareCommand() *cobra.Command {
 			return err
 		}
 		edited, err := config.LoadEdited(arguments[0])
-		if err == nil {
-			err = config.CheckSupported(&edited.Cluster)
-		}
 		if err != nil {
 			return newUsageError(err)
 		}

@@ -17,8 +17,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 )
 
-const unsupportedFeedersUsage = " (controllers of this version refuse a feeder table)"
-
 type initOptions struct {
 	directory, inventoryPath, feedersPath                  string
 	inventoryFormat                                        csvtable.Format
@@ -44,7 +42,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&options.directory, "dir", "", "directory for cluster.yaml, cluster.key and keys/")
 	flags.IntVar(&options.controllerCount, "controllers", 0, "number of controllers, all on 127.0.0.1")
 	flags.StringVar(&options.inventoryPath, "inventory", "", "CSV file with the columns name, address and zone, and optional ones for links and loads")
-	flags.StringVar(&options.feedersPath, "feeders", "", "CSV file with the columns site, feeder, nominal_kw and priority"+unsupportedFeedersUsage)
+	flags.StringVar(&options.feedersPath, "feeders", "", "CSV file with the columns site, feeder, nominal_kw and priority")
 	addInventoryFormatFlags(command, &options.inventoryFormat)
 	flags.IntVar(&options.maxFaults, "max-faults", 0, "most controllers that may be down at once (t)")
 	flags.IntVar(&options.zoneCount, "zones", 1, "number of zones, as contiguous id ranges")
@@ -69,7 +67,7 @@ func addInventoryFormatFlags(command *cobra.Command, format *csvtable.Format) {
 
 func (o *initOptions) registerPolicyFlags(command *cobra.Command) {
 	flags, policy := command.Flags(), &o.policy
-	flags.Uint32Var(&o.maxSetpointKilowatts, "max-setpoint-kw", 0, "highest setpoint (default: the sum of the sheddable loads, or 100,000,000 without any)")
+	flags.Uint32Var(&o.maxSetpointKilowatts, "max-setpoint-kw", 0, "highest setpoint (default: the sum of the feeders or sheddable loads, or 100,000,000 without any)")
 	flags.Uint32Var(&o.sheddableKilowatts, "sheddable-kw", 0, "sheddable load of a site")
 	flags.Uint32Var(&o.proposalCap, "proposal-cap-kw", 0, "highest proposal of a site; 0 forbids it to shed (default: the highest setpoint)")
 	flags.IntVar(&policy.ConfirmationCount, "confirmation-count", 1, "k: the setpoint is the k-th highest proposal among distinct sites")
@@ -83,6 +81,10 @@ func (o *initOptions) registerPolicyFlags(command *cobra.Command) {
 	})
 	flags.DurationVar(&policy.AbsentHoldTimeout, "absent-hold-timeout", 0,
 		"end the holds of absent sites once no running site has asked for anything for this long (default: never)")
+	flags.DurationVar(&policy.RotationPeriod, "rotation-period", 0,
+		"time after which other feeders of the same priority replace a shed one (default: never)")
+	flags.DurationVar(&policy.BreakerTimeout, "breaker-timeout", 0,
+		"time after which other feeders replace one whose breaker has not reported open (default: 1s)")
 	flags.BoolVar(&policy.IsShadow, "shadow", false, "run and record everything, but show 0 kW to equipment")
 }
 
@@ -132,10 +134,6 @@ func (o *initOptions) buildConfig(command *cobra.Command) (clusterConfig *config
 	cluster := &clusterConfig.Cluster
 	o.policy.SheddableKilowatts, o.policy.ProposalCaps = cluster.Policy.SheddableKilowatts, cluster.Policy.ProposalCaps
 	cluster.Depth, cluster.TrunkKbitPerSecond, cluster.Policy = o.depth, o.trunkKbitPerSecond, o.policy
-	if cluster.MaxSetpointKilowatts, err = config.GetDefaultMaxSetpoint(&cluster.Policy); err != nil {
-		return nil, nil, err
-	}
-	cli.SetIfGiven(command, "max-setpoint-kw", &cluster.MaxSetpointKilowatts, o.maxSetpointKilowatts)
 	if err := o.pauseAllowance.overrideCluster(command, cluster); err != nil {
 		return nil, nil, err
 	}
@@ -149,8 +147,12 @@ func (o *initOptions) buildConfig(command *cobra.Command) (clusterConfig *config
 		}
 		*clusterConfig, warnings = *edited, append(warnings, feederWarnings...)
 	}
-	if err := config.CheckSupported(cluster); err != nil {
-		warnings = slices.Insert(warnings, 0, err.Error())
+	if cluster.MaxSetpointKilowatts, err = config.GetDefaultMaxSetpoint(&cluster.Policy); err != nil {
+		return nil, nil, err
+	}
+	cli.SetIfGiven(command, "max-setpoint-kw", &cluster.MaxSetpointKilowatts, o.maxSetpointKilowatts)
+	if err := clusterConfig.Validate(); err != nil {
+		return nil, nil, err
 	}
 	if err := overlay.CheckCapacity(cluster); err != nil {
 		return nil, nil, fmt.Errorf("the links cannot carry a committee: %w", err)

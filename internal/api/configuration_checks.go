@@ -64,6 +64,8 @@ func listConsequences(current, next *config.Config, status *model.Status) []stri
 		addWarning(*stranded > 0, "the removed sites keep %d kW shed until they are switched locally; no release reaches them", *stranded)
 	}
 	loadBefore, loadAfter := backend.SumSheddableLoad(before, before.ListMembers()...), backend.SumSheddableLoad(after, after.ListMembers()...)
+	loadBefore += int64(before.Policy.Feeders.SumSheddableKilowatts())
+	loadAfter += int64(after.Policy.Feeders.SumSheddableKilowatts())
 	addWarning(loadBefore == int64(after.MaxSetpointKilowatts) && loadAfter != loadBefore, "max_setpoint_kw stays %d, although the sheddable loads now sum to %d kW", loadBefore, loadAfter)
 	addedLoad := backend.SumSheddableLoad(after, slices.DeleteFunc(after.ListMembers(), before.IsMember)...)
 	addWarning(addedLoad > 0, "the added sites have %d of the %d sheddable kW; nobody sheds their share until they run, so start them first", addedLoad, loadAfter)

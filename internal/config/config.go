@@ -94,6 +94,10 @@ func indexZones(controllers []Controller) (names []string, indexes []int) {
 
 // GetDefaultMaxSetpoint returns the sum of the sheddable loads or, without any, model.DefaultMaxSetpointKilowatts.
 func GetDefaultMaxSetpoint(policy *model.Policy) (uint32, error) {
+	// Cluster.Validate refuses a sum of the feeders that is out of range.
+	if sum := policy.Feeders.SumSheddableKilowatts(); sum > 0 {
+		return uint32(min(sum, model.MaxKilowatts)), nil
+	}
 	var sum uint64
 	for _, kilowatts := range policy.SheddableKilowatts {
 		sum += uint64(kilowatts)

@@ -15,7 +15,8 @@ import (
 
 // Version 2 added the link classes, overhead_bytes, trunk_kbit_s, the committee, the policy and the keys of a controller after its zone.
 // Version 3 added epoch, initial_controller_count, protocol_version and removed controllers, which an edited file of version 2 may use too.
-// Version 4 added public_key, command_sites, sources, feeders, order_mode, absent_hold_timeout_ms and pause_allowance_ms.
+// Version 4 added public_key, command_sites, sources, feeders, order_mode, absent_hold_timeout_ms, pause_allowance_ms,
+// rotation_period_ms and breaker_timeout_ms.
 const clusterFileVersion = 4
 
 // document is the YAML form of Config. A pointer marks a key without a fixed default.
@@ -63,6 +64,8 @@ type policyDocument struct {
 	IsShadow                      bool    `yaml:"shadow"`
 	OrderMode                     string  `yaml:"order_mode"`
 	AbsentHoldTimeoutMilliseconds float64 `yaml:"absent_hold_timeout_ms"`
+	RotationPeriodMilliseconds    float64 `yaml:"rotation_period_ms,omitempty"`
+	BreakerTimeoutMilliseconds    float64 `yaml:"breaker_timeout_ms,omitempty"`
 }
 
 type controllerDocument struct {
@@ -106,6 +109,7 @@ func newDocument(config *Config) document {
 			max(policy.ConfirmationCount, 1), timeutil.ConvertToMilliseconds(policy.MinHold), policy.RestoreStepKilowatts,
 			timeutil.ConvertToMilliseconds(policy.RestoreInterval), policy.RestoresOnlyOnRelease, policy.IsShadow,
 			formatOrderMode(policy.IsOrderAdditive), timeutil.ConvertToMilliseconds(policy.AbsentHoldTimeout),
+			timeutil.ConvertToMilliseconds(policy.RotationPeriod), timeutil.ConvertToMilliseconds(policy.BreakerTimeout),
 		},
 		Link:               newLinkDocument(cluster.Link),
 		LinkClasses:        map[string]linkDocument{},
@@ -208,6 +212,8 @@ func (d *document) buildPolicy() model.Policy {
 		RestoresOnlyOnRelease: d.Policy.RestoresOnlyOnRelease,
 		IsShadow:              d.Policy.IsShadow,
 		AbsentHoldTimeout:     ConvertToDuration(d.Policy.AbsentHoldTimeoutMilliseconds),
+		RotationPeriod:        ConvertToDuration(d.Policy.RotationPeriodMilliseconds),
+		BreakerTimeout:        ConvertToDuration(d.Policy.BreakerTimeoutMilliseconds),
 		SheddableKilowatts:    collectValues(d.Controllers, 0, func(entry controllerDocument) *uint32 { return entry.SheddableKilowatts }),
 		ProposalCaps:          collectValues(d.Controllers, model.NoProposalCap, func(entry controllerDocument) *uint32 { return entry.ProposalCap }),
 	}
@@ -278,6 +284,9 @@ func (d *document) buildConfig() (*Config, error) {
 		return nil, err
 	}
 	cluster.SetPauseAllowance(pauseAllowance)
+	if err := config.parseFeederBlock(d.Feeders); err != nil {
+		return nil, err
+	}
 	defaultMaxSetpoint, err := GetDefaultMaxSetpoint(&cluster.Policy)
 	if err != nil {
 		return nil, err
@@ -289,9 +298,6 @@ func (d *document) buildConfig() (*Config, error) {
 		return nil, fmt.Errorf("api.listen_host=%.64q, expected an IP address without a port", d.API.ListenHost)
 	}
 	if err := d.setLinks(config); err != nil {
-		return nil, err
-	}
-	if err := config.parseFeederBlock(d.Feeders); err != nil {
 		return nil, err
 	}
 	config.OpenCommittee = extractOpenCommittee(cluster)

@@ -65,6 +65,10 @@ func LoadFeeders(path string, config *Config, format csvtable.Format) (edited *C
 	edited = new(*config)
 	// Like an inventory, the table does not state the epoch from which it stems.
 	edited.Epoch = 0
+	if policy := &edited.Cluster.Policy; len(policy.SheddableKilowatts) > 0 {
+		policy.SheddableKilowatts = nil
+		warnings = append(warnings, "the feeder table replaces sheddable_kw: sites get breaker commands, and no shares")
+	}
 	reader := feederReader{config: edited, findSite: newSiteFinder(config)}
 	skipped, err := reader.readTable(content, format)
 	if err == nil {
@@ -73,7 +77,7 @@ func LoadFeeders(path string, config *Config, format csvtable.Format) (edited *C
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return edited, append(listSkippedWarnings(skipped), reader.listSiteWarnings()...), nil
+	return edited, slices.Concat(warnings, listSkippedWarnings(skipped), reader.listSiteWarnings()), nil
 }
 
 // parseFeederBlock is the inverse of formatFeederBlock. Its sites are IDs, so that a site can be renamed.

@@ -18,16 +18,6 @@ type namedFeeder struct {
 	name string
 }
 
-// CheckSupported returns an error for a valid cluster that this version of the engine cannot run.
-// journal/feeders.md lists what the engine lacks for a feeder table.
-func CheckSupported(cluster *model.Cluster) error {
-	if count := len(cluster.Policy.Feeders); count > 0 {
-		return fmt.Errorf("the configuration has a table of %d feeders, but controllers of this version shed only "+
-			"by shares: delete the key feeders from the cluster file, and give the sites a sheddable_kw", count)
-	}
-	return nil
-}
-
 func (c *Config) listFeeders() []namedFeeder {
 	feeders := make([]namedFeeder, len(c.Cluster.Policy.Feeders))
 	for index, feeder := range c.Cluster.Policy.Feeders {

@@ -3,12 +3,10 @@ package node
 import (
 	"cmp"
 	"context"
-	"fmt"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
-	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/epochs"
@@ -16,9 +14,6 @@ import (
 
 // buildConfiguration does not block the event loop, however large change is.
 func (n *Node) buildConfiguration(change *model.ConfigurationChange) (item *catalog.Item, err error) {
-	if err := config.CheckSupported(&change.Cluster); err != nil {
-		return nil, fmt.Errorf("%w: %w", model.ErrRefused, err)
-	}
 	var builder epochs.Builder
 	stopError := n.callEngine(func(model.Instant) { builder, err = n.engine.GetConfigurationBuilder(change.BaseEpoch) })
 	if err := cmp.Or(stopError, err); err != nil {

@@ -42,7 +42,7 @@ func selectStartConfig(
 	if !file.Cluster.IsMember(id) {
 		return StartConfig{}, fmt.Errorf("--id=%d was removed from the cluster, expected the id of a member", id)
 	}
-	return StartConfig{Content: file}, config.CheckSupported(&file.Cluster)
+	return StartConfig{Content: file}, nil
 }
 
 // decodeRecord is config.Decode, but returns a shallow copy of s.Content if that stems from the same record.

@@ -57,6 +57,8 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 		e.deferDelta(from, m)
 	case *wire.Reference:
 		e.handleReference(from, m)
+	case *wire.Witness:
+		e.feeders.HandleWitness(from, m)
 	case *wire.Pruned:
 		e.catchUp.HandlePruned(m)
 	case *wire.Adopt:

@@ -204,7 +204,7 @@ func (e *Engine) passDueTimes(step time.Duration) {
 			e.isOutputDirty = true
 			return
 		}
-		e.actuation.Update(dueAt, e.getStanding(e.ctx.Instant))
+		e.updateOutput(dueAt)
 	}
 }
 
@@ -237,7 +237,7 @@ func (e *Engine) endCall() {
 	}
 	if e.clock.WrongClocks = nil; e.isOutputDirty {
 		e.isOutputDirty = false
-		e.actuation.Update(e.ctx.Now, e.getStanding(e.ctx.Instant))
+		e.updateOutput(e.ctx.Now)
 	}
 	for index := range e.ctx.Effects.Records {
 		record := &e.ctx.Effects.Records[index]

@@ -32,6 +32,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/broadcast"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/certification"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/collection"
+	"github.com/mistral-grid/gridpact/internal/protocol/stage/feeders"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/requests"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/rounds"
 )
@@ -69,6 +70,8 @@ type Config struct {
 	Transitions model.Transitions
 	// IsInMaintenance is the stored argument of the last SetMaintenance.
 	IsInMaintenance bool
+	// FeederInhibits is the stored argument of the last SetFeederInhibits.
+	FeederInhibits model.FeederInhibits
 	// MaxProtocolVersion, unless it is 0, replaces model.ProtocolVersion, to emulate another build.
 	MaxProtocolVersion int
 	// Seed must be random, and different at each start.
@@ -109,6 +112,7 @@ type Engine struct {
 	marker       *certification.Marker
 	lease        *lease.Lease
 	actuation    *actuation.Actuation
+	feeders      *feeders.Feeders
 	absence      *absence.Absence
 
 	clock     *clocksync.Synchronizer
@@ -201,13 +205,14 @@ func NewEngine(config Config, now model.Instant) *Engine {
 		FetchStartAnchor: e.fetchStartAnchor, StoredHolds: config.StoredHolds,
 		TakeRoundRequest: func(slot model.Slot) bool { return e.acknowledger.TakeRoundRequest(slot) },
 	})
+	e.feeders = feeders.New(ctx, e.decisions.Table, config.FeederInhibits)
 	e.collection = collection.New(ctx, e.schedule, e.requests, e.transitions)
-	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame, e.requests, e.transitions)
+	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame, coordinatorEvidence{e}, e.transitions)
 	e.acceptor = rounds.NewAcceptor(ctx, e.schedule, e.log, frame)
 	e.broadcast = broadcast.New(ctx, e.schedule, e.lease)
 	e.marker = certification.NewMarker(ctx, e.schedule, e.clock.GetLeaseFrame(), e.decisions)
 	e.acknowledger = certification.NewAcknowledger(ctx, e.schedule, e.marker, certification.Reporter{
-		GetCensus: e.getCensus, GetReadiness: e.getReadiness, IsAbsent: e.isAbsent,
+		GetCensus: e.getCensus, GetReadiness: e.getReadiness, IsAbsent: e.isAbsent, GetFeederReport: e.feeders.GetReport,
 		GetSent: func(slot model.Slot) (model.Counts, bool) { return e.transport.GetSent(ctx, slot) }, GetCondition: e.getCondition,
 	})
 	e.certifier = certification.NewCertifier(ctx, e.schedule, e.log, e.certifyCensus, e.transitions.ConcludeRound)

@@ -110,6 +110,7 @@ func (e *Engine) adoptConfigurations() {
 	} else if topology := e.epochs.FindTopologyOf(current); topology != nil {
 		e.decisions.AdoptTopology(topology)
 		e.schedule.AdoptTopology()
+		e.feeders.AdoptTopology()
 	}
 	e.adoptTerms()
 	e.requests.AdoptConfiguration(&current.Cluster)

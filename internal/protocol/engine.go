@@ -30,7 +30,7 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.ctx.Governor.AdaptRequestLimit(e.linkMeter.IsOverloaded())
 	e.ctx.Governor.StartSlot(e.estimateDutyDatagrams())
 	e.lease.StartSlot()
-	e.actuation.Update(enteredAt, e.getStanding(e.ctx.Instant))
+	e.updateOutput(enteredAt)
 
 	e.collection.StartSlot()
 	e.coordinator.StartSlot()
@@ -41,6 +41,7 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.marker.StartSlot()
 
 	e.clock.StartSlot()
+	e.feeders.StartSlot()
 	if e.log.Failure == nil {
 		e.catchUp.StartSlot()
 	}
@@ -208,6 +209,7 @@ func (e *Engine) advanceSlot(from model.NodeID, entry *decisions.Entry) {
 	e.broadcast.Forward(from, entry)
 	if entry.Roster != nil {
 		e.lease.Renew()
+		e.feeders.ObserveDecision(entry)
 		e.collection.OfferToNewCoordinators(next)
 		e.coordinator.StartPreparedBallot(next)
 		e.marker.UsePending(entry.GetSlot())
@@ -240,6 +242,7 @@ func (e *Engine) handleVerdict(from model.NodeID, verdict *wire.Verdict) {
 		e.broadcast.RequestDecision(verdict.Certificate.Anchor)
 		e.marker.HandleVerdict(verdict)
 		e.observeCertificate(&verdict.Certificate)
+		e.feeders.ObserveCertificate(&verdict.Certificate)
 		e.isOutputDirty = true
 	}
 }

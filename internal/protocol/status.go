@@ -43,7 +43,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 		Maintenance: e.absence.GetMaintenanceState(), InMaintenance: members.ListAbsent(roster.DefectMaintenance),
 		PeerProblems: e.peers.ListProblems(now.Monotonic), Counters: e.transport.GetCounters(),
 	}
-	status.ActionTime = members.GetName().GetActionTime()
+	status.ActionTime, status.Feeders = members.GetName().GetActionTime(), e.GetFeederTotals()
 	status.WrongClocks = members.ListAbsent(roster.DefectClock)
 	status.Counters.ThrottledDatagrams += e.ctx.Governor.GetRefusedCount()
 	status.Counters.ConflictingDecisions = e.decisions.ConflictCount

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 )
 
 // Limits of a FeederTable.
@@ -16,6 +18,9 @@ const (
 	MaxFeederKilowatts = 2_000_000
 	MaxFeederPriority  = 255
 )
+
+// MinRotationPeriod bounds a Policy.RotationPeriod other than 0.
+const MinRotationPeriod = 10 * time.Second
 
 // PriorityExempt is the priority of a feeder that is never shed.
 const PriorityExempt = 0
@@ -59,6 +64,9 @@ func (c *Cluster) validateFeeders() error {
 	if len(table) > MaxFeeders {
 		return fmt.Errorf("feeders has %d rows, expected at most %d", len(table), MaxFeeders)
 	}
+	if len(table) > 0 && len(c.Policy.SheddableKilowatts) > 0 {
+		return errors.New("sheddable_kw is set beside feeders, expected only one of them: equipment would shed both")
+	}
 	for index, feeder := range table {
 		switch {
 		case !c.IsMember(feeder.Site) || feeder.Point >= MaxFeedersPerSite:
@@ -73,7 +81,11 @@ func (c *Cluster) validateFeeders() error {
 	if sum := table.SumSheddableKilowatts(); len(table) > 0 && (sum == 0 || sum > MaxKilowatts) {
 		return fmt.Errorf("the feeders that are not exempt sum to %d kW, expected 1 to %d", sum, uint32(MaxKilowatts))
 	}
-	return nil
+	rotationPeriod := cmp.Or(c.Policy.RotationPeriod, MinRotationPeriod)
+	return cmp.Or(
+		checkDuration("policy.rotation_period_ms", rotationPeriod, MinRotationPeriod, MaxPolicyDuration),
+		checkDuration("policy.breaker_timeout_ms", c.Policy.GetBreakerTimeout(), SlotDuration, time.Minute),
+	)
 }
 
 const encodedFeederBytes = 7

@@ -11,6 +11,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 )
 
 const (
@@ -35,6 +36,8 @@ type Topology struct {
 	PreparedSetSize int
 	// Initial lists every controller. Its Digest identifies this build's assignment of roles.
 	Initial *roster.Roster
+	// Fleet is nil without a feeder table.
+	Fleet *allocation.Fleet
 
 	isAcceptor   []bool
 	nonAcceptors []model.NodeID
@@ -103,7 +106,7 @@ func buildTopology(configuration *model.Configuration, stride int) *Topology {
 		Cluster: cluster, Committee: membership.GetCommittee(&cluster), Quorums: consensus.NewQuorums(cluster.CountMembers(), cluster.MaxFaults),
 		isAcceptor: make([]bool, cluster.GetSize()), stride: stride, hash: configuration.Hash, Term: configuration.Term,
 	}
-	t.PreparedSetSize = t.Quorums.GetPreparedSetSize()
+	t.PreparedSetSize, t.Fleet = t.Quorums.GetPreparedSetSize(), allocation.NewFleet(&cluster)
 	for _, id := range t.Committee {
 		t.isAcceptor[id] = true
 	}

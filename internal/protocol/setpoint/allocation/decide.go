@@ -127,8 +127,12 @@ func (s *State) replaceWindow(order *ListedOrder, window Window) {
 // retractOpenings removes the newest unconfirmed feeders that the output does not need. They stem from a rise that an
 // outage has kept from the sites. Trimming takes several slots, in which their breakers would open and close again.
 func (i *Input) retractOpenings(state *State) {
+	// The reports show how much of the confirmed feeders' load at unlisted sites is off.
+	confirmed := state.addFeeders(-state.OpeningCount)
+	offKilowatts := min(i.Certificate.OffKilowatts, state.estimateKilowatts(i.Order.ExcludeSites(nil).SumKilowatts(confirmed)))
+	witnessedKilowatts := max(0, offKilowatts-state.estimateKilowatts(i.Order.SumKilowatts(confirmed)))
 	estimateWithout := func(count int) int64 {
-		return state.estimateKilowatts(i.Order.SumKilowatts(state.addFeeders(-count)))
+		return witnessedKilowatts + state.estimateKilowatts(i.Order.SumKilowatts(state.addFeeders(-count)))
 	}
 	removedCount := sort.Search(state.OpeningCount, func(count int) bool {
 		return estimateWithout(count+1) < int64(i.OutputKilowatts)

@@ -130,6 +130,7 @@ func (a *Actuation) applyNewest(since time.Duration, standing Standing) (hasAppl
 	a.ctx.Emit(model.Event{
 		Kind: model.EventApplied, At: a.ctx.ConvertToMonotonic(since), DueAt: entry.GetDueTime(),
 		Slot: a.output.Slot, Epoch: a.output.Epoch, Decision: entry.Record.Decision,
+		Window: model.FeederWindow(state.GetAllocation().Window),
 	})
 	return true
 }
@@ -240,8 +241,8 @@ func (a *Actuation) findNextDueTimes(standing Standing) (applyAt, changeAt time.
 }
 
 // Update applies what is due at the protocol time since, and reports changes as of that time. Every read
-// calls it first, so a change is visible from its due time on, however late the process wakes.
-func (a *Actuation) Update(since time.Duration, standing Standing) {
+// calls it first, so a change is visible from its due time on, however late the process wakes. It returns the result of Read.
+func (a *Actuation) Update(since time.Duration, standing Standing) model.Actuation {
 	ctx, at := a.ctx, a.ctx.ConvertToMonotonic(since)
 	standing.Now = max(since, ctx.Slot.GetStart())
 	// A process that was paused reports when its flags really fell.
@@ -275,6 +276,7 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 		}
 	}
 	a.reportOutput(at, a.GetValidUntil(ctx.Instant.Monotonic, standing), output)
+	return output
 }
 
 func (a *Actuation) reportOutput(at, validUntil time.Duration, output model.Actuation) {

@@ -15,6 +15,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/broadcast"
 )
@@ -44,6 +45,8 @@ type Reporter struct {
 	GetCondition func() roster.Condition
 	// GetCensus returns what the controller states about the standing requests. Every statement that covers the controller must hold it.
 	GetCensus func(anchor *decisions.Entry) shedding.Census
+	// GetFeederReport returns the loads that the controller states, which are summed.
+	GetFeederReport func(anchor *decisions.Entry) allocation.Report
 	// GetReadiness is called only for an anchor that names a change of the configuration.
 	GetReadiness func(anchor *decisions.Entry) knowledge.Readiness
 	// IsAbsent reports whether a planned absence is in effect and goes on. It is called only for an anchor whose roster records that.
@@ -232,6 +235,7 @@ func (a *Acknowledger) buildOwnStatement(entry *decisions.Entry) (statement know
 	statement.Levels, statement.Census = a.decisions.GetLevels(anchor), a.reporter.GetCensus(entry)
 	a.addCondition(&statement, entry.Roster)
 	a.addCounts(&statement, anchor)
+	statement.Feeders = a.reporter.GetFeederReport(entry)
 	if entry.Value.Epoch.Stage != model.StageStable {
 		statement.Readiness = a.reporter.GetReadiness(entry)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/broadcast"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/certification"
@@ -32,9 +33,10 @@ func newAcknowledger(choose func(*overlay.Topology) model.NodeID) *acknowledgerF
 	topology := componenttest.NewTopology()
 	f := &acknowledgerFixture{Fixture: componenttest.New(topology, choose(topology)), isExact: true}
 	f.Acknowledger = certification.NewAcknowledger(f.Context, f.Schedule, certification.NewMarker(f.Context, f.Schedule, &f.Frame, f.Decisions), certification.Reporter{
-		GetCensus:    func(*decisions.Entry) shedding.Census { return shedding.Census{} },
-		GetSent:      func(model.Slot) (model.Counts, bool) { return model.Counts{Datagrams: 3}, f.isExact },
-		GetCondition: func() roster.Condition { return f.condition },
+		GetFeederReport: func(*decisions.Entry) allocation.Report { return allocation.Report{} },
+		GetCensus:       func(*decisions.Entry) shedding.Census { return shedding.Census{} },
+		GetSent:         func(model.Slot) (model.Counts, bool) { return model.Counts{Datagrams: 3}, f.isExact },
+		GetCondition:    func() roster.Condition { return f.condition },
 	})
 	f.position = componenttest.GetLayout(topology).GetPosition(f.ID)
 	f.children = componenttest.ListOccupants(topology, f.position.Children...)

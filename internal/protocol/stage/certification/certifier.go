@@ -292,7 +292,7 @@ func (c *Certifier) selectVerdict(round *certifierSlot, sendTime time.Duration) 
 func (c *Certifier) buildCertificate(round *certifierSlot, statement *knowledge.Statement, target verdictTarget) (wire.Certificate, bool) {
 	anchor, missing := round.anchor, round.listMissing()
 	certificate := wire.Certificate{Anchor: anchor.GetSlot(), Levels: statement.Levels, Toggles: anchor.Roster.Unlisted.Toggle(missing)}
-	certificate.Census = c.certifyCensus(anchor, statement.Census, missing)
+	certificate.Census, certificate.Feeders = c.certifyCensus(anchor, statement.Census, missing), statement.Feeders
 	notBefore, limit := lease.GetLastLeaseEnd(c.decisions, anchor, missing), target.dueAt-round.layout.Timing.Uncertainty
 	if listed := slices.DeleteFunc(slices.Clone(missing), anchor.Roster.Unlisted.Contains); len(listed) > 0 {
 		next := c.findNextEntry(round)

@@ -1,0 +1,48 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
+)
+
+// This file holds the driver's calls for the feeders, and connects them to the other components.
+
+// RecordFeederReading stores the values that reading has. The error wraps model.ErrRefused if the site has no feeder at point.
+func (e *Engine) RecordFeederReading(now model.Instant, point uint8, reading model.FeederReading) error {
+	return e.feeders.RecordReading(now.Monotonic, point, reading)
+}
+
+// SetFeederInhibits replaces all inhibits of the site. They outlast changes of the configuration.
+func (e *Engine) SetFeederInhibits(now model.Instant, inhibits model.FeederInhibits, effects *Effects) {
+	defer e.beginCall(now, effects).endCall()
+	e.feeders.SetInhibits(inhibits)
+}
+
+// ListFeeders returns the site's feeders in the order of their points. The caller first calls ObserveClock.
+func (e *Engine) ListFeeders(now model.Instant) []model.FeederStatus {
+	return e.feeders.ListStatuses(now.Monotonic)
+}
+
+// GetFeederTotals returns Status.Feeders.
+func (e *Engine) GetFeederTotals() model.FeederTotals { return e.feeders.GetTotals() }
+
+// GetFleet returns the merit order to which GetFeederTotals refers, or nil without a feeder table. It is immutable.
+func (e *Engine) GetFleet() *allocation.Fleet { return e.decisions.Topology.Fleet }
+
+// updateOutput applies what is due at the protocol time since, to the output and to the breakers.
+func (e *Engine) updateOutput(since time.Duration) {
+	output := e.actuation.Update(since, e.getStanding(e.ctx.Instant))
+	e.feeders.FollowOutput(since, output.Slot, output.Armed)
+}
+
+// coordinatorEvidence implements rounds.EvidenceSource.
+type coordinatorEvidence struct{ engine *Engine }
+
+func (c coordinatorEvidence) GetEvidence(slot model.Slot) *shedding.Evidence {
+	evidence := c.engine.requests.GetEvidence(slot)
+	evidence.FeederReports = c.engine.feeders.GetCertificate(evidence.Anchor)
+	return evidence
+}

@@ -1,0 +1,199 @@
+// Package feeders connects the rules of package allocation to the slots: it reports a site's loads in its
+// acknowledgements, commands its breakers when a slot is applied, and keeps the reports of the sites that it witnesses.
+// In a cluster without a feeder table it has no effect.
+package feeders
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
+)
+
+// disarmedTimeoutSlots, plus twice the action delay, is how long a listed site can be disarmed before other
+// sites replace its feeders. It exceeds the time that all sites need to be armed again after a stall.
+const disarmedTimeoutSlots = 8
+
+// Feeders belongs to one controller.
+type Feeders struct {
+	ctx       *step.Context
+	decisions *decisions.Table
+	// fleet is that of the configuration in force, or nil.
+	fleet   *allocation.Fleet
+	site    *allocation.Site
+	witness witness
+
+	// observed is the newest timely decision with a known roster, and isListed is whether that roster lists the site.
+	observed allocation.Decision
+	isListed bool
+	// planned is the newest such decision that lists the site, and plannedReport is the site's report for it.
+	planned       allocation.Decision
+	plannedReport allocation.Report
+	// commandedSlot is the newest slot whose commands the site has issued.
+	commandedSlot model.Slot
+	// isArmed is the output's flag. disarmedSince is the slot from which disarmedTimeoutSlots counts.
+	isArmed       bool
+	disarmedSince model.Slot
+
+	// statements holds the result of GetReport for each recent anchor.
+	statements   step.SlotStates[allocation.Report]
+	certificates step.SlotStates[certifiedSum]
+	totals       model.FeederTotals
+}
+
+// New returns the component for the topology of slots.
+func New(ctx *step.Context, slots *decisions.Table, inhibits model.FeederInhibits) *Feeders {
+	f := &Feeders{ctx: ctx, decisions: slots, site: allocation.NewSite(ctx.ID), witness: witness{ctx: ctx}}
+	f.site.SetInhibits(inhibits)
+	f.AdoptTopology()
+	return f
+}
+
+// AdoptTopology follows a change of the configuration in force.
+func (f *Feeders) AdoptTopology() {
+	topology := f.decisions.Topology
+	if topology.Fleet == f.fleet {
+		return
+	}
+	if !topology.Fleet.HasSameTable(f.fleet) {
+		f.totals = model.FeederTotals{}
+	}
+	var order *allocation.MeritOrder
+	if f.fleet = topology.Fleet; f.fleet != nil {
+		order, f.totals.FeederCount = f.fleet.MeritOrder, f.fleet.CountFeeders()
+	}
+	f.site.AdoptOrder(order, topology.Cluster.Policy.GetBreakerTimeout())
+	f.emitCommands(f.ctx.Instant.Monotonic)
+}
+
+// StartSlot drops old state, and updates a witness.
+func (f *Feeders) StartSlot() {
+	if f.fleet == nil {
+		return
+	}
+	isRecent := func(slot model.Slot) bool { return slot <= f.ctx.Slot+1 && slot > f.ctx.Slot-shedding.MaxCensusAge }
+	f.statements.Retain(isRecent)
+	f.certificates.Retain(isRecent)
+	if f.isListed && isRecent(f.observed.Slot) {
+		f.witness.sendRequests()
+	}
+}
+
+// HandleWitness takes a peer's copy of a report.
+func (f *Feeders) HandleWitness(from model.NodeID, message *wire.Witness) {
+	f.witness.handleCopy(from, message)
+}
+
+// RecordReading is allocation.Site.RecordReading.
+func (f *Feeders) RecordReading(now time.Duration, point uint8, reading model.FeederReading) error {
+	return f.site.RecordReading(now, point, reading)
+}
+
+// SetInhibits is allocation.Site.SetInhibits.
+func (f *Feeders) SetInhibits(inhibits model.FeederInhibits) {
+	f.site.SetInhibits(inhibits)
+	f.emitCommands(f.ctx.Instant.Monotonic)
+}
+
+// ListStatuses returns the state of each feeder of the site at the monotonic time now.
+func (f *Feeders) ListStatuses(now time.Duration) []model.FeederStatus {
+	return f.site.AppendStatuses(nil, now)
+}
+
+func (f *Feeders) emitCommands(at time.Duration) {
+	f.site.ReportChanges(func(change model.FeederChange) {
+		f.ctx.Emit(model.Event{Kind: model.EventFeederCommand, At: at, Slot: f.commandedSlot, Feeder: change})
+	})
+}
+
+// findFleet returns that of the epoch of entry, or nil.
+func (f *Feeders) findFleet(entry *decisions.Entry) *allocation.Fleet {
+	if topology := f.decisions.FindTopology(entry.Value.Epoch); topology != nil {
+		return topology.Fleet
+	}
+	return nil
+}
+
+// decodeAllocation returns false unless entry has an output state, a known roster, and the feeder table in force.
+func (f *Feeders) decodeAllocation(entry *decisions.Entry) (allocation.Decision, bool) {
+	if f.fleet == nil || entry == nil || !entry.Value.Output.Present || entry.Roster == nil ||
+		!f.fleet.HasSameTable(f.findFleet(entry)) {
+		return allocation.Decision{}, false
+	}
+	state := f.decisions.States.DecodeState(entry.GetSlot(), entry.Value)
+	return state.GetAllocation(), true
+}
+
+// ObserveDecision plans a decided slot whose roster is known. It precedes the slot's acknowledgement.
+func (f *Feeders) ObserveDecision(entry *decisions.Entry) {
+	decision, isUsable := f.decodeAllocation(entry)
+	if !isUsable || !entry.IsTimely || decision.Slot <= f.observed.Slot {
+		return
+	}
+	followsGap := decision.Slot-f.observed.Slot > model.MaxStrideSlots
+	if f.isArmed || !f.isListed || decision.IsSuspended || followsGap {
+		f.disarmedSince = decision.Slot
+	}
+	if f.observed, f.isListed = decision, entry.Roster.Lists(f.ctx.ID); f.isListed {
+		f.planSlot(decision)
+	} else {
+		f.site.MarkAbsent()
+	}
+	f.witness.observeDecision(f.findFleet(entry), entry, decision.OutputKilowatts, f.plannedReport.OmitSurvey())
+	f.updateTotals(decision.Slot)
+}
+
+func (f *Feeders) planSlot(decision allocation.Decision) {
+	// A site with a wrong clock stays listed, but issues no commands.
+	isOutOfService := decision.Slot-f.disarmedSince > disarmedTimeoutSlots+2*f.decisions.GetActionDelay()
+	if isOutOfService {
+		f.site.MarkAbsent()
+	}
+	if f.planned, f.plannedReport = decision, f.site.PlanSlot(f.ctx.Instant.Monotonic, decision); isOutOfService {
+		f.plannedReport = f.plannedReport.OmitSurvey()
+		f.plannedReport.PendingKilowatts = 0
+	}
+}
+
+// GetReport returns what the controller states in its acknowledgement of anchor, for its own site and as a witness.
+// A known result never changes for one anchor, so all complete sums of a round are equal.
+func (f *Feeders) GetReport(anchor *decisions.Entry) (report allocation.Report) {
+	if stated := f.statements.Find(anchor.GetSlot()); stated != nil {
+		return *stated
+	}
+	decision, isUsable := f.decodeAllocation(anchor)
+	if !isUsable {
+		return allocation.Report{IsUnknown: anchor.Value.Output.Present && f.findFleet(anchor) != nil}
+	}
+	if !anchor.Roster.Lists(f.ctx.ID) {
+		return report
+	}
+	// A decision that arrives after a later one, or is not known to be timely, has not been planned.
+	if f.planned.Slot == 0 || decision.Window != f.planned.Window {
+		return allocation.Report{IsUnknown: true}
+	}
+	if report = f.plannedReport; !decision.IsSurvey() {
+		report = report.OmitSurvey()
+	}
+	if report.AddReport(f.witness.sumAbsentReports(anchor, decision.OutputKilowatts)); !report.IsUnknown {
+		*f.statements.Get(decision.Slot) = report
+	}
+	return report
+}
+
+// FollowOutput issues the commands of the applied slot, as of the protocol time since, unless the site is disarmed or unlisted.
+func (f *Feeders) FollowOutput(since time.Duration, appliedSlot model.Slot, isArmed bool) {
+	if f.isArmed = isArmed; !isArmed || !f.isListed || appliedSlot <= f.commandedSlot {
+		return
+	}
+	entry := f.decisions.FindDecided(appliedSlot)
+	if decision, isUsable := f.decodeAllocation(entry); isUsable && entry.Roster.Lists(f.ctx.ID) {
+		f.commandedSlot = appliedSlot
+		f.site.ApplySlot(f.ctx.Instant.Monotonic, decision)
+		f.emitCommands(f.ctx.ConvertToMonotonic(since))
+	}
+}
