@@ -1,5 +1,5 @@
-// Package check verifies a stream of history records against the five
-// promises. It shares only data types with the engine.
+// Package check verifies a stream of history records against the promises.
+// It shares only data types with the engine.
 package check
 
 import (
@@ -53,9 +53,11 @@ type Checker struct {
 	// These are the state of checkSlotCost.
 	onScheduleSlots int
 	mayHaveBacklog  bool
+	// fleet is nil in a run without feeders.
+	fleet *feederFleet
 
 	result          Result
-	listedByPromise [PromiseCost + 1]int
+	listedByPromise [PromiseFeeders + 1]int
 }
 
 // NewChecker requires a valid header.
@@ -76,6 +78,7 @@ func NewChecker(header *history.Header) *Checker {
 		checker.resetBudget(id)
 	}
 	checker.initializeClocks()
+	checker.fleet = newFeederFleet(&checker.header)
 	return checker
 }
 
@@ -88,6 +91,9 @@ func (c *Checker) CheckRecord(record *history.Record) {
 	c.resolvePendingViolations(record)
 	c.updateController(record)
 	c.observeRecord(record)
+	if c.fleet != nil {
+		c.checkFeederRecord(record)
+	}
 	switch record.Kind {
 	case history.KindProposed:
 		c.outcomes.addProposal(record.Slot, model.Proposal{Kilowatts: record.Decision.Kilowatts, Proposer: record.Controller, Present: true})

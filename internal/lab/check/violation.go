@@ -19,6 +19,8 @@ const (
 	PromiseRounds
 	PromiseKnowledge
 	PromiseCost
+	// PromiseFeeders covers the invariants of feeder allocation.
+	PromiseFeeders
 )
 
 // MaxViolations bounds the violations that a Result lists for each promise.
@@ -57,6 +59,9 @@ type Coverage struct {
 	OutputSlots      int64 `json:"output_slots"`
 	ExactOutputSlots int64 `json:"exact_output_slots"`
 	HeldSlots        int64 `json:"held_slots"`
+	// FeederCommands were compared with their windows, and WindowChanges with the load that was off.
+	FeederCommands int64 `json:"feeder_commands,omitempty"`
+	WindowChanges  int64 `json:"window_changes,omitempty"`
 	// Unverifiable counts the claims whose evidence a kill may have lost, or that outlived the checker's window,
 	// and the outputs that can result from history.Header.HasEarlierPolicyRules.
 	Unverifiable int64 `json:"unverifiable"`

@@ -40,6 +40,8 @@ type slotState struct {
 	// If hasOwnMark, alwaysExcluded holds the controllers that each mark by the slot's own certificate counts out.
 	hasOwnMark     bool
 	alwaysExcluded []model.NodeID
+	// feederWindow is the first that a controller applied for the slot, or nil.
+	feederWindow *model.FeederWindow
 }
 
 type crash struct {
@@ -102,6 +104,9 @@ func (c *Checker) startSlot(state *slotState) {
 		state.hasClockFault = state.hasClockFault || start < controller.clock.faultUntil
 	}
 	c.findListedAtStart(state)
+	if c.fleet != nil {
+		c.checkFeederSlot(state.slot)
+	}
 }
 
 // closeSlots runs the final checks of each slot up to last, and discards its state.

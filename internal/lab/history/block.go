@@ -28,7 +28,7 @@ const (
 	columnFirstField
 	columnCount = columnFirstField + fieldCount
 
-	fieldCount   = 38
+	fieldCount   = 47
 	excludedBit  = 1 << fieldCount
 	contextCount = int(kindCount) + model.MaxDepth + 1
 
@@ -70,7 +70,9 @@ func getFields(r *Record) fields {
 		int64(r.Peer), int64(r.Link.BudgetPerSlot), int64(r.Link.RoundTrip / Resolution),
 		r.SlotCount, int64(r.Command), int64(r.ClockStep), int64(r.Traffic.SentOffers),
 		int64(r.Epoch), int64(r.ClusterDigest), int64(r.ConfigurationHash), int64(r.ClockDriftPPM), int64(r.Traffic.QueueDelay / Resolution),
-		int64(r.SourceIndex),
+		int64(r.SourceIndex), int64(r.Window.Offset), int64(r.Window.Count), int64(r.Feeder.Point), int64(r.Feeder.Command),
+		convertFlag(r.Feeder.IsOpen), convertFlag(r.Feeder.IsInhibited), convertFlag(r.Feeder.IsMetered),
+		int64(r.Feeder.Kilowatts), int64(r.Feeder.MeteredKilowatts),
 	}
 }
 
@@ -95,7 +97,11 @@ func setFields(r *Record, f *fields) {
 	r.ClockStep, r.Traffic.SentOffers = time.Duration(f[30]), uint32(f[31])
 	r.Epoch, r.ClusterDigest, r.ConfigurationHash = uint32(f[32]), uint32(f[33]), model.ConfigurationHash(f[34])
 	r.ClockDriftPPM, r.Traffic.QueueDelay = uint32(f[35]), time.Duration(f[36])*Resolution
-	r.SourceIndex = uint8(f[37])
+	r.SourceIndex, r.Window = uint8(f[37]), model.FeederWindow{Offset: int(f[38]), Count: int(f[39])}
+	r.Feeder = Feeder{
+		Point: uint8(f[40]), Command: model.FeederCommand(f[41]), IsOpen: f[42] != 0, IsInhibited: f[43] != 0,
+		IsMetered: f[44] != 0, Kilowatts: int32(f[45]), MeteredKilowatts: int32(f[46]),
+	}
 }
 
 // predictor holds the values from which a record's differences count.

@@ -66,6 +66,12 @@ func ComputeClusterDigest(cluster *model.Cluster) uint32 {
 	if cluster.PauseAllowance != 0 {
 		appendNumbers(int64(cluster.PauseAllowance))
 	}
+	if len(policy.Feeders) > 0 {
+		appendNumbers(int64(policy.RotationPeriod), int64(policy.GetBreakerTimeout()))
+	}
+	for _, feeder := range policy.Feeders {
+		appendNumbers(int64(feeder.Site), int64(feeder.Point), int64(feeder.Priority), int64(feeder.NominalKilowatts))
+	}
 	for _, id := range slices.Sorted(slices.Values(membership.GetCommittee(cluster))) {
 		appendNumbers(int64(id))
 	}

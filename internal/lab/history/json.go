@@ -17,7 +17,7 @@ var kindNames = [kindCount]string{
 	KindOutputRead: "output_read", KindRequested: "requested", KindCommandRequested: "command_requested", KindLinkChanged: "link_changed",
 	KindProposalRefused: "proposal_refused", KindCommandSucceeded: "command_succeeded", KindRequestConfirmed: "request_confirmed",
 	KindConfigurationRequested: "configuration_requested", KindConfigurationCommitted: "configuration_committed", KindConfigurationChanged: "configuration_changed",
-	KindRequestProtected: "request_protected",
+	KindRequestProtected: "request_protected", KindFeederCommand: "feeder_command", KindFeederState: "feeder_state",
 }
 
 var faultNames = [FaultLimit]string{
@@ -76,6 +76,9 @@ type recordJSON struct {
 	DriftPPM   uint32         `json:"clock_drift_ppm,omitzero"`
 	StealTime  int64          `json:"steal_time_us,omitzero"`
 
+	Feeder            *Feeder                 `json:"feeder,omitzero"`
+	WindowOffset      int                     `json:"window_offset,omitzero"`
+	WindowCount       int                     `json:"window_count,omitzero"`
 	SourceIndex       uint8                   `json:"source_index,omitzero"`
 	Epoch             uint32                  `json:"epoch,omitzero"`
 	ClusterDigest     uint32                  `json:"cluster_digest,omitzero"`
@@ -90,6 +93,10 @@ func (r *Record) EncodeJSON() ([]byte, error) {
 		StealTime: r.StealTime.Microseconds(), Armed: r.Armed, Valid: r.Valid, Link: r.Link,
 		ClockStep: r.ClockStep.Microseconds(), DriftPPM: r.ClockDriftPPM, SlotCount: r.SlotCount, Command: getName(commandNames[:], int(r.Command)),
 		Epoch: r.Epoch, ClusterDigest: r.ClusterDigest, ConfigurationHash: r.ConfigurationHash, SourceIndex: r.SourceIndex,
+		WindowOffset: r.Window.Offset, WindowCount: r.Window.Count,
+	}
+	if r.Kind == KindFeederCommand || r.Kind == KindFeederState {
+		encoded.Feeder = &r.Feeder
 	}
 	if r.Until != model.Never {
 		encoded.Until = r.Until.Microseconds()

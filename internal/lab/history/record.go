@@ -83,6 +83,10 @@ const (
 	// KindRequestProtected is KindRequestConfirmed for a reply by Modbus or IEC 104, which promises only that no fault
 	// loses the new value. Formats before 6 lack it.
 	KindRequestProtected
+	// KindFeederCommand is the engine event: Feeder has a new command, under the applied Slot. Formats before 6 lack it.
+	KindFeederCommand
+	// KindFeederState: from At on, Feeder is the state of the equipment. Formats before 6 lack it.
+	KindFeederState
 
 	kindCount
 )
@@ -90,7 +94,8 @@ const (
 // IsEngineEvent reports whether the kind comes from the engine. One
 // controller's engine events must reach a recorder in the order of emission.
 func (k Kind) IsEngineEvent() bool {
-	return k >= KindProposed && k <= KindCounts || k >= KindOutputChanged && k <= KindCommandDone || k == KindConfigurationCommitted || k == KindConfigurationChanged
+	return k >= KindProposed && k <= KindCounts || k >= KindOutputChanged && k <= KindCommandDone ||
+		k == KindConfigurationCommitted || k == KindConfigurationChanged || k == KindFeederCommand
 }
 
 // Fault classifies an executed fault. The values are part of the file format.
@@ -175,6 +180,9 @@ type Record struct {
 	StealTime        time.Duration
 	ClockStep        time.Duration
 	Link             LinkLimits
+	Feeder           Feeder
+	// Window is that of KindApplied.
+	Window model.FeederWindow
 	// SourceIndex tells the sources of a controller's requests apart. It is 0 before format 6.
 	SourceIndex uint8
 	// Epoch is that of the event; see model.Event. It is 0 if that is unknown, and before format 4.
@@ -196,6 +204,7 @@ var kindsByEvent = [...]Kind{
 	model.EventOutputChanged: KindOutputChanged,
 	model.EventConflict:      KindConflict,
 	model.EventCommandDone:   KindCommandDone,
+	model.EventFeederCommand: KindFeederCommand,
 
 	model.EventConfigurationChanged: KindConfigurationChanged,
 	model.EventConfigurationStored:  KindConfigurationCommitted,
@@ -218,7 +227,10 @@ func ConvertEvent(controller model.NodeID, event *model.Event, trueNow model.Ins
 		record.Until = event.Until + offset
 	case KindDecided, KindApplied:
 		// Until is the agreed due time, which no clock fault shifts. Formats before 6 lack it.
-		record.Until = event.DueAt
+		record.Until, record.Window = event.DueAt, event.Window
+	case KindFeederCommand:
+		change := event.Feeder
+		record.Feeder = Feeder{Point: change.Point, Command: change.Command, Kilowatts: int32(change.Kilowatts)}
 	case KindOutputChanged:
 		record.SetOutput(&event.Output)
 	case KindConflict:

@@ -47,6 +47,8 @@ type meter struct {
 	faults       faultLog
 	recovery     Recovery
 	exitCount    int64
+	// feeders is nil in a run without feeders.
+	feeders *feederMeter
 	// initialOutput is the newest decision with an output before the measured slots.
 	initialOutput history.Record
 	// repairAt is the time of the present slot's first repair, or 0.
@@ -75,6 +77,9 @@ func newMeter(header *history.Header, onSlot func(SlotResult)) *meter {
 			created.controllers[id].joinedAt = model.Never
 		}
 	}
+	if len(header.Cluster.Policy.Feeders) > 0 {
+		created.feeders = &feederMeter{feeders: map[feederKey]meteredFeeder{}}
+	}
 	return created
 }
 
@@ -86,6 +91,9 @@ func (m *meter) addRecord(record *history.Record) {
 	m.updateController(record)
 	m.faults.addRecord(record)
 	m.shed.addRecord(record)
+	if m.feeders != nil {
+		m.addFeederRecord(record)
+	}
 	if check.AffectsOutput(record) {
 		m.outputs.addRecord(record)
 	}

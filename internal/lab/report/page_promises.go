@@ -42,7 +42,13 @@ func listPromiseTables(summary *Summary) []webpage.Table {
 		{check.PromiseRounds, "At most f+2 rounds", []checkCount{{coverage.RoundBoundSlots, "slot", " without a lost or late datagram"}}},
 		{check.PromiseKnowledge, "Knowledge marks are true", []checkCount{{coverage.Marks, "mark", ""}}},
 		{check.PromiseCost, "Counts are exact and near-linear", []checkCount{{coverage.ExactCountSlots, "slot", " against the link records"}, {coverage.LinearCostSlots, "slot", " without a fault"}}},
+		{check.PromiseFeeders, "Breakers follow the window, and the window the output", []checkCount{
+			{coverage.FeederCommands, "command", ""}, {coverage.WindowChanges, "change", " of the window"},
+		}},
 	} {
+		if promise.number == check.PromiseFeeders && summary.Feeders == nil {
+			continue
+		}
 		result, level, checked, exercisedCount := "Kept", webpage.LevelGood, "", 0
 		for index, item := range promise.checks {
 			if index > 0 {

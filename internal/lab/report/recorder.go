@@ -21,6 +21,8 @@ const (
 	SummaryFileName = "summary.json"
 	SlotsFileName   = "slots.csv"
 	ReportFileName  = "report.html"
+	// FeedersFileName exists only for a run with feeders.
+	FeedersFileName = "feeders.csv"
 )
 
 const defaultReorderWindow = time.Second
@@ -78,7 +80,7 @@ func (r *Recorder) createHistory() (err error) {
 	if err := os.MkdirAll(r.options.OutputDirectory, 0o750); err != nil {
 		return err
 	}
-	for _, name := range []string{SummaryFileName, SlotsFileName, ReportFileName} {
+	for _, name := range []string{SummaryFileName, SlotsFileName, ReportFileName, FeedersFileName} {
 		if err := os.Remove(r.getPath(name)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
@@ -161,7 +163,11 @@ func (r *Recorder) Close(resources history.Resources) (*Summary, error) {
 	if r.writer == nil {
 		return summary, r.invalidRecord
 	}
-	return summary, errors.Join(r.invalidRecord, r.writer.Close(resources), r.file.Close(),
+	var feedersError error
+	if summary.Feeders != nil {
+		feedersError = r.writeFile(FeedersFileName, summary.Feeders.writeCSV)
+	}
+	return summary, errors.Join(r.invalidRecord, feedersError, r.writer.Close(resources), r.file.Close(),
 		r.writeFile(SummaryFileName, summary.WriteJSON),
 		r.writeFile(SlotsFileName, func(output io.Writer) error { return writeCSV(output, rows, &r.options.Header) }),
 		r.writeFile(ReportFileName, r.meter.newPage(summary, rows).WriteDocument))

@@ -31,6 +31,7 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 	summary.OutputMismatchMs.Longest = convertDuration(m.outputs.longestMismatch)
 	summary.Changes = append(summary.Changes, m.changes...)
 	summary.Recovery.measureRepairs(rows)
+	summary.Feeders = m.summarizeFeeders()
 	for index := range rows {
 		row := &rows[index]
 		summary.OutputMismatchMs.Total += row.MismatchMs
@@ -109,8 +110,13 @@ func computePercentiles(latencies []Milliseconds) Percentiles {
 		return Percentiles{never, never, never, never}
 	}
 	slices.Sort(latencies)
-	getRank := func(perMille int) Milliseconds { return latencies[(len(latencies)*perMille+999)/1000-1] }
+	getRank := func(perMille int) Milliseconds { return getNearestRank(latencies, perMille) }
 	return Percentiles{P50: getRank(500), P99: getRank(990), P999: getRank(999), Max: getRank(1000)}
+}
+
+// getNearestRank requires ascending samples, and at least one.
+func getNearestRank[Sample any](samples []Sample, perMille int) Sample {
+	return samples[(len(samples)*perMille+999)/1000-1]
 }
 
 func getMeanAndMax(rows []SlotResult, getValue func(*SlotResult) (value int64, exists bool)) MeanAndMax {

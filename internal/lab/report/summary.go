@@ -82,6 +82,7 @@ type Summary struct {
 	LinkClasses              []LinkClass            `json:"link_classes"`
 	Recovery                 Recovery               `json:"recovery"`
 	Changes                  []Change               `json:"changes,omitempty"`
+	Feeders                  *FeederSummary         `json:"feeders,omitempty"`
 	UnexpectedExits          int64                  `json:"unexpected_exits"`
 	ClockToleranceMs         Milliseconds           `json:"clock_tolerance_ms"`
 	history.Resources

@@ -55,6 +55,15 @@ func (s *Summary) WriteText(output io.Writer) error {
 	if s.RequestRises > 0 {
 		addLine("shed", "%v; %d rises", s.ShedMs, s.RequestRises)
 	}
+	if feeders := s.Feeders; feeders != nil {
+		if feeders.Rises > 0 {
+			addLine("first error", "%v; %d rises", feeders.FirstErrorKilowatts, feeders.Rises)
+			addLine("settled", "%v", feeders.SettledErrorKilowatts)
+			addLine("settling", "%v", feeders.SettlingMs)
+		}
+		addLine("breakers", "%d openings, %d closings; longest outage %v; up to %d kW stranded",
+			feeders.Openings, feeders.Closings, feeders.LongestOutageMs, feeders.StrandedKilowatts)
+	}
 	addLine("outputs", "%s valid; differed for %v, longest %v", webpage.FormatFraction(s.ValidFraction), s.OutputMismatchMs.Total, s.OutputMismatchMs.Longest)
 	addLine("per slot", "%.0f datagrams (max %d), %.1f kB, %.0f calls, of which %.0f offers; busiest link %d datagrams, %d slots over budget",
 		s.DatagramsPerSlot.Mean, s.DatagramsPerSlot.Max, s.BytesPerSlot.Mean/1000, s.CallsPerSlot.Mean, s.OffersPerSlot.Mean, s.BusiestLinkDatagrams, s.OverBudgetSlots)

@@ -1,0 +1,109 @@
+package check
+
+import (
+	"fmt"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// checkFeederCommand compares a command with the window that its controller has applied, and with the equipment.
+func (c *Checker) checkFeederCommand(record *history.Record) {
+	id, command := record.Controller, record.Feeder.Command
+	feeder := c.fleet.sites[id].findFeeder(record.Feeder.Point)
+	c.result.Coverage.FeederCommands++
+	if problem := c.describeCommandProblem(record, feeder); problem != "" {
+		c.addFeederViolation(record.Slot, id, "controller %d commanded the breaker at point %d %s",
+			id, record.Feeder.Point, problem)
+	}
+	if feeder == nil {
+		return
+	}
+	if feeder.command, feeder.changedAt = command, record.At; command == model.FeederCommandOpen {
+		feeder.openedSlot, feeder.claimedKilowatts = record.Slot, int64(record.Feeder.Kilowatts)
+	}
+}
+
+// describeCommandProblem returns "" for a correct command. feeder can be nil.
+func (c *Checker) describeCommandProblem(record *history.Record, feeder *feederState) string {
+	site := &c.fleet.sites[record.Controller]
+	switch command := record.Feeder.Command; {
+	case feeder == nil:
+		return "without a feeder"
+	case command == model.FeederCommandNone:
+	case feeder.equipment.IsInhibited:
+		return "under an inhibit"
+	case site.appliedSlot == 0 || site.appliedSlot != record.Slot:
+		return "for another slot than its applied one"
+	case c.controllers[record.Controller].output.LeaseEnd < record.At:
+		return "without a lease"
+	case record.Slot < c.fleet.tableSlot:
+		c.result.Coverage.Unverifiable++
+	case command == model.FeederCommandOpen:
+		return c.describeOpeningProblem(site, feeder, int64(record.Feeder.Kilowatts))
+	case feeder.isInWindow(site.window):
+		return fmt.Sprintf("to close inside the window %+v", site.window)
+	}
+	return ""
+}
+
+func (c *Checker) describeOpeningProblem(site *feederSite, feeder *feederState, claimedKilowatts int64) string {
+	meteredKilowatts := min(int64(feeder.equipment.MeteredKilowatts), feeder.getMaxKilowatts())
+	switch {
+	case !feeder.isInWindow(site.window):
+		return fmt.Sprintf("to open outside the window %+v", site.window)
+	case feeder.openedSlot >= max(feeder.entrySlot, c.fleet.gapEndSlot):
+		return "to open a second time for one entry into the window"
+	case claimedKilowatts <= 0 || claimedKilowatts > feeder.getMaxKilowatts():
+		return fmt.Sprintf("to open for %d kW, expected 1 to %d", claimedKilowatts, feeder.getMaxKilowatts())
+	case !isEntryUndisturbed(site, feeder):
+	case feeder.equipment.IsMetered && claimedKilowatts != meteredKilowatts:
+		return fmt.Sprintf("to open for %d kW, but the meter gives %d kW", claimedKilowatts, meteredKilowatts)
+	case feeder.isInWindow(site.previousWindow) && feeder.entrySlot >= c.fleet.gapEndSlot:
+		return "to open later than it applied the window"
+	}
+	return ""
+}
+
+// isEntryUndisturbed reports whether the site and the closed feeder have been unchanged since well before the
+// feeder entered the window. The records then determine the site's choice.
+func isEntryUndisturbed(site *feederSite, feeder *feederState) bool {
+	enteredAt := feeder.entrySlot.GetStart()
+	return site.absentAt+reportDelay < enteredAt && feeder.equipmentChangedAt+readingDelay < enteredAt &&
+		!feeder.equipment.IsOpen && !feeder.equipment.IsInhibited
+}
+
+// checkSettledCommands finds the commands that a present site has omitted.
+func (c *Checker) checkSettledCommands() {
+	horizon, newest := c.getReportHorizon(), &c.fleet.newest
+	for id := range model.NodeID(len(c.fleet.sites)) {
+		site := &c.fleet.sites[id]
+		for index := range site.feeders {
+			feeder := &site.feeders[index]
+			if max(site.absentAt, feeder.changedAt) >= horizon {
+				continue
+			}
+			if problem := describeOmittedCommand(site, feeder, newest.Window); problem != "" {
+				c.addFeederViolation(newest.Slot, id, "controller %d %s the breaker at point %d", id, problem, feeder.point)
+				feeder.changedAt = c.now
+			}
+		}
+	}
+}
+
+func describeOmittedCommand(site *feederSite, feeder *feederState, window model.FeederWindow) string {
+	hasLoad := !feeder.equipment.IsMetered || feeder.equipment.MeteredKilowatts > 0
+	switch {
+	case feeder.equipment.IsInhibited || feeder.classSize == 0:
+		if feeder.command != model.FeederCommandNone {
+			return "keeps a command, despite an inhibit or an exemption, for"
+		}
+	case !feeder.isInWindow(window):
+		if feeder.command != model.FeederCommandClose {
+			return "does not close, outside the window,"
+		}
+	case feeder.command != model.FeederCommandOpen && hasLoad && isEntryUndisturbed(site, feeder):
+		return "does not open, inside the window,"
+	}
+	return ""
+}

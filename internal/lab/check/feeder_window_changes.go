@@ -1,0 +1,201 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// rotationStepCount rotation steps replace the window's part of its last class once.
+const rotationStepCount = 50
+
+// getWindowLimit returns the estimated load at which a window stops growing.
+func getWindowLimit(applied *history.Record) int64 {
+	return 2*int64(applied.Decision.OutputKilowatts) + 100_000
+}
+
+// checkAppliedWindow takes each KindApplied record of a run with feeders.
+func (c *Checker) checkAppliedWindow(record *history.Record) {
+	problem := ""
+	switch state := c.getOrCreateSlot(record.Slot); {
+	case record.Decision.OutputKilowatts == 0 && record.Window != model.FeederWindow{}:
+		problem = "at an output of 0"
+	case state != nil && state.feederWindow == nil:
+		state.feederWindow = new(record.Window)
+	case state != nil && *state.feederWindow != record.Window:
+		problem = fmt.Sprintf("but another controller applied %+v", *state.feederWindow)
+	}
+	if problem == "" && record.Slot > c.fleet.newest.Slot {
+		problem = c.advanceWindow(record)
+	}
+	if problem != "" {
+		c.addFeederViolation(record.Slot, record.Controller, "controller %d applied the window %+v, %s",
+			record.Controller, record.Window, problem)
+	}
+}
+
+// followsDirectly reports whether no slot between previous and next can have an output.
+func (c *Checker) followsDirectly(previous, next model.Slot) bool {
+	if next-previous > dueAgeSlots {
+		return false
+	}
+	for slot := previous + 1; slot < next; slot++ {
+		if entry := c.outcomes.getEntry(slot); !entry.isDecided || entry.hasOutput {
+			return false
+		}
+	}
+	return true
+}
+
+// advanceWindow takes the first application of a slot that is newer than all before. It returns "" or a problem.
+func (c *Checker) advanceWindow(next *history.Record) (problem string) {
+	fleet := c.fleet
+	previous, previousPolicy := fleet.newest, fleet.policy
+	fleet.newest, fleet.policy = *next, &c.epochs.GetEpoch(next.Slot).Policy
+	isDirect := c.followsDirectly(previous.Slot, next.Slot)
+	if !isDirect {
+		fleet.gapEndSlot = next.Slot
+	}
+	fleet.mayTrim = fleet.mayTrim || !isDirect || next.Decision.OutputKilowatts < previous.Decision.OutputKilowatts
+	hasRotation := max(previousPolicy.RotationPeriod, fleet.policy.RotationPeriod) > 0
+	if fleet.policy != previousPolicy && !slices.Equal(fleet.policy.Feeders, previousPolicy.Feeders) {
+		if fleet.adoptTable(next.Slot); isDirect && min(previous.Window.Count, next.Window.Count) > 0 {
+			return "in an epoch that changes the feeders while load is shed"
+		}
+	}
+	if fleet.mayTrim = fleet.mayTrim || hasRotation; next.Window == previous.Window {
+		return ""
+	}
+	fleet.shortfallSince = 0
+	change := c.applyWindowChange(&previous)
+	if !isDirect || next.Decision.OutputKilowatts == 0 {
+		return ""
+	}
+	c.result.Coverage.WindowChanges++
+	switch {
+	case change.addedCount > 0 && change.removedCount > 0:
+		return fmt.Sprintf("which both adds and removes feeders of %+v", previous.Window)
+	case change.addedCount > 0:
+		return c.describeGrowthProblem(&previous, change, hasRotation)
+	case change.removedCount > 0:
+		return c.describeShrinkingProblem()
+	}
+	return ""
+}
+
+// windowChange is the difference between two windows.
+type windowChange struct {
+	addedCount, removedCount int
+	// lastClassStart is the highest classStart of an added feeder.
+	lastClassStart int
+	// presentKilowatts is the nominal load of the new window at the sites that are certainly listed.
+	presentKilowatts, largestAddedKilowatts int64
+}
+
+// applyWindowChange dates the feeders that have entered or left the window since previous.
+func (c *Checker) applyWindowChange(previous *history.Record) (change windowChange) {
+	horizon := c.getReportHorizon()
+	for site, feeder := range c.fleet.iterateFeeders() {
+		wasInside, isInside := feeder.isInWindow(previous.Window), feeder.isInWindow(c.fleet.newest.Window)
+		if isInside && site.absentAt < horizon {
+			change.presentKilowatts += feeder.nominalKilowatts
+		}
+		switch {
+		case isInside && !wasInside:
+			feeder.entrySlot, feeder.changedAt = previous.Slot+1, c.now
+			change.addedCount++
+			change.lastClassStart = max(change.lastClassStart, feeder.classStart)
+			change.largestAddedKilowatts = max(change.largestAddedKilowatts, feeder.nominalKilowatts)
+		case wasInside && !isInside:
+			feeder.changedAt = c.now
+			change.removedCount++
+		}
+	}
+	return change
+}
+
+func (c *Checker) describeGrowthProblem(previous *history.Record, change windowChange, hasRotation bool) string {
+	next := &c.fleet.newest
+	if (change.presentKilowatts-change.largestAddedKilowatts)*minLoadPercent/100 >= getWindowLimit(next) {
+		return fmt.Sprintf("whose nominal load of %d kW is beyond its limit", change.presentKilowatts)
+	}
+	c.fleet.mayTrim = hasRotation
+	marginalCount := previous.Window.Count - change.lastClassStart
+	isRotationStep := hasRotation && change.addedCount <= (marginalCount+rotationStepCount-1)/rotationStepCount
+	if isRotationStep || next.Decision.OutputKilowatts > previous.Decision.OutputKilowatts {
+		return ""
+	}
+	if lowest, _ := c.sumOffKilowatts(); lowest >= int64(next.Decision.OutputKilowatts) {
+		return fmt.Sprintf("which has grown although %d kW were off for an output of %d kW",
+			lowest, next.Decision.OutputKilowatts)
+	}
+	return ""
+}
+
+func (c *Checker) describeShrinkingProblem() string {
+	if !c.fleet.mayTrim {
+		return "which has shrunk without a fall or a rotation step"
+	}
+	output := int64(c.fleet.newest.Decision.OutputKilowatts)
+	if _, highest := c.sumOffKilowatts(); highest < output {
+		return fmt.Sprintf("which has shrunk to at most %d kW for an output of %d kW", highest, output)
+	}
+	return ""
+}
+
+// sumOffKilowatts bounds the load that truthful reports can count as off or pending under the newest window.
+func (c *Checker) sumOffKilowatts() (lowest, highest int64) {
+	horizon := c.getReportHorizon()
+	for site, feeder := range c.fleet.iterateFeeders() {
+		isInside, isPresent := feeder.isInWindow(c.fleet.newest.Window), site.absentAt < horizon
+		isSettled := feeder.changedAt < horizon && (isPresent || site.presentAt < horizon)
+		switch {
+		case isPresent && !isInside, isSettled && !feeder.equipment.IsOpen:
+		case !isInside && !feeder.equipment.IsOpen && feeder.changedAt < horizon:
+		case feeder.command != model.FeederCommandOpen:
+			highest += feeder.getMaxKilowatts()
+		case isPresent && isSettled:
+			lowest, highest = lowest+feeder.claimedKilowatts, highest+feeder.claimedKilowatts
+		default:
+			highest += feeder.claimedKilowatts
+		}
+	}
+	return lowest, highest
+}
+
+// canWindowGrow reports whether the cluster applies slots with a constant set of sites,
+// and whether its window is certainly below its limit and lacks a feeder of a present site.
+func (c *Checker) canWindowGrow() bool {
+	horizon, newest := c.getReportHorizon(), &c.fleet.newest
+	var nominalKilowatts int64
+	hasSpareFeeder := false
+	for site, feeder := range c.fleet.iterateFeeders() {
+		if !feeder.isInWindow(newest.Window) {
+			hasSpareFeeder = hasSpareFeeder || feeder.classSize > 0 && site.absentAt < horizon
+		} else if site.presentAt >= horizon {
+			nominalKilowatts += feeder.nominalKilowatts
+		}
+	}
+	hasChanged := func(site feederSite) bool { return min(site.presentAt, site.absentAt) >= horizon }
+	return hasSpareFeeder && nominalKilowatts*maxLoadPercent/100 < getWindowLimit(newest) &&
+		c.now-newest.At < 2*time.Second && !slices.ContainsFunc(c.fleet.sites, hasChanged)
+}
+
+// checkShortfall requires that the window grows while too little load is off.
+func (c *Checker) checkShortfall() {
+	fleet, newest := c.fleet, &c.fleet.newest
+	switch _, highest := c.sumOffKilowatts(); {
+	case highest >= int64(newest.Decision.OutputKilowatts) || !c.canWindowGrow():
+		fleet.shortfallSince = 0
+	case fleet.shortfallSince == 0:
+		fleet.shortfallSince = c.now
+	case fleet.shortfallSince < c.getReportHorizon():
+		c.addFeederViolation(newest.Slot, newest.Controller,
+			"at most %d kW are off for an output of %d kW, and the window %+v has not grown for %v",
+			highest, newest.Decision.OutputKilowatts, newest.Window, (c.now - fleet.shortfallSince).Round(time.Second))
+		fleet.shortfallSince = 0
+	}
+}

@@ -1,0 +1,63 @@
+package equipment
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func newSingleFeeder(parameters Parameters) (*Substation, *Feeder) {
+	table := model.FeederTable{{Point: 3, Priority: 1, NominalKilowatts: 10_000}}
+	substation := NewSubstation(table, 0, parameters, rand.New(rand.NewPCG(1, 2)))
+	return substation, &substation.Feeders[0]
+}
+
+func TestBreakerFinishesAnOperationBeforeTheNext(t *testing.T) {
+	substation, feeder := newSingleFeeder(Parameters{})
+	load := feeder.LoadKilowatts
+	substation.ExecuteCommand(0, 3, model.FeederCommandOpen)
+	substation.ExecuteCommand(time.Millisecond, 3, model.FeederCommandClose)
+	substation.RedrawFeeders()
+	if substation.CompleteOperation(249*time.Millisecond) != nil || substation.CompleteOperation(750*time.Millisecond) != feeder {
+		t.Fatal("expected the breaker to open after 250 to 750 ms")
+	}
+	testutil.RequireEqual(t, "reading", feeder.GetReading(), model.FeederReading{HasKilowatts: true, Breaker: model.BreakerOpen})
+	testutil.RequireEqual(t, "load while open", feeder.LoadKilowatts, load)
+	if substation.CompleteOperation(1500 * time.Millisecond); feeder.IsOpen || feeder.LoadKilowatts == load {
+		t.Fatalf("feeder=%+v, expected a closed breaker with a redrawn load", feeder)
+	}
+	testutil.RequireEqual(t, "next operation", substation.GetNextOperationEnd(), model.Never)
+}
+
+func TestNoCommandLeavesABreakerOpen(t *testing.T) {
+	substation, _ := newSingleFeeder(Parameters{})
+	substation.ExecuteCommand(0, 3, model.FeederCommandOpen)
+	substation.CompleteOperation(time.Second)
+	substation.ExecuteCommand(time.Second, 3, model.FeederCommandNone)
+	testutil.RequireEqual(t, "next operation", substation.GetNextOperationEnd(), model.Never)
+}
+
+func TestDrawsFollowTheParameters(t *testing.T) {
+	const drawCount = 4000
+	substation, feeder := newSingleFeeder(Parameters{LoadPercent: 60, FailedPercent: 10, ExportingPercent: 25})
+	var loadSum, exportingCount, failedCount float64
+	for range drawCount {
+		substation.RedrawFeeders()
+		if loadSum += float64(max(feeder.LoadKilowatts, 0)); feeder.GetReading().Kilowatts < 0 {
+			exportingCount++
+		}
+		if substation.ExecuteCommand(0, 3, model.FeederCommandOpen); substation.CompleteOperation(time.Second) == nil {
+			failedCount++
+		}
+		substation.ExecuteCommand(0, 3, model.FeederCommandClose)
+		substation.CompleteOperation(time.Second)
+	}
+	meanLoad := loadSum / (drawCount - exportingCount)
+	if math.Abs(meanLoad-6000) > 60 || math.Abs(exportingCount-1000) > 100 || math.Abs(failedCount-400) > 70 {
+		t.Errorf("mean load=%.0f kW, exporting=%g, failed=%g, expected about 6000, 1000 and 400", meanLoad, exportingCount, failedCount)
+	}
+}
