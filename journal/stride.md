@@ -86,7 +86,7 @@ coordinator reserved 15/16 of it for proposals, which need a horizon read first.
 
 | Scenario | State |
 |---|---|
-| 14000499: 93 sites, t = 27, undeclared 64 kbit/s | 2 of 8 seeds end with sites fenced. An instance takes about 1 s, and each stall discards the discovered slowdowns |
+| 14000499: 93 sites, t = 27, undeclared 64 kbit/s | [Fixed](bugs/s6-fenced-after-the-faults.md#a-quorum-that-cannot-coordinate) |
 | 5019651: 936 sites, bursts of 100 ms | Single outputs lapse. No stride is taken |
 | 9604402 | The scenario never starts an acceptor that its change adds ([N273](bugs/n273-campaign-kills-an-added-acceptor.md)) |
 

@@ -50,3 +50,23 @@ N15 exceeded what the links carry, and needed [a shorter state](n15-long-state-d
 [Recovery fenced single sites](s6-recovery-fills-narrow-links.md) on narrow links, and [no slot was timely](s6-round-trip-longer-than-a-slot.md) on very long ones.
 
 The [stride](../stride.md#what-is-left) has the later state.
+
+## A quorum that cannot coordinate
+
+In 14000499, 83 of 93 links have an undeclared 64 kbit/s, and the other ten share one trunk. The earlier guess was that an instance takes too long.
+It takes 300 ms, once the roster names the fast links. Three things destroyed that roster:
+
+1. Such instances fit a shorter stride, so it fell. The trunk then overflowed within 2 s, before a draft could raise it again.
+2. A request for a delay omitted a rate that the slowdown of all links covered. The draft that lowered that slowdown so recorded about 30 narrow links as fast.
+3. The initial roster of a stall dropped all entries, and so counted every link as fast.
+
+| Rules, on 24 seeds | Failed | Valid outputs |
+|---|--:|--:|
+| Before | 12 | 39% |
+| A minimum stride from the ring's budget | 15 | 42% |
+| A stride of 4 | 3 | 52% |
+| Also the rate in each request | 0 | 55% |
+| **Also the committee's rate in the initial roster** (40 seeds) | 0 | 58% |
+| Instead of the last, a stall keeps the roster | 0 | 62% |
+
+The last variant would stall for good if the fast links had failed. **Cost:** such a cluster runs one instance per second, even if its fast links could carry more.

@@ -70,3 +70,13 @@ func TestNarrowAcceptorLeavesMoreThanTheHopOfTheFastLinksToItsDependents(t *test
 		t.Errorf("margin=%v, expected above %v", margin, fastMargin)
 	}
 }
+
+func TestQuorumThatCannotCoordinateRequiresTheLongestStride(t *testing.T) {
+	topology := overlay.NewTopology(model.NewCluster(93, 27, 9))
+	for fastCount, expected := range map[int]model.Stride{10: model.MaxStride, 85: model.Stride1} {
+		members := newNarrowRoster(topology, func(id model.NodeID) bool { return int(id) < fastCount })
+		if stride := topology.GetTree(slot, members).Timing.GetRequiredStride(); stride != expected {
+			t.Errorf("fastCount=%d: stride=%d, expected %d", fastCount, stride.CountSlots(), expected.CountSlots())
+		}
+	}
+}

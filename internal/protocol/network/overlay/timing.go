@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 // maxConcurrentGathers is how many rounds can begin in one slot unless budgets are tight: two each of four open slots.
@@ -65,6 +66,8 @@ type Timing struct {
 	Cycle time.Duration
 	// voter is the path of the slowest acceptor that a quorum can need.
 	voter Path
+	// hasNarrowQuorum is set if every quorum needs a link whose recorded slowdown leaves it unable to coordinate.
+	hasNarrowQuorum bool
 }
 
 func countSlots(duration time.Duration) model.Slot {
@@ -108,6 +111,8 @@ func (b *builder) deriveRounds() {
 	timing.AllowsSteadySlots = !timing.AlwaysGathers && (!needsPolls || steadyRepairEnd <= model.DecisionDeadline)
 	timing.FeedsCoordinators = pull+timing.RoundTrip > model.SlotDuration+timing.Collect/2
 	timing.VoteHop, timing.voter = voteHop, b.lastVoter
+	quorumSlowdown := b.links.GetSlowdown(b.acceptors[b.Quorums.Majority-1])
+	timing.hasNarrowQuorum = roster.NeedsFastLinks(&b.Cluster, quorumSlowdown.Serialization)
 	timing.Reoffer = timing.Hop + b.core.getBurst(len(b.Heads)+len(b.Collectors)) + timeconst.HostAllowance + timeconst.SkewAllowance
 	// A promise carries the acceptor's previous vote.
 	timing.Gather = voteHop + b.core.getBurst(len(b.Committee))*5/4 + timeconst.HostAllowance + timeconst.SkewAllowance
@@ -129,7 +134,13 @@ func (b *builder) deriveRounds() {
 }
 
 // GetRequiredStride returns the stride below which a backlog is certain. It omits the margin of a recorded slowdown.
+//
+// A stall gives the roles to the acceptors. If a quorum's links have become too narrow for those, a stall lasts
+// for 10 s or more, so the cluster does not risk one by trying a shorter stride.
 func (t *Timing) GetRequiredStride() model.Stride {
+	if t.hasNarrowQuorum {
+		return model.MaxStride
+	}
 	return model.GetShortestStride(t.Cycle - 2*timeconst.MaxJitterMargin)
 }
 

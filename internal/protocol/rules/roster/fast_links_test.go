@@ -40,3 +40,18 @@ func TestOnlyTheLinksThatRequestItBecomeFastWhereNobodyCanCoordinate(t *testing.
 		}
 	}
 }
+
+func TestRequestForADelayDoesNotMakeANarrowLinkFast(t *testing.T) {
+	base, cluster := &Roster{Network: Slowdown{Serialization: 72}}, model.NewCluster(72, 27, 1)
+	reports := &LinkReports{Committee: membership.GetCommittee(&cluster)}
+	for range minFastCount {
+		reports.Votes.Add(new(NewVote(Slowdown{}, base.Network, &cluster, false)))
+	}
+	id, measured := reports.Committee[0], Slowdown{Delay: 40, Serialization: 72}
+	request, _ := base.GetRequest(id, Condition{Slowdown: measured}, cluster.CountMembers(), true)
+	reports.Requests = Entries{{ID: id, Condition: request}}
+	draft := &Roster{}
+	if draft.Network, draft.Conditions = draftLinks(base, &cluster, reports); draft.GetSlowdown(id) != measured {
+		t.Errorf("slowdown=%v, expected %v", draft.GetSlowdown(id), measured)
+	}
+}

@@ -131,7 +131,7 @@ type LinkReports struct {
 
 // GetRequest returns the condition that id must ask for, and false if the roster needs no change.
 func (r *Roster) GetRequest(id model.NodeID, measured Condition, memberCount int, isAcceptor bool) (Condition, bool) {
-	current, delay := r.Conditions.Find(id), measured.Slowdown.Delay
+	current, delay, serialization := r.Conditions.Find(id), measured.Slowdown.Delay, measured.Slowdown.Serialization
 	if measured.Slowdown = measured.Slowdown.removeCovered(r.Network); measured.Slowdown.Serialization == 0 && int(measured.Slowdown.Delay) <= int(r.Network.Delay)+toleratedDelay {
 		measured.Slowdown.Delay = 0
 	}
@@ -144,7 +144,12 @@ func (r *Roster) GetRequest(id model.NodeID, measured Condition, memberCount int
 	if isAcceptor && delay > toleratedDelay && !isClearlyAbove(delay, r.Network.Delay) {
 		measured.Slowdown.Delay = delay
 	}
-	return measured, measured != current
+	isNeeded := measured != current
+	// A request replaces the whole entry. If a draft lowers a narrow Network, one without the rate would record a fast link.
+	if r.Network.Serialization >= narrowSerialization {
+		measured.Slowdown.Serialization = serialization
+	}
+	return measured, isNeeded
 }
 
 func (e Entries) countDefects() (count int) {

@@ -262,8 +262,8 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	if state.attemptCount == 0 && item == wire.ItemVerdict && layout.GetPosition(b.ctx.ID).AckCopies > 0 {
 		subscriptionCount = peersPerAttempt
 	}
-	// The answers to the previous slot's pulls can have made this one late.
-	if isNarrow && b.wasRepaired(slot-1) {
+	// The answers to earlier pulls can have made this item late.
+	if isNarrow && (b.wasRepaired(slot-1) || b.wasRepaired(slot)) {
 		peerCount = 1
 	}
 	var peers []model.NodeID

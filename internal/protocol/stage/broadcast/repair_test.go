@@ -107,6 +107,15 @@ func TestNarrowLinkAsksOnePeerAfterARepairedSlot(t *testing.T) {
 	}
 }
 
+func TestNarrowLinkAsksOnePeerInItsSecondAttempt(t *testing.T) {
+	f := newNarrowFixture()
+	f.takePulls(f.getDueTime(slot), wire.ItemDecision)
+	roundTrip := 2 * f.Schedule.GetOwnPath().GetHop(f.Schedule.GetTiming().Core)
+	if pulls := f.takePulls(f.getDueTime(slot)+roundTrip, wire.ItemDecision); len(pulls.To) != 1 {
+		t.Errorf("pulls to %v, expected one", pulls.To)
+	}
+}
+
 func TestSubscriberOfADecisionGetsItsVerdict(t *testing.T) {
 	f := newFixture(componenttest.FindLeaf)
 	f.HandlePull(198, &wire.Pull{Slot: slot, Item: wire.ItemDecision, Subscribes: true})

@@ -1,4 +1,4 @@
-# S6: no recovery
+# S6: each shorter stride overloaded the trunk of the only fast zone, and the stall that followed discarded the recorded rates.
 name: campaign-14000499
 controllers: 93
 max_faults: 27
