@@ -33,3 +33,15 @@ Of 48 schedules with 20 to 1,000 sites, 256 or 1,000 kbit/s, 0 to 20 ms and a `c
 in 18 at 0.2%, and in 2 at 1%. Their action time rises by 60 ms on average, and by at most 110 ms. A lease in milliseconds would avoid most of that.
 
 A link that declares at most 0.1% still gets no such lease, because that would double the action delay of the reference link.
+
+## Narrow leaves
+
+6001309 still disarmed a site on 64 kbit/s for up to 41 ms, in 3 of 4 seeds, and no burst was involved. Its decisions had 200 to 300 bytes, and one waited 75 ms behind two polls and six answers to its own pulls.
+
+| Change | Failed seeds of 4 |
+|---|--:|
+| A narrow link asks one peer after its first pull | 2 of 3 |
+| Also a longer action delay while half of the decisions are late, whatever the disks (not kept) | 3 |
+| **The first, and a lease that allows for four long datagrams on a narrow link** | 0 |
+
+That cluster now acts after 251 ms instead of 223. `tiered` keeps its 229 ms.

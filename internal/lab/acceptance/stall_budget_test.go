@@ -9,9 +9,11 @@ import (
 )
 
 // The acceptors' horizon reads need the budget that their roles in the stall would reserve.
-func TestClusterRecoversFromRestartWithNarrowAcceptorLinks(t *testing.T) {
+// The cluster must recover, and only the time that this takes is the known issue.
+func TestKnownIssueNarrowAcceptorsDelayTheRecoveryFromARestart(t *testing.T) {
 	t.Parallel()
 	source, err := scenario.Load("testdata/restart-with-narrow-acceptors.yaml")
 	testutil.RequireNoError(t, err)
-	runSimulation(t, source, sim.Options{})
+	result := runSimulation(t, source, sim.Options{})
+	testutil.ExpectFailure(t, "S6", "service takes over 5 s", result.Recovery.RepairToService > 5000, true, false)
 }

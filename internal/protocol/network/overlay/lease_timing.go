@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 )
 
 // toleratedOutage is the duration of a handover or a rerouting, during which a link loses every datagram.
@@ -13,13 +14,19 @@ const toleratedOutage = 100 * time.Millisecond
 //
 // Loss above that of the reference link can consist of outages. No repair succeeds during one, so the offset allows for an
 // outage that begins just before the arrival of a long decision, whose coordinators have waited for a lost offer.
+// On a narrow link, a long decision can wait behind the polls and the repairs of the previous one.
 func (b *builder) getLeaseRenewalOffset(index int) time.Duration {
 	timing, position := &b.Timing, &b.Positions[index]
 	repairEnd := timing.getRepairEnd(position)
-	if position.IsSlow || b.getPathAt(index).LossPercent <= model.GetReferenceLink().LossPercent {
+	path, longBytes := b.getPathAt(index), b.getLongPayloadBytes()
+	extraBytes := longBytes - model.TypicalPayloadBytes
+	sizeDelay := timing.GetAnnounceDelay(extraBytes) + timing.GetSpreadDelay(extraBytes)
+	switch {
+	case !position.IsSlow && path.LossPercent > model.GetReferenceLink().LossPercent:
+		return repairEnd + sizeDelay + timing.OfferTimeout + toleratedOutage
+	case position.IsNarrow:
+		return repairEnd + sizeDelay + timeconst.QueuedDatagrams*path.GetSerializationTime(longBytes)
+	default:
 		return repairEnd
 	}
-	extraBytes := b.getLongPayloadBytes() - model.TypicalPayloadBytes
-	sizeDelay := timing.GetAnnounceDelay(extraBytes) + timing.GetSpreadDelay(extraBytes)
-	return repairEnd + timing.OfferTimeout + sizeDelay + toleratedOutage
 }

@@ -276,7 +276,9 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 		if !needsCommittee {
 			return baseID
 		}
+		// An initial roster has no entries, so it states the rate of the committee for all links.
 		measured = members.Network
+		measured.Serialization = max(measured.Serialization, roster.GetMedian(c.listRecordedSlowdowns(members)).Serialization)
 	}
 	timing := &epoch.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing
 	stride := max(roster.ParseID(base.Value.Roster).Stride, epoch.Topology.GetMinStride(), timing.GetRequiredStride())
@@ -341,16 +343,21 @@ func (c *Coordinator) getCommitteeSlowdown(slowdowns []roster.Slowdown) roster.S
 	return roster.GetMedian(slowdowns)
 }
 
+// listRecordedSlowdowns returns the slowdowns that members states for its listed acceptors.
+func (c *Coordinator) listRecordedSlowdowns(members *roster.Roster) (recorded []roster.Slowdown) {
+	for _, id := range c.schedule.Topology.Committee {
+		if members.Lists(id) {
+			recorded = append(recorded, members.GetSlowdown(id))
+		}
+	}
+	return recorded
+}
+
 // isScheduleWrong reports whether a slowdown of all links makes the rounds much longer than members has them or, while slots are late, much shorter.
 func (c *Coordinator) isScheduleWrong(slot model.Slot, members *roster.Roster, measured roster.Slowdown) bool {
 	getRound := func(links *roster.Roster) time.Duration { return c.schedule.Topology.GetTree(slot, links).Timing.Round }
 	if measured.Exceeds(members.Network) {
-		var recorded []roster.Slowdown
-		for _, id := range c.schedule.Topology.Committee {
-			if members.Lists(id) {
-				recorded = append(recorded, members.GetSlowdown(id))
-			}
-		}
+		recorded := c.listRecordedSlowdowns(members)
 		// An initial roster would take the roles from the only links that can carry them.
 		if roster.NeedsFastLinks(&c.schedule.Topology.Cluster, c.getCommitteeSlowdown(recorded).Serialization) && members.Network.Serialization < measured.Serialization/2 {
 			return false
