@@ -71,7 +71,9 @@ func Decide(previous Decision, input Input) Decision {
 		// Events on different days start with different customers.
 		next.Offset = int(uint32(input.Slot/slotsPerDay) * fibonacciMultiplier >> (32 - offsetBits))
 	}
-	input.updateWindow(previous, &next)
+	if input.updateWindow(previous, &next); !next.isPartlyConfirmed() {
+		next.ConfirmedKilowatts = 0
+	}
 	if next.AgeSlots = 0; next.Window == previous.Window {
 		next.AgeSlots = uint8(min(model.Slot(previous.AgeSlots)+input.Slot-previous.Slot, maxAgeSlots))
 	}
@@ -118,8 +120,12 @@ func (s *State) replaceWindow(order *ListedOrder, window Window) {
 	if window == s.Window {
 		return
 	}
-	nominalChange := order.SumKilowatts(window) - order.SumKilowatts(s.Window)
-	s.setExpectedLoad(int64(s.ExpectedKilowatts) + s.estimateKilowatts(nominalChange))
+	change := s.estimateKilowatts(order.SumKilowatts(window) - order.SumKilowatts(s.Window))
+	if s.OpeningCount == 0 {
+		s.ConfirmedKilowatts = s.ExpectedKilowatts
+	}
+	s.ConfirmedKilowatts = uint32(max(0, int64(s.ConfirmedKilowatts)+min(change, 0)))
+	s.setExpectedLoad(int64(s.ExpectedKilowatts) + change)
 	s.OpeningCount = min(s.OpeningCount+max(window.Count-s.Count, 0), window.Count)
 	s.Window = window
 }
@@ -127,12 +133,10 @@ func (s *State) replaceWindow(order *ListedOrder, window Window) {
 // retractOpenings removes the newest unconfirmed feeders that the output does not need. They stem from a rise that an
 // outage has kept from the sites. Trimming takes several slots, in which their breakers would open and close again.
 func (i *Input) retractOpenings(state *State) {
-	// The reports show how much of the confirmed feeders' load at unlisted sites is off.
-	confirmed := state.addFeeders(-state.OpeningCount)
-	offKilowatts := min(i.Certificate.OffKilowatts, state.estimateKilowatts(i.Order.ExcludeSites(nil).SumKilowatts(confirmed)))
-	witnessedKilowatts := max(0, offKilowatts-state.estimateKilowatts(i.Order.SumKilowatts(confirmed)))
+	confirmedNominal := i.Order.SumKilowatts(state.addFeeders(-state.OpeningCount))
 	estimateWithout := func(count int) int64 {
-		return witnessedKilowatts + state.estimateKilowatts(i.Order.SumKilowatts(state.addFeeders(-count)))
+		openingNominal := i.Order.SumKilowatts(state.addFeeders(-count)) - confirmedNominal
+		return int64(state.ConfirmedKilowatts) + state.estimateKilowatts(openingNominal)
 	}
 	removedCount := sort.Search(state.OpeningCount, func(count int) bool {
 		return estimateWithout(count+1) < int64(i.OutputKilowatts)

@@ -13,16 +13,17 @@ import (
 func TestStateLayout(t *testing.T) {
 	decision := Decision{Slot: 70, OutputKilowatts: 1000, State: State{
 		Window: Window{300, 9}, OpeningCount: 2, ExpectedKilowatts: 1003, AgeSlots: 5, Phase: PhaseTrimming, LoadPercent: 96,
+		ConfirmedKilowatts: 100,
 	}}
 	for ; decision.AgeSlots < maxAgeSlots; decision.Slot, decision.AgeSlots = decision.Slot+1, decision.AgeSlots+1 {
-		testutil.RequireEqual(t, "encoding", fmt.Sprintf("%x", AppendState(nil, decision)), "60ac0209070683")
+		testutil.RequireEqual(t, "encoding", fmt.Sprintf("%x", AppendState(nil, decision)), "60ac020907640683")
 	}
 	testutil.RequireEqual(t, "length at output 0", len(AppendState(nil, Decision{State: State{LoadPercent: 96}})), 1)
 	testutil.RequireEqual(t, "length without feeders", len(AppendState(nil, Decision{OutputKilowatts: 1000})), 0)
 }
 
 func FuzzParseState(f *testing.F) {
-	f.Add([]byte("\x60\xac\x02\x09\x07\x06\x83"), uint32(5))
+	f.Add([]byte("\x60\xac\x02\x09\x07\x64\x06\x83"), uint32(5))
 	f.Add(make([]byte, MaxStateBytes), uint32(0))
 	order := NewMeritOrder(generateTable(rand.New(rand.NewPCG(1, 1)), 20)).ExcludeSites(nil)
 	f.Fuzz(func(t *testing.T, encoded []byte, outputKilowatts uint32) {

@@ -37,9 +37,10 @@ func NewFleet(cluster *model.Cluster) *Fleet {
 		zoneSizes[cluster.Zones[id]]++
 		f.ringIndexes[id], maxZoneSize = index, max(maxZoneSize, zoneSizes[cluster.Zones[id]])
 	}
-	// Every distance from maxZoneSize to size-maxZoneSize leads to another zone.
-	shortest := max(1, size/4, min(maxZoneSize, size/2-1))
-	f.witnessDistances = slices.Compact([]int{size / 2, shortest, size - shortest})
+	// Every distance from maxZoneSize to size-maxZoneSize leads to another zone. The distances have no common
+	// divisor with size, so that the failure of the same site in each zone leaves a witness.
+	shortest := max(1, size/4, min(maxZoneSize, size/2-2))
+	f.witnessDistances = slices.Compact([]int{size / 2, shortest + 1, size - shortest})
 	return f
 }
 

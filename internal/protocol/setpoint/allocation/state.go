@@ -11,7 +11,7 @@ import (
 
 const (
 	// MaxStateBytes bounds the result of AppendState.
-	MaxStateBytes = 16
+	MaxStateBytes = 21
 
 	// offsetBits bounds Window.Offset and Window.Count, so that each varint has at most 3 bytes.
 	offsetBits  = 21
@@ -37,6 +37,8 @@ type State struct {
 	Window
 	// OpeningCount is how many feeders have entered Window since a certificate last showed no pending load.
 	OpeningCount int
+	// ConfirmedKilowatts is the load of the other feeders of Window. It is 0 while OpeningCount is.
+	ConfirmedKilowatts uint32
 	// ExpectedKilowatts is the last reported sum of off and pending load, plus estimates of later changes of Window.
 	ExpectedKilowatts uint32
 	// AgeSlots is the number of slots since Window changed. It saturates at 63.
@@ -48,6 +50,8 @@ type State struct {
 }
 
 func (s State) hasWindow() bool { return s.Count > 0 || s.ExpectedKilowatts > 0 }
+
+func (s State) isPartlyConfirmed() bool { return 0 < s.OpeningCount && s.OpeningCount < s.Count }
 
 // GetLoadPercent returns the load factor, which is 100 before the first survey.
 func (s State) GetLoadPercent() int64 { return int64(cmp.Or(s.LoadPercent, 100)) }
@@ -74,7 +78,8 @@ func (s State) Recover(outputKilowatts uint32) State {
 
 // AppendState appends the State of decision: nothing for the zero value, and otherwise
 //
-//	LoadPercent (1 byte) | [Offset | Count | Count - OpeningCount | ExpectedKilowatts - output | phase and age (1 byte)]
+//	LoadPercent (1 byte) | [Offset | Count | Count - OpeningCount |
+//	[ConfirmedKilowatts] | ExpectedKilowatts - output | phase and age (1 byte)]
 //
 // The fields without a size are varints. The last byte has Phase in its upper 2 bits. The rest is 0 for a saturated
 // age, and else 1 plus the slot of the last change modulo 63, so that consecutive slots have equal bytes.
@@ -87,6 +92,9 @@ func AppendState(buffer []byte, decision Decision) []byte {
 	}
 	for _, value := range [...]int{decision.Offset, decision.Count, decision.Count - decision.OpeningCount} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))
+	}
+	if decision.isPartlyConfirmed() {
+		buffer = binary.AppendUvarint(buffer, uint64(decision.ConfirmedKilowatts))
 	}
 	buffer = binary.AppendVarint(buffer, int64(decision.ExpectedKilowatts)-int64(decision.OutputKilowatts))
 	last := byte(decision.Phase) << ageBits
@@ -109,13 +117,16 @@ func ParseState(encoded []byte, slot model.Slot, outputKilowatts uint32) (state 
 	}
 	if state.LoadPercent = encoded[0]; len(encoded) > 1 {
 		rest, last := encoded[1:], encoded[len(encoded)-1]
-		readCount := func() int {
+		readVarint := func() uint64 {
 			value, length := binary.Uvarint(rest)
 			rest = rest[max(length, 0):]
-			return int(value % (1 << offsetBits))
+			return value
 		}
+		readCount := func() int { return int(readVarint() % (1 << offsetBits)) }
 		state.Offset, state.Count = readCount(), readCount()
-		state.OpeningCount = state.Count - readCount()
+		if state.OpeningCount = state.Count - readCount(); state.isPartlyConfirmed() {
+			state.ConfirmedKilowatts = uint32(readVarint())
+		}
 		surplus, _ := binary.Varint(rest)
 		state.ExpectedKilowatts, state.Phase = outputKilowatts+uint32(surplus), Phase(last>>ageBits)
 		if state.AgeSlots = maxAgeSlots; last&maxAgeSlots != 0 {

@@ -87,7 +87,10 @@ func (w *witness) assignReplicas(fleet *allocation.Fleet, syncEnd model.Slot) {
 			continue
 		}
 		if r == nil {
-			r = &replica{site: site, syncEnd: syncEnd}
+			// After a start, no former witness has to be awaited.
+			if r = (&replica{site: site, syncEnd: syncEnd}); w.epoch == 0 && site != w.ctx.ID {
+				r.version = emptyVersion
+			}
 		}
 		if replicas = append(replicas, r); slices.Equal(r.witnesses, witnesses) {
 			continue
@@ -107,8 +110,8 @@ func (w *witness) observeDecision(fleet *allocation.Fleet, entry *decisions.Entr
 	id, slot, syncEnd := w.ctx.ID, entry.GetSlot(), entry.GetDueSlot()+syncTimeoutSlots
 	hasReturned := w.members != nil && !w.members.Lists(id) && entry.Roster.Lists(id)
 	if w.members = entry.Roster; w.epoch != entry.Value.Epoch.GetEpoch() {
-		w.epoch = entry.Value.Epoch.GetEpoch()
 		w.assignReplicas(fleet, syncEnd)
+		w.epoch = entry.Value.Epoch.GetEpoch()
 	}
 	w.replicas = slices.DeleteFunc(w.replicas, func(r *replica) bool {
 		return r.site != id && !slices.Contains(r.witnesses, id) && w.members.Lists(r.site)

@@ -211,7 +211,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 		Cluster: epoch.PredecessorCluster, NextCluster: &epoch.Topology.Cluster,
 	}
 	content := state.offers.selectContent(len(c.schedule.GetRoles(slot).Collectors))
-	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot, parent, content, c.collectEvidence(slot, value.Roster))
+	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot, parent, content, c.collectEvidence(slot, value.Roster, epoch.Topology))
 	// The previous committee has adopted a vote before it handed that over. No other committee may run a ballot for its slot.
 	if base.Slot >= state.term.FirstSlot && c.inheritsUndecidedSetpoint(slot, base, value) && !c.isAdoptionComplete(state) {
 		value.Output = model.OutputState{}
@@ -221,7 +221,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 }
 
 // collectEvidence returns what this controller's certificates and marks show to the value of slot, whose roster is rosterID.
-func (c *Coordinator) collectEvidence(slot model.Slot, rosterID model.RosterID) *shedding.Evidence {
+func (c *Coordinator) collectEvidence(slot model.Slot, rosterID model.RosterID, topology *overlay.Topology) *shedding.Evidence {
 	markedSlot, dueSlot := c.decisions.FindArmingMark(slot)
 	evidence, name := c.evidence.GetEvidence(dueSlot), roster.ParseID(rosterID)
 	// A state cannot apply the census of a slot that has overtaken it.
@@ -230,6 +230,13 @@ func (c *Coordinator) collectEvidence(slot model.Slot, rosterID model.RosterID) 
 	}
 	evidence.ActionDelay, evidence.Stride, evidence.MarkedSlot = name.ActionDelay, name.Stride, markedSlot
 	evidence.IsDueWithinSlot = name.GetActionTime() < model.SlotDuration
+	if topology.Fleet != nil {
+		unlisted := evidence.Unlisted
+		if members := c.decisions.FindRoster(rosterID); members != nil {
+			unlisted = members.Unlisted
+		}
+		evidence.FeederOrder = topology.Fleet.ExcludeSites(unlisted)
+	}
 	return evidence
 }
 
@@ -368,9 +375,9 @@ func (c *Coordinator) isScheduleWrong(slot model.Slot, members *roster.Roster, m
 	return (timing.AlwaysGathers || timing.Core.HasTightBudget()) && c.schedule.Backoff.IsCongested() && members.Network.Exceeds(measured) && getRound(&roster.Roster{Network: members.Network}) > 2*getRound(&roster.Roster{Network: measured})
 }
 
-// isSteady reports whether value changes neither the output nor the roster, and no fall waits for its census.
+// isSteady reports whether value changes neither the output nor the roster, and nothing waits for its certificate.
 func (c *Coordinator) isSteady(slot model.Slot, value model.Value) bool {
-	if state := shedding.DecodeState(slot, value); state.IsAwaitingCensus() {
+	if state := shedding.DecodeState(slot, value); state.IsAwaitingCensus() || state.GetAllocation().IsAwaitingReports() {
 		return false
 	}
 	// The slot after a suspended one can change the output that equipment sees.
