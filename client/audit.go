@@ -27,6 +27,8 @@ const (
 	AuditReleaseAbsent    AuditAction = "release_absent"
 	AuditEnterMaintenance AuditAction = "enter_maintenance"
 	AuditLeaveMaintenance AuditAction = "leave_maintenance"
+	AuditSetInhibit       AuditAction = "set_inhibit"
+	AuditClearInhibit     AuditAction = "clear_inhibit"
 )
 
 // AuditOutcome is what became of a request.
@@ -58,6 +60,8 @@ type AuditEntry struct {
 	HoldsUntilLowered bool   `json:"holds_until_lowered,omitzero"`
 	// Controller is the target of a block or unblock.
 	Controller *Site `json:"controller,omitzero"`
+	// Feeder is the target of an inhibit, or empty for that of the whole site.
+	Feeder string `json:"feeder,omitempty"`
 	// Origin is the controller that received a command, unless this one did. Such an entry has the outcome AuditDecided.
 	Origin *Site `json:"origin,omitzero"`
 	// Epoch is the one that a change of the configuration was to begin.

@@ -22,8 +22,9 @@ const (
 	SiteUnknown SiteState = "unknown"
 )
 
-// FleetLoad describes the load of a site, a zone or the fleet. The values follow from the sites' shares,
-// and are not measured. All are nil if the controller is not armed, or the configuration lists no sheddable load.
+// FleetLoad describes the load of a site, a zone or the fleet. The values follow from the sites' shares.
+// With a feeder table they are measured instead, and Client.FetchFeeders has those of sites.
+// All are nil if the controller is not armed, or the configuration has neither sheddable loads nor feeders.
 type FleetLoad struct {
 	// AvailableKilowatts is the sheddable load of the live sites, plus ShedKilowatts of the others.
 	AvailableKilowatts *int64 `json:"available_kw"`
@@ -77,9 +78,24 @@ type Fleet struct {
 	OutputKilowatts *int64 `json:"output_kw"`
 	OrderKilowatts  *int64 `json:"order_kw"`
 	FleetTotals
+	// Feeders is nil without a feeder table.
+	Feeders *FleetFeederState `json:"feeders,omitzero"`
 	// Zones and Sites are nil unless a FleetQuery requests them. Sites is ascending by ID.
 	Zones []FleetZone `json:"zones,omitzero"`
 	Sites []FleetSite `json:"sites,omitzero"`
+}
+
+// FleetFeederState describes the measurement behind the loads of a Fleet.
+type FleetFeederState struct {
+	// MeasuredSlot is the slot that the loads describe, or 0. In it, SelectedCount of the Count feeders that are not
+	// exempt were selected to open.
+	MeasuredSlot  int64 `json:"measured_slot"`
+	Count         int   `json:"count"`
+	SelectedCount int   `json:"selected_count"`
+	// IsAtLimit means that no further feeder can be selected, although the output is not covered.
+	IsAtLimit bool `json:"at_limit"`
+	// IsLoadImplausible means that the measured load is outside 40 to 150% of the nominal load.
+	IsLoadImplausible bool `json:"load_implausible"`
 }
 
 // Values of FleetQuery.Sites, besides each SiteState.
@@ -99,10 +115,14 @@ type FleetQuery struct {
 
 // GetFleet returns the load and the states of all sites. It causes no traffic on the control links.
 func (c *Client) GetFleet(ctx context.Context, query FleetQuery) (Fleet, error) {
-	values := url.Values{"sites": {query.Sites}, "zone": {query.Zone}, "name": {query.Name}}
+	return requestJSON[Fleet](ctx, c, http.MethodGet, "/v1/fleet?"+query.encodeValues().Encode(), nil)
+}
+
+func (q FleetQuery) encodeValues() url.Values {
+	values := url.Values{"sites": {q.Sites}, "zone": {q.Zone}, "name": {q.Name}}
 	maps.DeleteFunc(values, func(_ string, value []string) bool { return value[0] == "" })
-	if query.ListsZones {
+	if q.ListsZones {
 		values.Set("zones", "true")
 	}
-	return requestJSON[Fleet](ctx, c, http.MethodGet, "/v1/fleet?"+values.Encode(), nil)
+	return values
 }

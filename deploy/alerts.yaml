@@ -87,6 +87,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Absent sites may still shed {{ $value | humanize }}W that the output has restored. gridpact status names them."
+      - alert: GridpactFeederShortfall
+        expr: max by (job) (gridpact_feeders_shortfall_watts and gridpact_live == 1) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "Confirmed breakers shed {{ $value | humanize }}W less than the output."
+      - alert: GridpactFeedersStranded
+        expr: max by (job) (gridpact_feeders_stranded_watts and gridpact_live == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanize }}W may be off without an order or a confirmation. gridpact fleet --feeders names the sites."
+      - alert: GridpactFeederLoadImplausible
+        expr: max by (job) (gridpact_feeders_load_implausible and gridpact_live == 1) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The feeders' meters show less than 40% or more than 150% of their nominal load."
       - alert: GridpactHoldOfAbsentSite
         expr: max by (job) (gridpact_absent_site_hold_watts and gridpact_live == 1) > 0
         for: 1m

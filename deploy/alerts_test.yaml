@@ -347,3 +347,31 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "a will use 1.3GB on its metered link this month."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_feeders_shortfall_watts{job="gridpact",instance="a"}', values: 0x20 8000000x29}
+      - {series: 'gridpact_feeders_stranded_watts{job="gridpact",instance="a"}', values: 0x20 8000000x29}
+      - {series: 'gridpact_feeders_load_implausible{job="gridpact",instance="a"}', values: 0x20 1x29}
+      - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x90}
+    alert_rule_test:
+      - {alertname: GridpactFeederShortfall, eval_time: 21m}
+      - alertname: GridpactFeederShortfall
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations:
+              summary: "Confirmed breakers shed 8MW less than the output."
+      - {alertname: GridpactFeedersStranded, eval_time: 21m}
+      - alertname: GridpactFeedersStranded
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations:
+              summary: "8MW may be off without an order or a confirmation. gridpact fleet --feeders names the sites."
+      - {alertname: GridpactFeederLoadImplausible, eval_time: 21m}
+      - alertname: GridpactFeederLoadImplausible
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations:
+              summary: "The feeders' meters show less than 40% or more than 150% of their nominal load."

@@ -84,6 +84,9 @@ func formatAuditAction(entry client.AuditEntry) string {
 	if entry.Controller != nil {
 		text += " " + formatSite(*entry.Controller)
 	}
+	if entry.Feeder != "" {
+		text += " " + escapeForTerminal(entry.Feeder)
+	}
 	if entry.Epoch != 0 {
 		text += fmt.Sprint(" epoch ", entry.Epoch)
 	}

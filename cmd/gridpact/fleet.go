@@ -14,7 +14,7 @@ import (
 func newFleetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "fleet", Short: "Print the ordered, shed and missing load of all sites, and their states", Args: cobra.NoArgs,
-		Example: "  gridpact fleet --zones\n  gridpact fleet --sites absent --zone North",
+		Example: "  gridpact fleet --zones\n  gridpact fleet --sites absent --zone North\n  gridpact fleet --feeders --zone North",
 	}
 	var query client.FleetQuery
 	flags := command.Flags()
@@ -22,7 +22,18 @@ func newFleetCommand() *cobra.Command {
 	flags.StringVar(&query.Sites, "sites", "", "list the sites in `STATE`: all, absent, live, down, fenced or maintenance")
 	flags.StringVar(&query.Zone, "zone", "", "list the sites of this zone")
 	flags.StringVar(&query.Name, "name", "", "list the sites whose names contain this text")
+	fetchesFeeders := flags.Bool("feeders", false, "ask the selected sites, or all, for their measured load and feeders")
+	command.MarkFlagsMutuallyExclusive("feeders", "zones")
 	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
+		if *fetchesFeeders {
+			sites, err := controller.FetchFeeders(command.Context(), query)
+			if err != nil {
+				return err
+			}
+			loads, feeders := fleetview.NewFeederTables(sites)
+			text := formatPageTable(feeders) + formatPageTable(loads) + loads.Note
+			return printReply(command, printsJSON, client.FleetFeeders{Sites: sites}, text)
+		}
 		fleet, err := controller.GetFleet(command.Context(), query)
 		if err != nil {
 			return err

@@ -16,7 +16,7 @@ func listCommands() []*cobra.Command {
 		newCheckCommand(),
 		newNodeCommand(),
 		newConfigCommand(),
-		newMaintenanceCommand(),
+		newMaintenanceCommand(), newFeedersCommand(), newInhibitCommand(),
 		newKeyCommand(),
 		newHashTokensCommand(),
 		newRewindCommand(),

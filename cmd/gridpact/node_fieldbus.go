@@ -23,6 +23,7 @@ func (o *fieldbusOptions) addFlags(flags *pflag.FlagSet) {
 	addStationFlags(flags, "modbus", "Modbus TCP", &o.modbus)
 	flags.DurationVar(&o.modbus.ResponseTimeout, "modbus-response-timeout", modbus.DefaultResponseTimeout,
 		"longest wait for a write to be protected, before exception 11; below the masters' timeout")
+	flags.StringSliceVar((*[]string)(&o.modbus.Operators), "modbus-operators", nil, "`MASTERS` that may inhibit feeders")
 	addStationFlags(flags, "iec104", "IEC 60870-5-104", &o.iec104.Options)
 	flags.Uint16Var(&o.iec104.CommonAddress, "iec104-common-address", o.iec104.CommonAddress, "common address of ASDU")
 	flags.BoolVar(&o.iec104.RequiresSelect, "iec104-require-select", false, "refuse a setpoint command that was not selected first")
@@ -36,7 +37,7 @@ func (o *fieldbusOptions) addFlags(flags *pflag.FlagSet) {
 }
 
 func addControlRoomFlags(flags *pflag.FlagSet, options *iec104.Options) {
-	flags.StringSliceVar((*[]string)(&options.Operators), "iec104-operators", nil, "`MASTERS` that may order and release")
+	flags.StringSliceVar((*[]string)(&options.Operators), "iec104-operators", nil, "`MASTERS` that may order, release and inhibit")
 	flags.Func("iec104-event-group", "buffer events for these redundant `MASTERS`; repeat it for each group", func(text string) error {
 		options.EventGroups = append(options.EventGroups, strings.Split(text, ","))
 		return nil

@@ -99,7 +99,7 @@ func describeEffect(request *record.Request) string {
 		return fmt.Sprintf("applied at %s (after %v), output %d kW", request.AppliedAt.Format("15:04:05.000Z07:00"), delay, *request.OutputKilowatts)
 	case request.Outcome == client.AuditRefused || request.Outcome == client.AuditUnknown:
 		return fmt.Sprintf("%s: %s", request.Outcome, request.Error)
-	case request.IsMaintenance():
+	case request.IsLocal():
 		return "done"
 	case request.UnknownReason != "":
 		return "unknown: " + request.UnknownReason

@@ -37,6 +37,9 @@ func (s *service) addFeederRoutes(mux *http.ServeMux) {
 	mux.Handle("/v1/feeders/{name}", handlersByMethod{
 		http.MethodPut: s.requireRole(tokens.RolePropose, s.newFeederHandler(recordFeederReading)),
 	})
+	// These wait for other sites, so they must not occupy the lane of the other reads.
+	mux.Handle("/v1/fleet/feeders", newGetRoute(jsonreply.NewHandler(s.fetchFleetFeeders)))
+	mux.Handle("/fleet/feeders", newGetRoute(jsonreply.NewHandler(s.fetchFeederTables)))
 	inhibit := s.requireRole(tokens.RoleAdmin, s.newFeederHandler(setInhibit))
 	for _, pattern := range []string{"/v1/inhibit", "/v1/feeders/{name}/inhibit"} {
 		mux.Handle(pattern, handlersByMethod{http.MethodPut: inhibit, http.MethodDelete: inhibit})
@@ -65,9 +68,11 @@ func (s *service) newFeederHandler(handle func(feederRequest) (any, error)) http
 	})
 }
 
-func listFeeders(request feederRequest) (any, error) {
-	reply := client.FeederList{IsInhibited: request.list.IsSiteInhibited}
-	for _, feeder := range request.list.Feeders {
+func listFeeders(request feederRequest) (any, error) { return convertFeederList(request.list), nil }
+
+func convertFeederList(list backend.FeederList) client.FeederList {
+	reply := client.FeederList{IsInhibited: list.IsSiteInhibited}
+	for _, feeder := range list.Feeders {
 		converted := client.Feeder{
 			Name: feeder.Name, Point: int(feeder.Point), NominalKilowatts: int64(feeder.NominalKilowatts),
 			Command: feederCommandNames[feeder.Command], IsInhibited: feeder.IsInhibited,
@@ -81,7 +86,7 @@ func listFeeders(request feederRequest) (any, error) {
 		converted.Breaker = client.BreakerPosition(breakerNames[feeder.Reading.Breaker])
 		reply.Feeders = append(reply.Feeders, converted)
 	}
-	return reply, nil
+	return reply
 }
 
 func recordFeederReading(request feederRequest) (any, error) {

@@ -69,6 +69,15 @@ func buildFleet(configuration *backend.Configuration, status *model.Status, quer
 		// The part of the output above the total sheddable load is no site's share.
 		*fleet.ShortfallKilowatts = *fleet.OutputKilowatts - *fleet.ShedKilowatts
 	}
+	if totals := &status.Feeders; totals.FeederCount > 0 {
+		fleet.Feeders = &client.FleetFeederState{
+			MeasuredSlot: int64(totals.Slot), Count: totals.FeederCount, SelectedCount: totals.WindowCount,
+			IsAtLimit: totals.IsWindowAtLimit, IsLoadImplausible: totals.IsLoadFactorClamped,
+		}
+		if b.isCurrent() {
+			fleet.FleetLoad = convertFeederTotals(totals, b.outputKilowatts)
+		}
+	}
 	if query.ListsZones {
 		fleet.Zones = slices.DeleteFunc(zones, func(zone client.FleetZone) bool { return zone.SiteCounts == nil })
 	}

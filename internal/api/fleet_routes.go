@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -15,13 +17,22 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-func parseFleetQuery(rawQuery string) (query client.FleetQuery, err error) {
+// parseFleetQuery ignores the parameters otherKeys.
+func parseFleetQuery(request *http.Request, otherKeys ...string) (client.FleetQuery, error) {
+	query, err := decodeFleetQuery(request.URL.RawQuery, otherKeys)
+	if err != nil {
+		return query, jsonreply.NewError(http.StatusBadRequest, "%v", err)
+	}
+	return query, nil
+}
+
+func decodeFleetQuery(rawQuery string, otherKeys []string) (query client.FleetQuery, err error) {
 	values, err := url.ParseQuery(rawQuery)
 	if err != nil {
 		return query, err
 	}
 	for key, list := range values {
-		if !slices.Contains([]string{"zones", "sites", "zone", "name"}, key) || len(list) > 1 {
+		if !slices.Contains(append(otherKeys, "zones", "sites", "zone", "name"), key) || len(list) > 1 {
 			return query, fmt.Errorf("parameter=%.40q, expected each of zones, sites, zone and name at most once", key)
 		}
 	}
@@ -38,32 +49,39 @@ func parseFleetQuery(rawQuery string) (query client.FleetQuery, err error) {
 	return query, err
 }
 
-func (s *service) getFleet(request *http.Request) (client.Fleet, error) {
-	// The page gets no such error, so that it still updates after a change has removed its selected zone.
-	zone := request.URL.Query().Get("zone")
+func (s *service) checkZone(zone string) error {
 	isZone := func(name string) bool { return strings.EqualFold(name, zone) }
 	if zone != "" && !slices.ContainsFunc(s.backend.GetConfiguration().ZoneNames, isZone) {
-		return client.Fleet{}, jsonreply.NewError(http.StatusBadRequest, "zone=%.80q, expected the name of a zone", zone)
+		return jsonreply.NewError(http.StatusBadRequest, "zone=%.80q, expected the name of a zone", zone)
 	}
-	fleet, _, err := s.readFleet(request)
+	return nil
+}
+
+func (s *service) getFleet(request *http.Request) (client.Fleet, error) {
+	query, err := parseFleetQuery(request)
+	if err = cmp.Or(err, s.checkZone(query.Zone)); err != nil {
+		return client.Fleet{}, err
+	}
+	fleet, _, err := s.readFleet(request.Context(), query)
 	return fleet, err
 }
 
 // readFleet also returns the status from which the reply was built.
-func (s *service) readFleet(request *http.Request) (client.Fleet, model.Status, error) {
-	status, err := s.backend.GetStatus(request.Context())
+func (s *service) readFleet(ctx context.Context, query client.FleetQuery) (client.Fleet, model.Status, error) {
+	status, err := s.backend.GetStatus(ctx)
 	if err != nil {
 		return client.Fleet{}, status, err
-	}
-	query, err := parseFleetQuery(request.URL.RawQuery)
-	if err != nil {
-		return client.Fleet{}, status, jsonreply.NewError(http.StatusBadRequest, "%v", err)
 	}
 	return buildFleet(s.backend.GetConfiguration(), &status, query), status, nil
 }
 
+// getFleetSnapshot accepts any zone, so that the page still updates after a change has removed its selected one.
 func (s *service) getFleetSnapshot(request *http.Request) (fleetview.Snapshot, error) {
-	fleet, status, err := s.readFleet(request)
+	query, err := parseFleetQuery(request)
+	if err != nil {
+		return fleetview.Snapshot{}, err
+	}
+	fleet, status, err := s.readFleet(request.Context(), query)
 	if err != nil {
 		return fleetview.Snapshot{}, err
 	}

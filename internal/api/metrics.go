@@ -53,6 +53,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	if !status.Shedding.IsUnknown {
 		sink.addBalance(computeBalance(configuration, &status, status.Output.Kilowatts))
 	}
+	sink.addFeederTotals(&status.Feeders, status.Slot)
 	sink.addUnservedRequest(c.events.requests.findUnservedRequest(&status), status.Slot)
 	sink.addLink(status.Link)
 	sink.addAccess(c.service)

@@ -57,7 +57,10 @@ type Backend interface {
 	GetSourceMap() *sourcemap.Map
 	// GetFeederBackend returns nil unless the configuration in force gives the site feeders.
 	GetFeederBackend() FeederBackend
-	// ObserveEvents is Hub.ObserveEvents. WatchOutput builds a subscription to output changes on it.
+	// FetchFeeders asks sites for their feeders in the table of epoch, within 7 s. The result has an entry for each
+	// site of a prefix of sites, which is not empty unless sites is.
+	FetchFeeders(ctx context.Context, epoch uint32, sites []model.NodeID) ([]RemoteSite, error)
+	// ObserveEvents is Hub.ObserveEvents. WatchChanges builds on it.
 	ObserveEvents(observe func(*model.Event)) (stop func())
 
 	// SetProposal replaces the proposal of request.Source from the next cut-off. The caller

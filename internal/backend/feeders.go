@@ -1,13 +1,14 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// Feeder is the state of one feeder of the controller's own site.
+// Feeder is the state of one feeder.
 type Feeder struct {
 	model.FeederStatus
 	Name string
@@ -23,6 +24,27 @@ type FeederList struct {
 // HasPoint reports whether a feeder has point.
 func (l FeederList) HasPoint(point int) bool {
 	return slices.ContainsFunc(l.Feeders, func(feeder Feeder) bool { return int(feeder.Point) == point })
+}
+
+// ListFeeders returns the feeders that c gives site. Each has the state of the entry of statuses with its point, if any.
+func (c *Configuration) ListFeeders(site model.NodeID, statuses []model.FeederStatus) (feeders []Feeder) {
+	table := c.Cluster.Policy.Feeders
+	comparePoints := func(status model.FeederStatus, point uint8) int { return cmp.Compare(status.Point, point) }
+	for index, end := table.FindSite(site); index < end; index++ {
+		feeder := Feeder{Name: c.Content.FeederNames[index]}
+		if match, found := slices.BinarySearchFunc(statuses, table[index].Point, comparePoints); found {
+			feeder.FeederStatus = statuses[match]
+		}
+		feeder.Feeder = table[index]
+		feeders = append(feeders, feeder)
+	}
+	return feeders
+}
+
+// RemoteSite is the result of the queries for one site. Page has all of its feeders, and is nil without an answer.
+type RemoteSite struct {
+	ID   model.NodeID
+	Page *model.FeederPage
 }
 
 // Inhibit sets or clears the inhibit of the whole site, or else of the feeder at Point.

@@ -14,27 +14,20 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-func TestWatchOutputEndsWithNewestChange(t *testing.T) {
+func TestWatchChangesSignalsEachChangeWithoutBlocking(t *testing.T) {
 	controller := backendtest.NewBackend()
-	controller.UpdateConfiguration(func(configuration *backend.Configuration) {
-		configuration.Cluster.Policy.SheddableKilowatts = []uint32{1000, 1000, 1000, 1000}
-	})
 	ctx, cancel := context.WithCancel(t.Context())
-	changes := backend.WatchOutput(ctx, controller)
-	const changeCount = 3 * backend.OutputQueueCapacity
-	for index := range uint32(changeCount) {
-		controller.SetOutput(model.Actuation{Slot: 1, Kilowatts: 4 * index})
-		controller.Publish(model.Instant{}, []model.Event{{Kind: model.EventApplied}})
+	changes := backend.WatchChanges(ctx, controller)
+	controller.Publish(model.Instant{}, []model.Event{{Kind: model.EventApplied}})
+	testutil.RequireEqual(t, "signal count", len(changes), 0)
+	for _, kind := range []model.EventKind{model.EventOutputChanged, model.EventFeederCommand} {
+		controller.Publish(model.Instant{}, []model.Event{{Kind: kind}, {Kind: kind}})
+		testutil.RequireEqual(t, "signal count", len(changes), 1)
+		<-changes
 	}
 	cancel()
-	expected := uint32(changeCount - backend.OutputQueueCapacity)
-	for change := range changes {
-		if change.EquipmentKilowatts != 4*expected || change.ShareKilowatts != expected {
-			t.Fatalf("change=%+v, expected %d kW with a share of %d kW", change, 4*expected, expected)
-		}
-		expected++
-	}
-	testutil.RequireEqual(t, "index after the last change", expected, changeCount)
+	_, isOpen := <-changes
+	testutil.RequireEqual(t, "isOpen", isOpen, false)
 	controller.SetOutput(model.Actuation{}) // A send on the closed channel would panic.
 }
 

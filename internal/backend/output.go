@@ -8,9 +8,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 )
 
-// OutputQueueCapacity is the number of changes that WatchOutput buffers for a subscriber.
-const OutputQueueCapacity = 64
-
 // Output is the controller's output at one instant.
 type Output struct {
 	// Actuation.Kilowatts is the decided output, also in shadow mode. Equipment must not see it.
@@ -36,23 +33,15 @@ func (c *Configuration) NewOutput(actuation model.Actuation, at time.Duration) O
 	return output
 }
 
-// WatchOutput returns the changes of the output or its flags, in order, and closes the channel when
-// ctx ends. A full queue drops its oldest change, so the last one received is always the newest.
-// A caller that needs the current output too calls GetOutput after WatchOutput.
-func WatchOutput(ctx context.Context, controller Backend) <-chan Output {
-	changes := make(chan Output, OutputQueueCapacity)
+// WatchChanges returns a channel that holds a signal after each change of the output, its flags or a feeder's command.
+// It is closed when ctx ends.
+func WatchChanges(ctx context.Context, controller Backend) <-chan struct{} {
+	changes := make(chan struct{}, 1)
 	stop := controller.ObserveEvents(func(event *model.Event) {
-		if event.Kind != model.EventOutputChanged {
-			return
-		}
-		if len(changes) == cap(changes) {
-			select {
-			case <-changes:
-			default:
-			}
-		}
 		// The send cannot block: observers run one at a time, so there is no other sender.
-		changes <- controller.GetConfiguration().NewOutput(event.Output, event.At)
+		if (event.Kind == model.EventOutputChanged || event.Kind == model.EventFeederCommand) && len(changes) == 0 {
+			changes <- struct{}{}
+		}
 	})
 	context.AfterFunc(ctx, func() {
 		stop()

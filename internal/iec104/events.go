@@ -7,7 +7,6 @@ import (
 
 	"github.com/otfabric/go-iec104/asdu"
 
-	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -46,7 +45,7 @@ func newEventBuffer(station *fieldbus.Station, groups []sourcemap.Clients) *even
 }
 
 // runRecorder records at each of changes and once per slot, until ctx ends.
-func (b *eventBuffer) runRecorder(ctx context.Context, changes <-chan backend.Output) {
+func (b *eventBuffer) runRecorder(ctx context.Context, changes <-chan struct{}) {
 	ticker := time.NewTicker(model.SlotDuration)
 	defer ticker.Stop()
 	for ctx.Err() == nil {

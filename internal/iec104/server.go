@@ -64,11 +64,11 @@ func Start(options Options, controller backend.Backend) (*fieldbus.Station, erro
 	rejectionWarning := inbound.NewWarning(station.Logger, "rejected a master's malformed or unsupported request")
 	events := newEventBuffer(station, options.EventGroups)
 	if len(options.EventGroups) > 0 {
-		station.StartTask(func(ctx context.Context) { events.runRecorder(ctx, backend.WatchOutput(ctx, controller)) })
+		station.StartTask(func(ctx context.Context) { events.runRecorder(ctx, backend.WatchChanges(ctx, controller)) })
 	}
 	station.ServeConnections(func(ctx context.Context, connection *fieldbus.Connection) {
 		masterLink := openLink(ctx, connection, options.Link)
-		changes := backend.WatchOutput(ctx, controller)
+		changes := backend.WatchChanges(ctx, controller)
 		current := newSession(ctx, masterLink, station, options, rejectionWarning)
 		current.reporter.events = events.openCursor(connection.ClientName)
 		serveSession(ctx, masterLink, current, changes)
@@ -81,7 +81,7 @@ func Start(options Options, controller backend.Backend) (*fieldbus.Station, erro
 
 // serveSession alternates between reports and requests until the link fails. Besides at each
 // of changes, it reads the state once per slot, for the points that are not part of the output.
-func serveSession(ctx context.Context, masterLink *link, current *session, changes <-chan backend.Output) {
+func serveSession(ctx context.Context, masterLink *link, current *session, changes <-chan struct{}) {
 	ticker := time.NewTicker(model.SlotDuration)
 	defer ticker.Stop()
 	var startCount int

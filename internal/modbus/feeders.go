@@ -128,7 +128,7 @@ func (m *registerMap) writeInhibit(ctx context.Context, request []byte, list bac
 	case value > 1:
 		return m.refuseWrite(request, exceptionIllegalValue, fmt.Errorf("inhibit=%d, expected 0 or 1", value))
 	case !m.operators.ContainsClient(m.connection.ClientName):
-		m.station.LogDenial(m.connection, errors.New("an inhibit needs a master that is an operator"))
+		m.station.LogDenial(m.connection, errors.New("an inhibit needs a master in --modbus-operators"))
 		return deferResponse(encodeException(request[0], exceptionIllegalFunction))
 	}
 	write := m.newWrite()

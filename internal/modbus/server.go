@@ -51,6 +51,9 @@ func Start(options fieldbus.Options, controller backend.Backend) (*fieldbus.Stat
 	if options.ResponseTimeout <= 0 {
 		return nil, fmt.Errorf("--modbus-response-timeout=%v, expected a positive duration", options.ResponseTimeout)
 	}
+	if err := options.CheckMasters("--modbus-operators", options.Operators); err != nil {
+		return nil, err
+	}
 	station, err := fieldbus.OpenStation(model.InterfaceModbus, options, controller)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,35 @@
 package node
 
-import "github.com/mistral-grid/gridpact/internal/backend"
+import (
+	"cmp"
+	"context"
 
-// GetFeederBackend implements backend.Backend. No site has feeders, because config.CheckSupported refuses them.
-func (n *Node) GetFeederBackend() backend.FeederBackend { return nil }
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// GetFeederBackend implements backend.Backend.
+func (n *Node) GetFeederBackend() backend.FeederBackend {
+	if start, end := n.GetConfiguration().Cluster.Policy.Feeders.FindSite(n.options.ID); start == end {
+		return nil
+	}
+	return n
+}
+
+// ListFeeders implements backend.FeederBackend.
+func (n *Node) ListFeeders(context.Context) (list backend.FeederList, err error) {
+	err = n.callEngine(func(now model.Instant) {
+		n.engine.ObserveClock(now, &n.output)
+		// The configuration and the inhibits follow an epoch that this call has started.
+		n.applyOutput(now)
+		list.IsSiteInhibited = n.inhibits.IsSiteInhibited
+		list.Feeders = n.GetConfiguration().ListFeeders(n.options.ID, n.engine.ListFeeders(now))
+	})
+	return list, err
+}
+
+// RecordReading implements backend.FeederBackend.
+func (n *Node) RecordReading(_ context.Context, point uint8, reading model.FeederReading) (err error) {
+	stopError := n.callEngine(func(now model.Instant) { err = n.engine.RecordFeederReading(now, point, reading) })
+	return cmp.Or(stopError, err)
+}

@@ -5,15 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
-
-// maintenanceSaveTimeout is how long the reply waits for the disk.
-const maintenanceSaveTimeout = 4 * time.Second
 
 // SetMaintenance implements backend.Backend.
 func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Source) error {
@@ -52,13 +48,7 @@ func (n *Node) checkMaintenance(isOn bool) (wasOn bool, err error) {
 
 // storeMaintenance changes the disk first, so that no restart reverts what the cluster has seen.
 func (n *Node) storeMaintenance(isOn bool) error {
-	var err error
-	select {
-	case err = <-n.queueMaintenanceSave(isOn):
-	case <-time.After(maintenanceSaveTimeout):
-		err = fmt.Errorf("the disk has stalled for %s", maintenanceSaveTimeout)
-	}
-	if err != nil {
+	if err := waitForSave(n.queueMaintenanceSave(isOn)); err != nil {
 		// The file can have changed before the sync of its directory failed, or change when the stall ends.
 		_ = n.callEngine(func(model.Instant) { n.queueMaintenanceSave(n.engine.GetMaintenanceState() != model.MaintenanceOff) })
 		return fmt.Errorf("%w: cannot store the maintenance state, which can still change at the next start; repeat the command: %w", backend.ErrOutcomeUnknown, err)
@@ -69,18 +59,9 @@ func (n *Node) storeMaintenance(isOn bool) error {
 	return nil
 }
 
-// queueMaintenanceSave stores isOn after the earlier saves. It requires maintenanceMutex, and does not block.
+// queueMaintenanceSave requires maintenanceMutex.
 func (n *Node) queueMaintenanceSave(isOn bool) <-chan error {
-	previous, done, result := n.lastMaintenanceSave, make(chan struct{}), make(chan error, 1)
-	n.lastMaintenanceSave = done
-	go func() {
-		defer close(done)
-		if previous != nil {
-			<-previous
-		}
-		result <- n.store.SaveMaintenance(isOn)
-	}()
-	return result
+	return n.maintenanceSaves.queueSave(func() error { return n.store.SaveMaintenance(isOn) })
 }
 
 // awaitMaintenance waits until no slot needs the controller. It ends the maintenance if other controllers have reached a limit first.

@@ -85,8 +85,7 @@ type Node struct {
 	configuration       atomic.Pointer[backend.Configuration]
 	// maintenanceMutex is held during SetMaintenance.
 	maintenanceMutex sync.Mutex
-	// lastMaintenanceSave is closed when that save has ended. It is nil before the first.
-	lastMaintenanceSave chan struct{}
+	maintenanceSaves saveQueue
 
 	// mutex guards all fields below.
 	mutex                 sync.Mutex
@@ -104,6 +103,7 @@ type Node struct {
 	sources               sources.Tracker
 	host                  hostState
 	usage                 usageState
+	inhibits              inhibitState
 	// failure is the error that has stopped the event loop, if any.
 	failure error
 	// journaledOutput is the newest output in the journal's buffer.
@@ -155,6 +155,7 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	n.loadInhibits()
 	if err := n.startEngine(recovered, files.GetStoredHolds()); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), store.Close())
 	}

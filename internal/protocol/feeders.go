@@ -26,6 +26,12 @@ func (e *Engine) ListFeeders(now model.Instant) []model.FeederStatus {
 	return e.feeders.ListStatuses(now.Monotonic)
 }
 
+// SendFeederQuery reports false if the budget has no room for query. An EventFeederPage carries the reply.
+func (e *Engine) SendFeederQuery(now model.Instant, query model.FeederQuery, effects *Effects) bool {
+	defer e.beginCall(now, effects).endCall()
+	return e.feeders.SendQuery(query)
+}
+
 // GetFeederTotals returns Status.Feeders.
 func (e *Engine) GetFeederTotals() model.FeederTotals { return e.feeders.GetTotals() }
 

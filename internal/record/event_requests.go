@@ -96,7 +96,7 @@ func (r *Request) isAcceptedAs(entry *client.AuditEntry) bool {
 }
 
 func (r *Request) hasArgumentsOf(entry *client.AuditEntry) bool {
-	return r.Action == entry.Action &&
+	return r.Action == entry.Action && r.Feeder == entry.Feeder &&
 		reflect.DeepEqual(r.SetpointKilowatts, entry.SetpointKilowatts) && reflect.DeepEqual(r.Controller, entry.Controller)
 }
 
@@ -177,7 +177,7 @@ func (e *Event) SetEffect(request *Request) {
 	if request.SetpointKilowatts != nil {
 		requestedKilowatts = *request.SetpointKilowatts
 	}
-	if request.Outcome == client.AuditRefused || request.IsMaintenance() {
+	if request.Outcome == client.AuditRefused || request.IsLocal() {
 		return
 	}
 	if request.Slot == 0 {
@@ -201,7 +201,8 @@ func (e *Event) SetEffect(request *Request) {
 	}
 }
 
-// IsMaintenance reports whether the request enters or leaves maintenance, which needs no slot.
-func (r *Request) IsMaintenance() bool {
-	return r.Action == client.AuditEnterMaintenance || r.Action == client.AuditLeaveMaintenance
+// IsLocal reports whether the request changes maintenance or an inhibit, which needs no slot.
+func (r *Request) IsLocal() bool {
+	return r.Action == client.AuditEnterMaintenance || r.Action == client.AuditLeaveMaintenance ||
+		r.Action == client.AuditSetInhibit || r.Action == client.AuditClearInhibit
 }

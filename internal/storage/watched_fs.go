@@ -51,7 +51,7 @@ type watchedFile struct {
 func isRestorable(name string) bool {
 	switch name {
 	case identityFileName, committeeFileName, checkpointFileName, transitionsFileName, emptyLogFileName,
-		maintenanceFileName, overflowFileName, syncedSlotsFileName:
+		maintenanceFileName, inhibitsFileName, overflowFileName, syncedSlotsFileName:
 		return true
 	}
 	_, isConfiguration := parseConfigurationName(name)

@@ -33,6 +33,8 @@ type Snapshot struct {
 	Zones     webpage.Table    `json:"zones"`
 	Sites     webpage.Table    `json:"sites"`
 	ZoneNames []string         `json:"zone_names"`
+	// HasFeeders enables the request for /fleet/feeders, whose reply is that of NewPageFeederTables.
+	HasFeeders bool `json:"has_feeders"`
 
 	MaxSetpointKilowatts uint32 `json:"max_setpoint_kw"`
 	// OutputNote is part of the confirmation of each command, and OrderNote of that of an order.
@@ -45,7 +47,7 @@ type Snapshot struct {
 // NewSnapshot describes fleet, which has the configuration cluster and the table of requests holds.
 func NewSnapshot(fleet *client.Fleet, holds webpage.Table, cluster *model.Cluster) Snapshot {
 	snapshot := Snapshot{
-		Title: "Fleet", Notices: ListNotices(fleet), Figures: ListFigures(fleet),
+		Title: "Fleet", Notices: ListNotices(fleet), Figures: ListFigures(fleet), HasFeeders: fleet.Feeders != nil,
 		Subtitle: fmt.Sprintf("as %s (controller %d) knows it at %s",
 			fleet.Controller.Name, fleet.Controller.ID, webpage.FormatTimeOfDay(model.Slot(fleet.Slot).GetStart())),
 		Holds: limitRows(holds), Zones: limitRows(NewZoneTable(fleet)), Sites: limitRows(NewSiteTable(fleet)),

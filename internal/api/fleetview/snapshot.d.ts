@@ -9,6 +9,7 @@ interface Snapshot {
   zones: Table;
   sites: Table;
   zone_names: string[];
+  has_feeders: boolean;
   max_setpoint_kw: number;
   output_note: string;
   order_note: string;

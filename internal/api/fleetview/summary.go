@@ -9,6 +9,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/webpage"
 )
 
+const maxMeasurementAgeSlots = 40
+
 // formatMegawatts rounds to 0.1 MW, but never rounds a load to 0.
 func formatMegawatts(kilowatts *int64) string {
 	switch {
@@ -40,14 +42,20 @@ func ListFigures(fleet *client.Fleet) []webpage.Figure {
 	if fleet.OrderKilowatts != nil {
 		outputNote += "; an operator's order is " + formatMegawatts(fleet.OrderKilowatts)
 	}
+	shedNote, unconfirmedNote := "by the sites' shares, not measured", " of it at absent sites that may still receive"
+	strandedNote := "no longer ordered, and possibly still off"
+	if fleet.Feeders != nil {
+		shedNote, unconfirmedNote = "pre-trip load of breakers that are confirmed open", " of it at breakers that are opening"
+		strandedNote = "possibly off, but unconfirmed or no longer ordered"
+	}
 	if isPositive(fleet.UnconfirmedKilowatts) {
-		shortfallNote = formatMegawatts(fleet.UnconfirmedKilowatts) + " of it at absent sites that may still receive"
+		shortfallNote = formatMegawatts(fleet.UnconfirmedKilowatts) + unconfirmedNote
 	}
 	return []webpage.Figure{
 		newFigure("Ordered", fleet.OutputKilowatts, outputNote, false),
-		newFigure("Shed", fleet.ShedKilowatts, "by the sites' shares, not measured", false),
+		newFigure("Shed", fleet.ShedKilowatts, shedNote, false),
 		newFigure("Short", fleet.ShortfallKilowatts, shortfallNote, true),
-		newFigure("Stranded", fleet.StrandedKilowatts, "no longer ordered, and possibly still off", true),
+		newFigure("Stranded", fleet.StrandedKilowatts, strandedNote, true),
 		newFigure("Available", fleet.AvailableKilowatts, "including what is shed", false),
 		newSiteFigure(&fleet.FleetTotals),
 	}
@@ -84,6 +92,15 @@ func ListNotices(fleet *client.Fleet) (notices []webpage.Notice) {
 	}
 	addWarning(!fleet.Valid, "The output is invalid.", "A newer slot that is due may change it.")
 	addWarning(fleet.Shadow, "Shadow mode.", "Equipment sees 0 MW, whatever is ordered.")
+	if feeders := fleet.Feeders; feeders != nil {
+		addWarning(fleet.Slot-feeders.MeasuredSlot > maxMeasurementAgeSlots, "No recent measurement.",
+			"No slot of the last 10 s has summed the reports of all live sites.")
+		addWarning(feeders.IsAtLimit, "No further feeder can open.",
+			"All are selected, or twice the output plus 100 MW. Check the breakers' position reports, and the inhibits.")
+		addWarning(feeders.IsLoadImplausible, "Implausible load.",
+			"The meters show less than 40% or more than 150% of the nominal load.")
+		return notices
+	}
 	addWarning(fleet.ShedKilowatts == nil, "No shares.", "The configuration gives no site a sheddable_kw.")
 	addWarning(fleet.UnknownShareCount > 0, "Incomplete.", fmt.Sprintf(
 		"The last share of %s is unknown here, so more load can be shed or stranded than shown.",

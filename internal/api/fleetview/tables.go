@@ -8,23 +8,36 @@ import (
 	"github.com/mistral-grid/gridpact/internal/webpage"
 )
 
-var loadColumns = []string{"Shed", "Short", "Stranded", "Available"}
-
-func newLoadRow(load *client.FleetLoad, hasAbsence bool, cells ...string) webpage.Row {
-	for _, kilowatts := range []*int64{load.ShedKilowatts, load.ShortfallKilowatts, load.StrandedKilowatts, load.AvailableKilowatts} {
-		cells = append(cells, formatMegawatts(kilowatts))
+// listLoadColumns returns none with a feeder table, because only the sites themselves then know their loads.
+func listLoadColumns(fleet *client.Fleet) []string {
+	if fleet.Feeders != nil {
+		return nil
 	}
-	if isPositive(load.ShortfallKilowatts) || isPositive(load.StrandedKilowatts) {
-		return webpage.Row{Cells: cells, Level: webpage.LevelAlarm}
-	}
-	return webpage.Row{Cells: cells, Level: webpage.GetLevelIf(hasAbsence, webpage.LevelWarning)}
+	return []string{"Shed", "Short", "Stranded", "Available"}
 }
+
+func newLoadRow(fleet *client.Fleet, load *client.FleetLoad, hasAbsence bool, cells ...string) webpage.Row {
+	loads := []*int64{load.ShedKilowatts, load.ShortfallKilowatts, load.StrandedKilowatts, load.AvailableKilowatts}
+	for index := range listLoadColumns(fleet) {
+		cells = append(cells, formatMegawatts(loads[index]))
+	}
+	return webpage.Row{Cells: cells, Level: getLoadLevel(load, hasAbsence)}
+}
+
+func getLoadLevel(load *client.FleetLoad, hasAbsence bool) webpage.Level {
+	if isPositive(load.ShortfallKilowatts) || isPositive(load.StrandedKilowatts) {
+		return webpage.LevelAlarm
+	}
+	return webpage.GetLevelIf(hasAbsence, webpage.LevelWarning)
+}
+
+func formatSiteLabel(site client.Site) string { return fmt.Sprintf("%d (%s)", site.ID, site.Name) }
 
 // NewZoneTable has a row for each of fleet.Zones.
 func NewZoneTable(fleet *client.Fleet) webpage.Table {
 	table := webpage.Table{
 		ID: "zone-table", Title: "Zones", Note: webpage.FormatCount(len(fleet.Zones), "zone") + ".",
-		Columns: append([]string{"Zone", "Live", "Down", "Fenced", "Maintenance"}, loadColumns...),
+		Columns: append([]string{"Zone", "Live", "Down", "Fenced", "Maintenance"}, listLoadColumns(fleet)...),
 	}
 	for _, zone := range fleet.Zones {
 		cells := []string{zone.Name}
@@ -36,7 +49,7 @@ func NewZoneTable(fleet *client.Fleet) webpage.Table {
 			}
 		}
 		hasAbsence := zone.SiteCounts[client.SiteLive] < countSites(&zone.FleetTotals)
-		table.Rows = append(table.Rows, newLoadRow(&zone.FleetLoad, hasAbsence, cells...))
+		table.Rows = append(table.Rows, newLoadRow(fleet, &zone.FleetLoad, hasAbsence, cells...))
 	}
 	return table
 }
@@ -45,14 +58,14 @@ func NewZoneTable(fleet *client.Fleet) webpage.Table {
 func NewSiteTable(fleet *client.Fleet) webpage.Table {
 	table := webpage.Table{
 		ID: "site-table", Title: "Sites", Note: webpage.FormatCount(len(fleet.Sites), "matching site") + ".",
-		Columns: slices.Concat([]string{"Site", "Zone", "State"}, loadColumns, []string{"Problem"}),
+		Columns: slices.Concat([]string{"Site", "Zone", "State"}, listLoadColumns(fleet), []string{"Problem"}),
 	}
 	for _, site := range fleet.Sites {
 		if site.IsShareUnknown {
 			site.ShedKilowatts, site.StrandedKilowatts = nil, nil
 		}
-		label := fmt.Sprintf("%d (%s)", site.ID, site.Name)
-		row := newLoadRow(&site.FleetLoad, site.State != client.SiteLive, label, site.Zone, string(site.State))
+		label := formatSiteLabel(site.Site)
+		row := newLoadRow(fleet, &site.FleetLoad, site.State != client.SiteLive, label, site.Zone, string(site.State))
 		row.Cells = append(row.Cells, site.Problem)
 		table.Rows = append(table.Rows, row)
 	}

@@ -96,6 +96,20 @@ func (l *Log) RecordMaintenance(at time.Duration, source model.Source, isOn bool
 	l.addCommandEntry(newEntry(at, source, action, err))
 }
 
+// RecordInhibit records a change of the inhibit of feederName, or of the site if that is empty, at the Unix time at.
+// The change is in force despite saveError.
+func (l *Log) RecordInhibit(at time.Duration, source model.Source, feederName string, isOn bool, saveError error) {
+	action := client.AuditClearInhibit
+	if isOn {
+		action = client.AuditSetInhibit
+	}
+	entry := newEntry(at, source, action, saveError)
+	if entry.Feeder = feederName; saveError != nil {
+		entry.Outcome = client.AuditUnknown
+	}
+	l.addCommandEntry(entry)
+}
+
 func (l *Log) addProposalEntry(request model.ProposalRequest, entry client.AuditEntry) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -20,6 +20,9 @@ func logCommand(logger *slog.Logger, entry client.AuditEntry) {
 	if entry.Controller != nil {
 		attributes = append(attributes, "target_id", entry.Controller.ID, "target", entry.Controller.Name)
 	}
+	if entry.Feeder != "" {
+		attributes = append(attributes, "feeder", entry.Feeder)
+	}
 	if entry.Slot != 0 {
 		attributes = append(attributes, "slot", entry.Slot)
 	}

@@ -27,6 +27,8 @@ type State struct {
 	Records map[model.Slot]model.SlotRecord
 	// OutputSpans is returned whole for every range.
 	OutputSpans []model.OutputSpan
+	// FeederPages is what FetchFeeders gets from each site.
+	FeederPages map[model.NodeID]*model.FeederPage
 	// Error, unless nil, is returned by every call.
 	Error error
 	// RequestError, unless nil, is returned by SetProposal, WithdrawProposal, ExecuteCommand and the calls for a configuration.

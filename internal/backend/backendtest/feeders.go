@@ -100,3 +100,17 @@ func (f *Feeders) SetInhibit(_ context.Context, inhibit backend.Inhibit, source 
 	})
 	return err
 }
+
+// MaxFetchedSites is the number of sites that one call of FetchFeeders reaches.
+const MaxFetchedSites = 128
+
+// FetchFeeders implements backend.Backend.
+func (b *Backend) FetchFeeders(_ context.Context, _ uint32, sites []model.NodeID) (results []backend.RemoteSite, err error) {
+	b.UpdateState(func(state *State) {
+		for _, id := range sites[:min(len(sites), MaxFetchedSites)] {
+			results = append(results, backend.RemoteSite{ID: id, Page: state.FeederPages[id]})
+		}
+		err = state.Error
+	})
+	return results, err
+}

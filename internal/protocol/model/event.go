@@ -52,6 +52,8 @@ const (
 	EventCommandApplied
 	// EventFeederCommand: the command of a feeder of this site has changed, as Feeder states. Slot is the applied slot.
 	EventFeederCommand
+	// EventFeederPage: FeederPage has arrived.
+	EventFeederPage
 )
 
 // Event reports a change of the controller's state. At and Until are monotonic times.
@@ -82,6 +84,7 @@ type Event struct {
 	Command       *AppliedCommand
 	Feeder        FeederChange
 	Window        FeederWindow
+	FeederPage    *FeederPage
 }
 
 // AppliedCommand is an operator's command as the decided state records it. Source includes the user's name.

@@ -2,18 +2,38 @@
 
 const pollIntervalMs = 1000;
 const staleTimeoutMs = 2500;
+const feederTimeoutMs = 10000;
 
 /** @param {string} id */
 function getField(id) {
   return /** @type {HTMLInputElement | HTMLSelectElement} */ (getElement(id));
 }
 
+function encodeFilters() {
+  const [sites, zone, name] = ["state-filter", "zone-filter", "name-filter"].map((id) => getField(id).value);
+  return String(new URLSearchParams({ sites, zone, name: name.trim() }));
+}
+
+/** Runs only on a click, because it causes traffic on the control links. */
+async function fetchFeeders() {
+  const button = getElement("fetch-feeders"), result = getElement("feeder-result"), time = formatTimeOfDay(Date.now());
+  button.toggleAttribute("disabled", true);
+  setText(result, "Waiting for the sites.");
+  renderTables(getElement("feeders"), []);
+  try {
+    renderTables(getElement("feeders"), await requestJSON(`fleet/feeders?${encodeFilters()}`, {}, feederTimeoutMs));
+    setText(result, `Asked at ${time} UTC. These two tables do not update.`);
+  } catch (error) {
+    setText(result, `The request failed: ${/** @type {Error} */ (error).message}`);
+  }
+  button.toggleAttribute("disabled", false);
+}
+
 const commands = new Commands();
 
 const poller = new Poller({
   getSnapshotPath() {
-    const [sites, zone, name] = ["state-filter", "zone-filter", "name-filter"].map((id) => getField(id).value);
-    return `fleet/snapshot?${new URLSearchParams({ zones: "true", sites, zone, name: name.trim() })}`;
+    return `fleet/snapshot?zones=true&${encodeFilters()}`;
   },
 
   /** @param {Snapshot} snapshot */
@@ -23,6 +43,7 @@ const poller = new Poller({
     renderTables(getElement("requests"), [snapshot.holds]);
     renderTables(getElement("sites"), [snapshot.sites]);
     renderList(getElement("zone-filter"), ["", ...snapshot.zone_names], String, (name) => new Option(name || "any", name));
+    getElement("fetch-feeders").hidden = !snapshot.has_feeders;
     commands.setSnapshot(snapshot);
   },
 
@@ -31,6 +52,7 @@ const poller = new Poller({
   },
 }, pollIntervalMs, staleTimeoutMs);
 
+getElement("fetch-feeders").onclick = fetchFeeders;
 getElement("filters").oninput = () => poller.pollSnapshot();
 getElement("zones").onclick = (event) => {
   const zone = /** @type {Element} */ (event.target).closest("tr")?.dataset.key;

@@ -5,6 +5,8 @@
 //	| 1 byte             | 2      | 2 or 6    | ...  | 1 + ...        | 10  |
 //	+--------------------+--------+-----------+------+----------------+-----+
 //
+// A first kind above 31 is 0 in the first byte, and precedes its body like the further ones.
+//
 // A datagram holds one message or more. A receiver ignores all from the first
 // further message of a kind that it does not know, so later versions can append messages.
 //
@@ -92,7 +94,11 @@ func (e *Endpoint) Seal(receiver model.NodeID, unixTime time.Duration, messages 
 // SealWithReference is Seal for a receiver that holds reference.
 func (e *Endpoint) SealWithReference(receiver model.NodeID, unixTime time.Duration, reference StateReference, messages ...Message) []byte {
 	firstKind, timestamp := getKind(messages[0]), unixTime.Milliseconds()
-	buffer := append(e.buildPrefix(receiver, timestamp, firstKind), Version<<kindBits|byte(firstKind))
+	headerKind := firstKind
+	if firstKind >= 1<<kindBits {
+		headerKind = 0
+	}
+	buffer := append(e.buildPrefix(receiver, timestamp, firstKind), Version<<kindBits|byte(headerKind))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(e.id))
 	if firstKind.hasFullTimestamp() {
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(timestamp>>16))
@@ -100,7 +106,7 @@ func (e *Endpoint) SealWithReference(receiver model.NodeID, unixTime time.Durati
 	e.scratch = binary.BigEndian.AppendUint16(buffer, uint16(timestamp))
 	for index := 0; index < len(messages); index++ {
 		message := messages[index]
-		if index > 0 {
+		if index > 0 || headerKind == 0 {
 			e.scratch = append(e.scratch, byte(getKind(message)))
 		}
 		e.coder = coder{buffer: e.scratch, baseSlot: getTimestampSlot(timestamp), clusterSize: e.clusterSize, states: &e.states, reference: reference}
@@ -124,7 +130,9 @@ func (e *Endpoint) SealWithReference(receiver model.NodeID, unixTime time.Durati
 // MeasureBody returns the bytes that message adds to a datagram that is sent in slot.
 func MeasureBody(slot model.Slot, message Message) int {
 	measuring := coder{baseSlot: slot, clusterSize: model.MaxControllers}
-	message.code(&measuring)
+	if message.code(&measuring); getKind(message) >= 1<<kindBits {
+		return len(measuring.buffer) + 1
+	}
 	return len(measuring.buffer)
 }
 
@@ -149,7 +157,7 @@ func parseEnvelope(datagram []byte, nowMilliseconds int64, clusterSize int) (env
 	}
 	rest := datagram[timestampOffset:tagOffset]
 	switch {
-	case !parsed.kind.isKnown() || int(parsed.sender) >= clusterSize:
+	case int(parsed.sender) >= clusterSize:
 		return envelope{}, ErrMalformed
 	case !parsed.kind.hasFullTimestamp():
 		parsed.timestamp = nowMilliseconds + int64(int16(binary.BigEndian.Uint16(rest)-uint16(nowMilliseconds)))
@@ -158,6 +166,12 @@ func parseEnvelope(datagram []byte, nowMilliseconds int64, clusterSize int) (env
 		parsed.timestamp = int64(binary.BigEndian.Uint32(rest))<<16 | int64(binary.BigEndian.Uint16(rest[4:]))
 		parsed.body = rest[fullTimestampBytes:]
 	default:
+		return envelope{}, ErrMalformed
+	}
+	if parsed.kind == 0 && len(parsed.body) > 0 && parsed.body[0] >= 1<<kindBits {
+		parsed.kind, parsed.body = kind(parsed.body[0]), parsed.body[1:]
+	}
+	if !parsed.kind.isKnown() {
 		return envelope{}, ErrMalformed
 	}
 	return parsed, nil

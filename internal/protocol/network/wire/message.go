@@ -42,6 +42,8 @@ const (
 	kindSuccession
 	kindPostponement
 	kindWitness
+	kindFeederQuery
+	kindFeederPage
 	kindCount
 )
 
@@ -91,6 +93,8 @@ var messageTypes = [kindCount]messageType{
 	kindSuccession:   describeType[Succession](),
 	kindPostponement: describeType[Postponement](),
 	kindWitness:      describeType[Witness](),
+	kindFeederQuery:  describeType[FeederQuery](),
+	kindFeederPage:   describeType[FeederPage](),
 }
 
 func (k kind) isKnown() bool { return k > 0 && k < kindCount }

@@ -94,6 +94,10 @@ func listExamples() []Message {
 		&Roster{ID: value.Roster, Digest: math.MaxUint32, Delta: roster.Delta{UnlistedToggles: roster.Set{4, 600}}},
 		&Roster{ID: value.Roster, BaseID: heldValue.Roster, Delta: roster.Delta{Changes: entries, Network: roster.Slowdown{Delay: 4}}},
 		&Timeout{Anchor: testSlot + 1, IDs: dense},
+		&FeederQuery{ID: 70_000, Site: 3, FirstPoint: 64}, &FeederPage{QueryID: 1, IsFromWitness: true, ShedKilowatts: 8000},
+		&FeederPage{Epoch: 2, IsSiteInhibited: true, StrandedKilowatts: 1, AvailableKilowatts: 2, NextPoint: 249,
+			Feeders: []model.FeederStatus{{Feeder: model.Feeder{Point: 7}, Command: model.FeederCommandClose, IsInhibited: true,
+				Reading: model.FeederReading{Kilowatts: -300, HasKilowatts: true, Breaker: model.BreakerOpen}}}},
 		&Witness{Site: 3}, &Witness{Version: testSlot, Report: allocation.Report{OffKilowatts: 8000}, IsReply: true},
 		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Census: census, Feeders: allocation.Report{IsUnknown: true}}},
 		&Verdict{Slot: testSlot, Certificate: Certificate{Anchor: testSlot, Census: census, Feeders: allocation.Report{

@@ -200,3 +200,6 @@ func (s *Site) AppendStatuses(statuses []model.FeederStatus, now time.Duration) 
 	}
 	return statuses
 }
+
+// IsInhibited reports whether the whole site is inhibited.
+func (s *Site) IsInhibited() bool { return s.inhibits.IsSiteInhibited }

@@ -1,0 +1,90 @@
+package fleetview
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
+
+var feederColumns = []string{"Feeder", "Point", "Priority", "Nominal kW", "Measured kW", "Command", "Breaker", "Inhibit"}
+
+// NewFeederTable has a row for each feeder of one site.
+func NewFeederTable(list *client.FeederList) webpage.Table {
+	return webpage.Table{ID: "feeder-table", Title: "Feeders", Columns: feederColumns, Rows: listFeederRows("", list)}
+}
+
+func listFeederRows(namePrefix string, list *client.FeederList) (rows []webpage.Row) {
+	for _, feeder := range list.Feeders {
+		priority, measured := "exempt", "unknown"
+		if feeder.Priority != nil {
+			priority = fmt.Sprint(*feeder.Priority)
+		}
+		if feeder.MeasuredKilowatts != nil {
+			measured = fmt.Sprint(*feeder.MeasuredKilowatts)
+		}
+		row := webpage.Row{Cells: []string{
+			namePrefix + feeder.Name, fmt.Sprint(feeder.Point), priority, fmt.Sprint(feeder.NominalKilowatts), measured,
+			string(feeder.Command), cmp.Or(string(feeder.Breaker), "unknown"), formatInhibit(list.IsInhibited, feeder.IsInhibited),
+		}}
+		if isOpen := feeder.Breaker == client.BreakerOpen; isOpen != (feeder.Command == client.FeederCommandOpen) {
+			row.Level = webpage.LevelAlarm
+		} else if isOpen || list.IsInhibited || feeder.IsInhibited {
+			row.Level = webpage.LevelWarning
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+func formatInhibit(isSiteInhibited, isFeederInhibited bool) string {
+	switch {
+	case isSiteInhibited && isFeederInhibited:
+		return "site and feeder"
+	case isSiteInhibited:
+		return "site"
+	case isFeederInhibited:
+		return "feeder"
+	}
+	return "none"
+}
+
+// NewFeederTables returns a table of the loads of sites, whose note has their sums, and one of their feeders.
+func NewFeederTables(sites []client.SiteFeeders) (loads, feeders webpage.Table) {
+	loads = webpage.Table{
+		ID: "measured-site-table", Title: "Measured load",
+		Columns: []string{"Site", "Zone", "State", "Reported by", "Shed", "Stranded", "Available"},
+	}
+	feeders = NewFeederTable(new(client.FeederList))
+	var shedKilowatts, strandedKilowatts int64
+	var unknownCount int
+	for _, site := range sites {
+		label := formatSiteLabel(site.Site)
+		loads.Rows = append(loads.Rows, webpage.Row{Cells: []string{
+			label, site.Zone, string(site.State), string(site.Source), formatMegawatts(site.ShedKilowatts),
+			formatMegawatts(site.StrandedKilowatts), formatMegawatts(site.AvailableKilowatts),
+		}, Level: getLoadLevel(&site.FleetLoad, site.Source != client.FeederSourceSite)})
+		if site.Source == client.FeederSourceNone {
+			unknownCount++
+			continue
+		}
+		shedKilowatts, strandedKilowatts = shedKilowatts+*site.ShedKilowatts, strandedKilowatts+*site.StrandedKilowatts
+		if site.FeederList != nil {
+			feeders.Rows = append(feeders.Rows, listFeederRows(label+": ", site.FeederList)...)
+		}
+	}
+	loads.Note = fmt.Sprintf("%s, %d of them without a report: %s shed and %s stranded.",
+		webpage.FormatCount(len(sites), "site"), unknownCount, formatMegawatts(&shedKilowatts), formatMegawatts(&strandedKilowatts))
+	feeders.Note = webpage.FormatCount(len(feeders.Rows), "feeder") + "."
+	return loads, feeders
+}
+
+// NewPageFeederTables is NewFeederTables within the limits of the page.
+func NewPageFeederTables(reply client.FleetFeeders) []webpage.Table {
+	loads, feeders := NewFeederTables(reply.Sites)
+	if reply.NextID != 0 {
+		loads.Note += fmt.Sprintf(" The sites from %d on are missing: select fewer, or run gridpact fleet --feeders.", reply.NextID)
+	}
+	return []webpage.Table{limitRows(loads), limitRows(feeders)}
+}

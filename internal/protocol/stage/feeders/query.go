@@ -1,0 +1,47 @@
+package feeders
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+)
+
+// A query serves an operator's view. It changes no state, and its caller repeats it.
+
+// SendQuery sends query to its site, or to the first listed witness of an unlisted one.
+// It reports false if the slot's budget has no room for it.
+func (f *Feeders) SendQuery(query model.FeederQuery) bool {
+	receiver, members := query.Site, f.witness.members
+	if f.fleet != nil && members != nil && !members.Lists(receiver) {
+		witnesses := f.fleet.ListWitnesses(query.Site)
+		if index := slices.IndexFunc(witnesses, members.Lists); index >= 0 {
+			receiver = witnesses[index]
+		}
+	}
+	return f.ctx.Send(receiver, budget.CatchUp, (*wire.FeederQuery)(&query))
+}
+
+// HandleQuery answers only while the controller is armed, because its reports are otherwise outdated.
+func (f *Feeders) HandleQuery(from model.NodeID, query *wire.FeederQuery) {
+	page, report := wire.FeederPage{QueryID: query.ID, Epoch: f.witness.epoch}, f.plannedReport
+	switch witnessed := f.witness.findReplica(query.Site); {
+	case !f.isArmed || !f.isListed:
+		return
+	case query.Site == f.ctx.ID:
+		isEarlier := func(status model.FeederStatus) bool { return status.Point < query.FirstPoint }
+		page.Feeders = slices.DeleteFunc(f.ListStatuses(f.ctx.Instant.Monotonic), isEarlier)
+		if limit := model.MaxFeedersPerPage; len(page.Feeders) > limit {
+			page.Feeders, page.NextPoint = page.Feeders[:limit], page.Feeders[limit].Point
+		}
+		page.IsSiteInhibited = f.site.IsInhibited()
+		page.AvailableKilowatts = report.AvailableKilowatts + report.UnmeteredKilowatts*f.planned.GetLoadPercent()/100
+	case witnessed != nil && witnessed.version > emptyVersion:
+		page.IsFromWitness, report = true, witnessed.report.ConvertToAbsent(f.observed.OutputKilowatts)
+	default:
+		return
+	}
+	page.ShedKilowatts, page.StrandedKilowatts = report.OffKilowatts, report.StrandedKilowatts
+	f.ctx.Reply(from, budget.Reply, &page)
+}

@@ -1,0 +1,42 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// Nothing else in the directory depends on these files, so their damage does not fail Open.
+const (
+	usageFileName    = "usage"
+	inhibitsFileName = "inhibits"
+)
+
+// SaveUsage durably and atomically replaces what LoadUsage returns.
+func (s *Store) SaveUsage(usage []byte) error { return s.replaceCheckedFile(usageFileName, usage) }
+
+// LoadUsage returns nil if no usage was saved.
+func (s *Store) LoadUsage() ([]byte, error) { return s.loadOpaqueFile(usageFileName) }
+
+// SaveInhibits durably and atomically replaces what LoadInhibits returns.
+func (s *Store) SaveInhibits(inhibits []byte) error {
+	return s.replaceCheckedFile(inhibitsFileName, inhibits)
+}
+
+// LoadInhibits returns nil if no inhibits were saved.
+func (s *Store) LoadInhibits() ([]byte, error) { return s.loadOpaqueFile(inhibitsFileName) }
+
+func (s *Store) loadOpaqueFile(name string) ([]byte, error) {
+	contents, err := ReadFile(s.directory.fs, filepath.Join(s.directory.path, name))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	payload, isIntact := decodeCheckedFile(name, contents)
+	if !isIntact {
+		return nil, fmt.Errorf("file %q has no intact copy", name)
+	}
+	return payload, nil
+}
