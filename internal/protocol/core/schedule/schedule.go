@@ -216,7 +216,7 @@ func (s *Schedule) GetLayout(slot model.Slot) *overlay.Layout {
 
 // GetOccupant returns the controller at a position of the layout of slot, which can be a head.
 func (s *Schedule) GetOccupant(slot model.Slot, layout *overlay.Layout, index int) model.NodeID {
-	if position := &layout.Positions[index]; position.IsHead() {
+	if position := layout.Positions[index]; position.IsHead() {
 		return s.GetHead(slot, position.Group)
 	}
 	return layout.GetOccupant(index)

@@ -16,7 +16,7 @@ const certificateMargin = timeconst.MinHop + timeconst.SkewAllowance
 func (b *builder) hasRoomForDirectAnswers() bool {
 	ackCount, relayCounts := 2*len(b.Heads), make([]int, len(b.Positions))
 	for index := range b.Positions {
-		if position := &b.Positions[index]; !position.IsHead() && !position.IsLeaf() {
+		if position := b.Positions[index]; !position.IsHead() && !position.IsLeaf() {
 			ackCount++
 			if relayCounts[position.Parent]++; relayCounts[position.Parent] > b.Positions[position.Parent].Capacity/8 {
 				return false
@@ -58,7 +58,7 @@ func (b *builder) getSingleLossTime() time.Duration {
 	// ascentTimes holds the time from each position's acknowledgement until the certifiers have it.
 	latest, ascentTimes := timing.AckTime, make([]time.Duration, len(b.Positions))
 	for index := range b.Positions {
-		position := &b.Positions[index]
+		position := b.Positions[index]
 		if ascentTimes[index] = position.Hop; position.IsHead() {
 			continue
 		}
@@ -81,7 +81,7 @@ func (b *builder) getSingleLossTime() time.Duration {
 func (b *builder) getLastTimeout() time.Duration {
 	var answerTime time.Duration
 	for index := range b.Positions {
-		if position := &b.Positions[index]; !position.IsHead() {
+		if position := b.Positions[index]; !position.IsHead() {
 			answerTime = max(answerTime, position.GetLastAckOffset()+position.Hop)
 		}
 	}

@@ -58,7 +58,7 @@ func getQueueEnd(arrivals []time.Duration, gap time.Duration) (end time.Duration
 
 // getVoteBacklog returns how long an acknowledgement waits for proposals and votes on the link of an acceptor that is slower than the quorum.
 func (b *builder) getVoteBacklog(index int) time.Duration {
-	position := &b.Positions[index]
+	position := b.Positions[index]
 	if !position.IsLeaf() || !b.IsAcceptor(b.occupants[index]) {
 		return 0
 	}
@@ -70,7 +70,7 @@ func (b *builder) deriveAcknowledgement() {
 	derive := func(children []int, arrival time.Duration, path Path) (ackTime, ackTimeout time.Duration) {
 		arrivals := make([]time.Duration, 0, len(children))
 		for _, index := range children {
-			child := &b.Positions[index]
+			child := b.Positions[index]
 			// A relay sends its acknowledgement after the decisions.
 			offset := child.Arrival - arrival + child.Hop
 			arrivals = append(arrivals, offset+child.AckTime)
@@ -82,7 +82,7 @@ func (b *builder) deriveAcknowledgement() {
 		return ackTime, max(ackTime, ackTimeout)
 	}
 	for _, index := range slices.Backward(b.listStale()) {
-		position, path := &b.Positions[index], b.getPathAt(index)
+		position, path := b.Positions[index], b.getPathAt(index)
 		position.AckTime, position.AckTimeout = derive(position.Children, position.Arrival, path)
 		position.AckTime = max(position.AckTime, path.getBurst(len(position.Receivers)), b.getVoteBacklog(index))
 		position.AckTimeout = max(position.AckTimeout, position.AckTime)
@@ -103,7 +103,7 @@ func (b *builder) deriveActionDelay() {
 	var leaseTime, minTail, longRoundTrip time.Duration
 	var longLinkLossPercent float64
 	for _, index := range b.listStale() {
-		position, uncertainty := &b.Positions[index], b.getPathAt(index).getUncertainty(b.lastVoter)
+		position, uncertainty := b.Positions[index], b.getPathAt(index).getUncertainty(b.lastVoter)
 		// A verdict is larger than a decision.
 		arrival := position.Arrival*9/8 + b.getPathAt(index).SerializationDelay/2
 		timing.VerdictSpread, timing.VerdictTail = max(timing.VerdictSpread, arrival), max(timing.VerdictTail, arrival+timing.getVerdictRepairTime(position))

@@ -86,7 +86,7 @@ func (b *builder) extendCollection(limit time.Duration) {
 // deriveOfferDeadlines gives a leaf whose hop exceeds hopLimit a lead. It returns when the collectors typically offer.
 func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Duration) {
 	for _, index := range slices.Backward(b.listStale()) {
-		position, path := &b.Positions[index], b.getPathAt(index)
+		position, path := b.Positions[index], b.getPathAt(index)
 		if position.Lead = 0; position.IsSlow && position.Hop > hopLimit {
 			// The offer can queue behind the leaf's acknowledgement and its copies.
 			position.Lead = min(position.Hop-b.Timing.Hop+path.getBurst(1+maxCopies), timeconst.MaxCutOffLead)
@@ -109,7 +109,7 @@ func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Dura
 // getOfferDeadline returns Position.OfferDeadline for a receiver with path, to which the positions sources offer.
 func (b *builder) getOfferDeadline(sources []int, path Path) (deadline time.Duration) {
 	for _, index := range sources {
-		source, sourcePath := &b.Positions[index], b.getPathAt(index)
+		source, sourcePath := b.Positions[index], b.getPathAt(index)
 		// A collector allows for queues as long as its own, and a relay can have a longer one.
 		queueExcess := max(0, sourcePath.getBurst(len(b.listOfferSources(source)))-path.getBurst(len(sources)))
 		deadline = max(deadline, source.OfferDeadline+queueExcess-source.Lead+path.GetLatency(sourcePath))
@@ -142,7 +142,7 @@ func (b *builder) countBackupOffers() *backupCounts {
 func (b *builder) deriveOfferLimits() (latest time.Duration) {
 	counts := b.countBackupOffers()
 	for _, index := range slices.Backward(b.listStale()) {
-		if position := &b.Positions[index]; b.MergesOffers(position) {
+		if position := b.Positions[index]; b.MergesOffers(position) {
 			position.OfferLimit = b.getOfferLimit(position, b.getPathAt(index), int(counts.relays[index]))
 		}
 	}
@@ -161,7 +161,7 @@ func (b *builder) getOfferLimit(position *Position, path Path, backupCount int) 
 	queueTime := path.getBurst(timeconst.QueuedDatagrams + len(position.Children) + backupCount)
 	arrivals := []time.Duration{position.OfferDeadline + timeconst.SkewAllowance + queueTime}
 	for _, index := range position.Children {
-		if child := &b.Positions[index]; b.MergesOffers(child) {
+		if child := b.Positions[index]; b.MergesOffers(child) {
 			arrivals = append(arrivals, child.OfferLimit+child.Hop+offerTime)
 		}
 	}

@@ -33,13 +33,13 @@ func (b *builder) deriveArrivals() {
 	b.Timing.Spread, b.Timing.lastArrival = 0, 0
 	serializations := make([]int, len(b.Positions))
 	for _, index := range b.listStale() {
-		position, path := &b.Positions[index], b.getPathAt(index)
+		position, path := b.Positions[index], b.getPathAt(index)
 		position.IsNarrow, position.IsLossy, position.Capacity = path.IsNarrow(), path.LossPercent >= lossyPercent, path.Budget
 		if position.IsHead() {
 			position.Hop, position.Arrival = b.Timing.Hop, b.voter.getBurst(position.Group)
 		}
 		for rank, receiver := range position.Receivers {
-			if child := &b.Positions[receiver]; child.Parent == index {
+			if child := b.Positions[receiver]; child.Parent == index {
 				childPath := b.getPathAt(receiver)
 				serializations[receiver] = serializations[index] + rank + 2
 				b.Timing.serializations = max(b.Timing.serializations, serializations[receiver])
@@ -87,7 +87,7 @@ func (b *builder) hasRoomForCopies() bool {
 // Every slot has the copies that model.DecisionDeadline needs, except on a metered link. A slot that changes the output
 // also has them where a repair would be later than a copy, than timeconst.DecisionGoal, and than the slowest leaf.
 func (b *builder) planCopies(index int) (count int, urgency Urgency) {
-	position, path, timing := &b.Positions[index], b.getPathAt(index), &b.Timing
+	position, path, timing := b.Positions[index], b.getPathAt(index), &b.Timing
 	// Under a tight budget, the copies would displace the datagrams of the senders' other roles.
 	if position.IsHead() || path.Budget < model.MinBudgetPerSlot && position.IsLeaf() ||
 		b.core.HasTightBudget() && !b.isRingIdle && !position.IsSlow {
@@ -131,7 +131,7 @@ func (b *builder) hasRoomForAckCopies(parent int) bool {
 
 // applyCopyPlan stores the result of planCopies in the position at index, and returns the number of copies.
 func (b *builder) applyCopyPlan(index int) (copyCount int) {
-	position := &b.Positions[index]
+	position := b.Positions[index]
 	copyCount, position.CopyUrgency = b.planCopies(index)
 	position.HasCopies = copyCount > 0
 	if position.AckCopies, position.pullFloor = 0, 0; position.IsSlow {
@@ -159,7 +159,7 @@ func (b *builder) addCopies() {
 	var requests [1 + maxCopies][]copyRequest
 	relaysByDepth, slowRequestsByDepth := map[int][]int{}, map[int][]copyRequest{}
 	for index := range b.Positions {
-		position := &b.Positions[index]
+		position := b.Positions[index]
 		copyCount := b.applyCopyPlan(index)
 		if !position.IsHead() {
 			depths[index] = depths[position.Parent] + 1
@@ -204,7 +204,7 @@ func (b *builder) addCopies() {
 func (b *builder) moveSlowReceiversLast(senders []int) {
 	isSlow := func(index int) bool { return b.Positions[index].IsSlow }
 	for _, sender := range senders {
-		if position := &b.Positions[sender]; slices.ContainsFunc(position.Receivers, isSlow) {
+		if position := b.Positions[sender]; slices.ContainsFunc(position.Receivers, isSlow) {
 			slow := slices.DeleteFunc(slices.Clone(position.Receivers), func(index int) bool { return !isSlow(index) })
 			position.Receivers = append(slices.DeleteFunc(position.Receivers, isSlow), slow...)
 		}
@@ -234,7 +234,7 @@ func (b *builder) assignCopies(requests []copyRequest, senders []int, goesFirst 
 		return len(b.Positions[index].Receivers) >= b.getPathAt(index).getDecisionLimit()
 	}
 	for _, index := range senders {
-		position, path := &b.Positions[index], b.getPathAt(index)
+		position, path := b.Positions[index], b.getPathAt(index)
 		if !goesFirst {
 			ranks[index] = len(position.Receivers)
 		}

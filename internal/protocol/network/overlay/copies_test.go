@@ -29,7 +29,7 @@ func countCopies(layout *overlay.Layout, urgency overlay.Urgency) map[model.Node
 	counts := map[model.NodeID]int{}
 	for sender, position := range layout.Positions {
 		for _, index := range position.Receivers {
-			if receiver := &layout.Positions[index]; receiver.Parent != sender && urgency >= receiver.CopyUrgency {
+			if receiver := layout.Positions[index]; receiver.Parent != sender && urgency >= receiver.CopyUrgency {
 				counts[layout.GetOccupant(index)]++
 			}
 		}

@@ -18,10 +18,10 @@ func countHops(layout *overlay.Layout) int {
 	depth, offerHops := 0, 1
 	for index := range layout.Positions {
 		level := 0
-		for position := &layout.Positions[index]; !position.IsHead(); position = &layout.Positions[position.Parent] {
+		for position := layout.Positions[index]; !position.IsHead(); position = layout.Positions[position.Parent] {
 			level++
 		}
-		if depth = max(depth, level); layout.MergesOffers(&layout.Positions[index]) {
+		if depth = max(depth, level); layout.MergesOffers(layout.Positions[index]) {
 			offerHops = max(offerHops, level+1)
 		}
 	}

@@ -24,7 +24,7 @@ func newNarrowRoster(topology *overlay.Topology, isFast func(model.NodeID) bool)
 // countFastRelays ignores the heads, whose role rotates.
 func countFastRelays(layout *overlay.Layout, isFast func(model.NodeID) bool) (fastCount, relayCount int) {
 	for index := range layout.Positions {
-		if position := &layout.Positions[index]; !position.IsHead() && !position.IsLeaf() {
+		if position := layout.Positions[index]; !position.IsHead() && !position.IsLeaf() {
 			if relayCount++; isFast(layout.GetOccupant(index)) {
 				fastCount++
 			}

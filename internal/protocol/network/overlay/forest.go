@@ -92,7 +92,7 @@ func (f *forest) getSendEnd(sendCount int, limit time.Duration) time.Duration {
 // numberPositions sets the positions and the relays to those of best, which has grown from order.
 func (b *builder) numberPositions(best forest, order []model.NodeID) {
 	positionCount := len(order) + len(best.heads)
-	b.Positions, b.occupants = make([]Position, 0, positionCount), make([]model.NodeID, 0, positionCount)
+	b.Positions, b.occupants = allocatePositions(positionCount), make([]model.NodeID, 0, positionCount)
 	for group, head := range best.heads {
 		b.Heads = append(b.Heads, b.appendPosition(head, NoParent, group))
 	}
@@ -106,12 +106,12 @@ func (b *builder) numberPositions(best forest, order []model.NodeID) {
 
 // appendPosition numbers the subtree of source, and returns its index.
 func (b *builder) appendPosition(source *sender, parent, group int) int {
-	index := len(b.Positions)
-	b.Positions, b.occupants = append(b.Positions, Position{Parent: parent, Group: group}), append(b.occupants, source.id)
+	index := len(b.occupants)
+	b.occupants = append(b.occupants, source.id)
 	children := make([]int, len(source.children))
 	for rank, child := range source.children {
 		children[rank] = b.appendPosition(child, index, group)
 	}
-	b.Positions[index].Children, b.Positions[index].End = children, len(b.Positions)
+	*b.Positions[index] = Position{Parent: parent, End: len(b.occupants), Group: group, Children: children}
 	return index
 }

@@ -41,7 +41,7 @@ func (l *Layout) GetIndex(id model.NodeID) int {
 }
 
 // GetPosition returns the position at GetIndex.
-func (l *Layout) GetPosition(id model.NodeID) *Position { return &l.Positions[l.GetIndex(id)] }
+func (l *Layout) GetPosition(id model.NodeID) *Position { return l.Positions[l.GetIndex(id)] }
 
 // GetServerCount returns how many controllers have links that are fit to answer requests.
 func (l *Layout) GetServerCount() int { return len(l.ring) + len(l.relays) }

@@ -16,7 +16,7 @@ const toleratedOutage = 100 * time.Millisecond
 // outage that begins just before the arrival of a long decision, whose coordinators have waited for a lost offer.
 // On a narrow link, a long decision can wait behind the polls and the repairs of the previous one.
 func (b *builder) getLeaseRenewalOffset(index int) time.Duration {
-	timing, position := &b.Timing, &b.Positions[index]
+	timing, position := &b.Timing, b.Positions[index]
 	repairEnd := timing.getRepairEnd(position)
 	path, longBytes := b.getPathAt(index), b.getLongPayloadBytes()
 	extraBytes := longBytes - model.TypicalPayloadBytes

@@ -17,7 +17,7 @@ func (b *builder) placeCollectors() {
 	b.Collectors = nil
 	if b.directCollectorCount == 0 {
 		for _, head := range b.Heads {
-			b.Collectors = append(b.Collectors, b.Positions[head])
+			b.Collectors = append(b.Collectors, *b.Positions[head])
 		}
 		return
 	}
@@ -68,7 +68,7 @@ func (t *Tree) GetOfferReceivers(index int) (primary, backup OfferReceiver) {
 }
 
 func (t *Tree) getOfferReceiverAt(index int) OfferReceiver {
-	if position := &t.Positions[index]; position.IsHead() {
+	if position := t.Positions[index]; position.IsHead() {
 		return OfferReceiver{position.Group, true}
 	}
 	return OfferReceiver{index, false}

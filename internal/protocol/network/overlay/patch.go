@@ -40,6 +40,8 @@ type patchBase struct {
 	earlyLeaves map[Path][]int
 	// extremes holds the positions that determine the maxima of Timing.
 	extremes []int
+	// delayed is nil, or the base for the last delay of all links that was added to this one.
+	delayed *patchBase
 }
 
 // isPatched reports whether the tree for links is a patchBase or a patch of one.
@@ -48,9 +50,9 @@ func (t *Topology) isPatched(links *roster.Roster) bool {
 	return memberCount >= minPatchedMembers && membersPerPatchedLink*len(links.Conditions) <= memberCount && len(links.Unlisted) == 0
 }
 
-// getBaseLinks returns the links of the patchBase from which the tree for links is derived. A delay of all
+// getShapeLinks returns the links of the shape from which the tree for links is derived. A delay of all
 // links is rounded down to a power of two, or to 0 below minBaseDelay. The patch adds the remainder to the times.
-func getBaseLinks(links *roster.Roster) roster.Roster {
+func getShapeLinks(links *roster.Roster) roster.Roster {
 	network := roster.Slowdown{Serialization: links.Network.Serialization}
 	if delay := links.Network.Delay; delay >= minBaseDelay {
 		network.Delay = 1 << (bits.Len16(delay) - 1)
@@ -85,7 +87,7 @@ func newPatchBase(b *builder) *patchBase {
 		hasCopies: make([]bool, len(b.Positions)), relaysByDepth: map[int][]int{}, backupCounts: b.countBackupOffers(),
 	}
 	for index := range b.Positions {
-		position := &b.Positions[index]
+		position := b.Positions[index]
 		// The patches share the list until they insert into it.
 		position.Receivers = slices.Clip(position.Receivers)
 		for _, receiver := range position.Receivers {
@@ -120,7 +122,7 @@ func (b *builder) findExtremes() (extremes []int) {
 	}
 	latest, longLinkLossPercent := map[kind]int{}, 0.0
 	for index := range b.Positions {
-		position := &b.Positions[index]
+		position := b.Positions[index]
 		key := kind{b.getPathAt(index), position.Hop, position.pullFloor, position.AckCopies, position.IsSlow}
 		if other, found := latest[key]; !found || position.Arrival > b.Positions[other].Arrival {
 			latest[key] = index
@@ -134,15 +136,35 @@ func (b *builder) findExtremes() (extremes []int) {
 
 // buildPatch requires isPatched.
 func (t *Topology) buildPatch(rotation int, links roster.Roster, hasSlowDisks bool) *Tree {
-	shape := t.getShape(rotation, getBaseLinks(&links))
-	if shape.base == nil {
-		shape.base = newPatchBase(t.buildCompleteTree(rotation, shape.links, false))
+	shape := t.getShape(rotation, getShapeLinks(&links))
+	base := shape.getPatchBase(links.Network)
+	if len(links.Conditions) == 0 && !hasSlowDisks {
+		return base.Tree
 	}
-	if len(links.Conditions) == 0 && links.Network == shape.links.Network && !hasSlowDisks {
-		return shape.base.Tree
+	return shape.applyPatch(base, links, hasSlowDisks).Tree
+}
+
+// getPatchBase returns the base of the shape b for a slowdown of all links by network.
+func (b *builder) getPatchBase(network roster.Slowdown) *patchBase {
+	if b.base == nil {
+		b.base = newPatchBase(b.buildCompleteTree(b.rotation, b.links, false))
+		b.Positions = b.base.Positions
 	}
-	b := *shape
-	b.Tree = new(*b.base.Tree)
+	if network == b.links.Network {
+		return b.base
+	}
+	if b.base.delayed == nil || b.base.delayed.links.Network != network {
+		patch, delayed := b.applyPatch(b.base, roster.Roster{Network: network}, false), *b.base
+		delayed.Tree, delayed.voter, delayed.delayed = patch.Tree, patch.voter, nil
+		b.base.delayed = &delayed
+	}
+	return b.base.delayed
+}
+
+// applyPatch derives the tree for links from base, which belongs to the shape b.
+func (b builder) applyPatch(base *patchBase, links roster.Roster, hasSlowDisks bool) *builder {
+	shape := b.Tree
+	b.base, b.Tree = base, new(*base.Tree)
 	b.links, b.hasSlowDisks, b.Timing, b.votePlan = links, hasSlowDisks, shape.Timing, shape.votePlan
 	b.Positions, b.occupants = slices.Clone(b.Positions), slices.Clone(b.occupants)
 	// The paths are those of the shape, because a copy would take longer than the patch.
@@ -157,12 +179,12 @@ func (t *Topology) buildPatch(rotation int, links roster.Roster, hasSlowDisks bo
 		b.markAcceptorsStale()
 	}
 	b.deriveTiming(func() { b.addLeafCopies(leaves) })
-	return b.Tree
+	return &b
 }
 
-// getAddedDelay returns the delay of all links for which the base does not allow.
+// getAddedDelay returns the delay of all links for which the shape does not allow.
 func (b *builder) getAddedDelay() time.Duration {
-	return time.Duration(b.links.Network.Delay-b.base.links.Network.Delay) * roster.DelayUnit
+	return time.Duration(b.links.Network.Delay-getShapeLinks(&b.links).Network.Delay) * roster.DelayUnit
 }
 
 func (b *builder) delayAllPaths(delay time.Duration) {
@@ -184,13 +206,26 @@ func (b *builder) revertSlowdowns() {
 	b.delayAllPaths(-b.getAddedDelay())
 }
 
-// markStale adds indexes and their ancestors to listStale.
+// markStale adds indexes and their ancestors to listStale. It makes those positions and their children writable.
 func (b *builder) markStale(indexes []int) {
 	for _, index := range indexes {
 		b.stale = slices.AppendSeq(b.stale, b.walkToHead(index))
 	}
 	slices.Sort(b.stale)
 	b.stale = slices.Compact(b.stale)
+	b.unsharePositions(b.stale)
+	for _, index := range b.stale {
+		b.unsharePositions(b.Positions[index].Children)
+	}
+}
+
+// unsharePositions replaces each position at indexes that belongs to the base with a copy.
+func (b *builder) unsharePositions(indexes []int) {
+	for _, index := range indexes {
+		if b.Positions[index] == b.base.Positions[index] {
+			b.Positions[index] = new(*b.Positions[index])
+		}
+	}
 }
 
 // markAcceptorsStale follows markChangedPositions, which has marked both positions of each swap.
@@ -206,7 +241,7 @@ func (b *builder) markAcceptorsStale() {
 func (b *builder) markChangedPositions() (leaves []int) {
 	positions, changed := slices.Clone(b.base.positions), slices.Concat(b.base.extremes, b.Heads)
 	// A delay of all links changes only those times of a leaf that its parent derives.
-	if b.getAddedDelay() > 0 {
+	if b.links.Network != b.base.links.Network {
 		changed = append(changed, b.relays...)
 	}
 	b.replaceRelays(b.occupants, positions, &b.links)
@@ -229,7 +264,7 @@ func (b *builder) moveToEarlyLeaves(ids []model.NodeID, positions []uint16) (lea
 	takenCounts := map[Path]int{}
 	for _, id := range ids {
 		from := positions[id]
-		path := b.GetPath(b.base.occupants[from], b.base.links.Network)
+		path := b.GetPath(b.base.occupants[from], getShapeLinks(&b.links).Network)
 		to := b.base.earlyLeaves[path][takenCounts[path]]
 		takenCounts[path]++
 		displaced := b.occupants[to]
@@ -250,6 +285,7 @@ func (b *builder) addLeafCopies(leaves []int) {
 	}
 	for depth := range len(b.base.relaysByDepth) {
 		relays := b.base.relaysByDepth[depth]
+		b.unsharePositions(relays)
 		b.assignCopies(requestsByDepth[depth], relays, false)
 		b.markStale(slices.DeleteFunc(slices.Clone(relays), func(index int) bool {
 			return len(b.Positions[index].Receivers) == len(b.base.Positions[index].Receivers)

@@ -59,7 +59,7 @@ func requireCoveredLinks(t *testing.T, topology *Topology, tree *Tree) {
 		if position.IsHead() {
 			continue
 		}
-		parent, path, parentPath := &tree.Positions[position.Parent], getPath(index), getPath(position.Parent)
+		parent, path, parentPath := tree.Positions[position.Parent], getPath(index), getPath(position.Parent)
 		isSlowed := !tree.links.IsPreferred(tree.occupants[index])
 		for name, holds := range map[string]bool{
 			"a slow link is a leaf": !isSlowed || position.IsLeaf(),
@@ -112,17 +112,21 @@ func TestPatchedTreeDoesNotDependOnEarlierPatches(t *testing.T) {
 		other.Network.Delay = 7
 		used.buildTree(patchRotation, other, false)
 	}
+	testutil.RequireEqual(t, "base", used.buildTree(patchRotation, roster.Roster{}, false),
+		NewTopology(used.Cluster).buildTree(patchRotation, roster.Roster{}, false))
 	testutil.RequireEqual(t, "first tree", first, expected)
 	testutil.RequireEqual(t, "later tree", used.buildTree(patchRotation, links, false), expected)
 }
 
 func BenchmarkTreeOfTenThousandControllers(b *testing.B) {
 	topology := NewTopology(model.NewCluster(model.MaxControllers, 30, 20))
+	var delayed roster.Roster
 	builds := map[string]func(){
 		"shape":    func() { topology.buildShape(patchRotation, roster.Roster{}) },
 		"complete": func() { topology.buildCompleteTree(patchRotation, roster.Roster{}, false) },
 		"delay of all links": func() {
-			topology.buildPatch(patchRotation, roster.Roster{Network: roster.Slowdown{Delay: 3}}, false)
+			delayed.Network.Delay = 1 + delayed.Network.Delay%2
+			topology.buildPatch(patchRotation, delayed, false)
 		},
 		"layout": func() { topology.buildLayout(patchRotation, topology.Initial) },
 	}
@@ -149,6 +153,15 @@ func TestLargeClusterKeepsMostOfItsTreeAfterASlowdown(t *testing.T) {
 		if &base.Positions[index].Receivers[0] != &next.Positions[index].Receivers[0] {
 			rebuiltCount++
 		}
+	}
+	copiedCount := 0
+	for index, position := range base.Positions {
+		if position != next.Positions[index] {
+			copiedCount++
+		}
+	}
+	if limit := len(base.Positions) / 3; copiedCount > limit {
+		t.Errorf("the patch has copied %d positions, expected at most %d", copiedCount, limit)
 	}
 	if limit := maxCopies * len(links.Conditions); rebuiltCount > limit {
 		t.Errorf("%d of %d relays have a new list of receivers, expected at most %d", rebuiltCount, len(base.relays), limit)

@@ -194,7 +194,7 @@ func (b *builder) placeLeaves() {
 	leaves, ids, maxCost := make([]int, 0, len(b.Positions)), make([]model.NodeID, 0, len(b.Positions)), time.Duration(0)
 	sendTimes := make([]time.Duration, len(b.Positions))
 	for index := range b.Positions {
-		position, path := &b.Positions[index], b.getPathAt(index)
+		position, path := b.Positions[index], b.getPathAt(index)
 		for rank, child := range position.Children {
 			sendTimes[child] = sendTimes[index] + path.getBurst(rank) + path.GetLatency(b.core)
 		}

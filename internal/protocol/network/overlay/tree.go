@@ -54,7 +54,8 @@ func (p *Position) IsLeaf() bool { return len(p.Children) == 0 && !p.IsHead() }
 
 // Tree is the relay tree and the schedule for one set of links. It is immutable.
 type Tree struct {
-	Positions []Position
+	// Positions shares its unchanged elements with the tree of which this one is a patch.
+	Positions []*Position
 	// Heads holds the position of each head.
 	Heads  []int
 	Timing Timing
@@ -159,7 +160,7 @@ func (t *Topology) buildCompleteTree(rotation int, links roster.Roster, hasSlowD
 	links.Unlisted = nil
 	b := *t.getShape(rotation, links)
 	b.Tree, b.paths = new(*b.Tree), slices.Clone(b.paths)
-	b.links, b.hasSlowDisks, b.Positions, b.occupants = links, hasSlowDisks, slices.Clone(b.Positions), slices.Clone(b.occupants)
+	b.links, b.hasSlowDisks, b.Positions, b.occupants = links, hasSlowDisks, copyStructure(b.Positions), slices.Clone(b.occupants)
 	b.applySlowdowns()
 	b.findToleratedConditions()
 	b.replaceRelays(b.occupants, b.indexPositions(b.occupants), &links)
@@ -174,6 +175,24 @@ func (t *Topology) buildCompleteTree(rotation int, links roster.Roster, hasSlowD
 	}
 	b.deriveTiming(b.addCopies)
 	return &b
+}
+
+// copyStructure returns new positions with the same parents and children, and no schedule.
+func copyStructure(positions []*Position) []*Position {
+	copies := allocatePositions(len(positions))
+	for index, source := range positions {
+		*copies[index] = Position{Parent: source.Parent, End: source.End, Group: source.Group, Children: source.Children}
+	}
+	return copies
+}
+
+// allocatePositions returns count adjacent zero positions.
+func allocatePositions(count int) []*Position {
+	values, positions := make([]Position, count), make([]*Position, count)
+	for index := range values {
+		positions[index] = &values[index]
+	}
+	return positions
 }
 
 // findToleratedConditions keeps the roles with controllers that can still fill them, if the budgets of the others have no room for more.
@@ -222,7 +241,7 @@ func (t *Tree) indexPositions(occupants []model.NodeID) []uint16 {
 func (t *Tree) replaceRelays(occupants []model.NodeID, positions []uint16, members *roster.Roster) {
 	isAvailable := func(id model.NodeID) bool { return t.IsFit(members, id) }
 	for rank, index := range t.relays {
-		relay, position := occupants[index], &t.Positions[index]
+		relay, position := occupants[index], t.Positions[index]
 		// The first pass skips the spares whose budget is too small for the position's decisions, verdicts, offer and acknowledgement.
 		datagramCount := max(len(position.Receivers), len(position.Children)) + len(position.Children) + 2
 		for attempt := 0; attempt < 2*len(t.spares) && !isAvailable(occupants[index]); attempt++ {

@@ -59,7 +59,7 @@ func (t *Topology) computeTreeKeys(tree *Tree) (keys treeKeys) {
 		shapeLinks.Conditions = tree.links.Conditions
 	}
 	if t.isPatched(&tree.links) {
-		shapeLinks = getBaseLinks(&tree.links)
+		shapeLinks = getShapeLinks(&tree.links)
 	}
 	keys.shape, keys.tree = t.computeLinksKey(tree.rotation, &shapeLinks, false), t.computeLinksKey(tree.rotation, &tree.links, tree.hasSlowDisks)
 	if t.isPatched(&tree.links) && keys.tree != keys.shape {

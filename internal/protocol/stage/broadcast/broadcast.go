@@ -197,7 +197,7 @@ func (b *Broadcast) getUrgency(entry *decisions.Entry) overlay.Urgency {
 func (b *Broadcast) listReceivers(entry *decisions.Entry, layout *overlay.Layout, sender int) (ids []model.NodeID) {
 	urgency := b.getUrgency(entry)
 	for _, index := range layout.Positions[sender].Receivers {
-		id, position := layout.GetOccupant(index), &layout.Positions[index]
+		id, position := layout.GetOccupant(index), layout.Positions[index]
 		if position.Parent == sender || urgency >= position.CopyUrgency && layout.Roster.Lists(id) {
 			ids = append(ids, id)
 		}

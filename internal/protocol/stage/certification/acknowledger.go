@@ -188,7 +188,7 @@ func (a *Acknowledger) sendFirstAcks(entry *decisions.Entry) {
 		neutral := knowledge.NewNeutralStatement()
 		a.startCollector(entry, roleHead, layout.Heads[state.group], &neutral)
 	}
-	if position := &layout.Positions[index]; position.IsLeaf() || !matchesSchedule {
+	if position := layout.Positions[index]; position.IsLeaf() || !matchesSchedule {
 		parent, class := a.schedule.GetOccupant(slot, layout, position.Parent), a.schedule.GetClass(slot)
 		a.ctx.Reply(parent, a.schedule.GetEssentialClass(slot), own)
 		if !entry.IsSteady || !a.schedule.GetOwnPath().IsMetered {
@@ -208,7 +208,7 @@ func (a *Acknowledger) startCollector(entry *decisions.Entry, role, index int, o
 	layout := a.schedule.GetLayout(entry.GetSlot())
 	started := &collector{position: index, tally: knowledge.NewTally(index, layout.Positions[index].End), startedAt: a.ctx.Now + broadcast.GetExtraDelay(a.schedule, entry)}
 	a.slots.Get(entry.GetSlot()).collectors[role] = started
-	if started.hasDirectAnswers = a.mayAskForDirectAnswers(entry, &layout.Timing, &layout.Positions[index]); started.hasDirectAnswers {
+	if started.hasDirectAnswers = a.mayAskForDirectAnswers(entry, &layout.Timing, layout.Positions[index]); started.hasDirectAnswers {
 		started.jitter = a.jitter
 	}
 	started.tally.Add(index, index+1, own)
@@ -364,7 +364,7 @@ func (a *Acknowledger) mergeStatements(source *collector) knowledge.Statement {
 // sendMerged acknowledges to the parent. The first acknowledgement answers the parent's Decide.
 func (a *Acknowledger) sendMerged(entry *decisions.Entry, source *collector) {
 	slot, layout, class := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot()), a.schedule.GetEssentialClass(entry.GetSlot())
-	position := &layout.Positions[source.position]
+	position := layout.Positions[source.position]
 	ack := &wire.Ack{Anchor: slot, ForSubtree: !position.IsHead(), ForGroup: position.IsHead(), Statement: a.mergeStatements(source)}
 	source.lastAckAt = a.ctx.Now
 	switch source.ackCount++; {

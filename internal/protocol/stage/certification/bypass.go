@@ -70,7 +70,7 @@ func (a *Acknowledger) scheduleBypass(ack *wire.Ack) {
 
 // isBesideRelays reports whether the parent of id is a head that has relays too. Those are its first children.
 func isBesideRelays(layout *overlay.Layout, id model.NodeID) bool {
-	parent := &layout.Positions[layout.GetPosition(id).Parent]
+	parent := layout.Positions[layout.GetPosition(id).Parent]
 	return parent.IsHead() && !layout.Positions[parent.Children[0]].IsLeaf()
 }
 

@@ -18,7 +18,7 @@ import (
 
 // getAckDueTime returns when the schedule expects the acknowledgement of the child at index.
 func (c *collector) getAckDueTime(layout *overlay.Layout, index int) time.Duration {
-	child, queueTime := &layout.Positions[index], layout.Timing.Core.SerializationDelay
+	child, queueTime := layout.Positions[index], layout.Timing.Core.SerializationDelay
 	if c.hasDirectAnswers {
 		// A needless poll causes a further report of each collector above the child.
 		queueTime *= timeconst.QueuedDatagrams
@@ -28,9 +28,9 @@ func (c *collector) getAckDueTime(layout *overlay.Layout, index int) time.Durati
 
 // listUnpolled returns the silent children that were not polled yet: those that are overdue at now, and when the next one is.
 func (c *collector) listUnpolled(layout *overlay.Layout, now time.Duration) (overdue []int, nextDue time.Duration) {
-	position, nextDue := &layout.Positions[c.position], model.Never
+	position, nextDue := layout.Positions[c.position], model.Never
 	for _, index := range position.Children {
-		child := &layout.Positions[index]
+		child := layout.Positions[index]
 		isPollable := child.IsLeaf() || c.hasDirectAnswers
 		if !isPollable || c.tally.Covers(index) || slices.Contains(c.polled, index) || !layout.Roster.Lists(layout.GetOccupant(index)) {
 			continue
@@ -92,7 +92,7 @@ func (a *Acknowledger) resumePolls(entry *decisions.Entry, role int, source *col
 // The certifiers' budgets have no room for more answers than loss explains.
 func (c *collector) isRedirected(layout *overlay.Layout, index int) bool {
 	return c.hasDirectAnswers && len(c.polled) <= maxLostLeaves && slices.Contains(c.polled, index) &&
-		layout.Timing.CanAnswerDirectly(&layout.Positions[index])
+		layout.Timing.CanAnswerDirectly(layout.Positions[index])
 }
 
 // awaitsChild reports whether source lacks the acknowledgement of a child that no direct answer replaces.

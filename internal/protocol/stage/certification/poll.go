@@ -73,7 +73,7 @@ func (c *Certifier) countScheduledPolls(round *certifierSlot, index int) int {
 
 // getPollTime returns the earliest time of the next poll of a missing position, or model.Never.
 func (c *Certifier) getPollTime(round *certifierSlot, index int) time.Duration {
-	position, sent := &round.layout.Positions[index], round.polls[index]
+	position, sent := round.layout.Positions[index], round.polls[index]
 	roundTrip, verdictEnd := 2*position.Hop, round.layout.Timing.GetVerdictEnd(round.anchor.GetDueBoundary())
 	switch {
 	case sent.count == 0 && !round.hasParentReported(index) && c.isAwaited(round, position.Parent):

@@ -47,7 +47,7 @@ func (r *certifierSlot) isBypassed(index int) bool {
 // getTimeout returns the timeout of a missing position. It is model.Never while no
 // path is known on which an acknowledgement of the position would have arrived.
 func (r *certifierSlot) getTimeout(index int) time.Duration {
-	position, sent := &r.layout.Positions[index], r.polls[index]
+	position, sent := r.layout.Positions[index], r.polls[index]
 	hasParentReported := r.hasParentReported(index)
 	if !hasParentReported && sent.count == 0 && !r.isBypassed(position.Parent) {
 		return model.Never

@@ -82,14 +82,14 @@ func (m *merger) getCloseOffset(layout *overlay.Layout, position *overlay.Positi
 	offset := position.OfferDeadline
 	// Relays pass late offers on, so only a head allows for clock offsets, and for the delays that grow with the number of offers.
 	if position.IsHead() {
-		if !slices.ContainsFunc(position.Children, func(child int) bool { return layout.MergesOffers(&layout.Positions[child]) }) {
+		if !slices.ContainsFunc(position.Children, func(child int) bool { return layout.MergesOffers(layout.Positions[child]) }) {
 			relayDelay = 0
 		}
 		offset += max(layout.Timing.CollectorWait+max(relayDelay, m.queueTime/3), min(m.queueTime, timeconst.MaxHostDelay))
 		offset = max(offset, m.lastOfferAt+time.Duration(min(len(m.senderStages), timeconst.MaxDelayedSenders))*timeconst.HostDelayPerSender)
 	}
 	for _, index := range position.Children {
-		if child := &layout.Positions[index]; !child.IsLeaf() && m.senderStages[layout.GetOccupant(index)] == stageProvisional {
+		if child := layout.Positions[index]; !child.IsLeaf() && m.senderStages[layout.GetOccupant(index)] == stageProvisional {
 			offset = max(offset, child.OfferLimit+child.Hop+timeconst.SkewAllowance)
 		}
 	}

@@ -25,7 +25,7 @@ func (c *Collection) GetNewestCutOffSlot() (slot model.Slot) {
 	topology := c.schedule.Topology.GetTopologyOf(layout.Roster)
 	latestTime := c.ctx.Now + topology.GetClockBound(c.ctx.Slot, layout.Roster, c.ctx.ID)
 	for index := range layout.Positions {
-		if position := &layout.Positions[index]; !position.IsHead() {
+		if position := layout.Positions[index]; !position.IsHead() {
 			slot = max(slot, model.GetSlot(latestTime+topology.GetClockBound(c.ctx.Slot, layout.Roster, layout.GetOccupant(index))+position.Lead))
 		}
 	}
