@@ -14,7 +14,6 @@ import (
 const (
 	feederSiteCount, feedersPerSite = 12, 3
 	feederKilowatts                 = 8000
-	breakerDelay                    = 300 * time.Millisecond
 )
 
 type testBreaker struct {
@@ -29,6 +28,7 @@ type feederCluster struct {
 	*changingCluster
 	breakers      [feederSiteCount][feedersPerSite]testBreaker
 	loadKilowatts int32
+	breakerDelay  time.Duration
 }
 
 func buildFeederTable() (table model.FeederTable) {
@@ -43,7 +43,7 @@ func buildFeederTable() (table model.FeederTable) {
 func startFeederCluster(t *testing.T, policy model.Policy) *feederCluster {
 	t.Parallel()
 	policy.Feeders = buildFeederTable()
-	c := &feederCluster{loadKilowatts: feederKilowatts}
+	c := &feederCluster{loadKilowatts: feederKilowatts, breakerDelay: 300 * time.Millisecond}
 	c.changingCluster = watchChanges(startClusterWithPolicy(t, feederSiteCount, policy))
 	c.onEvent = func(id model.NodeID, event *model.Event) {
 		if c.checkEvent(id, event); event.Kind == model.EventFeederCommand {
@@ -73,7 +73,7 @@ func (c *feederCluster) runEquipment(duration time.Duration) (openRange [2]int) 
 
 func (c *feederCluster) operateBreaker(id model.NodeID, point uint8) {
 	breaker, reading := &c.breakers[id][point], model.FeederReading{HasKilowatts: true, Breaker: model.BreakerOpen}
-	if breaker.command != model.FeederCommandNone && !breaker.hasFailed && c.elapsed >= breaker.commandTime+breakerDelay {
+	if breaker.command != model.FeederCommandNone && !breaker.hasFailed && c.elapsed >= breaker.commandTime+c.breakerDelay {
 		breaker.isOpen = breaker.command == model.FeederCommandOpen
 	}
 	if !breaker.isOpen {
@@ -156,7 +156,9 @@ func TestOtherFeedersReplaceFailedInhibitedAndAbsentOnes(t *testing.T) {
 	c.stopMembers(5)
 	testutil.RequireEqual(t, "rise", c.orderFeeders(12), [2]int{0, 12})
 	testutil.RequireEqual(t, "openings at the inhibited site", c.breakers[4][0].openingCount, 0)
+	// The site is listed again before its first readings.
 	c.startMembers(5)
+	c.runFor(5 * time.Second)
 	c.requireOpenThroughout(8*time.Second, 12)
 	c.requireTotals(12, 0)
 }
@@ -306,4 +308,23 @@ func TestRiseThatEndsDuringAnOutageOpensNoBreaker(t *testing.T) {
 	c.startMembers(plain[1])
 	c.requireOpenThroughout(8*time.Second, 8)
 	c.requireTotals(8, 0)
+}
+
+func TestReturningSiteClosesNoBreakerUntilItsReplacementIsOpen(t *testing.T) {
+	c := startFeederCluster(t, model.Policy{BreakerTimeout: 10 * time.Second})
+	c.orderFeeders(24)
+	c.isolateMember(5)
+	c.orderFeeders(10)
+	c.orderFeeders(11)
+	c.breakerDelay = 6 * time.Second
+	handleEvent := c.onEvent
+	c.onEvent = func(id model.NodeID, event *model.Event) {
+		isClosing := event.Kind == model.EventFeederCommand && event.Feeder.Command == model.FeederCommandClose
+		if handleEvent(id, event); isClosing {
+			c.breakers[id][event.Feeder.Point].isOpen = false
+		}
+	}
+	c.isLost = nil
+	testutil.RequireEqual(t, "fewest open breakers", c.runEquipment(15 * time.Second)[0], 11)
+	c.requireTotals(11, 0)
 }

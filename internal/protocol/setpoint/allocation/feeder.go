@@ -17,6 +17,8 @@ const (
 	selectionSkipped
 	// selectionDeferred is for a feeder that others replaced during its site's absence.
 	selectionDeferred
+	// selectionUnverified is for a feeder of a restarted site, until its breaker shows whether it is shed or deferred.
+	selectionUnverified
 )
 
 // siteFeeder is the state of one feeder of a Site.
@@ -30,6 +32,8 @@ type siteFeeder struct {
 	loadExpiry, breakerExpiry time.Duration
 
 	selection selection
+	// verificationDeadline is the time until which selectionUnverified counts as pending.
+	verificationDeadline time.Duration
 	// lastWindowSlot is the newest planned slot whose window contains the feeder.
 	lastWindowSlot model.Slot
 	// latchedKilowatts is the pre-trip load. It is an estimate unless isLatchMetered.
@@ -80,6 +84,20 @@ func (f *siteFeeder) latchEstimate(state State) {
 	f.latchedKilowatts, f.isLatchMetered = state.estimateKilowatts(int64(f.NominalKilowatts)), false
 }
 
+// updateSelection is for a feeder in the window of decision. isReplaced is set if its site returns in that slot.
+func (f *siteFeeder) updateSelection(now time.Duration, decision Decision, isReplaced bool) {
+	isUnverified := f.selection == selectionUnverified
+	switch {
+	case (isReplaced || isUnverified) && !f.mayBeOpen && f.selection != selectionSkipped:
+		f.selection = selectionDeferred
+	case isReplaced && f.selection == selectionNone && !f.isConfirmedOpen:
+		f.selection, f.verificationDeadline = selectionUnverified, now+ReturnDelay
+	case f.selection == selectionNone, isUnverified && f.isConfirmedOpen,
+		decision.IsAtLimit() && (isUnverified || f.selection == selectionDeferred):
+		f.enterWindow(now, decision.State)
+	}
+}
+
 // enterWindow latches the pre-trip load and makes the selection.
 func (f *siteFeeder) enterWindow(now time.Duration, state State) {
 	switch reading := f.getReading(now); {
@@ -112,7 +130,8 @@ func (f *siteFeeder) addShedLoad(report *Report, now time.Duration, isInWindow b
 	switch isShed := isInWindow && f.selection == selectionShed; {
 	case isShed && f.isConfirmedOpen && f.command != model.FeederCommandClose:
 		report.OffKilowatts += f.latchedKilowatts
-	case isShed && (f.command != model.FeederCommandOpen || now < f.confirmationDeadline):
+	case isShed && (f.command != model.FeederCommandOpen || now < f.confirmationDeadline),
+		isInWindow && f.selection == selectionUnverified && now < f.verificationDeadline:
 		report.PendingKilowatts += f.latchedKilowatts
 	case f.mayBeOpen && f.getReading(now).Breaker != model.BreakerClosed:
 		report.StrandedKilowatts += f.latchedKilowatts

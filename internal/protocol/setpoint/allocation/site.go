@@ -29,7 +29,8 @@ type Site struct {
 	report      Report
 	isAbsent    bool
 	// closeTime is the earliest time at which a breaker closes while the output is above 0.
-	closeTime time.Duration
+	closeTime          time.Duration
+	isClosingSuspended bool
 }
 
 // NewSite returns the state of site id after a start. It has no feeders until AdoptOrder, and no commands until ApplySlot.
@@ -101,6 +102,9 @@ func (s *Site) enforceInhibit(feeder *siteFeeder) {
 // MarkAbsent records that a roster has unlisted the site. The next planned slot is then a return.
 func (s *Site) MarkAbsent() { s.isAbsent = true }
 
+// SuspendClosing keeps all breakers from closing above an output of 0, or ends that.
+func (s *Site) SuspendClosing(isSuspended bool) { s.isClosingSuspended = isSuspended }
+
 // PlanSlot returns the report with which a listed site acknowledges decision. It changes no command.
 // For a slot that is not newer than the last one, it repeats the last report.
 func (s *Site) PlanSlot(now time.Duration, decision Decision) Report {
@@ -122,11 +126,7 @@ func (s *Site) PlanSlot(now time.Duration, decision Decision) Report {
 		isInWindow := ranks.containsRank(feeder.rank)
 		if isInWindow {
 			feeder.lastWindowSlot = decision.Slot
-			if isReplaced && !feeder.mayBeOpen && feeder.selection != selectionSkipped {
-				feeder.selection = selectionDeferred
-			} else if feeder.selection == selectionNone || feeder.selection == selectionDeferred && isAtLimit {
-				feeder.enterWindow(now, decision.State)
-			}
+			feeder.updateSelection(now, decision, isReplaced)
 			s.enforceInhibit(feeder)
 		}
 		feeder.addShedLoad(&s.report, now, isInWindow)
@@ -157,7 +157,8 @@ func (s *Site) ApplySlot(now time.Duration, decision Decision) {
 		// The decision was planned before the absence, and other sites have replaced this one since.
 		return
 	}
-	ranks, mayClose := s.order.resolveWindow(decision.Window), decision.OutputKilowatts == 0 || now >= s.closeTime
+	ranks := s.order.resolveWindow(decision.Window)
+	mayClose := decision.OutputKilowatts == 0 || now >= s.closeTime && !s.isClosingSuspended
 	for index := range s.feeders {
 		feeder := &s.feeders[index]
 		// A feeder that a later decision has already selected again has not left.

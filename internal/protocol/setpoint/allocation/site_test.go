@@ -165,7 +165,7 @@ func TestReplacedFeederOpensOnlyInAFullWindow(t *testing.T) {
 
 func TestRestartDuringAnEventClosesNoBreakerInTheWindow(t *testing.T) {
 	f := newSiteFixture(t)
-	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 8000})
+	f.requireSlot(inside, commandNone, Report{PendingKilowatts: 8000})
 	f.sendReading(0, model.BreakerOpen)
 	f.requireSlot(inside, commandOpen, Report{OffKilowatts: 8000})
 }

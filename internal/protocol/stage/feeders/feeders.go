@@ -33,6 +33,8 @@ type Feeders struct {
 	// planned is the newest such decision that lists the site, and plannedReport is the site's report for it.
 	planned       allocation.Decision
 	plannedReport allocation.Report
+	// returnSlot is the first slot that has listed the site after a start or an absence, or 0 once isOutputCovered has held.
+	returnSlot model.Slot
 	// commandedSlot is the newest slot whose commands the site has issued.
 	commandedSlot model.Slot
 	// isArmed is the output's flag. disarmedSince is the slot from which disarmedTimeoutSlots counts.
@@ -138,6 +140,9 @@ func (f *Feeders) ObserveDecision(entry *decisions.Entry) {
 	if f.isArmed || !f.isListed || decision.IsSuspended || followsGap {
 		f.disarmedSince = decision.Slot
 	}
+	if !f.isListed {
+		f.returnSlot = decision.Slot
+	}
 	if f.observed, f.isListed = decision, entry.Roster.Lists(f.ctx.ID); f.isListed {
 		f.planSlot(decision)
 	} else {
@@ -185,6 +190,14 @@ func (f *Feeders) GetReport(anchor *decisions.Entry) (report allocation.Report) 
 	return report
 }
 
+// isOutputCovered reports whether a certificate since returnSlot shows that the output is shed, as far as it can be.
+// Until then it can depend on the site's open feeders outside the window, which its witness has counted.
+func (f *Feeders) isOutputCovered() bool {
+	totals := &f.totals
+	return totals.Slot >= f.returnSlot &&
+		(totals.ShedKilowatts >= int64(totals.OutputKilowatts) || totals.IsWindowAtLimit && totals.PendingKilowatts == 0)
+}
+
 // FollowOutput issues the commands of the applied slot, as of the protocol time since, unless the site is disarmed or unlisted.
 func (f *Feeders) FollowOutput(since time.Duration, appliedSlot model.Slot, isArmed bool) {
 	if f.isArmed = isArmed; !isArmed || !f.isListed || appliedSlot <= f.commandedSlot {
@@ -192,7 +205,10 @@ func (f *Feeders) FollowOutput(since time.Duration, appliedSlot model.Slot, isAr
 	}
 	entry := f.decisions.FindDecided(appliedSlot)
 	if decision, isUsable := f.decodeAllocation(entry); isUsable && entry.Roster.Lists(f.ctx.ID) {
-		f.commandedSlot = appliedSlot
+		if f.commandedSlot = appliedSlot; f.isOutputCovered() {
+			f.returnSlot = 0
+		}
+		f.site.SuspendClosing(f.returnSlot != 0)
 		f.site.ApplySlot(f.ctx.Instant.Monotonic, decision)
 		f.emitCommands(f.ctx.ConvertToMonotonic(since))
 	}
