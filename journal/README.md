@@ -25,6 +25,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [What "live" means](liveness.md). No longer present: suspects.
 - [Acting without waiting for the roster](timeout-certificate.md)
 - [From the decision to the mark](direct-answers.md)
+- [Acknowledgements after a mass failure](aggregators.md)
 - [Are the counts exact under faults?](exact-counts.md)
 - [The safety argument for clocks](clock-safety.md)
 - [Direct probes of a suspect clock (N523)](direct-clock-probes.md)

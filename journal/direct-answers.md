@@ -101,4 +101,4 @@ These simulations vary how overdue the copy must be. The first is the storm with
 | Two hops | 0 of 4 | 129 |
 | Five hops | 0 of 4 | 139 |
 
-No threshold meets both, because nothing bounds the bypasses that a certifier is sent. That bound is the next step.
+No threshold meets both, because nothing bounds the bypasses that a certifier is sent. [Aggregators](aggregators.md) now do.

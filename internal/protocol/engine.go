@@ -93,6 +93,8 @@ func (e *Engine) dispatchMessage(from model.NodeID, message wire.Message) {
 		e.acknowledger.HandleAck(from, m)
 		e.certifier.HandleAck(from, m)
 		e.lossMeter.ObserveSender(from, m.Anchor)
+	case *wire.Delegation:
+		e.acknowledger.HandleDelegation(from, m)
 	case *wire.Timeout:
 		e.certifier.HandleTimeout(m)
 	case *wire.Verdict:

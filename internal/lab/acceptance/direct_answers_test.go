@@ -7,7 +7,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
-	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func TestShedTimeHoldsDespiteALostAcknowledgementInEverySlot(t *testing.T) {
@@ -54,7 +53,7 @@ func TestDirectAnswersOverSlowerLinksStayWithinTheCertifiersBudgets(t *testing.T
 }
 
 // Direct answers must not last under undeclared jitter, because they would exceed the budgets.
-func TestKnownIssueJitterDelaysAMassCrash(t *testing.T) {
+func TestJitterDoesNotDelayAMassCrash(t *testing.T) {
 	t.Parallel()
 	source := loadScenario(t, "storm")
 	overrides := parseScenario(t, smallCluster+"slots: 1\nlink_overrides: [{target: {every: 1}, jitter_ms: 6}]").LinkOverrides
@@ -62,5 +61,5 @@ func TestKnownIssueJitterDelaysAMassCrash(t *testing.T) {
 	result := runSimulation(t, source, sim.Options{})
 	result.checkWithinBudget()
 	result.checkLatency("action_ms.p50", result.ActionMs.P50, 255*time.Millisecond)
-	testutil.ExpectFailure(t, "N561", "an action takes over 505 ms", result.ActionMs.Max > 505, true, false)
+	result.checkLatency("action_ms.max", result.ActionMs.Max, 505*time.Millisecond)
 }

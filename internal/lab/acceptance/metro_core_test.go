@@ -20,8 +20,9 @@ func TestOutputsStayEqualWhenScarceFastSitesAreCutOff(t *testing.T) {
 	result.checkLatency("output_mismatch_ms", result.OutputMismatchMs.Total, 600*time.Millisecond)
 	result.checkLatency("shed_ms", result.ShedMs.Max, 2*time.Second)
 	result.checkSlots(settledSlot, source.Slots, "a mark", func(slot *slotRow) bool { return slot.KnownDepth > 0 })
-	if result.BusiestLinkDatagrams > 2*fibreBudget {
-		t.Errorf("busiest_link_datagrams=%d, expected at most %d", result.BusiestLinkDatagrams, 2*fibreBudget)
+	result.checkSlots(settledSlot, source.Slots, "no link over budget", func(slot *slotRow) bool { return !slot.IsOverBudget })
+	if result.BusiestLinkDatagrams > fibreBudget {
+		t.Errorf("busiest_link_datagrams=%d, expected at most %d", result.BusiestLinkDatagrams, fibreBudget)
 	}
 }
 

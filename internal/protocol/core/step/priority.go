@@ -27,7 +27,7 @@ func getPriority(class budget.Class, message wire.Message) Priority {
 		return PriorityOffer
 	case *wire.Probe, *wire.ProbeReply:
 		return PriorityClock
-	case *wire.Ack, *wire.Verdict, *wire.Postponement, *wire.Timeout, *wire.Pull:
+	case *wire.Ack, *wire.Verdict, *wire.Postponement, *wire.Timeout, *wire.Pull, *wire.Delegation:
 		return PriorityKnowledge
 	}
 	if class <= budget.Old {
@@ -43,7 +43,7 @@ func mayAwaitBudget(bundle *Bundle, class budget.Class, message wire.Message) bo
 		return false
 	}
 	switch typed := message.(type) {
-	case *wire.Offer, *wire.Pull:
+	case *wire.Offer, *wire.Pull, *wire.Delegation:
 		return false
 	case *wire.Ack:
 		return true
@@ -81,7 +81,7 @@ func supersedes(newer, older wire.Message) bool {
 		return isSameKind && last.ID == next.ID
 	case *wire.Ack:
 		last, isSameKind := older.(*wire.Ack)
-		return isSameKind && last.Anchor == next.Anchor && last.ForSubtree == next.ForSubtree &&
+		return isSameKind && last.Anchor == next.Anchor && last.ForSubtree == next.ForSubtree && last.Leaves == next.Leaves &&
 			last.ForGroup == next.ForGroup && last.Group == next.Group && last.IsBypass == next.IsBypass
 	case *wire.Verdict:
 		last, isSameKind := older.(*wire.Verdict)

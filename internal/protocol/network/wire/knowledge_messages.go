@@ -13,7 +13,7 @@ import (
 // MaxTotals bounds the Totals in one message.
 const MaxTotals = 2 * model.MaxStrideSlots
 
-// Ack is a statement about the sender, its subtree or its group, in the layout that Anchor decided.
+// Ack is a statement about the sender, its subtree, its group or a range of leaves, in the layout that Anchor decided.
 type Ack struct {
 	Anchor model.Slot
 	// ForGroup makes it the statement of the head of Group.
@@ -21,6 +21,8 @@ type Ack struct {
 	Group                int
 	// IsBypass is set if the sender passes over its parent, because that has not sent the decision.
 	IsBypass bool
+	// Leaves, unless it is empty, makes it the statement of those positions.
+	Leaves LeafRange
 	knowledge.Statement
 }
 
@@ -28,13 +30,14 @@ func (m *Ack) code(c *coder) {
 	hasMissing, hasUncounted, hasVotes := len(m.Missing) > 0, len(m.Uncounted) > 0, m.Votes != roster.Votes{}
 	hasRequests, hasReturning, hasCensus := len(m.Requests) > 0, len(m.Returning) > 0, m.Census.IsPresent()
 	hasEarlierCounts, hasFeeders := m.EarlierSlotCount > 0, m.Feeders != allocation.Report{}
-	hasSyncedHolders := len(m.Readiness.SyncedHolders) > 0
+	hasSyncedHolders, hasLeaves := len(m.Readiness.SyncedHolders) > 0, m.Leaves != LeafRange{}
 	c.codeFlags(&m.ForSubtree, &m.ForGroup, &hasEarlierCounts, &hasMissing, &hasCensus, &hasUncounted, &hasVotes, &hasRequests, &hasReturning, &m.IsBypass,
-		&m.Readiness.HasUnready, &hasSyncedHolders, &m.Readiness.HasOutdatedBuild, &hasFeeders)
+		&m.Readiness.HasUnready, &hasSyncedHolders, &m.Readiness.HasOutdatedBuild, &hasFeeders, &hasLeaves)
 	c.codeSlot(&m.Anchor)
 	if m.ForGroup {
 		codeUnsigned(c, &m.Group, MaxIndex)
 	}
+	codeOptional(hasLeaves, &m.Leaves, c.codeLeafRange)
 	c.codeLevels(&m.Levels)
 	if hasEarlierCounts {
 		codeUnsigned(c, &m.EarlierSlotCount, uint64(len(m.EarlierCounts)))

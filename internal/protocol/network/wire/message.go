@@ -44,6 +44,7 @@ const (
 	kindWitness
 	kindFeederQuery
 	kindFeederPage
+	kindDelegation
 	kindCount
 )
 
@@ -95,6 +96,7 @@ var messageTypes = [kindCount]messageType{
 	kindWitness:      describeType[Witness](),
 	kindFeederQuery:  describeType[FeederQuery](),
 	kindFeederPage:   describeType[FeederPage](),
+	kindDelegation:   describeType[Delegation](),
 }
 
 func (k kind) isKnown() bool { return k > 0 && k < kindCount }
@@ -139,6 +141,8 @@ func GetSlot(message Message) (model.Slot, bool) {
 	case *Decide:
 		return m.Slot, true
 	case *Ack:
+		return m.Anchor, true
+	case *Delegation:
 		return m.Anchor, true
 	case *Timeout:
 		return m.Anchor, true

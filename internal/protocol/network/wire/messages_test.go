@@ -98,6 +98,8 @@ func listExamples() []Message {
 		&FeederPage{Epoch: 2, IsSiteInhibited: true, StrandedKilowatts: 1, AvailableKilowatts: 2, NextPoint: 249,
 			Feeders: []model.FeederStatus{{Feeder: model.Feeder{Point: 7}, Command: model.FeederCommandClose, IsInhibited: true,
 				Reading: model.FeederReading{Kilowatts: -300, HasKilowatts: true, Breaker: model.BreakerOpen}}}},
+		&Delegation{Anchor: testSlot, Leaves: NewLeafRange(900, 924)},
+		&Ack{Anchor: testSlot, IsBypass: true, Leaves: NewLeafRange(900, 924)},
 		&Witness{Site: 3}, &Witness{Version: testSlot, Report: allocation.Report{OffKilowatts: 8000}, IsReply: true},
 		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Census: census, Feeders: allocation.Report{IsUnknown: true}}},
 		&Verdict{Slot: testSlot, Certificate: Certificate{Anchor: testSlot, Census: census, Feeders: allocation.Report{

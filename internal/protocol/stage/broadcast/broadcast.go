@@ -59,6 +59,8 @@ type Broadcast struct {
 	// repairingPeer answered the last successful pull, in repairedSlot.
 	repairingPeer model.NodeID
 	repairedSlot  model.Slot
+	// livePeers is ordered newest first.
+	livePeers []livePeer
 }
 
 // New returns a broadcast that has forwarded nothing.

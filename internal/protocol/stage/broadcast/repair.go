@@ -139,6 +139,7 @@ func (b *Broadcast) finishRepair(from model.NodeID, slot model.Slot, item wire.I
 	// The lateness of a pulled item includes the delay of the pull, which would then grow with each loss.
 	if slices.Contains(state.peers, from) {
 		lateness, b.repairingPeer, b.repairedSlot = 0, from, b.ctx.Slot
+		b.observeLivePeer(from)
 	}
 	if item == wire.ItemDecision {
 		b.slots.Get(slot).wasDecidedLate = lateness > 0 || state.attemptCount > 0 && b.ctx.Now > state.answerDueAt
@@ -271,6 +272,9 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	case state.attemptCount > 0:
 		// Each request from another controller shows that the item is late there too, and replaces one that does not subscribe.
 		peers = b.choosePeers(layout, max(subscriptionCount, peerCount-state.requestCount), state.peers)
+		if item == wire.ItemVerdict {
+			b.preferLivePeer(peers, state.peers)
+		}
 	case item == wire.ItemRoster && b.slots.Get(slot).sender == b.ctx.ID:
 		peers = b.listRosterHolders(slot)
 	default:
@@ -312,6 +316,9 @@ func (b *Broadcast) HandlePull(from model.NodeID, pull *wire.Pull) {
 	if members := b.decisions.FindRoster(pull.Roster); pull.Item == wire.ItemRoster && members != nil {
 		b.ctx.Reply(from, b.schedule.GetClass(b.ctx.Slot), decisions.DescribeRoster(members, b.decisions.FindRoster(pull.Base)))
 		return
+	}
+	if pull.Item == wire.ItemDecision {
+		b.observeLivePeer(from)
 	}
 	if b.slots.Get(pull.Slot).repairs[pull.Item].requestCount++; pull.Subscribes {
 		b.serveSubscriber(from, pull.Slot, pull.Item)

@@ -1,7 +1,10 @@
 package certification
 
 import (
+	"slices"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 )
@@ -21,7 +24,17 @@ const (
 func (a *Acknowledger) mayAskForDirectAnswers(entry *decisions.Entry, timing *overlay.Timing, position *overlay.Position) bool {
 	lateness := a.ctx.Now - entry.GetSlot().GetStart() - timing.Announce - position.Arrival
 	return timing.HasDirectAnswers && !entry.IsSteady && lateness <= timing.RoundTrip &&
-		a.schedule.GetHostDelay() <= maxIdleHostDelay
+		a.schedule.GetHostDelay() <= maxIdleHostDelay && a.haveCertifiersSpareBudget(entry.GetSlot())
+}
+
+// haveCertifiersSpareBudget reports whether each certifier of slot has room for the direct answers of all collectors.
+// The schedule allows for that, but not for a certifier that is also a head, as after the loss of many fast links.
+func (a *Acknowledger) haveCertifiersSpareBudget(slot model.Slot) bool {
+	roles := a.schedule.GetRoles(slot)
+	answerCount := maxLostLeaves * (roles.Source.CountRelays() + len(roles.Heads))
+	return !slices.ContainsFunc(a.schedule.GetRoles(slot+1).GetCertifiers(), func(id model.NodeID) bool {
+		return slices.Contains(roles.Heads, id) && roles.GetSpareBudget(id, a.schedule.GetRoles(slot-1)) < answerCount
+	})
 }
 
 // measureJitter takes the first acknowledgement of the child at index. Later rounds poll twice its lateness later,

@@ -33,7 +33,10 @@ const (
 	roleCount
 )
 
-const timerBypass = step.TimerKind(2 * roleCount)
+const (
+	timerBypass = step.TimerKind(2*roleCount) + iota
+	timerAggregate
+)
 
 func getAckTimer(role int) step.TimerKind  { return step.TimerKind(2 * role) }
 func getPollTimer(role int) step.TimerKind { return step.TimerKind(2*role + 1) }
@@ -87,6 +90,7 @@ type acknowledgerSlot struct {
 	// early arrived before the slot's layout was known.
 	early []receivedAck
 	bypassing
+	aggregators []*aggregator
 	// answered are the controllers whose polls were answered at answeredAt, or within a hop of it.
 	answered   []model.NodeID
 	answeredAt time.Duration
@@ -107,6 +111,8 @@ type Acknowledger struct {
 	jitter time.Duration
 	// roundRequestCount counts the results of TakeRoundRequest that were true since the controller last needed no round.
 	roundRequestCount int
+	// delegatedLeafCount is how many leaves the controller has polled for certifiers in the current slot.
+	delegatedLeafCount int
 }
 
 // NewAcknowledger returns an acknowledger that states the levels that marker has marked.
@@ -117,6 +123,7 @@ func NewAcknowledger(ctx *step.Context, slotSchedule *schedule.Schedule, marker 
 // StartSlot drops old state. A controller whose acknowledgements are too slow to get it listed tells the certifiers of its link directly.
 func (a *Acknowledger) StartSlot() {
 	a.slots.Retain(a.schedule.IsActive)
+	a.delegatedLeafCount = 0
 	a.jitter -= a.jitter / jitterDecayDivisor
 	a.undecidedCounts.Retain(a.decisions.IsInWindow)
 	members, _ := a.decisions.GetNewestRoster()
@@ -142,7 +149,9 @@ func (a *Acknowledger) HandleTimer(timer step.Timer) {
 	switch {
 	case state == nil || entry == nil:
 	case timer.Kind == timerBypass:
-		a.bypassParent(state.deferredAck)
+		a.bypassAsLeaf(entry)
+	case timer.Kind == timerAggregate:
+		a.runAggregators(entry)
 	case timer.Kind == getAckTimer(role):
 		a.sendMerged(entry, state.collectors[role])
 	default:
@@ -271,7 +280,7 @@ func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *decisions.Entry) {
 	// An answer that overtakes a bypass must not suggest that the parent has lost acknowledgements, which delays timeouts.
 	ack := &wire.Ack{Anchor: entry.GetSlot(), IsBypass: state.hasBypassed}
 	if relay := state.collectors[roleRelay]; relay != nil {
-		ack.ForSubtree, ack.Statement = true, a.mergeStatements(relay)
+		ack.ForSubtree, ack.Statement = true, a.mergeStatements(relay.tally)
 	} else {
 		ack.Statement = a.buildOwnStatement(entry)
 	}
@@ -288,7 +297,9 @@ func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *decisions.Entry) {
 // getRange returns the positions [first, end) that an acknowledgement is about.
 func getRange(layout *overlay.Layout, from model.NodeID, ack *wire.Ack) (first, end int) {
 	switch first = layout.GetIndex(from); {
-	case ack.ForGroup && ack.Group >= len(layout.Heads):
+	case isLeafRange(layout, ack.Leaves):
+		return ack.Leaves.GetBounds()
+	case ack.Leaves != wire.LeafRange{}, ack.ForGroup && ack.Group >= len(layout.Heads):
 		return -1, 0
 	case ack.ForGroup:
 		first = layout.Heads[ack.Group]
@@ -314,6 +325,9 @@ func (a *Acknowledger) HandleAck(from model.NodeID, ack *wire.Ack) {
 	}
 	entry, layout := a.decisions.Load(ack.Anchor), a.schedule.GetLayout(ack.Anchor)
 	first, end := getRange(layout, from, ack)
+	if first >= 0 && ack.Leaves.Count == 0 && layout.Positions[first].IsLeaf() {
+		a.handleLeafAck(entry, first, ack)
+	}
 	for role, target := range state.collectors {
 		if target == nil || ack.ForGroup || first <= target.position {
 			continue
@@ -355,8 +369,8 @@ func (a *Acknowledger) advanceCollector(entry *decisions.Entry, role int, source
 	}
 }
 
-func (a *Acknowledger) mergeStatements(source *collector) knowledge.Statement {
-	statement := source.tally.Merge()
+func (a *Acknowledger) mergeStatements(tally *knowledge.Tally) knowledge.Statement {
+	statement := tally.Merge()
 	statement.Readiness.TrimHolders(a.schedule.Topology.Cluster.MaxFaults)
 	return statement
 }
@@ -365,7 +379,7 @@ func (a *Acknowledger) mergeStatements(source *collector) knowledge.Statement {
 func (a *Acknowledger) sendMerged(entry *decisions.Entry, source *collector) {
 	slot, layout, class := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot()), a.schedule.GetEssentialClass(entry.GetSlot())
 	position := layout.Positions[source.position]
-	ack := &wire.Ack{Anchor: slot, ForSubtree: !position.IsHead(), ForGroup: position.IsHead(), Statement: a.mergeStatements(source)}
+	ack := &wire.Ack{Anchor: slot, ForSubtree: !position.IsHead(), ForGroup: position.IsHead(), Statement: a.mergeStatements(source.tally)}
 	source.lastAckAt = a.ctx.Now
 	switch source.ackCount++; {
 	case position.IsHead():
@@ -376,7 +390,7 @@ func (a *Acknowledger) sendMerged(entry *decisions.Entry, source *collector) {
 		if a.ctx.Reply(parent, class, ack); layout.Timing.HasRelayAckCopies() && !entry.IsSteady {
 			a.ctx.SendCopies(parent, a.schedule.GetClass(slot), ack, 1)
 		}
-		a.bypassParent(ack)
+		a.bypassAsRelay(ack)
 	default:
 		a.ctx.Send(a.schedule.GetOccupant(slot, layout, position.Parent), class, ack)
 	}

@@ -247,13 +247,11 @@ func TestLeafBypassesOnlyAParentThatHasNotSentTheDecision(t *testing.T) {
 	}{
 		{broadcast.OriginPush, false, 2, 0}, {broadcast.OriginPush, true, 1, 0},
 		{broadcast.OriginPull, false, 2, 0}, {broadcast.OriginPull, true, 1, 0},
-		{broadcast.OriginMassPull, false, 1, 1}, {broadcast.OriginMassPull, true, 1, 0},
+		{broadcast.OriginMassPull, false, 2, 0}, {broadcast.OriginMassPull, true, 1, 0},
 	} {
 		f := newAcknowledger(func(topology *overlay.Topology) model.NodeID {
 			return componenttest.ListOccupants(topology, componenttest.GetLayout(topology).GetPosition(componenttest.FindRelay(topology)).Children...)[0]
 		})
-		// Without a recent mark, a leaf presumes a mass failure.
-		f.Decide(slot-1, 100).Level = 1
 		if f.ObserveSender(f.ID, slot, test.origin); test.hasParentSent {
 			f.ObserveSender(componenttest.FindRelay(f.Topology), slot, broadcast.OriginPush)
 		}

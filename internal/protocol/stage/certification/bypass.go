@@ -3,6 +3,7 @@ package certification
 import (
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
@@ -11,15 +12,25 @@ import (
 
 // A parent that has not sent the decision has probably failed. Its children therefore also acknowledge to the
 // collector above it. The certifiers then need not poll them, and can count their timeouts from the decision.
+//
+// Leaves do so through the aggregator of their range of siblings. A collector thus receives about as many
+// acknowledgements after any number of failures as without one.
 
 // bypassing is what a controller knows about how one slot's decision reached it.
 type bypassing struct {
 	// senders are the first controllers that sent the decision, and origin describes the first of them.
 	senders []model.NodeID
 	origin  broadcast.Origin
-	// deferredAck waits for timerBypass.
+	// deferredAck waits for timerBypass, as do siblingAcks.
 	deferredAck *wire.Ack
+	siblingAcks []positionAck
 	hasBypassed bool
+}
+
+// positionAck is the acknowledgement of the leaf at index.
+type positionAck struct {
+	index int
+	ack   *wire.Ack
 }
 
 // ObserveSender records a sender of the decision of an active slot.
@@ -35,49 +46,46 @@ func (a *Acknowledger) ObserveSender(from model.NodeID, slot model.Slot, origin 
 
 // scheduleBypass bypasses the parent of a leaf that has the decision from a pull, from a copy, or as a head.
 func (a *Acknowledger) scheduleBypass(ack *wire.Ack) {
+	if a.hasHeardFromParent(ack.Anchor) {
+		return
+	}
 	state, layout, isSteady := a.slots.Get(ack.Anchor), a.schedule.GetLayout(ack.Anchor), a.decisions.Load(ack.Anchor).IsSteady
+	// The parent's datagram can be a hop behind a copy, and behind a pull if the parent had to pull too.
+	bypassAt := a.ctx.Now + layout.GetLastHop(a.ctx.ID) + layout.Timing.Hop
 	switch {
-	case state.origin == broadcast.OriginPull && !isSteady:
-		// A parent that had to pull the decision too forwards it one hop later.
-		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop)
-	case state.origin != broadcast.OriginPush:
-		// A head's budget has room for most of its grandchildren only in the next slot, in which it has no role.
-		// All of them pull a steady decision that the head has not sent, because their relays get no copies.
-		a.SetTimer(timerBypass, ack.Anchor, (ack.Anchor + 1).GetStart())
-	case state.group >= 0 && !isSteady:
+	case state.origin != broadcast.OriginPush && isSteady:
+		// All leaves of a group pull a steady decision that the head has not sent, because their relays get no copies.
+		bypassAt = max(bypassAt, (ack.Anchor + 1).GetStart())
+	case state.origin == broadcast.OriginPush && state.group >= 0 && !isSteady:
 		// A head has the decision before its parent and never pulls it, so it bypasses when its siblings would.
 		position := layout.GetPosition(a.ctx.ID)
-		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.Timing.GetPullOffset(position)-layout.Timing.Announce+2*position.Hop)
-	case a.hasHeardFromParent(ack.Anchor):
-		return
-	case !layout.GetPosition(a.ctx.ID).IsSlow && isBesideRelays(layout, a.ctx.ID):
-		// The relays of failed heads fill the certifiers' budgets, so those poll the few leaves as far as they have room.
-		return
-	case !layout.GetPosition(a.ctx.ID).IsSlow && a.showsMassFailure(ack.Anchor, layout):
-		firstSlot := ack.Anchor + 1
-		// When a partition ends, many leaves get the previous slot's decision at once.
-		// If they can exceed a certifier's budget, half of them use that of the next slot.
-		if a.ctx.ID%2 != 0 && layout.Timing.ActionDelay == 1 && len(layout.Positions) > 4*layout.Timing.Core.Budget {
-			firstSlot = max(firstSlot, a.ctx.Slot+1)
-		}
-		a.SetTimer(timerBypass, ack.Anchor, max(firstSlot.GetStart(), a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop))
-	default:
-		// A copy has arrived, so the leaf pulls nothing. The parent's datagram can be a hop behind it.
-		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop)
+		bypassAt = a.ctx.Now + layout.Timing.GetPullOffset(position) - layout.Timing.Announce + 2*position.Hop
 	}
 	state.deferredAck = ack
+	a.SetTimer(timerBypass, ack.Anchor, bypassAt)
 }
 
-// isBesideRelays reports whether the parent of id is a head that has relays too. Those are its first children.
-func isBesideRelays(layout *overlay.Layout, id model.NodeID) bool {
-	parent := layout.Positions[layout.GetPosition(id).Parent]
-	return parent.IsHead() && !layout.Positions[parent.Children[0]].IsLeaf()
-}
-
-// showsMassFailure is broadcast.OriginMassPull for a leaf that has the decision of slot from a copy:
-// that is overdue, or the marks have stopped.
-func (a *Acknowledger) showsMassFailure(slot model.Slot, layout *overlay.Layout) bool {
-	return a.ctx.Now > slot.GetStart()+layout.Timing.Announce+layout.Timing.Spread || !a.schedule.HasRecentMark()
+// findSiblingRange returns the range of the leaf at index, and the position of its aggregator. The ranges divide a parent's
+// consecutive leaves from the last one on, because those have the best links. The aggregator is the last listed leaf.
+func findSiblingRange(layout *overlay.Layout, index int) (leaves wire.LeafRange, aggregatorIndex int) {
+	end := index + 1
+	for areSiblingLeaves(layout, index, end) {
+		end++
+	}
+	for {
+		aggregatorIndex = end - 1
+		for !layout.Roster.Lists(layout.GetOccupant(aggregatorIndex)) && areSiblingLeaves(layout, index, aggregatorIndex-1) {
+			aggregatorIndex--
+		}
+		first, limit := aggregatorIndex, getAggregatorLimit(layout.Positions[aggregatorIndex])
+		for end-first < limit && areSiblingLeaves(layout, index, first-1) {
+			first--
+		}
+		if index >= first {
+			return wire.NewLeafRange(first, end), aggregatorIndex
+		}
+		end = first
+	}
 }
 
 // hasHeardFromParent reports whether the controller's parent has sent it the decision of slot.
@@ -87,17 +95,59 @@ func (a *Acknowledger) hasHeardFromParent(slot model.Slot) bool {
 	return slices.Contains(a.slots.Get(slot).senders, parent)
 }
 
-// bypassParent sends ack to the collector above the controller's parent, unless the parent has sent the decision.
-func (a *Acknowledger) bypassParent(ack *wire.Ack) {
-	slot, layout, class := ack.Anchor, a.schedule.GetLayout(ack.Anchor), a.schedule.GetClass(ack.Anchor)
-	if a.hasHeardFromParent(slot) {
-		return
+// buildBypass returns ack as a bypass, or nil if the parent has sent the decision.
+func (a *Acknowledger) buildBypass(ack *wire.Ack) *wire.Ack {
+	if a.hasHeardFromParent(ack.Anchor) {
+		return nil
 	}
 	bypass := *ack
-	bypass.IsBypass, a.slots.Get(slot).hasBypassed = true, true
-	if parent := layout.GetPosition(a.ctx.ID).Parent; layout.Positions[parent].IsHead() {
-		a.ctx.SendToAll(a.schedule.GetRoles(slot+1).GetCertifiers(), class, &bypass)
-	} else {
-		a.ctx.Send(a.schedule.GetOccupant(slot, layout, layout.Positions[parent].Parent), class, &bypass)
+	bypass.IsBypass, a.slots.Get(ack.Anchor).hasBypassed = true, true
+	return &bypass
+}
+
+// listBypassReceivers returns the collector above the controller's parent, or the certifiers.
+func (a *Acknowledger) listBypassReceivers(slot model.Slot) []model.NodeID {
+	layout := a.schedule.GetLayout(slot)
+	if parent := layout.Positions[layout.GetPosition(a.ctx.ID).Parent]; !parent.IsHead() {
+		return []model.NodeID{a.schedule.GetOccupant(slot, layout, parent.Parent)}
+	}
+	return a.schedule.GetRoles(slot + 1).GetCertifiers()
+}
+
+func (a *Acknowledger) bypassAsRelay(ack *wire.Ack) {
+	if bypass := a.buildBypass(ack); bypass != nil {
+		a.ctx.SendToAll(a.listBypassReceivers(ack.Anchor), a.schedule.GetClass(ack.Anchor), bypass)
+	}
+}
+
+// bypassAsLeaf sends the deferred acknowledgement to the aggregator of the controller's range, or starts that aggregator.
+func (a *Acknowledger) bypassAsLeaf(entry *decisions.Entry) {
+	slot, state := entry.GetSlot(), a.slots.Get(entry.GetSlot())
+	bypass, layout := a.buildBypass(state.deferredAck), a.schedule.GetLayout(slot)
+	index := layout.GetIndex(a.ctx.ID)
+	if bypass == nil || !a.decisions.MatchesSchedule(entry.Roster) {
+		return
+	}
+	leaves, aggregatorIndex := findSiblingRange(layout, index)
+	if aggregatorIndex != index {
+		a.ctx.Send(layout.GetOccupant(aggregatorIndex), a.schedule.GetClass(slot), bypass)
+		return
+	}
+	a.startAggregator(slot, leaves, a.listBypassReceivers(slot))
+	for _, received := range append(state.siblingAcks, positionAck{index, bypass}) {
+		a.aggregateAck(entry, received.index, received.ack)
+	}
+	state.siblingAcks = nil
+}
+
+// handleLeafAck passes the acknowledgement of the leaf at index to the aggregators. A sibling's bypass waits for the
+// controller's own. It is dropped if the parent sends the decision, because that then forwards the original.
+func (a *Acknowledger) handleLeafAck(entry *decisions.Entry, index int, ack *wire.Ack) {
+	state := a.slots.Get(ack.Anchor)
+	if ack.IsBypass && a.HasTimer(timerBypass, ack.Anchor) && len(state.siblingAcks) < maxEarlyAcks {
+		state.siblingAcks = append(state.siblingAcks, positionAck{index, ack})
+	}
+	if len(state.aggregators) > 0 {
+		a.aggregateAck(entry, index, ack)
 	}
 }

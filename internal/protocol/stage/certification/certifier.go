@@ -70,6 +70,8 @@ type Certifier struct {
 	slots     step.SlotStates[certifierSlot]
 	// pending is the last draft that was sent, or nil once it is obsolete.
 	pending *sentDraft
+	// requestCount is how many answers the recent polls and delegations of all rounds can cause.
+	requestCount int
 	// Flaps observes every roster, so that any controller can draft the next.
 	Flaps         roster.FlapTracker
 	certifyCensus CensusCertifier
@@ -97,6 +99,7 @@ func NewCertifier(
 
 // StartSlot drops old state, and schedules the repetition of a pending draft.
 func (c *Certifier) StartSlot() {
+	c.decayRequestCounts()
 	if c.slots.Retain(c.schedule.IsActive); c.pending != nil {
 		c.SetTimer(timerRepeatDraft, 0, c.ctx.Slot.GetStart()+model.SlotDuration/4)
 	}
@@ -172,7 +175,7 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 		return
 	}
 	first, end := getRange(round.layout, from, ack)
-	if ack.ForGroup || round.polls[first].count > 0 {
+	if round.recordDelegatedPolls(from, ack.Leaves); ack.ForGroup || round.polls[first].count > 0 {
 		round.pendingAckCount = max(0, round.pendingAckCount-1)
 	}
 	if round.tally.Add(first, end, &ack.Statement) {
@@ -191,6 +194,9 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 			round.failedCollectors = append(round.failedCollectors, parent)
 		}
 		c.redraftForSlowLink(round, ack.Requests)
+		c.tryCertify(round)
+	} else if ack.Leaves.Count > 0 {
+		// The report starts the timeouts of its leaves.
 		c.tryCertify(round)
 	}
 }

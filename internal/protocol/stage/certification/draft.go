@@ -118,11 +118,13 @@ func (c *Certifier) listSilent(round *certifierSlot, base *roster.Roster, missin
 // chooseActionDelay returns the action delay of draft. It is one slot longer than scheduled from a round
 // that misses a quarter of the controllers until one that misses at most max_faults, because discovery takes several slots.
 func (c *Certifier) chooseActionDelay(round *certifierSlot, base, draft *roster.Roster) model.Slot {
-	scheduled, awaitedCount := c.schedule.Topology.GetTree(round.anchor.GetSlot(), draft).Timing.ActionDelay, len(c.listAwaited(round))
+	scheduled := c.schedule.Topology.GetTree(round.anchor.GetSlot(), draft).Timing.ActionDelay
+	// A controller that has timed out keeps its roles, and so delays the slots, until it is unlisted.
+	missingCount := len(slices.DeleteFunc(round.listMissing(), round.anchor.Roster.Unlisted.Contains))
 	cluster, timing := &c.schedule.Topology.Cluster, &round.layout.Timing
 	// On long links a draft precedes the answers to the polls, which can cover a whole group.
 	arePollsOver := c.ctx.Now >= round.anchor.GetSlot().GetStart()+timing.Announce+timing.AckTimeout+timing.RoundTrip+timing.Hop
-	if arePollsOver && awaitedCount > cluster.MaxFaults && (awaitedCount > cluster.CountMembers()/4 || base.GetName().ActionDelay > scheduled) {
+	if arePollsOver && missingCount > cluster.MaxFaults && (missingCount > cluster.CountMembers()/4 || base.GetName().ActionDelay > scheduled) {
 		scheduled = roster.LimitActionDelay(scheduled+1, scheduled)
 	}
 	return max(scheduled, c.getCongestedDelay(round, base, draft))

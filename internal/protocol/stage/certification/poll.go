@@ -18,7 +18,8 @@ type polling struct {
 	overflowCount int
 	overflowEnd   time.Duration
 	// polls is indexed by position.
-	polls map[int]poll
+	polls       map[int]poll
+	delegations []delegation
 	// failedCollectors are the positions that had not reported when a child's answer to a poll covered the
 	// child. Such a position can have received the acknowledgements of its other children too, and crashed.
 	failedCollectors []int
@@ -36,9 +37,10 @@ func (r *certifierSlot) hasParentReported(index int) bool {
 	return r.tally.Covers(r.layout.Positions[index].Parent)
 }
 
-// countExpectedAcks returns how many acknowledgements a polled position can send. The child of a silent head also bypasses it.
+// countExpectedAcks returns how many acknowledgements a polled position can send. The relay of a silent head also bypasses it.
 func (r *certifierSlot) countExpectedAcks(index int) int {
-	if r.layout.Positions[r.layout.Positions[index].Parent].IsHead() && !r.hasParentReported(index) && r.polls[index].count == 0 {
+	position := r.layout.Positions[index]
+	if !position.IsLeaf() && r.layout.Positions[position.Parent].IsHead() && !r.hasParentReported(index) && r.polls[index].count == 0 {
 		return 2
 	}
 	return 1
@@ -76,12 +78,14 @@ func (c *Certifier) getPollTime(round *certifierSlot, index int) time.Duration {
 	position, sent := round.layout.Positions[index], round.polls[index]
 	roundTrip, verdictEnd := 2*position.Hop, round.layout.Timing.GetVerdictEnd(round.anchor.GetDueBoundary())
 	switch {
-	case sent.count == 0 && !round.hasParentReported(index) && c.isAwaited(round, position.Parent):
-		// The parent's answer can cover the position.
-		return round.getAnswerTime(position.Parent)
 	case sent.count == 0 && !round.hasParentReported(index):
 		// The report of a head is due only now.
-		return round.announcedAt + round.layout.Timing.AckTimeout + round.layout.Timing.Hop
+		pollAt := round.announcedAt + round.layout.Timing.AckTimeout + round.layout.Timing.Hop
+		if c.isAwaited(round, position.Parent) {
+			// The parent's answer can cover the position, if the budget has room for that poll.
+			pollAt = min(round.getAnswerTime(position.Parent), pollAt+4*round.layout.Positions[position.Parent].Hop)
+		}
+		return max(pollAt, round.getDelegationEnd(index))
 	case sent.count == 0 && position.IsNarrow:
 		// The certifiers take turns, because one certificate suffices.
 		return round.announcedAt + round.layout.Timing.AckTimeout + time.Duration(round.index)*roundTrip
@@ -117,6 +121,39 @@ func (c *Certifier) limitOverflow(round *certifierSlot, due []int, awaitedCount,
 	return quota
 }
 
+// decayRequestCounts starts a slot's budget. Half of the earlier requests count against it, because answers can be late.
+func (c *Certifier) decayRequestCounts() {
+	if c.requestCount == 0 {
+		return
+	}
+	c.requestCount /= 2
+	for slot := c.ctx.Slot; c.schedule.IsActive(slot); slot-- {
+		if round := c.slots.Find(slot); round != nil {
+			round.pendingAckCount /= 2
+		}
+	}
+}
+
+// countAffordableRequests returns how many more polls and delegations the budget allows now, in both directions.
+func (c *Certifier) countAffordableRequests(round *certifierSlot) int {
+	timing, class := &round.layout.Timing, c.schedule.GetClass(round.anchor.GetSlot())
+	// The certificate and the draft are reserved, and a sixteenth of the budget for other duties.
+	reserved := len(round.layout.Heads) + c.schedule.Topology.PreparedSetSize + overlay.CertifierCount
+	ingressRemaining := c.ctx.Governor.GetIngressRemaining() - round.pendingAckCount - round.getBypassReserve()
+	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, ingressRemaining) - timing.Core.Budget/16
+	// Where few links are fit for the roles, the answers can arrive with the votes and acknowledgements of a head.
+	if !timing.HasTightBudget {
+		spareBudget := max(c.schedule.GetSpareBudget(c.ctx.ID)-timing.Core.Budget/8, timing.Core.Budget/5)
+		remaining = min(remaining, spareBudget-c.requestCount)
+	}
+	// The backoff of an outage on fast links shows no queue. Running controllers behind dead relays would time out unpolled.
+	followsOutage := round.anchor.Roster.GetName().HasCommitteeRoles() && !timing.HasTightBudget && c.schedule.GetMeasuredSlowdown() == roster.Slowdown{}
+	if remaining = max(0, remaining); !followsOutage {
+		return c.schedule.Backoff.LimitCount(remaining)
+	}
+	return remaining
+}
+
 // pollMissing polls the awaited controllers that are due, as many as one round trip and the budget allow.
 func (c *Certifier) pollMissing(round *certifierSlot) {
 	slot, layout, timing := round.anchor.GetSlot(), round.layout, &round.layout.Timing
@@ -124,21 +161,18 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 	if len(awaited) == 0 || !isCurrent(c.ctx, c.schedule, round.anchor) {
 		return
 	}
-	due := slices.DeleteFunc(slices.Clone(awaited), func(index int) bool { return c.getPollTime(round, index) > c.ctx.Now })
+	isEarly := func(index int) bool { return c.getPollTime(round, index) > c.ctx.Now }
+	due, remaining := slices.DeleteFunc(slices.Clone(awaited), isEarly), c.countAffordableRequests(round)
+	if len(due) > remaining && c.mayDelegate(round) {
+		reportCount := reportsPerDelegation * c.delegatePolls(round, due, (remaining+1)/(reportsPerDelegation+1))
+		round.pendingAckCount, c.requestCount = round.pendingAckCount+reportCount, c.requestCount+reportCount
+		due, remaining = slices.DeleteFunc(due, isEarly), remaining-reportCount
+	}
 	// First polls precede repetitions. Among them, later timeouts are first: those that only a poll starts, then those of relays.
 	slices.SortStableFunc(due, func(a, b int) int {
 		return cmp.Or(cmp.Compare(round.polls[a].count, round.polls[b].count), cmp.Compare(round.getTimeout(b), round.getTimeout(a)))
 	})
 	class, request := c.schedule.GetClass(slot), buildPoll(round.anchor)
-	// The certificate and the draft are reserved, and a sixteenth of the budget for other duties.
-	reserved := len(layout.Heads) + c.schedule.Topology.PreparedSetSize + overlay.CertifierCount
-	ingressRemaining := c.ctx.Governor.GetIngressRemaining() - round.pendingAckCount - round.getBypassReserve()
-	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, ingressRemaining) - timing.Core.Budget/16
-	// The backoff of an outage on fast links shows no queue. Running controllers behind dead relays would time out unpolled.
-	followsOutage := round.anchor.Roster.GetName().HasCommitteeRoles() && !timing.HasTightBudget && c.schedule.GetMeasuredSlowdown() == roster.Slowdown{}
-	if remaining = max(0, remaining); !followsOutage {
-		remaining = c.schedule.Backoff.LimitCount(remaining)
-	}
 	quota, sendTime, resumeAt := len(due), c.ctx.Now, c.ctx.Now
 	if quota > remaining {
 		quota, resumeAt = c.limitOverflow(round, due, len(awaited), remaining), c.ctx.Now+timing.RoundTrip
@@ -151,7 +185,7 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 		}
 		sent := round.polls[index]
 		round.polls[index] = poll{sent.count + 1, cmp.Or(sent.firstAt, sendTime), sendTime}
-		round.pendingAckCount += ackCount
+		round.pendingAckCount, c.requestCount = round.pendingAckCount+ackCount, c.requestCount+1
 		c.ctx.Send(layout.GetOccupant(index), class, request)
 		// The answers are larger than the polls, and queue on the ingress.
 		sendTime += timing.Core.SerializationDelay * 3 / 2

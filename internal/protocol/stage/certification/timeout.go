@@ -15,9 +15,9 @@ import (
 // pause as long as the allowance. The next rounds inherit the timeout, and later ones find the controller unlisted.
 
 // isRecentlyListed reports whether the roster of slot or the one before can list id. A controller that was only just unlisted can still be within a tolerated pause.
-func (c *Certifier) isRecentlyListed(slot model.Slot, id model.NodeID) bool {
-	members, previous := c.decisions.GetDecidedRoster(slot), c.decisions.GetDecidedRoster(slot-1)
-	if members == nil || members.Lists(id) || isLeaving(c.decisions, slot, members, id) {
+func isRecentlyListed(table *decisions.Table, slot model.Slot, id model.NodeID) bool {
+	members, previous := table.GetDecidedRoster(slot), table.GetDecidedRoster(slot-1)
+	if members == nil || members.Lists(id) || isLeaving(table, slot, members, id) {
 		return true
 	}
 	return members.Conditions.Find(id).Defects&roster.DefectInTransition == 0 && (previous == nil || previous.Lists(id))
@@ -26,7 +26,7 @@ func (c *Certifier) isRecentlyListed(slot model.Slot, id model.NodeID) bool {
 // isAwaited reports whether the round waits for the occupant of a position.
 func (c *Certifier) isAwaited(round *certifierSlot, index int) bool {
 	id := round.layout.GetOccupant(index)
-	return !round.layout.Positions[index].IsHead() && !round.timedOut.Contains(id) && c.isRecentlyListed(round.anchor.GetSlot(), id)
+	return !round.layout.Positions[index].IsHead() && !round.timedOut.Contains(id) && isRecentlyListed(c.decisions, round.anchor.GetSlot(), id)
 }
 
 // listAwaited returns the positions that have not acknowledged, and for which the round waits.
@@ -39,9 +39,19 @@ func (r *certifierSlot) mayHaveLostAcks(index int) bool {
 	return r.anchor.IsSteady || slices.Contains(r.failedCollectors, index) && !slices.Contains(r.bypassedCollectors, index)
 }
 
-// isBypassed reports whether the children of a missing position acknowledge to the collector above it.
-func (r *certifierSlot) isBypassed(index int) bool {
-	return slices.ContainsFunc(r.layout.Positions[index].Children, r.tally.Covers) && !r.mayHaveLostAcks(index)
+// hasBypassPath reports whether the bypass of a position whose parent is missing would have arrived.
+func (r *certifierSlot) hasBypassPath(index int) bool {
+	parentIndex := r.layout.Positions[index].Parent
+	parent := r.layout.Positions[parentIndex]
+	switch {
+	case r.mayHaveLostAcks(parentIndex) || !parent.IsHead() && !r.hasParentReported(parentIndex):
+		return false
+	case r.layout.Positions[index].IsLeaf():
+		_, aggregatorIndex := findSiblingRange(r.layout, index)
+		return r.tally.Covers(aggregatorIndex)
+	default:
+		return slices.ContainsFunc(parent.Children, r.tally.Covers)
+	}
 }
 
 // getTimeout returns the timeout of a missing position. It is model.Never while no
@@ -49,7 +59,7 @@ func (r *certifierSlot) isBypassed(index int) bool {
 func (r *certifierSlot) getTimeout(index int) time.Duration {
 	position, sent := r.layout.Positions[index], r.polls[index]
 	hasParentReported := r.hasParentReported(index)
-	if !hasParentReported && sent.count == 0 && !r.isBypassed(position.Parent) {
+	if !hasParentReported && sent.count == 0 && !r.hasBypassPath(index) {
 		return model.Never
 	}
 	// askedAt is the last time at which a pause can begin before the acknowledgement has left.
@@ -60,6 +70,9 @@ func (r *certifierSlot) getTimeout(index int) time.Duration {
 	case !hasParentReported && position.IsLeaf():
 		// The leaf pulls the decision, and acknowledges to its grandparent.
 		askedAt = r.announcedAt + r.layout.Timing.GetPullOffset(position) - r.layout.Timing.Announce + 2*position.Hop
+	case position.IsLeaf() && !position.IsNarrow:
+		// A leaf acknowledges on arrival, so the margin need not grow with the delay of its link.
+		askedAt = r.announcedAt + position.Arrival + min(position.Hop, r.layout.Timing.Hop)
 	}
 	return max(askedAt+r.pauseAllowance, sent.firstAt+position.Hop) + position.Hop + r.getQueueAllowance()
 }
@@ -153,7 +166,7 @@ func (c *Certifier) hasReturned(round *certifierSlot, id model.NodeID) bool {
 // sendTimeouts tells the certifiers of a later slot which of the controllers that they would wait for have timed out.
 func (c *Certifier) sendTimeouts(round *certifierSlot, later model.Slot) {
 	ids := slices.DeleteFunc(slices.Clone(round.timedOut), func(id model.NodeID) bool {
-		return c.hasReturned(round, id) || !c.isRecentlyListed(later, id)
+		return c.hasReturned(round, id) || !isRecentlyListed(c.decisions, later, id)
 	})
 	if len(ids) > 0 {
 		c.ctx.SendToAll(c.schedule.GetRoles(later+1).GetCertifiers(), c.schedule.GetClass(later), &wire.Timeout{Anchor: later, IDs: ids})
@@ -175,6 +188,7 @@ func (c *Certifier) HandleTimeout(timeout *wire.Timeout) {
 	round := c.slots.Get(timeout.Anchor)
 	round.inheritedTimeouts = round.inheritedTimeouts.Union(timeout.IDs)
 	if round.timedOut = round.timedOut.Union(timeout.IDs); round.anchor != nil {
+		c.redraftForTimeouts(round)
 		c.tryCertify(round)
 	}
 }
