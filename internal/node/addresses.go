@@ -61,7 +61,8 @@ func (b *addressBook) observeClaimedSource(now time.Duration, sender model.NodeI
 }
 
 // listAddresses returns the addresses of the first configuration, followed by those of the IDs that only the later ones have.
-func listAddresses(configurations ...*config.Config) (addresses []netip.AddrPort) {
+func listAddresses(configurations ...*config.Config) []netip.AddrPort {
+	addresses := make([]netip.AddrPort, 0, len(configurations[0].Controllers))
 	for _, configuration := range configurations {
 		for _, controller := range configuration.Controllers[min(len(addresses), len(configuration.Controllers)):] {
 			addresses = append(addresses, controller.Address)

@@ -84,8 +84,8 @@ func listMissingProblems(problems, others []model.HostProblem) []model.HostProbl
 
 // readNeighborTable must be called without the mutex.
 func (n *Node) readNeighborTable() {
-	var peers []netip.Addr
 	configuration := n.GetConfiguration()
+	peers := make([]netip.Addr, 0, configuration.Cluster.GetSize())
 	for _, id := range configuration.Cluster.ListMembers() {
 		peers = append(peers, getAddress(configuration, id).Addr())
 	}

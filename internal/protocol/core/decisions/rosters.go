@@ -108,7 +108,11 @@ func (w *Writer) ResolveRoster(entry *Entry) bool {
 		return false
 	}
 	members, topology := w.FindRoster(entry.Value.Roster), w.FindTopology(entry.Value.Epoch)
-	if members == nil || topology == nil || !hasOnlyMembers(members, &topology.Cluster) {
+	if members == nil || topology == nil {
+		return false
+	}
+	isValidated := members == w.newest && members.Topology == topology
+	if !isValidated && !hasOnlyMembers(members, &topology.Cluster) {
 		return false
 	}
 	if members.Topology != nil && members.Topology != topology {

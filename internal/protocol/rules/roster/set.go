@@ -15,10 +15,15 @@ func (s Set) Contains(id model.NodeID) bool {
 	return found
 }
 
+// Equals takes constant time for two sets that share their memory, as those of consecutive slots usually do.
+func (s Set) Equals(other Set) bool {
+	return len(other) == len(s) && (len(s) == 0 || &s[0] == &other[0] || slices.Equal(s, other))
+}
+
 // Includes reports whether every member of other is a member of s.
 func (s Set) Includes(other Set) bool {
 	if len(other) >= len(s) {
-		return len(other) == len(s) && (len(s) == 0 || &s[0] == &other[0] || slices.Equal(s, other))
+		return s.Equals(other)
 	}
 	for _, id := range other {
 		if s = s.skipBelow(id); len(s) == 0 || s[0] != id {
@@ -58,6 +63,9 @@ func (s Set) Toggle(other Set) Set {
 	if len(other) == 0 {
 		return s
 	}
+	if s.Equals(other) {
+		return Set{}
+	}
 	return s.mergeSet(other, false)
 }
 
@@ -80,6 +88,9 @@ func (s Set) mergeSet(other Set, keepsCommon bool) Set {
 
 // Subtract returns the members of s that are not in other.
 func (s Set) Subtract(other Set) (difference Set) {
+	if s.Equals(other) {
+		return nil
+	}
 	for _, id := range s {
 		if other = other.skipBelow(id); len(other) == 0 || other[0] != id {
 			difference = append(difference, id)
