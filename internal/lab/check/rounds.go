@@ -8,6 +8,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 const (
@@ -41,6 +42,8 @@ type roundState struct {
 	// followsLateDatagram is set if a datagram of the previous slot was lost or
 	// late. Round 1 depends on that slot's decision and reports.
 	followsLateDatagram bool
+	// lastUnlisted is the last list that was added to unlisted. Most controllers report the same.
+	lastUnlisted roster.Set
 }
 
 func (c *Checker) addDecisionRound(record *history.Record) {
@@ -50,9 +53,10 @@ func (c *Checker) addDecisionRound(record *history.Record) {
 		return
 	}
 	rounds := &state.rounds
-	for _, id := range record.Excluded {
+	for _, id := range roster.Set(record.Excluded).Subtract(rounds.lastUnlisted) {
 		rounds.unlisted.Set(uint(id))
 	}
+	rounds.lastUnlisted = record.Excluded
 	rounds.isImplied = rounds.isImplied || record.Decision.IsImplied()
 	rounds.maxRound = max(rounds.maxRound, record.Decision.Round)
 	decision := &rounds.decisions[record.Controller]

@@ -18,6 +18,8 @@ type blockDecoder struct {
 	columns        [columnCount][]byte
 	remainingCount int64
 	isMalformed    bool
+	// isListRepeated is set if the last record shares its Excluded with an earlier one.
+	isListRepeated bool
 }
 
 func (d *blockDecoder) readValue(data *[]byte) int64 {
@@ -66,7 +68,7 @@ func (d *blockDecoder) decodeRecord(record *Record) error {
 		index := bits.TrailingZeros64(changed)
 		values[index] += d.readValue(&d.columns[columnFirstField+index])
 	}
-	if mask&listBit != 0 {
+	if d.isListRepeated = mask&listBit == 0; !d.isListRepeated {
 		d.previous.excluded[context] = d.readExcluded()
 	}
 	record.Kind, record.Depth = Kind(context), 0

@@ -91,9 +91,15 @@ func (r *Reader) decodeRecord(record *Record) error {
 	if err := r.decoder.decodeRecord(record); err != nil {
 		return wrapCorruption(err)
 	}
+	excluded := record.Excluded
+	if r.decoder.isListRepeated {
+		// The list has been validated, and can have thousands of IDs.
+		record.Excluded = nil
+	}
 	if err := r.Header.ValidateRecord(record); err != nil {
 		return wrapCorruption(err)
 	}
+	record.Excluded = excluded
 	r.recordCount++
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/check"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 const (
@@ -226,11 +227,12 @@ func (m *meter) addSlotRecord(slot *openSlot, record *history.Record) {
 	case history.KindProposalRefused:
 		slot.result.hasRefusedProposal = slot.result.hasRefusedProposal || slot.healthy.Test(uint(record.Controller))
 	case history.KindKnown:
-		for _, id := range record.Excluded {
+		for _, id := range roster.Set(record.Excluded).Subtract(slot.lastExcluded) {
 			if controller := &m.controllers[id]; max(controller.excludableUntil, controller.joinedAt) <= record.Slot.GetStart() && !m.epochs.IsRemovalRequested(id) {
 				slot.result.HealthyExcluded = true
 			}
 		}
+		slot.lastExcluded = record.Excluded
 		slot.addMark(record)
 	case history.KindDecided:
 		if result := &slot.result; result.State == StatePending && record.Decision.Round > roundsWithoutCrash {

@@ -21,6 +21,9 @@ type levelProgress struct {
 
 // openSlot is a slot that has ended, and whose result can still change.
 type openSlot struct {
+	// lastExcluded is the list of the last mark. Most marks of a slot have the same.
+	lastExcluded []model.NodeID
+
 	result                      SlotResult
 	members, healthy, unapplied *bitset.BitSet
 	// survivors holds the healthy controllers that no fault has hit since.
