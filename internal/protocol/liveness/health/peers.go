@@ -113,7 +113,9 @@ func (p *Peers) HandleTimer(step.Timer) {
 	}
 	newest, newestSlot := p.decisions.GetNewestRoster()
 	// Building a tree takes milliseconds, which the first slot of a rotation cannot spare.
-	if next := p.ctx.Slot + 2*timeconst.ReactionSlots + model.Slot(p.ctx.ID%timeconst.RotationLeadSlots); next/overlay.RotationSlots > p.ctx.Slot/overlay.RotationSlots {
+	leadSlots := max(timeconst.RotationLeadSlots, p.schedule.Topology.Cluster.GetSize()/timeconst.MaxTreeBuildsPerSlot)
+	next := p.ctx.Slot + 2*timeconst.ReactionSlots + model.Slot(int(p.ctx.ID)%leadSlots)
+	if next/overlay.RotationSlots > p.ctx.Slot/overlay.RotationSlots {
 		p.schedule.Topology.PrefetchTree(next, newest)
 	}
 	earlier := p.decisions.GetDecidedRoster(newestSlot - timeconst.ReactionSlots)

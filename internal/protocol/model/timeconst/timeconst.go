@@ -103,6 +103,8 @@ const (
 	AbsenceRequestSlots = 6
 	// RotationLeadSlots is the span before a rotation over which controllers build the next tree, so that those of one host do not build it at once.
 	RotationLeadSlots = 32
+	// MaxTreeBuildsPerSlot lengthens that span in a large cluster, whose trees also take longer.
+	MaxTreeBuildsPerSlot = 40
 )
 
 // Clock checks.
