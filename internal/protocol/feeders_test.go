@@ -328,3 +328,31 @@ func TestReturningSiteClosesNoBreakerUntilItsReplacementIsOpen(t *testing.T) {
 	testutil.RequireEqual(t, "fewest open breakers", c.runEquipment(15 * time.Second)[0], 11)
 	c.requireTotals(11, 0)
 }
+
+func TestOnlySurveysOfTheFeedersAddToQuietTraffic(t *testing.T) {
+	t.Parallel()
+	var datagramCounts, byteCounts [2]int
+	for index, table := range []model.FeederTable{nil, buildFeederTable()} {
+		c := startClusterWithPolicy(t, feederSiteCount, model.Policy{Feeders: table})
+		c.isLost = func(_ model.NodeID, datagram protocol.Datagram) bool {
+			datagramCounts[index]++
+			byteCounts[index] += len(datagram.Payload) + model.HeaderOverheadBytes
+			return false
+		}
+		c.runFor(32 * time.Second)
+	}
+	if datagramCounts[1] != datagramCounts[0] || byteCounts[1] > byteCounts[0]*1002/1000 {
+		t.Errorf("datagrams=%v bytes=%v without and with feeders, expected at most 0.2%% more bytes", datagramCounts, byteCounts)
+	}
+}
+
+func TestEachSlotHasARoundWhileABreakerIsPending(t *testing.T) {
+	c := startFeederCluster(t, model.Policy{BreakerTimeout: 10 * time.Second})
+	c.breakerDelay = 9 * time.Second
+	c.orderFeeders(1)
+	for range 4 {
+		previous := c.getStatus(0).Feeders.Slot
+		c.runEquipment(model.SlotDuration)
+		testutil.RequireEqual(t, "slot of the totals", c.getStatus(0).Feeders.Slot, previous+1)
+	}
+}

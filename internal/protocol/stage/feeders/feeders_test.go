@@ -1,0 +1,106 @@
+package feeders_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/core/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
+	"github.com/mistral-grid/gridpact/internal/protocol/stage/feeders"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// feederSite has the cluster's only feeder.
+const feederSite = 0
+
+var witnesses = []model.NodeID{20, 11, 30}
+
+type fixture struct {
+	*componenttest.Fixture
+	*feeders.Feeders
+	members *roster.Roster
+	epoch   model.EpochState
+}
+
+func newTopology(size int) *overlay.Topology {
+	cluster := model.NewCluster(size, 2, 4)
+	cluster.Policy.Feeders = model.FeederTable{{Site: feederSite, Priority: 1, NominalKilowatts: 8000}}
+	return overlay.NewTopology(cluster)
+}
+
+func newFixture(id model.NodeID, unlisted ...model.NodeID) *fixture {
+	f := &fixture{Fixture: componenttest.New(newTopology(40), id)}
+	f.Feeders = feeders.New(f.Context, f.Decisions.Table, model.FeederInhibits{})
+	f.members = f.NewRoster(f.Slot-1, 1, roster.Roster{Unlisted: unlisted})
+	return f
+}
+
+// runSlot decides a window of feederCount feeders, starts the next slot, and returns the requests sent then.
+func (f *fixture) runSlot(feederCount int) componenttest.Sent[*wire.Witness] {
+	decision := allocation.Decision{Slot: f.Slot, OutputKilowatts: uint32(feederCount) * 8000}
+	decision.Count, decision.ExpectedKilowatts, decision.LoadPercent = feederCount, decision.OutputKilowatts, 100
+	decide := componenttest.NewDecide(f.Slot, decision.OutputKilowatts, f.members)
+	decide.Value.Output.Encoded, decide.Value.Epoch = string(allocation.AppendState([]byte{0}, decision)), f.epoch
+	f.ObserveDecision(f.Learn(decide))
+	f.FollowOutput(f.Now, f.Slot, true)
+	f.SetTime((f.Slot + 1).GetStart())
+	f.StartSlot()
+	return componenttest.TakeSent[*wire.Witness](f.Fixture)
+}
+
+// runAnsweredSlots returns the receivers of each slot's requests, which all answer.
+func (f *fixture) runAnsweredSlots(slotCount, feederCount int) (receivers [][]model.NodeID) {
+	for range slotCount {
+		sent := f.runSlot(feederCount)
+		for index, request := range sent.Messages {
+			reply := *request
+			reply.IsReply = true
+			f.HandleWitness(sent.To[index], &reply)
+		}
+		receivers = append(receivers, sent.To)
+	}
+	return receivers
+}
+
+func TestSiteRepeatsItsReportUntilEachWitnessHasAnswered(t *testing.T) {
+	f := newFixture(feederSite)
+	testutil.RequireEqual(t, "first receivers", f.runSlot(0).To, witnesses[:1])
+	testutil.RequireEqual(t, "later receivers", slices.Concat(f.runAnsweredSlots(20, 0)...), []model.NodeID{11, 20, 30})
+}
+
+func TestAllWitnessesLearnOfAClosingAtOnce(t *testing.T) {
+	f := newFixture(feederSite)
+	f.runAnsweredSlots(3, 0)
+	f.runAnsweredSlots(3, 1)
+	testutil.RequireNoError(t, f.RecordReading(f.Instant.Monotonic, 0, model.FeederReading{Breaker: model.BreakerOpen}))
+	testutil.RequireEqual(t, "receivers of an opening", f.runAnsweredSlots(3, 1), [][]model.NodeID{{20}, {11}, {30}})
+	testutil.RequireEqual(t, "receivers of a closing", f.runSlot(0).To, witnesses)
+}
+
+func TestFormerWitnessSendsItsCopyToTheNewOnes(t *testing.T) {
+	f := newFixture(witnesses[0], feederSite)
+	stored := wire.Witness{Site: feederSite, Version: f.Slot - 5, Report: allocation.Report{OffKilowatts: 8000}}
+	f.runAnsweredSlots(3, 1)
+	f.HandleWitness(feederSite, new(stored))
+	componenttest.TakeSent[*wire.Witness](f.Fixture)
+	f.Stubs.EpochTopology, f.epoch.ChangeCount = newTopology(48), 1
+	testutil.RequireEqual(t, "first request", f.runSlot(1).Messages, []*wire.Witness{&stored})
+	testutil.RequireEqual(t, "later receivers", slices.Concat(f.runAnsweredSlots(20, 1)...), []model.NodeID{13, 24, 36})
+}
+
+func TestSumWithoutAListedSiteIsIncomplete(t *testing.T) {
+	const unlistedSite, listedSite = 5, 6
+	for toggled, expected := range map[model.NodeID]int64{unlistedSite: 8000, listedSite: 0} {
+		f := newFixture(1, unlistedSite)
+		f.runSlot(1)
+		f.ObserveCertificate(&wire.Certificate{
+			Anchor: f.Slot - 1, Toggles: roster.Set{toggled}, Feeders: allocation.Report{OffKilowatts: 8000},
+		})
+		testutil.RequireEqual(t, "is complete", f.GetCertificate(f.Slot-1).IsComplete, expected > 0)
+		testutil.RequireEqual(t, "shed kW", f.GetTotals().ShedKilowatts, expected)
+	}
+}
