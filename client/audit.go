@@ -25,6 +25,7 @@ const (
 	AuditConfigure AuditAction = "configure"
 
 	AuditReleaseAbsent    AuditAction = "release_absent"
+	AuditTestOrder        AuditAction = "test_order"
 	AuditEnterMaintenance AuditAction = "enter_maintenance"
 	AuditLeaveMaintenance AuditAction = "leave_maintenance"
 	AuditSetInhibit       AuditAction = "set_inhibit"

@@ -43,10 +43,15 @@ func newOrderCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	slotCount := command.Flags().Int64("slot-count", 0, "number of 250 ms slots for which the order stands (default: until a release)")
+	isTest := command.Flags().Bool("test", false, "shed nothing, and report which sites the order reaches; fails unless all would act")
+	command.MarkFlagsMutuallyExclusive("test", "slot-count")
 	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
 		kilowatts, err := parseSetpointArgument(command)
 		if err != nil {
 			return err
+		}
+		if *isTest {
+			return runTestOrder(command, controller, kilowatts, printsJSON)
 		}
 		duration := "until a release"
 		if command.Flags().Changed("slot-count") {
@@ -61,6 +66,30 @@ func newOrderCommand() *cobra.Command {
 		}
 		return printCommandResult(command, printsJSON, result, fmt.Sprintf("Ordered %d kW in slot %d, %s.", kilowatts, result.Slot, duration))
 	})
+}
+
+func runTestOrder(command *cobra.Command, controller *client.Client, kilowatts int64, printsJSON bool) error {
+	result, err := controller.RunTestOrder(command.Context(), kilowatts)
+	if err != nil {
+		return err
+	}
+	lines := []string{fmt.Sprintf("Test order of %d kW in slot %d: %d of %d sites answered. Nothing was shed.",
+		kilowatts, result.Slot, result.AnsweredCount, result.SiteCount)}
+	if result.FeederCount != nil && result.EstimatedKilowatts != nil {
+		lines = append(lines, fmt.Sprintf("From 0 kW, the order would select %d feeders with about %d kW.",
+			*result.FeederCount, *result.EstimatedKilowatts))
+	}
+	for _, site := range result.Unanswered {
+		lines = append(lines, "No answer: controller "+formatSite(site))
+	}
+	for _, site := range result.Fenced {
+		lines = append(lines, "Wrong clock: controller "+formatSite(site))
+	}
+	err = printReply(command, printsJSON, result, strings.Join(lines, "\n"))
+	if failedCount := len(result.Unanswered) + len(result.Fenced); err == nil && failedCount > 0 {
+		return fmt.Errorf("%d of %d sites would not follow an order", failedCount, result.SiteCount)
+	}
+	return err
 }
 
 func newBlockCommand() *cobra.Command {

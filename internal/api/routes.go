@@ -67,6 +67,9 @@ func (s *service) newHandler() http.Handler {
 	})
 	mux.Handle("/v1/resume", handlersByMethod{http.MethodPost: s.requireRole(tokens.RoleAdmin, s.newCommandHandler(model.CommandResume))})
 	mux.Handle("/v1/order", handlersByMethod{http.MethodPut: s.requireRole(tokens.RoleAdmin, jsonreply.NewHandler(s.orderSetpoint))})
+	mux.Handle("/v1/order/test", handlersByMethod{
+		http.MethodPost: s.requireRole(tokens.RoleAdmin, jsonreply.NewHandler(s.runTestOrder)),
+	})
 	mux.Handle("/v1/blocked/{controller}", handlersByMethod{
 		http.MethodPut:    s.requireRole(tokens.RoleAdmin, s.newBlockHandler(model.CommandBlock)),
 		http.MethodDelete: s.requireRole(tokens.RoleAdmin, s.newBlockHandler(model.CommandUnblock)),

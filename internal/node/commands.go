@@ -19,12 +19,13 @@ const outputPollInterval = 20 * time.Millisecond
 // ExecuteCommand implements backend.Backend. It waits for the decision even after ctx has ended, to record the outcome.
 func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot model.Slot, err error) {
 	// The other commands must work while the cluster is disarmed, to end what it would otherwise apply later.
-	isOrder := command.Kind == model.CommandOrder
+	isOrder, isTest := command.Kind == model.CommandOrder, command.Kind == model.CommandTest
 	// Only a controller that reports the wait can resume, and that need not be a command site.
 	if command.Kind != model.CommandResume {
 		err = n.GetConfiguration().Content.CheckCommandSite(n.options.ID)
 	}
-	if err == nil && isOrder && !n.waitForOutput(ctx, replytimeout.Arming, func(output backend.Output) bool { return output.Armed }) {
+	if err == nil && (isOrder || isTest) &&
+		!n.waitForOutput(ctx, replytimeout.Arming, func(output backend.Output) bool { return output.Armed }) {
 		status, _ := n.GetStatus(ctx)
 		err = fmt.Errorf("%w: it is not armed, so the order would shed nothing now: %s", model.ErrUndeliverable, status.Reason)
 	}
@@ -49,7 +50,9 @@ func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot 
 	// A short order can begin and end during waitForOutputSlot, so the output is polled concurrently.
 	var orderWait sync.WaitGroup
 	var orderError error
-	if decidedSlot := slot; err == nil && command.Kind != model.CommandResume {
+	if decidedSlot := slot; err == nil && isTest {
+		orderError = n.waitForTestMark(ctx, decidedSlot)
+	} else if err == nil && command.Kind != model.CommandResume {
 		if isOrder {
 			orderWait.Go(func() { orderError = n.waitForOrder(ctx, command.Kilowatts, decidedSlot) })
 		}
@@ -113,6 +116,18 @@ func (n *Node) waitForOrder(ctx context.Context, kilowatts uint32, slot model.Sl
 	default:
 		return nil
 	}
+}
+
+// waitForTestMark returns nil once a certificate shows which sites have the test order that slot decided.
+func (n *Node) waitForTestMark(ctx context.Context, slot model.Slot) error {
+	if n.waitForEffect(ctx, func(model.Instant) bool {
+		record, _ := n.engine.GetRecentRecord(slot)
+		return record.KnownDepth > 0
+	}) {
+		return nil
+	}
+	return fmt.Errorf("%w: slot %d has decided the test order, but has got no certificate, so an order would not have been applied",
+		model.ErrUndeliverable, slot)
 }
 
 // waitForOutput reports whether the output satisfies isMet within timeout, and before ctx ends.

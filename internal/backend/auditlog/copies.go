@@ -19,8 +19,8 @@ func (l *Log) RecordCopy(at time.Duration, applied model.AppliedCommand, getName
 	entry.Origin = &client.Site{ID: int(applied.Origin), Name: getName(applied.Origin)}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !slices.Contains(l.copiedSlots, applied.Slot) {
-		l.copiedSlots = append(l.copiedSlots[max(len(l.copiedSlots)-recentCopyCount, 0):], applied.Slot)
+	if !slices.Contains(l.copiedCommands, applied.Command) {
+		l.copiedCommands = append(l.copiedCommands[max(len(l.copiedCommands)-recentCopyCount, 0):], applied.Command)
 		l.enqueueEntry(&l.commands, entry)
 	}
 }

@@ -20,6 +20,7 @@ const (
 var actionsByCommandKind = map[model.CommandKind]client.AuditAction{
 	model.CommandRelease: client.AuditRelease, model.CommandOrder: client.AuditOrder, model.CommandReleaseAbsent: client.AuditReleaseAbsent,
 	model.CommandBlock: client.AuditBlock, model.CommandUnblock: client.AuditUnblock, model.CommandResume: client.AuditResume,
+	model.CommandTest: client.AuditTestOrder,
 }
 
 // newEntry has the outcome AuditAccepted, or AuditRefused if err is not nil. at is a Unix time.
@@ -170,7 +171,7 @@ func (c Command) newEntry(at time.Duration, err error) client.AuditEntry {
 		return entry
 	}
 	switch c.Kind {
-	case model.CommandOrder:
+	case model.CommandOrder, model.CommandTest:
 		entry.SetpointKilowatts, entry.SlotCount = new(int64(c.Kilowatts)), c.SlotCount
 	case model.CommandBlock, model.CommandUnblock:
 		entry.Controller = &client.Site{ID: int(c.Target), Name: c.TargetName}

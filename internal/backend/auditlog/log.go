@@ -42,8 +42,8 @@ type Log struct {
 	lastSequence        int64
 	refreshes           refreshFilter
 	health              Health
-	// copiedSlots holds Command.Slot, which is unique, of the last commands that RecordCopy has recorded.
-	copiedSlots []model.Slot
+	// copiedCommands holds the last commands that RecordCopy has recorded.
+	copiedCommands []model.Command
 	// commandsSynced is closed and replaced each time the queue of commands becomes empty.
 	commandsSynced chan struct{}
 }

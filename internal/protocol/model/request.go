@@ -60,6 +60,8 @@ const (
 	CommandResume
 	// CommandReleaseAbsent ends only the holds of absent sites, and those that restarted sites have inherited.
 	CommandReleaseAbsent
+	// CommandTest takes the path of an order of Kilowatts to every site, and has no effect on the output or on other commands.
+	CommandTest
 )
 
 // CommandLifetimeSlots is the number of slots, from Command.Slot on, in which a command can be applied: 4 s.

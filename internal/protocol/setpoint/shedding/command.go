@@ -38,9 +38,10 @@ type command struct {
 	slotCount       model.Slot
 }
 
-// compareCommands is a total order with the oldest command first.
+// compareCommands is a total order with the oldest command first, and test orders last.
 func compareCommands(a, b command) int {
-	return cmp.Or(cmp.Compare(a.issued, b.issued), cmp.Compare(a.origin, b.origin), cmp.Compare(a.kind, b.kind),
+	return cmp.Or(cmp.Compare(packBit(a.isTest(), 1), packBit(b.isTest(), 1)),
+		cmp.Compare(a.issued, b.issued), cmp.Compare(a.origin, b.origin), cmp.Compare(a.kind, b.kind),
 		cmp.Compare(a.sourceInterface, b.sourceInterface), cmp.Compare(a.sourceName, b.sourceName), cmp.Compare(a.target, b.target),
 		cmp.Compare(a.kilowatts, b.kilowatts), cmp.Compare(a.slotCount, b.slotCount))
 }
@@ -50,11 +51,14 @@ func (s *State) GetLastCommandSlot() model.Slot { return s.lastCommand.issued }
 
 // GetAppliedCommand returns the last applied command, or nil once a mark covers its slot.
 func (s *State) GetAppliedCommand() *model.AppliedCommand {
-	c := s.lastCommand
-	if c.kind == 0 {
+	if s.lastCommand.kind == 0 {
 		return nil
 	}
-	return &model.AppliedCommand{Origin: c.origin, AppliedSlot: s.commandSlot, Command: model.Command{
+	return s.lastCommand.convertToApplied(s.commandSlot)
+}
+
+func (c command) convertToApplied(appliedSlot model.Slot) *model.AppliedCommand {
+	return &model.AppliedCommand{Origin: c.origin, AppliedSlot: appliedSlot, Command: model.Command{
 		Kind: c.kind, Source: model.Source{Interface: c.sourceInterface, Name: c.sourceName},
 		Target: c.target, Kilowatts: c.kilowatts, SlotCount: int64(c.slotCount), Slot: c.issued,
 	}}
@@ -88,8 +92,9 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, m
 	if markedSlot >= s.commandSlot {
 		s.lastCommand = command{receipt: s.lastCommand.receipt}
 	}
-	index := slices.IndexFunc(commands, func(c command) bool { return s.checkCommand(cluster, s.slot, c) == nil })
+	index := slices.IndexFunc(commands, func(c command) bool { return !c.isTest() && s.checkCommand(cluster, s.slot, c) == nil })
 	if index < 0 {
+		s.applyTest(cluster, commands, markedSlot)
 		return 0
 	}
 	c := commands[index]

@@ -30,5 +30,8 @@ func (o *CommandObserver) ListApplied(observed *State) (applied []model.AppliedC
 		}
 		return observed.slot >= command.AppliedSlot && observed.pendingSlot == 0
 	})
+	if observed.lastTest.isTest() {
+		applied = append(applied, *observed.lastTest.convertToApplied(observed.testSlot))
+	}
 	return applied
 }

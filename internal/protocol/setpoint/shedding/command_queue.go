@@ -41,7 +41,9 @@ type CommandResult struct {
 type CommandQueue struct {
 	// entries is in the order of compareCommands.
 	entries []queuedCommand
-	lastID  uint64
+	// test is the pending test order, or nil.
+	test   *queuedCommand
+	lastID uint64
 	// firstSlot is that of this process's first offer after a decision, or 0. Before a decision, its clock can be wrong
 	// by any amount. An earlier process has offered for no later slot.
 	firstSlot model.Slot
@@ -52,6 +54,9 @@ func (q *CommandQueue) Submit(cluster *model.Cluster, observed *State, origin mo
 	next, err := convertCommand(cluster, origin, slot, request)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", model.ErrRefused, err)
+	}
+	if next.isTest() {
+		return q.submitTest(cluster, observed, slot, next)
 	}
 	if err := observed.checkCommand(cluster, slot+1, next); err != nil {
 		return 0, err
@@ -80,7 +85,7 @@ func convertCommand(cluster *model.Cluster, origin model.NodeID, slot model.Slot
 	result.sourceInterface, result.sourceName = request.Source.Interface, name[:min(len(name), maxSourceNameBytes)]
 	switch request.Kind {
 	case model.CommandRelease, model.CommandReleaseAbsent:
-	case model.CommandOrder:
+	case model.CommandOrder, model.CommandTest:
 		if request.SlotCount < 0 || request.SlotCount > MaxStandingSlots {
 			return result, fmt.Errorf("slot_count=%d, expected 0 to %d", request.SlotCount, MaxStandingSlots)
 		}
@@ -117,6 +122,7 @@ func (q *CommandQueue) AddOldest(cluster *model.Cluster, observed *State, slot m
 		return
 	}
 	q.firstSlot = cmp.Or(q.firstSlot, slot)
+	q.addTest(cluster, observed, slot, offer)
 	for index := range q.entries {
 		entry := &q.entries[index]
 		// A command of an earlier process can have the same receipt, so its outcome must be known first.
@@ -162,5 +168,5 @@ func (q *CommandQueue) CollectResults(cluster *model.Cluster, observed *State) (
 		}
 	}
 	q.entries = pending
-	return results
+	return append(results, q.collectTestResult(cluster, observed)...)
 }

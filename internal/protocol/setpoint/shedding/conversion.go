@@ -160,7 +160,7 @@ func DetachState(slot model.Slot, value model.Value, target model.Slot) model.Ou
 	for _, moved := range []*model.Slot{&s.order.Last, &s.policy.HoldTimer.Start, &s.policy.StepTimer.Start, &s.policy.SuspendedSince} {
 		*moved = moveSlot(*moved)
 	}
-	s.raiseLists, s.unblocked, s.lastCommand, s.commandSlot = nil, nil, command{}, 0
+	s.raiseLists, s.unblocked, s.lastCommand, s.commandSlot, s.testSlot = nil, nil, command{}, 0, 0
 	s.releaseSlot, s.pendingSlot, s.idleSince, s.countedAnchor, s.hasCensus = 0, 0, 0, target, false
 	s.rewoundSlots += slot - target
 	s.advanceTo(target)

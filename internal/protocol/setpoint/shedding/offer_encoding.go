@@ -105,7 +105,7 @@ func appendCommand(buffer []byte, c command) []byte {
 		buffer = append(appendVarint(append(buffer, byte(c.sourceInterface)), len(c.sourceName)), c.sourceName...)
 	}
 	switch c.kind {
-	case model.CommandOrder:
+	case model.CommandOrder, model.CommandTest:
 		buffer = appendVarint(appendVarint(buffer, c.kilowatts), c.slotCount)
 	case model.CommandBlock, model.CommandUnblock:
 		buffer = appendVarint(buffer, c.target)
@@ -207,7 +207,7 @@ func (r *fieldReader) readCommand(issued model.Slot) (c command) {
 	}
 	switch c.kind {
 	case 0, model.CommandRelease, model.CommandReleaseAbsent:
-	case model.CommandOrder:
+	case model.CommandOrder, model.CommandTest:
 		c.kilowatts, c.slotCount = r.readKilowatts(), model.Slot(r.readVarint(MaxStandingSlots))
 	case model.CommandBlock, model.CommandUnblock:
 		c.target = r.readController()

@@ -83,6 +83,9 @@ type State struct {
 	// and nothing once every older command has expired.
 	lastCommand command
 	commandSlot model.Slot
+	// lastTest was applied in testSlot. See test_order.go.
+	lastTest command
+	testSlot model.Slot
 	// rewoundSlots is by how much all rewinds together have moved the state back.
 	rewoundSlots model.Slot
 	// feeders belongs to feeders.go.

@@ -96,6 +96,7 @@ var stateFields = [...]stateField{
 	newFlagField(func(s *State) *bool { return &s.omitsHoldsAboveFloor }),
 	{(*State).IsUnverified, writeVerification, readVerification},
 	{func(s *State) bool { return s.numberingVersion != 0 }, writeNumberingVersion, readNumberingVersion},
+	{func(s *State) bool { return s.testSlot != 0 && s.slot < s.lastTest.issued+receiptLifetimeSlots }, writeLastTest, readLastTest},
 }
 
 func (s *State) hasBounds() bool { return !s.base.IsEmpty() || len(s.raiseLists) > 0 }
@@ -327,10 +328,16 @@ func readUnblocked(r *fieldReader, s *State) {
 }
 
 func writeLastCommand(buffer []byte, s *State) []byte {
-	return appendCommand(append(buffer, packRecentSlot(s.commandSlot), packRecentSlot(s.lastCommand.issued)), s.lastCommand)
+	return appendReceipt(buffer, s.lastCommand, s.commandSlot)
 }
 
-func readLastCommand(r *fieldReader, s *State) {
-	s.commandSlot = r.unpackRecentSlot(r.readByte())
-	s.lastCommand = r.readCommand(r.unpackRecentSlot(r.readByte()))
+func readLastCommand(r *fieldReader, s *State) { s.lastCommand, s.commandSlot = r.readReceipt() }
+
+func appendReceipt(buffer []byte, c command, appliedSlot model.Slot) []byte {
+	return appendCommand(append(buffer, packRecentSlot(appliedSlot), packRecentSlot(c.issued)), c)
+}
+
+func (r *fieldReader) readReceipt() (c command, appliedSlot model.Slot) {
+	appliedSlot = r.unpackRecentSlot(r.readByte())
+	return r.readCommand(r.unpackRecentSlot(r.readByte())), appliedSlot
 }

@@ -377,7 +377,8 @@ func (c *Coordinator) isScheduleWrong(slot model.Slot, members *roster.Roster, m
 
 // isSteady reports whether value changes neither the output nor the roster, and nothing waits for its certificate.
 func (c *Coordinator) isSteady(slot model.Slot, value model.Value) bool {
-	if state := shedding.DecodeState(slot, value); state.IsAwaitingCensus() || state.GetAllocation().IsAwaitingReports() {
+	state := shedding.DecodeState(slot, value)
+	if state.IsAwaitingCensus() || state.IsTestSlot() || state.GetAllocation().IsAwaitingReports() {
 		return false
 	}
 	// The slot after a suspended one can change the output that equipment sees.

@@ -1,0 +1,31 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+)
+
+// TestOrderResult is the reply of POST /v1/order/test.
+type TestOrderResult struct {
+	// Slot has decided the test order.
+	Slot int64 `json:"slot"`
+	// AnsweredCount of the cluster's SiteCount sites have acknowledged that decision.
+	SiteCount     int `json:"site_count"`
+	AnsweredCount int `json:"answered_count"`
+	// Unanswered holds the other sites: they are down, cut off or in maintenance.
+	Unanswered []Site `json:"unanswered"`
+	// Fenced holds the sites that have answered, but whose wrong clock would keep them from acting.
+	Fenced []Site `json:"fenced"`
+	// FeederCount is how many feeders a rise from 0 kW to the order would select at first, and EstimatedKilowatts is their
+	// load at the sites that have answered, inhibited or not. Both are nil without a feeder table.
+	FeederCount        *int   `json:"feeder_count"`
+	EstimatedKilowatts *int64 `json:"estimated_kw"`
+}
+
+// RunTestOrder sends a test order of kilowatts to every site, and reports which have answered. It sheds and restores nothing.
+func (c *Client) RunTestOrder(ctx context.Context, kilowatts int64) (TestOrderResult, error) {
+	body := fmt.Appendf(nil, `{"setpoint_kw": %d}`, kilowatts)
+	return requestJSON[TestOrderResult](ctx, cmp.Or(c.commandClient, c), http.MethodPost, "/v1/order/test", body)
+}

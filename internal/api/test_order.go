@@ -1,0 +1,46 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
+)
+
+func (s *service) runTestOrder(request *http.Request) (client.TestOrderResult, error) {
+	var order client.Proposal
+	configuration := s.backend.GetConfiguration()
+	cluster := &configuration.Cluster
+	if err := readBody(request, listProposalFields(&order, cluster.MaxSetpointKilowatts)[0]); err != nil {
+		return client.TestOrderResult{}, err
+	}
+	command := model.Command{Kind: model.CommandTest, Kilowatts: uint32(order.SetpointKilowatts)}
+	decided, err := s.executeCommand(request, command)
+	if err != nil {
+		return client.TestOrderResult{}, err
+	}
+	// The mark of a test is evidence even if the disk has not stored it.
+	record, _, _ := s.backend.GetRecord(request.Context(), model.Slot(decided.Slot))
+	status, err := s.backend.GetStatus(request.Context())
+	if err != nil || record.KnownDepth == 0 {
+		return client.TestOrderResult{}, jsonreply.NewError(http.StatusServiceUnavailable,
+			"the controller cannot read the mark of slot=%d; repeat the test", decided.Slot)
+	}
+	fenced := slices.DeleteFunc(slices.Clone(status.WrongClocks), roster.Set(record.Excluded).Contains)
+	result := client.TestOrderResult{
+		Slot: decided.Slot, SiteCount: cluster.CountMembers(), AnsweredCount: cluster.CountMembers() - len(record.Excluded),
+		Unanswered: convertSites(configuration, record.Excluded), Fenced: convertSites(configuration, fenced),
+	}
+	if table := cluster.Policy.Feeders; len(table) > 0 {
+		released := allocation.Decision{State: allocation.State{LoadPercent: uint8(status.Feeders.LoadPercent)}}
+		selected := allocation.Decide(released, allocation.Input{
+			Slot: record.Slot, OutputKilowatts: command.Kilowatts, Order: allocation.NewMeritOrder(table).ExcludeSites(record.Excluded),
+		})
+		result.FeederCount, result.EstimatedKilowatts = &selected.Count, new(int64(selected.ExpectedKilowatts))
+	}
+	return result, nil
+}
