@@ -46,8 +46,8 @@ func (f *Failure) GetKind() string {
 	return strings.TrimSpace(promise + numberPattern.ReplaceAllString(clause[len(promise):], "N"))
 }
 
-// shrinkFailure removes each fault and each undeclared override, the last changes, the trunks and the
-// policy, if findCause still returns the same kind of failure without it.
+// shrinkFailure removes each fault and each undeclared override, the last changes, the trunks, the
+// policy and the feeders, if findCause still returns the same kind of failure without it.
 func shrinkFailure(failure Failure, findCause func(*scenario.Scenario) string) *Failure {
 	tryRemoval := func(remove func(*scenario.Scenario)) {
 		smaller := *failure.Scenario
@@ -82,5 +82,6 @@ func shrinkFailure(failure Failure, findCause func(*scenario.Scenario) string) *
 	}
 	tryRemoval(func(smaller *scenario.Scenario) { smaller.TrunkKbitPerSecond = 0 })
 	tryRemoval(func(smaller *scenario.Scenario) { smaller.Policy = scenario.Policy{} })
+	tryRemoval(func(smaller *scenario.Scenario) { smaller.Feeders = nil })
 	return &failure
 }

@@ -65,6 +65,7 @@ func generateScenario(seed int64, maxControllers int, killsPermanently bool) *sc
 	addHoldSettings(generated)
 	addZoneDelay(generated)
 	restoreCapacity(generated)
+	addFeeders(generated)
 	return generated
 }
 

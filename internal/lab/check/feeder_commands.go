@@ -35,8 +35,8 @@ func (c *Checker) describeCommandProblem(record *history.Record, feeder *feederS
 		return "under an inhibit"
 	case site.appliedSlot == 0 || site.appliedSlot != record.Slot:
 		return "for another slot than its applied one"
-	case c.controllers[record.Controller].output.LeaseEnd < record.At:
-		return "without a lease"
+	case !c.controllers[record.Controller].output.IsArmed:
+		return "without being armed"
 	case record.Slot < c.fleet.tableSlot:
 		c.result.Coverage.Unverifiable++
 	case command == model.FeederCommandOpen:
@@ -52,7 +52,7 @@ func (c *Checker) describeOpeningProblem(site *feederSite, feeder *feederState, 
 	switch {
 	case !feeder.isInWindow(site.window):
 		return fmt.Sprintf("to open outside the window %+v", site.window)
-	case feeder.openedSlot >= max(feeder.entrySlot, c.fleet.gapEndSlot):
+	case !feeder.equipment.IsOpen && feeder.openedSlot >= max(feeder.entrySlot, c.fleet.gapEndSlot):
 		return "to open a second time for one entry into the window"
 	case claimedKilowatts <= 0 || claimedKilowatts > feeder.getMaxKilowatts():
 		return fmt.Sprintf("to open for %d kW, expected 1 to %d", claimedKilowatts, feeder.getMaxKilowatts())
@@ -66,11 +66,12 @@ func (c *Checker) describeOpeningProblem(site *feederSite, feeder *feederState, 
 }
 
 // isEntryUndisturbed reports whether the site and the closed feeder have been unchanged since well before the
-// feeder entered the window. The records then determine the site's choice.
+// feeder entered the window. The records then determine the site's choice. A site that learns
+// of an entry before it has applied the preceding exit keeps its earlier choice.
 func isEntryUndisturbed(site *feederSite, feeder *feederState) bool {
 	enteredAt := feeder.entrySlot.GetStart()
-	return site.absentAt+reportDelay < enteredAt && feeder.equipmentChangedAt+readingDelay < enteredAt &&
-		!feeder.equipment.IsOpen && !feeder.equipment.IsInhibited
+	return max(site.absentAt, feeder.exitSlot.GetStart())+reportDelay < enteredAt &&
+		feeder.equipmentChangedAt+readingDelay < enteredAt && !feeder.equipment.IsOpen && !feeder.equipment.IsInhibited
 }
 
 // checkSettledCommands finds the commands that a present site has omitted.
@@ -78,6 +79,9 @@ func (c *Checker) checkSettledCommands() {
 	horizon, newest := c.getReportHorizon(), &c.fleet.newest
 	for id := range model.NodeID(len(c.fleet.sites)) {
 		site := &c.fleet.sites[id]
+		if site.absentAt < horizon && (c.fleet.windowChangedAt < horizon || newest.Window.Count == 0) {
+			site.settledAt = c.now
+		}
 		for index := range site.feeders {
 			feeder := &site.feeders[index]
 			if max(site.absentAt, feeder.changedAt) >= horizon {
@@ -99,7 +103,8 @@ func describeOmittedCommand(site *feederSite, feeder *feederState, window model.
 			return "keeps a command, despite an inhibit or an exemption, for"
 		}
 	case !feeder.isInWindow(window):
-		if feeder.command != model.FeederCommandClose {
+		// A returning site closes no breaker until the replacements for its load have opened.
+		if feeder.command != model.FeederCommandClose && site.settledAt > site.absentAt {
 			return "does not close, outside the window,"
 		}
 	case feeder.command != model.FeederCommandOpen && hasLoad && isEntryUndisturbed(site, feeder):

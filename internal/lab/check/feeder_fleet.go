@@ -12,7 +12,8 @@ const (
 	// A feeder's report is at most maxLoadPercent of its nominal load. The load factor is at least minLoadPercent.
 	minLoadPercent, maxLoadPercent = 40, 150
 	// reportDelay bounds the time from a change at a site to an applied window that reflects it,
-	// apart from the breaker timeout. It includes the 3 s for which a returning site closes no breaker.
+	// apart from the breaker timeout and the action delay.
+	// It includes the 3 s for which a returning site closes no breaker.
 	reportDelay = 5 * time.Second
 	// readingDelay bounds the time from a change of the equipment until a running controller has the reading.
 	readingDelay = time.Second
@@ -30,9 +31,10 @@ type feederState struct {
 	command          model.FeederCommand
 	openedSlot       model.Slot
 	claimedKilowatts int64
-	// entrySlot is the earliest slot in which the feeder can have entered the window for the last time.
-	entrySlot model.Slot
-	// changedAt is the time of the last change of the equipment or the command, or of the last entry.
+	// entrySlot is the earliest slot in which the feeder can have entered the window for the last time,
+	// and exitSlot the latest in which it can have left.
+	entrySlot, exitSlot model.Slot
+	// changedAt is the time of the last change of the equipment or the command, or of the last entry or exit.
 	changedAt time.Duration
 }
 
@@ -46,6 +48,8 @@ type feederSite struct {
 	window, previousWindow model.FeederWindow
 	// presentAt and absentAt are the last times at which the site was, and was not, healthy, listed, live and armed.
 	presentAt, absentAt time.Duration
+	// settledAt is the last time at which the site had long been present under a constant window.
+	settledAt time.Duration
 }
 
 // findFeeder returns nil for a point without a feeder.
@@ -62,8 +66,9 @@ func (s *feederSite) findFeeder(point uint8) *feederState {
 type feederFleet struct {
 	sites []feederSite
 	// newest is the first KindApplied record of the newest applied slot, and policy is that of its epoch.
-	newest history.Record
-	policy *model.Policy
+	newest          history.Record
+	policy          *model.Policy
+	windowChangedAt time.Duration
 	// tableSlot is the first applied slot with the feeders of policy.
 	tableSlot model.Slot
 	// gapEndSlot is the newest applied slot that follows a slot whose window no controller has applied.
@@ -117,7 +122,7 @@ func (f *feederFleet) iterateFeeders() iter.Seq2[*feederSite, *feederState] {
 
 // getReportHorizon returns the time before which every change is reflected in the window that is applied now.
 func (c *Checker) getReportHorizon() time.Duration {
-	return c.now - reportDelay - c.fleet.policy.GetBreakerTimeout()
+	return c.now - reportDelay - c.fleet.policy.GetBreakerTimeout() - 2*c.actionDelay.GetStart()
 }
 
 // checkFeederRecord takes every record of a run with feeders.

@@ -66,10 +66,14 @@ func (c *Checker) advanceWindow(next *history.Record) (problem string) {
 			return "in an epoch that changes the feeders while load is shed"
 		}
 	}
-	if fleet.mayTrim = fleet.mayTrim || hasRotation; next.Window == previous.Window {
+	// After a recent change of the window, the coordinators can only estimate its load.
+	mustCoverRise := next.Decision.OutputKilowatts > previous.Decision.OutputKilowatts &&
+		(previous.Window.Count == 0 || fleet.windowChangedAt < c.getReportHorizon())
+	if fleet.mayTrim = fleet.mayTrim || hasRotation; next.Window != previous.Window {
+		fleet.shortfallSince, fleet.windowChangedAt = 0, c.now
+	} else if !mustCoverRise {
 		return ""
 	}
-	fleet.shortfallSince = 0
 	change := c.applyWindowChange(&previous)
 	if !isDirect || next.Decision.OutputKilowatts == 0 {
 		return ""
@@ -78,6 +82,8 @@ func (c *Checker) advanceWindow(next *history.Record) (problem string) {
 	switch {
 	case change.addedCount > 0 && change.removedCount > 0:
 		return fmt.Sprintf("which both adds and removes feeders of %+v", previous.Window)
+	case mustCoverRise && c.hasCorrectableShortfall():
+		return fmt.Sprintf("which cannot cover the rise to %d kW", next.Decision.OutputKilowatts)
 	case change.addedCount > 0:
 		return c.describeGrowthProblem(&previous, change, hasRotation)
 	case change.removedCount > 0:
@@ -110,7 +116,7 @@ func (c *Checker) applyWindowChange(previous *history.Record) (change windowChan
 			change.lastClassStart = max(change.lastClassStart, feeder.classStart)
 			change.largestAddedKilowatts = max(change.largestAddedKilowatts, feeder.nominalKilowatts)
 		case wasInside && !isInside:
-			feeder.changedAt = c.now
+			feeder.exitSlot, feeder.changedAt = c.fleet.newest.Slot, c.now
 			change.removedCount++
 		}
 	}
@@ -166,10 +172,13 @@ func (c *Checker) sumOffKilowatts() (lowest, highest int64) {
 	return lowest, highest
 }
 
-// canWindowGrow reports whether the cluster applies slots with a constant set of sites,
-// and whether its window is certainly below its limit and lacks a feeder of a present site.
-func (c *Checker) canWindowGrow() bool {
+// hasCorrectableShortfall reports whether the newest window certainly disconnects
+// too little, although it is below its limit and lacks a feeder of a present site.
+func (c *Checker) hasCorrectableShortfall() bool {
 	horizon, newest := c.getReportHorizon(), &c.fleet.newest
+	if _, highest := c.sumOffKilowatts(); highest >= int64(newest.Decision.OutputKilowatts) {
+		return false
+	}
 	var nominalKilowatts int64
 	hasSpareFeeder := false
 	for site, feeder := range c.fleet.iterateFeeders() {
@@ -179,20 +188,20 @@ func (c *Checker) canWindowGrow() bool {
 			nominalKilowatts += feeder.nominalKilowatts
 		}
 	}
-	hasChanged := func(site feederSite) bool { return min(site.presentAt, site.absentAt) >= horizon }
-	return hasSpareFeeder && nominalKilowatts*maxLoadPercent/100 < getWindowLimit(newest) &&
-		c.now-newest.At < 2*time.Second && !slices.ContainsFunc(c.fleet.sites, hasChanged)
+	return hasSpareFeeder && nominalKilowatts*maxLoadPercent/100 < getWindowLimit(newest)
 }
 
-// checkShortfall requires that the window grows while too little load is off.
+// checkShortfall requires that a shortfall ends while the cluster applies slots with a constant set of sites.
 func (c *Checker) checkShortfall() {
-	fleet, newest := c.fleet, &c.fleet.newest
-	switch _, highest := c.sumOffKilowatts(); {
-	case highest >= int64(newest.Decision.OutputKilowatts) || !c.canWindowGrow():
+	fleet, newest, horizon := c.fleet, &c.fleet.newest, c.getReportHorizon()
+	hasChanged := func(site feederSite) bool { return min(site.presentAt, site.absentAt) >= horizon }
+	switch {
+	case c.now-newest.At > settlingTime || slices.ContainsFunc(fleet.sites, hasChanged) || !c.hasCorrectableShortfall():
 		fleet.shortfallSince = 0
 	case fleet.shortfallSince == 0:
 		fleet.shortfallSince = c.now
-	case fleet.shortfallSince < c.getReportHorizon():
+	case fleet.shortfallSince < horizon:
+		_, highest := c.sumOffKilowatts()
 		c.addFeederViolation(newest.Slot, newest.Controller,
 			"at most %d kW are off for an output of %d kW, and the window %+v has not grown for %v",
 			highest, newest.Decision.OutputKilowatts, newest.Window, (c.now - fleet.shortfallSince).Round(time.Second))

@@ -105,13 +105,17 @@ func TestFeederCommandsFollowTheAppliedWindow(t *testing.T) {
 		{"close inside", func(r *run) { addFeederCommand(r, laterIndex, 0, 0, closed) }, "to close inside the window"},
 		{"exempt", func(r *run) { r.Header.Cluster.Policy.Feeders[0].Priority = model.PriorityExempt }, "to open outside"},
 		{"early", func(r *run) { r.SetTime(firstOpening, getTime(riseIndex, 200*ms)) }, "another slot than its applied one"},
-		{"fenced", func(r *run) { r.Add(record{Kind: history.KindFenced, At: getTime(riseIndex, 200*ms)}) }, "without a lease"},
+		{"disarmed", func(r *run) {
+			r.Add(record{Kind: history.KindOutputChanged, At: getTime(riseIndex, 200*ms)})
+		}, "without being armed"},
 		{"second opening", func(r *run) {
 			addFeederCommand(r, laterIndex, 0, 0, none)
-			addFeederCommand(r, laterIndex+1, 0, 0, open)
+			addFeederState(r, laterIndex+2, 0, history.Feeder{})
+			addFeederCommand(r, laterIndex+2, 0, 0, open)
 		}, "a second time for one entry"},
 		{"opening after a restart", func(r *run) {
 			r.Add(record{Kind: history.KindStarted, At: getTime(laterIndex, ms)})
+			r.Add(record{Kind: history.KindOutputChanged, At: getTime(laterIndex, 2*ms), Armed: true})
 			for point := range uint8(feedersPerSite) {
 				addFeederCommand(r, laterIndex, 0, point, []model.FeederCommand{open, closed}[min(point, 1)])
 			}
@@ -164,6 +168,8 @@ func TestWindowChangesNeedTheirCause(t *testing.T) {
 		"failed breaker":           {windowStep{riseKilowatts, 0, 4}, failFirstBreaker, ""},
 		"rotation step":            {windowStep{riseKilowatts, 0, 4}, enableRotation, ""},
 		"window without an output": {windowStep{0, 0, 3}, nil, "at an output of 0"},
+		"ignored rise":             {windowStep{30_001, 0, 3}, nil, "cannot cover the rise to 30001 kW"},
+		"insufficient growth":      {windowStep{45_001, 0, 4}, nil, "cannot cover the rise"},
 		"needless growth":          {windowStep{riseKilowatts, 0, 4}, nil, "has grown although 30000 kW were off"},
 		"large rotation step":      {windowStep{riseKilowatts, 0, 5}, enableRotation, "has grown although"},
 		"beyond the limit":         {windowStep{40_000, 0, 46}, nil, "nominal load of 460000 kW is beyond its limit"},

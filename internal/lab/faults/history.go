@@ -48,7 +48,8 @@ func GetStartFault(disk scenario.Disk) history.Fault {
 	}
 }
 
-// GetHistoryFault returns the class under which a history records the fault, or 0 for a tolerated drift or a command.
+// GetHistoryFault returns the class under which a history records the fault, or 0 for a tolerated drift,
+// a command or an inhibit.
 func (s *Step) GetHistoryFault() history.Fault {
 	fault := s.Fault
 	if ppm := math.Abs(fault.DriftPPM); fault.Action == scenario.ActionClockDrift && fault.DurationMs != nil &&

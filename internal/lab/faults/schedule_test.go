@@ -114,7 +114,8 @@ func TestChainTargetsRestart(t *testing.T) {
 
 func TestEveryActionHasAHistoryFault(t *testing.T) {
 	for _, action := range scenario.ListActions() {
-		if step := (Step{Fault: &scenario.Fault{Action: action}}); step.GetHistoryFault() == 0 && !action.IsCommand() {
+		isOperatorAction := action.IsCommand() || action == scenario.ActionInhibit
+		if step := (Step{Fault: &scenario.Fault{Action: action}}); step.GetHistoryFault() == 0 && !isOperatorAction {
 			t.Errorf("action=%s has no history fault", action)
 		}
 	}

@@ -34,6 +34,8 @@ type Change struct {
 	Links                []DeclaredLink `yaml:"links,omitempty"`
 	// Policy replaces all keys of the policy.
 	Policy *Policy `yaml:"policy,omitempty"`
+	// ShufflesPriorities permutes the priorities of the feeders, which changes the merit order but no equipment.
+	ShufflesPriorities bool `yaml:"shuffle_priorities,omitempty"`
 }
 
 // ProposalCap is the highest proposal that each target may make.

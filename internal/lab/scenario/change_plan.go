@@ -126,6 +126,7 @@ func (e *fileEditor) applyChange(base *model.Cluster, change *Change) error {
 	}
 	e.editLinks(base, change)
 	e.editPolicy(base, change)
+	e.editFeeders(base, change)
 	setPauseAllowance(cluster, change.PauseAllowanceMs)
 	if err := cmp.Or(validatePauseAllowance(change.PauseAllowanceMs), cluster.Validate()); err != nil {
 		return err

@@ -45,6 +45,8 @@ const (
 	ActionWrongConfig Action = "wrong_config"
 	// ActionMaintenance takes each target out of service for the duration, as soon as it accepts that.
 	ActionMaintenance Action = "maintenance"
+	// ActionInhibit inhibits one feeder of each target, or the whole site.
+	ActionInhibit Action = "inhibit"
 )
 
 // Actions that send an operator's command to each target, in both real runs and the simulator.
@@ -96,6 +98,9 @@ type Fault struct {
 	Site              *int `yaml:"site,omitempty"`
 	SetpointKilowatts *int `yaml:"setpoint_kw,omitempty"`
 	SlotCount         int  `yaml:"slot_count,omitempty"`
+	// Point is nil for the inhibit of a whole site. With ClosesBreakers, the crew closes the inhibited breakers.
+	Point          *int `yaml:"point,omitempty"`
+	ClosesBreakers bool `yaml:"close_breakers,omitempty"`
 }
 
 // IsCommand reports whether the action sends an operator's command.
@@ -125,6 +130,7 @@ var actionRules = map[Action]struct {
 	ActionKill:             {[]string{"target"}, []string{"disk"}, false},
 	ActionShutdown:         {[]string{"target"}, nil, false},
 	ActionMaintenance:      {[]string{"target"}, nil, true},
+	ActionInhibit:          {[]string{"target"}, []string{"point", "close_breakers"}, true},
 	ActionPause:            {[]string{"target"}, nil, false},
 	ActionIsolate:          {[]string{"target"}, []string{"direction"}, false},
 	ActionPartition:        {[]string{"target"}, []string{"direction"}, false},
@@ -169,6 +175,8 @@ func (f *Fault) validate(scenario *Scenario) error {
 		return fmt.Errorf("direction=%q, expected both, in or out", f.Direction)
 	case f.Action.IsCommand() && f.DurationMs != nil:
 		return fmt.Errorf("duration_ms does not apply to action=%s", f.Action)
+	case f.Action == ActionInhibit && scenario.Feeders == nil:
+		return fmt.Errorf("action=%s requires the key feeders", f.Action)
 	case f.UntilSlot != nil && f.EverySlots == nil:
 		return fmt.Errorf("until_slot=%d applies only with every_slots", *f.UntilSlot)
 	}
@@ -189,6 +197,7 @@ func (f *Fault) validate(scenario *Scenario) error {
 		checkRange("loss_percent", f.LossPercent, 0, 100),
 		checkRange("reorder_percent", f.ReorderPercent, 0, 100),
 		checkRange("reorder_ms", f.ReorderMs, 0, 60_000),
+		checkOptionalRange("point", f.Point, 0, model.MaxFeedersPerSite-1),
 		checkOptionalRange("site", f.Site, 0, scenario.Controllers-1),
 		checkOptionalRange("setpoint_kw", f.SetpointKilowatts, 0, model.DefaultMaxSetpointKilowatts),
 		checkRange("slot_count", f.SlotCount, 0, maxProposalSlotCount),
@@ -215,6 +224,7 @@ func (f *Fault) validateKeys() error {
 		{"drift_ppm", f.DriftPPM != 0}, {"loss_percent", f.LossPercent != 0},
 		{"reorder_percent", f.ReorderPercent != 0}, {"reorder_ms", f.ReorderMs != 0}, {"link", f.Link != Link{}},
 		{"site", f.Site != nil}, {"setpoint_kw", f.SetpointKilowatts != nil}, {"slot_count", f.SlotCount != 0},
+		{"point", f.Point != nil}, {"close_breakers", f.ClosesBreakers},
 	} {
 		required := slices.Contains(rule.requiredKeys, key.name)
 		if required && !key.isSet {

@@ -15,7 +15,7 @@ import (
 // MaxFileSizeBytes is the size above which a scenario file is refused.
 const MaxFileSizeBytes = 1 << 20
 
-// Load reads and validates a scenario file, and the proposal file that it names.
+// Load reads and validates a scenario file, and the tables that it names.
 func Load(path string) (*Scenario, error) {
 	content, err := inputfile.Read(path, MaxFileSizeBytes)
 	if err != nil {
@@ -26,7 +26,7 @@ func Load(path string) (*Scenario, error) {
 }
 
 // Parse validates the content of a scenario file. path gives the default name,
-// and the directory against which proposals.path is resolved.
+// and the directory against which proposals.path and feeders.path are resolved.
 func Parse(content []byte, path string) (*Scenario, error) {
 	scenario := New(0, 0, 0)
 	scenario.Name = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
@@ -39,15 +39,26 @@ func Parse(content []byte, path string) (*Scenario, error) {
 		return nil, err
 	}
 	if proposals := &scenario.Proposals; proposals.Pattern == PatternFile {
-		proposalPath := proposals.Path
-		if !filepath.IsAbs(proposalPath) {
-			proposalPath = filepath.Join(filepath.Dir(path), proposalPath)
-		}
-		if err := proposals.readFile(proposalPath, scenario.Controllers); err != nil {
+		if err := proposals.readFile(resolvePath(path, proposals.Path), scenario.Controllers); err != nil {
 			return nil, fmt.Errorf("proposals.path: %w", err)
 		}
 	}
+	if feeders := scenario.Feeders; feeders != nil && feeders.Path != "" {
+		if err := feeders.readFile(resolvePath(path, feeders.Path), scenario.GetCluster()); err != nil {
+			return nil, fmt.Errorf("feeders.path: %w", err)
+		}
+		if err := scenario.Validate(); err != nil {
+			return nil, err
+		}
+	}
 	return scenario, nil
+}
+
+func resolvePath(scenarioPath, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(scenarioPath), path)
 }
 
 // Encode returns the scenario as a file that Parse accepts.

@@ -23,6 +23,9 @@ const (
 	StreamCampaignPermanentKills
 	StreamCampaignZoneDelay
 	StreamCampaignHolds
+	streamFeederTable
+	streamEquipment
+	StreamCampaignFeeders
 )
 
 // NewRandom returns a generator that depends only on the seed, the stream and the indexes.

@@ -32,6 +32,7 @@ type Scenario struct {
 	LinkOverrides      []LinkOverride `yaml:"link_overrides,omitempty"`
 	TrunkKbitPerSecond float64        `yaml:"trunk_kbit_s,omitempty"`
 	Policy             Policy         `yaml:"policy,flow,omitempty"`
+	Feeders            *Feeders       `yaml:"feeders,flow,omitempty"`
 	Proposals          Proposals      `yaml:"proposals,flow"`
 	Faults             []Fault        `yaml:"faults,omitempty"`
 	Changes            []Change       `yaml:"changes,omitempty"`
@@ -118,6 +119,7 @@ func (s *Scenario) configureCluster() (model.Cluster, [][]model.NodeID) {
 	cluster.MaxExcluded = *cmp.Or(s.MaxExcluded, new(model.NewCluster(s.countInitialMembers(), s.MaxFaults, 1).MaxExcluded))
 	setPauseAllowance(&cluster, s.PauseAllowanceMs)
 	targets := s.declareLinks(&cluster)
+	s.configureFeeders(&cluster)
 	return cluster, targets
 }
 

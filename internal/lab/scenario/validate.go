@@ -28,7 +28,7 @@ func (s *Scenario) Validate() error {
 	); err != nil {
 		return err
 	}
-	err := addPrefix("proposals.", s.Proposals.validate(s.Controllers))
+	err := cmp.Or(addPrefix("proposals.", s.Proposals.validate(s.Controllers)), addPrefix("feeders.", s.Feeders.validate(s)))
 	if s.TrunkKbitPerSecond != 0 {
 		err = cmp.Or(err, checkRange("trunk_kbit_s", s.TrunkKbitPerSecond, 1, 1e8))
 	}
@@ -47,8 +47,11 @@ func (s *Scenario) Validate() error {
 	return err
 }
 
-// ValidateForRealRun rejects the fault actions that only the simulator has.
+// ValidateForRealRun rejects the feeders and fault actions that only the simulator has.
 func (s *Scenario) ValidateForRealRun() error {
+	if s.Feeders != nil {
+		return errors.New("the key feeders exists only in the simulator: use `gridpact sim`")
+	}
 	for index, fault := range s.Faults {
 		if actionRules[fault.Action].isSimulatorOnly {
 			return fmt.Errorf("faults[%d].action=%s exists only in the simulator: use `gridpact sim`", index, fault.Action)

@@ -31,6 +31,7 @@ type controller struct {
 	authenticator checksumAuthenticator
 	disk          disk
 	maintenance   maintenance
+	substation    substation
 	// processor is nil if CPU time is free. isRunnable is true while the controller is in its run queue.
 	processor  *processor
 	isRunnable bool
@@ -62,6 +63,8 @@ type process struct {
 	backgroundWork time.Duration
 	// shutdown is nil before SIGTERM.
 	shutdown *shutdown
+	// isInEvent is set while a site with feeders has applied an output above 0.
+	isInEvent bool
 }
 
 // addController creates a host, whose process starts within the first slot unless a change adds it.
@@ -74,6 +77,8 @@ func (s *shard) addController(id model.NodeID) {
 		disk:  disk{files: memfs.New(), hasToken: s.topology.IsAcceptor(id)},
 	}
 	s.controllers[id].link.Zones = s.trunks.zones
+	s.controllers[id].substation.Substation = s.scenario.NewSubstation(s.cluster.Policy.Feeders, id)
+	s.publishAllFeeders(&s.controllers[id])
 	if s.cluster.IsMember(id) {
 		s.scheduleLaunch(&s.controllers[id])
 	}
@@ -97,6 +102,7 @@ func (s *shard) handleTick(host *controller) {
 	s.syncHistory(host)
 	s.applyOutput(host)
 	s.updateMaintenance(host)
+	s.updateSubstation(host)
 }
 
 // startProcess retries, as a service manager does, while a disk fault prevents the start.
@@ -105,6 +111,7 @@ func (s *shard) startProcess(host *controller) {
 	if config.Topology == s.topology {
 		config.SharedFile = s.sharedFile
 	}
+	config.FeederInhibits, host.substation.readingsDueAt = host.substation.inhibits, 0
 	writer, err := s.openStore(host, &config)
 	if host.isStartPending = err != nil; host.isStartPending {
 		if errors.Is(err, storage.ErrUnknownOwner) && host.disk.hadBitFlips {
@@ -189,6 +196,7 @@ func (s *shard) publishEvent(host *controller, published *model.Event) {
 	host.process.impliedStatus.addEvent(published)
 	s.traceEvent(host, published)
 	s.replyToOperator(host, published)
+	s.notifySubstation(host, published)
 	now := model.Instant{Wall: s.now, Monotonic: host.clock.getInstant(s.now).Monotonic}
 	if record, isRecorded := history.ConvertEvent(host.id, published, now); isRecorded {
 		if host.clock.drift != 0 && published.Until != 0 {

@@ -133,7 +133,7 @@ func (s *shard) applyHostFaults(host *controller) {
 	var clockStep time.Duration
 	var drift float64
 	host.authenticator = checksumAuthenticator{}
-	host.maintenance.isRequested = false
+	host.maintenance.isRequested, host.substation.inhibitFaults = false, nil
 	host.disk.extraSyncTime, host.disk.isFull, host.disk.isSyncFailing = 0, false, false
 	for _, step := range s.schedule.ListActiveSteps(host.id) {
 		fault := step.Fault
@@ -145,6 +145,8 @@ func (s *shard) applyHostFaults(host *controller) {
 		switch fault.Action {
 		case scenario.ActionMaintenance:
 			host.maintenance.isRequested = true
+		case scenario.ActionInhibit:
+			host.substation.inhibitFaults = append(host.substation.inhibitFaults, fault)
 		case scenario.ActionDiskFull:
 			host.disk.isFull = true
 		case scenario.ActionFsyncError:

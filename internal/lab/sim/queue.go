@@ -24,6 +24,10 @@ const (
 	eventTick
 	// eventDispatch: the controller is first in the run queue of its core.
 	eventDispatch
+	// eventOperationEnd: a breaker of the site may have finished an operation.
+	eventOperationEnd
+	// eventRedraw: the site's output has returned to 0, so its loads and equipment faults are drawn again.
+	eventRedraw
 )
 
 // event holds no pointer, so the garbage collector does not scan the queue.

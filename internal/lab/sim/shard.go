@@ -80,6 +80,11 @@ func (s *shard) runEvents(end time.Duration) {
 			s.handleTick(target)
 		case eventDispatch:
 			s.handleDispatch(target)
+		case eventOperationEnd:
+			s.completeOperations(target)
+		case eventRedraw:
+			target.substation.RedrawFeeders()
+			s.publishAllFeeders(target)
 		}
 	}
 }
