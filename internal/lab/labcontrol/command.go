@@ -8,6 +8,8 @@
 //   - a shared memory file with the settings, the datagram count and a ring of
 //     history records. Writing costs no system call, and all of it survives SIGKILL.
 //   - the shared memory of the Network, which all controllers of the launcher map.
+//
+// It also inherits the timer of each Inbox.
 package labcontrol
 
 import (
@@ -83,7 +85,7 @@ type Sites struct {
 
 // NewSites takes the addresses from controllers.
 func NewSites(controllers []config.Controller, zones []int) *Sites {
-	sites := &Sites{Zones: zones}
+	sites := &Sites{Addresses: make([]netip.AddrPort, 0, len(controllers)), Zones: zones}
 	for _, controller := range controllers {
 		sites.Addresses = append(sites.Addresses, controller.Address)
 	}

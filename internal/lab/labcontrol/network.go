@@ -17,8 +17,9 @@ const maxProfileCount = 1 << 16
 
 // networkMemory is mapped by the launcher and all of its controllers. Pages that are not used cost nothing.
 type networkMemory struct {
-	// changeCount increases after each change of profileIndices.
-	changeCount        atomic.Uint64
+	// The first inboxCount controllers have an inbox.
+	inboxes            [model.MaxControllers]Inbox
+	inboxCount         int64
 	trunkKbitPerSecond float64
 	// outbound and inbound are indexed by zone.
 	outbound, inbound [model.MaxControllers]linkmodel.TrunkQueue
@@ -67,17 +68,18 @@ func (n *Network) SetProfile(id model.NodeID, profile linkmodel.Profile) error {
 		n.profileCount++
 	}
 	n.memory.profileIndices[id].Store(uint32(index))
-	n.memory.changeCount.Add(1)
 	return nil
 }
 
 // GetProfile returns a controller's present link.
 func (n *Network) GetProfile(id model.NodeID) linkmodel.Profile {
-	return n.memory.profiles[n.memory.profileIndices[id].Load()]
+	return *n.GetSharedProfile(id)
 }
 
-// GetChangeCount returns a number that increases with each SetProfile.
-func (n *Network) GetChangeCount() uint64 { return n.memory.changeCount.Load() }
+// GetSharedProfile is GetProfile without the copy. The result never changes, and is valid until Close.
+func (n *Network) GetSharedProfile(id model.NodeID) *linkmodel.Profile {
+	return &n.memory.profiles[n.memory.profileIndices[id].Load()]
+}
 
 // GetTrunkRate returns the trunks' rate in kbit/s, or 0 without trunks.
 func (n *Network) GetTrunkRate() float64 { return n.memory.trunkKbitPerSecond }
@@ -88,4 +90,6 @@ func (n *Network) GetTrunks(zone int) (outbound, inbound *linkmodel.TrunkQueue) 
 }
 
 // Close releases the launcher's end. Running controllers keep theirs.
-func (n *Network) Close() error { return errors.Join(unmapMemory(n.memory), n.file.Close()) }
+func (n *Network) Close() error {
+	return errors.Join(n.closeInboxes(), unmapMemory(n.memory), n.file.Close())
+}

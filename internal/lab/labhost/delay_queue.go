@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -21,6 +22,11 @@ type heldDatagram struct {
 	payload []byte
 	// isPeerEmulated is set for an outgoing datagram whose receiver removes the trailer of appendLateness.
 	isPeerEmulated bool
+	// inbox is that of the receiver of an outgoing datagram, or nil. times is set for a datagram to any inbox.
+	inbox *labcontrol.Inbox
+	times pathTimes
+	// from has sent an incoming datagram.
+	from model.NodeID
 	// lateness is that of the process that has sent an incoming datagram.
 	lateness time.Duration
 }

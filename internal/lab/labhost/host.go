@@ -16,6 +16,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/node"
+	"github.com/mistral-grid/gridpact/internal/node/hostio"
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -59,7 +60,8 @@ func (c *steppedClock) removeStep(now model.Instant) model.Instant {
 	return now
 }
 
-// WrapHost returns the host on which controller id runs in the lab. Injected disk delays end with ctx.
+// WrapHost returns the host on which controller id runs in the lab. host must stem from node.OpenHost.
+// Injected disk delays end with ctx.
 func WrapHost(ctx context.Context, host node.Host, server *labcontrol.Server, clusterConfig *config.Config, id model.NodeID) (*Lab, node.Host) {
 	sites := cmp.Or(server.Settings.Sites, labcontrol.NewSites(clusterConfig.Controllers, clusterConfig.Cluster.Zones))
 	lab := &Lab{
@@ -67,7 +69,8 @@ func WrapHost(ctx context.Context, host node.Host, server *labcontrol.Server, cl
 		recorder: &recorder{id: id, writeRecords: server.WriteRecords}, faults: map[int]labcontrol.Command{},
 	}
 	lab.transport = &emulatedTransport{
-		inner: host.Transport, clock: lab.clock, mutex: &lab.mutex, sentDatagrams: server.GetDatagramCounter(),
+		inner: host.Transport.(*hostio.Transport), inbox: server.Settings.Network.FindInbox(id),
+		clock: lab.clock, mutex: &lab.mutex, sentDatagrams: server.GetDatagramCounter(),
 		link: newEmulatedLink(id, sites.Addresses, sites.Zones, &server.Settings, lab.recorder), deadline: model.Never, sendLimit: noSendLimit,
 	}
 	for _, command := range server.Settings.Commands {

@@ -3,6 +3,7 @@ package labhost
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
@@ -18,48 +19,45 @@ const maxTrunkLag = 10 * time.Millisecond
 
 // emulatedLink applies the link model to real datagrams. It does no I/O, and its times have no injected step.
 //
-// The sender holds a datagram until an idle receiver would have finished
-// serializing it, and then sends it. The receiver holds it further only if its
-// ingress is busy. The result equals linkmodel's, no timestamp crosses hosts,
-// and most datagrams cost one timer instead of two.
+// The receiver takes a datagram over when an idle ingress would have finished serializing it, and holds it further
+// only if its ingress is busy. The result equals linkmodel's. Until then, the datagram waits in one of two places:
+//
+//   - If the receiver has a labcontrol.Inbox, in its socket or in underway. That costs one wake-up.
+//   - Otherwise in the sender's egress. That costs two, but no timestamp crosses hosts.
 //
 // A trunk is shared, so it must be offered each datagram when that reaches it. A datagram between
-// zones therefore also waits in departures, is sent when it reaches the receiver's trunk, and waits in trunkExits.
+// zones therefore also waits in departures, is taken over when it reaches the receiver's trunk, and waits in trunkExits.
 type emulatedLink struct {
-	id           model.NodeID
-	zones        []int
-	idsByAddress map[netip.AddrPort]model.NodeID
-	network      *labcontrol.Network
-	// profiles is the copy of the network's links at changeCount. access shares it.
-	profiles    []linkmodel.Profile
-	changeCount uint64
-	access      *linkmodel.AccessLink
-	recorder    *recorder
+	id        model.NodeID
+	zones     []int
+	addresses []netip.AddrPort
+	network   *labcontrol.Network
+	access    *linkmodel.AccessLink
+	recorder  *recorder
 
-	departures, egress, trunkExits, ingress delayQueue
+	// The due times of underway are Unix times, and the others are monotonic.
+	departures, egress, underway, trunkExits, ingress delayQueue
+	// sendBuffer holds the payload of the last result of takeOutgoing, if that has an inbox.
+	sendBuffer []byte
+	// hasOutsidePeer is set after any exchange with a peer that does not use the inboxes.
+	hasOutsidePeer bool
 }
 
 // newEmulatedLink takes the address and the zone of each controller.
 func newEmulatedLink(id model.NodeID, addresses []netip.AddrPort, zones []int, settings *labcontrol.Settings, recorder *recorder) *emulatedLink {
-	link := &emulatedLink{
-		id: id, zones: zones, idsByAddress: make(map[netip.AddrPort]model.NodeID, len(addresses)),
-		network: settings.Network, profiles: make([]linkmodel.Profile, len(addresses)), recorder: recorder,
-	}
-	link.access = linkmodel.NewAccessLink(id, link.profiles, settings.Seed)
+	link := &emulatedLink{id: id, zones: zones, addresses: addresses, network: settings.Network, recorder: recorder}
+	link.access = linkmodel.NewAccessLinkFunc(id, settings.Network.GetSharedProfile, settings.Seed)
 	link.access.Zones = zones
-	for peer, address := range addresses {
-		link.idsByAddress[address] = model.NodeID(peer)
-	}
 	return link
 }
 
-func (l *emulatedLink) refreshProfiles() {
-	if changeCount := l.network.GetChangeCount(); changeCount != l.changeCount {
-		l.changeCount = changeCount
-		for id := range model.NodeID(len(l.profiles)) {
-			l.access.SetProfile(id, l.network.GetProfile(id))
-		}
+// findController takes constant time if the ports are consecutive, as those of a launcher are.
+func (l *emulatedLink) findController(address netip.AddrPort) (id model.NodeID, found bool) {
+	index := int(address.Port() - l.addresses[0].Port())
+	if index >= len(l.addresses) || l.addresses[index] != address {
+		index = slices.Index(l.addresses, address)
 	}
+	return model.NodeID(index), index >= 0
 }
 
 func (l *emulatedLink) usesTrunks(peer model.NodeID) bool {
@@ -71,7 +69,7 @@ func (l *emulatedLink) getNextSendTime() time.Duration {
 	return min(l.departures.getNextDue(), l.egress.getNextDue())
 }
 
-// getNextDeliveryTime returns when takeIncoming is due next, or model.Never.
+// getNextDeliveryTime returns when takeIncoming is due next, or model.Never. It ignores underway, which the inbox times.
 func (l *emulatedLink) getNextDeliveryTime() time.Duration {
 	return min(l.trunkExits.getNextDue(), l.ingress.getNextDue())
 }
@@ -92,10 +90,9 @@ func (l *emulatedLink) passTrunk(now model.Instant, trunk *linkmodel.TrunkQueue,
 
 // holdDatagram offers a datagram to the egress.
 func (l *emulatedLink) holdDatagram(now model.Instant, address netip.AddrPort, datagram *protocol.Datagram) {
-	l.refreshProfiles()
 	size, to := len(datagram.Payload), datagram.To
 	// A site that was added after the launch has no emulated link, so only the sender's applies.
-	if int(to) >= len(l.profiles) {
+	if int(to) >= len(l.addresses) {
 		to = l.id
 	}
 	traffic := l.recorder.getTraffic(datagram.Slot)
@@ -107,14 +104,26 @@ func (l *emulatedLink) holdDatagram(now model.Instant, address netip.AddrPort, d
 	}
 	for _, arrival := range transmission.Arrivals[:transmission.CopyCount] {
 		held := heldDatagram{slot: datagram.Slot, peer: address, payload: datagram.Payload, isPeerEmulated: to == datagram.To}
+		if held.isPeerEmulated && address == l.addresses[to] {
+			held.inbox = l.network.FindInbox(to)
+		}
+		l.hasOutsidePeer = l.hasOutsidePeer || held.inbox == nil
 		if l.usesTrunks(to) {
 			held.due, held.delay = transmission.Departure, arrival-transmission.Departure
 			l.enqueueDatagram(&l.departures, held, linkmodel.FateForwarded)
 		} else {
-			held.due = arrival + l.profiles[to].GetSerializationTime(size)
-			l.enqueueDatagram(&l.egress, held, linkmodel.FateForwarded)
+			held.due = arrival + l.getSerializationTime(to, size)
+			l.enqueueOutgoing(now, held, transmission.Departure, linkmodel.FateForwarded)
 		}
 	}
+}
+
+// enqueueOutgoing takes a datagram that leaves the egress at departure, and that the receiver takes over when it is due.
+func (l *emulatedLink) enqueueOutgoing(now model.Instant, held heldDatagram, departure time.Duration, fate linkmodel.Fate) {
+	if wallOffset := now.Wall - now.Monotonic; held.inbox != nil {
+		held.times, held.due = pathTimes{now.Wall, departure + wallOffset, held.due + wallOffset}, now.Monotonic
+	}
+	l.enqueueDatagram(&l.egress, held, fate)
 }
 
 // takeOutgoing returns a datagram that is to be given to the socket now.
@@ -124,9 +133,12 @@ func (l *emulatedLink) takeOutgoing(now model.Instant) (datagram heldDatagram, i
 		outbound, _ := l.network.GetTrunks(l.zones[l.id])
 		wait, fate := l.passTrunk(now, outbound, held.due, len(held.payload))
 		held.due += wait + held.delay
-		l.enqueueDatagram(&l.egress, held, fate)
+		l.enqueueOutgoing(now, held, now.Monotonic, fate)
 	}
-	if datagram, isDue = l.removeDue(now, &l.egress); datagram.isPeerEmulated {
+	if datagram, isDue = l.removeDue(now, &l.egress); datagram.inbox != nil {
+		l.sendBuffer = appendPathTimes(append(l.sendBuffer[:0], datagram.payload...), datagram.times)
+		datagram.payload = l.sendBuffer
+	} else if datagram.isPeerEmulated {
 		datagram.payload = appendLateness(datagram.payload, now.Monotonic-datagram.due)
 	}
 	return datagram, isDue
@@ -135,29 +147,24 @@ func (l *emulatedLink) takeOutgoing(now model.Instant) (datagram heldDatagram, i
 // interceptPacket takes a packet from the socket, and returns false if the engine is to get it now, with the time at which it left the ingress.
 // It uses the kernel's receive time, so that a paused or late process does not change what its link did.
 func (l *emulatedLink) interceptPacket(now model.Instant, packet *hostio.Packet) bool {
-	var lateness time.Duration
-	packet.Payload, lateness = cutLateness(packet.Payload)
-	from, isController := l.idsByAddress[packet.From]
-	if !isController {
+	var isEarly, isController bool
+	held := heldDatagram{peer: packet.From}
+	if packet.Payload, held.times, isEarly = cutPathTimes(packet.Payload); !isEarly {
+		packet.Payload, held.lateness = cutLateness(packet.Payload)
+		l.hasOutsidePeer = true
+	}
+	if held.from, isController = l.findController(packet.From); !isController {
 		return false
 	}
-	l.refreshProfiles()
-	age := max(0, now.Wall-packet.ReceivedAt)
-	l.recorder.observeHostDelay(now, age)
-	held := heldDatagram{
-		due: now.Monotonic - age, slot: model.GetSlot(packet.ReceivedAt),
-		peer: packet.From, payload: packet.Payload, lateness: lateness,
-	}
-	var fate linkmodel.Fate
-	queue := &l.ingress
-	if l.usesTrunks(from) {
-		_, inbound := l.network.GetTrunks(l.zones[l.id])
-		var wait time.Duration
-		wait, fate = l.passTrunk(now, inbound, held.due, len(held.payload))
-		queue, held.due = &l.trunkExits, held.due+wait+l.profiles[l.id].GetSerializationTime(len(held.payload))
+	queue, fate := &l.underway, linkmodel.FateForwarded
+	if held.payload = packet.Payload; isEarly {
+		// A sender that was descheduled before its system call can have missed the due time.
+		held.due = max(held.times.due, packet.ReceivedAt)
+		held.lateness = held.due - held.times.due
 	} else {
-		l.advanceTrunkExits(now, held.due)
-		if fate = l.passIngress(now, &held); fate == linkmodel.FateForwarded && held.due <= now.Monotonic && l.ingress.getNextDue() == model.Never {
+		held.due = now.Monotonic - max(0, now.Wall-packet.ReceivedAt)
+		queue, fate = l.takeOverDatagram(now, &held)
+		if queue == &l.ingress && fate == linkmodel.FateForwarded && held.due <= now.Monotonic && queue.getNextDue() == model.Never {
 			packet.ReceivedAt = held.getArrivalTime(now)
 			return false
 		}
@@ -167,6 +174,24 @@ func (l *emulatedLink) interceptPacket(now model.Instant, packet *hostio.Packet)
 	return true
 }
 
+// takeOverDatagram offers a datagram that is due to the inbound trunk or the ingress, and returns its next queue.
+func (l *emulatedLink) takeOverDatagram(now model.Instant, held *heldDatagram) (*delayQueue, linkmodel.Fate) {
+	age := now.Monotonic - held.due
+	l.recorder.observeHostDelay(now, age)
+	if !l.usesTrunks(held.from) {
+		l.advanceTrunkExits(now, held.due)
+		return &l.ingress, l.passIngress(now, held)
+	}
+	_, inbound := l.network.GetTrunks(l.zones[l.id])
+	wait, fate := l.passTrunk(now, inbound, held.due, len(held.payload))
+	held.slot, held.due = model.GetSlot(now.Wall-age), held.due+wait+l.getSerializationTime(l.id, len(held.payload))
+	return &l.trunkExits, fate
+}
+
+func (l *emulatedLink) getSerializationTime(id model.NodeID, payloadBytes int) time.Duration {
+	return l.network.GetSharedProfile(id).GetSerializationTime(payloadBytes)
+}
+
 // passIngress takes a datagram that an idle ingress would deliver at its due time, and sets that to its real delivery time.
 func (l *emulatedLink) passIngress(now model.Instant, held *heldDatagram) (fate linkmodel.Fate) {
 	size := len(held.payload)
@@ -174,8 +199,8 @@ func (l *emulatedLink) passIngress(now model.Instant, held *heldDatagram) (fate 
 	traffic := l.recorder.getTraffic(held.slot)
 	traffic.IngressDatagrams++
 	traffic.IngressBytes += uint32(size + model.HeaderOverheadBytes)
-	arrivedAt := held.due - l.profiles[l.id].GetSerializationTime(size)
-	held.due, fate = l.access.Receive(arrivedAt, held.slot, l.idsByAddress[held.peer], size)
+	arrivedAt := held.due - l.getSerializationTime(l.id, size)
+	held.due, fate = l.access.Receive(arrivedAt, held.slot, held.from, size)
 	traffic.QueueDelay = max(traffic.QueueDelay, held.due-arrivedAt)
 	return fate
 }
@@ -191,6 +216,14 @@ func (l *emulatedLink) advanceTrunkExits(now model.Instant, until time.Duration)
 
 // takeIncoming returns a held datagram that the engine is to get now.
 func (l *emulatedLink) takeIncoming(now model.Instant) (datagram heldDatagram, isDue bool) {
+	for l.underway.getNextDue() <= now.Wall {
+		held := l.underway.removeFirst()
+		held.due += now.Monotonic - now.Wall
+		if !l.network.FindInbox(held.from).WasKilledBetween(held.times.queuedAt, held.times.departure) {
+			queue, fate := l.takeOverDatagram(now, &held)
+			l.enqueueDatagram(queue, held, fate)
+		}
+	}
 	l.advanceTrunkExits(now, now.Monotonic)
 	return l.removeDue(now, &l.ingress)
 }

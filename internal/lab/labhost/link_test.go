@@ -2,6 +2,7 @@ package labhost
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -68,8 +69,12 @@ func (n *testNetwork) listDeliveries() (deliveries []time.Duration) {
 		var link *emulatedLink
 		wait := model.Never
 		for _, candidate := range n.links {
-			if due := min(candidate.getNextSendTime(), candidate.getNextDeliveryTime()); due != model.Never && due-n.readClock(candidate.id).Monotonic < wait {
-				link, wait = candidate, due-n.readClock(candidate.id).Monotonic
+			now := n.readClock(candidate.id)
+			if due := min(candidate.getNextSendTime(), candidate.getNextDeliveryTime()); due != model.Never && due-now.Monotonic < wait {
+				link, wait = candidate, due-now.Monotonic
+			}
+			if due := candidate.underway.getNextDue(); due != model.Never && due-now.Wall < wait {
+				link, wait = candidate, due-now.Wall
 			}
 		}
 		if link == nil {
@@ -145,14 +150,17 @@ func TestDeliveryTimesEqualTheLinkModel(t *testing.T) {
 		"shared inbound trunk":            {599, [][2]model.NodeID{{0, 2}, {4, 3}}, 0},
 		"trunk and zone into one ingress": {599, [][2]model.NodeID{{0, 2}, {3, 2}}, 10},
 	} {
-		t.Run(name, func(t *testing.T) {
-			network := newTestNetwork(t, profiles, test.trunkKbitPerSecond)
-			for _, flow := range test.flows {
-				network.sendDatagrams(flow[0], flow[1], countPerFlow)
-			}
-			testutil.RequireEqual(t, "deliveries", network.listDeliveries(), computeDeliveries(profiles, test.trunkKbitPerSecond, countPerFlow, test.flows))
-			testutil.RequireEqual(t, "lost datagrams", network.links[2].recorder.getTraffic(testSlot).LostDatagrams, test.expectedLostCount)
-		})
+		for _, inboxCount := range []int{0, len(profiles)} {
+			t.Run(fmt.Sprintf("%s with %d inboxes", name, inboxCount), func(t *testing.T) {
+				network := newTestNetwork(t, profiles, test.trunkKbitPerSecond)
+				testutil.RequireNoError(t, network.OpenInboxes(inboxCount))
+				for _, flow := range test.flows {
+					network.sendDatagrams(flow[0], flow[1], countPerFlow)
+				}
+				testutil.RequireEqual(t, "deliveries", network.listDeliveries(), computeDeliveries(profiles, test.trunkKbitPerSecond, countPerFlow, test.flows))
+				testutil.RequireEqual(t, "lost datagrams", network.links[2].recorder.getTraffic(testSlot).LostDatagrams, test.expectedLostCount)
+			})
+		}
 	}
 }
 
@@ -196,4 +204,17 @@ func TestLateSenderDelaysTheDeliveryButNotTheArrivalTime(t *testing.T) {
 	if offset := packet.ReceivedAt - testSlot.GetStart(); (offset - dueTime).Abs() > time.Microsecond {
 		t.Errorf("arrival offset=%v, expected %v", offset, dueTime)
 	}
+}
+
+func TestKillLosesOnlyTheDatagramsInTheEgress(t *testing.T) {
+	const sentCount, departedCount = 5, 2
+	profile := newLosslessProfile(1000)
+	network := newTestNetwork(t, []linkmodel.Profile{profile, profile}, 0)
+	testutil.RequireNoError(t, network.OpenInboxes(2))
+	network.sendDatagrams(0, 1, sentCount)
+	testutil.RequireEqual(t, "send time", network.links[0].getNextSendTime(), network.readClock(0).Monotonic)
+	network.FindInbox(0).SetKillTime(testSlot.GetStart() + departedCount*profile.GetSerializationTime(payloadBytes))
+	testutil.RequireEqual(t, "deliveries of the killed process", len(network.listDeliveries()), departedCount)
+	network.sendDatagrams(0, 1, sentCount)
+	testutil.RequireEqual(t, "deliveries of the next process", len(network.listDeliveries()), sentCount)
 }

@@ -21,8 +21,9 @@ const (
 	controllersPerCore       = 64
 	memoryBytesPerController = 25e6
 	threadsPerController     = 12
-	// filesPerController counts the launcher's descriptors: process, log, lab socket, API connection and one in transition.
-	filesPerController = 5
+	// filesPerController counts the launcher's descriptors: process, log, lab socket, inbox timer,
+	// API connection and one in transition.
+	filesPerController = 6
 	reservedFileCount  = 256
 )
 

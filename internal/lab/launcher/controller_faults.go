@@ -38,6 +38,9 @@ func (c *controller) suspendForKill(duration time.Duration) {
 	}
 	current.isExitExpected.Store(true)
 	current.sendSignal(syscall.SIGSTOP)
+	if inbox := c.cluster.network.FindInbox(c.id); inbox != nil {
+		inbox.SetKillTime(timeutil.GetUnixTime())
+	}
 	c.isRunning.Store(false)
 	c.recordFaultStart(history.Record{Fault: history.FaultKill}, duration)
 	c.isPaused.Store(false)

@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -15,7 +16,14 @@ func (o *clusterOptions) openNetwork() (*labcontrol.Network, error) {
 		unlimited := linkmodel.Profile{Link: model.Link{RateKbitPerSecond: 1e8, BudgetPerSlot: 1e6}}
 		return labcontrol.NewNetwork(slices.Repeat([]linkmodel.Profile{unlimited}, len(o.zones)), 0)
 	}
-	return labcontrol.NewNetwork(o.profiles, o.cluster.TrunkKbitPerSecond)
+	network, err := labcontrol.NewNetwork(o.profiles, o.cluster.TrunkKbitPerSecond)
+	if err != nil || len(o.Hosts) > 1 {
+		return network, err
+	}
+	if err := network.OpenInboxes(len(o.profiles)); err != nil {
+		return nil, errors.Join(err, network.Close())
+	}
+	return network, nil
 }
 
 // updateLinks gives the controllers the links that the schedule prescribes now. Those of

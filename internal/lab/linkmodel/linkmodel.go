@@ -69,9 +69,8 @@ type AccessLink struct {
 
 	id              model.NodeID
 	egress, ingress queue
-	profile         *Profile
 	outageSeed      uint64
-	profiles        []Profile
+	getProfile      func(model.NodeID) *Profile
 	random          *rand.Rand
 	impairments     []activeImpairment
 }
@@ -79,21 +78,26 @@ type AccessLink struct {
 // NewAccessLink returns the link of controller id. profiles is indexed by
 // controller, and is shared, not copied.
 func NewAccessLink(id model.NodeID, profiles []Profile, seed uint64) *AccessLink {
+	return NewAccessLinkFunc(id, func(id model.NodeID) *Profile { return &profiles[id] }, seed)
+}
+
+// NewAccessLinkFunc is NewAccessLink with a function that returns the present link of a controller.
+func NewAccessLinkFunc(id model.NodeID, getProfile func(model.NodeID) *Profile, seed uint64) *AccessLink {
 	random := rand.New(rand.NewPCG(seed, uint64(id)))
-	return &AccessLink{id: id, profile: &profiles[id], profiles: profiles, random: random, outageSeed: random.Uint64()}
+	return &AccessLink{id: id, getProfile: getProfile, random: random, outageSeed: random.Uint64()}
 }
 
 // SetProfile changes the link of any controller, in the slice that NewAccessLink received.
 // Every sender needs the change, because a datagram's delay and loss depend on both ends.
-func (l *AccessLink) SetProfile(id model.NodeID, profile Profile) { l.profiles[id] = profile }
+func (l *AccessLink) SetProfile(id model.NodeID, profile Profile) { *l.getProfile(id) = profile }
 
 // Send offers a datagram to the egress. It gets the larger delay, jitter, loss and duplication of its two ends.
 func (l *AccessLink) Send(now time.Duration, slot model.Slot, to model.NodeID, payloadBytes int) Transmission {
-	departure, fate := l.egress.enqueue(&l.profile.Link, now, slot, payloadBytes)
+	own, peer := l.getProfile(l.id), l.getProfile(to)
+	departure, fate := l.egress.enqueue(&own.Link, now, slot, payloadBytes)
 	if fate == FateForwarded {
 		fate = l.applyDrops(DirectionOut, to)
 	}
-	own, peer := l.profile, &l.profiles[to]
 	if fate == FateForwarded && (l.isInOutage(departure) || l.drawPercent(max(own.getRandomLossPercent(), peer.getRandomLossPercent()))) {
 		fate = FateLost
 	}
@@ -126,7 +130,7 @@ func (l *AccessLink) Receive(now time.Duration, slot model.Slot, from model.Node
 		l.ingress.countOffer(slot)
 		return now, fate
 	}
-	return l.ingress.enqueue(&l.profile.Link, now, slot, payloadBytes)
+	return l.ingress.enqueue(&l.getProfile(l.id).Link, now, slot, payloadBytes)
 }
 
 // GetOfferedCounts returns the datagrams offered in a recent slot, dropped ones included.

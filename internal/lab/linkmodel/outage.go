@@ -12,11 +12,11 @@ import (
 // Time is divided into intervals of length Burst. Each starts an outage with probability q, at a
 // uniform offset. Neighbouring outages can overlap, so they cover q - q*q/6 of the time.
 func (l *AccessLink) isInOutage(at time.Duration) bool {
-	burst := l.profile.Burst
+	burst := l.getProfile(l.id).Burst
 	if burst == 0 {
 		return false
 	}
-	startProbability := 3 - math.Sqrt(9-6*l.profile.LossPercent/200)
+	startProbability := 3 - math.Sqrt(9-6*l.getProfile(l.id).LossPercent/200)
 	for interval := at/burst - 1; interval <= at/burst; interval++ {
 		// The multiplier, 2^64 divided by the golden ratio, separates the states of consecutive intervals.
 		source := rand.NewPCG(l.outageSeed, uint64(interval)*0x9e3779b97f4a7c15)

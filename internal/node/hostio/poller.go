@@ -19,6 +19,8 @@ import (
 type Poller struct {
 	epoll, timer                     *os.File
 	epollDescriptor, timerDescriptor int
+	// sources holds further files whose readability counts as that of a socket.
+	sources []*os.File
 }
 
 // NewPoller returns a poller whose timer is not set.
@@ -32,7 +34,7 @@ func NewPoller(socket *Socket) (*Poller, error) {
 		return nil, errors.Join(fmt.Errorf("create epoll instance: %w", err), unix.Close(timer))
 	}
 	err = unix.SetNonblock(epoll, true)
-	poller := &Poller{os.NewFile(uintptr(epoll), "epoll"), os.NewFile(uintptr(timer), "timerfd"), epoll, timer}
+	poller := &Poller{os.NewFile(uintptr(epoll), "epoll"), os.NewFile(uintptr(timer), "timerfd"), epoll, timer, nil}
 	if err := errors.Join(err, poller.addDescriptor(socket.descriptor)); err != nil {
 		return nil, errors.Join(fmt.Errorf("configure epoll instance: %w", err), poller.Close())
 	}
@@ -42,6 +44,10 @@ func NewPoller(socket *Socket) (*Poller, error) {
 // addDescriptor waits for descriptor too, until it is closed.
 func (p *Poller) addDescriptor(descriptor int) error {
 	return unix.EpollCtl(p.epollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)})
+}
+
+func (p *Poller) removeDescriptor(descriptor int) error {
+	return unix.EpollCtl(p.epollDescriptor, unix.EPOLL_CTL_DEL, descriptor, nil)
 }
 
 // SetTimer replaces the timer. It expires at once if delay is not positive.
@@ -63,21 +69,26 @@ type Readiness struct {
 func (p *Poller) Run(handle func(Readiness) (done bool)) error {
 	var mutex sync.Mutex
 	isDone := false
-	serveFile := func(file, otherFile *os.File, readiness Readiness) error {
-		err := serveEdges(file, func(uintptr) bool {
-			mutex.Lock()
-			defer mutex.Unlock()
-			isDone = isDone || handle(readiness)
-			return isDone
+	var servers sync.WaitGroup
+	files := p.listFiles()
+	results := make(chan error, len(files))
+	for _, file := range files {
+		readiness := Readiness{HasTimerExpired: file == p.timer, IsReadable: file != p.timer}
+		servers.Go(func() {
+			results <- serveEdges(file, func(uintptr) bool {
+				mutex.Lock()
+				defer mutex.Unlock()
+				isDone = isDone || handle(readiness)
+				return isDone
+			})
 		})
-		return errors.Join(err, otherFile.SetReadDeadline(time.Now()))
 	}
-	timerResult := make(chan error)
-	go func() { timerResult <- serveFile(p.timer, p.epoll, Readiness{HasTimerExpired: true}) }()
-	if err := errors.Join(serveFile(p.epoll, p.timer, Readiness{IsReadable: true}), <-timerResult); !isDone {
-		return err
+	err := <-results
+	for _, file := range files {
+		err = errors.Join(err, file.SetReadDeadline(time.Now()))
 	}
-	return nil
+	servers.Wait()
+	return err
 }
 
 // serveEdges calls handle once, and then each time that file signals readability, until handle returns true.
@@ -90,4 +101,11 @@ func serveEdges(file *os.File, handle func(descriptor uintptr) (done bool)) erro
 }
 
 // Close releases the poller. Run must have returned.
-func (p *Poller) Close() error { return errors.Join(p.epoll.Close(), p.timer.Close()) }
+func (p *Poller) Close() (err error) {
+	for _, file := range p.listFiles() {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+func (p *Poller) listFiles() []*os.File { return append([]*os.File{p.epoll, p.timer}, p.sources...) }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,7 @@ type Transport struct {
 	poller  *Poller
 	clock   *Clock
 	dscp    uint8
+	isMuted bool
 	// drops.UnreadCount covers only the closed sockets.
 	drops    Drops
 	deadline time.Duration
@@ -67,6 +69,25 @@ func (t *Transport) Run(handle func(isReadable bool) (done bool)) error {
 		}
 		return handle(readiness.IsReadable)
 	})
+}
+
+// AddWakeSource makes Run also wake up when file becomes readable. It must precede Run. Close closes file.
+func (t *Transport) AddWakeSource(file *os.File) { t.poller.sources = append(t.poller.sources, file) }
+
+// MuteSockets keeps arriving datagrams from waking Run while isMuted.
+func (t *Transport) MuteSockets(isMuted bool) {
+	if isMuted == t.isMuted {
+		return
+	}
+	update := t.poller.addDescriptor
+	if t.isMuted = isMuted; isMuted {
+		update = t.poller.removeDescriptor
+	}
+	for _, socket := range t.sockets {
+		if err := update(socket.descriptor); err != nil {
+			panic("epoll_ctl: " + err.Error())
+		}
+	}
 }
 
 // SetDeadline implements node.Transport. It makes no system call if the timer is already set to deadline.
@@ -135,6 +156,7 @@ func (t *Transport) bindSocket(address netip.AddrPort) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	t.MuteSockets(false)
 	if err := t.poller.addDescriptor(socket.descriptor); err != nil {
 		return 0, errors.Join(err, socket.Close())
 	}
