@@ -93,8 +93,14 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, m
 		s.lastCommand = command{receipt: s.lastCommand.receipt}
 	}
 	index := slices.IndexFunc(commands, func(c command) bool { return !c.isTest() && s.checkCommand(cluster, s.slot, c) == nil })
+	// model.MaxOutputStateBytes has room for the source name of only one command.
+	if index >= 0 || markedSlot >= s.testSlot {
+		s.lastTest = command{receipt: s.lastTest.receipt}
+	}
 	if index < 0 {
-		s.applyTest(cluster, commands, markedSlot)
+		if s.lastCommand.kind == 0 {
+			s.applyTest(cluster, commands)
+		}
 		return 0
 	}
 	c := commands[index]

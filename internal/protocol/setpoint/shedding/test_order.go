@@ -20,11 +20,7 @@ func (s *State) checkTest(cluster *model.Cluster, slot model.Slot, c command) er
 }
 
 // applyTest records the oldest test order among commands that is still possible.
-// Only the receipt of the last one remains once markedSlot covers it.
-func (s *State) applyTest(cluster *model.Cluster, commands []command, markedSlot model.Slot) {
-	if markedSlot >= s.testSlot {
-		s.lastTest = command{receipt: s.lastTest.receipt}
-	}
+func (s *State) applyTest(cluster *model.Cluster, commands []command) {
 	isPossible := func(c command) bool { return c.isTest() && s.checkTest(cluster, s.slot, c) == nil }
 	if index := slices.IndexFunc(commands, isPossible); index >= 0 {
 		s.lastTest, s.testSlot = commands[index], s.slot
