@@ -43,6 +43,9 @@ the first slot that is marked and due. The overloaded cluster needs that long fo
   then do not apply to that fall (N322). It gained nothing with changing proposals.
 - **Applying a rise that is still below the demand at a restarted site.** After `resume`, a site was armed at 300 kW although 700 kW had been
   shed. An empty or old disk does not show what equipment has seen, so only a process that has applied a slot takes such a rise.
+- **Letting the other sites apply that rise alone.** Sites with equal outputs then differed for up to 3.25 s on 40 ms links (real processes).
+  A restarted site now states in the census that it withholds the rise, and all others then withhold it too, unless one already shows it.
+  Applying it disarmed at the restarted sites would only have hidden the split, because equipment follows an armed output.
 - **B as first built** let a second step come early, which the search with four events found. Sites acknowledged a rise back to their
   old output before they applied the suspended step, and so stated that they had shown it throughout. A site now states no such slot
   while it can still apply another output.

@@ -202,7 +202,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 
 	e.requests = requests.NewRegistry(requests.Config{
 		Cluster: cluster, ID: config.ID, States: &e.decisions.States, FindAnchor: e.findAnchor, IsAfterStart: e.isAfterStart,
-		FetchStartAnchor: e.fetchStartAnchor, StoredHolds: config.StoredHolds,
+		FetchStartAnchor: e.fetchStartAnchor, HasAppliedSlot: e.hasAppliedSlot, StoredHolds: config.StoredHolds,
 		TakeRoundRequest: func(slot model.Slot) bool { return e.acknowledger.TakeRoundRequest(slot) },
 	})
 	e.feeders = feeders.New(ctx, e.decisions.Table, config.FeederInhibits)

@@ -42,6 +42,11 @@ func (e *Engine) fetchStartAnchor() requests.Anchor {
 	return requests.Anchor{}
 }
 
+func (e *Engine) hasAppliedSlot() bool {
+	_, value := e.actuation.GetApplied()
+	return value.Output.Present
+}
+
 // CancelCommand stops offering a command whose client has gone. An offer that was already sent can still be applied.
 func (e *Engine) CancelCommand(commandID uint64) { e.requests.CancelCommand(commandID) }
 

@@ -71,7 +71,7 @@ func TestLastVoteSlotCoversEarlierProcessesAndIsWithheldWhileSealed(t *testing.T
 	testutil.RequireEqual(t, "slot while sealed", f.log.GetLastVoteSlot(), 0)
 	f.log.AdoptConfigurations(f.configurations)
 	f.log.Terms.EnterTerm(1)
-	testutil.RequireEqual(t, "slot in the new term", f.log.GetLastVoteSlot(), startSlot-1)
+	testutil.RequireEqual(t, "slot in the new term", f.log.GetLastVoteSlot(), f.log.Terms.GetCurrent().FirstSlot-1)
 }
 
 func TestSealOrTermOfAPeerStopsVotesAtOnce(t *testing.T) {

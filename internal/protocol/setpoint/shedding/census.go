@@ -47,8 +47,11 @@ type Census struct {
 	hasStandingRequest bool
 	// isAwaited is set if a site confirms a write only once a decision has applied this census.
 	isAwaited bool
-	// isOutputShown is set if the anchor is suspended with an output above its setpoint, and a site shows that output.
+	// isOutputShown is set if the anchor is suspended with an output above its setpoint or below its demand,
+	// and a site shows that output.
 	isOutputShown bool
+	// isRiseWithheld is set if the anchor's output is below its demand, and a restarted site keeps a lower one.
+	isRiseWithheld bool
 	// shownSince is the first slot at whose start all sites had the output of the anchor. It is the slot after the anchor
 	// if a site has another output, and 0 unless an outage has interrupted a timer of the anchor.
 	shownSince model.Slot
@@ -76,7 +79,7 @@ func (c *Census) Merge(other *Census) {
 	uncounted := mergeSites(c.uncounted, other.uncounted)
 	c.uncounted = uncounted[:min(len(uncounted), maxUncountedSites)]
 	c.isIncomplete = c.isIncomplete || other.isIncomplete || len(uncounted) > maxUncountedSites
-	c.isOutputShown = c.isOutputShown || other.isOutputShown
+	c.isOutputShown, c.isRiseWithheld = c.isOutputShown || other.isOutputShown, c.isRiseWithheld || other.isRiseWithheld
 	c.hasStandingRequest, c.isAwaited = c.hasStandingRequest || other.hasStandingRequest, c.isAwaited || other.isAwaited
 }
 
@@ -145,7 +148,8 @@ func CertifyCensus(cluster *model.Cluster, anchor *State, merged Census, exclude
 		return correction == implied || correction == noHolds && implied.Last < anchor.slot
 	})
 	hasEffect := applied.applyCensus(cluster, anchor.slot, &merged, excluded) || anchor.pendingSlot != 0 || anchor.IsUnverified() ||
-		merged.shownSince != 0 || merged.isOutputShown || anchor.isRetainingSetpoint() && applied.hasAnyHold(&merged)
+		merged.shownSince != 0 || merged.isOutputShown || merged.isRiseWithheld ||
+		anchor.isRetainingSetpoint() && applied.hasAnyHold(&merged)
 	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.uncounted, recent.uncounted)
 	// An uncounted site can have just started. It would inherit a bound that rounding gave it, also in the first rise.
 	limitsRounding := len(merged.uncounted) > 0 &&

@@ -18,6 +18,7 @@ const (
 	censusHasShownSince
 	censusIsOutputShown
 	censusHasDisks
+	censusIsRiseWithheld
 
 	interfaceMask       = 3
 	requestHasSuccessor = 4
@@ -27,6 +28,7 @@ const (
 
 func (c *Census) getFlags() uint64 {
 	return packBit(len(c.requests) > 0, censusHasRequests) | packBit(c.limit > 1, censusHasLimit) |
+		packBit(c.isRiseWithheld, censusIsRiseWithheld) |
 		packBit(!c.corrections.IsEmpty(), censusHasCorrections) | packBit(c.isAwaited, censusIsAwaited) |
 		packBit(c.hasStandingRequest, censusHasStandingRequest) | packBit(len(c.uncounted) > 0, censusHasUncounted) |
 		packBit(c.isIncomplete, censusIsIncomplete) | packBit(c.shownSince != 0, censusHasShownSince) |
@@ -86,10 +88,11 @@ func (r *fieldReader) readCensusRequests(limit int) (requests ranking) {
 // ParseCensus decodes the census of anchor at the start of buffer, and returns the bytes after it. ok is false for malformed input.
 func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Census, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: anchor, clusterSize: clusterSize}
-	flags := reader.readVarint(2*censusHasDisks - 1)
+	flags := reader.readVarint(2*censusIsRiseWithheld - 1)
 	census = Census{
 		limit: 1, isAwaited: flags&censusIsAwaited != 0, isOutputShown: flags&censusIsOutputShown != 0,
 		hasStandingRequest: flags&censusHasStandingRequest != 0, isIncomplete: flags&censusIsIncomplete != 0,
+		isRiseWithheld: flags&censusIsRiseWithheld != 0,
 	}
 	if flags&censusHasLimit != 0 {
 		census.limit = reader.readCount(model.MaxConfirmationCount)

@@ -21,8 +21,9 @@ type Statement struct {
 	IsRenewed bool
 	// AwaitsCensus is set while a write is unconfirmed.
 	AwaitsCensus bool
-	// Output is the site's last output.
-	Output model.Actuation
+	// Output is the site's last output. IsOutputStored is set if this process has applied no slot.
+	Output         model.Actuation
+	IsOutputStored bool
 	// Stored is read only if the anchor is unverified.
 	Stored StoredHolds
 }
@@ -36,8 +37,9 @@ func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Cens
 		shownSince:         anchor.getShownSince(statement.Output),
 		disks:              anchor.newDiskCensus(cluster, statement),
 	}
-	if output := anchor.policy.Output; anchor.IsSuspended() && output > anchor.setpoint.Kilowatts {
+	if output := anchor.policy.Output; anchor.IsSuspended() && output > anchor.setpoint.Kilowatts || anchor.IsBelowDemand() && output > 0 {
 		census.isOutputShown = statement.Output.Kilowatts == output
+		census.isRiseWithheld = statement.IsOutputStored && statement.Output.Kilowatts < output && anchor.IsBelowDemand()
 	}
 	if highest := statement.Highest; highest.Kilowatts > 0 && (!anchor.isStanding || !anchor.setpoint.Exceeds(highest.GetProposal())) {
 		census.requests = ranking{highest}

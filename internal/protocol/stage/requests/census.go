@@ -75,6 +75,7 @@ func (r *Registry) GetCensus(anchor Anchor, output model.Actuation) shedding.Cen
 	}
 	stated := r.buildStatement(anchor.Cluster, anchor.Slot)
 	stated.IsUncounted, stated.AwaitsCensus, stated.Output = r.hasMissedCommand(state), r.isAwaitingCensus(anchor.Slot), output
+	stated.IsOutputStored = r.config.HasAppliedSlot != nil && !r.config.HasAppliedSlot()
 	// No timer may count from when the site first showed output, if an earlier slot can still interrupt that.
 	if r.mayApplyOtherOutput(output, anchor) {
 		stated.Output.ChangedAt = 0

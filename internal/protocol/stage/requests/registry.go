@@ -30,6 +30,8 @@ type Config struct {
 	// FetchStartAnchor, unless it is nil, returns the oldest known timely decision that is at least as new as every decision
 	// that an earlier process of the site has seen, or the zero value. It asks peers for an older one, if there can be any.
 	FetchStartAnchor func() Anchor
+	// HasAppliedSlot, unless it is nil, reports whether this process has applied any slot.
+	HasAppliedSlot func() bool
 	// TakeRoundRequest, unless it is nil, is certification.Acknowledger.TakeRoundRequest.
 	TakeRoundRequest func(model.Slot) bool
 	// StoredHolds is zero unless this process has converted the data directory.
