@@ -329,7 +329,7 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 	if round.hasCertified {
 		return
 	}
-	if len(c.listAwaited(round)) > 0 {
+	if round.tally.IsMissing(func(index int) bool { return c.isAwaited(round, index) }) {
 		c.scheduleExpiry(round)
 		return
 	}

@@ -132,7 +132,13 @@ func (c *Certifier) findExpiry(round *certifierSlot) (silent []int, expiresAt ti
 // scheduleExpiry sets the timer of the round's timeouts. Only a timer lets them
 // expire, so that a certifier that was paused first reads the queued acknowledgements.
 func (c *Certifier) scheduleExpiry(round *certifierSlot) {
-	if _, expiresAt := c.findExpiry(round); expiresAt != model.Never {
+	// No timeout expires within the pause allowance, during which
+	// findExpiry would visit most positions for each acknowledgement.
+	expiresAt := round.anchor.GetSlot().GetStart() + round.pauseAllowance
+	if c.ctx.Now >= expiresAt {
+		_, expiresAt = c.findExpiry(round)
+	}
+	if expiresAt != model.Never {
 		c.SetTimer(timerExpiry, round.anchor.GetSlot(), expiresAt)
 	}
 }
