@@ -1,6 +1,7 @@
 package acceptance_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
@@ -24,5 +25,27 @@ func TestQuietDayMeetsItsByteTargets(t *testing.T) {
 			}
 			result.checkMarked(0, source.Slots)
 		})
+	}
+}
+
+func TestRenewalsOfTimedHoldsAddNoRoundOfAcknowledgements(t *testing.T) {
+	t.Parallel()
+	const firstSlot, slotCount = 16, 80
+	countDatagrams := func(renewalPeriod int) (count int) {
+		var writes []string
+		for slot := 0; slot < slotCount; slot += renewalPeriod {
+			writes = append(writes, fmt.Sprintf("%d,7,500", slot), fmt.Sprintf("%d,55,400", slot+1))
+		}
+		proposals := writeProposals(t, fmt.Sprintf(", slot_count: %d", 2*renewalPeriod), writes...)
+		source := parseScenario(t, "%s%sslots: %d\n%s", mediumCluster, withoutLoss, slotCount, proposals)
+		runSimulation(t, source, sim.Options{OnDatagram: func(datagram sim.TracedDatagram) {
+			if isSentIn(&datagram, firstSlot, slotCount) {
+				count++
+			}
+		}})
+		return count
+	}
+	if actual, expected := countDatagrams(4), countDatagrams(slotCount); actual > expected*102/100 {
+		t.Errorf("datagram count=%d, expected at most 2%% above the %d without renewals", actual, expected)
 	}
 }

@@ -3,6 +3,7 @@ package decisions
 import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
 // SkipsAckRound reports whether the slot has no acknowledgement round. It is false for a nil entry.
@@ -11,9 +12,18 @@ func (e *Entry) SkipsAckRound() bool { return e != nil && e.skipsAckRound }
 // isAckRoundDue reports whether the steady slot with value has an acknowledgement round. Censuses correct the bounds
 // in parts, and each stage of a change of the configuration waits for a round. So the period is 2 while such work is in progress.
 func (t *Table) isAckRoundDue(slot model.Slot, value *model.Value) bool {
+	return slot%timeconst.SteadyAckPeriod == 0 ||
+		slot%2 == 0 && (value.Epoch.Stage != model.StageStable || t.hasStateChanged(slot, value))
+}
+
+// hasStateChanged reports whether anything but renewals has changed the output state in the period up to slot.
+func (t *Table) hasStateChanged(slot model.Slot, value *model.Value) bool {
 	earlier := t.FindDecided(slot - timeconst.SteadyAckPeriod)
-	hasChanged := earlier != nil && earlier.HasValue() && earlier.Value.Output != value.Output
-	return slot%timeconst.SteadyAckPeriod == 0 || slot%2 == 0 && (hasChanged || value.Epoch.Stage != model.StageStable)
+	if earlier == nil || !earlier.HasValue() || earlier.Value.Output == value.Output {
+		return false
+	}
+	before, after := shedding.DecodeState(earlier.GetSlot(), earlier.Value), t.States.DecodeState(slot, *value)
+	return before.EncodeWithoutRenewals() != after.EncodeWithoutRenewals()
 }
 
 // GetMarkAgeOrigin returns the slot from which the age of the mark of anchor counts. Every limit on that age allows for one slot

@@ -72,7 +72,7 @@ func (s *State) applyLowerings(stated *lowerings) {
 			// Continuous raises would keep the second list newer than every anchor. The first list takes no raises.
 			first := &s.raiseLists[0]
 			first.last, first.table, first.isStale = list.last, first.table.Join(list.table), first.isStale || list.isStale
-			s.raiseLists = s.raiseLists[:1]
+			first.isRenewal, s.raiseLists = false, s.raiseLists[:1]
 		}
 	}
 }

@@ -141,7 +141,11 @@ func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 		sites = sites[:min(len(sites), maxUncountedSites)]
 		hasChanged, o.startingSites = hasChanged || !slices.Equal(sites, o.startingSites), sites
 	}
-	hasChanged = o.candidates.merge(other.candidates, limit) || hasChanged
+	if order := compareZeroProposals(cluster, o.GetHighest(), other.GetHighest()); order == 0 {
+		hasChanged = o.candidates.merge(other.candidates, limit) || hasChanged
+	} else if order < 0 {
+		o.candidates, hasChanged = other.candidates[:1], true
+	}
 	hasChanged = o.holds.merge(other.holds, limit) || hasChanged
 	hasChanged = o.overdue.merge(other.overdue, limit) || hasChanged
 	hasChanged = o.raises.merge(other.raises) || hasChanged

@@ -17,6 +17,8 @@ type raiseList struct {
 	table       bounds.Table
 	// isStale means that the list existed during an outage, so that its requests can have ended long ago.
 	isStale bool
+	// isRenewal means that the list only extends the expiry of bounds, so that nobody waits for its census.
+	isRenewal bool
 }
 
 // GetBound returns the bound of site.
@@ -82,12 +84,34 @@ func (s *State) addRaises(cluster *model.Cluster, raises bounds.Table, unlisted 
 	if rounded := raises.GetDefault(); rounded.Kilowatts > 0 {
 		raises = raises.RemoveFunc(bounds.NewMask(unlisted...), func(own, mask bounds.Bound) bool { return own == rounded && mask.Kilowatts > 0 })
 	}
-	list, earlier := raiseList{first: s.slot}, s.raiseLists
+	list, earlier := raiseList{first: s.slot, isRenewal: true}, s.raiseLists
 	if last := len(earlier) - 1; last == 1 || last == 0 && earlier[0].last == s.slot {
 		list, earlier = earlier[last], earlier[:last]
 	}
+	list.isRenewal = list.isRenewal && s.isRenewal(raises)
 	list.last, list.table = s.slot, list.table.Join(raises)
 	s.raiseLists = append(slices.Clone(earlier), list)
+}
+
+// isRenewal reports whether raises is not empty, and gives no site a higher value than its bound has.
+func (s *State) isRenewal(raises bounds.Table) bool {
+	return !raises.IsEmpty() && raises.RemoveFunc(s.getAllBounds().RemoveExpired(s.slot), func(raised, own bounds.Bound) bool {
+		return raised.Kilowatts <= own.Kilowatts && raised.Last != Forever
+	}).IsEmpty()
+}
+
+// EncodeWithoutRenewals returns an encoding of s that neither a renewal nor a census without an effect changes.
+// It is only for comparisons.
+func (s *State) EncodeWithoutRenewals() model.OutputState {
+	reduced := *s
+	reduced.raiseLists, reduced.countedAnchor, reduced.idleSince = nil, 0, 0
+	reduced.base = s.getAllBounds().MapBounds(func(bound bounds.Bound) bounds.Bound {
+		return bound.MapSteps(func(step bounds.Step) bounds.Step {
+			step.Last = Forever
+			return step
+		})
+	})
+	return reduced.encode()
 }
 
 // mergeSites returns the ascending union of lists.

@@ -1,6 +1,7 @@
 package shedding
 
 import (
+	"cmp"
 	"math/bits"
 	"math/rand/v2"
 
@@ -83,11 +84,30 @@ func (o *Offer) selectSpareBuckets(cluster *model.Cluster, previousCount int) (b
 // HasSpare reports whether offer includes that of a spare.
 func (s *State) HasSpare(offer *Offer) bool { return offer.spareMask&(1<<s.spareBucketCount-1) != 0 }
 
-// Suppresses reports whether a site other than a spare may stop repeating request: the
-// setpoint is standing and outranks it, and enough spares have offered to replace that setpoint.
-// Any spare replaces 0 kW, so that the site that wins ties does not offer for good.
-func (s *State) Suppresses(request Request) bool {
-	return s.spareBucketCount > 0 && request.IsStanding && (request.Kilowatts == 0 || s.setpoint.Exceeds(request.GetProposal()))
+// Suppresses reports whether a site other than a spare may omit an unchanged request in slot. The setpoint must outrank it, and enough
+// spares must have offered to replace that setpoint. Any spare replaces 0 kW, so that the site that wins ties does not offer for good.
+// A metered site needs no spares, but then offers once in each rotation, so that a sample can form.
+func (s *State) Suppresses(cluster *model.Cluster, slot model.Slot, request Request) bool {
+	if s.spareBucketCount > 0 {
+		return request.IsStanding && request.Kilowatts == 0 || s.Outranks(cluster, request)
+	}
+	return s.Outranks(cluster, request) && cluster.GetLink(request.Site).IsMetered && slot%spareRotationSlots != 0
+}
+
+// Outranks reports whether the setpoint and request are standing, and request is none of those that confirm the setpoint.
+func (s *State) Outranks(cluster *model.Cluster, request Request) bool {
+	proposal := request.GetProposal()
+	order := compareZeroProposals(cluster, s.setpoint, proposal)
+	return s.isStanding && request.IsStanding && (order > 0 || order == 0 && s.setpoint.Exceeds(proposal))
+}
+
+// compareZeroProposals lets an unmetered site win a tie at 0 kW, because the winner offers in every slot of a quiet month.
+// The result is positive if a wins, negative if b wins, and 0 if the usual order applies.
+func compareZeroProposals(cluster *model.Cluster, a, b model.Proposal) int {
+	if !a.Present || !b.Present || a.Kilowatts > 0 || b.Kilowatts > 0 || cluster.GetConfirmationCount() > 1 {
+		return 0
+	}
+	return cmp.Compare(packBit(cluster.GetLink(b.Proposer).IsMetered, 1), packBit(cluster.GetLink(a.Proposer).IsMetered, 1))
 }
 
 func writeSpareBuckets(buffer []byte, s *State) []byte {

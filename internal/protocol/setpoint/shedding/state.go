@@ -95,7 +95,7 @@ type State struct {
 // GetSlot returns the slot of the state.
 func (s *State) GetSlot() model.Slot { return s.slot }
 
-// IsStanding reports whether standing requests confirm the setpoint. It is false for 0 kW without spares.
+// IsStanding reports whether standing requests confirm the setpoint.
 func (s *State) IsStanding() bool { return s.isStanding }
 
 // GetFloor returns the value below which the holds keep the output from falling.
@@ -179,7 +179,12 @@ func (s *State) IsBelowDemand() bool {
 
 // IsAwaitingCensus reports whether a client or a change of the output waits for the certificate of the slot.
 func (s *State) IsAwaitingCensus() bool {
-	return len(s.raiseLists) > 0 || s.pendingSlot != 0 || s.IsSuspended() || !s.base.RemoveExpired(s.slot).Equal(s.base)
+	hasWrite := slices.ContainsFunc(s.raiseLists, func(list raiseList) bool { return !list.isRenewal || list.isStale })
+	if hasWrite || s.pendingSlot != 0 || s.IsSuspended() {
+		return true
+	}
+	table := s.getAllBounds()
+	return !table.RemoveExpired(s.slot).Equal(table)
 }
 
 // removeFunc is slices.DeleteFunc without modifying list.

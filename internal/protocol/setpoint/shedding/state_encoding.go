@@ -117,7 +117,6 @@ func (s *State) getDefaultRetained(hasBounds bool) uint32 {
 
 // encode first clears the fields that no later slot reads, so that a quiet cluster has an empty encoding.
 func (s *State) encode() model.OutputState {
-	s.isStanding = s.isStanding && (s.setpoint.Kilowatts > 0 || s.spareBucketCount > 0)
 	s.isReleasePartial = s.isReleasePartial && s.releaseSlot != 0
 	s.policy.NeedsCommand, s.policy.IsOrderAdditive = s.NeedsCommand(), s.policy.IsOrderAdditive && s.order.isPresent()
 	var flags uint64
@@ -211,7 +210,8 @@ func (s *State) getListContext(slot model.Slot, sources model.SourceSet) tableCo
 }
 
 // writeBounds encodes varint((common sources * 2 + has base) * 3 + list count), [base], list...
-// A list is varint(((age of its last slot * (maxListSpan + 1) + span) * 2 + has sources) * 2 + is stale), [common sources], table.
+// A list is varint((age of its last slot * (maxListSpan + 1) + span) * 8 + is renewal * 4 + has sources * 2 + is stale),
+// [common sources], table.
 // The first common sources are those of the first table. A list omits its own if they equal the previous ones.
 func writeBounds(buffer []byte, s *State) []byte {
 	sources := selectCommonSources(s.base)
@@ -225,7 +225,8 @@ func writeBounds(buffer []byte, s *State) []byte {
 	for _, list := range s.raiseLists {
 		slots := (s.slot-list.last)*(maxListSpan+1) + min(list.last-list.first, maxListSpan)
 		listSources := cmp.Or(selectCommonSources(list.table), sources)
-		if buffer = appendVarint(buffer, uint64(slots)<<2|packBit(listSources != sources, 2)|packBit(list.isStale, 1)); listSources != sources {
+		flags := packBit(list.isRenewal, 4) | packBit(listSources != sources, 2) | packBit(list.isStale, 1)
+		if buffer = appendVarint(buffer, uint64(slots)<<3|flags); listSources != sources {
 			buffer, sources = appendVarint(buffer, listSources), listSources
 		}
 		buffer = appendTable(buffer, list.table, s.getListContext(list.last, sources))
@@ -244,8 +245,8 @@ func readBounds(r *fieldReader, s *State) {
 		if header&2 != 0 {
 			sources = r.readSources()
 		}
-		list := raiseList{last: s.slot - model.Slot(header>>2)/(maxListSpan+1), isStale: header&1 != 0}
-		list.first, list.table = list.last-model.Slot(header>>2)%(maxListSpan+1), r.readTable(s.getListContext(list.last, sources))
+		list := raiseList{last: s.slot - model.Slot(header>>3)/(maxListSpan+1), isRenewal: header&4 != 0, isStale: header&1 != 0}
+		list.first, list.table = list.last-model.Slot(header>>3)%(maxListSpan+1), r.readTable(s.getListContext(list.last, sources))
 		s.raiseLists = append(s.raiseLists, list)
 	}
 }

@@ -63,7 +63,7 @@ func (c *Collection) takeOffer(slot model.Slot) (offer shedding.Offer, needsBack
 		c.ctx.Emit(model.Event{Kind: model.EventProposed, Slot: slot, Decision: model.Decision{Proposal: proposal}})
 	}
 	winner := c.decisions.GetPredecessor(slot).Value.Proposal
-	isRunnerUp := submission.IsSuppressible || winner.Present && winner.Proposer != c.ctx.ID &&
+	isRunnerUp := submission.IsRedundant || winner.Present && winner.Proposer != c.ctx.ID &&
 		(proposal.Kilowatts < winner.Kilowatts && proposal != previous || proposal.Kilowatts == winner.Kilowatts && c.schedule.Topology.Cluster.GetConfirmationCount() == 1)
 	return offer, offer.HasCommand() || proposal.Present && (!previous.Present || !isRunnerUp)
 }

@@ -146,7 +146,7 @@ func TestBlockEndsRequestsAndRefusesProposalsAndOrders(t *testing.T) {
 	g.slot += shedding.MaxStandingSlots / 12
 	g.runSlots(1)
 	g.requireOutput(shedding.MaxCensusAge, 0)
-	testutil.RequireEqual(t, "state two hours after the unblock", g.base.Value.Output.Encoded, "")
+	testutil.RequireEqual(t, "state two hours after the unblock", g.base.Value.Output.Encoded, standingZeroState)
 }
 
 func TestBlockListIsBounded(t *testing.T) {

@@ -13,8 +13,8 @@ type Submission struct {
 	// Proposal is its highest active request, whether or not Offer has it.
 	Proposal model.Proposal
 	Offer    shedding.Offer
-	// IsSuppressible means that the slot will most likely have a higher setpoint without Proposal.
-	IsSuppressible bool
+	// IsRedundant means that the slot will most likely have the same setpoint without Proposal.
+	IsRedundant bool
 }
 
 // PassCutOff returns the site's submission for slot. previous is the Proposal for the slot before.
@@ -25,10 +25,12 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 		r.addLowering(&offer)
 	}
 	submission := Submission{Proposal: offer.GetHighest(), Offer: offer}
-	submission.IsSuppressible = submission.Proposal == standing.GetProposal() && r.observed.Suppresses(standing) &&
-		slot-r.observed.GetSlot() <= maxStateAge
-	if submission.IsSuppressible && submission.Proposal == previous && !r.observed.HasSpare(&offer) && !offer.HasWrite() {
-		submission.Offer = shedding.Offer{}
+	if submission.Proposal == standing.GetProposal() && slot-r.observed.GetSlot() <= maxStateAge {
+		isSuppressed := r.observed.Suppresses(r.config.Cluster, slot, standing)
+		submission.IsRedundant = isSuppressed || r.observed.Outranks(r.config.Cluster, standing)
+		if isSuppressed && submission.Proposal == previous && !r.observed.HasSpare(&offer) && !offer.HasWrite() {
+			submission.Offer = shedding.Offer{}
+		}
 	}
 	// The horizon read bounds what the site inherits. If that takes long, certificates name the site as uncounted.
 	if r.cutOffCount++; r.cutOffCount <= startingSlots && !r.config.IsAfterStart(shedding.Forever) {

@@ -49,7 +49,7 @@ func TestMinHoldDelaysOnlyFalls(t *testing.T) {
 	g.proposeLoad(1, 200, 1)
 	g.requireOutput(4, 200)
 	g.requireOutput(1, 0)
-	testutil.RequireEqual(t, "state", g.base.Value.Output.Encoded, "")
+	testutil.RequireEqual(t, "state", g.base.Value.Output.Encoded, standingZeroState)
 }
 
 func TestReleaseLiftsTheMinHoldButKeepsTheSteps(t *testing.T) {

@@ -1,11 +1,15 @@
 package requests_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
+
+// standingZeroState encodes a state whose only field is the flag of a standing setpoint.
+const standingZeroState = "\x01"
 
 // rewriteZero makes each site whose ID is a multiple of spacing write 0 kW, as a Modbus master does, and runs one second.
 // It returns the most sites that have offered in one slot.
@@ -60,5 +64,57 @@ func TestProposerOfAZeroSetpointRotates(t *testing.T) {
 	}
 	if proposal := g.base.Value.Proposal; !proposal.Present || proposal.Proposer == first {
 		t.Errorf("setpoint=%+v, expected one from another site than %d, whose link would carry an offer in every slot", proposal, first)
+	}
+}
+
+// newMeteredGrid returns 40 sites, of which only unmeteredIDs have unmetered links.
+func newMeteredGrid(t *testing.T, confirmationCount int, unmeteredIDs ...model.NodeID) *grid {
+	g := newGrid(t, 40, model.Policy{ConfirmationCount: confirmationCount})
+	for id := range model.NodeID(len(g.controllers)) {
+		link := g.cluster.Link
+		link.IsMetered = !slices.Contains(unmeteredIDs, id)
+		g.cluster.Links = append(g.cluster.Links, link)
+	}
+	return g
+}
+
+func TestFewMeteredWritersOfferOnlyWhatConfirmsTheSetpoint(t *testing.T) {
+	for confirmationCount := 1; confirmationCount <= 3; confirmationCount++ {
+		g := newMeteredGrid(t, confirmationCount)
+		g.rewriteZero(8)
+		testutil.RequireEqual(t, "offer count", g.rewriteZero(8), confirmationCount)
+		g.controllers[g.base.Value.Proposer].isDown = true
+		g.runSlots(2)
+		testutil.RequireEqual(t, "has a setpoint in the second slot without its proposer", g.base.Value.Present, true)
+	}
+}
+
+func TestUnmeteredSiteWinsATieAtZero(t *testing.T) {
+	g := newMeteredGrid(t, 1, 8)
+	g.rewriteZero(8)
+	testutil.RequireEqual(t, "offer count", g.rewriteZero(8), 1)
+	testutil.RequireEqual(t, "setpoint", g.base.Value.Proposal, model.Proposal{Proposer: 8, Present: true})
+}
+
+func TestSilentMeteredHolderKeepsItsLoadShed(t *testing.T) {
+	g := newMeteredGrid(t, 1)
+	g.proposeLoad(1, 300, 100)
+	g.proposeLoad(2, 600, 100)
+	g.requireOutput(4, 600)
+	testutil.RequireEqual(t, "offer count", g.offerCount, 1)
+	g.proposeLoad(2, 0, 100)
+	g.requireFall(300)
+	testutil.RequireEqual(t, "proposer", g.base.Value.Proposer, 1)
+}
+
+func TestMeteredWritersThatStartInTurnFormASampleInTheNextRotation(t *testing.T) {
+	g := newMeteredGrid(t, 1)
+	for id := range model.NodeID(len(g.controllers)) {
+		g.proposeLoad(id, 0, 2000)
+		g.runSlots(2)
+	}
+	testutil.RequireEqual(t, "offer count", g.offerCount, 1)
+	if g.runSlots(1024); g.offerCount < 5 || g.offerCount > 20 {
+		t.Errorf("%d sites offer, expected 5 to 20", g.offerCount)
 	}
 }
