@@ -70,3 +70,4 @@ It takes 300 ms, once the roster names the fast links. Three things destroyed th
 | Instead of the last, a stall keeps the roster | 0 | 62% |
 
 The last variant would stall for good if the fast links had failed. **Cost:** such a cluster runs one instance per second, even if its fast links could carry more.
+The stride follows the time of a round on the narrow link, so a small committee keeps a shorter one.

@@ -66,8 +66,9 @@ type Timing struct {
 	Cycle time.Duration
 	// voter is the path of the slowest acceptor that a quorum can need.
 	voter Path
-	// hasNarrowQuorum is set if every quorum needs a link whose recorded slowdown leaves it unable to coordinate.
-	hasNarrowQuorum bool
+	// narrowRoundTime is 0 unless every quorum needs a link whose recorded slowdown leaves it unable to
+	// coordinate. It is then the time for which a round's reports and proposals would occupy that link.
+	narrowRoundTime time.Duration
 }
 
 func countSlots(duration time.Duration) model.Slot {
@@ -111,8 +112,9 @@ func (b *builder) deriveRounds() {
 	timing.AllowsSteadySlots = !timing.AlwaysGathers && (!needsPolls || steadyRepairEnd <= model.DecisionDeadline)
 	timing.FeedsCoordinators = pull+timing.RoundTrip > model.SlotDuration+timing.Collect/2
 	timing.VoteHop, timing.voter = voteHop, b.lastVoter
-	quorumSlowdown := b.links.GetSlowdown(b.acceptors[b.Quorums.Majority-1])
-	timing.hasNarrowQuorum = roster.NeedsFastLinks(&b.Cluster, quorumSlowdown.Serialization)
+	if id := b.acceptors[b.Quorums.Majority-1]; roster.NeedsFastLinks(&b.Cluster, b.links.GetSlowdown(id).Serialization) {
+		timing.narrowRoundTime = b.paths[id].getBurst(len(b.Committee)+b.Quorums.Majority) * 5 / 4
+	}
 	timing.Reoffer = timing.Hop + b.core.getBurst(len(b.Heads)+len(b.Collectors)) + timeconst.HostAllowance + timeconst.SkewAllowance
 	// A promise carries the acceptor's previous vote.
 	timing.Gather = voteHop + b.core.getBurst(len(b.Committee))*5/4 + timeconst.HostAllowance + timeconst.SkewAllowance
@@ -135,13 +137,10 @@ func (b *builder) deriveRounds() {
 
 // GetRequiredStride returns the stride below which a backlog is certain. It omits the margin of a recorded slowdown.
 //
-// A stall gives the roles to the acceptors. If a quorum's links have become too narrow for those, a stall lasts
-// for 10 s or more, so the cluster does not risk one by trying a shorter stride.
+// A stall gives the roles to the acceptors. If a quorum's links have become too narrow for those, a stall can last
+// for 10 s or more. The stride then holds one of their rounds, and the cluster does not risk a shorter one.
 func (t *Timing) GetRequiredStride() model.Stride {
-	if t.hasNarrowQuorum {
-		return model.MaxStride
-	}
-	return model.GetShortestStride(t.Cycle - 2*timeconst.MaxJitterMargin)
+	return model.GetShortestStride(max(t.Cycle-2*timeconst.MaxJitterMargin, t.narrowRoundTime))
 }
 
 // GetLeaseMargin returns how long before a boundary a lease ends, so that every controller can be sure of that by the boundary.

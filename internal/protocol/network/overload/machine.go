@@ -134,9 +134,10 @@ func (m *Machine) ObserveRestart(acceptor model.NodeID) {
 // ObserveNewRoster takes a change of the roster, which gives the roles to other controllers.
 func (m *Machine) ObserveNewRoster(stride model.Stride) {
 	switch {
-	case stride < m.stride:
+	case stride < m.stride && m.GetState() == StateNormal:
 		m.strideFallSlot = m.slot
-	case stride == m.stride:
+	case stride <= m.stride:
+		// While slots are late, a shorter stride comes from an outdated draft, and is no probe.
 	case m.slot < m.strideFallSlot+probeSlots:
 		m.probeDelaySlots = min(max(probeSlots, 2*m.probeDelaySlots), maxProbeDelaySlots)
 		m.strideFallSlot, m.nextProbeSlot = 0, m.slot+m.probeDelaySlots

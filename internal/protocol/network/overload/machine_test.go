@@ -96,3 +96,12 @@ func TestEachFailedProbeDoublesTheDelayOfTheNext(t *testing.T) {
 		machine.ObserveNewRoster(model.Stride1)
 	}
 }
+
+func TestStrideThatFallsInAStallIsNoProbe(t *testing.T) {
+	machine := NewMachine(&Backoff{}, &fakeProgress{isStalled: true})
+	machine.StartSlot(firstSlot, firstSlot-10, SlotLate)
+	for _, stride := range []model.Stride{model.Stride2, model.Stride1, model.Stride2} {
+		machine.ObserveNewRoster(stride)
+	}
+	testutil.RequireEqual(t, "probe is due", machine.IsProbeDue(), true)
+}
