@@ -1,7 +1,7 @@
 package client
 
 // Balance compares the output that equipment sees with what the sites shed, as of the applied slot.
-// Its sums are 0 if the configuration lists no sheddable load.
+// Its sums are 0 if the configuration lists no sheddable load. With a feeder table, it has only the StrandedKilowatts of Fleet.
 type Balance struct {
 	// ShortfallKilowatts is the part of the output that exceeds the total sheddable load.
 	ShortfallKilowatts int64 `json:"shortfall_kw"`

@@ -15,6 +15,10 @@ func computeBalance(configuration *backend.Configuration, status *model.Status, 
 	balance := client.Balance{
 		ShortfallKilowatts: int64(shares.GetShortfall(cluster, outputKilowatts)), Sites: []client.AbsentSite{},
 	}
+	if status.Feeders.FeederCount > 0 {
+		balance.StrandedKilowatts = status.Feeders.StrandedKilowatts
+		return balance
+	}
 	for _, absent := range status.AbsentSites {
 		if absent.ID == status.ID || !cluster.IsMember(absent.ID) {
 			continue

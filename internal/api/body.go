@@ -20,9 +20,17 @@ type integerField struct {
 	isRequired bool
 	// keywords, unless nil, makes the key take a string. The value is then its index. An empty element is no keyword.
 	keywords []string
+	// isMeasurement makes the key take any number, which is rounded, or null for none.
+	isMeasurement bool
 }
 
 func (f integerField) parseValue(value json.RawMessage) (int64, error) {
+	if number := new(float64); f.isMeasurement && json.Unmarshal(value, &number) == nil {
+		if number == nil {
+			return *f.value, nil
+		}
+		value = strconv.AppendFloat(nil, *number, 'f', 0, 64)
+	}
 	if f.keywords == nil {
 		return parseInteger(f.key, string(value), f.low, f.high)
 	}

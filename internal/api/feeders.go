@@ -93,7 +93,8 @@ func recordFeederReading(request feederRequest) (any, error) {
 	const absent = math.MinInt64
 	var kilowatts, breaker int64 = absent, int64(model.BreakerUnknown)
 	err := readBody(request.Request,
-		integerField{key: "measured_kw", value: &kilowatts, low: -model.MaxMeasuredKilowatts, high: model.MaxMeasuredKilowatts},
+		integerField{key: "measured_kw", value: &kilowatts, isMeasurement: true,
+			low: -model.MaxMeasuredKilowatts, high: model.MaxMeasuredKilowatts},
 		integerField{key: "breaker", value: &breaker, keywords: breakerNames})
 	if err != nil {
 		return nil, err

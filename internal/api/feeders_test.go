@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -39,7 +40,8 @@ func TestFeederReadingsDetermineTheCommands(t *testing.T) {
 	site := f.backend.SetExampleFeeders()
 	f.requireFeederCommands("none", "none", "none")
 	site.ApplyWindow(0, 0)
-	f.assertJSON(f.sendRequest(http.MethodPut, "/v1/feeders/Mill%20Road", `{"measured_kw": 7400, "breaker": "closed"}`), "{}")
+	f.assertJSON(f.sendRequest(http.MethodPut, "/v1/feeders/Mill%20Road", `{"measured_kw": 7399.6, "breaker": "closed"}`), "{}")
+	f.assertJSON(f.sendRequest(http.MethodPut, "/v1/feeders/Mill%20Road", `{"measured_kw": null, "breaker": "closed"}`), "{}")
 	exporting := client.FeederReading{MeasuredKilowatts: new(int64(-300))}
 	testutil.RequireNoError(t, f.client.SendFeederReading(t.Context(), "T1/F2 50%", exporting))
 	site.ApplyWindow(0, 2)
@@ -62,7 +64,7 @@ func TestInvalidFeederReadingChangesNothing(t *testing.T) {
 	for body, cause := range map[string]string{
 		`{}`: "no key", `{"measured_kw": 1, "breaker": "close"}`: `expected one of ["open" "closed"]`,
 		`{"breaker": ""}`: "breaker=", `{"breaker": 1}`: "breaker=1", `{"breaker": null}`: "breaker=null",
-		`{"measured_kw": 7.4}`: "an integer", `{"measured_kw": -20000001}`: "from -20000000", `{"kw": 1}`: "unknown",
+		`{"measured_kw": "7"}`: `measured_kw="7"`, `{"measured_kw": -20000001}`: "from -20000000", `{"kw": 1}`: "unknown",
 	} {
 		f.assertError(f.sendRequest(http.MethodPut, "/v1/feeders/Hospital", body), http.StatusBadRequest, cause)
 	}
@@ -97,4 +99,16 @@ func TestFeederWritesNeedTheirRoles(t *testing.T) {
 	for _, path := range []string{"/v1/inhibit", "/v1/feeders/Hospital/inhibit"} {
 		f.assertError(f.sendRequest(http.MethodDelete, path, "", bearer+proposer), http.StatusForbidden, "role admin")
 	}
+}
+
+func TestBalanceWithFeedersHasOnlyTheMeasuredStrandedLoad(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.backend.UpdateState(func(state *backendtest.State) {
+		state.Status.AbsentSites = []model.AbsentSite{{ID: 3, IsKnown: true, MinKilowatts: 42_000, MaxKilowatts: 42_000}}
+		state.Status.Feeders = model.FeederTotals{FeederCount: 3, Slot: 1, StrandedKilowatts: 5000}
+	})
+	status, err := f.client.GetStatus(t.Context())
+	testutil.RequireNoError(t, err)
+	expected := client.Balance{Deviation: client.Deviation{StrandedKilowatts: 5000}, Sites: []client.AbsentSite{}}
+	testutil.RequireEqual(t, "balance", status.Balance, expected)
 }

@@ -50,7 +50,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addOutput(configuration, status)
 	sink.addShedding(status.Shedding)
 	sink.addCountedOut(&configuration.GetOutputConfiguration(status.Output).Cluster, c.events.getCountedOut(), status.Output.Kilowatts)
-	if !status.Shedding.IsUnknown {
+	if !status.Shedding.IsUnknown && status.Feeders.FeederCount == 0 {
 		sink.addBalance(computeBalance(configuration, &status, status.Output.Kilowatts))
 	}
 	sink.addFeederTotals(&status.Feeders, status.Slot)

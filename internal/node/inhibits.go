@@ -11,30 +11,43 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// inhibitedFeeder matches a feeder by either field, so that neither a new name nor a new point ends an inhibit.
-type inhibitedFeeder struct {
-	Name  string `json:"name"`
-	Point uint8  `json:"point"`
+// storedFeeder identifies a feeder by its name or its point, so that a change of either keeps its inhibit.
+type storedFeeder struct {
+	Name        string `json:"name"`
+	Point       uint8  `json:"point"`
+	IsInhibited bool   `json:"inhibited"`
+}
+
+func (s storedFeeder) matchesFeeder(feeder backend.Feeder) bool {
+	return s.Name == feeder.Name || s.Point == feeder.Point
 }
 
 // inhibitState is stored as JSON. Node.mutex guards it.
 type inhibitState struct {
-	IsSiteInhibited bool              `json:"site"`
-	Feeders         []inhibitedFeeder `json:"feeders"`
+	IsSiteInhibited bool `json:"site"`
+	// Feeders has all feeders of the site, from the first inhibit of one on.
+	Feeders []storedFeeder `json:"feeders"`
 	// loadError is set while the site is inhibited because the stored state is unreadable.
 	loadError error
 	saves     saveQueue
 }
 
-// listInhibited returns the inhibited ones among feeders.
-func (s *inhibitState) listInhibited(feeders []backend.Feeder) (inhibited []inhibitedFeeder) {
+// convertFeeders returns s.Feeders for the table of feeders. If an inhibited feeder
+// is gone, each new one is inhibited, because it can be the same under a new name and point.
+func (s *inhibitState) convertFeeders(feeders []backend.Feeder) (converted []storedFeeder) {
+	isInhibitUnmatched := slices.ContainsFunc(s.Feeders, func(stored storedFeeder) bool {
+		return stored.IsInhibited && !slices.ContainsFunc(feeders, stored.matchesFeeder)
+	})
 	for _, feeder := range feeders {
-		matches := func(stored inhibitedFeeder) bool { return stored.Name == feeder.Name || stored.Point == feeder.Point }
-		if slices.ContainsFunc(s.Feeders, matches) {
-			inhibited = append(inhibited, inhibitedFeeder{feeder.Name, feeder.Point})
+		isNew, isInhibited := true, false
+		for _, stored := range s.Feeders {
+			if stored.matchesFeeder(feeder) {
+				isNew, isInhibited = false, isInhibited || stored.IsInhibited
+			}
 		}
+		converted = append(converted, storedFeeder{feeder.Name, feeder.Point, isInhibited || isNew && isInhibitUnmatched})
 	}
-	return inhibited
+	return converted
 }
 
 // applyChange returns the name of the feeder that change concerns, or "" for the site.
@@ -47,12 +60,9 @@ func (s *inhibitState) applyChange(feeders []backend.Feeder, change backend.Inhi
 	if index < 0 {
 		return "", fmt.Errorf("%w: point=%d, expected that of a feeder of this site", model.ErrRefused, change.Point)
 	}
-	target := inhibitedFeeder{feeders[index].Name, change.Point}
-	s.Feeders = slices.DeleteFunc(s.Feeders, func(other inhibitedFeeder) bool { return other == target })
-	if change.IsOn {
-		s.Feeders = append(s.Feeders, target)
-	}
-	return target.Name, nil
+	s.Feeders = s.convertFeeders(feeders)
+	s.Feeders[index].IsInhibited = change.IsOn
+	return feeders[index].Name, nil
 }
 
 // loadInhibits inhibits the whole site if it cannot tell which feeders were inhibited.
@@ -84,9 +94,10 @@ func (n *Node) updateInhibits(now model.Instant) {
 	if !n.inhibits.IsSiteInhibited && len(n.inhibits.Feeders) == 0 {
 		return
 	}
-	if inhibited := n.inhibits.listInhibited(n.listOwnFeeders()); !slices.Equal(inhibited, n.inhibits.Feeders) {
-		n.inhibits.Feeders = inhibited
-		n.queueInhibitSave() // After a failure, the stored entries still match by one field.
+	if converted := n.inhibits.convertFeeders(n.listOwnFeeders()); len(n.inhibits.Feeders) > 0 &&
+		!slices.Equal(converted, n.inhibits.Feeders) {
+		n.inhibits.Feeders = converted
+		n.queueInhibitSave() // After a failure, the next start converts the stored entries again.
 	}
 	n.applyInhibits(now)
 }
@@ -99,7 +110,9 @@ func (n *Node) queueInhibitSave() <-chan error {
 func (n *Node) applyInhibits(now model.Instant) {
 	inhibits := model.FeederInhibits{IsSiteInhibited: n.inhibits.IsSiteInhibited}
 	for _, feeder := range n.inhibits.Feeders {
-		inhibits.Points = append(inhibits.Points, feeder.Point)
+		if feeder.IsInhibited {
+			inhibits.Points = append(inhibits.Points, feeder.Point)
+		}
 	}
 	n.engine.SetFeederInhibits(now, inhibits, &n.output)
 }

@@ -38,6 +38,11 @@ func ListBalanceNotices(balance *client.Balance) (notices []webpage.Notice) {
 		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: "Shortfall.", Text: fmt.Sprintf(
 			"The output exceeds the total sheddable load by %s, which no site sheds.", formatKilowatts(balance.ShortfallKilowatts))})
 	}
+	if balance.StrandedKilowatts > 0 && len(balance.Sites) == 0 {
+		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: "Stranded.", Text: fmt.Sprintf(
+			"%s may be off without an order or a confirmation. gridpact fleet --feeders names the sites.",
+			formatKilowatts(balance.StrandedKilowatts))})
+	}
 	for _, kind := range deviationKinds {
 		sites := formatLargestSites(balance.Sites, kind.getKilowatts)
 		if sites == "" {

@@ -62,7 +62,10 @@ func GetShortfall(cluster *model.Cluster, outputKilowatts uint32) uint32 {
 }
 
 // Table holds the prefix sums of one configuration's loads, for a caller that needs the shares of many sites.
-type Table struct{ prefixLoads []uint64 }
+type Table struct {
+	prefixLoads []uint64
+	hasFeeders  bool
+}
 
 // NewTable returns the table of cluster.
 func NewTable(cluster *model.Cluster) Table {
@@ -70,7 +73,7 @@ func NewTable(cluster *model.Cluster) Table {
 	for id, load := range cluster.Policy.SheddableKilowatts {
 		prefixLoads[id+1] = prefixLoads[id] + uint64(load)
 	}
-	return Table{prefixLoads}
+	return Table{prefixLoads, len(cluster.Policy.Feeders) > 0}
 }
 
 // GetTotalLoad returns the sum of all sheddable loads in kW.
@@ -84,9 +87,9 @@ func (t Table) GetShare(id model.NodeID, outputKilowatts uint32) uint32 {
 	return computeShare(t.prefixLoads[id], t.prefixLoads[int(id)+1], t.GetTotalLoad(), outputKilowatts)
 }
 
-// GetSiteKilowatts returns the value that the equipment of id follows: its share, or the whole output without loads.
+// GetSiteKilowatts returns the value that the equipment of id follows: its share, or the whole output without loads and feeders.
 func (t Table) GetSiteKilowatts(id model.NodeID, outputKilowatts uint32) uint32 {
-	if t.GetTotalLoad() == 0 {
+	if t.GetTotalLoad() == 0 && !t.hasFeeders {
 		return outputKilowatts
 	}
 	return t.GetShare(id, outputKilowatts)
