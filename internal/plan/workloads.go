@@ -39,14 +39,14 @@ func getProposerCount(cluster *model.Cluster) int {
 	return min(cluster.GetSize(), max(model.MaxConfirmationCount, cluster.GetSize()/10))
 }
 
-// newQuietScenario has no faults, and standing proposals that change about once a minute.
+// newQuietScenario has no faults, and standing proposals that change about once a minute. All other sites propose 0 kW.
 func newQuietScenario(cluster *model.Cluster, options Options) *scenario.Scenario {
 	source := newCalmScenario(cluster, options)
 	source.Slots = getSlotCount(cluster, options)
 	proposals := &source.Proposals
 	proposals.Pattern, proposals.PerSlot, proposals.StageCount, proposals.MeanHoldSlots = scenario.PatternStages, getProposerCount(cluster), 4, 240
 	// An output of 0 kW has no holds and so smaller datagrams. A short run would otherwise measure one case or the other, by its seed.
-	proposals.MinKilowatts = proposals.MaxKilowatts / 4
+	proposals.MinKilowatts, proposals.OthersProposeZero = proposals.MaxKilowatts/4, true
 	return source
 }
 

@@ -51,6 +51,8 @@ type Proposals struct {
 	Path          string  `yaml:"path,omitempty"`
 	StageCount    int     `yaml:"stage_count,omitempty"`
 	MeanHoldSlots float64 `yaml:"mean_hold_slots,omitempty"`
+	// OthersProposeZero gives the other controllers of PatternStages a standing proposal of 0 kW.
+	OthersProposeZero bool `yaml:"others_propose_zero,omitempty"`
 	// SlotCount is the number of slots for which each proposal stands, or 0 for the pattern's default.
 	SlotCount int `yaml:"slot_count,omitempty"`
 	// HoldsUntilLowered submits the proposals as a Modbus master does.
@@ -78,6 +80,8 @@ func (p *Proposals) validate(controllerCount int) error {
 		return errors.New("path is required with pattern=file, and applies to no other pattern")
 	case (p.StageCount != 0 || p.MeanHoldSlots != 0) && p.Pattern != PatternStages:
 		return errors.New("stage_count and mean_hold_slots apply only to pattern=stages")
+	case p.OthersProposeZero && p.Pattern != PatternStages:
+		return errors.New("others_propose_zero applies only to pattern=stages")
 	case (p.ActiveSlots == 0) != (p.GapSlots == 0):
 		return fmt.Errorf("active_slots=%d and gap_slots=%d, expected both or neither", p.ActiveSlots, p.GapSlots)
 	case p.Controller != nil && p.Pattern != PatternStanding:
@@ -171,8 +175,12 @@ func (p *ProposalSource) ListProposals(slot int, buffer []model.Proposal) []mode
 		}
 	case PatternStages:
 		kilowatts := p.stages.getKilowatts(p.scenario, slot)
-		for _, id := range p.controllerByRank[:settings.PerSlot] {
-			addProposal(id, kilowatts, kilowatts)
+		for rank, id := range p.controllerByRank {
+			if rank < settings.PerSlot {
+				addProposal(id, kilowatts, kilowatts)
+			} else if settings.OthersProposeZero {
+				addProposal(id, 0, 0)
+			}
 		}
 	case PatternEmergency:
 		proposals = p.appendEmergencyProposals(proposals, slot)
