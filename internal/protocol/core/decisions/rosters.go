@@ -28,7 +28,7 @@ type rosters struct {
 func (t *Table) GetNewestRoster() (*roster.Roster, model.Slot) { return t.newest, t.newestSlot }
 
 // GetActionDelay returns that of the newest known list.
-func (t *Table) GetActionDelay() model.Slot { return t.newest.GetName().ActionDelay }
+func (t *Table) GetActionDelay() model.Slot { return roster.ParseActionDelay(t.newest.ID) }
 
 // FindRoster returns the list that id names, or nil.
 func (t *Table) FindRoster(id model.RosterID) *roster.Roster {

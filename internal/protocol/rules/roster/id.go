@@ -101,14 +101,21 @@ func (n Name) GetID() model.RosterID {
 	return id | [...]model.RosterID{model.Stride2: strideFlag, model.Stride4: strideFlag | longStrideFlag}[n.Stride]
 }
 
+// ParseActionDelay is ParseID(id).ActionDelay at a fraction of the cost. A slot reads it hundreds of times.
+func ParseActionDelay(id model.RosterID) model.Slot {
+	if id&strideFlag != 0 {
+		return model.Slot(id>>4&15 | id>>longDelayShift&1<<4)
+	}
+	return model.Slot(id >> 4 & 15)
+}
+
 // ParseID is the inverse of Name.GetID.
 func ParseID(id model.RosterID) Name {
-	name := Name{HasTransitions: id&transitionsFlag != 0, Author: int(id >> 8 & 3), ActionDelay: model.Slot(id >> 4 & 15), Lookback: model.Slot(id & 15)}
+	name := Name{HasTransitions: id&transitionsFlag != 0, Author: int(id >> 8 & 3), ActionDelay: ParseActionDelay(id), Lookback: model.Slot(id & 15)}
 	if id&strideFlag != 0 {
 		if name.Stride = model.Stride2; id&longStrideFlag != 0 {
 			name.Stride = model.Stride4
 		}
-		name.ActionDelay |= model.Slot(id>>longDelayShift&1) << 4
 		name.Lookback |= model.Slot(id>>longLookbackShift&1) << 4
 	}
 	name.Advance = time.Duration(uint8(id>>advanceShift)) * time.Millisecond
