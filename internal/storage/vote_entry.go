@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"slices"
-
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -153,9 +151,9 @@ func appendOutputEntries(entries []voteEntry, vote *model.Vote) []voteEntry {
 		content = byteOrder.AppendUint16(append(byteOrder.AppendUint32(content, epoch.ChangeCount), byte(epoch.Stage)), uint16(epoch.Origin))
 		content = byteOrder.AppendUint64(byteOrder.AppendUint64(content, uint64(epoch.Hash)), uint64(epoch.Since))
 	}
-	for chunk := range slices.Chunk(content, payloadSizeBytes) {
+	for len(content) > 0 {
 		entry := voteEntry{kind: kindOutput}
-		copy(entry.payload[:], chunk)
+		content = content[copy(entry.payload[:], content):]
 		entries = append(entries, entry)
 	}
 	return entries
