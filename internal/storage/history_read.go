@@ -69,10 +69,11 @@ func (h *history) appendSpanRecords(records []model.SlotRecord, first, last mode
 	var cells []storedCell
 	for slot := first; slot < end; slot++ {
 		if stored := h.resolveCell(buffer[(slot-first)*cellSizeBytes:], slot); stored.hasDecision {
-			cells = append(cells, stored)
+			cells = append(slices.Grow(cells, int(end-slot)), stored)
 		}
 	}
 	var cache storedLists
+	records = slices.Grow(records, len(cells))
 	for index := range cells {
 		records = append(records, h.completeRecord(&cells[index], &cache))
 	}

@@ -2,8 +2,8 @@ package shedding
 
 import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
-// cachedStateCount covers the slots from a decision to its application, under usual action delays.
-const cachedStateCount = 4
+// cachedStateCount covers the slots from a decision to its application, also on continental links.
+const cachedStateCount = 8
 
 // StateCache lets the components of one controller share the decoding of a recent slot. The zero value is ready.
 type StateCache [cachedStateCount]struct {
