@@ -88,6 +88,7 @@ func (c *cluster) startMembers(ids ...model.NodeID) {
 			ID: id, Topology: started.topology, Authenticator: c.keyring, History: store, Configurations: started.configurations, Seed: c.seed + uint64(c.elapsed),
 			Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, LastOutput: recovered.LastOutput,
 			RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, MaxProtocolVersion: started.maxProtocolVersion,
+			OpenFeeders: recovered.OpenFeeders,
 		}, c.getInstant(id))
 	}
 }
@@ -147,6 +148,7 @@ func (c *cluster) applyOutput(id model.NodeID) {
 	store := c.members[id].store
 	store.BufferOutputs(c.getInstant(id), c.output.Events)
 	store.BufferTransitions(c.output.Transitions)
+	store.BufferOpenFeeders(c.output.OpenFeeders)
 	store.BufferEmptyVoteLog(c.output.EmptyVoteLog)
 	if store.RaisePrunedEnd(c.output.PrunedEnd); c.output.SyncSequence != 0 {
 		store.BufferSeal(c.output.Seal)

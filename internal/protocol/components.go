@@ -72,6 +72,8 @@ type Config struct {
 	IsInMaintenance bool
 	// FeederInhibits is the stored argument of the last SetFeederInhibits.
 	FeederInhibits model.FeederInhibits
+	// OpenFeeders is the last stored Effects.OpenFeeders.
+	OpenFeeders []model.OpenFeeder
 	// MaxProtocolVersion, unless it is 0, replaces model.ProtocolVersion, to emulate another build.
 	MaxProtocolVersion int
 	// Seed must be random, and different at each start.
@@ -205,7 +207,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 		FetchStartAnchor: e.fetchStartAnchor, HasAppliedSlot: e.hasAppliedSlot, StoredHolds: config.StoredHolds,
 		TakeRoundRequest: func(slot model.Slot) bool { return e.acknowledger.TakeRoundRequest(slot) },
 	})
-	e.feeders = feeders.New(ctx, e.decisions.Table, config.FeederInhibits)
+	e.feeders = feeders.New(ctx, e.decisions.Table, config.FeederInhibits, config.OpenFeeders)
 	e.collection = collection.New(ctx, e.schedule, e.requests, e.transitions)
 	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame, coordinatorEvidence{e}, e.transitions)
 	e.acceptor = rounds.NewAcceptor(ctx, e.schedule, e.log, frame)

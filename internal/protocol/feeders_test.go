@@ -257,6 +257,8 @@ func TestSilenceClosesNoBreaker(t *testing.T) {
 	c.isLost = nil
 	c.requireOpenThroughout(10*time.Second, 14)
 	c.restartAllMembers()
+	// The equipment is silent too.
+	c.runFor(10 * time.Second)
 	c.requireOpenThroughout(10*time.Second, 14)
 	c.requireTotals(14, 0)
 }

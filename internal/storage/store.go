@@ -52,6 +52,8 @@ type Recovered struct {
 	Configurations []model.ConfigurationRecord
 	// Transitions is the last one stored, or zero.
 	Transitions model.Transitions
+	// OpenFeeders is the last list stored.
+	OpenFeeders []model.OpenFeeder
 	// TornTail reports an append that was interrupted before its sync completed.
 	// No synced vote was lost to it.
 	TornTail bool
@@ -74,8 +76,9 @@ type Store struct {
 	checkpointFile checkpointFile
 	// fileLoss is the next result of TakeFileLoss.
 	fileLoss atomic.Pointer[error]
-	// bufferedTransitions is nil once it is stored.
+	// bufferedTransitions and bufferedOpenFeeders are nil once they are stored.
 	bufferedTransitions atomic.Pointer[model.Transitions]
+	bufferedOpenFeeders atomic.Pointer[[]model.OpenFeeder]
 
 	// isWritable is set once directory.prepareWrites has succeeded. Until then, writes return prepareFailure.
 	isWritable     atomic.Bool
@@ -170,7 +173,7 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 	if s.votes.readEmptyLog(s.directory, &recovered); s.directory.isCommitteeUnknown {
 		recovered.Disk = model.DiskLost
 	}
-	recovered.Transitions = s.directory.readTransitions()
+	recovered.Transitions, recovered.OpenFeeders = s.directory.readTransitions(), s.directory.readOpenFeeders()
 	s.history = openHistory(s.directory, s.directory.header.retentionSlots)
 	s.SetRetention(model.Slot(retentionSlots))
 	s.checkpointFile.syncedSlot, s.checkpointFile.rewindSlot = s.checkpoint.Slot, s.directory.header.rewindSlot

@@ -24,6 +24,7 @@ func createPopulatedStore(t *testing.T) (store *storage.Store, directory string)
 	records[2].CheckpointValue = &makeOutputVotes(baseSlot+2, 1)[0].Value
 	bufferOutput(store, 1, 500, true)
 	store.BufferTransitions(&model.Transitions{Digest: 1, IDs: []model.NodeID{4}})
+	store.BufferOpenFeeders(&openFeeders)
 	testutil.RequireNoError(t, errors.Join(
 		store.AppendVotes(baseSlot+9, makeVotes(baseSlot+5, 1)), store.WriteRecords(records), store.SyncHistory(),
 		store.SaveConfiguration(getRecord(newPendingItem(2, 0, ""))), store.SaveMaintenance(true), store.AllocateOverflow(),
@@ -31,6 +32,8 @@ func createPopulatedStore(t *testing.T) (store *storage.Store, directory string)
 	))
 	return store, directory
 }
+
+var openFeeders = []model.OpenFeeder{{Point: 1, Kilowatts: 7400, IsMetered: true}, {Point: 249, IsConfirmed: true}}
 
 func requireFileLoss(t *testing.T, err error, path string) {
 	t.Helper()
@@ -61,7 +64,7 @@ func TestEachLostFileIsReportedAndTheDirectoryOpensAfterRecover(t *testing.T) {
 	_, template := createPopulatedStore(t)
 	names, err := storage.OSFS{}.ListDirectory(template)
 	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "file count", len(names), 10)
+	testutil.RequireEqual(t, "file count", len(names), 11)
 	for kind, loseFile := range fileLosses {
 		for _, name := range names {
 			t.Run(name+" "+kind, func(t *testing.T) {
@@ -81,8 +84,8 @@ func TestEachLostFileIsReportedAndTheDirectoryOpensAfterRecover(t *testing.T) {
 				requireRecords(t, store, makeRecords(baseSlot, 3))
 				testutil.RequireEqual(t, "contents",
 					[]any{recovered.Votes, recovered.LastOutput.Kilowatts, len(recovered.Configurations),
-						recovered.Transitions.Digest, store.WasInMaintenance(), store.GetCheckpoint()},
-					[]any{makeVotes(baseSlot+5, 1), uint32(500), 1, uint32(1), true, checkpoint})
+						recovered.Transitions.Digest, store.WasInMaintenance(), store.GetCheckpoint(), recovered.OpenFeeders},
+					[]any{makeVotes(baseSlot+5, 1), uint32(500), 1, uint32(1), true, checkpoint, openFeeders})
 			})
 		}
 	}

@@ -94,7 +94,7 @@ func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter
 		config.Disk = model.DiskUnused
 	}
 	config.Seal, config.RecoveryState, config.Configurations = recovered.Seal, recovered.RecoveryState, recovered.Configurations
-	config.Transitions = recovered.Transitions
+	config.Transitions, config.OpenFeeders = recovered.Transitions, recovered.OpenFeeders
 	config.LastOutput.IsOutdated = store.CheckBoot(strconv.Itoa(host.disk.rebootCount))
 	store.BufferStart(host.clock.getInstant(s.now).Wall)
 	s.endDiskFaults(host, &host.disk.persistentFaultCount)
@@ -114,7 +114,8 @@ func (s *shard) writeRecords(host *controller) {
 	store.RaisePrunedEnd(s.output.PrunedEnd)
 	store.BufferTransitions(s.output.Transitions)
 	store.BufferEmptyVoteLog(s.output.EmptyVoteLog)
-	if len(s.output.Events) > 0 {
+	store.BufferOpenFeeders(s.output.OpenFeeders)
+	if len(s.output.Events) > 0 || s.output.OpenFeeders != nil {
 		s.journalOutputs(host)
 	}
 	if len(s.output.Records) > 0 {

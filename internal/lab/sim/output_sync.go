@@ -23,7 +23,8 @@ func (s *shard) journalOutputs(host *controller) {
 	if output, hasChanged := writer.store.BufferOutputs(now, s.output.Events); hasChanged {
 		writer.store.BufferCurrentFlags(now.Wall, output)
 	}
-	if outputs := &writer.outputs; outputs.changes.JournalEvents(writer.store, now, s.output.Events) && outputs.syncDoneAt == 0 {
+	needsSync := writer.outputs.changes.JournalEvents(writer.store, now, s.output.Events) || s.output.OpenFeeders != nil
+	if outputs := &writer.outputs; needsSync && outputs.syncDoneAt == 0 {
 		outputs.syncDoneAt = s.now + scenario.ConvertMilliseconds(s.scenario.Simulator.FsyncMs) + host.disk.extraSyncTime
 		s.queue.push(event{at: outputs.syncDoneAt, kind: eventSyncDone, controller: host.id})
 	}

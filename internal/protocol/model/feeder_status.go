@@ -69,6 +69,17 @@ type FeederChange struct {
 	Kilowatts uint32
 }
 
+// OpenFeeder is a feeder that its site has commanded to open, and whose breaker has not reported closed after that
+// command ended. The site stores it, because no reading shows who has opened a breaker, or its load before.
+type OpenFeeder struct {
+	Point uint8
+	// Kilowatts is the pre-trip load. It is an estimate unless IsMetered.
+	Kilowatts uint32
+	IsMetered bool
+	// IsConfirmed is set if the breaker has reported open, and has no command to close.
+	IsConfirmed bool
+}
+
 // FeederWindow is an allocation.Window.
 type FeederWindow struct{ Offset, Count int }
 

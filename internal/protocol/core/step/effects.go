@@ -54,6 +54,8 @@ type Effects struct {
 	PrunedEnd model.Slot
 	// Transitions, unless nil, replaces the stored one. It is synced in the background.
 	Transitions *model.Transitions
+	// OpenFeeders, unless nil, replaces the stored list in the same way.
+	OpenFeeders *[]model.OpenFeeder
 	// EmptyVoteLog, unless 0, is the model.RecoveryState.LostThrough of a vote log without votes. The caller creates that in the background.
 	EmptyVoteLog model.Slot
 }

@@ -17,8 +17,6 @@ const (
 	selectionSkipped
 	// selectionDeferred is for a feeder that others replaced during its site's absence.
 	selectionDeferred
-	// selectionUnverified is for a feeder of a restarted site, until its breaker shows whether it is shed or deferred.
-	selectionUnverified
 )
 
 // siteFeeder is the state of one feeder of a Site.
@@ -32,8 +30,6 @@ type siteFeeder struct {
 	loadExpiry, breakerExpiry time.Duration
 
 	selection selection
-	// verificationDeadline is the time until which selectionUnverified counts as pending.
-	verificationDeadline time.Duration
 	// lastWindowSlot is the newest planned slot whose window contains the feeder.
 	lastWindowSlot model.Slot
 	// latchedKilowatts is the pre-trip load. It is an estimate unless isLatchMetered.
@@ -86,14 +82,10 @@ func (f *siteFeeder) latchEstimate(state State) {
 
 // updateSelection is for a feeder in the window of decision. isReplaced is set if its site returns in that slot.
 func (f *siteFeeder) updateSelection(now time.Duration, decision Decision, isReplaced bool) {
-	isUnverified := f.selection == selectionUnverified
 	switch {
-	case (isReplaced || isUnverified) && !f.mayBeOpen && f.selection != selectionSkipped:
+	case isReplaced && !f.mayBeOpen && f.selection != selectionSkipped:
 		f.selection = selectionDeferred
-	case isReplaced && f.selection == selectionNone && !f.isConfirmedOpen:
-		f.selection, f.verificationDeadline = selectionUnverified, now+ReturnDelay
-	case f.selection == selectionNone, isUnverified && f.isConfirmedOpen,
-		decision.IsAtLimit() && (isUnverified || f.selection == selectionDeferred):
+	case f.selection == selectionNone, f.selection == selectionDeferred && decision.IsAtLimit():
 		f.enterWindow(now, decision.State)
 	}
 }
@@ -118,20 +110,23 @@ func (f *siteFeeder) enterWindow(now time.Duration, state State) {
 	}
 }
 
+func (f *siteFeeder) isHeldOpen() bool {
+	return f.isConfirmedOpen && f.command != model.FeederCommandClose
+}
+
 func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration) {
 	if f.command != model.FeederCommandOpen {
+		f.isConfirmedOpen = f.getReading(now).Breaker == model.BreakerOpen || f.isHeldOpen()
 		f.command, f.confirmationDeadline, f.mayBeOpen = model.FeederCommandOpen, now+breakerTimeout, true
-		f.isConfirmedOpen = f.getReading(now).Breaker == model.BreakerOpen
 	}
 }
 
 // addShedLoad adds the latched load to at most one of the off, pending and stranded sums.
 func (f *siteFeeder) addShedLoad(report *Report, now time.Duration, isInWindow bool) {
 	switch isShed := isInWindow && f.selection == selectionShed; {
-	case isShed && f.isConfirmedOpen && f.command != model.FeederCommandClose:
+	case isShed && f.isHeldOpen():
 		report.OffKilowatts += f.latchedKilowatts
-	case isShed && (f.command != model.FeederCommandOpen || now < f.confirmationDeadline),
-		isInWindow && f.selection == selectionUnverified && now < f.verificationDeadline:
+	case isShed && (f.command != model.FeederCommandOpen || now < f.confirmationDeadline):
 		report.PendingKilowatts += f.latchedKilowatts
 	case f.mayBeOpen && f.getReading(now).Breaker != model.BreakerClosed:
 		report.StrandedKilowatts += f.latchedKilowatts

@@ -136,7 +136,11 @@ func (s *simulation) requireInvariant(holds bool, invariant string) {
 
 func (s *simulation) startSite(id int) {
 	site := &s.sites[id]
-	site.Site = newSiteWithOrder(s.order.MeritOrder, model.NodeID(id))
+	var open []model.OpenFeeder
+	if site.Site != nil {
+		open = site.AppendOpenFeeders(nil)
+	}
+	site.Site = newSiteWithOrder(s.order.MeritOrder, model.NodeID(id), open...)
 	for point := range site.breakers {
 		s.sendReading(site, point)
 	}

@@ -33,8 +33,18 @@ type Site struct {
 	isClosingSuspended bool
 }
 
-// NewSite returns the state of site id after a start. It has no feeders until AdoptOrder, and no commands until ApplySlot.
-func NewSite(id model.NodeID) *Site { return &Site{id: id} }
+// NewSite returns the state of site id after a start. AdoptOrder must follow. It has no commands until ApplySlot.
+// open is the last stored result of AppendOpenFeeders. Any other open breaker counts as opened by someone else.
+func NewSite(id model.NodeID, open ...model.OpenFeeder) *Site {
+	site := &Site{id: id}
+	for _, stored := range open {
+		site.feeders = append(site.feeders, siteFeeder{
+			Feeder: model.Feeder{Point: stored.Point}, mayBeOpen: true, isConfirmedOpen: stored.IsConfirmed,
+			latchedKilowatts: int64(stored.Kilowatts), isLatchMetered: stored.IsMetered,
+		})
+	}
+	return site
+}
 
 // AdoptOrder replaces the feeders with those in order, or with none if that is nil. A point that remains keeps its state.
 func (s *Site) AdoptOrder(order *MeritOrder, breakerTimeout time.Duration) {
@@ -46,6 +56,9 @@ func (s *Site) AdoptOrder(order *MeritOrder, breakerTimeout time.Duration) {
 				feeder = *previous
 			}
 			feeder.Feeder, feeder.rank = order.table[index], order.ranks[index]
+			if feeder.rank != exemptRank {
+				feeder.latchedKilowatts = feeder.clampLoad(int32(feeder.latchedKilowatts))
+			}
 			feeders = append(feeders, feeder)
 		}
 	}
@@ -85,7 +98,7 @@ func (s *Site) SetInhibits(inhibits model.FeederInhibits) {
 // isControllable includes a feeder that an epoch has exempted while its site was absent, until its breaker has closed.
 func (s *Site) isControllable(feeder *siteFeeder) bool {
 	return !s.inhibits.IsSiteInhibited && !feeder.isInhibited &&
-		(feeder.rank != exemptRank || feeder.mayBeOpen && feeder.command != model.FeederCommandNone)
+		(feeder.rank != exemptRank || feeder.mayBeOpen)
 }
 
 // enforceInhibit lets an inhibited feeder count as off only until its breaker is closed locally.
@@ -112,9 +125,6 @@ func (s *Site) PlanSlot(now time.Duration, decision Decision) Report {
 		return s.report
 	}
 	ranks, isStarting, isAtLimit := s.order.resolveWindow(decision.Window), s.plannedSlot == 0, decision.IsAtLimit()
-	if isStarting && decision.OutputKilowatts > 0 {
-		s.adoptOpenBreakers(now, ranks, decision.State)
-	}
 	// If no opening is pending anywhere, the previous process has not reported its closed feeders either.
 	isReplaced := !isAtLimit && (s.isAbsent || isStarting && decision.OpeningCount == 0)
 	if s.isAbsent || isStarting {
@@ -137,16 +147,17 @@ func (s *Site) PlanSlot(now time.Duration, decision Decision) Report {
 	return s.report
 }
 
-// adoptOpenBreakers handles a start during an event. The previous process may have opened any breaker that
-// reports open, and any in the window that reports nothing. Their pre-trip loads are lost, so they are estimated.
-func (s *Site) adoptOpenBreakers(now time.Duration, ranks rankSet, state State) {
+// AppendOpenFeeders appends what NewSite needs after a restart.
+func (s *Site) AppendOpenFeeders(open []model.OpenFeeder) []model.OpenFeeder {
 	for index := range s.feeders {
-		feeder := &s.feeders[index]
-		breaker := feeder.getReading(now).Breaker
-		feeder.isConfirmedOpen = breaker == model.BreakerOpen && feeder.rank != exemptRank
-		feeder.mayBeOpen = feeder.isConfirmedOpen || breaker == model.BreakerUnknown && ranks.containsRank(feeder.rank)
-		feeder.latchEstimate(state)
+		if feeder := &s.feeders[index]; feeder.mayBeOpen {
+			open = append(open, model.OpenFeeder{
+				Point: feeder.Point, Kilowatts: uint32(feeder.latchedKilowatts),
+				IsMetered: feeder.isLatchMetered, IsConfirmed: feeder.isHeldOpen(),
+			})
+		}
 	}
+	return open
 }
 
 // ApplySlot sets the commands for a decision that is due and marked. The caller passes slots in ascending

@@ -30,8 +30,8 @@ type siteFixture struct {
 	loadPercent uint8
 }
 
-func newSiteWithOrder(order *MeritOrder, id model.NodeID) *Site {
-	site := NewSite(id)
+func newSiteWithOrder(order *MeritOrder, id model.NodeID, open ...model.OpenFeeder) *Site {
+	site := NewSite(id, open...)
 	site.AdoptOrder(order, model.DefaultBreakerTimeout)
 	return site
 }
@@ -163,11 +163,32 @@ func TestReplacedFeederOpensOnlyInAFullWindow(t *testing.T) {
 	f.requireSlot(full, commandOpen, Report{PendingKilowatts: 7000})
 }
 
+func (f *siteFixture) restartSite() {
+	f.Site = newSiteWithOrder(f.order, 0, f.AppendOpenFeeders(nil)...)
+}
+
 func TestRestartDuringAnEventClosesNoBreakerInTheWindow(t *testing.T) {
+	f := newSheddingSiteFixture(t)
+	f.restartSite()
+	f.requireSlot(inside, commandOpen, Report{OffKilowatts: 7000})
+	f.now += time.Minute
+	f.requireSlot(inside, commandOpen, Report{OffKilowatts: 7000})
+}
+
+func TestRestartCountsNoBreakerThatOthersHaveOpened(t *testing.T) {
 	f := newSiteFixture(t)
-	f.requireSlot(inside, commandNone, Report{PendingKilowatts: 8000})
 	f.sendReading(0, model.BreakerOpen)
-	f.requireSlot(inside, commandOpen, Report{OffKilowatts: 8000})
+	f.requireSlot(inside, commandNone, Report{})
+	f.requireSlot(full, commandNone, Report{})
+}
+
+func TestRestartKeepsAStrandedFeederEvenIfItIsNowExempt(t *testing.T) {
+	f := newSheddingSiteFixture(t)
+	f.order = NewMeritOrder(model.FeederTable{{Site: 0}, {Site: 1, Priority: 1, NominalKilowatts: 1000}})
+	f.restartSite()
+	f.requireSlot(released, commandClose, Report{StrandedKilowatts: 7000})
+	f.sendReading(7000, model.BreakerClosed)
+	f.requireSlot(released, commandNone, Report{})
 }
 
 func TestDecisionFromBeforeAnAbsenceIsNotApplied(t *testing.T) {

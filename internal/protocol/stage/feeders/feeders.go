@@ -4,6 +4,7 @@
 package feeders
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
@@ -26,6 +27,9 @@ type Feeders struct {
 	fleet   *allocation.Fleet
 	site    *allocation.Site
 	witness witness
+	// stored is the last step.Effects.OpenFeeders. hasNewInput is set if a reading or a slot can have changed that.
+	stored      []model.OpenFeeder
+	hasNewInput bool
 
 	// observed is the newest timely decision with a known roster, and isListed is whether that roster lists the site.
 	observed allocation.Decision
@@ -48,8 +52,9 @@ type Feeders struct {
 }
 
 // New returns the component for the topology of slots.
-func New(ctx *step.Context, slots *decisions.Table, inhibits model.FeederInhibits) *Feeders {
-	f := &Feeders{ctx: ctx, decisions: slots, site: allocation.NewSite(ctx.ID), witness: witness{ctx: ctx}}
+func New(ctx *step.Context, slots *decisions.Table, inhibits model.FeederInhibits, open []model.OpenFeeder) *Feeders {
+	f := &Feeders{ctx: ctx, decisions: slots, stored: open, witness: witness{ctx: ctx}}
+	f.site = allocation.NewSite(ctx.ID, open...)
 	f.site.SetInhibits(inhibits)
 	f.AdoptTopology()
 	return f
@@ -92,6 +97,7 @@ func (f *Feeders) HandleWitness(from model.NodeID, message *wire.Witness) {
 
 // RecordReading is allocation.Site.RecordReading.
 func (f *Feeders) RecordReading(now time.Duration, point uint8, reading model.FeederReading) error {
+	f.hasNewInput = true
 	return f.site.RecordReading(now, point, reading)
 }
 
@@ -198,9 +204,21 @@ func (f *Feeders) isOutputCovered() bool {
 		(totals.ShedKilowatts >= int64(totals.OutputKilowatts) || totals.IsWindowAtLimit && totals.PendingKilowatts == 0)
 }
 
-// FollowOutput issues the commands of the applied slot, as of the protocol time since, unless the site is disarmed or unlisted.
+// FollowOutput takes each update of the output, of which every slot has several.
 func (f *Feeders) FollowOutput(since time.Duration, appliedSlot model.Slot, isArmed bool) {
-	if f.isArmed = isArmed; !isArmed || !f.isListed || appliedSlot <= f.commandedSlot {
+	f.isArmed = isArmed
+	if f.issueCommands(since, appliedSlot); !f.hasNewInput {
+		return
+	}
+	f.hasNewInput = false
+	if open := f.site.AppendOpenFeeders(nil); !slices.Equal(open, f.stored) {
+		f.stored, f.ctx.Effects.OpenFeeders = open, new(open)
+	}
+}
+
+// issueCommands issues the commands of the applied slot, as of the protocol time since, unless the site is disarmed or unlisted.
+func (f *Feeders) issueCommands(since time.Duration, appliedSlot model.Slot) {
+	if !f.isArmed || !f.isListed || appliedSlot <= f.commandedSlot {
 		return
 	}
 	entry := f.decisions.FindDecided(appliedSlot)
@@ -211,5 +229,6 @@ func (f *Feeders) FollowOutput(since time.Duration, appliedSlot model.Slot, isAr
 		f.site.SuspendClosing(f.returnSlot != 0)
 		f.site.ApplySlot(f.ctx.Instant.Monotonic, decision)
 		f.emitCommands(f.ctx.ConvertToMonotonic(since))
+		f.hasNewInput = true
 	}
 }
