@@ -37,10 +37,9 @@ func (s *service) runTestOrder(request *http.Request) (client.TestOrderResult, e
 	}
 	if table := cluster.Policy.Feeders; len(table) > 0 {
 		released := allocation.Decision{State: allocation.State{LoadPercent: uint8(status.Feeders.LoadPercent)}}
-		selected := allocation.Decide(released, allocation.Input{
-			Slot: record.Slot, OutputKilowatts: command.Kilowatts, Order: allocation.NewMeritOrder(table).ExcludeSites(record.Excluded),
-		})
-		result.FeederCount, result.EstimatedKilowatts = &selected.Count, new(int64(selected.ExpectedKilowatts))
+		order := allocation.NewMeritOrder(table).ExcludeSites(record.Excluded)
+		rise := allocation.Decide(released, allocation.Input{Slot: record.Slot, OutputKilowatts: command.Kilowatts, Order: order})
+		result.FeederCount, result.EstimatedKilowatts = &rise.Count, new(order.SumKilowatts(rise.Window)*rise.GetLoadPercent()/100)
 	}
 	return result, nil
 }

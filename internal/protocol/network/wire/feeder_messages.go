@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"math"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 )
@@ -11,8 +13,8 @@ const maxReportKilowatts = 1 << 35
 // Witness carries the sender's copy of the feeder report of Site. The sender is Site or one of its witnesses.
 type Witness struct {
 	Site model.NodeID
-	// Version is the slot in which Site last changed Report, or 0 if the sender has no copy.
-	Version model.Slot
+	// Version rises with each change of Report, or is 0 if the sender has no copy.
+	Version uint64
 	Report  allocation.Report
 	IsReply bool
 }
@@ -20,7 +22,7 @@ type Witness struct {
 func (m *Witness) code(c *coder) {
 	c.codeFlags(&m.IsReply)
 	c.codeNode(&m.Site)
-	c.codeSlot(&m.Version)
+	codeUnsigned(c, &m.Version, math.MaxInt64)
 	c.codeFeederReport(&m.Report)
 }
 

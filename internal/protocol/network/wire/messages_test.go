@@ -100,7 +100,7 @@ func listExamples() []Message {
 				Reading: model.FeederReading{Kilowatts: -300, HasKilowatts: true, Breaker: model.BreakerOpen}}}},
 		&Delegation{Anchor: testSlot, Leaves: NewLeafRange(900, 924)},
 		&Ack{Anchor: testSlot, IsBypass: true, Leaves: NewLeafRange(900, 924)},
-		&Witness{Site: 3}, &Witness{Version: testSlot, Report: allocation.Report{OffKilowatts: 8000}, IsReply: true},
+		&Witness{Site: 3}, &Witness{Version: 1 << 40, Report: allocation.Report{OffKilowatts: 8000}, IsReply: true},
 		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Census: census, Feeders: allocation.Report{IsUnknown: true}}},
 		&Verdict{Slot: testSlot, Certificate: Certificate{Anchor: testSlot, Census: census, Feeders: allocation.Report{
 			PendingKilowatts: 1, StrandedKilowatts: 2, AvailableKilowatts: 1 << 33, MeteredKilowatts: 4, UnmeteredKilowatts: 5,

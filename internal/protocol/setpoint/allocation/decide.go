@@ -39,7 +39,9 @@ type Decision struct {
 }
 
 // IsAtLimit reports whether the window cannot cover the output, because it has reached its limit or has every feeder.
-func (d Decision) IsAtLimit() bool { return d.ExpectedKilowatts < d.OutputKilowatts }
+func (d Decision) IsAtLimit() bool {
+	return d.RiseCount == 0 && d.ExpectedKilowatts < d.OutputKilowatts
+}
 
 // IsSurvey reports whether the reports of the slot include the available load.
 func (d Decision) IsSurvey() bool { return d.LoadPercent == 0 || d.Slot%surveyPeriodSlots == 0 }
@@ -59,6 +61,7 @@ type Input struct {
 // unlisted sites when the window changes. The merit order must be that of previous, unless its window is empty.
 func Decide(previous Decision, input Input) Decision {
 	next := Decision{Slot: input.Slot, OutputKilowatts: input.OutputKilowatts, State: previous.State}
+	next.settleRise(input.Order)
 	// Coordinators with different certificates would propose different windows for a rise.
 	if input.OutputKilowatts <= previous.OutputKilowatts && input.Certificate.IsComplete {
 		next.LoadPercent = input.Certificate.adjustLoadPercent(previous.LoadPercent)
@@ -68,22 +71,47 @@ func Decide(previous Decision, input Input) Decision {
 		return next
 	}
 	if !previous.hasWindow() {
-		// Events on different days start with different customers.
-		next.Offset = int(uint32(input.Slot/slotsPerDay) * fibonacciMultiplier >> (32 - offsetBits))
+		next.Offset = getFirstOffset(input.Slot)
 	}
 	if input.updateWindow(previous, &next); !next.isPartlyConfirmed() {
 		next.ConfirmedKilowatts = 0
 	}
-	if next.AgeSlots = 0; next.Window == previous.Window {
+	if next.AgeSlots = 0; previous.hasWindow() && previous.RiseCount == 0 && next.addFeeders(-next.RiseCount) == previous.Window {
 		next.AgeSlots = uint8(min(model.Slot(previous.AgeSlots)+input.Slot-previous.Slot, maxAgeSlots))
 	}
 	return next
 }
 
+// getFirstOffset lets events on different days start with different customers.
+func getFirstOffset(slot model.Slot) int {
+	return int(uint32(slot/slotsPerDay) * fibonacciMultiplier >> (32 - offsetBits))
+}
+
+// settleRise includes the feeders of RiseCount in the other fields.
+func (s *State) settleRise(order *ListedOrder) {
+	if grown := s.Window; s.RiseCount > 0 {
+		s.Window, s.RiseCount, s.Phase = grown.addFeeders(-s.RiseCount), 0, PhaseHolding
+		s.replaceWindow(order, grown)
+	}
+}
+
+// growWindow covers a shortfall of next. The reports of a ramp are omitted in at most three slots in a row.
+func (i *Input) growWindow(previous Decision, next *Decision, shortfallKilowatts int64) {
+	grown := *next
+	grown.Phase = PhaseHolding
+	grown.replaceWindow(i.Order, i.coverShortfall(next.State, shortfallKilowatts))
+	needsReports := previous.RiseCount > 0 && i.Slot%model.MaxStrideSlots == 0
+	if i.OutputKilowatts > previous.OutputKilowatts && !grown.IsAtLimit() && !needsReports {
+		next.Window, next.RiseCount = grown.Window, grown.Count-next.Count
+	} else {
+		*next = grown
+	}
+}
+
 // updateWindow applies the certificate to next, which starts with the state of previous, and then the first matching rule.
 func (i *Input) updateWindow(previous Decision, next *Decision) {
 	// A fresh certificate describes the current window.
-	isFresh := previous.hasWindow() && i.Certificate.IsComplete &&
+	isFresh := previous.hasWindow() && previous.RiseCount == 0 && i.Certificate.IsComplete &&
 		i.Certificate.Slot >= previous.Slot-model.Slot(previous.AgeSlots)
 	if isFresh {
 		next.setExpectedLoad(i.Certificate.OffKilowatts + i.Certificate.PendingKilowatts)
@@ -97,8 +125,7 @@ func (i *Input) updateWindow(previous Decision, next *Decision) {
 	}
 	switch surplus := int64(next.ExpectedKilowatts) - int64(i.OutputKilowatts); {
 	case surplus < 0:
-		next.Phase = PhaseHolding
-		next.replaceWindow(i.Order, i.coverShortfall(next.State, -surplus))
+		i.growWindow(previous, next, -surplus)
 	case isFall && previous.IsSuspended && next.OpeningCount > 0:
 		i.retractOpenings(&next.State)
 	case next.Phase == PhaseTrimming && isFresh:

@@ -16,18 +16,35 @@ func TestStateLayout(t *testing.T) {
 		ConfirmedKilowatts: 100,
 	}}
 	for ; decision.AgeSlots < maxAgeSlots; decision.Slot, decision.AgeSlots = decision.Slot+1, decision.AgeSlots+1 {
-		testutil.RequireEqual(t, "encoding", fmt.Sprintf("%x", AppendState(nil, decision)), "60ac020907640683")
+		testutil.RequireEqual(t, "encoding", fmt.Sprintf("%x", AppendState(nil, decision)), "60ac02090764eb0783")
 	}
 	testutil.RequireEqual(t, "length at output 0", len(AppendState(nil, Decision{State: State{LoadPercent: 96}})), 1)
 	testutil.RequireEqual(t, "length without feeders", len(AppendState(nil, Decision{OutputKilowatts: 1000})), 0)
 }
 
+func TestRiseOnlyAppendsItsFeederCount(t *testing.T) {
+	decision := Decision{State: State{LoadPercent: 100}}
+	input := Input{Order: NewMeritOrder(newUniformTable(3)).ExcludeSites(nil)}
+	for range 2 {
+		expected := append(AppendState(nil, decision), 5)
+		input.Slot, input.OutputKilowatts = input.Slot+1, input.OutputKilowatts+40_000
+		decision = Decide(decision, input)
+		testutil.RequireEqual(t, "encoding", AppendState(nil, decision), expected)
+		// The certificate of a rise has no reports.
+		input.Slot, input.Certificate = input.Slot+1, Certificate{Slot: input.Slot, IsComplete: true}
+		decision = Decide(decision, input)
+		testutil.RequireEqual(t, "expected kW", decision.ExpectedKilowatts, input.OutputKilowatts)
+		testutil.RequireEqual(t, "feeders", decision.Count, int(input.OutputKilowatts/8000))
+	}
+}
+
 func FuzzParseState(f *testing.F) {
-	f.Add([]byte("\x60\xac\x02\x09\x07\x64\x06\x83"), uint32(5))
+	f.Add([]byte("\x60\xac\x02\x09\x07\x64\xeb\x07\x83\x02"), uint32(5))
+	f.Add([]byte("\x60\x09"), uint32(90_000))
 	f.Add(make([]byte, MaxStateBytes), uint32(0))
 	order := NewMeritOrder(generateTable(rand.New(rand.NewPCG(1, 1)), 20)).ExcludeSites(nil)
 	f.Fuzz(func(t *testing.T, encoded []byte, outputKilowatts uint32) {
-		state, err := ParseState(encoded, 1, 1000)
+		state, err := ParseState(encoded, 1)
 		if err != nil {
 			return
 		}
@@ -39,7 +56,7 @@ func FuzzParseState(f *testing.F) {
 			Slot: 2, OutputKilowatts: outputKilowatts, Order: order, RotationPeriod: model.SlotDuration,
 			Certificate: Certificate{Slot: 1, IsComplete: true, Report: Report{OffKilowatts: 50_000}},
 		})
-		parsed, err := ParseState(AppendState(nil, next), next.Slot, outputKilowatts)
+		parsed, err := ParseState(AppendState(nil, next), next.Slot)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "next state", parsed, next.State)
 	})

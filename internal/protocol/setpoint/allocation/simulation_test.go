@@ -291,7 +291,7 @@ func (s *simulation) replicateReport(id int) (hasWitness bool) {
 
 // checkTransition enumerates the feeders, so that it does not depend on the prefix sums.
 func (s *simulation) checkTransition(previous, next Decision, input Input) {
-	parsed, err := ParseState(AppendState(nil, next), next.Slot, next.OutputKilowatts)
+	parsed, err := ParseState(AppendState(nil, next), next.Slot)
 	s.requireInvariant(err == nil && parsed == next.State, "the state survives its encoding")
 	s.requireInvariant(next.OutputKilowatts > 0 || next.State == State{LoadPercent: next.LoadPercent},
 		"an output of 0 has no window")
@@ -321,7 +321,7 @@ func (s *simulation) checkTransition(previous, next Decision, input Input) {
 	output, reported := int64(next.OutputKilowatts), input.Certificate.OffKilowatts+input.Certificate.PendingKilowatts
 	s.requireInvariant(windowKilowatts == s.order.SumKilowatts(next.Window), "SumKilowatts equals the enumerated sum")
 	s.requireInvariant(added == nil || removed == nil, "no slot both adds and removes feeders")
-	if added != nil {
+	if previous.settleRise(s.order); added != nil {
 		_, classEnd := s.order.findMarginalClass(previous.Window)
 		s.requireInvariant(min(int64(previous.ExpectedKilowatts), reported) < output || isRotationSlot && next.Count <= classEnd,
 			"growth needs a shortfall, or a rotation step within the class")

@@ -130,21 +130,27 @@ func (s *Site) PlanSlot(now time.Duration, decision Decision) Report {
 	if s.isAbsent || isStarting {
 		s.closeTime = now + ReturnDelay
 	}
-	s.plannedSlot, s.report, s.isAbsent = decision.Slot, Report{}, false
+	s.plannedSlot, s.isAbsent = decision.Slot, false
 	for index := range s.feeders {
-		feeder := &s.feeders[index]
-		isInWindow := ranks.containsRank(feeder.rank)
-		if isInWindow {
+		if feeder := &s.feeders[index]; ranks.containsRank(feeder.rank) {
 			feeder.lastWindowSlot = decision.Slot
 			feeder.updateSelection(now, decision, isReplaced)
 			s.enforceInhibit(feeder)
 		}
-		feeder.addShedLoad(&s.report, now, isInWindow)
-		if s.isControllable(feeder) {
-			feeder.addAvailableLoad(&s.report, now)
+	}
+	s.report = s.ComputeReport(now)
+	return s.report
+}
+
+// ComputeReport returns the loads at now, under the window of the last planned slot.
+func (s *Site) ComputeReport(now time.Duration) (report Report) {
+	for index := range s.feeders {
+		feeder := &s.feeders[index]
+		if feeder.addShedLoad(&report, now, feeder.lastWindowSlot == s.plannedSlot); s.isControllable(feeder) {
+			feeder.addAvailableLoad(&report, now)
 		}
 	}
-	return s.report
+	return report
 }
 
 // AppendOpenFeeders appends what NewSite needs after a restart.

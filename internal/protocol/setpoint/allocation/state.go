@@ -11,7 +11,7 @@ import (
 
 const (
 	// MaxStateBytes bounds the result of AppendState.
-	MaxStateBytes = 21
+	MaxStateBytes = 24
 
 	// offsetBits bounds Window.Offset and Window.Count, so that each varint has at most 3 bytes.
 	offsetBits  = 21
@@ -35,6 +35,9 @@ const (
 // State is the part of a slot's value that selects feeders. At an output of 0, it has only LoadPercent.
 type State struct {
 	Window
+	// RiseCount is how many feeders a rise in this slot has added to Window. Every byte would delay that rise, so the
+	// other fields keep their values until the next slot, and the slot's acknowledgements have no reports.
+	RiseCount int
 	// OpeningCount is how many feeders have entered Window since a certificate last showed no pending load.
 	OpeningCount int
 	// ConfirmedKilowatts is the load of the other feeders of Window. It is 0 while OpeningCount is.
@@ -51,7 +54,9 @@ type State struct {
 
 func (s State) hasWindow() bool { return s.Count > 0 || s.ExpectedKilowatts > 0 }
 
-func (s State) isPartlyConfirmed() bool { return 0 < s.OpeningCount && s.OpeningCount < s.Count }
+func (s State) isPartlyConfirmed() bool {
+	return 0 < s.OpeningCount && s.OpeningCount < s.Count-s.RiseCount
+}
 
 // GetLoadPercent returns the load factor, which is 100 before the first survey.
 func (s State) GetLoadPercent() int64 { return int64(cmp.Or(s.LoadPercent, 100)) }
@@ -72,36 +77,43 @@ func (s State) Recover(outputKilowatts uint32) State {
 	if outputKilowatts == 0 || !s.hasWindow() {
 		return State{LoadPercent: s.LoadPercent}
 	}
+	if s.RiseCount > 0 {
+		s.RiseCount, s.OpeningCount, s.ConfirmedKilowatts, s.ExpectedKilowatts = 0, 0, 0, outputKilowatts
+	}
 	s.Phase, s.AgeSlots = PhaseTrimming, 0
 	return s
 }
 
 // AppendState appends the State of decision: nothing for the zero value, and otherwise
 //
-//	LoadPercent (1 byte) | [Offset | Count | Count - OpeningCount |
-//	[ConfirmedKilowatts] | ExpectedKilowatts - output | phase and age (1 byte)]
+//	state   LoadPercent (1 byte) | [window] | [RiseCount]
+//	window  Offset | count | count - OpeningCount | [ConfirmedKilowatts] | ExpectedKilowatts | phase and age (1 byte)
 //
-// The fields without a size are varints. The last byte has Phase in its upper 2 bits. The rest is 0 for a saturated
+// The fields without a size are varints, and count excludes RiseCount. The first rise of an event omits the window,
+// because the slot gives its Offset. Phase takes the upper 2 bits of its byte. The rest is 0 for a saturated
 // age, and else 1 plus the slot of the last change modulo 63, so that consecutive slots have equal bytes.
 func AppendState(buffer []byte, decision Decision) []byte {
 	if decision.State == (State{}) {
 		return buffer
 	}
-	if buffer = append(buffer, decision.LoadPercent); !decision.hasWindow() {
-		return buffer
+	buffer = append(buffer, decision.LoadPercent)
+	if count := decision.Count - decision.RiseCount; count > 0 || decision.ExpectedKilowatts > 0 {
+		for _, value := range [...]int{decision.Offset, count, count - decision.OpeningCount} {
+			buffer = binary.AppendUvarint(buffer, uint64(value))
+		}
+		if decision.isPartlyConfirmed() {
+			buffer = binary.AppendUvarint(buffer, uint64(decision.ConfirmedKilowatts))
+		}
+		last := byte(decision.Phase) << ageBits
+		if decision.AgeSlots < maxAgeSlots {
+			last |= 1 + subtractModuloMaxAge(decision.Slot, decision.AgeSlots)
+		}
+		buffer = append(binary.AppendUvarint(buffer, uint64(decision.ExpectedKilowatts)), last)
 	}
-	for _, value := range [...]int{decision.Offset, decision.Count, decision.Count - decision.OpeningCount} {
-		buffer = binary.AppendUvarint(buffer, uint64(value))
+	if decision.RiseCount > 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(decision.RiseCount))
 	}
-	if decision.isPartlyConfirmed() {
-		buffer = binary.AppendUvarint(buffer, uint64(decision.ConfirmedKilowatts))
-	}
-	buffer = binary.AppendVarint(buffer, int64(decision.ExpectedKilowatts)-int64(decision.OutputKilowatts))
-	last := byte(decision.Phase) << ageBits
-	if decision.AgeSlots < maxAgeSlots {
-		last |= 1 + subtractModuloMaxAge(decision.Slot, decision.AgeSlots)
-	}
-	return append(buffer, last)
+	return buffer
 }
 
 func subtractModuloMaxAge(slot model.Slot, subtrahend uint8) uint8 {
@@ -110,31 +122,52 @@ func subtractModuloMaxAge(slot model.Slot, subtrahend uint8) uint8 {
 
 var errMalformedState = errors.New("allocation state: expected the canonical encoding of fields within their ranges")
 
-// ParseState accepts exactly the results of AppendState for slot and outputKilowatts, so equal states have equal bytes.
-func ParseState(encoded []byte, slot model.Slot, outputKilowatts uint32) (state State, err error) {
+// stateReader returns arbitrary values for malformed input.
+type stateReader []byte
+
+func (r *stateReader) readVarint() uint64 {
+	value, length := binary.Uvarint(*r)
+	*r = (*r)[max(length, 0):]
+	return value
+}
+
+func (r *stateReader) readCount() int { return int(r.readVarint() % (1 << offsetBits)) }
+
+func (r *stateReader) readByte() (value byte) {
+	if len(*r) > 0 {
+		value, *r = (*r)[0], (*r)[1:]
+	}
+	return value
+}
+
+func (r *stateReader) readWindow(state *State, slot model.Slot) {
+	state.Offset, state.Count = r.readCount(), r.readCount()
+	if state.OpeningCount = state.Count - r.readCount(); state.isPartlyConfirmed() {
+		state.ConfirmedKilowatts = uint32(r.readVarint())
+	}
+	state.ExpectedKilowatts = uint32(r.readVarint())
+	last := r.readByte()
+	if state.Phase, state.AgeSlots = Phase(last>>ageBits), maxAgeSlots; last&maxAgeSlots != 0 {
+		state.AgeSlots = subtractModuloMaxAge(slot, last&maxAgeSlots-1)
+	}
+}
+
+// ParseState accepts exactly the results of AppendState for slot, so equal states have equal bytes.
+func ParseState(encoded []byte, slot model.Slot) (state State, err error) {
 	if len(encoded) == 0 {
 		return State{}, nil
 	}
-	if state.LoadPercent = encoded[0]; len(encoded) > 1 {
-		rest, last := encoded[1:], encoded[len(encoded)-1]
-		readVarint := func() uint64 {
-			value, length := binary.Uvarint(rest)
-			rest = rest[max(length, 0):]
-			return value
-		}
-		readCount := func() int { return int(readVarint() % (1 << offsetBits)) }
-		state.Offset, state.Count = readCount(), readCount()
-		if state.OpeningCount = state.Count - readCount(); state.isPartlyConfirmed() {
-			state.ConfirmedKilowatts = uint32(readVarint())
-		}
-		surplus, _ := binary.Varint(rest)
-		state.ExpectedKilowatts, state.Phase = outputKilowatts+uint32(surplus), Phase(last>>ageBits)
-		if state.AgeSlots = maxAgeSlots; last&maxAgeSlots != 0 {
-			state.AgeSlots = subtractModuloMaxAge(slot, last&maxAgeSlots-1)
-		}
+	reader := stateReader(encoded)
+	if state.LoadPercent = reader.readByte(); len(reader) > offsetBits/7 {
+		reader.readWindow(&state, slot)
+	} else if len(reader) > 0 {
+		state.Offset = getFirstOffset(slot)
 	}
-	decision := Decision{Slot: slot, OutputKilowatts: outputKilowatts, State: state}
-	if state.Phase > PhaseTrimming || state.OpeningCount < 0 || state.GetLoadPercent() < minLoadPercent ||
+	state.RiseCount = reader.readCount()
+	state.Count += state.RiseCount
+	decision := Decision{Slot: slot, State: state}
+	if state.Phase > PhaseTrimming || state.OpeningCount < 0 || state.Count >= 1<<offsetBits ||
+		state.GetLoadPercent() < minLoadPercent ||
 		state.LoadPercent > maxLoadPercent || !bytes.Equal(AppendState(make([]byte, 0, MaxStateBytes), decision), encoded) {
 		return State{}, errMalformedState
 	}

@@ -31,7 +31,7 @@ func (s *State) selectFeeders(cluster *model.Cluster, previous allocation.Decisi
 // readFeeders reads all remaining bytes. They have no flag, because that would add 4 bytes to the value of a rise.
 func readFeeders(r *fieldReader, s *State) {
 	var err error
-	s.feeders, err = allocation.ParseState(r.buffer, s.slot, s.GetAllocation().OutputKilowatts)
+	s.feeders, err = allocation.ParseState(r.buffer, s.slot)
 	r.buffer = nil
 	r.requireTrue(err == nil)
 }

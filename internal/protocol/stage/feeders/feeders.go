@@ -180,7 +180,7 @@ func (f *Feeders) GetReport(anchor *decisions.Entry) (report allocation.Report) 
 	if !isUsable {
 		return allocation.Report{IsUnknown: anchor.Value.Output.Present && f.findFleet(anchor) != nil}
 	}
-	if !anchor.Roster.Lists(f.ctx.ID) {
+	if !anchor.Roster.Lists(f.ctx.ID) || decision.RiseCount > 0 {
 		return report
 	}
 	// A decision that arrives after a later one, or is not known to be timely, has not been planned.
@@ -213,6 +213,9 @@ func (f *Feeders) FollowOutput(since time.Duration, appliedSlot model.Slot, isAr
 	f.hasNewInput = false
 	if open := f.site.AppendOpenFeeders(nil); !slices.Equal(open, f.stored) {
 		f.stored, f.ctx.Effects.OpenFeeders = open, new(open)
+	}
+	if f.isListed {
+		f.witness.reportOpening(f.site.ComputeReport(f.ctx.Instant.Monotonic).OmitSurvey())
 	}
 }
 

@@ -77,13 +77,15 @@ func TestAllWitnessesLearnOfAClosingAtOnce(t *testing.T) {
 	f.runAnsweredSlots(3, 0)
 	f.runAnsweredSlots(3, 1)
 	testutil.RequireNoError(t, f.RecordReading(f.Instant.Monotonic, 0, model.FeederReading{Breaker: model.BreakerOpen}))
-	testutil.RequireEqual(t, "receivers of an opening", f.runAnsweredSlots(3, 1), [][]model.NodeID{{20}, {11}, {30}})
+	f.FollowOutput(f.Now, 0, true)
+	testutil.RequireEqual(t, "first receiver of an opening", componenttest.TakeSent[*wire.Witness](f.Fixture).To, witnesses[:1])
+	testutil.RequireEqual(t, "later receivers", f.runAnsweredSlots(3, 1), [][]model.NodeID{{11}, {20}, {30}})
 	testutil.RequireEqual(t, "receivers of a closing", f.runSlot(0).To, witnesses)
 }
 
 func TestFormerWitnessSendsItsCopyToTheNewOnes(t *testing.T) {
 	f := newFixture(witnesses[0], feederSite)
-	stored := wire.Witness{Site: feederSite, Version: f.Slot - 5, Report: allocation.Report{OffKilowatts: 8000}}
+	stored := wire.Witness{Site: feederSite, Version: 5, Report: allocation.Report{OffKilowatts: 8000}}
 	f.runAnsweredSlots(3, 1)
 	f.HandleWitness(feederSite, new(stored))
 	componenttest.TakeSent[*wire.Witness](f.Fixture)

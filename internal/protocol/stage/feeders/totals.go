@@ -37,7 +37,7 @@ func (f *Feeders) updateTotals(anchor model.Slot) {
 		return
 	}
 	decision, isUsable := f.decodeAllocation(f.decisions.FindDecided(anchor))
-	if !isUsable {
+	if !isUsable || decision.RiseCount > 0 {
 		return
 	}
 	totals.Slot, totals.WindowCount, totals.OutputKilowatts = anchor, decision.Count, decision.OutputKilowatts

@@ -23,6 +23,8 @@ const (
 	maxRetryDoublings = 5
 	// emptyVersion is that of a copy for which no peer has had a report. It precedes every slot.
 	emptyVersion = 1
+	// A version is the slot of a change times versionsPerSlot, plus the number of openings since that slot was planned.
+	versionsPerSlot = 256
 )
 
 // peer is another holder of a replica.
@@ -39,7 +41,7 @@ type replica struct {
 	site      model.NodeID
 	witnesses []model.NodeID
 	peers     []peer
-	version   model.Slot
+	version   uint64
 	report    allocation.Report
 	// syncEnd is the slot from which the controller no longer waits for its peers' copies.
 	syncEnd model.Slot
@@ -47,12 +49,14 @@ type replica struct {
 	isUrgent bool
 }
 
-// witness holds a controller's replicas. The other fields describe the newest observed decision.
+// witness holds a controller's replicas. epoch and members are those of the newest observed decision.
 type witness struct {
 	ctx      *step.Context
 	replicas []*replica
 	epoch    uint32
 	members  *roster.Roster
+	// openingSlot is the last slot in which reportOpening has sent a request.
+	openingSlot model.Slot
 }
 
 func (w *witness) findReplica(site model.NodeID) *replica {
@@ -125,7 +129,7 @@ func (w *witness) observeDecision(fleet *allocation.Fleet, entry *decisions.Entr
 			// The controller can have missed a newer report, or the end of the event. Its peers restore the off load.
 			r.report, r.syncEnd = r.report.ConvertToAbsent(0), syncEnd
 			r.invalidatePeers(slot)
-		case outputKilowatts == 0 && r.version <= slot:
+		case outputKilowatts == 0 && r.version/versionsPerSlot <= uint64(slot):
 			r.report = r.report.ConvertToAbsent(0)
 		}
 	}
@@ -143,8 +147,22 @@ func (r *replica) replaceOwnReport(entry *decisions.Entry, report allocation.Rep
 	} else if report.PendingKilowatts <= r.report.PendingKilowatts {
 		requestSlot = entry.GetSlot()
 	}
-	r.version, r.report = entry.GetSlot(), report
+	r.version, r.report = max(uint64(entry.GetSlot())*versionsPerSlot, r.version+1), report
 	r.invalidatePeers(requestSlot)
+}
+
+// reportOpening passes on a rise of the site's off load without waiting for the next slot, once in each slot.
+// If the site crashes before a witness has that, others shed the load again.
+func (w *witness) reportOpening(report allocation.Report) {
+	r := w.findReplica(w.ctx.ID)
+	if r == nil || report.OffKilowatts <= r.report.OffKilowatts {
+		return
+	}
+	r.version, r.report = r.version+1, report
+	if r.invalidatePeers(w.ctx.Slot); w.openingSlot != w.ctx.Slot {
+		w.openingSlot = w.ctx.Slot
+		w.sendRequests()
+	}
 }
 
 // needsExchange reports whether the controller must exchange r with p. A witness asks only the site while that is listed.
