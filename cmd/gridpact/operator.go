@@ -76,8 +76,8 @@ func runTestOrder(command *cobra.Command, controller *client.Client, kilowatts i
 	lines := []string{fmt.Sprintf("Test order of %d kW in slot %d: %d of %d sites answered. Nothing was shed.",
 		kilowatts, result.Slot, result.AnsweredCount, result.SiteCount)}
 	if result.FeederCount != nil && result.EstimatedKilowatts != nil {
-		lines = append(lines, fmt.Sprintf("From 0 kW, the order would select %d feeders with about %d kW.",
-			*result.FeederCount, *result.EstimatedKilowatts))
+		lines = append(lines, fmt.Sprintf("From 0 kW, the order would select about %d kW. Feeders: %d.",
+			*result.EstimatedKilowatts, *result.FeederCount))
 	}
 	for _, site := range result.Unanswered {
 		lines = append(lines, "No answer: controller "+formatSite(site))

@@ -75,7 +75,7 @@ func buildFleet(configuration *backend.Configuration, status *model.Status, quer
 			IsAtLimit: totals.IsWindowAtLimit, IsLoadImplausible: totals.IsLoadFactorClamped,
 		}
 		if b.isCurrent() {
-			fleet.FleetLoad = convertFeederTotals(totals, b.outputKilowatts)
+			fleet.FleetLoad, fleet.UnknownShareCount = convertFeederTotals(totals, b.outputKilowatts), totals.UnknownSiteCount
 		}
 	}
 	if query.ListsZones {

@@ -142,6 +142,11 @@ func (r *feederReader) readTable(content []byte, format csvtable.Format) (csvtab
 	for index, err := range failures {
 		failures[index] = addFormatRemedy(err)
 	}
+	isExemption := func(header string) bool { return strings.Contains(strings.ToLower(header), exemptKeyword) }
+	if index := slices.IndexFunc(skipped.Columns, isExemption); index >= 0 {
+		failures = append(failures, fmt.Errorf("column %.40q would be ignored, and its feeders shed: delete it, "+
+			"and give those feeders the priority %s", skipped.Columns[index], exemptKeyword))
+	}
 	if len(failures) > 0 {
 		return skipped, errors.Join(failures...)
 	}

@@ -72,6 +72,12 @@ func TestFeederTableReportsAllErrorsInOneRun(t *testing.T) {
 	}
 }
 
+func TestFeederTableRefusesAColumnOfExemptions(t *testing.T) {
+	const table = "site,feeder,nominal_kw,priority,Exempt?\ncontroller-1,Hospital,10,1,yes\n"
+	_, err := loadFeederText(t, newLoopbackConfig(t, 7), table)
+	requireErrorText(t, err, "give those feeders the priority exempt")
+}
+
 func generateFeederTable(siteCount, feedersPerSite int, namePrefix string) string {
 	var content strings.Builder
 	content.WriteString(feederHeader)

@@ -119,3 +119,15 @@ func TestFleetShowsTheFeedersOfLiveAndDeadSites(t *testing.T) {
 	runProgram(t, 0, cluster.listClientArguments(2, "fleet", "--feeders", "--sites", "absent"),
 		"witness", "1 site, 0 of them without a report: 0 MW shed and 2.9 MW stranded")
 }
+
+func TestOpenedFeedersSurviveARestartOfAllControllers(t *testing.T) {
+	cluster := newRunningCluster(t, 3, 1)
+	cluster.applyFeederTable(2, feederRows)
+	cluster.waitForFeederCommands(0, client.FeederCommandClose, client.FeederCommandClose)
+	runProgram(t, 0, cluster.listClientArguments(2, "order", "2000"))
+	cluster.waitForFeederCommands(0, client.FeederCommandOpen, client.FeederCommandClose)
+	cluster.waitForFleetLoad(2, 2900, 0)
+	cluster.restartControllers(0, 1, 2)
+	// No equipment reports after the restart.
+	cluster.waitForFleetLoad(2, 2900, 0)
+}

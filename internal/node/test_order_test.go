@@ -23,6 +23,6 @@ func TestTestOrderNamesTheSitesThatDoNotAnswer(t *testing.T) {
 	runProgram(t, 0, c.listClientArguments(0, "config", "apply", "--feeders", path))
 	c.processes[3].stop(syscall.SIGKILL)
 	runProgram(t, 1, c.listClientArguments(0, "order", "5000", "--test"),
-		"3 of 4 sites answered", "No answer: controller 3", "2 feeders with about 6000 kW")
+		"3 of 4 sites answered", "No answer: controller 3", "about 6000 kW. Feeders: 2.")
 	testutil.RequireEqual(t, "output", *c.getStatus(1).Output.SetpointKilowatts, 0)
 }

@@ -358,3 +358,37 @@ func TestEachSlotHasARoundWhileABreakerIsPending(t *testing.T) {
 		testutil.RequireEqual(t, "slot of the totals", c.getStatus(0).Feeders.Slot, previous+1)
 	}
 }
+
+func (c *feederCluster) inhibitAllSites(inhibits model.FeederInhibits) {
+	for _, id := range c.listRunning() {
+		c.members[id].engine.SetFeederInhibits(c.getInstant(id), inhibits, &c.output)
+		c.applyOutput(id)
+	}
+}
+
+func TestSkippedFeedersDoNotCountTowardTheWindowLimit(t *testing.T) {
+	c := startFeederCluster(t, model.Policy{})
+	c.inhibitAllSites(model.FeederInhibits{Points: []uint8{0, 1}})
+	testutil.RequireEqual(t, "rise", c.orderFeeders(3), [2]int{0, 3})
+}
+
+func TestSkippedFeedersCoverOnlyTheShortfallOfAFullWindow(t *testing.T) {
+	c := startFeederCluster(t, model.Policy{})
+	c.inhibitAllSites(model.FeederInhibits{IsSiteInhibited: true})
+	testutil.RequireEqual(t, "rise", c.orderFeeders(6), [2]int{0, 0})
+	c.inhibitAllSites(model.FeederInhibits{})
+	testutil.RequireEqual(t, "without inhibits", c.runEquipment(20*time.Second), [2]int{0, 6})
+}
+
+func TestTotalsCountASiteWhoseWitnessesHaveLostItsReport(t *testing.T) {
+	const site = 8
+	c := startFeederCluster(t, model.Policy{})
+	witnesses := c.members[0].engine.GetFleet().ListWitnesses(site)
+	for expected, inject := range []func(){
+		func() { c.stopMembers(site) }, func() { c.stopMembers(witnesses...) }, func() { c.startMembers(witnesses...) },
+	} {
+		inject()
+		c.runEquipment(8 * time.Second)
+		testutil.RequireEqual(t, "unknown sites", c.getStatus(1).Feeders.UnknownSiteCount, min(expected, 1))
+	}
+}

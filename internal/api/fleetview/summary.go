@@ -103,7 +103,7 @@ func ListNotices(fleet *client.Fleet) (notices []webpage.Notice) {
 	}
 	addWarning(fleet.ShedKilowatts == nil, "No shares.", "The configuration gives no site a sheddable_kw.")
 	addWarning(fleet.UnknownShareCount > 0, "Incomplete.", fmt.Sprintf(
-		"The last share of %s is unknown here, so more load can be shed or stranded than shown.",
+		"The shed load of %s is unknown here, so more load can be shed or stranded than shown.",
 		webpage.FormatCount(fleet.UnknownShareCount, "absent site")))
 	return notices
 }

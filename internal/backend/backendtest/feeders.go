@@ -50,7 +50,7 @@ func (f *Feeders) ApplyWindow(elapsed time.Duration, feederCount int) (report al
 	f.owner.UpdateState(func(*State) {
 		f.slot, f.now = f.slot+1, f.now+elapsed
 		decision := allocation.Decision{Slot: f.slot, OutputKilowatts: uint32(feederCount)}
-		decision.Count = feederCount
+		decision.Count, decision.RiseCount = feederCount, feederCount
 		report = f.site.PlanSlot(f.now, decision)
 		f.site.ApplySlot(f.now, decision)
 	})

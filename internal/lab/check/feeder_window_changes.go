@@ -97,7 +97,8 @@ type windowChange struct {
 	addedCount, removedCount int
 	// lastClassStart is the highest classStart of an added feeder.
 	lastClassStart int
-	// presentKilowatts is the nominal load of the new window at the sites that are certainly listed.
+	// presentKilowatts is the nominal load of the new window at the sites that are certainly listed,
+	// without the feeders that they have skipped.
 	presentKilowatts, largestAddedKilowatts int64
 }
 
@@ -106,7 +107,8 @@ func (c *Checker) applyWindowChange(previous *history.Record) (change windowChan
 	horizon := c.getReportHorizon()
 	for site, feeder := range c.fleet.iterateFeeders() {
 		wasInside, isInside := feeder.isInWindow(previous.Window), feeder.isInWindow(c.fleet.newest.Window)
-		if isInside && site.absentAt < horizon {
+		isSkipped := wasInside && feeder.command != model.FeederCommandOpen
+		if isInside && !isSkipped && site.absentAt < horizon {
 			change.presentKilowatts += feeder.nominalKilowatts
 		}
 		switch {

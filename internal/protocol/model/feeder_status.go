@@ -96,6 +96,8 @@ type FeederTotals struct {
 	// ShedKilowatts is the pre-trip load of the window's feeders that are confirmed open, PendingKilowatts that of the
 	// ones that are about to open, and StrandedKilowatts that of all other feeders that may be open.
 	ShedKilowatts, PendingKilowatts, StrandedKilowatts int64
+	// UnknownSiteCount is the number of absent sites whose loads are missing from these, because no witness has them.
+	UnknownSiteCount int
 	// LoadPercent is the ratio of measured to nominal load by which windows are estimated.
 	LoadPercent int
 	// IsWindowAtLimit is an alarm: the window cannot grow, and does not cover the output.

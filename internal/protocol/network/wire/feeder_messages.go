@@ -31,12 +31,13 @@ func (c *coder) codeFeederReport(report *allocation.Report) {
 	loads := [...]*int64{
 		&report.OffKilowatts, &report.PendingKilowatts, &report.StrandedKilowatts,
 		&report.AvailableKilowatts, &report.MeteredKilowatts, &report.UnmeteredKilowatts,
+		&report.SkippedKilowatts, &report.UnwitnessedCount,
 	}
 	var isSet [len(loads)]bool
 	for index, load := range loads {
 		isSet[index] = *load != 0
 	}
-	c.codeFlags(&isSet[0], &isSet[1], &isSet[2], &isSet[3], &isSet[4], &isSet[5], &report.IsUnknown)
+	c.codeFlags(&isSet[0], &isSet[1], &isSet[2], &isSet[3], &isSet[4], &isSet[5], &report.IsUnknown, &isSet[6], &isSet[7])
 	for index, load := range loads {
 		if isSet[index] {
 			codeUnsigned(c, load, maxReportKilowatts)

@@ -18,6 +18,8 @@ const (
 	slotsPerDay       = model.Slot(24 * time.Hour / model.SlotDuration)
 	// surveyPeriodSlots is a multiple of every stride, and of the period of the steady slots' acknowledgement rounds.
 	surveyPeriodSlots = 64
+	// retryPeriodSlots leaves time for the reports of one part of the skipped feeders, before the next part is tried.
+	retryPeriodSlots = 16
 )
 
 // Certificate is the sum of the reports with which sites and witnesses acknowledged Slot.
@@ -115,6 +117,7 @@ func (i *Input) updateWindow(previous Decision, next *Decision) {
 		i.Certificate.Slot >= previous.Slot-model.Slot(previous.AgeSlots)
 	if isFresh {
 		next.setExpectedLoad(i.Certificate.OffKilowatts + i.Certificate.PendingKilowatts)
+		next.SkippedKilowatts = uint32(i.Certificate.SkippedKilowatts)
 	}
 	isConfirmed, isFall := isFresh && i.Certificate.PendingKilowatts == 0, i.OutputKilowatts < previous.OutputKilowatts
 	if isConfirmed {
@@ -147,7 +150,9 @@ func (s *State) replaceWindow(order *ListedOrder, window Window) {
 	if window == s.Window {
 		return
 	}
-	change := s.estimateKilowatts(order.SumKilowatts(window) - order.SumKilowatts(s.Window))
+	nominalChange := order.SumKilowatts(window) - order.SumKilowatts(s.Window)
+	change := s.estimateKilowatts(nominalChange)
+	s.SkippedKilowatts = uint32(max(0, int64(s.SkippedKilowatts)+min(nominalChange, 0)))
 	if s.OpeningCount == 0 {
 		s.ConfirmedKilowatts = s.ExpectedKilowatts
 	}
@@ -171,17 +176,34 @@ func (i *Input) retractOpenings(state *State) {
 	if removedCount > 0 {
 		state.setExpectedLoad(estimateWithout(removedCount))
 		state.Window, state.OpeningCount = state.addFeeders(-removedCount), state.OpeningCount-removedCount
+		state.SkippedKilowatts = 0
 	}
 }
 
 func (w Window) addFeeders(count int) Window { return Window{w.Offset, w.Count + count} }
 
+// reachesLimit takes the nominal load of a window that includes the skipped feeders of s.
+func (s State) reachesLimit(nominalKilowatts int64, outputKilowatts uint32) bool {
+	limit := int64(outputKilowatts)*maxWindowFactor + windowMarginKilowatts
+	return s.estimateKilowatts(nominalKilowatts-int64(s.SkippedKilowatts)) >= limit
+}
+
+// retriesRank reports whether the site of a skipped feeder with rank selects it anew, because no other feeder is left.
+// All of them can have become available, so each period takes only a part whose estimate is about the shortfall.
+func (d Decision) retriesRank(order *MeritOrder, rank int) bool {
+	feederCount := order.CountFeeders()
+	if !d.IsAtLimit() || d.Count < feederCount || d.reachesLimit(order.prefixKilowatts[feederCount], d.OutputKilowatts) {
+		return false
+	}
+	partCount := max(1, d.estimateKilowatts(int64(d.SkippedKilowatts))/int64(d.OutputKilowatts-d.ExpectedKilowatts))
+	return (int64(rank)+int64(d.Slot/retryPeriodSlots))%partCount == 0
+}
+
 // countAddableFeeders returns how many feeders the window of state can gain until it reaches its limit. The last one
 // may cross the limit, because a single feeder above it would otherwise block all feeders of a higher rank.
 func (i *Input) countAddableFeeders(state State) int {
-	limit := int64(i.OutputKilowatts)*maxWindowFactor + windowMarginKilowatts
 	return sort.Search(i.Order.CountFeeders()-state.Count, func(count int) bool {
-		return state.estimateKilowatts(i.Order.SumKilowatts(state.addFeeders(count))) >= limit
+		return state.reachesLimit(i.Order.SumKilowatts(state.addFeeders(count)), i.OutputKilowatts)
 	})
 }
 

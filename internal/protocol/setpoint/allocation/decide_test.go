@@ -16,7 +16,7 @@ func TestStateLayout(t *testing.T) {
 		ConfirmedKilowatts: 100,
 	}}
 	for ; decision.AgeSlots < maxAgeSlots; decision.Slot, decision.AgeSlots = decision.Slot+1, decision.AgeSlots+1 {
-		testutil.RequireEqual(t, "encoding", fmt.Sprintf("%x", AppendState(nil, decision)), "60ac02090764eb0783")
+		testutil.RequireEqual(t, "encoding", fmt.Sprintf("%x", AppendState(nil, decision)), "60ac0209076400eb0783")
 	}
 	testutil.RequireEqual(t, "length at output 0", len(AppendState(nil, Decision{State: State{LoadPercent: 96}})), 1)
 	testutil.RequireEqual(t, "length without feeders", len(AppendState(nil, Decision{OutputKilowatts: 1000})), 0)
@@ -39,7 +39,7 @@ func TestRiseOnlyAppendsItsFeederCount(t *testing.T) {
 }
 
 func FuzzParseState(f *testing.F) {
-	f.Add([]byte("\x60\xac\x02\x09\x07\x64\xeb\x07\x83\x02"), uint32(5))
+	f.Add([]byte("\x60\xac\x02\x09\x07\x64\x00\xeb\x07\x83\x02"), uint32(5))
 	f.Add([]byte("\x60\x09"), uint32(90_000))
 	f.Add(make([]byte, MaxStateBytes), uint32(0))
 	order := NewMeritOrder(generateTable(rand.New(rand.NewPCG(1, 1)), 20)).ExcludeSites(nil)

@@ -80,13 +80,13 @@ func (f *siteFeeder) latchEstimate(state State) {
 	f.latchedKilowatts, f.isLatchMetered = state.estimateKilowatts(int64(f.NominalKilowatts)), false
 }
 
-// updateSelection is for a feeder in the window of decision. isReplaced is set if its site returns in that slot.
-func (f *siteFeeder) updateSelection(now time.Duration, decision Decision, isReplaced bool) {
+// updateSelection is for a feeder in the window of state. isReplaced is set if its site returns in that slot.
+func (f *siteFeeder) updateSelection(now time.Duration, state State, isReplaced, isRetried bool) {
 	switch {
 	case isReplaced && !f.mayBeOpen && f.selection != selectionSkipped:
 		f.selection = selectionDeferred
-	case f.selection == selectionNone, f.selection == selectionDeferred && decision.IsAtLimit():
-		f.enterWindow(now, decision.State)
+	case f.selection == selectionNone, isRetried && f.selection != selectionShed:
+		f.enterWindow(now, state)
 	}
 }
 
@@ -123,7 +123,11 @@ func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration) {
 
 // addShedLoad adds the latched load to at most one of the off, pending and stranded sums.
 func (f *siteFeeder) addShedLoad(report *Report, now time.Duration, isInWindow bool) {
-	switch isShed := isInWindow && f.selection == selectionShed; {
+	isShed := isInWindow && f.selection == selectionShed
+	if isInWindow && !isShed && !f.mayBeOpen {
+		report.SkippedKilowatts += int64(f.NominalKilowatts)
+	}
+	switch {
 	case isShed && f.isHeldOpen():
 		report.OffKilowatts += f.latchedKilowatts
 	case isShed && (f.command != model.FeederCommandOpen || now < f.confirmationDeadline):

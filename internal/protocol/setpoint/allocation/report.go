@@ -16,6 +16,10 @@ type Report struct {
 	PendingKilowatts int64
 	// StrandedKilowatts is the pre-trip load of the other feeders that may be open.
 	StrandedKilowatts int64
+	// SkippedKilowatts is the nominal load of the window's feeders that get no command to open.
+	SkippedKilowatts int64
+	// UnwitnessedCount is the number of unlisted sites whose witness has no report.
+	UnwitnessedCount int64
 	// AvailableKilowatts is the load of the metered feeders that can be shed, with open ones at their pre-trip load.
 	// MeteredKilowatts is the nominal load of the same feeders.
 	AvailableKilowatts, MeteredKilowatts int64
@@ -40,6 +44,8 @@ func (r *Report) AddReport(other Report) {
 	r.OffKilowatts += other.OffKilowatts
 	r.PendingKilowatts += other.PendingKilowatts
 	r.StrandedKilowatts += other.StrandedKilowatts
+	r.SkippedKilowatts += other.SkippedKilowatts
+	r.UnwitnessedCount += other.UnwitnessedCount
 	r.AvailableKilowatts += other.AvailableKilowatts
 	r.MeteredKilowatts += other.MeteredKilowatts
 	r.UnmeteredKilowatts += other.UnmeteredKilowatts

@@ -302,7 +302,7 @@ func (s *simulation) checkTransition(previous, next Decision, input Input) {
 		return
 	}
 	var added, removed []int64
-	var windowKilowatts, removedKilowatts int64
+	var windowKilowatts, skippedKilowatts, removedKilowatts int64
 	for index, feeder := range s.order.table {
 		site, kilowatts, rank := &s.sites[feeder.Site], int64(feeder.NominalKilowatts), s.order.ranks[index]
 		if !site.isListed {
@@ -313,6 +313,8 @@ func (s *simulation) checkTransition(previous, next Decision, input Input) {
 			if windowKilowatts += kilowatts; !wasInside {
 				added = append(added, kilowatts)
 				site.breakers[feeder.Point].entryCount++
+			} else if site.breakers[feeder.Point].command != model.FeederCommandOpen && site.feeders[feeder.Point].selection != selectionShed {
+				skippedKilowatts += kilowatts
 			}
 		} else if wasInside {
 			removed, removedKilowatts = append(removed, kilowatts), removedKilowatts+kilowatts
@@ -325,7 +327,7 @@ func (s *simulation) checkTransition(previous, next Decision, input Input) {
 		_, classEnd := s.order.findMarginalClass(previous.Window)
 		s.requireInvariant(min(int64(previous.ExpectedKilowatts), reported) < output || isRotationSlot && next.Count <= classEnd,
 			"growth needs a shortfall, or a rotation step within the class")
-		s.requireInvariant(next.estimateKilowatts(windowKilowatts-slices.Max(added)) < 2*output+100_000,
+		s.requireInvariant(next.estimateKilowatts(windowKilowatts-skippedKilowatts-slices.Max(added)) < 2*output+100_000,
 			"at most one feeder crosses the growth limit")
 	}
 	if removed != nil {

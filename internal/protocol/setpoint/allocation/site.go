@@ -124,9 +124,9 @@ func (s *Site) PlanSlot(now time.Duration, decision Decision) Report {
 	if decision.Slot <= s.plannedSlot {
 		return s.report
 	}
-	ranks, isStarting, isAtLimit := s.order.resolveWindow(decision.Window), s.plannedSlot == 0, decision.IsAtLimit()
+	ranks, isStarting := s.order.resolveWindow(decision.Window), s.plannedSlot == 0
 	// If no opening is pending anywhere, the previous process has not reported its closed feeders either.
-	isReplaced := !isAtLimit && (s.isAbsent || isStarting && decision.OpeningCount == 0)
+	isReplaced := s.isAbsent || isStarting && decision.OpeningCount+decision.RiseCount == 0
 	if s.isAbsent || isStarting {
 		s.closeTime = now + ReturnDelay
 	}
@@ -134,7 +134,7 @@ func (s *Site) PlanSlot(now time.Duration, decision Decision) Report {
 	for index := range s.feeders {
 		if feeder := &s.feeders[index]; ranks.containsRank(feeder.rank) {
 			feeder.lastWindowSlot = decision.Slot
-			feeder.updateSelection(now, decision, isReplaced)
+			feeder.updateSelection(now, decision.State, isReplaced, decision.retriesRank(s.order, feeder.rank))
 			s.enforceInhibit(feeder)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 const (
 	// MaxStateBytes bounds the result of AppendState.
-	MaxStateBytes = 24
+	MaxStateBytes = 29
 
 	// offsetBits bounds Window.Offset and Window.Count, so that each varint has at most 3 bytes.
 	offsetBits  = 21
@@ -44,6 +44,8 @@ type State struct {
 	ConfirmedKilowatts uint32
 	// ExpectedKilowatts is the last reported sum of off and pending load, plus estimates of later changes of Window.
 	ExpectedKilowatts uint32
+	// SkippedKilowatts is at most the last reported one. Those feeders do not count toward the window's limit.
+	SkippedKilowatts uint32
 	// AgeSlots is the number of slots since Window changed. It saturates at 63.
 	AgeSlots uint8
 	Phase    Phase
@@ -87,7 +89,8 @@ func (s State) Recover(outputKilowatts uint32) State {
 // AppendState appends the State of decision: nothing for the zero value, and otherwise
 //
 //	state   LoadPercent (1 byte) | [window] | [RiseCount]
-//	window  Offset | count | count - OpeningCount | [ConfirmedKilowatts] | ExpectedKilowatts | phase and age (1 byte)
+//	window  Offset | count | count - OpeningCount | [ConfirmedKilowatts] | SkippedKilowatts |
+//	        ExpectedKilowatts | phase and age (1 byte)
 //
 // The fields without a size are varints, and count excludes RiseCount. The first rise of an event omits the window,
 // because the slot gives its Offset. Phase takes the upper 2 bits of its byte. The rest is 0 for a saturated
@@ -104,6 +107,7 @@ func AppendState(buffer []byte, decision Decision) []byte {
 		if decision.isPartlyConfirmed() {
 			buffer = binary.AppendUvarint(buffer, uint64(decision.ConfirmedKilowatts))
 		}
+		buffer = binary.AppendUvarint(buffer, uint64(decision.SkippedKilowatts))
 		last := byte(decision.Phase) << ageBits
 		if decision.AgeSlots < maxAgeSlots {
 			last |= 1 + subtractModuloMaxAge(decision.Slot, decision.AgeSlots)
@@ -145,7 +149,7 @@ func (r *stateReader) readWindow(state *State, slot model.Slot) {
 	if state.OpeningCount = state.Count - r.readCount(); state.isPartlyConfirmed() {
 		state.ConfirmedKilowatts = uint32(r.readVarint())
 	}
-	state.ExpectedKilowatts = uint32(r.readVarint())
+	state.SkippedKilowatts, state.ExpectedKilowatts = uint32(r.readVarint()), uint32(r.readVarint())
 	last := r.readByte()
 	if state.Phase, state.AgeSlots = Phase(last>>ageBits), maxAgeSlots; last&maxAgeSlots != 0 {
 		state.AgeSlots = subtractModuloMaxAge(slot, last&maxAgeSlots-1)

@@ -11,6 +11,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
@@ -49,6 +50,9 @@ type Feeders struct {
 	statements   step.SlotStates[allocation.Report]
 	certificates step.SlotStates[certifiedSum]
 	totals       model.FeederTotals
+	// withoutWitnessCount caches countSitesWithoutWitness for countedRoster.
+	countedRoster       *roster.Roster
+	withoutWitnessCount int
 }
 
 // New returns the component for the topology of slots.

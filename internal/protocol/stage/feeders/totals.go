@@ -1,6 +1,8 @@
 package feeders
 
 import (
+	"slices"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
@@ -44,10 +46,24 @@ func (f *Feeders) updateTotals(anchor model.Slot) {
 	totals.WindowOffset, totals.ShedKilowatts = decision.Offset, sum.OffKilowatts
 	totals.PendingKilowatts, totals.StrandedKilowatts = sum.PendingKilowatts, sum.StrandedKilowatts
 	totals.LoadPercent, totals.IsWindowAtLimit = int(decision.GetLoadPercent()), decision.IsAtLimit()
+	totals.UnknownSiteCount = int(sum.UnwitnessedCount) + f.countSitesWithoutWitness(f.decisions.GetDecidedRoster(anchor))
 	if decision.IsSurvey() {
 		totals.AvailableSlot, totals.AvailableKilowatts = anchor, sum.EstimateAvailableKilowatts()
 		_, totals.IsLoadFactorClamped = sum.GetLoadPercent()
 	}
+}
+
+// countSitesWithoutWitness returns how many sites with feeders members does not list, together with all their witnesses.
+func (f *Feeders) countSitesWithoutWitness(members *roster.Roster) int {
+	if members != f.countedRoster {
+		f.countedRoster, f.withoutWitnessCount = members, 0
+		for _, site := range members.Unlisted {
+			if witnesses := f.fleet.ListWitnesses(site); len(witnesses) > 0 && !slices.ContainsFunc(witnesses, members.Lists) {
+				f.withoutWitnessCount++
+			}
+		}
+	}
+	return f.withoutWitnessCount
 }
 
 // GetTotals returns what the newest complete sums show.

@@ -226,7 +226,9 @@ func (w *witness) sumAbsentReports(anchor *decisions.Entry, outputKilowatts uint
 		} else if r.version == 0 || slices.ContainsFunc(r.peers, func(p peer) bool { return w.needsExchange(r, p) }) {
 			return allocation.Report{IsUnknown: true}
 		}
-		sum.AddReport(r.report.ConvertToAbsent(outputKilowatts))
+		if sum.AddReport(r.report.ConvertToAbsent(outputKilowatts)); r.version == emptyVersion {
+			sum.UnwitnessedCount++
+		}
 	}
 	return sum
 }
