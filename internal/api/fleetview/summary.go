@@ -92,6 +92,9 @@ func ListNotices(fleet *client.Fleet) (notices []webpage.Notice) {
 	}
 	addWarning(!fleet.Valid, "The output is invalid.", "A newer slot that is due may change it.")
 	addWarning(fleet.Shadow, "Shadow mode.", "Equipment sees 0 MW, whatever is ordered.")
+	addWarning(fleet.UnknownShareCount > 0, "Incomplete.", fmt.Sprintf(
+		"The shed load of %s is unknown here, so more load can be shed or stranded than shown.",
+		webpage.FormatCount(fleet.UnknownShareCount, "absent site")))
 	if feeders := fleet.Feeders; feeders != nil {
 		addWarning(fleet.Slot-feeders.MeasuredSlot > maxMeasurementAgeSlots, "No recent measurement.",
 			"No slot of the last 10 s has summed the reports of all live sites.")
@@ -102,8 +105,5 @@ func ListNotices(fleet *client.Fleet) (notices []webpage.Notice) {
 		return notices
 	}
 	addWarning(fleet.ShedKilowatts == nil, "No shares.", "The configuration gives no site a sheddable_kw.")
-	addWarning(fleet.UnknownShareCount > 0, "Incomplete.", fmt.Sprintf(
-		"The shed load of %s is unknown here, so more load can be shed or stranded than shown.",
-		webpage.FormatCount(fleet.UnknownShareCount, "absent site")))
 	return notices
 }

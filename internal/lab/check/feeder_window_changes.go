@@ -68,7 +68,7 @@ func (c *Checker) advanceWindow(next *history.Record) (problem string) {
 	}
 	// After a recent change of the window, the coordinators can only estimate its load.
 	mustCoverRise := next.Decision.OutputKilowatts > previous.Decision.OutputKilowatts &&
-		(previous.Window.Count == 0 || fleet.windowChangedAt < c.getReportHorizon())
+		(previous.Window.Count == 0 && !c.hasOpenCommandAtPresentSite() || fleet.windowChangedAt < c.getReportHorizon())
 	if fleet.mayTrim = fleet.mayTrim || hasRotation; next.Window != previous.Window {
 		fleet.shortfallSince, fleet.windowChangedAt = 0, c.now
 	} else if !mustCoverRise {
@@ -90,6 +90,18 @@ func (c *Checker) advanceWindow(next *history.Record) (problem string) {
 		return c.describeShrinkingProblem()
 	}
 	return ""
+}
+
+// hasOpenCommandAtPresentSite is true under an empty window if a site has learned the next rise first.
+// Its latched loads then remain, but the coordinators estimate them anew.
+func (c *Checker) hasOpenCommandAtPresentSite() bool {
+	horizon := c.getReportHorizon()
+	for site, feeder := range c.fleet.iterateFeeders() {
+		if site.presentAt >= horizon && feeder.command == model.FeederCommandOpen {
+			return true
+		}
+	}
+	return false
 }
 
 // windowChange is the difference between two windows.

@@ -30,6 +30,8 @@ type siteFeeder struct {
 	loadExpiry, breakerExpiry time.Duration
 
 	selection selection
+	// wasCommandedOpen is set if selection has led to a command. A breaker that a crew has closed since is not retried.
+	wasCommandedOpen bool
 	// lastWindowSlot is the newest planned slot whose window contains the feeder.
 	lastWindowSlot model.Slot
 	// latchedKilowatts is the pre-trip load. It is an estimate unless isLatchMetered.
@@ -85,7 +87,7 @@ func (f *siteFeeder) updateSelection(now time.Duration, state State, isReplaced,
 	switch {
 	case isReplaced && !f.mayBeOpen && f.selection != selectionSkipped:
 		f.selection = selectionDeferred
-	case f.selection == selectionNone, isRetried && f.selection != selectionShed:
+	case f.selection == selectionNone, isRetried && f.selection != selectionShed && !f.wasCommandedOpen:
 		f.enterWindow(now, state)
 	}
 }
@@ -115,7 +117,7 @@ func (f *siteFeeder) isHeldOpen() bool {
 }
 
 func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration) {
-	if f.command != model.FeederCommandOpen {
+	if f.wasCommandedOpen = true; f.command != model.FeederCommandOpen {
 		f.isConfirmedOpen = f.getReading(now).Breaker == model.BreakerOpen || f.isHeldOpen()
 		f.command, f.confirmationDeadline, f.mayBeOpen = model.FeederCommandOpen, now+breakerTimeout, true
 	}

@@ -181,7 +181,7 @@ func (s *Site) ApplySlot(now time.Duration, decision Decision) {
 		// A feeder that a later decision has already selected again has not left.
 		hasLeft := feeder.lastWindowSlot < decision.Slot && mayClose
 		if hasLeft {
-			feeder.selection = selectionNone
+			feeder.selection, feeder.wasCommandedOpen = selectionNone, false
 		}
 		switch {
 		case !s.isControllable(feeder):

@@ -200,3 +200,11 @@ func TestDecisionFromBeforeAnAbsenceIsNotApplied(t *testing.T) {
 	f.ApplySlot(f.now, decision)
 	testutil.RequireEqual(t, "command", f.AppendStatuses(nil, f.now)[0].Command, commandClose)
 }
+
+func TestBreakerThatACrewHasClosedIsNotRetried(t *testing.T) {
+	f := newSheddingSiteFixture(t)
+	f.SetInhibits(model.FeederInhibits{IsSiteInhibited: true})
+	f.sendReading(7000, model.BreakerClosed)
+	f.SetInhibits(model.FeederInhibits{})
+	f.requireSlot(full, commandNone, Report{})
+}
