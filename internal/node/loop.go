@@ -136,8 +136,9 @@ func (n *Node) applyOutput(now model.Instant) {
 		diskError = n.queueVotes(output)
 	}
 	n.store.RaisePrunedEnd(output.PrunedEnd)
-	if output.Transitions != nil || output.EmptyVoteLog != 0 {
+	if output.Transitions != nil || output.OpenFeeders != nil || output.EmptyVoteLog != 0 {
 		n.store.BufferTransitions(output.Transitions)
+		n.store.BufferOpenFeeders(output.OpenFeeders)
 		n.store.BufferEmptyVoteLog(output.EmptyVoteLog)
 		sendSignal(n.outputSyncRequested)
 	}

@@ -182,6 +182,7 @@ func (n *Node) startEngine(recovered storage.Recovered, storedHolds shedding.Sto
 	n.engine = protocol.NewEngine(protocol.Config{
 		ID: id, Topology: topology, Attachment: n.options.Start.getAttachment(), Configurations: recovered.Configurations, Authenticator: n.keyring, History: &engineHistory{Store: n.store},
 		Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, LastOutput: lastOutput, Seed: rand.Uint64(),
+		OpenFeeders:   recovered.OpenFeeders,
 		RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, IsInMaintenance: n.store.WasInMaintenance(),
 		StoredHolds: storedHolds,
 	}, now)

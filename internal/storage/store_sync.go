@@ -61,7 +61,8 @@ func (s *Store) SyncHistory() error {
 	return cmp.Or(s.saveOverflow(), err)
 }
 
-// SyncOutputs is the part of SyncHistory that makes the journal entries, the checkpoint, the transitions and an empty vote log durable. It syncs nothing if there are no new ones.
+// SyncOutputs is the part of SyncHistory that makes the journal entries, the checkpoint,
+// the transitions, the open feeders and an empty vote log durable. It syncs nothing if there are no new ones.
 func (s *Store) SyncOutputs() error { return s.flushAndSync(s.syncJournal) }
 
 func (s *Store) flushAndSync(sync func() error) error {
@@ -72,7 +73,7 @@ func (s *Store) flushAndSync(sync func() error) error {
 		if err := sync(); err != nil {
 			s.syncFailure = fmt.Errorf("%w: %w", errSyncFailed, err)
 		} else {
-			flushErr = errors.Join(flushErr, s.syncCheckpoint(), s.saveTransitions(), s.votes.saveEmptyLog())
+			flushErr = errors.Join(flushErr, s.syncCheckpoint(), s.saveTransitions(), s.saveOpenFeeders(), s.votes.saveEmptyLog())
 		}
 	}
 	return errors.Join(flushErr, s.syncFailure)
