@@ -20,3 +20,16 @@ faults:
 	runWithoutViolation(t, source, Options{OnStatus: func(_ Time, status model.Status) { weak = weak.Union(status.Weak) }})
 	testutil.RequireEqual(t, "weak controllers", weak, roster.Set{5, 10, 15})
 }
+
+// Sends often cross a slot boundary here, and then keep their timestamps.
+func TestSaturatedCoresAreNotTakenForSlowLinks(t *testing.T) {
+	source := parseScenario(t, "simulator: {cpu_factor: 100}")
+	source.Controllers, source.Slots = 200, 60
+	var slow roster.Set
+	runWithoutViolation(t, source, Options{OnStatus: func(_ Time, status model.Status) {
+		if status.Link.Scheduled.Delay > status.Link.Declared.Delay {
+			slow = slow.Union(roster.Set{status.ID})
+		}
+	}})
+	testutil.RequireEqual(t, "slow links", slow, nil)
+}

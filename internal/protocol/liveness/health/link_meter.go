@@ -60,8 +60,8 @@ type LinkMeter struct {
 	hostDelay time.Duration
 	// lastSender sent the last datagram.
 	lastSender model.NodeID
-	// peakSocketWait is the longest wait of a datagram for the process. It halves in each slot.
-	peakSocketWait time.Duration
+	// peakHostWait is the longest wait of a datagram for the process, in either direction. It halves in each slot.
+	peakHostWait time.Duration
 	// remoteSampleSlot is the slot of the last round trip that remoteDelay has taken.
 	remoteSampleSlot model.Slot
 	separatesZones   bool
@@ -126,8 +126,8 @@ func (m *LinkMeter) AdoptRoster(members *roster.Roster) {
 func (m *LinkMeter) StartSlot() {
 	// The limit keeps a single pause from hiding a slow link.
 	m.hostDelay += (min(m.ctx.Now-m.ctx.Slot.GetStart(), 2*m.hostDelay+2*timeconst.SkewAllowance) - m.hostDelay) / timeconst.ReactionSlots
-	m.schedule.SetHostDelay(max(m.hostDelay, m.peakSocketWait))
-	m.peakSocketWait /= 2
+	m.schedule.SetHostDelay(max(m.hostDelay, m.peakHostWait))
+	m.peakHostWait /= 2
 	m.overloadDetector = overloadDetector{wasOverloaded: m.IsOverloaded()}
 	m.separatesZones = m.needsSeparateZones()
 	maps.DeleteFunc(m.peers, func(_ model.NodeID, peer peerRecord) bool {
@@ -226,7 +226,7 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 		// Only a probe to or from a wrong clock has such a timestamp.
 		return
 	}
-	m.peakSocketWait = max(m.peakSocketWait, min(socketWait, model.SlotDuration))
+	m.observeHostWait(socketWait)
 	overhead := own.GetOverhead(sender, payloadBytes) + wire.TimestampUnit/2
 	delay := transit - overhead
 	isQueued := m.observeGap(received, arrivedAt, payloadBytes, own)
@@ -244,14 +244,16 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 	}
 	ownLink, senderLink := topology.Cluster.GetLink(m.ctx.ID), topology.Cluster.GetLink(received.Sender)
 	declared := max(ownLink.Delay, senderLink.Delay) + max(ownLink.Jitter, senderLink.Jitter)
-	peer.isEchoed = max(delay, mean) > declared+wire.TimestampUnit || sender.Delay > senderLink.Delay
+	// The peer must not get a late round trip that this host's own delays explain.
+	hostDelay := max(m.hostDelay, m.peakHostWait)
+	peer.isEchoed = max(delay, mean) > declared+wire.TimestampUnit+2*hostDelay || sender.Delay > senderLink.Delay
 	peer.delay, peer.receivedSlot = delay, m.ctx.Slot
 	m.peers[received.Sender] = peer
 
 	sample := delaySample{
 		peer: received.Sender, delay: mean + getAsymmetryMargin(min((delay-mean).Abs(), m.clock.GetFrameOffset().Abs()), mean-declared), arrivedAt: arrivedAt,
 		declaredLimit: declared + wire.TimestampUnit, ownLimit: own.Delay + own.Jitter, pathLimit: max(own.Delay, sender.Delay) + max(own.Jitter, sender.Jitter),
-		hostDelay: max(m.hostDelay, m.peakSocketWait),
+		hostDelay: hostDelay,
 	}
 	// A slowdown of the whole network explains nothing, or a controller that had once retracted it would never measure it again.
 	if agreed := topology.GetPath(m.ctx.ID, m.agreed); sample.pathLimit <= agreed.Delay+agreed.Jitter {
