@@ -178,6 +178,10 @@ func (b *builder) chooseRing(order, capable []model.NodeID) {
 	take(&b.reserve, order, func(id model.NodeID) bool {
 		return b.paths[id].Budget >= b.Quorums.Majority+membership.CoordinatorBudgetMargin
 	})
+	b.isInReserve = make([]bool, len(b.paths))
+	for _, id := range b.reserve {
+		b.isInReserve[id] = true
+	}
 }
 
 // replaceRing chooses the core and the ring again, among the controllers that b.links lists. The relays keep their spares.

@@ -24,15 +24,15 @@ func (t *Topology) SetBackgroundRunner(runner BackgroundRunner) {
 	t.runInBackground, t.isDeriving = runner, map[model.ConfigurationHash]bool{}
 }
 
-// PrefetchTree caches the result of GetTree. With a BackgroundRunner, it builds the first tree of a rotation in the background.
+// PrefetchTree caches the result of GetTree. With a BackgroundRunner, it builds only the first tree of a rotation,
+// in the background. The links can change many times before the rotation begins.
 func (t *Topology) PrefetchTree(slot model.Slot, members *roster.Roster) {
 	own, rotation := t.GetTopologyOf(members), int(slot/RotationSlots)
 	switch {
-	case own.isPrefetching:
-	case own.runInBackground != nil && !slices.ContainsFunc(own.trees, func(tree *Tree) bool { return tree.rotation == rotation }):
-		own.startPrefetch(rotation, *members)
-	default:
+	case own.runInBackground == nil:
 		own.reportTree(own.getRosterTree(rotation, members).keys, true)
+	case !own.isPrefetching && !slices.ContainsFunc(own.trees, func(tree *Tree) bool { return tree.rotation == rotation }):
+		own.startPrefetch(rotation, *members)
 	}
 }
 

@@ -36,6 +36,8 @@ type Roles struct {
 	// The first pairCount of acceptors have the next pairCount as their partners.
 	acceptors []model.NodeID
 	pairCount int
+	// roleLoads caches Topology.listRoleLoads.
+	roleLoads []int
 }
 
 func computeGCD(a, b int) int {
@@ -159,7 +161,7 @@ func (r *Roles) GetCoordinators(round int) []model.NodeID {
 				return 4
 			case hasFirstTurn || hasSecondTurn:
 				return 3
-			case !r.Source.IsFit(r.Source.Roster, id) || slices.Contains(r.Source.reserve, id):
+			case !r.Source.IsFit(r.Source.Roster, id) || r.Source.isInReserve[id]:
 				return 2
 			case r.HasRootDuty(id):
 				return 1

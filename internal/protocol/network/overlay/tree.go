@@ -73,6 +73,8 @@ type Tree struct {
 	relays []int
 	// ring holds the candidates for the rotating roles, and reserve those that follow once it is used up.
 	ring, reserve []model.NodeID
+	// isInReserve is indexed by controller.
+	isInReserve []bool
 	// isRingIdle is set if the ring is large enough to do without relays.
 	isRingIdle bool
 	// spares holds the leaves that can replace a relay, best first. The first idleSpareCount are equally fit.
@@ -228,9 +230,9 @@ func (b *builder) getPathAt(index int) Path {
 // indexPositions returns the position of each controller. That of a removed one is 0, which is a head's.
 func (t *Tree) indexPositions(occupants []model.NodeID) []uint16 {
 	positions := make([]uint16, len(t.budgets))
-	for index, id := range occupants {
-		if !t.Positions[index].IsHead() {
-			positions[id] = uint16(index)
+	for _, head := range t.Heads {
+		for index, end := head+1, t.Positions[head].End; index < end; index++ {
+			positions[occupants[index]] = uint16(index)
 		}
 	}
 	return positions
