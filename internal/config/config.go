@@ -160,7 +160,7 @@ func (c *Config) Validate() error {
 
 // ListNames returns the controller names by ID, and the zone names by zone index.
 func (c *Config) ListNames() (controllerNames, zoneNames []string) {
-	zoneNames = make([]string, slices.Max(c.Cluster.Zones)+1)
+	controllerNames, zoneNames = make([]string, 0, len(c.Controllers)), make([]string, slices.Max(c.Cluster.Zones)+1)
 	for id, controller := range c.Controllers {
 		controllerNames = append(controllerNames, controller.Name)
 		zoneNames[c.Cluster.Zones[id]] = controller.Zone

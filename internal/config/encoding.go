@@ -30,6 +30,7 @@ func Encode(config *Config) model.ConfigurationContent {
 	encoded.PublicKeys = encodePublicKeys(config.Controllers)
 	encoded.LinkClasses, _ = config.indexLinks()
 	encoded.Names, encoded.ZoneNames = config.ListNames()
+	encoded.Addresses = make([]netip.AddrPort, 0, len(config.Controllers))
 	for _, controller := range config.Controllers {
 		encoded.Addresses = append(encoded.Addresses, controller.Address)
 	}

@@ -144,6 +144,7 @@ func encodePublicKeys(controllers []Controller) (encoded []byte) {
 	if !slices.ContainsFunc(controllers, func(controller Controller) bool { return !controller.PublicKey.IsZero() }) {
 		return nil
 	}
+	encoded = make([]byte, 0, len(controllers)*len(sitekey.PublicKey{}))
 	for _, controller := range controllers {
 		encoded = append(encoded, controller.PublicKey[:]...)
 	}

@@ -5,8 +5,10 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"io"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // The settings are one line of JSON. Config.Controllers follows as CSV, which decodes several times faster:
@@ -17,15 +19,39 @@ const controllerFieldCount = 4
 type settingsHeader struct {
 	Settings
 	ControllerCount int
+	// LinkIndexes replaces Config.Cluster.Links with indexes into DistinctLinks.
+	LinkIndexes   []uint16
+	DistinctLinks []model.Link
+}
+
+func (h *settingsHeader) indexLinks() {
+	indexes := map[model.Link]uint16{}
+	for _, link := range h.Config.Cluster.Links {
+		if _, found := indexes[link]; !found {
+			indexes[link], h.DistinctLinks = uint16(len(h.DistinctLinks)), append(h.DistinctLinks, link)
+		}
+		h.LinkIndexes = append(h.LinkIndexes, indexes[link])
+	}
+	h.Config.Cluster.Links = nil
+}
+
+func (h *settingsHeader) restoreLinks() {
+	cluster := &h.Config.Cluster
+	cluster.Links = slices.Grow(cluster.Links, len(h.LinkIndexes))
+	for _, index := range h.LinkIndexes {
+		cluster.Links = append(cluster.Links, h.DistinctLinks[index])
+	}
 }
 
 func writeSettings(output io.Writer, settings Settings) error {
 	var controllers []config.Controller
+	header := settingsHeader{Settings: settings}
 	if settings.Config != nil {
-		settings.Config = new(*settings.Config)
-		controllers, settings.Config.Controllers = settings.Config.Controllers, nil
+		controllers, header.Config = settings.Config.Controllers, new(*settings.Config)
+		header.Config.Controllers, header.ControllerCount = nil, len(controllers)
+		header.indexLinks()
 	}
-	err := json.NewEncoder(output).Encode(settingsHeader{settings, len(controllers)})
+	err := json.NewEncoder(output).Encode(header)
 	table := csv.NewWriter(output)
 	for _, controller := range controllers {
 		address := string(controller.Address.AppendTo(nil))
@@ -41,6 +67,7 @@ func readSettings(input io.Reader) (Settings, error) {
 	if err := decoder.Decode(&header); err != nil || header.Config == nil {
 		return header.Settings, err
 	}
+	header.restoreLinks()
 	table := csv.NewReader(io.MultiReader(decoder.Buffered(), input))
 	table.FieldsPerRecord, table.ReuseRecord = controllerFieldCount, true
 	header.Config.Controllers = make([]config.Controller, header.ControllerCount)

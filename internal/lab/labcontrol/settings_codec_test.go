@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/sitekey"
 )
 
@@ -16,7 +17,9 @@ func TestSettingsSurviveARoundTrip(t *testing.T) {
 		{},
 		{Name: "c", Address: netip.MustParseAddrPort("[::1]:2"), PublicKey: sitekey.NewPrivateKey([32]byte{1}).Public},
 	}
-	for _, expected := range []Settings{{Seed: 1}, {Seed: 2, Config: config.New(controllers, 1)}} {
+	uniform, mixed := config.New(controllers, 1), config.New(controllers, 1)
+	mixed.Cluster.Links = []model.Link{{BudgetPerSlot: 64}, {BudgetPerSlot: 32}, {BudgetPerSlot: 64}}
+	for _, expected := range []Settings{{Seed: 1}, {Seed: 2, Config: uniform}, {Seed: 3, Config: mixed}} {
 		var encoded bytes.Buffer
 		if err := writeSettings(&encoded, expected); err != nil {
 			t.Fatal(err)

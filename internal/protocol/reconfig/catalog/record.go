@@ -98,7 +98,7 @@ func ParseRecord(record []byte) (*model.Configuration, error) {
 
 func (d *document) expandAndValidate() error {
 	distinctLinks := d.Cluster.Links
-	d.Cluster.Links = nil
+	d.Cluster.Links = slices.Grow([]model.Link(nil), len(d.LinkIndexes))
 	for _, index := range d.LinkIndexes {
 		if index < 0 || index >= len(distinctLinks) {
 			return fmt.Errorf("link index=%d, expected less than %d", index, len(distinctLinks))
