@@ -18,7 +18,10 @@ type Layout struct {
 }
 
 func (t *Topology) buildLayout(rotation int, members *roster.Roster) *Layout {
-	tree := t.getTree(rotation, members)
+	return newLayout(t.getTree(rotation, members), members)
+}
+
+func newLayout(tree *Tree, members *roster.Roster) *Layout {
 	layout := &Layout{Tree: tree, Roster: members, occupants: slices.Clone(tree.occupants), positions: tree.indexPositions(tree.occupants)}
 	tree.replaceRelays(layout.occupants, layout.positions, members)
 	return layout

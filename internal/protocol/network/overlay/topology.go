@@ -116,7 +116,7 @@ func buildTopology(configuration *model.Configuration, stride int) *Topology {
 		zoneSizes[cluster.Zones[id]]++
 		t.maxZoneSize = max(t.maxZoneSize, zoneSizes[cluster.Zones[id]])
 	}
-	sample := t.buildLayout(1, &roster.Roster{})
+	sample := newLayout(t.buildCompleteTree(1, roster.Roster{}, false).Tree, &roster.Roster{})
 	delay, digest := sample.Timing.ActionDelay, t.computeDigest(sample)
 	// No roster may belong to two epochs, even if their schedules are equal.
 	if configuration.Epoch > 1 {
@@ -125,7 +125,7 @@ func buildTopology(configuration *model.Configuration, stride int) *Topology {
 	t.Initial = roster.NewInitial(digest, roster.Slowdown{}, delay, delay).AddStride(t.chooseMinStride(sample.Tree))
 	t.Initial.Topology, t.declaredVoter = t, sample.Timing.voter
 	// No slot has the rotation of the sample.
-	t.shapes, t.trees = nil, nil
+	t.shapes = nil
 	return t
 }
 
