@@ -11,6 +11,9 @@ They do not stay live. The next question is where their CPU time goes during the
 After the changes below: do false slowdowns and new trees still occur among 10,000 processes, and what else in a
 controller's CPU time and memory grows with the cluster? The simulator has no Go runtime, storage or tunnels.
 
+Machines with 400 processes had up to 48% of steal time. Does the cluster stay on time with 200 on each, and which
+slowdowns are still reported?
+
 ## Result
 
 Do 10,000 real controllers stay live with [patched trees](tree-patches.md)? No. `ten-thousand-hurricane` ran twice on 25
