@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overload"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/clock"
 )
 
@@ -126,6 +127,10 @@ func (s *Synchronizer) StartSlot() {
 	}
 	s.bound, s.agreedBound, s.longestHop = max(s.bound, bound), bound, max(s.longestHop, ownHop)
 	s.continueFloorConfirmation()
+	// Decisions on time show that the acceptors' links have no queues, so the late reply had another cause.
+	if s.overloadDelay > 0 && s.schedule.Overload.GetState() == overload.StateNormal && s.isOwnTurn(1) {
+		s.overloadDelay = 0
+	}
 	switch {
 	case s.isSearching() || len(s.read.waiters) > 0:
 		if !s.HasTimer(timerProbe, 0) {

@@ -1,0 +1,21 @@
+package clocksync_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+func TestLateReplyDoesNotPostponeTheNextProbeWhileDecisionsAreOnTime(t *testing.T) {
+	f := newFixture(false)
+	f.roundTrip = 2 * model.SlotDuration
+	f.runFor(model.SlotDuration)
+	if f.IsVerifiedAt(f.Instant) {
+		t.Fatal("verified by a late reply, expected a frame that is too wide")
+	}
+	f.roundTrip = 10 * time.Millisecond
+	if unverified, limit := f.runFor(5*time.Second), 3*model.SlotDuration; unverified > limit {
+		t.Errorf("unverified for %v after the late reply, expected at most %v", unverified, limit)
+	}
+}
