@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -77,7 +78,8 @@ func readSettings(input io.Reader) (Settings, error) {
 			return Settings{}, err
 		}
 		controller := &header.Config.Controllers[id]
-		controller.Name, controller.Zone = fields[0], fields[1]
+		// Each field would retain its whole line.
+		controller.Name, controller.Zone = strings.Clone(fields[0]), strings.Clone(fields[1])
 		err = cmp.Or(controller.Address.UnmarshalText([]byte(fields[2])), controller.PublicKey.UnmarshalText([]byte(fields[3])))
 		if err != nil {
 			return Settings{}, err

@@ -18,6 +18,10 @@ const minSteadyCount = 12
 // maxSteadySpread bounds the jitter of such round trips. Reordering by seconds often gives several within a quarter of each other.
 const maxSteadySpread = 100 * time.Millisecond
 
+// membersPerEvidenceSlot sets for how many slots a delay must last. Both the number of links that a brief
+// queue hits and the cost of a new tree grow with the cluster. See journal/ten-thousand-processes.md.
+const membersPerEvidenceSlot = 1250
+
 // delaySample is a one-way delay between the controller and a peer. It shows the slower of the two links.
 type delaySample struct {
 	peer             model.NodeID
@@ -30,6 +34,8 @@ type delaySample struct {
 	declaredLimit, ownLimit, pathLimit time.Duration
 	// hostDelay is what a busy host adds, when it sends and when it receives.
 	hostDelay time.Duration
+	// minRunSlots is for how long all round trips must have been late to prove anything.
+	minRunSlots model.Slot
 }
 
 // lateRun summarizes the late samples since the last round trip that was on time.
@@ -95,7 +101,9 @@ func (e *delayEstimator) observeSample(sample *delaySample) (shortest time.Durat
 	}
 	// A single peer, such as a leaf's parent, has many peers itself, and would have reported its own link by now.
 	// One stall of the network makes one direction late with many peers, and they echo it for timeconst.ReactionSlots.
-	isOwnLink := run.peerChanges > 1 && run.isLateBothWays || model.GetSlot(sample.arrivedAt-run.firstRoundTripAt) >= timeconst.ReactionSlots
+	runSlots := model.GetSlot(sample.arrivedAt - run.firstRoundTripAt)
+	isOwnLink := runSlots >= timeconst.ReactionSlots || run.peerChanges > 1 && run.isLateBothWays
+	isOwnLink = isOwnLink && max(0, runSlots) >= sample.minRunSlots
 	// Queues and reordering can cause any delay, and a schedule that allowed for it would be slow long after them.
 	if limit := sample.declaredLimit + timeconst.MaxQueueDelay - timeconst.MaxJitterMargin - wire.TimestampUnit; run.shortest > limit && run.steadyCount < minSteadyCount {
 		return limit, isOwnLink && sample.ownLimit < limit

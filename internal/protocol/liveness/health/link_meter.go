@@ -245,15 +245,15 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 	ownLink, senderLink := topology.Cluster.GetLink(m.ctx.ID), topology.Cluster.GetLink(received.Sender)
 	declared := max(ownLink.Delay, senderLink.Delay) + max(ownLink.Jitter, senderLink.Jitter)
 	// The peer must not get a late round trip that this host's own delays explain.
-	hostDelay := max(m.hostDelay, m.peakHostWait)
-	peer.isEchoed = max(delay, mean) > declared+wire.TimestampUnit+2*hostDelay || sender.Delay > senderLink.Delay
+	peer.isEchoed = max(delay, mean) > declared+wire.TimestampUnit+2*m.peakHostWait || sender.Delay > senderLink.Delay
 	peer.delay, peer.receivedSlot = delay, m.ctx.Slot
 	m.peers[received.Sender] = peer
 
 	sample := delaySample{
 		peer: received.Sender, delay: mean + getAsymmetryMargin(min((delay-mean).Abs(), m.clock.GetFrameOffset().Abs()), mean-declared), arrivedAt: arrivedAt,
 		declaredLimit: declared + wire.TimestampUnit, ownLimit: own.Delay + own.Jitter, pathLimit: max(own.Delay, sender.Delay) + max(own.Jitter, sender.Jitter),
-		hostDelay: hostDelay,
+		hostDelay:   max(m.hostDelay, m.peakHostWait),
+		minRunSlots: model.Slot(topology.Cluster.CountMembers() / membersPerEvidenceSlot),
 	}
 	// A slowdown of the whole network explains nothing, or a controller that had once retracted it would never measure it again.
 	if agreed := topology.GetPath(m.ctx.ID, m.agreed); sample.pathLimit <= agreed.Delay+agreed.Jitter {

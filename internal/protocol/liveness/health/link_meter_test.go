@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/liveness/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overload"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
@@ -25,8 +26,10 @@ type meterFixture struct {
 	socketWait time.Duration
 }
 
-func newMeter() *meterFixture {
-	f := componenttest.New(componenttest.NewTopology(), 100)
+func newMeter() *meterFixture { return newMeterIn(componenttest.NewTopology()) }
+
+func newMeterIn(topology *overlay.Topology) *meterFixture {
+	f := componenttest.New(topology, 100)
 	return &meterFixture{Fixture: f, LinkMeter: health.NewLinkMeter(f.Context, f.Schedule, f.Stubs)}
 }
 
@@ -109,6 +112,17 @@ func TestMeterDeductsTheWaitInTheSocket(t *testing.T) {
 	}
 	if f.exchange(8, 100*time.Millisecond+f.socketWait, 100*time.Millisecond, 1, 2); f.GetSlowdown().Delay == 0 {
 		t.Error("no slowdown for a delay of 100 ms on a busy host, expected one")
+	}
+}
+
+func TestMeterAmongTenThousandSitesNeedsADelayThatLastsTwoSeconds(t *testing.T) {
+	f := newMeterIn(overlay.NewTopology(model.NewCluster(model.MaxControllers, 30, 40)))
+	f.exchange(15, cellularDelay, cellularDelay, 1, 2)
+	if slowdown := f.GetSlowdown(); slowdown.Delay > 0 {
+		t.Errorf("slowdown=%+v after less than 2 s, expected none", slowdown)
+	}
+	if f.exchange(2, cellularDelay, cellularDelay, 1, 2); f.GetSlowdown().Delay == 0 {
+		t.Error("no slowdown after 2 s, expected one")
 	}
 }
 
