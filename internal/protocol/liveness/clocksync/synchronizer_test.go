@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/core/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/liveness/clocksync"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
@@ -33,7 +34,10 @@ type fixture struct {
 
 // newFixture returns a controller that has just started. All acceptors have its own clock, and the horizon slot+5.
 func newFixture(isAcceptor bool) *fixture {
-	topology := componenttest.NewTopology()
+	return newFixtureIn(componenttest.NewTopology(), isAcceptor)
+}
+
+func newFixtureIn(topology *overlay.Topology, isAcceptor bool) *fixture {
 	f := &fixture{Fixture: componenttest.New(topology, componenttest.FindLeaf(topology)), roundTrip: 10 * time.Millisecond, members: topology.Initial}
 	f.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply { return newReply(now) }
 	if isAcceptor {
