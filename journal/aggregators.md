@@ -46,3 +46,22 @@ answers arrived with the head's 47 votes and 45 acknowledgements. The bypasses f
   slot acted after 1,000 ms. The margin is now the core's hop.
 - **A split of 2.75 s** in one `hurricane` run: five pulls of a verdict in a row went to dead peers, its certificate
   expired, and the next 8 slots were late. One peer of each retry is now a controller that was heard from recently.
+- **A split of 1 s** in one `combined` run: a congested relay's pull of the verdict expired in its send queue, behind the
+  decisions that it forwarded. Such pulls now leave first.
+- In 3 of 16 `hurricane` runs, slots took 10 rounds and the slowest rise 2.5 to 3.75 s. A coordinator sent its long
+  proposal to the 27 dead acceptors too, in the order of the roles, so the last live ones got it after their timeouts.
+  The acceptors that have reported now always come first. One run of 16 still took over 2 s.
+
+## A partition that heals
+
+5 of 11 sites, on 40 ms links, are cut off for 9 to 10 s as the demand rises. `max_excluded` is 2. Each row adds to the one before.
+
+| Change | Runs of 120 in which outputs differ for over 100 ms |
+|---|--:|
+| None | 32, for up to 2.25 s |
+| A returned site pulls the values of recorded slots that are not due yet | 19 |
+| Inherited timeouts unlist a few sites even above `max_excluded`, and such slots raise no action delay | 4, for up to 500 ms |
+| No certificate for a slot of the outage once a later one is marked | 3, in which the others had acted just after the cut |
+
+The cut-off sites used to keep their roles, and the action delay rose from 3 to 13 slots. A round from inside the partition
+could then end after the heal, and act before the returned sites had its decision.

@@ -13,15 +13,21 @@ const (
 	PriorityOffer Priority = iota
 	// PriorityClock is for clock probes, because each wait widens the measured interval.
 	PriorityClock
+	// PriorityRepair is for the pulls of a verdict or a roster. Behind a relay's broadcasts on a saturated link they
+	// would expire, and the relay's own output would differ.
+	PriorityRepair
 	// PriorityDecision is for the rounds and the decision, for which the next instance waits.
 	PriorityDecision
-	// PriorityKnowledge is for acknowledgements, certificates and repair requests.
+	// PriorityKnowledge is for acknowledgements, certificates and the pulls of decisions.
 	PriorityKnowledge
 	// PriorityBackground is for catch-up, recovery and configurations.
 	PriorityBackground
 )
 
 func getPriority(class budget.Class, message wire.Message) Priority {
+	if pull, isPull := message.(*wire.Pull); isPull && pull.Item != wire.ItemDecision {
+		return PriorityRepair
+	}
 	switch message.(type) {
 	case *wire.Offer:
 		return PriorityOffer

@@ -97,10 +97,12 @@ func (b *Broadcast) RequestDecision(slot model.Slot) {
 }
 
 // resumeRepairs schedules the repair of the decisions that are not due yet. A controller schedules none while it is absent.
+// It needs those that catch-up has only recorded too, because it can neither apply a record nor repair its verdict.
 func (b *Broadcast) resumeRepairs(layout *overlay.Layout) {
-	offset := layout.Timing.GetPullOffset(layout.GetPosition(b.ctx.ID))
-	for slot := b.ctx.Slot; slot > b.ctx.Slot-layout.Timing.ActionDelay && b.schedule.IsActive(slot); slot-- {
-		if !b.decisions.Load(slot).HasValue() {
+	offset, isListed := layout.Timing.GetPullOffset(layout.GetPosition(b.ctx.ID)), layout.Roster.Lists(b.ctx.ID)
+	for slot := b.ctx.Slot; getDueSlot(slot, layout) > b.ctx.Slot && b.schedule.IsActive(slot); slot-- {
+		entry := b.decisions.Load(slot)
+		if !entry.HasValue() && (entry.Record.HasOutput || !isListed && slot > b.ctx.Slot-layout.Timing.ActionDelay) {
 			b.scheduleRepair(slot, wire.ItemDecision, max(slot.GetStart()+offset, b.ctx.Now))
 		}
 	}

@@ -30,7 +30,7 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 			b.issueVerdict(slot, state)
 		}
 	}
-	if entry.Roster != nil && !entry.Roster.Lists(b.ctx.ID) {
+	if entry.Roster != nil {
 		b.resumeRepairs(layout)
 	}
 	if state.verdict == nil && b.ctx.Slot <= entry.GetDueSlot() {

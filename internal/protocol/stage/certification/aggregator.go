@@ -101,7 +101,7 @@ func (a *Acknowledger) pollRange(entry *decisions.Entry, source *aggregator) {
 	isRepetition := source.remainingPollCount < delegatedPollCount
 	source.remainingPollCount--
 	for _, index := range source.tally.ListMissing() {
-		id, hasRoom := layout.GetOccupant(index), !isRepetition || !layout.Positions[index].IsNarrow
+		id, hasRoom := layout.GetOccupant(index), !isRepetition || hasRoomForPolls(layout.Positions[index])
 		if hasRoom && isRecentlyListed(a.decisions, entry.GetSlot(), id) {
 			a.ctx.Send(id, a.schedule.GetClass(entry.GetSlot()), request)
 		}

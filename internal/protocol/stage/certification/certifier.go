@@ -324,6 +324,17 @@ func (r *certifierSlot) assertCertificate(certificate *wire.Certificate, slot mo
 	}
 }
 
+// isOvertaken reports whether anchor is from an outage, and a later slot is marked already. The certificate
+// of anchor would act before that slot, and the controllers that have just returned could not use it in time.
+func (c *Certifier) isOvertaken(anchor *decisions.Entry) bool {
+	for slot := anchor.GetSlot() + 1; slot <= c.ctx.Slot; slot++ {
+		if later := c.decisions.FindDecided(slot); later != nil && later.Level > 0 {
+			return c.hasTooManyAbsent(anchor)
+		}
+	}
+	return false
+}
+
 // tryCertify offers the certificate to the heads once the round waits for no controller.
 func (c *Certifier) tryCertify(round *certifierSlot) {
 	if round.hasCertified {
@@ -338,6 +349,9 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 	slot := target.slot
 	// Only a timely anchor is certain to be covered by the lookback of later slots.
 	if !ok || !anchor.IsTimely || len(anchor.Roster.OmitInTransition(round.listMissing())) > c.schedule.Topology.GetTopologyOf(anchor.Roster).Cluster.MaxExcluded {
+		return
+	}
+	if c.isOvertaken(anchor) {
 		return
 	}
 	// The heads ignore a slot that is more than one ahead.

@@ -1,6 +1,7 @@
 package certification
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
@@ -38,8 +39,15 @@ func (c *Certifier) isMarkLate(slot model.Slot) bool {
 	if entry == nil || !c.isMarkDue(entry) {
 		return c.decisions.IsSkipped(slot) && c.decisions.IsInstance(slot)
 	}
-	// No action delay helps while too many are unlisted.
-	return (entry.Level == 0 || entry.ActAt > entry.GetDueBoundary()) && (entry.Roster != c.decisions.GetDecidedRoster(slot-timeconst.ConditionPeriod) || len(entry.Roster.OmitInTransition(entry.Roster.Unlisted)) <= c.schedule.Topology.Cluster.MaxExcluded)
+	return (entry.Level == 0 || entry.ActAt > entry.GetDueBoundary()) && !c.hasTooManyAbsent(entry)
+}
+
+// hasTooManyAbsent reports whether the roster of entry unlists more than max_excluded, so that no action delay helps.
+// Under tight budgets congestion can cause that, unless the same controllers were unlisted a period before.
+func (c *Certifier) hasTooManyAbsent(entry *decisions.Entry) bool {
+	members, earlier := entry.Roster, c.decisions.GetDecidedRoster(entry.GetSlot()-timeconst.ConditionPeriod)
+	return len(members.OmitInTransition(members.Unlisted)) > c.schedule.Topology.Cluster.MaxExcluded &&
+		(!c.schedule.HasTightBudget() || earlier != nil && slices.Equal(earlier.Unlisted, members.Unlisted))
 }
 
 // countLateMarks returns for how many of the last slotCount slots isMarkLate holds.

@@ -82,8 +82,10 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 		}
 	}
 	// Where tight links are congested, so many timeouts show queues. Unlisting the controllers would add long rosters to those.
-	cluster := &c.schedule.Topology.Cluster
-	if len(observation.Failed) > max(cluster.MaxExcluded, cluster.MaxFaults) || len(observation.Failed) > cluster.MaxFaults && round.layout.Timing.Core.HasTightBudget() && c.schedule.Overload.AreRolesFailing() {
+	// Up to maxPolledCount of them have been polled by some round.
+	cluster, maxPolledCount := &c.schedule.Topology.Cluster, round.layout.Timing.Core.Budget/8
+	if len(observation.Failed) > max(cluster.MaxExcluded, cluster.MaxFaults, maxPolledCount) ||
+		len(observation.Failed) > cluster.MaxFaults && round.layout.Timing.Core.HasTightBudget() && c.schedule.Overload.AreRolesFailing() {
 		observation.Failed = slices.DeleteFunc(observation.Failed, func(id model.NodeID) bool {
 			// No round polls for an inherited timeout, so the relays that silence the others would stay listed for good.
 			index := round.layout.GetIndex(id)

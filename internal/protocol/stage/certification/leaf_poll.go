@@ -67,7 +67,7 @@ func (a *Acknowledger) pollChildren(entry *decisions.Entry, role int, source *co
 		id, poll := layout.GetOccupant(index), buildPoll(entry)
 		poll.AsksForDirectAnswer = source.isRedirected(layout, index)
 		// Two polls at once make a second loss harmless.
-		if a.ctx.Send(id, class, poll); isLoss && !layout.Positions[index].IsNarrow {
+		if a.ctx.Send(id, class, poll); isLoss && hasRoomForPolls(layout.Positions[index]) {
 			a.ctx.SendCopies(id, class, poll, 1)
 		}
 	}

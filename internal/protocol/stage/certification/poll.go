@@ -73,10 +73,21 @@ func (c *Certifier) countScheduledPolls(round *certifierSlot, index int) int {
 	return max(1, min(2*round.layout.Timing.RepairAttempts, round.layout.Positions[index].Capacity/(8*overlay.CertifierCount)))
 }
 
+// hasRoomForPolls reports whether the link of position carries two polls of its parent and one of each certifier at once,
+// beside its own repairs.
+func hasRoomForPolls(position *overlay.Position) bool {
+	return !position.IsNarrow && (!position.IsSlow || position.Capacity >= 8*overlay.CertifierCount)
+}
+
 // getPollTime returns the earliest time of the next poll of a missing position, or model.Never.
 func (c *Certifier) getPollTime(round *certifierSlot, index int) time.Duration {
 	position, sent := round.layout.Positions[index], round.polls[index]
 	roundTrip, verdictEnd := 2*position.Hop, round.layout.Timing.GetVerdictEnd(round.anchor.GetDueBoundary())
+	// On a small link the certifiers take turns, because one certificate suffices.
+	var turnDelay time.Duration
+	if !hasRoomForPolls(position) {
+		turnDelay = time.Duration(round.index) * roundTrip
+	}
 	switch {
 	case sent.count == 0 && !round.hasParentReported(index):
 		// The report of a head is due only now.
@@ -85,10 +96,9 @@ func (c *Certifier) getPollTime(round *certifierSlot, index int) time.Duration {
 			// The parent's answer can cover the position, if the budget has room for that poll.
 			pollAt = min(round.getAnswerTime(position.Parent), pollAt+4*round.layout.Positions[position.Parent].Hop)
 		}
-		return max(pollAt, round.getDelegationEnd(index))
-	case sent.count == 0 && position.IsNarrow:
-		// The certifiers take turns, because one certificate suffices.
-		return round.announcedAt + round.layout.Timing.AckTimeout + time.Duration(round.index)*roundTrip
+		return max(pollAt+turnDelay, round.getDelegationEnd(index))
+	case sent.count == 0 && !hasRoomForPolls(position):
+		return round.announcedAt + round.layout.Timing.AckTimeout + turnDelay
 	case sent.count < c.countScheduledPolls(round, index):
 		return sent.lastAt + roundTrip
 	case sent.lastAt+roundTrip < round.draftAt && c.canUnlistBeforeTimeout(round, index):
@@ -114,8 +124,11 @@ func (c *Certifier) limitOverflow(round *certifierSlot, due []int, awaitedCount,
 	round.overflowEnd = c.ctx.Now + c.schedule.Backoff.GetDelay(round.layout.Timing.RoundTrip, round.overflowCount)
 	round.overflowCount++
 	quota := (remaining + 3) / 4
-	// While polls cannot complete the round, only those are sent that start a timeout.
-	if count := slices.IndexFunc(due, func(index int) bool { return round.getTimeout(index) != model.Never }); count >= 0 && awaitedCount > round.layout.Timing.Core.Budget {
+	// While polls cannot complete the round, only those are sent that can cover leaves or start a timeout.
+	isDispensable := func(index int) bool {
+		return round.layout.Positions[index].IsLeaf() && round.getTimeout(index) != model.Never
+	}
+	if count := slices.IndexFunc(due, isDispensable); count >= 0 && awaitedCount > round.layout.Timing.Core.Budget {
 		return min(quota, count)
 	}
 	return quota
@@ -154,6 +167,16 @@ func (c *Certifier) countAffordableRequests(round *certifierSlot) int {
 	return remaining
 }
 
+// comparePollPriority orders first polls before repetitions. Relays come next, because their answers cover their
+// leaves, and then the positions with the latest timeouts, such as those that only a poll starts.
+func (r *certifierSlot) comparePollPriority(a, b int) int {
+	return cmp.Or(
+		cmp.Compare(r.polls[a].count, r.polls[b].count),
+		cmp.Compare(len(r.layout.Positions[b].Children), len(r.layout.Positions[a].Children)),
+		cmp.Compare(r.getTimeout(b), r.getTimeout(a)),
+	)
+}
+
 // pollMissing polls the awaited controllers that are due, as many as one round trip and the budget allow.
 func (c *Certifier) pollMissing(round *certifierSlot) {
 	slot, layout, timing := round.anchor.GetSlot(), round.layout, &round.layout.Timing
@@ -163,15 +186,13 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 	}
 	isEarly := func(index int) bool { return c.getPollTime(round, index) > c.ctx.Now }
 	due, remaining := slices.DeleteFunc(slices.Clone(awaited), isEarly), c.countAffordableRequests(round)
-	if len(due) > remaining && c.mayDelegate(round) {
+	// The other half is a margin for the bypasses of a further round, which the controller can certify too.
+	if len(due) > remaining/2 && c.mayDelegate(round) {
 		reportCount := reportsPerDelegation * c.delegatePolls(round, due, (remaining+1)/(reportsPerDelegation+1))
 		round.pendingAckCount, c.requestCount = round.pendingAckCount+reportCount, c.requestCount+reportCount
 		due, remaining = slices.DeleteFunc(due, isEarly), remaining-reportCount
 	}
-	// First polls precede repetitions. Among them, later timeouts are first: those that only a poll starts, then those of relays.
-	slices.SortStableFunc(due, func(a, b int) int {
-		return cmp.Or(cmp.Compare(round.polls[a].count, round.polls[b].count), cmp.Compare(round.getTimeout(b), round.getTimeout(a)))
-	})
+	slices.SortStableFunc(due, round.comparePollPriority)
 	class, request := c.schedule.GetClass(slot), buildPoll(round.anchor)
 	quota, sendTime, resumeAt := len(due), c.ctx.Now, c.ctx.Now
 	if quota > remaining {

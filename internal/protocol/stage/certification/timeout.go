@@ -124,7 +124,12 @@ func (c *Certifier) findExpiry(round *certifierSlot) (silent []int, expiresAt ti
 	}
 	// One more round trip allows for a lost datagram. It is cut short where it would make the next round miss its verdict.
 	if target, ok := c.selectVerdict(round, max(expiresAt, c.ctx.Now)); ok {
-		expiresAt = max(expiresAt, min(expiresAt+2*timing.SlowestHop, target.getEnd()-timing.CertificateHop))
+		retryEnd := expiresAt + 2*timing.SlowestHop
+		// A poll for which the budget has had no room needs that of the next slot.
+		if slices.ContainsFunc(silent, func(index int) bool { return round.polls[index].count == 0 }) {
+			retryEnd += model.SlotDuration
+		}
+		expiresAt = max(expiresAt, min(retryEnd, target.getEnd()-timing.CertificateHop))
 	}
 	return silent, expiresAt
 }

@@ -346,10 +346,13 @@ func (c *Coordinator) announceHorizon(slot model.Slot, state *coordinatorSlot) {
 	}
 }
 
-// broadcastToAcceptors addresses as many acceptors as the budget allows. If a quorum has reported and not all can be addressed, the reporters come first: the others may be down.
+// broadcastToAcceptors addresses as many acceptors as the budget allows.
+// If a quorum has reported, the reporters come first. The others may be down, and their copies could use up
+// the budget, or in a large committee delay a long value beyond the round's timeout.
 func (c *Coordinator) broadcastToAcceptors(slot model.Slot, state *coordinatorSlot, message wire.Message) {
 	acceptors, class, fanOut := c.schedule.GetRoles(slot).GetAcceptors(), c.schedule.GetClass(slot), c.schedule.GetGatherFanOut(slot)
-	if state.HasHorizon() && min(fanOut, c.ctx.Governor.GetRemaining(class)) < len(acceptors) {
+	isCutShort := min(fanOut, c.ctx.Governor.GetRemaining(class)) < len(acceptors)
+	if state.HasHorizon() && (isCutShort || len(acceptors) > maxDirectReceivers) {
 		reporters := slices.DeleteFunc(slices.Clone(acceptors), func(id model.NodeID) bool { return !state.HasReported(id) })
 		acceptors = append(reporters, slices.DeleteFunc(slices.Clone(acceptors), state.HasReported)...)
 	}
