@@ -38,12 +38,13 @@ func (c *Checker) checkAppliedWindow(record *history.Record) {
 }
 
 // followsDirectly reports whether no slot between previous and next can have an output.
+// A slot that a round has closed without one can still have passed on the state of a vote.
 func (c *Checker) followsDirectly(previous, next model.Slot) bool {
 	if next-previous > dueAgeSlots {
 		return false
 	}
 	for slot := previous + 1; slot < next; slot++ {
-		if entry := c.outcomes.getEntry(slot); !entry.isDecided || entry.hasOutput {
+		if entry := c.outcomes.getEntry(slot); !entry.isDecided || entry.hasDecidingRound {
 			return false
 		}
 	}
@@ -175,7 +176,8 @@ func (c *Checker) sumOffKilowatts() (lowest, highest int64) {
 		switch {
 		case isPresent && !isInside, isSettled && !feeder.equipment.IsOpen:
 		case !isInside && !feeder.equipment.IsOpen && feeder.changedAt < horizon:
-		case feeder.command != model.FeederCommandOpen:
+		// A feeder that enters again before it has closed keeps its command, but the coordinators estimate its load anew.
+		case feeder.command != model.FeederCommandOpen, !isSettled && feeder.openedSlot < feeder.entrySlot:
 			highest += feeder.getMaxKilowatts()
 		case isPresent && isSettled:
 			lowest, highest = lowest+feeder.claimedKilowatts, highest+feeder.claimedKilowatts
