@@ -32,6 +32,20 @@ const (
 	AuditClearInhibit     AuditAction = "clear_inhibit"
 )
 
+// The states of a feeder. An entry with one of these has no source, and marks the start of that state.
+const (
+	// AuditFeederCommanded: the feeder has a command to open, but its breaker is not reported open.
+	AuditFeederCommanded AuditAction = "feeder_commanded"
+	// AuditFeederOff: the breaker is reported open after such a command.
+	AuditFeederOff      AuditAction = "feeder_off"
+	AuditFeederRestored AuditAction = "feeder_restored"
+)
+
+// IsFeederState reports whether the action is the state of a feeder, and no request.
+func (a AuditAction) IsFeederState() bool {
+	return a == AuditFeederCommanded || a == AuditFeederOff || a == AuditFeederRestored
+}
+
 // AuditOutcome is what became of a request.
 type AuditOutcome string
 
@@ -43,7 +57,7 @@ const (
 	AuditUnknown  AuditOutcome = "unknown"
 )
 
-// AuditEntry is one request that a controller received, or a command that the cluster decided.
+// AuditEntry is one request that a controller received, a command that the cluster decided, or a feeder's new state.
 type AuditEntry struct {
 	// Sequence ascends from 1. A gap means that entries were dropped or have expired.
 	Sequence int64     `json:"sequence"`
@@ -61,8 +75,12 @@ type AuditEntry struct {
 	HoldsUntilLowered bool   `json:"holds_until_lowered,omitzero"`
 	// Controller is the target of a block or unblock.
 	Controller *Site `json:"controller,omitzero"`
-	// Feeder is the target of an inhibit, or empty for that of the whole site.
+	// Feeder is the subject of a feeder's state or of an inhibit. It is empty for the inhibit of the whole site.
 	Feeder string `json:"feeder,omitempty"`
+	// With a feeder's state, LoadKilowatts is its pre-trip load, and ShedFeederCount the
+	// number of the site's feeders that are commanded or off from this entry on.
+	LoadKilowatts   int64 `json:"load_kw,omitzero"`
+	ShedFeederCount int   `json:"shed_feeder_count,omitzero"`
 	// Origin is the controller that received a command, unless this one did. Such an entry has the outcome AuditDecided.
 	Origin *Site `json:"origin,omitzero"`
 	// Epoch is the one that a change of the configuration was to begin.
@@ -84,8 +102,8 @@ type AuditQuery struct {
 	Before int64
 	// FirstSlot and LastSlot, unless 0, bound the slot of an entry's Time, inclusive.
 	FirstSlot, LastSlot int64
-	// CommandsOnly omits proposals and withdrawals.
-	CommandsOnly bool
+	// CommandsOnly omits proposals, withdrawals and the feeders' states. FeedersOnly omits all but those states.
+	CommandsOnly, FeedersOnly bool
 }
 
 // AuditPage is the reply of GET /v1/audit.
@@ -99,6 +117,9 @@ type AuditPage struct {
 // ListAuditEntries returns at most MaxAuditEntries entries of the controller's audit log.
 func (c *Client) ListAuditEntries(ctx context.Context, query AuditQuery) (AuditPage, error) {
 	path := fmt.Sprintf("/v1/audit?last=%d&before=%d&commands=%t", query.Count, query.Before, query.CommandsOnly)
+	if query.FeedersOnly {
+		path += "&feeders=true"
+	}
 	if query.FirstSlot != 0 || query.LastSlot != 0 {
 		path += fmt.Sprintf("&from=%d&to=%d", query.FirstSlot, query.LastSlot)
 	}

@@ -21,7 +21,7 @@ func newAuditCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	count := command.Flags().Int("last", 100, "number of entries")
-	commandsOnly := command.Flags().Bool("commands", false, "omit proposals and withdrawals")
+	commandsOnly := command.Flags().Bool("commands", false, "omit proposals, withdrawals and the feeders' states")
 	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
 		if *count < 1 {
 			return newUsageError(fmt.Errorf("--last=%d, expected at least 1", *count))
@@ -102,6 +102,10 @@ func formatAuditAction(entry client.AuditEntry) string {
 }
 
 func formatAuditEntry(entry client.AuditEntry) string {
+	if entry.Action.IsFeederState() {
+		return escapeForTerminal(fmt.Sprintf("%d %s %s %q, %d kW",
+			entry.Sequence, entry.Time.Format(millisecondTimeLayout), entry.Action, entry.Feeder, entry.LoadKilowatts))
+	}
 	text := fmt.Sprintf("%d %s %s:%s %s: %s", entry.Sequence, entry.Time.Format(millisecondTimeLayout), entry.Interface, entry.Source, formatAuditAction(entry), entry.Outcome)
 	if entry.Slot != 0 {
 		text += fmt.Sprintf(", slot %d", entry.Slot)

@@ -34,9 +34,11 @@ func (r *rangeReport) gatherAudit(ctx context.Context, source auditSource, site 
 	}
 	slices.Reverse(entries)
 	r.mutex.Lock()
-	var received []client.AuditEntry
+	var received, feederStates []client.AuditEntry
 	for _, entry := range entries {
-		if entry.Origin != nil {
+		if entry.Action.IsFeederState() {
+			feederStates = append(feederStates, entry)
+		} else if entry.Origin != nil {
 			r.copies.AddEntry(entry)
 		} else if received = append(received, entry); record.IsCommand(&entry) {
 			r.Commands = append(r.Commands, siteCommand{site, entry})
@@ -53,7 +55,7 @@ func (r *rangeReport) gatherAudit(ctx context.Context, source auditSource, site 
 	if outputDirectory != "" && len(entries) > 0 {
 		err = errors.Join(err, writeAuditFile(outputDirectory, site.ID, entries))
 	}
-	return err
+	return errors.Join(err, r.gatherFeeders(ctx, source, site, feederStates))
 }
 
 // addCopiedCommands adds the commands that only other sites than their origins have logged.

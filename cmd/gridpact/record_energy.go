@@ -23,7 +23,7 @@ func listEnergyConclusions(sites []record.SiteResult) (lines []string) {
 	var shed, kept float64
 	incompleteCount := 0
 	for _, site := range sites {
-		if site.ShedMegawattHours != nil {
+		if site.KeptMegawattHours != nil {
 			shed, kept = shed+*site.ShedMegawattHours, kept+*site.KeptMegawattHours
 		}
 		if site.UnknownSlots > 0 {

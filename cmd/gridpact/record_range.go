@@ -28,6 +28,8 @@ type rangeReport struct {
 	OmittedRequestCount int                   `json:"omitted_request_count"`
 	Outputs             []record.OutputPeriod `json:"outputs"`
 	Sites               []record.SiteResult   `json:"sites"`
+	// Feeders is ascending by site and name.
+	Feeders []record.FeederResult `json:"feeders,omitempty"`
 
 	// mutex guards all other fields while the sources are read.
 	mutex  sync.Mutex
@@ -63,6 +65,9 @@ func reportRange(command *cobra.Command, sources *recordSources, first, last int
 	report.computeResults()
 	if outputDirectory != "" {
 		if err := writeSummaryFile(outputDirectory, first, report.event.Summaries); err != nil {
+			return err
+		}
+		if err := writeFeederEnergyFile(outputDirectory, report.Feeders); err != nil {
 			return err
 		}
 		if err := writeSiteEnergyFile(outputDirectory, report.Sites); err != nil {
@@ -139,6 +144,7 @@ func (r *rangeReport) computeResults() {
 	r.addCopiedCommands()
 	slices.SortStableFunc(r.Commands, func(a, b siteCommand) int { return a.Time.Compare(b.Time) })
 	slices.SortStableFunc(r.Requests, func(a, b record.Request) int { return cmp.Or(a.Time.Compare(b.Time), a.Site.ID-b.Site.ID) })
+	slices.SortStableFunc(r.Feeders, func(a, b record.FeederResult) int { return a.Site.ID - b.Site.ID })
 	r.event.SetEffects(r.Requests)
 	for offset := range r.event.Summaries {
 		if problem := r.event.Summaries[offset].DescribeProblem(); problem != "" {

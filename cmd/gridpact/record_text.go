@@ -19,6 +19,7 @@ const maxPrintedRows = 40
 // formatText puts the conclusions last, where 1,000 rows do not scroll them away.
 func (r *rangeReport) formatText() string {
 	return formatTable("Sites", "SITE\tSHARE_KW\tTAKEN_KW\tHIGHEST_OUTPUT_KW\tSINCE\tSHED_MWH\tOFF_FOR\tREMARKS", r.listSiteRows()) +
+		r.formatFeederTable() +
 		formatTable("Requests", "TIME\tSITE\tSOURCE\tREQUEST\tRESULT", limitRows(r.listRequestRows())) +
 		formatTable("Output", "FROM\tFOR\tOUTPUT_KW\tUNTAKEN_KW\tUNCONFIRMED_KW\tSTILL_SHED_KW\tPROPOSER", limitRows(r.listOutputRows())) +
 		formatTable("Late slots", "FIRST_SLOT\tFROM\tFOR\tCAUSE IN THE FIRST SLOT", limitRows(r.listLateSlotRows())) +
@@ -153,11 +154,11 @@ func (r *rangeReport) listConclusions() (lines []string) {
 		addLine("No record shows an output above 0 kW.")
 	} else {
 		addLine("The output was above 0 kW for %s. It was highest from %s: %d kW.", formatSlotCount(slotCount), formatSlotStart(peak.FirstSlot), *peak.OutputKilowatts)
-		if peak.UntakenKilowatts == nil {
+		if peak.UntakenKilowatts == nil && !r.event.HasFeederTable() {
 			addLine("Shares need --config with a cluster file that lists sheddable loads.")
 		}
 	}
-	lines = append(lines, listEnergyConclusions(r.Sites)...)
+	lines = slices.Concat(lines, listEnergyConclusions(r.Sites), listFeederConclusions(r.Feeders))
 	if slotCount, decidedKilowatts := r.event.CountUnknownOutputs(); slotCount > 0 {
 		addLine("The cluster's output is UNKNOWN for %s, because too few sites were read, ran, or have a record of that time.", formatSlotCount(slotCount))
 		if decidedKilowatts > 0 {

@@ -15,8 +15,8 @@ const defaultAuditEntryCount = "100"
 func (s *service) listAuditEntries(request *http.Request) (client.AuditPage, error) {
 	values := request.URL.Query()
 	for key := range values {
-		if !slices.Contains([]string{"last", "before", "from", "to", "commands"}, key) {
-			return client.AuditPage{}, jsonreply.NewError(http.StatusBadRequest, "query key %.40q is unknown, expected last, before, from, to or commands", key)
+		if !slices.Contains([]string{"last", "before", "from", "to", "commands", "feeders"}, key) {
+			return client.AuditPage{}, jsonreply.NewError(http.StatusBadRequest, "query key %.40q is unknown, expected last, before, from, to, commands or feeders", key)
 		}
 	}
 	count, countError := parseInteger("last", cmp.Or(values.Get("last"), defaultAuditEntryCount), 1, client.MaxAuditEntries)
@@ -30,5 +30,14 @@ func (s *service) listAuditEntries(request *http.Request) (client.AuditPage, err
 	if err != nil {
 		return client.AuditPage{}, err
 	}
-	return s.backend.GetAuditLog().ListEntries(client.AuditQuery{Count: int(count), Before: before, FirstSlot: first, LastSlot: last, CommandsOnly: commandsOnly})
+	feedersOnly, err := parseQueryFlag(request, "feeders")
+	if err != nil {
+		return client.AuditPage{}, err
+	}
+	if commandsOnly && feedersOnly {
+		return client.AuditPage{}, jsonreply.NewError(http.StatusBadRequest, "commands and feeders are both true, expected at most one")
+	}
+	return s.backend.GetAuditLog().ListEntries(client.AuditQuery{
+		Count: int(count), Before: before, FirstSlot: first, LastSlot: last, CommandsOnly: commandsOnly, FeedersOnly: feedersOnly,
+	})
 }

@@ -112,5 +112,6 @@ func (n *Node) runAuditLog(ctx context.Context) {
 		cancel()
 	})
 	defer n.hub.ObserveEvents(n.copyAppliedCommand)()
+	defer n.hub.ObserveEvents(n.auditFeederEvent)()
 	n.auditLog.Run(stopped, getHistorySyncOffset(n.options.ID))
 }

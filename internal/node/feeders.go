@@ -30,6 +30,11 @@ func (n *Node) ListFeeders(context.Context) (list backend.FeederList, err error)
 
 // RecordReading implements backend.FeederBackend.
 func (n *Node) RecordReading(_ context.Context, point uint8, reading model.FeederReading) (err error) {
-	stopError := n.callEngine(func(now model.Instant) { err = n.engine.RecordFeederReading(now, point, reading) })
+	stopError := n.callEngine(func(now model.Instant) {
+		err = n.engine.RecordFeederReading(now, point, reading)
+		if name := n.findFeederName(point); err == nil && name != "" {
+			n.auditLog.RecordBreakerPosition(now.Wall, name, reading.Breaker)
+		}
+	})
 	return cmp.Or(stopError, err)
 }

@@ -9,6 +9,7 @@ import (
 
 // SiteEnergy integrates a site's share over the slots of an event, from the site's own record.
 // The energies are nil if the record shows no share in any slot.
+// Under a feeder table, ShedMegawattHours and OffSlots are those of SiteFeeders.
 type SiteEnergy struct {
 	// ShedMegawattHours covers the slots in which the controller showed an output to its equipment, valid or not.
 	// OffSlots counts those with a share above 0, or with an output above 0 if there are no sheddable loads.
@@ -22,7 +23,9 @@ type SiteEnergy struct {
 
 // energySums holds the exact terms of a SiteEnergy.
 type energySums struct {
-	hasShare    bool
+	hasShare bool
+	// feeders is nil without a feeder table.
+	feeders     *SiteFeeders
 	shown, kept struct{ kilowattSlots, offSlots int64 }
 }
 
@@ -32,7 +35,7 @@ func (e *Event) addEnergy(site *SiteResult, slot *client.Slot) {
 		return
 	}
 	followed, sums := getFollowedOutput(output), &site.energy.kept
-	if followed.appliedSlot == 0 {
+	if followed.appliedSlot == 0 || len(e.epochs.getCluster(followed.appliedSlot).Policy.Feeders) > 0 {
 		return
 	}
 	if output.State == client.RunStateRunning {
@@ -55,6 +58,10 @@ func (s *energySums) convertToEnergy() SiteEnergy {
 	if s.hasShare {
 		energy.ShedMegawattHours = new(float64(s.shown.kilowattSlots) / kilowattSlotsPerMegawattHour)
 		energy.KeptMegawattHours = new(float64(s.kept.kilowattSlots) / kilowattSlotsPerMegawattHour)
+	}
+	if s.feeders != nil {
+		energy.OffSlots += int64(s.feeders.OffTime.Round(model.SlotDuration) / model.SlotDuration)
+		energy.ShedMegawattHours = new(float64(s.shown.kilowattSlots)/kilowattSlotsPerMegawattHour + s.feeders.ShedMegawattHours)
 	}
 	return energy
 }

@@ -1,6 +1,7 @@
-// Package auditlog records the proposals and commands that a controller receives, with their time and source.
+// Package auditlog records the proposals and commands that a controller receives, with their time and source,
+// and the outages of its feeders.
 //
-// Adding an entry does no I/O, so the event loop never waits for the log. Proposals and commands have
+// Adding an entry does no I/O, so the event loop never waits for the log. The three kinds have
 // separate queues and files, so that no number of proposals can displace the record of a command.
 package auditlog
 
@@ -37,13 +38,16 @@ type Log struct {
 	entryAdded chan struct{}
 
 	// mutex guards the fields below and the queues. It is never held during I/O.
-	mutex               sync.Mutex
-	proposals, commands stream
-	lastSequence        int64
-	refreshes           refreshFilter
-	health              Health
+	mutex                        sync.Mutex
+	proposals, commands, feeders stream
+	lastSequence                 int64
+	refreshes                    refreshFilter
+	health                       Health
 	// copiedCommands holds the last commands that RecordCopy has recorded.
 	copiedCommands []model.Command
+	// feederStates is keyed by name. shedFeederCount of its feeders are commanded or off.
+	feederStates    map[string]*feederState
+	shedFeederCount int
 	// commandsSynced is closed and replaced each time the queue of commands becomes empty.
 	commandsSynced chan struct{}
 }
@@ -70,12 +74,16 @@ func Open(fs storage.FS, directory string, logger *slog.Logger) (*Log, error) {
 	l.logger, l.retention = logger, defaultRetention
 	l.proposals.files = segmentFiles{fs: fs, directory: directory, prefix: "audit-v1-proposals-"}
 	l.commands.files = segmentFiles{fs: fs, directory: directory, prefix: "audit-v1-commands-"}
-	for _, files := range []*segmentFiles{&l.proposals.files, &l.commands.files} {
+	l.feeders.files = segmentFiles{fs: fs, directory: directory, prefix: "audit-v1-feeders-"}
+	for _, files := range []*segmentFiles{&l.proposals.files, &l.commands.files, &l.feeders.files} {
 		lastSequence, err := files.findEnd()
 		if err != nil {
 			return nil, fmt.Errorf("open the audit log in %s: %w", directory, err)
 		}
 		l.lastSequence = max(l.lastSequence, lastSequence)
+	}
+	if err := l.restoreFeederStates(); err != nil {
+		return nil, fmt.Errorf("read the feeders' states in %s: %w", directory, err)
 	}
 	return l, nil
 }
@@ -119,9 +127,11 @@ func (l *Log) WaitForCommandSync(ctx context.Context) {
 // ListEntries answers query from the files and the queues.
 func (l *Log) ListEntries(query client.AuditQuery) (client.AuditPage, error) {
 	page := client.AuditPage{Entries: []client.AuditEntry{}}
-	before, streams := cmp.Or(query.Before, math.MaxInt64), []*stream{&l.commands, &l.proposals}
+	before, streams := cmp.Or(query.Before, math.MaxInt64), []*stream{&l.commands, &l.proposals, &l.feeders}
 	if query.CommandsOnly {
 		streams = streams[:1]
+	} else if query.FeedersOnly {
+		streams = streams[2:]
 	}
 	// The queues come first, because an entry leaves its queue only after it is in a file.
 	l.mutex.Lock()

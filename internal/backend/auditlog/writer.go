@@ -23,7 +23,7 @@ func (l *Log) Run(ctx context.Context, syncOffset time.Duration) {
 			if err = l.flushStream(&l.commands, true); err == nil && earlyWrites.Allow() {
 				err = l.flushStream(&l.proposals, false)
 			}
-			if err != nil {
+			if err = errors.Join(err, l.flushStream(&l.feeders, false)); err != nil {
 				l.reportResult(err)
 			}
 		case <-syncDue:
@@ -41,7 +41,7 @@ func (l *Log) Run(ctx context.Context, syncOffset time.Duration) {
 }
 
 func (l *Log) syncStreams() error {
-	err := errors.Join(l.flushStream(&l.commands, true), l.flushStream(&l.proposals, true))
+	err := errors.Join(l.flushStream(&l.commands, true), l.flushStream(&l.proposals, true), l.flushStream(&l.feeders, true))
 	l.reportResult(err)
 	return err
 }

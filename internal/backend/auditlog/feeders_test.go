@@ -1,0 +1,71 @@
+package auditlog
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+var (
+	openCommand  = model.FeederChange{Command: model.FeederCommandOpen, Kilowatts: 7400}
+	closeCommand = model.FeederChange{Command: model.FeederCommandClose}
+)
+
+// listFeederSummaries returns "feeder action kW shed-count" for every entry of a feeder.
+func listFeederSummaries(t *testing.T, log *Log) (summaries []string) {
+	page, err := log.ListEntries(client.AuditQuery{Count: 100, FeedersOnly: true})
+	testutil.RequireNoError(t, err)
+	for _, entry := range page.Entries {
+		summaries = append(summaries, fmt.Sprint(entry.Feeder, " ", entry.Action, " ", entry.LoadKilowatts, entry.ShedFeederCount))
+	}
+	return summaries
+}
+
+func TestOnlyBreakerChangesCausedBySheddingAreRecorded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, at := startLog(t, memfs.New()), firstSlot.GetStart()
+		f.recordProposal(0, relay, 1, nil)
+		f.RecordFeederCommand(at, "tripped", closeCommand)
+		f.RecordBreakerPosition(at, "tripped", model.BreakerOpen)
+		for _, name := range []string{"slow", "failed"} {
+			f.RecordFeederCommand(at, name, openCommand)
+			f.RecordBreakerPosition(at, name, model.BreakerClosed)
+			f.RecordFeederCommand(at, name, closeCommand)
+		}
+		f.RecordBreakerPosition(at+time.Second, "slow", model.BreakerOpen)
+		for _, position := range []model.BreakerPosition{model.BreakerOpen, model.BreakerUnknown} {
+			f.RecordBreakerPosition(at+time.Hour, "slow", position)
+			f.RecordBreakerPosition(at+time.Hour, "failed", position)
+		}
+		f.RetainFeeders(at+time.Hour, []string{"failed"})
+		testutil.RequireEqual(t, "entries", listFeederSummaries(t, f.Log), []string{
+			"slow feeder_commanded 7400 1", "slow feeder_restored 7400 0",
+			"failed feeder_commanded 7400 1", "failed feeder_restored 7400 0",
+			"slow feeder_off 7400 1", "slow feeder_restored 7400 0",
+		})
+	})
+}
+
+func TestFeederOutageContinuesAcrossACrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, at := startLog(t, memfs.New()), firstSlot.GetStart()
+		for index := range 2 * earlyWriteBurst {
+			f.RecordFeederCommand(at, fmt.Sprint("F", index), openCommand)
+			f.RecordBreakerPosition(at, fmt.Sprint("F", index), model.BreakerOpen)
+			synctest.Wait()
+		}
+		restarted := startLog(t, f.disk)
+		restarted.RecordBreakerPosition(at, "F0", model.BreakerOpen)
+		restarted.RecordFeederCommand(at, "F0", model.FeederChange{Command: model.FeederCommandOpen, Kilowatts: 8000})
+		restarted.RecordFeederCommand(at, "F0", closeCommand)
+		restarted.RecordBreakerPosition(at, "F0", model.BreakerClosed)
+		testutil.RequireEqual(t, "last entries", listFeederSummaries(t, restarted.Log)[31:],
+			[]string{"F15 feeder_off 7400 16", "F0 feeder_restored 7400 15"})
+	})
+}

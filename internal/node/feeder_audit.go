@@ -1,0 +1,30 @@
+package node
+
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
+// findFeederName returns "" unless the site has a feeder at point.
+func (n *Node) findFeederName(point uint8) string {
+	configuration := n.GetConfiguration()
+	table := configuration.Cluster.Policy.Feeders
+	for index, end := table.FindSite(n.options.ID); index < end; index++ {
+		if table[index].Point == point {
+			return configuration.Content.FeederNames[index]
+		}
+	}
+	return ""
+}
+
+// auditFeederEvent is an observer of the events. It passes the commands and the table to the audit log.
+func (n *Node) auditFeederEvent(event *model.Event) {
+	switch event.Kind {
+	case model.EventFeederCommand:
+		if name := n.findFeederName(event.Feeder.Point); name != "" {
+			n.auditLog.RecordFeederCommand(event.At, name, event.Feeder)
+		}
+	case model.EventConfigurationChanged, model.EventLive:
+		configuration := n.GetConfiguration()
+		start, end := configuration.Cluster.Policy.Feeders.FindSite(n.options.ID)
+		n.auditLog.RetainFeeders(event.At, configuration.Content.FeederNames[start:end])
+	default:
+	}
+}
