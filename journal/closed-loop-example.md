@@ -8,4 +8,6 @@ The first example replays a recorded frequency, which does not react. So nothing
 | **One swing equation** | 50 lines with a closed-form check. The controllers see only a frequency anyway | Made-up parameters, and no voltages or line flows |
 
 The model runs in real time, because slots cannot be sped up: at ten times the speed, the controllers' delay would count tenfold.
-In three runs the lowest frequency was 48.89 Hz each time. That is just below the third stage, so the time of that stage varies from 8.0 to 8.8 s with the phase of the slots.
+
+With shares, the trip was 120 MW, and the frequency turned just below the third stage. Whole feeders shed up to 12 MW more than a stage asks for, and with only 1 MW more
+the model never reached that stage, and stayed near 49 Hz until the standby generator started. The excess depends on the date, so the test would have too. The trip is now 132 MW.

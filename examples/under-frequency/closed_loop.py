@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-"""Trips a generator in a grid model, with and without seven real controllers that shed its load. See closed-loop.md."""
+"""Trips a generator in a grid model, with and without seven real controllers that open its feeders. See closed-loop.md."""
 
 import argparse
-import collections
 import importlib.util
 import itertools
 import time
@@ -13,9 +12,11 @@ from pathlib import Path
 import grid
 from equipment import STAGES, Equipment
 from run import add_cluster_arguments, run_in_directory, start_scheme
+from switchgear import FEEDERS_PATH, Switchgear
 
 POLICY_FLAGS = ["--confirmation-count=2", "--min-hold=35s", "--restore-step-kw=15000", "--restore-interval=5s"]
-BREAKER_SECONDS = 0.1
+# The first is exempt, and the second exports.
+SPARED_FEEDERS = ("Hospital", "Solar farm")
 
 
 @dataclass(frozen=True)
@@ -42,14 +43,12 @@ class RealTimeCoupling:
     def __init__(self, equipment: list[Equipment]) -> None:
         self._equipment = equipment
         self._start_seconds = time.monotonic()
-        self._breaker_delay_line = collections.deque([0.0] * round(BREAKER_SECONDS / grid.STEP_SECONDS))
 
     def exchange_values(self, model: grid.Grid) -> float:
         time.sleep(max(0.0, self._start_seconds + model.get_time_seconds() - time.monotonic()))
         for unit in self._equipment:
             unit.frequency_hertz = model.frequency_hertz
-        self._breaker_delay_line.append(sum(unit.get_shed_kilowatts() for unit in self._equipment) / 1000)
-        return self._breaker_delay_line.popleft()
+        return sum(unit.get_shed_kilowatts() for unit in self._equipment) / 1000
 
 
 def describe_run(samples: list[Sample]) -> str:
@@ -68,6 +67,13 @@ def print_stage_delays(samples: list[Sample]) -> None:
         if shed := next((sample for sample in later if sample.shed_megawatts >= kilowatts / 1000), None):
             delay_ms = (shed.time_seconds - later[0].time_seconds) * 1000
             print(f"Below {threshold_hertz} Hz at {later[0].time_seconds:.2f} s; {kilowatts // 1000} MW are off {delay_ms:.0f} ms later")
+
+
+def describe_openings(equipment: list[Equipment]) -> str:
+    feeders = [feeder for unit in equipment if isinstance(unit, Switchgear) for feeder in unit.feeders]
+    counts = [feeder.opening_count for feeder in feeders if feeder.opening_count > 0]
+    spared = [feeder.name for feeder in feeders if feeder.name in SPARED_FEEDERS and feeder.opening_count == 0]
+    return f"{len(counts)} of {len(feeders)} feeders opened, {sum(counts)} times in all; never: {', '.join(spared)}"
 
 
 def plot_runs(runs: dict[str, list[Sample]], path: Path) -> None:
@@ -89,11 +95,13 @@ def plot_runs(runs: dict[str, list[Sample]], path: Path) -> None:
 
 def run_example(arguments: argparse.Namespace, directory: Path) -> None:
     runs = {"Without gridpact": simulate_trip(arguments.duration, lambda _: 0.0)}
-    with start_scheme(arguments.gridpact, directory, POLICY_FLAGS) as (_, equipment):
+    init_flags = [*POLICY_FLAGS, f"--feeders={FEEDERS_PATH}"]
+    with start_scheme(arguments.gridpact, directory, init_flags, Switchgear) as (_, equipment):
         runs["With gridpact"] = simulate_trip(arguments.duration, RealTimeCoupling(equipment).exchange_values)
     for label, samples in runs.items():
         print(f"{label}: {describe_run(samples)}")
     print_stage_delays(runs["With gridpact"])
+    print(describe_openings(equipment))
     if arguments.plot:
         plot_runs(runs, arguments.plot)
 

@@ -10,6 +10,9 @@ from pymodbus.exceptions import ModbusException
 TIMEOUT_SECONDS = 2
 READ_TIMEOUT_SECONDS = 1
 POLL_INTERVAL_SECONDS = 0.02
+# A feeder's command and its breaker's position have these values on both protocols.
+COMMAND_NONE, COMMAND_OPEN = 0, 1
+BREAKER_OPEN, BREAKER_CLOSED = 1, 2
 
 
 @dataclass(frozen=True)
@@ -37,8 +40,19 @@ class ModbusGateway:
 
     def set_proposal(self, kilowatts: int) -> bool:
         """Returns False if the proposal is refused or not confirmed."""
+        return self._write_registers(0, list(divmod(kilowatts, 1 << 16)))
+
+    def send_reading(self, point: int, kilowatts: int, is_open: bool) -> None:
+        values = [*divmod(kilowatts % (1 << 32), 1 << 16), BREAKER_OPEN if is_open else BREAKER_CLOSED]
+        if not self._write_registers(1000 + 3 * point, values):
+            raise ConnectionError(f"the controller refused the reading of point={point}")
+
+    def read_commands(self, feeder_count: int) -> list[int]:
+        return self._read_input_registers(1000, feeder_count)
+
+    def _write_registers(self, address: int, values: list[int]) -> bool:
         try:
-            response = self._writer.write_registers(0, list(divmod(kilowatts, 1 << 16)), slave=1)
+            response = self._writer.write_registers(address, values, slave=1)
         except ModbusException as error:
             raise ConnectionError(error) from error
         # pymodbus returns a timeout instead of raising it, and would reconnect unnoticed.
@@ -46,16 +60,19 @@ class ModbusGateway:
             raise ConnectionError(response)
         return not response.isError()
 
-    def read_output(self) -> Reading | None:
-        """Returns None if the controller has no output."""
-        time.sleep(POLL_INTERVAL_SECONDS)
+    def _read_input_registers(self, address: int, register_count: int) -> list[int]:
         try:
-            response = self._reader.read_input_registers(0, 15, slave=1)
+            response = self._reader.read_input_registers(address, register_count, slave=1)
         except ModbusException as error:
             raise ConnectionError(error) from error
         if response.isError():
             raise ConnectionError(response)
-        registers = response.registers
+        return list(response.registers)
+
+    def read_output(self) -> Reading | None:
+        """Returns None if the controller has no output."""
+        time.sleep(POLL_INTERVAL_SECONDS)
+        registers = self._read_input_registers(0, 15)
         if not registers[14]:
             return None
         return Reading(registers[0] << 16 | registers[1], registers[12] << 16 | registers[13], bool(registers[2]), bool(registers[11]))
@@ -78,6 +95,15 @@ class IEC104Gateway:
 
     def set_proposal(self, kilowatts: int) -> bool:
         return self._master.set_proposal(kilowatts)
+
+    def send_reading(self, point: int, kilowatts: int, is_open: bool) -> None:
+        if not self._master.send_reading(point, kilowatts, BREAKER_OPEN if is_open else BREAKER_CLOSED):
+            raise ConnectionError(f"the controller refused the reading of point={point}")
+
+    def read_commands(self, feeder_count: int) -> list[int]:
+        """Returns the commands that read_output has received so far."""
+        addresses = range(iec104_master.COMMAND_BASE_ADDRESS, iec104_master.COMMAND_BASE_ADDRESS + feeder_count)
+        return [int(self._master.points[address].value) for address in addresses]
 
     def read_output(self) -> Reading | None:
         """Returns None if the controller has no output."""

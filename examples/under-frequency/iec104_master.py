@@ -17,6 +17,10 @@ PROPOSAL_ADDRESS = 2000
 ORDER_ADDRESS = 2001
 RELEASE_ADDRESS = 2100
 RELEASE_ABSENT_ADDRESS = 2101
+# A feeder's objects have these addresses plus its point.
+COMMAND_BASE_ADDRESS = 3000
+MEASUREMENT_BASE_ADDRESS = 6000
+BREAKER_BASE_ADDRESS = 7000
 MAX_EVENT_COUNT = 1000
 STATION_INTERROGATION = 20
 T3_SECONDS = 1
@@ -41,7 +45,7 @@ def decode_point(element: Packet) -> Point:
             2000 + element.year, element.month, element.day_of_month, element.hours, element.minutes, tzinfo=timezone.utc
         ) + timedelta(milliseconds=element.sec_milli)
     quality = tuple(name.upper() for name in ("iv", "nt", "sb", "bl", "ov") if fields.get(name))
-    return Point(fields.get("scaled_value", fields.get("spi_value")), quality, time_tag)
+    return Point(fields.get("scaled_value", fields.get("spi_value", fields.get("dpi_value"))), quality, time_tag)
 
 
 class Master:
@@ -151,3 +155,11 @@ class Master:
 
     def set_proposal(self, kilowatts: float) -> bool:
         return self.operate_setpoint(PROPOSAL_ADDRESS, kilowatts)
+
+    def send_reading(self, point: int, kilowatts: float, position: int) -> bool:
+        """Sends the position first, because a controller discards the measurement of a breaker that has closed since."""
+        elements = (
+            iec104.IEC104_IO_C_DC_NA_1_IOA(information_object_address=BREAKER_BASE_ADDRESS + point, dcs=position),
+            iec104.IEC104_IO_C_SE_NC_1_IOA(information_object_address=MEASUREMENT_BASE_ADDRESS + point, scaled_value=kilowatts),
+        )
+        return all(not self.send_request(element)[-1].ack for element in elements)

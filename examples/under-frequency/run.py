@@ -114,10 +114,12 @@ def print_steps(steps: list[Step], trace: list[Sample], speed: float, start_seco
 
 
 @contextlib.contextmanager
-def start_scheme(binary: str, directory: Path, policy_flags: list[str]) -> Iterator[tuple[Cluster, list[Equipment]]]:
+def start_scheme(
+    binary: str, directory: Path, policy_flags: list[str], equipment_class: type[Equipment] = Equipment
+) -> Iterator[tuple[Cluster, list[Equipment]]]:
     """Starts the controllers and their equipment, waits for valid outputs, and stops both on exit."""
     cluster = Cluster(binary, directory, policy_flags)
-    equipment = [Equipment(cluster, site) for site in cluster.sites]
+    equipment = [equipment_class(cluster, site) for site in cluster.sites]
     try:
         for unit in equipment:
             cluster.start_controller(unit.site)
