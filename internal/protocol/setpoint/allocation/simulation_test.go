@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/equipment"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -15,24 +16,12 @@ const (
 	siteCount        = 1000
 	neverSlot        = math.MaxInt32
 	rosterDelaySlots = 2
-	// readingIntervalSlots is the period of the equipment's cyclic reports. A breaker also reports each operation.
-	readingIntervalSlots = 40
 )
 
 var witnessOffsets = [...]int{251, 503, 757}
 
-// generateTable gives each site 1 to 16 feeders of 2 to 12 MW in three classes, and exempts 1 in 20: about 57 GW.
-func generateTable(random *rand.Rand, siteCount int) (table model.FeederTable) {
-	for site := range model.NodeID(siteCount) {
-		for point := range uint8(1 + random.IntN(16)) {
-			feeder := model.Feeder{Site: site, Point: point, NominalKilowatts: 2000 + random.Uint32N(10_001)}
-			if random.IntN(20) > 0 {
-				feeder.Priority = uint8(1 + (random.IntN(10)+1)/4)
-			}
-			table = append(table, feeder)
-		}
-	}
-	return table
+func generateTable(random *rand.Rand, siteCount int) model.FeederTable {
+	return equipment.GenerateTable(random, new(model.NewCluster(siteCount, 0, 1)).ListMembers(), equipment.DefaultTableShape)
 }
 
 // outage takes a fraction of the sites down. Its slots count from the first rise, and a returnSlot of 0 is none.
@@ -46,21 +35,22 @@ type outage struct {
 // scenario has no faults, a load factor of 1 and an action delay of 1 by default.
 type scenario struct {
 	outage
-	loadFactor, failedFraction, exportingFraction float64
-	actionDelay                                   int
-	rotationPeriod                                time.Duration
+	equipment      equipment.Parameters
+	actionDelay    int
+	rotationPeriod time.Duration
 }
 
+// simulatedBreaker adds the counters of the invariants to a feeder of the lab's equipment.
 type simulatedBreaker struct {
-	loadKilowatts, meteredKilowatts          int64
-	isOpen, hasFailed                        bool
+	*equipment.Feeder
 	command                                  model.FeederCommand
-	operationSlot, openedSlot                int
+	openedSlot                               int
 	entryCount, openingCount, maxOutageSlots int
 }
 
 type simulatedSite struct {
 	*Site
+	substation *equipment.Substation
 	// breakers and ranks are indexed by point.
 	breakers              []simulatedBreaker
 	ranks                 []int
@@ -82,19 +72,18 @@ type simulation struct {
 	order  *ListedOrder
 	sites  []simulatedSite
 	// decisions and certificates hold those of the last actionDelay slots, oldest first.
-	decisions               []Decision
-	certificates            []Certificate
-	baseSlot                model.Slot
-	slot, lastOperationSlot int
-	shedKilowatts           int64
-	mayTrim                 bool
-	statuses                []model.FeederStatus
+	decisions         []Decision
+	certificates      []Certificate
+	baseSlot          model.Slot
+	slot              int
+	lastOperationTime time.Duration
+	shedKilowatts     int64
+	mayTrim           bool
+	statuses          []model.FeederStatus
 }
 
-// newSimulation draws loads that deviate by 15% for each site and 20% for each feeder, and meter errors of 2%.
 func newSimulation(t testing.TB, seed uint64, parameters scenario) *simulation {
 	random := rand.New(rand.NewPCG(seed, 0))
-	drawFactor := func(deviation float64) float64 { return 1 + deviation*(2*random.Float64()-1) }
 	order, actionDelay := NewMeritOrder(generateTable(random, siteCount)), cmp.Or(parameters.actionDelay, 1)
 	s := &simulation{
 		scenario: parameters, t: t, seed: seed, random: random, order: order.ExcludeSites(nil),
@@ -103,22 +92,16 @@ func newSimulation(t testing.TB, seed uint64, parameters scenario) *simulation {
 		baseSlot: model.Slot(20_000+seed)*slotsPerDay + model.Slot(100+random.IntN(10_000)),
 	}
 	for index, id := range random.Perm(siteCount) {
-		site, siteFactor := &s.sites[id], cmp.Or(s.loadFactor, 1)*drawFactor(0.15)
+		site := &s.sites[id]
 		start, end := order.table.FindSite(model.NodeID(id))
 		site.ranks, site.crashSlot, site.returnSlot = order.ranks[start:end], neverSlot, neverSlot
 		if float64(index) < s.fraction*siteCount {
 			site.crashSlot = s.firstSlot + random.IntN(s.lastSlot-s.firstSlot+1)
 			site.returnSlot = cmp.Or(s.returnSlot, neverSlot)
 		}
-		for _, feeder := range order.table[start:end] {
-			load := float64(feeder.NominalKilowatts) * siteFactor * drawFactor(0.2)
-			if random.Float64() < s.exportingFraction {
-				load /= -3
-			}
-			site.breakers = append(site.breakers, simulatedBreaker{
-				loadKilowatts: int64(load), meteredKilowatts: int64(load * drawFactor(0.02)),
-				hasFailed: random.Float64() < s.failedFraction, operationSlot: neverSlot,
-			})
+		site.substation = equipment.NewSubstation(order.table, model.NodeID(id), s.equipment, random)
+		for point := range site.substation.Feeders {
+			site.breakers = append(site.breakers, simulatedBreaker{Feeder: &site.substation.Feeders[point]})
 		}
 		s.startSite(id)
 	}
@@ -147,10 +130,7 @@ func (s *simulation) startSite(id int) {
 }
 
 func (s *simulation) sendReading(site *simulatedSite, point int) {
-	reading := model.FeederReading{HasKilowatts: true, Breaker: model.BreakerOpen}
-	if breaker := &site.breakers[point]; !breaker.isOpen {
-		reading.Kilowatts, reading.Breaker = int32(breaker.meteredKilowatts), model.BreakerClosed
-	}
+	reading := site.breakers[point].GetReading()
 	s.requireInvariant(site.RecordReading(s.getTime(), uint8(point), reading) == nil, "each point exists")
 }
 
@@ -224,30 +204,32 @@ func (s *simulation) applyDueSlot(site *simulatedSite) {
 			isInside := isInWindow(s.order.MeritOrder, due.Window, site.ranks[point])
 			s.requireInvariant(isInside == (status.Command == model.FeederCommandOpen),
 				"breakers open only inside, and close only outside, the applied window")
-			breaker.command, breaker.operationSlot = status.Command, s.slot+s.random.IntN(3)
+			breaker.command = status.Command
+			site.substation.ExecuteCommand(s.getTime(), status.Point, status.Command)
 		}
 	}
 }
 
+// operateBreakers completes the operations that end within the slot.
 func (s *simulation) operateBreakers(site *simulatedSite) {
-	for point := range site.breakers {
-		breaker := &site.breakers[point]
-		operates := s.slot == breaker.operationSlot && !breaker.hasFailed &&
-			breaker.isOpen != (breaker.command == model.FeederCommandOpen)
-		if operates {
-			if breaker.isOpen, s.lastOperationSlot = !breaker.isOpen, s.slot; breaker.isOpen {
-				s.shedKilowatts, breaker.openedSlot = s.shedKilowatts+breaker.loadKilowatts, s.slot
-				breaker.openingCount++
-				s.requireInvariant(breaker.openingCount <= breaker.entryCount, "a breaker opens at most once for each entry")
-				s.requireInvariant(breaker.loadKilowatts > 0, "no exporting feeder opens")
-			} else {
-				s.shedKilowatts -= breaker.loadKilowatts
-			}
+	slotEnd := s.getTime() + model.SlotDuration
+	for end := site.substation.GetNextOperationEnd(); end <= slotEnd; end = site.substation.GetNextOperationEnd() {
+		breaker := &site.breakers[site.substation.CompleteOperation(end).Point]
+		if s.lastOperationTime = max(s.lastOperationTime, end); breaker.IsOpen {
+			s.shedKilowatts, breaker.openedSlot = s.shedKilowatts+int64(breaker.LoadKilowatts), s.slot
+			breaker.openingCount++
+			s.requireInvariant(breaker.openingCount <= breaker.entryCount, "a breaker opens at most once for each entry")
+			s.requireInvariant(breaker.LoadKilowatts > 0, "no exporting feeder opens")
+		} else {
+			s.shedKilowatts -= int64(breaker.LoadKilowatts)
 		}
-		if breaker.isOpen {
+		s.sendReading(site, int(breaker.Point))
+	}
+	for point := range site.breakers {
+		if breaker := &site.breakers[point]; breaker.IsOpen {
 			breaker.maxOutageSlots = max(breaker.maxOutageSlots, s.slot-breaker.openedSlot+1)
 		}
-		if operates || s.slot%readingIntervalSlots == 0 {
+		if s.getTime()%equipment.ReadingInterval == 0 {
 			s.sendReading(site, point)
 		}
 	}

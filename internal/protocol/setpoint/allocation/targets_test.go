@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/equipment"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -20,7 +21,9 @@ var (
 )
 
 func newCombinedScenario(returnSlot int) scenario {
-	combined := scenario{outage: downDuring, loadFactor: 0.6, failedFraction: 0.02, exportingFraction: 0.25}
+	combined := scenario{
+		outage: downDuring, equipment: equipment.Parameters{LoadPercent: 60, FailedPercent: 2, ExportingPercent: 25},
+	}
 	combined.returnSlot = returnSlot
 	return combined
 }
@@ -64,7 +67,8 @@ func getMinErrorMegawatts(orderKilowatts int64) float64 {
 
 // getSettlingSeconds returns the time from the application of decisionSlot to the last breaker operation.
 func (s *simulation) getSettlingSeconds(decisionSlot int) float64 {
-	return float64(max(s.lastOperationSlot+1-decisionSlot-len(s.decisions), 0)) * model.SlotDuration.Seconds()
+	appliedAt := s.getTime() - time.Duration(s.slot-decisionSlot-len(s.decisions))*model.SlotDuration
+	return max(s.lastOperationTime-appliedAt, 0).Seconds()
 }
 
 func (s *simulation) getMaxOpeningCount() (count int) {
@@ -85,11 +89,11 @@ func TestRiseSettlesWithinTargets(t *testing.T) {
 	}{
 		"no faults":       {scenario{}, tightExcess, 1.75},
 		"down before":     {scenario{outage: downBefore}, tightExcess, 1.75},
-		"low load":        {scenario{loadFactor: 0.6}, tightExcess, 1.75},
-		"high load":       {scenario{loadFactor: 1.3}, looseExcess, 1.75},
-		"exporting":       {scenario{exportingFraction: 0.25}, looseExcess, 1.75},
+		"low load":        {scenario{equipment: equipment.Parameters{LoadPercent: 60}}, tightExcess, 1.75},
+		"high load":       {scenario{equipment: equipment.Parameters{LoadPercent: 130}}, looseExcess, 1.75},
+		"exporting":       {scenario{equipment: equipment.Parameters{ExportingPercent: 25}}, looseExcess, 1.75},
 		"down during":     {scenario{outage: downDuring}, looseExcess, 6},
-		"failed breakers": {scenario{failedFraction: 0.02}, looseExcess, 6},
+		"failed breakers": {scenario{equipment: equipment.Parameters{FailedPercent: 2}}, looseExcess, 6},
 		"combined":        {newCombinedScenario(0), looseExcess, 6},
 	} {
 		for index, order := range []int64{25_000, 100_000, 500_000, 5_000_000} {
@@ -137,7 +141,8 @@ func TestLaterAbsenceOrReturnAddsLittleLoad(t *testing.T) {
 
 func TestFallNeverRestoresTooMuch(t *testing.T) {
 	for name, parameters := range map[string]scenario{
-		"no faults": {}, "high load": {loadFactor: 1.3}, "combined": newCombinedScenario(150),
+		"no faults": {}, "high load": {equipment: equipment.Parameters{LoadPercent: 130}},
+		"combined": newCombinedScenario(150),
 	} {
 		for _, order := range []int64{100_000, 5_000_000} {
 			t.Run(fmt.Sprintf("%s/%d kW", name, order), func(t *testing.T) {
@@ -174,7 +179,8 @@ func TestInvariantsHoldUnderRandomOutputs(t *testing.T) {
 		t.Run(fmt.Sprint("action delay ", actionDelay), func(t *testing.T) {
 			parameters := scenario{
 				outage:      outage{fraction: 0.1, firstSlot: -10, lastSlot: 90, returnSlot: 100, isRestart: actionDelay == 2},
-				actionDelay: actionDelay, failedFraction: 0.02, exportingFraction: 0.1, rotationPeriod: 500 * time.Second,
+				actionDelay: actionDelay, equipment: equipment.Parameters{FailedPercent: 2, ExportingPercent: 10},
+				rotationPeriod: 500 * time.Second,
 			}
 			result := measureSeeds(t, *seedCount, parameters, func(s *simulation, result samples) {
 				for s.slot < 150 {
@@ -216,9 +222,9 @@ func TestRotationSharesOutages(t *testing.T) {
 					switch breaker := site.breakers[feeder.Point]; {
 					case rank >= end || feeder.Priority == model.PriorityExempt:
 						s.requireInvariant(breaker.openingCount == 0, "later classes and exempt feeders stay closed")
-					case breaker.hasFailed || breaker.loadKilowatts <= 0 || site.crashSlot != neverSlot:
+					case breaker.HasFailed || breaker.LoadKilowatts <= 0 || site.crashSlot != neverSlot:
 					case rank < start:
-						s.requireInvariant(breaker.isOpen, "earlier classes stay open")
+						s.requireInvariant(breaker.IsOpen, "earlier classes stay open")
 					default:
 						openingCounts = append(openingCounts, breaker.openingCount)
 						result.addValue("outage_periods", float64(breaker.maxOutageSlots)/periodSlots)
