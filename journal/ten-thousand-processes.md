@@ -14,6 +14,9 @@ controller's CPU time and memory grows with the cluster? The simulator has no Go
 Machines with 400 processes had up to 48% of steal time. Does the cluster stay on time with 200 on each, and which
 slowdowns are still reported?
 
+With 200 on each it stayed live, but brief queues were recorded as slowdowns. Without those, are 1,000 slots on time,
+including a rotation? How long do the operators' commands take on such a cluster?
+
 ## Result
 
 Do 10,000 real controllers stay live with [patched trees](tree-patches.md)? No. `ten-thousand-hurricane` ran twice on 25
