@@ -19,7 +19,7 @@ const firstRetryInterval = model.SlotDuration
 const (
 	// With more than maxPromptSites absent, each search first waits delayPerSite for each of those, or until ListSites is
 	// called. The sites that leave meanwhile join it. In a mass outage, every controller would otherwise search in every slot.
-	// The wait is up to twice as long, at random, so that the controllers do not all search in one slot.
+	// The wait is shorter by up to a half, at random, so that the controllers do not all search in one slot.
 	maxPromptSites = 64
 	delayPerSite   = 20 * time.Millisecond
 )
@@ -112,7 +112,7 @@ func (t *Tracker) waitForDemand(ctx context.Context) bool {
 	}
 	select {
 	case <-nextRead:
-	case <-time.After(delay + rand.N(delay)):
+	case <-time.After(delay - rand.N(delay/2)):
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
