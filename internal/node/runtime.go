@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -63,12 +64,18 @@ func (l *ParallelismLimiter) updateLimit(now time.Duration) {
 	}
 }
 
+// endDeferral undoes DeferCollections.
+var endDeferral = func() {}
+
 // DeferCollections lets the heap grow to 16 MB before the first collection, which covers a start with 1,000
-// controllers. ReleaseStartupMemory ends that. It changes nothing if the environment sets GOGC.
+// controllers. It changes nothing if the environment sets GOGC.
 func DeferCollections() {
 	const startupGCPercent = 400
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(startupGCPercent)
+		defaultPercent := debug.SetGCPercent(startupGCPercent)
+		endDeferral = sync.OnceFunc(func() { debug.SetGCPercent(defaultPercent) })
+		// A larger cluster's heap must not keep growing fivefold.
+		runtime.AddCleanup(new([32]byte), func(end func()) { end() }, endDeferral)
 	}
 }
 
@@ -76,6 +83,7 @@ func DeferCollections() {
 // the runtime would keep it for minutes. Unless the environment sets GOGC, it also keeps the heap's growth
 // between two collections near heapGrowthBytes, because most of a large cluster's heap never becomes garbage.
 func ReleaseStartupMemory() {
+	endDeferral()
 	// The first collection empties the pools, in which encoding/json keeps a buffer of the configuration's size.
 	runtime.GC()
 	debug.FreeOSMemory()
