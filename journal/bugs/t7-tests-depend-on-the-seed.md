@@ -1,4 +1,4 @@
-# T7: three tests hold only on most seeds (partly fixed)
+# T7: three tests hold only on most seeds
 
 **Found by** a model's review of the tests. All runs here are simulated.
 
@@ -50,3 +50,9 @@ A longer action delay would give the certificates more time, but delay every act
 These links now have an action time of 997 ms, so the same two further slots would end at 1,500 ms. The repair is unchanged.
 With the added losses, seeds 1 to 10 stay within the limit, and seeds 11 to 30 take at most 1,247 ms.
 The test is now `TestCrashInEverySlotActsInTimeDespiteLostVerdicts`.
+
+## Four peers on long links
+
+Links of 54 to 58 ms still had only one attempt. It now asks four peers where a round trip exceeds a third of a slot.
+With the added losses, 0 of 40 seeds take over 1,500 ms, against 6, for about 1% more datagrams. The test drops exactly two
+pulls, so it cannot show more than that a third and a fourth are sent. If all four fail, the action is as late as before.

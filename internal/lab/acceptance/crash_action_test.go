@@ -7,7 +7,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
-	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // newVerdictLoss returns a filter under which one controller in each slot loses the pushed verdict, and its first two pulls of it.
@@ -36,14 +35,13 @@ func TestCrashInEverySlotActsInTimeDespiteLostVerdicts(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCrashEverySlotActsLate(t *testing.T) {
+// These links leave time for only one attempt to pull a verdict. With two peers, each of these seeds took 1.6 s.
+func TestCrashInEverySlotActsInTimeWithOneRepairAttempt(t *testing.T) {
 	t.Parallel()
-	const seedCount, actionLimitMs = 21, 1501
-	source, isLate := loadScenario(t, "recovery/crash-every-slot"), false
+	source := loadScenario(t, "recovery/crash-every-slot")
 	source.Link.DelayMs = new(54.0)
-	for source.Seed = seedCount - 1; source.Seed >= 0 && !isLate; source.Seed-- {
+	for _, source.Seed = range []int64{8, 9, 11, 13, 20} {
 		result := runSimulation(t, source, sim.Options{DropDatagram: newVerdictLoss(source.Controllers)})
-		isLate = result.ActionMs.Max > actionLimitMs
+		result.checkLatency("action_ms.max", result.ActionMs.Max, 1501*time.Millisecond)
 	}
-	testutil.ExpectFailure(t, "T7", "an action takes over 1,500 ms", isLate, true, false)
 }

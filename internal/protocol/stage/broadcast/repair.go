@@ -265,6 +265,9 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	if state.attemptCount == 0 && item == wire.ItemVerdict && layout.GetPosition(b.ctx.ID).AckCopies > 0 {
 		subscriptionCount = peersPerAttempt
 	}
+	if item == wire.ItemVerdict && state.attemptCount == 0 && b.isVerdictRetryTooLate(slot, &layout.Timing) {
+		peerCount *= 2
+	}
 	// The answers to earlier pulls can have made this item late.
 	if isNarrow && (b.wasRepaired(slot-1) || b.wasRepaired(slot)) {
 		peerCount = 1

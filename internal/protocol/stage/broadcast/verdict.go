@@ -63,6 +63,13 @@ func getDueSlot(slot model.Slot, layout *overlay.Layout) model.Slot {
 	return slot + max(layout.Timing.ActionDelay, layout.Roster.GetName().ActionDelay)
 }
 
+// isVerdictRetryTooLate reports whether the schedule has one attempt to repair the verdict of slot, and a second would
+// make outputs differ for over a third of a slot. That attempt then asks twice as many peers, if the links have room.
+func (b *Broadcast) isVerdictRetryTooLate(slot model.Slot, timing *overlay.Timing) bool {
+	return timing.VerdictAttempts == 1 && timing.RoundTrip > model.SlotDuration/3 && !timing.HasTightBudget &&
+		!b.schedule.GetOwnPath().IsNarrow() && b.schedule.Backoff.GetLevel() == 0 && !b.decisions.Load(slot).IsSteady
+}
+
 // getLatestVerdictRetry bounds the backoff of the repair of a verdict, whose last attempt is answered by answerDueAt.
 // The scheduled attempts end just before slot is due. If it changes the output, others may have applied it from then
 // on, so two attempts per slot follow until the certificate expires. The result is then model.Never.
