@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Runs alone: a master that is 100 ms late can exceed the breaker timeout.
 """Modbus masters act as breakers and meters, and 100 MW are ordered in each event. In the second half, the load is at
 60%, 25% of the feeders export, 2% of the breakers fail, and 10% of the sites are killed or cut off during the rise.
 
@@ -50,7 +51,7 @@ def run_event(has_faults: bool) -> list[str]:
     """Return the problems."""
     switchgear.redraw_loads(*((0.6, 0.02, 0.25) if has_faults else ()))
     time.sleep(1)
-    rise_s = time.time()
+    rise_s, switchgear.longest_cycle_s = time.time(), 0
     cluster.modbus.write_confirmed_proposal(0, ORDER_KW)
     if has_faults:
         inject_faults(rise_s)
@@ -59,7 +60,7 @@ def run_event(has_faults: bool) -> list[str]:
     first_command_s = min((at for at in switchgear.command_times_s if at > rise_s), default=rise_s)
     off_kw, settling_s = switchgear.sum_off_kw(), max(switchgear.operation_times_s, default=0) - first_command_s
     print(f'has_faults={has_faults} off_kw={off_kw} first_command_s={first_command_s - rise_s:.2f} '
-          f'settling_s={settling_s:.2f}')
+          f'settling_s={settling_s:.2f} longest_cycle_s={switchgear.longest_cycle_s:.2f}')
 
     cluster.modbus.write_confirmed_proposal(0, 0)
     firewall.clear_rules()

@@ -54,7 +54,7 @@ def write_feeder_table(path: str, sites: list[list[Feeder]]) -> None:
 
 
 class Switchgear:
-    """Polls the commands of every site on a persistent connection, operates the breakers, and writes the readings."""
+    """One thread for each site polls the commands on its connection, operates the breakers, and writes the readings."""
 
     def __init__(self, master: ModbusMaster, sites: list[list[Feeder]], generator: random.Random) -> None:
         self.master, self.sites, self.generator = master, sites, generator
@@ -66,9 +66,12 @@ class Switchgear:
         self.shed_mwh = 0.0
         self.connections: dict[int, socket.socket] = {}
         self.reading_due_times_s = [0.0] * len(sites)
+        # Two cycles and a breaker's travel must fit in the controllers' breaker timeout.
+        self.longest_cycle_s = 0.0
         self.lock = threading.Lock()
         self.redraw_loads()
-        start_thread(self.poll_sites)
+        for i in range(len(sites)):
+            start_thread(self.poll_site, i)
 
     def redraw_loads(self, load_factor: float = 1, failed_fraction: float = 0, exporting_fraction: float = 0) -> None:
         """Draw the loads and faults of the next event, and reset the opening counts."""
@@ -86,14 +89,14 @@ class Switchgear:
         """Return the true load behind the open breakers."""
         return sum(feeder.load_kw for feeder in self.feeders if feeder.is_open)
 
-    def poll_sites(self) -> None:
+    def poll_site(self, i: int) -> None:
         while True:
             start = time.time()
-            for i in range(len(self.sites)):
-                with self.lock:
-                    self.operate_breakers(i)
-                    self.exchange_registers(i)
-            time.sleep(max(0.001, start + POLL_INTERVAL_S - time.time()))
+            with self.lock:
+                self.operate_breakers(i)
+            self.exchange_registers(i)
+            time.sleep(POLL_INTERVAL_S)
+            self.longest_cycle_s = max(self.longest_cycle_s, time.time() - start)
 
     def operate_breakers(self, i: int) -> None:
         for feeder in self.sites[i]:
@@ -129,10 +132,11 @@ class Switchgear:
         return response
 
     def write_readings(self, i: int) -> None:
-        values = b''.join(feeder.encode_reading() for feeder in self.sites[i])
+        with self.lock:
+            self.reading_due_times_s[i] = time.time() + READING_INTERVAL_S
+            values = b''.join(feeder.encode_reading() for feeder in self.sites[i])
         header = struct.pack('>BHHB', WRITE_REGISTERS, FEEDER_BASE_ADDRESS, len(values) // 2, len(values))
         self.send_request(i, header + values)
-        self.reading_due_times_s[i] = time.time() + READING_INTERVAL_S
 
     def read_commands(self, i: int) -> None:
         feeders = self.sites[i]
