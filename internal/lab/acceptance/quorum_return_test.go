@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 const largeCommittee = `controllers: 100
@@ -34,18 +35,38 @@ func TestServiceReturnsInTimeAfterALongLossOfTheQuorum(t *testing.T) {
 }
 
 // With t acceptors dead, each of the others is needed. The first reads of those that start first time out before the last have started.
+// runStaggeredRestart restarts all but t acceptors in ten groups. span is the time from the first start to the last.
+func runStaggeredRestart(t *testing.T, header string, intervalMs int) (result *runResult, span time.Duration) {
+	t.Helper()
+	const groupCount, firstStartMs = 10, 1100
+	faults, spanMs := "{at_slot: 1, action: kill, target: {role: acceptor, count: 30}}", (groupCount-1)*intervalMs
+	for group := range groupCount {
+		faults += fmt.Sprintf(", {at_slot: 1, offset_ms: 1, action: kill, target: {every: %d, offset: %d}, duration_ms: %d}",
+			groupCount, group, firstStartMs+group*intervalMs)
+	}
+	source := parseScenario(t, header+"slots: %d\nfaults: [%s]", spanMs/250+24, faults)
+	return runSimulation(t, source, sim.Options{}), time.Duration(spanMs) * time.Millisecond
+}
+
 func TestAllAreLiveInTimeAfterAStaggeredRestart(t *testing.T) {
 	t.Parallel()
-	const groupCount, firstStartMs = 10, 1100
 	for _, intervalMs := range []int{330, 400, 660} {
 		t.Run(fmt.Sprintf("%dms", intervalMs), func(t *testing.T) {
 			t.Parallel()
-			faults, spanMs := "{at_slot: 1, action: kill, target: {role: acceptor, count: 30}}", (groupCount-1)*intervalMs
-			for group := range groupCount {
-				faults += fmt.Sprintf(", {at_slot: 1, offset_ms: 1, action: kill, target: {every: %d, offset: %d}, duration_ms: %d}", groupCount, group, firstStartMs+group*intervalMs)
-			}
-			result := runSimulation(t, parseScenario(t, largeCommittee+"slots: %d\nfaults: [%s]", spanMs/250+24, faults), sim.Options{})
-			result.checkLatency("restart_to_live_ms", result.Recovery.RestartToLive, time.Duration(spanMs)*time.Millisecond+repairToServiceLimit)
+			result, span := runStaggeredRestart(t, largeCommittee, intervalMs)
+			result.checkLatency("restart_to_live_ms", result.Recovery.RestartToLive, span+repairToServiceLimit)
 		})
 	}
+}
+
+func TestKnownIssueStaggeredRestartDelaysService(t *testing.T) {
+	t.Parallel()
+	// About one seed in ten is late, and the search ends there.
+	const maxSeedCount = 80
+	isLate := false
+	for seed := 1; seed <= maxSeedCount && !isLate; seed++ {
+		result, span := runStaggeredRestart(t, fmt.Sprintf("%sseed: %d\n", largeCommittee, seed), 660)
+		isLate = float64(result.Recovery.RepairToService) > float64((span + repairToServiceLimit).Milliseconds())
+	}
+	testutil.ExpectFailure(t, "T6", "service is late", isLate, true, false)
 }
