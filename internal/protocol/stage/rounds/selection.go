@@ -124,7 +124,6 @@ func getOfferGrace(timing *overlay.Timing) time.Duration {
 
 // getOfferDeadline returns when the coordinator stops waiting for offers. In round 1 that is when the last outstanding offer is due:
 // a head's first offer by Collect, and its final one by CollectLimit. A head counts as dead only Timing.OfferTimeout after another head's offer.
-// A refusal after a setpoint in base waits until Collect in any case, and after a standing one until CollectLimit, because silence can be lateness, as on a starved host.
 func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, base *consensus.Predecessor) time.Duration {
 	timing, offers := c.schedule.GetTiming(), &state.offers
 	if state.round > 1 {
@@ -133,21 +132,14 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 	roles := c.schedule.GetRoles(slot)
 	allGroups := uint64(1)<<len(roles.Collectors) - 1
 	offered, final := offers.offeredGroups&allGroups, offers.finalGroups&allGroups
+	refusalOffset := c.getRefusalOffset(slot, offers, base)
 	if final == allGroups {
 		dueOffset := timing.GetDraftEnd()
 		// With an unlisted coordinator, a raise that misses one of the others leaves no majority.
 		if slices.ContainsFunc(roles.Coordinators, roles.Source.Roster.Unlisted.Contains) {
 			dueOffset = timing.Collect
 		}
-		if base.Slot == c.decisions.GetPreviousInstance(slot) && base.Value.Present && !offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
-			dueOffset = timing.Collect
-			if previous := shedding.DecodeState(base.Slot, base.Value); previous.IsStanding() {
-				// CollectLimit leaves round 1 the time for a typical value. This one also changes the bounds and the floor,
-				// so it can be twice as long as that of base.
-				sizeDelay := 2 * c.getVoteDelay(base.Value) * time.Duration(timing.ProposeFanOut) / time.Duration(c.schedule.Topology.Quorums.Majority)
-				dueOffset = max(timing.Collect, timing.CollectLimit-max(0, sizeDelay-timeconst.HostAllowance))
-			}
-		}
+		dueOffset = max(dueOffset, refusalOffset)
 		// A raise shows that senders are late. Coordinators that proposed between several raises would have no majority.
 		return max(slot.GetStart()+dueOffset, offers.getRaiseEnd(timing))
 	}
@@ -171,7 +163,23 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 	}
 	// In a gathered round 1, offers also queue behind the acceptors' reports, unless those were sent after them.
 	queuedUntil := min(state.lastReportAt, slot.GetStart()+timing.Collect+timing.Hop)
-	return max(dueAt, max(offers.lastAt, queuedUntil)+timeout)
+	return max(dueAt, max(offers.lastAt, queuedUntil)+timeout, slot.GetStart()+refusalOffset)
+}
+
+// getRefusalOffset returns the offset before which no coordinator proposes a refusal after a setpoint in base, or 0.
+// That is Collect, or CollectLimit after a standing setpoint, because silence can be lateness, as on a starved host.
+func (c *Coordinator) getRefusalOffset(slot model.Slot, offers *roundOffers, base *consensus.Predecessor) time.Duration {
+	timing, topology := c.schedule.GetTiming(), c.schedule.Topology
+	if base.Slot != c.decisions.GetPreviousInstance(slot) || !base.Value.Present || offers.content.HasSetpoint(&topology.Cluster) {
+		return 0
+	}
+	if previous := shedding.DecodeState(base.Slot, base.Value); !previous.IsStanding() {
+		return timing.Collect
+	}
+	// CollectLimit leaves round 1 the time for a typical value. This one also changes the bounds and the floor,
+	// so it can be twice as long as that of base.
+	sizeDelay := 2 * c.getVoteDelay(base.Value) * time.Duration(timing.ProposeFanOut) / time.Duration(topology.Quorums.Majority)
+	return max(timing.Collect, timing.CollectLimit-max(0, sizeDelay-timeconst.HostAllowance))
 }
 
 // getRolesAtCutOff returns the roles of slot under the newest roster that this controller had at the slot's start.
