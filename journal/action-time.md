@@ -80,9 +80,18 @@ so the timeouts miss the next verdict. Omitting the certifiers' postponement cha
 
 The one real run had 200 processes on four cores, without faults. The advance ended by itself after six misses. Validity was 0.998 instead of 1, and outputs never differed.
 
+## Keeping the advance
+
+Six late changes ended the advance, however many were on time. It now falls only if they are over a quarter, and first by half, unless crashes caused them.
+
+It stays off in the reference storm. There about 45% of the changes are late, because each crash or pause delays two slots. With a threshold of one half,
+the median action was 220 ms instead of 250, but postponements and pulls raised the traffic to 6,317 datagrams, above the limit of 6,000.
+A site could infer the second postponement from the first, but that needs a veto in its acknowledgement, and would save only half.
+
+The early verdict's time counted the certifier's burst to the heads twice. Certificates now have 4 to 5 ms more, at the same action time.
+
 ## Next steps
 
-- **A smaller advance on busy hosts.** Six misses end all of it. Halving it would keep a part of the gain.
 - **An earlier instant after a crash.** The timeout is known about 420 ms after the cut-off on the reference link, and the next slot's early
   verdict closes at about 380. So with the default `pause_allowance_ms`, that instant is useless. A third instant needs a verdict whose loss every controller can detect.
   By the schedule it would gain about 15 ms on the reference link, and 100 ms on links of 16 ms.

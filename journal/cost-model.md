@@ -91,7 +91,7 @@ proposal won in 97 of 100 slots instead of all, with host delays of up to 38 ms 
 
 - **Direct offers at 5 ms** gave the storm 76 ms. But the first decision of `emergency/step` came at 100 ms instead of 85,
   `rise` took 500 ms to shed instead of 250, and `slow-hosts` missed 5 slots instead of 2. So the objective includes that slot.
-  Backup offers that leave 2 ms after the first ones would remove half of the queue; that is untried.
+  [Later backup offers](#the-tail-and-the-emergencies) remove half of the queue.
 - **Copies hid dead relays.** A leaf bypassed its parent only after a pull. With ten relays killed at once, the certifiers
   could not poll all orphans, and counted out 13 healthy sites. Now a copy starts the bypass too.
 - **Those bypasses then exceeded budgets**, with 300 or 450 sites down. Deferring them all to the next slot lowered the
@@ -107,6 +107,37 @@ proposal won in 97 of 100 slots instead of all, with host delays of up to 38 ms 
 - **29 heads** won on 30 ms links by a small margin, and left the certifiers no budget for polls. Heads are limited to an eighth of the budget.
 - **Steady slots under a budget of 32** took up to 681 ms instead of 389, because pulls are late there. They stay off
   unless those links are metered. They also stay off under a stride, at low rates, and where every slot gathers.
+
+## The tail and the emergencies
+
+| Change, by itself | Scenario | Before | After |
+|---|---|--:|--:|
+| Unlisted leaves that send copies are replaced. Dead relays had been moved to just those positions | storm-5ms, seed 5303, slowest changed slot | 131 | Under 90 |
+| A slot is steady once the last change has depth 2 | shed-5ms, datagrams (with direct offers, which add 50) | 2,626 | 2,490 |
+| Direct backup offers leave 2 ms later, and a busy collector ignores them | `rise` at 10 ms, slowest; slots over budget | 166; 10 | 153; 0 |
+| The same | `rise` at 16 ms, slowest; storm-16ms, p50 | 204; 142 | 193; 143 |
+| A head's wait for late hosts counts offers, not their bytes | `zone`, slowest shed in four seeds | 750, 750, 500, 750 | 500 in all |
+| The same | `slow-hosts`, slowest decision | 152 | 151 |
+| A site with a new proposal pulls later, and heads keep budget for a postponement | `step` with direct offers, costliest slot | 14,731 | 8,851 |
+| A late process sends no second copies | storm-5ms with 31 controllers per simulated core: datagrams; p99 | 6,332; 88 | 5,601; 93 |
+
+**Direct offers at 5 ms, again.** With later backups the storm took 78 ms, and `rise` 114 ms as before. But in `combined`, a collector on a congested
+link needs 170 ms for its 100 offers. Over four seeds, 46% of the slots were on time instead of 59%, and the slowest shed was 2,750 ms instead of 1,503.
+So the cost model still charges a collector for both offers.
+
+**Why three paths.** The reference storm's tree ends at 81 ms, and a repair takes two more hops, so any repair misses 90 ms.
+
+| Paths per site | Slots that need a repair (derived) | Datagrams | p99.9 |
+|--:|---|--:|--:|
+| 1 | Most | 3,750 | 99 or more |
+| 2 | 3 to 4 in 1,000: two losses, or a loss beside a dead sender | 4,750 | About 99 (derived) |
+| 3 | Only in a mass failure | 5,750 | 88 |
+
+Even with direct offers, a slot with one path took 90.3 ms. Without any copies from late processes, p99 was 132 ms, so those keep the first one.
+
+**The limit of `national`.** An LTE offer takes up to 45 ms, and four wired hops and a sync follow, which is 131 ms. The clock allowance and the heads' bursts add 9.
+With 78 controllers per simulated core, the wired sites' median is 151 ms instead of 140, because 7,500 decisions arrive within 10 ms. A margin needs one hop less.
+LTE offers that go straight to the coordinators would exceed their budget of 512 when all sites offer. Offers that go from the collectors to the acceptors need a fast quorum. Neither is built.
 
 ## Next steps
 

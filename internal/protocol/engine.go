@@ -35,6 +35,9 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.collection.StartSlot()
 	e.coordinator.StartSlot()
 	e.acceptor.StartSlot()
+	if e.collection.HasNewProposal(slot) {
+		e.broadcast.ExpectChange()
+	}
 	e.broadcast.StartSlot()
 	e.acknowledger.StartSlot()
 	e.certifier.StartSlot()

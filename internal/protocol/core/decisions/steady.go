@@ -50,12 +50,14 @@ func (t *Table) isMarkOverdue(slot model.Slot) bool {
 func (t *Table) HasSteadyOutput(slot model.Slot, kilowatts uint32) bool {
 	// The certificates of steady slots do not wait for the action delay. If one is missing at this age, that of slot still keeps the outputs armed.
 	const maxUnmarkedAge = 4
-	oldest := slot - 2 - t.GetActionDelay()
+	// Depth 2 of a slot shows that every controller has marked it, so the outputs before it no longer matter.
+	oldest, isMarkedByAll := slot-2-t.GetActionDelay(), false
 	for earlier := slot - 1; earlier >= oldest; earlier-- {
 		entry := t.FindDecided(earlier)
-		if entry == nil || !entry.Record.HasOutput || entry.Record.OutputKilowatts != kilowatts {
+		if entry == nil || !entry.Record.HasOutput || entry.Record.OutputKilowatts != kilowatts && !isMarkedByAll {
 			return false
 		}
+		isMarkedByAll = isMarkedByAll || entry.Level > 1
 		// A new epoch changes the shares. The first roster of a scheduled one needs the rounds of the slots before it.
 		epoch := entry.Value.Epoch
 		if epoch.Stage == model.StageStarting && epoch.Since > oldest || epoch.Stage == model.StageScheduled && epoch.Since-slot <= 2*(slot-oldest) {

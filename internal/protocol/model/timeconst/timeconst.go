@@ -45,6 +45,8 @@ const (
 	MaxCutOffLead = model.SlotDuration * 9 / 10
 	// RelayPenalty is what a new relay must gain over a further child of an existing one. Each relay costs a copy and a role.
 	RelayPenalty = time.Millisecond
+	// MaxBackupDelay is how much later a slot may be decided so that backup offers queue behind the first offers.
+	MaxBackupDelay = 2 * time.Millisecond
 	// MaxPairingDelay is how much later a slot may be decided because votes in pairs halve the reports.
 	MaxPairingDelay = 3 * time.Millisecond
 	// MaxTotalsDelay is how much unusually long totals may lengthen the broadcast of a verdict.

@@ -10,7 +10,9 @@ import (
 // and has renewed its lease. By verdictTime, it has also had the whole Timing.VerdictTail to repair the verdict.
 func (b *builder) setActionTime(requiredTime, verdictTime time.Duration) {
 	timing := &b.Timing
-	timing.ActionDelay, timing.earlyVerdictTail = min(countSlots(requiredTime), roster.MaxActionDelay), timing.VerdictTail
+	timing.ActionDelay = min(countSlots(requiredTime), roster.MaxActionDelay)
+	// A head issues an early verdict on arrival, and Position.Arrival already allows for the order of the heads.
+	timing.earlyVerdictTail = timing.VerdictTail - min(b.core.getBurst(len(b.Heads)-1), b.voter.getBurst(len(b.Heads)-1))
 	advance := min(max(0, timing.ActionDelay.GetStart()-verdictTime), roster.MaxAdvance)
 	timing.ActionTime = timing.ActionDelay.GetStart() - advance.Truncate(time.Millisecond)
 }

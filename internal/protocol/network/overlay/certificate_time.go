@@ -32,11 +32,10 @@ func (t *Timing) getVerdictTime(ackTime time.Duration) time.Duration {
 }
 
 // getDirectVerdictTime is getVerdictTime without polls by the certifiers, or model.Never if the loss often needs those.
-// It allows for no failed collector, because the certificate then waits for that controller's timeout. Where a decision
-// takes over a slot, such a collector stays listed for several rounds after its timeout, so those need the polls too.
+// It allows for no failed collector, because the certificate then waits for that controller's timeout.
 func (b *builder) getDirectVerdictTime() time.Duration {
 	timing := &b.Timing
-	if !timing.HasDirectAnswers || timing.RepairAttempts > 1 || timing.Announce+timing.Spread > model.SlotDuration {
+	if !timing.HasDirectAnswers || timing.RepairAttempts > 1 {
 		return model.Never
 	}
 	verdictTime := timing.getVerdictTime(b.getSingleLossTime() + certificateMargin)

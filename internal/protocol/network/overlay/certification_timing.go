@@ -133,6 +133,10 @@ func (b *builder) deriveActionDelay() {
 	// L can do without those polls, as long as the next slot's verdict has time for a timeout certificate.
 	directTime := min(verdictTime, b.getDirectVerdictTime())
 	timeoutTime := min(verdictTime, b.getLastTimeout()+timing.VerdictTail-model.SlotDuration)
+	// Where a decision takes over a slot, a failed collector stays listed for several rounds after its timeout, and those need the polls.
+	if timing.Announce+timing.Spread > model.SlotDuration {
+		timeoutTime = verdictTime
+	}
 	b.setActionTime(max(max(directTime, timeoutTime)-maxOverlap, leaseTime+timing.GetLeaseMargin()), directTime)
 	// The repair overlaps the broadcast only as far as that saves a slot, or leaves time to poll a long link: one burst of loss takes all copies of its acknowledgement.
 	if longLinkLossPercent <= maxUnrepairedLossPercent {

@@ -23,6 +23,8 @@ type CollectionTiming struct {
 	// CollectorWait is how long a collector allows for clock offsets. Among many collectors that is less than
 	// timeconst.SkewAllowance, because a raise still reaches the coordinators while they receive the other offers.
 	CollectorWait time.Duration
+	// BackupDelay is how long after its offer a site sends its backup offer. It is 0 unless sites offer directly to the collectors.
+	BackupDelay time.Duration
 	// CrashTimeout replaces OfferTimeout if so few collectors are silent that they have probably crashed.
 	CrashTimeout time.Duration
 	// OfferTimeout is how much later than another collector's offer that of a running collector can arrive.
@@ -45,11 +47,25 @@ func (b *builder) getCollectorWait(collectorCount int) time.Duration {
 	return max(0, timeconst.SkewAllowance-b.core.getBurst(collectorCount)/2)
 }
 
+// getBackupDelay returns CollectionTiming.BackupDelay for direct offers. Unless the jitter
+// exceeds timeconst.MaxBackupDelay, no backup offer then overtakes a first offer.
+func (b *builder) getBackupDelay() time.Duration {
+	return max(min(b.core.Jitter, timeconst.MaxBackupDelay), b.core.SerializationDelay, 1)
+}
+
+// GetBackupWait returns how long after its OfferDeadline a collector has the backup offers.
+func (t *CollectionTiming) GetBackupWait() time.Duration {
+	return max(0, t.BackupDelay-timeconst.HandlingAllowance)
+}
+
 // deriveCollection sets the offers' deadlines, Collect and Announce.
 func (b *builder) deriveCollection() {
 	timing := &b.Timing
 	b.placeCollectors()
 	timing.CollectorWait = b.getCollectorWait(len(b.Collectors))
+	if timing.BackupDelay = 0; b.directCollectorCount > 0 {
+		timing.BackupDelay = b.getBackupDelay()
+	}
 	lastHop := b.getLastOfferHop(len(b.Collectors))
 	typicalCollect := b.deriveOfferDeadlines(timing.Hop) + lastHop
 	// Rather than move the cut-off of a slow leaf, the collection waits about one more hop, if the other sites stay on time.
@@ -59,7 +75,7 @@ func (b *builder) deriveCollection() {
 	}
 	timing.Collect = max(typicalCollect+timeconst.SkewAllowance+b.core.Jitter/2, timing.RoundTrip)
 	for group := range b.Collectors {
-		timing.IdleCollect = max(timing.IdleCollect, b.Collectors[group].OfferDeadline+timing.CollectorWait+lastHop)
+		timing.IdleCollect = max(timing.IdleCollect, b.Collectors[group].OfferDeadline+max(timing.CollectorWait, timing.GetBackupWait())+lastHop)
 	}
 	timing.Announce = typicalCollect + timing.VoteTime
 }
@@ -101,7 +117,7 @@ func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Dura
 		if b.directCollectorCount > 0 {
 			queueTime /= 10
 		}
-		latest = max(latest, collector.OfferDeadline+max(b.Timing.CollectorWait+queueTime/5, queueTime*2/3))
+		latest = max(latest, collector.OfferDeadline+max(b.Timing.CollectorWait+queueTime/5, queueTime*2/3, b.Timing.GetBackupWait()))
 	}
 	return latest
 }

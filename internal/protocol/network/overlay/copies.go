@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -100,7 +101,7 @@ func (b *builder) planCopies(index int) (count int, urgency Urgency) {
 	repairEnd := timing.getRepairEnd(position)
 	savesDeadline := repairEnd > model.DecisionDeadline && (position.IsSlow || b.canMeetDeadline())
 	savesTime := repairEnd > max(timeconst.DecisionGoal, timing.Announce+timing.lastArrival) && !position.IsSlow &&
-		b.isLossFrequent(path) && b.hasRoomForCopies() && b.core.getBurst(timing.serializations) <= timing.RoundTrip
+		b.isLossFrequent(path) && b.hasRoomForCopies() && (b.canMeetDeadline() || b.core.getBurst(timing.serializations) <= timing.RoundTrip)
 	// The whole subtree of a relay pulls after one loss. One of those attempts may fail, so it needs time for a second.
 	isCriticalRelay := !position.IsLeaf() && (position.IsLossy || repairEnd+2*position.Hop > model.DecisionDeadline)
 	switch {
@@ -134,6 +135,7 @@ func (b *builder) applyCopyPlan(index int) (copyCount int) {
 	position := b.Positions[index]
 	copyCount, position.CopyUrgency = b.planCopies(index)
 	position.HasCopies = copyCount > 0
+	position.hasOptionalCopy = copyCount == maxCopies && b.Timing.getRepairEnd(position) <= model.DecisionDeadline
 	if position.AckCopies, position.pullFloor = 0, 0; position.IsSlow {
 		if position.AckCopies = copyCount; !b.hasRoomForAckCopies(position.Parent) {
 			position.AckCopies = min(copyCount, 1)
@@ -144,6 +146,11 @@ func (b *builder) applyCopyPlan(index int) (copyCount int) {
 		position.pullFloor = model.DecisionDeadline
 	}
 	return copyCount
+}
+
+// IsOptionalCopy reports whether the copy from the position sender only saves a rare repair, which would meet model.DecisionDeadline.
+func (p *Position) IsOptionalCopy(sender int) bool {
+	return p.hasOptionalCopy && p.lastCopySender == sender
 }
 
 // copyRequest is one copy that a position needs. groups has a bit for each group from which the position already gets the decision.
@@ -224,6 +231,16 @@ func (b *builder) getCopyset(group int) (first, end int) {
 	return (len(b.Heads)/size - 1) * size, len(b.Heads)
 }
 
+// getReceiverLimit returns the most Receivers with which the position at index takes a further copy. Where relays can send
+// that instead, a head keeps the budget for a postponement and two verdicts to each child, and for its acknowledgements.
+func (b *builder) getReceiverLimit(index int, isReceiverSlow bool) int {
+	position, path := b.Positions[index], b.getPathAt(index)
+	if !position.IsHead() || isReceiverSlow || len(b.relays) < len(b.Heads) {
+		return path.getDecisionLimit()
+	}
+	return min(path.getDecisionLimit(), path.Budget*13/16-3*len(position.Children))
+}
+
 // assignCopies gives each request to the sender whose copy arrives first, within half of its budget. It goes before or after the sender's present receivers.
 func (b *builder) assignCopies(requests []copyRequest, senders []int, goesFirst bool) {
 	if len(requests) == 0 {
@@ -231,7 +248,7 @@ func (b *builder) assignCopies(requests []copyRequest, senders []int, goesFirst 
 	}
 	queues, ranks := make([]senderQueue, len(b.Heads)), make([]int, len(b.Positions))
 	isFull := func(index int) bool {
-		return len(b.Positions[index].Receivers) >= b.getPathAt(index).getDecisionLimit()
+		return len(b.Positions[index].Receivers) >= b.getReceiverLimit(index, b.Positions[requests[0].receiver].IsSlow)
 	}
 	for _, index := range senders {
 		position, path := b.Positions[index], b.getPathAt(index)
@@ -253,7 +270,9 @@ func (b *builder) assignCopies(requests []copyRequest, senders []int, goesFirst 
 			index, arrival := queues[best][0].getIndex(), queues[best][0].getDuration()
 			b.Positions[index].Receivers = slices.Insert(b.Positions[index].Receivers, ranks[index], request.receiver)
 			ranks[index]++
-			*request.groups |= 1 << best
+			if *request.groups |= 1 << best; bits.OnesCount64(*request.groups) > maxCopies {
+				b.Positions[request.receiver].lastCopySender = index
+			}
 			queues[best].advanceFirst(arrival+b.getPathAt(index).getCopyGap(), isFull(index))
 		}
 	}

@@ -23,8 +23,29 @@ func (t *Topology) buildLayout(rotation int, members *roster.Roster) *Layout {
 
 func newLayout(tree *Tree, members *roster.Roster) *Layout {
 	layout := &Layout{Tree: tree, Roster: members, occupants: slices.Clone(tree.occupants), positions: tree.indexPositions(tree.occupants)}
+	layout.replaceUnlistedSenders()
 	tree.replaceRelays(layout.occupants, layout.positions, members)
 	return layout
+}
+
+// replaceUnlistedSenders tries to swap each unlisted controller that would send decisions with an idle spare that
+// sends none. Leaves send copies, so their receivers would otherwise lack a path for as long as it is down.
+func (l *Layout) replaceUnlistedSenders() {
+	const maxAttempts = 8
+	for _, id := range l.Roster.Unlisted {
+		index := l.GetIndex(id)
+		if !l.HasPosition(id) || len(l.Positions[index].Receivers) == 0 {
+			continue
+		}
+		for attempt := range min(maxAttempts, l.idleSpareCount) {
+			spare := l.spares[(index+attempt*l.idleSpareCount/maxAttempts)%l.idleSpareCount]
+			leaf, hasBudget := l.positions[spare], l.budgets[spare] >= l.Positions[index].countSends()
+			if len(l.Positions[leaf].Receivers) == 0 && hasBudget && l.IsFit(l.Roster, spare) {
+				l.occupants[index], l.occupants[leaf], l.positions[spare], l.positions[id] = spare, id, uint16(index), leaf
+				break
+			}
+		}
+	}
 }
 
 // GetOccupant returns the controller at a position other than a head.

@@ -21,7 +21,7 @@ const (
 	// defaultStride is how far the coordinators advance in each slot: beyond those of a slot's first nine rounds.
 	defaultStride = 37
 	// scheduleVersion must rise with any change in how a roster maps to the tree, the roles or the lease margin. The digest samples only one roster.
-	scheduleVersion = 7
+	scheduleVersion = 8
 
 	cachedShapes, cachedTrees, cachedLayouts, cachedRoles, cachedTopologies = 3, 6, 8, 16, 2
 )

@@ -40,6 +40,9 @@ type Position struct {
 	CopyUrgency Urgency
 	// HasCopies is unset if it gets none in any slot.
 	HasCopies bool
+	// hasOptionalCopy is set if IsOptionalCopy holds for lastCopySender, the position that sends the second copy.
+	hasOptionalCopy bool
+	lastCopySender  int
 	// pullFloor is the earliest offset at which the occupant asks its peers for the decision.
 	pullFloor time.Duration
 	// AckCopies is how often the occupant repeats its acknowledgement, because a poll would take too long.
@@ -51,6 +54,11 @@ func (p *Position) IsHead() bool { return p.Parent == NoParent }
 
 // IsLeaf reports whether the position belongs to a controller that relays nothing.
 func (p *Position) IsLeaf() bool { return len(p.Children) == 0 && !p.IsHead() }
+
+// countSends returns the position's decisions, verdicts, offer and acknowledgement in one slot.
+func (p *Position) countSends() int {
+	return max(len(p.Receivers), len(p.Children)) + len(p.Children) + 2
+}
 
 // Tree is the relay tree and the schedule for one set of links. It is immutable.
 type Tree struct {
@@ -244,8 +252,8 @@ func (t *Tree) replaceRelays(occupants []model.NodeID, positions []uint16, membe
 	isAvailable := func(id model.NodeID) bool { return t.IsFit(members, id) }
 	for rank, index := range t.relays {
 		relay, position := occupants[index], t.Positions[index]
-		// The first pass skips the spares whose budget is too small for the position's decisions, verdicts, offer and acknowledgement.
-		datagramCount := max(len(position.Receivers), len(position.Children)) + len(position.Children) + 2
+		// The first pass skips the spares whose budget is too small for the position.
+		datagramCount := position.countSends()
 		for attempt := 0; attempt < 2*len(t.spares) && !isAvailable(occupants[index]); attempt++ {
 			step := attempt % len(t.spares)
 			spare := t.spares[step]

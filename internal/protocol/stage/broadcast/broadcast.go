@@ -61,6 +61,8 @@ type Broadcast struct {
 	repairedSlot  model.Slot
 	// livePeers is ordered newest first.
 	livePeers []livePeer
+	// expectedChangeSlot is the slot of the last call of ExpectChange.
+	expectedChangeSlot model.Slot
 }
 
 // New returns a broadcast that has forwarded nothing.
@@ -70,6 +72,9 @@ func New(ctx *step.Context, slotSchedule *schedule.Schedule, lease Lease) *Broad
 
 // getLeaseEnd returns the protocol time at which the controller's lease ends.
 func (b *Broadcast) getLeaseEnd() time.Duration { return b.ctx.ConvertToProtocolTime(b.lease.GetEnd()) }
+
+// ExpectChange precedes StartSlot if the controller has changed its proposal for the new slot.
+func (b *Broadcast) ExpectChange() { b.expectedChangeSlot = b.ctx.Slot }
 
 // StartSlot schedules the repair of the new slot's decision.
 func (b *Broadcast) StartSlot() {
@@ -97,10 +102,11 @@ func (b *Broadcast) StartSlot() {
 			dueAt = min(dueAt, lastTimelyAt)
 		}
 	}
-	// While the output keeps changing, copies cover a loss. A missing decision is then late, as on busy hosts, and
+	// If the output changes, copies cover a loss. A missing decision is then late, as on busy hosts, and
 	// pulls by all controllers would delay it further. So they wait for as long as two attempts still meet the deadline.
 	position, previous := layout.GetPosition(b.ctx.ID), b.decisions.FindDecided(slot-1)
-	if position.HasCopies && position.CopyUrgency == overlay.UrgencyChanged && previous != nil && b.hasChangedOutput(previous) {
+	expectsChange := b.expectedChangeSlot == slot || previous != nil && b.hasChangedOutput(previous)
+	if position.HasCopies && position.CopyUrgency == overlay.UrgencyChanged && expectsChange {
 		dueAt = max(dueAt, slot.GetStart()+model.DecisionDeadline-4*position.Hop)
 	}
 	b.scheduleRepair(slot, wire.ItemDecision, dueAt)
@@ -197,10 +203,12 @@ func (b *Broadcast) getUrgency(entry *decisions.Entry) overlay.Urgency {
 
 // listReceivers returns who gets the decision of entry from the position sender: its children, and the copies for the slot's urgency.
 func (b *Broadcast) listReceivers(entry *decisions.Entry, layout *overlay.Layout, sender int) (ids []model.NodeID) {
-	urgency := b.getUrgency(entry)
+	// On a host that lacks CPU time, a second copy delays more decisions than it repairs.
+	urgency, isHostLate := b.getUrgency(entry), b.schedule.GetHostDelay() > timeconst.HostAllowance/2
 	for _, index := range layout.Positions[sender].Receivers {
 		id, position := layout.GetOccupant(index), layout.Positions[index]
-		if position.Parent == sender || urgency >= position.CopyUrgency && layout.Roster.Lists(id) {
+		needsCopy := urgency >= position.CopyUrgency && (!isHostLate || !position.IsOptionalCopy(sender))
+		if position.Parent == sender || needsCopy && layout.Roster.Lists(id) {
 			ids = append(ids, id)
 		}
 	}

@@ -102,6 +102,33 @@ func TestCopiesAreSentOnlyIfTheOutputChanges(t *testing.T) {
 	}
 }
 
+func TestLateHostSendsNoSecondCopies(t *testing.T) {
+	countDecisions := func(hostDelay time.Duration) (count int) {
+		for id := range model.NodeID(200) {
+			f := newFixture(func(*overlay.Topology) model.NodeID { return id })
+			f.Schedule.SetHostDelay(hostDelay)
+			f.Forward(0, f.Decide(slot, 200))
+			count += len(componenttest.TakeSent[*wire.Decide](f.Fixture).To)
+		}
+		return count
+	}
+	// A head that also sends a copy to one of its children sends only one datagram.
+	if punctual, late := countDecisions(0), countDecisions(2*time.Millisecond); punctual < 590 || late < 390 || late > 400 {
+		t.Errorf("punctual hosts send %d decisions and late ones %d, expected three and two per controller", punctual, late)
+	}
+}
+
+func TestPullWaitsForTheCopiesAfterANewProposal(t *testing.T) {
+	f := newFixture(componenttest.FindLeaf)
+	f.Forward(0, f.Decide(slot, 100))
+	f.SetTime((slot + 1).GetStart())
+	f.ExpectChange()
+	f.StartSlot()
+	if pulls := f.takePulls(f.getDueTime(slot+1), wire.ItemDecision); len(pulls.To) > 0 {
+		t.Errorf("pulls to %v, expected none yet", pulls.To)
+	}
+}
+
 func TestPullWaitsForTheCopiesWhileTheOutputChanges(t *testing.T) {
 	for kilowatts, expectsEarlyPull := range map[uint32]bool{100: true, 200: false} {
 		f := newFixture(componenttest.FindLeaf)

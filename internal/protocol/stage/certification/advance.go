@@ -7,11 +7,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/liveness/lease"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
-// minLateChangeCount changes of the output that miss their due time within congestionSlots end the advance. A burst of crashes causes fewer.
+// The advance falls only after minLateChangeCount changes have missed their due time within congestionSlots. A burst of crashes causes fewer.
 const minLateChangeCount = 6
 
 // Each certifier of a slot that may act early sends either an early certificate or a postponement, and never both.
@@ -59,37 +60,65 @@ func (c *Certifier) postponeAction(round *certifierSlot) {
 	round.mayActEarly = false
 }
 
-// chooseAdvance returns the roster.Name.Advance of draft, whose name has its final action delay. That gives the
-// scheduled action time, unless changes often miss it, because each miss costs the broadcast of a postponement.
-// The cluster then uses the whole action delay, and tries the scheduled time again once in marginPeriodSlots.
+// listAdvances returns the advances that the cluster tries under timing, in order.
+func listAdvances(timing *overlay.Timing) [3]time.Duration {
+	return [...]time.Duration{timing.GetAdvance(), (timing.GetAdvance() / 2).Truncate(time.Millisecond), 0}
+}
+
+// chooseAdvance returns the roster.Name.Advance of draft, whose name has its final action delay. That gives the scheduled
+// action time, unless changes often miss it, as on slow hosts. Each miss costs the broadcast of a postponement. So the
+// cluster then takes the next of listAdvances, and tries the scheduled time again once in marginPeriodSlots.
 func (c *Certifier) chooseAdvance(name roster.Name, base, draft *roster.Roster) time.Duration {
 	timing := &c.schedule.Topology.GetTree(name.Anchor, draft).Timing
-	isRetryDue := name.Anchor%marginPeriodSlots <= timeconst.ConditionPeriod
-	if name.ActionDelay != timing.ActionDelay || c.hasDroppedAdvance(base) && !isRetryDue || c.countLateChanges() >= minLateChangeCount {
+	if name.ActionDelay != timing.ActionDelay {
 		return 0
 	}
-	return timing.GetAdvance()
-}
-
-// countLateChanges returns how many changes of the output within congestionSlots were marked to act after their due time.
-func (c *Certifier) countLateChanges() (count int) {
-	for slot := c.ctx.Slot; slot > c.ctx.Slot-congestionSlots; slot-- {
-		if entry := c.decisions.FindDecided(slot); entry != nil && entry.Level > 0 && entry.IsTimely {
-			if entry.GetApplyTime() > entry.GetDueTime() && c.decisions.MayChangeOutput(slot) {
-				count++
-			}
+	advances, index := listAdvances(timing), c.findAdvanceIndex(base)
+	if name.Anchor%marginPeriodSlots <= timeconst.ConditionPeriod {
+		index = 0
+	}
+	for ; index < len(advances)-1; index++ {
+		switch counts := c.countChanges(advances[index+1], advances[index]); {
+		case counts.late < minLateChangeCount || 4*counts.late <= counts.total:
+			return advances[index]
+		case 4*counts.afterBoundary > counts.late:
+			// Crashes and pauses would miss a smaller advance too.
+			return 0
 		}
 	}
-	return count
+	return 0
 }
 
-// hasDroppedAdvance reports whether members has the scheduled action delay, but not an advance that its ID could state.
-func (c *Certifier) hasDroppedAdvance(members *roster.Roster) bool {
+// changeCounts counts changes of the output: all, those that acted after their due time, and those that acted after their boundary.
+type changeCounts struct{ total, late, afterBoundary int }
+
+// countChanges counts the marked changes within congestionSlots whose advance is above low, and at most high.
+func (c *Certifier) countChanges(low, high time.Duration) (counts changeCounts) {
+	for slot := c.ctx.Slot; slot > c.ctx.Slot-congestionSlots; slot-- {
+		entry := c.decisions.FindDecided(slot)
+		if entry == nil || entry.Level == 0 || !entry.IsTimely || !c.decisions.MayChangeOutput(slot) ||
+			entry.GetAdvance() <= low || entry.GetAdvance() > high {
+			continue
+		}
+		if counts.total++; entry.GetApplyTime() > entry.GetDueTime() {
+			counts.late++
+		}
+		if entry.GetApplyTime() > entry.GetDueBoundary() {
+			counts.afterBoundary++
+		}
+	}
+	return counts
+}
+
+// findAdvanceIndex returns the index in listAdvances of the advance of members, or 0 if its action delay is not the scheduled one.
+func (c *Certifier) findAdvanceIndex(members *roster.Roster) int {
 	name := members.GetName()
 	timing := &c.schedule.Topology.GetTree(c.ctx.Slot, members).Timing
-	if name.Advance != 0 || name.ActionDelay != timing.ActionDelay {
-		return false
+	// An ID can state a rounded advance, or none.
+	for index, advance := range listAdvances(timing) {
+		if name.Advance = advance; name.ActionDelay == timing.ActionDelay && name.GetID() == members.ID {
+			return index
+		}
 	}
-	name.Advance = timing.GetAdvance()
-	return name.GetID() != members.ID
+	return 0
 }

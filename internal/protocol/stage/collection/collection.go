@@ -23,12 +23,15 @@ const (
 	timerRelay
 	timerHead
 	timerReoffer
+	timerBackup
 )
 
 type slotState struct {
 	// layout is nil until the cut-off has passed on this controller's clock.
 	layout      *overlay.Layout
 	relay, head merger
+	// backup is the controller's own backup offer until it is sent.
+	backup *wire.Offer
 	// group is the index under which the controller collects as a head, or -1.
 	group int
 	// lastOffer is the head's last offer for round 1, and coordinators have been sent it.
@@ -54,8 +57,9 @@ type Collection struct {
 	epochs    Epochs
 	slots     step.SlotStates[slotState]
 	// offeredSlot is the slot of the last cut-off, and lastProposal what the controller proposed for it.
-	offeredSlot  model.Slot
-	lastProposal model.Proposal
+	offeredSlot   model.Slot
+	lastProposal  model.Proposal
+	isProposalNew bool
 	// namedSlot is the first slot that SetProposal has last returned.
 	namedSlot     model.Slot
 	offerDeadline time.Duration
@@ -106,6 +110,8 @@ func (c *Collection) HandleTimer(timer step.Timer) {
 	switch state := c.slots.Get(timer.Slot); timer.Kind {
 	case timerCutOff:
 		c.passCutOff(timer.Slot)
+	case timerBackup:
+		c.sendBackup(timer.Slot, state)
 	case timerRelay:
 		c.forwardAsRelay(timer.Slot, state)
 	case timerHead:
@@ -128,12 +134,22 @@ func (c *Collection) passCutOff(slot model.Slot) {
 	state.relay.isDirty = state.relay.content.Merge(&own, c.epochs.SelectOfferCluster(&c.schedule.Topology.Cluster)) || state.relay.isDirty || c.IsLeaving && state.layout.Roster.Lists(c.ctx.ID)
 	c.forwardAsRelay(slot, state)
 	if needsBackup {
-		_, backup := state.layout.GetOfferReceivers(state.layout.GetIndex(c.ctx.ID))
-		c.sendUp(slot, state.layout, backup, &wire.Offer{Slot: slot, Hops: 1, Content: own})
+		state.backup = &wire.Offer{Slot: slot, Hops: 1, Content: own}
+		if delay := state.layout.Timing.BackupDelay; delay > 0 {
+			c.SetTimer(timerBackup, slot, c.ctx.Now+delay)
+		} else {
+			c.sendBackup(slot, state)
+		}
 	}
 	state.group = slices.Index(c.schedule.GetRoles(state.layout.GetCollectorSlot(slot)).Collectors, c.ctx.ID)
 	c.forwardAsHead(slot, state)
 	c.offerOverdue(slot)
+}
+
+func (c *Collection) sendBackup(slot model.Slot, state *slotState) {
+	_, receiver := state.layout.GetOfferReceivers(state.layout.GetIndex(c.ctx.ID))
+	c.sendUp(slot, state.layout, receiver, state.backup)
+	state.backup = nil
 }
 
 // HandleOffer takes an offer to a relay or a head, for an active slot.
@@ -147,20 +163,19 @@ func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 	if offer.Target == wire.ToHead {
 		target, forward = &state.head, c.forwardAsHead
 	}
+	if state.group >= 0 && state.layout != nil && offer.Target == wire.ToHead && target.skipBackup(state.layout, offer, c.ctx.Now-offer.Slot.GetStart()) {
+		forward(offer.Slot, state)
+		return
+	}
 	content := offer.Content
 	content.RemoveInadmissible(&c.schedule.Topology.Cluster, c.requests.GetObserved())
 	target.isDirty = target.content.Merge(&content, c.epochs.SelectOfferCluster(&c.schedule.Topology.Cluster)) || target.isDirty
 	target.content.RoundRaises(c.epochs.SelectOfferCluster(&c.schedule.Topology.Cluster), c.requests.GetObserved())
-	target.queueTime += c.getSerializationTime(offer)
+	target.queueTime += c.schedule.GetOwnPath().SerializationDelay
 	target.recordOffer(from, offer, c.ctx.Now-offer.Slot.GetStart())
 	if state.layout != nil {
 		forward(offer.Slot, state)
 	}
-}
-
-// getSerializationTime returns for how long offer occupies this controller's link.
-func (c *Collection) getSerializationTime(offer *wire.Offer) time.Duration {
-	return c.schedule.GetOwnPath().GetSerializationTime(wire.MinDatagramBytes + wire.MeasureBody(offer.Slot, offer))
 }
 
 // getIdleTime returns the pause that shows an empty ingress queue. Queued datagrams arrive back to back, so it is the time of the longest likely one.

@@ -26,7 +26,10 @@ type fixture struct {
 }
 
 func newUndecidedFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
-	topology := componenttest.NewTopology()
+	return newFixtureWithTopology(componenttest.NewTopology(), choose)
+}
+
+func newFixtureWithTopology(topology *overlay.Topology, choose func(*overlay.Topology) model.NodeID) *fixture {
 	f := &fixture{Fixture: componenttest.New(topology, choose(topology)), layout: componenttest.GetLayout(topology)}
 	registry := requests.NewRegistry(requests.Config{Cluster: &topology.Cluster, ID: f.ID, IsAfterStart: func(model.Slot) bool { return true }})
 	f.Collection = collection.New(f.Context, f.Schedule, registry, f.Stubs)

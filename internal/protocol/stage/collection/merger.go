@@ -31,13 +31,17 @@ type merger struct {
 	content shedding.Offer
 	// isDirty is set while content holds something that was not forwarded.
 	isDirty bool
-	// queueTime is for how long the received offers have occupied the ingress.
+	// queueTime is for how long the received offers would occupy the ingress at the typical size.
+	// It stands for the load of the hosts, which does not depend on their sizes.
 	queueTime    time.Duration
 	lastOfferAt  time.Duration
 	senderStages map[model.NodeID]stage
 	// hasProvisionalSender is set once any sender has announced a final offer.
 	hasProvisionalSender bool
 
+	// completeCount counts the complete offers. skippedAt is when skipBackup last returned true.
+	completeCount int
+	skippedAt     time.Duration
 	// sentStage and sentAt describe the last offer. finalCount counts those that were not provisional, and sent is the content of the last of them.
 	sent       shedding.Offer
 	sentStage  stage
@@ -52,11 +56,23 @@ func (m *merger) recordOffer(from model.NodeID, offer *wire.Offer, now time.Dura
 		reached, m.hasProvisionalSender = stageProvisional, true
 	} else if offer.Complete {
 		reached = stageComplete
+		m.completeCount++
 	}
 	if m.senderStages == nil {
 		m.senderStages = map[model.NodeID]stage{}
 	}
 	m.senderStages[from] = max(m.senderStages[from], reached)
+}
+
+// skipBackup reports whether offer is a backup offer that a direct collector ignores, because most of its own sites have
+// offered. Waiting for all backup offers would then double the collection's queue. A command is never ignored.
+func (m *merger) skipBackup(layout *overlay.Layout, offer *wire.Offer, now time.Duration) bool {
+	isBackup := layout.Timing.BackupDelay > 0 && !offer.Complete && !offer.Content.HasCommand()
+	if !isBackup || 2*m.completeCount*len(layout.Collectors) <= len(layout.Positions) {
+		return false
+	}
+	m.skippedAt = now
+	return true
 }
 
 func (m *merger) recordSend(sent stage, now time.Duration) {
@@ -85,7 +101,7 @@ func (m *merger) getCloseOffset(layout *overlay.Layout, position *overlay.Positi
 		if !slices.ContainsFunc(position.Children, func(child int) bool { return layout.MergesOffers(layout.Positions[child]) }) {
 			relayDelay = 0
 		}
-		offset += max(layout.Timing.CollectorWait+max(relayDelay, m.queueTime/3), min(m.queueTime, timeconst.MaxHostDelay))
+		offset += max(layout.Timing.CollectorWait+max(relayDelay, m.queueTime/3), min(m.queueTime, timeconst.MaxHostDelay), layout.Timing.GetBackupWait())
 		offset = max(offset, m.lastOfferAt+time.Duration(min(len(m.senderStages), timeconst.MaxDelayedSenders))*timeconst.HostDelayPerSender)
 	}
 	for _, index := range position.Children {
@@ -98,6 +114,10 @@ func (m *merger) getCloseOffset(layout *overlay.Layout, position *overlay.Positi
 
 // getNextOffer returns the stage of the position's next offer, and when that is due. The ingress is idle from idleTime after receivedAt on.
 func (m *merger) getNextOffer(layout *overlay.Layout, position *overlay.Position, now, receivedAt, idleTime time.Duration) (next stage, dueAt time.Duration) {
+	// Backup offers leave last, so the queue behind one holds no first offer of a punctual site.
+	if m.skippedAt > m.lastOfferAt {
+		receivedAt = m.lastOfferAt
+	}
 	if next = stageFinal; m.isComplete(layout, position) {
 		next = stageComplete
 	}

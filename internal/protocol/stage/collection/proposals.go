@@ -46,6 +46,11 @@ func (c *Collection) WithdrawProposal(source model.Source) (last model.Slot, err
 	return c.getFirstSlot() - 1, c.requests.WithdrawProposal(source, c.getFirstSlot())
 }
 
+// HasNewProposal reports whether the controller has proposed another value for slot than for the instance before.
+func (c *Collection) HasNewProposal(slot model.Slot) bool {
+	return c.offeredSlot == slot && c.isProposalNew
+}
+
 // takeOffer passes the cut-off of slot. It returns the controller's own offer, and whether that needs a second path.
 // One that does not comes from a controller that proposed in the last slot too, and either is one of many below the
 // last setpoint, has changed to less than that, or ties with it. That is the bulk of a busy slot, and it seldom matters.
@@ -59,6 +64,7 @@ func (c *Collection) takeOffer(slot model.Slot) (offer shedding.Offer, needsBack
 	}
 	submission := c.requests.PassCutOff(slot, previous, c.decisions.GetActionDelay()+1)
 	offer, proposal := submission.Offer, submission.Proposal
+	c.isProposalNew = proposal.Present && proposal != previous
 	if c.offeredSlot, c.lastProposal = slot, proposal; proposal.Present {
 		c.ctx.Emit(model.Event{Kind: model.EventProposed, Slot: slot, Decision: model.Decision{Proposal: proposal}})
 	}
