@@ -1,13 +1,13 @@
 # Shedding whole feeders
 
-**State:** the table, the rules and the interfaces exist and are tested. The engine uses none of them, so controllers refuse a feeder table. [What remains](#what-remains) lists the steps.
+The [protocol reference](../docs/protocol/feeders.md) has the present rules.
 
 ## Problem
 
 A share is a number, and a site can only open breakers. With feeders of 8 MW, the shares of a small order round to far too much or too little. Nobody takes the share of a dead site,
 a failed breaker is invisible, a hospital cannot be exempted, and the same customers stay off for a whole event.
 
-The chosen design puts an 11-byte **window** into each decision. It selects feeders from one fleet-wide **merit order**, so sites cannot disagree about them.
+The chosen design puts a **window** into each decision. It selects feeders from one fleet-wide **merit order**, so sites cannot disagree about them.
 Acknowledgements sum what is really off, and the next decisions correct the window. `internal/protocol/setpoint/allocation` has the rules.
 
 ## The table
@@ -26,6 +26,8 @@ The limits are 100,000 feeders, and 250 at one site. One run reports up to 1,000
 These and the timings below are single runs of `-bench Largest` on a busy AMD EPYC host.
 
 ## The rules in a closed loop
+
+This section has the first version. [In the engine](#in-the-engine) has the later changes and figures.
 
 The tests simulate slots, without the engine or a network: 1,000 sites with 1 to 16 generated feeders of 2 to 12 MW. Loads deviate by 15% for each site and 20% for each feeder, meters by 2%, and breakers take 250 to 750 ms.
 Loads do not drift, the load factor is never stale, and no message to a witness is lost. CI runs 3 seeds. The table has 1,000 (`go test ./internal/protocol/setpoint/allocation -run Rise -v -seeds 1000`).
@@ -82,14 +84,56 @@ They are tested against `backend.FeederBackend`, with the real `allocation.Site`
 
 On a fieldbus, any allowed master may send readings, and only an operator may inhibit. HTTP drops the write of a client that has disconnected, but does not order writes across connections as the fieldbuses do.
 
-## What remains
+## In the engine
 
-1. **Value:** append `allocation.AppendState` to the output state, and call `allocation.Decide` after `shedding.Decide`, with the output that equipment sees.
-2. **Acknowledgements:** carry `Site.PlanSlot`'s report, and sum it with `Report.AddReport`. Refresh the available load only every 16 s.
-3. **Witnesses:** choose three in other zones, send them changed reports, and let the first listed one add `Report.ConvertToAbsent`. Only the tests model their choice and replication.
-4. **Site:** call `ApplySlot` while listed, and `MarkAbsent` otherwise. Keep readings and inhibits across an epoch.
-5. **Node:** implement `GetFeederBackend` as `backendtest.Feeders` does, with inhibits stored and audited. Publish an event when a command changes: IEC 104 otherwise notices a correction up to a slot late.
-6. **Settings:** a policy key for `Input.RotationPeriod`; a flag for Modbus's `Options.Operators`; `max_setpoint_kw` from the feeders by default; and a rule for `sheddable_kw` beside feeders.
-7. **Epochs:** a change of the feeders starts only with an empty window.
-8. **Views:** take the fleet's totals from the certificate, raise alarms at the window's limit and a clamped load factor, and record each feeder's commands. There is no test order yet.
-9. Delete `config.CheckSupported`, `unsupportedFeedersUsage`, their two tests and the note in `client/feeders.go`, and write the user docs.
+All figures are simulated, with 1,000 sites on the reference link unless stated.
+
+### The time of a rise
+
+Each byte of a rise's value costs about 0.4 ms, and the action time has a margin of a few milliseconds after a loss.
+
+| The slot of a rise carries | Decision later by | Rises at 250 instead of 198 ms |
+|---|---|---|
+| Nothing: no feeder table | | 0 of 445 |
+| The whole window, and reports in its acknowledgements | 2 to 7 ms | 2 of 18 |
+| **Only the number of added feeders, and no reports** | About 1 ms from an output of 0, and up to 8 ms directly after another change | 8 of 445; 0 of those 18 |
+
+The 445 rises are from 7 seeds whose output changes every third slot, so the delta often includes the previous change's corrections. The certifiers' median margin there is 17.5 instead of 21 ms.
+The omitted reports delay the first correction by a slot. In `national`, the first version's 30 rises took a mean of 524 ms with and without feeders. Two seeds of `metro-core` gave 893 against 840 ms, and 949 against 1,015 ms.
+
+No bytes at all would need every site to compute the rise from the roster. That was not built: a coordinator that lacks that roster would continue another window, and close breakers.
+
+### Traffic
+
+| Case | Bytes, compared with no table |
+|---|---|
+| Output 0, `quiet-cellular`, 256 slots | +0.4%: the surveys, and the witnesses' first exchanges |
+| A constant 900 MW there | +5% |
+| A change every 3 to 5 slots | +31 to 36%; +7 to 13% in `metro-core`. Slots await reports, and are not steady |
+
+### Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Load factor | From each coordinator's newest survey: two that had missed different ones would disagree on every rise for 16 s | One decided byte |
+| The window's age | A counter changes the value in each of 63 slots, so none is sent as unchanged | The slot of the change, modulo 63 |
+| Exact sums | Sharing the set of the counts: a restarted site has no exact counts, but has a report | An own pass over the same statements. Overlapping ones give "unknown" |
+| Incomplete sums | Bounds from partial sums: certifiers would differ, and so would coordinators | They are ignored. In the first version, 100% were complete on the reference link, 80% in `metro-core`, and 74% in `national` |
+| A rise that ends in an outage | Staying suspended until trimming ends disarms the cluster for longer. Retracting by the listed nominal load ignored dead sites' open feeders, and opened 6 for 4 | The state keeps the load of its confirmed part |
+| Witnesses | Distances of n/4, n/2 and 3n/4 form closed groups of four, with one position in their zones. A test that stopped the last site of each zone lost all of them | One distance is larger by 1 |
+| A witness that has lost its copy | Peers push to returning members: a quick restart is never unlisted | It asks, and is unknown meanwhile |
+| Closing after a return | A fixed 3 s: with breakers of 6 s, 10 of 11 ordered feeders were off | Also a certificate that covers the output |
+
+Sending a confirmed opening within its slot, and not after the next decision, lowered the excess of 5,000 MW in `scenarios/feeders/combined.yaml` from a median of 228 MW (24 events) to 166 MW (6 events; at most 222).
+
+### Wrong guesses, found by a model tester on real processes
+
+- **A restart cannot infer its breakers from readings.** Counting every open one included those that an operator had opened, so a fall closed needed feeders. Waiting 3 s for readings doubled the shed load when all restarted.
+  Sites now store what they have opened. The write follows the command, so a crash in between leaves a breaker uncounted until it closes.
+- **Skipped feeders used up the window's limit.** With solar feeders in priority 1, an order shed nothing. Sites now report them. Retrying all of them at once could open the whole fleet after an inhibit, so each retry takes a part.
+  Each slot passes over only the shortfall's worth of skipped feeders, so a small order behind a large exporting class takes many slots.
+- **Rotation lost each step that fell due during the previous one.** A period of 30 s took 51 s. Steps are now at least 4 s apart.
+
+### Targets
+
+200 seeds of the slot model meet the targets for rises, except with 25% exporting feeders: an order of 25 MW has an excess of 20.2 MW at the 99th percentile (target 20), and one of 5,000 MW settles in 1.78 s (target 1.75).

@@ -207,7 +207,9 @@ func NewEngine(config Config, now model.Instant) *Engine {
 		FetchStartAnchor: e.fetchStartAnchor, HasAppliedSlot: e.hasAppliedSlot, StoredHolds: config.StoredHolds,
 		TakeRoundRequest: func(slot model.Slot) bool { return e.acknowledger.TakeRoundRequest(slot) },
 	})
-	e.feeders = feeders.New(ctx, e.decisions.Table, config.FeederInhibits, config.OpenFeeders)
+	e.feeders = feeders.New(ctx, e.decisions.Table, feeders.Stored{
+		Inhibits: config.FeederInhibits, Open: config.OpenFeeders, Disk: config.Disk,
+	})
 	e.collection = collection.New(ctx, e.schedule, e.requests, e.transitions)
 	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame, coordinatorEvidence{e}, e.transitions)
 	e.acceptor = rounds.NewAcceptor(ctx, e.schedule, e.log, frame)

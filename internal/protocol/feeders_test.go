@@ -392,3 +392,15 @@ func TestTotalsCountASiteWhoseWitnessesHaveLostItsReport(t *testing.T) {
 		testutil.RequireEqual(t, "unknown sites", c.getStatus(1).Feeders.UnknownSiteCount, min(expected, 1))
 	}
 }
+
+func TestOpenBreakerIsStrandedAfterTheLossOfItsDisk(t *testing.T) {
+	c := startFeederCluster(t, model.Policy{})
+	c.orderFeeders(12)
+	c.stopMembers(5)
+	c.eraseDisks(model.DiskEmpty, 5)
+	c.startMembers(5)
+	testutil.RequireEqual(t, "restart", c.runEquipment(8*time.Second), [2]int{12, 13})
+	c.requireTotals(12, 1)
+	c.orderFeeders(0)
+	c.requireTotals(0, 0)
+}

@@ -9,8 +9,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// rotationStepCount rotation steps replace the window's part of its last class once.
-const rotationStepCount = 50
+// countRotationSteps returns how many steps replace the window's part of its last class once.
+func countRotationSteps(policy *model.Policy) int {
+	return min(max(int(policy.RotationPeriod/(4*time.Second)), 1), 50)
+}
 
 // getWindowLimit returns the estimated load at which a window stops growing.
 func getWindowLimit(applied *history.Record) int64 {
@@ -145,7 +147,8 @@ func (c *Checker) describeGrowthProblem(previous *history.Record, change windowC
 	}
 	c.fleet.mayTrim = hasRotation
 	marginalCount := previous.Window.Count - change.lastClassStart
-	isRotationStep := hasRotation && change.addedCount <= (marginalCount+rotationStepCount-1)/rotationStepCount
+	stepCount := countRotationSteps(c.fleet.policy)
+	isRotationStep := hasRotation && change.addedCount <= (marginalCount+stepCount-1)/stepCount
 	if isRotationStep || next.Decision.OutputKilowatts > previous.Decision.OutputKilowatts {
 		return ""
 	}

@@ -15,7 +15,9 @@ const (
 	windowMarginKilowatts = 100_000
 	// rotationStepCount steps replace the marginal class's part of the window once.
 	rotationStepCount = 50
-	slotsPerDay       = model.Slot(24 * time.Hour / model.SlotDuration)
+	// minRotationStepSlots lets a step end before the next is due, which would be lost. A short period has fewer steps.
+	minRotationStepSlots = 16
+	slotsPerDay          = model.Slot(24 * time.Hour / model.SlotDuration)
 	// surveyPeriodSlots is a multiple of every stride, and of the period of the steady slots' acknowledgement rounds.
 	surveyPeriodSlots = 64
 	// retryPeriodSlots leaves time for the reports of one part of the skipped feeders, before the next part is tried.
@@ -235,14 +237,19 @@ func (i *Input) getRotationStep(slot model.Slot) model.Slot {
 	if i.RotationPeriod == 0 {
 		return 0
 	}
-	return slot / max(model.Slot(i.RotationPeriod/model.SlotDuration/rotationStepCount), 1)
+	return slot / max(model.GetSlot(i.RotationPeriod)/i.countRotationSteps(), 1)
+}
+
+func (i *Input) countRotationSteps() model.Slot {
+	return min(max(model.GetSlot(i.RotationPeriod)/minRotationStepSlots, 1), rotationStepCount)
 }
 
 // extendForRotation adds the feeders of one rotation step. They never come from a later class.
 func (i *Input) extendForRotation(state State) Window {
 	window := state.Window
 	start, end := i.Order.findMarginalClass(window)
-	step, marginalCount := int(i.getRotationStep(i.Slot)%rotationStepCount), window.Count-start
-	count := marginalCount*(step+1)/rotationStepCount - marginalCount*step/rotationStepCount
+	stepCount := i.countRotationSteps()
+	step, marginalCount := int(i.getRotationStep(i.Slot)%stepCount), window.Count-start
+	count := marginalCount*(step+1)/int(stepCount) - marginalCount*step/int(stepCount)
 	return window.addFeeders(min(count, end-window.Count, i.countAddableFeeders(state)))
 }

@@ -105,6 +105,25 @@ func TestRotationClosesNoFeederUntilItsReplacementsAreOpen(t *testing.T) {
 	}
 }
 
+func TestShortRotationPeriodLosesNoStep(t *testing.T) {
+	const periodSlots, feederCount = 120, 500
+	var decision Decision
+	input := Input{OutputKilowatts: feederCount * 8000, RotationPeriod: periodSlots * model.SlotDuration}
+	input.Order = NewMeritOrder(newUniformTable(1)).ExcludeSites(nil)
+	for input.Slot = 1; input.Slot < periodSlots*3/2; input.Slot++ {
+		// Breakers take 1 s to open.
+		input.Certificate = Certificate{Slot: decision.Slot, IsComplete: true}
+		if decision.AgeSlots < 4 {
+			input.Certificate.PendingKilowatts = int64(decision.OpeningCount) * 8000
+		}
+		input.Certificate.OffKilowatts = int64(decision.Count)*8000 - input.Certificate.PendingKilowatts
+		decision = Decide(decision, input)
+	}
+	if decision.Offset < feederCount {
+		t.Errorf("%d feeders were replaced in 1.5 periods, expected all %d", decision.Offset, feederCount)
+	}
+}
+
 func BenchmarkLargestFleet(b *testing.B) {
 	table := newUniformTable(3)
 	var unlisted []model.NodeID

@@ -45,6 +45,8 @@ type siteFeeder struct {
 	mayBeOpen bool
 	// isConfirmedOpen is set if the breaker's last report since then is open. Silence does not clear it.
 	isConfirmedOpen bool
+	// hasLostCommand is set while an earlier process, whose stored feeders are lost, can have opened the breaker.
+	hasLostCommand bool
 }
 
 func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReading) {
@@ -54,6 +56,7 @@ func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReadin
 			f.loadExpiry = now
 		}
 		f.reading.Breaker, f.breakerExpiry = reading.Breaker, now+ReadingTimeout
+		f.hasLostCommand = f.hasLostCommand && reading.Breaker == model.BreakerOpen
 		f.isConfirmedOpen = f.mayBeOpen && reading.Breaker == model.BreakerOpen
 		f.mayBeOpen = f.isConfirmedOpen || f.command == model.FeederCommandOpen || now < f.confirmationDeadline
 	}
@@ -136,6 +139,8 @@ func (f *siteFeeder) addShedLoad(report *Report, now time.Duration, isInWindow b
 		report.PendingKilowatts += f.latchedKilowatts
 	case f.mayBeOpen && f.getReading(now).Breaker != model.BreakerClosed:
 		report.StrandedKilowatts += f.latchedKilowatts
+	case f.hasLostCommand && f.command == model.FeederCommandNone && f.getReading(now).Breaker == model.BreakerOpen:
+		report.StrandedKilowatts += int64(f.NominalKilowatts)
 	}
 }
 

@@ -23,6 +23,7 @@ type Site struct {
 	breakerTimeout time.Duration
 	feeders        []siteFeeder
 	inhibits       model.FeederInhibits
+	isStoreLost    bool
 
 	// plannedSlot is the newest slot that was given to PlanSlot, and report is the result.
 	plannedSlot model.Slot
@@ -51,7 +52,7 @@ func (s *Site) AdoptOrder(order *MeritOrder, breakerTimeout time.Duration) {
 	var feeders []siteFeeder
 	if order != nil {
 		for index, end := order.table.FindSite(s.id); index < end; index++ {
-			var feeder siteFeeder
+			feeder := siteFeeder{hasLostCommand: s.isStoreLost && s.plannedSlot == 0 && order.ranks[index] != exemptRank}
 			if previous, err := s.findFeeder(order.table[index].Point); err == nil {
 				feeder = *previous
 			}
@@ -111,6 +112,10 @@ func (s *Site) enforceInhibit(feeder *siteFeeder) {
 		feeder.selection = selectionSkipped
 	}
 }
+
+// MarkStoreLost lets each breaker that reports open count as stranded, until it closes or gets a command.
+// It precedes AdoptOrder.
+func (s *Site) MarkStoreLost() { s.isStoreLost = true }
 
 // MarkAbsent records that a roster has unlisted the site. The next planned slot is then a return.
 func (s *Site) MarkAbsent() { s.isAbsent = true }

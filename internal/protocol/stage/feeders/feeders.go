@@ -55,11 +55,21 @@ type Feeders struct {
 	withoutWitnessCount int
 }
 
+// Stored is what the data directory has of a site's feeders.
+type Stored struct {
+	Inhibits model.FeederInhibits
+	Open     []model.OpenFeeder
+	Disk     model.DiskState
+}
+
 // New returns the component for the topology of slots.
-func New(ctx *step.Context, slots *decisions.Table, inhibits model.FeederInhibits, open []model.OpenFeeder) *Feeders {
-	f := &Feeders{ctx: ctx, decisions: slots, stored: open, witness: witness{ctx: ctx}}
-	f.site = allocation.NewSite(ctx.ID, open...)
-	f.site.SetInhibits(inhibits)
+func New(ctx *step.Context, slots *decisions.Table, stored Stored) *Feeders {
+	f := &Feeders{ctx: ctx, decisions: slots, stored: stored.Open, witness: witness{ctx: ctx}}
+	f.site = allocation.NewSite(ctx.ID, stored.Open...)
+	if stored.Disk != model.DiskUnconfirmed && stored.Disk != model.DiskUnused {
+		f.site.MarkStoreLost()
+	}
+	f.site.SetInhibits(stored.Inhibits)
 	f.AdoptTopology()
 	return f
 }

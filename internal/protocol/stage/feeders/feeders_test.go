@@ -34,7 +34,7 @@ func newTopology(size int) *overlay.Topology {
 
 func newFixture(id model.NodeID, unlisted ...model.NodeID) *fixture {
 	f := &fixture{Fixture: componenttest.New(newTopology(40), id)}
-	f.Feeders = feeders.New(f.Context, f.Decisions.Table, model.FeederInhibits{}, nil)
+	f.Feeders = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{})
 	f.members = f.NewRoster(f.Slot-1, 1, roster.Roster{Unlisted: unlisted})
 	return f
 }
