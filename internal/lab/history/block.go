@@ -17,7 +17,7 @@ import (
 //	time        difference from the previous record, in units of Resolution
 //	controller  difference from the previous record
 //	mask        bit i: field i differs from the previous record of this context
-//	excluded    if the mask has excludedBit: a length and the IDs
+//	excluded    if the mask has excludedBit: a length and the IDs, or -k for the k-th last list that was written so
 //	field i     if the mask has bit i: the difference
 const (
 	columnContext = iota
@@ -109,4 +109,6 @@ type predictor struct {
 	time, controller int64
 	fields           [contextCount]fields
 	excluded         [contextCount][]model.NodeID
+	// lists holds each list whose IDs the block has.
+	lists [][]model.NodeID
 }

@@ -89,6 +89,10 @@ func (d *blockDecoder) decodeRecord(record *Record) error {
 
 func (d *blockDecoder) readExcluded() []model.NodeID {
 	length := d.readValue(&d.columns[columnExcluded])
+	if index := int64(len(d.previous.lists)) + length; length < 0 && index >= 0 {
+		d.isListRepeated = true
+		return d.previous.lists[index]
+	}
 	if length < 0 || length > model.MaxControllers {
 		d.isMalformed = true
 		return nil
@@ -97,5 +101,6 @@ func (d *blockDecoder) readExcluded() []model.NodeID {
 	for range length {
 		excluded = append(excluded, model.NodeID(d.readValue(&d.columns[columnExcluded])))
 	}
+	d.previous.lists = append(d.previous.lists, excluded)
 	return excluded
 }

@@ -2,9 +2,9 @@ package history
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 type blockEncoder struct {
@@ -37,16 +37,30 @@ func (e *blockEncoder) addRecord(record *Record) {
 			e.appendValue(columnFirstField+index, difference)
 		}
 	}
-	if !slices.Equal(record.Excluded, e.previous.excluded[context]) {
+	if !roster.Set(record.Excluded).Equals(e.previous.excluded[context]) {
 		mask |= excludedBit
 		e.previous.excluded[context] = record.Excluded
-		e.appendValue(columnExcluded, int64(len(record.Excluded)))
-		for _, id := range record.Excluded {
-			e.appendValue(columnExcluded, int64(id))
-		}
+		e.appendList(record.Excluded)
 	}
 	e.appendValue(columnMask, mask)
 	e.recordCount++
+}
+
+// appendList refers to a recent list if it can, because the records of several slots alternate.
+func (e *blockEncoder) appendList(ids roster.Set) {
+	const maxDistance = 32
+	lists := e.previous.lists
+	for distance := 1; distance <= min(maxDistance, len(lists)); distance++ {
+		if ids.Equals(lists[len(lists)-distance]) {
+			e.appendValue(columnExcluded, int64(-distance))
+			return
+		}
+	}
+	e.previous.lists = append(lists, ids)
+	e.appendValue(columnExcluded, int64(len(ids)))
+	for _, id := range ids {
+		e.appendValue(columnExcluded, int64(id))
+	}
 }
 
 func (e *blockEncoder) isFull() bool {
