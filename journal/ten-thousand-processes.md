@@ -17,6 +17,8 @@ slowdowns are still reported?
 With 200 on each it stayed live, but brief queues were recorded as slowdowns. Without those, are 1,000 slots on time,
 including a rotation? How long do the operators' commands take on such a cluster?
 
+Does `national` run without a violation on one idle machine of 32 cores? The development host is saturated.
+
 ## Result
 
 Do 10,000 real controllers stay live with [patched trees](tree-patches.md)? No. `ten-thousand-hurricane` ran twice on 25
