@@ -65,3 +65,31 @@ answers arrived with the head's 47 votes and 45 acknowledgements. The bypasses f
 
 The cut-off sites used to keep their roles, and the action delay rose from 3 to 13 slots. A round from inside the partition
 could then end after the heal, and act before the returned sites had its decision.
+
+## Against the release
+
+Means over seeds that no change was tuned on, in runs of 56 to 58 slots. Each cell has 1fb2fd03 first.
+
+| Scenario | Seeds | Slowest shed, ms | Valid, % | Slots over budget, in all |
+|---|--:|---|---|---|
+| `hurricane` | 8 | 1,354; 1,203 | 92.8; 93.9 | 2; 1 |
+| `combined` | 8 | 1,375; 1,375 | 86.5; **84.9** | 2; **19** |
+| `zone-lte` | 3 | 833; 833 | 92.5; 92.4 | 0; 0 |
+| `reroute` | 3 | 333; **417** | 99.4; 98.8 | 0; 0 |
+| `tiered` | 3 | 551; 500 | 73.3; 72.3 | 0; 0 |
+| `narrow` | 3 | 750; 573 | 100; 100 | 0; 0 |
+| `cellular` | 3 | 833; **1,000** | 81.1; 84.0 | 0; 0 |
+
+In `cellular`, three late marks without a crash raise the action delay from 2 to 4. The release does so in slots 39 to 70,
+and this version in slots 22 to 46. In the one traced run, two of the three were in the warm-up.
+
+The whole `metro-core` met its targets on ten new seeds: at least 99.1% valid, outputs that differ for at most 182 ms, a
+slowest shed of 1,250 ms, and at most 3 slots over budget. `national` shed within 750 ms on six.
+
+## What is left
+
+- The bound holds for failures, not for slowness. When 250 links slow down at once, aggregators and heads report in several
+  batches, and answers to polls arrive late. The certifiers of two traced `combined` runs were sent 138 datagrams.
+- All three certifiers delegate the same ranges. An aggregator could report to all of them.
+- After 40% of the sites die, the first changes act over a broken tree, and outputs differ for up to 453 ms. The release
+  has up to 318 ms.

@@ -106,3 +106,12 @@ func TestProposalsOutlastSeveralBudgetsAndVerdictsDoNot(t *testing.T) {
 		testutil.RequireEqual(t, "sent count", len(link.ctx.Effects.Datagrams), expected)
 	}
 }
+
+func TestPullOfAVerdictLeavesBeforeWaitingDecisions(t *testing.T) {
+	link := newBusyLink()
+	link.send(4, budget.Current, &wire.Pull{Slot: pacedSlot, Item: wire.ItemDecision})
+	link.send(3, budget.Current, &wire.Decide{Slot: pacedSlot})
+	link.send(2, budget.Current, &wire.Pull{Slot: pacedSlot, Item: wire.ItemVerdict})
+	link.finishSlot()
+	link.checkSent(t, []model.NodeID{1, 2, 3, 4}, 4)
+}
