@@ -45,6 +45,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Changes of a share without a change of the output](shares-and-the-policy.md)
 - [Which client owns a source name](source-names.md)
 - [Shedding whole feeders](feeders.md)
+- [Checking and recording feeders](feeder-lab.md)
 
 ### Latency and traffic
 
