@@ -15,6 +15,8 @@ type Layout struct {
 
 	occupants []model.NodeID
 	positions []uint16
+	// roleLoads caches Topology.listRoleLoads, which visits every position of a tree without relays.
+	roleLoads []int
 }
 
 func (t *Topology) buildLayout(rotation int, members *roster.Roster) *Layout {

@@ -145,13 +145,13 @@ func (r *Roles) GetSpareBudget(id model.NodeID, previous *Roles) int {
 	if !r.Source.HasPosition(id) {
 		return 0
 	}
-	if r.roleLoads == nil {
-		r.roleLoads = r.topology.listRoleLoads(r.Source)
+	if r.Source.roleLoads == nil {
+		r.Source.roleLoads = r.topology.listRoleLoads(r.Source)
 	}
 	spare := r.topology.getUnassignedBudget(r.Source, id)
 	for rank, holder := range slices.Concat(r.Coordinators, r.Heads, r.certifiers) {
 		if holder == id {
-			spare -= r.roleLoads[rank]
+			spare -= r.Source.roleLoads[rank]
 		}
 	}
 	if group := max(slices.Index(previous.Heads, id), slices.Index(previous.Collectors, id)); group >= 0 {

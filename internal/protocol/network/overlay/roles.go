@@ -36,8 +36,6 @@ type Roles struct {
 	// The first pairCount of acceptors have the next pairCount as their partners.
 	acceptors []model.NodeID
 	pairCount int
-	// roleLoads caches Topology.listRoleLoads.
-	roleLoads []int
 }
 
 func computeGCD(a, b int) int {
