@@ -74,7 +74,7 @@ shifts, the time is presumably the cache miss for the roster. A gain there needs
 
 ## Next steps
 
-- Trace the false slowdowns on slow processors. Try a timestamp that is read when the datagram is sealed.
+- Repeat the run with a factor of 20. Datagrams now have [the timestamp of their send](ten-thousand-processes.md#changes).
 - Calibrate each cost by itself on an idle host, and on an ARM computer.
 - Charge the start of a process, and the decoding of a configuration.
 - Each restart parses its stored configuration on the main goroutine: 13 s for 2,000 restarts at 10,000. Later epochs

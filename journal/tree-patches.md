@@ -29,8 +29,8 @@ Simulated, one seed, on one build with and without patches:
 | The same: slowest decision; valid; cores | 12.2 s; 39%; 116 | 173 ms; 80%; 60 |
 | 2,500 sites, 80 slow links, free CPU: decision p50 and slowest | 114 and 146 ms | 121 and 146 ms |
 
-The complete build remains below 2,000 members, for slowdowns at over 5% of them, for a slowdown of the whole network,
-and when too few of the best links are listed.
+The complete build remains below 2,000 members, for slowdowns at over 5% of them, for a lower rate of the whole network or
+a delay from 8 ms on, and when too few of the best links are listed.
 
 ## Work off the slot's path
 
@@ -70,7 +70,6 @@ are on time, and the outputs are valid for 96% of the time.
 
 ## Next steps
 
-- [10,000 real processes](ten-thousand-processes.md) still collapse. At that size, nobody has timed a whole `config apply` or `record`.
-- Store positions in chunks that patches share. That removes the copy, and the 2 MB per patch.
+- Patches have since come to share their positions. [10,000 real processes](ten-thousand-processes.md) has the later runs.
 - A coordinator can build complete trees for trial slowdowns of the network, 25 ms each.
 - `/v1/cluster` and the dashboard build a second topology, of about 4 MB. The snapshot should list only changes.
