@@ -11,7 +11,7 @@ import (
 const (
 	// maxUncountedSites bounds Census.uncounted and Offer.startingSites.
 	maxUncountedSites = 16
-	// Census.corrections takes about 32 bytes: 2 for each run of sites, and 6 for each step of a distinct bound.
+	// The encoding of Census.corrections takes about 32 bytes: 2 for each run of sites, and 6 for each step of a distinct bound.
 	maxCorrectionCost, correctionStepCost = 16, 3
 )
 
@@ -22,9 +22,9 @@ func newCorrection(site model.NodeID, holds bounds.Bound) bounds.Table {
 	return bounds.NewSiteTable(cmp.Or(holds, noHolds), site)
 }
 
-// truncateCorrections removes the highest sites until table fits, and at least minOmittedCount of them.
-func truncateCorrections(table bounds.Table, minOmittedCount int) (truncated bounds.Table, omittedCount int) {
-	omittedCount = max(minOmittedCount, bounds.EndSite-table.FindPrefixEnd(maxCorrectionCost, correctionStepCost))
+// truncateCorrections removes the highest sites until table costs at most maxCost, and at least minOmittedCount of them.
+func truncateCorrections(table bounds.Table, maxCost, minOmittedCount int) (truncated bounds.Table, omittedCount int) {
+	omittedCount = max(minOmittedCount, bounds.EndSite-table.FindPrefixEnd(maxCost, correctionStepCost))
 	return table.RemoveSitesFrom(bounds.EndSite - omittedCount), omittedCount
 }
 
@@ -37,8 +37,9 @@ type Census struct {
 	requests ranking
 	// corrections has the holds, exact or rounded up, of some sites whose bounds in the anchor differ from those.
 	corrections bounds.Table
-	// omittedCount is how many of the highest sites a merge has had no room to correct. It is not encoded.
-	omittedCount int
+	// allowsLongCorrections doubles their limit in the acknowledgements, if nobody waits for those. The sites of one
+	// subtree are scattered, and take far more runs than in the certificate.
+	allowsLongCorrections bool
 	// uncounted holds the ascending sites that do not know all their holds. They keep their bounds, or correct them.
 	uncounted []model.NodeID
 	// isIncomplete means that requests or uncounted lacks a site, so that only corrections lowers bounds.
@@ -75,7 +76,9 @@ func (c *Census) Merge(other *Census) {
 	c.limit, c.shownSince = max(c.limit, other.limit), max(c.shownSince, other.shownSince)
 	c.requests.merge(other.requests, c.limit)
 	c.disks.mergeCensus(&other.disks, c.limit)
-	c.corrections, c.omittedCount = truncateCorrections(c.corrections.Join(other.corrections), max(c.omittedCount, other.omittedCount))
+	// Truncating here would make the result depend on the order, because a later census can join two runs.
+	c.corrections = c.corrections.Join(other.corrections)
+	c.allowsLongCorrections = c.allowsLongCorrections || other.allowsLongCorrections
 	uncounted := mergeSites(c.uncounted, other.uncounted)
 	c.uncounted = uncounted[:min(len(uncounted), maxUncountedSites)]
 	c.isIncomplete = c.isIncomplete || other.isIncomplete || len(uncounted) > maxUncountedSites
@@ -142,6 +145,8 @@ func CertifyCensus(cluster *model.Cluster, anchor *State, merged Census, exclude
 	if merged.requests.getConfirmed(merged.limit) < anchor.getStandingSetpoint() {
 		merged.isIncomplete = true
 	}
+	merged.corrections, _ = truncateCorrections(merged.corrections, maxCorrectionCost, 0)
+	merged.allowsLongCorrections = false
 	joined, applied := *anchor, *anchor
 	joined.joinRaiseLists(anchor.slot)
 	merged.corrections = merged.corrections.RemoveFunc(merged.lowerToRequests(joined.base), func(correction, implied bounds.Bound) bool {

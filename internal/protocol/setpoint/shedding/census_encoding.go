@@ -14,6 +14,7 @@ const (
 	censusIsAwaited
 	censusHasStandingRequest
 	censusHasUncounted
+	censusAllowsLongCorrections
 	censusIsIncomplete
 	censusHasShownSince
 	censusIsOutputShown
@@ -28,7 +29,7 @@ const (
 
 func (c *Census) getFlags() uint64 {
 	return packBit(len(c.requests) > 0, censusHasRequests) | packBit(c.limit > 1, censusHasLimit) |
-		packBit(c.isRiseWithheld, censusIsRiseWithheld) |
+		packBit(c.isRiseWithheld, censusIsRiseWithheld) | packBit(c.allowsLongCorrections, censusAllowsLongCorrections) |
 		packBit(!c.corrections.IsEmpty(), censusHasCorrections) | packBit(c.isAwaited, censusIsAwaited) |
 		packBit(c.hasStandingRequest, censusHasStandingRequest) | packBit(len(c.uncounted) > 0, censusHasUncounted) |
 		packBit(c.isIncomplete, censusIsIncomplete) | packBit(c.shownSince != 0, censusHasShownSince) |
@@ -50,7 +51,12 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 	}
 	buffer = appendCensusRequests(buffer, c.requests, anchor)
 	if !c.corrections.IsEmpty() {
-		buffer = appendCorrections(buffer, c.corrections, c.requests.getTableContext(anchor))
+		maxCost := maxCorrectionCost
+		if c.allowsLongCorrections {
+			maxCost *= 2
+		}
+		corrections, _ := truncateCorrections(c.corrections, maxCost, 0)
+		buffer = appendCorrections(buffer, corrections, c.requests.getTableContext(anchor))
 	}
 	if buffer = appendSites(buffer, c.uncounted); c.shownSince != 0 {
 		buffer = appendVarint(buffer, anchor+1-c.shownSince)
@@ -92,7 +98,7 @@ func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Cens
 	census = Census{
 		limit: 1, isAwaited: flags&censusIsAwaited != 0, isOutputShown: flags&censusIsOutputShown != 0,
 		hasStandingRequest: flags&censusHasStandingRequest != 0, isIncomplete: flags&censusIsIncomplete != 0,
-		isRiseWithheld: flags&censusIsRiseWithheld != 0,
+		isRiseWithheld: flags&censusIsRiseWithheld != 0, allowsLongCorrections: flags&censusAllowsLongCorrections != 0,
 	}
 	if flags&censusHasLimit != 0 {
 		census.limit = reader.readCount(model.MaxConfirmationCount)

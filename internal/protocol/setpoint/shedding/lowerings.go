@@ -14,7 +14,7 @@ import (
 type lowerings struct {
 	// anchor is the oldest decided slot for which one of the sites has stated its holds.
 	anchor model.Slot
-	// table and omittedCount are as Census.corrections and Census.omittedCount.
+	// table is as Census.corrections. omittedCount is how many of the highest sites a merge has had no room for.
 	table        bounds.Table
 	omittedCount int
 }
@@ -27,7 +27,7 @@ func (l *lowerings) merge(other lowerings) (hasChanged bool) {
 	if previous.table.IsEmpty() || other.anchor < l.anchor {
 		l.anchor = other.anchor
 	}
-	l.table, l.omittedCount = truncateCorrections(l.table.Join(other.table), max(l.omittedCount, other.omittedCount))
+	l.table, l.omittedCount = truncateCorrections(l.table.Join(other.table), maxCorrectionCost, max(l.omittedCount, other.omittedCount))
 	return l.anchor != previous.anchor || !l.table.Equal(previous.table)
 }
 

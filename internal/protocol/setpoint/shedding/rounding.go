@@ -41,12 +41,16 @@ type tableLimits struct {
 	correctedBytes int
 }
 
-func getTableLimits(cluster *model.Cluster) tableLimits {
+func hasFastLinks(cluster *model.Cluster) bool {
 	link := cluster.Link
 	if committee := cluster.Committee; len(committee) > 0 {
 		link = cluster.GetLink(committee[len(committee)/2])
 	}
-	if link.RateKbitPerSecond < fastLinkKbitPerSecond {
+	return link.RateKbitPerSecond >= fastLinkKbitPerSecond
+}
+
+func getTableLimits(cluster *model.Cluster) tableLimits {
+	if !hasFastLinks(cluster) {
 		return tableLimits{raisedSites: 16, holders: 32, exactHolders: 8, correctedBytes: 48}
 	}
 	return tableLimits{raisedSites: 48, holders: 112, bitmapSites: 384, exactHolders: 16, correctedBytes: 96}

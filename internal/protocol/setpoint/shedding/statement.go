@@ -51,6 +51,7 @@ func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Cens
 	correction, isUseful := anchor.selectCorrection(cluster, statement.Site, holds, statement.IsRenewed)
 	if isUseful && (!statement.IsUncounted || statement.Inherited.Kilowatts > 0) {
 		census.corrections = newCorrection(statement.Site, correction)
+		census.allowsLongCorrections = !anchor.IsAwaitingCensus() && hasFastLinks(cluster)
 	}
 	if census.getFlags() != 0 {
 		census.limit = cluster.GetConfirmationCount()
