@@ -222,7 +222,12 @@ func (m *Model) advanceLatch(seen *Observation, demand Range, mayRise bool) {
 func (m *Model) startTimer(t *timer, seen *Observation) {
 	switch {
 	case !t.isPending:
-		t.isPending = m.markedRun == 0 && m.slot <= t.latestStart+1+armedSlots
+		// An outage that prevents a slot's output can have begun in the slot before, after a controller has marked that.
+		outageSlot := m.slot
+		if !seen.Decision.HasOutput {
+			outageSlot--
+		}
+		t.isPending = m.markedRun == 0 && outageSlot <= t.latestStart+1+armedSlots
 	case !seen.isApplied():
 	case !seen.MayHaveLateMark && !m.mayBeSuspended:
 		t.latestStart, t.isPending = m.slot+model.Slot(seen.ActionDelay)-1, false
