@@ -67,3 +67,23 @@ Slots without writes cost the same as before. Only `hurricane` and `combined` ha
 In `slow-hosts`, the slots on time fell from 99.7% to 97.2%. In `hurricane`, the slowest rise took 1.3 to 1.5 s before, and 1.5 to 2.0 s after.
 
 Each renewal of a timed hold is a raise, and so keeps its slot from being steady. With 8 sites that renew once a second in different slots, a slot costs 232 kB instead of 149 kB.
+[Renewals now leave it steady](steady-bytes.md#renewals-and-few-proposers).
+
+## Size
+
+The aim was 3,000 lines. Holds and policy have about 5,470, without tests:
+
+| Part | Lines |
+|---|--:|
+| The coordinator's rules, rounding, spares and the status | 1,820 |
+| Encodings | 1,140 |
+| The site's side | 900 |
+| Tables of bounds | 620 |
+| Commands | 430 |
+| Upgrade, resume and rewind | 280 |
+| Policy | 180 |
+| The connection to feeders | 110 |
+
+No function is unused. Plain encodings would still leave over 4,500 lines, and each byte of state delays a decision. The rest goes only with a promise.
+The one step of `Decide` that only an upgrade uses needs [a census of all disks](migration.md), so it cannot move into the conversion. It can go once
+upgrades from 1fb2fd03 and earlier are no longer supported.

@@ -79,9 +79,44 @@ raise of all sites until a certificate names every uncounted one. The output sti
 
 [Single restarts](inherited-rounding.md) needed two more rules.
 
-## Next steps
+## Renewals and few proposers
 
-- The proposer of a positive setpoint still offers in every slot, on two paths, and so does each proposer where there are only a few. Such a site exceeds 1 GB.
-- Totals on request would save about 7 kB per slot. A rise from 0 kW still needs its 18 corrections.
+Eighty sites, of which 70 are on metered LTE, over 800 slots. Bytes per slot:
+
+| Workload | Change | Mean metered site | Proposers that do not win |
+|---|---|--:|--:|
+| Three sites renew a timed hold each second | None | 295 | 390 |
+| | A raise that only extends an expiry leaves its slot steady | 102 | 200 |
+| | An outranked standing offer takes one path | 99 | 112 |
+| Eight sites hold one stage | None | 84 | 131 |
+| | An outranked metered site is silent, even without spares | 79 | 81 |
+
+A renewal still changes the state, which costs about 25 bytes in each decision. Rounding its expiry up would save those, but a
+destroyed site would then keep load shed for longer than it asked. The silence costs one refused slot when the winner fails or withdraws.
+
+## Corrections after a raise of all sites
+
+These took 19 censuses for 100 holders, although a certificate has room for 13 runs. A subtree's sites are scattered, so each is a run of its own,
+and the heads' acknowledgements were the limit. With twice their room it takes 8. Two seeds of `quiet-5ms` went from 90.0 and 95.3 kB to 87.9 and 93.7 kB.
+
+Each merge also truncated the corrections. That is not associative, because a later subtree can join two runs. In one seed the three certifiers issued three
+censuses, and the next slot took a third round and 188 ms. Only the encoding and the certificate truncate now.
+
+## What did not pay
+
+| Option | Gain | Cost |
+|---|---|---|
+| Totals on request | About 26 bytes in every fourth slot, or 7% (computed) | A site whose clients read the counts would need two datagrams for each fetch. Its history would lack them during a cut |
+| Repeat an unchanged census every 24 slots, not 8 | 0.7 kB | The status lacks a hold's owner for up to 6 s |
+| Announce each release and block one slot ahead, so that a positive rewrite never waits | 34 to 51 ms of the mean reply on real processes, and no bytes | Each such command takes 250 ms longer. Prototyped, and dropped |
+
+## Limits
+
+- **The winner offers in every slot.** In run 1 its proposal stands, and it is silent. In run 2 its client withdraws the proposal from the next cut-off, and the
+  datagram with that news is lost. The coordinators see the same, and promise 2 forbids the setpoint in run 2. One path loses 0.5% on LTE, so 99.9% takes two:
+  105 bytes per slot, or 18 MB in an event of 12 hours.
+- **A positive rewrite waits for the current slot's decision**, unless commands are delayed as above. In run 1 that slot has a release, which its operator has seen
+  succeed. In run 2 it has none. The site has neither decision yet, and is destroyed after its reply. A normal reply would be wrong in run 1.
+- **With all links metered**, each datagram is billed at both ends. The decision alone takes 90 of the 96 bytes, and acknowledgements and certificates 44 more.
+  Eighty sites take 198 bytes on 5 ms links, and 282 on LTE. There, about 25 bytes are a certificate that misses the next decision; joining it to a later one is untried.
 - With 100 sites, links of 100 ms or 64 kbit/s had no steady slots at all.
-- With all links metered, every site relays, and takes about 290 bytes per slot with 100 sites.

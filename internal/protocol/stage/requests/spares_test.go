@@ -118,3 +118,27 @@ func TestMeteredWritersThatStartInTurnFormASampleInTheNextRotation(t *testing.T)
 		t.Errorf("%d sites offer, expected 5 to 20", g.offerCount)
 	}
 }
+
+func TestUnchangedRewriteWaitsOnlyForTheCurrentDecisionAndSendsNothing(t *testing.T) {
+	g := newMeteredGrid(t, 1)
+	g.writeRegisters(500, 1, 2)
+	g.runSlots(3)
+	isConfirmed := func() bool {
+		progress := g.controllers[1].GetWriteProgress(relay)
+		return progress.ConfirmedID == progress.NewestID
+	}
+	g.writeRegister(1, 500)
+	testutil.RequireEqual(t, "confirmed at once after the current decision", isConfirmed(), true)
+
+	rewrite := model.ProposalRequest{Source: relay, Kilowatts: 500, SlotCount: 8, HoldsUntilLowered: true}
+	for _, hasRelease := range []bool{false, true} {
+		if hasRelease {
+			g.submitCommand(2, releaseCommand)
+		}
+		g.requireNoError(g.controllers[1].SetProposal(rewrite, g.slot+1, g.slot+1))
+		testutil.RequireEqual(t, "confirmed before the current decision", isConfirmed(), false)
+		g.runSlots(1)
+		testutil.RequireEqual(t, "confirmed by the current decision", isConfirmed(), !hasRelease)
+		testutil.RequireEqual(t, "offer count", g.offerCount, 1)
+	}
+}
