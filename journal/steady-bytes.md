@@ -102,6 +102,12 @@ and the heads' acknowledgements were the limit. With twice their room it takes 8
 Each merge also truncated the corrections. That is not associative, because a later subtree can join two runs. In one seed the three certifiers issued three
 censuses, and the next slot took a third round and 188 ms. Only the encoding and the certificate truncate now.
 
+## Real processes
+
+`repro/scale/quiet_bytes_match_plan.py --duration_s=600` ran 80 processes on emulated links, on a host with a load average of 40 and more. The kernel counted
+88.4 bytes per slot at a metered site, where `plan` has 77.1. That misses the 5%. Most seconds took 70 to 80, and the rest came in bursts, probably from late processes.
+The run has yet to be repeated on an idle host.
+
 ## What did not pay
 
 | Option | Gain | Cost |
