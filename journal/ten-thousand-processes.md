@@ -65,7 +65,7 @@ Each row is one run of `ten-thousand-hurricane`, so the gains below are not sepa
 Runs 3 and 4 do not collapse, and have no violation. In run 3, 9,998 sites were live after 30 s, and all after 41 s.
 In run 4, 9,900 were after 30 s, and never all. Its median process took 22 MB. 25 machines were not tried again.
 
-Run 4 used the 40 of 46 machines with the least steal time in a test of 4 s. That predicted nothing: 20 of them then
+Run 4 used the 40 of 46 machines with the least steal time in a test of 4 s. That predicted nothing: 21 of them then
 averaged 10% or more. A slot is late if any controller is, so its result follows the worst machine:
 
 | Longest host delay in the slot | Slots | On time |
