@@ -106,6 +106,7 @@ censuses, and the next slot took a third round and 188 ms. Only the encoding and
 
 `repro/scale/quiet_bytes_match_plan.py --duration_s=600` ran 80 processes on emulated links, on a host with a load average of 40 and more. The kernel counted
 88.4 bytes per slot at a metered site, where `plan` has 77.1. That misses the 5%. Most seconds took 70 to 80, and the rest came in bursts, probably from late processes.
+With `--control`, which emulates no delay or loss, a metered site took 79.1 bytes, or 2.6% more. A fibre site took 1,097 of the planned 1,179, or 6.9% less.
 The run has yet to be repeated on an idle host.
 
 ## What did not pay
