@@ -60,9 +60,4 @@ a profile in the first 15 s of a late-running storm of 1,000. That it caused the
 | The sockets directly in the runtime's poller | It also waits for writability, which each transmitted datagram signals. Not built |
 | The emulator sends at once, and sets the receiver's timer; or the launcher sends for all | At most the 13% that all link emulation costs. Only the lab would gain, and it would no longer run the controller's own receive or send path. Not built |
 
-## Next steps
-
-- The engine was 34% of the profile, and mostly cache misses, so its allocations cost far more than in the simulator. The checkpoint's summary is still built for each decision.
-- In the lab, each datagram costs two wake-ups, or up to 0.2 ms. Three cores need fewer datagrams, which competes with the copies that buy latency.
-- A leaf with an early cut-off wakes for it even without a proposal.
-- A head or coordinator could derive its peers' secrets one slot ahead.
+[The second attempt](controller-wake-ups.md) built the last option, and measured the floor again.

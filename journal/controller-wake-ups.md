@@ -1,0 +1,60 @@
+# A controller's wake-ups
+
+## Problem
+
+After [the first attempt](controller-cpu.md), the storm on 1,000 processes took 5.3 to 5.9 cores. The targets are 3 cores, and 5 for `national`.
+**Neither is reached.** All figures are from real processes with data on tmpfs, on AMD EPYC virtual machines without performance counters.
+
+## Roofline
+
+A site in the storm receives six datagrams per slot, at separate times, and has about two timers. The earlier floor of 0.07 ms assumed three wake-ups.
+250 processes of a C program with eight wake-ups, eight receives and six sends per slot, and nothing else, took **0.39 ms** each on four cores of a busy host.
+That is 1.5 cores for the storm, and about 4 for `national`, which has seven datagrams per site.
+
+| Part of the storm's profile, after the first change below | Share |
+|---|--:|
+| The engine. In the simulator, with warm caches, it takes a fifth of this | 29% |
+| The runtime's scheduler, `epoll_pwait` and the context switch | 16% |
+| Sends, receives, timers and the link model | 14% |
+| Writes, and the monitor thread that they wake | 15% |
+| Key agreement, which falls as the pairs meet | 5% |
+
+Only key agreement has a single function above 2%. So the cost follows the number of datagrams, at about 0.1 ms each.
+
+## Changes
+
+Each gain is from two clusters of 60 to 150 processes that ran at the same time on the same four cores.
+
+| Change | Gain by itself |
+|---|---|
+| One wake-up per emulated datagram | 12% in a storm, one pair. Only the lab gains |
+| Four decisions share a write of the history | 2% in a storm, one pair. Without the lab and without proposals, 11 to 15% in three pairs: 0.54 to 0.47 ms, and 7.8 to 6.1 context switches |
+| The action delay is read without parsing the roster's ID | Measured with the previous row. It was 1.8% of the profile, and 15% of the engine in the simulator |
+| Eight cached states instead of four | 3% of the profile of a smaller `national` |
+
+**The emulation.** The sender gives a datagram to its socket at once, and sets a timerfd of the receiver to the arrival time. The socket itself wakes nobody.
+Every process inherits all timers, because `pidfd_getfd` needs the permission to trace a sibling. The kernel's own pacing needs a queueing discipline, and so privileges.
+Timers do not cross hosts, so there the sender still holds the datagram. A sender that is stopped between choosing and setting a time delays that receiver until its next wake-up.
+
+**The history.** Each decision was written before its report, but reports to clients now wait for a sync of their own. A new checkpoint or output still waits for its write,
+so a storm, which changes both in every slot, gains little.
+
+RESULTS
+## Rejected
+
+Single runs of the storm on 1,000 processes and 32 cores, unless stated. Two runs of the baseline took 5.16 and 5.31 cores.
+
+| Option | Result |
+|---|---|
+| Each controller pinned to one CPU | 4.64 cores. But the worst host delay doubled, and outputs differed for longer in all three comparisons (13 against 0 ms on a quiet host). Only the lab would gain |
+| Pinned to four CPUs | 5.13 |
+| No write until the output changes | 5.06. A kill could then lose the checkpoint of a confirmed hold |
+| That, and writes on the event loop | 4.67. A stalled disk blocks the loop |
+| Huge pages for the heap | 6% with 100 processes, and between nothing and 8% with 1,000, for 3 to 6 MB each |
+| Shared huge pages for the text; reading the engine's 400 cache lines at each wake-up | Nothing, with 100 processes. Wrong guess: that serial cache misses explain the cold engine. Branch prediction is the next suspect |
+| One thread that blocks in one system call | Not built. A raw call keeps its P, so the monitor thread polls; any other call wakes that thread. It [was measured](event-loop.md) at three times the cost |
+| `sendmmsg` | Not built. The time is in the UDP stack, and not in the call |
+
+## What is left
+
+Fewer datagrams per site. After that: decoding an unchanged table of holds (4% in `national`), a faster X25519, and each slot's roles (1.5%).
