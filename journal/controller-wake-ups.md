@@ -19,7 +19,7 @@ That is 1.5 cores for the storm, and about 4 for `national`, which has seven dat
 | Writes, and the monitor thread that they wake | 15% |
 | Key agreement, which falls as the pairs meet | 5% |
 
-Only key agreement has a single function above 2%. So the cost follows the number of datagrams, at about 0.1 ms each.
+Only key agreement has a single function above 2%. The profile attributes about 0.1 ms to each datagram.
 
 ## Changes
 
@@ -39,7 +39,17 @@ Timers do not cross hosts, so there the sender still holds the datagram. A sende
 **The history.** Each decision was written before its report, but reports to clients now wait for a sync of their own. A new checkpoint or output still waits for its write,
 so a storm, which changes both in every slot, gains little.
 
-RESULTS
+## Results
+
+The builds ran alternately on 32 cores. The later ones also have other changes, such as 14% fewer datagrams in the storm.
+
+| Scenario | bdb42379, cores | Afterwards |
+|---|---|---|
+| The storm, 120 slots, at 535ee0d2 with branch `next-cpu` | 6.37, 5.66, 6.17 | 5.50, 5.09, 5.04 |
+| `national`, 90 slots, with pinned processes, on a machine with steal time | 24.2, 16.5 | 14.8, 16.9 |
+
+So the storm gains 14%, which is about half of what the parts predict. That difference is not traced. Machines differ too: another one ran bdb42379 on 5.33 cores.
+
 ## Rejected
 
 Single runs of the storm on 1,000 processes and 32 cores, unless stated. Two runs of the baseline took 5.16 and 5.31 cores.
