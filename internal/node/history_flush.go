@@ -11,38 +11,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-const (
-	// flushTimeout is how long a new output or checkpoint waits for its write, after which it survives SIGKILL.
-	// See journal/write-buffer.md.
-	flushTimeout = 20 * time.Millisecond
-	// decisionsPerFlush decisions share one write of the history. Those that a kill loses are fetched again,
-	// and no client has seen them, because a report waits for a sync.
-	decisionsPerFlush = 4
-)
-
-// flushPolicy decides when buffered data is written.
-type flushPolicy struct {
-	decisionCount int
-	// hasPendingChange is set while a checkpoint or a change of the output's flags waits for the next decision.
-	hasPendingChange bool
-	// isHistoryDue makes the next flush include the history. Node.mutex guards only the other fields.
-	isHistoryDue atomic.Bool
-}
-
-// observeEffects reports whether the history is due, and whether the events of output must wait for a flush.
-func (p *flushPolicy) observeEffects(output *protocol.Effects, hasNewKilowatts bool) (isHistoryDue, isUrgent bool) {
-	hasCheckpoint := func(record model.SlotRecord) bool { return record.CheckpointValue != nil }
-	isUrgent, p.hasPendingChange = hasNewKilowatts, p.hasPendingChange || slices.ContainsFunc(output.Records, hasCheckpoint)
-	if slices.ContainsFunc(output.Events, func(event model.Event) bool { return event.Kind == model.EventDecided }) {
-		p.decisionCount = (p.decisionCount + 1) % decisionsPerFlush
-		isHistoryDue = p.decisionCount == 0
-		isUrgent = isUrgent || p.hasPendingChange
-	}
-	if p.hasPendingChange = p.hasPendingChange && !isUrgent; isHistoryDue {
-		p.isHistoryDue.Store(true)
-	}
-	return isHistoryDue, isUrgent
-}
+// flushTimeout is how long the report of a decision waits for its history write. A
+// written decision survives SIGKILL on this controller too. Promise 2 does not depend
+// on that, because the votes of a quorum are synced. See journal/write-buffer.md.
+const flushTimeout = 20 * time.Millisecond
 
 // flushHandoff passes flush requests from the holder of the node's mutex to the flushing goroutine.
 type flushHandoff struct {
@@ -104,23 +76,21 @@ func sendSignal(channel chan<- struct{}) {
 	}
 }
 
-// storeRecords buffers the records of output. It waits for the write of a new checkpoint, and for that
-// of the journal if hasNewKilowatts: after a crash, an older output would make equipment restore load.
+// storeRecords buffers the records of output, and flushes them if they include a new decision, or
+// if hasNewKilowatts: after a crash, an older output would make equipment restore load.
+// Marks and counts wait for the next decision or sync, which halves the flushes.
 func (n *Node) storeRecords(output *protocol.Effects, hasNewKilowatts bool) error {
 	err := n.store.BufferRecords(output.Records)
 	if slices.ContainsFunc(output.Records, func(record model.SlotRecord) bool { return record.NeedsCheckpointSync }) {
 		sendSignal(n.outputSyncRequested)
 	}
-	isHistoryDue, isUrgent := n.flushPolicy.observeEffects(output, hasNewKilowatts)
-	if !isHistoryDue && !isUrgent {
+	if !hasNewKilowatts && !slices.ContainsFunc(output.Events, func(event model.Event) bool { return event.Kind == model.EventDecided }) {
 		return err
 	}
 	if n.options.InlineWrites && !n.hasDiskFailed.Load() && n.diskMonitor.isResponsive() {
 		return errors.Join(err, n.files.RunRaw(n.flushRecords))
 	}
-	if !isUrgent {
-		sendSignal(n.flushes.requested)
-	} else if !n.flushes.requestFlush() {
+	if !n.flushes.requestFlush() {
 		n.log.stalledWrite.Do(func() {
 			n.logger.Warn("history write is stalled; buffering records in memory", "data_directory", n.options.DataDirectory, "timeout", flushTimeout)
 		})
@@ -128,13 +98,7 @@ func (n *Node) storeRecords(output *protocol.Effects, hasNewKilowatts bool) erro
 	return err
 }
 
-func (n *Node) flushRecords() error {
-	// Only a write of the history shows that a full disk has space again.
-	if n.flushPolicy.isHistoryDue.Swap(false) || n.diskMonitor.isOutOfSpace.Load() {
-		return n.diskMonitor.observeBufferedWrite(n.store.FlushRecords)
-	}
-	return n.diskMonitor.observeBufferedWrite(n.store.FlushOutputs)
-}
+func (n *Node) flushRecords() error { return n.diskMonitor.observeBufferedWrite(n.store.FlushRecords) }
 
 func (n *Node) runHistoryFlushes(ctx context.Context) {
 	n.flushes.serveRequests(ctx, n.flushRecords, func(err error) {

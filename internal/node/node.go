@@ -48,8 +48,8 @@ type Options struct {
 	// Logger must not block, because the event loop calls it.
 	Logger *slog.Logger
 	// InlineWrites lets the event loop write the history while the disk is fast. That saves
-	// about 0.1 ms of CPU in each slot that changes the output.
-	// It is off because the first write to a disk that turns slow then blocks the loop.
+	// about 0.25 ms of CPU per slot, and 10 ms of decision time where 50 controllers share a
+	// core. It is off because the first write to a disk that turns slow then blocks the loop.
 	// Turn it on where many controllers share a host. See journal/write-buffer.md.
 	InlineWrites bool
 	// Parallelism is updated by the event loop. It can be nil.
@@ -68,7 +68,6 @@ type Node struct {
 	// These wake the goroutines that sync pendingVotes and pendingConfigurations.
 	votesQueued, configurationsQueued chan struct{}
 	flushes                           *flushHandoff
-	flushPolicy                       flushPolicy
 	files                             hostio.FS
 	diskMonitor                       diskMonitor
 	reportSyncs                       reportSyncs
@@ -133,7 +132,6 @@ func Open(options Options) (*Node, error) {
 		outputSyncRequested: make(chan struct{}, 1),
 		keyring:             sitekey.NewKeyring(clusterConfig.ClusterID, options.ID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
 	}
-	n.flushPolicy.decisionCount = int(options.ID) // Controllers that share a disk write in different slots.
 	n.setKeys(keys)
 	n.absentSites = lastcontact.NewTracker(n.findAbsentSites)
 	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID, Committee: storage.NewCommittee(&clusterConfig.Cluster), RewindSlot: keys.GetRewindSlot()}

@@ -29,7 +29,7 @@ func (n *Node) journalOutputs(now model.Instant, events []model.Event) (hasNewKi
 	if !hasChanged {
 		return false
 	}
-	if n.flushPolicy.hasPendingChange = true; !output.Armed {
+	if !output.Armed {
 		sendSignal(n.flushes.requested)
 	}
 	hasNewKilowatts, n.journaledOutput = output.Kilowatts != n.journaledOutput.Kilowatts, output

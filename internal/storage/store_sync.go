@@ -24,14 +24,6 @@ func IsOutOfSpace(err error) bool {
 // contained stays in the buffer, and the next call writes it again.
 func (s *Store) FlushRecords() error {
 	if !s.isWritable.Load() {
-		return s.FlushOutputs()
-	}
-	return errors.Join(s.FlushOutputs(), s.flushRecords())
-}
-
-// FlushOutputs is the part of FlushRecords that no peer could replace: the checkpoint and the journal entries.
-func (s *Store) FlushOutputs() error {
-	if !s.isWritable.Load() {
 		s.journalWriteMutex.Lock()
 		defer s.journalWriteMutex.Unlock()
 		s.supersedeLastEntry()
@@ -39,7 +31,7 @@ func (s *Store) FlushOutputs() error {
 	}
 	// After a kill, the checkpoint must account for the output in the journal.
 	s.flushCheckpoint()
-	return s.flushJournal()
+	return errors.Join(s.flushJournal(), s.flushRecords())
 }
 
 // WriteRecords is BufferRecords followed by FlushRecords, for a caller that may wait for the disk.

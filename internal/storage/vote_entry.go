@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"slices"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -151,9 +153,9 @@ func appendOutputEntries(entries []voteEntry, vote *model.Vote) []voteEntry {
 		content = byteOrder.AppendUint16(append(byteOrder.AppendUint32(content, epoch.ChangeCount), byte(epoch.Stage)), uint16(epoch.Origin))
 		content = byteOrder.AppendUint64(byteOrder.AppendUint64(content, uint64(epoch.Hash)), uint64(epoch.Since))
 	}
-	for len(content) > 0 {
+	for chunk := range slices.Chunk(content, payloadSizeBytes) {
 		entry := voteEntry{kind: kindOutput}
-		content = content[copy(entry.payload[:], content):]
+		copy(entry.payload[:], chunk)
 		entries = append(entries, entry)
 	}
 	return entries

@@ -105,12 +105,7 @@ func bindDescriptor(descriptor int, address netip.AddrPort) error {
 // hasLostAddress reports whether the socket's IP address has been removed from the host.
 func (s *Socket) hasLostAddress() bool {
 	descriptor, err := unix.Socket(getFamily(s.address), unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return false
-	}
-	err = bindDescriptor(descriptor, netip.AddrPortFrom(s.address.Addr(), 0))
-	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(descriptor), 0, 0) // Closing a UDP socket neither blocks nor fails.
-	return errors.Is(err, unix.EADDRNOTAVAIL)
+	return err == nil && errors.Is(errors.Join(bindDescriptor(descriptor, netip.AddrPortFrom(s.address.Addr(), 0)), unix.Close(descriptor)), unix.EADDRNOTAVAIL)
 }
 
 func (s *Socket) resetHeader(index int) {
