@@ -28,7 +28,7 @@ Each gain is from two clusters of 60 to 150 processes that ran at the same time 
 | Change | Gain by itself |
 |---|---|
 | One wake-up per emulated datagram | 12% in a storm, one pair. Only the lab gains |
-| Four decisions share a write of the history | 2% in a storm, one pair. Without the lab and without proposals, 11 to 15% in three pairs: 0.54 to 0.47 ms, and 7.8 to 6.1 context switches |
+| Four decisions share a write of the history (42c0e9e9, **reverted**) | 2% in a storm, one pair. Without the lab and without proposals, 11 to 15% in three pairs: 0.54 to 0.47 ms, and 7.8 to 6.1 context switches |
 | The action delay is read without parsing the roster's ID | Measured with the previous row. It was 1.8% of the profile, and 15% of the engine in the simulator |
 | Eight cached states instead of four | 3% of the profile of a smaller `national` |
 
@@ -37,7 +37,8 @@ Every process inherits all timers, because `pidfd_getfd` needs the permission to
 Timers do not cross hosts, so there the sender still holds the datagram. A sender that is stopped between choosing and setting a time delays that receiver until its next wake-up.
 
 **The history.** Each decision was written before its report, but reports to clients now wait for a sync of their own. A new checkpoint or output still waits for its write,
-so a storm, which changes both in every slot, gains little.
+so a storm, which changes both in every slot, gains little. Wrong guess: that a kill then loses only what peers replace. A killed site's own record lacked its output for the last slots,
+which `repro/reports/record_hides_outputs_after_clock_fault` found. The results below precede the revert, so the storm now takes about 2% more.
 
 ## Results
 
