@@ -127,3 +127,9 @@ The run has yet to be repeated on an idle host.
 - **With all links metered**, each datagram is billed at both ends. The decision alone takes 90 of the 96 bytes, and acknowledgements and certificates 44 more.
   Eighty sites take 198 bytes on 5 ms links, and 282 on LTE. There, about 25 bytes are a certificate that misses the next decision; joining it to a later one is untried.
 - With 100 sites, links of 100 ms or 64 kbit/s had no steady slots at all.
+
+## A silent holder lowered the setpoint
+
+The rule that silences an outranked metered site without spares now covers only 0 kW. With proposals of 900, 500 (metered) and 0 kW, the slot in
+which the first ended decided 0 kW instead of 500. The hold kept the output right, but the history was wrong. We had expected only a refused slot.
+So an outranked metered holder among few proposers offers in every slot again, and the table's row before that rule applies to it.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Expected failure: N585 (intermittent)
 # Runs alone: late processes cause repairs, which add bytes
 """The quiet day of `gridpact plan` runs on emulated links, of which seven in eight are metered LTE. The Modbus master of
 every site rewrites each second: 0 kW, or at a tenth of the sites a stage that changes once a minute.

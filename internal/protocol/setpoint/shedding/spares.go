@@ -86,12 +86,13 @@ func (s *State) HasSpare(offer *Offer) bool { return offer.spareMask&(1<<s.spare
 
 // Suppresses reports whether a site other than a spare may omit an unchanged request in slot. The setpoint must outrank it, and enough
 // spares must have offered to replace that setpoint. Any spare replaces 0 kW, so that the site that wins ties does not offer for good.
-// A metered site needs no spares, but then offers once in each rotation, so that a sample can form.
+// A metered site needs no spares for 0 kW, but then offers once in each rotation, so that a sample can form.
 func (s *State) Suppresses(cluster *model.Cluster, slot model.Slot, request Request) bool {
 	if s.spareBucketCount > 0 {
 		return request.IsStanding && request.Kilowatts == 0 || s.Outranks(cluster, request)
 	}
-	return s.Outranks(cluster, request) && cluster.GetLink(request.Site).IsMetered && slot%spareRotationSlots != 0
+	return request.Kilowatts == 0 && s.Outranks(cluster, request) &&
+		cluster.GetLink(request.Site).IsMetered && slot%spareRotationSlots != 0
 }
 
 // Outranks reports whether the setpoint and request are standing, and request is none of those that confirm the setpoint.

@@ -96,14 +96,16 @@ func TestUnmeteredSiteWinsATieAtZero(t *testing.T) {
 	testutil.RequireEqual(t, "setpoint", g.base.Value.Proposal, model.Proposal{Proposer: 8, Present: true})
 }
 
-func TestSilentMeteredHolderKeepsItsLoadShed(t *testing.T) {
+func TestMeteredHolderReplacesTheSetpointAtOnce(t *testing.T) {
 	g := newMeteredGrid(t, 1)
 	g.proposeLoad(1, 300, 100)
 	g.proposeLoad(2, 600, 100)
 	g.requireOutput(4, 600)
-	testutil.RequireEqual(t, "offer count", g.offerCount, 1)
 	g.proposeLoad(2, 0, 100)
-	g.requireFall(300)
+	g.runSlots(1)
+	testutil.RequireEqual(t, "setpoint", g.base.Value.Kilowatts, 300)
+	g.runSlots(8)
+	g.requireOutput(4, 300)
 	testutil.RequireEqual(t, "proposer", g.base.Value.Proposer, 1)
 }
 
