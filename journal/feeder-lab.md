@@ -30,7 +30,7 @@ It also passed an engine that opened nothing, because the only check of a shortf
 - More rises miss the action time with feeders: 7.8% against 2.2%. This is not traced. Longer values and acknowledgements are the first suspect.
 - The first Modbus master served 100 sites in one loop, on a starved host. Orders of 100 MW shed 147 to 205 MW, with second actions like those for failed breakers. One thread for each site ended that.
   The excess stayed, because only a fall or a rotation step trims the window. A trim after a late confirmation would remove it, at the price of more operations.
-- N570: the specification lets the previous members confirm a rise in an epoch's first slot. A site that the epoch removes is already fenced then, and the slot is refused. It fails in 20 of 21 seeds, and needs no feeders.
+- N570: the specification lets the previous members confirm a rise in an epoch's first slot. A site that the epoch removes is already fenced then, and the slot is refused. It fails in 20 of 21 seeds, and needs no feeders. The fencing was a wrong guess: see [the cause](bugs/n570-removed-site-hides-offers.md).
 
 ## The record
 

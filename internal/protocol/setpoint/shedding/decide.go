@@ -20,6 +20,15 @@ type Base struct {
 	Cluster, NextCluster *model.Cluster
 }
 
+// selectAdmissionCluster returns the configuration under which the relays have admitted the slot's offers.
+// It differs from cluster, the argument of Decide, only if that is the mix for an epoch's first slot.
+func (b *Base) selectAdmissionCluster(cluster *model.Cluster) *model.Cluster {
+	if b.HasOtherEpoch && b.NextCluster != nil && b.NextCluster != cluster {
+		return cmp.Or(b.Cluster, cluster)
+	}
+	return cluster
+}
+
 // Evidence is what the coordinator of a slot knows from rosters and certificates. The zero value knows of none.
 type Evidence struct {
 	// ActionDelay and Stride are those of the slot.
@@ -53,10 +62,12 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	wasFloorOffered := s.floor > 0 && s.getStandingSetpoint() >= s.floor
 	previousAllocation := s.GetAllocation()
 	s.advanceTo(slot)
-	offer.RemoveInadmissible(cluster, &s)
+	offer.RemoveInadmissible(base.selectAdmissionCluster(cluster), &s)
 	ended := s.adoptConfiguration(cluster, &base, evidence.Unlisted)
 	if base.HasOtherEpoch {
-		s.renumberSources(base.Cluster, cmp.Or(base.NextCluster, cluster), &offer)
+		next := cmp.Or(base.NextCluster, cluster)
+		s.renumberSources(base.Cluster, next, &offer)
+		offer.limitEndedProposals(next)
 	}
 	offer.raises.setTable(offer.raises.table.RemoveSites(ended))
 	offer.removeRequests(func(r Request) bool { return r.IsStanding && ended.GetBound(r.Site) != bounds.Bound{} })

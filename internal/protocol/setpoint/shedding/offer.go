@@ -186,6 +186,18 @@ func (o *Offer) removeSites(mask bounds.Table) {
 	o.raises.setTable(o.raises.table.RemoveSites(mask))
 }
 
+// limitEndedProposals runs in the first slot of the epoch of next. It converts the standing proposal of each site that
+// has no source in next into a proposal for that slot only. Removing it would refuse the slot, because the relays have
+// merged the offers under the previous configuration, and discarded the lower proposals of the remaining sites.
+func (o *Offer) limitEndedProposals(next *model.Cluster) {
+	o.candidates = slices.Clone(o.candidates)
+	for index, candidate := range o.candidates {
+		if next.GetSiteSources(candidate.Site) == 0 {
+			o.candidates[index] = Request{Site: candidate.Site, Kilowatts: candidate.Kilowatts}
+		}
+	}
+}
+
 // RemoveInadmissible removes what a removal, a cap, a block or a release excludes, by state.
 // A relay calls it before Merge, so that a site that has missed a block or a release hides no other site's offer.
 func (o *Offer) RemoveInadmissible(cluster *model.Cluster, state *State) {

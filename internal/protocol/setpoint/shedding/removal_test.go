@@ -1,9 +1,11 @@
 package shedding
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 )
 
 // A removed controller's cap is 0, but even 0 kW would replace the last setpoint.
@@ -30,5 +32,45 @@ func TestRemovedControllersDoNotReduceTheSpares(t *testing.T) {
 	}
 	if expected := spareOversampling*(1+spareMargin) - 1; spareCount < expected {
 		t.Errorf("%d members are spares, expected at least %d", spareCount, expected)
+	}
+}
+
+func TestEndedStandingProposalCountsOnlyInTheFirstSlotOfTheEpoch(t *testing.T) {
+	const slot, endedSite, endedKilowatts = 101, 7, 900
+	for name, edit := range map[string]func(*model.Cluster){
+		"removed site": func(next *model.Cluster) { next.Removed = []model.NodeID{endedSite} },
+		"removed sources": func(next *model.Cluster) {
+			sources := slices.Repeat([]model.SourceSet{next.FindSource("http")}, next.GetSize())
+			next.Policy.SiteSources, sources[endedSite] = sources, 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			previous := model.NewCluster(8, 1, 2)
+			next, transition := previous, previous
+			edit(&next)
+			transition.Policy = next.Policy
+
+			var offer Offer
+			request := Request{Site: endedSite, Kilowatts: endedKilowatts, CheckedSlot: slot - 1}
+			offer.AddStandingRequest(&previous, &State{}, slot, request)
+			offer.AddRaise(endedSite, bounds.Bound{Kilowatts: endedKilowatts, Last: Forever}, slot-1, 0)
+			remaining := NewOffer(model.Proposal{Kilowatts: 500, Proposer: 2, Present: true})
+			offer.Merge(&remaining, &previous)
+
+			base := Base{Slot: slot - 1, HasOtherEpoch: true, Cluster: &previous, NextCluster: &next}
+			_, base.Value.Output = Decide(&previous, slot-1, Base{}, Offer{}, &Evidence{MarkedSlot: slot - 2})
+			var value model.Value
+			value.Proposal, value.Output = Decide(&transition, slot, base, offer, &Evidence{MarkedSlot: slot - 1})
+			if value.Proposal != request.GetProposal() || value.Output.Kilowatts != endedKilowatts {
+				t.Fatalf("setpoint=%+v output=%d, expected %d kW", value.Proposal, value.Output.Kilowatts, endedKilowatts)
+			}
+			if state := DecodeState(slot, value); state.GetFloor() != 0 || state.GetBound(endedSite).Kilowatts != 0 {
+				t.Errorf("floor=%d bound=%+v, expected 0 kW for both", state.GetFloor(), state.GetBound(endedSite))
+			}
+			_, output := Decide(&next, slot+1, Base{Slot: slot, Value: value}, remaining, &Evidence{MarkedSlot: slot})
+			if expected := remaining.GetHighest().Kilowatts; output.Kilowatts != expected {
+				t.Errorf("second slot of the epoch: output=%d, expected %d", output.Kilowatts, expected)
+			}
+		})
 	}
 }

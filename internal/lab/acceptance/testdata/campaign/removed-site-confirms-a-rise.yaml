@@ -1,4 +1,4 @@
-# N570: too little load is shed
+# The first slot of an epoch was refused, because it dropped the confirmation of a site that the epoch removes.
 name: removed-site-confirms-a-rise
 controllers: 5
 max_faults: 0
