@@ -69,7 +69,8 @@ A slot that changes the output costs 5,700 datagrams instead of 3,700. On lossy 
 | ten-thousand-hurricane | 71 | 88.0 | 0 of 100 | 31,949 |
 
 `scripts/sweep-links.sh scenarios/storm.yaml DIR --slots 48` gave these medians. At 30 ms the cluster takes a stride of
-2, as it did before, and at 40 ms it does not; that cliff is in `chooseMinStride`.
+2, as it did before, and at 40 ms it does not; the late slots of the start cause it, and it ends after 48 slots.
+At 33 ms it does too, and at 28 ms it does not. Doubling the stride only while the newest instance overruns is untried.
 
 | Delay, ms | 1 | 3 | 5 | 7 | 10 | 13 | 16 | 20 | 25 | 40 |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -82,7 +83,7 @@ A slot that changes the output costs 5,700 datagrams instead of 3,700. On lossy 
 | Roofline if every site offers | 241 | 153 | 109 | 79 | 61 | 49 | 41 |
 
 `plan` simulates the same engine. At 16 ms and at 256 kbit/s, its median and traffic were within 3% of the sweep's, and
-its slowest slot within 10%.
+its slowest slot within 10%. A later comparison gave 4% for median and traffic, but slowest slots of 196 against 146 ms, and 268 against 360.
 
 With 100 real processes at 18 ms on a loaded host, the median fell from 157 to 122 ms, in one run each. The highest
 proposal won in 97 of 100 slots instead of all, with host delays of up to 38 ms instead of 14.
@@ -119,6 +120,7 @@ proposal won in 97 of 100 slots instead of all, with host delays of up to 38 ms 
 | A head's wait for late hosts counts offers, not their bytes | `zone`, slowest shed in four seeds | 750, 750, 500, 750 | 500 in all |
 | The same | `slow-hosts`, slowest decision | 152 | 151 |
 | A site with a new proposal pulls later, and heads keep budget for a postponement | `step` with direct offers, costliest slot | 14,731 | 8,851 |
+| Copies wherever 150 ms is within reach, with the other changes | Storm at 512 kbit/s, p50 | 123 | 110 |
 | A late process sends no second copies | storm-5ms with 31 controllers per simulated core: datagrams; p99 | 6,332; 88 | 5,601; 93 |
 
 **Direct offers at 5 ms, again.** With later backups the storm took 78 ms, and `rise` 114 ms as before. But in `combined`, a collector on a congested
