@@ -150,3 +150,20 @@ LTE offers that go straight to the coordinators would exceed their budget of 512
 4. Leaves whose hop exceeds about twice the core's still have an earlier cut-off, as before.
 5. Ten unmetered fibre sites among 80 form the core only if the others are declared `metered`.
 6. A verdict of the previous slot can queue ahead of a decision at a relay, for up to 9 ms.
+
+## The shorter timeout missed the offers of running collectors
+
+With 144 sites behind trunks of 768 kbit/s, all of them writing, a lossless slot missed its highest proposal. Nine collectors had offered by 32.9 ms.
+The coordinator took the tenth for crashed after `CrashTimeout`, 1.35 ms, and its offer arrived 0.1 ms later. The first guess, that only trunks cause this, was wrong.
+The timeout now applies only without trunks, and while no collector has the offers of all its sites. All runs are simulated.
+
+| Scenario | Shorter timeout always | Never | With both conditions |
+|---|--:|--:|--:|
+| Those 144 sites: runs that miss a highest proposal | 6 of 24 | 0 of 24 | As never |
+| The same: mean of the decisions' p50, ms | 87.1 | 87.7 | As never |
+| 300 sites on 512 kbit/s without trunks, all writing: runs with a miss | 6 of 14 | 0 of 14 | 0 of 14 |
+| The same with 270 writers | 0 of 14 | 0 of 14 | 0 of 14 |
+| storm-5ms, p99.9 in ms | 89.1 | 96.0 | 89.1 |
+| storm-16ms, late slots of 1,000 | 1 | 26 | 1 |
+
+So the storms need the timeout, and it cannot be deleted. It remains a timing assumption for slots in which only some sites offer.

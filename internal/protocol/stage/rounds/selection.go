@@ -107,6 +107,13 @@ const raiseTimeout = 2 * timeconst.SkewAllowance
 // collectorsPerCrash is the number of collectors among which a single silent one counts as crashed after Timing.CrashTimeout.
 const collectorsPerCrash = 8
 
+// isCrashLikely reports whether the collectors without a bit in finalGroups have probably crashed. That is false where
+// a queue can delay a few running collectors: behind a zone's trunk, or under a load at which all sites of a group offer.
+func (o *roundOffers) isCrashLikely(cluster *model.Cluster, collectorCount int, finalGroups uint64) bool {
+	silentCount := collectorCount - bits.OnesCount64(finalGroups)
+	return silentCount*collectorsPerCrash <= collectorCount && cluster.TrunkKbitPerSecond == 0 && o.completeGroups == 0
+}
+
 // getRaiseEnd returns until when a coordinator that has the final offers waits for raises.
 func (o *roundOffers) getRaiseEnd(timing *overlay.Timing) time.Duration {
 	// If the collectors do not allow for every clock offset, a raise can be queued directly behind the last offer.
@@ -152,9 +159,9 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 	if offered != 0 && final == offered {
 		dueAt = slot.GetStart() + timing.Collect
 		// Late hosts would silence more collectors, or delay the others. The new offers to a crashed one have backups at the others.
-		silentCount := len(roles.Collectors) - bits.OnesCount64(final)
+		cluster := &c.schedule.Topology.Cluster
 		areOthersOnTime := offers.lastAt <= slot.GetStart()+timing.IdleCollect+timeconst.HostAllowance
-		if areOthersOnTime && silentCount*collectorsPerCrash <= len(roles.Collectors) && offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
+		if areOthersOnTime && offers.isCrashLikely(cluster, len(roles.Collectors), final) && offers.content.HasSetpoint(cluster) {
 			dueAt, timeout = max(slot.GetStart()+timing.IdleCollect, offers.getRaiseEnd(timing)), timing.CrashTimeout
 		}
 	}
