@@ -91,10 +91,7 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 	}
 	s.LastRoundTrip = monotonic - sentAt - reply.Hold
 	if reply.PreviousFrame.Validity > 0 && s.lacksPreviousFrame() {
-		// No later reply replaces this frame, so that of a delayed reply would prevent leases for the rest of the change.
-		if previous := s.measureFrame(reply.PreviousFrame, sentAt, reply.Hold); previous.GetWidth() <= 2*s.bound {
-			s.recordTermFrame(previous)
-		}
+		s.recordTermFrame(s.measureFrame(reply.PreviousFrame, sentAt, reply.Hold))
 	}
 	frame := s.measureFrame(wire.TermFrame{Term: reply.Term - reply.FrameTermAge, Time: reply.Time, Width: reply.Width, Validity: reply.Validity}, sentAt, reply.Hold)
 	s.unansweredCount, s.reportedHorizon = 0, max(s.reportedHorizon, reply.Horizon)

@@ -36,10 +36,12 @@ func (s *Synchronizer) recordTermFrame(added clock.Frame) {
 	s.termFrames = append(slices.DeleteFunc(s.termFrames, isReplaced), added)
 }
 
-// findTermFrame returns the current frame of term, or nil. It accepts a nil term.
+// findTermFrame returns the current frame of term, or nil. It accepts a nil term. It ignores the wide frame of a
+// delayed reply, which would prevent leases until the end of the change, because no previous term's frame is renewed.
 func (s *Synchronizer) findTermFrame(term *terms.Term) *clock.Frame {
 	for index := range s.termFrames {
-		if frame := &s.termFrames[index]; term != nil && frame.Term == term.ID && frame.IsCurrent(s.ctx.Instant) {
+		if frame := &s.termFrames[index]; term != nil && frame.Term == term.ID && frame.IsCurrent(s.ctx.Instant) &&
+			frame.GetWidth() <= s.frame.GetWidth()+2*s.bound {
 			return frame
 		}
 	}
