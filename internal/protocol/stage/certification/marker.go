@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/liveness/lease"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/clock"
@@ -40,6 +41,10 @@ type Marker struct {
 	schedule  *schedule.Schedule
 	frame     *clock.Frame
 	slots     step.SlotStates[markerSlot]
+	// recentUncertainty is that of the schedule of uncertaintySlot. It outlasts a faster schedule's start, because all
+	// controllers then renew their frames at once, and would otherwise be unlisted while they wait for an acceptor.
+	recentUncertainty time.Duration
+	uncertaintySlot   model.Slot
 }
 
 // NewMarker returns a marker that reads the committee's time from frame.
@@ -49,11 +54,18 @@ func NewMarker(ctx *step.Context, slotSchedule *schedule.Schedule, frame *clock.
 
 // CanMark reports whether the controller has a frame that fits between a certificate's NotBefore and its expiry. Its own clock may be wrong.
 func (m *Marker) CanMark() bool {
-	return m.frame.IsCurrent(m.ctx.Instant) && m.frame.GetWidth() < overlay.CertificateLifetime+m.schedule.GetTiming().Uncertainty
+	return m.frame.IsCurrent(m.ctx.Instant) &&
+		m.frame.GetWidth() < overlay.CertificateLifetime+max(m.schedule.GetTiming().Uncertainty, m.recentUncertainty)
 }
 
 // StartSlot drops old state.
-func (m *Marker) StartSlot() { m.slots.Retain(m.schedule.IsActive) }
+func (m *Marker) StartSlot() {
+	m.slots.Retain(m.schedule.IsActive)
+	uncertainty := m.schedule.GetTiming().Uncertainty
+	if uncertainty >= m.recentUncertainty || m.ctx.Slot > m.uncertaintySlot+timeconst.ConditionPeriod {
+		m.recentUncertainty, m.uncertaintySlot = uncertainty, m.ctx.Slot
+	}
+}
 
 // HandleTimer runs a timer that is due.
 func (m *Marker) HandleTimer(timer step.Timer) { m.UsePending(timer.Slot) }
