@@ -53,5 +53,7 @@ rounded X's offer have seen a difference, and they store nothing; let them resta
 If X starts earlier in run 2, before the decision, its first datagrams are lost or late by the premise. Run 1 then has the same datagrams, and X's clocks
 jump over the difference just after its start. Only that uptime could tell the runs apart, and trusting it would lose the hold in run 1.
 
-An exact table would tell them apart. This is the accepted cost of rounding, the same as for a site that is down during the raise. It also covers a
-17th starting site, which the offer has no room to name. The status names each such site.
+An exact table would tell them apart. This is the accepted cost of rounding, the same as for a site that is down during the raise. The status names each such site.
+
+We first counted a 17th starting site, which the offer has no room to name, as part of that limit. A model's review refuted that: coordinators can
+see that the list is full. They now defer the raise of all sites then. By how much that delays the replies is not measured.

@@ -1,6 +1,7 @@
 package acceptance_test
 
 import (
+	"strings"
 	"fmt"
 	"testing"
 
@@ -30,4 +31,19 @@ func TestRestartedSiteInheritsARaiseOfAllSitesOnlyIfItCanHaveWrittenIt(t *testin
 			runSimulationWithStatuses(t, source, sim.Options{}).checkOutputSpans(outputSpan{18, 22, 600}, outputSpan{28, 32, test.expected})
 		})
 	}
+}
+
+func TestMoreRestartedSitesThanAnOfferNamesInheritNoRaise(t *testing.T) {
+	t.Parallel()
+	ids, writes := []string{}, []string{"0,0,0"}
+	for index := range 17 {
+		ids = append(ids, fmt.Sprint(398-5*index))
+	}
+	for id := 0; id < 400; id += 5 {
+		writes = append(writes, fmt.Sprintf("13,%d,600", id), fmt.Sprintf("22,%d,300", id))
+	}
+	source := parseScenario(t, "controllers: 400\nmax_faults: 30\nslots: 60\n%s%s"+
+		"faults: [{at_slot: 12, offset_ms: 160, action: kill, duration_ms: 1, target: {ids: [%s]}}]",
+		withoutLoss, writeProposals(t, dayOfSlots, writes...), strings.Join(ids, ","))
+	runSimulationWithStatuses(t, source, sim.Options{}).checkOutputSpans(outputSpan{56, 60, 300})
 }

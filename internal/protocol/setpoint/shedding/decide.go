@@ -209,7 +209,8 @@ func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evi
 		// Only a certificate names all the sites that would inherit a raise of all sites.
 		// Until then the writes stay unconfirmed, and are offered again.
 		namesUncounted := evidence.Anchor != 0 && len(evidence.Census.uncounted) < maxUncountedSites
-		if evidence.IsStarting && !namesUncounted && s.roundSites(cluster, raises, nil, limit).GetDefault().Kilowatts > 0 {
+		mayOmitSites := evidence.IsStarting && !namesUncounted || len(offer.startingSites) >= maxUncountedSites
+		if mayOmitSites && s.roundSites(cluster, raises, nil, limit).GetDefault().Kilowatts > 0 {
 			raises = bounds.Table{}
 		}
 		s.addRaises(cluster, raises, mergeSites(evidence.Unlisted, evidence.Excluded, evidence.Census.uncounted, offer.startingSites))

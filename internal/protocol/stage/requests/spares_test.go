@@ -125,6 +125,7 @@ func TestUnchangedRewriteWaitsOnlyForTheCurrentDecisionAndSendsNothing(t *testin
 	g := newMeteredGrid(t, 1)
 	g.writeRegisters(500, 1, 2)
 	g.runSlots(3)
+	offerCountWithoutRewrite := g.offerCount
 	isConfirmed := func() bool {
 		progress := g.controllers[1].GetWriteProgress(relay)
 		return progress.ConfirmedID == progress.NewestID
@@ -141,6 +142,6 @@ func TestUnchangedRewriteWaitsOnlyForTheCurrentDecisionAndSendsNothing(t *testin
 		testutil.RequireEqual(t, "confirmed before the current decision", isConfirmed(), false)
 		g.runSlots(1)
 		testutil.RequireEqual(t, "confirmed by the current decision", isConfirmed(), !hasRelease)
-		testutil.RequireEqual(t, "offer count", g.offerCount, 1)
+		testutil.RequireEqual(t, "offer count", g.offerCount, offerCountWithoutRewrite)
 	}
 }
