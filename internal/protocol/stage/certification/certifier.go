@@ -380,6 +380,20 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 	if verdict.IsUrgent {
 		c.ctx.SendToAll(c.schedule.GetRoles(slot+1).GetCertifiers(), c.schedule.GetClass(slot), verdict)
 	}
+	c.repeatLateCertificate(round, verdict, target)
+}
+
+// repeatLateCertificate sends the heads a copy of a certificate that polls have completed within a hop of the end of target.
+// The other certifiers can miss that verdict, and one lost datagram would then leave a whole group without the certificate.
+func (c *Certifier) repeatLateCertificate(round *certifierSlot, verdict *wire.Verdict, target verdictTarget) {
+	heads, class := c.schedule.GetRoles(target.slot).Heads, c.schedule.GetClass(target.slot)
+	isLate := target.slot == round.anchor.GetSlot() && len(round.polls) > 0 && c.ctx.Now+target.timing.Hop > target.getEnd()
+	if !isLate || target.timing.HasTightBudget || c.ctx.Governor.GetRemaining(class) < 3*len(heads) {
+		return
+	}
+	for _, head := range heads {
+		c.ctx.SendCopies(head, class, verdict, 1)
+	}
 }
 
 // HandleCandidate takes what another certifier has offered to the heads of an active slot. They issue an urgent certificate at once. The slot's
