@@ -93,3 +93,6 @@ slowest shed of 1,250 ms, and at most 3 slots over budget. `national` shed withi
 - All three certifiers delegate the same ranges. An aggregator could report to all of them.
 - After 40% of the sites die, the first changes act over a broken tree, and outputs differ for up to 453 ms. The release
   has up to 318 ms.
+- The short `metro-core` test holds only on most seeds. Its own reaches exactly the budget of 160, and seeds 1 to 6 reach 203,
+  159, 244, 160, 159 and 158. A head then receives the votes and acknowledgements of two or more slots at once, or 65 to 100
+  pulls beside its duties. At 2d3ac97f the test's seed reached 182, with 85 single bypass acknowledgements of two rounds.
