@@ -153,6 +153,10 @@ func (c *Certifier) countAffordableRequests(round *certifierSlot) int {
 	// The certificate and the draft are reserved, and a sixteenth of the budget for other duties.
 	reserved := len(round.layout.Heads) + c.schedule.Topology.PreparedSetSize + overlay.CertifierCount
 	ingressRemaining := c.ctx.Governor.GetIngressRemaining() - round.pendingAckCount - round.getBypassReserve()
+	// In a later slot, the answers share the ingress with that slot's decision, and with late bypasses.
+	if c.ctx.Slot > round.anchor.GetSlot() && timing.ActionDelay > 2 && !timing.HasTightBudget {
+		ingressRemaining -= timing.Core.Budget / 16
+	}
 	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, ingressRemaining) - timing.Core.Budget/16
 	// Where few links are fit for the roles, the answers can arrive with the votes and acknowledgements of a head.
 	if !timing.HasTightBudget {
