@@ -1,8 +1,8 @@
 package acceptance_test
 
 import (
-	"strings"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
