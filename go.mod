@@ -3,6 +3,7 @@ module github.com/mistral-grid/gridpact
 go 1.26.0
 
 require (
+	filippo.io/edwards25519 v1.2.0
 	github.com/bits-and-blooms/bitset v1.30.3
 	github.com/chromedp/cdproto v0.162.7
 	github.com/chromedp/chromedp v0.25.0

@@ -66,12 +66,16 @@ func invertBit(path string, offset int64, random *rand.Rand) error {
 
 func getBackupDirectory(directory string) string { return directory + ".old" }
 
+// backUpDirectory keeps the inode by which a controller recognizes a copy, so the backup passes for a kept disk.
 func backUpDirectory(directory string) error {
-	return os.CopyFS(getBackupDirectory(directory), os.DirFS(directory))
+	backup := getBackupDirectory(directory)
+	if err := os.CopyFS(backup, os.DirFS(directory)); err != nil {
+		return err
+	}
+	marker := filepath.Join(backup, "birth")
+	return errors.Join(os.Remove(marker), os.Link(filepath.Join(directory, "birth"), marker))
 }
 
-// restoreDirectory removes the file by which a controller recognizes a copy, so the disk passes for a kept one.
 func restoreDirectory(directory string) error {
-	backup := getBackupDirectory(directory)
-	return errors.Join(os.RemoveAll(filepath.Join(backup, "birth")), os.RemoveAll(directory), os.Rename(backup, directory))
+	return errors.Join(os.RemoveAll(directory), os.Rename(getBackupDirectory(directory), directory))
 }

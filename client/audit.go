@@ -110,7 +110,8 @@ type AuditQuery struct {
 type AuditPage struct {
 	// Entries is in ascending order. It has fewer than the requested count only if there are no older ones.
 	Entries []AuditEntry `json:"entries"`
-	// DamagedLineCount is the number of unreadable lines in the files that the query read. A read error counts as one.
+	// DamagedLineCount is the number of unreadable lines in the files that the query read, unless the entries around them lie
+	// outside its slots. A read error counts as one.
 	DamagedLineCount int `json:"damaged_line_count"`
 }
 

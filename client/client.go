@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
@@ -29,8 +30,18 @@ const (
 // ControllerHeader is the request header that names the controller for which a request is meant. Any other controller replies with status 421.
 const ControllerHeader = "Gridpact-Controller"
 
-// errProxyReply marks a status 503 that lacks the controller's JSON error, and so does not mean that nothing changed.
-var errProxyReply = errors.New("which is not the controller's own reply")
+// InstanceHeader is the reply header that identifies a controller's process. A reply without it can be a proxy's.
+const InstanceHeader = "Gridpact-Instance"
+
+// RequestIDHeader is an optional request header with a unique value. A controller that fails a resent copy of a write
+// replies with status 504 if it has accepted another copy.
+const RequestIDHeader = "Gridpact-Request-Id"
+
+// These mark a refusal that does not mean that nothing changed.
+var (
+	errProxyReply    = errors.New("which is not the controller's own reply")
+	errOtherInstance = errors.New("from another process than the previous reply, so a proxy can have resent the request")
+)
 
 // FormatControllerIdentity returns a value of ControllerHeader.
 func FormatControllerIdentity(clusterID string, id int) string {
@@ -58,6 +69,8 @@ type Client struct {
 	// commandClient, unless nil, sends proposals, withdrawals and commands, with a longer timeout.
 	commandClient *Client
 	replyTimeout  time.Duration
+	// lastInstance holds the last value of InstanceHeader. The clients of one call of New share it.
+	lastInstance *atomic.Value
 }
 
 // Error is a reply with a status code other than 200.
@@ -90,16 +103,17 @@ func New(address string, options Options) (*Client, error) {
 	}
 	baseURL, commandTimeout := strings.TrimRight(address, "/"), cmp.Or(options.Timeout, GetDefaultCommandTimeout())
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
-	c := newClient(baseURL, options, options.Timeout)
-	c.commandClient = newClient(baseURL, options, commandTimeout)
+	c := (&Client{baseURL: baseURL, options: options, lastInstance: new(atomic.Value)}).deriveClient(options.Timeout)
+	c.commandClient = c.deriveClient(commandTimeout)
 	return c, nil
 }
 
 // GetDefaultCommandTimeout returns a timeout that covers the reply of a controller with the longest action delay.
 func GetDefaultCommandTimeout() time.Duration { return DefaultTimeout + replytimeout.GetMaximum() }
 
-// newClient limits the setup of a connection by options.Timeout, and a whole request by replyTimeout.
-func newClient(baseURL string, options Options, replyTimeout time.Duration) *Client {
+// deriveClient returns a client with its own connections. It limits their setup by options.Timeout, and a whole request by replyTimeout.
+func (c *Client) deriveClient(replyTimeout time.Duration) *Client {
+	options := c.options
 	transport := &http.Transport{
 		TLSClientConfig:       options.TLSConfig,
 		TLSHandshakeTimeout:   options.Timeout,
@@ -109,7 +123,18 @@ func newClient(baseURL string, options Options, replyTimeout time.Duration) *Cli
 		MaxIdleConnsPerHost:   8,
 		DisableCompression:    true,
 	}
-	return &Client{baseURL: baseURL, options: options, replyTimeout: replyTimeout, httpClient: &http.Client{Transport: transport}}
+	httpClient := &http.Client{Transport: transport, CheckRedirect: checkRedirect}
+	return &Client{baseURL: c.baseURL, options: options, replyTimeout: replyTimeout, httpClient: httpClient, lastInstance: c.lastInstance}
+}
+
+// checkRedirect follows no redirect that turns a write into a GET, whose reply would pass for that of the write.
+func checkRedirect(next *http.Request, earlier []*http.Request) error {
+	const maxRedirectCount = 10
+	if next.Method == earlier[0].Method && len(earlier) < maxRedirectCount {
+		return nil
+	}
+	message := fmt.Sprintf("%s was not executed, but redirected to %s; use that address", earlier[0].Method, next.URL.Redacted())
+	return &Error{StatusCode: next.Response.StatusCode, Message: message}
 }
 
 // Close releases the idle connections.
@@ -199,18 +224,30 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	if c.options.ControllerIdentity != "" {
 		header.Set(ControllerHeader, c.options.ControllerIdentity)
 	}
+	previousInstance, _ := c.lastInstance.Load().(string)
 	response, err := c.httpClient.Do(request)
-	if err != nil || response.StatusCode == http.StatusOK {
-		return response, err
+	if err != nil {
+		return nil, err
+	}
+	instance := response.Header.Get(InstanceHeader)
+	if instance != "" {
+		c.lastInstance.Store(instance)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response, nil
 	}
 	defer func() { _ = response.Body.Close() }()
 	replyError := &Error{StatusCode: response.StatusCode}
 	content, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
 	if json.Unmarshal(content, replyError) != nil || replyError.Message == "" {
 		replyError.Message = fmt.Sprintf("%q", bytes.TrimSpace(content))
-		if response.StatusCode == http.StatusServiceUnavailable {
-			return nil, fmt.Errorf("%w, %w", replyError, errProxyReply)
-		}
+	}
+	switch isUnavailable := response.StatusCode == http.StatusServiceUnavailable; {
+	case method == http.MethodGet:
+	case isUnavailable && instance == "":
+		return nil, fmt.Errorf("%w, %w", replyError, errProxyReply)
+	case (isUnavailable || response.StatusCode == http.StatusConflict) && previousInstance != "" && instance != previousInstance:
+		return nil, fmt.Errorf("%w, %w", replyError, errOtherInstance)
 	}
 	return nil, replyError
 }

@@ -103,16 +103,32 @@ func TestNewRefusesBadAddress(t *testing.T) {
 func TestOnlyTheControllersOwnRefusalIsADefiniteFailure(t *testing.T) {
 	const controllerBody = `{"error": "cause"}`
 	for _, test := range []struct {
-		statusCode int
-		body       string
-		isUnknown  bool
+		statusCode     int
+		body, instance string
+		isUnknown      bool
 	}{
-		{409, controllerBody, false}, {503, controllerBody, false}, {413, "<html>", false},
-		{500, "", true}, {502, "<html>", true}, {502, controllerBody, true}, {503, "upstream reset", true}, {503, `{"message": "reset"}`, true}, {504, controllerBody, true},
+		{409, controllerBody, "a", false}, {503, controllerBody, "a", false}, {413, "<html>", "", false},
+		{500, "", "", true}, {502, "<html>", "", true}, {502, controllerBody, "", true}, {503, "upstream reset", "", true},
+		{503, `{"message": "reset"}`, "", true}, {504, controllerBody, "a", true},
+		{503, controllerBody, "", true}, {503, controllerBody, "b", true}, {409, controllerBody, "b", true},
 	} {
-		controller := startScriptedServer(t, func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, test.body, test.statusCode) })
+		newHandler := func(statusCode int, body, instance string) http.HandlerFunc {
+			return func(writer http.ResponseWriter, _ *http.Request) {
+				writer.Header().Set(InstanceHeader, instance)
+				http.Error(writer, body, statusCode)
+			}
+		}
+		controller := startScriptedServer(t, newHandler(200, "{}", "a"), newHandler(test.statusCode, test.body, test.instance))
+		if _, err := controller.GetOutput(t.Context()); err != nil {
+			t.Fatal(err)
+		}
 		if _, err := controller.EnterMaintenance(t.Context()); errors.Is(err, ErrOutcomeUnknown) != test.isUnknown || !HasStatusCode(err, test.statusCode) {
 			t.Errorf("%+v: error=%v", test, err)
+		}
+		// Without a previous reply, no instance counts as another one.
+		_, err := startScriptedServer(t, newHandler(test.statusCode, test.body, test.instance)).EnterMaintenance(t.Context())
+		if errors.Is(err, ErrOutcomeUnknown) != (test.isUnknown && test.instance != "b") || !HasStatusCode(err, test.statusCode) {
+			t.Errorf("%+v as the first request: error=%v", test, err)
 		}
 	}
 }

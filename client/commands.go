@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,6 +22,10 @@ var ErrOutcomeUnknown = errors.New("the command may still take effect")
 // cluster applies commands in the order of these slots, and each in a slot that starts less than 4 s after its own.
 // If the quorum is lost during the vote, that slot is decided, and the command takes effect, when the quorum returns.
 const CommandSlotHeader = "Gridpact-Command-Slot"
+
+// EarliestSlotHeader is an optional request header with a slot from before the client began to connect. The command fails if
+// another one has that slot or a later one. Unlike the slot in CommandSlotHeader, it does not shorten the command's lifetime.
+const EarliestSlotHeader = "Gridpact-Earliest-Slot"
 
 // CurrentSlot is the reply of GET /v1/status?only=slot.
 type CurrentSlot struct {
@@ -81,24 +86,36 @@ func (c *Client) UnblockProposer(ctx context.Context, controller string) (Comman
 	return c.executeCommand(ctx, http.MethodDelete, "/v1/blocked/"+url.PathEscape(controller), nil)
 }
 
-// readCommandSlot returns the controller's slot as of the start of the call. It uses the client's clock only
-// for the duration of the read, because a paused controller answers with the slot in which it resumes.
-func (c *Client) readCommandSlot(ctx context.Context) (int64, error) {
+// readCommandSlots returns the headers with the controller's slots as of the start of the call, and as of the end of its handshakes.
+// It uses the client's clock only for durations, because a paused controller answers with the slot in which it resumes.
+func (c *Client) readCommandSlots(ctx context.Context) (http.Header, error) {
 	start := time.Now()
-	reply, err := requestJSON[CurrentSlot](ctx, c, http.MethodGet, "/v1/status?only=slot", nil)
-	return reply.Slot - int64(time.Since(start)/slotDuration), err
+	var setupDuration atomic.Int64
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		setupDuration.CompareAndSwap(0, int64(time.Since(start)))
+	}})
+	// The command then reuses the connection.
+	reader := *c
+	reader.httpClient = cmp.Or(c.commandClient, c).httpClient
+	reply, err := requestJSON[CurrentSlot](ctx, &reader, http.MethodGet, "/v1/status?only=slot", nil)
+	formatSlot := func(age time.Duration) []string {
+		return []string{strconv.FormatInt(reply.Slot-int64(age/slotDuration), 10)}
+	}
+	duration := time.Since(start)
+	return http.Header{EarliestSlotHeader: formatSlot(duration), CommandSlotHeader: formatSlot(duration - time.Duration(setupDuration.Load()))}, err
 }
 
 func (c *Client) executeCommand(ctx context.Context, method, path string, body []byte) (CommandResult, error) {
-	slot, err := c.readCommandSlot(ctx)
+	header, err := c.readCommandSlots(ctx)
 	if err != nil {
 		return CommandResult{}, fmt.Errorf("the command was not sent: %w", err)
 	}
-	return sendCommand[CommandResult](ctx, c, method, path, body, http.Header{CommandSlotHeader: {strconv.FormatInt(slot, 10)}})
+	return sendCommand[CommandResult](ctx, c, method, path, body, header)
 }
 
 // sendCommand adds ErrOutcomeUnknown to the error of a request that the controller may have taken.
 func sendCommand[Reply any](ctx context.Context, c *Client, method, path string, body []byte, header http.Header) (Reply, error) {
+	header.Set(RequestIDHeader, rand.Text())
 	var isSent atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { isSent.Store(true) }})
 	result, err := requestJSONWithHeader[Reply](ctx, cmp.Or(c.commandClient, c), method, path, body, header)
@@ -111,5 +128,6 @@ func sendCommand[Reply any](ctx context.Context, c *Client, method, path string,
 // isRefusal reports whether err is a reply that means that nothing changed. A proxy can send any 5xx status after it has forwarded the request.
 func isRefusal(err error) bool {
 	reply, ok := errors.AsType[*Error](err)
-	return ok && (reply.StatusCode < http.StatusInternalServerError || reply.StatusCode == http.StatusServiceUnavailable && !errors.Is(err, errProxyReply))
+	return ok && !errors.Is(err, errProxyReply) && !errors.Is(err, errOtherInstance) &&
+		(reply.StatusCode < http.StatusInternalServerError || reply.StatusCode == http.StatusServiceUnavailable)
 }

@@ -123,10 +123,15 @@ func (c *Client) ApplyConfiguration(ctx context.Context, request ConfigurationRe
 	if err != nil {
 		return ConfigurationResult{}, err
 	}
-	waiting := newClient(c.baseURL, c.options, c.options.Timeout+ConfigurationTimeout)
+	waiting := c.deriveClient(c.options.Timeout + ConfigurationTimeout)
 	defer waiting.Close()
+	sendRequest := sendCommand[ConfigurationResult]
 	if request.IsDryRun {
-		return requestJSON[ConfigurationResult](ctx, waiting, http.MethodPut, path, body)
+		sendRequest = requestJSONWithHeader[ConfigurationResult]
 	}
-	return sendCommand[ConfigurationResult](ctx, waiting, http.MethodPut, path, body, http.Header{})
+	result, err := sendRequest(ctx, waiting, http.MethodPut, path, body, http.Header{})
+	if err == nil && (result.Warnings == nil || !request.IsDryRun && !result.IsApplied && len(result.Changes) > 0) {
+		err = fmt.Errorf("the reply of PUT %s is no result of that request, so a proxy can have sent it; %w", path, ErrOutcomeUnknown)
+	}
+	return result, err
 }

@@ -81,6 +81,11 @@ func (c *Client) SetSiteInhibit(ctx context.Context, isInhibited bool) error {
 	return c.setInhibit(ctx, "/v1/inhibit", isInhibited)
 }
 
+// ConfirmLostInhibits ends the site's inhibit, and states that the inhibits that it has lost with its disk are not needed.
+func (c *Client) ConfirmLostInhibits(ctx context.Context) error {
+	return c.setInhibit(ctx, "/v1/inhibit/lost", false)
+}
+
 func (c *Client) setInhibit(ctx context.Context, path string, isInhibited bool) error {
 	method := http.MethodDelete
 	if isInhibited {

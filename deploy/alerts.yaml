@@ -168,12 +168,23 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The API certificate of {{ $labels.instance }} expires within 14 days. Clients then cannot propose."
+      - alert: GridpactCertificateExpiring
+        expr: gridpact_iec104_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "A certificate in --iec104-tls-{{ $labels.file }} of {{ $labels.instance }} expires within 14 days. Masters then cannot connect."
+      - alert: GridpactFieldbusNotListening
+        expr: gridpact_fieldbus_listening == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot bind the address in --{{ $labels.interface }}-listen. Its log has the cause."
       - alert: GridpactReloadFailed
-        expr: gridpact_api_reload_failed == 1
+        expr: gridpact_api_reload_failed == 1 or gridpact_iec104_reload_failed == 1
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has an unusable certificate or token file, and would not start again."
+          summary: "{{ $labels.instance }} has an unusable certificate, CRL or token file, and would not start again."
       - alert: GridpactHostProblem
         expr: gridpact_host_problem{kind!="duplicate_id"} == 1
         for: 2m

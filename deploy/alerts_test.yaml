@@ -189,7 +189,32 @@ tests:
         eval_time: 50m
         exp_alerts:
           - exp_labels: {severity: warning, job: gridpact, instance: a}
-            exp_annotations: {summary: "a has an unusable certificate or token file, and would not start again."}
+            exp_annotations: {summary: "a has an unusable certificate, CRL or token file, and would not start again."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_api_reload_failed{job="gridpact",instance="a"}', values: 0x50}
+      - {series: 'gridpact_iec104_reload_failed{job="gridpact",instance="a"}', values: 0x20 1x29}
+      - {series: 'gridpact_iec104_certificate_expiry_timestamp_seconds{job="gridpact",instance="a",file="ca"}', values: 1211400x50}
+      - {series: 'gridpact_fieldbus_listening{job="gridpact",instance="a",interface="modbus"}', values: 1x20 0x29}
+    alert_rule_test:
+      - {alertname: GridpactReloadFailed, eval_time: 20m}
+      - {alertname: GridpactCertificateExpiring, eval_time: 20m}
+      - {alertname: GridpactFieldbusNotListening, eval_time: 20m}
+      - alertname: GridpactReloadFailed
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact, instance: a}
+            exp_annotations: {summary: "a has an unusable certificate, CRL or token file, and would not start again."}
+      - alertname: GridpactCertificateExpiring
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact, instance: a, file: ca}
+            exp_annotations: {summary: "A certificate in --iec104-tls-ca of a expires within 14 days. Masters then cannot connect."}
+      - alertname: GridpactFieldbusNotListening
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact, instance: a, interface: modbus}
+            exp_annotations: {summary: "a cannot bind the address in --modbus-listen. Its log has the cause."}
   - interval: 1m
     input_series:
       - {series: 'gridpact_host_problem{job="gridpact",instance="a",kind="clock_rate"}', values: 0x20 1x29}

@@ -18,6 +18,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [A known loss is never evidence](known-losses.md)
 - [What a resume continues from](checkpoint.md)
 - [Rewinding after wrong clocks](rewind.md)
+- [Adopting a peer's output](output-adoption.md)
 
 ### Knowledge, leases and clocks
 
@@ -181,10 +182,11 @@ These are model-labelled.
 - [Review of the tests and known issues that per-site bounds and strides replaced](review-of-holds-strides-and-limits.md)
 - [Review of the known issues that were closed after eed5076b](review-of-closed-issues.md)
 - [Review of what the speed work replaced](review-of-speed-work.md)
+- [Review of the tests that the fixes after 55b1d67d replaced](review-of-bug-fixes.md)
 
 ## Bugs
 
 [bugs/](bugs) has a file for each traced bug, with its cause and the attempts to fix it. A file's name starts with the
 bug's ID in lower case, if it has one. Many concern the mechanisms that no longer exist, above all replica groups and
 the dropping of unapplied rises. A title that says "open" or "partly fixed" gives the state at that time: only the
-[known issues](../docs/known-issues.md) are open today.
+[known issues](../README.md#known-issues) are open today.

@@ -15,7 +15,7 @@ It still lost a rise that was decided and not applied (N365). It also had to end
 | **Overwrite one page when the state's summary changes** | Chosen |
 
 The summary is all that a resume keeps, so no condition is left to forget. The write precedes the journal's, so after a kill an equal output shows that the checkpoint is current.
-It raised a flush from 3 to 18 µs on ext4. Commands, epochs and the first four changes are synced at once, and further changes within 5 s.
+It raised a flush from 3 to 18 µs on ext4. Commands, epochs, rises and the first four other changes are synced at once, and further changes within 5 s.
 
 Later states can still be lost, so every site gets a bound up to the load that the floor keeps shed, also if the survivor kept running.
 Bounds above that load are kept exactly, with their lifetimes. Otherwise a hold that began and expired during an outage would be shed afterwards.

@@ -61,4 +61,4 @@ Three of 3,500 generated runs met these limits, but not the checker's. The check
 ## A lead that stays open
 
 A model tester once saw event streams with two valid outputs that differed for 11 ms after a boundary, on a busy host. The events were not kept, and 600 slots of 12 real processes with the same jitter did not repeat it.
-By reading, `readAnchor` accepts its eighth reading even if that was preempted, which misdates events like a step of that size. A step of 11 ms is within the tolerance.
+One possible cause, a preempted reading of the clocks, [is fixed](bugs/sp14-preempted-clock-reading.md). Whether it caused that run is unknown.

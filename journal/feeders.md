@@ -82,7 +82,7 @@ They are tested against `backend.FeederBackend`, with the real `allocation.Site`
 | Inhibit of a feeder | `PUT`, `DELETE /v1/feeders/{name}/inhibit`, role `admin` | Holding 2000+P | Single command 5000+P after a select; state at 4000+P |
 | Inhibit of the site | `PUT`, `DELETE /v1/inhibit` | Holding 1999 | 5999; state at 4999 |
 
-On a fieldbus, any allowed master may send readings, and only an operator may inhibit. HTTP drops the write of a client that has disconnected, but does not order writes across connections as the fieldbuses do.
+On a fieldbus, any allowed master may send readings, and only an operator may inhibit. HTTP drops the write of a client that has disconnected, and orders inhibits across connections. It does not order readings, because a gateway repeats them within 10 s.
 
 ## In the engine
 

@@ -14,7 +14,7 @@ Revoking a site took three rounds of copying a file to every other site.
 | Sessions with a handshake | A round trip before the first datagram to each peer, and roles rotate in every slot | Rejected |
 | **Static X25519 secrets for each pair** | 48 µs once per peer; no byte on the wire | Chosen |
 
-The pair's key is HKDF-SHA-256 of the secret, salted with the cluster key. A tag covers sender and receiver, so one key serves both directions.
+The pair's key is HKDF-SHA-256 of the secret and both public keys, salted with the cluster key. A tag covers sender and receiver, so one key serves both directions.
 The cluster key stays, because a rewind replaces it to keep unrewound controllers out.
 
 ## Decisions
@@ -50,11 +50,11 @@ Epoch numbers repeat after a restore, so the old file can still look newer. Henc
 
 The first version still accepted a removed site until its peers were live, because a cluster file keeps the keys of removed sites. The test on real processes showed that.
 
-Without such a file, the cluster waits. In one run, site A replaces its key after the backup. In the other, someone who has A's old key and the cluster key runs the same steps
+Without such a file or a signature, the cluster waits. In one run, site A replaces its key after the backup. In the other, someone who has A's old key and the cluster key runs the same steps
 on another host. The peers' restored files are equal in both, and so are the datagrams, up to the random new key. Accepting the first would accept the second.
 
 That does not make the wait necessary, because the restored epoch already accepts whoever has A's old key. A signature of the new key by the old one would admit nobody else.
-It is not built: site keys cannot sign, and the operator has lost every record of the change.
+[AV1](bugs/av1-replaced-key-fences-site.md) adds that signature.
 
 ## Measurements
 

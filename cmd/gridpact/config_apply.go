@@ -17,6 +17,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/inputfile"
 	"github.com/mistral-grid/gridpact/internal/plan"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 type applyOptions struct {
@@ -31,6 +32,8 @@ type applyReport struct {
 	client.ConfigurationResult
 	Before plan.Schedule `json:"before"`
 	After  plan.Schedule `json:"after"`
+
+	removesAcceptor bool
 }
 
 func newConfigApplyCommand() *cobra.Command {
@@ -38,7 +41,7 @@ func newConfigApplyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "apply FILE", Short: "Move the running cluster to an edited cluster file or a new inventory", Args: cobra.ExactArgs(1),
 		Long: "Move the running cluster to an edited cluster file or a new inventory, through any one controller. A site that FILE omits is removed. " +
-			"The command shows the difference and its effect, and succeeds once the change is in force. Needs the role admin.",
+			"The command shows the difference and its effect, and succeeds once the change is in force. If it removes an acceptor, it also waits while recovery needs that. Needs the role admin.",
 	}
 	flags := command.Flags()
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and show the change without making it")
@@ -69,9 +72,9 @@ func isClusterFile(path string) bool {
 }
 
 // loadFile reads a cluster file, or an inventory or feeder table that takes its other values from current.
-func (o *applyOptions) loadFile(command *cobra.Command, path string, current *config.Config) (edited *config.Config, warnings []string, err error) {
+func (o *applyOptions) loadFile(command *cobra.Command, history []config.Change, path string, current *config.Config) (edited *config.Config, warnings []string, err error) {
 	if o.isFeederTable {
-		return config.LoadFeeders(path, current, o.inventory.Format)
+		return config.LoadFeeders(path, current, o.inventory.Format, history...)
 	}
 	if !isClusterFile(path) {
 		cli.SetIfGiven(command, "sheddable-kw", &o.inventory.SheddableKilowatts, &o.sheddableKilowatts)
@@ -126,7 +129,17 @@ func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Clie
 	if err != nil {
 		return request, report, err
 	}
-	edited, warnings, err := o.loadFile(command, path, current)
+	var history []config.Change
+	if o.isFeederTable {
+		epochs, err := controller.ListEpochs(ctx, 1)
+		if err != nil {
+			return request, report, fmt.Errorf("cannot list the earlier points of the feeders: %w", err)
+		}
+		for _, epoch := range epochs {
+			history = append(history, epoch.Changes...)
+		}
+	}
+	edited, warnings, err := o.loadFile(command, history, path, current)
 	if err != nil {
 		return request, report, newUsageError(err)
 	}
@@ -159,6 +172,7 @@ func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Clie
 	if report.ConfigurationResult, err = controller.ApplyConfiguration(ctx, request); err != nil {
 		return request, report, err
 	}
+	report.removesAcceptor = slices.ContainsFunc(current.Cluster.Committee, func(id model.NodeID) bool { return !next.Cluster.IsMember(id) })
 	report.Before, report.After = plan.GetSchedule(&current.Cluster), plan.GetSchedule(&next.Cluster)
 	report.Warnings = append(report.Warnings, slices.Concat(report.After.ListRegressions(report.Before), warnings, listNewWarnings(current, next))...)
 	return request, report, nil
@@ -191,5 +205,30 @@ func (o *applyOptions) applyFile(command *cobra.Command, controller *client.Clie
 		return err
 	}
 	report.Epoch, report.IsApplied = result.Epoch, result.IsApplied
-	return printReply(command, printsJSON, report, fmt.Sprintf("Epoch %d is in force since slot %d (%s).", result.Number, result.StartSlot, formatOptionalTime(result.StartTime)))
+	err = printReply(command, printsJSON, report, fmt.Sprintf("Epoch %d is in force since slot %d (%s).", result.Number, result.StartSlot, formatOptionalTime(result.StartTime)))
+	if err == nil && report.removesAcceptor {
+		command.PrintErrln("Waiting until the removed acceptors have helped to close their open slots.")
+		if err := waitForEndOfChange(command.Context(), controller); err != nil {
+			printWarnings(command, []string{fmt.Sprintf("the removed acceptors can still be needed: %v", err)})
+		}
+	}
+	return err
+}
+
+// waitForEndOfChange waits until controller has left the stage "starting", for as long as it learns decisions.
+func waitForEndOfChange(ctx context.Context, controller *client.Client) error {
+	const maxUndecidedSlots = 40
+	for {
+		status, err := controller.GetStatus(ctx)
+		switch {
+		case err != nil:
+			return err
+		case status.Configuration.IsRemoved || status.Slot-status.NewestDecidedSlot > maxUndecidedSlots:
+			return errors.New("this controller learns no decisions; ask another one for its status")
+		case status.Configuration.Stage != model.StageStarting.GetName():
+			return nil
+		case !timeutil.SleepUnlessDone(ctx, model.SlotDuration):
+			return ctx.Err()
+		}
+	}
 }

@@ -55,20 +55,23 @@ func checkBaseEpoch(ctx context.Context, controller *client.Client, baseEpoch, c
 
 // describeUndoneChanges returns "" if changes undo nothing in epochs, which are those after baseEpoch.
 func describeUndoneChanges(baseEpoch int64, epochs []client.Epoch, source string, changes []client.ConfigurationChange) string {
-	// A file that was applied before stems from the epoch that it made, whatever its epoch key says.
-	for index, epoch := range slices.Backward(epochs) {
+	// A file that was applied before stems from the epoch that it made, whatever its epoch key says. But an old copy can
+	// have replaced it, so it ends no exemption.
+	for _, epoch := range epochs {
 		if epoch.Source == source {
-			baseEpoch, epochs = epoch.Number, epochs[index+1:]
-			break
+			baseEpoch = epoch.Number
 		}
 	}
 	var lines []string
 	for _, epoch := range epochs {
-		if epoch.Changes == nil {
+		isUndone := isReversal
+		if epoch.Number <= baseEpoch {
+			isUndone = config.EndsExemption
+		} else if epoch.Changes == nil {
 			return fmt.Sprintf("stems from epoch %d, and this controller lacks epoch %d to tell whether it would undo later changes.", baseEpoch, epoch.Number-1)
 		}
 		undone := slices.DeleteFunc(slices.Clone(epoch.Changes), func(earlier client.ConfigurationChange) bool {
-			return !slices.ContainsFunc(changes, func(later client.ConfigurationChange) bool { return isReversal(earlier, later) })
+			return !slices.ContainsFunc(changes, func(later client.ConfigurationChange) bool { return isUndone(earlier, later) })
 		})
 		if len(undone) > 0 {
 			lines = append(append(lines, describeEpoch(epoch)), formatChanges(undone)...)
@@ -80,12 +83,25 @@ func describeUndoneChanges(baseEpoch int64, epochs []client.Epoch, source string
 	return fmt.Sprintf("stems from epoch %d, and would undo these later changes:\n%s", baseEpoch, strings.Join(lines, "\n"))
 }
 
+// revertsElement reports whether later adds an element to a list from which earlier has removed it, or the reverse.
+func revertsElement(earlier, later client.ConfigurationChange) bool {
+	listElements := func(list string) []string { return strings.Fields(strings.Trim(list, "[]")) }
+	return slices.ContainsFunc(slices.Concat(listElements(earlier.Old), listElements(earlier.New)), func(element string) bool {
+		isIn := func(list string) bool { return slices.Contains(listElements(list), element) }
+		return isIn(earlier.Old) != isIn(earlier.New) && isIn(later.Old) != isIn(later.New) && isIn(later.New) == isIn(earlier.Old)
+	})
+}
+
 // isReversal reports whether later restores what earlier has replaced. A site that returns has a new ID, and so another key.
 func isReversal(earlier, later client.ConfigurationChange) bool {
 	isEntry := func(change client.ConfigurationChange) bool {
 		return change.Site != "" && strings.HasSuffix(change.Key, "]")
 	}
 	switch {
+	case earlier.Key == later.Key && config.IsFeederChange(earlier):
+		return config.RevertsFeederChange(earlier, later)
+	case earlier.Key == later.Key && (strings.HasPrefix(earlier.Old, "[") || strings.HasPrefix(earlier.New, "[")):
+		return earlier.Old == later.New || revertsElement(earlier, later)
 	case isEntry(earlier) && isEntry(later) && earlier.New == "":
 		return later.Old == "" && config.IsSameName(earlier.Site, later.Site)
 	case isEntry(earlier) && earlier.New == "" && config.IsSameName(earlier.Site, later.Site):

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -50,6 +51,38 @@ func TestOutdatedFileIsRefusedOnlyIfItUndoesAChange(t *testing.T) {
 	}
 	if problem := describeUndoneChanges(1, []client.Epoch{{Number: 5}}, "first", nil); !strings.Contains(problem, "lacks epoch 4") {
 		t.Errorf("problem=%q, expected one that names the missing epoch", problem)
+	}
+}
+
+func TestOutdatedFileIsRefusedIfItUndoesPartOfAValue(t *testing.T) {
+	const feederKey = `controllers[1].feeders."Hospital"`
+	formatFeeder := func(kilowatts int, priority string) string {
+		return fmt.Sprintf("{point: 0, nominal_kw: %d, priority: %s}", kilowatts, priority)
+	}
+	shed, exempt := formatFeeder(5000, "1"), formatFeeder(5000, "exempt")
+	for _, test := range []struct {
+		key, replaced, current, requested string
+		isRefused                         bool
+	}{
+		{feederKey, shed, exempt, formatFeeder(5500, "1"), true},
+		{feederKey, shed, exempt, formatFeeder(5000, "2"), true},
+		{feederKey, shed, exempt, "", true},
+		{feederKey, shed, exempt, formatFeeder(5500, "exempt"), false},
+		{feederKey, shed, formatFeeder(6000, "1"), formatFeeder(5000, "2"), true},
+		{feederKey, shed, formatFeeder(6000, "1"), formatFeeder(7000, "2"), false},
+		{feederKey, shed, formatFeeder(6000, "1"), "", false},
+		{feederKey, shed, "", formatFeeder(5500, "2"), true},
+		{feederKey, "", shed, "", true},
+		{feederKey, "", shed, exempt, false},
+		{"command_sites", "[0 1 2]", "[0 1]", "[0 1 2 3]", true},
+		{"command_sites", "[0 1 2]", "[0 1]", "[0 1 3]", false},
+		{"command_sites", "[0]", "[0 1]", "[0 3]", true},
+	} {
+		earlier := config.Change{Key: test.key, Old: test.replaced, New: test.current}
+		later := config.Change{Key: test.key, Old: test.current, New: test.requested}
+		if isReversal(earlier, later) != test.isRefused {
+			t.Errorf("earlier=%v later=%v, expected a refusal: %v", earlier, later, test.isRefused)
+		}
 	}
 }
 

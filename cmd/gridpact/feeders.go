@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -38,9 +39,15 @@ func newInhibitCommand() *cobra.Command {
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 	}
 	feederName := command.Flags().String("feeder", "", "`NAME` of one feeder (default: the whole site)")
+	confirmsLoss := command.Flags().Bool("confirm-lost", false, "with off: the inhibits that the site has lost with its disk are set again, or not needed")
+	command.MarkFlagsMutuallyExclusive("feeder", "confirm-lost")
 	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) (err error) {
 		ctx, isOn := command.Context(), command.Flags().Arg(0) == "on"
 		switch {
+		case *confirmsLoss && isOn:
+			err = newUsageError(errors.New("--confirm-lost is given with on, expected off"))
+		case *confirmsLoss:
+			err = controller.ConfirmLostInhibits(ctx)
 		case *feederName != "":
 			err = controller.SetFeederInhibit(ctx, *feederName, isOn)
 		case command.Flags().Changed("feeder"):

@@ -99,7 +99,7 @@ func replaceSiteKey(ctx context.Context, controller *client.Client, id int, conf
 	}
 	entry := &current.Controllers[id]
 	if len(keys) == 1 && keys[0].Public == entry.PublicKey {
-		keys = append(keys, sitekey.GeneratePrivateKey())
+		keys = append(keys, keys[0].GenerateSuccessor())
 		if err := config.ReplaceSiteKeys(path, keys); err != nil {
 			return sitekey.PublicKey{}, err
 		}

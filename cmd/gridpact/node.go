@@ -196,6 +196,7 @@ func (o *nodeOptions) runController(signalContext context.Context, logOutput io.
 		return newUsageError(err)
 	}
 	defer fieldbusServers.closeServers()
+	apiServer.ExportStationHealth(fieldbusServers.listHealth)
 	options.Logger.Info("started", "version", getVersion(), "api", apiServer.GetAddress().String(), "data_directory", o.dataDirectory)
 	logUndeclaredSources(controller, options.Logger)
 	go serveReloads(ctx, reloadSignals, controller, apiServer, fieldbusServers, options.Logger)

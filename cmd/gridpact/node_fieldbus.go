@@ -53,6 +53,8 @@ func addControlRoomFlags(flags *pflag.FlagSet, options *iec104.Options) {
 func addStationFlags(flags *pflag.FlagSet, prefix, protocolName string, options *fieldbus.Options) {
 	flags.StringVar(&options.Address, prefix+"-listen", "", "serve "+protocolName+" on `HOST:PORT` (default: off)")
 	flags.StringSliceVar(&options.AllowedMasters, prefix+"-allow", nil, "IP addresses or prefixes of "+protocolName+" masters; required unless loopback")
+	flags.StringSliceVar((*[]string)(&options.Gateways), prefix+"-gateways", nil,
+		"`MASTERS` that may report feeders' loads and positions (default: the operators, and those with a source)")
 	flags.DurationVar(&options.ProposalLifetime, prefix+"-proposal-lifetime", options.ProposalLifetime, "how long a master's proposal stands after each write; a decided one holds until it is lowered")
 }
 
@@ -84,4 +86,11 @@ func (s fieldbusServers) closeServers() {
 	for _, server := range s {
 		server.Close()
 	}
+}
+
+func (s fieldbusServers) listHealth() (health []backend.StationHealth) {
+	for _, server := range s {
+		health = append(health, server.GetHealth())
+	}
+	return health
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/api"
 	"github.com/mistral-grid/gridpact/internal/node"
 	"github.com/mistral-grid/gridpact/internal/node/logqueue"
+	"github.com/mistral-grid/gridpact/internal/securitylog"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -36,6 +37,7 @@ func (o *nodeOptions) queueErrorOutput(command *cobra.Command) io.Writer {
 // serveReloads reloads the keys, the certificates and the tokens at each signal, until ctx ends.
 func serveReloads(ctx context.Context, signals <-chan os.Signal, controller *node.Node, apiServer *api.Server,
 	stations fieldbusServers, logger *slog.Logger) {
+	logger = securitylog.NewLogger(logger, securitylog.Configuration)
 	for {
 		select {
 		case <-ctx.Done():

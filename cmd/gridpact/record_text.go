@@ -102,6 +102,8 @@ func describeEffect(request *record.Request) string {
 		return fmt.Sprintf("%s: %s", request.Outcome, request.Error)
 	case request.IsLocal():
 		return "done"
+	case request.Action == client.AuditTestOrder:
+		return "tested, which sheds nothing"
 	case request.UnknownReason != "":
 		return "unknown: " + request.UnknownReason
 	}

@@ -1,12 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"strings"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/api/tokens"
 	"github.com/mistral-grid/gridpact/internal/inbound"
@@ -36,6 +38,7 @@ func (s *service) findToken(request *http.Request) (tokens.Token, bool) {
 func (s *service) requireToken(next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if token, found := s.findToken(request); found {
+			writer.Header().Set(client.InstanceHeader, instanceID)
 			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), tokenContextKey{}, token)))
 			return
 		}
@@ -47,8 +50,9 @@ func (s *service) requireToken(next http.Handler) http.HandlerFunc {
 	}
 }
 
-// requireRole must run inside requireToken.
+// requireRole guards every write. It must run inside requireToken.
 func (s *service) requireRole(role tokens.Role, next http.HandlerFunc) http.HandlerFunc {
+	next = reportResentWrites(s.logRefusals(next))
 	return func(writer http.ResponseWriter, request *http.Request) {
 		token := getToken(request)
 		if token.Role >= role {
@@ -59,6 +63,19 @@ func (s *service) requireRole(role tokens.Role, next http.HandlerFunc) http.Hand
 		logDenial(s.roleWarning, request, "token_name", token.Name, "role", token.Role)
 		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusForbidden, "token %q has the role %v, and this request needs the role %v in the controller's token file", token.Name, token.Role, role))
 	}
+}
+
+// checkTokenInForce refuses a write whose token a reload has removed or demoted while the request was waiting.
+func (s *service) checkTokenInForce(request *http.Request) error {
+	if token, found := s.findToken(request); !found || token.Role < getToken(request).Role {
+		return jsonreply.NewError(http.StatusUnauthorized, "a reload has removed token %q, or lowered its role", getToken(request).Name)
+	}
+	return nil
+}
+
+// checkWriter returns an error if the client of a write is gone, or has lost its permission. It must follow the write's other waits.
+func (s *service) checkWriter(request *http.Request) error {
+	return cmp.Or(admission.NewWrite(request).CheckClient(), s.checkTokenInForce(request))
 }
 
 // requireOwnIdentity refuses a request whose client.ControllerHeader names another controller.
@@ -77,6 +94,9 @@ func (s *service) requireOwnIdentity(next http.Handler) http.HandlerFunc {
 
 // logDenial omits the headers and the query, which can hold a token.
 func logDenial(warning *inbound.Warning, request *http.Request, attributes ...any) {
+	if isLogged, found := request.Context().Value(isLoggedContextKey{}).(*bool); found {
+		*isLogged = true
+	}
 	warning.Log(append([]any{"client", request.RemoteAddr, "request", fmt.Sprintf("%.10s %.80s", request.Method, request.URL.Path)}, attributes...)...)
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -20,14 +21,16 @@ type integerField struct {
 	isRequired bool
 	// keywords, unless nil, makes the key take a string. The value is then its index. An empty element is no keyword.
 	keywords []string
-	// isMeasurement makes the key take any number, which is rounded, or null for none.
+	// isMeasurement makes the key take any number, which is rounded, or null for nullMeasurement.
 	isMeasurement bool
 }
+
+const nullMeasurement = math.MinInt64 + 1
 
 func (f integerField) parseValue(value json.RawMessage) (int64, error) {
 	if number := new(float64); f.isMeasurement && json.Unmarshal(value, &number) == nil {
 		if number == nil {
-			return *f.value, nil
+			return nullMeasurement, nil
 		}
 		value = strconv.AppendFloat(nil, *number, 'f', 0, 64)
 	}

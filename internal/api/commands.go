@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -12,8 +13,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // newCommandHandler serves kind, which has no parameters.
@@ -65,8 +66,11 @@ func (s *service) executeCommand(request *http.Request, command model.Command) (
 	}
 	write := admission.NewWrite(request)
 	var err error
-	if command.Slot, err = s.getCommandSlot(request, write.ReceivedAt); err == nil {
-		err = write.CheckClient()
+	if command.Slot, err = s.getCommandSlot(request, admission.GetEarliestArrival(request)); err == nil {
+		command.SentAfterSlot, err = parseEarliestSlot(request, command.Slot)
+	}
+	if err == nil {
+		err = s.checkWriter(request)
 	}
 	if err != nil {
 		return client.CommandResult{}, convertRequestError(err)
@@ -95,7 +99,11 @@ func (s *service) executeCommand(request *http.Request, command model.Command) (
 			kilowatts = max(kilowatts, status.Output.Kilowatts)
 		}
 		balance := computeBalance(s.backend.GetConfiguration(), &status, kilowatts)
-		if balance.ShortfallKilowatts > 0 || len(balance.Sites) > 0 {
+		if command.Kind == model.CommandRelease && status.Feeders.FeederCount > 0 {
+			// The totals precede the release, or include the breakers that are closing.
+			balance.StrandedKilowatts = s.fetchAbsentFeederLoad(ctx, &status)
+		}
+		if balance.ShortfallKilowatts > 0 || balance.StrandedKilowatts > 0 || len(balance.Sites) > 0 {
 			result.Balance = &balance
 		}
 	}
@@ -105,8 +113,7 @@ func (s *service) executeCommand(request *http.Request, command model.Command) (
 // getCommandSlot returns the slot that the request states, or else the one in which it reached the host, at receivedAt.
 func (s *service) getCommandSlot(request *http.Request, receivedAt time.Time) (model.Slot, error) {
 	status, err := s.backend.GetStatus(request.Context())
-	now := timeutil.GetUnixTime()
-	receiveSlot := status.Slot - (model.GetSlot(now) - model.GetSlot(now-time.Since(receivedAt)))
+	receiveSlot := inbound.ConvertToSlot(receivedAt, status.Slot)
 	values := request.Header.Values(client.CommandSlotHeader)
 	if err != nil || len(values) == 0 {
 		return receiveSlot, err
@@ -117,6 +124,22 @@ func (s *service) getCommandSlot(request *http.Request, receivedAt time.Time) (m
 		return 0, jsonreply.NewError(http.StatusBadRequest, "%v", err)
 	}
 	return min(model.Slot(slot), receiveSlot), nil
+}
+
+// parseEarliestSlot returns 0 unless the request states a slot before commandSlot in which its client has begun it.
+func parseEarliestSlot(request *http.Request, commandSlot model.Slot) (model.Slot, error) {
+	values := request.Header.Values(client.EarliestSlotHeader)
+	if len(values) == 0 {
+		return 0, nil
+	}
+	slot, err := parseInteger(client.EarliestSlotHeader, strings.Join(values, ","), 1, math.MaxInt64)
+	if err != nil {
+		return 0, jsonreply.NewError(http.StatusBadRequest, "%v", err)
+	}
+	if model.Slot(slot) >= commandSlot {
+		return 0, nil
+	}
+	return model.Slot(slot), nil
 }
 
 // getStatusOrSlot serves /v1/status. A client that needs only the slot does not have to wait for the status of a large cluster.

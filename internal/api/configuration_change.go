@@ -14,10 +14,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/api/tokens"
+	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/record"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 const configurationPath = "/v1/configuration"
@@ -90,7 +92,7 @@ func (s *service) checkChange(ctx context.Context, edited *config.Config) (chang
 	}
 	change = &model.ConfigurationChange{BaseEpoch: current.Record.Epoch, ConfigurationContent: config.Encode(next)}
 	result.Number, result.Changes, result.Warnings = int64(change.BaseEpoch), config.Diff(current.Content, next), listConsequences(current.Content, next, &status)
-	if err := current.Content.CheckChangeSite(current.ID, result.Changes); err != nil {
+	if err := current.Content.CheckChangeSite(current.ID, next); err != nil {
 		return nil, result, err
 	}
 	return change, result, s.backend.CheckConfiguration(ctx, change)
@@ -104,10 +106,19 @@ func (s *service) applyConfiguration(request *http.Request) (client.Configuratio
 	// A change that is submitted proceeds without its client.
 	ctx, source := context.WithoutCancel(request.Context()), getSource(request)
 	change, result, err := s.checkChange(ctx, edited)
-	if err != nil || body.IsDryRun || len(result.Changes) == 0 {
-		return result, convertRequestError(err)
+	if err == nil {
+		err = s.checkStrandedFeeders(request, &change.Cluster)
 	}
-	if err := admission.NewWrite(request).CheckClient(); err != nil {
+	isSubmitted := err == nil && !body.IsDryRun && len(result.Changes) > 0
+	if isSubmitted {
+		err = s.checkWriter(request)
+	}
+	// `gridpact config apply` stops at its dry run, so that is the only request of a site that may not make the change.
+	if current := s.backend.GetConfiguration(); err != nil && (!body.IsDryRun || !current.Cluster.IsCommandSite(current.ID)) {
+		refused := auditlog.Command{Command: model.Command{Source: source}, Epoch: current.Record.Epoch + 1}
+		s.backend.GetAuditLog().RecordSubmission(timeutil.GetUnixTime(), refused, err)
+	}
+	if err != nil || !isSubmitted {
 		return result, convertRequestError(err)
 	}
 	admission.LeaveLane(request)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -113,4 +114,33 @@ func TestWriteThatStatesItsSlotExpires(t *testing.T) {
 		testutil.RequireEqual(t, fmt.Sprint("status at age=", age), f.readStatusCode(f.openConnection(1, request)), expected)
 	}
 	testutil.RequireEqual(t, "proposal count", len(f.backend.ListProposals()), 1)
+}
+
+func TestLaterInputDoesNotRenewTheSlotOfADelayedCommand(t *testing.T) {
+	for name, earlierRequest := range map[string]string{"first request": "", "pipelined request": formatRawRequest("GET /missing", "")} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, observed := startObservedFixture(t)
+			var connection rawConnection
+			delayRequests(f, observed, func() {
+				connection = f.openConnection(1, earlierRequest+formatRawRequest("POST /v1/release", ""))
+				time.Sleep(delaySlots * model.SlotDuration)
+				_, err := io.WriteString(connection, healthRequest)
+				testutil.RequireNoError(t, err)
+			})
+			observed.resume <- struct{}{}
+			testutil.WaitUntil(t, ioTimeout, "the command has run", func() bool { return len(f.backend.ListCommands()) == 1 })
+			f.backend.UpdateState(func(state *backendtest.State) {
+				if age := currentSlot - state.LastCommandSlot; age < 2*delaySlots-1 {
+					t.Errorf("age of the command=%d slots, expected at least %d", age, 2*delaySlots-1)
+				}
+			})
+		})
+	}
+}
+
+func TestMaintenanceRequestExpiresWithItsStatedSlot(t *testing.T) {
+	f := startFixture(t, newOptions())
+	header := fmt.Sprint(client.CommandSlotHeader, ": ", currentSlot-model.CommandLifetimeSlots)
+	f.assertError(f.sendRequest("PUT", "/v1/maintenance", "", header), http.StatusConflict, "expired")
 }

@@ -8,10 +8,12 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api/admission"
+	"github.com/mistral-grid/gridpact/internal/api/fleetview"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/api/tokens"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/webpage"
 )
 
 var (
@@ -23,6 +25,8 @@ var (
 	breakerNames = []string{model.BreakerOpen: string(client.BreakerOpen), model.BreakerClosed: string(client.BreakerClosed)}
 )
 
+const lostInhibitsPath = "/v1/inhibit/lost"
+
 // feederRequest is a request at a site that has feeders.
 type feederRequest struct {
 	*http.Request
@@ -32,18 +36,24 @@ type feederRequest struct {
 	feeder *backend.Feeder
 }
 
-func (s *service) addFeederRoutes(mux *http.ServeMux) {
+func (s *service) addFeederRoutes(mux *http.ServeMux, readLane *admission.Lane) {
 	mux.Handle("/v1/feeders", newGetRoute(s.newFeederHandler(listFeeders)))
 	mux.Handle("/v1/feeders/{name}", handlersByMethod{
-		http.MethodPut: s.requireRole(tokens.RolePropose, s.newFeederHandler(recordFeederReading)),
+		http.MethodPut: s.requireRole(tokens.RolePropose, s.newFeederHandler(s.recordFeederReading)),
 	})
-	// These wait for other sites, so they must not occupy the lane of the other reads.
-	mux.Handle("/v1/fleet/feeders", newGetRoute(jsonreply.NewHandler(s.fetchFleetFeeders)))
-	mux.Handle("/fleet/feeders", newGetRoute(jsonreply.NewHandler(s.fetchFeederTables)))
-	inhibit := s.requireRole(tokens.RoleAdmin, s.newFeederHandler(setInhibit))
+	fetchFeeders := func(request *http.Request) (client.FleetFeeders, error) {
+		return s.fetchFleetFeeders(request, readLane)
+	}
+	mux.Handle("/v1/fleet/feeders", s.newLaneRoute(readLane, jsonreply.NewHandler(fetchFeeders)))
+	mux.Handle("/fleet/feeders", s.newLaneRoute(readLane, jsonreply.NewHandler(func(request *http.Request) ([]webpage.Table, error) {
+		reply, err := fetchFeeders(request)
+		return fleetview.NewPageFeederTables(reply), err
+	})))
+	inhibit := s.requireRole(tokens.RoleAdmin, s.newFeederHandler(s.setInhibit))
 	for _, pattern := range []string{"/v1/inhibit", "/v1/feeders/{name}/inhibit"} {
 		mux.Handle(pattern, handlersByMethod{http.MethodPut: inhibit, http.MethodDelete: inhibit})
 	}
+	mux.Handle(lostInhibitsPath, handlersByMethod{http.MethodDelete: inhibit})
 }
 
 func (s *service) newFeederHandler(handle func(feederRequest) (any, error)) http.HandlerFunc {
@@ -53,7 +63,8 @@ func (s *service) newFeederHandler(handle func(feederRequest) (any, error)) http
 			return nil, jsonreply.NewError(http.StatusNotFound, "this site has no feeders: its equipment follows /v1/output")
 		}
 		list, err := site.ListFeeders(request.Context())
-		if err := cmp.Or(checkNoQuery(request), err); err != nil {
+		_, queryError := parseRedirectTime(request)
+		if err := cmp.Or(queryError, err); err != nil {
 			return nil, err
 		}
 		if name == "" {
@@ -89,7 +100,7 @@ func convertFeederList(list backend.FeederList) client.FeederList {
 	return reply
 }
 
-func recordFeederReading(request feederRequest) (any, error) {
+func (s *service) recordFeederReading(request feederRequest) (any, error) {
 	const absent = math.MinInt64
 	var kilowatts, breaker int64 = absent, int64(model.BreakerUnknown)
 	err := readBody(request.Request,
@@ -100,27 +111,33 @@ func recordFeederReading(request feederRequest) (any, error) {
 		return nil, err
 	}
 	reading := model.FeederReading{Breaker: model.BreakerPosition(breaker)}
-	if kilowatts != absent {
+	if reading.IsLoadWithdrawn = kilowatts == nullMeasurement; kilowatts != absent && !reading.IsLoadWithdrawn {
 		reading.Kilowatts, reading.HasKilowatts = int32(kilowatts), true
 	}
 	if reading == (model.FeederReading{}) {
 		return nil, jsonreply.NewError(http.StatusBadRequest, "the body has no key, expected measured_kw, breaker or both")
 	}
 	// A request whose client has given up can be older than the last reading.
-	if err = admission.NewWrite(request.Request).CheckClient(); err == nil {
+	if err = s.checkWriter(request.Request); err == nil {
 		err = request.site.RecordReading(request.Context(), request.feeder.Point, reading)
 	}
 	return struct{}{}, convertRequestError(err)
 }
 
-func setInhibit(request feederRequest) (any, error) {
-	if err := admitSiteCommand(request.Request); err != nil {
+func (s *service) setInhibit(request feederRequest) (any, error) {
+	if err := readBody(request.Request); err != nil {
 		return nil, err
 	}
 	inhibit := backend.Inhibit{IsForSite: request.feeder == nil, IsOn: request.Method == http.MethodPut}
-	if request.feeder != nil {
+	if inhibit.ConfirmsLoss = request.URL.Path == lostInhibitsPath; request.feeder != nil {
 		inhibit.Point = request.feeder.Point
 	}
-	err := request.site.SetInhibit(context.WithoutCancel(request.Context()), inhibit, getSource(request.Request))
-	return struct{}{}, convertRequestError(err)
+	// The guard orders an inhibit like a rise, and its end like a fall. A late inhibit moves no breaker, whereas a refused one can let it move.
+	source, level := getSource(request.Request), model.ProposalRequest{}
+	if inhibit.IsOn {
+		level.Kilowatts = 1
+	}
+	return struct{}{}, s.runOrderedWrite(request.Request, source.Name+" "+request.URL.Path, level, inhibit.IsOn, func() (backend.Confirmation, error) {
+		return request.site.StartInhibit(context.WithoutCancel(request.Context()), inhibit, source)
+	})
 }

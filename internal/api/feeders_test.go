@@ -1,11 +1,13 @@
 package api
 
 import (
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
@@ -41,7 +43,9 @@ func TestFeederReadingsDetermineTheCommands(t *testing.T) {
 	f.requireFeederCommands("none", "none", "none")
 	site.ApplyWindow(0, 0)
 	f.assertJSON(f.sendRequest(http.MethodPut, "/v1/feeders/Mill%20Road", `{"measured_kw": 7399.6, "breaker": "closed"}`), "{}")
-	f.assertJSON(f.sendRequest(http.MethodPut, "/v1/feeders/Mill%20Road", `{"measured_kw": null, "breaker": "closed"}`), "{}")
+	f.assertJSON(f.sendRequest(http.MethodPut, "/v1/feeders/Mill%20Road", `{"breaker": "closed"}`), "{}")
+	f.assertJSON(f.sendRequest(http.MethodPut, "/v1/feeders/Hospital", `{"measured_kw": 1}`), "{}")
+	f.assertJSON(f.sendRequest(http.MethodPut, "/v1/feeders/Hospital", `{"measured_kw": null}`), "{}")
 	exporting := client.FeederReading{MeasuredKilowatts: new(int64(-300))}
 	testutil.RequireNoError(t, f.client.SendFeederReading(t.Context(), "T1/F2 50%", exporting))
 	site.ApplyWindow(0, 2)
@@ -111,4 +115,29 @@ func TestBalanceWithFeedersHasOnlyTheMeasuredStrandedLoad(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	expected := client.Balance{Deviation: client.Deviation{StrandedKilowatts: 5000}, Sites: []client.AbsentSite{}}
 	testutil.RequireEqual(t, "balance", status.Balance, expected)
+}
+
+func TestDelayedEndOfAnInhibitDoesNotReplaceALaterInhibit(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.backend.SetExampleFeeders()
+	abandoned := f.openConnection(2, "")
+	testutil.RequireEqual(t, "status", f.readStatusCode(f.openConnection(2, formatRawRequest("PUT /v1/inhibit", ""))), http.StatusOK)
+	_, err := io.WriteString(abandoned, formatRawRequest("DELETE /v1/inhibit", ""))
+	testutil.RequireNoError(t, err)
+	if status := f.readStatusCode(abandoned); status != http.StatusTemporaryRedirect && status != http.StatusConflict {
+		t.Errorf("status=%d, expected 307 or 409", status)
+	}
+	testutil.RequireEqual(t, "site inhibit", f.requireFeederCommands("none", "none", "none").IsInhibited, true)
+}
+
+func TestInhibitOnAnIdlePooledConnectionNeedsNoRedirect(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.backend.SetExampleFeeders()
+	idle := f.openConnection(2, "")
+	testutil.RequireEqual(t, "status", f.readStatusCode(f.openConnection(2, formatRawRequest("DELETE /v1/inhibit", ""))), http.StatusOK)
+	time.Sleep(model.SlotDuration)
+	_, err := io.WriteString(idle, formatRawRequest("PUT /v1/inhibit", ""))
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "status", f.readStatusCode(idle), http.StatusOK)
+	testutil.RequireEqual(t, "site inhibit", f.requireFeederCommands("none", "none", "none").IsInhibited, true)
 }

@@ -6,11 +6,10 @@ import (
 	"strconv"
 
 	"github.com/mistral-grid/gridpact/client"
-	"github.com/mistral-grid/gridpact/internal/api/fleetview"
+	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/webpage"
 )
 
 // convertFeederTotals returns the measured load of the fleet at an output of outputKilowatts.
@@ -62,7 +61,8 @@ func (s *service) selectFeederSites(request *http.Request, table model.FeederTab
 	return sites, err
 }
 
-func (s *service) fetchFleetFeeders(request *http.Request) (client.FleetFeeders, error) {
+// fetchFleetFeeders leaves lane while it waits for other sites.
+func (s *service) fetchFleetFeeders(request *http.Request, lane *admission.Lane) (client.FleetFeeders, error) {
 	configuration, reply := s.backend.GetConfiguration(), client.FleetFeeders{Sites: []client.SiteFeeders{}}
 	if len(configuration.Cluster.Policy.Feeders) == 0 {
 		return reply, jsonreply.NewError(http.StatusNotFound, "the configuration has no feeder table")
@@ -75,7 +75,9 @@ func (s *service) fetchFleetFeeders(request *http.Request) (client.FleetFeeders,
 	for index, site := range sites {
 		ids[index] = model.NodeID(site.ID)
 	}
+	admission.LeaveLane(request)
 	results, err := s.backend.FetchFeeders(request.Context(), configuration.Record.Epoch, ids)
+	admission.EnterLane(request, lane)
 	for index, result := range results {
 		reply.Sites = append(reply.Sites, convertRemoteSite(configuration, sites[index], result))
 	}
@@ -96,9 +98,4 @@ func convertRemoteSite(configuration *backend.Configuration, site client.FleetSi
 	site.AvailableKilowatts = &page.AvailableKilowatts
 	list := backend.FeederList{IsSiteInhibited: page.IsSiteInhibited, Feeders: configuration.ListFeeders(remote.ID, page.Feeders)}
 	return client.SiteFeeders{FleetSite: site, Source: client.FeederSourceSite, FeederList: new(convertFeederList(list))}
-}
-
-func (s *service) fetchFeederTables(request *http.Request) ([]webpage.Table, error) {
-	reply, err := s.fetchFleetFeeders(request)
-	return fleetview.NewPageFeederTables(reply), err
 }

@@ -15,7 +15,7 @@ import (
 // newMaintenanceHandler takes this controller out of service, or puts it back.
 func (s *service) newMaintenanceHandler(isOn bool) http.HandlerFunc {
 	return jsonreply.NewHandler(func(request *http.Request) (client.CommandResult, error) {
-		if err := admitSiteCommand(request); err != nil {
+		if err := s.admitSiteCommand(request); err != nil {
 			return client.CommandResult{}, err
 		}
 		if err := s.backend.SetMaintenance(context.WithoutCancel(request.Context()), isOn, getSource(request)); err != nil {
@@ -32,11 +32,11 @@ func (s *service) newMaintenanceHandler(isOn bool) http.HandlerFunc {
 }
 
 // admitSiteCommand checks a command without parameters for this site, and lets its handler wait for the result.
-func admitSiteCommand(request *http.Request) error {
+func (s *service) admitSiteCommand(request *http.Request) error {
 	if err := cmp.Or(readBody(request), checkNoQuery(request)); err != nil {
 		return err
 	}
-	if err := admission.NewWrite(request).CheckClient(); err != nil {
+	if err := cmp.Or(s.checkWriter(request), s.checkWriteAge(request)); err != nil {
 		return convertRequestError(err)
 	}
 	admission.LeaveLane(request)

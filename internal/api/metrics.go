@@ -57,6 +57,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addUnservedRequest(c.events.requests.findUnservedRequest(&status), status.Slot)
 	sink.addLink(status.Link)
 	sink.addAccess(c.service)
+	sink.addStations(c.service)
 	sink.addAuditHealth(c.backend.GetAuditLog().GetHealth())
 	sink.addCounters(status.Counters)
 	sink.addHost(status.Host)

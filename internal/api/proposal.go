@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 
@@ -43,6 +44,13 @@ func (s *service) withdrawProposal(request *http.Request) (client.Withdrawal, er
 
 // runWrite calls applyWrite and waits for its confirmation, unless the request is superseded or its client is gone.
 func (s *service) runWrite(request *http.Request, proposal model.ProposalRequest, applyWrite func() (backend.Confirmation, error)) error {
+	return s.runOrderedWrite(request, s.backend.GetSourceMap().GetOrderKey(proposal.Source), proposal, false, applyWrite)
+}
+
+// runOrderedWrite is runWrite among the writes with orderKey. isSafeIfLate is that of inbound.Write.
+func (s *service) runOrderedWrite(
+	request *http.Request, orderKey string, proposal model.ProposalRequest, isSafeIfLate bool, applyWrite func() (backend.Confirmation, error),
+) error {
 	sentAfter, err := parseRedirectTime(request)
 	if err == nil {
 		err = s.checkWriteAge(request)
@@ -51,17 +59,17 @@ func (s *service) runWrite(request *http.Request, proposal model.ProposalRequest
 		return err
 	}
 	write := admission.NewRedirectedWrite(request, sentAfter)
-	write.Proposal = proposal
+	write.Proposal, write.IsSafeIfLate = proposal, isSafeIfLate
 	var confirmation backend.Confirmation
-	err = s.writeGuard.RunWrite(s.backend.GetSourceMap().GetOrderKey(proposal.Source), write, func() (err error) {
-		// The probe of the client can have outlasted the request's lifetime.
-		if err = s.checkWriteAge(request); err == nil {
+	err = s.writeGuard.RunWrite(orderKey, write, func() (err error) {
+		// The probe of the client can have outlasted the request's lifetime, or its token.
+		if err = cmp.Or(s.checkWriteAge(request), s.checkTokenInForce(request)); err == nil {
 			confirmation, err = applyWrite()
 		}
 		return err
 	})
 	if errors.Is(err, inbound.ErrOrderUnknown) {
-		return jsonreply.AddHeader(convertRequestError(err), newRedirectHeader())
+		return jsonreply.AddHeader(convertRequestError(err), newRedirectHeader(request))
 	} else if err == nil {
 		admission.LeaveLane(request)
 		admission.PinConnection(request)
@@ -82,6 +90,8 @@ func listProposalFields(proposal *client.Proposal, maxKilowatts uint32) []intege
 // which covers model.ErrUndeliverable, is 503.
 func convertRequestError(err error) error {
 	switch {
+	case errors.Is(err, model.ErrCommandRepeated):
+		return jsonreply.NewError(http.StatusGatewayTimeout, "%v", err)
 	case errors.Is(err, model.ErrRefused), errors.Is(err, model.ErrCommandExpired), errors.Is(err, model.ErrCommandSuperseded):
 		return jsonreply.NewError(http.StatusConflict, "%v", err)
 	case errors.Is(err, inbound.ErrOrderUnknown):

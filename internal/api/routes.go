@@ -30,6 +30,9 @@ type service struct {
 	writeGuard                inbound.WriteGuard
 	dashboardView             dashboard.ControllerView
 
+	// listStationHealth is nil until the stations have started.
+	listStationHealth atomic.Pointer[func() []backend.StationHealth]
+
 	// These count the replies with status 401, and those with status 403 for a role.
 	unauthenticatedCount, forbiddenCount atomic.Uint64
 	tokenWarning, roleWarning            *inbound.Warning
@@ -78,7 +81,6 @@ func (s *service) newHandler() http.Handler {
 		http.MethodPut:    s.requireRole(tokens.RoleAdmin, s.newMaintenanceHandler(true)),
 		http.MethodDelete: s.requireRole(tokens.RoleAdmin, s.newMaintenanceHandler(false)),
 	})
-	s.addFeederRoutes(mux)
 	mux.Handle("/v1/events", handlersByMethod{http.MethodGet: s.serveEvents})
 	mux.Handle("/v1/status", newGetRoute(jsonreply.NewHandler(s.getStatusOrSlot)))
 	mux.Handle("/v1/output", newGetRoute(jsonreply.NewHandler(s.getOutput)))
@@ -87,6 +89,7 @@ func (s *service) newHandler() http.Handler {
 	mux.Handle("/metrics", s.newLaneRoute(admission.NewLane(metricsLanePercent), s.newMetricsHandler()))
 	// A handler that can read the disk, or whose reply grows with the cluster, belongs in readLane.
 	readLane, page := admission.NewLane(readLanePercent), dashboard.NewHandler(s, nil).ServeHTTP
+	s.addFeederRoutes(mux, readLane)
 	mux.Handle("/v1/slots/{slot}", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getSlot)))
 	mux.Handle("/v1/slots", s.newLaneRoute(readLane, jsonreply.NewHandler(s.listSlots)))
 	mux.Handle("/v1/history", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getHistory)))

@@ -81,6 +81,8 @@ func Start(options Options, controller backend.Backend) (*Server, error) {
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}}
 	admission.ConfigureServer(server.httpServer, handlers.prepareBody)
+	// This covers the writes that are refused before they reach their route.
+	server.httpServer.Handler = handlers.logRefusals(server.httpServer.Handler.ServeHTTP)
 	go func() {
 		if err := server.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			options.Logger.Error("API server stopped", "address", options.Address, "error", err)

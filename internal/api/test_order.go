@@ -35,11 +35,11 @@ func (s *service) runTestOrder(request *http.Request) (client.TestOrderResult, e
 		Slot: decided.Slot, SiteCount: cluster.CountMembers(), AnsweredCount: cluster.CountMembers() - len(record.Excluded),
 		Unanswered: convertSites(configuration, record.Excluded), Fenced: convertSites(configuration, fenced),
 	}
-	if table := cluster.Policy.Feeders; len(table) > 0 {
+	if table := cluster.GetMemberFeeders(); len(table) > 0 {
 		released := allocation.Decision{State: allocation.State{LoadPercent: uint8(status.Feeders.LoadPercent)}}
 		order := allocation.NewMeritOrder(table).ExcludeSites(record.Excluded)
 		rise := allocation.Decide(released, allocation.Input{Slot: record.Slot, OutputKilowatts: command.Kilowatts, Order: order})
-		result.FeederCount, result.EstimatedKilowatts = &rise.Count, new(order.SumKilowatts(rise.Window)*rise.GetLoadPercent()/100)
+		result.FeederCount, result.EstimatedKilowatts = new(order.CountMemberFeeders(rise.Window)), new(order.SumKilowatts(rise.Window)*rise.GetLoadPercent()/100)
 	}
 	return result, nil
 }

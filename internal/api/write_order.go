@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"path"
 	"strconv"
 	"strings"
 	"time"
@@ -19,9 +20,9 @@ var processStart = time.Now()
 
 // newRedirectHeader lets a client repeat a write whose order is unknown. A request that has the query of the redirect
 // was sent after it. So was any request on a new connection, which serves the clients that do not follow redirects.
-func newRedirectHeader() http.Header {
+func newRedirectHeader(request *http.Request) http.Header {
 	nanoseconds := processStart.UnixNano() + int64(time.Since(processStart))
-	return http.Header{"Location": {fmt.Sprint("proposal?", redirectQueryPrefix, nanoseconds)}, "Connection": {"close"}}
+	return http.Header{"Location": {fmt.Sprint(path.Base(request.URL.Path)+"?"+redirectQueryPrefix, nanoseconds)}, "Connection": {"close"}}
 }
 
 // parseRedirectTime returns zero unless request follows a redirect of this process. It refuses any other query.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -52,6 +53,10 @@ type Inhibit struct {
 	IsForSite bool
 	Point     uint8
 	IsOn      bool
+	// ConfirmsLoss, at the end of the site's inhibit, is an operator's statement that no lost inhibit is needed.
+	ConfirmsLoss bool
+	// SentAfter precedes the sending of the request, or is zero if the protocol cannot tell. It ends no inhibit that was set since.
+	SentAfter time.Time
 }
 
 // FeederBackend is the controller's allocation.Site as the servers see it. Its methods are called concurrently.
@@ -61,6 +66,7 @@ type FeederBackend interface {
 	ListFeeders(ctx context.Context) (FeederList, error)
 	// RecordReading stores the values that reading has. The caller has checked them against model.MaxMeasuredKilowatts.
 	RecordReading(ctx context.Context, point uint8, reading model.FeederReading) error
-	// SetInhibit returns nil once inhibit is audited and would survive a restart. Otherwise it is like SetMaintenance.
-	SetInhibit(ctx context.Context, inhibit Inhibit, source model.Source) error
+	// StartInhibit puts inhibit into force, and does not block. The confirmation is nil once the change is audited and
+	// would survive a restart, and an inhibit also the loss of the disk. Otherwise it wraps ErrOutcomeUnknown.
+	StartInhibit(ctx context.Context, inhibit Inhibit, source model.Source) (Confirmation, error)
 }

@@ -2,13 +2,14 @@ package config
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 func (c *Config) validateCommandSites() error {
-	for _, id := range c.CommandSites {
+	for _, id := range c.Cluster.CommandSites {
 		if !c.Cluster.IsMember(id) {
 			return fmt.Errorf("command_sites has id=%d, expected only ids of members", id)
 		}
@@ -18,18 +19,25 @@ func (c *Config) validateCommandSites() error {
 
 // CheckCommandSite returns an error that wraps model.ErrRefused unless controller id accepts operator commands.
 func (c *Config) CheckCommandSite(id model.NodeID) error {
-	if len(c.CommandSites) == 0 || slices.Contains(c.CommandSites, id) {
+	if c.Cluster.IsCommandSite(id) {
 		return nil
 	}
 	return fmt.Errorf("%w: controller %d accepts no operator commands; use one of command_sites=%s, such as %s",
-		model.ErrRefused, id, formatIDs(c.CommandSites), c.Controllers[c.CommandSites[0]].Name)
+		model.ErrRefused, id, formatIDs(c.Cluster.CommandSites), c.Controllers[c.Cluster.CommandSites[0]].Name)
 }
 
-// CheckChangeSite is CheckCommandSite for changes of c. Every site may change its own public key.
-func (c *Config) CheckChangeSite(id model.NodeID, changes []Change) error {
-	ownKey := fmt.Sprintf("controllers[%d].public_key", id)
-	if !slices.ContainsFunc(changes, func(change Change) bool { return change.Key != ownKey }) {
+// CheckChangeSite is CheckCommandSite for the change from c to next. Every site may change its own public key.
+// It compares the whole configurations, so it does not depend on what Diff lists.
+func (c *Config) CheckChangeSite(id model.NodeID, next *Config) error {
+	siteError := c.CheckCommandSite(id)
+	if siteError == nil {
 		return nil
 	}
-	return c.CheckCommandSite(id)
+	permitted := *c
+	permitted.Controllers = slices.Clone(c.Controllers)
+	permitted.Controllers[id].PublicKey = next.Controllers[id].PublicKey
+	if reflect.DeepEqual(Encode(permitted.Normalize()), Encode(next.Normalize())) {
+		return nil
+	}
+	return siteError
 }

@@ -53,8 +53,6 @@ type Config struct {
 	ProtocolVersion        int
 	Cluster                model.Cluster
 	Controllers            []Controller
-	// CommandSites holds the members that accept operator commands, or is empty if all do.
-	CommandSites []model.NodeID
 	// FeederNames has the indexes of Cluster.Policy.Feeders.
 	FeederNames []string
 	// LinkClasses names links other than Cluster.Link. A link without a name gets one when it is written.

@@ -115,7 +115,7 @@ func newDocument(config *Config) document {
 		LinkClasses:        map[string]linkDocument{},
 		TrunkKbitPerSecond: cluster.TrunkKbitPerSecond,
 		Committee:          membership.GetCommittee(cluster),
-		CommandSites:       config.CommandSites,
+		CommandSites:       config.Cluster.CommandSites,
 		Feeders:            config.formatFeederBlock(),
 	}
 	result.PauseAllowanceMs = timeutil.ConvertToMilliseconds(cluster.GetPauseAllowance())
@@ -292,7 +292,7 @@ func (d *document) buildConfig() (*Config, error) {
 		return nil, err
 	}
 	cluster.MaxExcluded, cluster.MaxSetpointKilowatts = getValueOr(d.MaxExcluded, cluster.MaxExcluded), getValueOr(d.MaxSetpointKilowatts, defaultMaxSetpoint)
-	config.ClusterID, config.KeyFile, config.CommandSites = d.ClusterID, d.KeyFile, d.CommandSites
+	config.ClusterID, config.KeyFile, cluster.CommandSites = d.ClusterID, d.KeyFile, d.CommandSites
 	config.API = API{TLSCertificateFile: d.API.TLSCertificateFile, TLSKeyFile: d.API.TLSKeyFile, TokenFile: d.API.TokenFile}
 	if config.API.ListenHost, err = netip.ParseAddr(d.API.ListenHost); err != nil {
 		return nil, fmt.Errorf("api.listen_host=%.64q, expected an IP address without a port", d.API.ListenHost)

@@ -26,7 +26,7 @@ type attachment struct {
 
 // Encode returns the part of a valid configuration on which all controllers agree. Equivalent cluster files give equal results.
 func Encode(config *Config) model.ConfigurationContent {
-	encoded := attachment{ClusterID: config.ClusterID, CommandSites: config.CommandSites, FeederNames: config.FeederNames}
+	encoded := attachment{ClusterID: config.ClusterID, CommandSites: config.Cluster.CommandSites, FeederNames: config.FeederNames}
 	encoded.PublicKeys = encodePublicKeys(config.Controllers)
 	encoded.LinkClasses, _ = config.indexLinks()
 	encoded.Names, encoded.ZoneNames = config.ListNames()
@@ -58,6 +58,6 @@ func Decode(configuration *model.Configuration) (*Config, error) {
 	for id, zone := range zones {
 		config.Controllers[id] = Controller{Name: decoded.Names[id], Address: decoded.Addresses[id], Zone: decoded.ZoneNames[zone]}
 	}
-	config.CommandSites, config.FeederNames = decoded.CommandSites, decoded.FeederNames
+	config.FeederNames = decoded.FeederNames
 	return config, cmp.Or(decodePublicKeys(decoded.PublicKeys, config.Controllers), config.validateFeederNames())
 }

@@ -53,11 +53,14 @@ type feederReader struct {
 	findSite   func(text string) (model.NodeID, error)
 	rowsBySite [][]feederRow
 	rowCount   int
+	// formerPoints is the result of findFormerPoints.
+	formerPoints map[model.NodeID]map[string]uint8
 }
 
 // LoadFeeders returns a copy of config with the feeder table in the CSV file at path, and a warning for each part of
-// the file that it skipped. Without a stated point, a feeder of config keeps its own, and a new one gets an unused one.
-func LoadFeeders(path string, config *Config, format csvtable.Format) (edited *Config, warnings []string, err error) {
+// the file that it skipped. Without a stated point, a feeder of config keeps its own, and so does one that a change in
+// history has removed. A new one gets a point above all of those.
+func LoadFeeders(path string, config *Config, format csvtable.Format, history ...Change) (edited *Config, warnings []string, err error) {
 	content, err := inputfile.Read(path, maxFeederTableBytes)
 	if err != nil {
 		return nil, nil, err
@@ -69,7 +72,7 @@ func LoadFeeders(path string, config *Config, format csvtable.Format) (edited *C
 		policy.SheddableKilowatts = nil
 		warnings = append(warnings, "the feeder table replaces sheddable_kw: sites get breaker commands, and no shares")
 	}
-	reader := feederReader{config: edited, findSite: newSiteFinder(config)}
+	reader := feederReader{config: edited, findSite: newSiteFinder(config), formerPoints: findFormerPoints(history)}
 	skipped, err := reader.readTable(content, format)
 	if err == nil {
 		err = checkStoredSize(edited)
@@ -245,7 +248,7 @@ func parsePriority(row csvtable.Row) (uint8, error) {
 // assignPoints completes the rows of site. Equipment is wired to points, so neither the order of
 // the rows nor the removal of one may give the point of a feeder in force to another feeder.
 func (r *feederReader) assignPoints(site model.NodeID, rows []feederRow) error {
-	table, nextPoint := r.config.Cluster.Policy.Feeders, 0
+	table, nextPoint, removedIndex := r.config.Cluster.Policy.Feeders, 0, -1
 	var linesByPoint [model.MaxFeedersPerSite]int
 	for _, row := range rows {
 		if row.hasPoint {
@@ -256,6 +259,9 @@ func (r *feederReader) assignPoints(site model.NodeID, rows []feederRow) error {
 		point, foldedName := table[index].Point, foldLabel(r.config.FeederNames[index])
 		nextPoint = max(nextPoint, int(point)+1)
 		rowIndex := slices.IndexFunc(rows, func(row feederRow) bool { return row.foldedName == foldedName })
+		if rowIndex < 0 && linesByPoint[point] == 0 {
+			removedIndex = index
+		}
 		if rowIndex < 0 || rows[rowIndex].hasPoint {
 			continue
 		}
@@ -265,8 +271,24 @@ func (r *feederReader) assignPoints(site model.NodeID, rows []feederRow) error {
 		}
 		rows[rowIndex].Point, rows[rowIndex].hasPoint = point, true
 	}
+	for _, point := range r.formerPoints[site] {
+		nextPoint = max(nextPoint, int(point)+1)
+	}
 	for index := range rows {
-		if row := &rows[index]; !row.hasPoint {
+		row := &rows[index]
+		if point, found := r.formerPoints[site][row.foldedName]; found && !row.hasPoint {
+			if other := slices.IndexFunc(rows, func(other feederRow) bool { return other.hasPoint && other.Point == point }); other >= 0 {
+				return fmt.Errorf("line %d: feeder %q had point=%d, which belongs to the feeder in line %d: state its point",
+					row.line, row.name, point, rows[other].line)
+			}
+			row.Point, row.hasPoint = point, true
+		}
+		if !row.hasPoint {
+			if removedIndex >= 0 {
+				return fmt.Errorf("line %d: feeder %q is new, and %q of the same site is missing, as if a spreadsheet had changed its name: "+
+					"restore the name, or add the column point, with %d for the same breaker or %d for another one",
+					row.line, row.name, r.config.FeederNames[removedIndex], table[removedIndex].Point, nextPoint)
+			}
 			if nextPoint == model.MaxFeedersPerSite {
 				return fmt.Errorf("line %d: the site uses the highest point, %d: state a free one", row.line, nextPoint-1)
 			}

@@ -18,10 +18,13 @@ type namedFeeder struct {
 	name string
 }
 
+// listFeeders omits those of removed sites.
 func (c *Config) listFeeders() []namedFeeder {
-	feeders := make([]namedFeeder, len(c.Cluster.Policy.Feeders))
+	feeders := make([]namedFeeder, 0, len(c.Cluster.Policy.Feeders))
 	for index, feeder := range c.Cluster.Policy.Feeders {
-		feeders[index] = namedFeeder{feeder, c.FeederNames[index]}
+		if c.Cluster.IsMember(feeder.Site) {
+			feeders = append(feeders, namedFeeder{feeder, c.FeederNames[index]})
+		}
 	}
 	return feeders
 }
@@ -36,9 +39,20 @@ func (c *Config) setFeeders(feeders []namedFeeder) {
 	}
 }
 
-func (c *Config) dropFeedersOfRemovedSites() {
-	isRemoved := func(feeder namedFeeder) bool { return !c.Cluster.IsMember(feeder.Site) }
-	c.setFeeders(slices.DeleteFunc(c.listFeeders(), isRemoved))
+// inheritFeeders keeps the whole table of current if c changes no member's feeder. A window then selects the same
+// feeders after the removal of a site, so that needs no output of 0 kW. Any other change drops the removed sites' rows.
+func (c *Config) inheritFeeders(current *Config) {
+	feeders, isRemoved := c.listFeeders(), func(feeder namedFeeder) bool { return !c.Cluster.IsMember(feeder.Site) }
+	if c.Cluster.GetMemberFeeders().SumSheddableKilowatts() > 0 && slices.Equal(feeders, slices.DeleteFunc(current.listFeeders(), isRemoved)) {
+		c.Cluster.Policy.Feeders, c.FeederNames = current.Cluster.Policy.Feeders, current.FeederNames
+	} else {
+		c.setFeeders(feeders)
+	}
+}
+
+// HasSameFeeders reports whether c and other have equal feeder tables, names included.
+func (c *Config) HasSameFeeders(other *Config) bool {
+	return slices.Equal(c.Cluster.Policy.Feeders, other.Cluster.Policy.Feeders) && slices.Equal(c.FeederNames, other.FeederNames)
 }
 
 func (c *Config) validateFeederNames() error {
@@ -96,24 +110,25 @@ func diffFeeders(before, after *Config) (changes []Change) {
 	}
 	addChange := func(owner *Config, key feederKey, old, updated *model.Feeder) {
 		changes = append(changes, Change{
-			Key: fmt.Sprintf("controllers[%d].feeders.%q", key.site, key.name), Site: owner.Controllers[key.site].Name,
+			Key: fmt.Sprintf(feederKeyFormat, key.site, key.name), Site: owner.Controllers[key.site].Name,
 			Old: formatFeeder(old), New: formatFeeder(updated),
 		})
 	}
 	unmatched := make(map[feederKey]*model.Feeder, len(before.FeederNames))
-	for index, feeder := range before.Cluster.Policy.Feeders {
-		unmatched[feederKey{feeder.Site, before.FeederNames[index]}] = &feeder
+	oldFeeders := before.listFeeders()
+	for _, feeder := range oldFeeders {
+		unmatched[feederKey{feeder.Site, feeder.name}] = &feeder.Feeder
 	}
-	for index, feeder := range after.Cluster.Policy.Feeders {
-		key := feederKey{feeder.Site, after.FeederNames[index]}
-		if old := unmatched[key]; old == nil || *old != feeder {
-			addChange(after, key, old, &feeder)
+	for _, feeder := range after.listFeeders() {
+		key := feederKey{feeder.Site, feeder.name}
+		if old := unmatched[key]; old == nil || *old != feeder.Feeder {
+			addChange(after, key, old, &feeder.Feeder)
 		}
 		delete(unmatched, key)
 	}
-	for index, feeder := range before.Cluster.Policy.Feeders {
-		if key := (feederKey{feeder.Site, before.FeederNames[index]}); unmatched[key] != nil {
-			addChange(before, key, &feeder, nil)
+	for _, feeder := range oldFeeders {
+		if key := (feederKey{feeder.Site, feeder.name}); unmatched[key] != nil {
+			addChange(before, key, &feeder.Feeder, nil)
 		}
 	}
 	return changes

@@ -105,8 +105,11 @@ func TestFeederTableLimits(t *testing.T) {
 
 func TestUpdatedFeederTableKeepsPoints(t *testing.T) {
 	current := newFeederConfig(t)
-	edited, err := loadFeederText(t, current,
+	_, err := loadFeederText(t, current,
 		feederHeader+"controller-1,Airport,900,3\ncontroller-1,Hospital,1200,exempt\ncontroller-0,F1,3100,1\n")
+	requireErrorText(t, err, `line 2: feeder "Airport" is new, and "Mill Road" of the same site is missing`)
+	edited, err := loadFeederText(t, current,
+		"point,"+feederHeader+"2,controller-1,Airport,900,3\n,controller-1,Hospital,1200,exempt\n,controller-0,F1,3100,1\n")
 	testutil.RequireNoError(t, err)
 	next, err := BuildSuccessor(current, edited)
 	testutil.RequireNoError(t, err)
@@ -119,6 +122,23 @@ func TestUpdatedFeederTableKeepsPoints(t *testing.T) {
 	requireErrorText(t, err, "line 2: point=1 belongs to the feeder in line 3")
 }
 
+func TestAddedFeederGetsThePointAboveTheHighest(t *testing.T) {
+	edited, err := loadFeederText(t, newFeederConfig(t),
+		feederHeader+"controller-1,Airport,900,3\ncontroller-1,Hospital,1200,exempt\ncontroller-1,Mill Road,7400,2\n")
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "point of Airport", edited.Cluster.Policy.Feeders[2], model.Feeder{Site: 1, Point: 2, Priority: 3, NominalKilowatts: 900})
+}
+
+func TestFeederThatReturnsHasItsFormerPoint(t *testing.T) {
+	first := newFeederConfig(t)
+	current, err := loadFeederText(t, first, feederHeader+"controller-0,F1,3000,1\n")
+	testutil.RequireNoError(t, err)
+	path := writeTemporaryFile(t, feederHeader+"controller-1,Airport,900,3\ncontroller-1,Hospital,1200,exempt\ncontroller-1,mill road,7400,2\n")
+	edited, _, err := LoadFeeders(path, current, csvtable.Format{}, Diff(first, current)...)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "names by point", edited.FeederNames, []string{"mill road", "Hospital", "Airport"})
+}
+
 func TestInventoryRemovesFeedersWithTheirSite(t *testing.T) {
 	current, inventory := newFeederConfig(t), "name,address,zone\n"
 	for _, controller := range current.Controllers[1:] {
@@ -128,7 +148,29 @@ func TestInventoryRemovesFeedersWithTheirSite(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	next, err := BuildSuccessor(current, edited)
 	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "feeders", next.FeederNames, []string{"Mill Road", "Hospital"})
+	content, err := FormatClusterFile(next)
+	testutil.RequireNoError(t, err)
+	shown, err := ParseEdited(content)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "feeders", shown.FeederNames, []string{"Mill Road", "Hospital"})
+	testutil.RequireEqual(t, "difference from the shown file", len(Diff(next, shown)), 0)
+	later, err := BuildSuccessor(next, shown)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "keeps the merit order", next.HasSameFeeders(current) && later.HasSameFeeders(current), true)
+	shown.FeederNames = []string{"Mill Lane", "Hospital"}
+	later, err = BuildSuccessor(next, shown)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "feeders after a change of the table", later.FeederNames, shown.FeederNames)
+}
+
+func TestOfflineChangeKeepsTheFeederTable(t *testing.T) {
+	current := newFeederConfig(t)
+	for _, edit := range [][2]string{{"Mill Road", "Mill Lane"}, {"exempt", "4"}} {
+		edited := new(*current)
+		testutil.RequireNoError(t, edited.parseFeederBlock(strings.Replace(current.formatFeederBlock(), edit[0], edit[1], 1)))
+		_, _, err := BuildOfflineSuccessor(&model.Configuration{Epoch: 1, ConfigurationContent: Encode(current)}, edited)
+		requireErrorText(t, err, "can change the feeder table")
+	}
 }
 
 func TestEmptyFeederTableIsOmitted(t *testing.T) {

@@ -49,8 +49,12 @@ func createFile(path string, content []byte, mode fs.FileMode) error {
 }
 
 // replacePrivateFile replaces path atomically and keeps its owner, so that a
-// service account can still read a file that root has changed.
+// service account can still read a file that root has changed. If path is a symbolic link, it replaces the target.
 func replacePrivateFile(path string, content []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
 	var status syscall.Stat_t
 	if err := syscall.Stat(path, &status); err != nil {
 		return fmt.Errorf("stat %s: %w", path, err)
@@ -60,7 +64,7 @@ func replacePrivateFile(path string, content []byte) error {
 	if err := createFile(temporaryPath, content, 0o600); err != nil {
 		return err
 	}
-	err := os.Chown(temporaryPath, int(status.Uid), -1)
+	err = os.Chown(temporaryPath, int(status.Uid), -1)
 	if err == nil {
 		err = os.Rename(temporaryPath, path)
 	}

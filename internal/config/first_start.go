@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,8 +17,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
-// An empty data directory can belong to a new cluster or replace a lost one. A first-start token tells them apart: an empty
+// An empty data directory can belong to a new cluster or replace a lost one. A first-start token tells them apart: a
 // file beside the key file, which `gridpact init` writes for each acceptor, and which the acceptor removes before its first vote.
+// It holds the identity of its own inode, so a copy can be recognized.
 
 // FirstStartToken is the path of one acceptor's token.
 type FirstStartToken string
@@ -32,7 +34,11 @@ func writeFirstStartTokens(keyPath string, config *Config) error {
 		return err
 	}
 	for _, id := range membership.GetCommittee(&config.Cluster) {
-		if err := os.WriteFile(filepath.Join(directory, strconv.Itoa(int(id))), nil, 0o600); err != nil {
+		path := filepath.Join(directory, strconv.Itoa(int(id)))
+		if err := os.WriteFile(path, nil, 0o600); err != nil {
+			return err
+		}
+		if err := os.WriteFile(path, storage.ReadInodeIdentity(path), 0o600); err != nil {
 			return err
 		}
 	}
@@ -53,6 +59,12 @@ func (t FirstStartToken) ClassifyEmptyDisk() model.DiskState {
 		return model.DiskLost
 	}
 	return model.DiskUnused
+}
+
+// IsCopied reports whether the token is not the file that `gridpact init` created, and so can have been restored after its use.
+func (t FirstStartToken) IsCopied() bool {
+	contents, err := os.ReadFile(string(t))
+	return err != nil || !bytes.Equal(contents, storage.ReadInodeIdentity(string(t)))
 }
 
 // RemoveFile durably removes the token, if it exists.

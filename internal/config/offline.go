@@ -32,6 +32,8 @@ func BuildOfflineSuccessor(stored *model.Configuration, edited *Config, earlierP
 	case !slices.Equal(before.ListMembers(), after.ListMembers()) || before.GetSize() != after.GetSize() || !slices.Equal(before.Committee, after.Committee) ||
 		before.MaxFaults != after.MaxFaults || current.ProtocolVersion != next.ProtocolVersion:
 		err = errors.New("only `gridpact config apply` can change the members, committee, max_faults or protocol_version")
+	case !current.HasSameFeeders(next):
+		err = errors.New("only `gridpact config apply` can change the feeder table, because breakers can be open; keep feeders as it is")
 	case (shares.HasRestorationPolicy(before) || mayAwaitRelease) && after.Policy.IsOrderAdditive && !before.Policy.IsOrderAdditive:
 		err = errors.New("under or after a restoration policy, an offline change must not set order_mode: add, " +
 			"because that can restore load when a standing order ends; use `gridpact config apply`")

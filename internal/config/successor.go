@@ -25,7 +25,7 @@ func BuildSuccessor(current, edited *Config, absent ...model.NodeID) (*Config, e
 	next := *edited
 	next.Epoch, next.InitialControllerCount, next.OpenCommittee = current.Epoch, 0, nil
 	next.copyRemoved(current)
-	next.dropFeedersOfRemovedSites()
+	next.inheritFeeders(current)
 	if err := next.inheritPublicKeys(current); err != nil {
 		return nil, err
 	}
@@ -62,6 +62,9 @@ func checkIDs(current, edited *Config) error {
 		case isNew:
 			nextID++
 		}
+	}
+	if lastID := len(edited.Controllers) - 1; lastID >= nextID {
+		return fmt.Errorf("a removed entry has id=%d, expected an id that the cluster has used, at most %d: delete the entry", lastID, len(current.Controllers)-1)
 	}
 	return nil
 }

@@ -14,6 +14,9 @@ const (
 	// readBytesPerSecond is the input rate of one listener, which its connections share
 	// equally. It equals 1,000 Modbus read requests per second.
 	readBytesPerSecond = 12_000
+	// A master that exceeds its share draws on the listener's reserve. That covers the positions of
+	// model.MaxFeedersPerSite breakers, which must not miss the breaker timeout because other masters are connected.
+	reserveBytes, reserveBytesPerSecond = 8192, 1000
 	// readBurstBytes exceeds the longest frame of both protocols.
 	readBurstBytes = 512
 	// minReadCostBytes is charged for a shorter read, because a system call costs CPU time at any length.
@@ -24,24 +27,28 @@ const (
 type Connection struct {
 	*inbound.Conn
 	// Stream carries the frames. It is the Connection itself, or TLS over it.
-	Stream      io.ReadWriter
-	listener    *inbound.Listener
-	readLimiter *rate.Limiter
+	Stream               io.ReadWriter
+	listener             *inbound.Listener
+	readLimiter, reserve *rate.Limiter
+	// hasInput is set once a read has returned data.
+	hasInput bool
 }
 
-func newConnection(accepted *inbound.Conn, listener *inbound.Listener) *Connection {
-	c := &Connection{Conn: accepted, listener: listener, readLimiter: rate.NewLimiter(readBytesPerSecond, readBurstBytes)}
+func newConnection(accepted *inbound.Conn, listener *inbound.Listener, reserve *rate.Limiter) *Connection {
+	c := &Connection{Conn: accepted, listener: listener, reserve: reserve, readLimiter: rate.NewLimiter(readBytesPerSecond, readBurstBytes)}
 	// The bucket starts empty, so that reconnecting does not raise a master's rate.
 	c.readLimiter.AllowN(time.Now(), readBurstBytes)
 	c.Stream = c
 	return c
 }
 
-// Read returns the received bytes once the connection's share of readBytesPerSecond covers them.
+// Read returns the received bytes once the connection's share of readBytesPerSecond, or the reserve, covers them.
 func (c *Connection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), readBurstBytes)])
+	c.hasInput = c.hasInput || byteCount > 0
 	c.readLimiter.SetLimit(readBytesPerSecond / rate.Limit(max(1, c.listener.GetConnectionCount())))
-	if c.readLimiter.WaitN(c.GetContext(), max(byteCount, minReadCostBytes)) != nil {
+	cost, now := max(byteCount, minReadCostBytes), time.Now()
+	if !c.readLimiter.AllowN(now, cost) && !c.reserve.AllowN(now, cost) && c.readLimiter.WaitN(c.GetContext(), cost) != nil {
 		return 0, net.ErrClosed
 	}
 	return byteCount, err

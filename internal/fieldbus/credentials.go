@@ -6,8 +6,9 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/inputfile"
@@ -26,14 +27,14 @@ func (o TLSOptions) isEnabled() bool {
 	return o.CertificateFile+o.KeyFile+o.AuthorityFile+o.RevocationFile != "" || len(o.Masters) > 0
 }
 
-type certificateID struct{ issuer, serialNumber string }
-
 // credentials is the immutable content of the files that TLSOptions names.
 type credentials struct {
 	certificate *inbound.Certificate
 	authorities *x509.CertPool
-	isRevoked   map[certificateID]bool
+	revocations revocations
 	masters     []string
+	// authorityExpiry is when the first CA expires, not counting one that the file also has with a later expiry.
+	authorityExpiry time.Time
 }
 
 func readCredentials(flagPrefix string, options TLSOptions) (*credentials, error) {
@@ -49,41 +50,28 @@ func readCredentials(flagPrefix string, options TLSOptions) (*credentials, error
 	if err != nil {
 		return nil, fmt.Errorf("%s-tls-ca=%q: %w", flagPrefix, options.AuthorityFile, err)
 	}
-	loaded := &credentials{certificate, x509.NewCertPool(), map[certificateID]bool{}, options.Masters}
+	loaded := &credentials{certificate, x509.NewCertPool(), nil, options.Masters, findFirstExpiry(authorities)}
 	for _, authority := range authorities {
 		loaded.authorities.AddCert(authority)
 	}
 	if options.RevocationFile == "" {
 		return loaded, nil
 	}
-	if err := loaded.readRevocations(options.RevocationFile, authorities); err != nil {
+	if loaded.revocations, err = readRevocations(options.RevocationFile, authorities); err != nil {
 		return nil, fmt.Errorf("%s-tls-crl=%q: %w", flagPrefix, options.RevocationFile, err)
 	}
 	return loaded, nil
 }
 
-// readRevocations accepts an expired CRL, so that a missed update does not disconnect the control room.
-func (c *credentials) readRevocations(path string, authorities []*x509.Certificate) error {
-	lists, err := readPEMFile(path, "X509 CRL", parseRevocationList)
-	for _, list := range lists {
-		if !slices.ContainsFunc(authorities, func(signer *x509.Certificate) bool { return list.CheckSignatureFrom(signer) == nil }) {
-			return fmt.Errorf("issuer=%q, expected a signature by a certificate of the CA file", list.Issuer)
-		}
-		for _, entry := range list.RevokedCertificateEntries {
-			c.isRevoked[certificateID{string(list.RawIssuer), entry.SerialNumber.String()}] = true
+// findFirstExpiry takes at least one certificate.
+func findFirstExpiry(authorities []*x509.Certificate) time.Time {
+	expiryByName := map[string]time.Time{}
+	for _, authority := range authorities {
+		if name := authority.Subject.String(); authority.NotAfter.After(expiryByName[name]) {
+			expiryByName[name] = authority.NotAfter
 		}
 	}
-	return err
-}
-
-func parseRevocationList(encoded []byte) (*x509.RevocationList, error) {
-	list, err := x509.ParseRevocationList(encoded)
-	// Package x509 has no sentinel for a CRL without a version field.
-	if err != nil && strings.HasSuffix(err.Error(), "unsupported crl version") {
-		return nil, errors.New("CRL version=1, expected 2: issue it again with a CRL number; " +
-			"for `openssl ca -gencrl`, set crlnumber in the CA's section of openssl.cnf")
-	}
-	return list, err
+	return slices.MinFunc(slices.Collect(maps.Values(expiryByName)), time.Time.Compare)
 }
 
 // readPEMFile requires at least one block, and that all are complete and have blockType.
@@ -114,10 +102,8 @@ func (c *credentials) verifyMaster(presented []*x509.Certificate) error {
 		options.Intermediates.AddCert(intermediate)
 	}
 	chains, err := presented[0].Verify(options)
-	for _, certificate := range slices.Concat(chains...) {
-		if c.isRevoked[certificateID{string(certificate.RawIssuer), certificate.SerialNumber.String()}] {
-			err = fmt.Errorf("serial number %x of issuer %q is revoked", certificate.SerialNumber, certificate.Issuer)
-		}
+	if err == nil {
+		err = c.revocations.checkCertificates(slices.Concat(chains...))
 	}
 	name := presented[0].Subject.CommonName
 	if err == nil && !slices.Contains(c.masters, name) {

@@ -19,15 +19,23 @@ func (s *Station) ListFeeders(ctx context.Context) (backend.FeederList, error) {
 	return backend.FeederList{}, nil
 }
 
-// RecordReadings stores the valid readings of consecutive points, unless the master has abandoned write.
+func getReadingOrderKey(master *inbound.Conn) string { return "readings of " + master.ClientName }
+
+// RecordReadings stores the valid readings of consecutive points, unless the master has abandoned write. It skips empty ones.
 func (s *Station) RecordReadings(ctx context.Context, write inbound.Write, firstPoint int, readings ...model.FeederReading) error {
 	site := s.controller.GetFeederBackend()
 	if site == nil {
 		return errNoFeeders
 	}
+	if err := s.CheckGateway(write.Connection); err != nil {
+		return err
+	}
 	// The guard keeps a retransmission on a master's former connection from replacing a newer reading.
-	return s.runOrdered("readings of "+write.Connection.ClientName, write, func() error {
+	return s.runOrdered(getReadingOrderKey(write.Connection), write, func() error {
 		for index, reading := range readings {
+			if reading == (model.FeederReading{}) {
+				continue
+			}
 			if err := site.RecordReading(ctx, uint8(firstPoint+index), reading); err != nil {
 				return err
 			}
@@ -36,11 +44,20 @@ func (s *Station) RecordReadings(ctx context.Context, write inbound.Write, first
 	})
 }
 
-// StartInhibit is StartCommand for an inhibit. The caller has checked that the master is an operator.
+// StartInhibit is StartCommand for an inhibit.
 func (s *Station) StartInhibit(ctx context.Context, write inbound.Write, inhibit backend.Inhibit) (backend.Confirmation, error) {
 	site := s.controller.GetFeederBackend()
 	if site == nil {
 		return nil, errNoFeeders
 	}
-	return s.startOrdered(write, func() error { return site.SetInhibit(ctx, inhibit, s.getClient(write.Connection)) })
+	if err := s.CheckOperator(write.Connection); err != nil {
+		return nil, err
+	}
+	var confirmation backend.Confirmation
+	// The inhibits of different feeders need no order.
+	err := s.runOrdered(fmt.Sprint("inhibit ", inhibit.IsForSite, inhibit.Point), write, func() (err error) {
+		confirmation, err = site.StartInhibit(ctx, inhibit, s.getClient(write.Connection))
+		return err
+	})
+	return confirmation, err
 }

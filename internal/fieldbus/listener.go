@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/securitylog"
 )
@@ -36,6 +38,8 @@ type Listener struct {
 	bindDone chan struct{}
 	socket   *inbound.Listener
 
+	readReserve *rate.Limiter
+
 	bindWarning, acceptWarning *inbound.Warning
 }
 
@@ -57,7 +61,7 @@ func listen(flagPrefix string, options Options) (*Listener, error) {
 		"refused a master that is not in "+flagPrefix+"-allow")
 	evictionWarning := inbound.NewWarning(logger, "evicted a master's connection at the connection limit")
 	l := &Listener{
-		address: options.Address, logger: logger, bindDone: make(chan struct{}),
+		address: options.Address, logger: logger, bindDone: make(chan struct{}), readReserve: rate.NewLimiter(reserveBytesPerSecond, reserveBytes),
 		bindWarning:   inbound.NewWarning(logger, "cannot listen for masters; retrying every second"),
 		acceptWarning: inbound.NewWarning(logger, "cannot accept a master's connection"),
 	}
@@ -114,7 +118,7 @@ func (l *Listener) AcceptConnection() (*Connection, error) {
 	for l.ctx.Err() == nil {
 		accepted, err := l.socket.AcceptConnection()
 		if err == nil {
-			return newConnection(accepted, l.socket), nil
+			return newConnection(accepted, l.socket, l.readReserve), nil
 		}
 		if l.waitInterval(acceptRetryInterval) {
 			l.acceptWarning.Log("error", err)
@@ -125,14 +129,19 @@ func (l *Listener) AcceptConnection() (*Connection, error) {
 
 // Addr returns the bound address, or the unspecified address while the bind is being retried.
 func (l *Listener) Addr() net.Addr {
-	select {
-	case <-l.bindDone:
-		if l.socket != nil {
-			return l.socket.Addr()
-		}
-	default:
+	if l.isBound() {
+		return l.socket.Addr()
 	}
 	return &net.TCPAddr{}
+}
+
+func (l *Listener) isBound() bool {
+	select {
+	case <-l.bindDone:
+		return l.socket != nil
+	default:
+		return false
+	}
 }
 
 // Close stops binding and accepting. It leaves the accepted connections open.

@@ -147,7 +147,8 @@ func TestLeakingMasterEvictsOnlyItsOwnConnections(t *testing.T) {
 
 func TestConnectionsShareInputRate(t *testing.T) {
 	t.Parallel()
-	const byteCount, bytesPerSecond, connectionCount = 1500, 12_000, 4
+	const reserveBytes, reserveBytesPerSecond = 8192, 1000
+	const byteCount, bytesPerSecond, connectionCount = 1500 + reserveBytes, 12_000, 4
 	server := startEchoServer(t, fieldbustest.NewOptions())
 	for range connectionCount - 1 {
 		requireEcho(t, server.dialFrom(t, "127.0.0.2"), 1)
@@ -156,7 +157,8 @@ func TestConnectionsShareInputRate(t *testing.T) {
 	start := time.Now()
 	requireEcho(t, connection, byteCount)
 	// Host load can only lengthen the transfer. The burst covers at most 512 bytes.
-	if elapsed, minimum := time.Since(start), (byteCount-512)*connectionCount*time.Second/bytesPerSecond; elapsed < minimum {
+	const minimum = (byteCount - 512 - reserveBytes) * time.Second / (bytesPerSecond/connectionCount + reserveBytesPerSecond)
+	if elapsed := time.Since(start); elapsed < minimum {
 		t.Fatalf("%d bytes took %v, expected at least %v", byteCount, elapsed, minimum)
 	}
 }

@@ -5,6 +5,7 @@ package fieldbus
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"net"
@@ -21,14 +22,21 @@ import (
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
+// Roles selects the masters that may write more than a proposal.
+type Roles struct {
+	// Operators may order, release and inhibit.
+	Operators sourcemap.Clients
+	// Gateways may report the loads and positions of feeders. If it is nil, the operators may, and the masters to which the settings give a source.
+	Gateways sourcemap.Clients
+}
+
 // Options configures a station.
 type Options struct {
 	// Address is the TCP host:port. Unless it is loopback, AllowedMasters is required.
 	Address string
 	// AllowedMasters holds IP addresses and CIDR prefixes. If it is empty, loopback is allowed.
 	AllowedMasters []string
-	// Operators selects the masters that may order, release and inhibit.
-	Operators sourcemap.Clients
+	Roles
 	// ProposalLifetime is how long a proposal stands after each write, rounded up to whole slots.
 	ProposalLifetime time.Duration
 	// ResponseTimeout is the longest delay of a Modbus response.
@@ -40,18 +48,19 @@ type Options struct {
 
 // Station is a controller as the masters of one protocol see it. It is safe for concurrent use.
 type Station struct {
+	Roles
 	Listener *Listener
 	// Logger adds the protocol's name to each entry.
 	Logger *slog.Logger
 
-	controller                    backend.Backend
-	protocol                      model.Interface
-	proposalSlotCount             int64
-	refusalWarning, denialWarning *inbound.Warning
-	commandCount                  atomic.Int64
-	writeGuard                    inbound.WriteGuard
-	lastProposal                  atomic.Pointer[uint32]
-	goroutines                    sync.WaitGroup
+	controller                                      backend.Backend
+	protocol                                        model.Interface
+	proposalSlotCount                               int64
+	refusalWarning, operatorWarning, gatewayWarning *inbound.Warning
+	commandCount                                    atomic.Int64
+	writeGuard                                      inbound.WriteGuard
+	lastProposal                                    atomic.Pointer[uint32]
+	goroutines                                      sync.WaitGroup
 	// authenticator is nil without TLS.
 	authenticator *authenticator
 	// countedOut holds the immutable []model.NodeID of the newest depth 1 mark.
@@ -69,20 +78,24 @@ func OpenStation(protocol model.Interface, options Options, controller backend.B
 	options.Logger = options.Logger.With("interface", protocol.String())
 	securityLogger := securitylog.NewLogger(options.Logger, securitylog.RefusedCredential)
 	s := &Station{
-		Logger: options.Logger, controller: controller, protocol: protocol,
+		Roles: options.Roles, Logger: options.Logger, controller: controller, protocol: protocol,
 		proposalSlotCount: int64((options.ProposalLifetime + model.SlotDuration - 1) / model.SlotDuration),
-		refusalWarning:    inbound.NewWarning(options.Logger, "refused a master's proposal or command"),
-		denialWarning:     inbound.NewWarning(securityLogger, "denied a master's command"),
+		refusalWarning:    inbound.NewWarning(securitylog.NewLogger(options.Logger, securitylog.RefusedWrite), "refused a master's proposal or command"),
+		operatorWarning:   inbound.NewWarning(securityLogger, "denied a master's command"),
+		gatewayWarning:    inbound.NewWarning(securityLogger, "denied a master's report on a feeder"),
 	}
 	var err error
 	if options.TLS.isEnabled() {
 		s.authenticator = &authenticator{
-			flagPrefix: flagPrefix, options: options.TLS, logger: options.Logger,
+			flagPrefix: flagPrefix, options: options.TLS, logger: options.Logger, chains: map[*Connection][]*x509.Certificate{},
 			refusalWarning: inbound.NewWarning(securityLogger, "refused a master's TLS connection"),
 		}
 		err = s.authenticator.loadFiles()
 	}
-	if err := cmp.Or(err, options.CheckMasters(flagPrefix+"-source", controller.GetSourceMap().ListClients(protocol))); err != nil {
+	if err := cmp.Or(
+		err, options.CheckMasters(flagPrefix+"-source", controller.GetSourceMap().ListClients(protocol)),
+		options.CheckMasters(flagPrefix+"-operators", options.Operators), options.CheckMasters(flagPrefix+"-gateways", options.Gateways),
+	); err != nil {
 		return nil, err
 	}
 	if s.Listener, err = listen(flagPrefix, options); err != nil {
@@ -90,6 +103,7 @@ func OpenStation(protocol model.Interface, options Options, controller backend.B
 	}
 	if s.authenticator != nil {
 		s.StartTask(func(ctx context.Context) { inbound.RunExpiryChecks(ctx, s.Logger, s.authenticator.getCertificate) })
+		s.StartTask(s.authenticator.runVerifications)
 	}
 	controller.GetSourceMap().SetWriters(protocol, listMasters(options))
 	s.countedOut.Store([]model.NodeID(nil))
@@ -128,11 +142,23 @@ func (s *Station) ReloadCredentials() {
 	if s.authenticator == nil {
 		return
 	}
+	logger := securitylog.NewLogger(s.Logger, securitylog.Configuration)
 	if err := s.authenticator.loadFiles(); err != nil {
-		s.Logger.Error("cannot reload the station's credentials; keeping the loaded ones", "error", err)
+		logger.Error("cannot reload the station's credentials; keeping the loaded ones", "error", err)
 	} else {
-		s.Logger.Info("reloaded the station's credentials")
+		logger.Info("reloaded the station's credentials")
 	}
+}
+
+// GetHealth returns the state of the listener and of the TLS files.
+func (s *Station) GetHealth() backend.StationHealth {
+	health := backend.StationHealth{Interface: s.protocol, IsListening: s.Listener.isBound()}
+	if s.authenticator != nil {
+		current := s.authenticator.current.Load()
+		health.CertificateExpiry, health.AuthorityExpiry = current.certificate.NotAfter, current.authorityExpiry
+		health.HasReloadFailed = s.authenticator.hasReloadFailed.Load()
+	}
+	return health
 }
 
 // GetAddress returns the bound address.
@@ -188,20 +214,10 @@ func (s *Station) SetProposal(ctx context.Context, write inbound.Write, kilowatt
 	return confirmation, err
 }
 
-// NeedsProofOfOrder reports whether the master's source has written on another connection while this one was open.
+// NeedsProofOfOrder reports whether the master or its source has written on another connection while this one was open.
 func (s *Station) NeedsProofOfOrder(connection *inbound.Conn) bool {
-	return s.writeGuard.NeedsProof(s.getOrderKey(connection), connection)
+	return s.writeGuard.NeedsProof(s.getOrderKey(connection), connection) || s.writeGuard.NeedsProof(getReadingOrderKey(connection), connection)
 }
 
 // GetLastProposal returns the last value that was accepted from any master, or nil.
 func (s *Station) GetLastProposal() (kilowatts *uint32) { return s.lastProposal.Load() }
-
-// LogRefusal logs why a proposal was refused, because neither protocol can send the cause to the master.
-func (s *Station) LogRefusal(master *inbound.Conn, cause error) {
-	s.refusalWarning.Log("master", master.ClientName, "error", cause)
-}
-
-// LogDenial logs a command of a master that is no operator.
-func (s *Station) LogDenial(master *inbound.Conn, cause error) {
-	s.denialWarning.Log("master", master.ClientName, "error", cause)
-}

@@ -3,7 +3,9 @@ package fieldbus
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,25 +16,30 @@ import (
 const (
 	// handshakeTimeout is the default t0 of IEC 60870-5-104.
 	handshakeTimeout = 30 * time.Second
-	// An open connection is verified again within reloadPollInterval of a reload, and once in each verificationInterval.
-	reloadPollInterval   = 250 * time.Millisecond
+	// An open connection is verified again by each reload, and once in each verificationInterval.
 	verificationInterval = time.Minute
 )
 
 // authenticator runs mutual TLS on the connections of one station. It is safe for concurrent use.
 type authenticator struct {
-	flagPrefix     string
-	options        TLSOptions
-	logger         *slog.Logger
-	refusalWarning *inbound.Warning
-	current        atomic.Pointer[credentials]
+	flagPrefix      string
+	options         TLSOptions
+	logger          *slog.Logger
+	refusalWarning  *inbound.Warning
+	current         atomic.Pointer[credentials]
+	hasReloadFailed atomic.Bool
+
+	mutex sync.Mutex
+	// chains holds the certificates that the master of each open connection has presented.
+	chains map[*Connection][]*x509.Certificate
 }
 
-// loadFiles replaces all credentials, or none if a file is unusable.
+// loadFiles replaces all credentials, or none if a file is unusable. It closes the connections that the new ones refuse.
 func (a *authenticator) loadFiles() error {
 	loaded, err := readCredentials(a.flagPrefix, a.options)
-	if err == nil {
+	if a.hasReloadFailed.Store(err != nil); err == nil {
 		a.current.Store(loaded)
+		a.verifyConnections()
 		loaded.certificate.LogProblem(a.logger)
 	}
 	return err
@@ -57,27 +64,49 @@ func (c *credentials) newTLSConfig() *tls.Config {
 func (a *authenticator) secureConnection(connection *Connection) (isAuthenticated bool) {
 	ctx, cancel := context.WithTimeout(connection.GetContext(), handshakeTimeout)
 	defer cancel()
-	verifiedWith := a.current.Load()
-	stream := tls.Server(connection, verifiedWith.newTLSConfig())
+	stream := tls.Server(connection, a.current.Load().newTLSConfig())
 	if err := stream.HandshakeContext(ctx); err != nil {
-		a.refusalWarning.Log("master", connection.Host, "error", err)
+		// A TCP health check presents nothing, and must not use up the rate limit of the refusals.
+		if connection.hasInput {
+			a.refusalWarning.Log("master", connection.Host, "error", err)
+		}
 		return false
 	}
-	connection.Stream, connection.ClientName = stream, stream.ConnectionState().PeerCertificates[0].Subject.CommonName
-	go a.repeatVerification(connection, stream, verifiedWith)
-	return true
+	chain := stream.ConnectionState().PeerCertificates
+	connection.Stream, connection.ClientName = stream, chain[0].Subject.CommonName
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.chains[connection] = chain
+	context.AfterFunc(connection.GetContext(), func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		delete(a.chains, connection)
+	})
+	// A reload can have replaced the credentials during the handshake.
+	return a.verifyConnection(connection)
 }
 
-// repeatVerification closes connection once its certificate has expired or is revoked.
-func (a *authenticator) repeatVerification(connection *Connection, stream *tls.Conn, verifiedWith *credentials) {
-	for verifiedAt := time.Now(); timeutil.SleepUnlessDone(connection.GetContext(), reloadPollInterval); {
-		if verifiedWith == a.current.Load() && time.Since(verifiedAt) < verificationInterval {
-			continue
-		}
-		verifiedWith, verifiedAt = a.current.Load(), time.Now()
-		if err := verifiedWith.verifyMaster(stream.ConnectionState().PeerCertificates); err != nil {
-			a.refusalWarning.Log("master", connection.Host, "error", err)
-			_ = connection.Close()
-		}
+// runVerifications closes each connection whose certificate expires, until ctx ends.
+func (a *authenticator) runVerifications(ctx context.Context) {
+	for timeutil.SleepUnlessDone(ctx, verificationInterval) {
+		a.verifyConnections()
 	}
+}
+
+func (a *authenticator) verifyConnections() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for connection := range a.chains {
+		a.verifyConnection(connection)
+	}
+}
+
+// verifyConnection closes connection if its certificate has expired or is revoked. It requires the mutex.
+func (a *authenticator) verifyConnection(connection *Connection) (isValid bool) {
+	err := a.current.Load().verifyMaster(a.chains[connection])
+	if err != nil {
+		a.refusalWarning.Log("master", connection.Host, "error", err)
+		_ = connection.Close()
+	}
+	return err == nil
 }

@@ -28,9 +28,12 @@ type eventBuffer struct {
 	station *fieldbus.Station
 	// groups holds the redundancy groups. An event is delivered once any master of the group has acknowledged it.
 	groups []sourcemap.Clients
+	queue  changeQueue
 
 	// mutex is held while the state is read, so that the events are in the order of the reads.
-	mutex  sync.Mutex
+	mutex sync.Mutex
+	// points belongs to state, the last recorded one.
+	state  fieldbus.State
 	points pointGroups
 	events []event
 	// firstSequence numbers events[0], and undeliveredSequences the oldest undelivered event of each group.
@@ -60,10 +63,41 @@ func (b *eventBuffer) runRecorder(ctx context.Context, changes <-chan struct{}) 
 func (b *eventBuffer) recordChanges(ctx context.Context) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	state, err := b.station.ReadState(ctx)
-	if err != nil {
-		return err
+	// The state is read again until no change has followed its read.
+	var changes []stateChange
+	for {
+		state, err := b.station.ReadState(ctx)
+		if err != nil {
+			return err
+		}
+		if added := b.queue.takeChanges(); len(added) > 0 {
+			changes = append(changes, added...)
+			continue
+		}
+		if b.state.At != 0 {
+			b.recordReplacedValues(changes)
+		}
+		b.recordState(state)
+		return nil
 	}
+}
+
+// recordReplacedValues records each value of changes that a later one replaces. It requires the mutex.
+func (b *eventBuffer) recordReplacedValues(changes []stateChange) {
+	state, isUnrecorded := b.state, map[int]bool{}
+	for _, change := range changes {
+		if isUnrecorded[change.getSubject()] {
+			b.recordState(state)
+			clear(isUnrecorded)
+		}
+		change.applyTo(&state)
+		isUnrecorded[change.getSubject()] = true
+	}
+}
+
+// recordState requires the mutex.
+func (b *eventBuffer) recordState(state fieldbus.State) {
+	b.state = state
 	for index, group := range listPoints(state) {
 		if objects := listChanges(b.points[index], group, state); len(objects) > 0 {
 			b.events = append(b.events, event{asdu.CauseSpontaneous, objects, newTimestamp(state.At, state)})
@@ -72,7 +106,6 @@ func (b *eventBuffer) recordChanges(ctx context.Context) error {
 	}
 	droppedCount := max(0, len(b.events)-maxEventCount)
 	b.events, b.firstSequence = b.events[droppedCount:], b.firstSequence+int64(droppedCount)
-	return nil
 }
 
 // eventCursor is the position of one connection in an eventBuffer.

@@ -53,3 +53,16 @@ func TestOverflowIsReportedBeforeTheNewestEvents(t *testing.T) {
 	testutil.RequireEqual(t, "first messages", summarizeMessages(f.connection.messages[:2]),
 		"3 1200=true 1200=false; 3 1000=5 1001=1 1002=5 1003=1")
 }
+
+func TestOutputThatIsReplacedBeforeTheNextReadIsAnEvent(t *testing.T) {
+	f := newSessionFixture(t)
+	buffer := newEventBuffer(f.session.station, []sourcemap.Clients{{"scada"}})
+	defer buffer.queue.observeController(f.controller)()
+	f.session.reporter.events = buffer.openCursor("scada")
+	testutil.RequireEqual(t, "first events", summarizeMessages(f.sendAllChanges()), initialEvents)
+	for _, kilowatts := range []uint32{500, 0, 120_000} {
+		f.controller.SetOutput(fieldbustest.NewOutput(kilowatts))
+	}
+	testutil.RequireEqual(t, "events", summarizeMessages(f.sendAllChanges()),
+		"3 1000=500 1001=100 1002=500 1003=100; 3 1000=0 1001=0 1002=0 1003=0; 3 1000=120000 1001=24000 1002=120000 1003=24000")
+}

@@ -108,7 +108,9 @@ func (s *session) handleReading(ctx context.Context, request *asdu.ASDU, parsed 
 	if request.Cause == asdu.CauseDeactivation {
 		err = errNotSelected
 	}
-	if _, point := splitAddress(parsed.address); err == nil && !parsed.isSelect {
+	if _, point := splitAddress(parsed.address); err == nil && parsed.isSelect {
+		err = s.station.CheckGateway(s.arrival.Connection)
+	} else if err == nil {
 		err = s.station.RecordReadings(ctx, s.arrival, point, parsed.reading)
 	}
 	if err != nil {

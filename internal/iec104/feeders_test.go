@@ -82,7 +82,7 @@ func TestInhibitNeedsAnOperatorAndASelection(t *testing.T) {
 		f.requireReplies(newActivation(asdu.SetpointFloat{IOA: 6000, Value: 7400}), executed)
 		f.requireReplies(newInhibit(true, false), executed)
 		testutil.RequireEqual(t, "changes", summarizeMessages(f.sendAllChanges()), expected)
-		f.session.operators = nil
+		f.session.station.Operators = nil
 		f.requireReplies(newInhibit(false, true), refused)
 		f.requireReplies(newInhibit(false, false), refused)
 		source := model.Source{Interface: model.InterfaceIEC104, Name: "127.0.0.7"}

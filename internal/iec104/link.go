@@ -79,6 +79,8 @@ type link struct {
 	sendSequence, receiveSequence, acknowledgedSequence uint16
 	// unacknowledged holds the sent I frames that the master has not acknowledged, oldest first.
 	unacknowledged []sentFrame
+	// undelivered can be nil.
+	undelivered *undeliveredCommands
 	// provenSendTime is when the newest frame was sent that the master has provably received. Its further requests are newer.
 	provenSendTime time.Time
 	// startCount is the number of times that the master has started data transfer.
@@ -186,6 +188,9 @@ func (l *link) sendMessage(message *asdu.ASDU) error {
 	// The master can act on the frame before writeFrame returns, so a later time would prove too much.
 	sentAt := time.Now()
 	l.writeFrame(apci.NewI(l.sendSequence, l.acknowledgedSequence, encoded))
+	if l.undelivered != nil {
+		l.undelivered.observeMessage(message)
+	}
 	l.sendSequence, l.unacknowledged = apci.SeqNext(l.sendSequence), append(l.unacknowledged, sentFrame{sentAt: sentAt})
 	return l.err
 }

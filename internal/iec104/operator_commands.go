@@ -1,8 +1,6 @@
 package iec104
 
 import (
-	"fmt"
-
 	"github.com/otfabric/go-iec104/asdu"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -20,18 +18,19 @@ func (o operation) getOperatorCommand() (command model.Command, found bool) {
 
 // checkOperation returns an error if the master may not select requested.
 func (s *session) checkOperation(requested operation) error {
-	command, isOperatorCommand := requested.getOperatorCommand()
-	_, isInhibit := requested.getInhibit()
-	switch master := s.arrival.Connection.ClientName; {
-	case !isOperatorCommand && !isInhibit:
-		return s.station.CheckProposal(s.arrival.Connection, requested.kilowatts)
-	case !s.operators.ContainsClient(master):
-		err := fmt.Errorf("object %d needs a master in --iec104-operators", requested.address)
-		s.station.LogDenial(s.arrival.Connection, err)
-		return err
-	case isInhibit:
-		return nil
-	default:
-		return s.station.CheckCommand(command)
+	if command, isOperatorCommand := requested.getOperatorCommand(); isOperatorCommand {
+		return s.station.CheckCommand(s.arrival.Connection, command)
+	}
+	if _, isInhibit := requested.getInhibit(); isInhibit {
+		return s.station.CheckOperator(s.arrival.Connection)
+	}
+	return s.station.CheckProposal(s.arrival.Connection, requested.kilowatts)
+}
+
+func (s *session) recordRefusal(refused operation, cause error) {
+	if command, isOperatorCommand := refused.getOperatorCommand(); isOperatorCommand {
+		s.station.RecordCommandRefusal(s.arrival.Connection, command, cause)
+	} else {
+		s.station.LogRefusal(s.arrival.Connection, cause)
 	}
 }

@@ -23,7 +23,7 @@ func newOperatorRequest(address asdu.IOA, isSelect bool) *asdu.ASDU {
 
 func newOperatorFixture(t *testing.T) sessionFixture {
 	f := newSessionFixture(t)
-	f.session.operators = []string{"127.0.0.7"}
+	f.session.station.Operators = []string{"127.0.0.7"}
 	return f
 }
 
@@ -32,10 +32,10 @@ func TestOperatorCommandNeedsANamedMasterAndASelection(t *testing.T) {
 		2001: {Kind: model.CommandOrder, Kilowatts: 60_000}, 2100: {Kind: model.CommandRelease}, 2101: {Kind: model.CommandReleaseAbsent},
 	} {
 		f, selection, execution := newSessionFixture(t), newOperatorRequest(address, true), newOperatorRequest(address, false)
-		f.session.operators = []string{"127.0.0.8"}
+		f.session.station.Operators = []string{"127.0.0.8"}
 		f.requireReplies(selection, refused)
 		f.requireReplies(execution, refused)
-		f.session.operators = []string{"127.0.0.7"}
+		f.session.station.Operators = []string{"127.0.0.7"}
 		f.requireReplies(execution, refused)
 		f.requireReplies(selection, confirmed)
 		f.requireReplies(execution, executed)

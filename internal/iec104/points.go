@@ -26,6 +26,8 @@ type pointValue struct {
 	kilowatts uint32
 	command   model.FeederCommand
 	quality   asdu.Quality
+	// isOverwritten makes a sent value differ from every current one, because another connection has replaced it.
+	isOverwritten bool
 }
 
 // point is one monitored information object: a flag, a feeder's command, or a load in kW.

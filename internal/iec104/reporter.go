@@ -21,13 +21,28 @@ type reporter struct {
 	commonAddress asdu.CommonAddr
 	// sentPoints holds each point as it was last sent, or as it was at the start of the connection.
 	sentPoints pointGroups
+	// historyVersion is that of history before the last complete comparison with sentPoints.
+	history        *reportHistory
+	historyVersion uint64
 	// events is nil unless the master gets buffered events.
 	events *eventCursor
 }
 
-func newReporter(ctx context.Context, connection masterConnection, station *fieldbus.Station, commonAddress asdu.CommonAddr) *reporter {
+func newReporter(ctx context.Context, connection masterConnection, station *fieldbus.Station, commonAddress asdu.CommonAddr, history *reportHistory) *reporter {
 	state, _ := station.ReadState(ctx) // An error means that the controller is stopping, which ends the connection.
-	return &reporter{connection: connection, station: station, commonAddress: commonAddress, sentPoints: listPoints(state)}
+	r := &reporter{connection: connection, station: station, commonAddress: commonAddress, sentPoints: listPoints(state), history: history}
+	history.recordPoints(slices.Concat(r.sentPoints[:]...))
+	r.historyVersion = history.getVersion()
+	return r
+}
+
+// resumeReports follows STARTDT con. It makes sendChanges repeat the points that other connections have reported meanwhile.
+func (r *reporter) resumeReports() {
+	if r.events != nil {
+		r.events.skipDelivered()
+	} else {
+		r.history.markOverwritten(&r.sentPoints, r.historyVersion)
+	}
 }
 
 // readPoints waits until an ASDU can be sent, and then reads the state.
@@ -45,6 +60,12 @@ func (r *reporter) sendChanges(ctx context.Context) (hasSent bool, err error) {
 		hasSent, _, err = r.sendEvent(ctx)
 		return hasSent, err
 	}
+	version := r.history.getVersion()
+	defer func() {
+		if err == nil {
+			r.historyVersion = version
+		}
+	}()
 	for _, group := range r.sentPoints {
 		if len(group) == 0 {
 			continue
@@ -66,6 +87,7 @@ func (r *reporter) sendFirstChangedGroup(ctx context.Context) (hasChanged bool, 
 	for groupIndex, group := range groups {
 		objects := listChanges(r.sentPoints[groupIndex], group, state)
 		if r.sentPoints[groupIndex] = group; len(objects) > 0 {
+			r.history.recordPoints(group)
 			return true, r.sendObjects(asdu.CauseSpontaneous, 0, objects)
 		}
 	}
@@ -129,6 +151,7 @@ func (r *reporter) sendPoints(ctx context.Context, request *asdu.ASDU, cause asd
 		if len(objects) == 0 {
 			continue
 		}
+		r.history.recordPoints(groups[groupIndex])
 		if err := r.sendObjects(cause, request.Originator, objects); err != nil {
 			return 0, err
 		}

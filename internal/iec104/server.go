@@ -4,7 +4,6 @@
 package iec104
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,10 +49,7 @@ func Start(options Options, controller backend.Backend) (*fieldbus.Station, erro
 	if err := options.Link.Validate(); err != nil {
 		return nil, fmt.Errorf("--iec104-k, -w, -t1, -t2 or -t3: %w", err)
 	}
-	if err := cmp.Or(
-		options.CheckMasters("--iec104-operators", options.Operators),
-		options.CheckMasters("--iec104-event-group", slices.Concat(options.EventGroups...)),
-	); err != nil {
+	if err := options.CheckMasters("--iec104-event-group", slices.Concat(options.EventGroups...)); err != nil {
 		return nil, err
 	}
 	station, err := fieldbus.OpenStation(model.InterfaceIEC104, options.Options, controller)
@@ -62,15 +58,24 @@ func Start(options Options, controller backend.Backend) (*fieldbus.Station, erro
 	}
 	disconnectWarning := inbound.NewWarning(station.Logger, "disconnected a master after a timeout or a protocol error")
 	rejectionWarning := inbound.NewWarning(station.Logger, "rejected a master's malformed or unsupported request")
-	events := newEventBuffer(station, options.EventGroups)
+	resetWarning := inbound.NewWarning(station.Logger, "reset a master's connection, because TCP was retransmitting a feeder's outdated command")
+	events, history := newEventBuffer(station, options.EventGroups), &reportHistory{}
 	if len(options.EventGroups) > 0 {
-		station.StartTask(func(ctx context.Context) { events.runRecorder(ctx, backend.WatchChanges(ctx, controller)) })
+		stopObserving := events.queue.observeController(controller)
+		station.StartTask(func(ctx context.Context) {
+			defer stopObserving()
+			events.runRecorder(ctx, backend.WatchChanges(ctx, controller))
+		})
 	}
 	station.ServeConnections(func(ctx context.Context, connection *fieldbus.Connection) {
 		masterLink := openLink(ctx, connection, options.Link)
 		changes := backend.WatchChanges(ctx, controller)
-		current := newSession(ctx, masterLink, station, options, rejectionWarning)
-		current.reporter.events = events.openCursor(connection.ClientName)
+		current := newSession(ctx, masterLink, station, options, rejectionWarning, history)
+		// A master with buffered events asks for old values, and operates no equipment.
+		if current.reporter.events = events.openCursor(connection.ClientName); current.reporter.events == nil {
+			masterLink.undelivered = &undeliveredCommands{socket: connection.Conn}
+			go masterLink.undelivered.runChecks(ctx, station, resetWarning)
+		}
 		serveSession(ctx, masterLink, current, changes)
 		if errors.Is(masterLink.err, errProtocol) {
 			disconnectWarning.Log("connection", connection.RemoteAddr().String(), "error", masterLink.err, "dropped_request_count", len(masterLink.requests))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/otfabric/go-iec104/asdu"
 
-	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/inbound"
 )
@@ -63,7 +62,6 @@ type session struct {
 	commonAddress    asdu.CommonAddr
 	reporter         *reporter
 	selector         selector
-	operators        sourcemap.Clients
 	rejectionWarning *inbound.Warning
 	// arrival is that of the request which is being handled.
 	arrival inbound.Write
@@ -71,21 +69,20 @@ type session struct {
 	pendingCommands []pendingCommand
 }
 
-func newSession(ctx context.Context, connection masterConnection, station *fieldbus.Station, options Options, rejectionWarning *inbound.Warning) *session {
+func newSession(
+	ctx context.Context, connection masterConnection, station *fieldbus.Station, options Options, rejectionWarning *inbound.Warning, history *reportHistory,
+) *session {
 	commonAddress := asdu.CommonAddr(options.CommonAddress)
 	return &session{
 		connection: connection, station: station, commonAddress: commonAddress, rejectionWarning: rejectionWarning,
-		operators: options.Operators,
-		reporter:  newReporter(ctx, connection, station, commonAddress), selector: selector{isSelectRequired: options.RequiresSelect},
+		reporter: newReporter(ctx, connection, station, commonAddress, history), selector: selector{isSelectRequired: options.RequiresSelect},
 	}
 }
 
 // handleStart follows STARTDT con. If the master's source has written on another connection, it sends a change or
 // the output, so that the master has an I frame to acknowledge. That proves that its next command follows the other write.
 func (s *session) handleStart(ctx context.Context, socket *inbound.Conn) {
-	if s.reporter.events != nil {
-		s.reporter.events.skipDelivered()
-	}
+	s.reporter.resumeReports()
 	if hasSent, _ := s.reporter.sendChanges(ctx); !hasSent && s.station.NeedsProofOfOrder(socket) {
 		isOutput := func(candidate point) bool { return candidate.address == outputAddress }
 		_, _ = s.reporter.sendPoints(ctx, &asdu.ASDU{}, asdu.CauseBackground, isOutput)
@@ -136,6 +133,10 @@ func (s *session) rejectRequest(request *asdu.ASDU, cause asdu.Cause, attributes
 		attributes = append(attributes, "object", object.Address())
 	}
 	s.rejectionWarning.Log(append([]any{"master", s.arrival.Connection.ClientName, "request", request, "reply", cause}, attributes...)...)
+	// IEC 60870-5-101 reserves these types for process information in the control direction.
+	if request.Type >= asdu.C_SC_NA_1 && request.Type < asdu.M_EI_NA_1 {
+		s.station.LogRefusal(s.arrival.Connection, fmt.Errorf("request=%v: %v", request, cause))
+	}
 	s.sendReply(request.Reply(cause, true))
 }
 

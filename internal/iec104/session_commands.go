@@ -10,7 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend"
 )
 
-var errNotSelected = errors.New("deactivation without a selection")
+var errNotSelected = errors.New("deactivation of an object that is not selected")
 
 // pendingCommand is a command that has run. A master can match replies to its commands only
 // by their order, so even a refusal waits for the results of the commands before it.
@@ -29,7 +29,7 @@ func (s *session) handleControl(ctx context.Context, request *asdu.ASDU) {
 	}
 	switch {
 	case request.Cause == asdu.CauseDeactivation:
-		if err = nil; !s.selector.cancelSelection(now) {
+		if err = nil; !s.selector.cancelSelection(now) || s.selector.selected.address != parsed.address {
 			err = errNotSelected
 		}
 	case err == nil && parsed.isSelect:
@@ -41,13 +41,12 @@ func (s *session) handleControl(ctx context.Context, request *asdu.ASDU) {
 	}
 	if err != nil {
 		s.selector.cancelSelection(now)
-		s.station.LogRefusal(s.arrival.Connection, err)
+		s.recordRefusal(parsed.operation, err)
 		result = backend.NewConfirmation(err)
 	}
 	s.pendingCommands = append(s.pendingCommands, pendingCommand{request, parsed.isSelect, result})
 }
 
-// executeControl relies on the select command, which an operator's command requires, to have checked the master.
 func (s *session) executeControl(ctx context.Context, parsed control, now time.Time) (backend.Confirmation, error) {
 	if err := s.selector.consumeSelection(parsed.operation, now); err != nil {
 		return nil, err
@@ -57,6 +56,7 @@ func (s *session) executeControl(ctx context.Context, parsed control, now time.T
 		return s.station.StartCommand(ctx, s.arrival, command)
 	}
 	if inhibit, isInhibit := parsed.getInhibit(); isInhibit {
+		inhibit.SentAfter = s.arrival.GetEarliestSendTime()
 		return s.station.StartInhibit(ctx, s.arrival, inhibit)
 	}
 	return s.station.SetProposal(ctx, s.arrival, parsed.kilowatts)

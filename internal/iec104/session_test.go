@@ -64,7 +64,7 @@ func newSessionFixture(t *testing.T) sessionFixture {
 	station, err := fieldbus.OpenStation(model.InterfaceIEC104, fieldbustest.NewOptions(), f.controller)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(station.Close)
-	f.session = newSession(t.Context(), f.connection, station, NewOptions(), inbound.NewWarning(station.Logger, "rejected"))
+	f.session = newSession(t.Context(), f.connection, station, NewOptions(), inbound.NewWarning(station.Logger, "rejected"), &reportHistory{})
 	f.socket = fieldbustest.AcceptFrom(t, "127.0.0.7", station)
 	return f
 }

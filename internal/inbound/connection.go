@@ -18,8 +18,12 @@ const (
 	closeWaitMargin = 20 * time.Millisecond
 	maxCloseWait    = 500 * time.Millisecond
 	// maxRetransmissionTimeout bounds TCP's backoff, and so the wait of a write after a network failure has ended.
-	// It is the lowest value that the kernel accepts.
+	// It is the lowest value that the kernel accepts. A path with a longer round trip gets more.
 	maxRetransmissionTimeout = time.Second
+	// kernelMaxRetransmissionTimeout is the default, and the highest value that the kernel accepts.
+	kernelMaxRetransmissionTimeout = 120 * time.Second
+	// synAckTimeout is the kernel's first timeout in a handshake. Each further one is at most twice the previous one.
+	synAckTimeout = time.Second
 	// unreachableClientTimeout equals the keep-alive timeout of package net.
 	unreachableClientTimeout = 150 * time.Second
 	// acknowledgementPollInterval is needed because no socket event signals an acknowledgement.
@@ -39,8 +43,10 @@ type Conn struct {
 	listener *Listener
 	ctx      context.Context
 	cancel   context.CancelFunc
-	// openedAt precedes the client's first send, within kernelTick. It is zero if the kernel cannot tell.
-	openedAt time.Time
+	// openedAt precedes the client's first send, and establishedAt is the end of the handshake, both within kernelTick.
+	openedAt, establishedAt time.Time
+	// backoffLimit is the time.Duration that limitBackoff has last set.
+	backoffLimit atomic.Int64
 	// acceptEvent and lastEvent are values of Listener.eventCount.
 	acceptEvent      uint64
 	lastEvent        atomic.Uint64
@@ -56,21 +62,40 @@ func newConn(listener *Listener, socket *net.TCPConn, host netip.Addr) *Conn {
 	c := &Conn{Conn: socket, Host: host, socket: socket, listener: listener, acceptEvent: listener.eventCount.Add(1)}
 	c.ClientName = host.String()
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	// Before the first send, Last_data_sent counts from the end of the handshake, and Rtt is the handshake's duration.
-	// After a retransmitted SYN-ACK, the client can have been connected for much longer.
-	if info := c.readTCPInfo(); info.Total_retrans == 0 {
-		c.openedAt = time.Now().Add(-time.Duration(info.Last_data_sent)*time.Millisecond - time.Duration(info.Rtt)*time.Microsecond)
-	}
-	c.controlSocket(limitRetransmissionBackoff)
+	// Before the first send, Last_data_sent counts from the end of the handshake.
+	info := c.readTCPInfo()
+	c.establishedAt = time.Now().Add(-time.Duration(info.Last_data_sent) * time.Millisecond)
+	c.openedAt = c.establishedAt.Add(-getMaxHandshakeDuration(&info))
+	c.limitBackoff(time.Duration(info.Rto) * time.Microsecond)
+	// By default the kernel closes a connection after 15 retransmissions, which would now take only 15 s.
+	c.setOption(unix.TCP_USER_TIMEOUT, int(unreachableClientTimeout.Milliseconds()))
 	return c
 }
 
-// limitRetransmissionBackoff has no effect on the backoff before Linux 6.15.
-func limitRetransmissionBackoff(descriptor int) {
-	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds()))
-	// By default the kernel closes a connection after 15 retransmissions, which would now take only 15 s.
-	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unreachableClientTimeout.Milliseconds()))
+// getMaxHandshakeDuration bounds the time since the first SYN-ACK, from which on the client can have been connected.
+func getMaxHandshakeDuration(info *unix.TCPInfo) time.Duration {
+	if info.Total_retrans == 0 {
+		return time.Duration(info.Rtt) * time.Microsecond
+	}
+	const maxDoublingCount = 20
+	// The handshake has ended before the timeout that follows its last retransmission.
+	return synAckTimeout<<min(info.Total_retrans+1, maxDoublingCount) - synAckTimeout
 }
+
+// limitBackoff has no effect before Linux 6.15. A limit below the round trip would make TCP retransmit every segment.
+func (c *Conn) limitBackoff(timeout time.Duration) {
+	limit := min(max(timeout, maxRetransmissionTimeout), kernelMaxRetransmissionTimeout)
+	if c.backoffLimit.Swap(int64(limit)) != int64(limit) {
+		c.setOption(unix.TCP_RTO_MAX_MS, int(limit.Milliseconds()))
+	}
+}
+
+func (c *Conn) setOption(option, value int) {
+	c.controlSocket(func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, option, value) })
+}
+
+// GetEstablishedTime returns when the handshake ended, before which no input has arrived.
+func (c *Conn) GetEstablishedTime() time.Time { return c.establishedAt }
 
 // GetContext returns a context that ends at Close.
 func (c *Conn) GetContext() context.Context { return c.ctx }
@@ -102,11 +127,26 @@ func (c *Conn) Close() error {
 	return c.Conn.Close()
 }
 
+// ResetConnection is Close, but discards the unacknowledged data, behind which a FIN would wait. It leaves no socket in the kernel.
+func (c *Conn) ResetConnection() {
+	_ = c.socket.SetLinger(0)
+	_ = c.Close()
+}
+
+// IsRetransmitting reports whether a retransmission timeout has expired since the client's host last acknowledged data.
+func (c *Conn) IsRetransmitting() bool { return c.readTCPInfo().Retransmits > 0 }
+
 // GetReceiveTime returns when the host last received data on the connection, at most two kernelTicks too late.
 // Unlike the time of a read, it does not depend on whether the process was running.
 func (c *Conn) GetReceiveTime() time.Time {
 	now := time.Now()
 	return now.Add(-max(0, time.Duration(c.readTCPInfo().Last_data_recv)*time.Millisecond-kernelTick))
+}
+
+// GetReceiveProgress returns how many bytes and data segments the host has received on the connection.
+func (c *Conn) GetReceiveProgress() (byteCount uint64, segmentCount uint32) {
+	info := c.readTCPInfo()
+	return info.Bytes_received, info.Data_segs_in
 }
 
 // GetReplyTime returns when the last Write began, or else when the connection was opened.
@@ -133,7 +173,7 @@ func (c *Conn) WaitForPendingClose() {
 		return
 	}
 	// The option sends a delayed acknowledgement at once.
-	c.controlSocket(func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
+	c.setOption(unix.TCP_QUICKACK, 1)
 	byteCount := c.GetWrittenByteCount()
 	roundTrip := time.Duration(c.readTCPInfo().Min_rtt) * time.Microsecond
 	time.Sleep(min(2*roundTrip+closeWaitMargin, maxCloseWait))
@@ -144,8 +184,13 @@ func (c *Conn) WaitForPendingClose() {
 // ProbeClient is WaitForPendingClose for a protocol in which the server can send unsolicited data, as sendProbe does.
 // A closed socket still acknowledges a duplicate of data that it has received, so a retransmitted probe is repeated.
 func (c *Conn) ProbeClient(sendProbe func()) {
-	for {
-		retransmissionCount := c.readTCPInfo().Total_retrans
+	const maxDoublingCount = 7
+	for attempt := 0; ; attempt++ {
+		// The round trip can have grown. Without TCP timestamps, retransmissions hide that from the kernel's estimate.
+		info := c.readTCPInfo()
+		timeout := max(time.Duration(info.Rtt+4*info.Rttvar)*time.Microsecond+MinRetransmissionTimeout, maxRetransmissionTimeout)
+		c.limitBackoff(timeout << min(max(attempt-1, 0), maxDoublingCount))
+		retransmissionCount := info.Total_retrans
 		sendProbe()
 		c.probedAt.Store(nil)
 		c.WaitForPendingClose()
@@ -160,23 +205,21 @@ func (c *Conn) ProbeClient(sendProbe func()) {
 // Instead of waiting for a long backoff, it resets the connection, so that the client can repeat its write on a new one.
 func (c *Conn) waitForAcknowledgement(byteCount uint64) {
 	for info := c.readTCPInfo(); info.Bytes_acked < byteCount && !c.isClosed(); info = c.readTCPInfo() {
-		if isInLongBackoff(&info) {
+		if isInLongBackoff(&info, time.Duration(c.backoffLimit.Load())) {
 			c.isResetForBackoff.Store(true)
-			// A FIN would be queued behind the unacknowledged data, whereas a reset is sent at once.
-			_ = c.socket.SetLinger(0)
-			_ = c.Close()
+			c.ResetConnection()
 			return
 		}
 		time.Sleep(acknowledgementPollInterval)
 	}
 }
 
-// isInLongBackoff reports whether the last retransmission is lost, and the next is over maxRetransmissionTimeout away.
-// That is impossible where limitRetransmissionBackoff has an effect.
-func isInLongBackoff(info *unix.TCPInfo) bool {
+// isInLongBackoff reports whether the last retransmission is lost, and the next is over limit away.
+// That is impossible where limitBackoff has an effect.
+func isInLongBackoff(info *unix.TCPInfo, limit time.Duration) bool {
 	timeout, elapsed := time.Duration(info.Rto)*time.Microsecond, time.Duration(info.Last_data_sent)*time.Millisecond
 	initialTimeout := timeout >> info.Backoff
-	return info.Unacked > 0 && elapsed > initialTimeout && timeout-elapsed > maxRetransmissionTimeout
+	return info.Unacked > 0 && elapsed > initialTimeout && timeout-elapsed > limit
 }
 
 // readTCPInfo returns the zero value after Close.

@@ -55,9 +55,7 @@ func (c *Conn) EvictClient() {
 	if observe := c.listener.options.ObserveEviction; observe != nil {
 		observe(c)
 	}
-	// A reset discards the unsent data at once, and leaves no socket in the kernel.
-	_ = c.socket.SetLinger(0)
-	_ = c.Close()
+	c.ResetConnection()
 }
 
 // ListLargestOwners returns, in order, the items of the owners that have the most items.

@@ -43,10 +43,14 @@ type Write struct {
 	IdleSince time.Time
 	// IsUndelayed is set if ReceivedAt can stand for the time of sending.
 	IsUndelayed bool
+	// IsSafeIfLate is set for a write that runs even if it may have been sent before the last one.
+	IsSafeIfLate bool
 	// Proposal has only its Source for a withdrawal.
 	Proposal model.ProposalRequest
 	// TimeTag is the time of sending by the client's clock, or zero.
 	TimeTag time.Time
+	// ClockName tells the clocks of one source apart. TimeTag is compared only with the tags of the same name.
+	ClockName string
 	// WasBlocked is set if the request had to wait for its own client, so that it is not concurrent with any later one.
 	WasBlocked bool
 	// ProbeClient returns when a close by the client that preceded the call has arrived. An error means that the client is gone.
@@ -107,7 +111,7 @@ func (w Write) needsProbe(other sourceState) bool {
 // checkSendOrder returns an error that wraps ErrOrderUnknown unless w was sent after other, or their order does no harm.
 func (w Write) checkSendOrder(other sourceState) error {
 	switch {
-	case w.isProvablyLater(other) || w.isUndelayedRise(other):
+	case w.IsSafeIfLate || w.isProvablyLater(other) || w.isUndelayedRise(other):
 		return nil
 	case w.Proposal == other.proposal && w.Connection != other.connection:
 		// A client that stays on this connection must prove the order with its next write, so that a later rise need not.
@@ -128,9 +132,20 @@ type sourceState struct {
 	connection *Conn
 	proposal   model.ProposalRequest
 	// receivedAt is the latest of all writes that have run.
-	receivedAt, timeTag time.Time
+	receivedAt time.Time
+	// timeTags holds the last time tag of each Write.ClockName.
+	timeTags map[string]time.Time
 	// isUnordered is set if the write may have been sent before its predecessor. So may the next one on its connection.
 	isUnordered bool
+}
+
+// storeTimeTag also deletes the tags that no valid one can precede any longer.
+func (s *sourceState) storeTimeTag(write Write) {
+	if s.timeTags == nil {
+		s.timeTags = map[string]time.Time{}
+	}
+	maps.DeleteFunc(s.timeTags, func(_ string, tag time.Time) bool { return time.Since(tag) > MaxTimeTagSkew })
+	s.timeTags[write.ClockName] = write.TimeTag
 }
 
 // WriteGuard keeps a source's older write from replacing its newer one. TCP orders the writes on one connection, but a
@@ -157,15 +172,16 @@ func (g *WriteGuard) RunWrite(source string, write Write, applyWrite func() erro
 		g.mutex.Lock()
 	}
 	last := g.sources[source]
+	lastTimeTag := last.timeTags[write.ClockName]
 	switch lead := last.receivedAt.Sub(write.ReceivedAt); {
 	case probeError != nil, write.Connection.isClosed() && (write.canPrecede(last) || !write.IsCurrent()):
 		return write.getCloseError()
 	case last.connection != write.Connection && (lead > concurrencyWindow || lead > 0 && write.WasBlocked):
 		return fmt.Errorf("%w: superseded by a request of the same source that arrived %v later", model.ErrRefused, lead.Round(time.Millisecond))
-	case !write.TimeTag.IsZero() && write.TimeTag.Before(last.timeTag) && time.Until(last.timeTag) <= MaxTimeTagSkew:
+	case !write.TimeTag.IsZero() && write.TimeTag.Before(lastTimeTag) && time.Until(lastTimeTag) <= MaxTimeTagSkew:
 		// A stored tag that is further ahead precedes a backward step of the host clock.
 		return fmt.Errorf("%w: time tag=%s, expected at least the %s of the source's last request",
-			model.ErrRefused, write.TimeTag.Format(time.RFC3339Nano), last.timeTag.Format(time.RFC3339Nano))
+			model.ErrRefused, write.TimeTag.Format(time.RFC3339Nano), lastTimeTag.Format(time.RFC3339Nano))
 	}
 	if err := write.checkSendOrder(last); err != nil {
 		return err
@@ -177,7 +193,7 @@ func (g *WriteGuard) RunWrite(source string, write Write, applyWrite func() erro
 		last.receivedAt = write.ReceivedAt
 	}
 	if !write.TimeTag.IsZero() {
-		last.timeTag = write.TimeTag
+		last.storeTimeTag(write)
 	}
 	g.storeState(source, last)
 	return applyWrite()

@@ -19,6 +19,9 @@ import (
 // stagedSuffix marks the durable copy of a converted file that has yet to replace the released one.
 const stagedSuffix = ".upgrade"
 
+// compatibleVersion is the earliest one whose files, except the identity file, are valid in storage.FormatVersion.
+const compatibleVersion = 6
+
 // FS presents each data directory that it lists in the current format. It converts a released one in memory, and
 // stores the result just before the first change of that directory. So a directory that package storage refuses stays as
 // it was, and a controller also starts on a full or read-only disk.
@@ -78,15 +81,18 @@ func (f *FS) loadFiles(path string, names []string) (convertedFiles, error) {
 	switch {
 	case err != nil || source.Version == 0:
 		return nil, err
-	case source.Version < storage.FormatVersion:
+	case source.Version < compatibleVersion:
 		f.storedHolds = readStoredHolds(f.FS, path)
 		return f.convertDirectory(path, source)
-	case f.isReadOnly || !slices.ContainsFunc(names, isLeftover):
+	case source.Version == storage.FormatVersion && (f.isReadOnly || !slices.ContainsFunc(names, isLeftover)):
 		return nil, nil
 	}
 	files := convertedFiles{}
+	if source.Version < storage.FormatVersion {
+		files[storage.IdentityFileName] = source.EncodeIdentity(0)
+	}
 	for _, stagedName := range names {
-		if name, isStaged := strings.CutSuffix(stagedName, stagedSuffix); isStaged {
+		if name, isStaged := strings.CutSuffix(stagedName, stagedSuffix); isStaged && !f.isReadOnly {
 			if files[name], err = storage.ReadFile(f.FS, filepath.Join(path, stagedName)); err != nil {
 				return nil, err
 			}
@@ -131,6 +137,10 @@ func (f *FS) commitFiles(directory string, files convertedFiles) error {
 	if source.Version == storage.FormatVersion {
 		// The rename of the identity file can be unsynced.
 		return f.FS.SyncDirectory(directory)
+	}
+	if source.Version >= compatibleVersion {
+		// Any staged files are those of a committed conversion.
+		return source.StoreIdentity(files[storage.IdentityFileName])
 	}
 	if err := f.removeFiles(directory, isStaged); err != nil {
 		return err

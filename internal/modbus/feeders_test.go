@@ -43,7 +43,7 @@ func TestFeederReadingsDetermineTheCommands(t *testing.T) {
 	site.ApplyWindow(0, 2)
 	assertResponse(t, connection, readFeederCommands, "04 06 0001 0002 0000")
 	assertResponse(t, connection, "10 03e8 0003 06 80000000 0001", "10 03e8 0003")
-	assertResponse(t, connection, "03 03e8 0006", "03 0c 00001ce8 0001 fffffed4 0000")
+	assertResponse(t, connection, "03 03e8 0006", "03 0c 80000000 0001 fffffed4 0000")
 	testutil.RequireEqual(t, "off kW", site.ApplyWindow(allocation.ReadingTimeout, 2).OffKilowatts, 7400)
 	assertResponse(t, connection, "03 03e8 0003", "03 06 80000000 0000")
 }
@@ -53,7 +53,7 @@ func TestInvalidFeederWriteChangesNothing(t *testing.T) {
 	connection := dialServer(t, server)
 	for request, response := range map[string]string{
 		"10 03e8 0002 04 00000001": "90 02", "10 03e9 0003 06 00000001 0002": "90 02", "06 03ea 0001": "86 02",
-		"10 03eb 0006 0c 00000001 0002 00000001 0002": "90 02", "10 03e8 0006 0c 00000001 0002 00000001 0003": "90 03",
+		"10 03ee 0006 0c 00000001 0002 00000001 0002": "90 02", "10 03e8 0006 0c 00000001 0002 00000001 0003": "90 03",
 		"10 03e8 0003 06 1ce80000 0002": "90 03", "10 03e8 0003 06 00": "90 03", "06 07cf 00": "86 03",
 		"06 07d0 0002": "86 03", "06 07d2 0001": "86 02", "06 08d0 0001": "86 02", "10 07d0 0002 04 0001 0001": "90 02",
 		"04 04e1 0002": "84 02",
@@ -62,6 +62,13 @@ func TestInvalidFeederWriteChangesNothing(t *testing.T) {
 	}
 	assertResponse(t, connection, "03 03e8 0006", "03 0c 80000000 0000 80000000 0000")
 	testutil.RequireEqual(t, "inhibits", site.ListInhibitSources(), nil)
+}
+
+func TestBlockOfReadingsMayIncludeAPointWithoutAFeeder(t *testing.T) {
+	server, _ := startFeederServer(t)
+	connection := dialServer(t, server)
+	assertResponse(t, connection, "10 03eb 0006 0c 00000001 0002 00000001 0002", "10 03eb 0006")
+	assertResponse(t, connection, "03 03eb 0006", "03 0c 00000001 0002 80000000 0000")
 }
 
 func TestOnlyAnOperatorInhibits(t *testing.T) {
@@ -118,7 +125,7 @@ func FuzzFeederRequest(f *testing.F) {
 		testutil.RequireNoError(t, err)
 		defer station.Close()
 		registers := registerMap{server: newServer(station, fieldbustest.Timeout)}
-		registers.connection, registers.operators = fieldbustest.AcceptFrom(t, "127.0.0.1", station), []string{"127.0.0.1"}
+		registers.connection, station.Operators = fieldbustest.AcceptFrom(t, "127.0.0.1", station), []string{"127.0.0.1"}
 		if response := registers.handleRequest(t.Context(), request)(); response[0] >= 0x80 {
 			after, _ := site.ListFeeders(t.Context())
 			testutil.RequireEqual(t, "feeders after an exception", after, before)

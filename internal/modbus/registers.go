@@ -218,6 +218,8 @@ func getExceptionCode(err error) byte {
 	switch {
 	case errors.Is(err, inbound.ErrOrderUnknown), errors.Is(err, model.ErrUndeliverable):
 		return exceptionServerBusy
+	case errors.Is(err, fieldbus.ErrDenied):
+		return exceptionIllegalFunction
 	case errors.Is(err, model.ErrRefused):
 		return exceptionIllegalValue
 	default:

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
-	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -32,7 +31,6 @@ const DefaultResponseTimeout = 400 * time.Millisecond
 type server struct {
 	station         *fieldbus.Station
 	responseTimeout time.Duration
-	operators       sourcemap.Clients
 	// Each has its own rate limit, so that a master that polls a wrong address hides no refused write.
 	framingWarning, readWarning, timeoutWarning *inbound.Warning
 }
@@ -51,16 +49,11 @@ func Start(options fieldbus.Options, controller backend.Backend) (*fieldbus.Stat
 	if options.ResponseTimeout <= 0 {
 		return nil, fmt.Errorf("--modbus-response-timeout=%v, expected a positive duration", options.ResponseTimeout)
 	}
-	if err := options.CheckMasters("--modbus-operators", options.Operators); err != nil {
-		return nil, err
-	}
 	station, err := fieldbus.OpenStation(model.InterfaceModbus, options, controller)
 	if err != nil {
 		return nil, err
 	}
-	shared := newServer(station, options.ResponseTimeout)
-	shared.operators = options.Operators
-	station.ServeConnections(shared.serveConnection)
+	station.ServeConnections(newServer(station, options.ResponseTimeout).serveConnection)
 	return station, nil
 }
 

@@ -7,7 +7,9 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	AddressOverlap = 10 * time.Second
 	// redirectTimeout is for how long a peer gets its datagrams at the address of another epoch after it has sent from there.
 	redirectTimeout = AddressOverlap / 2
+	// claimedSourceTimeout covers the time for which the answer to a datagram can wait for the link.
+	claimedSourceTimeout = model.SlotDuration
 )
 
 // timedAddress applies until the monotonic time expiry.
@@ -30,6 +34,8 @@ type addressBook struct {
 	// redirects lets a controller that has missed the change of its own address receive the replies from which it learns it.
 	// It also holds the peers that a missed epoch has added.
 	redirects map[model.NodeID]timedAddress
+	// claimedSources holds the last source of each ID that differed from its destination. It need not have been authentic.
+	claimedSources map[model.NodeID]timedAddress
 	// prefersFile is set while the cluster file is of a later epoch than the stored configuration.
 	prefersFile bool
 	previousOwn timedAddress
@@ -52,11 +58,27 @@ func (b *addressBook) getDestination(now time.Duration, id model.NodeID) netip.A
 	return b.getConfigured(id)
 }
 
-// observeClaimedSource takes the source of a datagram that is not authentic, because its tag can bind a missed term.
-// For an ID without any address, it applies only to the term query that the same engine call sends.
+// observeClaimedSource takes the source of any datagram in the name of sender.
 func (b *addressBook) observeClaimedSource(now time.Duration, sender model.NodeID, source netip.AddrPort) {
-	if !b.getDestination(now, sender).IsValid() {
-		b.redirects[sender] = timedAddress{source, now + time.Nanosecond}
+	if source != b.getDestination(now, sender) {
+		if b.claimedSources == nil {
+			b.claimedSources = map[model.NodeID]timedAddress{}
+		}
+		b.claimedSources[sender] = timedAddress{source, now + claimedSourceTimeout}
+	}
+}
+
+// getDestinations returns the address of datagram, and that of a copy. Each can be zero. A term query also goes to a
+// claimed source, because it is how a controller with another configuration, and so another address, learns of this one.
+func (b *addressBook) getDestinations(now time.Duration, datagram *protocol.Datagram) (address, copyAddress netip.AddrPort) {
+	address = b.getDestination(now, datagram.To)
+	switch claimed := b.claimedSources[datagram.To]; {
+	case now >= claimed.expiry || claimed.address == address || !wire.IsTermQuery(datagram.Payload):
+		return address, netip.AddrPort{}
+	case address.IsValid():
+		return address, claimed.address
+	default:
+		return claimed.address, netip.AddrPort{}
 	}
 }
 
@@ -123,6 +145,7 @@ func getAddress(configuration *backend.Configuration, id model.NodeID) netip.Add
 }
 
 // observeSource takes the source address of an authentic datagram. If sender has a configured address, only one that an epoch has given to it can redirect its datagrams.
+// Any can while the controller lacks such an epoch.
 func (n *Node) observeSource(now model.Instant, sender model.NodeID, source netip.AddrPort) {
 	configured := n.addresses.getConfigured(sender)
 	if !configured.IsValid() {
@@ -133,7 +156,7 @@ func (n *Node) observeSource(now model.Instant, sender model.NodeID, source neti
 	hasSource := func(held *backend.Configuration) bool { return getAddress(held, sender) == source }
 	if source == configured {
 		delete(n.addresses.redirects, sender)
-	} else if hasSource(n.epochs.pending) || slices.ContainsFunc(n.epochs.committed, hasSource) {
+	} else if hasSource(n.epochs.pending) || slices.ContainsFunc(n.epochs.committed, hasSource) || n.engine.MayLackAddresses() {
 		n.addresses.redirects[sender] = timedAddress{source, now.Monotonic + redirectTimeout}
 	}
 }

@@ -77,9 +77,9 @@ func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (fi
 			first, last, err = n.engine.SetProposal(now, request, &n.output)
 		}
 		n.auditLog.ForgetEndedRequest(request.Source, n.engine.HasEndedRequest)
-		if n.auditLog.RecordProposal(now.Wall, request, first, err); err == nil {
+		if isRecorded := n.auditLog.RecordProposal(now.Wall, request, first, err); err == nil {
 			n.options.Sources.ObserveWrite(request, first)
-			confirmation = n.trackWrite(now, request, first)
+			confirmation = n.trackWrite(now, request, first, isRecorded)
 		}
 	})
 	return first, last, confirmation, cmp.Or(stopError, err)
@@ -97,8 +97,7 @@ func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last mo
 		}
 		request := model.ProposalRequest{Source: source}
 		n.options.Sources.ObserveWrite(request, last+1)
-		confirmation = n.trackWrite(now, request, last+1)
-		n.auditLog.RecordWithdrawal(now.Wall, source, last)
+		confirmation = n.trackWrite(now, request, last+1, n.auditLog.RecordWithdrawal(now.Wall, source, last))
 	})
 	return last, confirmation, cmp.Or(stopError, err)
 }

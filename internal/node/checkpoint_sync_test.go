@@ -13,7 +13,7 @@ import (
 func TestOnlyACheckpointThatNeedsASyncRequestsOne(t *testing.T) {
 	store, _, err := storage.Open(memfs.New(), "/data", storage.Identity{ClusterID: "test"}, model.MinRetentionSlots)
 	testutil.RequireNoError(t, err)
-	n := &Node{store: store, outputSyncRequested: make(chan struct{}, 1)}
+	n := &Node{store: store, outputSyncRequested: make(chan struct{}, 1), marker: newDirectoryMarker("/data", nil)}
 	for expectedCount, needsSync := range []bool{false, true} {
 		record := model.SlotRecord{Slot: 1000, CheckpointValue: &model.Value{}, NeedsCheckpointSync: needsSync}
 		testutil.RequireNoError(t, n.storeRecords(&protocol.Effects{Records: []model.SlotRecord{record}}, false))

@@ -48,6 +48,9 @@ func (n *Node) loadConfigurations(now model.Instant, lastOutputSlot model.Slot) 
 	for _, held := range n.epochs.committed {
 		if held.Record.StartSlot <= lastOutputSlot {
 			n.epochs.beforeStart = held
+		} else if held.Record.Predecessor != 0 {
+			// An offline change comes into force without an event of the engine.
+			n.logConfiguration(held.Record)
 		}
 	}
 	n.epochs.current, n.addresses.prefersFile = current, n.options.Config.Epoch > current.Record.Epoch

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -22,6 +23,9 @@ type unconfirmedWrite struct {
 // faultFreeConfirmationTimeout covers a confirmation on ordinary links.
 const faultFreeConfirmationTimeout = 800 * time.Millisecond
 
+// modbusAuditSyncTimeout keeps a slow disk from causing an exception under the default response timeout.
+const modbusAuditSyncTimeout = 300 * time.Millisecond
+
 // getConfirmationTimeout covers the census that confirms a lower value. A client that waits for each reply can still
 // renew request, whose first slot is first, before it expires.
 func getConfirmationTimeout(now model.Instant, request model.ProposalRequest, first model.Slot, actionDelay int) time.Duration {
@@ -34,7 +38,8 @@ func getConfirmationTimeout(now model.Instant, request model.ProposalRequest, fi
 }
 
 // trackWrite returns the confirmation of the write that the engine has just accepted. It requires the mutex.
-func (n *Node) trackWrite(now model.Instant, request model.ProposalRequest, first model.Slot) backend.Confirmation {
+// If the write has an audit entry, the confirmation also waits for its sync, because no other log names the client.
+func (n *Node) trackWrite(now model.Instant, request model.ProposalRequest, first model.Slot, hasAuditEntry bool) backend.Confirmation {
 	write := unconfirmedWrite{
 		id: n.engine.GetWriteProgress(request.Source).NewestID, request: request, result: make(chan error, 1),
 		deadline: now.Monotonic + getConfirmationTimeout(now, request, first, n.engine.GetActionDelay()),
@@ -42,7 +47,20 @@ func (n *Node) trackWrite(now model.Instant, request model.ProposalRequest, firs
 	if !n.resolveWrite(now, write) {
 		n.unconfirmedWrites = append(n.unconfirmedWrites, write)
 	}
-	return write.result
+	if !hasAuditEntry {
+		return write.result
+	}
+	syncTimeout, result := min(replytimeout.AuditSync, write.deadline-now.Monotonic), make(chan error, 1)
+	if request.Source.Interface == model.InterfaceModbus {
+		syncTimeout = modbusAuditSyncTimeout
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), syncTimeout)
+		defer cancel()
+		n.auditLog.WaitForProposalSync(ctx)
+		result <- <-write.result
+	}()
+	return result
 }
 
 // resolveWrites delivers the results that are known at now. It requires the mutex.

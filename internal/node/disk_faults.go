@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -13,13 +14,13 @@ const fileLossReportDuration = 10 * time.Minute
 // appendFileLoss appends the problem of a recently deleted or replaced file, if there is one.
 func (n *Node) appendFileLoss(problems []model.HostProblem, now model.Instant) []model.HostProblem {
 	host := &n.host
-	if loss := n.store.TakeFileLoss(); loss != nil {
+	if loss := cmp.Or(n.store.TakeFileLoss(), n.auditLog.TakeFileLoss()); loss != nil {
 		host.fileLoss, host.fileLossEnd = loss, now.Monotonic+fileLossReportDuration
 	}
 	if host.fileLoss == nil || now.Monotonic >= host.fileLossEnd {
 		return problems
 	}
-	reason := host.fileLoss.Error() + ". Stop that program. The controller restores lost files, except its past outputs. " +
+	reason := host.fileLoss.Error() + ". Stop that program. The controller restores lost files, except its past outputs and the audit log's older files. " +
 		"If the directory itself is lost, move it back, or restart the controller"
 	return append(problems, model.HostProblem{Kind: model.HostProblemLostFile, Reason: reason})
 }

@@ -1,6 +1,10 @@
 package node
 
-import "github.com/mistral-grid/gridpact/internal/protocol/model"
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
 
 // findFeederName returns "" unless the site has a feeder at point.
 func (n *Node) findFeederName(point uint8) string {
@@ -24,7 +28,19 @@ func (n *Node) auditFeederEvent(event *model.Event) {
 	case model.EventConfigurationChanged, model.EventLive:
 		configuration := n.GetConfiguration()
 		start, end := configuration.Cluster.Policy.Feeders.FindSite(n.options.ID)
-		n.auditLog.RetainFeeders(event.At, configuration.Content.FeederNames[start:end])
+		n.auditLog.RetainFeeders(event.At, configuration.Content.FeederNames[start:end], n.findSuccessorName)
 	default:
 	}
+}
+
+// findSuccessorName returns the name of the feeder at the last point of formerName, or "".
+func (n *Node) findSuccessorName(formerName string) string {
+	for _, epoch := range slices.Backward(n.GetConfiguration().Epochs) {
+		for _, feeder := range epoch.ListFeeders(n.options.ID, nil) {
+			if feeder.Name == formerName {
+				return n.findFeederName(feeder.Point)
+			}
+		}
+	}
+	return ""
 }

@@ -81,16 +81,27 @@ func sendSignal(channel chan<- struct{}) {
 // Marks and counts wait for the next decision or sync, which halves the flushes.
 func (n *Node) storeRecords(output *protocol.Effects, hasNewKilowatts bool) error {
 	err := n.store.BufferRecords(output.Records)
-	if slices.ContainsFunc(output.Records, func(record model.SlotRecord) bool { return record.NeedsCheckpointSync }) {
+	needsSync := slices.ContainsFunc(output.Records, func(record model.SlotRecord) bool { return record.NeedsCheckpointSync })
+	if needsSync {
 		sendSignal(n.outputSyncRequested)
+	}
+	if hasNewKilowatts || slices.ContainsFunc(output.Records, func(record model.SlotRecord) bool { return record.CheckpointValue != nil }) {
+		n.marker.recordChange(needsSync)
 	}
 	if !hasNewKilowatts && !slices.ContainsFunc(output.Events, func(event model.Event) bool { return event.Kind == model.EventDecided }) {
 		return err
+	}
+	if n.engine.HasCaughtUp() {
+		// A backup from after the marking must have the change.
+		defer n.marker.markChanges()
 	}
 	if n.options.InlineWrites && !n.hasDiskFailed.Load() && n.diskMonitor.isResponsive() {
 		return errors.Join(err, n.files.RunRaw(n.flushRecords))
 	}
 	if !n.flushes.requestFlush() {
+		if hasNewKilowatts {
+			sendSignal(n.outputWriteStalled)
+		}
 		n.log.stalledWrite.Do(func() {
 			n.logger.Warn("history write is stalled; buffering records in memory", "data_directory", n.options.DataDirectory, "timeout", flushTimeout)
 		})

@@ -58,6 +58,7 @@ func (n *Node) checkHost(now model.Instant) {
 	if reason := n.describeSiteKeyProblem(); reason != "" {
 		host.problems = append(host.problems, model.HostProblem{Kind: model.HostProblemSiteKey, Reason: reason})
 	}
+	n.retryInhibitSave()
 	host.problems = n.appendInhibitProblem(n.appendFileLoss(host.problems, now))
 	if n.updateSockets(now); n.addresses.listenError != nil {
 		reason := n.addresses.listenError.Error() + ". Give the host that address, or correct it with `gridpact config apply` at another controller"

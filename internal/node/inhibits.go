@@ -1,88 +1,81 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// storedFeeder identifies a feeder by its name or its point, so that a change of either keeps its inhibit.
-type storedFeeder struct {
-	Name        string `json:"name"`
-	Point       uint8  `json:"point"`
-	IsInhibited bool   `json:"inhibited"`
+// maxAuditedInhibits bounds inhibitRecord.audited. Beyond it, repetitions are audited again.
+const maxAuditedInhibits = 4096
+
+const inhibitRemedy = "Inhibit the feeders again, and then run `gridpact inhibit off --confirm-lost`"
+
+var errInhibitsLost = fmt.Errorf("%w: the site has lost inhibits of its feeders. %s", model.ErrRefused, inhibitRemedy)
+
+var errInhibitNotReplicated = fmt.Errorf("%w: the inhibit is in force and stored, but too few other sites have confirmed it, "+
+	"so the loss of this disk could end it; repeat the command", backend.ErrOutcomeUnknown)
+
+// inhibitSave is one write of the file. waitForResult can be called repeatedly.
+type inhibitSave struct {
+	encoded       []byte
+	waitForResult func() error
+	hasFailed     atomic.Bool
 }
 
-func (s storedFeeder) matchesFeeder(feeder backend.Feeder) bool {
-	return s.Name == feeder.Name || s.Point == feeder.Point
+type inhibitAuditKey struct {
+	source     model.Source
+	feederName string
 }
 
-// inhibitState is stored as JSON. Node.mutex guards it.
-type inhibitState struct {
-	IsSiteInhibited bool `json:"site"`
-	// Feeders has all feeders of the site, from the first inhibit of one on.
-	Feeders []storedFeeder `json:"feeders"`
-	// loadError is set while the site is inhibited because the stored state is unreadable.
-	loadError error
-	saves     saveQueue
+type inhibitOutcome struct{ isOn, isConfirmed bool }
+
+// inhibitRecord holds the site's inhibits, and their saves and audit entries in progress. Node.mutex guards it.
+type inhibitRecord struct {
+	inhibitState
+	loadError     error
+	lastSave      *inhibitSave
+	saves, audits saveQueue
+	setTimes      inhibitTimes
+	// audited has the last entry of each source for each feeder. Only the functions in audits use it.
+	audited map[inhibitAuditKey]inhibitOutcome
 }
 
-// convertFeeders returns s.Feeders for the table of feeders. If an inhibited feeder
-// is gone, each new one is inhibited, because it can be the same under a new name and point.
-func (s *inhibitState) convertFeeders(feeders []backend.Feeder) (converted []storedFeeder) {
-	isInhibitUnmatched := slices.ContainsFunc(s.Feeders, func(stored storedFeeder) bool {
-		return stored.IsInhibited && !slices.ContainsFunc(feeders, stored.matchesFeeder)
-	})
-	for _, feeder := range feeders {
-		isNew, isInhibited := true, false
-		for _, stored := range s.Feeders {
-			if stored.matchesFeeder(feeder) {
-				isNew, isInhibited = false, isInhibited || stored.IsInhibited
-			}
-		}
-		converted = append(converted, storedFeeder{feeder.Name, feeder.Point, isInhibited || isNew && isInhibitUnmatched})
-	}
-	return converted
-}
-
-// applyChange returns the name of the feeder that change concerns, or "" for the site.
-func (s *inhibitState) applyChange(feeders []backend.Feeder, change backend.Inhibit) (string, error) {
-	if change.IsForSite {
-		s.IsSiteInhibited, s.loadError = change.IsOn, nil
-		return "", nil
-	}
-	index := slices.IndexFunc(feeders, func(feeder backend.Feeder) bool { return feeder.Point == change.Point })
-	if index < 0 {
-		return "", fmt.Errorf("%w: point=%d, expected that of a feeder of this site", model.ErrRefused, change.Point)
-	}
-	s.Feeders = s.convertFeeders(feeders)
-	s.Feeders[index].IsInhibited = change.IsOn
-	return feeders[index].Name, nil
-}
-
-// loadInhibits inhibits the whole site if it cannot tell which feeders were inhibited.
-func (n *Node) loadInhibits() {
+// loadInhibits follows NewEngine. It inhibits the whole site if the file is unreadable.
+func (n *Node) loadInhibits(mayLackInhibits bool) {
+	record := &n.inhibits
 	encoded, err := n.store.LoadInhibits()
 	if err == nil && encoded != nil {
-		err = json.Unmarshal(encoded, &n.inhibits)
+		err = json.Unmarshal(encoded, &record.inhibitState)
 	}
-	if err != nil {
-		n.inhibits = inhibitState{IsSiteInhibited: true, loadError: err}
+	if record.loadError = err; err != nil {
+		record.inhibitState = inhibitState{LostDigest: unreadableDigest}
 	}
+	record.IsUnverified = record.IsUnverified || mayLackInhibits || err != nil
+	n.engine.GetInhibitStamps().Restore(record.Stamps, !record.IsUnverified)
 }
 
 func (n *Node) appendInhibitProblem(problems []model.HostProblem) []model.HostProblem {
-	if n.inhibits.loadError == nil {
+	var reason string
+	switch record := &n.inhibits; {
+	case record.LostDigest != 0 && record.loadError != nil:
+		reason = fmt.Sprintf("the whole site is inhibited, because its stored inhibits are unreadable: %v", record.loadError)
+	case record.LostDigest != 0:
+		reason = "the whole site is inhibited, because it had inhibits that its data directory lacks"
+	case n.engine.GetInhibitStamps().NeedsConfirmation():
+		reason = "the site commands no breaker until its witnesses answer, because its data directory is new or a copy, and can lack inhibits"
+	default:
 		return problems
 	}
-	return append(problems, model.HostProblem{Kind: model.HostProblemInhibits, Reason: fmt.Sprintf(
-		"the whole site is inhibited, because its stored inhibits are unreadable: %v. "+
-			"Inhibit the feeders again, and then run `gridpact inhibit off`", n.inhibits.loadError)})
+	return append(problems, model.HostProblem{Kind: model.HostProblemInhibits, Reason: reason + ". " + inhibitRemedy})
 }
 
 func (n *Node) listOwnFeeders() []backend.Feeder {
@@ -91,50 +84,109 @@ func (n *Node) listOwnFeeders() []backend.Feeder {
 
 // updateInhibits gives the inhibits the names and points of the configuration in force.
 func (n *Node) updateInhibits(now model.Instant) {
-	if !n.inhibits.IsSiteInhibited && len(n.inhibits.Feeders) == 0 {
+	if record := &n.inhibits; record.getFeederInhibits().Digest != 0 || len(record.Feeders) > 0 {
+		record.adoptTable(n.listOwnFeeders())
+		n.applyInhibits(now)
+	} else if record.IsUnverified {
+		n.applyInhibits(now)
+	}
+}
+
+// followInhibitStamps must precede the other effects of an engine call.
+func (n *Node) followInhibitStamps(now model.Instant) {
+	if n.output.HasNewInhibitStamps {
+		n.inhibits.LostDigest = cmp.Or(n.engine.GetInhibitStamps().TakeLostDigest(), n.inhibits.LostDigest)
+		n.applyInhibits(now)
+	}
+}
+
+// applyInhibits changes the engine first, so that no disk delays an inhibit.
+func (n *Node) applyInhibits(now model.Instant) {
+	n.engine.SetFeederInhibits(now, n.inhibits.getFeederInhibits(), &n.output)
+	stamps := n.engine.GetInhibitStamps()
+	n.inhibits.Stamps, n.inhibits.IsUnverified = stamps.List(), !stamps.IsKnown()
+	encoded, _ := json.Marshal(n.inhibits.inhibitState) // Its types cannot fail.
+	if last := n.inhibits.lastSave; last == nil || last.hasFailed.Load() || !bytes.Equal(encoded, last.encoded) {
+		n.queueInhibitSave(encoded)
+	}
+}
+
+func (n *Node) retryInhibitSave() {
+	if last := n.inhibits.lastSave; last != nil && last.hasFailed.Load() {
+		n.queueInhibitSave(last.encoded)
+	}
+}
+
+func (n *Node) queueInhibitSave(encoded []byte) {
+	save := &inhibitSave{encoded: encoded}
+	result := n.inhibits.saves.queueSave(func() error {
+		err := n.store.SaveInhibits(encoded)
+		save.hasFailed.Store(err != nil)
+		return err
+	})
+	save.waitForResult, n.inhibits.lastSave = sync.OnceValue(func() error { return <-result }), save
+}
+
+// StartInhibit implements backend.FeederBackend.
+func (n *Node) StartInhibit(ctx context.Context, change backend.Inhibit, source model.Source) (confirmation backend.Confirmation, err error) {
+	stopError := n.callEngine(func(now model.Instant) {
+		record := &n.inhibits
+		if err = record.setTimes.admitChange(change); err != nil {
+			return
+		}
+		key, previousDigest := inhibitAuditKey{source: source}, record.getFeederInhibits().Digest
+		if key.feederName, err = record.applyChange(n.listOwnFeeders(), change); err != nil {
+			return
+		}
+		if change.ConfirmsLoss {
+			n.engine.GetInhibitStamps().ConfirmInhibits()
+		}
+		n.applyInhibits(now)
+		confirmation = n.confirmInhibit(ctx, key, change.IsOn, record.getFeederInhibits().Digest != previousDigest || change.ConfirmsLoss)
+	})
+	return confirmation, cmp.Or(stopError, err)
+}
+
+// confirmInhibit requires the mutex, which gives the audit entries the order of the changes.
+func (n *Node) confirmInhibit(ctx context.Context, key inhibitAuditKey, isOn, hasChanged bool) backend.Confirmation {
+	save, outcome, confirmation := n.inhibits.lastSave, make(chan error, 1), make(chan error, 1)
+	audited := n.inhibits.audits.queueSave(func() error {
+		err := <-outcome
+		n.auditInhibit(key, isOn, hasChanged, err)
+		return err
+	})
+	go func() {
+		outcome <- n.waitForInhibit(context.WithoutCancel(ctx), save, isOn)
+		err := <-audited
+		n.waitForAuditSync(ctx)
+		confirmation <- err
+	}()
+	return confirmation
+}
+
+// waitForInhibit needs no witness for the end of an inhibit, because losing that commands no breaker.
+func (n *Node) waitForInhibit(ctx context.Context, save *inhibitSave, isOn bool) error {
+	saveResult := make(chan error, 1)
+	go func() { saveResult <- save.waitForResult() }()
+	if err := waitForSave(saveResult); err != nil {
+		return fmt.Errorf("%w: the change is in force, but a restart can revert it; repeat the command: %w", backend.ErrOutcomeUnknown, err)
+	}
+	isReplicated := func(model.Instant) bool { return n.engine.GetInhibitStamps().IsReplicated() }
+	if isOn && !n.waitForEngine(ctx, replytimeout.GetConfirmation(n.getActionDelay()), isReplicated) {
+		return errInhibitNotReplicated
+	}
+	return nil
+}
+
+// auditInhibit omits a source's repetition that has changed nothing, because a cyclic write would displace other commands.
+func (n *Node) auditInhibit(key inhibitAuditKey, isOn, hasChanged bool, err error) {
+	record, outcome := &n.inhibits, inhibitOutcome{isOn, err == nil}
+	if last, found := record.audited[key]; found && last == outcome && !hasChanged {
 		return
 	}
-	if converted := n.inhibits.convertFeeders(n.listOwnFeeders()); len(n.inhibits.Feeders) > 0 &&
-		!slices.Equal(converted, n.inhibits.Feeders) {
-		n.inhibits.Feeders = converted
-		n.queueInhibitSave() // After a failure, the next start converts the stored entries again.
+	if record.audited == nil || len(record.audited) == maxAuditedInhibits {
+		record.audited = map[inhibitAuditKey]inhibitOutcome{}
 	}
-	n.applyInhibits(now)
-}
-
-func (n *Node) queueInhibitSave() <-chan error {
-	encoded, _ := json.Marshal(n.inhibits) // Its types cannot fail.
-	return n.inhibits.saves.queueSave(func() error { return n.store.SaveInhibits(encoded) })
-}
-
-func (n *Node) applyInhibits(now model.Instant) {
-	inhibits := model.FeederInhibits{IsSiteInhibited: n.inhibits.IsSiteInhibited}
-	for _, feeder := range n.inhibits.Feeders {
-		if feeder.IsInhibited {
-			inhibits.Points = append(inhibits.Points, feeder.Point)
-		}
-	}
-	n.engine.SetFeederInhibits(now, inhibits, &n.output)
-}
-
-// SetInhibit implements backend.FeederBackend. It changes the engine first, so that no disk delays an inhibit.
-func (n *Node) SetInhibit(ctx context.Context, change backend.Inhibit, source model.Source) (err error) {
-	var feederName string
-	var saveResult <-chan error
-	stopError := n.callEngine(func(now model.Instant) {
-		if feederName, err = n.inhibits.applyChange(n.listOwnFeeders(), change); err == nil {
-			n.applyInhibits(now)
-			saveResult = n.queueInhibitSave()
-		}
-	})
-	if err = cmp.Or(stopError, err); err != nil {
-		return err
-	}
-	if err = waitForSave(saveResult); err != nil {
-		err = fmt.Errorf("%w: the change is in force, but a restart can revert it; repeat the command: %w",
-			backend.ErrOutcomeUnknown, err)
-	}
-	n.auditLog.RecordInhibit(n.readClock().Wall, source, feederName, change.IsOn, err)
-	n.waitForAuditSync(ctx)
-	return err
+	record.audited[key] = outcome
+	n.auditLog.RecordInhibit(n.readClock().Wall, key.source, key.feederName, isOn, err)
 }

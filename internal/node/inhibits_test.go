@@ -1,9 +1,13 @@
 package node_test
 
 import (
+	"net/http"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -15,4 +19,56 @@ func TestInhibitPassesToTheFeederThatReplacesIt(t *testing.T) {
 	cluster.applyFeederTable(3, strings.Replace(feederRows, "First,3000,1,0", "Renamed,3000,1,2", 1))
 	feeders := cluster.listFeeders(0).Feeders
 	testutil.RequireEqual(t, "inhibits", []bool{feeders[0].IsInhibited, feeders[1].IsInhibited}, []bool{false, true})
+}
+
+func (c *testCluster) replaceDisk(id int) {
+	c.t.Helper()
+	c.processes[id].stop(syscall.SIGKILL)
+	testutil.RequireNoError(c.t, os.RemoveAll(c.getPath("data", id)))
+}
+
+func TestSiteWithANewDiskIsInhibitedUntilItHasItsInhibitsAgain(t *testing.T) {
+	cluster := newRunningCluster(t, 4, 1)
+	cluster.applyFeederTable(2, feederRows)
+	runProgram(t, 0, cluster.listClientArguments(0, "inhibit", "on", "--feeder", "First"))
+	// The witnesses' copies must outlast their processes.
+	for id := 1; id < 4; id++ {
+		cluster.processes[id].stop(syscall.SIGTERM)
+	}
+	cluster.replaceDisk(0)
+	cluster.startAll(nil)
+	cluster.waitForLog(0, "it had inhibits that its data directory lacks")
+	cluster.waitForLiveness(2, true)
+	runProgram(t, 0, cluster.listClientArguments(2, "order", "2000"))
+	cluster.waitForFeederCommands(1, client.FeederCommandOpen)
+	cluster.waitForFeederCommands(0, client.FeederCommandNone, client.FeederCommandNone)
+	runProgram(t, 0, cluster.listClientArguments(2, "release"))
+	runProgram(t, 1, cluster.listClientArguments(0, "inhibit", "off"), "--confirm-lost")
+	runProgram(t, 0, cluster.listClientArguments(0, "inhibit", "on", "--feeder", "First"))
+	cluster.waitForFeederCommands(0, client.FeederCommandNone, client.FeederCommandClose)
+
+	cluster.replaceDisk(0)
+	cluster.startController(0, nil)
+	cluster.waitForLiveness(0, true)
+	testutil.WaitUntil(t, conditionTimeout, "the site is inhibited", func() bool { return cluster.listFeeders(0).IsInhibited })
+	runProgram(t, 0, cluster.listClientArguments(0, "inhibit", "off", "--confirm-lost"))
+	cluster.waitForFeederCommands(0, client.FeederCommandClose, client.FeederCommandClose)
+
+	// A site without inhibits needs no operator.
+	cluster.replaceDisk(1)
+	cluster.startController(1, nil)
+	cluster.waitForLiveness(1, true)
+	cluster.waitForFeederCommands(1, client.FeederCommandClose)
+}
+
+func TestInhibitThatNoWitnessHasIsInForceButUnconfirmed(t *testing.T) {
+	cluster := newRunningCluster(t, 3, 1)
+	cluster.applyFeederTable(2, feederRows)
+	cluster.processes[1].stop(syscall.SIGKILL)
+	cluster.processes[2].stop(syscall.SIGKILL)
+	if err := cluster.getClient(0).SetFeederInhibit(t.Context(), "First", true); !client.HasStatusCode(err, http.StatusGatewayTimeout) {
+		t.Fatalf("error=%v, expected status 504", err)
+	}
+	testutil.RequireEqual(t, "inhibit", cluster.listFeeders(0).Feeders[0].IsInhibited, true)
+	testutil.RequireNoError(t, cluster.getClient(0).SetFeederInhibit(t.Context(), "First", false))
 }

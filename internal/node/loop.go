@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/node/hostio"
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/sitekey"
 )
 
 const (
@@ -74,11 +76,15 @@ func (n *Node) deliverDatagram(now model.Instant, packet *hostio.Packet) {
 		n.host.duplicateIDCount++
 		return
 	}
-	if sender, isAuthentic := n.engine.HandleDatagram(now, packet.Payload, max(0, now.Wall-packet.ReceivedAt), &n.output); isAuthentic {
-		n.observeSource(now, sender, packet.From)
-	} else {
-		n.addresses.observeClaimedSource(now.Monotonic, sender, packet.From)
+	if sitekey.IsProof(packet.Payload) {
+		n.handleKeyProof(packet.Payload)
+		return
 	}
+	sender, isAuthentic := n.engine.HandleDatagram(now, packet.Payload, max(0, now.Wall-packet.ReceivedAt), &n.output)
+	if n.observeKeyUse(now, sender, isAuthentic); isAuthentic {
+		n.observeSource(now, sender, packet.From)
+	}
+	n.addresses.observeClaimedSource(now.Monotonic, sender, packet.From)
 	n.applyOutput(now)
 }
 
@@ -123,6 +129,8 @@ func (n *Node) callEngine(call func(now model.Instant)) error {
 // written unless the disk stalls.
 func (n *Node) applyOutput(now model.Instant) {
 	output, host := &n.output, &n.options.Host
+	n.followInhibitStamps(now)
+	n.followMaintenance(now)
 	if n.followConfigurations(now, output.Events); n.failure != nil {
 		output.Reset()
 		return
@@ -165,13 +173,23 @@ func (n *Node) applyOutput(now model.Instant) {
 func (n *Node) sendDatagram(datagram *protocol.Datagram) {
 	time.Sleep(n.engine.GetSendDelay(n.readClock().Monotonic))
 	now := n.readClock()
+	n.sendKeyProof(now, datagram.To)
 	n.engine.BeginSend(now.Monotonic, datagram)
-	if address := n.addresses.getDestination(now.Monotonic, datagram.To); address.IsValid() && n.options.Host.Transport.Send(now, address, datagram) {
-		n.usage.sent.addDatagram(datagram.Payload)
+	address, copyAddress := n.addresses.getDestinations(now.Monotonic, datagram)
+	if n.transmitDatagram(now, address, datagram) {
 		n.engine.EndSend(n.readClock().Monotonic, datagram)
 	} else {
 		n.engine.CancelSend(datagram)
 	}
+	n.transmitDatagram(now, copyAddress, datagram)
+}
+
+// transmitDatagram reports whether the transport has taken datagram. address can be zero.
+func (n *Node) transmitDatagram(now model.Instant, address netip.AddrPort, datagram *protocol.Datagram) (isSent bool) {
+	if isSent = address.IsValid() && n.options.Host.Transport.Send(now, address, datagram); isSent {
+		n.usage.sent.addDatagram(datagram.Payload)
+	}
+	return isSent
 }
 
 func (n *Node) updateTimer() { n.options.Host.Transport.SetDeadline(n.engine.GetNextWake()) }

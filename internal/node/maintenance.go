@@ -48,20 +48,74 @@ func (n *Node) checkMaintenance(isOn bool) (wasOn bool, err error) {
 
 // storeMaintenance changes the disk first, so that no restart reverts what the cluster has seen.
 func (n *Node) storeMaintenance(isOn bool) error {
+	if !isOn {
+		_ = n.callEngine(func(now model.Instant) { n.outputChanges.leaveMaintenance(n.store, now) })
+	}
 	if err := waitForSave(n.queueMaintenanceSave(isOn)); err != nil {
 		// The file can have changed before the sync of its directory failed, or change when the stall ends.
-		_ = n.callEngine(func(model.Instant) { n.queueMaintenanceSave(n.engine.GetMaintenanceState() != model.MaintenanceOff) })
+		_ = n.callEngine(func(model.Instant) { n.queueMaintenanceSave(n.trackMaintenance()) })
 		return fmt.Errorf("%w: cannot store the maintenance state, which can still change at the next start; repeat the command: %w", backend.ErrOutcomeUnknown, err)
 	}
 	n.logger.Info("maintenance changed", "on", isOn)
 	// If the controller has stopped meanwhile, the stored state applies at its next start.
-	_ = n.callEngine(func(now model.Instant) { n.engine.SetMaintenance(now, isOn, &n.output) })
+	_ = n.callEngine(func(now model.Instant) { n.applyMaintenance(now, isOn) })
 	return nil
+}
+
+func (n *Node) applyMaintenance(now model.Instant, isOn bool) {
+	n.isMaintenanceUnknown, n.isLeavingMaintenance = false, !isOn
+	n.engine.SetMaintenance(now, isOn, &n.output)
+	n.trackMaintenance()
+}
+
+// trackMaintenance tells n.outputChanges if the engine is in maintenance, and reports that.
+func (n *Node) trackMaintenance() (isOn bool) {
+	if isOn = n.engine.GetMaintenanceState() != model.MaintenanceOff; isOn {
+		n.outputChanges.enterMaintenance()
+	}
+	return isOn
+}
+
+// loadMaintenance follows NewEngine. A copy can be outdated, and a directory without a file for maintenance can be new.
+func (n *Node) loadMaintenance(isCopied bool) {
+	n.trackMaintenance()
+	n.isLeavingMaintenance = n.store.WasLeavingMaintenance()
+	if n.isMaintenanceUnknown = isCopied || !n.store.WasInMaintenance() && !n.isLeavingMaintenance; n.isMaintenanceUnknown {
+		n.engine.MarkMaintenanceUnknown()
+	}
+}
+
+// followMaintenance stores the roster's state while that of the directory is unknown, and its end of a maintenance. It yields to a command.
+func (n *Node) followMaintenance(now model.Instant) {
+	if !n.isMaintenanceUnknown && !n.isLeavingMaintenance || !n.maintenanceMutex.TryLock() {
+		return
+	}
+	defer n.maintenanceMutex.Unlock()
+	state := n.engine.GetMaintenanceState()
+	switch isOn := state != model.MaintenanceOff; {
+	case n.isMaintenanceUnknown && isOn != n.store.WasInMaintenance():
+		n.logger.Warn("maintenance changed to the state that the cluster records, because the data directory is new or a copy", "on", isOn)
+		n.outputChanges.leaveMaintenance(n.store, now)
+		n.applyMaintenance(now, isOn)
+		n.queueMaintenanceSave(isOn) // After a failure, the next start takes it from the roster again.
+	case n.isMaintenanceUnknown && state == model.MaintenanceOn:
+		n.applyMaintenance(now, true)
+	case n.engine.GetOutput(now).Armed:
+		if n.isLeavingMaintenance {
+			n.maintenanceSaves.queueSave(n.store.CompleteMaintenanceEnd)
+		}
+		n.applyMaintenance(now, false)
+		n.isLeavingMaintenance = false
+	}
 }
 
 // queueMaintenanceSave requires maintenanceMutex.
 func (n *Node) queueMaintenanceSave(isOn bool) <-chan error {
-	return n.maintenanceSaves.queueSave(func() error { return n.store.SaveMaintenance(isOn) })
+	return n.maintenanceSaves.queueSave(func() error {
+		// A start in maintenance trusts the journal's flag alone. The store keeps a failure, and runHistorySyncs reports it.
+		_ = n.store.SyncOutputs()
+		return n.store.SaveMaintenance(isOn)
+	})
 }
 
 // awaitMaintenance waits until no slot needs the controller. It ends the maintenance if other controllers have reached a limit first.

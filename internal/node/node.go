@@ -65,11 +65,14 @@ type Node struct {
 	logger                               *slog.Logger
 	log                                  *logLimits
 	reloadRequested, outputSyncRequested chan struct{}
+	// outputWriteStalled signals that a change of the output is only in memory.
+	outputWriteStalled chan struct{}
 	// These wake the goroutines that sync pendingVotes and pendingConfigurations.
 	votesQueued, configurationsQueued chan struct{}
 	flushes                           *flushHandoff
 	files                             hostio.FS
 	diskMonitor                       diskMonitor
+	marker                            *directoryMarker
 	reportSyncs                       reportSyncs
 	// firstStartToken, unless empty, must be removed before the first write to the vote log. Only runVoteSyncs changes it.
 	firstStartToken config.FirstStartToken
@@ -103,7 +106,9 @@ type Node struct {
 	sources               sources.Tracker
 	host                  hostState
 	usage                 usageState
-	inhibits              inhibitState
+	inhibits              inhibitRecord
+	// isMaintenanceUnknown is set from a start outside maintenance, and isLeavingMaintenance from its end, until the controller is armed.
+	isMaintenanceUnknown, isLeavingMaintenance bool
 	// failure is the error that has stopped the event loop, if any.
 	failure error
 	// journaledOutput is the newest output in the journal's buffer.
@@ -129,10 +134,11 @@ func Open(options Options) (*Node, error) {
 	n := &Node{
 		options: options, files: hostio.FS{FS: options.Host.FS}, logger: options.Logger, log: newLogLimits(), votesQueued: make(chan struct{}, 1), flushes: newFlushHandoff(),
 		reloadRequested: make(chan struct{}, 1), configurationsQueued: make(chan struct{}, 1),
-		outputSyncRequested: make(chan struct{}, 1),
-		keyring:             sitekey.NewKeyring(clusterConfig.ClusterID, options.ID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
+		outputSyncRequested: make(chan struct{}, 1), outputWriteStalled: make(chan struct{}, 1),
+		keyring: sitekey.NewKeyring(clusterConfig.ClusterID, options.ID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
 	}
 	n.setKeys(keys)
+	n.marker = newDirectoryMarker(options.DataDirectory, n.logger)
 	n.absentSites = lastcontact.NewTracker(n.findAbsentSites)
 	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID, Committee: storage.NewCommittee(&clusterConfig.Cluster), RewindSlot: keys.GetRewindSlot()}
 	files := migration.NewFS(&n.files, identity.Committee.Members)
@@ -143,6 +149,9 @@ func Open(options Options) (*Node, error) {
 	}
 	if isCopied && recovered.Disk.HasVoteLog() {
 		recovered.Disk = model.DiskCopied
+	}
+	if slot := recovered.LastOutput.Slot; isCopied || slot != 0 && storage.MayLackEpochOf(slot, recovered.Configurations, store.GetCheckpoint().Value.Epoch.GetEpoch()) {
+		store.OutdateOutput()
 	}
 	n.store = store
 	if n.auditLog, err = auditlog.Open(options.Host.FS, options.DataDirectory, n.logger); err != nil {
@@ -155,8 +164,7 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	n.loadInhibits()
-	if err := n.startEngine(recovered, files.GetStoredHolds()); err != nil {
+	if err := n.startEngine(recovered, isCopied, files.GetStoredHolds()); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), store.Close())
 	}
 	n.options.Start = StartConfig{} // Its lists are copies of those in n.epochs.
@@ -165,7 +173,7 @@ func Open(options Options) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) startEngine(recovered storage.Recovered, storedHolds shedding.StoredHolds) error {
+func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, storedHolds shedding.StoredHolds) error {
 	id, start := n.options.ID, n.options.Start.Content
 	topology := overlay.NewTopology(start.Cluster)
 	topology.SetBackgroundRunner(n.runInBackground)
@@ -184,8 +192,18 @@ func (n *Node) startEngine(recovered storage.Recovered, storedHolds shedding.Sto
 		RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, IsInMaintenance: n.store.WasInMaintenance(),
 		StoredHolds: storedHolds,
 	}, now)
+	n.loadMaintenance(isCopied)
+	isFirstStart := n.firstStartToken != "" && !n.firstStartToken.IsCopied()
+	n.loadInhibits(isCopied || !recovered.Disk.HasVoteLog() && !isFirstStart)
+	if n.firstStartToken != "" && n.firstStartToken.IsCopied() {
+		n.engine.MarkTokenCopied()
+	}
 	if err := n.loadConfigurations(now, lastOutput.Slot); err != nil {
 		return err
+	}
+	if held := n.GetConfiguration().FindEpoch(n.store.GetRewoundOutputEpoch()); held != nil {
+		n.epochs.beforeStart = held
+		n.publishConfiguration(now)
 	}
 	n.store.BufferShadowMode(now.Wall, n.GetConfiguration().GetOutputConfiguration(lastOutput).Cluster.Policy.IsShadow)
 	return nil
@@ -219,7 +237,7 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer n.trackAbsentSites(ctx)()
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context){n.runVoteSyncs, n.runConfigurationSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runOutputSyncs, n.runReloads, n.runAuditLog} {
+	for _, work := range []func(context.Context){n.runVoteSyncs, n.runConfigurationSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runOutputSyncs, n.runBootInvalidations, n.runReloads, n.runAuditLog} {
 		workers.Go(func() { work(ctx) })
 	}
 	context.AfterFunc(ctx, n.stopLoop)

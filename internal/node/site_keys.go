@@ -15,6 +15,8 @@ import (
 const (
 	// SiteKeyOverlap is for how long a controller still accepts the keys of the previous epoch.
 	SiteKeyOverlap = 10 * time.Second
+	// abandonmentDelay exceeds the time from the storing of a configuration to the first slot that announces it.
+	abandonmentDelay = 5 * time.Second
 	// derivationTimeLimit bounds one batch of secrets, during which the event loop can lack its processor.
 	derivationTimeLimit = 2 * time.Millisecond
 )
@@ -30,6 +32,11 @@ type siteKeyState struct {
 	// overrides applies to each of accepted.
 	overrides config.KeyOverrides
 	isLive    bool
+	// abandoned is the hash of the stored successor once its change has ended, or 0.
+	abandoned model.ConfigurationHash
+	// stableSince is the monotonic time from which the controller has been live without a change, or 0.
+	stableSince time.Duration
+	proof       keyProofState
 }
 
 // loadSiteKeys returns no keys if the file is missing, unless isRequired.
@@ -82,8 +89,10 @@ func (n *Node) loadKeyOverrides() {
 // listAcceptedConfigurations returns the configurations whose keys a peer can be using, the signing one first.
 func (n *Node) listAcceptedConfigurations(now time.Duration) []*config.Config {
 	accepted := n.listPeerConfigurations()
-	// A fenced controller can have missed the start of the pending epoch, after which its peers refuse its old key.
-	if n.epochs.pending != nil && !n.siteKeys.isLive && n.siteKeys.accepted != nil && now/(2*hostCheckInterval)%2 == 1 {
+	if pending := n.epochs.pending; pending != nil && pending.Record.Hash == n.siteKeys.abandoned {
+		accepted = accepted[:len(accepted)-1]
+	} else if pending != nil && !n.siteKeys.isLive && n.siteKeys.accepted != nil && now/(2*hostCheckInterval)%2 == 1 {
+		// A fenced controller can have missed the start of the pending epoch, after which its peers refuse its old key.
 		slices.Reverse(accepted)
 	}
 	if state := &n.siteKeys; state.previous != nil && now < state.previousExpiry {
@@ -92,12 +101,26 @@ func (n *Node) listAcceptedConfigurations(now time.Duration) []*config.Config {
 	return accepted
 }
 
+// detectAbandonedChange sets siteKeyState.abandoned. The stored successor outlasts its change, and also a restart.
+func (n *Node) detectAbandonedChange(now time.Duration) {
+	switch state, pending := &n.siteKeys, n.epochs.pending; {
+	case pending == nil || n.engine.IsChangingConfiguration() || !state.isLive:
+		// A fenced controller can miss another attempt at the same change.
+		state.abandoned, state.stableSince = 0, 0
+	case state.stableSince == 0:
+		state.stableSince = now
+	case now-state.stableSince >= abandonmentDelay:
+		state.abandoned = pending.Record.Hash
+	}
+}
+
 // updateSiteKeys follows the configurations and the time.
 func (n *Node) updateSiteKeys(now model.Instant) {
 	state := &n.siteKeys
 	if current := n.epochs.current.Content; current != state.current {
 		state.current, state.previous, state.previousExpiry = current, state.current, now.Monotonic+SiteKeyOverlap
 	}
+	n.detectAbandonedChange(now.Monotonic)
 	if accepted := n.listAcceptedConfigurations(now.Monotonic); !slices.Equal(accepted, state.accepted) {
 		state.accepted = accepted
 		// The overlap with the previous epoch must not revive its overridden keys.
@@ -115,6 +138,7 @@ func (n *Node) setSiteKeys(file sitekey.File) {
 	}
 	n.siteKeys.file = file
 	n.keyring.SetSiteKeys(file, directories...)
+	n.resetKeyProof()
 	var unusable model.ConfigurationHash
 	if n.lacksPendingKey() {
 		unusable = n.epochs.pending.Record.Hash
@@ -125,8 +149,12 @@ func (n *Node) setSiteKeys(file sitekey.File) {
 // lacksPendingKey reports whether the pending epoch would cut this controller off.
 func (n *Node) lacksPendingKey() bool {
 	pending, id := n.epochs.pending, n.options.ID
-	return pending != nil && pending.Cluster.IsMember(id) &&
-		!n.siteKeys.file.CanActAs(pending.Content.Controllers[id].PublicKey)
+	if pending == nil || !pending.Cluster.IsMember(id) {
+		return false
+	}
+	// If the file lacks the key in force, the peers accept its successor also in the next epoch.
+	key := pending.Content.Controllers[id].PublicKey
+	return !n.siteKeys.file.CanActAs(key) && key != n.epochs.current.Content.Controllers[id].PublicKey
 }
 
 // describeSiteKeyProblem returns "" if the controller has the private keys that it needs.

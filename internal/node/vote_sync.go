@@ -40,8 +40,7 @@ func (n *Node) queueVotes(output *protocol.Effects) error {
 
 // runVoteSyncs also recovers from disk failures, so that no append overlaps a recovery.
 func (n *Node) runVoteSyncs(ctx context.Context) {
-	marker := newDirectoryMarker(n.options.DataDirectory, n.logger)
-	stopMarkings := marker.startMarkings()
+	stopMarkings := n.marker.startMarkings()
 	defer stopMarkings()
 	var batch voteBatch
 	for {
@@ -51,9 +50,9 @@ func (n *Node) runVoteSyncs(ctx context.Context) {
 				return
 			case <-n.votesQueued:
 			}
-			n.syncPendingVotes(&batch, marker)
+			n.syncPendingVotes(&batch)
 		} else if timeutil.SleepUnlessDone(ctx, diskRecoveryInterval) {
-			n.recoverDisk(&batch, marker)
+			n.recoverDisk(&batch)
 		} else {
 			return
 		}
@@ -61,7 +60,7 @@ func (n *Node) runVoteSyncs(ctx context.Context) {
 }
 
 // syncPendingVotes uses batch as its buffer. It returns false if the append failed.
-func (n *Node) syncPendingVotes(batch *voteBatch, marker *directoryMarker) (isSynced bool) {
+func (n *Node) syncPendingVotes(batch *voteBatch) (isSynced bool) {
 	n.mutex.Lock()
 	*batch, n.pendingVotes = n.pendingVotes, voteBatch{votes: batch.votes[:0]}
 	n.mutex.Unlock()
@@ -83,7 +82,7 @@ func (n *Node) syncPendingVotes(batch *voteBatch, marker *directoryMarker) (isSy
 		}
 	})
 	if err == nil {
-		marker.recordAppend(batch.horizon)
+		n.marker.recordAppend(batch.horizon)
 	}
 	return err == nil
 }
@@ -100,8 +99,8 @@ func (n *Node) removeFirstStartToken() error {
 }
 
 // recoverDisk lets the engine vote again if every write that it has requested is durable.
-func (n *Node) recoverDisk(batch *voteBatch, marker *directoryMarker) {
-	if n.diskMonitor.observeBufferedWrite(n.store.Recover) != nil || !n.syncPendingVotes(batch, marker) {
+func (n *Node) recoverDisk(batch *voteBatch) {
+	if n.diskMonitor.observeBufferedWrite(n.store.Recover) != nil || !n.syncPendingVotes(batch) {
 		return
 	}
 	_ = n.callEngine(func(now model.Instant) {

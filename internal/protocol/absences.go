@@ -32,9 +32,12 @@ func (e *Engine) CheckMaintenance() error {
 // SetMaintenance takes the controller out of service, or puts it back. Status.Maintenance shows the progress. The driver stores the state.
 func (e *Engine) SetMaintenance(now model.Instant, isOn bool, effects *Effects) {
 	defer e.beginCall(now, effects).endCall()
-	e.absence.IsInMaintenance = isOn
+	e.absence.IsInMaintenance, e.absence.IsMaintenanceUnknown = isOn, false
 	e.adoptAbsence()
 }
+
+// MarkMaintenanceUnknown follows NewEngine. Until SetMaintenance, a current roster determines whether the controller is in maintenance.
+func (e *Engine) MarkMaintenanceUnknown() { e.absence.IsMaintenanceUnknown = true }
 
 // GetMaintenanceState returns Status.Maintenance.
 func (e *Engine) GetMaintenanceState() model.MaintenanceState { return e.absence.GetMaintenanceState() }

@@ -25,9 +25,10 @@ func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait ti
 	} else {
 		e.linkMeter.ObserveRejected(socketWait)
 		e.handleRejected(&received)
+		e.observeUnreadPeer(received.Sender, received.Unverified, false)
 	}
 	for _, message := range received.Messages {
-		if !e.acceptsMessage(received.Sender, message) {
+		if e.observeUnreadPeer(received.Sender, message, true); !e.acceptsMessage(received.Sender, message) {
 			continue
 		}
 		switch m := message.(type) {
@@ -35,6 +36,7 @@ func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait ti
 			e.clock.ObserveTimestamp(received.SentAt)
 		case *wire.ProbeReply:
 			e.clock.ObserveReplyTimestamp(m, received.SentAt)
+			e.observeNewerData(received.Sender, m)
 		}
 		e.dispatchMessage(received.Sender, message)
 	}

@@ -77,6 +77,11 @@ func (e *Engine) SetUnusableConfiguration(hash model.ConfigurationHash) {
 	e.unusableConfiguration = hash
 }
 
+// IsChangingConfiguration reports whether the newest timely slot has a change in progress.
+func (e *Engine) IsChangingConfiguration() bool {
+	return e.epochs.GetStatus().Stage != model.StageStable
+}
+
 // IsDelayingConfiguration reports whether the change to the unusable configuration is in progress.
 func (e *Engine) IsDelayingConfiguration() bool {
 	pending := e.epochs.GetPending()
@@ -133,10 +138,17 @@ func (e *Engine) getReadiness(anchor *decisions.Entry) knowledge.Readiness {
 	readiness := e.epochs.GetReadiness(anchor.Value.Epoch)
 	state := anchor.Value.Epoch
 	isUnusable := state.Hash == e.unusableConfiguration || e.catalog.GetFileTopology().IsDeriving(state.Hash)
-	if state.Stage == model.StagePreparing && isUnusable {
+	if state.Stage == model.StagePreparing && isUnusable || state.Stage == model.StageStarting && e.isRecoveringEarlierTerm() {
 		readiness.HasUnready = true
 	}
 	return readiness
+}
+
+// isRecoveringEarlierTerm reports whether this acceptor sees recovery close the open slots of an earlier committee. The
+// operator switches the removed acceptors off once the change has ended, and no other controller has their votes.
+func (e *Engine) isRecoveringEarlierTerm() bool {
+	current := e.catalog.GetCurrent()
+	return current.BeginsTerm() && e.schedule.Topology.IsAcceptor(e.ctx.ID) && e.catchUp.IsRecoveringBefore(current.StartSlot)
 }
 
 func (e *Engine) observeConfigurationID(from model.NodeID, stated wire.ConfigurationID) (isCompatible bool) {
@@ -152,13 +164,15 @@ func (e *Engine) dropUndeliverable() {
 	if len(e.ctx.Outbox) == 0 {
 		return
 	}
-	size, isRemoved := e.catalog.GetCurrent().Cluster.GetSize(), e.epochs.IsRemoved()
-	if pending := e.epochs.GetPending(); pending != nil {
-		size = pending.Cluster.GetSize()
-	}
+	isRemoved := e.epochs.IsRemoved()
 	e.ctx.Outbox = slices.DeleteFunc(e.ctx.Outbox, func(bundle step.Bundle) bool {
-		return e.epochs.IsOutdated() || isRemoved && !e.isFormerAcceptorDuty(&bundle) || int(bundle.To) >= size && !isEpochRequest(&bundle)
+		return e.epochs.IsOutdated() || isRemoved && !e.isFormerAcceptorDuty(&bundle) || !e.isAddressable(bundle.To) && !isEpochRequest(&bundle)
 	})
+}
+
+// isAddressable reports whether the current or the pending configuration has id.
+func (e *Engine) isAddressable(id model.NodeID) bool {
+	return int(id) < cmp.Or(e.epochs.GetPending(), e.catalog.GetCurrent().Configuration).Cluster.GetSize()
 }
 
 // isEpochRequest reports whether bundle asks for a later epoch. The driver sends that to a controller of such an epoch at the source address of its datagrams.

@@ -39,10 +39,50 @@ func (e *Engine) observeDecidedState(decide *wire.Decide) {
 	}
 }
 
+// observeUnreadPeer takes a message, which can be nil, from a peer with which a read of the state may be impossible.
+func (e *Engine) observeUnreadPeer(from model.NodeID, message wire.Message, isAuthentic bool) {
+	switch m := message.(type) {
+	case *wire.StateRequest:
+		if !isAuthentic || e.isRevoked(from) || !e.isAddressable(from) {
+			e.transfer.AnswerUnknownReader(from)
+		}
+	case *wire.Probe:
+		if m.Announced != (model.DataVersion{}) && !e.isRevoked(from) {
+			e.passConfigurationToTransfer()
+			e.transfer.ObserveAnnouncement(from, m, isAuthentic)
+		}
+	}
+}
+
+// observeNewerData takes what a probe reply states about the data of its sender and of a third controller.
+func (e *Engine) observeNewerData(from model.NodeID, reply *wire.ProbeReply) {
+	// The sender can be the only holder of its epoch.
+	if e.transfer.HasNewerPeer() && reply.Token == 0 && reply.Configuration.Epoch > e.epochs.GetKnownEpoch() {
+		e.epochs.ObserveConfigurationID(reply.Configuration)
+		e.distributor.ObserveHolder(from)
+		e.passConfigurationToTransfer()
+	}
+	e.transfer.ObserveNewerPeer(reply.Disk.NewerPeer)
+}
+
+// MarkTokenCopied makes a first start listen for a running cluster, because the token can have been restored after its use.
+func (e *Engine) MarkTokenCopied() { e.transfer.IsTokenCopied = true }
+
+// HasCaughtUp reports whether the disk lacks nothing that its copying or loss can have removed, also after a restart.
+func (e *Engine) HasCaughtUp() bool { return e.log.HasSyncedCatchUp() }
+
+// MayLackAddresses reports whether nothing is decided, and a peer has a later epoch, which can have changed its address.
+func (e *Engine) MayLackAddresses() bool {
+	return e.schedule.IsStalled() && (e.transfer.HasNewerPeer() || e.transfer.IsFetching)
+}
+
 // explainDiskWait returns why nothing is decided although a majority of the acceptors answers.
 func (e *Engine) explainDiskWait() string {
 	if err := e.transfer.CheckResume(); err != nil {
 		return "nothing is decided, because " + err.Error()
+	}
+	if description := e.transfer.DescribeNewerPeer(); description != "" {
+		return "nothing is decided, because " + description
 	}
 	if e.log.HasClusterRun() {
 		return reasonWaitingForDisks

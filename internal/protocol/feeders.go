@@ -6,6 +6,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/stage/feeders"
 )
 
 // This file holds the driver's calls for the feeders, and connects them to the other components.
@@ -20,6 +21,9 @@ func (e *Engine) SetFeederInhibits(now model.Instant, inhibits model.FeederInhib
 	defer e.beginCall(now, effects).endCall()
 	e.feeders.SetInhibits(inhibits)
 }
+
+// GetInhibitStamps returns the component by which a driver that stores inhibits detects their loss.
+func (e *Engine) GetInhibitStamps() *feeders.InhibitStamps { return e.feeders.GetInhibitStamps() }
 
 // ListFeeders returns the site's feeders in the order of their points. The caller first calls ObserveClock.
 func (e *Engine) ListFeeders(now model.Instant) []model.FeederStatus {
@@ -41,6 +45,7 @@ func (e *Engine) GetFleet() *allocation.Fleet { return e.decisions.Topology.Flee
 // updateOutput applies what is due at the protocol time since, to the output and to the breakers.
 func (e *Engine) updateOutput(since time.Duration) {
 	output := e.actuation.Update(since, e.getStanding(e.ctx.Instant))
+	e.feeders.SetRemoved(e.epochs.IsRemoved())
 	e.feeders.FollowOutput(since, output.Slot, output.Armed)
 }
 
@@ -50,5 +55,6 @@ type coordinatorEvidence struct{ engine *Engine }
 func (c coordinatorEvidence) GetEvidence(slot model.Slot) *shedding.Evidence {
 	evidence := c.engine.requests.GetEvidence(slot)
 	evidence.FeederReports = c.engine.feeders.GetCertificate(evidence.Anchor)
+	evidence.OutputSinceSlot = c.engine.feeders.GetOutputSinceSlot()
 	return evidence
 }

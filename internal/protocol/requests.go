@@ -23,6 +23,14 @@ func (e *Engine) confirmWrites() {
 	})
 }
 
+func (e *Engine) getCommitteeTime() requests.CommitteeTime {
+	frame := e.clock.GetFrame()
+	if !frame.IsCurrent(e.ctx.Instant) {
+		return requests.CommitteeTime{}
+	}
+	return requests.CommitteeTime{Now: frame.EstimateTime(e.ctx.Instant), Offset: frame.GetMiddle()}
+}
+
 // isAfterStart is requests.Config.IsAfterStart. No slot above the guard's floor was decided before the start.
 func (e *Engine) isAfterStart(slot model.Slot) bool {
 	return e.log.Guard.IsAboveFloor(slot)

@@ -37,8 +37,12 @@ func (e *Engine) acceptsMessage(sender model.NodeID, message wire.Message) bool 
 	if !e.isRevoked(sender) {
 		return true
 	}
-	switch message.(type) {
-	case *wire.Probe, *wire.ChunkRequest:
+	switch m := message.(type) {
+	case *wire.Probe:
+		// Only the question counts. Its statements would extend the history, change the status, or begin a term early.
+		m.Origin, m.IsWaitingForDisks = 0, false
+		return m.Term <= e.log.Terms.GetCurrent().ID
+	case *wire.ChunkRequest:
 		return true
 	case *wire.RecoverReply, *wire.Batch, *wire.Pruned:
 		return e.recovery.IsReadingFrom(sender)

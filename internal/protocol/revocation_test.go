@@ -31,6 +31,29 @@ func TestDecisionsFromARemovedControllerAreIgnored(t *testing.T) {
 	testutil.RequireEqual(t, "read from a member", isFalseDecisionRead(c.getNewest().Cluster.Committee[0]), true)
 }
 
+func TestProbeFromARemovedControllerDoesNotExtendTheHistory(t *testing.T) {
+	t.Parallel()
+	c := startChangingCluster(t)
+	members := c.listPlainMembers()
+	receiver, removed := members[0], members[1]
+	c.applyChange(receiver, removeMembers(removed))
+	c.runFor(10 * time.Second)
+	c.onEvent = nil
+	origin := model.GetSlot(launchTime) - 100
+	isHistoryExtended := func(sender model.NodeID) (hasFetched bool) {
+		c.loseMessages(func(from, _ model.NodeID, message wire.Message) bool {
+			fetch, isFetch := message.(*wire.Fetch)
+			hasFetched = hasFetched || from == receiver && isFetch && fetch.Last-model.Slot(fetch.Count) < origin
+			return false
+		})
+		c.deliverDatagram(receiver, c.newEndpoint(sender).Seal(receiver, c.getInstant(sender).Wall, &wire.Probe{Origin: origin}))
+		c.runFor(20 * time.Second)
+		return hasFetched
+	}
+	testutil.RequireEqual(t, "extended by the removed controller", isHistoryExtended(removed), false)
+	testutil.RequireEqual(t, "extended by a member", isHistoryExtended(c.getNewest().Cluster.Committee[0]), true)
+}
+
 func TestAddedAcceptorAnswersTheCommitteeThatItsClusterFileOmits(t *testing.T) {
 	t.Parallel()
 	c := startTermCluster(t)

@@ -56,6 +56,9 @@ func (e *Engine) isFormerAcceptorDuty(bundle *step.Bundle) bool {
 	case *wire.StateReply, *wire.RecoverReply, *wire.Batch:
 		// After the loss of its disk, the controller may not know that it was an acceptor.
 		return true
+	case *wire.Chunk:
+		// Its state replies name its epoch, which restored members can get from nobody else.
+		return true
 	case *wire.Probe:
 		return e.log.Acceptor != nil && (message.IsTermQuery || !e.log.Guard.HasFloor()) || message.IsTermQuery && e.submitter.FindUnconfirmedTerm() != nil
 	case *wire.ChunkRequest:

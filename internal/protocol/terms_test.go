@@ -29,13 +29,17 @@ type termCluster struct {
 }
 
 func startTermCluster(t *testing.T) *termCluster {
-	c := &termCluster{changingCluster: watchChanges(startClusterWithPolicy(t, 16, model.Policy{})), decided: map[model.Slot]model.Decision{}}
+	return watchTerms(startClusterWithPolicy(t, 16, model.Policy{}))
+}
+
+func watchTerms(running *cluster) *termCluster {
+	c := &termCluster{changingCluster: watchChanges(running), decided: map[model.Slot]model.Decision{}}
 	c.onEvent = func(id model.NodeID, event *model.Event) {
 		if c.checkEvent(id, event); event.Kind != model.EventDecided {
 			return
 		}
 		if first, isKnown := c.decided[event.Slot]; isKnown && first.ConflictsWith(event.Decision) {
-			t.Fatalf("controller=%d decides %+v in slot=%d, expected %+v", id, event.Decision, event.Slot, first)
+			c.t.Fatalf("controller=%d decides %+v in slot=%d, expected %+v", id, event.Decision, event.Slot, first)
 		}
 		c.decided[event.Slot] = event.Decision
 	}
@@ -450,4 +454,22 @@ func TestRandomCommitteesAndFaults(t *testing.T) {
 			t.Logf("epoch=%d term=%d", c.getNewest().Epoch, c.getNewest().Term)
 		})
 	}
+}
+
+func TestChangeOfTheCommitteeEndsOnlyAfterRecoveryHasClosedItsSlots(t *testing.T) {
+	t.Parallel()
+	c := watchTerms(startClusterWithDefaultRetention(t, 16, 2))
+	ids := c.listRunning()
+	c.stopMembers(ids...)
+	c.elapsed += 2 * time.Hour
+	c.minKilowatts = 0
+	c.startMembers(ids...)
+	c.runFor(3 * time.Second)
+	removed := c.submitRemovalOfCommittee()
+	c.runUntil("the end of the change", 5*time.Minute, func() bool {
+		status := c.getStatus(c.holder).Configuration
+		return status.Current.Epoch == 2 && status.Stage == model.StageStable
+	})
+	c.stopMembers(removed...)
+	c.requireAllSlotsClosed()
 }

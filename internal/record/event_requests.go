@@ -5,6 +5,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/mistral-grid/gridpact/client"
@@ -140,7 +141,7 @@ func (r *Request) limitEndSlot(slot int64, mayBeRenewed bool) {
 	r.endSlot = min(r.endSlot, slot)
 }
 
-// applyEpochs ends a proposal or an order where shadow mode ends, and a proposal where its site is removed.
+// applyEpochs ends a proposal or an order where shadow mode ends, and a proposal where its site or its source is removed.
 func (r *Request) applyEpochs(epochs Epochs) {
 	for index := 1; index < len(epochs); index++ {
 		switch previous, epoch := &epochs[index-1].Cluster, epochs[index]; {
@@ -148,10 +149,17 @@ func (r *Request) applyEpochs(epochs Epochs) {
 		case r.Action == client.AuditPropose && !isMember(&epoch.Cluster, r.Site.ID):
 			// The first slot of an epoch still takes the offers of the previous members.
 			r.limitEndSlot(epoch.Slot+1, false)
+		case r.Action == client.AuditPropose && r.hasDeclaredSource(previous) && !r.hasDeclaredSource(&epoch.Cluster):
+			r.limitEndSlot(epoch.Slot+1, true)
 		case (r.Action == client.AuditPropose || r.Action == client.AuditOrder) && previous.Policy.IsShadow && !epoch.Cluster.Policy.IsShadow:
 			r.limitEndSlot(epoch.Slot, true)
 		}
 	}
+}
+
+func (r *Request) hasDeclaredSource(cluster *model.Cluster) bool {
+	name := strings.TrimSuffix(cmp.Or(r.SourceName, r.Interface), model.LoopbackSourceSuffix)
+	return isMember(cluster, r.Site.ID) && cluster.FindSource(name)&cluster.GetSiteSources(model.NodeID(r.Site.ID)) != 0
 }
 
 // SetEffects is SetEffect for the requests of all sites, whose commands end each other's requests.
@@ -177,7 +185,7 @@ func (e *Event) SetEffect(request *Request) {
 	if request.SetpointKilowatts != nil {
 		requestedKilowatts = *request.SetpointKilowatts
 	}
-	if request.Outcome == client.AuditRefused || request.IsLocal() {
+	if request.Outcome == client.AuditRefused || request.IsLocal() || request.Action == client.AuditTestOrder {
 		return
 	}
 	if request.Slot == 0 {

@@ -216,6 +216,8 @@ func TestChangeOfTheConfigurationEndsRequests(t *testing.T) {
 	const changeSlot = int64(firstSlot + 4)
 	live, shadow, removed := model.NewCluster(5, 1, 1), model.NewCluster(5, 1, 1), model.NewCluster(5, 1, 1)
 	shadow.Policy.IsShadow, removed.Removed = true, []model.NodeID{1}
+	httpOnly := model.NewCluster(5, 1, 1)
+	httpOnly.Policy.SourceNames = []string{"http"}
 	for name, test := range map[string]struct {
 		before, after model.Cluster
 		entry         client.AuditEntry
@@ -226,6 +228,9 @@ func TestChangeOfTheConfigurationEndsRequests(t *testing.T) {
 		"proposal after shadow mode": {shadow, live, client.AuditEntry{Action: client.AuditPropose, Slot: changeSlot + 1}, true},
 		"proposal of a removed site": {live, removed, client.AuditEntry{Action: client.AuditPropose, Slot: changeSlot - 1}, false},
 		"order of a removed site":    {live, removed, client.AuditEntry{Action: client.AuditOrder, Slot: changeSlot - 1}, true},
+		"removed source":             {live, httpOnly, client.AuditEntry{Action: client.AuditPropose, Interface: "modbus", Slot: changeSlot - 1}, false},
+		"remaining source":           {live, httpOnly, client.AuditEntry{Action: client.AuditPropose, Interface: "http", Slot: changeSlot - 1}, true},
+		"test order":                 {live, live, client.AuditEntry{Action: client.AuditTestOrder, Slot: changeSlot - 1}, false},
 		"another change":             {live, live, client.AuditEntry{Action: client.AuditPropose, Slot: changeSlot - 1}, true},
 	} {
 		event := NewEvent(Epochs{{0, &config.Config{Cluster: test.before}}, {changeSlot, &config.Config{Cluster: test.after}}}, int64(firstSlot), int64(endSlot-1))

@@ -14,6 +14,7 @@ const (
 	Command           Kind = "command"
 	Configuration     Kind = "configuration"
 	RefusedCredential Kind = "refused_credential"
+	RefusedWrite      Kind = "refused_write"
 )
 
 // NewLogger returns a logger whose entries have the attribute security_event, and pass every level filter of logger.

@@ -1,10 +1,11 @@
 // Package sitekey gives each site an X25519 key pair, and each pair of sites its own datagram key.
 //
-// The key of a pair is HKDF-SHA-256 of their X25519 secret, with the cluster key as the salt. If either site
-// has no public key in the configuration, that secret is zero, and only the cluster key protects the pair.
+// The key of a pair is HKDF-SHA-256 of their X25519 secret and public keys, with the cluster key as the salt. If
+// either site has no public key in the configuration, that secret is zero, and only the cluster key protects the pair.
 package sitekey
 
 import (
+	"bytes"
 	"crypto/ecdh"
 	"crypto/rand"
 	"crypto/x509"
@@ -13,10 +14,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // maxFileKeyCount allows for the key in force and its replacement.
 const maxFileKeyCount = 2
+
+const lineagePrefix = "lineage: "
 
 // PublicKey is an X25519 public key. The zero value is "no key".
 type PublicKey [32]byte
@@ -57,6 +61,8 @@ func (k *PublicKey) UnmarshalText(text []byte) (err error) {
 type PrivateKey struct {
 	Public PublicKey
 	secret *ecdh.PrivateKey
+	// lineage is empty unless the key has replaced another.
+	lineage lineage
 }
 
 // NewPrivateKey returns the key whose scalar is seed.
@@ -65,7 +71,7 @@ func NewPrivateKey(seed [32]byte) PrivateKey {
 	if err != nil {
 		panic(fmt.Sprintf("sitekey: X25519 refuses a scalar of 32 bytes: %v", err))
 	}
-	return PrivateKey{PublicKey(secret.PublicKey().Bytes()), secret}
+	return PrivateKey{Public: PublicKey(secret.PublicKey().Bytes()), secret: secret}
 }
 
 // GeneratePrivateKey returns a random key.
@@ -77,6 +83,7 @@ func GeneratePrivateKey() PrivateKey {
 
 // File is the content of a site's key file: its key and, during a replacement, the next one.
 // On disk, each is a PEM block in PKCS #8 form, as `openssl genpkey -algorithm X25519` writes it.
+// A line with its lineage can follow, which other readers of PEM ignore.
 type File []PrivateKey
 
 // ParseFile never quotes content in an error.
@@ -87,12 +94,25 @@ func ParseFile(content []byte) (keys File, err error) {
 		if err != nil || !isX25519 {
 			return nil, fmt.Errorf("PEM block %d is no unencrypted X25519 private key", len(keys)+1)
 		}
-		keys = append(keys, PrivateKey{PublicKey(secret.PublicKey().Bytes()), secret})
+		public := PublicKey(secret.PublicKey().Bytes())
+		keys = append(keys, PrivateKey{public, secret, findLineage(content, public)})
 	}
 	if len(keys) == 0 || len(keys) > maxFileKeyCount {
 		return nil, fmt.Errorf("it has %d PEM blocks, expected 1 to %d private keys", len(keys), maxFileKeyCount)
 	}
 	return keys, nil
+}
+
+// findLineage returns the lineage of key in the content of a key file, or "" if that has no readable one.
+func findLineage(content []byte, key PublicKey) lineage {
+	for line := range strings.Lines(string(content)) {
+		text, hasPrefix := strings.CutPrefix(strings.TrimSpace(line), lineagePrefix)
+		decoded, err := hex.DecodeString(text)
+		if hasPrefix && err == nil && lineage(decoded).isWellFormed() && bytes.HasSuffix(decoded, key[:]) {
+			return lineage(decoded)
+		}
+	}
+	return ""
 }
 
 // FormatPEM is the inverse of ParseFile.
@@ -103,6 +123,9 @@ func (f File) FormatPEM() (content []byte) {
 			panic(fmt.Sprintf("sitekey: cannot encode the private key of public key %s: %v", key.Public, err))
 		}
 		content = append(content, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded})...)
+		if key.lineage != "" {
+			content = fmt.Appendf(content, "%s%x\n", lineagePrefix, string(key.lineage))
+		}
 	}
 	return content
 }

@@ -21,14 +21,22 @@ type cachedPair struct {
 type Keyring struct {
 	id          model.NodeID
 	clusterKeys [][]byte
+	// file and directories are the arguments of SetSiteKeys.
+	file        File
+	directories []Directory
+	successors  map[model.NodeID]successor
 	// The first table that has a peer signs for it. All verify.
 	tables []*secretTable
-	pairs  [cachedPairCount]cachedPair
+	// nextKeyTable is nil unless the key file has a newer key than any table. A change that the site has
+	// forgotten with its disk can have put that key in force. It signs for the peers that use it.
+	nextKeyTable *secretTable
+	nextKeyPeers map[model.NodeID]bool
+	pairs        [cachedPairCount]cachedPair
 }
 
 // NewKeyring returns the keyring of site id. Call SetClusterKeys and SetSiteKeys before use.
 func NewKeyring(clusterID string, id model.NodeID) *Keyring {
-	keyring, authenticator := &Keyring{id: id}, wire.NewKeyring(clusterID)
+	keyring, authenticator := &Keyring{id: id, successors: map[model.NodeID]successor{}}, wire.NewKeyring(clusterID)
 	for index := range keyring.pairs {
 		keyring.pairs[index].authenticator = *authenticator
 	}
@@ -47,7 +55,9 @@ func (k *Keyring) SetClusterKeys(signingKey []byte, otherKeys ...[]byte) {
 // It keeps the secret of each pair whose keys are unchanged.
 func (k *Keyring) SetSiteKeys(file File, directories ...Directory) {
 	var tables []*secretTable
+	k.file, k.directories = file, directories
 	for _, directory := range directories {
+		directory = k.applySuccessors(directory)
 		own := file.selectKey(directory.getKey(k.id))
 		isEqual := func(table *secretTable) bool { return table.own.Public == own.Public && table.isEqual(directory) }
 		switch index := slices.IndexFunc(k.tables, isEqual); {
@@ -55,14 +65,22 @@ func (k *Keyring) SetSiteKeys(file File, directories ...Directory) {
 		case index >= 0:
 			tables = append(tables, k.tables[index])
 		default:
-			tables = append(tables, newSecretTable(own, directory, k.tables))
+			tables = append(tables, newSecretTable(k.id, own, directory, k.tables))
 		}
 	}
-	k.tables = tables
+	k.tables, k.nextKeyTable, k.nextKeyPeers = tables, nil, map[model.NodeID]bool{}
+	isNewestUsed := func(table *secretTable) bool { return table.own.Public == file[len(file)-1].Public }
+	if len(file) > 1 && !slices.ContainsFunc(tables, isNewestUsed) {
+		k.nextKeyTable = newSecretTable(k.id, file[len(file)-1], tables[0].Directory, nil)
+	}
 }
 
 // Sign implements wire.Authenticator. The tag for a peer without a usable key is zero.
 func (k *Keyring) Sign(peer model.NodeID, message []byte) wire.Tag {
+	if k.nextKeyPeers[peer] {
+		secret, _ := k.nextKeyTable.getSecret(peer)
+		return k.getAuthenticator(peer, secret).Sign(peer, message)
+	}
 	for _, requiresEntry := range []bool{true, false} {
 		for _, table := range k.tables {
 			if secret, isUsable := table.getSecret(peer); isUsable && (int(peer) < len(table.Keys) || !requiresEntry) {
@@ -75,12 +93,19 @@ func (k *Keyring) Sign(peer model.NodeID, message []byte) wire.Tag {
 
 // Verify implements wire.Authenticator.
 func (k *Keyring) Verify(peer model.NodeID, message []byte, tag wire.Tag) bool {
-	for _, table := range k.tables {
-		if secret, isUsable := table.getSecret(peer); isUsable && k.getAuthenticator(peer, secret).Verify(peer, message, tag) {
-			return true
-		}
+	isValid := func(table *secretTable) bool {
+		secret, isUsable := table.getSecret(peer)
+		return isUsable && k.getAuthenticator(peer, secret).Verify(peer, message, tag)
 	}
-	return false
+	switch {
+	case slices.ContainsFunc(k.tables, isValid):
+		delete(k.nextKeyPeers, peer)
+	case k.nextKeyTable != nil && isValid(k.nextKeyTable):
+		k.nextKeyPeers[peer] = true
+	default:
+		return false
+	}
+	return true
 }
 
 // getAuthenticator serves both directions, because each message names its sender and its receiver.

@@ -56,6 +56,25 @@ func TestSiteKeyAuthenticatesOnlyItsOwnID(t *testing.T) {
 	}
 }
 
+func TestSiteKeyDoesNotActAsAPeerTowardItsOwnSite(t *testing.T) {
+	files, directory := newSites(3)
+	exchanged := replaceKey(replaceKey(directory, 0, directory.Keys[1]), 1, directory.Keys[0])
+	sender, receiver := newTestKeyring(1, files[0], exchanged), newTestKeyring(0, files[0], directory)
+	testutil.RequireEqual(t, "is accepted", isAccepted(sender, receiver), false)
+}
+
+func TestSiteWithAnOldConfigurationSignsWithTheKeyThatAPeerUses(t *testing.T) {
+	files, before := newSites(3)
+	both := append(files[1], GeneratePrivateKey())
+	site, oldPeer := newTestKeyring(1, both, before), newTestKeyring(2, files[2], before)
+	newPeer := newTestKeyring(0, files[0], replaceKey(before, 1, both[1].Public))
+	testutil.RequireEqual(t, "accepted before the peer has sent", isAccepted(site, newPeer), false)
+	testutil.RequireEqual(t, "peer with the new key", isAccepted(newPeer, site) && isAccepted(site, newPeer), true)
+	testutil.RequireEqual(t, "peer with the old key", isAccepted(site, oldPeer) && isAccepted(oldPeer, site), true)
+	restoredPeer := newTestKeyring(0, files[0], before)
+	testutil.RequireEqual(t, "peer that has gone back", isAccepted(restoredPeer, site) && isAccepted(site, restoredPeer), true)
+}
+
 func TestPairNeedsAnAcceptedClusterKey(t *testing.T) {
 	files, directory := newSites(2)
 	sender, receiver := newTestKeyring(1, files[1], directory), newTestKeyring(0, files[0], directory)
@@ -83,7 +102,8 @@ func TestSitesOneStepApartInAReplacementAcceptEachOther(t *testing.T) {
 		for peerIndex, peerStep := range steps {
 			site, peer := newTestKeyring(1, both, ownStep...), newTestKeyring(0, files[0], peerStep...)
 			actual, expected := isAccepted(site, peer) && isAccepted(peer, site), max(ownIndex-peerIndex, peerIndex-ownIndex) <= 1
-			if actual != expected {
+			// The site follows a peer that signs with its next key, and that peer still accepts the old one.
+			if expected = expected || ownIndex == 0 && peerIndex == 2; actual != expected {
 				t.Errorf("steps %d and %d: accepted=%v, expected %v", ownIndex, peerIndex, actual, expected)
 			}
 		}

@@ -2,6 +2,7 @@ package sitekey
 
 import (
 	"crypto/ecdh"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -26,7 +27,7 @@ func (d Directory) isEqual(other Directory) bool {
 	return d.IsComplete == other.IsComplete && slices.Equal(d.Keys, other.Keys)
 }
 
-// pairSecret is the X25519 secret of two sites, or zero if either has no key.
+// pairSecret is the hash of the X25519 secret and the public keys of two sites, or zero if either has no key.
 type pairSecret [32]byte
 
 type secretEntry struct {
@@ -38,7 +39,8 @@ type secretEntry struct {
 // secretTable caches the secrets between one private key and the sites of a directory.
 type secretTable struct {
 	Directory
-	own PrivateKey
+	ownID model.NodeID
+	own   PrivateKey
 	// entries is indexed by controller ID.
 	entries []secretEntry
 	// No ID below firstMissing lacks its secret.
@@ -46,8 +48,8 @@ type secretTable struct {
 }
 
 // newSecretTable copies from earlierTables each secret that still applies.
-func newSecretTable(own PrivateKey, directory Directory, earlierTables []*secretTable) *secretTable {
-	table := &secretTable{Directory: directory, own: own, entries: make([]secretEntry, len(directory.Keys))}
+func newSecretTable(ownID model.NodeID, own PrivateKey, directory Directory, earlierTables []*secretTable) *secretTable {
+	table := &secretTable{Directory: directory, ownID: ownID, own: own, entries: make([]secretEntry, len(directory.Keys))}
 	for _, earlier := range earlierTables {
 		if earlier.own.Public != own.Public {
 			continue
@@ -89,5 +91,10 @@ func (t *secretTable) computeEntry(peer model.NodeID) secretEntry {
 	if err != nil {
 		return secretEntry{isComputed: true}
 	}
-	return secretEntry{pairSecret(secret), true, true}
+	// The order binds each key to its ID. Otherwise the holder of a site's key could exchange the two in its cluster file.
+	lower, higher := t.own.Public, t.Keys[peer]
+	if peer < t.ownID {
+		lower, higher = higher, lower
+	}
+	return secretEntry{sha256.Sum256(slices.Concat(secret, lower[:], higher[:])), true, true}
 }

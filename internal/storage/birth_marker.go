@@ -10,7 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// BirthMarkerName is the file by which an acceptor recognizes a restored backup. It holds the identity of its own
+// BirthMarkerName is the file by which a controller recognizes a restored backup. It holds the identity of its own
 // inode, which no program can set, and a horizon that the vote log has synced. MarkOriginalDirectory replaces the inode,
 // so older contents mismatch even if they are restored in place. A restore that omits the marker leaves the vote log
 // behind that horizon. A crash causes neither, because the marker is synced before it is renamed.
@@ -18,7 +18,12 @@ import (
 //	0 inode identity (12) | 12 horizon (8)
 const BirthMarkerName = "birth"
 
-const inodeIdentitySizeBytes = 12
+const (
+	inodeIdentitySizeBytes = 12
+	// firstMarkedVersion is the format in which an acceptor has a marker from its first vote on. In later ones, every
+	// directory has a marker from its creation on.
+	firstMarkedVersion = 6
+)
 
 type birthMarker struct {
 	inodeIdentity []byte
@@ -44,9 +49,9 @@ func (m birthMarker) isAheadOfVoteLog(fs FS, directory string) bool {
 	return err == nil && log.horizon < m.horizon
 }
 
-// readInodeIdentity returns the birth time of path, or zeros if there is none. On Btrfs it returns the inode number,
+// ReadInodeIdentity returns the birth time of path, or zeros if there is none. On Btrfs it returns the inode number,
 // which increases with each new file there, because older kernels omit the birth time from the Btrfs log.
-func readInodeIdentity(path string) []byte {
+func ReadInodeIdentity(path string) []byte {
 	identity := make([]byte, inodeIdentitySizeBytes)
 	var status unix.Statx_t
 	var fileSystem unix.Statfs_t
@@ -61,27 +66,30 @@ func readInodeIdentity(path string) []byte {
 	return identity
 }
 
-// IsCopiedDirectory reports whether directory is a copy, or was overwritten with a backup from before the last
-// MarkOriginalDirectory.
+// IsCopiedDirectory reports whether directory is a copy, was overwritten with a backup from before the last
+// MarkOriginalDirectory, or has lost its marker.
 func IsCopiedDirectory(directory string) bool {
 	fs := OSFS{IsReadOnly: true}
 	marker, isIntact := readBirthMarker(fs, directory)
 	if !isIntact {
-		return isCopyOfEarlierFormat(directory)
+		source, err := ReadConversionSource(fs, directory)
+		return err == nil && isUnmarkedCopy(source)
 	}
-	return !bytes.Equal(marker.inodeIdentity, readInodeIdentity(filepath.Join(directory, BirthMarkerName))) ||
+	return !bytes.Equal(marker.inodeIdentity, ReadInodeIdentity(filepath.Join(directory, BirthMarkerName))) ||
 		marker.isAheadOfVoteLog(fs, directory)
 }
 
-// isCopyOfEarlierFormat recognizes a copy of a directory whose format has no marker, if the copy has preserved the
-// modification times: a vote file was then modified before it was created.
-func isCopyOfEarlierFormat(directory string) bool {
-	source, err := ReadConversionSource(OSFS{IsReadOnly: true}, directory)
-	if err != nil || source.Version == FormatVersion {
-		return false
-	}
+// isUnmarkedCopy is IsCopiedDirectory for a directory without an intact marker.
+func isUnmarkedCopy(source *ConversionSource) bool {
+	requiresMarker := source.Version > firstMarkedVersion || source.Version == firstMarkedVersion && source.HasVoteLog
+	return requiresMarker || hasCopiedVoteFile(source.directory.path)
+}
+
+// hasCopiedVoteFile recognizes a copy that has preserved the modification times: a vote file was then modified before
+// it was created.
+func hasCopiedVoteFile(directory string) bool {
 	convertTime := func(value unix.StatxTimestamp) time.Time { return time.Unix(value.Sec, int64(value.Nsec)) }
-	for _, name := range voteFileNames {
+	for _, name := range append(voteFileNames[:], emptyLogFileName) {
 		const mask = unix.STATX_BTIME | unix.STATX_MTIME | unix.STATX_CTIME
 		var status unix.Statx_t
 		if unix.Statx(unix.AT_FDCWD, filepath.Join(directory, name), 0, mask, &status) != nil || status.Mask&mask != mask {
@@ -96,22 +104,33 @@ func isCopyOfEarlierFormat(directory string) bool {
 	return false
 }
 
-// preserveCopyEvidence precedes the replacement of path. It keeps the result of IsCopiedDirectory through a migration,
-// which replaces the identity file first.
-func preserveCopyEvidence(path string) error {
-	directory := filepath.Dir(path)
-	if filepath.Base(path) != identityFileName || !isCopyOfEarlierFormat(directory) {
+// createBirthMarker precedes the replacement of path. Before the identity file of a new or migrated directory, it writes
+// a marker that keeps the result of IsCopiedDirectory, because the current format requires one.
+func createBirthMarker(path string) error {
+	if filepath.Base(path) != identityFileName {
 		return nil
 	}
-	mismatch := birthMarker{inodeIdentity: bytes.Repeat([]byte{0xff}, inodeIdentitySizeBytes)}
-	return ReplaceFile(OSFS{}, filepath.Join(directory, BirthMarkerName), mismatch.encodeFile())
+	fs, directory := OSFS{IsReadOnly: true}, filepath.Dir(path)
+	if _, isIntact := readBirthMarker(fs, directory); isIntact {
+		return nil
+	}
+	source, err := ReadConversionSource(fs, directory)
+	switch {
+	case err != nil || source.Version == FormatVersion:
+		return nil
+	case isUnmarkedCopy(source):
+		mismatch := birthMarker{inodeIdentity: bytes.Repeat([]byte{0xff}, inodeIdentitySizeBytes)}
+		return ReplaceFile(OSFS{}, filepath.Join(directory, BirthMarkerName), mismatch.encodeFile())
+	default:
+		return MarkOriginalDirectory(directory, 0)
+	}
 }
 
 // MarkOriginalDirectory durably makes IsCopiedDirectory false for directory, and true for its copies and after the
 // restore of an earlier backup. The vote log must have synced syncedHorizon.
 func MarkOriginalDirectory(directory string, syncedHorizon model.Slot) error {
 	return replaceFileFunc(OSFS{}, filepath.Join(directory, BirthMarkerName), func(temporaryPath string) []byte {
-		return birthMarker{readInodeIdentity(temporaryPath), syncedHorizon}.encodeFile()
+		return birthMarker{ReadInodeIdentity(temporaryPath), syncedHorizon}.encodeFile()
 	})
 }
 

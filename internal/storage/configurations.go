@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
@@ -39,12 +38,8 @@ func (s *Store) SaveConfiguration(record model.ConfigurationRecord) error {
 	}
 	name := formatConfigurationName(record.Epoch)
 	path, contents := filepath.Join(s.directory.path, name), repeatForOverwrites(encodeCheckedFile(name, record.Encoded))
-	err := ReplaceFile(s.files, path, contents)
 	// A committed record has the size of the pending one, which was stored before the change was decided.
-	if errors.Is(err, syscall.ENOSPC) && overwriteCopies(s.files, path, contents, len(contents)/2) == nil {
-		return nil
-	}
-	return err
+	return replaceOrOverwrite(s.files, path, contents, len(contents)/2)
 }
 
 // EpochSelection says which of the stored configurations to read.

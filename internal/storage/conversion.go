@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"path/filepath"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -70,6 +71,11 @@ func (s *ConversionSource) EncodeIdentity(prunedEnd model.Slot) []byte {
 	header := s.directory.header
 	header.version, header.prunedEnd = FormatVersion, max(header.prunedEnd, prunedEnd)
 	return encodeIdentityFile(header)
+}
+
+// StoreIdentity replaces the identity file with a result of EncodeIdentity. It needs no free space.
+func (s *ConversionSource) StoreIdentity(contents []byte) error {
+	return replaceOrOverwrite(s.directory.fs, filepath.Join(s.directory.path, identityFileName), contents, identitySizeBytes)
 }
 
 // ConvertVoteLog returns the files of a vote log with the contents of files, and converted votes. A missing file is

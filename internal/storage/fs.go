@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // maxFileSizeBytes bounds a file that is read whole. It fits a 32-bit int.
@@ -146,6 +147,15 @@ func overwriteCopies(fs FS, path string, contents []byte, copySize int) error {
 		err = writeAndSync(file, contents[:copySize], int64(index*copySize))
 	}
 	return errors.Join(err, file.Close())
+}
+
+// replaceOrOverwrite is ReplaceFile, or on a full disk overwriteCopies.
+func replaceOrOverwrite(fs FS, path string, contents []byte, copySize int) error {
+	err := ReplaceFile(fs, path, contents)
+	if errors.Is(err, syscall.ENOSPC) && overwriteCopies(fs, path, contents, copySize) == nil {
+		return nil
+	}
+	return err
 }
 
 func removeIfPresent(fs FS, path string) error {

@@ -13,7 +13,7 @@ import (
 // decision as they are, so no mixture of old and new bytes can invalidate it.
 // An output that is learned after the decision is therefore only in the details.
 //
-//	decision: 0 setpoint (4) | 4 output (4) | 8 has output << 5, present << 4, version (1)
+//	decision: 0 setpoint (4) | 4 output (4) | 8 implied count << 6, has output << 5, present << 4, version (1)
 //	9 round (1) | 10 proposer (2) | 12 checksum (4)
 //	details: 16 applied at (8) | 24 datagrams (4) | 28 bytes (4) | 32 calls (4) | 36 rounds (1) | 37 hops (1)
 //	38 list size (2) | 40 list offset (4) | 44 list checksum (4) | 48 output (4)
@@ -34,7 +34,7 @@ type listReference struct {
 func encodeDecision(cell []byte, slot model.Slot, decision model.Decision) {
 	byteOrder.PutUint32(cell, decision.Kilowatts)
 	byteOrder.PutUint32(cell[4:], decision.OutputKilowatts)
-	cell[8], cell[9] = encodeBool(decision.HasOutput)<<5|encodeBool(decision.Present)<<4|layoutVersion, decision.Round
+	cell[8], cell[9] = decision.ImpliedCount<<6|encodeBool(decision.HasOutput)<<5|encodeBool(decision.Present)<<4|layoutVersion, decision.Round
 	byteOrder.PutUint16(cell[10:], uint16(decision.Proposer))
 	putChecksum(cell[:decisionSizeBytes], uint32(slot))
 }
@@ -48,7 +48,7 @@ func decodeDecision(cell []byte, slot model.Slot) (model.Decision, bool) {
 	}
 	return model.Decision{
 		Proposal: model.Proposal{Kilowatts: byteOrder.Uint32(cell), Proposer: model.NodeID(byteOrder.Uint16(cell[10:])), Present: cell[8]&0x10 != 0},
-		Round:    cell[9], HasOutput: cell[8]&0x20 != 0, OutputKilowatts: byteOrder.Uint32(cell[4:]),
+		Round:    cell[9], ImpliedCount: cell[8] >> 6, HasOutput: cell[8]&0x20 != 0, OutputKilowatts: byteOrder.Uint32(cell[4:]),
 	}, true
 }
 

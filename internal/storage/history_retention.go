@@ -23,16 +23,26 @@ func (s *Store) pruneHistory(newestSlot model.Slot) (model.Slot, error) {
 // findExpiredEnd returns the slot after the last expired segment, or 0. The oldest segment is expired if both hold: there are more
 // than the retention needs, and it is past retention at newestSlot. The first condition means that a jump in slot numbers deletes nothing by itself.
 func (h *history) findExpiredEnd(newestSlot model.Slot) (end model.Slot) {
-	outageCount := h.countOutageSegments()
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
 	segments := h.segments
 	maxSegmentCount := int((h.retentionSlots-1)/segments.segmentSlots) + 1 + spareSegmentCount
-	maxSegmentCount += min(outageCount, maxSegmentCount)
+	outageCount := h.countOutageSegments()
+	// Recovery can fill one more retention after each jump, and a full disk would end voting.
+	if outageCount > maxSegmentCount && !h.hasSpaceForSegments(maxSegmentCount) {
+		outageCount = maxSegmentCount
+	}
+	maxSegmentCount += outageCount
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	for starts := segments.starts; len(starts) > maxSegmentCount && starts[0]+segments.segmentSlots-1 <= newestSlot-h.retentionSlots; starts = starts[1:] {
 		end = starts[0] + segments.segmentSlots
 	}
 	return end
+}
+
+// hasSpaceForSegments is true if the free space is unknown, so that an error deletes nothing.
+func (h *history) hasSpaceForSegments(segmentCount int) bool {
+	freeBytes, err := h.segments.fs.GetFreeBytes(h.segments.directory)
+	return err != nil || freeBytes >= uint64(segmentCount)*uint64(h.segments.segmentSlots)*cellSizeBytes
 }
 
 func (h *history) deleteSegmentsBefore(end model.Slot) error {

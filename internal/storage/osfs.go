@@ -168,7 +168,7 @@ func (f readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, f.writeErr
 
 // RenameFile implements FS.
 func (OSFS) RenameFile(oldPath, newPath string) error {
-	if err := preserveCopyEvidence(newPath); err != nil {
+	if err := createBirthMarker(newPath); err != nil {
 		return err
 	}
 	return os.Rename(oldPath, newPath)

@@ -22,6 +22,25 @@ func (j *outputJournal) CheckBoot(bootID string) (isOutdated bool) {
 	return j.newest.output.IsOutdated
 }
 
+// OutdateOutput precedes CheckBoot if equipment can have seen another output, as after a restore. The journal
+// keeps that until an output is shown, because the evidence can end earlier.
+func (j *outputJournal) OutdateOutput() { j.newest.output.IsOutdated = true }
+
+// InvalidateBootID makes a start count as a reboot until the buffered entries are written, because a kill would lose them too. The
+// removal is one system call, which the kernel completes after a stall of the disk even if the process has been killed meanwhile.
+func (j *outputJournal) InvalidateBootID(bootID string) {
+	j.journalMutex.Lock()
+	isWritten := j.writtenCount == len(j.unsynced)
+	j.journalMutex.Unlock()
+	if isWritten {
+		return
+	}
+	_ = removeIfPresent(j.fs, filepath.Join(j.path, bootFileName)) // Without a write, supersedeLastEntry or mayHaveMissedWrites applies.
+	j.journalWriteMutex.Lock()
+	j.unwrittenBootID = bootID
+	j.journalWriteMutex.Unlock()
+}
+
 // writeBootID follows the write of the entry that holds the result of CheckBoot. It requires
 // journalWriteMutex. It ignores errors, which only make the next start count as a reboot.
 func (j *outputJournal) writeBootID() {

@@ -55,3 +55,45 @@ func TestPowerCutShowsThePreviousOutputOnlyIfNoFileHasAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestDecisionsDuringMaintenanceOutdateNoOutput(t *testing.T) {
+	for _, isOn := range []bool{true, false} {
+		testutil.RequireEqual(t, "shows the previous output", restartDuringChange(t, true, func(store *storage.Store) error {
+			record := model.SlotRecord{Slot: model.GetSlot(getTime(2)), Decision: model.Decision{HasOutput: true, OutputKilowatts: 80_000}}
+			return errors.Join(store.SaveMaintenance(true), store.WriteRecords([]model.SlotRecord{record}), store.SaveMaintenance(isOn))
+		}), isOn)
+	}
+}
+
+func TestOutputOfARestoredDirectoryStaysOutdatedThroughARestart(t *testing.T) {
+	disk, store := createStore(t)
+	bufferOutput(store, 1, 500, true)
+	for _, isCopied := range []bool{true, false} {
+		store.BufferStop(getTime(2))
+		testutil.RequireNoError(t, store.SyncOutputs())
+		disk.KillProcess()
+		if store, _ = openStore(t, disk); isCopied {
+			store.OutdateOutput()
+		}
+		testutil.RequireEqual(t, "is outdated", store.CheckBoot("a"), true)
+		store.BufferStart(getTime(2))
+		store.BufferOutputs(model.Instant{Wall: getTime(2)}, []model.Event{{Kind: model.EventOutputChanged}})
+	}
+}
+
+func TestKillWithAnUnwrittenChangeCountsAsAReboot(t *testing.T) {
+	for _, isFlushed := range []bool{false, true} {
+		disk, store := createStore(t)
+		store.CheckBoot("a")
+		bufferOutput(store, 1, 500, true)
+		store.BufferChanging(getTime(2), true)
+		testutil.RequireNoError(t, store.SyncOutputs())
+		bufferOutput(store, 3, 80_000, true)
+		if store.InvalidateBootID("a"); isFlushed {
+			testutil.RequireNoError(t, store.FlushRecords())
+		}
+		disk.KillProcess()
+		store, _ = openStore(t, disk)
+		testutil.RequireEqual(t, "is outdated", store.CheckBoot("a"), !isFlushed)
+	}
+}

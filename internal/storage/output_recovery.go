@@ -19,8 +19,14 @@ func openOutputJournal(directory *dataDirectory, records *history) (*outputJourn
 	if j.newest.state == 0 {
 		j.newest.output = records.findNewestAppliedOutput()
 	}
-	if !isLast || j.newest.isSuperseded || j.newest.output.Armed && records.hasAppliedOtherOutput(j.newest.output) {
-		j.newest.output.IsOutdated = true
+	// Only a change makes an entry, so the history can have a later slot. If that has another output, the journal has lost its end.
+	output := &j.newest.output
+	applied := records.findAppliedOutput(max(output.Slot+1, records.endSlot-model.Slot(maxEntryGap/model.SlotDuration)), records.endSlot-1)
+	if !isLast || j.newest.isSuperseded || output.Armed && applied.Slot != 0 && applied.Kilowatts != output.Kilowatts {
+		output.IsOutdated = true
+	}
+	if output.Slot != 0 && applied.Slot != 0 && applied.Kilowatts == output.Kilowatts {
+		output.Slot, output.KnownDepth = applied.Slot, applied.KnownDepth
 	}
 	if j.newest.state == model.RunStateRunning {
 		// The last output has a span even without later evidence.
@@ -63,12 +69,6 @@ func (j *outputJournal) loadNewestEntry() (isLast bool, err error) {
 		}
 	}
 	return isLast, err
-}
-
-// hasAppliedOtherOutput reports whether one of the last slots was applied after output, and changed it. The journal has then lost its end.
-func (h *history) hasAppliedOtherOutput(output model.Actuation) bool {
-	applied := h.findAppliedOutput(max(output.Slot+1, h.endSlot-model.Slot(maxEntryGap/model.SlotDuration)), h.endSlot-1)
-	return applied.Slot != 0 && applied.Kilowatts != output.Kilowatts
 }
 
 // findAppliedOutput returns the output of the last applied slot from first to last, or zero.

@@ -41,6 +41,7 @@ func TestHistoryShowsThatTheJournalHasLostItsEnd(t *testing.T) {
 		disk.KillProcess()
 		_, recovered := openStore(t, disk)
 		testutil.RequireEqual(t, "is outdated", recovered.LastOutput.IsOutdated, expected)
+		testutil.RequireEqual(t, "has the slot of the record", recovered.LastOutput.Slot == record.Slot, !expected)
 	}
 }
 

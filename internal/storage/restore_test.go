@@ -127,3 +127,22 @@ func TestRewindPreservesWhetherADirectoryIsACopy(t *testing.T) {
 		testutil.RequireEqual(t, "is a copy after "+script, storage.IsCopiedDirectory(directory), expected)
 	}
 }
+
+func TestDirectoryWithoutAnIntactMarkerIsACopy(t *testing.T) {
+	for _, script := range []string{"rm data/birth", ": > data/birth"} {
+		store, directory := openMarkedStore(t)
+		testutil.RequireNoError(t, store.Close())
+		runBesideDirectory(t, directory, script)
+		testutil.RequireEqual(t, "is a copy after "+script, storage.IsCopiedDirectory(directory), true)
+		testutil.RequireNoError(t, openStoreOnDisk(t, directory).Close())
+		testutil.RequireEqual(t, "is a copy after a restart", storage.IsCopiedDirectory(directory), true)
+	}
+}
+
+func TestDirectoryHasAMarkerBeforeItsFirstVote(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "data")
+	testutil.RequireNoError(t, openStoreOnDisk(t, directory).AppendVotes(1, nil))
+	testutil.RequireEqual(t, "the original is a copy", storage.IsCopiedDirectory(directory), false)
+	runBesideDirectory(t, directory, "sleep 0.02; cp -a data backup")
+	testutil.RequireEqual(t, "the backup is a copy", storage.IsCopiedDirectory(filepath.Join(directory, "../backup")), true)
+}

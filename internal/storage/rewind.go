@@ -178,7 +178,10 @@ func (d *dataDirectory) rewindCheckpoint(first, rewindSlot model.Slot) error {
 func (d *dataDirectory) rewindJournal(report *RewindReport) error {
 	records := openHistory(d, 0)
 	journal, err := openOutputJournal(d, records)
-	if entry := journal.newest; entry.output.Slot > report.FirstSlot {
+	if slot := journal.newest.output.Slot; err == nil && slot >= report.FirstSlot {
+		err = d.rewindOutputEpoch(slot, report.FirstSlot)
+	}
+	if entry := journal.newest; err == nil && entry.output.Slot > report.FirstSlot {
 		if entry.state == 0 {
 			entry.at, entry.state = entry.output.Slot.GetStart(), model.RunStateStopped
 		}

@@ -86,6 +86,8 @@ type Store struct {
 	isCopyOnWrite  bool
 	lacksReserve   atomic.Bool
 
+	rewoundOutputEpoch uint32
+
 	// syncMutex is held across syncs, and guards the fields below.
 	syncMutex   sync.Mutex
 	directory   *dataDirectory
@@ -183,9 +185,10 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 	s.overflow, overflowErr = readOverflowFile(fs, path)
 	s.outputJournal, journalErr = openOutputJournal(s.directory, s.history)
 	recovered.LastOutput = s.newest.output
+	s.rewoundOutputEpoch = s.directory.readOutputEpoch(recovered.LastOutput.Slot)
 	recovered.LastOutput.Armed, recovered.LastOutput.Valid = false, false
 	recovered.Corruption = errors.Join(recovered.Corruption, s.directory.corruption, journalErr, overflowErr, s.restoreDecisions())
-	s.isChanging = s.isChanging || s.hasTraceOfChange(recovered.Votes)
+	s.isChanging = s.isChanging || !s.WasInMaintenance() && s.hasTraceOfChange(recovered.Votes)
 	return recovered, nil
 }
 

@@ -64,6 +64,8 @@ func TestEachLostFileIsReportedAndTheDirectoryOpensAfterRecover(t *testing.T) {
 	_, template := createPopulatedStore(t)
 	names, err := storage.OSFS{}.ListDirectory(template)
 	testutil.RequireNoError(t, err)
+	// The node replaces the marker at its next marking.
+	names = slices.DeleteFunc(names, func(name string) bool { return name == storage.BirthMarkerName })
 	testutil.RequireEqual(t, "file count", len(names), 11)
 	for kind, loseFile := range fileLosses {
 		for _, name := range names {

@@ -16,6 +16,8 @@ const (
 	ballotSetSizeBytes    = 8
 	// The flags of an output header.
 	outputIsPresent, outputHasEpoch, voteHasEarlierBallots, voteWasIntact = 1, 2, 4, 8
+	// impliedCountShift locates the two bits of model.VoteEvidence.ImpliedCount among them.
+	impliedCountShift = 4
 )
 
 type entryKind uint8
@@ -138,7 +140,7 @@ func appendOutputEntries(entries []voteEntry, vote *model.Vote) []voteEntry {
 	output, epoch := vote.Value.Output, vote.Value.Epoch
 	var buffer [outputHeaderSizeBytes + model.MaxOutputStateBytes + ballotSetSizeBytes + epochStateSizeBytes]byte
 	byteOrder.PutUint16(buffer[:], uint16(len(output.Encoded)))
-	buffer[2] = encodeBool(output.Present)
+	buffer[2] = encodeBool(output.Present) | vote.Evidence.ImpliedCount<<impliedCountShift
 	byteOrder.PutUint32(buffer[3:], output.Kilowatts)
 	content := append(buffer[:outputHeaderSizeBytes], output.Encoded...)
 	if vote.Evidence.WasIntact {
@@ -203,7 +205,7 @@ func decodeOutput(content []byte, vote *model.Vote) (isComplete bool) {
 		return false
 	}
 	value.Output = model.OutputState{Present: content[2]&outputIsPresent != 0, Kilowatts: byteOrder.Uint32(content[3:]), Encoded: string(content[outputHeaderSizeBytes:outputEnd])}
-	vote.Evidence.WasIntact = content[2]&voteWasIntact != 0
+	vote.Evidence.WasIntact, vote.Evidence.ImpliedCount = content[2]&voteWasIntact != 0, content[2]>>impliedCountShift&3
 	if end > outputEnd {
 		vote.Evidence.EarlierBallots = byteOrder.Uint64(content[outputEnd:])
 	}

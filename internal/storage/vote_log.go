@@ -179,7 +179,7 @@ func (l *voteLog) writeBatch(entries []voteEntry) error {
 		return err
 	}
 	// The sync of an unlinked file succeeds too, but no restart would read the batch.
-	return checkFileID(l.fs, l.getPath(l.generation), l.fileIDs[l.generation%2])
+	return CheckFileID(l.fs, l.getPath(l.generation), l.fileIDs[l.generation%2])
 }
 
 // openFile opens the existing file of generation for appends.

@@ -13,8 +13,8 @@ import (
 // ErrFileLost means that another program has deleted or replaced a file of an open Store, or its directory.
 var ErrFileLost = errors.New("deleted or replaced by another program")
 
-// checkFileID returns an error that wraps ErrFileLost unless path still names the file with the ID expected.
-func checkFileID(fs FS, path string, expected FileID) error {
+// CheckFileID returns an error that wraps ErrFileLost unless path still names the file with the ID expected.
+func CheckFileID(fs FS, path string, expected FileID) error {
 	actual, err := fs.GetFileID(path)
 	if errors.Is(err, os.ErrNotExist) || err == nil && actual != expected {
 		return fmt.Errorf("%s was %w", path, ErrFileLost)
@@ -63,7 +63,7 @@ func newWatchedFS(fs FS, directory string) (*watchedFS, error) {
 	return &watchedFS{FS: fs, directory: directory, directoryID: id, files: map[string]*watchedFile{}}, err
 }
 
-func (w *watchedFS) checkDirectory() error { return checkFileID(w.FS, w.directory, w.directoryID) }
+func (w *watchedFS) checkDirectory() error { return CheckFileID(w.FS, w.directory, w.directoryID) }
 
 // changeEntries runs change, which creates, renames or removes a file.
 func (w *watchedFS) changeEntries(change func() error) error {
@@ -169,7 +169,7 @@ func (w *watchedFS) listLostFiles() []string {
 		case file.id == FileID{}:
 			return !errors.Is(w.identifyFile(path, file), os.ErrNotExist)
 		default:
-			return !errors.Is(checkFileID(w.FS, path, file.id), ErrFileLost)
+			return !errors.Is(CheckFileID(w.FS, path, file.id), ErrFileLost)
 		}
 	})
 }

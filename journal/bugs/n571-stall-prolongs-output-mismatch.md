@@ -1,10 +1,12 @@
-# N571: a stall prolongs the output mismatch after a mass restart (open)
+# N571: a stall prolongs the output mismatch after a mass restart
 
 - **Scenario:** `narrow-quorum-behind-one-trunk`: 93 controllers, t = 27, and all but one zone on undeclared links of 64 kbit/s.
 - **Symptom:** `output_mismatch_ms.longest` reaches 44 s. The checker reports nothing, because it compares only valid outputs.
-- **Test:** `TestKnownIssueStallProlongsOutputMismatch`, an expected failure.
+- **Fix:** a disarmed controller [adopts a peer's newer output](../output-adoption.md). A model's review of the design proposed that.
+- **Tests:** `TestStallProlongsNoMismatchBetweenOutputs`, `TestSitesAdoptAMissedRiseButNoStaleFallDuringAStall`, `repro/disks/stall_prolongs_output_mismatch.py`.
+  `TestKnownIssueSitesWithoutAnOutputKeepTheirLoadDuringAStall` is an expected failure for [what is left](#what-is-left).
 
-All figures are simulated, on seeds 1 to 23 and the scenario's own. The bug is no regression:
+All figures are simulated. The next are on seeds 1 to 23 and the scenario's own. The bug is no regression:
 
 | Commit | Runs over 5 s | Runs over 20 s | Longest |
 |---|---|---|---|
@@ -25,7 +27,7 @@ does not apply the slot, and waits for a new certificate. The other controllers 
 The metric counts a site without an output as 0 kW. That does not explain seed 10: its equipment keeps the load from before the change, so it differs too.
 A first guess, that the disks had lost an applied output (the limit of D9), was wrong for seed 10: no restarted site had applied the change.
 
-## Why nothing repairs it
+## Why nothing repaired it
 
 Only a certificate lets a restarted site apply a slot, and in seed 10 the first one after the restart is for slot 306. A decision takes 1 to 3 s, and few slots get one.
 The roster alternates, with a stride of 2 and an action delay of 15 throughout:
@@ -55,9 +57,25 @@ Each is a single change to dae08bd5, on the same seeds. None is committed.
 The first supports the analysis: seeds 5, 7, 9, 10 and 19 fall from between 21 and 44 s to at most 11.3 s. But seed 18 rises from 7.5 to 22.5 s, and the usual 7 to 9 s remain.
 As written, it would also delay the recovery from a mass crash by up to 8 s after any change of the roster, on all links.
 
-## Not tried
+## Result
 
-- Limit the first change to a roster that arrives without a recent mark, and scale its interval with the action delay.
-- Remove the trigger: store a marked change with its action time, and let the next process apply it, flagged invalid. D9 rejected storing a decided output,
-  because it may never be certified, which does not apply to a marked one. This needs a rule for a clock that is not verified yet, and for a start long after
-  the action time. It cannot help a site whose disk stored nothing, as in seed 3.
+The longest mismatch of each run, on seeds 201 to 240, which played no part in the design. It counts a site without an output with the last one that it has shown.
+
+| Build | Runs over 3 s | Longest |
+|---|--:|--:|
+| 55b1d67d | 15 | 52 s |
+| With adoption | 4 | 10 s |
+| With the [guard on falls](n750-adoption-restores-load.md), and other changes that redraw the runs | 3 | 46 s |
+
+Between the sites that have an output, the longest mismatch of the last row is 2.3 s. Before that guard, campaign seed 5011825 falls from 20 to 6 s, and 6004383 from 11 to between 4 and 7 s.
+Seed 6003007 had 37 s only because a site without an output counted as 0 kW; its equipment differs for 4 ms.
+
+## What is left
+
+- **A site that starts without an output after the change was due** keeps its load until the stall ends. That explains the runs over 3 s above.
+  Its equipment can have seen a later slot, and [no peer can exclude that](../output-adoption.md#a-controller-without-an-output).
+- **Changes that follow each other faster than they spread.** One takes about 3 s to reach 785 sites from 4, so their mismatches join.
+- **Breakers** follow only an armed site. With a generated feeder table, on seeds 201 to 212, the longest time from a change to its last operation
+  has a median of 17 s and a maximum of 51 s. At 55b1d67d those are 15 s and 62 s.
+- **A missed fall** is adopted only from a current peer, so the site keeps its load shed for the rest of a stall.
+- Sites that all restart with different stored outputs (N521).

@@ -9,6 +9,7 @@ import time
 
 from harness.cluster import Cluster
 from harness.cluster_file import set_key
+from harness.scenarios.history import run_across_segment_start
 from harness.script import IS_CONTROL, report_result
 from harness.settings import HTTP_ONLY
 from harness.timing import poll_until, wait_until
@@ -24,12 +25,12 @@ def list_segments(i):
 
 
 segment_start_s = time.time() // SEGMENT_S * SEGMENT_S
+for age in range(12, 1, -1):
+    run_across_segment_start(cluster, segment_start_s - age * SEGMENT_S)
 # The last run starts 15 s before the end of a segment, whose successor makes the oldest one expire.
-# Up to 6 partly used segments do not count toward the retention.
-for age in range(12, 0, -1):
-    cluster.kill_nodes()
-    cluster.start_nodes(cluster.ids, clock_offset_s=segment_start_s - age * SEGMENT_S - 15 - int(time.time()))
-    cluster.wait_for_output(0)
+cluster.kill_nodes()
+cluster.start_nodes(cluster.ids, clock_offset_s=segment_start_s - SEGMENT_S - 15 - int(time.time()))
+cluster.wait_for_output(0)
 time.sleep(3)
 oldest_segment = list_segments(FULL_DISK_ID)[0]
 if not IS_CONTROL:

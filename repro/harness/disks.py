@@ -40,14 +40,19 @@ class Disks:
         for directory in map(self.installation.get_data_directory, ids):
             shutil.rmtree(f'{directory}.copy', ignore_errors=True)
             run_program('cp', '-a', directory, f'{directory}.copy')
+            # A snapshot keeps the inode of birth. Earlier formats lack that file.
+            with contextlib.suppress(FileNotFoundError):
+                os.remove(f'{directory}.birth')
+            with contextlib.suppress(OSError):
+                os.link(f'{directory}/birth', f'{directory}.birth')
 
     def restore_data(self, ids: Collection[int], is_snapshot: bool = False) -> None:
-        """With is_snapshot, omit the file by which a controller detects that its directory is a copy."""
+        """With is_snapshot, keep the inode by which a controller detects that its directory is a copy."""
         self.erase_data(ids)
         for directory in map(self.installation.get_data_directory, ids):
             run_program('cp', '-a', f'{directory}.copy', directory)
             if is_snapshot:
-                run_program('rm', '-f', f'{directory}/birth')
+                run_program('ln', '-f', f'{directory}.birth', f'{directory}/birth')
 
     def get_image_path(self, i: int) -> str:
         return f'{self.installation.directory}/image{i}'

@@ -1,29 +1,30 @@
 #!/usr/bin/python3
-"""Slots are decided and pruned under retention_slots=1024. Then the retention is raised.
+"""Slots are closed and pruned under retention_slots=1024. Then the retention is raised.
 Expected: GET /v1/history and `gridpact slots` do not report the pruned slots as pending (docs/storage.md: "a pruned slot stays 410").
 
-The cluster is restarted with clocks that advance by 250 s each time, which replaces 20 minutes of waiting.
+The cluster is restarted with clocks that advance by one segment each time, which replaces 14 minutes of waiting.
 Usage: BINARY [--control]. The control keeps the retention."""
 import json
+import os
 import re
 import time
 
 from harness.cluster import Cluster
+from harness.scenarios.history import run_across_segment_start
 from harness.script import IS_CONTROL, report_result
 from harness.timing import wait_until
 
 cluster = Cluster(3, 1)
 content = re.sub(r'retention_slots:.*\n', '', cluster.read_cluster_file())
 open(cluster.config_path, 'w').write(content + 'retention_slots: 1024\n')
-first_slot = None
-for offset_s in range(-1250, 1, 250):
-    cluster.stop_nodes()
-    cluster.start_nodes(cluster.ids, clock_offset_s=offset_s)
-    wait_until(lambda: all(cluster.http.get_status(i).get('armed') for i in cluster.ids))
+SEGMENT_S = 64
+segment_start_s = time.time() // SEGMENT_S * SEGMENT_S
+first_slot = run_across_segment_start(cluster, segment_start_s - 13 * SEGMENT_S)
+for age in range(12, 0, -1):
     cluster.cli.run_with_id(0, 'propose', 5000, '--slot-count', 100)
-    cluster.wait_for_output(5000)
-    first_slot = first_slot or cluster.http.get_status(0)['slot']
-    time.sleep(3)
+    run_across_segment_start(cluster, segment_start_s - age * SEGMENT_S)
+cluster.wait_for_output()
+wait_until(lambda: not any(os.path.exists(f'{cluster.get_data_directory(i)}/history-{first_slot // 256 * 256}') for i in cluster.ids), 30)
 if not IS_CONTROL:
     open(cluster.directory + '/edited.yaml', 'w').write(content + 'retention_slots: 100000\n')
     cluster.cli.run_with_id(0, 'config', 'apply', cluster.directory + '/edited.yaml')

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-# Upgrades from: bdbd3e2 1fb2fd03
+# Upgrades from: bdbd3e2 1fb2fd03 55b1d67d
 """An operator's order keeps 60,000 kW shed, and a relay writes its usual 0 kW. The operator follows "Going back" of CHANGELOG.md word for word.
 With --awaiting there is no order: the load waits for a release under restore_only_on_release. With --min-hold it is within a minimum hold of 1 h.
 Expected (P10, P13; the steps exist so that no load is restored): the output stays.
 
-Usage: BINARY OLD_BINARY [--control] [--awaiting | --min-hold]. The control leaves out step 6."""
+Usage: BINARY OLD_BINARY [--control] [--awaiting | --min-hold]. The control leaves out step 7."""
 import sys
 import time
 
@@ -29,7 +29,7 @@ for i in cluster.ids:
     cluster.start_nodes([i])
     cluster.wait_for_output(noted_kw)
 cluster.modbus.write_confirmed_proposal(5, 0)
-# Step 6: no source has requested noted_kw again, so the order of step 4 stays unless the noted one replaces it.
+# Step 7: no source has requested noted_kw again, so the order of step 5 stays unless the noted one replaces it.
 assert bool(noted_order) != bool(flags), f'noted_order={noted_order}, expected one only without a restoration policy'
 if not IS_CONTROL and noted_order:
     cluster.cli.run_with_id(0, 'order', noted_order['setpoint_kw'])

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Upgrades from: bdbd3e2 1fb2fd03
+# Upgrades from: bdbd3e2 1fb2fd03 55b1d67d
 """50,000 kW wait for a release under the old release. Each directory is migrated by a start of its own, so no slot is decided.
 `config offline` then turns restore_only_on_release off. A relay then writes its usual 0 kW.
 Expected (CHANGELOG.md: turning it off "no longer restores the load that waits for a release"): the output stays until a release.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Upgrades from: 1fb2fd03
+# Upgrades from: 1fb2fd03 55b1d67d
 """The new release derives another hash from an unchanged cluster file than that of the stored epoch 1. After the upgrade, all acceptors lose their disks,
 and so have only that file. The operator runs `resume`.
 Expected: every controller follows the stored epoch, keeps the order, and calls its cluster file current.

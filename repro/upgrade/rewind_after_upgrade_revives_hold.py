@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Upgrades from: bdbd3e2 1fb2fd03
+# Upgrades from: bdbd3e2 1fb2fd03 55b1d67d
 """Under the old release, the cluster runs with clocks 8 h ahead, and site 5 places a hold of 40,000 kW. The new release rewinds the directories before its first start.
 The acceptors' directories are replaced by empty ones, and the operator runs `resume` and `release`. Another site then asks for 70,000 kW, and lowers that to 0.
 Expected (P9): the output falls to 0 kW.

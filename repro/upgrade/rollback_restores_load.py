@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Upgrades from: b1f4541 bdbd3e2 1fb2fd03
+# Upgrades from: b1f4541 bdbd3e2 1fb2fd03 55b1d67d
 """Upgrade, and go back by the steps of CHANGELOG.md. After the upgrade, the maximum is raised, a Modbus master holds 90,000 kW, another ends its hold of 50,000 kW, and a site is blocked.
 
 Expected: equipment only ever reads 90,000 kW, a decided slot gets no other outcome and stays readable, the block stays, and the ended hold does not return.

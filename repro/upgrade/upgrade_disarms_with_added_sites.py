@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Upgrades from: bdbd3e2 1fb2fd03
+# Upgrades from: bdbd3e2 1fb2fd03 55b1d67d
 """Three sites without a load were added under the old release and do not run yet (max_excluded = 2). The operator follows the upgrade steps of CHANGELOG.md.
 Expected (step 5): the status shows `live and armed`, and a request is shed.
 

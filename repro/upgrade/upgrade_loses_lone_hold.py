@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Upgrades from: bdbd3e2 1fb2fd03
+# Upgrades from: bdbd3e2 1fb2fd03 55b1d67d
 """With confirmation_count 2, site 6 alone holds 80,000 kW, which sheds nothing. It stays down after the upgrade.
 Sites 4 and 5 then ask for 50,000 kW, and site 5 returns to 0 kW.
 Expected: the output stays at 50,000 kW, which the sites 4 and 6 confirm, until `release --absent`.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Upgrades from: b1f4541 bdbd3e2 1fb2fd03
+# Upgrades from: b1f4541 bdbd3e2 1fb2fd03 55b1d67d
 """Upgrade without the full stop while load is shed: one controller is replaced at a time, the acceptors last.
 
 Expected: the history, the output, the holds, the order and the blocks are kept.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Upgrades from: 1fb2fd03
+# Upgrades from: 1fb2fd03 55b1d67d
 """Usage: BINARY OLD_BINARY [--control]. A proposal of 2 s begins and expires while the full stop has disarmed the cluster.
 Expected: it is not shed after the upgrade. --control runs BINARY before the full stop too."""
 import time

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Upgrades from: 1fb2fd03
+# Upgrades from: 1fb2fd03 55b1d67d
 """A hold of 30,000 kW begins while the cluster is disarmed, and a proposal of 50,000 kW expires.
 The cluster is upgraded before it is armed again, and one site starts 3 s after the others.
 Expected: the output goes from 0 kW to 30,000 kW, without a command.

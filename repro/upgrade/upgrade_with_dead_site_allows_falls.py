@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Upgrades from: bdbd3e2 1fb2fd03
+# Upgrades from: bdbd3e2 1fb2fd03 55b1d67d
 """One of 16 controllers of the old release is dead. The others are upgraded at 0 kW. A relay then holds 60,000 kW, all of them restart, and it writes 0 kW.
 Expected: the output falls to 0 kW without an operator.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Upgrades from: b1f4541 1fb2fd03
+# Upgrades from: b1f4541 1fb2fd03 55b1d67d
 """One of 16 controllers of the old release is dead, and a relay at another site holds 60,000 kW. The others are upgraded in one full stop.
 The operator then blocks the relay's site.
 Expected: the output falls to 0 kW, without a release, because the dead site had no hold.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Upgrades from: b1f4541 bdbd3e2 1fb2fd03
+# Upgrades from: b1f4541 bdbd3e2 1fb2fd03 55b1d67d
 """Upgrade with a full stop while load is shed. The controllers then start in the order of their ids, one every 0.7 s.
 
 Expected: the history, the output, the holds, the order and the blocks are kept.

@@ -24,6 +24,7 @@ type connection struct {
 	// hostUsage is shared by the connections of host, so that a reconnect does not reset it.
 	hostUsage *usageAccount
 	times     exchangeTimes
+	arrivals  arrivalTimes
 	// acknowledgedAtDeadline is the number of acknowledged bytes when a write deadline last expired.
 	acknowledgedAtDeadline atomic.Uint64
 
@@ -47,6 +48,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if byteCount == 0 {
 		return 0, err
 	}
+	c.arrivals.observeRead(byteCount)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isServing && !c.acquireLane(c.defaultLane) {

@@ -12,7 +12,7 @@ const deliveryPollInterval = 100 * time.Millisecond
 // exchangeTimes tracks inbound.Write.IdleSince for one connection.
 type exchangeTimes struct {
 	socket *inbound.Conn
-	// openedAt precedes the client's first request. It is zero if it is not known.
+	// openedAt precedes the client's first request.
 	openedAt time.Time
 
 	mutex     sync.Mutex

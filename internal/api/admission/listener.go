@@ -40,6 +40,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 	}
 	return &connection{
 		Conn: accepted, defaultLane: l.lane, ctx: accepted.GetContext(), hostUsage: accepted.HostState.(*usageAccount),
-		times: exchangeTimes{socket: accepted, openedAt: accepted.GetReplyTime()},
+		times:    exchangeTimes{socket: accepted, openedAt: accepted.GetReplyTime()},
+		arrivals: arrivalTimes{socket: accepted, drainedAt: accepted.GetEstablishedTime()},
 	}, nil
 }

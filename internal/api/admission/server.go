@@ -28,10 +28,17 @@ func ConfigureServer(server *http.Server, prepareBody func(http.ResponseWriter, 
 		return context.WithValue(ctx, connectionContextKey{}, unwrapConnection(socket))
 	}
 	server.ConnState = func(socket net.Conn, state http.ConnState) {
-		if state == http.StateIdle {
-			current := unwrapConnection(socket)
+		switch current := unwrapConnection(socket); state {
+		case http.StateNew:
+			current.arrivals.observeIdleConnection()
+		case http.StateActive:
+			// Unlike the handler, this precedes the background read of net/http, which can take later input.
+			current.arrivals.observeRequest()
+		case http.StateIdle:
+			current.arrivals.observeIdleConnection()
 			current.setServing(false)
 			current.times.observeReply()
+		default:
 		}
 	}
 	next := server.Handler
@@ -95,6 +102,11 @@ func LeaveLane(request *http.Request) { getConnection(request).leaveLane() }
 
 // PinConnection makes the connection the last of its host to be evicted at MaxConnections, until the handler returns.
 func PinConnection(request *http.Request) { getConnection(request).SetPinned(true) }
+
+// GetEarliestArrival returns a time at which the host had not yet received the whole header of request.
+func GetEarliestArrival(request *http.Request) time.Time {
+	return getConnection(request).arrivals.getRequestArrival()
+}
 
 // NewWrite describes request, which changes the controller's state. The request holds no lane while its client is probed.
 func NewWrite(request *http.Request) inbound.Write { return NewRedirectedWrite(request, time.Time{}) }

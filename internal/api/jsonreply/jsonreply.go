@@ -26,6 +26,19 @@ func (e *headerError) Unwrap() error { return e.error }
 // AddHeader returns an error that WriteError sends like err, but with header.
 func AddHeader(err error, header http.Header) error { return &headerError{err, header} }
 
+type interceptingWriter struct {
+	http.ResponseWriter
+	intercept func(*client.Error) *client.Error
+}
+
+// Unwrap serves http.ResponseController.
+func (w interceptingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// InterceptErrors returns a writer for which WriteError sends the result of intercept instead of its reply.
+func InterceptErrors(writer http.ResponseWriter, intercept func(*client.Error) *client.Error) http.ResponseWriter {
+	return interceptingWriter{writer, intercept}
+}
+
 // WriteError sends an error that NewError did not create, which is one of the controller, with status 503.
 func WriteError(writer http.ResponseWriter, err error) {
 	reply, ok := errors.AsType[*client.Error](err)
@@ -34,6 +47,9 @@ func WriteError(writer http.ResponseWriter, err error) {
 	}
 	if wrapped, ok := errors.AsType[*headerError](err); ok {
 		maps.Copy(writer.Header(), wrapped.header)
+	}
+	for inner, ok := writer.(interceptingWriter); ok; inner, ok = inner.ResponseWriter.(interceptingWriter) {
+		reply = inner.intercept(reply)
 	}
 	writeReply(writer, reply.StatusCode, reply)
 }

@@ -41,16 +41,17 @@ func newProposalEntry(at time.Duration, request model.ProposalRequest, err error
 	return entry
 }
 
-// RecordProposal takes the arguments and results of a SetProposal call at the Unix time at. The lab's own workload is not recorded.
-func (l *Log) RecordProposal(at time.Duration, request model.ProposalRequest, first model.Slot, err error) {
+// RecordProposal takes the arguments and results of a SetProposal call at the Unix time at. The lab's own workload is not recorded,
+// and nor is a repetition.
+func (l *Log) RecordProposal(at time.Duration, request model.ProposalRequest, first model.Slot, err error) (isRecorded bool) {
 	if request.Source.Interface == model.InterfaceLab {
-		return
+		return false
 	}
 	entry := newProposalEntry(at, request, err)
 	if err == nil {
 		entry.Slot = int64(first)
 	}
-	l.addProposalEntry(request, entry)
+	return l.addProposalEntry(request, entry)
 }
 
 // ForgetEndedRequest makes the next request of source a change if hasEnded is true for the first slot of its last entry.
@@ -63,10 +64,10 @@ func (l *Log) ForgetEndedRequest(source model.Source, hasEnded func(first model.
 }
 
 // RecordWithdrawal takes the argument and result of a WithdrawProposal call at the Unix time at.
-func (l *Log) RecordWithdrawal(at time.Duration, source model.Source, last model.Slot) {
+func (l *Log) RecordWithdrawal(at time.Duration, source model.Source, last model.Slot) (isRecorded bool) {
 	entry := newEntry(at, source, client.AuditWithdraw, nil)
 	entry.Slot = int64(last) + 1
-	l.addProposalEntry(model.ProposalRequest{Source: source}, entry)
+	return l.addProposalEntry(model.ProposalRequest{Source: source}, entry)
 }
 
 // RecordRefusedWithdrawal records that the controller refused a withdrawal with err at the Unix time at.
@@ -111,11 +112,11 @@ func (l *Log) RecordInhibit(at time.Duration, source model.Source, feederName st
 	l.addCommandEntry(entry)
 }
 
-func (l *Log) addProposalEntry(request model.ProposalRequest, entry client.AuditEntry) {
+func (l *Log) addProposalEntry(request model.ProposalRequest, entry client.AuditEntry) (isRecorded bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.refreshes.observeRequest(request, entry) {
-		return
+		return false
 	}
 	// Only a source's last request before a cut-off has an effect, so it replaces the entries of the others.
 	mutable, slot := l.proposals.queue[l.proposals.frozenCount:], getSlot(entry)
@@ -123,10 +124,11 @@ func (l *Log) addProposalEntry(request model.ProposalRequest, entry client.Audit
 		if earlier := &mutable[index]; earlier.Interface == entry.Interface && earlier.Source == entry.Source && earlier.Slot == entry.Slot && earlier.Outcome == entry.Outcome {
 			entry.Sequence, entry.SupersededCount = earlier.Sequence, earlier.SupersededCount+1
 			*earlier = entry
-			return
+			return true
 		}
 	}
 	l.enqueueEntry(&l.proposals, entry)
+	return true
 }
 
 // getSlot returns the slot in which the request arrived.

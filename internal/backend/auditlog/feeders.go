@@ -84,13 +84,24 @@ func (l *Log) RecordBreakerPosition(at time.Duration, name string, position mode
 }
 
 // RetainFeeders ends the outages of the feeders that names lacks, because no further reading can end them.
-func (l *Log) RetainFeeders(at time.Duration, names []string) {
+// An outage continues under the result of findSuccessor, which is the same breaker's new name, or "".
+func (l *Log) RetainFeeders(at time.Duration, names []string, findSuccessor func(name string) string) {
 	l.mutex.Lock()
 	knownNames := slices.Sorted(maps.Keys(l.feederStates))
 	l.mutex.Unlock()
 	for _, name := range knownNames {
-		if !slices.Contains(names, name) {
-			l.updateFeeder(at, name, func(state *feederState) { state.isOpen, state.commandEnd = false, 0 })
+		if slices.Contains(names, name) {
+			continue
+		}
+		var ended feederState
+		l.updateFeeder(at, name, func(state *feederState) { ended, state.isOpen, state.commandEnd = *state, false, 0 })
+		if ended.action == client.AuditFeederRestored {
+			continue
+		}
+		if successor := findSuccessor(name); successor != "" {
+			l.updateFeeder(at, successor, func(state *feederState) {
+				state.isOpen, state.loadKilowatts, state.commandEnd = ended.isOpen, ended.loadKilowatts, max(ended.commandEnd, at)
+			})
 		}
 	}
 }

@@ -43,7 +43,7 @@ func TestOnlyBreakerChangesCausedBySheddingAreRecorded(t *testing.T) {
 			f.RecordBreakerPosition(at+time.Hour, "slow", position)
 			f.RecordBreakerPosition(at+time.Hour, "failed", position)
 		}
-		f.RetainFeeders(at+time.Hour, []string{"failed"})
+		f.RetainFeeders(at+time.Hour, []string{"failed"}, func(string) string { return "" })
 		testutil.RequireEqual(t, "entries", listFeederSummaries(t, f.Log), []string{
 			"slow feeder_commanded 7400 1", "slow feeder_restored 7400 0",
 			"failed feeder_commanded 7400 1", "failed feeder_restored 7400 0",
@@ -52,10 +52,21 @@ func TestOnlyBreakerChangesCausedBySheddingAreRecorded(t *testing.T) {
 	})
 }
 
+func TestFeederOutageContinuesUnderANewName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, at := startLog(t, memfs.New()), firstSlot.GetStart()
+		f.RecordFeederCommand(at, "old", openCommand)
+		f.RecordBreakerPosition(at, "old", model.BreakerOpen)
+		f.RecordFeederCommand(at, "old", closeCommand)
+		f.RetainFeeders(at+time.Hour, []string{"new"}, func(string) string { return "new" })
+		testutil.RequireEqual(t, "last entries", listFeederSummaries(t, f.Log)[2:], []string{"old feeder_restored 7400 0", "new feeder_off 7400 1"})
+	})
+}
+
 func TestFeederOutageContinuesAcrossACrash(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, at := startLog(t, memfs.New()), firstSlot.GetStart()
-		for index := range 2 * earlyWriteBurst {
+		for index := range 2 * syncBurst {
 			f.RecordFeederCommand(at, fmt.Sprint("F", index), openCommand)
 			f.RecordBreakerPosition(at, fmt.Sprint("F", index), model.BreakerOpen)
 			synctest.Wait()

@@ -21,13 +21,12 @@ import (
 )
 
 const (
-	// SyncInterval bounds the time for which a proposal's entry is not durable. A command's entry is synced at once.
+	// SyncInterval is the period of the retries after a failure, and of the check for lost files.
 	SyncInterval = 5 * time.Second
 	// maxQueuedEntries bounds the entries of one stream that are not synced. Further ones are dropped and counted.
 	maxQueuedEntries = 4096
-	// earlyWriteBurst entries in a row are written before the next sync, so that they survive a crash of the
-	// process. A source that changes its value in every slot then costs only a write for each SyncInterval.
-	earlyWriteBurst = 8
+	// syncBurst entries of proposals and feeders in a row are synced at once. Further ones share one sync per slot, which bounds the disk's wear.
+	syncBurst = 8
 )
 
 // Log is a controller's audit log. It is safe for concurrent use.
@@ -48,8 +47,10 @@ type Log struct {
 	// feederStates is keyed by name. shedFeederCount of its feeders are commanded or off.
 	feederStates    map[string]*feederState
 	shedFeederCount int
-	// commandsSynced is closed and replaced each time the queue of commands becomes empty.
-	commandsSynced chan struct{}
+	// progressed is closed and replaced after each sync and each failure.
+	progressed chan struct{}
+	// fileLoss is the next result of TakeFileLoss.
+	fileLoss error
 }
 
 // stream is the entries of one kind.
@@ -70,13 +71,14 @@ type Health struct {
 
 // Open continues the log in directory, which must exist. It writes nothing. logger must not block.
 func Open(fs storage.FS, directory string, logger *slog.Logger) (*Log, error) {
-	l := &Log{entryAdded: make(chan struct{}, 1), commandsSynced: make(chan struct{}), refreshes: refreshFilter{}}
+	l := &Log{entryAdded: make(chan struct{}, 1), progressed: make(chan struct{}), refreshes: refreshFilter{}}
 	l.logger, l.retention = logger, defaultRetention
 	l.proposals.files = segmentFiles{fs: fs, directory: directory, prefix: "audit-v1-proposals-"}
 	l.commands.files = segmentFiles{fs: fs, directory: directory, prefix: "audit-v1-commands-"}
 	l.feeders.files = segmentFiles{fs: fs, directory: directory, prefix: "audit-v1-feeders-"}
-	for _, files := range []*segmentFiles{&l.proposals.files, &l.commands.files, &l.feeders.files} {
-		lastSequence, err := files.findEnd()
+	for _, target := range l.listStreams() {
+		target.files.reportLoss = l.recordFileLoss
+		lastSequence, err := target.files.findEnd()
 		if err != nil {
 			return nil, fmt.Errorf("open the audit log in %s: %w", directory, err)
 		}
@@ -111,23 +113,44 @@ func (l *Log) GetHealth() Health {
 	return l.health
 }
 
-// WaitForCommandSync returns when all entries of commands are durable, or when ctx ends.
-func (l *Log) WaitForCommandSync(ctx context.Context) {
+// TakeFileLoss describes the last file that another program has deleted or replaced since the previous call, or returns nil.
+func (l *Log) TakeFileLoss() (loss error) {
 	l.mutex.Lock()
-	isSynced, synced := len(l.commands.queue) == 0, l.commandsSynced
-	l.mutex.Unlock()
-	if !isSynced {
+	defer l.mutex.Unlock()
+	loss, l.fileLoss = l.fileLoss, nil
+	return loss
+}
+
+// WaitForCommandSync returns when the present entries of commands are durable, when the disk has failed, or when ctx ends.
+func (l *Log) WaitForCommandSync(ctx context.Context) { l.waitForSync(ctx, &l.commands) }
+
+// WaitForProposalSync is WaitForCommandSync for the entries of proposals and withdrawals.
+func (l *Log) WaitForProposalSync(ctx context.Context) { l.waitForSync(ctx, &l.proposals) }
+
+func (l *Log) waitForSync(ctx context.Context, target *stream) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for lastSequence := l.lastSequence; len(target.queue) > 0 && target.queue[0].Sequence <= lastSequence && l.health.WriteError == nil && ctx.Err() == nil; {
+		progressed := l.progressed
+		l.mutex.Unlock()
 		select {
-		case <-synced:
+		case <-progressed:
 		case <-ctx.Done():
 		}
+		l.mutex.Lock()
 	}
+}
+
+// wakeWaiters requires the mutex.
+func (l *Log) wakeWaiters() {
+	close(l.progressed)
+	l.progressed = make(chan struct{})
 }
 
 // ListEntries answers query from the files and the queues.
 func (l *Log) ListEntries(query client.AuditQuery) (client.AuditPage, error) {
 	page := client.AuditPage{Entries: []client.AuditEntry{}}
-	before, streams := cmp.Or(query.Before, math.MaxInt64), []*stream{&l.commands, &l.proposals, &l.feeders}
+	before, streams := cmp.Or(query.Before, math.MaxInt64), l.listStreams()
 	if query.CommandsOnly {
 		streams = streams[:1]
 	} else if query.FeedersOnly {
@@ -141,16 +164,13 @@ func (l *Log) ListEntries(query client.AuditQuery) (client.AuditPage, error) {
 	}
 	l.mutex.Unlock()
 	// A clock can have been wrong, so times do not order the entries.
-	isOmitted := func(entry client.AuditEntry) bool {
-		slot := max(int64(getSlot(entry)), 0)
-		return entry.Sequence >= before || slot < query.FirstSlot || slot > cmp.Or(query.LastSlot, math.MaxInt64)
-	}
+	filter := entryFilter{before: before, firstSlot: query.FirstSlot, lastSlot: cmp.Or(query.LastSlot, math.MaxInt64)}
 	for _, source := range streams {
-		if err := source.files.readEntries(before, query.Count, isOmitted, &page); err != nil {
+		if err := source.files.readEntries(filter, query.Count, &page); err != nil {
 			return page, fmt.Errorf("read the audit log: %w", err)
 		}
 	}
-	entries := slices.DeleteFunc(page.Entries, isOmitted)
+	entries := slices.DeleteFunc(page.Entries, filter.omitsEntry)
 	slices.SortFunc(entries, func(a, b client.AuditEntry) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	entries = slices.CompactFunc(entries, func(a, b client.AuditEntry) bool { return a.Sequence == b.Sequence })
 	page.Entries = entries[max(len(entries)-query.Count, 0):]

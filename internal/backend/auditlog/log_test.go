@@ -277,7 +277,8 @@ func FuzzParseSegment(f *testing.F) {
 	f.Add([]byte(formatVersion1))
 	f.Add([]byte("\x00\x00\nnull\n{\"sequence\":9223372036854775807}\n{\"sequence\":4"))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		entries, damagedLineCount := parseSegment(content)
+		entries, damagedIndexes := parseSegment(content)
+		damagedLineCount := len(damagedIndexes)
 		if lineCount := bytes.Count(content, []byte("\n")); len(entries)+damagedLineCount != lineCount {
 			t.Fatalf("%d entries and %d damaged lines, expected %d in all", len(entries), damagedLineCount, lineCount)
 		}

@@ -25,7 +25,7 @@ func (s *segmentFiles) rotateSegment(limits retention, now time.Time, logger *sl
 	if s.syncedBytes < segmentBytes {
 		return nil
 	}
-	s.current = 0
+	s.endCurrentSegment()
 	segments, err := s.listSegments()
 	for ; err == nil && len(segments) >= limits.minSegmentCount; segments = segments[1:] {
 		if s.hasEntryAfter(segments[0], now.Add(-limits.minAge)) {
@@ -34,6 +34,7 @@ func (s *segmentFiles) rotateSegment(limits retention, now time.Time, logger *sl
 			}
 			logger.Warn("the audit log is at its size limit; deleting entries early", "file", s.getPath(segments[0]))
 		}
+		s.expectedSegments = slices.DeleteFunc(s.expectedSegments, func(segment int64) bool { return segment == segments[0] })
 		err = s.fs.RemoveFile(s.getPath(segments[0]))
 	}
 	return err

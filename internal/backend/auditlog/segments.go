@@ -33,10 +33,10 @@ type segmentFiles struct {
 
 	// current is the first sequence number of the segment that is being written, or 0.
 	current int64
-	// syncedBytes is the offset for the entries that are not synced.
+	// syncedBytes is the offset for the entries that are not synced. They overwrite a last line without a line feed.
 	syncedBytes       int64
-	endsInPartialLine bool
 	isDirectorySynced bool
+	segmentWatch
 }
 
 func (s *segmentFiles) getPath(firstSequence int64) string {
@@ -63,10 +63,12 @@ func (s *segmentFiles) findEnd() (lastSequence int64, err error) {
 		return 0, err
 	}
 	newest := segments[len(segments)-1]
+	s.expectedSegments = segments
 	// An unreadable segment must not keep the controller from starting. The log continues in a new one.
 	content, err := s.readSegment(newest)
 	if err == nil && len(content) < segmentBytes {
-		s.current, s.syncedBytes, s.endsInPartialLine = newest, int64(len(content)), len(content) > 0 && content[len(content)-1] != '\n'
+		s.current, s.syncedBytes = newest, int64(bytes.LastIndexByte(content, '\n')+1)
+		_ = s.acquireHandle() // The next write tries again.
 	}
 	entries, _ := parseSegment(content)
 	lastSequence = newest
@@ -86,55 +88,80 @@ func (s *segmentFiles) readSegment(firstSequence int64) ([]byte, error) {
 }
 
 // parseSegment ignores a last line without a line feed, which a write in progress or a power loss leaves.
-func parseSegment(content []byte) (entries []client.AuditEntry, damagedLineCount int) {
+// damagedIndexes has, for each damaged line, the index of the entry after it.
+func parseSegment(content []byte) (entries []client.AuditEntry, damagedIndexes []int) {
 	for line := range bytes.Lines(content[:bytes.LastIndexByte(content, '\n')+1]) {
 		var entry client.AuditEntry
 		if json.Unmarshal(line, &entry) == nil && entry.Sequence > 0 && entry.Sequence < math.MaxInt64/2 {
 			entries = append(entries, entry)
 		} else {
-			damagedLineCount++
+			damagedIndexes = append(damagedIndexes, len(entries))
 		}
 	}
-	return entries, damagedLineCount
+	return entries, damagedIndexes
 }
 
-// readEntries adds to page at least the newest count entries that are not omitted, or all of them. isOmitted must hold from the sequence number before on.
-func (s *segmentFiles) readEntries(before int64, count int, isOmitted func(client.AuditEntry) bool, page *client.AuditPage) error {
+// entryFilter selects the entries before a sequence number that arrived from firstSlot through lastSlot.
+type entryFilter struct{ before, firstSlot, lastSlot int64 }
+
+func getFilterSlot(entry client.AuditEntry) int64 { return max(int64(getSlot(entry)), 0) }
+
+func (f entryFilter) omitsEntry(entry client.AuditEntry) bool {
+	return entry.Sequence >= f.before || getFilterSlot(entry) < f.firstSlot || getFilterSlot(entry) > f.lastSlot
+}
+
+// omitsDamagedLine reports whether the entries on both sides of a damaged line lie before the selected slots, or both after them.
+func (f entryFilter) omitsDamagedLine(entries []client.AuditEntry, nextIndex int) bool {
+	if nextIndex == len(entries) {
+		return nextIndex > 0 && getFilterSlot(entries[nextIndex-1]) > f.lastSlot
+	}
+	previous, next := int64(0), getFilterSlot(entries[nextIndex])
+	if nextIndex > 0 {
+		previous = getFilterSlot(entries[nextIndex-1])
+	}
+	return max(previous, next) < f.firstSlot || min(previous, next) > f.lastSlot
+}
+
+// readEntries adds to page at least the newest count entries that filter selects, or all of them.
+func (s *segmentFiles) readEntries(filter entryFilter, count int, page *client.AuditPage) error {
 	segments, err := s.listSegments()
 	if err != nil {
 		return err
 	}
 	for _, firstSequence := range slices.Backward(segments) {
-		if firstSequence >= before || count <= 0 {
+		if firstSequence >= filter.before || count <= 0 {
 			continue
 		}
 		content, err := s.readSegment(firstSequence)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // The segment can have expired since the listing.
 			page.DamagedLineCount++
 		}
-		entries, damagedLineCount := parseSegment(content)
-		entries = slices.DeleteFunc(entries, isOmitted)
-		page.Entries, page.DamagedLineCount = append(page.Entries, entries...), page.DamagedLineCount+damagedLineCount
-		count -= len(entries)
+		entries, damagedIndexes := parseSegment(content)
+		page.DamagedLineCount += len(slices.DeleteFunc(damagedIndexes, func(index int) bool { return filter.omitsDamagedLine(entries, index) }))
+		entries = slices.DeleteFunc(entries, filter.omitsEntry)
+		page.Entries, count = append(page.Entries, entries...), count-len(entries)
 	}
 	return nil
 }
 
 // writeEntries writes entries after the synced ones. Until a call has synced them, each call must begin with the same entries.
 func (s *segmentFiles) writeEntries(entries []client.AuditEntry, syncs bool) error {
+	if err := s.restoreCurrentSegment(); err != nil {
+		return err
+	}
 	if s.current == 0 {
 		s.current, s.syncedBytes, s.isDirectorySynced = entries[0].Sequence, 0, false
 	}
-	var lines bytes.Buffer
-	if s.endsInPartialLine {
-		lines.WriteByte('\n')
+	if err := s.acquireHandle(); err != nil {
+		return err
 	}
+	var lines bytes.Buffer
 	for _, entry := range entries {
 		if err := json.NewEncoder(&lines).Encode(entry); err != nil {
 			return err
 		}
 	}
-	file, err := s.fs.OpenFile(s.getPath(s.current), true)
+	file, err := s.fs.OpenFile(s.getPath(s.current), false)
 	if err != nil {
 		return err
 	}
@@ -149,6 +176,6 @@ func (s *segmentFiles) writeEntries(entries []client.AuditEntry, syncs bool) err
 			return err
 		}
 	}
-	s.syncedBytes, s.endsInPartialLine, s.isDirectorySynced = s.syncedBytes+int64(lines.Len()), false, true
+	s.syncedBytes, s.isDirectorySynced = s.syncedBytes+int64(lines.Len()), true
 	return nil
 }

@@ -3,47 +3,70 @@ package auditlog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
-// Run writes the entries until ctx ends, and then syncs once more. Periodic syncs happen
-// syncOffset after each multiple of SyncInterval, and only if there is a new entry.
+// Run writes the entries until ctx ends, and then syncs once more. Retries and the check
+// for lost files happen syncOffset after each multiple of SyncInterval.
 func (l *Log) Run(ctx context.Context, syncOffset time.Duration) {
-	earlyWrites := rate.NewLimiter(rate.Every(SyncInterval), earlyWriteBurst)
-	var syncDue <-chan time.Time
+	limitedSyncs := rate.NewLimiter(rate.Every(model.SlotDuration), syncBurst)
+	getSyncDelay := func() time.Duration { return SyncInterval - (timeutil.GetUnixTime()-syncOffset)%SyncInterval }
+	syncDue := time.After(getSyncDelay())
+	var limitedSyncDue <-chan time.Time
 	for ctx.Err() == nil {
 		var err error
 		select {
 		case <-l.entryAdded:
-			if err = l.flushStream(&l.commands, true); err == nil && earlyWrites.Allow() {
-				err = l.flushStream(&l.proposals, false)
+			err = errors.Join(l.flushStream(&l.commands, true), l.flushStream(&l.feeders, false))
+			if limitedSyncDue == nil && l.needsLimitedSync() {
+				limitedSyncDue = time.After(limitedSyncs.Reserve().Delay())
 			}
-			if err = errors.Join(err, l.flushStream(&l.feeders, false)); err != nil {
-				l.reportResult(err)
-			}
+		case <-limitedSyncDue:
+			limitedSyncDue, err = nil, errors.Join(l.flushStream(&l.proposals, true), l.flushStream(&l.feeders, true))
 		case <-syncDue:
-			syncDue, err = nil, l.syncStreams()
-			if err == nil {
-				continue
-			}
+			_ = l.syncStreams() // The error is logged, and the next period retries.
+			syncDue = time.After(getSyncDelay())
 		case <-ctx.Done():
 		}
-		if syncDue == nil {
-			syncDue = time.After(SyncInterval - (timeutil.GetUnixTime()-syncOffset)%SyncInterval)
+		if err != nil {
+			l.reportResult(err)
 		}
 	}
 	_ = l.syncStreams() // The error is logged, and no retry is possible.
+	for _, target := range l.listStreams() {
+		target.files.releaseHandle()
+	}
 }
 
-func (l *Log) syncStreams() error {
-	err := errors.Join(l.flushStream(&l.commands, true), l.flushStream(&l.proposals, true), l.flushStream(&l.feeders, true))
+func (l *Log) listStreams() []*stream { return []*stream{&l.commands, &l.proposals, &l.feeders} }
+
+func (l *Log) needsLimitedSync() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.proposals.queue)+len(l.feeders.queue) > 0
+}
+
+func (l *Log) syncStreams() (err error) {
+	for _, target := range l.listStreams() {
+		target.files.checkSegments()
+		err = errors.Join(err, target.files.restoreCurrentSegment(), l.flushStream(target, true))
+	}
 	l.reportResult(err)
 	return err
+}
+
+func (l *Log) recordFileLoss(path string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.fileLoss = fmt.Errorf("%s was %w", path, storage.ErrFileLost)
 }
 
 // reportResult logs the start and the end of a failure.
@@ -51,6 +74,7 @@ func (l *Log) reportResult(err error) {
 	l.mutex.Lock()
 	previous := l.health
 	l.health.WriteError = err
+	l.wakeWaiters()
 	l.mutex.Unlock()
 	switch {
 	case err != nil && previous.WriteError == nil:
@@ -74,10 +98,7 @@ func (l *Log) flushStream(target *stream, syncs bool) error {
 	}
 	l.mutex.Lock()
 	target.queue, target.frozenCount = slices.Clone(target.queue[len(entries):]), 0
-	if target == &l.commands && len(target.queue) == 0 {
-		close(l.commandsSynced)
-		l.commandsSynced = make(chan struct{})
-	}
+	l.wakeWaiters()
 	l.mutex.Unlock()
 	return target.files.rotateSegment(l.retention, entries[len(entries)-1].Time, l.logger)
 }

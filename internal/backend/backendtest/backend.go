@@ -178,7 +178,7 @@ func (b *Backend) getConfirmation() backend.Confirmation {
 // ExecuteCommand implements backend.Backend. It returns the next slot at once.
 func (b *Backend) ExecuteCommand(_ context.Context, command model.Command) (model.Slot, error) {
 	slot, err := b.acceptRequest(func() {
-		b.state.LastCommandSlot, command.Slot = command.Slot, 0
+		b.state.LastCommandSlot, command.Slot, command.SentAfterSlot = command.Slot, 0, 0
 		b.commands = append(b.commands, command)
 	})
 	return slot + 1, err

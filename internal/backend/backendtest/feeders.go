@@ -57,7 +57,7 @@ func (f *Feeders) ApplyWindow(elapsed time.Duration, feederCount int) (report al
 	return report
 }
 
-// ListInhibitSources returns the source of each call of SetInhibit that has reached the site.
+// ListInhibitSources returns the source of each call of StartInhibit that has reached the site.
 func (f *Feeders) ListInhibitSources() (sources []model.Source) {
 	f.owner.UpdateState(func(*State) { sources = append(sources, f.inhibitSources...) })
 	return sources
@@ -84,8 +84,8 @@ func (f *Feeders) RecordReading(_ context.Context, point uint8, reading model.Fe
 	return err
 }
 
-// SetInhibit implements backend.FeederBackend.
-func (f *Feeders) SetInhibit(_ context.Context, inhibit backend.Inhibit, source model.Source) (err error) {
+// StartInhibit implements backend.FeederBackend.
+func (f *Feeders) StartInhibit(_ context.Context, inhibit backend.Inhibit, source model.Source) (_ backend.Confirmation, err error) {
 	f.owner.UpdateState(func(state *State) {
 		if err = cmp.Or(state.Error, state.RequestError); err != nil {
 			return
@@ -98,7 +98,7 @@ func (f *Feeders) SetInhibit(_ context.Context, inhibit backend.Inhibit, source 
 		}
 		f.site.SetInhibits(f.inhibits)
 	})
-	return err
+	return backend.NewConfirmation(nil), err
 }
 
 // MaxFetchedSites is the number of sites that one call of FetchFeeders reaches.

@@ -15,7 +15,7 @@ const (
 	MinConfirmation, MinDecision = 3 * time.Second, 5 * time.Second
 	// Arming is how long an order waits for the controller to become armed, as it does shortly after a start.
 	Arming = time.Second
-	// AuditSync is how long the reply to a command waits for a slow disk. The command itself never waits.
+	// AuditSync is how long the reply to a command or a write waits for a slow disk. The request itself never waits.
 	AuditSync = time.Second
 )
 

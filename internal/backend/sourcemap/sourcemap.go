@@ -32,6 +32,8 @@ type Map struct {
 type defaultSource struct {
 	// soleClient is the only client that the settings admit, or "" if they admit several.
 	soleClient string
+	// initialSoleClient is soleClient as of the start, or nil before SetWriters. Only that client can own an inherited hold.
+	initialSoleClient *string
 	// last is the last write under the interface's name, and lastLoopback the one with model.LoopbackSourceSuffix.
 	last, lastLoopback acceptedWrite
 }
@@ -104,9 +106,24 @@ func (m *Map) SetWriters(protocol model.Interface, clients []string) {
 	})
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.interfaces[protocol].soleClient = ""; len(unmapped) == 1 {
-		m.interfaces[protocol].soleClient = unmapped[0]
+	state := &m.interfaces[protocol]
+	if state.soleClient = ""; len(unmapped) == 1 {
+		state.soleClient = unmapped[0]
 	}
+	state.initialSoleClient = cmp.Or(state.initialSoleClient, new(state.soleClient))
+}
+
+// IsDesignatedWriter reports whether the settings of controller id name client as a writer: by a rule, as the only
+// client that they admit, or as the only one left for the interface's source.
+func (m *Map) IsDesignatedWriter(cluster *model.Cluster, id model.NodeID, client model.Source) bool {
+	if m.findName(client) != "" {
+		return true
+	}
+	name := client.Interface.String()
+	isSourceLeft := m.findClients(client.Interface, name) == nil && cluster.GetSiteSources(id)&cluster.FindSource(name) != 0
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.interfaces[client.Interface].soleClient == client.Name && (isSourceLeft || m.ListClients(client.Interface) == nil)
 }
 
 // GetOrderKey returns equal keys for the clients of one interface whose writes replace each other.
@@ -134,8 +151,11 @@ func (m *Map) ResolveSource(client model.Source, slot model.Slot, hasEnded func(
 	state := &m.interfaces[client.Interface]
 	owner := state.soleClient
 	switch writer := state.last.findOwner(slot, hasEnded); {
-	case owner == "":
+	case owner == "" || writer != "" && writer != owner:
+		// A request that stands keeps its source, even if a reload has made another client the only one.
 		client.IsAmbiguous, owner = true, writer
+	case owner != *state.initialSoleClient:
+		client.IsAmbiguous = true
 	case owner == client.Name && state.lastLoopback.request.Kilowatts > 0:
 		owner = state.lastLoopback.findOwner(slot, hasEnded)
 	case owner != client.Name && isLoopback(owner) && isLoopback(client.Name):

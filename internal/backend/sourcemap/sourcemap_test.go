@@ -115,3 +115,19 @@ func TestMasterOnASecondaryLoopbackAddressWritesOnlyWhileItIsTheFirst(t *testing
 		}
 	}
 }
+
+func TestReloadGivesNoStandingOrInheritedRequestToAnotherClient(t *testing.T) {
+	const first, slotCount = 100, 40
+	for _, initialWriters := range [][]string{{primary}, {primary, standby}} {
+		var m Map
+		m.SetWriters(model.InterfaceModbus, initialWriters)
+		m.ObserveWrite(model.ProposalRequest{Source: model.Source{Interface: model.InterfaceModbus, Name: primary}, Kilowatts: 5, SlotCount: slotCount}, first)
+		m.SetWriters(model.InterfaceModbus, []string{standby})
+		describeMasters := func(slot model.Slot, isReleased bool) [2]string {
+			return [2]string{describeMaster(&m, primary, slot, isReleased), describeMaster(&m, standby, slot, isReleased)}
+		}
+		testutil.RequireEqual(t, "sources while the request stands", describeMasters(first, false), [2]string{"modbus?", refused})
+		testutil.RequireEqual(t, "sources after its expiry", describeMasters(first+slotCount, false), [2]string{refused, "modbus?"})
+		testutil.RequireEqual(t, "sources after a release", describeMasters(first, true), [2]string{refused, "modbus?"})
+	}
+}

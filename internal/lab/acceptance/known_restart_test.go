@@ -11,25 +11,31 @@ import (
 )
 
 // isServiceLateAfterRestartInChange restarts all controllers in a slot in which their committee is sealed.
-func isServiceLateAfterRestartInChange(t *testing.T, slotIndex, outageMs int) bool {
+func isServiceLateAfterRestartInChange(t *testing.T, seed, slotIndex, outageMs int) bool {
 	t.Helper()
 	result := runSimulation(t, parseScenario(t, `controllers: 100
 max_faults: 30
+seed: %d
 slots: %d
 proposals: {pattern: single, slot_count: 8}
 changes: [{at_slot: 2, replace_acceptors: {role: acceptor, count: 5}}]
-faults: [{at_slot: %d, offset_ms: 200, action: kill, target: {all: true}, duration_ms: %d}]`, slotIndex+64, slotIndex, outageMs), sim.Options{})
+faults: [{at_slot: %d, offset_ms: 200, action: kill, target: {all: true}, duration_ms: %d}]`, seed, slotIndex+64, slotIndex, outageMs), sim.Options{})
 	return float64(result.Recovery.RepairToService) > float64(repairToServiceLimit.Milliseconds())
 }
 
 func TestServiceReturnsInTimeAfterARestartOfASealedCommittee(t *testing.T) {
 	t.Parallel()
-	testutil.RequireEqual(t, "service is late", isServiceLateAfterRestartInChange(t, 19, 2000), false)
+	testutil.RequireEqual(t, "service is late", isServiceLateAfterRestartInChange(t, 1, 19, 2000), false)
 }
 
 func TestKnownIssueServiceIsLateAfterARestartAcrossTheAcceptedStartSlot(t *testing.T) {
 	t.Parallel()
-	isLate := slices.ContainsFunc([]int{20, 21, 19, 22}, func(slotIndex int) bool { return isServiceLateAfterRestartInChange(t, slotIndex, 10_000) })
+	// Only some runs are late, and the search ends at the first.
+	const maxSeedCount = 8
+	isLate := false
+	for seed := 1; seed <= maxSeedCount && !isLate; seed++ {
+		isLate = slices.ContainsFunc([]int{20, 21, 19, 22}, func(slotIndex int) bool { return isServiceLateAfterRestartInChange(t, seed, slotIndex, 10_000) })
+	}
 	testutil.ExpectFailure(t, "S21", "service is late", isLate, true, false)
 }
 

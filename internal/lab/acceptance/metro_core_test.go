@@ -1,11 +1,14 @@
 package acceptance_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -34,5 +37,24 @@ func TestOutputsStayEqualWhenSlowRelaysReturn(t *testing.T) {
 	for _, source.Seed = range []int64{6, 9, 10} {
 		result := runSimulation(t, source, sim.Options{})
 		result.checkLatency("output_mismatch_ms", result.OutputMismatchMs.Total, 300*time.Millisecond)
+	}
+}
+
+// A head that certifies its own slot receives the votes, its group's acknowledgements, and the bypasses of a failure at once.
+func TestRemainingFastSitesAreNotHeadAndCertifierOfOneSlot(t *testing.T) {
+	t.Parallel()
+	const firstID, zoneSize, unlistedCount = 564, 47, 27
+	topology := getTopology(loadScenario(t, "metro-core"))
+	members := &roster.Roster{ID: roster.Name{Anchor: 1, ActionDelay: 2, Lookback: 2}.GetID()}
+	for index := range unlistedCount {
+		members.Unlisted = append(members.Unlisted, model.NodeID(firstID+index*zoneSize/unlistedCount))
+	}
+	for slot := model.Slot(1); slot < 200; slot++ {
+		heads := topology.GetRoles(slot, members).Heads
+		for _, id := range topology.GetRoles(slot+1, members).GetCertifiers() {
+			if slices.Contains(heads, id) {
+				t.Fatalf("slot=%d: certifier=%d is one of heads=%v, expected another controller", slot, id, heads)
+			}
+		}
 	}
 }

@@ -176,7 +176,15 @@ func TestWindowChangesNeedTheirCause(t *testing.T) {
 		"removal without a fall":   {windowStep{riseKilowatts, 1, 2}, nil, "has shrunk without a fall"},
 		"excessive removal":        {windowStep{20_001, 1, 2}, nil, "has shrunk to at most 20000 kW"},
 		"removal beside a failure": {windowStep{10_001, 0, 2}, failFirstBreaker, "has shrunk to at most 10000 kW"},
-		"shift":                    {windowStep{riseKilowatts, 1, 3}, enableRotation, "both adds and removes"},
+		"removal for a late breaker": {windowStep{20_000, 1, 2}, func(r *run) {
+			r.Edit(func(state *record) bool {
+				return state.Kind == history.KindFeederState && state.Feeder.IsOpen && !matchFirstFeederStates(state)
+			}, func(state *record) { state.At = getTime(laterIndex+4, 0) })
+			for id := range model.NodeID(controllerCount) {
+				addFeederState(r, laterIndex-1, id, history.Feeder{Point: 0, IsOpen: id == 0})
+			}
+		}, "only 0 kW stay disconnected"},
+		"shift": {windowStep{riseKilowatts, 1, 3}, enableRotation, "both adds and removes"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newFeederRun(map[int]windowStep{riseIndex: {riseKilowatts, 0, 3}, laterIndex: test.next})

@@ -83,6 +83,8 @@ func drawRecord(t *rapid.T) Record {
 	if record.Kind == KindMeasurementStarted {
 		record.Slot = 1
 	}
+	// A history has the implied slots' own records instead.
+	record.Decision.ImpliedCount = 0
 	return record
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/storage"
@@ -53,12 +52,11 @@ func (c *controller) replaceDisk(disk scenario.Disk) error {
 	if err := os.RemoveAll(directory); err != nil || disk == scenario.DiskEmpty {
 		return err
 	}
-	// Without its marker, the copy cannot be recognized, like a snapshot of the file system.
-	if err := os.RemoveAll(filepath.Join(c.getOldDiskDirectory(), storage.BirthMarkerName)); err != nil {
+	if err := os.Rename(c.getOldDiskDirectory(), directory); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	if err := os.Rename(c.getOldDiskDirectory(), directory); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	// With a valid marker, the copy cannot be recognized, like a snapshot of the file system.
+	return storage.MarkOriginalDirectory(directory, 0)
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func TestReplaceDisk(t *testing.T) {
@@ -25,4 +27,15 @@ func TestReplaceDisk(t *testing.T) {
 			t.Errorf("disk=%s: content=%q, expected %q", disk, actual, expected)
 		}
 	}
+}
+
+func TestOldDiskIsNoRecognizedCopy(t *testing.T) {
+	member := &controller{cluster: &localCluster{workspace: &workspace{directory: t.TempDir()}}}
+	directory := member.cluster.workspace.getDataDirectory(0)
+	store, _, err := storage.Open(storage.OSFS{}, directory, storage.Identity{ClusterID: "test"}, 1000)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, store.Close())
+	testutil.RequireNoError(t, member.copyDisk())
+	testutil.RequireNoError(t, member.replaceDisk(scenario.DiskOld))
+	testutil.RequireEqual(t, "is a copy", storage.IsCopiedDirectory(directory), false)
 }

@@ -66,7 +66,10 @@ func summarizeLinkClasses(rows []SlotResult, links *history.LinkClasses) []LinkC
 
 // setResults leaves a slot out of the fractions if the class has no healthy controller in it, but another class has.
 func (c *LinkClass) setResults(rows []SlotResult, classIndex int) {
-	c.DecisionMs = getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) { return row.classes[classIndex].getLatency(row) })
+	c.DecisionMs = getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) {
+		latency, exists := row.classes[classIndex].getLatency(row)
+		return latency, exists && !row.isImplied
+	})
 	var slotCount, onTimeCount, healthyCount, bytes int64
 	var validTime time.Duration
 	for index := range rows {

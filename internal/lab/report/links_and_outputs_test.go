@@ -134,7 +134,9 @@ func compareWithOriginalResults(t *testing.T, directory string, unverifiableOutp
 	listResults := func(s *Summary) []any {
 		// These releases derived other bounds of the output, or none.
 		s.Coverage.OutputSlots, s.Coverage.ExactOutputSlots, s.Coverage.HeldSlots = 0, 0, 0
-		return []any{s.Slots, s.Result, s.DecisionMs, s.KnownMs, s.AppliedFraction, s.ValidFraction, s.OutputMismatchMs, s.BytesPerSlot, s.CallsPerSlot, s.Recovery}
+		// The original summaries have only these two.
+		mismatch := []Milliseconds{s.OutputMismatchMs.Total, s.OutputMismatchMs.Longest}
+		return []any{s.Slots, s.Result, s.DecisionMs, s.KnownMs, s.AppliedFraction, s.ValidFraction, mismatch, s.BytesPerSlot, s.CallsPerSlot, s.Recovery}
 	}
 	testutil.RequireEqual(t, "results", listResults(actual), listResults(&expected))
 }

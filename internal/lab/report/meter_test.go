@@ -182,7 +182,7 @@ func TestOutputValidityAndMismatch(t *testing.T) {
 		// Its lease lapses for 180 ms.
 		r.Remove(matchRecords(history.KindLease, 15, subjectID))
 	})
-	testutil.RequireEqual(t, "output_mismatch_ms", summary.OutputMismatchMs, Mismatch{Total: 320, Longest: 300})
+	testutil.RequireEqual(t, "output_mismatch_ms", summary.OutputMismatchMs, Mismatch{Total: 320, Longest: 300, LongestAtEquipment: 300, LongestWithOutput: 300})
 	if expected := 1 - (320+180.02)/(controllerCount*slotCount*250); math.Abs(summary.ValidFraction-expected) > 1e-9 {
 		t.Errorf("valid_fraction=%v, expected %v", summary.ValidFraction, expected)
 	}

@@ -19,16 +19,32 @@ type outputChange struct {
 // outputMeter measures, slot by slot, how long the outputs are valid and how long they differ.
 type outputMeter struct {
 	outputs []check.Output
-	// validTimes and changes belong to the present slot, and kilowatts to its start.
+	// validTimes belongs to the present slot.
 	validTimes []time.Duration
-	changes    []outputChange
-	kilowatts  []uint32
+	// A process without an output counts as 0 kW in shown, with its site's last output in equipment, and not at all in present.
+	shown, equipment, present mismatchMeter
+	// hasOutput holds the processes that show an output.
+	hasOutput *bitset.BitSet
+}
+
+// mismatchMeter measures how long the controllers' kilowatts differ.
+type mismatchMeter struct {
+	// changes belongs to the present slot, kilowatts to its start, and newestKilowatts to the last change.
+	changes                    []outputChange
+	kilowatts, newestKilowatts []uint32
 
 	presentMismatch, longestMismatch time.Duration
 }
 
 func newOutputMeter(size int) outputMeter {
-	return outputMeter{outputs: make([]check.Output, size), validTimes: make([]time.Duration, size), kilowatts: make([]uint32, size)}
+	return outputMeter{
+		outputs: make([]check.Output, size), validTimes: make([]time.Duration, size), hasOutput: bitset.New(uint(size)),
+		shown: newMismatchMeter(size), equipment: newMismatchMeter(size), present: newMismatchMeter(size),
+	}
+}
+
+func newMismatchMeter(size int) mismatchMeter {
+	return mismatchMeter{kilowatts: make([]uint32, size), newestKilowatts: make([]uint32, size)}
 }
 
 func (m *outputMeter) accumulateValidTime(id model.NodeID, now time.Duration) {
@@ -39,21 +55,40 @@ func (m *outputMeter) accumulateValidTime(id model.NodeID, now time.Duration) {
 func (m *outputMeter) addRecord(record *history.Record) {
 	m.accumulateValidTime(record.Controller, record.At)
 	output := &m.outputs[record.Controller]
-	previous := output.Kilowatts
-	if output.ApplyRecord(record); output.Kilowatts != previous {
-		m.changes = append(m.changes, outputChange{record.At, record.Controller, output.Kilowatts})
+	output.ApplyRecord(record)
+	change := outputChange{record.At, record.Controller, output.Kilowatts}
+	m.shown.addChange(change)
+	if record.Kind != history.KindApplied && record.Kind != history.KindOutputChanged {
+		return
+	}
+	if m.hasOutput.SetTo(uint(record.Controller), record.Slot != 0); record.Slot != 0 {
+		m.equipment.addChange(change)
+		m.present.addChange(change)
 	}
 }
 
 // endSlot completes validTimes, which the caller then clears, and returns the time in which the healthy controllers' outputs differed.
 func (m *outputMeter) endSlot(slot model.Slot, healthy *bitset.BitSet) (mismatchTime time.Duration) {
+	for id := range m.outputs {
+		m.accumulateValidTime(model.NodeID(id), (slot + 1).GetStart())
+	}
+	m.equipment.endSlot(slot, healthy)
+	m.present.endSlot(slot, healthy.Intersection(m.hasOutput))
+	return m.shown.endSlot(slot, healthy)
+}
+
+func (m *mismatchMeter) addChange(change outputChange) {
+	if m.newestKilowatts[change.controller] != change.kilowatts {
+		m.newestKilowatts[change.controller], m.changes = change.kilowatts, append(m.changes, change)
+	}
+}
+
+// endSlot returns the time of slot in which the healthy controllers differed.
+func (m *mismatchMeter) endSlot(slot model.Slot, healthy *bitset.BitSet) (mismatchTime time.Duration) {
 	cursor, end := slot.GetStart(), (slot + 1).GetStart()
 	countsByOutput := map[uint32]int{}
-	for id := range m.outputs {
-		m.accumulateValidTime(model.NodeID(id), end)
-		if healthy.Test(uint(id)) {
-			countsByOutput[m.kilowatts[id]]++
-		}
+	for id := range healthy.EachSet() {
+		countsByOutput[m.kilowatts[id]]++
 	}
 	advanceCursor := func(at time.Duration) {
 		switch {

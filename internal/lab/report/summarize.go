@@ -13,7 +13,7 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 		Name: m.header.Name, Seed: m.header.Seed, Simulated: m.header.Simulated, Controllers: m.header.CountControllers(),
 		FirstSlot: m.firstSlot, Slots: int64(len(rows)), PlannedSlots: m.header.SlotCount, KnownMs: map[string]Percentiles{},
 		Recovery: m.recovery, UnexpectedExits: m.exitCount, ClockToleranceMs: convertDuration(m.header.ClockTolerance),
-		DecisionMs: getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) { return row.DecisionMs, row.hasSample[0] }),
+		DecisionMs: getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) { return row.DecisionMs, row.hasSample[0] && !row.isImplied }),
 		ActionMs: getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) {
 			return row.ActionMs, row.ChangesOutput && row.hasActionSample
 		}),
@@ -28,7 +28,9 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 	for depth := 1; depth <= m.header.GetMaxDepth(); depth++ {
 		summary.KnownMs[strconv.Itoa(depth)] = getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) { return row.getKnownLatency(depth), row.hasSample[depth] })
 	}
-	summary.OutputMismatchMs.Longest = convertDuration(m.outputs.longestMismatch)
+	summary.OutputMismatchMs.Longest = convertDuration(m.outputs.shown.longestMismatch)
+	summary.OutputMismatchMs.LongestWithOutput = convertDuration(m.outputs.present.longestMismatch)
+	summary.OutputMismatchMs.LongestAtEquipment = convertDuration(m.outputs.equipment.longestMismatch)
 	summary.Changes = append(summary.Changes, m.changes...)
 	summary.Recovery.measureRepairs(rows)
 	summary.Feeders = m.summarizeFeeders()

@@ -29,6 +29,10 @@ type MeanAndMax struct {
 type Mismatch struct {
 	Total   Milliseconds `json:"total"`
 	Longest Milliseconds `json:"longest"`
+	// LongestAtEquipment counts a site without an output with the last one that it has shown, instead of 0 kW.
+	LongestAtEquipment Milliseconds `json:"longest_at_equipment"`
+	// LongestWithOutput leaves out the sites without an output.
+	LongestWithOutput Milliseconds `json:"longest_with_output"`
 }
 
 // Summary is the content of summary.json. docs/results.md defines each key.

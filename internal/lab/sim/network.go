@@ -67,7 +67,7 @@ func (s *shard) sendDatagrams(sender *controller, datagrams []protocol.Datagram,
 		if sentAt > s.now {
 			sender.process.engine.BeginSend(sender.clock.getInstant(sentAt).Monotonic, &datagram)
 		}
-		if datagram.Slot < slot-1 || datagram.Slot > slot+1 {
+		if datagram.Slot < slot-1 || datagram.Slot > model.GetSlot(sentAt)+1 {
 			// The sender's clock is far off. The link and the record follow the true time.
 			datagram.Slot = slot
 		}

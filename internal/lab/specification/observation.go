@@ -132,7 +132,12 @@ func (p *progress) observeProgress(seen *Observation, cluster *model.Cluster) {
 
 	hasMark := seen.Decision.HasOutput && seen.MarkDelay != 0
 	slotsToRound := int((steadyAckPeriod - seen.Slot%steadyAckPeriod) % steadyAckPeriod)
-	isTimely := hasMark && seen.MarkDelay <= delay+max(maxMarkDelaySlots, slotsToRound+1) && !seen.mayCoordinatorsLackMarks(cluster)
+	// A longer action delay of an earlier slot does not make this slot's mark timely.
+	dueDelay := delay
+	if seen.DueAt != 0 {
+		dueDelay = min(delay, int(model.GetSlot(seen.DueAt-1)+1-seen.Slot))
+	}
+	isTimely := hasMark && seen.MarkDelay <= dueDelay+max(maxMarkDelaySlots, slotsToRound+1) && !seen.mayCoordinatorsLackMarks(cluster)
 	isImplied := seen.Decision.IsImplied() && seen.Slot-p.lastTimelySlot < maxStride
 	if !isImplied {
 		// Only an applied slot shows the action delay, which can have risen during an outage.

@@ -28,6 +28,8 @@ type Clock struct {
 	// anchor is the last reading from the kernel, which ended at anchorTime. latest is the last result.
 	anchor, latest model.Instant
 	anchorTime     time.Time
+	// readRawClock, unless it is nil, replaces the read of CLOCK_MONOTONIC_RAW in tests.
+	readRawClock func(clockID uintptr) time.Duration
 }
 
 // ReadInstant reads both clocks. Within maxAnchorAge of a reading from the kernel, it
@@ -64,10 +66,19 @@ func (c *Clock) hasDiverged(now time.Time) bool {
 // readAnchor repeats a reading that was preempted, which would look like a clock step.
 func (c *Clock) readAnchor(start time.Time) {
 	const maxReadDuration, maxReadCount = 100 * time.Microsecond, 8
+	readRawClock, raw := readClock, time.Duration(0)
+	if c.readRawClock != nil {
+		readRawClock = c.readRawClock
+	}
 	for range maxReadCount {
 		c.updateSuspended(start)
-		raw := readClock(unix.CLOCK_MONOTONIC_RAW)
+		reading := readRawClock(unix.CLOCK_MONOTONIC_RAW)
 		c.anchorTime = time.Now()
+		// Each reading is a lower bound at its anchorTime, so the least delayed one counts if all are too slow.
+		if raw != 0 {
+			reading = max(reading, raw+c.anchorTime.Sub(start))
+		}
+		raw = reading
 		c.anchor = model.Instant{Wall: time.Duration(c.anchorTime.UnixNano()), Monotonic: raw + c.suspended}
 		if c.anchorTime.Sub(start) <= maxReadDuration && !c.hasDiverged(c.anchorTime) {
 			return

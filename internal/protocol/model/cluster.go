@@ -83,6 +83,14 @@ type Cluster struct {
 	Removed []NodeID `json:",omitempty"`
 	// PauseAllowance is 0 for DefaultPauseAllowance; see GetPauseAllowance.
 	PauseAllowance time.Duration `json:",omitempty"`
+	// CommandSites holds the members that may give operator commands, or is empty if all may.
+	// A configuration record stores it in the attachment, under the same key.
+	CommandSites []NodeID `json:"-"`
+}
+
+// IsCommandSite reports whether id may give operator commands.
+func (c *Cluster) IsCommandSite(id NodeID) bool {
+	return len(c.CommandSites) == 0 || slices.Contains(c.CommandSites, id)
 }
 
 // GetLink returns the declared link of a controller, or the default link for an ID of a later epoch.

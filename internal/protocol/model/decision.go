@@ -66,6 +66,8 @@ type VoteEvidence struct {
 	EarlierBallots uint64
 	// WasIntact marks a vote in a recovery ballot whose acceptor had neither restarted nor lost data since the slot.
 	WasIntact bool
+	// ImpliedCount is how many slots after a round's vote its stride refuses, or 0 if the acceptor had promised one of them before the vote.
+	ImpliedCount uint8
 }
 
 // UnlistedBallots in VoteEvidence.EarlierBallots means that the acceptor can have voted in further round ballots,
@@ -78,8 +80,10 @@ type Decision struct {
 	// Round is the round in which the outcome was announced, or 0 for a slot
 	// that background recovery closed.
 	Round uint8
+	// ImpliedCount is how many following slots the decision refuses. It is 0 at a controller that has only fetched the outcome.
+	ImpliedCount uint8
 	// HasOutput is false for a slot that is never applied, because recovery or a later slot superseded it.
-	// Controllers can differ in HasOutput and Round, but never in the Proposal, nor in OutputKilowatts if both have it.
+	// Controllers can differ in HasOutput, Round and ImpliedCount, but never in the Proposal, nor in OutputKilowatts if both have it.
 	HasOutput       bool
 	OutputKilowatts uint32
 }

@@ -59,6 +59,18 @@ func (t FeederTable) SumSheddableKilowatts() (sum uint64) {
 	return sum
 }
 
+// GetMemberFeeders returns Policy.Feeders with a nominal load of 0 at the removed sites. Their rows remain until the next
+// change of the table, so that a removal moves no other feeder in the merit order.
+func (c *Cluster) GetMemberFeeders() FeederTable {
+	table := slices.Clone(c.Policy.Feeders)
+	for _, id := range c.Removed {
+		for index, end := table.FindSite(id); index < end; index++ {
+			table[index].NominalKilowatts = 0
+		}
+	}
+	return table
+}
+
 func (c *Cluster) validateFeeders() error {
 	table := c.Policy.Feeders
 	if len(table) > MaxFeeders {
@@ -69,8 +81,8 @@ func (c *Cluster) validateFeeders() error {
 	}
 	for index, feeder := range table {
 		switch {
-		case !c.IsMember(feeder.Site) || feeder.Point >= MaxFeedersPerSite:
-			return fmt.Errorf("feeders: site=%d point=%d, expected a member and a point below %d",
+		case int(feeder.Site) >= c.GetSize() || feeder.Point >= MaxFeedersPerSite:
+			return fmt.Errorf("feeders: site=%d point=%d, expected the ID of a site and a point below %d",
 				feeder.Site, feeder.Point, MaxFeedersPerSite)
 		case feeder.NominalKilowatts > MaxFeederKilowatts || feeder.NominalKilowatts == 0 && feeder.Priority != PriorityExempt:
 			return fmt.Errorf("feeders: nominal_kw=%d, expected 1 to %d", feeder.NominalKilowatts, MaxFeederKilowatts)

@@ -32,7 +32,9 @@ type FeederReading struct {
 	// Kilowatts is negative for a feeder that exports.
 	Kilowatts    int32
 	HasKilowatts bool
-	Breaker      BreakerPosition
+	// IsLoadWithdrawn states that the meter has no value. A reading without either flag keeps the last load.
+	IsLoadWithdrawn bool
+	Breaker         BreakerPosition
 }
 
 // FeederStatus is the state of one feeder at its own site.
@@ -50,6 +52,8 @@ type FeederInhibits struct {
 	IsSiteInhibited bool
 	// Points can include points that the current configuration lacks.
 	Points []uint8
+	// Digest identifies the inhibits across changes of the table. It is 0 if there are none, or nothing stores them.
+	Digest uint32
 }
 
 // SetPoint returns i with the inhibit of point set or cleared. It does not modify i.Points.
@@ -71,6 +75,7 @@ type FeederChange struct {
 
 // OpenFeeder is a feeder that its site has commanded to open, and whose breaker has not reported closed after that
 // command ended. The site stores it, because no reading shows who has opened a breaker, or its load before.
+// An entry with HasLostCommand or IsIdle is for another feeder, and has no further fields.
 type OpenFeeder struct {
 	Point uint8
 	// Kilowatts is the pre-trip load. It is an estimate unless IsMetered.
@@ -78,6 +83,12 @@ type OpenFeeder struct {
 	IsMetered bool
 	// IsConfirmed is set if the breaker has reported open, and has no command to close.
 	IsConfirmed bool
+	// IsLeftOpen is set if the breaker has stayed open after the end of its event.
+	IsLeftOpen bool
+	// HasLostCommand is set if a process whose stored feeders are lost can have opened the breaker.
+	HasLostCommand bool
+	// IsIdle is set if the feeder exports, has no load, or was opened by someone else.
+	IsIdle bool
 }
 
 // FeederWindow is an allocation.Window.
@@ -109,4 +120,13 @@ type FeederTotals struct {
 	AvailableKilowatts int64
 	// IsLoadFactorClamped is an alarm: the meters or the nominal loads are implausible.
 	IsLoadFactorClamped bool
+}
+
+// InhibitStamp identifies the inhibits that Site had at one time. The site's witnesses store the newest one.
+type InhibitStamp struct {
+	Site NodeID `json:"site"`
+	// Revision rises with each change of Digest.
+	Revision uint32 `json:"revision"`
+	// Digest is FeederInhibits.Digest.
+	Digest uint32 `json:"digest"`
 }

@@ -77,6 +77,9 @@ type Command struct {
 	// Slot orders the commands of all controllers. It is a slot that the client has read from a controller,
 	// or else the slot in which the request reached the host. 0 means the slot in which the engine gets the command.
 	Slot Slot
+	// SentAfterSlot is 0, or the earliest slot in which the client can have sent a command whose Slot is only that of its arrival.
+	// The command fails if another one has that slot or a later one. Unlike Slot, it can be older than a command's lifetime.
+	SentAfterSlot Slot `json:",omitempty"`
 }
 
 // Errors that a refused proposal or a failed command wraps. Such a command was not applied, and never will be.
@@ -89,6 +92,8 @@ var (
 	ErrCommandExpired = errors.New("the command has expired")
 	// ErrCommandSuperseded means that another command has the same Command.Slot, or a later one and was applied first.
 	ErrCommandSuperseded = errors.New("another command has superseded this one")
+	// ErrCommandRepeated accompanies one of the others if an equal command has the same Command.Slot. That can be a copy of this one.
+	ErrCommandRepeated = errors.New("an equal command with this slot is applied or pending, so this can be a resent copy of it")
 )
 
 // Hold is a standing request or an order that keeps the output up.

@@ -7,12 +7,17 @@ class ReplyError extends Error {
   /**
    * @param {string} message
    * @param {number} status
+   * @param {boolean} isFromKnownProcess whether the controller's process of the previous reply has sent it
    */
-  constructor(message, status) {
+  constructor(message, status, isFromKnownProcess) {
     super(message);
     this.status = status;
+    this.isFromKnownProcess = isFromKnownProcess;
   }
 }
+
+/** @type {string | null} The last value of the reply header Gridpact-Instance. */
+let lastInstance = null;
 
 /**
  * @param {string} path
@@ -21,10 +26,13 @@ class ReplyError extends Error {
 async function requestJSON(path, options = {}, timeoutMs = requestTimeoutMs) {
   // A relative URL would inherit any credentials in the page's address, which fetch rejects.
   const url = new URL(path, location.origin + location.pathname);
+  const previousInstance = lastInstance;
   const response = await fetch(url, { ...options, signal: AbortSignal.timeout(timeoutMs) });
+  const instance = response.headers.get("Gridpact-Instance");
+  lastInstance = instance ?? lastInstance;
   const body = await response.json();
   if (!response.ok) {
-    throw new ReplyError(body.error, response.status);
+    throw new ReplyError(body.error, response.status, instance !== null && instance === previousInstance);
   }
   return body;
 }

@@ -60,3 +60,17 @@ def report_refused_decisions(cluster: Cluster, decided_slots: list[int]) -> NoRe
               f'conflicting_decisions={cluster.http.get_status(i)["counters"]["conflicting_decisions"]}')
     report_result(any(refused_counts), f'expected 0 of {len(decided_slots)} decided slots to read refused; '
                   f'got {refused_counts} at controllers {cluster.ids}')
+
+
+def run_across_segment_start(cluster: Cluster, start_s: float) -> int:
+    """Restart cluster with its clocks just before start_s, the start of a history segment, and run until after it. Return a slot from that run.
+
+    A segment with decisions at both ends counts toward the retention, so consecutive calls replace minutes of waiting.
+    """
+    cluster.kill_nodes()
+    clock_offset_s = start_s - 4 - int(time.time())
+    cluster.start_nodes(cluster.ids, clock_offset_s=clock_offset_s)
+    cluster.wait_for_output()
+    slot: int = cluster.http.get_status(cluster.ids[0])['slot']
+    time.sleep(max(0, start_s + 1 - clock_offset_s - time.time()))
+    return slot

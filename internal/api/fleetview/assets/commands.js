@@ -29,13 +29,17 @@ async function sendCommand({ label, method, path, body }) {
   showResult("", `${prefix} waiting for the decision.`);
   try {
     const { slot } = await requestJSON("v1/status?only=slot");
-    const headers = { "Gridpact-Command-Slot": String(slot - Math.floor((performance.now() - startMs) / slotMs)) };
+    const headers = {
+      "Gridpact-Command-Slot": String(slot - Math.floor((performance.now() - startMs) / slotMs)),
+      "Gridpact-Request-Id": crypto.getRandomValues(new Uint32Array(4)).join("-"),
+    };
     isSent = true;
     const reply = await requestJSON(path, { method, headers, body }, commandTimeoutMs);
     const delay = reply.not_armed_reason ? ` This controller is not armed, so its output has not followed: ${reply.not_armed_reason}` : "";
     showResult(delay ? "warning" : "good", `${prefix} decided in slot ${reply.slot}.${delay}`);
   } catch (error) {
-    const isRefused = !isSent || error instanceof ReplyError && (error.status < 500 || error.status === 503);
+    // A proxy can have sent the reply, or have resent the request to another controller.
+    const isRefused = !isSent || error instanceof ReplyError && ([409, 503].includes(error.status) ? error.isFromKnownProcess : error.status < 500);
     const outcome = isRefused ? "failed, and nothing has changed" : "the outcome is unknown, and it may still take effect";
     showResult("alarm", `${prefix} ${outcome}. Cause: ${/** @type {Error} */ (error).message}`);
   }

@@ -11,7 +11,7 @@ import (
 )
 
 // A resume continues from the newest checkpoint, so every change of what it keeps writes one. A write survives a kill.
-// Syncs wear the disk, so after a burst only commands and changes of the membership get one at once.
+// Syncs wear the disk, so after a burst only rises, commands and changes of the membership get one at once.
 const (
 	checkpointSyncBurst       = 4
 	checkpointSyncRefillSlots = 20
@@ -35,6 +35,12 @@ func (c *checkpointTracker) takeSync(slot model.Slot) bool {
 	return true
 }
 
+// hasRisen reports whether a resume from previous instead of next could restore load.
+func hasRisen(previous, next *shedding.Summary) bool {
+	return next.OutputKilowatts > previous.OutputKilowatts || next.LatchKilowatts > previous.LatchKilowatts ||
+		next.FloorKilowatts > previous.FloorKilowatts || next.RetainedKilowatts > previous.RetainedKilowatts
+}
+
 // updateCheckpoint stores the value of entry, unless the last checkpoint gives a resume the same result.
 func (w *Writer) updateCheckpoint(entry *Entry) {
 	slot, previous, last := entry.GetSlot(), &w.newestValue, &w.checkpoint
@@ -43,7 +49,7 @@ func (w *Writer) updateCheckpoint(entry *Entry) {
 	}
 	state := w.States.DecodeState(slot, entry.Value)
 	summary, commandSlot := state.GetSummary(), state.GetLastCommandSlot()
-	needsSync := !last.isWritten || commandSlot > last.commandSlot ||
+	needsSync := !last.isWritten || commandSlot > last.commandSlot || hasRisen(&last.summary, &summary) ||
 		entry.Value.Epoch != previous.Value.Epoch || !hasSameTransitions(entry.Value.Roster, previous.Value.Roster)
 	if !needsSync && reflect.DeepEqual(&summary, &last.summary) {
 		return

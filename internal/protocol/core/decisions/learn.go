@@ -47,6 +47,9 @@ func (w *Writer) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged 
 	}
 	entry.Value, entry.IsTimely, entry.IsSteady = *value, decide.IsTimely, decide.IsSteady
 	entry.ImpliesSlots = decide.IsTimely || decide.ImpliesSlots
+	if entry.ImpliesSlots {
+		decision.ImpliedCount = uint8(GetInstanceAfter(decide.Slot, value) - decide.Slot - 1)
+	}
 	entry.skipsAckRound = decide.IsSteady && !w.isAckRoundDue(decide.Slot, value)
 	w.advanceReference()
 	entry.StateBytes = w.CountStateBytes(*value)

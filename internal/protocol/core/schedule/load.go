@@ -77,10 +77,11 @@ func (s *Schedule) MayGather(slot model.Slot) bool {
 // phaseSlots is the period of the slots that gather in a stall.
 const phaseSlots = timeconst.StaleSlots*timeconst.StaleSlots + 1
 
-// getStallGatherSlot returns the newest of the slots that gather in a stall, one in timeconst.StaleSlots. Their phase
-// shifts, or a ring whose size is a multiple of that would start at only a few of its members.
+// getStallGatherSlot returns the newest of the slots that gather in a stall, one in timeconst.StaleSlots. Under the committee's
+// roles, these are instances of every stride, because some acceptors can have missed the decision that has changed it. Under
+// those of a ring the phase shifts, or a ring whose size is a multiple of that would start at only a few of its members.
 func (s *Schedule) getStallGatherSlot(current model.Slot) model.Slot {
-	if s.Decisions.GetStride(current) > model.Stride1 {
+	if s.Decisions.GetStride(current) > model.Stride1 || s.Overload.HasCommitteeRoles(current) {
 		return model.MaxStride.RoundDown(current)
 	}
 	offset := current % phaseSlots

@@ -17,6 +17,10 @@ import (
 
 // getDueSlotOutcome classifies the slot that has just become due.
 func (s *Schedule) getDueSlotOutcome() overload.Outcome {
+	// A run queue delays the rounds as a slow link does. Its backlog would grow throughout the action delay.
+	if s.hasHostBacklog() {
+		return overload.SlotLateOnSlowLinks
+	}
 	if entry := s.Decisions.FindDecided(s.Decisions.GetPreviousInstance(s.ctx.Slot + 1 - s.Decisions.GetActionDelay())); entry != nil && entry.IsTimely && entry.Roster != nil {
 		layout := s.GetLayout(entry.GetSlot())
 		// The action delay that congestion has added must not hide the congestion from the backoff.
@@ -95,11 +99,13 @@ func (s *Schedule) GetFirstRoundTiming(slot model.Slot) *overlay.Timing {
 
 // GetUnscheduledDelay returns the measured delay of the own link and disk that the rounds of a stall do not allow for, even if
 // the backoff stretches them. Only a decision can record that delay, so the rounds must outlast it.
-func (s *Schedule) GetUnscheduledDelay() time.Duration {
-	if !s.IsStalled() {
+// No roster records the duration of a sync, so the rounds under a stride allow for that too.
+func (s *Schedule) GetUnscheduledDelay() (delay time.Duration) {
+	if s.IsStalled() {
+		delay = max(0, s.GetOwnPath().Delay-s.timing.Core.Delay-timeconst.MaxQueueDelay)
+	} else if s.newest.GetName().Stride == model.Stride1 {
 		return 0
 	}
-	delay := max(0, s.GetOwnPath().Delay-s.timing.Core.Delay-timeconst.MaxQueueDelay)
 	if syncTime := s.GetSlowSync(); syncTime > model.SlotDuration {
 		delay += min(syncTime, timeconst.MaxRetryDelay)
 	}

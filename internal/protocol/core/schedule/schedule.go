@@ -33,6 +33,7 @@ type Schedule struct {
 	Overload  *overload.Machine
 	// Backoff is the retry policy of all components. Overload sets its level.
 	Backoff overload.Backoff
+	Host    overload.HostMonitor
 	HostLoad
 
 	ctx *step.Context
@@ -68,6 +69,7 @@ func New(ctx *step.Context, table *decisions.Table, load HostLoad) *Schedule {
 
 // StartSlot updates the overload state, and chooses the timing and the active slots.
 func (s *Schedule) StartSlot() {
+	s.Host.StartSlot()
 	s.Overload.StartSlot(s.ctx.Slot, s.Decisions.GetPredecessor(s.ctx.Slot+1).Slot, s.getDueSlotOutcome())
 	if s.updateTiming(); s.oldestActive == 0 || s.oldestActive >= s.ctx.Slot {
 		// This is the first slot, or the time has gone back. The guard excludes the slots in which the controller has acted.

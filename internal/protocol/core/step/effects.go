@@ -56,6 +56,8 @@ type Effects struct {
 	Transitions *model.Transitions
 	// OpenFeeders, unless nil, replaces the stored list in the same way.
 	OpenFeeders *[]model.OpenFeeder
+	// HasNewInhibitStamps is set if the results of feeders.InhibitStamps.List or TakeLostDigest can have changed.
+	HasNewInhibitStamps bool
 	// EmptyVoteLog, unless 0, is the model.RecoveryState.LostThrough of a vote log without votes. The caller creates that in the background.
 	EmptyVoteLog model.Slot
 }

@@ -1,6 +1,9 @@
 package step
 
 import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
@@ -13,8 +16,8 @@ const (
 	PriorityOffer Priority = iota
 	// PriorityClock is for clock probes, because each wait widens the measured interval.
 	PriorityClock
-	// PriorityRepair is for the pulls of a verdict or a roster. Behind a relay's broadcasts on a saturated link they
-	// would expire, and the relay's own output would differ.
+	// PriorityRepair is for the pulls of a verdict or a roster, and for waiting acknowledgements that cover their sender. Behind
+	// its broadcasts and polls on a saturated link they would expire, and the sender's own output would differ, or its lease would end.
 	PriorityRepair
 	// PriorityDecision is for the rounds and the decision, for which the next instance waits.
 	PriorityDecision
@@ -40,6 +43,20 @@ func getPriority(class budget.Class, message wire.Message) Priority {
 		return PriorityDecision
 	}
 	return PriorityBackground
+}
+
+// GetQueuePriority returns Priority, or PriorityRepair once an acknowledgement that covers the sender has waited since before slot.
+// An earlier promotion would delay the decisions of every busy slot.
+func (b *Bundle) GetQueuePriority(slot model.Slot) Priority {
+	if b.QueuedSlot != 0 && b.QueuedSlot < slot && b.Priority > PriorityRepair && slices.ContainsFunc(b.GetMessages(), coversSender) {
+		return PriorityRepair
+	}
+	return b.Priority
+}
+
+func coversSender(message wire.Message) bool {
+	ack, isAck := message.(*wire.Ack)
+	return isAck && !ack.ForGroup && ack.Leaves.Count == 0
 }
 
 // mayAwaitBudget reports whether message waits for the next slot's budget if the present one is exhausted.

@@ -48,6 +48,11 @@ func (t *Timers) CancelSlotTimers(slot model.Slot) {
 	t.timers = slices.DeleteFunc(t.timers, func(timer Timer) bool { return timer.Slot == slot })
 }
 
+// CancelTimersFrom removes the timers of first and of all later slots.
+func (t *Timers) CancelTimersFrom(first model.Slot) {
+	t.timers = slices.DeleteFunc(t.timers, func(timer Timer) bool { return timer.Slot >= first })
+}
+
 // ClearTimers removes all timers.
 func (t *Timers) ClearTimers() { t.timers = t.timers[:0] }
 

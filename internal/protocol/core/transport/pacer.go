@@ -55,7 +55,9 @@ func (t *Transport) Flush(ctx *step.Context, meter Meter, offerDeadline time.Dur
 	if t.nextRelease, t.sendDelay = model.Never, 0; len(ctx.Outbox) == 0 {
 		return
 	}
-	slices.SortStableFunc(ctx.Outbox, func(a, b step.Bundle) int { return cmp.Compare(a.Priority, b.Priority) })
+	slices.SortStableFunc(ctx.Outbox, func(a, b step.Bundle) int {
+		return cmp.Compare(a.GetQueuePriority(ctx.Slot), b.GetQueuePriority(ctx.Slot))
+	})
 	waitingCount, releaseAt := 0, ctx.Now
 	for index := 0; index < len(ctx.Outbox); index++ {
 		bundle := &ctx.Outbox[index]

@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
@@ -39,6 +41,22 @@ func TestWaitingDatagramsLeaveByPriority(t *testing.T) {
 	link.sendOfferAt(link.ctx.Now)
 	link.finishSlot()
 	link.checkSent(t, []model.NodeID{1, offerReceiver, 2, 3, 4, 5}, 6)
+}
+
+func TestOwnAcknowledgementDoesNotExpireBehindPolls(t *testing.T) {
+	const ackReceiver, pollsPerSlot = 2, 60
+	link := newBusyLink()
+	link.send(ackReceiver, budget.Current, &wire.Ack{Anchor: pacedSlot, ForSubtree: true})
+	for slot := pacedSlot; slot < pacedSlot+2; slot++ {
+		for index := range model.NodeID(pollsPerSlot) {
+			link.ctx.Send(10+index, budget.Current, &wire.Decide{Slot: slot, IsPoll: true})
+		}
+		link.flushBefore((slot + 1).GetStart())
+		link.ctx.Governor.StartSlot(0)
+		link.flushAt((slot + 1).GetStart())
+	}
+	isSent := slices.ContainsFunc(link.ctx.Effects.Datagrams, func(datagram step.Datagram) bool { return datagram.To == ackReceiver })
+	testutil.RequireEqual(t, "the acknowledgement is sent", isSent, true)
 }
 
 func TestWaitingMessagesToOneReceiverShareADatagram(t *testing.T) {

@@ -22,6 +22,14 @@ func (l *Log) ObservePeerDisk(peer model.DiskStatus) {
 	l.hasLostPeer = l.hasLostPeer || peer.State == model.DiskLost
 }
 
+// SetNewerPeer sets model.DiskStatus.NewerPeer.
+func (l *Log) SetNewerPeer(peer model.NewerPeer) { l.disk.NewerPeer = peer }
+
+// AwaitsNewerPeer reports whether the controller is an acceptor that only the data of a newer peer can make count.
+func (l *Log) AwaitsNewerPeer() bool {
+	return l.disk.NewerPeer.IsPresent() && !l.disk.State.HasVoteLog() && l.IsAcceptor()
+}
+
 // HasClusterRun reports whether this disk or that of a peer shows that the cluster has had its first start.
 func (l *Log) HasClusterRun() bool {
 	return l.disk.HasData || l.disk.State == model.DiskLost || l.hasLostPeer
@@ -86,6 +94,11 @@ func (l *Log) FinishCatchUp(newest consensus.Predecessor, diskState model.DiskSt
 	}
 	// The horizon rises in any case, because only a write creates the vote log.
 	l.Persist(max(l.Horizon+1, l.startFloor), votes, func() {})
+}
+
+// HasSyncedCatchUp reports whether the disk counts for quorums, and the first write of this process, if any, is synced.
+func (l *Log) HasSyncedCatchUp() bool {
+	return l.disk.State.HasVoteLog() && (l.requested == 0 || l.synced > 0)
 }
 
 // MayBeUnsynced reports whether state can be a round's vote that a crash would remove from this log.

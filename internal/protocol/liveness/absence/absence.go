@@ -20,6 +20,8 @@ import (
 type Absence struct {
 	// IsInMaintenance is what the operator has set.
 	IsInMaintenance bool
+	// IsMaintenanceUnknown is set while IsInMaintenance stems from a new disk or a backup. A current roster then stands for it.
+	IsMaintenanceUnknown bool
 
 	ctx       *step.Context
 	schedule  *schedule.Schedule
@@ -43,10 +45,19 @@ func (a *Absence) BeginShutdown() {
 	a.shutdownDeadline = min(a.shutdownDeadline, a.ctx.Instant.Monotonic+getTimeout(a.decisions.GetActionDelay()))
 }
 
+// RequestsMaintenance reports whether an operator has set maintenance.
+func (a *Absence) RequestsMaintenance() bool {
+	members, slot := a.decisions.GetNewestRoster()
+	if !a.IsMaintenanceUnknown || a.decisions.NewestTimely == 0 || slot < a.decisions.NewestTimely-model.MaxStrideSlots {
+		return a.IsInMaintenance
+	}
+	return members.GetAbsence(a.ctx.ID) == roster.DefectMaintenance
+}
+
 // GetRequested returns the planned absence that the roster should record, or 0.
 func (a *Absence) GetRequested() roster.Defects {
 	switch {
-	case a.IsInMaintenance:
+	case a.RequestsMaintenance():
 		return roster.DefectMaintenance
 	case a.shutdownDeadline != model.Never:
 		return roster.DefectShutdown
@@ -98,7 +109,7 @@ func (a *Absence) CanStop() bool {
 // GetMaintenanceState returns how far the roster has followed IsInMaintenance.
 func (a *Absence) GetMaintenanceState() model.MaintenanceState {
 	switch {
-	case !a.IsInMaintenance:
+	case !a.RequestsMaintenance():
 		return model.MaintenanceOff
 	case a.HasLeft():
 		return model.MaintenanceOn

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/core/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
@@ -23,6 +24,8 @@ const (
 	implausibleTimestampLimit = 3
 	// quietAttemptLimit is the retryCount from which drawProbeTime can leave the quiet part of the slot.
 	quietAttemptLimit = 2
+	// promptRetryLimit is the retryCount below which a fenced dependent retries in each slot, while decisions are on time.
+	promptRetryLimit = 8
 	// wideFrameRetryDelay keeps the reads of the largest committee at two probes per slot.
 	wideFrameRetryDelay = 4 * timeconst.MaxRetryDelay
 	// minAcceptorCapacity is how many probes a link of 64 kbit/s answers in a slot.
@@ -147,7 +150,9 @@ func (s *Synchronizer) drawProbeTime() time.Duration {
 	now := s.ctx.Instant
 	isUrgent := s.getVerifiedUntil(&s.frame, now, s.bound) < now.Monotonic+2*timeconst.ProbeTimeout
 	if !s.isAcceptor && s.retryCount >= quietAttemptLimit && isUrgent {
-		return s.ctx.Now + s.ctx.DrawDuration(model.SlotDuration)
+		// All controllers wake at a slot boundary, so on a busy host an exchange that crosses it widens the frame too.
+		end := (s.ctx.Slot + 1).GetStart() - min(s.schedule.GetHostDelay(), s.getRoundTrip())
+		return s.ctx.Now + s.ctx.DrawDuration(max(end-s.ctx.Now, schedule.MaxQuietDelay))
 	}
 	return s.schedule.DrawQuietTime()
 }
@@ -201,12 +206,17 @@ func (s *Synchronizer) getSearchDelay() time.Duration {
 
 // getRetryDelay returns the backoff between the attempts of a controller that is not searching.
 func (s *Synchronizer) getRetryDelay() time.Duration {
-	retryCount := s.retryCount
+	retryCount, limit := s.retryCount, timeconst.MaxRetryDelay
 	// The next acceptor has another frame, which can verify the clock. So the backoff of a fenced dependent doubles one retry later.
-	if retryCount > 1 && !s.isAcceptor && !s.IsVerifiedAt(s.ctx.Instant) && s.LastRoundTrip <= 2*s.getRoundTrip() {
+	isFenced := !s.isAcceptor && !s.IsVerifiedAt(s.ctx.Instant)
+	if retryCount > 1 && isFenced && s.LastRoundTrip <= 2*s.getRoundTrip() {
 		retryCount--
 	}
-	return s.schedule.Backoff.GetDelay(2*s.getRoundTrip(), retryCount+s.unansweredCount/probesPerBackoff)
+	// Decisions on time show that the wide frames are not from an overload. These retries take an eighth of the committee's budget if all controllers make them.
+	if isFenced && s.retryCount < promptRetryLimit && s.schedule.Overload.GetState() == overload.StateNormal {
+		limit = max(model.SlotDuration/2, 2*s.getRoundTrip(), 4*s.getServiceTime(s.schedule.Topology.Cluster.CountMembers()))
+	}
+	return min(limit, s.schedule.Backoff.GetDelay(2*s.getRoundTrip(), retryCount+s.unansweredCount/probesPerBackoff))
 }
 
 // hasShortRetryDelay holds for an unverified dependent whose retry becomes due within the current slot, if it is not due at its start.

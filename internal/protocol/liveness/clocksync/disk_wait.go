@@ -30,7 +30,7 @@ func (s *Synchronizer) isDiskReadDue() bool {
 }
 
 func (s *Synchronizer) hasObservedDiskWait() bool {
-	return s.ctx.Instant.Monotonic < s.observedDiskWaitUntil
+	return s.ctx.Instant.Monotonic < s.observedDiskWaitUntil || s.log.AwaitsNewerPeer()
 }
 
 // adoptDiskWait takes over what an acceptor's reply states, until the next reply.

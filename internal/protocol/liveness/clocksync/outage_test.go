@@ -102,3 +102,30 @@ func TestWideFramesAreRetriedInEachSlotUntilTheBackoffExceedsASlot(t *testing.T)
 		t.Errorf("probeSlots=%v, expected 0, 1 and 2 first, and at most 11 probes", probeSlots)
 	}
 }
+
+func TestFencedDependentRetriesPromptlyWhileDecisionsAreOnTime(t *testing.T) {
+	const wideReplyCount = 7
+	f := newFixture(false)
+	f.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply {
+		if f.probeCount <= wideReplyCount {
+			return newWideReply(now)
+		}
+		return newReply(now)
+	}
+	if unverified := f.runFor(10 * time.Second); unverified > 3*time.Second {
+		t.Errorf("unverified for %v after %d wide frames, expected at most 3s", unverified, wideReplyCount)
+	}
+}
+
+func TestRetriesOnABusyHostDoNotCrossASlotBoundary(t *testing.T) {
+	const hostDelay = 15 * time.Millisecond
+	f := newFixture(false)
+	f.Schedule.SetHostDelay(hostDelay)
+	f.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply {
+		if remaining := (f.Slot + 1).GetStart() - f.Now; remaining < hostDelay {
+			t.Errorf("probe %d is sent %v before a slot boundary, expected at least %v", f.probeCount, remaining, hostDelay)
+		}
+		return newWideReply(now)
+	}
+	f.runFor(5 * time.Minute)
+}

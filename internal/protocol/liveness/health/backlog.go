@@ -19,5 +19,6 @@ func (m *LinkMeter) PostponeEgress(delay time.Duration) {
 }
 
 func (m *LinkMeter) observeHostWait(wait time.Duration) {
+	m.schedule.Host.ObserveWait(wait)
 	m.peakHostWait = max(m.peakHostWait, min(wait, model.SlotDuration))
 }

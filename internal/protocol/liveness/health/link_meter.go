@@ -235,6 +235,10 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 		delay = min(delay, m.lastDelay)
 	}
 	m.lastDelay = delay
+	if wire.IsLastTimestampOfSlot(received.SentAt) && delay > max(own.Delay, sender.Delay)+max(own.Jitter, sender.Jitter)+toleratedExcess {
+		// The sender's host can have caused the lateness.
+		return
+	}
 
 	peer, mean := m.peers[received.Sender], delay
 	echo, hasEcho := received.Messages[len(received.Messages)-1].(*wire.Echo)

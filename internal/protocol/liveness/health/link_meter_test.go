@@ -216,3 +216,15 @@ func TestSlowLinkWithoutRoundTripsRequestsThem(t *testing.T) {
 		t.Error("no pull in 8 slots, expected a round trip that can show the recovery")
 	}
 }
+
+func TestMeterIgnoresTheLatenessOfTheLastTimestampOfASlot(t *testing.T) {
+	f := newMeter()
+	for index := range model.NodeID(20) {
+		f.SetTime((f.Slot + 1).GetStart())
+		f.StartSlot()
+		f.receive(1+index%2, cellularDelay-wire.TimestampUnit, cellularDelay, &wire.Echo{Delay: cellularDelay})
+	}
+	if slowdown := f.GetSlowdown(); slowdown != (roster.Slowdown{}) {
+		t.Errorf("slowdown=%+v, expected none from timestamps that a late send has limited", slowdown)
+	}
+}

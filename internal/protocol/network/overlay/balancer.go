@@ -42,7 +42,7 @@ func (t *Topology) newBalancer(source *Layout, slot model.Slot) *balancer {
 	// A head needs room for the offers too, in case it was a head of the previous slot.
 	paddedLoads := slices.Clone(roleLoads)
 	for group, head := range source.Heads {
-		paddedLoads[t.PreparedSetSize+group] = source.getGroupLoad(group) + childOfferLoad*len(source.Positions[head].Children)
+		paddedLoads[t.PreparedSetSize+group] = source.getGroupLoad(group) + childOfferLoad*len(source.Positions[head].Children) + t.getFailureLoad(source)
 	}
 	b.setRoleLoads(paddedLoads)
 	b.fixRanks(t.PreparedSetSize, len(source.Heads))
@@ -98,6 +98,27 @@ func (t *Topology) balanceCandidates(slot model.Slot, source *Layout) []model.No
 		head := previous[(t.PreparedSetSize+group)%len(previous)]
 		current.spareBudgets[slices.Index(current.candidates, head)] -= t.getPreviousHeadLoad(source, group)
 	}
-	current.fixRanks(0, t.PreparedSetSize+len(source.Heads)+CertifierCount)
+	certifierRank := t.PreparedSetSize + len(source.Heads)
+	if failureLoad := t.getFailureLoad(source); failureLoad > 0 && certifierRank+CertifierCount <= len(current.candidates) {
+		current.fixRanks(0, certifierRank)
+		// The certifiers of the previous slot receive its acknowledgements when its heads do.
+		for group := range source.Heads {
+			current.spareBudgets[slices.Index(current.candidates, previous[t.PreparedSetSize+group])] -= source.getGroupLoad(group)
+		}
+		for index := range CertifierCount {
+			current.roleLoads[certifierRank+index] += 3 * failureLoad
+		}
+	}
+	current.fixRanks(0, certifierRank+CertifierCount)
 	return current.candidates
+}
+
+// getFailureLoad returns what a head receives beyond its scheduled load while relays have failed: bypasses, and the reports
+// of a reproposal. It is 0 unless the ring serves at least four times as many controllers, and is large enough to keep heads and certifiers apart.
+func (t *Topology) getFailureLoad(source *Layout) int {
+	roleCount := t.PreparedSetSize + len(source.Heads) + CertifierCount
+	if len(source.ring) < 3*roleCount || 4*len(source.ring) > t.Cluster.CountMembers() || source.Timing.HasTightBudget {
+		return 0
+	}
+	return source.Timing.Core.Budget / 4
 }

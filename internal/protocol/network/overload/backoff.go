@@ -17,7 +17,7 @@ const (
 	SlotOnTime Outcome = iota
 	// SlotLate was not, although the links are fast enough for the rounds. Crashes or losses are the likely cause.
 	SlotLate
-	// SlotLateOnSlowLinks was late on links where one round can still be under way when the next starts.
+	// SlotLateOnSlowLinks was late on links or hosts where one round can still be under way when the next starts.
 	SlotLateOnSlowLinks
 )
 

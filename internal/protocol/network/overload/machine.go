@@ -76,6 +76,8 @@ type Machine struct {
 	slot, newestDecided model.Slot
 	// unmarkedLateCount counts the late slots for which a mark was overdue, since the last mark or new roster.
 	unmarkedLateCount int
+	// repairSlot is when the roster last changed while the roles were failing.
+	repairSlot model.Slot
 	stall
 	// stride is that of the newest roster. strideFallSlot is when it last fell, or 0 once that probe has failed.
 	stride                                         model.Stride
@@ -144,6 +146,9 @@ func (m *Machine) ObserveNewRoster(stride model.Stride) {
 	case m.IsProbeDue():
 		m.probeDelaySlots = 0
 	}
+	if m.AreRolesFailing() {
+		m.repairSlot = m.slot
+	}
 	m.stride, m.unmarkedLateCount = stride, 0
 }
 
@@ -196,7 +201,8 @@ func (m *Machine) AreRolesFailing() bool {
 
 // HasRingFailed reports whether the newest roster probably gives all rotating roles to controllers that are down.
 // No certifier is then left to correct it. The survivors of a mass crash can decide enough slots to prevent a stall.
+// A roster that has just repaired a failure gets maxLateCount slots, because the backlog of that failure can stall its first ones.
 func (m *Machine) HasRingFailed() bool {
-	isFailing := m.GetState() >= StateStalled || m.unmarkedLateCount >= maxLateCount
+	isFailing := m.GetState() >= StateStalled && m.slot > m.repairSlot+maxLateCount || m.unmarkedLateCount >= maxLateCount
 	return isFailing && m.HasStartedBy(m.slot) && !m.progress.HasRecentMark()
 }

@@ -105,3 +105,14 @@ func TestStrideThatFallsInAStallIsNoProbe(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "probe is due", machine.IsProbeDue(), true)
 }
+
+func TestStallDoesNotDiscardARosterThatHasJustRepairedAFailure(t *testing.T) {
+	machine, slot := NewMachine(&Backoff{}, &fakeProgress{isStalled: true}), firstSlot+startupSlots
+	machine.StartSlot(slot, firstSlot, SlotLate)
+	testutil.RequireEqual(t, "failure before the new roster", machine.HasRingFailed(), true)
+	machine.ObserveNewRoster(model.Stride1)
+	for age := model.Slot(1); age <= maxLateCount; age++ {
+		machine.StartSlot(slot+age, firstSlot, SlotLate)
+		testutil.RequireEqual(t, "failure under the new roster", machine.HasRingFailed(), age == maxLateCount)
+	}
+}

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,6 +44,16 @@ func getCycleTime(scheduledCycle time.Duration, samples []InstanceSample) time.D
 	return cycleTimes[len(cycleTimes)*3/4]
 }
 
+// getLeastCycleTime returns the scheduled cycle time. If no sample has measured one, it adds the lateness of the fastest
+// sample, because the cause of the later rounds can slow down round 1 too. samples must not be empty.
+func getLeastCycleTime(scheduled InstanceSample, samples []InstanceSample) time.Duration {
+	if slices.ContainsFunc(samples, func(sample InstanceSample) bool { return sample.CycleTime > 0 }) {
+		return scheduled.CycleTime
+	}
+	fastest := slices.MinFunc(samples, func(a, b InstanceSample) int { return cmp.Compare(a.Latency, b.Latency) })
+	return scheduled.CycleTime + max(0, fastest.Latency-scheduled.Latency)
+}
+
 // hasOverrun reports whether the sample shows that period is too short for instances that take cycleTime.
 func (s InstanceSample) hasOverrun(period, scheduledLatency, cycleTime time.Duration) bool {
 	hasBacklog := s.Latency > scheduledLatency+period
@@ -75,7 +86,7 @@ func ChooseStride(current model.Stride, scheduled InstanceSample, samples []Inst
 	case onTimeCount == recentSampleCount:
 		return model.Stride1
 	case model.Slot(len(samples))*current.CountSlots() >= minStableSlots:
-		return chooseShorterStride(current, getCycleTime(scheduled.CycleTime, samples), isProbeDue)
+		return chooseShorterStride(current, getCycleTime(getLeastCycleTime(scheduled, samples), samples), isProbeDue)
 	default:
 		return current
 	}
@@ -87,4 +98,24 @@ func chooseShorterStride(current model.Stride, cycleTime time.Duration, isProbeD
 		return min(current, model.GetShortestStride(cycleTime+minHeadroom))
 	}
 	return min(current, model.GetShortestStride(cycleTime))
+}
+
+// GetMinStrideOnSaturatedHost returns the shortest stride that may follow current if the controller's host is saturated.
+// An instance that overlaps the next one then takes its processor time, so a backlog grows by itself. hostDelay is the
+// part of each latency that this host alone can have caused. The other parameters are those of ChooseStride.
+func GetMinStrideOnSaturatedHost(current model.Stride, scheduled InstanceSample, samples []InstanceSample, hostDelay time.Duration) model.Stride {
+	period := current.CountSlots().GetStart()
+	if len(samples) > 1 && samples[0].Latency-hostDelay > scheduled.Latency+period && samples[1].Latency > period {
+		return min(current+1, model.MaxStride)
+	}
+	overlapCount := 0
+	for _, sample := range samples[:min(len(samples), recentSampleCount)] {
+		if sample.Latency > max(period/2, scheduled.Latency+minHeadroom) {
+			overlapCount++
+		}
+	}
+	if current == model.Stride1 || overlapCount > recentSampleCount/4 {
+		return current
+	}
+	return current - 1
 }

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -56,5 +57,15 @@ func TestOneInstanceWithinTheDeadlinePreventsAStride(t *testing.T) {
 	samples[recentSampleCount-1].Latency = model.DecisionDeadline
 	if actual := ChooseStride(model.Stride1, InstanceSample{Slot: 100}, samples, true); actual != model.Stride1 {
 		t.Errorf("strideSlots=%d, expected 1", actual.CountSlots())
+	}
+}
+
+func TestStrideFallsOnlyAsFarAsTheLatenciesAllowIfRound1DecidedNoInstance(t *testing.T) {
+	scheduled := InstanceSample{Latency: 85 * time.Millisecond, CycleTime: 59 * time.Millisecond}
+	for latency, expected := range map[time.Duration]model.Stride{740 * time.Millisecond: model.Stride4, 200 * time.Millisecond: model.Stride1} {
+		samples := slices.Repeat([]InstanceSample{{Latency: latency, IsTimely: true}}, 16)
+		if actual := ChooseStride(model.Stride4, scheduled, samples, true); actual != expected {
+			t.Errorf("latency=%v: stride=%d, expected %d", latency, actual, expected)
+		}
 	}
 }

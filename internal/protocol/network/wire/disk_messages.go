@@ -8,11 +8,28 @@ import (
 )
 
 func (c *coder) codeDiskStatus(disk *model.DiskStatus, flags ...*bool) {
-	state := int(disk.State)
-	if c.codeIndexAndFlags(&state, append(flags, &disk.HasData)...); c.isDecoding {
-		c.require(state <= int(model.DiskCopied))
-		disk.State = model.DiskState(state)
+	// The index holds the rare flag, which would otherwise lengthen every reply.
+	const stateCount = int(model.DiskCopied) + 1
+	index := int(disk.State)
+	if disk.NewerPeer.IsPresent() {
+		index += stateCount
 	}
+	if c.codeIndexAndFlags(&index, append(flags, &disk.HasData)...); c.isDecoding {
+		c.require(index < 2*stateCount)
+		disk.State = model.DiskState(index % stateCount)
+	}
+	if index >= stateCount {
+		codeUnsigned(c, &disk.NewerPeer.ID, model.MaxControllers-1)
+		c.codeDataVersion(&disk.NewerPeer.DataVersion)
+		codeUnsigned(c, &disk.NewerPeer.AgeSlots, model.MaxNewerPeerAgeSlots)
+	}
+}
+
+// codeDataVersion codes a version other than "no data".
+func (c *coder) codeDataVersion(version *model.DataVersion) {
+	codeUnsigned(c, &version.Epoch, math.MaxUint32)
+	c.codeSlot(&version.Slot)
+	c.require(*version != model.DataVersion{})
 }
 
 func (c *coder) codeHolding(holding *consensus.Holding) {

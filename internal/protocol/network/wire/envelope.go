@@ -29,7 +29,7 @@ import (
 
 const (
 	// Version is the wire format's version. It also covers shedding.Decide and the quorum sizes.
-	Version = 6
+	Version = 7
 	// MaxDatagramBytes is the largest UDP payload. It fits an MTU of 1,500 bytes.
 	MaxDatagramBytes = 1400
 	// MinDatagramBytes is the size of a datagram without its body.
@@ -209,6 +209,8 @@ type Received struct {
 	HasFullTimestamp bool
 	// HasInvalidTag is set with ErrForged.
 	HasInvalidTag bool
+	// Unverified is nil, or with ErrForged the first message, if that is a Probe or a StateRequest.
+	Unverified Message
 	// Messages is valid until the next call of Open.
 	Messages []Message
 }
@@ -223,7 +225,7 @@ func (e *Endpoint) Open(now model.Instant, datagram []byte) (Received, error) {
 	received := Received{Sender: parsed.sender, SentAt: time.Duration(parsed.timestamp) * time.Millisecond, HasFullTimestamp: parsed.kind.hasFullTimestamp()}
 	e.scratch = append(e.buildPrefix(e.id, parsed.timestamp, parsed.kind), datagram[:len(datagram)-TagSizeBytes]...)
 	if !e.authenticator.Verify(parsed.sender, e.scratch, parsed.tag) {
-		received.HasInvalidTag = true
+		received.HasInvalidTag, received.Unverified = true, e.decodeUnverified(&parsed)
 		return received, ErrForged
 	}
 	if !received.HasFullTimestamp && !e.replays.isFresh(now.Monotonic, now.Wall-received.SentAt) || !e.replays.insert(now.Monotonic, parsed.tag) {
@@ -232,6 +234,18 @@ func (e *Endpoint) Open(now model.Instant, datagram []byte) (Received, error) {
 	e.messages, err = e.coder.decodeBody(e.messages[:0], &parsed, e.clusterSize, e.FindValue)
 	received.Messages = e.messages
 	return received, err
+}
+
+// decodeUnverified returns Received.Unverified.
+func (e *Endpoint) decodeUnverified(parsed *envelope) Message {
+	if parsed.kind != kindProbe && parsed.kind != kindStateRequest {
+		return nil
+	}
+	messages, err := e.coder.decodeBody(e.messages[:0], parsed, e.clusterSize, nil)
+	if err != nil {
+		return nil
+	}
+	return messages[0]
 }
 
 // Decode returns the messages of a datagram that was sent near unixTime, without verifying it.

@@ -179,8 +179,12 @@ func (c *coder) codeRuns(runs *[]consensus.Run) {
 	slotCount := 0
 	codeList(c, runs, consensus.MaxRuns, func(run *consensus.Run) {
 		codeUnsigned(c, &run.Count, consensus.MaxRecoverySlots)
-		hasEarlierBallots := run.Evidence.EarlierBallots != 0
-		if c.codeFlags(&run.IsAdopted, &run.Evidence.WasIntact, &hasEarlierBallots); hasEarlierBallots {
+		hasEarlierBallots, impliedCount := run.Evidence.EarlierBallots != 0, int(run.Evidence.ImpliedCount)
+		c.codeIndexAndFlags(&impliedCount, &run.IsAdopted, &run.Evidence.WasIntact, &hasEarlierBallots)
+		if c.require(impliedCount < model.MaxStrideSlots); c.isDecoding {
+			run.Evidence.ImpliedCount = uint8(impliedCount)
+		}
+		if hasEarlierBallots {
 			codeUnsigned(c, &run.Evidence.EarlierBallots, math.MaxUint64)
 			c.require(run.Evidence.EarlierBallots != 0)
 		}

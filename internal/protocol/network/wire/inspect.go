@@ -4,3 +4,13 @@ package wire
 func IsOffer(datagram []byte) bool {
 	return len(datagram) > 0 && datagram[0] == Version<<kindBits|byte(kindOffer)
 }
+
+// IsTermQuery reports whether a sealed datagram is a term query, as every announcement is. It verifies nothing.
+func IsTermQuery(datagram []byte) bool {
+	if len(datagram) == 0 || datagram[0] != Version<<kindBits|byte(kindProbe) {
+		return false
+	}
+	// A probe has a full timestamp.
+	messages, err := Decode(datagram, 0)
+	return err == nil && messages[0].(*Probe).IsTermQuery
+}

@@ -24,15 +24,22 @@ type Probe struct {
 	IsWaitingForDisks bool
 	// Origin is the sender's oldest stored decision, or 0 if the committee is known to have one as old.
 	Origin model.Slot
+	// Announced is zero unless the probe announces the sender's data to a controller that may be starting from older data.
+	Announced model.DataVersion
+	// AnnouncedHash is the ConfigurationID.ShortHash of that epoch, whose number a restore can have reused.
+	AnnouncedHash uint32
 }
 
 func (m *Probe) code(c *coder) {
-	hasTerm, hasOrigin := m.Term != 0, m.Origin != 0
-	if c.codeFlags(&m.ForCommittee, &m.RequestsFloor, &m.IsWaitingForDisks, &m.IsTermQuery, &hasTerm, &hasOrigin, &m.RequestsPreviousFrame); hasTerm {
+	hasTerm, hasOrigin, isAnnouncement := m.Term != 0, m.Origin != 0, m.Announced != model.DataVersion{}
+	if c.codeFlags(&m.ForCommittee, &m.RequestsFloor, &m.IsWaitingForDisks, &m.IsTermQuery, &hasTerm, &hasOrigin, &m.RequestsPreviousFrame,
+		&isAnnouncement); hasTerm {
 		codeUnsigned(c, &m.Term, math.MaxUint32)
 	}
 	codeUnsigned(c, &m.Token, math.MaxUint64)
 	codeOptional(hasOrigin, &m.Origin, c.codeSlot)
+	codeOptional(isAnnouncement, &m.Announced, c.codeDataVersion)
+	codeOptional(isAnnouncement, &m.AnnouncedHash, c.codeUint32)
 }
 
 // TermFrame states that the clocks of a majority of the committee of Term read from Time to Time+Width. It is absent if Validity is 0.

@@ -17,7 +17,7 @@ func TestTimestampAdvancesOnlyWithinItsSlotAndNeverInAProbe(t *testing.T) {
 		delay, expected time.Duration
 	}{
 		"same slot": {&Pull{Slot: slot}, 49 * time.Millisecond, 49 * time.Millisecond},
-		"next slot": {&Pull{Slot: slot}, 50 * time.Millisecond, 0},
+		"next slot": {&Pull{Slot: slot}, 80 * time.Millisecond, 49 * time.Millisecond},
 		"probe":     {&Probe{}, 10 * time.Millisecond, 0},
 	} {
 		sender, receiver := NewEndpoint(0, 2, keyring, 0, 0), NewEndpoint(1, 2, keyring, 0, 0)

@@ -86,6 +86,9 @@ func ParseRecord(record []byte) (*model.Configuration, error) {
 	if err == nil {
 		err = decoded.expandAndValidate()
 	}
+	if err == nil {
+		decoded.Cluster.CommandSites, err = parseCommandSites(attachment)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("configuration record: %w", err)
 	}
@@ -94,6 +97,16 @@ func ParseRecord(record []byte) (*model.Configuration, error) {
 		ConfigurationContent: model.ConfigurationContent{Cluster: decoded.Cluster, ProtocolVersion: decoded.ProtocolVersion, Attachment: attachment, Author: decoded.Author},
 		IsCommitted:          record[1] == 1, StartSlot: model.Slot(binary.BigEndian.Uint64(record[2:])), Predecessor: decoded.Predecessor,
 	}, nil
+}
+
+// parseCommandSites returns the only field of an attachment that the engine reads. The key is absent if the list is empty.
+func parseCommandSites(attachment []byte) ([]model.NodeID, error) {
+	if !bytes.Contains(attachment, []byte(`"CommandSites":`)) {
+		return nil, nil
+	}
+	var fields struct{ CommandSites []model.NodeID }
+	err := json.Unmarshal(attachment, &fields)
+	return fields.CommandSites, err
 }
 
 func (d *document) expandAndValidate() error {

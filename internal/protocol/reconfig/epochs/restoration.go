@@ -1,6 +1,7 @@
 package epochs
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -15,11 +16,23 @@ var errAdditiveOrder = errors.New("under a restoration policy, order_mode: add c
 	"change order_mode while no order stands, and separately from the committee")
 
 var (
-	errFeedersInUse = errors.New("the feeder table cannot change while load is shed, so no site with feeders can be " +
-		"removed either; apply the change once the output is 0 kW, and inhibit a feeder that must not be shed meanwhile")
+	errFeedersInUse = errors.New("the feeder table cannot change while load is shed; " +
+		"apply the change once the output is 0 kW, and inhibit a feeder that must not be shed meanwhile")
 	errFeedersWithCommittee = errors.New("a change of the committee or max_faults must not also change the feeder table, " +
-		"because it cannot be abandoned if load is shed meanwhile; to remove an acceptor, delete its feeders first")
+		"because it cannot be abandoned if load is shed meanwhile")
 )
+
+// checkFeederNames is checkRestoration for the names, which are the last field of an attachment. They select no feeder,
+// so only the origin checks them.
+func checkFeederNames(current, next *model.ConfigurationContent, base consensus.Predecessor) error {
+	key := []byte(`"FeederNames":`)
+	_, currentNames, _ := bytes.Cut(current.Attachment, key)
+	_, nextNames, _ := bytes.Cut(next.Attachment, key)
+	if shares.GetEquipmentKilowatts(&current.Cluster, base.Value.Output.Kilowatts) > 0 && !bytes.Equal(currentNames, nextNames) {
+		return errFeedersInUse
+	}
+	return nil
+}
 
 func changesFeeders(current, next *model.Cluster) bool {
 	return !slices.Equal(current.Policy.Feeders, next.Policy.Feeders)

@@ -193,7 +193,7 @@ func (t *Transitions) selectState(slot model.Slot, predecessor consensus.Predece
 // The slot needs the higher of the two confirmation counts.
 func getTransitionCluster(previous, next *model.Cluster) *model.Cluster {
 	cluster := *previous
-	cluster.Policy = next.Policy
+	cluster.Policy, cluster.CommandSites = next.Policy, next.CommandSites
 	cluster.Policy.ConfirmationCount, cluster.Policy.ProposalCaps = max(previous.Policy.ConfirmationCount, next.Policy.ConfirmationCount), previous.Policy.ProposalCaps
 	return &cluster
 }

@@ -69,6 +69,9 @@ func (c *CatchUp) HandleBatch(from model.NodeID, batch *wire.Batch) (learned []m
 		if len(learned) == knownCount {
 			continue
 		}
+		if run.Decision.Round == 0 {
+			c.recoveryActiveUntil = c.slotCount + recoveryIdleSlots + 4*c.decisions.GetActionDelay()
+		}
 		for index := range c.gaps {
 			if g := &c.gaps[index]; g.First <= run.Last && run.Last-model.Slot(run.Count) < g.Last {
 				// While every decision is late, the newest gap grows as fast as it is filled, so it must not precede the others.

@@ -231,3 +231,16 @@ func TestDecisionInsideAnOpenGapDoesNotStarveOlderSlots(t *testing.T) {
 		t.Errorf("slot-5 is still missing after 40 slots, gaps=%+v", f.ListOpenGaps())
 	}
 }
+
+func TestStoredDecisionClosesItsImpliedSlotsWithoutAPeer(t *testing.T) {
+	const source = slot - 200
+	f := newFixture(0)
+	f.Effects.Records = append(f.Effects.Records, model.SlotRecord{Slot: source, Decision: model.Decision{Round: 2, ImpliedCount: 3}})
+	f.History.Store(source+5, slot-1, 100)
+	f.ExtendHistory(source)
+	f.RunUntil((f.Slot + 8).GetStart(), f)
+	batches := componenttest.TakeSent[*wire.Batch](f.Fixture).Messages
+	if expected := (wire.DecisionRun{Last: source + 3, Count: 3, Decision: model.Decision{Round: model.ImpliedRound}}); len(batches) == 0 || batches[0].Runs[0] != expected {
+		t.Errorf("batches=%+v, expected the run %+v", batches, expected)
+	}
+}

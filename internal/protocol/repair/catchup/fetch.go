@@ -116,6 +116,7 @@ func (c *CatchUp) fetchNextWindow(g *Gap) bool {
 	}
 	found := run.isMissing
 	if found {
+		c.closeImpliedSlots(run)
 		// Acceptors are the first to hold a slot that was closed. While the gap grows, they need their links for the rounds.
 		peer := c.schedule.ChooseIdlePeer()
 		if isRepeated && g.Last < c.trackedThrough && c.mayAskAcceptor() {

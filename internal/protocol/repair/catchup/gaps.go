@@ -23,6 +23,8 @@ const (
 	maxPrunedAttempts = 16
 	// minSplitAttempts is how often peers are asked for an open gap before it may be split. Recovery normally closes it earlier.
 	minSplitAttempts = 16
+	// recoveryIdleSlots, plus four action delays, exceeds the time between two batches of a recovery that makes progress, also across a change of the committee.
+	recoveryIdleSlots = 20
 )
 
 // Gap is a range of slots in which the history may lack decisions.
@@ -62,6 +64,8 @@ type CatchUp struct {
 	slotCount model.Slot
 	// fetchTimerCount counts the calls of HandleTimer. The backoff can put all of them into slots of one parity.
 	fetchTimerCount int
+	// recoveryActiveUntil is the value of slotCount until which the last new decision of recovery counts as progress.
+	recoveryActiveUntil model.Slot
 }
 
 // New returns a catch-up that knows of no history.
@@ -85,6 +89,11 @@ func (c *CatchUp) ExtendHistory(origin model.Slot) {
 	}
 }
 
+// IsRecoveringBefore reports whether recovery makes progress, and the history can lack a slot before end.
+func (c *CatchUp) IsRecoveringBefore(end model.Slot) bool {
+	return c.slotCount < c.recoveryActiveUntil && len(c.gaps) > 0 && c.gaps[0].First < end
+}
+
 // trackEndedSlots adds the slots that ended without a decision to the gaps.
 func (c *CatchUp) trackEndedSlots() {
 	// After a step back or a rise of the retention, the gaps lack slots that had counted as tracked or expired.
@@ -98,8 +107,8 @@ func (c *CatchUp) trackEndedSlots() {
 	// A fetched record lacks its due time, so one that changes the output invalidates that at once.
 	// The broadcast therefore repairs a slot alone until two round trips before it is due.
 	last = min(last, c.ctx.Slot-timing.ActionDelay+2+model.GetSlot(4*timing.SlowestHop))
-	// Under tight budgets, the slots after the newest decision are still waiting for their rounds.
-	if c.schedule.HasTightBudget() && !c.schedule.IsStalled() {
+	// Under tight budgets and on saturated hosts, the slots after the newest decision are still waiting for their rounds.
+	if c.schedule.LacksSpareCapacity() && !c.schedule.IsStalled() {
 		last = min(last, c.decisions.NewestDecided-1)
 	}
 	if first > last {

@@ -39,7 +39,7 @@ func (t *Transfer) getPollTimeout() time.Duration {
 
 // continuePoll sends this slot's requests.
 func (t *Transfer) continuePoll() {
-	if t.poll != nil && t.needsPoll() && (t.log.DefersPromises() || t.slotCount%slowPeriodSlots == 0) {
+	if t.poll != nil && t.needsPoll() && (t.log.DefersPromises() || t.listensWithToken() || t.slotCount%slowPeriodSlots == 0) {
 		t.sendPollRequests()
 	}
 	t.StartPoll()
@@ -47,7 +47,9 @@ func (t *Transfer) continuePoll() {
 }
 
 func (t *Transfer) finishFirstStart() {
-	if t.poll != nil && t.log.MayBeFirstStart() && !t.log.DefersPromises() {
+	// A majority of original tokens has never voted, so a peer that has fallen silent belonged to another cluster.
+	mayHaveRun := t.isNewerPeerRunning() || t.IsTokenCopied && t.HasNewerPeer() || t.listensWithToken()
+	if t.poll != nil && t.log.MayBeFirstStart() && !t.log.DefersPromises() && !mayHaveRun {
 		t.log.FinishCatchUp(consensus.Predecessor{}, model.DiskCurrent)
 	}
 }
@@ -57,7 +59,8 @@ func (t *Transfer) sendPollRequests() {
 	size, offset := term.Cluster.GetSize(), t.getSweepOffset()
 	t.continueSweep(&p.sweep, &wire.StateRequest{Token: p.token, Floor: t.ctx.Slot - 1, IsPoll: true}, size, func(index int) (model.NodeID, bool) {
 		id := model.NodeID((index + offset) % size)
-		return id, !p.hasAnswered[id] && term.Cluster.IsMember(id)
+		// A later answer can pass on an announcement.
+		return id, !p.hasAnswered[id] && term.Cluster.IsMember(id) || t.listensWithToken() && term.IsAcceptor(id)
 	})
 }
 

@@ -1,19 +1,45 @@
 package statetransfer
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
 
-// CheckResume returns an error while a resume could start a second cluster: the cluster has run, but no controller that
-// answers has data, and too many are silent for any certificate. That is the state of sites that no change has added
-// yet, because members do not answer them. A cluster that has lost all disks could apply no setpoint in it either.
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// CheckResume returns an error while a resume could start a second cluster, or ignore the data of a running controller.
 func (t *Transfer) CheckResume() error {
+	err := t.checkSilentMembers()
+	switch {
+	case !t.isNewerPeerRunning():
+		return err
+	case err == nil:
+		return errors.New(t.DescribeNewerPeer())
+	default:
+		return fmt.Errorf("%s. Also, %w", t.DescribeNewerPeer(), err)
+	}
+}
+
+// checkSilentMembers returns an error if the cluster has run, no controller that answers has data, and the silent ones
+// can be a running cluster. That is the state of sites that no change has added yet, if they are cut off from the members.
+func (t *Transfer) checkSilentMembers() error {
 	if t.read == nil || !t.log.HasClusterRun() || t.log.GetDiskStatus().HasData {
 		return nil
 	}
+	const remedy = "If this site is new, add it with `gridpact config apply` at a member. Otherwise start or reconnect the others"
 	cluster := t.read.term.Cluster
+	// A cluster that has lost all disks could apply no setpoint without those.
 	if silentCount := cluster.CountMembers() - len(t.read.hasAnswered); silentCount > cluster.MaxExcluded {
-		return fmt.Errorf("no reachable controller has data, and %d have not answered, expected at most max_excluded=%d. "+
-			"If this site is new, add it with `gridpact config apply` at a member. Otherwise start or reconnect the others",
-			silentCount, cluster.MaxExcluded)
+		return fmt.Errorf("no reachable controller has data, and %d have not answered, expected at most max_excluded=%d. %s",
+			silentCount, cluster.MaxExcluded, remedy)
 	}
-	return nil
+	// New sites have the highest IDs, so a member up to lastID belongs to every cluster that the file can extend.
+	lastID := max(findLowestMember(cluster), model.MinControllers-1)
+	for id := range lastID + 1 {
+		if t.read.hasAnswered[id] {
+			return nil
+		}
+	}
+	return fmt.Errorf("no reachable controller has data, and no member with an id up to %d has answered, expected at least one. %s",
+		lastID, remedy)
 }

@@ -6,6 +6,8 @@
 //   - The answers cover every majority. The acceptor then counts like one that has restarted with its disk.
 //   - The answers are a quorum of promises, one of which a failed disk withholds. The restarted acceptor is then current.
 //   - An operator has given the resume command. The acceptor continues from the newest state that it has found.
+//
+// A read that depends on copied disks or on that command does not end while a peer announces newer data.
 package statetransfer
 
 import (
@@ -64,6 +66,8 @@ type Transfer struct {
 	IsFetching    bool
 	// HasFailedPeer is set by the caller once an acceptor has reported a disk that keeps it from promising.
 	HasFailedPeer bool
+	// IsTokenCopied is set by the caller if the first-start token can have been restored after its use.
+	IsTokenCopied bool
 
 	ctx      *step.Context
 	schedule *schedule.Schedule
@@ -85,6 +89,10 @@ type Transfer struct {
 	// command is nil unless this controller is passing a resume command to the acceptors.
 	command      *wire.Resume
 	commandSweep sweep
+	// newerPeer is the highest recent announcement of this stall that was newer when it arrived.
+	newerPeer model.NewerPeer
+	// unknownReaderSlot is the last slot in which AnswerUnknownReader has sent.
+	unknownReaderSlot model.Slot
 }
 
 // New returns the transfer for the acceptor of log. Outside the committee it only answers, and passes commands on.
@@ -96,6 +104,7 @@ func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *
 // StartSlot starts, continues or drops the read.
 func (t *Transfer) StartSlot() {
 	t.slotCount++
+	t.updateNewerPeer()
 	t.continuePoll()
 	t.announceCluster()
 	state, floor := t.log.GetDiskStatus().State, model.Slot(0)
@@ -148,7 +157,8 @@ func (t *Transfer) HandleTimer(step.Timer) {
 	}
 	offset := t.getSweepOffset()
 	// Without data on any acceptor, any other controller can refute a first start, and hold the state to resume from.
-	if !r.hasData && r.acceptors.completedCount > 0 || t.isResuming {
+	// Beside copies, any other controller can hold newer data.
+	if (!r.hasData || r.tally.HasCopies()) && r.acceptors.completedCount > 0 || t.isResuming {
 		t.continueSweep(&r.others, r.request, term.Cluster.GetSize(), func(index int) (model.NodeID, bool) {
 			id := model.NodeID((index + offset) % term.Cluster.GetSize())
 			return id, !r.hasAnswered[id] && !term.IsAcceptor(id) && term.Cluster.IsMember(id)
@@ -156,7 +166,8 @@ func (t *Transfer) HandleTimer(step.Timer) {
 	}
 	t.continueSweep(&r.acceptors, r.request, len(term.Committee), func(index int) (model.NodeID, bool) {
 		id := term.Committee[(index+offset*len(term.Committee)/term.Cluster.GetSize())%len(term.Committee)]
-		return id, !r.hasAnswered[id]
+		// A later answer can pass on an announcement.
+		return id, !r.hasAnswered[id] || t.isListening() && (t.isResuming || r.tally.HasCopies())
 	})
 }
 
@@ -233,6 +244,7 @@ func (t *Transfer) getNewestStoredSlot() model.Slot {
 
 // HandleReply counts an answer to the read in progress.
 func (t *Transfer) HandleReply(from model.NodeID, reply *wire.StateReply) {
+	t.ObserveNewerPeer(reply.Disk.NewerPeer)
 	if t.handover != nil && reply.Token == t.handover.token {
 		t.handleHandoverReply(from, reply)
 	}
@@ -252,14 +264,18 @@ func (t *Transfer) HandleReply(from model.NodeID, reply *wire.StateReply) {
 	t.finishIfComplete()
 }
 
+// getOwnStateSlot returns the slot of the newest state or decision that the controller holds.
+func (t *Transfer) getOwnStateSlot() model.Slot {
+	newest := t.getNewestState()
+	return max(newest.Slot, newest.Applied.Slot, t.getNewestStoredSlot())
+}
+
 // GetNewestStateSlot returns the slot of the newest state or decision that the controller holds, or has read from others.
 func (t *Transfer) GetNewestStateSlot() model.Slot {
-	newest, storedSlot := t.getNewestState(), t.getNewestStoredSlot()
-	if t.read != nil {
-		newest.Merge(t.read.newest)
-		storedSlot = max(storedSlot, t.read.newestStored)
+	if r := t.read; r != nil {
+		return max(t.getOwnStateSlot(), r.newest.Slot, r.newest.Applied.Slot, r.newestStored)
 	}
-	return max(newest.Slot, newest.Applied.Slot, storedSlot)
+	return t.getOwnStateSlot()
 }
 
 func (t *Transfer) finishIfComplete() {
@@ -276,6 +292,11 @@ func (t *Transfer) finishIfComplete() {
 	case t.isResuming && t.GetNewestStateSlot() >= t.ctx.Slot:
 		// No earlier slot can continue that state, and the horizons that would stop the votes are lost.
 		return
+	case t.isResuming && t.isListening():
+		return
+	case hasAskedAll && t.isResuming && hasAskedOthers && t.isNewerPeerRunning():
+		// The command must not take effect whenever that peer falls silent.
+		t.isResuming = false
 	case hasAskedAll && t.isResuming && hasAskedOthers && t.CheckResume() == nil:
 		if r.hasData {
 			t.log.DistrustToken()
@@ -287,6 +308,8 @@ func (t *Transfer) finishIfComplete() {
 		// The rounds of the newest stored slot can outlast that slot.
 		t.log.RaiseFloor(t.GetNewestStateSlot())
 		t.log.FinishCatchUp(r.newest, model.DiskCurrent)
+	case r.tally.NeedsCopies(term.Quorums) && (t.isListening() || t.HasNewerPeer()):
+		return
 	case !t.isResuming && r.request.Floor != 0 && r.tally.CoversEveryMajority(term.Quorums):
 		// With a vote log, the acceptor would also count for a read of the previous committee.
 		newest, isHandedOver := t.log.ApplyHandover(max(t.ctx.Slot, term.FirstSlot), r.newest)
@@ -317,7 +340,10 @@ func (t *Transfer) HandleResume(command *wire.Resume) {
 	if t.log.Acceptor == nil || command.Slot < model.GetSlot(t.ctx.ConvertToProtocolTime(t.startedAt)) {
 		return
 	}
-	if t.log.WaiveHorizonQuorum(); !t.isResuming && t.log.GetDiskStatus().State != model.DiskCurrent {
+	if !t.isNewerPeerRunning() {
+		t.log.WaiveHorizonQuorum()
+	}
+	if !t.isResuming && t.log.GetDiskStatus().State != model.DiskCurrent {
 		t.isResuming, t.read = true, nil
 	}
 }

@@ -145,6 +145,16 @@ func (a *Acceptor) PrecedesSlotsUntil(slot, end model.Slot) bool {
 	return a.supersededEnd <= slot
 }
 
+// RecordImpliedSlots directly follows a vote in slot whose stride refuses the slots before end. It returns that
+// vote, with evidence for recovery if the vote precedes them.
+func (a *Acceptor) RecordImpliedSlots(slot, end model.Slot) model.Vote {
+	vote := &a.getInstance(slot).vote
+	if IsRoundBallot(vote.Accepted) && a.PrecedesSlotsUntil(slot, end) {
+		vote.Evidence.ImpliedCount = uint8(end - slot - 1)
+	}
+	return *vote
+}
+
 // IsLate reports whether a later slot may have been built without a vote that the acceptor casts in slot now.
 func (a *Acceptor) IsLate(slot model.Slot) bool { return a.newestBound > slot }
 

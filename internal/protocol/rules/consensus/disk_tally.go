@@ -50,6 +50,14 @@ func (t *DiskTally) CoversEveryMajority(q Quorums) bool {
 	return logCount >= q.Majority+min(t.counts[model.DiskUnconfirmed], max(q.GetSlack()-(answerCount-logCount), 1))
 }
 
+// HasCopies reports whether any acceptor has answered with a copied disk.
+func (t *DiskTally) HasCopies() bool { return t.counts[model.DiskCopied] > 0 }
+
+// NeedsCopies reports whether the answers are no majority without the copied disks.
+func (t *DiskTally) NeedsCopies(q Quorums) bool {
+	return t.HasCopies() && t.counts[model.DiskCurrent]+t.counts[model.DiskUnconfirmed] < q.Majority
+}
+
 // ShowsFirstStart reports whether all but MaxFaults acceptors have evidence, a token or a vote log, that they have never voted.
 func (t *DiskTally) ShowsFirstStart(q Quorums) bool {
 	return !t.hasData && t.counts[model.DiskUnused]+t.counts[model.DiskCurrent]+t.counts[model.DiskUnconfirmed] >= q.GetHorizonQuorum()

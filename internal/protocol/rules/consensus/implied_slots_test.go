@@ -24,3 +24,29 @@ func TestDecisionImpliesSlotsOnlyWithAQuorumOfPrecedingVotes(t *testing.T) {
 		testutil.RequireEqual(t, "implies slots", coordinator.ImpliesSlots(), id == 2)
 	}
 }
+
+func TestRecoveryRefusesImpliedSlotsOnlyWithAMajorityOfPrecedingVotesInOneBallot(t *testing.T) {
+	const slot, end = 8, 12
+	castVote := func(ballot model.Ballot, promisedSlot model.Slot) model.Vote {
+		acceptor := NewAcceptor(CoordinatorsPerRound, nil)
+		acceptor.Promise(promisedSlot, 1)
+		acceptor.Accept(slot, ballot, model.Value{})
+		return acceptor.RecordImpliedSlots(slot, end)
+	}
+	copied := castVote(PreparedBallot, end)
+	copied.IsAdopted = true
+	for name, test := range map[string]struct {
+		second        model.Vote
+		expectedCount int
+	}{
+		"preceding vote":       {castVote(PreparedBallot, end), end - slot},
+		"vote after a promise": {castVote(PreparedBallot, end-1), 1},
+		"other ballot":         {castVote(PreparedBallot+1, end), 1},
+		"copy":                 {copied, 0},
+	} {
+		tracker := newChosenTracker(2)
+		tracker.countVote(castVote(PreparedBallot, end))
+		tracker.countVote(test.second)
+		testutil.RequireEqual(t, name+": closed slots", len(tracker.ListChosen()), test.expectedCount)
+	}
+}

@@ -17,6 +17,8 @@ import (
 //  3. A majority has voted within consecutive round ballots that all have the setpoint. The promises of any higher
 //     ballot include one of those votes, and no ballot between has another setpoint. An adopted copy proves that some
 //     acceptor has synced a vote in its ballot. That unknown voter counts if it cannot be an identified one.
+//
+// A majority that has voted in one round ballot before promising the slots that its stride implies also proves those to be refused.
 
 // maxEvidenceBallot is the highest ballot that fits in model.VoteEvidence.EarlierBallots.
 const maxEvidenceBallot = 63
@@ -44,6 +46,8 @@ type proposalTally struct {
 	voters map[model.Ballot][]int
 	// evidenceEnds holds the result of getEvidenceEnd for each reply index.
 	evidenceEnds []model.Ballot
+	// implyingCounts counts, for each ballot, the votes that precede their implied slots.
+	implyingCounts map[model.Ballot]int
 }
 
 // getEvidenceEnd returns the highest ballot up to which vote lists all of its acceptor's votes, within any sequence of
@@ -142,11 +146,19 @@ func (t *chosenTracker) countVote(vote model.Vote) {
 	key := slotProposal{vote.Slot, vote.Value.Proposal}
 	tally := t.tallies[key]
 	if tally == nil {
-		tally = &proposalTally{voters: map[model.Ballot][]int{}}
+		tally = &proposalTally{voters: map[model.Ballot][]int{}, implyingCounts: map[model.Ballot]int{}}
 		t.tallies[key] = tally
 	}
 	if tally.addVote(vote); vote.Accepted == DecidedBallot || tally.hasMajority(t.majority) {
 		t.chosen[vote.Slot] = vote
+	}
+	if vote.IsAdopted || vote.Evidence.ImpliedCount == 0 {
+		return
+	}
+	if tally.implyingCounts[vote.Accepted]++; tally.implyingCounts[vote.Accepted] >= t.majority {
+		for implied := vote.Slot + 1; implied <= vote.Slot+model.Slot(vote.Evidence.ImpliedCount); implied++ {
+			t.chosen[implied] = model.Vote{Slot: implied}
+		}
 	}
 }
 

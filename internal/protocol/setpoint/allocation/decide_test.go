@@ -105,6 +105,29 @@ func TestRotationClosesNoFeederUntilItsReplacementsAreOpen(t *testing.T) {
 	}
 }
 
+func TestLastingSurplusOfOneFeederClosesOnlyAtAConstantOutput(t *testing.T) {
+	previous := Decision{Slot: 99, OutputKilowatts: 16_000, State: State{Window: Window{Count: 3}, AgeSlots: maxAgeSlots}}
+	input := Input{
+		Slot: 100, OutputKilowatts: 16_000, MayTrimAtConstantOutput: true, Order: NewMeritOrder(newUniformTable(3)).ExcludeSites(nil),
+		Certificate: Certificate{Slot: 99, IsComplete: true, Report: Report{OffKilowatts: 24_000, OldestHeadroomKilowatts: 4000}},
+	}
+	for sinceSlot, expectedCount := range map[model.Slot]int{0: 3, 101 - maxAgeSlots: 3, 100 - maxAgeSlots: 2} {
+		input.OutputSinceSlot = sinceSlot
+		testutil.RequireEqual(t, "feeder count", Decide(previous, input).Count, expectedCount)
+	}
+}
+
+func TestUnverifiedLoadNeitherTrimsNorGrowsTheWindow(t *testing.T) {
+	previous := Decision{Slot: 1, OutputKilowatts: 48_000, State: State{Window: Window{Count: 6}}}
+	input := Input{Slot: 2, OutputKilowatts: 32_000, Order: NewMeritOrder(newUniformTable(3)).ExcludeSites(nil)}
+	for unverifiedKilowatts, expectedCount := range map[int64]int{0: 5, 24_000: 6} {
+		report := Report{OffKilowatts: 48_000, UnverifiedKilowatts: unverifiedKilowatts}
+		input.Certificate = Certificate{Slot: 1, IsComplete: true}
+		input.Certificate.AddReport(report.ConvertToAbsent(previous.OutputKilowatts))
+		testutil.RequireEqual(t, "feeder count", Decide(previous, input).Count, expectedCount)
+	}
+}
+
 func TestShortRotationPeriodLosesNoStep(t *testing.T) {
 	const periodSlots, feederCount = 120, 500
 	var decision Decision

@@ -6,6 +6,15 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+const (
+	// meterLag is for how long a meter can still show an open feeder after its breaker has closed.
+	meterLag = 3 * time.Second
+	// maxReportPeriod is the longest time between two reports of a working gateway.
+	maxReportPeriod = 10 * time.Second
+	// A load within maxOffsetPercent of the nominal load can be the reading of an open feeder.
+	maxOffsetPercent = 2
+)
+
 // selection is a site's choice for a feeder that has entered the window. It is kept until
 // the feeder leaves, so a breaker opens at most once for each entry, whatever the readings do.
 type selection uint8
@@ -28,12 +37,24 @@ type siteFeeder struct {
 	// reading has the last reported values, which are stale from their expiry times.
 	reading                   model.FeederReading
 	loadExpiry, breakerExpiry time.Duration
+	// meterLagEnd is meterLag after the last reclosing.
+	meterLagEnd time.Duration
+	// isPositionOutdated is set from a command to close until the breaker reports closed, or still open from travelEnd on.
+	isPositionOutdated bool
+	travelEnd          time.Duration
+	// cyclicReportDeadline extends confirmationDeadline until the next valid position. A gateway can
+	// miss a command to close that ends before travelEnd, and then has no change of position to report.
+	cyclicReportDeadline time.Duration
+	// isIdle is set if the last reading shows that opening the feeder would gain nothing. It outlasts a restart.
+	isIdle bool
 
 	selection selection
 	// wasCommandedOpen is set if selection has led to a command. A breaker that a crew has closed since is not retried.
 	wasCommandedOpen bool
 	// lastWindowSlot is the newest planned slot whose window contains the feeder.
 	lastWindowSlot model.Slot
+	// retrySlot is the slot since which the feeder has been available, but not selected, in a full window, or 0.
+	retrySlot model.Slot
 	// latchedKilowatts is the pre-trip load. It is an estimate unless isLatchMetered.
 	latchedKilowatts int64
 	isLatchMetered   bool
@@ -45,24 +66,95 @@ type siteFeeder struct {
 	mayBeOpen bool
 	// isConfirmedOpen is set if the breaker's last report since then is open. Silence does not clear it.
 	isConfirmedOpen bool
+	// isRestored is set while only an earlier process has seen the breaker open. A crew can have closed it since.
+	isRestored bool
+	// closingDeadline, unless 0, is the time from which an open breaker counts as left open by an earlier event.
+	closingDeadline time.Duration
 	// hasLostCommand is set while an earlier process, whose stored feeders are lost, can have opened the breaker.
 	hasLostCommand bool
 }
 
 func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReading) {
+	wasPositionOutdated := f.isPositionOutdated
 	if reading.Breaker != model.BreakerUnknown {
 		if f.reading.Breaker == model.BreakerOpen && reading.Breaker == model.BreakerClosed {
-			// The 0 kW of an open feeder say nothing about its load.
-			f.loadExpiry = now
+			// The reading of an open feeder says nothing about its load, but the new load can precede the position.
+			if f.meterLagEnd = now + meterLag; f.isMeterOffset(f.reading.Kilowatts) || f.loadExpiry-ReadingTimeout < now-meterLag {
+				f.loadExpiry = now
+			}
 		}
 		f.reading.Breaker, f.breakerExpiry = reading.Breaker, now+ReadingTimeout
-		f.hasLostCommand = f.hasLostCommand && reading.Breaker == model.BreakerOpen
-		f.isConfirmedOpen = f.mayBeOpen && reading.Breaker == model.BreakerOpen
-		f.mayBeOpen = f.isConfirmedOpen || f.command == model.FeederCommandOpen || now < f.confirmationDeadline
+		f.recordPosition(now, reading.Breaker == model.BreakerOpen)
 	}
-	if reading.HasKilowatts {
+	switch {
+	case reading.IsLoadWithdrawn:
+		f.loadExpiry = now
+	case reading.HasKilowatts && (now >= f.meterLagEnd || !f.isMeterOffset(reading.Kilowatts)):
 		f.reading.Kilowatts, f.reading.HasKilowatts, f.loadExpiry = reading.Kilowatts, true, now+ReadingTimeout
+		if f.replacesLatch(now, reading, wasPositionOutdated) {
+			f.latchedKilowatts, f.isLatchMetered = f.clampLoad(reading.Kilowatts), true
+			if f.latchedKilowatts == 0 && f.command != model.FeederCommandOpen {
+				f.selection = selectionSkipped
+			}
+		}
+		// Without a position, the loss of a measured load confirms the opening.
+		if f.getReading(now).Breaker == model.BreakerUnknown && f.mayBeOpen && f.isLatchMetered {
+			isOpen := f.isMeterOffset(reading.Kilowatts) && !f.isMeterOffset(int32(f.latchedKilowatts))
+			f.recordPosition(now, isOpen)
+		}
 	}
+	f.updateIdle(now)
+}
+
+// replacesLatch reports whether the load of reading is from before the opening of a selected feeder. After the command,
+// a falling load can precede the open position. IEC 104 reports the position separately, so the last one applies.
+func (f *siteFeeder) replacesLatch(now time.Duration, reading model.FeederReading, wasPositionOutdated bool) bool {
+	breaker, hasLoad := f.getReading(now).Breaker, !f.isMeterOffset(reading.Kilowatts)
+	switch {
+	case f.selection != selectionShed || breaker == model.BreakerOpen:
+		return false
+	case reading.Breaker == model.BreakerClosed && (wasPositionOutdated || !f.isLatchMetered):
+		return true
+	case breaker == model.BreakerClosed && (!f.wasCommandedOpen || hasLoad && now >= f.confirmationDeadline):
+		return true
+	}
+	return hasLoad && !f.isLatchMetered && !f.isConfirmedOpen
+}
+
+func (f *siteFeeder) recordPosition(now time.Duration, isOpen bool) {
+	if f.isPositionOutdated && isOpen && now < f.travelEnd && f.command == model.FeederCommandOpen {
+		return
+	}
+	if f.isRestored && !isOpen && f.selection == selectionShed {
+		f.selection = selectionDeferred
+	}
+	f.isRestored, f.isPositionOutdated, f.hasLostCommand = false, f.isPositionOutdated && isOpen && now < f.travelEnd, f.hasLostCommand && isOpen
+	f.isConfirmedOpen, f.cyclicReportDeadline = f.mayBeOpen && isOpen, 0
+	if f.mayBeOpen = f.isConfirmedOpen || f.command == model.FeederCommandOpen || now < f.confirmationDeadline; !f.mayBeOpen {
+		f.closingDeadline = 0
+	}
+}
+
+func (f *siteFeeder) isMeterOffset(kilowatts int32) bool {
+	return 100*max(int64(kilowatts), -int64(kilowatts)) <= maxOffsetPercent*int64(f.NominalKilowatts)
+}
+
+// updateIdle keeps isIdle for a load just above 0, so that a fluctuating one does not rewrite the stored feeders.
+func (f *siteFeeder) updateIdle(now time.Duration) {
+	reading := f.getReading(now)
+	hasNoLoad := reading.HasKilowatts && (reading.Kilowatts <= 0 || f.isIdle && f.isMeterOffset(reading.Kilowatts))
+	f.isIdle = !f.mayBeOpen && f.rank != exemptRank && (hasNoLoad || reading.Breaker == model.BreakerOpen)
+}
+
+// expireIdle ends isIdle with the readings. startTime stands for the time of a stored one.
+func (f *siteFeeder) expireIdle(now, startTime time.Duration) {
+	if f.isIdle && now >= startTime+ReadingTimeout {
+		f.updateIdle(now)
+	}
+}
+
+func (f *siteFeeder) isLeftOpen(now time.Duration) bool {
+	return f.isConfirmedOpen && f.closingDeadline != 0 && now >= f.closingDeadline
 }
 
 // getReading omits stale values.
@@ -90,14 +182,20 @@ func (f *siteFeeder) updateSelection(now time.Duration, state State, isReplaced,
 	switch {
 	case isReplaced && !f.mayBeOpen && f.selection != selectionSkipped:
 		f.selection = selectionDeferred
-	case f.selection == selectionNone, isRetried && f.selection != selectionShed && !f.wasCommandedOpen:
+	case f.selection == selectionNone, isRetried && f.isRetryable():
 		f.enterWindow(now, state)
 	}
 }
 
+func (f *siteFeeder) isRetryable() bool { return f.selection != selectionShed && !f.wasCommandedOpen }
+
 // enterWindow latches the pre-trip load and makes the selection.
 func (f *siteFeeder) enterWindow(now time.Duration, state State) {
 	switch reading := f.getReading(now); {
+	case f.isLeftOpen(now):
+		// Its load was off before this event. The latch remains, as stranded load.
+		f.selection = selectionSkipped
+		return
 	case f.mayBeOpen && reading.Breaker != model.BreakerClosed && reading.Kilowatts == 0:
 		// The feeder has not been restored since its last entry, so that latch still applies.
 	case f.isConfirmedOpen && reading.Breaker == model.BreakerOpen:
@@ -107,40 +205,67 @@ func (f *siteFeeder) enterWindow(now time.Duration, state State) {
 		f.latchedKilowatts = 0
 	case reading.HasKilowatts:
 		f.latchedKilowatts, f.isLatchMetered = f.clampLoad(reading.Kilowatts), true
+	case f.isIdle:
+		f.latchedKilowatts = 0
 	default:
 		f.latchEstimate(state)
 	}
 	if f.selection = selectionSkipped; f.latchedKilowatts > 0 {
-		f.selection = selectionShed
+		f.selection, f.closingDeadline = selectionShed, 0
 	}
 }
 
 func (f *siteFeeder) isHeldOpen() bool {
-	return f.isConfirmedOpen && f.command != model.FeederCommandClose
+	return f.isConfirmedOpen && !f.isPositionOutdated && f.command != model.FeederCommandClose
 }
 
 func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration) {
-	if f.wasCommandedOpen = true; f.command != model.FeederCommandOpen {
-		f.isConfirmedOpen = f.getReading(now).Breaker == model.BreakerOpen || f.isHeldOpen()
-		f.command, f.confirmationDeadline, f.mayBeOpen = model.FeederCommandOpen, now+breakerTimeout, true
+	if f.wasCommandedOpen = true; f.isRestored || f.command == model.FeederCommandOpen {
+		return
+	}
+	if now >= f.travelEnd {
+		f.cyclicReportDeadline = 0
+	} else if f.isConfirmedOpen {
+		f.cyclicReportDeadline = f.travelEnd + maxReportPeriod + breakerTimeout
+	}
+	f.isConfirmedOpen = !f.isPositionOutdated && (f.getReading(now).Breaker == model.BreakerOpen || f.isHeldOpen())
+	f.command, f.confirmationDeadline, f.mayBeOpen = model.FeederCommandOpen, now+breakerTimeout, true
+	f.hasLostCommand, f.isIdle, f.closingDeadline = false, false, 0
+}
+
+func (f *siteFeeder) commandClose(travelEnd time.Duration) {
+	if f.command != model.FeederCommandClose {
+		f.command, f.isPositionOutdated, f.isRestored, f.hasLostCommand = model.FeederCommandClose, f.mayBeOpen, false, false
+		f.travelEnd = travelEnd
+	}
+}
+
+// withdrawClose keeps the open breaker of a skipped feeder from closing inside the window.
+func (f *siteFeeder) withdrawClose() {
+	if f.isConfirmedOpen && f.command == model.FeederCommandClose {
+		f.command = model.FeederCommandNone
 	}
 }
 
 // addShedLoad adds the latched load to at most one of the off, pending and stranded sums.
-func (f *siteFeeder) addShedLoad(report *Report, now time.Duration, isInWindow bool) {
+func (f *siteFeeder) addShedLoad(report *Report, now time.Duration, state State, isInWindow bool) {
 	isShed := isInWindow && f.selection == selectionShed
-	if isInWindow && !isShed && !f.mayBeOpen {
+	if isInWindow && !isShed && (!f.mayBeOpen || f.isLeftOpen(now)) {
 		report.SkippedKilowatts += int64(f.NominalKilowatts)
 	}
 	switch {
 	case isShed && f.isHeldOpen():
-		report.OffKilowatts += f.latchedKilowatts
-	case isShed && (f.command != model.FeederCommandOpen || now < f.confirmationDeadline):
+		if report.OffKilowatts += f.latchedKilowatts; f.isRestored {
+			report.UnverifiedKilowatts += f.latchedKilowatts
+		}
+		// A light load counts toward the window's limit as measured, unless the meters of the whole fleet are too low.
+		if nominal := int64(f.NominalKilowatts); state.GetLoadPercent() > minLoadPercent && 2*f.latchedKilowatts < state.estimateKilowatts(nominal) {
+			report.SkippedKilowatts += nominal - f.latchedKilowatts*100/state.GetLoadPercent()
+		}
+	case isShed && (f.command != model.FeederCommandOpen || now < max(f.confirmationDeadline, f.cyclicReportDeadline)):
 		report.PendingKilowatts += f.latchedKilowatts
 	case f.mayBeOpen && f.getReading(now).Breaker != model.BreakerClosed:
 		report.StrandedKilowatts += f.latchedKilowatts
-	case f.hasLostCommand && f.command == model.FeederCommandNone && f.getReading(now).Breaker == model.BreakerOpen:
-		report.StrandedKilowatts += int64(f.NominalKilowatts)
 	}
 }
 
@@ -149,6 +274,9 @@ func (f *siteFeeder) addAvailableLoad(report *Report, now time.Duration) {
 	kilowatts, isMetered := f.clampLoad(reading.Kilowatts), reading.HasKilowatts
 	if f.mayBeOpen {
 		kilowatts, isMetered = f.latchedKilowatts, f.isLatchMetered
+	}
+	if reading.HasKilowatts && int64(reading.Kilowatts) > f.clampLoad(reading.Kilowatts) {
+		report.ClampedKilowatts += int64(f.NominalKilowatts)
 	}
 	if isMetered {
 		report.AvailableKilowatts += kilowatts

@@ -12,7 +12,7 @@ import (
 type Fleet struct {
 	*MeritOrder
 	tableHash [sha256.Size]byte
-	// ring holds the members in the order of their zones, and ringIndexes the index of each member in it.
+	// ring holds the members in the order of their zones, and ringIndexes the index of each member in it, or -1.
 	ring        []model.NodeID
 	ringIndexes []int
 	// witnessDistances holds the distances in ring from a site to its witnesses.
@@ -28,8 +28,8 @@ func NewFleet(cluster *model.Cluster) *Fleet {
 	// MarshalText never fails.
 	text, _ := table.MarshalText()
 	f := &Fleet{
-		MeritOrder: NewMeritOrder(table), tableHash: sha256.Sum256(text),
-		ring: cluster.ListMembers(), ringIndexes: make([]int, cluster.GetSize()),
+		MeritOrder: NewMeritOrder(cluster.GetMemberFeeders()), tableHash: sha256.Sum256(text),
+		ring: cluster.ListMembers(), ringIndexes: slices.Repeat([]int{-1}, cluster.GetSize()),
 	}
 	slices.SortStableFunc(f.ring, func(a, b model.NodeID) int { return cmp.Compare(cluster.Zones[a], cluster.Zones[b]) })
 	size, zoneSizes, maxZoneSize := len(f.ring), map[int]int{}, 0
@@ -49,15 +49,16 @@ func (f *Fleet) HasSameTable(other *Fleet) bool {
 	return f != nil && other != nil && f.tableHash == other.tableHash
 }
 
-func (f *Fleet) hasFeeders(site model.NodeID) bool {
+// HasFeeders reports whether site is a member with a row in the table.
+func (f *Fleet) HasFeeders(site model.NodeID) bool {
 	start, end := f.table.FindSite(site)
-	return start < end
+	return start < end && f.ringIndexes[site] >= 0
 }
 
 // ListWitnesses returns the up to three members that store the report of the member site, or nil if it has no feeders.
 // While site is unlisted, the first listed one reports for it.
 func (f *Fleet) ListWitnesses(site model.NodeID) (witnesses []model.NodeID) {
-	if !f.hasFeeders(site) {
+	if !f.HasFeeders(site) {
 		return nil
 	}
 	for _, distance := range f.witnessDistances {
@@ -66,10 +67,13 @@ func (f *Fleet) ListWitnesses(site model.NodeID) (witnesses []model.NodeID) {
 	return witnesses
 }
 
-// ListWitnessedSites returns the sites whose ListWitnesses includes the member witness.
+// ListWitnessedSites returns the sites whose ListWitnesses includes witness.
 func (f *Fleet) ListWitnessedSites(witness model.NodeID) (sites []model.NodeID) {
+	if int(witness) >= len(f.ringIndexes) || f.ringIndexes[witness] < 0 {
+		return nil
+	}
 	for _, distance := range f.witnessDistances {
-		if site := f.ring[(f.ringIndexes[witness]+len(f.ring)-distance)%len(f.ring)]; f.hasFeeders(site) {
+		if site := f.ring[(f.ringIndexes[witness]+len(f.ring)-distance)%len(f.ring)]; f.HasFeeders(site) {
 			sites = append(sites, site)
 		}
 	}

@@ -165,6 +165,11 @@ func (b Bound) ConvertSources(previous, next *model.Cluster) Bound {
 	})
 }
 
+// MoveExpiries applies moveSlot to the last slot of each step.
+func (b Bound) MoveExpiries(moveSlot func(model.Slot) model.Slot) Bound {
+	return b.MapSteps(func(step Step) Step { return Step{step.Kilowatts, step.Sources, moveSlot(step.Last)} })
+}
+
 // RemoveExpired returns the part of b that covers holds which stand in slot.
 func (b Bound) RemoveExpired(slot model.Slot) Bound {
 	return b.MapSteps(func(step Step) Step {

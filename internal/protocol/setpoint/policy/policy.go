@@ -49,6 +49,8 @@ type Input struct {
 	IsDemandStale bool
 	// ShownSince is the slot since which all running sites have shown State.Output, or 0 if that is unknown.
 	ShownSince model.Slot
+	// SkippedSlots of the slots since State.Slot took no time, because the clocks have stepped. The timers allow for that already.
+	SkippedSlots model.Slot
 }
 
 // CountSlots rounds duration up to whole slots.
@@ -60,7 +62,7 @@ func CountSlots(duration time.Duration) model.Slot {
 // input.ArmedSlots before an outage may not have reached every site, so that timer becomes pending again.
 func (t Timer) observeMark(previousSlot model.Slot, input *Input) Timer {
 	switch {
-	case input.MarkedSlot == 0 && t.Start != 0 && (t.IsPending || previousSlot-t.Start <= input.ArmedSlots):
+	case input.MarkedSlot == 0 && t.Start != 0 && (t.IsPending || previousSlot+input.SkippedSlots-t.Start <= input.ArmedSlots):
 		return Timer{Start: input.Slot + 1, IsPending: true, IsInterrupted: true}
 	case !t.IsPending || input.MarkedSlot < t.Start:
 		return t

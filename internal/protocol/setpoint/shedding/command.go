@@ -72,6 +72,8 @@ func (s *State) checkCommand(cluster *model.Cluster, slot model.Slot, c command)
 	case c.issued <= s.lastCommand.issued:
 		return fmt.Errorf("%w: slot=%d, expected more than %d, that of a command through controller %d",
 			model.ErrCommandSuperseded, c.issued, s.lastCommand.issued, s.lastCommand.origin)
+	case !cluster.IsCommandSite(c.origin):
+		return fmt.Errorf("%w: controller %d accepts no operator commands; use one of command_sites=%v", model.ErrRefused, c.origin, cluster.CommandSites)
 	case c.kind == model.CommandOrder && c.kilowatts > cluster.MaxSetpointKilowatts:
 		return fmt.Errorf("%w: setpoint_kw=%d, expected at most %d", model.ErrRefused, c.kilowatts, cluster.MaxSetpointKilowatts)
 	case c.kind == model.CommandOrder && s.IsBlocked(c.origin):

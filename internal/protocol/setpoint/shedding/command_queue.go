@@ -42,8 +42,9 @@ type CommandQueue struct {
 	// entries is in the order of compareCommands.
 	entries []queuedCommand
 	// test is the pending test order, or nil.
-	test   *queuedCommand
-	lastID uint64
+	test    *queuedCommand
+	lastID  uint64
+	history commandHistory
 	// firstSlot is that of this process's first offer after a decision, or 0. Before a decision, its clock can be wrong
 	// by any amount. An earlier process has offered for no later slot.
 	firstSlot model.Slot
@@ -55,18 +56,22 @@ func (q *CommandQueue) Submit(cluster *model.Cluster, observed *State, origin mo
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", model.ErrRefused, err)
 	}
+	if next.issued, err = q.history.orderCommand(next, request.SentAfterSlot, slot); err != nil {
+		return 0, err
+	}
 	if next.isTest() {
 		return q.submitTest(cluster, observed, slot, next)
 	}
 	if err := observed.checkCommand(cluster, slot+1, next); err != nil {
-		return 0, err
+		return 0, markRepetition(err, next, q.history.recent...)
 	}
 	q.entries = slices.DeleteFunc(q.entries, func(entry queuedCommand) bool {
 		return entry.pendingSlot == 0 && slot >= entry.issued+receiptLifetimeSlots
 	})
 	index, isTaken := slices.BinarySearchFunc(q.entries, next.issued, func(entry queuedCommand, issued model.Slot) int { return int(entry.issued - issued) })
 	if isTaken {
-		return 0, fmt.Errorf("%w: a command with slot=%d is already pending on controller %d", model.ErrCommandSuperseded, next.issued, origin)
+		err := fmt.Errorf("%w: a command with slot=%d is already pending on controller %d", model.ErrCommandSuperseded, next.issued, origin)
+		return 0, markRepetition(err, next, q.entries[index].command)
 	}
 	if len(q.entries) >= MaxPendingCommands {
 		return 0, fmt.Errorf("%w: %d commands are pending on controller %d, which is the limit", model.ErrRefused, len(q.entries), origin)
@@ -143,6 +148,7 @@ func (q *CommandQueue) AddOldest(cluster *model.Cluster, observed *State, slot m
 // CollectResults returns the outcomes that observed, the state of a slot from which all later ones derive, establishes.
 // A command that a missed slot may have applied, and that a later one has superseded, is dropped without a result.
 func (q *CommandQueue) CollectResults(cluster *model.Cluster, observed *State) (results []CommandResult) {
+	q.history.observeState(observed)
 	slot, pending := observed.slot, q.entries[:0]
 	for _, entry := range q.entries {
 		if entry.checkedThrough == slot-1 || observed.lastCommand.issued <= entry.issued && slot < entry.issued+receiptLifetimeSlots {
@@ -164,7 +170,7 @@ func (q *CommandQueue) CollectResults(cluster *model.Cluster, observed *State) (
 		case err == nil || slot < entry.lastOffered:
 			pending = append(pending, entry)
 		case entry.checkedThrough >= entry.lastOffered:
-			results = append(results, CommandResult{entry.id, err, slot})
+			results = append(results, CommandResult{entry.id, markRepetition(err, entry.command, q.history.recent...), slot})
 		}
 	}
 	q.entries = pending

@@ -151,15 +151,8 @@ func DetachState(slot model.Slot, value model.Value, target model.Slot) model.Ou
 		}
 		return max(1, moved-slot+target)
 	}
-	s.base = s.getAllBounds().MapBounds(func(bound bounds.Bound) bounds.Bound {
-		return bound.MapSteps(func(step bounds.Step) bounds.Step {
-			step.Last = moveSlot(step.Last)
-			return step
-		})
-	})
-	for _, moved := range []*model.Slot{&s.order.Last, &s.policy.HoldTimer.Start, &s.policy.StepTimer.Start, &s.policy.SuspendedSince} {
-		*moved = moveSlot(*moved)
-	}
+	s.moveExpiries(moveSlot)
+	s.base, s.policy.SuspendedSince, s.clockStep = s.getAllBounds(), moveSlot(s.policy.SuspendedSince), ClockStep{}
 	s.raiseLists, s.unblocked, s.lastCommand, s.commandSlot, s.testSlot = nil, nil, command{}, 0, 0
 	s.releaseSlot, s.pendingSlot, s.idleSince, s.countedAnchor, s.hasCensus = 0, 0, 0, target, false
 	s.rewoundSlots += slot - target

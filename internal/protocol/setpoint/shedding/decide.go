@@ -38,8 +38,8 @@ type Evidence struct {
 	IsDueWithinSlot bool
 	// MarkedSlot is at most the newest marked slot with an output that is due. It is 0 if no mark is recent, due or not.
 	MarkedSlot model.Slot
-	// Unlisted holds the ascending sites that the newest roster does not list.
-	Unlisted []model.NodeID
+	// Unlisted holds the ascending sites that the newest roster does not list, and InMaintenance those of them in maintenance.
+	Unlisted, InMaintenance []model.NodeID
 
 	// Anchor and Census are those of the newest certificate that is due. Excluded holds the ascending sites that it counts out.
 	Anchor   model.Slot
@@ -49,10 +49,14 @@ type Evidence struct {
 	HasLaterSetpoint bool
 	// IsStarting is set if the coordinator knows only the last few slots, as after a start of the whole cluster.
 	IsStarting bool
+	// TotalSkippedSlots is ClockStep.TotalSlots as the coordinator has measured it, or 0. It misses the steps before its start.
+	TotalSkippedSlots model.Slot
 
 	// FeederOrder is that of the slot's epoch and roster, or nil without a feeder table. FeederReports belongs to Anchor.
 	FeederOrder   *allocation.ListedOrder
 	FeederReports allocation.Certificate
+	// OutputSinceSlot is that of allocation.Input.
+	OutputSinceSlot model.Slot
 }
 
 // Decide returns the setpoint of slot, which is absent for a refused slot, and the output state,
@@ -61,6 +65,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s := DecodeState(base.Slot, base.Value)
 	wasFloorOffered := s.floor > 0 && s.getStandingSetpoint() >= s.floor
 	previousAllocation := s.GetAllocation()
+	s.applyClockStep(slot, evidence.TotalSkippedSlots)
 	s.advanceTo(slot)
 	offer.RemoveInadmissible(base.selectAdmissionCluster(cluster), &s)
 	ended := s.adoptConfiguration(cluster, &base, evidence.Unlisted)
@@ -211,7 +216,12 @@ func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evi
 		namesUncounted := evidence.Anchor != 0 && len(evidence.Census.uncounted) < maxUncountedSites
 		mayOmitSites := evidence.IsStarting && !namesUncounted || len(offer.startingSites) >= maxUncountedSites
 		if mayOmitSites && s.roundSites(cluster, raises, nil, limit).GetDefault().Kilowatts > 0 {
-			raises = bounds.Table{}
+			// These holds raise the floor, which would fall again without their bounds.
+			var holders bounds.Table
+			for _, hold := range slices.Concat(offer.holds, offer.overdue) {
+				holders = holders.Join(bounds.NewMask(hold.Site))
+			}
+			raises = raises.SelectSites(holders)
 		}
 		s.addRaises(cluster, raises, mergeSites(evidence.Unlisted, evidence.Excluded, evidence.Census.uncounted, offer.startingSites))
 	}
@@ -255,8 +265,11 @@ func (s *State) advancePolicy(cluster *model.Cluster, evidence *Evidence, comman
 	if s.IsUnverified() {
 		input.MarkedSlot = 0
 	}
-	if shownSince := evidence.Census.shownSince; shownSince <= evidence.Anchor {
+	if shownSince := evidence.Census.shownSince; shownSince <= evidence.Anchor && shownSince >= s.clockStep.Slot {
 		input.ShownSince = shownSince
+	}
+	if s.clockStep.Slot == s.slot {
+		input.SkippedSlots = s.clockStep.SkippedSlots
 	}
 	s.raiseLists = slices.Clone(s.raiseLists)
 	for index := range s.raiseLists {

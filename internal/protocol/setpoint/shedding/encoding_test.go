@@ -104,6 +104,10 @@ func TestLargestStatesFitAndCoverEveryOfferedHold(t *testing.T) {
 			base.Slot = slot
 			DetachState(slot, base.Value, 1000)
 			state := DecodeState(slot, base.Value)
+			stepped := state
+			stepped.applyClockStep(slot+1<<32, 1<<32)
+			stepped.advanceTo(slot + 1<<32)
+			stepped.encode()
 			for site, hold := range holds {
 				if bound := state.GetBound(site); !bound.Covers(hold) {
 					t.Fatalf("seed=%d slot=%d site=%d: bound=%+v, expected it to cover %+v", seed, index, site, bound, hold)

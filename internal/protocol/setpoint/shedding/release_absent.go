@@ -48,7 +48,7 @@ func (s *State) recordActivity() (hasChanged bool) {
 }
 
 // runPartialReleaseTimers abandons a partial release that gets no census, and starts one after
-// model.Policy.AbsentHoldTimeout without an outage or a positive request of a running site.
+// model.Policy.AbsentHoldTimeout without an outage, a positive request of a running site, or a hold of a site in maintenance.
 func (s *State) runPartialReleaseTimers(cluster *model.Cluster, offer *Offer, evidence *Evidence) {
 	if s.pendingSlot != 0 && s.slot-s.pendingSlot >= GetPartialReleaseSlots(evidence.ActionDelay) {
 		// The censuses in flight omit the inherited holds.
@@ -60,7 +60,8 @@ func (s *State) runPartialReleaseTimers(cluster *model.Cluster, offer *Offer, ev
 		s.idleSince = 0
 	case s.idleSince == 0:
 		s.idleSince = s.slot
-	case s.IsSuspended() || offer.GetHighest().Kilowatts > 0 || !offer.raises.table.IsEmpty():
+	case s.IsSuspended() || offer.GetHighest().Kilowatts > 0 || !offer.raises.table.IsEmpty() ||
+		!s.getAllBounds().SelectSites(bounds.NewMask(evidence.InMaintenance...)).IsEmpty():
 		s.recordActivity()
 	case s.pendingSlot == 0 && evidence.Anchor-s.idleSince >= timeout+idleResolutionSlots:
 		s.pendingSlot = s.slot

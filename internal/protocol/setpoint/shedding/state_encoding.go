@@ -97,6 +97,7 @@ var stateFields = [...]stateField{
 	{(*State).IsUnverified, writeVerification, readVerification},
 	{func(s *State) bool { return s.numberingVersion != 0 }, writeNumberingVersion, readNumberingVersion},
 	{func(s *State) bool { return s.testSlot != 0 && s.slot < s.lastTest.issued+receiptLifetimeSlots }, writeLastTest, readLastTest},
+	{func(s *State) bool { return s.clockStep.Slot != 0 }, writeClockStep, readClockStep},
 }
 
 func (s *State) hasBounds() bool { return !s.base.IsEmpty() || len(s.raiseLists) > 0 }

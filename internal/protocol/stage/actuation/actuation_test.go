@@ -333,3 +333,37 @@ func TestFallOfTheActionDelaySkipsOnlyOutputsThatANewerSlotHasReplaced(t *testin
 		f.checkOutput(fallSlot+1, newestKilowatts, true)
 	}
 }
+
+func TestLateCertificateDoesNotRevertTheStoredOutput(t *testing.T) {
+	for _, isOutdated := range []bool{false, true} {
+		f := newRestartedFixture(t, model.Actuation{Slot: slot + 1, Kilowatts: 900, IsOutdated: isOutdated})
+		shown := f.readOutput(slot + 2)
+		f.decideSlot(slot, 100, 1)
+		f.certifySlot(slot, slot+1)
+		if output := f.readOutput(slot + 2); output != shown {
+			t.Errorf("output=%+v, expected %+v as before the older slot's certificate", output, shown)
+		}
+		f.decideSlot(slot+1, 900, 1)
+		f.certifySlot(slot+1, slot+2)
+		f.checkOutput(slot+2, 900, true)
+	}
+}
+
+func TestStoredSlotFromAWrongClockDelaysNoOutput(t *testing.T) {
+	f := newRestartedFixture(t, model.Actuation{Slot: slot + 1_000_000, Kilowatts: 900})
+	f.decideSlot(slot, 100, 1)
+	f.certifySlot(slot, slot+1)
+	f.checkOutput(slot+1, 100, true)
+}
+
+func TestEventOfAMissedDeadlineNamesTheLastAppliedSlot(t *testing.T) {
+	f := newFixture(t)
+	f.decideSlot(slot+1, 100, 1)
+	f.certifySlot(slot+1, slot+2)
+	f.checkOutput(slot+2, 100, true)
+	f.TakeEvents(model.EventOutputChanged)
+	f.readOutput(slot + 9)
+	if event := f.TakeEvents(model.EventOutputChanged)[0]; event.Slot != slot+1 || event.Output.Slot != slot+1 || event.Output.Valid {
+		t.Errorf("event=%+v, expected an invalid output of slot=%d", event, slot+1)
+	}
+}

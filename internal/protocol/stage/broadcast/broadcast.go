@@ -244,7 +244,8 @@ func (b *Broadcast) Announce(entry *decisions.Entry, index int, directReceivers 
 		}
 	}
 	// The tree can be broken, and nobody pulls in a stall. Acceptors that lacked the decision would name other coordinators for the next slots.
-	if index < consensus.CoordinatorsPerRound && b.decisions.FindDecided(slot-1) == nil && b.schedule.Overload.AreRolesFailing() && b.schedule.Overload.HasStartedBy(b.ctx.Slot) {
+	followsGap := b.decisions.FindDecided(slot-1) == nil && b.schedule.Overload.AreRolesFailing()
+	if index < consensus.CoordinatorsPerRound && (followsGap || b.hasLostTree(slot, layout)) && b.schedule.Overload.HasStartedBy(b.ctx.Slot) {
 		for _, id := range b.schedule.GetRoles(slot + 1).GetAcceptors() {
 			if layout.Roster.Lists(id) && !slices.Contains(receivers, id) {
 				receivers = append(receivers, id)
@@ -262,6 +263,13 @@ func (b *Broadcast) Announce(entry *decisions.Entry, index int, directReceivers 
 	}
 	b.sendDecision(entry, short, receivers)
 	b.sendLongRoster(slot, long, receivers)
+}
+
+// hasLostTree reports whether slot is decided a slot late, with a roster that unlists one of its heads and a quarter of the acceptors.
+func (b *Broadcast) hasLostTree(slot model.Slot, layout *overlay.Layout) bool {
+	roles, isUnlisted := b.schedule.GetRoles(slot), layout.Roster.Unlisted.Contains
+	listedCount := len(slices.DeleteFunc(slices.Clone(roles.GetAcceptors()), isUnlisted))
+	return b.ctx.Now > (slot+1).GetStart()+layout.Timing.Announce && slices.ContainsFunc(roles.Heads, isUnlisted) && 4*listedCount <= 3*len(roles.GetAcceptors())
 }
 
 // Forward passes on a decision that is new, that has turned out to be timely, or whose roster has just arrived. A decision

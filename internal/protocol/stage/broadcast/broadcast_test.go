@@ -339,3 +339,20 @@ func TestHeadOfASteadySlotForwardsALaterCertificateOfThatSlot(t *testing.T) {
 		t.Errorf("verdicts=%+v, expected the certificate of slot %d", sent.Messages, slot)
 	}
 }
+
+func TestLateDecisionThatUnlistsAHeadAndManyAcceptorsGoesToTheOtherAcceptors(t *testing.T) {
+	const lateSlot = slot + 20
+	f := newFixture(componenttest.FindLeaf)
+	for decided := slot; decided < lateSlot; decided++ {
+		f.SetTime(decided.GetStart())
+		f.Decide(decided, 100)
+	}
+	f.SetTime((lateSlot + 2).GetStart())
+	roles := f.Schedule.GetRoles(lateSlot)
+	deadCount := f.Topology.Cluster.MaxFaults - 1
+	unlisted := roster.NewSet(slices.Concat(f.Topology.Committee[:deadCount], roles.Heads[:1]))
+	f.Announce(f.Learn(componenttest.NewDecide(lateSlot, 200, f.NewRoster(lateSlot-1, 1, roster.Roster{Unlisted: unlisted}))), 1)
+	if reached := roster.NewSet(componenttest.TakeSent[*wire.Decide](f.Fixture).To); !reached.Includes(roster.NewSet(f.Topology.Committee[deadCount:])) {
+		t.Errorf("reached=%v, expected the listed acceptors %v", reached, f.Topology.Committee[deadCount:])
+	}
+}

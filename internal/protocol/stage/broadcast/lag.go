@@ -9,15 +9,16 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
-// Under tight budgets each slot waits for the previous decision, so one late decision makes many late. If every controller pulled
-// each of those on schedule, the pulls would keep the slots from catching up. So a pull follows the previous decision's arrival.
+// Under tight budgets and on saturated hosts, each slot waits for the previous decision, so one late decision makes many late.
+// If every controller pulled each of those on schedule, the pulls would keep the slots from catching up.
+// So a pull follows the previous decision's arrival.
 
 // getFirstPullTime returns the time before which the decision of slot probably does not exist, or 0.
 func (b *Broadcast) getFirstPullTime(slot model.Slot) time.Duration {
 	previousSlot := b.decisions.GetPreviousInstance(slot)
 	timing, previous := b.schedule.GetTiming(), b.decisions.FindDecided(previousSlot)
 	switch state := b.slots.Find(previousSlot); {
-	case !b.schedule.HasTightBudget() || timing.AlwaysGathers || slot <= b.decisions.NewestDecided || b.slots.Get(slot).verdict != nil:
+	case !b.schedule.LacksSpareCapacity() || timing.AlwaysGathers || slot <= b.decisions.NewestDecided || b.slots.Get(slot).verdict != nil:
 		return 0
 	case previous == nil && slot%timeconst.StaleSlots == 0:
 		// The previous slot may never be decided.

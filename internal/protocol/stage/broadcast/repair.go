@@ -282,6 +282,10 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 		}
 	case item == wire.ItemRoster && b.slots.Get(slot).sender == b.ctx.ID:
 		peers = b.listRosterHolders(slot)
+	case item == wire.ItemRoster && b.slots.Get(slot).hasForwarded && !b.knowsPosition(slot):
+		// The peers under an outdated roster can all have been absent too. The sender of the decision has a recent one.
+		peers = b.choosePeers(layout, peerCount, []model.NodeID{b.slots.Get(slot).sender})
+		peers[0] = b.slots.Get(slot).sender
 	default:
 		// Until the roster shows a mass failure, a random peer is often dead.
 		if peers = b.choosePeers(layout, peerCount, nil); b.ctx.Slot <= b.repairedSlot+b.schedule.GetStaleAge() && !slices.Contains(peers, b.repairingPeer) {

@@ -227,3 +227,26 @@ func TestOverdueDecisionIsPulledOnceFromACoordinatorOfTheNextSlot(t *testing.T) 
 		t.Errorf("pulls to %v, expected one to controller 198", pulls.To)
 	}
 }
+
+func TestControllerWithoutARecentRosterPullsItFromTheSenderOfTheDecision(t *testing.T) {
+	f, sender := newFixture(componenttest.FindLeaf), findHead(componenttest.NewTopology())
+	returnSlot := slot + 40
+	f.takePulls(returnSlot.GetStart(), wire.ItemRoster)
+	unknown := &roster.Roster{ID: roster.Name{Anchor: returnSlot - 9, ActionDelay: 1, Lookback: 1}.GetID()}
+	f.Forward(sender, f.Learn(componenttest.NewDecide(returnSlot, 100, unknown)))
+	if pulls := f.takePulls(f.Now, wire.ItemRoster); len(pulls.To) == 0 || pulls.To[0] != sender || !pulls.Messages[0].Subscribes {
+		t.Errorf("pulls=%+v to %v, expected a subscription at sender=%d", pulls.Messages, pulls.To, sender)
+	}
+}
+
+func TestPullsOfChangingOutputsLeaveTimeForTwoAttempts(t *testing.T) {
+	f := newFixture(componenttest.FindLeaf)
+	for decided := slot; decided < slot+8; decided++ {
+		pulls := f.takePulls(decided.GetStart()+model.DecisionDeadline-2*f.layout.Timing.RoundTrip, wire.ItemDecision)
+		if len(pulls.To) == 0 {
+			t.Fatalf("no pull two round trips before the deadline after %d lost changes", decided-slot)
+		}
+		f.RunUntil(f.Now+f.layout.Timing.RoundTrip-1, f)
+		f.Forward(pulls.To[0], f.Decide(decided, uint32(decided-slot)))
+	}
+}

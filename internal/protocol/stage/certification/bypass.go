@@ -125,7 +125,7 @@ func (a *Acknowledger) bypassAsLeaf(entry *decisions.Entry) {
 	slot, state := entry.GetSlot(), a.slots.Get(entry.GetSlot())
 	bypass, layout := a.buildBypass(state.deferredAck), a.schedule.GetLayout(slot)
 	index := layout.GetIndex(a.ctx.ID)
-	if bypass == nil || !a.decisions.MatchesSchedule(entry.Roster) {
+	if state.deferredAck = nil; bypass == nil || !a.decisions.MatchesSchedule(entry.Roster) {
 		return
 	}
 	leaves, aggregatorIndex := findSiblingRange(layout, index)

@@ -194,6 +194,27 @@ func TestPollsOfASilentClusterStayWithinTheBudget(t *testing.T) {
 	}
 }
 
+func TestPollsInALaterSlotLeaveIngressToTheHeadsThatStillReport(t *testing.T) {
+	const ingressRemaining, missingPerGroup = 40, 6
+	f := newCertifier(nil, nil)
+	var missing []model.NodeID
+	for _, head := range f.layout.Heads {
+		for offset := range missingPerGroup {
+			missing = append(missing, f.layout.GetOccupant(f.layout.Positions[head].End-1-offset))
+		}
+	}
+	for f.SetTime((slot + 1).GetStart()); f.Governor.GetIngressRemaining() > ingressRemaining; {
+		f.Governor.CountReceived()
+	}
+	f.acknowledgeGroups(0, missing...)
+	f.acknowledgeGroups(0, missing...)
+	f.RunUntil((slot+2).GetStart()-1, f)
+	limit := ingressRemaining - 2*len(f.layout.Heads) - f.layout.Timing.Core.Budget/16
+	if pollCount := len(componenttest.TakeSent[*wire.Decide](f.Fixture).To); pollCount == 0 || pollCount > limit {
+		t.Errorf("%d polls, expected 1 to %d", pollCount, limit)
+	}
+}
+
 func TestOnlyACertifierOfItsOwnScheduleCertifies(t *testing.T) {
 	for name, change := range map[string]func(*certifierFixture){
 		"not a certifier":  func(f *certifierFixture) { f.ID = findLeafID() },

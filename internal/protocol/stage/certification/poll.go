@@ -147,8 +147,16 @@ func (c *Certifier) decayRequestCounts() {
 	}
 }
 
+// laterReportsPerHead is how many batches of late acknowledgements a head reports in the rest of a slot.
+const laterReportsPerHead = 2
+
+// countGroups returns the number of groups that include any of positions, which are in ascending order.
+func (r *certifierSlot) countGroups(positions []int) int {
+	return len(slices.CompactFunc(slices.Clone(positions), func(a, b int) bool { return r.layout.Positions[a].Group == r.layout.Positions[b].Group }))
+}
+
 // countAffordableRequests returns how many more polls and delegations the budget allows now, in both directions.
-func (c *Certifier) countAffordableRequests(round *certifierSlot) int {
+func (c *Certifier) countAffordableRequests(round *certifierSlot, awaited []int) int {
 	timing, class := &round.layout.Timing, c.schedule.GetClass(round.anchor.GetSlot())
 	// The certificate and the draft are reserved, and a sixteenth of the budget for other duties.
 	reserved := len(round.layout.Heads) + c.schedule.Topology.PreparedSetSize + overlay.CertifierCount
@@ -156,6 +164,10 @@ func (c *Certifier) countAffordableRequests(round *certifierSlot) int {
 	// In a later slot, the answers share the ingress with that slot's decision, and with late bypasses.
 	if c.ctx.Slot > round.anchor.GetSlot() && timing.ActionDelay > 2 && !timing.HasTightBudget {
 		ingressRemaining -= timing.Core.Budget / 16
+	}
+	// By then pendingAckCount has been used up, but each head that lacks a controller keeps reporting.
+	if c.ctx.Slot > round.anchor.GetSlot() && !timing.HasTightBudget {
+		ingressRemaining -= laterReportsPerHead * round.countGroups(awaited)
 	}
 	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, ingressRemaining) - timing.Core.Budget/16
 	// Where few links are fit for the roles, the answers can arrive with the votes and acknowledgements of a head.
@@ -189,7 +201,7 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 		return
 	}
 	isEarly := func(index int) bool { return c.getPollTime(round, index) > c.ctx.Now }
-	due, remaining := slices.DeleteFunc(slices.Clone(awaited), isEarly), c.countAffordableRequests(round)
+	due, remaining := slices.DeleteFunc(slices.Clone(awaited), isEarly), c.countAffordableRequests(round, awaited)
 	// The other half is a margin for the bypasses of a further round, which the controller can certify too.
 	if len(due) > remaining/2 && c.mayDelegate(round) {
 		reportCount := reportsPerDelegation * c.delegatePolls(round, due, (remaining+1)/(reportsPerDelegation+1))

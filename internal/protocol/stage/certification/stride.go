@@ -35,7 +35,11 @@ func (c *Certifier) listInstanceSamples(round *certifierSlot, stride model.Strid
 func (c *Certifier) chooseStride(round *certifierSlot, base, draft *roster.Roster) model.Stride {
 	current, timing := base.GetName().Stride, &round.layout.Timing
 	scheduled := overload.InstanceSample{Slot: round.anchor.GetSlot(), Latency: timing.Announce + timing.Spread, CycleTime: timing.Cycle}
-	measured := overload.ChooseStride(current, scheduled, c.listInstanceSamples(round, current), c.schedule.Overload.IsProbeDue())
+	samples := c.listInstanceSamples(round, current)
+	measured := overload.ChooseStride(current, scheduled, samples, c.schedule.Overload.IsProbeDue())
+	if c.schedule.Host.IsSaturated() {
+		measured = max(measured, overload.GetMinStrideOnSaturatedHost(current, scheduled, samples, c.schedule.GetHostDelay()))
+	}
 	required := c.schedule.Topology.GetTree(scheduled.Slot, draft).Timing.GetRequiredStride()
 	return max(measured, required, c.schedule.Overload.GetMinStride(), c.schedule.Topology.GetTopologyOf(draft).GetMinStride())
 }

@@ -24,6 +24,8 @@ type fixture struct {
 	*feeders.Feeders
 	members *roster.Roster
 	epoch   model.EpochState
+	// dropsStamps keeps runSlot from answering the requests with an inhibit stamp.
+	dropsStamps bool
 }
 
 func newTopology(size int) *overlay.Topology {
@@ -49,7 +51,19 @@ func (f *fixture) runSlot(feederCount int) componenttest.Sent[*wire.Witness] {
 	f.FollowOutput(f.Now, f.Slot, true)
 	f.SetTime((f.Slot + 1).GetStart())
 	f.StartSlot()
-	return componenttest.TakeSent[*wire.Witness](f.Fixture)
+	sent, reports := componenttest.TakeSent[*wire.Witness](f.Fixture), componenttest.Sent[*wire.Witness]{}
+	for index, message := range sent.Messages {
+		if !message.IsInhibitStamp {
+			reports.To, reports.Messages = append(reports.To, sent.To[index]), append(reports.Messages, message)
+		} else if !f.dropsStamps {
+			f.answerStamp(sent.To[index], message.Version, message.InhibitDigest)
+		}
+	}
+	return reports
+}
+
+func (f *fixture) answerStamp(from model.NodeID, revision uint64, digest uint32) {
+	f.HandleWitness(from, &wire.Witness{Site: feederSite, Version: revision, InhibitDigest: digest, IsInhibitStamp: true, IsReply: true})
 }
 
 // runAnsweredSlots returns the receivers of each slot's requests, which all answer.

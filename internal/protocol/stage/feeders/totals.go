@@ -42,7 +42,8 @@ func (f *Feeders) updateTotals(anchor model.Slot) {
 	if !isUsable || decision.RiseCount > 0 {
 		return
 	}
-	totals.Slot, totals.WindowCount, totals.OutputKilowatts = anchor, decision.Count, decision.OutputKilowatts
+	f.site.RecordCertificate(sum)
+	totals.Slot, totals.WindowCount, totals.OutputKilowatts = anchor, f.fleet.CountMemberFeeders(decision.Window), decision.OutputKilowatts
 	totals.WindowOffset, totals.ShedKilowatts = decision.Offset, sum.OffKilowatts
 	totals.PendingKilowatts, totals.StrandedKilowatts = sum.PendingKilowatts, sum.StrandedKilowatts
 	totals.LoadPercent, totals.IsWindowAtLimit = int(decision.GetLoadPercent()), decision.IsAtLimit()

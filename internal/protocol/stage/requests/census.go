@@ -181,12 +181,12 @@ func (r *Registry) isStarting(slot model.Slot) bool {
 // they propose the same value. After the action delay has fallen, an anchor is due as soon as a later slot is.
 // The caller sets ActionDelay and MarkedSlot.
 func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
-	evidence, dueSlot := &shedding.Evidence{IsStarting: r.isStarting(slot)}, shedding.Forever
+	evidence, dueSlot := &shedding.Evidence{IsStarting: r.isStarting(slot), TotalSkippedSlots: r.measureSkippedSlots()}, shedding.Forever
 	for earlier := slot - 1; earlier > slot-keptRounds; earlier-- {
 		anchor := r.config.FindAnchor(earlier)
 		if anchor.Roster != nil {
 			if dueSlot == shedding.Forever {
-				evidence.Unlisted = anchor.Roster.Unlisted
+				evidence.Unlisted, evidence.InMaintenance = anchor.Roster.Unlisted, anchor.Roster.ListAbsent(roster.DefectMaintenance)
 			}
 			dueSlot = min(dueSlot, earlier+anchor.Roster.GetName().ActionDelay)
 		}

@@ -61,6 +61,8 @@ type grid struct {
 	// While isDisarmed is set, slots are decided without certificates. marked holds the recent slots that have one.
 	isDisarmed bool
 	marked     []requests.Anchor
+	// skippedSlots is by how much the clocks have stepped ahead.
+	skippedSlots model.Slot
 }
 
 func newGrid(t failer, size int, policy model.Policy) *grid {
@@ -91,6 +93,9 @@ func (g *grid) restartController(id model.NodeID) {
 		FindAnchor:       func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
 		IsAfterStart:     func(slot model.Slot) bool { return slot >= startSlot },
 		FetchStartAnchor: func() requests.Anchor { return g.anchors[startSlot-1] },
+		GetCommitteeTime: func() requests.CommitteeTime {
+			return requests.CommitteeTime{Now: g.slot.GetStart(), Offset: g.skippedSlots.GetStart()}
+		},
 	})}
 }
 

@@ -56,7 +56,12 @@ func (r *Registry) limitToStartBound(bound bounds.Bound) bounds.Bound {
 	if state.HasUnknownBounds() {
 		return bound
 	}
-	return bound.Intersect(state.GetBound(r.config.ID).ConvertSources(anchor.Cluster, r.observedCluster))
+	startBound := state.GetBound(r.config.ID).ConvertSources(anchor.Cluster, r.observedCluster)
+	// The observed bound has the expiries after any number of steps.
+	if r.observed.GetClockStep().Slot > anchor.Slot {
+		startBound = startBound.MoveExpiries(func(model.Slot) model.Slot { return shedding.Forever })
+	}
+	return bound.Intersect(startBound)
 }
 
 // getInheritedBound covers the holds of earlier processes that can stand in slot, whose configuration is cluster.

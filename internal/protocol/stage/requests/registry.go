@@ -34,6 +34,8 @@ type Config struct {
 	HasAppliedSlot func() bool
 	// TakeRoundRequest, unless it is nil, is certification.Acknowledger.TakeRoundRequest.
 	TakeRoundRequest func(model.Slot) bool
+	// GetCommitteeTime can be nil.
+	GetCommitteeTime func() CommitteeTime
 	// StoredHolds is zero unless this process has converted the data directory.
 	StoredHolds shedding.StoredHolds
 }
@@ -54,13 +56,19 @@ type Registry struct {
 	lastWriteID      uint64
 	cutOffCount      int64
 	// endedThrough is the newest first slot of the requests that a command has ended.
-	endedThrough model.Slot
+	endedThrough  model.Slot
+	stepReference stepReference
 	inheritance
 	censuses
 }
 
 // NewRegistry returns the registry of a process that has just started. It knows none of the site's holds.
-func NewRegistry(config Config) *Registry { return &Registry{config: config} }
+func NewRegistry(config Config) *Registry {
+	if config.GetCommitteeTime == nil {
+		config.GetCommitteeTime = func() CommitteeTime { return CommitteeTime{} }
+	}
+	return &Registry{config: config}
+}
 
 // AdoptConfiguration takes the configuration in force. That ends the holds of the sources that it does not declare.
 func (r *Registry) AdoptConfiguration(cluster *model.Cluster) {
@@ -99,11 +107,12 @@ func (r *Registry) ObserveValue(decided Anchor) []shedding.CommandResult {
 	if !decided.Value.Output.Present || decided.Slot <= r.observed.GetSlot() {
 		return nil
 	}
-	previousReleaseSlot := r.observed.GetReleaseSlot()
+	previousSlot, previousStep, previousReleaseSlot := r.observed.GetSlot(), r.observed.GetClockStep(), r.observed.GetReleaseSlot()
 	r.observed, r.observedCluster = r.config.States.DecodeState(decided.Slot, decided.Value), decided.Cluster
 	if decided.Cluster != nil {
 		r.checkedSlot, r.checkedCluster, r.numberingVersion = decided.Slot, decided.Cluster, r.observed.GetNumberingVersion()
 	}
+	r.followClockStep(previousSlot, previousStep)
 	if r.observed.GetReleaseSlot() > previousReleaseSlot {
 		r.applyRelease()
 	}

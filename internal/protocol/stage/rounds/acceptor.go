@@ -196,7 +196,8 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 		}
 		report := consensus.Report{Round: consensus.GetRound(vote.Promised), Binding: true, Accepted: vote.Accepted, Value: vote.Value, IsLate: isLate}
 		next := decisions.GetInstanceAfter(slot, &vote.Value)
-		report.PrecedesImplied = isLate && next > slot+1 && acceptor.PrecedesSlotsUntil(slot, next)
+		vote = acceptor.RecordImpliedSlots(slot, next)
+		report.PrecedesImplied = isLate && vote.Evidence.ImpliedCount > 0
 		if vote.Accepted != consensus.PreparedBallot {
 			// No lease outlasts more skipped slots than the action delay.
 			a.countSkippedSlots(slot, state)

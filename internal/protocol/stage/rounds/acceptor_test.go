@@ -9,11 +9,13 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/core/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/core/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/rounds"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 const slot = componenttest.Slot
@@ -145,4 +147,35 @@ func TestOneReproposalFromAnySenderSuffices(t *testing.T) {
 	if hasVoted, sent := f.HandlePropose(f.roles.Heads[0], propose), f.takeReports(f.Now); !hasVoted || !slices.Equal(sent.To, f.roles.GetCoordinators(2)) {
 		t.Errorf("hasVoted=%t, reports to %v; expected a steady vote to round 2's coordinators alone", hasVoted, sent.To)
 	}
+}
+
+func TestSlotThatEndsABacklogWaitsForRound2OfThePreviousSlot(t *testing.T) {
+	const lastSlot = slot + timeconst.StaleSlots
+	f := newAcceptor(true)
+	// Each slot is decided later than the one before, the last one after the start of lastSlot.
+	for decided := slot; decided < lastSlot-1; decided++ {
+		for f.Slot < decided+2 {
+			f.SetTime((f.Slot + 1).GetStart())
+			f.StartSlot()
+		}
+		f.SetTime(f.Now + time.Duration(decided-slot)*25*time.Millisecond)
+		f.Decide(decided, 100)
+		f.FinishSlot(decided)
+	}
+	// A single proposal stays unmatched, so the acceptor promises round 2 without a vote.
+	coordinator := f.Schedule.GetRoles(lastSlot - 1).Coordinators[0]
+	f.HandlePropose(coordinator, &wire.Propose{Slot: lastSlot - 1, Ballot: consensus.PreparedBallot, Value: componenttest.NewDecide(lastSlot-1, 200, f.Topology.Initial).Value})
+	previousRound := 0
+	for f.Now < (lastSlot + 2).GetStart() {
+		for _, report := range f.takeReports(f.Now + time.Millisecond).Messages {
+			switch report.Slot {
+			case lastSlot - 1:
+				previousRound = report.Round
+			case lastSlot:
+				testutil.RequireEqual(t, "round of the previous slot at the first report", previousRound, 3)
+				return
+			}
+		}
+	}
+	t.Errorf("no report for slot=%d, expected one after round 2 of the previous slot", lastSlot)
 }

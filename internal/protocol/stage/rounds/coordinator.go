@@ -120,9 +120,10 @@ func (c *Coordinator) StartPreparedBallot(slot model.Slot) {
 	}
 }
 
-// DropSlotsFrom forgets the reports for the slots from first on, which have turned out to belong to another committee.
+// DropSlotsFrom forgets the reports and the timers of the slots from first on, which have turned out to belong to another committee.
 func (c *Coordinator) DropSlotsFrom(first model.Slot) {
 	c.slots.Retain(func(slot model.Slot) bool { return slot < first })
+	c.CancelTimersFrom(first)
 }
 
 // FinishSlot stops the rounds of a slot that is decided.

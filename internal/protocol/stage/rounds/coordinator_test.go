@@ -153,6 +153,18 @@ func TestQuorumWithALateVoteDecidesWithoutAnOutput(t *testing.T) {
 	}
 }
 
+func TestTimerOfADroppedSlotAnnouncesNothing(t *testing.T) {
+	f := newCoordinator(2)
+	late := f.newVote(2, 200)
+	late.IsLate = true
+	f.receiveReports(f.getQuorum(), late)
+	f.DropSlotsFrom(slot)
+	f.receiveOffers(2, 0)
+	if f.RunUntil(f.Now+f.Schedule.GetTiming().Hop, f); len(f.Announcements) > 0 {
+		t.Errorf("announcements=%+v, expected none from the votes of another committee", f.Announcements)
+	}
+}
+
 func TestVotesShortOfAQuorumAreReproposedToTheSilentAcceptors(t *testing.T) {
 	f := newCoordinator(2)
 	voters := f.getQuorum()[1:]
@@ -202,5 +214,20 @@ func TestDraftWithTooShortALookbackOrAnOlderAnchorIsNotProposed(t *testing.T) {
 		if actual := f.takeProposals(slot.GetStart() + f.Schedule.GetTiming().Collect).Messages[0].Value.Roster; actual != map[bool]model.RosterID{true: members.ID, false: previous.ID}[draft.isProposed] {
 			t.Errorf("%+v: roster=%+v", draft, roster.ParseID(actual))
 		}
+	}
+}
+
+func TestDraftFromBeforeAnInitialRosterDoesNotLowerItsStride(t *testing.T) {
+	f := newCoordinator(1)
+	initial, next := f.Topology.Initial.AddStride(model.MaxStride), slot+model.MaxStride.CountSlots()
+	f.Decisions.RememberRoster(initial)
+	decide := componenttest.NewDecide(slot, 100, initial)
+	f.Learn(decide)
+	f.ID = f.Schedule.GetRoles(next).Coordinators[0]
+	f.RunUntil(next.GetStart(), f)
+	members := f.NewRoster(slot-1, 15, roster.Roster{})
+	f.HandleDraft(&wire.Draft{Slot: next, Anchor: slot - 1, ID: members.ID})
+	if sent := f.takeProposals((next + 1).GetStart() - 1).Messages; len(sent) == 0 || sent[0].Value.Roster != initial.ID {
+		t.Errorf("proposals=%+v, expected roster=%d", sent, initial.ID)
 	}
 }

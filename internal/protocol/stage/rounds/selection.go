@@ -265,9 +265,10 @@ func (c *Coordinator) selectDraft(slot model.Slot, state *coordinatorSlot, baseS
 	base := roster.ParseID(baseID)
 	isCurrent := state.draftAnchor >= base.Anchor
 	if base.IsInitial() {
-		// An initial roster has no anchor. A draft from before it would revert the slowdown of all links that it states.
+		// An initial roster has no anchor. A draft from before it would revert the slowdown of all links, or the stride, that it states.
 		anchor := c.decisions.FindDecided(state.draftAnchor)
-		isCurrent = base.GetInitial().Network == roster.Slowdown{} || anchor != nil && anchor.Value.Roster == baseID
+		keepsStride := state.draft != nil && state.draft.GetName().Stride >= base.Stride
+		isCurrent = base.GetInitial().Network == roster.Slowdown{} && keepsStride || anchor != nil && anchor.Value.Roster == baseID
 	}
 	if state.draft != nil && state.round <= c.schedule.GetLastDraftRound(slot, state.draftAnchor, state.draft) && state.draft.GetName().Lookback >= getMinLookback(slot, baseSlot, baseID) && isCurrent {
 		return state.draft.ID

@@ -91,10 +91,14 @@ func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round 
 	timing, previous := a.schedule.GetTiming(), a.slots.Get(a.decisions.GetPreviousInstance(slot))
 	// After a vote in the previous slot, its decision is at most a round trip away, which no gather can beat.
 	waitLimit := state.waitLimit
-	if previous.vote.Accepted == consensus.PreparedBallot {
+	switch {
+	case previous.vote.Accepted == consensus.PreparedBallot:
 		waitLimit = max(waitLimit, previous.firstProposalAt+2*timing.VoteHop+timing.Spread)
-	} else if previous.vote.Accepted != 0 {
+	case previous.vote.Accepted != 0:
 		waitLimit = max(waitLimit, previous.votedAt+2*timing.VoteHop+timing.Spread)
+	case previous.round == 2:
+		// Acceptors on faster links can have voted already. They would accept the prepared ballot that this one's promise refuses.
+		waitLimit = max(waitLimit, previous.timeoutAt)
 	}
 	isPreviousPending := a.ctx.Now < waitLimit && !a.schedule.IsStalled() && a.isRunning(slot-1) && !previous.hasTimedOut
 	// A stall, the backoff or the previous committee's handover can end a wait without an event of the previous slot.

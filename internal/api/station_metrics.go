@@ -1,0 +1,33 @@
+package api
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/mistral-grid/gridpact/internal/backend"
+)
+
+// ExportStationHealth adds the results of listHealth to the metrics of each scrape.
+func (s *Server) ExportStationHealth(listHealth func() []backend.StationHealth) {
+	s.service.listStationHealth.Store(&listHealth)
+}
+
+func (s metricSink) addStations(server *service) {
+	listHealth := server.listStationHealth.Load()
+	if listHealth == nil {
+		return
+	}
+	for _, health := range (*listHealth)() {
+		name := health.Interface.String()
+		s.addFlag("fieldbus_listening", "1 once the server has bound its address.", health.IsListening, prometheus.Labels{"interface": name})
+		if health.CertificateExpiry.IsZero() {
+			continue
+		}
+		s.addFlag(name+"_reload_failed", "1 if the last reload found an unusable certificate, key, CA or CRL file.", health.HasReloadFailed, nil)
+		for file, expiry := range map[string]time.Time{"cert": health.CertificateExpiry, "ca": health.AuthorityExpiry} {
+			s.addMetric(name+"_certificate_expiry_timestamp_seconds", "Earliest expiry in the station's chain, or of the masters' CAs, as Unix time.",
+				prometheus.GaugeValue, float64(expiry.Unix()), prometheus.Labels{"file": file})
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/api/admission"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// absentLoadTimeout bounds the delay that the witnesses' answers add to the reply to a release.
+const absentLoadTimeout = time.Second
+
+// fetchAbsentFeederLoad returns the load that the unlisted sites can have off, as far as their witnesses answer in time.
+func (s *service) fetchAbsentFeederLoad(ctx context.Context, status *model.Status) (kilowatts int64) {
+	configuration := s.backend.GetConfiguration()
+	sites := slices.DeleteFunc(slices.Clone(status.Unlisted), func(id model.NodeID) bool {
+		start, end := configuration.Cluster.Policy.Feeders.FindSite(id)
+		return start == end
+	})
+	if len(sites) == 0 {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, absentLoadTimeout)
+	defer cancel()
+	results, _ := s.backend.FetchFeeders(ctx, configuration.Record.Epoch, sites) // A stopping controller has no results.
+	for _, result := range results {
+		if result.Page != nil {
+			kilowatts += result.Page.ShedKilowatts + result.Page.StrandedKilowatts
+		}
+	}
+	return kilowatts
+}
+
+// checkStrandedFeeders refuses a table that drops the point of a feeder that can be open, because no command or figure
+// would concern that breaker again.
+func (s *service) checkStrandedFeeders(request *http.Request, next *model.Cluster) error {
+	current := s.backend.GetConfiguration()
+	isDropped := func(feeder model.Feeder) bool {
+		_, found := slices.BinarySearchFunc(next.Policy.Feeders, feeder, model.CompareFeeders)
+		return !found && next.IsMember(feeder.Site)
+	}
+	var sites []model.NodeID
+	for _, feeder := range current.Cluster.Policy.Feeders {
+		if isDropped(feeder) {
+			sites = append(sites, feeder.Site)
+		}
+	}
+	status, err := s.backend.GetStatus(request.Context())
+	// The totals can still be those of an event that has just ended.
+	if err != nil || len(sites) == 0 || status.Feeders.StrandedKilowatts+status.Feeders.ShedKilowatts == 0 {
+		return err
+	}
+	admission.LeaveLane(request)
+	defer admission.EnterDefaultLane(request)
+	for sites = slices.Compact(sites); len(sites) > 0 && err == nil; {
+		var results []backend.RemoteSite
+		results, err = s.backend.FetchFeeders(request.Context(), current.Record.Epoch, sites)
+		for _, result := range results {
+			if mayHaveOpenFeeder(result.Page, current.ListFeeders(result.ID, getFeederStatuses(result.Page)), isDropped) {
+				return fmt.Errorf("%w: site %s can have an open feeder whose point this change removes; wait until its breaker "+
+					"reports closed, or keep its row with the priority exempt", model.ErrRefused, current.GetName(result.ID))
+			}
+		}
+		if sites = sites[len(results):]; err == nil {
+			err = request.Context().Err()
+		}
+	}
+	return err
+}
+
+func getFeederStatuses(page *model.FeederPage) []model.FeederStatus {
+	if page == nil {
+		return nil
+	}
+	return page.Feeders
+}
+
+// mayHaveOpenFeeder takes a nil page for a site without an answer. A witness's page has no positions.
+func mayHaveOpenFeeder(page *model.FeederPage, feeders []backend.Feeder, isSelected func(model.Feeder) bool) bool {
+	return (page == nil || page.ShedKilowatts+page.StrandedKilowatts > 0) && slices.ContainsFunc(feeders, func(feeder backend.Feeder) bool {
+		return isSelected(feeder.Feeder) && feeder.Reading.Breaker != model.BreakerClosed
+	})
+}

@@ -1,0 +1,16 @@
+package backend
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// StationHealth describes a Modbus or IEC 104 server for the metrics.
+type StationHealth struct {
+	Interface   model.Interface
+	IsListening bool
+	// CertificateExpiry is that of the station's chain, and AuthorityExpiry the first of the masters' CAs. Both are zero without TLS.
+	CertificateExpiry, AuthorityExpiry time.Time
+	HasReloadFailed                    bool
+}

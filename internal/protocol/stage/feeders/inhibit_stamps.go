@@ -1,0 +1,264 @@
+package feeders
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
+)
+
+// A site's data directory cannot show that it lacks an inhibit: it can be new, or a backup. So the witnesses store a
+// stamp of the site's inhibits, and after each start the site compares theirs with its own before it commands a breaker.
+
+// stampPeer is another holder of a stampReplica.
+type stampPeer struct {
+	peer
+	hasAnswered bool
+}
+
+// stampReplica is the controller's copy of the stamp of one site, which can be its own.
+type stampReplica struct {
+	model.InhibitStamp
+	peers []stampPeer
+}
+
+// setStamp schedules an exchange with each peer.
+func (r *stampReplica) setStamp(stamp model.InhibitStamp) {
+	r.InhibitStamp = stamp
+	for index := range r.peers {
+		r.peers[index].peer = peer{id: r.peers[index].id}
+	}
+}
+
+// InhibitStamps holds the stamps of a controller's site, and of each site that it has witnessed.
+type InhibitStamps struct {
+	ctx       *step.Context
+	decisions *decisions.Table
+	fleet     *allocation.Fleet
+	// replicas begins with own.
+	own      *stampReplica
+	replicas []*stampReplica
+	// digest is that of the inhibits in force. lostDigest is the next result of TakeLostDigest.
+	digest, lostDigest uint32
+	// isKnown is set unless the data directory is new or a copy.
+	isKnown bool
+	// hasDecision is set once a timely decision has shown that fleet names the current witnesses.
+	hasDecision bool
+	// isVerified is set once the comparison after the start has ended.
+	isVerified bool
+}
+
+func newInhibitStamps(ctx *step.Context, slots *decisions.Table) *InhibitStamps {
+	s := &InhibitStamps{ctx: ctx, decisions: slots, isKnown: true}
+	s.own = s.getReplica(ctx.ID)
+	return s
+}
+
+// Restore takes the stored result of List before the first slot. isKnown is false if the site can have had other inhibits.
+func (s *InhibitStamps) Restore(stored []model.InhibitStamp, isKnown bool) {
+	s.isKnown = isKnown
+	for _, stamp := range stored {
+		s.getReplica(stamp.Site).InhibitStamp = stamp
+	}
+}
+
+// List returns the stamps to store after step.Effects.HasNewInhibitStamps, in one write with the site's inhibits.
+func (s *InhibitStamps) List() (stamps []model.InhibitStamp) {
+	for _, r := range s.replicas {
+		if r.Revision > 0 {
+			stamps = append(stamps, r.InhibitStamp)
+		}
+	}
+	return stamps
+}
+
+// TakeLostDigest returns the digest of inhibits that a witness has shown to be missing here, or 0. The site commands no
+// breaker until this call, so the caller must inhibit it in the same step.
+func (s *InhibitStamps) TakeLostDigest() (digest uint32) {
+	digest, s.lostDigest = s.lostDigest, 0
+	return digest
+}
+
+// ConfirmInhibits records an operator's statement that the site lacks no inhibit. It then needs no unlisted witness.
+func (s *InhibitStamps) ConfirmInhibits() { s.isKnown = true }
+
+// IsKnown returns the argument of Restore until the witnesses or an operator have confirmed the inhibits.
+func (s *InhibitStamps) IsKnown() bool { return s.isKnown }
+
+// NeedsConfirmation reports whether the site commands no breaker because too few witnesses have answered.
+func (s *InhibitStamps) NeedsConfirmation() bool {
+	return s.hasDecision && !s.isVerified && !s.isKnown && !s.awaitsWitness()
+}
+
+// IsReplicated reports whether half of the witnesses, and so one of each majority, have the stamp of the inhibits in force.
+func (s *InhibitStamps) IsReplicated() bool {
+	return s.own.Digest == s.digest && 2*s.countWitnesses(func(p stampPeer) bool { return p.isSynced }) >= len(s.own.peers)
+}
+
+// mayLackInhibits reports whether the site must not command its breakers yet.
+func (s *InhibitStamps) mayLackInhibits() bool {
+	return !s.isVerified && s.hasFeeders(s.ctx.ID) || s.lostDigest != 0
+}
+
+func (s *InhibitStamps) hasFeeders(site model.NodeID) bool {
+	return s.fleet != nil && s.fleet.HasFeeders(site)
+}
+
+func hasAnswered(p stampPeer) bool { return p.hasAnswered }
+
+func (s *InhibitStamps) isListed(id model.NodeID) bool {
+	members, _ := s.decisions.GetNewestRoster()
+	return members.Lists(id)
+}
+
+// awaitsWitness reports whether a listed witness has not answered, and its first request has not timed out.
+func (s *InhibitStamps) awaitsWitness() bool {
+	return slices.ContainsFunc(s.own.peers, func(p stampPeer) bool { return !p.hasAnswered && s.isListed(p.id) && p.requestCount < 2 })
+}
+
+func (s *InhibitStamps) countWitnesses(isDone func(stampPeer) bool) (count int) {
+	for _, p := range s.own.peers {
+		if isDone(p) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *InhibitStamps) getReplica(site model.NodeID) *stampReplica {
+	if index := slices.IndexFunc(s.replicas, func(r *stampReplica) bool { return r.Site == site }); index >= 0 {
+		return s.replicas[index]
+	}
+	r := &stampReplica{InhibitStamp: model.InhibitStamp{Site: site}}
+	s.assignPeers(r)
+	s.replicas = append(s.replicas, r)
+	return r
+}
+
+// adoptFleet keeps the stamps of formerly witnessed sites, to pass them to their next witnesses.
+func (s *InhibitStamps) adoptFleet(fleet *allocation.Fleet) {
+	s.fleet = fleet
+	for _, r := range s.replicas {
+		s.assignPeers(r)
+	}
+	if fleet != nil {
+		for _, site := range fleet.ListWitnessedSites(s.ctx.ID) {
+			s.getReplica(site)
+		}
+	}
+}
+
+func (s *InhibitStamps) assignPeers(r *stampReplica) {
+	previous := r.peers
+	if r.peers = nil; !s.hasFeeders(r.Site) {
+		return
+	}
+	for _, id := range append([]model.NodeID{r.Site}, s.fleet.ListWitnesses(r.Site)...) {
+		hasID := func(p stampPeer) bool { return p.id == id }
+		if id == s.ctx.ID || slices.ContainsFunc(r.peers, hasID) {
+			continue
+		}
+		added := stampPeer{peer: peer{id: id}}
+		if index := slices.IndexFunc(previous, hasID); index >= 0 {
+			added = previous[index]
+		}
+		r.peers = append(r.peers, added)
+	}
+}
+
+// observeDecision repeats the unanswered requests at the first decision, because a controller can be unreachable before.
+func (s *InhibitStamps) observeDecision() {
+	if s.hasDecision || !s.hasFeeders(s.ctx.ID) {
+		return
+	}
+	s.hasDecision = true
+	for index, p := range s.own.peers {
+		if !p.hasAnswered {
+			s.own.peers[index].peer = peer{id: p.id}
+		}
+	}
+	s.updateOwnStamp()
+}
+
+// updateOwnStamp ends the comparison after the start, and gives changed inhibits a new revision. Before a witness
+// has answered, a new revision could overtake that of lost inhibits.
+func (s *InhibitStamps) updateOwnStamp() {
+	if !s.hasFeeders(s.ctx.ID) {
+		return
+	}
+	hasMajority := len(s.own.peers) == 0 || 2*s.countWitnesses(hasAnswered) > len(s.own.peers)
+	if !s.isVerified && s.hasDecision && (s.isKnown || hasMajority) && !s.awaitsWitness() {
+		s.isVerified, s.isKnown, s.ctx.Effects.HasNewInhibitStamps = true, true, true
+	}
+	mayRevise := s.isVerified || s.isKnown && slices.ContainsFunc(s.own.peers, hasAnswered)
+	if mayRevise && s.lostDigest == 0 && s.own.Digest != s.digest {
+		s.own.setStamp(model.InhibitStamp{Site: s.ctx.ID, Revision: s.own.Revision + 1, Digest: s.digest})
+		s.ctx.Effects.HasNewInhibitStamps = true
+		s.sendOwnRequests()
+	}
+}
+
+// startSlot sends the site's own requests, and at most one other.
+func (s *InhibitStamps) startSlot() {
+	s.sendOwnRequests()
+	s.updateOwnStamp()
+	for _, r := range s.replicas[1:] {
+		for index, p := range r.peers {
+			// A listed site updates its witnesses itself.
+			if (p.id == r.Site || r.Revision > 0 && !s.isListed(r.Site)) && s.sendRequest(r, &r.peers[index].peer) {
+				return
+			}
+		}
+	}
+}
+
+func (s *InhibitStamps) sendOwnRequests() {
+	for index := range s.own.peers {
+		s.sendRequest(s.own, &s.own.peers[index].peer)
+	}
+}
+
+// sendRequest reports whether a request to p was due.
+func (s *InhibitStamps) sendRequest(r *stampReplica, p *peer) bool {
+	if p.isSynced || p.requestSlot > s.ctx.Slot || !s.isListed(p.id) {
+		return false
+	}
+	if s.ctx.Send(p.id, budget.Recovery, r.newMessage()) {
+		p.recordRequest(s.ctx.Slot, s.decisions.GetActionDelay())
+	}
+	return true
+}
+
+func (r *stampReplica) newMessage() *wire.Witness {
+	return &wire.Witness{Site: r.Site, Version: uint64(r.Revision), InhibitDigest: r.Digest, IsInhibitStamp: true}
+}
+
+// handleCopy keeps the newer stamp. At its site, that is one of a process whose inhibits the site can lack. So is
+// another digest with the same revision.
+func (s *InhibitStamps) handleCopy(from model.NodeID, message *wire.Witness, hasOpenFeeders bool) {
+	r := s.getReplica(message.Site)
+	stamp := model.InhibitStamp{Site: message.Site, Revision: uint32(message.Version), Digest: message.InhibitDigest}
+	if stamp.Revision > r.Revision || r == s.own && stamp.Revision == r.Revision && stamp != r.InhibitStamp {
+		r.setStamp(stamp)
+		s.ctx.Effects.HasNewInhibitStamps = true
+		if r == s.own && stamp.Digest != 0 && stamp.Digest != s.digest {
+			s.lostDigest = stamp.Digest
+		}
+	}
+	for index := range r.peers {
+		if p := &r.peers[index]; p.id == from {
+			p.hasAnswered = true
+			// A reply with an earlier stamp can be a delayed one. A request with one comes from a peer that has lost its copy.
+			p.isSynced = stamp == r.InhibitStamp || p.isSynced && message.IsReply
+		}
+	}
+	if s.updateOwnStamp(); !message.IsReply {
+		reply := r.newMessage()
+		reply.IsReply, reply.HasOpenFeeders = true, hasOpenFeeders
+		s.ctx.Reply(from, budget.Reply, reply)
+	}
+}

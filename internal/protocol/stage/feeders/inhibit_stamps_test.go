@@ -1,0 +1,53 @@
+package feeders_test
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// runCommandSlots returns the feeder's command after a few slots with an output of 0.
+func (f *fixture) runCommandSlots() model.FeederCommand {
+	for range 5 {
+		f.runSlot(0)
+	}
+	return f.ListStatuses(f.Now)[0].Command
+}
+
+func newStampFixture(stored []model.InhibitStamp, unlisted ...model.NodeID) *fixture {
+	f := newFixture(feederSite, unlisted...)
+	f.dropsStamps = true
+	f.GetInhibitStamps().Restore(stored, stored != nil)
+	return f
+}
+
+func TestSiteWithoutStoredInhibitsWaitsForAMajorityOfItsWitnesses(t *testing.T) {
+	f := newStampFixture(nil, 11, 30)
+	f.answerStamp(witnesses[0], 0, 0)
+	testutil.RequireEqual(t, "command after one answer", f.runCommandSlots(), model.FeederCommandNone)
+	testutil.RequireEqual(t, "is known", f.GetInhibitStamps().IsKnown(), false)
+	f.answerStamp(witnesses[1], 0, 0)
+	testutil.RequireEqual(t, "command after two answers", f.runCommandSlots(), model.FeederCommandClose)
+}
+
+func TestSiteWithoutWitnessesNeedsItsDiskOrAnOperator(t *testing.T) {
+	unlisted := []model.NodeID{11, 20, 30}
+	kept := newStampFixture([]model.InhibitStamp{{Site: feederSite}}, unlisted...)
+	testutil.RequireEqual(t, "command with a kept disk", kept.runCommandSlots(), model.FeederCommandClose)
+	f := newStampFixture(nil, unlisted...)
+	testutil.RequireEqual(t, "command with a new disk", f.runCommandSlots(), model.FeederCommandNone)
+	testutil.RequireEqual(t, "needs a confirmation", f.GetInhibitStamps().NeedsConfirmation(), true)
+	f.GetInhibitStamps().ConfirmInhibits()
+	testutil.RequireEqual(t, "command after the confirmation", f.runCommandSlots(), model.FeederCommandClose)
+}
+
+func TestChangesAtARestoredSiteDoNotHideItsLostInhibits(t *testing.T) {
+	f := newStampFixture([]model.InhibitStamp{{Site: feederSite, Revision: 2}})
+	for digest := range uint32(5) {
+		f.SetInhibits(model.FeederInhibits{Digest: 10 + digest})
+	}
+	f.answerStamp(witnesses[0], 3, 77)
+	testutil.RequireEqual(t, "command", f.runCommandSlots(), model.FeederCommandNone)
+	testutil.RequireEqual(t, "lost digest", f.GetInhibitStamps().TakeLostDigest(), 77)
+}

@@ -1,0 +1,14 @@
+# BR3: closed feeders counted as shed
+
+- **Found by** a model tester of the feeders, on real processes.
+- **Symptom:** a site lost its link in the slot of a fall, or its report missed one witness, or it was in maintenance. 2 MW were off for an order of 20, and `fleet` said 22.
+- **Cause:** a witness's copy stayed valid until a newer one arrived, and an unlisted site sent none.
+- **Fix:** a copy expires with the window: once a slot that lists the site removes one of its feeders, an older copy is stranded. Witnesses
+  compare copies at an unlisting. An unlisted site reports a closed breaker.
+- **Tests:** `cut_after_fall_counts_closed_feeders`, `first_witness_keeps_old_report` and `maintenance_site_counts_closed_feeder` in repro/feeders.
+- **Checker:** whenever a window closes a breaker, the lab requires that the true load behind the other open ones covers 90% of the output. With feeders in every run, 55b1d67d fails that in 15 of 300 (simulated).
+- **Cost (derived):** a site that fails during a fall can be replaced entirely. No delay, and no format change.
+
+Closing only after one witness has answered fails if another one reports. An unlisted site's whole report would revive an earlier event's off load.
+
+**No fix:** a dead site's breaker stays open, or a crew closes it. No running controller gets a message in either run. That load still counts, because otherwise each crash would shed twice.

@@ -1,0 +1,18 @@
+# BR5: a fall closed the confirmed feeders, and a light priority stopped an order
+
+Found by a model tester of the feeders, on real processes.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| 0 MW were off for 16 MW after a fall | The trim counted pending load | It counts only off load |
+| An order stopped at 9 of 30 MW | The window's limit used the estimate of feeders that were confirmed at 5% of it | A site reports the unused part of a feeder below half its estimate as skipped, unless the load factor is at its minimum |
+
+**Tests:** `fall_closes_before_replacements_open` and `lightly_loaded_priority_blocks_order` in repro/feeders; the invariants of simulation_test.go.
+
+**Cost (derived):** a fall waits for confirmations. Meters of one priority that show 5% of the true load now open all of it; they equal a light load.
+
+Limiting by reported load alone would let meters that all read low open the fleet.
+
+**Open (N708):** feeders that time out still count toward the limit, so one dead gateway with enough load blocks an order. The limit is
+the only bound for breakers that open without any report, and the controller does not track whether a gateway reads its commands.
+Exempting such feeders from the limit is not enough: if all gateways were down, their return would open the fleet. Their unread commands must also be withdrawn.

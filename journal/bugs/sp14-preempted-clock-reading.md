@@ -1,0 +1,14 @@
+# SP14: a preempted reading of the clocks looks like a step
+
+- **Found by:** a model's reading of the code, after [valid outputs had differed for 11 ms](../clock-safety.md#a-lead-that-stays-open) on a busy host. That run has not been repeated.
+- **Symptom:** with injected delays, the monotonic time falls behind the wall clock by the length of a preemption, which misdates events.
+- **Cause:** `readAnchor` repeats a reading that takes over 100 µs, but accepted the eighth however late it was.
+- **Fix:** each reading is a lower bound, so it takes the highest of them, extrapolated to the last.
+- **Test:** `TestPreemptedLastReadingIsNoClockStep`.
+- **Cost:** none, derived.
+
+Two other suspicions stay as they were:
+
+- **A drift of 1% or more during reordering**, beyond the assumed 100 ppm. 900 simulated runs with 9 or 12 controllers, of which 2 or 3 drift by 1% or 1.5%, had no violation.
+- **A power cut between the writes of a cell and of its list** [lowers that slot's known depth to 0](../storage.md). It was not reproduced. A depth is not synced for its readers,
+  so a power cut can lower it anyway. The decision stays, and no depth is overstated.

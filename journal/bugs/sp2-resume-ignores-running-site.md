@@ -1,0 +1,17 @@
+# SP2: `resume` and restored backups ignored a running site
+
+- **Found by** a model tester of the operator's tools.
+- **Symptom:** the acceptors lost their disks or were restored, and went to a valid 0 kW. Another site ran throughout with an order of
+  50,000 kW. It had been added, had moved, or had replaced its key.
+- **Cause:** the read asked only the members of the old configuration, at their old addresses and with their old keys. An authentic announcement
+  stated only the term, so it led to no fetch. The address for a reply to an unknown id expired after 1 ns, before any real host had sent it.
+- **Fix:** that of [SP1](sp1-second-cluster.md). If the announcement is authentic, the acceptor also fetches the sender's epoch from the
+  datagram's source address, so a moved site's order is kept without an operator. Beside copies, a read asks all members.
+- **Wrong guess:** an authentic sender with the same epoch answers the read. An offline change of restored directories reuses the number of the epoch that added
+  that sender, and the cluster went to 0 kW again. The announcement now has the configuration's hash.
+- **Sibling,** found by a model tester of this fix: a removed site named its epoch to restored members, but did not serve it, so they fetched for ever. It now does
+  (repro/resume/backups_before_removal_wait_for_removed_site.py). If the only holder of an epoch stops during the fetch, the members still wait until they are restarted.
+- **Tests:** `TestUnauthenticPeerWithNewerDataPreventsEveryStart`, `TestCopiesFetchTheEpochOfAddedSites`; repro/resume/resume_ignores_added_sites.py,
+  resume_ignores_moved_site.py and resume_ignores_site_with_replaced_key.py;
+  offline_change_of_backups_ignores_added_site.py there, and repro/rewind/rewound_backups_revert_order.py.
+- **Cost:** that of SP1. With site keys, the acceptors need the running site's `config show`, because they cannot verify its key.

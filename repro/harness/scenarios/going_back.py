@@ -1,0 +1,40 @@
+"""The steps of "Going back" in CHANGELOG.md, for a cluster whose equipment uses Modbus."""
+import csv
+from collections.abc import Collection, Sequence
+
+from harness.cluster import Cluster
+from harness.script import OLD_BINARY
+
+
+def read_highest_output_kw(cluster: Cluster) -> int:
+    """Step 2: return the highest of the last outputs that the stopped acceptors have stored."""
+    exports = (cluster.cli.run_with_data_directory(i, 'slots', '--format', 'csv').stdout for i in cluster.committee)
+    return max([int(row['output_kw']) for row in csv.DictReader(export.splitlines()) if row['output_kw']][-1] for export in exports)
+
+
+def start_earlier_cluster(cluster: Cluster, init_flags: Sequence[object], in_maintenance: Collection[int] = ()) -> Cluster:
+    """Steps 2 to 5: replace the running cluster by one of OLD_BINARY that has its output, and no listener for equipment."""
+    cluster.stop_nodes(cluster.committee)
+    cluster.stop_nodes()
+    noted_kw = read_highest_output_kw(cluster)
+    earlier = Cluster(len(cluster.ids), 1, init_flags, OLD_BINARY)
+    earlier.start_nodes(earlier.ids, flags=['--modbus-listen='])
+    earlier.http.wait_until(lambda: all(earlier.http.get_status(i).get('armed') for i in earlier.ids))
+    earlier.cli.run_with_id(0, 'order', noted_kw)
+    for i in in_maintenance:
+        earlier.cli.run_with_id(i, 'maintenance', 'on')
+    return earlier
+
+
+def connect_equipment(cluster: Cluster, ids: Sequence[int], usual_flags: Sequence[tuple[str, str]] = ()) -> list[int]:
+    """Step 6: restart each of ids with those of usual_flags that its binary lists. Return their first valid outputs."""
+    known_flags = cluster.cli.run_command('node', '--help').stdout.split()
+    outputs_kw = []
+    for i in ids:
+        cluster.stop_nodes([i])
+        cluster.start_nodes([i], flags=[f'{name}={value}' for name, value in usual_flags if name in known_flags])
+        cluster.wait_for_output(None, [i])
+        output = cluster.modbus.read_output(i)
+        assert output, f'controller={i} has no output'
+        outputs_kw.append(output.kilowatts)
+    return outputs_kw
