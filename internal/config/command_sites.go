@@ -29,15 +29,25 @@ func (c *Config) CheckCommandSite(id model.NodeID) error {
 // CheckChangeSite is CheckCommandSite for the change from c to next. Every site may change its own public key.
 // It compares the whole configurations, so it does not depend on what Diff lists.
 func (c *Config) CheckChangeSite(id model.NodeID, next *Config) error {
-	siteError := c.CheckCommandSite(id)
-	if siteError == nil {
-		return nil
+	if err := c.CheckCommandSite(id); err != nil && !c.changesOnlyKey(id, next) {
+		return err
+	}
+	return nil
+}
+
+// IsOwnKeyChange reports whether next differs from current only in the public key of next.Origin.
+func IsOwnKeyChange(current, next *model.Configuration) bool {
+	before, beforeError := Decode(current)
+	after, afterError := Decode(next)
+	return beforeError == nil && afterError == nil && before.changesOnlyKey(next.Origin, after)
+}
+
+func (c *Config) changesOnlyKey(id model.NodeID, next *Config) bool {
+	if !c.Cluster.IsMember(id) {
+		return false
 	}
 	permitted := *c
 	permitted.Controllers = slices.Clone(c.Controllers)
-	permitted.Controllers[id].PublicKey = next.Controllers[id].PublicKey
-	if reflect.DeepEqual(Encode(permitted.Normalize()), Encode(next.Normalize())) {
-		return nil
-	}
-	return siteError
+	permitted.Controllers[id].PublicKey = next.getPublicKey(id)
+	return reflect.DeepEqual(Encode(permitted.Normalize()), Encode(next.Normalize()))
 }

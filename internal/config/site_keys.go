@@ -108,6 +108,17 @@ func (c *Config) BuildKeyDirectory() sitekey.Directory {
 	return sitekey.Directory{Keys: keys, IsComplete: len(c.ListMembersWithoutKey()) == 0}
 }
 
+// AddMissingKeys returns a copy of c with the public keys that next has for ownID, and for the members without one.
+// Whoever can use such a key can already act as that member under c.
+func (c *Config) AddMissingKeys(next *Config, ownID model.NodeID) *Config {
+	merged := *c
+	merged.Controllers = slices.Clone(c.Controllers)
+	for _, id := range append(c.ListMembersWithoutKey(), ownID) {
+		merged.Controllers[id].PublicKey = next.getPublicKey(id)
+	}
+	return &merged
+}
+
 // validatePublicKeys also covers removed controllers, so that no member gets a revoked key.
 func validatePublicKeys(controllers []Controller, formatLocation func(id model.NodeID) string) error {
 	idsByKey := make(map[sitekey.PublicKey]model.NodeID, len(controllers))

@@ -190,7 +190,7 @@ func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, storedHol
 		Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, LastOutput: lastOutput, Seed: rand.Uint64(),
 		OpenFeeders:   recovered.OpenFeeders,
 		RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, IsInMaintenance: n.store.WasInMaintenance(),
-		StoredHolds: storedHolds,
+		StoredHolds: storedHolds, IsOwnKeyChange: config.IsOwnKeyChange,
 	}, now)
 	n.loadMaintenance(isCopied)
 	isFirstStart := n.firstStartToken != "" && !n.firstStartToken.IsCopied()

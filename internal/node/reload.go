@@ -39,7 +39,11 @@ func (n *Node) runReloads(ctx context.Context) {
 		if err == nil {
 			err = n.checkSameRewind(keys)
 		}
-		if err = errors.Join(err, n.reloadSiteKeys()); err != nil {
+		err = errors.Join(err, n.reloadSiteKeys())
+		n.mutex.Lock()
+		n.siteKeys.reloadError = err
+		n.mutex.Unlock()
+		if err != nil {
 			if err.Error() != loggedError {
 				loggedError = err.Error()
 				n.logger.Error("cannot reload the key file; keeping the loaded keys", "error", err)

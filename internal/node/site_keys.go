@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/sitekey"
@@ -15,8 +16,6 @@ import (
 const (
 	// SiteKeyOverlap is for how long a controller still accepts the keys of the previous epoch.
 	SiteKeyOverlap = 10 * time.Second
-	// abandonmentDelay exceeds the time from the storing of a configuration to the first slot that announces it.
-	abandonmentDelay = 5 * time.Second
 	// derivationTimeLimit bounds one batch of secrets, during which the event loop can lack its processor.
 	derivationTimeLimit = 2 * time.Millisecond
 )
@@ -32,11 +31,12 @@ type siteKeyState struct {
 	// overrides applies to each of accepted.
 	overrides config.KeyOverrides
 	isLive    bool
-	// abandoned is the hash of the stored successor once its change has ended, or 0.
-	abandoned model.ConfigurationHash
-	// stableSince is the monotonic time from which the controller has been live without a change, or 0.
-	stableSince time.Duration
-	proof       keyProofState
+	// abandonedKeys is the result of config.AddMissingKeys for the abandoned change abandoned.
+	abandoned     *backend.Configuration
+	abandonedKeys *config.Config
+	proof         keyProofState
+	// reloadError is the result of the last reload of the key files.
+	reloadError error
 }
 
 // loadSiteKeys returns no keys if the file is missing, unless isRequired.
@@ -88,10 +88,13 @@ func (n *Node) loadKeyOverrides() {
 
 // listAcceptedConfigurations returns the configurations whose keys a peer can be using, the signing one first.
 func (n *Node) listAcceptedConfigurations(now time.Duration) []*config.Config {
-	accepted := n.listPeerConfigurations()
-	if pending := n.epochs.pending; pending != nil && pending.Record.Hash == n.siteKeys.abandoned {
-		accepted = accepted[:len(accepted)-1]
-	} else if pending != nil && !n.siteKeys.isLive && n.siteKeys.accepted != nil && now/(2*hostCheckInterval)%2 == 1 {
+	accepted, pending := n.listPeerConfigurations(), n.epochs.pending
+	if pending != nil && pending.Record.IsAbandoned {
+		if accepted = accepted[:len(accepted)-1]; !n.siteKeys.isLive {
+			accepted = append(accepted, n.getAbandonedKeys())
+		}
+	}
+	if pending != nil && !n.siteKeys.isLive && n.siteKeys.accepted != nil && now/(2*hostCheckInterval)%2 == 1 {
 		// A fenced controller can have missed the start of the pending epoch, after which its peers refuse its old key.
 		slices.Reverse(accepted)
 	}
@@ -101,17 +104,13 @@ func (n *Node) listAcceptedConfigurations(now time.Duration) []*config.Config {
 	return accepted
 }
 
-// detectAbandonedChange sets siteKeyState.abandoned. The stored successor outlasts its change, and also a restart.
-func (n *Node) detectAbandonedChange(now time.Duration) {
-	switch state, pending := &n.siteKeys, n.epochs.pending; {
-	case pending == nil || n.engine.IsChangingConfiguration() || !state.isLive:
-		// A fenced controller can miss another attempt at the same change.
-		state.abandoned, state.stableSince = 0, 0
-	case state.stableSince == 0:
-		state.stableSince = now
-	case now-state.stableSince >= abandonmentDelay:
-		state.abandoned = pending.Record.Hash
+// getAbandonedKeys returns the keys of the abandoned change that admit no further peer. A fenced controller can miss a repetition of that change.
+func (n *Node) getAbandonedKeys() *config.Config {
+	state, pending := &n.siteKeys, n.epochs.pending
+	if state.abandoned != pending {
+		state.abandoned, state.abandonedKeys = pending, n.epochs.current.Content.AddMissingKeys(pending.Content, n.options.ID)
 	}
+	return state.abandonedKeys
 }
 
 // updateSiteKeys follows the configurations and the time.
@@ -119,8 +118,8 @@ func (n *Node) updateSiteKeys(now model.Instant) {
 	state := &n.siteKeys
 	if current := n.epochs.current.Content; current != state.current {
 		state.current, state.previous, state.previousExpiry = current, state.current, now.Monotonic+SiteKeyOverlap
+		state.abandoned, state.abandonedKeys = nil, nil
 	}
-	n.detectAbandonedChange(now.Monotonic)
 	if accepted := n.listAcceptedConfigurations(now.Monotonic); !slices.Equal(accepted, state.accepted) {
 		state.accepted = accepted
 		// The overlap with the previous epoch must not revive its overridden keys.
@@ -171,6 +170,8 @@ func (n *Node) describeSiteKeyProblem() string {
 	case n.engine.IsDelayingConfiguration():
 		return fmt.Sprintf("a change of the configuration waits, because %s lacks the private key of this site's new "+
 			"public_key. Unless that key is installed, the change will be abandoned", n.options.SiteKeyFile)
+	case n.siteKeys.reloadError != nil:
+		return fmt.Sprintf("a key file is unusable, so the controller keeps the loaded keys, and may not start again. Correct it: %v", n.siteKeys.reloadError)
 	default:
 		return ""
 	}

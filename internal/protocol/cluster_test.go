@@ -41,6 +41,8 @@ type member struct {
 	// unconfirmedSync is confirmed in the next step.
 	unconfirmedSync    uint64
 	maxProtocolVersion int
+	// skipsOriginCheck makes every change pass as one of the origin's own key.
+	skipsOriginCheck bool
 	// losesConfigurations makes each write of a configuration fail.
 	losesConfigurations bool
 }
@@ -88,7 +90,8 @@ func (c *cluster) startMembers(ids ...model.NodeID) {
 			ID: id, Topology: started.topology, Authenticator: c.keyring, History: store, Configurations: started.configurations, Seed: c.seed + uint64(c.elapsed),
 			Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, LastOutput: recovered.LastOutput,
 			RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, MaxProtocolVersion: started.maxProtocolVersion,
-			OpenFeeders: recovered.OpenFeeders,
+			OpenFeeders:    recovered.OpenFeeders,
+			IsOwnKeyChange: func(_, _ *model.Configuration) bool { return c.members[id].skipsOriginCheck },
 		}, c.getInstant(id))
 	}
 }

@@ -77,11 +77,6 @@ func (e *Engine) SetUnusableConfiguration(hash model.ConfigurationHash) {
 	e.unusableConfiguration = hash
 }
 
-// IsChangingConfiguration reports whether the newest timely slot has a change in progress.
-func (e *Engine) IsChangingConfiguration() bool {
-	return e.epochs.GetStatus().Stage != model.StageStable
-}
-
 // IsDelayingConfiguration reports whether the change to the unusable configuration is in progress.
 func (e *Engine) IsDelayingConfiguration() bool {
 	pending := e.epochs.GetPending()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
 )
 
 // revocationSlots is for how long a removed controller can still have duties in the slots of its last epoch.
@@ -43,7 +44,13 @@ func (e *Engine) acceptsMessage(sender model.NodeID, message wire.Message) bool 
 		m.Origin, m.IsWaitingForDisks = 0, false
 		return m.Term <= e.log.Terms.GetCurrent().ID
 	case *wire.ChunkRequest:
-		return true
+		lastEpoch := e.findLastReadableEpoch(sender)
+		if m.Key.Hash == 0 {
+			m.Key.Epoch = min(m.Key.Epoch, lastEpoch)
+			return true
+		}
+		item := e.catalog.FindByHash(m.Key.Hash)
+		return item != nil && item.Epoch <= lastEpoch
 	case *wire.RecoverReply, *wire.Batch, *wire.Pruned:
 		return e.recovery.IsReadingFrom(sender)
 	case *wire.StateReply:
@@ -51,4 +58,20 @@ func (e *Engine) acceptsMessage(sender model.NodeID, message wire.Message) bool 
 	default:
 		return false
 	}
+}
+
+// findLastReadableEpoch returns the newest epoch that the revoked controller id may fetch: the first held one that has
+// removed it. A former acceptor needs the current term while the slots of its committee are within the retention.
+func (e *Engine) findLastReadableEpoch(id model.NodeID) uint32 {
+	committed := e.catalog.ListCommitted()
+	index := slices.IndexFunc(committed, func(item *catalog.Item) bool { return slices.Contains(item.Cluster.Removed, id) })
+	if index < 0 {
+		return 0
+	}
+	removal, newest := committed[index], e.catalog.GetNewestCommitted()
+	wasAcceptor := slices.ContainsFunc(committed[:index], func(item *catalog.Item) bool { return slices.Contains(item.Cluster.Committee, id) })
+	if wasAcceptor && e.ctx.Slot < removal.StartSlot+model.Slot(newest.Cluster.RetentionSlots) {
+		index += slices.IndexFunc(committed[index:], func(item *catalog.Item) bool { return item.Term == newest.Term })
+	}
+	return committed[index].Epoch
 }

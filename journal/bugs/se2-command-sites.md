@@ -7,4 +7,12 @@
 - **Tests:** `TestCoordinatorAppliesNoCommandOfASiteOutsideCommandSites`, `TestSiteOutsideCommandSitesChangesOnlyItsOwnKey`, `TestRemovedEntryNeedsAnIDThatTheClusterHasUsed`; repro/security/returning_site_bypasses_command_sites.py and key_change_hides_removed_entries.py; repro/upgrade/upgrade_keeps_command_sites.py.
 
 The record keeps the list in its attachment, because another place would change the hash of existing cluster files. No format changes.
-Peers do not repeat the check of a change. The coordinators take a change only for the epoch in force, so its origin has checked the list in force.
+
+## The check at every controller
+
+At first only the API of the origin checked a change. Now the coordinators take a request only from the origin that it names, and each controller
+checks the fetched configuration against that origin before it stores it, and so before it accepts its keys. A refusal is a flag of the acknowledgement, and ends the change at once.
+Without the flag, such a site could have blocked all other changes for 2 minutes at a time. Past the preparing stage a controller follows the decision, because more than `max_faults` have accepted it.
+
+- **Tests:** `TestPeersRefuseAChangeFromOutsideCommandSites`, `TestCoordinatorsIgnoreAChangeInTheNameOfAnotherSite`. Unchanged programs cannot show it, because their API refuses first.
+- **Cost,** derived: if a site outside the list replaces its key, each controller decodes and compares both configurations.

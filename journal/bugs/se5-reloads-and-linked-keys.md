@@ -8,3 +8,5 @@
 - **Tests:** `TestMetricsDescribeTheStations`, `TestHealthStatesTheExpiriesAndTheResultOfTheLastReload`, `TestRevokedMasterIsNotServedOnceTheReloadHasReturned`, `TestReplacementOfALinkedKeyFileChangesItsTarget`, deploy/alerts_test.yaml; in repro/security, reload_needs_undeclared_package.py, iec104_certificate_raises_no_alert.py and key_replace_breaks_symbolic_link.py.
 
 The station's metrics have their own names, because a new label on the API's would change series that users already query.
+
+An unusable key file was only logged, so the next restart failed without a warning. It is now the host problem `site_key`, which `GridpactHostProblem` covers (`TestWrongKeysLeaveTheRunningOnesInForce`).

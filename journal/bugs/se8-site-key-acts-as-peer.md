@@ -19,5 +19,7 @@ in each datagram or a handshake with each peer separates them, and [both were re
 the site itself toward all others, and replacing the key ends both.
 
 A removed site keeps its key for three purposes: to learn of its removal, to follow the terms, and to answer for the open slots of its committee.
-So it can still read the time and the configuration, which no datagram encrypts. A controller that was down during the removal has the same files and
+It could fetch every later epoch. It now gets the epoch of its removal in place of a later one (`TestRemovedControllerGetsNoEpochAfterItsRemoval`).
+A former acceptor also gets the first epoch of each new committee within the retention, because it needs the term to answer. Stating an older epoch in the probe replies was rejected:
+peers hold different ranges of epochs, so the site could wait for one that nobody serves. It can still read the time, which is UTC, and stands unencrypted in the datagrams. A controller that was down during the removal has the same files and
 datagrams as in a run without it, until it hears another member.

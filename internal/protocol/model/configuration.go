@@ -33,7 +33,7 @@ type ConfigurationChange struct {
 type Configuration struct {
 	// Epoch counts from 1.
 	Epoch uint32
-	// Hash covers all fields but StartSlot and IsCommitted.
+	// Hash covers all fields but StartSlot, IsCommitted and IsAbandoned.
 	Hash ConfigurationHash
 	ConfigurationContent
 	// Origin is the controller that took the change.
@@ -47,6 +47,8 @@ type Configuration struct {
 	// IsCommitted states that this is the one configuration of Epoch. It is false for a
 	// change that is being prepared, and for a cluster file that no decision has confirmed yet.
 	IsCommitted bool
+	// IsAbandoned states that the change to this uncommitted configuration has ended.
+	IsAbandoned bool
 	// StartSlot is the first slot of a committed epoch. It is 0 for epoch 1.
 	StartSlot Slot
 }

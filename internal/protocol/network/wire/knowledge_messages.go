@@ -32,7 +32,8 @@ func (m *Ack) code(c *coder) {
 	hasEarlierCounts, hasFeeders := m.EarlierSlotCount > 0, m.Feeders != allocation.Report{}
 	hasSyncedHolders, hasLeaves := len(m.Readiness.SyncedHolders) > 0, m.Leaves != LeafRange{}
 	c.codeFlags(&m.ForSubtree, &m.ForGroup, &hasEarlierCounts, &hasMissing, &hasCensus, &hasUncounted, &hasVotes, &hasRequests, &hasReturning, &m.IsBypass,
-		&m.Readiness.HasUnready, &hasSyncedHolders, &m.Readiness.HasOutdatedBuild, &hasFeeders, &hasLeaves)
+		&m.Readiness.HasUnready, &hasSyncedHolders, &m.Readiness.HasOutdatedBuild, &hasFeeders, &hasLeaves,
+		&m.Readiness.HasRefusal, &m.Readiness.HasRecentChunk)
 	c.codeSlot(&m.Anchor)
 	if m.ForGroup {
 		codeUnsigned(c, &m.Group, MaxIndex)

@@ -23,7 +23,7 @@ type Item struct {
 func NewItem(configuration model.Configuration) *Item {
 	body := encodeBody(&configuration)
 	configuration.Hash = computeHash(body)
-	return bindRecord(&configuration, encodeRecord(body, false, 0))
+	return bindRecord(&configuration, encodeRecord(body, statePending, 0))
 }
 
 // bindRecord makes the attachment alias the end of record, as ParseRecord does, so that no second copy stays in memory.
@@ -38,7 +38,16 @@ func bindRecord(configuration *model.Configuration, record []byte) *Item {
 func (i *Item) GetBody() []byte { return i.Record[recordHeaderBytes:] }
 
 // BuildPendingRecord returns the record that the item had before it was committed.
-func (i *Item) BuildPendingRecord() []byte { return encodeRecord(i.GetBody(), false, 0) }
+func (i *Item) BuildPendingRecord() []byte { return encodeRecord(i.GetBody(), statePending, 0) }
+
+// BuildUncommitted returns the item of an uncommitted configuration, with IsAbandoned set to isAbandoned.
+func (i *Item) BuildUncommitted(isAbandoned bool) *Item {
+	configuration, state := *i.Configuration, statePending
+	if configuration.IsAbandoned = isAbandoned; isAbandoned {
+		state = stateAbandoned
+	}
+	return bindRecord(&configuration, encodeRecord(i.GetBody(), state, 0))
+}
 
 // BuildCommitted returns the item as the committed configuration of an epoch that begins with startSlot.
 func (i *Item) BuildCommitted(startSlot model.Slot) *Item {
@@ -46,8 +55,8 @@ func (i *Item) BuildCommitted(startSlot model.Slot) *Item {
 		return i.firstEpoch
 	}
 	committed := *i.Configuration
-	committed.IsCommitted, committed.StartSlot = true, startSlot
-	return bindRecord(&committed, encodeRecord(i.GetBody(), true, startSlot))
+	committed.IsCommitted, committed.IsAbandoned, committed.StartSlot = true, false, startSlot
+	return bindRecord(&committed, encodeRecord(i.GetBody(), stateCommitted, startSlot))
 }
 
 // Catalog belongs to one controller.
@@ -143,8 +152,9 @@ func (c *Catalog) FindByHash(hash model.ConfigurationHash) *Item {
 // AddItem reports whether item is new. A committed epoch never changes, and only the last pending configuration is kept.
 func (c *Catalog) AddItem(item *Item) (isNew bool) {
 	index, found := c.searchEpoch(item.Epoch)
+	keepsPending := c.pending != nil && (c.pending.IsCommitted || c.pending.Hash == item.Hash && c.pending.IsAbandoned == item.IsAbandoned)
 	switch {
-	case found || !item.IsCommitted && (index < len(c.committed) || c.pending != nil && (c.pending.Hash == item.Hash || c.pending.IsCommitted)):
+	case found || !item.IsCommitted && (index < len(c.committed) || keepsPending):
 		return false
 	case !item.IsCommitted:
 		c.pending = item

@@ -14,13 +14,22 @@ import (
 
 // A record is the form of a configuration on disk and, compressed, on the wire:
 //
-//	format version (1) | is committed (1) | start slot (8, big-endian) | body
+//	format version (1) | state (1) | start slot (8, big-endian) | body
 //	body: the document as JSON | line feed | attachment
 //
 // The hash is the first 8 bytes of the body's SHA-256. Only the origin encodes a body, so builds that know other fields agree on it.
 const (
 	recordVersion     = 1
 	recordHeaderBytes = 10
+)
+
+// recordState is the second byte of a record.
+type recordState = byte
+
+const (
+	statePending recordState = iota
+	stateCommitted
+	stateAbandoned
 )
 
 // document is part of the disk format, with the field names of model.Cluster.
@@ -66,17 +75,13 @@ func encodeBody(configuration *model.Configuration) []byte {
 	return slices.Concat(text, []byte("\n"), configuration.Attachment)
 }
 
-func encodeRecord(body []byte, isCommitted bool, startSlot model.Slot) []byte {
-	header := []byte{recordVersion, 0}
-	if isCommitted {
-		header[1] = 1
-	}
-	return append(binary.BigEndian.AppendUint64(header, uint64(startSlot)), body...)
+func encodeRecord(body []byte, state recordState, startSlot model.Slot) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{recordVersion, state}, uint64(startSlot)), body...)
 }
 
 // ParseRecord decodes and validates a model.ConfigurationRecord.Encoded. The result's Attachment aliases record.
 func ParseRecord(record []byte) (*model.Configuration, error) {
-	if len(record) < recordHeaderBytes || len(record) > model.MaxConfigurationBytes || record[0] != recordVersion || record[1] > 1 || record[2] != 0 {
+	if len(record) < recordHeaderBytes || len(record) > model.MaxConfigurationBytes || record[0] != recordVersion || record[1] > stateAbandoned || record[2] != 0 {
 		return nil, fmt.Errorf("configuration record of %d bytes, expected at most %d with a header of version %d", len(record), model.MaxConfigurationBytes, recordVersion)
 	}
 	body := record[recordHeaderBytes:]
@@ -95,7 +100,8 @@ func ParseRecord(record []byte) (*model.Configuration, error) {
 	return &model.Configuration{
 		Epoch: decoded.Epoch, Hash: computeHash(body), Origin: decoded.Origin, Term: decoded.Term, TermFirstSlot: decoded.TermFirstSlot,
 		ConfigurationContent: model.ConfigurationContent{Cluster: decoded.Cluster, ProtocolVersion: decoded.ProtocolVersion, Attachment: attachment, Author: decoded.Author},
-		IsCommitted:          record[1] == 1, StartSlot: model.Slot(binary.BigEndian.Uint64(record[2:])), Predecessor: decoded.Predecessor,
+		IsCommitted:          record[1] == stateCommitted, IsAbandoned: record[1] == stateAbandoned,
+		StartSlot: model.Slot(binary.BigEndian.Uint64(record[2:])), Predecessor: decoded.Predecessor,
 	}, nil
 }
 

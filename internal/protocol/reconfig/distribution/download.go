@@ -163,7 +163,9 @@ func (d *Distributor) sendRequest() {
 // HandleChunk continues the download.
 func (d *Distributor) HandleChunk(from model.NodeID, chunk *wire.Chunk) {
 	running := &d.download
-	if running.Key.Epoch == 0 || chunk.Key != running.Key {
+	// A removed controller gets the epoch that has removed it instead of a later one.
+	isSubstitute := running.Key.Hash == 0 && chunk.Key.Hash == 0 && chunk.Key.Epoch < running.Key.Epoch && chunk.Key.Epoch > d.catalog.GetCurrent().Epoch
+	if running.Key.Epoch == 0 || chunk.Key != running.Key && !isSubstitute {
 		return
 	}
 	if chunk.Offset == 0 && (running.received == nil || from == running.source && chunk.Checksum != running.received.checksum) {

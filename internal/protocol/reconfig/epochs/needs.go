@@ -25,7 +25,7 @@ func (t *Tracker) GetNeed(isStalled bool) distribution.Need {
 		if need.Key.Epoch = t.required.GetEpoch(); t.required.Stage == model.StageStarting {
 			need.Key.Hash = t.required.Hash
 		}
-	case t.newest.Stage.IsPending() && t.newest.GetEpoch() == committedEpoch && t.GetPending() == nil && !isStalled:
+	case t.newest.Stage.IsPending() && t.newest.GetEpoch() == committedEpoch && t.GetPending() == nil && !isStalled && !t.isRefused(t.newest):
 		need.Key, need.Announcement = wire.ConfigurationKey{Epoch: committedEpoch + 1, Hash: t.newest.Hash}, t.newest
 	case t.NeedsPreviousTerm && t.Catalog.FindCommitted(uint32(current.Term)) == nil:
 		need.Key.Epoch = uint32(current.Term)

@@ -193,11 +193,15 @@ func (s *Submitter) UpdateResult() {
 		}
 	case state.Hash == running.item.Hash:
 		running.announcedSlot, running.lastStage = state.Since, state.Stage
-		s.tracker.AddItem(running.item)
+		if s.tracker.GetPending() == nil && !s.tracker.isRefused(state) {
+			s.tracker.AddItem(running.item)
+		}
 	case state.GetEpoch() >= running.item.Epoch || slot < running.lastRequested:
 		// The controller has yet to fetch the committed configuration, or a request can still be taken.
 	case running.lastStage == model.StagePreparing && stateError != nil:
 		s.reportResult(fmt.Errorf("%w: %w", model.ErrRefused, stateError))
+	case running.announcedSlot != 0 && s.tracker.refused.Hash == running.item.Hash:
+		s.reportResult(fmt.Errorf("%w: controller %d is not in command_sites, and may change only its own key", model.ErrRefused, s.ctx.ID))
 	case running.lastStage == model.StageChecking:
 		s.reportResult(describeFailedCheck(&s.tracker.Catalog.GetCurrent().Cluster, &running.item.Cluster))
 	case running.announcedSlot != 0 && slot < running.announcedSlot+preparationSlots && s.tracker.raisesVersion(&running.item.ConfigurationContent):

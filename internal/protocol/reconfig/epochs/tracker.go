@@ -37,6 +37,8 @@ type Tracker struct {
 	HasContradiction bool
 	// NeedsPreviousTerm is set by the caller while the controller must read the output state from the previous committee.
 	NeedsPreviousTerm bool
+	// IsOwnKeyChange is that of protocol.Config.
+	IsOwnKeyChange func(current, next *model.Configuration) bool
 
 	ctx *step.Context
 	// newest is the state of newestSlot, the newest timely slot.
@@ -47,6 +49,10 @@ type Tracker struct {
 	// required is the last state for which the controller could not coordinate, in requiredSlot.
 	required     model.EpochState
 	requiredSlot model.Slot
+	// refused is the last state whose configuration was forbidden.
+	refused model.EpochState
+	// pendingSlot is the slot in which this process has stored or loaded the pending configuration.
+	pendingSlot model.Slot
 	// successor is the last configuration that is known to be chosen as the first of a term.
 	successor  model.Successor
 	topologies map[model.ConfigurationHash]*overlay.Topology
@@ -58,6 +64,7 @@ type Tracker struct {
 // NewTracker returns a tracker that has seen no decision.
 func NewTracker(ctx *step.Context, items *catalog.Catalog, maxProtocolVersion int) *Tracker {
 	t := &Tracker{Catalog: items, MaxProtocolVersion: maxProtocolVersion, ctx: ctx, topologies: map[model.ConfigurationHash]*overlay.Topology{}}
+	t.pendingSlot = model.GetSlot(ctx.Now)
 	t.deferNewest()
 	if committed := items.GetNewestCommitted(); committed != nil {
 		t.known = getID(committed)
@@ -89,7 +96,7 @@ func (t *Tracker) IsFileRefuted() bool {
 
 // GetPending returns the configuration that the newest timely slot prepares, or nil unless the controller holds it.
 func (t *Tracker) GetPending() *model.Configuration {
-	if pending := t.Catalog.GetPending(); pending != nil && pending.Hash == t.newest.Hash {
+	if pending := t.Catalog.GetPending(); pending != nil && pending.Hash == t.newest.Hash && !pending.IsAbandoned {
 		return pending.Configuration
 	}
 	return nil
@@ -99,7 +106,8 @@ func (t *Tracker) GetPending() *model.Configuration {
 func (t *Tracker) GetStatus() model.ConfigurationStatus {
 	return model.ConfigurationStatus{
 		Current: t.Catalog.GetCurrent().Configuration, Pending: t.GetPending(), Stage: t.newest.Stage,
-		IsFetching: t.GetNeed(false).Key.Epoch > t.getCommittedEpoch(), IsRemoved: t.IsRemoved(), MaxProtocolVersion: t.MaxProtocolVersion,
+		IsFetching: !t.IsRemoved() && t.GetNeed(false).Key.Epoch > t.getCommittedEpoch(), IsRemoved: t.IsRemoved(),
+		MaxProtocolVersion: t.MaxProtocolVersion,
 	}
 }
 
@@ -129,11 +137,26 @@ func (t *Tracker) ObserveTimely(slot model.Slot, state model.EpochState, hasFloo
 	if slot > t.newestSlot || t.newestSlot > t.ctx.Slot+1 {
 		t.HasUnhandledChange = t.HasUnhandledChange || state != t.newest
 		t.newest, t.newestSlot = state, slot
+		t.updateAbandonment()
 	}
 	if hasFloor {
 		t.ObserveFloor()
 	}
 	t.commitPending()
+}
+
+// updateAbandonment stores whether the change to the pending configuration has ended. The same change can begin again.
+func (t *Tracker) updateAbandonment() {
+	switch pending := t.Catalog.GetPending(); {
+	case pending == nil || pending.IsCommitted:
+	case pending.Hash == t.newest.Hash:
+		if pending.IsAbandoned && !t.isRefused(t.newest) {
+			t.AddItem(pending.BuildUncommitted(false))
+		}
+	case !pending.IsAbandoned && t.newest.GetEpoch() < pending.Epoch && t.newestSlot > t.pendingSlot:
+		// An earlier slot than pendingSlot can precede the change.
+		t.AddItem(pending.BuildUncommitted(true))
+	}
 }
 
 // ObserveFloor commits the cluster file as epoch 1 if a slot has been timely, and no acceptor has stated an epoch.
@@ -179,10 +202,17 @@ func (t *Tracker) ObserveConfigurationID(stated wire.ConfigurationID) (isCompati
 	return true
 }
 
-// AddItem stores a configuration, unless the catalog already has it.
+// AddItem stores a configuration, unless the catalog already has it, or its origin may not make the change.
 func (t *Tracker) AddItem(item *catalog.Item) {
+	if t.isForbidden(item) {
+		t.refused = t.newest
+		return
+	}
 	if !t.Catalog.AddItem(item) {
 		return
+	}
+	if !item.IsCommitted {
+		t.pendingSlot = t.ctx.Slot
 	}
 	if item == t.Catalog.GetNewestCommitted() && item.Epoch > t.GetKnownEpoch() {
 		t.deferNewest()
@@ -213,11 +243,14 @@ func (t *Tracker) GetReadiness(state model.EpochState) knowledge.Readiness {
 	if state.Stage == model.StageStable {
 		return knowledge.Readiness{}
 	}
+	if t.isRefused(state) {
+		return knowledge.Readiness{HasUnready: true, HasRefusal: true}
+	}
 	item, isSynced := t.Catalog.FindByHash(state.Hash), t.syncedSequence == t.writtenSequence
 	if item != nil && item.ProtocolVersion > t.MaxProtocolVersion {
 		return knowledge.Readiness{HasUnready: true, HasOutdatedBuild: true}
 	}
-	if item == nil || state.Stage == model.StageStarting && !item.IsCommitted {
+	if item == nil || item.IsAbandoned || state.Stage == model.StageStarting && !item.IsCommitted {
 		return knowledge.Readiness{HasUnready: true}
 	}
 	if isSynced {

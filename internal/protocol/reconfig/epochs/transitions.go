@@ -75,7 +75,7 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 			return model.EpochState{ChangeCount: state.ChangeCount + 1, Stage: model.StageStarting, Hash: state.Hash, Origin: state.Origin}
 		}
 	case state.Stage == model.StageChecking && (age < 0 || age >= checkSlots),
-		state.Stage == model.StagePreparing && (isPreparationOverdue || readiness.HasOutdatedBuild || age >= holderTimeoutSlots && lacksHolders),
+		state.Stage == model.StagePreparing && (isPreparationOverdue || readiness.HasOutdatedBuild || readiness.HasRefusal || age >= holderTimeoutSlots && lacksHolders),
 		state.Stage == model.StageStarting && isReady && (age < 0 || age >= minStartingSlots):
 		return model.EpochState{ChangeCount: state.ChangeCount}
 	}

@@ -40,10 +40,17 @@ type Readiness struct {
 	SyncedHolders roster.Set
 	// HasOutdatedBuild states that a controller does not implement the protocol version of the configuration.
 	HasOutdatedBuild bool
+	// HasRefusal states that a controller has found that the origin may not make the change.
+	HasRefusal bool
+	// HasRecentChunk states that a controller's download of the configuration is advancing, or has recently completed.
+	HasRecentChunk bool
 }
 
 func (r *Readiness) addFlags(other Readiness) {
-	*r = Readiness{r.HasUnready || other.HasUnready, r.SyncedHolders.Union(other.SyncedHolders), r.HasOutdatedBuild || other.HasOutdatedBuild}
+	*r = Readiness{
+		r.HasUnready || other.HasUnready, r.SyncedHolders.Union(other.SyncedHolders), r.HasOutdatedBuild || other.HasOutdatedBuild,
+		r.HasRefusal || other.HasRefusal, r.HasRecentChunk || other.HasRecentChunk,
+	}
 }
 
 // TrimHolders keeps only as many of SyncedHolders as a change needs.
