@@ -58,6 +58,10 @@ func (n *Node) checkHost(now model.Instant) {
 	if reason := n.describeSiteKeyProblem(); reason != "" {
 		host.problems = append(host.problems, model.HostProblem{Kind: model.HostProblemSiteKey, Reason: reason})
 	}
+	if err := n.siteKeys.reloadError; err != nil {
+		reason := "a key file is unusable. The loaded keys stay in use; correct the file before the next start: " + err.Error()
+		host.problems = append(host.problems, model.HostProblem{Kind: model.HostProblemKeyReload, Reason: reason})
+	}
 	n.retryInhibitSave()
 	host.problems = n.appendInhibitProblem(n.appendFileLoss(host.problems, now))
 	if n.updateSockets(now); n.addresses.listenError != nil {

@@ -170,8 +170,6 @@ func (n *Node) describeSiteKeyProblem() string {
 	case n.engine.IsDelayingConfiguration():
 		return fmt.Sprintf("a change of the configuration waits, because %s lacks the private key of this site's new "+
 			"public_key. Unless that key is installed, the change will be abandoned", n.options.SiteKeyFile)
-	case n.siteKeys.reloadError != nil:
-		return fmt.Sprintf("a key file is unusable, so the controller keeps the loaded keys, and may not start again. Correct it: %v", n.siteKeys.reloadError)
 	default:
 		return ""
 	}

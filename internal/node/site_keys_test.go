@@ -174,7 +174,7 @@ func TestWrongKeysLeaveTheRunningOnesInForce(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, os.WriteFile(path, []byte("truncated"), 0o600))
 	cluster.waitForLog(2, "0 PEM blocks")
-	cluster.waitForLog(2, `kind=site_key reason="a key file is unusable`)
+	cluster.waitForLog(2, "kind=key_reload")
 	testutil.RequireNoError(t, config.ReplaceSiteKeys(path, sitekey.File{sitekey.GeneratePrivateKey()}))
 	cluster.waitForLog(2, "which is in force")
 

@@ -9,4 +9,4 @@
 
 The station's metrics have their own names, because a new label on the API's would change series that users already query.
 
-An unusable key file was only logged, so the next restart failed without a warning. It is now the host problem `site_key`, which `GridpactHostProblem` covers (`TestWrongKeysLeaveTheRunningOnesInForce`).
+An unusable key file was only logged, so the next restart failed without a warning. It is now the host problem `key_reload`, which `GridpactHostProblem` covers (`TestWrongKeysLeaveTheRunningOnesInForce`).

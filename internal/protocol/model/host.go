@@ -16,6 +16,7 @@ const (
 	HostProblemDiskFull       HostProblemKind = "disk_full"
 	HostProblemLostFile       HostProblemKind = "lost_file"
 	HostProblemSiteKey        HostProblemKind = "site_key"
+	HostProblemKeyReload      HostProblemKind = "key_reload"
 	HostProblemInhibits       HostProblemKind = "inhibits"
 )
 
@@ -24,7 +25,7 @@ func ListHostProblemKinds() []HostProblemKind {
 	return []HostProblemKind{
 		HostProblemDuplicateID, HostProblemSendFailure, HostProblemReceiveDrops, HostProblemClockRate, HostProblemLeapSecond, HostProblemNeighborLimits,
 		HostProblemClusterFile, HostProblemListenAddress, HostProblemDiskFull, HostProblemLostFile, HostProblemSiteKey,
-		HostProblemInhibits,
+		HostProblemKeyReload, HostProblemInhibits,
 	}
 }
 
