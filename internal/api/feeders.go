@@ -79,7 +79,10 @@ func (s *service) newFeederHandler(handle func(feederRequest) (any, error)) http
 	})
 }
 
-func listFeeders(request feederRequest) (any, error) { return convertFeederList(request.list), nil }
+func listFeeders(request feederRequest) (any, error) {
+	request.site.RecordCommandReads(request.list.ListCommands(0, model.MaxFeedersPerSite))
+	return convertFeederList(request.list), nil
+}
 
 func convertFeederList(list backend.FeederList) client.FeederList {
 	reply := client.FeederList{IsInhibited: list.IsSiteInhibited}

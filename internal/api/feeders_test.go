@@ -141,3 +141,11 @@ func TestInhibitOnAnIdlePooledConnectionNeedsNoRedirect(t *testing.T) {
 	testutil.RequireEqual(t, "status", f.readStatusCode(idle), http.StatusOK)
 	testutil.RequireEqual(t, "site inhibit", f.requireFeederCommands("none", "none", "none").IsInhibited, true)
 }
+
+func TestOnlyTheListOfFeedersCountsAsARead(t *testing.T) {
+	f := startFixture(t, newOptions())
+	site := f.backend.SetExampleFeeders()
+	f.assertJSON(f.sendRequest(http.MethodPut, "/v1/feeders/Hospital", `{"measured_kw": 1}`), "{}")
+	f.requireFeederCommands("none", "none", "none")
+	testutil.RequireEqual(t, "reads", site.ListCommandReads(), []model.FeederCommandRead{{Point: 0}, {Point: 1}, {Point: 21}})
+}

@@ -27,6 +27,16 @@ func (l FeederList) HasPoint(point int) bool {
 	return slices.ContainsFunc(l.Feeders, func(feeder Feeder) bool { return int(feeder.Point) == point })
 }
 
+// ListCommands returns the commands of the feeders at the pointCount points from firstPoint on.
+func (l FeederList) ListCommands(firstPoint, pointCount int) (reads []model.FeederCommandRead) {
+	for _, feeder := range l.Feeders {
+		if offset := int(feeder.Point) - firstPoint; 0 <= offset && offset < pointCount {
+			reads = append(reads, model.FeederCommandRead{Point: feeder.Point, Command: feeder.Command})
+		}
+	}
+	return reads
+}
+
 // ListFeeders returns the feeders that c gives site. Each has the state of the entry of statuses with its point, if any.
 func (c *Configuration) ListFeeders(site model.NodeID, statuses []model.FeederStatus) (feeders []Feeder) {
 	table := c.Cluster.Policy.Feeders
@@ -66,6 +76,8 @@ type FeederBackend interface {
 	ListFeeders(ctx context.Context) (FeederList, error)
 	// RecordReading stores the values that reading has. The caller has checked them against model.MaxMeasuredKilowatts.
 	RecordReading(ctx context.Context, point uint8, reading model.FeederReading) error
+	// RecordCommandReads must get each command that a server passes to equipment, because an unread one is withdrawn.
+	RecordCommandReads(reads []model.FeederCommandRead)
 	// StartInhibit puts inhibit into force, and does not block. The confirmation is nil once the change is audited and
 	// would survive a restart, and an inhibit also the loss of the disk. Otherwise it wraps ErrOutcomeUnknown.
 	StartInhibit(ctx context.Context, inhibit Inhibit, source model.Source) (Confirmation, error)

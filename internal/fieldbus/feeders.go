@@ -19,6 +19,13 @@ func (s *Station) ListFeeders(ctx context.Context) (backend.FeederList, error) {
 	return backend.FeederList{}, nil
 }
 
+// RecordCommandReads is backend.FeederBackend.RecordCommandReads.
+func (s *Station) RecordCommandReads(reads []model.FeederCommandRead) {
+	if site := s.controller.GetFeederBackend(); site != nil && len(reads) > 0 {
+		site.RecordCommandReads(reads)
+	}
+}
+
 func getReadingOrderKey(master *inbound.Conn) string { return "readings of " + master.ClientName }
 
 // RecordReadings stores the valid readings of consecutive points, unless the master has abandoned write. It skips empty ones.

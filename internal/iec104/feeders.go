@@ -60,6 +60,16 @@ func addFeederPoints(groups [][]point, list backend.FeederList, commandQuality a
 	}
 }
 
+func listCommandReads(message *asdu.ASDU) (reads []model.FeederCommandRead) {
+	for _, object := range message.Objects {
+		if command, isCommand := object.(asdu.DoublePoint); isCommand {
+			_, point := splitAddress(command.IOA)
+			reads = append(reads, model.FeederCommandRead{Point: uint8(point), Command: model.FeederCommand(command.Value)})
+		}
+	}
+	return reads
+}
+
 // findRequestType extends requestTypes with the objects of the site's feeders.
 func (s *session) findRequestType(ctx context.Context, request *asdu.ASDU) (kind requestType, isKnown bool) {
 	kind, isKnown = requestTypes[request.Type]

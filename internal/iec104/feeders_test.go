@@ -105,3 +105,12 @@ func TestEachGroupOfTheLargestSiteFitsInOneASDU(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "object count", objectCount, 2*len(table)+1)
 }
+
+func TestSentCommandCountsAsRead(t *testing.T) {
+	server, controller := startServer(t, newTestOptions())
+	site := controller.SetExampleFeeders()
+	site.ApplyWindow(0, 0)
+	connection := startTransfer(t, server, "127.0.0.1")
+	requireFrames(t, connection, "68 0d 0000 0000 66 01 0500 0100 b90b00", "68 0e 0000 0200 03 01 0500 0100 b90b00 02")
+	testutil.RequireEqual(t, "reads", site.ListCommandReads(), []model.FeederCommandRead{{Point: 1, Command: model.FeederCommandClose}})
+}

@@ -76,6 +76,9 @@ func Start(options Options, controller backend.Backend) (*fieldbus.Station, erro
 			masterLink.undelivered = &undeliveredCommands{socket: connection.Conn}
 			go masterLink.undelivered.runChecks(ctx, station, resetWarning)
 		}
+		if current.reporter.events == nil || station.CheckGateway(connection.Conn) == nil {
+			masterLink.recordReads = station.RecordCommandReads
+		}
 		serveSession(ctx, masterLink, current, changes)
 		if errors.Is(masterLink.err, errProtocol) {
 			disconnectWarning.Log("connection", connection.RemoteAddr().String(), "error", masterLink.err, "dropped_request_count", len(masterLink.requests))

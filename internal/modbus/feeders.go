@@ -55,7 +55,12 @@ func (m *registerMap) readFeederCommands(ctx context.Context, request []byte) []
 	for _, feeder := range list.Feeders {
 		binary.BigEndian.PutUint16(registers[2*(feederBaseAddress+int(feeder.Point)):], uint16(feeder.Command))
 	}
-	return m.readRegisters(request, registers)
+	response := m.readRegisters(request, registers)
+	if response[0] == functionReadInput {
+		address, count := decodeRegisterRange(request)
+		m.station.RecordCommandReads(list.ListCommands(address-feederBaseAddress, count))
+	}
+	return response
 }
 
 func encodeFeederHoldingRegisters(list backend.FeederList) []byte {

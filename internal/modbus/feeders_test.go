@@ -132,3 +132,12 @@ func FuzzFeederRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyTheRequestedCommandsCountAsRead(t *testing.T) {
+	server, site := startFeederServer(t)
+	connection := dialServer(t, server)
+	assertResponse(t, connection, "03 03e8 0003", "03 06 80000000 0000")
+	assertResponse(t, connection, "04 03e8 00ff", "84 03")
+	assertResponse(t, connection, "04 03e9 0002", "04 04 0002 0000")
+	testutil.RequireEqual(t, "reads", site.ListCommandReads(), []model.FeederCommandRead{{Point: 1, Command: model.FeederCommandClose}})
+}

@@ -38,3 +38,9 @@ func (n *Node) RecordReading(_ context.Context, point uint8, reading model.Feede
 	})
 	return cmp.Or(stopError, err)
 }
+
+// RecordCommandReads implements backend.FeederBackend.
+func (n *Node) RecordCommandReads(reads []model.FeederCommandRead) {
+	// A stopping controller withdraws no command.
+	_ = n.callEngine(func(now model.Instant) { n.engine.RecordFeederCommandReads(now, reads) })
+}

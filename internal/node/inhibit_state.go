@@ -35,8 +35,10 @@ type inhibitState struct {
 	// LostDigest, unless 0, is that of inhibits that the site had, and lacks. The whole site is inhibited meanwhile.
 	LostDigest uint32 `json:"lost_digest,omitempty"`
 	// IsUnverified is set from a start with a new or copied directory until the witnesses or an operator have confirmed the inhibits.
-	IsUnverified bool                 `json:"unverified,omitempty"`
-	Stamps       []model.InhibitStamp `json:"stamps,omitempty"`
+	IsUnverified bool `json:"unverified,omitempty"`
+	// FollowsRemoval is set, only with IsUnverified, if the site can have taken over the breakers of a removed site.
+	FollowsRemoval bool                 `json:"follows_removal,omitempty"`
+	Stamps         []model.InhibitStamp `json:"stamps,omitempty"`
 }
 
 func hasFeederName(feeders []storedFeeder, name string) bool {

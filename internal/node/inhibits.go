@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -60,6 +61,9 @@ func (n *Node) loadInhibits(mayLackInhibits bool) {
 		record.inhibitState = inhibitState{LostDigest: unreadableDigest}
 	}
 	record.IsUnverified = record.IsUnverified || mayLackInhibits || err != nil
+	// IDs ascend, so a site that was added again has a higher one than before.
+	precedesSite := func(id model.NodeID) bool { return id < n.options.ID }
+	record.FollowsRemoval = record.FollowsRemoval || mayLackInhibits && slices.ContainsFunc(n.options.Start.Content.Cluster.Removed, precedesSite)
 	n.engine.GetInhibitStamps().Restore(record.Stamps, !record.IsUnverified)
 }
 
@@ -68,6 +72,8 @@ func (n *Node) appendInhibitProblem(problems []model.HostProblem) []model.HostPr
 	switch record := &n.inhibits; {
 	case record.LostDigest != 0 && record.loadError != nil:
 		reason = fmt.Sprintf("the whole site is inhibited, because its stored inhibits are unreadable: %v", record.loadError)
+	case record.LostDigest == model.RemovedSiteDigest:
+		reason = "the whole site is inhibited, because it is new, and can have the breakers of a removed site that had inhibits"
 	case record.LostDigest != 0:
 		reason = "the whole site is inhibited, because it had inhibits that its data directory lacks"
 	case n.engine.GetInhibitStamps().NeedsConfirmation():
@@ -84,12 +90,26 @@ func (n *Node) listOwnFeeders() []backend.Feeder {
 
 // updateInhibits gives the inhibits the names and points of the configuration in force.
 func (n *Node) updateInhibits(now model.Instant) {
-	if record := &n.inhibits; record.getFeederInhibits().Digest != 0 || len(record.Feeders) > 0 {
+	record := &n.inhibits
+	if record.FollowsRemoval = record.IsUnverified && (record.FollowsRemoval || n.mayInheritFeeders()); record.FollowsRemoval {
+		n.engine.GetInhibitStamps().RequireStamp()
+	}
+	if record.getFeederInhibits().Digest != 0 || len(record.Feeders) > 0 {
 		record.adoptTable(n.listOwnFeeders())
 		n.applyInhibits(now)
 	} else if record.IsUnverified {
 		n.applyInhibits(now)
 	}
+}
+
+// mayInheritFeeders reports whether the site has no feeders, while the table still has the rows of a removed site.
+func (n *Node) mayInheritFeeders() bool {
+	cluster := &n.GetConfiguration().Cluster
+	hasRows := func(id model.NodeID) bool {
+		start, end := cluster.Policy.Feeders.FindSite(id)
+		return start < end
+	}
+	return !hasRows(n.options.ID) && slices.ContainsFunc(cluster.Removed, hasRows)
 }
 
 // followInhibitStamps must precede the other effects of an engine call.

@@ -192,6 +192,7 @@ func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, storedHol
 		RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, IsInMaintenance: n.store.WasInMaintenance(),
 		StoredHolds: storedHolds, IsOwnKeyChange: config.IsOwnKeyChange,
 	}, now)
+	n.engine.TrackFeederCommandReads()
 	n.loadMaintenance(isCopied)
 	isFirstStart := n.firstStartToken != "" && !n.firstStartToken.IsCopied()
 	n.loadInhibits(isCopied || !recovered.Disk.HasVoteLog() && !isFirstStart)

@@ -16,6 +16,14 @@ func (e *Engine) RecordFeederReading(now model.Instant, point uint8, reading mod
 	return e.feeders.RecordReading(now.Monotonic, point, reading)
 }
 
+// TrackFeederCommandReads is for a driver whose equipment gets no command that RecordFeederCommandReads does not get.
+func (e *Engine) TrackFeederCommandReads() { e.feeders.TrackCommandReads() }
+
+// RecordFeederCommandReads takes the commands that the driver has passed to a client.
+func (e *Engine) RecordFeederCommandReads(now model.Instant, reads []model.FeederCommandRead) {
+	e.feeders.RecordCommandReads(now.Monotonic, reads)
+}
+
 // SetFeederInhibits replaces all inhibits of the site. They outlast changes of the configuration.
 func (e *Engine) SetFeederInhibits(now model.Instant, inhibits model.FeederInhibits, effects *Effects) {
 	defer e.beginCall(now, effects).endCall()

@@ -40,6 +40,6 @@ A model tester of the fix found these on real processes. Each has a script in re
 | `rollback_after_renumbering_ends_inhibit` | The end of an inhibit at a point ended those of its former names | They stay inhibited by name |
 | `ended_inhibit_of_renamed_feeder_inhibits_new_disk` | Those names stayed in the digest, so a later new disk inhibited the site | The digest omits them |
 | `removed_feeders_stay_in_counts` | The counts included a removed site's rows | They omit them |
-| `readded_site_loses_inhibit` | A site that is added again has a new ID and new witnesses | **Open (N734).** `config apply` only warns. The stamp is keyed by ID, and the new site's witnesses have none |
+| `readded_site_loses_inhibit` | A site that is added again has a new ID and new witnesses | [N734](n734-readded-site-loses-inhibits.md) |
 
 A model tester of the fix found that it redirected a new inhibit on a pooled HTTP connection. That now runs at once, because a late inhibit moves no breaker (`TestInhibitOnAnIdlePooledConnectionNeedsNoRedirect`). Its end still needs the redirect, because it looks like a delayed one.

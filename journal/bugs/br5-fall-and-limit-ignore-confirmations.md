@@ -13,6 +13,4 @@ Found by a model tester of the feeders, on real processes.
 
 Limiting by reported load alone would let meters that all read low open the fleet.
 
-**Open (N708):** feeders that time out still count toward the limit, so one dead gateway with enough load blocks an order. The limit is
-the only bound for breakers that open without any report, and the controller does not track whether a gateway reads its commands.
-Exempting such feeders from the limit is not enough: if all gateways were down, their return would open the fleet. Their unread commands must also be withdrawn.
+A dead gateway stopped an order at the same limit: [N708](n708-dead-gateway-blocks-order.md).

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N766
 """A relay's request dips from 24,000 kW to 0 kW and returns within the breaker timeout of 2 s. A site's gateway reads
 `close`, starts its three breakers, and fails before it reports that they have closed.
 

@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected failure: N708
 """One site has all of priority 1, 8 feeders of 20 MW, and its gateway is down. Three working sites have priority 2.
 
-Expected: the feeders that do not report open are replaced, so an order of 15 MW is shed within 25 s.
+Expected: the feeders that do not report open are replaced, so an order of 15 MW is shed within 25 s, and the gateway's return opens no more.
 With --control, that gateway works. --count=N sets its number of feeders.
 """
 import random
@@ -41,5 +40,6 @@ time.sleep(1)
 off_kw, shortfall_kw = gateways.sum_off_kw(), cluster.http.get_json(0, '/v1/fleet')['shortfall_kw']
 failed_sites.clear()
 time.sleep(3)
-report_result(not is_shed, f'expected at least {ORDER_KW} kW off, got {off_kw} kW with shortfall_kw={shortfall_kw}, '
-                           f'and {gateways.sum_off_kw()} kW once all gateways work')
+report_result(not is_shed or gateways.sum_off_kw() != FEEDER_KW,
+              f'expected {FEEDER_KW} kW off, got {off_kw} kW with shortfall_kw={shortfall_kw}, '
+              f'and {gateways.sum_off_kw()} kW once all gateways work')

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N734
 """A crew inhibits a feeder. The site is removed, as after a theft of its controller, and added again with the same name,
 feeder and point, under the next ID. The operator then orders 7 MW.
 

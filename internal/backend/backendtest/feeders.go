@@ -19,6 +19,7 @@ type Feeders struct {
 	now            time.Duration
 	inhibits       model.FeederInhibits
 	inhibitSources []model.Source
+	commandReads   []model.FeederCommandRead
 }
 
 // SetFeeders gives the site a table of only its own feeders. names has the same indexes.
@@ -82,6 +83,17 @@ func (f *Feeders) RecordReading(_ context.Context, point uint8, reading model.Fe
 		}
 	})
 	return err
+}
+
+// RecordCommandReads implements backend.FeederBackend.
+func (f *Feeders) RecordCommandReads(reads []model.FeederCommandRead) {
+	f.owner.UpdateState(func(*State) { f.commandReads = append(f.commandReads, reads...) })
+}
+
+// ListCommandReads returns the concatenated arguments of RecordCommandReads.
+func (f *Feeders) ListCommandReads() (reads []model.FeederCommandRead) {
+	f.owner.UpdateState(func(*State) { reads = append(reads, f.commandReads...) })
+	return reads
 }
 
 // StartInhibit implements backend.FeederBackend.

@@ -1,6 +1,9 @@
 package model
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // FeederCommand is what a controller asks of a breaker. The values are those of an IEC 104 double point.
 type FeederCommand uint8
@@ -73,6 +76,12 @@ type FeederChange struct {
 	Kilowatts uint32
 }
 
+// FeederCommandRead is a command for the feeder at Point that an interface has passed to a client.
+type FeederCommandRead struct {
+	Point   uint8
+	Command FeederCommand
+}
+
 // OpenFeeder is a feeder that its site has commanded to open, and whose breaker has not reported closed after that
 // command ended. The site stores it, because no reading shows who has opened a breaker, or its load before.
 // An entry with HasLostCommand or IsIdle is for another feeder, and has no further fields.
@@ -121,6 +130,9 @@ type FeederTotals struct {
 	// IsLoadFactorClamped is an alarm: the meters or the nominal loads are implausible.
 	IsLoadFactorClamped bool
 }
+
+// RemovedSiteDigest is the FeederInhibits.Digest for the unknown inhibits of a removed site.
+const RemovedSiteDigest = math.MaxUint32
 
 // InhibitStamp identifies the inhibits that Site had at one time. The site's witnesses store the newest one.
 type InhibitStamp struct {

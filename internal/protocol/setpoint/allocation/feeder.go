@@ -62,6 +62,7 @@ type siteFeeder struct {
 	// reportedCommand is the last command that Site.ReportChanges has passed on.
 	command, reportedCommand model.FeederCommand
 	confirmationDeadline     time.Duration
+	delivery
 	// mayBeOpen is set from a command to open until the breaker reports closed without that command.
 	mayBeOpen bool
 	// isConfirmedOpen is set if the breaker's last report since then is open. Silence does not clear it.
@@ -125,6 +126,7 @@ func (f *siteFeeder) recordPosition(now time.Duration, isOpen bool) {
 	if f.isPositionOutdated && isOpen && now < f.travelEnd && f.command == model.FeederCommandOpen {
 		return
 	}
+	f.isOpenUnread = f.isOpenUnread && !isOpen
 	if f.isRestored && !isOpen && f.selection == selectionShed {
 		f.selection = selectionDeferred
 	}
@@ -203,6 +205,9 @@ func (f *siteFeeder) enterWindow(now time.Duration, state State) {
 	case reading.Breaker == model.BreakerOpen:
 		// Protection or an operator has opened it, so shedding it would gain nothing.
 		f.latchedKilowatts = 0
+	case f.isUnreachable && !f.mayBeOpen:
+		f.selection = selectionSkipped
+		return
 	case reading.HasKilowatts:
 		f.latchedKilowatts, f.isLatchMetered = f.clampLoad(reading.Kilowatts), true
 	case f.isIdle:
@@ -219,7 +224,7 @@ func (f *siteFeeder) isHeldOpen() bool {
 	return f.isConfirmedOpen && !f.isPositionOutdated && f.command != model.FeederCommandClose
 }
 
-func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration) {
+func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration, tracksReads bool) {
 	if f.wasCommandedOpen = true; f.isRestored || f.command == model.FeederCommandOpen {
 		return
 	}
@@ -229,12 +234,14 @@ func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration) {
 		f.cyclicReportDeadline = f.travelEnd + maxReportPeriod + breakerTimeout
 	}
 	f.isConfirmedOpen = !f.isPositionOutdated && (f.getReading(now).Breaker == model.BreakerOpen || f.isHeldOpen())
+	f.isOpenUnread = tracksReads && !f.isConfirmedOpen && (!f.mayBeOpen || f.isOpenUnread)
 	f.command, f.confirmationDeadline, f.mayBeOpen = model.FeederCommandOpen, now+breakerTimeout, true
 	f.hasLostCommand, f.isIdle, f.closingDeadline = false, false, 0
 }
 
 func (f *siteFeeder) commandClose(travelEnd time.Duration) {
 	if f.command != model.FeederCommandClose {
+		f.mayBeOpen, f.isOpenUnread = f.mayBeOpen && !f.isOpenUnread, false
 		f.command, f.isPositionOutdated, f.isRestored, f.hasLostCommand = model.FeederCommandClose, f.mayBeOpen, false, false
 		f.travelEnd = travelEnd
 	}
@@ -262,7 +269,7 @@ func (f *siteFeeder) addShedLoad(report *Report, now time.Duration, state State,
 		if nominal := int64(f.NominalKilowatts); state.GetLoadPercent() > minLoadPercent && 2*f.latchedKilowatts < state.estimateKilowatts(nominal) {
 			report.SkippedKilowatts += nominal - f.latchedKilowatts*100/state.GetLoadPercent()
 		}
-	case isShed && (f.command != model.FeederCommandOpen || now < max(f.confirmationDeadline, f.cyclicReportDeadline)):
+	case isShed && (f.command != model.FeederCommandOpen || now < f.getPendingEnd()):
 		report.PendingKilowatts += f.latchedKilowatts
 	case f.mayBeOpen && f.getReading(now).Breaker != model.BreakerClosed:
 		report.StrandedKilowatts += f.latchedKilowatts

@@ -46,6 +46,10 @@ type InhibitStamps struct {
 	digest, lostDigest uint32
 	// isKnown is set unless the data directory is new or a copy.
 	isKnown bool
+	// mayLackStamps is the negation of isKnown at the start. The stamps of other sites can then be missing too.
+	mayLackStamps bool
+	// isStampRequired is set if the site can have the breakers of a removed one, whose stamp has another ID.
+	isStampRequired bool
 	// hasDecision is set once a timely decision has shown that fleet names the current witnesses.
 	hasDecision bool
 	// isVerified is set once the comparison after the start has ended.
@@ -60,11 +64,14 @@ func newInhibitStamps(ctx *step.Context, slots *decisions.Table) *InhibitStamps 
 
 // Restore takes the stored result of List before the first slot. isKnown is false if the site can have had other inhibits.
 func (s *InhibitStamps) Restore(stored []model.InhibitStamp, isKnown bool) {
-	s.isKnown = isKnown
+	s.isKnown, s.mayLackStamps = isKnown, !isKnown
 	for _, stamp := range stored {
 		s.getReplica(stamp.Site).InhibitStamp = stamp
 	}
 }
+
+// RequireStamp makes model.RemovedSiteDigest the lost digest, if the inhibits are not known and no witness has a stamp of the site.
+func (s *InhibitStamps) RequireStamp() { s.isStampRequired = true }
 
 // List returns the stamps to store after step.Effects.HasNewInhibitStamps, in one write with the site's inhibits.
 func (s *InhibitStamps) List() (stamps []model.InhibitStamp) {
@@ -192,10 +199,15 @@ func (s *InhibitStamps) updateOwnStamp() {
 	}
 	hasMajority := len(s.own.peers) == 0 || 2*s.countWitnesses(hasAnswered) > len(s.own.peers)
 	if !s.isVerified && s.hasDecision && (s.isKnown || hasMajority) && !s.awaitsWitness() {
+		if s.isStampRequired && !s.isKnown && s.own.Revision == 0 {
+			s.lostDigest = model.RemovedSiteDigest
+		}
 		s.isVerified, s.isKnown, s.ctx.Effects.HasNewInhibitStamps = true, true, true
 	}
 	mayRevise := s.isVerified || s.isKnown && slices.ContainsFunc(s.own.peers, hasAnswered)
-	if mayRevise && s.lostDigest == 0 && s.own.Digest != s.digest {
+	// After a removal, a site without inhibits needs a stamp too, which distinguishes its next disk from an added site.
+	lacksStamp := s.isVerified && s.own.Revision == 0 && len(s.decisions.Topology.Cluster.Removed) > 0
+	if mayRevise && s.lostDigest == 0 && (s.own.Digest != s.digest || lacksStamp) {
 		s.own.setStamp(model.InhibitStamp{Site: s.ctx.ID, Revision: s.own.Revision + 1, Digest: s.digest})
 		s.ctx.Effects.HasNewInhibitStamps = true
 		s.sendOwnRequests()
@@ -209,7 +221,7 @@ func (s *InhibitStamps) startSlot() {
 	for _, r := range s.replicas[1:] {
 		for index, p := range r.peers {
 			// A listed site updates its witnesses itself.
-			if (p.id == r.Site || r.Revision > 0 && !s.isListed(r.Site)) && s.sendRequest(r, &r.peers[index].peer) {
+			if (p.id == r.Site || (r.Revision > 0 || s.mayLackStamps) && !s.isListed(r.Site)) && s.sendRequest(r, &r.peers[index].peer) {
 				return
 			}
 		}

@@ -1,9 +1,12 @@
 package feeders_test
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/core/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -50,4 +53,36 @@ func TestChangesAtARestoredSiteDoNotHideItsLostInhibits(t *testing.T) {
 	f.answerStamp(witnesses[0], 3, 77)
 	testutil.RequireEqual(t, "command", f.runCommandSlots(), model.FeederCommandNone)
 	testutil.RequireEqual(t, "lost digest", f.GetInhibitStamps().TakeLostDigest(), 77)
+}
+
+func TestSiteThatFollowsARemovalNeedsAStampOrAnOperator(t *testing.T) {
+	for revision, expectedDigest := range []uint32{model.RemovedSiteDigest, 0} {
+		f := newStampFixture(nil)
+		f.GetInhibitStamps().RequireStamp()
+		for index, witness := range witnesses {
+			f.answerStamp(witness, uint64(min(index, revision)), 0)
+		}
+		testutil.RequireEqual(t, "has a command", f.runCommandSlots() != model.FeederCommandNone, expectedDigest == 0)
+		testutil.RequireEqual(t, "lost digest", f.GetInhibitStamps().TakeLostDigest(), expectedDigest)
+	}
+}
+
+func TestSiteWithoutInhibitsGetsAStampAfterARemoval(t *testing.T) {
+	f := newFixture(feederSite)
+	f.runCommandSlots()
+	testutil.RequireEqual(t, "stamp count", len(f.GetInhibitStamps().List()), 0)
+	f.Decisions.Topology.Cluster.Removed = []model.NodeID{39}
+	f.runCommandSlots()
+	testutil.RequireEqual(t, "stamps", f.GetInhibitStamps().List(), []model.InhibitStamp{{Site: feederSite, Revision: 1}})
+}
+
+func TestWitnessWithANewDiskFetchesTheStampOfAnUnlistedSite(t *testing.T) {
+	f := newFixture(witnesses[0], feederSite)
+	f.GetInhibitStamps().Restore(nil, false)
+	f.dropsStamps = true
+	f.runSlot(0)
+	f.StartSlot()
+	sent := componenttest.TakeSent[*wire.Witness](f.Fixture)
+	index := slices.IndexFunc(sent.Messages, func(message *wire.Witness) bool { return message.IsInhibitStamp })
+	testutil.RequireEqual(t, "asks the last witness", index >= 0 && sent.To[index] == witnesses[2], true)
 }

@@ -1,0 +1,83 @@
+package allocation
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func (f *siteFixture) readCommand() {
+	f.RecordCommandRead(f.now, model.FeederCommandRead{Command: f.feeders[0].command})
+}
+
+// newUnreadSiteFixture returns a site whose command to open has just timed out. Its gateway has last read the one before.
+func newUnreadSiteFixture(t *testing.T) *siteFixture {
+	f := newRunningSiteFixture(t)
+	f.TrackCommandReads()
+	f.readCommand()
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	f.now += model.DefaultBreakerTimeout
+	f.requireSlot(inside, commandOpen, Report{})
+	return f
+}
+
+func TestUnreadOpenIsWithdrawnOnceOthersCoverTheOutput(t *testing.T) {
+	f := newUnreadSiteFixture(t)
+	f.RecordCertificate(Certificate{Slot: f.plannedSlot, Report: Report{OffKilowatts: int64(inside.OutputKilowatts)}})
+	f.requireSlot(inside, commandNone, Report{})
+	f.readCommand()
+	f.requireSlot(inside, commandNone, Report{})
+	testutil.RequireEqual(t, "skipped kW", f.report.SkippedKilowatts, 8000)
+	testutil.RequireEqual(t, "stored feeder count", len(f.AppendOpenFeeders(nil)), 0)
+}
+
+func TestFeederOfASilentGatewayIsRetriedOnlyAfterARead(t *testing.T) {
+	f := newUnreadSiteFixture(t)
+	f.now += maxReportPeriod
+	for range 3 {
+		f.requireSlot(full, commandNone, Report{})
+	}
+	f.readCommand()
+	f.requireSlot(full, commandOpen, Report{PendingKilowatts: 7000})
+}
+
+func TestOpenThatWasReadStaysAndCountsTowardTheLimit(t *testing.T) {
+	f := newUnreadSiteFixture(t)
+	f.readCommand()
+	f.now += ReadingTimeout
+	f.requireSlot(inside, commandOpen, Report{StrandedKilowatts: 7000})
+	f.requireSlot(inside, commandOpen, Report{StrandedKilowatts: 7000})
+	testutil.RequireEqual(t, "skipped kW", f.report.SkippedKilowatts, 0)
+}
+
+func TestReadThatRacesWithTheWithdrawalStrandsTheFeeder(t *testing.T) {
+	f := newUnreadSiteFixture(t)
+	f.now += maxReportPeriod
+	f.requireSlot(inside, commandNone, Report{})
+	f.RecordCommandRead(f.now, model.FeederCommandRead{Command: commandOpen})
+	f.sendReading(0, model.BreakerOpen)
+	f.requireSlot(inside, commandNone, Report{StrandedKilowatts: 7000})
+}
+
+func TestOpenThatEndsUnreadStrandsNothing(t *testing.T) {
+	f := newUnreadSiteFixture(t)
+	f.requireSlot(released, commandClose, Report{})
+	f.now += ReadingTimeout
+	f.requireSlot(released, commandClose, Report{})
+}
+
+func TestSilentGatewayCostsOneBreakerTimeoutInEachEvent(t *testing.T) {
+	f := &siteFixture{t: t, Site: newSiteWithOrder(NewMeritOrder(model.FeederTable{
+		{Priority: 1, NominalKilowatts: 1000}, {Point: 1, Priority: 2, NominalKilowatts: 8000}, {Site: 1, Priority: 3, NominalKilowatts: 1000},
+	}), 0)}
+	f.TrackCommandReads()
+	for range 2 {
+		f.requireSlot(released, commandClose, Report{})
+		f.now += maxReportPeriod
+		f.requireSlot(outside, commandOpen, Report{PendingKilowatts: 1000})
+		f.now += model.DefaultBreakerTimeout
+		f.requireSlot(outside, commandNone, Report{StrandedKilowatts: 1000})
+		f.requireSlot(inside, commandNone, Report{})
+	}
+}
