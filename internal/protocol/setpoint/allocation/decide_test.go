@@ -175,3 +175,13 @@ func BenchmarkLargestFleet(b *testing.B) {
 		})
 	}
 }
+
+func TestRetractionLeavesReportedLoadThatCoversTheOutput(t *testing.T) {
+	previous := Decision{Slot: 9, OutputKilowatts: 160_000, IsSuspended: true, State: State{
+		Window: Window{Count: 20}, OpeningCount: 20, ExpectedKilowatts: 160_000, LoadPercent: 100,
+	}}
+	input := Input{Slot: 10, OutputKilowatts: 80_000, Order: NewMeritOrder(newUniformTable(1)).ExcludeSites(nil)}
+	testutil.RequireEqual(t, "count without reports", Decide(previous, input).Count, 10)
+	input.Certificate = Certificate{Slot: 9, IsComplete: true, Report: Report{PendingKilowatts: 104_000, SkippedKilowatts: 56_000}}
+	testutil.RequireEqual(t, "count with 7 skipped feeders", Decide(previous, input).Count, 18)
+}

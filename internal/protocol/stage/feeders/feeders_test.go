@@ -45,8 +45,17 @@ func newFixture(id model.NodeID, unlisted ...model.NodeID) *fixture {
 func (f *fixture) runSlot(feederCount int) componenttest.Sent[*wire.Witness] {
 	decision := allocation.Decision{Slot: f.Slot, OutputKilowatts: uint32(feederCount) * 8000}
 	decision.Count, decision.ExpectedKilowatts, decision.LoadPercent = feederCount, decision.OutputKilowatts, 100
-	decide := componenttest.NewDecide(f.Slot, decision.OutputKilowatts, f.members)
-	decide.Value.Output.Encoded, decide.Value.Epoch = string(allocation.AppendState([]byte{0}, decision)), f.epoch
+	return f.runDecision(decision)
+}
+
+// runDecision is runSlot for any decision. It sets the slot.
+func (f *fixture) runDecision(decision allocation.Decision) componenttest.Sent[*wire.Witness] {
+	decide, fields := componenttest.NewDecide(f.Slot, decision.OutputKilowatts, f.members), []byte{0}
+	if decision.Slot = f.Slot; decision.IsSuspended {
+		// The flag of SuspendedSince, and its value.
+		fields = []byte{0x80, 0x04, 1}
+	}
+	decide.Value.Output.Encoded, decide.Value.Epoch = string(allocation.AppendState(fields, decision)), f.epoch
 	f.ObserveDecision(f.Learn(decide))
 	f.FollowOutput(f.Now, f.Slot, true)
 	f.SetTime((f.Slot + 1).GetStart())
@@ -119,4 +128,25 @@ func TestSumWithoutAListedSiteIsIncomplete(t *testing.T) {
 		testutil.RequireEqual(t, "is complete", f.GetCertificate(f.Slot-1).IsComplete, expected > 0)
 		testutil.RequireEqual(t, "shed kW", f.GetTotals().ShedKilowatts, expected)
 	}
+}
+
+func TestRetractionClosesNoBreakerUntilACertificateCoversTheOutput(t *testing.T) {
+	f := newFixture(feederSite)
+	runCoveredSlot := func(decision allocation.Decision, offKilowatts int64) model.FeederCommand {
+		f.runDecision(decision)
+		f.ObserveCertificate(&wire.Certificate{Anchor: f.Slot - 1, Feeders: allocation.Report{OffKilowatts: offKilowatts}})
+		return f.ListStatuses(f.Now)[0].Command
+	}
+	f.runAnsweredSlots(20, 0)
+	decision := allocation.Decision{OutputKilowatts: 8000, State: allocation.State{Window: allocation.Window{Count: 1}, ExpectedKilowatts: 8000}}
+	for range 2 {
+		runCoveredSlot(decision, 8000)
+	}
+	decision.IsSuspended = true
+	runCoveredSlot(decision, 8000)
+	decision.IsSuspended, decision.OutputKilowatts, decision.Count = false, 4000, 0
+	for _, offKilowatts := range []int64{3000, 3000, 4000} {
+		testutil.RequireEqual(t, "command before the output is covered", runCoveredSlot(decision, offKilowatts), model.FeederCommandOpen)
+	}
+	testutil.RequireEqual(t, "command", runCoveredSlot(decision, 4000), model.FeederCommandClose)
 }

@@ -1,4 +1,4 @@
-# N621: which has shrunk to at most
+# N621: a fall after an outage retracted openings whose reported load the output needed.
 name: campaign-110004936
 controllers: 5
 max_faults: 2
