@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: OU4
 """A site's only master lowers its hold from 80,000 to 0 kW, and gets a normal reply. The next slot decides that 0 kW with
 the site as its proposer. The site receives nothing from that cut-off on, and crashes 150 ms later.
 Expected: the output falls to 0 kW within 15 s, because the other controllers have the lower value.

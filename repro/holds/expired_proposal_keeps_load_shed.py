@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: OU5
 """Without any fault, one site proposes 20,000 kW for 12 slots over HTTP and gets status 200. No other site proposes.
 Expected: the output returns to 0 kW within 15 s after the proposal's last slot.
 --control gives another site a hold of 0 kW, with which the same expiry restores the load."""

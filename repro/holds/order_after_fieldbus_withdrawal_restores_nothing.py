@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: OU4
 """Under restore_only_on_release, without any fault. A Modbus master lowers its hold from 80,000 to 0 kW, and gets a normal
 reply. Directly afterwards an operator orders 10,000 kW, and gets status 200.
 Expected: the output falls to 10,000 kW within 8 s, because nobody asks for more in the order's slot.

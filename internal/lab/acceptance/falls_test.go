@@ -22,21 +22,21 @@ func (r *runResult) checkFall(loweredSlot, limitSlots int) {
 	r.checkNoOpenSlot()
 }
 
-// No census shows the lowering, and an offer of 0 kW says nothing about the site's other holds.
-func TestUnconfirmedLoweringOfAnAbsentSiteNeedsAnAbsentRelease(t *testing.T) {
+// The holder has long received no decision, so it cannot tell that its bound is still the one to lower.
+func TestLoweringOfASiteWithoutDecisionsNeedsAnAbsentRelease(t *testing.T) {
 	t.Parallel()
 	const loweredSlot, releaseSlot = 24, 30
-	for name, fault := range map[string]string{
-		"no inbound link": "at_slot: 19, action: partition, direction: in",
-		"crash":           "at_slot: 24, offset_ms: 30, action: kill",
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			runSimulation(t, parseScenario(t, smallCluster+withoutLoss+`slots: 46
-%sfaults: [{%s, target: {ids: [%d]}}, {at_slot: %d, action: release_absent, target: {ids: [17]}}]`,
-				writeLoweredHold(t, loweredSlot), fault, holderID, releaseSlot), sim.Options{}).checkFall(releaseSlot, 6)
-		})
-	}
+	runSimulation(t, parseScenario(t, smallCluster+withoutLoss+`slots: 46
+%sfaults: [{at_slot: 19, action: partition, direction: in, target: {ids: [%d]}}, {at_slot: %d, action: release_absent, target: {ids: [17]}}]`,
+		writeLoweredHold(t, loweredSlot), holderID, releaseSlot), sim.Options{}).checkFall(releaseSlot, 6)
+}
+
+func TestDecidedLoweringRestoresLoadAfterACrashOfItsSite(t *testing.T) {
+	t.Parallel()
+	const loweredSlot = 24
+	runSimulation(t, parseScenario(t, smallCluster+withoutLoss+`slots: 46
+%sfaults: [{at_slot: %d, offset_ms: 30, action: kill, target: {ids: [%d]}}]`,
+		writeLoweredHold(t, loweredSlot), loweredSlot, holderID), sim.Options{}).checkFall(loweredSlot, 2)
 }
 
 func TestLoweredRequestFallsWhileAControllerRestartsInEverySlot(t *testing.T) {

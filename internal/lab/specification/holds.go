@@ -48,6 +48,8 @@ type levels struct {
 	replied uint32
 	// highestOneSlot is the highest proposal that is not standing, of any one site.
 	highestOneSlot uint32
+	// highestPossibleOneSlot also counts the proposals that are not known to be standing.
+	highestPossibleOneSlot uint32
 
 	hasProposal, mayHaveHold, hasHold bool
 }
@@ -269,6 +271,9 @@ func (l *levels) addSite(asked *request, proposal model.Proposal, limit uint32, 
 	l.certain.AddSite(asked.protected)
 	if proposal.Kilowatts > asked.active.High {
 		l.highestOneSlot = max(l.highestOneSlot, proposal.Kilowatts)
+	}
+	if proposal.Kilowatts > asked.active.Low {
+		l.highestPossibleOneSlot = max(l.highestPossibleOneSlot, proposal.Kilowatts)
 	}
 	l.hasProposal, l.mayHaveHold = l.hasProposal || proposal.Present, l.mayHaveHold || asked.mayHaveHold
 	l.hasHold = l.hasHold || asked.protected > 0 || asked.hasHold && isPresent

@@ -93,6 +93,10 @@ func (m *Model) Advance(seen *Observation) Expectation {
 		demand.Low = max(demand.Low, present.proposed)
 	}
 	m.advanceOutput(seen, demand, &expected)
+	// Only its holds keep a standing setpoint.
+	if seen.Decision.HasOutput && seen.Decision.Kilowatts > present.highestPossibleOneSlot {
+		m.lastSetpoint = Range{}
+	}
 	m.finishCommands(max(demand.High, present.proposed, expected.Order.High))
 	m.admission = m.cluster
 	return expected

@@ -42,9 +42,10 @@ type Evidence struct {
 	Unlisted, InMaintenance []model.NodeID
 
 	// Anchor and Census are those of the newest certificate that is due. Excluded holds the ascending sites that it counts out.
-	Anchor   model.Slot
-	Census   Census
-	Excluded []model.NodeID
+	Anchor      model.Slot
+	AnchorValue model.Value
+	Census      Census
+	Excluded    []model.NodeID
 	// HasLaterSetpoint is set if a slot after Anchor has a setpoint.
 	HasLaterSetpoint bool
 	// IsStarting is set if the coordinator knows only the last few slots, as after a start of the whole cluster.
@@ -69,8 +70,10 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.advanceTo(slot)
 	offer.RemoveInadmissible(base.selectAdmissionCluster(cluster), &s)
 	ended := s.adoptConfiguration(cluster, &base, evidence.Unlisted)
+	hasEndedProposal := false
 	if base.HasOtherEpoch {
 		next := cmp.Or(base.NextCluster, cluster)
+		hasEndedProposal = slices.ContainsFunc(offer.candidates, func(r Request) bool { return r.IsStanding && next.GetSiteSources(r.Site) == 0 })
 		s.renumberSources(base.Cluster, next, &offer)
 		offer.limitEndedProposals(next)
 	}
@@ -92,7 +95,10 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 
 	s.selectSetpoint(cluster, &offer)
 	s.updateBounds(cluster, &offer, evidence)
-	s.updateFloor(cluster, &offer)
+	s.updateKeptFloor(cluster, &offer, evidence)
+	if evidence.MarkedSlot != 0 {
+		s.applyArmedLowerings(cluster, &offer.lowerings, evidence.ActionDelay)
+	}
 	s.verifyOutput(cluster, evidence, hasCensus)
 	if s.hasBounds() {
 		s.roundBounds(cluster, mergeSites(evidence.Unlisted, evidence.Excluded, evidence.Census.uncounted, offer.startingSites, s.blocked))
@@ -101,7 +107,8 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	if wasFloorOffered && s.getStandingSetpoint() < s.floor {
 		s.addRaises(cluster, bounds.Table{}, nil)
 	}
-	s.updateRetained(evidence, hasCensus, commandKind == model.CommandOrder && !cluster.Policy.IsOrderAdditive)
+	s.updateRetained(evidence, hasCensus, hasEndedProposal || commandKind == model.CommandOrder && !cluster.Policy.IsOrderAdditive)
+	s.followOrderCensus(cluster, &offer, evidence, commandKind)
 	s.advancePolicy(cluster, evidence, commandKind)
 	s.runPartialReleaseTimers(cluster, &offer, evidence)
 	s.selectFeeders(cluster, previousAllocation, evidence)
@@ -116,6 +123,9 @@ func (s *State) advanceTo(slot model.Slot) {
 	}
 	if slot >= s.lastCommand.issued+receiptLifetimeSlots {
 		s.lastCommand, s.commandSlot = command{}, 0
+	}
+	if s.orderCensus.slot <= slot-MaxCensusAge {
+		s.orderCensus = orderCensus{}
 	}
 	if s.countedAnchor <= slot-MaxCensusAge {
 		s.countedAnchor, s.hasCensus = slot-MaxCensusAge, false
@@ -173,6 +183,7 @@ func (s *State) adoptEpoch(cluster, previous *model.Cluster, unlisted []model.No
 	}
 	s.clearBounds(bounds.NewMask(withoutHolds...))
 	s.discardEarlierCensuses()
+	s.orderCensus = orderCensus{}
 	// A policy without a minimum hold keeps no timer, so the first minimum hold counts from this slot.
 	if cluster.Policy.MinHold > 0 && s.policy.HoldTimer == (policy.Timer{}) && s.policy.Output > 0 {
 		s.policy.HoldTimer = policy.Timer{Start: s.slot, IsPending: true}
@@ -207,7 +218,8 @@ func (s *State) selectSetpoint(cluster *model.Cluster, offer *Offer) {
 
 func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evidence) {
 	if evidence.MarkedSlot == 0 {
-		s.applyLowerings(&offer.lowerings)
+		s.applyLowerings(&offer.lowerings, false)
+		s.floorKeptThrough = 0
 	}
 	if offer.awaitsCensus || !offer.raises.table.IsEmpty() {
 		raises, limit := offer.raises.table, getTableLimits(cluster).raisedSites
@@ -225,21 +237,22 @@ func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evi
 		}
 		s.addRaises(cluster, raises, mergeSites(evidence.Unlisted, evidence.Excluded, evidence.Census.uncounted, offer.startingSites))
 	}
-	// A site that has missed a release or a block takes a rewrite for covered, and offers it without a raise.
+	// A site that has missed a release or a block takes a rewrite for covered, and offers it without a raise, unless the hold expires.
 	for _, hold := range offer.holds {
 		if s.slot-s.getMinCheckedSlot(hold.Site) < MaxCensusAge && s.GetBound(hold.Site).Kilowatts == 0 {
 			// An offer names no source. One that no site uses may never write, and so must not be inherited.
-			sources := s.GetUsedSources()&^model.MigratedSource | bounds.UnnamedSource
+			sources := s.GetUsedSources()&^(model.MigratedSource|cluster.FindSource(model.InterfaceHTTP.String())) | bounds.UnnamedSource
 			bound := bounds.NewBound(bounds.Step{Kilowatts: hold.Kilowatts, Sources: sources, Last: Forever})
 			s.addRaises(cluster, bounds.NewSiteTable(bound, hold.Site), nil)
 		}
 	}
 }
 
-// updateRetained sets what refused slots keep. A new order ends that, because the slot's proposals can precede it.
-func (s *State) updateRetained(evidence *Evidence, hasCensus, hasNewOrder bool) {
+// updateRetained sets what refused slots keep. The floor keeps a standing setpoint instead, until its holds end.
+// isSuperseded means that the slot's proposals can precede a new order, or the removal of their site.
+func (s *State) updateRetained(evidence *Evidence, hasCensus, isSuperseded bool) {
 	switch {
-	case hasNewOrder:
+	case isSuperseded || s.isStanding:
 		s.retained = 0
 	case s.setpoint.Present && (evidence.MarkedSlot == 0 || s.IsUnverified()):
 		// A proposal that ends during an outage must not be shed afterwards.

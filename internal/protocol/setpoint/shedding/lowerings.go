@@ -7,12 +7,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 )
 
-// A disarmed cluster decides raises, but has no census to lower them. If only a site's memory recorded that a hold has
-// ended, a restart or a failure of that site would shed its load afterwards. So the site then states its holds in its offers.
+// A census follows its slot, and a disarmed cluster takes none. If only a site's memory recorded that a hold has ended,
+// a restart or a failure of that site would keep its load shed. So the site states its remaining holds in its offers.
 
 // lowerings is a census of single sites that offers carry. The zero value has none.
 type lowerings struct {
-	// anchor is the oldest decided slot for which one of the sites has stated its holds.
+	// anchor is the oldest of the decided slots that the sites had last observed.
 	anchor model.Slot
 	// table is as Census.corrections. omittedCount is how many of the highest sites a merge has had no room for.
 	table        bounds.Table
@@ -34,14 +34,14 @@ func (l *lowerings) merge(other lowerings) (hasChanged bool) {
 // needsLowering reports whether a lower bound for site is worth an offer. hasLowered means that one of its own holds has ended.
 func (s *State) needsLowering(cluster *model.Cluster, site model.NodeID, hasLowered bool) bool {
 	table := s.getAllBounds()
-	if hasLowered && countSites(cluster, table) <= getTableLimits(cluster).holders {
+	if hasLowered && countSites(cluster, table) <= getTableLimits(cluster).holders && (s.IsSuspended() || !s.isRoundingRaises(cluster)) {
 		return true
 	}
 	// A deferred rise that nobody offers has probably ended, but any rounded bound keeps it. The lowest sites offer first.
 	return s.floor > max(s.policy.Output, s.getStandingSetpoint()) && s.mayHaveFewHolders(cluster, table, site)
 }
 
-// AddLowering states that holds covers all holds of site in anchor, a decided state. It reports false, and adds
+// AddLowering states that holds covers all holds of site in the offer's slot. anchor is a decided state. It reports false, and adds
 // nothing, unless the bound is higher and State.needsLowering holds.
 func (o *Offer) AddLowering(cluster *model.Cluster, anchor *State, site model.NodeID, holds bounds.Bound, hasLowered bool) bool {
 	holds = holds.LimitSteps(bounds.MaxSteps)
@@ -51,9 +51,46 @@ func (o *Offer) AddLowering(cluster *model.Cluster, anchor *State, site model.No
 	return o.lowerings.merge(lowerings{anchor: anchor.slot, table: newCorrection(site, holds)})
 }
 
-// applyLowerings precedes the raises of the slot. Like a census, it spares each table that can protect a write after its anchor.
-func (s *State) applyLowerings(stated *lowerings) {
-	if stated.table.IsEmpty() || stated.anchor <= s.countedAnchor {
+// isRoundingRaises reports whether so many sites write that a bound which a lowering sets apart would be rounded up again.
+func (s *State) isRoundingRaises(cluster *model.Cluster) bool {
+	hasManyRaises := slices.ContainsFunc(s.raiseLists, func(list raiseList) bool { return countSites(cluster, list.table) > maxExactRaises })
+	return hasManyRaises && countSites(cluster, s.getAllBounds()) > getTableLimits(cluster).exactHolders
+}
+
+// updateKeptFloor is updateFloor, but through floorKeptThrough the floor falls only as far as a census shows.
+func (s *State) updateKeptFloor(cluster *model.Cluster, offer *Offer, evidence *Evidence) {
+	kept := *s
+	if s.updateFloor(cluster, offer); s.slot > s.floorKeptThrough || s.floor >= kept.floor {
+		return
+	}
+	if before, after := countFloor(cluster, evidence); after < before {
+		kept.lowerFloor(func(int) uint32 { return after })
+	}
+	if kept.floor > s.floor {
+		s.floor, s.floorCount, s.earlierFloors = kept.floor, kept.floorCount, kept.earlierFloors
+	}
+}
+
+// applyArmedLowerings follows the floor of the slot. The floor falls only once the census of the slot is due,
+// because that also states the holds whose offers were lost.
+func (s *State) applyArmedLowerings(cluster *model.Cluster, stated *lowerings, actionDelay model.Slot) {
+	if stated.table.IsEmpty() || s.isRoundingRaises(cluster) {
+		return
+	}
+	if s.applyLowerings(stated, true); s.IsFloorAboveBounds() {
+		s.floorKeptThrough = s.slot + actionDelay - 1
+	}
+}
+
+// IsFloorAboveBounds reports whether the floor has yet to follow a lowering.
+func (s *State) IsFloorAboveBounds() bool {
+	return s.getAllBounds().GetRankedKilowatts(max(1, s.floorCount), bounds.EndSite) < s.floor
+}
+
+// applyLowerings precedes the raises of the slot unless isArmed. Like a census, it spares each table that can protect
+// a write after its anchor. If the anchor is the previous slot, the lowerings cover all such writes.
+func (s *State) applyLowerings(stated *lowerings, isArmed bool) {
+	if stated.table.IsEmpty() || stated.anchor < s.countedAnchor || stated.anchor == s.countedAnchor && !s.hasCensus {
 		return
 	}
 	lowerTable := func(table bounds.Table) bounds.Table {
@@ -66,9 +103,9 @@ func (s *State) applyLowerings(stated *lowerings) {
 	}
 	s.base, s.raiseLists = lowerTable(s.base), slices.Clone(s.raiseLists)
 	for index, list := range s.raiseLists {
-		if lowered := lowerTable(list.table); list.last <= stated.anchor {
+		if lowered := lowerTable(list.table); list.last <= stated.anchor || stated.anchor == s.slot-1 {
 			s.raiseLists[index].table = lowered
-		} else if index == 1 && !lowered.Equal(list.table) {
+		} else if index == 1 && !isArmed && !lowered.Equal(list.table) {
 			// Continuous raises would keep the second list newer than every anchor. The first list takes no raises.
 			first := &s.raiseLists[0]
 			first.last, first.table, first.isStale = list.last, first.table.Join(list.table), first.isStale || list.isStale

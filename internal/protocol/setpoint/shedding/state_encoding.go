@@ -98,6 +98,8 @@ var stateFields = [...]stateField{
 	{func(s *State) bool { return s.numberingVersion != 0 }, writeNumberingVersion, readNumberingVersion},
 	{func(s *State) bool { return s.testSlot != 0 && s.slot < s.lastTest.issued+receiptLifetimeSlots }, writeLastTest, readLastTest},
 	{func(s *State) bool { return s.clockStep.Slot != 0 }, writeClockStep, readClockStep},
+	{func(s *State) bool { return s.orderCensus.slot != 0 }, writeOrderCensus, readOrderCensus},
+	{func(s *State) bool { return s.floorKeptThrough > s.slot }, writeFloorKeptThrough, readFloorKeptThrough},
 }
 
 func (s *State) hasBounds() bool { return !s.base.IsEmpty() || len(s.raiseLists) > 0 }
@@ -111,7 +113,7 @@ func (s *State) getDefaultFloor(hasBounds bool) uint32 {
 
 func (s *State) getDefaultRetained(hasBounds bool) uint32 {
 	if s.setpoint.Present || hasBounds {
-		return s.setpoint.Kilowatts
+		return s.setpoint.Kilowatts - s.getStandingSetpoint()
 	}
 	return s.policy.Output
 }
@@ -267,6 +269,14 @@ func writeCountedAnchor(buffer []byte, s *State) []byte {
 func readCountedAnchor(r *fieldReader, s *State) {
 	packed := r.readByte()
 	s.countedAnchor, s.hasCensus = r.unpackRecentSlot(packed), packed&recentSlotPeriod != 0
+}
+
+func writeFloorKeptThrough(buffer []byte, s *State) []byte {
+	return appendVarint(buffer, s.floorKeptThrough-s.slot)
+}
+
+func readFloorKeptThrough(r *fieldReader, s *State) {
+	s.floorKeptThrough = s.slot + model.Slot(r.readVarint(MaxCensusAge))
 }
 
 func writeFloorCount(buffer []byte, s *State) []byte { return appendVarint(buffer, s.floorCount) }

@@ -41,6 +41,8 @@ type censuses struct {
 	// newestWithCensus is the newest certificate whose census is present.
 	newestWithCensus   Certificate
 	newestStatedAnchor model.Slot
+	// lastLoweringSlot is the newest slot for which the site has offered a lowering.
+	lastLoweringSlot model.Slot
 	// statedPendingAnchor is the newest stated anchor with a pending partial release, and statedPendingSlot is that release.
 	statedPendingAnchor, statedPendingSlot model.Slot
 }
@@ -126,11 +128,23 @@ func (r *Registry) wasCounted(anchor model.Slot) bool {
 		return false
 	}
 	// The coordinators can have used another certifier's certificate, which counts the site out.
-	if certificate.Census.HasCorrection(r.config.ID) {
+	if certificate.Census.HasCorrection(r.config.ID) || r.hasPendingCorrection(anchor) {
 		holds := r.buildStatement(r.observedCluster, anchor).Holds
 		return holds.LimitSteps(bounds.MaxSteps).Covers(r.observed.GetCountedBound(r.config.ID))
 	}
 	return decided.Roster.Lists(r.config.ID) != certificate.Toggles.Contains(r.config.ID)
+}
+
+// hasPendingCorrection reports whether an earlier correction of the site was due after anchor. That can have undone
+// a lowering by an offer, on which the site's statement for anchor relies.
+func (r *Registry) hasPendingCorrection(anchor model.Slot) bool {
+	for earlier := anchor - 1; earlier > anchor-keptRounds && r.lastLoweringSlot > anchor-keptRounds; earlier-- {
+		stated, members := &r.statements[getRoundIndex(earlier)], r.config.FindAnchor(earlier).Roster
+		if stated.anchor == earlier && stated.census.HasCorrection(r.config.ID) && (members == nil || earlier+members.GetName().ActionDelay > anchor) {
+			return true
+		}
+	}
+	return false
 }
 
 // CertifyCensus returns the census for a certificate of anchor that counts out excluded, given the merged statements.
@@ -191,7 +205,7 @@ func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
 			dueSlot = min(dueSlot, earlier+anchor.Roster.GetName().ActionDelay)
 		}
 		if certificate := r.findCertificate(&anchor); certificate != nil && dueSlot <= slot {
-			evidence.Anchor, evidence.Census = earlier, certificate.Census
+			evidence.Anchor, evidence.AnchorValue, evidence.Census = earlier, anchor.Value, certificate.Census
 			evidence.Excluded = anchor.Roster.Unlisted.Toggle(certificate.Toggles)
 			break
 		}

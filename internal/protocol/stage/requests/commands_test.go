@@ -135,7 +135,7 @@ func TestBlockEndsRequestsAndRefusesProposalsAndOrders(t *testing.T) {
 	g.requireOutput(2, 60_000)
 	g.submitCommand(2, model.Command{Kind: model.CommandBlock, Target: 1, Slot: g.slot - 2})
 	g.submitCommand(1, newOrder(900_000, 0))
-	g.requireFall(0)
+	g.requireOutput(5, 0)
 	g.requireResults(1, model.ErrRefused)
 	requireRefusal(t, g.setRequest(1, model.ProposalRequest{SlotCount: 1}), "blocked")
 	requireRefusal(t, g.tryCommand(1, newOrder(900_000, 0)), "blocked")

@@ -24,7 +24,7 @@ func TestDecidedRequestOutlastsItsController(t *testing.T) {
 
 func TestRefusedSlotKeepsTheSetpointUnlessASiteHasAHold(t *testing.T) {
 	g := newGrid(t, 5, model.Policy{})
-	g.proposeLoad(1, 700, 3)
+	g.proposeLoad(1, 700, 1)
 	g.requireOutput(30, 700)
 	testutil.RequireEqual(t, "status", g.getStatus(), model.SheddingStatus{RetainedKilowatts: 700})
 	g.writeRegister(2, 0)

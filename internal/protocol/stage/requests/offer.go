@@ -21,8 +21,8 @@ type Submission struct {
 // An unchanged proposal is suppressed by a state that is at most maxStateAge slots old.
 func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxStateAge model.Slot) Submission {
 	offer, standing := r.buildOffer(slot)
-	if age := slot - r.observed.GetSlot(); r.observed.IsSuspended() && age > 0 && age <= maxStateAge {
-		r.addLowering(&offer)
+	if age := slot - r.observed.GetSlot(); age > 0 && age <= maxStateAge {
+		r.addLowering(&offer, slot)
 	}
 	submission := Submission{Proposal: offer.GetHighest(), Offer: offer}
 	if submission.Proposal == standing.GetProposal() && slot-r.observed.GetSlot() <= maxStateAge {
@@ -41,19 +41,19 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 	return submission
 }
 
-// addLowering states the site's holds in offer, if its bound waits for a census that a disarmed cluster does not take.
-func (r *Registry) addLowering(offer *shedding.Offer) {
-	anchor, cluster := r.observed.GetSlot(), r.observedCluster
-	inherited, isKnown := r.getInheritedBound(cluster, anchor)
+// addLowering states the site's holds in its offer for slot, so that a lower write outlasts a failure before the next census.
+func (r *Registry) addLowering(offer *shedding.Offer, slot model.Slot) {
 	hasOpenLowering := slices.ContainsFunc(r.sources, func(writer source) bool {
-		w := writer.findWrite(anchor)
+		w := writer.findWrite(slot)
 		return w != nil && w.isLowering && writer.isOpen(w)
 	})
-	if cluster == nil || !isKnown {
+	cluster := r.observedCluster
+	if cluster == nil || !r.observed.IsSuspended() && !hasOpenLowering {
 		return
 	}
-	if offer.AddLowering(cluster, &r.observed, r.config.ID, r.buildStatement(cluster, anchor).Holds.Join(inherited), hasOpenLowering) {
-		r.newestStatedAnchor = max(r.newestStatedAnchor, anchor)
+	inherited, isKnown := r.getInheritedBound(cluster, slot)
+	if isKnown && offer.AddLowering(cluster, &r.observed, r.config.ID, r.buildStatement(cluster, slot).Holds.Join(inherited), hasOpenLowering) {
+		r.newestStatedAnchor, r.lastLoweringSlot = max(r.newestStatedAnchor, slot), slot
 	}
 }
 
@@ -78,7 +78,9 @@ func (r *Registry) buildOffer(slot model.Slot) (offer shedding.Offer, standing s
 		case !standing.IsStanding || w.kilowatts > standing.Kilowatts:
 			standing = shedding.Request{Site: id, Kilowatts: w.kilowatts, IsStanding: true, CheckedSlot: checkedSlot}
 		}
-		if hold := w.getHold(slot); hold.Kilowatts > 0 && !w.isCovered {
+		// A command in an unobserved slot can have ended the bound that covers w, and only a raise states the expiry.
+		mayLackExpiry := w.last != shedding.Forever && r.observed.GetSlot() < w.first-1
+		if hold := w.getHold(slot); hold.Kilowatts > 0 && (!w.isCovered || mayLackExpiry) {
 			offer.AddRaise(id, hold.SelectSources(writer.getSourceSet(cmp.Or(r.checkedCluster, cluster))), checkedSlot, r.numberingVersion)
 		}
 	}

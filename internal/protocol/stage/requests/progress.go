@@ -92,7 +92,7 @@ func (r *Registry) isLoweringDecided(writer *source, w *write) bool {
 	if state.HasRaiseAbove(holds.Kilowatts, w.first) {
 		return false
 	}
-	if r.observedCluster != nil && holds.Covers(r.getSourceBound(writer)) {
+	if r.observedCluster != nil && holds.Covers(r.getSourceBound(writer)) && !state.IsFloorAboveBounds() {
 		return true
 	}
 	return wasApplied && r.wasCounted(anchor) && !state.HasRaiseThrough(id, holds, w.first)

@@ -1,0 +1,138 @@
+package requests_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+func TestOnlyStandingProposalEndsWithItsHold(t *testing.T) {
+	for name, endProposal := range map[string]func(*grid){
+		"expiry":     func(g *grid) { g.requireOutput(9, 700) },
+		"withdrawal": func(g *grid) { g.requireNoError(g.controllers[1].WithdrawProposal(operator, g.slot)) },
+		"removal of its sources": func(g *grid) {
+			g.changeCluster(func(next *model.Cluster) { next.Policy.SourceNames = []string{"modbus"} })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGrid(t, 5, model.Policy{})
+			g.proposeLoad(1, 700, 12)
+			g.requireOutput(3, 700)
+			endProposal(g)
+			g.runSlots(2)
+			g.requireOutput(50, 0)
+		})
+	}
+}
+
+func TestTimedRewriteAfterAMissedReleaseExpires(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	g.proposeLoad(1, 700, 1000)
+	g.requireOutput(8, 700)
+	g.controllers[1].isDeaf = true
+	g.submitCommand(0, releaseCommand)
+	g.requireOutput(1, 0)
+	g.proposeLoad(1, 700, 12)
+	g.requireOutput(1, 700)
+	g.controllers[1].isDown = true
+	g.requireOutput(11, 700)
+	g.requireFall(0)
+}
+
+func TestDecidedLoweringOutlastsItsController(t *testing.T) {
+	for _, actionDelay := range []model.Slot{1, 4} {
+		for _, kilowatts := range []uint32{0, 300} {
+			g := newGridWithZeroProposer(t, model.Policy{})
+			g.actionDelay = actionDelay
+			g.writeRegister(1, 800)
+			g.requireOutput(20, 800)
+			g.writeRegister(1, kilowatts)
+			g.controllers[1].isDeaf = true
+			g.requireOutput(1, 800)
+			g.controllers[1].isDown = true
+			g.requireOutput(int(actionDelay)-1, 800)
+			g.requireOutput(50, kilowatts)
+		}
+	}
+}
+
+func TestLoweringRestoresNoLoadOfAHoldWhoseOffersAreLost(t *testing.T) {
+	for _, actionDelay := range []model.Slot{1, 4} {
+		g := newGridWithZeroProposer(t, model.Policy{})
+		g.actionDelay = actionDelay
+		g.writeRegister(1, 800)
+		g.requireOutput(20, 800)
+		g.controllers[2].losesOffers = true
+		g.writeRegister(1, 0)
+		g.writeRegister(2, 800)
+		g.requireOutput(20, 800)
+	}
+}
+
+// runWithLapsedHold passes test a cluster under RestoresOnlyOnRelease in which site 1 holds 800 kW, and an order of 100 kW.
+func runWithLapsedHold(t *testing.T, test func(*grid, model.Command)) {
+	for stepKilowatts, orderSlotCount := range map[uint32]int64{0: 1, 200: 0} {
+		for _, actionDelay := range []model.Slot{1, 4, 15} {
+			t.Run(fmt.Sprintf("stepKilowatts=%d, actionDelay=%d", stepKilowatts, actionDelay), func(t *testing.T) {
+				g := newGridAwaitingRelease(t, model.Policy{RestoreStepKilowatts: stepKilowatts, RestoreInterval: model.SlotDuration}, actionDelay)
+				g.writeRegister(1, 800)
+				g.runSlots(60)
+				test(g, newOrder(100, orderSlotCount))
+			})
+		}
+	}
+}
+
+func TestOrderLowersTheOutputBelowAHoldThatHasJustEnded(t *testing.T) {
+	for _, values := range [][]uint32{{0}, {500, 0}, {700, 600, 500, 0}} {
+		for distance := range 4 {
+			runWithLapsedHold(t, func(g *grid, order model.Command) {
+				for _, kilowatts := range values {
+					g.writeRegister(1, kilowatts)
+					g.runSlots(distance)
+				}
+				g.submitCommand(2, order)
+				g.runSlots(100)
+				g.requireOutput(4, 100)
+			})
+		}
+	}
+}
+
+func TestOrderAuthorizesNoFallBelowAHoldThatEndsAfterIt(t *testing.T) {
+	for _, outageSlotCount := range []int{0, 60} {
+		runWithLapsedHold(t, func(g *grid, order model.Command) {
+			g.isDisarmed = outageSlotCount > 0
+			g.submitCommand(2, order)
+			g.runSlots(1)
+			g.writeRegister(1, 0)
+			g.runSlots(outageSlotCount)
+			g.isDisarmed = false
+			g.requireOutput(100, 800)
+		})
+	}
+}
+
+func TestOrderLowersTheOutputWhileAnotherSiteTimesOut(t *testing.T) {
+	runWithLapsedHold(t, func(g *grid, order model.Command) {
+		unlistedSlot := g.slot + g.actionDelay + 2
+		g.isListed = func(id model.NodeID) bool { return id != 3 || g.slot < unlistedSlot }
+		g.controllers[3].isCutOff = true
+		g.writeRegister(1, 0)
+		g.submitCommand(2, order)
+		g.runSlots(100)
+		g.requireOutput(4, 100)
+	})
+}
+
+func TestRequestDirectlyAfterAnOrderNeedsAnotherCommand(t *testing.T) {
+	runWithLapsedHold(t, func(g *grid, order model.Command) {
+		g.writeRegister(1, 0)
+		g.submitCommand(2, order)
+		g.runSlots(1)
+		g.proposeLoad(3, 500, 1)
+		g.runSlots(100)
+		g.requireOutput(4, 500)
+	})
+}
