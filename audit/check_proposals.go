@@ -67,6 +67,7 @@ func (c *checker) checkProposals(requests []*request) map[Slot][]standingProposa
 	}
 	for _, sent := range requests {
 		c.checkProposalReply(sent)
+		c.checkOneSlotReply(sent)
 		if sent.Withdrawal {
 			continue
 		}
@@ -145,6 +146,24 @@ func (c *checker) checkProposalReply(sent *request) {
 	}
 }
 
+// checkOneSlotReply checks that a proposal for one slot has got status 200 only if that slot's setpoint is as high.
+func (c *checker) checkOneSlotReply(sent *request) {
+	outcome, isKnown := c.outcomes[sent.FirstSlot]
+	if sent.isConfirmed() && !sent.Withdrawal && !sent.isStanding() && isKnown && !c.verify(proposalReplyCheck, outcome.SetpointKilowatts >= sent.SetpointKilowatts) {
+		c.addFinding(proposalReplyCheck, sent.FirstSlot, "controller %d confirmed %+v, but the outcome is %+v", sent.process.Controller, sent.Proposal, outcome)
+	}
+}
+
+// mayLackEffect reports whether a command, or the lack of confirming sites, can have kept proposal from the output.
+func (c *checker) mayLackEffect(proposal Proposal) bool {
+	for slot := proposal.FirstSlot; slot <= getSlot(proposal.Received)+1; slot++ {
+		if c.mayEndRequests(slot) || !proposal.Modbus && proposal.SlotCount == 1 && c.getConfirmationCount(slot) > 1 {
+			return true
+		}
+	}
+	return false
+}
+
 // checkRefusals checks that a proposal is refused by a controller that has been cut off for 2 s, and confirmed without faults.
 func (c *checker) checkRefusals(process *Process) {
 	for index, proposal := range slices.Concat(process.Proposals, process.RefusedProposals) {
@@ -154,7 +173,7 @@ func (c *checker) checkRefusals(process *Process) {
 		if isCutOff && proposal.SetpointKilowatts > 0 && !c.verify(undeliverableCheck, !proposal.Answered) {
 			c.addFinding(undeliverableCheck, getSlot(proposal.Sent), "controller %d accepted %+v after 2 s without a link", process.Controller, proposal)
 		}
-		if c.isFaultFree(period) && !c.isAbsent(process.Controller, period) && !c.verify(proposalAcceptedCheck, !isRefused && !proposal.Unconfirmed) {
+		if c.isFaultFree(period) && !c.isAbsent(process.Controller, period) && !c.verify(proposalAcceptedCheck, !isRefused && (!proposal.Unconfirmed || c.mayLackEffect(proposal))) {
 			c.addFinding(proposalAcceptedCheck, getSlot(proposal.Sent), "controller %d refused or did not confirm %+v without a fault", process.Controller, proposal)
 		}
 	}

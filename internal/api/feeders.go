@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/api/tokens"
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/webpage"
 )
@@ -140,7 +141,7 @@ func (s *service) setInhibit(request feederRequest) (any, error) {
 	if inhibit.IsOn {
 		level.Kilowatts = 1
 	}
-	return struct{}{}, s.runOrderedWrite(request.Request, source.Name+" "+request.URL.Path, level, inhibit.IsOn, func() (backend.Confirmation, error) {
+	return struct{}{}, s.runOrderedWrite(request.Request, source.Name+" "+request.URL.Path, level, inhibit.IsOn, func(inbound.Write) (backend.Confirmation, error) {
 		return request.site.StartInhibit(context.WithoutCancel(request.Context()), inhibit, source)
 	})
 }

@@ -21,8 +21,8 @@ func (s *service) setProposal(request *http.Request) (client.ProposalRange, erro
 	}
 	proposal := model.ProposalRequest{Source: getSource(request), Kilowatts: uint32(body.SetpointKilowatts), SlotCount: body.SlotCount}
 	var first, last model.Slot
-	err := s.runWrite(request, proposal, func() (confirmation backend.Confirmation, err error) {
-		first, last, confirmation, err = s.backend.SetProposal(request.Context(), proposal)
+	err := s.runWrite(request, proposal, func(write inbound.Write) (confirmation backend.Confirmation, err error) {
+		first, last, confirmation, err = s.backend.SetProposal(request.Context(), write.GetDelayedProposal())
 		return confirmation, err
 	})
 	shortfall := shares.GetShortfall(&s.backend.GetConfiguration().Cluster, proposal.Kilowatts)
@@ -35,7 +35,7 @@ func (s *service) withdrawProposal(request *http.Request) (client.Withdrawal, er
 	}
 	source := getSource(request)
 	var last model.Slot
-	err := s.runWrite(request, model.ProposalRequest{Source: source}, func() (confirmation backend.Confirmation, err error) {
+	err := s.runWrite(request, model.ProposalRequest{Source: source}, func(inbound.Write) (confirmation backend.Confirmation, err error) {
 		last, confirmation, err = s.backend.WithdrawProposal(request.Context(), source)
 		return confirmation, err
 	})
@@ -43,13 +43,13 @@ func (s *service) withdrawProposal(request *http.Request) (client.Withdrawal, er
 }
 
 // runWrite calls applyWrite and waits for its confirmation, unless the request is superseded or its client is gone.
-func (s *service) runWrite(request *http.Request, proposal model.ProposalRequest, applyWrite func() (backend.Confirmation, error)) error {
+func (s *service) runWrite(request *http.Request, proposal model.ProposalRequest, applyWrite func(inbound.Write) (backend.Confirmation, error)) error {
 	return s.runOrderedWrite(request, s.backend.GetSourceMap().GetOrderKey(proposal.Source), proposal, false, applyWrite)
 }
 
 // runOrderedWrite is runWrite among the writes with orderKey. isSafeIfLate is that of inbound.Write.
 func (s *service) runOrderedWrite(
-	request *http.Request, orderKey string, proposal model.ProposalRequest, isSafeIfLate bool, applyWrite func() (backend.Confirmation, error),
+	request *http.Request, orderKey string, proposal model.ProposalRequest, isSafeIfLate bool, applyWrite func(inbound.Write) (backend.Confirmation, error),
 ) error {
 	sentAfter, err := parseRedirectTime(request)
 	if err == nil {
@@ -64,7 +64,7 @@ func (s *service) runOrderedWrite(
 	err = s.writeGuard.RunWrite(orderKey, write, func() (err error) {
 		// The probe of the client can have outlasted the request's lifetime, or its token.
 		if err = cmp.Or(s.checkWriteAge(request), s.checkTokenInForce(request)); err == nil {
-			confirmation, err = applyWrite()
+			confirmation, err = applyWrite(write)
 		}
 		return err
 	})

@@ -206,7 +206,7 @@ func (s *Station) SetProposal(ctx context.Context, write inbound.Write, kilowatt
 	}
 	write.Proposal = s.newRequest(write.Connection, kilowatts)
 	err = s.writeGuard.RunWrite(s.getOrderKey(write.Connection), write, func() (err error) {
-		if _, _, confirmation, err = s.controller.SetProposal(ctx, write.Proposal); err == nil {
+		if _, _, confirmation, err = s.controller.SetProposal(ctx, write.GetDelayedProposal()); err == nil {
 			s.lastProposal.Store(&kilowatts)
 		}
 		return err

@@ -20,3 +20,13 @@ func (w Write) GetEarliestSendTime() time.Time {
 	}
 	return w.Connection.openedAt
 }
+
+// GetDelayedProposal returns w.Proposal with the slots for which w has waited in this host, as during a stall.
+// A wait below one slot does not count, because no release gets its reply in that time.
+func (w Write) GetDelayedProposal() model.ProposalRequest {
+	proposal := w.Proposal
+	if wait := time.Since(w.ReceivedAt); wait >= model.SlotDuration {
+		proposal.DelaySlots = model.GetSlot(wait) + 1
+	}
+	return proposal
+}

@@ -103,15 +103,20 @@ func (n *Node) waitForAuditSync(ctx context.Context) {
 func (n *Node) waitForOrder(ctx context.Context, kilowatts uint32, slot model.Slot) error {
 	// A slot that leaves the output as it is can be skipped, so the output before it counts too.
 	var highestKilowatts uint32
+	requiredKilowatts, hasOutput := kilowatts, true
 	isApplied := n.waitForEffect(ctx, func(now model.Instant) bool {
 		output := n.engine.GetOutput(now)
 		highestKilowatts = max(highestKilowatts, output.Kilowatts)
+		// Holds alone can exceed an additive order, so the output must reach that of a slot with the order.
+		if output.Slot >= slot && kilowatts > 0 && n.engine.GetConfiguration().Cluster.Policy.IsOrderAdditive {
+			requiredKilowatts, hasOutput = n.engine.FindOrderOutput(kilowatts, slot, output.Slot)
+		}
 		return output.Slot >= slot
 	})
 	switch {
 	case !isApplied:
 		return fmt.Errorf("%w: slot %d takes effect when the cluster is armed again, unless a release ends the order first", backend.ErrOrderNotApplied, slot)
-	case highestKilowatts < kilowatts:
+	case !hasOutput || highestKilowatts < requiredKilowatts:
 		return fmt.Errorf("%w here: it replaced the previous order in slot %d, and ended before this controller applied it; other controllers can have applied it", backend.ErrOrderNotApplied, slot)
 	default:
 		return nil

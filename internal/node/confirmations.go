@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +17,7 @@ import (
 type unconfirmedWrite struct {
 	id      uint64
 	request model.ProposalRequest
+	first   model.Slot
 	// deadline is a monotonic time.
 	deadline time.Duration
 	result   chan error
@@ -30,7 +33,7 @@ const modbusAuditSyncTimeout = 300 * time.Millisecond
 // renew request, whose first slot is first, before it expires.
 func getConfirmationTimeout(now model.Instant, request model.ProposalRequest, first model.Slot, actionDelay int) time.Duration {
 	timeout := replytimeout.GetConfirmation(actionDelay)
-	if request.HoldsUntilLowered || request.Kilowatts == 0 {
+	if request.HoldsUntilLowered || request.Kilowatts == 0 || request.IsOneSlot() {
 		return timeout
 	}
 	halfLifetime := (first + model.Slot(request.SlotCount+1)/2).GetStart() - now.Wall
@@ -41,7 +44,7 @@ func getConfirmationTimeout(now model.Instant, request model.ProposalRequest, fi
 // If the write has an audit entry, the confirmation also waits for its sync, because no other log names the client.
 func (n *Node) trackWrite(now model.Instant, request model.ProposalRequest, first model.Slot, hasAuditEntry bool) backend.Confirmation {
 	write := unconfirmedWrite{
-		id: n.engine.GetWriteProgress(request.Source).NewestID, request: request, result: make(chan error, 1),
+		id: n.engine.GetWriteProgress(request.Source).NewestID, request: request, first: first, result: make(chan error, 1),
 		deadline: now.Monotonic + getConfirmationTimeout(now, request, first, n.engine.GetActionDelay()),
 	}
 	if !n.resolveWrite(now, write) {
@@ -78,11 +81,19 @@ func (n *Node) resolveWrite(now model.Instant, write unconfirmedWrite) (isResolv
 	if source.Interface == model.InterfaceHTTP {
 		completedID = progress.ConfirmedID
 	}
-	switch {
-	case write.id <= completedID:
+	// A proposal for one slot has no hold, so its progress covers only the hold that it replaces.
+	var slotError error
+	hasMissedSlot := false
+	if write.request.IsOneSlot() {
+		var isFinal bool
+		isFinal, slotError = n.engine.CheckOneSlotProposal(write.first, write.request.Kilowatts)
+		hasMissedSlot = isFinal && slotError != nil
+	}
+	switch isCompleted := write.id <= completedID; {
+	case isCompleted && slotError == nil:
 		write.result <- nil
-	case write.id <= progress.DiscardedID || now.Monotonic >= write.deadline || n.isStopped:
-		err := fmt.Errorf("%w: %s", backend.ErrOutcomeUnknown, n.engine.ExplainWrite(source))
+	case hasMissedSlot || !isCompleted && write.id <= progress.DiscardedID || now.Monotonic >= write.deadline || n.isStopped:
+		err := fmt.Errorf("%w: %w", backend.ErrOutcomeUnknown, cmp.Or(slotError, errors.New(n.engine.ExplainWrite(source))))
 		n.auditLog.RecordUnconfirmedWrite(now.Wall, write.request, err)
 		write.result <- err
 	default:

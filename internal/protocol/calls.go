@@ -17,7 +17,7 @@ const undeliveredSlots = 4
 // HandleDatagram processes one UDP payload, and does not retain it. It returns the sender of an authentic, fresh datagram.
 // socketWait is how long before now the datagram arrived at the host.
 func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait time.Duration, effects *Effects) (sender model.NodeID, isAuthentic bool) {
-	defer e.beginCall(now, effects).endCall()
+	defer e.beginBackloggedCall(now, socketWait >= model.SlotDuration, effects).endCall()
 	received, isAuthentic := e.transport.Receive(&e.ctx, payload, e.clock.GetFrame().IsCurrent(now))
 	if e.ctx.ReceivedAt = e.ctx.Now; isAuthentic && !e.isRevoked(received.Sender) {
 		e.linkMeter.ObserveDatagram(&received, len(payload), socketWait)
@@ -111,6 +111,10 @@ func (e *Engine) SetProposal(now model.Instant, request model.ProposalRequest, e
 		}
 		return 0, 0, err
 	}
+	// A release waits only for the cut-offs of clocks that are within their bounds.
+	if lead := e.clock.GetMaxLead(e.ctx.Instant) - e.collection.GetClockBound(); lead > 0 {
+		request.DelaySlots += model.GetSlot(lead-1) + 1
+	}
 	return e.collection.SetProposal(request)
 }
 
@@ -134,7 +138,7 @@ func (e *Engine) SubmitCommand(now model.Instant, command model.Command, effects
 		return 0, err
 	}
 	id, err := e.requests.SubmitCommand(command, e.ctx.Slot)
-	if err == nil && (command.Kind == model.CommandRelease || command.Kind == model.CommandOrder) {
+	if err == nil && (command.Kind == model.CommandRelease || command.Kind == model.CommandReleaseAbsent || command.Kind == model.CommandOrder) {
 		// A site that has passed a cut-off accepts proposals for the slot after it, which a release or an order in that slot would spare.
 		e.requests.DeferCommand(id, e.ctx.Slot, e.collection.GetNewestCutOffSlot())
 	}
@@ -143,7 +147,7 @@ func (e *Engine) SubmitCommand(now model.Instant, command model.Command, effects
 
 // GetNextWake returns the monotonic time of the next HandleTimer call. Any call can change it.
 func (e *Engine) GetNextWake() time.Duration {
-	if e.ctx.Slot == 0 {
+	if e.ctx.Slot == 0 || e.hasBacklog {
 		return e.ctx.Instant.Monotonic
 	}
 	return e.ctx.ConvertToMonotonic(max(min(e.nextDue, (e.ctx.Slot+1).GetStart()), e.ctx.Now))
@@ -160,7 +164,13 @@ func (e *Engine) findEarliestTimer() (earliest *timed, at time.Duration) {
 }
 
 func (e *Engine) beginCall(now model.Instant, effects *Effects) *Engine {
-	e.ctx.Effects = effects
+	return e.beginBackloggedCall(now, false, effects)
+}
+
+// beginBackloggedCall sets actuation.Standing.HasBacklog until the next call.
+func (e *Engine) beginBackloggedCall(now model.Instant, hasBacklog bool, effects *Effects) *Engine {
+	e.isOutputDirty = e.isOutputDirty || e.hasBacklog && !hasBacklog
+	e.ctx.Effects, e.hasBacklog = effects, hasBacklog
 	e.observeTime(now)
 	return e
 }

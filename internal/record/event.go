@@ -20,6 +20,8 @@ type Event struct {
 	outputs     []slotOutputs
 	sites       map[int]*SiteResult
 	shareTables map[*model.Cluster]shares.Table
+	// orders holds the decided orders that SetEffects has taken.
+	orders []Request
 }
 
 // SiteResult is one site's part in an Event.

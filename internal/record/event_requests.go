@@ -20,7 +20,7 @@ type Request struct {
 	Site client.Site `json:"site"`
 	// AuditEntry is the request's first entry. For a command it has the Outcome, Slot and Error of the second.
 	client.AuditEntry
-	// AppliedAt is when the first site applied a slot, from the request's Slot on, whose output was at least the requested
+	// AppliedAt is when the first site applied a slot, from the request's Slot on, whose output contained the requested
 	// value. OutputKilowatts is that output. Both are nil if that did not happen while the request stood, within the event.
 	AppliedAt       *time.Time `json:"applied_at"`
 	OutputKilowatts *int64     `json:"output_kw"`
@@ -175,8 +175,34 @@ func (e *Event) SetEffects(requests []Request) {
 			}
 		}
 		request.applyEpochs(e.epochs)
-		e.SetEffect(request)
 	}
+	e.orders = slices.DeleteFunc(slices.Clone(requests), func(request Request) bool {
+		return request.Action != client.AuditOrder || request.Outcome != client.AuditDecided || request.SetpointKilowatts == nil
+	})
+	for index := range requests {
+		e.SetEffect(&requests[index])
+	}
+}
+
+// getRequiredKilowatts returns the lowest output of slot that contains request, whose value is kilowatts.
+// An additive order and the proposals must not stand in for each other.
+func (e *Event) getRequiredKilowatts(request *Request, kilowatts, slot int64) int64 {
+	cluster := e.epochs.getCluster(slot)
+	if !cluster.Policy.IsOrderAdditive || kilowatts == 0 {
+		return kilowatts
+	}
+	var addedKilowatts int64
+	switch setpoint := e.Summaries[slot-e.FirstSlot].SetpointKilowatts; {
+	case request.Action == client.AuditOrder && setpoint != nil:
+		addedKilowatts = *setpoint
+	case request.Action == client.AuditPropose && (setpoint == nil || *setpoint < kilowatts):
+		for index := range e.orders {
+			if order := &e.orders[index]; order.Slot <= slot && slot < order.endSlot {
+				addedKilowatts = *order.SetpointKilowatts
+			}
+		}
+	}
+	return max(kilowatts, min(kilowatts+addedKilowatts, int64(cluster.MaxSetpointKilowatts)))
 }
 
 // SetEffect sets request.AppliedAt and request.OutputKilowatts, or request.UnknownReason. It requires every site's history.
@@ -193,13 +219,13 @@ func (e *Event) SetEffect(request *Request) {
 		return
 	}
 	for slot := max(request.Slot, e.FirstSlot); slot < min(e.FirstSlot+int64(len(e.outputs)), request.endSlot); slot++ {
-		offset := int(slot - e.FirstSlot)
+		offset, requiredKilowatts := int(slot-e.FirstSlot), e.getRequiredKilowatts(request, requestedKilowatts, slot)
 		switch outputs, summary := &e.outputs[offset], &e.Summaries[offset]; {
 		case outputs.firstAppliedAt == 0:
-			if !e.isOutputKnown(offset) && (summary.OutputKilowatts == nil || *summary.OutputKilowatts >= requestedKilowatts) {
+			if !e.isOutputKnown(offset) && (summary.OutputKilowatts == nil || *summary.OutputKilowatts >= requiredKilowatts) {
 				request.UnknownReason = "the cluster's output of that time is not in the record"
 			}
-		case outputs.appliedKilowatts < requestedKilowatts:
+		case outputs.appliedKilowatts < requiredKilowatts:
 		case slot < request.recordedEndSlot || summary.Proposer != nil && *summary.Proposer == request.Site.ID && *summary.SetpointKilowatts == requestedKilowatts:
 			request.AppliedAt, request.OutputKilowatts, request.UnknownReason = new(time.UnixMicro(outputs.firstAppliedAt).UTC()), &outputs.appliedKilowatts, ""
 			return

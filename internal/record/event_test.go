@@ -317,3 +317,29 @@ func BenchmarkBalanceOfADayWithAChangeInEverySlot(b *testing.B) {
 		event.ListSites()
 	}
 }
+
+func TestAdditiveOrderAndProposalsDoNotStandInForEachOther(t *testing.T) {
+	for name, test := range map[string]struct {
+		setpointKilowatts, orderKilowatts, proposalKilowatts int64
+		isOrderApplied, isProposalApplied                    bool
+	}{
+		"sum of both":           {60_000, 30_000, 60_000, true, true},
+		"only the proposal":     {90_000, 30_000, 90_000, false, true},
+		"order without a match": {0, 90_000, 60_000, true, false},
+	} {
+		cluster := model.NewCluster(5, 1, 1)
+		cluster.Policy.IsOrderAdditive = true
+		event := NewEvent(Epochs{{Config: &config.Config{Cluster: cluster}}}, int64(firstSlot), int64(endSlot-1))
+		event.AddHistory(newSiteHistory(0, spanBeforeRise, spanAfterRise))
+		for index := range event.Summaries {
+			event.Summaries[index].SetpointKilowatts, event.Summaries[index].Proposer = &test.setpointKilowatts, new(2)
+		}
+		requests := ListRequests(client.Site{ID: 1}, []client.AuditEntry{
+			{Action: client.AuditOrder, Outcome: client.AuditDecided, Slot: int64(riseSlot), SetpointKilowatts: &test.orderKilowatts},
+			{Action: client.AuditPropose, Outcome: client.AuditAccepted, Slot: int64(riseSlot), SetpointKilowatts: &test.proposalKilowatts},
+		})
+		event.SetEffects(requests)
+		testutil.RequireEqual(t, name+": order is applied", requests[0].AppliedAt != nil, test.isOrderApplied)
+		testutil.RequireEqual(t, name+": proposal is applied", requests[1].AppliedAt != nil, test.isProposalApplied)
+	}
+}

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N582 (intermittent)
 """A site's offer is lost in one slot, and its source then writes 0 kW.
 Expected: no slot that starts over 300 ms after that write raises the output. --control loses no datagram."""
 import time

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: OU6
 """A site's request stands for one slot, in which its offer is lost, and its source then writes 0 kW. The slot's number
 is a multiple of 4, so it is acknowledged even among steady slots, and the census of that slot has the request.
 Expected: no slot that starts over 300 ms after the write of 0 kW raises the output. --control loses no datagram."""

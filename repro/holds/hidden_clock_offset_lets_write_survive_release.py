@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: OU3
 """A site starts with a clock that is 1 s ahead, and its outbound datagrams are delayed by as much, so its round trips cannot
 prove the offset. Its master writes 120,000 kW until that is not refused, for at most 4 s. After the reply,
 an operator releases at another controller.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: RE1
 """A client sends a proposal without slot_count, the HTTP default. The site's outbound datagrams are lost for 200 ms
 around the cut-off, which is within the pause allowance.
 Expected: a proposal that gets status 200 raises the output within 5 s. Any other status passes too.

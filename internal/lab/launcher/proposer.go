@@ -48,9 +48,9 @@ type proposer struct {
 
 // proposalState is the proposer's state for one controller.
 type proposalState struct {
-	// awaited is the one request that awaits its reply, or nil. That bounds the goroutines, and keeps an older value from replacing a newer one.
+	// awaited is the one request for a hold that awaits its reply, or nil. That keeps an older value from replacing a newer one.
 	awaited atomic.Pointer[model.Proposal]
-	// hasEarlyCutOff is set once a request that was answered before a slot's start has missed that slot.
+	// hasEarlyCutOff is set once a request that was sent within regularWindow has missed its slot.
 	hasEarlyCutOff atomic.Bool
 	// standing is the last accepted proposal of a standing pattern, or nil.
 	standing atomic.Pointer[standingProposal]
@@ -157,16 +157,20 @@ func (p *proposer) submitRequest(ctx context.Context, slot model.Slot, proposal 
 		return
 	}
 	p.countRequest(&p.submittedCount, slot, proposal)
-	if !state.awaited.CompareAndSwap(nil, &proposal) {
-		return
+	// The reply to a proposal for one slot waits for that slot's decision, which can follow the next cut-off.
+	if p.settings.IsStanding() || p.settings.HoldsUntilLowered {
+		if !state.awaited.CompareAndSwap(nil, &proposal) {
+			return
+		}
+		defer state.awaited.Store(nil)
 	}
-	defer state.awaited.Store(nil)
 	if !proposal.Present {
 		if _, err := member.api.WithdrawProposal(ctx); err == nil {
 			state.standing.Store(nil)
 		}
 		return
 	}
+	sentAt := timeutil.GetUnixTime()
 	confirmed, err := member.api.SetProposal(ctx, int64(proposal.Kilowatts), p.settings.GetSlotCount())
 	if err != nil {
 		if reply, isReply := errors.AsType[*client.Error](err); isReply && reply.StatusCode == http.StatusServiceUnavailable {
@@ -181,7 +185,7 @@ func (p *proposer) submitRequest(ctx context.Context, slot model.Slot, proposal 
 	if confirmed.FirstSlot == int64(slot) {
 		member.addRecord(history.Record{Kind: history.KindProposed, Slot: slot, Decision: model.Decision{Proposal: proposal}})
 		p.countRequest(&p.confirmedCount, slot, proposal)
-	} else if confirmed.FirstSlot == int64(slot)+1 && timeutil.GetUnixTime() < slot.GetStart() {
+	} else if confirmed.FirstSlot == int64(slot)+1 && sentAt <= (slot-1).GetStart()+regularWindow.end {
 		state.hasEarlyCutOff.Store(true)
 	}
 }

@@ -41,7 +41,12 @@ type ProposalRequest struct {
 	SlotCount int64
 	// HoldsUntilLowered makes a hold outlast SlotCount, until Source proposes less or an operator releases it.
 	HoldsUntilLowered bool
+	// DelaySlots is by how many slots the request's arrival can precede its acceptance. A release in those slots ends it.
+	DelaySlots Slot
 }
+
+// IsOneSlot reports whether the request is a proposal that creates no hold.
+func (r *ProposalRequest) IsOneSlot() bool { return r.SlotCount == 1 && !r.HoldsUntilLowered }
 
 // CommandKind selects an operator's command.
 type CommandKind uint8

@@ -18,3 +18,8 @@ func (s *Synchronizer) CheckTimeUncertainty(now model.Instant) error {
 	}
 	return nil
 }
+
+// GetMaxLead returns by how much the frame allows the protocol time to be ahead of the committee's.
+func (s *Synchronizer) GetMaxLead(now model.Instant) time.Duration {
+	return s.GetProtocolTime(now) - s.frame.GetBounds(now.Monotonic).Low
+}

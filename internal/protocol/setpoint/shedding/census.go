@@ -98,6 +98,11 @@ func (c *Census) lowerToRequests(table bounds.Table) bounds.Table {
 	return table.LimitKilowatts(limits)
 }
 
+// LimitsBound reports whether bound, that of site, is as low as the requests of c make the bound of a counted site.
+func (c *Census) LimitsBound(site model.NodeID, bound bounds.Bound) bool {
+	return c.IsPresent() && !c.isIncomplete && c.lowerToRequests(bounds.NewSiteTable(bound, site)).GetBound(site) == bound
+}
+
 // joinRaiseLists moves the raise lists that end by anchor into the base, and reports whether there were any.
 func (s *State) joinRaiseLists(anchor model.Slot) (hasChanged bool) {
 	for len(s.raiseLists) > 0 && s.raiseLists[0].last <= anchor {
@@ -125,7 +130,7 @@ func (s *State) applyCensus(cluster *model.Cluster, anchor model.Slot, census *C
 	})
 	hasChanged = len(census.requests) > 0 && s.recordActivity() || hasChanged
 	// The census also serves the holds whose offers were lost. The bounds limit the floor afterwards.
-	s.raiseFloor(cluster, removeFunc(census.requests, func(r Request) bool { return !r.IsStanding || s.IsBlocked(r.Site) }))
+	s.raiseFloor(cluster, s.selectStandingHolds(anchor, census))
 	if hasChanged || census.isAwaited || s.floor != previous.floor || !s.base.Equal(previous.base) || len(s.unblocked) != len(previous.unblocked) {
 		s.countedAnchor, s.hasCensus = anchor, true
 		return true

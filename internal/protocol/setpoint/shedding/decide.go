@@ -84,6 +84,9 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 		offer.removePositiveRequests()
 	}
 
+	if offer.hasRetraction {
+		s.retractionSlot = slot
+	}
 	hasCensus := evidence.Census.IsPresent() && evidence.Anchor > s.countedAnchor
 	ended = bounds.NewMask(s.blocked...)
 	if hasCensus {

@@ -50,6 +50,8 @@ type Offer struct {
 	commands  []command
 	// awaitsCensus is set if a site has lowered a hold.
 	awaitsCensus bool
+	// hasRetraction belongs to retraction.go.
+	hasRetraction bool
 	// RequestsAckRound keeps the slot from being steady. Unlike awaitsCensus, it has no effect on the value.
 	RequestsAckRound bool
 	// startingSites holds the lowest sites, in ascending order, that have just started and ask for no raise.
@@ -94,9 +96,9 @@ func (o *Offer) AddStartingSite(cluster *model.Cluster, site model.NodeID) {
 // RequestCensus keeps the slot from being steady, so that its census is applied without delay.
 func (o *Offer) RequestCensus() { o.awaitsCensus = true }
 
-// HasWrite reports whether the offer has a raise or a lowering, or requests a census.
+// HasWrite reports whether the offer has a raise, a lowering or a retraction, or requests a census.
 func (o *Offer) HasWrite() bool {
-	return o.awaitsCensus || !o.raises.table.IsEmpty() || !o.lowerings.table.IsEmpty()
+	return o.awaitsCensus || o.hasRetraction || !o.raises.table.IsEmpty() || !o.lowerings.table.IsEmpty()
 }
 
 // IsEmpty reports whether the offer has no proposal for its slot, no write and no command.
@@ -132,7 +134,8 @@ func (o *Offer) CanRaiseSetpoint(earlier *Offer) bool {
 // It is commutative, associative and idempotent, so coordinators that get the same offers in any order propose the same value.
 func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 	limit := cluster.GetConfirmationCount()
-	hasChanged = other.awaitsCensus && !o.awaitsCensus || other.RequestsAckRound && !o.RequestsAckRound
+	hasChanged = other.awaitsCensus && !o.awaitsCensus || other.RequestsAckRound && !o.RequestsAckRound || other.hasRetraction && !o.hasRetraction
+	o.hasRetraction = o.hasRetraction || other.hasRetraction
 	o.RequestsAckRound = o.RequestsAckRound || other.RequestsAckRound
 	o.awaitsCensus = o.awaitsCensus || other.awaitsCensus
 	o.mergeSpares(cluster, other.spareMask)

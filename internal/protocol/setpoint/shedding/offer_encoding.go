@@ -28,6 +28,7 @@ const (
 	offerHasLowerings     = 1 << 8
 	offerRequestsAckRound = 1 << 9
 	offerHasStartingSites = 1 << 10
+	offerHasRetraction    = 1 << 11
 )
 
 // Kinds of requests.
@@ -53,7 +54,7 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 		packBit(!o.raises.table.IsEmpty(), offerHasRaises)|packBit(o.awaitsCensus, offerAwaitsCensus)|packBit(len(holds) > 0, offerHasHolds)|
 		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(o.HasCommand(), offerHasCommands)|
 		packBit(!o.lowerings.table.IsEmpty(), offerHasLowerings)|packBit(o.RequestsAckRound, offerRequestsAckRound)|
-		packBit(len(o.startingSites) > 0, offerHasStartingSites))
+		packBit(len(o.startingSites) > 0, offerHasStartingSites)|packBit(o.hasRetraction, offerHasRetraction))
 	if len(o.candidates) >= offerHasCount {
 		buffer = appendVarint(buffer, len(o.candidates))
 	}
@@ -117,8 +118,8 @@ func appendCommand(buffer []byte, c command) []byte {
 // ok is false for malformed input. The offer does not alias buffer.
 func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: slot, clusterSize: clusterSize}
-	header := reader.readVarint(2*offerHasStartingSites - 1)
-	offer.RequestsAckRound = header&offerRequestsAckRound != 0
+	header := reader.readVarint(2*offerHasRetraction - 1)
+	offer.RequestsAckRound, offer.hasRetraction = header&offerRequestsAckRound != 0, header&offerHasRetraction != 0
 	candidateCount := int(header & offerCountMask)
 	if candidateCount == offerHasCount {
 		candidateCount = reader.readCount(model.MaxConfirmationCount)

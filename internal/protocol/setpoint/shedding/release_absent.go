@@ -33,6 +33,7 @@ func (s *State) completePartialRelease(evidence *Evidence) bounds.Table {
 	if !evidence.HasLaterSetpoint && s.retained <= s.floor {
 		s.retained = 0
 	}
+	s.completedPendingSlot = s.pendingSlot
 	s.releaseSlot, s.isReleasePartial, s.pendingSlot, s.idleSince = s.slot, true, 0, 0
 	s.mapTables(func(table bounds.Table) bounds.Table { return table.SelectSources(^model.MigratedSource) })
 	s.discardEarlierCensuses()

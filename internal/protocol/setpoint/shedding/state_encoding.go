@@ -100,6 +100,8 @@ var stateFields = [...]stateField{
 	{func(s *State) bool { return s.clockStep.Slot != 0 }, writeClockStep, readClockStep},
 	{func(s *State) bool { return s.orderCensus.slot != 0 }, writeOrderCensus, readOrderCensus},
 	{func(s *State) bool { return s.floorKeptThrough > s.slot }, writeFloorKeptThrough, readFloorKeptThrough},
+	{func(s *State) bool { return s.completedPendingSlot != 0 }, writeCompletedPendingSlot, readCompletedPendingSlot},
+	{func(s *State) bool { return s.retractionSlot > s.countedAnchor }, writeRetractionSlot, readRetractionSlot},
 }
 
 func (s *State) hasBounds() bool { return !s.base.IsEmpty() || len(s.raiseLists) > 0 }
@@ -121,6 +123,9 @@ func (s *State) getDefaultRetained(hasBounds bool) uint32 {
 // encode first clears the fields that no later slot reads, so that a quiet cluster has an empty encoding.
 func (s *State) encode() model.OutputState {
 	s.isReleasePartial = s.isReleasePartial && s.releaseSlot != 0
+	if !s.isReleasePartial {
+		s.completedPendingSlot = 0
+	}
 	s.policy.NeedsCommand, s.policy.IsOrderAdditive = s.NeedsCommand(), s.policy.IsOrderAdditive && s.order.isPresent()
 	var flags uint64
 	var body []byte
@@ -277,6 +282,22 @@ func writeFloorKeptThrough(buffer []byte, s *State) []byte {
 
 func readFloorKeptThrough(r *fieldReader, s *State) {
 	s.floorKeptThrough = s.slot + model.Slot(r.readVarint(MaxCensusAge))
+}
+
+func writeCompletedPendingSlot(buffer []byte, s *State) []byte {
+	return appendVarint(buffer, s.releaseSlot-s.completedPendingSlot)
+}
+
+func readCompletedPendingSlot(r *fieldReader, s *State) {
+	s.completedPendingSlot = s.releaseSlot - model.Slot(r.readVarint(uint64(s.releaseSlot)))
+}
+
+func writeRetractionSlot(buffer []byte, s *State) []byte {
+	return append(buffer, packRecentSlot(s.retractionSlot))
+}
+
+func readRetractionSlot(r *fieldReader, s *State) {
+	s.retractionSlot = r.unpackRecentSlot(r.readByte())
 }
 
 func writeFloorCount(buffer []byte, s *State) []byte { return appendVarint(buffer, s.floorCount) }

@@ -1,6 +1,8 @@
 package collection
 
 import (
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
@@ -19,11 +21,17 @@ func (c *Collection) precedesNamedSlot(slot model.Slot) bool {
 	return slot < c.namedSlot && c.namedSlot <= model.MaxStride.RoundUp(slot)
 }
 
+// GetClockBound returns the error of this controller's clock for which the GetNewestCutOffSlot of others allows.
+func (c *Collection) GetClockBound() time.Duration {
+	members := c.schedule.GetLayout(c.ctx.Slot).Roster
+	return c.schedule.Topology.GetTopologyOf(members).GetClockBound(c.ctx.Slot, members, c.ctx.ID)
+}
+
 // GetNewestCutOffSlot returns the newest slot whose cut-off any controller can have passed, by a clock that is within its bound.
 func (c *Collection) GetNewestCutOffSlot() (slot model.Slot) {
 	layout := c.schedule.GetLayout(c.ctx.Slot)
 	topology := c.schedule.Topology.GetTopologyOf(layout.Roster)
-	latestTime := c.ctx.Now + topology.GetClockBound(c.ctx.Slot, layout.Roster, c.ctx.ID)
+	latestTime := c.ctx.Now + c.GetClockBound()
 	for index := range layout.Positions {
 		if position := layout.Positions[index]; !position.IsHead() {
 			slot = max(slot, model.GetSlot(latestTime+topology.GetClockBound(c.ctx.Slot, layout.Roster, layout.GetOccupant(index))+position.Lead))

@@ -114,10 +114,23 @@ func (r *Registry) buildStatement(cluster *model.Cluster, slot model.Slot) shedd
 		stated.Holds, stated.HasStandingRequest = stated.Holds.Join(hold), true
 		if cmp.Or(cmp.Compare(w.kilowatts, stated.Highest.Kilowatts), cmp.Compare(w.last, stated.Highest.Last)) > 0 {
 			stated.Highest = shedding.Request{Site: r.config.ID, Kilowatts: w.kilowatts, Last: w.last, Interface: w.sourceInterface}
-			stated.Highest.IsStanding, stated.IsRenewed = slot <= w.offeredThrough, w.isRenewal
+			// The census applies an action delay after slot, and must not raise the floor to a value that has been lowered since.
+			stated.Highest.IsStanding = slot <= w.offeredThrough && r.sources[index].getNewestHold().Kilowatts >= w.kilowatts
+			stated.IsRenewed = w.isRenewal
 		}
 	}
 	return stated
+}
+
+// needsRetraction reports whether a census of the site can still raise the floor to a hold that has ended by slot.
+func (r *Registry) needsRetraction(slot model.Slot) bool {
+	kilowatts := r.buildStatement(r.observedCluster, slot).Holds.Kilowatts
+	for index := range r.statements {
+		if stated := &r.statements[index]; r.observed.CanCensusRaiseFloor(stated.anchor, &stated.census, kilowatts) {
+			return true
+		}
+	}
+	return false
 }
 
 // wasCounted reports whether the observed state reflects the site's statement for anchor, as far as rounding allows.
@@ -128,11 +141,12 @@ func (r *Registry) wasCounted(anchor model.Slot) bool {
 		return false
 	}
 	// The coordinators can have used another certifier's certificate, which counts the site out.
-	if certificate.Census.HasCorrection(r.config.ID) || r.hasPendingCorrection(anchor) {
+	id, counted := r.config.ID, r.observed.GetCountedBound(r.config.ID)
+	if certificate.Census.HasCorrection(id) || r.hasPendingCorrection(anchor) {
 		holds := r.buildStatement(r.observedCluster, anchor).Holds
-		return holds.LimitSteps(bounds.MaxSteps).Covers(r.observed.GetCountedBound(r.config.ID))
+		return holds.LimitSteps(bounds.MaxSteps).Covers(counted)
 	}
-	return decided.Roster.Lists(r.config.ID) != certificate.Toggles.Contains(r.config.ID)
+	return decided.Roster.Lists(id) != certificate.Toggles.Contains(id) && certificate.Census.LimitsBound(id, counted)
 }
 
 // hasPendingCorrection reports whether an earlier correction of the site was due after anchor. That can have undone

@@ -24,6 +24,9 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 	if age := slot - r.observed.GetSlot(); age > 0 && age <= maxStateAge {
 		r.addLowering(&offer, slot)
 	}
+	if r.needsRetraction(slot) {
+		offer.AddRetraction()
+	}
 	submission := Submission{Proposal: offer.GetHighest(), Offer: offer}
 	if submission.Proposal == standing.GetProposal() && slot-r.observed.GetSlot() <= maxStateAge {
 		isSuppressed := r.observed.Suppresses(r.config.Cluster, slot, standing)
@@ -69,7 +72,7 @@ func (r *Registry) buildOffer(slot model.Slot) (offer shedding.Offer, standing s
 		if w.isLowering && writer.isOpen(w) && slot == w.first {
 			offer.RequestCensus()
 		}
-		checkedSlot := min(max(w.first-1, r.checkedSlot), slot-1)
+		checkedSlot := min(r.getCheckedSlot(w), slot-1)
 		switch {
 		case slot > w.offeredThrough:
 			continue
@@ -88,4 +91,13 @@ func (r *Registry) buildOffer(slot model.Slot) (offer shedding.Offer, standing s
 		offer.AddStandingRequest(cluster, &r.observed, slot, standing)
 	}
 	return offer, standing
+}
+
+// getCheckedSlot returns the shedding.Request.CheckedSlot of w.
+func (r *Registry) getCheckedSlot(w *write) model.Slot {
+	// Only the site's bound shows whether a partial release has counted it, so no write may raise that before the site has seen the result.
+	if r.observed.GetPendingSlot() != 0 || r.statedPendingAnchor > r.observed.GetSlot() {
+		return r.checkedSlot
+	}
+	return max(w.earliest-1, r.checkedSlot)
 }

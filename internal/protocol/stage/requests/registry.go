@@ -126,10 +126,10 @@ func (r *Registry) ObserveValue(decided Anchor) []shedding.CommandResult {
 	return r.commands.CollectResults(r.config.Cluster, &r.observed)
 }
 
-// endRequestsThrough ends the requests whose first slot is at most slot. isConfirmed is as in source.endWrites.
+// endRequestsThrough ends the requests whose earliest slot is at most slot. isConfirmed is as in source.endWrites.
 func (r *Registry) endRequestsThrough(slot model.Slot, isConfirmed bool) {
 	r.endedThrough = max(r.endedThrough, slot)
-	r.endWrites(func(w *write) bool { return w.first <= slot }, isConfirmed)
+	r.endWrites(func(w *write) bool { return w.earliest <= slot }, isConfirmed)
 }
 
 func (r *Registry) endWrites(isEnded func(*write) bool, isConfirmed bool) {
@@ -145,16 +145,13 @@ func (r *Registry) applyRelease() {
 	case !r.observed.IsReleasePartial():
 		r.endRequestsThrough(releaseSlot, true)
 		r.knowsAllHolds = r.knowsAllHolds || r.config.IsAfterStart(releaseSlot)
-	case r.statedPendingSlot == 0 || releaseSlot-r.statedPendingAnchor >= shedding.MaxCensusAge:
+	case r.statedPendingSlot == 0 || r.statedPendingSlot < r.observed.GetCompletedPendingSlot():
 		// The census that completed the release cannot have counted this process.
 		r.endRequestsThrough(releaseSlot, false)
 	default:
 		// The site has stated its holds for the release. Its bound shows whether that statement was counted.
 		if r.observed.GetBound(r.config.ID).Kilowatts == 0 {
-			// If that release has failed, a later one has ended the holds that were covered in between.
-			r.endWrites(func(w *write) bool {
-				return w.kilowatts > 0 && (w.first <= r.statedPendingSlot || w.isCovered && w.first <= releaseSlot)
-			}, false)
+			r.endWrites(func(w *write) bool { return w.kilowatts > 0 && w.earliest <= r.statedPendingSlot }, false)
 		}
 		r.knowsAllHolds = r.knowsAllHolds || r.config.IsAfterStart(releaseSlot)
 	}

@@ -17,6 +17,8 @@ type write struct {
 	kilowatts       uint32
 	// The proposal is offered from first through offeredThrough. It is a hold through last, which is 0 unless it is standing.
 	first, offeredThrough, last model.Slot
+	// earliest is the first slot that the write would have had on arrival, by the earliest possible time. A command from then on ends it.
+	earliest model.Slot
 	// statedFrom is the first anchor whose census is certain to reflect the write.
 	statedFrom model.Slot
 	// isLowering means that the write ends a part of an earlier hold of its source.
@@ -71,6 +73,12 @@ func (s *source) findWrite(slot model.Slot) *write {
 	return nil
 }
 
+// getNewestHold returns the hold of the newest write, which need not be in force yet. The source must have a write.
+func (s *source) getNewestHold() bounds.Bound {
+	newest := &s.writes[len(s.writes)-1]
+	return newest.getHold(newest.first)
+}
+
 // deleteOldWrites deletes the writes that were replaced by slot.
 func (s *source) deleteOldWrites(slot model.Slot) {
 	for len(s.writes) > 1 && s.writes[1].first <= slot {
@@ -79,7 +87,7 @@ func (s *source) deleteOldWrites(slot model.Slot) {
 }
 
 // endWrites turns the writes for which isEnded holds into withdrawals. isConfirmed states that a command
-// is known to have ended them. Otherwise the outcome of an unconfirmed one stays unknown.
+// is known to have ended them, which confirms the protected ones. The outcome of any other open one stays unknown.
 func (s *source) endWrites(isEnded func(*write) bool, isConfirmed bool) {
 	hasEndedHold := false
 	for index := range s.writes {
@@ -89,8 +97,8 @@ func (s *source) endWrites(isEnded func(*write) bool, isConfirmed bool) {
 			continue
 		}
 		hasEndedHold = hasEndedHold || w.kilowatts > 0
-		if *w = (write{id: w.id, first: w.first}); isConfirmed {
-			s.progress.ProtectedID, s.progress.ConfirmedID = max(s.progress.ProtectedID, w.id), max(s.progress.ConfirmedID, w.id)
+		if *w = (write{id: w.id, first: w.first, earliest: w.earliest}); isConfirmed && w.id <= s.progress.ProtectedID {
+			s.progress.ConfirmedID = max(s.progress.ConfirmedID, w.id)
 		} else {
 			s.progress.DiscardedID = max(s.progress.DiscardedID, w.id)
 		}
@@ -130,7 +138,7 @@ func (r *Registry) checkSource(client model.Source) error {
 }
 
 // SetProposal replaces the proposal of request.Source from slot first on. Its slot count starts at instance,
-// the first slot from then on that has a consensus instance. An error wraps model.ErrRefused, and changes nothing.
+// the first slot from then on that has a consensus instance. An error wraps model.ErrRefused or model.ErrUndeliverable, and changes nothing.
 func (r *Registry) SetProposal(request model.ProposalRequest, first, instance model.Slot) error {
 	id := r.config.ID
 	if limit := r.config.Cluster.GetProposalCap(id); request.Kilowatts > limit {
@@ -142,7 +150,14 @@ func (r *Registry) SetProposal(request model.ProposalRequest, first, instance mo
 	if r.observed.IsBlocked(id) {
 		return fmt.Errorf("%w: an operator has blocked the proposals of controller %d", model.ErrRefused, id)
 	}
-	next := write{kilowatts: request.Kilowatts, first: first, offeredThrough: instance + model.Slot(request.SlotCount) - 1}
+	earliest := first
+	if request.Kilowatts > 0 {
+		earliest -= request.DelaySlots
+	}
+	if earliest < first && earliest <= r.endedThrough {
+		return fmt.Errorf("%w: the proposal can have arrived before the release or block of slot=%d; repeat it if it is current", model.ErrUndeliverable, r.endedThrough)
+	}
+	next := write{kilowatts: request.Kilowatts, first: first, earliest: earliest, offeredThrough: instance + model.Slot(request.SlotCount) - 1}
 	if request.HoldsUntilLowered {
 		next.last = shedding.Forever
 	} else if request.SlotCount > 1 {
@@ -153,7 +168,7 @@ func (r *Registry) SetProposal(request model.ProposalRequest, first, instance mo
 
 // WithdrawProposal ends the request of client from slot first on, also one from before a restart. An error wraps model.ErrRefused.
 func (r *Registry) WithdrawProposal(client model.Source, first model.Slot) error {
-	return r.acceptWrite(client, write{first: first})
+	return r.acceptWrite(client, write{first: first, earliest: first})
 }
 
 func (r *Registry) acceptWrite(client model.Source, next write) error {
@@ -165,6 +180,10 @@ func (r *Registry) acceptWrite(client model.Source, next write) error {
 	next.id, next.sourceInterface, next.statedFrom = r.lastWriteID, client.Interface, max(next.first, r.newestStatedAnchor+1)
 	next.isLowering = !hold.Covers(r.getReplacedHolds(writer, next.first))
 	writer.writes = slices.DeleteFunc(writer.writes, func(replaced write) bool { return replaced.first >= next.first })
+	// A command that ends a write must end the earlier ones too.
+	if previous := writer.findWrite(next.first); previous != nil {
+		next.earliest = max(next.earliest, previous.earliest)
+	}
 	// Every census that can still apply states the previous write or this one.
 	if previous := writer.findWrite(next.first); previous != nil && next.statedFrom == next.first {
 		next.isRenewal = previous.kilowatts == next.kilowatts
@@ -182,15 +201,13 @@ func (r *Registry) acceptWrite(client model.Source, next write) error {
 // getReplacedHolds returns a bound on the holds of writer that the decided state can still reflect in slot.
 func (r *Registry) getReplacedHolds(writer *source, slot model.Slot) bounds.Bound {
 	if !r.knowsAllHolds && writer.knownFrom == shedding.Forever {
-		// The last slot of an inherited hold is unknown, so only a lower value counts as a lowering.
-		writer.recentHolds = bounds.Bound{Kilowatts: r.getSourceBound(writer).Kilowatts}
+		writer.recentHolds = r.getSourceBound(writer)
 		// A census of the previous process can still raise the bound.
 		if countedAnchor, _ := r.observed.GetCountedAnchor(); !r.config.IsAfterStart(countedAnchor) {
-			writer.recentHolds.Kilowatts = bounds.Unlimited.Kilowatts
+			writer.recentHolds = bounds.Unlimited
 		}
-	} else if writer.recentHolds.Last != 0 {
-		writer.recentHolds = writer.recentHolds.RemoveExpired(slot - shedding.MaxCensusAge)
 	}
+	writer.recentHolds = writer.recentHolds.RemoveExpired(slot - shedding.MaxCensusAge)
 	return writer.recentHolds
 }
 
