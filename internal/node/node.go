@@ -100,6 +100,7 @@ type Node struct {
 	keys                  config.Keys
 	pendingVotes          voteBatch
 	unconfirmedWrites     []unconfirmedWrite
+	stalls                stallTracker
 	pendingConfigurations configurationBatch
 	epochs                epochState
 	addresses             addressBook

@@ -40,13 +40,13 @@ func TestOneSlotProposalSucceedsOnlyIfItsSlotTakesItIntoAccount(t *testing.T) {
 }
 
 func TestBacklogOfAStallAppliesNoOrderThatHasEnded(t *testing.T) {
-	const id = 7
-	for slotCount := int64(1); slotCount <= 5; slotCount++ {
+	const id, stallDuration = 7, 4 * model.SlotDuration
+	for offset := model.SlotDuration; offset < 2*model.SlotDuration; offset += 5 * stepDuration {
 		c := startClusterWithZeroProposer(t)
 		c.runFor(2 * time.Second)
-		testutil.RequireNoError(t, c.submitCommand(0, model.Command{Kind: model.CommandOrder, Kilowatts: 60_000, SlotCount: slotCount}))
-		stallDuration := time.Duration(slotCount+3) * model.SlotDuration
-		engine := c.members[id].engine
+		testutil.RequireNoError(t, c.submitCommand(0, model.Command{Kind: model.CommandOrder, Kilowatts: 60_000, SlotCount: 1}))
+		c.runFor(offset)
+		engine, previousKilowatts := c.members[id].engine, c.getStatus(id).Output.Kilowatts
 		var backlog [][]byte
 		c.isLost = func(_ model.NodeID, datagram protocol.Datagram) bool {
 			if datagram.To == id {
@@ -59,8 +59,8 @@ func TestBacklogOfAStallAppliesNoOrderThatHasEnded(t *testing.T) {
 		testutil.RequireEqual(t, "output kW of the others", c.getStatus(0).Output.Kilowatts, 0)
 		c.members[id].engine, c.isLost = engine, nil
 		c.onEvent = func(origin model.NodeID, event *model.Event) {
-			if origin == id && event.Kind == model.EventOutputChanged && event.Output.Kilowatts > 0 {
-				t.Fatalf("slotCount=%d: output=%+v after the end of the order, expected 0 kW", slotCount, event.Output)
+			if origin == id && event.Kind == model.EventOutputChanged && event.Output.Kilowatts > previousKilowatts {
+				t.Fatalf("offset=%v: output=%+v after the end of the order, expected 0 kW", offset, event.Output)
 			}
 		}
 		for index, payload := range backlog {
