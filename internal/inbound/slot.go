@@ -21,12 +21,9 @@ func (w Write) GetEarliestSendTime() time.Time {
 	return w.Connection.openedAt
 }
 
-// GetDelayedProposal returns w.Proposal with the slots for which w has waited in this host, as during a stall.
-// A wait below one slot does not count, because no release gets its reply in that time.
+// GetDelayedProposal returns w.Proposal with the time for which w has waited in this host.
 func (w Write) GetDelayedProposal() model.ProposalRequest {
 	proposal := w.Proposal
-	if wait := time.Since(w.ReceivedAt); wait >= model.SlotDuration {
-		proposal.DelaySlots = model.GetSlot(wait) + 1
-	}
+	proposal.Delay = max(0, time.Since(w.ReceivedAt))
 	return proposal
 }

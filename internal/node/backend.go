@@ -73,12 +73,12 @@ func (n *Node) resolveSource(now model.Instant, client model.Source) (model.Sour
 // SetProposal implements backend.Backend.
 func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (first, last model.Slot, confirmation backend.Confirmation, err error) {
 	// The audit log recognizes a repetition by an equal request.
-	delaySlots := request.DelaySlots
-	request.DelaySlots = 0
+	delay := request.Delay
+	request.Delay = 0
 	stopError := n.callEngine(func(now model.Instant) {
 		if request.Source, err = n.resolveSource(now, request.Source); err == nil {
 			delayed := request
-			delayed.DelaySlots = n.stalls.extendDelay(now.Monotonic, delaySlots)
+			delayed.Delay = n.stalls.extendDelay(now.Monotonic, delay)
 			first, last, err = n.engine.SetProposal(now, delayed, &n.output)
 		}
 		n.auditLog.ForgetEndedRequest(request.Source, n.engine.HasEndedRequest)

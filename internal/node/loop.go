@@ -129,7 +129,7 @@ func (n *Node) callEngine(call func(now model.Instant)) error {
 // written unless the disk stalls.
 func (n *Node) applyOutput(now model.Instant) {
 	output, host := &n.output, &n.options.Host
-	n.stalls.observeActivity(now.Monotonic)
+	n.stalls.observeActivity(now.Monotonic, n.engine.GetNextSlotStart())
 	n.followInhibitStamps(now)
 	n.followMaintenance(now)
 	if n.followConfigurations(now, output.Events); n.failure != nil {

@@ -1,31 +1,34 @@
 package node
 
-import (
-	"time"
+import "time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
+const (
+	// minStallDelay is the delay of the wake at a slot's start that counts as a stall.
+	minStallDelay = 50 * time.Millisecond
+	// receiveTimeResolution is the longest tick of the kernel.
+	receiveTimeResolution = 10 * time.Millisecond
 )
-
-// minStallDuration exceeds the longest sleep of the event loop, which wakes in every slot.
-const minStallDuration = 2 * model.SlotDuration
 
 // stallTracker finds the last time in which the process did not run. Its times are monotonic.
 type stallTracker struct {
-	lastActiveAt, start, end time.Duration
+	// nextSlotAt is the start of the slot after that of lastActiveAt.
+	lastActiveAt, nextSlotAt time.Duration
+	start, end               time.Duration
 }
 
-func (s *stallTracker) observeActivity(now time.Duration) {
-	if s.lastActiveAt != 0 && now-s.lastActiveAt >= minStallDuration {
+// observeActivity takes an engine call at now. nextSlotAt is the monotonic time at which the engine's next slot starts.
+func (s *stallTracker) observeActivity(now, nextSlotAt time.Duration) {
+	if s.lastActiveAt != 0 && now-max(s.nextSlotAt, s.lastActiveAt) >= minStallDelay {
 		s.start, s.end = s.lastActiveAt, now
 	}
-	s.lastActiveAt = max(s.lastActiveAt, now)
+	s.lastActiveAt, s.nextSlotAt = now, nextSlotAt
 }
 
-// extendDelay returns model.ProposalRequest.DelaySlots for a request that is accepted at now. The kernel dates only
-// a connection's last segment, so a request that was read after a stall can have arrived at its start.
-func (s *stallTracker) extendDelay(now time.Duration, delaySlots model.Slot) model.Slot {
-	if s.observeActivity(now); s.end == 0 || now-delaySlots.GetStart() > s.end+model.SlotDuration {
-		return delaySlots
+// extendDelay returns model.ProposalRequest.Delay for a request that is accepted at now. The kernel dates only
+// a connection's last segment, so a request that was received during a stall can have arrived at its start.
+func (s *stallTracker) extendDelay(now, delay time.Duration) time.Duration {
+	if s.observeActivity(now, s.nextSlotAt); s.end == 0 || delay == 0 || now-delay > s.end+receiveTimeResolution {
+		return delay
 	}
-	return max(delaySlots, model.GetSlot(now-s.start)+1)
+	return max(delay, now-s.start)
 }

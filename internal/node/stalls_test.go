@@ -8,10 +8,11 @@ import (
 )
 
 func TestRequestThatIsReadAfterAStallCountsFromItsStart(t *testing.T) {
+	const millisecond = time.Millisecond
 	var stalls stallTracker
-	stalls.observeActivity(10 * time.Second)
-	testutil.RequireEqual(t, "delay without a stall", stalls.extendDelay(10250*time.Millisecond, 0), 0)
-	testutil.RequireEqual(t, "delay after a stall of 2 s", stalls.extendDelay(12250*time.Millisecond, 0), 9)
-	testutil.RequireEqual(t, "delay of a later request", stalls.extendDelay(12600*time.Millisecond, 0), 0)
-	testutil.RequireEqual(t, "delay of a request that has waited since", stalls.extendDelay(12750*time.Millisecond, 3), 11)
+	stalls.observeActivity(10_000*millisecond, 10_250*millisecond)
+	testutil.RequireEqual(t, "delay without a stall", stalls.extendDelay(10_240*millisecond, millisecond), millisecond)
+	testutil.RequireEqual(t, "delay after a stall of 2 s", stalls.extendDelay(12_240*millisecond, millisecond), 2000*millisecond)
+	testutil.RequireEqual(t, "delay of a later request", stalls.extendDelay(12_260*millisecond, millisecond), millisecond)
+	testutil.RequireEqual(t, "delay of a request that has waited", stalls.extendDelay(12_270*millisecond, 100*millisecond), 2030*millisecond)
 }

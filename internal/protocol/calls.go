@@ -112,9 +112,7 @@ func (e *Engine) SetProposal(now model.Instant, request model.ProposalRequest, e
 		return 0, 0, err
 	}
 	// A release waits only for the cut-offs of clocks that are within their bounds.
-	if lead := e.clock.GetMaxLead(e.ctx.Instant) - e.collection.GetClockBound(); lead > 0 {
-		request.DelaySlots += model.GetSlot(lead-1) + 1
-	}
+	request.Delay += max(0, e.clock.GetMaxLead(e.ctx.Instant)-e.collection.GetClockBound())
 	return e.collection.SetProposal(request)
 }
 
@@ -151,6 +149,11 @@ func (e *Engine) GetNextWake() time.Duration {
 		return e.ctx.Instant.Monotonic
 	}
 	return e.ctx.ConvertToMonotonic(max(min(e.nextDue, (e.ctx.Slot+1).GetStart()), e.ctx.Now))
+}
+
+// GetNextSlotStart returns the monotonic time at which the next slot starts. GetNextWake is not later.
+func (e *Engine) GetNextSlotStart() time.Duration {
+	return e.ctx.ConvertToMonotonic((e.ctx.Slot + 1).GetStart())
 }
 
 func (e *Engine) findEarliestTimer() (earliest *timed, at time.Duration) {

@@ -159,6 +159,7 @@ func (b *Backend) ListHistory(_ context.Context, first, last model.Slot) (record
 
 // SetProposal implements backend.Backend.
 func (b *Backend) SetProposal(_ context.Context, request model.ProposalRequest) (first, last model.Slot, _ backend.Confirmation, err error) {
+	request.Delay = 0
 	slot, err := b.acceptRequest(func() { b.proposals = append(b.proposals, request) })
 	return slot + 1, slot + model.Slot(request.SlotCount), b.getConfirmation(), err
 }

@@ -2,6 +2,7 @@ package model
 
 import (
 	"errors"
+	"time"
 )
 
 // Interface is the protocol through which a client reaches a controller.
@@ -41,8 +42,8 @@ type ProposalRequest struct {
 	SlotCount int64
 	// HoldsUntilLowered makes a hold outlast SlotCount, until Source proposes less or an operator releases it.
 	HoldsUntilLowered bool
-	// DelaySlots is by how many slots the request's arrival can precede its acceptance. A release in those slots ends it.
-	DelaySlots Slot
+	// Delay is by how much the request's arrival at the host can precede its acceptance. A release in that time ends it.
+	Delay time.Duration
 }
 
 // IsOneSlot reports whether the request is a proposal that creates no hold.

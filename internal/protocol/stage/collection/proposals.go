@@ -45,7 +45,7 @@ func (c *Collection) SetProposal(request model.ProposalRequest) (first, last mod
 	if instance := c.decisions.GetNextInstance(c.getFirstSlot() - 1); !c.precedesNamedSlot(instance) {
 		c.namedSlot = instance
 	}
-	first = c.namedSlot
+	first, request.Delay = c.namedSlot, (model.GetSlot(c.ctx.Now) - model.GetSlot(c.ctx.Now-request.Delay)).GetStart()
 	return first, first + model.Slot(request.SlotCount) - 1, c.requests.SetProposal(request, c.getFirstSlot(), first)
 }
 

@@ -134,7 +134,7 @@ func TestCommandDoesNotConfirmAWriteThatItEndsBeforeAnyEffect(t *testing.T) {
 }
 
 func TestReleaseEndsAProposalThatHasWaitedSinceBeforeIt(t *testing.T) {
-	request := model.ProposalRequest{Source: operator, Kilowatts: 900, SlotCount: 1000, DelaySlots: 3}
+	request := model.ProposalRequest{Source: operator, Kilowatts: 900, SlotCount: 1000, Delay: 3 * model.SlotDuration}
 	g := newGridWithZeroProposer(t, model.Policy{})
 	g.controllers[1].isDeaf = true
 	g.runCommand(releaseCommand)

@@ -138,7 +138,8 @@ func (r *Registry) checkSource(client model.Source) error {
 }
 
 // SetProposal replaces the proposal of request.Source from slot first on. Its slot count starts at instance,
-// the first slot from then on that has a consensus instance. An error wraps model.ErrRefused or model.ErrUndeliverable, and changes nothing.
+// the first slot from then on that has a consensus instance. Only whole slots of request.Delay count.
+// An error wraps model.ErrRefused or model.ErrUndeliverable, and changes nothing.
 func (r *Registry) SetProposal(request model.ProposalRequest, first, instance model.Slot) error {
 	id := r.config.ID
 	if limit := r.config.Cluster.GetProposalCap(id); request.Kilowatts > limit {
@@ -152,7 +153,7 @@ func (r *Registry) SetProposal(request model.ProposalRequest, first, instance mo
 	}
 	earliest := first
 	if request.Kilowatts > 0 {
-		earliest -= request.DelaySlots
+		earliest -= model.GetSlot(request.Delay)
 	}
 	if earliest < first && earliest <= r.endedThrough {
 		return fmt.Errorf("%w: the proposal can have arrived before the release or block of slot=%d; repeat it if it is current", model.ErrUndeliverable, r.endedThrough)

@@ -1,0 +1,21 @@
+# OU6 and N582: an ended request is shed later
+
+- **Found by:** model testers of the documented limits and of the clients, on real processes.
+
+## A census raises the floor
+
+- **Symptom:** a request stood for one slot, in which its offer was lost. The output rose eight slots later.
+- **Cause:** a census also serves holds whose offers were lost, but applies an action delay after its anchor.
+- **Fix:** a site does not state a hold as standing once it has accepted a lower write. If it has already stated it, its offers carry a retraction
+  until a decision has one, and no earlier census raises the floor. An expired hold raises nothing either.
+- **Rejected:** ignoring the census after any lowering. Continuous writes elsewhere would starve a site whose offers are lost.
+- **Cost:** a flag in the offer, and up to 3 bytes in the state for some slots. Another site's request whose offers are all lost can act up to an action delay later.
+- **Limit:** if all offers after the write are lost too, the coordinators receive the same as if the request still stood, and must shed.
+- **Tests:** `stage/requests/ended_request_test.go`, `repro/holds/ended_request_raises_output.py` and `ended_request_raises_output_in_acknowledged_slot.py`.
+
+## A stalled controller applies an order that has ended
+
+- **Cause:** it applied each marked slot as it read the waiting datagrams.
+- **Fix:** it reads them first, and skips a change that a slot from the stall has reversed.
+- **Wrong guess:** that reading them first suffices. The controller was counted out, and can lack the later slot's mark.
+- **Test:** `TestBacklogOfAStallAppliesNoOrderThatHasEnded`.
