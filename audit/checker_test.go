@@ -66,6 +66,7 @@ var badRecords = []badRecord{
 	{"replaced value", validityCheck, func(r *Record) { r.Processes[0].Proposals[testSlot-firstTestSlot+1].FirstSlot = testSlot }},
 	{"value from before a restart", validityCheck, func(r *Record) { restartTestProcess(r, 0, diskKept, time.Second) }},
 	{"first slot already started", proposalReplyCheck, func(r *Record) { getTestProposal(r).Sent = getTestInstant(1) }},
+	{"lost proposal gets status 200", proposalReplyCheck, func(r *Record) { addLosingProposal(r, 1); pauseTestControllers(r, 2) }},
 	{"own outcome lost", keptDiskCheck, func(r *Record) { restartTestProcess(r, 1, diskKept, time.Second).Reads[5].Outcome = Outcome{} }},
 	{"outcome lost everywhere", durabilityCheck, forEachProcess(func(p *Process) { getTestRead(p).Outcome = Outcome{} })},
 	{"history not filled", historyFilledCheck, func(r *Record) { restartTestProcess(r, 1, diskEmpty, time.Second).Reads[5].Outcome = Outcome{} }},
@@ -231,13 +232,17 @@ func requireNoFindings(t *testing.T, changes map[string]func(*Record)) {
 
 func TestChecksAcceptCorrectRecords(t *testing.T) {
 	requireNoFindings(t, map[string]func(*Record){
-		"no fault":                           func(*Record) {},
-		"slot boundary of a wrong clock":     func(r *Record) { delayTestDatagram(r, faultClock) },
-		"incomplete counts":                  func(r *Record) { setIncompleteCounts(r, 4) },
-		"301 ms pause excluded":              func(r *Record) { excludePausedController(r, 301) },
-		"fresh proposal lost with one fault": func(r *Record) { addLosingProposal(r, 1); pauseTestControllers(r, 2) },
-		"restart":                            func(r *Record) { restartTestProcess(r, 1, diskEmpty, time.Second) },
-		"slowdown ends 10 s after a repair":  func(r *Record) { keepTestSlowdown(r, 10_000) },
+		"no fault":                       func(*Record) {},
+		"slot boundary of a wrong clock": func(r *Record) { delayTestDatagram(r, faultClock) },
+		"incomplete counts":              func(r *Record) { setIncompleteCounts(r, 4) },
+		"301 ms pause excluded":          func(r *Record) { excludePausedController(r, 301) },
+		"fresh proposal lost with one fault": func(r *Record) {
+			addLosingProposal(r, 1)
+			r.Processes[1].Proposals[0].Unconfirmed = true
+			pauseTestControllers(r, 2)
+		},
+		"restart":                           func(r *Record) { restartTestProcess(r, 1, diskEmpty, time.Second) },
+		"slowdown ends 10 s after a repair": func(r *Record) { keepTestSlowdown(r, 10_000) },
 		"repair": func(r *Record) {
 			restartTestProcess(r, 1, diskKept, time.Second)
 			restartTestProcess(r, 2, diskCorrupt, recoveryLimit)
