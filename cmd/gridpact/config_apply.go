@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,6 +20,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
+
+// maxUndecidedSlots is for how long a command waits at a controller that learns no decisions.
+const maxUndecidedSlots = 40
 
 type applyOptions struct {
 	isDryRun, isFeederTable         bool
@@ -199,6 +203,12 @@ func (o *applyOptions) applyFile(command *cobra.Command, controller *client.Clie
 	}
 	request.IsDryRun = false
 	result, err := controller.ApplyConfiguration(command.Context(), request)
+	if reply, isReply := errors.AsType[*client.Error](err); isReply && reply.StatusCode == http.StatusGatewayTimeout {
+		command.PrintErrln("The change is not in force yet. Waiting for its outcome; a large one takes long on slow links.")
+		if epoch, isInForce := waitForEpoch(command.Context(), controller, report.Epoch); isInForce {
+			result.Epoch, result.IsApplied, err = epoch, true, nil
+		}
+	}
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		return fmt.Errorf("%w; run it again, at any controller, to find out", err)
 	} else if err != nil {
@@ -215,9 +225,25 @@ func (o *applyOptions) applyFile(command *cobra.Command, controller *client.Clie
 	return err
 }
 
+// waitForEpoch waits while controller has a change in progress. It returns the successor of the epoch in dryRun if that has the same changes.
+func waitForEpoch(ctx context.Context, controller *client.Client, dryRun client.Epoch) (epoch client.Epoch, isInForce bool) {
+	for {
+		status, err := controller.GetStatus(ctx)
+		switch {
+		case err != nil:
+			return epoch, false
+		case status.Epoch > dryRun.Number:
+			next, err := controller.GetConfiguration(ctx, dryRun.Number+1)
+			return next.Epoch, err == nil && slices.Equal(next.Changes, dryRun.Changes)
+		case status.Configuration.Stage == model.StageStable.GetName() || status.Slot-status.NewestDecidedSlot > maxUndecidedSlots ||
+			!timeutil.SleepUnlessDone(ctx, model.SlotDuration):
+			return epoch, false
+		}
+	}
+}
+
 // waitForEndOfChange waits until controller has left the stage "starting", for as long as it learns decisions.
 func waitForEndOfChange(ctx context.Context, controller *client.Client) error {
-	const maxUndecidedSlots = 40
 	for {
 		status, err := controller.GetStatus(ctx)
 		switch {

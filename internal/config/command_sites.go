@@ -38,7 +38,7 @@ func (c *Config) CheckChangeSite(id model.NodeID, next *Config) error {
 // IsOwnKeyChange reports whether next differs from current only in the public key of next.Origin.
 func IsOwnKeyChange(current, next *model.Configuration) bool {
 	before, beforeError := Decode(current)
-	after, afterError := Decode(next)
+	after, afterError := DecodeWithBase(next, current, before)
 	return beforeError == nil && afterError == nil && before.changesOnlyKey(next.Origin, after)
 }
 
@@ -46,8 +46,8 @@ func (c *Config) changesOnlyKey(id model.NodeID, next *Config) bool {
 	if !c.Cluster.IsMember(id) {
 		return false
 	}
-	permitted := *c
+	permitted := c.copyWithoutFeeders()
 	permitted.Controllers = slices.Clone(c.Controllers)
 	permitted.Controllers[id].PublicKey = next.getPublicKey(id)
-	return reflect.DeepEqual(Encode(permitted.Normalize()), Encode(next.Normalize()))
+	return c.HasSameFeeders(next) && reflect.DeepEqual(Encode(permitted.Normalize()), Encode(next.copyWithoutFeeders().Normalize()))
 }

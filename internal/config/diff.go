@@ -22,12 +22,12 @@ const CommitteeKey = "committee"
 // Diff lists the changes from one valid configuration to another: parameters, controllers, feeders, and then
 // acceptors. It ignores what is no part of an epoch, and the order of the committee.
 func Diff(before, after *Config) []Change {
-	old, updated := newDocument(before), newDocument(after)
+	old, updated := newDocument(before.copyWithoutFeeders()), newDocument(after.copyWithoutFeeders())
 	oldEntries, updatedEntries := old.indexMembers(), updated.indexMembers()
 	leaving, joining := subtractIDs(old.Committee, updated.Committee), subtractIDs(updated.Committee, old.Committee)
 	for _, parameters := range []*document{&old, &updated} {
 		parameters.Epoch, parameters.InitialControllerCount, parameters.KeyFile, parameters.API = 0, 0, "", apiDocument{}
-		parameters.Controllers, parameters.Committee, parameters.Feeders = nil, nil, ""
+		parameters.Controllers, parameters.Committee = nil, nil
 	}
 	changes := appendChanges([]Change{}, "", reflect.ValueOf(old), reflect.ValueOf(updated))
 	for id := range max(len(before.Controllers), len(after.Controllers)) {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -43,8 +44,20 @@ func Encode(config *Config) model.ConfigurationContent {
 
 // Decode is the inverse of Encode, for a configuration with a valid Cluster, whose slices the result shares. KeyFile and API have their defaults.
 func Decode(configuration *model.Configuration) (*Config, error) {
+	return DecodeWithBase(configuration, nil, nil)
+}
+
+// DecodeWithBase is Decode. baseContent is nil, or the result for base. If the feeders' names are equal, the result shares them.
+func DecodeWithBase(configuration, base *model.Configuration, baseContent *Config) (*Config, error) {
 	var decoded attachment
-	if err := json.Unmarshal(configuration.Attachment, &decoded); err != nil {
+	text, sharesNames := configuration.Attachment, false
+	if head, names := configuration.CutFeederNames(); baseContent != nil && len(names) > 0 {
+		_, baseNames := base.CutFeederNames()
+		if sharesNames = bytes.Equal(names, baseNames) && len(baseContent.FeederNames) == len(configuration.Cluster.Policy.Feeders); sharesNames {
+			text = slices.Concat(head, []byte("}"))
+		}
+	}
+	if err := json.Unmarshal(text, &decoded); err != nil {
 		return nil, fmt.Errorf("decode the attachment of epoch %d: %w", configuration.Epoch, err)
 	}
 	zones := configuration.Cluster.Zones
@@ -58,6 +71,11 @@ func Decode(configuration *model.Configuration) (*Config, error) {
 	for id, zone := range zones {
 		config.Controllers[id] = Controller{Name: decoded.Names[id], Address: decoded.Addresses[id], Zone: decoded.ZoneNames[zone]}
 	}
+	err := decodePublicKeys(decoded.PublicKeys, config.Controllers)
+	if sharesNames {
+		config.FeederNames = baseContent.FeederNames
+		return config, err
+	}
 	config.FeederNames = decoded.FeederNames
-	return config, cmp.Or(decodePublicKeys(decoded.PublicKeys, config.Controllers), config.validateFeederNames())
+	return config, cmp.Or(err, config.validateFeederNames())
 }

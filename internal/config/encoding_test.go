@@ -143,3 +143,22 @@ func BenchmarkDecodeAndMatchThousandControllers(b *testing.B) {
 		}
 	}
 }
+
+func TestEpochSharesOnlyEqualFeederNamesWithItsBase(t *testing.T) {
+	content := newFeederConfig(t)
+	base := &model.Configuration{ConfigurationContent: Encode(content)}
+	content.Controllers[0].Name = "renamed"
+	for _, changesName := range []bool{false, true} {
+		edited := *content
+		if changesName {
+			edited.FeederNames = slices.Concat([]string{"F2"}, content.FeederNames[1:])
+		}
+		next := &model.Configuration{ConfigurationContent: Encode(&edited)}
+		expected, err := Decode(next)
+		testutil.RequireNoError(t, err)
+		decoded, err := DecodeWithBase(next, base, content)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "configuration", decoded, expected)
+		testutil.RequireEqual(t, "shares the names", &decoded.FeederNames[0] == &content.FeederNames[0], !changesName)
+	}
+}

@@ -55,6 +55,18 @@ func (c *Config) HasSameFeeders(other *Config) bool {
 	return slices.Equal(c.Cluster.Policy.Feeders, other.Cluster.Policy.Feeders) && slices.Equal(c.FeederNames, other.FeederNames)
 }
 
+// hasSameMemberFeeders is HasSameFeeders without the rows of removed sites.
+func (c *Config) hasSameMemberFeeders(other *Config) bool {
+	return slices.Equal(c.Cluster.Removed, other.Cluster.Removed) && c.HasSameFeeders(other) || slices.Equal(c.listFeeders(), other.listFeeders())
+}
+
+// copyWithoutFeeders returns a shallow copy of c that has no feeder table.
+func (c *Config) copyWithoutFeeders() *Config {
+	copied := *c
+	copied.Cluster.Policy.Feeders, copied.FeederNames = nil, nil
+	return &copied
+}
+
 func (c *Config) validateFeederNames() error {
 	if count := len(c.Cluster.Policy.Feeders); len(c.FeederNames) != count {
 		return fmt.Errorf("the feeder table has %d names, expected %d", len(c.FeederNames), count)
@@ -97,6 +109,9 @@ func (c *Config) formatFeederBlock() string {
 
 // diffFeeders returns one change for each feeder that differs. A feeder is identified by its site and its name.
 func diffFeeders(before, after *Config) (changes []Change) {
+	if before.hasSameMemberFeeders(after) {
+		return nil
+	}
 	type feederKey struct {
 		site model.NodeID
 		name string

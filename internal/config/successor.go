@@ -137,16 +137,19 @@ func (c *Config) GetCommitteeProblem() string {
 // MatchesEpoch reports whether the cluster file c describes the configuration of an epoch.
 func (c *Config) MatchesEpoch(epoch *Config) bool {
 	// Diff takes a millisecond per 1,000 controllers, and an unchanged file needs none.
-	if slices.Equal(c.Controllers, epoch.Controllers) && reflect.DeepEqual(c.copyParameters(), epoch.copyParameters()) {
+	if slices.Equal(c.Controllers, epoch.Controllers) && c.HasSameFeeders(epoch) && reflect.DeepEqual(c.copyParameters(), epoch.copyParameters()) {
 		return true
 	}
-	return slices.Equal(c.Cluster.ListMembers(), epoch.Cluster.ListMembers()) &&
+	members := c.Cluster.ListMembers()
+	return slices.Equal(members, epoch.Cluster.ListMembers()) &&
+		!slices.ContainsFunc(members, func(id model.NodeID) bool { return c.Controllers[id] != epoch.Controllers[id] }) &&
+		c.hasSameMemberFeeders(epoch) &&
 		!slices.ContainsFunc(Diff(epoch, c), func(change Change) bool { return change.Key != CommitteeKey || c.OpenCommittee == nil })
 }
 
-// copyParameters returns c without its controllers, and without the fields that Diff ignores.
+// copyParameters returns c without its controllers and feeders, and without the fields that Diff ignores.
 func (c *Config) copyParameters() Config {
-	copied := *c
+	copied := *c.copyWithoutFeeders()
 	copied.Controllers, copied.Epoch, copied.InitialControllerCount, copied.KeyFile, copied.API = nil, 0, 0, "", API{}
 	return copied
 }

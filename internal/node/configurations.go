@@ -73,7 +73,13 @@ func (n *Node) addConfiguration(record *model.Configuration) (view *backend.Conf
 		}
 	}
 	if view == nil {
-		content, err := n.options.Start.decodeRecord(record)
+		base := n.options.Start
+		if held := state.current; held != nil {
+			base = StartConfig{held.Content, held.Record}
+		} else if count := len(state.committed); count > 0 && (base.record == nil || base.record.Hash != record.Hash) {
+			base = StartConfig{state.committed[count-1].Content, state.committed[count-1].Record}
+		}
+		content, err := base.decodeRecord(record)
 		if err != nil {
 			return nil, err
 		}

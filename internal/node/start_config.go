@@ -20,7 +20,7 @@ type StartConfig struct {
 // ReadStartConfig does not lock or change dataDirectory.
 func ReadStartConfig(file *config.Config, id model.NodeID, dataDirectory string) (StartConfig, error) {
 	files := migration.NewReadOnlyFS(storage.OSFS{IsReadOnly: true})
-	records, err := storage.ReadConfigurations(files, dataDirectory, storage.RecentEpochs)
+	records, err := storage.ReadConfigurations(files, dataDirectory, storage.NewestEpoch)
 	if err != nil {
 		return StartConfig{}, err
 	}
@@ -50,7 +50,10 @@ func (s StartConfig) decodeRecord(record *model.Configuration) (*config.Config, 
 	if s.record != nil && s.record.Hash == record.Hash {
 		return new(*s.Content), nil
 	}
-	return config.Decode(record)
+	if s.record == nil {
+		return config.Decode(record)
+	}
+	return config.DecodeWithBase(record, s.record, s.Content)
 }
 
 func (s StartConfig) getAttachment() []byte {

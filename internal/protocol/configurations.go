@@ -132,6 +132,7 @@ func (e *Engine) handleConfigurationChange() {
 func (e *Engine) getReadiness(anchor *decisions.Entry) knowledge.Readiness {
 	readiness := e.epochs.GetReadiness(anchor.Value.Epoch)
 	state := anchor.Value.Epoch
+	readiness.HasRecentChunk = epochs.ExtendsPreparation(state, anchor.GetSlot(), e.distributor.Progress)
 	isUnusable := state.Hash == e.unusableConfiguration || e.catalog.GetFileTopology().IsDeriving(state.Hash)
 	if state.Stage == model.StagePreparing && isUnusable || state.Stage == model.StageStarting && e.isRecoveringEarlierTerm() {
 		readiness.HasUnready = true

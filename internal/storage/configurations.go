@@ -43,13 +43,15 @@ func (s *Store) SaveConfiguration(record model.ConfigurationRecord) error {
 }
 
 // EpochSelection says which of the stored configurations to read.
-type EpochSelection bool
+type EpochSelection int
 
 const (
 	// AllEpochs selects every configuration that the directory has ever stored.
-	AllEpochs EpochSelection = false
+	AllEpochs EpochSelection = iota
 	// RecentEpochs selects those that a controller needs; see recentEpochFilter. An epoch of 1,000 controllers takes 4 ms and 0.5 MB to load.
-	RecentEpochs EpochSelection = true
+	RecentEpochs
+	// NewestEpoch selects the newest committed configuration, and any later one.
+	NewestEpoch
 )
 
 // MinRecentEpochs is how many epochs RecentEpochs selects even beyond the retention.
@@ -93,7 +95,7 @@ func (d *dataDirectory) readConfigurations(selection EpochSelection) (records []
 	slices.Sort(epochs)
 	var filter recentEpochFilter
 	for _, epoch := range slices.Backward(epochs) {
-		if !filter.selectsEpoch(epoch) {
+		if !filter.selectsEpoch(epoch) || selection == NewestEpoch && filter.committedCount > 0 {
 			continue
 		}
 		name := formatConfigurationName(epoch)
@@ -104,7 +106,7 @@ func (d *dataDirectory) readConfigurations(selection EpochSelection) (records []
 			return nil, err
 		default:
 			// The clone releases the file's second copy.
-			if records = append(records, model.ConfigurationRecord{Epoch: epoch, Encoded: slices.Clone(encoded)}); selection == RecentEpochs {
+			if records = append(records, model.ConfigurationRecord{Epoch: epoch, Encoded: slices.Clone(encoded)}); selection != AllEpochs {
 				filter.observeRecord(encoded)
 			}
 		}

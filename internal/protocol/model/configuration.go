@@ -1,5 +1,7 @@
 package model
 
+import "bytes"
+
 const (
 	// ProtocolVersion is the newest protocol version that this build implements. A cluster starts with version 1.
 	ProtocolVersion = 1
@@ -21,6 +23,12 @@ type ConfigurationContent struct {
 	Attachment []byte
 	// Author says who has made the change. It is empty in epoch 1.
 	Author string
+}
+
+// CutFeederNames returns the attachment before and after the key of the feeders' names, which are its last field.
+func (c *ConfigurationContent) CutFeederNames() (head, names []byte) {
+	head, names, _ = bytes.Cut(c.Attachment, []byte(`,"FeederNames":`))
+	return head, names
 }
 
 // ConfigurationChange asks for the successor of the configuration of BaseEpoch.

@@ -41,9 +41,9 @@ type ConfigurationKey struct {
 // ChunkRequest asks for the next part of a configuration's compressed record. The receiver answers once it has that part.
 type ChunkRequest struct {
 	Key ConfigurationKey
-	// Base is a configuration that the sender holds, and that the compression may use as its dictionary.
+	// Base is a configuration that the sender holds, and from which the compressed record may copy.
 	Base model.ConfigurationHash
-	// The sender holds Offset bytes of the compressed record with Checksum.
+	// The sender needs the bytes from Offset on of the compressed record with Checksum.
 	Checksum uint32
 	Offset   int
 }
@@ -56,7 +56,7 @@ func (m *ChunkRequest) code(c *coder) {
 	codeUnsigned(c, &m.Offset, 2*model.MaxConfigurationBytes)
 }
 
-// Chunk holds the bytes from Offset on of a compressed record with Checksum and Size. Base is 0 if that needs no dictionary.
+// Chunk holds the bytes from Offset on of a compressed record with Checksum and Size. Base is 0 if that copies from no configuration.
 type Chunk struct {
 	ChunkRequest
 	Size int

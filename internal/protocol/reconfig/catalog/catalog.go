@@ -96,11 +96,23 @@ func NewWithFile(id model.NodeID, fileTopology *overlay.Topology, file *Item, st
 	for _, record := range stored {
 		if file.firstEpoch != nil && bytes.Equal(record.Encoded, file.firstEpoch.Record) {
 			c.AddItem(file.firstEpoch)
-		} else if configuration, err := ParseRecord(record.Encoded); err == nil {
-			c.AddItem(&Item{Configuration: configuration, Record: record.Encoded})
+		} else if item, err := c.ParseItem(record.Encoded); err == nil {
+			c.AddItem(item)
 		}
 	}
 	return c
+}
+
+// ParseItem is ParseRecord. The result shares the feeder table of the current configuration if that is equal.
+func (c *Catalog) ParseItem(record []byte) (*Item, error) {
+	configuration, err := ParseRecord(record)
+	if err != nil {
+		return nil, err
+	}
+	if held := c.GetCurrent().Cluster.Policy.Feeders; len(held) > 0 && slices.Equal(held, configuration.Cluster.Policy.Feeders) {
+		configuration.Cluster.Policy.Feeders = held
+	}
+	return &Item{Configuration: configuration, Record: record}, nil
 }
 
 // GetCurrent returns the newest committed configuration if that has an entry for the controller, and else the cluster file.

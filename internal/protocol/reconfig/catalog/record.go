@@ -106,13 +106,12 @@ func ParseRecord(record []byte) (*model.Configuration, error) {
 }
 
 // parseCommandSites returns the only field of an attachment that the engine reads. The key is absent if the list is empty.
-func parseCommandSites(attachment []byte) ([]model.NodeID, error) {
-	if !bytes.Contains(attachment, []byte(`"CommandSites":`)) {
-		return nil, nil
+func parseCommandSites(attachment []byte) (ids []model.NodeID, err error) {
+	// The rest of an attachment can have megabytes.
+	if _, value, found := bytes.Cut(attachment, []byte(`"CommandSites":`)); found {
+		err = json.NewDecoder(bytes.NewReader(value)).Decode(&ids)
 	}
-	var fields struct{ CommandSites []model.NodeID }
-	err := json.Unmarshal(attachment, &fields)
-	return fields.CommandSites, err
+	return ids, err
 }
 
 func (d *document) expandAndValidate() error {

@@ -1,6 +1,6 @@
 // Package distribution fetches the configurations that a controller lacks, and serves those that it holds.
 //
-// A receiver pulls one chunk at a time, so no link gets more than it has asked for. A new configuration follows a tree of idle
+// A receiver pulls one chunk at a time from a peer, so no link gets more than it has asked for. A new configuration follows a tree of idle
 // controllers below its origin, each of which serves the chunks that it already has. After a timeout, a receiver asks any peer.
 package distribution
 
@@ -52,15 +52,25 @@ type download struct {
 	// failureCount counts the timeouts since the last chunk. The next one expires at the start of retrySlot.
 	failureCount int
 	retrySlot    model.Slot
-	// isRotating is set while source has replaced lastSender, which sent the last chunk. rotationFailures counts the timeouts of such sources.
-	isRotating       bool
-	lastSender       model.NodeID
-	rotationFailures int
+	// requestedOffset is that of the unanswered request to source, or noOffset. lastSender was the source of the last chunk.
+	requestedOffset int
+	lastSender      model.NodeID
+	parallelSources []parallelSource
+}
+
+// Progress describes the last new chunk of an announced configuration.
+type Progress struct {
+	Hash model.ConfigurationHash
+	Slot model.Slot
+	// ChunkCount is the number of chunks, and so of slots, that the whole payload takes on the slowest link.
+	ChunkCount int
 }
 
 // Distributor belongs to one controller.
 type Distributor struct {
 	step.Timers
+	Progress Progress
+
 	ctx      *step.Context
 	schedule *schedule.Schedule
 	catalog  *catalog.Catalog
@@ -87,9 +97,6 @@ func (d *Distributor) StartSlot() {
 	// One timeout is most likely a lost datagram, if the source has served before.
 	if running.failureCount++; running.failureCount > 1 || running.received == nil {
 		running.source = d.choosePeer()
-	} else if running.isRotating {
-		running.source, running.isRotating = running.lastSender, false
-		running.rotationFailures++
 	}
 	d.SetTimer(timerRequest, 0, d.schedule.DrawQuietTime())
 }
@@ -128,7 +135,7 @@ func (d *Distributor) UpdateNeed() {
 // ObserveHolder takes a peer that is known to be ahead. A download that has no chunk yet, or has lost its source, asks it at once.
 func (d *Distributor) ObserveHolder(holder model.NodeID) {
 	if d.UpdateNeed(); d.download.Key.Epoch != 0 && (d.download.received == nil || d.download.failureCount > 1) {
-		d.download = download{Need: d.download.Need, received: d.download.received, source: holder, rotationFailures: d.download.rotationFailures}
+		d.download = download{Need: d.download.Need, received: d.download.received, source: holder}
 		d.SetTimer(timerRequest, 0, d.ctx.Now)
 	}
 }
@@ -142,22 +149,35 @@ func (d *Distributor) HandleTimer(timer step.Timer) {
 	}
 }
 
-func (d *Distributor) sendRequest() {
-	running := &d.download
-	request := &wire.ChunkRequest{Key: running.Key, Base: running.Base}
-	timeout := timeoutSlots + model.GetSlot(2*d.schedule.GetOwnPath().GetHop(d.schedule.GetTiming().Core))
-	if running.received != nil {
-		request.Checksum, request.Offset = running.received.checksum, len(running.received.data)
+func (d *Distributor) getTimeoutSlots() model.Slot {
+	return timeoutSlots + model.GetSlot(2*d.schedule.GetOwnPath().GetHop(d.schedule.GetTiming().Core))
+}
+
+func (d *Distributor) requestChunk(source model.NodeID, offset int) (isSent bool) {
+	request := &wire.ChunkRequest{Key: d.download.Key, Base: d.download.Base, Offset: offset}
+	if received := d.download.received; received != nil {
+		request.Checksum = received.checksum
 	}
-	if running.isRotating || running.received == nil && running.IsUrgent {
+	return d.ctx.Send(source, budget.Recovery, request)
+}
+
+func (d *Distributor) sendRequest() {
+	running, timeout, offset := &d.download, d.getTimeoutSlots(), 0
+	if running.requestedOffset = noOffset; running.received != nil {
+		// The last chunks are requested twice, because another source can have failed.
+		if offset = running.findUnrequestedOffset(); offset == noOffset {
+			offset = len(running.received.data)
+		}
+	} else if running.IsUrgent {
 		timeout = 1
 	}
 	if running.Announcement.Hash == 0 {
 		timeout <<= min(running.failureCount/attemptsPerDoubling, maxDoublings)
 	}
-	if d.ctx.Send(running.source, budget.Recovery, request) {
-		running.retrySlot = max(running.retrySlot, d.ctx.Slot+timeout)
+	if d.requestChunk(running.source, offset) {
+		running.requestedOffset, running.retrySlot = offset, max(running.retrySlot, d.ctx.Slot+timeout)
 	}
+	d.sendParallelRequests()
 }
 
 // HandleChunk continues the download.
@@ -169,28 +189,26 @@ func (d *Distributor) HandleChunk(from model.NodeID, chunk *wire.Chunk) {
 		return
 	}
 	if chunk.Offset == 0 && (running.received == nil || from == running.source && chunk.Checksum != running.received.checksum) {
-		// Peers that compress differently would restart a rotating download with every chunk.
-		if running.received != nil {
-			running.rotationFailures = maxRotationFailures
-		}
+		running.parallelSources = nil
 		running.received = &payload{key: chunk.Key, base: chunk.Base, checksum: chunk.Checksum, size: chunk.Size}
 	}
 	received := running.received
-	if received == nil || chunk.Checksum != received.checksum || chunk.Offset != len(received.data) {
+	if received == nil || chunk.Checksum != received.checksum || chunk.Size != received.size {
 		return
 	}
-	received.data = append(received.data, chunk.Data...)
-	running.source, running.failureCount, running.retrySlot = from, 0, 0
-	running.lastSender, running.isRotating = from, false
-	if d.scheduleServing(); len(received.data) < received.size {
-		// A slow link takes one chunk per slot.
-		delay := time.Duration(0)
-		if 2*d.getLinkTime(d.ctx.ID, from, len(chunk.Data)) > maxLinkTime {
-			delay = model.SlotDuration / 2
-		} else if d.canRotateSource() {
-			running.source, running.isRotating = d.chooseEstablishedPeer(), true
+	isNew := received.addChunk(chunk)
+	if d.scheduleServing(); isNew && running.Announcement.Hash != 0 {
+		d.Progress = Progress{running.Announcement.Hash, d.ctx.Slot, received.size / minChunkBytes}
+	}
+	if index := running.findParallelSource(from); index >= 0 {
+		if answered := &running.parallelSources[index]; answered.requestedOffset == chunk.Offset {
+			answered.requestedOffset = noOffset
+			d.sendParallelRequests()
 		}
-		d.SetTimer(timerRequest, 0, d.ctx.Now+delay)
+	} else if isNew || from == running.source && chunk.Offset == running.requestedOffset {
+		d.continueWithSource(from, len(chunk.Data))
+	}
+	if len(received.data) < received.size {
 		return
 	}
 	// An unreadable payload is fetched again from another peer.
@@ -199,6 +217,18 @@ func (d *Distributor) HandleChunk(from model.NodeID, chunk *wire.Chunk) {
 		d.receiver.AddItem(item)
 		running.isComplete = true
 	}
-	running.received = nil
+	running.received, running.parallelSources = nil, nil
+	d.CancelTimer(timerRequest, 0)
 	d.UpdateNeed()
+}
+
+// continueWithSource schedules the next request to the sender of a chunk of dataBytes.
+func (d *Distributor) continueWithSource(sender model.NodeID, dataBytes int) {
+	running, delay := &d.download, time.Duration(0)
+	running.source, running.lastSender, running.requestedOffset, running.failureCount, running.retrySlot = sender, sender, noOffset, 0, 0
+	// A slow link takes one chunk per slot.
+	if 2*d.getLinkTime(d.ctx.ID, sender, dataBytes) > maxLinkTime {
+		delay = model.SlotDuration / 2
+	}
+	d.SetTimer(timerRequest, 0, d.ctx.Now+delay)
 }

@@ -19,13 +19,15 @@ type testController struct {
 	items       *catalog.Catalog
 	distributor *Distributor
 	isSuspended bool
+	// base, unless it is 0, is a base that the peers hold.
+	base model.ConfigurationHash
 }
 
 func (c *testController) GetNeed(bool) Need {
 	if c.items.FindCommitted(2) != nil || c.isSuspended {
 		return Need{}
 	}
-	return Need{Key: wire.ConfigurationKey{Epoch: 2}, Base: 1, IsUrgent: true}
+	return Need{Key: wire.ConfigurationKey{Epoch: 2}, Base: max(c.base, 1), IsUrgent: true}
 }
 
 func (c *testController) AddItem(item *catalog.Item) { c.items.AddItem(item) }
@@ -87,6 +89,53 @@ func TestNewSitesFetchALargeConfigurationWithinThreeSlots(t *testing.T) {
 func TestRotatingDownloadFinishesWhilePeersAreDown(t *testing.T) {
 	if slotCount := countJoinSlots(func(id model.NodeID) bool { return id%7 < 2 }); slotCount > 16 {
 		t.Errorf("the last download took %d slots, expected at most 16", slotCount)
+	}
+}
+
+// Each source has a round trip of 30 ms, and the first two further ones are down.
+func TestReturningSiteFetchesALargeDifferenceFromSeveralPeers(t *testing.T) {
+	const size, payloadBytes, delay, maxSlotCount = 80, 100_000, 15 * time.Millisecond, 16
+	topology := overlay.NewTopology(model.NewCluster(size, 3, 4))
+	file := catalog.New(0, topology, nil, nil).GetCurrent()
+	next := *file.Configuration
+	next.Epoch, next.Attachment = 2, make([]byte, payloadBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(next.Attachment)
+	item, controllers := catalog.NewItem(next).BuildCommitted(componenttest.Slot), make([]*testController, size)
+	for id := range model.NodeID(size) {
+		c := &testController{fixture: componenttest.New(topology, id), items: catalog.New(id, topology, nil, nil), base: file.Hash}
+		if id != size-1 {
+			c.AddItem(item)
+		}
+		controllers[id], c.distributor = c, New(c.fixture.Context, c.fixture.Schedule, c.items, c)
+	}
+	receiver, deliveries, askedPeers := controllers[size-1], map[time.Duration][]func(){}, []model.NodeID(nil)
+	receiver.distributor.StartSlot()
+	for now := componenttest.Slot.GetStart(); receiver.items.FindCommitted(2) == nil; now += time.Millisecond {
+		if model.GetSlot(now) >= componenttest.Slot+maxSlotCount {
+			t.Fatalf("received %d bytes in %d slots, expected %d", len(receiver.distributor.download.received.data), maxSlotCount, payloadBytes)
+		}
+		for _, c := range controllers {
+			c.fixture.RunUntil(now, c.distributor)
+			sent := componenttest.TakeSent[wire.Message](c.fixture)
+			for index, to := range sent.To {
+				if c == receiver && !slices.Contains(askedPeers, to) {
+					askedPeers = append(askedPeers, to)
+				}
+				deliveries[now+delay] = append(deliveries[now+delay], func() {
+					if chunk, isChunk := sent.Messages[index].(*wire.Chunk); isChunk {
+						receiver.distributor.HandleChunk(c.fixture.ID, chunk)
+					} else if rank := slices.Index(askedPeers, to); rank != 1 && rank != 2 {
+						controllers[to].distributor.HandleRequest(c.fixture.ID, sent.Messages[index].(*wire.ChunkRequest))
+					}
+				})
+			}
+		}
+		for _, deliver := range deliveries[now] {
+			deliver()
+		}
+	}
+	if len(askedPeers) > maxSources+2 {
+		t.Errorf("%d peers were asked, expected at most %d", len(askedPeers), maxSources+2)
 	}
 }
 

@@ -78,9 +78,9 @@ func (d *Distributor) HandleRequest(from model.NodeID, request *wire.ChunkReques
 	mayArrive := request.Key.Hash != 0 && request.Key.Epoch > d.catalog.GetCurrent().Epoch
 	if from != d.ctx.ID && len(d.waiters) < maxWaiters && (mayArrive || d.findItem(request.Key) != nil) {
 		d.waiters = append(d.waiters, waiter{from, *request, d.ctx.Slot})
-		// A download that rotates its source would wait for the latest of all drawn windows, and then miss the earliest.
+		// The further sources of a download would miss its first slot if their drawn windows had passed.
 		earliest, latest := d.schedule.GetQuietTime(0), d.schedule.GetQuietTime(schedule.MaxQuietDelay)
-		if d.windowStart == 0 && earliest < latest && request.Offset > 0 && request.Key.Hash == 0 && d.catalog.FindByHash(request.Base) == nil {
+		if d.windowStart == 0 && earliest < latest && request.Offset > 0 && request.Key.Hash == 0 {
 			d.windowStart = min(max(d.ctx.Now, earliest), latest)
 		}
 		d.scheduleServing()

@@ -4,28 +4,16 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
 // fanOut chunks of the largest size fit into maxLinkTime on the reference link. 1,000 controllers then need seven levels.
 const fanOut = 3
 
-// maxRotationFailures is the number of timeouts after which a download stays with one source.
-const maxRotationFailures = 3
-
-// canRotateSource reports whether the next chunk should come from another peer. A source serves only fanOut chunks per slot,
-// which is too slow for a fenced controller that needs a large configuration without a base. A trunk has no capacity for more.
-func (d *Distributor) canRotateSource() bool {
-	running := &d.download
-	return running.IsUrgent && running.Key.Hash == 0 && running.received.base == 0 && running.received.size > 2*fanOut*wire.MaxChunkBytes &&
-		running.rotationFailures < maxRotationFailures && d.schedule.Topology.Cluster.TrunkKbitPerSecond == 0
-}
-
-// chooseEstablishedPeer returns an idle peer outside the highest eighth of the IDs, which can be new sites that lack the configuration too.
+// chooseEstablishedPeer prefers an idle, local peer outside the highest eighth of the IDs, which can be new sites that lack the configuration too.
 func (d *Distributor) chooseEstablishedPeer() model.NodeID {
 	layout, topology := d.schedule.GetLayout(d.ctx.Slot), d.schedule.Topology
 	return d.schedule.ChoosePeer(func(peer model.NodeID) bool {
-		return int(peer) < topology.Cluster.GetSize()*7/8 && layout.GetPosition(peer).IsLeaf() && !topology.IsAcceptor(peer)
+		return int(peer) < topology.Cluster.GetSize()*7/8 && layout.GetPosition(peer).IsLeaf() && !topology.IsAcceptor(peer) && d.isLocal(d.ctx.ID, peer)
 	})
 }
 

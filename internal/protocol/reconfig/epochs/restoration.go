@@ -25,9 +25,8 @@ var (
 // checkFeederNames is checkRestoration for the names, which are the last field of an attachment. They select no feeder,
 // so only the origin checks them.
 func checkFeederNames(current, next *model.ConfigurationContent, base consensus.Predecessor) error {
-	key := []byte(`"FeederNames":`)
-	_, currentNames, _ := bytes.Cut(current.Attachment, key)
-	_, nextNames, _ := bytes.Cut(next.Attachment, key)
+	_, currentNames := current.CutFeederNames()
+	_, nextNames := next.CutFeederNames()
 	if shares.GetEquipmentKilowatts(&current.Cluster, base.Value.Output.Kilowatts) > 0 && !bytes.Equal(currentNames, nextNames) {
 		return errFeedersInUse
 	}

@@ -210,8 +210,8 @@ func (s *Submitter) UpdateResult() {
 		s.reportResult(fmt.Errorf("%w: the change was abandoned, because no more than max_faults controllers stored its configuration; "+
 			"their disks may be full or failed, or this controller was unreachable", model.ErrCommandExpired))
 	case running.announcedSlot != 0:
-		s.reportResult(fmt.Errorf("%w: the change was abandoned, because not all running controllers were ready for it within %v; "+
-			"a link may be too slow for it, a build too old, or a site may lack the private key of its new public_key",
+		s.reportResult(fmt.Errorf("%w: the change was abandoned, because not all running controllers were ready for it within %v plus the time of its download; "+
+			"a link may lose its chunks, a build may be too old, or a site may lack the private key of its new public_key",
 			model.ErrCommandExpired, preparationSlots*model.SlotDuration))
 	case state.Stage.IsPending():
 		s.reportResult(describeRival(state.Origin))

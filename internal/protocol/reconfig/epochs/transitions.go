@@ -10,13 +10,14 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/distribution"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 const (
-	// A change is abandoned after preparationSlots, or after holderTimeoutSlots if no controller that acknowledges has synced its configuration,
+	// A change is abandoned after preparationSlots without a new chunk, or after holderTimeoutSlots if no controller that acknowledges has synced its configuration,
 	// or if too few have and no other is still working on it.
 	preparationSlots, holderTimeoutSlots = 480, 16
 	// checkSlots is how long a change of the committee waits for the acceptors to confirm that they are ready.
@@ -57,7 +58,7 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 	isDurable := len(readiness.SyncedHolders) > topology.Cluster.MaxFaults
 	lacksHolders := len(readiness.SyncedHolders) == 0 || !isDurable && !readiness.HasUnready
 	// The age is negative after the time has gone back.
-	isPreparationOverdue := age < 0 || age >= preparationSlots
+	isPreparationOverdue := age < 0 || age >= preparationSlots && !readiness.HasRecentChunk
 	switch isReady := isDurable && !readiness.HasUnready; {
 	case state.Stage == model.StageScheduled:
 		return t.concludeScheduledRound(state, &topology.Cluster, target, target-anchor.GetSlot(), draft)
@@ -80,6 +81,14 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 		return model.EpochState{ChangeCount: state.ChangeCount}
 	}
 	return state
+}
+
+// ExtendsPreparation reports whether a download with progress keeps the change in state from being abandoned in slot.
+// A controller that begins its download again and again can extend it only by twice the time of the slowest link.
+func ExtendsPreparation(state model.EpochState, slot model.Slot, progress distribution.Progress) bool {
+	overdueSlots := slot - state.Since - preparationSlots
+	return state.Stage == model.StagePreparing && progress.Hash == state.Hash && slot < progress.Slot+preparationSlots &&
+		overdueSlots >= 0 && overdueSlots < 2*model.Slot(progress.ChunkCount)
 }
 
 // adaptRoster makes draft the first roster of next, in which the new members are unlisted. If base still lists a member that next
