@@ -65,6 +65,16 @@ func (e *Engine) observeNewerData(from model.NodeID, reply *wire.ProbeReply) {
 	e.transfer.ObserveNewerPeer(reply.Disk.NewerPeer)
 }
 
+// updateFetchTimeout lets `resume` continue without an epoch whose holders have stopped. No start takes place without that command.
+func (e *Engine) updateFetchTimeout() {
+	if e.epochs.UpdateFetchTimeout(e.distributor.HasNewChunk, e.log.Terms.IsOutdated()) {
+		e.log.Terms.ForgetMissingTerms()
+		e.passConfigurationToTransfer()
+		e.transfer.ObserveUnavailableEpoch(e.epochs.GetUnavailableEpoch())
+	}
+	e.distributor.HasNewChunk = false
+}
+
 // MarkTokenCopied makes a first start listen for a running cluster, because the token can have been restored after its use.
 func (e *Engine) MarkTokenCopied() { e.transfer.IsTokenCopied = true }
 
@@ -80,6 +90,10 @@ func (e *Engine) MayLackAddresses() bool {
 func (e *Engine) explainDiskWait() string {
 	if err := e.transfer.CheckResume(); err != nil {
 		return "nothing is decided, because " + err.Error()
+	}
+	if epoch := e.epochs.GetUnavailableEpoch(); epoch != 0 {
+		return fmt.Sprintf("nothing is decided, because a controller has announced epoch %d, and no running one holds its configuration. "+
+			"Start one that does. If none can be started, `gridpact resume` continues without its data", epoch)
 	}
 	if description := e.transfer.DescribeNewerPeer(); description != "" {
 		return "nothing is decided, because " + description

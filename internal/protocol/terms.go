@@ -25,6 +25,7 @@ func (e *Engine) restoreTerms(config *Config) {
 
 // enterTerm does what the time alone brings about in a new slot.
 func (e *Engine) enterTerm() {
+	e.updateFetchTimeout()
 	e.clock.AdoptCurrentTerm()
 	if e.epochs.NeedsPreviousTerm = e.transfer.AwaitsHandover(); e.catalog.GetScheduled() != nil {
 		e.epochs.ActivateScheduled(e.schedule.IsStalled())

@@ -23,7 +23,9 @@
 | Keep the old private key | The restore would silently undo the replacement |
 
 A proof admits nobody new: whoever has the key in force can act as that site, and can run `key replace`. A key that an epoch states takes precedence over a proof.
-A key from `key generate`, or from an earlier release, has no signature. For it, the [two runs](../site-keys.md#restored-backups-n509) remain.
+A key from `key generate`, or from an earlier release, has no signature. For it, the [two runs](../site-keys.md#restored-backups-n509) remain
+(repro/security/backups_before_generated_key_fence_site.py, an expected failure). The old private key is lost or deleted, so nothing at the site can sign. The origin of the change could sign the new key,
+but the site could keep that signature only in its data directory, which the restore replaces: the service cannot write its key file, and is often not running during the change.
 
 A model-labelled review of the signature found that verification accepted keys of low order, and keys that are not reduced. Both are now refused
 (`TestWeakKeysNeitherSignNorSucceed`). The signed message names neither the cluster nor the site, so a key must not be used twice.

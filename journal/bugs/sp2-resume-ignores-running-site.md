@@ -10,7 +10,7 @@
 - **Wrong guess:** an authentic sender with the same epoch answers the read. An offline change of restored directories reuses the number of the epoch that added
   that sender, and the cluster went to 0 kW again. The announcement now has the configuration's hash.
 - **Sibling,** found by a model tester of this fix: a removed site named its epoch to restored members, but did not serve it, so they fetched for ever. It now does
-  (repro/resume/backups_before_removal_wait_for_removed_site.py). If the only holder of an epoch stops during the fetch, the members still wait until they are restarted.
+  (repro/resume/backups_before_removal_wait_for_removed_site.py). [AV5](av5-only-holder-stops.md) covers a holder that stops during the fetch.
 - **Tests:** `TestUnauthenticPeerWithNewerDataPreventsEveryStart`, `TestCopiesFetchTheEpochOfAddedSites`; repro/resume/resume_ignores_added_sites.py,
   resume_ignores_moved_site.py and resume_ignores_site_with_replaced_key.py;
   offline_change_of_backups_ignores_added_site.py there, and repro/rewind/rewound_backups_revert_order.py.

@@ -140,6 +140,9 @@ func (t *Table) MatchesSchedule(members *roster.Roster) bool {
 
 // AdoptTopology takes the topology of the configuration in force.
 func (w *Writer) AdoptTopology(topology *overlay.Topology) {
+	if w.rejected == topology {
+		w.rejected = nil
+	}
 	if w.Topology = topology; w.newestSlot == 0 {
 		w.newest = topology.Initial
 	}

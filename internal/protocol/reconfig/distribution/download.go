@@ -70,6 +70,8 @@ type Progress struct {
 type Distributor struct {
 	step.Timers
 	Progress Progress
+	// HasNewChunk is set by each new chunk. The caller resets it.
+	HasNewChunk bool
 
 	ctx      *step.Context
 	schedule *schedule.Schedule
@@ -197,6 +199,7 @@ func (d *Distributor) HandleChunk(from model.NodeID, chunk *wire.Chunk) {
 		return
 	}
 	isNew := received.addChunk(chunk)
+	d.HasNewChunk = d.HasNewChunk || isNew
 	if d.scheduleServing(); isNew && running.Announcement.Hash != 0 {
 		d.Progress = Progress{running.Announcement.Hash, d.ctx.Slot, received.size / minChunkBytes}
 	}

@@ -32,7 +32,9 @@ func (t *Tracker) GetNeed(isStalled bool) distribution.Need {
 	case isStalled && pending != nil && slices.Contains(current.Cluster.Committee, t.ctx.ID):
 		// The roles of a stall follow the configuration in force, so all acceptors must learn whether another one has committed this.
 		need.Key.Epoch = pending.Epoch
-	case !isStalled:
+	case isStalled:
+		need.Key.Epoch = t.GetUnavailableEpoch()
+	default:
 		need.Key.Epoch, need.Base = t.findMissingEpoch()
 	}
 	if pending != nil && pending.Epoch == need.Key.Epoch && need.Key.Hash == 0 {

@@ -46,6 +46,7 @@ type Tracker struct {
 	newestSlot model.Slot
 	// known is the newest committed configuration of which the controller has heard, held or not.
 	known wire.ConfigurationID
+	fetch fetchState
 	// required is the last state for which the controller could not coordinate, in requiredSlot.
 	required     model.EpochState
 	requiredSlot model.Slot
@@ -66,9 +67,7 @@ func NewTracker(ctx *step.Context, items *catalog.Catalog, maxProtocolVersion in
 	t := &Tracker{Catalog: items, MaxProtocolVersion: maxProtocolVersion, ctx: ctx, topologies: map[model.ConfigurationHash]*overlay.Topology{}}
 	t.pendingSlot = model.GetSlot(ctx.Now)
 	t.deferNewest()
-	if committed := items.GetNewestCommitted(); committed != nil {
-		t.known = getID(committed)
-	}
+	t.known = t.getCommittedID()
 	return t
 }
 
@@ -136,7 +135,7 @@ func (t *Tracker) ObserveTimely(slot model.Slot, state model.EpochState, hasFloo
 	// The second condition holds after the time has gone back.
 	if slot > t.newestSlot || t.newestSlot > t.ctx.Slot+1 {
 		t.HasUnhandledChange = t.HasUnhandledChange || state != t.newest
-		t.newest, t.newestSlot = state, slot
+		t.newest, t.newestSlot, t.fetch.unavailable = state, slot, wire.ConfigurationID{}
 		t.updateAbandonment()
 	}
 	if hasFloor {
@@ -190,6 +189,10 @@ func (t *Tracker) ObserveConfigurationID(stated wire.ConfigurationID) (isCompati
 		isCompatible = stated.Epoch < t.known.Epoch || stated == t.GetConfigurationID()
 		t.HasContradiction = t.HasContradiction || !isCompatible
 		return isCompatible
+	}
+	if stated == t.fetch.unavailable && t.fetch.ignoredSlots > 0 {
+		// The sender does not confirm a cluster file.
+		return t.known.Epoch != 0
 	}
 	// A peer whose clock is ahead brings a scheduled configuration into force too early.
 	if scheduled := t.Catalog.GetScheduled(); scheduled != nil && stated == getID(scheduled) && t.ctx.Slot < scheduled.StartSlot && t.ctx.Slot+terms.MaxNoticeSlots > scheduled.StartSlot {

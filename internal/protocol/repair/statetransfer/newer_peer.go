@@ -68,6 +68,13 @@ func (t *Transfer) ObserveNewerPeer(peer model.NewerPeer) (isNewer bool) {
 	return true
 }
 
+// ObserveUnavailableEpoch takes an epoch that no peer has served as the announcement of a peer that has fallen silent.
+// An earlier resume command ends, because it was not given to continue without that epoch.
+func (t *Transfer) ObserveUnavailableEpoch(epoch uint32) {
+	t.ObserveNewerPeer(model.NewerPeer{ID: t.ctx.ID, DataVersion: model.DataVersion{Epoch: epoch}, AgeSlots: model.MaxNewerPeerAgeSlots})
+	t.isResuming = false
+}
+
 // updateNewerPeer runs once per slot.
 func (t *Transfer) updateNewerPeer() {
 	if t.newerPeer.AgeSlots = min(t.newerPeer.AgeSlots+1, model.MaxNewerPeerAgeSlots); !t.schedule.IsStalled() {

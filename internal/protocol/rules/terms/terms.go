@@ -108,6 +108,9 @@ func (t *Table) EnterTerm(id model.TermID) {
 // IsOutdated reports whether a term has begun that is newer than all in the table.
 func (t *Table) IsOutdated() bool { return t.highestEntered > t.GetNewest().ID }
 
+// ForgetMissingTerms makes IsOutdated false, until a peer states such a term again.
+func (t *Table) ForgetMissingTerms() { t.highestEntered = min(t.highestEntered, t.GetNewest().ID) }
+
 // EnterSlot advances the current term to that of a controller whose time is in slot.
 func (t *Table) EnterSlot(slot model.Slot) {
 	if newest := t.GetNewest(); newest != t.current && newest.FirstSlot > slot+MaxNoticeSlots {
