@@ -131,6 +131,7 @@ func (n *Node) applyOutput(now model.Instant) {
 	output, host := &n.output, &n.options.Host
 	n.stalls.observeActivity(now.Monotonic, n.engine.GetNextSlotStart())
 	n.followInhibitStamps(now)
+	n.followWitnessCopies()
 	n.followMaintenance(now)
 	if n.followConfigurations(now, output.Events); n.failure != nil {
 		output.Reset()

@@ -108,6 +108,7 @@ type Node struct {
 	host                  hostState
 	usage                 usageState
 	inhibits              inhibitRecord
+	witnessCopies         witnessCopySaves
 	// isMaintenanceUnknown is set from a start outside maintenance, and isLeavingMaintenance from its end, until the controller is armed.
 	isMaintenanceUnknown, isLeavingMaintenance bool
 	// failure is the error that has stopped the event loop, if any.
@@ -194,6 +195,7 @@ func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, storedHol
 		StoredHolds: storedHolds, IsOwnKeyChange: config.IsOwnKeyChange,
 	}, now)
 	n.engine.TrackFeederCommandReads()
+	n.loadWitnessCopies()
 	n.loadMaintenance(isCopied)
 	isFirstStart := n.firstStartToken != "" && !n.firstStartToken.IsCopied()
 	n.loadInhibits(isCopied || !recovered.Disk.HasVoteLog() && !isFirstStart)

@@ -33,6 +33,12 @@ func (e *Engine) SetFeederInhibits(now model.Instant, inhibits model.FeederInhib
 // GetInhibitStamps returns the component by which a driver that stores inhibits detects their loss.
 func (e *Engine) GetInhibitStamps() *feeders.InhibitStamps { return e.feeders.GetInhibitStamps() }
 
+// RestoreWitnessCopies takes the last stored result of GetWitnessCopies, directly after NewEngine.
+func (e *Engine) RestoreWitnessCopies(stored feeders.StoredCopies) { e.feeders.RestoreCopies(stored) }
+
+// GetWitnessCopies returns what to store after Effects.HasNewWitnessCopies. It is immutable.
+func (e *Engine) GetWitnessCopies() feeders.StoredCopies { return e.feeders.GetCopies() }
+
 // ListFeeders returns the site's feeders in the order of their points. The caller first calls ObserveClock.
 func (e *Engine) ListFeeders(now model.Instant) []model.FeederStatus {
 	return e.feeders.ListStatuses(now.Monotonic)

@@ -9,8 +9,9 @@ import (
 
 // Nothing else in the directory depends on these files, so their damage does not fail Open.
 const (
-	usageFileName    = "usage"
-	inhibitsFileName = "inhibits"
+	usageFileName         = "usage"
+	inhibitsFileName      = "inhibits"
+	witnessCopiesFileName = "witness-copies"
 )
 
 // SaveUsage durably and atomically replaces what LoadUsage returns.
@@ -26,6 +27,14 @@ func (s *Store) SaveInhibits(inhibits []byte) error {
 
 // LoadInhibits returns nil if no inhibits were saved.
 func (s *Store) LoadInhibits() ([]byte, error) { return s.loadOpaqueFile(inhibitsFileName) }
+
+// SaveWitnessCopies durably and atomically replaces what LoadWitnessCopies returns.
+func (s *Store) SaveWitnessCopies(copies []byte) error {
+	return s.replaceCheckedFile(witnessCopiesFileName, copies)
+}
+
+// LoadWitnessCopies returns nil if no copies were saved.
+func (s *Store) LoadWitnessCopies() ([]byte, error) { return s.loadOpaqueFile(witnessCopiesFileName) }
 
 func (s *Store) loadOpaqueFile(name string) ([]byte, error) {
 	contents, err := ReadFile(s.directory.fs, filepath.Join(s.directory.path, name))

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: BR9
 """One site sheds the whole order of 16 MW, crashes, and returns with an empty disk. With --witnesses=1 it stays down
 instead, and all other controllers restart.
 

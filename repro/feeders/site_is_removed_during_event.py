@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """During an order of 24 MW, an operator removes a running site that has shed a feeder, and then a second one that is an acceptor.
 
-Expected: both changes succeed, no breaker of a member closes, and the members cover the order until the release. A new table
-is accepted afterwards. --control omits the removals.
+Expected: both changes succeed, no breaker of a member closes, and the members cover the order until the release. The open
+feeders of the removed sites are stranded until a new table, which is accepted afterwards. --control omits the removals.
 """
 import re
 import time
@@ -37,7 +37,11 @@ off_kw, shed_kw = sum_member_off_kw(), grid.get_fleet()['shed_kw']
 closing_count = sum(not is_open for feeder in kept for _, is_open in feeder.position_changes)
 grid.send_release()
 is_restored = poll_until(lambda: sum_member_off_kw() == 0, 15)
+stranded_kw = grid.sum_off_kw()
+is_reported = poll_until(lambda: grid.get_fleet()['stranded_kw'] == stranded_kw, 20)
 kept[0].nominal_kw += 100
 cluster.cli.run_with_address(0, 'config', 'apply', '--feeders', cluster.write_file('feeders.csv', format_feeder_table(kept)))
-report_result((off_kw, shed_kw, closing_count) != (ORDER_KW, ORDER_KW, 0) or not is_restored,
-              f'expected {ORDER_KW} kW and no closing, got off_kw={off_kw} shed_kw={shed_kw} closing_count={closing_count} is_restored={is_restored}')
+is_reported = is_reported and poll_until(lambda: grid.get_fleet()['stranded_kw'] == 0, 20)
+report_result((off_kw, shed_kw, closing_count) != (ORDER_KW, ORDER_KW, 0) or not is_restored or not is_reported,
+              f'expected {ORDER_KW} kW and no closing, got off_kw={off_kw} shed_kw={shed_kw} closing_count={closing_count} is_restored={is_restored} '
+              f'stranded_kw={stranded_kw} is_reported={is_reported}')

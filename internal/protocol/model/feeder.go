@@ -129,3 +129,22 @@ func (t *FeederTable) UnmarshalText(text []byte) error {
 	}
 	return nil
 }
+
+// PointSet is a bitmap of feeder points, without trailing zero bytes. Point 0 is the lowest bit of the first byte.
+type PointSet []byte
+
+// MaxPointSetBytes bounds the length of a PointSet.
+const MaxPointSetBytes = (MaxFeedersPerSite + 7) / 8
+
+// ContainsPoint reports whether point is in s.
+func (s PointSet) ContainsPoint(point uint8) bool {
+	return int(point/8) < len(s) && s[point/8]>>(point%8)&1 != 0
+}
+
+// AddPoint adds point to s.
+func (s *PointSet) AddPoint(point uint8) {
+	for len(*s) <= int(point/8) {
+		*s = append(*s, 0)
+	}
+	(*s)[point/8] |= 1 << (point % 8)
+}

@@ -58,6 +58,8 @@ type Effects struct {
 	OpenFeeders *[]model.OpenFeeder
 	// HasNewInhibitStamps is set if the results of feeders.InhibitStamps.List or TakeLostDigest can have changed.
 	HasNewInhibitStamps bool
+	// HasNewWitnessCopies is set if the result of feeders.Feeders.GetCopies has changed.
+	HasNewWitnessCopies bool
 	// EmptyVoteLog, unless 0, is the model.RecoveryState.LostThrough of a vote log without votes. The caller creates that in the background.
 	EmptyVoteLog model.Slot
 }

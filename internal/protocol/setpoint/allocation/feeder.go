@@ -69,6 +69,8 @@ type siteFeeder struct {
 	isConfirmedOpen bool
 	// isRestored is set while only an earlier process has seen the breaker open. A crew can have closed it since.
 	isRestored bool
+	// openSlot is the slot whose command has set mayBeOpen, or a later one of the same event.
+	openSlot model.Slot
 	// closingDeadline, unless 0, is the time from which an open breaker counts as left open by an earlier event.
 	closingDeadline time.Duration
 	// hasLostCommand is set while an earlier process, whose stored feeders are lost, can have opened the breaker.
@@ -247,9 +249,9 @@ func (f *siteFeeder) commandClose(travelEnd time.Duration) {
 	}
 }
 
-// withdrawClose keeps the open breaker of a skipped feeder from closing inside the window.
+// withdrawClose keeps the open breaker of a skipped feeder from closing inside the window. It also ends an earlier event's command to open.
 func (f *siteFeeder) withdrawClose() {
-	if f.isConfirmedOpen && f.command == model.FeederCommandClose {
+	if f.isConfirmedOpen {
 		f.command = model.FeederCommandNone
 	}
 }

@@ -55,6 +55,17 @@ func (f *Fleet) HasFeeders(site model.NodeID) bool {
 	return start < end && f.ringIndexes[site] >= 0
 }
 
+// IsMember takes any id.
+func (f *Fleet) IsMember(id model.NodeID) bool {
+	return int(id) < len(f.ringIndexes) && f.ringIndexes[id] >= 0
+}
+
+// HasRemovedFeeders reports whether site has been removed, and the table still has its rows.
+func (f *Fleet) HasRemovedFeeders(site model.NodeID) bool {
+	start, end := f.table.FindSite(site)
+	return start < end && f.ringIndexes[site] < 0
+}
+
 // ListWitnesses returns the up to three members that store the report of the member site, or nil if it has no feeders.
 // While site is unlisted, the first listed one reports for it.
 func (f *Fleet) ListWitnesses(site model.NodeID) (witnesses []model.NodeID) {
@@ -69,7 +80,7 @@ func (f *Fleet) ListWitnesses(site model.NodeID) (witnesses []model.NodeID) {
 
 // ListWitnessedSites returns the sites whose ListWitnesses includes witness.
 func (f *Fleet) ListWitnessedSites(witness model.NodeID) (sites []model.NodeID) {
-	if int(witness) >= len(f.ringIndexes) || f.ringIndexes[witness] < 0 {
+	if !f.IsMember(witness) {
 		return nil
 	}
 	for _, distance := range f.witnessDistances {

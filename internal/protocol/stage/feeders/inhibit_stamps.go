@@ -239,19 +239,21 @@ func (s *InhibitStamps) sendRequest(r *stampReplica, p *peer) bool {
 	if p.isSynced || p.requestSlot > s.ctx.Slot || !s.isListed(p.id) {
 		return false
 	}
-	if s.ctx.Send(p.id, budget.Recovery, r.newMessage()) {
+	if s.ctx.Send(p.id, budget.Recovery, r.fillMessage(&wire.Witness{})) {
 		p.recordRequest(s.ctx.Slot, s.decisions.GetActionDelay())
 	}
 	return true
 }
 
-func (r *stampReplica) newMessage() *wire.Witness {
-	return &wire.Witness{Site: r.Site, Version: uint64(r.Revision), InhibitDigest: r.Digest, IsInhibitStamp: true}
+// fillMessage adds the stamp to message, and returns that.
+func (r *stampReplica) fillMessage(message *wire.Witness) *wire.Witness {
+	message.Site, message.Version, message.InhibitDigest, message.IsInhibitStamp = r.Site, uint64(r.Revision), r.Digest, true
+	return message
 }
 
 // handleCopy keeps the newer stamp. At its site, that is one of a process whose inhibits the site can lack. So is
-// another digest with the same revision.
-func (s *InhibitStamps) handleCopy(from model.NodeID, message *wire.Witness, hasOpenFeeders bool) {
+// another digest with the same revision. The stamp is added to reply, which is sent for a request.
+func (s *InhibitStamps) handleCopy(from model.NodeID, message, reply *wire.Witness) {
 	r := s.getReplica(message.Site)
 	stamp := model.InhibitStamp{Site: message.Site, Revision: uint32(message.Version), Digest: message.InhibitDigest}
 	if stamp.Revision > r.Revision || r == s.own && stamp.Revision == r.Revision && stamp != r.InhibitStamp {
@@ -269,8 +271,7 @@ func (s *InhibitStamps) handleCopy(from model.NodeID, message *wire.Witness, has
 		}
 	}
 	if s.updateOwnStamp(); !message.IsReply {
-		reply := r.newMessage()
-		reply.IsReply, reply.HasOpenFeeders = true, hasOpenFeeders
+		r.fillMessage(reply).IsReply = true
 		s.ctx.Reply(from, budget.Reply, reply)
 	}
 }

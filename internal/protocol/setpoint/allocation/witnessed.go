@@ -1,0 +1,60 @@
+package allocation
+
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
+// This file holds what a site learns from its witnesses about the time of its absence.
+
+// SetStoredSlot takes the slot of the previous process's last output, at which the arguments of NewSite were open.
+func (s *Site) SetStoredSlot(slot model.Slot) {
+	for index := range s.feeders {
+		s.feeders[index].openSlot = slot
+	}
+}
+
+// ListOffPoints returns the feeders behind Report.OffKilowatts.
+func (s *Site) ListOffPoints() (points model.PointSet) {
+	for index := range s.feeders {
+		if f := &s.feeders[index]; f.lastWindowSlot == s.plannedSlot && f.selection == selectionShed && f.isHeldOpen() {
+			points.AddPoint(f.Point)
+		}
+	}
+	return points
+}
+
+// RecordMissedRelease takes a slot with an output of 0 that has not listed the site. The
+// feeders that have been open since before it are left open, so they count for no later event.
+func (s *Site) RecordMissedRelease(slot model.Slot) {
+	if slot <= s.releaseSlot {
+		return
+	}
+	s.releaseSlot = slot
+	for index := range s.feeders {
+		if f := &s.feeders[index]; f.isConfirmedOpen && f.openSlot < slot {
+			if f.closingDeadline = -1; f.selection == selectionShed {
+				f.selection = selectionSkipped
+			}
+		}
+	}
+}
+
+// RestoreFromWitness takes a witness's copy of the last report of an earlier process. Those of offPoints that the
+// site has lost count like stored ones, and share the off load in the ratio of their nominal loads.
+func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet) {
+	s.mayHaveOpenExempt = s.mayHaveOpenExempt || report.OffKilowatts+report.StrandedKilowatts > 0
+	var nominalKilowatts int64
+	for index := range s.feeders {
+		if f := &s.feeders[index]; offPoints.ContainsPoint(f.Point) {
+			nominalKilowatts += int64(f.NominalKilowatts)
+		}
+	}
+	for index := range s.feeders {
+		f := &s.feeders[index]
+		// After a missed release, report is that of a witness which has missed it too.
+		if !f.hasLostCommand || !offPoints.ContainsPoint(f.Point) || f.rank == exemptRank || nominalKilowatts == 0 || s.releaseSlot != 0 {
+			continue
+		}
+		f.latchedKilowatts = min(report.OffKilowatts, nominalKilowatts*maxLoadPercent/100) * int64(f.NominalKilowatts) / nominalKilowatts
+		f.mayBeOpen, f.isConfirmedOpen, f.isRestored = true, true, f.reading.Breaker != model.BreakerOpen
+		f.selection, f.hasLostCommand, f.isIdle, f.isLatchMetered = selectionNone, false, false, true
+	}
+}

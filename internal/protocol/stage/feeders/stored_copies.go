@@ -1,0 +1,81 @@
+package feeders
+
+import (
+	"reflect"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
+)
+
+// A restart of the whole cluster would lose every copy of a dead site's report, so a witness stores those with open feeders.
+
+// StoredCopies is a witness's state for its next process. It is the zero value without Copies.
+type StoredCopies struct {
+	Basis  storedBasis  `json:"basis"`
+	Copies []storedCopy `json:"copies,omitempty"`
+}
+
+// storedBasis describes a decision that has counted the off load of the copies. Any
+// release, closing or replacement of that load changes it, and so does the next event.
+type storedBasis struct {
+	Offset            int    `json:"offset"`
+	Count             int    `json:"count"`
+	ExpectedKilowatts uint32 `json:"expected_kw"`
+}
+
+type storedCopy struct {
+	Site                model.NodeID   `json:"site"`
+	Witnesses           []model.NodeID `json:"witnesses"`
+	Version             uint64         `json:"version"`
+	OffKilowatts        int64          `json:"off_kw"`
+	UnverifiedKilowatts int64          `json:"unverified_kw"`
+	StrandedKilowatts   int64          `json:"stranded_kw"`
+	OffPoints           model.PointSet `json:"off_points,omitempty"`
+	ReleaseSlot         model.Slot     `json:"release_slot,omitempty"`
+}
+
+func newStoredBasis(decision allocation.Decision) storedBasis {
+	return storedBasis{decision.Offset, decision.Count - decision.RiseCount, decision.ExpectedKilowatts}
+}
+
+// RestoreCopies takes the last stored result of GetCopies before the first slot.
+func (f *Feeders) RestoreCopies(stored StoredCopies) { f.witness.stored = stored }
+
+// GetCopies returns what to store after step.Effects.HasNewWitnessCopies. It is immutable.
+func (f *Feeders) GetCopies() StoredCopies { return f.witness.stored }
+
+// restoreCopies precedes the first assignReplicas. The off load is stranded unless decision has the stored basis.
+func (w *witness) restoreCopies(decision allocation.Decision, syncEnd model.Slot) {
+	for _, stored := range w.stored.Copies {
+		r := &replica{site: stored.Site, witnesses: stored.Witnesses, version: stored.Version, offPoints: stored.OffPoints, releaseSlot: stored.ReleaseSlot, syncEnd: syncEnd}
+		r.report = allocation.Report{
+			OffKilowatts: stored.OffKilowatts, UnverifiedKilowatts: stored.UnverifiedKilowatts, StrandedKilowatts: stored.StrandedKilowatts,
+		}
+		if w.stored.Basis != newStoredBasis(decision) {
+			r.report = r.report.ConvertToAbsent(0)
+		}
+		w.replicas = append(w.replicas, r)
+	}
+}
+
+// updateStoredCopies follows each observeDecision.
+func (w *witness) updateStoredCopies() {
+	var next StoredCopies
+	for _, r := range w.replicas {
+		if r.site == w.ctx.ID || !r.hasOpenFeeders() {
+			continue
+		}
+		message := r.newMessage(r.getAbsentReport(w.decision.OutputKilowatts))
+		report := &message.Report
+		next.Copies = append(next.Copies, storedCopy{
+			Site: r.site, Witnesses: r.witnesses, Version: r.version, OffPoints: message.OffPoints, ReleaseSlot: r.releaseSlot,
+			OffKilowatts: report.OffKilowatts, UnverifiedKilowatts: report.UnverifiedKilowatts, StrandedKilowatts: report.StrandedKilowatts,
+		})
+		if report.OffKilowatts > 0 {
+			next.Basis = newStoredBasis(w.decision)
+		}
+	}
+	if !reflect.DeepEqual(next, w.stored) {
+		w.stored, w.ctx.Effects.HasNewWitnessCopies = next, true
+	}
+}
