@@ -3,7 +3,7 @@
 exempt Hospital above it, which gets point 1. An operator then applies a table that omits site 0 by mistake, and
 corrects that by applying the complete table again. 25,000 kW are ordered.
 
-Expected (D13, "A feeder keeps its point when the table changes"): the correction is refused, or both feeders keep their
+Expected (D13, "A feeder keeps its point when the table changes"): both feeders keep their
 points, so the Modbus register of Hospital's breaker never reads `open`. --control omits the incomplete table.
 """
 import pathlib
@@ -25,10 +25,10 @@ with tempfile.TemporaryDirectory() as directory:
     cluster = Cluster(5, 1, ['--feeders', table_path], clients=HTTP_OUTPUTS)
 
 
-def apply_table(rows: str) -> int:
+def apply_table(rows: str, *flags: object) -> int:
     """Return the exit status of `config apply`."""
     path = cluster.write_file('feeders.csv', HEADER + rows)
-    return cluster.cli.run_with_address(0, 'config', 'apply', '--feeders', path, check=False).exit_status
+    return cluster.cli.run_with_address(0, 'config', 'apply', '--feeders', path, *flags, check=False).exit_status
 
 
 def get_points() -> dict[str, int]:
@@ -38,12 +38,15 @@ def get_points() -> dict[str, int]:
 cluster.start_and_wait_for_output(0)
 assert apply_table(HOSPITAL_ROW + QUARRY_ROW + OTHER_ROWS) == 0, 'the table with Hospital was refused'
 wired_points = get_points()
-if not IS_CONTROL and (apply_table(OTHER_ROWS) or apply_table(HOSPITAL_ROW + QUARRY_ROW + OTHER_ROWS)):
-    report_result(False, 'the incomplete table or its correction was refused')
+if not IS_CONTROL:
+    # Both tables undo a part of the change before, which needs --base-epoch.
+    assert apply_table(OTHER_ROWS, '--base-epoch', 2) == 0, 'the incomplete table was refused'
+    assert apply_table(HOSPITAL_ROW + QUARRY_ROW + OTHER_ROWS, '--base-epoch', 3) == 0, 'the correction was refused'
 cluster.cli.run_with_address(0, 'order', 25000)
 time.sleep(1)
 request = struct.pack('>BHH', READ_INPUT_REGISTERS, FEEDER_BASE_ADDRESS + wired_points['Hospital'], 1)
 with cluster.modbus.open_connection(0) as connection:
     (command,) = struct.unpack('>H', exchange_pdu(connection, request)[2:])
-report_result(command == COMMAND_OPEN, f'expected points={wired_points} and command=0 at the point of Hospital, '
+report_result(command == COMMAND_OPEN or get_points() != wired_points,
+              f'expected points={wired_points} and command=0 at the point of Hospital, '
               f'got points={get_points()} and command={command}')

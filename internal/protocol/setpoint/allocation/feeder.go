@@ -111,8 +111,12 @@ func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReadin
 
 // replacesLatch reports whether the load of reading is from before the opening of a selected feeder. After the command,
 // a falling load can precede the open position. IEC 104 reports the position separately, so the last one applies.
+// Without any position, a load shows that the breaker is closed.
 func (f *siteFeeder) replacesLatch(now time.Duration, reading model.FeederReading, wasPositionOutdated bool) bool {
 	breaker, hasLoad := f.getReading(now).Breaker, !f.isMeterOffset(reading.Kilowatts)
+	if breaker == model.BreakerUnknown && (hasLoad && (!f.isConfirmedOpen || wasPositionOutdated) || !f.mayBeOpen) {
+		breaker, reading.Breaker = model.BreakerClosed, model.BreakerClosed
+	}
 	switch {
 	case f.selection != selectionShed || breaker == model.BreakerOpen:
 		return false

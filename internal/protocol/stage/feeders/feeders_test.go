@@ -14,7 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-// feederSite has the cluster's only feeder.
+// feederSite has the first of the cluster's two feeders.
 const feederSite = 0
 
 var witnesses = []model.NodeID{20, 11, 30}
@@ -30,7 +30,7 @@ type fixture struct {
 
 func newTopology(size int) *overlay.Topology {
 	cluster := model.NewCluster(size, 2, 4)
-	cluster.Policy.Feeders = model.FeederTable{{Site: feederSite, Priority: 1, NominalKilowatts: 8000}}
+	cluster.Policy.Feeders = model.FeederTable{{Site: feederSite, Priority: 1, NominalKilowatts: 8000}, {Site: 2, Priority: 1, NominalKilowatts: 8000}}
 	return overlay.NewTopology(cluster)
 }
 
@@ -131,6 +131,22 @@ func TestSumWithoutAListedSiteIsIncomplete(t *testing.T) {
 }
 
 func TestRetractionClosesNoBreakerUntilACertificateCoversTheOutput(t *testing.T) {
+	requireClosingAwaitsCertificate(t, func(f *fixture, decision *allocation.Decision) {
+		decision.IsSuspended = true
+		f.runDecision(*decision)
+		decision.IsSuspended, decision.Count = false, 0
+	})
+}
+
+func TestSiteThatMissesItsUnlistingClosesNoBreakerUntilACertificateCoversTheOutput(t *testing.T) {
+	requireClosingAwaitsCertificate(t, func(f *fixture, decision *allocation.Decision) {
+		f.SetTime((f.Slot + 20).GetStart())
+		decision.Offset++
+	})
+}
+
+// requireClosingAwaitsCertificate calls interrupt after a window with the site's feeder. That removes the feeder from the decision.
+func requireClosingAwaitsCertificate(t *testing.T, interrupt func(*fixture, *allocation.Decision)) {
 	f := newFixture(feederSite)
 	runCoveredSlot := func(decision allocation.Decision, offKilowatts int64) model.FeederCommand {
 		f.runDecision(decision)
@@ -142,11 +158,27 @@ func TestRetractionClosesNoBreakerUntilACertificateCoversTheOutput(t *testing.T)
 	for range 2 {
 		runCoveredSlot(decision, 8000)
 	}
-	decision.IsSuspended = true
-	runCoveredSlot(decision, 8000)
-	decision.IsSuspended, decision.OutputKilowatts, decision.Count = false, 4000, 0
+	interrupt(f, &decision)
+	decision.OutputKilowatts = 4000
 	for _, offKilowatts := range []int64{3000, 3000, 4000} {
 		testutil.RequireEqual(t, "command before the output is covered", runCoveredSlot(decision, offKilowatts), model.FeederCommandOpen)
 	}
 	testutil.RequireEqual(t, "command", runCoveredSlot(decision, 4000), model.FeederCommandClose)
+}
+
+func TestWitnessPassesOnTheAdditionsAfterItsCopy(t *testing.T) {
+	f := newFixture(witnesses[0])
+	f.runSlot(0)
+	f.HandleWitness(feederSite, &wire.Witness{Site: feederSite, Version: 5})
+	f.runSlot(1)
+	f.HandleWitness(witnesses[1], &wire.Witness{Site: feederSite})
+	reply := componenttest.TakeSent[*wire.Witness](f.Fixture).Messages[0]
+
+	restarted := newFixture(witnesses[1], feederSite)
+	restarted.runSlot(1)
+	for range 2 {
+		restarted.HandleWitness(witnesses[0], reply)
+	}
+	restarted.HandleQuery(1, &wire.FeederQuery{Site: feederSite})
+	testutil.RequireEqual(t, "stranded kW", componenttest.TakeSent[*wire.FeederPage](restarted.Fixture).Messages[0].StrandedKilowatts, 8000)
 }

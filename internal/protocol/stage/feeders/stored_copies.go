@@ -30,6 +30,7 @@ type storedCopy struct {
 	OffKilowatts        int64          `json:"off_kw"`
 	UnverifiedKilowatts int64          `json:"unverified_kw"`
 	StrandedKilowatts   int64          `json:"stranded_kw"`
+	AddedKilowatts      int64          `json:"added_kw"`
 	OffPoints           model.PointSet `json:"off_points,omitempty"`
 	ReleaseSlot         model.Slot     `json:"release_slot,omitempty"`
 }
@@ -47,6 +48,10 @@ func (f *Feeders) GetCopies() StoredCopies { return f.witness.stored }
 // restoreCopies precedes the first assignReplicas. The off load is stranded unless decision has the stored basis.
 func (w *witness) restoreCopies(decision allocation.Decision, syncEnd model.Slot) {
 	for _, stored := range w.stored.Copies {
+		if max(model.Slot(stored.Version/versionsPerSlot), stored.ReleaseSlot) > decision.Slot {
+			// A rewind has followed, so the site's next reports would have lower versions.
+			continue
+		}
 		r := &replica{site: stored.Site, witnesses: stored.Witnesses, version: stored.Version, offPoints: stored.OffPoints, releaseSlot: stored.ReleaseSlot, syncEnd: syncEnd}
 		r.report = allocation.Report{
 			OffKilowatts: stored.OffKilowatts, UnverifiedKilowatts: stored.UnverifiedKilowatts, StrandedKilowatts: stored.StrandedKilowatts,
@@ -54,6 +59,7 @@ func (w *witness) restoreCopies(decision allocation.Decision, syncEnd model.Slot
 		if w.stored.Basis != newStoredBasis(decision) {
 			r.report = r.report.ConvertToAbsent(0)
 		}
+		r.mergeAdditions(stored.AddedKilowatts)
 		w.replicas = append(w.replicas, r)
 	}
 }
@@ -65,10 +71,10 @@ func (w *witness) updateStoredCopies() {
 		if r.site == w.ctx.ID || !r.hasOpenFeeders() {
 			continue
 		}
-		message := r.newMessage(r.getAbsentReport(w.decision.OutputKilowatts))
-		report := &message.Report
+		message := r.newMessage()
+		report := message.Report.ConvertToAbsent(w.decision.OutputKilowatts)
 		next.Copies = append(next.Copies, storedCopy{
-			Site: r.site, Witnesses: r.witnesses, Version: r.version, OffPoints: message.OffPoints, ReleaseSlot: r.releaseSlot,
+			Site: r.site, Witnesses: r.witnesses, Version: r.version, OffPoints: message.OffPoints, AddedKilowatts: message.AddedKilowatts, ReleaseSlot: r.releaseSlot,
 			OffKilowatts: report.OffKilowatts, UnverifiedKilowatts: report.UnverifiedKilowatts, StrandedKilowatts: report.StrandedKilowatts,
 		})
 		if report.OffKilowatts > 0 {
