@@ -23,7 +23,4 @@ Each verdict is model-labelled, by a model that did not write the change.
 ## Objections that stand
 
 - going_back_ends_maintenance.py is weaker: it no longer compares the site's share, which the new steps lose.
-- `TestPositionFromBeforeAClosingConfirmsNoOpening` allows 12 s instead of 1 s (N766).
 - No test fails without the lab checker's rule against an adopted fall from before the equipment's slot.
-- `TestNoisyOutputDoesNotCycleBreakers` does not reach the exact trim at a constant output, and no recorded datagram has `RetryableKilowatts`.
-- readded_feeders_swap_points.py passes by a refusal, so it does not check the former points.

@@ -34,8 +34,9 @@ type FS struct {
 	unstored sync.Map
 	// mutex is held across a conversion, and across storing one.
 	mutex sync.Mutex
-	// storedHolds requires mutex.
-	storedHolds shedding.StoredHolds
+	// storedHolds and hasConverted require mutex.
+	storedHolds  shedding.StoredHolds
+	hasConverted bool
 }
 
 // NewFS returns the FS for one user that locks a directory before it lists it. committee is that of the cluster file,
@@ -51,6 +52,13 @@ func (f *FS) GetStoredHolds() shedding.StoredHolds {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.storedHolds
+}
+
+// HasConverted reports whether f has listed a directory of an earlier release.
+func (f *FS) HasConverted() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.hasConverted
 }
 
 func (f *FS) getUnstoredFiles(directory string) convertedFiles {
@@ -78,6 +86,7 @@ func (f *FS) ListDirectory(path string) ([]string, error) {
 // loadFiles converts a released directory, or reads the staged files of a conversion that was committed but interrupted.
 func (f *FS) loadFiles(path string, names []string) (convertedFiles, error) {
 	source, err := storage.ReadConversionSource(f.FS, path)
+	f.hasConverted = f.hasConverted || err == nil && 0 < source.Version && source.Version < storage.FormatVersion
 	switch {
 	case err != nil || source.Version == 0:
 		return nil, err

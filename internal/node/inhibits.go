@@ -51,7 +51,7 @@ type inhibitRecord struct {
 }
 
 // loadInhibits follows NewEngine. It inhibits the whole site if the file is unreadable.
-func (n *Node) loadInhibits(mayLackInhibits bool) {
+func (n *Node) loadInhibits(mayLackInhibits, isUpgrade bool) {
 	record := &n.inhibits
 	encoded, err := n.store.LoadInhibits()
 	if err == nil && encoded != nil {
@@ -64,7 +64,10 @@ func (n *Node) loadInhibits(mayLackInhibits bool) {
 	// IDs ascend, so a site that was added again has a higher one than before.
 	precedesSite := func(id model.NodeID) bool { return id < n.options.ID }
 	record.FollowsRemoval = record.FollowsRemoval || mayLackInhibits && slices.ContainsFunc(n.options.Start.Content.Cluster.Removed, precedesSite)
-	n.engine.GetInhibitStamps().Restore(record.Stamps, !record.IsUnverified)
+	stamps := n.engine.GetInhibitStamps()
+	if stamps.Restore(record.Stamps, !record.IsUnverified); isUpgrade {
+		stamps.MarkUnstamped()
+	}
 }
 
 func (n *Node) appendInhibitProblem(problems []model.HostProblem) []model.HostProblem {
@@ -74,6 +77,8 @@ func (n *Node) appendInhibitProblem(problems []model.HostProblem) []model.HostPr
 		reason = fmt.Sprintf("the whole site is inhibited, because its stored inhibits are unreadable: %v", record.loadError)
 	case record.LostDigest == model.RemovedSiteDigest:
 		reason = "the whole site is inhibited, because it is new, and can have the breakers of a removed site that had inhibits"
+	case record.LostDigest == model.UnstampedDigest:
+		reason = "the whole site is inhibited, because its data directory is new or a copy, and can lack inhibits from before the upgrade"
 	case record.LostDigest != 0:
 		reason = "the whole site is inhibited, because it had inhibits that its data directory lacks"
 	case n.engine.GetInhibitStamps().NeedsConfirmation():
@@ -97,7 +102,7 @@ func (n *Node) updateInhibits(now model.Instant) {
 	if record.getFeederInhibits().Digest != 0 || len(record.Feeders) > 0 {
 		record.adoptTable(n.listOwnFeeders())
 		n.applyInhibits(now)
-	} else if record.IsUnverified {
+	} else if record.IsUnverified || len(n.engine.GetInhibitStamps().List()) > 0 {
 		n.applyInhibits(now)
 	}
 }

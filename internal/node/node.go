@@ -27,7 +27,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
-	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 	"github.com/mistral-grid/gridpact/internal/sitekey"
 	"github.com/mistral-grid/gridpact/internal/storage"
 )
@@ -166,7 +165,7 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	if err := n.startEngine(recovered, isCopied, files.GetStoredHolds()); err != nil {
+	if err := n.startEngine(recovered, isCopied, files); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), store.Close())
 	}
 	n.options.Start = StartConfig{} // Its lists are copies of those in n.epochs.
@@ -175,7 +174,7 @@ func Open(options Options) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, storedHolds shedding.StoredHolds) error {
+func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, files *migration.FS) error {
 	id, start := n.options.ID, n.options.Start.Content
 	topology := overlay.NewTopology(start.Cluster)
 	topology.SetBackgroundRunner(n.runInBackground)
@@ -192,13 +191,13 @@ func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, storedHol
 		Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, LastOutput: lastOutput, Seed: rand.Uint64(),
 		OpenFeeders:   recovered.OpenFeeders,
 		RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, IsInMaintenance: n.store.WasInMaintenance(),
-		StoredHolds: storedHolds, IsOwnKeyChange: config.IsOwnKeyChange,
+		StoredHolds: files.GetStoredHolds(), IsOwnKeyChange: config.IsOwnKeyChange,
 	}, now)
 	n.engine.TrackFeederCommandReads()
 	n.loadWitnessCopies()
 	n.loadMaintenance(isCopied)
 	isFirstStart := n.firstStartToken != "" && !n.firstStartToken.IsCopied()
-	n.loadInhibits(isCopied || !recovered.Disk.HasVoteLog() && !isFirstStart)
+	n.loadInhibits(isCopied || !recovered.Disk.HasVoteLog() && !isFirstStart, files.HasConverted())
 	if n.firstStartToken != "" && n.firstStartToken.IsCopied() {
 		n.engine.MarkTokenCopied()
 	}

@@ -17,4 +17,16 @@ Found by model testers of the feeders and of the gateways, on real processes. In
 moved waits for its gateway's next report, and is replaced meanwhile.
 
 Deferring all feeders after a start was rejected, because nothing would be shed after a restart of all sites.
-An export that begins during the restart cannot be told from an unchanged load. A site that was down from one event to the next still counts its open feeders.
+An export that begins during the restart cannot be told from an unchanged load.
+
+## A site that is absent from one event into the next
+
+It counted its open feeders in the next event, even one that a crew had closed while its gateway was down: 8 MW were off for 16 (measured).
+
+**Fix:** a witness records a slot with an output of 0 that has not listed the site, and tells the site at its return. The feeders from before that slot are left open.
+
+**Tests:** `TestFeederOfASiteThatMissesTheEndOfAnEventIsStranded`; repro/feeders/site_down_between_events_counts_feeder.py.
+
+**Cost (derived):** up to 5 bytes in a `Witness` message about such a site. Its feeders stay off beside their replacements, also after a short dip to 0.
+
+An event number in the decided state was rejected, because it would add bytes to every slot of an event. Without it, the site learns nothing if all three witnesses have missed the release too.

@@ -17,6 +17,19 @@ Found by model testers of the feeders and of the operator's tools, on real proce
 
 Marking all exempt feeders after an empty disk was rejected: a new site would show its normally open ones as stranded.
 
-**Open:** `lost_record_sheds_twice`. In one run a site has shed a feeder; in the other, protection has opened it, and another one was shed and has closed since.
-With an empty disk, the site has the same readings in both. A witness's report could tell them apart only if it named the points, and it is lost when all witnesses restart.
-The feeder is stranded and replaced.
+## Load that was shed twice, or was in no figure
+
+| Script | Cause | Fix |
+|---|---|---|
+| `lost_record_sheds_twice` | With an empty disk, a shed breaker and a tripped one give the same readings | A witness's copy names the off points, and the site gets it with its first stamp |
+| `full_restart_sheds_dead_sites_load_twice` | The copies were only in memory | Witnesses store them in `witness-copies`. They count as off only under an unchanged window and expected load |
+| `site_is_removed_during_event` | A removed site's copies were dropped | Its last witnesses report them as stranded until the table changes |
+
+**Tests:** `TestWitnessRestoresTheOpenFeedersOfALostDisk`, `TestStoredCopiesCountAsOffOnlyUnderTheirWindow`, `TestOpenFeederOfARemovedSiteIsStrandedUntilTheTableChanges`.
+
+**Cost (derived):** 2 to 33 bytes in a `Witness` message with off load. During an event, a witness of a shedding site writes one small file for each change
+of a copy, the window or the expected load. A removed site's load stays stranded after a crew has closed its breakers, because nobody can report that.
+
+Each feeder's own load was left out of the copy: it would take up to 1 kB. So a restored feeder counts with its nominal share of the site's off load.
+
+A site is still replaced while no listed witness has its copy. Nobody then knows what it has shed, and the totals count it as unknown.

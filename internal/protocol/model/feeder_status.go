@@ -131,8 +131,13 @@ type FeederTotals struct {
 	IsLoadFactorClamped bool
 }
 
-// RemovedSiteDigest is the FeederInhibits.Digest for the unknown inhibits of a removed site.
-const RemovedSiteDigest = math.MaxUint32
+// Values of FeederInhibits.Digest for unknown inhibits.
+const (
+	// RemovedSiteDigest is for those of a removed site.
+	RemovedSiteDigest = math.MaxUint32
+	// UnstampedDigest is for those of a site that has last run a release without stamps.
+	UnstampedDigest = math.MaxUint32 - 1
+)
 
 // InhibitStamp identifies the inhibits that Site had at one time. The site's witnesses store the newest one.
 type InhibitStamp struct {

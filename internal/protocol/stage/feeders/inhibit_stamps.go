@@ -73,6 +73,15 @@ func (s *InhibitStamps) Restore(stored []model.InhibitStamp, isKnown bool) {
 // RequireStamp makes model.RemovedSiteDigest the lost digest, if the inhibits are not known and no witness has a stamp of the site.
 func (s *InhibitStamps) RequireStamp() { s.isStampRequired = true }
 
+// MarkUnstamped follows Restore in a directory of a release without stamps. The witnessed sites can then have any inhibits.
+func (s *InhibitStamps) MarkUnstamped() {
+	for _, r := range s.replicas[1:] {
+		if r.Revision == 0 {
+			r.Revision, r.Digest = 1, model.UnstampedDigest
+		}
+	}
+}
+
 // List returns the stamps to store after step.Effects.HasNewInhibitStamps, in one write with the site's inhibits.
 func (s *InhibitStamps) List() (stamps []model.InhibitStamp) {
 	for _, r := range s.replicas {
@@ -201,6 +210,8 @@ func (s *InhibitStamps) updateOwnStamp() {
 	if !s.isVerified && s.hasDecision && (s.isKnown || hasMajority) && !s.awaitsWitness() {
 		if s.isStampRequired && !s.isKnown && s.own.Revision == 0 {
 			s.lostDigest = model.RemovedSiteDigest
+		} else if !s.isKnown && s.own.Digest == model.UnstampedDigest {
+			s.lostDigest = model.UnstampedDigest
 		}
 		s.isVerified, s.isKnown, s.ctx.Effects.HasNewInhibitStamps = true, true, true
 	}
@@ -259,7 +270,7 @@ func (s *InhibitStamps) handleCopy(from model.NodeID, message, reply *wire.Witne
 	if stamp.Revision > r.Revision || r == s.own && stamp.Revision == r.Revision && stamp != r.InhibitStamp {
 		r.setStamp(stamp)
 		s.ctx.Effects.HasNewInhibitStamps = true
-		if r == s.own && stamp.Digest != 0 && stamp.Digest != s.digest {
+		if r == s.own && stamp.Digest != 0 && stamp.Digest != model.UnstampedDigest && stamp.Digest != s.digest {
 			s.lostDigest = stamp.Digest
 		}
 	}

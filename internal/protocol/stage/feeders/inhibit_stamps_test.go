@@ -86,3 +86,18 @@ func TestWitnessWithANewDiskFetchesTheStampOfAnUnlistedSite(t *testing.T) {
 	index := slices.IndexFunc(sent.Messages, func(message *wire.Witness) bool { return message.IsInhibitStamp })
 	testutil.RequireEqual(t, "asks the last witness", index >= 0 && sent.To[index] == witnesses[2], true)
 }
+
+func TestSiteFromBeforeTheUpgradeNeedsItsDiskOrAnOperator(t *testing.T) {
+	witness := newFixture(witnesses[0])
+	witness.GetInhibitStamps().MarkUnstamped()
+	stamp := witness.GetInhibitStamps().List()[0]
+	for expectedDigest, stored := range map[uint32][]model.InhibitStamp{model.UnstampedDigest: nil, 0: {}} {
+		f := newStampFixture(stored)
+		for _, id := range witnesses {
+			f.answerStamp(id, uint64(stamp.Revision), stamp.Digest)
+		}
+		testutil.RequireEqual(t, "has a command", f.runCommandSlots() != model.FeederCommandNone, expectedDigest == 0)
+		testutil.RequireEqual(t, "lost digest", f.GetInhibitStamps().TakeLostDigest(), expectedDigest)
+		testutil.RequireEqual(t, "digest of the stamp", f.GetInhibitStamps().List()[0].Digest, expectedDigest)
+	}
+}
