@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""One site's clock is 10 ms ahead, which is within the tolerance of G23. Just before a slot boundary, it answers a one-slot proposal with 200.
+"""One site's clock is 10 ms ahead, which is within the tolerance of G23. Just before a slot boundary, it gets a one-slot proposal.
 Only then is a release sent through another controller, and gets 200. Expected (P9, N19): the output is 0 kW afterwards.
 --control gives the site an exact clock."""
 import time
@@ -17,12 +17,13 @@ cluster.wait_for_output(0)
 time.sleep(3)
 for attempt in range(1, 13):
     sleep_until_offset(240.5)
-    proposal_code, proposal = cluster.http.put_proposal(site, 120000, 1)
+    proposal_reply = cluster.http.start_one_slot_proposal(site, 120000)
     release_code, release = cluster.http.send_request(observer, 'POST', '/v1/release', timeout_s=6)
-    assert proposal_code == release_code == 200, f'proposal={proposal} release={release}'
+    proposal_code, proposal = proposal_reply.result()
+    assert proposal_code in (200, 504) and release_code == 200, f'proposal={proposal} release={release}'
     time.sleep(3)
     output = cluster.http.get_status(observer)['output']
     if output['setpoint_kw']:
         break
 report_result(output['setpoint_kw'], f'expected output_kw=0 at 3 s after the release; got output_kw={output["setpoint_kw"]} valid={output["valid"]} '
-              f'attempt={attempt} first_slot={proposal["first_slot"]} release_slot={release["slot"]}')
+              f'attempt={attempt} proposal={proposal} release_slot={release["slot"]}')

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""No fault. A one-slot proposal of 120,000 kW gets 200. An operator then sends `release` before the same cut-off, and gets 200.
+"""No fault. A one-slot proposal of 120,000 kW reaches a site. An operator then sends `release` before the same cut-off, and gets 200.
 Expected: 0 kW 3 s later, because no proposal stands (P9). The control sends the release one slot later."""
 import time
 
@@ -11,14 +11,15 @@ from harness.timing import sleep_until_offset
 cluster = Cluster(3, 1, clients=ALL_PROTOCOLS)
 cluster.start_and_wait_for_output(0)
 for _ in range(10):
-    sleep_until_offset(40)
-    status, proposal = cluster.http.put_proposal(1, 120000, 1)
-    assert status == 200, f'the proposal failed: reply={proposal}'
+    first_slot = sleep_until_offset(40) + 1
+    proposal_reply = cluster.http.start_one_slot_proposal(1, 120000)
     if IS_CONTROL:
         sleep_until_offset(40)
     status, release = cluster.http.send_request(0, 'POST', '/v1/release')
     assert status == 200, f'the release failed: reply={release}'
-    if (release['slot'] == proposal['first_slot']) != IS_CONTROL:
+    proposal = proposal_reply.result()
+    assert proposal.status in (200, 504), f'the proposal failed: reply={proposal}'
+    if (release['slot'] == first_slot) != IS_CONTROL:
         time.sleep(3)
         output = cluster.modbus.read_output(2)
         report_result(output.kilowatts != 0, f'proposal={proposal} release={release}: expected 0 kW 3 s later, got output={output}')

@@ -17,7 +17,7 @@ def run_requests():
     cluster.modbus.write_confirmed_proposal(3, 0, timeout_s=20)
     time.sleep(8)
     sleep_until_offset(20)
-    cluster.http.put_proposal(6, 50000, 1)
+    cluster.http.start_one_slot_proposal(6, 50000)
     time.sleep(0.5)
     wait_until(lambda: cluster.http.send_request(0, 'POST', '/v1/release').status == 200)
     time.sleep(4 if IS_CONTROL else 0)

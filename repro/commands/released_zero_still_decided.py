@@ -24,8 +24,9 @@ for _ in range(TRIAL_COUNT):
     status, release = cluster.http.send_request(0, 'POST', '/v1/release')
     assert status == 200, f'release: status={status}, expected 200: {release}'
     time.sleep(0.5)
-    assert cluster.http.put_proposal(0, 50000, 1).status == 200
+    proposal_reply = cluster.http.start_one_slot_proposal(0, 50000)
     time.sleep(2.5)
+    assert proposal_reply.result().status in (200, 504)
     assert IS_CONTROL or firewall.count_drops(), 'no datagram was dropped'
     firewall.clear_rules()
     time.sleep(3)

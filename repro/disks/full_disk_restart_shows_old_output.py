@@ -21,7 +21,7 @@ if not IS_CONTROL:
 # A block holds 128 entries. With a steady output they last about an hour.
 for kilowatts in range(1, 150):
     sleep_until_offset(50)
-    cluster.http.put_proposal(0, kilowatts, 1)
+    cluster.http.start_one_slot_proposal(0, kilowatts)
 cluster.http.put_proposal(0, 80000)
 cluster.wait_for_output(80000)
 time.sleep(6)

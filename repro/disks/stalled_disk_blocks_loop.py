@@ -19,7 +19,7 @@ device = FaultyDevice(cluster, STALLED_ID)
 cluster.start_and_wait_for_output(0)
 for kilowatts in range(1, 161):
     sleep_until_offset(100)
-    cluster.http.put_proposal(PROPOSER_ID, kilowatts, 1)
+    cluster.http.start_one_slot_proposal(PROPOSER_ID, kilowatts)
 time.sleep(3)
 # Old history is not in the page cache of a host that has rebooted, or has less memory than history.
 for path in glob.glob(cluster.get_data_directory(STALLED_ID) + '/history-*'):

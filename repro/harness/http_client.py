@@ -1,4 +1,5 @@
 """A client of the controllers' HTTP API."""
+import concurrent.futures
 import contextlib
 import http.client
 import json
@@ -8,7 +9,7 @@ from typing import Any, NamedTuple
 
 from harness.cluster_file import TextEdit
 from harness.settings import API_PORT, ClientSettings
-from harness.timing import Predicate, wait_until
+from harness.timing import Predicate, start_thread, wait_until
 
 JSONObject = dict[str, Any]
 # The state and the setpoint_kw of each slot.
@@ -16,6 +17,7 @@ Outcomes = dict[int, tuple[str, int | None]]
 # The setpoint_kw, the ID of the owner, and the last_slot.
 Hold = tuple[int, int | None, int | None]
 SLOTS_PER_PAGE = 1000
+ONE_SLOT_TIMEOUT_S = 10
 SUMMARY_KEYS = ('epoch', 'armed', 'reason', 'voting_problem', 'setpoint', 'order', 'retained_kw', 'fall_pending',
                 'bounds', 'unlisted', 'blocked')
 
@@ -113,6 +115,23 @@ class HTTPClient:
 
     def put_proposal(self, i: int, kilowatts: int, slot_count: int = 10000) -> Reply:
         return self.send_request(i, 'PUT', '/v1/proposal', {'setpoint_kw': kilowatts, 'slot_count': slot_count})
+
+    def start_one_slot_proposal(self, i: int, kilowatts: int) -> concurrent.futures.Future[Reply]:
+        """Return once the request has reached the controller's host. Its reply waits for the decision of its slot."""
+        connection = http.client.HTTPConnection('127.0.0.1', API_PORT + i, timeout=ONE_SLOT_TIMEOUT_S)
+        connection.request('PUT', '/v1/proposal', json.dumps({'setpoint_kw': kilowatts}), self.default_headers)
+        reply: concurrent.futures.Future[Reply] = concurrent.futures.Future()
+
+        def read_reply() -> None:
+            with contextlib.closing(connection):
+                try:
+                    response = connection.getresponse()
+                    reply.set_result(Reply(response.status, json.loads(response.read())))
+                except (OSError, ValueError, http.client.HTTPException):
+                    reply.set_result(Reply(0, {}))
+
+        start_thread(read_reply)
+        return reply
 
     def put_confirmed_proposal(self, i: int, kilowatts: int, slot_count: int = 10000) -> None:
         """Repeat the proposal until it gets status 200."""

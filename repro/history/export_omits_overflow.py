@@ -24,7 +24,7 @@ if not IS_CONTROL:
 # An allocated block holds 64 slots of the history, or 128 entries of the journal.
 for kilowatts in range(5001, 5150):
     sleep_until_offset(50)
-    cluster.http.put_proposal(1, kilowatts, 1)
+    cluster.http.start_one_slot_proposal(1, kilowatts)
 first = get_slot()
 time.sleep(5)
 last = get_slot() - 4

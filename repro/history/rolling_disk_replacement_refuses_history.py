@@ -23,7 +23,7 @@ cluster.start_and_wait_for_output(0)
 first = get_slot() + 2
 for kilowatts in range(1, int(os.environ.get('SLOT_COUNT', 720)) + 1):
     sleep_until_offset(100)
-    cluster.http.put_proposal(LAST_ID, kilowatts, 1)
+    cluster.http.start_one_slot_proposal(LAST_ID, kilowatts)
 last = get_slot() - 4
 wait_until(lambda: not any(cluster.http.count_pending(i, first, last) for i in cluster.ids))
 decided_slots = [slot for slot, outcome in cluster.http.read_outcomes(LAST_ID, first, last).items() if outcome[0] == 'decided']

@@ -15,8 +15,9 @@ cluster.start_and_wait_for_output(0)
 absent, site, source = cluster.list_others(cluster.committee)[:3], cluster.committee[0], cluster.committee[1]
 disarm_cluster(cluster, absent, site, delay_s=4)
 for kilowatts in (200000, 0):
-    assert cluster.http.put_proposal(source, kilowatts, 1).status == 200
+    proposal_reply = cluster.http.start_one_slot_proposal(source, kilowatts)
     time.sleep(1)
+    assert proposal_reply.result().status in (200, 504)
 cluster.cli.apply_edit(site, lambda text: text.replace('min_hold_ms: 2000', 'min_hold_ms: 3000'), timeout_s=30)
 if not IS_CONTROL:
     cluster.cli.run_with_address(site, 'block', source)

@@ -21,12 +21,12 @@ cluster.kill_nodes(absent[:2])
 time.sleep(4)
 sleep_until_offset(150)
 cluster.kill_nodes(absent[2:])
-if not IS_CONTROL:
-    assert cluster.http.put_proposal(cluster.committee[2], 200000, 1).status == 200
+proposal_reply = None if IS_CONTROL else cluster.http.start_one_slot_proposal(cluster.committee[2], 200000)
 sleep_until_offset(60)
 start_thread(lambda: print('order:', cluster.http.send_request(site, 'PUT', '/v1/order', {'setpoint_kw': 100000, 'slot_count': 40})))
 outage_changes = cluster.modbus.trace_output(site, 3)
 assert all(output.kilowatts == 50000 for _, output in outage_changes), outage_changes
+assert not proposal_reply or proposal_reply.result().status in (200, 504)
 cluster.start_nodes(absent)
 changes = cluster.modbus.trace_output(site, 12)
 assert max(output.kilowatts for _, output in changes) == 100000 and changes[-1][1].is_valid, changes

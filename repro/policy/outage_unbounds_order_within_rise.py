@@ -15,10 +15,10 @@ cluster = Cluster(5, 1, ['--restore-only-on-release', '--min-hold', '3s', '--del
 cluster.start_and_wait_for_output(0)
 time.sleep(2)
 sleep_until_offset(100)
-assert cluster.http.put_proposal(1, 200000, 1).status == 200
+cluster.http.start_one_slot_proposal(1, 200000)
 slot, replies = sleep_until_offset(20), []
 start_thread(lambda: replies.append(cluster.http.send_request(0, 'PUT', '/v1/order', {'setpoint_kw': 150000, 'slot_count': 1})))
-assert cluster.http.put_proposal(1, 300000, 1).status == 200
+cluster.http.start_one_slot_proposal(1, 300000)
 sleep_until_offset(0)
 sleep_until_offset(150)
 if not IS_CONTROL:

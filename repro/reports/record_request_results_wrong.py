@@ -12,7 +12,7 @@ from harness.timing import get_slot
 cluster = Cluster(7, 1, ['--sheddable-kw', '20000', '--confirmation-count', '2'])
 cluster.start_and_wait_for_output(0)
 first_slot = get_slot()
-cluster.cli.run_with_id(5, 'propose', 50000)
+assert 'HTTP 504' in str(cluster.cli.run_with_id(5, 'propose', 50000, check=False)), 'no second site confirms the proposal'
 time.sleep(2)
 cluster.modbus.write_confirmed_proposal(4, 60000)
 time.sleep(1)

@@ -10,7 +10,7 @@ from harness.settings import HTTP_ONLY_SHORT_TIMEOUT
 cluster = Cluster(12, 2, clients=HTTP_ONLY_SHORT_TIMEOUT)
 cluster.start_and_wait_for_output(0)
 time.sleep(3)
-assert cluster.http.put_proposal(0, 5000, 1).status == 200
+cluster.http.put_confirmed_proposal(0, 5000, 1)
 cluster.wait_for_output(5000)
 cluster.kill_nodes(cluster.list_others(cluster.committee) if IS_CONTROL else cluster.ids)
 if not IS_CONTROL:
