@@ -101,7 +101,7 @@ func (c valueConverter) convertStoredVote(vote model.Vote) model.Vote {
 func (c valueConverter) convertCheckpoint(slot model.Slot, value model.Value) model.Value {
 	summary := readState(slot, value)
 	summary.FloorKilowatts, summary.LatchKilowatts, summary.HasUnknownHolds = summary.OutputKilowatts, summary.OutputKilowatts, true
-	summary.Verification = shedding.Verification{}
+	summary.Verification, summary.HasStoredHolds = shedding.Verification{}, false
 	return c.replaceState(slot, value, summary)
 }
 

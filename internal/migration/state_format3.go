@@ -84,6 +84,7 @@ func (s *releasedState) readFormat3(r *fieldReader, setpoint model.Proposal) {
 	}
 	// No listed holder need account for a pin, or for a hold of format 2.
 	s.areHoldersKnown = s.areHoldersKnown && !r.hasFlag(flagPinned|flagInherited)
+	s.HasStoredHolds = !r.hasFlag(flagPinned|flagInherited) && s.RetainedKilowatts <= s.FloorKilowatts
 	s.Verification.UnverifiedKilowatts = s.getUnverifiedKilowatts(r)
 }
 

@@ -64,6 +64,7 @@ func TestResumeKeepsTheOrderBlocksAndEpochOfAnyRunningController(t *testing.T) {
 func TestRestoredTokensStartNoClusterBesideControllersWithData(t *testing.T) {
 	c := startZoneCluster(t, 7, 1)
 	slot := c.decideSlots()
+	c.writeRegisters(shedKilowatts, 0)
 	c.stopMembers(listIDs(0, 5)...)
 	c.eraseDisks(model.DiskUnused, listIDs(0, 5)...)
 	c.restrictCoordinators()

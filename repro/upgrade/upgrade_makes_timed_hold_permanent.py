@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: OU5
 # Upgrades from: 1fb2fd03
 """Usage: BINARY OLD_BINARY [--control]. A site holds 50,000 kW for 15 s, and another writes 0 kW every second. The cluster
 is upgraded by a full stop. Every site returns with its own disk. Nobody runs `release --absent`.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: OU7
 # Upgrades from: 1fb2fd03
 """Usage: BINARY OLD_BINARY [--control]. A proposal of 50,000 kW for 2 s begins and expires while the full stop has disarmed the cluster.
 After the upgrade one site stays down, which is within max_faults. A relay then asks for 30,000 kW every second.

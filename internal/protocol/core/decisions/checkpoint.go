@@ -38,7 +38,8 @@ func (c *checkpointTracker) takeSync(slot model.Slot) bool {
 // hasRisen reports whether a resume from previous instead of next could restore load.
 func hasRisen(previous, next *shedding.Summary) bool {
 	return next.OutputKilowatts > previous.OutputKilowatts || next.LatchKilowatts > previous.LatchKilowatts ||
-		next.FloorKilowatts > previous.FloorKilowatts || next.RetainedKilowatts > previous.RetainedKilowatts
+		next.FloorKilowatts > previous.FloorKilowatts || next.RetainedKilowatts > previous.RetainedKilowatts ||
+		!previous.Bounds.Join(next.Bounds).Equal(previous.Bounds)
 }
 
 // updateCheckpoint stores the value of entry, unless the last checkpoint gives a resume the same result.
@@ -55,8 +56,9 @@ func (w *Writer) updateCheckpoint(entry *Entry) {
 		return
 	}
 	last.isWritten, last.summary, last.commandSlot = true, summary, commandSlot
-	record := entry.Record
-	record.CheckpointValue, record.NeedsCheckpointSync = new(entry.Value), needsSync || last.takeSync(slot)
+	record, value := entry.Record, entry.Value
+	value.Output = state.EncodeCheckpoint()
+	record.CheckpointValue, record.NeedsCheckpointSync = &value, needsSync || last.takeSync(slot)
 	w.ctx.Effects.Records = append(w.ctx.Effects.Records, record)
 }
 

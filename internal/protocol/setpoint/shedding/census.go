@@ -56,7 +56,7 @@ type Census struct {
 	// shownSince is the first slot at whose start all sites had the output of the anchor. It is the slot after the anchor
 	// if a site has another output, and 0 unless an outage has interrupted a timer of the anchor.
 	shownSince model.Slot
-	// disks is zero unless the anchor is unverified.
+	// disks is zero unless the anchor awaits the disks.
 	disks diskCensus
 }
 
@@ -129,6 +129,7 @@ func (s *State) applyCensus(cluster *model.Cluster, anchor model.Slot, census *C
 		return anchor >= u.through+minUnblockAge && !census.isIncomplete && uncounted.GetBound(u.site) == bounds.Bound{}
 	})
 	hasChanged = len(census.requests) > 0 && s.recordActivity() || hasChanged
+	hasChanged = s.applyStoredHolds(cluster, &census.disks, excluded) || hasChanged
 	// The census also serves the holds whose offers were lost. The bounds limit the floor afterwards.
 	s.raiseFloor(cluster, s.selectStandingHolds(anchor, census))
 	if hasChanged || census.isAwaited || s.floor != previous.floor || !s.base.Equal(previous.base) || len(s.unblocked) != len(previous.unblocked) {

@@ -5,7 +5,7 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 // A census that is present is encoded relative to its anchor, with the fields of fields.go:
 //
 //	census   flags varint, [limit], [request...], [corrections], [uncounted sites], [age of shownSince, plus 1], [disks]
-//	disks    varint(shown kW * 4 + has requests * 2 + is incomplete), [request...]
+//	disks    varint(shown kW * 8 + has limits * 4 + has requests * 2 + is incomplete), [request...], [permanent kW, timed kW, [lifetime]]
 //	request  varint(site * 16 + is standing * 8 + has successor * 4 + interface), kW, lifetime
 const (
 	censusHasRequests = 1 << iota
@@ -62,8 +62,14 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 		buffer = appendVarint(buffer, anchor+1-c.shownSince)
 	}
 	if disks := &c.disks; disks.isPresent() {
-		buffer = appendVarint(buffer, uint64(disks.shownKilowatts)<<2|packBit(len(disks.holds) > 0, 2)|packBit(disks.isIncomplete, 1))
-		buffer = appendCensusRequests(buffer, disks.holds, anchor)
+		buffer = appendVarint(buffer, uint64(disks.shownKilowatts)<<3|packBit(disks.hasStoredLimits(), 4)|
+			packBit(len(disks.holds) > 0, 2)|packBit(disks.isIncomplete, 1))
+		if buffer = appendCensusRequests(buffer, disks.holds, anchor); disks.hasStoredLimits() {
+			buffer = appendVarint(appendVarint(buffer, disks.permanentKilowatts), disks.timedKilowatts)
+		}
+		if disks.timedKilowatts > 0 {
+			buffer = appendLifetime(buffer, anchor, disks.timedLast)
+		}
 	}
 	return buffer
 }
@@ -117,9 +123,15 @@ func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Cens
 		reader.requireTrue(census.shownSince > 0)
 	}
 	if flags&censusHasDisks != 0 {
-		packed := reader.readVarint(1<<34 - 1)
-		if census.disks = (diskCensus{shownKilowatts: uint32(packed >> 2), isIncomplete: packed&1 != 0}); packed&2 != 0 {
+		packed := reader.readVarint(1<<35 - 1)
+		if census.disks = (diskCensus{shownKilowatts: uint32(packed >> 3), isIncomplete: packed&1 != 0}); packed&2 != 0 {
 			census.disks.holds = reader.readCensusRequests(census.limit)
+		}
+		if packed&4 != 0 {
+			census.disks.permanentKilowatts, census.disks.timedKilowatts = reader.readKilowatts(), reader.readKilowatts()
+		}
+		if census.disks.timedKilowatts > 0 {
+			census.disks.timedLast = reader.readLifetime()
 		}
 	}
 	if reader.hasFailed {

@@ -24,6 +24,10 @@ type Summary struct {
 	HasUnknownHolds bool
 	// OmitsHoldsAboveFloor means that the unknown holds can have any value, unless the confirmation count is 1.
 	OmitsHoldsAboveFloor bool
+	// areHoldsCheckpointed means that only a site's own checkpoint, or its lack of one, can show an unknown hold. See stored_bound.go.
+	areHoldsCheckpointed bool
+	// HasStoredHolds means that the request files of the earlier release have all holds behind the floor.
+	HasStoredHolds bool
 	// ImplicitSources is the part of State.GetUsedSources outside model.DeclarableSources.
 	ImplicitSources model.SourceSet
 	// RewoundSlots is State.GetRewoundSlots.
@@ -31,29 +35,48 @@ type Summary struct {
 	Verification Verification
 }
 
-// GetSummary returns the summary of s. It has only the bounds above the load that the floor keeps shed, so that a
-// renewed hold does not change it.
+// summaryExpirySlots is the resolution of the expiries in a Summary, and the least by which it postpones them.
+const summaryExpirySlots = 128
+
+// GetSummary returns the summary of s. It rounds up the expiries of the holds whose load is shed, so that few renewals change it.
 func (s *State) GetSummary() Summary {
 	return Summary{
 		OutputKilowatts: s.policy.Output, LatchKilowatts: s.policy.Latch, FloorKilowatts: s.floor, RetainedKilowatts: s.retained,
 		FloorCount: s.floorCount, NeedsCommand: s.NeedsCommand(), IsShadow: s.isShadow, IsOrderAdditive: s.policy.IsOrderAdditive,
 		Order: s.order, Blocked: s.blocked, RewoundSlots: s.rewoundSlots, ImplicitSources: s.GetUsedSources() &^ model.DeclarableSources,
 		EarlierFloors: s.earlierFloors, OmitsHoldsAboveFloor: s.omitsHoldsAboveFloor, Verification: s.verification,
-		HasUnknownHolds: true, Bounds: s.getAllBounds().RemoveFunc(bounds.Table{}, func(own, _ bounds.Bound) bool {
-			return own.Kilowatts <= min(s.floor, s.policy.Output)
+		areHoldsCheckpointed: s.unknownSources&model.DeclarableSources == 0,
+		HasUnknownHolds:      true, Bounds: s.getAllBounds().MapBounds(func(bound bounds.Bound) bounds.Bound {
+			return bound.MapSteps(s.roundExpiry)
 		}),
 	}
+}
+
+// roundExpiry keeps the expiry of a step above the output, which could otherwise raise that after its hold has ended.
+func (s *State) roundExpiry(step bounds.Step) bounds.Step {
+	if step.Last != Forever && (step.Kilowatts <= s.policy.Output || s.floor <= s.policy.Output) {
+		step.Last += 2*summaryExpirySlots - 1 - step.Last%summaryExpirySlots
+	}
+	return step
 }
 
 // newConvertedState returns the state of a refused slot in which any declared source can have a hold,
 // and whose output can have changed just now.
 func newConvertedState(slot model.Slot, summary *Summary) State {
 	timer, sources := policy.Timer{Start: slot, IsPending: true}, model.DeclarableSources|summary.ImplicitSources
+	if summary.HasStoredHolds {
+		sources = model.MigratedSource
+	}
+	unknownSources := sources
+	if summary.areHoldsCheckpointed {
+		unknownSources = summary.ImplicitSources | bounds.UnnamedSource
+	}
 	s := State{
-		floor: summary.FloorKilowatts, floorCount: summary.FloorCount, retained: summary.RetainedKilowatts,
+		hasStoredHolds: summary.HasStoredHolds,
+		floor:          summary.FloorKilowatts, floorCount: summary.FloorCount, retained: summary.RetainedKilowatts,
 		base: summary.Bounds.SelectSources(sources), hasUnknownBounds: summary.HasUnknownHolds, countedAnchor: slot,
 		earlierFloors: summary.EarlierFloors, omitsHoldsAboveFloor: summary.OmitsHoldsAboveFloor, verification: summary.Verification,
-		unknownSources: model.SourceSet(packBit(summary.HasUnknownHolds, uint64(sources))),
+		unknownSources: model.SourceSet(packBit(summary.HasUnknownHolds, uint64(unknownSources))),
 		isShadow:       summary.IsShadow, order: summary.Order, blocked: summary.Blocked, rewoundSlots: summary.RewoundSlots,
 		policy: policy.State{
 			Output: summary.OutputKilowatts, Latch: min(summary.LatchKilowatts, summary.OutputKilowatts),
@@ -90,7 +113,7 @@ func (s *State) coverUnknownHolds(cluster, previous *model.Cluster) {
 		}
 	}
 	if bound.Kilowatts > 0 {
-		s.base = s.base.Join(bounds.NewUniformTable(bound.SelectSources(s.unknownSources | model.DeclarableSources)))
+		s.base = s.base.Join(bounds.NewUniformTable(bound.SelectSources(s.unknownSources)))
 	}
 }
 
@@ -126,7 +149,8 @@ func (s *Summary) replaceOutput(slot model.Slot, kilowatts uint32) {
 	if s.Order.Kilowatts > kilowatts || s.Order.Last < slot {
 		s.Order = Order{}
 	}
-	// Bounds omits the holds up to this value. A fall of a floor that needs several sites shows the end of only one.
+	s.areHoldsCheckpointed = false
+	// Bounds can lack holds up to this value. A fall of a floor that needs several sites shows the end of only one.
 	if omitted := min(s.FloorKilowatts, s.OutputKilowatts); omitted > 0 && s.FloorCount != 1 {
 		s.Bounds = s.Bounds.Join(bounds.NewUniformTable(bounds.Bound{Kilowatts: omitted, Last: Forever}))
 	}

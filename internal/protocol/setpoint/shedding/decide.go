@@ -160,7 +160,7 @@ func (s *State) adoptConfiguration(cluster *model.Cluster, base *Base, unlisted 
 	if base.HasOtherEpoch {
 		withoutHolds = s.adoptEpoch(cmp.Or(base.NextCluster, cluster), previous, unlisted)
 	}
-	s.hasUnknownBounds, s.omitsHoldsAboveFloor, s.unknownSources = false, false, 0
+	s.hasUnknownBounds, s.omitsHoldsAboveFloor, s.unknownSources, s.isCheckpoint = false, false, 0, false
 	return withoutHolds
 }
 

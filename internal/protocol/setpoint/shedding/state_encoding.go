@@ -102,6 +102,9 @@ var stateFields = [...]stateField{
 	{func(s *State) bool { return s.floorKeptThrough > s.slot }, writeFloorKeptThrough, readFloorKeptThrough},
 	{func(s *State) bool { return s.completedPendingSlot != 0 }, writeCompletedPendingSlot, readCompletedPendingSlot},
 	{func(s *State) bool { return s.retractionSlot > s.countedAnchor }, writeRetractionSlot, readRetractionSlot},
+	newFlagField(func(s *State) *bool { return &s.hasStoredHolds }),
+	newKilowattsField(func(s *State) *uint32 { return &s.verification.deferredKilowatts }, func(*State) uint32 { return 0 }),
+	newFlagField(func(s *State) *bool { return &s.isCheckpoint }),
 }
 
 func (s *State) hasBounds() bool { return !s.base.IsEmpty() || len(s.raiseLists) > 0 }

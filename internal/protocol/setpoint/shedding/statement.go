@@ -24,7 +24,7 @@ type Statement struct {
 	// Output is the site's last output. IsOutputStored is set if this process has applied no slot.
 	Output         model.Actuation
 	IsOutputStored bool
-	// Stored is read only if the anchor is unverified.
+	// Stored is read only if the anchor awaits the disks.
 	Stored StoredHolds
 }
 

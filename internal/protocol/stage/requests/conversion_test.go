@@ -1,10 +1,12 @@
 package requests_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/stage/requests"
 )
 
 // writeRegisters writes kilowatts at each of sites in one slot.
@@ -102,5 +104,53 @@ func TestResumeKeepsAHoldAboveTheFloor(t *testing.T) {
 			g.writeRegister(0, 0)
 			g.requireFall(0)
 		})
+	}
+}
+
+// resumeWithCheckpoints resumes from recovered. Each site but those of emptySites has a checkpoint of the newest state.
+func (g *grid) resumeWithCheckpoints(recovered shedding.Base, emptySites ...model.NodeID) {
+	newest, startSlot := shedding.DecodeState(g.base.Slot, g.base.Value), g.slot
+	checkpoint := model.Checkpoint{Slot: g.base.Slot, Value: model.Value{Proposal: g.base.Value.Proposal, Output: newest.EncodeCheckpoint()}}
+	g.base.Value = model.Value{Output: shedding.RecoverState(recovered, g.base.Slot, g.getOutput())}
+	for id := range model.NodeID(len(g.controllers)) {
+		config := requests.Config{
+			Cluster: g.cluster, ID: id, FindAnchor: func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
+			IsAfterStart: func(slot model.Slot) bool { return slot >= startSlot },
+		}
+		if !slices.Contains(emptySites, id) {
+			config.StoredBound = shedding.ReadStoredBound(checkpoint, id)
+		}
+		g.controllers[id] = controller{Registry: requests.NewRegistry(config)}
+	}
+	g.requireOutput(10, g.getOutput())
+}
+
+func TestResumeKeepsTheOwnerAndTheExpiryOfEachHold(t *testing.T) {
+	const maxPostponementSlots = 256
+	g := newGrid(t, 5, model.Policy{})
+	g.writeRegister(1, 500)
+	g.proposeLoad(2, 300, 100)
+	g.requireOutput(12, 500)
+	g.resumeWithCheckpoints(g.base)
+	g.writeRegister(1, 0)
+	g.requireFall(300)
+	g.requireOutput(75, 300)
+	g.runSlots(maxPostponementSlots)
+	g.requireOutput(1, 0)
+}
+
+func TestResumeFromAnOlderStateKeepsALaterHold(t *testing.T) {
+	for expected, emptySites := range map[uint32][]model.NodeID{300: nil, 500: {2}} {
+		g := newGrid(t, 5, model.Policy{})
+		g.writeRegister(1, 500)
+		g.requireOutput(12, 500)
+		recovered := g.base
+		g.writeRegister(2, 300)
+		g.requireOutput(12, 500)
+		g.resumeWithCheckpoints(recovered, emptySites...)
+		g.writeRegister(1, 0)
+		g.requireFall(expected)
+		g.withdrawAllSources(2)
+		g.requireFall(0)
 	}
 }

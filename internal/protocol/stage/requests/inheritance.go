@@ -28,7 +28,7 @@ func (r *Registry) updateInheritance() {
 	if r.knowsAllHolds || cluster == nil || !r.config.IsAfterStart(r.observed.GetSlot()) {
 		return
 	}
-	observedBound := r.observed.GetBound(r.config.ID)
+	observedBound := r.observed.GetInheritableBound(r.config.ID, &r.config.StoredBound)
 	bound := observedBound
 	if r.inheritedCluster != nil {
 		bound = bound.Intersect(r.inherited.ConvertSources(r.inheritedCluster, cluster))
@@ -56,7 +56,7 @@ func (r *Registry) limitToStartBound(bound bounds.Bound) bounds.Bound {
 	if state.HasUnknownBounds() {
 		return bound
 	}
-	startBound := state.GetBound(r.config.ID).ConvertSources(anchor.Cluster, r.observedCluster)
+	startBound := state.GetInheritableBound(r.config.ID, &r.config.StoredBound).ConvertSources(anchor.Cluster, r.observedCluster)
 	// The observed bound has the expiries after any number of steps.
 	if r.observed.GetClockStep().Slot > anchor.Slot {
 		startBound = startBound.MoveExpiries(func(model.Slot) model.Slot { return shedding.Forever })

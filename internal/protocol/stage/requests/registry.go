@@ -38,6 +38,8 @@ type Config struct {
 	GetCommitteeTime func() CommitteeTime
 	// StoredHolds is zero unless this process has converted the data directory.
 	StoredHolds shedding.StoredHolds
+	// StoredBound limits what the site inherits after a resume.
+	StoredBound shedding.StoredBound
 }
 
 // Registry belongs to one controller. It has no timers, and sends nothing itself.

@@ -14,7 +14,13 @@ const unverifiedKilowatts, holderSite = 500, 1
 // upgradeWithUnverifiedRise restarts every controller with an output of 0 kW, from a state of unverifiedKilowatts.
 // The disks of storingSites have a hold of that value for holderSite, which lasts through last.
 func (g *grid) upgradeWithUnverifiedRise(last model.Slot, storingSites ...model.NodeID) {
+	g.upgradeCluster(false, last, storingSites...)
+}
+
+// upgradeCluster is upgradeWithUnverifiedRise with a given Summary.HasStoredHolds.
+func (g *grid) upgradeCluster(hasStoredHolds bool, last model.Slot, storingSites ...model.NodeID) {
 	g.base.Value = model.Value{Output: shedding.ConvertState(g.base.Slot, model.Proposal{}, shedding.Summary{
+		HasStoredHolds:  hasStoredHolds,
 		OutputKilowatts: unverifiedKilowatts, LatchKilowatts: unverifiedKilowatts, FloorKilowatts: unverifiedKilowatts,
 		RetainedKilowatts: unverifiedKilowatts, HasUnknownHolds: true, ImplicitSources: model.MigratedSource,
 		Verification: shedding.Verification{UnverifiedKilowatts: unverifiedKilowatts},
@@ -96,10 +102,9 @@ func TestUnverifiedRiseIsShedOnlyIfItWasAppliedOrItsHoldStands(t *testing.T) {
 		"second restart, and a partial release": func(g *grid) {
 			g.upgradeWithUnverifiedRise(expiredSlot, holderSite, 2, 3)
 			g.restartController(2)
-			g.writeRegister(3, 100)
 			g.requireWithheldRise()
 			g.submitCommand(0, releaseAbsentCommand)
-			g.requireAppliedOutput(100)
+			g.requireAppliedOutput(0)
 		},
 		"absent site, and a release": func(g *grid) {
 			g.upgradeWithUnverifiedRise(expiredSlot, holderSite, 2, 3)
@@ -111,10 +116,27 @@ func TestUnverifiedRiseIsShedOnlyIfItWasAppliedOrItsHoldStands(t *testing.T) {
 		"new hold during the wait": func(g *grid) {
 			g.upgradeWithUnverifiedRise(expiredSlot, holderSite, 2, 3)
 			g.controllers[4].isDown = true
-			g.writeRegister(3, 100)
 			g.requireWithheldRise()
-			g.controllers[4].isDown = false
+			g.writeRegister(3, 100)
 			g.requireAppliedOutput(100)
+			g.controllers[4].isDown = false
+			g.requireOutput(20, 100)
+		},
+		"new order during the wait": func(g *grid) {
+			g.upgradeWithUnverifiedRise(expiredSlot, holderSite, 2, 3)
+			g.controllers[4].isDown = true
+			g.requireWithheldRise()
+			g.submitCommand(0, newOrder(100, 0))
+			g.requireAppliedOutput(100)
+		},
+		"new hold, and a standing one on the disk of an absent site only": func(g *grid) {
+			g.upgradeWithUnverifiedRise(shedding.Forever, holderSite)
+			g.controllers[holderSite].isDown = true
+			g.writeRegister(3, 100)
+			g.requireAppliedOutput(100)
+			g.controllers[holderSite].isDown = false
+			g.runSlots(2)
+			g.requireOutput(20, unverifiedKilowatts)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -123,6 +145,33 @@ func TestUnverifiedRiseIsShedOnlyIfItWasAppliedOrItsHoldStands(t *testing.T) {
 				runCase(g)
 				testutil.RequireEqual(t, "is unverified", g.controllers[0].GetObserved().IsUnverified(), false)
 			}
+		})
+	}
+}
+
+func TestStoredHoldKeepsItsExpiryAfterAnUpgrade(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{})
+	last := g.slot + 60
+	g.upgradeCluster(true, last, holderSite, 2)
+	g.writeRegister(3, 100)
+	g.requireAppliedOutput(unverifiedKilowatts)
+	g.requireOutput(int(last+1-g.slot), unverifiedKilowatts)
+	g.requireFall(100)
+	g.writeRegister(3, 0)
+	g.requireFall(0)
+}
+
+func TestUpgradeKeepsAHoldThatAnUnreadDiskCanHave(t *testing.T) {
+	for name, hideDisk := range map[string]func(*grid){
+		"absent site":    func(g *grid) { g.controllers[4].isDown = true },
+		"second restart": func(g *grid) { g.restartController(4) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGrid(t, 5, model.Policy{})
+			g.upgradeCluster(true, g.slot+30, holderSite)
+			hideDisk(g)
+			g.requireAppliedOutput(unverifiedKilowatts)
+			g.requireOutput(100, unverifiedKilowatts)
 		})
 	}
 }

@@ -1,0 +1,48 @@
+package shedding
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+)
+
+// A recovered state can be older than a confirmed hold, so it gives each site a step of bounds.UnnamedSource up to the floor.
+// A site has a checkpoint of each state that has confirmed one of its holds. It therefore inherits that step only
+// as far as its checkpoint has a bound, or whole if it has no checkpoint.
+
+// StoredBound is a site's bound in the checkpoint of its previous process. The zero value means that it is unknown.
+type StoredBound struct {
+	isKnown          bool
+	bound            bounds.Bound
+	numberingVersion uint64
+}
+
+// EncodeCheckpoint returns the output state for a checkpoint of s. Data format 6 wrote none for a hold up to the floor,
+// and lacks the mark that this sets.
+func (s *State) EncodeCheckpoint() model.OutputState {
+	marked := *s
+	marked.isCheckpoint = true
+	return marked.encode()
+}
+
+// ReadStoredBound returns the bound of site in checkpoint.
+func ReadStoredBound(checkpoint model.Checkpoint, site model.NodeID) StoredBound {
+	s := DecodeState(checkpoint.Slot, checkpoint.Value)
+	return StoredBound{s.isCheckpoint, s.GetBound(site).MapSteps(s.roundExpiry), s.numberingVersion}
+}
+
+// GetInheritableBound returns the bound of site, and the part of its step of bounds.UnnamedSource that stored does not refute.
+func (s *State) GetInheritableBound(site model.NodeID, stored *StoredBound) bounds.Bound {
+	nameSources := func(step bounds.Step) bounds.Step {
+		step.Sources = model.DeclarableSources
+		return step
+	}
+	bound := s.GetBound(site)
+	unnamed := bound.SelectSources(bounds.UnnamedSource).MapSteps(nameSources)
+	if own := stored.bound.SelectSources(model.DeclarableSources); stored.isKnown {
+		if stored.numberingVersion != s.numberingVersion {
+			own = own.MapSteps(nameSources)
+		}
+		unnamed = unnamed.Intersect(own)
+	}
+	return bound.Join(unnamed)
+}
