@@ -61,7 +61,7 @@ func listConsequences(current, next *config.Config, status *model.Status) []stri
 	addWarning(restored > 0, "equipment restores %d kW at once", restored)
 	addWarning(shortfall > 0, "the output then exceeds the total sheddable load by %d kW", shortfall)
 	if stranded := sumShares(before, slices.DeleteFunc(before.ListMembers(), after.IsMember), kilowatts); stranded != nil {
-		addWarning(*stranded > 0, "the removed sites keep %d kW shed until they are switched locally; no release reaches them", *stranded)
+		addWarning(*stranded > 0, "the removed sites have %d kW shed, which stays shed at those that are down or cut off", *stranded)
 	}
 	loadBefore, loadAfter := backend.SumSheddableLoad(before, before.ListMembers()...), backend.SumSheddableLoad(after, after.ListMembers()...)
 	loadBefore += int64(before.GetMemberFeeders().SumSheddableKilowatts())

@@ -33,7 +33,7 @@ func (e *Engine) isRevoked(id model.NodeID) bool {
 }
 
 // acceptsMessage reports whether message counts although sender may be revoked. Such a controller can still
-// learn of its removal, and answer this one's requests for the votes of a committee to which it belonged.
+// learn of its removal and of the output, and answer this one's requests for the votes of a committee to which it belonged.
 func (e *Engine) acceptsMessage(sender model.NodeID, message wire.Message) bool {
 	if !e.isRevoked(sender) {
 		return true
@@ -51,6 +51,10 @@ func (e *Engine) acceptsMessage(sender model.NodeID, message wire.Message) bool 
 		}
 		item := e.catalog.FindByHash(m.Key.Hash)
 		return item != nil && item.Epoch <= lastEpoch
+	case *wire.OutputExchange:
+		// Only the question counts, whose answer restores the load of the removed site.
+		m.Output = wire.PeerOutput{}
+		return !m.IsReply
 	case *wire.RecoverReply, *wire.Batch, *wire.Pruned:
 		return e.recovery.IsReadingFrom(sender)
 	case *wire.StateReply:

@@ -57,6 +57,8 @@ func (e *Engine) isFormerAcceptorDuty(bundle *step.Bundle) bool {
 	case *wire.StateReply, *wire.RecoverReply, *wire.Batch:
 		// After the loss of its disk, the controller may not know that it was an acceptor.
 		return true
+	case *wire.OutputExchange:
+		return !message.IsReply
 	case *wire.Chunk:
 		// Its state replies name its epoch, which restored members can get from nobody else.
 		return true

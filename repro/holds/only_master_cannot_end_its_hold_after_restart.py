@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: OU4
 """--modbus-allow admits a /24, and only one master ever writes. It holds 50,000 kW, its controller restarts with a kept
 disk, and the same master then writes 0 kW every second. Each write gets a normal reply.
 Expected: the output falls to 0 kW within 15 s. --control omits the restart."""

@@ -16,7 +16,7 @@ func HasRestorationPolicy(cluster *model.Cluster) bool {
 }
 
 // SumRestoredLoad returns the load that equipment reconnects if next replaces current at outputKilowatts. A higher share
-// at another site does not offset it. A site that next removes keeps its last share, so it restores nothing.
+// at another site does not offset it. It omits the sites that next removes: under a restoration policy, their shares follow the output.
 func SumRestoredLoad(current, next *model.Cluster, outputKilowatts uint32) (kilowatts uint64) {
 	outputBefore := GetEquipmentKilowatts(current, outputKilowatts)
 	outputAfter := GetEquipmentKilowatts(next, outputKilowatts)

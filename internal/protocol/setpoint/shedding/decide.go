@@ -110,6 +110,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	if wasFloorOffered && s.getStandingSetpoint() < s.floor {
 		s.addRaises(cluster, bounds.Table{}, nil)
 	}
+	s.updateOwners(offer.owners)
 	s.updateRetained(evidence, hasCensus, hasEndedProposal || commandKind == model.CommandOrder && !cluster.Policy.IsOrderAdditive)
 	s.followOrderCensus(cluster, &offer, evidence, commandKind)
 	s.advancePolicy(cluster, evidence, commandKind)

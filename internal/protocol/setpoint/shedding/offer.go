@@ -48,6 +48,7 @@ type Offer struct {
 	raises    raises
 	lowerings lowerings
 	commands  []command
+	owners    []owner
 	// awaitsCensus is set if a site has lowered a hold.
 	awaitsCensus bool
 	// hasRetraction belongs to retraction.go.
@@ -96,9 +97,9 @@ func (o *Offer) AddStartingSite(cluster *model.Cluster, site model.NodeID) {
 // RequestCensus keeps the slot from being steady, so that its census is applied without delay.
 func (o *Offer) RequestCensus() { o.awaitsCensus = true }
 
-// HasWrite reports whether the offer has a raise, a lowering or a retraction, or requests a census.
+// HasWrite reports whether the offer has a raise, a lowering, a retraction or an owner, or requests a census.
 func (o *Offer) HasWrite() bool {
-	return o.awaitsCensus || o.hasRetraction || !o.raises.table.IsEmpty() || !o.lowerings.table.IsEmpty()
+	return o.awaitsCensus || o.hasRetraction || len(o.owners) > 0 || !o.raises.table.IsEmpty() || !o.lowerings.table.IsEmpty()
 }
 
 // IsEmpty reports whether the offer has no proposal for its slot, no write and no command.
@@ -153,6 +154,7 @@ func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 	hasChanged = o.overdue.merge(other.overdue, limit) || hasChanged
 	hasChanged = o.raises.merge(other.raises) || hasChanged
 	hasChanged = o.lowerings.merge(other.lowerings) || hasChanged
+	hasChanged = o.mergeOwners(other.owners) || hasChanged
 	return o.mergeCommands(other.commands) || hasChanged
 }
 

@@ -10,7 +10,7 @@ import (
 // An offer is encoded relative to its slot, with the fields of fields.go:
 //
 //	offer    header varint, [count], request..., [count, hold...], [spare mask], [raises], [lowerings],
-//	         [count, overdue hold...], [count, command...], [starting sites]
+//	         [count, overdue hold...], [count, command...], [starting sites], [owners]
 //	header   bits 1-0: the number of candidates, or offerHasCount; above them a flag for each optional part
 //	request  varint(site * 4 + kind), then the fields that the kind names. The holds omit those that are candidates.
 //	raises   varint(common sources * 4 + has version * 2 + has age), [age of the checked slot], [numbering version], table
@@ -29,6 +29,7 @@ const (
 	offerRequestsAckRound = 1 << 9
 	offerHasStartingSites = 1 << 10
 	offerHasRetraction    = 1 << 11
+	offerHasOwners        = 1 << 12
 )
 
 // Kinds of requests.
@@ -54,7 +55,8 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 		packBit(!o.raises.table.IsEmpty(), offerHasRaises)|packBit(o.awaitsCensus, offerAwaitsCensus)|packBit(len(holds) > 0, offerHasHolds)|
 		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(o.HasCommand(), offerHasCommands)|
 		packBit(!o.lowerings.table.IsEmpty(), offerHasLowerings)|packBit(o.RequestsAckRound, offerRequestsAckRound)|
-		packBit(len(o.startingSites) > 0, offerHasStartingSites)|packBit(o.hasRetraction, offerHasRetraction))
+		packBit(len(o.startingSites) > 0, offerHasStartingSites)|packBit(o.hasRetraction, offerHasRetraction)|
+		packBit(len(o.owners) > 0, offerHasOwners))
 	if len(o.candidates) >= offerHasCount {
 		buffer = appendVarint(buffer, len(o.candidates))
 	}
@@ -83,7 +85,7 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 	buffer = appendList(appendList(buffer, o.overdue, appendElement), o.commands, func(buffer []byte, c command) []byte {
 		return appendCommand(appendVarint(buffer, slot-c.issued), c)
 	})
-	return appendSites(buffer, o.startingSites)
+	return appendOwners(appendSites(buffer, o.startingSites), o.owners)
 }
 
 func appendRequest(buffer []byte, slot model.Slot, r Request) []byte {
@@ -118,7 +120,7 @@ func appendCommand(buffer []byte, c command) []byte {
 // ok is false for malformed input. The offer does not alias buffer.
 func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: slot, clusterSize: clusterSize}
-	header := reader.readVarint(2*offerHasRetraction - 1)
+	header := reader.readVarint(2*offerHasOwners - 1)
 	offer.RequestsAckRound, offer.hasRetraction = header&offerRequestsAckRound != 0, header&offerHasRetraction != 0
 	candidateCount := int(header & offerCountMask)
 	if candidateCount == offerHasCount {
@@ -145,6 +147,9 @@ func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, r
 	}
 	if header&offerHasStartingSites != 0 {
 		offer.startingSites = reader.readSites(maxUncountedSites)
+	}
+	if header&offerHasOwners != 0 {
+		offer.owners = reader.readOwners(maxOwnersPerOffer)
 	}
 	if reader.hasFailed {
 		return Offer{}, nil, false

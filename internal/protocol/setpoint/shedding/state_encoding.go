@@ -105,6 +105,7 @@ var stateFields = [...]stateField{
 	newFlagField(func(s *State) *bool { return &s.hasStoredHolds }),
 	newKilowattsField(func(s *State) *uint32 { return &s.verification.deferredKilowatts }, func(*State) uint32 { return 0 }),
 	newFlagField(func(s *State) *bool { return &s.isCheckpoint }),
+	{func(s *State) bool { return len(s.owners) > 0 }, writeOwners, readOwners},
 }
 
 func (s *State) hasBounds() bool { return !s.base.IsEmpty() || len(s.raiseLists) > 0 }
@@ -143,6 +144,10 @@ func (s *State) encode() model.OutputState {
 	output := model.OutputState{Present: true, Kilowatts: s.policy.Output}
 	if body = allocation.AppendState(body, s.GetAllocation()); flags != 0 || len(body) > 0 {
 		output.Encoded = string(append(appendVarint(nil, flags), body...))
+	}
+	if len(output.Encoded) > model.MaxOutputStateBytes && len(s.owners) > 0 {
+		s.owners = nil
+		return s.encode()
 	}
 	if len(output.Encoded) > model.MaxOutputStateBytes {
 		panic(fmt.Sprintf("shedding: slot=%d has a state of %d bytes, expected at most %d", s.slot, len(output.Encoded), model.MaxOutputStateBytes))

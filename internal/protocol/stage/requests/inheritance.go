@@ -28,6 +28,7 @@ func (r *Registry) updateInheritance() {
 	if r.knowsAllHolds || cluster == nil || !r.config.IsAfterStart(r.observed.GetSlot()) {
 		return
 	}
+	r.recognizeOwners()
 	observedBound := r.observed.GetInheritableBound(r.config.ID, &r.config.StoredBound)
 	bound := observedBound
 	if r.inheritedCluster != nil {

@@ -81,6 +81,9 @@ func (r *Registry) buildOffer(slot model.Slot) (offer shedding.Offer, standing s
 		case !standing.IsStanding || w.kilowatts > standing.Kilowatts:
 			standing = shedding.Request{Site: id, Kilowatts: w.kilowatts, IsStanding: true, CheckedSlot: checkedSlot}
 		}
+		if w.getHold(slot).Kilowatts > 0 {
+			r.addOwner(&offer, writer, w, slot)
+		}
 		// A command in an unobserved slot can have ended the bound that covers w, and only a raise states the expiry.
 		mayLackExpiry := w.last != shedding.Forever && r.observed.GetSlot() < w.first-1
 		if hold := w.getHold(slot); hold.Kilowatts > 0 && (!w.isCovered || mayLackExpiry) {

@@ -50,7 +50,7 @@ func (r *Registry) updateProgress() {
 // isCovered returns write.isCovered for the observed state.
 func (r *Registry) isCovered(writer *source, w *write) bool {
 	state, cluster, hold := &r.observed, r.observedCluster, w.getHold(w.first)
-	if cluster == nil || hold.Kilowatts == 0 {
+	if cluster == nil || hold.Kilowatts == 0 || r.hasOtherOwner(writer, w) {
 		return false
 	}
 	if hold = hold.SelectSources(writer.getSourceSet(cluster)); hold.Kilowatts == 0 || !state.GetBound(r.config.ID).Covers(hold) {

@@ -14,6 +14,7 @@ import (
 type write struct {
 	id              uint64
 	sourceInterface model.Interface
+	client          shedding.ClientHash
 	kilowatts       uint32
 	// The proposal is offered from first through offeredThrough. It is a hold through last, which is 0 unless it is standing.
 	first, offeredThrough, last model.Slot
@@ -179,6 +180,7 @@ func (r *Registry) acceptWrite(client model.Source, next write) error {
 	writer, hold := r.getSource(client.GetDeclaredName()), next.getHold(next.first)
 	r.lastWriteID++
 	next.id, next.sourceInterface, next.statedFrom = r.lastWriteID, client.Interface, max(next.first, r.newestStatedAnchor+1)
+	next.client = shedding.HashClient(client)
 	next.isLowering = !hold.Covers(r.getReplacedHolds(writer, next.first))
 	writer.writes = slices.DeleteFunc(writer.writes, func(replaced write) bool { return replaced.first >= next.first })
 	// A command that ends a write must end the earlier ones too.
@@ -191,7 +193,7 @@ func (r *Registry) acceptWrite(client model.Source, next write) error {
 		next.isCovered = previous.isCovered && previous.getHold(next.first).Covers(hold)
 	}
 	writer.writes, writer.progress.NewestID = append(writer.writes, next), next.id
-	// An ambiguous client may not be the owner of the source's inherited hold.
+	// An ambiguous client may not be the owner of the source's inherited hold. See recognizeOwners.
 	if writer.recentHolds = writer.recentHolds.Join(hold); !client.IsAmbiguous {
 		writer.knownFrom = min(writer.knownFrom, next.first)
 	}

@@ -1,0 +1,48 @@
+package actuation
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
+)
+
+// A removed controller gets no decisions. While its output is positive, it asks the members for theirs, and adopts
+// each that restores load at its site.
+
+func (e *Exchange) isRemoved() bool {
+	return !e.catalog.GetCurrent().Cluster.IsMember(e.actuation.ctx.ID)
+}
+
+// findLastMembership returns the newest held epoch that has the controller, or nil.
+func (e *Exchange) findLastMembership() (last *catalog.Item) {
+	for _, item := range e.catalog.ListCommitted() {
+		if item.Cluster.IsMember(e.actuation.ctx.ID) {
+			last = item
+		}
+	}
+	return last
+}
+
+// findConfigurationAfterRemoval is findAdoptableConfiguration for a removed controller. The members have taken over its
+// share, so it adopts a configuration without that share. Under a restoration policy it keeps its last one instead.
+func (e *Exchange) findConfigurationAfterRemoval(peer *wire.PeerOutput) *model.Configuration {
+	a, current := e.actuation, e.catalog.GetCurrent()
+	if !current.IsCommitted || peer.Configuration.Epoch < current.Epoch || a.output.Kilowatts == 0 || !a.canAdopt(peer) || !a.isStillCurrent(peer) {
+		return nil
+	}
+	adopted, restoresLoad := current, peer.Kilowatts < a.output.Kilowatts
+	if last := e.findLastMembership(); last != nil && a.output.Epoch <= last.Epoch {
+		state := shedding.DecodeState(a.output.Slot, a.value)
+		if shares.HasRestorationPolicy(&last.Cluster) || state.NeedsCommand() {
+			adopted = last
+		} else if _, hasShare := shares.GetShare(&last.Cluster, a.ctx.ID, a.output.Kilowatts); hasShare {
+			restoresLoad = true
+		}
+	}
+	if !restoresLoad {
+		return nil
+	}
+	return adopted.Configuration
+}
