@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: OU9
 """A site is blocked, and an HTTP client refreshes a proposal of 8 slots in each slot. Acceptor 4 of 5 crashes, and the request later rises from 30,000 to 50,000 kW.
 After a power cut, the vote logs of the other acceptors are corrupt, and the operator runs `gridpact resume`, as the status advises. The client proposes 0 kW.
 

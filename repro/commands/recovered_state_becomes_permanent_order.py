@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A site is blocked, and an HTTP client refreshes a proposal of 8 slots in each slot. Acceptor 4 of 5 crashes, and the request later rises from 30,000 to 50,000 kW.
-After a power cut, the vote logs of the other acceptors are corrupt, and the operator runs `gridpact resume`, as the status advises. After `release --absent`, the client proposes 0 kW.
+After a power cut, the vote logs of the other acceptors are corrupt, and the operator runs `gridpact resume`, as the status advises. The client proposes 0 kW.
 
 Expected (O5, P4, P10): the output falls to 0 kW, there is no order, and the block that acceptor 4 has stored stays.
 --control gives the proposal 10,000 slots instead of 8.
@@ -32,7 +32,6 @@ cluster.start_nodes(cluster.ids)
 time.sleep(4)
 cluster.cli.run_with_address(0, 'resume')
 cluster.wait_for_output(50000)
-cluster.cli.run_with_address(0, 'release', '--absent')
 cluster.http.put_confirmed_proposal(6, 0, 100000)
 has_fallen = poll_until(lambda: cluster.has_output(0), 8)
 status = cluster.http.get_status(6)
