@@ -15,7 +15,7 @@ const (
 	SiteLive SiteState = "live"
 	// SiteDown means that the site does not acknowledge: it is stopped, or cut off in one or both directions.
 	SiteDown SiteState = "down"
-	// SiteFenced means that the site runs, but may not act. Other controllers know that only if its clock is wrong.
+	// SiteFenced means that the site runs, but may not act.
 	SiteFenced      SiteState = "fenced"
 	SiteMaintenance SiteState = "maintenance"
 	// SiteUnknown is the state of all other sites at a controller that is not armed.

@@ -16,7 +16,7 @@ type TestOrderResult struct {
 	AnsweredCount int `json:"answered_count"`
 	// Unanswered holds the other sites: they are down, cut off or in maintenance.
 	Unanswered []Site `json:"unanswered"`
-	// Fenced holds the sites that have answered, but whose wrong clock would keep them from acting.
+	// Fenced holds the sites that have answered, but whose wrong clock or missing lease would keep them from acting.
 	Fenced []Site `json:"fenced"`
 	// FeederCount is how many feeders a rise from 0 kW to the order would select at first, and EstimatedKilowatts is their
 	// load at the sites that have answered, inhibited or not. Both are nil without a feeder table.

@@ -116,7 +116,7 @@ func (b *fleetBuilder) getState(id model.NodeID) client.SiteState {
 		return client.SiteMaintenance
 	case isCountedOut || roster.Set(status.Unlisted).Contains(id):
 		return client.SiteDown
-	case roster.Set(status.WrongClocks).Contains(id):
+	case roster.Set(status.Fenced).Contains(id):
 		return client.SiteFenced
 	}
 	return client.SiteLive

@@ -41,7 +41,7 @@ func TestFleetAccountsForTheWholeOutput(t *testing.T) {
 		"left before the rise": {model.Status{AbsentSites: newAbsence(80)}, client.SiteDown, newFleetLoad(6080, 500, 200, 200, 0), 0},
 		"left before a fall":   {model.Status{AbsentSites: newAbsence(400)}, client.SiteDown, newFleetLoad(6280, 700, 0, 0, 120), 0},
 		"without a history":    {model.Status{Unlisted: ids}, client.SiteDown, newFleetLoad(6000, 420, 280, 280, 0), 1},
-		"wrong clock":          {model.Status{WrongClocks: ids}, client.SiteFenced, newFleetLoad(6000, 420, 280, 280, 0), 1},
+		"wrong clock":          {model.Status{Fenced: ids}, client.SiteFenced, newFleetLoad(6000, 420, 280, 280, 0), 1},
 		"in maintenance": {
 			model.Status{AbsentSites: newAbsence(80), InMaintenance: ids}, client.SiteMaintenance, newFleetLoad(6080, 500, 200, 0, 0), 0,
 		},

@@ -30,7 +30,7 @@ func (s *service) runTestOrder(request *http.Request) (client.TestOrderResult, e
 		return client.TestOrderResult{}, jsonreply.NewError(http.StatusServiceUnavailable,
 			"the controller cannot read the mark of slot=%d; repeat the test", decided.Slot)
 	}
-	fenced := slices.DeleteFunc(slices.Clone(status.WrongClocks), roster.Set(record.Excluded).Contains)
+	fenced := slices.DeleteFunc(slices.Clone(status.Fenced), roster.Set(record.Excluded).Contains)
 	result := client.TestOrderResult{
 		Slot: decided.Slot, SiteCount: cluster.CountMembers(), AnsweredCount: cluster.CountMembers() - len(record.Excluded),
 		Unanswered: convertSites(configuration, record.Excluded), Fenced: convertSites(configuration, fenced),

@@ -44,7 +44,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 		PeerProblems: e.peers.ListProblems(now.Monotonic), Counters: e.transport.GetCounters(),
 	}
 	status.ActionTime, status.Feeders = members.GetName().GetActionTime(), e.GetFeederTotals()
-	status.WrongClocks = members.ListAbsent(roster.DefectClock)
+	status.Fenced = members.ListAbsent(roster.DefectClock | roster.DefectNoLease)
 	status.Counters.ThrottledDatagrams += e.ctx.Governor.GetRefusedCount()
 	status.Counters.ConflictingDecisions = e.decisions.ConflictCount
 	if !status.Live {

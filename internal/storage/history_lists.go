@@ -10,17 +10,24 @@ import (
 )
 
 // slotLists holds the lists of one record.
-type slotLists struct{ excluded, uncounted []model.NodeID }
+type slotLists struct{ excluded, uncounted, excludedLater []model.NodeID }
+
+// excludedLaterMarker is above every controller's ID.
+const excludedLaterMarker model.NodeID = math.MaxUint16
 
 type storedLists struct {
 	slotLists
 	reference listReference
 }
 
-// encodeSlotLists returns one list of the number of excluded IDs, those IDs, and the uncounted IDs.
-// With model.MaxControllers in each, it has fewer than 65,536 bytes.
+// encodeSlotLists returns one list of the number of excluded IDs, those IDs, and the uncounted IDs. excludedLaterMarker and
+// excludedLater follow unless that is empty. With model.MaxControllers in each, it has fewer than 65,536 bytes.
 func encodeSlotLists(lists slotLists) []byte {
-	return encodeList(slices.Concat([]model.NodeID{model.NodeID(len(lists.excluded))}, lists.excluded, lists.uncounted))
+	ids := slices.Concat([]model.NodeID{model.NodeID(len(lists.excluded))}, lists.excluded, lists.uncounted)
+	if len(lists.excludedLater) > 0 {
+		ids = append(append(ids, excludedLaterMarker), lists.excludedLater...)
+	}
+	return encodeList(ids)
 }
 
 func decodeSlotLists(encoded []byte, isLegacy bool) (slotLists, bool) {
@@ -32,8 +39,12 @@ func decodeSlotLists(encoded []byte, isLegacy bool) (slotLists, bool) {
 		return slotLists{}, false
 	}
 	end := 1 + int(ids[0])
+	uncounted, excludedLater := ids[end:], []model.NodeID(nil)
 	// Appending to nil keeps an empty list nil.
-	return slotLists{append([]model.NodeID(nil), ids[1:end]...), append([]model.NodeID(nil), ids[end:]...)}, true
+	if index := slices.Index(uncounted, excludedLaterMarker); index >= 0 {
+		uncounted, excludedLater = uncounted[:index], append(excludedLater, uncounted[index+1:]...)
+	}
+	return slotLists{append([]model.NodeID(nil), ids[1:end]...), append([]model.NodeID(nil), uncounted...), excludedLater}, true
 }
 
 // clearListDependentFields removes what has no meaning without the lists: the mark, and an incomplete total.
@@ -52,7 +63,8 @@ func (s *segment) writeLists(lists slotLists) (listReference, error) {
 		clear(s.recentLists[:])
 	}
 	for _, recent := range s.recentLists {
-		if slices.Equal(recent.excluded, lists.excluded) && slices.Equal(recent.uncounted, lists.uncounted) {
+		if slices.Equal(recent.excluded, lists.excluded) && slices.Equal(recent.uncounted, lists.uncounted) &&
+			slices.Equal(recent.excludedLater, lists.excludedLater) {
 			return recent.reference, nil
 		}
 	}

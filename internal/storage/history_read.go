@@ -121,7 +121,7 @@ func (h *history) completeRecord(stored *storedCell, cache *storedLists) model.S
 		}
 		*cache = storedLists{lists, stored.list}
 	}
-	record.Excluded, record.Uncounted = cache.excluded, cache.uncounted
+	record.Excluded, record.Uncounted, record.ExcludedLater = cache.excluded, cache.uncounted, cache.excludedLater
 	return record
 }
 

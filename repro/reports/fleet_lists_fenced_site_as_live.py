@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: FI1
 """Three of seven acceptors are down, so a site outside the committee that restarts stays fenced. The cluster is armed, and an
 operator orders 120,000 kW.
 Expected: 9 s after the restart, the fleet view lists the site as live only if the site's own status is live.

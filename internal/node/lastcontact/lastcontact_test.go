@@ -19,6 +19,7 @@ type slotKind int
 const (
 	included slotKind = iota
 	excluded
+	excludedLater
 	notApplied
 	missing
 )
@@ -44,11 +45,14 @@ func findSite(runs []slotRun) []model.AbsentSite {
 		for range run.slotCount {
 			query.Slot++
 			record := model.SlotRecord{Slot: query.Slot, Decision: model.Decision{HasOutput: true, OutputKilowatts: run.kilowatts}}
-			if run.kind <= excluded {
+			if run.kind <= excludedLater {
 				record.KnownDepth, record.AppliedAt = 1, (record.Slot + 1).GetStart()
 			}
-			if run.kind == excluded {
+			if run.kind == excluded || run.kind == excludedLater {
 				record.Excluded = query.Sites
+			}
+			if run.kind == excludedLater {
+				record.ExcludedLater = query.Sites
 			}
 			if run.kind != missing {
 				records = append(records, record)
@@ -77,8 +81,10 @@ func TestShareAtTheLastContact(t *testing.T) {
 			{included, 9, 0}, {included, 1, 600}, {notApplied, 3, 600}, {included, 1, 600}, {notApplied, 3, 600},
 			{included, 1, 600}, {excluded, 1, 600},
 		}, []uint32{300, 300}},
-		"left in pending slots":   {[]slotRun{{included, 9, 600}, {missing, 1, 0}, {excluded, 9, 0}}, nil},
-		"left before the history": {[]slotRun{{excluded, 9, 600}}, nil},
+		"left before the second mark":   {[]slotRun{{included, 9, 0}, {excludedLater, 1, 600}, {excluded, 9, 0}}, []uint32{0, 300}},
+		"returned for first marks only": {[]slotRun{{included, 9, 0}, {excluded, 9, 600}, {excludedLater, 6, 600}, {excluded, 9, 0}}, []uint32{300, 300}},
+		"left in pending slots":         {[]slotRun{{included, 9, 600}, {missing, 1, 0}, {excluded, 9, 0}}, nil},
+		"left before the history":       {[]slotRun{{excluded, 9, 600}}, nil},
 	} {
 		var bounds []uint32
 		for _, found := range findSite(test.runs) {
@@ -106,6 +112,19 @@ func TestTrackerRetriesAndDiscardsTheResultOfAnEndedAbsence(t *testing.T) {
 		tracker.WaitForSearches()
 		testutil.RequireEqual(t, "sites", tracker.ListSites(), []model.AbsentSite{{ID: site, IsKnown: true, MaxKilowatts: 3}})
 	})
+}
+
+func TestTrackerSearchesAgainAfterALongGap(t *testing.T) {
+	tracker := NewTracker(func(_ context.Context, query Query) []model.AbsentSite {
+		return []model.AbsentSite{{ID: site, IsKnown: true, MaxKilowatts: uint32(query.Slot)}}
+	})
+	for _, step := range []struct{ slot, expectedSearchSlot model.Slot }{{100, 100}, {108, 100}, {117, 117}} {
+		tracker.ObserveApplied(t.Context(), Query{Slot: step.slot, Sites: []model.NodeID{site}, ActionDelay: 1})
+		tracker.WaitForSearches()
+		testutil.RequireEqual(t, "sites", tracker.ListSites(), []model.AbsentSite{{ID: site, IsKnown: true, MaxKilowatts: uint32(step.expectedSearchSlot)}})
+	}
+	tracker.ObserveApplied(t.Context(), Query{Slot: 200, ActionDelay: 1})
+	testutil.RequireEqual(t, "absence count", len(tracker.absences), 0)
 }
 
 func TestMassOutageTakesOneSearchAfterADelayOrARead(t *testing.T) {

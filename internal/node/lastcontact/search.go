@@ -71,7 +71,7 @@ func (s *outputSet) describeSite(id model.NodeID, tables map[*model.Cluster]shar
 type siteSearch struct {
 	// candidates holds the outputs of which the site can have applied one last.
 	candidates outputSet
-	// includedCount counts the consecutive applied slots whose marks include the site. The last of them is lastIncluded.
+	// includedCount counts the consecutive applied slots whose first marks include the site. The last of them is lastIncluded.
 	includedCount int
 	lastIncluded  model.Slot
 }
@@ -103,6 +103,11 @@ const minSettlingMarks = 3
 // only that the site holds the decision. It applies that one action delay later, or two after a lost verdict.
 func (q Query) getSettlingSlots() int { return 2*q.ActionDelay + 2 }
 
+// isLongGap reports whether a site can return and leave again between two slots that this controller has applied.
+func (q Query) isLongGap(earlier, later model.Slot) bool {
+	return int(later-earlier) > 2*q.getSettlingSlots()
+}
+
 // FindSites returns those of the query's sites whose last contact the history shows.
 // records yields the stored slots in descending order, from the query's slot.
 func FindSites(query Query, configuration *backend.Configuration, records iter.Seq[model.SlotRecord]) []model.AbsentSite {
@@ -120,12 +125,11 @@ func FindSites(query Query, configuration *backend.Configuration, records iter.S
 			gap.addRecord(configuration, &record)
 			continue
 		}
-		// A site can return and leave again within a long gap.
-		isGapLong := int(laterApplied.Slot-record.Slot) > 2*query.getSettlingSlots()
-		if isGapLong || isAnyIncluded || !slices.Equal(record.Excluded, laterApplied.Excluded) {
+		isGapLong := query.isLongGap(record.Slot, laterApplied.Slot)
+		if isGapLong || isAnyIncluded || len(record.ExcludedLater) > 0 || !slices.Equal(record.Excluded, laterApplied.Excluded) {
 			isAnyIncluded = false
 			maps.DeleteFunc(searches, func(id model.NodeID, search *siteSearch) bool {
-				isIncluded := !roster.Set(record.Excluded).Contains(id)
+				isIncluded := !roster.Set(record.Excluded).Contains(id) || roster.Set(record.ExcludedLater).Contains(id)
 				if isIncluded || isGapLong || search.includedCount > 0 {
 					search.candidates.addSet(&gap)
 				}

@@ -29,9 +29,11 @@ type Tracker struct {
 	findSites func(context.Context, Query) []model.AbsentSite
 	searches  sync.WaitGroup
 
-	mutex    sync.Mutex
-	excluded roster.Set
-	absences map[model.NodeID]*absence
+	mutex sync.Mutex
+	// excluded is counted out by appliedSlot.
+	appliedSlot model.Slot
+	excluded    roster.Set
+	absences    map[model.NodeID]*absence
 	// waiting is a search that has not begun, or nil. nextRead, unless nil, is closed by ListSites.
 	waiting  *searchHandle
 	nextRead chan struct{}
@@ -57,16 +59,19 @@ func NewTracker(findSites func(context.Context, Query) []model.AbsentSite) *Trac
 }
 
 // ObserveApplied takes each applied slot with the ascending, immutable list of all sites that it counts out.
-// It starts a search for the newly absent ones, which ends with ctx at the latest. It does not block.
+// It starts a search for the newly absent ones, and after a long gap for all. That ends with ctx at the latest. It does not block.
 func (t *Tracker) ObserveApplied(ctx context.Context, applied Query) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	previous := t.excluded
-	if t.excluded = applied.Sites; slices.Equal(previous, t.excluded) {
+	if applied.isLongGap(t.appliedSlot, applied.Slot) {
+		previous = nil
+	}
+	if t.appliedSlot, t.excluded = applied.Slot, applied.Sites; len(previous) == len(t.absences) && slices.Equal(previous, t.excluded) {
 		return
 	}
 	maps.DeleteFunc(t.absences, func(id model.NodeID, ended *absence) bool {
-		if t.excluded.Contains(id) {
+		if previous.Contains(id) && t.excluded.Contains(id) {
 			return false
 		}
 		if ended.search.siteCount--; ended.search.siteCount == 0 {

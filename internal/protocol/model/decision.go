@@ -118,6 +118,8 @@ type SlotRecord struct {
 	// Excluded lists, in ascending order, the controllers that this
 	// controller's marks of the slot counted out. It is immutable.
 	Excluded []NodeID
+	// ExcludedLater is the part of Excluded that the first mark has included. Those controllers can have applied the slot.
+	ExcludedLater []NodeID
 	// AppliedAt is the Unix time at which the slot became the output, or 0.
 	AppliedAt time.Duration
 	// DecidedAt is the Unix time at which this controller learned the decision, or 0 if that is unknown.

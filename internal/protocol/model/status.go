@@ -112,8 +112,8 @@ type Status struct {
 	Unlisted, Weak []NodeID
 	// InMaintenance are those of Unlisted that an operator has taken out.
 	InMaintenance []NodeID
-	// WrongClocks is the ascending set of the controllers that have reported a clock which fences them.
-	WrongClocks []NodeID
+	// Fenced is the ascending set of the controllers that have reported a clock which fences them, or that they get no lease.
+	Fenced []NodeID
 	// Maintenance is the state of this controller.
 	Maintenance MaintenanceState
 	// Coordinators are those of rounds 1 and 2 of Slot. The previous slot's roster chooses them.

@@ -144,6 +144,9 @@ func (w *Writer) markEntry(entry *Entry, depth uint8, epoch uint32, excluded ros
 	}
 	w.depths[uint64(entry.GetSlot())%windowSlots] = entry.Level + 1
 	if record := &entry.Record; depth > record.KnownDepth {
+		if record.KnownDepth > 0 {
+			record.ExcludedLater = excluded.Subtract(record.Excluded).Union(record.ExcludedLater)
+		}
 		record.KnownDepth, record.Excluded = depth, roster.Set(record.Excluded).Union(excluded)
 		w.markDirty(entry)
 	}

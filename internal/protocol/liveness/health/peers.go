@@ -93,7 +93,7 @@ func describeCondition(condition roster.Condition) string {
 	if serialization := condition.Slowdown.Serialization; serialization > 0 {
 		causes = append(causes, fmt.Sprintf("its link takes %v longer per datagram than declared", time.Duration(serialization)*roster.SerializationUnit))
 	}
-	for index, cause := range []string{"its link loses more datagrams than declared", "its disk is slow", "its disk has failed", "its clock is wrong", "it is joining or leaving the cluster", "it is in maintenance", "it was shut down"} {
+	for index, cause := range []string{"its link loses more datagrams than declared", "its disk is slow", "its disk has failed", "its clock is wrong", "it is joining or leaving the cluster", "it is in maintenance", "it was shut down", "it is fenced, and its own status says why"} {
 		if condition.Defects&(1<<index) != 0 {
 			causes = append(causes, cause)
 		}

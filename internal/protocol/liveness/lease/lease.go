@@ -17,6 +17,9 @@ const (
 	timerEnd
 )
 
+// maxStartSlots covers the time from a listing to the first lease, without the lookback.
+const maxStartSlots = 12
+
 // Clock is what a lease needs of clock synchronization.
 type Clock interface {
 	// IsVerifiedAt reports whether the host clock is proven to be close to the committee's.
@@ -41,6 +44,8 @@ type Lease struct {
 	// wasLive and reportedEnd are what the last events said.
 	wasLive     bool
 	reportedEnd time.Duration
+	// overdueSlotCount counts the slots, since the controller was last live or unlisted, in which only its own state prevented a lease.
+	overdueSlotCount model.Slot
 }
 
 // New returns the state of a controller without a lease.
@@ -68,7 +73,21 @@ func (l *Lease) SetSuspended(isSuspended bool) {
 }
 
 // StartSlot renews the lease.
-func (l *Lease) StartSlot() { l.Renew() }
+func (l *Lease) StartSlot() {
+	l.Renew()
+	members, slot := l.decisions.GetNewestRoster()
+	if l.wasLive || l.isSuspended || !members.Lists(l.ctx.ID) {
+		l.overdueSlotCount = 0
+	} else if newest := l.decisions.FindDecided(slot); newest != nil && newest.IsTimely && l.ctx.Slot <= newest.GetDueSlot() {
+		l.overdueSlotCount++
+	}
+}
+
+// IsOverdue reports whether the controller has stayed fenced for longer than a start takes, although it was listed in time.
+func (l *Lease) IsOverdue() bool {
+	members, _ := l.decisions.GetNewestRoster()
+	return !l.wasLive && l.overdueSlotCount > members.GetName().Lookback+maxStartSlots
+}
 
 // HandleTimer runs a timer that is due.
 func (l *Lease) HandleTimer(step.Timer) { l.Renew() }

@@ -19,7 +19,7 @@ func (c *coder) codeEntries(entries *roster.Entries) {
 	classes := entries.ListClasses()
 	codeList(c, &classes, MaxDatagramBytes/roster.ClassBytes, func(class *roster.Class) {
 		c.codeSlowdown(&class.Slowdown)
-		codeUnsigned(c, &class.Defects, math.MaxInt8)
+		codeUnsigned(c, &class.Defects, math.MaxUint8)
 		c.codeMembers(&class.Members)
 	})
 	if !c.isDecoding {

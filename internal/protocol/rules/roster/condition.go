@@ -90,6 +90,8 @@ const (
 	// DefectMaintenance and DefectShutdown are the planned absences. See absence.go.
 	DefectMaintenance
 	DefectShutdown
+	// DefectNoLease marks a controller that stays fenced although timely decisions list it.
+	DefectNoLease
 )
 
 // Condition is what a controller reports about itself. The zero value is "healthy".
