@@ -86,11 +86,7 @@ func writeSiteKeys(clusterFilePath string, keys []sitekey.PrivateKey) error {
 			return errors.Join(err, os.RemoveAll(directoryPath))
 		}
 	}
-	directory, err := os.Open(directoryPath)
-	if err != nil {
-		return err
-	}
-	return errors.Join(unix.Syncfs(int(directory.Fd())), directory.Close())
+	return storage.SyncFileSystem(directoryPath)
 }
 
 // ListMembersWithoutKey returns the members that only the cluster key authenticates.

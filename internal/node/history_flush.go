@@ -76,7 +76,7 @@ func sendSignal(channel chan<- struct{}) {
 	}
 }
 
-// storeRecords buffers the records of output, and flushes them if they include a new decision, or
+// storeRecords buffers the records of output, and flushes them if they include a new decision or an applied slot, or
 // if hasNewKilowatts: after a crash, an older output would make equipment restore load.
 // Marks and counts wait for the next decision or sync, which halves the flushes.
 func (n *Node) storeRecords(output *protocol.Effects, hasNewKilowatts bool) error {
@@ -88,7 +88,9 @@ func (n *Node) storeRecords(output *protocol.Effects, hasNewKilowatts bool) erro
 	if hasNewKilowatts || slices.ContainsFunc(output.Records, func(record model.SlotRecord) bool { return record.CheckpointValue != nil }) {
 		n.marker.recordChange(needsSync)
 	}
-	if !hasNewKilowatts && !slices.ContainsFunc(output.Events, func(event model.Event) bool { return event.Kind == model.EventDecided }) {
+	if !hasNewKilowatts && !slices.ContainsFunc(output.Events, func(event model.Event) bool {
+		return event.Kind == model.EventDecided || event.Kind == model.EventApplied
+	}) {
 		return err
 	}
 	if n.engine.HasCaughtUp() {

@@ -144,6 +144,12 @@ func Open(options Options) (*Node, error) {
 	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID, Committee: storage.NewCommittee(&clusterConfig.Cluster), RewindSlot: keys.GetRewindSlot()}
 	files := migration.NewFS(&n.files, identity.Committee.Members)
 	isCopied := storage.IsCopiedDirectory(options.DataDirectory)
+	// No copying program syncs, and the store syncs only the files that it writes.
+	if isCopied {
+		if err := storage.SyncFileSystem(options.DataDirectory); err != nil {
+			n.logger.Warn("the copied data directory is not synced, and may not survive a power cut", "data_directory", options.DataDirectory, "error", err)
+		}
+	}
 	store, recovered, err := storage.Open(files, options.DataDirectory, identity, clusterConfig.Cluster.RetentionSlots)
 	if err != nil {
 		return nil, err
@@ -184,7 +190,7 @@ func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, files *mi
 	if !start.Cluster.Policy.IsShadow && n.store.DiscardShadowOutput() {
 		recovered.LastOutput.Kilowatts = 0
 	}
-	lastOutput := n.journalStart(recovered.LastOutput)
+	lastOutput := n.store.AdvanceToLastApplied(n.journalStart(recovered.LastOutput))
 	now := n.readClock()
 	n.engine = protocol.NewEngine(protocol.Config{
 		ID: id, Topology: topology, Attachment: n.options.Start.getAttachment(), Configurations: recovered.Configurations, Authenticator: n.keyring, History: &engineHistory{Store: n.store},

@@ -32,7 +32,9 @@ func (n *Node) journalOutputs(now model.Instant, events []model.Event) (hasNewKi
 	if !output.Armed {
 		sendSignal(n.flushes.requested)
 	}
-	hasNewKilowatts, n.journaledOutput = output.Kilowatts != n.journaledOutput.Kilowatts, output
+	// Another epoch can have another share, or shadow mode.
+	hasNewKilowatts = output.Kilowatts != n.journaledOutput.Kilowatts || output.Epoch != n.journaledOutput.Epoch && output.Epoch > 1
+	n.journaledOutput = output
 	n.journalEpochStorage(now.Wall)
 	return hasNewKilowatts
 }

@@ -46,6 +46,7 @@ func TestClusterContinuesFromCopiedDisksOnceEveryAcceptorRuns(t *testing.T) {
 	c.proposeOnce(shedKilowatts)
 	c.runFor(2 * time.Second)
 	c.stopMembers(listIDs(0, 9)...)
+	stopSlot := model.GetSlot(launchTime + c.elapsed)
 	c.startFromCopies(listIDs(1, 9)...)
 	c.checkWaitsForDisks()
 	last := model.GetSlot(launchTime + c.elapsed)
@@ -53,6 +54,29 @@ func TestClusterContinuesFromCopiedDisksOnceEveryAcceptorRuns(t *testing.T) {
 	c.waitForOutputs(shedKilowatts)
 	c.runFor(20 * time.Second)
 	for slot := first; slot <= last; slot++ {
-		testutil.RequireEqual(t, "slot is decided", c.hasDecision(0, slot), true)
+		// The originals can have voted up to the floor of the copies' start.
+		testutil.RequireEqual(t, "slot is decided", c.hasDecision(0, slot), slot < stopSlot || slot > stopSlot+1)
 	}
+}
+
+func TestCopiedDisksRefuseNoSlotThatTheirOriginalsHaveDecided(t *testing.T) {
+	c := startZoneCluster(t, 3, 1)
+	c.proposeOnce(shedKilowatts)
+	c.runFor(2 * time.Second)
+	var backups []*memfs.FS
+	for index := range c.members {
+		backups = append(backups, c.members[index].files.Clone())
+	}
+	c.runFor(3 * time.Second)
+	slot := model.GetSlot(launchTime + c.elapsed)
+	c.runFor(3 * time.Second)
+	testutil.RequireEqual(t, "slot is decided before the restore", c.hasDecision(0, slot), true)
+	c.stopMembers(listIDs(0, 3)...)
+	for index := range c.members {
+		c.members[index].files = backups[index]
+	}
+	c.startFromCopies(listIDs(0, 3)...)
+	c.waitForOutputs(shedKilowatts)
+	c.runFor(20 * time.Second)
+	testutil.RequireEqual(t, "slot is decided after the restore", c.hasDecision(0, slot), false)
 }

@@ -47,6 +47,22 @@ func TestSiteInMaintenanceNeitherAdoptsNorPassesOnAnOutput(t *testing.T) {
 	c.requireDisarmedOutput(maintainedSite, 500)
 }
 
+func TestSiteInMaintenanceAdoptsNoOutputWithAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	const maintainedSite = 6
+	c := startZoneCluster(t, 7, 2)
+	c.setMaintenance(true, maintainedSite)
+	c.runFor(3 * time.Second)
+	c.executeCommand(0, model.Command{Kind: model.CommandOrder, Kilowatts: shedKilowatts})
+	c.runFor(time.Second)
+	c.stopMembers(maintainedSite)
+	c.eraseDisks(model.DiskEmpty, maintainedSite)
+	c.deliverOnlyOutputExchanges(isolateNone)
+	c.startMembers(maintainedSite)
+	c.runFor(8 * time.Second)
+	testutil.RequireEqual(t, "slot of the output", c.getStatus(maintainedSite).Output.Slot, 0)
+}
+
 func TestAdoptedOutputOfShadowModeKeepsItsEpoch(t *testing.T) {
 	t.Parallel()
 	const site = 11
@@ -90,6 +106,25 @@ func TestResumeAfterAnAdoptionKeepsTheOrder(t *testing.T) {
 	c.runFor(5 * time.Second)
 	// Their equipment can have seen a later slot than the surviving sites.
 	testutil.RequireEqual(t, "slot of the output at an empty disk", c.getStatus(0).Output.Slot, 0)
+	testutil.RequireNoError(t, c.submitResume(0))
+	c.waitForOutputs(shedKilowatts)
+}
+
+func TestResumeKeepsAnOutputThatOnlyItsAdopterHolds(t *testing.T) {
+	t.Parallel()
+	const site = 6
+	c := startZoneCluster(t, 7, 1)
+	c.isolateMember(site)
+	c.executeCommand(0, model.Command{Kind: model.CommandOrder, Kilowatts: shedKilowatts})
+	c.runFor(2 * time.Second)
+	c.deliverOnlyOutputExchanges(isolateNone)
+	c.runFor(5 * time.Second)
+	c.requireDisarmedOutput(site, shedKilowatts)
+	c.stopMembers(listIDs(0, 6)...)
+	c.eraseDisks(model.DiskEmpty, listIDs(0, 6)...)
+	c.isLost = nil
+	c.startMembers(listIDs(0, 6)...)
+	c.runFor(5 * time.Second)
 	testutil.RequireNoError(t, c.submitResume(0))
 	c.waitForOutputs(shedKilowatts)
 }

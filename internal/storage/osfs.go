@@ -131,6 +131,15 @@ func (OSFS) SyncDirectory(path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
+// SyncFileSystem makes everything durable that any program has written to the file system of the directory at path.
+func SyncFileSystem(path string) error {
+	directory, err := openDirectory(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Syncfs(int(directory.Fd())), directory.Close())
+}
+
 // OpenFile implements FS.
 func (fs OSFS) OpenFile(path string, create bool) (File, error) {
 	flags := os.O_RDWR

@@ -1,10 +1,13 @@
 package storage
 
 import (
+	"errors"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 )
 
 // bootFileName holds the kernel's boot ID at the last start. It is never synced, because a power loss changes that ID anyway.
@@ -16,7 +19,9 @@ func (j *outputJournal) CheckBoot(bootID string) (isOutdated bool) {
 	stored, err := ReadFile(j.fs, filepath.Join(j.path, bootFileName))
 	if err != nil || bootID == "" || string(stored) != bootID {
 		j.unwrittenBootID = bootID
-		j.newest.output.IsOutdated = j.newest.output.IsOutdated || j.isChanging
+		// The entry that sets isChanging can have waited behind the same stall as the change.
+		wasInvalidated := errors.Is(err, fs.ErrNotExist) && j.newest.state == model.RunStateCrashed
+		j.newest.output.IsOutdated = j.newest.output.IsOutdated || j.isChanging || wasInvalidated
 	}
 	j.newest.output.IsOutdated = j.newest.output.IsOutdated || j.mayHaveMissedWrites()
 	return j.newest.output.IsOutdated
@@ -26,7 +31,7 @@ func (j *outputJournal) CheckBoot(bootID string) (isOutdated bool) {
 // keeps that until an output is shown, because the evidence can end earlier.
 func (j *outputJournal) OutdateOutput() { j.newest.output.IsOutdated = true }
 
-// InvalidateBootID makes a start count as a reboot until the buffered entries are written, because a kill would lose them too. The
+// InvalidateBootID outdates the output of a start until the buffered entries are written, because a kill would lose them too. The
 // removal is one system call, which the kernel completes after a stall of the disk even if the process has been killed meanwhile.
 func (j *outputJournal) InvalidateBootID(bootID string) {
 	j.journalMutex.Lock()
@@ -67,4 +72,18 @@ func (s *Store) hasTraceOfChange(votes []model.Vote) bool {
 	}
 	values := append(slices.Clip(votes), model.Vote{Slot: s.checkpoint.Slot, Value: s.checkpoint.Value})
 	return slices.ContainsFunc(values, func(v model.Vote) bool { return isChange(v.Slot, v.Value.Output.Present, v.Value.Output.Kilowatts) })
+}
+
+// AdvanceToLastApplied returns the journaled output with the slot and the depth of its last application. The journal has only those of its last change.
+// It searches the newest slots, because the journal also has the slot at which the controller was disarmed.
+func (s *Store) AdvanceToLastApplied(output model.Actuation) model.Actuation {
+	if output.Slot == 0 {
+		return output
+	}
+	for record := range s.ListRecords(max(output.Slot+1, s.endSlot-knowledge.WindowSlots), noSlot-1) {
+		if record.AppliedAt != 0 && record.OutputKilowatts == output.Kilowatts {
+			output.Slot, output.KnownDepth = record.Slot, record.KnownDepth
+		}
+	}
+	return output
 }

@@ -97,3 +97,16 @@ func TestKillWithAnUnwrittenChangeCountsAsAReboot(t *testing.T) {
 		testutil.RequireEqual(t, "is outdated", store.CheckBoot("a"), !isFlushed)
 	}
 }
+
+func TestKillWithAnUnwrittenFlagOutdatesTheOutput(t *testing.T) {
+	disk, store := createStore(t)
+	store.CheckBoot("a")
+	bufferOutput(store, 1, 500, true)
+	testutil.RequireNoError(t, store.SyncOutputs())
+	store.BufferChanging(getTime(2), true)
+	bufferOutput(store, 3, 80_000, true)
+	store.InvalidateBootID("a")
+	disk.KillProcess()
+	store, _ = openStore(t, disk)
+	testutil.RequireEqual(t, "is outdated", store.CheckBoot("a"), true)
+}

@@ -14,7 +14,7 @@ type RecoveryPromise struct {
 // RecoveryState is the part of a vote log that applies to ranges of slots. A later one replaces it.
 type RecoveryState struct {
 	Promise RecoveryPromise
-	// LostThrough is the last slot whose vote can have been lost with an empty or corrupt disk, or 0.
+	// LostThrough is the last slot whose vote can have been lost with an empty, corrupt or copied disk, or 0.
 	// It is UnknownSlot until the acceptor has a floor.
 	LostThrough Slot
 }

@@ -159,21 +159,22 @@ func (w *Writer) AllowActionWhenDue(slot model.Slot) {
 	}
 }
 
-// RecordApplied stores the Unix time at which a slot first became the output.
+// RecordApplied stores the Unix time at which a slot first became the output. It does so at once, because a restart shows that slot.
 func (w *Writer) RecordApplied(entry *Entry, appliedAt time.Duration) {
 	if entry.Record.AppliedAt == 0 {
 		entry.Record.AppliedAt = appliedAt
 		w.markDirty(entry)
+		w.flushRecord(entry)
 	}
 }
 
 // RecordTotal stores a slot's counts, unless the known ones leave out no more controllers.
 func (w *Writer) RecordTotal(total *wire.Total) {
-	next := w.GetDecidedRoster(total.Slot + 1)
-	if next == nil || !w.IsInWindow(total.Slot) {
+	members := w.GetDecidedRoster(total.Slot + 1 + total.LaterSlotCount)
+	if members == nil || !w.IsInWindow(total.Slot) {
 		return
 	}
-	entry, uncounted := w.Load(total.Slot), next.Unlisted.Toggle(total.Toggles)
+	entry, uncounted := w.Load(total.Slot), members.Unlisted.Toggle(total.Toggles)
 	if record := &entry.Record; record.Counts.Datagrams == 0 || len(uncounted) < len(record.Uncounted) {
 		if record.Counts, record.Uncounted = total.Counts, uncounted; entry.IsDecided {
 			w.markDirty(entry)
@@ -183,8 +184,11 @@ func (w *Writer) RecordTotal(total *wire.Total) {
 	}
 }
 
-// reportCounts emits the counts of record. A total that was summed before any controller had the decision takes its rounds from the decision.
+// reportCounts emits the counts of record. A total that was summed before any controller had the decision takes its rounds from the decision,
+// unless it is complete: complete counts are equal at all controllers, and the rounds of their decisions need not be.
 func (w *Writer) reportCounts(record *model.SlotRecord) {
-	record.Counts.Rounds = cmp.Or(record.Counts.Rounds, record.Round)
+	if !record.Counts.Complete {
+		record.Counts.Rounds = cmp.Or(record.Counts.Rounds, record.Round)
+	}
 	w.ctx.Emit(model.Event{Kind: model.EventCounts, Slot: record.Slot, Counts: record.Counts, Excluded: record.Uncounted})
 }

@@ -123,7 +123,7 @@ func New(ctx *step.Context, topology *overlay.Topology, history model.History, f
 	return &Writer{t}
 }
 
-// SetLastOutput adds the output from before the start to the predecessor. It is newer than
+// SetLastOutput adds the output from before the start, or an adopted one, to the predecessor. It is newer than
 // every vote only after an upgrade from data format 1, or if the votes of its slot are lost or unreachable.
 func (w *Writer) SetLastOutput(output model.Actuation) {
 	w.newestValue.Merge(consensus.Predecessor{Applied: consensus.AppliedOutput{Slot: output.Slot, Kilowatts: output.Kilowatts}})

@@ -7,9 +7,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 )
 
-// RestoreRecoveryState takes the stored state. An empty or corrupt disk has lost the votes of all slots up to the coming floor.
+// RestoreRecoveryState takes the stored state. An empty, corrupt or copied disk can have lost the votes of all slots up to the coming floor.
 func (l *Log) RestoreRecoveryState(stored model.RecoveryState) {
-	if l.lostThrough = stored.LostThrough; l.disk.State == model.DiskEmpty || l.disk.State == model.DiskLost {
+	if l.lostThrough = stored.LostThrough; !l.disk.State.HasVoteLog() && l.disk.State != model.DiskUnused {
 		l.lostThrough = model.UnknownSlot
 	}
 	if l.writtenRecoveryState = stored; l.Acceptor != nil {

@@ -64,7 +64,9 @@ type LinkMeter struct {
 	peakHostWait time.Duration
 	// remoteSampleSlot is the slot of the last round trip that remoteDelay has taken.
 	remoteSampleSlot model.Slot
-	separatesZones   bool
+	// recoverySlot is the slot of the last gap that was too short for the measured rate.
+	recoverySlot   model.Slot
+	separatesZones bool
 	// isSlowInZone is set while the measured delay stems from a peer of the own zone.
 	isSlowInZone bool
 }
@@ -146,11 +148,16 @@ func (m *LinkMeter) StartSlot() {
 	members, _ := m.schedule.Decisions.GetNewestRoster()
 	switch {
 	case m.schedule.Backoff.GetLevel() > 0 || m.schedule.IsStalled():
-	case members.Conditions.Find(m.ctx.ID).Slowdown.Serialization > 0 && (m.ctx.Slot+model.Slot(m.ctx.ID))%timeconst.ConditionPeriod == 0:
+	case members.Conditions.Find(m.ctx.ID).Slowdown.Serialization > 0 && m.isRateCheckDue():
 		m.SetTimer(timerRateCheck, 0, m.schedule.DrawQuietTime())
 	case !members.Lists(m.ctx.ID) || m.needsRemoteSample() && m.schedule.HasRecentMark():
 		m.SetTimer(timerDelayCheck, 0, m.schedule.DrawQuietTime())
 	}
+}
+
+// isRateCheckDue holds once per period, and in every second slot while the last check has shown a recovery that is not proven yet.
+func (m *LinkMeter) isRateCheckDue() bool {
+	return (m.ctx.Slot+model.Slot(m.ctx.ID))%timeconst.ConditionPeriod == 0 || m.measured.Serialization > 0 && m.ctx.Slot == m.recoverySlot+2
 }
 
 // needsRemoteSample reports whether a measured delay lacks the round trips that could end it. They are requested in each slot while the last one shows a recovery.
@@ -347,6 +354,9 @@ func (m *LinkMeter) observeGap(received *wire.Received, arrivedAt time.Duration,
 		return spacing <= own.SerializationDelay*5/4
 	}
 	showsRecovery := m.measured.Serialization > 0 && spacing < max(own.SerializationDelay/2, declared+roster.SerializationUnit/2)
+	if showsRecovery {
+		m.recoverySlot = m.ctx.Slot
+	}
 	if low, high, isComplete := m.rate.observeGap(gapSample{spacing, 2*sendGap <= gap || m.wasOverloaded, showsRecovery}, m.ctx.Slot); isComplete {
 		quantize := func(spacing time.Duration) roster.Slowdown {
 			return roster.Slowdown{Delay: m.measured.Delay, Serialization: roster.Quantize(spacing-declared-roster.SerializationUnit/2, roster.SerializationUnit, roster.MaxSerialization)}

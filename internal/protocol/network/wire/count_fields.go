@@ -64,7 +64,7 @@ func (c *coder) codeCountSeries(length int, getCounts func(index int) *model.Cou
 // its toggles. With the certificate of its own slot, a verdict usually has only one.
 func (m *Verdict) hasUsualTotals() bool {
 	for index, total := range m.Totals {
-		if total.Slot != m.Certificate.Anchor-1-model.Slot(index) || !slices.Equal(total.Toggles, m.Certificate.Toggles) {
+		if total.Slot != m.Certificate.Anchor-1-model.Slot(index) || total.LaterSlotCount != model.Slot(index) || !slices.Equal(total.Toggles, m.Certificate.Toggles) {
 			return false
 		}
 	}
@@ -82,6 +82,7 @@ func (c *coder) codeTotals(m *Verdict, areUsual bool) {
 		total := &m.Totals[index]
 		codeDefault(c, areUsual, &total.Slot, certificate.Anchor-1-model.Slot(index), c.codeSlot)
 		c.require(total.Slot >= 0)
+		codeDefault(c, areUsual, &total.LaterSlotCount, model.Slot(index), func(count *model.Slot) { codeUnsigned(c, count, MaxTotals-1) })
 		codeDefault(c, areUsual, &total.Toggles, certificate.Toggles, func(toggles *roster.Set) {
 			difference := toggles.Toggle(certificate.Toggles)
 			if c.codeMembers(&difference); c.isDecoding && !slices.Equal(difference, certificate.Toggles) {

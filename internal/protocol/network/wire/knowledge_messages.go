@@ -65,7 +65,9 @@ func (m *Ack) code(c *coder) {
 type Total struct {
 	Slot   model.Slot
 	Counts model.Counts
-	// Toggles turns the unlisted of the next slot's roster into the uncounted.
+	// LaterSlotCount is the number of slots between Slot and the anchor of the round that has summed Counts.
+	LaterSlotCount model.Slot
+	// Toggles turns the unlisted of that anchor's roster into the uncounted.
 	Toggles roster.Set
 }
 

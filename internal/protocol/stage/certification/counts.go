@@ -33,8 +33,13 @@ func (a *Acknowledger) countSlotsWithoutRound(anchor model.Slot, statement *know
 	if !a.decisions.Load(anchor-1).HasValue() || statement.Counts.Rounds == 0 {
 		count = max(1, count)
 	}
+	// No vote covers IsSteady. So near a steady slot, only a total shows that the certifiers have run the round that this controller has joined.
+	isNearSteadySlot := false
+	for slot := anchor; slot > anchor-2*timeconst.SteadyAckPeriod; slot-- {
+		isNearSteadySlot = isNearSteadySlot || a.decisions.Load(slot).IsSteady
+	}
 	for slot := anchor - 1; slot%timeconst.SteadyAckPeriod != 0; slot-- {
-		if entry := a.decisions.Load(slot); entry.HasValue() && !entry.SkipsAckRound() {
+		if entry := a.decisions.Load(slot); entry.HasValue() && !entry.SkipsAckRound() && (!isNearSteadySlot || a.decisions.Load(slot-1).Record.Counts.Datagrams > 0) {
 			break
 		}
 		count = max(count, int(anchor-slot))
@@ -86,16 +91,13 @@ func (c *Certifier) takeTotals(round *certifierSlot, statement *knowledge.Statem
 		return nil
 	}
 	round.publishedSize = countedSize
-	totals := []wire.Total{{Slot: slot - 1, Counts: statement.Counts, Toggles: round.anchor.Roster.Unlisted.Toggle(uncounted.Union(c.listRemovedSenders(slot-1, round.anchor)))}}
-	for index, counts := range statement.EarlierCounts[:statement.EarlierSlotCount] {
-		earlier := slot - 2 - model.Slot(index)
-		if next := c.decisions.GetDecidedRoster(earlier + 1); next != nil {
-			toggles := next.Unlisted.Toggle(uncounted.Union(c.listRemovedSenders(earlier, round.anchor)))
-			totals = append(totals, wire.Total{Slot: earlier, Counts: counts, Toggles: toggles})
-		}
+	var totals []wire.Total
+	for index, counts := range append([]model.Counts{statement.Counts}, statement.EarlierCounts[:statement.EarlierSlotCount]...) {
+		earlier := slot - 1 - model.Slot(index)
+		toggles := round.anchor.Roster.Unlisted.Toggle(uncounted.Union(c.listRemovedSenders(earlier, round.anchor)))
+		totals = append(totals, wire.Total{Slot: earlier, Counts: counts, LaterSlotCount: model.Slot(index), Toggles: toggles})
 	}
-	// Without a round, each controller would add that of its own decision, and complete counts could differ.
-	return slices.DeleteFunc(totals, func(total wire.Total) bool { return len(uncounted) == 0 && total.Counts.Rounds == 0 })
+	return totals
 }
 
 // publishFinalTotal offers a total that no certificate carried, or that late acknowledgements completed, for a later verdict.

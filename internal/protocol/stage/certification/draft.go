@@ -171,7 +171,8 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.chooseActionDelay(round, base, draft)}
 	name.SetStride(c.chooseStride(round, base, draft), c.schedule.Topology.GetTree(slot, draft).Timing.ActionDelay)
 	name.SetTransitions(draft.ListAbsent(roster.DefectInTransition), draft.ListAbsent(roster.DefectMaintenance)...)
-	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback())
+	// The next instance is a whole stride after the last one that has decided base.
+	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback()-(baseName.Stride.CountSlots()-1))
 	name.Advance = c.chooseAdvance(name, base, draft)
 	draft.ID, round.draft, round.baseID = name.GetID(), draft, base.ID
 	hasSameTiming := draft.GetName().GetActionTime() == baseName.GetActionTime() && name.Lookback == baseName.Lookback && name.Stride == baseName.Stride

@@ -1,0 +1,8 @@
+# N776: a rise that a cut-off site adopts is in no figure (open)
+
+- **Found by** a model tester of the core, on real processes.
+- **Symptom:** X is cut off at 0 kW, and Y during a later order. They reach each other, so X adopts the order. After the release, `stranded_kw` has only Y's share.
+- **Cause:** the balance has each site's share at its last contact.
+- **Two runs look the same** to the cluster: this one, and one in which X and Y crash at those times. So no exact figure exists.
+- **Option, not taken yet:** extend the range of each absent site by the last shares of all that left later. Any two crashes around a rise would then report load as stranded that is not.
+- **Test:** repro/reports/adopted_rise_hides_stranded_load.py, an expected failure.

@@ -1,0 +1,11 @@
+# N778: acceptors that started from backups refused slots that were decided
+
+- **Found by** a model tester of the operator's tools, on real processes.
+- **Symptom:** all acceptors were restored, and another site ran throughout. 22 to 137 of 165 slots then read `refused` at the acceptors, and `decided` at that site.
+- **Cause:** recovery counted a recognized copy as merely restarted. The restored acceptors were then their own witnesses that nobody has the slots.
+- **Fix:** a copy counts as lost for all slots up to its start, like an empty disk. Those slots stay `pending` until catch-up finds them.
+- **Tests:** `TestCopiedDisksRefuseNoSlotThatTheirOriginalsHaveDecided`, repro/resume/restored_acceptors_refuse_decided_slots.py.
+  `TestClusterContinuesFromCopiedDisksOnceEveryAcceptorRuns` now expects the two slots between its copy and the start to stay open.
+- **Not chosen:** closing the slots once every member is a witness. If all sites are restored, clients have still read the first outcome.
+- **Cost:** if the directories of most acceptors are moved during a full stop, the slots of that stop stay `pending`. That run looks the same
+  as one in which the originals went on after the copy.
