@@ -34,16 +34,21 @@ func (j *outputJournal) OutdateOutput() { j.newest.output.IsOutdated = true }
 // InvalidateBootID outdates the output of a start until the buffered entries are written, because a kill would lose them too. The
 // removal is one system call, which the kernel completes after a stall of the disk even if the process has been killed meanwhile.
 func (j *outputJournal) InvalidateBootID(bootID string) {
-	j.journalMutex.Lock()
-	isWritten := j.writtenCount == len(j.unsynced)
-	j.journalMutex.Unlock()
-	if isWritten {
+	if j.isWritten() {
 		return
 	}
 	_ = removeIfPresent(j.fs, filepath.Join(j.path, bootFileName)) // Without a write, supersedeLastEntry or mayHaveMissedWrites applies.
 	j.journalWriteMutex.Lock()
-	j.unwrittenBootID = bootID
-	j.journalWriteMutex.Unlock()
+	defer j.journalWriteMutex.Unlock()
+	if j.unwrittenBootID = bootID; j.isWritten() {
+		j.writeBootID()
+	}
+}
+
+func (j *outputJournal) isWritten() bool {
+	j.journalMutex.Lock()
+	defer j.journalMutex.Unlock()
+	return j.writtenCount == len(j.unsynced)
 }
 
 // writeBootID follows the write of the entry that holds the result of CheckBoot. It requires

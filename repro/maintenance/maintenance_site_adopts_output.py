@@ -3,8 +3,6 @@
 starts while most acceptors are down for 5 s.
 Expected: its equipment sees no output or 0 kW, because nobody has ended the maintenance.
 --control keeps the disk. --backup=1 restores a backup from before the maintenance instead of an empty disk."""
-import time
-
 from harness.cluster import Cluster
 from harness.script import IS_CONTROL, get_option, report_result
 from harness.timing import wait_until
