@@ -20,7 +20,7 @@ func (j *outputJournal) CheckBoot(bootID string) (isOutdated bool) {
 	if err != nil || bootID == "" || string(stored) != bootID {
 		j.unwrittenBootID = bootID
 		// The entry that sets isChanging can have waited behind the same stall as the change.
-		wasInvalidated := errors.Is(err, fs.ErrNotExist) && j.newest.state == model.RunStateCrashed
+		wasInvalidated := bootID != "" && errors.Is(err, fs.ErrNotExist) && j.newest.state == model.RunStateCrashed
 		j.newest.output.IsOutdated = j.newest.output.IsOutdated || j.isChanging || wasInvalidated
 	}
 	j.newest.output.IsOutdated = j.newest.output.IsOutdated || j.mayHaveMissedWrites()

@@ -29,7 +29,7 @@ func (e *Exchange) findLastMembership() (last *catalog.Item) {
 // share, so it adopts a configuration without that share. Under a restoration policy it keeps its last one instead.
 func (e *Exchange) findConfigurationAfterRemoval(peer *wire.PeerOutput) *model.Configuration {
 	a, current := e.actuation, e.catalog.GetCurrent()
-	if !current.IsCommitted || peer.Configuration.Epoch < current.Epoch || a.output.Kilowatts == 0 || !a.canAdopt(peer) || !a.isStillCurrent(peer) {
+	if !current.IsCommitted || peer.Configuration.Epoch < current.Epoch || a.output.Kilowatts == 0 || !a.canAdopt(peer, current.Configuration) || !a.isStillCurrent(peer) {
 		return nil
 	}
 	adopted, restoresLoad := current, peer.Kilowatts < a.output.Kilowatts
