@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: OU8
 """During an order of 60,000 kW, an operator removes a running, connected site from the configuration, and later releases.
 Expected: within 15 s after the release, the equipment of every running site reads a share of 0 kW.
 --control removes the site after the release."""

@@ -1,0 +1,25 @@
+package acceptance_test
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+func TestRemovedSiteFollowsOnlyTheFallsOfTheOutput(t *testing.T) {
+	t.Parallel()
+	const removedID = 17
+	for name, policy := range map[string]string{"no policy": "", "steps": "policy: {restore_step_kw: 30000, restore_interval_s: 4}\n"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := runSimulationWithStatuses(t, parseScenario(t, smallCluster+withoutLoss+policy+`slots: 150
+%schanges: [{at_slot: 12, remove: {ids: [%d]}}]`, writeProposals(t, dayOfSlots, "2,3,60000", "60,3,90000", "80,3,0"), removedID), sim.Options{})
+			for kilowatts, slots := range map[uint32][2]int{60_000: {8, 80}, 0: {140, 150}} {
+				result.checkStatuses(slots[0], slots[1], "the output of the removed site", func(status *model.Status) bool {
+					return status.ID != removedID || status.Output.Kilowatts == kilowatts
+				})
+			}
+		})
+	}
+}
