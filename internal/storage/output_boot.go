@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -13,14 +14,17 @@ import (
 // bootFileName holds the kernel's boot ID at the last start. It is never synced, because a power loss changes that ID anyway.
 const bootFileName = "boot"
 
+// unknownBootID is stored for an empty boot ID, because a missing file has another meaning.
+const unknownBootID = "unknown"
+
 // CheckBoot reports whether the last output is outdated. It makes it so if the output was changing, and the host has
 // rebooted since, because the entry of the change can then be lost, or if the disk takes no write. An empty bootID counts as a reboot. It precedes BufferStart.
 func (j *outputJournal) CheckBoot(bootID string) (isOutdated bool) {
 	stored, err := ReadFile(j.fs, filepath.Join(j.path, bootFileName))
 	if err != nil || bootID == "" || string(stored) != bootID {
-		j.unwrittenBootID = bootID
+		j.unwrittenBootID = cmp.Or(bootID, unknownBootID)
 		// The entry that sets isChanging can have waited behind the same stall as the change.
-		wasInvalidated := bootID != "" && errors.Is(err, fs.ErrNotExist) && j.newest.state == model.RunStateCrashed
+		wasInvalidated := errors.Is(err, fs.ErrNotExist) && j.newest.state == model.RunStateCrashed
 		j.newest.output.IsOutdated = j.newest.output.IsOutdated || j.isChanging || wasInvalidated
 	}
 	j.newest.output.IsOutdated = j.newest.output.IsOutdated || j.mayHaveMissedWrites()
@@ -40,7 +44,7 @@ func (j *outputJournal) InvalidateBootID(bootID string) {
 	_ = removeIfPresent(j.fs, filepath.Join(j.path, bootFileName)) // Without a write, supersedeLastEntry or mayHaveMissedWrites applies.
 	j.journalWriteMutex.Lock()
 	defer j.journalWriteMutex.Unlock()
-	if j.unwrittenBootID = bootID; j.isWritten() {
+	if j.unwrittenBootID = cmp.Or(bootID, unknownBootID); j.isWritten() {
 		j.writeBootID()
 	}
 }
