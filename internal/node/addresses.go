@@ -36,6 +36,8 @@ type addressBook struct {
 	redirects map[model.NodeID]timedAddress
 	// claimedSources holds the last source of each ID that differed from its destination. It need not have been authentic.
 	claimedSources map[model.NodeID]timedAddress
+	// former holds the addresses of earlier epochs that no controller has now, in the order of their next use.
+	former map[model.NodeID][]netip.AddrPort
 	// prefersFile is set while the cluster file is of a later epoch than the stored configuration.
 	prefersFile bool
 	previousOwn timedAddress
@@ -69,12 +71,16 @@ func (b *addressBook) observeClaimedSource(now time.Duration, sender model.NodeI
 }
 
 // getDestinations returns the address of datagram, and that of a copy. Each can be zero. A term query also goes to a
-// claimed source, because it is how a controller with another configuration, and so another address, learns of this one.
+// claimed source, or else to a former address, because it is how a controller with another configuration, and so another address, learns of this one.
 func (b *addressBook) getDestinations(now time.Duration, datagram *protocol.Datagram) (address, copyAddress netip.AddrPort) {
 	address = b.getDestination(now, datagram.To)
-	switch claimed := b.claimedSources[datagram.To]; {
-	case now >= claimed.expiry || claimed.address == address || !wire.IsTermQuery(datagram.Payload):
+	claimed, former := b.claimedSources[datagram.To], b.former[datagram.To]
+	switch hasClaim := now < claimed.expiry && claimed.address != address; {
+	case !hasClaim && len(former) == 0 || !wire.IsTermQuery(datagram.Payload):
 		return address, netip.AddrPort{}
+	case !hasClaim:
+		b.former[datagram.To] = append(former[1:], former[0])
+		return address, former[0]
 	case address.IsValid():
 		return address, claimed.address
 	default:
@@ -117,7 +123,22 @@ func (n *Node) updateAddresses(now model.Instant) {
 	if book.configured = listAddresses(n.listPeerConfigurations()...); own != book.getConfigured(n.options.ID) {
 		book.previousOwn = timedAddress{own, now.Monotonic + AddressOverlap}
 	}
+	book.former = listFormerAddresses(book.configured, n.epochs.committed)
 	n.updateSockets(now)
+}
+
+// listFormerAddresses returns, by ID, the addresses in epochs that configured lacks. A host that has lost its disk starts on one of them.
+func listFormerAddresses(configured []netip.AddrPort, epochs []*backend.Configuration) map[model.NodeID][]netip.AddrPort {
+	former := map[model.NodeID][]netip.AddrPort{}
+	for _, epoch := range epochs {
+		for index, controller := range epoch.Content.Controllers[:min(len(configured), len(epoch.Content.Controllers))] {
+			id, address := model.NodeID(index), controller.Address
+			if address != configured[id] && !slices.Contains(former[id], address) && !slices.Contains(configured, address) {
+				former[id] = append(former[id], address)
+			}
+		}
+	}
+	return former
 }
 
 // updateSockets also listens on the pending address, because peers use it from the first decision of the next epoch.

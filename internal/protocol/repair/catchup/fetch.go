@@ -59,6 +59,16 @@ func (c *CatchUp) FindMissingRun(g Gap) (Gap, bool) {
 	return Gap{First: run.first, Last: run.last}, run.isMissing
 }
 
+// chooseAnyListedPeer draws a controller whatever its link, which can be the only holder of a gap. It returns fallback for an unsuitable draw.
+func (c *CatchUp) chooseAnyListedPeer(fallback model.NodeID) model.NodeID {
+	cluster := &c.schedule.Topology.Cluster
+	members, _ := c.decisions.GetNewestRoster()
+	if peer := model.NodeID(c.ctx.Random.IntN(cluster.GetSize())); peer != c.ctx.ID && cluster.IsMember(peer) && members.Lists(peer) {
+		return peer
+	}
+	return fallback
+}
+
 // mayAskAcceptor draws a sample of the other controllers whose fetches take at most a quarter of the committee's budgets.
 func (c *CatchUp) mayAskAcceptor() bool {
 	topology := c.schedule.Topology
@@ -121,6 +131,8 @@ func (c *CatchUp) fetchNextWindow(g *Gap) bool {
 		peer := c.schedule.ChooseIdlePeer()
 		if isRepeated && g.Last < c.trackedThrough && c.mayAskAcceptor() {
 			peer = c.schedule.ChooseAcceptor()
+		} else if g.attempts >= timeconst.FetchAttemptsPerStep && c.schedule.Topology.IsAcceptor(c.ctx.ID) && c.schedule.HasRecentMark() {
+			peer = c.chooseAnyListedPeer(peer)
 		}
 		if g.attempts == 0 && !c.decisions.IsInWindow(run.last) {
 			run.first = c.findOldestNearbyMissing(run)
