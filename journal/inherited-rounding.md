@@ -1,5 +1,7 @@
 # A restarted site and a raise of all sites (N560)
 
+Rounding [no longer raises all sites](bugs/ou2-rounding-invents-holds.md), so the limit below and the second rule are gone.
+
 When too many sites raise at once, rounding raises every listed site. A running site corrects that in the next census. A site that has
 just restarted cannot: the bound looks like a hold of its previous process. It inherited every such raise up to its restart floor, which
 is L+1 slots after its horizon read, unless a certificate had missed or named it first. Steady slots have a certificate only once a second.

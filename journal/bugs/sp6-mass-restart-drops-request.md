@@ -5,5 +5,5 @@
 - **Cause:** while 16 sites are starting, `updateBounds` [defers a raise of all sites](../inherited-rounding.md), and discarded every raise of the slot for that.
   The highest hold still raised the floor, and the next slot lowered the floor to the bounds.
 - **Fix:** the raises of the sites whose holds raise the floor are kept, overdue ones included. They are at most twice the confirmation count, and each has a hold.
-- **Tests:** `TestDeferredRaiseOfAllSitesKeepsTheBoundBehindTheFloor`, `repro/holds/mass_restart_drops_shed_request.py`.
+- **Tests:** `repro/holds/mass_restart_drops_shed_request.py`.
 - **Cost:** those sites' bounds in the slot's value, derived.

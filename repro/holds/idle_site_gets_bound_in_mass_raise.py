@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: OU2
 """40 sites have declared links of 512 kbit/s. A site that has never had a proposal crashes. In the next slot, 20 other
 sites request 60,000 kW. After 5 s, all of them write 0 kW.
 Expected: the output falls to 0 kW within 15 s, because a site that left without a hold delays nothing.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: OU2
 """56 sites have declared links of 512 kbit/s. 17 of them hold 10,000 kW and restart, and their masters do not write again.
 The other 39, which never restart, request 80,000 kW, and 5 s later 30,000 kW. Each write gets a normal reply.
 Expected: the output falls to 30,000 kW within 15 s, because no site has held or inherited more.

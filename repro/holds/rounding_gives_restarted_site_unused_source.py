@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: OU2
 """Each of 24 sites has one writing client: the even ones over Modbus, the odd ones over HTTP. They request different
 values, and 6 s later all controllers restart. Every client then writes 0 kW, every second.
 Expected: the output falls to 0 kW within 20 s, because each source that has ever written has written again.

@@ -8,7 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 )
 
-// In slot 13, 80 of 400 sites raise their holds to 600 kW, so rounding raises all sites. They fall to 300 kW in slot 22.
+// In slot 13, 80 of 400 sites raise their holds to 600 kW. They fall to 300 kW in slot 22.
 func TestRestartedSiteInheritsARaiseOfAllSitesOnlyIfItCanHaveWrittenIt(t *testing.T) {
 	t.Parallel()
 	const restart = "action: kill, duration_ms: 1, target: {ids: [398]}"

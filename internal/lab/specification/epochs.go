@@ -1,7 +1,6 @@
 package specification
 
 import (
-	"math"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
@@ -29,7 +28,7 @@ func (m *Model) ChangeConfiguration(next *model.Cluster, startSlot model.Slot) {
 	}
 	// After a change of the names, a restarted site cannot tell which of them had a hold.
 	if !slices.Equal(m.cluster.GetSourceNames(), next.GetSourceNames()) {
-		m.usedSourceCount = math.MaxInt
+		m.hasRenamedSources = true
 	}
 	m.restoration.changePolicy(&m.cluster.Policy, &next.Policy, m.commands.getOrder(m.slot), startSlot)
 	m.cluster, m.previous, m.startSlot, m.lastEpochSlot = next, m.cluster, startSlot, startSlot

@@ -11,8 +11,9 @@ const (
 	maxExactHolders = 3
 	// maxExactSources is the number of sources of one site up to which their holds are not rounded up to each other.
 	maxExactSources = 4
-	// maxInheritingSites is the number of inheriting sites up to which the holds of the others must be able to fall.
-	maxInheritingSites = 16
+	// With over maxUnpacedHolders among over maxUnpacedSites, a request can wait for its bound until the setpoint has not risen
+	// for pacedResponseFactor times responseSlots. It gets no successful reply meanwhile.
+	maxUnpacedHolders, maxUnpacedSites, pacedResponseFactor = 4, 160, 3
 )
 
 // site follows the sources of one controller.
@@ -31,14 +32,12 @@ type site struct {
 	boundEnd model.Slot
 	// roundedKilowatts is the value to which its bound can have been rounded up.
 	roundedKilowatts uint32
-	// isUnlisted is set once it has been absent from a working cluster for responseSlots, until it returns.
-	isUnlisted bool
 }
 
 // levels holds what the sites ask for in one slot.
 type levels struct {
 	// certain ranks the protected holds, and possible the values that may still keep load shed.
-	// recent omits from those the holds that a counted site has ended long ago.
+	// recent omits from those all rounding, and the holds that a counted site has ended long ago.
 	certain, possible, recent Ranking
 	// activeSites ranks the holds that may raise the floor, and proposedSites the proposals that no command has ended.
 	activeSites, proposedSites Ranking
@@ -71,11 +70,11 @@ func (s *site) setUnknown(isUnknown bool) {
 	}
 }
 
-// isInheriting reports whether one of the first usedSourceCount sources is unknown.
-func (s *site) isInheriting(usedSourceCount int) bool {
-	used := s.sources[:min(usedSourceCount, len(s.sources))]
-	return s.hasUnknownSources && len(used) < usedSourceCount ||
-		slices.ContainsFunc(used, func(owner *source) bool { return owner.isUnknown })
+// isInheriting reports whether a source that has asked for load is unknown. No other source can have a bound,
+// unless hasRenamedSources is set.
+func (s *site) isInheriting(hasRenamedSources bool) bool {
+	return hasRenamedSources && s.hasUnknownSources ||
+		slices.ContainsFunc(s.sources, func(owner *source) bool { return owner.isUnknown && owner.boundEnd != 0 })
 }
 
 func (s *site) allowEnd(slot model.Slot) {
@@ -100,7 +99,7 @@ func (m *Model) beginWrites(seen *Observation) {
 		isAbsent := seen.Absent.Test(uint(id)) || !m.admission.IsMember(id)
 		s.presentRun = extendRun(s.presentRun, !isAbsent)
 		s.absentRun = extendRun(s.absentRun, isAbsent && !seen.Acknowledged.Test(uint(id)))
-		for sourceIndex, owner := range s.sources {
+		for _, owner := range s.sources {
 			for ; len(owner.upcoming) > 0 && owner.upcoming[0].first.earliest <= m.slot; owner.upcoming = owner.upcoming[1:] {
 				begun := owner.upcoming[0]
 				if count := len(owner.writes); count > 0 {
@@ -114,7 +113,6 @@ func (m *Model) beginWrites(seen *Observation) {
 				if begun.kilowatts.High > 0 && begun.holdEnd.latest > m.slot {
 					owner.unretracted.addValue(m.slot, begun.kilowatts.High)
 					s.boundEnd, owner.boundEnd = max(s.boundEnd, begun.holdEnd.latest), max(owner.boundEnd, begun.holdEnd.latest)
-					m.usedSourceCount = max(m.usedSourceCount, sourceIndex+1)
 				}
 			}
 			isConfirmer := seen.Decision.HasOutput && seen.isConfirmingSite(index) && (areConfirmersKnown || seen.Decision.Proposer == id)
@@ -162,8 +160,11 @@ func (m *Model) protectWrites(s *site, owner *source, confirmsSetpoint bool) {
 			owner.unretracted.discardBefore(w.first.earliest)
 		}
 		isNamed := confirmsSetpoint && w == owner.findCurrentWrite(m.slot)
-		isStated := m.isResponsive && min(s.presentRun, int(m.slot+1-w.first.latest)) >= m.responseSlots &&
-			m.slot < w.crashSlot && !w.mayBeRefused
+		statedRun := min(s.presentRun, int(m.slot+1-w.first.latest))
+		if w.kilowatts.High > 0 && m.holderCount > maxUnpacedHolders && m.cluster.GetSize() > maxUnpacedSites {
+			statedRun = min(statedRun, int(m.slot-m.lastRiseSlot)) / pacedResponseFactor
+		}
+		isStated := m.isResponsive && statedRun >= m.responseSlots && m.slot < w.crashSlot && !w.mayBeRefused
 		if w.protectedSlot == m.slot || isNamed || isStated {
 			newest = index
 		}
@@ -176,7 +177,6 @@ func (m *Model) protectWrites(s *site, owner *source, confirmsSetpoint bool) {
 // retractHolds forgets the earlier holds of each site that the censuses of the last responseSlots have counted.
 // It returns the number of sites whose bound can be positive.
 func (m *Model) retractHolds() (holderCount int) {
-	inheritingCount := 0
 	for index := range m.sites {
 		s := &m.sites[index]
 		if m.isResponsive && s.presentRun >= m.responseSlots && s.getBound() == 0 {
@@ -185,16 +185,7 @@ func (m *Model) retractHolds() (holderCount int) {
 		for _, owner := range s.sources {
 			owner.statedRun = extendRun(owner.statedRun, s.presentRun > 0 && !owner.isUnknown)
 		}
-		isInheriting := s.getBound() > 0 && s.isInheriting(m.usedSourceCount)
-		if s.countedRun = extendRun(s.countedRun, s.presentRun > 0 && !isInheriting); isInheriting && s.absentRun < m.responseSlots {
-			inheritingCount++
-		}
-	}
-	for index := range m.sites {
-		s := &m.sites[index]
-		if inheritingCount > maxInheritingSites {
-			s.countedRun = 0
-		}
+		s.countedRun = extendRun(s.countedRun, s.presentRun > 0 && (s.getBound() == 0 || !s.isInheriting(m.hasRenamedSources)))
 		if m.retractSiteHolds(s); s.getBound() > 0 {
 			holderCount++
 		}
@@ -221,14 +212,14 @@ func (m *Model) retractSiteHolds(s *site) {
 
 func (m *Model) isCounted(s *site) bool { return m.isResponsive && s.countedRun >= m.responseSlots }
 
-// roundBounds allows each bound to rise to the highest one. A site without a hold that has long been absent stays at 0.
+// roundBounds allows each positive bound to rise to the highest one.
 func (m *Model) roundBounds() {
 	highest, end := uint32(0), model.Slot(0)
 	for index := range m.sites {
 		highest, end = max(highest, m.sites[index].getUnretractedKilowatts(0)), max(end, m.sites[index].boundEnd)
 	}
 	for index := range m.sites {
-		if s := &m.sites[index]; s.getBound() > 0 || !s.isUnlisted {
+		if s := &m.sites[index]; s.getBound() > 0 {
 			s.roundedKilowatts, s.boundEnd = max(s.roundedKilowatts, highest), end
 		}
 	}
@@ -256,7 +247,6 @@ func (m *Model) getLevels(seen *Observation) (present levels) {
 		if m.getRequiredCount() == 1 && (m.previous.GetConfirmationCount() == 1 || m.slot > m.startSlot+maxStallSlots) {
 			present.replied = max(present.replied, asked.replied)
 		}
-		s.isUnlisted = s.absentRun > 0 && (s.isUnlisted || m.isResponsive && s.absentRun >= m.responseSlots)
 		present.addSite(&asked, proposal, limit, s.presentRun > 0)
 		m.commands.observeRequest(&asked, proposal, s.presentRun > 0, m.slot)
 	}
@@ -281,8 +271,8 @@ func (l *levels) addSite(asked *request, proposal model.Proposal, limit uint32, 
 
 // rankBounds sets present.possible. Rounding may keep load shed only through a site that no census counts.
 func (m *Model) rankBounds(present *levels) {
-	holderCount := m.retractHolds()
-	if present.mayHaveHold = present.mayHaveHold || holderCount > 0; holderCount > maxExactHolders {
+	m.holderCount = m.retractHolds()
+	if present.mayHaveHold = present.mayHaveHold || m.holderCount > 0; m.holderCount > maxExactHolders {
 		m.roundBounds()
 	}
 	for index := range m.sites {
@@ -291,7 +281,7 @@ func (m *Model) rankBounds(present *levels) {
 		if m.isCounted(s) {
 			possible = s.getUnretractedKilowatts(0)
 		}
-		recent := possible
+		recent := s.getUnretractedKilowatts(0)
 		if age := 2 * m.responseSlots; s.countedRun >= age {
 			recent = s.getUnretractedKilowatts(m.slot - model.Slot(age))
 		}

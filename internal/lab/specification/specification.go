@@ -38,8 +38,13 @@ type Model struct {
 	sites       []site
 	commands    commandLog
 	restoration restoration
-	// No source with an index of usedSourceCount or more has asked for load to be shed.
-	usedSourceCount int
+	// hasRenamedSources is set once an epoch has changed the names of the sources.
+	hasRenamedSources bool
+	// holderCount is the number of sites whose bound can be positive.
+	holderCount int
+	// lastRiseSlot is the newest slot whose setpoint exceeded previousKilowatts, the setpoint before it.
+	lastRiseSlot      model.Slot
+	previousKilowatts uint32
 	// recent holds the levels of the last maxResponseSlots slots, oldest first.
 	recent []levels
 
@@ -72,6 +77,12 @@ func (m *Model) Advance(seen *Observation) Expectation {
 	// A slot that changes the output is not suspended, and so must follow the demand.
 	if kilowatts, previous := seen.Decision.OutputKilowatts, m.restoration.output; seen.Decision.HasOutput && !m.isSuspended {
 		m.mayBeSuspended = m.mayBeSuspended && previous.Low <= kilowatts && kilowatts <= previous.High
+	}
+	if decision := &seen.Decision; decision.Present {
+		if decision.Kilowatts > m.previousKilowatts {
+			m.lastRiseSlot = m.slot
+		}
+		m.previousKilowatts = decision.Kilowatts
 	}
 	m.beginWrites(seen)
 	m.applyCommands()

@@ -9,10 +9,29 @@ import (
 
 // Rounding shortens tables by raising bounds. It never lowers a bound, and never raises one above the table's
 // Rank-th highest value. So the value that any number of sites up to Rank confirm stays exact.
+// It merges only bounds of one class, so no site or source gains a hold, and no timed hold loses its expiry.
 type Rounding struct {
 	Rank, SiteCount int
 	// Absent holds the ascending sites that are raised last, because they cannot lower their bounds again.
 	Absent []model.NodeID
+}
+
+// class has the sources of which a bound covers any hold, and those of which it covers one without an expiry.
+type class struct{ sources, permanentSources model.SourceSet }
+
+func (b Bound) getClass() class { return class{b.GetSources(), b.RemoveExpired(Forever).GetSources()} }
+
+// splitByClass partitions listed, and keeps the order within each part.
+func splitByClass(listed []Bound) (parts [][]Bound) {
+	partIndexes := map[class]int{}
+	for _, bound := range listed {
+		key := bound.getClass()
+		if _, isFound := partIndexes[key]; !isFound {
+			partIndexes[key], parts = len(parts), append(parts, nil)
+		}
+		parts[partIndexes[key]] = append(parts[partIndexes[key]], bound)
+	}
+	return parts
 }
 
 // listBounds returns the distinct bounds from low through high kW, the highest first.
@@ -52,55 +71,83 @@ func mergeGroups(table Table, merged []Bound) Table {
 	})
 }
 
-// MergeAllValues gives one bound to all sites that have a positive one of at most the Rank-th highest value.
+// MergeAllValues gives one bound to all sites of a class that have at most the Rank-th highest value.
 func (r Rounding) MergeAllValues(table Table) Table {
-	return mergeGroups(table, r.listMergeable(table))
+	for _, merged := range splitByClass(r.listMergeable(table)) {
+		table = mergeGroups(table, merged)
+	}
+	return table
 }
 
 // MergeHighestValues merges the closest of the values that are above the Rank-th highest and at least floor, until at most
-// limit of them remain. The Rank-th highest value of a join with other tables stays exact if it is below floor.
+// limit of them remain, or one of each class. The Rank-th highest value of a join with other tables stays exact if it is below floor.
 func (r Rounding) MergeHighestValues(table Table, floor uint32, limit int) Table {
 	for threshold := table.GetRankedKilowatts(r.Rank, r.SiteCount); ; {
 		highest := table.listBounds(max(threshold+1, floor), math.MaxUint32)
 		if len(highest) <= limit || threshold == math.MaxUint32 {
 			return table
 		}
-		table = mergeGroups(table, r.findClosestPair(table, highest))
+		pair := r.findClosestPair(table, highest)
+		if pair == nil {
+			return table
+		}
+		table = mergeGroups(table, pair)
 	}
 }
 
-// findClosestPair returns the two adjacent bounds of mergeable whose merge raises the least, and if possible no absent site.
+// findClosestPair returns the two bounds of one class in mergeable whose merge raises the least, and if possible no absent site.
+// It returns nil if all have different classes.
 func (r Rounding) findClosestPair(table Table, mergeable []Bound) (pair []Bound) {
 	absent, lowestCost := table.SelectSites(NewMask(r.Absent...)), uint64(math.MaxUint64)
-	for index, lower := range mergeable[1:] {
-		cost := uint64(mergeable[index].Kilowatts - lower.Kilowatts)
-		if absent.CountSites(r.SiteCount, func(bound Bound) bool { return bound == lower }) > 0 {
-			cost <<= 32
-		}
-		if cost < lowestCost {
-			pair, lowestCost = mergeable[index:index+2], cost
+	for _, part := range splitByClass(mergeable) {
+		for index, lower := range part[1:] {
+			cost := uint64(part[index].Kilowatts - lower.Kilowatts)
+			if absent.CountSites(r.SiteCount, func(bound Bound) bool { return bound == lower }) > 0 {
+				cost = (cost + 1) << 31
+			}
+			if cost < lowestCost {
+				pair, lowestCost = part[index:index+2], cost
+			}
 		}
 	}
 	return pair
 }
 
-// RoundTable raises bounds until isShortEnough holds. It first merges the closest values. It then raises all sites but
-// the absent ones, so that only those are listed. Last it raises the absent sites too.
+// RoundTable merges the closest values until isShortEnough holds, or until the result equals that of MergeAllValues.
 func (r Rounding) RoundTable(table Table, isShortEnough func(Table) bool) Table {
-	for spared := r.Absent; !isShortEnough(table); {
-		mergeable := r.listMergeable(table)
-		if len(mergeable) > 1 {
-			table = mergeGroups(table, r.findClosestPair(table, mergeable))
-			continue
-		}
-		table = table.Join(NewUniformTable(joinBounds(mergeable)).RemoveSites(table).RemoveSites(NewMask(spared...)))
-		if len(spared) == 0 {
+	for !isShortEnough(table) {
+		pair := r.findClosestPair(table, r.listMergeable(table))
+		if pair == nil {
 			break
 		}
-		// One absent site with a bound prevents a fall, so sparing only some would gain nothing.
-		spared = nil
+		table = mergeGroups(table, pair)
 	}
 	return table
+}
+
+func (c class) includesClass(other class) bool {
+	return other.sources&^c.sources == 0 && other.permanentSources&^c.permanentSources == 0
+}
+
+// IncludesClassOf reports whether joining other would give b no further source, and no source its first permanent hold.
+func (b Bound) IncludesClassOf(other Bound) bool { return b.getClass().includesClass(other.getClass()) }
+
+// ExtendToHolders gives each site of holders that has no bound in t the lowest bound in t of each class that its own includes.
+func (t Table) ExtendToHolders(holders Table) Table {
+	parts := splitByClass(t.listBounds(1, math.MaxUint32))
+	return t.Join(holders.RemoveSites(t).MapBounds(func(own Bound) (extended Bound) {
+		for _, part := range parts {
+			if lowest := part[len(part)-1]; own.IncludesClassOf(lowest) {
+				extended = extended.Join(lowest)
+			}
+		}
+		return extended
+	}))
+}
+
+// SelectAbove gives the zero Bound to the sites whose bounds are at most kilowatts.
+func (t Table) SelectAbove(kilowatts uint32) Table {
+	return t.RemoveFunc(Table{}, func(own, _ Bound) bool { return own.Kilowatts <= kilowatts })
 }
 
 // FindPrefixEnd returns the end of the longest range of sites from 0 on that costs at most limit.

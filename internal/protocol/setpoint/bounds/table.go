@@ -106,7 +106,7 @@ func (t Table) GetBound(site model.NodeID) Bound {
 	return t.segments[index-1].bound
 }
 
-// GetDefault returns the bound of the last run. It is zero unless rounding has replaced a list of sites by all sites.
+// GetDefault returns the bound of the last run. It is zero unless the table gives a bound to all sites.
 func (t Table) GetDefault() Bound {
 	if t.IsEmpty() {
 		return Bound{}

@@ -83,10 +83,16 @@ func TestRoundingLowersNoBoundAndKeepsTheRankedValues(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table, _ := drawTable(t)
 		rounding := Rounding{Rank: rapid.IntRange(1, 4).Draw(t, "rank"), SiteCount: siteCount, Absent: []model.NodeID{3, 4, 11}}
-		runLimit := rapid.IntRange(2*rounding.Rank, siteCount).Draw(t, "runLimit")
-		rounded := rounding.RoundTable(table, func(table Table) bool { return table.CountRuns() <= runLimit })
-		if !rounded.Join(table).Equal(rounded) || rounded.CountRuns() > runLimit {
-			t.Fatalf("rounded=%+v, expected at most %d runs that cover %+v", rounded, runLimit, table)
+		groupLimit := rapid.IntRange(1, siteCount).Draw(t, "groupLimit")
+		rounded := rounding.RoundTable(table, func(table Table) bool { return len(table.ListGroups()) <= groupLimit })
+		groupLimit = max(groupLimit, len(rounding.MergeAllValues(table).ListGroups()))
+		if !rounded.Join(table).Equal(rounded) || len(rounded.ListGroups()) > groupLimit {
+			t.Fatalf("rounded=%+v, expected at most %d groups that cover %+v", rounded, groupLimit, table)
+		}
+		for site := range model.NodeID(siteCount + 1) {
+			if actual, expected := rounded.GetBound(site).GetSources(), table.GetBound(site).GetSources(); actual != expected {
+				t.Fatalf("site=%d: sources=%b, expected %b", site, actual, expected)
+			}
 		}
 		for rank := 1; rank <= rounding.Rank; rank++ {
 			if actual, expected := rounded.GetRankedKilowatts(rank, siteCount), table.GetRankedKilowatts(rank, siteCount); actual != expected {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxUncountedSites bounds Census.uncounted and Offer.startingSites.
+	// maxUncountedSites bounds Census.uncounted.
 	maxUncountedSites = 16
 	// The encoding of Census.corrections takes about 32 bytes: 2 for each run of sites, and 6 for each step of a distinct bound.
 	maxCorrectionCost, correctionStepCost = 16, 3
@@ -42,7 +42,12 @@ type Census struct {
 	allowsLongCorrections bool
 	// uncounted holds the ascending sites that do not know all their holds. They keep their bounds, or correct them.
 	uncounted []model.NodeID
-	// isIncomplete means that requests or uncounted lacks a site, so that only corrections lowers bounds.
+	// inherited ranks the bounds that the uncounted sites state, even those beyond uncounted. It is empty if one of them states none.
+	inherited ranking
+	// omittedKilowatts is the highest hold that a counted site can have without an entry in requests, if that exceeds the limit-th value.
+	// Only a certificate has it.
+	omittedKilowatts uint32
+	// isIncomplete means that uncounted lacks a site. Unless there is inherited, only corrections then lowers bounds.
 	isIncomplete bool
 	// hasStandingRequest is set if the anchor retains a setpoint, and a site has a hold, even one of 0 kW.
 	hasStandingRequest bool
@@ -79,6 +84,11 @@ func (c *Census) Merge(other *Census) {
 	// Truncating here would make the result depend on the order, because a later census can join two runs.
 	c.corrections = c.corrections.Join(other.corrections)
 	c.allowsLongCorrections = c.allowsLongCorrections || other.allowsLongCorrections
+	if c.hasUnknownBound() || other.hasUnknownBound() {
+		c.inherited = nil
+	} else {
+		c.inherited.merge(other.inherited, c.limit)
+	}
 	uncounted := mergeSites(c.uncounted, other.uncounted)
 	c.uncounted = uncounted[:min(len(uncounted), maxUncountedSites)]
 	c.isIncomplete = c.isIncomplete || other.isIncomplete || len(uncounted) > maxUncountedSites
@@ -86,21 +96,35 @@ func (c *Census) Merge(other *Census) {
 	c.hasStandingRequest, c.isAwaited = c.hasStandingRequest || other.hasStandingRequest, c.isAwaited || other.isAwaited
 }
 
-// lowerToRequests lowers each bound of table to the highest value that c.requests allows its site.
-func (c *Census) lowerToRequests(table bounds.Table) bounds.Table {
-	if c.isIncomplete || table.IsEmpty() {
-		return table
-	}
-	limits := bounds.NewUniformTable(bounds.Bound{Kilowatts: c.requests.getConfirmed(c.limit)}).Join(bounds.NewMask(c.uncounted...))
-	for _, request := range c.requests {
+func (c *Census) limitsCountedSites() bool { return !c.isIncomplete || len(c.inherited) > 0 }
+
+func (c *Census) hasUnknownBound() bool { return len(c.uncounted) > 0 && len(c.inherited) == 0 }
+
+// getLimits returns the highest value that each site can have, if r ranks the highest limit of them.
+func (r ranking) getLimits(limit int) bounds.Table {
+	limits := bounds.NewUniformTable(bounds.Bound{Kilowatts: r.getConfirmed(limit)})
+	for _, request := range r {
 		limits = limits.Join(bounds.NewSiteTable(bounds.Bound{Kilowatts: request.Kilowatts}, request.Site))
 	}
-	return table.LimitKilowatts(limits)
+	return limits
+}
+
+// lowerToRequests lowers each bound of table to the highest value that c.requests allows its site.
+func (c *Census) lowerToRequests(table bounds.Table) bounds.Table {
+	if !c.limitsCountedSites() || table.IsEmpty() {
+		return table
+	}
+	uncountedLimits := bounds.NewMask(c.uncounted...)
+	if c.isIncomplete {
+		uncountedLimits = c.inherited.getLimits(c.limit)
+	}
+	omitted := bounds.NewUniformTable(bounds.Bound{Kilowatts: c.omittedKilowatts})
+	return table.LimitKilowatts(c.requests.getLimits(c.limit).Join(omitted).Join(uncountedLimits))
 }
 
 // LimitsBound reports whether bound, that of site, is as low as the requests of c make the bound of a counted site.
 func (c *Census) LimitsBound(site model.NodeID, bound bounds.Bound) bool {
-	return c.IsPresent() && !c.isIncomplete && c.lowerToRequests(bounds.NewSiteTable(bound, site)).GetBound(site) == bound
+	return c.IsPresent() && c.limitsCountedSites() && c.lowerToRequests(bounds.NewSiteTable(bound, site)).GetBound(site) == bound
 }
 
 // joinRaiseLists moves the raise lists that end by anchor into the base, and reports whether there were any.
@@ -147,9 +171,12 @@ func CertifyCensus(cluster *model.Cluster, anchor *State, merged Census, exclude
 		return Census{}
 	}
 	merged.limit = max(merged.limit, cluster.GetConfirmationCount())
-	// Sites omit the holds below a standing setpoint, and rely on the statements of the sites that confirm it.
+	// Sites omit the holds below a standing setpoint. The sites that confirm it can be counted out.
 	if merged.requests.getConfirmed(merged.limit) < anchor.getStandingSetpoint() {
-		merged.isIncomplete = true
+		merged.omittedKilowatts = anchor.getStandingSetpoint()
+	}
+	if !merged.isIncomplete {
+		merged.inherited = nil
 	}
 	merged.corrections, _ = truncateCorrections(merged.corrections, maxCorrectionCost, 0)
 	merged.allowsLongCorrections = false
@@ -162,9 +189,8 @@ func CertifyCensus(cluster *model.Cluster, anchor *State, merged Census, exclude
 		merged.shownSince != 0 || merged.isOutputShown || merged.isRiseWithheld ||
 		anchor.isRetainingSetpoint() && applied.hasAnyHold(&merged)
 	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.uncounted, recent.uncounted)
-	// An uncounted site can have just started. It would inherit a bound that rounding gave it, also in the first rise.
-	limitsRounding := len(merged.uncounted) > 0 &&
-		(mayRaiseAllSites(cluster) || countSites(cluster, joined.base) > getTableLimits(cluster).exactHolders)
+	// Rounding spares the uncounted sites, which cannot tell a rounded bound from their own.
+	limitsRounding := len(merged.uncounted) > 0 && countSites(cluster, joined.base) > getTableLimits(cluster).exactHolders
 	if !hasEffect && !limitsRounding && (anchor.floor == 0 || isRepetition) {
 		return Census{}
 	}

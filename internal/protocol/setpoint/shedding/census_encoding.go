@@ -4,7 +4,8 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
 // A census that is present is encoded relative to its anchor, with the fields of fields.go:
 //
-//	census   flags varint, [limit], [request...], [corrections], [uncounted sites], [age of shownSince, plus 1], [disks]
+//	census   flags varint, [limit], [request...], [corrections], [uncounted sites], [inherited request...], [omitted kW],
+//	         [age of shownSince, plus 1], [disks]
 //	disks    varint(shown kW * 8 + has limits * 4 + has requests * 2 + is incomplete), [request...], [permanent kW, timed kW, [lifetime]]
 //	request  varint(site * 16 + is standing * 8 + has successor * 4 + interface), kW, lifetime
 const (
@@ -20,6 +21,8 @@ const (
 	censusIsOutputShown
 	censusHasDisks
 	censusIsRiseWithheld
+	censusHasInherited
+	censusHasOmitted
 
 	interfaceMask       = 3
 	requestHasSuccessor = 4
@@ -33,7 +36,8 @@ func (c *Census) getFlags() uint64 {
 		packBit(!c.corrections.IsEmpty(), censusHasCorrections) | packBit(c.isAwaited, censusIsAwaited) |
 		packBit(c.hasStandingRequest, censusHasStandingRequest) | packBit(len(c.uncounted) > 0, censusHasUncounted) |
 		packBit(c.isIncomplete, censusIsIncomplete) | packBit(c.shownSince != 0, censusHasShownSince) |
-		packBit(c.isOutputShown, censusIsOutputShown) | packBit(c.disks.isPresent(), censusHasDisks)
+		packBit(c.isOutputShown, censusIsOutputShown) | packBit(c.disks.isPresent(), censusHasDisks) |
+		packBit(len(c.inherited) > 0, censusHasInherited) | packBit(c.omittedKilowatts > 0, censusHasOmitted)
 }
 
 // getTableContext returns the context of a table that follows r in a message of slot.
@@ -58,7 +62,10 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 		corrections, _ := truncateCorrections(c.corrections, maxCost, 0)
 		buffer = appendCorrections(buffer, corrections, c.requests.getTableContext(anchor))
 	}
-	if buffer = appendSites(buffer, c.uncounted); c.shownSince != 0 {
+	if buffer = appendCensusRequests(appendSites(buffer, c.uncounted), c.inherited, anchor); c.omittedKilowatts > 0 {
+		buffer = appendVarint(buffer, c.omittedKilowatts)
+	}
+	if c.shownSince != 0 {
 		buffer = appendVarint(buffer, anchor+1-c.shownSince)
 	}
 	if disks := &c.disks; disks.isPresent() {
@@ -100,7 +107,7 @@ func (r *fieldReader) readCensusRequests(limit int) (requests ranking) {
 // ParseCensus decodes the census of anchor at the start of buffer, and returns the bytes after it. ok is false for malformed input.
 func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Census, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: anchor, clusterSize: clusterSize}
-	flags := reader.readVarint(2*censusIsRiseWithheld - 1)
+	flags := reader.readVarint(2*censusHasOmitted - 1)
 	census = Census{
 		limit: 1, isAwaited: flags&censusIsAwaited != 0, isOutputShown: flags&censusIsOutputShown != 0,
 		hasStandingRequest: flags&censusHasStandingRequest != 0, isIncomplete: flags&censusIsIncomplete != 0,
@@ -117,6 +124,12 @@ func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Cens
 	}
 	if flags&censusHasUncounted != 0 {
 		census.uncounted = reader.readSites(maxUncountedSites)
+	}
+	if flags&censusHasInherited != 0 {
+		census.inherited = reader.readCensusRequests(census.limit)
+	}
+	if flags&censusHasOmitted != 0 {
+		census.omittedKilowatts = reader.readKilowatts()
 	}
 	if flags&censusHasShownSince != 0 {
 		census.shownSince = reader.readAge(maxAge) + 1

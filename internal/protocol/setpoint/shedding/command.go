@@ -117,7 +117,7 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, m
 			s.order.Last = s.slot + c.slotCount - 1
 		}
 	case model.CommandBlock:
-		s.blockSite(cluster, c.target)
+		s.blockSite(c.target)
 	case model.CommandUnblock:
 		s.unblockSite(c.target)
 	}
@@ -132,12 +132,12 @@ func (s *State) endAllRequests() {
 	s.discardEarlierCensuses()
 }
 
-func (s *State) blockSite(cluster *model.Cluster, site model.NodeID) {
+func (s *State) blockSite(site model.NodeID) {
 	if index, isBlocked := slices.BinarySearch(s.blocked, site); !isBlocked {
 		s.blocked = slices.Insert(slices.Clone(s.blocked), index, site)
 		s.unblocked = removeFunc(s.unblocked, func(u unblock) bool { return u.site == site })
 		// Rounding can have raised other sites to the bound of this one, so ask for a census.
-		s.addRaises(cluster, bounds.Table{}, nil)
+		s.addRaises(bounds.Table{})
 	}
 }
 

@@ -48,8 +48,6 @@ type Evidence struct {
 	Excluded    []model.NodeID
 	// HasLaterSetpoint is set if a slot after Anchor has a setpoint.
 	HasLaterSetpoint bool
-	// IsStarting is set if the coordinator knows only the last few slots, as after a start of the whole cluster.
-	IsStarting bool
 	// TotalSkippedSlots is ClockStep.TotalSlots as the coordinator has measured it, or 0. It misses the steps before its start.
 	TotalSkippedSlots model.Slot
 
@@ -87,6 +85,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	if offer.hasRetraction {
 		s.retractionSlot = slot
 	}
+	previous := s
 	hasCensus := evidence.Census.IsPresent() && evidence.Anchor > s.countedAnchor
 	ended = bounds.NewMask(s.blocked...)
 	if hasCensus {
@@ -104,11 +103,15 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	}
 	s.verifyOutput(cluster, evidence, hasCensus)
 	if s.hasBounds() {
-		s.roundBounds(cluster, mergeSites(evidence.Unlisted, evidence.Excluded, evidence.Census.uncounted, offer.startingSites, s.blocked))
+		if evidence.MarkedSlot == 0 || s.IsSuspended() || s.IsUnverified() {
+			s.addDeferredHolds(cluster, &offer)
+		}
+		s.roundBounds(cluster, mergeSites(evidence.Unlisted, evidence.Excluded, evidence.Census.uncounted, s.blocked), offer.raises.includesAllHolders)
+		s.fitBounds(cluster, &previous)
 	}
 	// The hold behind the floor has probably ended, and only a census can show that.
 	if wasFloorOffered && s.getStandingSetpoint() < s.floor {
-		s.addRaises(cluster, bounds.Table{}, nil)
+		s.addRaises(bounds.Table{})
 	}
 	s.updateOwners(offer.owners)
 	s.updateRetained(evidence, hasCensus, hasEndedProposal || commandKind == model.CommandOrder && !cluster.Policy.IsOrderAdditive)
@@ -225,21 +228,9 @@ func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evi
 		s.applyLowerings(&offer.lowerings, false)
 		s.floorKeptThrough = 0
 	}
+	s.lowerDeferredHolds()
 	if offer.awaitsCensus || !offer.raises.table.IsEmpty() {
-		raises, limit := offer.raises.table, getTableLimits(cluster).raisedSites
-		// Only a certificate names all the sites that would inherit a raise of all sites.
-		// Until then the writes stay unconfirmed, and are offered again.
-		namesUncounted := evidence.Anchor != 0 && len(evidence.Census.uncounted) < maxUncountedSites
-		mayOmitSites := evidence.IsStarting && !namesUncounted || len(offer.startingSites) >= maxUncountedSites
-		if mayOmitSites && s.roundSites(cluster, raises, nil, limit).GetDefault().Kilowatts > 0 {
-			// These holds raise the floor, which would fall again without their bounds.
-			var holders bounds.Table
-			for _, hold := range slices.Concat(offer.holds, offer.overdue) {
-				holders = holders.Join(bounds.NewMask(hold.Site))
-			}
-			raises = raises.SelectSites(holders)
-		}
-		s.addRaises(cluster, raises, mergeSites(evidence.Unlisted, evidence.Excluded, evidence.Census.uncounted, offer.startingSites))
+		s.addRaises(s.admitRaises(cluster, offer))
 	}
 	// A site that has missed a release or a block takes a rewrite for covered, and offers it without a raise, unless the hold expires.
 	for _, hold := range offer.holds {
@@ -247,7 +238,7 @@ func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evi
 			// An offer names no source. One that no site uses may never write, and so must not be inherited.
 			sources := s.GetUsedSources()&^(model.MigratedSource|cluster.FindSource(model.InterfaceHTTP.String())) | bounds.UnnamedSource
 			bound := bounds.NewBound(bounds.Step{Kilowatts: hold.Kilowatts, Sources: sources, Last: Forever})
-			s.addRaises(cluster, bounds.NewSiteTable(bound, hold.Site), nil)
+			s.addRaises(bounds.NewSiteTable(bound, hold.Site))
 		}
 	}
 }

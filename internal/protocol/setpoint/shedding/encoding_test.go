@@ -81,23 +81,25 @@ func TestOffersAndCensusesMergeAlikeInAnyOrderAndSurviveTheirEncodings(t *testin
 }
 
 // Decide panics if a state exceeds model.MaxOutputStateBytes.
-func TestLargestStatesFitAndCoverEveryOfferedHold(t *testing.T) {
+func TestLargestStatesFitAndKeepEachAdmittedHoldUnderItsOwnSources(t *testing.T) {
 	for seed := range uint64(8) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		cluster, base, holds := newRandomCluster(random, model.MaxControllers), Base{}, map[model.NodeID]bounds.Bound{}
+		cluster, base := newRandomCluster(random, model.MaxControllers), Base{}
 		var absent []model.NodeID
+		offered, admitted := map[model.NodeID]bounds.Bound{}, map[model.NodeID]bounds.Bound{}
 		for slot := encodingSlot; slot < encodingSlot+80; slot++ {
 			index := int(slot - encodingSlot)
 			offer := Offer{commands: []command{{
 				receipt: receipt{9999, slot}, kind: []model.CommandKind{model.CommandBlock, model.CommandUnblock, model.CommandOrder}[index/32],
 				target: model.NodeID(9000 + index%32), kilowatts: model.MaxKilowatts, sourceName: strings.Repeat("x", maxSourceNameBytes),
 			}}}
+			holds := map[model.NodeID]bounds.Bound{}
 			for range random.IntN(1 + int(seed*seed)) {
 				absent = mergeSites(absent, []model.NodeID{model.NodeID(2*random.IntN(4500) + 1)})
 				site := model.NodeID(2 * random.IntN(4500))
 				write, hold := generateWrite(random, cluster, site, slot)
 				offer.Merge(&write, cluster)
-				holds[site] = hold
+				holds[site], offered[site] = hold, offered[site].Join(hold)
 			}
 			evidence := Evidence{MarkedSlot: slot - 3, Unlisted: absent, Anchor: slot - 3, Census: Census{limit: 1, isIncomplete: true}, Excluded: absent}
 			base.Value.Proposal, base.Value.Output = Decide(cluster, slot, base, offer, &evidence)
@@ -109,6 +111,18 @@ func TestLargestStatesFitAndCoverEveryOfferedHold(t *testing.T) {
 			stepped.advanceTo(slot + 1<<32)
 			stepped.encode()
 			for site, hold := range holds {
+				if delete(admitted, site); state.GetBound(site).Covers(hold) {
+					admitted[site] = hold
+				} else if len(base.Value.Output.Encoded) < maxHoldersBytes/2 {
+					t.Fatalf("seed=%d slot=%d site=%d: a raise waits in a state of %d bytes", seed, index, site, len(base.Value.Output.Encoded))
+				}
+			}
+			for site := range model.NodeID(cluster.GetSize()) {
+				if bound := state.GetBound(site); bound.GetSources()&^offered[site].GetSources() != 0 {
+					t.Fatalf("seed=%d slot=%d site=%d: bound=%+v, expected only the sources of %+v", seed, index, site, bound, offered[site])
+				}
+			}
+			for site, hold := range admitted {
 				if bound := state.GetBound(site); !bound.Covers(hold) {
 					t.Fatalf("seed=%d slot=%d site=%d: bound=%+v, expected it to cover %+v", seed, index, site, bound, hold)
 				}

@@ -17,7 +17,15 @@ type EarlierFloors [model.MaxConfirmationCount - 1]uint32
 func (s *State) updateFloor(cluster *model.Cluster, offer *Offer) {
 	confirmationCount, allBounds := cluster.GetConfirmationCount(), s.getAllBounds()
 	s.floorCount = min(cmp.Or(s.floorCount, confirmationCount), confirmationCount)
-	s.lowerFloor(func(count int) uint32 { return allBounds.GetRankedKilowatts(count, cluster.GetSize()) })
+	if !s.IsSuspended() {
+		s.deferral = deferral{armedFloor: s.floor}
+	}
+	deferredHolds := s.getDeferredHolds()
+	s.lowerFloor(func(count int) uint32 {
+		deferredLimit := max(s.deferral.armedFloor, deferredHolds.GetRankedKilowatts(count, cluster.GetSize()))
+		return min(allBounds.GetRankedKilowatts(count, cluster.GetSize()), deferredLimit)
+	})
+	s.deferral.armedFloor = min(s.deferral.armedFloor, s.floor)
 	s.raiseFloor(cluster, offer.holds)
 	s.raiseFloor(cluster, offer.overdue)
 }

@@ -37,8 +37,9 @@ func (s *State) needsLowering(cluster *model.Cluster, site model.NodeID, hasLowe
 	if hasLowered && countSites(cluster, table) <= getTableLimits(cluster).holders && (s.IsSuspended() || !s.isRoundingRaises(cluster)) {
 		return true
 	}
-	// A deferred rise that nobody offers has probably ended, but any rounded bound keeps it. The lowest sites offer first.
-	return s.floor > max(s.policy.Output, s.getStandingSetpoint()) && s.mayHaveFewHolders(cluster, table, site)
+	// A deferred rise that nobody offers has probably ended.
+	keepsRise := s.deferral.armedFloor > s.policy.Output || s.deferral.holds.GetBound(site).Kilowatts > 0
+	return keepsRise && s.floor > max(s.policy.Output, s.getStandingSetpoint())
 }
 
 // AddLowering states that holds covers all holds of site in the offer's slot. anchor is a decided state. It reports false, and adds

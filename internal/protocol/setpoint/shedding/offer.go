@@ -17,6 +17,10 @@ type raises struct {
 	checkedSlot model.Slot
 	// numberingVersion is the State.GetNumberingVersion of the sources in table. A merge keeps only the newest.
 	numberingVersion uint64
+	// roundedKilowatts is the highest value that rounding has given to a bound in table.
+	roundedKilowatts uint32
+	// includesAllHolders means that table omits sites which have a bound for the same sources already.
+	includesAllHolders bool
 }
 
 func (r *raises) merge(other raises) (hasChanged bool) {
@@ -27,9 +31,11 @@ func (r *raises) merge(other raises) (hasChanged bool) {
 		*r = other
 		return true
 	}
-	previous := r.table
+	previous := *r
+	r.includesAllHolders = r.includesAllHolders || other.includesAllHolders
+	r.roundedKilowatts = max(r.roundedKilowatts, other.roundedKilowatts)
 	r.table, r.checkedSlot = r.table.Join(other.table), min(r.checkedSlot, other.checkedSlot)
-	return !r.table.Equal(previous)
+	return !r.table.Equal(previous.table) || r.includesAllHolders != previous.includesAllHolders
 }
 
 func (r *raises) setTable(table bounds.Table) {
@@ -55,8 +61,6 @@ type Offer struct {
 	hasRetraction bool
 	// RequestsAckRound keeps the slot from being steady. Unlike awaitsCensus, it has no effect on the value.
 	RequestsAckRound bool
-	// startingSites holds the lowest sites, in ascending order, that have just started and ask for no raise.
-	startingSites []model.NodeID
 	// spareMask has the bits of the lowest buckets of sites from which a standing request was merged.
 	spareMask uint64
 }
@@ -84,14 +88,6 @@ func (o *Offer) AddStandingRequest(cluster *model.Cluster, observed *State, slot
 // AddRaise asks for a bound that covers hold at site. checkedSlot is as in a Request.
 func (o *Offer) AddRaise(site model.NodeID, hold bounds.Bound, checkedSlot model.Slot, numberingVersion uint64) {
 	o.raises.merge(raises{table: bounds.NewSiteTable(hold, site), checkedSlot: checkedSlot, numberingVersion: numberingVersion})
-}
-
-// AddStartingSite excludes site from a raise of all sites, which it could not tell from a hold of its previous process.
-// It must follow the site's calls of AddRaise.
-func (o *Offer) AddStartingSite(cluster *model.Cluster, site model.NodeID) {
-	if o.raises.table.IsEmpty() && mayRaiseAllSites(cluster) && cluster.GetSiteSources(site) != 0 {
-		o.startingSites = []model.NodeID{site}
-	}
 }
 
 // RequestCensus keeps the slot from being steady, so that its census is applied without delay.
@@ -140,11 +136,6 @@ func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 	o.RequestsAckRound = o.RequestsAckRound || other.RequestsAckRound
 	o.awaitsCensus = o.awaitsCensus || other.awaitsCensus
 	o.mergeSpares(cluster, other.spareMask)
-	if len(other.startingSites) > 0 {
-		sites := mergeSites(o.startingSites, other.startingSites)
-		sites = sites[:min(len(sites), maxUncountedSites)]
-		hasChanged, o.startingSites = hasChanged || !slices.Equal(sites, o.startingSites), sites
-	}
 	if order := compareZeroProposals(cluster, o.GetHighest(), other.GetHighest()); order == 0 {
 		hasChanged = o.candidates.merge(other.candidates, limit) || hasChanged
 	} else if order < 0 {
@@ -158,11 +149,29 @@ func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 	return o.mergeCommands(other.commands) || hasChanged
 }
 
+// getFloorHolders returns the values of the holds that can raise the floor, for any source and without an expiry.
+func (o *Offer) getFloorHolders() (holders bounds.Table) {
+	for _, hold := range slices.Concat(o.holds, o.overdue) {
+		holders = holders.Join(bounds.NewSiteTable(bounds.Bound{Kilowatts: hold.Kilowatts, Last: Forever}, hold.Site))
+	}
+	return holders
+}
+
 // RoundRaises bounds the encoded length of a merged offer. A relay calls it before it passes the offer on.
+// It keeps the raises exact that deferral.holds can need, and omits those that do not fit.
 func (o *Offer) RoundRaises(cluster *model.Cluster, state *State) {
-	renewals := state.selectRenewals(cluster, o.raises.table)
-	rounded := state.roundSites(cluster, o.raises.table.RemoveSites(renewals), nil, getTableLimits(cluster).raisedSites)
-	o.raises.setTable(rounded.Join(renewals).LimitSteps(bounds.MaxSteps))
+	if o.raises.table.IsEmpty() {
+		return
+	}
+	table, floorHolders := o.raises.table.LimitSteps(bounds.MaxSteps), o.getFloorHolders()
+	exact := state.selectRenewals(cluster, table)
+	if state.IsSuspended() {
+		exact = exact.Join(table.SelectAbove(state.deferral.armedFloor))
+	}
+	rounded := state.roundValues(cluster, table.RemoveSites(exact)).RemoveSites(floorHolders)
+	changed := rounded.RemoveFunc(table, func(own, offered bounds.Bound) bool { return own == offered })
+	o.raises.roundedKilowatts = max(o.raises.roundedKilowatts, changed.GetRankedKilowatts(1, cluster.GetSize()))
+	o.shortenRaises(cluster, state, table.Join(rounded))
 }
 
 func (o *Offer) mergeCommands(other []command) (hasChanged bool) {
@@ -233,11 +242,7 @@ func (o *Offer) GetOverdue(state *State) (overdue Offer, hasRequests bool) {
 	})
 	if table := o.raises.table; !table.IsEmpty() && o.raises.checkedSlot >= state.releaseSlot {
 		overdue.raises = o.raises
-		decided := state.getAllBounds()
-		// The decision omits the unlisted sites from a raise of all sites.
-		overdue.raises.setTable(table.RemoveFunc(decided, func(own, bound bounds.Bound) bool {
-			return bound.Covers(own) || own == table.GetDefault() && decided.GetDefault().Covers(own)
-		}))
+		overdue.raises.setTable(table.RemoveFunc(state.getAllBounds(), func(own, bound bounds.Bound) bool { return bound.Covers(own) }))
 	}
 	return overdue, len(overdue.overdue) > 0 || overdue.HasWrite()
 }

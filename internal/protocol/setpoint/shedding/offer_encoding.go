@@ -10,7 +10,7 @@ import (
 // An offer is encoded relative to its slot, with the fields of fields.go:
 //
 //	offer    header varint, [count], request..., [count, hold...], [spare mask], [raises], [lowerings],
-//	         [count, overdue hold...], [count, command...], [starting sites], [owners]
+//	         [count, overdue hold...], [count, command...], [rounded kW], [owners]
 //	header   bits 1-0: the number of candidates, or offerHasCount; above them a flag for each optional part
 //	request  varint(site * 4 + kind), then the fields that the kind names. The holds omit those that are candidates.
 //	raises   varint(common sources * 4 + has version * 2 + has age), [age of the checked slot], [numbering version], table
@@ -27,9 +27,10 @@ const (
 	offerHasCommands      = 1 << 7
 	offerHasLowerings     = 1 << 8
 	offerRequestsAckRound = 1 << 9
-	offerHasStartingSites = 1 << 10
+	offerHasRoundedRaises = 1 << 10
 	offerHasRetraction    = 1 << 11
 	offerHasOwners        = 1 << 12
+	offerRaisesAllHolders = 1 << 13
 )
 
 // Kinds of requests.
@@ -55,8 +56,8 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 		packBit(!o.raises.table.IsEmpty(), offerHasRaises)|packBit(o.awaitsCensus, offerAwaitsCensus)|packBit(len(holds) > 0, offerHasHolds)|
 		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(o.HasCommand(), offerHasCommands)|
 		packBit(!o.lowerings.table.IsEmpty(), offerHasLowerings)|packBit(o.RequestsAckRound, offerRequestsAckRound)|
-		packBit(len(o.startingSites) > 0, offerHasStartingSites)|packBit(o.hasRetraction, offerHasRetraction)|
-		packBit(len(o.owners) > 0, offerHasOwners))
+		packBit(o.raises.roundedKilowatts > 0, offerHasRoundedRaises)|packBit(o.hasRetraction, offerHasRetraction)|
+		packBit(len(o.owners) > 0, offerHasOwners)|packBit(o.raises.includesAllHolders, offerRaisesAllHolders))
 	if len(o.candidates) >= offerHasCount {
 		buffer = appendVarint(buffer, len(o.candidates))
 	}
@@ -85,7 +86,10 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 	buffer = appendList(appendList(buffer, o.overdue, appendElement), o.commands, func(buffer []byte, c command) []byte {
 		return appendCommand(appendVarint(buffer, slot-c.issued), c)
 	})
-	return appendOwners(appendSites(buffer, o.startingSites), o.owners)
+	if o.raises.roundedKilowatts > 0 {
+		buffer = appendVarint(buffer, o.raises.roundedKilowatts)
+	}
+	return appendOwners(buffer, o.owners)
 }
 
 func appendRequest(buffer []byte, slot model.Slot, r Request) []byte {
@@ -120,7 +124,7 @@ func appendCommand(buffer []byte, c command) []byte {
 // ok is false for malformed input. The offer does not alias buffer.
 func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: slot, clusterSize: clusterSize}
-	header := reader.readVarint(2*offerHasOwners - 1)
+	header := reader.readVarint(2*offerRaisesAllHolders - 1)
 	offer.RequestsAckRound, offer.hasRetraction = header&offerRequestsAckRound != 0, header&offerHasRetraction != 0
 	candidateCount := int(header & offerCountMask)
 	if candidateCount == offerHasCount {
@@ -134,6 +138,7 @@ func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, r
 	}
 	if header&offerHasRaises != 0 {
 		offer.raises = reader.readRaises(offer.candidates.getTableContext(slot))
+		offer.raises.includesAllHolders = header&offerRaisesAllHolders != 0 && !offer.raises.table.IsEmpty()
 	}
 	if header&offerHasLowerings != 0 {
 		offer.lowerings = reader.readLowerings(offer.candidates.getTableContext(slot))
@@ -145,8 +150,9 @@ func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, r
 			return c
 		}, compareCommands)
 	}
-	if header&offerHasStartingSites != 0 {
-		offer.startingSites = reader.readSites(maxUncountedSites)
+	if header&offerHasRoundedRaises != 0 {
+		offer.raises.roundedKilowatts = reader.readKilowatts()
+		reader.requireTrue(!offer.raises.table.IsEmpty())
 	}
 	if header&offerHasOwners != 0 {
 		offer.owners = reader.readOwners(maxOwnersPerOffer)

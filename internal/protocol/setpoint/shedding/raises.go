@@ -65,8 +65,14 @@ func (s *State) HasRaiseAbove(kilowatts uint32, slot model.Slot) bool {
 	})
 }
 
-// mapTables replaces the base and the table of each raise list by the result of convert.
+// mapTables replaces the base, the table of each raise list and the deferred holds by the result of convert.
 func (s *State) mapTables(convert func(bounds.Table) bounds.Table) {
+	s.deferral.holds = convert(s.deferral.holds)
+	s.mapBounds(convert)
+}
+
+// mapBounds is mapTables without the deferred holds.
+func (s *State) mapBounds(convert func(bounds.Table) bounds.Table) {
 	s.base, s.raiseLists = convert(s.base), slices.Clone(s.raiseLists)
 	for index := range s.raiseLists {
 		s.raiseLists[index].table = convert(s.raiseLists[index].table)
@@ -79,11 +85,7 @@ func (s *State) clearBounds(mask bounds.Table) {
 }
 
 // addRaises adds the raises of this slot to the second list, or starts a list.
-func (s *State) addRaises(cluster *model.Cluster, raises bounds.Table, unlisted []model.NodeID) {
-	// A relay that rounds up all sites means those that can have offered.
-	if rounded := raises.GetDefault(); rounded.Kilowatts > 0 {
-		raises = raises.RemoveFunc(bounds.NewMask(unlisted...), func(own, mask bounds.Bound) bool { return own == rounded && mask.Kilowatts > 0 })
-	}
+func (s *State) addRaises(raises bounds.Table) {
 	list, earlier := raiseList{first: s.slot, isRenewal: true}, s.raiseLists
 	if last := len(earlier) - 1; last == 1 || last == 0 && earlier[0].last == s.slot {
 		list, earlier = earlier[last], earlier[:last]

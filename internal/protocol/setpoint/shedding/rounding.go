@@ -10,10 +10,13 @@ import (
 // This file trades exact bounds against the length of the messages. No hold depends on it, because it only raises bounds.
 // A byte that differs from the last certified state delays a decision by about 1 ms on the reference link, and after an
 // outage every byte does. So bounds are rounded up while many sites write, and censuses correct them once the writes pause.
+// Only values and expiries are rounded. The sites and sources that have a bound stay exact: see capacity.go.
 
 const (
-	// maxTableBytes bounds the encoding of the base and of each raise list.
+	// maxTableBytes is the length of the base or of a raise list from which its values are rounded.
 	maxTableBytes = 208
+	// minValueBytes is what distinct values can add to the sets of sites of a table, even beyond maxTableBytes.
+	minValueBytes = 64
 	// reservedTableBytes is by how much corrections of half the value or more can exceed tableLimits.correctedBytes.
 	reservedTableBytes = 72
 	// maxExactRaises is how many sites keep their own values in the raises of one offer or list.
@@ -29,12 +32,14 @@ const (
 	fastLinkKbitPerSecond = 1000
 )
 
-// tableLimits depend on the links. Beyond a limit on sites, all sites but the absent ones count as holders.
+// tableLimits depend on the links.
 type tableLimits struct {
-	// raisedSites is how many scattered sites the raises of one offer or list name, and holders how many the base does.
-	raisedSites, holders int
-	// bitmapSites is the size of a cluster up to which raises name any number of sites: its bitmap has raisedSites bytes.
-	bitmapSites int
+	// holders is how many sites can share a bound and still ask for values of their own.
+	holders int
+	// raisedSites is how many sites the raises of one offer or list name under mayPaceRaises, before they apply to all holders.
+	raisedSites int
+	// unpacedSites is the size of a cluster up to which any set of sites is short enough for one slot. See pacing.go.
+	unpacedSites int
 	// exactHolders is how many holders keep their own values while writes go on.
 	exactHolders int
 	// correctedBytes is the length of the base from which sites stop asking for values of their own.
@@ -51,14 +56,9 @@ func hasFastLinks(cluster *model.Cluster) bool {
 
 func getTableLimits(cluster *model.Cluster) tableLimits {
 	if !hasFastLinks(cluster) {
-		return tableLimits{raisedSites: 16, holders: 32, exactHolders: 8, correctedBytes: 48}
+		return tableLimits{holders: 32, raisedSites: 16, unpacedSites: 160, exactHolders: 8, correctedBytes: 48}
 	}
-	return tableLimits{raisedSites: 48, holders: 112, bitmapSites: 384, exactHolders: 16, correctedBytes: 96}
-}
-
-func mayRaiseAllSites(cluster *model.Cluster) bool {
-	limits := getTableLimits(cluster)
-	return cluster.GetSize() > max(limits.bitmapSites, limits.raisedSites)
+	return tableLimits{holders: 112, raisedSites: 48, unpacedSites: 384, exactHolders: 16, correctedBytes: 96}
 }
 
 // getRenewalLimit returns how many holders keep their own values while all of them renew in one slot.
@@ -97,26 +97,20 @@ func (s *State) roundValues(cluster *model.Cluster, table bounds.Table) bounds.T
 	return rounding.MergeHighestValues(rounding.MergeAllValues(table), s.floor, maxOutlierValues)
 }
 
-// roundSites is roundValues, and raises all sites but the absent ones if table has more than limit scattered sites.
-func (s *State) roundSites(cluster *model.Cluster, table bounds.Table, absent []model.NodeID, limit int) bounds.Table {
-	if cluster.GetSize() <= getTableLimits(cluster).bitmapSites {
-		return s.roundValues(cluster, table)
-	}
-	return newRounding(cluster, absent).RoundTable(s.roundValues(cluster, table), func(table bounds.Table) bool {
-		return table.GetDefault().Kilowatts > 0 || table.CountRuns() <= limit/4 || countSites(cluster, table) <= limit
-	})
-}
-
 // roundBounds runs after the floor has followed the exact bounds. absent is ascending, and includes the sites that inherit
 // a bound. If rounding gave such a bound to the others, each restart would pass on a value that no client holds any more.
-func (s *State) roundBounds(cluster *model.Cluster, absent []model.NodeID) {
+func (s *State) roundBounds(cluster *model.Cluster, absent []model.NodeID, raisesAllHolders bool) {
 	s.raiseLists = slices.Clone(s.raiseLists)
 	if last := len(s.raiseLists) - 1; last >= 0 && s.raiseLists[last].last == s.slot && !s.raiseLists[last].table.IsEmpty() {
-		list := &s.raiseLists[last]
-		renewals := s.selectRenewals(cluster, list.table)
-		rounded := s.roundNewRaises(cluster, list.table.RemoveSites(renewals), absent)
-		s.roundBaseDuringWrites(cluster, rounded, absent)
-		list.table = rounded.Join(renewals)
+		renewals := s.selectRenewals(cluster, s.raiseLists[last].table)
+		raises := s.roundValues(cluster, s.raiseLists[last].table.RemoveSites(renewals))
+		base := s.base
+		for _, rounded := range []bounds.Table{s.extendNewRaises(cluster, raises, absent, raisesAllHolders), raises} {
+			s.base, s.raiseLists[last].table = base, rounded.Join(renewals)
+			if s.roundBaseDuringWrites(cluster, rounded, absent); s.fitsWhenRounded(cluster, 0) {
+				break
+			}
+		}
 	}
 	// A table with a default bound lists the sites without it. Once censuses add to those, listing the others is shorter.
 	if s.base.GetDefault().Kilowatts > 0 {
@@ -124,59 +118,53 @@ func (s *State) roundBounds(cluster *model.Cluster, absent []model.NodeID) {
 			s.base = explicit
 		}
 	}
-	s.mapTables(func(table bounds.Table) bounds.Table { return s.roundToMaxBytes(cluster, table, absent) })
+	s.mapBounds(func(table bounds.Table) bounds.Table { return s.roundToMaxBytes(cluster, table, absent) })
 }
 
-// roundToMaxBytes rounds table up until its encoding takes at most maxTableBytes.
+// roundToMaxBytes rounds table up until its encoding takes at most maxTableBytes, or minValueBytes more than its sets of sites.
 func (s *State) roundToMaxBytes(cluster *model.Cluster, table bounds.Table, absent []model.NodeID) bounds.Table {
-	isShortEnough := func(table bounds.Table) bool { return measureTable(table, s.slot) <= maxTableBytes }
-	if table = table.LimitSteps(bounds.MaxSteps); isShortEnough(table) {
+	if table = table.LimitSteps(bounds.MaxSteps); measureTable(table, s.slot) <= maxTableBytes {
+		return table
+	}
+	limit := max(maxTableBytes, measureTable(roundFully(cluster, table), s.slot)+minValueBytes)
+	if measureTable(table, s.slot) <= limit {
 		return table
 	}
 	// RoundTable keeps up to k bounds apart, which fit with two steps each.
-	rounded := newRounding(cluster, absent).RoundTable(table, func(table bounds.Table) bool { return isShortEnough(table.LimitSteps(2)) })
-	return rounded.LimitSteps(2)
+	isShortEnough := func(table bounds.Table) bool { return measureTable(table.LimitSteps(2), s.slot) <= limit }
+	return newRounding(cluster, absent).RoundTable(table, isShortEnough).LimitSteps(2)
 }
 
-func (s *State) roundNewRaises(cluster *model.Cluster, raises bounds.Table, absent []model.NodeID) bounds.Table {
-	if raises = s.roundValues(cluster, raises); raises.CountRuns() > maxChangingRuns && raises.GetDefault().Kilowatts == 0 {
-		groups, others := raises.ListGroups(), s.getAllBounds().RemoveSites(bounds.NewMask(absent...)).RemoveSites(raises)
+// roundFully returns the shortest table that rounding can make of table.
+func roundFully(cluster *model.Cluster, table bounds.Table) bounds.Table {
+	return newRounding(cluster, nil).MergeAllValues(table).LimitSteps(2)
+}
+
+// extendNewRaises applies the raises of many sites to all holders of their sources.
+func (s *State) extendNewRaises(cluster *model.Cluster, raises bounds.Table, absent []model.NodeID, raisesAllHolders bool) bounds.Table {
+	others := s.getAllBounds().RemoveSites(bounds.NewMask(absent...)).RemoveSites(raises)
+	switch {
+	case raisesAllHolders || hasMassRaise(cluster, raises):
+		// One value for all holders keeps one set of sites from slot to slot. It is also the same for coordinators that lack some offers.
+		return s.roundToSetpoint(cluster, raises).ExtendToHolders(others)
+	case raises.CountRuns() > maxChangingRuns && others.CountRuns() > maxSilentRuns:
 		// If all holders but a few raise, those few have probably just failed, and could never lower their bounds again.
-		if others.CountRuns() > maxSilentRuns {
-			lowestPositive := groups[len(groups)-2].Bound
-			raises = raises.Join(bounds.NewUniformTable(lowestPositive).SelectSites(others))
-		}
+		return raises.ExtendToHolders(others)
+	default:
+		return raises
 	}
-	rounded := s.roundSites(cluster, raises, absent, getTableLimits(cluster).raisedSites)
-	if rounded.GetDefault() != raises.GetDefault() {
-		if holders, isFound := s.roundToListedSites(raises, absent); isFound {
-			return holders
-		}
-	}
-	return rounded
 }
 
-// roundToListedSites extends raises, if it has one bound, to the sites of a group of an earlier table that includes it. A delta then
-// copies that list, so a raise of all sites would save no bytes, and censuses would take many slots to correct it.
-// Like that raise, the result is the same for coordinators that lack some of the offers.
-func (s *State) roundToListedSites(raises bounds.Table, absent []model.NodeID) (rounded bounds.Table, isFound bool) {
-	raised := raises.ListGroups()
-	if len(raised) != 2 {
-		return bounds.Table{}, false
-	}
-	tables, silent := []bounds.Table{s.base}, bounds.NewMask(absent...).RemoveSites(raises)
-	if first := s.raiseLists[0]; first.last < s.slot {
-		tables = append(tables, first.table)
-	}
-	for _, table := range tables {
-		for _, group := range table.ListGroups() {
-			sites := table.RemoveFunc(bounds.Table{}, func(own, _ bounds.Bound) bool { return own != group.Bound })
-			if raises.RemoveSites(sites).IsEmpty() && sites.SelectSites(silent).CountRuns() <= maxExactRaises {
-				return bounds.NewUniformTable(raised[0].Bound).SelectSites(sites).RemoveSites(silent), true
-			}
-		}
-	}
-	return bounds.Table{}, false
+// roundToSetpoint gives the standing setpoint to the sites of table that have at most that value.
+// The floor would not do: the result would keep it up after its holds have ended.
+func (s *State) roundToSetpoint(cluster *model.Cluster, table bounds.Table) bounds.Table {
+	kilowatts := s.getStandingSetpoint()
+	raised := table.RemoveSites(table.SelectAbove(kilowatts)).MapBounds(func(bound bounds.Bound) bounds.Bound {
+		return bound.MapSteps(func(step bounds.Step) bounds.Step {
+			return bounds.Step{Kilowatts: kilowatts, Sources: step.Sources, Last: step.Last}
+		})
+	})
+	return table.Join(bounds.Rounding{Rank: 1, SiteCount: cluster.GetSize()}.MergeAllValues(raised))
 }
 
 // roundBaseDuringWrites leaves the bounds of the absent sites as they are. raises is the table of the newest list.
@@ -184,10 +172,7 @@ func (s *State) roundBaseDuringWrites(cluster *model.Cluster, raises bounds.Tabl
 	mask, limits, hasManyRaises := bounds.NewMask(absent...), getTableLimits(cluster), countSites(cluster, raises) > maxExactRaises
 	present := s.base.RemoveSites(mask)
 	if countSites(cluster, present) > limits.exactHolders || hasManyRaises && cluster.GetConfirmationCount() > maxOutlierValues+1 {
-		// A limit on sites, instead of runs, would undo the corrections that follow a raise of all sites.
-		present = newRounding(cluster, absent).RoundTable(s.roundValues(cluster, present), func(table bounds.Table) bool {
-			return table.GetDefault().Kilowatts > 0 || table.CountRuns() <= limits.holders+maxCorrectionCost
-		})
+		present = s.roundValues(cluster, present)
 	}
 	// A list leaves only by joining the base, so the base need not repeat what it covers.
 	uncovered := present.RemoveFunc(raises, func(own, raised bounds.Bound) bool { return raised.Covers(own) })
@@ -203,7 +188,7 @@ func (s *State) selectCorrection(cluster *model.Cluster, site model.NodeID, hold
 	bound := s.GetBound(site)
 	isCovered := bound.Covers(holds)
 	if holds = holds.LimitSteps(bounds.MaxSteps); !isCovered || holds.Covers(bound) {
-		return holds, !isCovered
+		return holds, !isCovered && s.hasRoomForCorrection(cluster)
 	}
 	limits, hasRaises := getTableLimits(cluster), false
 	staysExact := isRenewed && countSites(cluster, s.getAllBounds()) <= getRenewalLimit(cluster)
@@ -216,11 +201,11 @@ func (s *State) selectCorrection(cluster *model.Cluster, site model.NodeID, hold
 	}
 	groupSize := s.base.CountSites(cluster.GetSize(), func(other bounds.Bound) bool { return other == bound })
 	switch {
-	case groupSize > limits.holders:
-		return holds, holds.Kilowatts == 0 && s.mayHaveFewHolders(cluster, s.base, site)
-	case groupSize <= 1 || holds.Kilowatts == 0:
+	case groupSize <= 1:
 		return holds, true
-	case hasRaises && groupSize > limits.exactHolders:
+	case holds.Kilowatts == 0:
+		return holds, s.hasRoomForCorrection(cluster) || !s.splitsRun(site)
+	case groupSize > limits.holders || hasRaises && groupSize > limits.exactHolders:
 		return holds, false
 	}
 	// A bound that another site has costs no more bytes.
@@ -238,14 +223,4 @@ func (s *State) selectCorrection(cluster *model.Cluster, site model.NodeID, hold
 		return holds, true
 	}
 	return shared, shared != bound && length < limits.correctedBytes+reservedTableBytes
-}
-
-// mayHaveFewHolders reports whether a correction of site can help to replace a table that raises all sites by a list
-// of holders. Censuses correct the lowest sites first, so those below site show how many holders there are.
-func (s *State) mayHaveFewHolders(cluster *model.Cluster, table bounds.Table, site model.NodeID) bool {
-	const sitesPerCensus = 400
-	lowerSites := table.RemoveSitesFrom(int(site))
-	limit := getTableLimits(cluster).holders
-	return lowerSites.CountRuns() <= limit && countSites(cluster, lowerSites) <= limit+min(sitesPerCensus, cluster.GetSize()/8) &&
-		measureTable(table, s.slot) < maxTableBytes*3/4
 }

@@ -106,6 +106,7 @@ var stateFields = [...]stateField{
 	newKilowattsField(func(s *State) *uint32 { return &s.verification.deferredKilowatts }, func(*State) uint32 { return 0 }),
 	newFlagField(func(s *State) *bool { return &s.isCheckpoint }),
 	{func(s *State) bool { return len(s.owners) > 0 }, writeOwners, readOwners},
+	{(*State).hasDeferral, writeDeferral, readDeferral},
 }
 
 func (s *State) hasBounds() bool { return !s.base.IsEmpty() || len(s.raiseLists) > 0 }
@@ -191,13 +192,13 @@ func newDefaultState(slot model.Slot, value *model.Value, flags uint64) State {
 
 func readStateFields(reader fieldReader, s State, flags uint64) State {
 	fallback := State{slot: s.slot, policy: s.policy, order: Order{Kilowatts: s.policy.Output, Last: Forever}}
-	s.floorCount = 1
+	s.floorCount, s.deferral.armedFloor = 1, model.MaxKilowatts
 	for index, field := range &stateFields {
 		if flags>>index&1 != 0 {
 			field.read(&reader, &s)
 		}
 	}
-	if s.floor == 0 {
+	if s.deferral.armedFloor = min(s.deferral.armedFloor, s.floor); s.floor == 0 {
 		s.floorCount = 0
 	}
 	if readFeeders(&reader, &s); !reader.isComplete() {

@@ -48,8 +48,13 @@ func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Cens
 		census.uncounted = []model.NodeID{statement.Site}
 	}
 	holds := statement.Holds.Join(statement.Inherited)
+	if statement.IsUncounted && statement.Inherited.Kilowatts > 0 && cluster.GetSize() > maxUncountedSites {
+		census.inherited = ranking{{Site: statement.Site, Kilowatts: holds.Kilowatts, Last: Forever}}
+	}
 	correction, isUseful := anchor.selectCorrection(cluster, statement.Site, holds, statement.IsRenewed)
-	if isUseful && (!statement.IsUncounted || statement.Inherited.Kilowatts > 0) {
+	// A raise that waits is still offered, and only the highest holds need the census to serve them.
+	isPaced := mayPaceRaises(cluster) && statement.Highest.IsStanding && len(census.requests) == 0 && !anchor.GetBound(statement.Site).Covers(holds)
+	if isUseful && !isPaced && (!statement.IsUncounted || statement.Inherited.Kilowatts > 0) {
 		census.corrections = newCorrection(statement.Site, correction)
 		census.allowsLongCorrections = !anchor.IsAwaitingCensus() && hasFastLinks(cluster)
 	}

@@ -8,12 +8,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 )
 
-// A bounds.Table is encoded as its groups, the highest first. The default group lists no sites, comes last,
+// A bounds.Table is encoded as its groups, the highest first. A bound can take two groups. The default group lists no sites, comes last,
 // and is omitted if its bound is zero, unless it is the only one.
 // The first last slot is relative to tableContext.slot, and each further one to the one before.
 //
 //	group   header byte, [kW], [last slot, signed], [step...], then [run count], run... or a bitmap
-//	bitmap  byte count, then one bit for each site from 0 on, the lowest bit first
+//	bitmap  [0, count of omitted zero bytes], byte count, then one bit for each site from 0 on, the lowest bit first
 //	step    varint(sources * 4 + has successor * 2 + has last slot), kW, [last slot, signed]
 //	header  bits 1-0: the kind of bound; bit 2: has a last slot; bit 3: another group follows; bits 7-4: the kind of set
 //	run     [0, length if above 1], the distance from the end of the previous run, or from -1
@@ -39,6 +39,10 @@ const (
 	setAsBitmap   = 13
 	setOfContext  = 14
 	setWithCount  = 15
+
+	// bitmapPreference is the length of a bitmap, in percent of that of the runs, up to which it replaces them. Its bytes
+	// stay the same when it becomes part of a larger set, so a delta copies them.
+	bitmapPreference = 150
 )
 
 // tableContext holds values that the enclosing message states anyway.
@@ -97,6 +101,14 @@ func (r *fieldReader) readSources() model.SourceSet {
 
 func appendTable(buffer []byte, table bounds.Table, context tableContext) []byte {
 	groups := slices.DeleteFunc(table.ListGroups(), func(group bounds.Group) bool { return group.Bound == table.GetDefault() })
+	for index := len(groups) - 1; index >= 0; index-- {
+		if group := groups[index]; len(group.Runs) > maxInlineRuns {
+			if count := countDenseRuns(group.Runs); 0 < count && count < len(group.Runs) {
+				groups[index].Runs = group.Runs[:count]
+				groups = slices.Insert(groups, index+1, bounds.Group{Bound: group.Bound, Runs: group.Runs[count:]})
+			}
+		}
+	}
 	if table.IsEmpty() || table.GetDefault() != (bounds.Bound{}) {
 		groups = append(groups, bounds.Group{Bound: table.GetDefault()})
 	}
@@ -105,6 +117,26 @@ func appendTable(buffer []byte, table bounds.Table, context tableContext) []byte
 		context.advanceSlot(group.Bound)
 	}
 	return buffer
+}
+
+// countDenseRuns returns how many of the first runs suit a bitmap, if a further group can list the others.
+// A set that grows from the lowest sites on then keeps its form, and most of its bytes.
+func countDenseRuns(runs []bounds.Run) (denseCount int) {
+	const furtherGroupBytes = 8
+	listedBytes, highestGain := 0, 0
+	for index, run := range runs {
+		if listedBytes++; run.End > run.First+1 {
+			listedBytes += 2
+		}
+		gain := bitmapPreference*listedBytes/100 - (run.End-runs[0].First)/8
+		if index+1 < len(runs) {
+			gain -= furtherGroupBytes
+		}
+		if gain > highestGain {
+			denseCount, highestGain = index+1, gain
+		}
+	}
+	return denseCount
 }
 
 func appendGroup(buffer []byte, group bounds.Group, context tableContext, hasSuccessor bool) []byte {
@@ -127,19 +159,21 @@ func appendGroup(buffer []byte, group bounds.Group, context tableContext, hasSuc
 	return buffer
 }
 
-// appendSet encodes the sites of runs in the shortest form.
+// appendSet encodes the sites of runs in a short form.
 func appendSet(buffer []byte, runs []bounds.Run, context tableContext) (result []byte, setKind int) {
-	switch {
-	case slices.Equal(runs, context.getRuns()):
+	const minBitmapRuns = 4
+	if slices.Equal(runs, context.getRuns()) {
 		return buffer, setOfContext
-	case len(runs) <= maxInlineRuns:
+	}
+	if len(runs) >= minBitmapRuns {
+		if bitmap := appendBitmap(nil, runs); 100*len(bitmap) <= bitmapPreference*len(appendRuns(nil, runs)) {
+			return append(buffer, bitmap...), setAsBitmap
+		}
+	}
+	if len(runs) <= maxInlineRuns {
 		return appendRuns(buffer, runs), len(runs)
 	}
-	listed := appendRuns(appendVarint(buffer, len(runs)), runs)
-	if len(listed)-len(buffer) <= 1+countBitmapBytes(runs) {
-		return listed, setWithCount
-	}
-	return appendBitmap(buffer, runs), setAsBitmap
+	return appendRuns(appendVarint(buffer, len(runs)), runs), setWithCount
 }
 
 func appendRuns(buffer []byte, runs []bounds.Run) []byte {
@@ -259,14 +293,22 @@ func appendBitmap(buffer []byte, runs []bounds.Run) []byte {
 			bitmap[site/8] |= 1 << (site % 8)
 		}
 	}
+	if omittedCount := runs[0].First / 8; omittedCount > 2 {
+		buffer, bitmap = appendVarint(append(buffer, 0), omittedCount), bitmap[omittedCount:]
+	}
 	return append(appendVarint(buffer, len(bitmap)), bitmap...)
 }
 
 func (r *fieldReader) readBitmap() (runs []bounds.Run) {
 	bitmap := r.readString(model.MaxControllers / 8)
-	for site := range 8 * len(bitmap) {
-		switch last := len(runs) - 1; {
-		case bitmap[site/8]>>(site%8)&1 == 0:
+	omittedCount := 0
+	if bitmap == "" {
+		omittedCount = r.readCount(model.MaxControllers / 8)
+		bitmap = r.readString(model.MaxControllers/8 - omittedCount)
+	}
+	for index := range 8 * len(bitmap) {
+		switch last, site := len(runs)-1, 8*omittedCount+index; {
+		case bitmap[index/8]>>(index%8)&1 == 0:
 		case last >= 0 && runs[last].End == site:
 			runs[last].End++
 		default:

@@ -16,8 +16,6 @@ const (
 	statusCensusSlots = roster.MaxActionDelay + 4
 	// refreshSlots is how often a certificate repeats an unchanged census, for the status of controllers that have missed it.
 	refreshSlots = 8
-	// startingSlots covers the restart guard's floor of a site that has started with the cluster, and has lost two clock probes.
-	startingSlots = 12
 )
 
 // Certificate is the part of a certificate that concerns the requests.
@@ -195,21 +193,11 @@ func (r *Registry) findCertificate(anchor *Anchor) *Certificate {
 	return nil
 }
 
-// isStarting reports whether the controller knows no recent slot that is at least startingSlots before slot.
-func (r *Registry) isStarting(slot model.Slot) bool {
-	for earlier := slot - startingSlots; earlier > slot-keptRounds; earlier-- {
-		if r.config.FindAnchor(earlier).Roster != nil {
-			return false
-		}
-	}
-	return true
-}
-
 // GetEvidence returns the newest certificate whose anchor is due by slot. By then every coordinator has it, so that
 // they propose the same value. After the action delay has fallen, an anchor is due as soon as a later slot is.
 // The caller sets ActionDelay and MarkedSlot.
 func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
-	evidence, dueSlot := &shedding.Evidence{IsStarting: r.isStarting(slot), TotalSkippedSlots: r.measureSkippedSlots()}, shedding.Forever
+	evidence, dueSlot := &shedding.Evidence{TotalSkippedSlots: r.measureSkippedSlots()}, shedding.Forever
 	for earlier := slot - 1; earlier > slot-keptRounds; earlier-- {
 		anchor := r.config.FindAnchor(earlier)
 		if anchor.Roster != nil {

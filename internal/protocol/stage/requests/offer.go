@@ -35,10 +35,6 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 			submission.Offer = shedding.Offer{}
 		}
 	}
-	// The horizon read bounds what the site inherits. If that takes long, certificates name the site as uncounted.
-	if r.cutOffCount++; r.cutOffCount <= startingSlots && !r.config.IsAfterStart(shedding.Forever) {
-		submission.Offer.AddStartingSite(r.config.Cluster, r.config.ID)
-	}
 	r.commands.AddOldest(r.config.Cluster, &r.observed, slot, &submission.Offer)
 	submission.Offer.RequestsAckRound = r.config.TakeRoundRequest != nil && r.config.TakeRoundRequest(slot)
 	return submission

@@ -57,7 +57,7 @@ func (r *Registry) isCovered(writer *source, w *write) bool {
 		return false
 	}
 	isShed := cluster.GetConfirmationCount() > 1 || state.GetFloor() >= hold.Kilowatts
-	return isShed && (w.isCovered || state.ProtectsHold(r.config.ID, hold, w.statedFrom))
+	return isShed && state.KeepsDeferredHold(r.config.ID, hold) && (w.isCovered || state.ProtectsHold(r.config.ID, hold, w.statedFrom))
 }
 
 // advanceWrite records the progress of the open write of writer at index.

@@ -56,7 +56,6 @@ type Registry struct {
 	checkedCluster   *model.Cluster
 	numberingVersion uint64
 	lastWriteID      uint64
-	cutOffCount      int64
 	// endedThrough is the newest first slot of the requests that a command has ended.
 	endedThrough  model.Slot
 	stepReference stepReference

@@ -12,7 +12,7 @@ import (
 // idleSiteID is no multiple of 10.
 const idleSiteID model.NodeID = 995
 
-// proposeAtEveryTenthSite raises more sites of 1,000 than a raise list names.
+// proposeAtEveryTenthSite raises 100 scattered sites of 1,000.
 func (g *grid) proposeAtEveryTenthSite(kilowatts uint32) {
 	for id := 0; id < len(g.controllers); id += 10 {
 		g.proposeLoad(model.NodeID(id), kilowatts, shedding.MaxStandingSlots)
@@ -85,18 +85,7 @@ func (g *grid) requireRiseAndFall() {
 	g.requireFall(300)
 }
 
-// releaseInheritedBound requires that the status lists only idleSiteID, and that `release --absent` lowers the output to 300 kW.
-func (g *grid) releaseInheritedBound() {
-	g.t.Helper()
-	if listed := g.getStatus().Bounds; len(listed) != 1 || listed[0].Site != idleSiteID || !listed[0].IsInherited {
-		g.t.Fatalf("bounds=%+v, expected only the inherited bound of site %d", listed, idleSiteID)
-	}
-	g.submitCommand(0, releaseAbsentCommand)
-	g.runSlots(4)
-	g.requireOutput(4, 300)
-}
-
-// A census names only 16 of the 40 restarted sites, so rounding raises the other 24.
+// A census names only 16 of the 40 restarted sites.
 func TestRestartedSiteInheritsNoRaiseAboveItsRestartFloor(t *testing.T) {
 	newGrid(t, 1000, model.Policy{}).runRiseAfterStart(40, 4).requireFall(300)
 }
@@ -131,13 +120,9 @@ func TestConfirmedHoldSurvivesAConvertedStateAtTheRestartFloor(t *testing.T) {
 	g.requireOutput(30, 450)
 }
 
-// The decided value is the same whether or not the site has a confirmed hold, so its next process must inherit the bound.
-func TestRoundedRaiseBeforeARestartIsInheritedUntilReleaseAbsent(t *testing.T) {
-	values := map[bool]model.Value{}
-	for _, hasHold := range []bool{false, true} {
+func TestSiteThatRestartsAfterAMassRaiseInheritsOnlyItsOwnHold(t *testing.T) {
+	for hasHold, expected := range map[bool]uint32{false: 300, true: 600} {
 		g := newGrid(t, 1000, model.Policy{})
-		// The highest site ID is the proposer in both runs.
-		g.proposeLoad(999, 600, shedding.MaxStandingSlots)
 		if g.proposeAtEveryTenthSite(600); hasHold {
 			g.proposeLoad(idleSiteID, 600, shedding.MaxStandingSlots)
 		}
@@ -147,17 +132,12 @@ func TestRoundedRaiseBeforeARestartIsInheritedUntilReleaseAbsent(t *testing.T) {
 		if progress := g.controllers[idleSiteID].GetWriteProgress(operator); hasHold && progress.ConfirmedID == 0 {
 			t.Fatalf("progress=%+v, expected a confirmed write", progress)
 		}
-		values[hasHold] = g.base.Value
 		g.restartIdleSites(1, g.slot, g.slot)
 		g.certifyAnchor(anchor, g.listLearners())
 		g.slot++
-		g.proposeLoad(999, 300, shedding.MaxStandingSlots)
 		g.proposeAtEveryTenthSite(300)
-		g.requireOutput(12, 600)
-		g.releaseInheritedBound()
-	}
-	if values[false] != values[true] {
-		t.Errorf("value=%+v without the hold, expected %+v", values[false], values[true])
+		g.runSlots(10)
+		g.requireOutput(12, expected)
 	}
 }
 

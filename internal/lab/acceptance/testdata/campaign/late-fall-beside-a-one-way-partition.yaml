@@ -1,4 +1,4 @@
-# N620: too much load is shed
+# A census that lacked a site behind the setpoint lowered no bound, so the output fell seconds late.
 name: campaign-110008186
 controllers: 8
 max_faults: 1

@@ -1,0 +1,69 @@
+package shedding
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+)
+
+// SP6: 200 of 1,000 sites raise their holds, and no offer of the next slot arrives.
+func TestWaitingRaisesKeepTheBoundBehindTheFloor(t *testing.T) {
+	const slot, highestSite, highestKilowatts = model.Slot(1_000_000), 995, 90_000
+	cluster := model.NewCluster(1000, 30, 2)
+	evidence := &Evidence{ActionDelay: 1, MarkedSlot: slot - 1}
+	var offer Offer
+	for site := model.NodeID(0); site <= highestSite; site += 5 {
+		var own Offer
+		request := Request{Site: site, Kilowatts: highestKilowatts - uint32(highestSite-site), Last: Forever, CheckedSlot: slot - 1}
+		own.AddStandingRequest(&cluster, &State{}, slot, request)
+		own.AddRaise(site, bounds.NewBound(bounds.Step{Kilowatts: request.Kilowatts, Sources: bounds.UnnamedSource, Last: Forever}), slot-1, 0)
+		offer.Merge(&own, &cluster)
+	}
+	setpoint, output := Decide(&cluster, slot, Base{}, offer, evidence)
+	value := model.Value{Proposal: setpoint, Output: output}
+	if state := DecodeState(slot, value); state.GetBound(0).Kilowatts != 0 || state.GetBound(1).Kilowatts != 0 {
+		t.Fatalf("bounds=%+v, expected that the raises of the lower holds wait", state.getAllBounds())
+	}
+	_, output = Decide(&cluster, slot+1, Base{Slot: slot, Value: value}, NewOffer(model.Proposal{Present: true, Proposer: 2, Kilowatts: 1000}), evidence)
+	if output.Kilowatts != highestKilowatts {
+		t.Errorf("output=%d kW, expected the standing %d kW", output.Kilowatts, highestKilowatts)
+	}
+}
+
+// The first half of 10,000 sites hold 500 kW. A census then lowers a scattered half of those, whose set has no room.
+func TestDividedSetOfHoldersFitsAndGainsNoSite(t *testing.T) {
+	const holderCount = model.MaxControllers / 2
+	cluster, hold := model.NewCluster(model.MaxControllers, 1, 1), bounds.Bound{Kilowatts: 500, Last: Forever}
+	previous := State{slot: encodingSlot - 1, floor: 500, floorCount: 1, base: bounds.NewTable(hold, bounds.Run{End: holderCount})}
+	evidence, random := Evidence{MarkedSlot: previous.slot, Anchor: previous.slot, Census: Census{limit: 1}}, rand.New(rand.NewPCG(1, 0))
+	for site := range model.NodeID(holderCount) {
+		if random.IntN(2) == 0 {
+			evidence.Excluded = append(evidence.Excluded, site)
+		}
+	}
+	_, output := Decide(&cluster, encodingSlot, Base{Slot: previous.slot, Value: model.Value{Output: previous.encode()}}, Offer{}, &evidence)
+	state := DecodeState(encodingSlot, model.Value{Output: output})
+	if absentBound, idleBound := state.GetBound(evidence.Excluded[0]), state.GetBound(holderCount); absentBound != hold || idleBound.Kilowatts != 0 {
+		t.Errorf("absentBound=%v idleBound=%v, expected %v and none", absentBound, idleBound, hold)
+	}
+}
+
+func TestTablesOfEachDensitySurviveTheirEncoding(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		first, denseEnd, percent := random.IntN(500), random.IntN(1000), random.IntN(101)
+		var sites []model.NodeID
+		for site := first; site < 1000; site++ {
+			if site < denseEnd && random.IntN(100) < percent || random.IntN(50) == 0 {
+				sites = append(sites, model.NodeID(site))
+			}
+		}
+		expected, context := bounds.NewSiteTable(bounds.Bound{Kilowatts: 7, Last: encodingSlot + 9}, sites...), tableContext{slot: encodingSlot}
+		reader := fieldReader{buffer: appendCorrections(nil, expected, context), slot: encodingSlot, clusterSize: 1000}
+		if actual := reader.readCorrections(context); !reader.isComplete() || !actual.Equal(expected) {
+			t.Fatalf("seed=%d: table=%+v, expected %+v", seed, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+# OU2: rounding gives a hold to a site or a source that had none
+
+- **Found by:** a model tester of the documented limits, on 24 to 390 real processes.
+- **Symptoms:** an idle site that failed in a mass raise kept the load shed until `release --absent`. Restarted sites waited for a source that they had never used. With 17 inheriting sites, the output did not fall at all.
+- **Causes:** too many scattered sites became "all sites". Merged bounds got the union of their sources. A census that could not name all inheriting sites lowered no bound.
+
+## Fix
+
+- Rounding merges only bounds with the same sources, and no timed one with a permanent one. The sets of sites stay exact, as lists or bitmaps. A mass raise applies only to the sites that have a bound for its sources.
+- A raise that does not fit waits, and so does its reply (`shedding/capacity.go`). The raises of the k highest holds come first, so no rise waits.
+- A census ranks the k highest inherited bounds, which limits the sites that it cannot name.
+- The lists of starting sites, and the deferred raise of all sites, are gone.
+
+## Keeping the rise prompt
+
+All figures are simulated. In `emergency/step` on the `tiered` links and in `emergency/rise`, 950 of 1,000 sites ask at once. Before, both shed within 251 ms, with every slot on time.
+
+| Attempt | Result |
+|---|---|
+| The whole bitmap in the first slot | `step` shed after 500 ms: the longer decision was overdue, so sites pulled it |
+| 52 bytes of new holders in each slot | `step` shed after 251 ms, but `rise` after up to 500 ms |
+| New holders wait while the floor rises | Both within 251 ms. Two later slots of `rise` took up to 202 ms |
+| 31 bytes in each slot, and one value for all holders | One of 3 seeds had late slots, when the growing set changed from a list to a bitmap |
+| A bitmap for the dense part of a set, and a list for the rest | All slots on time, with 3 seeds |
+| Relays name one of many holders, and ask for its raise at all | 296 sites that write in each slot at 128 kbit/s: 99.6% valid outputs instead of 95.0% (5 seeds; 100% before the fix) |
+
+I first rounded a mass raise up to the floor. That was the same mistake again: the result kept the floor up, which the next raise was rounded to. The specification caught it. It is now the slot's standing setpoint.
+
+Another option was to raise all sites provisionally, and to drop the ones that the next census does not count. A counted idle site would keep its bound until a correction, and could fail before that.
+
+## Cost
+
+A third of the sites raise their requests in three stages, and then write 0 kW. One seed and 100 slots; each cell is before, then after.
+
+| Sites, kbit/s | kB per slot | First reply, median ms | First reply, longest ms | Slowest rise, ms | Valid outputs, % |
+|---|--:|--:|--:|--:|--:|
+| 1,000, 1,000 | 137, 117 | 237, 746 | 244, 1,495 | 198, 198 | 100, 100 |
+| 1,000, 256 | 120, 146 | 333, 949 | 354, 1,736 | 461, 500 | 100, 99.98 |
+| 300, 128 | 68, 65 | 388, 687 | 422, 1,256 | 580, 580 | 100, 100 |
+| 40, 512 | 6.6, 6.5 | 210, 211 | 223, 222 | 186, 186 | 100, 100 |
+
+The median replies to the later stages and to 0 kW differ by at most 10 ms. Most first replies exceed Modbus's default timeout of 400 ms, so masters get exception 11 for a write that is in force.
+While the setpoint rises in every slot, only the highest new holders get a reply. A site that fails meanwhile loses its unconfirmed request, so the specification now allows for that wait above 160 sites.
+
+The state has 400 bytes for the holders. That is any set of 1,000 sites with three combinations of sources, but only about 350 scattered ones of 10,000. Further writes stay unconfirmed.
+If scattered falls among thousands of holders divide the set too far, those sites keep a bound of at most the highest hold. If a new epoch does that, all sites get one, as after a resume.
+
+## Tests
+
+`TestIdleSitesThatFailInAMassRaiseKeepNoLoadShed` (1,000 sites), `TestRestartedSitesInheritNoSourceOfAnotherSite`, `TestOutputFallsToTheBoundsOfManyRestartedSites`, and in `repro/holds`:
+`idle_site_gets_bound_in_mass_raise.py`, `rounding_gives_restarted_site_unused_source.py`, `many_restarted_sites_prevent_fall.py`. The specification no longer exempts any of the three.
