@@ -133,6 +133,7 @@ func (n *Node) applyOutput(now model.Instant) {
 	n.followInhibitStamps(now)
 	n.followWitnessCopies()
 	n.followMaintenance(now)
+	n.endRefusedMaintenance(now)
 	if n.followConfigurations(now, output.Events); n.failure != nil {
 		output.Reset()
 		return

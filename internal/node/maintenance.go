@@ -14,10 +14,10 @@ import (
 // SetMaintenance implements backend.Backend.
 func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Source) error {
 	err := fmt.Errorf("%w: the maintenance of this controller is being changed", model.ErrCommandSuperseded)
-	wasOn := false
+	previous := model.MaintenanceOff
 	if n.maintenanceMutex.TryLock() {
 		defer n.maintenanceMutex.Unlock()
-		if wasOn, err = n.checkMaintenance(isOn); err == nil {
+		if previous, err = n.checkMaintenance(isOn); err == nil {
 			err = n.storeMaintenance(isOn)
 		}
 	}
@@ -28,22 +28,26 @@ func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Sourc
 	}
 	if !isOn {
 		n.waitForOutput(ctx, replytimeout.GetMaintenance(n.getActionDelay()), func(output backend.Output) bool { return output.Armed })
-	} else if wasOn {
+	} else if previous == model.MaintenanceOn {
 		// A later refusal must not end a maintenance that an earlier reply has confirmed.
 		return nil
 	} else if err = n.awaitMaintenance(context.WithoutCancel(ctx)); errors.Is(err, model.ErrRefused) {
 		n.auditLog.RecordMaintenance(n.readClock().Wall, source, isOn, err)
+	} else if err == nil {
+		n.maintenanceRequester.Store(nil)
+	} else if previous == model.MaintenanceOff {
+		n.maintenanceRequester.Store(&source)
 	}
 	return err
 }
 
-func (n *Node) checkMaintenance(isOn bool) (wasOn bool, err error) {
+func (n *Node) checkMaintenance(isOn bool) (state model.MaintenanceState, err error) {
 	stopError := n.callEngine(func(model.Instant) {
 		if isOn {
-			wasOn, err = n.engine.GetMaintenanceState() == model.MaintenanceOn, n.engine.CheckMaintenance()
+			state, err = n.engine.GetMaintenanceState(), n.engine.CheckMaintenance()
 		}
 	})
-	return wasOn, cmp.Or(stopError, err)
+	return state, cmp.Or(stopError, err)
 }
 
 // storeMaintenance changes the disk first, so that no restart reverts what the cluster has seen.
@@ -106,6 +110,26 @@ func (n *Node) followMaintenance(now model.Instant) {
 		}
 		n.applyMaintenance(now, false)
 		n.isLeavingMaintenance = false
+	}
+}
+
+// endRefusedMaintenance continues awaitMaintenance after its timeout. A controller that the roster does not spare would
+// otherwise keep acknowledging slots that it never applies. It yields to a command.
+func (n *Node) endRefusedMaintenance(now model.Instant) {
+	source := n.maintenanceRequester.Load()
+	if source == nil || !n.maintenanceMutex.TryLock() {
+		return
+	}
+	defer n.maintenanceMutex.Unlock()
+	if n.engine.GetMaintenanceState() != model.MaintenanceEntering {
+		n.maintenanceRequester.Store(nil)
+	} else if refusal := n.engine.CheckMaintenance(); errors.Is(refusal, model.ErrRefused) {
+		n.maintenanceRequester.Store(nil)
+		n.logger.Warn("the request for maintenance has ended", "error", refusal)
+		n.auditLog.RecordMaintenance(now.Wall, *source, true, refusal)
+		n.outputChanges.leaveMaintenance(n.store, now)
+		n.applyMaintenance(now, false)
+		n.queueMaintenanceSave(false) // After a failure, the next start repeats the request.
 	}
 }
 

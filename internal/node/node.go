@@ -110,6 +110,8 @@ type Node struct {
 	witnessCopies         witnessCopySaves
 	// isMaintenanceUnknown is set from a start outside maintenance, and isLeavingMaintenance from its end, until the controller is armed.
 	isMaintenanceUnknown, isLeavingMaintenance bool
+	// maintenanceRequester is the client of a request for maintenance that no roster has admitted yet, or nil.
+	maintenanceRequester atomic.Pointer[model.Source]
 	// failure is the error that has stopped the event loop, if any.
 	failure error
 	// journaledOutput is the newest output in the journal's buffer.

@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"errors"
+
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -14,7 +17,11 @@ type shutdown struct {
 }
 
 // maintenance outlives a process. The operator repeats the command in each slot until the controller takes it.
-type maintenance struct{ isRequested, isOn bool }
+type maintenance struct {
+	isRequested, isOn bool
+	// requester is the process that has taken the command, until a roster admits it. As in a node, only that process ends it at a refusal.
+	requester *protocol.Engine
+}
 
 func (s *shard) recordAbsence(host *controller, isAbsent bool) {
 	if isAbsent {
@@ -56,10 +63,21 @@ func (s *shard) exitIfShutDown(host *controller) {
 
 func (s *shard) updateMaintenance(host *controller) {
 	state := &host.maintenance
-	if state.isOn == state.isRequested || !host.canAnswer() || state.isRequested && host.process.engine.CheckMaintenance() != nil {
+	if !state.isOn && !state.isRequested || !host.canAnswer() {
 		return
 	}
-	state.isOn = state.isRequested
+	isOn, engine := state.isRequested, host.process.engine
+	if engine.GetMaintenanceState() == model.MaintenanceOn {
+		state.requester = nil
+	}
+	if isOn && (!state.isOn || state.requester == engine) {
+		err := engine.CheckMaintenance()
+		isOn = err == nil || state.isOn && !errors.Is(err, model.ErrRefused)
+	}
+	if isOn == state.isOn {
+		return
+	}
+	state.isOn, state.requester = isOn, engine
 	s.recordAbsence(host, state.isOn)
 	host.process.engine.SetMaintenance(host.clock.getInstant(s.now), state.isOn, &s.output)
 	s.applyOutput(host)
