@@ -17,7 +17,7 @@ It still lost a rise that was decided and not applied (N365). It also had to end
 The summary is all that a resume keeps, so no condition is left to forget. The write precedes the journal's, so after a kill an equal output shows that the checkpoint is current.
 It raised a flush from 3 to 18 µs on ext4. Commands, epochs, rises and the first four other changes are synced at once, and further changes within 5 s.
 
-Later states can still be lost, so every site gets a bound up to the load that the floor keeps shed, also if the survivor kept running.
+Later states can still be lost, so every site gets a bound up to the load that the floor keeps shed, also if the survivor kept running. A site with its own checkpoint refutes that bound ([OU9](bugs/ou9-lowering-after-resume.md)).
 Bounds above that load are kept exactly, with their lifetimes. Otherwise a hold that began and expired during an outage would be shed afterwards.
 
 With a confirmation count above 1, every site first got an unlimited bound, because a confirmed hold can exceed the floor. That kept the next event shed (N504), and was needless:

@@ -185,6 +185,10 @@ func TestOrderActsOnTheDecidedDemand(t *testing.T) {
 			keys: manual, writes: []string{"2,8,80000", "21,8,0"}, faults: []string{outage, formatCommand(20, lowOrder), formatCommand(100, lowOrder)},
 			expected: []outputSpan{{4, 100, 80_000}, {104, timelineSlots, 10_000}},
 		},
+		"N186: a hold ends in the slot of an order": {
+			keys: manual, writes: []string{"2,8,80000", "21,8,0"}, faults: []string{formatCommand(20, lowOrder)},
+			expected: []outputSpan{{4, 21, 80_000}, {24, timelineSlots, 10_000}},
+		},
 		"N400: a hold ends just after an order": {
 			keys: manual, writes: []string{"2,8,80000", "22,8,0"}, faults: []string{formatCommand(20, lowOrder), formatCommand(100, lowOrder)},
 			expected: []outputSpan{{4, 100, 80_000}, {104, timelineSlots, 10_000}},
