@@ -1,0 +1,33 @@
+#!/usr/bin/python3
+# Expected failure: BR1
+"""A crew inhibits a feeder. Its site and all three of its witnesses then lose their disks together, and 7 MW are ordered.
+
+Expected: the inhibited breaker stays closed. With --control, the witnesses keep their disks.
+"""
+import pathlib
+import time
+
+from harness.grid import Feeder, Grid
+from harness.script import IS_CONTROL, report_result
+from harness.timing import wait_until
+
+SITE = 11
+feeder = Feeder(SITE, 8000, 1)
+grid = Grid(12, 4, [feeder, Feeder(0, 8000, 2)])
+cluster = grid.cluster
+grid.start_cluster()
+grid.set_inhibit(feeder)
+time.sleep(1)
+stamp_text = f'"site":{SITE},'.encode()
+paths = {i: pathlib.Path(cluster.get_data_directory(i), 'inhibits') for i in cluster.ids}
+holders = [i for i, path in paths.items() if path.exists() and stamp_text in path.read_bytes()]
+assert len(holders) == 4, f'holders={holders}, expected the site and three witnesses'
+cluster.kill_nodes(holders)
+cluster.disks.erase_data([SITE] if IS_CONTROL else holders)
+cluster.start_nodes(holders)
+cluster.wait_for_output(0)
+time.sleep(3)
+grid.send_order(7000)
+wait_until(grid.list_open_feeders)
+time.sleep(2)
+report_result(feeder.opening_count, f'expected no opening of the inhibited feeder, got opening_count={feeder.opening_count}')
