@@ -6,6 +6,7 @@
 |---|---|---|
 | The only proposal expires, is withdrawn or blocked, or loses its source | Refused slots kept the last setpoint while no site had a hold | They keep only that of a proposal for one slot. The floor keeps a standing one. The specification now requires that |
 | A site misses a release, shortens its hold and fails | It offered the rewrite without a raise, and the coordinator invented a bound without an end | A timed rewrite has its raise until the site has seen the slot before it. An invented bound no longer names `http` |
+| The same, if a relay merges the raise with one from before the release (found while fixing) | All merged raises were dropped | Those of the offered holds stay |
 | An upgrade from 1fb2fd03 | The converted state gave every site a bound without an end | A census of all sites' request files limits those bounds to the highest stored value and the latest expiry |
 | `resume` | The same | See [OU9](ou9-lowering-after-resume.md) |
 

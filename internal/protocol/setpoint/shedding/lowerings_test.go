@@ -27,3 +27,18 @@ func TestLoweringEndsOnlyTheRaisesUpToItsAnchor(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "bound kW", actual[raiseIndex:], []uint32{800, 800, 800, 0, 0, 0, 0})
 }
+
+// A relay that has missed a release merges the raise of site 2, from before it, with the later one of site 1.
+func TestTimedHoldKeepsItsExpiryBesideAReleasedRaise(t *testing.T) {
+	const slot = encodingSlot + 1
+	cluster, released := new(model.NewCluster(3, 1, 1)), State{slot: encodingSlot, releaseSlot: encodingSlot}
+	hold := bounds.Bound{Kilowatts: 500, Last: slot + 12}
+	var offer Offer
+	offer.AddRaise(1, hold, encodingSlot, 0)
+	offer.AddStandingRequest(cluster, &released, slot, Request{Site: 1, Kilowatts: hold.Kilowatts, CheckedSlot: encodingSlot})
+	offer.AddRaise(2, bounds.Bound{Kilowatts: 300, Last: Forever}, encodingSlot-1, 0)
+	var value model.Value
+	value.Proposal, value.Output = Decide(cluster, slot, Base{Slot: encodingSlot, Value: model.Value{Output: released.encode()}}, offer, &Evidence{MarkedSlot: encodingSlot})
+	state := DecodeState(slot, value)
+	testutil.RequireEqual(t, "bounds", []bounds.Bound{state.GetBound(1), state.GetBound(2)}, []bounds.Bound{hold, {}})
+}

@@ -212,6 +212,17 @@ func (o *Offer) limitEndedProposals(next *model.Cluster) {
 	}
 }
 
+// keepRaisesOfHolds removes all raises but those of the sites in o.holds, up to their values. A hold without its raise would get a bound without an expiry.
+func (o *Offer) keepRaisesOfHolds() {
+	var limits bounds.Table
+	o.raises.checkedSlot = Forever
+	for _, hold := range o.holds {
+		limits = limits.Join(bounds.NewSiteTable(bounds.Bound{Kilowatts: hold.Kilowatts, Last: Forever}, hold.Site))
+		o.raises.checkedSlot = min(o.raises.checkedSlot, hold.CheckedSlot)
+	}
+	o.raises.setTable(o.raises.table.LimitKilowatts(limits))
+}
+
 // RemoveInadmissible removes what a removal, a cap, a block or a release excludes, by state.
 // A relay calls it before Merge, so that a site that has missed a block or a release hides no other site's offer.
 func (o *Offer) RemoveInadmissible(cluster *model.Cluster, state *State) {
@@ -224,7 +235,10 @@ func (o *Offer) RemoveInadmissible(cluster *model.Cluster, state *State) {
 		}
 		return !cluster.IsMember(r.Site) || r.Kilowatts > cluster.GetProposalCap(r.Site) || state.IsBlocked(r.Site)
 	})
-	if o.raises.table.IsEmpty() || o.raises.checkedSlot < state.releaseSlot || o.raises.numberingVersion < state.numberingVersion {
+	if !o.raises.table.IsEmpty() && o.raises.checkedSlot < state.releaseSlot {
+		o.keepRaisesOfHolds()
+	}
+	if o.raises.table.IsEmpty() || o.raises.numberingVersion < state.numberingVersion {
 		o.raises = raises{}
 		return
 	}
