@@ -19,3 +19,15 @@
 - **Fix:** it reads them first, and skips a change that a slot from the stall has reversed.
 - **Wrong guess:** that reading them first suffices. The controller was counted out, and can lack the later slot's mark.
 - **Test:** `TestBacklogOfAStallAppliesNoOrderThatHasEnded`.
+
+## A policy latches a rise from the start of an outage
+
+- **Symptom:** a request of 500 ms in an outage's third slot was applied by no site. After the repair, its 80,000 kW were shed for the whole minimum hold.
+- **Cause:** the output rises in an outage's first L+4 slots, and a decided output was never undone.
+- **Fix:** once the demand of a suspended state has ended, sites withhold it, and state their highest output. A census of all members withdraws what none has shown.
+  Its anchor must be so late that no site can still apply an earlier slot, and the wait for returning sites ends after 2L+10 slots.
+- **Rejected:** letting each site decide from the slot's own certificate. Two certificates of one slot can count different sites, so one site would apply a rise that the coordinators withdraw.
+- **Cost:** if no site shows the rise, the cluster is armed only after that census, or the wait. A new request below the rise waits too.
+- **Limit:** an absent or restarted site can have applied the rise ([proof](../limits-of-holds.md#n105-a-rise-at-the-start-of-an-outage)), so it is then kept.
+  So is one whose request ends only in the last L+8 slots of the outage, if an earlier slot is marked.
+- **Tests:** `TestPolicyKeepsASuspendedRiseOnlyIfASiteCanHaveAppliedIt`, `repro/holds/ended_request_of_early_outage_is_latched.py`.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: OU6
 """The policy has a minimum hold of 10 minutes. More than max_excluded sites are partitioned, so no slot is marked.
 In the third slot of that outage a master writes 80,000 kW, and 500 ms later 0 kW. No controller restarts, and none
 applies the rise during the outage. The partition heals after 6 s.

@@ -106,6 +106,8 @@ type progress struct {
 	responseSlots int
 	// The output is suspended, and must not change, once marks have stopped, until shortly after they resume.
 	mayBeSuspended, isSuspended bool
+	// mayFollowSuspension is mayBeSuspended before the slot's output is known.
+	mayFollowSuspension bool
 
 	// actionDelays holds those of the last maxResponseSlots slots. An unapplied slot repeats its predecessor's.
 	actionDelays [maxResponseSlots]int

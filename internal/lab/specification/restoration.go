@@ -121,6 +121,11 @@ func (m *Model) getOutputRange(seen *Observation, demand, order Range) Range {
 	if seen.DueAt != 0 {
 		r.isDueWithinSlot = seen.DueAt < (seen.Slot + 1).GetStart()
 	}
+	// An outage can end with the withdrawal of a rise that no equipment has seen.
+	mayWithdrawRise := m.mayFollowSuspension && r.output.High > r.shownKilowatts
+	if mayWithdrawRise {
+		r.latch.Low = min(r.latch.Low, r.shownKilowatts)
+	}
 	if policy.RestoresOnlyOnRelease || r.needsCommand || !r.minHold.mayHaveElapsed(policy.MinHold, seen) {
 		demand.Low = max(demand.Low, r.latch.Low)
 	}
@@ -130,6 +135,9 @@ func (m *Model) getOutputRange(seen *Observation, demand, order Range) Range {
 	output := Range{m.applyOrder(demand.Low, order.Low, r.output.Low), m.applyOrder(demand.High, order.High, r.output.High)}
 	if policy.RestoreStepKilowatts > 0 {
 		stepped := r.output
+		if mayWithdrawRise {
+			stepped.Low = min(stepped.Low, r.shownKilowatts)
+		}
 		if seen.isApplied() {
 			stepped.Low = max(stepped.Low, r.stepKilowatts)
 		}

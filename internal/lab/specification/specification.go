@@ -74,6 +74,7 @@ func NewModel(cluster *model.Cluster, siteCount int) *Model {
 func (m *Model) Advance(seen *Observation) Expectation {
 	m.slot = seen.Slot
 	m.observeProgress(seen, m.cluster)
+	m.mayFollowSuspension = m.mayBeSuspended
 	// A slot that changes the output is not suspended, and so must follow the demand.
 	if kilowatts, previous := seen.Decision.OutputKilowatts, m.restoration.output; seen.Decision.HasOutput && !m.isSuspended {
 		m.mayBeSuspended = m.mayBeSuspended && previous.Low <= kilowatts && kilowatts <= previous.High

@@ -1,5 +1,5 @@
 // Package policy computes the output from the demand. The output rises at once, and falls as the restoration
-// settings allow. Advance never undoes a decided output, because no coordinator can know that nobody applied it.
+// settings allow. Advance never undoes a decided output, because only a census can show that nobody has applied it.
 package policy
 
 import (

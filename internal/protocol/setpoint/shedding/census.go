@@ -61,6 +61,8 @@ type Census struct {
 	// shownSince is the first slot at whose start all sites had the output of the anchor. It is the slot after the anchor
 	// if a site has another output, and 0 unless an outage has interrupted a timer of the anchor.
 	shownSince model.Slot
+	// highestOutput is the highest output that a site can have shown, in kW. It is 0 unless the anchor has a riseCheck.
+	highestOutput uint32
 	// disks is zero unless the anchor awaits the disks.
 	disks diskCensus
 }
@@ -79,6 +81,7 @@ func (c *Census) Merge(other *Census) {
 		return
 	}
 	c.limit, c.shownSince = max(c.limit, other.limit), max(c.shownSince, other.shownSince)
+	c.highestOutput = max(c.highestOutput, other.highestOutput)
 	c.requests.merge(other.requests, c.limit)
 	c.disks.mergeCensus(&other.disks, c.limit)
 	// Truncating here would make the result depend on the order, because a later census can join two runs.
@@ -186,7 +189,7 @@ func CertifyCensus(cluster *model.Cluster, anchor *State, merged Census, exclude
 		return correction == implied || correction == noHolds && implied.Last < anchor.slot
 	})
 	hasEffect := applied.applyCensus(cluster, anchor.slot, &merged, excluded) || anchor.pendingSlot != 0 || anchor.IsUnverified() ||
-		merged.shownSince != 0 || merged.isOutputShown || merged.isRiseWithheld ||
+		anchor.riseCheck.first != 0 || merged.shownSince != 0 || merged.isOutputShown || merged.isRiseWithheld ||
 		anchor.isRetainingSetpoint() && applied.hasAnyHold(&merged)
 	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.uncounted, recent.uncounted)
 	// Rounding spares the uncounted sites, which cannot tell a rounded bound from their own.

@@ -5,7 +5,7 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 // A census that is present is encoded relative to its anchor, with the fields of fields.go:
 //
 //	census   flags varint, [limit], [request...], [corrections], [uncounted sites], [inherited request...], [omitted kW],
-//	         [age of shownSince, plus 1], [disks]
+//	         [age of shownSince, plus 1], [highest output], [disks]
 //	disks    varint(shown kW * 8 + has limits * 4 + has requests * 2 + is incomplete), [request...], [permanent kW, timed kW, [lifetime]]
 //	request  varint(site * 16 + is standing * 8 + has successor * 4 + interface), kW, lifetime
 const (
@@ -23,6 +23,7 @@ const (
 	censusIsRiseWithheld
 	censusHasInherited
 	censusHasOmitted
+	censusHasHighestOutput
 
 	interfaceMask       = 3
 	requestHasSuccessor = 4
@@ -37,7 +38,7 @@ func (c *Census) getFlags() uint64 {
 		packBit(c.hasStandingRequest, censusHasStandingRequest) | packBit(len(c.uncounted) > 0, censusHasUncounted) |
 		packBit(c.isIncomplete, censusIsIncomplete) | packBit(c.shownSince != 0, censusHasShownSince) |
 		packBit(c.isOutputShown, censusIsOutputShown) | packBit(c.disks.isPresent(), censusHasDisks) |
-		packBit(len(c.inherited) > 0, censusHasInherited) | packBit(c.omittedKilowatts > 0, censusHasOmitted)
+		packBit(len(c.inherited) > 0, censusHasInherited) | packBit(c.omittedKilowatts > 0, censusHasOmitted) | packBit(c.highestOutput > 0, censusHasHighestOutput)
 }
 
 // getTableContext returns the context of a table that follows r in a message of slot.
@@ -67,6 +68,9 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 	}
 	if c.shownSince != 0 {
 		buffer = appendVarint(buffer, anchor+1-c.shownSince)
+	}
+	if c.highestOutput > 0 {
+		buffer = appendVarint(buffer, c.highestOutput)
 	}
 	if disks := &c.disks; disks.isPresent() {
 		buffer = appendVarint(buffer, uint64(disks.shownKilowatts)<<3|packBit(disks.hasStoredLimits(), 4)|
@@ -107,7 +111,7 @@ func (r *fieldReader) readCensusRequests(limit int) (requests ranking) {
 // ParseCensus decodes the census of anchor at the start of buffer, and returns the bytes after it. ok is false for malformed input.
 func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Census, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: anchor, clusterSize: clusterSize}
-	flags := reader.readVarint(2*censusHasOmitted - 1)
+	flags := reader.readVarint(2*censusHasHighestOutput - 1)
 	census = Census{
 		limit: 1, isAwaited: flags&censusIsAwaited != 0, isOutputShown: flags&censusIsOutputShown != 0,
 		hasStandingRequest: flags&censusHasStandingRequest != 0, isIncomplete: flags&censusIsIncomplete != 0,
@@ -134,6 +138,9 @@ func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Cens
 	if flags&censusHasShownSince != 0 {
 		census.shownSince = reader.readAge(maxAge) + 1
 		reader.requireTrue(census.shownSince > 0)
+	}
+	if flags&censusHasHighestOutput != 0 {
+		census.highestOutput = reader.readKilowatts()
 	}
 	if flags&censusHasDisks != 0 {
 		packed := reader.readVarint(1<<35 - 1)

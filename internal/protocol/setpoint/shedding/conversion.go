@@ -180,6 +180,7 @@ func DetachState(slot model.Slot, value model.Value, target model.Slot) model.Ou
 	s.raiseLists, s.unblocked, s.lastCommand, s.commandSlot, s.testSlot = nil, nil, command{}, 0, 0
 	s.releaseSlot, s.pendingSlot, s.idleSince, s.countedAnchor, s.hasCensus = 0, 0, 0, target, false
 	s.floorKeptThrough, s.orderCensus, s.retractionSlot = 0, orderCensus{}, 0
+	s.riseCheck = riseCheck{}
 	s.rewoundSlots += slot - target
 	s.advanceTo(target)
 	return s.encode()

@@ -285,5 +285,8 @@ func (s *State) advancePolicy(cluster *model.Cluster, evidence *Evidence, comman
 		list.isStale = list.isStale || input.MarkedSlot == 0
 		input.IsDemandStale = input.IsDemandStale || list.isStale && s.floor > s.setpoint.Kilowatts
 	}
+	if s.checkRise(cluster, evidence) {
+		input.MarkedSlot = 0
+	}
 	s.policy = policy.Advance(s.policy, cluster, input)
 }

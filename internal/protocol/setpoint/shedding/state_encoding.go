@@ -107,6 +107,8 @@ var stateFields = [...]stateField{
 	newFlagField(func(s *State) *bool { return &s.isCheckpoint }),
 	{func(s *State) bool { return len(s.owners) > 0 }, writeOwners, readOwners},
 	{(*State).hasDeferral, writeDeferral, readDeferral},
+	newSlotField(func(s *State) *model.Slot { return &s.riseCheck.first }),
+	newSlotField(func(s *State) *model.Slot { return &s.riseCheck.deadline }),
 }
 
 func (s *State) hasBounds() bool { return !s.base.IsEmpty() || len(s.raiseLists) > 0 }

@@ -35,6 +35,7 @@ func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Cens
 		hasStandingRequest: statement.HasStandingRequest && anchor.isRetainingSetpoint(),
 		isAwaited:          statement.AwaitsCensus,
 		shownSince:         anchor.getShownSince(statement.Output),
+		highestOutput:      anchor.getHighestOutput(statement),
 		disks:              anchor.newDiskCensus(cluster, statement),
 	}
 	if output := anchor.policy.Output; anchor.IsSuspended() && output > anchor.setpoint.Kilowatts || anchor.IsBelowDemand() && output > 0 {

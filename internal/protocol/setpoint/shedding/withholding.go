@@ -15,7 +15,7 @@ func (s *State) IsWithheld(cluster *model.Cluster, shown *model.Actuation, evide
 		return s.IsBelowDemand()
 	}
 	return evidence.Anchor != s.slot || !evidence.Census.isOutputShown &&
-		(evidence.Census.isRiseWithheld || s.IsUnverified() || s.predictOutput(cluster, *evidence) < s.policy.Output)
+		(evidence.Census.isRiseWithheld || s.IsUnverified() || s.riseCheck.first != 0 || s.predictOutput(cluster, *evidence) < s.policy.Output)
 }
 
 // predictOutput returns the output of the next slot, if that has the setpoint of s and the certificate of s as its evidence.

@@ -255,6 +255,7 @@ func TestAppliedRiseEndsARelease(t *testing.T) {
 			g.writeRegister(1, 600)
 			g.requireOutput(1, 600)
 			g.runDisarmedRequest(800)
+			g.controllers[0].output.Kilowatts = 600
 			testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(600, 200)), []uint32{600})
 		})
 	}
@@ -320,6 +321,7 @@ func TestAppliedPartOfADroppedRiseRestartsTheMinHold(t *testing.T) {
 		g.writeRegister(1, 600)
 		g.requireOutput(1, 600)
 		g.runDisarmedRequest(800)
+		g.controllers[0].output.Kilowatts = 600
 		testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(600, 60)), []uint32{600})
 	}
 }
