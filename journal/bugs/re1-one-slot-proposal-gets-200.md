@@ -6,7 +6,8 @@
   A proposal of 0 kW also succeeds in a refused slot that retains nothing.
 - **Rejected:** offering it again, which would shed load in a slot that the client has not asked for. Deriving the reply from the source's
   progress, which a later write advances too.
-- **Cost:** the reply takes until the next cut-off plus the decision. A client that waits for each reply can no longer propose for every slot if a decision takes
+- **Cost:** the reply takes until the next cut-off plus the decision. With 9 real processes on an overloaded host, the median rose from 58 to 64 ms to 144 to 161 ms,
+  and the maximum from 249 to 311 ms, in three alternating runs of 40 proposals each. 9 of those 120 got no 200. A client that waits for each reply can no longer propose for every slot if a decision takes
   over a slot, so the lab's proposer sends these requests concurrently. With a `confirmation_count` above 1, a proposal that too few sites confirm gets 504,
   because the decision does not show whether it has arrived.
 - **Tests:** `TestOneSlotProposalSucceedsOnlyIfItsSlotTakesItIntoAccount`, `repro/holds/one_slot_proposal_gets_200_and_sheds_nothing.py`. The audit checks each such 200 against its slot.
