@@ -184,11 +184,8 @@ func (w *Writer) RecordTotal(total *wire.Total) {
 	}
 }
 
-// reportCounts emits the counts of record. A total that was summed before any controller had the decision takes its rounds from the decision,
-// unless it is complete: complete counts are equal at all controllers, and the rounds of their decisions need not be.
+// reportCounts emits the counts of record. A total that was summed before any controller had the decision takes its rounds from the decision.
 func (w *Writer) reportCounts(record *model.SlotRecord) {
-	if !record.Counts.Complete {
-		record.Counts.Rounds = cmp.Or(record.Counts.Rounds, record.Round)
-	}
+	record.Counts.Rounds = cmp.Or(record.Counts.Rounds, record.Round)
 	w.ctx.Emit(model.Event{Kind: model.EventCounts, Slot: record.Slot, Counts: record.Counts, Excluded: record.Uncounted})
 }

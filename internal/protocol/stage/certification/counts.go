@@ -97,7 +97,8 @@ func (c *Certifier) takeTotals(round *certifierSlot, statement *knowledge.Statem
 		toggles := round.anchor.Roster.Unlisted.Toggle(uncounted.Union(c.listRemovedSenders(earlier, round.anchor)))
 		totals = append(totals, wire.Total{Slot: earlier, Counts: counts, LaterSlotCount: model.Slot(index), Toggles: toggles})
 	}
-	return totals
+	// Without a round, each controller would add that of its own decision, and complete counts could differ.
+	return slices.DeleteFunc(totals, func(total wire.Total) bool { return len(uncounted) == 0 && total.Counts.Rounds == 0 })
 }
 
 // publishFinalTotal offers a total that no certificate carried, or that late acknowledgements completed, for a later verdict.
