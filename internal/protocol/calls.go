@@ -28,7 +28,7 @@ func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait ti
 		e.observeUnreadPeer(received.Sender, received.Unverified, false)
 	}
 	for _, message := range received.Messages {
-		if e.observeUnreadPeer(received.Sender, message, true); !e.acceptsMessage(received.Sender, message) {
+		if e.observeUnreadPeer(received.Sender, message, true); !e.acceptsMessage(received.Sender, message) || !e.checkStatedEpoch(received.Sender, message) {
 			continue
 		}
 		switch m := message.(type) {

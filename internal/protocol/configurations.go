@@ -155,14 +155,35 @@ func (e *Engine) observeConfigurationID(from model.NodeID, stated wire.Configura
 	return isCompatible && (!e.epochs.IsFileRefuted() || e.catalog.GetNewestCommitted() != nil)
 }
 
-// dropUndeliverable silences a removed or outdated controller, and drops the datagrams to IDs for which the driver has no address yet.
+// checkStatedEpoch reports false if message states a configuration, and that or the controller's own is a lost epoch.
+func (e *Engine) checkStatedEpoch(from model.NodeID, message wire.Message) (isValid bool) {
+	switch m := message.(type) {
+	case *wire.ProbeReply:
+		isValid = e.epochs.CheckStatement(m.Configuration, m.ConfirmedSlot)
+		// Without a later epoch, a later term is that of a lost epoch, or has yet to begin.
+		if isValid && m.Term > e.log.Terms.GetNewest().ID && !e.epochs.LacksEpoch(m.Configuration.Epoch) {
+			e.observeConfigurationID(from, m.Configuration)
+			return false
+		}
+	case *wire.StateReply:
+		isValid = e.epochs.CheckStatement(m.Configuration, m.ConfirmedSlot)
+	default:
+		return true
+	}
+	if !isValid && e.epochs.GetContinuedEpoch() == 0 {
+		e.peers.Report(from, health.ProblemConfiguration)
+	}
+	return isValid
+}
+
+// dropUndeliverable silences a controller that is removed, outdated or has a lost epoch, and drops the datagrams to IDs for which the driver has no address yet.
 func (e *Engine) dropUndeliverable() {
 	if len(e.ctx.Outbox) == 0 {
 		return
 	}
-	isRemoved := e.epochs.IsRemoved()
+	isRemoved, isSilent := e.epochs.IsRemoved(), e.epochs.IsOutdated() || e.epochs.GetContinuedEpoch() != 0
 	e.ctx.Outbox = slices.DeleteFunc(e.ctx.Outbox, func(bundle step.Bundle) bool {
-		return e.epochs.IsOutdated() || isRemoved && !e.isFormerAcceptorDuty(&bundle) || !e.isAddressable(bundle.To) && !isEpochRequest(&bundle)
+		return isSilent || isRemoved && !e.isFormerAcceptorDuty(&bundle) || !e.isAddressable(bundle.To) && !isEpochRequest(&bundle)
 	})
 }
 
@@ -186,6 +207,9 @@ func isEpochRequest(bundle *step.Bundle) bool {
 // explainConfiguration says why the configuration keeps the controller from being live, or returns "".
 func (e *Engine) explainConfiguration() string {
 	switch current, committed := e.catalog.GetCurrent(), e.catalog.GetNewestCommitted(); {
+	case e.epochs.GetContinuedEpoch() != 0:
+		return fmt.Sprintf("the cluster has continued from older data, in its epoch %d, without this controller's epoch %d. "+
+			"Restart this controller with an empty data directory, and apply any lost change again", e.epochs.GetContinuedEpoch(), current.Epoch)
 	case e.epochs.IsRemoved():
 		return fmt.Sprintf("this controller was removed from the cluster, and is no member in epoch %d", current.Epoch)
 	case e.epochs.IsOutdated():
@@ -196,6 +220,9 @@ func (e *Engine) explainConfiguration() string {
 		return "the cluster has changed its committee since this cluster file was written. If this persists, restart with the output of `gridpact config show` at a running controller"
 	case e.epochs.IsFileRefuted():
 		return fmt.Sprintf("the configuration of epoch %d does not have this controller; add it with gridpact config apply", committed.Epoch)
+	case e.epochs.IsEpochDisputed() && !e.lease.IsLiveAt(e.ctx.Instant):
+		return fmt.Sprintf("peers have another configuration as epoch %d than this controller. If they have continued from older data, "+
+			"restart this controller with an empty data directory", current.Epoch)
 	case e.epochs.HasContradiction && !e.log.Guard.HasFloor():
 		return "acceptors have another cluster file than this controller, and no decision has confirmed either"
 	default:

@@ -67,12 +67,13 @@ func (e *Engine) observeNewerData(from model.NodeID, reply *wire.ProbeReply) {
 
 // updateFetchTimeout lets `resume` continue without an epoch whose holders have stopped. No start takes place without that command.
 func (e *Engine) updateFetchTimeout() {
-	if e.epochs.UpdateFetchTimeout(e.distributor.HasNewChunk, e.log.Terms.IsOutdated()) {
-		e.log.Terms.ForgetMissingTerms()
+	if e.epochs.UpdateFetchTimeout(e.distributor.HasNewChunk) {
 		e.passConfigurationToTransfer()
 		e.transfer.ObserveUnavailableEpoch(e.epochs.GetUnavailableEpoch())
 	}
-	e.distributor.HasNewChunk = false
+	if e.distributor.HasNewChunk = false; !e.epochs.LacksEpoch(e.epochs.GetKnownEpoch()) {
+		e.log.Terms.ForgetMissingTerms()
+	}
 }
 
 // MarkTokenCopied makes a first start listen for a running cluster, because the token can have been restored after its use.

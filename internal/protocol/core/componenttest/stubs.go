@@ -52,6 +52,9 @@ func (s *Stubs) HasWideReading() bool { return s.IsReadingWide }
 // GetConfigurationID implements clocksync.Configurations.
 func (*Stubs) GetConfigurationID() wire.ConfigurationID { return wire.ConfigurationID{} }
 
+// GetConfirmedSlot implements clocksync.Configurations.
+func (*Stubs) GetConfirmedSlot() model.Slot { return 0 }
+
 // ObserveConfigurationID implements clocksync.Configurations.
 func (*Stubs) ObserveConfigurationID(model.NodeID, wire.ConfigurationID) bool { return true }
 

@@ -103,7 +103,8 @@ func (s *Synchronizer) takeOwnSample() sample {
 // HandleProbe answers a probe, if the controller is an acceptor.
 func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 	switch {
-	case !s.matchTerm(probe.Term):
+	case probe.Term > s.log.Terms.GetNewest().ID || !s.matchTerm(probe.Term):
+		// An unknown term can be that of a lost epoch, which only a reply shows.
 		s.answerOtherTerm(from, probe)
 	case probe.IsTermQuery:
 		// The cluster file of a new site can name another committee for the first term.

@@ -64,6 +64,10 @@ func (s *Synchronizer) sendReply(to model.NodeID, reply *wire.ProbeReply) {
 	reply.SyncDuration, reply.HasDiskFailed = s.log.GetSlowSync(s.ctx.Instant.Monotonic), s.log.Failure != nil
 	reply.Disk, reply.IsWaitingForDisks = s.log.GetDiskStatus(), s.IsWaitingForDisks()
 	reply.Configuration, reply.Term = s.configurations.GetConfigurationID(), s.term.ID
+	// Otherwise the decisions show the receiver which epoch is in force.
+	if reply.Token == 0 || s.schedule.IsStalled() {
+		reply.ConfirmedSlot = s.configurations.GetConfirmedSlot()
+	}
 	s.ctx.Reply(to, budget.Reply, reply)
 }
 

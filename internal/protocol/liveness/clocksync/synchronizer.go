@@ -84,6 +84,8 @@ type Synchronizer struct {
 type Configurations interface {
 	// GetConfigurationID returns what a reply states.
 	GetConfigurationID() wire.ConfigurationID
+	// GetConfirmedSlot returns the newest slot in which that configuration is known to have been in force, or 0.
+	GetConfirmedSlot() model.Slot
 	// ObserveConfigurationID reports false if the reply of acceptor from must not count.
 	ObserveConfigurationID(from model.NodeID, stated wire.ConfigurationID) bool
 }

@@ -32,9 +32,11 @@ func (s *Synchronizer) matchTerm(stated model.TermID) bool {
 
 // answerOtherTerm makes whichever of the two controllers is behind receive a reply, which names the other's configuration.
 func (s *Synchronizer) answerOtherTerm(from model.NodeID, probe *wire.Probe) {
-	if probe.Term < s.term.ID {
+	// The higher term can be that of a lost epoch, so either controller can be the one that is behind.
+	if probe.Term < s.term.ID || probe.IsTermQuery {
 		s.answerTermQuery(from)
-	} else {
+	}
+	if probe.Term > s.term.ID {
 		s.ctx.Reply(from, budget.Reply, &wire.Probe{Term: s.term.ID, IsTermQuery: true})
 	}
 }

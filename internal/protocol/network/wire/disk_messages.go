@@ -86,6 +86,8 @@ type StateReply struct {
 	// Origin is the sender's oldest stored decision, and NewestStored its newest one if that is after Newest. Each is 0 otherwise.
 	Origin, NewestStored model.Slot
 	Configuration        ConfigurationID
+	// ConfirmedSlot is the newest slot in which Configuration is known to have been in force, or 0.
+	ConfirmedSlot model.Slot
 }
 
 func (m *StateReply) code(c *coder) {
@@ -101,6 +103,9 @@ func (m *StateReply) code(c *coder) {
 	}
 	c.codeUint32(&m.Configuration.Epoch)
 	c.codeUint32(&m.Configuration.ShortHash)
+	if m.Configuration.Epoch != 0 {
+		c.codeSlot(&m.ConfirmedSlot)
+	}
 }
 
 // Adopt asks an acceptor to store a vote from which a later slot's output is about to derive.

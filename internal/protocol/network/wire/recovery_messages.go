@@ -75,6 +75,8 @@ type ProbeReply struct {
 	// IsWaitingForDisks states that nothing is decided, and that too few of the acceptors that the sender reaches have current disks.
 	IsWaitingForDisks bool
 	Configuration     ConfigurationID
+	// ConfirmedSlot is the newest slot in which Configuration is known to have been in force. It is 0 in a clock reading while slots are decided.
+	ConfirmedSlot model.Slot
 	// Term is the sender's current one, and Seal its seal in that term.
 	Term model.TermID
 	Seal model.Seal
@@ -82,9 +84,9 @@ type ProbeReply struct {
 
 func (m *ProbeReply) code(c *coder) {
 	hasTerm, hasSeal, hasEarlierFrame, hasInsets := m.Term != 0, m.Seal.IsPresent(), m.FrameTermAge != 0, max(m.LowInset, m.HighInset) >= time.Millisecond
-	hasPreviousFrame, hasLastVoteSlot := m.PreviousFrame.Validity >= time.Millisecond, m.LastVoteSlot != 0
+	hasPreviousFrame, hasLastVoteSlot, hasConfirmedSlot := m.PreviousFrame.Validity >= time.Millisecond, m.LastVoteSlot != 0, m.ConfirmedSlot != 0
 	c.codeFlags(&m.HasClock, &m.HasHorizon, &m.HasDiskFailed, &hasTerm, &hasLastVoteSlot, &hasEarlierFrame, &hasInsets,
-		&hasPreviousFrame, &hasSeal)
+		&hasPreviousFrame, &hasSeal, &hasConfirmedSlot)
 	if hasTerm {
 		codeUnsigned(c, &m.Term, math.MaxUint32)
 	}
@@ -118,6 +120,7 @@ func (m *ProbeReply) code(c *coder) {
 	c.codeDiskStatus(&m.Disk, &m.IsWaitingForDisks)
 	c.codeUint32(&m.Configuration.Epoch)
 	c.codeUint32(&m.Configuration.ShortHash)
+	codeOptional(hasConfirmedSlot, &m.ConfirmedSlot, c.codeSlot)
 }
 
 // Fetch asks a peer for its decisions of Count slots, from Last downward.

@@ -25,9 +25,9 @@ func (t *Tracker) FindTopologyByHash(shortHash uint32) *overlay.Topology {
 	return nil
 }
 
-// CanRunUnder reports whether the controller is a member of item, which can be nil, and implements its protocol version.
+// CanRunUnder reports whether the controller is a member of item, which can be nil, implements its protocol version, and has no lost epoch.
 func (t *Tracker) CanRunUnder(item *catalog.Item) bool {
-	return item != nil && item.Cluster.IsMember(t.ctx.ID) && item.ProtocolVersion <= t.MaxProtocolVersion
+	return item != nil && item.Cluster.IsMember(t.ctx.ID) && item.ProtocolVersion <= t.MaxProtocolVersion && t.GetContinuedEpoch() == 0
 }
 
 // FindTopologyOf is FindTopology for a configuration, which can be nil.

@@ -45,8 +45,9 @@ type Tracker struct {
 	newest     model.EpochState
 	newestSlot model.Slot
 	// known is the newest committed configuration of which the controller has heard, held or not.
-	known wire.ConfigurationID
-	fetch fetchState
+	known   wire.ConfigurationID
+	fetch   fetchState
+	lineage lineageState
 	// required is the last state for which the controller could not coordinate, in requiredSlot.
 	required     model.EpochState
 	requiredSlot model.Slot
@@ -136,6 +137,8 @@ func (t *Tracker) ObserveTimely(slot model.Slot, state model.EpochState, hasFloo
 	if slot > t.newestSlot || t.newestSlot > t.ctx.Slot+1 {
 		t.HasUnhandledChange = t.HasUnhandledChange || state != t.newest
 		t.newest, t.newestSlot, t.fetch.unavailable = state, slot, wire.ConfigurationID{}
+		t.observeConfirmation(confirmation{state.GetEpoch(), slot})
+		t.lineage.decided = confirmation{state.GetEpoch(), slot}
 		t.updateAbandonment()
 	}
 	if hasFloor {
@@ -188,6 +191,9 @@ func (t *Tracker) ObserveConfigurationID(stated wire.ConfigurationID) (isCompati
 	if stated.Epoch <= t.known.Epoch {
 		isCompatible = stated.Epoch < t.known.Epoch || stated == t.GetConfigurationID()
 		t.HasContradiction = t.HasContradiction || !isCompatible
+		if t.lineage.contradictionCount++; isCompatible {
+			t.lineage.contradictionCount = 0
+		}
 		return isCompatible
 	}
 	if stated == t.fetch.unavailable && t.fetch.ignoredSlots > 0 {
@@ -205,13 +211,13 @@ func (t *Tracker) ObserveConfigurationID(stated wire.ConfigurationID) (isCompati
 	return true
 }
 
-// AddItem stores a configuration, unless the catalog already has it, or its origin may not make the change.
+// AddItem stores a configuration, unless the catalog already has it, it is lost, or its origin may not make the change.
 func (t *Tracker) AddItem(item *catalog.Item) {
 	if t.isForbidden(item) {
 		t.refused = t.newest
 		return
 	}
-	if !t.Catalog.AddItem(item) {
+	if !t.checkLineage(item) || !t.Catalog.AddItem(item) {
 		return
 	}
 	if !item.IsCommitted {

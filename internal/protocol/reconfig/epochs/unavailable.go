@@ -29,25 +29,21 @@ func (t *Tracker) GetUnavailableEpoch() uint32 {
 }
 
 // UpdateFetchTimeout runs once per slot, and reports whether the fetch has timed out. hasNewChunk is set if a chunk has
-// arrived since the last call, and lacksTerm if a peer has stated a term whose configuration the controller lacks.
-func (t *Tracker) UpdateFetchTimeout(hasNewChunk, lacksTerm bool) (hasTimedOut bool) {
+// arrived since the last call.
+func (t *Tracker) UpdateFetchTimeout(hasNewChunk bool) (hasTimedOut bool) {
 	fetch := &t.fetch
 	lacksEpoch := t.known.Epoch > t.getCommittedEpoch() && (t.newestSlot == 0 || t.newest.GetEpoch() < t.known.Epoch)
 	if fetch.ignoredSlots = max(fetch.ignoredSlots-1, 0); hasNewChunk && t.GetUnavailableEpoch() != 0 {
 		fetch.ignoredSlots = 0
 	}
-	if fetch.idleSlots++; hasNewChunk || !lacksEpoch && !lacksTerm {
+	if fetch.idleSlots++; hasNewChunk || !lacksEpoch {
 		fetch.idleSlots = 0
 	}
 	if fetch.idleSlots < fetchTimeoutSlots {
 		return false
 	}
-	if fetch.idleSlots = 0; lacksEpoch {
-		fetch.unavailable, fetch.ignoredSlots = t.known, ignoredStatementSlots
-		t.known, t.HasUnhandledChange = t.getCommittedID(), true
-	} else {
-		fetch.unavailable.Epoch = max(fetch.unavailable.Epoch, t.getCommittedEpoch()+1)
-	}
+	*fetch = fetchState{unavailable: t.known, ignoredSlots: ignoredStatementSlots}
+	t.known, t.HasUnhandledChange = t.getCommittedID(), true
 	return true
 }
 

@@ -64,6 +64,8 @@ type Transfer struct {
 	// Configuration is the newest that the controller knows of. IsFetching is set while it lacks that. The caller keeps both current.
 	Configuration wire.ConfigurationID
 	IsFetching    bool
+	// ConfirmedSlot is the newest slot in which Configuration is known to have been in force. The caller keeps it current too.
+	ConfirmedSlot model.Slot
 	// HasFailedPeer is set by the caller once an acceptor has reported a disk that keeps it from promising.
 	HasFailedPeer bool
 	// IsTokenCopied is set by the caller if the first-start token can have been restored after its use.
@@ -232,6 +234,7 @@ func (t *Transfer) sendReply(to model.NodeID, request *wire.StateRequest) {
 func (t *Transfer) newReply(request *wire.StateRequest, newest consensus.Predecessor) *wire.StateReply {
 	origin, _ := t.schedule.Decisions.History.GetOldestSlot()
 	reply := &wire.StateReply{Token: request.Token, Disk: t.log.GetDiskStatus(), Newest: newest, Origin: origin, Configuration: t.Configuration}
+	reply.ConfirmedSlot = t.ConfirmedSlot
 	if storedSlot := t.getNewestStoredSlot(); !request.IsPoll && storedSlot > max(newest.Slot, newest.Applied.Slot) {
 		reply.NewestStored = storedSlot
 	}

@@ -1,0 +1,104 @@
+package protocol_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// lostEpochCase has the changes before and after a resume that continues in epoch 1 without one controller.
+type lostEpochCase struct {
+	lost, kept []func(*model.Cluster)
+	// isCutOff keeps that controller running. restartsAll restarts the others as it returns.
+	isAcceptor, isCutOff, restartsAll bool
+}
+
+func (test lostEpochCase) runCluster(t *testing.T) {
+	c := watchChanges(startZoneCluster(t, 9, 1))
+	absent, origin := c.listPlainMembers()[0], c.getNewest().Cluster.Committee[0]
+	if test.isAcceptor {
+		absent = c.getNewest().Cluster.Committee[1]
+	}
+	for _, edit := range test.lost {
+		c.applyChange(origin, edit)
+		c.runChecked(6 * time.Second)
+	}
+	others := slices.DeleteFunc(c.listRunning(), func(id model.NodeID) bool { return id == absent })
+	if c.loseMessages(func(from, to model.NodeID, _ wire.Message) bool { return from == absent || to == absent }); !test.isCutOff {
+		c.stopMembers(absent)
+	}
+	c.stopMembers(others...)
+	c.eraseDisks(model.DiskEmpty, others...)
+	for _, id := range others {
+		c.members[id].configurations = nil
+	}
+	c.committed = map[uint32]*model.Configuration{1: c.committed[1]}
+	c.startMembers(others...)
+	c.runFor(5 * time.Second)
+	testutil.RequireNoError(t, c.submitResume(origin))
+	c.runFor(10 * time.Second)
+	for _, edit := range test.kept {
+		c.applyChange(origin, edit)
+		c.runChecked(6 * time.Second)
+	}
+	c.executeCommand(origin, model.Command{Kind: model.CommandOrder, Kilowatts: shedKilowatts})
+	c.runChecked(2 * time.Second)
+
+	if c.isLost = nil; test.restartsAll {
+		c.stopMembers(others...)
+		c.runFor(2 * time.Second)
+		c.startMembers(others...)
+	}
+	if !test.isCutOff {
+		c.startMembers(absent)
+	}
+	c.minKilowatts = shedKilowatts
+	c.runChecked(10 * time.Second)
+	for _, id := range others {
+		if status := c.getStatus(id); !status.Output.Valid || status.Configuration.Current.Hash != c.getNewest().Hash || len(c.committed) != 1+len(test.kept) {
+			t.Fatalf("controller=%d: output=%+v reason=%q, expected a valid one in epoch %d", id, status.Output, status.Reason, 1+len(test.kept))
+		}
+	}
+	// A lost epoch that keeps the term and the members does no harm once the cluster's number is higher.
+	c.runUntil("the cluster's epoch or the remedy at the returning controller", time.Minute, func() bool {
+		status := c.getStatus(absent)
+		return status.Output.Valid && status.Configuration.Current.Hash == c.getNewest().Hash || strings.Contains(status.Reason, "empty data directory")
+	})
+	c.applyChange(origin, changeDepth)
+	c.stopMembers(absent)
+	c.eraseDisks(model.DiskEmpty, absent)
+	c.members[absent].configurations = nil
+	c.startMembers(absent)
+	c.requireConvergence(20 * time.Second)
+}
+
+func TestReturningControllerBringsNoLostEpochIntoForce(t *testing.T) {
+	type edits = []func(*model.Cluster)
+	for name, test := range map[string]lostEpochCase{
+		"higher epoch":               {lost: edits{changeDepth}},
+		"higher term":                {lost: edits{raiseMaxFaults}},
+		"higher epoch and term":      {lost: edits{changeDepth, raiseMaxFaults}, kept: edits{changeDepth}},
+		"equal epoch":                {lost: edits{changeDepth}, kept: edits{changeDepth}},
+		"equal epoch, higher term":   {lost: edits{raiseMaxFaults}, kept: edits{changeDepth}},
+		"equal epoch and term":       {lost: edits{raiseMaxFaults}, kept: edits{raiseMaxFaults}},
+		"higher epoch, lower term":   {lost: edits{changeDepth, changeDepth}, kept: edits{raiseMaxFaults}},
+		"lower epoch":                {lost: edits{changeDepth}, kept: edits{changeDepth, changeDepth}},
+		"lower epoch, higher term":   {lost: edits{raiseMaxFaults}, kept: edits{changeDepth, changeDepth}},
+		"lower epoch, further sites": {lost: edits{addMembers(1)}, kept: edits{changeDepth, changeDepth}},
+	} {
+		for variant := range 8 {
+			variantCase := test
+			variantCase.isAcceptor, variantCase.isCutOff, variantCase.restartsAll = variant&1 != 0, variant&2 != 0, variant&4 != 0
+			t.Run(fmt.Sprintf("%s/acceptor=%v cut_off=%v restart=%v", name, variantCase.isAcceptor, variantCase.isCutOff, variantCase.restartsAll), func(t *testing.T) {
+				t.Parallel()
+				variantCase.runCluster(t)
+			})
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package epochs
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
+)
+
+// A cluster that continues from older data loses the epochs that only absent controllers hold, so a higher number does not
+// prove that an epoch is in force. The epochs of timely slots never fall otherwise. So an epoch is lost if a lower one was in force after it.
+
+// lostEpochMarginSlots allows for the start slot of a term, which the previous committee decides.
+const lostEpochMarginSlots = 4
+
+// confirmation states that epoch was in force in slot. The slot is 0 if that is unknown.
+type confirmation struct {
+	epoch uint32
+	slot  model.Slot
+}
+
+func (c confirmation) supersedes(other confirmation) bool {
+	return c.epoch != 0 && c.epoch < other.epoch && other.slot != 0 && other.slot+lostEpochMarginSlots < c.slot
+}
+
+// lineageState holds the evidence about lost epochs.
+type lineageState struct {
+	// decided is that of the newest timely slot, or else of the checkpoint.
+	decided confirmation
+	// statedSlot is the newest slot in which statedID, which the controller lacks, is known to have been in force.
+	statedID   wire.ConfigurationID
+	statedSlot model.Slot
+	// continuedEpoch, unless it is 0, is an epoch of the cluster that does not descend from the controller's.
+	continuedEpoch uint32
+	// contradictionCount counts the statements in a row that have named another configuration under the same epoch.
+	contradictionCount int
+}
+
+// IsEpochDisputed reports whether the last peers that have answered all hold another configuration under the controller's epoch.
+func (t *Tracker) IsEpochDisputed() bool {
+	const minContradictions = 3
+	return t.lineage.contradictionCount >= minContradictions && t.getCommittedEpoch() > 1
+}
+
+// RestoreCheckpoint takes the stored decision of an earlier process.
+func (t *Tracker) RestoreCheckpoint(checkpoint model.Checkpoint) {
+	// A rewind has moved a checkpoint with a ballot.
+	if epoch := checkpoint.Value.Epoch.GetEpoch(); checkpoint.Ballot == 0 && epoch == t.getCommittedEpoch() {
+		t.lineage.decided = confirmation{epoch, checkpoint.Slot}
+	}
+}
+
+// GetContinuedEpoch returns 0 unless the cluster has continued without the controller's newest epoch. It then returns one of the cluster's.
+func (t *Tracker) GetContinuedEpoch() uint32 { return t.lineage.continuedEpoch }
+
+func (t *Tracker) getHeldConfirmation() (held confirmation) {
+	if committed := t.Catalog.GetNewestCommitted(); committed != nil {
+		held = confirmation{committed.Epoch, committed.StartSlot}
+	}
+	if decided := t.lineage.decided; decided.epoch == held.epoch {
+		held.slot = max(held.slot, decided.slot)
+	}
+	return held
+}
+
+// GetConfirmedSlot returns the newest slot in which the result of GetConfigurationID is known to have been in force, or 0.
+func (t *Tracker) GetConfirmedSlot() model.Slot {
+	switch t.known {
+	case t.getCommittedID():
+		return t.getHeldConfirmation().slot
+	case t.lineage.statedID:
+		return t.lineage.statedSlot
+	default:
+		return 0
+	}
+}
+
+func (t *Tracker) isLost(stated confirmation) bool {
+	return t.lineage.decided.supersedes(stated) || t.getHeldConfirmation().supersedes(stated)
+}
+
+// observeConfirmation drops a known epoch that observed supersedes, and notes if it supersedes the held one.
+func (t *Tracker) observeConfirmation(observed confirmation) {
+	if t.known.Epoch > t.getCommittedEpoch() && observed.supersedes(confirmation{t.known.Epoch, t.GetConfirmedSlot()}) {
+		t.known, t.HasUnhandledChange = t.getCommittedID(), true
+	}
+	if observed.supersedes(t.getHeldConfirmation()) {
+		t.lineage.continuedEpoch = observed.epoch
+	}
+}
+
+// CheckStatement precedes ObserveConfigurationID, and reports false if the sender or this controller has a lost epoch.
+// confirmedSlot is the sender's result of GetConfirmedSlot, or 0.
+func (t *Tracker) CheckStatement(stated wire.ConfigurationID, confirmedSlot model.Slot) (isValid bool) {
+	lineage := &t.lineage
+	if stated == lineage.statedID {
+		confirmedSlot = max(confirmedSlot, lineage.statedSlot)
+	}
+	// Slots that were decided under clocks that ran ahead prove no order.
+	observed := confirmation{stated.Epoch, confirmedSlot}
+	if confirmedSlot <= t.ctx.Slot+lostEpochMarginSlots {
+		t.observeConfirmation(observed)
+	}
+	if t.isLost(observed) {
+		return false
+	}
+	if stated.Epoch > t.getCommittedEpoch() && stated.Epoch >= t.known.Epoch {
+		// A lost epoch can have the number of the one to fetch, and is stated less often.
+		if lineage.statedID, lineage.statedSlot = stated, confirmedSlot; stated.Epoch == t.known.Epoch && stated.Epoch > 1 {
+			t.known = stated
+		}
+	}
+	return lineage.continuedEpoch == 0
+}
+
+// LacksEpoch reports whether epoch is later than all that the controller has committed.
+func (t *Tracker) LacksEpoch(epoch uint32) bool { return epoch > t.getCommittedEpoch() }
+
+// checkLineage reports false if item is a later committed epoch, and it or the held one is lost.
+func (t *Tracker) checkLineage(item *catalog.Item) (isValid bool) {
+	held := t.Catalog.GetNewestCommitted()
+	switch {
+	case !item.IsCommitted || item.Epoch <= t.getCommittedEpoch() || item.Hash == t.newest.Hash || item.Hash == t.successor.Hash:
+		return true
+	case t.isLost(confirmation{item.Epoch, item.StartSlot}):
+		if t.known == getID(item) {
+			t.lineage.statedID, t.lineage.statedSlot = t.known, item.StartSlot
+			t.known, t.HasUnhandledChange = t.getCommittedID(), true
+		}
+		return false
+	case item.Epoch == t.known.Epoch && t.known != getID(item):
+		return false
+	case held != nil && !canDescendFrom(item.Configuration, held.Configuration):
+		t.lineage.continuedEpoch = item.Epoch
+		return false
+	default:
+		return true
+	}
+}
+
+// canDescendFrom reports whether any sequence of changes leads from earlier to later.
+func canDescendFrom(later, earlier *model.Configuration) bool {
+	keepsTerm := later.Term == earlier.Term && later.GetTermFirstSlot() == earlier.GetTermFirstSlot()
+	return (keepsTerm || uint32(later.Term) >= earlier.Epoch) &&
+		later.Cluster.GetSize() >= earlier.Cluster.GetSize() && !slices.ContainsFunc(earlier.Cluster.Removed, later.Cluster.IsMember)
+}
