@@ -159,7 +159,7 @@ func (e *Engine) observeConfigurationID(from model.NodeID, stated wire.Configura
 func (e *Engine) checkStatedEpoch(from model.NodeID, message wire.Message) (isValid bool) {
 	switch m := message.(type) {
 	case *wire.ProbeReply:
-		isValid = e.epochs.CheckStatement(m.Configuration, m.ConfirmedSlot)
+		isValid = e.epochs.CheckStatement(m.Configuration, m.ConfirmedSlot) && !e.epochs.IsLostSuccessor(m.Seal.Successor)
 		// Without a later epoch, a later term is that of a lost epoch, or has yet to begin.
 		if isValid && m.Term > e.log.Terms.GetNewest().ID && !e.epochs.LacksEpoch(m.Configuration.Epoch) {
 			e.observeConfigurationID(from, m.Configuration)
@@ -208,8 +208,8 @@ func isEpochRequest(bundle *step.Bundle) bool {
 func (e *Engine) explainConfiguration() string {
 	switch current, committed := e.catalog.GetCurrent(), e.catalog.GetNewestCommitted(); {
 	case e.epochs.GetContinuedEpoch() != 0:
-		return fmt.Sprintf("the cluster has continued from older data, in its epoch %d, without this controller's epoch %d. "+
-			"Restart this controller with an empty data directory, and apply any lost change again", e.epochs.GetContinuedEpoch(), current.Epoch)
+		return fmt.Sprintf("the cluster has continued from older data, and has lost a change of the configuration that this controller has stored; it is in epoch %d. "+
+			"Restart this controller with an empty data directory, and apply that change again if it is needed", e.epochs.GetContinuedEpoch())
 	case e.epochs.IsRemoved():
 		return fmt.Sprintf("this controller was removed from the cluster, and is no member in epoch %d", current.Epoch)
 	case e.epochs.IsOutdated():

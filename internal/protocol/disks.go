@@ -72,7 +72,7 @@ func (e *Engine) updateFetchTimeout() {
 		e.transfer.ObserveUnavailableEpoch(e.epochs.GetUnavailableEpoch())
 	}
 	if e.distributor.HasNewChunk = false; !e.epochs.LacksEpoch(e.epochs.GetKnownEpoch()) {
-		e.log.Terms.ForgetMissingTerms()
+		e.log.ForgetMissingTerms()
 	}
 }
 

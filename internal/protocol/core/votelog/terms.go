@@ -108,6 +108,14 @@ func (l *Log) RestoreSeal(found model.Seal) {
 	}
 }
 
+// ForgetMissingTerms forgets the terms that peers have stated and the table lacks. That of the seal stays entered.
+func (l *Log) ForgetMissingTerms() {
+	if l.Terms.IsOutdated() {
+		l.Terms.ForgetMissingTerms()
+		l.Terms.EnterTerm(l.seal.GetSeal().Term)
+	}
+}
+
 // HandleSealRequest answers a request about the newest term, once the answer is synced. It requires CanVote.
 func (l *Log) HandleSealRequest(request succession.Request, sendReply func(succession.Reply)) {
 	// Each promise and each vote has raised the horizon to its slot.

@@ -54,6 +54,25 @@ func (t *Tracker) RestoreCheckpoint(checkpoint model.Checkpoint) {
 // GetContinuedEpoch returns 0 unless the cluster has continued without the controller's newest epoch. It then returns one of the cluster's.
 func (t *Tracker) GetContinuedEpoch() uint32 { return t.lineage.continuedEpoch }
 
+// FindSlotWithoutChange returns the newest timely slot if that is of no outdated epoch and does not name hash, and else 0.
+func (t *Tracker) FindSlotWithoutChange(hash model.ConfigurationHash) model.Slot {
+	if t.newest.Hash == hash || t.newest.GetEpoch() < t.getCommittedEpoch() {
+		return 0
+	}
+	return t.newestSlot
+}
+
+// IsLostSuccessor reports whether the cluster has continued without successor, whose start slot can be 0.
+func (t *Tracker) IsLostSuccessor(successor model.Successor) bool {
+	if held := t.Catalog.FindCommitted(successor.Epoch); held != nil {
+		return held.Hash != successor.Hash
+	}
+	return t.isLost(confirmation{successor.Epoch, successor.StartSlot})
+}
+
+// ObserveLostSeal takes the proof that the cluster has continued without the change for which the acceptor is sealed.
+func (t *Tracker) ObserveLostSeal() { t.lineage.continuedEpoch = t.newest.GetEpoch() }
+
 func (t *Tracker) getHeldConfirmation() (held confirmation) {
 	if committed := t.Catalog.GetNewestCommitted(); committed != nil {
 		held = confirmation{committed.Epoch, committed.StartSlot}

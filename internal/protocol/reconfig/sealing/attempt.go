@@ -84,6 +84,7 @@ func (s *Sealing) yieldToLeader(leader model.NodeID, ballot model.Ballot) {
 
 // StartSlot starts or continues an attempt.
 func (s *Sealing) StartSlot() {
+	s.detectLostSeal()
 	term, state, seal := s.log.Terms.GetNewest(), s.tracker.GetTimelyState(), s.log.GetSeal()
 	// A timely state of an earlier epoch is left over from a change that the controller has learned otherwise.
 	isLeftOver := state.GetEpoch() < term.LastEpoch && !seal.IsPresent()

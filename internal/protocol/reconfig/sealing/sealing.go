@@ -35,8 +35,9 @@ type Sealing struct {
 	// checkedState is the last state in which enough acceptors have been ready.
 	checkedState model.EpochState
 	// chosen is the successor of chosenTerm, or zero.
-	chosen     model.Successor
-	chosenTerm model.TermID
+	chosen       model.Successor
+	chosenTerm   model.TermID
+	sealEvidence sealEvidence
 	leadership
 }
 
@@ -54,7 +55,7 @@ func (s *Sealing) HandleMessage(from model.NodeID, message *wire.Succession) {
 	switch term := s.log.Terms.GetNewest(); {
 	case message.Step == wire.StepRequest && s.chosen.Hash != 0 && message.Term == s.chosenTerm:
 		s.ctx.Reply(from, budget.Reply, s.describeChoice())
-	case message.Term != term.ID:
+	case message.Term != term.ID || s.isOfLostChange(message):
 	case message.Step == wire.StepCheck:
 		s.yieldToLeader(from, message.Request.Ballot)
 		s.answerCheck(from, message)
