@@ -174,6 +174,10 @@ func (c *Catalog) AddItem(item *Item) (isNew bool) {
 		if c.committed = slices.Insert(c.committed, index, item); c.pending != nil && c.pending.Epoch <= item.Epoch {
 			c.pending = nil
 		}
+		// The cluster file is never current again, so its copy of the record is released.
+		if item.Hash == c.file.Hash {
+			c.file = item
+		}
 	}
 	return true
 }
