@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -87,9 +88,28 @@ func newKeyReplaceCommand() *cobra.Command {
 	return command
 }
 
+// checkKeysBelongToSite refuses a missing or outdated key file of a site that has the public key inForce.
+// After a restore, the file can have a later key, which its proof or a later cluster file shows.
+func checkKeysBelongToSite(configPath, path string, id int, current *config.Config) error {
+	inForce := current.Controllers[id].PublicKey
+	keys, err := config.LoadSiteKeys(path)
+	if keys.CanActAs(inForce) || keys.ProvesSuccession(inForce, inForce) || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if file, err := config.LoadEdited(configPath); err == nil && file.Epoch > current.Epoch && id < len(file.Controllers) &&
+		slices.Contains(keys.ListPublicKeys(), file.Controllers[id].PublicKey) {
+		return nil
+	}
+	return fmt.Errorf("%s lacks the private key of public_key=%s, which is in force. Install that key. If it is lost, "+
+		"stop the site, delete the file, and apply the output of `gridpact key generate` at another site", path, inForce)
+}
+
 // replaceSiteKey stores the fresh key beside the old one until the change is in force, so no interruption loses a key.
 func replaceSiteKey(ctx context.Context, controller *client.Client, id int, configPath, path string) (sitekey.PublicKey, error) {
 	current, err := fetchConfiguration(ctx, controller)
+	if err == nil {
+		err = checkKeysBelongToSite(configPath, path, id, current)
+	}
 	if err != nil {
 		return sitekey.PublicKey{}, err
 	}
@@ -98,6 +118,8 @@ func replaceSiteKey(ctx context.Context, controller *client.Client, id int, conf
 		return sitekey.PublicKey{}, err
 	}
 	entry := &current.Controllers[id]
+	// After a restore, the site already uses another key than the stored one. A first change stores that.
+	isInUse := len(keys) == 1 && !keys.CanActAs(entry.PublicKey)
 	if len(keys) == 1 && keys[0].Public == entry.PublicKey {
 		keys = append(keys, keys[0].GenerateSuccessor())
 		if err := config.ReplaceSiteKeys(path, keys); err != nil {
@@ -113,6 +135,9 @@ func replaceSiteKey(ctx context.Context, controller *client.Client, id int, conf
 	request := client.ConfigurationRequest{ClusterFile: string(content), Source: describeSource(path)}
 	if _, err := controller.ApplyConfiguration(ctx, request); err != nil {
 		return sitekey.PublicKey{}, fmt.Errorf("%w; %s keeps its keys, so run the command again", err, path)
+	}
+	if isInUse {
+		return replaceSiteKey(ctx, controller, id, configPath, path)
 	}
 	return entry.PublicKey, config.ReplaceSiteKeys(path, freshKeys)
 }

@@ -46,6 +46,8 @@ func listConsequences(current, next *config.Config, status *model.Status) []stri
 	for _, id := range before.ListMembers() {
 		old, updated := current.Controllers[id], next.Controllers[id]
 		addWarning(old.Name != updated.Name && old.Address != updated.Address, "%s continues %s as controller %d, with its holds; a different site needs a new id", updated.Name, old.Name, id)
+		addWarning(old.PublicKey != updated.PublicKey && slices.Contains(status.Unlisted, id),
+			"%s is down or in maintenance, so nothing checks its new public_key; a wrong one cuts it off", updated.Name)
 	}
 	if unkeyed := next.ListMembersWithoutKey(); len(unkeyed) > 0 {
 		const consequence = "%d sites, such as %s, have no public_key, so whoever holds the cluster key can act as them"

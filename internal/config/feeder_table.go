@@ -91,7 +91,7 @@ func (c *Config) parseFeederBlock(text string) error {
 	reader := feederReader{config: c, findSite: func(text string) (model.NodeID, error) {
 		id, err := strconv.ParseUint(text, 10, 16)
 		if err != nil || !c.Cluster.IsMember(model.NodeID(id)) {
-			return 0, errors.New("expected the id of a controller that is not removed")
+			return 0, errors.New("expected the id of a controller that is not removed; with the entry of a site, delete its rows too")
 		}
 		return model.NodeID(id), nil
 	}}

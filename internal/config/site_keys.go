@@ -130,11 +130,16 @@ func validatePublicKeys(controllers []Controller, formatLocation func(id model.N
 }
 
 // inheritPublicKeys keeps each key of current that c omits, so that no edit takes a key away.
-// It refuses a new site without a key if a removed site, which has the cluster key, could then act as it.
+// It refuses an invalid new key, and a new site without a key if a removed site, which has the cluster key, could then act as it.
 func (c *Config) inheritPublicKeys(current *Config) error {
 	for id, controller := range current.Controllers {
 		if c.Controllers[id].PublicKey.IsZero() {
 			c.Controllers[id].PublicKey = controller.PublicKey
+		}
+	}
+	for _, id := range c.Cluster.ListMembers() {
+		if key := c.Controllers[id].PublicKey; key != current.getPublicKey(id) && !key.IsValid() {
+			return fmt.Errorf("controller %q has a public_key that no private key can have, expected the output of `gridpact key generate`", c.Controllers[id].Name)
 		}
 	}
 	unkeyed := c.ListMembersWithoutKey()

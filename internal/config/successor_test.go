@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/sitekey"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -150,5 +151,18 @@ func TestVacancyGoesToARunningSiteBeforeAnAbsentOne(t *testing.T) {
 		next, err := BuildSuccessor(current, edited, 0, absentID)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "committee", next.Cluster.Committee, []model.NodeID{0, 3, expectedID})
+	}
+}
+
+func TestSuccessorRefusesAPublicKeyWithoutAPrivateKey(t *testing.T) {
+	valid := sitekey.NewPrivateKey([32]byte{1}).Public
+	withTopBit := valid
+	withTopBit[31] |= 0x80
+	for key, isValid := range map[sitekey.PublicKey]bool{valid: true, {1}: false, withTopBit: false} {
+		edited := parseRunningFile(t)
+		edited.Controllers[1].PublicKey = key
+		if _, err := BuildSuccessor(parseRunningFile(t), edited); (err == nil) != isValid {
+			t.Errorf("public_key=%s: error=%v, expected isValid=%v", key, err, isValid)
+		}
 	}
 }

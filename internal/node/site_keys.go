@@ -152,8 +152,9 @@ func (n *Node) lacksPendingKey() bool {
 		return false
 	}
 	// If the file lacks the key in force, the peers accept its successor also in the next epoch.
-	key := pending.Content.Controllers[id].PublicKey
-	return !n.siteKeys.file.CanActAs(key) && key != n.epochs.current.Content.Controllers[id].PublicKey
+	// They also do so if that epoch has a key between those two, as from a cluster file that overrides the stored one.
+	key, inForce := pending.Content.Controllers[id].PublicKey, n.epochs.current.Content.Controllers[id].PublicKey
+	return !n.siteKeys.file.CanActAs(key) && key != inForce && !n.siteKeys.file.ProvesSuccession(inForce, key)
 }
 
 // describeSiteKeyProblem returns "" if the controller has the private keys that it needs.

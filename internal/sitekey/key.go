@@ -88,6 +88,7 @@ type File []PrivateKey
 
 // ParseFile never quotes content in an error.
 func ParseFile(content []byte) (keys File, err error) {
+	content = bytes.TrimPrefix(content, []byte("\ufeff"))
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 		secret, isX25519 := parsed.(*ecdh.PrivateKey)

@@ -49,3 +49,19 @@ func FuzzKeys(f *testing.F) {
 		}
 	})
 }
+
+func TestKeyFileCanBeginWithAByteOrderMark(t *testing.T) {
+	written := File{GeneratePrivateKey()}
+	keys, err := ParseFile(append([]byte("\ufeff"), written.FormatPEM()...))
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "public keys", keys.ListPublicKeys(), written.ListPublicKeys())
+}
+
+func TestFileProvesOnlyTheOrderOfItsReplacements(t *testing.T) {
+	first := GeneratePrivateKey()
+	second := first.GenerateSuccessor()
+	file := File{second.GenerateSuccessor()}
+	testutil.RequireEqual(t, "first to second", file.ProvesSuccession(first.Public, second.Public), true)
+	testutil.RequireEqual(t, "second to first", file.ProvesSuccession(second.Public, first.Public), false)
+	testutil.RequireEqual(t, "without a proof", File{first}.ProvesSuccession(first.Public, first.Public), false)
+}

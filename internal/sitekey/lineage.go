@@ -105,10 +105,20 @@ func (k PublicKey) convertToEd25519() (converted ed25519.PublicKey, isValid bool
 	return y.Bytes(), err == nil && PublicKey(u.Bytes()) == k && point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 0
 }
 
+// IsValid reports whether k is on the curve, reduced, and not of low order. Only then can it be the result of a private key.
+func (k PublicKey) IsValid() bool {
+	_, isValid := k.convertToEd25519()
+	return isValid
+}
+
+// ProvesSuccession reports whether the file's newest key has replaced earlier, and later is earlier or one of its successors.
+func (f File) ProvesSuccession(earlier, later PublicKey) bool {
+	return len(f) > 0 && f[len(f)-1].lineage.trimBefore(earlier).trimBefore(later) != ""
+}
+
 func (k PublicKey) verifySuccessor(next PublicKey, signature []byte) bool {
 	signer, isSignerValid := k.convertToEd25519()
-	_, isNextValid := next.convertToEd25519()
-	return isSignerValid && isNextValid && ed25519.Verify(signer, slices.Concat([]byte(signatureContext), next[:]), signature)
+	return isSignerValid && next.IsValid() && ed25519.Verify(signer, slices.Concat([]byte(signatureContext), next[:]), signature)
 }
 
 // IsProof reports whether datagram has the layout of a result of BuildProof.
