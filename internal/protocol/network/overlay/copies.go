@@ -36,6 +36,7 @@ func (b *builder) deriveArrivals() {
 	for _, index := range b.listStale() {
 		position, path := b.Positions[index], b.getPathAt(index)
 		position.IsNarrow, position.IsLossy, position.Capacity = path.IsNarrow(), path.LossPercent >= lossyPercent, path.Budget
+		position.CanHaveOutages = path.LossPercent > model.GetReferenceLink().LossPercent
 		if position.IsHead() {
 			position.Hop, position.Arrival = b.Timing.Hop, b.voter.getBurst(position.Group)
 		}

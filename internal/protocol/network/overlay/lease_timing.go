@@ -22,7 +22,7 @@ func (b *builder) getLeaseRenewalOffset(index int) time.Duration {
 	extraBytes := longBytes - model.TypicalPayloadBytes
 	sizeDelay := timing.GetAnnounceDelay(extraBytes) + timing.GetSpreadDelay(extraBytes)
 	switch {
-	case !position.IsSlow && path.LossPercent > model.GetReferenceLink().LossPercent:
+	case !position.IsSlow && position.CanHaveOutages:
 		return repairEnd + sizeDelay + timing.OfferTimeout + toleratedOutage
 	case position.IsNarrow:
 		return repairEnd + sizeDelay + timeconst.QueuedDatagrams*path.GetSerializationTime(longBytes)

@@ -36,6 +36,8 @@ type Position struct {
 	// IsNarrow, IsLossy and Capacity describe the occupant's link.
 	IsNarrow, IsLossy bool
 	Capacity          int
+	// CanHaveOutages is set if the link declares more loss than the reference link. That loss can come in bursts.
+	CanHaveOutages bool
 	// CopyUrgency is the lowest urgency of a slot in which the occupant gets its copies of the decision.
 	CopyUrgency Urgency
 	// HasCopies is unset if it gets none in any slot.

@@ -60,7 +60,9 @@ func (c *Certifier) canUnlistBeforeTimeout(round *certifierSlot, index int) bool
 	// On lossy links, one burst can take all polls of a schedule that starts them shortly before the draft.
 	// Loss is discovered one link at a time, so several discoveries suggest more.
 	isLossy := round.layout.Positions[index].IsLossy || len(members.ListAbsent(roster.DefectLoss)) >= minLossyCount
-	mayHaveLostPolls := isLossy && timing.ActionDelay > 1
+	// A lease that outlasts an outage of such a link would gain nothing if the polls within that outage ended it.
+	position := round.layout.Positions[index]
+	mayHaveLostPolls := isLossy && timing.ActionDelay > 1 || position.CanHaveOutages && !position.IsSlow
 	// A pause that spans two rounds with later targets would unlist a controller twice in a row, and no round would wait for it.
 	return areCrashesLikely && !mayBeLate && !mayHaveLostPolls && round.target == round.getNextInstance()
 }
