@@ -9,6 +9,7 @@
 - Rounding merges only bounds with the same sources, and no timed one with a permanent one. The sets of sites stay exact, as lists or bitmaps. A mass raise applies only to the sites that have a bound for its sources.
 - A raise that does not fit waits, and so does its reply (`shedding/capacity.go`). The raises of the k highest holds come first, so no rise waits.
 - A census ranks the k highest inherited bounds, which limits the sites that it cannot name.
+- A hold that is offered without a raise, after a missed release, no longer gets the sources of other sites.
 - The lists of starting sites, and the deferred raise of all sites, are gone.
 
 ## Keeping the rise prompt

@@ -43,8 +43,8 @@ func TestDividedSetOfHoldersFitsAndGainsNoSite(t *testing.T) {
 			evidence.Excluded = append(evidence.Excluded, site)
 		}
 	}
-	_, output := Decide(&cluster, encodingSlot, Base{Slot: previous.slot, Value: model.Value{Output: previous.encode()}}, Offer{}, &evidence)
-	state := DecodeState(encodingSlot, model.Value{Output: output})
+	setpoint, output := Decide(&cluster, encodingSlot, Base{Slot: previous.slot, Value: model.Value{Output: previous.encode()}}, Offer{}, &evidence)
+	state := DecodeState(encodingSlot, model.Value{Proposal: setpoint, Output: output})
 	if absentBound, idleBound := state.GetBound(evidence.Excluded[0]), state.GetBound(holderCount); absentBound != hold || idleBound.Kilowatts != 0 {
 		t.Errorf("absentBound=%v idleBound=%v, expected %v and none", absentBound, idleBound, hold)
 	}
@@ -65,5 +65,52 @@ func TestTablesOfEachDensitySurviveTheirEncoding(t *testing.T) {
 		if actual := reader.readCorrections(context); !reader.isComplete() || !actual.Equal(expected) {
 			t.Fatalf("seed=%d: table=%+v, expected %+v", seed, actual, expected)
 		}
+	}
+}
+
+// Site 1 has missed a release, and offers its rewritten hold without a raise.
+func TestHoldWithoutARaiseGetsNoSourceOfAnotherSite(t *testing.T) {
+	cluster := model.NewCluster(5, 1, 1)
+	otherSource := cluster.FindSource(model.InterfaceIEC104.String())
+	otherHold := bounds.NewBound(bounds.Step{Kilowatts: 100, Sources: otherSource, Last: Forever})
+	previous := State{slot: encodingSlot - 1, releaseSlot: encodingSlot - 2, base: bounds.NewSiteTable(otherHold, 0)}
+	var offer Offer
+	offer.AddStandingRequest(&cluster, &previous, encodingSlot, Request{Site: 1, Kilowatts: 500, CheckedSlot: previous.slot})
+	base := Base{Slot: previous.slot, Value: model.Value{Output: previous.encode()}}
+	setpoint, output := Decide(&cluster, encodingSlot, base, offer, &Evidence{MarkedSlot: previous.slot})
+	state := DecodeState(encodingSlot, model.Value{Proposal: setpoint, Output: output})
+	if bound := state.GetBound(1); bound.Kilowatts != 500 || bound.GetSources()&otherSource != 0 {
+		t.Errorf("bound=%v, expected 500 kW without sources=%b", bound, otherSource)
+	}
+}
+
+// 600 of 1,000 sites hold load under two sources, and then all raise the value of one. A relay names only a few of them.
+func TestRelayedMassRaiseCoversEachHolderOfItsSource(t *testing.T) {
+	cluster := model.NewCluster(1000, 30, 2)
+	newHold := func(kilowatts uint32, sources model.SourceSet) bounds.Bound {
+		return bounds.NewBound(bounds.Step{Kilowatts: kilowatts, Sources: sources, Last: Forever})
+	}
+	var holders []model.NodeID
+	for site := range model.NodeID(1000) {
+		if site%5 < 3 {
+			holders = append(holders, site)
+		}
+	}
+	previous := State{slot: encodingSlot - 1, floor: 100, floorCount: 1, base: bounds.NewSiteTable(newHold(100, 3), holders...)}
+	var offer Offer
+	for _, site := range holders {
+		var own Offer
+		own.AddStandingRequest(&cluster, &previous, encodingSlot, Request{Site: site, Kilowatts: 500, CheckedSlot: previous.slot})
+		own.AddRaise(site, newHold(500, 1), previous.slot, 0)
+		offer.Merge(&own, &cluster)
+		offer.RoundRaises(&cluster, &previous)
+	}
+	encoded := offer.Append(nil, encodingSlot)
+	parsed, _, _ := ParseOffer(encoded, encodingSlot, 1000)
+	base := Base{Slot: previous.slot, Value: model.Value{Output: previous.encode()}}
+	setpoint, output := Decide(&cluster, encodingSlot, base, parsed, &Evidence{MarkedSlot: previous.slot})
+	state := DecodeState(encodingSlot, model.Value{Proposal: setpoint, Output: output})
+	if expected := bounds.NewSiteTable(newHold(100, 3).Join(newHold(500, 1)), holders...); !state.getAllBounds().Equal(expected) || len(encoded) > 32 {
+		t.Errorf("offerBytes=%d bounds=%+v, expected at most 32 and %+v", len(encoded), state.getAllBounds().ListGroups(), expected.ListGroups())
 	}
 }

@@ -235,9 +235,8 @@ func (s *State) updateBounds(cluster *model.Cluster, offer *Offer, evidence *Evi
 	// A site that has missed a release or a block takes a rewrite for covered, and offers it without a raise, unless the hold expires.
 	for _, hold := range offer.holds {
 		if s.slot-s.getMinCheckedSlot(hold.Site) < MaxCensusAge && s.GetBound(hold.Site).Kilowatts == 0 {
-			// An offer names no source. One that no site uses may never write, and so must not be inherited.
-			sources := s.GetUsedSources()&^(model.MigratedSource|cluster.FindSource(model.InterfaceHTTP.String())) | bounds.UnnamedSource
-			bound := bounds.NewBound(bounds.Step{Kilowatts: hold.Kilowatts, Sources: sources, Last: Forever})
+			// An offer names no source. Only the site's checkpoint can tell which one a restart inherits.
+			bound := bounds.NewBound(bounds.Step{Kilowatts: hold.Kilowatts, Sources: bounds.UnnamedSource, Last: Forever})
 			s.addRaises(bounds.NewSiteTable(bound, hold.Site))
 		}
 	}
