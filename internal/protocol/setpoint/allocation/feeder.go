@@ -75,6 +75,8 @@ type siteFeeder struct {
 	closingDeadline time.Duration
 	// hasLostCommand is set while an earlier process, whose stored feeders are lost, can have opened the breaker.
 	hasLostCommand bool
+	// isOpenAtWitness is set if a witness has named the feeder as one that an earlier process has opened.
+	isOpenAtWitness bool
 }
 
 func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReading) {
@@ -248,6 +250,10 @@ func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration, tracksReads 
 func (f *siteFeeder) commandClose(travelEnd time.Duration) {
 	if f.command != model.FeederCommandClose {
 		f.mayBeOpen, f.isOpenUnread = f.mayBeOpen && !f.isOpenUnread, false
+		if f.hasLostCommand && f.isOpenAtWitness {
+			// It stays stranded if it fails to close.
+			f.mayBeOpen, f.isConfirmedOpen, f.isIdle, f.latchedKilowatts = true, true, false, int64(f.NominalKilowatts)
+		}
 		f.command, f.isPositionOutdated, f.isRestored, f.hasLostCommand = model.FeederCommandClose, f.mayBeOpen, false, false
 		f.travelEnd = travelEnd
 	}

@@ -49,8 +49,11 @@ func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet) {
 	}
 	for index := range s.feeders {
 		f := &s.feeders[index]
-		// After a missed release, report is that of a witness which has missed it too.
-		if !f.hasLostCommand || !offPoints.ContainsPoint(f.Point) || f.rank == exemptRank || nominalKilowatts == 0 || s.releaseSlot != 0 {
+		if !f.hasLostCommand || !offPoints.ContainsPoint(f.Point) || f.rank == exemptRank {
+			continue
+		}
+		// After a missed release, off load is in the report of a witness that has missed it too.
+		if f.isOpenAtWitness = true; min(report.OffKilowatts, nominalKilowatts) == 0 || s.releaseSlot != 0 {
 			continue
 		}
 		f.latchedKilowatts = min(report.OffKilowatts, nominalKilowatts*maxLoadPercent/100) * int64(f.NominalKilowatts) / nominalKilowatts
