@@ -8,4 +8,4 @@ the first still includes the unlisted site, and the second does not.
 **Open.** The excess is at most that site's skipped load. Subtracting the load of all unlisted sites would stop orders for as long as one is down.
 A fix needs the roster of the previous decision as an input of the allocation; it has not been tried.
 
-**Test:** `unlisting-loosens-the-window-limit.yaml` in testdata/known, an expected failure.
+**Test:** `TestKnownIssueSkippedLoadOfAnUnlistedSiteLoosensTheLimit`.

@@ -185,3 +185,16 @@ func TestRetractionLeavesReportedLoadThatCoversTheOutput(t *testing.T) {
 	input.Certificate = Certificate{Slot: 9, IsComplete: true, Report: Report{PendingKilowatts: 104_000, SkippedKilowatts: 56_000}}
 	testutil.RequireEqual(t, "count with 7 skipped feeders", Decide(previous, input).Count, 18)
 }
+
+func TestKnownIssueSkippedLoadOfAnUnlistedSiteLoosensTheLimit(t *testing.T) {
+	// Site 0 has skipped its feeder, and the first feeder of site 1, which has reached the limit, is unconfirmed.
+	order := NewMeritOrder(model.FeederTable{
+		{Site: 0, Priority: 1, NominalKilowatts: 50_000}, {Site: 1, Priority: 2, NominalKilowatts: 120_000},
+		{Site: 1, Point: 1, Priority: 3, NominalKilowatts: 10_000},
+	})
+	previous := Decision{Slot: 9, OutputKilowatts: 10_000, State: State{Window: Window{Count: 2}, SkippedKilowatts: 50_000, LoadPercent: 100}}
+	input := Input{Slot: 10, OutputKilowatts: 10_000, Order: order.ExcludeSites(nil)}
+	testutil.RequireEqual(t, "count while site 0 is listed", Decide(previous, input).Count, 2)
+	input.Order = order.ExcludeSites([]model.NodeID{0})
+	testutil.ExpectFailure(t, "N788", "count", Decide(previous, input).Count, 3, 2)
+}
