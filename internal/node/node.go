@@ -144,6 +144,7 @@ func Open(options Options) (*Node, error) {
 	n.marker = newDirectoryMarker(options.DataDirectory, n.logger)
 	n.absentSites = lastcontact.NewTracker(n.findAbsentSites)
 	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID, Committee: storage.NewCommittee(&clusterConfig.Cluster), RewindSlot: keys.GetRewindSlot()}
+	identity.IsFileOfLaterEpoch = clusterConfig.Epoch > 1
 	files := migration.NewFS(&n.files, identity.Committee.Members)
 	isCopied := storage.IsCopiedDirectory(options.DataDirectory)
 	// No copying program syncs, and the store syncs only the files that it writes.

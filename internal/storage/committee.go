@@ -77,7 +77,7 @@ func (d *dataDirectory) bindCommittee(identity Identity) error {
 	if d.isCommitteeUnknown || len(identity.Committee.Members) == 0 || bytes.Equal(payload, encoded) {
 		return nil
 	}
-	if payload != nil && (slices.ContainsFunc(d.names, isVoteFile) || slices.ContainsFunc(d.names, isSegmentFile)) {
+	if payload != nil && (slices.ContainsFunc(d.names, isVoteFile) || !identity.IsFileOfLaterEpoch && slices.ContainsFunc(d.names, isSegmentFile)) {
 		stored, err := decodeCommittee(payload)
 		return cmp.Or(err, stored.CheckMatch(identity.Committee))
 	}

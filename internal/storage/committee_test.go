@@ -65,3 +65,19 @@ func TestVotesOfAnUnknownCommitteeAreLostUntilAConfigurationIsCommitted(t *testi
 	_, recovered := openBoundStore(t, disk, testCommittee)
 	testutil.RequireEqual(t, "disk with a configuration", recovered.Disk, model.DiskUnconfirmed)
 }
+
+func TestClusterFileOfALaterEpochRebindsADirectoryWithoutVotes(t *testing.T) {
+	disk, later := memfs.New(), getBoundIdentity(storage.Committee{Members: []model.NodeID{1, 2, 9999}, MaxFaults: 1, ClusterSize: 10_000})
+	store, _ := openBoundStore(t, disk, testCommittee)
+	writeAndSyncRecords(t, store, makeRecords(baseSlot, 3))
+	withoutVotes := disk.Clone()
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, makeVotes(baseSlot+3, 1)))
+	disk.LosePower()
+	withoutVotes.LosePower()
+	requireOpenError(t, withoutVotes, dataDirectory, later, storage.ErrWrongCommittee)
+	later.IsFileOfLaterEpoch = true
+	requireOpenError(t, disk, dataDirectory, later, storage.ErrWrongCommittee)
+	store, _, err := storage.Open(withoutVotes, dataDirectory, later, shortRetention)
+	testutil.RequireNoError(t, err)
+	requireRecords(t, store, makeRecords(baseSlot, 3))
+}

@@ -29,6 +29,8 @@ type Identity struct {
 	ControllerID model.NodeID
 	// Committee is that of the cluster file. Until a committed configuration is stored, it must be the one with which the votes and slots were written. The zero value is not checked.
 	Committee Committee
+	// IsFileOfLaterEpoch states that Committee stems from an epoch after the first. Slots without votes then do not bind the directory.
+	IsFileOfLaterEpoch bool
 	// RewindSlot names the cluster's last rewind, or is 0. Open refuses a directory with data that has had another.
 	RewindSlot model.Slot
 }

@@ -84,8 +84,10 @@ func (t *Tracker) getHeldConfirmation() (held confirmation) {
 }
 
 // GetConfirmedSlot returns the newest slot in which the result of GetConfigurationID is known to have been in force, or 0.
-func (t *Tracker) GetConfirmedSlot() model.Slot {
-	switch t.known {
+func (t *Tracker) GetConfirmedSlot() model.Slot { return t.findConfirmedSlot(t.GetConfigurationID()) }
+
+func (t *Tracker) findConfirmedSlot(id wire.ConfigurationID) model.Slot {
+	switch id {
 	case t.getCommittedID():
 		return t.getHeldConfirmation().slot
 	case t.lineage.statedID:
@@ -101,7 +103,7 @@ func (t *Tracker) isLost(stated confirmation) bool {
 
 // observeConfirmation drops a known epoch that observed supersedes, and notes if it supersedes the held one.
 func (t *Tracker) observeConfirmation(observed confirmation) {
-	if t.known.Epoch > t.getCommittedEpoch() && observed.supersedes(confirmation{t.known.Epoch, t.GetConfirmedSlot()}) {
+	if t.known.Epoch > t.getCommittedEpoch() && observed.supersedes(confirmation{t.known.Epoch, t.findConfirmedSlot(t.known)}) {
 		t.known, t.HasUnhandledChange = t.getCommittedID(), true
 	}
 	if observed.supersedes(t.getHeldConfirmation()) {

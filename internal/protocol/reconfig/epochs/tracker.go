@@ -178,8 +178,9 @@ func (t *Tracker) commitPending() {
 }
 
 // GetConfigurationID returns what the controller states in a probe reply.
+// A removed controller gets no later epoch, so it must not make others wait for one.
 func (t *Tracker) GetConfigurationID() wire.ConfigurationID {
-	if t.known.Epoch == 0 {
+	if t.known.Epoch == 0 || t.IsRemoved() {
 		return getID(t.Catalog.GetCurrent())
 	}
 	return t.known
@@ -189,7 +190,7 @@ func (t *Tracker) GetConfigurationID() wire.ConfigurationID {
 // Such a reply counts for no frame and no floor, so only the cluster file of a majority of the acceptors can become epoch 1.
 func (t *Tracker) ObserveConfigurationID(stated wire.ConfigurationID) (isCompatible bool) {
 	if stated.Epoch <= t.known.Epoch {
-		isCompatible = stated.Epoch < t.known.Epoch || stated == t.GetConfigurationID()
+		isCompatible = stated.Epoch < t.known.Epoch || stated == t.known || stated == t.GetConfigurationID()
 		t.HasContradiction = t.HasContradiction || !isCompatible
 		if t.lineage.contradictionCount++; isCompatible {
 			t.lineage.contradictionCount = 0
