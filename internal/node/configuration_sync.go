@@ -1,14 +1,13 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -57,16 +56,27 @@ func (n *Node) syncConfigurations() error {
 			return err
 		}
 	}
-	committed := storage.FindNewestCommitted(slices.SortedStableFunc(slices.Values(batch.records), func(a, b model.ConfigurationRecord) int { return cmp.Compare(a.Epoch, b.Epoch) }))
 	// The only error of callEngine is errStopped.
 	_ = n.callEngine(func(now model.Instant) {
 		n.pendingConfigurations.records = n.pendingConfigurations.records[len(batch.records):]
-		if committed != nil && committed.Epoch >= n.epochs.stored.Epoch {
+		if committed := n.findNewestCommitted(batch.records); committed != nil && committed.Epoch >= n.epochs.stored.Epoch {
 			n.epochs.stored = committed
 			n.journalEpochStorage(now.Wall)
 		}
 		n.engine.HandleConfigurationSync(now, batch.sequence, &n.output)
 	})
+	return nil
+}
+
+// findNewestCommitted returns the newest committed configuration among records, or nil. It parses none of them again.
+func (n *Node) findNewestCommitted(records []model.ConfigurationRecord) *model.Configuration {
+	for _, held := range slices.Backward(n.epochs.committed) {
+		if slices.ContainsFunc(records, func(record model.ConfigurationRecord) bool {
+			return record.Epoch == held.Record.Epoch && catalog.IsCommittedRecord(record.Encoded)
+		}) {
+			return held.Record
+		}
+	}
 	return nil
 }
 

@@ -65,8 +65,9 @@ func (t *Topology) PrefetchTopology(configuration *model.Configuration, slot mod
 	}
 	t.isDeriving[configuration.Hash], members = true, new(*members)
 	var derived *Topology
+	fleet := t.findFleet(&configuration.Cluster)
 	t.runInBackground(func() {
-		derived = buildTopology(configuration, t.stride)
+		derived = buildTopology(configuration, t.stride, fleet)
 		derived.GetTree(slot, derived.ConvertRoster(previous, members))
 	}, func() {
 		derived.hooks = t.hooks

@@ -64,7 +64,7 @@ func NewTopology(cluster model.Cluster) *Topology {
 
 // NewTopologyWithStride returns the topology of a build with another schedule. Agreement must hold among such builds.
 func NewTopologyWithStride(cluster model.Cluster, stride int) *Topology {
-	return buildTopology(&model.Configuration{Epoch: 1, ConfigurationContent: model.ConfigurationContent{Cluster: cluster}}, stride)
+	return buildTopology(&model.Configuration{Epoch: 1, ConfigurationContent: model.ConfigurationContent{Cluster: cluster}}, stride, nil)
 }
 
 // DeriveTopology returns the topology of another configuration under the same build. Engines that share t share the result too.
@@ -72,10 +72,21 @@ func (t *Topology) DeriveTopology(configuration *model.Configuration) *Topology 
 	return getCached(&t.derived, cachedTopologies,
 		func(derived *Topology) bool { return derived.hash == configuration.Hash },
 		func() *Topology {
-			derived := buildTopology(configuration, t.stride)
+			derived := buildTopology(configuration, t.stride, t.findFleet(&configuration.Cluster))
 			derived.hooks = t.hooks
 			return derived
 		})
+}
+
+// findFleet returns the Fleet of cluster if t or a topology that was derived from it has the same, and else nil.
+func (t *Topology) findFleet(cluster *model.Cluster) *allocation.Fleet {
+	for _, held := range slices.Concat(t.derived, []*Topology{t}) {
+		if other := &held.Cluster; slices.Equal(other.Zones, cluster.Zones) && slices.Equal(other.Removed, cluster.Removed) &&
+			slices.Equal(other.Policy.Feeders, cluster.Policy.Feeders) {
+			return held.Fleet
+		}
+	}
+	return nil
 }
 
 // GetTopologyOf returns the topology of the epoch in which members was decided, or t for a roster that no decision names.
@@ -100,13 +111,16 @@ func (t *Topology) ConvertRoster(previous *model.Cluster, members *roster.Roster
 	return converted
 }
 
-func buildTopology(configuration *model.Configuration, stride int) *Topology {
+// buildTopology takes the result of findFleet, or nil.
+func buildTopology(configuration *model.Configuration, stride int, fleet *allocation.Fleet) *Topology {
 	cluster := configuration.Cluster
 	t := &Topology{
 		Cluster: cluster, Committee: membership.GetCommittee(&cluster), Quorums: consensus.NewQuorums(cluster.CountMembers(), cluster.MaxFaults),
 		isAcceptor: make([]bool, cluster.GetSize()), stride: stride, hash: configuration.Hash, Term: configuration.Term,
 	}
-	t.PreparedSetSize, t.Fleet = t.Quorums.GetPreparedSetSize(), allocation.NewFleet(&cluster)
+	if t.PreparedSetSize, t.Fleet = t.Quorums.GetPreparedSetSize(), fleet; fleet == nil {
+		t.Fleet = allocation.NewFleet(&cluster)
+	}
 	for _, id := range t.Committee {
 		t.isAcceptor[id] = true
 	}

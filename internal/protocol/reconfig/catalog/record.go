@@ -79,6 +79,9 @@ func encodeRecord(body []byte, state recordState, startSlot model.Slot) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{recordVersion, state}, uint64(startSlot)), body...)
 }
 
+// IsCommittedRecord returns the IsCommitted of a valid record.
+func IsCommittedRecord(record []byte) bool { return record[1] == stateCommitted }
+
 // ParseRecord decodes and validates a model.ConfigurationRecord.Encoded. The result's Attachment aliases record.
 func ParseRecord(record []byte) (*model.Configuration, error) {
 	if len(record) < recordHeaderBytes || len(record) > model.MaxConfigurationBytes || record[0] != recordVersion || record[1] > stateAbandoned || record[2] != 0 {
