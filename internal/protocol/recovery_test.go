@@ -46,6 +46,27 @@ func TestHigherRetentionReopensNoPrunedSlot(t *testing.T) {
 	}
 }
 
+func TestHigherRetentionFetchesNoDeletedSlot(t *testing.T) {
+	c := startZoneCluster(t, 5, 1)
+	c.runFor(5 * time.Second)
+	slot := c.getStatus(4).NewestDecidedSlot - 4
+	c.stopMembers(4)
+	c.runFor(700 * time.Second)
+	// A stop syncs the history, which deletes the expired segments.
+	c.stopMembers(listIDs(0, 4)...)
+	c.startMembers(listIDs(0, 5)...)
+	c.runFor(10 * time.Second)
+	parameters := c.members[0].topology.Cluster
+	parameters.RetentionSlots = 100_000
+	watchChanges(c).applyChange(0, func(next *model.Cluster) { *next = parameters })
+	c.runFor(30 * time.Second)
+	for id := range c.members {
+		if _, isStored := c.members[id].store.GetDecision(slot); isStored != (id == 4) {
+			t.Errorf("controller=%d: isStored=%t, expected the slot only at the controller that has not deleted it", id, isStored)
+		}
+	}
+}
+
 // stallAfterMinorityVote lets only voters accept a proposal for one slot, and then cuts every link for outage.
 func (c *cluster) stallAfterMinorityVote(kilowatts uint32, outage time.Duration, voters ...model.NodeID) model.Slot {
 	slot := c.proposeOnce(kilowatts)

@@ -21,6 +21,8 @@ type history struct {
 	retentionSlots model.Slot
 	// prunedEnd is the result of GetPrunedEnd. That in the identity file can be lower, but is above every deleted segment.
 	prunedEnd atomic.Int64
+	// deletedEnd is the result of GetDeletedEnd.
+	deletedEnd atomic.Int64
 	// savedCheckpointSlot is that of the durable checkpoint. Store.syncMutex guards it.
 	savedCheckpointSlot model.Slot
 	// isOutageSegment caches the results of countOutageSegments by the start of each segment.
@@ -56,6 +58,7 @@ func openHistory(directory *dataDirectory, retentionSlots model.Slot) *history {
 	h := &history{retentionSlots: retentionSlots, creationSlot: directory.header.creationSlot, buffer: map[model.Slot]bufferedRecord{}}
 	h.segments = newSegmentSet(directory.fs, directory.path, directory.names, model.Slot(directory.header.segmentSlots), &h.mutex)
 	h.prunedEnd.Store(int64(directory.header.prunedEnd))
+	h.deletedEnd.Store(int64(directory.header.deletedEnd))
 	h.checkpoint = directory.readCheckpoint()
 	h.savedCheckpointSlot = h.checkpoint.Slot
 	h.mutex.Lock()

@@ -14,6 +14,9 @@ import (
 // GetPrunedEnd implements model.History.
 func (h *history) GetPrunedEnd() model.Slot { return model.Slot(h.prunedEnd.Load()) }
 
+// GetDeletedEnd implements model.History.
+func (h *history) GetDeletedEnd() model.Slot { return model.Slot(h.deletedEnd.Load()) }
+
 // RaisePrunedEnd raises the result of GetPrunedEnd to at least end. It does no I/O; the next SyncHistory makes it durable.
 func (h *history) RaisePrunedEnd(end model.Slot) {
 	for current := h.prunedEnd.Load(); int64(end) > current; current = h.prunedEnd.Load() {
@@ -21,11 +24,12 @@ func (h *history) RaisePrunedEnd(end model.Slot) {
 	}
 }
 
-// savePrunedEnd durably raises the result of GetPrunedEnd to at least end, and stores the retention and the creation slot with it. It requires syncMutex.
+// savePrunedEnd durably raises the results of GetPrunedEnd and GetDeletedEnd to at least end, and stores the retention and the creation slot with it. It requires syncMutex.
 func (s *Store) savePrunedEnd(end model.Slot) error {
 	s.RaisePrunedEnd(end)
 	header := &s.directory.header
 	stored := *header
+	header.deletedEnd = max(header.deletedEnd, end)
 	if header.retentionSlots, header.prunedEnd, header.creationSlot = s.getRetention(), s.GetPrunedEnd(), s.GetCreationSlot(); *header == stored {
 		return nil
 	}
@@ -36,6 +40,7 @@ func (s *Store) savePrunedEnd(end model.Slot) error {
 	if err != nil {
 		*header = stored
 	}
+	s.deletedEnd.Store(int64(header.deletedEnd))
 	return err
 }
 

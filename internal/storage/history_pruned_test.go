@@ -41,6 +41,7 @@ func TestHigherRetentionDoesNotExtendTheHistoryOfAReplacedDisk(t *testing.T) {
 	disk.LosePower()
 	store, _ = openDirectory(t, disk, dataDirectory, 100*shortRetention)
 	testutil.RequireEqual(t, "pruned end of a peer", store.GetPrunedEnd(), baseSlot+5)
+	testutil.RequireEqual(t, "deleted end", store.GetDeletedEnd(), model.Slot(0))
 }
 
 func TestRetentionOfAnOutdatedClusterFilePrunesNothing(t *testing.T) {

@@ -44,6 +44,8 @@ type directoryHeader struct {
 	rewindSlot   model.Slot
 	// retentionSlots is the last one in force, or 0 if that is unknown. prunedEnd is model.History.GetPrunedEnd.
 	retentionSlots, prunedEnd model.Slot
+	// deletedEnd is model.History.GetDeletedEnd.
+	deletedEnd model.Slot
 	// creationSlot is model.History.GetCreationSlot, or 0 for a directory from before format version 4.
 	creationSlot model.Slot
 	// isRewinding is set while Rewind has changed only some files.
@@ -54,7 +56,7 @@ type directoryHeader struct {
 // keeps the magic, the version and the checksum at these offsets.
 //
 //	0 magic (8) | 8 version (4) | 12 slots per segment (4) | 16 controller ID (2)
-//	18 cluster ID length (1) | 19 cluster ID, zero padding
+//	18 cluster ID length (1) | 19 cluster ID, zero padding | 467 deleted end (8)
 //	475 creation slot (8) | 483 retention slots (8) | 491 pruned end (8) | 499 is rewinding (1) | 500 rewind slot (8) | 508 checksum (4)
 func encodeIdentityFile(header directoryHeader) []byte {
 	block := make([]byte, identitySizeBytes)
@@ -64,6 +66,7 @@ func encodeIdentityFile(header directoryHeader) []byte {
 	byteOrder.PutUint16(block[16:], uint16(header.controllerID))
 	block[18] = byte(len(header.clusterID))
 	copy(block[19:], header.clusterID)
+	byteOrder.PutUint64(block[467:], uint64(header.deletedEnd))
 	byteOrder.PutUint64(block[475:], uint64(header.creationSlot))
 	byteOrder.PutUint64(block[483:], uint64(header.retentionSlots))
 	byteOrder.PutUint64(block[491:], uint64(header.prunedEnd))
@@ -87,6 +90,7 @@ func decodeIdentityFile(contents []byte) (directoryHeader, error) {
 			creationSlot:   model.Slot(byteOrder.Uint64(block[475:])),
 			retentionSlots: model.Slot(byteOrder.Uint64(block[483:])),
 			prunedEnd:      model.Slot(byteOrder.Uint64(block[491:])),
+			deletedEnd:     model.Slot(byteOrder.Uint64(block[467:])),
 			isRewinding:    block[499] != 0,
 			rewindSlot:     model.Slot(byteOrder.Uint64(block[500:])),
 		}

@@ -100,6 +100,7 @@ func (d *dataDirectory) rewindDirectory(identity Identity, rewindSlots []model.S
 			return report, err
 		}
 	}
+	d.header.deletedEnd = min(d.header.deletedEnd, report.FirstSlot)
 	d.header.isRewinding, d.header.rewindSlot, d.header.prunedEnd = false, identity.RewindSlot, min(d.header.prunedEnd, report.FirstSlot)
 	d.header.creationSlot = min(d.header.creationSlot, report.FirstSlot)
 	return report, d.writeHeader()

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: FI8
 """With retention_slots=1024, one of three sites is stopped until the others have deleted the segments of its last slots.
 It returns with its disk, and the retention is raised. A run takes about 9 minutes.
 Expected ("a higher retention brings no slot back"): those slots still get status 410 at the sites that deleted them.

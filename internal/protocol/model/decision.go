@@ -162,4 +162,6 @@ type History interface {
 	GetOldestSlot() (Slot, bool)
 	// GetPrunedEnd returns the slot below which decisions and votes may have been deleted under any retention, or 0.
 	GetPrunedEnd() Slot
+	// GetDeletedEnd returns the slot below which this history has itself deleted all decisions, or 0. It is at most GetPrunedEnd.
+	GetDeletedEnd() Slot
 }

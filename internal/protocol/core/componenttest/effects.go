@@ -126,6 +126,9 @@ func (h *History) GetOldestSlot() (model.Slot, bool) {
 	return slices.Min(slices.Collect(maps.Keys(h.records))), true
 }
 
+// GetDeletedEnd implements model.History, which never deletes a decision here.
+func (*History) GetDeletedEnd() model.Slot { return 0 }
+
 // GetPrunedEnd implements model.History.
 func (h *History) GetPrunedEnd() model.Slot { return max(h.PrunedEnd, h.effects.PrunedEnd) }
 

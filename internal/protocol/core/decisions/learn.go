@@ -65,7 +65,7 @@ func (w *Writer) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged 
 
 // LearnOutcome records a decision that came from a history or from recovery, and reports whether it is new.
 func (w *Writer) LearnOutcome(from model.NodeID, slot model.Slot, decision model.Decision) (isNew bool) {
-	if slot > w.ctx.Slot || slot < w.GetRetentionStart() {
+	if slot > w.ctx.Slot || slot < max(w.GetRetentionStart(), w.History.GetDeletedEnd()) {
 		return false
 	}
 	known, isStored := w.History.GetDecision(slot)

@@ -171,7 +171,7 @@ func (c *CatchUp) assertGapsAscend() {
 // run of missing slots. It returns the gap that ends with that run, or nil if it found none.
 func (c *CatchUp) narrowGap(index int) *Gap {
 	g := &c.gaps[index]
-	g.First = max(g.First, c.decisions.GetRetentionStart())
+	g.First = max(g.First, c.decisions.GetRetentionStart(), c.decisions.History.GetDeletedEnd())
 	if g.attempts >= maxPrunedAttempts {
 		g.First = max(g.First, c.decisions.History.GetPrunedEnd())
 	}
