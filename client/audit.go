@@ -39,11 +39,13 @@ const (
 	// AuditFeederOff: the breaker is reported open after such a command.
 	AuditFeederOff      AuditAction = "feeder_off"
 	AuditFeederRestored AuditAction = "feeder_restored"
+	// AuditFeederUnknown: the feeder was off where the record of a restored data directory ends, and has no later reading.
+	AuditFeederUnknown AuditAction = "feeder_unknown"
 )
 
 // IsFeederState reports whether the action is the state of a feeder, and no request.
 func (a AuditAction) IsFeederState() bool {
-	return a == AuditFeederCommanded || a == AuditFeederOff || a == AuditFeederRestored
+	return a == AuditFeederCommanded || a == AuditFeederOff || a == AuditFeederRestored || a == AuditFeederUnknown
 }
 
 // AuditOutcome is what became of a request.
@@ -78,9 +80,12 @@ type AuditEntry struct {
 	// Feeder is the subject of a feeder's state or of an inhibit. It is empty for the inhibit of the whole site.
 	Feeder string `json:"feeder,omitempty"`
 	// With a feeder's state, LoadKilowatts is its pre-trip load, and ShedFeederCount the
-	// number of the site's feeders that are commanded or off from this entry on.
+	// number of the site's feeders that are commanded, off or unknown from this entry on.
 	LoadKilowatts   int64 `json:"load_kw,omitzero"`
 	ShedFeederCount int   `json:"shed_feeder_count,omitzero"`
+	// ClockCorrectionCount, with a feeder's state, rises when the controller finds that it has dated such entries in the future.
+	// The first entries with the new count repeat the states of all feeders that are not restored, and replace those entries.
+	ClockCorrectionCount int `json:"clock_correction_count,omitzero"`
 	// Origin is the controller that received a command, unless this one did. Such an entry has the outcome AuditDecided.
 	Origin *Site `json:"origin,omitzero"`
 	// Epoch is the one that a change of the configuration was to begin.

@@ -21,13 +21,9 @@ func formatMegawattHours(megawattHours *float64) string {
 // listEnergyConclusions returns nothing if no site's record shows a share above 0.
 func listEnergyConclusions(sites []record.SiteResult) (lines []string) {
 	var shed, kept float64
-	incompleteCount := 0
 	for _, site := range sites {
 		if site.KeptMegawattHours != nil {
 			shed, kept = shed+*site.ShedMegawattHours, kept+*site.KeptMegawattHours
-		}
-		if site.UnknownSlots > 0 {
-			incompleteCount++
 		}
 	}
 	if shed+kept == 0 {
@@ -37,10 +33,21 @@ func listEnergyConclusions(sites []record.SiteResult) (lines []string) {
 	if kept > 0 {
 		lines = append(lines, fmt.Sprintf("Equipment that kept its share while its controller did not run shed %.3f MWh more.", kept))
 	}
-	if incompleteCount > 0 {
-		lines = append(lines, fmt.Sprintf("The energy omits the time without a record at %d of the sites.", incompleteCount))
-	}
 	return lines
+}
+
+// listIncompleteEnergyConclusions returns nothing if every site has a record of the whole range.
+func listIncompleteEnergyConclusions(sites []record.SiteResult) []string {
+	incompleteCount := 0
+	for _, site := range sites {
+		if site.UnknownSlots > 0 {
+			incompleteCount++
+		}
+	}
+	if incompleteCount == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("The energy omits the time without a record at %d of the sites.", incompleteCount)}
 }
 
 func writeSiteEnergyFile(directory string, sites []record.SiteResult) error {

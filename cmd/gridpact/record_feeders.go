@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/mistral-grid/gridpact/client"
@@ -16,7 +17,7 @@ import (
 const feederLookbackPageSize = 32
 
 var feederEnergyColumns = []string{
-	"site", "name", "feeder", "outages", "shed_mwh", "off_s", "longest_outage_s", "unconfirmed_s", "still_off",
+	"site", "name", "feeder", "outages", "shed_mwh", "off_s", "longest_outage_s", "unconfirmed_s", "still_off", "unknown_s",
 }
 
 // gatherFeeders adds the site's feeders to the report. entries holds their ascending entries in the range.
@@ -35,9 +36,10 @@ func (r *rangeReport) gatherFeeders(
 	if _, err := visitAuditEntries(ctx, source, query, earlier.AddEntry); err != nil {
 		return err
 	}
-	sums := record.SumFeeders(site, slices.Concat(earlier.ShedEntries, entries), r.FirstSlot, r.LastSlot)
+	slices.Reverse(earlier.ShedEntries)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	sums := r.event.SumFeeders(site, slices.Concat(earlier.ShedEntries, record.OmitMisdatedEntries(entries, earlier.NewestEntry)))
 	r.event.AddFeeders(site.ID, sums)
 	r.Feeders = append(r.Feeders, sums.Feeders...)
 	return nil
@@ -47,18 +49,25 @@ func formatFeederSeconds(seconds float64) string {
 	return time.Duration(seconds * float64(time.Second)).Round(10 * time.Millisecond).String()
 }
 
+func isNeverReportedOpen(feeder *record.FeederResult) bool {
+	return feeder.OutageCount == 0 && feeder.UnknownSeconds == 0
+}
+
 func (r *rangeReport) formatFeederTable() string {
 	var rows []string
 	for _, feeder := range r.Feeders {
-		remark := ""
+		var remarks []string
 		if feeder.IsStillOff {
-			remark = "still off"
-		} else if feeder.OutageCount == 0 {
-			remark = "never reported open"
+			remarks = append(remarks, "still off")
+		} else if isNeverReportedOpen(&feeder) {
+			remarks = append(remarks, "never reported open")
+		}
+		if feeder.UnknownSeconds > 0 {
+			remarks = append(remarks, "unknown for "+formatFeederSeconds(feeder.UnknownSeconds))
 		}
 		rows = append(rows, joinCells(formatSite(feeder.Site), feeder.Name, strconv.Itoa(feeder.OutageCount),
 			formatMegawattHours(&feeder.ShedMegawattHours), formatFeederSeconds(feeder.OffSeconds),
-			formatFeederSeconds(feeder.LongestOutageSeconds), formatFeederSeconds(feeder.UnconfirmedSeconds), remark))
+			formatFeederSeconds(feeder.LongestOutageSeconds), formatFeederSeconds(feeder.UnconfirmedSeconds), strings.Join(remarks, ", ")))
 	}
 	const header = "SITE\tFEEDER\tOUTAGES\tSHED_MWH\tOFF_FOR\tLONGEST\tUNCONFIRMED_FOR\tREMARKS"
 	return formatTable("Feeders", header, limitRows(rows))
@@ -67,11 +76,16 @@ func (r *rangeReport) formatFeederTable() string {
 // listFeederConclusions returns nothing without feeders.
 func listFeederConclusions(feeders []record.FeederResult) (lines []string) {
 	var megawattHours, longestSeconds float64
-	var openedCount, stillOffCount int
+	var openedCount, stillOffCount, neverOpenCount, unknownCount int
 	for _, feeder := range feeders {
 		megawattHours, longestSeconds = megawattHours+feeder.ShedMegawattHours, max(longestSeconds, feeder.LongestOutageSeconds)
 		if openedCount += min(feeder.OutageCount, 1); feeder.IsStillOff {
 			stillOffCount++
+		}
+		if isNeverReportedOpen(&feeder) {
+			neverOpenCount++
+		} else if feeder.UnknownSeconds > 0 {
+			unknownCount++
 		}
 	}
 	if openedCount > 0 {
@@ -81,8 +95,11 @@ func listFeederConclusions(feeders []record.FeederResult) (lines []string) {
 	if stillOffCount > 0 {
 		lines = append(lines, fmt.Sprintf("Feeders STILL OFF at the end of the range, by their last reports: %d.", stillOffCount))
 	}
-	if count := len(feeders) - openedCount; count > 0 {
-		lines = append(lines, fmt.Sprintf("Feeders NEVER REPORTED OPEN despite a command: %d. The energy omits them.", count))
+	if unknownCount > 0 {
+		lines = append(lines, fmt.Sprintf("Feeders whose state is UNKNOWN for some of the range: %d. The energy omits that time.", unknownCount))
+	}
+	if neverOpenCount > 0 {
+		lines = append(lines, fmt.Sprintf("Feeders NEVER REPORTED OPEN despite a command: %d. The energy omits them.", neverOpenCount))
 	}
 	return lines
 }
@@ -102,7 +119,7 @@ func writeFeederEnergyFile(directory string, feeders []record.FeederResult) erro
 			strconv.Itoa(feeder.Site.ID), escapeForSpreadsheet(feeder.Site.Name), escapeForSpreadsheet(feeder.Name),
 			strconv.Itoa(feeder.OutageCount), formatMegawattHours(&feeder.ShedMegawattHours), formatSeconds(feeder.OffSeconds),
 			formatSeconds(feeder.LongestOutageSeconds), formatSeconds(feeder.UnconfirmedSeconds),
-			strconv.FormatBool(feeder.IsStillOff),
+			strconv.FormatBool(feeder.IsStillOff), formatSeconds(feeder.UnknownSeconds),
 		})
 	}
 	return file.closeFile()

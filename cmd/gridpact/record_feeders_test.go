@@ -42,7 +42,7 @@ func TestRecordSumsFeedersThatOpenedBeforeTheRange(t *testing.T) {
 	content, err := os.ReadFile(filepath.Join(output, "feeders.csv"))
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "rows", strings.Fields(string(content))[1:], []string{
-		"4,,'=Quarry,1,0.020,10.000,10.000,0.000,true", "4,,Mill,1,0.010,5.000,5.000,1.000,false",
-		"4,,Park,0,0.000,0.000,0.000,2.000,false",
+		"4,,'=Quarry,1,0.020,10.000,10.000,0.000,true,0.000", "4,,Mill,1,0.010,5.000,5.000,1.000,false,0.000",
+		"4,,Park,0,0.000,0.000,0.000,2.000,false,0.000",
 	})
 }

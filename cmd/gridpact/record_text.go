@@ -160,7 +160,10 @@ func (r *rangeReport) listConclusions() (lines []string) {
 			addLine("Shares need --config with a cluster file that lists sheddable loads.")
 		}
 	}
-	lines = slices.Concat(lines, listEnergyConclusions(r.Sites), listFeederConclusions(r.Feeders))
+	energyLines := slices.Concat(listEnergyConclusions(r.Sites), listFeederConclusions(r.Feeders))
+	if lines = append(lines, energyLines...); len(energyLines) > 0 || r.event.HasFeederTable() {
+		lines = append(lines, listIncompleteEnergyConclusions(r.Sites)...)
+	}
 	if slotCount, decidedKilowatts := r.event.CountUnknownOutputs(); slotCount > 0 {
 		addLine("The cluster's output is UNKNOWN for %s, because too few sites were read, ran, or have a record of that time.", formatSlotCount(slotCount))
 		if decidedKilowatts > 0 {

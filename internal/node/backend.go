@@ -82,7 +82,7 @@ func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (fi
 			first, last, err = n.engine.SetProposal(now, delayed, &n.output)
 		}
 		n.auditLog.ForgetEndedRequest(request.Source, n.engine.HasEndedRequest)
-		if isRecorded := n.auditLog.RecordProposal(now.Wall, request, first, err); err == nil {
+		if isRecorded := n.auditLog.RecordProposal(n.engine.GetProtocolTime(now), request, first, err); err == nil {
 			n.options.Sources.ObserveWrite(request, first)
 			confirmation = n.trackWrite(now, request, first, isRecorded)
 		}
@@ -97,12 +97,12 @@ func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last mo
 			last, err = n.engine.WithdrawProposal(now, source, &n.output)
 		}
 		if err != nil {
-			n.auditLog.RecordRefusedWithdrawal(now.Wall, source, err)
+			n.auditLog.RecordRefusedWithdrawal(n.engine.GetProtocolTime(now), source, err)
 			return
 		}
 		request := model.ProposalRequest{Source: source}
 		n.options.Sources.ObserveWrite(request, last+1)
-		confirmation = n.trackWrite(now, request, last+1, n.auditLog.RecordWithdrawal(now.Wall, source, last))
+		confirmation = n.trackWrite(now, request, last+1, n.auditLog.RecordWithdrawal(n.engine.GetProtocolTime(now), source, last))
 	})
 	return last, confirmation, cmp.Or(stopError, err)
 }

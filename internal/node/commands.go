@@ -39,7 +39,7 @@ func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot 
 		if err == nil {
 			pending = n.hub.TrackCommand(commandID)
 		}
-		n.auditLog.RecordSubmission(now.Wall, audited, err)
+		n.auditLog.RecordSubmission(n.engine.GetProtocolTime(now), audited, err)
 	})
 	if err := cmp.Or(stopError, err); err != nil {
 		return 0, err
@@ -59,7 +59,9 @@ func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot 
 		audited.DecidedSlot, slot = decidedSlot, n.waitForOutputSlot(context.WithoutCancel(ctx), decidedSlot, isOrder)
 	}
 	// A stopped controller writes no more entries.
-	_ = n.callEngine(func(now model.Instant) { n.auditLog.RecordCompletion(now.Wall, audited, slot, err) })
+	_ = n.callEngine(func(now model.Instant) {
+		n.auditLog.RecordCompletion(n.engine.GetProtocolTime(now), audited, slot, err)
+	})
 	orderWait.Wait()
 	n.waitForAuditSync(ctx)
 	return slot, cmp.Or(err, orderError)

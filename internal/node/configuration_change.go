@@ -45,7 +45,7 @@ func (n *Node) ApplyConfiguration(ctx context.Context, change *model.Configurati
 		if err == nil {
 			pending = n.hub.TrackCommand(commandID)
 		}
-		n.auditLog.RecordSubmission(now.Wall, audited, err)
+		n.auditLog.RecordSubmission(n.engine.GetProtocolTime(now), audited, err)
 	})
 	if err := cmp.Or(stopError, err); err != nil {
 		return err
@@ -55,7 +55,9 @@ func (n *Node) ApplyConfiguration(ctx context.Context, change *model.Configurati
 		startSlot = n.GetConfiguration().FindEpoch(audited.Epoch).Record.StartSlot
 	}
 	// A stopped controller writes no more entries.
-	_ = n.callEngine(func(now model.Instant) { n.auditLog.RecordCompletion(now.Wall, audited, startSlot, err) })
+	_ = n.callEngine(func(now model.Instant) {
+		n.auditLog.RecordCompletion(n.engine.GetProtocolTime(now), audited, startSlot, err)
+	})
 	n.waitForAuditSync(ctx)
 	return err
 }

@@ -94,7 +94,7 @@ func (n *Node) resolveWrite(now model.Instant, write unconfirmedWrite) (isResolv
 		write.result <- nil
 	case hasMissedSlot || !isCompleted && write.id <= progress.DiscardedID || now.Monotonic >= write.deadline || n.isStopped:
 		err := fmt.Errorf("%w: %w", backend.ErrOutcomeUnknown, cmp.Or(slotError, errors.New(n.engine.ExplainWrite(source))))
-		n.auditLog.RecordUnconfirmedWrite(now.Wall, write.request, err)
+		n.auditLog.RecordUnconfirmedWrite(n.engine.GetProtocolTime(now), write.request, err)
 		write.result <- err
 	default:
 		return false

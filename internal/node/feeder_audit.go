@@ -20,16 +20,29 @@ func (n *Node) findFeederName(point uint8) string {
 
 // auditFeederEvent is an observer of the events. It passes the commands and the table to the audit log.
 func (n *Node) auditFeederEvent(event *model.Event) {
+	at := event.At + n.eventTimeCorrection
+	if event.Kind == model.EventLive {
+		n.auditLog.CorrectFeederTimes(at)
+	}
 	switch event.Kind {
 	case model.EventFeederCommand:
 		if name := n.findFeederName(event.Feeder.Point); name != "" {
-			n.auditLog.RecordFeederCommand(event.At, name, event.Feeder)
+			n.auditLog.RecordFeederCommand(at, name, event.Feeder)
 		}
 	case model.EventConfigurationChanged, model.EventLive:
 		configuration := n.GetConfiguration()
 		start, end := configuration.Cluster.Policy.Feeders.FindSite(n.options.ID)
-		n.auditLog.RetainFeeders(event.At, configuration.Content.FeederNames[start:end], n.findSuccessorName)
+		n.auditLog.RetainFeeders(at, configuration.Content.FeederNames[start:end], n.findSuccessorName)
 	default:
+	}
+}
+
+// auditFeederStart precedes every other entry of a feeder in this process.
+func (n *Node) auditFeederStart(isCopied bool) {
+	if now := n.readClock().Wall; isCopied {
+		n.auditLog.OutdateFeeders(min(n.store.GetCheckpoint().Slot.GetStart(), now))
+	} else {
+		n.auditLog.EndFeederCommands(now)
 	}
 }
 

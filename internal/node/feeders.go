@@ -33,7 +33,7 @@ func (n *Node) RecordReading(_ context.Context, point uint8, reading model.Feede
 	stopError := n.callEngine(func(now model.Instant) {
 		err = n.engine.RecordFeederReading(now, point, reading)
 		if name := n.findFeederName(point); err == nil && name != "" {
-			n.auditLog.RecordBreakerPosition(now.Wall, name, reading.Breaker)
+			n.auditLog.RecordBreakerPosition(n.engine.GetProtocolTime(now), name, reading.Breaker)
 		}
 	})
 	return cmp.Or(stopError, err)

@@ -213,5 +213,5 @@ func (n *Node) auditInhibit(key inhibitAuditKey, isOn, hasChanged bool, err erro
 		record.audited = map[inhibitAuditKey]inhibitOutcome{}
 	}
 	record.audited[key] = outcome
-	n.auditLog.RecordInhibit(n.readClock().Wall, key.source, key.feederName, isOn, err)
+	n.auditLog.RecordInhibit(n.readProtocolTime(), key.source, key.feederName, isOn, err)
 }

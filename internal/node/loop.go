@@ -24,6 +24,13 @@ var errStopped = errors.New("the controller is stopping")
 
 func (n *Node) readClock() model.Instant { return n.options.Host.Clock.ReadInstant() }
 
+// readProtocolTime takes the mutex.
+func (n *Node) readProtocolTime() time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.engine.GetProtocolTime(n.readClock())
+}
+
 // handleWake is one iteration of the event loop. Queued datagrams go before
 // timers: after a pause they hold the replies whose timeouts have expired. It reads the
 // transport also if that was not readable, because a pause can have come in between.
@@ -162,6 +169,7 @@ func (n *Node) applyOutput(now model.Instant) {
 	host.Observer.EndEffects(now, output)
 	n.resolveWrites(now)
 	if len(output.Events) > 0 {
+		n.eventTimeCorrection = n.engine.GetProtocolTime(now) - now.Wall
 		n.hub.Publish(now, output.Events)
 		n.logEvents(output.Events)
 	}

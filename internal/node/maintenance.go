@@ -21,7 +21,7 @@ func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Sourc
 			err = n.storeMaintenance(isOn)
 		}
 	}
-	n.auditLog.RecordMaintenance(n.readClock().Wall, source, isOn, err)
+	n.auditLog.RecordMaintenance(n.readProtocolTime(), source, isOn, err)
 	defer n.waitForAuditSync(ctx)
 	if err != nil {
 		return err
@@ -32,7 +32,7 @@ func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Sourc
 		// A later refusal must not end a maintenance that an earlier reply has confirmed.
 		return nil
 	} else if err = n.awaitMaintenance(context.WithoutCancel(ctx)); errors.Is(err, model.ErrRefused) {
-		n.auditLog.RecordMaintenance(n.readClock().Wall, source, isOn, err)
+		n.auditLog.RecordMaintenance(n.readProtocolTime(), source, isOn, err)
 	} else if err == nil {
 		n.maintenanceRequester.Store(nil)
 	} else if previous == model.MaintenanceOff {
@@ -126,7 +126,7 @@ func (n *Node) endRefusedMaintenance(now model.Instant) {
 	} else if refusal := n.engine.CheckMaintenance(); errors.Is(refusal, model.ErrRefused) {
 		n.maintenanceRequester.Store(nil)
 		n.logger.Warn("the request for maintenance has ended", "error", refusal)
-		n.auditLog.RecordMaintenance(now.Wall, *source, true, refusal)
+		n.auditLog.RecordMaintenance(n.engine.GetProtocolTime(now), *source, true, refusal)
 		n.outputChanges.leaveMaintenance(n.store, now)
 		n.applyMaintenance(now, false)
 		n.queueMaintenanceSave(false) // After a failure, the next start repeats the request.

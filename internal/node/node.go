@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
@@ -117,8 +118,10 @@ type Node struct {
 	// journaledOutput is the newest output in the journal's buffer.
 	journaledOutput model.Actuation
 	// journaledAt is the last reading of the clocks that the journal has checked for a step.
-	journaledAt   model.Instant
-	outputChanges OutputChanges
+	journaledAt model.Instant
+	// eventTimeCorrection converts the wall times of the events that are being published to the protocol time.
+	eventTimeCorrection time.Duration
+	outputChanges       OutputChanges
 	// loopReached, unless nil, is closed at the end of the event loop's next iteration.
 	loopReached chan struct{}
 }
@@ -167,6 +170,7 @@ func Open(options Options) (*Node, error) {
 	if n.auditLog, err = auditlog.Open(options.Host.FS, options.DataDirectory, n.logger); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	n.auditFeederStart(isCopied)
 	n.options.Start, err = selectStartConfig(clusterConfig, options.ID, recovered.Configurations, options.Start)
 	if err == nil {
 		err = n.loadStartSiteKeys(n.options.Start.Content)

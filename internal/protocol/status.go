@@ -18,6 +18,11 @@ func (e *Engine) getStanding(now model.Instant) actuation.Standing {
 	return standing
 }
 
+// GetProtocolTime returns the Unix time that determines the slot: now.Wall, or the committee's time if that refutes it.
+func (e *Engine) GetProtocolTime(now model.Instant) time.Duration {
+	return e.clock.GetProtocolTime(now)
+}
+
 // GetOutput computes the output and its flags at now. It changes no state, so the caller first calls ObserveClock.
 func (e *Engine) GetOutput(now model.Instant) model.Actuation {
 	standing := e.getStanding(now)

@@ -46,6 +46,8 @@ type SiteResult struct {
 	SiteEnergy
 
 	energy energySums
+	// knownRanges holds the slots that UnknownSlots does not count.
+	knownRanges slotRanges
 	// recordedRanges holds the slots for which the site has a record.
 	recordedRanges slotRanges
 	// crashedRanges holds the slots after a process's last stored entry. It may have run on with a failed disk, which only the marks show.
@@ -175,6 +177,7 @@ func (s *SiteResult) addSlot(slot *client.Slot) bool {
 		s.DisarmedSlots++
 	}
 	s.UnknownSlots--
+	s.knownRanges.addSlot(slot.Slot)
 	if output := slot.SiteOutput; output.AppliedSlot != 0 && !output.Armed || output.KeptSlot != 0 {
 		s.addKeptSlot(slot.Slot, output)
 	}

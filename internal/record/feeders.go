@@ -22,6 +22,8 @@ type FeederResult struct {
 	// UnconfirmedSeconds is the time with a command to open, but without a report that the breaker was open.
 	UnconfirmedSeconds float64 `json:"unconfirmed_s"`
 	IsStillOff         bool    `json:"still_off"`
+	// UnknownSeconds is the time without a record of a feeder that was commanded or off before. The other values omit it.
+	UnknownSeconds float64 `json:"unknown_s"`
 }
 
 // SiteFeeders is the part of one site's feeders in an event.
@@ -33,58 +35,123 @@ type SiteFeeders struct {
 	OffTime time.Duration
 }
 
-// feederTimeline accumulates a FeederResult. entry is in force from since.
+// feederTimeline accumulates a FeederResult.
 type feederTimeline struct {
 	FeederResult
+	// entry is in force.
 	entry client.AuditEntry
-	since time.Duration
+	// outageTime is the off time of the present outage. isOutageCounted is set once OutageCount includes it.
+	outageTime      time.Duration
+	isOutageCounted bool
 }
 
-// replaceEntry accounts for the time until at, from which next is in force.
-func (t *feederTimeline) replaceEntry(next client.AuditEntry, at time.Duration) {
-	switch duration := at - t.since; t.entry.Action {
-	case client.AuditFeederOff:
-		t.OutageCount++
-		t.ShedMegawattHours += float64(t.entry.LoadKilowatts) / 1000 * duration.Hours()
-		t.OffSeconds += duration.Seconds()
-		t.LongestOutageSeconds = max(t.LongestOutageSeconds, duration.Seconds())
-	case client.AuditFeederCommanded:
-		t.UnconfirmedSeconds += duration.Seconds()
-	default:
+// replaceEntry continues an outage through a repetition of its entry, and through a time without a record.
+func (t *feederTimeline) replaceEntry(next client.AuditEntry) {
+	if t.entry = next; next.Action != client.AuditFeederOff && next.Action != client.AuditFeederUnknown {
+		t.outageTime, t.isOutageCounted = 0, false
 	}
-	t.entry, t.since = next, at
 }
 
-// SumFeeders covers the slots from first to last. entries holds the site's entries of feeders in the order of the
-// log: those that were in force at the start, and those of the range.
-func SumFeeders(site client.Site, entries []client.AuditEntry, first, last int64) (sums SiteFeeders) {
+// addTime accounts for an interval under the entry in force. The site has a record of recordedTime, and none of unknownTime.
+func (t *feederTimeline) addTime(recordedTime, unknownTime time.Duration) {
+	switch t.entry.Action {
+	case client.AuditFeederOff:
+		if !t.isOutageCounted && (recordedTime > 0 || unknownTime == 0) {
+			t.OutageCount, t.isOutageCounted = t.OutageCount+1, true
+		}
+		t.outageTime += recordedTime
+		t.ShedMegawattHours += float64(t.entry.LoadKilowatts) / 1000 * recordedTime.Hours()
+		t.OffSeconds += recordedTime.Seconds()
+		t.LongestOutageSeconds = max(t.LongestOutageSeconds, t.outageTime.Seconds())
+	case client.AuditFeederCommanded:
+		t.UnconfirmedSeconds += recordedTime.Seconds()
+	case client.AuditFeederUnknown:
+		unknownTime += recordedTime
+	default:
+		return
+	}
+	t.UnknownSeconds += unknownTime.Seconds()
+}
+
+// sumOverlap returns how much of the Unix times from start to end the ranges contain.
+func (r *slotRanges) sumOverlap(start, end time.Duration) (overlap time.Duration) {
+	for bounds := range slices.Chunk(*r, 2) {
+		overlap += max(min(model.Slot(bounds[1]).GetStart(), end)-max(model.Slot(bounds[0]).GetStart(), start), 0)
+	}
+	return overlap
+}
+
+// OmitMisdatedEntries returns the feeders' entries without those that a correction of the clock has replaced.
+// entries holds those of a range in the order of the log, and preceding is the last in the log with a time before that range.
+func OmitMisdatedEntries(entries []client.AuditEntry, preceding client.AuditEntry) (kept []client.AuditEntry) {
+	for _, entry := range entries {
+		for len(kept) > 0 && kept[len(kept)-1].ClockCorrectionCount < entry.ClockCorrectionCount && kept[len(kept)-1].Time.After(entry.Time) {
+			kept = kept[:len(kept)-1]
+		}
+		if entry.ClockCorrectionCount >= preceding.ClockCorrectionCount {
+			kept = append(kept, entry)
+		}
+	}
+	return kept
+}
+
+// listRepeatedNames returns the feeders of the entries that a correction of the clock has added at the start of entries.
+func listRepeatedNames(entries []client.AuditEntry) (names []string) {
+	for _, entry := range entries[:min(entries[0].ShedFeederCount, len(entries))] {
+		names = append(names, entry.Feeder)
+	}
+	return names
+}
+
+// SumFeeders follows the AddHistory calls of site. entries holds its entries of feeders in the
+// order of the log: those that were in force at the start of the event, and those within it.
+func (e *Event) SumFeeders(site client.Site, entries []client.AuditEntry) SiteFeeders {
+	return sumFeeders(site, entries, e.sites[site.ID].knownRanges, e.FirstSlot, e.FirstSlot+int64(len(e.outputs))-1)
+}
+
+// sumFeeders covers the slots from first to last. knownRanges holds those in which the state of the controller is known.
+func sumFeeders(site client.Site, entries []client.AuditEntry, knownRanges slotRanges, first, last int64) (sums SiteFeeders) {
 	now, end := model.Slot(first).GetStart(), model.Slot(last+1).GetStart()
-	timelines, offNames := map[string]*feederTimeline{}, map[string]bool{}
+	timelines, sinceTimes, offNames := map[string]*feederTimeline{}, map[string]time.Duration{}, map[string]bool{}
 	// An entry whose clock has stepped back counts from the time of its predecessor.
 	advanceTime := func(at time.Duration) {
 		next := min(max(at, now), end)
 		if len(offNames) > 0 {
-			sums.OffTime += next - now
+			sums.OffTime += knownRanges.sumOverlap(now, next)
 		}
 		now = next
 	}
-	for _, entry := range entries {
+	replaceEntry := func(name string, entry client.AuditEntry) {
+		recordedTime := knownRanges.sumOverlap(sinceTimes[name], now)
+		timelines[name].addTime(recordedTime, now-sinceTimes[name]-recordedTime)
+		timelines[name].replaceEntry(entry)
+		if sinceTimes[name], offNames[name] = now, true; entry.Action != client.AuditFeederOff {
+			delete(offNames, name)
+		}
+	}
+	for index, entry := range entries {
 		advanceTime(time.Duration(entry.Time.UnixNano()))
+		if index > 0 && entry.ClockCorrectionCount > entries[index-1].ClockCorrectionCount {
+			repeatedNames := listRepeatedNames(entries[index:])
+			for name := range timelines {
+				if !slices.Contains(repeatedNames, name) {
+					replaceEntry(name, client.AuditEntry{})
+				}
+			}
+		}
 		if timelines[entry.Feeder] == nil {
 			timelines[entry.Feeder] = &feederTimeline{FeederResult: FeederResult{Site: site, Name: entry.Feeder}}
 		}
-		timelines[entry.Feeder].replaceEntry(entry, now)
-		if offNames[entry.Feeder] = true; entry.Action != client.AuditFeederOff {
-			delete(offNames, entry.Feeder)
-		}
+		replaceEntry(entry.Feeder, entry)
 	}
 	advanceTime(end)
 	for _, name := range slices.Sorted(maps.Keys(timelines)) {
 		timeline := timelines[name]
-		timeline.replaceEntry(client.AuditEntry{}, end)
 		timeline.IsStillOff = offNames[name]
-		sums.Feeders = append(sums.Feeders, timeline.FeederResult)
-		sums.ShedMegawattHours += timeline.ShedMegawattHours
+		if replaceEntry(name, client.AuditEntry{}); timeline.FeederResult != (FeederResult{Site: site, Name: name}) {
+			sums.Feeders = append(sums.Feeders, timeline.FeederResult)
+			sums.ShedMegawattHours += timeline.ShedMegawattHours
+		}
 	}
 	return sums
 }

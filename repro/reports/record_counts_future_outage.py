@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N715
 """An order has opened feeders for 4 s. The operator asks for a report whose --to is one hour in the future.
 
 Expected: the range is refused, or the energy is that of the time that has passed, as it is for shares.

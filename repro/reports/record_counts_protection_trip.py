@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: FI3
 """A feeder is shed for 3 s, and closes after the release. Protection trips it 3 s later, as on a cold load pickup.
 
 Expected: `record` gives one outage of about 3 s, and the feeder is not still off, because openings by protection are not

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: FI4
 """A site's clock steps 20 s ahead. The site is fenced, keeps the committee's time, and accepts a proposal, which is shed.
 Its clock is then corrected.
 Expected: the event report dates that request within 2 s of the true time, so not 20 s after its effect.

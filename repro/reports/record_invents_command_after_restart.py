@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: FI3
 """A crew inhibits a shed feeder, and the event ends. The site's controller restarts. The crew closes the breaker, and
 opens it again 15 s later for its work. The feeder has no command from the inhibit on.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: FI3
 """A site's data directory is backed up while one of its feeders is shed. The event ends, and the breaker closes. 12 s
 later, the site is restored from that backup.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N716
 """The controllers start with clocks that are 25 s ahead, and an order opens feeders. The cluster is rewound, and the
 order is released. A second event then takes place under correct clocks. The report covers the time from the start
 of the second event until after the wrong time of the first one.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: FI3
 """The controllers start with clocks that are 1 h ahead, and 35,000 kW are ordered. The cluster is rewound, and runs
 with correct clocks. The breakers stay open, and their gateways keep reporting that.
 

@@ -18,6 +18,11 @@ type feederState struct {
 	action        client.AuditAction
 	loadKilowatts int64
 	isOpen        bool
+	// isOutdated is set while isOpen stems from a restored data directory.
+	isOutdated  bool
+	lastCommand model.FeederCommand
+	// reopeningTime is the Unix time of the last command to open that followed one to close while the feeder was off, or 0.
+	reopeningTime time.Duration
 	// commandEnd is the Unix time at which the last command to open ended, or model.Never while it stands.
 	commandEnd time.Duration
 }
@@ -25,21 +30,22 @@ type feederState struct {
 // FeederScan finds the feeders that were commanded or off at one point of a log.
 type FeederScan struct {
 	// ShedEntries holds the last entry of each such feeder.
-	ShedEntries   []client.AuditEntry
-	expectedCount int
-	seenNames     map[string]bool
+	ShedEntries []client.AuditEntry
+	// NewestEntry is the last entry before that point, or zero.
+	NewestEntry client.AuditEntry
+	seenNames   map[string]bool
 }
 
 // AddEntry takes the entries of feeders from that point backwards, and reports whether it needs older ones.
 func (s *FeederScan) AddEntry(entry client.AuditEntry) bool {
 	if s.seenNames == nil {
-		s.seenNames, s.expectedCount = map[string]bool{}, entry.ShedFeederCount
+		s.seenNames, s.NewestEntry = map[string]bool{}, entry
 	}
-	if !s.seenNames[entry.Feeder] && entry.Action != client.AuditFeederRestored && len(s.ShedEntries) < s.expectedCount {
+	if !s.seenNames[entry.Feeder] && entry.Action != client.AuditFeederRestored && len(s.ShedEntries) < s.NewestEntry.ShedFeederCount {
 		s.ShedEntries = append(s.ShedEntries, entry)
 	}
 	s.seenNames[entry.Feeder] = true
-	return len(s.ShedEntries) < s.expectedCount
+	return len(s.ShedEntries) < s.NewestEntry.ShedFeederCount
 }
 
 // restoreFeederStates continues the outages that the previous process has recorded.
@@ -54,20 +60,64 @@ func (l *Log) restoreFeederStates() error {
 			needsOlder = scan.AddEntry(entry)
 		}
 	}
-	l.feederStates, l.shedFeederCount = map[string]*feederState{}, len(scan.ShedEntries)
+	l.feederStates, l.shedFeederCount, l.lastFeederEntry = map[string]*feederState{}, len(scan.ShedEntries), scan.NewestEntry
 	for _, entry := range scan.ShedEntries {
 		l.feederStates[entry.Feeder] = &feederState{
 			action: entry.Action, loadKilowatts: entry.LoadKilowatts,
-			isOpen: entry.Action == client.AuditFeederOff, commandEnd: model.Never,
+			isOpen: entry.Action != client.AuditFeederCommanded, isOutdated: entry.Action == client.AuditFeederUnknown,
 		}
 	}
 	return err
 }
 
+func (l *Log) listFeederNames() []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Sorted(maps.Keys(l.feederStates))
+}
+
+// EndFeederCommands records that the commands of the previous process have ended by the Unix time at.
+func (l *Log) EndFeederCommands(at time.Duration) {
+	for _, name := range l.listFeederNames() {
+		l.updateFeeder(at, name, func(state *feederState) { state.commandEnd = at })
+	}
+}
+
+// OutdateFeeders records that the log is a copy, which can lack any change after the Unix time recordEnd.
+func (l *Log) OutdateFeeders(recordEnd time.Duration) {
+	for _, name := range l.listFeederNames() {
+		l.updateFeeder(recordEnd, name, func(state *feederState) { state.isOutdated = state.isOpen })
+	}
+}
+
+// CorrectFeederTimes takes a Unix time that the committee has verified. If the last entry is later, as after
+// a rewind, it repeats the present states under the next client.AuditEntry.ClockCorrectionCount.
+func (l *Log) CorrectFeederTimes(at time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	last := &l.lastFeederEntry
+	if !last.Time.After(time.Unix(0, int64(at))) {
+		return
+	}
+	last.Time = time.Time{}
+	last.ClockCorrectionCount++
+	if l.shedFeederCount == 0 {
+		l.addFeederEntry(at, last.Feeder, &feederState{action: client.AuditFeederRestored, loadKilowatts: last.LoadKilowatts})
+	}
+	for _, name := range slices.Sorted(maps.Keys(l.feederStates)) {
+		if state := l.feederStates[name]; state.action != client.AuditFeederRestored {
+			l.addFeederEntry(at, name, state)
+		}
+	}
+}
+
 // RecordFeederCommand takes a changed command of the feeder name at the Unix time at.
 func (l *Log) RecordFeederCommand(at time.Duration, name string, change model.FeederChange) {
 	l.updateFeeder(at, name, func(state *feederState) {
-		if change.Command != model.FeederCommandOpen {
+		if change.Command == model.FeederCommandOpen && state.lastCommand == model.FeederCommandClose && state.action == client.AuditFeederOff {
+			state.reopeningTime = at
+		}
+		if state.lastCommand = change.Command; change.Command != model.FeederCommandOpen {
 			state.commandEnd = min(state.commandEnd, at)
 		} else if state.commandEnd = model.Never; state.action != client.AuditFeederOff {
 			// The load of a feeder that is off was measured, whereas a restarted controller only estimates it.
@@ -78,29 +128,39 @@ func (l *Log) RecordFeederCommand(at time.Duration, name string, change model.Fe
 
 // RecordBreakerPosition takes each reading of the feeder name. It records only the changes that shedding has caused.
 func (l *Log) RecordBreakerPosition(at time.Duration, name string, position model.BreakerPosition) {
-	if position != model.BreakerUnknown {
-		l.updateFeeder(at, name, func(state *feederState) { state.isOpen = position == model.BreakerOpen })
+	if position == model.BreakerUnknown {
+		return
 	}
+	l.updateFeeder(at, name, func(state *feederState) {
+		if state.isOutdated && position == model.BreakerOpen {
+			state.commandEnd = max(state.commandEnd, at)
+		}
+		// The breaker has executed its command, so only a later one explains another opening.
+		if state.isOpen && position != model.BreakerOpen && state.commandEnd != model.Never {
+			state.commandEnd = state.reopeningTime
+		}
+		state.isOpen, state.isOutdated = position == model.BreakerOpen, false
+	})
 }
 
 // RetainFeeders ends the outages of the feeders that names lacks, because no further reading can end them.
 // An outage continues under the result of findSuccessor, which is the same breaker's new name, or "".
 func (l *Log) RetainFeeders(at time.Duration, names []string, findSuccessor func(name string) string) {
-	l.mutex.Lock()
-	knownNames := slices.Sorted(maps.Keys(l.feederStates))
-	l.mutex.Unlock()
-	for _, name := range knownNames {
+	for _, name := range l.listFeederNames() {
 		if slices.Contains(names, name) {
 			continue
 		}
 		var ended feederState
-		l.updateFeeder(at, name, func(state *feederState) { ended, state.isOpen, state.commandEnd = *state, false, 0 })
+		l.updateFeeder(at, name, func(state *feederState) {
+			ended, *state = *state, feederState{action: state.action, loadKilowatts: state.loadKilowatts}
+		})
 		if ended.action == client.AuditFeederRestored {
 			continue
 		}
 		if successor := findSuccessor(name); successor != "" {
 			l.updateFeeder(at, successor, func(state *feederState) {
 				state.isOpen, state.loadKilowatts, state.commandEnd = ended.isOpen, ended.loadKilowatts, max(ended.commandEnd, at)
+				state.isOutdated = ended.isOutdated
 			})
 		}
 	}
@@ -115,6 +175,8 @@ func (l *Log) updateFeeder(at time.Duration, name string, editState func(*feeder
 	}
 	state, action := l.feederStates[name], client.AuditFeederRestored
 	switch editState(state); {
+	case state.isOutdated:
+		action = client.AuditFeederUnknown
 	case state.isOpen && (state.action == client.AuditFeederOff || at-lateOpeningTimeout < state.commandEnd):
 		action = client.AuditFeederOff
 	case state.commandEnd == model.Never:
@@ -129,8 +191,18 @@ func (l *Log) updateFeeder(at time.Duration, name string, editState func(*feeder
 		l.shedFeederCount++
 	}
 	state.action = action
-	entry := newEntry(at, model.Source{}, action, nil)
+	l.addFeederEntry(at, name, state)
+}
+
+// addFeederEntry requires the mutex. An unverified clock dates no entry before its predecessor.
+func (l *Log) addFeederEntry(at time.Duration, name string, state *feederState) {
+	entry := newEntry(at, model.Source{}, state.action, nil)
+	if entry.Time.Before(l.lastFeederEntry.Time) {
+		entry.Time = l.lastFeederEntry.Time
+	}
+	entry.ClockCorrectionCount = l.lastFeederEntry.ClockCorrectionCount
 	entry.Interface, entry.Feeder = "", name
 	entry.LoadKilowatts, entry.ShedFeederCount = state.loadKilowatts, l.shedFeederCount
+	l.lastFeederEntry = entry
 	l.enqueueEntry(&l.feeders, entry)
 }

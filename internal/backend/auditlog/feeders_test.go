@@ -80,3 +80,81 @@ func TestFeederOutageContinuesAcrossACrash(t *testing.T) {
 			[]string{"F15 feeder_off 7400 16", "F0 feeder_restored 7400 15"})
 	})
 }
+
+func TestOpeningAfterAReclosingNeedsAnotherCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, at := startLog(t, memfs.New()), firstSlot.GetStart()
+		for name, commands := range map[string][]model.FeederChange{"tripped": {closeCommand}, "slow": {closeCommand, openCommand, closeCommand}} {
+			f.RecordFeederCommand(at, name, openCommand)
+			f.RecordBreakerPosition(at, name, model.BreakerOpen)
+			for _, command := range commands {
+				f.RecordFeederCommand(at+time.Minute, name, command)
+			}
+			f.RecordBreakerPosition(at+time.Minute+time.Second, name, model.BreakerClosed)
+		}
+		f.RecordBreakerPosition(at+time.Minute+3*time.Second, "tripped", model.BreakerOpen)
+		f.RecordBreakerPosition(at+time.Minute+3*time.Second, "slow", model.BreakerOpen)
+		testutil.RequireEqual(t, "last entries", listFeederSummaries(t, f.Log)[6:], []string{"slow feeder_off 7400 1"})
+	})
+}
+
+// restartWithShedFeeders returns the log of a process whose predecessor has added 5 entries at the Unix time at.
+func restartWithShedFeeders(t *testing.T, at time.Duration) *Log {
+	f := startLog(t, memfs.New())
+	f.RecordFeederCommand(at, "commanded", openCommand)
+	for _, name := range []string{"A", "B"} {
+		f.RecordFeederCommand(at, name, openCommand)
+		f.RecordBreakerPosition(at, name, model.BreakerOpen)
+	}
+	synctest.Wait()
+	return startLog(t, f.disk).Log
+}
+
+func TestRestartEndsFeederCommands(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		at := firstSlot.GetStart()
+		log := restartWithShedFeeders(t, at)
+		log.EndFeederCommands(at + time.Hour)
+		log.RecordBreakerPosition(at+time.Hour, "commanded", model.BreakerOpen)
+		log.RecordBreakerPosition(at+time.Hour, "A", model.BreakerClosed)
+		log.RecordBreakerPosition(at+time.Hour, "A", model.BreakerOpen)
+		testutil.RequireEqual(t, "last entries", listFeederSummaries(t, log)[5:],
+			[]string{"commanded feeder_restored 7400 2", "commanded feeder_off 7400 3", "A feeder_restored 7400 2"})
+	})
+}
+
+func TestFeedersOfACopiedLogAreUnknownUntilTheirReadings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		at := firstSlot.GetStart()
+		log := restartWithShedFeeders(t, at)
+		log.OutdateFeeders(at + time.Minute)
+		log.RecordBreakerPosition(at+time.Hour, "A", model.BreakerClosed)
+		log.RecordBreakerPosition(at+time.Hour, "B", model.BreakerOpen)
+		testutil.RequireEqual(t, "last entries", listFeederSummaries(t, log)[5:], []string{
+			"A feeder_unknown 7400 3", "B feeder_unknown 7400 3", "commanded feeder_restored 7400 2", "A feeder_restored 7400 1", "B feeder_off 7400 1",
+		})
+	})
+}
+
+func TestOnlyAVerifiedTimeDatesAFeederEntryBeforeItsPredecessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		at := firstSlot.GetStart()
+		log := restartWithShedFeeders(t, at+time.Hour)
+		log.EndFeederCommands(at)
+		log.CorrectFeederTimes(at)
+		log.CorrectFeederTimes(at + time.Second)
+		log.RecordBreakerPosition(at+time.Minute, "A", model.BreakerClosed)
+		log.RecordBreakerPosition(at+time.Minute, "B", model.BreakerClosed)
+		log.CorrectFeederTimes(at + 2*time.Second)
+		page, err := log.ListEntries(client.AuditQuery{Count: 6, FeedersOnly: true})
+		testutil.RequireNoError(t, err)
+		var summaries []string
+		for _, entry := range page.Entries {
+			summaries = append(summaries, fmt.Sprint(entry.Feeder, " ", entry.Action, " ", time.Duration(entry.Time.UnixNano())-at, entry.ClockCorrectionCount))
+		}
+		testutil.RequireEqual(t, "last entries", summaries, []string{
+			"commanded feeder_restored 1h0m0s 0", "A feeder_off 0s 1", "B feeder_off 0s 1",
+			"A feeder_restored 1m0s 1", "B feeder_restored 1m0s 1", "B feeder_restored 2s 2",
+		})
+	})
+}

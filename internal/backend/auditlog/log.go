@@ -47,6 +47,8 @@ type Log struct {
 	// feederStates is keyed by name. shedFeederCount of its feeders are commanded or off.
 	feederStates    map[string]*feederState
 	shedFeederCount int
+	// lastFeederEntry is the newest entry of a feeder's state, or zero.
+	lastFeederEntry client.AuditEntry
 	// progressed is closed and replaced after each sync and each failure.
 	progressed chan struct{}
 	// fileLoss is the next result of TakeFileLoss.

@@ -1,0 +1,12 @@
+# FI4: the audit log had a failed `release --absent` as decided, and dated requests by a wrong clock
+
+- **Found by** model testers of the history and of the documented limits.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A site that was cut off logged the failed command as decided, in the slot of a later release | Any later release counted as the completion of a pending one | The state must name the pending slot that it has completed, or the release must directly follow a slot in which the command was pending |
+| A site whose clock was 20 s ahead dated a request 20 s after its effect | Entries had the wall clock | All entries have the time that determines the slot, which is the committee's if that refutes the wall clock |
+
+**Cost:** a site that misses the slot before a full release omits its copy of a partial one that was pending then. The receiving site still logs it.
+
+**Tests:** `TestObserverReportsOnlyAProvenCompletionOfAPartialRelease`; repro/reports/failed_release_absent_logged_as_decided.py and record_dates_request_by_wrong_clock.py.
