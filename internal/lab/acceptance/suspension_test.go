@@ -63,3 +63,17 @@ func TestReturningCoordinatorsDeferNoRise(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	runSimulation(t, source, sim.Options{})
 }
+
+// At this loss, runs of late slots interrupt the marks without any fault, and the output is suspended.
+func TestSuspensionUnderHeavyLossIsNoViolation(t *testing.T) {
+	t.Parallel()
+	for seed := 1; seed <= 4; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runSimulation(t, parseScenario(t, mediumCluster+`seed: %d
+slots: 120
+link: {loss_percent: 35}
+proposals: {pattern: zipf, per_slot: 10}`, seed), sim.Options{})
+		})
+	}
+}

@@ -94,13 +94,17 @@ func (c *Checker) checkSlotCost(state *slotState) {
 	c.mayHaveBacklog = hasBacklog || !isTimely
 }
 
+// countLinkLosses omits the drops by the budget, which the product causes.
+func (c *costState) countLinkLosses() uint64 {
+	return c.lostDatagrams - min(c.lostDatagrams, c.excessDatagrams)
+}
+
 // checkFaultFreeCost holds a slot without faults to the linear worst case, and,
 // if nothing was lost or late, each ingress to the budget. It reports whether that was so.
 // Catching up is not paced, so hasBacklog doubles the limit of an ingress.
 func (c *Checker) checkFaultFreeCost(state *slotState, hasBacklog bool) (isTimely bool) {
 	cost, cluster := &state.cost, c.epochs.GetEpoch(state.slot)
-	// Drops by the budget are caused by the product, so they do not count as loss.
-	lostCount := cost.lostDatagrams - min(cost.lostDatagrams, cost.excessDatagrams)
+	lostCount := cost.countLinkLosses()
 	if !c.isMeasured(state.slot) || cost.sent.Datagrams == 0 || c.header.HasSlowLinks || 100*lostCount > maxFaultFreeLossPercent*cost.sent.Datagrams ||
 		cost.hostDelay > maxFaultFreeHostDelay || state.hasDisturbance || c.hasDownParticipant(state) || len(state.crashes) > 0 || c.hasStartingController(state) {
 		return false

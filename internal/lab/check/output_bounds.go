@@ -10,6 +10,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// heavyLossPercent is the share of a slot's datagrams beyond which their loss can suspend the output.
+const heavyLossPercent = 25
+
 // untracedOutput is an output that only the setpoint of a slot from openSince until before slot can explain.
 type untracedOutput struct {
 	kilowatts       uint32
@@ -89,6 +92,7 @@ func (c *Checker) checkOutputBounds(state *slotState) {
 		state.cost.hostDelay <= model.SlotDuration/10
 	seen.IsLossless = seen.IsFaultFree && !state.hasLateDatagram() && !state.rounds.followsLateDatagram
 	seen.MayHaveLateMark = !seen.IsLossless
+	seen.HasHeavyLoss = 100*state.cost.countLinkLosses() > heavyLossPercent*state.cost.sent.Datagrams
 	c.observeAbsences(state)
 	c.checkProgress(seen)
 	for ; c.specifiedEpoch < c.epochs.GetEpoch(state.slot).Number; c.specifiedEpoch++ {

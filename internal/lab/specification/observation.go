@@ -47,6 +47,8 @@ type Observation struct {
 	// IsFaultFree means that no fault had an effect, and that no link is slower than declared.
 	// IsLossless adds that no datagram was lost or late.
 	IsFaultFree, IsLossless bool
+	// HasHeavyLoss means that the links lost so many datagrams that marks can stop without any fault.
+	HasHeavyLoss bool
 	// MayHaveLateMark means that the coordinators of the next slots can have got the mark late, or not at all.
 	MayHaveLateMark bool
 	// HasFixedActionDelay means that the action delay cannot have risen since the last applied slot.
@@ -154,8 +156,9 @@ func (p *progress) observeProgress(seen *Observation, cluster *model.Cluster) {
 	}
 
 	p.faultFreeRun = extendRun(p.faultFreeRun, seen.IsFaultFree)
+	isSuspendedByLoss := seen.HasHeavyLoss && p.mayBeSuspended
 	if p.isResponsive = p.markedRun >= p.responseSlots; !p.isResponsive {
-		if slotCount := max(p.responseSlots, FaultFreeResponseSlots); p.faultFreeRun >= slotCount {
+		if slotCount := max(p.responseSlots, FaultFreeResponseSlots); p.faultFreeRun >= slotCount && !isSuspendedByLoss {
 			p.isResponsive, p.responseSlots, p.mayBeSuspended, p.isSuspended = true, slotCount, false, false
 		}
 	}
