@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 	"github.com/mistral-grid/gridpact/internal/securitylog"
 )
 
@@ -47,7 +48,10 @@ func (n *Node) loadConfigurations(now model.Instant, lastOutputSlot model.Slot) 
 	n.epochs.beforeStart, n.epochs.stored = current, current.Record
 	for _, held := range n.epochs.committed {
 		if held.Record.StartSlot <= lastOutputSlot {
-			n.epochs.beforeStart = held
+			// Under a restoration policy, a removed site adopts later slots with the shares of its last epoch.
+			if last := &n.epochs.beforeStart.Cluster; held.Cluster.IsMember(n.options.ID) || !last.IsMember(n.options.ID) || !shares.HasRestorationPolicy(last) {
+				n.epochs.beforeStart = held
+			}
 		} else if held.Record.Predecessor != 0 {
 			// An offline change comes into force without an event of the engine.
 			n.logConfiguration(held.Record)

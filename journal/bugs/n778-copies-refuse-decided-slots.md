@@ -8,4 +8,5 @@
   `TestClusterContinuesFromCopiedDisksOnceEveryAcceptorRuns` now expects the two slots between its copy and the start to stay open.
 - **Not chosen:** closing the slots once every member is a witness. If all sites are restored, clients have still read the first outcome.
 - **Cost:** if the directories of most acceptors are moved during a full stop, the slots of that stop stay `pending`. That run looks the same
-  as one in which the originals went on after the copy.
+  as one in which the originals went on after the copy. With over t copies they also wait for every absent site, whose last share is unknown meanwhile:
+  a model tester of this fix showed that as N801, repro/reports/moved_directories_hide_stranded_load.py, an expected failure.

@@ -32,17 +32,24 @@ func ReadStoredBound(checkpoint model.Checkpoint, site model.NodeID) StoredBound
 
 // GetInheritableBound returns the bound of site, and the part of its step of bounds.UnnamedSource that stored does not refute.
 func (s *State) GetInheritableBound(site model.NodeID, stored *StoredBound) bounds.Bound {
-	nameSources := func(step bounds.Step) bounds.Step {
-		step.Sources = model.DeclarableSources
-		return step
-	}
 	bound := s.GetBound(site)
-	unnamed := bound.SelectSources(bounds.UnnamedSource).MapSteps(nameSources)
+	unnamed := nameUnnamedStep(bound)
 	if own := stored.bound.SelectSources(model.DeclarableSources); stored.isKnown {
 		if stored.numberingVersion != s.numberingVersion {
 			own = own.MapSteps(nameSources)
 		}
-		unnamed = unnamed.Intersect(own)
+		// A checkpoint of the recovered state has replaced the one that named the holds.
+		unnamed = unnamed.Intersect(own.Join(nameUnnamedStep(stored.bound)))
 	}
 	return bound.Join(unnamed)
+}
+
+// nameUnnamedStep returns the part of bound that has bounds.UnnamedSource, under all sources.
+func nameUnnamedStep(bound bounds.Bound) bounds.Bound {
+	return bound.SelectSources(bounds.UnnamedSource).MapSteps(nameSources)
+}
+
+func nameSources(step bounds.Step) bounds.Step {
+	step.Sources = model.DeclarableSources
+	return step
 }
