@@ -41,7 +41,7 @@ A third of the sites raise their requests in three stages, and then write 0 kW. 
 | 40, 512 | 6.6, 6.5 | 210, 211 | 223, 222 | 186, 186 | 100, 100 |
 
 The median replies to the later stages and to 0 kW differ by at most 10 ms. Most first replies exceed Modbus's default timeout of 400 ms, so masters get exception 11 for a write that is in force.
-While the setpoint rises in every slot, only the highest new holders get a reply. A site that fails meanwhile loses its unconfirmed request, so the specification now allows for that wait above 160 sites.
+While the setpoint rises in every slot, only the highest new holders get a reply. A site that fails meanwhile loses its unconfirmed request, so the specification now allows for that wait above 64 sites.
 
 The state has 400 bytes for the holders. That is any set of 1,000 sites with three combinations of sources, but only about 350 scattered ones of 10,000. Further writes stay unconfirmed.
 If scattered falls among thousands of holders divide the set too far, those sites keep a bound of at most the highest hold. If a new epoch does that, all sites get one, as after a resume.

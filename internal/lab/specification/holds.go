@@ -13,7 +13,7 @@ const (
 	maxExactSources = 4
 	// With over maxUnpacedHolders among over maxUnpacedSites, a request can wait for its bound until the setpoint has not risen
 	// for pacedResponseFactor times responseSlots. It gets no successful reply meanwhile.
-	maxUnpacedHolders, maxUnpacedSites, pacedResponseFactor = 4, 160, 3
+	maxUnpacedHolders, maxUnpacedSites, pacedResponseFactor = 4, 64, 3
 )
 
 // site follows the sources of one controller.

@@ -56,7 +56,7 @@ func hasFastLinks(cluster *model.Cluster) bool {
 
 func getTableLimits(cluster *model.Cluster) tableLimits {
 	if !hasFastLinks(cluster) {
-		return tableLimits{holders: 32, raisedSites: 16, unpacedSites: 160, exactHolders: 8, correctedBytes: 48}
+		return tableLimits{holders: 32, raisedSites: 16, unpacedSites: 64, exactHolders: 8, correctedBytes: 48}
 	}
 	return tableLimits{holders: 112, raisedSites: 48, unpacedSites: 384, exactHolders: 16, correctedBytes: 96}
 }
