@@ -50,7 +50,12 @@ func (s *State) paceRaises(cluster *model.Cluster, raises bounds.Table, offer *O
 	}
 	end := 0
 	if offer.holds.getConfirmed(cluster.GetConfirmationCount()) <= s.floor {
-		end = sort.Search(cluster.GetSize(), func(last int) bool { return !hasShortSiteSets(cluster, newHolders.RemoveSitesFrom(last+1)) })
+		// A nearly complete set is shorter than a bitmap. That shortens the delta instead of admitting more sites.
+		const sitesPerByte = 6
+		end = sort.Search(cluster.GetSize(), func(last int) bool {
+			admitted := newHolders.RemoveSitesFrom(last + 1)
+			return !hasShortSiteSets(cluster, admitted) || countSites(cluster, admitted) > sitesPerByte*getSiteSetLimit(cluster)
+		})
 	}
 	return raises.RemoveSites(newHolders.RemoveSites(newHolders.RemoveSitesFrom(end)))
 }

@@ -13,7 +13,8 @@ import (
 // The first last slot is relative to tableContext.slot, and each further one to the one before.
 //
 //	group   header byte, [kW], [last slot, signed], [step...], then [run count], run... or a bitmap
-//	bitmap  [0, count of omitted zero bytes], byte count, then one bit for each site from 0 on, the lowest bit first
+//	bitmap  [0, count of omitted zero bytes], byte count, then one bit for each site from 0 on, the lowest bit first; or gaps
+//	gaps    0, 0, first site, count, then the length of each run. One site lies between two runs, which can be empty.
 //	step    varint(sources * 4 + has successor * 2 + has last slot), kW, [last slot, signed]
 //	header  bits 1-0: the kind of bound; bit 2: has a last slot; bit 3: another group follows; bits 7-4: the kind of set
 //	run     [0, length if above 1], the distance from the end of the previous run, or from -1
@@ -123,12 +124,15 @@ func appendTable(buffer []byte, table bounds.Table, context tableContext) []byte
 // A set that grows from the lowest sites on then keeps its form, and most of its bytes.
 func countDenseRuns(runs []bounds.Run) (denseCount int) {
 	const furtherGroupBytes = 8
-	listedBytes, highestGain := 0, 0
+	listedBytes, gapCount, highestGain := 0, 0, 0
 	for index, run := range runs {
 		if listedBytes++; run.End > run.First+1 {
 			listedBytes += 2
 		}
-		gain := bitmapPreference*listedBytes/100 - (run.End-runs[0].First)/8
+		if index > 0 {
+			gapCount += run.First - runs[index-1].End
+		}
+		gain := bitmapPreference*listedBytes/100 - min(gapCount, (run.End-runs[0].First)/8)
 		if index+1 < len(runs) {
 			gain -= furtherGroupBytes
 		}
@@ -166,7 +170,7 @@ func appendSet(buffer []byte, runs []bounds.Run, context tableContext) (result [
 		return buffer, setOfContext
 	}
 	if len(runs) >= minBitmapRuns {
-		if bitmap := appendBitmap(nil, runs); 100*len(bitmap) <= bitmapPreference*len(appendRuns(nil, runs)) {
+		if bitmap := encodeDenseSet(runs); 100*len(bitmap) <= bitmapPreference*len(appendRuns(nil, runs)) {
 			return append(buffer, bitmap...), setAsBitmap
 		}
 	}
@@ -284,6 +288,36 @@ func (r *fieldReader) readRuns(setKind int, context tableContext) (runs []bounds
 	return runs
 }
 
+// encodeDenseSet returns a bitmap, or the gaps if those are shorter.
+func encodeDenseSet(runs []bounds.Run) []byte {
+	bitmap, count := appendBitmap(nil, runs), 1
+	for index, run := range runs[1:] {
+		count += run.First - runs[index].End
+	}
+	if bitmapPreference*count >= 100*len(bitmap) {
+		return bitmap
+	}
+	gaps, next := appendVarint(appendVarint([]byte{0, 0}, runs[0].First), count), runs[0].First
+	for _, run := range runs {
+		gaps, next = appendVarint(append(gaps, make([]byte, run.First-next)...), run.End-run.First), run.End+1
+	}
+	return gaps
+}
+
+func (r *fieldReader) readGaps() (runs []bounds.Run) {
+	next := int(r.readVarint(model.MaxControllers))
+	for range r.readCount(len(r.buffer)) {
+		run := bounds.Run{First: next, End: next + int(r.readVarint(model.MaxControllers))}
+		if r.requireTrue(run.End < bounds.EndSite); r.hasFailed {
+			return nil
+		}
+		if next = run.End + 1; run.End > run.First {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
 func countBitmapBytes(runs []bounds.Run) int { return (runs[len(runs)-1].End + 7) / 8 }
 
 func appendBitmap(buffer []byte, runs []bounds.Run) []byte {
@@ -303,7 +337,9 @@ func (r *fieldReader) readBitmap() (runs []bounds.Run) {
 	bitmap := r.readString(model.MaxControllers / 8)
 	omittedCount := 0
 	if bitmap == "" {
-		omittedCount = r.readCount(model.MaxControllers / 8)
+		if omittedCount = int(r.readVarint(model.MaxControllers / 8)); omittedCount == 0 {
+			return r.readGaps()
+		}
 		bitmap = r.readString(model.MaxControllers/8 - omittedCount)
 	}
 	for index := range 8 * len(bitmap) {
