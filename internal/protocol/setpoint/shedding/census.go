@@ -22,10 +22,9 @@ func newCorrection(site model.NodeID, holds bounds.Bound) bounds.Table {
 	return bounds.NewSiteTable(cmp.Or(holds, noHolds), site)
 }
 
-// truncateCorrections removes the highest sites until table costs at most maxCost, and at least minOmittedCount of them.
-func truncateCorrections(table bounds.Table, maxCost, minOmittedCount int) (truncated bounds.Table, omittedCount int) {
-	omittedCount = max(minOmittedCount, bounds.EndSite-table.FindPrefixEnd(maxCost, correctionStepCost))
-	return table.RemoveSitesFrom(bounds.EndSite - omittedCount), omittedCount
+// truncateCorrections removes the highest sites until table costs at most maxCost.
+func truncateCorrections(table bounds.Table, maxCost int) bounds.Table {
+	return table.RemoveSitesFrom(table.FindPrefixEnd(maxCost, correctionStepCost))
 }
 
 // Census is what a set of sites states about their holds, in their acknowledgements of one slot: the anchor.
@@ -181,7 +180,7 @@ func CertifyCensus(cluster *model.Cluster, anchor *State, merged Census, exclude
 	if !merged.isIncomplete {
 		merged.inherited = nil
 	}
-	merged.corrections, _ = truncateCorrections(merged.corrections, maxCorrectionCost, 0)
+	merged.corrections = truncateCorrections(merged.corrections, maxCorrectionCost)
 	merged.allowsLongCorrections = false
 	joined, applied := *anchor, *anchor
 	joined.joinRaiseLists(anchor.slot)

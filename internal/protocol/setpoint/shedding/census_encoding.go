@@ -60,7 +60,7 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 		if c.allowsLongCorrections {
 			maxCost *= 2
 		}
-		corrections, _ := truncateCorrections(c.corrections, maxCost, 0)
+		corrections := truncateCorrections(c.corrections, maxCost)
 		buffer = appendCorrections(buffer, corrections, c.requests.getTableContext(anchor))
 	}
 	if buffer = appendCensusRequests(appendSites(buffer, c.uncounted), c.inherited, anchor); c.omittedKilowatts > 0 {

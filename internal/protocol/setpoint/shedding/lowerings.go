@@ -14,9 +14,8 @@ import (
 type lowerings struct {
 	// anchor is the oldest of the decided slots that the sites had last observed.
 	anchor model.Slot
-	// table is as Census.corrections. omittedCount is how many of the highest sites a merge has had no room for.
-	table        bounds.Table
-	omittedCount int
+	// table is as Census.corrections. Only the result of getTruncated is encoded and applied.
+	table bounds.Table
 }
 
 func (l *lowerings) merge(other lowerings) (hasChanged bool) {
@@ -27,8 +26,13 @@ func (l *lowerings) merge(other lowerings) (hasChanged bool) {
 	if previous.table.IsEmpty() || other.anchor < l.anchor {
 		l.anchor = other.anchor
 	}
-	l.table, l.omittedCount = truncateCorrections(l.table.Join(other.table), maxCorrectionCost, max(l.omittedCount, other.omittedCount))
-	return l.anchor != previous.anchor || !l.table.Equal(previous.table)
+	// Truncating here would make the result depend on the order, because a later offer can join two runs.
+	l.table = l.table.Join(other.table)
+	return l.anchor != previous.anchor || !l.getTruncated().Equal(previous.getTruncated())
+}
+
+func (l *lowerings) getTruncated() bounds.Table {
+	return truncateCorrections(l.table, maxCorrectionCost)
 }
 
 // needsLowering reports whether a lower bound for site is worth an offer. hasLowered means that one of its own holds has ended.
@@ -94,8 +98,9 @@ func (s *State) applyLowerings(stated *lowerings, isArmed bool) {
 	if stated.table.IsEmpty() || stated.anchor < s.countedAnchor || stated.anchor == s.countedAnchor && !s.hasCensus {
 		return
 	}
+	truncated := stated.getTruncated()
 	lowerTable := func(table bounds.Table) bounds.Table {
-		return table.Combine(stated.table, func(own, holds bounds.Bound) bounds.Bound {
+		return table.Combine(truncated, func(own, holds bounds.Bound) bounds.Bound {
 			if holds == (bounds.Bound{}) {
 				return own
 			}

@@ -42,3 +42,20 @@ func TestTimedHoldKeepsItsExpiryBesideAReleasedRaise(t *testing.T) {
 	state := DecodeState(slot, value)
 	testutil.RequireEqual(t, "bounds", []bounds.Bound{state.GetBound(1), state.GetBound(2)}, []bounds.Bound{hold, {}})
 }
+
+// Each of three heads has every third site. Two of them together exceed maxCorrectionCost, and the third joins their runs.
+func TestLoweringsMergeAlikeInAnyOrder(t *testing.T) {
+	cluster := new(model.NewCluster(69, 1, 1))
+	encodeMerged := func(order ...model.NodeID) []byte {
+		var merged Offer
+		for _, first := range order {
+			var sites []model.NodeID
+			for site := first; site < 39; site += 3 {
+				sites = append(sites, site+site/20)
+			}
+			merged.Merge(&Offer{lowerings: lowerings{anchor: encodingSlot - 1, table: bounds.NewSiteTable(noHolds, sites...)}}, cluster)
+		}
+		return merged.Append(nil, encodingSlot)
+	}
+	testutil.RequireEqual(t, "encoding", encodeMerged(0, 2, 1), encodeMerged(0, 1, 2))
+}

@@ -81,7 +81,7 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 		buffer = appendTable(buffer, o.raises.table, context)
 	}
 	if !o.lowerings.table.IsEmpty() {
-		buffer = appendCorrections(appendVarint(buffer, slot-o.lowerings.anchor), o.lowerings.table, o.candidates.getTableContext(slot))
+		buffer = appendCorrections(appendVarint(buffer, slot-o.lowerings.anchor), o.lowerings.getTruncated(), o.candidates.getTableContext(slot))
 	}
 	buffer = appendList(appendList(buffer, o.overdue, appendElement), o.commands, func(buffer []byte, c command) []byte {
 		return appendCommand(appendVarint(buffer, slot-c.issued), c)
