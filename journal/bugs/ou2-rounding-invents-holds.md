@@ -24,6 +24,11 @@ All figures are simulated. In `emergency/step` on the `tiered` links and in `eme
 | 31 bytes in each slot, and one value for all holders | One of 3 seeds had late slots, when the growing set changed from a list to a bitmap |
 | A bitmap for the dense part of a set, and a list for the rest | All slots on time, with 3 seeds |
 | Relays name one of many holders, and ask for its raise at all | 296 sites that write in each slot at 128 kbit/s: 99.6% valid outputs instead of 95.0% (5 seeds; 100% before the fix) |
+| Pacing from 65 sites on slow links, not from 161 | 150 sites in a short overload at 128 kbit/s: none of 40 seeds fails, instead of 7 |
+| A nearly complete set as a list of its gaps | `rise` with 15 ms of host delay: 2 of 8 seeds have late slots after the rise, up to 169 ms. Before, 6 of 8 had; before the whole fix, none |
+
+With those busy hosts, three other attempts lost: sites that take turns by ID (longer deltas), a flag that makes every relay drop waiting raises (no gain),
+and new holders in every second slot (about one late slot in each run, and first replies after up to 3 s).
 
 I first rounded a mass raise up to the floor. That was the same mistake again: the result kept the floor up, which the next raise was rounded to. The specification caught it. It is now the slot's standing setpoint.
 
@@ -35,9 +40,9 @@ A third of the sites raise their requests in three stages, and then write 0 kW. 
 
 | Sites, kbit/s | kB per slot | First reply, median ms | First reply, longest ms | Slowest rise, ms | Valid outputs, % |
 |---|--:|--:|--:|--:|--:|
-| 1,000, 1,000 | 137, 117 | 237, 746 | 244, 1,495 | 198, 198 | 100, 100 |
-| 1,000, 256 | 120, 146 | 333, 949 | 354, 1,736 | 461, 500 | 100, 99.98 |
-| 300, 128 | 68, 65 | 388, 687 | 422, 1,256 | 580, 580 | 100, 100 |
+| 1,000, 1,000 | 137, 119 | 237, 746 | 244, 1,495 | 198, 198 | 100, 100 |
+| 1,000, 256 | 120, 139 | 333, 951 | 354, 2,122 | 461, 465 | 100, 99.99 |
+| 300, 128 | 68, 65 | 388, 687 | 422, 1,257 | 580, 580 | 100, 100 |
 | 40, 512 | 6.6, 6.5 | 210, 211 | 223, 222 | 186, 186 | 100, 100 |
 
 The median replies to the later stages and to 0 kW differ by at most 10 ms. Most first replies exceed Modbus's default timeout of 400 ms, so masters get exception 11 for a write that is in force.
