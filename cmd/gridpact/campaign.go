@@ -38,7 +38,8 @@ func newCampaignCommand() *cobra.Command {
 	flags.IntVar(&options.MaxFailures, "max-failures", 10, "stop after this many failed runs")
 	flags.BoolVar(&options.KillsPermanently, "permanent-kills", false, "keep up to max_faults controllers down to the end of each run, and change no configuration")
 	flags.BoolVar(&options.TargetsHolders, "holders", false, "aim the faults at one site with a hold and three peers, around its writes")
-	command.MarkFlagsMutuallyExclusive("permanent-kills", "holders")
+	flags.BoolVar(&options.TargetsFeeders, "feeders", false, "give every run a small cluster with feeders, and faults of their equipment")
+	command.MarkFlagsMutuallyExclusive("permanent-kills", "holders", "feeders")
 	flags.IntVar(&options.MaxShrunkPerKind, "max-shrunk", 10, "reduce this many failed runs of each kind to the faults that they need")
 	flags.StringVar(&outputDirectory, "out", "campaign-failures", "`directory` for the scenario file of each failed run")
 	return command

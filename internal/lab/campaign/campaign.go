@@ -36,6 +36,8 @@ type Options struct {
 	KillsPermanently bool
 	// TargetsHolders runs small clusters whose faults all hit one site with a hold and three peers, around its writes.
 	TargetsHolders bool
+	// TargetsFeeders runs small clusters that all have feeders, with faults of the equipment.
+	TargetsFeeders bool
 	// OnRun, if set, is called after each run, by one goroutine at a time. failure is nil for a run that passed.
 	OnRun func(failure *Failure)
 }
@@ -90,6 +92,9 @@ func (o *Options) GetSeedRange() (firstSeed, runCount int64) {
 func Run(ctx context.Context, options Options) (Result, error) {
 	if options.TargetsHolders {
 		return runScenarios(ctx, options, generateHolderScenario)
+	}
+	if options.TargetsFeeders {
+		return runScenarios(ctx, options, generateFeederScenario)
 	}
 	return runScenarios(ctx, options, func(seed int64, maxControllers int) *scenario.Scenario {
 		return generateScenario(seed, maxControllers, options.KillsPermanently)

@@ -14,9 +14,13 @@ const feederPercent = 30
 // It has its own random stream, so it leaves the other draws of a seed as they would be without it.
 func addFeeders(generated *scenario.Scenario) {
 	random := generated.NewRandom(scenario.StreamCampaignFeeders)
-	if random.IntN(100) >= feederPercent {
-		return
+	if random.IntN(100) < feederPercent {
+		addFeederTable(random, generated)
 	}
+}
+
+// addFeederTable leaves a scenario without permanent members unchanged.
+func addFeederTable(random *rand.Rand, generated *scenario.Scenario) {
 	sites := listPermanentMembers(generated)
 	if len(sites) == 0 {
 		return

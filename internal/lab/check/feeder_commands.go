@@ -19,8 +19,14 @@ func (c *Checker) checkFeederCommand(record *history.Record) {
 	if feeder == nil {
 		return
 	}
-	if feeder.command, feeder.changedAt = command, record.At; command == model.FeederCommandOpen {
-		feeder.openedSlot, feeder.claimedKilowatts = record.Slot, int64(record.Feeder.Kilowatts)
+	switch feeder.command, feeder.changedAt = command, record.At; {
+	case command == model.FeederCommandOpen:
+		feeder.openedSlot, feeder.claimedKilowatts, feeder.hasOpenCommand = record.Slot, int64(record.Feeder.Kilowatts), true
+	case command == model.FeederCommandClose:
+		feeder.closeCommandAt = record.At
+	case c.fleet.sites[id].isUnreachable:
+		// A command that is withdrawn unread has opened nothing.
+		feeder.openedSlot = 0
 	}
 }
 
@@ -41,6 +47,8 @@ func (c *Checker) describeCommandProblem(record *history.Record, feeder *feederS
 		c.result.Coverage.Unverifiable++
 	case command == model.FeederCommandOpen:
 		return c.describeOpeningProblem(site, feeder, int64(record.Feeder.Kilowatts))
+	case feeder.classSize == 0 && !feeder.hasOpenCommand:
+		return "of an exempt feeder that it has never opened"
 	case feeder.isInWindow(site.window):
 		return fmt.Sprintf("to close inside the window %+v", site.window)
 	}

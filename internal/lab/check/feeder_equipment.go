@@ -19,7 +19,7 @@ func (c *Checker) describeRestorationProblem() string {
 }
 
 // sumDisconnectedKilowatts returns the true load behind the breakers that are open, and that the newest window does not close.
-// It includes one that a crew has closed after horizon, or at an absent site, because no controller can know of that.
+// It includes one with a localClosingAt after horizon, or at an absent site, because no controller can know of that.
 func (c *Checker) sumDisconnectedKilowatts(horizon time.Duration) (sum int64) {
 	for site, feeder := range c.fleet.iterateFeeders() {
 		isPresent := site.absentAt < horizon

@@ -35,7 +35,7 @@ type slotState struct {
 	crashes       []crash
 	// hasDisturbance is set during, and for settlingTime after, a fault other than a crash.
 	hasDisturbance, hasClockFault bool
-	// hasSiteInService means that a running controller was not in maintenance at the slot's start.
+	// hasSiteInService means that a running member was not in maintenance at the slot's start.
 	hasSiteInService bool
 	// If hasOwnMark, alwaysExcluded holds the controllers that each mark by the slot's own certificate counts out.
 	hasOwnMark     bool
@@ -88,7 +88,7 @@ func (c *Checker) advanceTime(now time.Duration) {
 }
 
 func (c *Checker) startSlot(state *slotState) {
-	start := state.slot.GetStart()
+	start, participants := state.slot.GetStart(), c.getParticipants(state.slot)
 	state.appliedAtStart = c.newestAppliedSlot
 	c.adoptCommittee(c.epochs.GetDecidingEpoch(state.slot))
 	for id := range c.controllers {
@@ -99,7 +99,8 @@ func (c *Checker) startSlot(state *slotState) {
 		state.rounds.catchingUp.SetTo(uint(id), controller.isCatchingUp)
 		c.observeController(state, model.NodeID(id))
 		state.cost.missing.SetTo(uint(id), controller.isRunning)
-		state.hasSiteInService = state.hasSiteInService || controller.isRunning && controller.faults[history.FaultPlannedAbsence] == 0
+		state.hasSiteInService = state.hasSiteInService ||
+			participants.Test(uint(id)) && controller.isRunning && controller.faults[history.FaultPlannedAbsence] == 0
 		state.hasDisturbance = state.hasDisturbance || start < controller.disturbedUntil
 		state.hasClockFault = state.hasClockFault || start < controller.clock.faultUntil
 	}

@@ -25,6 +25,8 @@ const (
 	defaultBreakerMs   = 750
 	// exportRatio converts the load of a feeder into the power that it exports instead.
 	exportRatio = -1.0 / 3
+	// lightLoadRatio scales the loads of Parameters.LightPriority.
+	lightLoadRatio = 0.1
 )
 
 // Parameters describes the equipment of all sites. The zero value has nominal loads and no faults.
@@ -38,6 +40,18 @@ type Parameters struct {
 	UnmeteredPercent float64 `yaml:"unmetered_percent,omitempty"`
 	// An operation of a breaker takes a third to all of BreakerMs. 0 means 750.
 	BreakerMs float64 `yaml:"breaker_ms,omitempty"`
+	// DriftPercent bounds the change of a connected load from one cyclic reading to the next.
+	DriftPercent float64 `yaml:"drift_percent,omitempty"`
+	// LightPriority, unless 0, is a priority of the initial table whose feeders have a tenth of their load.
+	LightPriority int `yaml:"light_priority,omitempty"`
+}
+
+// Faults are the temporary faults of one breaker.
+type Faults struct {
+	// IsTripped holds the breaker open, whatever the commands are.
+	IsTripped bool
+	// IsStuck defers every operation that has not started.
+	IsStuck bool
 }
 
 // Feeder is the state of one breaker, its load and its meter. Only a Substation changes it.
@@ -46,6 +60,11 @@ type Feeder struct {
 	// LoadKilowatts is the power that flows while the breaker is closed, and MeteredKilowatts what the meter then shows.
 	LoadKilowatts, MeteredKilowatts int32
 	IsMetered, IsOpen, HasFailed    bool
+	Faults
+	// IsOpenedByTrip is set from an opening by protection until the next closing.
+	IsOpenedByTrip bool
+	// MovedAt is the time of the last change of IsOpen, or 0.
+	MovedAt time.Duration
 
 	isOpenRequested bool
 	// operationEnd is the time at which the operation in progress inverts IsOpen, or model.Never.
@@ -110,8 +129,34 @@ func (s *Substation) completeRedraw(feeder *Feeder) {
 	if drawFlag(s.random, s.parameters.ExportingPercent) {
 		load *= exportRatio
 	}
-	feeder.LoadKilowatts, feeder.MeteredKilowatts = int32(load), int32(load*s.drawFactor(meterDeviation))
+	if s.parameters.LightPriority != 0 && int(feeder.Priority) == s.parameters.LightPriority {
+		load *= lightLoadRatio
+	}
+	s.setLoad(feeder, load)
 	feeder.HasFailed, feeder.isRedrawPending = drawFlag(s.random, s.parameters.FailedPercent), false
+}
+
+func (s *Substation) setLoad(feeder *Feeder, kilowatts float64) {
+	feeder.LoadKilowatts, feeder.MeteredKilowatts = int32(kilowatts), int32(kilowatts*s.drawFactor(meterDeviation))
+}
+
+// DriftLoad applies Parameters.DriftPercent to a feeder whose breaker is closed and at rest, and reports whether it has.
+func (s *Substation) DriftLoad(feeder *Feeder) bool {
+	if s.parameters.DriftPercent == 0 || feeder.IsOpen || feeder.operationEnd != model.Never {
+		return false
+	}
+	s.setLoad(feeder, float64(feeder.LoadKilowatts)*s.drawFactor(s.parameters.DriftPercent/100))
+	return true
+}
+
+// SetFaults replaces the faults of feeder. A trip opens its breaker at once, and ends any operation.
+func (s *Substation) SetFaults(now time.Duration, feeder *Feeder, faults Faults) {
+	if feeder.Faults = faults; faults.IsTripped {
+		if feeder.operationEnd = model.Never; !feeder.IsOpen {
+			feeder.IsOpen, feeder.IsOpenedByTrip, feeder.MovedAt = true, true, now
+		}
+	}
+	s.startOperation(now, feeder)
 }
 
 // ExecuteCommand starts the operation that command needs, after any in progress.
@@ -126,7 +171,7 @@ func (s *Substation) ExecuteCommand(now time.Duration, point uint8, command mode
 }
 
 func (s *Substation) startOperation(now time.Duration, feeder *Feeder) {
-	if feeder.operationEnd == model.Never && feeder.IsOpen != feeder.isOpenRequested {
+	if feeder.operationEnd == model.Never && feeder.IsOpen != feeder.isOpenRequested && feeder.Faults == (Faults{}) {
 		milliseconds := cmp.Or(s.parameters.BreakerMs, defaultBreakerMs) * (1 + 2*s.random.Float64()) / 3
 		feeder.operationEnd = now + time.Duration(milliseconds*float64(time.Millisecond))
 	}
@@ -146,6 +191,7 @@ func (s *Substation) CompleteOperation(now time.Duration) *Feeder {
 	for index := range s.Feeders {
 		if feeder, end := &s.Feeders[index], s.Feeders[index].operationEnd; end <= now {
 			feeder.IsOpen, feeder.operationEnd = !feeder.IsOpen, model.Never
+			feeder.IsOpenedByTrip, feeder.MovedAt = false, end
 			s.startOperation(end, feeder)
 			s.completeRedraw(feeder)
 			return feeder

@@ -85,7 +85,8 @@ const (
 	KindRequestProtected
 	// KindFeederCommand is the engine event: Feeder has a new command, under the applied Slot. Formats before 6 lack it.
 	KindFeederCommand
-	// KindFeederState: from At on, Feeder is the state of the equipment. Formats before 6 lack it.
+	// KindFeederState: from At on, Feeder is the state of the equipment. Formats before 6 lack it. Until is model.Never
+	// while the controller cannot act on the site's feeders, because its gateway is silent or it lacks its inhibits.
 	KindFeederState
 
 	kindCount

@@ -47,6 +47,11 @@ const (
 	ActionMaintenance Action = "maintenance"
 	// ActionInhibit inhibits one feeder of each target, or the whole site.
 	ActionInhibit Action = "inhibit"
+	// ActionTrip and ActionStuckBreaker give one breaker of each target, or all, the equipment.Faults of that name.
+	ActionTrip         Action = "trip"
+	ActionStuckBreaker Action = "stuck_breaker"
+	// ActionSilentGateway keeps each target's equipment from reading commands and from reporting.
+	ActionSilentGateway Action = "silent_gateway"
 )
 
 // Actions that send an operator's command to each target, in both real runs and the simulator.
@@ -98,13 +103,18 @@ type Fault struct {
 	Site              *int `yaml:"site,omitempty"`
 	SetpointKilowatts *int `yaml:"setpoint_kw,omitempty"`
 	SlotCount         int  `yaml:"slot_count,omitempty"`
-	// Point is nil for the inhibit of a whole site. With ClosesBreakers, the crew closes the inhibited breakers.
+	// Point is nil for all feeders of a site. With ClosesBreakers, the crew closes the inhibited breakers.
 	Point          *int `yaml:"point,omitempty"`
 	ClosesBreakers bool `yaml:"close_breakers,omitempty"`
 }
 
 // IsCommand reports whether the action sends an operator's command.
 func (a Action) IsCommand() bool { return commandKinds[a] != 0 }
+
+// RequiresFeeders reports whether the action concerns the feeders of its targets.
+func (a Action) RequiresFeeders() bool {
+	return a == ActionInhibit || a == ActionTrip || a == ActionStuckBreaker || a == ActionSilentGateway
+}
 
 // GetCommand returns the command of a fault whose action IsCommand, without its source and slot.
 func (f *Fault) GetCommand() model.Command {
@@ -131,6 +141,9 @@ var actionRules = map[Action]struct {
 	ActionShutdown:         {[]string{"target"}, nil, false},
 	ActionMaintenance:      {[]string{"target"}, nil, true},
 	ActionInhibit:          {[]string{"target"}, []string{"point", "close_breakers"}, true},
+	ActionTrip:             {[]string{"target"}, []string{"point"}, true},
+	ActionStuckBreaker:     {[]string{"target"}, []string{"point"}, true},
+	ActionSilentGateway:    {[]string{"target"}, nil, true},
 	ActionPause:            {[]string{"target"}, nil, false},
 	ActionIsolate:          {[]string{"target"}, []string{"direction"}, false},
 	ActionPartition:        {[]string{"target"}, []string{"direction"}, false},
@@ -175,7 +188,7 @@ func (f *Fault) validate(scenario *Scenario) error {
 		return fmt.Errorf("direction=%q, expected both, in or out", f.Direction)
 	case f.Action.IsCommand() && f.DurationMs != nil:
 		return fmt.Errorf("duration_ms does not apply to action=%s", f.Action)
-	case f.Action == ActionInhibit && scenario.Feeders == nil:
+	case f.Action.RequiresFeeders() && scenario.Feeders == nil:
 		return fmt.Errorf("action=%s requires the key feeders", f.Action)
 	case f.UntilSlot != nil && f.EverySlots == nil:
 		return fmt.Errorf("until_slot=%d applies only with every_slots", *f.UntilSlot)

@@ -58,6 +58,8 @@ func (f *Feeders) validate(scenario *Scenario) error {
 		checkRange("failed_percent", f.FailedPercent, 0, 100),
 		checkRange("exporting_percent", f.ExportingPercent, 0, 100),
 		checkRange("unmetered_percent", f.UnmeteredPercent, 0, 100),
+		checkRange("drift_percent", f.DriftPercent, 0, 50),
+		checkRange("light_priority", f.LightPriority, 0, model.MaxFeederPriority),
 		checkRange("rotation_period_ms", f.RotationPeriodMs, 0, maxFaultMilliseconds),
 		checkRange("breaker_timeout_ms", f.BreakerTimeoutMs, 0, maxFaultMilliseconds),
 		checkRange("breaker_ms", f.BreakerMs, 0, 60_000),

@@ -26,6 +26,7 @@ const (
 	streamFeederTable
 	streamEquipment
 	StreamCampaignFeeders
+	StreamCampaignEquipment
 )
 
 // NewRandom returns a generator that depends only on the seed, the stream and the indexes.

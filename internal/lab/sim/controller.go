@@ -65,6 +65,9 @@ type process struct {
 	shutdown *shutdown
 	// isInEvent is set while a site with feeders has applied an output above 0.
 	isInEvent bool
+	// commands holds the command for each feeder that has had one, by point.
+	commands map[uint8]model.FeederCommand
+	inhibits inhibitStore
 }
 
 // addController creates a host, whose process starts within the first slot unless a change adds it.
@@ -111,7 +114,6 @@ func (s *shard) startProcess(host *controller) {
 	if config.Topology == s.topology {
 		config.SharedFile = s.sharedFile
 	}
-	config.FeederInhibits, host.substation.readingsDueAt = host.substation.inhibits, 0
 	writer, err := s.openStore(host, &config)
 	if host.isStartPending = err != nil; host.isStartPending {
 		if errors.Is(err, storage.ErrUnknownOwner) && host.disk.hadBitFlips {
@@ -125,9 +127,10 @@ func (s *shard) startProcess(host *controller) {
 	}
 	host.trafficSlot = host.clock.getLinkSlot(s.now)
 	s.addRecord(history.Record{Kind: history.KindStarted, Controller: host.id, Fault: host.disk.startFault})
-	host.disk.startFault = 0
 	engine := protocol.NewEngine(config, host.clock.getInstant(s.now))
 	host.process = &process{engine: engine, wakeAt: model.Never, exitTime: new(model.Never), writer: writer}
+	s.connectSubstation(host)
+	host.disk.startFault = 0
 	s.auditStart(host, config.LastOutput)
 }
 
@@ -167,6 +170,8 @@ func (s *shard) resumeProcess(host *controller) {
 // applyOutput performs the effects of the engine call that has just returned. It can kill the process.
 func (s *shard) applyOutput(host *controller) {
 	output, running := &s.output, host.process
+	s.followInhibitStamps(host)
+	s.saveWitnessCopies(host)
 	if host.processor != nil {
 		s.chargeEffects(host)
 	}

@@ -133,7 +133,7 @@ func (s *shard) applyHostFaults(host *controller) {
 	var clockStep time.Duration
 	var drift float64
 	host.authenticator = checksumAuthenticator{}
-	host.maintenance.isRequested, host.substation.inhibitFaults = false, nil
+	host.maintenance.isRequested, host.substation.faults = false, nil
 	host.disk.extraSyncTime, host.disk.isFull, host.disk.isSyncFailing = 0, false, false
 	for _, step := range s.schedule.ListActiveSteps(host.id) {
 		fault := step.Fault
@@ -145,8 +145,8 @@ func (s *shard) applyHostFaults(host *controller) {
 		switch fault.Action {
 		case scenario.ActionMaintenance:
 			host.maintenance.isRequested = true
-		case scenario.ActionInhibit:
-			host.substation.inhibitFaults = append(host.substation.inhibitFaults, fault)
+		case scenario.ActionInhibit, scenario.ActionTrip, scenario.ActionStuckBreaker, scenario.ActionSilentGateway:
+			host.substation.faults = append(host.substation.faults, fault)
 		case scenario.ActionDiskFull:
 			host.disk.isFull = true
 		case scenario.ActionFsyncError:
@@ -159,6 +159,7 @@ func (s *shard) applyHostFaults(host *controller) {
 		}
 	}
 	host.disk.applyFaults()
+	s.applyEquipmentFaults(host)
 	if profile := s.schedule.GetLinkProfile(host.id); profile != s.profiles[host.id] {
 		host.link.SetProfile(host.id, profile)
 		s.addRecord(history.Record{Kind: history.KindLinkChanged, Controller: host.id, Link: history.GetProfileLimits(profile)})

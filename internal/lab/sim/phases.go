@@ -56,6 +56,7 @@ func (s *simulation) runPhases(ctx context.Context) error {
 		s.readBackSlots(int(int64(index) - s.cluster.RetentionSlots/2))
 		s.flushRecords(s.mainShard.now)
 		s.auditService(index)
+		s.auditFeeders()
 		if settleSlots := index + 1 - s.scenario.Slots; settleSlots >= minSettleSlots && s.isSettled(settleSlots) {
 			if s.readBackSlots(s.scenario.Slots); s.readBackCount == s.scenario.Slots {
 				s.mainShard.addRecord(history.Record{Kind: history.KindReadBackDone})

@@ -80,6 +80,7 @@ type simulation struct {
 	chains         []faults.Step
 	recovery       recoveryAudit
 	service        serviceAudit
+	feeders        feederAudit
 
 	recorder       *report.Recorder
 	recording      sync.WaitGroup

@@ -1,0 +1,69 @@
+package feederaudit
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// A rotation moves some breaker within rotationTimeoutPeriods, because its steps can reach skipped feeders first.
+	rotationTimeoutPeriods = 3
+	// minRotationStep is the shortest time between two rotation steps.
+	minRotationStep = 4 * time.Second
+)
+
+// findLastOpened returns a feeder with the last priority among those that a present site holds open, or nil.
+func (a *Auditor) findLastOpened() (last *feederState) {
+	for index := range a.feeders {
+		if f := &a.feeders[index]; f.IsOpen && f.isCommandedOpen() && f.isOperable(a.sample.At) && (last == nil || f.Priority > last.Priority) {
+			last = f
+		}
+	}
+	return last
+}
+
+// findWaiting returns a feeder with the first priority among the spare ones that nothing can have skipped, or nil.
+func (a *Auditor) findWaiting() (first *feederState) {
+	for index := range a.feeders {
+		if f := &a.feeders[index]; a.isSpare(f) && a.isUnskipped(f) && (first == nil || f.Priority < first.Priority) {
+			first = f
+		}
+	}
+	return first
+}
+
+// checkPriorities requires that no feeder stays open while one with an earlier priority is spare.
+func (a *Auditor) checkPriorities() string {
+	opened, waiting := a.findLastOpened(), a.findWaiting()
+	isInverted := opened != nil && waiting != nil && waiting.Priority < opened.Priority
+	if duration := a.measureDuration(isInverted, &a.noInversionAt, 0); duration > a.getReactionTime() {
+		return fmt.Sprintf("a feeder of priority %d has been open for %v while one of priority %d is spare; they are point %d of site %d and point %d of site %d",
+			opened.Priority, duration, waiting.Priority, opened.Point, opened.Site, waiting.Point, waiting.Site)
+	}
+	return ""
+}
+
+// checkRotation requires operations while a feeder of the priority that is partly shed waits for its turn.
+func (a *Auditor) checkRotation() string {
+	period, opened, waiting := a.sample.Policy.RotationPeriod, a.findLastOpened(), a.findWaiting()
+	isDue := period > 0 && opened != nil && waiting != nil && waiting.Priority == opened.Priority
+	if duration := a.measureDuration(isDue, &a.noWaitingAt, max(a.openingAt, a.closingAt)); duration > rotationTimeoutPeriods*period+a.getReactionTime() {
+		return fmt.Sprintf("the rotation has moved no breaker for %v, with a period of %v; point %d of site %d waits", duration, period, waiting.Point, waiting.Site)
+	}
+	return ""
+}
+
+// checkHunting allows each breaker one command to open after a disturbance, one for its correction, and one for each rotation step.
+func (a *Auditor) checkHunting() string {
+	duration, maxCount := a.sample.At-a.disturbedAt, 2
+	if a.sample.Policy.RotationPeriod > 0 {
+		maxCount += int(duration / minRotationStep)
+	}
+	for index := range a.feeders {
+		if f := &a.feeders[index]; f.openingCount > maxCount {
+			return fmt.Sprintf("a breaker has been told to open %d times in %v without a disturbance, expected at most %d; it is point %d of site %d",
+				f.openingCount, duration, maxCount, f.Point, f.Site)
+		}
+	}
+	return ""
+}
