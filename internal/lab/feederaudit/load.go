@@ -19,7 +19,7 @@ const (
 
 // checkCoverage requires further commands to open, while the true off load is below the output and a feeder is spare.
 func (a *Auditor) checkCoverage() string {
-	var offKilowatts, commandedKilowatts int64
+	var offKilowatts int64
 	var spare *feederState
 	hasSilentGateway := false
 	for index := range a.feeders {
@@ -27,13 +27,12 @@ func (a *Auditor) checkCoverage() string {
 		if hasSilentGateway = hasSilentGateway || f.site.IsGatewaySilent; f.offAt == a.sample.At {
 			offKilowatts += f.maxKilowatts
 		}
-		commandedKilowatts += a.getLimitShare(f)
 		if a.isSpare(f) && (spare == nil || a.isUnskipped(f)) {
 			spare = f
 		}
 	}
 	output := a.sample.OutputKilowatts
-	isCorrectable := spare != nil && offKilowatts < output && commandedKilowatts < limitFactor*output+limitMarginKilowatts
+	isCorrectable := spare != nil && offKilowatts < output && !a.mayBeAtLimit()
 	duration, timeout := a.measureDuration(isCorrectable, &a.noShortfallAt, a.openingAt), a.getReactionTime()
 	if isCorrectable && (hasSilentGateway || !a.isUnskipped(spare)) {
 		timeout += retryTime
@@ -45,12 +44,21 @@ func (a *Auditor) checkCoverage() string {
 		offKilowatts, output, duration, spare.Site, spare.Point)
 }
 
+// mayBeAtLimit reports whether the cluster may refuse to open further breakers, because too few have confirmed their opening.
+func (a *Auditor) mayBeAtLimit() bool {
+	var commandedKilowatts int64
+	for index := range a.feeders {
+		commandedKilowatts += a.getLimitShare(&a.feeders[index])
+	}
+	return commandedKilowatts >= limitFactor*a.sample.OutputKilowatts+limitMarginKilowatts
+}
+
 // getLimitShare bounds what f adds to the load at which the cluster stops. A confirmed load counts at most
 // twice, unless the meters of the whole fleet are low. A command that a silent gateway has not read counts nothing.
 func (a *Auditor) getLimitShare(f *feederState) int64 {
 	switch {
 	case f.IsOpen && !f.isOpeningUnreported && a.sample.Totals.LoadPercent > minLoadPercent:
-		return 2 * f.maxKilowatts
+		return min(2*f.maxKilowatts, f.scaleNominal(maxLoadPercent))
 	case f.IsOpen, f.isCommandedOpen() && (!f.site.IsGatewaySilent || f.HasFailed || f.IsStuck || f.offAt > a.idleAt):
 		return f.scaleNominal(maxLoadPercent)
 	}

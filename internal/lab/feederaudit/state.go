@@ -3,6 +3,7 @@ package feederaudit
 import (
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/equipment"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -13,6 +14,8 @@ const (
 	meterErrorPercent = 3
 	// A load up to offsetPercent of the nominal one can pass for none.
 	offsetPercent = 3
+	// meterLagTime is the time after a closing for which such a load can count as unknown: 3 s, and then until the cyclic reading.
+	meterLagTime = 3*time.Second + equipment.ReadingInterval
 )
 
 type siteState struct {
@@ -107,11 +110,13 @@ func (a *Auditor) recordLoad(f *feederState, previous *Feeder) {
 	low := min(load*(100-meterErrorPercent)/100, f.scaleNominal(maxLoadPercent))
 	high := load*(100+meterErrorPercent)/100 + 1
 	// A site without a reading estimates the load, and so does one that has lost its disk, for its open feeders.
-	lacksReading := f.site.silentAt == now && f.offAt != now || f.IsOpen && f.site.DiskLossAt > f.MovedAt
+	isLoadLost := f.IsOpen && f.site.DiskLossAt > f.MovedAt
+	mayPassForLag := !f.IsOpen && now < f.MovedAt+meterLagTime && max(load, -int64(f.LoadKilowatts)) <= f.scaleNominal(offsetPercent)
+	lacksReading := f.site.silentAt == now && f.offAt != now || isLoadLost || mayPassForLag
 	if !f.IsMetered || lacksReading {
 		low, high = min(low, f.scaleNominal(minLoadPercent)), max(high, f.scaleNominal(maxLoadPercent))
 	}
-	if f.IsOpen && f.site.DiskLossAt > f.MovedAt {
+	if isLoadLost {
 		low = 0
 	}
 	if f.LoadKilowatts != previous.LoadKilowatts || f.offAt == now || f.isCommandedOpen() || lacksReading {
