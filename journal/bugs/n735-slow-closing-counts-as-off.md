@@ -8,3 +8,6 @@ Its breaker closed 2 s after the `close`. It still reported open after the timeo
 **No fix.** Two runs give the site the same commands and reports until that closing: in one the breaker is closing slowly, and in the other the gateway has
 missed the `close` ([N760](n760-missed-close-doubles-shed-load.md)). Only the breaker timeout separates them, so it must exceed the breaker's travel.
 The report of the closing ends the error, and the window grows again.
+
+The checker now counts a breaker as off until its report can have acted, if it closes later than the timeout after its `close`.
+**Test:** `TestClosingAfterTheBreakerTimeoutCountsAsOff`.

@@ -1,12 +1,15 @@
 package acceptance_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // orderedEvent ends in a list of faults, whose first orders the kW of the format's first argument in slot 8.
@@ -115,4 +118,55 @@ func TestFeederTableChangesOnlyBetweenEvents(t *testing.T) {
 	if inForceMs := result.Changes[0].InForceMs; inForceMs < 9000 || inForceMs > 27_000 {
 		t.Errorf("in_force_ms=%v, expected a time between the two events", inForceMs)
 	}
+}
+
+func TestInhibitOutlastsALostDisk(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, "slots: 100\nfeeders: {}\n"+orderedEvent+`  - {at_slot: 0, action: inhibit, target: {ids: [3]}, point: 0}
+  - {at_slot: 20, action: kill, target: {ids: [3]}, duration_ms: 500, disk: empty}`, 1_000_000)
+	source.Controllers, source.MaxFaults, source.Zones = 7, 1, 1
+	if result := runSimulation(t, source, sim.Options{}); result.Feeders.Openings == 0 {
+		t.Error("no breaker has opened")
+	}
+}
+
+func TestCrewWaitsForItsOwnInhibit(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, "slots: 100\nfeeders: {}\n"+orderedEvent+`  - {at_slot: 16, action: inhibit, target: {all: true}, point: 0}
+  - {at_slot: 24, action: inhibit, target: {all: true}, close_breakers: true, duration_ms: 10000}`, 200_000)
+	source.Controllers, source.MaxFaults, source.Zones = 7, 1, 1
+	hasCommand, isInhibited := map[[2]int]bool{}, false
+	runSimulation(t, source, sim.Options{OnEvent: func(event sim.TracedEvent) {
+		if change := event.Event.Feeder; event.Event.Kind == model.EventFeederCommand {
+			hasCommand[[2]int{int(event.Controller), int(change.Point)}] = change.Command != model.FeederCommandNone
+		}
+		if !event.Time.IsWarmUp && event.Time.SlotIndex == 25 {
+			isInhibited = !slices.Contains(slices.Collect(maps.Values(hasCommand)), true)
+		}
+	}})
+	if !isInhibited {
+		t.Error("feeders have commands one slot after the inhibit of all sites, under which the crews close them")
+	}
+}
+
+func TestUnreadCommandsOfASilentGatewayAreWithdrawn(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, "slots: 100\nfeeders: {}\n"+orderedEvent+"  - {at_slot: 0, action: silent_gateway, target: {ids: [3]}, duration_ms: 15000}", 200_000)
+	source.Controllers, source.MaxFaults, source.Zones = 7, 1, 1
+	counts := map[model.FeederCommand]int{}
+	runSimulation(t, source, sim.Options{OnEvent: func(event sim.TracedEvent) {
+		if event.Controller == 3 && event.Event.Kind == model.EventFeederCommand {
+			counts[event.Event.Feeder.Command]++
+		}
+	}})
+	if opened := counts[model.FeederCommandOpen]; opened == 0 || counts[model.FeederCommandNone] != opened {
+		t.Errorf("commands=%v, expected the withdrawal of each command to open", counts)
+	}
+}
+
+func TestKnownIssueRotationStopsAtTheLimit(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, "slots: 120\nfeeders: {max_per_site: 1, min_kw: 200000, max_kw: 200000, rotation_period_ms: 10000}\n"+orderedEvent, 10_000)
+	source.Controllers, source.MaxFaults, source.Zones = 21, 1, 1
+	testutil.ExpectFailure(t, "N811", "a second breaker has opened", runSimulation(t, source, sim.Options{}).Feeders.Openings > 1, false, true)
 }

@@ -49,6 +49,19 @@ func TestHolderCampaign(t *testing.T) {
 	}
 }
 
+func TestFeederCampaign(t *testing.T) {
+	const runCount = 40
+	result, err := Run(t.Context(), Options{
+		FirstSeed: 1, SlotCount: runCount * SlotsPerRun, WorkerCount: min(4, runtime.GOMAXPROCS(0)), MaxControllers: DefaultMaxControllers, MaxFailures: 3, TargetsFeeders: true,
+	})
+	for _, failure := range result.Failures {
+		t.Errorf("seed=%d: %s", failure.Scenario.Seed, failure.Cause)
+	}
+	if err != nil || result.RunCount != runCount {
+		t.Errorf("error=%v, %d runs, expected %d", err, result.RunCount, runCount)
+	}
+}
+
 // Emptying every disk at once is outside the assumptions, and destroys decisions that were reported as saved.
 func TestCampaignFailsWhenEveryDiskLosesSyncedData(t *testing.T) {
 	const runCount = 2
@@ -88,6 +101,11 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 		}
 		changingCount += min(1, len(generated.Changes))
 		largestSize = max(largestSize, generated.Controllers)
+		for _, fault := range generateFeederScenario(seed, DefaultMaxControllers).Faults {
+			if fault.Action.RequiresFeeders() {
+				seenActions[fault.Action] = true
+			}
+		}
 		damagedDisks, badClocks := map[int]bool{}, map[int]bool{}
 		for _, fault := range generated.Faults {
 			seenActions[fault.Action] = true

@@ -37,6 +37,23 @@ func addRecord(added record) func(*run) { return func(r *run) { r.Add(added) } }
 
 func isRequest(record *record) bool { return record.Kind == history.KindConfigurationRequested }
 
+func TestRemovedControllerIsNoSiteInService(t *testing.T) {
+	r := historytest.NewRun(controllerCount, maxFaults, slotCount)
+	r.ChangeConfiguration(earlyIndex, removeController)
+	for id := range model.NodeID(controllerCount) {
+		if id != removedID {
+			r.Add(record{Kind: history.KindFaultStarted, Controller: id, At: getTime(targetIndex-1, 0), Fault: history.FaultPlannedAbsence, Until: model.Never})
+		}
+	}
+	checker := NewChecker(&r.Header)
+	for _, next := range r.GetSorted() {
+		checker.CheckRecord(&next)
+	}
+	if before, after := checker.findSlot(targetSlot-2), checker.findSlot(targetSlot); !before.hasSiteInService || after.hasSiteInService {
+		t.Errorf("hasSiteInService=%t, then %t, expected it only before the maintenance of all members", before.hasSiteInService, after.hasSiteInService)
+	}
+}
+
 func TestControllersAgreeOnTheEpochs(t *testing.T) {
 	alterRecords := func(kind history.Kind, edit func(*record), ids ...model.NodeID) func(*run) {
 		return alterAfterChange(targetIndex, removeController, editRecords(matchRecords(kind, targetIndex, ids...), edit))

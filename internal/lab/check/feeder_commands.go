@@ -106,6 +106,8 @@ func (c *Checker) checkSettledCommands() {
 func describeOmittedCommand(site *feederSite, feeder *feederState, window model.FeederWindow) string {
 	hasLoad := !feeder.equipment.IsMetered || feeder.equipment.MeteredKilowatts > 0
 	switch {
+	case feeder.classSize == 0 && feeder.hasOpenCommand && feeder.equipment.IsOpen && !feeder.equipment.IsInhibited && feeder.command == model.FeederCommandClose:
+		// A stranded feeder that becomes exempt keeps that command until it has closed.
 	case feeder.equipment.IsInhibited || feeder.classSize == 0:
 		if feeder.command != model.FeederCommandNone {
 			return "keeps a command, despite an inhibit or an exemption, for"

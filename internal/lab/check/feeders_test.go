@@ -104,6 +104,9 @@ func TestFeederCommandsFollowTheAppliedWindow(t *testing.T) {
 		{"open outside", func(r *run) { addFeederCommand(r, laterIndex, 0, 1, open) }, "to open outside the window"},
 		{"close inside", func(r *run) { addFeederCommand(r, laterIndex, 0, 0, closed) }, "to close inside the window"},
 		{"exempt", func(r *run) { r.Header.Cluster.Policy.Feeders[0].Priority = model.PriorityExempt }, "to open outside"},
+		{"closing of an exempt feeder", func(r *run) {
+			r.Header.Cluster.Policy.Feeders[len(r.Header.Cluster.Policy.Feeders)-1].Priority = model.PriorityExempt
+		}, "of an exempt feeder that it has never opened"},
 		{"early", func(r *run) { r.SetTime(firstOpening, getTime(riseIndex, 200*ms)) }, "another slot than its applied one"},
 		{"disarmed", func(r *run) {
 			r.Add(record{Kind: history.KindOutputChanged, At: getTime(riseIndex, 200*ms)})
@@ -193,5 +196,20 @@ func TestWindowChangesNeedTheirCause(t *testing.T) {
 			}
 			requireFeederViolation(t, r, test.evidence)
 		})
+	}
+}
+
+// The last of three breakers gets a close and an open command, and closes just before a fall removes the first.
+func TestClosingAfterTheBreakerTimeoutCountsAsOff(t *testing.T) {
+	for commandIndex, evidence := range map[int]string{laterIndex - 8: "", laterIndex - 3: "only 10000 kW stay disconnected"} {
+		r := newFeederRun(map[int]windowStep{
+			riseIndex: {riseKilowatts, 0, 3}, commandIndex: {20_000, 0, 2}, commandIndex + 1: {riseKilowatts, 0, 3}, laterIndex: {20_000, 1, 2},
+		})
+		r.Remove(func(state *record) bool {
+			return state.Kind == history.KindFeederState && state.Controller == 2 && state.At > getTime(commandIndex, 0)
+		})
+		addFeederState(r, laterIndex, 2, history.Feeder{})
+		addFeederState(r, laterIndex+4, 2, history.Feeder{IsOpen: true})
+		requireFeederViolation(t, r, evidence)
 	}
 }

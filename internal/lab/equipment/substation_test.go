@@ -61,3 +61,38 @@ func TestDrawsFollowTheParameters(t *testing.T) {
 		t.Errorf("mean load=%.0f kW, exporting=%g, failed=%g, expected about 6000, 1000 and 400", meanLoad, exportingCount, failedCount)
 	}
 }
+
+func TestTripHoldsABreakerOpen(t *testing.T) {
+	substation, feeder := newSingleFeeder(Parameters{})
+	substation.SetFaults(time.Second, feeder, Faults{IsTripped: true})
+	substation.ExecuteCommand(time.Second, 3, model.FeederCommandClose)
+	if substation.CompleteOperation(time.Minute); !feeder.IsOpen || !feeder.IsOpenedByTrip {
+		t.Fatalf("feeder=%+v, expected a breaker that the trip has opened", feeder)
+	}
+	substation.SetFaults(time.Minute, feeder, Faults{})
+	if substation.CompleteOperation(2 * time.Minute); feeder.IsOpen || feeder.IsOpenedByTrip {
+		t.Fatalf("feeder=%+v, expected a closed breaker after the trip", feeder)
+	}
+}
+
+func TestStuckBreakerOperatesLate(t *testing.T) {
+	substation, feeder := newSingleFeeder(Parameters{})
+	substation.SetFaults(0, feeder, Faults{IsStuck: true})
+	substation.ExecuteCommand(0, 3, model.FeederCommandOpen)
+	testutil.RequireEqual(t, "next operation", substation.GetNextOperationEnd(), model.Never)
+	substation.SetFaults(time.Minute, feeder, Faults{})
+	if substation.CompleteOperation(2 * time.Minute); !feeder.IsOpen || feeder.MovedAt <= time.Minute {
+		t.Fatalf("feeder=%+v, expected an opening after 1 minute", feeder)
+	}
+}
+
+func TestLightLoadDriftsOnlyWhileItIsConnected(t *testing.T) {
+	substation, feeder := newSingleFeeder(Parameters{LightPriority: 1, DriftPercent: 10})
+	load := feeder.LoadKilowatts
+	if !substation.DriftLoad(feeder) || load > 1400 || feeder.LoadKilowatts == load || math.Abs(float64(feeder.LoadKilowatts-load)) > 140 {
+		t.Fatalf("load=%d kW, then %d kW, expected about 1000 kW and a change of up to 10%%", load, feeder.LoadKilowatts)
+	}
+	substation.ExecuteCommand(0, 3, model.FeederCommandOpen)
+	substation.CompleteOperation(time.Second)
+	testutil.RequireEqual(t, "drift while open", substation.DriftLoad(feeder), false)
+}

@@ -27,9 +27,9 @@ type Sample struct {
 
 // Site is the state of a controller and its gateway.
 type Site struct {
-	// IsPresent is set while the controller is live and armed.
-	IsPresent, IsGatewaySilent bool
-	// DiskLossAt is the last start with an empty, old or corrupt disk, or 0.
+	// IsRunning is set while the controller answers its gateway, and IsPresent while it is live and armed too.
+	IsRunning, IsPresent, IsGatewaySilent bool
+	// DiskLossAt is the last start with a disk that can lack the site's last record of its feeders, or 0.
 	DiskLossAt time.Duration
 }
 

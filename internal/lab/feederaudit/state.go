@@ -20,15 +20,17 @@ const (
 
 type siteState struct {
 	Site
-	// silentAt is the last time at which the site was absent or its gateway silent, and gatewaySilentAt the last of the latter.
-	silentAt, gatewaySilentAt time.Duration
+	// silentAt is the last time at which the site was absent or its gateway silent.
+	silentAt time.Duration
+	// staleAt is the last time at which the controller ran, and could lack a reading.
+	staleAt time.Duration
 }
 
 func (s *siteState) recordSite(now time.Duration, site Site) {
-	if s.Site = site; site.IsGatewaySilent {
-		s.gatewaySilentAt = now
+	if site.IsGatewaySilent || site.IsRunning && !s.IsRunning {
+		s.staleAt = now
 	}
-	if site.IsGatewaySilent || !site.IsPresent {
+	if s.Site = site; site.IsGatewaySilent || !site.IsPresent {
 		s.silentAt = now
 	}
 }
@@ -42,10 +44,14 @@ type feederState struct {
 	restlessAt time.Duration
 	// offAt is the last time at which a report could count the feeder as off. openCommandAt is the last with that command.
 	offAt, openCommandAt time.Duration
+	// newOpenCommandAt is the last time at which the closed breaker got that command.
+	newOpenCommandAt time.Duration
 	// isClosingUnreported is set from a closing that no command has caused, at a silent site or gateway, until it has been reported.
 	isClosingUnreported bool
 	// isOpeningUnreported is the same for an opening.
 	isOpeningUnreported bool
+	// isOpeningLate is set if the breaker has opened more than the breaker timeout after its command ended. That looks like a trip.
+	isOpeningLate bool
 	// isTripReported is set once the controller knows that protection has opened a breaker that it had not selected.
 	isTripReported bool
 	// closedLocallyAt is the last closing without the command to close.
@@ -74,7 +80,9 @@ func (a *Auditor) recordFeeder(f *feederState, next *Feeder) {
 	}
 	if f.isCommandedOpen() {
 		if f.openCommandAt = now; previous.Command != model.FeederCommandOpen {
-			a.openingAt = now
+			if a.openingAt = now; !previous.IsOpen {
+				f.newOpenCommandAt = now
+			}
 			f.openingCount++
 		}
 	}
@@ -94,6 +102,9 @@ func (a *Auditor) recordPosition(f *feederState, previous *Feeder) {
 			f.closedLocallyAt = now
 		}
 	}
+	if hasMoved {
+		f.isOpeningLate = f.IsOpen && f.MovedAt > f.openCommandAt+a.sample.Policy.GetBreakerTimeout()
+	}
 	isRecent := now <= f.MovedAt+delay
 	f.isClosingUnreported = !f.IsOpen && isSilent && (f.isClosingUnreported || isRecent && f.closedLocallyAt >= f.MovedAt)
 	f.isOpeningUnreported = f.IsOpen && isSilent && (f.isOpeningUnreported || isRecent)
@@ -110,7 +121,7 @@ func (a *Auditor) recordLoad(f *feederState, previous *Feeder) {
 	low := min(load*(100-meterErrorPercent)/100, f.scaleNominal(maxLoadPercent))
 	high := load*(100+meterErrorPercent)/100 + 1
 	// A site without a reading estimates the load, and so does one that has lost its disk, for its open feeders.
-	isLoadLost := f.IsOpen && f.site.DiskLossAt > f.MovedAt
+	isLoadLost := f.IsOpen && f.site.DiskLossAt > f.newOpenCommandAt
 	mayPassForLag := !f.IsOpen && now < f.MovedAt+meterLagTime && max(load, -int64(f.LoadKilowatts)) <= f.scaleNominal(offsetPercent)
 	lacksReading := f.site.silentAt == now && f.offAt != now || isLoadLost || mayPassForLag
 	if !f.IsMetered || lacksReading {

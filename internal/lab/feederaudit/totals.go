@@ -24,8 +24,8 @@ func (a *Auditor) checkTotals() string {
 			highest += f.maxKilowatts
 		}
 		switch isSilent := f.site.silentAt >= since; {
-		case !f.IsOpen || f.IsOpenedByTrip || f.MovedAt >= since:
-		case isSilent && totals.UnknownSiteCount > 0, f.isOpeningUnreported && f.site.gatewaySilentAt >= f.MovedAt:
+		case !f.IsOpen || f.IsOpenedByTrip || f.isOpeningLate || f.MovedAt >= since:
+		case isSilent && totals.UnknownSiteCount > 0, f.isOpeningUnreported && f.site.staleAt >= max(f.MovedAt, since-a.getReportingDelay()):
 		case isSilent && f.isOpeningUnreported:
 			// The witnesses know the command, and estimate the load.
 			lowest += min(f.minKilowatts, f.scaleNominal(minLoadPercent))

@@ -28,6 +28,8 @@ type disk struct {
 	extraSyncTime         time.Duration
 	isFull, isSyncFailing bool
 	hadBitFlips           bool
+	// mayLackOpenFeeders is set from a failed or interrupted sync of the open feeders until the next start.
+	mayLackOpenFeeders bool
 	// hasToken is set until an acceptor of the initial committee has removed its first-start token, which is on another disk.
 	hasToken bool
 	// persistentFaultCount counts the disk faults whose effect lasts until the next start.
@@ -64,6 +66,7 @@ type diskWriter struct {
 }
 
 func (d *disk) applyFaults() {
+	d.mayLackOpenFeeders = d.mayLackOpenFeeders || d.isSyncFailing
 	d.files.SetFull(d.isFull)
 	d.files.SetSyncFailure(d.isSyncFailing)
 }
@@ -228,6 +231,9 @@ func (s *shard) crashDisk(host *controller, action scenario.Action) {
 		}
 		return nil
 	})
+	if writer.outputs.syncDoneAt != 0 {
+		host.disk.mayLackOpenFeeders = true
+	}
 	if writer.syncing.sequence != 0 {
 		_ = writer.store.AppendVotes(writer.syncing.horizon, writer.syncing.votes) // Fails by the hook.
 	}

@@ -40,6 +40,7 @@ func (s *simulation) sampleController(host *controller, sample *feederaudit.Samp
 	if !host.canAnswer() {
 		return site
 	}
+	site.IsRunning = true
 	engine, implied := host.process.engine, &host.process.impliedStatus
 	if totals := engine.GetFeederTotals(); totals.Slot > sample.Totals.Slot {
 		sample.Totals = totals

@@ -39,8 +39,8 @@ func (s *shard) connectSubstation(host *controller) {
 		return
 	}
 	site, running := &host.substation, host.process
-	if site.readingsDueAt = 0; host.disk.startFault != 0 || host.disk.hadBitFlips {
-		site.diskLossAt = s.now
+	if site.readingsDueAt = 0; host.disk.startFault != 0 || host.disk.hadBitFlips || host.disk.mayLackOpenFeeders {
+		site.diskLossAt, host.disk.mayLackOpenFeeders = s.now, false
 	}
 	running.commands = map[uint8]model.FeederCommand{}
 	running.engine.TrackFeederCommandReads()

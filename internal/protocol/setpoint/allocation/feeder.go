@@ -69,6 +69,8 @@ type siteFeeder struct {
 	isConfirmedOpen bool
 	// isRestored is set while only an earlier process has seen the breaker open. A crew can have closed it since.
 	isRestored bool
+	// mayOpenLate is set while an earlier process's unconfirmed command to open is the last command. Its breaker can still be moving.
+	mayOpenLate bool
 	// openSlot is the slot whose command has set mayBeOpen, or a later one of the same event.
 	openSlot model.Slot
 	// closingDeadline, unless 0, is the time from which an open breaker counts as left open by an earlier event.
@@ -135,6 +137,9 @@ func (f *siteFeeder) recordPosition(now time.Duration, isOpen bool) {
 		return
 	}
 	f.isOpenUnread = f.isOpenUnread && !isOpen
+	if f.mayOpenLate && isOpen {
+		f.mayBeOpen, f.mayOpenLate = true, false
+	}
 	if f.isRestored && !isOpen && f.selection == selectionShed {
 		f.selection = selectionDeferred
 	}
@@ -244,7 +249,7 @@ func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration, tracksReads 
 	f.isConfirmedOpen = !f.isPositionOutdated && (f.getReading(now).Breaker == model.BreakerOpen || f.isHeldOpen())
 	f.isOpenUnread = tracksReads && !f.isConfirmedOpen && (!f.mayBeOpen || f.isOpenUnread)
 	f.command, f.confirmationDeadline, f.mayBeOpen = model.FeederCommandOpen, now+breakerTimeout, true
-	f.hasLostCommand, f.isIdle, f.closingDeadline = false, false, 0
+	f.hasLostCommand, f.mayOpenLate, f.isIdle, f.closingDeadline = false, false, false, 0
 }
 
 func (f *siteFeeder) commandClose(travelEnd time.Duration) {
@@ -255,7 +260,7 @@ func (f *siteFeeder) commandClose(travelEnd time.Duration) {
 			f.mayBeOpen, f.isConfirmedOpen, f.isIdle, f.latchedKilowatts = true, true, false, int64(f.NominalKilowatts)
 		}
 		f.command, f.isPositionOutdated, f.isRestored, f.hasLostCommand = model.FeederCommandClose, f.mayBeOpen, false, false
-		f.travelEnd = travelEnd
+		f.travelEnd, f.mayOpenLate = travelEnd, false
 	}
 }
 
