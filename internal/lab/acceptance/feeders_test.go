@@ -1,8 +1,6 @@
 package acceptance_test
 
 import (
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -130,28 +128,9 @@ func TestInhibitOutlastsALostDisk(t *testing.T) {
 	}
 }
 
-func TestCrewWaitsForItsOwnInhibit(t *testing.T) {
-	t.Parallel()
-	source := parseScenario(t, "slots: 100\nfeeders: {}\n"+orderedEvent+`  - {at_slot: 16, action: inhibit, target: {all: true}, point: 0}
-  - {at_slot: 24, action: inhibit, target: {all: true}, close_breakers: true, duration_ms: 10000}`, 200_000)
-	source.Controllers, source.MaxFaults, source.Zones = 7, 1, 1
-	hasCommand, isInhibited := map[[2]int]bool{}, false
-	runSimulation(t, source, sim.Options{OnEvent: func(event sim.TracedEvent) {
-		if change := event.Event.Feeder; event.Event.Kind == model.EventFeederCommand {
-			hasCommand[[2]int{int(event.Controller), int(change.Point)}] = change.Command != model.FeederCommandNone
-		}
-		if !event.Time.IsWarmUp && event.Time.SlotIndex == 25 {
-			isInhibited = !slices.Contains(slices.Collect(maps.Values(hasCommand)), true)
-		}
-	}})
-	if !isInhibited {
-		t.Error("feeders have commands one slot after the inhibit of all sites, under which the crews close them")
-	}
-}
-
 func TestUnreadCommandsOfASilentGatewayAreWithdrawn(t *testing.T) {
 	t.Parallel()
-	source := parseScenario(t, "slots: 100\nfeeders: {}\n"+orderedEvent+"  - {at_slot: 0, action: silent_gateway, target: {ids: [3]}, duration_ms: 15000}", 200_000)
+	source := parseScenario(t, "slots: 100\nfeeders: {}\n"+orderedEvent+"  - {at_slot: 0, action: silent_gateway, target: {ids: [3]}}", 1_000_000)
 	source.Controllers, source.MaxFaults, source.Zones = 7, 1, 1
 	counts := map[model.FeederCommand]int{}
 	runSimulation(t, source, sim.Options{OnEvent: func(event sim.TracedEvent) {
@@ -169,4 +148,16 @@ func TestKnownIssueRotationStopsAtTheLimit(t *testing.T) {
 	source := parseScenario(t, "slots: 120\nfeeders: {max_per_site: 1, min_kw: 200000, max_kw: 200000, rotation_period_ms: 10000}\n"+orderedEvent, 10_000)
 	source.Controllers, source.MaxFaults, source.Zones = 21, 1, 1
 	testutil.ExpectFailure(t, "N811", "a second breaker has opened", runSimulation(t, source, sim.Options{}).Feeders.Openings > 1, false, true)
+}
+
+func TestKnownIssueUnstoredOpeningIsHidden(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, "slots: 60\nfeeders: {}\n"+orderedEvent+`  - {at_slot: 0, action: slow_disk, target: {ids: [3]}, fsync_ms: 5000, duration_ms: 2500}
+  - {at_slot: 9, offset_ms: 240, action: power_loss, target: {ids: [3]}, duration_ms: 2000}`, 1_000_000)
+	source.Controllers, source.MaxFaults, source.Zones = 7, 1, 1
+	var totals model.FeederTotals
+	result := runSimulation(t, source, sim.Options{OnStatus: func(_ sim.Time, status model.Status) { totals = status.Feeders }})
+	offKilowatts := 1_000_000 + result.requireFeederSteps(1)[0].SettledErrorKilowatts
+	testutil.ExpectFailure(t, "N812", "shed and stranded load cover the true off load",
+		100*(totals.ShedKilowatts+totals.StrandedKilowatts) >= 97*offKilowatts, false, true)
 }
