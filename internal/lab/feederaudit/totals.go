@@ -9,7 +9,7 @@ import (
 const maxTotalsAge = 4 * time.Second
 
 // checkTotals requires that shed <= true off load <= shed + pending + stranded. The one exception
-// is what a silent site or gateway does afterwards. Totals that name unknown sites omit the absent ones.
+// is what a silent site or gateway does afterwards. Totals that count unknown sites state that they are incomplete.
 func (a *Auditor) checkTotals() string {
 	totals := &a.sample.Totals
 	if totals.Slot <= a.checkedTotalsSlot || a.sample.At > totals.Slot.GetStart()+maxTotalsAge {
@@ -25,7 +25,7 @@ func (a *Auditor) checkTotals() string {
 		}
 		switch isSilent := f.site.silentAt >= since; {
 		case !f.IsOpen || f.IsOpenedByTrip || f.isOpeningLate || f.MovedAt >= since:
-		case isSilent && totals.UnknownSiteCount > 0, f.isOpeningUnreported && f.site.staleAt >= max(f.MovedAt, since-a.getReportingDelay()):
+		case f.isOpeningUnreported && f.site.staleAt >= max(f.MovedAt, since-a.getReportingDelay()):
 		case isSilent && f.isOpeningUnreported:
 			// The witnesses know the command, and estimate the load.
 			lowest += min(f.minKilowatts, f.scaleNominal(minLoadPercent))
@@ -36,7 +36,7 @@ func (a *Auditor) checkTotals() string {
 	if totals.ShedKilowatts > highest {
 		return fmt.Sprintf("the totals have %d kW as shed, but at most %d kW are off", totals.ShedKilowatts, highest)
 	}
-	if sum := totals.ShedKilowatts + totals.PendingKilowatts + totals.StrandedKilowatts; sum < lowest {
+	if sum := totals.ShedKilowatts + totals.PendingKilowatts + totals.StrandedKilowatts; sum < lowest && totals.UnknownSiteCount == 0 {
 		return fmt.Sprintf("the totals have %d kW as shed, pending or stranded, but at least %d kW are off", sum, lowest)
 	}
 	return ""
