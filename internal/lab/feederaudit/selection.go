@@ -60,7 +60,7 @@ func (a *Auditor) checkHunting() string {
 		maxCount += int(duration / minRotationStep)
 	}
 	for index := range a.feeders {
-		if f := &a.feeders[index]; f.openingCount > maxCount {
+		if f := &a.feeders[index]; f.openingCount > maxCount && f.countedSince == a.disturbedAt {
 			return fmt.Sprintf("a breaker has been told to open %d times in %v without a disturbance, expected at most %d; it is point %d of site %d",
 				f.openingCount, duration, maxCount, f.Point, f.Site)
 		}
