@@ -60,6 +60,8 @@ func (c *Checker) describeOpeningProblem(site *feederSite, feeder *feederState, 
 	switch {
 	case !feeder.isInWindow(site.window):
 		return fmt.Sprintf("to open outside the window %+v", site.window)
+	case feeder.localClosingAt != 0 && site.isUnreachable:
+		// The controller cannot know that a crew has closed the breaker.
 	case !feeder.equipment.IsOpen && feeder.openedSlot >= max(feeder.entrySlot, c.fleet.gapEndSlot):
 		return "to open a second time for one entry into the window"
 	case claimedKilowatts <= 0 || claimedKilowatts > feeder.getMaxKilowatts():
