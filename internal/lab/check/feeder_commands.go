@@ -2,7 +2,9 @@ package check
 
 import (
 	"fmt"
+	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/equipment"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -79,7 +81,10 @@ func (c *Checker) describeOpeningProblem(site *feederSite, feeder *feederState, 
 // feeder entered the window. The records then determine the site's choice. A site that learns
 // of an entry before it has applied the preceding exit keeps its earlier choice.
 func isEntryUndisturbed(site *feederSite, feeder *feederState) bool {
-	enteredAt := feeder.entrySlot.GetStart()
+	enteredAt, metered := feeder.entrySlot.GetStart(), int64(feeder.equipment.MeteredKilowatts)
+	if 100*max(metered, -metered) <= meterOffsetPercent*feeder.nominalKilowatts && feeder.closedAt+meterLag+equipment.ReadingInterval >= enteredAt {
+		return false
+	}
 	return max(site.absentAt, feeder.exitSlot.GetStart())+reportDelay < enteredAt &&
 		feeder.equipmentChangedAt+readingDelay < enteredAt && !feeder.equipment.IsOpen && !feeder.equipment.IsInhibited
 }
@@ -97,7 +102,7 @@ func (c *Checker) checkSettledCommands() {
 			if max(site.absentAt, feeder.changedAt) >= horizon {
 				continue
 			}
-			if problem := describeOmittedCommand(site, feeder, newest.Window); problem != "" {
+			if problem := describeOmittedCommand(site, feeder, newest.Window, horizon); problem != "" {
 				c.addFeederViolation(newest.Slot, id, "controller %d %s the breaker at point %d", id, problem, feeder.point)
 				feeder.changedAt = c.now
 			}
@@ -105,11 +110,12 @@ func (c *Checker) checkSettledCommands() {
 	}
 }
 
-func describeOmittedCommand(site *feederSite, feeder *feederState, window model.FeederWindow) string {
+func describeOmittedCommand(site *feederSite, feeder *feederState, window model.FeederWindow, horizon time.Duration) string {
+	mayBeOpen := feeder.hasOpenCommand && (feeder.equipment.IsOpen || feeder.closeCommandAt+equipment.ReadingInterval >= horizon)
 	hasLoad := !feeder.equipment.IsMetered || feeder.equipment.MeteredKilowatts > 0
 	switch {
-	case feeder.classSize == 0 && feeder.hasOpenCommand && feeder.equipment.IsOpen && !feeder.equipment.IsInhibited && feeder.command == model.FeederCommandClose:
-		// A stranded feeder that becomes exempt keeps that command until it has closed.
+	case feeder.classSize == 0 && mayBeOpen && !feeder.equipment.IsInhibited && feeder.command == model.FeederCommandClose:
+		// A stranded feeder that becomes exempt keeps that command until it has reported closed.
 	case feeder.equipment.IsInhibited || feeder.classSize == 0:
 		if feeder.command != model.FeederCommandNone {
 			return "keeps a command, despite an inhibit or an exemption, for"

@@ -26,7 +26,7 @@ func (c *Checker) sumDisconnectedKilowatts(horizon time.Duration) (sum int64) {
 		isOpen := feeder.equipment.IsOpen || feeder.localClosingAt != 0 && (!isPresent || feeder.localClosingAt >= horizon)
 		switch {
 		case !isOpen || isPresent && !feeder.isInWindow(c.fleet.newest.Window):
-		case feeder.equipment.IsMetered && feeder.equipment.IsOpen:
+		case feeder.equipment.IsMetered && feeder.equipment.IsOpen && !feeder.mayBeEstimated:
 			sum += int64(feeder.equipment.Kilowatts)
 		default:
 			sum += max(int64(feeder.equipment.Kilowatts), feeder.claimedKilowatts)

@@ -50,7 +50,7 @@ type feederState struct {
 	isClosingUnreported bool
 	// isOpeningUnreported is the same for an opening.
 	isOpeningUnreported bool
-	// isOpeningLate is set if the breaker has opened more than the breaker timeout after its command ended. That looks like a trip.
+	// isOpeningLate is set if the breaker has exceeded the breaker timeout, and opened after its command ended. That looks like a trip.
 	isOpeningLate bool
 	// isTripReported is set once the controller knows that protection has opened a breaker that it had not selected.
 	isTripReported bool
@@ -103,7 +103,7 @@ func (a *Auditor) recordPosition(f *feederState, previous *Feeder) {
 		}
 	}
 	if hasMoved {
-		f.isOpeningLate = f.IsOpen && f.MovedAt > f.openCommandAt+a.sample.Policy.GetBreakerTimeout()
+		f.isOpeningLate = f.IsOpen && !f.isCommandedOpen() && f.MovedAt > f.newOpenCommandAt-model.SlotDuration+a.sample.Policy.GetBreakerTimeout()
 	}
 	isRecent := now <= f.MovedAt+delay
 	f.isClosingUnreported = !f.IsOpen && isSilent && (f.isClosingUnreported || isRecent && f.closedLocallyAt >= f.MovedAt)
