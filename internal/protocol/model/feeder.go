@@ -130,21 +130,21 @@ func (t *FeederTable) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// PointSet is a bitmap of feeder points, without trailing zero bytes. Point 0 is the lowest bit of the first byte.
+// PointSet holds two bytes for each feeder: its point, and its load in percent of the nominal one, which is at least 1.
 type PointSet []byte
 
 // MaxPointSetBytes bounds the length of a PointSet.
-const MaxPointSetBytes = (MaxFeedersPerSite + 7) / 8
+const MaxPointSetBytes = 2 * MaxFeedersPerSite
 
-// ContainsPoint reports whether point is in s.
-func (s PointSet) ContainsPoint(point uint8) bool {
-	return int(point/8) < len(s) && s[point/8]>>(point%8)&1 != 0
-}
-
-// AddPoint adds point to s.
-func (s *PointSet) AddPoint(point uint8) {
-	for len(*s) <= int(point/8) {
-		*s = append(*s, 0)
+// GetLoadPercent returns 0 if point is not in s.
+func (s PointSet) GetLoadPercent(point uint8) uint8 {
+	for index := 0; index+1 < len(s); index += 2 {
+		if s[index] == point {
+			return s[index+1]
+		}
 	}
-	(*s)[point/8] |= 1 << (point % 8)
+	return 0
 }
+
+// AddPoint adds point, which s must lack.
+func (s *PointSet) AddPoint(point, loadPercent uint8) { *s = append(*s, point, max(loadPercent, 1)) }

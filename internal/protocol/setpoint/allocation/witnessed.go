@@ -15,7 +15,8 @@ func (s *Site) SetStoredSlot(slot model.Slot) {
 func (s *Site) ListOffPoints() (points model.PointSet) {
 	for index := range s.feeders {
 		if f := &s.feeders[index]; f.lastWindowSlot == s.plannedSlot && f.selection == selectionShed && f.isHeldOpen() {
-			points.AddPoint(f.Point)
+			nominal := max(int64(f.NominalKilowatts), 1)
+			points.AddPoint(f.Point, uint8(min((100*f.latchedKilowatts+nominal/2)/nominal, maxLoadPercent)))
 		}
 	}
 	return points
@@ -38,25 +39,26 @@ func (s *Site) RecordMissedRelease(slot model.Slot) {
 }
 
 // RestoreFromWitness takes a witness's copy of the last report of an earlier process. Those of offPoints that the
-// site has lost count like stored ones, and share the off load in the ratio of their nominal loads.
+// site has lost count like stored ones, and share the off load in the ratio of their loads there.
 func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet) {
 	s.mayHaveOpenExempt = s.mayHaveOpenExempt || report.OffKilowatts+report.StrandedKilowatts > 0
-	var nominalKilowatts int64
+	getKilowatts := func(f *siteFeeder) int64 {
+		return (int64(f.NominalKilowatts)*int64(offPoints.GetLoadPercent(f.Point)) + 99) / 100
+	}
+	var sumKilowatts int64
 	for index := range s.feeders {
-		if f := &s.feeders[index]; offPoints.ContainsPoint(f.Point) {
-			nominalKilowatts += int64(f.NominalKilowatts)
-		}
+		sumKilowatts += getKilowatts(&s.feeders[index])
 	}
 	for index := range s.feeders {
 		f := &s.feeders[index]
-		if !f.hasLostCommand || !offPoints.ContainsPoint(f.Point) || f.rank == exemptRank {
+		if !f.hasLostCommand || offPoints.GetLoadPercent(f.Point) == 0 || f.rank == exemptRank {
 			continue
 		}
 		// After a missed release, off load is in the report of a witness that has missed it too.
-		if f.isOpenAtWitness = true; min(report.OffKilowatts, nominalKilowatts) == 0 || s.releaseSlot != 0 {
+		if f.isOpenAtWitness = true; min(report.OffKilowatts, sumKilowatts) == 0 || s.releaseSlot != 0 {
 			continue
 		}
-		f.latchedKilowatts = min(report.OffKilowatts, nominalKilowatts*maxLoadPercent/100) * int64(f.NominalKilowatts) / nominalKilowatts
+		f.latchedKilowatts = min(min(report.OffKilowatts, 2*sumKilowatts)*getKilowatts(f)/sumKilowatts, int64(f.NominalKilowatts)*maxLoadPercent/100)
 		f.mayBeOpen, f.isConfirmedOpen, f.isRestored = true, true, f.reading.Breaker != model.BreakerOpen
 		f.selection, f.hasLostCommand, f.isIdle, f.isLatchMetered = selectionNone, false, false, true
 	}
