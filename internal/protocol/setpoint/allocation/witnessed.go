@@ -58,7 +58,7 @@ func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet) {
 		if f.isOpenAtWitness = true; min(report.OffKilowatts, sumKilowatts) == 0 || s.releaseSlot != 0 {
 			continue
 		}
-		f.latchedKilowatts = min(min(report.OffKilowatts, 2*sumKilowatts)*getKilowatts(f)/sumKilowatts, int64(f.NominalKilowatts)*maxLoadPercent/100)
+		f.latchedKilowatts = min(report.OffKilowatts*getKilowatts(f)/sumKilowatts, int64(f.NominalKilowatts)*maxLoadPercent/100)
 		f.mayBeOpen, f.isConfirmedOpen, f.isRestored = true, true, f.reading.Breaker != model.BreakerOpen
 		f.selection, f.hasLostCommand, f.isIdle, f.isLatchMetered = selectionNone, false, false, true
 	}
