@@ -2,6 +2,7 @@ package iec104
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -113,4 +114,40 @@ func TestSentCommandCountsAsRead(t *testing.T) {
 	connection := startTransfer(t, server, "127.0.0.1")
 	requireFrames(t, connection, "68 0d 0000 0000 66 01 0500 0100 b90b00", "68 0e 0000 0200 03 01 0500 0100 b90b00 02")
 	testutil.RequireEqual(t, "reads", site.ListCommandReads(), []model.FeederCommandRead{{Point: 1, Command: model.FeederCommandClose}})
+}
+
+func TestMasterWithoutChangesCountsAsPolling(t *testing.T) {
+	server, controller := startServer(t, newTestOptions())
+	site := controller.SetExampleFeeders()
+	site.ApplyWindow(0, 0)
+	startTransfer(t, server, "127.0.0.1")
+	testutil.WaitUntil(t, 10*idleReadPeriod, "a read of point 1", func() bool {
+		return slices.Contains(site.ListCommandReads(), model.FeederCommandRead{Point: 1, Command: model.FeederCommandClose})
+	})
+}
+
+type fakeSendProgress struct{ writtenCount, acknowledgedCount uint64 }
+
+func (p *fakeSendProgress) GetWrittenByteCount() uint64 { return p.writtenCount }
+
+func (p *fakeSendProgress) GetSendProgress() (uint64, bool) {
+	return p.acknowledgedCount, p.acknowledgedCount == p.writtenCount
+}
+
+func TestOpenCountsAsReadOnceTheMastersHostHasIt(t *testing.T) {
+	var socket fakeSendProgress
+	var recorded []model.FeederCommandRead
+	reads := &commandReads{socket: &socket, recordReads: func(added []model.FeederCommandRead) { recorded = append(recorded, added...) }}
+	sent := []model.FeederCommandRead{{Command: model.FeederCommandOpen}, {Command: model.FeederCommandNone}}
+	for index := range sent {
+		reads.sendReads(sent[index:index+1], func() error {
+			socket.writtenCount += 20
+			return nil
+		})
+	}
+	for _, acknowledgedCount := range []uint64{19, 20, 40} {
+		socket.acknowledgedCount = acknowledgedCount
+		reads.recordDeliveredReads()
+		testutil.RequireEqual(t, "reads are the acknowledged ones", slices.Equal(recorded, sent[:acknowledgedCount/20]), true)
+	}
 }

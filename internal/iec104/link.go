@@ -14,7 +14,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/inbound"
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 const (
@@ -80,8 +79,8 @@ type link struct {
 	sendSequence, receiveSequence, acknowledgedSequence uint16
 	// unacknowledged holds the sent I frames that the master has not acknowledged, oldest first.
 	unacknowledged []sentFrame
-	// recordReads, unless nil, gets the commands of the feeders in each message.
-	recordReads func([]model.FeederCommandRead)
+	// reads, unless nil, gets the commands of the feeders in each message.
+	reads *commandReads
 	// undelivered can be nil.
 	undelivered *undeliveredCommands
 	// provenSendTime is when the newest frame was sent that the master has provably received. Its further requests are newer.
@@ -188,12 +187,16 @@ func (l *link) sendMessage(message *asdu.ASDU) error {
 	if !l.isThrottled() {
 		l.acknowledgedSequence, l.acknowledgementDeadline = l.receiveSequence, time.Time{}
 	}
-	if l.recordReads != nil {
-		l.recordReads(listCommandReads(message))
-	}
 	// The master can act on the frame before writeFrame returns, so a later time would prove too much.
 	sentAt := time.Now()
-	l.writeFrame(apci.NewI(l.sendSequence, l.acknowledgedSequence, encoded))
+	if frame := apci.NewI(l.sendSequence, l.acknowledgedSequence, encoded); l.reads == nil {
+		l.writeFrame(frame)
+	} else {
+		l.reads.sendReads(listCommandReads(message), func() error {
+			l.writeFrame(frame)
+			return l.err
+		})
+	}
 	if l.undelivered != nil {
 		l.undelivered.observeMessage(message)
 	}

@@ -77,7 +77,9 @@ func Start(options Options, controller backend.Backend) (*fieldbus.Station, erro
 			go masterLink.undelivered.runChecks(ctx, station, resetWarning)
 		}
 		if current.reporter.events == nil || station.CheckGateway(connection.Conn) == nil {
-			masterLink.recordReads = station.RecordCommandReads
+			masterLink.reads = &commandReads{socket: connection.Conn, recordReads: station.RecordCommandReads, idleReadTime: time.Now()}
+			go masterLink.reads.runChecks(ctx)
+			defer masterLink.reads.recordDeliveredReads()
 		}
 		serveSession(ctx, masterLink, current, changes)
 		if errors.Is(masterLink.err, errProtocol) {
@@ -112,6 +114,9 @@ func serveSession(ctx context.Context, masterLink *link, current *session, chang
 			if isReportDue, err = current.reporter.sendChanges(ctx); !errors.Is(err, errTransferStopped) {
 				// A master keeps the last reported quality for as long as its connection lasts.
 				masterLink.recordFailure(err)
+			}
+			if !isReportDue && err == nil && masterLink.reads != nil {
+				masterLink.reads.recordIdleReads(ctx, current.station)
 			}
 		}
 		var nextResult backend.Confirmation

@@ -1,0 +1,91 @@
+package iec104
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/fieldbus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
+)
+
+// idleReadPeriod is well below the 10 s after which a site takes a gateway without reads for failed.
+const idleReadPeriod = 4 * time.Second
+
+// sendProgress is the sending side of an inbound.Conn.
+type sendProgress interface {
+	GetWrittenByteCount() uint64
+	GetSendProgress() (acknowledgedByteCount uint64, isComplete bool)
+}
+
+// commandReads tells the site which commands the master of one connection has. A command to open counts once the
+// master's host has acknowledged its bytes, because a write also succeeds after that host has failed.
+type commandReads struct {
+	socket      sendProgress
+	recordReads func([]model.FeederCommandRead)
+	// idleReadTime is that of the last recordIdleReads with an effect, or of the connection's start. Only the session uses it.
+	idleReadTime time.Time
+
+	// mutex guards pending, and keeps the calls of recordReads in the order of the frames.
+	mutex   sync.Mutex
+	pending []pendingReads
+}
+
+// pendingReads holds the commands of one frame, which ends at endByteCount of the connection's bytes.
+type pendingReads struct {
+	reads        []model.FeederCommandRead
+	endByteCount uint64
+}
+
+func isOpenRead(read model.FeederCommandRead) bool { return read.Command == model.FeederCommandOpen }
+
+// sendReads calls writeFrame, whose frame has reads.
+func (c *commandReads) sendReads(reads []model.FeederCommandRead, writeFrame func() error) {
+	c.mutex.Lock()
+	isDeferred := len(reads) > 0 && (len(c.pending) > 0 || slices.ContainsFunc(reads, isOpenRead))
+	if !isDeferred {
+		c.recordReads(reads)
+	}
+	c.mutex.Unlock()
+	if writeFrame() == nil && isDeferred {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.pending = append(c.pending, pendingReads{reads, c.socket.GetWrittenByteCount()})
+	}
+}
+
+// recordDeliveredReads passes on the pending commands that the master's host has acknowledged.
+func (c *commandReads) recordDeliveredReads() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.pending) == 0 {
+		return
+	}
+	acknowledgedCount, _ := c.socket.GetSendProgress()
+	for ; len(c.pending) > 0 && c.pending[0].endByteCount <= acknowledgedCount; c.pending = c.pending[1:] {
+		c.recordReads(c.pending[0].reads)
+	}
+}
+
+// runChecks returns when ctx ends.
+func (c *commandReads) runChecks(ctx context.Context) {
+	for timeutil.SleepUnlessDone(ctx, model.SlotDuration/2) {
+		c.recordDeliveredReads()
+	}
+}
+
+// recordIdleReads follows a report that has found no change to send. A master gets only changes, so this stands for a poll.
+// It omits the commands to open, which can be newer than that report.
+func (c *commandReads) recordIdleReads(ctx context.Context, station *fieldbus.Station) {
+	if time.Since(c.idleReadTime) < idleReadPeriod {
+		return
+	}
+	c.recordDeliveredReads()
+	if _, isComplete := c.socket.GetSendProgress(); isComplete {
+		list, _ := station.ListFeeders(ctx) // An error means that the controller is stopping, which withdraws all commands.
+		c.recordReads(slices.DeleteFunc(list.ListCommands(0, model.MaxFeedersPerSite), isOpenRead))
+		c.idleReadTime = time.Now()
+	}
+}
