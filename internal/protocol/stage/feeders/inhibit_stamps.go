@@ -39,6 +39,8 @@ type InhibitStamps struct {
 	ctx       *step.Context
 	decisions *decisions.Table
 	fleet     *allocation.Fleet
+	// newMessage returns the message for receiver to which the stamp of site is added.
+	newMessage func(receiver, site model.NodeID) *wire.Witness
 	// replicas begins with own.
 	own      *stampReplica
 	replicas []*stampReplica
@@ -250,7 +252,7 @@ func (s *InhibitStamps) sendRequest(r *stampReplica, p *peer) bool {
 	if p.isSynced || p.requestSlot > s.ctx.Slot || !s.isListed(p.id) {
 		return false
 	}
-	if s.ctx.Send(p.id, budget.Recovery, r.fillMessage(&wire.Witness{})) {
+	if s.ctx.Send(p.id, budget.Recovery, r.fillMessage(s.newMessage(p.id, r.Site))) {
 		p.recordRequest(s.ctx.Slot, s.decisions.GetActionDelay())
 	}
 	return true
@@ -263,8 +265,8 @@ func (r *stampReplica) fillMessage(message *wire.Witness) *wire.Witness {
 }
 
 // handleCopy keeps the newer stamp. At its site, that is one of a process whose inhibits the site can lack. So is
-// another digest with the same revision. The stamp is added to reply, which is sent for a request.
-func (s *InhibitStamps) handleCopy(from model.NodeID, message, reply *wire.Witness) {
+// another digest with the same revision.
+func (s *InhibitStamps) handleCopy(from model.NodeID, message *wire.Witness) {
 	r := s.getReplica(message.Site)
 	stamp := model.InhibitStamp{Site: message.Site, Revision: uint32(message.Version), Digest: message.InhibitDigest}
 	if stamp.Revision > r.Revision || r == s.own && stamp.Revision == r.Revision && stamp != r.InhibitStamp {
@@ -282,7 +284,8 @@ func (s *InhibitStamps) handleCopy(from model.NodeID, message, reply *wire.Witne
 		}
 	}
 	if s.updateOwnStamp(); !message.IsReply {
-		r.fillMessage(reply).IsReply = true
+		reply := r.fillMessage(s.newMessage(from, r.Site))
+		reply.IsReply = true
 		s.ctx.Reply(from, budget.Reply, reply)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/core/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -99,5 +100,23 @@ func TestSiteFromBeforeTheUpgradeNeedsItsDiskOrAnOperator(t *testing.T) {
 		testutil.RequireEqual(t, "has a command", f.runCommandSlots() != model.FeederCommandNone, expectedDigest == 0)
 		testutil.RequireEqual(t, "lost digest", f.GetInhibitStamps().TakeLostDigest(), expectedDigest)
 		testutil.RequireEqual(t, "digest of the stamp", f.GetInhibitStamps().List()[0].Digest, expectedDigest)
+	}
+}
+
+func TestWitnessGivesASiteItsStoredCopyBeforeTheFirstDecision(t *testing.T) {
+	previous, report := newFixture(witnesses[0]), allocation.Report{OffKilowatts: 8000}
+	previous.runSlot(1)
+	previous.HandleWitness(feederSite, &wire.Witness{Site: feederSite, Version: uint64(previous.Slot) * 256, Report: report, OffPoints: model.PointSet{1}})
+	previous.runSlot(1)
+	f := newFixture(witnesses[0])
+	f.RestoreCopies(previous.GetCopies())
+	f.SetTime(previous.Slot.GetStart())
+	f.StartSlot()
+	f.HandleWitness(feederSite, &wire.Witness{Site: feederSite, IsInhibitStamp: true})
+	sent := componenttest.TakeSent[*wire.Witness](f.Fixture)
+	testutil.RequireEqual(t, "receivers of the request and the reply", sent.To, []model.NodeID{feederSite, feederSite})
+	for _, message := range sent.Messages {
+		testutil.RequireEqual(t, "report", message.Report, report)
+		testutil.RequireEqual(t, "off points", message.OffPoints, model.PointSet{1})
 	}
 }

@@ -35,6 +35,15 @@ type storedCopy struct {
 	ReleaseSlot         model.Slot     `json:"release_slot,omitempty"`
 }
 
+// followsSlot is true for a current slot only after a rewind. The site's next reports then have lower versions.
+func (c *storedCopy) followsSlot(slot model.Slot) bool {
+	return max(model.Slot(c.Version/versionsPerSlot), c.ReleaseSlot) > slot
+}
+
+func (c *storedCopy) getReport() allocation.Report {
+	return allocation.Report{OffKilowatts: c.OffKilowatts, UnverifiedKilowatts: c.UnverifiedKilowatts, StrandedKilowatts: c.StrandedKilowatts}
+}
+
 func newStoredBasis(decision allocation.Decision) storedBasis {
 	return storedBasis{decision.Offset, decision.Count - decision.RiseCount, decision.ExpectedKilowatts}
 }
@@ -48,15 +57,11 @@ func (f *Feeders) GetCopies() StoredCopies { return f.witness.stored }
 // restoreCopies precedes the first assignReplicas. The off load is stranded unless decision has the stored basis.
 func (w *witness) restoreCopies(decision allocation.Decision, syncEnd model.Slot) {
 	for _, stored := range w.stored.Copies {
-		if max(model.Slot(stored.Version/versionsPerSlot), stored.ReleaseSlot) > decision.Slot {
-			// A rewind has followed, so the site's next reports would have lower versions.
+		if stored.followsSlot(decision.Slot) {
 			continue
 		}
 		r := &replica{site: stored.Site, witnesses: stored.Witnesses, version: stored.Version, offPoints: stored.OffPoints, releaseSlot: stored.ReleaseSlot, syncEnd: syncEnd}
-		r.report = allocation.Report{
-			OffKilowatts: stored.OffKilowatts, UnverifiedKilowatts: stored.UnverifiedKilowatts, StrandedKilowatts: stored.StrandedKilowatts,
-		}
-		if w.stored.Basis != newStoredBasis(decision) {
+		if r.report = stored.getReport(); w.stored.Basis != newStoredBasis(decision) {
 			r.report = r.report.ConvertToAbsent(0)
 		}
 		r.mergeAdditions(stored.AddedKilowatts)
