@@ -46,6 +46,8 @@ type inhibitRecord struct {
 	lastSave      *inhibitSave
 	saves, audits saveQueue
 	setTimes      inhibitTimes
+	// previousCluster is that of the last updateInhibits, or nil.
+	previousCluster *model.Cluster
 	// audited has the last entry of each source for each feeder. Only the functions in audits use it.
 	audited map[inhibitAuditKey]inhibitOutcome
 }
@@ -95,8 +97,12 @@ func (n *Node) listOwnFeeders() []backend.Feeder {
 
 // updateInhibits gives the inhibits the names and points of the configuration in force.
 func (n *Node) updateInhibits(now model.Instant) {
-	record := &n.inhibits
-	if record.FollowsRemoval = record.IsUnverified && (record.FollowsRemoval || n.mayInheritFeeders()); record.FollowsRemoval {
+	record, cluster := &n.inhibits, &n.GetConfiguration().Cluster
+	if mayInheritFeeders(n.options.ID, cmp.Or(record.previousCluster, cluster), cluster) && n.engine.GetInhibitStamps().MarkUnknown() {
+		record.IsUnverified, record.FollowsRemoval = true, true
+	}
+	record.previousCluster = cluster
+	if record.FollowsRemoval = record.IsUnverified && record.FollowsRemoval; record.FollowsRemoval {
 		n.engine.GetInhibitStamps().RequireStamp()
 	}
 	if record.getFeederInhibits().Digest != 0 || len(record.Feeders) > 0 {
@@ -107,14 +113,14 @@ func (n *Node) updateInhibits(now model.Instant) {
 	}
 }
 
-// mayInheritFeeders reports whether the site has no feeders, while the table still has the rows of a removed site.
-func (n *Node) mayInheritFeeders() bool {
-	cluster := &n.GetConfiguration().Cluster
+// mayInheritFeeders reports whether site has no feeders in previous, which has the rows of a site that is removed in current.
+// Any number of epochs can lie between the two.
+func mayInheritFeeders(site model.NodeID, previous, current *model.Cluster) bool {
 	hasRows := func(id model.NodeID) bool {
-		start, end := cluster.Policy.Feeders.FindSite(id)
+		start, end := previous.Policy.Feeders.FindSite(id)
 		return start < end
 	}
-	return !hasRows(n.options.ID) && slices.ContainsFunc(cluster.Removed, hasRows)
+	return !hasRows(site) && slices.ContainsFunc(current.Removed, hasRows)
 }
 
 // followInhibitStamps must precede the other effects of an engine call.
