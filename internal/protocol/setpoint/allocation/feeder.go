@@ -256,7 +256,8 @@ func (f *siteFeeder) commandClose(travelEnd time.Duration) {
 	if f.command != model.FeederCommandClose {
 		f.mayBeOpen, f.isOpenUnread = f.mayBeOpen && !f.isOpenUnread, false
 		if f.hasLostCommand && f.isOpenAtWitness {
-			// It stays stranded if it fails to close.
+			// It stays stranded if it fails to close. Without a position, only a metered latch lets its load show the closing.
+			f.isLatchMetered = true
 			f.mayBeOpen, f.isConfirmedOpen, f.isIdle, f.latchedKilowatts = true, true, false, int64(f.NominalKilowatts)
 		}
 		f.command, f.isPositionOutdated, f.isRestored, f.hasLostCommand = model.FeederCommandClose, f.mayBeOpen, false, false

@@ -41,14 +41,17 @@ func (s *Site) RecordMissedRelease(slot model.Slot) {
 // RestoreFromWitness takes a witness's copy of the last report of an earlier process. Those of offPoints that the
 // site has lost count like stored ones, and share the off load in the ratio of their loads there.
 func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet) {
-	s.mayHaveOpenExempt = s.mayHaveOpenExempt || report.OffKilowatts+report.StrandedKilowatts > 0
 	getKilowatts := func(f *siteFeeder) int64 {
 		return (int64(f.NominalKilowatts)*int64(offPoints.GetLoadPercent(f.Point)) + 99) / 100
 	}
-	var sumKilowatts int64
+	var sumKilowatts, roundingKilowatts int64
 	for index := range s.feeders {
-		sumKilowatts += getKilowatts(&s.feeders[index])
+		if f := &s.feeders[index]; getKilowatts(f) > 0 {
+			sumKilowatts, roundingKilowatts = sumKilowatts+getKilowatts(f), roundingKilowatts+int64(f.NominalKilowatts)/200
+			s.mayHaveOpenExempt = s.mayHaveOpenExempt || f.rank == exemptRank
+		}
 	}
+	s.mayHaveOpenExempt = s.mayHaveOpenExempt || report.OffKilowatts+report.StrandedKilowatts > sumKilowatts+roundingKilowatts
 	for index := range s.feeders {
 		f := &s.feeders[index]
 		if !f.hasLostCommand || offPoints.GetLoadPercent(f.Point) == 0 || f.rank == exemptRank {

@@ -24,3 +24,39 @@ func TestWitnessRestoresTheLoadOfEachFeeder(t *testing.T) {
 	site.RestoreFromWitness(previous.ComputeReport(0), previous.ListOffPoints())
 	testutil.RequireEqual(t, "open feeders", site.AppendOpenFeeders(nil), previous.AppendOpenFeeders(nil))
 }
+
+func TestLoadShowsTheClosingOfAFeederThatAWitnessHasNamed(t *testing.T) {
+	site := NewSite(0)
+	site.MarkStoreLost()
+	site.AdoptOrder(NewMeritOrder(model.FeederTable{{Priority: 1, NominalKilowatts: 8000}}), model.DefaultBreakerTimeout)
+	site.RestoreFromWitness(Report{StrandedKilowatts: 8000}, model.PointSet{0, 100})
+	site.ApplySlot(0, Decision{Slot: 1})
+	for _, kilowatts := range []int32{0, 8000} {
+		testutil.RequireNoError(t, site.RecordReading(ReturnDelay, 0, model.FeederReading{Kilowatts: kilowatts, HasKilowatts: true}))
+		testutil.RequireEqual(t, "stranded kW", site.ComputeReport(ReturnDelay).StrandedKilowatts, int64(8000-kilowatts))
+	}
+}
+
+func TestOpenExemptFeederIsStrandedOnlyIfAWitnessCanMeanIt(t *testing.T) {
+	tests := map[string]struct {
+		report            Report
+		offPoints         model.PointSet
+		strandedKilowatts int64
+	}{
+		"load of another point": {Report{OffKilowatts: 7030}, model.PointSet{1, 70}, 0},
+		"load without a point":  {Report{OffKilowatts: 7030, StrandedKilowatts: 400}, model.PointSet{1, 70}, 500},
+		"own point":             {Report{StrandedKilowatts: 500}, model.PointSet{0, 100}, 500},
+	}
+	for name, test := range tests {
+		site := NewSite(0)
+		site.MarkStoreLost()
+		site.AdoptOrder(NewMeritOrder(model.FeederTable{
+			{Priority: model.PriorityExempt, NominalKilowatts: 500}, {Point: 1, Priority: 1, NominalKilowatts: 10_000},
+		}), model.DefaultBreakerTimeout)
+		site.RestoreFromWitness(test.report, test.offPoints)
+		for point, position := range []model.BreakerPosition{model.BreakerOpen, model.BreakerClosed} {
+			testutil.RequireNoError(t, site.RecordReading(0, uint8(point), model.FeederReading{Breaker: position}))
+		}
+		testutil.RequireEqual(t, name, site.ComputeReport(0).StrandedKilowatts, test.strandedKilowatts)
+	}
+}

@@ -106,7 +106,7 @@ func TestSiteFromBeforeTheUpgradeNeedsItsDiskOrAnOperator(t *testing.T) {
 func TestWitnessGivesASiteItsStoredCopyBeforeTheFirstDecision(t *testing.T) {
 	previous, report := newFixture(witnesses[0]), allocation.Report{OffKilowatts: 8000}
 	previous.runSlot(1)
-	previous.HandleWitness(feederSite, &wire.Witness{Site: feederSite, Version: uint64(previous.Slot) * 256, Report: report, OffPoints: model.PointSet{1}})
+	previous.HandleWitness(feederSite, &wire.Witness{Site: feederSite, Version: uint64(previous.Slot) * 256, Report: report, OffPoints: model.PointSet{0, 100}})
 	previous.runSlot(1)
 	f := newFixture(witnesses[0])
 	f.RestoreCopies(previous.GetCopies())
@@ -117,6 +117,6 @@ func TestWitnessGivesASiteItsStoredCopyBeforeTheFirstDecision(t *testing.T) {
 	testutil.RequireEqual(t, "receivers of the request and the reply", sent.To, []model.NodeID{feederSite, feederSite})
 	for _, message := range sent.Messages {
 		testutil.RequireEqual(t, "report", message.Report, report)
-		testutil.RequireEqual(t, "off points", message.OffPoints, model.PointSet{1})
+		testutil.RequireEqual(t, "off points", message.OffPoints, model.PointSet{0, 100})
 	}
 }
