@@ -83,10 +83,12 @@ func (test lostEpochCase) runCluster(t *testing.T) {
 			t.Fatalf("controller=%d: output=%+v reason=%q, expected a valid one in epoch %d", id, status.Output, status.Reason, 1+len(test.kept))
 		}
 	}
-	// A lost epoch that keeps the term and the members does no harm once the cluster's number is higher.
-	c.runUntil("the cluster's epoch or the remedy at the returning controller", time.Minute, func() bool {
+	c.runUntil("the cluster's epochs or the remedy at the returning controller", time.Minute, func() bool {
 		status := c.getStatus(absent)
-		return status.Output.Valid && status.Configuration.Current.Hash == c.getNewest().Hash || strings.Contains(status.Reason, "empty data directory")
+		hasSameEpochs := !slices.ContainsFunc(c.members[absent].engine.ListConfigurations(), func(held *model.Configuration) bool {
+			return c.committed[held.Epoch] == nil || c.committed[held.Epoch].Hash != held.Hash
+		})
+		return status.Output.Valid && hasSameEpochs || strings.Contains(status.Reason, "empty data directory")
 	})
 	c.applyChange(origin, changeDepth)
 	c.stopMembers(absent)
@@ -107,6 +109,7 @@ func TestReturningControllerBringsNoLostEpochIntoForce(t *testing.T) {
 		"equal epoch and term":       {lost: edits{raiseMaxFaults}, kept: edits{raiseMaxFaults}},
 		"higher epoch, lower term":   {lost: edits{changeDepth, changeDepth}, kept: edits{raiseMaxFaults}},
 		"lower epoch":                {lost: edits{changeDepth}, kept: edits{changeDepth, changeDepth}},
+		"lower epoch, with a gap":    {lost: edits{changeDepth}, kept: edits{changeDepth, changeDepth, changeDepth}},
 		"lower epoch, higher term":   {lost: edits{raiseMaxFaults}, kept: edits{changeDepth, changeDepth}},
 		"lower epoch, further sites": {lost: edits{addMembers(1)}, kept: edits{changeDepth, changeDepth}},
 		"sealed":                     {lastStage: model.StageSealing},

@@ -8,6 +8,8 @@
   Both sides apply the rule, so the cluster ignores the site, and the site falls silent and names the remedy. See [lost epochs](../../docs/protocol/configuration-epochs.md#lost-epochs).
 - **Siblings,** found by the new test: a site with a lost term passed on the cluster's epoch together with that term. A sealed acceptor made the cluster choose its lost successor.
   A fetch by number could commit another configuration than the stated one.
+- **Gap,** found by a model tester of this fix: once the cluster's number had passed the lost one, the site went live, and reported the lost epoch as history
+  (repro/resume/returning_site_keeps_lost_epoch.py). Each record of an online change now has the hash of its predecessor. Across missed epochs, the site is live until its background fetch reaches that one.
 - **Option:** the site could discard the epoch by itself. Its votes, seal and checkpoint also belong to that epoch, and its disk is the only record of the lost change, so an operator decides.
 - **Tests:** `TestReturningControllerBringsNoLostEpochIntoForce`; in repro/resume, returning_site_reverts_confirmed_change.py, returning_site_stops_resumed_cluster.py and returning_site_blocks_changes.py.
   The tester's last script waited for a valid output at the returning site, which was part of the bug. It now accepts the remedy in the status too.

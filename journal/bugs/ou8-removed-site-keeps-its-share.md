@@ -10,3 +10,6 @@
 - **Cost:** a revoked site can read the output. It sends one request in each slot for 10 s, and then one in 2 s, until the output is 0 kW. Under a policy, its share is shed twice until then.
 - **What remains:** a site that is down or cut off receives the same, nothing, whether or not the output has fallen. A removed site commands no breaker.
 - **Tests:** `TestRemovedSiteFollowsOnlyTheFallsOfTheOutput`; `repro/configuration/removed_site_keeps_its_share.py`.
+
+A model tester found that a site which returned after a later change of the committee still kept its share. The tag of its request bound the term, which a removed site does not learn.
+An `OutputExchange` now binds no term, and so travels alone (repro/configuration/removed_site_keeps_share_after_return.py).

@@ -52,6 +52,8 @@ type Configuration struct {
 	// Predecessor is the configuration from which an offline change was prepared, and 0 for any other.
 	Predecessor ConfigurationHash
 
+	// BaseHash is that of the previous epoch. It is 0 in epoch 1, after an offline change, and in a record of an earlier release.
+	BaseHash ConfigurationHash
 	// IsCommitted states that this is the one configuration of Epoch. It is false for a
 	// change that is being prepared, and for a cluster file that no decision has confirmed yet.
 	IsCommitted bool

@@ -44,6 +44,7 @@ type document struct {
 	Term          model.TermID            `json:",omitempty"`
 	TermFirstSlot model.Slot              `json:",omitempty"`
 	Predecessor   model.ConfigurationHash `json:",omitempty"`
+	BaseHash      model.ConfigurationHash `json:",omitempty"`
 }
 
 func computeHash(body []byte) model.ConfigurationHash {
@@ -56,7 +57,7 @@ func encodeBody(configuration *model.Configuration) []byte {
 	encoded := document{
 		Epoch: configuration.Epoch, ProtocolVersion: configuration.ProtocolVersion, Origin: configuration.Origin, Author: configuration.Author,
 		Cluster: configuration.Cluster, Term: configuration.Term, TermFirstSlot: configuration.TermFirstSlot,
-		Predecessor: configuration.Predecessor,
+		Predecessor: configuration.Predecessor, BaseHash: configuration.BaseHash,
 	}
 	// Equal cluster files must have equal hashes, and JSON tells an empty list from nil.
 	policy := &encoded.Cluster.Policy
@@ -104,7 +105,7 @@ func ParseRecord(record []byte) (*model.Configuration, error) {
 		Epoch: decoded.Epoch, Hash: computeHash(body), Origin: decoded.Origin, Term: decoded.Term, TermFirstSlot: decoded.TermFirstSlot,
 		ConfigurationContent: model.ConfigurationContent{Cluster: decoded.Cluster, ProtocolVersion: decoded.ProtocolVersion, Attachment: attachment, Author: decoded.Author},
 		IsCommitted:          record[1] == stateCommitted, IsAbandoned: record[1] == stateAbandoned,
-		StartSlot: model.Slot(binary.BigEndian.Uint64(record[2:])), Predecessor: decoded.Predecessor,
+		StartSlot: model.Slot(binary.BigEndian.Uint64(record[2:])), Predecessor: decoded.Predecessor, BaseHash: decoded.BaseHash,
 	}, nil
 }
 

@@ -62,7 +62,7 @@ func buildSuccessor(current *model.Configuration, content model.ConfigurationCon
 	if err := completeSuccessor(&current.Cluster, &content.Cluster); err != nil {
 		return nil, err
 	}
-	next := model.Configuration{Epoch: current.Epoch + 1, ConfigurationContent: content, Origin: origin, Term: model.TermID(current.Epoch)}
+	next := model.Configuration{Epoch: current.Epoch + 1, ConfigurationContent: content, Origin: origin, Term: model.TermID(current.Epoch), BaseHash: current.Hash}
 	if content.Cluster.MaxFaults == current.Cluster.MaxFaults && slices.Equal(content.Cluster.Committee, current.Cluster.Committee) {
 		next.Term, next.TermFirstSlot = current.Term, current.GetTermFirstSlot()
 	}

@@ -138,8 +138,25 @@ func (t *Tracker) CheckStatement(stated wire.ConfigurationID, confirmedSlot mode
 // LacksEpoch reports whether epoch is later than all that the controller has committed.
 func (t *Tracker) LacksEpoch(epoch uint32) bool { return epoch > t.getCommittedEpoch() }
 
-// checkLineage reports false if item is a later committed epoch, and it or the held one is lost.
+// checkLineage reports false if item or a held epoch is lost.
 func (t *Tracker) checkLineage(item *catalog.Item) (isValid bool) {
+	previous, next := t.Catalog.FindCommitted(item.Epoch-1), t.Catalog.FindCommitted(item.Epoch+1)
+	switch {
+	case !t.checkLaterEpoch(item) || next != nil && next.BaseHash != 0 && next.BaseHash != item.Hash:
+		return false
+	case previous != nil && item.BaseHash != 0 && item.BaseHash != previous.Hash:
+		// The item is not stored, so the next process fetches it and finds the same.
+		if t.Catalog.FindCommitted(item.Epoch) == nil {
+			t.lineage.continuedEpoch = max(item.Epoch, t.getCommittedEpoch())
+		}
+		return false
+	default:
+		return true
+	}
+}
+
+// checkLaterEpoch reports false if item is a later committed epoch, and it or the newest held one is lost.
+func (t *Tracker) checkLaterEpoch(item *catalog.Item) (isValid bool) {
 	held := t.Catalog.GetNewestCommitted()
 	switch {
 	case !item.IsCommitted || item.Epoch <= t.getCommittedEpoch() || item.Hash == t.newest.Hash || item.Hash == t.successor.Hash:
