@@ -140,6 +140,10 @@ func (f *siteFeeder) recordPosition(now time.Duration, isOpen bool) {
 	if f.mayOpenLate && isOpen {
 		f.mayBeOpen, f.mayOpenLate = true, false
 	}
+	if isOpen && !f.mayBeOpen && !f.wasCommandedOpen && f.selection == selectionShed {
+		// Protection or an operator has opened it before the command.
+		f.selection, f.latchedKilowatts = selectionSkipped, 0
+	}
 	if f.isRestored && !isOpen && f.selection == selectionShed {
 		f.selection = selectionDeferred
 	}
