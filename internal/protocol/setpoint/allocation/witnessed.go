@@ -40,7 +40,8 @@ func (s *Site) RecordMissedRelease(slot model.Slot) {
 
 // RestoreFromWitness takes a witness's copy of the last report of an earlier process. Those of offPoints that the
 // site has lost count like stored ones, and share the off load in the ratio of their loads there.
-func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet) {
+// releaseSlot is the newest missed release that the witness knows of, or 0.
+func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet, releaseSlot model.Slot) {
 	getKilowatts := func(f *siteFeeder) int64 {
 		return (int64(f.NominalKilowatts)*int64(offPoints.GetLoadPercent(f.Point)) + 99) / 100
 	}
@@ -58,7 +59,7 @@ func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet) {
 			continue
 		}
 		// After a missed release, off load is in the report of a witness that has missed it too.
-		if f.isOpenAtWitness = true; min(report.OffKilowatts, sumKilowatts) == 0 || s.releaseSlot != 0 {
+		if f.isOpenAtWitness = true; min(report.OffKilowatts, sumKilowatts) == 0 || releaseSlot < s.releaseSlot {
 			continue
 		}
 		f.latchedKilowatts = min(report.OffKilowatts*getKilowatts(f)/sumKilowatts, int64(f.NominalKilowatts)*maxLoadPercent/100)

@@ -21,7 +21,7 @@ func TestWitnessRestoresTheLoadOfEachFeeder(t *testing.T) {
 	site := NewSite(0)
 	site.MarkStoreLost()
 	site.AdoptOrder(order, model.DefaultBreakerTimeout)
-	site.RestoreFromWitness(previous.ComputeReport(0), previous.ListOffPoints())
+	site.RestoreFromWitness(previous.ComputeReport(0), previous.ListOffPoints(), 0)
 	testutil.RequireEqual(t, "open feeders", site.AppendOpenFeeders(nil), previous.AppendOpenFeeders(nil))
 }
 
@@ -29,7 +29,7 @@ func TestLoadShowsTheClosingOfAFeederThatAWitnessHasNamed(t *testing.T) {
 	site := NewSite(0)
 	site.MarkStoreLost()
 	site.AdoptOrder(NewMeritOrder(model.FeederTable{{Priority: 1, NominalKilowatts: 8000}}), model.DefaultBreakerTimeout)
-	site.RestoreFromWitness(Report{StrandedKilowatts: 8000}, model.PointSet{0, 100})
+	site.RestoreFromWitness(Report{StrandedKilowatts: 8000}, model.PointSet{0, 100}, 0)
 	site.ApplySlot(0, Decision{Slot: 1})
 	for _, kilowatts := range []int32{0, 8000} {
 		testutil.RequireNoError(t, site.RecordReading(ReturnDelay, 0, model.FeederReading{Kilowatts: kilowatts, HasKilowatts: true}))
@@ -53,10 +53,21 @@ func TestOpenExemptFeederIsStrandedOnlyIfAWitnessCanMeanIt(t *testing.T) {
 		site.AdoptOrder(NewMeritOrder(model.FeederTable{
 			{Priority: model.PriorityExempt, NominalKilowatts: 500}, {Point: 1, Priority: 1, NominalKilowatts: 10_000},
 		}), model.DefaultBreakerTimeout)
-		site.RestoreFromWitness(test.report, test.offPoints)
+		site.RestoreFromWitness(test.report, test.offPoints, 0)
 		for point, position := range []model.BreakerPosition{model.BreakerOpen, model.BreakerClosed} {
 			testutil.RequireNoError(t, site.RecordReading(0, uint8(point), model.FeederReading{Breaker: position}))
 		}
 		testutil.RequireEqual(t, name, site.ComputeReport(0).StrandedKilowatts, test.strandedKilowatts)
+	}
+}
+
+func TestOnlyAWitnessThatKnowsOfAMissedReleaseRestoresOffLoad(t *testing.T) {
+	for releaseSlot, isRestored := range map[model.Slot]bool{0: false, 50: true} {
+		site := NewSite(0)
+		site.MarkStoreLost()
+		site.AdoptOrder(NewMeritOrder(model.FeederTable{{Priority: 1, NominalKilowatts: 8000}}), model.DefaultBreakerTimeout)
+		site.RecordMissedRelease(50)
+		site.RestoreFromWitness(Report{OffKilowatts: 8000}, model.PointSet{0, 100}, releaseSlot)
+		testutil.RequireEqual(t, "is restored", site.AppendOpenFeeders(nil)[0].IsConfirmed, isRestored)
 	}
 }
