@@ -11,7 +11,7 @@ from harness.cluster import Cluster
 from harness.iec104 import (ACTIVATION_TERMINATION, FLOAT_TYPES, NEGATIVE_BIT, OBJECT_SIZES_BY_TYPE, SETPOINT_TYPE,
                             START_BYTE, TESTFR_ACT, TIME_TAGGED_SETPOINT_TYPE, IEC104Master, encode_command)
 from harness.settings import API_PORT
-from harness.timing import sleep_until_offset, wait_until
+from harness.timing import get_slot, sleep_until_offset, wait_until
 
 OUTPUT_ADDRESS, ORDER_ADDRESS, RELEASE_ADDRESS = 1000, 2001, 2100
 SINGLE_COMMAND_TYPE, TIME_TAGGED_SINGLE_COMMAND_TYPE, INTERROGATION_TYPE = 45, 58, 100
@@ -106,7 +106,9 @@ def start_nginx(cluster: Cluster, http_block: str) -> None:
 
 
 def kill_node_after_command_decision(cluster: Cluster, i: int) -> None:
-    """Kill controller i in the slot after it has accepted its first command: after the decision, and before the action time."""
+    """Kill controller i in the slot after it has accepted its first order: after the decision, and before the action time."""
     wait_until(lambda: cluster.http.get_json(i, '/v1/audit?commands=true').get('entries'), interval_s=0.01)
-    sleep_until_offset(80)
+    slot = sleep_until_offset(80)
+    # A busy host can delay the offer, and an earlier kill would then prevent the order.
+    wait_until(lambda: any(row.get('output_kw') for row in cluster.http.list_slots(i, slot, get_slot())), interval_s=0.005)
     cluster.kill_nodes([i])
