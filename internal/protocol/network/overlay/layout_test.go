@@ -32,3 +32,24 @@ func TestHeadsKeepTheBudgetForAPostponementAndTwoVerdicts(t *testing.T) {
 		}
 	}
 }
+
+// An unlisted controller has no recorded slowdown, so its link looks better than those of the running ones.
+func TestUnlistedControllersAreNoRelaysAmongSlowLinks(t *testing.T) {
+	const size = 93
+	for fastCount := range model.NodeID(16) {
+		topology := overlay.NewTopology(model.NewCluster(size, 27, 9))
+		members := &roster.Roster{ID: roster.Name{Anchor: slot, ActionDelay: 1, Lookback: 1}.GetID(), Unlisted: roster.Set{17, 35, 56, 70}}
+		for id := fastCount; id < size; id++ {
+			if members.Lists(id) {
+				slowdown := roster.Slowdown{Delay: uint16(id), Serialization: 61}
+				members.Conditions = append(members.Conditions, roster.Entry{ID: id, Condition: roster.Condition{Slowdown: slowdown}})
+			}
+		}
+		layout := topology.GetLayout(slot, members)
+		for _, id := range members.Unlisted {
+			if children := layout.GetPosition(id).Children; len(children) > 0 {
+				t.Errorf("fastCount=%d: controller=%d has children=%v, expected none", fastCount, id, children)
+			}
+		}
+	}
+}

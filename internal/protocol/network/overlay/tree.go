@@ -248,10 +248,16 @@ func (t *Tree) indexPositions(occupants []model.NodeID) []uint16 {
 	return positions
 }
 
-// replaceRelays swaps each relay that is not available with a spare. Each relay has its own
+// replaceRelays swaps each relay that is not fit with a spare. Each relay has its own
 // sequence of spares, so rosters that differ in one controller give nearly the same tree.
 func (t *Tree) replaceRelays(occupants []model.NodeID, positions []uint16, members *roster.Roster) {
-	isAvailable := func(id model.NodeID) bool { return t.IsFit(members, id) }
+	t.swapRelays(occupants, positions, func(id model.NodeID) bool { return t.IsFit(members, id) })
+	// Without a fit spare, a slow one must do. An unlisted relay forwards no offer, and both paths of a site can have one.
+	t.swapRelays(occupants, positions, members.Lists)
+}
+
+// swapRelays replaces each relay for which isAvailable is false, as far as it is true for a spare.
+func (t *Tree) swapRelays(occupants []model.NodeID, positions []uint16, isAvailable func(model.NodeID) bool) {
 	for rank, index := range t.relays {
 		relay, position := occupants[index], t.Positions[index]
 		// The first pass skips the spares whose budget is too small for the position.
