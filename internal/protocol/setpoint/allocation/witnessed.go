@@ -52,9 +52,13 @@ func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet, relea
 			s.mayHaveOpenExempt = s.mayHaveOpenExempt || f.rank == exemptRank
 		}
 	}
-	s.mayHaveOpenExempt = s.mayHaveOpenExempt || report.OffKilowatts+report.StrandedKilowatts > sumKilowatts+roundingKilowatts
+	hasUnnamedLoad := report.OffKilowatts+report.StrandedKilowatts > sumKilowatts+roundingKilowatts
+	s.mayHaveOpenExempt = s.mayHaveOpenExempt || hasUnnamedLoad
 	for index := range s.feeders {
 		f := &s.feeders[index]
+		if hasUnnamedLoad && f.hasLostCommand && f.reading.Breaker == model.BreakerUnknown {
+			f.mayBeStrandedAtWitness = true
+		}
 		if !f.hasLostCommand || offPoints.GetLoadPercent(f.Point) == 0 || f.rank == exemptRank {
 			continue
 		}

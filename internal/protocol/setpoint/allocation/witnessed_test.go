@@ -71,3 +71,15 @@ func TestOnlyAWitnessThatKnowsOfAMissedReleaseRestoresOffLoad(t *testing.T) {
 		testutil.RequireEqual(t, "is restored", site.AppendOpenFeeders(nil)[0].IsConfirmed, isRestored)
 	}
 }
+
+func TestFirstPositionAfterALostDiskCanExplainAWitnessesStrandedLoad(t *testing.T) {
+	for _, strandedKilowatts := range []int64{0, 8000} {
+		site := NewSite(0)
+		site.MarkStoreLost()
+		site.AdoptOrder(NewMeritOrder(model.FeederTable{{Priority: 1, NominalKilowatts: 8000}}), model.DefaultBreakerTimeout)
+		site.RestoreFromWitness(Report{StrandedKilowatts: strandedKilowatts}, nil, 0)
+		site.ApplySlot(0, Decision{Slot: 1})
+		testutil.RequireNoError(t, site.RecordReading(ReadingTimeout, 0, model.FeederReading{Breaker: model.BreakerOpen}))
+		testutil.RequireEqual(t, "stranded kW", site.ComputeReport(ReadingTimeout).StrandedKilowatts, strandedKilowatts)
+	}
+}
