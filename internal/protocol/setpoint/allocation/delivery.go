@@ -50,6 +50,8 @@ func (s *Site) withdrawUnreadCommands(now time.Duration, outputKilowatts uint32)
 		if f.isOpenUnread && f.command == model.FeederCommandOpen && now >= f.confirmationDeadline && (isCovered || isSilent(f)) {
 			f.command, f.selection, f.wasCommandedOpen = model.FeederCommandNone, selectionSkipped, false
 			f.mayBeOpen, f.isOpenUnread, f.isUnreachable = false, false, true
+			// The command can have arrived, although its acknowledgement has not.
+			f.mayBeOpenUnreported = true
 			hasSilentGateway = hasSilentGateway || isSilent(f)
 		}
 	}

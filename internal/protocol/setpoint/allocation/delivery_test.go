@@ -81,3 +81,11 @@ func TestSilentGatewayCostsOneBreakerTimeoutInEachEvent(t *testing.T) {
 		f.requireSlot(inside, commandNone, Report{})
 	}
 }
+
+func TestWithdrawnFeederIsStrandedIfItsNextPositionIsOpen(t *testing.T) {
+	f := newUnreadSiteFixture(t)
+	f.now += maxReportPeriod
+	f.requireSlot(inside, commandNone, Report{})
+	f.sendReading(0, model.BreakerOpen)
+	f.requireSlot(inside, commandNone, Report{StrandedKilowatts: 8000})
+}

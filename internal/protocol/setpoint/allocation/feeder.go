@@ -79,8 +79,9 @@ type siteFeeder struct {
 	hasLostCommand bool
 	// isOpenAtWitness is set if a witness has named the feeder as one that an earlier process has opened.
 	isOpenAtWitness bool
-	// mayBeStrandedAtWitness is set until the first position, if a witness knows of load that its points do not explain.
-	mayBeStrandedAtWitness bool
+	// mayBeOpenUnreported lets the next position set hasLostCommand. It follows the withdrawal of
+	// an unread command, and a witness's copy with load that its points do not explain.
+	mayBeOpenUnreported bool
 }
 
 func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReading) {
@@ -139,8 +140,7 @@ func (f *siteFeeder) recordPosition(now time.Duration, isOpen bool) {
 		return
 	}
 	f.isOpenUnread = f.isOpenUnread && !isOpen
-	// A command that has ended hasLostCommand can have reached no gateway.
-	f.hasLostCommand, f.mayBeStrandedAtWitness = f.hasLostCommand || f.mayBeStrandedAtWitness && !f.mayBeOpen && !f.mayOpenLate, false
+	f.hasLostCommand, f.mayBeOpenUnreported = f.hasLostCommand || f.mayBeOpenUnreported && !f.mayBeOpen && !f.mayOpenLate, false
 	if f.mayOpenLate && isOpen {
 		f.mayBeOpen, f.mayOpenLate = true, false
 	}

@@ -57,7 +57,7 @@ func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet, relea
 	for index := range s.feeders {
 		f := &s.feeders[index]
 		if hasUnnamedLoad && f.hasLostCommand && f.reading.Breaker == model.BreakerUnknown {
-			f.mayBeStrandedAtWitness = true
+			f.mayBeOpenUnreported = true
 		}
 		if !f.hasLostCommand || offPoints.GetLoadPercent(f.Point) == 0 || f.rank == exemptRank {
 			continue
