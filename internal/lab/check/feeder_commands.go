@@ -81,11 +81,8 @@ func (c *Checker) describeOpeningProblem(site *feederSite, feeder *feederState, 
 // feeder entered the window. The records then determine the site's choice. A site that learns
 // of an entry before it has applied the preceding exit keeps its earlier choice.
 func isEntryUndisturbed(site *feederSite, feeder *feederState) bool {
-	enteredAt, metered := feeder.entrySlot.GetStart(), int64(feeder.equipment.MeteredKilowatts)
-	if 100*max(metered, -metered) <= meterOffsetPercent*feeder.nominalKilowatts && feeder.closedAt+meterLag+equipment.ReadingInterval >= enteredAt {
-		return false
-	}
-	return max(site.absentAt, feeder.exitSlot.GetStart())+reportDelay < enteredAt &&
+	enteredAt := feeder.entrySlot.GetStart()
+	return !feeder.mayPassForLag(enteredAt) && max(site.absentAt, feeder.exitSlot.GetStart())+reportDelay < enteredAt &&
 		feeder.equipmentChangedAt+readingDelay < enteredAt && !feeder.equipment.IsOpen && !feeder.equipment.IsInhibited
 }
 

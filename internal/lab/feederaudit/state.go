@@ -54,7 +54,7 @@ type feederState struct {
 	isOpeningLate bool
 	// isTripReported is set once the controller knows that protection has opened a breaker that it had not selected.
 	isTripReported bool
-	// closedLocallyAt is the last closing without the command to close.
+	// closedLocallyAt is the last closing without the command to close, or the last inhibit that prevented an opening.
 	closedLocallyAt time.Duration
 	// unusableAt is the last time at which the feeder could have been skipped.
 	unusableAt time.Duration
@@ -88,7 +88,7 @@ func (a *Auditor) recordFeeder(f *feederState, next *Feeder) {
 	}
 	a.recordPosition(f, &previous)
 	a.recordLoad(f, &previous)
-	isLeftOpen := f.IsOpen && a.idleAt == now
+	isLeftOpen := f.IsOpen && (a.sample.OutputKilowatts == 0 || f.isOpeningLate)
 	if !f.isOperable(now) || !f.hasLoad() || f.HasFailed || f.IsOpenedByTrip || isLeftOpen {
 		f.unusableAt = now
 	}
@@ -104,6 +104,9 @@ func (a *Auditor) recordPosition(f *feederState, previous *Feeder) {
 	}
 	if hasMoved {
 		f.isOpeningLate = f.IsOpen && !f.isCommandedOpen() && f.MovedAt > f.newOpenCommandAt-model.SlotDuration+a.sample.Policy.GetBreakerTimeout()
+	}
+	if f.IsInhibited && previous.Command == model.FeederCommandOpen && !f.IsOpen {
+		f.closedLocallyAt = now
 	}
 	isRecent := now <= f.MovedAt+delay
 	f.isClosingUnreported = !f.IsOpen && isSilent && (f.isClosingUnreported || isRecent && f.closedLocallyAt >= f.MovedAt)
@@ -123,7 +126,7 @@ func (a *Auditor) recordLoad(f *feederState, previous *Feeder) {
 	// A site without a reading estimates the load, and so does one that has lost its disk, for its open feeders.
 	isLoadLost := f.IsOpen && f.site.DiskLossAt > f.newOpenCommandAt
 	mayPassForLag := !f.IsOpen && now < f.MovedAt+meterLagTime && max(load, -int64(f.LoadKilowatts)) <= f.scaleNominal(offsetPercent)
-	lacksReading := f.site.silentAt == now && f.offAt != now || isLoadLost || mayPassForLag
+	lacksReading := f.site.silentAt == now && (f.offAt != now || f.IsOpenedByTrip) || isLoadLost || mayPassForLag
 	if !f.IsMetered || lacksReading {
 		low, high = min(low, f.scaleNominal(minLoadPercent)), max(high, f.scaleNominal(maxLoadPercent))
 	}

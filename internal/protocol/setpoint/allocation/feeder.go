@@ -221,7 +221,7 @@ func (f *siteFeeder) enterWindow(now time.Duration, state State) {
 		return
 	case f.mayBeOpen && reading.Breaker != model.BreakerClosed && reading.Kilowatts == 0:
 		// The feeder has not been restored since its last entry, so that latch still applies.
-	case f.isConfirmedOpen && reading.Breaker == model.BreakerOpen:
+	case f.mayBeOpen && reading.Breaker == model.BreakerOpen:
 		// The same holds if the meter of an open feeder lags or has an offset.
 	case reading.Breaker == model.BreakerOpen:
 		// Protection or an operator has opened it, so shedding it would gain nothing.
