@@ -6,7 +6,7 @@ All runs are simulated: 100 controllers, 200 slots, a new proposal in each slot,
 - **Symptom:** at 35% loss, 6 of 8 seeds reported promise 2, because one slot kept its predecessor's output. At 20, 25 and 30%, none of 8 did.
 - **Cause,** traced in all six: five or more late slots in a row have no output. The coordinators of a following slot then have no recent mark, and [suspend](../suspension.md) it, as they must.
   The specification had noticed that outage. But it allowed no suspension after 10 s without a fault, and a declared loss is no fault. So the outputs were right.
-- **Wrong guess:** that single coordinators had missed a mark which the others had.
-- **Fix:** that rule no longer applies to a slot which follows an interruption of the marks and loses over 25% of its datagrams. All 32 seeds then pass.
+- **A second cause,** seen once: a single coordinator lacked the marks, and its value was decided. The specification allowed for that only beside a fault.
+- **Fix:** a slot without a fault that loses over 25% of its datagrams may be suspended, if the marks were interrupted or some controller is disarmed.
 - **Cost:** in such slots the checker accepts a suspension. It still requires an applied slot in every 10 s.
-- **Test:** `TestSuspensionUnderHeavyLossIsNoViolation`. Three of its four seeds fail without the fix.
+- **Test:** `TestSuspensionUnderHeavyLossIsNoViolation`. Three of its four seeds fail without the fix. With it, 48 of 48 seeds pass.

@@ -92,7 +92,7 @@ func (c *Checker) checkOutputBounds(state *slotState) {
 		state.cost.hostDelay <= model.SlotDuration/10
 	seen.IsLossless = seen.IsFaultFree && !state.hasLateDatagram() && !state.rounds.followsLateDatagram
 	seen.MayHaveLateMark = !seen.IsLossless
-	seen.HasHeavyLoss = 100*state.cost.countLinkLosses() > heavyLossPercent*state.cost.sent.Datagrams
+	seen.HasHeavyLoss = seen.IsFaultFree && 100*state.cost.countLinkLosses() > heavyLossPercent*state.cost.sent.Datagrams
 	c.observeAbsences(state)
 	c.checkProgress(seen)
 	for ; c.specifiedEpoch < c.epochs.GetEpoch(state.slot).Number; c.specifiedEpoch++ {

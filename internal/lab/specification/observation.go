@@ -47,7 +47,7 @@ type Observation struct {
 	// IsFaultFree means that no fault had an effect, and that no link is slower than declared.
 	// IsLossless adds that no datagram was lost or late.
 	IsFaultFree, IsLossless bool
-	// HasHeavyLoss means that the links lost so many datagrams that marks can stop without any fault.
+	// HasHeavyLoss adds to IsFaultFree that the links lost so many datagrams that marks can stop.
 	HasHeavyLoss bool
 	// MayHaveLateMark means that the coordinators of the next slots can have got the mark late, or not at all.
 	MayHaveLateMark bool
@@ -177,7 +177,8 @@ func (p *progress) observeSuspension(seen *Observation, cluster *model.Cluster, 
 	if mayHaveRestarted || mayBeCutOff || mayLackEpoch || p.markedRun == 0 && seen.Slot-p.lastTimelySlot > armedSlots-maxMarkDelaySlots {
 		p.lastInterruptedSlot = seen.Slot
 	}
-	p.mayBeSuspended = int(seen.Slot-p.lastInterruptedSlot) <= p.responseSlots
+	// Under heavy loss, the value of one disarmed coordinator can win a round.
+	p.mayBeSuspended = int(seen.Slot-p.lastInterruptedSlot) <= p.responseSlots || seen.HasHeavyLoss && seen.Disarmed.Any()
 	p.isSuspended = p.mayBeSuspended && !seen.isApplied() && !p.mayHaveRecentMark(seen, actionDelay)
 }
 
