@@ -57,8 +57,17 @@ func TestSiteInMaintenanceAdoptsNoOutputWithAnEmptyDisk(t *testing.T) {
 	c.runFor(time.Second)
 	c.stopMembers(maintainedSite)
 	c.eraseDisks(model.DiskEmpty, maintainedSite)
-	c.deliverOnlyOutputExchanges(isolateNone)
+	// An adoption needs the committed configuration, and peers that are armed after the start.
+	c.loseMessages(func(_, to model.NodeID, message wire.Message) bool {
+		switch message.(type) {
+		case *wire.OutputExchange, *wire.Probe, *wire.ProbeReply, *wire.Chunk, *wire.StateReply:
+			return false
+		}
+		return to == maintainedSite
+	})
 	c.startMembers(maintainedSite)
+	c.runFor(2 * time.Second)
+	c.deliverOnlyOutputExchanges(isolateNone)
 	c.runFor(8 * time.Second)
 	testutil.RequireEqual(t, "slot of the output", c.getStatus(maintainedSite).Output.Slot, 0)
 }
