@@ -14,6 +14,8 @@ const (
 	// With over maxUnpacedHolders among over maxUnpacedSites, a request can wait for its bound until the setpoint has not risen
 	// for pacedResponseFactor times responseSlots. It gets no successful reply meanwhile.
 	maxUnpacedHolders, maxUnpacedSites, pacedResponseFactor = 4, 64, 3
+	// maxUnpacedFastSites replaces maxUnpacedSites if all acceptors have links of at least minFastKbitPerSecond.
+	maxUnpacedFastSites, minFastKbitPerSecond = 384, 1000
 )
 
 // site follows the sources of one controller.
@@ -150,6 +152,13 @@ func (m *Model) keepRoundedValue(ended *site) {
 	}
 }
 
+func mayPaceWrites(cluster *model.Cluster) bool {
+	isSlow := func(id model.NodeID) bool { return cluster.GetLink(id).RateKbitPerSecond < minFastKbitPerSecond }
+	size := cluster.GetSize()
+	return size > maxUnpacedFastSites ||
+		size > maxUnpacedSites && (cluster.Link.RateKbitPerSecond < minFastKbitPerSecond || slices.ContainsFunc(cluster.Committee, isSlow))
+}
+
 // protectWrites finds the newest write that must survive every fault: one with a successful reply, one that a decision
 // names, or one whose site has been present in a working cluster for responseSlots since.
 func (m *Model) protectWrites(s *site, owner *source, confirmsSetpoint bool) {
@@ -161,7 +170,7 @@ func (m *Model) protectWrites(s *site, owner *source, confirmsSetpoint bool) {
 		}
 		isNamed := confirmsSetpoint && w == owner.findCurrentWrite(m.slot)
 		statedRun := min(s.presentRun, int(m.slot+1-w.first.latest))
-		if w.kilowatts.High > 0 && m.holderCount > maxUnpacedHolders && m.cluster.GetSize() > maxUnpacedSites {
+		if w.kilowatts.High > 0 && m.holderCount > maxUnpacedHolders && mayPaceWrites(m.cluster) {
 			statedRun = min(statedRun, int(m.slot-m.lastRiseSlot)) / pacedResponseFactor
 		}
 		isStated := m.isResponsive && statedRun >= m.responseSlots && m.slot < w.crashSlot && !w.mayBeRefused
