@@ -19,8 +19,44 @@ Each verdict is model-labelled, by a model that did not write the change.
 | The allocation's simulation, `isSurplusLasting` and `sumOffKilowatts` | They forbade every trim at a constant output | Accepted; the last two are looser than needed |
 | The tests of restarts with open feeders, of left-open feeders and of lasting surpluses | They pinned BR4, N761 and N762 | Accepted |
 | going_back_restores_late_rise.py and going_back_rejects_usual_flags.py | They followed the old steps | Accepted |
+| The 13 older scripts in repro/upgrade | They only gained the release 55b1d67d, and the steps' new numbers | Accepted |
+| The wait in `TestHealthChecksOfTheTLSPortHideNoRefusedCertificate` | It could close the server before that had logged the refusal | Accepted by reading; the assertion follows a timeout too |
+
+## Changes after ee3d565d
+
+| Test or check | Why the old one was wrong | Verdict |
+|---|---|---|
+| The specification's lower bound after a suspension | It required a rise that no equipment had seen (OU6) | Accepted. It stays at the newest applied output, and rejects a mutant that withdraws an applied rise |
+| The specification's protection of writes without a successful reply | Paced raises take longer | It was wider than needed: it began above 64 sites on all links. Now tightened to the product's limits, 384 on fast links |
+| The specification's other rules for holds and standing setpoints | They allowed OU1, OU2 and OU5 | Accepted; stricter |
+| Suspension under heavy loss (N820) | A declared loss can interrupt the marks | Accepted by reading. It needs both the loss and the interruption, and progress is still required |
+| `sumOffKilowatts` after an outage (N621) | It counted pending feeders as 0 kW, and rejects the fixed code | Accepted, with an objection |
+| The audit's `proposal-accepted`, and its lost proposal with status 200 | They pinned RE1 | Accepted, with an objection. The old record must now fail |
+| The allowances of the feeder checks for light loads, late closings, estimates and silent gateways | The equipment now has these faults | Accepted by reading. Each needs its cause at that feeder or site |
+| The new `feederaudit` | | Accepted by reading, with objections |
+| 13 scripts with one-slot proposals | They relied on an immediate reply | Accepted. 12 were run, and their proposals reach their slots. The two races with a release fail on mutants. rolling_disk_replacement_refuses_history.py was only read |
+| second_restart_after_resume_loses_hold.py | The tester's version required a fall before the site's master writes | As strict for the lost hold, and fails without the fix. The late fall is a recorded cost |
+| returning_site_blocks_changes.py | The tester's version waited for a valid output under the lost epoch | Accepted; it fails at ee3d565d |
+| `TestClusterContinuesFromCopiedDisksOnceEveryAcceptorRuns` | It pinned N778 | Accepted. It is exact: two slots must stay open, and all others be decided |
+| The fixture of actuation/exchange_test.go | Messages have a new flag | It set the flag always, so a mutant that requires it of every site passed. Corrected |
+| The tests of lowerings, retained setpoints, blocks, unverified rises and applied rises | They pinned OU4 to OU6, or relied on them | Accepted by reading; the old cases have successors |
+| The tests of rounding, deferred raises and the largest states | They pinned OU2, or a deleted mechanism | Accepted by reading. A raise may now wait in a full state, and no site may gain a source |
+| The tests of witnesses and lost disks, and the changed scripts in repro/feeders | They pinned BR4 and BR9 | Accepted; stricter |
+
+## New tests that were run without their fixes
+
+| Test | Result |
+|---|---|
+| `TestResumeKeepsTheOwnerAndTheExpiryOfEachHold`, `TestResumeFromAnOlderStateKeepsALaterHold`, `TestResumeKeepsAnOutputThatOnlyItsAdopterHolds`, `TestKillWithAnUnwrittenFlagOutdatesTheOutput`, `TestTrackerSearchesAgainAfterALongGap`, `TestShareAtTheLastContact` | Each fails |
+| `TestSiteInMaintenanceAdoptsNoOutputWithAnEmptyDisk` | It passed: its cluster stalled before the site's start, so nothing could be adopted. The stall now follows the start, and the test fails |
 
 ## Objections that stand
 
 - going_back_ends_maintenance.py is weaker: it no longer compares the site's share, which the new steps lose.
 - No test fails without the lab checker's rule against an adopted fall from before the equipment's slot.
+- window-shrinks-below-the-output.yaml no longer tests N621: with the new `sumOffKilowatts`, the code of ee3d565d passes it. Its upper bound is 326 MW for a window of 171 MW.
+  Counting pending feeders with their measured load did not help. Only the unit tests guard that fix.
+- With a confirmation count above 1, the audit accepts 504 for every one-slot proposal, even one that its slot has decided. It also accepts 504 beside the block of another site.
+- In a cluster that paces raises, the specification protects a write without a successful reply only after a pause of all rises, or once a decision names it.
+- `feederaudit` requires no total for a breaker that opens after its timeout and the end of its command, and no lower bound of any total while one site is unknown.
+  It allows 0 kW for a feeder that was open at the loss of a disk, so it cannot detect an undercount as in N813. Each change of the output restarts its count of openings.
