@@ -11,7 +11,7 @@ node does. `campaign --feeders` adds the triggers, and leaves the scenarios of t
 
 **On the release 55b1d67d,** with this lab ported to it, 19 of 300 simulated runs failed: 10 commanded an inhibited feeder after a disk fault, 6 had a wrong window,
 and one each a shortfall, a surplus and an overstated total. On the present code it found [N810](n810-restart-during-travel.md), [N811](n811-rotation-stops-at-the-limit.md),
-[N812](n812-unstored-opening-is-hidden.md), [N813](n813-lost-disk-splits-load-evenly.md), [N814](n814-added-site-reports-other-counts.md), [N815](n815-trip-before-the-command.md) and [N816](n816-lagging-meter-hides-open-feeder.md).
+[N812](n812-unstored-opening-is-hidden.md), [N813](n813-lost-disk-splits-load-evenly.md), [N814](n814-second-total-before-an-epoch.md), [N815](n815-trip-before-the-command.md) and [N816](n816-lagging-meter-hides-open-feeder.md).
 
 **False alarms fixed:** [N735](n735-slow-closing-counts-as-off.md). In seed 7102224, a removed controller counted as a site in service. In seed 50346, the simulated crew closed
 breakers before their inhibit was set.

@@ -4,5 +4,5 @@
 - **Cause:** near a steady slot, controllers state a slot's counts again until their total has arrived. In the first rounds of an epoch, that second total included the added site's datagrams.
   The members kept the first one, and the added site had only the second.
 - **Fix:** counts are not stated again in the first four slots of an epoch.
-- **Test:** the scenario `second-total-before-an-epoch`. It failed without the fix, but whether it reaches the case depends on its draws.
+- **Test:** `TestAddedSiteReportsTheCountsOfTheMembers`. Without the fix, 7 of its 15 seeds failed.
 - **Cost:** FI6 can again leave up to three slots without counts at the start of an epoch.

@@ -3,6 +3,8 @@ package check
 import (
 	"fmt"
 	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // minOffPercent of the output must be off. The rest allows for the meters' error.
@@ -26,6 +28,8 @@ func (c *Checker) sumDisconnectedKilowatts(horizon time.Duration) (sum int64) {
 		isOpen := feeder.equipment.IsOpen || feeder.localClosingAt != 0 && (!isPresent || feeder.localClosingAt >= horizon)
 		switch {
 		case !isOpen || isPresent && !feeder.isInWindow(c.fleet.newest.Window):
+		case feeder.equipment.Kilowatts < 0 && feeder.command != model.FeederCommandOpen:
+			// The cluster is not responsible for a tripped export.
 		case feeder.equipment.IsMetered && feeder.equipment.IsOpen && !feeder.mayBeEstimated:
 			sum += int64(feeder.equipment.Kilowatts)
 		default:

@@ -103,7 +103,7 @@ func (a *Auditor) recordPosition(f *feederState, previous *Feeder) {
 		}
 	}
 	if hasMoved {
-		f.isOpeningLate = f.IsOpen && !f.isCommandedOpen() && f.MovedAt > f.newOpenCommandAt-model.SlotDuration+a.sample.Policy.GetBreakerTimeout()
+		f.isOpeningLate = f.IsOpen && !f.isCommandedOpen() && a.exceedsBreakerTimeout(f)
 	}
 	if f.IsInhibited && previous.Command == model.FeederCommandOpen && !f.IsOpen {
 		f.closedLocallyAt = now
@@ -116,6 +116,11 @@ func (a *Auditor) recordPosition(f *feederState, previous *Feeder) {
 	if f.IsOpen && !f.isTripReported || f.isClosingUnreported {
 		f.offAt = now
 	}
+}
+
+// exceedsBreakerTimeout takes an open feeder. Its command can be up to a slot older than the sample that first had it.
+func (a *Auditor) exceedsBreakerTimeout(f *feederState) bool {
+	return f.MovedAt > f.newOpenCommandAt-model.SlotDuration+a.sample.Policy.GetBreakerTimeout()
 }
 
 // recordLoad widens the bounds at each change of the load. It narrows them once the controller must have the reading.

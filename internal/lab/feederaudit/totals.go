@@ -25,7 +25,7 @@ func (a *Auditor) checkTotals() string {
 		}
 		switch isSilent := f.site.silentAt >= since; {
 		case !f.IsOpen || f.IsOpenedByTrip || f.isOpeningLate || f.MovedAt >= since:
-		case f.isOpeningUnreported && f.site.staleAt >= max(f.MovedAt, since-a.getReportingDelay()):
+		case f.isOpeningUnreported && (a.exceedsBreakerTimeout(f) || f.site.staleAt >= max(f.MovedAt, since-a.getReportingDelay())):
 		case isSilent && f.isOpeningUnreported:
 			// The witnesses know the command, and estimate the load.
 			lowest += min(f.minKilowatts, f.scaleNominal(minLoadPercent))

@@ -97,10 +97,6 @@ func (c *Certifier) takeTotals(round *certifierSlot, statement *knowledge.Statem
 	var totals []wire.Total
 	for index, counts := range append([]model.Counts{statement.Counts}, statement.EarlierCounts[:statement.EarlierSlotCount]...) {
 		earlier := slot - 1 - model.Slot(index)
-		// The previous epoch's rounds sum its earlier slots, over other members.
-		if epoch := round.anchor.Value.Epoch; epoch.Stage == model.StageStarting && earlier < epoch.Since-1 {
-			break
-		}
 		toggles := round.anchor.Roster.Unlisted.Toggle(uncounted.Union(c.listRemovedSenders(earlier, round.anchor)))
 		totals = append(totals, wire.Total{Slot: earlier, Counts: counts, LaterSlotCount: model.Slot(index), Toggles: toggles})
 	}
