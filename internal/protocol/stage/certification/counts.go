@@ -38,6 +38,9 @@ func (a *Acknowledger) countSlotsWithoutRound(anchor model.Slot, statement *know
 	for slot := anchor; slot > anchor-2*timeconst.SteadyAckPeriod; slot-- {
 		isNearSteadySlot = isNearSteadySlot || a.decisions.Load(slot).IsSteady
 	}
+	// A second total of a slot before the epoch would include other members than the first.
+	epoch := a.decisions.Load(anchor).Value.Epoch
+	isNearSteadySlot = isNearSteadySlot && (epoch.Stage != model.StageStarting || epoch.Since <= anchor-timeconst.SteadyAckPeriod)
 	for slot := anchor - 1; slot%timeconst.SteadyAckPeriod != 0; slot-- {
 		if entry := a.decisions.Load(slot); entry.HasValue() && !entry.SkipsAckRound() && (!isNearSteadySlot || a.decisions.Load(slot-1).Record.Counts.Datagrams > 0) {
 			break
