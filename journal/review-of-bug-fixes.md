@@ -29,7 +29,7 @@ Each verdict is model-labelled, by a model that did not write the change.
 | The specification's lower bound after a suspension | It required a rise that no equipment had seen (OU6) | Accepted. It stays at the newest applied output, and rejects a mutant that withdraws an applied rise |
 | The specification's protection of writes without a successful reply | Paced raises take longer | It was wider than needed: it began above 64 sites on all links. Now tightened to the product's limits, 384 on fast links |
 | The specification's other rules for holds and standing setpoints | They allowed OU1, OU2 and OU5 | Accepted; stricter |
-| Suspension under heavy loss (N820) | A declared loss can interrupt the marks | Accepted by reading. It needs both the loss and the interruption, and progress is still required |
+| Suspension under heavy loss (N820) | A declared loss can interrupt the marks | Accepted by reading, with an objection. It needs over 25% loss without a fault, and progress is still required |
 | `sumOffKilowatts` after an outage (N621) | It counted pending feeders as 0 kW, and rejects the fixed code | Accepted, with an objection |
 | The audit's `proposal-accepted`, and its lost proposal with status 200 | They pinned RE1 | Accepted, with an objection. The old record must now fail |
 | The allowances of the feeder checks for light loads, late closings, estimates and silent gateways | The equipment now has these faults | Accepted by reading. Each needs its cause at that feeder or site |
@@ -42,6 +42,8 @@ Each verdict is model-labelled, by a model that did not write the change.
 | The tests of lowerings, retained setpoints, blocks, unverified rises and applied rises | They pinned OU4 to OU6, or relied on them | Accepted by reading; the old cases have successors |
 | The tests of rounding, deferred raises and the largest states | They pinned OU2, or a deleted mechanism | Accepted by reading. A raise may now wait in a full state, and no site may gain a source |
 | The tests of witnesses and lost disks, and the changed scripts in repro/feeders | They pinned BR4 and BR9 | Accepted; stricter |
+| `kill_node_after_command_decision` in the harness | On a busy host, the kill could prevent the order | Accepted by reading |
+| `TestAddedSiteReportsTheCountsOfTheMembers`, formerly an expected failure with 30 seeds | N814 got a fix | Accepted; its 15 seeds fail without a fix |
 
 ## New tests that were run without their fixes
 
@@ -60,3 +62,4 @@ Each verdict is model-labelled, by a model that did not write the change.
 - In a cluster that paces raises, the specification protects a write without a successful reply only after a pause of all rises, or once a decision names it.
 - `feederaudit` requires no total for a breaker that opens after its timeout and the end of its command, and no lower bound of any total while one site is unknown.
   It allows 0 kW for a feeder that was open at the loss of a disk, so it cannot detect an undercount as in N813. Each change of the output restarts its count of openings.
+- Above 25% loss, one disarmed controller lets any slot keep the previous output. The checker then requires neither a rise nor a fall, only an applied slot in every 10 s.
