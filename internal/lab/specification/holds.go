@@ -27,6 +27,8 @@ type site struct {
 	blockedSlot model.Slot
 	// hasUnknownSources is isUnknown for the sources that have never written to this site.
 	hasUnknownSources bool
+	// awaitsDecision is set from a crash until a slot with an output has the site. Only that shows it what it inherits.
+	awaitsDecision bool
 	// presentRun and absentRun count the slots since it was last absent and present. countedRun counts those of
 	// presentRun in which it has also known all its holds, and so has stated them in each census.
 	presentRun, absentRun, countedRun int
@@ -120,8 +122,10 @@ func (m *Model) beginWrites(seen *Observation) {
 			isConfirmer := seen.Decision.HasOutput && seen.isConfirmingSite(index) && (areConfirmersKnown || seen.Decision.Proposer == id)
 			m.protectWrites(s, owner, isConfirmer && len(s.sources) == 1)
 		}
+		s.awaitsDecision = s.awaitsDecision && (isAbsent || !seen.Decision.HasOutput)
 		for ; len(s.crashSlots) > 0 && s.crashSlots[0] <= m.slot; s.crashSlots = s.crashSlots[1:] {
 			s.setUnknown(true)
+			s.awaitsDecision = true
 		}
 		for _, owner := range s.sources {
 			// A write can begin in the slot after its process has ended.
@@ -194,7 +198,7 @@ func (m *Model) retractHolds() (holderCount int) {
 		for _, owner := range s.sources {
 			owner.statedRun = extendRun(owner.statedRun, s.presentRun > 0 && !owner.isUnknown)
 		}
-		s.countedRun = extendRun(s.countedRun, s.presentRun > 0 && (s.getBound() == 0 || !s.isInheriting(m.hasRenamedSources)))
+		s.countedRun = extendRun(s.countedRun, s.presentRun > 0 && (s.getBound() == 0 || !s.awaitsDecision && !s.isInheriting(m.hasRenamedSources)))
 		if m.retractSiteHolds(s); s.getBound() > 0 {
 			holderCount++
 		}
