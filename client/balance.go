@@ -1,13 +1,24 @@
 package client
 
 // Balance compares the output that equipment sees with what the sites shed, as of the applied slot.
-// Its sums are 0 if the configuration lists no sheddable load. With a feeder table, it has only the StrandedKilowatts of Fleet.
+// Its sums are 0 if the configuration lists no sheddable load. With a feeder table, it has only Feeders and the
+// StrandedKilowatts of Fleet.
 type Balance struct {
 	// ShortfallKilowatts is the part of the output that exceeds the total sheddable load.
 	ShortfallKilowatts int64 `json:"shortfall_kw"`
 	Deviation
 	// Sites lists, in ascending order, the other sites that the marks of the applied slot count out.
 	Sites []AbsentSite `json:"sites"`
+	// Feeders is set only in a Status, with a feeder table.
+	Feeders *FeederBalance `json:"feeders,omitzero"`
+}
+
+// FeederBalance compares the output with the breakers' reports. Its fields are those of FleetLoad.
+// They are nil if no slot of the last 10 s has summed the reports.
+type FeederBalance struct {
+	ShedKilowatts        *int64 `json:"shed_kw"`
+	ShortfallKilowatts   *int64 `json:"shortfall_kw"`
+	UnconfirmedKilowatts *int64 `json:"unconfirmed_kw"`
 }
 
 // Deviation is the difference between the shares of absent sites, and those that they had at their last contact.

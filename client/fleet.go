@@ -44,6 +44,8 @@ type FleetTotals struct {
 	SiteCounts map[SiteState]int `json:"site_counts"`
 	// UnknownShareCount counts the sites with FleetSite.IsShareUnknown.
 	UnknownShareCount int `json:"unknown_share_count"`
+	// UncertainShareCount counts the sites with FleetSite.IsShareUncertain.
+	UncertainShareCount int `json:"uncertain_share_count,omitzero"`
 }
 
 // FleetZone is one zone of a Fleet.
@@ -62,6 +64,9 @@ type FleetSite struct {
 	// IsShareUnknown is set for a site that is not live, and whose last share this armed controller does not know.
 	// It counts as neither shed nor stranded.
 	IsShareUnknown bool `json:"share_unknown,omitzero"`
+	// IsShareUncertain is set for a site that is not live, and whose last share is known only as a range.
+	// The lower bound gives its shortfall, and the upper bound its stranded load.
+	IsShareUncertain bool `json:"share_uncertain,omitzero"`
 }
 
 // Fleet is the reply of GET /v1/fleet: the whole cluster as one controller knows it.
@@ -77,6 +82,9 @@ type Fleet struct {
 	// Both are nil if the controller is not armed.
 	OutputKilowatts *int64 `json:"output_kw"`
 	OrderKilowatts  *int64 `json:"order_kw"`
+	// NeedsCommand and Restoring are those of Status, and false if the controller is not armed.
+	NeedsCommand bool `json:"needs_command,omitzero"`
+	Restoring    bool `json:"restoring,omitzero"`
 	FleetTotals
 	// Feeders is nil without a feeder table.
 	Feeders *FleetFeederState `json:"feeders,omitzero"`

@@ -25,3 +25,14 @@ func TestFleetCommand(t *testing.T) {
 	runCommand(t, "fleet --json "+controller.address, 0, `"shed_kw":49980`)
 	runCommand(t, "fleet --zone east "+controller.address, exitUsage, `zone="east"`)
 }
+
+func TestStatusNamesFeederShortfallAndAwaitedRelease(t *testing.T) {
+	controller := startFakeController(t, apitest.Credentials{})
+	controller.UpdateState(func(state *backendtest.State) {
+		state.Status.Output = model.Actuation{Slot: backendtest.CurrentSlot - 1, Kilowatts: 30_000, Armed: true, Valid: true}
+		state.Status.Feeders = model.FeederTotals{FeederCount: 8, Slot: backendtest.CurrentSlot - 1}
+		state.Status.Shedding.NeedsCommand = true
+	})
+	runCommand(t, "status "+controller.address, 0,
+		"SHORTFALL   Open breakers shed 0 kW, which is 30,000 kW below the output.", "Restoration needs a release")
+}

@@ -180,6 +180,9 @@ func (t *statusText) addShedding(status client.Status) {
 	if status.Restoring {
 		t.addLine("Restoring", "the restoration policy keeps the output above the setpoint and the holds")
 	}
+	if status.NeedsCommand {
+		t.addLine("Restoration", "needs a release: the policy keeps load off after its request has ended")
+	}
 	for _, site := range status.Blocked {
 		t.addLine("Blocked", "%s", formatSite(site))
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/fleetview"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
@@ -39,6 +40,21 @@ func computeBalance(configuration *backend.Configuration, status *model.Status, 
 		balance.Sites = append(balance.Sites, site)
 	}
 	return balance
+}
+
+// computeFeederBalance returns nil without a feeder table.
+func computeFeederBalance(configuration *backend.Configuration, status *model.Status) *client.FeederBalance {
+	if status.Feeders.FeederCount == 0 {
+		return nil
+	}
+	if fleetview.IsMeasurementOutdated(int64(status.Feeders.Slot), int64(status.Slot)) {
+		return &client.FeederBalance{}
+	}
+	cluster := &configuration.GetOutputConfiguration(status.Output).Cluster
+	load := convertFeederTotals(&status.Feeders, shares.GetEquipmentKilowatts(cluster, status.Output.Kilowatts))
+	return &client.FeederBalance{
+		ShedKilowatts: load.ShedKilowatts, ShortfallKilowatts: load.ShortfallKilowatts, UnconfirmedKilowatts: load.UnconfirmedKilowatts,
+	}
 }
 
 func computeDeviation(site model.AbsentSite, expectedKilowatts uint32, isInMaintenance bool) (deviation client.Deviation) {

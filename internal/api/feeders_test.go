@@ -114,6 +114,7 @@ func TestBalanceWithFeedersHasOnlyTheMeasuredStrandedLoad(t *testing.T) {
 	status, err := f.client.GetStatus(t.Context())
 	testutil.RequireNoError(t, err)
 	expected := client.Balance{Deviation: client.Deviation{StrandedKilowatts: 5000}, Sites: []client.AbsentSite{}}
+	expected.Feeders = &client.FeederBalance{} // The totals of slot 1 are outdated.
 	testutil.RequireEqual(t, "balance", status.Balance, expected)
 }
 

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -94,6 +97,7 @@ func (b *fleetBuilder) buildHeader() client.Fleet {
 		fleet.NotArmedReason = cmp.Or(status.Reason, "no slot has been applied since the start")
 		return fleet
 	}
+	fleet.NeedsCommand, fleet.Restoring = status.Shedding.NeedsCommand, status.Shedding.IsRestoring
 	if fleet.OutputKilowatts = new(int64(b.outputKilowatts)); status.Shedding.HasOrder {
 		fleet.OrderKilowatts = new(int64(status.Shedding.Order.Kilowatts))
 	}
@@ -136,7 +140,7 @@ func (b *fleetBuilder) buildSite(id model.NodeID) client.FleetSite {
 	if absence := b.absences[id]; site.State != client.SiteLive {
 		deviation, site.IsShareUnknown = computeDeviation(absence, share, site.State == client.SiteMaintenance), !absence.IsKnown
 		shortfall = deviation.UntakenKilowatts + deviation.UnconfirmedKilowatts
-		available = int64(share) - shortfall
+		available, site.IsShareUncertain = int64(share)-shortfall, absence.MinKilowatts != absence.MaxKilowatts
 	}
 	site.FleetLoad = client.FleetLoad{
 		AvailableKilowatts: &available, ShedKilowatts: new(int64(share) - shortfall), ShortfallKilowatts: &shortfall,
@@ -154,6 +158,9 @@ func addSite(totals *client.FleetTotals, site *client.FleetSite) {
 	}
 	if totals.SiteCounts[site.State]++; site.IsShareUnknown {
 		totals.UnknownShareCount++
+	}
+	if site.IsShareUncertain {
+		totals.UncertainShareCount++
 	}
 	addOptional(&totals.AvailableKilowatts, site.AvailableKilowatts)
 	addOptional(&totals.ShedKilowatts, site.ShedKilowatts)
@@ -177,5 +184,10 @@ func matchesQuery(site *client.FleetSite, query client.FleetQuery) bool {
 	hasState := slices.Contains([]string{"", client.AllSites, string(site.State)}, query.Sites) ||
 		query.Sites == client.AbsentSites && site.State != client.SiteLive
 	return hasState && (query.Zone == "" || strings.EqualFold(site.Zone, query.Zone)) &&
-		strings.Contains(strings.ToLower(site.Name), strings.ToLower(query.Name))
+		(query.Name == "" || strings.Contains(foldName(site.Name), foldName(query.Name)))
+}
+
+// foldName removes the differences in letter case, Unicode normalization form and repeated white space.
+func foldName(name string) string {
+	return strings.Join(strings.Fields(norm.NFKC.String(cases.Fold().String(norm.NFKD.String(name)))), " ")
 }

@@ -64,7 +64,7 @@ func TestFleetReplyHasDetailsOnlyOnRequest(t *testing.T) {
 	f.backend.SetEmergency(false)
 	f.backend.UpdateState(func(state *backendtest.State) { state.Status.Output.Kilowatts = 10_500 })
 	f.assertJSON(f.sendRequest(http.MethodGet, "/v1/fleet", ""), `{
-		"controller": {"id": 1, "name": "B"}, "slot": 7200000000, "valid": true, "shadow": false, "order_kw": 700,
+		"controller": {"id": 1, "name": "B"}, "slot": 7200000000, "valid": true, "shadow": false, "order_kw": 700, "restoring": true,
 		"output_kw": 10500, "available_kw": 10000, "shed_kw": 10000, "shortfall_kw": 500, "unconfirmed_kw": 0, "stranded_kw": 0,
 		"site_counts": {"live": 4, "down": 0, "fenced": 0, "maintenance": 0, "unknown": 0}, "unknown_share_count": 0}`)
 	fleet := f.getFleet(client.FleetQuery{ListsZones: true, Sites: client.AbsentSites, Zone: "SOUTH"})

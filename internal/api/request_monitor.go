@@ -22,6 +22,9 @@ type requestMonitor struct {
 	mutex                            sync.Mutex
 	sinceSlot, lastSlot              model.Slot
 	lowestKilowatts, outputKilowatts uint32
+	// decidedKilowatts is the output of decidedSlot, the newest decided slot.
+	decidedSlot      model.Slot
+	decidedKilowatts uint32
 	// refusedLastSlots holds the end of the lifetime of each source's undeliverable request, until the controller gets a new lease.
 	refusedLastSlots map[model.Source]model.Slot
 }
@@ -34,6 +37,10 @@ func (m *requestMonitor) addEvent(event *model.Event) {
 	case model.EventOutputChanged:
 		if m.outputKilowatts = event.Output.Kilowatts; m.lowestKilowatts <= m.outputKilowatts {
 			m.lowestKilowatts = 0 // The wait has ended, even if the output falls before the next proposal.
+		}
+	case model.EventDecided:
+		if event.Decision.HasOutput && event.Slot > m.decidedSlot {
+			m.decidedSlot, m.decidedKilowatts = event.Slot, event.Decision.OutputKilowatts
 		}
 	case model.EventProposed:
 		m.addProposal(event.Slot, event.Decision.Kilowatts)
@@ -81,7 +88,12 @@ func (m *requestMonitor) findUnservedRequest(status *model.Status) *client.Unser
 	defer m.mutex.Unlock()
 	lastSlot := m.getLastSlot(status.Slot)
 	isOverdue := lastSlot-m.sinceSlot > model.Slot(status.ActionDelay+serviceTimeoutSlots)
-	if !isOverdue || status.Slot-lastSlot > maxProposalGapSlots || m.lowestKilowatts <= status.Output.Kilowatts {
+	outputKilowatts := status.Output.Kilowatts
+	if status.Maintenance != model.MaintenanceOff {
+		// The controller's own output does not follow the cluster's.
+		outputKilowatts = max(outputKilowatts, m.decidedKilowatts)
+	}
+	if !isOverdue || status.Slot-lastSlot > maxProposalGapSlots || m.lowestKilowatts <= outputKilowatts {
 		return nil
 	}
 	return &client.UnservedRequest{Kilowatts: int64(m.lowestKilowatts), SinceSlot: int64(m.sinceSlot)}

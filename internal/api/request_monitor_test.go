@@ -82,3 +82,16 @@ func TestUndeliverableRequestIsUnservedForItsLifetime(t *testing.T) {
 		testutil.RequireEqual(t, name, monitor.findUnservedRequest(&model.Status{Slot: test.slot, ActionDelay: 1}) != nil, test.isUnserved)
 	}
 }
+
+func TestRequestInMaintenanceIsComparedWithTheDecidedOutput(t *testing.T) {
+	for decidedKilowatts, isUnserved := range map[uint32]bool{80: false, 79: true} {
+		var monitor requestMonitor
+		status := model.Status{ActionDelay: 1, Maintenance: model.MaintenanceOn}
+		for status.Slot = 1000; status.Slot < 1040; status.Slot++ {
+			monitor.addEvent(new(newProposedEvent(status.Slot, 80)))
+			decision := model.Decision{HasOutput: true, OutputKilowatts: decidedKilowatts}
+			monitor.addEvent(&model.Event{Kind: model.EventDecided, Slot: status.Slot, Decision: decision})
+		}
+		testutil.RequireEqual(t, "is unserved", monitor.findUnservedRequest(&status) != nil, isUnserved)
+	}
+}

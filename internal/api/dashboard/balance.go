@@ -38,6 +38,7 @@ func ListBalanceNotices(balance *client.Balance) (notices []webpage.Notice) {
 		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: "Shortfall.", Text: fmt.Sprintf(
 			"The output exceeds the total sheddable load by %s, which no site sheds.", formatKilowatts(balance.ShortfallKilowatts))})
 	}
+	notices = append(notices, listFeederNotices(balance.Feeders)...)
 	if balance.StrandedKilowatts > 0 && len(balance.Sites) == 0 {
 		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: "Stranded.", Text: fmt.Sprintf(
 			"%s may be off without an order or a confirmation. gridpact fleet --feeders names the sites.",
@@ -57,6 +58,22 @@ func ListBalanceNotices(balance *client.Balance) (notices []webpage.Notice) {
 		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: kind.title, Text: text})
 	}
 	return notices
+}
+
+func listFeederNotices(feeders *client.FeederBalance) []webpage.Notice {
+	switch {
+	case feeders == nil:
+	case feeders.ShedKilowatts == nil:
+		return []webpage.Notice{{
+			Level: webpage.LevelWarning, Title: "Unmeasured.",
+			Text: "The shed load is unknown: no slot of the last 10 s has summed the feeder reports of all live sites.",
+		}}
+	case *feeders.ShortfallKilowatts > 0:
+		return []webpage.Notice{{Level: webpage.LevelAlarm, Title: "Shortfall.", Text: fmt.Sprintf(
+			"Open breakers shed %s, which is %s below the output. Breakers with %s of that are opening.",
+			formatKilowatts(*feeders.ShedKilowatts), formatKilowatts(*feeders.ShortfallKilowatts), formatKilowatts(*feeders.UnconfirmedKilowatts))}}
+	}
+	return nil
 }
 
 // formatLargestSites returns "" if getKilowatts is 0 for all sites.
@@ -96,6 +113,9 @@ func DescribeAbsentSite(site client.AbsentSite) (lastValue, deviation string) {
 func NewAbsentSiteTable(status *client.Status) webpage.Table {
 	table := webpage.Table{
 		ID: "absent-sites", Title: "Load at absent sites", Columns: []string{"Site", "At its last contact", "Now"}, Note: "None.",
+	}
+	if status.Balance.Feeders != nil {
+		table.Note = "Not listed with a feeder table. gridpact fleet --feeders --sites absent asks for it."
 	}
 	for _, site := range status.Balance.Sites {
 		lastValue, deviation := DescribeAbsentSite(site)

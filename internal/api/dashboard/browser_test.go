@@ -3,6 +3,7 @@ package dashboard
 import (
 	"errors"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -102,4 +103,16 @@ func TestPageFollowsConfigurationChange(t *testing.T) {
 	cluster.updateState(func() { cluster.snapshot = newTestSnapshot(60) })
 	page.WaitForText("#state-legend", "59 live")
 	page.WaitForText("#chart-calls", "lower bound for gossip alone: 174")
+}
+
+func TestRemovedControllerGetsNoFault(t *testing.T) {
+	cluster, page := openClusterPage(t, 10)
+	page.RunSteps(chromedp.Click("#controller-7"), chromedp.Click("#controller-2"))
+	page.WaitForText("#selection-status", "2 selected")
+	cluster.updateState(func() { cluster.snapshot.Controllers = slices.Delete(cluster.snapshot.Controllers, 7, 8) })
+	page.WaitForText("#selection-status", "1 selected")
+	// The removal can also precede the request by less than the poll interval.
+	browsertest.EvaluateScript[bool](page, `dashboard.grid.selection.add(7), dashboard.controls.sendFault("kill").then(() => true)`)
+	page.WaitForText("#fault-result", "Nothing was injected: controller 7 has been removed.")
+	cluster.requireKills(t)
 }

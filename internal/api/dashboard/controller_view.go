@@ -64,10 +64,15 @@ func (v *ControllerView) GetSnapshot(status *client.Status, cluster *client.Clus
 
 // updateTimeline adds the new ones of records to the miss log, and returns the recent ones.
 func (v *ControllerView) updateTimeline(status *client.Status, records []client.Slot) webpage.Timeline {
-	slots := convertSlots(records)
+	slots, restartIndex := convertSlots(records), len(records)
+	// status.Reason does not describe the slots of an earlier process.
+	for restartIndex > 0 && isInService(records[restartIndex-1].SiteOutput) {
+		restartIndex--
+	}
 	for index := range slots {
 		slot, number := &slots[index], model.Slot(records[index].Slot)
-		if slot.Outcome == webpage.OutcomeMiss && records[index].State == client.StatePending && int64(number) > status.NewestDecidedSlot {
+		isUndecided := records[index].State == client.StatePending && int64(number) > status.NewestDecidedSlot
+		if slot.Outcome == webpage.OutcomeMiss && isUndecided && index >= restartIndex {
 			slot.Cause.Detail = status.Reason
 		}
 		if number < v.missLog.nextSlot {

@@ -96,6 +96,11 @@ func (h *handler) injectFault(request *http.Request) (FaultResult, error) {
 	if err != nil {
 		return FaultResult{}, jsonreply.NewError(http.StatusBadRequest, "%v", err)
 	}
+	for _, id := range fault.Controllers {
+		if !slices.ContainsFunc(snapshot.Controllers, func(controller Controller) bool { return controller.ID == id }) {
+			return FaultResult{}, jsonreply.NewError(http.StatusBadRequest, "controller %d has been removed", id)
+		}
+	}
 	return newFaultResult(fault, h.controls.InjectFault(request.Context(), fault))
 }
 

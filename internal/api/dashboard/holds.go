@@ -83,7 +83,9 @@ func NewHoldTable(status *client.Status) webpage.Table {
 	if status.RetainedKilowatts > 0 {
 		addRow(false, "Last setpoint of "+formatKilowatts(status.RetainedKilowatts), "refused slots, which keep it", "a new setpoint, an order or a release")
 	}
-	if status.Restoring {
+	if status.NeedsCommand {
+		addRow(true, "Restoration", "the policy, which keeps load off after its request has ended", "a release")
+	} else if status.Restoring {
 		addRow(false, "Restoration", "the policy, which delays a fall", "the output reaches the demand")
 	}
 	for _, bound := range status.Bounds {

@@ -102,8 +102,27 @@ func describeOrigin(status *client.Status) string {
 	case holdIndex >= 0:
 		owner, end := describeHold(status, status.Holds[holdIndex])
 		return fmt.Sprintf("Held for %s, until %s.", owner, end)
+	case status.Restoring && status.NeedsCommand:
+		return "Kept above the proposals by the restoration policy, until a release."
 	case status.Restoring:
 		return "Kept above the proposals by the restoration policy."
+	case kilowatts == 0 && status.Order == nil && status.Setpoint == nil && len(status.Holds) == 0:
+		return "Nothing is ordered, proposed or held."
+	case status.Order != nil && isSumOfOrderAndRequests(status):
+		return fmt.Sprintf("An operator's order of %s, added to the sites' requests.", formatKilowatts(status.Order.Kilowatts))
 	}
 	return "Kept from an earlier slot."
+}
+
+// isSumOfOrderAndRequests requires an order, and that the restoration policy does not keep the output up.
+// Only an additive order then makes the output exceed both the order and each request.
+func isSumOfOrderAndRequests(status *client.Status) bool {
+	highest := max(status.Order.Kilowatts, status.RetainedKilowatts)
+	if status.Setpoint != nil {
+		highest = max(highest, status.Setpoint.Kilowatts)
+	}
+	for _, hold := range status.Holds {
+		highest = max(highest, hold.Kilowatts)
+	}
+	return *status.Output.IntendedKilowatts > highest
 }

@@ -58,7 +58,7 @@ func NewFeederTables(sites []client.SiteFeeders) (loads, feeders webpage.Table) 
 	}
 	feeders = NewFeederTable(new(client.FeederList))
 	var shedKilowatts, strandedKilowatts int64
-	var unknownCount int
+	var unknownCount, unconfirmedCount int
 	for _, site := range sites {
 		label := formatSiteLabel(site.Site)
 		loads.Rows = append(loads.Rows, webpage.Row{Cells: []string{
@@ -72,12 +72,32 @@ func NewFeederTables(sites []client.SiteFeeders) (loads, feeders webpage.Table) 
 		shedKilowatts, strandedKilowatts = shedKilowatts+*site.ShedKilowatts, strandedKilowatts+*site.StrandedKilowatts
 		if site.FeederList != nil {
 			feeders.Rows = append(feeders.Rows, listFeederRows(label+": ", site.FeederList)...)
+			unconfirmedCount += countUnconfirmedFeeders(site.FeederList)
 		}
 	}
-	loads.Note = fmt.Sprintf("%s, %d of them without a report: %s shed and %s stranded.",
-		webpage.FormatCount(len(sites), "site"), unknownCount, formatMegawatts(&shedKilowatts), formatMegawatts(&strandedKilowatts))
+	sums := fmt.Sprintf("%s shed and %s stranded.", formatMegawatts(&shedKilowatts), formatMegawatts(&strandedKilowatts))
+	if unknownCount > 0 && unknownCount == len(sites) {
+		sums = "the shed and stranded load is unknown."
+	} else if unknownCount > 0 {
+		sums += " The sums omit the sites without a report."
+	}
+	loads.Note = fmt.Sprintf("%s, %d of them without a report: %s", webpage.FormatCount(len(sites), "site"), unknownCount, sums)
+	if unconfirmedCount > 0 {
+		loads.Note += fmt.Sprintf(" Unconfirmed: %s with a command to open and no current position report.",
+			webpage.FormatCount(unconfirmedCount, "feeder"))
+	}
+	loads.Note += " Available omits inhibited feeders, even open ones."
 	feeders.Note = webpage.FormatCount(len(feeders.Rows), "feeder") + "."
 	return loads, feeders
+}
+
+func countUnconfirmedFeeders(list *client.FeederList) (count int) {
+	for _, feeder := range list.Feeders {
+		if feeder.Command == client.FeederCommandOpen && feeder.Breaker != client.BreakerOpen && feeder.Breaker != client.BreakerClosed {
+			count++
+		}
+	}
+	return count
 }
 
 // NewPageFeederTables is NewFeederTables within the limits of the page.

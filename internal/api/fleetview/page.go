@@ -37,9 +37,12 @@ type Snapshot struct {
 	HasFeeders bool `json:"has_feeders"`
 
 	MaxSetpointKilowatts uint32 `json:"max_setpoint_kw"`
-	// OutputNote is part of the confirmation of each command, and OrderNote of that of an order.
-	OutputNote string `json:"output_note"`
-	OrderNote  string `json:"order_note"`
+	// OutputNote is part of the confirmation of each command, and OrderNote and ReplacementNote of that of an order.
+	OutputNote      string `json:"output_note"`
+	OrderNote       string `json:"order_note"`
+	ReplacementNote string `json:"replacement_note"`
+	// StepNote describes the restoration steps of the policy, or is empty.
+	StepNote string `json:"step_note"`
 	// CommandProblem says why the viewer cannot order or release here, or is empty. The server sets it.
 	CommandProblem string `json:"command_problem"`
 }
@@ -55,6 +58,15 @@ func NewSnapshot(fleet *client.Fleet, holds webpage.Table, cluster *model.Cluste
 		OutputNote:           fmt.Sprintf("The output is now %s.", formatMegawatts(fleet.OutputKilowatts)),
 		OrderNote:            describeOrderEffect(fleet, &cluster.Policy),
 	}
+	if fleet.OutputKilowatts == nil {
+		snapshot.ReplacementNote = "It replaces any present order."
+	} else if fleet.OrderKilowatts != nil {
+		snapshot.ReplacementNote = fmt.Sprintf("It replaces the order of %s.", formatMegawatts(fleet.OrderKilowatts))
+	}
+	if policy := &cluster.Policy; policy.RestoreStepKilowatts > 0 {
+		snapshot.StepNote = fmt.Sprintf("Load is restored in steps of at most %s, one every %s.",
+			formatMegawatts(new(int64(policy.RestoreStepKilowatts))), webpage.FormatDuration(max(policy.RestoreInterval, model.SlotDuration)))
+	}
 	if fleet.Sites == nil {
 		snapshot.Sites.Note = "Select a state or a zone, or enter a name."
 	}
@@ -68,9 +80,8 @@ func describeOrderEffect(fleet *client.Fleet, policy *model.Policy) string {
 	note := "The higher of the order and the sites' proposals counts."
 	if policy.IsOrderAdditive {
 		note = "The order adds to the sites' proposals."
-	}
-	if fleet.OrderKilowatts != nil {
-		note += fmt.Sprintf(" It replaces the order of %s.", formatMegawatts(fleet.OrderKilowatts))
+	} else if policy.RestoresOnlyOnRelease || fleet.NeedsCommand {
+		note += " The load stays off after the order's duration, until a release or a lower order."
 	}
 	if fleet.Shadow {
 		note += " In shadow mode, no load is shed."

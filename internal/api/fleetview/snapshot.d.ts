@@ -13,6 +13,8 @@ interface Snapshot {
   max_setpoint_kw: number;
   output_note: string;
   order_note: string;
+  replacement_note: string;
+  step_note: string;
   command_problem: string;
 }
 

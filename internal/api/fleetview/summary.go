@@ -2,16 +2,23 @@
 package fleetview
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/webpage"
 )
 
 const maxMeasurementAgeSlots = 40
 
-// formatMegawatts rounds to 0.1 MW, but never rounds a load to 0.
+// IsMeasurementOutdated reports whether the feeder totals of measuredSlot, which is 0 without any, are too old for currentSlot.
+func IsMeasurementOutdated(measuredSlot, currentSlot int64) bool {
+	return currentSlot-measuredSlot > maxMeasurementAgeSlots
+}
+
+// formatMegawatts is exact.
 func formatMegawatts(kilowatts *int64) string {
 	switch {
 	case kilowatts == nil:
@@ -19,8 +26,8 @@ func formatMegawatts(kilowatts *int64) string {
 	case *kilowatts < 1000:
 		return fmt.Sprintf("%g MW", float64(*kilowatts)/1000)
 	}
-	tenths := (*kilowatts + 50) / 100
-	return fmt.Sprintf("%s.%d MW", webpage.FormatNumber(tenths/10), tenths%10)
+	decimals := strings.TrimRight(fmt.Sprintf("%03d", *kilowatts%1000), "0")
+	return fmt.Sprintf("%s.%s MW", webpage.FormatNumber(*kilowatts/1000), cmp.Or(decimals, "0"))
 }
 
 func isPositive(kilowatts *int64) bool { return kilowatts != nil && *kilowatts > 0 }
@@ -43,22 +50,31 @@ func ListFigures(fleet *client.Fleet) []webpage.Figure {
 		outputNote += "; an operator's order is " + formatMegawatts(fleet.OrderKilowatts)
 	}
 	shedNote, unconfirmedNote := "by the sites' shares, not measured", " of it at absent sites that may still receive"
-	strandedNote := "no longer ordered, and possibly still off"
+	strandedNote, availableNote := "no longer ordered, and possibly still off", "including what is shed"
 	if fleet.Feeders != nil {
-		shedNote, unconfirmedNote = "pre-trip load of breakers that are confirmed open", " of it at breakers that are opening"
-		strandedNote = "possibly off, but unconfirmed or no longer ordered"
+		shedNote, unconfirmedNote = "pre-trip load of breakers that were last reported open", " of it at breakers that are opening"
+		strandedNote, availableNote = "possibly off, but unconfirmed or no longer ordered", "shed or not, without inhibited feeders"
 	}
 	if isPositive(fleet.UnconfirmedKilowatts) {
 		shortfallNote = formatMegawatts(fleet.UnconfirmedKilowatts) + unconfirmedNote
 	}
-	return []webpage.Figure{
-		newFigure("Ordered", fleet.OutputKilowatts, outputNote, false),
+	loads := []webpage.Figure{
 		newFigure("Shed", fleet.ShedKilowatts, shedNote, false),
 		newFigure("Short", fleet.ShortfallKilowatts, shortfallNote, true),
 		newFigure("Stranded", fleet.StrandedKilowatts, strandedNote, true),
-		newFigure("Available", fleet.AvailableKilowatts, "including what is shed", false),
-		newSiteFigure(&fleet.FleetTotals),
+		newFigure("Available", fleet.AvailableKilowatts, availableNote, false),
 	}
+	if feeders := fleet.Feeders; feeders != nil && fleet.ShedKilowatts != nil && IsMeasurementOutdated(feeders.MeasuredSlot, fleet.Slot) {
+		// The shortfall combines the present output with the outdated measurement, so it has no last value.
+		measuredAt := webpage.FormatTimeOfDay(model.Slot(feeders.MeasuredSlot).GetStart())
+		for index := range loads {
+			loads[index].Value, loads[index].Note = "unknown", "last measured at "+measuredAt
+		}
+		loads[0].Note += " as " + formatMegawatts(fleet.ShedKilowatts)
+		loads[2].Note += " as " + formatMegawatts(fleet.StrandedKilowatts)
+	}
+	ordered := newFigure("Ordered", fleet.OutputKilowatts, outputNote, false)
+	return append(append([]webpage.Figure{ordered}, loads...), newSiteFigure(&fleet.FleetTotals))
 }
 
 func newSiteFigure(totals *client.FleetTotals) webpage.Figure {
@@ -95,8 +111,13 @@ func ListNotices(fleet *client.Fleet) (notices []webpage.Notice) {
 	addWarning(fleet.UnknownShareCount > 0, "Incomplete.", fmt.Sprintf(
 		"The shed load of %s is unknown here, so more load can be shed or stranded than shown.",
 		webpage.FormatCount(fleet.UnknownShareCount, "absent site")))
+	addWarning(fleet.UncertainShareCount > 0, "Uncertain.", fmt.Sprintf(
+		"The last share of %s is known only as a range. Short counts the lower bound, and Stranded the upper one.",
+		webpage.FormatCount(fleet.UncertainShareCount, "absent site")))
+	addWarning(fleet.NeedsCommand, "Restoration needs a release.", "The policy keeps load off after its request has ended.")
+	addWarning(fleet.Restoring, "Not yet restored.", "The restoration policy keeps the output above the order and the requests.")
 	if feeders := fleet.Feeders; feeders != nil {
-		addWarning(fleet.Slot-feeders.MeasuredSlot > maxMeasurementAgeSlots, "No recent measurement.",
+		addWarning(IsMeasurementOutdated(feeders.MeasuredSlot, fleet.Slot), "No recent measurement.",
 			"No slot of the last 10 s has summed the reports of all live sites.")
 		addWarning(feeders.IsAtLimit, "No further feeder can open.",
 			"All are selected, or twice the output plus 100 MW. Check the breakers' position reports, and the inhibits.")

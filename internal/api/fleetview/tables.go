@@ -3,6 +3,7 @@ package fleetview
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/webpage"
@@ -66,6 +67,9 @@ func NewSiteTable(fleet *client.Fleet) webpage.Table {
 		}
 		label := formatSiteLabel(site.Site)
 		row := newLoadRow(fleet, &site.FleetLoad, site.State != client.SiteLive, label, site.Zone, string(site.State))
+		if site.IsShareUncertain {
+			site.Problem = strings.TrimSuffix("its last share is known only as a range; "+site.Problem, "; ")
+		}
 		row.Cells = append(row.Cells, site.Problem)
 		table.Rows = append(table.Rows, row)
 	}

@@ -41,6 +41,11 @@ func (b *demoBackend) listServiceNotices(reference *client.Status, presentSlot m
 		if isOverdue && presentSlot-run.last <= serviceTimeoutSlots && run.kilowatts > highest.kilowatts {
 			highest, proposerID = run, id
 		}
+		// A controller without a lease proposes nothing, so only its status has the request.
+		status := b.observer.getStatus(model.NodeID(id))
+		if request := status.UnservedRequest; request != nil && request.Kilowatts > int64(highest.kilowatts) {
+			highest, proposerID = proposalRun{first: model.Slot(request.SinceSlot), kilowatts: uint32(request.Kilowatts)}, id
+		}
 	}
 	if proposerID >= 0 {
 		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: "A request is not being served.", Text: fmt.Sprintf(

@@ -65,3 +65,13 @@ func TestDemoNeverShowsTheInvalidOutputOfACutOffReference(t *testing.T) {
 	observer.updateStatuses(t.Context(), time.Minute)
 	testutil.RequireEqual(t, "reference", observer.getReference().ID, 1)
 }
+
+func TestDemoAlarmsOnTheUnservedRequestOfAFencedController(t *testing.T) {
+	cluster := &localCluster{controllers: []*controller{{}, {}}}
+	backend := demoBackend{cluster: cluster, observer: newStatusObserver(cluster)}
+	reference, proposer := newObservedStatus(0, 10, false), newObservedStatus(1, 10, false)
+	proposer.UnservedRequest = &client.UnservedRequest{Kilowatts: 150_000, SinceSlot: 80}
+	backend.observer.addReplies([]*client.Status{reference, proposer})
+	notices := backend.listServiceNotices(reference, 100)
+	testutil.RequireEqual(t, "last notice", notices[len(notices)-1].Text, "Controller 1 has asked for 150,000 kW since 00:00:20 UTC.")
+}

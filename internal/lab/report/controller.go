@@ -56,7 +56,8 @@ func (m *meter) updateController(record *history.Record) {
 		controller.joinedAt = min(controller.joinedAt, record.At)
 		controller.endWait(&controller.awaitsLease, &m.recovery.RestartToLive, record.At)
 	case history.KindApplied, history.KindOutputChanged:
-		controller.isOutputUnknown = false
+		// A process without an output reports 0 kW of slot 0.
+		controller.isOutputUnknown = record.Slot == 0 && record.Decision.OutputKilowatts == 0
 	case history.KindLinkChanged:
 		controller.budgetPerSlot = record.Link.BudgetPerSlot
 	case history.KindExited:

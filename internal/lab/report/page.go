@@ -53,6 +53,10 @@ func listPageFigures(summary *Summary, rows []SlotResult, timeline *webpage.Time
 	if summary.Slots < summary.PlannedSlots {
 		onTime.Note = fmt.Sprintf("of only %s slots; %s were planned", webpage.FormatNumber(summary.getCountedSlots()), webpage.FormatNumber(summary.PlannedSlots))
 	}
+	shedding := newLatencyFigure("Request to shedding, p99.9", summary.ShedMs, summary.RequestRises, "rise")
+	if summary.RequestRises == 0 {
+		shedding.Value, shedding.Note = "no rise of a proposal", "orders are not timed here"
+	}
 	return []webpage.Figure{
 		onTime,
 		{
@@ -60,7 +64,7 @@ func listPageFigures(summary *Summary, rows []SlotResult, timeline *webpage.Time
 			Note: fmt.Sprintf("median %v, max %v", summary.DecisionMs.P50, summary.DecisionMs.Max),
 		},
 		newLongestMissRunFigure(summary, timeline),
-		newLatencyFigure("Request to shedding, p99.9", summary.ShedMs, summary.RequestRises, "rise"),
+		shedding,
 		newLatencyFigure("Outputs changed, p99.9", summary.ActionMs, summary.OutputChanges, "change"),
 		{
 			Label: "Known to depth " + formatDepths(timeline), Value: webpage.FormatFraction(summary.KnownFraction),

@@ -35,7 +35,7 @@ func findSite(runs []slotRun) []model.AbsentSite {
 	configuration := &backend.Configuration{}
 	for index, loads := range [][]uint32{{1000, 1000}, {3000, 1000}} {
 		configuration.Epochs = append(configuration.Epochs, &backend.Configuration{
-			Cluster: model.Cluster{Policy: model.Policy{SheddableKilowatts: loads}},
+			Cluster: model.Cluster{Zones: model.NewCluster(2, 0, 1).Zones, Policy: model.Policy{SheddableKilowatts: loads}},
 			Record:  &model.Configuration{Epoch: uint32(index + 1), StartSlot: model.Slot(100 * index)},
 		})
 	}
@@ -92,6 +92,23 @@ func TestShareAtTheLastContact(t *testing.T) {
 		}
 		testutil.RequireEqual(t, name, bounds, test.expectedBounds)
 	}
+}
+
+func TestSiteThatHasNeverStartedShedsNothing(t *testing.T) {
+	configuration := &backend.Configuration{Epochs: []*backend.Configuration{
+		{Cluster: model.NewCluster(1, 0, 1), Record: &model.Configuration{Epoch: 1}},
+		{Cluster: model.NewCluster(2, 0, 1), Record: &model.Configuration{Epoch: 2, StartSlot: 10}},
+	}}
+	query := Query{Slot: 20, Sites: []model.NodeID{site}, ActionDelay: 1}
+	var records []model.SlotRecord
+	for slot := query.Slot; slot > 0; slot-- {
+		record := model.SlotRecord{Slot: slot, Decision: model.Decision{HasOutput: true, OutputKilowatts: 48_000}}
+		if record.KnownDepth, record.AppliedAt = 1, (slot + 1).GetStart(); slot >= 10 {
+			record.Excluded = query.Sites
+		}
+		records = append(records, record)
+	}
+	testutil.RequireEqual(t, "sites", FindSites(query, configuration, slices.Values(records)), []model.AbsentSite{{ID: site, IsKnown: true}})
 }
 
 func TestTrackerRetriesAndDiscardsTheResultOfAnEndedAbsence(t *testing.T) {

@@ -60,7 +60,10 @@ func (s *outputSet) describeSite(id model.NodeID, tables map[*model.Cluster]shar
 			tables[cluster] = table
 		}
 		for _, output := range bounds {
-			kilowatts := table.GetSiteKilowatts(id, shares.GetEquipmentKilowatts(cluster, output))
+			var kilowatts uint32 // A site sheds nothing before it is added.
+			if cluster.IsMember(id) {
+				kilowatts = table.GetSiteKilowatts(id, shares.GetEquipmentKilowatts(cluster, output))
+			}
 			site.MinKilowatts, site.MaxKilowatts = min(site.MinKilowatts, kilowatts), max(site.MaxKilowatts, kilowatts)
 		}
 	}

@@ -119,7 +119,9 @@ function createTableCard({ id, title, columns }) {
  * @param {(slotIndex: number) => void} showSlot
  */
 function renderTables(parent, tables, showSlot = () => {}) {
-  renderList(parent, tables, (table) => table.id, createTableCard, (card, { note, columns, rows = [] }) => {
+  /** @param {Table} table */
+  const getKey = ({ id, title, columns }) => JSON.stringify([id, title, columns]);
+  renderList(parent, tables, getKey, createTableCard, (card, { note, columns, rows = [] }) => {
     setText(card.children[1], note);
     card.children[2].toggleAttribute("hidden", rows.length === 0);
     /** @param {Row} row */

@@ -30,9 +30,11 @@ async function requestJSON(path, options = {}, timeoutMs = requestTimeoutMs) {
   const response = await fetch(url, { ...options, signal: AbortSignal.timeout(timeoutMs) });
   const instance = response.headers.get("Gridpact-Instance");
   lastInstance = instance ?? lastInstance;
-  const body = await response.json();
+  const body = await response.json().catch((error) => {
+    throw error instanceof SyntaxError ? new Error(`HTTP status ${response.status} without a JSON body`) : error;
+  });
   if (!response.ok) {
-    throw new ReplyError(body.error, response.status, instance !== null && instance === previousInstance);
+    throw new ReplyError(body.error ?? `HTTP status ${response.status}`, response.status, instance !== null && instance === previousInstance);
   }
   return body;
 }

@@ -31,6 +31,13 @@ class Controls {
     this.setSelection(ids.every((id) => this.grid.selection.has(id)) ? selected.filter((id) => !ids.includes(id)) : [...selected, ...ids]);
   }
 
+  deselectRemovedControllers() {
+    const remaining = [...this.grid.selection].filter((id) => this.grid.cellsByID.has(id));
+    if (remaining.length < this.grid.selection.size) {
+      this.setSelection(remaining);
+    }
+  }
+
   /** @param {number[]} ids */
   setSelection(ids) {
     this.grid.selection = new Set(ids);

@@ -31,6 +31,7 @@ class Dashboard {
     setText(getElement("grid-note"), snapshot.is_roster_outdated ? "Outdated: no recent decision confirms these states." : gridNote);
     getElement("cluster").classList.toggle("outdated", snapshot.is_roster_outdated);
     this.grid.setControllers(snapshot.controllers);
+    this.controls?.deselectRemovedControllers();
     renderTables(getElement("tables"), snapshot.tables ?? []);
     // The charts' limits change with the cluster's configuration.
     const chartParameters = JSON.stringify({ ...timeline, first_slot: 0, slots: [] });

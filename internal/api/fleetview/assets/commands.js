@@ -8,7 +8,8 @@ const commandTimeoutMs = 60000;
  * @param {string} text
  */
 function parseMegawattsAsKilowatts(text) {
-  return /^\d+([.,]\d{1,2})?$/.test(text) ? Math.round(Number(text.replace(",", ".")) * 1000) : null;
+  const number = /^(\d+[.,]?|\d*[.,]\d{1,2})\s*(MW)?$/i.exec(text)?.[1];
+  return number === undefined ? null : Math.round(Number(number.replace(",", ".")) * 1000);
 }
 
 /**
@@ -22,8 +23,9 @@ function showResult(level, text) {
 /**
  * States the slot of the confirmation, so that a request which is delayed in the network expires.
  * @param {Command} command
+ * @param {string} stepNote why the output can follow the decision late, or ""
  */
-async function sendCommand({ label, method, path, body }) {
+async function sendCommand({ label, method, path, body }, stepNote) {
   const startMs = performance.now(), prefix = `${formatTimeOfDay(Date.now())} UTC: ${label}:`;
   let isSent = false;
   showResult("", `${prefix} waiting for the decision.`);
@@ -36,7 +38,7 @@ async function sendCommand({ label, method, path, body }) {
     isSent = true;
     const reply = await requestJSON(path, { method, headers, body }, commandTimeoutMs);
     const delay = reply.not_armed_reason ? ` This controller is not armed, so its output has not followed: ${reply.not_armed_reason}` : "";
-    showResult(delay ? "warning" : "good", `${prefix} decided in slot ${reply.slot}.${delay}`);
+    showResult(delay || stepNote ? "warning" : "good", `${prefix} decided in slot ${reply.slot}.${delay} ${stepNote}`.trim());
   } catch (error) {
     // A proxy can have sent the reply, or have resent the request to another controller.
     const isRefused = !isSent || error instanceof ReplyError && ([409, 503].includes(error.status) ? error.isFromKnownProcess : error.status < 500);
@@ -47,8 +49,8 @@ async function sendCommand({ label, method, path, body }) {
 
 class Commands {
   constructor() {
-    /** @type {Pick<Snapshot, "max_setpoint_kw" | "order_note" | "output_note">} */
-    this.snapshot = { max_setpoint_kw: 0, order_note: "", output_note: "" };
+    /** @type {Pick<Snapshot, "max_setpoint_kw" | "order_note" | "output_note" | "replacement_note" | "step_note">} */
+    this.snapshot = { max_setpoint_kw: 0, order_note: "", output_note: "", replacement_note: "", step_note: "" };
     /** @type {Command | null} */
     this.unconfirmed = null;
     this.dialog = /** @type {HTMLDialogElement} */ (getElement("confirmation"));
@@ -83,13 +85,14 @@ class Commands {
 
   markSnapshotStale() {
     this.snapshot.output_note = "This page is not updating, so the present output and order are unknown.";
+    this.snapshot.replacement_note = "It replaces any present order.";
     this.renderConfirmation();
   }
 
   renderConfirmation() {
     if (this.unconfirmed) {
       setText(getElement("confirmation-title"), `${this.unconfirmed.label}?`);
-      setText(getElement("confirmation-text"), `${this.snapshot.output_note} ${this.unconfirmed.getEffect()}`);
+      setText(getElement("confirmation-text"), `${this.snapshot.output_note} ${this.unconfirmed.getEffect()} ${this.snapshot.step_note}`);
     }
   }
 
@@ -97,14 +100,15 @@ class Commands {
     const text = getField("order-megawatts").value.trim(), kilowatts = parseMegawattsAsKilowatts(text);
     const maxKilowatts = this.snapshot.max_setpoint_kw;
     if (kilowatts === null || kilowatts > maxKilowatts) {
-      showResult("alarm", `Order of "${text}" MW: expected 0 to ${maxKilowatts / 1000}, with at most 2 decimals and no thousands separator.`);
+      showResult("alarm", `Order of "${text}" MW: expected 0 to ${maxKilowatts / 1000} in digits, with at most 2 decimals, `
+        + "and without a sign, an exponent, a thousands separator or another unit.");
       return;
     }
     const duration = /** @type {HTMLSelectElement} */ (getElement("order-duration")).selectedOptions[0];
     this.requestConfirmation({
       label: `Order ${kilowatts / 1000} MW ${duration.text}`, method: "PUT", path: "v1/order",
       body: JSON.stringify({ setpoint_kw: kilowatts, slot_count: Number(duration.value) || undefined }),
-      getEffect: () => this.snapshot.order_note,
+      getEffect: () => `${this.snapshot.order_note} ${this.snapshot.replacement_note}`,
     });
   }
 
@@ -121,7 +125,7 @@ class Commands {
     this.dialog.close();
     if (command) {
       this.controls.disabled = true;
-      await sendCommand(command);
+      await sendCommand(command, this.snapshot.step_note);
       this.controls.disabled = false;
     }
   }

@@ -44,6 +44,10 @@ const poller = new Poller({
     renderTables(getElement("sites"), [snapshot.sites]);
     renderList(getElement("zone-filter"), ["", ...snapshot.zone_names], String, (name) => new Option(name || "any", name));
     getElement("fetch-feeders").hidden = !snapshot.has_feeders;
+    if (!snapshot.has_feeders) {
+      renderTables(getElement("feeders"), []);
+      setText(getElement("feeder-result"), "");
+    }
     commands.setSnapshot(snapshot);
   },
 
