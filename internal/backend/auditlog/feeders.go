@@ -21,10 +21,15 @@ type feederState struct {
 	// isOutdated is set while isOpen stems from a restored data directory.
 	isOutdated  bool
 	lastCommand model.FeederCommand
-	// reopeningTime is the Unix time of the last command to open that followed one to close while the feeder was off, or 0.
+	// reopeningTime is the Unix time of the last command to open that followed one to close while isOpeningCommanded held, or 0.
 	reopeningTime time.Duration
 	// commandEnd is the Unix time at which the last command to open ended, or model.Never while it stands.
 	commandEnd time.Duration
+}
+
+// isOpeningCommanded reports whether an open position at the Unix time at is attributed to a command.
+func (s *feederState) isOpeningCommanded(at time.Duration) bool {
+	return s.action == client.AuditFeederOff || at-lateOpeningTimeout < s.commandEnd
 }
 
 // FeederScan finds the feeders that were commanded or off at one point of a log.
@@ -114,7 +119,7 @@ func (l *Log) CorrectFeederTimes(at time.Duration) {
 // RecordFeederCommand takes a changed command of the feeder name at the Unix time at.
 func (l *Log) RecordFeederCommand(at time.Duration, name string, change model.FeederChange) {
 	l.updateFeeder(at, name, func(state *feederState) {
-		if change.Command == model.FeederCommandOpen && state.lastCommand == model.FeederCommandClose && state.action == client.AuditFeederOff {
+		if change.Command == model.FeederCommandOpen && state.lastCommand == model.FeederCommandClose && state.isOpeningCommanded(at) {
 			state.reopeningTime = at
 		}
 		if state.lastCommand = change.Command; change.Command != model.FeederCommandOpen {
@@ -177,7 +182,7 @@ func (l *Log) updateFeeder(at time.Duration, name string, editState func(*feeder
 	switch editState(state); {
 	case state.isOutdated:
 		action = client.AuditFeederUnknown
-	case state.isOpen && (state.action == client.AuditFeederOff || at-lateOpeningTimeout < state.commandEnd):
+	case state.isOpen && state.isOpeningCommanded(at):
 		action = client.AuditFeederOff
 	case state.commandEnd == model.Never:
 		action = client.AuditFeederCommanded

@@ -158,3 +158,21 @@ func TestOnlyAVerifiedTimeDatesAFeederEntryBeforeItsPredecessor(t *testing.T) {
 		})
 	})
 }
+
+func TestDelayedPositionsOfTwoShortCommandsRecordTwoOutages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, at := startLog(t, memfs.New()), firstSlot.GetStart()
+		for name, commands := range map[string][]model.FeederChange{
+			"tripped": {closeCommand, openCommand, closeCommand}, "delayed": {closeCommand, openCommand, closeCommand, openCommand, closeCommand},
+		} {
+			for index, command := range commands {
+				f.RecordFeederCommand(at+time.Duration(index)*time.Second, name, command)
+			}
+			f.RecordBreakerPosition(at+5*time.Second, name, model.BreakerOpen)
+			f.RecordBreakerPosition(at+6*time.Second, name, model.BreakerClosed)
+		}
+		f.RecordBreakerPosition(at+7*time.Second, "tripped", model.BreakerOpen)
+		f.RecordBreakerPosition(at+7*time.Second, "delayed", model.BreakerOpen)
+		testutil.RequireEqual(t, "last entries", listFeederSummaries(t, f.Log)[10:], []string{"delayed feeder_off 7400 1"})
+	})
+}

@@ -89,3 +89,16 @@ func TestWithdrawnFeederIsStrandedIfItsNextPositionIsOpen(t *testing.T) {
 	f.sendReading(0, model.BreakerOpen)
 	f.requireSlot(inside, commandNone, Report{StrandedKilowatts: 8000})
 }
+
+func TestWithdrawnFeederWithoutAPositionIsStrandedIfItsNextLoadIsZero(t *testing.T) {
+	for kilowatts, expected := range map[int32]Report{0: {StrandedKilowatts: 7000}, 6000: {}} {
+		f := newUnreadSiteFixture(t)
+		f.now += ReadingTimeout
+		f.requireSlot(inside, commandNone, Report{StrandedKilowatts: 7000})
+		f.sendReading(kilowatts, model.BreakerUnknown)
+		f.sendReading(0, model.BreakerUnknown)
+		f.requireSlot(inside, commandNone, expected)
+		f.sendReading(6000, model.BreakerUnknown)
+		f.requireSlot(inside, commandNone, Report{})
+	}
+}

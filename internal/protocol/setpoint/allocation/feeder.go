@@ -107,13 +107,26 @@ func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReadin
 				f.selection = selectionSkipped
 			}
 		}
-		// Without a position, the loss of a measured load confirms the opening.
-		if f.getReading(now).Breaker == model.BreakerUnknown && f.mayBeOpen && f.isLatchMetered {
-			isOpen := f.isMeterOffset(reading.Kilowatts) && !f.isMeterOffset(int32(f.latchedKilowatts))
-			f.recordPosition(now, isOpen)
+		if f.getReading(now).Breaker == model.BreakerUnknown {
+			f.inferPosition(now, reading.Kilowatts)
 		}
 	}
 	f.updateIdle(now)
+}
+
+// inferPosition is for a feeder without a position that a command can have opened. A load in
+// kilowatts shows that its breaker is closed, and the loss of a measured load that it is open.
+func (f *siteFeeder) inferPosition(now time.Duration, kilowatts int32) {
+	hasLoad, wasOpenCommanded := !f.isMeterOffset(kilowatts), f.mayBeOpen || f.mayOpenLate
+	if wasOpenCommanded && hasLoad && !f.isLatchMetered {
+		f.latchedKilowatts, f.isLatchMetered = f.clampLoad(kilowatts), true
+	}
+	hadLoad := !f.isMeterOffset(int32(f.latchedKilowatts))
+	if f.isLatchMetered && (wasOpenCommanded || f.mayBeOpenUnreported && hadLoad) {
+		isOpen := hadLoad && !hasLoad
+		f.mayBeOpen = f.mayBeOpen || isOpen
+		f.recordPosition(now, isOpen)
+	}
 }
 
 // replacesLatch reports whether the load of reading is from before the opening of a selected feeder. After the command,
@@ -121,7 +134,7 @@ func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReadin
 // Without any position, a load shows that the breaker is closed.
 func (f *siteFeeder) replacesLatch(now time.Duration, reading model.FeederReading, wasPositionOutdated bool) bool {
 	breaker, hasLoad := f.getReading(now).Breaker, !f.isMeterOffset(reading.Kilowatts)
-	if breaker == model.BreakerUnknown && (hasLoad && (!f.isConfirmedOpen || wasPositionOutdated) || !f.mayBeOpen) {
+	if breaker == model.BreakerUnknown && (hasLoad && (!f.isConfirmedOpen || wasPositionOutdated) || !f.mayBeOpen && !f.mayOpenLate) {
 		breaker, reading.Breaker = model.BreakerClosed, model.BreakerClosed
 	}
 	switch {
@@ -264,7 +277,7 @@ func (f *siteFeeder) commandClose(travelEnd time.Duration) {
 	if f.command != model.FeederCommandClose {
 		f.mayBeOpen, f.isOpenUnread = f.mayBeOpen && !f.isOpenUnread, false
 		if f.hasLostCommand && f.isOpenAtWitness {
-			// It stays stranded if it fails to close. Without a position, only a metered latch lets its load show the closing.
+			// It stays stranded if it fails to close. Without a position, only a metered latch lets its load confirm that.
 			f.isLatchMetered = true
 			f.mayBeOpen, f.isConfirmedOpen, f.isIdle, f.latchedKilowatts = true, true, false, int64(f.NominalKilowatts)
 		}
