@@ -28,7 +28,7 @@ func (c *Checker) sumDisconnectedKilowatts(horizon time.Duration) (sum int64) {
 		isOpen := feeder.equipment.IsOpen || feeder.localClosingAt != 0 && (!isPresent || feeder.localClosingAt >= horizon)
 		switch {
 		case !isOpen || isPresent && !feeder.isInWindow(c.fleet.newest.Window):
-		case feeder.equipment.Kilowatts < 0 && feeder.command != model.FeederCommandOpen:
+		case feeder.equipment.IsMetered && !feeder.mayBeEstimated && feeder.equipment.Kilowatts < 0 && feeder.command != model.FeederCommandOpen:
 			// The cluster is not responsible for a tripped export.
 		case feeder.equipment.IsMetered && feeder.equipment.IsOpen && !feeder.mayBeEstimated:
 			sum += int64(feeder.equipment.Kilowatts)
