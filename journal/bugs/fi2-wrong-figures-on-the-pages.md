@@ -17,6 +17,7 @@
 | "Not being served" in maintenance | The request was compared with the site's own, held output | The decided output counts too |
 | No such alarm on the cluster page without a quorum | It read only proposals, which a fenced controller does not make | It reads the statuses too |
 | An earlier process's late slots with the present reason | The reason was added to all undecided slots | Only to those since the start |
+| "Target not met" on leaving shadow mode | That ends the proposals, and the refused slot counted as a miss | It counts as refused by a command |
 | "Killed" for a removed controller | Only the highest ID was checked | The selection drops it, and the server refuses it |
 
 Also corrected: the origin of an additive order and of 0 kW, the accepted forms of an amount, the name search, the text for a
@@ -24,11 +25,11 @@ proxy's error, the note of the available load, and the report's "no rise" beside
 
 **Not fixed.** An open breaker whose gateway stops reporting stays in the fleet's shed load, because the summed reports do not
 separate it. The figure now says "last reported open", and the table of feeders counts such breakers as unconfirmed.
-A site that has never started has a "last contact" of 0 kW. One report of a false miss on leaving shadow mode was not examined.
+A site that has never started has a "last contact" of 0 kW.
 
 **Cost.** With feeders, the shortfall alarm also shows while breakers are opening after a rise; it says how much is opening.
 
 **Tests.** `stated_figures_test.go` in `fleetview` and `dashboard`, in a browser; `TestRemovedControllerGetsNoFault`,
 `TestStatusNamesFeederShortfallAndAwaitedRelease`, `TestRequestInMaintenanceIsComparedWithTheDecidedOutput`,
 `TestSiteThatHasNeverStartedShedsNothing`, `TestDemoAlarmsOnTheUnservedRequestOfAFencedController`,
-`TestRestartedControllerWithoutAnOutputIsNotSampledAsZero` and `TestPageDeniesNoRiseOfAnOrder`.
+`TestSlotThatTheEndOfShadowModeRefusedIsNoLiveMiss`, `TestRestartedControllerWithoutAnOutputIsNotSampledAsZero` and `TestPageDeniesNoRiseOfAnOrder`.

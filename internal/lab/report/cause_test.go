@@ -71,3 +71,16 @@ func TestSlotThatACommandRefusedIsAMissOnlyInTheSummary(t *testing.T) {
 	testutil.RequireEqual(t, "missed slots", summary.MissedSlots, 1)
 	testutil.RequireEqual(t, "live banner", recorder.missLog.GetTargetNotice().Title, "Target met.")
 }
+
+func TestSlotThatTheEndOfShadowModeRefusedIsNoLiveMiss(t *testing.T) {
+	run := historytest.NewRun(controllerCount, 1, slotCount)
+	run.Header.Cluster.Policy.IsShadow = true
+	run.ChangeConfiguration(targetIndex, func(cluster *model.Cluster) { cluster.Policy.IsShadow = false })
+	run.Edit(matchRecords(history.KindDecided, targetIndex), func(record *record) { record.Decision = model.Decision{Round: 2} })
+	recorder, err := NewRecorder(Options{Header: run.Header})
+	testutil.RequireNoError(t, err)
+	recorder.Add(run.GetSorted()...)
+	_, err = recorder.Close(history.Resources{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "live banner", recorder.missLog.GetTargetNotice().Title, "Target met.")
+}

@@ -175,6 +175,10 @@ func (m *meter) endSlot() {
 	healthy := bitset.New(uint(len(m.controllers)))
 	isMeasured := m.header.IsMeasured(m.firstSlot, m.presentSlot)
 	epoch := m.advanceEpoch()
+	if !epoch.Policy.IsShadow && m.epochs.GetDecidingEpoch(m.presentSlot).Policy.IsShadow {
+		// Leaving shadow mode ends all proposals, as a release does.
+		m.commandSlot = max(m.commandSlot, m.presentSlot)
+	}
 	for id := range epoch.Members.EachSet() {
 		healthy.SetTo(id, max(m.controllers[id].unhealthyUntil, m.controllers[id].joinedAt) <= m.presentSlot.GetStart())
 	}
