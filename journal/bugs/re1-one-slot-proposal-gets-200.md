@@ -10,6 +10,6 @@
   and the maximum from 249 to 311 ms, in three alternating runs of 40 proposals each. 9 of those 120 got no 200. A client that waits for each reply can no longer propose for every slot if a decision takes
   over a slot, so the lab's proposer sends these requests concurrently. With a `confirmation_count` above 1, a proposal that too few sites confirm gets 504,
   because the decision does not show whether it has arrived.
-- **What is left:** after a crash, the slot's mark waits for a lease, and the next slot can supersede it. The reply is then 200, and no site shows the value
-  (repro/holds/one_slot_proposal_gets_200_in_unmarked_slot.py, an expected failure). The reply could wait for the application, as an order's does; that is not tried.
+- **Sibling,** found by a model tester of this fix: after a crash, the slot's mark waits for a lease, and the next slot can supersede it. The reply was 200, and no site showed the value.
+  So a rise now also waits until this controller has applied it, like an order (repro/holds/one_slot_proposal_gets_200_in_unmarked_slot.py). The figures above are from before that.
 - **Tests:** `TestOneSlotProposalSucceedsOnlyIfItsSlotTakesItIntoAccount`, `repro/holds/one_slot_proposal_gets_200_and_sheds_nothing.py`. The audit checks each such 200 against its slot.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: RE1 (intermittent)
 """A relay holds 0 kW. Sites without a role crash, by default one, and in the next slot a client sends a proposal without
 slot_count, the HTTP default. Its slot is decided on time, but its mark waits for the leases of the crashed sites.
 Expected: a proposal that gets status 200 is the output of some site within 4 s. Any other status passes too.
