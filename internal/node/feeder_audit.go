@@ -40,7 +40,7 @@ func (n *Node) auditFeederEvent(event *model.Event) {
 // auditFeederStart precedes every other entry of a feeder in this process.
 func (n *Node) auditFeederStart(isCopied bool) {
 	if now := n.readClock().Wall; isCopied {
-		n.auditLog.OutdateFeeders(min(n.store.GetCheckpoint().Slot.GetStart(), now))
+		n.auditLog.OutdateFeeders(min(n.store.GetJournalEnd(), now))
 	} else {
 		n.auditLog.EndFeederCommands(now)
 	}

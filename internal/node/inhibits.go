@@ -46,6 +46,8 @@ type inhibitRecord struct {
 	lastSave      *inhibitSave
 	saves, audits saveQueue
 	setTimes      inhibitTimes
+	// isUpgrade is set if this process has converted the directory of a release without stamps.
+	isUpgrade bool
 	// previousCluster is that of the last updateInhibits, or nil.
 	previousCluster *model.Cluster
 	// audited has the last entry of each source for each feeder. Only the functions in audits use it.
@@ -66,6 +68,7 @@ func (n *Node) loadInhibits(mayLackInhibits, isUpgrade bool) {
 	// IDs ascend, so a site that was added again has a higher one than before.
 	precedesSite := func(id model.NodeID) bool { return id < n.options.ID }
 	record.FollowsRemoval = record.FollowsRemoval || mayLackInhibits && slices.ContainsFunc(n.options.Start.Content.Cluster.Removed, precedesSite)
+	record.isUpgrade = isUpgrade
 	stamps := n.engine.GetInhibitStamps()
 	if stamps.Restore(record.Stamps, !record.IsUnverified); isUpgrade {
 		stamps.MarkUnstamped()
@@ -98,7 +101,8 @@ func (n *Node) listOwnFeeders() []backend.Feeder {
 // updateInhibits gives the inhibits the names and points of the configuration in force.
 func (n *Node) updateInhibits(now model.Instant) {
 	record, cluster := &n.inhibits, &n.GetConfiguration().Cluster
-	if mayInheritFeeders(n.options.ID, cmp.Or(record.previousCluster, cluster), cluster) && n.engine.GetInhibitStamps().MarkUnknown() {
+	mayInherit := mayInheritFeeders(n.options.ID, cmp.Or(record.previousCluster, cluster), cluster) || record.previousCluster == nil && n.mayHaveLostRemovalMark()
+	if mayInherit && n.engine.GetInhibitStamps().MarkUnknown() {
 		record.IsUnverified, record.FollowsRemoval = true, true
 	}
 	record.previousCluster = cluster
@@ -111,6 +115,22 @@ func (n *Node) updateInhibits(now model.Instant) {
 	} else if record.IsUnverified || len(n.engine.GetInhibitStamps().List()) > 0 {
 		n.applyInhibits(now)
 	}
+}
+
+// mayHaveLostRemovalMark reports whether the last process can have stored an epoch that sets FollowsRemoval, but not that mark.
+// After a removal, the site stores its own stamp together with the result of the mark.
+func (n *Node) mayHaveLostRemovalMark() bool {
+	isOwn := func(stamp model.InhibitStamp) bool { return stamp.Site == n.options.ID }
+	if n.inhibits.isUpgrade || slices.ContainsFunc(n.inhibits.Stamps, isOwn) {
+		return false
+	}
+	epochs := n.GetConfiguration().Epochs
+	for index := 1; index < len(epochs); index++ {
+		if previous := &epochs[index-1].Cluster; previous.IsMember(n.options.ID) && mayInheritFeeders(n.options.ID, previous, &epochs[index].Cluster) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayInheritFeeders reports whether site has no feeders in previous, which has the rows of a site that is removed in current.

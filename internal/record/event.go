@@ -48,6 +48,8 @@ type SiteResult struct {
 	energy energySums
 	// knownRanges holds the slots that UnknownSlots does not count.
 	knownRanges slotRanges
+	// armedRanges holds the slots of knownRanges in which the site was armed.
+	armedRanges slotRanges
 	// recordedRanges holds the slots for which the site has a record.
 	recordedRanges slotRanges
 	// crashedRanges holds the slots after a process's last stored entry. It may have run on with a failed disk, which only the marks show.
@@ -175,6 +177,8 @@ func (s *SiteResult) addSlot(slot *client.Slot) bool {
 		s.StoppedSlots++
 	case !output.Armed:
 		s.DisarmedSlots++
+	default:
+		s.armedRanges.addSlot(slot.Slot)
 	}
 	s.UnknownSlots--
 	s.knownRanges.addSlot(slot.Slot)

@@ -106,7 +106,38 @@ func listRepeatedNames(entries []client.AuditEntry) (names []string) {
 // SumFeeders follows the AddHistory calls of site. entries holds its entries of feeders in the
 // order of the log: those that were in force at the start of the event, and those within it.
 func (e *Event) SumFeeders(site client.Site, entries []client.AuditEntry) SiteFeeders {
-	return sumFeeders(site, entries, e.sites[site.ID].knownRanges, e.FirstSlot, e.FirstSlot+int64(len(e.outputs))-1)
+	return sumFeeders(site, entries, e.sites[site.ID].omitRewoundSlots(entries), e.FirstSlot, e.FirstSlot+int64(len(e.outputs))-1)
+}
+
+// omitRewoundSlots returns knownRanges without the slots from the last armed one to each correction of the clock
+// in entries. The site reads as stopped in them, although it has commanded its feeders under the wrong clock.
+func (s *SiteResult) omitRewoundSlots(entries []client.AuditEntry) slotRanges {
+	ranges := s.knownRanges
+	for index := 1; index < len(entries); index++ {
+		end := int64(model.GetSlot(time.Duration(entries[index].Time.UnixNano())))
+		if entries[index].ClockCorrectionCount <= entries[index-1].ClockCorrectionCount || s.armedRanges.containsSlot(end-1) {
+			continue
+		}
+		var start int64
+		if boundCount, _ := slices.BinarySearch(s.armedRanges, end); boundCount > 0 {
+			start = s.armedRanges[boundCount-1]
+		}
+		ranges = ranges.omitRange(start, end)
+	}
+	return ranges
+}
+
+// omitRange returns a copy of the ranges without the slots in [start, end).
+func (r *slotRanges) omitRange(start, end int64) (kept slotRanges) {
+	for bounds := range slices.Chunk(*r, 2) {
+		if bounds[0] < start {
+			kept = append(kept, bounds[0], min(bounds[1], start))
+		}
+		if bounds[1] > end {
+			kept = append(kept, max(bounds[0], end), bounds[1])
+		}
+	}
+	return kept
 }
 
 // sumFeeders covers the slots from first to last. knownRanges holds those in which the state of the controller is known.

@@ -79,3 +79,13 @@ func TestClockCorrectionReplacesFeederEntriesFromTheFuture(t *testing.T) {
 		[]string{"A 1 9 9 0 false", "B 1 18 18 0 false", "19s"})
 	testutil.RequireEqual(t, "entries of a range after the correction", len(OmitMisdatedEntries(entries[2:5], entries[6])), 0)
 }
+
+func TestSlotsWithoutArmingBeforeAClockCorrectionAreUnknown(t *testing.T) {
+	const first = feederTestSlot
+	site := SiteResult{knownRanges: slotRanges{first, first + 400}, armedRanges: slotRanges{first, first + 8, first + 12, first + 20, first + 121, first + 400}}
+	for correctionCount, expected := range []slotRanges{site.knownRanges, {first, first + 20, first + 120, first + 400}} {
+		testutil.RequireEqual(t, "known ranges", site.omitRewoundSlots([]client.AuditEntry{
+			newFeederEntry(1, "A", client.AuditFeederOff, 1, 0), newFeederEntry(30, "A", client.AuditFeederRestored, 0, correctionCount),
+		}), expected)
+	}
+}

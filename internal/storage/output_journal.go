@@ -68,6 +68,13 @@ func (j *outputJournal) DiscardShadowOutput() (wasShadow bool) {
 	return j.newest.isShadow
 }
 
+// GetJournalEnd returns the Unix time of the newest entry, or 0. Before BufferStart, that is the end of the last process's record.
+func (j *outputJournal) GetJournalEnd() time.Duration {
+	j.journalMutex.Lock()
+	defer j.journalMutex.Unlock()
+	return j.newest.at
+}
+
 // BufferStart records that the process started at the Unix time now, with the last output, neither armed nor valid.
 func (j *outputJournal) BufferStart(now time.Duration) {
 	j.journalMutex.Lock()

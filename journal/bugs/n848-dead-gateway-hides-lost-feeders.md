@@ -5,5 +5,5 @@
 - **Fix:** if a witness knows of more load than its points explain, a feeder whose first position is open gets the mark again.
 - **Option:** witnesses could name stranded feeders too. That adds bytes to the reports of every release.
 - **Limit:** that load is in no figure until the gateway reports, and a further restart before then loses the witness's statement.
-- **Cost:** a feeder that protection has opened there counts as stranded too, until it closes or gets another command.
+- **Cost:** a feeder that protection has opened there counts as stranded too, until it closes.
 - **Tests:** `TestFirstPositionAfterALostDiskCanExplainAWitnessesStrandedLoad`; repro/feeders/dead_gateway_hides_lost_feeders.py.

@@ -87,7 +87,20 @@ func TestWithdrawnFeederIsStrandedIfItsNextPositionIsOpen(t *testing.T) {
 	f.now += maxReportPeriod
 	f.requireSlot(inside, commandNone, Report{})
 	f.sendReading(0, model.BreakerOpen)
-	f.requireSlot(inside, commandNone, Report{StrandedKilowatts: 8000})
+	f.requireSlot(inside, commandNone, Report{StrandedKilowatts: 7000})
+	for range 2 {
+		f.requireSlot(released, commandClose, Report{StrandedKilowatts: 7000})
+	}
+}
+
+func TestOpenThatEndsUnreadStrandsAFeederWhoseNextPositionIsOpen(t *testing.T) {
+	for position, expected := range map[model.BreakerPosition]Report{model.BreakerOpen: {StrandedKilowatts: 7000}, model.BreakerClosed: {}} {
+		f := newUnreadSiteFixture(t)
+		f.requireSlot(released, commandClose, Report{})
+		f.sendReading(0, position)
+		f.sendReading(0, model.BreakerOpen)
+		f.requireSlot(released, commandClose, expected)
+	}
 }
 
 func TestWithdrawnFeederWithoutAPositionIsStrandedIfItsNextLoadIsZero(t *testing.T) {

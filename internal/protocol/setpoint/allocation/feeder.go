@@ -77,9 +77,9 @@ type siteFeeder struct {
 	closingDeadline time.Duration
 	// hasLostCommand is set while an earlier process, whose stored feeders are lost, can have opened the breaker.
 	hasLostCommand bool
-	// isOpenAtWitness is set if a witness has named the feeder as one that an earlier process has opened.
+	// isOpenAtWitness is set if a witness has named the feeder as one that an earlier process has opened, or knows of load that it explains.
 	isOpenAtWitness bool
-	// mayBeOpenUnreported lets the next position set hasLostCommand. It follows the withdrawal of
+	// mayBeOpenUnreported lets the next position set mayBeOpen or hasLostCommand. It follows the end of
 	// an unread command, and a witness's copy with load that its points do not explain.
 	mayBeOpenUnreported bool
 }
@@ -123,9 +123,7 @@ func (f *siteFeeder) inferPosition(now time.Duration, kilowatts int32) {
 	}
 	hadLoad := !f.isMeterOffset(int32(f.latchedKilowatts))
 	if f.isLatchMetered && (wasOpenCommanded || f.mayBeOpenUnreported && hadLoad) {
-		isOpen := hadLoad && !hasLoad
-		f.mayBeOpen = f.mayBeOpen || isOpen
-		f.recordPosition(now, isOpen)
+		f.recordPosition(now, hadLoad && !hasLoad)
 	}
 }
 
@@ -153,7 +151,12 @@ func (f *siteFeeder) recordPosition(now time.Duration, isOpen bool) {
 		return
 	}
 	f.isOpenUnread = f.isOpenUnread && !isOpen
-	f.hasLostCommand, f.mayBeOpenUnreported = f.hasLostCommand || f.mayBeOpenUnreported && !f.mayBeOpen && !f.mayOpenLate, false
+	if f.mayBeOpenUnreported && isOpen && !f.mayBeOpen && !f.mayOpenLate {
+		// Only a command of this process has left a latch.
+		f.mayBeOpen = f.latchedKilowatts > 0 && !f.hasLostCommand && f.rank != exemptRank
+		f.hasLostCommand, f.isOpenAtWitness = !f.mayBeOpen, !f.mayBeOpen
+	}
+	f.mayBeOpenUnreported = false
 	if f.mayOpenLate && isOpen {
 		f.mayBeOpen, f.mayOpenLate = true, false
 	}
@@ -275,6 +278,7 @@ func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration, tracksReads 
 
 func (f *siteFeeder) commandClose(travelEnd time.Duration) {
 	if f.command != model.FeederCommandClose {
+		f.mayBeOpenUnreported = f.mayBeOpenUnreported || f.isOpenUnread
 		f.mayBeOpen, f.isOpenUnread = f.mayBeOpen && !f.isOpenUnread, false
 		if f.hasLostCommand && f.isOpenAtWitness {
 			// It stays stranded if it fails to close. Without a position, only a metered latch lets its load confirm that.

@@ -83,3 +83,16 @@ func TestFirstPositionAfterALostDiskCanExplainAWitnessesStrandedLoad(t *testing.
 		testutil.RequireEqual(t, "stranded kW", site.ComputeReport(ReadingTimeout).StrandedKilowatts, strandedKilowatts)
 	}
 }
+
+func TestFeederThatExplainsAWitnessesLoadStaysStrandedAfterACommandToClose(t *testing.T) {
+	f := newSiteFixture(t)
+	f.MarkStoreLost()
+	f.AdoptOrder(f.order, model.DefaultBreakerTimeout)
+	f.RestoreFromWitness(Report{StrandedKilowatts: 8000}, nil, 0)
+	f.sendReading(0, model.BreakerOpen)
+	for range 2 {
+		f.requireSlot(released, commandClose, Report{StrandedKilowatts: 8000})
+	}
+	f.sendReading(8000, model.BreakerClosed)
+	f.requireSlot(released, commandClose, Report{})
+}
