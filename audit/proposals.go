@@ -6,6 +6,9 @@ import (
 	"net/http"
 )
 
+// proposalTimeout adds the documented wait for a confirmation, 2L+6 slots, at the longest action delay L of 31 slots.
+const proposalTimeout = requestTimeout + (2*31+6)*slotLength
+
 // recordProposal sends proposal, unless the process is unreachable or has an unanswered one.
 func (n *node) recordProposal(proposal Proposal) (isAccepted, isConfirmed bool) {
 	if !n.reachable.Load() || !n.proposing.CompareAndSwap(false, true) {
@@ -39,7 +42,7 @@ func (n *node) sendProposal(proposal *Proposal) (isRefused bool) {
 		LastSlot  Slot `json:"last_slot"`
 	}
 	proposal.Sent = getNow()
-	statusCode, content, err := n.fetchReply(method, "/v1/proposal", body, requestTimeout)
+	statusCode, content, err := n.fetchReply(method, "/v1/proposal", body, proposalTimeout)
 	proposal.Answered = err == nil && statusCode == http.StatusOK && json.Unmarshal(content, &reply) == nil
 	proposal.Received, proposal.FirstSlot, proposal.LastSlot = getNow(), reply.FirstSlot, reply.LastSlot
 	if statusCode == http.StatusGatewayTimeout {

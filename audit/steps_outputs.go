@@ -24,6 +24,10 @@ func (i *injector) setLoadPattern(pattern loadPattern) (restore func()) {
 
 // submitProposal repeats proposal until controller accepts it.
 func (i *injector) submitProposal(controller int, proposal Proposal) (isConfirmed bool) {
+	// A proposal of the load can still await its reply.
+	for deadline := getNow() + proposalTimeout; i.getNode(controller).proposing.Load() && getNow() < deadline; {
+		time.Sleep(50 * time.Millisecond)
+	}
 	for deadline := getNow() + requestTimeout; getNow() < deadline; time.Sleep(50 * time.Millisecond) {
 		if isAccepted, isConfirmed := i.getNode(controller).recordProposal(proposal); isAccepted {
 			return isConfirmed
