@@ -51,7 +51,7 @@ func computeFeederBalance(configuration *backend.Configuration, status *model.St
 		return &client.FeederBalance{}
 	}
 	cluster := &configuration.GetOutputConfiguration(status.Output).Cluster
-	load := convertFeederTotals(&status.Feeders, shares.GetEquipmentKilowatts(cluster, status.Output.Kilowatts))
+	load := convertFeederTotals(&status.Feeders, selectNewerOutput(status, shares.GetEquipmentKilowatts(cluster, status.Output.Kilowatts)))
 	return &client.FeederBalance{
 		ShedKilowatts: load.ShedKilowatts, ShortfallKilowatts: load.ShortfallKilowatts, UnconfirmedKilowatts: load.UnconfirmedKilowatts,
 	}

@@ -59,3 +59,17 @@ func TestRepliesAndMetricsGiveTheBalance(t *testing.T) {
 	testutil.RequireNoError(t, orderError)
 	testutil.RequireEqual(t, "shortfall of an order below the output", order.Balance.ShortfallKilowatts, 500)
 }
+
+func TestFeederShortfallRefersToTheNewerOfTwoOutputs(t *testing.T) {
+	const slot = backendtest.CurrentSlot - 2
+	f := startFixture(t, newOptions())
+	for appliedSlot, expected := range map[model.Slot]int64{slot - 1: 500, slot + 1: 3000} {
+		f.backend.UpdateState(func(state *backendtest.State) {
+			state.Status.Output.Slot, state.Status.Output.Kilowatts = appliedSlot, 4000
+			state.Status.Feeders = model.FeederTotals{FeederCount: 3, Slot: slot, OutputKilowatts: 1500, ShedKilowatts: 1000}
+		})
+		status, err := f.client.GetStatus(t.Context())
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "shortfall kW", *status.Balance.Feeders.ShortfallKilowatts, expected)
+	}
+}

@@ -78,7 +78,7 @@ func buildFleet(configuration *backend.Configuration, status *model.Status, quer
 			IsAtLimit: totals.IsWindowAtLimit, IsLoadImplausible: totals.IsLoadFactorClamped,
 		}
 		if b.isCurrent() {
-			fleet.FleetLoad, fleet.UnknownShareCount = convertFeederTotals(totals, b.outputKilowatts), totals.UnknownSiteCount
+			fleet.FleetLoad, fleet.UnknownShareCount = convertFeederTotals(totals, selectNewerOutput(status, b.outputKilowatts)), totals.UnknownSiteCount
 		}
 	}
 	if query.ListsZones {

@@ -12,6 +12,14 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// selectNewerOutput returns appliedKilowatts, unless the feeder totals in status describe a later slot than the applied one.
+func selectNewerOutput(status *model.Status, appliedKilowatts uint32) uint32 {
+	if status.Feeders.Slot > status.Output.Slot {
+		return status.Feeders.OutputKilowatts
+	}
+	return appliedKilowatts
+}
+
 // convertFeederTotals returns the measured load of the fleet at an output of outputKilowatts.
 func convertFeederTotals(totals *model.FeederTotals, outputKilowatts uint32) (load client.FleetLoad) {
 	if totals.AvailableSlot != 0 {

@@ -27,8 +27,18 @@ func (s *Site) RecordCommandRead(now time.Duration, read model.FeederCommandRead
 	if feeder, err := s.findFeeder(read.Point); err == nil {
 		isOpen := read.Command == model.FeederCommandOpen
 		feeder.delivery = delivery{lastReadCommand: read.Command, lastReadTime: now, isOpenUnread: feeder.isOpenUnread && !isOpen}
-		feeder.mayBeOpen = feeder.mayBeOpen || isOpen
+		if feeder.mayBeOpen = feeder.mayBeOpen || isOpen; read.Command == model.FeederCommandClose {
+			feeder.closingDeadline = min(feeder.closingDeadline, now+s.breakerTimeout)
+		}
 	}
+}
+
+// computeClosingDeadline includes up to maxReportPeriod for a client to read the command to close. RecordCommandRead ends that wait.
+func (s *Site) computeClosingDeadline(now time.Duration, feeder *siteFeeder) time.Duration {
+	if feeder.lastReadCommand == model.FeederCommandOpen && s.isControllable(feeder) {
+		return now + maxReportPeriod + s.breakerTimeout
+	}
+	return now + s.breakerTimeout
 }
 
 // getPendingEnd returns the time from which other feeders replace an unconfirmed one. It

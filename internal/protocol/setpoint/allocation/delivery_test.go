@@ -2,6 +2,7 @@ package allocation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -113,5 +114,30 @@ func TestWithdrawnFeederWithoutAPositionIsStrandedIfItsNextLoadIsZero(t *testing
 		f.requireSlot(inside, commandNone, expected)
 		f.sendReading(6000, model.BreakerUnknown)
 		f.requireSlot(inside, commandNone, Report{})
+	}
+}
+
+func TestFeederIsLeftOpenOnlyOnceItsCloseIsReadOrOverdue(t *testing.T) {
+	for name, test := range map[string]struct {
+		isCloseRead bool
+		delay       time.Duration
+		command     model.FeederCommand
+		report      Report
+	}{
+		"unread":  {false, 2 * model.DefaultBreakerTimeout, commandOpen, Report{PendingKilowatts: 7000}},
+		"read":    {true, 2 * model.DefaultBreakerTimeout, commandNone, Report{StrandedKilowatts: 7000}},
+		"overdue": {false, maxReportPeriod + model.DefaultBreakerTimeout, commandNone, Report{StrandedKilowatts: 7000}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSheddingSiteFixture(t)
+			f.TrackCommandReads()
+			f.readCommand()
+			f.requireSlot(released, commandClose, Report{StrandedKilowatts: 7000})
+			if test.isCloseRead {
+				f.readCommand()
+			}
+			f.now += test.delay
+			f.requireSlot(inside, test.command, test.report)
+		})
 	}
 }
