@@ -48,10 +48,7 @@ func (n *Node) loadConfigurations(now model.Instant, lastOutputSlot model.Slot) 
 	n.epochs.beforeStart, n.epochs.stored = current, current.Record
 	for _, held := range n.epochs.committed {
 		if held.Record.StartSlot <= lastOutputSlot {
-			// Under a restoration policy, a removed site adopts later slots with the shares of its last epoch.
-			if last := &n.epochs.beforeStart.Cluster; held.Cluster.IsMember(n.options.ID) || !last.IsMember(n.options.ID) || !shares.HasRestorationPolicy(last) {
-				n.epochs.beforeStart = held
-			}
+			n.setEpochBeforeStart(held)
 		} else if held.Record.Predecessor != 0 {
 			// An offline change comes into force without an event of the engine.
 			n.logConfiguration(held.Record)
@@ -65,6 +62,19 @@ func (n *Node) loadConfigurations(now model.Instant, lastOutputSlot model.Slot) 
 		n.logger.Info("joining a running cluster; this cluster file starts no new one", "reason", cmp.Or(file.GetCommitteeProblem(), "it has an epoch, or other members than at init"))
 	}
 	return nil
+}
+
+// setEpochBeforeStart takes the epoch of the stored output's slot. Under a restoration policy, a removed site has adopted that slot with the shares of its last epoch.
+func (n *Node) setEpochBeforeStart(epoch *backend.Configuration) {
+	n.epochs.beforeStart = epoch
+	for _, held := range slices.Backward(n.epochs.committed) {
+		if held.Cluster.IsMember(n.options.ID) {
+			if held.Record.Epoch < epoch.Record.Epoch && shares.HasRestorationPolicy(&held.Cluster) {
+				n.epochs.beforeStart = held
+			}
+			return
+		}
+	}
 }
 
 // addConfiguration decodes record, unless it was decoded before, and lists it if it is committed.

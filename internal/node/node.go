@@ -218,7 +218,7 @@ func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, files *mi
 		return err
 	}
 	if held := n.GetConfiguration().FindEpoch(n.store.GetRewoundOutputEpoch()); held != nil {
-		n.epochs.beforeStart = held
+		n.setEpochBeforeStart(held)
 		n.publishConfiguration(now)
 	}
 	n.store.BufferShadowMode(now.Wall, n.GetConfiguration().GetOutputConfiguration(lastOutput).Cluster.Policy.IsShadow)

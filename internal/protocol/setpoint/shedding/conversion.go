@@ -114,6 +114,7 @@ func (s *State) coverUnknownHolds(cluster, previous *model.Cluster) {
 	}
 	if bound.Kilowatts > 0 {
 		s.base = s.base.Join(bounds.NewUniformTable(bound.SelectSources(s.unknownSources)))
+		s.hasRecoveredSteps = s.unknownSources&bounds.UnnamedSource != 0
 	}
 }
 

@@ -66,6 +66,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	previousAllocation := s.GetAllocation()
 	s.applyClockStep(slot, evidence.TotalSkippedSlots)
 	s.advanceTo(slot)
+	s.hasRecoveredSteps = s.hasRecoveredSteps && s.GetUsedSources()&bounds.UnnamedSource != 0
 	offer.RemoveInadmissible(base.selectAdmissionCluster(cluster), &s)
 	ended := s.adoptConfiguration(cluster, &base, evidence.Unlisted)
 	hasEndedProposal := false

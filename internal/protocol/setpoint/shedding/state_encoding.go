@@ -109,6 +109,7 @@ var stateFields = [...]stateField{
 	{(*State).hasDeferral, writeDeferral, readDeferral},
 	newSlotField(func(s *State) *model.Slot { return &s.riseCheck.first }),
 	newSlotField(func(s *State) *model.Slot { return &s.riseCheck.deadline }),
+	newFlagField(func(s *State) *bool { return &s.hasRecoveredSteps }),
 }
 
 func (s *State) hasBounds() bool { return !s.base.IsEmpty() || len(s.raiseLists) > 0 }

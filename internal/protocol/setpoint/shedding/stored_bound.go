@@ -27,7 +27,12 @@ func (s *State) EncodeCheckpoint() model.OutputState {
 // ReadStoredBound returns the bound of site in checkpoint.
 func ReadStoredBound(checkpoint model.Checkpoint, site model.NodeID) StoredBound {
 	s := DecodeState(checkpoint.Slot, checkpoint.Value)
-	return StoredBound{s.isCheckpoint, s.GetBound(site).MapSteps(s.roundExpiry), s.numberingVersion}
+	bound := s.GetBound(site).MapSteps(s.roundExpiry)
+	// A checkpoint of the recovered state has replaced the one that named the holds.
+	if s.hasRecoveredSteps {
+		bound = bound.Join(nameUnnamedStep(bound))
+	}
+	return StoredBound{s.isCheckpoint, bound, s.numberingVersion}
 }
 
 // GetInheritableBound returns the bound of site, and the part of its step of bounds.UnnamedSource that stored does not refute.
@@ -38,8 +43,7 @@ func (s *State) GetInheritableBound(site model.NodeID, stored *StoredBound) boun
 		if stored.numberingVersion != s.numberingVersion {
 			own = own.MapSteps(nameSources)
 		}
-		// A checkpoint of the recovered state has replaced the one that named the holds.
-		unnamed = unnamed.Intersect(own.Join(nameUnnamedStep(stored.bound)))
+		unnamed = unnamed.Intersect(own)
 	}
 	return bound.Join(unnamed)
 }
