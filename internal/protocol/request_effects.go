@@ -41,6 +41,12 @@ func (e *Engine) CheckOneSlotProposal(slot model.Slot, kilowatts uint32) (isFina
 func (e *Engine) findHighestOutputSince(slot model.Slot) uint32 {
 	output := e.actuation.GetLastOutput()
 	highestKilowatts := output.Kilowatts
+	// A fall can still be applied before slot.
+	for earlier := slot - 1; earlier > output.Slot && e.decisions.IsInWindow(earlier); earlier-- {
+		if entry := e.decisions.FindDecided(earlier); entry != nil && entry.Record.HasOutput {
+			highestKilowatts = min(highestKilowatts, entry.Record.OutputKilowatts)
+		}
+	}
 	for applied, earlier := output.Slot, output.Slot-1; applied >= slot && e.decisions.IsInWindow(earlier); earlier-- {
 		if entry := e.decisions.FindDecided(earlier); entry != nil && entry.Record.AppliedAt != 0 {
 			applied, highestKilowatts = earlier, max(highestKilowatts, entry.Record.OutputKilowatts)
