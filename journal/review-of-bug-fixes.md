@@ -45,6 +45,19 @@ Each verdict is model-labelled, by a model that did not write the change.
 | `kill_node_after_command_decision` in the harness | On a busy host, the kill could prevent the order | Accepted by reading |
 | `TestAddedSiteReportsTheCountsOfTheMembers`, formerly an expected failure with 30 seeds | N814 got a fix | Accepted; its 15 seeds fail without a fix |
 
+### A further model review, of the last changes
+
+| Test or check | Why the old one was wrong | Verdict |
+|---|---|---|
+| `awaitsDecision` in the specification (N822) | It counted a restarted site before any decision, although docs/policy.md#after-an-outage excepts a site that has restarted before a decision recorded the end | Accepted. It is looser only for a site with a bound, from its crash until the first slot with an output in which it is present. Seed+2 fails with the old file, and all three seeds pass with the new one |
+| `sumDisconnectedKilowatts` (33c2f087) | It gave 0 kW to an open, uncommanded export whose load the controller can only estimate | Accepted by reading, with an objection. It is looser: such a feeder now counts with its last claim |
+| `TestBalanceWithFeedersHasOnlyTheMeasuredStrandedLoad`, `TestFleetReplyHasDetailsOnlyOnRequest` | The replies have new fields | Accepted; both still compare the whole reply |
+| The fixture `findSite` of lastcontact_test.go | Its clusters had no members, which the search now reads | Accepted; no expectation has changed |
+| `followsCommand` at the end of shadow mode, in the report's meter | That change refuses a slot, as a release does | Accepted by reading. It excuses two slots, as for a command |
+| `isOutputUnknown` in the report's meter | It sampled a process without an output as 0 kW | Accepted by reading |
+| one_slot_proposal_gets_200_in_unmarked_slot.py, formerly an expected failure | RE1 got a fix | Accepted; only its header has changed |
+| `kill_node_after_command_decision` in the harness | On a busy host, the kill could prevent the order | Accepted. Both scripts that use it were run, and their orders got the proxy's 503 and the resent copy's 504, so the kill still precedes the reply |
+
 ## New tests that were run without their fixes
 
 | Test | Result |
@@ -63,3 +76,9 @@ Each verdict is model-labelled, by a model that did not write the change.
 - `feederaudit` requires no total for a breaker that opens after its timeout and the end of its command, and no lower bound of any total while one site is unknown.
   It allows 0 kW for a feeder that was open at the loss of a disk, so it cannot detect an undercount as in N813. Each change of the output restarts its count of openings.
 - Above 25% loss, one disarmed controller lets any slot keep the previous output. The checker then requires neither a rise nor a fall, only an applied slot in every 10 s.
+- 33c2f087 loosens a safety check with no test, seed or journal entry in its commit. The claim can be from an earlier event, and the true load is negative.
+  The comment of the function still says "the true load".
+- N822: "Outside a stall, the specification is unchanged" is not exact. Any slot without an output keeps `awaitsDecision`, whatever the cause, and nothing bounds that run.
+  No test shows that a restarted site which keeps an ended hold after its first decision is still reported; the only test is a seed that must pass.
+- `kill_node_after_command_decision` can now kill after the reply on a busy host. Both scripts then pass without a resent request, instead of failing their set-up. They should assert that the first controller did not reply.
+- one_slot_proposal_gets_200_in_unmarked_slot.py passes for any status but 200, also with `--control`, so a controller that always replies 504 passes it.

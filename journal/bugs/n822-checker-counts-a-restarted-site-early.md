@@ -7,5 +7,5 @@
   That is a [stated limit](../../docs/policy.md): the site had restarted before any decision recorded the end. The specification counted the site from its client's write on.
 - **Fix:** it counts a restarted site with a bound only from the first slot with an output.
 - **Not attempted:** letting the site state its rewritten sources before that decision, or prolonging the suspension until it is counted. Either would narrow the limit.
-- **Cost:** none in the product. Outside a stall, the specification is unchanged.
+- **Cost:** none in the product. The specification is unchanged wherever slots have an output.
 - **Test:** `TestReducedCampaignFailuresPass/certificates-behind-a-one-way-partition/seed+2`, which fails without the fix.

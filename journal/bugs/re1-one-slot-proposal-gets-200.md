@@ -12,4 +12,5 @@
   because the decision does not show whether it has arrived.
 - **Sibling,** found by a model tester of this fix: after a crash, the slot's mark waits for a lease, and the next slot can supersede it. The reply was 200, and no site showed the value.
   So a rise now also waits until this controller has applied it, like an order (repro/holds/one_slot_proposal_gets_200_in_unmarked_slot.py). The figures above are from before that.
+  An earlier, higher output counts only if no fall is decided after it (one_slot_proposal_gets_200_from_earlier_output.py there, from the next model tester).
 - **Tests:** `TestOneSlotProposalSucceedsOnlyIfItsSlotTakesItIntoAccount`, `repro/holds/one_slot_proposal_gets_200_and_sheds_nothing.py`. The audit checks each such 200 against its slot.
