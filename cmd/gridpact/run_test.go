@@ -80,10 +80,11 @@ func TestRunExecutesEveryFault(t *testing.T) {
 	if pauses := filterRecords(records, func(r history.Record) bool { return r.Fault == history.FaultPause }); len(pauses) != 4 {
 		t.Errorf("pause records=%v, expected the start and end of controller 0's and of a coordinator's", pauses)
 	}
-	// No decision is possible before a quorum has synced its votes.
+	// No decision is possible before a quorum has synced its votes. A slot that a stride refuses has no votes.
 	start, end := findFaultInterval(t, records, 6, history.FaultDisk)
 	for _, record := range records {
-		if slotStart := record.Slot.GetStart(); record.Kind == history.KindDecided && slotStart > start+margin && slotStart < end-margin/2 && record.At < slotStart+200*time.Millisecond {
+		hasVotes := record.Kind == history.KindDecided && !record.Decision.IsImplied()
+		if slotStart := record.Slot.GetStart(); hasVotes && slotStart > start+margin && slotStart < end-margin/2 && record.At < slotStart+200*time.Millisecond {
 			t.Fatalf("record=%+v, expected no decision within 200 ms while every sync takes that long", record)
 		}
 	}
