@@ -82,3 +82,4 @@ Each verdict is model-labelled, by a model that did not write the change.
   No test shows that a restarted site which keeps an ended hold after its first decision is still reported; the only test is a seed that must pass.
 - `kill_node_after_command_decision` can now kill after the reply on a busy host. Both scripts then pass without a resent request, instead of failing their set-up. They should assert that the first controller did not reply.
 - one_slot_proposal_gets_200_in_unmarked_slot.py passes for any status but 200, also with `--control`, so a controller that always replies 504 passes it.
+- Not reviewed: the audit's longer wait for a proposal's reply, the exception for a stride's slots in `TestRunExecutesEveryFault`, and the measured load in `TestWithdrawnFeederIsStrandedIfItsNextPositionIsOpen`.

@@ -20,6 +20,14 @@ type confirmation struct {
 	slot  model.Slot
 }
 
+// newConfirmation returns what the decision of slot proves. A scheduled epoch that has not begun by its start slot is overdue, and not lost.
+func newConfirmation(state model.EpochState, slot model.Slot) confirmation {
+	if state.Stage == model.StageScheduled {
+		slot = min(slot, state.Since)
+	}
+	return confirmation{state.GetEpoch(), slot}
+}
+
 func (c confirmation) supersedes(other confirmation) bool {
 	return c.epoch != 0 && c.epoch < other.epoch && other.slot != 0 && other.slot+lostEpochMarginSlots < c.slot
 }
@@ -47,7 +55,7 @@ func (t *Tracker) IsEpochDisputed() bool {
 func (t *Tracker) RestoreCheckpoint(checkpoint model.Checkpoint) {
 	// A rewind has moved a checkpoint with a ballot.
 	if epoch := checkpoint.Value.Epoch.GetEpoch(); checkpoint.Ballot == 0 && epoch == t.getCommittedEpoch() {
-		t.lineage.decided = confirmation{epoch, checkpoint.Slot}
+		t.lineage.decided = newConfirmation(checkpoint.Value.Epoch, checkpoint.Slot)
 	}
 }
 

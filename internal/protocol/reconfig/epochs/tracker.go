@@ -137,8 +137,8 @@ func (t *Tracker) ObserveTimely(slot model.Slot, state model.EpochState, hasFloo
 	if slot > t.newestSlot || t.newestSlot > t.ctx.Slot+1 {
 		t.HasUnhandledChange = t.HasUnhandledChange || state != t.newest
 		t.newest, t.newestSlot, t.fetch.unavailable = state, slot, wire.ConfigurationID{}
-		t.observeConfirmation(confirmation{state.GetEpoch(), slot})
-		t.lineage.decided = confirmation{state.GetEpoch(), slot}
+		t.observeConfirmation(newConfirmation(state, slot))
+		t.lineage.decided = newConfirmation(state, slot)
 		t.updateAbandonment()
 	}
 	if hasFloor {
