@@ -70,6 +70,8 @@ The longest mismatch of each run, on seeds 201 to 240, which played no part in t
 Between the sites that have an output, the longest mismatch of the last row is 2.3 s. Before that guard, campaign seed 5011825 falls from 20 to 6 s, and 6004383 from 11 to between 4 and 7 s.
 Seed 6003007 had 37 s only because a site without an output counted as 0 kW; its equipment differs for 4 ms.
 
+After the fixes of holds and replies, equipment differed for at most 1.5 s on 42 further seeds: 9110 to 9123, 9210 to 9223 and 9310 to 9323. None of the causes below was fixed in between.
+
 ## What is left
 
 - **A site that starts without an output after the change was due** keeps its load until the stall ends. That explains the runs over 3 s above.

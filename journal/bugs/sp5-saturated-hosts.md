@@ -56,6 +56,13 @@ The script with 250 real processes on 2 cores of a busy host, alternately, two r
 | Before | 5.5 and 4.4 s | 57 and 79% | 10.8 and 5.5 s | 2,350 and 2,440 |
 | With the rules | 0.7 and 2.6 s | 98 and 99% | 0.25 and 0.08 s | 1,360 and 1,300 |
 
+The script with 1,000 real processes on 8 cores of an idle host, alternately, three runs each. They took only 3.8 to 5.1 cores, so most did not saturate it.
+
+| Build | Slowest decision | Valid | Longest difference |
+|---|--:|--:|--:|
+| 55b1d67d | 5.1, 0.3 and 0.3 s | 74, 100 and 100% | 7.5, 0.04 and 0.07 s |
+| With the rules | 0.3, 0.3 and 0.4 s | 100% | 0.03, 0.04 and 0.06 s |
+
 The rules apply only on a saturated host, so no run with free CPU time changes unless a controller pauses three times in 4 s.
 
 ## What is left

@@ -2,7 +2,8 @@
 """Every process is killed directly after a change of the committee has become `scheduled`. All sites but one lose their disks.
 All start again, and the operator runs `resume`.
 Expected (docs/deployment.md#lost-disks): every site, the survivor included, gets a valid output, and a further change succeeds within --wait seconds.
---control kills after the end of the change. --lag=MS delays the kill. --erase=0 keeps the disks. --empty=1 then empties the survivor's directory."""
+--control kills after the end of the change. --lag=MS delays the kill. --erase=0 keeps the disks. --empty=1 then empties the survivor's directory.
+--drop=1 does that directly after `resume` returns."""
 import time
 
 from harness.cluster import Cluster
@@ -36,9 +37,10 @@ cluster.start_nodes(cluster.ids)
 time.sleep(7)
 print('epoch of the survivor before resume:', cluster.http.get_status(SURVIVOR)['epoch'])
 print(cluster.cli.run_with_address(3, 'resume', check=False).text)
-cluster.wait_for_output(ORDER_KW, [3])
-time.sleep(5)
-if get_option('empty', 0):
+if not get_option('drop', 0):
+    cluster.wait_for_output(ORDER_KW, [3])
+    time.sleep(5)
+if get_option('empty', 0) or get_option('drop', 0):
     cluster.kill_nodes([SURVIVOR])
     cluster.disks.erase_data([SURVIVOR])
     cluster.start_nodes([SURVIVOR])
