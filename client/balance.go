@@ -30,6 +30,22 @@ type Deviation struct {
 	UnconfirmedKilowatts int64 `json:"unconfirmed_kw"`
 	// StrandedKilowatts is the most that was shed at the last contact, and that the output no longer asks for.
 	StrandedKilowatts int64 `json:"stranded_kw"`
+	LaterDeviation
+}
+
+// LaterDeviation bounds the error of the figures for absent sites. Such a site can have taken any output since its
+// last contact from a peer that it still reached, and can then have missed the following ones.
+type LaterDeviation struct {
+	// PossiblyStrandedKilowatts is the load beyond the stranded one that is off if each site has its highest later share.
+	PossiblyStrandedKilowatts int64 `json:"possibly_stranded_kw,omitzero"`
+	// PossiblyRestoredKilowatts is the load that counts as shed, and is on if each site has its lowest later share.
+	PossiblyRestoredKilowatts int64 `json:"possibly_restored_kw,omitzero"`
+}
+
+// Add adds the values of other.
+func (d *LaterDeviation) Add(other LaterDeviation) {
+	d.PossiblyStrandedKilowatts += other.PossiblyStrandedKilowatts
+	d.PossiblyRestoredKilowatts += other.PossiblyRestoredKilowatts
 }
 
 // AbsentSite is one site of a Balance. Without sheddable loads, its values refer to the whole output instead of a share.
@@ -39,5 +55,7 @@ type AbsentSite struct {
 	// They are nil if this controller's history does not show that.
 	LastMinKilowatts *int64 `json:"last_min_kw"`
 	LastMaxKilowatts *int64 `json:"last_max_kw"`
+	// HasNoContact is set if the site has had no contact since it was added. Both bounds are then 0.
+	HasNoContact bool `json:"no_contact,omitzero"`
 	Deviation
 }

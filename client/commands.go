@@ -43,6 +43,9 @@ type CommandResult struct {
 	// Balance is that of the output after an order, or of an output of 0 kW for a release.
 	// It is nil for other commands, and without a shortfall or an absent site.
 	Balance *Balance `json:"balance,omitzero"`
+	// RestoreStepKilowatts is set if the output still has to fall: by at most that much, once in RestoreIntervalMilliseconds.
+	RestoreStepKilowatts        int64 `json:"restore_step_kw,omitzero"`
+	RestoreIntervalMilliseconds int64 `json:"restore_interval_ms,omitzero"`
 }
 
 // ReleaseHolds ends every hold, standing proposal and order in the cluster.

@@ -35,6 +35,8 @@ type FleetLoad struct {
 	UnconfirmedKilowatts *int64 `json:"unconfirmed_kw"`
 	// StrandedKilowatts is the most that sites shed at their last contact, and that the output no longer asks for.
 	StrandedKilowatts *int64 `json:"stranded_kw"`
+	// LaterDeviation is 0 with a feeder table.
+	LaterDeviation
 }
 
 // FleetTotals sums the sites of a zone or of the fleet.
@@ -62,7 +64,8 @@ type FleetSite struct {
 	Problem string    `json:"problem,omitempty"`
 	FleetLoad
 	// IsShareUnknown is set for a site that is not live, and whose last share this armed controller does not know.
-	// It counts as neither shed nor stranded.
+	// Either LaterDeviation gives its range, or the history lacks slots: the site then counts as stranded with the last share
+	// that the history has, if any, and not as shed.
 	IsShareUnknown bool `json:"share_unknown,omitzero"`
 	// IsShareUncertain is set for a site that is not live, and whose last share is known only as a range.
 	// The lower bound gives its shortfall, and the upper bound its stranded load.
@@ -86,6 +89,8 @@ type Fleet struct {
 	NeedsCommand bool `json:"needs_command,omitzero"`
 	Restoring    bool `json:"restoring,omitzero"`
 	FleetTotals
+	// IsLiveCountUncertain is set while the roster accepts no further report of a fenced site, so that one can read as SiteLive.
+	IsLiveCountUncertain bool `json:"live_count_uncertain,omitzero"`
 	// Feeders is nil without a feeder table.
 	Feeders *FleetFeederState `json:"feeders,omitzero"`
 	// Zones and Sites are nil unless a FleetQuery requests them. Sites is ascending by ID.

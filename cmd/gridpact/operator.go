@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -124,6 +125,10 @@ func printCommandResult(command *cobra.Command, printsJSON bool, result client.C
 		text += "\nThe output has not followed, and will when the controller is armed again: " + escapeForTerminal(result.NotArmedReason)
 	}
 	reply := statusText{[]string{text}}
+	if result.RestoreStepKilowatts > 0 {
+		reply.addLine("Restoring", "load returns in steps of at most %d kW, one every %v",
+			result.RestoreStepKilowatts, time.Duration(result.RestoreIntervalMilliseconds)*time.Millisecond)
+	}
 	if result.Balance != nil {
 		reply.addBalance(result.Balance)
 	}

@@ -123,3 +123,15 @@ Counted out 0 3 (may not follow the output, with 5000 kW of sheddable load)
 		runCommand(t, "status "+controller.address, 0, expected)
 	}
 }
+
+func TestReleaseStatesTheRestorationSteps(t *testing.T) {
+	controller := startFakeController(t, apitest.Credentials{})
+	controller.UpdateConfiguration(func(configuration *backend.Configuration) {
+		policy := &configuration.Cluster.Policy
+		policy.RestoreStepKilowatts, policy.RestoreInterval = 10_000, 20*model.SlotDuration
+	})
+	runCommand(t, "release --json "+controller.address, 0, `{"slot":7200000001}`)
+	controller.UpdateState(func(state *backendtest.State) { state.Status.Shedding.IsRestoring = true })
+	runCommand(t, "release "+controller.address, 0, "steps of at most 10000 kW, one every 5s")
+	runCommand(t, "release --json "+controller.address, 0, `"restore_step_kw":10000,"restore_interval_ms":5000`)
+}

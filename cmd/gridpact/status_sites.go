@@ -11,7 +11,10 @@ const maxSiteLines = 32
 func (t *statusText) addAbsentSites(balance *client.Balance) {
 	for _, site := range balance.Sites[:min(len(balance.Sites), maxSiteLines)] {
 		lastValue, deviation := dashboard.DescribeAbsentSite(site)
-		t.addLine("Absent", "%s: %s at its last contact; %s", formatSite(site.Site), lastValue, deviation)
+		if !site.HasNoContact {
+			lastValue += " at its last contact"
+		}
+		t.addLine("Absent", "%s: %s; %s", formatSite(site.Site), lastValue, deviation)
 	}
 	if omittedCount := len(balance.Sites) - maxSiteLines; omittedCount > 0 {
 		t.addLine("Absent", "%d more, which --json lists", omittedCount)

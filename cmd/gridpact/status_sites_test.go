@@ -23,3 +23,11 @@ func TestStatusOfAMassOutageIsShortAndKeepsARareProblem(t *testing.T) {
 		t.Errorf("the status has %d lines, expected at most 100", lineCount)
 	}
 }
+
+func TestStatusGivesNoLastContactForASiteWithoutOne(t *testing.T) {
+	var status client.Status
+	status.Balance.Sites = []client.AbsentSite{{LastMinKilowatts: new(int64), LastMaxKilowatts: new(int64), HasNoContact: true}}
+	if text := formatStatus(status); !strings.Contains(text, "no contact since it was added") || strings.Contains(text, "last contact") {
+		t.Errorf("status=%q, expected a site without a last contact", text)
+	}
+}

@@ -24,7 +24,7 @@ func computeBalance(configuration *backend.Configuration, status *model.Status, 
 		if absent.ID == status.ID || !cluster.IsMember(absent.ID) {
 			continue
 		}
-		site := client.AbsentSite{Site: convertSite(configuration, absent.ID)}
+		site := client.AbsentSite{Site: convertSite(configuration, absent.ID), HasNoContact: absent.HasNoContact}
 		if absent.IsKnown {
 			site.LastMinKilowatts, site.LastMaxKilowatts = new(int64(absent.MinKilowatts)), new(int64(absent.MaxKilowatts))
 		}
@@ -36,6 +36,7 @@ func computeBalance(configuration *backend.Configuration, status *model.Status, 
 			balance.UntakenKilowatts += site.UntakenKilowatts
 			balance.UnconfirmedKilowatts += site.UnconfirmedKilowatts
 			balance.StrandedKilowatts += site.StrandedKilowatts
+			balance.Add(site.LaterDeviation)
 		}
 		balance.Sites = append(balance.Sites, site)
 	}
@@ -65,5 +66,9 @@ func computeDeviation(site model.AbsentSite, expectedKilowatts uint32, isInMaint
 	}
 	deviation.UnconfirmedKilowatts = max(expected-lowest, 0) - deviation.UntakenKilowatts
 	deviation.StrandedKilowatts = max(highest-expected, 0)
+	if !isInMaintenance {
+		deviation.PossiblyStrandedKilowatts = max(highest+int64(site.LaterRiseKilowatts)-expected, 0) - deviation.StrandedKilowatts
+		deviation.PossiblyRestoredKilowatts = max(expected-lowest+int64(site.LaterFallKilowatts), 0) - deviation.UnconfirmedKilowatts
+	}
 	return deviation
 }

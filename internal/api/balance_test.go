@@ -23,11 +23,20 @@ func TestBalanceSeparatesKnownFromUnknownLoad(t *testing.T) {
 		inMaintenance []model.NodeID
 		expected      client.Deviation
 	}{
-		"left after the rise":     {newSite(280, 280), nil, client.Deviation{}},
-		"left before the rise":    {newSite(80, 80), nil, client.Deviation{UnconfirmedKilowatts: 200}},
-		"left before a fall":      {newSite(400, 400), nil, client.Deviation{StrandedKilowatts: 120}},
-		"in maintenance":          {newSite(30, 80), []model.NodeID{3}, client.Deviation{UntakenKilowatts: 200, UnconfirmedKilowatts: 50}},
-		"unknown, in maintenance": {model.AbsentSite{ID: 3}, []model.NodeID{3}, client.Deviation{UnconfirmedKilowatts: 280}},
+		"left after the rise":  {newSite(280, 280), nil, client.Deviation{}},
+		"left before the rise": {newSite(80, 80), nil, client.Deviation{UnconfirmedKilowatts: 200}},
+		"left before a fall":   {newSite(400, 400), nil, client.Deviation{StrandedKilowatts: 120}},
+		"in maintenance":       {newSite(30, 80), []model.NodeID{3}, client.Deviation{UntakenKilowatts: 200, UnconfirmedKilowatts: 50}},
+		"missed a fall and a rise": {
+			model.AbsentSite{ID: 3, IsKnown: true, MinKilowatts: 80, MaxKilowatts: 300, LaterFallKilowatts: 50, LaterRiseKilowatts: 100}, nil,
+			client.Deviation{UnconfirmedKilowatts: 200, StrandedKilowatts: 20, LaterDeviation: client.LaterDeviation{PossiblyStrandedKilowatts: 100, PossiblyRestoredKilowatts: 50}},
+		},
+		"missed the present rise": {model.AbsentSite{ID: 3, IsKnown: true, LaterRiseKilowatts: 280}, nil, client.Deviation{UnconfirmedKilowatts: 280}},
+		"missed a rise in maintenance": {
+			model.AbsentSite{ID: 3, IsKnown: true, LaterRiseKilowatts: 900}, []model.NodeID{3}, client.Deviation{UntakenKilowatts: 280},
+		},
+		"unknown, with an earlier contact": {model.AbsentSite{ID: 3, MaxKilowatts: 400}, nil, client.Deviation{UnconfirmedKilowatts: 280, StrandedKilowatts: 120}},
+		"unknown, in maintenance":          {model.AbsentSite{ID: 3}, []model.NodeID{3}, client.Deviation{UnconfirmedKilowatts: 280}},
 	} {
 		f.backend.UpdateState(func(state *backendtest.State) {
 			state.Status.AbsentSites, state.Status.InMaintenance = []model.AbsentSite{test.site}, test.inMaintenance

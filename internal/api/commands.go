@@ -92,6 +92,12 @@ func (s *service) executeCommand(request *http.Request, command model.Command) (
 	}
 	status, _ := s.backend.GetStatus(ctx) // The command is decided even if the controller is stopping.
 	result := client.CommandResult{Slot: int64(slot), NotArmedReason: status.Reason}
+	// The output of a controller that is not armed precedes the command.
+	isFallPending := status.Shedding.IsRestoring || command.Kind == model.CommandRelease && status.Output.Kilowatts > 0 && !status.Output.Armed
+	if policy := &s.backend.GetConfiguration().Cluster.Policy; isFallPending && policy.RestoreStepKilowatts > 0 {
+		result.RestoreStepKilowatts = int64(policy.RestoreStepKilowatts)
+		result.RestoreIntervalMilliseconds = max(policy.RestoreInterval, model.SlotDuration).Milliseconds()
+	}
 	if command.Kind == model.CommandOrder || command.Kind == model.CommandRelease {
 		kilowatts := command.Kilowatts
 		if command.Kind == model.CommandOrder {

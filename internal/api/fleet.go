@@ -97,6 +97,7 @@ func (b *fleetBuilder) buildHeader() client.Fleet {
 		fleet.NotArmedReason = cmp.Or(status.Reason, "no slot has been applied since the start")
 		return fleet
 	}
+	fleet.IsLiveCountUncertain = status.IsFencedIncomplete
 	fleet.NeedsCommand, fleet.Restoring = status.Shedding.NeedsCommand, status.Shedding.IsRestoring
 	if fleet.OutputKilowatts = new(int64(b.outputKilowatts)); status.Shedding.HasOrder {
 		fleet.OrderKilowatts = new(int64(status.Shedding.Order.Kilowatts))
@@ -138,13 +139,15 @@ func (b *fleetBuilder) buildSite(id model.NodeID) client.FleetSite {
 	var deviation client.Deviation
 	var shortfall int64
 	if absence := b.absences[id]; site.State != client.SiteLive {
-		deviation, site.IsShareUnknown = computeDeviation(absence, share, site.State == client.SiteMaintenance), !absence.IsKnown
+		deviation = computeDeviation(absence, share, site.State == client.SiteMaintenance)
+		site.IsShareUnknown = !absence.IsKnown || deviation.LaterDeviation != client.LaterDeviation{}
 		shortfall = deviation.UntakenKilowatts + deviation.UnconfirmedKilowatts
-		available, site.IsShareUncertain = int64(share)-shortfall, absence.MinKilowatts != absence.MaxKilowatts
+		available, site.IsShareUncertain = int64(share)-shortfall, absence.IsKnown && absence.MinKilowatts != absence.MaxKilowatts
 	}
 	site.FleetLoad = client.FleetLoad{
 		AvailableKilowatts: &available, ShedKilowatts: new(int64(share) - shortfall), ShortfallKilowatts: &shortfall,
 		UnconfirmedKilowatts: &deviation.UnconfirmedKilowatts, StrandedKilowatts: &deviation.StrandedKilowatts,
+		LaterDeviation: deviation.LaterDeviation,
 	}
 	return site
 }
@@ -167,6 +170,7 @@ func addSite(totals *client.FleetTotals, site *client.FleetSite) {
 	addOptional(&totals.ShortfallKilowatts, site.ShortfallKilowatts)
 	addOptional(&totals.UnconfirmedKilowatts, site.UnconfirmedKilowatts)
 	addOptional(&totals.StrandedKilowatts, site.StrandedKilowatts)
+	totals.Add(site.LaterDeviation)
 }
 
 // addOptional leaves *sum nil until it gets a value that is not nil.

@@ -11,4 +11,6 @@
 - **Tests:** `TestShareAtTheLastContact`, `TestTrackerSearchesAgainAfterALongGap`; crash_after_change_misstates_share.py, returned_observer_keeps_old_share.py and fleet_lists_fenced_site_as_live.py in repro/reports.
 - **Not chosen:** adding `depth`-1 later rounds to the candidates. That needs no new data, but misses a site that returns for fewer rounds than `depth`, and widens every range.
 - **Cost:** one more list in the few slots around a crash. After a gap, last shares are unknown until the search has ended. A site with `DefectNoLease` gets no roles.
-- **What is left:** a roster records no further defect once a third of the sites have one, so more fenced sites than that read as live.
+- **Beyond a third of the sites,** a roster records no further defect, so no other controller learns that one more site is fenced. The fleet view then has
+  `live_count_uncertain`, and shows "at most" (`TestPageStatesThatFurtherFencedSitesReadAsLive`). Recording every defect was not chosen: a defect removes a site's roles,
+  so a mass restart would move all roles to a few sites, and all eight bits of a condition are in use.

@@ -13,6 +13,8 @@
 | One site both short and stranded | Its last share is a range | `share_uncertain`, and a notice |
 | 60.25 MW as 60.3 MW; an outdated order in a confirmation | Rounding; only one note was marked as stale | Exact values; both notes are replaced |
 | A site that had never started "still shed" the output | The search took the output of the epoch before its addition | It is 0 kW in such an epoch |
+| Such a site had a "last contact" | The search did not separate the epochs before its addition | `no_contact`, and "no contact since it was added" |
+| The reply of `release` omitted the restoration steps | Only the page read the policy | `restore_step_kw` and `restore_interval_ms` in the reply, and a line of the command |
 | The chart of `up` at 0 kW after restarts | A process without an output reports 0 kW of slot 0 | That report is not sampled |
 | "Not being served" in maintenance | The request was compared with the site's own, held output | The decided output counts too |
 | No such alarm on the cluster page without a quorum | It read only proposals, which a fenced controller does not make | It reads the statuses too |
@@ -25,11 +27,10 @@ proxy's error, the note of the available load, and the report's "no rise" beside
 
 **Not fixed.** An open breaker whose gateway stops reporting stays in the fleet's shed load, because the summed reports do not
 separate it. The figure now says "last reported open", and the table of feeders counts such breakers as unconfirmed.
-A site that has never started has a "last contact" of 0 kW.
 
 **Cost.** With feeders, the shortfall alarm also shows while breakers are opening after a rise; it says how much is opening.
 
 **Tests.** `stated_figures_test.go` in `fleetview` and `dashboard`, in a browser; `TestRemovedControllerGetsNoFault`,
 `TestStatusNamesFeederShortfallAndAwaitedRelease`, `TestRequestInMaintenanceIsComparedWithTheDecidedOutput`,
-`TestSiteThatHasNeverStartedShedsNothing`, `TestDemoAlarmsOnTheUnservedRequestOfAFencedController`,
+`TestSiteThatHasNeverStartedShedsNothing`, `TestStatusGivesNoLastContactForASiteWithoutOne`, `TestReleaseStatesTheRestorationSteps`, `TestDemoAlarmsOnTheUnservedRequestOfAFencedController`,
 `TestSlotThatTheEndOfShadowModeRefusedIsNoLiveMiss`, `TestRestartedControllerWithoutAnOutputIsNotSampledAsZero` and `TestPageDeniesNoRiseOfAnOrder`.

@@ -8,5 +8,12 @@
   `TestClusterContinuesFromCopiedDisksOnceEveryAcceptorRuns` now expects the two slots between its copy and the start to stay open.
 - **Not chosen:** closing the slots once every member is a witness. If all sites are restored, clients have still read the first outcome.
 - **Cost:** if the directories of most acceptors are moved during a full stop, the slots of that stop stay `pending`. That run looks the same
-  as one in which the originals went on after the copy. With over t copies they also wait for every absent site, whose last share is unknown meanwhile:
-  a model tester of this fix showed that as N801, repro/reports/moved_directories_hide_stranded_load.py, an expected failure.
+  as one in which the originals went on after the copy. With over t copies they also wait for every absent site, whose last share is unknown meanwhile.
+
+## N801: that unknown share hid stranded load
+
+- **Found by** a model tester of this fix. A site had crashed with 10 MW, and `stranded_kw` fell to 0 after the directories were moved.
+- **Cause:** the search for a last contact gave up at the first missing slot.
+- **Fix:** it continues to the last contact that the history has. The site stays unknown, and is stranded with that share.
+- **Cost:** a search that meets a missing slot reads as far as a complete one, at each retry.
+- **Tests:** `TestSiteThatLeftInPendingSlotsIsUnknownWithItsLastKnownShare`, repro/reports/moved_directories_hide_stranded_load.py.

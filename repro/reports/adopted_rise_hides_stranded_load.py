@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N776
 """Site 10 is cut off at 0 kW. Site 9 is cut off during a later order, and reaches only site 10, which adopts its output.
 The operator releases the order.
 Expected: the balance reports at least the load that both still shed as stranded, or a last share as unknown.

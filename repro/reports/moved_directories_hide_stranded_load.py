@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N801
 """A site crashes while it sheds 10,000 kW, and the order ends. During a full stop, the data directories of
 --moved_count=N acceptors, by default 3 of 5, are moved with `cp -a`. Nothing is lost.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N776 (intermittent)
 """A site is down at 0 kW. During a later order it starts, and crashes as soon as its equipment has read its share of 10,000 kW.
 The order then ends. All other sites run and are connected throughout.
 

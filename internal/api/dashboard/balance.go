@@ -16,23 +16,32 @@ const maxNamedSites = 5
 // deviationKinds describes the fields of client.Deviation. Each format takes the amount of load.
 var deviationKinds = []struct {
 	title, format, siteFormat string
+	level                     webpage.Level
 	getKilowatts              func(client.Deviation) int64
 }{
 	{
-		"Not taken.", "Sites in maintenance do not shed %s of the output", "%s not taken",
+		"Not taken.", "Sites in maintenance do not shed %s of the output", "%s not taken", webpage.LevelAlarm,
 		func(deviation client.Deviation) int64 { return deviation.UntakenKilowatts },
 	},
 	{
-		"Unconfirmed.", "Absent sites may not shed %s of the output", "%s unconfirmed",
+		"Unconfirmed.", "Absent sites may not shed %s of the output", "%s unconfirmed", webpage.LevelAlarm,
 		func(deviation client.Deviation) int64 { return deviation.UnconfirmedKilowatts },
 	},
 	{
-		"Still shed.", "Absent sites may still shed %s that the output has restored", "up to %s still shed",
+		"Still shed.", "Absent sites may still shed %s that the output has restored", "up to %s still shed", webpage.LevelAlarm,
 		func(deviation client.Deviation) int64 { return deviation.StrandedKilowatts },
+	},
+	{
+		"Missed rise.", "Absent sites shed %s more if a peer has passed them a rise that has ended since", "possibly %s more from a missed rise", webpage.LevelWarning,
+		func(deviation client.Deviation) int64 { return deviation.PossiblyStrandedKilowatts },
+	},
+	{
+		"Missed fall.", "Absent sites shed %s less if a peer has passed them a fall that has ended since", "possibly %s less from a missed fall", webpage.LevelWarning,
+		func(deviation client.Deviation) int64 { return deviation.PossiblyRestoredKilowatts },
 	},
 }
 
-// ListBalanceNotices returns an alarm for each way in which the shed load can differ from the output.
+// ListBalanceNotices returns a notice for each way in which the shed load can differ from the output.
 func ListBalanceNotices(balance *client.Balance) (notices []webpage.Notice) {
 	if balance.ShortfallKilowatts > 0 {
 		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: "Shortfall.", Text: fmt.Sprintf(
@@ -55,7 +64,7 @@ func ListBalanceNotices(balance *client.Balance) (notices []webpage.Notice) {
 			amount = formatKilowatts(kilowatts)
 		}
 		text := fmt.Sprintf(kind.format+": %s.", amount, sites)
-		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: kind.title, Text: text})
+		notices = append(notices, webpage.Notice{Level: kind.level, Title: kind.title, Text: text})
 	}
 	return notices
 }
@@ -103,7 +112,9 @@ func DescribeAbsentSite(site client.AbsentSite) (lastValue, deviation string) {
 	if site.LastMaxKilowatts == nil {
 		return "unknown", strings.Join(append(parts, "may keep an earlier value"), ", ")
 	}
-	if lastValue = formatKilowatts(*site.LastMaxKilowatts); *site.LastMinKilowatts != *site.LastMaxKilowatts {
+	if lastValue = formatKilowatts(*site.LastMaxKilowatts); site.HasNoContact {
+		lastValue = "no contact since it was added"
+	} else if *site.LastMinKilowatts != *site.LastMaxKilowatts {
 		lastValue = webpage.FormatNumber(*site.LastMinKilowatts) + " to " + lastValue
 	}
 	return lastValue, cmp.Or(strings.Join(parts, ", "), "matches the output")

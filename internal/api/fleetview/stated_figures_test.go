@@ -131,3 +131,27 @@ func TestPageNamesTheStatusOfAProxyError(t *testing.T) {
 	isFailing.Store(true)
 	page.WaitForText("#stale-notice", "HTTP status 502")
 }
+
+func TestPageGivesTheRangeOfASiteThatHasMissedChanges(t *testing.T) {
+	controller := newStormBackend()
+	controller.UpdateState(func(state *backendtest.State) {
+		state.Status.AbsentSites = []model.AbsentSite{
+			{ID: 160, IsKnown: true, MinKilowatts: 2000, MaxKilowatts: 2000, LaterFallKilowatts: 1500, LaterRiseKilowatts: 700},
+			{ID: 161, MaxKilowatts: 2400},
+		}
+		state.Status.Unlisted, state.Status.InMaintenance, state.Status.Fenced = nil, nil, nil
+	})
+	page := openFleetPage(t, startServer(t, controller, ""))
+	page.WaitForText("#notices", "The shed load of 2 absent sites is unknown", "Missed changes.")
+	page.WaitForText("#figures", "Short\n2.0 to 3.5 MW", "Stranded\n0.4 to 1.1 MW")
+	page.setField("name-filter", "016")
+	page.WaitForText("#sites", "0.5 to 2.0 MW\t0 to 1.5 MW\t0 to 0.7 MW", "unknown\t2.0 MW\t0.4 MW\t0 MW\tslots since its last known contact are missing")
+}
+
+func TestPageStatesThatFurtherFencedSitesReadAsLive(t *testing.T) {
+	controller := newStormBackend()
+	controller.UpdateState(func(state *backendtest.State) { state.Status.IsFencedIncomplete = true })
+	page := openFleetPage(t, startServer(t, controller, ""))
+	page.WaitForText("#notices", "A further fenced site reads as live.")
+	page.WaitForText("#figures", "Live sites\nat most ")
+}

@@ -30,6 +30,22 @@ func formatMegawatts(kilowatts *int64) string {
 	return fmt.Sprintf("%s.%s MW", webpage.FormatNumber(*kilowatts/1000), cmp.Or(decimals, "0"))
 }
 
+// formatLoads returns the shed, short, stranded and available load, each as a range if load.LaterDeviation affects it.
+func formatLoads(load *client.FleetLoad) []string {
+	formatRange := func(kilowatts *int64, below, above int64) string {
+		if kilowatts == nil || below+above == 0 {
+			return formatMegawatts(kilowatts)
+		}
+		return strings.TrimSuffix(formatMegawatts(new(*kilowatts-below)), "MW") + "to " + formatMegawatts(new(*kilowatts+above))
+	}
+	return []string{
+		formatRange(load.ShedKilowatts, load.PossiblyRestoredKilowatts, 0),
+		formatRange(load.ShortfallKilowatts, 0, load.PossiblyRestoredKilowatts),
+		formatRange(load.StrandedKilowatts, 0, load.PossiblyStrandedKilowatts),
+		formatRange(load.AvailableKilowatts, load.PossiblyRestoredKilowatts, 0),
+	}
+}
+
 func isPositive(kilowatts *int64) bool { return kilowatts != nil && *kilowatts > 0 }
 
 func countSites(totals *client.FleetTotals) (siteCount int) {
@@ -64,6 +80,9 @@ func ListFigures(fleet *client.Fleet) []webpage.Figure {
 		newFigure("Stranded", fleet.StrandedKilowatts, strandedNote, true),
 		newFigure("Available", fleet.AvailableKilowatts, availableNote, false),
 	}
+	for index, value := range formatLoads(&fleet.FleetLoad) {
+		loads[index].Value = value
+	}
 	if feeders := fleet.Feeders; feeders != nil && fleet.ShedKilowatts != nil && IsMeasurementOutdated(feeders.MeasuredSlot, fleet.Slot) {
 		// The shortfall combines the present output with the outdated measurement, so it has no last value.
 		measuredAt := webpage.FormatTimeOfDay(model.Slot(feeders.MeasuredSlot).GetStart())
@@ -74,16 +93,20 @@ func ListFigures(fleet *client.Fleet) []webpage.Figure {
 		loads[2].Note += " as " + formatMegawatts(fleet.StrandedKilowatts)
 	}
 	ordered := newFigure("Ordered", fleet.OutputKilowatts, outputNote, false)
-	return append(append([]webpage.Figure{ordered}, loads...), newSiteFigure(&fleet.FleetTotals))
+	return append(append([]webpage.Figure{ordered}, loads...), newSiteFigure(fleet))
 }
 
-func newSiteFigure(totals *client.FleetTotals) webpage.Figure {
-	counts, siteCount := totals.SiteCounts, countSites(totals)
+func newSiteFigure(fleet *client.Fleet) webpage.Figure {
+	counts, siteCount := fleet.SiteCounts, countSites(&fleet.FleetTotals)
 	if counts[client.SiteUnknown] > 0 {
 		return webpage.Figure{Label: "Live sites", Value: "unknown", Note: "of " + webpage.FormatNumber(siteCount)}
 	}
+	liveCount := webpage.FormatNumber(counts[client.SiteLive])
+	if fleet.IsLiveCountUncertain {
+		liveCount = "at most " + liveCount
+	}
 	return webpage.Figure{
-		Label: "Live sites", Value: webpage.FormatNumber(counts[client.SiteLive]),
+		Label: "Live sites", Value: liveCount,
 		Note: "of " + webpage.FormatNumber(siteCount) + "; " + strings.Join([]string{
 			webpage.FormatNumber(counts[client.SiteDown]) + " down or cut off",
 			webpage.FormatNumber(counts[client.SiteFenced]) + " fenced",
@@ -111,6 +134,10 @@ func ListNotices(fleet *client.Fleet) (notices []webpage.Notice) {
 	addWarning(fleet.UnknownShareCount > 0, "Incomplete.", fmt.Sprintf(
 		"The shed load of %s is unknown here, so more load can be shed or stranded than shown.",
 		webpage.FormatCount(fleet.UnknownShareCount, "absent site")))
+	addWarning(fleet.LaterDeviation != client.LaterDeviation{}, "Missed changes.",
+		"The ranges include the outputs since each absent site's last contact, which a peer can have passed to it.")
+	addWarning(fleet.IsLiveCountUncertain, "Live sites unverified.",
+		"A third of the sites have reported a problem, and the cluster records no more. A further fenced site reads as live.")
 	addWarning(fleet.UncertainShareCount > 0, "Uncertain.", fmt.Sprintf(
 		"The last share of %s is known only as a range. Short counts the lower bound, and Stranded the upper one.",
 		webpage.FormatCount(fleet.UncertainShareCount, "absent site")))

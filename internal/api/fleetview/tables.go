@@ -18,10 +18,7 @@ func listLoadColumns(fleet *client.Fleet) []string {
 }
 
 func newLoadRow(fleet *client.Fleet, load *client.FleetLoad, hasAbsence bool, cells ...string) webpage.Row {
-	loads := []*int64{load.ShedKilowatts, load.ShortfallKilowatts, load.StrandedKilowatts, load.AvailableKilowatts}
-	for index := range listLoadColumns(fleet) {
-		cells = append(cells, formatMegawatts(loads[index]))
-	}
+	cells = append(cells, formatLoads(load)[:len(listLoadColumns(fleet))]...)
 	return webpage.Row{Cells: cells, Level: getLoadLevel(load, hasAbsence)}
 }
 
@@ -62,8 +59,13 @@ func NewSiteTable(fleet *client.Fleet) webpage.Table {
 		Columns: slices.Concat([]string{"Site", "Zone", "State"}, listLoadColumns(fleet), []string{"Problem"}),
 	}
 	for _, site := range fleet.Sites {
-		if site.IsShareUnknown {
-			site.ShedKilowatts, site.StrandedKilowatts = nil, nil
+		if site.IsShareUnknown && site.LaterDeviation == (client.LaterDeviation{}) {
+			if isPositive(site.StrandedKilowatts) {
+				site.Problem = strings.TrimSuffix("slots since its last known contact are missing; "+site.Problem, "; ")
+			} else {
+				site.StrandedKilowatts = nil
+			}
+			site.ShedKilowatts = nil
 		}
 		label := formatSiteLabel(site.Site)
 		row := newLoadRow(fleet, &site.FleetLoad, site.State != client.SiteLive, label, site.Zone, string(site.State))

@@ -83,7 +83,6 @@ func TestShareAtTheLastContact(t *testing.T) {
 		}, []uint32{300, 300}},
 		"left before the second mark":   {[]slotRun{{included, 9, 0}, {excludedLater, 1, 600}, {excluded, 9, 0}}, []uint32{0, 300}},
 		"returned for first marks only": {[]slotRun{{included, 9, 0}, {excluded, 9, 600}, {excludedLater, 6, 600}, {excluded, 9, 0}}, []uint32{300, 300}},
-		"left in pending slots":         {[]slotRun{{included, 9, 600}, {missing, 1, 0}, {excluded, 9, 0}}, nil},
 		"left before the history":       {[]slotRun{{excluded, 9, 600}}, nil},
 	} {
 		var bounds []uint32
@@ -91,6 +90,43 @@ func TestShareAtTheLastContact(t *testing.T) {
 			bounds = append(bounds, found.MinKilowatts, found.MaxKilowatts)
 		}
 		testutil.RequireEqual(t, name, bounds, test.expectedBounds)
+	}
+}
+
+func TestSiteThatLeftInPendingSlotsIsUnknownWithItsLastKnownShare(t *testing.T) {
+	sites := findSite([]slotRun{{included, 9, 600}, {missing, 1, 0}, {excluded, 9, 0}})
+	testutil.RequireEqual(t, "sites", sites, []model.AbsentSite{{ID: site, MaxKilowatts: 300}})
+}
+
+func TestSearchGivesTheRangeOfLaterShares(t *testing.T) {
+	sites := findSite([]slotRun{{included, 9, 2000}, {included, 9, 600}, {excluded, 2, 200}, {notApplied, 1, 1600}, {excluded, 9, 600}})
+	testutil.RequireEqual(t, "sites", sites, []model.AbsentSite{
+		{ID: site, IsKnown: true, MinKilowatts: 300, MaxKilowatts: 300, LaterFallKilowatts: 200, LaterRiseKilowatts: 500},
+	})
+}
+
+func TestTrackerWidensTheRangeOfLaterSharesUntilTheSiteReturns(t *testing.T) {
+	configuration := &backend.Configuration{Cluster: model.NewCluster(2, 0, 1)}
+	outputsKilowatts := []uint32{0, 500, 900, 500, 100, 500, 500, 500, 500, 900}
+	getRecord := func(slot model.Slot) (model.SlotRecord, bool) {
+		return model.SlotRecord{Slot: slot, Decision: model.Decision{HasOutput: true, OutputKilowatts: outputsKilowatts[slot]}}, true
+	}
+	lastContact := model.AbsentSite{ID: site, IsKnown: true, MinKilowatts: 500, MaxKilowatts: 500}
+	tracker := NewTracker(func(context.Context, Query) []model.AbsentSite { return []model.AbsentSite{lastContact} })
+	// Slot 2 is not applied here, and slot 6 includes the site.
+	for _, step := range []struct {
+		slot       model.Slot
+		fall, rise uint32
+	}{{1, 0, 0}, {3, 0, 400}, {4, 400, 400}, {5, 400, 400}, {6, 0, 0}, {7, 0, 0}, {8, 0, 0}, {9, 0, 400}} {
+		query, expected := Query{Slot: step.slot, ActionDelay: 1}, []model.AbsentSite(nil)
+		if step.slot != 6 {
+			query.Sites, expected = []model.NodeID{site}, []model.AbsentSite{lastContact}
+			expected[0].LaterFallKilowatts, expected[0].LaterRiseKilowatts = step.fall, step.rise
+		}
+		tracker.ObserveOutputs(query, configuration, getRecord)
+		tracker.ObserveApplied(t.Context(), query)
+		tracker.WaitForSearches()
+		testutil.RequireEqual(t, "sites", tracker.ListSites(), expected)
 	}
 }
 
@@ -108,7 +144,8 @@ func TestSiteThatHasNeverStartedShedsNothing(t *testing.T) {
 		}
 		records = append(records, record)
 	}
-	testutil.RequireEqual(t, "sites", FindSites(query, configuration, slices.Values(records)), []model.AbsentSite{{ID: site, IsKnown: true}})
+	testutil.RequireEqual(t, "sites", FindSites(query, configuration, slices.Values(records)),
+		[]model.AbsentSite{{ID: site, IsKnown: true, HasNoContact: true, LaterRiseKilowatts: 48_000}})
 }
 
 func TestTrackerRetriesAndDiscardsTheResultOfAnEndedAbsence(t *testing.T) {

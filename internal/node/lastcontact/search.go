@@ -35,9 +35,11 @@ func (s *outputSet) addOutput(cluster *model.Cluster, kilowatts uint32) {
 
 func (s *outputSet) addRecord(configuration *backend.Configuration, record *model.SlotRecord) {
 	if record.HasOutput {
-		inForce, epoch := configuration.GetSlotConfiguration(record.Slot)
-		s.addOutput(&inForce.Cluster, record.OutputKilowatts)
-		s.isIncomplete = s.isIncomplete || epoch == 0
+		if inForce, epoch := configuration.GetSlotConfiguration(record.Slot); epoch != 0 {
+			s.addOutput(&inForce.Cluster, record.OutputKilowatts)
+		} else {
+			s.isIncomplete = true
+		}
 	}
 }
 
@@ -52,7 +54,7 @@ func (s *outputSet) addSet(other *outputSet) {
 // describeSite returns the bounds for the site id, whose last output is one of s.
 // tables caches the table of each configuration, whose construction visits every site.
 func (s *outputSet) describeSite(id model.NodeID, tables map[*model.Cluster]shares.Table) model.AbsentSite {
-	site := model.AbsentSite{ID: id, IsKnown: true, MinKilowatts: math.MaxUint32}
+	site := model.AbsentSite{ID: id, IsKnown: true, HasNoContact: true, MinKilowatts: math.MaxUint32}
 	for cluster, bounds := range s.bounds {
 		table, isCached := tables[cluster]
 		if !isCached {
@@ -60,14 +62,20 @@ func (s *outputSet) describeSite(id model.NodeID, tables map[*model.Cluster]shar
 			tables[cluster] = table
 		}
 		for _, output := range bounds {
-			var kilowatts uint32 // A site sheds nothing before it is added.
-			if cluster.IsMember(id) {
-				kilowatts = table.GetSiteKilowatts(id, shares.GetEquipmentKilowatts(cluster, output))
-			}
+			kilowatts := getSiteKilowatts(cluster, table, id, output)
 			site.MinKilowatts, site.MaxKilowatts = min(site.MinKilowatts, kilowatts), max(site.MaxKilowatts, kilowatts)
 		}
+		site.HasNoContact = site.HasNoContact && !cluster.IsMember(id)
 	}
 	return site
+}
+
+// getSiteKilowatts returns the value that the equipment of id follows at outputKilowatts. table is that of cluster.
+func getSiteKilowatts(cluster *model.Cluster, table shares.Table, id model.NodeID, outputKilowatts uint32) uint32 {
+	if !cluster.IsMember(id) {
+		return 0 // A site sheds nothing before it is added.
+	}
+	return table.GetSiteKilowatts(id, shares.GetEquipmentKilowatts(cluster, outputKilowatts))
 }
 
 // siteSearch is the state of the search for one site.
@@ -88,6 +96,17 @@ func (s *siteSearch) addAppliedSlot(configuration *backend.Configuration, record
 	if s.includedCount++; s.includedCount == 1 {
 		s.lastIncluded = record.Slot
 	}
+}
+
+// buildResult describes the site id once its search has settled. visited holds the outputs of all slots since then.
+func (s *siteSearch) buildResult(id model.NodeID, visited *outputSet, tables map[*model.Cluster]shares.Table) model.AbsentSite {
+	site := s.candidates.describeSite(id, tables)
+	if s.candidates.isIncomplete {
+		return model.AbsentSite{ID: id, MaxKilowatts: site.MaxKilowatts}
+	}
+	later := visited.describeSite(id, tables)
+	site.AddLaterRange(later.MinKilowatts, later.MaxKilowatts)
+	return site
 }
 
 // Query selects the sites of one search.
@@ -111,7 +130,7 @@ func (q Query) isLongGap(earlier, later model.Slot) bool {
 	return int(later-earlier) > 2*q.getSettlingSlots()
 }
 
-// FindSites returns those of the query's sites whose last contact the history shows.
+// FindSites returns those of the query's sites of which the history shows a contact.
 // records yields the stored slots in descending order, from the query's slot.
 func FindSites(query Query, configuration *backend.Configuration, records iter.Seq[model.SlotRecord]) []model.AbsentSite {
 	var found []model.AbsentSite
@@ -120,10 +139,11 @@ func FindSites(query Query, configuration *backend.Configuration, records iter.S
 		searches[id] = &siteSearch{}
 	}
 	// gap holds the slots since the last applied one. Other controllers can have applied them, with any site.
-	var gap outputSet
+	var gap, visited outputSet
 	laterStored, laterApplied, isAnyIncluded := query.Slot+1, model.SlotRecord{Slot: query.Slot + 1}, true
 	for record := range records {
 		gap.isIncomplete, laterStored = gap.isIncomplete || record.Slot != laterStored-1, record.Slot
+		visited.addRecord(configuration, &record)
 		if record.AppliedAt == 0 || record.KnownDepth == 0 {
 			gap.addRecord(configuration, &record)
 			continue
@@ -139,10 +159,10 @@ func FindSites(query Query, configuration *backend.Configuration, records iter.S
 				search.addAppliedSlot(configuration, &record, isIncluded)
 				isAnyIncluded = isAnyIncluded || isIncluded
 				isSettled := search.includedCount >= minSettlingMarks && int(search.lastIncluded-record.Slot)+1 >= query.getSettlingSlots()
-				if isSettled && !search.candidates.isIncomplete {
-					found = append(found, search.candidates.describeSite(id, tables))
+				if isSettled {
+					found = append(found, search.buildResult(id, &visited, tables))
 				}
-				return isSettled || search.candidates.isIncomplete
+				return isSettled
 			})
 		}
 		if gap, laterApplied = (outputSet{}), record; len(searches) == 0 {

@@ -3,13 +3,16 @@ package lastcontact
 import (
 	"context"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -34,6 +37,10 @@ type Tracker struct {
 	appliedSlot model.Slot
 	excluded    roster.Set
 	absences    map[model.NodeID]*absence
+	// lastCluster and lastKilowatts are the last output that ObserveOutputs has visited. lastTable is that of lastCluster.
+	lastCluster   *model.Cluster
+	lastKilowatts uint32
+	lastTable     shares.Table
 	// waiting is a search that has not begun, or nil. nextRead, unless nil, is closed by ListSites.
 	waiting  *searchHandle
 	nextRead chan struct{}
@@ -43,6 +50,8 @@ type Tracker struct {
 type absence struct {
 	model.AbsentSite
 	search *searchHandle
+	// laterMinKilowatts and laterMaxKilowatts bound the site's values in the slots after the start of the absence.
+	laterMinKilowatts, laterMaxKilowatts uint32
 }
 
 // searchHandle cancels a search once all of its sites have returned.
@@ -56,6 +65,37 @@ type searchHandle struct {
 // NewTracker returns a tracker that calls findSites, which can block, on goroutines of its own.
 func NewTracker(findSites func(context.Context, Query) []model.AbsentSite) *Tracker {
 	return &Tracker{findSites: findSites, absences: map[model.NodeID]*absence{}}
+}
+
+// ObserveOutputs adds the outputs since the previous applied slot to the later range of each absent site.
+// It precedes the call of ObserveApplied for the same slot.
+func (t *Tracker) ObserveOutputs(applied Query, configuration *backend.Configuration, getRecord func(model.Slot) (model.SlotRecord, bool)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.absences) == 0 || applied.isLongGap(t.appliedSlot, applied.Slot) {
+		t.lastCluster = nil // The searches that ObserveApplied starts include these slots.
+		return
+	}
+	for slot := t.appliedSlot + 1; slot <= applied.Slot; slot++ {
+		if record, found := getRecord(slot); found && record.HasOutput {
+			inForce, _ := configuration.GetSlotConfiguration(slot)
+			t.addLaterOutput(&inForce.Cluster, record.OutputKilowatts)
+		}
+	}
+}
+
+// addLaterOutput requires the mutex.
+func (t *Tracker) addLaterOutput(cluster *model.Cluster, outputKilowatts uint32) {
+	if cluster != t.lastCluster {
+		t.lastTable = shares.NewTable(cluster)
+	} else if outputKilowatts == t.lastKilowatts {
+		return
+	}
+	t.lastCluster, t.lastKilowatts = cluster, outputKilowatts
+	for id, absent := range t.absences {
+		kilowatts := getSiteKilowatts(cluster, t.lastTable, id, outputKilowatts)
+		absent.laterMinKilowatts, absent.laterMaxKilowatts = min(absent.laterMinKilowatts, kilowatts), max(absent.laterMaxKilowatts, kilowatts)
+	}
 }
 
 // ObserveApplied takes each applied slot with the ascending, immutable list of all sites that it counts out.
@@ -89,7 +129,7 @@ func (t *Tracker) ObserveApplied(ctx context.Context, applied Query) {
 		t.searches.Go(func() { t.runSearch(ctx, search) })
 	}
 	for _, id := range applied.Sites {
-		t.absences[id] = &absence{model.AbsentSite{ID: id}, t.waiting}
+		t.absences[id] = &absence{AbsentSite: model.AbsentSite{ID: id}, search: t.waiting, laterMinKilowatts: math.MaxUint32}
 	}
 	t.waiting.siteCount += len(applied.Sites)
 	applied.Sites = roster.Set(t.waiting.query.Sites).Intersect(t.excluded).Union(applied.Sites)
@@ -168,7 +208,9 @@ func (t *Tracker) ListSites() (sites []model.AbsentSite) {
 		t.nextRead = nil
 	}
 	for _, id := range t.excluded {
-		sites = append(sites, t.absences[id].AbsentSite)
+		absent := t.absences[id]
+		absent.AddLaterRange(absent.laterMinKilowatts, absent.laterMaxKilowatts)
+		sites = append(sites, absent.AbsentSite)
 	}
 	return sites
 }
