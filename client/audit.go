@@ -64,6 +64,8 @@ type AuditEntry struct {
 	// Sequence ascends from 1. A gap means that entries were dropped or have expired.
 	Sequence int64     `json:"sequence"`
 	Time     time.Time `json:"time"`
+	// IsRewound is set if a later rewind has set aside the slot of Time. The entry is then from before that rewind, at an unknown time.
+	IsRewound bool `json:"rewound,omitzero"`
 	// Interface is "http", "modbus" or "iec104". Source is the token's name or the master's address.
 	Interface string       `json:"interface"`
 	Source    string       `json:"source"`

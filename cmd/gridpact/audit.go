@@ -102,11 +102,15 @@ func formatAuditAction(entry client.AuditEntry) string {
 }
 
 func formatAuditEntry(entry client.AuditEntry) string {
+	timeText := entry.Time.Format(millisecondTimeLayout)
+	if entry.IsRewound {
+		timeText += " (wrong clock, rewound)"
+	}
 	if entry.Action.IsFeederState() {
 		return escapeForTerminal(fmt.Sprintf("%d %s %s %q, %d kW",
-			entry.Sequence, entry.Time.Format(millisecondTimeLayout), entry.Action, entry.Feeder, entry.LoadKilowatts))
+			entry.Sequence, timeText, entry.Action, entry.Feeder, entry.LoadKilowatts))
 	}
-	text := fmt.Sprintf("%d %s %s:%s %s: %s", entry.Sequence, entry.Time.Format(millisecondTimeLayout), entry.Interface, entry.Source, formatAuditAction(entry), entry.Outcome)
+	text := fmt.Sprintf("%d %s %s:%s %s: %s", entry.Sequence, timeText, entry.Interface, entry.Source, formatAuditAction(entry), entry.Outcome)
 	if entry.Slot != 0 {
 		text += fmt.Sprintf(", slot %d", entry.Slot)
 	}

@@ -37,12 +37,37 @@ func (r *rangeReport) gatherFeeders(
 		return err
 	}
 	slices.Reverse(earlier.ShedEntries)
+	entries = slices.Concat(earlier.ShedEntries, record.OmitMisdatedEntries(entries, earlier.NewestEntry))
+	correction, err := r.findLaterCorrection(ctx, source, entries)
+	if err != nil {
+		return err
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	sums := r.event.SumFeeders(site, slices.Concat(earlier.ShedEntries, record.OmitMisdatedEntries(entries, earlier.NewestEntry)))
+	sums := r.event.SumFeeders(site, entries, correction)
 	r.event.AddFeeders(site.ID, sums)
 	r.Feeders = append(r.Feeders, sums.Feeders...)
 	return nil
+}
+
+// findLaterCorrection returns the first correction of the clock after the range, if the log has no correctly dated entry between the two.
+// The range, whose entries are rangeEntries, can then end in a rewound period. Otherwise the result is empty.
+func (r *rangeReport) findLaterCorrection(ctx context.Context, source auditSource, rangeEntries []client.AuditEntry) (correction []client.AuditEntry, err error) {
+	if len(rangeEntries) == 0 {
+		return nil, nil
+	}
+	last := rangeEntries[len(rangeEntries)-1]
+	query := client.AuditQuery{Count: feederLookbackPageSize, FirstSlot: r.LastSlot + 1, FeedersOnly: true}
+	_, err = visitAuditEntries(ctx, source, query, func(entry client.AuditEntry) bool {
+		switch {
+		case entry.ClockCorrectionCount > last.ClockCorrectionCount:
+			correction = []client.AuditEntry{entry}
+		case correction != nil && entry.Sequence > last.Sequence && !entry.Time.After(correction[0].Time):
+			correction = nil
+		}
+		return correction != nil && entry.Sequence > last.Sequence
+	})
+	return correction, err
 }
 
 func formatFeederSeconds(seconds float64) string {

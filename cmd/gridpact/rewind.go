@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/migration"
@@ -100,6 +101,10 @@ func newRewindApplyCommand() *cobra.Command {
 				"otherwise its clock was behind: set the clocks, and delete the last rewind line of the key file on every controller", err)
 		case err != nil:
 			return err
+		case !report.WasRewound:
+			if err := auditlog.RecordRewind(fs, *dataDirectory, report.FirstSlot); err != nil {
+				return fmt.Errorf("the directory is rewound, but its audit log does not mark the entries from slot %d: %w", report.FirstSlot, err)
+			}
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), formatRewindReport(report))
 		return err

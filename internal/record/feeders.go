@@ -105,8 +105,10 @@ func listRepeatedNames(entries []client.AuditEntry) (names []string) {
 
 // SumFeeders follows the AddHistory calls of site. entries holds its entries of feeders in the
 // order of the log: those that were in force at the start of the event, and those within it.
-func (e *Event) SumFeeders(site client.Site, entries []client.AuditEntry) SiteFeeders {
-	return sumFeeders(site, entries, e.sites[site.ID].omitRewoundSlots(entries), e.FirstSlot, e.FirstSlot+int64(len(e.outputs))-1)
+// laterCorrection has the entry after the event that corrects the clock of the last of them, or is empty.
+func (e *Event) SumFeeders(site client.Site, entries, laterCorrection []client.AuditEntry) SiteFeeders {
+	knownRanges := e.sites[site.ID].omitRewoundSlots(slices.Concat(entries, laterCorrection))
+	return sumFeeders(site, entries, knownRanges, e.FirstSlot, e.FirstSlot+int64(len(e.outputs))-1)
 }
 
 // omitRewoundSlots returns knownRanges without the slots from the last armed one to each correction of the clock

@@ -10,3 +10,12 @@
 **Cost:** a site that misses the slot before a full release omits its copy of a partial one that was pending then. The receiving site still logs it.
 
 **Tests:** `TestObserverReportsOnlyAProvenCompletionOfAPartialRelease`; repro/reports/failed_release_absent_logged_as_decided.py and record_dates_request_by_wrong_clock.py.
+
+## Requests from before a rewind
+
+- **Symptom:** a request that had arrived while all clocks were ahead kept that time, unmarked. Once the time had come, the event report listed it as a request of that time.
+- **No true time exists:** nothing on the disk states the offset of the wrong clocks.
+- **Fix:** `rewind apply` stores the log's last sequence number and the rewind's slot as the name of an empty file. Reads mark earlier entries from that slot on as `rewound`,
+  and the report omits their requests. The segments are not rewritten.
+- **Limit:** a crash between the rewind and that file, or a rewind by an earlier release, leaves the entries unmarked.
+- **Test:** repro/reports/audit_marks_rewound_request.py.

@@ -33,6 +33,8 @@ const (
 type Log struct {
 	logger    *slog.Logger
 	retention retention
+	// rewinds does not change after Open.
+	rewinds []rewindBoundary
 	// entryAdded wakes Run.
 	entryAdded chan struct{}
 
@@ -85,6 +87,9 @@ func Open(fs storage.FS, directory string, logger *slog.Logger) (*Log, error) {
 			return nil, fmt.Errorf("open the audit log in %s: %w", directory, err)
 		}
 		l.lastSequence = max(l.lastSequence, lastSequence)
+	}
+	if err := l.loadRewinds(fs, directory); err != nil {
+		return nil, fmt.Errorf("list the rewinds of the audit log in %s: %w", directory, err)
 	}
 	if err := l.restoreFeederStates(); err != nil {
 		return nil, fmt.Errorf("read the feeders' states in %s: %w", directory, err)
@@ -176,5 +181,8 @@ func (l *Log) ListEntries(query client.AuditQuery) (client.AuditPage, error) {
 	slices.SortFunc(entries, func(a, b client.AuditEntry) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	entries = slices.CompactFunc(entries, func(a, b client.AuditEntry) bool { return a.Sequence == b.Sequence })
 	page.Entries = entries[max(len(entries)-query.Count, 0):]
+	for index, entry := range page.Entries {
+		page.Entries[index].IsRewound = l.isRewound(entry)
+	}
 	return page, nil
 }
