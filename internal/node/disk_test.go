@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/node"
+	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
@@ -244,4 +246,48 @@ func TestRestartedControllerFetchesDecisionsLostWithWriteBuffer(t *testing.T) {
 
 	controller = cluster.startMemoryController(disk, true)
 	testutil.RequireEqual(t, "proposal", controller.waitForRecord(reported.Slot).Proposal, reported.Proposal)
+}
+
+// changeObserver measures for how long the effects of the first rise of the output precede its publication.
+type changeObserver struct {
+	node.Observer
+	startedAt time.Time
+	duration  atomic.Pointer[time.Duration]
+}
+
+func (o *changeObserver) BeginEffects(model.Instant, *protocol.Effects) { o.startedAt = time.Now() }
+
+func (o *changeObserver) EndEffects(_ model.Instant, effects *protocol.Effects) {
+	if slices.ContainsFunc(effects.Events, func(event model.Event) bool {
+		return event.Kind == model.EventOutputChanged && event.Output.Kilowatts > 0
+	}) {
+		o.duration.CompareAndSwap(nil, new(time.Since(o.startedAt)))
+	}
+}
+
+// N741: a kill can follow as soon as the output is shown, so the removal of the file "boot" must have reached the stalled disk by then.
+func TestChangeOnAStalledDiskIsShownOnlyAfterTheBootInvalidation(t *testing.T) {
+	const invalidationTimeout = 20 * time.Millisecond
+	cluster, disk := newDiskTest(t)
+	observer := &changeObserver{}
+	controller := cluster.startMemoryController(disk, true, func(host *node.Host) { observer.Observer, host.Observer = host.Observer, observer })
+	var isWriteStalled, isRemovalStalled atomic.Bool
+	disk.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationWrite {
+			isWriteStalled.Store(true)
+			<-t.Context().Done()
+		} else if operation == memfs.OperationRemove && path == memoryDirectory+"/boot" {
+			isRemovalStalled.Store(true)
+			<-t.Context().Done()
+		}
+		return nil
+	})
+	// From this slot on a flush is overdue, so that the change does not wait for its own.
+	controller.waitForRecord(getCurrentSlot() + 3)
+	testutil.RequireEqual(t, "a write is stalled", isWriteStalled.Load(), true)
+	cluster.submitProposal(0)
+	testutil.WaitUntil(t, conditionTimeout, "controller 2 shows the rise", func() bool { return observer.duration.Load() != nil && isRemovalStalled.Load() })
+	if duration := *observer.duration.Load(); duration < invalidationTimeout {
+		t.Errorf("the rise was shown after %v, expected a wait of %v for the stalled removal", duration, invalidationTimeout)
+	}
 }

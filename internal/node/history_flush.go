@@ -102,7 +102,8 @@ func (n *Node) storeRecords(output *protocol.Effects, hasNewKilowatts bool) erro
 	}
 	if !n.flushes.requestFlush() {
 		if hasNewKilowatts {
-			sendSignal(n.outputWriteStalled)
+			// A kill can follow as soon as the output is shown, so the removal must be in the kernel by then.
+			n.bootInvalidations.requestFlush()
 		}
 		n.log.stalledWrite.Do(func() {
 			n.logger.Warn("history write is stalled; buffering records in memory", "data_directory", n.options.DataDirectory, "timeout", flushTimeout)

@@ -65,8 +65,8 @@ type Node struct {
 	logger                               *slog.Logger
 	log                                  *logLimits
 	reloadRequested, outputSyncRequested chan struct{}
-	// outputWriteStalled signals that a change of the output is only in memory.
-	outputWriteStalled chan struct{}
+	// bootInvalidations gets a request if a change of the output is only in memory.
+	bootInvalidations *flushHandoff
 	// These wake the goroutines that sync pendingVotes and pendingConfigurations.
 	votesQueued, configurationsQueued chan struct{}
 	flushes                           *flushHandoff
@@ -140,7 +140,7 @@ func Open(options Options) (*Node, error) {
 	n := &Node{
 		options: options, files: hostio.FS{FS: options.Host.FS}, logger: options.Logger, log: newLogLimits(), votesQueued: make(chan struct{}, 1), flushes: newFlushHandoff(),
 		reloadRequested: make(chan struct{}, 1), configurationsQueued: make(chan struct{}, 1),
-		outputSyncRequested: make(chan struct{}, 1), outputWriteStalled: make(chan struct{}, 1),
+		outputSyncRequested: make(chan struct{}, 1), bootInvalidations: newFlushHandoff(),
 		keyring: sitekey.NewKeyring(clusterConfig.ClusterID, options.ID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
 	}
 	n.setKeys(keys)

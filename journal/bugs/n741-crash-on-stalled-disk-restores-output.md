@@ -7,4 +7,16 @@
   that call after the stall, even for a killed process. The next successful write of the journal restores the file.
 - **Tests:** `TestKillWithAnUnwrittenChangeCountsAsAReboot`, `repro/disks/crash_on_stalled_disk_restores_output.py`.
 - **Not chosen:** honouring the flag after every crash. While the output keeps changing, most restarts would then show no output.
-- **What is left:** a kill within the 20 ms before the write counts as overdue, and a disk that refuses the removal and all writes until the kill, but none afterwards.
+
+## A kill directly after the change
+
+The controller shows nothing while it waits 20 ms for the write, so a kill in that time leaves the output that its equipment saw last. But it showed the change as soon as it had
+signalled the goroutine, and a kill could overtake the removal. It now also waits for the removal, for at most 20 ms (`TestChangeOnAStalledDiskIsShownOnlyAfterTheBootInvalidation`).
+
+**Cost:** the first change during a stall is shown up to 20 ms later at that site.
+
+## The limit
+
+No system call shows that another has reached the kernel before it returns. If the disk refuses the removal and all writes until the kill, or the host does not let
+the removal begin within those 20 ms, the disk has stored nothing of the change. It equals that of a run that is killed before the change, so this is the [limit of D9](d9-power-cut-restores-output.md#the-limit).
+Only an output that waits for a stalled disk would avoid it.
