@@ -18,6 +18,11 @@ func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Sourc
 	if n.maintenanceMutex.TryLock() {
 		defer n.maintenanceMutex.Unlock()
 		if previous, err = n.checkMaintenance(isOn); err == nil {
+			if isOn && previous == model.MaintenanceOff {
+				n.maintenanceRequester.Store(&source)
+			} else if previous == model.MaintenanceOn {
+				n.maintenanceRequester.Store(nil)
+			}
 			err = n.storeMaintenance(isOn)
 		}
 	}
@@ -33,10 +38,11 @@ func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Sourc
 		return nil
 	} else if err = n.awaitMaintenance(context.WithoutCancel(ctx)); errors.Is(err, model.ErrRefused) {
 		n.auditLog.RecordMaintenance(n.readProtocolTime(), source, isOn, err)
-	} else if err == nil {
-		n.maintenanceRequester.Store(nil)
-	} else if previous == model.MaintenanceOff {
-		n.maintenanceRequester.Store(&source)
+	} else if err == nil && n.maintenanceRequester.Swap(nil) != nil {
+		// No refusal after a restart may end a maintenance that this reply confirms.
+		if err = waitForSave(n.queueMaintenanceSave(true)); err != nil {
+			return fmt.Errorf("%w: cannot store that the cluster has admitted the maintenance; repeat the command: %w", backend.ErrOutcomeUnknown, err)
+		}
 	}
 	return err
 }
@@ -86,6 +92,8 @@ func (n *Node) loadMaintenance(isCopied bool) {
 	n.isLeavingMaintenance = n.store.WasLeavingMaintenance()
 	if n.isMaintenanceUnknown = isCopied || !n.store.WasInMaintenance() && !n.isLeavingMaintenance; n.isMaintenanceUnknown {
 		n.engine.MarkMaintenanceUnknown()
+	} else {
+		n.maintenanceRequester.Store(n.store.LoadMaintenanceRequester())
 	}
 }
 
@@ -113,7 +121,7 @@ func (n *Node) followMaintenance(now model.Instant) {
 	}
 }
 
-// endRefusedMaintenance continues awaitMaintenance after its timeout. A controller that the roster does not spare would
+// endRefusedMaintenance continues awaitMaintenance after its timeout, or after a restart. A controller that the roster does not spare would
 // otherwise keep acknowledging slots that it never applies. It yields to a command.
 func (n *Node) endRefusedMaintenance(now model.Instant) {
 	source := n.maintenanceRequester.Load()
@@ -121,8 +129,10 @@ func (n *Node) endRefusedMaintenance(now model.Instant) {
 		return
 	}
 	defer n.maintenanceMutex.Unlock()
-	if n.engine.GetMaintenanceState() != model.MaintenanceEntering {
-		n.maintenanceRequester.Store(nil)
+	if state := n.engine.GetMaintenanceState(); state != model.MaintenanceEntering {
+		if n.maintenanceRequester.Store(nil); state == model.MaintenanceOn {
+			n.queueMaintenanceSave(true)
+		}
 	} else if refusal := n.engine.CheckMaintenance(); errors.Is(refusal, model.ErrRefused) {
 		n.maintenanceRequester.Store(nil)
 		n.logger.Warn("the request for maintenance has ended", "error", refusal)
@@ -135,9 +145,13 @@ func (n *Node) endRefusedMaintenance(now model.Instant) {
 
 // queueMaintenanceSave requires maintenanceMutex.
 func (n *Node) queueMaintenanceSave(isOn bool) <-chan error {
+	requester := n.maintenanceRequester.Load()
 	return n.maintenanceSaves.queueSave(func() error {
 		// A start in maintenance trusts the journal's flag alone. The store keeps a failure, and runHistorySyncs reports it.
 		_ = n.store.SyncOutputs()
+		if isOn && requester != nil {
+			return n.store.SaveMaintenanceRequest(*requester)
+		}
 		return n.store.SaveMaintenance(isOn)
 	})
 }

@@ -1,11 +1,15 @@
 package storage
 
 import (
+	"encoding/json"
 	"path/filepath"
 	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// maintenanceFileName exists while the controller is in maintenance. Its contents are not read, so no corruption ends the maintenance.
+// maintenanceFileName exists while the controller is in maintenance. It names the client of a request that
+// no roster has admitted yet. Unreadable contents count as admitted, so no corruption ends the maintenance.
 const maintenanceFileName = "maintenance"
 
 // maintenanceEndFileName exists from the end of a maintenance until the roster has followed it.
@@ -22,6 +26,24 @@ func (s *Store) CompleteMaintenanceEnd() error { return s.removeMarker(maintenan
 // WasInMaintenance returns the argument of the last SaveMaintenance before Open.
 func (s *Store) WasInMaintenance() bool {
 	return slices.Contains(s.directory.names, maintenanceFileName)
+}
+
+// SaveMaintenanceRequest is SaveMaintenance(true) for a request of requester that no roster has admitted yet.
+func (s *Store) SaveMaintenanceRequest(requester model.Source) error {
+	payload, err := json.Marshal(requester)
+	if err != nil {
+		return err
+	}
+	return s.replaceCheckedFile(maintenanceFileName, payload)
+}
+
+// LoadMaintenanceRequester returns the argument of SaveMaintenanceRequest, or nil if SaveMaintenance has followed that.
+func (s *Store) LoadMaintenanceRequester() *model.Source {
+	var requester model.Source
+	if payload, err := s.loadOpaqueFile(maintenanceFileName); err != nil || json.Unmarshal(payload, &requester) != nil {
+		return nil
+	}
+	return &requester
 }
 
 // SaveMaintenance durably records whether the controller is in maintenance.

@@ -6,7 +6,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
-	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -19,8 +18,8 @@ type shutdown struct {
 // maintenance outlives a process. The operator repeats the command in each slot until the controller takes it.
 type maintenance struct {
 	isRequested, isOn bool
-	// requester is the process that has taken the command, until a roster admits it. As in a node, only that process ends it at a refusal.
-	requester *protocol.Engine
+	// isAdmitted is set once a roster has recorded the maintenance. As in a node, no later refusal ends it.
+	isAdmitted bool
 }
 
 func (s *shard) recordAbsence(host *controller, isAbsent bool) {
@@ -68,16 +67,16 @@ func (s *shard) updateMaintenance(host *controller) {
 	}
 	isOn, engine := state.isRequested, host.process.engine
 	if engine.GetMaintenanceState() == model.MaintenanceOn {
-		state.requester = nil
+		state.isAdmitted = true
 	}
-	if isOn && (!state.isOn || state.requester == engine) {
+	if isOn && (!state.isOn || !state.isAdmitted) {
 		err := engine.CheckMaintenance()
 		isOn = err == nil || state.isOn && !errors.Is(err, model.ErrRefused)
 	}
 	if isOn == state.isOn {
 		return
 	}
-	state.isOn, state.requester = isOn, engine
+	state.isOn, state.isAdmitted = isOn, false
 	s.recordAbsence(host, state.isOn)
 	host.process.engine.SetMaintenance(host.clock.getInstant(s.now), state.isOn, &s.output)
 	s.applyOutput(host)
