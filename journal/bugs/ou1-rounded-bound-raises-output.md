@@ -9,6 +9,8 @@
 - **Options:** not to round at all while suspended leaves the second trigger, and the first slots, in which relays do not know of the suspension yet.
   To count only the bounds raised during the suspension drops a site whose standing hold is older, and which confirmed the rise before it failed.
 - **Cost:** up to 184 bytes of state during an outage with new requests. Beyond about 20 different values, a write in an outage waits for its confirmation until the cluster is armed.
-- **What remains:** a resume keeps the floor of a suspended checkpoint without that table. With a count above 1, a hold from before the outage that confirms a rise in its first slots enters the table with its bound's expiry, which can be rounded.
+- **After a resume:** the recovered state at first kept the floor of a suspended checkpoint without that table, so a rounded bound, or the step that a resume gives every site, raised the output.
+  The summary now has the table, and such a state stays suspended. A change of the table writes a checkpoint. No format changes (`TestResumeRaisesTheOutputOnlyToAnExactHold`, `TestResumeKeepsTheDeferredRiseOfAnAbsentSite`).
+- **What remains:** with a count above 1, a hold from before the outage that confirms a rise in its first slots enters the table with its bound's expiry, which can be rounded.
 - **Tests:** `TestRoundedValueOfAFailedSiteRaisesNoOutputAfterAnOutage`, `TestRoundedExpiryOfAFailedSiteRaisesNoOutputAfterAnOutage`, `TestHoldOfASiteThatFailedBeforeAnOutageConfirmsNoRise`,
   `TestWriteOfAnOutageIsConfirmedOnlyIfItOutlastsItsSite`, `repro/holds/rounded_bound_raises_output.py`, `repro/holds/dead_site_confirms_rise_after_outage.py`. The specification no longer lets a rounded value explain a rise.

@@ -49,7 +49,18 @@ The median replies to the later stages and to 0 kW differ by at most 10 ms. Most
 While the setpoint rises in every slot, only the highest new holders get a reply. A site that fails meanwhile loses its unconfirmed request, so the specification now allows for that wait above 64 sites.
 
 The state has 400 bytes for the holders. That is any set of 1,000 sites with three combinations of sources, but only about 350 scattered ones of 10,000. Further writes stay unconfirmed.
-If scattered falls among thousands of holders divide the set too far, those sites keep a bound of at most the highest hold. If a new epoch does that, all sites get one, as after a resume.
+If scattered falls among thousands of holders divide the set too far, those sites keep a bound of at most the highest hold.
+
+## A new epoch among thousands of holders
+
+An epoch could make the table too long in two ways, and all sites then got a bound.
+
+| Trigger | Fix | Test |
+|---|---|---|
+| It removes scattered holders | The fallback for scattered falls now starts from the bounds before the epoch. Only the removed holders keep one, of at most the highest hold | `TestEpochThatDividesTheSetOfHoldersGainsNoSite` |
+| It removes a source, which merges two sets that each had a bitmap | The encoder gives each dense range its own bitmap. The decoder already took that, and clusters of up to 1,664 sites send the same bytes | `TestEpochThatMergesSetsOfHoldersGainsNoSite`, on random tables of 10,000 sites |
+
+`coverAllSitesIfTooLong` stays, because an overlong state would stop the coordinator. No test reaches it any more, but there is no proof that nothing can.
 
 ## Tests
 

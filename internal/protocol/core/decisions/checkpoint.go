@@ -39,7 +39,7 @@ func (c *checkpointTracker) takeSync(slot model.Slot) bool {
 func hasRisen(previous, next *shedding.Summary) bool {
 	return next.OutputKilowatts > previous.OutputKilowatts || next.LatchKilowatts > previous.LatchKilowatts ||
 		next.FloorKilowatts > previous.FloorKilowatts || next.RetainedKilowatts > previous.RetainedKilowatts ||
-		!previous.Bounds.Join(next.Bounds).Equal(previous.Bounds)
+		!previous.CoversHolds(next)
 }
 
 // updateCheckpoint stores the value of entry, unless the last checkpoint gives a resume the same result.

@@ -83,7 +83,8 @@ func (s *State) splitsRun(site model.NodeID) bool {
 	return site > 0 && s.base.GetBound(site-1) == bound && s.base.GetBound(site+1) == bound
 }
 
-// fitBounds follows roundBounds, and brings the tables within maxBoundsBytes. previous is s before the slot's census and offer.
+// fitBounds follows roundBounds, and brings the tables within maxBoundsBytes. previous is s before the slot's census and offer,
+// and before a new epoch has cleared the bounds of any site.
 func (s *State) fitBounds(cluster *model.Cluster, previous *State) {
 	if !s.fitsWhenRounded(cluster, 0) {
 		// Removing scattered sites has divided too many runs, which takes thousands of sites. They keep a bound instead.
@@ -105,7 +106,8 @@ func (s *State) fitBounds(cluster *model.Cluster, previous *State) {
 	}
 }
 
-// coverAllSitesIfTooLong treats all holds as unknown, as a resume does, if a new epoch has divided too many runs of the base.
+// coverAllSitesIfTooLong treats all holds as unknown, as a resume does, if the base is still too long.
+// It guards against an overlong state, on which Decide panics. No known input needs it.
 func (s *State) coverAllSitesIfTooLong() {
 	if s.measureTables(keepTable) > maxBoundsBytes {
 		var joined bounds.Bound

@@ -114,3 +114,65 @@ func TestRelayedMassRaiseCoversEachHolderOfItsSource(t *testing.T) {
 		t.Errorf("offerBytes=%d bounds=%+v, expected at most 32 and %+v", len(encoded), state.getAllBounds().ListGroups(), expected.ListGroups())
 	}
 }
+
+// OU2: the first half of 10,000 sites hold 500 kW. An epoch then removes a scattered half of those, and the set of the others has no room.
+func TestEpochThatDividesTheSetOfHoldersGainsNoSite(t *testing.T) {
+	const holderCount = model.MaxControllers / 2
+	cluster, hold := model.NewCluster(model.MaxControllers, 1, 1), bounds.Bound{Kilowatts: 500, Last: Forever}
+	next, random := cluster, rand.New(rand.NewPCG(1, 0))
+	for site := model.NodeID(100); site < holderCount; site++ {
+		if random.IntN(2) == 0 {
+			next.Removed = append(next.Removed, site)
+		}
+	}
+	previous := State{slot: encodingSlot - 1, floor: 500, floorCount: 1, base: bounds.NewTable(hold, bounds.Run{End: holderCount})}
+	base := Base{Slot: previous.slot, Value: model.Value{Output: previous.encode()}, HasOtherEpoch: true, Cluster: &cluster}
+	setpoint, output := Decide(&next, encodingSlot, base, Offer{}, &Evidence{MarkedSlot: previous.slot})
+	value := model.Value{Proposal: setpoint, Output: output}
+	state := DecodeState(encodingSlot, value)
+	if memberBound, idleBound := state.GetBound(0), state.GetBound(holderCount); memberBound != hold || idleBound.Kilowatts != 0 {
+		t.Fatalf("memberBound=%v idleBound=%v, expected %v and none", memberBound, idleBound, hold)
+	}
+	evidence := Evidence{MarkedSlot: encodingSlot, Anchor: encodingSlot, AnchorValue: value, Census: Census{limit: 1}, Excluded: next.Removed}
+	if _, output = Decide(&next, encodingSlot+1, Base{Slot: encodingSlot, Value: value}, Offer{}, &evidence); output.Kilowatts != 0 {
+		t.Errorf("output=%d kW after a census without holds, expected 0", output.Kilowatts)
+	}
+}
+
+// OU2: up to four ranges of 10,000 sites have scattered holders, each with its own sources. An epoch then removes all but one source.
+func TestEpochThatMergesSetsOfHoldersGainsNoSite(t *testing.T) {
+	cluster, fittingCount := model.NewCluster(model.MaxControllers, 1, 1), 0
+	cluster.Policy.SourceNames = []string{"a", "b", "modbus"}
+	next := cluster
+	next.Policy.SourceNames = []string{"modbus"}
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		previous := State{slot: encodingSlot - 1, floor: 500, floorCount: 1}
+		for otherSources := range model.SourceSet(2 + random.IntN(3)) {
+			var sites []model.NodeID
+			rangeSize := []int{400, 800, 1500, 9000}[random.IntN(4)]
+			first, permille := random.IntN(model.MaxControllers-rangeSize), random.IntN(min(1000, 1_500_000/rangeSize)/(1+rangeSize/9000*16))
+			for site := range rangeSize {
+				if random.IntN(1000) < permille {
+					sites = append(sites, model.NodeID(first+site))
+				}
+			}
+			step := bounds.Step{Kilowatts: 500, Sources: cluster.FindSource("modbus") | otherSources*cluster.FindSource("a"), Last: Forever}
+			previous.base = previous.base.Join(bounds.NewSiteTable(bounds.NewBound(step), sites...))
+		}
+		if !previous.fitsWhenRounded(&cluster, 0) {
+			continue
+		}
+		fittingCount++
+		base := Base{Slot: previous.slot, Value: model.Value{Output: previous.encode()}, HasOtherEpoch: true, Cluster: &cluster}
+		setpoint, output := Decide(&next, encodingSlot, base, Offer{}, &Evidence{MarkedSlot: previous.slot})
+		state := DecodeState(encodingSlot, model.Value{Proposal: setpoint, Output: output})
+		expected := previous.base.MapBounds(func(bound bounds.Bound) bounds.Bound { return bound.ConvertSources(&cluster, &next) })
+		if actual := state.getAllBounds(); !actual.Equal(expected) {
+			t.Errorf("seed=%d: %d sites have a bound, expected the %d holders", seed, countSites(&next, actual), countSites(&next, expected))
+		}
+	}
+	if fittingCount < 100 {
+		t.Errorf("fittingCount=%d, expected at least 100 states within the limits", fittingCount)
+	}
+}

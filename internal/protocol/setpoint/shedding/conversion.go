@@ -33,6 +33,14 @@ type Summary struct {
 	// RewoundSlots is State.GetRewoundSlots.
 	RewoundSlots model.Slot
 	Verification Verification
+	// deferral is the zero value unless hasDeferral, which is State.hasDeferral.
+	deferral    deferral
+	hasDeferral bool
+}
+
+// CoversHolds reports whether s has every bound and every deferred hold of other.
+func (s *Summary) CoversHolds(other *Summary) bool {
+	return s.Bounds.Join(other.Bounds).Equal(s.Bounds) && s.deferral.holds.Join(other.deferral.holds).Equal(s.deferral.holds)
 }
 
 // summaryExpirySlots is the resolution of the expiries in a Summary, and the least by which it postpones them.
@@ -40,7 +48,7 @@ const summaryExpirySlots = 128
 
 // GetSummary returns the summary of s. It rounds up the expiries of the holds whose load is shed, so that few renewals change it.
 func (s *State) GetSummary() Summary {
-	return Summary{
+	summary := Summary{
 		OutputKilowatts: s.policy.Output, LatchKilowatts: s.policy.Latch, FloorKilowatts: s.floor, RetainedKilowatts: s.retained,
 		FloorCount: s.floorCount, NeedsCommand: s.NeedsCommand(), IsShadow: s.isShadow, IsOrderAdditive: s.policy.IsOrderAdditive,
 		Order: s.order, Blocked: s.blocked, RewoundSlots: s.rewoundSlots, ImplicitSources: s.GetUsedSources() &^ model.DeclarableSources,
@@ -50,6 +58,10 @@ func (s *State) GetSummary() Summary {
 			return bound.MapSteps(s.roundExpiry)
 		}),
 	}
+	if s.hasDeferral() {
+		summary.deferral, summary.hasDeferral = s.deferral, true
+	}
+	return summary
 }
 
 // roundExpiry keeps the expiry of a step above the output, which could otherwise raise that after its hold has ended.
@@ -82,6 +94,10 @@ func newConvertedState(slot model.Slot, summary *Summary) State {
 			Output: summary.OutputKilowatts, Latch: min(summary.LatchKilowatts, summary.OutputKilowatts),
 			NeedsCommand: summary.NeedsCommand, IsOrderAdditive: summary.IsOrderAdditive, HoldTimer: timer, StepTimer: timer,
 		},
+	}
+	// Only a suspended state has a deferral. Without it, a rounded or an unknown bound would keep the deferred rise.
+	if summary.hasDeferral {
+		s.deferral, s.policy.SuspendedSince = summary.deferral, slot
 	}
 	s.advanceTo(slot)
 	return s
@@ -150,7 +166,7 @@ func (s *Summary) replaceOutput(slot model.Slot, kilowatts uint32) {
 	if s.Order.Kilowatts > kilowatts || s.Order.Last < slot {
 		s.Order = Order{}
 	}
-	s.areHoldsCheckpointed = false
+	s.areHoldsCheckpointed, s.deferral, s.hasDeferral = false, deferral{}, false
 	// Bounds can lack holds up to this value. A fall of a floor that needs several sites shows the end of only one.
 	if omitted := min(s.FloorKilowatts, s.OutputKilowatts); omitted > 0 && s.FloorCount != 1 {
 		s.Bounds = s.Bounds.Join(bounds.NewUniformTable(bounds.Bound{Kilowatts: omitted, Last: Forever}))

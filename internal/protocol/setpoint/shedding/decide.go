@@ -68,7 +68,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.advanceTo(slot)
 	s.hasRecoveredSteps = s.hasRecoveredSteps && s.GetUsedSources()&bounds.UnnamedSource != 0
 	offer.RemoveInadmissible(base.selectAdmissionCluster(cluster), &s)
-	ended := s.adoptConfiguration(cluster, &base, evidence.Unlisted)
+	withoutHolds := s.adoptConfiguration(cluster, &base, evidence.Unlisted)
 	hasEndedProposal := false
 	if base.HasOtherEpoch {
 		next := cmp.Or(base.NextCluster, cluster)
@@ -76,8 +76,8 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 		s.renumberSources(base.Cluster, next, &offer)
 		offer.limitEndedProposals(next)
 	}
-	offer.raises.setTable(offer.raises.table.RemoveSites(ended))
-	offer.removeRequests(func(r Request) bool { return r.IsStanding && ended.GetBound(r.Site) != bounds.Bound{} })
+	offer.raises.setTable(offer.raises.table.RemoveSites(withoutHolds))
+	offer.removeRequests(func(r Request) bool { return r.IsStanding && withoutHolds.GetBound(r.Site) != bounds.Bound{} })
 	commandKind := s.applyOldestCommand(cluster, offer.commands, evidence.MarkedSlot)
 	if s.releaseSlot == slot {
 		offer.removePositiveRequests()
@@ -88,19 +88,19 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	}
 	previous := s
 	hasCensus := evidence.Census.IsPresent() && evidence.Anchor > s.countedAnchor
-	ended = bounds.NewMask(s.blocked...)
+	ended := bounds.NewMask(s.blocked...)
 	if hasCensus {
 		s.applyCensus(cluster, evidence.Anchor, &evidence.Census, evidence.Excluded)
 		ended = ended.Join(s.completePartialRelease(evidence))
 	}
 	offer.removeSites(ended)
-	s.clearBounds(ended)
+	s.clearBounds(ended.Join(withoutHolds))
 
 	s.selectSetpoint(cluster, &offer)
 	s.updateBounds(cluster, &offer, evidence)
 	s.updateKeptFloor(cluster, &offer, evidence)
 	if evidence.MarkedSlot != 0 {
-		s.applyArmedLowerings(cluster, &offer.lowerings, evidence.ActionDelay)
+		s.applyArmedLowerings(cluster, &offer, evidence)
 	}
 	s.verifyOutput(cluster, evidence, hasCensus)
 	if s.hasBounds() {
@@ -189,7 +189,6 @@ func (s *State) adoptEpoch(cluster, previous *model.Cluster, unlisted []model.No
 			s.setUnblock(unblock{site: site, through: s.slot, keepsHolds: true})
 		}
 	}
-	s.clearBounds(bounds.NewMask(withoutHolds...))
 	s.discardEarlierCensuses()
 	s.orderCensus = orderCensus{}
 	// A policy without a minimum hold keeps no timer, so the first minimum hold counts from this slot.

@@ -63,6 +63,7 @@ func (s *State) isRoundingRaises(cluster *model.Cluster) bool {
 }
 
 // updateKeptFloor is updateFloor, but through floorKeptThrough the floor falls only as far as a census shows.
+// That excludes a deferred rise, which would raise the output for a hold that has ended.
 func (s *State) updateKeptFloor(cluster *model.Cluster, offer *Offer, evidence *Evidence) {
 	kept := *s
 	if s.updateFloor(cluster, offer); s.slot > s.floorKeptThrough || s.floor >= kept.floor {
@@ -71,19 +72,26 @@ func (s *State) updateKeptFloor(cluster *model.Cluster, offer *Offer, evidence *
 	if before, after := countFloor(cluster, evidence); after < before {
 		kept.lowerFloor(func(int) uint32 { return after })
 	}
+	if s.IsSuspended() {
+		armedFloor := kept.deferral.armedFloor
+		kept.lowerFloor(func(int) uint32 { return armedFloor })
+	}
 	if kept.floor > s.floor {
-		s.floor, s.floorCount, s.earlierFloors = kept.floor, kept.floorCount, kept.earlierFloors
+		s.floor, s.floorCount, s.earlierFloors, s.deferral.armedFloor = kept.floor, kept.floorCount, kept.earlierFloors, kept.floor
 	}
 }
 
 // applyArmedLowerings follows the floor of the slot. The floor falls only once the census of the slot is due,
 // because that also states the holds whose offers were lost.
-func (s *State) applyArmedLowerings(cluster *model.Cluster, stated *lowerings, actionDelay model.Slot) {
-	if stated.table.IsEmpty() || s.isRoundingRaises(cluster) {
+func (s *State) applyArmedLowerings(cluster *model.Cluster, offer *Offer, evidence *Evidence) {
+	if offer.lowerings.table.IsEmpty() || s.isRoundingRaises(cluster) {
 		return
 	}
-	if s.applyLowerings(stated, true); s.IsFloorAboveBounds() {
-		s.floorKeptThrough = s.slot + actionDelay - 1
+	if s.applyLowerings(&offer.lowerings, true); s.IsFloorAboveBounds() {
+		s.floorKeptThrough = s.slot + evidence.ActionDelay - 1
+	}
+	if s.IsSuspended() {
+		s.updateKeptFloor(cluster, offer, evidence)
 	}
 }
 

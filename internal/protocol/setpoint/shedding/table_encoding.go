@@ -104,10 +104,7 @@ func appendTable(buffer []byte, table bounds.Table, context tableContext) []byte
 	groups := slices.DeleteFunc(table.ListGroups(), func(group bounds.Group) bool { return group.Bound == table.GetDefault() })
 	for index := len(groups) - 1; index >= 0; index-- {
 		if group := groups[index]; len(group.Runs) > maxInlineRuns {
-			if count := countDenseRuns(group.Runs); 0 < count && count < len(group.Runs) {
-				groups[index].Runs = group.Runs[:count]
-				groups = slices.Insert(groups, index+1, bounds.Group{Bound: group.Bound, Runs: group.Runs[count:]})
-			}
+			groups = slices.Replace(groups, index, index+1, splitGroup(group, context)...)
 		}
 	}
 	if table.IsEmpty() || table.GetDefault() != (bounds.Bound{}) {
@@ -120,15 +117,70 @@ func appendTable(buffer []byte, table bounds.Table, context tableContext) []byte
 	return buffer
 }
 
+// furtherGroupBytes estimates the header and the bound of a group.
+const furtherGroupBytes = 8
+
+// splitGroup divides the sites of group among groups with the same bound, each of which suits a bitmap or a list.
+func splitGroup(group bounds.Group, context tableContext) []bounds.Group {
+	parts := []bounds.Group{group}
+	if count := countDenseRuns(group.Runs); 0 < count && count < len(group.Runs) {
+		parts = []bounds.Group{{Bound: group.Bound, Runs: group.Runs[:count]}, {Bound: group.Bound, Runs: group.Runs[count:]}}
+	}
+	if countBitmapBytes(group.Runs) <= maxTableBytes {
+		return parts
+	}
+	measureGroups := func(groups []bounds.Group) (length int) {
+		for _, part := range groups {
+			length += len(appendGroup(nil, part, context, true))
+		}
+		return length
+	}
+	if ranges := splitDenseRanges(group); measureGroups(ranges) < measureGroups(parts) {
+		return ranges
+	}
+	return parts
+}
+
+// splitDenseRanges returns a group for each range of sites whose bitmap saves over furtherGroupBytes, and one for all other sites.
+// The union of two sets then takes about as many bytes as both did, so that merging their bounds cannot overflow the state.
+func splitDenseRanges(group bounds.Group) (parts []bounds.Group) {
+	const furtherGroupBits = 8 * furtherGroupBytes
+	var listed []bounds.Run
+	for runs := group.Runs; len(runs) > 0; {
+		count, gain, highestGain, previousEnd := 1, 0, 0, runs[0].First
+		for index := 0; index < len(runs) && gain >= max(0, highestGain-furtherGroupBits); index++ {
+			gain, previousEnd = gain+8*countListedBytes(runs[index])-(runs[index].End-previousEnd), runs[index].End
+			if gain > highestGain {
+				count, highestGain = index+1, gain
+			}
+		}
+		if highestGain > furtherGroupBits {
+			parts = append(parts, bounds.Group{Bound: group.Bound, Runs: runs[:count]})
+		} else {
+			listed = append(listed, runs[:count]...)
+		}
+		runs = runs[count:]
+	}
+	if len(listed) > 0 {
+		parts = append(parts, bounds.Group{Bound: group.Bound, Runs: listed})
+	}
+	return parts
+}
+
+// countListedBytes returns the minimum length of run in a list.
+func countListedBytes(run bounds.Run) int {
+	if run.End > run.First+1 {
+		return 3
+	}
+	return 1
+}
+
 // countDenseRuns returns how many of the first runs suit a bitmap, if a further group can list the others.
 // A set that grows from the lowest sites on then keeps its form, and most of its bytes.
 func countDenseRuns(runs []bounds.Run) (denseCount int) {
-	const furtherGroupBytes = 8
 	listedBytes, gapCount, highestGain := 0, 0, 0
 	for index, run := range runs {
-		if listedBytes++; run.End > run.First+1 {
-			listedBytes += 2
-		}
+		listedBytes += countListedBytes(run)
 		if index > 0 {
 			gapCount += run.First - runs[index-1].End
 		}

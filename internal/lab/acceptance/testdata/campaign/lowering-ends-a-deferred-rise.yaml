@@ -1,4 +1,4 @@
-# N818: too much load is shed
+# N818: a decided lowering left the deferred floor in place, and the end of the suspension shed it.
 name: feeders-500632
 controllers: 4
 max_faults: 1
