@@ -118,6 +118,25 @@ func (a *Acceptor) HandleProposal(slot model.Slot, index int, ballot model.Ballo
 	return a.Accept(slot, ballot, value)
 }
 
+// SelectSplitProposal returns one of the proposals of a gathered ballot if its coordinators have all proposed different values.
+// Each of them follows a quorum of promises, so a later round may propose it unless a vote forces another. Every acceptor selects the same.
+// Otherwise the result is the zero value.
+func (a *Acceptor) SelectSplitProposal(slot model.Slot, ballot model.Ballot) (selected Predecessor) {
+	var values []model.Value
+	if state := a.instances[slot]; state != nil && ballot != PreparedBallot {
+		for _, proposed := range state.proposals {
+			if proposed.ballot == ballot {
+				values = appendUnique(values, proposed.value)
+				selected.Merge(newPredecessor(model.Vote{Slot: slot, Accepted: ballot, Value: proposed.value}))
+			}
+		}
+	}
+	if len(values) < CoordinatorsPerRound {
+		return Predecessor{}
+	}
+	return selected
+}
+
 // Accept votes for the one value of ballot: a majority of its coordinators has proposed it, or another acceptor has accepted it.
 func (a *Acceptor) Accept(slot model.Slot, ballot model.Ballot, value model.Value) (model.Vote, bool) {
 	if slot <= a.retired || ballot < a.getInstance(slot).vote.Promised || a.instances[slot].vote.IsAdopted {

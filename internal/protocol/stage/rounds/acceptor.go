@@ -27,7 +27,8 @@ const (
 )
 
 type acceptorSlot struct {
-	// unmatched is the best proposal of the prepared ballot that arrived before a vote. The wait for a match ends at unmatchedAt.
+	// unmatched is the best proposal that arrived before a vote, of the prepared ballot or of a gathered one with three
+	// different values. The next promise passes it on. The wait for a match in the prepared ballot ends at unmatchedAt.
 	unmatched   consensus.Predecessor
 	unmatchedAt time.Duration
 	// vote is the report of the last vote. Its Accepted is 0 without one.
@@ -222,6 +223,9 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 		})
 	} else if propose.Ballot == consensus.PreparedBallot && !propose.IsReproposal && state.vote.Accepted == 0 && !entry.IsDecided {
 		a.awaitMatch(from, state, propose)
+	} else {
+		// Coordinators whose rosters or certificates differ would propose different values in every round, until a decision aligns them.
+		state.unmatched.Merge(acceptor.SelectSplitProposal(slot, propose.Ballot))
 	}
 	return hasVoted
 }

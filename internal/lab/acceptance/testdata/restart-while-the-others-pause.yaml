@@ -1,4 +1,3 @@
-# N572: decided in round
 name: restart-while-the-others-pause
 controllers: 3
 max_faults: 1
