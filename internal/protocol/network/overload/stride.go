@@ -92,6 +92,17 @@ func ChooseStride(current model.Stride, scheduled InstanceSample, samples []Inst
 	}
 }
 
+// IsStrideSufficient reports whether none of the recent instances has overrun current, and the newest one was on schedule.
+// The parameters are those of ChooseStride.
+func IsStrideSufficient(current model.Stride, scheduled InstanceSample, samples []InstanceSample) bool {
+	if len(samples) == 0 || samples[0].Latency > max(scheduled.Latency, model.DecisionDeadline) {
+		return false
+	}
+	recent := samples[:min(len(samples), recentSampleCount)]
+	period, cycleTime := current.CountSlots().GetStart(), getCycleTime(scheduled.CycleTime, recent)
+	return !slices.ContainsFunc(recent, func(sample InstanceSample) bool { return sample.hasOverrun(period, scheduled.Latency, cycleTime) })
+}
+
 // chooseShorterStride returns the shortest stride up to current that leaves instances of cycleTime enough headroom.
 func chooseShorterStride(current model.Stride, cycleTime time.Duration, isProbeDue bool) model.Stride {
 	if !isProbeDue {

@@ -135,9 +135,30 @@ func (c *Certifier) StartRound(anchor *decisions.Entry) {
 	if previous := c.slots.Find(c.decisions.GetPreviousInstance(slot)); previous != nil && previous.anchor != nil {
 		c.tryCertify(previous)
 	}
-	c.passOnTimeouts(anchor)
+	if c.passOnTimeouts(anchor); !anchor.SkipsAckRound() {
+		c.openRound(anchor)
+	}
+}
+
+// joinSkippedRound opens the round of a steady slot once all heads have reported in it. Another certifier then
+// runs that round, and only a certifier with the same acknowledgements can contradict its draft.
+func (c *Certifier) joinSkippedRound(slot model.Slot, round *certifierSlot) {
+	anchor := c.decisions.FindDecided(slot)
+	if !anchor.SkipsAckRound() || anchor.Roster == nil {
+		return
+	}
+	for group := range c.schedule.GetLayout(slot).Heads {
+		if !slices.ContainsFunc(round.early, func(early receivedAck) bool { return early.ack.ForGroup && early.ack.Group == group }) {
+			return
+		}
+	}
+	c.openRound(anchor)
+}
+
+func (c *Certifier) openRound(anchor *decisions.Entry) {
+	slot := anchor.GetSlot()
 	index := slices.Index(c.schedule.GetRoles(slot+1).GetCertifiers(), c.ctx.ID)
-	if index < 0 || anchor.SkipsAckRound() || !c.decisions.MatchesSchedule(anchor.Roster) || !isCurrent(c.ctx, c.schedule, anchor) || c.slots.Get(slot).anchor != nil {
+	if index < 0 || !c.decisions.MatchesSchedule(anchor.Roster) || !isCurrent(c.ctx, c.schedule, anchor) || c.slots.Get(slot).anchor != nil {
 		return
 	}
 	round, layout := c.slots.Get(slot), c.schedule.GetLayout(slot)
@@ -172,6 +193,7 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 		if len(round.early) < maxEarlyAcks {
 			round.early = append(round.early, receivedAck{from, ack})
 		}
+		c.joinSkippedRound(ack.Anchor, round)
 		return
 	}
 	first, end := getRange(round.layout, from, ack)

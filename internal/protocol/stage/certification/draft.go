@@ -209,6 +209,19 @@ func (c *Certifier) sendPendingDraft(certifiers []model.NodeID) {
 	}
 }
 
+// RefutesDraft reports whether this controller has evidence that draft only reflects the link or the host of its author.
+// A small cluster has too few controllers to keep a degraded one from certifying.
+func (c *Certifier) RefutesDraft(author model.NodeID, draft *wire.Draft) bool {
+	members := c.decisions.FindRoster(draft.ID)
+	if members == nil {
+		return false
+	}
+	// While slots are marked, the listed certifiers work, and can unlist a crashed controller themselves.
+	newest, _ := c.decisions.GetNewestRoster()
+	unlistsPeers := !newest.Lists(author) && slices.ContainsFunc(members.Unlisted, newest.Lists)
+	return unlistsPeers && c.schedule.HasRecentMark() || c.refutesStride(draft.Anchor, members)
+}
+
 // HandleDraft contradicts another certifier's draft that leaves out controllers from which this one has heard.
 func (c *Certifier) HandleDraft(draft *wire.Draft) {
 	round, competing := c.slots.Find(draft.Anchor), c.decisions.FindRoster(draft.ID)

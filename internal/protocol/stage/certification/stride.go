@@ -2,13 +2,14 @@ package certification
 
 import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overload"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 // listInstanceSamples returns what this controller has observed of the recent instances under stride, newest first.
-func (c *Certifier) listInstanceSamples(round *certifierSlot, stride model.Stride) (samples []overload.InstanceSample) {
-	timing, newest := &round.layout.Timing, c.decisions.NewestDecided
+func (c *Certifier) listInstanceSamples(layout *overlay.Layout, stride model.Stride) (samples []overload.InstanceSample) {
+	timing, newest := &layout.Timing, c.decisions.NewestDecided
 	for slot := stride.RoundDown(newest); slot > newest-overload.SampleWindowSlots; slot -= stride.CountSlots() {
 		entry, previous := c.decisions.FindDecided(slot), c.decisions.FindDecided(slot-stride.CountSlots())
 		if entry == nil || !entry.HasValue() {
@@ -23,7 +24,7 @@ func (c *Certifier) listInstanceSamples(round *certifierSlot, stride model.Strid
 		}
 		if previous != nil && previous.HasValue() && entry.Record.Round <= 2 {
 			// In a backlog, the lateness includes the wait for the previous instance.
-			lateness := max(0, sample.Latency-timing.Announce-max(timing.Spread, round.layout.GetPosition(c.ctx.ID).Arrival))
+			lateness := max(0, sample.Latency-timing.Announce-max(timing.Spread, layout.GetPosition(c.ctx.ID).Arrival))
 			sample.CycleTime = max(1, min(timing.Cycle+lateness, entry.Record.DecidedAt-previous.Record.DecidedAt))
 		}
 		samples = append(samples, sample)
@@ -31,15 +32,36 @@ func (c *Certifier) listInstanceSamples(round *certifierSlot, stride model.Strid
 	return samples
 }
 
+// getScheduledSample returns the instance of slot as timing expects it.
+func getScheduledSample(slot model.Slot, timing *overlay.Timing) overload.InstanceSample {
+	return overload.InstanceSample{Slot: slot, Latency: timing.Announce + timing.Spread, CycleTime: timing.Cycle}
+}
+
+// getMinStride returns the shortest stride that the links of draft and the overload state permit.
+func (c *Certifier) getMinStride(anchor model.Slot, draft *roster.Roster) model.Stride {
+	topology := c.schedule.Topology
+	return max(topology.GetTree(anchor, draft).Timing.GetRequiredStride(), c.schedule.Overload.GetMinStride(), topology.GetTopologyOf(draft).GetMinStride())
+}
+
 // chooseStride returns the stride of draft, the successor of base.
 func (c *Certifier) chooseStride(round *certifierSlot, base, draft *roster.Roster) model.Stride {
-	current, timing := base.GetName().Stride, &round.layout.Timing
-	scheduled := overload.InstanceSample{Slot: round.anchor.GetSlot(), Latency: timing.Announce + timing.Spread, CycleTime: timing.Cycle}
-	samples := c.listInstanceSamples(round, current)
+	current, scheduled := base.GetName().Stride, getScheduledSample(round.anchor.GetSlot(), &round.layout.Timing)
+	samples := c.listInstanceSamples(round.layout, current)
 	measured := overload.ChooseStride(current, scheduled, samples, c.schedule.Overload.IsProbeDue())
 	if c.schedule.Host.IsSaturated() {
 		measured = max(measured, overload.GetMinStrideOnSaturatedHost(current, scheduled, samples, c.schedule.GetHostDelay()))
 	}
-	required := c.schedule.Topology.GetTree(scheduled.Slot, draft).Timing.GetRequiredStride()
-	return max(measured, required, c.schedule.Overload.GetMinStride(), c.schedule.Topology.GetTopologyOf(draft).GetMinStride())
+	return max(measured, c.getMinStride(scheduled.Slot, draft))
+}
+
+// refutesStride reports whether draft raises the stride although the recent instances have reached this controller on time.
+func (c *Certifier) refutesStride(anchor model.Slot, draft *roster.Roster) bool {
+	newest, slot := c.decisions.GetNewestRoster()
+	current, drafted := newest.GetName().Stride, draft.GetName().Stride
+	if drafted <= current || slot < anchor || c.schedule.IsStalled() {
+		return false
+	}
+	layout := c.schedule.GetLayout(slot)
+	// getMinStride can build a tree, so it comes last.
+	return overload.IsStrideSufficient(current, getScheduledSample(slot, &layout.Timing), c.listInstanceSamples(layout, current)) && drafted > c.getMinStride(anchor, draft)
 }

@@ -166,12 +166,17 @@ func (c *Certifier) expireTimeouts(round *certifierSlot) {
 
 // hasReturned reports whether id has acknowledged the anchor of round or, as a certificate shows, a later slot.
 func (c *Certifier) hasReturned(round *certifierSlot, id model.NodeID) bool {
-	for slot := round.anchor.GetSlot(); slot <= c.decisions.NewestDecided && slot <= c.ctx.Slot; slot++ {
+	return c.isCertifiedSince(round.anchor.GetSlot(), id) || round.tally.Covers(round.layout.GetIndex(id))
+}
+
+// isCertifiedSince reports whether a certificate shows that id has acknowledged firstSlot or a later slot.
+func (c *Certifier) isCertifiedSince(firstSlot model.Slot, id model.NodeID) bool {
+	for slot := firstSlot; slot <= c.decisions.NewestDecided && slot <= c.ctx.Slot; slot++ {
 		if entry := c.decisions.FindDecided(slot); entry != nil && entry.Level > 0 && !roster.Set(entry.Record.Excluded).Contains(id) {
 			return true
 		}
 	}
-	return round.tally.Covers(round.layout.GetIndex(id))
+	return false
 }
 
 // sendTimeouts tells the certifiers of a later slot which of the controllers that they would wait for have timed out.
@@ -197,8 +202,12 @@ func (c *Certifier) passOnTimeouts(anchor *decisions.Entry) {
 // HandleTimeout takes the timeouts that the round of an active anchor inherits.
 func (c *Certifier) HandleTimeout(timeout *wire.Timeout) {
 	round := c.slots.Get(timeout.Anchor)
-	round.inheritedTimeouts = round.inheritedTimeouts.Union(timeout.IDs)
-	if round.timedOut = round.timedOut.Union(timeout.IDs); round.anchor != nil {
+	// A sender on a lossy link can have missed both an acknowledgement and the certificate that includes it.
+	ids := slices.DeleteFunc(slices.Clone(timeout.IDs), func(id model.NodeID) bool {
+		return c.isCertifiedSince(c.decisions.GetPreviousInstance(timeout.Anchor), id)
+	})
+	round.inheritedTimeouts = round.inheritedTimeouts.Union(ids)
+	if round.timedOut = round.timedOut.Union(ids); round.anchor != nil {
 		c.redraftForTimeouts(round)
 		c.tryCertify(round)
 	}

@@ -1,0 +1,31 @@
+package acceptance_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// Each of three sites certifies every slot, even while it is unlisted.
+func TestLossyCertifierDoesNotDegradeTheQuorum(t *testing.T) {
+	t.Parallel()
+	const lossySite, seedCount = 2, 5
+	for _, lossPercent := range []int{70, 85, 95} {
+		t.Run(fmt.Sprint("loss_percent=", lossPercent), func(t *testing.T) {
+			t.Parallel()
+			source := parseScenario(t, `controllers: 3
+max_faults: 1
+slots: 400
+link: {delay_ms: 1, jitter_ms: 0, loss_percent: 0}
+proposals: {pattern: standing, slot_count: 8}
+faults: [{at_slot: 8, action: loss_burst, target: {ids: [%d]}, direction: in, loss_percent: %d}]`, lossySite, lossPercent)
+			for source.Seed = 1; source.Seed <= seedCount; source.Seed++ {
+				result := runSimulationWithEvents(t, source, sim.Options{})
+				testutil.RequireEqual(t, "stride_refused_slots", result.StrideRefusedSlots, 0)
+				result.checkNoFence(lossySite)
+			}
+		})
+	}
+}

@@ -1,0 +1,20 @@
+# AV4: one lossy site imposed a stride on a healthy quorum, and fenced its members
+
+- **Found by** a model tester of the core, on real processes. One of 3 sites lost 70 to 95% of its inbound datagrams.
+- **Symptom:** again and again the cluster took a stride of 2 for 4 s. The two healthy sites were also fenced for short times.
+- **Cause:** with three sites, each certifies every slot, even while it is unlisted. A log of all drafts showed that every raise came from the lossy site's own
+  latencies (`ChooseStride`), and none from the links, the host or the overload state. Its drafts list itself again, so they leave out the fewest and win.
+
+**Failed attempt:** a certifier that is unlisted or has `DefectLoss` may not raise the stride or the action delay. That did not help. The site is listed again after each
+acknowledgement, and then drafts from its old samples. It also has no `DefectLoss`: the loss meter counts only marked slots and needs silences from several rounds, and none of the logged drafts recorded a defect.
+So the evidence must come from another controller.
+
+| Path | Fix | Effect, simulated, each added to the one before |
+|---|---|---|
+| The draft raises the stride | A coordinator ignores it if its own last 8 instances had no overrun | 24 to 38 refused slots of 400 in each of 6 runs at 95% loss, and none after. Healthy sites were still fenced in 23 of 30 runs |
+| Only the lossy site takes a slot for unsteady, so no other certifier has a round from which to contradict it | A certifier joins a skipped round once all heads have reported | Fenced in 11 of 30 runs |
+| Its late draft follows the one that has unlisted it, and leaves out equally many | While slots are marked, an unlisted certifier cannot unlist a listed controller | 1 of 30 |
+| It reports the timeout of a site whose acknowledgement and certificate it has both missed | The receiver drops a timeout that the previous instance's certificate refutes | 0 of 30 |
+
+- **Cost:** no format changes. A certifier that joins a round sends the heads its certificate too. If only unlisted certifiers are left, a crashed site is unlisted once no slot is recently marked, about 2 s later.
+- **Tests:** `TestLossyCertifierDoesNotDegradeTheQuorum`, and repro/links/lossy_site_imposes_stride.py.
