@@ -58,7 +58,7 @@ type download struct {
 	parallelSources []parallelSource
 }
 
-// Progress describes the last new chunk of an announced configuration.
+// Progress describes the last new chunk of a configuration that was requested by its hash.
 type Progress struct {
 	Hash model.ConfigurationHash
 	Slot model.Slot
@@ -200,8 +200,8 @@ func (d *Distributor) HandleChunk(from model.NodeID, chunk *wire.Chunk) {
 	}
 	isNew := received.addChunk(chunk)
 	d.HasNewChunk = d.HasNewChunk || isNew
-	if d.scheduleServing(); isNew && running.Announcement.Hash != 0 {
-		d.Progress = Progress{running.Announcement.Hash, d.ctx.Slot, received.size / minChunkBytes}
+	if d.scheduleServing(); isNew && running.Key.Hash != 0 {
+		d.Progress = Progress{running.Key.Hash, d.ctx.Slot, received.size / minChunkBytes}
 	}
 	if index := running.findParallelSource(from); index >= 0 {
 		if answered := &running.parallelSources[index]; answered.requestedOffset == chunk.Offset {

@@ -53,6 +53,25 @@ func (t *Tracker) ActivateScheduled(isStalled bool) {
 	}
 }
 
+// sealedFetchTimeoutSlots is for how many slots nobody must serve the configuration of a sealed change until it counts as lost.
+// Nearly all acceptors have synced it before the sealing, so that follows only a resume from a state that names the change.
+const sealedFetchTimeoutSlots = 40
+
+func isSealedStage(state model.EpochState) bool {
+	return state.Stage == model.StageSealing || state.Stage == model.StageScheduled
+}
+
+// lacksSealedChange reports whether state is in a sealed stage, and the controller does not hold the configuration that it names.
+func (t *Tracker) lacksSealedChange(state model.EpochState) bool {
+	return isSealedStage(state) && t.Catalog.FindByHash(state.Hash) == nil
+}
+
+// isSealedFetchOverdue reports whether the newest state has lasted for sealedFetchTimeoutSlots in slot. A scheduled stage
+// counts from its start slot, after which a committee that has kept its seals decides nothing.
+func (t *Tracker) isSealedFetchOverdue(slot model.Slot) bool {
+	return slot >= max(t.stateChangeSlot, t.newest.Since)+sealedFetchTimeoutSlots
+}
+
 // concludeScheduledRound is ConcludeRound for a draft for target, which leads the anchor by leadSlots.
 func (t *Transitions) concludeScheduledRound(state model.EpochState, current *model.Cluster, target, leadSlots model.Slot, draft *roster.Roster) model.EpochState {
 	scheduled := t.tracker.Catalog.GetScheduled()

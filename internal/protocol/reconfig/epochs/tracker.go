@@ -44,6 +44,8 @@ type Tracker struct {
 	// newest is the state of newestSlot, the newest timely slot.
 	newest     model.EpochState
 	newestSlot model.Slot
+	// stateChangeSlot is the first timely slot in which this process has seen newest.
+	stateChangeSlot model.Slot
 	// known is the newest committed configuration of which the controller has heard, held or not.
 	known   wire.ConfigurationID
 	fetch   fetchState
@@ -135,10 +137,15 @@ func (t *Tracker) findItem(state model.EpochState) *catalog.Item {
 func (t *Tracker) ObserveTimely(slot model.Slot, state model.EpochState, hasFloor bool) {
 	// The second condition holds after the time has gone back.
 	if slot > t.newestSlot || t.newestSlot > t.ctx.Slot+1 {
-		t.HasUnhandledChange = t.HasUnhandledChange || state != t.newest
+		if state != t.newest || slot < t.stateChangeSlot {
+			t.HasUnhandledChange, t.stateChangeSlot = true, slot
+		}
 		t.newest, t.newestSlot, t.fetch.unavailable = state, slot, wire.ConfigurationID{}
 		t.observeConfirmation(newConfirmation(state, slot))
 		t.lineage.decided = newConfirmation(state, slot)
+		if t.IsLostSuccessor(t.successor) {
+			t.successor = model.Successor{}
+		}
 		t.updateAbandonment()
 	}
 	if hasFloor {

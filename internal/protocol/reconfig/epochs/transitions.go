@@ -60,6 +60,8 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 	// The age is negative after the time has gone back.
 	isPreparationOverdue := age < 0 || age >= preparationSlots && !readiness.HasRecentChunk
 	switch isReady := isDurable && !readiness.HasUnready; {
+	case t.tracker.lacksSealedChange(state) && t.tracker.isSealedFetchOverdue(anchor.GetSlot()) && len(readiness.SyncedHolders) == 0 && !readiness.HasRecentChunk:
+		return model.EpochState{ChangeCount: state.ChangeCount}
 	case state.Stage == model.StageScheduled:
 		return t.concludeScheduledRound(state, &topology.Cluster, target, target-anchor.GetSlot(), draft)
 	case state.Stage == model.StagePreparing && isReady:
@@ -86,6 +88,9 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 // ExtendsPreparation reports whether a download with progress keeps the change in state from being abandoned in slot.
 // A controller that begins its download again and again can extend it only by twice the time of the slowest link.
 func ExtendsPreparation(state model.EpochState, slot model.Slot, progress distribution.Progress) bool {
+	if isSealedStage(state) {
+		return progress.Hash == state.Hash && slot >= state.Since+sealedFetchTimeoutSlots && slot < progress.Slot+sealedFetchTimeoutSlots
+	}
 	overdueSlots := slot - state.Since - preparationSlots
 	return state.Stage == model.StagePreparing && progress.Hash == state.Hash && slot < progress.Slot+preparationSlots &&
 		overdueSlots >= 0 && overdueSlots < 2*model.Slot(progress.ChunkCount)
@@ -186,7 +191,8 @@ func (t *Transitions) selectState(slot model.Slot, predecessor consensus.Predece
 		return t.selectScheduledEpoch(&topology.Cluster, draft)
 	}
 	drafted := tracker.FindTopology(draft.NextEpoch)
-	if draft.BaseEpoch == base && draft.NextEpoch != base && drafted != nil &&
+	abandonsHeldChange := isSealedStage(base) && draft.NextEpoch.Stage == model.StageStable && !tracker.lacksSealedChange(base)
+	if draft.BaseEpoch == base && draft.NextEpoch != base && drafted != nil && !abandonsHeldChange &&
 		checkRestoration(&topology.Cluster, &drafted.Cluster, predecessor) == nil {
 		selection = Selection{State: draft.NextEpoch, Topology: drafted, Cluster: getTransitionCluster(&topology.Cluster, &drafted.Cluster)}
 		if selection.State.Stage != model.StageStable {

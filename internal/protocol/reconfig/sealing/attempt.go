@@ -84,7 +84,9 @@ func (s *Sealing) yieldToLeader(leader model.NodeID, ballot model.Ballot) {
 
 // StartSlot starts or continues an attempt.
 func (s *Sealing) StartSlot() {
-	s.detectLostSeal()
+	if s.detectLostSeal(); s.tracker.IsLostSuccessor(s.chosen) {
+		s.chosen = model.Successor{}
+	}
 	term, state, seal := s.log.Terms.GetNewest(), s.tracker.GetTimelyState(), s.log.GetSeal()
 	// A timely state of an earlier epoch is left over from a change that the controller has learned otherwise.
 	isLeftOver := state.GetEpoch() < term.LastEpoch && !seal.IsPresent()
@@ -142,11 +144,13 @@ func (s *Sealing) startAttempt(state model.EpochState, seal model.Seal) {
 		candidate = seal.Successor
 	}
 	s.highestBallot = succession.GetNextBallot(max(s.highestBallot, seal.Promised), s.ctx.Random.Uint64())
-	if state.Stage == model.StageSealing || seal.IsPresent() {
+	// A committee that is sealed for a configuration which nobody holds would never decide again.
+	next := s.tracker.FindSynced(candidate.Hash)
+	if state.Stage == model.StageSealing && next != nil || seal.IsPresent() {
 		candidate.StartSlot = s.getEarliestStart() + sealedSweeps*s.getSweepSlots()
 		s.attempt = &attempt{receivers: s.orderReceivers(term.Committee), leader: succession.NewLeader(term.Quorums, s.highestBallot, candidate)}
 		s.startPhase()
-	} else if next := s.tracker.FindSynced(candidate.Hash); next != nil && state != s.checkedState {
+	} else if next != nil && state != s.checkedState {
 		s.attempt = &attempt{receivers: s.orderReceivers(term.Committee, next.Cluster.Committee), state: state, next: &next.Cluster, isReady: map[model.NodeID]bool{},
 			message: &wire.Succession{Step: wire.StepCheck, Term: term.ID, Request: succession.Request{Ballot: s.highestBallot, Successor: candidate}}}
 	}

@@ -17,7 +17,12 @@ func TestWaitForAnotherLeaderIgnoresAStepOfTheClock(t *testing.T) {
 		for _, id := range topology.Committee {
 			f := componenttest.New(topology, id)
 			tracker := epochs.NewTracker(f.Context, catalog.New(id, topology, nil, nil), model.ProtocolVersion)
-			tracker.ObserveTimely(f.Slot, model.EpochState{Stage: model.StageSealing, Hash: 7}, true)
+			next := *tracker.Catalog.GetCurrent().Configuration
+			next.Epoch = 2
+			pending := catalog.NewItem(next)
+			tracker.AddItem(pending)
+			tracker.ObserveTimely(f.Slot, model.EpochState{Stage: model.StageSealing, Hash: pending.Hash}, true)
+			tracker.HandleSync(f.Effects.ConfigurationSequence)
 			s := New(f.Context, f.Schedule, f.NewLog(), tracker, func(model.Instant) bool { return true })
 			f.Slot, f.Now, f.Instant.Wall = f.Slot+model.Slot(offset/model.SlotDuration), f.Now+offset, f.Now+offset
 			s.yieldToLeader((id+1)%3, 1)

@@ -88,7 +88,7 @@ func (s *Sealing) answerCheck(from model.NodeID, check *wire.Succession) {
 
 // learnChoice takes the successor of the newest term.
 func (s *Sealing) learnChoice(chosen model.Successor) {
-	if term := s.log.Terms.GetNewest(); chosen.Epoch > term.LastEpoch {
+	if term := s.log.Terms.GetNewest(); chosen.Epoch > term.LastEpoch && !s.tracker.IsLostSuccessor(chosen) {
 		s.chosen, s.chosenTerm = chosen, term.ID
 		s.tracker.CommitSuccessor(chosen)
 	}

@@ -54,7 +54,7 @@ func (t *Transfer) updateHandoverRead() (isDue bool) {
 	case h == nil || h.term != term || h.previous != t.log.Terms.Find(term.FirstSlot-1) || h.sweep.completedCount > 2*requestsPerPeer:
 		// A new read also counts the acceptors that have caught up since they answered the last.
 		t.startHandoverRead(term)
-	case t.log.IsQuorumWaived() && !t.isResuming && h.sweep.completedCount > requestsPerPeer && !t.isNewerPeerRunning():
+	case t.log.IsQuorumWaived() && !t.isResuming && t.resumedTerm == term.ID && h.sweep.completedCount > requestsPerPeer && !t.isNewerPeerRunning():
 		// The read of the resume has ended, so the newest state includes those of the controllers outside both committees.
 		newest := t.getNewestState()
 		newest.Merge(h.GetNewest())

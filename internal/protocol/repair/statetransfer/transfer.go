@@ -86,8 +86,10 @@ type Transfer struct {
 	handover *handoverRead
 	// poll is nil until the acceptor has needed one.
 	poll *poll
-	// isResuming is set from a resume command until the disk is current.
+	// isResuming is set from a resume command until its read has ended, or needsResume is false.
 	isResuming bool
+	// resumedTerm is the last term in which the read of a resume command has ended.
+	resumedTerm model.TermID
 	// command is nil unless this controller is passing a resume command to the acceptors.
 	command      *wire.Resume
 	commandSweep sweep
@@ -110,7 +112,7 @@ func (t *Transfer) StartSlot() {
 	t.continuePoll()
 	t.announceCluster()
 	state, floor := t.log.GetDiskStatus().State, model.Slot(0)
-	if t.isResuming = t.isResuming && state != model.DiskCurrent; t.log.Guard.IsAboveFloor(t.ctx.Slot) {
+	if t.isResuming = t.isResuming && t.needsResume(); t.log.Guard.IsAboveFloor(t.ctx.Slot) {
 		floor = t.log.Guard.GetFloor()
 	}
 	isStalled := t.schedule.IsStalled() || t.AwaitsClocks()
@@ -127,6 +129,11 @@ func (t *Transfer) StartSlot() {
 	if t.updateHandoverRead() || t.command != nil || t.read != nil && t.isRequestSlot(t.slotCount-t.read.startSlotCount) {
 		t.SetTimer(timerRequests, 0, t.schedule.DrawQuietTime())
 	}
+}
+
+// needsResume reports whether the acceptor can lack the newest state. A current disk covers only the votes of its own terms.
+func (t *Transfer) needsResume() bool {
+	return t.log.GetDiskStatus().State != model.DiskCurrent || t.AwaitsHandover()
 }
 
 // AwaitsClocks reports whether a resume waits for the slot of a stored state. History that is fetched meanwhile looks like new decisions.
@@ -289,7 +296,7 @@ func (t *Transfer) finishIfComplete() {
 		t.log.ExtendLoss(t.GetNewestStateSlot())
 	}
 	switch {
-	case state == model.DiskCurrent:
+	case !t.needsResume():
 	case t.IsFetching || t.log.Terms.IsOutdated():
 		return
 	case t.isResuming && t.GetNewestStateSlot() >= t.ctx.Slot:
@@ -311,6 +318,7 @@ func (t *Transfer) finishIfComplete() {
 		// The rounds of the newest stored slot can outlast that slot.
 		t.log.RaiseFloor(t.GetNewestStateSlot())
 		t.log.FinishCatchUp(r.newest, model.DiskCurrent)
+		t.isResuming, t.resumedTerm = false, term.ID
 	case r.tally.NeedsCopies(term.Quorums) && (t.isListening() || t.HasNewerPeer()):
 		return
 	case !t.isResuming && r.request.Floor != 0 && r.tally.CoversEveryMajority(term.Quorums):
@@ -346,7 +354,7 @@ func (t *Transfer) HandleResume(command *wire.Resume) {
 	if !t.isNewerPeerRunning() {
 		t.log.WaiveHorizonQuorum()
 	}
-	if !t.isResuming && t.log.GetDiskStatus().State != model.DiskCurrent {
+	if !t.isResuming && t.needsResume() {
 		t.isResuming, t.read = true, nil
 	}
 }
