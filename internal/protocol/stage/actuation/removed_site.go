@@ -8,12 +8,15 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
-// A removed controller gets no decisions. While its output is positive, it asks the members for theirs, and adopts
-// each that restores load at its site.
+// A removed controller gets no decisions. While its output is positive or unknown, it asks the members for theirs, and
+// adopts each that restores load at its site.
 
 func (e *Exchange) isRemoved() bool {
 	return !e.catalog.GetCurrent().Cluster.IsMember(e.actuation.ctx.ID)
 }
+
+// mayKeepLoadShed is true without an output too, because equipment then keeps the last one that it has read.
+func (a *Actuation) mayKeepLoadShed() bool { return a.output.Kilowatts > 0 || a.output.Slot == 0 }
 
 // findLastMembership returns the newest held epoch that has the controller, or nil.
 func (e *Exchange) findLastMembership() (last *catalog.Item) {
@@ -29,11 +32,14 @@ func (e *Exchange) findLastMembership() (last *catalog.Item) {
 // share, so it adopts a configuration without that share. Under a restoration policy it keeps its last one instead.
 func (e *Exchange) findConfigurationAfterRemoval(peer *wire.PeerOutput) *model.Configuration {
 	a, current := e.actuation, e.catalog.GetCurrent()
-	if !current.IsCommitted || peer.Configuration.Epoch < current.Epoch || a.output.Kilowatts == 0 || !a.canAdopt(peer, current.Configuration) || !a.isStillCurrent(peer) {
+	if !current.IsCommitted || peer.Configuration.Epoch < current.Epoch || !a.mayKeepLoadShed() || !a.canAdopt(peer, current.Configuration) || !a.isStillCurrent(peer) {
 		return nil
 	}
 	adopted, restoresLoad := current, peer.Kilowatts < a.output.Kilowatts
-	if last := e.findLastMembership(); last != nil && a.output.Epoch <= last.Epoch {
+	if last := e.findLastMembership(); a.output.Slot == 0 {
+		// The equipment's load, the last share and the last policy are unknown. Only 0 kW is no rise, and bypasses no policy.
+		restoresLoad = peer.Kilowatts == 0
+	} else if last != nil && a.output.Epoch <= last.Epoch {
 		state := shedding.DecodeState(a.output.Slot, a.value)
 		if shares.HasRestorationPolicy(&last.Cluster) || state.NeedsCommand() {
 			adopted = last
