@@ -88,38 +88,50 @@ func newKeyReplaceCommand() *cobra.Command {
 	return command
 }
 
-// checkKeysBelongToSite refuses a missing or outdated key file of a site that has the public key inForce.
-// After a restore, the file can have a later key, which its proof or a later cluster file shows.
-func checkKeysBelongToSite(configPath, path string, id int, current *config.Config) error {
-	inForce := current.Controllers[id].PublicKey
-	keys, err := config.LoadSiteKeys(path)
-	if keys.CanActAs(inForce) || keys.ProvesSuccession(inForce, inForce) || err != nil && !errors.Is(err, fs.ErrNotExist) {
+// findLaterFileKey returns the public key of site id in the cluster file, if that is of a later epoch than current, and else none.
+func findLaterFileKey(configPath string, id int, current *config.Config) (key sitekey.PublicKey) {
+	if file, err := config.LoadEdited(configPath); err == nil && file.Epoch > current.Epoch && id < len(file.Controllers) {
+		key = file.Controllers[id].PublicKey
+	}
+	return key
+}
+
+// checkKeysBelongToSite refuses the keys of a missing or outdated file at path, for a site that has the public key inForce.
+// After a restore, the file can have a later key: fileKey, or a proven successor of either.
+func checkKeysBelongToSite(path string, keys sitekey.File, inForce, fileKey sitekey.PublicKey) error {
+	isOwnKey := func(key sitekey.PublicKey) bool { return keys.CanActAs(key) || keys.ProvesSuccession(key, key) }
+	if isOwnKey(inForce) || !fileKey.IsZero() && isOwnKey(fileKey) {
 		return nil
 	}
-	if file, err := config.LoadEdited(configPath); err == nil && file.Epoch > current.Epoch && id < len(file.Controllers) &&
-		slices.Contains(keys.ListPublicKeys(), file.Controllers[id].PublicKey) {
-		return nil
+	remedy := "Install that key"
+	if len(keys) > 0 {
+		remedy = fmt.Sprintf("If the data directories were restored from before the key in that file, apply public_key=%s at another site. "+
+			"Otherwise install the key in force", keys[len(keys)-1].Public)
 	}
-	return fmt.Errorf("%s lacks the private key of public_key=%s, which is in force. Install that key. If it is lost, "+
-		"stop the site, delete the file, and apply the output of `gridpact key generate` at another site", path, inForce)
+	return fmt.Errorf("%s lacks the private key of public_key=%s, which is in force. %s. If it is lost, "+
+		"stop the site, delete the file, and apply the output of `gridpact key generate` at another site", path, inForce, remedy)
 }
 
 // replaceSiteKey stores the fresh key beside the old one until the change is in force, so no interruption loses a key.
 func replaceSiteKey(ctx context.Context, controller *client.Client, id int, configPath, path string) (sitekey.PublicKey, error) {
 	current, err := fetchConfiguration(ctx, controller)
-	if err == nil {
-		err = checkKeysBelongToSite(configPath, path, id, current)
-	}
 	if err != nil {
 		return sitekey.PublicKey{}, err
 	}
-	keys, err := loadOrCreateSiteKeys(configPath, path)
-	if err != nil {
+	entry, fileKey := &current.Controllers[id], findLaterFileKey(configPath, id, current)
+	keys, err := config.LoadSiteKeys(path)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		if err := checkKeysBelongToSite(path, keys, entry.PublicKey, fileKey); err != nil {
+			return sitekey.PublicKey{}, err
+		}
+	}
+	// After a restore, the site can already use its newest key instead of the stored one. A first change stores that.
+	held := keys.ListPublicKeys()
+	index := slices.Index(held, entry.PublicKey)
+	isInUse := len(held) > 0 && (index < 0 || index < len(held)-1 && held[len(held)-1] == fileKey)
+	if keys, err = loadOrCreateSiteKeys(configPath, path); err != nil {
 		return sitekey.PublicKey{}, err
 	}
-	entry := &current.Controllers[id]
-	// After a restore, the site already uses another key than the stored one. A first change stores that.
-	isInUse := len(keys) == 1 && !keys.CanActAs(entry.PublicKey)
 	if len(keys) == 1 && keys[0].Public == entry.PublicKey {
 		keys = append(keys, keys[0].GenerateSuccessor())
 		if err := config.ReplaceSiteKeys(path, keys); err != nil {
@@ -136,8 +148,8 @@ func replaceSiteKey(ctx context.Context, controller *client.Client, id int, conf
 	if _, err := controller.ApplyConfiguration(ctx, request); err != nil {
 		return sitekey.PublicKey{}, fmt.Errorf("%w; %s keeps its keys, so run the command again", err, path)
 	}
-	if isInUse {
-		return replaceSiteKey(ctx, controller, id, configPath, path)
+	if err := config.ReplaceSiteKeys(path, freshKeys); err != nil || !isInUse {
+		return entry.PublicKey, err
 	}
-	return entry.PublicKey, config.ReplaceSiteKeys(path, freshKeys)
+	return replaceSiteKey(ctx, controller, id, configPath, path)
 }

@@ -57,6 +57,14 @@ func (o KeyOverrides) SelectApplicable(epoch *Config) KeyOverrides {
 	return applicable
 }
 
+// GetKey returns the public key of member id in epoch, or the one that overrides it.
+func (o KeyOverrides) GetKey(epoch *Config, id model.NodeID) sitekey.PublicKey {
+	if override, isApplicable := o.SelectApplicable(epoch)[id]; isApplicable {
+		return override.fileKey
+	}
+	return epoch.getPublicKey(id)
+}
+
 // BuildKeyDirectory is epoch.BuildKeyDirectory without any overridden key.
 func (o KeyOverrides) BuildKeyDirectory(epoch *Config) sitekey.Directory {
 	directory, applicable := epoch.BuildKeyDirectory(), o.SelectApplicable(epoch)

@@ -152,9 +152,11 @@ func (n *Node) lacksPendingKey() bool {
 		return false
 	}
 	// If the file lacks the key in force, the peers accept its successor also in the next epoch.
-	// They also do so if that epoch has a key between those two, as from a cluster file that overrides the stored one.
-	key, inForce := pending.Content.Controllers[id].PublicKey, n.epochs.current.Content.Controllers[id].PublicKey
-	return !n.siteKeys.file.CanActAs(key) && key != inForce && !n.siteKeys.file.ProvesSuccession(inForce, key)
+	// They also do so if that epoch has a key between those two. A cluster file can override the stored key in force.
+	current, key := n.epochs.current.Content, pending.Content.Controllers[id].PublicKey
+	file, stored := n.siteKeys.file, current.Controllers[id].PublicKey
+	return !file.CanActAs(key) && key != stored && !file.ProvesSuccession(stored, key) &&
+		!file.ProvesSuccession(n.siteKeys.overrides.GetKey(current, id), key)
 }
 
 // describeSiteKeyProblem returns "" if the controller has the private keys that it needs.

@@ -17,3 +17,16 @@ The same tester found these:
 | A wrong key for a site in maintenance came into force | Not refused, because a host and its key are replaced during maintenance, and such a site acknowledges nothing. `config apply` warns | None |
 
 **Cost,** derived: after a restore, `key replace` makes two changes.
+
+## Further restores
+
+Found by reading, and shown on real processes by repro/security/key_replace_after_restore_keeps_key.py:
+
+| State after the restore | Symptom | Fix |
+|---|---|---|
+| The key file has two later keys, from an interrupted command | `key replace` stored the key in use, and succeeded | Any newest key that the site already uses is stored first, and then replaced |
+| The cluster file has a key from `key generate`, and the key file its successor | The command advised deleting the key file | The proof can start at the cluster file's key |
+| The same | Every change waited for that site, because its proof did not start at the stored key | The same |
+
+If neither a proof nor the cluster file orders the two keys, the file can be outdated or newer than the restored epoch. The refusal now gives the remedy for each.
+A site without a stored key, whose file exists, also takes two changes.
