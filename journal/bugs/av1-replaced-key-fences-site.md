@@ -27,5 +27,9 @@ A key from `key generate`, or from an earlier release, has no signature. For it,
 (repro/security/backups_before_generated_key_fence_site.py, an expected failure). The old private key is lost or deleted, so nothing at the site can sign. The origin of the change could sign the new key,
 but the site could keep that signature only in its data directory, which the restore replaces: the service cannot write its key file, and is often not running during the change.
 
+No fix exists for that remainder. In one run, the operator applies the output of `key generate`, and all directories are restored. In the other, a holder of the cluster key, such as a revoked site,
+runs `key generate` for that id beside the same backup, and nothing is applied. Every directory, cluster file and datagram is equal, up to the random key. Admitting the first site admits the second.
+A cluster file of the later epoch tells them apart, and the site then [runs](../../docs/security.md#restore-backups-that-precede-a-key-change).
+
 A model-labelled review of the signature found that verification accepted keys of low order, and keys that are not reduced. Both are now refused
 (`TestWeakKeysNeitherSignNorSucceed`). The signed message names neither the cluster nor the site, so a key must not be used twice.

@@ -17,3 +17,10 @@
 - **Fix:** it continues to the last contact that the history has. The site stays unknown, and is stranded with that share.
 - **Cost:** a search that meets a missing slot reads as far as a complete one, at each retry.
 - **Tests:** `TestSiteThatLeftInPendingSlotsIsUnknownWithItsLastKnownShare`, repro/reports/moved_directories_hide_stranded_load.py.
+
+## N801: the pending slots cannot close
+
+All sites stop, and most acceptors' directories are copied. In run A, all sites later start, those acceptors from the copies. In run B, those acceptors first start alone from their originals,
+decide some slots, report them, and stop; all sites then start as in A. Every disk and datagram is equal from then on. To refuse the slots in A is to give them a second outcome in B.
+The other sites' testimony excludes nothing, because they were stopped in both. Nor does the time of the copy, because the originals outlast it.
+The slots close if a kept disk has their decisions, or if enough acceptors have kept their disks. So moving a few directories at a time, while the cluster runs, leaves none open.

@@ -15,3 +15,19 @@
   resume_ignores_moved_site.py and resume_ignores_site_with_replaced_key.py;
   offline_change_of_backups_ignores_added_site.py there, and repro/rewind/rewound_backups_revert_order.py.
 - **Cost:** that of SP1. With site keys, the acceptors need the running site's `config show`, because they cannot verify its key.
+
+## The limit
+
+The backups are taken in a full stop. In run A, the cluster then starts, applies an order, and stops. In run B, it stays stopped. In both, the acceptors then start as below, and all other sites are stopped or cut off.
+
+| Start | Run A | Run B | The acceptors have in both |
+|---|---|---|---|
+| Backups | The directories are restored | They are moved to new disks | The same files with new inodes |
+| Snapshots | The disks are rolled back | They are kept | The same blocks |
+| `resume` | The disks are lost | The disks are lost | Empty disks, and the command |
+
+They receive the same datagrams, so they act alike, and their output lacks the order in A. To wait in A is to wait in B, where the silent site can be destroyed: one dead site would then
+prevent every restart, and `resume` is the operator's decision not to wait. A counter outside the disk would recognize a snapshot, and the hosts are not assumed to have one.
+For snapshots of some acceptors in a running cluster, see [N305](n305-old-disks-revert-an-epoch.md).
+
+repro/resume/newer_data_is_unreachable.py is run A, an expected failure. Each of its three starts gave a valid 0 kW under an order of 50,000 kW.
