@@ -9,10 +9,12 @@ import (
 )
 
 func TestControllerThatLacksTheEpochInForceOmitsThatOfUnappliedSlots(t *testing.T) {
-	for _, hasDecision := range []bool{true, false} {
+	// A live controller can fetch a slot from the history of a peer before any decision has told it of the change.
+	for _, test := range []struct{ isLive, isFetching bool }{{true, true}, {true, false}, {false, false}} {
 		f := startFixture(t, newOptions())
 		f.backend.UpdateState(func(state *backendtest.State) {
-			state.Status.Live, state.Status.Configuration.IsFetching, state.Status.Output.Slot = hasDecision, hasDecision, currentSlot-2
+			state.Status.Live, state.Status.Configuration.IsFetching, state.Status.Output.Slot = test.isLive, test.isFetching, currentSlot-2
+			state.Status.Configuration.ConfirmedSlot = currentSlot - 2
 		})
 		for slot, expected := range map[model.Slot]int64{currentSlot - 2: 1, currentSlot - 1: 0} {
 			f.backend.AddRecord(model.SlotRecord{Slot: slot})

@@ -64,12 +64,9 @@ func (c *Configuration) FindEpoch(epoch uint32) *Configuration {
 
 // LimitToKnownSlots returns a view whose GetSlotConfiguration allows for a later epoch that the controller lacks. status must be newer than the slots' records.
 func (c *Configuration) LimitToKnownSlots(status *model.Status) *Configuration {
-	// A fenced controller can fetch history before any decision has told it of the epoch in force.
-	if status.Live && (!status.Configuration.IsFetching || status.Configuration.Stage.IsPending()) {
-		return c
-	}
+	// Even a live controller can fetch history before any decision has told it of the epoch in force.
 	view := *c
-	view.uncertainFromSlot = max(status.Output.Slot, c.Record.StartSlot) + 1
+	view.uncertainFromSlot = max(status.Configuration.ConfirmedSlot, status.Output.Slot, c.Record.StartSlot) + 1
 	return &view
 }
 

@@ -20,6 +20,15 @@ import (
 // GetConfiguration returns model.ConfigurationStatus.Current. A driver calls it after NewEngine, and then follows model.EventConfigurationChanged.
 func (e *Engine) GetConfiguration() *model.Configuration { return e.catalog.GetCurrent().Configuration }
 
+func (e *Engine) getConfigurationStatus() model.ConfigurationStatus {
+	status := e.epochs.GetStatus()
+	// A slot that a stride refuses has the epoch of the decision before it.
+	for status.ConfirmedSlot != 0 && e.decisions.IsSkipped(status.ConfirmedSlot+1) {
+		status.ConfirmedSlot++
+	}
+	return status
+}
+
 // GetStoredSuccessor returns the last configuration that was stored ahead of the current one, or nil. Its change can have been abandoned.
 func (e *Engine) GetStoredSuccessor() *model.Configuration {
 	if pending := e.catalog.GetPending(); pending != nil {
@@ -148,7 +157,8 @@ func (e *Engine) isRecoveringEarlierTerm() bool {
 }
 
 func (e *Engine) observeConfigurationID(from model.NodeID, stated wire.ConfigurationID) (isCompatible bool) {
-	if isCompatible = e.epochs.ObserveConfigurationID(stated); !isCompatible {
+	isCompatible = e.epochs.ObserveConfigurationID(stated)
+	if e.epochs.RecordAgreement(from, isCompatible); !isCompatible {
 		e.peers.Report(from, health.ProblemConfiguration)
 	}
 	// A refuted cluster file can have another committee, whose read would miss a horizon or a seal.

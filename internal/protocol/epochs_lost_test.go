@@ -77,7 +77,13 @@ func (test lostEpochCase) runCluster(t *testing.T) {
 		c.startMembers(absent)
 	}
 	c.minKilowatts = shedKilowatts
-	c.runChecked(10 * time.Second)
+	for end := c.elapsed + 10*time.Second; c.elapsed < end; c.runChecked(5 * stepDuration) {
+		for _, id := range others {
+			if reason := c.getStatus(id).Reason; strings.Contains(reason, "empty data directory") {
+				t.Fatalf("controller=%d has no lost epoch, but reports %q", id, reason)
+			}
+		}
+	}
 	for _, id := range others {
 		if status := c.getStatus(id); !status.Output.Valid || status.Configuration.Current.Hash != c.getNewest().Hash || len(c.committed) != 1+len(test.kept) {
 			t.Fatalf("controller=%d: output=%+v reason=%q, expected a valid one in epoch %d", id, status.Output, status.Reason, 1+len(test.kept))

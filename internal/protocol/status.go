@@ -41,7 +41,7 @@ func (e *Engine) GetOutput(now model.Instant) model.Actuation {
 func (e *Engine) GetStatus(now model.Instant) model.Status {
 	members, _ := e.decisions.GetNewestRoster()
 	status := model.Status{
-		ID: e.ctx.ID, Epoch: e.GetConfiguration().Epoch, Configuration: e.epochs.GetStatus(), Slot: model.GetSlot(e.clock.GetProtocolTime(now)),
+		ID: e.ctx.ID, Epoch: e.GetConfiguration().Epoch, Configuration: e.getConfigurationStatus(), Slot: model.GetSlot(e.clock.GetProtocolTime(now)),
 		Live: e.lease.IsLiveAt(now), ClockVerified: e.clock.IsVerifiedAt(now),
 		Output: e.GetOutput(now), Shedding: e.describeShedding(), ActionDelay: int(e.decisions.GetActionDelay()), Link: e.linkMeter.GetStatus(e.clock.LastRoundTrip),
 		NewestDecidedSlot: e.decisions.NewestDecided, Unlisted: members.Unlisted, Weak: members.ListWeak(),

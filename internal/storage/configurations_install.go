@@ -61,6 +61,9 @@ func (d *dataDirectory) checkInstallation(clusterID string, item *catalog.Item, 
 		return nil
 	case newest != nil && newest.Epoch >= item.Epoch:
 		return fmt.Errorf("it holds another configuration as epoch %d, expected an epoch below %d; prepare the change from this directory, and install that record everywhere", newest.Epoch, item.Epoch)
+	case newest != nil && newest.Epoch+1 == item.Epoch && newest.Predecessor == 0 && item.HasOtherBase(newest.Hash):
+		return fmt.Errorf("the record was prepared from another epoch %d than it holds, so the cluster has continued from older data without one of the two; "+
+			"empty this directory if it was absent then, and else %s, and prepare the change from this one", newest.Epoch, describeRemoval(item))
 	case findCommittedEpoch(recovered.Votes) >= item.Epoch:
 		return fmt.Errorf("its votes show epoch %d, which it could not store, expected an epoch below %d; %s, and prepare the change from the directory of any controller that has that epoch",
 			findCommittedEpoch(recovered.Votes), item.Epoch, describeRemoval(item))

@@ -215,6 +215,19 @@ func TestInstallDeletesAnOfflineEpochThatIsNotItsPredecessor(t *testing.T) {
 	}
 }
 
+func TestInstallRefusesADirectoryWithAnotherOnlinePredecessor(t *testing.T) {
+	kept, lost := newPendingItem(2, 0, "kept").BuildCommitted(baseSlot), newPendingItem(2, 0, "lost").BuildCommitted(baseSlot)
+	offline := *newPendingItem(3, 0, "").Configuration
+	offline.Predecessor = kept.Hash
+	installAfter := func(held *catalog.Item) error {
+		disk := memfs.New()
+		saveConfigurations(t, disk, held)
+		return storage.InstallConfiguration(disk, dataDirectory, testIdentity.ClusterID, catalog.NewItem(offline).BuildCommitted(baseSlot), baseSlot)
+	}
+	testutil.RequireNoError(t, installAfter(kept))
+	requireErrorText(t, installAfter(lost), "prepared from another epoch 2")
+}
+
 func TestRaisingTheRetentionOfAnOpenStoreReopensNoSlot(t *testing.T) {
 	disk := memfs.New()
 	store, _ := openStore(t, disk)

@@ -16,3 +16,14 @@
 - **Cost,** derived: a few bytes in those replies. A later term takes one more round trip to learn. Each site with a lost epoch needs an empty data directory, also if restored acceptors have continued without a command (SP2).
 
 If a sealed acceptor returns just as all others restart, before any successor was accepted or any other change was made, its change completes. Nothing tells that seal from one of a change in progress, and no confirmed change is undone.
+
+## Offline changes, and advice at healthy sites
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| By reading: after an offline change, a returning site listed a lost epoch in `config log` | Such a record names its predecessor in another field, which the check ignored | One function reads both fields | `TestOfflineEpochIsCheckedAgainstItsPredecessor` |
+| The same, if the record was installed in that site's directory | The installation compared only offline predecessors | It refuses the directory, and names the remedy | `TestInstallRefusesADirectoryWithAnotherOnlinePredecessor` |
+| A model tester saw healthy sites briefly advise emptying their own directories. Simulated: 8 cases of the test | Three contradictions in a row sufficed, and one site with a lost epoch gave all three while the others restarted | They must come from most acceptors | `TestReturningControllerBringsNoLostEpochIntoForce` now checks the others' status throughout |
+
+The confirmed slots cannot decide that dispute: decisions name only the number, so they confirm the lost epoch too.
+**Cost,** derived: with a large committee, a site with a lost epoch of the same number names the remedy later.

@@ -58,7 +58,10 @@ var _ backend.Backend = (*Backend)(nil)
 // NewBackend returns live controller 1 of the controllers A to D in the zones north and south, without records.
 func NewBackend() *Backend {
 	b := &Backend{state: State{
-		Status:  model.Status{ID: 1, Slot: CurrentSlot, Epoch: 1, Live: true, ClockVerified: true, NewestDecidedSlot: CurrentSlot - 1},
+		Status: model.Status{
+			ID: 1, Slot: CurrentSlot, Epoch: 1, Live: true, ClockVerified: true, NewestDecidedSlot: CurrentSlot - 1,
+			Configuration: model.ConfigurationStatus{ConfirmedSlot: CurrentSlot},
+		},
 		Records: map[model.Slot]model.SlotRecord{},
 	}}
 	b.auditLog, _ = auditlog.Open(memfs.New(), "/", slog.New(slog.DiscardHandler)) // An empty disk without faults causes no error.

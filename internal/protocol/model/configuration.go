@@ -1,6 +1,9 @@
 package model
 
-import "bytes"
+import (
+	"bytes"
+	"cmp"
+)
 
 const (
 	// ProtocolVersion is the newest protocol version that this build implements. A cluster starts with version 1.
@@ -63,6 +66,12 @@ type Configuration struct {
 	StartSlot Slot
 }
 
+// HasOtherBase reports whether c states that its previous epoch has another hash than hash.
+func (c *Configuration) HasOtherBase(hash ConfigurationHash) bool {
+	base := cmp.Or(c.BaseHash, c.Predecessor)
+	return base != 0 && base != hash
+}
+
 // ConfigurationRecord is the stored form of a Configuration. A later record for Epoch replaces it.
 type ConfigurationRecord struct {
 	Epoch uint32
@@ -117,6 +126,8 @@ type ConfigurationStatus struct {
 	Pending *Configuration
 	// Stage is that of the newest decision.
 	Stage EpochStage
+	// ConfirmedSlot is the newest slot that is known to belong to Current, or 0. A later one can belong to an epoch that the controller has missed.
+	ConfirmedSlot Slot
 	// IsFetching is set while the controller knows that it lacks the configuration in force, or the pending one.
 	IsFetching bool
 	// IsRemoved is set once Current has removed this controller. Its output stays invalid, and only a former acceptor still answers.

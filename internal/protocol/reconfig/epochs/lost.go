@@ -41,14 +41,22 @@ type lineageState struct {
 	statedSlot model.Slot
 	// continuedEpoch, unless it is 0, is an epoch of the cluster that does not descend from the controller's.
 	continuedEpoch uint32
-	// contradictionCount counts the statements in a row that have named another configuration under the same epoch.
-	contradictionCount int
+	// dissenters holds the acceptors that have named another configuration under the same epoch since the last compatible statement.
+	dissenters []model.NodeID
 }
 
-// IsEpochDisputed reports whether the last peers that have answered all hold another configuration under the controller's epoch.
+// RecordAgreement takes the result of ObserveConfigurationID for a statement of sender.
+func (t *Tracker) RecordAgreement(sender model.NodeID, isCompatible bool) {
+	if dissenters := &t.lineage.dissenters; isCompatible {
+		*dissenters = nil
+	} else if slices.Contains(t.Catalog.GetCurrent().Cluster.Committee, sender) && !slices.Contains(*dissenters, sender) {
+		*dissenters = append(*dissenters, sender)
+	}
+}
+
+// IsEpochDisputed reports whether most acceptors hold another configuration under the controller's epoch. Fewer can have a lost epoch themselves.
 func (t *Tracker) IsEpochDisputed() bool {
-	const minContradictions = 3
-	return t.lineage.contradictionCount >= minContradictions && t.getCommittedEpoch() > 1
+	return 2*len(t.lineage.dissenters) > len(t.Catalog.GetCurrent().Cluster.Committee) && t.getCommittedEpoch() > 1
 }
 
 // RestoreCheckpoint takes the stored decision of an earlier process.
@@ -150,9 +158,9 @@ func (t *Tracker) LacksEpoch(epoch uint32) bool { return epoch > t.getCommittedE
 func (t *Tracker) checkLineage(item *catalog.Item) (isValid bool) {
 	previous, next := t.Catalog.FindCommitted(item.Epoch-1), t.Catalog.FindCommitted(item.Epoch+1)
 	switch {
-	case !t.checkLaterEpoch(item) || next != nil && next.BaseHash != 0 && next.BaseHash != item.Hash:
+	case !t.checkLaterEpoch(item) || next != nil && next.HasOtherBase(item.Hash):
 		return false
-	case previous != nil && item.BaseHash != 0 && item.BaseHash != previous.Hash:
+	case previous != nil && item.HasOtherBase(previous.Hash):
 		// The item is not stored, so the next process fetches it and finds the same.
 		if t.Catalog.FindCommitted(item.Epoch) == nil {
 			t.lineage.continuedEpoch = max(item.Epoch, t.getCommittedEpoch())

@@ -109,7 +109,7 @@ func (t *Tracker) GetStatus() model.ConfigurationStatus {
 	return model.ConfigurationStatus{
 		Current: t.Catalog.GetCurrent().Configuration, Pending: t.GetPending(), Stage: t.newest.Stage,
 		IsFetching: !t.IsRemoved() && t.GetNeed(false).Key.Epoch > t.getCommittedEpoch(), IsRemoved: t.IsRemoved(),
-		MaxProtocolVersion: t.MaxProtocolVersion,
+		ConfirmedSlot: t.getHeldConfirmation().slot, MaxProtocolVersion: t.MaxProtocolVersion,
 	}
 }
 
@@ -199,9 +199,6 @@ func (t *Tracker) ObserveConfigurationID(stated wire.ConfigurationID) (isCompati
 	if stated.Epoch <= t.known.Epoch {
 		isCompatible = stated.Epoch < t.known.Epoch || stated == t.known || stated == t.GetConfigurationID()
 		t.HasContradiction = t.HasContradiction || !isCompatible
-		if t.lineage.contradictionCount++; isCompatible {
-			t.lineage.contradictionCount = 0
-		}
 		return isCompatible
 	}
 	if stated == t.fetch.unavailable && t.fetch.ignoredSlots > 0 {
