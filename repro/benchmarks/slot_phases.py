@@ -21,7 +21,6 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 SLOT_US, SAMPLE_INTERVAL_US, SAMPLE_COUNT, SAMPLED_PROCESS_COUNT = 250_000, 10_000, 24, 6
-LATE_HOST_NS = 5_000_000
 PHASES = ('decided', 'known', 'applied')
 Record = dict[str, Any]
 
@@ -41,6 +40,9 @@ class History:
     first_slot: int = 0
     records: dict[tuple[str, int], dict[int, Record]] = dataclasses.field(default_factory=lambda: collections.defaultdict(dict))
     fault_times_us: list[tuple[int, int]] = dataclasses.field(default_factory=list)
+
+    def list_host_delays_ns(self, slot: int) -> list[int]:
+        return [record['traffic']['host_delay_ns'] for record in self.records['traffic', slot].values()]
 
     def list_arrivals(self, kind: str, slot: int) -> list[Record]:
         """Return the first record of each controller without a recent fault, in the order of time."""
@@ -118,8 +120,8 @@ def print_shares(history: History, slots: range, samples_by_slot: dict[int, list
                 duration_ms, (samples[-1].running_ns - samples[0].running_ns) / 1e6, (samples[-1].runnable_ns - samples[0].runnable_ns) / 1e6,
                 duration_ms * statistics.mean(sample.disk_waiter_count for sample in samples),
                 statistics.mean(record['traffic']['sent_bytes'] for record in history.records['traffic', slot].values()),
-                get_percentile((record.get('hops', 0) for record in arrivals), 0.9)])
-    names = ('duration_ms', 'running_ms', 'runnable_ms', 'disk_ms', 'sent_bytes_in_slot', 'hops')
+                get_percentile((record.get('hops', 0) for record in arrivals), 0.9), statistics.median(history.list_host_delays_ns(slot)) / 1e6])
+    names = ('duration_ms', 'running_ms', 'runnable_ms', 'disk_ms', 'sent_bytes_in_slot', 'hops', 'median_host_delay_ms')
     print(f'mean controller until 90% have decided ({len(rows)} slots):', *(f'{name}={statistics.mean(column):.2f}' for name, column in zip(names, zip(*rows))))
 
 
@@ -130,8 +132,8 @@ def classify_last_decision(history: History, slot: int, arrivals: Sequence[Recor
     conditions = {
         'later round': last.get('round', 0) > 2,
         'own loss': traffic['lost_datagrams'] > 0,
-        'own host 5 ms late': traffic['host_delay_ns'] > LATE_HOST_NS,
         'more hops than 90%': last.get('hops', 0) > get_percentile((record.get('hops', 0) for record in arrivals), 0.9),
+        'host delay above the median': traffic['host_delay_ns'] > statistics.median(history.list_host_delays_ns(slot)),
         'other': True,
     }
     return next(name for name, holds in conditions.items() if holds)
@@ -144,7 +146,7 @@ def print_tails(history: History, slots: range) -> None:
             condition, last_ms = classify_last_decision(history, slot, arrivals), get_offset_ms(arrivals, 1)
             tails_ms[condition].append(last_ms - get_offset_ms(arrivals, 0.9))
             if last_ms > 150:
-                delay_ms = max(record['traffic']['host_delay_ns'] for record in history.records['traffic', slot].values()) / 1e6
+                delay_ms = max(history.list_host_delays_ns(slot)) / 1e6
                 late_slots.append(f'#{slot - slots[0]} {get_offset_ms(arrivals, 0):.0f}-{last_ms:.0f} ms, {condition}, host delay {delay_ms:.0f} ms;')
     print('last decision (slots, median tail):', *(f'{name} {len(values)}, {statistics.median(values):.1f} ms;' for name, values in sorted(tails_ms.items())))
     print(f'{len(late_slots)} late:', *late_slots[:6])
