@@ -44,3 +44,30 @@ func TestChangeIsAbandonedTwoMinutesAfterItsLastChunk(t *testing.T) {
 		t.Error("the change succeeded, expected an error")
 	}
 }
+
+// N880
+func TestChangeIsNotAbandonedByARoundWithoutItsOnlyHolder(t *testing.T) {
+	t.Parallel()
+	c := startChangingCluster(t)
+	origin := c.listPlainMembers()[0]
+	c.submitLargeChange(origin)
+	c.runFor(10 * time.Second)
+	c.loseMessages(func(from, _ model.NodeID, _ wire.Message) bool { return from == origin })
+	c.runFor(time.Second)
+	c.loseMessages(func(_, _ model.NodeID, _ wire.Message) bool { return false })
+	testutil.RequireNoError(t, c.awaitResult(largeChangeAuthor, 6*time.Minute))
+}
+
+func TestChangeWithoutAHolderIsAbandonedSoonAfterItsLastChunk(t *testing.T) {
+	t.Parallel()
+	c := startChangingCluster(t)
+	origin := c.listPlainMembers()[0]
+	c.submitLargeChange(origin)
+	c.runFor(10 * time.Second)
+	c.loseMessages(func(from, _ model.NodeID, message wire.Message) bool {
+		_, isChunk := message.(*wire.Chunk)
+		return isChunk || from == origin
+	})
+	c.runFor(6 * time.Second)
+	testutil.RequireEqual(t, "stage", c.getStatus(0).Configuration.Stage, model.StageStable)
+}

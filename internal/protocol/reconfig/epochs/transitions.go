@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// A change is abandoned after preparationSlots without a new chunk, or after holderTimeoutSlots if no controller that acknowledges has synced its configuration,
-	// or if too few have and no other is still working on it.
+	// A change is abandoned after preparationSlots without a new chunk, or after holderTimeoutSlots without one if no controller that acknowledges
+	// has synced its configuration, or if too few have and no other is still working on it.
 	preparationSlots, holderTimeoutSlots = 480, 16
 	// checkSlots is how long a change of the committee waits for the acceptors to confirm that they are ready.
 	checkSlots = 80
@@ -56,7 +56,8 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 	}
 	// Once the votes name an epoch, no slot is decided without its configuration, so that must survive max_faults absent disks.
 	isDurable := len(readiness.SyncedHolders) > topology.Cluster.MaxFaults
-	lacksHolders := len(readiness.SyncedHolders) == 0 || !isDurable && !readiness.HasUnready
+	// A round can miss the acknowledgement of the only holder, whose chunks then show that it runs.
+	lacksHolders := !readiness.HasRecentChunk && (len(readiness.SyncedHolders) == 0 || !isDurable && !readiness.HasUnready)
 	// The age is negative after the time has gone back.
 	isPreparationOverdue := age < 0 || age >= preparationSlots && !readiness.HasRecentChunk
 	switch isReady := isDurable && !readiness.HasUnready; {
@@ -91,9 +92,12 @@ func ExtendsPreparation(state model.EpochState, slot model.Slot, progress distri
 	if isSealedStage(state) {
 		return progress.Hash == state.Hash && slot >= state.Since+sealedFetchTimeoutSlots && slot < progress.Slot+sealedFetchTimeoutSlots
 	}
-	overdueSlots := slot - state.Since - preparationSlots
-	return state.Stage == model.StagePreparing && progress.Hash == state.Hash && slot < progress.Slot+preparationSlots &&
-		overdueSlots >= 0 && overdueSlots < 2*model.Slot(progress.ChunkCount)
+	age, timeoutSlots := slot-state.Since, model.Slot(holderTimeoutSlots)
+	if age >= preparationSlots {
+		timeoutSlots = preparationSlots
+	}
+	return state.Stage == model.StagePreparing && progress.Hash == state.Hash && slot < progress.Slot+timeoutSlots &&
+		age >= holderTimeoutSlots && age < preparationSlots+2*model.Slot(progress.ChunkCount)
 }
 
 // adaptRoster makes draft the first roster of next, in which the new members are unlisted. If base still lists a member that next
