@@ -72,8 +72,13 @@ func listConsequences(current, next *config.Config, status *model.Status) []stri
 	removesFeeders := slices.ContainsFunc(before.Policy.Feeders, func(f model.Feeder) bool { return before.IsMember(f.Site) && !after.IsMember(f.Site) })
 	addWarning(removesFeeders, "the open breakers of the removed sites stay open until they are closed locally, and other feeders replace them")
 	addsFeederSite := slices.ContainsFunc(after.Policy.Feeders, func(f model.Feeder) bool { return after.IsMember(f.Site) && !before.IsMember(f.Site) })
-	addWarning(addsFeederSite && len(after.Removed) > 0, "the added sites start inhibited, because they can have the breakers of a removed site: "+
-		"at each, set the inhibits that it needs, and run `gridpact inhibit off --confirm-lost`")
+	const inheritanceWarning = "because they can have the breakers of a removed site: " +
+		"at each, set the inhibits that it needs, and run `gridpact inhibit off --confirm-lost`"
+	addWarning(addsFeederSite && len(after.Removed) > 0, "the added sites start inhibited, "+inheritanceWarning)
+	addWarning(slices.ContainsFunc(after.ListMembers(), func(id model.NodeID) bool {
+		start, end := after.Policy.Feeders.FindSite(id)
+		return start < end && config.MayInheritFeeders(id, current, next)
+	}), "the members that get new feeders are inhibited, "+inheritanceWarning)
 	addedLoad := backend.SumSheddableLoad(after, slices.DeleteFunc(after.ListMembers(), before.IsMember)...)
 	addWarning(addedLoad > 0, "the added sites have %d of the %d sheddable kW; nobody sheds their share until they run, so start them first", addedLoad, loadAfter)
 	addWarning(after.RetentionSlots < before.RetentionSlots, "every controller deletes the slots beyond retention_slots=%d", after.RetentionSlots)

@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -68,4 +69,25 @@ func RevertsFeederChange(earlier, later Change) bool {
 		isReverted(replaced.point, set.point, current.point, requested.point) ||
 		isReverted(replaced.nominalKilowatts, set.nominalKilowatts, current.nominalKilowatts, requested.nominalKilowatts) ||
 		isReverted(replaced.priority, set.priority, current.priority, requested.priority)
+}
+
+// MayInheritFeeders reports whether the change from previous to next can give the member site the breakers of a removed site, at once or
+// with its next feeders: previous has the rows of a site that is removed in next, and site has a new feeder in next, or no feeder.
+func MayInheritFeeders(site model.NodeID, previous, next *Config) bool {
+	oldTable, newTable := previous.Cluster.Policy.Feeders, next.Cluster.Policy.Feeders
+	hasRows := func(id model.NodeID) bool {
+		start, end := oldTable.FindSite(id)
+		return start < end
+	}
+	if !previous.Cluster.IsMember(site) || !slices.ContainsFunc(next.Cluster.Removed, hasRows) {
+		return false
+	}
+	start, end := newTable.FindSite(site)
+	for index := start; index < end; index++ {
+		oldIndex, isFound := slices.BinarySearchFunc(oldTable, newTable[index], model.CompareFeeders)
+		if !isFound || previous.FeederNames[oldIndex] != next.FeederNames[index] {
+			return true
+		}
+	}
+	return start == end
 }

@@ -36,9 +36,13 @@ type inhibitState struct {
 	LostDigest uint32 `json:"lost_digest,omitempty"`
 	// IsUnverified is set from a start with a new or copied directory until the witnesses or an operator have confirmed the inhibits.
 	IsUnverified bool `json:"unverified,omitempty"`
-	// FollowsRemoval is set, only with IsUnverified, if the site can have taken over the breakers of a removed site.
-	FollowsRemoval bool                 `json:"follows_removal,omitempty"`
-	Stamps         []model.InhibitStamp `json:"stamps,omitempty"`
+	// FollowsRemoval is set, only with IsUnverified, if the site can have been added in place of a removed site.
+	FollowsRemoval bool `json:"follows_removal,omitempty"`
+	// InheritanceEpoch is the newest epoch for which config.MayInheritFeeders has held, or that of the upgrade.
+	// IsInheritancePending is set from such an epoch until the site has feeders, and so gets a LostDigest.
+	InheritanceEpoch     uint32               `json:"inheritance_epoch,omitempty"`
+	IsInheritancePending bool                 `json:"inheritance_pending,omitempty"`
+	Stamps               []model.InhibitStamp `json:"stamps,omitempty"`
 }
 
 func hasFeederName(feeders []storedFeeder, name string) bool {

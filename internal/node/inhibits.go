@@ -12,6 +12,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
+	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -46,10 +47,8 @@ type inhibitRecord struct {
 	lastSave      *inhibitSave
 	saves, audits saveQueue
 	setTimes      inhibitTimes
-	// isUpgrade is set if this process has converted the directory of a release without stamps.
-	isUpgrade bool
-	// previousCluster is that of the last updateInhibits, or nil.
-	previousCluster *model.Cluster
+	// comparedConfiguration is the newest one that detectInheritance has seen, or nil.
+	comparedConfiguration *backend.Configuration
 	// audited has the last entry of each source for each feeder. Only the functions in audits use it.
 	audited map[inhibitAuditKey]inhibitOutcome
 }
@@ -68,10 +67,12 @@ func (n *Node) loadInhibits(mayLackInhibits, isUpgrade bool) {
 	// IDs ascend, so a site that was added again has a higher one than before.
 	precedesSite := func(id model.NodeID) bool { return id < n.options.ID }
 	record.FollowsRemoval = record.FollowsRemoval || mayLackInhibits && slices.ContainsFunc(n.options.Start.Content.Cluster.Removed, precedesSite)
-	record.isUpgrade = isUpgrade
 	stamps := n.engine.GetInhibitStamps()
 	if stamps.Restore(record.Stamps, !record.IsUnverified); isUpgrade {
 		stamps.MarkUnstamped()
+	}
+	if isUpgrade && len(n.options.Start.Content.Cluster.Removed) > 0 {
+		record.InheritanceEpoch = n.engine.GetConfiguration().Epoch
 	}
 }
 
@@ -81,7 +82,7 @@ func (n *Node) appendInhibitProblem(problems []model.HostProblem) []model.HostPr
 	case record.LostDigest != 0 && record.loadError != nil:
 		reason = fmt.Sprintf("the whole site is inhibited, because its stored inhibits are unreadable: %v", record.loadError)
 	case record.LostDigest == model.RemovedSiteDigest:
-		reason = "the whole site is inhibited, because it is new, and can have the breakers of a removed site that had inhibits"
+		reason = "the whole site is inhibited, because it is new or has new feeders, and can have the breakers of a removed site that had inhibits"
 	case record.LostDigest == model.UnstampedDigest:
 		reason = "the whole site is inhibited, because its data directory is new or a copy, and can lack inhibits from before the upgrade"
 	case record.LostDigest != 0:
@@ -100,53 +101,44 @@ func (n *Node) listOwnFeeders() []backend.Feeder {
 
 // updateInhibits gives the inhibits the names and points of the configuration in force.
 func (n *Node) updateInhibits(now model.Instant) {
-	record, cluster := &n.inhibits, &n.GetConfiguration().Cluster
-	mayInherit := mayInheritFeeders(n.options.ID, cmp.Or(record.previousCluster, cluster), cluster) || record.previousCluster == nil && n.mayHaveLostRemovalMark()
-	if mayInherit && n.engine.GetInhibitStamps().MarkUnknown() {
-		record.IsUnverified, record.FollowsRemoval = true, true
-	}
-	record.previousCluster = cluster
+	record := &n.inhibits
+	n.detectInheritance()
 	if record.FollowsRemoval = record.IsUnverified && record.FollowsRemoval; record.FollowsRemoval {
 		n.engine.GetInhibitStamps().RequireStamp()
 	}
 	if record.getFeederInhibits().Digest != 0 || len(record.Feeders) > 0 {
 		record.adoptTable(n.listOwnFeeders())
 		n.applyInhibits(now)
-	} else if record.IsUnverified || len(n.engine.GetInhibitStamps().List()) > 0 {
+	} else if record.IsUnverified || record.InheritanceEpoch != 0 || len(n.engine.GetInhibitStamps().List()) > 0 {
 		n.applyInhibits(now)
 	}
 }
 
-// mayHaveLostRemovalMark reports whether the last process can have stored an epoch that sets FollowsRemoval, but not that mark.
-// After a removal, the site stores its own stamp together with the result of the mark.
-func (n *Node) mayHaveLostRemovalMark() bool {
-	isOwn := func(stamp model.InhibitStamp) bool { return stamp.Site == n.options.ID }
-	if n.inhibits.isUpgrade || slices.ContainsFunc(n.inhibits.Stamps, isOwn) {
-		return false
-	}
-	epochs := n.GetConfiguration().Epochs
-	for index := 1; index < len(epochs); index++ {
-		if previous := &epochs[index-1].Cluster; previous.IsMember(n.options.ID) && mayInheritFeeders(n.options.ID, previous, &epochs[index].Cluster) {
-			return true
+// detectInheritance inhibits the site if it can have the breakers of a removed one. After a start, it compares the
+// stored epochs again, because a crash can follow the write of an epoch and precede that of the inhibits.
+func (n *Node) detectInheritance() {
+	record, current := &n.inhibits, n.GetConfiguration()
+	for _, next := range append(slices.Clip(current.Epochs), current) {
+		previous, epoch := record.comparedConfiguration, next.Record.Epoch
+		if previous != nil && epoch < previous.Record.Epoch {
+			continue
+		}
+		if record.comparedConfiguration = next; previous != nil && epoch > record.InheritanceEpoch && config.MayInheritFeeders(n.options.ID, previous.Content, next.Content) {
+			record.InheritanceEpoch, record.IsInheritancePending = epoch, true
 		}
 	}
-	return false
-}
-
-// mayInheritFeeders reports whether site has no feeders in previous, which has the rows of a site that is removed in current.
-// Any number of epochs can lie between the two.
-func mayInheritFeeders(site model.NodeID, previous, current *model.Cluster) bool {
-	hasRows := func(id model.NodeID) bool {
-		start, end := previous.Policy.Feeders.FindSite(id)
-		return start < end
+	if record.IsInheritancePending && len(n.listOwnFeeders()) > 0 {
+		record.IsInheritancePending, record.LostDigest = false, model.RemovedSiteDigest
 	}
-	return !hasRows(site) && slices.ContainsFunc(current.Removed, hasRows)
 }
 
 // followInhibitStamps must precede the other effects of an engine call.
 func (n *Node) followInhibitStamps(now model.Instant) {
 	if n.output.HasNewInhibitStamps {
-		n.inhibits.LostDigest = cmp.Or(n.engine.GetInhibitStamps().TakeLostDigest(), n.inhibits.LostDigest)
+		// Only an operator's confirmation ends RemovedSiteDigest, whereas the same inhibits end another digest.
+		if digest := n.engine.GetInhibitStamps().TakeLostDigest(); digest != 0 && n.inhibits.LostDigest != model.RemovedSiteDigest {
+			n.inhibits.LostDigest = digest
+		}
 		n.applyInhibits(now)
 	}
 }

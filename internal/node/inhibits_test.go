@@ -72,3 +72,29 @@ func TestInhibitThatNoWitnessHasIsInForceButUnconfirmed(t *testing.T) {
 	testutil.RequireEqual(t, "inhibit", cluster.listFeeders(0).Feeders[0].IsInhibited, true)
 	testutil.RequireNoError(t, cluster.getClient(0).SetFeederInhibit(t.Context(), "First", false))
 }
+
+func TestMemberThatTakesOverFeedersOfARemovedSiteIsInhibited(t *testing.T) {
+	const ownRow, otherRow = "controller-0,Own,3000,2,0\n", "controller-1,Other,3000,3,0\n"
+	for name, keptRow := range map[string]string{"own feeder deleted": "", "own feeder kept": ownRow} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newRunningCluster(t, 4, 1)
+			cluster.applyFeederTable(2, ownRow+otherRow+"controller-3,Moved,3000,1,1\n")
+			cluster.waitForFeederCommands(0, client.FeederCommandClose)
+			runProgram(t, 0, cluster.listClientArguments(3, "inhibit", "on", "--feeder", "Moved"))
+			cluster.applyFeederTable(3, keptRow+otherRow+"controller-3,Moved,3100,1,1\n")
+			path := cluster.saveConfiguration(0, "moved.yaml")
+			editFile(t, path, `(?m)^.*\bid: 3,.*\n`, "", `(?m)^  3;`, "  0;")
+			cluster.applyFile(0, path, 0, "Epoch 4 is in force", "--confirm-lost")
+			testutil.WaitUntil(t, conditionTimeout, "site 0 is inhibited", func() bool { return cluster.listFeeders(0).IsInhibited })
+			testutil.RequireEqual(t, "inhibit of site 1", cluster.listFeeders(1).IsInhibited, false)
+
+			cluster.restartControllers(0)
+			cluster.waitForLiveness(0, true)
+			testutil.RequireEqual(t, "inhibit after a restart", cluster.listFeeders(0).IsInhibited, true)
+			runProgram(t, 0, cluster.listClientArguments(0, "inhibit", "off", "--confirm-lost"))
+			cluster.restartControllers(0)
+			cluster.waitForLiveness(0, true)
+			testutil.RequireEqual(t, "inhibit after the confirmation and a restart", cluster.listFeeders(0).IsInhibited, false)
+		})
+	}
+}

@@ -75,12 +75,6 @@ func (s *InhibitStamps) Restore(stored []model.InhibitStamp, isKnown bool) {
 // RequireStamp makes model.RemovedSiteDigest the lost digest, if the inhibits are not known and no witness has a stamp of the site.
 func (s *InhibitStamps) RequireStamp() { s.isStampRequired = true }
 
-// MarkUnknown makes the inhibits unknown, unless the site has compared them since its start. It returns the negation of IsKnown.
-func (s *InhibitStamps) MarkUnknown() bool {
-	s.isKnown = s.isKnown && s.isVerified
-	return !s.isKnown
-}
-
 // MarkUnstamped follows Restore in a directory of a release without stamps. The witnessed sites can then have any inhibits.
 func (s *InhibitStamps) MarkUnstamped() {
 	for _, r := range s.replicas[1:] {
