@@ -5,7 +5,11 @@ Found by the fault campaign with feeders in every run, seed 60504. A site entere
 **Cause:** the limit subtracts the last reported skipped load from the nominal load of the listed sites. Until the next fresh certificate,
 the first still includes the unlisted site, and the second does not.
 
-**Open.** The excess is at most that site's skipped load. Subtracting the load of all unlisted sites would stop orders for as long as one is down.
-A fix needs the roster of the previous decision as an input of the allocation; it has not been tried.
+**Fix:** the allocation gets the rosters of the previous decision and of the certificate. The skipped load falls by the window's nominal load
+at each site that has been unlisted since it was reported.
 
-**Test:** `TestKnownIssueSkippedLoadOfAnUnlistedSiteLoosensTheLimit`.
+**Option:** subtracting the load of all unlisted sites would stop orders for as long as one is down.
+
+**Cost (derived):** until the next fresh certificate, the limit can be too low by the part of that site's load that was not skipped. No format changes.
+
+**Test:** `TestSkippedLoadOfAnUnlistedSiteDoesNotLoosenTheLimit`.

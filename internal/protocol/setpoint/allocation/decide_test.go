@@ -186,7 +186,7 @@ func TestRetractionLeavesReportedLoadThatCoversTheOutput(t *testing.T) {
 	testutil.RequireEqual(t, "count with 7 skipped feeders", Decide(previous, input).Count, 18)
 }
 
-func TestKnownIssueSkippedLoadOfAnUnlistedSiteLoosensTheLimit(t *testing.T) {
+func TestSkippedLoadOfAnUnlistedSiteDoesNotLoosenTheLimit(t *testing.T) {
 	// Site 0 has skipped its feeder, and the first feeder of site 1, which has reached the limit, is unconfirmed.
 	order := NewMeritOrder(model.FeederTable{
 		{Site: 0, Priority: 1, NominalKilowatts: 50_000}, {Site: 1, Priority: 2, NominalKilowatts: 120_000},
@@ -196,5 +196,11 @@ func TestKnownIssueSkippedLoadOfAnUnlistedSiteLoosensTheLimit(t *testing.T) {
 	input := Input{Slot: 10, OutputKilowatts: 10_000, Order: order.ExcludeSites(nil)}
 	testutil.RequireEqual(t, "count while site 0 is listed", Decide(previous, input).Count, 2)
 	input.Order = order.ExcludeSites([]model.NodeID{0})
-	testutil.ExpectFailure(t, "N788", "count", Decide(previous, input).Count, 3, 2)
+	input.Order.PreviousUnlisted = nil
+	testutil.RequireEqual(t, "count in the slot that unlists site 0", Decide(previous, input).Count, 2)
+	input.Order.PreviousUnlisted = []model.NodeID{0}
+	input.Certificate = Certificate{Slot: 9, IsComplete: true, Report: Report{SkippedKilowatts: 50_000}}
+	testutil.RequireEqual(t, "count with a certificate that lists site 0", Decide(previous, input).Count, 2)
+	input.Certificate.Unlisted = []model.NodeID{0}
+	testutil.RequireEqual(t, "count if the skipped load is that of a listed site", Decide(previous, input).Count, 3)
 }

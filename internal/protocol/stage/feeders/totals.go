@@ -30,7 +30,7 @@ func (f *Feeders) GetCertificate(anchor model.Slot) allocation.Certificate {
 	if sum == nil || sum.report.IsUnknown || members == nil || !members.Unlisted.Includes(sum.toggles) {
 		return allocation.Certificate{}
 	}
-	return allocation.Certificate{Slot: anchor, IsComplete: true, Report: sum.report}
+	return allocation.Certificate{Slot: anchor, IsComplete: true, Unlisted: members.Unlisted, Report: sum.report}
 }
 
 func (f *Feeders) updateTotals(anchor model.Slot) {

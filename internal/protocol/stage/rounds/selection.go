@@ -226,7 +226,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 		Cluster: epoch.PredecessorCluster, NextCluster: &epoch.Topology.Cluster,
 	}
 	content := state.offers.selectContent(len(c.schedule.GetRoles(slot).Collectors))
-	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot, parent, content, c.collectEvidence(slot, value.Roster, epoch.Topology))
+	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot, parent, content, c.collectEvidence(slot, value.Roster, base.Value.Roster, epoch.Topology))
 	// The previous committee has adopted a vote before it handed that over. No other committee may run a ballot for its slot.
 	if base.Slot >= state.term.FirstSlot && c.inheritsUndecidedSetpoint(slot, base, value) && !c.isAdoptionComplete(state) {
 		value.Output = model.OutputState{}
@@ -236,7 +236,8 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 }
 
 // collectEvidence returns what this controller's certificates and marks show to the value of slot, whose roster is rosterID.
-func (c *Coordinator) collectEvidence(slot model.Slot, rosterID model.RosterID, topology *overlay.Topology) *shedding.Evidence {
+// baseRosterID is that of its predecessor.
+func (c *Coordinator) collectEvidence(slot model.Slot, rosterID, baseRosterID model.RosterID, topology *overlay.Topology) *shedding.Evidence {
 	markedSlot, dueSlot := c.decisions.FindArmingMark(slot)
 	evidence, name := c.evidence.GetEvidence(dueSlot), roster.ParseID(rosterID)
 	// A state cannot apply the census of a slot that has overtaken it.
@@ -251,6 +252,11 @@ func (c *Coordinator) collectEvidence(slot model.Slot, rosterID model.RosterID, 
 			unlisted = members.Unlisted
 		}
 		evidence.FeederOrder = topology.Fleet.ExcludeSites(unlisted)
+		if members := c.decisions.FindRoster(baseRosterID); members != nil {
+			evidence.FeederOrder.PreviousUnlisted = members.Unlisted
+		} else if baseRosterID != rosterID {
+			evidence.FeederOrder.PreviousUnlisted = nil
+		}
 	}
 	return evidence
 }
