@@ -41,11 +41,22 @@ type pendingReads struct {
 
 func isOpenRead(read model.FeederCommandRead) bool { return read.Command == model.FeederCommandOpen }
 
+func listUnacknowledgedOpens(reads []model.FeederCommandRead) (opens []model.FeederCommandRead) {
+	for _, read := range reads {
+		if read.IsUnacknowledged = true; isOpenRead(read) {
+			opens = append(opens, read)
+		}
+	}
+	return opens
+}
+
 // sendReads calls writeFrame, whose frame has reads.
 func (c *commandReads) sendReads(reads []model.FeederCommandRead, writeFrame func() error) {
 	c.mutex.Lock()
 	isDeferred := len(reads) > 0 && (len(c.pending) > 0 || slices.ContainsFunc(reads, isOpenRead))
-	if !isDeferred {
+	if isDeferred {
+		c.recordReads(listUnacknowledgedOpens(reads))
+	} else {
 		c.recordReads(reads)
 	}
 	c.mutex.Unlock()

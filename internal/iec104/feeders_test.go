@@ -145,6 +145,8 @@ func TestOpenCountsAsReadOnceTheMastersHostHasIt(t *testing.T) {
 			return nil
 		})
 	}
+	testutil.RequireEqual(t, "reads before an acknowledgement", recorded, []model.FeederCommandRead{{Command: model.FeederCommandOpen, IsUnacknowledged: true}})
+	recorded = nil
 	for _, acknowledgedCount := range []uint64{19, 20, 40} {
 		socket.acknowledgedCount = acknowledgedCount
 		reads.recordDeliveredReads()

@@ -143,14 +143,51 @@ func TestUnreadCommandsOfASilentGatewayAreWithdrawn(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRotationStopsAtTheLimit(t *testing.T) {
+func TestRotationContinuesWithAFeederAboveTheLimit(t *testing.T) {
 	t.Parallel()
 	source := parseScenario(t, "slots: 120\nfeeders: {max_per_site: 1, min_kw: 200000, max_kw: 200000, rotation_period_ms: 10000}\n"+orderedEvent, 10_000)
 	source.Controllers, source.MaxFaults, source.Zones = 21, 1, 1
-	testutil.ExpectFailure(t, "N811", "a second breaker has opened", runSimulation(t, source, sim.Options{}).Feeders.Openings > 1, false, true)
+	var isBlocked bool
+	result := runSimulation(t, source, sim.Options{OnStatus: func(_ sim.Time, status model.Status) { isBlocked = isBlocked || status.Feeders.IsRotationBlocked }})
+	testutil.RequireEqual(t, "rotation alarm", isBlocked, false)
+	testutil.RequireEqual(t, "a second breaker has opened", result.Feeders.Openings > 1, true)
+	result.checkShedLoad(result.requireFeederSteps(1)[0], 2*300_000)
 }
 
-func TestKnownIssueUnstoredOpeningIsHidden(t *testing.T) {
+func TestRotationThatStuckBreakersBlockRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, "slots: 240\nfeeders: {max_per_site: 1, min_kw: 200000, max_kw: 200000, rotation_period_ms: 10000}\n"+orderedEvent+
+		"  - {at_slot: 18, action: stuck_breaker, target: {all: true}}", 10_000)
+	source.Controllers, source.MaxFaults, source.Zones = 21, 1, 1
+	var totals model.FeederTotals
+	runSimulation(t, source, sim.Options{OnStatus: func(_ sim.Time, status model.Status) { totals = status.Feeders }})
+	if !totals.IsRotationBlocked || totals.IsWindowAtLimit || totals.WindowCount > 4 {
+		t.Errorf("totals=%+v, expected only the rotation alarm, and at most 4 selected feeders", totals)
+	}
+}
+
+func TestClosingBreakersRaiseNoStrandedAlarm(t *testing.T) {
+	for name, faults := range map[string]string{"working": "", "stuck": "  - {at_slot: 99, action: stuck_breaker, target: {all: true}}\n"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := parseScenario(t, "slots: 120\nfeeders: {rotation_period_ms: 20000}\n"+orderedEvent+
+				"  - {at_slot: 60, action: order, target: {ids: [0]}, setpoint_kw: 100000}\n%s  - {at_slot: 100, action: release, target: {ids: [0]}}", 200_000, faults)
+			source.Controllers, source.MaxFaults, source.Zones = 21, 1, 1
+			var totals model.FeederTotals
+			var closingKilowatts int64
+			runSimulation(t, source, sim.Options{OnStatus: func(at sim.Time, status model.Status) {
+				totals, closingKilowatts = status.Feeders, max(closingKilowatts, status.Feeders.ClosingKilowatts)
+				if totals.StrandedKilowatts != totals.ClosingKilowatts && (faults == "" || at.SlotIndex < 99) {
+					t.Errorf("slot=%d: totals=%+v, expected all stranded load to be closing", at.SlotIndex, totals)
+				}
+			}})
+			testutil.RequireEqual(t, "some load was closing", closingKilowatts > 0, true)
+			testutil.RequireEqual(t, "alarm at the end", totals.StrandedKilowatts > totals.ClosingKilowatts, faults != "")
+		})
+	}
+}
+
+func TestOpeningWithALostRecordIsInTheTotals(t *testing.T) {
 	t.Parallel()
 	source := parseScenario(t, "slots: 60\nfeeders: {}\n"+orderedEvent+`  - {at_slot: 0, action: slow_disk, target: {ids: [3]}, fsync_ms: 5000, duration_ms: 2500}
   - {at_slot: 9, offset_ms: 240, action: power_loss, target: {ids: [3]}, duration_ms: 2000}`, 1_000_000)
@@ -158,6 +195,7 @@ func TestKnownIssueUnstoredOpeningIsHidden(t *testing.T) {
 	var totals model.FeederTotals
 	result := runSimulation(t, source, sim.Options{OnStatus: func(_ sim.Time, status model.Status) { totals = status.Feeders }})
 	offKilowatts := 1_000_000 + result.requireFeederSteps(1)[0].SettledErrorKilowatts
-	testutil.ExpectFailure(t, "N812", "shed and stranded load cover the true off load",
-		100*(totals.ShedKilowatts+totals.StrandedKilowatts) >= 97*offKilowatts, false, true)
+	if 100*(totals.ShedKilowatts+totals.StrandedKilowatts) < 97*offKilowatts {
+		t.Errorf("totals=%+v, expected the shed and stranded load to cover %d kW", totals, offKilowatts)
+	}
 }

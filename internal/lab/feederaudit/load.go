@@ -32,7 +32,7 @@ func (a *Auditor) checkCoverage() string {
 		}
 	}
 	output := a.sample.OutputKilowatts
-	isCorrectable := spare != nil && offKilowatts < output && !a.mayBeAtLimit()
+	isCorrectable := spare != nil && offKilowatts < output && !a.mayBeAtLimit(output)
 	duration, timeout := a.measureDuration(isCorrectable, &a.noShortfallAt, a.openingAt), a.getReactionTime()
 	if isCorrectable && (hasSilentGateway || !a.isUnskipped(spare)) {
 		timeout += retryTime
@@ -45,12 +45,13 @@ func (a *Auditor) checkCoverage() string {
 }
 
 // mayBeAtLimit reports whether the cluster may refuse to open further breakers, because too few have confirmed their opening.
-func (a *Auditor) mayBeAtLimit() bool {
+// baseKilowatts is the load that the limit refers to.
+func (a *Auditor) mayBeAtLimit(baseKilowatts int64) bool {
 	var commandedKilowatts int64
 	for index := range a.feeders {
 		commandedKilowatts += a.getLimitShare(&a.feeders[index])
 	}
-	return commandedKilowatts >= limitFactor*a.sample.OutputKilowatts+limitMarginKilowatts
+	return commandedKilowatts >= limitFactor*baseKilowatts+limitMarginKilowatts
 }
 
 // getLimitShare bounds what f adds to the load at which the cluster stops. A confirmed load counts at most

@@ -46,7 +46,7 @@ func (a *Auditor) checkPriorities() string {
 // checkRotation requires operations while a feeder of the priority that is partly shed waits for its turn.
 func (a *Auditor) checkRotation() string {
 	period, opened, waiting := a.sample.Policy.RotationPeriod, a.findLastOpened(), a.findWaiting()
-	isDue := period > 0 && opened != nil && waiting != nil && waiting.Priority == opened.Priority && !a.mayBeAtLimit()
+	isDue := period > 0 && opened != nil && waiting != nil && waiting.Priority == opened.Priority && !a.mayBeAtLimit(max(a.sample.OutputKilowatts, a.sample.Totals.ShedKilowatts))
 	if duration := a.measureDuration(isDue, &a.noWaitingAt, max(a.openingAt, a.closingAt)); duration > rotationTimeoutPeriods*period+a.getReactionTime() {
 		return fmt.Sprintf("the rotation has moved no breaker for %v, with a period of %v; point %d of site %d waits", duration, period, waiting.Point, waiting.Site)
 	}

@@ -80,6 +80,8 @@ type FeederChange struct {
 type FeederCommandRead struct {
 	Point   uint8
 	Command FeederCommand
+	// IsUnacknowledged is set for a command to open that is being sent, and may never arrive. It does not count as read.
+	IsUnacknowledged bool
 }
 
 // OpenFeeder is a feeder that its site has commanded to open, and whose breaker has not reported closed after that
@@ -116,6 +118,12 @@ type FeederTotals struct {
 	// ShedKilowatts is the pre-trip load of the window's feeders that are confirmed open, PendingKilowatts that of the
 	// ones that are about to open, and StrandedKilowatts that of all other feeders that may be open.
 	ShedKilowatts, PendingKilowatts, StrandedKilowatts int64
+	// UnverifiedKilowatts is the part of ShedKilowatts whose breakers have not reported for 30 s, or since a restart of their site.
+	UnverifiedKilowatts int64
+	// ClosingKilowatts is the part of StrandedKilowatts that has just left the window, so that its breakers can still be moving.
+	ClosingKilowatts int64
+	// IsRotationBlocked is an alarm: the output is covered, but unconfirmed feeders keep the rotation from opening another one.
+	IsRotationBlocked bool
 	// UnknownSiteCount is the number of absent sites whose loads are missing from these, because no witness has them.
 	UnknownSiteCount int
 	// LoadPercent is the ratio of measured to nominal load by which windows are estimated.

@@ -24,7 +24,9 @@ func (s *Site) TrackCommandReads() { s.tracksReads = true }
 
 // RecordCommandRead ignores a point without a feeder. The command can have changed since the client has read it.
 func (s *Site) RecordCommandRead(now time.Duration, read model.FeederCommandRead) {
-	if feeder, err := s.findFeeder(read.Point); err == nil {
+	if feeder, err := s.findFeeder(read.Point); err == nil && read.IsUnacknowledged {
+		feeder.isOpenSent = true
+	} else if err == nil {
 		isOpen := read.Command == model.FeederCommandOpen
 		feeder.delivery = delivery{lastReadCommand: read.Command, lastReadTime: now, isOpenUnread: feeder.isOpenUnread && !isOpen}
 		if feeder.mayBeOpen = feeder.mayBeOpen || isOpen; read.Command == model.FeederCommandClose {

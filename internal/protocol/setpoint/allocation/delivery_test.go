@@ -141,3 +141,14 @@ func TestFeederIsLeftOpenOnlyOnceItsCloseIsReadOrOverdue(t *testing.T) {
 		})
 	}
 }
+
+func TestUnacknowledgedOpenIsStrandedUntilTheNextPosition(t *testing.T) {
+	f := newUnreadSiteFixture(t)
+	f.RecordCommandRead(f.now, model.FeederCommandRead{Command: commandOpen, IsUnacknowledged: true})
+	f.now += maxReportPeriod
+	f.requireSlot(inside, commandNone, Report{})
+	f.requireSlot(inside, commandNone, Report{StrandedKilowatts: 7000})
+	f.requireSlot(released, commandClose, Report{StrandedKilowatts: 7000})
+	f.sendReading(7000, model.BreakerClosed)
+	f.requireSlot(released, commandClose, Report{})
+}

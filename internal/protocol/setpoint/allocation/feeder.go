@@ -82,6 +82,13 @@ type siteFeeder struct {
 	// mayBeOpenUnreported lets the next position set mayBeOpen or hasLostCommand. It follows the end of
 	// an unread command, and a witness's copy with load that its points do not explain.
 	mayBeOpenUnreported bool
+	// isUnrecorded is set from a start without a stored entry until a command, or until a position decides
+	// hasLostCommand. A site stores an opening after its command, so the last write can be missing.
+	isUnrecorded bool
+	// mayExplainWitness is set while the feeder can have Site.unexplainedKilowatts: until it shows a closed breaker, or a load.
+	mayExplainWitness bool
+	// isOpenSent is set from an unacknowledged command to open until a position after the end of that command.
+	isOpenSent bool
 }
 
 func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReading) {
@@ -101,6 +108,7 @@ func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReadin
 		f.loadExpiry = now
 	case reading.HasKilowatts && (now >= f.meterLagEnd || !f.isMeterOffset(reading.Kilowatts)):
 		f.reading.Kilowatts, f.reading.HasKilowatts, f.loadExpiry = reading.Kilowatts, true, now+ReadingTimeout
+		f.mayExplainWitness = f.mayExplainWitness && (f.reading.Breaker != model.BreakerUnknown || f.isMeterOffset(reading.Kilowatts))
 		if f.replacesLatch(now, reading, wasPositionOutdated) {
 			f.latchedKilowatts, f.isLatchMetered = f.clampLoad(reading.Kilowatts), true
 			if f.latchedKilowatts == 0 && f.command != model.FeederCommandOpen {
@@ -150,13 +158,14 @@ func (f *siteFeeder) recordPosition(now time.Duration, isOpen bool) {
 	if f.isPositionOutdated && isOpen && now < f.travelEnd && f.command == model.FeederCommandOpen {
 		return
 	}
-	f.isOpenUnread = f.isOpenUnread && !isOpen
+	f.isOpenUnread, f.mayExplainWitness = f.isOpenUnread && !isOpen, f.mayExplainWitness && isOpen
+	f.isOpenSent = f.isOpenSent && f.isOpenUnread
 	if f.mayBeOpenUnreported && isOpen && !f.mayBeOpen && !f.mayOpenLate {
 		// Only a command of this process has left a latch.
 		f.mayBeOpen = f.latchedKilowatts > 0 && !f.hasLostCommand && f.rank != exemptRank
 		f.hasLostCommand, f.isOpenAtWitness = !f.mayBeOpen, !f.mayBeOpen
 	}
-	f.mayBeOpenUnreported = false
+	f.mayBeOpenUnreported, f.isUnrecorded = false, f.isUnrecorded && isOpen
 	if f.mayOpenLate && isOpen {
 		f.mayBeOpen, f.mayOpenLate = true, false
 	}
@@ -189,6 +198,13 @@ func (f *siteFeeder) updateIdle(now time.Duration) {
 func (f *siteFeeder) expireIdle(now, startTime time.Duration) {
 	if f.isIdle && now >= startTime+ReadingTimeout {
 		f.updateIdle(now)
+	}
+}
+
+// markUnrecordedOpening takes an open breaker without a stored entry for one that the previous process has opened.
+func (f *siteFeeder) markUnrecordedOpening() {
+	if f.isUnrecorded && f.reading.Breaker == model.BreakerOpen {
+		f.hasLostCommand, f.isUnrecorded = !f.mayBeOpen, false
 	}
 }
 
@@ -273,7 +289,7 @@ func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration, tracksReads 
 	f.isConfirmedOpen = !f.isPositionOutdated && (f.getReading(now).Breaker == model.BreakerOpen || f.isHeldOpen())
 	f.isOpenUnread = tracksReads && !f.isConfirmedOpen && (!f.mayBeOpen || f.isOpenUnread)
 	f.command, f.confirmationDeadline, f.mayBeOpen = model.FeederCommandOpen, now+breakerTimeout, true
-	f.hasLostCommand, f.mayOpenLate, f.isIdle, f.closingDeadline = false, false, false, 0
+	f.hasLostCommand, f.isUnrecorded, f.mayOpenLate, f.isIdle, f.closingDeadline = false, false, false, false, 0
 }
 
 func (f *siteFeeder) commandClose(travelEnd time.Duration) {
@@ -286,7 +302,7 @@ func (f *siteFeeder) commandClose(travelEnd time.Duration) {
 			f.mayBeOpen, f.isConfirmedOpen, f.isIdle, f.latchedKilowatts = true, true, false, int64(f.NominalKilowatts)
 		}
 		f.command, f.isPositionOutdated, f.isRestored, f.hasLostCommand = model.FeederCommandClose, f.mayBeOpen, false, false
-		f.travelEnd, f.mayOpenLate = travelEnd, false
+		f.travelEnd, f.mayOpenLate, f.isUnrecorded = travelEnd, false, false
 	}
 }
 
@@ -305,7 +321,7 @@ func (f *siteFeeder) addShedLoad(report *Report, now time.Duration, state State,
 	}
 	switch {
 	case isShed && f.isHeldOpen():
-		if report.OffKilowatts += f.latchedKilowatts; f.isRestored {
+		if report.OffKilowatts += f.latchedKilowatts; f.isRestored || now >= max(f.breakerExpiry, f.loadExpiry) {
 			report.UnverifiedKilowatts += f.latchedKilowatts
 		}
 		// A light load counts toward the window's limit as measured, unless the meters of the whole fleet are too low.
@@ -314,7 +330,7 @@ func (f *siteFeeder) addShedLoad(report *Report, now time.Duration, state State,
 		}
 	case isShed && (f.command != model.FeederCommandOpen || now < f.getPendingEnd()):
 		report.PendingKilowatts += f.latchedKilowatts
-	case f.mayBeOpen && f.getReading(now).Breaker != model.BreakerClosed:
+	case f.mayBeOpen && f.getReading(now).Breaker != model.BreakerClosed, f.isOpenSent && f.mayBeOpenUnreported:
 		report.StrandedKilowatts += f.latchedKilowatts
 	}
 }

@@ -48,6 +48,7 @@ func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet, relea
 	var sumKilowatts, roundingKilowatts int64
 	for index := range s.feeders {
 		if f := &s.feeders[index]; getKilowatts(f) > 0 {
+			f.markUnrecordedOpening()
 			sumKilowatts, roundingKilowatts = sumKilowatts+getKilowatts(f), roundingKilowatts+int64(f.NominalKilowatts)/200
 			s.mayHaveOpenExempt = s.mayHaveOpenExempt || f.rank == exemptRank
 		}
@@ -69,5 +70,28 @@ func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet, relea
 		f.latchedKilowatts = min(report.OffKilowatts*getKilowatts(f)/sumKilowatts, int64(f.NominalKilowatts)*maxLoadPercent/100)
 		f.mayBeOpen, f.isConfirmedOpen, f.isRestored = true, true, f.reading.Breaker != model.BreakerOpen
 		f.selection, f.hasLostCommand, f.isIdle, f.isLatchMetered = selectionNone, false, false, true
+	}
+	s.recordUnexplainedLoad(report.sumOpenKilowatts(), roundingKilowatts)
+}
+
+// recordUnexplainedLoad takes the load of a witness's copy, which is exact to roundingKilowatts. Only the feeders
+// whose records are lost can have the part that the others do not explain.
+func (s *Site) recordUnexplainedLoad(kilowatts, roundingKilowatts int64) {
+	for index := range s.feeders {
+		if f := &s.feeders[index]; f.mayBeOpen || f.mayOpenLate {
+			kilowatts -= f.latchedKilowatts
+		}
+	}
+	if kilowatts <= roundingKilowatts {
+		return
+	}
+	s.unexplainedKilowatts = max(s.unexplainedKilowatts, kilowatts)
+	for index := range s.feeders {
+		if f := &s.feeders[index]; (f.isUnrecorded || s.hasLostCommand(f)) && !f.mayBeOpen {
+			f.markUnrecordedOpening()
+			isUnreported := f.reading.Breaker == model.BreakerUnknown
+			f.mayExplainWitness = !isUnreported || f.isMeterOffset(f.reading.Kilowatts)
+			f.mayBeOpenUnreported = f.mayBeOpenUnreported || isUnreported && f.isUnrecorded && !s.isStoreLost
+		}
 	}
 }

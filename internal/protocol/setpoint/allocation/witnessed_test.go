@@ -96,3 +96,21 @@ func TestFeederThatExplainsAWitnessesLoadStaysStrandedAfterACommandToClose(t *te
 	f.sendReading(8000, model.BreakerClosed)
 	f.requireSlot(released, commandClose, Report{})
 }
+
+func TestWitnessesLoadIsStrandedUntilTheGatewayReports(t *testing.T) {
+	for _, isStoreLost := range []bool{true, false} {
+		for position, expected := range map[model.BreakerPosition]Report{model.BreakerOpen: {StrandedKilowatts: 8000}, model.BreakerClosed: {}} {
+			f := newSiteFixture(t)
+			if isStoreLost {
+				f.MarkStoreLost()
+				f.AdoptOrder(f.order, model.DefaultBreakerTimeout)
+			}
+			f.RestoreFromWitness(Report{StrandedKilowatts: 7000}, nil, 0)
+			for range 2 {
+				f.requireSlot(released, commandClose, Report{StrandedKilowatts: 7000})
+			}
+			f.sendReading(0, position)
+			f.requireSlot(released, commandClose, expected)
+		}
+	}
+}

@@ -2,12 +2,14 @@ package feeders
 
 import (
 	"reflect"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 )
 
 // A restart of the whole cluster would lose every copy of a dead site's report, so a witness stores those with open feeders.
+// Once those have closed, it stores only that version, which replaces the outdated copy of a witness that was down meanwhile.
 
 // StoredCopies is a witness's state for its next process. It is the zero value without Copies.
 type StoredCopies struct {
@@ -44,6 +46,10 @@ func (c *storedCopy) getReport() allocation.Report {
 	return allocation.Report{OffKilowatts: c.OffKilowatts, UnverifiedKilowatts: c.UnverifiedKilowatts, StrandedKilowatts: c.StrandedKilowatts}
 }
 
+func (c *storedCopy) hasOpenFeeders() bool {
+	return c.OffKilowatts+c.StrandedKilowatts+c.AddedKilowatts > 0
+}
+
 func newStoredBasis(decision allocation.Decision) storedBasis {
 	return storedBasis{decision.Offset, decision.Count - decision.RiseCount, decision.ExpectedKilowatts}
 }
@@ -64,7 +70,9 @@ func (w *witness) restoreCopies(decision allocation.Decision, syncEnd model.Slot
 		if r.report = stored.getReport(); w.stored.Basis != newStoredBasis(decision) {
 			r.report = r.report.ConvertToAbsent(0)
 		}
-		r.mergeAdditions(stored.AddedKilowatts)
+		if r.mergeAdditions(stored.AddedKilowatts); !stored.hasOpenFeeders() {
+			r.version, r.closedVersion = emptyVersion, stored.Version
+		}
 		w.replicas = append(w.replicas, r)
 	}
 }
@@ -73,7 +81,16 @@ func (w *witness) restoreCopies(decision allocation.Decision, syncEnd model.Slot
 func (w *witness) updateStoredCopies() {
 	var next StoredCopies
 	for _, r := range w.replicas {
-		if r.site == w.ctx.ID || !r.hasOpenFeeders() {
+		if r.site == w.ctx.ID {
+			continue
+		}
+		if !r.hasOpenFeeders() {
+			if slices.ContainsFunc(w.stored.Copies, func(c storedCopy) bool { return c.Site == r.site && c.hasOpenFeeders() }) {
+				r.closedVersion = r.version
+			}
+			if r.closedVersion > emptyVersion {
+				next.Copies = append(next.Copies, storedCopy{Site: r.site, Witnesses: r.witnesses, Version: r.closedVersion})
+			}
 			continue
 		}
 		message := r.newMessage()

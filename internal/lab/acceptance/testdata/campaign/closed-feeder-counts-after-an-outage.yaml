@@ -1,4 +1,4 @@
-# N817: the totals have 10434 kW as shed
+# Witnesses that had missed their own unlisting, and a closing, reported the old off load after the site was cut off.
 name: feeders-401054
 controllers: 5
 max_faults: 2
