@@ -13,12 +13,23 @@ type Balance struct {
 	Feeders *FeederBalance `json:"feeders,omitzero"`
 }
 
-// FeederBalance compares the output with the breakers' reports. Its fields are those of FleetLoad.
+// FeederBalance compares the output with the breakers' reports. Its pointers are those of FleetLoad.
 // They are nil if no slot of the last 10 s has summed the reports.
 type FeederBalance struct {
 	ShedKilowatts        *int64 `json:"shed_kw"`
 	ShortfallKilowatts   *int64 `json:"shortfall_kw"`
 	UnconfirmedKilowatts *int64 `json:"unconfirmed_kw"`
+	FeederDetails
+}
+
+// FeederDetails qualifies the measured loads.
+type FeederDetails struct {
+	// UnverifiedKilowatts is the part of the shed load whose breakers have not reported for 30 s, or since a restart of their site.
+	UnverifiedKilowatts int64 `json:"unverified_kw,omitzero"`
+	// ClosingKilowatts is the part of the stranded load whose command to close is younger than about one breaker timeout.
+	ClosingKilowatts int64 `json:"closing_kw,omitzero"`
+	// IsRotationBlocked means that unconfirmed breakers keep the rotation from opening another one.
+	IsRotationBlocked bool `json:"rotation_blocked,omitzero"`
 }
 
 // Deviation is the difference between the shares of absent sites, and those that they had at their last contact.

@@ -109,6 +109,7 @@ type FleetFeederState struct {
 	IsAtLimit bool `json:"at_limit"`
 	// IsLoadImplausible means that the measured load is outside 40 to 150% of the nominal load.
 	IsLoadImplausible bool `json:"load_implausible"`
+	FeederDetails
 }
 
 // Values of FleetQuery.Sites, besides each SiteState.

@@ -99,6 +99,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanize }}W may be off without an order or a confirmation. gridpact fleet --feeders names the sites."
+      - alert: GridpactFeedersUnverified
+        expr: max by (job) (gridpact_feeders_unverified_watts and gridpact_live == 1) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Breakers with {{ $value | humanize }}W of the shed load have no current report."
+      - alert: GridpactRotationBlocked
+        expr: max by (job) (gridpact_feeders_rotation_blocked and gridpact_live == 1) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Unconfirmed breakers have stopped the rotation."
       - alert: GridpactFeederLoadImplausible
         expr: max by (job) (gridpact_feeders_load_implausible and gridpact_live == 1) > 0
         for: 5m

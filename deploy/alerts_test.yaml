@@ -376,6 +376,8 @@ tests:
     input_series:
       - {series: 'gridpact_feeders_shortfall_watts{job="gridpact",instance="a"}', values: 0x20 8000000x29}
       - {series: 'gridpact_feeders_stranded_watts{job="gridpact",instance="a"}', values: 0x20 8000000x29}
+      - {series: 'gridpact_feeders_unverified_watts{job="gridpact",instance="a"}', values: 0x20 8000000x29}
+      - {series: 'gridpact_feeders_rotation_blocked{job="gridpact",instance="a"}', values: 0x20 1x29}
       - {series: 'gridpact_feeders_load_implausible{job="gridpact",instance="a"}', values: 0x20 1x29}
       - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x90}
     alert_rule_test:
@@ -393,6 +395,20 @@ tests:
           - exp_labels: {severity: critical, job: gridpact}
             exp_annotations:
               summary: "8MW may be off without an order or a confirmation. gridpact fleet --feeders names the sites."
+      - {alertname: GridpactFeedersUnverified, eval_time: 21m}
+      - alertname: GridpactFeedersUnverified
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations:
+              summary: "Breakers with 8MW of the shed load have no current report."
+      - {alertname: GridpactRotationBlocked, eval_time: 21m}
+      - alertname: GridpactRotationBlocked
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations:
+              summary: "Unconfirmed breakers have stopped the rotation."
       - {alertname: GridpactFeederLoadImplausible, eval_time: 21m}
       - alertname: GridpactFeederLoadImplausible
         eval_time: 27m

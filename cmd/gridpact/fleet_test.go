@@ -36,3 +36,16 @@ func TestStatusNamesFeederShortfallAndAwaitedRelease(t *testing.T) {
 	runCommand(t, "status "+controller.address, 0,
 		"SHORTFALL   Open breakers shed 0 kW, which is 30,000 kW below the output.", "Restoration needs a release")
 }
+
+func TestFeederAlarmsOmitClosingLoadAndNameUnverifiedLoad(t *testing.T) {
+	controller := startFakeController(t, apitest.Credentials{})
+	controller.UpdateState(func(state *backendtest.State) {
+		state.Status.Output = model.Actuation{Slot: backendtest.CurrentSlot - 1, Kilowatts: 30_000, Armed: true, Valid: true}
+		state.Status.Feeders = model.FeederTotals{
+			FeederCount: 8, Slot: backendtest.CurrentSlot - 1, ShedKilowatts: 30_000, UnverifiedKilowatts: 7000,
+			StrandedKilowatts: 9000, ClosingKilowatts: 8000, IsRotationBlocked: true,
+		}
+	})
+	runCommand(t, "status "+controller.address, 0, "1,000 kW may be off", "Breakers with 7,000 kW of the shed load", "Too many selected breakers")
+	runCommand(t, "fleet "+controller.address, 0, "8.0 MW of it at breakers that are closing", "Breakers with 7.0 MW of the shed load", "No rotation")
+}

@@ -55,6 +55,7 @@ func computeFeederBalance(configuration *backend.Configuration, status *model.St
 	load := convertFeederTotals(&status.Feeders, selectNewerOutput(status, shares.GetEquipmentKilowatts(cluster, status.Output.Kilowatts)))
 	return &client.FeederBalance{
 		ShedKilowatts: load.ShedKilowatts, ShortfallKilowatts: load.ShortfallKilowatts, UnconfirmedKilowatts: load.UnconfirmedKilowatts,
+		FeederDetails: convertFeederDetails(&status.Feeders),
 	}
 }
 

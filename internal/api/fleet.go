@@ -75,7 +75,7 @@ func buildFleet(configuration *backend.Configuration, status *model.Status, quer
 	if totals := &status.Feeders; totals.FeederCount > 0 {
 		fleet.Feeders = &client.FleetFeederState{
 			MeasuredSlot: int64(totals.Slot), Count: totals.FeederCount, SelectedCount: totals.WindowCount,
-			IsAtLimit: totals.IsWindowAtLimit, IsLoadImplausible: totals.IsLoadFactorClamped,
+			IsAtLimit: totals.IsWindowAtLimit, IsLoadImplausible: totals.IsLoadFactorClamped, FeederDetails: convertFeederDetails(totals),
 		}
 		if b.isCurrent() {
 			fleet.FleetLoad, fleet.UnknownShareCount = convertFeederTotals(totals, selectNewerOutput(status, b.outputKilowatts)), totals.UnknownSiteCount

@@ -33,6 +33,12 @@ func convertFeederTotals(totals *model.FeederTotals, outputKilowatts uint32) (lo
 	return load
 }
 
+func convertFeederDetails(totals *model.FeederTotals) client.FeederDetails {
+	return client.FeederDetails{
+		UnverifiedKilowatts: totals.UnverifiedKilowatts, ClosingKilowatts: totals.ClosingKilowatts, IsRotationBlocked: totals.IsRotationBlocked,
+	}
+}
+
 func (s metricSink) addFeederTotals(totals *model.FeederTotals, currentSlot model.Slot) {
 	if totals.Slot == 0 {
 		return
@@ -42,6 +48,8 @@ func (s metricSink) addFeederTotals(totals *model.FeederTotals, currentSlot mode
 	s.addPower("feeders_shortfall_watts", "Part of the output that no confirmed breaker sheds.", load.ShortfallKilowatts)
 	s.addPower("feeders_stranded_watts", "Pre-trip load of the other feeders that may be open.", load.StrandedKilowatts)
 	s.addPower("feeders_available_watts", "Load of the feeders that can be shed, or are.", load.AvailableKilowatts)
+	s.addPower("feeders_unverified_watts", "Part of the shed load whose breakers have stopped reporting.", &totals.UnverifiedKilowatts)
+	s.addFlag("feeders_rotation_blocked", "1 while unconfirmed breakers keep the rotation from opening another.", totals.IsRotationBlocked, nil)
 	s.addFlag("feeders_at_limit", "1 while a shortfall can open no further feeder.", totals.IsWindowAtLimit, nil)
 	s.addFlag("feeders_load_implausible", "1 while the measured load is outside 40 to 150% of the nominal load.",
 		totals.IsLoadFactorClamped, nil)

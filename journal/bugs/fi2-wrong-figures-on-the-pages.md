@@ -25,8 +25,7 @@
 Also corrected: the origin of an additive order and of 0 kW, the accepted forms of an amount, the name search, the text for a
 proxy's error, the note of the available load, and the report's "no rise" beside orders.
 
-**Not fixed.** An open breaker whose gateway stops reporting stays in the fleet's shed load, because the summed reports do not
-separate it. The figure now says "last reported open", and the table of feeders counts such breakers as unconfirmed.
+The open breaker of a gateway that has stopped reporting is [N892](n892-silent-gateway-counts-as-known.md).
 
 **Cost.** With feeders, the shortfall alarm also shows while breakers are opening after a rise; it says how much is opening.
 

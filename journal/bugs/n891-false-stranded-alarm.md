@@ -6,4 +6,4 @@
   and never the load that was stranded before. The alarms omit it.
 - **Option:** a further field in the reports would add bytes to every fall. Omitting the load from them would hide it if the site fails before the breaker has closed.
 - **Cost (derived):** the alarm for a breaker that fails to close, or for a dead site's load after a release, comes that much later: 1.75 s with the defaults.
-- **Test:** `TestClosingBreakersRaiseNoStrandedAlarm`.
+- **Tests:** `TestClosingBreakersRaiseNoStrandedAlarm`, `TestFeederAlarmsOmitClosingLoadAndNameUnverifiedLoad`.

@@ -48,10 +48,14 @@ func ListBalanceNotices(balance *client.Balance) (notices []webpage.Notice) {
 			"The output exceeds the total sheddable load by %s, which no site sheds.", formatKilowatts(balance.ShortfallKilowatts))})
 	}
 	notices = append(notices, listFeederNotices(balance.Feeders)...)
-	if balance.StrandedKilowatts > 0 && len(balance.Sites) == 0 {
+	strandedKilowatts := balance.StrandedKilowatts
+	if feeders := balance.Feeders; feeders != nil {
+		notices, strandedKilowatts = append(notices, ListFeederWarnings(feeders.FeederDetails, formatKilowatts)...), strandedKilowatts-feeders.ClosingKilowatts
+	}
+	if strandedKilowatts > 0 && len(balance.Sites) == 0 {
 		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: "Stranded.", Text: fmt.Sprintf(
 			"%s may be off without an order or a confirmation. gridpact fleet --feeders names the sites.",
-			formatKilowatts(balance.StrandedKilowatts))})
+			formatKilowatts(strandedKilowatts))})
 	}
 	for _, kind := range deviationKinds {
 		sites := formatLargestSites(balance.Sites, kind.getKilowatts)
@@ -65,6 +69,21 @@ func ListBalanceNotices(balance *client.Balance) (notices []webpage.Notice) {
 		}
 		text := fmt.Sprintf(kind.format+": %s.", amount, sites)
 		notices = append(notices, webpage.Notice{Level: kind.level, Title: kind.title, Text: text})
+	}
+	return notices
+}
+
+// ListFeederWarnings returns the warnings for details. formatLoad takes kW.
+func ListFeederWarnings(details client.FeederDetails, formatLoad func(int64) string) (notices []webpage.Notice) {
+	if details.UnverifiedKilowatts > 0 {
+		notices = append(notices, webpage.Notice{Level: webpage.LevelWarning, Title: "Unverified.", Text: fmt.Sprintf(
+			"Breakers with %s of the shed load have no current report, and may have been closed. Check their gateways.", formatLoad(details.UnverifiedKilowatts))})
+	}
+	if details.IsRotationBlocked {
+		notices = append(notices, webpage.Notice{
+			Level: webpage.LevelWarning, Title: "No rotation.",
+			Text: "Too many selected breakers have not reported open, so the open ones stay open. Check or inhibit them.",
+		})
 	}
 	return notices
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/dashboard"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/webpage"
 )
@@ -83,6 +84,10 @@ func ListFigures(fleet *client.Fleet) []webpage.Figure {
 	for index, value := range formatLoads(&fleet.FleetLoad) {
 		loads[index].Value = value
 	}
+	if feeders := fleet.Feeders; feeders != nil && feeders.ClosingKilowatts > 0 && fleet.StrandedKilowatts != nil {
+		loads[2].Note = formatMegawatts(&feeders.ClosingKilowatts) + " of it at breakers that are closing"
+		loads[2].Level = webpage.GetLevelIf(*fleet.StrandedKilowatts > feeders.ClosingKilowatts, webpage.LevelAlarm)
+	}
 	if feeders := fleet.Feeders; feeders != nil && fleet.ShedKilowatts != nil && IsMeasurementOutdated(feeders.MeasuredSlot, fleet.Slot) {
 		// The shortfall combines the present output with the outdated measurement, so it has no last value.
 		measuredAt := webpage.FormatTimeOfDay(model.Slot(feeders.MeasuredSlot).GetStart())
@@ -150,7 +155,7 @@ func ListNotices(fleet *client.Fleet) (notices []webpage.Notice) {
 			"All are selected, or twice the output plus 100 MW. Check the breakers' position reports, and the inhibits.")
 		addWarning(feeders.IsLoadImplausible, "Implausible load.",
 			"The meters show less than 40% or more than 150% of the nominal load.")
-		return notices
+		return append(notices, dashboard.ListFeederWarnings(feeders.FeederDetails, func(kilowatts int64) string { return formatMegawatts(&kilowatts) })...)
 	}
 	addWarning(fleet.ShedKilowatts == nil, "No shares.", "The configuration gives no site a sheddable_kw.")
 	return notices
