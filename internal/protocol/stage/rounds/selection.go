@@ -22,6 +22,9 @@ import (
 // rosterSenderCount is how many coordinators pass a new roster to the announcers.
 const rosterSenderCount = 2
 
+// firstRoundWithoutCertificate is the round from which a value that is selected in an outage has no census and no feeder reports.
+const firstRoundWithoutCertificate = 3
+
 // roundOffers is what a coordinator has collected for its current round. It is not kept for the next: a
 // proposal that only this coordinator holds, from a sender that died, would divide the coordinators of every round.
 type roundOffers struct {
@@ -226,7 +229,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 		Cluster: epoch.PredecessorCluster, NextCluster: &epoch.Topology.Cluster,
 	}
 	content := state.offers.selectContent(len(c.schedule.GetRoles(slot).Collectors))
-	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot, parent, content, c.collectEvidence(slot, value.Roster, base.Value.Roster, epoch.Topology))
+	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot, parent, content, c.collectEvidence(slot, state.round, value.Roster, base.Value.Roster, epoch.Topology))
 	// The previous committee has adopted a vote before it handed that over. No other committee may run a ballot for its slot.
 	if base.Slot >= state.term.FirstSlot && c.inheritsUndecidedSetpoint(slot, base, value) && !c.isAdoptionComplete(state) {
 		value.Output = model.OutputState{}
@@ -237,12 +240,16 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 
 // collectEvidence returns what this controller's certificates and marks show to the value of slot, whose roster is rosterID.
 // baseRosterID is that of its predecessor.
-func (c *Coordinator) collectEvidence(slot model.Slot, rosterID, baseRosterID model.RosterID, topology *overlay.Topology) *shedding.Evidence {
+func (c *Coordinator) collectEvidence(slot model.Slot, round int, rosterID, baseRosterID model.RosterID, topology *overlay.Topology) *shedding.Evidence {
 	markedSlot, dueSlot := c.decisions.FindArmingMark(slot)
 	evidence, name := c.evidence.GetEvidence(dueSlot), roster.ParseID(rosterID)
 	// A state cannot apply the census of a slot that has overtaken it.
 	if evidence.Anchor >= slot {
 		evidence, markedSlot = c.evidence.GetEvidence(slot), 0
+	}
+	// An outage brings no new certificate. Coordinators with different last ones would propose different values until those expire.
+	if markedSlot == 0 && round >= firstRoundWithoutCertificate {
+		evidence = &shedding.Evidence{Unlisted: evidence.Unlisted, InMaintenance: evidence.InMaintenance, TotalSkippedSlots: evidence.TotalSkippedSlots}
 	}
 	evidence.ActionDelay, evidence.Stride, evidence.MarkedSlot = name.ActionDelay, name.Stride, markedSlot
 	evidence.IsDueWithinSlot = name.GetActionTime() < model.SlotDuration
