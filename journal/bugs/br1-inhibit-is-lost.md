@@ -43,3 +43,12 @@ A model tester of the fix found these on real processes. Each has a script in re
 | `readded_site_loses_inhibit` | A site that is added again has a new ID and new witnesses | [N734](n734-readded-site-loses-inhibits.md) |
 
 A model tester of the fix found that it redirected a new inhibit on a pooled HTTP connection. That now runs at once, because a late inhibit moves no breaker (`TestInhibitOnAnIdlePooledConnectionNeedsNoRedirect`). Its end still needs the redirect, because it looks like a delayed one.
+
+## The disks of a site and its witnesses are lost together
+
+In run A, an operator inhibits a feeder, and the four disks are then erased. Run B is the same without the inhibit. Only those four controllers have handled
+a stamp, so the remaining disks and all later messages are equal. No rule can open the feeder in B and spare it in A.
+
+Inhibiting the site in both runs would be safe. That needs a difference from run C, in which the four start for the first time, as in each gradual installation.
+They cannot tell: only the first acceptors have a first-start token. The others' history can show that the site was present before, until it is pruned.
+A fix would store "has had a stamp" for each site at the acceptors, and ask them when no witness has one. It needs a further message, and has not been tried.

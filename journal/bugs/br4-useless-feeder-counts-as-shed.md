@@ -29,4 +29,15 @@ It counted its open feeders in the next event, even one that a crew had closed w
 
 **Cost (derived):** up to 5 bytes in a `Witness` message about such a site. Its feeders stay off beside their replacements, also after a short dip to 0.
 
-An event number in the decided state was rejected, because it would add bytes to every slot of an event. Without it, the site learns nothing if all three witnesses have missed the release too.
+An event number in the decided state was rejected, because it would add bytes to every slot of an event.
+
+## All three witnesses have missed the release too
+
+This was listed as a limit, but the runs differ: the other controllers' history has the slots with an output of 0.
+
+**Fix:** the site takes such a slot from its catch-up, if that follows its stored output. After a lost disk, only slots since its first decision count.
+
+**Test:** `TestReleaseThatAllWitnessesMissStrandsTheOpenFeeder`.
+
+**What remains:** the feeder counts as shed from the site's return until catch-up has fetched that slot. Once all controllers have pruned it, a run with one long event
+and a run with two leave the same state everywhere.

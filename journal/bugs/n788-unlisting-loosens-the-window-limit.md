@@ -12,4 +12,8 @@ at each site that has been unlisted since it was reported.
 
 **Cost (derived):** until the next fresh certificate, the limit can be too low by the part of that site's load that was not skipped. No format changes.
 
-**Test:** `TestSkippedLoadOfAnUnlistedSiteDoesNotLoosenTheLimit`.
+**Fault of the first fix:** the sites size their retries by the same field. After a clock step that unlisted four of seven sites, they retried a whole priority at once:
+105 MW were off for 60, in 3 of 13 runs of `rise_after_clock_step_opens_every_feeder`. A site now takes the higher of that field and its last certificate's,
+and at least the whole priority until a certificate follows its own return. That also covers a certificate that was taken while the sites were unlisted.
+
+**Tests:** `TestSkippedLoadOfAnUnlistedSiteDoesNotLoosenTheLimit`, `TestSkippedLoadThatOmitsUnlistedSitesMakesNoRetryDue`.
