@@ -141,7 +141,8 @@ func (s *service) setInhibit(request feederRequest) (any, error) {
 	if inhibit.IsOn {
 		level.Kilowatts = 1
 	}
-	return struct{}{}, s.runOrderedWrite(request.Request, source.Name+" "+request.URL.Path, level, inhibit.IsOn, func(inbound.Write) (backend.Confirmation, error) {
+	return struct{}{}, s.runOrderedWrite(request.Request, source.Name+" "+request.URL.Path, level, inhibit.IsOn, func(write inbound.Write) (backend.Confirmation, error) {
+		inhibit.Connection, inhibit.SentAfter = write.Connection, write.EstimateEarliestSendTime()
 		return request.site.StartInhibit(context.WithoutCancel(request.Context()), inhibit, source)
 	})
 }

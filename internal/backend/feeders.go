@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"net"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -67,6 +68,8 @@ type Inhibit struct {
 	ConfirmsLoss bool
 	// SentAfter precedes the sending of the request, or is zero if the protocol cannot tell. It ends no inhibit that was set since.
 	SentAfter time.Time
+	// Connection orders the request after the earlier ones on the same connection. It can be nil.
+	Connection net.Conn
 }
 
 // FeederBackend is the controller's allocation.Site as the servers see it. Its methods are called concurrently.

@@ -60,6 +60,9 @@ func (s *Station) StartInhibit(ctx context.Context, write inbound.Write, inhibit
 	if err := s.CheckOperator(write.Connection); err != nil {
 		return nil, err
 	}
+	if inhibit.Connection = write.Connection; inhibit.SentAfter.IsZero() {
+		inhibit.SentAfter = write.EstimateEarliestSendTime()
+	}
 	var confirmation backend.Confirmation
 	// The inhibits of different feeders need no order.
 	err := s.runOrdered(fmt.Sprint("inhibit ", inhibit.IsForSite, inhibit.Point), write, func() (err error) {

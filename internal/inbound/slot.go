@@ -21,6 +21,26 @@ func (w Write) GetEarliestSendTime() time.Time {
 	return w.Connection.openedAt
 }
 
+// ErrInhibitOrderUnknown is ErrOrderUnknown for the end of an inhibit that another connection has set, on any interface.
+var ErrInhibitOrderUnknown error = inhibitOrderError{}
+
+type inhibitOrderError struct{}
+
+func (inhibitOrderError) Error() string {
+	return "the inhibit was set after this request can have been sent; repeat it if it is current"
+}
+
+func (inhibitOrderError) Unwrap() error { return ErrOrderUnknown }
+
+// EstimateEarliestSendTime is GetEarliestSendTime, except that a new connection follows what the kernel's times cannot order with its opening.
+// A client that connects directly after the reply to another write is then not taken for a delayed one.
+func (w Write) EstimateEarliestSendTime() time.Time {
+	if w.SentAfter.IsZero() && w.IsCurrent() {
+		return w.Connection.establishedAt.Add(kernelTick)
+	}
+	return w.GetEarliestSendTime()
+}
+
 // GetDelayedProposal returns w.Proposal with the time for which w has waited in this host.
 func (w Write) GetDelayedProposal() model.ProposalRequest {
 	proposal := w.Proposal

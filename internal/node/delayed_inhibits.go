@@ -1,26 +1,35 @@
 package node
 
 import (
-	"fmt"
+	"net"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 )
 
-// inhibitTimes holds when each inhibit was last set, on any interface. The key is the change without its SentAfter.
-type inhibitTimes map[backend.Inhibit]time.Time
+// inhibitOrigin tells when an inhibit was last set, and on which connection.
+type inhibitOrigin struct {
+	setAt      time.Time
+	connection net.Conn
+}
 
-// admitChange refuses the end of an inhibit that was set after the client can have sent change.
+// inhibitTimes holds the origin of each inhibit that a client has set, on any interface. The key has only IsForSite and Point.
+type inhibitTimes map[backend.Inhibit]inhibitOrigin
+
+// admitChange refuses the end of an inhibit that another connection has set after the client can have sent change.
 func (t *inhibitTimes) admitChange(change backend.Inhibit) error {
-	key := backend.Inhibit{IsForSite: change.IsForSite, Point: change.Point, IsOn: true}
+	key := backend.Inhibit{IsForSite: change.IsForSite, Point: change.Point}
+	origin := (*t)[key]
 	switch {
 	case change.IsOn && *t == nil:
-		*t = inhibitTimes{key: time.Now()}
+		*t = inhibitTimes{key: {time.Now(), change.Connection}}
 	case change.IsOn:
-		(*t)[key] = time.Now()
-	case !change.SentAfter.IsZero() && (*t)[key].After(change.SentAfter):
-		return fmt.Errorf("%w: the inhibit was set after this request can have been sent; repeat it if it is current", model.ErrRefused)
+		(*t)[key] = inhibitOrigin{time.Now(), change.Connection}
+	case !change.SentAfter.IsZero() && origin.setAt.After(change.SentAfter) && origin.connection != change.Connection:
+		return inbound.ErrInhibitOrderUnknown
+	default:
+		delete(*t, key)
 	}
 	return nil
 }

@@ -15,5 +15,15 @@
 
 Costs, derived: a command is refused if another one came between its selection and its execution, and must be repeated. An idle HTTP connection costs one `getsockopt` per slot, and each read three.
 
-What cannot be told apart: Modbus, and HTTP without the header, carry no proof of their sending time. A write that the network has delayed, on a connection that its client keeps open, has the same bytes and arrival as a new one. Modbus has no order or release, so there this concerns the end of an inhibit.
+## The end of an inhibit on Modbus and HTTP
+
+These carry no proof of their sending time, so a delayed write has the same bytes and arrival as a new one. It ended an inhibit that another interface had set since.
+But no write precedes its connection, or the redirect that it follows. So the end of an inhibit that another connection has set since then is now refused once, like a
+[delayed proposal](../../docs/wiring.md#delayed-writes): with exception 6 or 307, and a closed connection. Its repetition acts (`TestWriteOnAnOlderConnectionDoesNotEndAnInhibit`).
+
+**Cost:** a master that keeps its connection open must reconnect to end an inhibit that another has set. The kernel's times are exact to 10 ms, so an inhibit from that time after a new connection's handshake counts as earlier.
+
+## What remains
+
+An order or a release on HTTP without the header has the slot of its arrival, because a write that the network has delayed, on a connection that its client keeps open, looks like a new one.
 By reading, one case remains on IEC 104. The network delays a command, a newer one is in flight when the controller stops receiving decisions, and the delayed one arrives before the controller has caught up or counts as stalled.
