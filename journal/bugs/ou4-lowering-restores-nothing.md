@@ -24,10 +24,13 @@ A lowering adds about 5 to 32 bytes to an offer. An owner takes about 7 bytes in
 
 - **An outage prevents the census of the order's slot.** In one run the hold ends in that slot and its offer is lost. In the other it ends a slot later. The states up to the order are equal, so the load waits for another command in both.
 - **The site fails before any offer with its lowering arrives.** No other site can tell that run from one without the write.
-- These cases can be told apart, and are limits of size: a lowering waits for the census while more than 16 holders (8 below 1 Mbit/s) have rounded raises, with more than 112 (32) holders,
-  or if its site has missed the last L+1 decisions. The state names 16 owners. A second loopback client has none.
+- These cases can be told apart, and are open: a lowering waits for the census while more than 16 holders (8 below 1 Mbit/s) have rounded raises, while more lowerings arrive than fit into 32 bytes,
+  in a disarmed cluster that has such raises and more than 112 (32) holders, or if its site has missed the last L+1 decisions. The state names 16 owners. A second loopback client has none.
 
-## Tests
+| Attempt, simulated | Result |
+|---|---|
+| No limit of 112 holders while no raises are rounded | Kept. The tests of emergencies and continuous writes pass (`TestDecidedLoweringAmongManyHoldersOutlastsItsController`) |
+| No limit while raises are rounded either | The lowering outlasts its site. But in `TestLongValuesUnderAStrideCauseNoBacklog` only 70.2% of the outputs are valid, where it expects 98% |
+| 128 owners | The 17th master ends its hold. But an owner takes up to 8 bytes, so by calculation those alone fill the 1,024 bytes of a state, beyond which the coordinator panics. Any smaller number only moves the limit |
 
-`lowerings_test.go` and `owners_test.go` in `stage/requests`, which restore the three deleted tests of N186 and N227; `TestDecidedLoweringRestoresLoadAfterACrashOfItsSite`; and in `repro/holds`:
-`order_after_fieldbus_withdrawal_restores_nothing.py`, `decided_lowering_of_failed_site_stays_shed.py`, `only_master_cannot_end_its_hold_after_restart.py`.
+The expected failures are `TestKnownIssueLoweringDuringMassWritesIsLost` and `TestKnownIssueSeventeenthMasterCannotEndItsHoldAfterARestart`.

@@ -31,3 +31,16 @@
 - **Limit:** an absent or restarted site can have applied the rise ([proof](../limits-of-holds.md#n105-a-rise-at-the-start-of-an-outage)), so it is then kept.
   So is one whose end is not decided before the first slot that the repair marks.
 - **Tests:** `TestPolicyKeepsASuspendedRiseOnlyIfASiteCanHaveAppliedIt`, `repro/holds/ended_request_of_early_outage_is_latched.py`.
+
+### Failed attempts for absent and restarted sites
+
+Each withdraws the rise in `TestKnownIssueEndedRiseIsShedIfASiteIsAbsentOrHasRestarted`, and each restores load that equipment has shed under a minimum hold.
+The runs are simulated: `applied-rise-is-forgotten.yaml`, in which only site 3 applies a rise, with another last fault and 20 seeds. None fails without the attempt.
+
+| Attempt | Site 3 | Runs with too little load |
+|---|---|--:|
+| Withdraw the rise at the deadline, if no present site has shown it | Stays down for 15 s | 15 of 20 |
+| Believe a restarted site's stored output unless it is outdated | Restarts after 2.5 s with an old disk | 15 of 20 |
+
+Two kinds of evidence would separate some of these runs, and are untried. A journal can show that its process ran past the last time at which it could apply the rise.
+And if over `max_excluded` sites state that they acknowledged none of those slots, no certificate exists.

@@ -37,8 +37,7 @@ func (l *lowerings) getTruncated() bounds.Table {
 
 // needsLowering reports whether a lower bound for site is worth an offer. hasLowered means that one of its own holds has ended.
 func (s *State) needsLowering(cluster *model.Cluster, site model.NodeID, hasLowered bool) bool {
-	table := s.getAllBounds()
-	if hasLowered && countSites(cluster, table) <= getTableLimits(cluster).holders && (s.IsSuspended() || !s.isRoundingRaises(cluster)) {
+	if hasLowered && (!s.isRoundingRaises(cluster) || s.IsSuspended() && countSites(cluster, s.getAllBounds()) <= getTableLimits(cluster).holders) {
 		return true
 	}
 	// A deferred rise that nobody offers has probably ended.

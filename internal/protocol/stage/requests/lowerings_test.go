@@ -136,3 +136,34 @@ func TestRequestDirectlyAfterAnOrderNeedsAnotherCommand(t *testing.T) {
 		g.requireOutput(4, 500)
 	})
 }
+
+// runLoweringAmongHolders returns the final output after site 0 has written 0 kW instead of 800 kW, and failed after that slot's decision.
+// The other holders ask for 100 kW, and write otherKilowatts in consecutive slots, the last one together with site 0.
+func runLoweringAmongHolders(t *testing.T, holderCount model.NodeID, otherKilowatts ...uint32) uint32 {
+	g := newGrid(t, 130, model.Policy{})
+	writeOthers := func(kilowatts uint32) {
+		for id := model.NodeID(1); id < holderCount; id++ {
+			g.writeRegister(id, kilowatts)
+		}
+	}
+	writeOthers(100)
+	g.runSlots(20)
+	g.writeRegister(0, 800)
+	g.requireOutput(20, 800)
+	for _, kilowatts := range otherKilowatts {
+		g.runSlots(1)
+		writeOthers(kilowatts)
+	}
+	g.writeRegister(0, 0)
+	g.controllers[0].isDeaf = true
+	g.runSlots(1)
+	g.controllers[0].isDown = true
+	g.runSlots(30)
+	return g.getOutput()
+}
+
+func TestDecidedLoweringAmongManyHoldersOutlastsItsController(t *testing.T) {
+	if kilowatts := runLoweringAmongHolders(t, 120); kilowatts != 100 {
+		t.Errorf("output=%d kW, expected 100", kilowatts)
+	}
+}

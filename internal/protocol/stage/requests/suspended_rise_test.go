@@ -80,3 +80,26 @@ func (g *grid) restartWithStoredOutput(id model.NodeID) {
 		IsAfterStart: func(model.Slot) bool { return true }, HasAppliedSlot: func() bool { return false },
 	})
 }
+
+// runEndedRise returns the output after an outage in whose third slot site 1 has asked for 800 kW, and later for 0 kW.
+// injectFault precedes the repair. The policy has a minimum hold.
+func runEndedRise(t *testing.T, injectFault func(*grid)) uint32 {
+	g := newGrid(t, 5, model.Policy{MinHold: time.Hour})
+	g.isDisarmed = true
+	g.runSlots(2)
+	g.writeRegister(1, 800)
+	g.suspendOutput()
+	g.writeRegister(1, 0)
+	g.runSlots(20)
+	g.requireOutput(1, 800)
+	injectFault(g)
+	g.isDisarmed = false
+	g.runSlots(40)
+	return g.controllers[0].output.Kilowatts
+}
+
+func TestEndedRiseIsWithdrawnIfAllSitesArePresent(t *testing.T) {
+	if kilowatts := runEndedRise(t, func(*grid) {}); kilowatts != 0 {
+		t.Errorf("output=%d kW, expected 0", kilowatts)
+	}
+}
