@@ -13,3 +13,5 @@
 
 Until d has passed, every other controller receives the same. Run 2 must decide by some deadline, so for a longer d run 1 decides without the proposal.
 An empty offer from every site in every slot would separate the first variant of run 2, but not the crash. A longer deadline only moves d, and delays every slot in which a site is silent.
+
+A relay or a collector that its host delays is the same case: in run 2 it has crashed with the offer. So the two runs cover every offer that arrives after the deadline, and 504 is the true reply.

@@ -15,4 +15,14 @@
 
 Replaying the original's reply would give 200 in more cases, but needs a store of replies, and a wait for an original whose client has gone.
 Cost: a client's first refusal after a restart of its controller counts as unknown, and so do refusals behind a load balancer that alternates controllers.
-What remains: a controller that has missed the original's slots cannot know of it. A client that ignores `Gridpact-Instance`, or whose first request is the write, then takes that controller's refusal as final.
+
+## The limit
+
+A client that ignores `Gridpact-Instance`, or whose first request is the write, takes another controller's refusal as final. Let controller B refuse a command for any reason, with any headers.
+
+- **Run 1:** the proxy has sent the command to controller A, where it acts, and then resends it to B. The datagrams that would tell B of it arrive after B's reply.
+- **Run 2:** the proxy has sent the command only to B.
+
+A proxy does not mark a resent request, so B has the same bytes, state and datagrams in both. The API requires the refusal in run 2, such as 503 from a disarmed controller, and so B gives it in run 1.
+For maintenance or an inhibit, no delay is needed: those act only at A. The only reply that is true in both is 504 for every write that fails, after which no client could tell that nothing has changed.
+Only the client can separate the runs, by the process that has answered. Where B has seen the original, it already replies with 504.
