@@ -3,8 +3,8 @@ package backend
 import (
 	"cmp"
 	"context"
-	"slices"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
