@@ -45,6 +45,8 @@ type member struct {
 	skipsOriginCheck bool
 	// losesConfigurations makes each write of a configuration fail.
 	losesConfigurations bool
+	// isDiskStalled withholds the confirmation of unconfirmedSync.
+	isDiskStalled bool
 }
 
 // cluster runs real engines, keys and stores in steps. Unlike the simulator, it lets a test call the engines.
@@ -192,7 +194,7 @@ func (c *cluster) runFor(duration time.Duration) {
 
 func (c *cluster) stepMember(id model.NodeID) {
 	stepped, now := &c.members[id], c.getInstant(id)
-	if sequence := stepped.unconfirmedSync; sequence != 0 {
+	if sequence := stepped.unconfirmedSync; sequence != 0 && !stepped.isDiskStalled {
 		stepped.unconfirmedSync = 0
 		stepped.engine.HandleSync(now, sequence, &c.output)
 		c.applyOutput(id)

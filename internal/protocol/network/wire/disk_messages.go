@@ -80,6 +80,7 @@ func (m *StateRequest) code(c *coder) {
 
 // StateReply answers a StateRequest.
 type StateReply struct {
+	// Token is 0 if the sender's disk withholds the answer. Newest is then its newest decided state, and the reply counts for no quorum.
 	Token  uint64
 	Disk   model.DiskStatus
 	Newest consensus.Predecessor

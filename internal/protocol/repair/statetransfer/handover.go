@@ -23,6 +23,8 @@ type handoverRead struct {
 	token     uint64
 	receivers []model.NodeID
 	sweep     sweep
+	// decided is the newest state of the acceptors whose disks withhold their answers.
+	decided consensus.Predecessor
 }
 
 func (t *Transfer) getNewestState() consensus.Predecessor {
@@ -58,6 +60,7 @@ func (t *Transfer) updateHandoverRead() (isDue bool) {
 		// The read of the resume has ended, so the newest state includes those of the controllers outside both committees.
 		newest := t.getNewestState()
 		newest.Merge(h.GetNewest())
+		newest.Merge(h.decided)
 		t.finishHandover(newest)
 	}
 	return t.handover != nil && t.isRequestSlot(int(min(t.ctx.Slot-t.handover.term.FirstSlot, model.Slot(t.slotCount))))
@@ -96,7 +99,7 @@ func (t *Transfer) answerHandover(from model.NodeID, request *wire.StateRequest)
 	switch {
 	case !t.log.GetDiskStatus().State.HasVoteLog():
 		t.sendReply(from, request)
-	case t.log.Acceptor != nil && t.log.Failure == nil && t.log.IsTermSynced(request.Floor):
+	case t.log.Acceptor != nil && t.canSync() && t.log.IsTermSynced(request.Floor):
 		var votes []model.Vote
 		if vote, hasChanged := t.log.Acceptor.Adopt(request.WriteBack, false); hasChanged {
 			votes = append(votes, vote)
@@ -104,6 +107,8 @@ func (t *Transfer) answerHandover(from model.NodeID, request *wire.StateRequest)
 		// The reader counts the reported vote as final, so the acceptor's part in the rounds of its slot ends.
 		t.log.Acceptor.Adopt(t.log.Acceptor.GetPredecessor(request.Floor+1), false)
 		t.log.Persist(request.Floor, votes, func() { t.sendReply(from, request) })
+	default:
+		t.sendDecidedState(from)
 	}
 }
 

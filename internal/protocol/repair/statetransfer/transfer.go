@@ -218,23 +218,33 @@ func (t *Transfer) HandleRequest(from model.NodeID, request *wire.StateRequest) 
 	}
 }
 
-// sendReply reports a round's vote only once it is synced, because recovery counts an adopted copy as proof of a
-// durable vote. With a failed or stalled disk, such a reply is dropped.
+// sendReply reports a round's vote only once it is synced, because recovery counts an adopted copy as proof of a durable vote.
 func (t *Transfer) sendReply(to model.NodeID, request *wire.StateRequest) {
-	newest := t.getNewestState()
-	reply := t.newReply(request, newest)
-	send := func() {
-		t.ctx.Reply(to, budget.Reply, reply)
-		// The state has only a hash of the sites that are exempt from max_excluded, and an empty disk lacks their list.
-		if transitions := t.schedule.Decisions.DescribeTransitions(newest.Value.Roster); transitions != nil {
-			t.ctx.Reply(to, budget.Reply, transitions)
-		}
-	}
+	reply := t.newReply(request, t.getNewestState())
 	switch {
-	case !t.log.MayBeUnsynced(newest):
-		send()
-	case t.log.Failure == nil && !t.log.IsStalled(t.ctx.Instant.Monotonic):
-		t.log.Persist(0, nil, send)
+	case !t.log.MayBeUnsynced(reply.Newest):
+		t.sendState(to, reply)
+	case t.canSync():
+		t.log.Persist(0, nil, func() { t.sendState(to, reply) })
+	default:
+		t.sendDecidedState(to)
+	}
+}
+
+func (t *Transfer) canSync() bool {
+	return t.log.Failure == nil && !t.log.IsStalled(t.ctx.Instant.Monotonic)
+}
+
+// sendDecidedState replaces an answer that the disk withholds. It has no token, so it counts for no quorum.
+func (t *Transfer) sendDecidedState(to model.NodeID) {
+	t.sendState(to, t.newReply(&wire.StateRequest{}, t.schedule.Decisions.GetStoredPredecessor(math.MaxInt64)))
+}
+
+func (t *Transfer) sendState(to model.NodeID, reply *wire.StateReply) {
+	t.ctx.Reply(to, budget.Reply, reply)
+	// The state has only a hash of the sites that are exempt from max_excluded, and an empty disk lacks their list.
+	if transitions := t.schedule.Decisions.DescribeTransitions(reply.Newest.Value.Roster); transitions != nil {
+		t.ctx.Reply(to, budget.Reply, transitions)
 	}
 }
 
@@ -261,16 +271,21 @@ func (t *Transfer) HandleReply(from model.NodeID, reply *wire.StateReply) {
 	if t.poll != nil && reply.Token == t.poll.token {
 		t.handlePollReply(from, reply)
 	}
+	if t.handover != nil && reply.Token == 0 {
+		t.handover.decided.Merge(reply.Newest)
+	}
 	r := t.read
-	if r == nil || reply.Token != r.request.Token || r.hasAnswered[from] {
+	if r == nil || reply.Token != r.request.Token && reply.Token != 0 || r.hasAnswered[from] {
 		return
 	}
-	r.hasAnswered[from], r.hasData = true, r.hasData || reply.Disk.HasData
-	r.newestStored = max(r.newestStored, reply.NewestStored)
-	if r.newest.Merge(reply.Newest); r.term.IsAcceptor(from) {
+	r.hasData, r.newestStored = r.hasData || reply.Disk.HasData, max(r.newestStored, reply.NewestStored)
+	r.newest.Merge(reply.Newest)
+	if t.log.ObservePeerDisk(reply.Disk); reply.Token == 0 {
+		return
+	}
+	if r.hasAnswered[from] = true; r.term.IsAcceptor(from) {
 		r.tally.AddAnswer(reply.Disk)
 	}
-	t.log.ObservePeerDisk(reply.Disk)
 	t.finishIfComplete()
 }
 
