@@ -18,10 +18,22 @@ if it had just started, so the outage made it pending, and it then restarted fro
 A model tester of this fix found N752: the state named only the last step, so a holder that was cut off during two ended its hold on its return. The state now also has the total
 (`TestHolderThatMissesTwoClockStepsKeepsItsHold`).
 
+## Restarted coordinators
+
+A coordinator that had restarted since the last decision had no measurement, so its slot ended the timed requests. An acceptor's promise now states a step that its newest state lacks, and such a coordinator
+takes the lower median of the acceptors that have learned a state since their start. So one host whose monotonic clock has stopped in a pause prolongs nothing, unless it is the only one of those.
+With 4 of 7 acceptors restarted, 9 of 14 simulated runs lost an order before, and none does now (`TestClockStepKeepsATimedOrderIfCoordinatorsHaveRestarted`).
+
+**Cost:** a flag in the report of protocol version 7, and up to 6 bytes in the promises between a step and its decision. Other runs send the same bytes.
+
+**Open:** if the restarted acceptors are a quorum by themselves, they decide within seconds, while the step still fences the others for 90 s (`TestKnownIssueClockStepEndsATimedOrderIfAQuorumRestarts`).
+An attempt let a fenced acceptor state the step in a report that is no promise, measured by its own protocol time. All 28 runs with 5 or 6 of 7 acceptors restarted still failed.
+Probably its protocol time follows the former frame until that expires, so that it reports for no stepped slot. Waiting for it would delay each restart of a quorum by 90 s.
+
 ## What remains
 
-If the controllers start under the stepped clocks, the step equals a stop of that length: in both runs they have the same disks, and read the same clocks. The same holds
-for a coordinator that has restarted since the last decision before the step. Steps under 3 s are not corrected, because two measurements on the slowest links can differ by nearly that.
+If the controllers start under the stepped clocks, the step equals a stop of that length: in both runs they have the same disks, and read the same clocks.
+Steps under 3 s are not corrected, because two measurements on the slowest links can differ by nearly that.
 The event report still derives a request's end from its `slot_count`.
 
 **Cost,** derived from the fix and not measured: none without a step. After one, about 10 bytes in the output state, until a rewind. A minimum hold that had just begun starts again.

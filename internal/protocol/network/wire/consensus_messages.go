@@ -82,6 +82,8 @@ type Report struct {
 	consensus.Report
 	// Slowdown is what an acceptor without a vote has measured of its own link. It enters only the roster that the coordinator proposes.
 	Slowdown roster.Slowdown
+	// TotalSkippedSlots is shedding.ClockStep.TotalSlots if an acceptor without a vote has measured a step that its newest state lacks, and else 0.
+	TotalSkippedSlots model.Slot
 	// IsSteady repeats that of the proposal.
 	IsSteady bool
 	// Addressee is 0, or 1 plus the committee index of an acceptor that has synced the same vote of the prepared ballot, and not late.
@@ -102,8 +104,12 @@ func (m *Report) code(c *coder) {
 		isDecided := m.Predecessor.Ballot == consensus.DecidedBallot
 		hasApplied := m.Predecessor.Applied.Slot != 0
 		hasSlowdown := m.Slowdown != roster.Slowdown{}
-		hasSkipped := m.SkippedCount != 0
-		c.codeFlags(&m.Binding, &m.IsLate, &hasPredecessor, &isDecided, &m.IsUninformed, &hasSlowdown, &hasApplied, &hasSkipped, &m.PrecedesImplied)
+		hasSkipped, hasClockStep := m.SkippedCount != 0, m.TotalSkippedSlots != 0
+		c.codeFlags(&m.Binding, &m.IsLate, &hasPredecessor, &isDecided, &m.IsUninformed, &hasSlowdown, &hasApplied, &hasSkipped, &m.PrecedesImplied,
+			&hasClockStep)
+		if hasClockStep {
+			codeUnsigned(c, &m.TotalSkippedSlots, uint64(m.Slot))
+		}
 		codeOptional(hasSkipped, &m.SkippedCount, c.codeSkippedCount)
 		codeOptional(hasSlowdown, &m.Slowdown, c.codeSlowdown)
 		c.codeRound(&m.Round)

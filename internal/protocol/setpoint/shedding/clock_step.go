@@ -5,8 +5,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 )
 
-// minStepSlots exceeds the error with which a controller on the slowest link measures the committee's time twice.
-const minStepSlots = 12
+// MinStepSlots exceeds the error with which a controller on the slowest link measures the committee's time twice.
+const MinStepSlots = 12
 
 // ClockStep is a common step ahead of the committee's clocks. The slot numbers that it has skipped took no time,
 // so they count for no expiry and no timer. The zero value is "none".
@@ -33,7 +33,7 @@ func (c ClockStep) IsAfter(slot model.Slot) bool { return slot < c.Slot-c.Skippe
 
 // applyClockStep takes Evidence.TotalSkippedSlots, and must precede advanceTo(slot). Only the slots between s and slot can have been skipped.
 func (s *State) applyClockStep(slot, measuredTotalSlots model.Slot) {
-	if skippedSlots := min(measuredTotalSlots-s.clockStep.TotalSlots, slot-s.slot-1); skippedSlots >= minStepSlots {
+	if skippedSlots := min(measuredTotalSlots-s.clockStep.TotalSlots, slot-s.slot-1); skippedSlots >= MinStepSlots {
 		s.clockStep = ClockStep{Slot: slot, SkippedSlots: skippedSlots, TotalSlots: s.clockStep.TotalSlots + skippedSlots}
 		s.moveExpiries(s.clockStep.PostponeSlot)
 		// The censuses from before the step state the former expiries.

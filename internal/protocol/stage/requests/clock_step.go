@@ -57,3 +57,11 @@ func (r *Registry) measureSkippedSlots() model.Slot {
 	gain := (now.Offset - r.stepReference.offset).Round(model.SlotDuration)
 	return r.stepReference.totalSkippedSlots + model.Slot(gain/model.SlotDuration)
 }
+
+// MeasureUndecidedStep returns shedding.Evidence.TotalSkippedSlots if that has a step which the observed state lacks, and else 0.
+func (r *Registry) MeasureUndecidedStep() model.Slot {
+	if totalSlots := r.measureSkippedSlots(); totalSlots-r.observed.GetClockStep().TotalSlots >= shedding.MinStepSlots {
+		return totalSlots
+	}
+	return 0
+}

@@ -51,6 +51,8 @@ type acceptorSlot struct {
 type Acceptor struct {
 	participant
 	slots step.SlotStates[acceptorSlot]
+	// MeasureClockStep, unless it is nil, returns wire.Report.TotalSkippedSlots.
+	MeasureClockStep func() model.Slot
 }
 
 // NewAcceptor returns the acceptor whose votes are in log.
@@ -280,9 +282,11 @@ func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report, addresse
 	} else if report.Round > 2 && consensus.GetRound(report.Accepted) == report.Round-1 {
 		receivers = roles.ListAnnouncers(report.Round)
 	}
-	slowdown := roster.Slowdown{}
+	slowdown, totalSkippedSlots := roster.Slowdown{}, model.Slot(0)
 	if report.Accepted == 0 {
-		slowdown = a.schedule.GetMeasuredSlowdown()
+		if slowdown = a.schedule.GetMeasuredSlowdown(); a.MeasureClockStep != nil {
+			totalSkippedSlots = min(a.MeasureClockStep(), slot)
+		}
 	}
 	// This report has other receivers than those of earlier rounds, and makes those obsolete.
 	a.ctx.DropWaitingMessages(func(message wire.Message) bool {
@@ -295,6 +299,7 @@ func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report, addresse
 		if slot >= a.ctx.Slot-a.decisions.GetActionDelay() || a.schedule.IsInGatherChain(slot) || a.schedule.HasRoomForReport(id) {
 			report.Index = index
 			message := &wire.Report{Slot: slot, Hops: a.decisions.Load(slot).GetNextHops(), Report: report, Slowdown: slowdown, IsSteady: isSteady, Addressee: addressee}
+			message.TotalSkippedSlots = totalSkippedSlots
 			a.ctx.Send(id, a.schedule.GetClass(slot), message)
 		}
 	}

@@ -54,6 +54,7 @@ type coordinatorSlot struct {
 	firstVoteAt time.Duration
 	// reproposalQueue holds the acceptors to which the reproposal has not been sent yet.
 	reproposalQueue []model.NodeID
+	clockSteps      reportedClockSteps
 	selection
 }
 
@@ -165,6 +166,7 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	if report.Accepted == 0 && !state.HasReported(from) {
 		state.slowdowns = append(state.slowdowns, report.Slowdown)
 	}
+	state.clockSteps.recordReport(from, report)
 	state.HandleReport(from, report.Report)
 	if committee := state.term.Committee; report.Addressee > 0 && report.Addressee <= len(committee) && report.Accepted == consensus.PreparedBallot {
 		// A forwarded vote is no promise, because the addressee has not named this controller as its coordinator.

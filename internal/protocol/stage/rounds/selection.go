@@ -252,6 +252,7 @@ func (c *Coordinator) collectEvidence(slot model.Slot, round int, rosterID, base
 		evidence = &shedding.Evidence{Unlisted: evidence.Unlisted, InMaintenance: evidence.InMaintenance, TotalSkippedSlots: evidence.TotalSkippedSlots}
 	}
 	evidence.ActionDelay, evidence.Stride, evidence.MarkedSlot = name.ActionDelay, name.Stride, markedSlot
+	evidence.TotalSkippedSlots = cmp.Or(evidence.TotalSkippedSlots, c.slots.Get(slot).clockSteps.getLowerMedian())
 	evidence.IsDueWithinSlot = name.GetActionTime() < model.SlotDuration
 	if topology.Fleet != nil {
 		unlisted := evidence.Unlisted
