@@ -38,7 +38,8 @@ func describeSource(path string) string {
 // checkBaseEpoch returns an error if changes, which lead from currentEpoch to a file that stems from baseEpoch, would undo a change since.
 func checkBaseEpoch(ctx context.Context, controller *client.Client, baseEpoch, currentEpoch int64, source string, changes []client.ConfigurationChange) error {
 	if baseEpoch > currentEpoch {
-		return fmt.Errorf("stems from epoch %d, but this controller has only epoch %d; ask one that is up to date", baseEpoch, currentEpoch)
+		return fmt.Errorf("stems from epoch %[1]d, but this controller has only epoch %[2]d; ask one that is up to date. "+
+			"If a restore has lost the later epochs, add --base-epoch %[2]d", baseEpoch, currentEpoch)
 	}
 	if baseEpoch == currentEpoch || len(changes) == 0 {
 		return nil

@@ -166,7 +166,7 @@ func (n *Node) publishConfiguration(now model.Instant) {
 	switch state.fileProblem = ""; {
 	case !published.Record.IsCommitted || state.fileEpoch >= epoch:
 		published.FileState = client.ClusterFileCurrent
-	case state.fileEpoch != 0 || published.FindEpoch(max(file.Epoch, 1)) == nil:
+	case state.fileEpoch != 0 || file.Epoch < epoch && published.FindEpoch(max(file.Epoch, 1)) == nil:
 		published.FileState = client.ClusterFileOutdated
 	default:
 		changes := config.Diff(published.Content, file)

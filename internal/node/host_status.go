@@ -44,7 +44,8 @@ func (n *Node) checkHost(now model.Instant) {
 		Now: now, Drops: drops, Duplicates: n.sources.ListDuplicates(now.Monotonic),
 		IsLeapSecondPending: host.isLeapSecondPending, Neighbors: host.neighbors, IsIPv6: n.isIPv6(),
 	})
-	if n.epochs.fileProblem != "" {
+	// A controller that has not been live can still fetch the later epoch of its cluster file.
+	if n.epochs.fileProblem != "" && (n.siteKeys.isLive || n.options.Config.Epoch <= n.epochs.current.Record.Epoch) {
 		host.problems = append(host.problems, model.HostProblem{Kind: model.HostProblemClusterFile, Reason: n.epochs.fileProblem})
 	}
 	if n.diskMonitor.isOutOfSpace.Load() {

@@ -162,12 +162,17 @@ func (n *Node) lacksPendingKey() bool {
 // describeSiteKeyProblem returns "" if the controller has the private keys that it needs.
 func (n *Node) describeSiteKeyProblem() string {
 	current, id := n.epochs.current, n.options.ID
+	ownKey := current.Content.Controllers[id].PublicKey
+	lacksOwnKey := current.Cluster.IsMember(id) && !n.siteKeys.file.CanActAs(ownKey)
 	switch overrideCount := len(n.GetConfiguration().KeyOverrides); {
 	case overrideCount > 0 && n.siteKeys.file.CanActAs(n.options.Config.Controllers[id].PublicKey):
 		return fmt.Sprintf("the cluster file of epoch %d has replaced or revoked %d public keys of the stored epoch %d, so those "+
 			"are refused. To store that, delete any removed site from the output of `gridpact config show`, and apply it",
 			n.options.Config.Epoch, overrideCount, current.Record.Epoch)
-	case current.Cluster.IsMember(id) && !n.siteKeys.file.CanActAs(current.Content.Controllers[id].PublicKey):
+	case lacksOwnKey && n.siteKeys.file.ProvesSuccession(ownKey, ownKey):
+		return fmt.Sprintf("the key in %s has replaced this site's public_key of epoch %d, so keep that file. If another controller has a later epoch, "+
+			"restart with its `gridpact config show` as the cluster file. If all data directories were restored, run `gridpact key replace` here", n.options.SiteKeyFile, current.Record.Epoch)
+	case lacksOwnKey:
 		return fmt.Sprintf("%s lacks the private key of this site's public_key in epoch %d. Install that key, or put the "+
 			"output of `gridpact key generate` into the configuration", n.options.SiteKeyFile, current.Record.Epoch)
 	case n.engine.IsDelayingConfiguration():

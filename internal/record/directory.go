@@ -72,7 +72,8 @@ func (d *Directory) GetHistory(_ context.Context, first, last int64) (*client.Hi
 func (d *Directory) findLostSlot(history *client.History) int64 {
 	isApplied := map[int64]bool{}
 	for _, span := range history.Outputs {
-		isApplied[span.AppliedSlot] = true
+		// An unarmed output can be adopted from a peer, without its decision.
+		isApplied[span.AppliedSlot] = isApplied[span.AppliedSlot] || span.Armed
 	}
 	var validPendingCount int64
 	for slot := range history.IterateSlots() {
