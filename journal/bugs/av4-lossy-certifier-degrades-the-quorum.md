@@ -16,5 +16,8 @@ So the evidence must come from another controller.
 | Its late draft follows the one that has unlisted it, and leaves out equally many | While slots are marked, an unlisted certifier cannot unlist a listed controller | 1 of 30 |
 | It reports the timeout of a site whose acknowledgement and certificate it has both missed | The receiver drops a timeout that the previous instance's certificate refutes | 0 of 30 |
 
+**The first version caused a bug.** The acknowledgements of a site on an undeclared 64 kbit/s miss the others' drafts, so only its own draft records its slowdown, and that was now ignored.
+It stayed fenced in 19 of 40 seeds of `roster-pull-behind-a-backlog`, against none before. A draft that records a slowdown of its author is no longer refuted, and all 40 pass.
+
 - **Cost:** no format changes. A certifier that joins a round sends the heads its certificate too. If only unlisted certifiers are left, a crashed site is unlisted once no slot is recently marked, about 2 s later.
 - **Tests:** `TestLossyCertifierDoesNotDegradeTheQuorum`, and repro/links/lossy_site_imposes_stride.py.

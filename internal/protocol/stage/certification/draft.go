@@ -213,11 +213,12 @@ func (c *Certifier) sendPendingDraft(certifiers []model.NodeID) {
 // A small cluster has too few controllers to keep a degraded one from certifying.
 func (c *Certifier) RefutesDraft(author model.NodeID, draft *wire.Draft) bool {
 	members := c.decisions.FindRoster(draft.ID)
-	if members == nil {
+	newest, _ := c.decisions.GetNewestRoster()
+	// The acknowledgements of a slow link can miss every other certifier's draft, so only its own can record the slowdown.
+	if members == nil || members.GetSlowdown(author).Exceeds(newest.GetSlowdown(author)) {
 		return false
 	}
 	// While slots are marked, the listed certifiers work, and can unlist a crashed controller themselves.
-	newest, _ := c.decisions.GetNewestRoster()
 	unlistsPeers := !newest.Lists(author) && slices.ContainsFunc(members.Unlisted, newest.Lists)
 	return unlistsPeers && c.schedule.HasRecentMark() || c.refutesStride(draft.Anchor, members)
 }
