@@ -11,6 +11,9 @@
 - **Cost:** up to 184 bytes of state during an outage with new requests. Beyond about 20 different values, a write in an outage waits for its confirmation until the cluster is armed.
 - **After a resume:** the recovered state at first kept the floor of a suspended checkpoint without that table, so a rounded bound, or the step that a resume gives every site, raised the output.
   The summary now has the table, and such a state stays suspended. A change of the table writes a checkpoint. No format changes (`TestResumeRaisesTheOutputOnlyToAnExactHold`, `TestResumeKeepsTheDeferredRiseOfAnAbsentSite`).
-- **What remains:** with a count above 1, a hold from before the outage that confirms a rise in its first slots enters the table with its bound's expiry, which can be rounded.
+- **A rounded expiry (N900):** with a count above 1, a hold from before the outage that confirmed a rise in its first slots entered the table with its bound's expiry. With counts of 5, 7 and 8, a simulated site that then failed
+  raised the output after its hold had expired. A site with such a bound now offers its exact hold as soon as its certificates are overdue (`TestRoundedExpiryConfirmsNoDeferredRise`).
+  Offering it at any time failed: among 130 holders each raise rounded the bounds again, so the raises never ended.
+  **Open:** the rounded expiry still enters if the coordinators lack a certificate that the site has (`TestKnownIssueRoundedExpiryConfirmsARiseInAnUnexpectedSuspension`), or, by reading, if the site has not observed the rounding.
 - **Tests:** `TestRoundedValueOfAFailedSiteRaisesNoOutputAfterAnOutage`, `TestRoundedExpiryOfAFailedSiteRaisesNoOutputAfterAnOutage`, `TestHoldOfASiteThatFailedBeforeAnOutageConfirmsNoRise`,
   `TestWriteOfAnOutageIsConfirmedOnlyIfItOutlastsItsSite`, `repro/holds/rounded_bound_raises_output.py`, `repro/holds/dead_site_confirms_rise_after_outage.py`. The specification no longer lets a rounded value explain a rise.

@@ -67,3 +67,50 @@ func TestResumeKeepsTheDeferredRiseOfAnAbsentSite(t *testing.T) {
 	g.controllers[1].isDown, g.isDisarmed = true, false
 	testutil.RequireEqual(t, "highest output kW", slices.Max(g.listAppliedOutputs(0, 12)), 900)
 }
+
+// N900: one site too few asks for 800 kW or more, and rounding extends the expiry of site 0. The last site confirms that value in the
+// first suspended slot. Site 0 then fails, and its hold expires during the outage.
+func TestRoundedExpiryConfirmsNoDeferredRise(t *testing.T) {
+	const siteCount, holdSlotCount = 14, 40
+	for count := 2; count <= model.MaxConfirmationCount; count++ {
+		for delay := range 5 {
+			g := newGrid(t, siteCount, model.Policy{ConfirmationCount: count})
+			g.isDisarmed = true
+			g.runSlots(delay)
+			g.proposeSpreadLoads(holdSlotCount)
+			g.runSlots(5 - delay)
+			g.proposeLoad(siteCount-1, 800, 1000)
+			g.runSlots(1)
+			g.controllers[0].isDown = true
+			g.runSlots(2 * holdSlotCount)
+			if kilowatts := g.getHighestOutputAfterOutage(); kilowatts != 100 {
+				t.Errorf("count=%d delay=%d: highest output=%d kW, expected 100", count, delay, kilowatts)
+			}
+		}
+	}
+}
+
+// proposeSpreadLoads lets one site too few for a confirmation ask for distinct values from 800 kW on, and the others for 100 kW.
+// The hold of site 0 has slotCount slots, and each other one a later expiry of its own.
+func (g *grid) proposeSpreadLoads(slotCount int64) {
+	g.proposeLoad(0, 800, slotCount)
+	for id := 1; id < len(g.controllers); id++ {
+		kilowatts := uint32(100)
+		if id < g.cluster.GetConfirmationCount()-1 {
+			kilowatts = uint32(800 + id)
+		}
+		g.proposeLoad(model.NodeID(id), kilowatts, int64(1000+id))
+	}
+}
+
+func TestRoundedExpiryNeedsNoRaiseWhileTheClusterIsArmed(t *testing.T) {
+	for count := 2; count <= model.MaxConfirmationCount; count++ {
+		for _, siteCount := range []int{14, 130} {
+			g := newGrid(t, siteCount, model.Policy{ConfirmationCount: count})
+			g.proposeSpreadLoads(500)
+			if g.runSlots(40); g.offer.HasWrite() {
+				t.Errorf("count=%d siteCount=%d: offer=%+v, expected no raise after 40 slots", count, siteCount, g.offer)
+			}
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/stage/requests"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -37,4 +38,19 @@ func TestKnownIssueEndedRiseIsShedIfASiteIsAbsentOrHasRestarted(t *testing.T) {
 			testutil.ExpectFailure(t, "OU6", "output kW", runEndedRise(t, injectFault), 800, 0)
 		})
 	}
+}
+
+// As in TestRoundedExpiryConfirmsNoDeferredRise, but site 0 gets the certificates that the coordinators lack, and so expects no suspension.
+func TestKnownIssueRoundedExpiryConfirmsARiseInAnUnexpectedSuspension(t *testing.T) {
+	const siteCount, holdSlotCount = 14, 40
+	g := newGrid(t, siteCount, model.Policy{ConfirmationCount: 5})
+	g.isDisarmed = true
+	g.proposeSpreadLoads(holdSlotCount)
+	g.runSlots(5)
+	g.controllers[0].ObserveCertificate(requests.Certificate{Anchor: g.base.Slot})
+	g.proposeLoad(siteCount-1, 800, 1000)
+	g.runSlots(1)
+	g.controllers[0].isDown = true
+	g.runSlots(2 * holdSlotCount)
+	testutil.ExpectFailure(t, "N900", "highest output kW", g.getHighestOutputAfterOutage(), 800, 100)
 }

@@ -82,7 +82,7 @@ func (r *Registry) buildOffer(slot model.Slot) (offer shedding.Offer, standing s
 		}
 		// A command in an unobserved slot can have ended the bound that covers w, and only a raise states the expiry.
 		mayLackExpiry := w.last != shedding.Forever && r.observed.GetSlot() < w.first-1
-		if hold := w.getHold(slot); hold.Kilowatts > 0 && (!w.isCovered || mayLackExpiry) {
+		if hold := w.getHold(slot); hold.Kilowatts > 0 && (!w.isCovered || mayLackExpiry || r.hasRoundedExpiry(w, slot) && r.mayBeginSuspension(slot)) {
 			offer.AddRaise(id, hold.SelectSources(writer.getSourceSet(cmp.Or(r.checkedCluster, cluster))), checkedSlot, r.numberingVersion)
 		}
 	}
@@ -90,6 +90,24 @@ func (r *Registry) buildOffer(slot model.Slot) (offer shedding.Offer, standing s
 		offer.AddStandingRequest(cluster, &r.observed, slot, standing)
 	}
 	return offer, standing
+}
+
+// hasRoundedExpiry reports whether w awaits confirmation above the floor, and the site's bound keeps such a value after its holds have expired.
+// The first slots of a suspension would take that expiry for a deferred rise, unless a raise states the exact one.
+func (r *Registry) hasRoundedExpiry(w *write, slot model.Slot) bool {
+	floor := r.observed.GetFloor()
+	if w.last == shedding.Forever || w.kilowatts <= floor {
+		return false
+	}
+	inherited, _ := r.getInheritedBound(r.observedCluster, slot)
+	remaining := r.buildStatement(r.observedCluster, slot).Holds.Join(inherited).RemoveExpired(w.last + 1)
+	return r.observed.GetBound(r.config.ID).RemoveExpired(w.last+1).Kilowatts > max(floor, remaining.Kilowatts)
+}
+
+// mayBeginSuspension reports whether the site has no certificate that keeps slot from being suspended, and has observed no suspension yet.
+func (r *Registry) mayBeginSuspension(slot model.Slot) bool {
+	marked := r.config.FindAnchor(r.GetEvidence(slot).Anchor)
+	return !r.observed.IsSuspended() && (marked.Roster == nil || marked.Slot+marked.Roster.GetName().ActionDelay+shedding.ArmedSlots < slot)
 }
 
 // getCheckedSlot returns the shedding.Request.CheckedSlot of w.
