@@ -20,7 +20,7 @@ type sendProgress interface {
 	GetSendProgress() (acknowledgedByteCount uint64, isComplete bool)
 }
 
-// commandReads tells the site which commands the master of one connection has. A command to open counts once the
+// commandReads tells the site which commands the master of one connection has. A command counts once the
 // master's host has acknowledged its bytes, because a write also succeeds after that host has failed.
 type commandReads struct {
 	socket      sendProgress
@@ -52,15 +52,10 @@ func listUnacknowledgedOpens(reads []model.FeederCommandRead) (opens []model.Fee
 
 // sendReads calls writeFrame, whose frame has reads.
 func (c *commandReads) sendReads(reads []model.FeederCommandRead, writeFrame func() error) {
-	c.mutex.Lock()
-	isDeferred := len(reads) > 0 && (len(c.pending) > 0 || slices.ContainsFunc(reads, isOpenRead))
-	if isDeferred {
-		c.recordReads(listUnacknowledgedOpens(reads))
-	} else {
-		c.recordReads(reads)
+	if opens := listUnacknowledgedOpens(reads); len(opens) > 0 {
+		c.recordReads(opens)
 	}
-	c.mutex.Unlock()
-	if writeFrame() == nil && isDeferred {
+	if writeFrame() == nil && len(reads) > 0 {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.pending = append(c.pending, pendingReads{reads, c.socket.GetWrittenByteCount()})

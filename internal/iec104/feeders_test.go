@@ -113,6 +113,7 @@ func TestSentCommandCountsAsRead(t *testing.T) {
 	site.ApplyWindow(0, 0)
 	connection := startTransfer(t, server, "127.0.0.1")
 	requireFrames(t, connection, "68 0d 0000 0000 66 01 0500 0100 b90b00", "68 0e 0000 0200 03 01 0500 0100 b90b00 02")
+	testutil.WaitUntil(t, idleReadPeriod/2, "the acknowledgement of the frame", func() bool { return len(site.ListCommandReads()) > 0 })
 	testutil.RequireEqual(t, "reads", site.ListCommandReads(), []model.FeederCommandRead{{Point: 1, Command: model.FeederCommandClose}})
 }
 
@@ -151,5 +152,16 @@ func TestOpenCountsAsReadOnceTheMastersHostHasIt(t *testing.T) {
 		socket.acknowledgedCount = acknowledgedCount
 		reads.recordDeliveredReads()
 		testutil.RequireEqual(t, "reads are the acknowledged ones", slices.Equal(recorded, sent[:acknowledgedCount/20]), true)
+	}
+}
+
+func TestCloseCountsAsReadOnceTheMastersHostHasIt(t *testing.T) {
+	socket, readCount := fakeSendProgress{writtenCount: 20}, 0
+	reads := &commandReads{socket: &socket, recordReads: func(added []model.FeederCommandRead) { readCount += len(added) }}
+	reads.sendReads([]model.FeederCommandRead{{Command: model.FeederCommandClose}}, func() error { return nil })
+	for expectedCount, acknowledgedCount := range []uint64{19, 20} {
+		socket.acknowledgedCount = acknowledgedCount
+		reads.recordDeliveredReads()
+		testutil.RequireEqual(t, "read count", readCount, expectedCount)
 	}
 }

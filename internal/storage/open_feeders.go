@@ -21,7 +21,7 @@ const (
 
 // listOpenFeederFlags returns the flags from bit 0 on.
 func listOpenFeederFlags(feeder *model.OpenFeeder) []*bool {
-	return []*bool{&feeder.IsMetered, &feeder.IsConfirmed, &feeder.IsLeftOpen, &feeder.HasLostCommand, &feeder.IsIdle}
+	return []*bool{&feeder.IsMetered, &feeder.IsConfirmed, &feeder.IsLeftOpen, &feeder.HasLostCommand, &feeder.IsIdle, &feeder.FollowsRelease}
 }
 
 // BufferOpenFeeders makes the next SyncOutputs replace the stored feeders, unless feeders is nil.

@@ -96,6 +96,8 @@ type OpenFeeder struct {
 	IsConfirmed bool
 	// IsLeftOpen is set if the breaker has stayed open after the end of its event.
 	IsLeftOpen bool
+	// FollowsRelease is set if that event has ended, and the breaker has not reported closed since.
+	FollowsRelease bool
 	// HasLostCommand is set if a process whose stored feeders are lost can have opened the breaker.
 	HasLostCommand bool
 	// IsIdle is set if the feeder exports, has no load, or was opened by someone else.

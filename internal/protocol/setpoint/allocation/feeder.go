@@ -73,7 +73,8 @@ type siteFeeder struct {
 	mayOpenLate bool
 	// openSlot is the slot whose command has set mayBeOpen, or a later one of the same event.
 	openSlot model.Slot
-	// closingDeadline, unless 0, is the time from which an open breaker counts as left open by an earlier event.
+	// closingDeadline, unless 0, is the time from which an open breaker counts as left open by an earlier event. Once it has
+	// passed, only a closed position clears it, because a later open position can be the result of the earlier command.
 	closingDeadline time.Duration
 	// hasLostCommand is set while an earlier process, whose stored feeders are lost, can have opened the breaker.
 	hasLostCommand bool
@@ -177,8 +178,28 @@ func (f *siteFeeder) recordPosition(now time.Duration, isOpen bool) {
 		f.selection = selectionDeferred
 	}
 	f.isRestored, f.isPositionOutdated, f.hasLostCommand = false, f.isPositionOutdated && isOpen && now < f.travelEnd, f.hasLostCommand && isOpen
+	if !isOpen && f.isConfirmedOpen && f.command != model.FeederCommandOpen {
+		// The command to open has had its result, so the breaker cannot open late.
+		f.confirmationDeadline = min(f.confirmationDeadline, now)
+	}
 	f.isConfirmedOpen, f.cyclicReportDeadline = f.mayBeOpen && isOpen, 0
-	if f.mayBeOpen = f.isConfirmedOpen || f.command == model.FeederCommandOpen || now < f.confirmationDeadline; !f.mayBeOpen {
+	f.mayBeOpen = f.isConfirmedOpen || f.command == model.FeederCommandOpen || now < f.confirmationDeadline
+	if !isOpen || !f.mayBeOpen {
+		f.closingDeadline, f.openSlot = 0, max(f.openSlot, f.lastWindowSlot)
+	}
+	f.skipIfLeftOpen(now)
+}
+
+// skipIfLeftOpen ends a selection that preceded the knowledge that an earlier event has left the breaker open.
+func (f *siteFeeder) skipIfLeftOpen(now time.Duration) {
+	if f.selection == selectionShed && f.isLeftOpen(now) {
+		f.selection = selectionSkipped
+	}
+}
+
+// cancelClosingDeadline follows a selection. Before the deadline, the two events count as one.
+func (f *siteFeeder) cancelClosingDeadline(now time.Duration) {
+	if now < f.closingDeadline || !f.mayBeOpen {
 		f.closingDeadline = 0
 	}
 }
@@ -269,7 +290,8 @@ func (f *siteFeeder) enterWindow(now time.Duration, state State) {
 		f.latchEstimate(state)
 	}
 	if f.selection = selectionSkipped; f.latchedKilowatts > 0 {
-		f.selection, f.closingDeadline = selectionShed, 0
+		f.selection = selectionShed
+		f.cancelClosingDeadline(now)
 	}
 }
 
@@ -281,7 +303,7 @@ func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration, tracksReads 
 	if f.wasCommandedOpen = true; f.isRestored || f.command == model.FeederCommandOpen {
 		return
 	}
-	if now >= f.travelEnd {
+	if f.cancelClosingDeadline(now); now >= f.travelEnd {
 		f.cyclicReportDeadline = 0
 	} else if f.isConfirmedOpen {
 		f.cyclicReportDeadline = f.travelEnd + maxReportPeriod + breakerTimeout
@@ -289,7 +311,8 @@ func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration, tracksReads 
 	f.isConfirmedOpen = !f.isPositionOutdated && (f.getReading(now).Breaker == model.BreakerOpen || f.isHeldOpen())
 	f.isOpenUnread = tracksReads && !f.isConfirmedOpen && (!f.mayBeOpen || f.isOpenUnread)
 	f.command, f.confirmationDeadline, f.mayBeOpen = model.FeederCommandOpen, now+breakerTimeout, true
-	f.hasLostCommand, f.isUnrecorded, f.mayOpenLate, f.isIdle, f.closingDeadline = false, false, false, false, 0
+	f.hasLostCommand, f.isUnrecorded, f.mayOpenLate, f.isIdle = false, false, false, false
+	f.skipIfLeftOpen(now)
 }
 
 func (f *siteFeeder) commandClose(travelEnd time.Duration) {

@@ -22,7 +22,7 @@ func (s *Site) ListOffPoints() (points model.PointSet) {
 	return points
 }
 
-// RecordMissedRelease takes a slot with an output of 0 that has not listed the site. The
+// RecordMissedRelease takes a slot with an output of 0 that the site has not applied. The
 // feeders that have been open since before it are left open, so they count for no later event.
 func (s *Site) RecordMissedRelease(slot model.Slot) {
 	if slot <= s.releaseSlot {
@@ -30,10 +30,9 @@ func (s *Site) RecordMissedRelease(slot model.Slot) {
 	}
 	s.releaseSlot = slot
 	for index := range s.feeders {
-		if f := &s.feeders[index]; f.isConfirmedOpen && f.openSlot < slot {
-			if f.closingDeadline = -1; f.selection == selectionShed {
-				f.selection = selectionSkipped
-			}
+		if f := &s.feeders[index]; f.mayBeOpen && f.openSlot < slot {
+			f.closingDeadline = -1
+			f.skipIfLeftOpen(0)
 		}
 	}
 }

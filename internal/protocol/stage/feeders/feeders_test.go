@@ -26,6 +26,7 @@ type fixture struct {
 	epoch   model.EpochState
 	// dropsStamps keeps runSlot from answering the requests with an inhibit stamp.
 	dropsStamps bool
+	isDisarmed  bool
 }
 
 func newTopology(size int) *overlay.Topology {
@@ -57,7 +58,7 @@ func (f *fixture) runDecision(decision allocation.Decision) componenttest.Sent[*
 	}
 	decide.Value.Output.Encoded, decide.Value.Epoch = string(allocation.AppendState(fields, decision)), f.epoch
 	f.ObserveDecision(f.Learn(decide))
-	f.FollowOutput(f.Now, f.Slot, true)
+	f.FollowOutput(f.Now, f.Slot, !f.isDisarmed)
 	f.SetTime((f.Slot + 1).GetStart())
 	f.StartSlot()
 	sent, reports := componenttest.TakeSent[*wire.Witness](f.Fixture), componenttest.Sent[*wire.Witness]{}
@@ -181,4 +182,17 @@ func TestWitnessPassesOnTheAdditionsAfterItsCopy(t *testing.T) {
 	}
 	restarted.HandleQuery(1, &wire.FeederQuery{Site: feederSite})
 	testutil.RequireEqual(t, "stranded kW", componenttest.TakeSent[*wire.FeederPage](restarted.Fixture).Messages[0].StrandedKilowatts, 8000)
+}
+
+func TestFeederOfADisarmedSiteIsStrandedInTheNextEvent(t *testing.T) {
+	f := newFixture(feederSite)
+	f.runAnsweredSlots(3, 0)
+	f.runAnsweredSlots(3, 1)
+	testutil.RequireNoError(t, f.RecordReading(f.Instant.Monotonic, 0, model.FeederReading{Breaker: model.BreakerOpen}))
+	f.isDisarmed = true
+	f.runAnsweredSlots(20, 1)
+	f.runAnsweredSlots(2, 0)
+	f.runAnsweredSlots(2, 1)
+	report := f.GetReport(f.Decisions.FindDecided(f.Slot - 1))
+	testutil.RequireEqual(t, "off and stranded kW", []int64{report.OffKilowatts, report.StrandedKilowatts}, []int64{0, 8000})
 }
