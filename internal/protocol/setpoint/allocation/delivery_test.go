@@ -152,3 +152,20 @@ func TestUnacknowledgedOpenIsStrandedUntilTheNextPosition(t *testing.T) {
 	f.sendReading(7000, model.BreakerClosed)
 	f.requireSlot(released, commandClose, Report{})
 }
+
+func TestOpenPositionBehindADelayedClosedOneIsStranded(t *testing.T) {
+	for _, isAcknowledged := range []bool{true, false} {
+		for delay, expected := range map[time.Duration]int64{0: 7000, backlogTimeout: 0} {
+			f := newUnreadSiteFixture(t)
+			f.RecordCommandRead(f.now, model.FeederCommandRead{Command: commandOpen, IsUnacknowledged: !isAcknowledged})
+			if f.now += maxReportPeriod; isAcknowledged {
+				f.SetInhibits(model.FeederInhibits{IsSiteInhibited: true})
+			}
+			f.requireSlot(inside, commandNone, Report{})
+			f.sendReading(7000, model.BreakerClosed)
+			f.now += delay
+			f.sendReading(0, model.BreakerOpen)
+			f.requireSlot(inside, commandNone, Report{StrandedKilowatts: expected})
+		}
+	}
+}

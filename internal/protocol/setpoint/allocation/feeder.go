@@ -9,6 +9,8 @@ import (
 const (
 	// meterLag is for how long a meter can still show an open feeder after its breaker has closed.
 	meterLag = 3 * time.Second
+	// backlogTimeout bounds the time between two reports that an outage of the gateway's link has queued.
+	backlogTimeout = 3 * time.Second
 	// maxReportPeriod is the longest time between two reports of a working gateway.
 	maxReportPeriod = 10 * time.Second
 	// A load within maxOffsetPercent of the nominal load can be the reading of an open feeder.
@@ -90,6 +92,9 @@ type siteFeeder struct {
 	mayExplainWitness bool
 	// isOpenSent is set from an unacknowledged command to open until a position after the end of that command.
 	isOpenSent bool
+	// backlogEnd is backlogTimeout after the closed position that has ended an unconfirmed command to open.
+	// That report can be older than the opening, so an open position before backlogEnd sets mayBeOpen again.
+	backlogEnd time.Duration
 }
 
 func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReading) {
@@ -159,6 +164,10 @@ func (f *siteFeeder) recordPosition(now time.Duration, isOpen bool) {
 	if f.isPositionOutdated && isOpen && now < f.travelEnd && f.command == model.FeederCommandOpen {
 		return
 	}
+	wasUnconfirmed := !f.isConfirmedOpen && (f.mayBeOpen && !f.isOpenUnread || f.isOpenSent)
+	if isOpen && now < f.backlogEnd {
+		f.mayBeOpen, f.backlogEnd = true, 0
+	}
 	f.isOpenUnread, f.mayExplainWitness = f.isOpenUnread && !isOpen, f.mayExplainWitness && isOpen
 	f.isOpenSent = f.isOpenSent && f.isOpenUnread
 	if f.mayBeOpenUnreported && isOpen && !f.mayBeOpen && !f.mayOpenLate {
@@ -184,6 +193,9 @@ func (f *siteFeeder) recordPosition(now time.Duration, isOpen bool) {
 	}
 	f.isConfirmedOpen, f.cyclicReportDeadline = f.mayBeOpen && isOpen, 0
 	f.mayBeOpen = f.isConfirmedOpen || f.command == model.FeederCommandOpen || now < f.confirmationDeadline
+	if wasUnconfirmed && !f.mayBeOpen {
+		f.backlogEnd = now + backlogTimeout
+	}
 	if !isOpen || !f.mayBeOpen {
 		f.closingDeadline, f.openSlot = 0, max(f.openSlot, f.lastWindowSlot)
 	}

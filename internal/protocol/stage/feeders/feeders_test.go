@@ -196,3 +196,23 @@ func TestFeederOfADisarmedSiteIsStrandedInTheNextEvent(t *testing.T) {
 	report := f.GetReport(f.Decisions.FindDecided(f.Slot - 1))
 	testutil.RequireEqual(t, "off and stranded kW", []int64{report.OffKilowatts, report.StrandedKilowatts}, []int64{0, 8000})
 }
+
+func TestWitnessesCopyIsReadAgainstTheTableInForce(t *testing.T) {
+	for name, outdated := range map[string]model.Feeder{
+		"lower nominal load": {Site: feederSite, Priority: 1, NominalKilowatts: 1000},
+		"exempt":             {Site: feederSite, Priority: model.PriorityExempt, NominalKilowatts: 8000},
+	} {
+		f, cluster := newFixture(feederSite), newTopology(40).Cluster
+		current := f.Decisions.Topology
+		cluster.Policy.Feeders[0] = outdated
+		f.Decisions.Topology = overlay.NewTopology(cluster)
+		f.Feeders = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{Disk: model.DiskEmpty})
+		f.HandleWitness(witnesses[0], &wire.Witness{
+			Site: feederSite, IsInhibitStamp: true, IsReply: true, Report: allocation.Report{OffKilowatts: 8000}, OffPoints: model.PointSet{0, 100},
+		})
+		f.Decisions.Topology = current
+		f.AdoptTopology()
+		f.runSlot(1)
+		testutil.RequireEqual(t, name+": off kW", f.GetReport(f.Decisions.FindDecided(f.Slot-1)).OffKilowatts, 8000)
+	}
+}
