@@ -12,3 +12,19 @@
   On real processes of a busy host, one run each: 3 of 240 and 0 of 340 slots lacked counts. Those 3 are not traced.
 - **Not chosen:** voting on the flag. Coordinators derive it from their own marks, so round 1 would fail whenever they differ.
 - **What is left:** a slot that its successor overtakes gets no counts. Keeping its total with `rounds` 0 was tried and undone, because that figure is false ([N47](n47-complete-counts-differ-in-rounds.md)).
+
+## Totals that missed one group's verdict
+
+- **Found by** steady_slots_lack_counts.py itself, which failed on busy hosts. In 8 parallel runs, 5 lacked the counts of 1 to 7 slots, always at the four sites of one group.
+- **Cause:** a certifier offers a total once. A head that had already issued its verdict kept the total, and sent it only with a newer certificate. A controller also ignored
+  the totals of a verdict if it held another one of that slot, and a head dropped all beyond the eight that fit.
+- **Fix:** the head offers such totals to its group's next head, for up to 32 slots. A controller stores the totals of every verdict.
+- **Not chosen:** a second verdict for totals alone, which costs a datagram to every site. A repetition by the certifiers, which cannot tell that one group lacks a total.
+- **Measured:** 0 slots without counts in 10 parallel runs on three busy cores. Simulated, with pauses of 10 to 250 ms: 0 in 16 runs of 600 slots; three of those had lacked 4 to 10.
+- **Cost:** one datagram per head and late total. Under a stride, nothing is passed on.
+- **Test:** `TestShortPausesCostNoCountsOfSteadySlots`.
+
+## A corrected clock
+
+A controller whose clock had stepped back by over 32 s stayed uncounted for 32 s, although it had cleared the counters of those slots. It now counts from the next slot
+(`TestControllerIsCountedAfterALargeCorrectionOfItsClock`). After a shorter step, it is still named as uncounted in the slots that it passes twice.

@@ -12,14 +12,14 @@ Partly fixed. A model's reading of the documents found it. This review is model-
 | A joining member that is down counts as a lost disk | Only if it has never run this release |
 | Campaign runs fail; a cluster can stay fenced; slots exceed the round bound; an unconfirmed write is lost; output and record differ; delayed writes; an old output after a restart; a short pause is counted out; a second cluster | Open, with expected failures: S6, S13, T1, H1, D13, H13, N12, R5, D9, S21, D2 |
 | `hops` is 0, and a slot without a timely successor has no counts | **Open.** Counts travel only with the next acknowledgements. `TestKnownIssueLateSlotLacksCompleteCounts` |
-| A controller is uncounted for 32 s after a clock jump | **Open.** It withholds every slot that it may have visited before, although it clears their counters. `TestKnownIssueCorrectedClockStaysUncounted` |
+| A controller is uncounted for 32 s after a clock jump | [Fixed](fi6-slots-lack-counts.md#a-corrected-clock) |
 | Marks above depth 1 wait until crashes end | **Open.** A [timeout certificate](../timeout-certificate.md) may state only one level. `TestKnownIssueDeepMarksWaitUntilTheCrashesEnd` |
 | Without slack, a restart with t down stops the cluster; a restarted controller counts as down; recovery needs more acceptors after restarts; one old and one empty disk of three; `resume` | No fix exists while old disks are tolerated: [they look like kept ones](../lost-disks.md) |
 | Fast drift is fenced late; a majority's wrong clocks expire requests | No fix exists: clocks that err alike confirm each other |
 | A crash loses counts; an earlier committee's slots stay `pending` without its acceptors | The data exists only at the absent controllers |
 | A fall waits for a census; a setpoint can be below the highest proposal; late slots close as `refused` | Within the brief, which allows any proposed value, a delay and a refusal |
 
-No fix was attempted for the three open rows. None affects equipment. The corrected texts have no cost, and each fix in the first row states its own.
+No fix was attempted for the two open rows. None affects equipment. The corrected texts have no cost, and each fix in the first row states its own.
 
 ## The contradictions
 

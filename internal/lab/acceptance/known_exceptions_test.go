@@ -26,14 +26,14 @@ func TestKnownIssueLateSlotLacksCompleteCounts(t *testing.T) {
 	testutil.ExpectFailure(t, "T5", "slot 9 has complete counts", result.hasCompleteCounts(9), false, true)
 }
 
-func TestKnownIssueCorrectedClockStaysUncounted(t *testing.T) {
+func TestControllerIsCountedAfterALargeCorrectionOfItsClock(t *testing.T) {
 	t.Parallel()
 	result := runSimulationWithEvents(t, parseScenario(t, smallCluster+withoutLoss+`slots: 170
 faults:
   - {at_slot: 4, action: kill, target: {ids: [1]}, duration_ms: 1000}
   - {at_slot: 5, action: clock_step, target: {ids: [1]}, step_ms: 60000, duration_ms: 2000}`), sim.Options{})
 	testutil.RequireEqual(t, "slot 160 has complete counts", result.hasCompleteCounts(160), true)
-	testutil.ExpectFailure(t, "T5", "slot 80 has complete counts", result.hasCompleteCounts(80), false, true)
+	testutil.RequireEqual(t, "slot 80 has complete counts", result.hasCompleteCounts(80), true)
 }
 
 func TestKnownIssueDeepMarksWaitUntilTheCrashesEnd(t *testing.T) {

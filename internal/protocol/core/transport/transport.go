@@ -135,7 +135,10 @@ func (t *Transport) countDatagram(datagram *step.Datagram, sign int) {
 
 // InvalidateCounts records that the time has jumped from one slot to another, so that the counts of both are wrong.
 func (t *Transport) InvalidateCounts(from, to model.Slot) {
-	t.exactFrom = min(max(t.exactFrom, from+1, to+1), to+2*countedSlots)
+	// After a longer step back, the slots in between count only what is sent once they come again.
+	if t.exactFrom = max(t.exactFrom, from+1, to+1); t.exactFrom > to+2*countedSlots {
+		t.exactFrom = to + 1
+	}
 	// After a step back, the later slots come again. Their entries survive until then if the slots that share them send nothing.
 	for index := range t.counts {
 		if t.counts[index].slot > to {

@@ -20,6 +20,9 @@ import (
 // Totals beyond usualTotalBytes for each slot of the stride, or each two steady slots, may lengthen the broadcast of a verdict by timeconst.MaxTotalsDelay.
 const usualTotalBytes = 20
 
+// maxDeferredTotalAge bounds, in slots, for how long the heads pass on a total.
+const maxDeferredTotalAge = 32
+
 // awaitVerdict schedules the head's verdict, and the repair of the controller's own.
 func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout, state *slotState) {
 	slot, timing := entry.GetSlot(), &layout.Timing
@@ -145,19 +148,49 @@ func (b *Broadcast) hasUnreceivedCertificate(slot model.Slot) bool {
 
 // HandleCandidate takes what a certifier offers to this controller as a head of an active slot.
 func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
-	slot, state := offered.Slot, b.slots.Get(offered.Slot)
-	candidate := &state.candidate
+	state := b.slots.Get(offered.Slot)
+	candidate, heldCount, issued := &state.candidate, len(state.candidate.Totals), state.issued
+	var missed []wire.Total
 	for _, total := range offered.Totals {
 		index := slices.IndexFunc(candidate.Totals, func(other wire.Total) bool { return other.Slot == total.Slot })
 		if index < 0 && len(candidate.Totals) < wire.MaxTotals {
 			candidate.Totals = append(candidate.Totals, total)
-		} else if index >= 0 && isMoreComplete(&total, &candidate.Totals[index]) {
+		} else if index < 0 {
+			missed = append(missed, total)
+		} else if isMoreComplete(&total, &candidate.Totals[index]) {
 			candidate.Totals[index] = total
 		}
 	}
-	if !offered.Certificate.Supersedes(&candidate.Certificate) {
-		return
+	if offered.Certificate.Supersedes(&candidate.Certificate) {
+		b.adoptCertificate(offered, state)
 	}
+	if issued != nil && state.issued == issued {
+		missed = append(missed, candidate.Totals[heldCount:]...)
+	}
+	if len(missed) > 0 {
+		b.deferTotals(offered.Slot, missed)
+	}
+}
+
+// deferTotals offers the totals that came too late for this head's verdict of slot, or exceed
+// wire.MaxTotals in it, to the next head of its group. No certifier offers them again.
+func (b *Broadcast) deferTotals(slot model.Slot, totals []wire.Total) {
+	group := slices.Index(b.schedule.GetRoles(slot).Heads, b.ctx.ID)
+	if state := b.slots.Get(slot); state.isHead {
+		group = state.group
+	}
+	// The heads ignore a slot that is more than one ahead.
+	verdict := &wire.Verdict{Slot: b.ctx.Slot + 1, ToHead: true}
+	verdict.Totals = slices.DeleteFunc(totals, func(total wire.Total) bool { return total.Slot < b.ctx.Slot-maxDeferredTotalAge })
+	if group >= 0 && len(verdict.Totals) > 0 && verdict.Slot > slot && b.decisions.GetNextInstance(b.ctx.Slot) == verdict.Slot {
+		heads := b.schedule.GetRoles(verdict.Slot).Heads
+		b.ctx.Send(heads[group%len(heads)], b.schedule.GetClass(verdict.Slot), verdict)
+	}
+}
+
+// adoptCertificate takes a certificate that supersedes the candidate's, and issues the verdict if that is due.
+func (b *Broadcast) adoptCertificate(offered *wire.Verdict, state *slotState) {
+	slot, candidate := offered.Slot, &state.candidate
 	previousSlot := b.decisions.GetPreviousInstance(slot)
 	candidate.Certificate, candidate.IsUrgent = offered.Certificate, offered.IsUrgent && b.getAnchor(previousSlot) != previousSlot
 	entry := b.decisions.FindDecided(slot)

@@ -76,6 +76,13 @@ func (m *Marker) HandleVerdict(verdict *wire.Verdict) {
 	m.UsePending(verdict.Slot)
 }
 
+// RecordTotals stores the totals of verdict.
+func (m *Marker) RecordTotals(verdict *wire.Verdict) {
+	for index := range verdict.Totals {
+		m.recorder.RecordTotal(&verdict.Totals[index])
+	}
+}
+
 // UseAllPending is UsePending for every active slot. A restarted controller receives verdicts before its first frame.
 func (m *Marker) UseAllPending() {
 	for slot := m.ctx.Slot - m.schedule.GetTiming().ActiveSlots; slot <= m.ctx.Slot; slot++ {
@@ -90,9 +97,7 @@ func (m *Marker) UsePending(slot model.Slot) {
 	if state == nil || state.pending == nil {
 		return
 	}
-	for index := range state.pending.Totals {
-		m.recorder.RecordTotal(&state.pending.Totals[index])
-	}
+	m.RecordTotals(state.pending)
 	certificate, monotonic := &state.pending.Certificate, m.ctx.Instant.Monotonic
 	entry, anchor := m.decisions.FindDecided(slot), m.decisions.FindDecided(certificate.Anchor)
 	if entry == nil || !entry.HasValue() || anchor == nil || anchor.Roster == nil || !m.CanMark() {
