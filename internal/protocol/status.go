@@ -11,7 +11,7 @@ import (
 )
 
 func (e *Engine) getStanding(now model.Instant) actuation.Standing {
-	standing := actuation.Standing{IsLive: e.lease.IsLiveAt(now), LeaseEnd: e.lease.GetEnd(), LeaseSlot: e.lease.GetSlot(), NewestAnchor: e.decisions.GetMarkAgeOrigin(e.marker.NewestAnchor), Now: e.clock.GetProtocolTime(now)}
+	standing := actuation.Standing{IsLive: e.lease.IsLiveAt(now), LeaseEnd: e.lease.GetEnd(), LeaseSlot: e.lease.GetSlot(), NewestAnchor: e.decisions.GetArmingOrigin(e.marker.NewestAnchor), Now: e.clock.GetProtocolTime(now)}
 	standing.IsSlotAhead = standing.Now < e.ctx.Slot.GetStart()-timeconst.SkewAllowance
 	standing.IsInMaintenance, standing.HasBacklog = e.absence.RequestsMaintenance(), e.hasBacklog
 	standing.Lag, standing.Lead = e.clock.GetStepUncertainty(now)

@@ -36,6 +36,16 @@ func (t *Table) GetMarkAgeOrigin(anchor model.Slot) model.Slot {
 	return max(anchor, nextRound-2)
 }
 
+// GetArmingOrigin is GetMarkAgeOrigin for the armed flag. It omits at most one slot, and none while the action delay
+// exceeds that of anchor. So an outage that begins directly after a round disarms the controllers within 7 slots at an
+// action delay of 1, although the failed round raises that to 2.
+func (t *Table) GetArmingOrigin(anchor model.Slot) model.Slot {
+	if entry := t.FindDecided(anchor); entry != nil && entry.HasValue() && t.GetActionDelay() > entry.GetDueSlot()-anchor {
+		return anchor
+	}
+	return min(t.GetMarkAgeOrigin(anchor), anchor+1)
+}
+
 // isMarkOverdue reports whether no mark has its GetMarkAgeOrigin at slot or later.
 func (t *Table) isMarkOverdue(slot model.Slot) bool {
 	for anchor := slot; anchor > slot-timeconst.SteadyAckPeriod; anchor-- {
