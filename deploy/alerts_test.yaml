@@ -20,7 +20,7 @@ tests:
     alert_rule_test:
       - {alertname: GridpactNoDecisions, eval_time: 20m}
       - alertname: GridpactNoDecisions
-        eval_time: 50m
+        eval_time: 21m
         exp_alerts:
           - exp_labels: {severity: critical, job: gridpact}
             exp_annotations: {summary: "No controller has decided a slot for 2 s. Outputs are held and invalid."}

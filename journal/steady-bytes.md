@@ -109,6 +109,16 @@ censuses, and the next slot took a third round and 188 ms. Only the encoding and
 With `--control`, which emulates no delay or loss, a metered site took 79.1 bytes, or 2.6% more. A fibre site took 1,097 of the planned 1,179, or 6.9% less.
 The run has yet to be repeated on an idle host.
 
+The excess (N585) follows from datagrams that are later than the declared jitter allows. On three shared cores, the quietest seconds took 73 to 80 bytes, and the runs' means 124 to 137.
+Seconds with under 20 ms of stolen CPU time took 107, and those with over 40 ms about 148. The simulator reproduces that with undeclared jitter:
+
+| Jitter, of which 1 ms is declared | 1 ms | 3 ms | 6 ms | 11 ms |
+|---|--:|--:|--:|--:|
+| Bytes per slot, metered site | 79 | 82 | 101 | 121 |
+| Fibre site | 1,172 | 1,231 | 1,308 | 1,621 |
+
+Declaring 15 ms is no remedy for the comparison: `plan` then simulates that jitter and predicts 114 bytes, where the processes took 83.
+
 ## What did not pay
 
 | Option | Gain | Cost |
