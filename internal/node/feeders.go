@@ -33,6 +33,9 @@ func (n *Node) RecordReading(_ context.Context, point uint8, reading model.Feede
 	stopError := n.callEngine(func(now model.Instant) {
 		err = n.engine.RecordFeederReading(now, point, reading)
 		if name := n.findFeederName(point); err == nil && name != "" {
+			if kilowatts, isMetered := n.engine.GetMeteredFeederLatch(point); isMetered && kilowatts > 0 {
+				n.auditLog.CorrectFeederLoad(name, kilowatts)
+			}
 			n.auditLog.RecordBreakerPosition(n.engine.GetProtocolTime(now), name, reading.Breaker)
 		}
 	})

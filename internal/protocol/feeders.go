@@ -16,6 +16,11 @@ func (e *Engine) RecordFeederReading(now model.Instant, point uint8, reading mod
 	return e.feeders.RecordReading(now.Monotonic, point, reading)
 }
 
+// GetMeteredFeederLatch returns the pre-trip load of the feeder at point, and whether a meter has given it.
+func (e *Engine) GetMeteredFeederLatch(point uint8) (kilowatts int64, isMetered bool) {
+	return e.feeders.GetMeteredLatch(point)
+}
+
 // TrackFeederCommandReads is for a driver whose equipment gets no command that RecordFeederCommandReads does not get.
 func (e *Engine) TrackFeederCommandReads() { e.feeders.TrackCommandReads() }
 

@@ -19,9 +19,12 @@ type feederState struct {
 	loadKilowatts int64
 	isOpen        bool
 	// isOutdated is set while isOpen stems from a restored data directory.
-	isOutdated  bool
-	lastCommand model.FeederCommand
-	// reopeningTime is the Unix time of the last command to open that followed one to close while isOpeningCommanded held, or 0.
+	isOutdated bool
+	// isOpeningUnreported is set from the end of a command to open that no position has confirmed until the next position.
+	isOpeningUnreported bool
+	lastCommand         model.FeederCommand
+	// reopeningTime is the Unix time of the last command to open that followed one to close while isOpeningCommanded held,
+	// or 0 once the breaker has closed since.
 	reopeningTime time.Duration
 	// commandEnd is the Unix time at which the last command to open ended, or model.Never while it stands.
 	commandEnd time.Duration
@@ -123,6 +126,7 @@ func (l *Log) RecordFeederCommand(at time.Duration, name string, change model.Fe
 			state.reopeningTime = at
 		}
 		if state.lastCommand = change.Command; change.Command != model.FeederCommandOpen {
+			state.isOpeningUnreported = state.isOpeningUnreported || state.commandEnd == model.Never && !state.isOpen
 			state.commandEnd = min(state.commandEnd, at)
 		} else if state.commandEnd = model.Never; state.action != client.AuditFeederOff {
 			// The load of a feeder that is off was measured, whereas a restarted controller only estimates it.
@@ -131,20 +135,32 @@ func (l *Log) RecordFeederCommand(at time.Duration, name string, change model.Fe
 	})
 }
 
+// CorrectFeederLoad takes the measured pre-trip load of the feeder name. It does not change an outage that has begun.
+func (l *Log) CorrectFeederLoad(name string, kilowatts int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if state := l.feederStates[name]; state != nil && !state.isOpen {
+		state.loadKilowatts = kilowatts
+	}
+}
+
 // RecordBreakerPosition takes each reading of the feeder name. It records only the changes that shedding has caused.
 func (l *Log) RecordBreakerPosition(at time.Duration, name string, position model.BreakerPosition) {
 	if position == model.BreakerUnknown {
 		return
 	}
 	l.updateFeeder(at, name, func(state *feederState) {
-		if state.isOutdated && position == model.BreakerOpen {
+		if (state.isOutdated || state.isOpeningUnreported) && position == model.BreakerOpen {
 			state.commandEnd = max(state.commandEnd, at)
 		}
 		// The breaker has executed its command, so only a later one explains another opening.
-		if state.isOpen && position != model.BreakerOpen && state.commandEnd != model.Never {
-			state.commandEnd = state.reopeningTime
+		if state.isOpen && position != model.BreakerOpen {
+			if state.commandEnd != model.Never {
+				state.commandEnd = state.reopeningTime
+			}
+			state.reopeningTime = 0
 		}
-		state.isOpen, state.isOutdated = position == model.BreakerOpen, false
+		state.isOpen, state.isOutdated, state.isOpeningUnreported = position == model.BreakerOpen, false, false
 	})
 }
 

@@ -39,6 +39,7 @@ func TestOnlyBreakerChangesCausedBySheddingAreRecorded(t *testing.T) {
 			f.RecordFeederCommand(at, name, closeCommand)
 		}
 		f.RecordBreakerPosition(at+time.Second, "slow", model.BreakerOpen)
+		f.RecordBreakerPosition(at+10*time.Second, "failed", model.BreakerClosed)
 		for _, position := range []model.BreakerPosition{model.BreakerOpen, model.BreakerUnknown} {
 			f.RecordBreakerPosition(at+time.Hour, "slow", position)
 			f.RecordBreakerPosition(at+time.Hour, "failed", position)
@@ -174,5 +175,38 @@ func TestDelayedPositionsOfTwoShortCommandsRecordTwoOutages(t *testing.T) {
 		f.RecordBreakerPosition(at+7*time.Second, "tripped", model.BreakerOpen)
 		f.RecordBreakerPosition(at+7*time.Second, "delayed", model.BreakerOpen)
 		testutil.RequireEqual(t, "last entries", listFeederSummaries(t, f.Log)[10:], []string{"delayed feeder_off 7400 1"})
+	})
+}
+
+// N872
+func TestFirstPositionAfterAnUnconfirmedCommandIsAttributedToIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, at := startLog(t, memfs.New()), firstSlot.GetStart()
+		for _, name := range []string{"opened", "tripped"} {
+			f.RecordFeederCommand(at, name, openCommand)
+			f.RecordBreakerPosition(at, name, model.BreakerClosed)
+			f.RecordFeederCommand(at+time.Second, name, closeCommand)
+		}
+		f.RecordBreakerPosition(at+time.Minute, "tripped", model.BreakerClosed)
+		f.RecordBreakerPosition(at+time.Minute, "tripped", model.BreakerOpen)
+		f.RecordBreakerPosition(at+time.Minute, "opened", model.BreakerOpen)
+		testutil.RequireEqual(t, "last entries", listFeederSummaries(t, f.Log)[4:], []string{"opened feeder_off 7400 1"})
+	})
+}
+
+// N873
+func TestTripAfterAnExecutedReopeningIsNotRecorded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, at := startLog(t, memfs.New()), firstSlot.GetStart()
+		f.RecordFeederCommand(at, "A", openCommand)
+		f.RecordBreakerPosition(at, "A", model.BreakerOpen)
+		f.RecordFeederCommand(at, "A", closeCommand)
+		f.RecordFeederCommand(at, "A", openCommand)
+		f.RecordBreakerPosition(at+time.Second, "A", model.BreakerClosed)
+		f.RecordBreakerPosition(at+2*time.Second, "A", model.BreakerOpen)
+		f.RecordFeederCommand(at+3*time.Second, "A", closeCommand)
+		f.RecordBreakerPosition(at+4*time.Second, "A", model.BreakerClosed)
+		f.RecordBreakerPosition(at+5*time.Second, "A", model.BreakerOpen)
+		testutil.RequireEqual(t, "last entries", listFeederSummaries(t, f.Log)[3:], []string{"A feeder_off 7400 1", "A feeder_restored 7400 0"})
 	})
 }
