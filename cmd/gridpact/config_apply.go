@@ -140,7 +140,9 @@ func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Clie
 			return request, report, fmt.Errorf("cannot list the earlier points of the feeders: %w", err)
 		}
 		for _, epoch := range epochs {
-			history = append(history, epoch.Changes...)
+			if history = append(history, epoch.Changes...); epoch.Changes == nil {
+				history = append(history, config.UnknownChanges)
+			}
 		}
 	}
 	edited, warnings, err := o.loadFile(command, history, path, current)

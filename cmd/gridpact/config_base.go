@@ -68,8 +68,13 @@ func describeUndoneChanges(baseEpoch int64, epochs []client.Epoch, source string
 		isUndone := isReversal
 		if epoch.Number <= baseEpoch {
 			isUndone = config.EndsExemption
-		} else if epoch.Changes == nil {
-			return fmt.Sprintf("stems from epoch %d, and this controller lacks epoch %d to tell whether it would undo later changes.", baseEpoch, epoch.Number-1)
+		}
+		// The unknown changes can have set any value that is in force.
+		mayUndo := func(later client.ConfigurationChange) bool {
+			return config.EndsExemption(config.Change{Key: later.Key, New: later.Old}, later)
+		}
+		if epoch.Changes == nil && (epoch.Number > baseEpoch || slices.ContainsFunc(changes, mayUndo)) {
+			return fmt.Sprintf("stems from epoch %d, and this controller lacks epoch %d to tell whether it would undo a change or end an exemption.", baseEpoch, epoch.Number-1)
 		}
 		undone := slices.DeleteFunc(slices.Clone(epoch.Changes), func(earlier client.ConfigurationChange) bool {
 			return !slices.ContainsFunc(changes, func(later client.ConfigurationChange) bool { return isUndone(earlier, later) })

@@ -54,6 +54,19 @@ func TestOutdatedFileIsRefusedOnlyIfItUndoesAChange(t *testing.T) {
 	}
 }
 
+// N881
+func TestTableOfTheSamePathEndsNoExemptionOfAMissingEpoch(t *testing.T) {
+	epochs := []client.Epoch{{Number: 3, Source: "table"}}
+	change := config.Change{Key: `controllers[0].feeders."Hospital"`, Old: "{point: 1, nominal_kw: 1200, priority: exempt}", New: "{point: 1, nominal_kw: 1200, priority: 1}"}
+	if problem := describeUndoneChanges(1, epochs, "table", []config.Change{change}); !strings.Contains(problem, "lacks epoch 2") {
+		t.Errorf("problem=%q, expected one that names the missing epoch", problem)
+	}
+	change.Old, change.New = change.New, change.Old
+	if problem := describeUndoneChanges(1, epochs, "table", []config.Change{change}); problem != "" {
+		t.Errorf("problem=%q, expected none for a new exemption", problem)
+	}
+}
+
 func TestOutdatedFileIsRefusedIfItUndoesPartOfAValue(t *testing.T) {
 	const feederKey = `controllers[1].feeders."Hospital"`
 	formatFeeder := func(kilowatts int, priority string) string {

@@ -55,11 +55,16 @@ type feederReader struct {
 	rowCount   int
 	// formerPoints is the result of findFormerPoints.
 	formerPoints map[model.NodeID]map[string]uint8
+	// mayLackFormerPoints is set if a change that formerPoints omits can have removed a feeder.
+	mayLackFormerPoints bool
 }
+
+// UnknownChanges stands in a history for the changes of an epoch whose predecessor the controller lacks.
+var UnknownChanges = Change{Key: "unknown"}
 
 // LoadFeeders returns a copy of config with the feeder table in the CSV file at path, and a warning for each part of
 // the file that it skipped. Without a stated point, a feeder of config keeps its own, and so does one that a change in
-// history has removed. A new one gets a point above all of those.
+// history has removed. A new one gets a point above all of those, unless history has UnknownChanges.
 func LoadFeeders(path string, config *Config, format csvtable.Format, history ...Change) (edited *Config, warnings []string, err error) {
 	content, err := inputfile.Read(path, maxFeederTableBytes)
 	if err != nil {
@@ -73,6 +78,7 @@ func LoadFeeders(path string, config *Config, format csvtable.Format, history ..
 		warnings = append(warnings, "the feeder table replaces sheddable_kw: sites get breaker commands, and no shares")
 	}
 	reader := feederReader{config: edited, findSite: newSiteFinder(config), formerPoints: findFormerPoints(history)}
+	reader.mayLackFormerPoints = len(config.FeederNames) > 0 && slices.Contains(history, UnknownChanges)
 	skipped, err := reader.readTable(content, format)
 	if err == nil {
 		err = checkStoredSize(edited)
@@ -288,6 +294,10 @@ func (r *feederReader) assignPoints(site model.NodeID, rows []feederRow) error {
 				return fmt.Errorf("line %d: feeder %q is new, and %q of the same site is missing, as if a spreadsheet had changed its name: "+
 					"restore the name, or add the column point, with %d for the same breaker or %d for another one",
 					row.line, row.name, r.config.FeederNames[removedIndex], table[removedIndex].Point, nextPoint)
+			}
+			if r.mayLackFormerPoints {
+				return fmt.Errorf("line %d: feeder %q is new, and this controller lacks earlier epochs, in which a removed feeder can have had point=%d: "+
+					"state its point in the column point, or ask a controller whose `gridpact config log` has every epoch", row.line, row.name, nextPoint)
 			}
 			if nextPoint == model.MaxFeedersPerSite {
 				return fmt.Errorf("line %d: the site uses the highest point, %d: state a free one", row.line, nextPoint-1)

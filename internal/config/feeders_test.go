@@ -139,6 +139,16 @@ func TestFeederThatReturnsHasItsFormerPoint(t *testing.T) {
 	testutil.RequireEqual(t, "names by point", edited.FeederNames, []string{"mill road", "Hospital", "Airport"})
 }
 
+// N881
+func TestNewFeederNeedsItsPointIfEarlierChangesAreUnknown(t *testing.T) {
+	current, rows := newFeederConfig(t), "controller-1,Hospital,1200,exempt,\ncontroller-1,Mill Road,7400,2,\ncontroller-1,Airport,900,3,"
+	const header = "site,feeder,nominal_kw,priority,point\n"
+	_, _, err := LoadFeeders(writeTemporaryFile(t, header+rows), current, csvtable.Format{}, UnknownChanges)
+	requireErrorText(t, err, `line 4: feeder "Airport" is new`)
+	_, _, err = LoadFeeders(writeTemporaryFile(t, header+rows+"7"), current, csvtable.Format{}, UnknownChanges)
+	testutil.RequireNoError(t, err)
+}
+
 func TestInventoryRemovesFeedersWithTheirSite(t *testing.T) {
 	current, inventory := newFeederConfig(t), "name,address,zone\n"
 	for _, controller := range current.Controllers[1:] {
