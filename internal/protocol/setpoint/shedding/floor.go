@@ -51,7 +51,10 @@ func (s *State) pushFloor(kilowatts uint32, count int) {
 // lowerFloor limits the floor and each earlier floor to the result of getLimit for its confirmation count.
 func (s *State) lowerFloor(getLimit func(count int) uint32) {
 	floor, floorCount, earlierFloors := s.floor, s.floorCount, s.earlierFloors
-	s.clearFloor()
+	// A floor that has fallen to 0 has a floorCount of 0.
+	if s.clearFloor(); floor == 0 {
+		return
+	}
 	for index, kilowatts := range earlierFloors[:floorCount-1] {
 		if kilowatts > 0 {
 			s.pushFloor(min(kilowatts, floor, getLimit(index+1)), index+1)
