@@ -118,6 +118,8 @@ Seconds with under 20 ms of stolen CPU time took 107, and those with over 40 ms 
 | Fibre site | 1,172 | 1,231 | 1,308 | 1,621 |
 
 Declaring 15 ms is no remedy for the comparison: `plan` then simulates that jitter and predicts 114 bytes, where the processes took 83.
+No input tells `plan` how late a host will be, so it also gives `late_bytes_per_month` from a run with 10 ms of undeclared jitter (`TestQuietDayHasHigherBytesForLateDatagrams`).
+That run has a quarter of the quiet day's slots, and 10 s for the discovery of the links. The script still compares with the lower figure, and remains an expected failure.
 
 ## What did not pay
 

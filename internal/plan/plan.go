@@ -95,6 +95,9 @@ func Predict(ctx context.Context, cluster model.Cluster, options Options) (*Plan
 	}
 	plan.Storm, plan.Quiet, plan.Calm = predictions[0], predictions[1], predictions[2]
 	plan.Traffic = plan.Calm.Traffic
+	if err := plan.Quiet.addLateBytes(ctx, newLateQuietScenario(&cluster, options)); err != nil {
+		return nil, err
+	}
 	plan.checkPredictions(isWithinRoofline)
 	return plan, nil
 }

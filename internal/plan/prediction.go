@@ -64,6 +64,8 @@ type LinkClass struct {
 	DecisionP999Ms  report.Milliseconds `json:"decision_p999_ms"`
 	// Roles holds both kinds of Role.
 	Roles []RoleTraffic `json:"roles"`
+	// LateBytesPerMonth is the mean of a controller if datagrams are up to lateJitter later than declared. Only the quiet day has it.
+	LateBytesPerMonth float64 `json:"late_bytes_per_month,omitzero"`
 }
 
 // getRole returns the zero value if the role had no holder.
@@ -125,4 +127,20 @@ func predictScenario(ctx context.Context, source *scenario.Scenario, linkNames m
 		prediction.Depth1AfterCrashMs = summary.KnownMs["1"].P99
 	}
 	return prediction, nil
+}
+
+// addLateBytes sets LateBytesPerMonth from a run of source. It sets nothing if that cluster does not become live.
+func (p *Prediction) addLateBytes(ctx context.Context, source *scenario.Scenario) error {
+	cluster := source.GetCluster()
+	meter := newTrafficMeter(&cluster, source.Slots)
+	summary, err := sim.Run(ctx, source, sim.Options{OnDatagram: meter.addDatagram, OnStatus: meter.addStatus})
+	if err != nil && ctx.Err() == nil && summary != nil && summary.FirstSlot == 0 {
+		return nil
+	}
+	for link, sums := range meter.byLink {
+		if index := slices.IndexFunc(p.LinkClasses, func(class LinkClass) bool { return class.Link == convertLink(link) }); index >= 0 {
+			p.LinkClasses[index].LateBytesPerMonth = getRole(sums.getTraffic(source.Slots).Controllers, RoleAnyController).BytesPerMonth
+		}
+	}
+	return err
 }

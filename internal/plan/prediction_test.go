@@ -93,3 +93,11 @@ func TestCancellationIsAnError(t *testing.T) {
 		t.Errorf("error=%v, expected context.Canceled", err)
 	}
 }
+
+func TestQuietDayHasHigherBytesForLateDatagrams(t *testing.T) {
+	for _, class := range predictShortRun(t, newMixedCluster()).Quiet.LinkClasses {
+		if bytes := getRole(class.Roles, RoleAnyController).BytesPerMonth; class.LateBytesPerMonth <= bytes {
+			t.Errorf("link=%v: late_bytes_per_month=%.0f, expected more than %.0f", class.Link, class.LateBytesPerMonth, bytes)
+		}
+	}
+}

@@ -136,5 +136,8 @@ func (p *Plan) printLinkClass(table textTable, class LinkClass) {
 		}
 	}
 	printRoles("GB per 30 days, as metered", RoleCommitteeMember, RoleOtherController)
+	printRow(fmt.Sprintf("    mean, if up to %v late", lateJitter), func(run LinkClass) any {
+		return formatIf(run.LateBytesPerMonth > 0, "%.1f", run.LateBytesPerMonth/1e9)
+	})
 	printRoles("The same, if roles did not rotate", slotRoles...)
 }

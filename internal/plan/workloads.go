@@ -2,9 +2,11 @@ package plan
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	MinSlotCount = 48
 	// calmSlotDivisor shortens the calm run, whose slots hardly differ. On a quiet day, a few slots with repairs move the mean.
 	calmSlotDivisor = 4
+	// lateJitter is the undeclared jitter of the late quiet day.
+	lateJitter = 10 * time.Millisecond
 )
 
 // workload returns one of the scenarios that a plan simulates.
@@ -47,6 +51,24 @@ func newQuietScenario(cluster *model.Cluster, options Options) *scenario.Scenari
 	proposals.Pattern, proposals.PerSlot, proposals.StageCount, proposals.MeanHoldSlots = scenario.PatternStages, getProposerCount(cluster), 4, 240
 	// An output of 0 kW has no holds and so smaller datagrams. A short run would otherwise measure one case or the other, by its seed.
 	proposals.MinKilowatts, proposals.OthersProposeZero = proposals.MaxKilowatts/4, true
+	return source
+}
+
+// newLateQuietScenario is the quiet day with up to lateJitter more delay on each link than is declared.
+// Hosts that wake late have the same effect: the datagrams that miss their deadlines are repaired.
+func newLateQuietScenario(cluster *model.Cluster, options Options) *scenario.Scenario {
+	source, overrideIndexes := newQuietScenario(cluster, options), map[time.Duration]int{}
+	source.Slots = max(source.Slots/calmSlotDivisor, MinSlotCount)
+	for id := range cluster.GetSize() {
+		jitter := min(cluster.GetLink(model.NodeID(id)).Jitter+lateJitter, model.MaxLinkDelay)
+		if _, found := overrideIndexes[jitter]; !found {
+			overrideIndexes[jitter] = len(source.LinkOverrides)
+			link := scenario.Link{JitterMs: new(timeutil.ConvertToMilliseconds(jitter))}
+			source.LinkOverrides = append(source.LinkOverrides, scenario.LinkOverride{Link: link})
+		}
+		target := &source.LinkOverrides[overrideIndexes[jitter]].Target
+		target.IDs = append(target.IDs, id)
+	}
 	return source
 }
 
