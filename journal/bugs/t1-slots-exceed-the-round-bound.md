@@ -28,6 +28,13 @@ On 500 new runs, 71 failed before and 24 after, and the valid time rose from 96.
 - **Tests:** `rounds/late_slots_test.go`, `schedule/crashes_test.go`, `TestAnnouncerSendsTheDecisionToEachReceiverOnce`, and the scenario `promises-overtake-votes`. The longer wait limit has no test of its own.
 - **Cost:** round 2 starts 8 ms later if no proposal arrives. A late slot of a small committee takes up to 15 more datagrams for each announcer and coordinator.
 
+### A round that was shorter than the broadcast
+
+- **Cause** (6003227, without any fault): with few acceptors and many narrow links, the broadcast takes longer than a round. After a proposal at `CollectLimit`, round 2 timed out while the decision was under way.
+- **Fix:** a round lasts at least for the votes and the broadcast. 12 of 12 reduced runs failed before, and none after. A later repetition of the vote had changed nothing.
+- **Cost:** on such networks, each round that a crash adds is as much longer.
+- **Test:** `TestLateRefusalWithASlowBroadcastIsDecidedInRound2`.
+
 ## What failed
 
 | Variant | Result |
@@ -47,8 +54,24 @@ On 500 new runs, 71 failed before and 24 after, and the valid time rose from 96.
 - With nearly t crashes on links of 128 kbit/s or less, or of 50 ms or more, the backlog can still reach the stall or the wait limit. The slots that it skips are left to recovery.
 - Some acceptors promise round 1 just before the prepared ballot arrives, and a bare quorum then needs round 2. Counting both ballots together would end that, but changes the safety argument.
 - Campaign run 5014984 passes now, but no change addresses its trace: a stall that outlasts the restarts that caused it.
-- Three of the 15 listed runs still fail. In 6003227, one coordinator got the previous decision 65 ms before the others, and the acceptors stopped waiting for a match.
-  5004440 is a backlog on 64 kbit/s, and 5016372 is traced below. Seven of the 15 had passed before these changes only because the draws had moved. None of 600 new campaign runs of up to 70 controllers failed.
+- In an earlier trace of 6003227, one coordinator got the previous decision 65 ms before the others, and the acceptors stopped waiting for a match.
+  Of the other listed runs, 5004440 is a backlog on 64 kbit/s, and 5016372 is traced below. Seven of the 15 had passed before these changes only because the draws had moved. None of 600 new campaign runs of up to 70 controllers failed.
+
+### Under a stride
+
+`planFirstReport` waits only while the slot before is running, and under a stride that slot runs no instance. So an acceptor can promise round 1 just before the previous instance's decision, and then refuses the prepared ballot.
+Waiting for the previous instance was tried, and **not kept:**
+
+| Runs | Before | After |
+|---|--:|--:|
+| A round too many, in 800 generated runs with t crashes | 7 | 4 |
+| Any failure, in those runs | 56 | 54 |
+| `late-decision-implies-slots`, 40 seeds | 15 | 12 |
+
+The totals do not differ significantly, and two of those 12 seeds are among the three that CI runs. That scenario passes by the luck of its seeds.
+Most failures are of another kind: in six traces, later slots had overtaken the open one in a backlog, and it was left to recovery. That needs a fix first.
+
+Of 500 generated runs without a fault, 7 had a slot open after 1.5 s, all on links of 100 ms. In the one trace, the stride had just fallen, so the slot began about 1 s late, and then took two rounds.
 
 ### After an overload
 

@@ -130,7 +130,9 @@ func (b *builder) deriveRounds() {
 		// The promises of a quorum arrive while the previous slot's proposals are still being sent, so only one of the two bursts counts.
 		timing.Cycle = 2*(b.core.GetHop(b.voter)-b.core.queueDelay) + b.core.getBurst(b.Quorums.Majority)*5/4
 	}
-	timing.Round = max((timing.Gather+proposeTime)*5/4, model.DecisionDeadline/2)
+	// A proposal at CollectLimit reaches the acceptors as round 2 starts. They must have its decision before that round times out.
+	decisionTime := timing.VoteTime - proposeTime + timing.Spread + timing.Hop + timeconst.SkewAllowance
+	timing.Round = max((timing.Gather+proposeTime)*5/4, model.DecisionDeadline/2, decisionTime)
 	timing.SecondRound = max(pull+timing.RoundTrip+timeconst.SkewAllowance, max(timing.Collect, timing.Gather)+proposeTime+voteHop, timing.CollectLimit+proposeTime, timing.Round)
 	b.extendCollection(timing.SecondRound - proposeTime)
 }
