@@ -9,3 +9,24 @@
 
 - **Tests:** stride_outlasts_long_delay.py and repaired_rate_stays_scheduled.py in repro/links.
 - **Cost:** five pulls for each repeated check.
+
+## A delay of all links in a large cluster (partly fixed)
+
+A model tester of large clusters saw slowdowns 19 to 37 s after the repair, on 1,000 processes. The simulator shows the same.
+
+- **Cause:** a site with a slowdown pulls the newest decided slot from another zone, to get the round trips that end it. Under a stride that slot is a refused one, for which no peer answers.
+  So 40% of the sites kept their old measurement, and the votes stayed just below the three fifths that lower the delay. The rate check had the same error.
+- **Fix:** both checks name an instance. Also, a certifier drafts as soon as all have acknowledged and a majority votes for a shorter delay, instead of after the old schedule's timeout.
+
+The table has the seconds from the repair to the end of the slowdown, and of the stride. All runs are simulated, with 20 zones and two or three seeds. The limits are 10 and 16 s.
+
+| Sites, delay | Before | The checks name an instance | The earlier draft too |
+|---|---|---|---|
+| 300, 250 ms | 9.5 to 10.3; 15.3 to 15.5 | 6.3; 13.5 to 14.3 | Not measured |
+| 1,000, 250 ms | 15 to 17.8; 14.5 to 17.3 | 6 to 6.3; 13.3 to 13.5 | Not measured |
+| 300, 400 ms | 10.5 to 13.3; 18.5 to 20.3 | 10.5 to 11.3; 18.5 to 19.3 | 7.5 to 8.3; 14.5 to 16.3 |
+| 1,000, 400 ms | 23 to over 30; 21.5 to over 30 | 13 to 13.8; 20.5 to 21.3 | 9.8 to **11.5**; **17.5 to 18.3** |
+
+- **Left:** the bold figures. Until the new roster, each step still waits for the offers by the old schedule, so a slot can also take over 1.5 s. The run on 1,000 processes was not repeated, so repro/scale/repaired_delay_stays_scheduled.py stays an expected failure.
+- **Cost:** under a stride, those pulls now get their answers.
+- **Tests:** `TestSlowdownEndsSoonAfterItsRepairUnderAStride`, `TestDraftThatLowersTheNetworkDelayDoesNotWaitForItsTimeouts`.

@@ -183,13 +183,15 @@ func (m *LinkMeter) isRemote(peer model.NodeID) bool {
 // HandleTimer pulls an item, if no traffic is left to measure. Nobody answers a controller that
 // is unlisted, and one that has lost its roles has few round trips and receives no bursts.
 func (m *LinkMeter) HandleTimer(timer step.Timer) {
-	peer, pull := m.schedule.ChoosePeer(m.schedule.IsIdle), &wire.Pull{Slot: m.schedule.Decisions.NewestDecided, Item: wire.ItemDecision}
+	// No peer answers for a slot that a stride has refused.
+	table := m.schedule.Decisions
+	peer, pull := m.schedule.ChoosePeer(m.schedule.IsIdle), &wire.Pull{Slot: table.GetPreviousInstance(table.NewestDecided + 1), Item: wire.ItemDecision}
 	if timer.Kind == timerDelayCheck && !m.isRemote(peer) {
 		peer = m.schedule.ChoosePeer(m.isRemote)
 	}
 	if timer.Kind == timerRateCheck && m.schedule.GetOwnPath().IsNarrow() {
 		// The answer to a pull of the decision holds the verdict too, and a burst of those could fill a narrow link for most of a slot.
-		pull.Slot, pull.Item = m.ctx.Slot-m.schedule.Decisions.GetActionDelay(), wire.ItemVerdict
+		pull.Slot, pull.Item = table.GetPreviousInstance(m.ctx.Slot+1-table.GetActionDelay()), wire.ItemVerdict
 	}
 	if m.ctx.Send(peer, budget.Probe, pull); timer.Kind == timerRateCheck {
 		m.ctx.SendCopies(peer, budget.Probe, pull, min(minQueuedGaps-1, m.ctx.Governor.GetRemaining(budget.Probe)))

@@ -216,6 +216,7 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 			round.failedCollectors = append(round.failedCollectors, parent)
 		}
 		c.redraftForSlowLink(round, ack.Requests)
+		c.advanceDraft(round)
 		c.tryCertify(round)
 	} else if ack.Leaves.Count > 0 {
 		// The report starts the timeouts of its leaves.

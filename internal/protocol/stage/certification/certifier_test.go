@@ -29,8 +29,12 @@ type certifierFixture struct {
 
 // newCertifier returns a certifier of slot, which has just received the decision. unlisted has been so since before the previous slot.
 func newCertifier(unlisted []model.NodeID, change func(*wire.Decide)) *certifierFixture {
+	return newCertifierWithRoster(roster.Roster{Unlisted: unlisted}, 1, change)
+}
+
+func newCertifierWithRoster(content roster.Roster, actionDelay model.Slot, change func(*wire.Decide)) *certifierFixture {
 	topology := componenttest.NewTopology()
-	members := componenttest.New(topology, 0).NewRoster(slot-5, 1, roster.Roster{Unlisted: unlisted})
+	members := componenttest.New(topology, 0).NewRoster(slot-5, actionDelay, content)
 	f := &certifierFixture{Fixture: componenttest.New(topology, topology.GetRoles(slot+1, members).GetCertifiers()[0]), layout: topology.GetLayout(slot, members)}
 	f.log = f.NewLog()
 	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log, f.Stubs.CertifyCensus, f.Stubs.ConcludeRound)
@@ -182,6 +186,20 @@ func TestCertifierContradictsADraftThatLeavesOutAControllerItHeard(t *testing.T)
 	f.HandleDraft(&wire.Draft{Slot: slot + 1, Anchor: slot, ID: f.NewRoster(slot-1, 1, roster.Roster{Unlisted: roster.Set{5}}).ID})
 	if draft := f.takeDraft(); draft == nil || draft.CountMissing() > 0 {
 		t.Errorf("draft=%+v, expected one that lists everyone", draft)
+	}
+}
+
+func TestDraftThatLowersTheNetworkDelayDoesNotWaitForItsTimeouts(t *testing.T) {
+	f := newCertifierWithRoster(roster.Roster{Network: roster.Slowdown{Delay: 400}}, roster.MaxActionDelay, nil)
+	for group, head := range f.layout.Heads {
+		ack := newAck()
+		ack.ForGroup, ack.Group, ack.Levels = true, group, groupLevels
+		ack.Votes.Delay.Faster.Count = uint32(f.layout.Positions[head].End - head - 1)
+		f.HandleAck(f.Schedule.GetHead(slot, group), ack)
+	}
+	f.RunUntil(f.Now+f.layout.Timing.AckTimeout/2, f)
+	if sent := componenttest.TakeSent[*wire.Roster](f.Fixture).Messages; len(sent) == 0 || sent[0].Network.Delay != 0 {
+		t.Errorf("rosters=%+v within half of AckTimeout, expected a draft without the delay", sent)
 	}
 }
 

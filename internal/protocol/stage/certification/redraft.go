@@ -22,6 +22,18 @@ func (c *Certifier) redraftForSlowLink(round *certifierSlot, requests roster.Ent
 	}
 }
 
+// advanceDraft moves the draft forward once all controllers have acknowledged, and most have measured a shorter delay than the roster states
+// for all links. The timeouts of that delay would postpone the draft by seconds.
+func (c *Certifier) advanceDraft(round *certifierSlot) {
+	members := round.anchor.Roster
+	if members.Network.Delay == 0 || round.draft != nil || round.countMissing() > len(members.Unlisted) || len(c.listAwaited(round)) > 0 {
+		return
+	}
+	if 2*int(round.tally.Merge().Votes.Delay.Faster.Count) > c.schedule.Topology.Cluster.CountMembers() {
+		c.scheduleDraft(round, c.ctx.Now)
+	}
+}
+
 // redraftForTimeouts drafts again, for a later slot, if more controllers have timed out than canUnlistBeforeTimeout accepts, after a draft
 // that changed nothing. The later rounds inherit the timeouts, but often only after their own drafts.
 func (c *Certifier) redraftForTimeouts(round *certifierSlot) {
