@@ -20,6 +20,8 @@ const (
 	SiteMaintenance SiteState = "maintenance"
 	// SiteUnknown is the state of all other sites at a controller that is not armed.
 	SiteUnknown SiteState = "unknown"
+	// SiteRemoved occurs only in FleetFeeders, for a former member that can have a part of the fleet's stranded load.
+	SiteRemoved SiteState = "removed"
 )
 
 // FleetLoad describes the load of a site, a zone or the fleet. The values follow from the sites' shares.

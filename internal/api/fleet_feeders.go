@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/mistral-grid/gridpact/client"
@@ -69,12 +70,29 @@ func (s *service) selectFeederSites(request *http.Request, table model.FeederTab
 	}
 	query.Sites = cmp.Or(query.Sites, client.AllSites)
 	fleet, _, err := s.readFleet(request.Context(), query)
+	if fleet.StrandedKilowatts != nil && *fleet.StrandedKilowatts > 0 {
+		fleet.Sites = append(fleet.Sites, listRemovedSites(s.backend.GetConfiguration(), query)...)
+		slices.SortFunc(fleet.Sites, func(a, b client.FleetSite) int { return cmp.Compare(a.ID, b.ID) })
+	}
 	for _, site := range fleet.Sites {
 		if start, end := table.FindSite(model.NodeID(site.ID)); start < end && site.ID >= int(firstID) {
 			sites = append(sites, site)
 		}
 	}
 	return sites, err
+}
+
+// listRemovedSites returns those that match query. Their last witnesses add their load to the totals until the table changes.
+func listRemovedSites(configuration *backend.Configuration, query client.FleetQuery) (sites []client.FleetSite) {
+	for _, id := range configuration.Cluster.Removed {
+		site := client.FleetSite{
+			Site: convertSite(configuration, id), Zone: getZoneName(configuration, configuration.Cluster.Zones[id]), State: client.SiteRemoved,
+		}
+		if matchesQuery(&site, query) {
+			sites = append(sites, site)
+		}
+	}
+	return sites
 }
 
 // fetchFleetFeeders leaves lane while it waits for other sites.

@@ -10,15 +10,16 @@ import (
 	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 // absentLoadTimeout bounds the delay that the witnesses' answers add to the reply to a release.
 const absentLoadTimeout = time.Second
 
-// fetchAbsentFeederLoad returns the load that the unlisted sites can have off, as far as their witnesses answer in time.
+// fetchAbsentFeederLoad returns the load that the unlisted and the fenced sites can have off, as far as their witnesses answer in time.
 func (s *service) fetchAbsentFeederLoad(ctx context.Context, status *model.Status) (kilowatts int64) {
 	configuration := s.backend.GetConfiguration()
-	sites := slices.DeleteFunc(slices.Clone(status.Unlisted), func(id model.NodeID) bool {
+	sites := slices.DeleteFunc(slices.Clone(roster.Set(status.Unlisted).Union(status.Fenced)), func(id model.NodeID) bool {
 		start, end := configuration.Cluster.Policy.Feeders.FindSite(id)
 		return start == end
 	})

@@ -3,6 +3,7 @@ package fleetview
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/webpage"
@@ -82,6 +83,9 @@ func NewFeederTables(sites []client.SiteFeeders) (loads, feeders webpage.Table) 
 		sums += " The sums omit the sites without a report."
 	}
 	loads.Note = fmt.Sprintf("%s, %d of them without a report: %s", webpage.FormatCount(len(sites), "site"), unknownCount, sums)
+	if slices.ContainsFunc(sites, func(site client.SiteFeeders) bool { return site.State == client.SiteRemoved }) {
+		loads.Note += " The open feeders of a removed site are in the fleet's stranded load until the feeder table changes. Close them locally."
+	}
 	if unconfirmedCount > 0 {
 		loads.Note += fmt.Sprintf(" Unconfirmed: %s with a command to open and no current position report.",
 			webpage.FormatCount(unconfirmedCount, "feeder"))
