@@ -31,3 +31,5 @@ So does 5006825, since the fixes of [backlogs](../skipped-slots.md); which of th
 
 The first version took some crashes for lapses, and two acceptance tests failed. A mark can count a controller out a slot before the late one, so the comparison now uses the roster.
 On tight links too, the single late mark of a crash no longer counts (`TestSingleLateMarksOfCrashesRaiseNoActionDelayOnTightLinks`).
+
+**Left:** the scenario of `TestKnownIssueBurstsInvalidateOutputsWithMaxFaultsDead` fails on 6 of 40 simulated seeds. In one trace, an instance of the bare quorum took 1.3 s, and the next lacked an output. A site then had leases, but no mark for over 1 s.

@@ -60,7 +60,7 @@ On 500 new runs, 71 failed before and 24 after, and the valid time rose from 96.
 ### Under a stride
 
 `planFirstReport` waits only while the slot before is running, and under a stride that slot runs no instance. So an acceptor can promise round 1 just before the previous instance's decision, and then refuses the prepared ballot.
-Waiting for the previous instance was tried, and **not kept:**
+`promise-precedes-the-previous-instance` in testdata/known shows it. Waiting for the previous instance was tried, and **not kept:**
 
 | Runs | Before | After |
 |---|--:|--:|

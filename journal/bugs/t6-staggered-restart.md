@@ -15,3 +15,5 @@
 | All three | 13 |
 
 None is distinguishable from the rate without it. A fix must keep the roles from acceptors that have not reported, before any roster says so.
+
+Since acceptors [pass on split proposals](n572-three-different-proposals.md), 2 of 40 simulated runs are late, at worst after 2.3 s. That is too few to show a gain.
