@@ -136,6 +136,7 @@ func (s *State) blockSite(site model.NodeID) {
 	if index, isBlocked := slices.BinarySearch(s.blocked, site); !isBlocked {
 		s.blocked = slices.Insert(slices.Clone(s.blocked), index, site)
 		s.unblocked = removeFunc(s.unblocked, func(u unblock) bool { return u.site == site })
+		s.floorKeptThrough = 0
 		// Rounding can have raised other sites to the bound of this one, so ask for a census.
 		s.addRaises(bounds.Table{})
 	}

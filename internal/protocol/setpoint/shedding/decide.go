@@ -190,7 +190,7 @@ func (s *State) adoptEpoch(cluster, previous *model.Cluster, unlisted []model.No
 		}
 	}
 	s.discardEarlierCensuses()
-	s.orderCensus = orderCensus{}
+	s.orderCensus, s.floorKeptThrough = orderCensus{}, 0
 	// A policy without a minimum hold keeps no timer, so the first minimum hold counts from this slot.
 	if cluster.Policy.MinHold > 0 && s.policy.HoldTimer == (policy.Timer{}) && s.policy.Output > 0 {
 		s.policy.HoldTimer = policy.Timer{Start: s.slot, IsPending: true}

@@ -59,3 +59,19 @@ func TestLoweringsMergeAlikeInAnyOrder(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "encoding", encodeMerged(0, 2, 1), encodeMerged(0, 1, 2))
 }
+
+// N894
+func TestBlockEndsTheWaitOfAKeptFloor(t *testing.T) {
+	const slot = encodingSlot + 1
+	cluster := new(model.NewCluster(3, 1, 1))
+	kept := State{slot: encodingSlot, floor: 800, floorCount: 1, floorKeptThrough: slot + 5}
+	for _, isBlocked := range []bool{false, true} {
+		state, expected := kept, uint32(800)
+		if state.advanceTo(slot); isBlocked {
+			state.blockSite(1)
+			expected = 0
+		}
+		state.updateKeptFloor(cluster, &Offer{}, &Evidence{MarkedSlot: encodingSlot})
+		testutil.RequireEqual(t, "floor", state.floor, expected)
+	}
+}

@@ -1,4 +1,4 @@
-# N894: too much load is shed
+# N894: a holder was removed while the floor awaited the census of a lowering.
 name: feeders-700666
 controllers: 6
 max_faults: 1
