@@ -44,7 +44,7 @@ if get_option('empty', 0) or get_option('drop', 0):
     cluster.kill_nodes([SURVIVOR])
     cluster.disks.erase_data([SURVIVOR])
     cluster.start_nodes([SURVIVOR])
-poll_until(lambda: get_stage(3) == 'stable', get_option('wait', 20))
+poll_until(lambda: get_stage(3) == 'stable' and cluster.has_output(ORDER_KW), get_option('wait', 20))
 cluster.http.print_statuses([3, SURVIVOR])
 is_valid = cluster.has_output(ORDER_KW)
 result = cluster.cli.apply_edit(3, lambda text: set_key(text, 'min_hold_ms', 1000), check=False)

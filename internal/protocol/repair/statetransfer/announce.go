@@ -1,9 +1,12 @@
 package statetransfer
 
 import (
+	"slices"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/terms"
 )
 
 // Acceptors with empty or restored disks have only an old configuration. The cluster can since have added members,
@@ -15,10 +18,9 @@ const (
 	maxStallPeriodSlots = 32
 )
 
-// getStallPeriod returns the slots between a controller's announcements to the committee during a stall.
+// getStallPeriod returns the slots between a controller's announcements to the committee of term during a stall.
 // Together they are about one datagram per slot and acceptor.
-func (t *Transfer) getStallPeriod() int {
-	term := t.log.Terms.GetCurrent()
+func getStallPeriod(term *terms.Term) int {
 	return min(max(term.Cluster.CountMembers()/len(term.Committee), 1), maxStallPeriodSlots)
 }
 
@@ -28,10 +30,8 @@ func (t *Transfer) announceCluster() {
 		return
 	}
 	term := t.log.Terms.GetCurrent()
-	if turn, period := t.ctx.Slot+model.Slot(t.ctx.ID), model.Slot(t.getStallPeriod()); turn%period == 0 &&
-		t.schedule.IsStalled() && t.slotCount > startDelaySlots {
-		index := (turn/period + model.Slot(t.ctx.ID)) % model.Slot(len(term.Committee))
-		t.sendAnnouncement(term.Committee[index], 0)
+	if t.schedule.IsStalled() && t.slotCount > startDelaySlots {
+		t.announceToCommittees()
 	}
 	if t.ctx.Slot%announcementPeriodSlots != 0 {
 		return
@@ -48,6 +48,17 @@ func (t *Transfer) announceCluster() {
 	} else if lowest := findLowestMember(term.Cluster); receiver < lowest && lowest >= model.MinControllers {
 		// These removed sites can be all members of an earlier epoch, whose configuration has nobody else to ask.
 		t.sendAnnouncement(receiver, 0)
+	}
+}
+
+// announceToCommittees includes each earlier committee, because a backup of its term makes that the one that listens.
+func (t *Transfer) announceToCommittees() {
+	current := t.log.Terms.GetCurrent()
+	for _, term := range slices.Backward(t.log.Terms.ListTerms()) {
+		turn, period := t.ctx.Slot+model.Slot(t.ctx.ID), model.Slot(getStallPeriod(term))
+		if term.ID <= current.ID && (turn+model.Slot(current.ID-term.ID))%period == 0 {
+			t.sendAnnouncement(term.Committee[(turn/period+model.Slot(t.ctx.ID))%model.Slot(len(term.Committee))], 0)
+		}
 	}
 }
 

@@ -20,7 +20,7 @@ const minListenSlots = 12
 
 // getListenSlots returns the slots after the start in which every running controller sends two announcements or more.
 func (t *Transfer) getListenSlots() int {
-	return max(minListenSlots, startDelaySlots+2*t.getStallPeriod())
+	return max(minListenSlots, startDelaySlots+2*getStallPeriod(t.log.Terms.GetCurrent()))
 }
 
 // listensWithToken reports whether a first start still waits for the announcement of an earlier one.

@@ -32,8 +32,10 @@ const (
 	startDelaySlots = 2
 	// requestsPerPeer is how often every acceptor is asked before a read ends without its answer.
 	requestsPerPeer = 4
-	// maxResumeSweeps bounds the search among the other controllers. The acceptors divide it, so together they ask each several times.
+	// maxResumeSweeps bounds the repetition of the search among the other controllers, which each acceptor completes at least once.
 	maxResumeSweeps = 16
+	// replyTimeoutSlots is how long a read waits for the other controllers after it has asked each. It allows for undeclared delays.
+	replyTimeoutSlots = 8
 	// After eagerSlots, a read sends requests only in every slowPeriodSlots-th slot, because it can last for days on a metered link.
 	eagerSlots, slowPeriodSlots = 240, 4
 )
@@ -51,6 +53,8 @@ type read struct {
 	newest    consensus.Predecessor
 	acceptors sweep
 	others    sweep
+	// sweptSlotCount is Transfer.slotCount at the end of the first sweep of the others, or 0.
+	sweptSlotCount int
 	// newestStored is the newest slot in the history of any controller that has answered.
 	newestStored model.Slot
 }
@@ -122,13 +126,25 @@ func (t *Transfer) StartSlot() {
 	case state == model.DiskUnused && (floor == 0 || t.log.MayBeFirstStart()) && !t.isResuming:
 		// The horizon read shows a first start with tokens, and needs the budget.
 	case t.read == nil || t.read.request.Floor != floor || t.read.term != t.log.Terms.GetCurrent():
-		t.read = &read{request: &wire.StateRequest{Token: t.ctx.Random.Uint64(), Floor: floor}, term: t.log.Terms.GetCurrent(), startSlotCount: t.slotCount, hasAnswered: map[model.NodeID]bool{}}
+		t.startRead(floor)
 	default:
 		t.finishIfComplete()
 	}
 	if t.updateHandoverRead() || t.command != nil || t.read != nil && t.isRequestSlot(t.slotCount-t.read.startSlotCount) {
 		t.SetTimer(timerRequests, 0, t.schedule.DrawQuietTime())
 	}
+}
+
+// startRead keeps the state that the previous read has found, because its holder may not answer again.
+func (t *Transfer) startRead(floor model.Slot) {
+	next := &read{
+		request: &wire.StateRequest{Token: t.ctx.Random.Uint64(), Floor: floor}, term: t.log.Terms.GetCurrent(),
+		startSlotCount: t.slotCount, hasAnswered: map[model.NodeID]bool{},
+	}
+	if t.read != nil {
+		next.newest, next.newestStored = t.read.newest, t.read.newestStored
+	}
+	t.read = next
 }
 
 // needsResume reports whether the acceptor can lack the newest state. A current disk covers only the votes of its own terms.
@@ -172,6 +188,9 @@ func (t *Transfer) HandleTimer(step.Timer) {
 			id := model.NodeID((index + offset) % term.Cluster.GetSize())
 			return id, !r.hasAnswered[id] && !term.IsAcceptor(id) && term.Cluster.IsMember(id)
 		})
+		if r.others.completedCount > 0 && r.sweptSlotCount == 0 {
+			r.sweptSlotCount = t.slotCount
+		}
 	}
 	t.continueSweep(&r.acceptors, r.request, len(term.Committee), func(index int) (model.NodeID, bool) {
 		id := term.Committee[(index+offset*len(term.Committee)/term.Cluster.GetSize())%len(term.Committee)]
@@ -306,13 +325,14 @@ func (t *Transfer) GetNewestStateSlot() model.Slot {
 func (t *Transfer) finishIfComplete() {
 	r, term, state := t.read, t.read.term, t.log.GetDiskStatus().State
 	hasAskedAll := len(r.hasAnswered) >= term.Cluster.CountMembers() || r.acceptors.completedCount > requestsPerPeer && r.tally.CountAnswers() >= term.Quorums.Majority
-	hasAskedOthers := len(r.hasAnswered) >= term.Cluster.CountMembers() || r.others.completedCount > 1 || r.acceptors.completedCount > maxResumeSweeps
+	hasAskedOthers := len(r.hasAnswered) >= term.Cluster.CountMembers() ||
+		r.sweptSlotCount != 0 && t.slotCount > r.sweptSlotCount+replyTimeoutSlots && (r.others.completedCount > 1 || r.acceptors.completedCount > maxResumeSweeps)
 	if t.isResuming {
 		t.log.ExtendLoss(t.GetNewestStateSlot())
 	}
 	switch {
 	case !t.needsResume():
-	case t.IsFetching || t.log.Terms.IsOutdated():
+	case t.IsFetching || t.log.Terms.IsOutdated() || term != t.log.Terms.GetCurrent():
 		return
 	case t.isResuming && t.GetNewestStateSlot() >= t.ctx.Slot:
 		// No earlier slot can continue that state, and the horizons that would stop the votes are lost.
@@ -333,8 +353,10 @@ func (t *Transfer) finishIfComplete() {
 		// The rounds of the newest stored slot can outlast that slot.
 		t.log.RaiseFloor(t.GetNewestStateSlot())
 		t.log.FinishCatchUp(r.newest, model.DiskCurrent)
+		// In a large cluster, the read can outlast the waiver that the command has started.
+		t.log.WaiveHorizonQuorum()
 		t.isResuming, t.resumedTerm = false, term.ID
-	case r.tally.NeedsCopies(term.Quorums) && (t.isListening() || t.HasNewerPeer()):
+	case r.tally.NeedsCopies(term.Quorums) && (t.isListening() || t.HasNewerPeer() || !hasAskedOthers):
 		return
 	case !t.isResuming && r.request.Floor != 0 && r.tally.CoversEveryMajority(term.Quorums):
 		// With a vote log, the acceptor would also count for a read of the previous committee.

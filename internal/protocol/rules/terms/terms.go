@@ -89,6 +89,9 @@ func (t *Table) SetConfigurations(configurations []*model.Configuration) {
 	t.EnterTerm(currentID)
 }
 
+// ListTerms returns the terms in ascending order. The caller must not change the list.
+func (t *Table) ListTerms() []*Term { return t.terms }
+
 // GetNewest returns the newest term, which may not have begun.
 func (t *Table) GetNewest() *Term { return t.terms[len(t.terms)-1] }
 
