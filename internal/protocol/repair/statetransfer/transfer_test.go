@@ -2,6 +2,7 @@ package statetransfer_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/componenttest"
@@ -13,7 +14,10 @@ import (
 )
 
 func TestStateReplyReportsAVoteOnlyAfterItsSync(t *testing.T) {
-	for hasDiskFailed, expectedCount := range map[bool]int{false: 1, true: 0} {
+	for hasDiskFailed, expected := range map[bool]struct{ beforeSync, afterSync []string }{
+		false: {afterSync: []string{"token=1 hasVote=true"}},
+		true:  {beforeSync: []string{"token=0 hasVote=false"}},
+	} {
 		topology := componenttest.NewTopology()
 		f := componenttest.New(topology, topology.Committee[0])
 		log, value := f.NewLog(), componenttest.NewDecide(f.Slot, 700, topology.Initial).Value
@@ -24,9 +28,14 @@ func TestStateReplyReportsAVoteOnlyAfterItsSync(t *testing.T) {
 		}
 
 		statetransfer.New(f.Context, f.Schedule, log).HandleRequest(topology.Committee[1], &wire.StateRequest{Token: 1})
-		countReplies := func() int { return len(componenttest.TakeSent[*wire.StateReply](f).Messages) }
-		testutil.RequireEqual(t, "replies before the sync", countReplies(), 0)
+		describeReplies := func() (descriptions []string) {
+			for _, reply := range componenttest.TakeSent[*wire.StateReply](f).Messages {
+				descriptions = append(descriptions, fmt.Sprintf("token=%d hasVote=%t", reply.Token, reply.Newest.Slot == f.Slot))
+			}
+			return descriptions
+		}
+		testutil.RequireEqual(t, "replies before the sync", describeReplies(), expected.beforeSync)
 		log.HandleSync(f.Effects.SyncSequence)
-		testutil.RequireEqual(t, "replies after the sync", countReplies(), expectedCount)
+		testutil.RequireEqual(t, "replies after the sync", describeReplies(), expected.afterSync)
 	}
 }
