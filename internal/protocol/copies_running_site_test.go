@@ -31,7 +31,7 @@ func TestStaggeredCopiesKeepTheOrderOfAControllerOutsideTheCommittee(t *testing.
 			// An exchange of outputs reaches an acceptor in time only by chance.
 			c.loseMessages(func(from, _ model.NodeID, message wire.Message) bool {
 				_, isStateReply := message.(*wire.StateReply)
-				return from == holder && !(isStateReply && test.answersEarlierRead)
+				return from == holder && (!isStateReply || !test.answersEarlierRead)
 			})
 			c.startFromCopies(slices.DeleteFunc(restored, func(id model.NodeID) bool { return slices.Contains(acceptors[:2], id) })...)
 			c.runFor(5 * time.Second)
