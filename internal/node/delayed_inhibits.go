@@ -12,6 +12,16 @@ import (
 type inhibitOrigin struct {
 	setAt      time.Time
 	connection net.Conn
+	// otherSetAt is when a connection other than connection last set the inhibit, or zero.
+	otherSetAt time.Time
+}
+
+// getOtherSetTime returns when a connection other than connection last set the inhibit, or zero.
+func (o inhibitOrigin) getOtherSetTime(connection net.Conn) time.Time {
+	if connection == o.connection {
+		return o.otherSetAt
+	}
+	return o.setAt
 }
 
 // inhibitTimes holds the origin of each inhibit that a client has set, on any interface. The key has only IsForSite and Point.
@@ -20,13 +30,13 @@ type inhibitTimes map[backend.Inhibit]inhibitOrigin
 // admitChange refuses the end of an inhibit that another connection has set after the client can have sent change.
 func (t *inhibitTimes) admitChange(change backend.Inhibit) error {
 	key := backend.Inhibit{IsForSite: change.IsForSite, Point: change.Point}
-	origin := (*t)[key]
+	otherSetAt := (*t)[key].getOtherSetTime(change.Connection)
 	switch {
 	case change.IsOn && *t == nil:
-		*t = inhibitTimes{key: {time.Now(), change.Connection}}
+		*t = inhibitTimes{key: {time.Now(), change.Connection, otherSetAt}}
 	case change.IsOn:
-		(*t)[key] = inhibitOrigin{time.Now(), change.Connection}
-	case !change.SentAfter.IsZero() && origin.setAt.After(change.SentAfter) && origin.connection != change.Connection:
+		(*t)[key] = inhibitOrigin{time.Now(), change.Connection, otherSetAt}
+	case !change.SentAfter.IsZero() && otherSetAt.After(change.SentAfter):
 		return inbound.ErrInhibitOrderUnknown
 	default:
 		delete(*t, key)

@@ -71,4 +71,13 @@ func TestWriteOnAnOlderConnectionDoesNotEndAnInhibit(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		requireReply(t, master, request)
 	}
+
+	// N920: a delayed set must not hide another connection's inhibit from the delayed end that follows it.
+	requireReply(t, sendRawRequest(t, httpAddress, strings.Replace(httpEnd, "DELETE", "PUT", 1)), " 200 ")
+	for _, exchange := range [][2]string{{modbusSet, modbusSet}, {modbusSet, modbusSet}, {modbusEnd, modbusBusy}} {
+		_, err := master.Write([]byte(exchange[0]))
+		testutil.RequireNoError(t, err)
+		requireReply(t, master, exchange[1])
+	}
+	testutil.RequireEqual(t, "inhibit after the delayed set and end", cluster.listFeeders(0).IsInhibited, true)
 }

@@ -23,6 +23,9 @@ But no write precedes its connection, or the redirect that it follows. So the en
 
 **Cost:** a master that keeps its connection open must reconnect to end an inhibit that another has set. The kernel's times are exact to 10 ms, so an inhibit from that time after a new connection's handshake counts as earlier.
 
+**N920**, found by a model tester of that fix: a delayed set made its connection the inhibit's origin, so the delayed end after it skipped the check.
+The origin now keeps the newest time of any other connection too. The same test shows it.
+
 ## What remains
 
 An order or a release on HTTP without the header has the slot of its arrival, because a write that the network has delayed, on a connection that its client keeps open, looks like a new one.
