@@ -35,7 +35,16 @@ func (s *State) getDeferredHolds() bounds.Table {
 	if s.deferral.holds.IsEmpty() {
 		return bounds.Table{}
 	}
-	return s.deferral.holds.RemoveExpired(s.slot).Combine(s.getAllBounds(), bounds.Bound.Intersect)
+	// A hold that was offered without a raise can belong to whichever source a lowering or a census names.
+	holds := s.deferral.holds.MapBounds(func(hold bounds.Bound) bounds.Bound {
+		return hold.MapSteps(func(step bounds.Step) bounds.Step {
+			if step.Sources&bounds.UnnamedSource != 0 {
+				step.Sources |= model.AllSources
+			}
+			return step
+		})
+	})
+	return holds.RemoveExpired(s.slot).Combine(s.getAllBounds(), bounds.Bound.Intersect)
 }
 
 // addDeferredHolds records the exact raises of offer, and the holds with which it raises the floor, as far as they fit.
