@@ -201,8 +201,10 @@ func requestJSONWithHeader[Reply any](ctx context.Context, c *Client, method, pa
 		return reply, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	content, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
-	if err == nil {
+	content, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes+1))
+	if len(content) > maxReplyBytes {
+		err = fmt.Errorf("the body exceeds the limit of %d bytes", maxReplyBytes)
+	} else if err == nil {
 		err = json.Unmarshal(content, &reply)
 	}
 	if err != nil {

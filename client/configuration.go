@@ -52,7 +52,16 @@ type Epoch struct {
 // EpochList is the reply of GET /v1/epochs, in ascending order.
 type EpochList struct {
 	Epochs []Epoch `json:"epochs"`
+	// HasMore is set if PageBytesHeader has ended the list before the newest epoch.
+	HasMore bool `json:"has_more,omitzero"`
 }
+
+// PageBytesHeader ends a reply of GET /v1/epochs after the epoch with which its changes reach that many bytes of text.
+// It is no query parameter, because earlier releases refuse unknown ones.
+const PageBytesHeader = "Gridpact-Page-Bytes"
+
+// epochPageBytes leaves most of maxReplyBytes to the last epoch of a page.
+const epochPageBytes = 1 << 20
 
 // Configuration is the reply of GET /v1/configuration.
 type Configuration struct {
@@ -111,8 +120,21 @@ func (c *Client) GetConfiguration(ctx context.Context, epoch int64) (Configurati
 
 // ListEpochs returns the epochs with a number above after that the controller holds.
 func (c *Client) ListEpochs(ctx context.Context, after int64) ([]Epoch, error) {
-	reply, err := requestJSON[EpochList](ctx, c, http.MethodGet, fmt.Sprint("/v1/epochs?after=", after), nil)
-	return reply.Epochs, err
+	epochs := []Epoch{}
+	for {
+		header := http.Header{PageBytesHeader: {fmt.Sprint(epochPageBytes)}}
+		page, err := requestJSONWithHeader[EpochList](ctx, c, http.MethodGet, fmt.Sprint("/v1/epochs?after=", after), nil, header)
+		if err != nil {
+			return nil, err
+		}
+		if epochs = append(epochs, page.Epochs...); !page.HasMore {
+			return epochs, nil
+		}
+		if len(page.Epochs) == 0 || epochs[len(epochs)-1].Number <= after {
+			return nil, fmt.Errorf("GET /v1/epochs?after=%d: has_more=true, expected a later epoch in the reply", after)
+		}
+		after = epochs[len(epochs)-1].Number
+	}
 }
 
 // ApplyConfiguration returns once the change is in force, which can take ConfigurationTimeout longer than Options.Timeout.

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -71,7 +72,7 @@ func newConfigLogCommand() *cobra.Command {
 		if !command.Flags().Changed("data-dir") {
 			epochs, err = controller.ListEpochs(command.Context(), int64(*after))
 		} else if stored, err = readStoredConfiguration(*dataDirectory); err == nil {
-			epochs = record.ListEpochs(stored, *after)
+			epochs = record.ListEpochs(stored, *after, math.MaxInt64).Epochs
 		}
 		if err != nil {
 			return err

@@ -63,6 +63,10 @@ func describeUndoneChanges(baseEpoch int64, epochs []client.Epoch, source string
 			baseEpoch = epoch.Number
 		}
 	}
+	changesByKey := map[string][]client.ConfigurationChange{}
+	for _, change := range changes {
+		changesByKey[change.Key] = append(changesByKey[change.Key], change)
+	}
 	var lines []string
 	for _, epoch := range epochs {
 		isUndone := isReversal
@@ -77,7 +81,12 @@ func describeUndoneChanges(baseEpoch int64, epochs []client.Epoch, source string
 			return fmt.Sprintf("stems from epoch %d, and this controller lacks epoch %d to tell whether it would undo a change or end an exemption.", baseEpoch, epoch.Number-1)
 		}
 		undone := slices.DeleteFunc(slices.Clone(epoch.Changes), func(earlier client.ConfigurationChange) bool {
-			return !slices.ContainsFunc(changes, func(later client.ConfigurationChange) bool { return isUndone(earlier, later) })
+			candidates := changes
+			// Only a change of the same feeder undoes one, and a scan would be quadratic in the rows of the table.
+			if config.IsFeederChange(earlier) {
+				candidates = changesByKey[earlier.Key]
+			}
+			return !slices.ContainsFunc(candidates, func(later client.ConfigurationChange) bool { return isUndone(earlier, later) })
 		})
 		if len(undone) > 0 {
 			lines = append(append(lines, describeEpoch(epoch)), formatChanges(undone)...)

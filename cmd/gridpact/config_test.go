@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/config"
@@ -103,5 +104,23 @@ func TestLongSourcesStayDistinct(t *testing.T) {
 	directory := "/" + strings.Repeat("ü", client.MaxSourceBytes)
 	if first, second := describeSource(directory+"/a"), describeSource(directory+"/b"); first == second || len(first) > client.MaxSourceBytes {
 		t.Errorf("sources=%q and %q, expected distinct ones of at most %d bytes", first, second, client.MaxSourceBytes)
+	}
+}
+
+// N889: a comparison of each pair of changes takes minutes for this table.
+func TestCheckOfALargeTableFindsItsOneReversalInLinearTime(t *testing.T) {
+	const rowCount, limit = 100_000, 30 * time.Second
+	formatRow := func(kilowatts int) string { return fmt.Sprintf("{point: 1, nominal_kw: %d, priority: 1}", kilowatts) }
+	var earlier, later []config.Change
+	for row := range rowCount {
+		key := fmt.Sprintf(`controllers[0].feeders."%06d"`, row)
+		earlier = append(earlier, config.Change{Key: key, Site: "Epsom", Old: formatRow(1), New: formatRow(2)})
+		later = append(later, config.Change{Key: key, Site: "Epsom", Old: formatRow(2), New: formatRow(3)})
+	}
+	later[rowCount-1].New = formatRow(1)
+	start := time.Now()
+	problem := describeUndoneChanges(1, []client.Epoch{{Number: 2, Changes: earlier}}, "table", later)
+	if elapsed := time.Since(start); elapsed > limit || strings.Count(problem, "feeders.") != 1 || !strings.Contains(problem, later[rowCount-1].Key) {
+		t.Errorf("problem=%.300q after %v, expected only the last row within %v", problem, elapsed, limit)
 	}
 }

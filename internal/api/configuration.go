@@ -42,5 +42,11 @@ func (s *service) listEpochs(request *http.Request) (client.EpochList, error) {
 	if err != nil {
 		return client.EpochList{}, err
 	}
-	return client.EpochList{Epochs: record.ListEpochs(s.backend.GetConfiguration(), after)}, nil
+	pageBytes := int64(math.MaxInt64)
+	if text := request.Header.Get(client.PageBytesHeader); text != "" {
+		if pageBytes, err = parseInteger(client.PageBytesHeader, text, 1, math.MaxInt32); err != nil {
+			return client.EpochList{}, jsonreply.NewError(http.StatusBadRequest, "%v", err)
+		}
+	}
+	return record.ListEpochs(s.backend.GetConfiguration(), after, pageBytes), nil
 }

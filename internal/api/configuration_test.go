@@ -2,13 +2,16 @@ package api
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -59,6 +62,34 @@ func TestOnlyAnAdministratorChangesTheConfiguration(t *testing.T) {
 	epochs, err := clients["read"].ListEpochs(t.Context(), 1)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "epochs", []any{len(epochs), epochs[0].Author, epochs[0].Source, epochs[0].Changes[0].Key}, []any{1, "admin-desk", "change 17", "controllers[3]"})
+}
+
+// N889: the changes of all epochs have over 64 MiB, which is the client's limit for one reply.
+func TestClientListsEpochsThatExceedOneReply(t *testing.T) {
+	const epochCount, feedersPerSite = 72, 250
+	f := startFixture(t, newOptions())
+	current := *f.backend.GetConfiguration()
+	name := strings.Repeat("x", 1000)
+	for number := uint32(2); number <= epochCount; number++ {
+		content, record := *current.Epochs[0].Content, *current.Record
+		for index := range len(content.Controllers) * feedersPerSite {
+			feeder := model.Feeder{Site: model.NodeID(index / feedersPerSite), Point: uint8(index % feedersPerSite), Priority: 1, NominalKilowatts: 1000 + number}
+			content.Cluster.Policy.Feeders, content.FeederNames = append(content.Cluster.Policy.Feeders, feeder), append(content.FeederNames, fmt.Sprint(name, index))
+		}
+		record.Epoch = number
+		current.Epochs = append(current.Epochs, backend.NewDecodedConfiguration(current.ID, &record, &content))
+	}
+	f.backend.SetConfiguration(&current)
+	controller, err := client.New(f.baseURL, client.Options{Timeout: time.Minute})
+	testutil.RequireNoError(t, err)
+	epochs, err := controller.ListEpochs(t.Context(), 1)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "epoch count", len(epochs), epochCount-1)
+	for index, epoch := range epochs {
+		if epoch.Number != int64(index+2) || len(epoch.Changes) < 4*feedersPerSite {
+			t.Fatalf("index=%d: epoch=%d with %d changes, expected epoch %d with one for each feeder", index, epoch.Number, len(epoch.Changes), index+2)
+		}
+	}
 }
 
 func TestBadConfigurationRequestIsNamed(t *testing.T) {

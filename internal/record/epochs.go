@@ -40,15 +40,23 @@ func NewEpoch(current, held *backend.Configuration) client.Epoch {
 	return epoch
 }
 
-// ListEpochs describes those of current.Epochs with a number above after.
-func ListEpochs(current *backend.Configuration, after uint32) []client.Epoch {
-	epochs := []client.Epoch{}
+// ListEpochs describes those of current.Epochs with a number above after, until their changes have pageBytes of text.
+func ListEpochs(current *backend.Configuration, after uint32, pageBytes int64) client.EpochList {
+	page := client.EpochList{Epochs: []client.Epoch{}}
 	for _, held := range current.Epochs {
-		if held.Record.Epoch > after {
-			epochs = append(epochs, NewEpoch(current, held))
+		if held.Record.Epoch <= after {
+			continue
+		}
+		if page.HasMore = pageBytes <= 0; page.HasMore {
+			break
+		}
+		epoch := NewEpoch(current, held)
+		page.Epochs = append(page.Epochs, epoch)
+		for _, change := range epoch.Changes {
+			pageBytes -= int64(len(change.Key) + len(change.Site) + len(change.Old) + len(change.New))
 		}
 	}
-	return epochs
+	return page
 }
 
 // NewConfiguration returns epoch, or current if that is 0, as a cluster file with settings.

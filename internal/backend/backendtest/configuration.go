@@ -49,3 +49,6 @@ func (b *Backend) ApplyConfiguration(ctx context.Context, change *model.Configur
 	})
 	return nil
 }
+
+// SetConfiguration replaces the configuration in force, with its Epochs.
+func (b *Backend) SetConfiguration(current *backend.Configuration) { b.configuration.Store(current) }
