@@ -18,6 +18,8 @@ const (
 	// writeCost is charged for an engine call that stores records or votes.
 	writeCost = 25 * time.Microsecond
 	eventCost = 300 * time.Nanosecond
+	// configurationCost is charged per controller of the cluster, to decode and store the next configuration.
+	configurationCost = 7 * time.Microsecond
 	// timeSlice is how long a process with further input keeps a core that others wait for.
 	timeSlice = 3 * time.Millisecond
 	// goroutineSlice is how long background work runs until the Go runtime preempts it.
@@ -81,6 +83,11 @@ func (s *shard) chargeEffects(host *controller) {
 	cost := time.Duration(len(s.output.Events)) * eventCost
 	if len(s.output.Records) > 0 || s.output.SyncSequence != 0 {
 		cost += writeCost
+	}
+	for index := range s.output.Events {
+		if event := &s.output.Events[index]; event.Kind == model.EventConfigurationStored && !event.Configuration.IsCommitted {
+			cost += configurationCost * time.Duration(len(s.controllers))
+		}
 	}
 	for _, usage := range s.usages {
 		if keys := &host.process.cachedKeys[usage.Kind]; !slices.Contains(*keys, usage.Key) {

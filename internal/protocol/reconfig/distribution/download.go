@@ -52,6 +52,8 @@ type download struct {
 	// failureCount counts the timeouts since the last chunk. The next one expires at the start of retrySlot.
 	failureCount int
 	retrySlot    model.Slot
+	// delayEndSlot is the slot of the first request if getFetchDelay has delayed that, and else 0.
+	delayEndSlot model.Slot
 	// requestedOffset is that of the unanswered request to source, or noOffset. lastSender was the source of the last chunk.
 	requestedOffset int
 	lastSender      model.NodeID
@@ -106,7 +108,9 @@ func (d *Distributor) StartSlot() {
 // UpdateNeed starts or drops a download if the receiver's need has changed.
 func (d *Distributor) UpdateNeed() {
 	need := d.receiver.GetNeed(d.schedule.IsStalled())
-	if need.Key == d.download.Key {
+	// Only the preparation has time for a delay.
+	endsDelay := need.Announcement != d.download.Announcement && d.ctx.Slot < d.download.delayEndSlot
+	if need.Key == d.download.Key && !endsDelay {
 		d.download.Need = need
 		return
 	}
@@ -121,7 +125,11 @@ func (d *Distributor) UpdateNeed() {
 	if d.interrupted != nil && d.interrupted.key == need.Key {
 		d.download.received, d.interrupted = d.interrupted, nil
 	}
-	parent, depth := d.findParent(need.Announcement)
+	parent, depth, delay := d.findParent(need.Announcement)
+	if delay > 0 {
+		d.download.delayEndSlot = need.Announcement.Since + delay
+		delay = min(delay, max(0, d.download.delayEndSlot-d.ctx.Slot))
+	}
 	switch {
 	case depth > 0:
 	case previous.isComplete && need.Key.Epoch < previous.Key.Epoch:
@@ -130,8 +138,8 @@ func (d *Distributor) UpdateNeed() {
 	default:
 		parent = d.choosePeer()
 	}
-	d.download.source, d.download.retrySlot = parent, d.ctx.Slot+model.Slot(2*depth)
-	d.SetTimer(timerRequest, 0, max(d.ctx.Now, d.schedule.DrawQuietTime()))
+	d.download.source, d.download.retrySlot = parent, d.ctx.Slot+delay+model.Slot(2*depth)
+	d.SetTimer(timerRequest, 0, max(d.ctx.Now, d.schedule.DrawQuietTime()+delay.GetStart()))
 }
 
 // ObserveHolder takes a peer that is known to be ahead. A download that has no chunk yet, or has lost its source, asks it at once.

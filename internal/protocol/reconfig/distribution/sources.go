@@ -9,6 +9,9 @@ import (
 // fanOut chunks of the largest size fit into maxLinkTime on the reference link. 1,000 controllers then need seven levels.
 const fanOut = 3
 
+// fetchesPerSlot controllers begin the download of an announced configuration in each slot, or as many as fit all into maxFetchDelaySlots.
+const fetchesPerSlot, maxFetchDelaySlots = 64, 16
+
 // chooseEstablishedPeer prefers an idle, local peer outside the highest eighth of the IDs, which can be new sites that lack the configuration too.
 func (d *Distributor) chooseEstablishedPeer() model.NodeID {
 	layout, topology := d.schedule.GetLayout(d.ctx.Slot), d.schedule.Topology
@@ -71,14 +74,22 @@ func (d *Distributor) rankServers(slot model.Slot) []model.NodeID {
 	return slices.Concat(idle, busy, slices.DeleteFunc(topology.Cluster.ListMembers(), func(id model.NodeID) bool { return isRanked[id] || !layout.Roster.Lists(id) }))
 }
 
-// findParent returns the controller's parent and depth in the tree of an announcement. The depth is 0 if it has no position there, or has missed the start.
+// getFetchDelay returns how many slots after an announcement the controller of rank, among count, begins its download.
+// Each needs milliseconds of CPU time to decode and store it, so controllers that share cores would miss their leases if all did so at once.
+// The delay never falls with the rank, so no child precedes its parent. The first two groups have none, because the levels of the tree separate them.
+func getFetchDelay(rank, count int) model.Slot {
+	return model.Slot(max(0, rank/max(fetchesPerSlot, count/maxFetchDelaySlots+1)-1))
+}
+
+// findParent returns the controller's parent and depth in the tree of an announcement, and its result of getFetchDelay. The depth is 0 if it has no position there, or has missed the start.
 // The origin has one child, because its link can be slow. Below that is a heap of the first controller behind each trunk, and below each of those a heap of the others there.
-func (d *Distributor) findParent(announcement model.EpochState) (parent model.NodeID, depth int) {
+func (d *Distributor) findParent(announcement model.EpochState) (parent model.NodeID, depth int, delay model.Slot) {
 	if d.schedule.Decisions.GetDecidedRoster(announcement.Since) == nil || d.ctx.Slot-announcement.Since > d.schedule.GetStaleAge() {
-		return 0, 0
+		return 0, 0, 0
 	}
 	var gateways, local []model.NodeID
-	for _, id := range d.rankServers(announcement.Since) {
+	ranked := d.rankServers(announcement.Since)
+	for _, id := range ranked {
 		if id == announcement.Origin {
 			continue
 		}
@@ -91,16 +102,17 @@ func (d *Distributor) findParent(announcement model.EpochState) (parent model.No
 	}
 	localRank := slices.Index(local, d.ctx.ID)
 	if localRank < 0 {
-		return 0, 0
+		return 0, 0, 0
 	}
+	delay = getFetchDelay(slices.Index(ranked, d.ctx.ID), len(ranked))
 	gatewayRank := slices.Index(gateways, local[0])
 	switch depth = 1 + getHeapDepth(gatewayRank) + getHeapDepth(localRank); {
 	case localRank > 0:
-		return local[(localRank-1)/fanOut], depth
+		return local[(localRank-1)/fanOut], depth, delay
 	case gatewayRank > 0:
-		return gateways[(gatewayRank-1)/fanOut], depth
+		return gateways[(gatewayRank-1)/fanOut], depth, delay
 	default:
-		return announcement.Origin, depth
+		return announcement.Origin, depth, delay
 	}
 }
 
