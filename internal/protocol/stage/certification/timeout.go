@@ -203,8 +203,13 @@ func (c *Certifier) passOnTimeouts(anchor *decisions.Entry) {
 func (c *Certifier) HandleTimeout(timeout *wire.Timeout) {
 	round := c.slots.Get(timeout.Anchor)
 	// A sender on a lossy link can have missed both an acknowledgement and the certificate that includes it.
+	// Its own certificate can be the one that this controller has, so the acknowledgements of that round count too.
+	previousSlot := c.decisions.GetPreviousInstance(timeout.Anchor)
 	ids := slices.DeleteFunc(slices.Clone(timeout.IDs), func(id model.NodeID) bool {
-		return c.isCertifiedSince(c.decisions.GetPreviousInstance(timeout.Anchor), id)
+		if previous := c.slots.Find(previousSlot); previous != nil && previous.anchor != nil {
+			return c.hasReturned(previous, id)
+		}
+		return c.isCertifiedSince(previousSlot, id)
 	})
 	round.inheritedTimeouts = round.inheritedTimeouts.Union(ids)
 	if round.timedOut = round.timedOut.Union(ids); round.anchor != nil {
