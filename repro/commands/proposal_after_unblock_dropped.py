@@ -36,4 +36,6 @@ for attempt in range(ATTEMPT_COUNT):
         report_result(True, f'expected {KILOWATTS} kW 3 s after the confirmed proposal, got {output.kilowatts} kW')
     cluster.cli.run_with_address(OBSERVER, 'release')
     cluster.wait_for_output(0)
+cluster.http.put_confirmed_proposal(SITE, KILOWATTS)
+cluster.wait_for_output(KILOWATTS)
 report_result(False, 'each confirmed proposal was shed')

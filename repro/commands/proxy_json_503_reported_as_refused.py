@@ -5,10 +5,9 @@ In the control, the error page is plain text."""
 import time
 
 from harness.cluster import Cluster
-from harness.operator_clients import PROXY_INDEX, kill_node_after_command_decision, start_nginx
+from harness.operator_clients import PROXY_INDEX, send_order_with_crash, start_nginx
 from harness.script import IS_CONTROL, report_result
 from harness.settings import ALL_PROTOCOLS, API_PORT
-from harness.timing import sleep_until_offset, start_thread
 
 SITE, OBSERVER, KILOWATTS = 4, 0, 60000
 ERROR_PAGE = 'Service Unavailable' if IS_CONTROL else '{"error": "Service Unavailable"}'
@@ -19,9 +18,7 @@ start_nginx(cluster, f'''server {{ listen 127.0.0.1:{API_PORT + PROXY_INDEX};
     location / {{ proxy_pass http://127.0.0.1:{API_PORT + SITE}; error_page 502 504 = @unavailable; }}
     location @unavailable {{ default_type application/json; return 503 '{ERROR_PAGE}'; }} }}''')
 time.sleep(1)
-start_thread(kill_node_after_command_decision, cluster, SITE)
-sleep_until_offset(20)
-result = cluster.cli.run_with_address(PROXY_INDEX, 'order', KILOWATTS, check=False)
+result = send_order_with_crash(cluster, SITE, KILOWATTS)
 cluster.wait_for_output(KILOWATTS, [OBSERVER])
 report_result(result.exit_status != 0 and 'may still take effect' not in result.text,
               f'the order shed {KILOWATTS} kW: expected success or "may still take effect", got {result.text!r}')

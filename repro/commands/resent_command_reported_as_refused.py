@@ -6,10 +6,9 @@ import time
 
 from harness.cluster import Cluster
 from harness.http_client import require_success
-from harness.operator_clients import PROXY_INDEX, kill_node_after_command_decision, start_nginx
+from harness.operator_clients import PROXY_INDEX, send_order_with_crash, start_nginx
 from harness.script import IS_CONTROL, report_result
 from harness.settings import ALL_PROTOCOLS, API_PORT
-from harness.timing import sleep_until_offset, start_thread
 
 SITE, BACKUP_SITE, KILOWATTS = 4, 0, 60000
 
@@ -19,10 +18,7 @@ start_nginx(cluster, f'''
     upstream controllers {{ server 127.0.0.1:{API_PORT + SITE}; server 127.0.0.1:{API_PORT + BACKUP_SITE} backup; }}
     server {{ listen 127.0.0.1:{API_PORT + PROXY_INDEX}; location / {{ proxy_pass http://controllers; proxy_set_header Host $http_host; }} }}''')
 time.sleep(1)
-if not IS_CONTROL:
-    start_thread(kill_node_after_command_decision, cluster, SITE)
-sleep_until_offset(20)
-result = cluster.cli.run_with_address(PROXY_INDEX, 'order', KILOWATTS, check=False)
+result = cluster.cli.run_with_address(PROXY_INDEX, 'order', KILOWATTS, check=False) if IS_CONTROL else send_order_with_crash(cluster, SITE, KILOWATTS)
 cluster.wait_for_output(KILOWATTS, [BACKUP_SITE])
 is_order_denied = result.exit_status != 0 and 'may still take effect' not in result.text
 

@@ -1,17 +1,20 @@
 """An IEC 104 master of a control room, and nginx as a proxy of the HTTP API."""
 import calendar
 import contextlib
+import pathlib
+import re
 import socket
 import struct
 import subprocess
 import time
 from typing import NamedTuple
 
+from harness.cli import CommandResult
 from harness.cluster import Cluster
 from harness.iec104 import (ACTIVATION_TERMINATION, FLOAT_TYPES, NEGATIVE_BIT, OBJECT_SIZES_BY_TYPE, SETPOINT_TYPE,
                             START_BYTE, TESTFR_ACT, TIME_TAGGED_SETPOINT_TYPE, IEC104Master, encode_command)
 from harness.settings import API_PORT
-from harness.timing import get_slot, sleep_until_offset, wait_until
+from harness.timing import get_slot, sleep_until_offset, start_thread, wait_until
 
 OUTPUT_ADDRESS, ORDER_ADDRESS, RELEASE_ADDRESS = 1000, 2001, 2100
 SINGLE_COMMAND_TYPE, TIME_TAGGED_SINGLE_COMMAND_TYPE, INTERROGATION_TYPE = 45, 58, 100
@@ -105,10 +108,30 @@ def start_nginx(cluster: Cluster, http_block: str) -> None:
     wait_until(lambda: is_listening(API_PORT + PROXY_INDEX))
 
 
-def kill_node_after_command_decision(cluster: Cluster, i: int) -> None:
-    """Kill controller i in the slot after it has accepted its first order: after the decision, and before the action time."""
-    wait_until(lambda: cluster.http.get_json(i, '/v1/audit?commands=true').get('entries'), interval_s=0.01)
+def kill_node_after_command_decision(cluster: Cluster, i: int, earlier_entries: object) -> None:
+    """Kill controller i in the slot after its audit log has changed from earlier_entries: after the order's decision, and before the action time."""
+    wait_until(lambda: read_command_entries(cluster, i) != earlier_entries, interval_s=0.01)
     slot = sleep_until_offset(80)
     # A busy host can delay the offer, and an earlier kill would then prevent the order.
     wait_until(lambda: any(row.get('output_kw') for row in cluster.http.list_slots(i, slot, get_slot())), interval_s=0.005)
     cluster.kill_nodes([i])
+
+
+def read_command_entries(cluster: Cluster, i: int) -> object:
+    return cluster.http.get_json(i, '/v1/audit?commands=true').get('entries') or []
+
+
+def send_order_with_crash(cluster: Cluster, i: int, kilowatts: int, attempt_count: int = 8) -> CommandResult:
+    """Send an order through nginx to controller i, which crashes between the decision and its reply. Repeat that if the reply preceded the kill."""
+    for _ in range(attempt_count):
+        killer = start_thread(kill_node_after_command_decision, cluster, i, read_command_entries(cluster, i))
+        sleep_until_offset(20)
+        result = cluster.cli.run_with_address(PROXY_INDEX, 'order', kilowatts, check=False)
+        killer.join()
+        if re.search('while reading response header from upstream.*PUT /v1/order', pathlib.Path(cluster.directory, 'nginx.log').read_text()):
+            return result
+        cluster.kill_nodes([i] if i in cluster.processes else [])
+        cluster.start_nodes([i])
+        wait_until(lambda: cluster.http.send_request(i, 'POST', '/v1/release').status == 200)
+        cluster.wait_for_output(0)
+    raise TimeoutError(f'controller {i} replied before its kill in each of attempt_count={attempt_count} attempts')

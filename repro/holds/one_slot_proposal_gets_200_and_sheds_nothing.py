@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A client sends a proposal without slot_count, the HTTP default. The site's outbound datagrams are lost for 200 ms
 around the cut-off, which is within the pause allowance.
-Expected: a proposal that gets status 200 raises the output within 5 s. Any other status passes too.
+Expected: a proposal that gets status 200 raises the output within 5 s. Without a loss, one must get 200.
 --control loses no datagram."""
 import time
 
@@ -28,6 +28,8 @@ if not IS_CONTROL:
 outputs_kw = cluster.modbus.list_outputs_kw(observer, 5)
 client.join()
 assert replies[0].status, 'the proposal got no reply'
-report_result(replies[0].status == 200 and REQUEST_KW not in outputs_kw,
-              f'expected {REQUEST_KW} kW after status 200; got {replies[0]}, outputs_kw={sorted(set(outputs_kw))}, '
-              f'{cluster.http.format_status(site)}')
+if replies[0].status == 200 and REQUEST_KW not in outputs_kw:
+    report_result(True, f'expected {REQUEST_KW} kW after status 200; got {replies[0]}, outputs_kw={sorted(set(outputs_kw))}, '
+                        f'{cluster.http.format_status(site)}')
+cluster.http.put_confirmed_proposal(site, REQUEST_KW, slot_count=1)
+report_result(False, f'the proposal got {replies[0]}, outputs_kw={sorted(set(outputs_kw))}')

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Links declare a delay of 100 ms, so the action delay is 8 slots. A proposal of 50 MW for one slot is followed 7 slots later by one
 of 20 MW, whose decision arrives while the output is 50 MW. The output then falls to 0 kW, so the second proposal is a rise.
-Expected (docs/api.md#proposals): its 200 comes only once it is applied. --control omits the first proposal."""
+Expected (docs/api.md#proposals): its 200 comes only once it is applied, and a later one must get 200.
+--control omits the first proposal."""
 import time
 
 from harness.cluster import Cluster
@@ -39,5 +40,6 @@ reply = cluster.http.start_one_slot_proposal(SITE, SECOND_KW)
 reply.add_done_callback(lambda _: reply_times_s.append(round(time.time() - start, 2)))
 reader.join()
 rise_s = next((at_s for at_s, kilowatts in changes if kilowatts == SECOND_KW), None)
+cluster.http.put_confirmed_proposal(SITE, SECOND_KW, slot_count=1)
 report_result(reply.result().status == 200 and (rise_s is None or rise_s > reply_times_s[0] + 0.5),
               f'expected no status 200 before {SECOND_KW} kW, got {reply.result()} at {reply_times_s[0]} s, and the outputs {changes}')

@@ -32,4 +32,6 @@ for delay_s in (0.6, 0.55, 0.7):
         cluster.http.print_statuses([6])
         report_result(True, f'expected output_kw=0 within 15 s of a withdrawal with status 200, got {cluster.http.get_output(0)}')
     wait_until(lambda: cluster.http.get_status(6).get('armed'))
+wait_until(lambda: cluster.http.send_request(6, 'DELETE', '/v1/proposal').status == 200)
+cluster.wait_for_output(0)
 report_result(False, 'expected that each withdrawal with status 200 ends the hold, got that in 3 of 3 attempts')

@@ -33,4 +33,7 @@ for delay_s in delays_s:
     print(f'delay_s={delay_s}: status={status} reply={reply} exit_status={exit_status}; slot={get_slot()} output={output} holds={cluster.http.list_holds(observer)}')
     lost_count += status == 200 and output.kilowatts != 0
 print(cluster.cli.run_with_address(site, 'audit', '--last', 1, check=False).text)
+if not lost_count:
+    cluster.http.wait_until(lambda: cluster.http.send_request(site, 'DELETE', '/v1/proposal').status == 200)
+    cluster.wait_for_output(0)
 report_result(lost_count > 0, f'confirmed withdrawals whose 80000 kW are still shed 6 s after the restart: expected 0, got {lost_count} of {len(delays_s)}')
