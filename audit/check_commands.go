@@ -19,6 +19,11 @@ func (c Command) getPeriod() slotRange {
 	return slotRange{noLastSlot, 0}
 }
 
+// hasExpired reports whether the command was refused at the end of its lifetime.
+func (c Command) hasExpired() bool {
+	return c.StatusCode == http.StatusConflict && getSlot(c.Received) >= getSlot(c.Sent)+commandLifetimeSlots
+}
+
 func (c Command) endsRequestsOf(controller int) bool {
 	return c.Kind == commandRelease || c.Kind == commandBlock && c.Target == controller
 }
@@ -87,7 +92,9 @@ func (c *checker) getLastUncommandedSlots(proposal *request) (certain, possible 
 func (c *checker) checkCommands() {
 	for _, command := range c.Commands {
 		hasSlot := command.StatusCode != http.StatusOK || getSlot(command.Sent) <= command.Slot && command.Slot <= getSlot(command.Received)
-		if !c.verify(commandReplyCheck, hasSlot && (command.ExpectedStatus == anyStatus || command.ExpectedStatus == command.StatusCode)) {
+		// Undeclared slow links can delay a command beyond its lifetime.
+		mayExpire := command.hasExpired() && c.hasFaultThroughout(command.Controller, interval{command.Sent, command.Received}, faultSlow)
+		if !c.verify(commandReplyCheck, hasSlot && (command.ExpectedStatus == anyStatus || mayExpire || command.ExpectedStatus == command.StatusCode)) {
 			c.addFinding(commandReplyCheck, getSlot(command.Received), "controller %d answered %s at %s with status %d and slot %d, expected status %d",
 				command.Controller, command.Kind, formatTime(command.Sent), command.StatusCode, command.Slot, command.ExpectedStatus)
 		}

@@ -154,17 +154,26 @@ func (c *checker) checkOneSlotReply(sent *request) {
 	}
 }
 
-// mayLackEffect reports whether a command, or the lack of confirming sites, can have kept proposal from the output.
-func (c *checker) mayLackEffect(proposal Proposal) bool {
-	for slot := proposal.FirstSlot; slot <= getSlot(proposal.Received)+1; slot++ {
-		if c.mayEndRequests(slot) || !proposal.Modbus && proposal.SlotCount == 1 && c.getConfirmationCount(slot) > 1 {
+// mayLackEffect reports whether a command that ends the requests of process, or the lack of confirming sites, can have kept proposal from the output.
+func (c *checker) mayLackEffect(process *Process, proposal Proposal) bool {
+	isEnded := slices.ContainsFunc(c.Commands, func(command Command) bool {
+		period := command.getPeriod()
+		return command.endsRequestsOf(process.Controller) && period.first <= getSlot(proposal.Received)+1 && proposal.FirstSlot <= period.last
+	})
+	// The reply does not name the slot. A request that takes longer than roundLagLimit to arrive is host lag.
+	lastSlot := getSlot(proposal.Sent+roundLagLimit) + c.getStrides(interval{proposal.Sent, proposal.Received}).last
+	if c.hasSlowLink(process, proposal.Sent) {
+		lastSlot++
+	}
+	for slot := proposal.FirstSlot; slot <= lastSlot && !proposal.Modbus && proposal.SlotCount == 1; slot++ {
+		if outcome := c.outcomes[slot]; c.getConfirmationCount(slot) > 1 && (!outcome.Decided || outcome.SetpointKilowatts < proposal.SetpointKilowatts) {
 			return true
 		}
 	}
-	return false
+	return isEnded
 }
 
-// checkRefusals checks that a proposal is refused by a controller that has been cut off for 2 s, and confirmed without faults.
+// checkRefusals checks that a proposal is refused by a controller that has been cut off for 2 s, and confirmed within 3 s or 2L+6 slots without faults.
 func (c *checker) checkRefusals(process *Process) {
 	for index, proposal := range slices.Concat(process.Proposals, process.RefusedProposals) {
 		period, isRefused := interval{proposal.Sent - recoveryLimit, proposal.Received}, index >= len(process.Proposals)
@@ -173,8 +182,9 @@ func (c *checker) checkRefusals(process *Process) {
 		if isCutOff && proposal.SetpointKilowatts > 0 && !c.verify(undeliverableCheck, !proposal.Answered) {
 			c.addFinding(undeliverableCheck, getSlot(proposal.Sent), "controller %d accepted %+v after 2 s without a link", process.Controller, proposal)
 		}
-		if c.isFaultFree(period) && !c.isAbsent(process.Controller, period) && !c.verify(proposalAcceptedCheck, !isRefused && (!proposal.Unconfirmed || c.mayLackEffect(proposal))) {
-			c.addFinding(proposalAcceptedCheck, getSlot(proposal.Sent), "controller %d refused or did not confirm %+v without a fault", process.Controller, proposal)
+		isOnTime := proposal.Received-proposal.Sent <= max(3*time.Second, (2*c.getActionDelays(getSlot(proposal.Sent)).last+6).getStart())+slotLength
+		if c.isFaultFree(period) && !c.isAbsent(process.Controller, period) && !c.verify(proposalAcceptedCheck, isOnTime && !isRefused && (!proposal.Unconfirmed || c.mayLackEffect(process, proposal))) {
+			c.addFinding(proposalAcceptedCheck, getSlot(proposal.Sent), "controller %d refused or did not confirm %+v in time without a fault", process.Controller, proposal)
 		}
 	}
 }

@@ -53,6 +53,13 @@ func (c *checker) findRestartInOutage(controller int, at Instant) (found *Proces
 	return found
 }
 
+// getWitnessSearchTime returns the time for four attempts of a recovery that asks every controller, with a fifth of the leader's budget.
+// It is 0 up to 25 controllers, and 39 s for 1,000.
+func (r *Record) getWitnessSearchTime() time.Duration {
+	const attemptCount = 4
+	return attemptCount * Slot(5*r.getInitialCount()/budgetPerSlot).getStart()
+}
+
 // checkQuorumDecides covers the slots with more than t controllers down, which the deadline check leaves out.
 func (c *checker) checkQuorumDecides(slot Slot) {
 	period := getRecoveryPeriod(slot, recoveryLimit)
@@ -66,13 +73,18 @@ func (c *checker) checkQuorumDecides(slot Slot) {
 		return
 	}
 	var latency time.Duration
+	limit := recoveryLimit
+	// A slot that the rounds leave open after the restart of most acceptors needs witnesses. repair-time bounds the return of the rounds.
+	if hasMajority(c.getEpoch(slot).Acceptors, func(acceptor int) bool { return c.findRestartInOutage(acceptor, slot.getStart()) != nil }) {
+		limit += c.getWitnessSearchTime()
+	}
 	for controller := range c.ControllerCount {
 		if !isUp(controller) {
 			continue
 		}
 		elapsed := c.getFirstReport(controller, slot, 0) - slot.getStart()
 		latency = max(latency, elapsed)
-		if !c.verify(quorumDecidesCheck, elapsed <= recoveryLimit) {
+		if !c.verify(quorumDecidesCheck, elapsed <= limit) {
 			c.addFinding(quorumDecidesCheck, slot, "controller %d had the outcome after %s, with a majority of the acceptors up", controller, formatDuration(elapsed))
 		}
 	}

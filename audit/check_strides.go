@@ -12,6 +12,9 @@ func (c *checker) indexStrides() {
 	c.strides = map[Slot]slotRange{}
 	for _, process := range c.Processes {
 		for _, status := range process.Statuses {
+			if status.IsStrideDeclared {
+				c.declaredStride = status.Stride
+			}
 			if slot := getSlot(status.Received); status.Stride != 0 {
 				c.strides[slot] = mergeRanges(c.strides[slot], slotRange{status.Stride, status.Stride})
 			}
@@ -90,9 +93,9 @@ func (c *checker) checkStrideProposal(sent *request, standing []standingProposal
 	}
 }
 
-// checkStrideEnd takes the stride at the start of the run for the minimum that the declared links need.
+// checkStrideEnd checks that the stride falls to the minimum that the declared links need.
 func (c *checker) checkStrideEnd(slot Slot) {
-	actual, expected := c.strides[slot].last, c.getStrides(interval{c.Start, c.Start}).first
+	actual, expected := c.strides[slot].last, max(1, c.declaredStride)
 	period := interval{slot.getStart() - strideLimit, (slot + 1).getStart()}
 	hasCause := slices.ContainsFunc(c.Faults, func(fault Fault) bool {
 		return fault.Kind != faultStride && period.overlaps(interval{fault.Start, fault.End})

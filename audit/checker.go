@@ -61,6 +61,8 @@ type checker struct {
 	longestAdvance time.Duration
 	// strides has the range of stride_slots that controllers reported in each slot.
 	strides map[Slot]slotRange
+	// declaredStride is the stride that the declared links need, or 0.
+	declaredStride Slot
 	// lastBoundSlots caches the results of getLastBoundSlot.
 	lastBoundSlots map[*request]Slot
 }

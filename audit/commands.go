@@ -52,7 +52,7 @@ func (c Command) formatRequest() (method, path, body string) {
 }
 
 // sendCommand sends command early in the next slot, so that the slot in which it arrives is known.
-func (c *cluster) sendCommand(command Command, expectedStatus int, timeout time.Duration) {
+func (c *cluster) sendCommand(command Command, expectedStatus int, timeout time.Duration) (hasExpired bool) {
 	method, path, body := command.formatRequest()
 	sleepUntil((getSlot(getNow()) + 1).getStart() + clockAllowance)
 	command.Sent, command.ExpectedStatus = getNow(), expectedStatus
@@ -65,10 +65,15 @@ func (c *cluster) sendCommand(command Command, expectedStatus int, timeout time.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.record.Commands = append(c.record.Commands, command)
+	return command.hasExpired()
 }
 
-// runCommand sends a command that must succeed.
-func (c *cluster) runCommand(command Command) { c.sendCommand(command, http.StatusOK, requestTimeout) }
+// runCommand sends a command that must succeed. It repeats an expired one once, and accepts no second expiry.
+func (c *cluster) runCommand(command Command) {
+	if c.sendCommand(command, http.StatusOK, requestTimeout) && c.sendCommand(command, http.StatusOK, requestTimeout) {
+		c.addError("%s expired twice at controller %d", command.Kind, command.Controller)
+	}
+}
 
 func (c *cluster) releaseHolds(controller int) {
 	c.runCommand(Command{Kind: commandRelease, Controller: controller})

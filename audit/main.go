@@ -214,6 +214,7 @@ func recordRun(parsed options, network *network) (*Record, error) {
 	if fenced := cluster.waitUntilLive(30 * time.Second); len(fenced) > 0 {
 		return nil, fmt.Errorf("%d controllers are not live 30 s after the start, such as %d", len(fenced), fenced[0])
 	}
+	cluster.waitForMinStride()
 	holders, err := cluster.getNode(0).getRoleHolders(requestTimeout)
 	if err != nil {
 		return nil, err
@@ -231,6 +232,6 @@ func recordRun(parsed options, network *network) (*Record, error) {
 	cluster.loadPattern.Store(int32(patternNone))
 	log.Print("reading the histories")
 	time.Sleep(markLimit)
-	cluster.readFinalHistory(getSlot(record.Start)+1, getSlot(record.End), historyTimeout)
+	cluster.readFinalHistory(getSlot(record.Start)+1, getSlot(record.End), historyTimeout+record.getWitnessSearchTime())
 	return record, nil
 }

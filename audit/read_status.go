@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -25,9 +26,10 @@ func (n *node) getStatus() *Status {
 		Armed        *bool
 		Reason       string
 		Epoch        int
-		ActionDelay  Slot  `json:"action_delay_slots"`
-		ActionTimeMs int64 `json:"action_time_ms"`
-		Stride       Slot  `json:"stride_slots"`
+		ActionDelay  Slot   `json:"action_delay_slots"`
+		ActionTimeMs int64  `json:"action_time_ms"`
+		Stride       Slot   `json:"stride_slots"`
+		StrideReason string `json:"stride_reason"`
 		Link         struct{ Declared, Scheduled json.RawMessage }
 		Counters     struct {
 			SentDatagrams int64 `json:"sent_datagrams"`
@@ -49,6 +51,7 @@ func (n *node) getStatus() *Status {
 		Source: sourceStatus, Earliest: sent, Received: getNow(), Slot: reply.Slot, Live: reply.Live, HasReason: reply.Reason != "",
 		Valid: reply.Output.Valid, NewestDecided: reply.NewestDecided, OutputSlot: reply.Output.Slot, OutputDepth: reply.Output.Depth,
 		SentDatagrams: reply.Counters.SentDatagrams, Epoch: reply.Epoch, Stride: reply.Stride,
+		IsStrideDeclared: strings.Contains(reply.StrideReason, "the declared links"),
 	}
 	// A release without these fields acts whenever it is live, at the first boundary.
 	status.Armed, status.ActionDelay = reply.Live, max(1, reply.ActionDelay)

@@ -173,6 +173,8 @@ type Status struct {
 	NewestDecided Slot
 	ValidUntil    Instant
 	SentDatagrams int64
+	// IsStrideDeclared is set if stride_reason says that the declared links need Stride.
+	IsStrideDeclared bool
 }
 
 func (s Status) getPeriod() interval { return interval{s.Earliest, s.Received} }

@@ -58,8 +58,21 @@ func (i *injector) runPass(ctx context.Context, names []string, deadline Instant
 			i.addError("%d controllers are not live 20 s after step %s: %v", len(fenced), name, fenced[:min(10, len(fenced))])
 			return false
 		}
+		i.waitForMinStride()
+		i.waitUntilSlotsClose(getSlot(i.record.Steps[len(i.record.Steps)-1].Start), getSlot(getNow())-recoverySlots)
 	}
 	return ctx.Err() == nil
+}
+
+// waitUntilSlotsClose waits for the recovery of the slots from first to last, because the disks that the next step loses would
+// add to those lost while these slots are open. Small clusters do not wait, so that their steps overlap a recovery.
+func (i *injector) waitUntilSlotsClose(first, last Slot) {
+	for deadline := getNow() + i.record.getWitnessSearchTime(); getNow() < deadline; time.Sleep(time.Second) {
+		reads, err := i.getSlots(i.getNode(i.listControllers()[0]), first, last)
+		if err != nil || !slices.ContainsFunc(reads, func(read Read) bool { return !read.Outcome.isKnown() }) {
+			return
+		}
+	}
 }
 
 // waitUntilSlowdownsEnd waits for stepInterval after the roster has dropped its last slowdown, because the limits of the next step

@@ -53,3 +53,14 @@ func (i *injector) waitForStride(description string, isExpected func(stride Slot
 		}
 	}
 }
+
+// waitForMinStride waits for the end of a stride that the start or a step has left, because the timing checks of the next step assume
+// the declared links. Its timeout exceeds strideLimit, so that strideEndCheck fails if the stride lasts.
+func (c *cluster) waitForMinStride() {
+	for deadline := getNow() + strideTimeout; !c.options.isSafetyOnly && getNow() < deadline; {
+		if status := c.getNode(c.listControllers()[0]).getStatus(); status == nil || status.Stride <= 1 || status.IsStrideDeclared {
+			return
+		}
+		time.Sleep(stepInterval)
+	}
+}

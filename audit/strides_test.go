@@ -56,7 +56,10 @@ var badStrideRecords = []badRecord{
 
 func TestStrideChecksAcceptCorrectRecords(t *testing.T) {
 	requireNoFindings(t, map[string]func(*Record){
-		"minimum stride":                      setTestStride,
-		"proposal moves to the next instance": func(r *Record) { addStrideProposal(r, testSlot-1, testSlot, 1) },
+		"minimum stride": func(r *Record) { setTestStride(r); r.Processes[0].Statuses[0].IsStrideDeclared = true },
+		"proposal moves to the next instance": func(r *Record) {
+			addStrideProposal(r, testSlot-1, testSlot, 1)
+			r.Processes[0].Statuses[0].IsStrideDeclared = true
+		},
 	})
 }
