@@ -24,6 +24,7 @@ func (c *Checker) checkFeederCommand(record *history.Record) {
 	switch feeder.command, feeder.changedAt = command, record.At; {
 	case command == model.FeederCommandOpen:
 		feeder.openedSlot, feeder.claimedKilowatts, feeder.hasOpenCommand = record.Slot, int64(record.Feeder.Kilowatts), true
+		feeder.claimedAt = record.At
 	case command == model.FeederCommandClose:
 		feeder.closeCommandAt = record.At
 	case c.fleet.sites[id].isUnreachable:

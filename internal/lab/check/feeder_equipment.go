@@ -20,17 +20,20 @@ func (c *Checker) describeRestorationProblem() string {
 	return ""
 }
 
-// sumDisconnectedKilowatts returns the true load behind the breakers that are open, and that the newest window does not close.
+// sumDisconnectedKilowatts returns the load behind the breakers that are open, and that the newest window does not close: the true one,
+// or the claim of the command that has opened the breaker if no meter can correct that.
 // It includes one with a localClosingAt after horizon, or at an absent site, because no controller can know of that.
 func (c *Checker) sumDisconnectedKilowatts(horizon time.Duration) (sum int64) {
 	for site, feeder := range c.fleet.iterateFeeders() {
 		isPresent := site.absentAt < horizon
 		isOpen := feeder.equipment.IsOpen || feeder.localClosingAt != 0 && (!isPresent || feeder.localClosingAt >= horizon)
+		isMeasured := feeder.equipment.IsMetered && !feeder.mayBeEstimated
 		switch {
 		case !isOpen || isPresent && !feeder.isInWindow(c.fleet.newest.Window):
-		case feeder.equipment.IsMetered && !feeder.mayBeEstimated && feeder.equipment.Kilowatts < 0 && feeder.command != model.FeederCommandOpen:
-			// The cluster is not responsible for a tripped export.
-		case feeder.equipment.IsMetered && feeder.equipment.IsOpen && !feeder.mayBeEstimated:
+		case feeder.command != model.FeederCommandOpen && (isMeasured && feeder.equipment.Kilowatts < 0 || feeder.equipment.IsOpen && feeder.closedAt > feeder.claimedAt):
+			// The cluster is not responsible for a tripped export, and the claim of an earlier opening has ended.
+			sum += max(int64(feeder.equipment.Kilowatts), 0)
+		case isMeasured && feeder.equipment.IsOpen:
 			sum += int64(feeder.equipment.Kilowatts)
 		default:
 			sum += max(int64(feeder.equipment.Kilowatts), feeder.claimedKilowatts)

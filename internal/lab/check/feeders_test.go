@@ -199,6 +199,16 @@ func TestWindowChangesNeedTheirCause(t *testing.T) {
 	}
 }
 
+// An unmetered export trips after an event in which it had a claim. A fall then removes the first feeder of the next event.
+func TestClaimOfAnEarlierEventIsNoDisconnectedLoad(t *testing.T) {
+	r := newFeederRun(map[int]windowStep{5: {riseKilowatts, 0, 3}, 15: {}, riseIndex: {20_000, 0, 2}, laterIndex - 1: {riseKilowatts, 0, 3}, laterIndex: {20_000, 1, 2}})
+	r.Remove(func(candidate *record) bool {
+		return candidate.Controller == 2 && candidate.At > getTime(riseIndex, 0) && (candidate.Kind == history.KindFeederState || candidate.Kind == history.KindFeederCommand)
+	})
+	r.Add(record{Kind: history.KindFeederState, Controller: 2, At: getTime(riseIndex+1, 0), Feeder: history.Feeder{IsOpen: true, Kilowatts: -5000}})
+	requireFeederViolation(t, r, "only 10000 kW stay disconnected")
+}
+
 // The last of three breakers gets a close and an open command, and closes just before a fall removes the first.
 func TestClosingAfterTheBreakerTimeoutCountsAsOff(t *testing.T) {
 	for commandIndex, evidence := range map[int]string{laterIndex - 8: "", laterIndex - 3: "only 10000 kW stay disconnected"} {

@@ -83,6 +83,12 @@ func TestAuditorComparesWithTheEquipment(t *testing.T) {
 		"unknown site": {func(f *fixture) {
 			f.Sites[0].IsPresent, f.shedErrorKilowatts, f.Totals.UnknownSiteCount = false, -feederKilowatts, 1
 		}, ""},
+		"hidden load beside an unknown site": {func(f *fixture) {
+			f.Sites[0].IsPresent, f.shedErrorKilowatts, f.Totals.UnknownSiteCount = false, -feederKilowatts-1000, 1
+		}, "9000 kW as shed, pending or stranded"},
+		"hidden load after the loss of a disk": {func(f *fixture) {
+			f.Sites[0].DiskLossAt, f.shedErrorKilowatts = f.At, -feederKilowatts
+		}, "10000 kW as shed, pending or stranded"},
 		"local closing that still counts":   {(*fixture).closeLocally, "20000 kW as shed, but at most"},
 		"local closing at a silent gateway": {func(f *fixture) { f.Sites[0].IsGatewaySilent = true; f.closeLocally() }, ""},
 		"commanded closing at an absent site": {func(f *fixture) {

@@ -135,9 +135,6 @@ func (a *Auditor) recordLoad(f *feederState, previous *Feeder) {
 	if !f.IsMetered || lacksReading {
 		low, high = min(low, f.scaleNominal(minLoadPercent)), max(high, f.scaleNominal(maxLoadPercent))
 	}
-	if isLoadLost {
-		low = 0
-	}
 	if f.LoadKilowatts != previous.LoadKilowatts || f.offAt == now || f.isCommandedOpen() || lacksReading {
 		f.restlessAt = now
 	}

@@ -38,3 +38,34 @@ func TestFallIsRequiredUnlessAFaultDisarmsMostControllers(t *testing.T) {
 		}
 	}
 }
+
+// Site 0 restarts with a bound that can be rounded up to 80,000 kW. Then it lowers its hold to 5,000 kW, and the others end theirs.
+// No fault follows, and stalledSlotCount slots have no output.
+func TestRestartedSiteMustEndItsBoundAfterItsFirstDecision(t *testing.T) {
+	for stalledSlotCount, expectedSlotCount := range map[int]int{0: responseSlots, 20: 21 + responseSlots, 1000: 2*FaultFreeResponseSlots - 1} {
+		f := newFixture(t, model.Policy{})
+		for id := range model.NodeID(maxExactHolders + 1) {
+			f.writeRequest(id, 20_000*uint32(id+1), daySlots)
+		}
+		f.decideSlots(1, maxExactHolders, 80_000)
+		f.killSites(0)
+		f.decideSlots(1, maxExactHolders, 80_000)
+		f.writeRequest(0, 5000, daySlots)
+		for id := range model.NodeID(maxExactHolders) {
+			f.writeRequest(id+1, 0, daySlots)
+		}
+		slotCount := 0
+		for highest := uint32(80_000); highest > 5000 && slotCount < 200; slotCount++ {
+			seen := NewObservation(f.slot+model.Slot(slotCount), siteCount)
+			seen.IsDecided, seen.IsFaultFree = true, true
+			if copy(seen.Proposals, f.proposals[:]); slotCount >= stalledSlotCount {
+				seen.Decision = model.Decision{Proposal: f.proposals[0], HasOutput: true, OutputKilowatts: 80_000}
+				seen.MarkDelay, seen.ActionDelay = 1, 1
+			}
+			highest = f.model.Advance(&seen).Output.High
+		}
+		if slotCount != expectedSlotCount {
+			t.Errorf("stalledSlotCount=%d: the fall is required after %d slots, expected %d", stalledSlotCount, slotCount, expectedSlotCount)
+		}
+	}
+}

@@ -28,6 +28,7 @@ type site struct {
 	// hasUnknownSources is isUnknown for the sources that have never written to this site.
 	hasUnknownSources bool
 	// awaitsDecision is set from a crash until a slot with an output has the site. Only that shows it what it inherits.
+	// It also ends after FaultFreeResponseSlots without a fault, because no stall may last that long.
 	awaitsDecision bool
 	// presentRun and absentRun count the slots since it was last absent and present. countedRun counts those of
 	// presentRun in which it has also known all its holds, and so has stated them in each census.
@@ -122,7 +123,7 @@ func (m *Model) beginWrites(seen *Observation) {
 			isConfirmer := seen.Decision.HasOutput && seen.isConfirmingSite(index) && (areConfirmersKnown || seen.Decision.Proposer == id)
 			m.protectWrites(s, owner, isConfirmer && len(s.sources) == 1)
 		}
-		s.awaitsDecision = s.awaitsDecision && (isAbsent || !seen.Decision.HasOutput)
+		s.awaitsDecision = s.awaitsDecision && (isAbsent || !seen.Decision.HasOutput && m.faultFreeRun < FaultFreeResponseSlots)
 		for ; len(s.crashSlots) > 0 && s.crashSlots[0] <= m.slot; s.crashSlots = s.crashSlots[1:] {
 			s.setUnknown(true)
 			s.awaitsDecision = true
