@@ -27,6 +27,12 @@ func (a *Acknowledger) mayAskForDirectAnswers(entry *decisions.Entry, timing *ov
 		a.schedule.GetHostDelay() <= maxIdleHostDelay && a.haveCertifiersSpareBudget(entry.GetSlot())
 }
 
+// mayPollRelays reports whether the collector that starts now at position polls its relays. A busy host does so without direct
+// answers, because the action time has no room for the certifiers' poll of a relay whose acknowledgement is lost.
+func (a *Acknowledger) mayPollRelays(entry *decisions.Entry, timing *overlay.Timing, position *overlay.Position) bool {
+	return a.mayAskForDirectAnswers(entry, timing, position) || timing.HasDirectAnswers && !entry.IsSteady && a.schedule.GetHostDelay() > maxIdleHostDelay
+}
+
 // haveCertifiersSpareBudget reports whether each certifier of slot has room for the direct answers of all collectors.
 // The schedule allows for that, but not for a certifier that is also a head, as after the loss of many fast links.
 func (a *Acknowledger) haveCertifiersSpareBudget(slot model.Slot) bool {

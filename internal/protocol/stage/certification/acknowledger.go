@@ -24,6 +24,8 @@ const (
 	maxEarlyAcks = 64
 	// maxLostLeaves is how many silent leaves of one parent loss explains. More are probably late.
 	maxLostLeaves = 2
+	// maxPolledChildren adds one child that was polled although its acknowledgement was only late.
+	maxPolledChildren = maxLostLeaves + 1
 )
 
 // A controller can collect as a relay and as a head. The timers' kinds are 2*role and 2*role+1.
@@ -71,6 +73,8 @@ type collector struct {
 	// jitter is how long after an acknowledgement is due its sender is polled.
 	jitter           time.Duration
 	hasDirectAnswers bool
+	// pollsRelays is set if relays are polled like leaves, and exceedsLoss once more children were polled than loss explains.
+	pollsRelays, exceedsLoss bool
 	// isSettled is set once the collector waits for no child, and isComplete once it lacks no awaited controller.
 	isSettled, isComplete bool
 }
@@ -217,6 +221,7 @@ func (a *Acknowledger) startCollector(entry *decisions.Entry, role, index int, o
 	layout := a.schedule.GetLayout(entry.GetSlot())
 	started := &collector{position: index, tally: knowledge.NewTally(index, layout.Positions[index].End), startedAt: a.ctx.Now + broadcast.GetExtraDelay(a.schedule, entry)}
 	a.slots.Get(entry.GetSlot()).collectors[role] = started
+	started.pollsRelays = a.mayPollRelays(entry, &layout.Timing, layout.Positions[index])
 	if started.hasDirectAnswers = a.mayAskForDirectAnswers(entry, &layout.Timing, layout.Positions[index]); started.hasDirectAnswers {
 		started.jitter = a.jitter
 	}

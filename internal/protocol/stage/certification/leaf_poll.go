@@ -31,7 +31,7 @@ func (c *collector) listUnpolled(layout *overlay.Layout, now time.Duration) (ove
 	position, nextDue := layout.Positions[c.position], model.Never
 	for _, index := range position.Children {
 		child := layout.Positions[index]
-		isPollable := child.IsLeaf() || c.hasDirectAnswers
+		isPollable := child.IsLeaf() || c.pollsRelays
 		if !isPollable || c.tally.Covers(index) || slices.Contains(c.polled, index) || !layout.Roster.Lists(layout.GetOccupant(index)) {
 			continue
 		}
@@ -42,6 +42,18 @@ func (c *collector) listUnpolled(layout *overlay.Layout, now time.Duration) (ove
 		}
 	}
 	return overdue, nextDue
+}
+
+// isExplainedByLoss reports whether loss explains the silence of the overdue and the polled children.
+// A polled child that has acknowledged since counts only against maxPolledChildren.
+func (c *collector) isExplainedByLoss(overdue []int) bool {
+	silentCount := len(overdue)
+	for _, index := range c.polled {
+		if !c.tally.Covers(index) {
+			silentCount++
+		}
+	}
+	return !c.exceedsLoss && silentCount <= maxLostLeaves && len(c.polled)+len(overdue) <= maxPolledChildren
 }
 
 func (a *Acknowledger) schedulePoll(entry *decisions.Entry, role int, source *collector) {
@@ -55,14 +67,14 @@ func (a *Acknowledger) schedulePoll(entry *decisions.Entry, role int, source *co
 func (a *Acknowledger) pollChildren(entry *decisions.Entry, role int, source *collector) {
 	layout, class := a.schedule.GetLayout(entry.GetSlot()), a.schedule.GetClass(entry.GetSlot())
 	overdue, _ := source.listUnpolled(layout, a.ctx.Now)
-	isLoss := len(source.polled)+len(overdue) <= maxLostLeaves
+	isLoss := source.isExplainedByLoss(overdue)
 	// More silent leaves than loss explains are probably late. Polls would add to the load, so they wait until no more acknowledgements arrive.
 	if !isLoss && len(overdue) > 0 && len(overdue) != source.overdueCount {
 		source.overdueCount = len(overdue)
 		a.SetTimer(getPollTimer(role), entry.GetSlot(), a.ctx.Now+a.schedule.Backoff.GetDelay(layout.Positions[source.position].AckTime, 0))
 		return
 	}
-	source.polled = append(source.polled, overdue...)
+	source.polled, source.exceedsLoss = append(source.polled, overdue...), !isLoss
 	for _, index := range overdue {
 		id, poll := layout.GetOccupant(index), buildPoll(entry)
 		poll.AsksForDirectAnswer = source.isRedirected(layout, index)
@@ -82,7 +94,7 @@ func (a *Acknowledger) resumePolls(entry *decisions.Entry, role int, source *col
 		return
 	}
 	overdue, _ := source.listUnpolled(a.schedule.GetLayout(entry.GetSlot()), a.ctx.Now)
-	if len(source.polled)+len(overdue) <= maxLostLeaves {
+	if source.isExplainedByLoss(overdue) {
 		source.overdueCount = 0
 		a.schedulePoll(entry, role, source)
 	}
@@ -91,7 +103,7 @@ func (a *Acknowledger) resumePolls(entry *decisions.Entry, role int, source *col
 // isRedirected reports whether the collector asks the child at index for a direct answer.
 // The certifiers' budgets have no room for more answers than loss explains.
 func (c *collector) isRedirected(layout *overlay.Layout, index int) bool {
-	return c.hasDirectAnswers && len(c.polled) <= maxLostLeaves && slices.Contains(c.polled, index) &&
+	return c.hasDirectAnswers && !c.exceedsLoss && slices.Contains(c.polled, index) &&
 		layout.Timing.CanAnswerDirectly(layout.Positions[index])
 }
 
