@@ -38,7 +38,10 @@ func (t *Transport) CorrectTimestamp(ctx *step.Context, startedAt time.Duration,
 // EndSend invalidates the counts, and charges both slots, if the send has spanned a slot boundary, because the datagram can have left on either side.
 func (t *Transport) EndSend(ctx *step.Context, endedAt time.Duration, datagram *step.Datagram) {
 	if slot := getSendSlot(ctx, endedAt); slot != datagram.Slot {
-		t.InvalidateCounts(datagram.Slot, slot)
+		// Earlier slots stay exact, because a late acknowledgement has yet to report them.
+		for spanned := max(datagram.Slot, slot+1-countedSlots); spanned <= slot; spanned++ {
+			t.counts[uint64(spanned)%countedSlots] = slotCounts{slot: spanned, isInexact: true}
+		}
 		ctx.Governor.ChargeNextSlot()
 	}
 }

@@ -49,6 +49,16 @@ func TestSendThatSpansABoundaryLeavesBothSlotsUncounted(t *testing.T) {
 	}
 }
 
+func TestSendThatSpansABoundaryKeepsTheCountsOfEarlierSlots(t *testing.T) {
+	link := startBurst()
+	link.exactFrom = pacedSlot - 1
+	link.sendDatagram(0, -1, 0)
+	link.ctx.Slot = pacedSlot + 3
+	if _, isExact := link.GetSent(link.ctx, pacedSlot-1); !isExact {
+		t.Error("isExact=false for the slot before the send, expected true")
+	}
+}
+
 func TestDatagramThatTheHostRefusesIsNotCounted(t *testing.T) {
 	link := startBurst()
 	link.sendDatagram(0, -2, -1)

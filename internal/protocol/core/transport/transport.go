@@ -21,6 +21,8 @@ const (
 type slotCounts struct {
 	slot model.Slot
 	sent model.Counts
+	// isInexact is set if a send has spanned a boundary of the slot.
+	isInexact bool
 }
 
 // Transport is the only way in and out of the engine.
@@ -153,7 +155,7 @@ func (t *Transport) GetSent(ctx *step.Context, slot model.Slot) (model.Counts, b
 		return model.Counts{}, false
 	}
 	if counts := &t.counts[uint64(slot)%countedSlots]; counts.slot == slot {
-		return counts.sent, true
+		return counts.sent, !counts.isInexact
 	}
 	return model.Counts{}, true
 }
