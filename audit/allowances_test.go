@@ -48,6 +48,17 @@ func delayOutcomeAfterRestart(record *Record, controllerCount int, isRestart boo
 	getTestEvent(record.Processes[1], eventOutcome, 0).At = testSlot.getStart() + delay
 }
 
+// omitCountsUnderStride names the controllers of ExcludedLists[listIndex] as uncounted in slotCount slots from testSlot.
+func omitCountsUnderStride(record *Record, listIndex int, slotCount Slot) {
+	setTestStride(record)
+	for _, process := range record.Processes {
+		for offset := range slotCount {
+			read := &process.Reads[testSlot+offset-firstTestSlot]
+			read.Counts.Complete, read.Uncounted = false, listIndex
+		}
+	}
+}
+
 func TestAllowancesNeedTheirCause(t *testing.T) {
 	rejectBesideBlock := func(target int) func(*Record) {
 		return func(r *Record) {
@@ -74,6 +85,9 @@ func TestAllowancesNeedTheirCause(t *testing.T) {
 		"late recovery among 100":          {quorumDecidesCheck, true, func(r *Record) { delayOutcomeAfterRestart(r, 100, true, 5001*time.Millisecond) }},
 		"recovery among 25":                {quorumDecidesCheck, true, func(r *Record) { delayOutcomeAfterRestart(r, 25, true, 2001*time.Millisecond) }},
 		"recovery without a restart":       {quorumDecidesCheck, true, func(r *Record) { delayOutcomeAfterRestart(r, 100, false, 2001*time.Millisecond) }},
+		"uncounted for two instances":      {strideCountsCheck, false, func(r *Record) { omitCountsUnderStride(r, 1, 4) }},
+		"uncounted for three instances":    {strideCountsCheck, true, func(r *Record) { omitCountsUnderStride(r, 1, 6) }},
+		"three uncounted sites":            {strideCountsCheck, true, func(r *Record) { omitCountsUnderStride(r, 2, 2) }},
 		"stride from the start":            {strideEndCheck, true, setTestStride},
 	} {
 		record := newCorrectRecord()

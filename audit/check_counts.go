@@ -57,7 +57,8 @@ func (c *checker) checkCounts(standing map[Slot][]standingProposal) {
 			return !c.hasWrongClock(controller, interval{slot.getStart() - uncountedAfterClockJump, slot.getStart()}) && !c.isAbsent(controller, period)
 		}
 		lacksOnlyExempt := uncounted[slot] != 0 && !slices.ContainsFunc(c.ExcludedLists[uncounted[slot]], mustBeCounted)
-		if !c.verify(countsPresentCheck, counts.Complete || lacksOnlyExempt) {
+		// The round that carries the counts of a steady slot starts up to four slots later, and a crash before its end loses them.
+		if c.isFaultFree(getRecoveryPeriod(slot, 6*slotLength)) && !c.verify(countsPresentCheck, counts.Complete || lacksOnlyExempt) {
 			c.addFinding(countsPresentCheck, slot, "no controller has complete counts for a fault-free slot; uncounted=%v", c.ExcludedLists[uncounted[slot]])
 		}
 		name := "most datagrams in a fault-free slot"

@@ -160,8 +160,8 @@ func (c *checker) mayLackEffect(process *Process, proposal Proposal) bool {
 		period := command.getPeriod()
 		return command.endsRequestsOf(process.Controller) && period.first <= getSlot(proposal.Received)+1 && proposal.FirstSlot <= period.last
 	})
-	// The reply does not name the slot. A request that takes longer than roundLagLimit to arrive is host lag.
-	lastSlot := getSlot(proposal.Sent+roundLagLimit) + c.getStrides(interval{proposal.Sent, proposal.Received}).last
+	// The reply does not name the slot, and the request can have arrived after the cut-off.
+	lastSlot := getSlot(proposal.Sent+roundLagLimit+c.HostLag[getSlot(proposal.Sent)]) + c.getStrides(interval{proposal.Sent, proposal.Received}).last
 	if c.hasSlowLink(process, proposal.Sent) {
 		lastSlot++
 	}

@@ -42,10 +42,13 @@ func (c *checker) getStableStride(slot Slot) Slot {
 
 // checkStrides checks the slots and the proposals under a stable stride, and that each stride ends.
 func (c *checker) checkStrides(requests []*request, standing map[Slot][]standingProposal) {
-	hasCompleteCounts := map[Slot]bool{}
+	hasCompleteCounts, uncounted := map[Slot]bool{}, map[Slot][]int{}
 	for _, process := range c.Processes {
 		for _, read := range process.Reads {
 			hasCompleteCounts[read.Slot] = hasCompleteCounts[read.Slot] || read.Counts.Complete
+			if read.Uncounted != 0 {
+				uncounted[read.Slot] = c.ExcludedLists[read.Uncounted]
+			}
 		}
 	}
 	for _, slot := range c.listSlots() {
@@ -60,7 +63,11 @@ func (c *checker) checkStrides(requests []*request, standing map[Slot][]standing
 		// The acknowledgements of the next instance carry the counts. counts-kernel compares their values.
 		// An instance that a later one has overtaken has no output, and gets its mark from that one.
 		_, isAcknowledged := c.outputs[slot-slot%stride+stride]
-		if isAcknowledged && !c.verify(strideCountsCheck, hasCompleteCounts[slot]) {
+		// A send that spans a slot boundary leaves its controller uncounted for at most two instances. Under a stride, any phase can meet a boundary.
+		hasSpanningSends := len(uncounted[slot]) > 0 && len(uncounted[slot]) <= 1+c.ControllerCount/100 && !slices.ContainsFunc(uncounted[slot], func(controller int) bool {
+			return slices.Contains(uncounted[slot-stride], controller) && slices.Contains(uncounted[slot+stride], controller)
+		})
+		if isAcknowledged && !c.verify(strideCountsCheck, hasCompleteCounts[slot] || hasSpanningSends) {
 			c.addFinding(strideCountsCheck, slot, "no controller has complete counts at stride_slots=%d", stride)
 		}
 	}
