@@ -65,21 +65,35 @@ Each verdict is model-labelled, by a model that did not write the change.
 | `TestResumeKeepsTheOwnerAndTheExpiryOfEachHold`, `TestResumeFromAnOlderStateKeepsALaterHold`, `TestResumeKeepsAnOutputThatOnlyItsAdopterHolds`, `TestKillWithAnUnwrittenFlagOutdatesTheOutput`, `TestTrackerSearchesAgainAfterALongGap`, `TestShareAtTheLastContact` | Each fails |
 | `TestSiteInMaintenanceAdoptsNoOutputWithAnEmptyDisk` | It passed: its cluster stalled before the site's start, so nothing could be adopted. The stall now follows the start, and the test fails |
 
+## Objections that were resolved
+
+By a model that wrote none of these checks.
+
+| Check | Now | It fails on |
+|---|---|---|
+| Three scripts of one-slot proposals | A proposal without a fault must get 200. In the script of the unmarked slot, some slot must have decided the proposal | A build that answers each one-slot proposal with 504 |
+| additive_order_confirmed_unapplied.py, proposal_after_unblock_dropped.py and two scripts of withdrawals at a shutdown | The same: a last write must get 200 | No mutant was run |
+| Two scripts of orders through nginx | nginx must have logged that the controller did not reply. Otherwise the attempt is repeated, at most 8 times | 55b1d67d |
+| N621 | After an outage in which no breaker has moved, a window that shrinks must keep 90% of the output by its meters. `sumOffKilowatts` stays a loose bound, because it must hold for estimates too | A retraction that ignores the certificate, in window-shrinks-below-the-output.yaml: 171 MW for 214 MW |
+| `sumDisconnectedKilowatts` (33c2f087) | A claim ends when its breaker closes | `TestClaimOfAnEarlierEventIsNoDisconnectedLoad`, which 33c2f087 accepts |
+| `awaitsDecision` (N822) | It ends after 10 s without a fault | `TestRestartedSiteMustEndItsBoundAfterItsFirstDecision` rejects the old rule, and one that never ends |
+| The rule against an adopted fall | Two cases in `TestAppliedOutput` | A checker without that rule |
+| The audit's 504 | Only if the slot's setpoint is lower, or beside a release or the block of that site | `TestAllowancesNeedTheirCause` rejects the old rule |
+| `feederaudit` | A lost disk excuses no load, and an unknown site only the silent ones | Two cases in `TestAuditorComparesWithTheEquipment`. It has found [N915](bugs/n915-totals-omit-a-site-that-restarts-empty.md) |
+
+About 570 simulated runs of `campaign --feeders` gave the stricter feeder checks no other failure.
+
+| Change that was not reviewed | Verdict |
+|---|---|
+| The audit's longer wait for a proposal's reply | Accepted, but nothing bounded the reply's time. `proposal-accepted` now does, without faults |
+| The exception for a stride's slots in `TestRunExecutesEveryFault` | Accepted by reading: such a slot has no vote to sync. Under a stride of 4, the 500 ms that it examines can contain no other slot |
+| The measured load in `TestWithdrawnFeederIsStrandedIfItsNextPositionIsOpen` | Accepted by reading: 7,000 kW is the load with which the feeder was selected. The test has gained the release |
+
 ## Objections that stand
 
-- going_back_ends_maintenance.py is weaker: it no longer compares the site's share, which the new steps lose.
-- No test fails without the lab checker's rule against an adopted fall from before the equipment's slot.
-- window-shrinks-below-the-output.yaml no longer tests N621: with the new `sumOffKilowatts`, the code of ee3d565d passes it. Its upper bound is 326 MW for a window of 171 MW.
-  Counting pending feeders with their measured load did not help. Only the unit tests guard that fix.
-- With a confirmation count above 1, the audit accepts 504 for every one-slot proposal, even one that its slot has decided. It also accepts 504 beside the block of another site.
+- going_back_ends_maintenance.py does not require the site's share after the steps, which lose it. It compares the share only if the site answers.
 - In a cluster that paces raises, the specification protects a write without a successful reply only after a pause of all rises, or once a decision names it.
-- `feederaudit` requires no total for a breaker that opens after its timeout and the end of its command, and no lower bound of any total while one site is unknown.
-  It allows 0 kW for a feeder that was open at the loss of a disk, so it cannot detect an undercount as in N813. Each change of the output restarts its count of openings.
+- `feederaudit` requires no total for a breaker that opens after its timeout and the end of its command. Each change of the output restarts its count of openings.
 - Above 25% loss, one disarmed controller lets any slot keep the previous output. The checker then requires neither a rise nor a fall, only an applied slot in every 10 s.
-- 33c2f087 loosens a safety check with no test, seed or journal entry in its commit. The claim can be from an earlier event, and the true load is negative.
-  The comment of the function still says "the true load".
-- N822: "Outside a stall, the specification is unchanged" is not exact. Any slot without an output keeps `awaitsDecision`, whatever the cause, and nothing bounds that run.
-  No test shows that a restarted site which keeps an ended hold after its first decision is still reported; the only test is a seed that must pass.
-- `kill_node_after_command_decision` can now kill after the reply on a busy host. Both scripts then pass without a resent request, instead of failing their set-up. They should assert that the first controller did not reply.
-- one_slot_proposal_gets_200_in_unmarked_slot.py passes for any status but 200, also with `--control`, so a controller that always replies 504 passes it.
-- Not reviewed: the audit's longer wait for a proposal's reply, the exception for a stride's slots in `TestRunExecutesEveryFault`, and the measured load in `TestWithdrawnFeederIsStrandedIfItsNextPositionIsOpen`.
+- The scenario of N621 reaches its trigger with only one of its three seeds, and does not assert it.
+- Not reviewed: the audit's [new allowances](bugs/ci5-audit-checks-at-large-sizes.md).

@@ -1,0 +1,7 @@
+# N915: the totals omit a site that loses its disk in an outage (open)
+
+- **Found by** the fault campaign, seed 916208, once `feederaudit` no longer allowed 0 kW after a lost disk. All runs are simulated.
+- **Symptom:** a site with open feeders restarts with an empty disk while four others crash with torn writes. The first totals afterwards
+  have 95 MW and no unknown site, although at least 116 MW are off and no breaker has moved. 6 of 30 seeds show it, and 0 of 4 with a kept disk.
+- **Cause:** not traced, and no fix was attempted.
+- **Test:** testdata/known/totals-omit-a-site-that-restarts-empty.yaml, an expected failure.
