@@ -79,9 +79,9 @@ By a model that wrote none of these checks.
 | `awaitsDecision` (N822) | It ends after 10 s without a fault | `TestRestartedSiteMustEndItsBoundAfterItsFirstDecision` rejects the old rule, and one that never ends |
 | The rule against an adopted fall | Two cases in `TestAppliedOutput` | A checker without that rule |
 | The audit's 504 | Only if the slot's setpoint is lower, or beside a release or the block of that site | `TestAllowancesNeedTheirCause` rejects the old rule |
-| `feederaudit` | A lost disk excuses no load, and an unknown site only the silent ones | Two cases in `TestAuditorComparesWithTheEquipment`. It has found [N915](bugs/n915-totals-omit-a-site-that-restarts-empty.md) |
+| `feederaudit` | A lost disk excuses only a breaker that has just opened, and an unknown site only the silent ones | Two cases in `TestAuditorComparesWithTheEquipment`. It has found [N915](bugs/n915-totals-omit-a-site-that-restarts-empty.md) |
 
-About 570 simulated runs of `campaign --feeders` gave the stricter feeder checks no other failure.
+About 570 simulated runs of `campaign --feeders` gave the stricter feeder checks only that failure.
 
 | Change that was not reviewed | Verdict |
 |---|---|
@@ -94,6 +94,7 @@ About 570 simulated runs of `campaign --feeders` gave the stricter feeder checks
 - going_back_ends_maintenance.py does not require the site's share after the steps, which lose it. It compares the share only if the site answers.
 - In a cluster that paces raises, the specification protects a write without a successful reply only after a pause of all rises, or once a decision names it.
 - `feederaudit` requires no total for a breaker that opens after its timeout and the end of its command. Each change of the output restarts its count of openings.
+  It allows 0 kW for a breaker that opened just before the loss of a disk, which hides [N917](bugs/n915-totals-omit-a-site-that-restarts-empty.md#n917).
 - Above 25% loss, one disarmed controller lets any slot keep the previous output. The checker then requires neither a rise nor a fall, only an applied slot in every 10 s.
 - The scenario of N621 reaches its trigger with only one of its three seeds, and does not assert it.
 - Not reviewed: the audit's [new allowances](bugs/ci5-audit-checks-at-large-sizes.md).

@@ -5,3 +5,9 @@
   have 95 MW and no unknown site, although at least 116 MW are off and no breaker has moved. 6 of 30 seeds show it, and 0 of 4 with a kept disk.
 - **Cause:** not traced, and no fix was attempted.
 - **Test:** testdata/known/totals-omit-a-site-that-restarts-empty.yaml, an expected failure.
+
+## N917
+
+In seed 1 of `campaign --feeders`, a site loses its disk two slots after an order, and inhibits follow. 47 s later, one of its breakers is open with the command `close`,
+and its 17 MW are in no total, although docs/feeders.md calls it stranded. The reduced scenario shows that with 2 of 21 seeds. It is not traced.
+`feederaudit` still allows 0 kW for a breaker that opened just before the loss of a disk, so no test shows it.
