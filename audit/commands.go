@@ -70,9 +70,12 @@ func (c *cluster) sendCommand(command Command, expectedStatus int, timeout time.
 
 // runCommand sends a command that must succeed. It repeats an expired one once, and accepts no second expiry.
 func (c *cluster) runCommand(command Command) {
-	if c.sendCommand(command, http.StatusOK, requestTimeout) && c.sendCommand(command, http.StatusOK, requestTimeout) {
-		c.addError("%s expired twice at controller %d", command.Kind, command.Controller)
+	for range 2 {
+		if hasExpired := c.sendCommand(command, http.StatusOK, requestTimeout); !hasExpired {
+			return
+		}
 	}
+	c.addError("%s expired twice at controller %d", command.Kind, command.Controller)
 }
 
 func (c *cluster) releaseHolds(controller int) {
