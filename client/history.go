@@ -184,9 +184,11 @@ func (h *History) expandRow(row *HistoryRow, slot *Slot) {
 	slot.Epoch = epoch.Number
 	slot.State, slot.Round, slot.KnownDepth, slot.Excluded = StateRefused, int(row[ColumnRound]), int(row[ColumnKnownDepth]), h.Lists[row[ColumnExcluded]]
 	slot.DecidedAt, slot.AppliedAt = convertOptionalTime(row[ColumnDecidedAt]), convertOptionalTime(row[ColumnAppliedAt])
-	slot.Counts = Counts{
-		Datagrams: row[ColumnDatagrams], Bytes: row[ColumnBytes], Calls: row[ColumnCalls], Rounds: int(row[ColumnRounds]), Hops: int(row[ColumnHops]),
-		Complete: row[ColumnComplete] != 0, Uncounted: h.Lists[row[ColumnUncounted]],
+	if row[ColumnDatagrams] >= 0 {
+		slot.Counts = Counts{
+			Datagrams: row[ColumnDatagrams], Bytes: row[ColumnBytes], Calls: row[ColumnCalls], Rounds: int(row[ColumnRounds]), Hops: int(row[ColumnHops]),
+			Complete: row[ColumnComplete] != 0, Uncounted: h.Lists[row[ColumnUncounted]],
+		}
 	}
 	if row[ColumnOutputKilowatts] >= 0 {
 		slot.OutputKilowatts = &row[ColumnOutputKilowatts]

@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"encoding/json"
+	"time"
+)
 
 // SlotState is the outcome of a slot as one controller knows it.
 type SlotState string
@@ -50,6 +53,18 @@ type Counts struct {
 	Complete bool `json:"complete"`
 	// Uncounted lists the controllers whose counts the total lacks. It is never nil.
 	Uncounted []int `json:"uncounted"`
+}
+
+// IsKnown reports whether a total has arrived. Otherwise the figures are 0, and are not measurements.
+func (c Counts) IsKnown() bool { return c.Datagrams > 0 || c.Complete || len(c.Uncounted) > 0 }
+
+// MarshalJSON encodes unknown figures as null, which decodes as 0.
+func (c Counts) MarshalJSON() ([]byte, error) {
+	if c.IsKnown() {
+		type knownCounts Counts
+		return json.Marshal(knownCounts(c))
+	}
+	return []byte(`{"datagrams":null,"bytes":null,"calls":null,"rounds":null,"hops":null,"complete":false,"uncounted":[]}`), nil
 }
 
 // Slot is one controller's record of a slot.

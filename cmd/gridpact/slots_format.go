@@ -87,7 +87,7 @@ func (f *slotFormatter) formatSlot(slot *client.Slot) []string {
 		round, strconv.Itoa(slot.KnownDepth), f.excluded.formatList(slot.Excluded), formatOptionalTime(slot.AppliedAt))
 	counts := &slot.Counts
 	for _, count := range []int64{counts.Datagrams, counts.Bytes, counts.Calls, int64(counts.Rounds), int64(counts.Hops)} {
-		if counts.Datagrams == 0 {
+		if !counts.IsKnown() {
 			cells = append(cells, "")
 		} else {
 			cells = append(cells, formatInteger(count))

@@ -11,6 +11,15 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// Under a stride, no controller need send in a slot. That total is a measurement, unlike a missing one.
+func TestTotalOfZeroDatagramsIsNotNull(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.backend.AddRecord(model.SlotRecord{Slot: currentSlot, Decision: model.Decision{Round: 1}, Counts: model.Counts{Rounds: 1, Complete: true}})
+	f.assertJSON(f.sendRequest("GET", "/v1/slots/7200000000", ""), `{"slot": 7200000000, "start_time": "2027-01-15T08:00:00Z", "state": "refused", "epoch": 1, "round": 1,
+		"setpoint_kw": null, "proposer": null, "known_depth": 0, "excluded": [], "applied_at": null, "decided_at": null,
+		"counts": {"datagrams": 0, "bytes": 0, "calls": 0, "rounds": 1, "hops": 0, "complete": true, "uncounted": []}}`)
+}
+
 func TestSlotReplies(t *testing.T) {
 	f := startFixture(t, newOptions())
 	f.backend.AddRecord(model.SlotRecord{
@@ -22,7 +31,7 @@ func TestSlotReplies(t *testing.T) {
 		"setpoint_kw": 0, "output_kw": 0, "decided_at": "2027-01-15T07:59:59.09Z", "proposer": 2, "proposer_name": "C", "round": 2, "known_depth": 2, "excluded": [3], "applied_at": "2027-01-15T07:59:59.25Z",
 		"counts": {"datagrams": 20, "bytes": 1400, "calls": 12, "rounds": 2, "hops": 4, "complete": false, "uncounted": [3]}}`)
 	const emptyFields = `"setpoint_kw": null, "proposer": null, "known_depth": 0, "excluded": [], "applied_at": null, "decided_at": null,
-		"counts": {"datagrams": 0, "bytes": 0, "calls": 0, "rounds": 0, "hops": 0, "complete": false, "uncounted": []}}`
+		"counts": {"datagrams": null, "bytes": null, "calls": null, "rounds": null, "hops": null, "complete": false, "uncounted": []}}`
 	f.assertJSON(f.sendRequest("GET", "/v1/slots/7200000000", ""), `{"slot": 7200000000, "start_time": "2027-01-15T08:00:00Z", "state": "refused", "epoch": 1, "round": 2,`+emptyFields)
 	f.assertJSON(f.sendRequest("GET", "/v1/slots/7200000004", ""), `{"slot": 7200000004, "start_time": "2027-01-15T08:00:01Z", "state": "pending", "round": 0,`+emptyFields)
 	if slot, err := f.client.GetSlot(t.Context(), 1<<63-1); err != nil || slot.State != client.StatePending {

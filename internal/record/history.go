@@ -58,8 +58,11 @@ func convertRecord(record *model.SlotRecord) client.HistoryRow {
 		client.ColumnSlot: int64(record.Slot), client.ColumnSetpointKilowatts: absent, client.ColumnProposer: absent, client.ColumnOutputKilowatts: absent,
 		client.ColumnRound: int64(record.Round), client.ColumnKnownDepth: int64(record.KnownDepth),
 		client.ColumnDecidedAt: convertOptionalTime(record.DecidedAt), client.ColumnAppliedAt: convertOptionalTime(record.AppliedAt),
-		client.ColumnDatagrams: int64(counts.Datagrams), client.ColumnBytes: int64(counts.Bytes), client.ColumnCalls: int64(counts.Calls),
-		client.ColumnRounds: int64(counts.Rounds), client.ColumnHops: int64(counts.Hops),
+		client.ColumnDatagrams: absent, client.ColumnBytes: absent, client.ColumnCalls: absent, client.ColumnRounds: absent, client.ColumnHops: absent,
+	}
+	if counts.Datagrams > 0 || counts.Complete || len(record.Uncounted) > 0 {
+		row[client.ColumnDatagrams], row[client.ColumnBytes], row[client.ColumnCalls] = int64(counts.Datagrams), int64(counts.Bytes), int64(counts.Calls)
+		row[client.ColumnRounds], row[client.ColumnHops] = int64(counts.Rounds), int64(counts.Hops)
 	}
 	if record.Present {
 		row[client.ColumnSetpointKilowatts], row[client.ColumnProposer] = int64(record.Kilowatts), int64(record.Proposer)

@@ -24,6 +24,19 @@
 - **Cost:** one datagram per head and late total. Under a stride, nothing is passed on.
 - **Test:** `TestShortPausesCostNoCountsOfSteadySlots`.
 
+## Missing counts read as 0
+
+- **Found by** a model developer, by reading. For a slot without a total, `/v1/slots` and `slots --format json` gave 0 datagrams, bytes, calls, rounds and hops, and named nobody as `uncounted`.
+  That states that all controllers together sent nothing. `/v1/history` gave 0 too, although its absent value is -1. CSV, tables and pages were correct.
+- **Fix:** those figures are `null`, or -1 in a row. `client.Counts.IsKnown` distinguishes them from a real total of 0 datagrams.
+- **Cost:** a JSON client must accept `null` there. The Go client decodes it as 0, as before.
+- **Tests:** `TestSlotReplies` and `TestHistoryReply`, which had expected the zeros; `TestTotalOfZeroDatagramsIsNotNull`.
+
+## The slots of an outage (T5, open)
+
+An acknowledgement has room for the counts of four slots, and states only those back to the last multiple of four. Stating all four whenever an earlier slot was late and lacks its total
+left 100 slots without counts instead of 135, in 24 simulated outages of 2 s on 21 sites. It was not kept: a longer outage needs a further message that names its slots.
+
 ## A corrected clock
 
 A controller whose clock had stepped back by over 32 s stayed uncounted for 32 s, although it had cleared the counters of those slots. It now counts from the next slot
