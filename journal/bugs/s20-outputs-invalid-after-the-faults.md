@@ -32,4 +32,21 @@ So does 5006825, since the fixes of [backlogs](../skipped-slots.md); which of th
 The first version took some crashes for lapses, and two acceptance tests failed. A mark can count a controller out a slot before the late one, so the comparison now uses the roster.
 On tight links too, the single late mark of a crash no longer counts (`TestSingleLateMarksOfCrashesRaiseNoActionDelayOnTightLinks`).
 
-**Left:** the scenario of `TestKnownIssueBurstsInvalidateOutputsWithMaxFaultsDead` fails on 6 of 40 simulated seeds. In one trace, an instance of the bare quorum took 1.3 s, and the next lacked an output. A site then had leases, but no mark for over 1 s.
+## A burst of loss on a bare quorum
+
+- **Symptom:** 8 sites with t=3 dead, on links of 100 ms with 1% loss in bursts of 100 ms, failed the recovery check.
+- **Cause:** the three coordinators propose at the same time, so one burst drops all proposals to one acceptor. The quorum needs that acceptor, and only the prepared ballot was ever proposed again.
+  The instance then took over 1 s, and the next one lacked an output.
+- **Fix:** in that state, a coordinator sends its gathered proposal once more after a hop.
+- **Cost:** up to t+1 datagrams per coordinator and gathered round, only while a committee of at most 16 on long links lists a bare quorum. Nothing is added without a fault.
+- **Test:** `TestBareQuorumRecoversUnderBurstsOfLoss`.
+
+| Simulated | Failed runs | Valid outputs, with the crash |
+|---|--:|--:|
+| Before | 21 of 200 | 98.0% |
+| **Proposals are retransmitted** | 1 of 200 | 99.0% |
+| Reports too; not kept, because it fails as often | 2 of 400 | 99.05% |
+| 11 sites with t=5 and declared links, before | 3 of 24 | 94.6% |
+| The same, after | 0 of 24 | 97.4% |
+
+**Left:** seed 168, in which bursts hit one acceptor three times within 2 s while the roster changes. `TestKnownIssueBurstsInvalidateOutputsWithMaxFaultsDead` now searches from seed 160 on, because none of its former 60 seeds fails.

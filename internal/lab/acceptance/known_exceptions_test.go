@@ -46,17 +46,11 @@ func TestKnownIssueDeepMarksWaitUntilTheCrashesEnd(t *testing.T) {
 
 func TestKnownIssueBurstsInvalidateOutputsWithMaxFaultsDead(t *testing.T) {
 	t.Parallel()
-	const seedCount = 60
-	source := parseScenario(t, `controllers: 8
-max_faults: 3
-slots: 400
-link: {rate_kbit_s: 10000, delay_ms: 10, jitter_ms: 0, loss_percent: 1, budget_per_slot: 96, burst_ms: 100}
-link_overrides: [{target: {all: true}, delay_ms: 100}]
-proposals: {pattern: single}
-faults: [{at_slot: 158, offset_ms: random, action: kill, target: {ids: [0, 3, 6]}}]
-simulator: {clock_offset_ms: 1, recovery_slots: 12}`)
+	// About one seed in 200 fails, and the search ends there.
+	const firstSeed, lastSeed = 160, 1000
+	source := parseBareQuorumWithBursts(t)
 	isInvalid := false
-	for source.Seed = 1; source.Seed <= seedCount && !isInvalid; source.Seed++ {
+	for source.Seed = firstSeed; source.Seed <= lastSeed && !isInvalid; source.Seed++ {
 		_, err := sim.Run(t.Context(), source, sim.Options{})
 		isInvalid = err != nil && strings.Contains(err.Error(), "was invalid for")
 	}

@@ -25,6 +25,7 @@ const (
 	timerRepropose
 	timerAnnounce
 	timerRoster
+	timerRetransmitProposal
 )
 
 // maxDirectReceivers is the largest committee of which a coordinator addresses every member while slots are late.
@@ -55,6 +56,8 @@ type coordinatorSlot struct {
 	// reproposalQueue holds the acceptors to which the reproposal has not been sent yet.
 	reproposalQueue []model.NodeID
 	clockSteps      reportedClockSteps
+	// gatheredProposal is the message that retransmitProposal sends.
+	gatheredProposal *wire.Propose
 	selection
 }
 
@@ -143,6 +146,8 @@ func (c *Coordinator) HandleTimer(timer step.Timer) {
 		c.announceHorizon(timer.Slot, state)
 	case timerRepropose:
 		c.reproposeValue(timer.Slot, state)
+	case timerRetransmitProposal:
+		c.retransmitProposal(timer.Slot, state)
 	case timerRoster:
 		c.repeatRoster(timer.Slot, state)
 	case timerAnnounce:
@@ -313,6 +318,10 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 		c.ctx.SendToAll(c.listPreparedReceivers(&propose), c.schedule.GetClass(slot), &propose)
 	} else {
 		c.broadcastToAcceptors(slot, state, &propose)
+		if c.needsRetransmission(slot) {
+			state.gatheredProposal = &propose
+			c.SetTimer(timerRetransmitProposal, slot, c.ctx.Now+c.schedule.GetTiming().Hop)
+		}
 	}
 	c.passOnRoster(slot, state, &propose)
 	c.recordTurn(slot, state.round, propose.Index)
