@@ -81,7 +81,7 @@ By a model that wrote none of these checks.
 | The audit's 504 | Only if the slot's setpoint is lower, or beside a release or the block of that site | `TestAllowancesNeedTheirCause` rejects the old rule |
 | `feederaudit` | A lost disk excuses only a breaker that has just opened, and an unknown site only the silent ones | Two cases in `TestAuditorComparesWithTheEquipment`. It has found [N915](bugs/n915-totals-omit-a-site-that-restarts-empty.md) |
 
-About 570 simulated runs of `campaign --feeders` gave the stricter feeder checks only that failure.
+Of about 1,170 simulated runs of `campaign --feeders`, the stricter feeder checks rejected two: those of N915 and N919.
 
 | Change that was not reviewed | Verdict |
 |---|---|
