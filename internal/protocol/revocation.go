@@ -58,7 +58,7 @@ func (e *Engine) acceptsMessage(sender model.NodeID, message wire.Message) bool 
 	case *wire.RecoverReply, *wire.Batch, *wire.Pruned:
 		return e.recovery.IsReadingFrom(sender)
 	case *wire.StateReply:
-		return e.transfer.AwaitsHandover()
+		return e.transfer.IsReadingHandoverFrom(sender)
 	default:
 		return false
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/terms"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -52,6 +53,43 @@ func TestProbeFromARemovedControllerDoesNotExtendTheHistory(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "extended by the removed controller", isHistoryExtended(removed), false)
 	testutil.RequireEqual(t, "extended by a member", isHistoryExtended(c.getNewest().Cluster.Committee[0]), true)
+}
+
+// N955: a reply without a token needs no request.
+func TestStateReplyFromARemovedControllerDoesNotEnterAHandover(t *testing.T) {
+	t.Parallel()
+	const orderKilowatts = 50_000
+	c := startTermCluster(t)
+	removed := slices.Min(c.listPlainMembers())
+	c.applyChange(c.holder, removeMembers(removed))
+	c.executeCommand(c.holder, model.Command{Kind: model.CommandOrder, Kilowatts: orderKilowatts, SlotCount: 1000})
+	c.runChecked(10 * time.Second)
+	c.minKilowatts = orderKilowatts
+	previous := c.submitRemovalOfCommittee()
+	c.runUntilSent(matchProposal(model.StageScheduled, -4))
+	c.stopMembers(previous...)
+	c.runChecked(5 * time.Second)
+	next := c.getNewest()
+	reply := &wire.StateReply{}
+	c.loseMessages(func(_, _ model.NodeID, message wire.Message) bool {
+		if sent, isReply := message.(*wire.StateReply); isReply && sent.Newest.Value.Output.Present {
+			reply.Newest, reply.Configuration, reply.ConfirmedSlot = sent.Newest, sent.Configuration, sent.ConfirmedSlot
+		}
+		return false
+	})
+	c.runUntil("a state reply", 5*time.Second, func() bool { return reply.Newest.Slot != 0 })
+	c.isLost = nil
+	reply.Newest.Slot, reply.Newest.Value.Output = next.StartSlot-1, model.OutputState{Present: true}
+	testutil.RequireNoError(t, c.submitCommand(next.Cluster.Committee[0], model.Command{Kind: model.CommandResume}))
+	c.tagTerms = terms.NewTable(c.members[next.Cluster.Committee[0]].engine.GetConfiguration())
+	endpoint := c.newEndpoint(removed)
+	for range 20 {
+		for _, receiver := range next.Cluster.Committee {
+			c.deliverDatagram(receiver, endpoint.Seal(receiver, c.getInstant(removed).Wall, reply))
+		}
+		c.runChecked(model.SlotDuration)
+	}
+	c.requireConvergence(10 * time.Second)
 }
 
 func TestAddedAcceptorAnswersTheCommitteeThatItsClusterFileOmits(t *testing.T) {

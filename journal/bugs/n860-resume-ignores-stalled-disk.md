@@ -8,3 +8,11 @@
 - **Not chosen:** answering as a lost disk. That would count toward "all acceptors have answered", which lowers the quorum, although the disk can return.
 - **Tests:** `TestResumeKeepsTheOrderOfAcceptorsWithStalledDisks`, repro/resume/resume_ignores_site_with_stalled_disk.py.
 - **Cost:** one reply for each request to such an acceptor. The wire layout is unchanged.
+
+## N955: any revoked site could send such a reply
+
+- **Found by** a model-labelled review of this fix, and shown with simulated engines.
+- **Cause:** during a handover, an acceptor took state replies from every revoked site, and relied on the token, which only the asked sites have.
+  A reply without a token from a site that was never an acceptor then replaced an order of 50,000 kW at `resume`. It takes a modified program with that site's key.
+- **Fix:** of the revoked sites, only the previous committee's acceptors count, as in recovery.
+- **Test:** `TestStateReplyFromARemovedControllerDoesNotEnterAHandover`.

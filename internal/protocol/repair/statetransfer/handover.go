@@ -46,6 +46,11 @@ func (t *Transfer) AwaitsHandover() bool {
 	return !hasState
 }
 
+// IsReadingHandoverFrom reports whether a handover read is in progress, and id is an acceptor of the previous committee.
+func (t *Transfer) IsReadingHandoverFrom(id model.NodeID) bool {
+	return t.handover != nil && t.handover.previous.IsAcceptor(id)
+}
+
 // updateHandoverRead starts, ends or drops the read, and reports whether this slot sends its requests.
 func (t *Transfer) updateHandoverRead() (isDue bool) {
 	switch term, h := t.log.Terms.GetNewest(), t.handover; {
