@@ -24,6 +24,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: gridpact}
             exp_annotations: {summary: "No controller has decided a slot for 2 s. Outputs are held and invalid."}
+      - alertname: GridpactNoDecisions
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "No controller has decided a slot for 2 s. Outputs are held and invalid."}
   - interval: 1m
     input_series:
       - {series: 'gridpact_unlisted_controllers{job="gridpact",instance="a"}', values: 30x20 31x29}
