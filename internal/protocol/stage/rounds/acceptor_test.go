@@ -103,6 +103,20 @@ func TestUnmatchedProposalOpensRound2EarlyAndIsPassedOn(t *testing.T) {
 	}
 }
 
+// N572
+func TestHighestOfThreeDifferentProposalsOfAGatheredBallotIsPassedOn(t *testing.T) {
+	f := newAcceptor(false)
+	f.takeReports(f.Schedule.GetTiming().GetRoundStart(slot, 1))
+	for index, kilowatts := range []uint32{200, 400, 300} {
+		value := componenttest.NewDecide(slot, kilowatts, f.Topology.Initial).Value
+		f.HandlePropose(f.roles.Coordinators[index], &wire.Propose{Slot: slot, Index: index, Ballot: consensus.GetGatheredBallot(1), Value: value})
+	}
+	report := f.takeReports(f.Schedule.GetTiming().GetRoundStart(slot, 2)).Messages[0]
+	if report.Round != 2 || report.Accepted != 0 || report.Predecessor.Slot != slot || report.Predecessor.Value.Kilowatts != 400 {
+		t.Errorf("report=%+v, expected a promise for round 2 without a vote that holds the proposal of 400 kW", report)
+	}
+}
+
 func TestAcceptorWithoutThePreviousDecisionPromisesInEachRound(t *testing.T) {
 	f := newAcceptor(false)
 	for round := 1; round <= 2; round++ {
