@@ -8,6 +8,9 @@
  * reports. In RECOVERED_SLOTS, a last ballot is background recovery, which proposes no new state.
  * A ballot has one value and a slot one decision, which consensus.pml establishes.
  *
+ * A promise can also pass on the proposal of any earlier ballot of its slot, even one without a vote.
+ * Unless a vote is reported, a plain quorum then suffices to propose that again.
+ *
  * Only a promise for a later slot makes a vote late here. The engine flags more votes, which
  * only removes outputs. A promise whose reply is lost does the same, so it has no step.
  *
@@ -72,7 +75,7 @@ bool is_reading;
 byte read_floor, read_newest, read_answer_count, read_log_count, read_unconfirmed_count;
 
 /* Step arguments and temporaries. They are 0 between steps. */
-byte acceptor, slot, ballot, round, report;
+byte acceptor, slot, ballot, round, report, passed_round;
 hidden byte slot_index, other;
 
 #ifdef BROKEN_UNFLAGGED_LATE_VOTES
@@ -137,6 +140,12 @@ hidden byte slot_index, other;
 #define COUNTS_FOR_QUORUMS HAS_VOTE_LOG
 #endif
 
+#ifdef BROKEN_PASSED_PROPOSAL_OVERRIDES_VOTE
+#define USES_PASSED_PROPOSAL (passed_round != 0)
+#else
+#define USES_PASSED_PROPOSAL (passed_round != 0 && highest_vote[round] == 0)
+#endif
+
 /* Raises result to the newest vote with a state that reporter has for a slot below limit. */
 inline find_newest_vote(result, reporter, limit) {
 	for (slot_index : 0 .. limit - 1) {
@@ -152,12 +161,13 @@ inline propose_new_state(base_round) {
 
 inline propose_after_gather() {
 	if
+	:: USES_PASSED_PROPOSAL -> value_of[round] = value_of[passed_round]
 #ifdef BROKEN_RECOVERY_DROPS_STATE
 	:: IS_RECOVERY -> value_of[round] = STATELESS
 	:: !IS_RECOVERY && highest_vote[round] != 0 -> value_of[round] = value_of[highest_vote[round]]
 #else
 	:: IS_RECOVERY && highest_vote[round] == 0 -> value_of[round] = STATELESS
-	:: highest_vote[round] != 0 -> value_of[round] = value_of[highest_vote[round]]
+	:: highest_vote[round] != 0 && !USES_PASSED_PROPOSAL -> value_of[round] = value_of[highest_vote[round]]
 #endif
 	:: else ->
 		if
@@ -168,7 +178,7 @@ inline propose_after_gather() {
 	holder_count[round] = 0; promise_count[round] = 0; uninformed_count[round] = 0; highest_vote[round] = 0; newest_earlier[round] = 0
 }
 
-/* report holds an earlier decision that the acceptor has learned, or 0. */
+/* report holds an earlier decision that the acceptor has learned, or 0. passed_round is the proposal that it passes on, or 0. */
 inline send_promise() {
 	FIELD(acceptor, PROMISED(slot)) = ballot;
 	highest_vote[round] = MAX(highest_vote[round], FIELD(acceptor, VOTED_ROUND(slot)));
@@ -193,7 +203,7 @@ inline send_promise() {
 	newest_earlier[round] = (highest_vote[round] == 0 -> newest_earlier[round] : 0);
 	promise_count[round]++;
 	if
-	:: promise_count[round] >= QUORUM + (highest_vote[round] == 0 -> uninformed_count[round] : 0) -> propose_after_gather()
+	:: promise_count[round] >= QUORUM + (highest_vote[round] == 0 && passed_round == 0 -> uninformed_count[round] : 0) -> propose_after_gather()
 	:: else
 	fi
 }
@@ -332,6 +342,8 @@ active proctype run_slots() {
 		:: MAY_PROMISE ->
 			select(report : 0 .. slot);
 			report = (report > 0 && HAS_STATE(DECISION(report - 1)) -> DECISION(report - 1) : 0);
+			select(passed_round : 0 .. ballot);
+			passed_round = (passed_round > 0 && !IS_RECOVERY && HAS_STATE(ROUND(slot, passed_round - 1)) -> ROUND(slot, passed_round - 1) : 0);
 			d_step { send_promise() }
 		:: MAY_VOTE -> d_step { send_vote() }
 		:: round == 1 && lost_disk_count < LOST_DISKS && FIELD(acceptor, DISK) < CONFIRMING -> d_step { lost_disk_count++; restart_without_votes() }
@@ -357,7 +369,7 @@ active proctype run_slots() {
 #ifdef ADOPTION
 			check_traceability();
 #endif
-			acceptor = 0; slot = 0; ballot = 0; round = 0; report = 0;
+			acceptor = 0; slot = 0; ballot = 0; round = 0; report = 0; passed_round = 0;
 			sort_acceptors()
 		}
 	}

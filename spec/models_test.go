@@ -107,7 +107,7 @@ func listModelSizes() []modelSize {
 			"BROKEN_UNFLAGGED_LATE_VOTES", "BROKEN_ONE_TIMELY_VOTE", "BROKEN_ONLY_DECISIONS_REPORTED", "BROKEN_ONLY_NEWEST_VOTE_KEPT",
 			"BROKEN_BASE_IGNORES_BALLOT", "BROKEN_BASE_FROM_LATER_SLOT", "BROKEN_PREPARED_ACROSS_GAP", "BROKEN_PREPARED_FROM_VOTE",
 		}},
-		{name: "chain_2_slots_2_gathers", file: chain, parameters: formatChain(3, 2, 2, 0, 0)},
+		{name: "chain_2_slots_2_gathers", file: chain, parameters: formatChain(3, 2, 2, 0, 0), variants: []string{"BROKEN_PASSED_PROPOSAL_OVERRIDES_VOTE"}},
 		{name: "chain_2_slots_first_recovered", file: chain, parameters: formatChain(3, 2, 1, 0b1, 0), variants: []string{"BROKEN_RECOVERY_DROPS_STATE"}},
 		{name: "chain_2_slots_1_lost_disk", file: chain, parameters: formatChain(5, 2, 1, 0, 1), variants: []string{"BROKEN_UNINFORMED_PROMISE_COUNTS"}},
 		{name: "chain_2_slots_1_lost_disk_without_slack", file: chain, parameters: formatChain(3, 2, 1, 0, 1), variants: []string{"BROKEN_PROMISES_RAISED_BY_SLACK_ONLY"}},
