@@ -26,3 +26,9 @@ A client that ignores `Gridpact-Instance`, or whose first request is the write, 
 A proxy does not mark a resent request, so B has the same bytes, state and datagrams in both. The API requires the refusal in run 2, such as 503 from a disarmed controller, and so B gives it in run 1.
 For maintenance or an inhibit, no delay is needed: those act only at A. The only reply that is true in both is 504 for every write that fails, after which no client could tell that nothing has changed.
 Only the client can separate the runs, by the process that has answered. Where B has seen the original, it already replies with 504.
+
+## What is open
+
+A model-labelled review found that the two runs do not cover the project's own client. `gridpact propose`, `maintenance` and `inhibit` send their write as the first request, and trust any controller's refusal of it.
+Through nginx, a proposal shed 60,000 kW and was reported as refused with 503, in 5 of 5 runs on real processes (repro/commands/resent_first_write_reported_as_refused.py, an expected failure).
+A read before the write would separate those runs. By reading, a balancer can still send the read and the resent copy to B, and the original to A. That needs a request that names its process, so that A refuses it. Neither was attempted.

@@ -1,0 +1,57 @@
+# Review of the recovery fixes
+
+All verdicts are model-labelled, by a model that wrote none of these changes. The review covers the commits after f6856751. Runs are simulated unless a row says otherwise.
+
+## Safety
+
+No execution was found in which a slot gets two values. The first three changes only affect a value that no vote forces.
+
+| Commit | Verdict |
+|---|---|
+| 0d0072a2, a promise passes on a split proposal | Safe. `chain.pml` now has that step, also for the prepared ballot. Its searches pass, the large ones too, and fail if the proposal overrides a vote |
+| 0337ac53, no certificate from round 3 on | Safe by reading: a restarted coordinator has the same evidence |
+| 63c2c770, a promise states a step of the clocks | Safe by reading. The step only postpones expiries, by at most the gap in the decisions. An acceptor that a read has informed since its restart reports no step, and can outvote one that measured it (SP9) |
+| 025c960e, a state reply without a token | It counts for no quorum. But any revoked site could send one, and replace an order at `resume`: [N955](bugs/n860-resume-ignores-stalled-disk.md#n955-any-revoked-site-could-send-such-a-reply), fixed |
+
+## Former expected failures
+
+| Test | With the fix | Without it | Verdict |
+|---|---|---|---|
+| N572 | 0 of 40 seeds fail | 0 of 40; it fails only without 0337ac53 too | It no longer guarded its fix. `TestHighestOfThreeDifferentProposalsOfAGatheredBallotIsPassedOn` now does |
+| N890, two scenarios | Both pass | The bare quorum fails | 0d0072a2 covers the other one |
+| N818 | 0 of 21 | It fails at the fix's parent, with the same count of decisions and marks | Fixed. The scenario now passes without that fix too, so only `TestDecidedLoweringEndsADeferredRise` guards it |
+| N817 | 0 of 31 | 5 of 31 | Fixed |
+| N811, N812, T5's corrected clock | 0 of 20 each | 20, 11 and 20 of 20 at f6856751 | Fixed |
+| N788, BR4 | | | Same input, and the correct result is required |
+| Scripts of AV4, FI8, N776, N801, N804 and N808 | | | Their limits are unchanged. N776 and N801 pass with a range or an unknown share, as their scripts always allowed |
+
+## Changed tests and checks
+
+| Change | Verdict |
+|---|---|
+| `describeGrowthProblem` (N811) | The old rule stopped the rotation, but the new one counted trips and stranded feeders too. Tightened to the previous window; 600 campaign runs with feeders pass |
+| alerts_test.yaml | The alert is required earlier, but no longer had to last. Both times are now checked |
+| `TestOnlyBreakerChangesCausedBySheddingAreRecorded` | Its input changed, because the first position after an unconfirmed command now counts as caused by it (N872). A trip in that silence is recorded as shed; the gateway's reports are the same in both runs. The new test has both cases |
+| `TestStateReplyReportsAVoteOnlyAfterItsSync` | The old one required N860. The new one is stricter |
+| `TestRestartCountsNoBreakerThatOthersHaveOpened`, "left in pending slots" | The old results were N812 and N801. Each former input has a test of its own |
+| `TestSentCommandCountsAsRead` | It waits less than the period of an idle poll, so that cannot satisfy it |
+| `TestWaitForAnotherLeaderIgnoresAStepOfTheClock`, the fake backend, the simulator's maintenance | Fixtures that follow the product, with the same assertions |
+| resume_during_scheduled_change_blocks_changes.py | The outputs get the rest of the same 20 s. Accepted: no promise ties them to the end of the stage |
+| The [resolved objections](review-of-bug-fixes.md#objections-that-were-resolved), the cost of a configuration in the simulator, and all other changed tests | Stricter, or as strict |
+| The audit's `valid-in-time`, `command-reply`, `counts-present`, and its waits between steps | Looser, each for a documented cause, with a test of its boundary. CI's clusters of 15 get no search time |
+| The audit's search time | Looser by up to 39 s. That figure is derived, and no run has needed it |
+| The audit's `stride-counts` | Too loose: it requires no evidence of a send at a boundary, so a site may be uncounted in two of every three instances. Not tightened, for lack of a measured rate |
+
+## Limits
+
+| Limit | Do two runs cover all of it? |
+|---|---|
+| OU10 | Yes |
+| N801, pending slots | Yes, where most acceptors start from copies, which is what docs/deployment.md states |
+| SP2, AV1, N776, and the costs of N812 and N849 | Yes |
+| RE2 | No. They cover the controller, and not the [project's own client](bugs/re2-resent-request-reported-as-refused.md#what-is-open) |
+| N741 | Only if the disk has stored nothing since the decision. If it has the change's flag, a start could show no output, as after a reboot. That was rejected for its cost |
+| FI1, beyond a third of the sites | No. The fenced site knows its state, and `live_count_uncertain` is a warning |
+| BR4, until catch-up has the slot | No. The site knows that it lacks slots. They do cover a pruned slot |
+| N845, a later move or an empty disk | None are given |
+| N874, the reply to a release | None are given. The fleet's total has that load |
