@@ -88,7 +88,7 @@ func (n *Node) appendInhibitProblem(problems []model.HostProblem) []model.HostPr
 	case record.LostDigest != 0:
 		reason = "the whole site is inhibited, because it had inhibits that its data directory lacks"
 	case n.engine.GetInhibitStamps().NeedsConfirmation():
-		reason = "the site commands no breaker until its witnesses answer, because its data directory is new or a copy, and can lack inhibits"
+		reason = "the site commands no breaker until its witnesses and the acceptors answer, because its data directory is new or a copy, and can lack inhibits"
 	default:
 		return problems
 	}

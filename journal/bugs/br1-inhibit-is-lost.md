@@ -25,8 +25,6 @@ inhibit waits for one round trip, and is 504 at a site that is cut off. A site w
 - **Send the inhibited points to the witnesses.** Points can move while the site is away, and 250 names fit no datagram.
 - **Infer the end of a maintenance from the stored roster.** That file is not rewritten when its lists become empty.
 
-An inhibit is still lost with the disks of the site and of the witnesses that had its stamp, at least half: that site equals a new one.
-
 ## Faults of the first fix
 
 A model tester of the fix found these on real processes. Each has a script in repro.
@@ -46,9 +44,21 @@ A model tester of the fix found that it redirected a new inhibit on a pooled HTT
 
 ## The disks of a site and its witnesses are lost together
 
-In run A, an operator inhibits a feeder, and the four disks are then erased. Run B is the same without the inhibit. Only those four controllers have handled
-a stamp, so the remaining disks and all later messages are equal. No rule can open the feeder in B and spare it in A.
+Only those four controllers had the stamp, so afterwards they equalled four that start for the first time, as in each gradual installation, and the breaker opened.
 
-Inhibiting the site in both runs would be safe. That needs a difference from run C, in which the four start for the first time, as in each gradual installation.
-They cannot tell: only the first acceptors have a first-start token. The others' history can show that the site was present before, until it is pruned.
-A fix would store "has had a stamp" for each site at the acceptors, and ask them when no witness has one. It needs a further message, and has not been tried.
+**Fix:** the acceptors store the stamp of a site with inhibits too, and a site with a new or copied directory asks them. That uses the existing message and file.
+A confirmed inhibit is on the disks of a majority of the committee, counting the site if it is an acceptor.
+
+| Rejected option | Reason |
+|---|---|
+| Ask the acceptors only if no witness has a stamp | The surviving witness can be outdated, and the first command would wait for two round trips |
+| Send every stamp to the acceptors | After an upgrade or a removal, each site has one, and each acceptor would rewrite its file for each |
+| Adopt an acceptor's stamp at once | One that has missed the end of an inhibit would inhibit a new disk if it answered before the witnesses |
+
+**Cost (derived):** one exchange with each acceptor for each change at a site with inhibits, and at each start with inhibits or a new directory. An inhibit gets 504, although it is in force,
+while most acceptors are unreachable. The first command of a new directory waits for one more round trip, and a slot for each 64 IDs: up to 4 s with 1,000 sites.
+
+**Limit:** an acceptor that joins, or replaces its disk, while the site is down gets the stamp only when the site returns. An inhibit is lost with every disk that has its stamp:
+that run equals one without the inhibit.
+
+**Tests:** acceptor_stamps_test.go; repro/feeders/lost_disks_of_all_witnesses_end_inhibit.py.

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected failure: BR1
-"""A crew inhibits a feeder. Its site and all three of its witnesses then lose their disks together, and 7 MW are ordered.
+"""BR1: a crew inhibits a feeder. Its site and all three of its witnesses then lose their disks together, and 7 MW are ordered.
 
 Expected: the inhibited breaker stays closed. With --control, the witnesses keep their disks.
 """
@@ -11,7 +10,7 @@ from harness.grid import Feeder, Grid
 from harness.script import IS_CONTROL, report_result
 from harness.timing import wait_until
 
-SITE = 11
+SITE, WITNESSES = 11, [4, 5, 7]
 feeder = Feeder(SITE, 8000, 1)
 grid = Grid(12, 4, [feeder, Feeder(0, 8000, 2)])
 cluster = grid.cluster
@@ -20,8 +19,8 @@ grid.set_inhibit(feeder)
 time.sleep(1)
 stamp_text = f'"site":{SITE},'.encode()
 paths = {i: pathlib.Path(cluster.get_data_directory(i), 'inhibits') for i in cluster.ids}
-holders = [i for i, path in paths.items() if path.exists() and stamp_text in path.read_bytes()]
-assert len(holders) == 4, f'holders={holders}, expected the site and three witnesses'
+holders = [SITE, *WITNESSES]
+assert all(stamp_text in paths[i].read_bytes() for i in holders), f'expected the stamp at each of holders={holders}'
 cluster.kill_nodes(holders)
 cluster.disks.erase_data([SITE] if IS_CONTROL else holders)
 cluster.start_nodes(holders)

@@ -36,7 +36,11 @@ func newTopology(size int) *overlay.Topology {
 }
 
 func newFixture(id model.NodeID, unlisted ...model.NodeID) *fixture {
-	f := &fixture{Fixture: componenttest.New(newTopology(40), id)}
+	return newTopologyFixture(newTopology(40), id, unlisted...)
+}
+
+func newTopologyFixture(topology *overlay.Topology, id model.NodeID, unlisted ...model.NodeID) *fixture {
+	f := &fixture{Fixture: componenttest.New(topology, id)}
 	f.Feeders = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{})
 	f.members = f.NewRoster(f.Slot-1, 1, roster.Roster{Unlisted: unlisted})
 	return f

@@ -26,15 +26,27 @@ type stampReplica struct {
 	peers []stampPeer
 }
 
+// recordCopy takes a message from p, whose stamp can equal the controller's.
+func (p *stampPeer) recordCopy(isEqual, isReply bool) {
+	// A reply with an earlier stamp can be a delayed one. A request with one comes from a peer that has lost its copy.
+	p.hasAnswered, p.isSynced = true, isEqual || p.isSynced && isReply
+}
+
 // setStamp schedules an exchange with each peer.
-func (r *stampReplica) setStamp(stamp model.InhibitStamp) {
-	r.InhibitStamp = stamp
-	for index := range r.peers {
-		r.peers[index].peer = peer{id: r.peers[index].id}
+func (s *InhibitStamps) setStamp(r *stampReplica, stamp model.InhibitStamp) {
+	r.InhibitStamp, s.ctx.Effects.HasNewInhibitStamps = stamp, true
+	if resetStampPeers(r.peers); r == s.own {
+		resetStampPeers(s.acceptors)
 	}
 }
 
-// InhibitStamps holds the stamps of a controller's site, and of each site that it has witnessed.
+func resetStampPeers(peers []stampPeer) {
+	for index := range peers {
+		peers[index].peer = peer{id: peers[index].id}
+	}
+}
+
+// InhibitStamps holds the stamps of a controller's site, and of each site that it has witnessed, or served as an acceptor.
 type InhibitStamps struct {
 	ctx       *step.Context
 	decisions *decisions.Table
@@ -44,6 +56,7 @@ type InhibitStamps struct {
 	// replicas begins with own.
 	own      *stampReplica
 	replicas []*stampReplica
+	acceptorStamps
 	// digest is that of the inhibits in force. lostDigest is the next result of TakeLostDigest.
 	digest, lostDigest uint32
 	// isKnown is set unless the data directory is new or a copy.
@@ -107,14 +120,16 @@ func (s *InhibitStamps) ConfirmInhibits() { s.isKnown = true }
 // IsKnown returns the argument of Restore until the witnesses or an operator have confirmed the inhibits.
 func (s *InhibitStamps) IsKnown() bool { return s.isKnown }
 
-// NeedsConfirmation reports whether the site commands no breaker because too few witnesses have answered.
+// NeedsConfirmation reports whether the site commands no breaker because too few witnesses or acceptors have answered.
 func (s *InhibitStamps) NeedsConfirmation() bool {
-	return s.hasDecision && !s.isVerified && !s.isKnown && !s.awaitsWitness()
+	return s.hasDecision && !s.isVerified && !s.isKnown && !s.awaitsAnswer()
 }
 
 // IsReplicated reports whether half of the witnesses, and so one of each majority, have the stamp of the inhibits in force.
+// If there are any, half of the other acceptors must have it too.
 func (s *InhibitStamps) IsReplicated() bool {
-	return s.own.Digest == s.digest && 2*s.countWitnesses(func(p stampPeer) bool { return p.isSynced }) >= len(s.own.peers)
+	isSynced := func(p stampPeer) bool { return p.isSynced }
+	return s.own.Digest == s.digest && 2*s.countWitnesses(isSynced) >= len(s.own.peers) && (s.digest == 0 || s.hasHalfOfAcceptors(isSynced))
 }
 
 // mayLackInhibits reports whether the site must not command its breakers yet.
@@ -133,9 +148,10 @@ func (s *InhibitStamps) isListed(id model.NodeID) bool {
 	return members.Lists(id)
 }
 
-// awaitsWitness reports whether a listed witness has not answered, and its first request has not timed out.
-func (s *InhibitStamps) awaitsWitness() bool {
-	return slices.ContainsFunc(s.own.peers, func(p stampPeer) bool { return !p.hasAnswered && s.isListed(p.id) && p.requestCount < 2 })
+// awaitsAnswer reports whether a listed witness, or unless isKnown an acceptor, has not answered, and its first request has not timed out.
+func (s *InhibitStamps) awaitsAnswer() bool {
+	isAwaited := func(p stampPeer) bool { return !p.hasAnswered && s.isListed(p.id) && p.requestCount < 2 }
+	return slices.ContainsFunc(s.own.peers, isAwaited) || !s.isKnown && slices.ContainsFunc(s.acceptors, isAwaited)
 }
 
 func (s *InhibitStamps) countWitnesses(isDone func(stampPeer) bool) (count int) {
@@ -147,9 +163,16 @@ func (s *InhibitStamps) countWitnesses(isDone func(stampPeer) bool) (count int) 
 	return count
 }
 
-func (s *InhibitStamps) getReplica(site model.NodeID) *stampReplica {
+func (s *InhibitStamps) findReplica(site model.NodeID) *stampReplica {
 	if index := slices.IndexFunc(s.replicas, func(r *stampReplica) bool { return r.Site == site }); index >= 0 {
 		return s.replicas[index]
+	}
+	return nil
+}
+
+func (s *InhibitStamps) getReplica(site model.NodeID) *stampReplica {
+	if r := s.findReplica(site); r != nil {
+		return r
 	}
 	r := &stampReplica{InhibitStamp: model.InhibitStamp{Site: site}}
 	s.assignPeers(r)
@@ -163,7 +186,7 @@ func (s *InhibitStamps) adoptFleet(fleet *allocation.Fleet) {
 	for _, r := range s.replicas {
 		s.assignPeers(r)
 	}
-	if fleet != nil {
+	if s.assignAcceptors(); fleet != nil {
 		for _, site := range fleet.ListWitnessedSites(s.ctx.ID) {
 			s.getReplica(site)
 		}
@@ -176,16 +199,25 @@ func (s *InhibitStamps) assignPeers(r *stampReplica) {
 		return
 	}
 	for _, id := range append([]model.NodeID{r.Site}, s.fleet.ListWitnesses(r.Site)...) {
-		hasID := func(p stampPeer) bool { return p.id == id }
-		if id == s.ctx.ID || slices.ContainsFunc(r.peers, hasID) {
-			continue
+		if id != s.ctx.ID && findStampPeer(r.peers, id) == nil {
+			r.peers = append(r.peers, getStampPeer(previous, id))
 		}
-		added := stampPeer{peer: peer{id: id}}
-		if index := slices.IndexFunc(previous, hasID); index >= 0 {
-			added = previous[index]
-		}
-		r.peers = append(r.peers, added)
 	}
+}
+
+func findStampPeer(peers []stampPeer, id model.NodeID) *stampPeer {
+	if index := slices.IndexFunc(peers, func(p stampPeer) bool { return p.id == id }); index >= 0 {
+		return &peers[index]
+	}
+	return nil
+}
+
+// getStampPeer returns the entry of id in previous, or a new one.
+func getStampPeer(previous []stampPeer, id model.NodeID) stampPeer {
+	if p := findStampPeer(previous, id); p != nil {
+		return *p
+	}
+	return stampPeer{peer: peer{id: id}}
 }
 
 // observeDecision repeats the unanswered requests at the first decision, because a controller can be unreachable before.
@@ -193,12 +225,15 @@ func (s *InhibitStamps) observeDecision() {
 	if s.hasDecision || !s.hasFeeders(s.ctx.ID) {
 		return
 	}
-	s.hasDecision = true
-	for index, p := range s.own.peers {
-		if !p.hasAnswered {
-			s.own.peers[index].peer = peer{id: p.id}
+	s.hasDecision, s.querySlot = true, s.ctx.Slot+model.Slot(s.ctx.ID/queryingSitesPerSlot)
+	for _, peers := range [][]stampPeer{s.own.peers, s.acceptors} {
+		for index, p := range peers {
+			if !p.hasAnswered {
+				peers[index].peer = peer{id: p.id}
+			}
 		}
 	}
+	s.sendAcceptorRequests()
 	s.updateOwnStamp()
 }
 
@@ -209,7 +244,10 @@ func (s *InhibitStamps) updateOwnStamp() {
 		return
 	}
 	hasMajority := len(s.own.peers) == 0 || 2*s.countWitnesses(hasAnswered) > len(s.own.peers)
-	if !s.isVerified && s.hasDecision && (s.isKnown || hasMajority) && !s.awaitsWitness() {
+	if !s.isVerified && s.hasDecision && (s.isKnown || hasMajority && s.hasHalfOfAcceptors(hasAnswered)) && !s.awaitsAnswer() {
+		if s.deferredStamp.Revision > 0 {
+			s.adoptStamp(s.own, s.deferredStamp)
+		}
 		if s.isStampRequired && !s.isKnown && s.own.Revision == 0 {
 			s.lostDigest = model.RemovedSiteDigest
 		} else if !s.isKnown && s.own.Digest == model.UnstampedDigest {
@@ -221,8 +259,7 @@ func (s *InhibitStamps) updateOwnStamp() {
 	// After a removal, a site without inhibits needs a stamp too, which distinguishes its next disk from an added site.
 	lacksStamp := s.isVerified && s.own.Revision == 0 && len(s.decisions.Topology.Cluster.Removed) > 0
 	if mayRevise && s.lostDigest == 0 && (s.own.Digest != s.digest || lacksStamp) {
-		s.own.setStamp(model.InhibitStamp{Site: s.ctx.ID, Revision: s.own.Revision + 1, Digest: s.digest})
-		s.ctx.Effects.HasNewInhibitStamps = true
+		s.setStamp(s.own, model.InhibitStamp{Site: s.ctx.ID, Revision: s.own.Revision + 1, Digest: s.digest})
 		s.sendOwnRequests()
 	}
 }
@@ -245,6 +282,7 @@ func (s *InhibitStamps) sendOwnRequests() {
 	for index := range s.own.peers {
 		s.sendRequest(s.own, &s.own.peers[index].peer)
 	}
+	s.sendAcceptorRequests()
 }
 
 // sendRequest reports whether a request to p was due.
@@ -264,24 +302,36 @@ func (r *stampReplica) fillMessage(message *wire.Witness) *wire.Witness {
 	return message
 }
 
-// handleCopy keeps the newer stamp. At its site, that is one of a process whose inhibits the site can lack. So is
+// adoptStamp keeps the newer stamp. At its site, that is one of a process whose inhibits the site can lack. So is
 // another digest with the same revision.
-func (s *InhibitStamps) handleCopy(from model.NodeID, message *wire.Witness) {
-	r := s.getReplica(message.Site)
-	stamp := model.InhibitStamp{Site: message.Site, Revision: uint32(message.Version), Digest: message.InhibitDigest}
+func (s *InhibitStamps) adoptStamp(r *stampReplica, stamp model.InhibitStamp) {
 	if stamp.Revision > r.Revision || r == s.own && stamp.Revision == r.Revision && stamp != r.InhibitStamp {
-		r.setStamp(stamp)
-		s.ctx.Effects.HasNewInhibitStamps = true
+		s.setStamp(r, stamp)
 		if r == s.own && stamp.Digest != 0 && stamp.Digest != model.UnstampedDigest && stamp.Digest != s.digest {
 			s.lostDigest = stamp.Digest
 		}
 	}
-	for index := range r.peers {
-		if p := &r.peers[index]; p.id == from {
-			p.hasAnswered = true
-			// A reply with an earlier stamp can be a delayed one. A request with one comes from a peer that has lost its copy.
-			p.isSynced = stamp == r.InhibitStamp || p.isSynced && message.IsReply
-		}
+}
+
+// handleCopy takes a peer's stamp, and answers a request.
+func (s *InhibitStamps) handleCopy(from model.NodeID, message *wire.Witness) {
+	stamp := model.InhibitStamp{Site: message.Site, Revision: uint32(message.Version), Digest: message.InhibitDigest}
+	r := &stampReplica{InhibitStamp: stamp}
+	// Any site can query an acceptor, which keeps no replica for that.
+	if stamp.Revision > 0 || s.findReplica(stamp.Site) != nil {
+		r = s.getReplica(stamp.Site)
+	}
+	sender := findStampPeer(r.peers, from)
+	if r != s.own || sender != nil || s.isKnown {
+		s.adoptStamp(r, stamp)
+	} else if stamp.Revision > s.deferredStamp.Revision {
+		s.deferredStamp = stamp
+	}
+	if r == s.own && sender == nil {
+		sender = findStampPeer(s.acceptors, from)
+	}
+	if sender != nil {
+		sender.recordCopy(stamp == r.InhibitStamp, message.IsReply)
 	}
 	if s.updateOwnStamp(); !message.IsReply {
 		reply := r.fillMessage(s.newMessage(from, r.Site))

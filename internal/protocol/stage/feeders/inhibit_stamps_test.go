@@ -23,7 +23,17 @@ func newStampFixture(stored []model.InhibitStamp, unlisted ...model.NodeID) *fix
 	f := newFixture(feederSite, unlisted...)
 	f.dropsStamps = true
 	f.GetInhibitStamps().Restore(stored, stored != nil)
+	for _, id := range f.listOtherAcceptors() {
+		f.answerStamp(id, 0, 0)
+	}
 	return f
+}
+
+// listOtherAcceptors returns the acceptors that are neither feederSite nor its witnesses.
+func (f *fixture) listOtherAcceptors() []model.NodeID {
+	return slices.DeleteFunc(slices.Clone(f.Decisions.Topology.Committee), func(id model.NodeID) bool {
+		return id == feederSite || slices.Contains(witnesses, id)
+	})
 }
 
 func TestSiteWithoutStoredInhibitsWaitsForAMajorityOfItsWitnesses(t *testing.T) {

@@ -1,0 +1,71 @@
+package feeders_test
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/core/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// newAcceptorFixture returns the fixture of id in a cluster whose committee has neither feederSite nor a witness.
+func newAcceptorFixture(id model.NodeID) *fixture {
+	cluster := newTopology(40).Cluster
+	cluster.Committee = []model.NodeID{4, 5, 6, 7, 8}
+	return newTopologyFixture(overlay.NewTopology(cluster), id)
+}
+
+func newEmptyDiskFixture() *fixture {
+	f := newAcceptorFixture(feederSite)
+	f.dropsStamps = true
+	f.GetInhibitStamps().Restore(nil, false)
+	return f
+}
+
+func (f *fixture) answerStamps(senders []model.NodeID, revision uint64, digest uint32) {
+	for _, id := range senders {
+		f.answerStamp(id, revision, digest)
+	}
+}
+
+// BR1: the site and all its witnesses have lost their disks.
+func TestAcceptorShowsAnInhibitThatAllWitnessesHaveLost(t *testing.T) {
+	f := newEmptyDiskFixture()
+	f.answerStamps(witnesses, 0, 0)
+	testutil.RequireEqual(t, "command without the acceptors", f.runCommandSlots(), model.FeederCommandNone)
+	f.answerStamps(f.listOtherAcceptors(), 1, 77)
+	testutil.RequireEqual(t, "command", f.runCommandSlots(), model.FeederCommandNone)
+	testutil.RequireEqual(t, "lost digest", f.GetInhibitStamps().TakeLostDigest(), 77)
+}
+
+func TestOutdatedAcceptorThatAnswersFirstInhibitsNothing(t *testing.T) {
+	f := newEmptyDiskFixture()
+	f.answerStamps(f.listOtherAcceptors(), 1, 77)
+	f.answerStamps(witnesses, 2, 0)
+	testutil.RequireEqual(t, "command", f.runCommandSlots(), model.FeederCommandClose)
+}
+
+func TestInhibitIsReplicatedOnceAcceptorsHaveIt(t *testing.T) {
+	f := newAcceptorFixture(feederSite)
+	f.runCommandSlots()
+	f.SetInhibits(model.FeederInhibits{Digest: 77})
+	f.answerStamps(witnesses, 1, 77)
+	testutil.RequireEqual(t, "is replicated at the witnesses", f.GetInhibitStamps().IsReplicated(), false)
+	f.runCommandSlots()
+	testutil.RequireEqual(t, "is replicated at the acceptors", f.GetInhibitStamps().IsReplicated(), true)
+}
+
+func TestAcceptorAnswersAQueryWithTheStampThatItHasStored(t *testing.T) {
+	f := newAcceptorFixture(4)
+	query := &wire.Witness{Site: feederSite, IsInhibitStamp: true}
+	for _, request := range []*wire.Witness{query, {Site: feederSite, IsInhibitStamp: true, Version: 1, InhibitDigest: 77}, query} {
+		f.HandleWitness(feederSite, request)
+	}
+	var digests []uint32
+	for _, reply := range componenttest.TakeSent[*wire.Witness](f.Fixture).Messages {
+		digests = append(digests, reply.InhibitDigest)
+	}
+	testutil.RequireEqual(t, "digests of the replies", digests, []uint32{0, 77, 77})
+}
