@@ -75,10 +75,12 @@ func listConsequences(current, next *config.Config, status *model.Status) []stri
 	const inheritanceWarning = "because they can have the breakers of a removed site: " +
 		"at each, set the inhibits that it needs, and run `gridpact inhibit off --confirm-lost`"
 	addWarning(addsFeederSite && len(after.Removed) > 0, "the added sites start inhibited, "+inheritanceWarning)
-	addWarning(slices.ContainsFunc(after.ListMembers(), func(id model.NodeID) bool {
+	if inheriting := slices.DeleteFunc(after.ListMembers(), func(id model.NodeID) bool {
 		start, end := after.Policy.Feeders.FindSite(id)
-		return start < end && config.MayInheritFeeders(id, current, next)
-	}), "the members that get new feeders are inhibited, "+inheritanceWarning)
+		return start == end || !config.MayInheritFeeders(id, current, next, false)
+	}); len(inheriting) > 0 {
+		addWarning(true, "the members that get new feeders (%d in all, such as %s) are inhibited, "+inheritanceWarning, len(inheriting), next.Controllers[inheriting[0]].Name)
+	}
 	addedLoad := backend.SumSheddableLoad(after, slices.DeleteFunc(after.ListMembers(), before.IsMember)...)
 	addWarning(addedLoad > 0, "the added sites have %d of the %d sheddable kW; nobody sheds their share until they run, so start them first", addedLoad, loadAfter)
 	addWarning(after.RetentionSlots < before.RetentionSlots, "every controller deletes the slots beyond retention_slots=%d", after.RetentionSlots)

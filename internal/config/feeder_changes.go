@@ -72,22 +72,30 @@ func RevertsFeederChange(earlier, later Change) bool {
 }
 
 // MayInheritFeeders reports whether the change from previous to next can give the member site the breakers of a removed site, at once or
-// with its next feeders: previous has the rows of a site that is removed in next, and site has a new feeder in next, or no feeder.
-func MayInheritFeeders(site model.NodeID, previous, next *Config) bool {
-	oldTable, newTable := previous.Cluster.Policy.Feeders, next.Cluster.Policy.Feeders
-	hasRows := func(id model.NodeID) bool {
-		start, end := oldTable.FindSite(id)
-		return start < end
+// with its first feeders: previous has the rows of a site that is removed in next, and site has no feeder in previous, or a new one in next.
+// A feeder that only has another name or point is not new, unless the name is that of a removed row. If hasGap is set, epochs
+// between the two can have added a feeder before the removal, so only such a name counts.
+func MayInheritFeeders(site model.NodeID, previous, next *Config, hasGap bool) bool {
+	var removed []namedFeeder
+	for _, id := range next.Cluster.Removed {
+		removed = append(removed, previous.listSiteFeeders(id)...)
 	}
-	if !previous.Cluster.IsMember(site) || !slices.ContainsFunc(next.Cluster.Removed, hasRows) {
+	if !previous.Cluster.IsMember(site) || len(removed) == 0 {
 		return false
 	}
-	start, end := newTable.FindSite(site)
-	for index := start; index < end; index++ {
-		oldIndex, isFound := slices.BinarySearchFunc(oldTable, newTable[index], model.CompareFeeders)
-		if !isFound || previous.FeederNames[oldIndex] != next.FeederNames[index] {
-			return true
-		}
+	oldFeeders, newFeeders := previous.listSiteFeeders(site), next.listSiteFeeders(site)
+	isInherited := func(feeder namedFeeder) bool {
+		hasName := func(other namedFeeder) bool { return foldLabel(other.name) == foldLabel(feeder.name) }
+		hasPoint := func(other namedFeeder) bool { return other.Point == feeder.Point }
+		return !slices.ContainsFunc(oldFeeders, hasName) && (slices.ContainsFunc(removed, hasName) || !hasGap && !slices.ContainsFunc(oldFeeders, hasPoint))
 	}
-	return start == end
+	return len(oldFeeders) == 0 || !hasGap && len(newFeeders) > len(oldFeeders) || slices.ContainsFunc(newFeeders, isInherited)
+}
+
+func (c *Config) listSiteFeeders(site model.NodeID) (feeders []namedFeeder) {
+	start, end := c.Cluster.Policy.Feeders.FindSite(site)
+	for index := start; index < end; index++ {
+		feeders = append(feeders, namedFeeder{c.Cluster.Policy.Feeders[index], c.FeederNames[index]})
+	}
+	return feeders
 }

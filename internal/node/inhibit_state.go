@@ -38,7 +38,7 @@ type inhibitState struct {
 	IsUnverified bool `json:"unverified,omitempty"`
 	// FollowsRemoval is set, only with IsUnverified, if the site can have been added in place of a removed site.
 	FollowsRemoval bool `json:"follows_removal,omitempty"`
-	// InheritanceEpoch is the newest epoch for which config.MayInheritFeeders has held, or that of the upgrade.
+	// InheritanceEpoch is the newest epoch for which config.MayInheritFeeders has held, or that of the upgrade, the new directory or the last confirmation.
 	// IsInheritancePending is set from such an epoch until the site has feeders, and so gets a LostDigest.
 	InheritanceEpoch     uint32               `json:"inheritance_epoch,omitempty"`
 	IsInheritancePending bool                 `json:"inheritance_pending,omitempty"`

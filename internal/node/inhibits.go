@@ -71,7 +71,8 @@ func (n *Node) loadInhibits(mayLackInhibits, isUpgrade bool) {
 	if stamps.Restore(record.Stamps, !record.IsUnverified); isUpgrade {
 		stamps.MarkUnstamped()
 	}
-	if isUpgrade && len(n.options.Start.Content.Cluster.Removed) > 0 {
+	// A new directory takes the result of the earlier epochs from the witnesses' stamp.
+	if (isUpgrade || mayLackInhibits && encoded == nil) && len(n.options.Start.Content.Cluster.Removed) > 0 {
 		record.InheritanceEpoch = n.engine.GetConfiguration().Epoch
 	}
 }
@@ -114,16 +115,17 @@ func (n *Node) updateInhibits(now model.Instant) {
 	}
 }
 
-// detectInheritance inhibits the site if it can have the breakers of a removed one. After a start, it compares the
-// stored epochs again, because a crash can follow the write of an epoch and precede that of the inhibits.
+// detectInheritance inhibits the site if it can have the breakers of a removed one. It compares all held epochs, because
+// catch-up can add an earlier one, and a crash can follow the write of an epoch and precede that of the inhibits.
 func (n *Node) detectInheritance() {
 	record, current := &n.inhibits, n.GetConfiguration()
-	for _, next := range append(slices.Clip(current.Epochs), current) {
-		previous, epoch := record.comparedConfiguration, next.Record.Epoch
-		if previous != nil && epoch < previous.Record.Epoch {
-			continue
-		}
-		if record.comparedConfiguration = next; previous != nil && epoch > record.InheritanceEpoch && config.MayInheritFeeders(n.options.ID, previous.Content, next.Content) {
+	epochs := append(slices.Clone(current.Epochs), cmp.Or(record.comparedConfiguration, current), current)
+	slices.SortStableFunc(epochs, func(a, b *backend.Configuration) int { return cmp.Compare(a.Record.Epoch, b.Record.Epoch) })
+	record.comparedConfiguration = current
+	for index, next := range epochs[1:] {
+		previous, epoch := epochs[index], next.Record.Epoch
+		if epoch > max(previous.Record.Epoch, record.InheritanceEpoch) &&
+			config.MayInheritFeeders(n.options.ID, previous.Content, next.Content, epoch > previous.Record.Epoch+1) {
 			record.InheritanceEpoch, record.IsInheritancePending = epoch, true
 		}
 	}
@@ -183,6 +185,10 @@ func (n *Node) StartInhibit(ctx context.Context, change backend.Inhibit, source 
 		}
 		if change.ConfirmsLoss {
 			n.engine.GetInhibitStamps().ConfirmInhibits()
+			// The confirmation covers the earlier epochs that catch-up has yet to fetch.
+			if len(n.listOwnFeeders()) > 0 {
+				record.InheritanceEpoch = n.GetConfiguration().Record.Epoch
+			}
 		}
 		n.applyInhibits(now)
 		confirmation = n.confirmInhibit(ctx, key, change.IsOn, record.getFeederInhibits().Digest != previousDigest || change.ConfirmsLoss)

@@ -3,6 +3,7 @@ package node_test
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -97,4 +98,27 @@ func TestMemberThatTakesOverFeedersOfARemovedSiteIsInhibited(t *testing.T) {
 			testutil.RequireEqual(t, "inhibit after the confirmation and a restart", cluster.listFeeders(0).IsInhibited, false)
 		})
 	}
+}
+
+// N933: the restart compared the epochs that catch-up had fetched for the new disk.
+func TestNewDiskWithTheCurrentFileRepeatsNoConfirmedInheritance(t *testing.T) {
+	cluster := newRunningCluster(t, 8, 1)
+	cluster.applyFeederTable(2, "controller-3,Own,3000,2,0\ncontroller-7,Moved,3000,1,1\n")
+	path := cluster.saveConfiguration(0, "moved.yaml")
+	editFile(t, path, `(?m)^.*\bid: 7,.*\n`, "", `(?m)^  7;`, "  3;")
+	cluster.applyFile(0, path, 0, "Epoch 3 is in force", "1 in all, such as controller-3")
+	testutil.WaitUntil(t, conditionTimeout, "site 3 is inhibited", func() bool { return cluster.listFeeders(3).IsInhibited })
+	runProgram(t, 0, cluster.listClientArguments(3, "inhibit", "off", "--confirm-lost"))
+	cluster.waitForFeederCommands(3, client.FeederCommandClose, client.FeederCommandClose)
+	cluster.configPath = cluster.saveConfiguration(0, "current.yaml")
+	cluster.replaceDisk(3)
+	cluster.startController(3, nil)
+	testutil.WaitUntil(t, conditionTimeout, "site 3 has fetched epoch 2", func() bool {
+		_, err := os.Stat(filepath.Join(cluster.getPath("data", 3), "configuration-2"))
+		return err == nil
+	})
+	cluster.waitForFeederCommands(3, client.FeederCommandClose, client.FeederCommandClose)
+	cluster.restartControllers(3)
+	cluster.waitForLiveness(3, true)
+	testutil.RequireEqual(t, "inhibit after a restart", cluster.listFeeders(3).IsInhibited, false)
 }

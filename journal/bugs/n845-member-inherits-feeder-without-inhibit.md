@@ -15,7 +15,23 @@
 - **Fix:** the comparison no longer uses the stamps. It inhibits the member directly, and stores the epoch with that inhibit. Each start compares the later stored epochs.
   It now covers a member that keeps its own feeders and gets a new one, and `config apply` warns of it. That replaces both parts of the first fix.
 - **Option:** inhibiting at any new feeder after any removal would stop a site years later, for an unrelated change.
-- **Cost:** a feeder that is really new in that change needs the confirmation too. A member that replaces its disk while it can fetch both epochs needs it again.
+- **Cost:** a feeder that is really new in that change needs the confirmation too. A member that replaces its disk with a cluster file from before that change needs it again.
 - **Limit:** a feeder that moves in a later change, to a site with feeders, is a new feeder, like one that moves between two members.
-  So is one at a member that starts with an empty disk on a later epoch, and cannot fetch the earlier one.
+  So is one at a member that starts with an empty disk on a later epoch, if it was down during the change.
 - **Test:** `TestMemberThatTakesOverFeedersOfARemovedSiteIsInhibited`.
+
+## N931, N932 and N933: needless inhibits
+
+A model tester of the second fix found these on real processes. Each left ordered load on, or opened a feeder of a later priority.
+
+| ID | Trigger | Cause | Fix |
+|---|---|---|---|
+| N931 | A site skips a new feeder and a later, unrelated removal | It compared the first epoch with the last | Across a gap, only a name of the removed rows counts. The comparison is repeated when catch-up fills the gap |
+| N932 | The first table after a removal renames feeders, or omits a site | Any other name or point, and any loss of all rows, counted | A feeder with a known name or point is not new, unless it has a name of the removed rows, or the count rises. The warning has the number of sites |
+| N933 | A restart follows a new disk | Only the restart compared the epochs that catch-up had fetched | A new directory skips the epochs up to that of its cluster file. The witnesses' stamp has their result |
+
+**Option:** inhibiting across a gap until it is filled. An epoch beyond the retention never arrives.
+
+**Limit:** a moved feeder that gets a new name and the point of another feeder equals a renamed one. A feeder that is really added by the first table after a removal still inhibits its site.
+
+**Tests:** `TestOnlyANewFeederCanBeThatOfARemovedSite`, `TestNewDiskWithTheCurrentFileRepeatsNoConfirmedInheritance`.

@@ -15,3 +15,12 @@ Found by a model tester of the feeders, on real processes. Each failed in at lea
 125 ms later. `open-feeders` has one more flag.
 
 **Tests:** left_open_test.go, `TestFeederOfADisarmedSiteIsStrandedInTheNextEvent`, `TestCloseCountsAsReadOnceTheMastersHostHasIt`.
+
+## N934: a short order that moved no breaker doubled the next one
+
+Found by a model tester of that fix, on real processes. A display had read `open`, so the feeder could be open, and kept its expired closing deadline. The next order opened it,
+and it was stranded and replaced. A selection now clears the deadline if the last position is closed and at most 10 s old, and `close` was read.
+
+**Limit:** if a gateway opens the breaker and fails before its report, a display reads `close`, and the next order comes within those 10 s, the site gets the same inputs. That feeder then counts as shed.
+
+**Test:** `TestShortOrderThatMovedNoBreakerStrandsNothingInTheNextEvent`.

@@ -7,3 +7,12 @@
 - **Limit:** in one run the breaker stays open, and in another a crew closes it. No controller gets a message in either, so the load stays in the shed figure.
 - **Cost (derived):** a fall or a rotation step keeps that much more load off. The reports of such a site have about 3 more bytes.
 - **Test:** `TestSilenceNeverClosesABreaker`, which now expects the unverified load.
+
+## N930: rotation opened feeders and closed none
+
+- **Found by** a model tester of that fix, on real processes, with gateways that report changes but not cyclically: 245 MW were off after 2 minutes, for an order of 150 MW.
+- **Cause:** no surplus counted the unverified load, but each step still added feeders, and raised its own limit with them.
+- **Fix:** a step adds nothing while the verified load is below the output and the surplus exceeds 10%. `rotation_blocked` shows that.
+- **Options:** closing on account of unverified load is N892 again. Pausing at any surplus would let one silent gateway stop the rotation of a large fleet.
+- **Cost (derived):** silent gateways with over 10% of the shed load stop the rotation, with up to 10% and one step more off than ordered.
+- **Test:** `TestRotationPausesAtASurplusThatUnverifiedLoadKeepsOff`.

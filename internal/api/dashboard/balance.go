@@ -82,7 +82,7 @@ func ListFeederWarnings(details client.FeederDetails, formatLoad func(int64) str
 	if details.IsRotationBlocked {
 		notices = append(notices, webpage.Notice{
 			Level: webpage.LevelWarning, Title: "No rotation.",
-			Text: "Too many selected breakers have not reported open, so the open ones stay open. Check or inhibit them.",
+			Text: "Too many selected breakers have not reported open lately, so the open ones stay open. Check or inhibit them.",
 		})
 	}
 	return notices

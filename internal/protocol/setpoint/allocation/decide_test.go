@@ -204,3 +204,20 @@ func TestSkippedLoadOfAnUnlistedSiteDoesNotLoosenTheLimit(t *testing.T) {
 	input.Certificate.Unlisted = []model.NodeID{0}
 	testutil.RequireEqual(t, "count if the skipped load is that of a listed site", Decide(previous, input).Count, 3)
 }
+
+// N930: the steps added feeders without bound, while unverified load kept the oldest ones from closing.
+func TestRotationPausesAtASurplusThatUnverifiedLoadKeepsOff(t *testing.T) {
+	previous := Decision{Slot: minRotationStepSlots - 1, OutputKilowatts: 48_000, State: State{Window: Window{Count: 7}, LoadPercent: 100}}
+	input := Input{
+		Slot: minRotationStepSlots, OutputKilowatts: 48_000, RotationPeriod: 2 * minRotationStepSlots * model.SlotDuration,
+		Order: NewMeritOrder(newUniformTable(3)).ExcludeSites(nil),
+	}
+	for report, expectsStep := range map[Report]bool{
+		{OffKilowatts: 56_000, UnverifiedKilowatts: 48_000}: false,
+		{OffKilowatts: 56_000, UnverifiedKilowatts: 8000}:   true,
+		{OffKilowatts: 48_000, UnverifiedKilowatts: 48_000}: true,
+	} {
+		input.Certificate = Certificate{Slot: previous.Slot, IsComplete: true, Report: report}
+		testutil.RequireEqual(t, fmt.Sprintf("step with report=%+v", report), Decide(previous, input).Count > previous.Count, expectsStep)
+	}
+}

@@ -209,9 +209,12 @@ func (f *siteFeeder) skipIfLeftOpen(now time.Duration) {
 	}
 }
 
-// cancelClosingDeadline follows a selection. Before the deadline, the two events count as one.
+// cancelClosingDeadline follows a selection. Before the deadline, the two events count as one. After it, a closed
+// position still holds if the command to close was read and no cyclic report is overdue, because a gateway reports each change at once.
 func (f *siteFeeder) cancelClosingDeadline(now time.Duration) {
-	if now < f.closingDeadline || !f.mayBeOpen {
+	isKnownClosed := f.reading.Breaker == model.BreakerClosed && f.lastReadCommand == model.FeederCommandClose &&
+		now <= f.breakerExpiry-ReadingTimeout+maxReportPeriod
+	if now < f.closingDeadline || !f.mayBeOpen || isKnownClosed {
 		f.closingDeadline = 0
 	}
 }

@@ -2,6 +2,7 @@ package allocation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -64,4 +65,30 @@ func TestTripAfterAShortOrderIsNotStranded(t *testing.T) {
 	f.now += model.DefaultBreakerTimeout
 	f.sendReading(0, model.BreakerOpen)
 	f.requireSlot(released, commandClose, Report{})
+}
+
+// N934: a display has read the command to open of a short order, which the gateway has missed.
+func TestShortOrderThatMovedNoBreakerStrandsNothingInTheNextEvent(t *testing.T) {
+	shed, stranded := Report{OffKilowatts: 7000}, Report{StrandedKilowatts: 7000, SkippedKilowatts: 8000}
+	for name, test := range map[string]struct {
+		readsClose bool
+		delay      time.Duration
+		expected   Report
+	}{
+		"working gateway":       {true, model.DefaultBreakerTimeout, shed},
+		"overdue cyclic report": {true, maxReportPeriod, stranded},
+		"unread close":          {false, maxReportPeriod + model.DefaultBreakerTimeout, stranded},
+	} {
+		f := newRunningSiteFixture(t)
+		f.TrackCommandReads()
+		f.applySlot(inside)
+		f.readCommand()
+		if f.applySlot(released); test.readsClose {
+			f.readCommand()
+		}
+		f.now += test.delay
+		f.applySlot(inside)
+		f.sendReading(0, model.BreakerOpen)
+		testutil.RequireEqual(t, name, f.ComputeReport(f.now).OmitSurvey(), test.expected)
+	}
 }

@@ -46,7 +46,8 @@ func (f *Feeders) updateTotals(anchor model.Slot) {
 	policy := &f.decisions.Topology.Cluster.Policy
 	closingSlots := model.GetSlot(policy.GetBreakerTimeout()) + f.decisions.GetActionDelay() + closingMarginSlots
 	totals.ClosingKilowatts, totals.UnverifiedKilowatts = f.closings.updateLoad(decision, sum.Report, closingSlots), sum.UnverifiedKilowatts
-	totals.IsRotationBlocked = policy.RotationPeriod > 0 && decision.IsRotationBlocked(f.fleet.MeritOrder, sum.Unlisted)
+	totals.IsRotationBlocked = policy.RotationPeriod > 0 &&
+		(decision.IsRotationBlocked(f.fleet.MeritOrder, sum.Unlisted) || sum.BlocksRotation(decision.OutputKilowatts))
 	totals.Slot, totals.WindowCount, totals.OutputKilowatts = anchor, f.fleet.CountMemberFeeders(decision.Window), decision.OutputKilowatts
 	totals.WindowOffset, totals.ShedKilowatts = decision.Offset, sum.OffKilowatts
 	totals.PendingKilowatts, totals.StrandedKilowatts = sum.PendingKilowatts, sum.StrandedKilowatts
