@@ -71,9 +71,15 @@ func (n *Node) loadInhibits(mayLackInhibits, isUpgrade bool) {
 	if stamps.Restore(record.Stamps, !record.IsUnverified); isUpgrade {
 		stamps.MarkUnstamped()
 	}
-	// A new directory takes the result of the earlier epochs from the witnesses' stamp.
-	if (isUpgrade || mayLackInhibits && encoded == nil) && len(n.options.Start.Content.Cluster.Removed) > 0 {
+	switch start := n.options.Start.Content; {
+	case len(start.Cluster.Removed) == 0:
+	case isUpgrade:
 		record.InheritanceEpoch = n.engine.GetConfiguration().Epoch
+	case encoded == nil && !n.engine.GetConfiguration().IsCommitted:
+		// The witnesses' stamp has the result of the earlier epochs. A site without feeders has no witnesses, so it compares them again.
+		if first, end := start.Cluster.Policy.Feeders.FindSite(n.options.ID); first < end {
+			record.InheritanceEpoch = start.Epoch
+		}
 	}
 }
 

@@ -20,18 +20,19 @@
   So is one at a member that starts with an empty disk on a later epoch, if it was down during the change.
 - **Test:** `TestMemberThatTakesOverFeedersOfARemovedSiteIsInhibited`.
 
-## N931, N932 and N933: needless inhibits
+## N931 to N933: needless inhibits; N935: a missing one
 
-A model tester of the second fix found these on real processes. Each left ordered load on, or opened a feeder of a later priority.
+A model tester of the second fix found these on real processes. The first three left ordered load on, or opened a feeder of a later priority.
 
 | ID | Trigger | Cause | Fix |
 |---|---|---|---|
 | N931 | A site skips a new feeder and a later, unrelated removal | It compared the first epoch with the last | Across a gap, only a name of the removed rows counts. The comparison is repeated when catch-up fills the gap |
 | N932 | The first table after a removal renames feeders, or omits a site | Any other name or point, and any loss of all rows, counted | A feeder with a known name or point is not new, unless it has a name of the removed rows, or the count rises. The warning has the number of sites |
 | N933 | A restart follows a new disk | Only the restart compared the epochs that catch-up had fetched | A new directory skips the epochs up to that of its cluster file. The witnesses' stamp has their result |
+| N935 | A member without feeders gets a new disk after the removal, and then the feeder. Its inhibited breaker opened | The same, and such a member has no stamp | It compares the earlier epochs as they arrive, as far as they are within the retention |
 
 **Option:** inhibiting across a gap until it is filled. An epoch beyond the retention never arrives.
 
 **Limit:** a moved feeder that gets a new name and the point of another feeder equals a renamed one. A feeder that is really added by the first table after a removal still inhibits its site.
 
-**Tests:** `TestOnlyANewFeederCanBeThatOfARemovedSite`, `TestNewDiskWithTheCurrentFileRepeatsNoConfirmedInheritance`.
+**Tests:** `TestOnlyANewFeederCanBeThatOfARemovedSite`, `TestNewDiskWithTheCurrentFileRepeatsNoConfirmedInheritance`, repro/feeders/spare_member_with_new_disk_loses_inhibit.py.
