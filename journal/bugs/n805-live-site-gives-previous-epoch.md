@@ -8,3 +8,10 @@
 - **Fix:** one rule for live and fenced controllers. A slot has an epoch only up to the newest timely decision of that epoch, the slots that its stride refuses, or the applied slot.
 - **Tests:** `TestConfirmedSlotPrecedesAnEpochThatALiveControllerHasMissed`, `TestControllerThatLacksTheEpochInForceOmitsThatOfUnappliedSlots`.
 - **Cost:** a late or fetched slot lacks its epoch until the next timely decision arrives.
+
+## N961: a site that was being added gave slots epoch 1
+
+- **Found by** a model tester of the fix above, on real processes, without any fault.
+- **Cause:** the confirmed slot belonged to the newest committed epoch. Until an epoch adds the site, its current configuration is the cluster file instead, which has the number 1.
+- **Fix:** no slot is confirmed unless the two are the same.
+- **Test:** `TestJoiningControllerConfirmsNoSlotForItsClusterFile`.

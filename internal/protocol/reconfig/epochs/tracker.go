@@ -106,11 +106,16 @@ func (t *Tracker) GetPending() *model.Configuration {
 
 // GetStatus returns what the controller knows of the configurations.
 func (t *Tracker) GetStatus() model.ConfigurationStatus {
-	return model.ConfigurationStatus{
+	status := model.ConfigurationStatus{
 		Current: t.Catalog.GetCurrent().Configuration, Pending: t.GetPending(), Stage: t.newest.Stage,
 		IsFetching: !t.IsRemoved() && t.GetNeed(false).Key.Epoch > t.getCommittedEpoch(), IsRemoved: t.IsRemoved(),
-		ConfirmedSlot: t.getHeldConfirmation().slot, MaxProtocolVersion: t.MaxProtocolVersion,
+		MaxProtocolVersion: t.MaxProtocolVersion,
 	}
+	// Until an epoch adds the controller, Current is the cluster file, which no slot belongs to.
+	if t.Catalog.GetCurrent() == t.Catalog.GetNewestCommitted() {
+		status.ConfirmedSlot = t.getHeldConfirmation().slot
+	}
+	return status
 }
 
 // GetKnownEpoch returns the newest epoch that is known to be committed, or 0.

@@ -50,3 +50,21 @@ func TestOfflineEpochIsCheckedAgainstItsPredecessor(t *testing.T) {
 		testutil.RequireEqual(t, name+": continued epoch", tracker.GetContinuedEpoch(), test.expectedContinuedEpoch)
 	}
 }
+
+func TestJoiningControllerConfirmsNoSlotForItsClusterFile(t *testing.T) {
+	const joiningID = 7
+	topology := overlay.NewTopology(model.NewCluster(joiningID+1, 1, 2))
+	ctx := componenttest.New(topology, joiningID).Context
+	tracker := NewTracker(ctx, catalog.New(joiningID, topology, nil, nil), model.ProtocolVersion)
+	for _, test := range []struct {
+		epoch                   uint32
+		size                    int
+		startSlot, expectedSlot model.Slot
+	}{{2, joiningID, ctx.Slot - 20, 0}, {3, joiningID + 1, ctx.Slot - 10, ctx.Slot - 10}} {
+		configuration := *catalog.NewSharedFile(overlay.NewTopology(model.NewCluster(test.size, 1, 2))).Configuration
+		configuration.Epoch = test.epoch
+		tracker.AddItem(catalog.NewItem(configuration).BuildCommitted(test.startSlot))
+		testutil.RequireEqual(t, "committed epoch", tracker.getCommittedEpoch(), test.epoch)
+		testutil.RequireEqual(t, "ConfirmedSlot", tracker.GetStatus().ConfirmedSlot, test.expectedSlot)
+	}
+}
