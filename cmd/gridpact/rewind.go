@@ -92,7 +92,13 @@ func newRewindApplyCommand() *cobra.Command {
 		}
 		identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: id, Committee: storage.NewCommittee(&clusterConfig.Cluster), RewindSlot: keys.GetRewindSlot()}
 		fs := migration.NewFS(storage.OSFS{}, identity.Committee.Members)
-		report, err := storage.Rewind(fs, *dataDirectory, identity, keys.ListRewindSlots(), model.GetSlot(timeutil.GetUnixTime()), *isTimeConfirmed)
+		markAuditEntries := func(report *storage.RewindReport) error {
+			if err := auditlog.RecordRewind(fs, *dataDirectory, report.FirstSlot); err != nil {
+				return fmt.Errorf("mark the audit entries from slot %d: %w", report.FirstSlot, err)
+			}
+			return nil
+		}
+		report, err := storage.Rewind(fs, *dataDirectory, identity, keys.ListRewindSlots(), model.GetSlot(timeutil.GetUnixTime()), *isTimeConfirmed, markAuditEntries)
 		switch {
 		case errors.Is(err, storage.ErrLocked):
 			return fmt.Errorf("%w; stop the controller first", err)
@@ -101,10 +107,6 @@ func newRewindApplyCommand() *cobra.Command {
 				"otherwise its clock was behind: set the clocks, and delete the last rewind line of the key file on every controller", err)
 		case err != nil:
 			return err
-		case !report.WasRewound:
-			if err := auditlog.RecordRewind(fs, *dataDirectory, report.FirstSlot); err != nil {
-				return fmt.Errorf("the directory is rewound, but its audit log does not mark the entries from slot %d: %w", report.FirstSlot, err)
-			}
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), formatRewindReport(report))
 		return err

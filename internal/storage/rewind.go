@@ -36,16 +36,22 @@ type RewindReport struct {
 // rewindSlots lists the rewinds of the cluster in order of preparation, and ends with identity.RewindSlot. The directory
 // is rewound to the lowest one that it has not had, unless that is after currentSlot. An interrupted call leaves a directory that
 // Open refuses, and can be repeated. Unless isTimeConfirmed, the history must show that the clocks jumped over that slot.
-func Rewind(fs FS, directory string, identity Identity, rewindSlots []model.Slot, currentSlot model.Slot, isTimeConfirmed bool) (RewindReport, error) {
+//
+// extraSteps rewind the files of other packages. They run before the rewind is complete, so a repeated call runs them again.
+func Rewind(
+	fs FS, directory string, identity Identity, rewindSlots []model.Slot, currentSlot model.Slot, isTimeConfirmed bool, extraSteps ...func(*RewindReport) error,
+) (RewindReport, error) {
 	var report RewindReport
 	err := useLockedDirectory(fs, directory, func(d *dataDirectory) (err error) {
-		report, err = d.rewindDirectory(identity, rewindSlots, currentSlot, isTimeConfirmed)
+		report, err = d.rewindDirectory(identity, rewindSlots, currentSlot, isTimeConfirmed, extraSteps)
 		return err
 	})
 	return report, err
 }
 
-func (d *dataDirectory) rewindDirectory(identity Identity, rewindSlots []model.Slot, currentSlot model.Slot, isTimeConfirmed bool) (report RewindReport, err error) {
+func (d *dataDirectory) rewindDirectory(
+	identity Identity, rewindSlots []model.Slot, currentSlot model.Slot, isTimeConfirmed bool, extraSteps []func(*RewindReport) error,
+) (report RewindReport, err error) {
 	if err := d.checkOwner(identity); err != nil {
 		return report, err
 	}
@@ -87,10 +93,10 @@ func (d *dataDirectory) rewindDirectory(identity Identity, rewindSlots []model.S
 		return report, err
 	}
 	// These steps read the archive, so that a repeated call has the same result.
-	for _, step := range []func(*RewindReport) error{
+	for _, step := range append([]func(*RewindReport) error{
 		d.rewindBirthMarker, d.rewindJournal, d.rewindVotes, d.rewindEmptyLog,
 		d.rewindTransitions, d.rewindOverflow, d.rewindHistory,
-	} {
+	}, extraSteps...) {
 		if err := step(&report); err != nil {
 			return report, err
 		}

@@ -88,6 +88,26 @@ func TestRewindSetsTheFutureAsideAndKeepsTheHolds(t *testing.T) {
 	testutil.RequireEqual(t, "the newer vote has the higher ballot", ballots[0] < ballots[1], true)
 }
 
+func TestRewindIsIncompleteUntilItsExtraStepHasSucceeded(t *testing.T) {
+	disk, identity := createFutureDisk(t, futureSlot+9), getRewoundIdentity(rewindSlot)
+	var firstSlots []model.Slot
+	rewindWithStep := func(stepError error) error {
+		_, err := storage.Rewind(disk, dataDirectory, identity, []model.Slot{rewindSlot}, baseSlot+1000, true, func(report *storage.RewindReport) error {
+			firstSlots = append(firstSlots, report.FirstSlot)
+			return stepError
+		})
+		return err
+	}
+	requireErrorText(t, rewindWithStep(errors.New("injected error")), "injected error")
+	disk.LosePower()
+	_, _, err := storage.Open(disk.Clone(), dataDirectory, identity, shortRetention)
+	requireErrorText(t, err, "rewind")
+	testutil.RequireNoError(t, rewindWithStep(nil))
+	testutil.RequireNoError(t, rewindWithStep(nil))
+	testutil.RequireEqual(t, "FirstSlot in each call of the step", firstSlots, []model.Slot{rewindSlot, rewindSlot})
+	requireRewoundContents(t, disk, rewindSlot)
+}
+
 func TestInterruptedRewindIsRefusedByOpenAndCanBeRepeated(t *testing.T) {
 	original := createFutureDisk(t, futureSlot+9)
 	reference := original.Clone()

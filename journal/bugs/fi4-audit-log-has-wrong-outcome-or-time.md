@@ -17,5 +17,6 @@
 - **No true time exists:** nothing on the disk states the offset of the wrong clocks.
 - **Fix:** `rewind apply` stores the log's last sequence number and the rewind's slot as the name of an empty file. Reads mark earlier entries from that slot on as `rewound`,
   and the report omits their requests. The segments are not rewritten.
-- **Limit:** a crash between the rewind and that file, or a rewind by an earlier release, leaves the entries unmarked.
-- **Test:** repro/reports/audit_marks_rewound_request.py.
+- **A crash,** by reading: the file was first written after the rewind was complete, so a repeated `rewind apply` did nothing. It is now the rewind's last step, before which no controller starts.
+- **Limit:** a rewind by an earlier release leaves the entries unmarked.
+- **Tests:** `TestRewindIsIncompleteUntilItsExtraStepHasSucceeded`; repro/reports/audit_marks_rewound_request.py.
