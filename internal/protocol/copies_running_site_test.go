@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -74,5 +75,105 @@ func TestCopiesOfAnEarlierCommitteeHearAnAddedSite(t *testing.T) {
 			testutil.RequireNoError(t, c.submitResume(next[0]))
 			c.waitForOutputs(shedKilowatts)
 		})
+	}
+}
+
+// startBudgetCluster starts a cluster of one zone in which each link has budgetPerSlot.
+func startBudgetCluster(t *testing.T, size, budgetPerSlot int) *changingCluster {
+	parameters := model.NewCluster(size, 1, 1)
+	parameters.RetentionSlots, parameters.Link.BudgetPerSlot = model.MinRetentionSlots, budgetPerSlot
+	running := newCluster(t, slices.Repeat([]*overlay.Topology{overlay.NewTopology(parameters)}, size), 1)
+	running.waitForOutputs(0)
+	running.runFor(2 * time.Second)
+	return watchChanges(running)
+}
+
+// Only the last added sites keep running, and the restored acceptors have neither their addresses nor their epoch.
+func TestCopiesHearAddedSitesWhateverTermsThoseHold(t *testing.T) {
+	for name, test := range map[string]struct {
+		size, addedCount, runningCount, budgetPerSlot, termCount int
+		lacksFirstTerm                                           bool
+	}{
+		"missing term":               {size: 40, addedCount: 1, runningCount: 1, budgetPerSlot: 128, termCount: 1, lacksFirstTerm: true},
+		"missing term, three sites":  {size: 40, addedCount: 3, runningCount: 3, budgetPerSlot: 128, termCount: 1, lacksFirstTerm: true},
+		"growth":                     {size: 10, addedCount: 90, runningCount: 1, budgetPerSlot: 128},
+		"many terms, small budget":   {size: 12, addedCount: 1, runningCount: 1, budgetPerSlot: 24, termCount: 4},
+		"missing term, small budget": {size: 12, addedCount: 1, runningCount: 1, budgetPerSlot: 24, termCount: 1, lacksFirstTerm: true},
+	} {
+		for delay := range 4 {
+			t.Run(fmt.Sprintf("%s/delay_s=%d", name, delay), func(t *testing.T) {
+				t.Parallel()
+				c := startBudgetCluster(t, test.size, test.budgetPerSlot)
+				previous, plainIDs := c.getNewest().Cluster.Committee, c.listPlainMembers()
+				restoreDisks := c.backUpDisks(listIDs(0, test.size)...)
+				for index := range test.termCount {
+					author, err := c.submitChange(0, func(cluster *model.Cluster) { cluster.Committee = plainIDs[index%2:][:len(previous)] })
+					testutil.RequireNoError(t, err)
+					testutil.RequireNoError(t, c.awaitResult(author, time.Minute))
+					c.requireConvergence(time.Minute)
+				}
+				for remainingCount := test.addedCount; remainingCount > 0; {
+					count := min(remainingCount, len(c.listRunning())/3)
+					c.applyChange(0, addMembers(count))
+					c.requireConvergence(time.Minute)
+					remainingCount -= count
+				}
+				c.executeCommand(0, model.Command{Kind: model.CommandOrder, Kilowatts: shedKilowatts})
+				c.waitForOutputs(shedKilowatts)
+				c.onEvent, c.minKilowatts = nil, shedKilowatts
+				c.stopMembers(c.listRunning()[:test.size+test.addedCount-test.runningCount]...)
+				if test.lacksFirstTerm {
+					// The retention deletes the configuration of epoch 1.
+					for _, id := range c.listRunning() {
+						c.stopMembers(id)
+						c.members[id].configurations = c.members[id].configurations[1:]
+						c.startMembers(id)
+					}
+				}
+				c.runFor(time.Duration(delay) * time.Second)
+				restoreDisks()
+				c.startFromCopies(previous...)
+				c.runChecked(8 * time.Second)
+				c.startFromCopies(plainIDs...)
+				c.runChecked(15 * time.Second)
+				for _, id := range previous {
+					testutil.RequireEqual(t, fmt.Sprint("epoch of controller ", id), c.getStatus(id).Epoch, c.getNewest().Epoch)
+				}
+			})
+		}
+	}
+}
+
+// One sweep of the members takes more slots than the read needs to ask the acceptors maxResumeSweeps times.
+func TestResumeAsksEveryMemberOnASmallBudget(t *testing.T) {
+	t.Parallel()
+	const size = 100
+	c := startBudgetCluster(t, size, 24)
+	acceptors, plainIDs := c.getNewest().Cluster.Committee, c.listPlainMembers()
+	holder := plainIDs[len(plainIDs)-1]
+	c.executeCommand(acceptors[0], model.Command{Kind: model.CommandOrder, Kilowatts: shedKilowatts})
+	c.waitForOutputs(shedKilowatts)
+	c.onEvent, c.minKilowatts = nil, shedKilowatts
+	c.stopMembers(slices.DeleteFunc(c.listRunning(), func(id model.NodeID) bool { return id == holder })...)
+	c.eraseDisks(model.DiskEmpty, acceptors...)
+	c.startMembers(acceptors...)
+	c.runFor(time.Second)
+	askedIDs := map[[2]model.NodeID]bool{}
+	c.loseMessages(func(from, to model.NodeID, message wire.Message) bool {
+		if request, isRequest := message.(*wire.StateRequest); isRequest && !request.IsPoll {
+			askedIDs[[2]model.NodeID{from, to}] = true
+		}
+		return false
+	})
+	c.runFor(30 * time.Second)
+	clear(askedIDs)
+	testutil.RequireNoError(t, c.submitResume(acceptors[0]))
+	c.runChecked(30 * time.Second)
+	for _, acceptor := range acceptors {
+		for _, id := range plainIDs {
+			if !askedIDs[[2]model.NodeID{acceptor, id}] {
+				t.Fatalf("acceptor=%d has sent no StateRequest to member=%d, expected one to every member", acceptor, id)
+			}
+		}
 	}
 }

@@ -24,40 +24,89 @@ func getStallPeriod(term *terms.Term) int {
 	return min(max(term.Cluster.CountMembers()/len(term.Committee), 1), maxStallPeriodSlots)
 }
 
+// announcementState schedules a controller's own announcements.
+type announcementState struct {
+	// silentSlotCount counts the slots of this stall since a peer has announced the controller's configuration.
+	silentSlotCount int
+	// extraTurn counts the announcements to members that getExtraCount has added.
+	extraTurn model.Slot
+	// dueTerms is the queue of the terms whose committee is due for an announcement. It holds no term twice.
+	dueTerms []model.TermID
+	// committeeTurns counts the announcements to the committee of each term.
+	committeeTurns map[model.TermID]int
+}
+
 // announceCluster sends this slot's announcements. In epoch 1, every configuration has all members and their keys.
 func (t *Transfer) announceCluster() {
 	if t.Configuration.Epoch <= 1 {
 		return
 	}
-	term := t.log.Terms.GetCurrent()
-	if t.schedule.IsStalled() && t.slotCount > startDelaySlots {
-		t.announceToCommittees()
+	if t.ctx.Slot%announcementPeriodSlots == 0 {
+		t.announceToMember(t.ctx.Slot/announcementPeriodSlots, budget.CatchUp)
 	}
-	if t.ctx.Slot%announcementPeriodSlots != 0 {
+	state := &t.announcements
+	if !t.schedule.IsStalled() || t.slotCount <= startDelaySlots {
+		state.silentSlotCount, state.dueTerms = 0, nil
 		return
 	}
-	// The members take turns, so each absent one gets a datagram per period.
+	state.silentSlotCount++
+	extraCount := t.getExtraCount()
+	t.announceToCommittees(max(extraCount, 1))
+	for range extraCount {
+		t.announceToMember(state.extraTurn, budget.Recovery)
+		state.extraTurn++
+	}
+}
+
+// getExtraCount returns how many announcements the controller sends in this slot in place of absent members.
+// While all members run, it is 0, because each receives one per period. Otherwise it grows until one arrives.
+func (t *Transfer) getExtraCount() int {
+	const maxExponent = 8
+	exponent := min(t.announcements.silentSlotCount-announcementPeriodSlots, maxExponent)
+	// A read needs the whole budget of its class.
+	if exponent <= 0 || t.read != nil || t.handover != nil {
+		return 0
+	}
+	size := t.log.Terms.GetCurrent().Cluster.GetSize()
+	return min(1<<(2*exponent), t.ctx.Governor.GetRemaining(budget.Recovery)/2, (size+announcementPeriodSlots-1)/announcementPeriodSlots)
+}
+
+// announceToMember sends to the member that has turn, if that can lack the controller's data.
+// In each turn, the controllers have different receivers, so each absent member gets one datagram.
+func (t *Transfer) announceToMember(turn model.Slot, class budget.Class) {
 	// The stride is prime, so that a range of absent members does not have several turns in a row.
 	const stride = 10_007
-	size := model.Slot(term.Cluster.GetSize())
-	receiver := model.NodeID((model.Slot(t.ctx.ID) + 1 + t.ctx.Slot/announcementPeriodSlots*stride%max(size-1, 1)) % size)
+	cluster := t.log.Terms.GetCurrent().Cluster
+	size := model.Slot(cluster.GetSize())
+	receiver := model.NodeID((model.Slot(t.ctx.ID) + 1 + turn*stride%max(size-1, 1)) % size)
 	members, _ := t.schedule.Decisions.GetNewestRoster()
-	if term.Cluster.IsMember(receiver) && (!members.Lists(receiver) || t.schedule.IsStalled()) {
+	if cluster.IsMember(receiver) && (!members.Lists(receiver) || t.schedule.IsStalled()) {
 		origin, _ := t.schedule.Decisions.History.GetOldestSlot()
-		t.sendAnnouncement(receiver, origin)
-	} else if lowest := findLowestMember(term.Cluster); receiver < lowest && lowest >= model.MinControllers {
+		t.sendAnnouncement(receiver, class, origin)
+	} else if lowest := findLowestMember(cluster); receiver < lowest && lowest >= model.MinControllers {
 		// These removed sites can be all members of an earlier epoch, whose configuration has nobody else to ask.
-		t.sendAnnouncement(receiver, 0)
+		t.sendAnnouncement(receiver, class, 0)
 	}
 }
 
 // announceToCommittees includes each earlier committee, because a backup of its term makes that the one that listens.
-func (t *Transfer) announceToCommittees() {
-	current := t.log.Terms.GetCurrent()
-	for _, term := range slices.Backward(t.log.Terms.ListTerms()) {
-		turn, period := t.ctx.Slot+model.Slot(t.ctx.ID), model.Slot(getStallPeriod(term))
-		if term.ID <= current.ID && (turn+model.Slot(current.ID-term.ID))%period == 0 {
-			t.sendAnnouncement(term.Committee[(turn/period+model.Slot(t.ctx.ID))%model.Slot(len(term.Committee))], 0)
+// It divides the periods by rateFactor. A term that the budget refuses keeps its position in the queue.
+func (t *Transfer) announceToCommittees(rateFactor int) {
+	state, current, stored := &t.announcements, t.log.Terms.GetCurrent(), t.log.Terms.ListTerms()
+	for _, term := range slices.Backward(stored) {
+		turn, period := t.ctx.Slot+model.Slot(t.ctx.ID), model.Slot(max(getStallPeriod(term)/rateFactor, 1))
+		if term.ID <= current.ID && (turn+model.Slot(current.ID-term.ID))%period == 0 && !slices.Contains(state.dueTerms, term.ID) {
+			state.dueTerms = append(state.dueTerms, term.ID)
+		}
+	}
+	for ; len(state.dueTerms) > 0; state.dueTerms = state.dueTerms[1:] {
+		id := state.dueTerms[0]
+		if index := slices.IndexFunc(stored, func(term *terms.Term) bool { return term.ID == id }); index >= 0 {
+			committee := stored[index].Committee
+			if !t.sendAnnouncement(committee[(state.committeeTurns[id]+int(t.ctx.ID))%len(committee)], budget.CatchUp, 0) {
+				return
+			}
+			state.committeeTurns[id]++
 		}
 	}
 }
@@ -75,16 +124,15 @@ func findLowestMember(cluster *model.Cluster) (id model.NodeID) {
 func (t *Transfer) AnswerUnknownReader(reader model.NodeID) {
 	if t.unknownReaderSlot != t.ctx.Slot && t.getOwnStateSlot() != 0 {
 		t.unknownReaderSlot = t.ctx.Slot
-		t.sendAnnouncement(reader, 0)
+		t.sendAnnouncement(reader, budget.Reply, 0)
 	}
 }
 
-func (t *Transfer) sendAnnouncement(receiver model.NodeID, origin model.Slot) {
-	if receiver != t.ctx.ID {
-		t.ctx.Send(receiver, budget.CatchUp, &wire.Probe{
-			Term: t.log.Terms.GetCurrent().ID, IsTermQuery: true, Origin: origin,
-			Announced:     model.DataVersion{Epoch: t.Configuration.Epoch, Slot: t.getOwnStateSlot()},
-			AnnouncedHash: t.Configuration.ShortHash,
-		})
-	}
+// sendAnnouncement reports false if the budget refuses the datagram.
+func (t *Transfer) sendAnnouncement(receiver model.NodeID, class budget.Class, origin model.Slot) bool {
+	return receiver == t.ctx.ID || t.ctx.Send(receiver, class, &wire.Probe{
+		Term: t.log.Terms.GetCurrent().ID, IsTermQuery: true, Origin: origin,
+		Announced:     model.DataVersion{Epoch: t.Configuration.Epoch, Slot: t.getOwnStateSlot()},
+		AnnouncedHash: t.Configuration.ShortHash,
+	})
 }

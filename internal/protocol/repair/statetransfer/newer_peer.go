@@ -43,7 +43,12 @@ func (t *Transfer) isNewerPeerRunning() bool {
 func (t *Transfer) ObserveAnnouncement(sender model.NodeID, probe *wire.Probe, isAuthentic bool) {
 	version := probe.Announced
 	canFetch := isAuthentic && version.Epoch > t.Configuration.Epoch
-	if canFetch || isAuthentic && t.Configuration == (wire.ConfigurationID{Epoch: version.Epoch, ShortHash: probe.AnnouncedHash}) {
+	hasSameConfiguration := isAuthentic && t.Configuration == (wire.ConfigurationID{Epoch: version.Epoch, ShortHash: probe.AnnouncedHash})
+	// Only an announcement to a member states an origin. Those to the committees do not show that the other members get any.
+	if hasSameConfiguration && probe.Origin != 0 {
+		t.announcements.silentSlotCount = 0
+	}
+	if canFetch || hasSameConfiguration {
 		// Under its own configuration, the sender answers a read.
 		version.Slot = 0
 	}

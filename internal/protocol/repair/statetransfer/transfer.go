@@ -101,12 +101,16 @@ type Transfer struct {
 	newerPeer model.NewerPeer
 	// unknownReaderSlot is the last slot in which AnswerUnknownReader has sent.
 	unknownReaderSlot model.Slot
+	announcements     announcementState
 }
 
 // New returns the transfer for the acceptor of log. Outside the committee it only answers, and passes commands on.
 func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *Transfer {
 	newestStored, _ := slotSchedule.Decisions.History.FindNewestStored(0, math.MaxInt64-1)
-	return &Transfer{ctx: ctx, schedule: slotSchedule, log: log, startedAt: ctx.Instant.Monotonic, newestStoredAtStart: newestStored}
+	return &Transfer{
+		ctx: ctx, schedule: slotSchedule, log: log, startedAt: ctx.Instant.Monotonic, newestStoredAtStart: newestStored,
+		announcements: announcementState{committeeTurns: map[model.TermID]int{}},
+	}
 }
 
 // StartSlot starts, continues or drops the read.
