@@ -75,4 +75,8 @@ Two causes were traced later:
 With 200 sites and both fixes, 12 of 12 runs recover, and none has differing outputs. In 5 of them, all outputs are still invalid for 1 or 2 s in all after slot 120,
 and a change acts one instance late. That is not traced. The action delay is at its maximum, so the certifiers probably lack the time for a poll.
 
+In a later trace, a mark without loss takes 6.3 s of the action delay of 7.75 s. Each repair adds about 1 s, so an instance that needs two is late.
+With one more copy of each acknowledgement on hops above 250 ms, 3 of 24 simulated runs had an invalid output after slot 120, instead of 12. That is not kept yet: it changes the timeouts
+and the bytes of all such links without any fault, nothing checks the parents' budgets for it, and two of the three runs had passed before.
+
 N523 continues in [its own entry](direct-clock-probes.md).

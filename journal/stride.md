@@ -80,7 +80,11 @@ coordinator reserved 15/16 of it for proposals, which need a horizon read first.
 | **A stall reserves at most a quarter of the budget** | 14 and 17 s; 15 and 22 s on two other seeds |
 | Both | 15 and 18 s |
 
-5011825 now recovers after 15 s. Beyond the first 4 s, that time is not traced.
+5011825 now recovers after 15 s. In a trace of seed 2, the acceptors' first clock frames are 2.4 s wide, because their probes have waited in queues, and such a frame delays the votes.
+The next frames, of about 270 ms, take until slot 28, at one to seven probes per slot. The first decisions follow from slot 52 on.
+
+Restarting the own read once the queue has drained, and doubling the limit of background requests after each slot without an overload, gave no gain.
+On 24 simulated seeds, service took a mean of 21.9 s instead of 21.6 s, and 3 runs failed the recovery check instead of 4. Neither was kept.
 
 ## What is left
 

@@ -22,5 +22,7 @@ All runs are simulated. Each row has 24 seeds, or 60 where marked.
 | Late slots lengthen the rounds from backoff level 1, 60 seeds | 99.1% | 11 |
 | The same from level 2, 60 seeds | 98.9% | 15 |
 | The same once the action delay has risen, 60 seeds. Kept as [N275](n275-later-rounds-sustain-an-overload.md) | 97.7% | 19 |
+| None, on a later build | 98.5% | 4 |
+| On that build, one coordinator passes a roster on instead of two, from backoff level 1 | 97.9% | 4 |
 
 None ends the bug. Longer rounds from level 1 delay the recovery from crashes on a budget of 32, which `init` accepts: 6 of 24 runs were below 99%, against 2. From level 2 they undo the rule that small clusters first presume crashes.

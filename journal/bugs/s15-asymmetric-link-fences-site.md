@@ -52,3 +52,7 @@ The first two have no step fault: the time source removes the error of a fast or
 
 **Tried and dropped:** a new frame every 2 s while a former reading remains. The scenarios of 32000406 and 51000213 still failed with 11 and 15 of 21 seeds, the same ones.
 Their frames reach about 90 and 32 ms to each side, and the steps were 52 and 27 ms. So a link of 10 ms can be too slow to prove a correction.
+
+**Tried and dropped:** discarding a former reading once a frame's middle is four times nearer to the clock. Simulated failures fell from 24 to 0 of 24 seeds in `unproven-clock-correction.yaml`,
+and from 17 to 0 of 24 in `acceptors-drift-on-long-links.yaml`, so both have this one cause. But a wrong step of 30 ms on a link with 65 ms up and 5 ms down gives the same frames as a correction on a symmetric link.
+It was then accepted without the wait for both times (`TestStepOnAnAsymmetricLinkIsVerifiedWithBothTimesUntilAFrameExcludesOne` fails), so valid outputs could differ.

@@ -29,6 +29,9 @@ A second attempt shortened each stage, and was not kept, because no variant met 
 | Downloads start at once, and the handover at the slot's start, at twice the rate | 2.45, 2.71 |
 | Each receiver of the choice downloads from its sender | 2.45, 2.71 |
 
+A third attempt gave the leader its whole budget, in the class of the current slot. With the outage in slot 20, 4 of 24 simulated seeds were late before and after, at 2.7 s at worst.
+In a traced one, the choice took 4 slots, and the download and the new committee's reads of clocks and state took 4 more.
+
 ## A pause of 300 ms
 
 A relay crashes after it has sent the decision, so its children's acknowledgements are lost. If all of them pause just before the certifiers poll them, they are counted out: at 5 of 26 offsets of the pause.

@@ -21,3 +21,8 @@
 - A head can get more offers than `getHeadLoad` allows for: `offers-exceed-a-heads-budget` in testdata/known.
 - Where every slot gathers, the roles of three slots can overlap on one link. Fetches of history after a restart add to that.
 - Of the five listed runs, 9405151 and 9600819 still fail, by 4 datagrams and by 1.
+
+| Further attempt, simulated on 24 seeds | Trace | Runs over budget, before and after |
+|---|---|---|
+| The load of a previous head allows for 6 more datagrams | In `offers-exceed-a-heads-budget`, the overloaded link was that of a head, acceptor and certifier, which had been sent 18 offers in the slot before | 2 and 2 |
+| Under tight budgets and a backoff, one coordinator passes a roster on instead of two (T4) | After the outage of `TestKnownIssueBacklogExceedsTheIngressBudget`, the open slots gather together, and rosters are up to 22% of the datagrams | 21 and 22, counting the whole run |

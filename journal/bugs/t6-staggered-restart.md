@@ -17,3 +17,6 @@
 None is distinguishable from the rate without it. A fix must keep the roles from acceptors that have not reported, before any roster says so.
 
 Since acceptors [pass on split proposals](n572-three-different-proposals.md), 2 of 40 simulated runs are late, at worst after 2.3 s. That is too few to show a gain.
+
+That was tried locally: while nothing is marked, an acceptor skipped each round in which two coordinators are acceptors from which it has received nothing since its start.
+Service was late in 12 of 80 simulated runs instead of 9, and at worst after 3.9 s instead of 2.4 s. It was not kept.
