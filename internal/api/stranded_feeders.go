@@ -16,10 +16,15 @@ import (
 // absentLoadTimeout bounds the delay that the witnesses' answers add to the reply to a release.
 const absentLoadTimeout = time.Second
 
-// fetchAbsentFeederLoad returns the load that the unlisted and the fenced sites can have off, as far as their witnesses answer in time.
+// fetchAbsentFeederLoad returns the load that the unlisted, the fenced and the removed sites can have off, as far as their witnesses answer in time.
 func (s *service) fetchAbsentFeederLoad(ctx context.Context, status *model.Status) (kilowatts int64) {
 	configuration := s.backend.GetConfiguration()
-	sites := slices.DeleteFunc(slices.Clone(roster.Set(status.Unlisted).Union(status.Fenced)), func(id model.NodeID) bool {
+	absent := roster.Set(status.Unlisted).Union(status.Fenced)
+	// The totals always have a removed site's load as stranded. Without any, its witnesses can lack a copy, and give no answer.
+	if status.Feeders.StrandedKilowatts > 0 {
+		absent = absent.Union(configuration.Cluster.Removed)
+	}
+	sites := slices.DeleteFunc(slices.Clone(absent), func(id model.NodeID) bool {
 		start, end := configuration.Cluster.Policy.Feeders.FindSite(id)
 		return start == end
 	})

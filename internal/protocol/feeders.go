@@ -50,9 +50,10 @@ func (e *Engine) ListFeeders(now model.Instant) []model.FeederStatus {
 }
 
 // SendFeederQuery reports false if the budget has no room for query. An EventFeederPage carries the reply.
-func (e *Engine) SendFeederQuery(now model.Instant, query model.FeederQuery, effects *Effects) bool {
+// lastWitnesses is only for a removed site, whose witnesses the epoch in force does not name.
+func (e *Engine) SendFeederQuery(now model.Instant, query model.FeederQuery, lastWitnesses []model.NodeID, effects *Effects) bool {
 	defer e.beginCall(now, effects).endCall()
-	return e.feeders.SendQuery(query)
+	return e.feeders.SendQuery(query, lastWitnesses)
 }
 
 // GetFeederTotals returns Status.Feeders.

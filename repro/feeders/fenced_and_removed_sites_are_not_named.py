@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Two sites have an open feeder each. One is removed, and the clock of the other becomes wrong. The operator then releases.
 
-Expected (N874, N878): the reply has the fenced site's load as stranded, and the fleet's feeders name both sites.
+Expected (N874, N878): the reply has the load of both as stranded, and the fleet's feeders name both sites.
 With --control, both sites are stopped instead.
 """
 import re
@@ -37,9 +37,10 @@ if IS_CONTROL:
 else:
     cluster.cli.apply_edit(0, lambda text: re.sub(rf'(?m)^(.*\bid: {REMOVED_ID},.*|  {REMOVED_ID};.*)\n', '', text))
     cluster.http.wait_for_stage(0, 'stable')
+    wait_until(lambda: grid.get_fleet()['stranded_kw'] >= FEEDER_KW, 30)
     cluster.set_clock_offset(FENCED_ID, 2)
     wait_until(lambda: cluster.http.get_json(0, '/v1/fleet?sites=absent')['sites'], 30)
 reply_kw = cluster.http.send_request(0, 'POST', '/v1/release').body.get('balance', {}).get('stranded_kw', 0)
 wait_until(lambda: grid.get_fleet()['stranded_kw'] == 2 * FEEDER_KW == grid.sum_off_kw(), 30)
 states = {site: entry['state'] for site, entry in list_sites().items()}
-report_result(reply_kw < FEEDER_KW or REMOVED_ID not in states, f'expected at least {FEEDER_KW} kW and site {REMOVED_ID}, got reply_kw={reply_kw} states={states}')
+report_result(reply_kw < 2 * FEEDER_KW or REMOVED_ID not in states, f'expected at least {2 * FEEDER_KW} kW and site {REMOVED_ID}, got reply_kw={reply_kw} states={states}')
