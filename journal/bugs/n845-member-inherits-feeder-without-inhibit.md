@@ -36,3 +36,9 @@ A model tester of the second fix found these on real processes. The first three 
 **Limit:** a moved feeder that gets a new name and the point of another feeder equals a renamed one. A feeder that is really added by the first table after a removal still inhibits its site.
 
 **Tests:** `TestOnlyANewFeederCanBeThatOfARemovedSite`, `TestNewDiskWithTheCurrentFileRepeatsNoConfirmedInheritance`, repro/feeders/spare_member_with_new_disk_loses_inhibit.py.
+
+## What remains
+
+A feeder that moves to a site with feeders after another table has dropped the removed rows loses its inhibit (repro/feeders/later_move_loses_inhibit.py, an expected failure).
+The two tables of that change equal those of a run in which the feeder is really new. Inhibiting the whole site more often was tried in the second fix, and left ordered load on (N932).
+A search for the name in the earlier epochs, with an inhibit of only that feeder, has not been tried. It would miss a renamed feeder, and epochs beyond the retention.
