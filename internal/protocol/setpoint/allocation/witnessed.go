@@ -73,6 +73,16 @@ func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet, relea
 	s.recordUnexplainedLoad(report.sumOpenKilowatts(), roundingKilowatts)
 }
 
+// HasUnknownLoad reports whether a feeder has neither a position nor a stored state.
+func (s *Site) HasUnknownLoad() bool {
+	for index := range s.feeders {
+		if f := &s.feeders[index]; f.hasLostCommand && f.reading.Breaker == model.BreakerUnknown {
+			return true
+		}
+	}
+	return false
+}
+
 // recordUnexplainedLoad takes the load of a witness's copy, which is exact to roundingKilowatts. Only the feeders
 // whose records are lost can have the part that the others do not explain.
 func (s *Site) recordUnexplainedLoad(kilowatts, roundingKilowatts int64) {

@@ -150,8 +150,11 @@ func (s *InhibitStamps) isListed(id model.NodeID) bool {
 
 // awaitsAnswer reports whether a listed witness, or unless isKnown an acceptor, has not answered, and its first request has not timed out.
 func (s *InhibitStamps) awaitsAnswer() bool {
-	isAwaited := func(p stampPeer) bool { return !p.hasAnswered && s.isListed(p.id) && p.requestCount < 2 }
-	return slices.ContainsFunc(s.own.peers, isAwaited) || !s.isKnown && slices.ContainsFunc(s.acceptors, isAwaited)
+	return slices.ContainsFunc(s.own.peers, s.isAwaited) || !s.isKnown && slices.ContainsFunc(s.acceptors, s.isAwaited)
+}
+
+func (s *InhibitStamps) isAwaited(p stampPeer) bool {
+	return !p.hasAnswered && s.isListed(p.id) && p.requestCount < 2
 }
 
 func (s *InhibitStamps) countWitnesses(isDone func(stampPeer) bool) (count int) {

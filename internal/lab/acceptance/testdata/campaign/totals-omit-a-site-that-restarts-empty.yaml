@@ -1,10 +1,10 @@
-# N915: kW as shed, pending or stranded, but at least
+# A site with an empty disk reported 0 kW before its witnesses had answered.
 name: totals-omit-a-site-that-restarts-empty
 controllers: 6
 max_faults: 1
 zones: 3
 depth: 2
-slots: 150
+slots: 170
 seed: 916208
 link: {rate_kbit_s: 1000, delay_ms: 1, jitter_ms: 5, loss_percent: 0.1, duplicate_percent: 2, budget_per_slot: 96}
 feeders: {sites: {ids: [0, 1, 2, 3, 4]}, max_per_site: 4, min_kw: 40000, max_kw: 280000, load_percent: 60, failed_percent: 20, breaker_ms: 90, light_priority: 2}

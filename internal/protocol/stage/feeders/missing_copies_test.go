@@ -1,0 +1,61 @@
+package feeders_test
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
+	"github.com/mistral-grid/gridpact/internal/protocol/stage/feeders"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func (f *fixture) getLastReport() allocation.Report {
+	return f.GetReport(f.Decisions.FindDecided(f.Slot - 1)).OmitSurvey()
+}
+
+func TestSiteWithAnEmptyDiskStatesNoLoadBeforeItsWitnessesAnswer(t *testing.T) {
+	f := newFixture(feederSite)
+	f.Feeders, f.dropsStamps = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{Disk: model.DiskEmpty}), true
+	f.GetInhibitStamps().Restore(nil, false)
+	sentCount := len(f.runSlot(1).Messages)
+	testutil.RequireEqual(t, "IsUnknown before the timeout", f.getLastReport().IsUnknown, true)
+	for range 10 {
+		sentCount += len(f.runSlot(1).Messages)
+	}
+	report := f.getLastReport()
+	testutil.RequireEqual(t, "IsUnknown and UnwitnessedCount after the timeout", []any{report.IsUnknown, report.UnwitnessedCount}, []any{false, int64(1)})
+	testutil.RequireEqual(t, "reports that replace a witness's copy", sentCount, 0)
+
+	for _, id := range witnesses {
+		f.HandleWitness(id, &wire.Witness{
+			Site: feederSite, IsInhibitStamp: true, IsReply: true, Report: allocation.Report{OffKilowatts: 8000}, OffPoints: model.PointSet{0, 100},
+		})
+	}
+	testutil.RequireEqual(t, "first receiver of the report", f.runSlot(1).To, witnesses[:1])
+	report = f.getLastReport()
+	testutil.RequireEqual(t, "open kW and UnwitnessedCount", []int64{report.OffKilowatts + report.StrandedKilowatts, report.UnwitnessedCount}, []int64{8000, 0})
+}
+
+// The site's feeder enters and leaves the window while the witness gets no decision. The site then falls silent, and stays listed for listedSlotCount.
+func TestWitnessThatHasMissedSlotsAwaitsItsPeersBeforeItStatesNoLoad(t *testing.T) {
+	for _, listedSlotCount := range []int{1, 20} {
+		f := newFixture(witnesses[0])
+		f.runSlot(0)
+		f.HandleWitness(feederSite, &wire.Witness{Site: feederSite, Version: 5})
+		f.runAnsweredSlots(20, 0)
+		f.SetTime((f.Slot + 20).GetStart())
+		decision := allocation.Decision{OutputKilowatts: 8000, State: allocation.State{Window: allocation.Window{Offset: 1, Count: 1}, ExpectedKilowatts: 8000}}
+		for range listedSlotCount {
+			f.runDecision(decision)
+		}
+		f.members = f.NewRoster(f.Slot-1, 2, roster.Roster{Unlisted: roster.Set{feederSite}})
+		f.runDecision(decision)
+		testutil.RequireEqual(t, "IsUnknown", f.getLastReport().IsUnknown, true)
+		for _, id := range witnesses[1:] {
+			f.HandleWitness(id, &wire.Witness{Site: feederSite, Version: 6, IsReply: true, Report: allocation.Report{StrandedKilowatts: 8000}})
+		}
+		testutil.RequireEqual(t, "stranded kW", f.getLastReport().StrandedKilowatts, 8000)
+	}
+}
