@@ -45,7 +45,7 @@ func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot 
 		return 0, err
 	}
 	stopWatching := context.AfterFunc(ctx, func() { _ = n.callEngine(func(model.Instant) { n.engine.CancelCommand(commandID) }) })
-	slot, err = pending.WaitForDecision(replytimeout.GetDecision(command.Kind, n.getActionDelay()))
+	slot, err = pending.WaitForDecision(n.getDecisionTimeout(command.Kind))
 	stopWatching()
 	// A short order can begin and end during waitForOutputSlot, so the output is polled concurrently.
 	var orderWait sync.WaitGroup
@@ -65,6 +65,13 @@ func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot 
 	orderWait.Wait()
 	n.waitForAuditSync(ctx)
 	return slot, cmp.Or(err, orderError)
+}
+
+func (n *Node) getDecisionTimeout(kind model.CommandKind) time.Duration {
+	if kind == model.CommandResume {
+		return replytimeout.GetResume(&n.GetConfiguration().Cluster, n.getActionDelay())
+	}
+	return replytimeout.GetDecision(kind, n.getActionDelay())
 }
 
 // getActionDelay returns 0 once the controller has stopped.

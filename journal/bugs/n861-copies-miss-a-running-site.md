@@ -15,4 +15,6 @@
   Simulations of N862 with small budgets passed without the fix, so the Go test withholds the site's replies instead.
 - **Cost,** derived: a start from copies takes one request to each member after the last acceptor's start: 15 s with 1,000 sites on the reference link, and minutes with 10,000 sites or the smallest budgets.
   So does `resume`. Each takes 2 s more if a member is absent. A stall sends the announcements once more for each stored term.
+- **N962,** found by a model tester of this fix: with 30 sites and a budget of 24, `resume` succeeded after its 5 s timeout, and so got 504.
+  The timeout now includes two sweeps of the members, up to the clients' maximum (`TestResumeTimeoutCoversTheSweepsOfTheMembers`). A longer read still gets 504.
 - **Follow-up:** [N895 and N960](n895-copies-miss-an-added-site.md).

@@ -36,6 +36,15 @@ func GetDecision(kind model.CommandKind, actionDelay int) time.Duration {
 	return timeout
 }
 
+// GetResume returns the timeout of model.CommandResume, up to what GetMaximum allows. Each acceptor first asks all members twice, with an eighth of its budget.
+func GetResume(cluster *model.Cluster, actionDelay int) time.Duration {
+	var sweepSlots int
+	for _, id := range cluster.Committee {
+		sweepSlots = max(sweepSlots, cluster.CountMembers()/max(cluster.GetLink(id).GetCapacity()/8, 1)+1)
+	}
+	return min(GetDecision(model.CommandResume, actionDelay)+convertSlots(2*sweepSlots), GetMaximum()-AuditSync)
+}
+
 // GetEffect returns the timeout for the output to follow a decided command.
 func GetEffect(actionDelay int) time.Duration {
 	return max(convertSlots(roster.MaxShortActionDelay+1), GetConfirmation(actionDelay))

@@ -2,6 +2,7 @@ package replytimeout
 
 import (
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
@@ -16,6 +17,19 @@ func TestDecisionTimeoutCoversTheLastSlotThatCanCompleteACommand(t *testing.T) {
 			if timeout := GetDecision(kind, actionDelay); timeout < low || timeout > high {
 				t.Errorf("kind=%d actionDelay=%d: timeout=%v, expected %v to %v", kind, actionDelay, timeout, low, high)
 			}
+		}
+	}
+}
+
+func TestResumeTimeoutCoversTheSweepsOfTheMembers(t *testing.T) {
+	for _, test := range []struct {
+		memberCount, budgetPerSlot int
+		minTimeout                 time.Duration
+	}{{30, 24, 10 * time.Second}, {1000, 128, 20 * time.Second}, {10_000, 16, GetMaximum() - AuditSync}} {
+		cluster := model.NewCluster(test.memberCount, 1, 1)
+		cluster.Committee, cluster.Link.BudgetPerSlot = []model.NodeID{0, 1, 2, 3, 4}, test.budgetPerSlot
+		if timeout := GetResume(&cluster, 1); timeout < test.minTimeout || timeout > GetMaximum()-AuditSync {
+			t.Errorf("%+v: timeout=%v, expected at least minTimeout, and at most %v", test, timeout, GetMaximum()-AuditSync)
 		}
 	}
 }
