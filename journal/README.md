@@ -184,6 +184,7 @@ These are model-labelled.
 - [Review of the known issues that were closed after eed5076b](review-of-closed-issues.md)
 - [Review of what the speed work replaced](review-of-speed-work.md)
 - [Review of the tests that the fixes after 55b1d67d replaced](review-of-bug-fixes.md)
+- [Review of the recovery fixes, their tests and their limits](review-of-recovery-fixes.md)
 
 ## Bugs
 

@@ -33,6 +33,20 @@ Until 90% have the decision, which takes 95 ms, the mean controller spends:
   A last mark at 244 ms matches the request for a lost verdict. Neither was traced slot by slot.
 - **Action:** all controllers act at one instant, so there is no tail. On this shared host, the median is the slot's end.
 
+## Beyond the host's limit
+
+`scenarios/growth/national.yaml` has 2,500 sites 20 ms apart, 40% of them on LTE, while 250 fail. On the same host at `e84cf10c`, as the median of three runs of 120 slots:
+
+| Phase | First | Half | 90% | Last | Long tail |
+|---|---|---|---|---|---|
+| Has the decision | 115 (143) | 161 (212) | 181 (248) | 199 (315) | 16 (170) |
+| Knows that all have it | 637 (3,186) | 657 (3,234) | 674 (3,268) | 1,008 (3,497) | 226 (909) |
+| Has applied it | 1,000 (1,250) | 1,000 (1,250) | 1,000 (1,251) | 1,000 (1,315) | 0 (65) |
+
+Until 90% have the decision, the mean controller computes for 0.8 ms, and waits 23 ms for a core. In 78 to 88 of 120 slots, the last one had a host delay above the median.
+The processes take 13 to 15 of the 32 cores on average, but all need them in the same milliseconds. So this measures the shared host, and 119 or 120 slots miss 150 ms, as they do at `55b1d67d`.
+No promise was broken.
+
 ## What stands in the way
 
 The median of each phase is within twice its limit. Controllers mostly wait, so less work for each would gain at most 9 ms. The slowest 1% of the actions take 3.8 times the limit,
