@@ -187,3 +187,15 @@ func BenchmarkComputeSecret(b *testing.B) {
 		derivation.ComputeSecret()
 	}
 }
+
+// Both directions of a pair use one secret, so the receiver's private key is enough to derive the key of each sender.
+func TestKnownIssueSiteKeyDerivesTheSigningSecretOfAPeer(t *testing.T) {
+	files, directory := newSites(3)
+	deriveSecret := func(id, peer model.NodeID) pairSecret {
+		secret, isUsable := newSecretTable(id, files[id][0], directory, nil).getSecret(peer)
+		testutil.RequireEqual(t, "is usable", isUsable, true)
+		return secret
+	}
+	testutil.RequireEqual(t, "site 0 derives the secret of sites 1 and 2", slices.Contains([]pairSecret{deriveSecret(0, 1), deriveSecret(0, 2)}, deriveSecret(1, 2)), false)
+	testutil.ExpectFailure(t, "SE8", "site 0 derives the secret under which site 1 signs for it", deriveSecret(0, 1) == deriveSecret(1, 0), true, false)
+}

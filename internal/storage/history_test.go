@@ -3,6 +3,7 @@ package storage_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"syscall"
 	"testing"
@@ -171,4 +172,26 @@ func TestSyncCoversSegmentCreatedByKilledProcess(t *testing.T) {
 	disk.LosePower()
 	store, _ = openStore(t, disk)
 	requireRecords(t, store, makeRecords(baseSlot+1, 1))
+}
+
+// A later mark rewrites the cell of a synced slot, and appends its new list without a sync between the two.
+func TestKnownIssuePowerLossDuringARewriteLowersASyncedDepth(t *testing.T) {
+	const seedCount = 100
+	loweredCount := 0
+	for seed := range uint64(seedCount) {
+		disk, store := createStore(t)
+		record := model.SlotRecord{Slot: baseSlot, Decision: model.Decision{Round: 2}, KnownDepth: 1, Excluded: []model.NodeID{4}}
+		writeAndSyncRecords(t, store, []model.SlotRecord{record})
+		record.KnownDepth, record.Excluded = 2, []model.NodeID{4, 5}
+		testutil.RequireNoError(t, store.WriteRecords([]model.SlotRecord{record}))
+		disk.TearWrites(rand.New(rand.NewPCG(seed, 0)), memfs.SectorSizeBytes)
+		store, _ = openStore(t, disk)
+		stored, _ := store.GetRecord(baseSlot)
+		testutil.RequireEqual(t, "decision", stored.Decision, record.Decision)
+		if stored.KnownDepth == 0 {
+			loweredCount++
+		}
+	}
+	t.Logf("known_depth=0 with %d of %d seeds", loweredCount, seedCount)
+	testutil.ExpectFailure(t, "SP14", "a synced depth is lowered", loweredCount > 0, true, false)
 }

@@ -13,3 +13,6 @@ window at once, although its witness had counted them as off, and their replacem
 
 Four real clusters of 7 sites, two with rotation, were paused at random for 20 ms to 3 s, for 150 s each. The off load never fell below the order, even before this fix.
 A feeder that others have replaced keeps its earlier `close` inside the window, which is intended, and can be what was seen.
+
+repro/feeders/starved_site_closes_breaker.py adds the starvation: seven sites share one core with 12 busy loops, and sites with open feeders are paused. In two runs of 60 s, with 66 pauses,
+the off load never fell below the order. The script accepts either result while the report is unexplained.

@@ -17,3 +17,4 @@
 - **Wrong guess:** that the replacement of `birth` and the checkpoint's sync at each rise ([SP3](sp3-unrecognized-backups.md), [SP10](sp10-resume-loses-rise.md)) caused it. Their cost is within the spread of the runs.
 - **What is left:** two runs of the last row had one slot in round 3, without steal time. That is not traced. Simulated, neither build has a late slot in 18 runs of 200 slots.
   The fixes since 55b1d67d cost about 5 ms and a tenth more CPU time in this storm, so a crowded host reaches its limit sooner. They stay, because each prevents a lost order or a wrong output.
+- **Test:** repro/scale/storm_misses_deadline.py repeats the method, as an intermittent expected failure. It needs an idle host, so CI omits it.

@@ -16,7 +16,7 @@
 A **modified** program with a site's private key and the cluster key can still act as any peer toward that site. The site verifies a tag by computing it
 from its own files. So in one run a peer sends a datagram, in the other the holder of a copy of those files does, and the bytes are equal. Only a signature
 in each datagram or a handshake with each peer separates them, and [both were rejected](../site-keys.md#options). That holder can already act as
-the site itself toward all others, and replacing the key ends both.
+the site itself toward all others, and replacing the key ends both. `TestKnownIssueSiteKeyDerivesTheSigningSecretOfAPeer` is the expected failure.
 
 A removed site keeps its key for three purposes: to learn of its removal, to follow the terms, and to answer for the open slots of its committee.
 It could fetch every later epoch. It now gets the epoch of its removal in place of a later one (`TestRemovedControllerGetsNoEpochAfterItsRemoval`).

@@ -5,10 +5,11 @@ Found by a model tester who followed the changelog on real processes. The earlie
 | Symptom | Cause | Fix |
 |---|---|---|
 | A rise just before the stop was undone | The output was noted while the cluster still decided | It is read from the acceptors' directories after the stop |
-| A site in maintenance returned to service, with a lower share | The steps omitted maintenance | It is repeated, and that site's equipment stays disconnected until the work ends |
+| A site in maintenance returned to service, with a lower share | The steps omitted maintenance | It is repeated after an order of the output that the site had kept, which gives it the same share. 1fb2fd03 loses that share, so there the site's equipment stays disconnected until the work ends |
 | The earlier binary refused the usual flags | They were newer | The steps list them, and what is lost with each |
 | Breakers stayed open without a controller | The steps omitted feeder tables | A cluster with feeders goes back only with all breakers closed, and its inhibits are repeated |
 
-**Tests:** `going_back_*` in repro/upgrade, which follow the steps through `harness/scenarios/going_back.py`. The step for feeders has none.
+**Tests:** `going_back_*` in repro/upgrade, which follow the steps through `harness/scenarios/going_back.py`. `going_back_during_event_moves_breakers` is the expected failure: it ignores the rule to wait,
+and the new cluster replaces the open feeder by another. Inhibiting all closed feeders during the start was not tried.
 
 **Cost:** no way back during an event with feeders. A new cluster cannot know which open breakers it has shed, so it would close some, and replace the others.

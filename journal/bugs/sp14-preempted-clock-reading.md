@@ -10,5 +10,6 @@
 Two other suspicions stay as they were:
 
 - **A drift of 1% or more during reordering**, beyond the assumed 100 ppm. 900 simulated runs with 9 or 12 controllers, of which 2 or 3 drift by 1% or 1.5%, had no violation.
-- **A power cut between the writes of a cell and of its list** [lowers that slot's known depth to 0](../storage.md). It was not reproduced. A depth is not synced for its readers,
-  so a power cut can lower it anyway. The decision stays, and no depth is overstated.
+- **A power cut between the writes of a cell and of its list** [lowers that slot's known depth to 0](../storage.md). On a simulated disk, a synced depth of 1 read as 0 after 12 of 100 power cuts
+  (`TestKnownIssuePowerLossDuringARewriteLowersASyncedDepth`). The decision stays, and no depth is overstated. It is not fixed: that needs a sync between the two writes,
+  or a second list reference in each cell, which changes the disk format.

@@ -13,16 +13,19 @@ def read_highest_output_kw(cluster: Cluster) -> int:
 
 
 def start_earlier_cluster(cluster: Cluster, init_flags: Sequence[object], in_maintenance: Collection[int] = ()) -> Cluster:
-    """Steps 2 to 5: replace the running cluster by one of OLD_BINARY that has its output, and no listener for equipment."""
+    """Steps 1 to 5: replace the running cluster by one of OLD_BINARY that has its output, and no listener for equipment."""
+    kept_outputs_kw = {i: cluster.http.get_output_kw(i) for i in in_maintenance}
     cluster.stop_nodes(cluster.committee)
     cluster.stop_nodes()
     noted_kw = read_highest_output_kw(cluster)
     earlier = Cluster(len(cluster.ids), 1, init_flags, OLD_BINARY)
     earlier.start_nodes(earlier.ids, flags=['--modbus-listen='])
     earlier.http.wait_until(lambda: all(earlier.http.get_status(i).get('armed') for i in earlier.ids))
-    earlier.cli.run_with_id(0, 'order', noted_kw)
-    for i in in_maintenance:
+    for i, kept_kw in kept_outputs_kw.items():
+        earlier.cli.run_with_id(i, 'order', kept_kw)
+        earlier.http.wait_until(lambda: earlier.http.get_output_kw(i) == kept_kw)
         earlier.cli.run_with_id(i, 'maintenance', 'on')
+    earlier.cli.run_with_id(earlier.list_others(in_maintenance)[0], 'order', noted_kw)
     return earlier
 
 
