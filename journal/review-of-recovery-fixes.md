@@ -1,6 +1,6 @@
 # Review of the recovery fixes
 
-All verdicts are model-labelled, by a model that wrote none of these changes. The review covers the commits after f6856751. Runs are simulated unless a row says otherwise.
+All verdicts are model-labelled, by a model that wrote none of these changes. The review covers the commits after f6856751, up to d0a1c5d7. Runs are simulated unless a row says otherwise.
 
 ## Safety
 
@@ -12,6 +12,10 @@ No execution was found in which a slot gets two values. The first three changes 
 | 0337ac53, no certificate from round 3 on | Safe by reading: a restarted coordinator has the same evidence |
 | 63c2c770, a promise states a step of the clocks | Safe by reading. The step only postpones expiries, by at most the gap in the decisions. An acceptor that a read has informed since its restart reports no step, and can outvote one that measured it (SP9) |
 | 025c960e, a state reply without a token | It counts for no quorum. But any revoked site could send one, and replace an order at `resume`: [N955](bugs/n860-resume-ignores-stalled-disk.md#n955-any-revoked-site-could-send-such-a-reply), fixed |
+| c53ff720, a retransmitted proposal | Safe by reading: the message is unchanged, and an acceptor counts it once |
+
+One size that CI does not search is unproven: adoption with two gathered ballots. The property about an ancestor's slot fails there, at f6856751 too. It dates a value by the ballot that computed it,
+and so rejects one that a later ballot proposes again. With that allowed, 23 million states had no violation, but the search did not end.
 
 ## Former expected failures
 
@@ -22,8 +26,10 @@ No execution was found in which a slot gets two values. The first three changes 
 | N818 | 0 of 21 | It fails at the fix's parent, with the same count of decisions and marks | Fixed. The scenario now passes without that fix too, so only `TestDecidedLoweringEndsADeferredRise` guards it |
 | N817 | 0 of 31 | 5 of 31 | Fixed |
 | N811, N812, T5's corrected clock | 0 of 20 each | 20, 11 and 20 of 20 at f6856751 | Fixed |
-| N788, BR4 | | | Same input, and the correct result is required |
-| Scripts of AV4, FI8, N776, N801, N804 and N808 | | | Their limits are unchanged. N776 and N801 pass with a range or an unknown share, as their scripts always allowed |
+| N915 | 0 of 30 | 4 of 30 | Fixed. It now has 170 slots, because 150 end before the recovery, with or without the fix |
+| S20 | | | Still expected to fail, from seed 160 on. Only 20 of its former 60 seeds are required to pass |
+| N788, BR1, BR4 | | | Same input, and the correct result is required |
+| Scripts of AV4, FI8, N776, N801, N804 and N808 | | | Their limits are unchanged. That of FI8 and the two intermittent ones passed all 8 runs on real processes. N776 and N801 pass with a range or an unknown share, as their scripts always allowed |
 
 ## Changed tests and checks
 
@@ -37,8 +43,8 @@ No execution was found in which a slot gets two values. The first three changes 
 | `TestSentCommandCountsAsRead` | It waits less than the period of an idle poll, so that cannot satisfy it |
 | `TestWaitForAnotherLeaderIgnoresAStepOfTheClock`, the fake backend, the simulator's maintenance | Fixtures that follow the product, with the same assertions |
 | resume_during_scheduled_change_blocks_changes.py | The outputs get the rest of the same 20 s. Accepted: no promise ties them to the end of the stage |
-| The [resolved objections](review-of-bug-fixes.md#objections-that-were-resolved), the cost of a configuration in the simulator, and all other changed tests | Stricter, or as strict |
-| The audit's `valid-in-time`, `command-reply`, `counts-present`, and its waits between steps | Looser, each for a documented cause, with a test of its boundary. CI's clusters of 15 get no search time |
+| The [resolved objections](review-of-bug-fixes.md#objections-that-were-resolved), the cost of a configuration in the simulator, the null counts, and all other changed tests | Stricter, or as strict |
+| The audit's `valid-in-time`, `command-reply`, `counts-present`, and its waits between steps | Looser, each for a documented cause. The first two have tests of their boundaries. CI's clusters of 15 get no search time |
 | The audit's search time | Looser by up to 39 s. That figure is derived, and no run has needed it |
 | The audit's `stride-counts` | Too loose: it requires no evidence of a send at a boundary, so a site may be uncounted in two of every three instances. Not tightened, for lack of a measured rate |
 
@@ -53,5 +59,7 @@ No execution was found in which a slot gets two values. The first three changes 
 | N741 | Only if the disk has stored nothing since the decision. If it has the change's flag, a start could show no output, as after a reboot. That was rejected for its cost |
 | FI1, beyond a third of the sites | No. The fenced site knows its state, and `live_count_uncertain` is a warning |
 | BR4, until catch-up has the slot | No. The site knows that it lacks slots. They do cover a pruned slot |
-| N845, a later move or an empty disk | None are given |
-| N874, the reply to a release | None are given. The fleet's total has that load |
+| N845, a later move | None are given. It is a known issue |
+| N874, a controller without the removed site's epoch | None are given. The fleet's total has that load |
+| N895, a lone site of a much larger cluster | No. The runs are equal only for the present listening time; a longer one separates them |
+| BR1 | Yes, if every disk with the stamp is lost. Not if only former acceptors still have it |
