@@ -207,7 +207,7 @@ func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, files *mi
 		StoredHolds: files.GetStoredHolds(), IsOwnKeyChange: config.IsOwnKeyChange,
 	}, now)
 	n.engine.TrackFeederCommandReads()
-	n.loadWitnessCopies()
+	n.loadWitnessCopies(files.HasConverted())
 	n.loadMaintenance(isCopied)
 	isFirstStart := n.firstStartToken != "" && !n.firstStartToken.IsCopied()
 	n.loadInhibits(isCopied || !recovered.Disk.HasVoteLog() && !isFirstStart, files.HasConverted())

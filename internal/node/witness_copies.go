@@ -16,8 +16,8 @@ type witnessCopySaves struct {
 }
 
 // loadWitnessCopies follows NewEngine.
-func (n *Node) loadWitnessCopies() {
-	var stored feeders.StoredCopies
+func (n *Node) loadWitnessCopies(isUpgrade bool) {
+	stored := feeders.StoredCopies{IsUpgrade: isUpgrade}
 	encoded, err := n.store.LoadWitnessCopies()
 	if err == nil && encoded != nil {
 		err = json.Unmarshal(encoded, &stored)

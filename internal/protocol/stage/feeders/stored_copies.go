@@ -15,6 +15,8 @@ import (
 type StoredCopies struct {
 	Basis  storedBasis  `json:"basis"`
 	Copies []storedCopy `json:"copies,omitempty"`
+	// IsUpgrade is set for the directory of a release that has stored no copies.
+	IsUpgrade bool `json:"-"`
 }
 
 // storedBasis describes a decision that has counted the off load of the copies. Any
@@ -74,6 +76,20 @@ func (w *witness) restoreCopies(decision allocation.Decision, syncEnd model.Slot
 			r.version, r.closedVersion = emptyVersion, stored.Version
 		}
 		w.replicas = append(w.replicas, r)
+	}
+}
+
+// estimateUpgradedCopies strands the feeders of an unlisted site in the first window after an upgrade, because they can be open.
+// The next updateStoredCopies clears IsUpgrade.
+func (w *witness) estimateUpgradedCopies(fleet *allocation.Fleet) {
+	if !w.stored.IsUpgrade {
+		return
+	}
+	for _, r := range w.replicas {
+		if r.site != w.ctx.ID && !w.members.Lists(r.site) {
+			nominalKilowatts, _ := fleet.CompareWindows(r.site, allocation.Window{}, w.decision.Window)
+			r.mergeAdditions(nominalKilowatts * w.decision.GetLoadPercent() / 100)
+		}
 	}
 }
 
