@@ -61,8 +61,11 @@ groups:
   # A fenced controller knows only the state from before its absence, so rules about that state require gridpact_live.
   - name: gridpact-event
     rules:
+      # A fenced site keeps its share shed. With a feeder table, the live controllers report its open feeders as stranded instead.
       - alert: GridpactLoadShed
-        expr: max by (job) (gridpact_output_watts) > 0
+        expr: >-
+          max by (job) (gridpact_output_watts
+          unless (gridpact_live == 0 and on (job) (gridpact_feeders_shed_watts and gridpact_live == 1))) > 0
         labels: {severity: critical}
         annotations:
           summary: "Load is being shed: the output is {{ $value | humanize }}W."
@@ -92,8 +95,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Confirmed breakers shed {{ $value | humanize }}W less than the output."
+      # Earlier releases do not export gridpact_feeders_closing_watts.
       - alert: GridpactFeedersStranded
-        expr: max by (job) (gridpact_feeders_stranded_watts and gridpact_live == 1) > 0
+        expr: >-
+          max by (job) ((gridpact_feeders_stranded_watts - gridpact_feeders_closing_watts or gridpact_feeders_stranded_watts)
+          and gridpact_live == 1) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -150,8 +156,12 @@ groups:
           summary: "Shadow mode has been on for an hour. Equipment sees 0 kW, so no load would be shed."
   - name: gridpact-controller
     rules:
+      # A controller can stop before a scrape has seen its maintenance, so the live controllers' view counts too.
       - alert: GridpactControllerDown
-        expr: up{job="gridpact"} == 0 unless on (job, instance) last_over_time(gridpact_maintenance[1d]) == 1
+        expr: >-
+          up{job="gridpact"} == 0 unless on (job, instance) last_over_time(gridpact_maintenance[1d]) == 1
+          unless on (job, instance) (last_over_time(gridpact_controller_info[1d])
+          and on (job, controller_id) (gridpact_controller_in_maintenance and on (job, instance) gridpact_live == 1))
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -169,7 +179,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not vote or cannot use its disk. gridpact status gives the reason."
       - alert: GridpactOutputInvalid
-        expr: avg_over_time(gridpact_output_valid[5m]) < 0.5 and gridpact_live == 1
+        expr: avg_over_time(gridpact_output_valid[5m]) < 0.5 * avg_over_time(gridpact_live[5m]) and gridpact_live == 1
         for: 1m
         labels: {severity: warning}
         annotations:

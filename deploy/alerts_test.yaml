@@ -421,3 +421,77 @@ tests:
           - exp_labels: {severity: warning, job: gridpact}
             exp_annotations:
               summary: "The feeders' meters show less than 40% or more than 150% of their nominal load."
+  # N980: each scrape sees a step of the rotation. After 20 minutes, a further 8 MW are stranded.
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_feeders_stranded_watts{job="gridpact",instance="a"}', values: 1000000x20 9000000x29}
+      - {series: 'gridpact_feeders_closing_watts{job="gridpact",instance="a"}', values: 1000000x50}
+      - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x50}
+    alert_rule_test:
+      - {alertname: GridpactFeedersStranded, eval_time: 20m}
+      - alertname: GridpactFeedersStranded
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "8MW may be off without an order or a confirmation. gridpact fleet --feeders names the sites."}
+  # N985: with a feeder table, the output of fenced controller b counts only while no controller is live.
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_output_watts{job="gridpact",instance="a"}', values: 0x50}
+      - {series: 'gridpact_feeders_shed_watts{job="gridpact",instance="a"}', values: 0x50}
+      - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x20 0x29}
+      - {series: 'gridpact_output_watts{job="gridpact",instance="b"}', values: 5000000x50}
+      - {series: 'gridpact_feeders_shed_watts{job="gridpact",instance="b"}', values: 5000000x50}
+      - {series: 'gridpact_live{job="gridpact",instance="b"}', values: 0x50}
+    alert_rule_test:
+      - {alertname: GridpactLoadShed, eval_time: 20m}
+      - alertname: GridpactLoadShed
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "Load is being shed: the output is 5MW."}
+  # Without a feeder table, fenced controller b keeps its share shed.
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_output_watts{job="gridpact",instance="a"}', values: 0x50}
+      - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x50}
+      - {series: 'gridpact_output_watts{job="gridpact",instance="b"}', values: 5000000x50}
+      - {series: 'gridpact_live{job="gridpact",instance="b"}', values: 0x50}
+    alert_rule_test:
+      - alertname: GridpactLoadShed
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "Load is being shed: the output is 5MW."}
+  # N982: both controllers end their maintenance at 21 minutes. Only the output of b stays invalid.
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 0x20 1x29}
+      - {series: 'gridpact_output_valid{job="gridpact",instance="a"}', values: 0x20 1x29}
+      - {series: 'gridpact_live{job="gridpact",instance="b"}', values: 0x20 1x29}
+      - {series: 'gridpact_output_valid{job="gridpact",instance="b"}', values: 0x50}
+    alert_rule_test:
+      - alertname: GridpactOutputInvalid
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact, instance: b}
+            exp_annotations: {summary: "b is live, but its output is mostly invalid."}
+  # N986: controller a stops before a scrape has seen its maintenance. Controller b fails, and only fenced d has it in maintenance.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="gridpact",instance="a"}', values: 1x20 0x29}
+      - {series: 'gridpact_maintenance{job="gridpact",instance="a"}', values: 0x20 stale}
+      - {series: 'gridpact_controller_info{job="gridpact",instance="a",controller_id="0"}', values: 1x20 stale}
+      - {series: 'up{job="gridpact",instance="b"}', values: 1x20 0x29}
+      - {series: 'gridpact_maintenance{job="gridpact",instance="b"}', values: 0x20 stale}
+      - {series: 'gridpact_controller_info{job="gridpact",instance="b",controller_id="1"}', values: 1x20 stale}
+      - {series: 'gridpact_live{job="gridpact",instance="c"}', values: 1x50}
+      - {series: 'gridpact_controller_in_maintenance{job="gridpact",instance="c",controller_id="0"}', values: _x21 1x29}
+      - {series: 'gridpact_live{job="gridpact",instance="d"}', values: 0x50}
+      - {series: 'gridpact_controller_in_maintenance{job="gridpact",instance="d",controller_id="1"}', values: 1x50}
+    alert_rule_test:
+      - alertname: GridpactControllerDown
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact, instance: b}
+            exp_annotations: {summary: "b does not answer scrapes."}

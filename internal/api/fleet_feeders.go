@@ -48,6 +48,7 @@ func (s metricSink) addFeederTotals(totals *model.FeederTotals, currentSlot mode
 	s.addPower("feeders_shed_watts", "Pre-trip load of the selected feeders that are confirmed open.", load.ShedKilowatts)
 	s.addPower("feeders_shortfall_watts", "Part of the output that no confirmed breaker sheds.", load.ShortfallKilowatts)
 	s.addPower("feeders_stranded_watts", "Pre-trip load of the other feeders that may be open.", load.StrandedKilowatts)
+	s.addPower("feeders_closing_watts", "Part of the stranded load whose breakers are closing.", &totals.ClosingKilowatts)
 	s.addPower("feeders_available_watts", "Load of the feeders that can be shed, or are.", load.AvailableKilowatts)
 	s.addPower("feeders_unverified_watts", "Part of the shed load whose breakers have stopped reporting.", &totals.UnverifiedKilowatts)
 	s.addFlag("feeders_rotation_blocked", "1 while unconfirmed breakers keep the rotation from opening another.", totals.IsRotationBlocked, nil)

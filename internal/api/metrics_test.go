@@ -62,6 +62,16 @@ func TestMetricsOfEventAlerts(t *testing.T) {
 	}
 }
 
+func TestMetricsHaveClosingLoadAndControllersInMaintenance(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.backend.UpdateState(func(state *backendtest.State) {
+		state.Status.ID, state.Status.InMaintenance = 2, []model.NodeID{4}
+		state.Status.Feeders = model.FeederTotals{FeederCount: 3, Slot: currentSlot, StrandedKilowatts: 9, ClosingKilowatts: 8}
+	})
+	metrics := f.assertMetrics(nil, "feeders_closing_watts 8000", `controller_info{controller_id="2"} 1`, `controller_in_maintenance{controller_id="4"} 1`)
+	runPromtool(t, metrics, "check", "metrics")
+}
+
 // assertMetrics takes lines without the prefix gridpact_, and returns all metrics.
 func (f *fixture) assertMetrics(headers []string, lines ...string) string {
 	f.Helper()

@@ -37,6 +37,10 @@ func (s metricSink) addState(status model.Status) {
 	s.addGauge("unlisted_controllers", "Controllers that the newest roster does not list.", float64(len(status.Unlisted)))
 	s.addFlag("maintenance", "1 while an operator has taken this controller out of service.", status.Maintenance != model.MaintenanceOff, nil)
 	s.addGauge("maintenance_controllers", "Unlisted controllers that are in maintenance.", float64(len(status.InMaintenance)))
+	s.addFlag("controller_info", "Always 1. The label is this controller's ID.", true, prometheus.Labels{"controller_id": fmt.Sprint(status.ID)})
+	for _, id := range status.InMaintenance {
+		s.addFlag("controller_in_maintenance", "1 for each unlisted controller that is in maintenance.", true, prometheus.Labels{"controller_id": fmt.Sprint(id)})
+	}
 	s.addGauge("weak_controllers", "Listed controllers that get no heavy role.", float64(len(status.Weak)))
 	s.addGauge("problem_peers", "Peers that the status names as having a problem.", float64(len(status.PeerProblems)))
 }
