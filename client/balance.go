@@ -7,6 +7,9 @@ type Balance struct {
 	// ShortfallKilowatts is the part of the output that exceeds the total sheddable load.
 	ShortfallKilowatts int64 `json:"shortfall_kw"`
 	Deviation
+	// IsStrandedLoadIncomplete means that StrandedKilowatts is only a lower bound. It is set only in a CommandResult with
+	// a feeder table, where StrandedKilowatts omits the breakers that are closing.
+	IsStrandedLoadIncomplete bool `json:"stranded_incomplete,omitzero"`
 	// Sites lists, in ascending order, the other sites that the marks of the applied slot count out.
 	Sites []AbsentSite `json:"sites"`
 	// Feeders is set only in a Status, with a feeder table.

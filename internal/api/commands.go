@@ -105,11 +105,10 @@ func (s *service) executeCommand(request *http.Request, command model.Command) (
 			kilowatts = max(kilowatts, status.Output.Kilowatts)
 		}
 		balance := computeBalance(s.backend.GetConfiguration(), &status, kilowatts)
-		if command.Kind == model.CommandRelease && status.Feeders.FeederCount > 0 {
-			// The totals precede the release, or include the breakers that are closing.
-			balance.StrandedKilowatts = s.fetchAbsentFeederLoad(ctx, &status)
+		if status.Feeders.FeederCount > 0 {
+			balance.StrandedKilowatts, balance.IsStrandedLoadIncomplete = s.fetchStrandedLoad(ctx, &status, kilowatts)
 		}
-		if balance.ShortfallKilowatts > 0 || balance.StrandedKilowatts > 0 || len(balance.Sites) > 0 {
+		if balance.ShortfallKilowatts > 0 || balance.StrandedKilowatts > 0 || balance.IsStrandedLoadIncomplete || len(balance.Sites) > 0 {
 			result.Balance = &balance
 		}
 	}

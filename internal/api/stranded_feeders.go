@@ -8,16 +8,36 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/api/admission"
+	"github.com/mistral-grid/gridpact/internal/api/fleetview"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
-// absentLoadTimeout bounds the delay that the witnesses' answers add to the reply to a release.
+// absentLoadTimeout bounds the delay that the witnesses' answers add to the reply to a command.
 const absentLoadTimeout = time.Second
 
-// fetchAbsentFeederLoad returns the load that the unlisted, the fenced and the removed sites can have off, as far as their witnesses answer in time.
-func (s *service) fetchAbsentFeederLoad(ctx context.Context, status *model.Status) (kilowatts int64) {
+// fetchStrandedLoad returns the load that is known to be stranded after a command that leads to outputKilowatts, without
+// that of closing breakers. isIncomplete means that kilowatts is only a lower bound.
+func (s *service) fetchStrandedLoad(ctx context.Context, status *model.Status, outputKilowatts uint32) (kilowatts int64, isIncomplete bool) {
+	totals := &status.Feeders
+	measuredKilowatts := totals.StrandedKilowatts - totals.ClosingKilowatts
+	isIncomplete = totals.UnknownSiteCount > 0 || fleetview.IsMeasurementOutdated(int64(totals.Slot), int64(status.Slot))
+	// The load that a fall strands at absent sites is at first shed in the totals, and then closing.
+	isFalling := totals.OutputKilowatts > outputKilowatts || totals.ClosingKilowatts > 0
+	if !isFalling && outputKilowatts > 0 {
+		return measuredKilowatts, isIncomplete
+	}
+	// The totals do not show how much of the absent sites' load is part of measuredKilowatts, so a sum could count it twice.
+	kilowatts = max(measuredKilowatts, s.fetchAbsentFeederLoad(ctx, status, outputKilowatts))
+	// Any other open feeder can stay open too, such as an inhibited one. The totals show that after the breaker timeout.
+	openKilowatts := totals.ShedKilowatts + totals.PendingKilowatts + totals.StrandedKilowatts
+	return kilowatts, isIncomplete || isFalling && kilowatts < openKilowatts
+}
+
+// fetchAbsentFeederLoad returns the stranded load of the unlisted, the fenced and the removed sites at outputKilowatts,
+// as far as their witnesses answer in time.
+func (s *service) fetchAbsentFeederLoad(ctx context.Context, status *model.Status, outputKilowatts uint32) (kilowatts int64) {
 	configuration := s.backend.GetConfiguration()
 	absent := roster.Set(status.Unlisted).Union(status.Fenced)
 	// The totals always have a removed site's load as stranded. Without any, its witnesses can lack a copy, and give no answer.
@@ -35,8 +55,10 @@ func (s *service) fetchAbsentFeederLoad(ctx context.Context, status *model.Statu
 	defer cancel()
 	results, _ := s.backend.FetchFeeders(ctx, configuration.Record.Epoch, sites) // A stopping controller has no results.
 	for _, result := range results {
-		if result.Page != nil {
-			kilowatts += result.Page.ShedKilowatts + result.Page.StrandedKilowatts
+		if page := result.Page; page != nil && outputKilowatts == 0 {
+			kilowatts += page.ShedKilowatts + page.StrandedKilowatts
+		} else if page != nil {
+			kilowatts += page.StrandedKilowatts
 		}
 	}
 	return kilowatts

@@ -57,6 +57,12 @@ func ListBalanceNotices(balance *client.Balance) (notices []webpage.Notice) {
 			"%s may be off without an order or a confirmation. gridpact fleet --feeders names the sites.",
 			formatKilowatts(strandedKilowatts))})
 	}
+	if balance.IsStrandedLoadIncomplete {
+		notices = append(notices, webpage.Notice{
+			Level: webpage.LevelWarning, Title: "Not final.",
+			Text: "It is not known yet whether all other breakers close. After the breaker timeout, gridpact fleet shows what stays off.",
+		})
+	}
 	for _, kind := range deviationKinds {
 		sites := formatLargestSites(balance.Sites, kind.getKilowatts)
 		if sites == "" {

@@ -1,0 +1,20 @@
+# N981, N983 and N984: the reply to an order or a release misstated the stranded load
+
+Found by a model tester of the replies and alerts, on real processes with a feeder table.
+
+| ID | How it showed | Cause |
+|---|---|---|
+| N981 | A lower order raised `STRANDED` for healthy breakers, in 12 of 12 replies | The reply had the total with the closing load |
+| N983 | The reply to a release had no balance, while an inhibited feeder kept 8 MW off | It had only the absent sites' load |
+| N984 | It had 5,000 of 8,000 kW, without a flag | The witnesses' answers after 1 s were dropped |
+
+**Fix:** both commands use `fetchStrandedLoad`. Its figure is the larger of the measured stranded load without the closing one, and the absent sites' load. A sum could count a site twice.
+The reply precedes the breakers' movement, and the totals count an inhibited open feeder as shed until the window leaves it. So the reply has `stranded_incomplete` while further load is open in a fall, or the totals are outdated or lack a site.
+
+**Not exact:** the first reply in N983 has 0 kW with that flag, and the second 8,000 kW. The reply in N984 still has 5,000 kW, now with the flag.
+
+**Options:** the first attempt set the flag only for missing answers, and left the first reply in N983 without any sign. Waiting for the totals to settle would give exact figures, but delays the confirmation of a release by up to the breaker timeout. It was not built.
+
+**Cost:** the reply to a healthy release or lower order has the flag too, and the CLI prints `NOT FINAL`. With absent sites, the reply to an order during a fall waits up to 1 s for their witnesses.
+
+**Test:** `TestCommandReplyHasKnownStrandedLoad`.
