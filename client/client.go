@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
 	"sync/atomic"
@@ -33,6 +34,10 @@ const ControllerHeader = "Gridpact-Controller"
 // InstanceHeader is the reply header that identifies a controller's process. A reply without it can be a proxy's.
 const InstanceHeader = "Gridpact-Instance"
 
+// ConnectionHeader is the reply header with the result of FormatConnection for the connection on which the controller has
+// received a request with RequestIDHeader. If that is the client's own connection, no proxy has resent the request.
+const ConnectionHeader = "Gridpact-Connection"
+
 // RequestIDHeader is an optional request header with a unique value. A controller that fails a resent copy of a write
 // replies with status 504 if it has accepted another copy.
 const RequestIDHeader = "Gridpact-Request-Id"
@@ -41,7 +46,13 @@ const RequestIDHeader = "Gridpact-Request-Id"
 var (
 	errProxyReply    = errors.New("which is not the controller's own reply")
 	errOtherInstance = errors.New("from another process than the previous reply, so a proxy can have resent the request")
+	errIndirectReply = errors.New("through a proxy or an address translation, so the request can have been resent after another controller took it")
 )
+
+// FormatConnection returns a value of ConnectionHeader. Each address is a host:port pair.
+func FormatConnection(clientAddress, serverAddress string) string {
+	return clientAddress + " " + serverAddress
+}
 
 // FormatControllerIdentity returns a value of ControllerHeader.
 func FormatControllerIdentity(clusterID string, id int) string {
@@ -215,6 +226,10 @@ func requestJSONWithHeader[Reply any](ctx context.Context, c *Client, method, pa
 
 // sendRequest returns a response with status 200, whose body the caller closes, or an error.
 func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte, header http.Header) (*http.Response, error) {
+	var connection atomic.Value
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		connection.Store(FormatConnection(info.Conn.LocalAddr().String(), info.Conn.RemoteAddr().String()))
+	}})
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -244,12 +259,16 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	if json.Unmarshal(content, replyError) != nil || replyError.Message == "" {
 		replyError.Message = fmt.Sprintf("%q", bytes.TrimSpace(content))
 	}
-	switch isUnavailable := response.StatusCode == http.StatusServiceUnavailable; {
+	isUnavailable, serverConnection := response.StatusCode == http.StatusServiceUnavailable, response.Header.Get(ConnectionHeader)
+	switch {
 	case method == http.MethodGet:
 	case isUnavailable && instance == "":
 		return nil, fmt.Errorf("%w, %w", replyError, errProxyReply)
-	case (isUnavailable || response.StatusCode == http.StatusConflict) && previousInstance != "" && instance != previousInstance:
+	case !isUnavailable && response.StatusCode != http.StatusConflict:
+	case previousInstance != "" && instance != previousInstance:
 		return nil, fmt.Errorf("%w, %w", replyError, errOtherInstance)
+	case previousInstance == "" && serverConnection != "" && serverConnection != connection.Load():
+		return nil, fmt.Errorf("%w, %w", replyError, errIndirectReply)
 	}
 	return nil, replyError
 }

@@ -41,7 +41,7 @@ type CommandResult struct {
 	// NotArmedReason is set if the controller is not armed. Its output follows the command only when it is armed again.
 	NotArmedReason string `json:"not_armed_reason,omitempty"`
 	// Balance is that of the output after an order, or of an output of 0 kW for a release.
-	// It is nil for other commands, and without a shortfall or an absent site.
+	// It is nil for other commands, and without a shortfall, an absent site, or known or unknown stranded load.
 	Balance *Balance `json:"balance,omitzero"`
 	// RestoreStepKilowatts is set if the output still has to fall: by at most that much, once in RestoreIntervalMilliseconds.
 	RestoreStepKilowatts        int64 `json:"restore_step_kw,omitzero"`
@@ -131,6 +131,6 @@ func sendCommand[Reply any](ctx context.Context, c *Client, method, path string,
 // isRefusal reports whether err is a reply that means that nothing changed. A proxy can send any 5xx status after it has forwarded the request.
 func isRefusal(err error) bool {
 	reply, ok := errors.AsType[*Error](err)
-	return ok && !errors.Is(err, errProxyReply) && !errors.Is(err, errOtherInstance) &&
+	return ok && !errors.Is(err, errProxyReply) && !errors.Is(err, errOtherInstance) && !errors.Is(err, errIndirectReply) &&
 		(reply.StatusCode < http.StatusInternalServerError || reply.StatusCode == http.StatusServiceUnavailable)
 }

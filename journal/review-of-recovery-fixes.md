@@ -55,7 +55,7 @@ and so rejects one that a later ballot proposes again. With that allowed, 23 mil
 | OU10 | Yes |
 | N801, pending slots | Yes, where most acceptors start from copies, which is what docs/deployment.md states |
 | SP2, AV1, N776, and the costs of N812 and N849 | Yes |
-| RE2 | No. They cover the controller, and not the [project's own client](bugs/re2-resent-request-reported-as-refused.md#what-is-open) |
+| RE2 | No. They cover the controller, and not the [project's own client](bugs/re2-resent-request-reported-as-refused.md#the-first-request-of-a-client) |
 | N741 | Only if the disk has stored nothing since the decision. If it has the change's flag, a start could show no output, as after a reboot. That was rejected for its cost |
 | FI1, beyond a third of the sites | No. The fenced site knows its state, and `live_count_uncertain` is a warning |
 | BR4, until catch-up has the slot | No. The site knows that it lacks slots. They do cover a pruned slot |

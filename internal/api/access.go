@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 
@@ -39,6 +40,9 @@ func (s *service) requireToken(next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if token, found := s.findToken(request); found {
 			writer.Header().Set(client.InstanceHeader, instanceID)
+			if address, ok := request.Context().Value(http.LocalAddrContextKey).(net.Addr); ok && request.Header.Get(client.RequestIDHeader) != "" {
+				writer.Header().Set(client.ConnectionHeader, client.FormatConnection(request.RemoteAddr, address.String()))
+			}
 			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), tokenContextKey{}, token)))
 			return
 		}

@@ -27,8 +27,15 @@ A proxy does not mark a resent request, so B has the same bytes, state and datag
 For maintenance or an inhibit, no delay is needed: those act only at A. The only reply that is true in both is 504 for every write that fails, after which no client could tell that nothing has changed.
 Only the client can separate the runs, by the process that has answered. Where B has seen the original, it already replies with 504.
 
-## What is open
+## The first request of a client
 
-A model-labelled review found that the two runs do not cover the project's own client. `gridpact propose`, `maintenance` and `inhibit` send their write as the first request, and trust any controller's refusal of it.
-Through nginx, a proposal shed 60,000 kW and was reported as refused with 503, in 5 of 5 runs on real processes (repro/commands/resent_first_write_reported_as_refused.py, an expected failure).
-A read before the write would separate those runs. By reading, a balancer can still send the read and the resent copy to B, and the original to A. That needs a request that names its process, so that A refuses it. Neither was attempted.
+A model-labelled review found that the two runs do not cover the project's own client. `gridpact propose`, `maintenance` and `inhibit` send their write as the first request, and trusted any controller's refusal of it.
+Through nginx, a proposal shed 60,000 kW and was reported as refused with 503, in 5 of 5 runs on real processes (repro/commands/resent_first_write_reported_as_refused.py).
+
+**Fix:** the reply to a request with an ID has `Gridpact-Connection`, the two addresses of the connection at the controller. A client without an earlier reply trusts 409 and 503 only if these are those of its own connection, which no proxy can have resent.
+A read before the write would also separate the runs. It was not chosen, because it delays each proposal of the CLI by a round trip, and a balancer can send the read and the copy to B, and the original to A.
+By reading, that balancer still misleads a client that has had an earlier reply from B. That needs a request that names its process, so that A refuses it, which was not attempted.
+
+**Cost:** behind a proxy, a tunnel or an address translation, a 409 or 503 for a client's first request counts as unknown. It keeps its reason.
+
+**Tests:** that script, and `TestRefusalOfFirstWriteIsFinalOnlyOnDirectConnection`.

@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected failure: RE2
 """`gridpact propose` goes through nginx. Its connection to the first controller is reset after that has confirmed the proposal,
 so nginx resends the request to a backup controller in maintenance, which refuses it.
-Expected: the command succeeds, or says that it may still take effect. In the control, the connection is not reset."""
+Expected (RE2): the command succeeds, or says that it may still take effect. In the control, the connection is not reset."""
 import socket
 import struct
 
