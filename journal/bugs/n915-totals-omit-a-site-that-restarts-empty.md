@@ -18,17 +18,19 @@
 - **Cost,** derived: one more exchange for each copy after such a gap, and an unknown report until the other witnesses have answered, for at most 10 slots after the action delay.
 - **Tests:** `TestWitnessThatHasMissedSlotsAwaitsItsPeersBeforeItStatesNoLoad`; testdata/campaign/witness-misses-an-opening.yaml.
 
-## N917 (open)
+## N917, N918 and N919: openings that a restarted site attributed wrongly
 
-In seed 1 of `campaign --feeders`, a site loses its disk two slots after an order, and inhibits follow. 47 s later, one of its breakers is open with the command `close`,
-and its 17 MW are in no total, although docs/feeders.md calls it stranded. The reduced scenario shows that with 2 of 21 seeds. It is not traced.
-`feederaudit` still allows 0 kW for a breaker that opened just before the loss of a disk, so no test shows it.
+Found by `campaign --feeders`, with the seeds 1, 917443 and 917361. All runs are simulated.
 
-## N918 and N919
+| ID | Symptom | Cause | Fix | Failing seeds of 21, before and after |
+|---|---|---|---|---|
+| N917 | After the loss of a disk, 17 MW were off and in no total | The breaker was still moving at the start. Its first position, closed, cleared `hasLostCommand`, so the opening passed for a trip | An opening within the breaker timeout after the first planned slot is stranded until the breaker closes | 2, 0 |
+| N918 | 36 MW that protection had opened counted as shed | `mayOpenLate` had no time limit. A trip 3 s after a restart confirmed the earlier process's command, and a retry selected the feeder | After that timeout, such a feeder is left open: it is stranded, and skipped | 1, 0 |
+| N919 | After a release, the totals had 0 kW while 49 MW were off | `commandClose` keeps a lost command only with `isOpenAtWitness`. A copy's unnamed load set that only if the copy preceded the position | It is set in either order | 4, 0 |
 
-Two of 600 further runs of `campaign --feeders` failed. Neither is traced, or has a test.
-
-| ID | Seed | Faults | Totals |
-|---|---|---|---|
-| N918 | 917443 | Full disks, a restart of three of four sites, and a trip | 36 MW count as shed while none is off. The earlier `feederaudit` rejects that too |
-| N919 | 917361 | Two sites lose their disks every nine slots, beside inhibits | After the release they are 0 kW, while at least 49 MW are off |
+- **Wrong guess:** `commandClose` was suspected for N917. The flag was clear before any command.
+- **Not chosen:** keeping every open breaker stranded after a lost disk and a `close`. A breaker that is normally open would then block the removal of its point.
+- **Cost,** derived: a trip within that timeout after a lost disk is stranded until it closes. So is a tripped feeder of a site whose witness has unexplained load,
+  now in either order. A breaker that exceeds the timeout after a restart is replaced for the rest of the event.
+- **Tests:** those with these IDs in allocation/witnessed_test.go; in testdata/campaign, breaker-opens-after-a-disk-loss.yaml, trip-after-an-unconfirmed-opening.yaml and
+  position-precedes-the-witness-copy.yaml. `feederaudit` no longer allows 0 kW for an opening around the loss of a disk.

@@ -135,10 +135,6 @@ func (a *Auditor) recordLoad(f *feederState, previous *Feeder) {
 	if !f.IsMetered || lacksReading {
 		low, high = min(low, f.scaleNominal(minLoadPercent)), max(high, f.scaleNominal(maxLoadPercent))
 	}
-	// No witness need know of an opening just before the loss of the disk (N917).
-	if isLoadLost && f.site.DiskLossAt < f.MovedAt+a.getReportingDelay() {
-		low = 0
-	}
 	if f.LoadKilowatts != previous.LoadKilowatts || f.offAt == now || f.isCommandedOpen() || lacksReading {
 		f.restlessAt = now
 	}

@@ -83,7 +83,7 @@ type siteFeeder struct {
 	// isOpenAtWitness is set if a witness has named the feeder as one that an earlier process has opened, or knows of load that it explains.
 	isOpenAtWitness bool
 	// mayBeOpenUnreported lets the next position set mayBeOpen or hasLostCommand. It follows the end of
-	// an unread command, and a witness's copy with load that its points do not explain.
+	// an unread command, a witness's copy with load that its points do not explain, and Site.classifyOpening.
 	mayBeOpenUnreported bool
 	// isUnrecorded is set from a start without a stored entry until a command, or until a position decides
 	// hasLostCommand. A site stores an opening after its command, so the last write can be missing.

@@ -98,6 +98,7 @@ func (s *Site) recordUnexplainedLoad(kilowatts, roundingKilowatts int64) {
 	for index := range s.feeders {
 		if f := &s.feeders[index]; (f.isUnrecorded || s.hasLostCommand(f)) && !f.mayBeOpen {
 			f.markUnrecordedOpening()
+			f.isOpenAtWitness = f.isOpenAtWitness || f.reading.Breaker == model.BreakerOpen
 			isUnreported := f.reading.Breaker == model.BreakerUnknown
 			f.mayExplainWitness = !isUnreported || f.isMeterOffset(f.reading.Kilowatts)
 			f.mayBeOpenUnreported = f.mayBeOpenUnreported || isUnreported && f.isUnrecorded && !s.isStoreLost

@@ -2,6 +2,7 @@ package allocation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -113,4 +114,54 @@ func TestWitnessesLoadIsStrandedUntilTheGatewayReports(t *testing.T) {
 			f.requireSlot(released, commandClose, expected)
 		}
 	}
+}
+
+// newSiteFixtureAfterDiskLoss returns a site that has started with an empty disk.
+func newSiteFixtureAfterDiskLoss(t *testing.T) *siteFixture {
+	f := newSiteFixture(t)
+	f.MarkStoreLost()
+	f.AdoptOrder(f.order, model.DefaultBreakerTimeout)
+	return f
+}
+
+// N917
+func TestOpeningWithinTheBreakerTimeoutAfterADiskLossIsStranded(t *testing.T) {
+	for delay, expected := range map[time.Duration]Report{0: {StrandedKilowatts: 8000}, model.DefaultBreakerTimeout: {}} {
+		f := newSiteFixtureAfterDiskLoss(t)
+		f.sendReading(7000, model.BreakerClosed)
+		f.requireSlot(outside, commandNone, Report{})
+		f.now += delay
+		f.sendReading(0, model.BreakerOpen)
+		for range 2 {
+			f.requireSlot(released, commandClose, expected)
+		}
+		f.sendReading(7000, model.BreakerClosed)
+		f.requireSlot(released, commandClose, Report{})
+	}
+}
+
+// N919
+func TestOpenPositionBeforeTheWitnessCopyStaysStrandedAfterACommandToClose(t *testing.T) {
+	f := newSiteFixtureAfterDiskLoss(t)
+	f.sendReading(0, model.BreakerOpen)
+	f.RestoreFromWitness(Report{StrandedKilowatts: 7000}, nil, 0)
+	for range 2 {
+		f.requireSlot(released, commandClose, Report{StrandedKilowatts: 8000})
+	}
+	f.sendReading(7000, model.BreakerClosed)
+	f.requireSlot(released, commandClose, Report{})
+}
+
+// N918
+func TestOpeningAfterTheBreakerTimeoutOfAnEarlierProcessIsNotShed(t *testing.T) {
+	f := newSiteFixture(t)
+	f.Site = newSiteWithOrder(f.order, 0, model.OpenFeeder{Kilowatts: 7000, IsMetered: true})
+	f.sendReading(7000, model.BreakerClosed)
+	f.requireSlot(outside, commandNone, Report{})
+	f.now += model.DefaultBreakerTimeout
+	f.sendReading(0, model.BreakerOpen)
+	f.requireSlot(inside, commandNone, Report{StrandedKilowatts: 7000})
+	f.requireSlot(released, commandClose, Report{StrandedKilowatts: 7000})
+	f.sendReading(7000, model.BreakerClosed)
+	f.requireSlot(released, commandClose, Report{})
 }
