@@ -34,3 +34,11 @@ Found by `campaign --feeders`, with the seeds 1, 917443 and 917361. All runs are
   now in either order. A breaker that exceeds the timeout after a restart is replaced for the rest of the event.
 - **Tests:** those with these IDs in allocation/witnessed_test.go; in testdata/campaign, breaker-opens-after-a-disk-loss.yaml, trip-after-an-unconfirmed-opening.yaml and
   position-precedes-the-witness-copy.yaml. `feederaudit` no longer allows 0 kW for an opening around the loss of a disk.
+
+## N993: an old disk had an open feeder as idle
+
+- **Found by** `campaign --feeders`, seed 917208, once `feederaudit` had lost that allowance. Simulated: the totals had 763 MW while at least 810 MW were off, also without the fixes above.
+- **Cause:** only a feeder without a stored entry could explain a witness's load. An undetected rollback of the disk restored an entry with `IsIdle`.
+- **Fix:** an idle feeder that has not reported closed can explain it too, if the copy has more load than the stored feeders.
+- **Cost,** derived: if a site crashes while one of its feeders is being selected, another that had tripped earlier can be stranded until it closes.
+- **Tests:** `TestFeederThatAnOldDiskHasAsIdleCanExplainAWitnessesLoad`; testdata/campaign/old-disk-has-an-open-feeder-as-idle.yaml.

@@ -86,6 +86,8 @@ func (s *Site) HasUnknownLoad() bool {
 // recordUnexplainedLoad takes the load of a witness's copy, which is exact to roundingKilowatts. Only the feeders
 // whose records are lost can have the part that the others do not explain.
 func (s *Site) recordUnexplainedLoad(kilowatts, roundingKilowatts int64) {
+	// A copy with more load than the stored feeders can be newer than their record, and so than a stored isIdle.
+	isRecordOutdated := kilowatts > s.storedKilowatts+roundingKilowatts
 	for index := range s.feeders {
 		if f := &s.feeders[index]; f.mayBeOpen || f.mayOpenLate {
 			kilowatts -= f.latchedKilowatts
@@ -96,7 +98,9 @@ func (s *Site) recordUnexplainedLoad(kilowatts, roundingKilowatts int64) {
 	}
 	s.unexplainedKilowatts = max(s.unexplainedKilowatts, kilowatts)
 	for index := range s.feeders {
-		if f := &s.feeders[index]; (f.isUnrecorded || s.hasLostCommand(f)) && !f.mayBeOpen {
+		f := &s.feeders[index]
+		f.isUnrecorded = f.isUnrecorded || isRecordOutdated && f.isIdle && f.reading.Breaker != model.BreakerClosed
+		if (f.isUnrecorded || s.hasLostCommand(f)) && !f.mayBeOpen {
 			f.markUnrecordedOpening()
 			f.isOpenAtWitness = f.isOpenAtWitness || f.reading.Breaker == model.BreakerOpen
 			isUnreported := f.reading.Breaker == model.BreakerUnknown

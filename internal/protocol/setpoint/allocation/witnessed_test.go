@@ -165,3 +165,18 @@ func TestOpeningAfterTheBreakerTimeoutOfAnEarlierProcessIsNotShed(t *testing.T) 
 	f.sendReading(7000, model.BreakerClosed)
 	f.requireSlot(released, commandClose, Report{})
 }
+
+// N993
+func TestFeederThatAnOldDiskHasAsIdleCanExplainAWitnessesLoad(t *testing.T) {
+	for witnessKilowatts, expected := range map[int64]Report{0: {}, 7000: {StrandedKilowatts: 8000}} {
+		f := newSiteFixture(t)
+		f.Site = newSiteWithOrder(f.order, 0, model.OpenFeeder{IsIdle: true})
+		f.RestoreFromWitness(Report{StrandedKilowatts: witnessKilowatts}, nil, 0)
+		f.sendReading(0, model.BreakerOpen)
+		for range 2 {
+			f.requireSlot(released, commandClose, expected)
+		}
+		f.sendReading(7000, model.BreakerClosed)
+		f.requireSlot(released, commandClose, Report{})
+	}
+}
