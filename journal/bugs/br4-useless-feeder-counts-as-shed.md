@@ -41,3 +41,11 @@ This was listed as a limit, but the runs differ: the other controllers' history 
 
 **What remains:** the feeder counts as shed from the site's return until catch-up has fetched that slot. Once all controllers have pruned it, a run with one long event
 and a run with two leave the same state everywhere.
+
+**Cause of the rest:** the site reports its stored feeders as off at once, although it lacks slots since its stored output. A witness's `ReleaseSlot` of 0 does not say whether it has seen those slots.
+
+**Attempt, not adopted:** the site's report is unknown while it has off load and its history lacks such a slot. That removed the symptom in the engine's tests.
+But an unknown report stops the corrections of the whole fleet, after each restart in an event: for 4 to 9 slots there, and without a bound if a slot is pruned or stays undecided.
+A usable fix waits only if no witness has seen the slots, which needs a new field in `Witness`.
+
+**Expected failure:** `TestFeederOfAnEarlierEventIsNotShedBeforeCatchUp`. The totals have 104 MW for an order of 96 MW in one sample of 250 ms (simulated).

@@ -14,3 +14,6 @@
 - **Beyond a third of the sites,** a roster records no further defect, so no other controller learns that one more site is fenced. The fleet view then has
   `live_count_uncertain`, and shows "at most" (`TestPageStatesThatFurtherFencedSitesReadAsLive`). Recording every defect was not chosen: a defect removes a site's roles,
   so a mass restart would move all roles to a few sites, and all eight bits of a condition are in use.
+- **Attempt, not adopted:** `Roster.GetRequest` passes `DefectClock` and `DefectNoLease` beyond that limit. The status then named 5 of 5 fenced sites among 12, and the roster's tests passed.
+  Its effect on the roles and on the roster's size after a mass restart of a large cluster is not measured, and the limit exists for that case.
+- **Expected failure:** `TestStatusNamesFencedSitesBeyondAThird`.
