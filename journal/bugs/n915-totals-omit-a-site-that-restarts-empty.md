@@ -28,6 +28,7 @@ Found by `campaign --feeders`, with the seeds 1, 917443 and 917361. All runs are
 | N918 | 36 MW that protection had opened counted as shed | `mayOpenLate` had no time limit. A trip 3 s after a restart confirmed the earlier process's command, and a retry selected the feeder | After that timeout, such a feeder is left open: it is stranded, and skipped | 1, 0 |
 | N919 | After a release, the totals had 0 kW while 49 MW were off | `commandClose` keeps a lost command only with `isOpenAtWitness`. A copy's unnamed load set that only if the copy preceded the position | It is set in either order | 4, 0 |
 
+- **N971** (seed 971038) is a duplicate of N919: testdata/campaign/close-hides-a-feeder-after-a-disk-loss.yaml.
 - **Wrong guess:** `commandClose` was suspected for N917. The flag was clear before any command.
 - **Not chosen:** keeping every open breaker stranded after a lost disk and a `close`. A breaker that is normally open would then block the removal of its point.
 - **Cost,** derived: a trip within that timeout after a lost disk is stranded until it closes. So is a tripped feeder of a site whose witness has unexplained load,
