@@ -115,8 +115,8 @@ func (m *Model) applyOrder(requested, order, output uint32) uint32 {
 	return max(requested, order, uint32(min(uint64(requested)+uint64(order), uint64(limit))))
 }
 
-// getOutputRange takes the demand without the order.
-func (m *Model) getOutputRange(seen *Observation, demand, order Range) Range {
+// getOutputRange takes the demand without the order, and the highest setpoint that the slot's proposals allow.
+func (m *Model) getOutputRange(seen *Observation, demand, order Range, proposedKilowatts uint32) Range {
 	r, policy := &m.restoration, &m.cluster.Policy
 	if seen.DueAt != 0 {
 		r.isDueWithinSlot = seen.DueAt < (seen.Slot + 1).GetStart()
@@ -154,7 +154,9 @@ func (m *Model) getOutputRange(seen *Observation, demand, order Range) Range {
 		return r.output
 	case m.mayBeSuspended && seen.RaisesOutput:
 		// A suspended slot may shed less than the demand, but no further load for a request that has ended.
-		return Range{min(output.Low, r.output.Low), max(output.High, min(r.output.High, r.shownKilowatts))}
+		// One that is proposed for this slot has not ended, even if its offer was lost.
+		keptLimit := max(r.shownKilowatts, m.applyOrder(proposedKilowatts, order.High, r.output.High))
+		return Range{min(output.Low, r.output.Low), max(output.High, min(r.output.High, keptLimit))}
 	case m.mayBeSuspended && seen.isApplied():
 		return output.getUnion(r.output.getMaximum(Range{Low: r.shownKilowatts}))
 	case m.mayBeSuspended:

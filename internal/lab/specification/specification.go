@@ -151,7 +151,7 @@ func (m *Model) advanceLastSetpoint(seen *Observation, window []levels) {
 
 // advanceOutput sets expected.Output, and then narrows the model to the slot's actual output.
 func (m *Model) advanceOutput(seen *Observation, demand Range, expected *Expectation) {
-	expected.Output = m.getOutputRange(seen, demand, expected.Order)
+	expected.Output = m.getOutputRange(seen, demand, expected.Order, expected.MaxSetpointKilowatts)
 	if !seen.Decision.HasOutput {
 		// The next slot continues either this slot or the one before it.
 		m.advanceRestoration(seen, demand, expected.Order, expected.Output.getUnion(m.restoration.output))
