@@ -69,3 +69,13 @@ func TestAcceptorAnswersAQueryWithTheStampThatItHasStored(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "digests of the replies", digests, []uint32{0, 77, 77})
 }
+
+// N1000
+func TestConfirmationCoversTheStampOfTheAcceptors(t *testing.T) {
+	f := newEmptyDiskFixture()
+	f.answerStamps(f.listOtherAcceptors(), 1, 77)
+	f.GetInhibitStamps().ConfirmInhibits()
+	f.answerStamps(witnesses, 1, 77)
+	testutil.RequireEqual(t, "command", f.runCommandSlots(), model.FeederCommandClose)
+	testutil.RequireEqual(t, "lost digest", f.GetInhibitStamps().TakeLostDigest(), 0)
+}

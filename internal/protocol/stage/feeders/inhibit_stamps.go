@@ -115,7 +115,13 @@ func (s *InhibitStamps) TakeLostDigest() (digest uint32) {
 }
 
 // ConfirmInhibits records an operator's statement that the site lacks no inhibit. It then needs no unlisted witness.
-func (s *InhibitStamps) ConfirmInhibits() { s.isKnown = true }
+func (s *InhibitStamps) ConfirmInhibits() {
+	// The statement covers the stamp that the acceptors have sent so far.
+	if s.deferredStamp.Revision > s.own.Revision {
+		s.setStamp(s.own, s.deferredStamp)
+	}
+	s.isKnown, s.deferredStamp = true, model.InhibitStamp{}
+}
 
 // IsKnown returns the argument of Restore until the witnesses or an operator have confirmed the inhibits.
 func (s *InhibitStamps) IsKnown() bool { return s.isKnown }
