@@ -94,7 +94,7 @@ Of about 1,170 simulated runs of `campaign --feeders`, the stricter feeder check
 - going_back_ends_maintenance.py does not require the site's share after the steps, which lose it. It compares the share only if the site answers.
 - In a cluster that paces raises, the specification protects a write without a successful reply only after a pause of all rises, or once a decision names it.
 - `feederaudit` requires no total for a breaker that opens after its timeout and the end of its command. Each change of the output restarts its count of openings.
-  It allows 0 kW for a breaker that opened just before the loss of a disk, which hides [N917](bugs/n915-totals-omit-a-site-that-restarts-empty.md#n917).
+  It allows 0 kW for a breaker that opened just before the loss of a disk, which hides [N917](bugs/n915-totals-omit-a-site-that-restarts-empty.md).
 - Above 25% loss, one disarmed controller lets any slot keep the previous output. The checker then requires neither a rise nor a fall, only an applied slot in every 10 s.
 - The scenario of N621 reaches its trigger with only one of its three seeds, and does not assert it.
 - Not reviewed: the audit's [new allowances](bugs/ci5-audit-checks-at-large-sizes.md).

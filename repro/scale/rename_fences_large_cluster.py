@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: AV2 (intermittent)
 # Runs alone: 1,000 processes
 """1,000 sites have 20,000 feeders, and no fault. `config apply` renames one site. Expected: no site is fenced, and every slot
 is decided within 1 s. --control omits the change. --feeders-per-site=0 omits the table. Needs 16 to 32 cores."""
