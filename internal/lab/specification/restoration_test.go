@@ -37,6 +37,39 @@ func TestRequestWithinAnOutageMustNotBeShed(t *testing.T) {
 	}
 }
 
+// N820: the slot has a setpoint of 500 kW, and keeps an unapplied output of 1,000 kW. The offers of sites 2 and 3 are lost.
+func TestSuspendedSlotMayKeepAnUnappliedRiseOnlyWhileItIsProposed(t *testing.T) {
+	for name, test := range map[string]struct {
+		confirmationCount     int
+		lostKilowatts         [2]uint32
+		expectedHighKilowatts uint32
+	}{
+		"still proposed":           {1, [2]uint32{1000, 0}, 1000},
+		"raised":                   {1, [2]uint32{2000, 0}, 1000},
+		"lowered by 1 kW":          {1, [2]uint32{999, 0}, 999},
+		"no longer proposed":       {1, [2]uint32{0, 0}, 500},
+		"proposed by 2 of 2 sites": {2, [2]uint32{1000, 1000}, 1000},
+		"proposed by 1 of 2 sites": {2, [2]uint32{1000, 0}, 500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, model.Policy{ConfirmationCount: test.confirmationCount})
+			setProposals := func(kilowatts ...uint32) {
+				for id, value := range kilowatts {
+					f.proposals[id] = model.Proposal{Kilowatts: value, Proposer: model.NodeID(id), Present: value > 0}
+				}
+			}
+			setProposals(300, 300)
+			f.decideSlots(responseSlots, 0, 300)
+			setProposals(1000, 1000)
+			f.decideUnappliedSlots(armedSlots, 1000)
+			setProposals(500, 500, test.lostKilowatts[0], test.lostKilowatts[1])
+			f.raisesOutput = true
+			decision := model.Decision{Proposal: f.proposals[0], HasOutput: true, OutputKilowatts: 1000}
+			f.requireBounds(f.advanceSlot(decision, true).Output, 500, test.expectedHighKilowatts)
+		})
+	}
+}
+
 func TestUnappliedSlotsCountForNoStepAndNoMinHold(t *testing.T) {
 	for expected, policy := range map[uint32]model.Policy{
 		900: {RestoreStepKilowatts: 100, RestoreInterval: time.Second}, 1000: {MinHold: time.Second},

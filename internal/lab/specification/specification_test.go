@@ -26,6 +26,8 @@ type fixture struct {
 	absent      []uint
 	markDelay   int
 	actionDelay int
+	// raisesOutput is Observation.RaisesOutput of the next slots.
+	raisesOutput bool
 }
 
 func newFixture(t *testing.T, policy model.Policy) *fixture {
@@ -67,7 +69,7 @@ func (f *fixture) executeCommand(command model.Command) {
 func (f *fixture) advanceSlot(decision model.Decision, isDecided bool) Expectation {
 	seen := NewObservation(f.slot, siteCount)
 	seen.Decision, seen.IsDecided, seen.MarkDelay, seen.ActionDelay = decision, isDecided, f.markDelay, f.actionDelay
-	seen.HasFixedActionDelay = true
+	seen.HasFixedActionDelay, seen.RaisesOutput = true, f.raisesOutput
 	copy(seen.Proposals, f.proposals[:])
 	for _, id := range f.absent {
 		seen.Absent.Set(id)
