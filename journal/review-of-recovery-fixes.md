@@ -1,6 +1,6 @@
 # Review of the recovery fixes
 
-All verdicts are model-labelled, by a model that wrote none of these changes. The review covers the commits after f6856751, up to d0a1c5d7. Runs are simulated unless a row says otherwise.
+All verdicts are model-labelled, by a model that wrote none of these changes. The review covers the commits after f6856751, up to d0a1c5d7, and the [later changes of tests](#later-changes-of-tests). Runs are simulated unless a row says otherwise.
 
 ## Safety
 
@@ -48,6 +48,36 @@ and so rejects one that a later ballot proposes again. With that allowed, 23 mil
 | The audit's search time | Looser by up to 39 s. That figure is derived, and no run has needed it |
 | The audit's `stride-counts` | Too loose: it requires no evidence of a send at a boundary, so a site may be uncounted in two of every three instances. Not tightened, for lack of a measured rate |
 
+## A rise that a suspended slot keeps
+
+9325505d loosened the specification for seed 4 of [N820](bugs/n820-checker-rejects-suspension-under-loss.md). The trace, with the last three digits of each slot:
+
+| Slot | Setpoint, kW | Output, kW | Applied |
+|---|---|---|---|
+| 395 | 916,826 | 916,826 | Yes, and still shown when the sites acknowledge 403 |
+| 401 | 534,424 | 534,424 | At 404 |
+| 402 | 916,826 | 916,826 | No. It is marked in 404, as is 403, which replaces it |
+| 403, suspended | 740,270 | 916,826 | At 405. A site proposes 916,826 kW for this slot too, but its offer is lost |
+
+**The old check was wrong.** The output was proposed for its own slot, and is that of a marked slot 250 ms older. docs/policy.md forbids only a rise for a request that has ended.
+
+**The new check is no looser than needed.** It allows the lower of the previous output and the slot's admitted proposals, which could have been the setpoint.
+`TestSuspendedSlotMayKeepAnUnappliedRiseOnlyWhileItIsProposed` has that boundary. It fails with the old limit, and without either of the two new ones.
+
+**But the controllers did not know of that proposal.** All 99 that applied 403 predicted 740,270 kW, and applied it because its census said that a site shows the output.
+No site did any more, because 401 came into force between the census and the application. By reading, they act the same if the request ends with 402, and the check then still fails.
+That is harmless here, because 402 was marked. Whether an outdated census can also let through a rise that has no mark is not tested.
+
+## Later changes of tests
+
+| Change | Verdict |
+|---|---|
+| `feederaudit`, 0 kW after a lost disk (N917) | Stricter: the allowance is deleted |
+| resent_first_write_reported_as_refused.py (RE2) | No longer an expected failure, with the same assertion. It passed one run on real processes, with its trigger |
+| rename_fences_large_cluster.py (AV2) | No longer an expected failure, with the same limits. It was intermittent, and the evidence is three runs on an idle host, which the review did not repeat |
+| going_back_ends_maintenance.py, going_back.py (SP11) | Stricter: the share is required of `55b1d67d`, and no answer of older releases. The steps follow the changelog |
+| alerts_test.yaml, metrics_test.go, resent_writes_test.go, witnessed_test.go, acceptor_stamps_test.go | Only additions. Each narrowed alert has a case in which it must still fire |
+
 ## Limits
 
 | Limit | Do two runs cover all of it? |
@@ -55,11 +85,13 @@ and so rejects one that a later ballot proposes again. With that allowed, 23 mil
 | OU10 | Yes |
 | N801, pending slots | Yes, where most acceptors start from copies, which is what docs/deployment.md states |
 | SP2, AV1, N776, and the costs of N812 and N849 | Yes |
-| RE2 | No. They cover the controller, and not the [project's own client](bugs/re2-resent-request-reported-as-refused.md#the-first-request-of-a-client) |
-| N741 | Only if the disk has stored nothing since the decision. If it has the change's flag, a start could show no output, as after a reboot. That was rejected for its cost |
-| FI1, beyond a third of the sites | No. The fenced site knows its state, and `live_count_uncertain` is a warning |
-| BR4, until catch-up has the slot | No. The site knows that it lacks slots. They do cover a pruned slot |
+| RE2 | They cover the controller. A [client's first request](bugs/re2-resent-request-reported-as-refused.md#the-first-request-of-a-client) is fixed. They do not cover a later one behind a balancer, which is a known issue |
+| N741 | Only if the disk has stored nothing since the decision. If it has the change's flag, a start could show no output, as after a reboot. That was rejected for its cost. It is a known issue |
+| FI1, beyond a third of the sites | No. The fenced site knows its state, and `live_count_uncertain` is a warning. It is a known issue, with an attempt and an expected failure |
+| BR4, until catch-up has the slot | No. The site knows that it lacks slots. They do cover a pruned slot. It is a known issue, with an attempt and an expected failure |
 | N845, a later move | None are given. It is a known issue |
-| N874, a controller without the removed site's epoch | None are given. The fleet's total has that load |
-| N895, a lone site of a much larger cluster | No. The runs are equal only for the present listening time; a longer one separates them |
-| BR1 | Yes, if every disk with the stamp is lost. Not if only former acceptors still have it |
+| N874, a controller without the removed site's epoch | None are given. The fleet's total has that load, and by reading so has the reply to a release since N983. The list of feeders still cannot name the site's load |
+| N895, a lone site of a much larger cluster | No. The runs are equal only for the present listening time; a longer one separates them. It is a known issue, without a test |
+| BR1 | Yes, if every disk with the stamp is lost. Not if only former acceptors still have it, which is a known issue, without a test |
+| N888 | Yes for load that was stranded before the upgrade. Not for the second shedding while only one site is absent, which is a known issue, with an expected failure |
+| N983, N984 | No. A reply that waits for the totals would be exact, and `stranded_incomplete` is a warning. It is a known issue, without a test |
