@@ -59,3 +59,23 @@ func TestWitnessThatHasMissedSlotsAwaitsItsPeersBeforeItStatesNoLoad(t *testing.
 		testutil.RequireEqual(t, "stranded kW", f.getLastReport().StrandedKilowatts, 8000)
 	}
 }
+
+// N987: after a rewind, the stored version follows the current slot.
+func TestRewoundWitnessKeepsItsCopyUntilTheNextReportOfTheSite(t *testing.T) {
+	previous := newFixture(witnesses[0])
+	previous.runSlot(1)
+	futureSlot := previous.Slot + 14400
+	previous.HandleWitness(feederSite, &wire.Witness{
+		Site: feederSite, Version: uint64(futureSlot) * 256, ReleaseSlot: futureSlot, Report: allocation.Report{StrandedKilowatts: 8000},
+	})
+	previous.runSlot(1)
+	f := newFixture(witnesses[0])
+	f.RestoreCopies(previous.GetCopies())
+	f.runSlot(1)
+	copies := f.GetCopies().Copies
+	testutil.RequireEqual(t, "copy count", len(copies), 1)
+	testutil.RequireEqual(t, "stranded kW and ReleaseSlot", []int64{copies[0].StrandedKilowatts, int64(copies[0].ReleaseSlot)}, []int64{8000, 0})
+	f.HandleWitness(feederSite, &wire.Witness{Site: feederSite, Version: uint64(f.Slot) * 256, Report: allocation.Report{StrandedKilowatts: 5000}})
+	f.runSlot(1)
+	testutil.RequireEqual(t, "stranded kW after the next report", f.GetCopies().Copies[0].StrandedKilowatts, 5000)
+}

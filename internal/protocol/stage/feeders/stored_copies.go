@@ -44,6 +44,17 @@ func (c *storedCopy) followsSlot(slot model.Slot) bool {
 	return max(model.Slot(c.Version/versionsPerSlot), c.ReleaseSlot) > slot
 }
 
+// rewindToSlot lowers a version that follows slot below those of the site's next reports. The division
+// gives the same result at every witness, and keeps the order of the copies of different slots.
+func (c *storedCopy) rewindToSlot(slot model.Slot) {
+	for model.Slot(c.Version/versionsPerSlot) > max(slot, 0) {
+		c.Version = max(c.Version/versionsPerSlot, emptyVersion+1)
+	}
+	if c.ReleaseSlot > slot {
+		c.ReleaseSlot = 0
+	}
+}
+
 func (c *storedCopy) getReport() allocation.Report {
 	return allocation.Report{OffKilowatts: c.OffKilowatts, UnverifiedKilowatts: c.UnverifiedKilowatts, StrandedKilowatts: c.StrandedKilowatts}
 }
@@ -65,9 +76,7 @@ func (f *Feeders) GetCopies() StoredCopies { return f.witness.stored }
 // restoreCopies precedes the first assignReplicas. The off load is stranded unless decision has the stored basis.
 func (w *witness) restoreCopies(decision allocation.Decision, syncEnd model.Slot) {
 	for _, stored := range w.stored.Copies {
-		if stored.followsSlot(decision.Slot) {
-			continue
-		}
+		stored.rewindToSlot(decision.Slot)
 		r := &replica{site: stored.Site, witnesses: stored.Witnesses, version: stored.Version, offPoints: stored.OffPoints, releaseSlot: stored.ReleaseSlot, syncEnd: syncEnd}
 		if r.report = stored.getReport(); w.stored.Basis != newStoredBasis(decision) {
 			r.report = r.report.ConvertToAbsent(0)
