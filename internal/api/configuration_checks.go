@@ -77,7 +77,7 @@ func listConsequences(current, next *config.Config, status *model.Status) []stri
 	addWarning(addsFeederSite && len(after.Removed) > 0, "the added sites start inhibited, "+inheritanceWarning)
 	if inheriting := slices.DeleteFunc(after.ListMembers(), func(id model.NodeID) bool {
 		start, end := after.Policy.Feeders.FindSite(id)
-		return start == end || !config.MayInheritFeeders(id, current, next, false)
+		return start == end || !config.MayInheritFeeders(id, current, next)
 	}); len(inheriting) > 0 {
 		addWarning(true, "the members that get new feeders (%d in all, such as %s) are inhibited, "+inheritanceWarning, len(inheriting), next.Controllers[inheriting[0]].Name)
 	}

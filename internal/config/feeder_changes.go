@@ -73,9 +73,8 @@ func RevertsFeederChange(earlier, later Change) bool {
 
 // MayInheritFeeders reports whether the change from previous to next can give the member site the breakers of a removed site, at once or
 // with its first feeders: previous has the rows of a site that is removed in next, and site has no feeder in previous, or a new one in next.
-// A feeder that only has another name or point is not new, unless the name is that of a removed row. If hasGap is set, epochs
-// between the two can have added a feeder before the removal, so only such a name counts.
-func MayInheritFeeders(site model.NodeID, previous, next *Config, hasGap bool) bool {
+// A feeder that only has another name or point is not new, unless the name is that of a removed row.
+func MayInheritFeeders(site model.NodeID, previous, next *Config) bool {
 	var removed []namedFeeder
 	for _, id := range next.Cluster.Removed {
 		removed = append(removed, previous.listSiteFeeders(id)...)
@@ -87,9 +86,9 @@ func MayInheritFeeders(site model.NodeID, previous, next *Config, hasGap bool) b
 	isInherited := func(feeder namedFeeder) bool {
 		hasName := func(other namedFeeder) bool { return foldLabel(other.name) == foldLabel(feeder.name) }
 		hasPoint := func(other namedFeeder) bool { return other.Point == feeder.Point }
-		return !slices.ContainsFunc(oldFeeders, hasName) && (slices.ContainsFunc(removed, hasName) || !hasGap && !slices.ContainsFunc(oldFeeders, hasPoint))
+		return !slices.ContainsFunc(oldFeeders, hasName) && (slices.ContainsFunc(removed, hasName) || !slices.ContainsFunc(oldFeeders, hasPoint))
 	}
-	return len(oldFeeders) == 0 || !hasGap && len(newFeeders) > len(oldFeeders) || slices.ContainsFunc(newFeeders, isInherited)
+	return len(oldFeeders) == 0 || len(newFeeders) > len(oldFeeders) || slices.ContainsFunc(newFeeders, isInherited)
 }
 
 func (c *Config) listSiteFeeders(site model.NodeID) (feeders []namedFeeder) {

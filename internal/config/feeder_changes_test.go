@@ -22,26 +22,25 @@ func newInheritanceConfig(siteNames ...[]string) *Config {
 	return c
 }
 
-// N931, N932: changes that cannot move a removed site's feeder inhibited a member.
+// N932: changes that cannot move a removed site's feeder inhibited a member.
 func TestOnlyANewFeederCanBeThatOfARemovedSite(t *testing.T) {
 	previous := newInheritanceConfig([]string{"Own"}, nil, []string{"Moved"})
 	for name, test := range map[string]struct {
-		names                     []string
-		expected, expectedWithGap bool
+		names    []string
+		expected bool
 	}{
-		"unchanged":                 {[]string{"Own"}, false, false},
-		"renamed":                   {[]string{"Own 11 kV"}, false, false},
-		"renumbered":                {[]string{"", "Own"}, false, false},
-		"deleted":                   {nil, false, false},
-		"added":                     {[]string{"Own", "New"}, true, false},
-		"added with the known name": {[]string{"Own 11 kV", "Own"}, true, false},
-		"replaced at another point": {[]string{"", "New"}, true, false},
-		"moved":                     {[]string{"Own", "Moved"}, true, true},
-		"moved to the known point":  {[]string{"moved"}, true, true},
+		"unchanged":                 {[]string{"Own"}, false},
+		"renamed":                   {[]string{"Own 11 kV"}, false},
+		"renumbered":                {[]string{"", "Own"}, false},
+		"deleted":                   {nil, false},
+		"added":                     {[]string{"Own", "New"}, true},
+		"added with the known name": {[]string{"Own 11 kV", "Own"}, true},
+		"replaced at another point": {[]string{"", "New"}, true},
+		"moved":                     {[]string{"Own", "Moved"}, true},
+		"moved to the known point":  {[]string{"moved"}, true},
 	} {
 		next := newInheritanceConfig(test.names)
-		testutil.RequireEqual(t, name, MayInheritFeeders(0, previous, next, false), test.expected)
-		testutil.RequireEqual(t, name+" with a gap", MayInheritFeeders(0, previous, next, true), test.expectedWithGap)
-		testutil.RequireEqual(t, "site without feeders", MayInheritFeeders(1, previous, next, true), true)
+		testutil.RequireEqual(t, name, MayInheritFeeders(0, previous, next), test.expected)
+		testutil.RequireEqual(t, "site without feeders", MayInheritFeeders(1, previous, next), true)
 	}
 }

@@ -22,7 +22,7 @@ func (n *Node) ListFeeders(context.Context) (list backend.FeederList, err error)
 		n.engine.ObserveClock(now, &n.output)
 		// The configuration and the inhibits follow an epoch that this call has started.
 		n.applyOutput(now)
-		list.IsSiteInhibited = n.inhibits.IsSiteInhibited || n.inhibits.LostDigest != 0
+		list.IsSiteInhibited = n.inhibits.getFeederInhibits().IsSiteInhibited
 		list.Feeders = n.GetConfiguration().ListFeeders(n.options.ID, n.engine.ListFeeders(now))
 	})
 	return list, err

@@ -13,6 +13,9 @@ import (
 // unreadableDigest is the LostDigest for inhibits of which nothing is known.
 const unreadableDigest = 1
 
+// epochGapDigest is part of the witnesses' digest while inhibitState.GapEndEpoch is set.
+const epochGapDigest = 0x67617021
+
 // noPoint is that of a removed feeder whose inhibit no longer covers its point.
 const noPoint = model.MaxFeedersPerSite
 
@@ -43,6 +46,10 @@ type inhibitState struct {
 	InheritanceEpoch     uint32               `json:"inheritance_epoch,omitempty"`
 	IsInheritancePending bool                 `json:"inheritance_pending,omitempty"`
 	Stamps               []model.InhibitStamp `json:"stamps,omitempty"`
+	// GapEndEpoch is set if config.MayInheritFeeders has held only across missing epochs after GapStartEpoch.
+	// The whole site is inhibited until all epochs of that range have been compared, or an operator confirms.
+	GapStartEpoch uint32 `json:"gap_start_epoch,omitempty"`
+	GapEndEpoch   uint32 `json:"gap_end_epoch,omitempty"`
 }
 
 func hasFeederName(feeders []storedFeeder, name string) bool {
@@ -81,6 +88,11 @@ func (s *inhibitState) applyChange(table []backend.Feeder, change backend.Inhibi
 	index := slices.IndexFunc(table, func(feeder backend.Feeder) bool { return feeder.Point == change.Point })
 	switch {
 	case change.IsForSite:
+		if change.ConfirmsLoss {
+			s.GapStartEpoch, s.GapEndEpoch = 0, 0
+		} else if s.GapEndEpoch != 0 && !change.IsOn {
+			return "", errInhibitsLost
+		}
 		hasFeederInhibits := s.LostDigest == s.computeDigest(true) || s.LostDigest == s.computeDigest(false)
 		// After unreadableDigest, the witnesses still report any inhibit that they know of.
 		if change.ConfirmsLoss || hasFeederInhibits || s.LostDigest == unreadableDigest && !change.IsOn {
@@ -127,7 +139,10 @@ func (s *inhibitState) computeDigest(isSiteInhibited bool) uint32 {
 func (s *inhibitState) getFeederInhibits() model.FeederInhibits {
 	// The witnesses' digest covers the lost inhibits and the ones in force.
 	digest := cmp.Or(s.computeDigest(s.IsSiteInhibited)^s.LostDigest, s.LostDigest)
-	inhibits := model.FeederInhibits{IsSiteInhibited: s.IsSiteInhibited || s.LostDigest != 0, Digest: digest}
+	if s.GapEndEpoch != 0 {
+		digest ^= epochGapDigest
+	}
+	inhibits := model.FeederInhibits{IsSiteInhibited: s.IsSiteInhibited || s.LostDigest != 0 || s.GapEndEpoch != 0, Digest: digest}
 	for _, feeder := range s.Feeders {
 		if feeder.IsInhibited {
 			inhibits.Points = append(inhibits.Points, feeder.Point)

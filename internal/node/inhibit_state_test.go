@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -46,5 +48,57 @@ func TestOnlyAnOperatorEndsAnInhibit(t *testing.T) {
 			}
 		}
 		testutil.RequireEqual(t, "inhibited feeders after "+steps, inhibited.String(), expected)
+	}
+}
+
+func TestEpochGapInhibitsTheSiteUntilAConfirmation(t *testing.T) {
+	state := inhibitState{GapStartEpoch: 1, GapEndEpoch: 3}
+	_, err := state.applyChange(nil, backend.Inhibit{IsForSite: true})
+	testutil.RequireEqual(t, "error without ConfirmsLoss", err, errInhibitsLost)
+	inhibits := state.getFeederInhibits()
+	testutil.RequireEqual(t, "IsSiteInhibited with a digest", inhibits.IsSiteInhibited && inhibits.Digest != 0, true)
+	_, err = state.applyChange(nil, backend.Inhibit{IsForSite: true, ConfirmsLoss: true})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "state after ConfirmsLoss", state, inhibitState{})
+}
+
+// newInheritanceEpoch returns an epoch in which site 1 is removed from epoch 3 on, and site 0 has a second feeder from additionEpoch on.
+func newInheritanceEpoch(epoch, additionEpoch uint32) *backend.Configuration {
+	content := &config.Config{Cluster: model.Cluster{Zones: make([]int, 2)}, FeederNames: []string{"Own"}}
+	cluster := &content.Cluster
+	cluster.Policy.Feeders = append(cluster.Policy.Feeders, model.Feeder{})
+	if epoch >= additionEpoch {
+		cluster.Policy.Feeders, content.FeederNames = append(cluster.Policy.Feeders, model.Feeder{Point: 1}), append(content.FeederNames, "New")
+	}
+	if epoch >= 3 {
+		cluster.Removed = []model.NodeID{1}
+	} else {
+		cluster.Policy.Feeders, content.FeederNames = append(cluster.Policy.Feeders, model.Feeder{Site: 1}), append(content.FeederNames, "Moved")
+	}
+	return &backend.Configuration{Cluster: *cluster, Content: content, Record: &model.Configuration{Epoch: epoch}}
+}
+
+// N1002: a feeder with a new name counted only after catch-up had filled the gap.
+func TestSiteIsInhibitedWhileSkippedEpochsCanHaveMovedAFeeder(t *testing.T) {
+	for name, test := range map[string]struct {
+		additionEpoch uint32
+		heldEpochs    [][]uint32
+		expected      []bool
+	}{
+		"moved in the removal":       {3, [][]uint32{{1}, {1, 4}, {1, 3, 4}, {1, 2, 3, 4}}, []bool{false, true, true, true}},
+		"added before the removal":   {2, [][]uint32{{1}, {1, 4}, {1, 3, 4}, {1, 2, 3, 4}}, []bool{false, true, true, false}},
+		"start of the gap not held":  {2, [][]uint32{{1}, {4}, {3, 4}}, []bool{false, true, true}},
+		"old epochs were not loaded": {2, [][]uint32{{1, 9, 40}}, []bool{false}},
+	} {
+		var n Node
+		for index, heldEpochs := range test.heldEpochs {
+			current := newInheritanceEpoch(heldEpochs[len(heldEpochs)-1], test.additionEpoch)
+			for _, epoch := range heldEpochs {
+				current.Epochs = append(current.Epochs, newInheritanceEpoch(epoch, test.additionEpoch))
+			}
+			n.configuration.Store(current)
+			n.detectInheritance()
+			testutil.RequireEqual(t, name, n.inhibits.getFeederInhibits().IsSiteInhibited, test.expected[index])
+		}
 	}
 }

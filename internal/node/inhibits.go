@@ -14,6 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 // maxAuditedInhibits bounds inhibitRecord.audited. Beyond it, repetitions are audited again.
@@ -94,6 +95,9 @@ func (n *Node) appendInhibitProblem(problems []model.HostProblem) []model.HostPr
 		reason = "the whole site is inhibited, because its data directory is new or a copy, and can lack inhibits from before the upgrade"
 	case record.LostDigest != 0:
 		reason = "the whole site is inhibited, because it had inhibits that its data directory lacks"
+	case record.GapEndEpoch != 0:
+		reason = fmt.Sprintf("the whole site is inhibited until it has fetched epochs %d to %d, which can have given it the breakers of a removed site",
+			record.GapStartEpoch, record.GapEndEpoch)
 	case n.engine.GetInhibitStamps().NeedsConfirmation():
 		reason = "the site commands no breaker until its witnesses and the acceptors answer, because its data directory is new or a copy, and can lack inhibits"
 	default:
@@ -109,6 +113,7 @@ func (n *Node) listOwnFeeders() []backend.Feeder {
 // updateInhibits gives the inhibits the names and points of the configuration in force.
 func (n *Node) updateInhibits(now model.Instant) {
 	record := &n.inhibits
+	hadGap := record.GapEndEpoch != 0
 	n.detectInheritance()
 	if record.FollowsRemoval = record.IsUnverified && record.FollowsRemoval; record.FollowsRemoval {
 		n.engine.GetInhibitStamps().RequireStamp()
@@ -116,7 +121,7 @@ func (n *Node) updateInhibits(now model.Instant) {
 	if record.getFeederInhibits().Digest != 0 || len(record.Feeders) > 0 {
 		record.adoptTable(n.listOwnFeeders())
 		n.applyInhibits(now)
-	} else if record.IsUnverified || record.InheritanceEpoch != 0 || len(n.engine.GetInhibitStamps().List()) > 0 {
+	} else if hadGap || record.IsUnverified || record.InheritanceEpoch != 0 || len(n.engine.GetInhibitStamps().List()) > 0 {
 		n.applyInhibits(now)
 	}
 }
@@ -128,12 +133,27 @@ func (n *Node) detectInheritance() {
 	epochs := append(slices.Clone(current.Epochs), cmp.Or(record.comparedConfiguration, current), current)
 	slices.SortStableFunc(epochs, func(a, b *backend.Configuration) int { return cmp.Compare(a.Record.Epoch, b.Record.Epoch) })
 	record.comparedConfiguration = current
+	comparedEpoch := record.GapStartEpoch
 	for index, next := range epochs[1:] {
 		previous, epoch := epochs[index], next.Record.Epoch
-		if epoch > max(previous.Record.Epoch, record.InheritanceEpoch) &&
-			config.MayInheritFeeders(n.options.ID, previous.Content, next.Content, epoch > previous.Record.Epoch+1) {
-			record.InheritanceEpoch, record.IsInheritancePending = epoch, true
+		hasGap := epoch > previous.Record.Epoch+1
+		if !hasGap && previous.Record.Epoch == comparedEpoch {
+			comparedEpoch = epoch
 		}
+		if epoch <= max(previous.Record.Epoch, record.InheritanceEpoch) || !config.MayInheritFeeders(n.options.ID, previous.Content, next.Content) {
+			continue
+		}
+		switch {
+		case !hasGap || len(n.listOwnFeeders()) == 0:
+			record.InheritanceEpoch, record.IsInheritancePending = epoch, true
+		// A gap is recorded while its end is recent. An older one can consist of compared epochs that the start has not loaded.
+		case current.Record.Epoch-epoch < storage.MinRecentEpochs/2:
+			record.GapStartEpoch, record.GapEndEpoch = min(cmp.Or(record.GapStartEpoch, epoch), previous.Record.Epoch), max(record.GapEndEpoch, epoch)
+			comparedEpoch = min(comparedEpoch, record.GapStartEpoch)
+		}
+	}
+	if comparedEpoch >= record.GapEndEpoch {
+		record.GapStartEpoch, record.GapEndEpoch = 0, 0
 	}
 	if record.IsInheritancePending && len(n.listOwnFeeders()) > 0 {
 		record.IsInheritancePending, record.LostDigest = false, model.RemovedSiteDigest

@@ -122,3 +122,38 @@ func TestNewDiskWithTheCurrentFileRepeatsNoConfirmedInheritance(t *testing.T) {
 	cluster.waitForLiveness(3, true)
 	testutil.RequireEqual(t, "inhibit after a restart", cluster.listFeeders(3).IsInhibited, false)
 }
+
+// N1001: site 3 skips epochs 3 and 4, and its new feeder has the name of one of the removed site 7.
+func TestSkippedEpochsInhibitASiteOnlyIfItGotAFeederInTheRemoval(t *testing.T) {
+	const firstRows = "controller-3,F0,3000,2,0\ncontroller-7,F1,3000,1,1\n"
+	for name, isInherited := range map[string]bool{"feeder added before the removal": false, "feeder moved in the removal": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newRunningCluster(t, 8, 1)
+			cluster.applyFeederTable(2, firstRows)
+			cluster.waitForFeederCommands(3, client.FeederCommandClose)
+			cluster.processes[3].stop(syscall.SIGKILL)
+			// Epoch 3 copies the row of site 7 to addedSite.
+			addedSite, replacement := "3", ""
+			if isInherited {
+				addedSite, replacement = "1", "  3;$1"
+			}
+			path := cluster.saveConfiguration(0, "added.yaml")
+			editFile(t, path, `(?m)^  7;(.*\n)`, "  "+addedSite+";${1}  7;$1")
+			cluster.applyFile(0, path, 0, "Epoch 3 is in force")
+			path = cluster.saveConfiguration(0, "removed.yaml")
+			editFile(t, path, `(?m)^.*\bid: 7,.*\n`, "", `(?m)^  7;(.*\n)`, replacement)
+			cluster.applyFile(0, path, 0, "Epoch 4 is in force")
+			cluster.startController(3, nil)
+			testutil.WaitUntil(t, conditionTimeout, "site 3 has fetched epoch 3", func() bool {
+				_, err := os.Stat(filepath.Join(cluster.getPath("data", 3), "configuration-3"))
+				return err == nil
+			})
+			if !isInherited {
+				cluster.waitForFeederCommands(3, client.FeederCommandClose, client.FeederCommandClose)
+			}
+			cluster.restartControllers(3)
+			cluster.waitForLiveness(3, true)
+			testutil.RequireEqual(t, "inhibit after a restart", cluster.listFeeders(3).IsInhibited, isInherited)
+		})
+	}
+}

@@ -37,6 +37,17 @@ A model tester of the second fix found these on real processes. The first three 
 
 **Tests:** `TestOnlyANewFeederCanBeThatOfARemovedSite`, `TestNewDiskWithTheCurrentFileRepeatsNoConfirmedInheritance`, repro/feeders/spare_member_with_new_disk_loses_inhibit.py.
 
+## N1001, N1002: a site judged skipped epochs before it had fetched them
+
+- **Found by** a model tester of the fix for N931, on real processes. A needless inhibit opened a feeder of a later priority (N1001). An inherited feeder with a new name got a command to open during catch-up (N1002).
+- **Cause:** across a gap, only a name of the removed rows counted, or a site without feeders. Names are unique only within a site, and that result outlasted the gap. Any other name counted only after catch-up.
+- **Fix:** one rule applies with and without a gap, which replaces the fix for N931. For a site that has feeders, a result across a gap is provisional. The site stores the range of epochs, and is inhibited until it has compared each with the next, or until a confirmation.
+  The range is separate from the lost digest, so its end cannot end an inhibit that the witnesses have reported.
+  A gap that ends 16 or more epochs before the current one starts no range, because a start loads only the recent epochs and the last ones of earlier committees.
+- **Option:** ignoring a gap would open an inherited breaker before catch-up, or for good if the epochs are beyond the retention.
+- **Cost:** the site is inhibited until catch-up has fetched the range. If an epoch of it is beyond the retention, it needs the confirmation, even if the new feeder was unrelated (as in N931): the two tables equal those of a move. The file of the inhibits has two more optional fields.
+- **Tests:** `TestSkippedEpochsInhibitASiteOnlyIfItGotAFeederInTheRemoval`, `TestSiteIsInhibitedWhileSkippedEpochsCanHaveMovedAFeeder`, `TestEpochGapInhibitsTheSiteUntilAConfirmation`.
+
 ## What remains
 
 A feeder that moves to a site with feeders after another table has dropped the removed rows loses its inhibit (repro/feeders/later_move_loses_inhibit.py, an expected failure).
