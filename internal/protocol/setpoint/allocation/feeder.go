@@ -336,7 +336,8 @@ func (f *siteFeeder) commandClose(travelEnd time.Duration) {
 		f.mayBeOpen, f.isOpenUnread = f.mayBeOpen && !f.isOpenUnread, false
 		if f.hasLostCommand && f.isOpenAtWitness {
 			// It stays stranded if it fails to close. Without a position, only a metered latch lets its load confirm that.
-			f.isLatchMetered = true
+			// Protection can have opened it instead, so no selection may count it as shed before it has closed.
+			f.isLatchMetered, f.closingDeadline = true, -1
 			f.mayBeOpen, f.isConfirmedOpen, f.isIdle, f.latchedKilowatts = true, true, false, int64(f.NominalKilowatts)
 		}
 		f.command, f.isPositionOutdated, f.isRestored, f.hasLostCommand = model.FeederCommandClose, f.mayBeOpen, false, false
