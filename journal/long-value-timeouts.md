@@ -33,6 +33,22 @@ The last row also has no invalid output with the seeds 1 to 3 and 13 to 15.
 The cost is that a crashed coordinator or a lost decision is noticed later while values are long: by about 100 ms on these links.
 Without a stride nothing changes, so that cost cannot reach a network that meets 150 ms.
 
+## Backlogs remain in some runs
+
+`TestLongValuesUnderAStrideCauseNoBacklog` failed after a change of the polls had moved its random draws. An instance with these values takes about
+the whole stride, so its datagrams queue behind those of the previous one. In each of seven inspected runs with a backlog, a slot had needed a third round.
+Above 64 expected bytes, round 1 and the first pull now allow for twice the size.
+
+| Seeds 1 to 100 | Valid, mean | Runs below 99.5% | Below 90% | Groups of 5 seeds below 98% | Datagrams per slot |
+|---|--:|--:|--:|--:|--:|
+| Before the change of the polls | 98.4% | 14 | 5 | 6 of 20 | 945 |
+| After it | 97.2% | 16 | 7 | 8 of 20 | 965 |
+| **With twice the size** | 98.8% | 13 | 3 | 2 of 20 | 894 |
+
+The standard error is about one percentage point for a difference of the means, and about 20 for one of the datagrams. So only the lower load is established.
+The worst run still has only 65% valid outputs, and the test still depends on its seeds. With 145 bytes in `getLongCycle`, four failing seeds were unchanged.
+The cost, derived, is that the delay above doubles for such values, within the same limit of 500 ms. **Test:** `TestFirstRoundAllowsForTwoInstancesOfALongState`.
+
 ## Two faults of the collection on 64 kbit/s
 
 With 30 sites that all write, 8 of 18 runs had a slot with a third round. Backup offers made collectors send again after their complete offers.

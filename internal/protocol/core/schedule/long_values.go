@@ -11,6 +11,10 @@ import (
 // transmitted then starts a prepare phase and a pull at every site, and these make the next instance late too.
 // So under a stride, the timeouts follow the size of the newest decision. See journal/long-value-timeouts.md.
 
+// maxUnqueuedStateBytes is the expected size above which an instance can fill its stride. Its datagrams then queue
+// behind those of the previous instance, so round 1 and the first pull allow for the transmission of both.
+const maxUnqueuedStateBytes = 64
+
 // getExpectedStateBytes returns the size of the output state for which the timeouts allow.
 // It is 0 in a stall, because the acceptors can then hold different decisions, and their rounds must overlap.
 func (s *Schedule) getExpectedStateBytes() int {
@@ -24,7 +28,11 @@ func (s *Schedule) getExpectedStateBytes() int {
 
 // GetDecisionSizeDelay returns what the expected size of a value adds to the timeouts of round 1 and of the first pull.
 func (s *Schedule) GetDecisionSizeDelay() time.Duration {
-	return min(s.timing.GetAnnounceDelay(s.getExpectedStateBytes()), timeconst.MaxRoundStretch)
+	stateBytes := s.getExpectedStateBytes()
+	if stateBytes > maxUnqueuedStateBytes {
+		stateBytes *= 2
+	}
+	return min(s.timing.GetAnnounceDelay(stateBytes), timeconst.MaxRoundStretch)
 }
 
 // GetRoundSizeDelay returns what the expected size of a value adds to the length of each later round.

@@ -42,3 +42,13 @@ func TestTimeoutsFollowTheStateSizeOnlyUnderAStrideWithoutAStall(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstRoundAllowsForTwoInstancesOfALongState(t *testing.T) {
+	for stateBytes, expectedBytes := range map[int]int{64: 64, 65: 130} {
+		f := newFixtureWithState(model.MaxStride, stateBytes)
+		f.SetTime((componenttest.Slot + 1).GetStart())
+		if actual, expected := f.Schedule.GetDecisionSizeDelay(), f.Schedule.GetTiming().GetAnnounceDelay(expectedBytes); actual != expected {
+			t.Errorf("stateBytes=%d: GetDecisionSizeDelay()=%v, expected %v", stateBytes, actual, expected)
+		}
+	}
+}
