@@ -14,3 +14,6 @@ The stored expected load is equal, and less than the order would be off. Subtrac
 
 Load that was stranded before the upgrade is in no window, so the remaining disks equal those of a run without it. Only the count of sites with an unknown load shows it.
 The same holds for the load of a site that stops together with the others, and stays down: the first decisions still list it.
+
+**N1011:** a model tester of this fix killed the site 3 to 30 s before the stop. Its 5 MW were in no total in 4 of 4 real runs, so the estimate works only for a site in maintenance.
+By reading, it runs only at the first decision, whose roster still lists a site that has failed.
