@@ -76,7 +76,10 @@ That is harmless here, because 402 was marked. Whether an outdated census can al
 | resent_first_write_reported_as_refused.py (RE2) | No longer an expected failure, with the same assertion. It passed one run on real processes, with its trigger |
 | rename_fences_large_cluster.py (AV2) | No longer an expected failure, with the same limits. It was intermittent, and the evidence is three runs on an idle host, which the review did not repeat |
 | going_back_ends_maintenance.py, going_back.py (SP11) | Stricter: the share is required of `55b1d67d`, and no answer of older releases. The steps follow the changelog |
-| alerts_test.yaml, metrics_test.go, resent_writes_test.go, witnessed_test.go, acceptor_stamps_test.go | Only additions. Each narrowed alert has a case in which it must still fire |
+| `TestLongValuesUnderAStrideCauseNoBacklog` | Unchanged. It passes after [a change of the timeouts](long-value-timeouts.md#backlogs-remain-in-some-runs), which is no fix of the backlog. Of 16 other seeds, between 201 and 232, the same four have under 90% valid outputs before and after it: 69 to 90% before, and 64 to 79% after |
+| `TestOnlyANewFeederCanBeThatOfARemovedSite` (N1001, N1002) | Its cases with a gap went with their parameter, and two new tests cover gaps. That is stricter against a missing inhibit. It is looser for N931: the needless inhibit now lasts until catch-up, and beyond the retention until a confirmation |
+| `TestLossyCertifierDoesNotDegradeTheQuorum` | The same scenario, seeds and assertions, with a shared function |
+| alerts_test.yaml, metrics_test.go, resent_writes_test.go, and the other changed test files up to 2ef804f4 | Only additions. Each narrowed alert has a case in which it must still fire |
 
 ## Limits
 
@@ -93,5 +96,5 @@ That is harmless here, because 402 was marked. Whether an outdated census can al
 | N874, a controller without the removed site's epoch | None are given. The fleet's total has that load, and by reading so has the reply to a release since N983. The list of feeders still cannot name the site's load |
 | N895, a lone site of a much larger cluster | No. The runs are equal only for the present listening time; a longer one separates them. It is a known issue, without a test |
 | BR1 | Yes, if every disk with the stamp is lost. Not if only former acceptors still have it, which is a known issue, without a test |
-| N888 | Yes for load that was stranded before the upgrade. Not for the second shedding while only one site is absent, which is a known issue, with an expected failure |
+| N888 | Yes for load that was stranded before the upgrade. Not for the second shedding while only one site is absent, which has an expected failure, or for a failed site's load (N1011). Both are known issues |
 | N983, N984 | No. A reply that waits for the totals would be exact, and `stranded_incomplete` is a warning. It is a known issue, without a test |
