@@ -46,7 +46,7 @@ Above 64 expected bytes, round 1 and the first pull now allow for twice the size
 | **With twice the size** | 98.8% | 13 | 3 | 2 of 20 | 894 |
 
 The standard error is about one percentage point for a difference of the means, and about 20 for one of the datagrams. So only the lower load is established.
-The worst run still has only 65% valid outputs, and the test still depends on its seeds. With 145 bytes in `getLongCycle`, four failing seeds were unchanged.
+The backlog stays open as N996. The worst run still has only 65% valid outputs, and the test still depends on its seeds. With 145 bytes in `getLongCycle`, four failing seeds were unchanged.
 The cost, derived, is that the delay above doubles for such values, within the same limit of 500 ms. **Test:** `TestFirstRoundAllowsForTwoInstancesOfALongState`.
 
 ## Two faults of the collection on 64 kbit/s
