@@ -91,7 +91,7 @@ func (s *service) checkChange(ctx context.Context, edited *config.Config) (chang
 		return nil, result, fmt.Errorf("%w: %w", model.ErrRefused, err)
 	}
 	change = &model.ConfigurationChange{BaseEpoch: current.Record.Epoch, ConfigurationContent: config.Encode(next)}
-	result.Number, result.Changes, result.Warnings = int64(change.BaseEpoch), config.Diff(current.Content, next), listConsequences(current.Content, next, &status)
+	result.Number, result.Changes, result.Warnings = int64(change.BaseEpoch), config.Diff(current.Content, next), listConsequences(current.Content, next, current.GetFeederHistory(), &status)
 	if err := current.Content.CheckChangeSite(current.ID, next); err != nil {
 		return nil, result, err
 	}

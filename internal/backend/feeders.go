@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -51,6 +52,14 @@ func (c *Configuration) ListFeeders(site model.NodeID, statuses []model.FeederSt
 		feeders = append(feeders, feeder)
 	}
 	return feeders
+}
+
+// GetFeederHistory returns the contents of c.Epochs.
+func (c *Configuration) GetFeederHistory() (history config.FeederHistory) {
+	for _, held := range c.Epochs {
+		history = append(history, held.Content)
+	}
+	return history
 }
 
 // RemoteSite is the result of the queries for one site. Page has all of its feeders, and is nil without an answer.

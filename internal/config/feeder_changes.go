@@ -84,11 +84,52 @@ func MayInheritFeeders(site model.NodeID, previous, next *Config) bool {
 	}
 	oldFeeders, newFeeders := previous.listSiteFeeders(site), next.listSiteFeeders(site)
 	isInherited := func(feeder namedFeeder) bool {
-		hasName := func(other namedFeeder) bool { return foldLabel(other.name) == foldLabel(feeder.name) }
 		hasPoint := func(other namedFeeder) bool { return other.Point == feeder.Point }
-		return !slices.ContainsFunc(oldFeeders, hasName) && (slices.ContainsFunc(removed, hasName) || !slices.ContainsFunc(oldFeeders, hasPoint))
+		return !hasFeederName(oldFeeders, feeder.name) && (hasFeederName(removed, feeder.name) || !slices.ContainsFunc(oldFeeders, hasPoint))
 	}
 	return len(oldFeeders) == 0 || len(newFeeders) > len(oldFeeders) || slices.ContainsFunc(newFeeders, isInherited)
+}
+
+// FeederHistory holds configurations of one cluster, in any order and possibly with gaps.
+type FeederHistory []*Config
+
+// CheckLateMove reports whether the change from previous to next can give the member site a feeder of one of removedSites, whose rows
+// are only in h: the site gets more feeders, or the name of such a row for the first time. MayInheritFeeders covers a site that has never had any.
+// isUnknown is set instead of isPossible if the site gets more feeders, and h has no configuration in which a removed site is a member.
+func (h FeederHistory) CheckLateMove(site model.NodeID, previous, next *Config, removedSites []model.NodeID) (isPossible, isUnknown bool) {
+	if len(removedSites) == 0 {
+		return false, false
+	}
+	ownFeeders, newFeeders := previous.listSiteFeeders(site), next.listSiteFeeders(site)
+	hasGrown := len(newFeeders) > len(ownFeeders)
+	isOwn := func(feeder namedFeeder) bool { return hasFeederName(ownFeeders, feeder.name) }
+	if newFeeders = slices.DeleteFunc(newFeeders, isOwn); len(newFeeders) == 0 {
+		return false, false
+	}
+	for _, earlier := range h {
+		if earlier.Epoch < previous.Epoch {
+			ownFeeders = append(ownFeeders, earlier.listSiteFeeders(site)...)
+		}
+	}
+	if newFeeders = slices.DeleteFunc(newFeeders, isOwn); len(ownFeeders) == 0 {
+		return false, false
+	}
+	for _, id := range removedSites {
+		wasMember := false
+		for _, earlier := range h {
+			rows := earlier.listSiteFeeders(id)
+			if len(rows) > 0 && hasGrown || slices.ContainsFunc(rows, func(row namedFeeder) bool { return hasFeederName(newFeeders, row.name) }) {
+				return true, false
+			}
+			wasMember = wasMember || earlier.Cluster.IsMember(id)
+		}
+		isUnknown = isUnknown || hasGrown && !wasMember
+	}
+	return false, isUnknown
+}
+
+func hasFeederName(feeders []namedFeeder, name string) bool {
+	return slices.ContainsFunc(feeders, func(feeder namedFeeder) bool { return foldLabel(feeder.name) == foldLabel(name) })
 }
 
 func (c *Config) listSiteFeeders(site model.NodeID) (feeders []namedFeeder) {

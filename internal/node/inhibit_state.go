@@ -41,7 +41,7 @@ type inhibitState struct {
 	IsUnverified bool `json:"unverified,omitempty"`
 	// FollowsRemoval is set, only with IsUnverified, if the site can have been added in place of a removed site.
 	FollowsRemoval bool `json:"follows_removal,omitempty"`
-	// InheritanceEpoch is the newest epoch for which config.MayInheritFeeders has held, or that of the upgrade, the new directory or the last confirmation.
+	// InheritanceEpoch is the newest epoch for which config.MayInheritFeeders has held, or that of the upgrade, the new directory, the last confirmation or the last inhibitNewNames.
 	// IsInheritancePending is set from such an epoch until the site has feeders, and so gets a LostDigest.
 	InheritanceEpoch     uint32               `json:"inheritance_epoch,omitempty"`
 	IsInheritancePending bool                 `json:"inheritance_pending,omitempty"`
@@ -81,6 +81,16 @@ func (s *inhibitState) adoptTable(table []backend.Feeder) {
 			slices.ContainsFunc(inhibited, func(stored storedFeeder) bool { return stored.Name == feeder.Name || stored.Point == feeder.Point }))
 	}
 	s.Feeders, s.Removed = feeders, removed
+}
+
+// inhibitNewNames inhibits the feeders of table whose names previousTable lacks.
+func (s *inhibitState) inhibitNewNames(previousTable, table []backend.Feeder) {
+	s.adoptTable(table)
+	for index, stored := range s.Feeders {
+		if !slices.ContainsFunc(previousTable, func(feeder backend.Feeder) bool { return feeder.Name == stored.Name }) {
+			s.Feeders[index].IsInhibited = true
+		}
+	}
 }
 
 // applyChange returns the name of the feeder that change concerns, or "" for the site.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"strings"
 	"testing"
 
@@ -101,4 +102,92 @@ func TestSiteIsInhibitedWhileSkippedEpochsCanHaveMovedAFeeder(t *testing.T) {
 			testutil.RequireEqual(t, name, n.inhibits.getFeederInhibits().IsSiteInhibited, test.expected[index])
 		}
 	}
+}
+
+// newLateMoveEpoch takes the results of parseTable for sites 0 and 1, separated by "/". Site 1 is removed if its part ends with "!".
+func newLateMoveEpoch(epoch int, tables string) *backend.Configuration {
+	content := &config.Config{Epoch: uint32(epoch), Cluster: model.Cluster{Zones: make([]int, 2)}}
+	cluster := &content.Cluster
+	tables, isRemoved := strings.CutSuffix(tables, "!")
+	if isRemoved {
+		cluster.Removed = []model.NodeID{1}
+	}
+	for site, names := range strings.Split(tables, "/") {
+		for _, feeder := range parseTable(names) {
+			cluster.Policy.Feeders = append(cluster.Policy.Feeders, model.Feeder{Site: model.NodeID(site), Point: feeder.Point})
+			content.FeederNames = append(content.FeederNames, feeder.Name)
+		}
+	}
+	return &backend.Configuration{Cluster: *cluster, Content: content, Record: &model.Configuration{Epoch: uint32(epoch)}}
+}
+
+// runInheritanceSteps returns the names of the inhibited feeders of site 0, followed by "*" if the whole site is inhibited. epochs has the arguments of
+// newLateMoveEpoch from epoch 1 on. A step has one digit for each held epoch, or is "restart", or "off" for the end of each feeder's inhibit.
+func runInheritanceSteps(epochs, steps string) (inhibited string) {
+	n, tables := Node{logger: slog.New(slog.DiscardHandler)}, strings.Fields(epochs)
+	for step := range strings.FieldsSeq(steps) {
+		switch step {
+		case "restart":
+			n.inhibits.comparedConfiguration = nil
+		case "off":
+			for index := range n.inhibits.Feeders {
+				n.inhibits.Feeders[index].IsInhibited = false
+			}
+		default:
+			var held []*backend.Configuration
+			for _, digit := range step {
+				held = append(held, newLateMoveEpoch(int(digit-'0'), tables[digit-'1']))
+			}
+			current := *held[len(held)-1]
+			current.Epochs = held
+			n.configuration.Store(&current)
+			n.detectInheritance()
+			n.inhibits.adoptTable(n.listOwnFeeders())
+		}
+	}
+	for _, feeder := range n.inhibits.Feeders {
+		if feeder.IsInhibited {
+			inhibited += feeder.Name
+		}
+	}
+	if n.inhibits.getFeederInhibits().IsSiteInhibited {
+		inhibited += "*"
+	}
+	return inhibited
+}
+
+// N845: a table had dropped the rows of the removed site before the move.
+func TestFeederThatCanComeFromAnEarlierRemovalIsInhibited(t *testing.T) {
+	for name, test := range map[string]struct{ epochs, steps, expected string }{
+		"moved":                           {"A/M A/M! A/! AM/!", "1 12 123 1234", "M"},
+		"moved and renamed":               {"A/M A/M! A/! AX/!", "1 12 123 1234", "X"},
+		"moved to the known point":        {"A/M A/M! A/! M/!", "1 12 123 1234", "M"},
+		"rows dropped before the removal": {"A/M A/ AX/!", "1 12 123", "X"},
+		"own feeders deleted meanwhile":   {"A/M A/M! /! X/!", "1 12 123 1234", "X"},
+		"crash before the write":          {"A/M A/M! A/! AX/!", "1 12 123 restart 1234", "X"},
+		"all epochs skipped":              {"A/M A/M! A/! AX/! AY/!", "1 15 145 1345 12345", "Y"},
+		"move skipped":                    {"A/M A/M! A/! AX/! AX/!", "123 1235", "X"},
+		"removal no longer loaded":        {"A/M A/M! A/! AX/!", "3 34", "X"},
+		"inhibit ended":                   {"A/M A/M! A/! AX/! AX/!", "123 1235 off 12345 restart 15 restart 12345", ""},
+		"second move":                     {"A/MN A/MN! A/! AX/! AXY/!", "123 1234 off 12345", "Y"},
+		"first table after the removal":   {"A/M A/M! AX/!", "1 12 123", "*"},
+		"whole site, found in a gap":      {"A/M A/M! AX/! AXY/!", "1 13 134 1234", "*"},
+		"renamed and renumbered":          {"A/M A/M! A/! -X/!", "1 12 123 1234", ""},
+		"former name restored":            {"M/M X/M X/M! X/! M/!", "1 12 123 1234 12345", ""},
+		"added before the removal":        {"A/M AX/M AX/M! AX/!", "1 14 134 1234", ""},
+		"removed site had no feeders":     {"A/ A/! AX/!", "1 12 123 restart 23 23", ""},
+		"first table of the cluster":      {"/ /! A/!", "2 23", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testutil.RequireEqual(t, "inhibits", runInheritanceSteps(test.epochs, test.steps), test.expected)
+		})
+	}
+}
+
+// Site 0 gets X in epoch 2, and site 1 is removed in epoch 3. Site 0 skips both, and has yet to fetch epoch 2.
+func TestKnownIssueUnrelatedFeederInhibitsASiteUntilCatchUp(t *testing.T) {
+	const epochs = "A/M AX/M AX/M!"
+	testutil.RequireEqual(t, "inhibits without a gap", runInheritanceSteps(epochs, "1 12 123"), "")
+	testutil.RequireEqual(t, "inhibits after catch-up", runInheritanceSteps(epochs, "1 13 123"), "")
+	testutil.ExpectFailure(t, "N931", "inhibits before catch-up", runInheritanceSteps(epochs, "1 13"), "*", "")
 }

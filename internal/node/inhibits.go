@@ -132,6 +132,7 @@ func (n *Node) detectInheritance() {
 	record, current := &n.inhibits, n.GetConfiguration()
 	epochs := append(slices.Clone(current.Epochs), cmp.Or(record.comparedConfiguration, current), current)
 	slices.SortStableFunc(epochs, func(a, b *backend.Configuration) int { return cmp.Compare(a.Record.Epoch, b.Record.Epoch) })
+	lastCompared := record.comparedConfiguration
 	record.comparedConfiguration = current
 	comparedEpoch := record.GapStartEpoch
 	for index, next := range epochs[1:] {
@@ -157,6 +158,35 @@ func (n *Node) detectInheritance() {
 	}
 	if record.IsInheritancePending && len(n.listOwnFeeders()) > 0 {
 		record.IsInheritancePending, record.LostDigest = false, model.RemovedSiteDigest
+	}
+	// The confirmation that ends an inhibit of the whole site covers all its feeders. A gap can also end without one.
+	if record.GapEndEpoch == 0 && record.LostDigest != model.RemovedSiteDigest {
+		n.detectLateMove(epochs, lastCompared)
+	}
+}
+
+// detectLateMove inhibits the site's new feeders if they can be those of a removed site whose rows an earlier table has dropped.
+// epochs is ascending. lastCompared is the configuration in force at the previous call, or nil.
+func (n *Node) detectLateMove(epochs []*backend.Configuration, lastCompared *backend.Configuration) {
+	record, current := &n.inhibits, n.GetConfiguration()
+	history := current.GetFeederHistory()
+	for index, next := range epochs[1:] {
+		previous, removedSites := epochs[index], next.Cluster.Removed
+		if previous.Record.Epoch < record.InheritanceEpoch || previous.Record.Epoch == next.Record.Epoch {
+			continue
+		}
+		// The feeder can precede a removal in a gap.
+		if next.Record.Epoch > previous.Record.Epoch+1 {
+			removedSites = previous.Cluster.Removed
+		}
+		// A start loads fewer epochs, so an unknown result counts only for a change that this process has not compared yet.
+		isPossible, isUnknown := history.CheckLateMove(n.options.ID, previous.Content, next.Content, removedSites)
+		if isPossible || isUnknown && lastCompared != nil && next.Record.Epoch > lastCompared.Record.Epoch {
+			record.inhibitNewNames(previous.ListFeeders(n.options.ID, nil), n.listOwnFeeders())
+			record.InheritanceEpoch = current.Record.Epoch
+			n.logger.Warn("the new feeders are inhibited, because they can be those of a removed site; end each inhibit with `gridpact inhibit off --feeder`",
+				"epoch", next.Record.Epoch)
+		}
 	}
 }
 

@@ -157,3 +157,24 @@ func TestSkippedEpochsInhibitASiteOnlyIfItGotAFeederInTheRemoval(t *testing.T) {
 		})
 	}
 }
+
+// N845
+func TestLateMoveFromARemovedSiteInhibitsOnlyTheNewFeeder(t *testing.T) {
+	cluster := newRunningCluster(t, 4, 1)
+	cluster.applyFeederTable(2, "controller-0,Own,3000,2,0\ncontroller-3,Moved,3000,1,1\n")
+	path := cluster.saveConfiguration(0, "removed.yaml")
+	editFile(t, path, `(?m)^.*\bid: 3,.*\n`, "", `(?m)^  3;.*\n`, "", `(?m)^(  0;.*)3000`, "${1}3100")
+	cluster.applyFile(0, path, 0, "Epoch 3 is in force")
+	path = filepath.Join(cluster.directory, "moved.csv")
+	testutil.RequireNoError(t, os.WriteFile(path, []byte("site,feeder,nominal_kw,priority,point\ncontroller-0,Own,3100,2,0\ncontroller-0,Renamed,3000,1,1\n"), 0o600))
+	cluster.waitForFeederCommands(0, client.FeederCommandClose)
+	runProgram(t, 0, cluster.listClientArguments(0, "config", "apply", "--feeders", path), "(1 in all, such as controller-0) start inhibited")
+	cluster.waitForFeederCommands(0, client.FeederCommandClose, client.FeederCommandNone)
+	cluster.restartControllers(0)
+	cluster.waitForLiveness(0, true)
+	cluster.waitForFeederCommands(0, client.FeederCommandClose, client.FeederCommandNone)
+	runProgram(t, 0, cluster.listClientArguments(0, "inhibit", "off", "--feeder", "Renamed"))
+	cluster.restartControllers(0)
+	cluster.waitForLiveness(0, true)
+	cluster.waitForFeederCommands(0, client.FeederCommandClose, client.FeederCommandClose)
+}

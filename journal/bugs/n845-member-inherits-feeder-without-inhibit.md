@@ -16,8 +16,7 @@
   It now covers a member that keeps its own feeders and gets a new one, and `config apply` warns of it. That replaces both parts of the first fix.
 - **Option:** inhibiting at any new feeder after any removal would stop a site years later, for an unrelated change.
 - **Cost:** a feeder that is really new in that change needs the confirmation too. A member that replaces its disk with a cluster file from before that change needs it again.
-- **Limit:** a feeder that moves in a later change, to a site with feeders, is a new feeder, like one that moves between two members.
-  So is one at a member that starts with an empty disk on a later epoch, if it was down during the change.
+- **Limit:** a moved feeder is a new one, like one that moves between two members, at a member that starts with an empty disk on a later epoch, if it was down during the change.
 - **Test:** `TestMemberThatTakesOverFeedersOfARemovedSiteIsInhibited`.
 
 ## N931 to N933: needless inhibits; N935: a missing one
@@ -48,8 +47,27 @@ A model tester of the second fix found these on real processes. The first three 
 - **Cost:** the site is inhibited until catch-up has fetched the range. If an epoch of it is beyond the retention, it needs the confirmation, even if the new feeder was unrelated (as in N931): the two tables equal those of a move. The file of the inhibits has two more optional fields.
 - **Tests:** `TestSkippedEpochsInhibitASiteOnlyIfItGotAFeederInTheRemoval`, `TestSiteIsInhibitedWhileSkippedEpochsCanHaveMovedAFeeder`, `TestEpochGapInhibitsTheSiteUntilAConfirmation`.
 
-## What remains
+## A move after another table has dropped the removed rows
 
-A feeder that moves to a site with feeders after another table has dropped the removed rows loses its inhibit (repro/feeders/later_move_loses_inhibit.py, an expected failure).
-The two tables of that change equal those of a run in which the feeder is really new. Inhibiting the whole site more often was tried in the second fix, and left ordered load on (N932).
-A search for the name in the earlier epochs, with an inhibit of only that feeder, has not been tried. It would miss a renamed feeder, and epochs beyond the retention.
+- **Found by** a model review of the limits. On real processes, the inhibited breaker opened.
+- **Cause:** the comparison needed the removed rows in the previous epoch.
+- **Fix:** the member searches all its epochs for them. The tables of a move equal those of a really new feeder, so it inhibits both, but only the feeders with new names.
+  Its other feeders are shed as before the change. That needs a rise of its number of feeders, or a name of the removed rows that it has never had. No format changes.
+  The check waits while a gap is open, because it advances the stored epoch, which would hide an inheritance within the gap.
+
+| Rejected option | Reason |
+|---|---|
+| Inhibit the whole site | It left ordered load on (N932) |
+| Search only for the name | It misses a renamed feeder, as in the script |
+| Count each new name and point | A table without points gives both to a renamed feeder, so a general renaming would inhibit the fleet |
+| Stop after as many additions as the removed site had rows | A really new feeder would use up the count |
+
+- **Cost:** once a site with feeders has been removed, each feeder that is added to a member needs `gridpact inhibit off --feeder`. So does one after any removal whose epochs the member no longer holds.
+  A new disk with a cluster file from before the addition needs it again.
+- **Limit:** a moved feeder that gets a new name, and replaces another feeder in the same change, has the tables of a renaming.
+- **Tests:** `TestFeederThatCanComeFromAnEarlierRemovalIsInhibited`, `TestLateMoveFromARemovedSiteInhibitsOnlyTheNewFeeder`, repro/feeders/later_move_loses_inhibit.py.
+
+## What remains of N931
+
+A site that has skipped an unrelated new feeder and a removal is inhibited until it has the epochs between (`TestKnownIssueUnrelatedFeederInhibitsASiteUntilCatchUp`).
+Until then it holds the same two epochs as in a run in which the feeder has moved, where a command would open an inhibited breaker.

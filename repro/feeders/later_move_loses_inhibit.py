@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected failure: N845
-"""A crew inhibits a feeder, whose site is then removed. An unrelated table follows, and a later one gives that feeder to
+"""N845: a crew inhibits a feeder, whose site is then removed. An unrelated table follows, and a later one gives that feeder to
 a member with feeders. The operator orders 7 MW.
 
 Expected: the breaker stays closed. --control omits the unrelated table.
