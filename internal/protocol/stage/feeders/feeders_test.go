@@ -41,7 +41,7 @@ func newFixture(id model.NodeID, unlisted ...model.NodeID) *fixture {
 
 func newTopologyFixture(topology *overlay.Topology, id model.NodeID, unlisted ...model.NodeID) *fixture {
 	f := &fixture{Fixture: componenttest.New(topology, id)}
-	f.Feeders = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{})
+	f.Feeders = feeders.New(f.Context, f.Decisions.Table, completeHistory{}, feeders.Stored{})
 	f.members = f.NewRoster(f.Slot-1, 1, roster.Roster{Unlisted: unlisted})
 	return f
 }
@@ -210,7 +210,7 @@ func TestWitnessesCopyIsReadAgainstTheTableInForce(t *testing.T) {
 		current := f.Decisions.Topology
 		cluster.Policy.Feeders[0] = outdated
 		f.Decisions.Topology = overlay.NewTopology(cluster)
-		f.Feeders = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{Disk: model.DiskEmpty})
+		f.Feeders = feeders.New(f.Context, f.Decisions.Table, completeHistory{}, feeders.Stored{Disk: model.DiskEmpty})
 		f.HandleWitness(witnesses[0], &wire.Witness{
 			Site: feederSite, IsInhibitStamp: true, IsReply: true, Report: allocation.Report{OffKilowatts: 8000}, OffPoints: model.PointSet{0, 100},
 		})
@@ -220,3 +220,8 @@ func TestWitnessesCopyIsReadAgainstTheTableInForce(t *testing.T) {
 		testutil.RequireEqual(t, name+": off kW", f.GetReport(f.Decisions.FindDecided(f.Slot-1)).OffKilowatts, 8000)
 	}
 }
+
+// completeHistory implements feeders.History without gaps.
+type completeHistory struct{}
+
+func (completeHistory) MayLackSlots(_, _ model.Slot) bool { return false }

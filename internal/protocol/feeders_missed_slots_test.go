@@ -1,0 +1,139 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/stage/feeders"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+const returningSite, missedEventShedCount = 8, 12
+
+// returnSummary describes the totals during 10 s after the return of a site.
+type returnSummary struct {
+	// maxShedKilowatts omits the totals that count a site as unknown.
+	maxShedKilowatts int64
+	maxAgeSlots      model.Slot
+}
+
+func (c *feederCluster) observeReturn(observer model.NodeID) (summary returnSummary) {
+	for range 40 {
+		c.runEquipment(model.SlotDuration)
+		status := c.getStatus(observer)
+		if summary.maxAgeSlots = max(summary.maxAgeSlots, status.Slot-status.Feeders.Slot); status.Feeders.UnknownSiteCount == 0 {
+			summary.maxShedKilowatts = max(summary.maxShedKilowatts, status.Feeders.ShedKilowatts)
+		}
+	}
+	return summary
+}
+
+// stopSitesAcrossEvents stops returningSite and its witnesses from one event into the next, and returns them.
+func (c *feederCluster) stopSitesAcrossEvents() []model.NodeID {
+	c.orderFeeders(missedEventShedCount)
+	absent := append(c.members[0].engine.GetFleet().ListWitnesses(returningSite), returningSite)
+	c.stopMembers(absent...)
+	c.orderFeeders(0)
+	c.orderFeeders(missedEventShedCount)
+	c.runEquipment(time.Minute)
+	return absent
+}
+
+// BR4. The other sites have shed the whole order, so any further shed load is that of the earlier event.
+func TestFeederOfAnEarlierEventIsNotShedBeforeCatchUp(t *testing.T) {
+	for name, witnessLead := range map[string]time.Duration{"common return": 0, "witnesses return first": 5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			c := startFeederCluster(t, model.Policy{})
+			absent := c.stopSitesAcrossEvents()
+			observer := c.listRunning()[0]
+			c.startMembers(absent[:len(absent)-1]...)
+			c.runEquipment(witnessLead)
+			c.startMembers(returningSite)
+			for range 40 {
+				c.runEquipment(model.SlotDuration)
+				testutil.RequireEqual(t, "shed kW", c.getStatus(observer).Feeders.ShedKilowatts, missedEventShedCount*feederKilowatts)
+			}
+			testutil.RequireEqual(t, "unlisted sites", len(c.getStatus(observer).Unlisted), 0)
+		})
+	}
+}
+
+func (c *feederCluster) dropBatches() {
+	c.loseMessages(func(_, to model.NodeID, message wire.Message) bool {
+		_, isBatch := message.(*wire.Batch)
+		return isBatch && to == returningSite
+	})
+}
+
+func TestSiteCountsAsUnknownWhileItsCatchUpIsStalled(t *testing.T) {
+	c := startFeederCluster(t, model.Policy{})
+	absent := c.stopSitesAcrossEvents()
+	observer := c.listRunning()[0]
+	c.dropBatches()
+	c.startMembers(absent...)
+	testutil.RequireEqual(t, "highest shed kW without an unknown site", c.observeReturn(observer).maxShedKilowatts <= missedEventShedCount*feederKilowatts, true)
+	status := c.getStatus(observer)
+	testutil.RequireEqual(t, "totals are current", status.Slot-status.Feeders.Slot <= 8, true)
+	testutil.RequireEqual(t, "unknown sites", status.Feeders.UnknownSiteCount, 1)
+	c.loseMessages(func(_, _ model.NodeID, _ wire.Message) bool { return false })
+	c.runEquipment(20 * time.Second)
+	testutil.RequireEqual(t, "unknown sites after catch-up", c.getStatus(observer).Feeders.UnknownSiteCount, 0)
+}
+
+func TestSiteWithALiveWitnessReportsBeforeCatchUp(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"restart": true, "partition": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startFeederCluster(t, model.Policy{})
+			c.orderFeeders(missedEventShedCount)
+			if c.isolateMember(returningSite); isRestarted {
+				c.stopMembers(returningSite)
+			}
+			c.runEquipment(time.Minute)
+			if c.dropBatches(); isRestarted {
+				c.startMembers(returningSite)
+			}
+			summary := c.observeReturn(0)
+			testutil.RequireEqual(t, "totals are current throughout", summary.maxAgeSlots <= 8, true)
+			testutil.RequireEqual(t, "unknown and unlisted sites", []int{c.getStatus(0).Feeders.UnknownSiteCount, len(c.getStatus(0).Unlisted)}, []int{0, 0})
+			c.requireTotals(missedEventShedCount, 0)
+		})
+	}
+}
+
+// restartWithWitnessCopies stops the running members for a minute, and then starts all members with storedCopies.
+func (c *feederCluster) restartWithWitnessCopies(storedCopies map[model.NodeID]feeders.StoredCopies) {
+	c.stopMembers(c.listRunning()...)
+	c.runEquipment(time.Minute)
+	for id := range model.NodeID(feederSiteCount) {
+		c.startMembers(id)
+		c.members[id].engine.RestoreWitnessCopies(storedCopies[id])
+	}
+}
+
+func (c *feederCluster) collectWitnessCopies(storedCopies map[model.NodeID]feeders.StoredCopies) {
+	for _, id := range c.listRunning() {
+		storedCopies[id] = c.members[id].engine.GetWitnessCopies()
+	}
+}
+
+func TestFeederOfAnEarlierEventIsNotShedAfterAClusterRestart(t *testing.T) {
+	c, storedCopies := startFeederCluster(t, model.Policy{}), map[model.NodeID]feeders.StoredCopies{}
+	c.orderFeeders(missedEventShedCount)
+	c.collectWitnessCopies(storedCopies)
+	c.stopSitesAcrossEvents()
+	c.collectWitnessCopies(storedCopies)
+	c.restartWithWitnessCopies(storedCopies)
+	testutil.RequireEqual(t, "highest shed kW", c.observeReturn(0).maxShedKilowatts, missedEventShedCount*feederKilowatts)
+	c.requireTotals(missedEventShedCount, 4)
+}
+
+func TestClusterRestartInOneEventDoesNotAwaitCatchUp(t *testing.T) {
+	c, storedCopies := startFeederCluster(t, model.Policy{}), map[model.NodeID]feeders.StoredCopies{}
+	c.orderFeeders(missedEventShedCount)
+	c.collectWitnessCopies(storedCopies)
+	c.restartWithWitnessCopies(storedCopies)
+	c.runEquipment(time.Second)
+	c.requireTotals(missedEventShedCount, 0)
+}
