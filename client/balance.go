@@ -8,7 +8,8 @@ type Balance struct {
 	ShortfallKilowatts int64 `json:"shortfall_kw"`
 	Deviation
 	// IsStrandedLoadIncomplete means that StrandedKilowatts is only a lower bound. It is set only in a CommandResult with
-	// a feeder table, where StrandedKilowatts omits the breakers that are closing.
+	// a feeder table, where StrandedKilowatts omits the breakers that are closing. PossiblyStrandedKilowatts, unless 0, is then
+	// the most that can be stranded in addition.
 	IsStrandedLoadIncomplete bool `json:"stranded_incomplete,omitzero"`
 	// Sites lists, in ascending order, the other sites that the marks of the applied slot count out.
 	Sites []AbsentSite `json:"sites"`

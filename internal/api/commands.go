@@ -65,8 +65,11 @@ func (s *service) executeCommand(request *http.Request, command model.Command) (
 		return client.CommandResult{}, err
 	}
 	write := admission.NewWrite(request)
-	var err error
-	if command.Slot, err = s.getCommandSlot(request, admission.GetEarliestArrival(request)); err == nil {
+	previous, err := s.backend.GetStatus(request.Context())
+	if err == nil {
+		command.Slot, err = getCommandSlot(request, admission.GetEarliestArrival(request), previous.Slot)
+	}
+	if err == nil {
 		command.SentAfterSlot, err = parseEarliestSlot(request, command.Slot)
 	}
 	if err == nil {
@@ -106,7 +109,7 @@ func (s *service) executeCommand(request *http.Request, command model.Command) (
 		}
 		balance := computeBalance(s.backend.GetConfiguration(), &status, kilowatts)
 		if status.Feeders.FeederCount > 0 {
-			balance.StrandedKilowatts, balance.IsStrandedLoadIncomplete = s.fetchStrandedLoad(ctx, &status, kilowatts)
+			s.fetchStrandedLoad(ctx, &balance, &previous, &status, kilowatts)
 		}
 		if balance.ShortfallKilowatts > 0 || balance.StrandedKilowatts > 0 || balance.IsStrandedLoadIncomplete || len(balance.Sites) > 0 {
 			result.Balance = &balance
@@ -116,15 +119,14 @@ func (s *service) executeCommand(request *http.Request, command model.Command) (
 }
 
 // getCommandSlot returns the slot that the request states, or else the one in which it reached the host, at receivedAt.
-func (s *service) getCommandSlot(request *http.Request, receivedAt time.Time) (model.Slot, error) {
-	status, err := s.backend.GetStatus(request.Context())
-	receiveSlot := inbound.ConvertToSlot(receivedAt, status.Slot)
+func getCommandSlot(request *http.Request, receivedAt time.Time, currentSlot model.Slot) (model.Slot, error) {
+	receiveSlot := inbound.ConvertToSlot(receivedAt, currentSlot)
 	values := request.Header.Values(client.CommandSlotHeader)
-	if err != nil || len(values) == 0 {
-		return receiveSlot, err
+	if len(values) == 0 {
+		return receiveSlot, nil
 	}
 	// The client can have read its slot from a controller whose clock is slightly ahead.
-	slot, err := parseInteger(client.CommandSlotHeader, strings.Join(values, ","), 1, int64(status.Slot)+1)
+	slot, err := parseInteger(client.CommandSlotHeader, strings.Join(values, ","), 1, int64(currentSlot)+1)
 	if err != nil {
 		return 0, jsonreply.NewError(http.StatusBadRequest, "%v", err)
 	}

@@ -7,32 +7,39 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/api/fleetview"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 )
 
 // absentLoadTimeout bounds the delay that the witnesses' answers add to the reply to a command.
 const absentLoadTimeout = time.Second
 
-// fetchStrandedLoad returns the load that is known to be stranded after a command that leads to outputKilowatts, without
-// that of closing breakers. isIncomplete means that kilowatts is only a lower bound.
-func (s *service) fetchStrandedLoad(ctx context.Context, status *model.Status, outputKilowatts uint32) (kilowatts int64, isIncomplete bool) {
+// fetchStrandedLoad sets the range of the load that stays off after a command that leads to outputKilowatts.
+// previous is the status before the command. The lower bound omits closing breakers. Incomplete totals give no upper bound.
+func (s *service) fetchStrandedLoad(ctx context.Context, balance *client.Balance, previous, status *model.Status, outputKilowatts uint32) {
 	totals := &status.Feeders
-	measuredKilowatts := totals.StrandedKilowatts - totals.ClosingKilowatts
-	isIncomplete = totals.UnknownSiteCount > 0 || fleetview.IsMeasurementOutdated(int64(totals.Slot), int64(status.Slot))
+	balance.StrandedKilowatts = totals.StrandedKilowatts - totals.ClosingKilowatts
+	// Totals from before a rise that this command ends lack the feeders that it has opened.
+	previousKilowatts := shares.GetEquipmentKilowatts(&s.backend.GetConfiguration().Cluster, previous.Output.Kilowatts)
+	precedesRise := max(totals.OutputKilowatts, outputKilowatts) < previousKilowatts && totals.Slot < previous.Slot
+	hasUpperBound := totals.UnknownSiteCount == 0 && !precedesRise && !fleetview.IsMeasurementOutdated(int64(totals.Slot), int64(status.Slot))
 	// The load that a fall strands at absent sites is at first shed in the totals, and then closing.
 	isFalling := totals.OutputKilowatts > outputKilowatts || totals.ClosingKilowatts > 0
-	if !isFalling && outputKilowatts > 0 {
-		return measuredKilowatts, isIncomplete
+	if isFalling || outputKilowatts == 0 {
+		// The totals do not show how much of the absent sites' load they have as stranded, so a sum could count it twice.
+		balance.StrandedKilowatts = max(balance.StrandedKilowatts, s.fetchAbsentFeederLoad(ctx, status, outputKilowatts))
 	}
-	// The totals do not show how much of the absent sites' load is part of measuredKilowatts, so a sum could count it twice.
-	kilowatts = max(measuredKilowatts, s.fetchAbsentFeederLoad(ctx, status, outputKilowatts))
-	// Any other open feeder can stay open too, such as an inhibited one. The totals show that after the breaker timeout.
-	openKilowatts := totals.ShedKilowatts + totals.PendingKilowatts + totals.StrandedKilowatts
-	return kilowatts, isIncomplete || isFalling && kilowatts < openKilowatts
+	if isFalling && hasUpperBound {
+		// Any open feeder that the output does not need can stay open, such as an inhibited one. The totals show that after the breaker timeout.
+		surplusKilowatts := max(totals.ShedKilowatts-int64(outputKilowatts), 0) + totals.PendingKilowatts + totals.StrandedKilowatts
+		balance.PossiblyStrandedKilowatts = max(surplusKilowatts-balance.StrandedKilowatts, 0)
+	}
+	balance.IsStrandedLoadIncomplete = !hasUpperBound || balance.PossiblyStrandedKilowatts > 0
 }
 
 // fetchAbsentFeederLoad returns the stranded load of the unlisted, the fenced and the removed sites at outputKilowatts,

@@ -44,11 +44,12 @@ func (s *service) checkWriteAge(request *http.Request) error {
 	if len(request.Header.Values(client.CommandSlotHeader)) == 0 {
 		return nil
 	}
-	slot, err := s.getCommandSlot(request, time.Now())
+	receivedAt := time.Now()
+	status, err := s.backend.GetStatus(request.Context())
 	if err != nil {
 		return err
 	}
-	status, err := s.backend.GetStatus(request.Context())
+	slot, err := getCommandSlot(request, receivedAt, status.Slot)
 	if oldest := status.Slot - model.CommandLifetimeSlots + 1; err == nil && slot < oldest {
 		return jsonreply.NewError(http.StatusConflict, "the request has expired: %s=%d, expected at least %d",
 			client.CommandSlotHeader, slot, oldest)

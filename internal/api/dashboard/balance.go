@@ -58,9 +58,12 @@ func ListBalanceNotices(balance *client.Balance) (notices []webpage.Notice) {
 			formatKilowatts(strandedKilowatts))})
 	}
 	if balance.IsStrandedLoadIncomplete {
+		text := "It is not known yet whether all other breakers close."
+		if balance.PossiblyStrandedKilowatts > 0 {
+			text += fmt.Sprintf(" At most %s can stay off.", formatKilowatts(balance.StrandedKilowatts+balance.PossiblyStrandedKilowatts))
+		}
 		notices = append(notices, webpage.Notice{
-			Level: webpage.LevelWarning, Title: "Not final.",
-			Text: "It is not known yet whether all other breakers close. After the breaker timeout, gridpact fleet shows what stays off.",
+			Level: webpage.LevelWarning, Title: "Not final.", Text: text + " After the breaker timeout, gridpact fleet shows what stays off.",
 		})
 	}
 	for _, kind := range deviationKinds {
