@@ -39,13 +39,24 @@ This was listed as a limit, but the runs differ: the other controllers' history 
 
 **Test:** `TestReleaseThatAllWitnessesMissStrandsTheOpenFeeder`.
 
-**What remains:** the feeder counts as shed from the site's return until catch-up has fetched that slot. Once all controllers have pruned it, a run with one long event
-and a run with two leave the same state everywhere.
+Once all controllers have pruned that slot, a run with one long event and a run with two leave the same state everywhere.
 
-**Cause of the rest:** the site reports its stored feeders as off at once, although it lacks slots since its stored output. A witness's `ReleaseSlot` of 0 does not say whether it has seen those slots.
+## Until catch-up has the slot
 
-**Attempt, not adopted:** the site's report is unknown while it has off load and its history lacks such a slot. That removed the symptom in the engine's tests.
-But an unknown report stops the corrections of the whole fleet, after each restart in an event: for 4 to 9 slots there, and without a bound if a slot is pruned or stays undecided.
-A usable fix waits only if no witness has seen the slots, which needs a new field in `Witness`.
+The totals had 104 MW for an order of 96 MW in one sample. After a restart of the whole cluster they had 128 MW, and two further breakers opened for 2 s (both simulated).
 
-**Expected failure:** `TestFeederOfAnEarlierEventIsNotShedBeforeCatchUp`. The totals have 104 MW for an order of 96 MW in one sample of 250 ms (simulated).
+**Cause:** the site reported its stored feeders as off at once, although it lacked slots since its stored output.
+
+**Fix:** a site with open feeders that has missed slots asks its witnesses for their copies, by repeating the request for its stamp. A listed witness that still counts the load as off confirms the event.
+Without that, the site's report is unknown until catch-up has the slots, for at most 10 slots after the action delay. It withholds the report from the witnesses meanwhile, or they would confirm its own statement.
+After that time it reports the load, and the totals count it as an unknown site until catch-up ends. No message has a new field.
+
+**First attempt, not adopted:** an unknown report whenever the history lacks such a slot. That stopped the fleet's corrections for 4 to 9 slots after each restart in an event, and without a bound for a slot that stays undecided.
+
+**Not chosen:** reporting the load as stranded would shed it again after each restart of the cluster. Reporting it as unverified would keep other feeders open during a long catch-up.
+
+**Cost:** one exchange with each witness after a return in an event. The first totals after a restart of the cluster come one slot later. Without a confirmation, corrections wait up to 2.75 s on the reference link; rises do not.
+
+**Limit (by reading):** a witness confirms by its [basis](../../docs/protocol/feeders.md#witnesses), or before its first decision by its stored copy. So in a restart of the cluster, a witness that has missed the release and starts last can confirm wrongly. Catch-up then corrects that, as before.
+
+**Tests:** internal/protocol/feeders_missed_slots_test.go.

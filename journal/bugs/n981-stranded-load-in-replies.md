@@ -11,10 +11,12 @@ Found by a model tester of the replies and alerts, on real processes with a feed
 **Fix:** both commands use `fetchStrandedLoad`. Its figure is the larger of the measured stranded load without the closing one, and the absent sites' load. A sum could count a site twice.
 The reply precedes the breakers' movement, and the totals count an inhibited open feeder as shed until the window leaves it. So the reply has `stranded_incomplete` while further load is open in a fall, or the totals are outdated or lack a site.
 
-**Not exact:** the first reply in N983 has 0 kW with that flag, and the second 8,000 kW. The reply in N984 still has 5,000 kW, now with the flag.
+**The range:** at the time of the reply, a run in which a breaker will stick and one in which it will close are equal, so no exact figure exists yet. The reply therefore has the upper bound too, as `possibly_stranded_kw`:
+the open load that the output does not need. On real processes, N983 now gives 0 to 8,000 kW and then 8,000 kW, and N984 gives 5,000 to 8,000 kW.
+Totals that are outdated, lack a site or precede a rise give no upper bound. The last case had no flag either: a release directly after an order.
 
 **Options:** the first attempt set the flag only for missing answers, and left the first reply in N983 without any sign. Waiting for the totals to settle would give exact figures, but delays the confirmation of a release by up to the breaker timeout. It was not built.
 
 **Cost:** the reply to a healthy release or lower order has the flag too, and the CLI prints `NOT FINAL`. With absent sites, the reply to an order during a fall waits up to 1 s for their witnesses.
 
-**Test:** `TestCommandReplyHasKnownStrandedLoad`.
+**Tests:** `TestCommandReplyHasKnownStrandedLoad`, `TestReleaseDirectlyAfterARiseStatesNoUpperBound`.

@@ -142,7 +142,7 @@ func TestPageGivesTheRangeOfASiteThatHasMissedChanges(t *testing.T) {
 		state.Status.Unlisted, state.Status.InMaintenance, state.Status.Fenced = nil, nil, nil
 	})
 	page := openFleetPage(t, startServer(t, controller, ""))
-	page.WaitForText("#notices", "The shed load of 2 absent sites is unknown", "Missed changes.")
+	page.WaitForText("#notices", "The shed load of 2 absent or returning sites is unknown", "Missed changes.")
 	page.WaitForText("#figures", "Short\n2.0 to 3.5 MW", "Stranded\n0.4 to 1.1 MW")
 	page.setField("name-filter", "016")
 	page.WaitForText("#sites", "0.5 to 2.0 MW\t0 to 1.5 MW\t0 to 0.7 MW", "unknown\t2.0 MW\t0.4 MW\t0 MW\tslots since its last known contact are missing")

@@ -138,7 +138,7 @@ func ListNotices(fleet *client.Fleet) (notices []webpage.Notice) {
 	addWarning(fleet.Shadow, "Shadow mode.", "Equipment sees 0 MW, whatever is ordered.")
 	addWarning(fleet.UnknownShareCount > 0, "Incomplete.", fmt.Sprintf(
 		"The shed load of %s is unknown here, so more load can be shed or stranded than shown.",
-		webpage.FormatCount(fleet.UnknownShareCount, "absent site")))
+		webpage.FormatCount(fleet.UnknownShareCount, "absent or returning site")))
 	addWarning(fleet.LaterDeviation != client.LaterDeviation{}, "Missed changes.",
 		"The ranges include the outputs since each absent site's last contact, which a peer can have passed to it.")
 	addWarning(fleet.IsLiveCountUncertain, "Live sites unverified.",
