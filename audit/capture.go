@@ -30,6 +30,8 @@ type capture struct {
 	ring       []byte
 	ringOffset int
 	traffic    map[Slot]map[int]Traffic
+	// boundaryOffsets is Record.BoundaryOffsets.
+	boundaryOffsets map[Slot]map[int]time.Duration
 }
 
 // listCaptureFilter returns a BPF program that accepts the start of each outgoing IPv4 packet with the UDP protocol.
@@ -65,7 +67,7 @@ func openCapture() (*capture, error) {
 			Block_size: captureBlockBytes, Block_nr: captureRingBytes / captureBlockBytes, Frame_size: captureFrameBytes, Frame_nr: captureRingBytes / captureFrameBytes,
 		}),
 		unix.Bind(descriptor, &unix.SockaddrLinklayer{Protocol: allProtocols}))
-	opened := &capture{descriptor: descriptor, traffic: map[Slot]map[int]Traffic{}}
+	opened := &capture{descriptor: descriptor, traffic: map[Slot]map[int]Traffic{}, boundaryOffsets: map[Slot]map[int]time.Duration{}}
 	if err == nil {
 		opened.ring, err = unix.Mmap(descriptor, 0, captureRingBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	}
@@ -83,8 +85,9 @@ func (c *capture) readFrames() {
 			return
 		}
 		sourcePort := binary.BigEndian.Uint16(c.ring[c.ringOffset+int(header.Net)+sourcePortOffset:])
-		slot := getSlot(Instant(header.Sec)*time.Second + Instant(header.Nsec))
-		c.addDatagram(slot, int(sourcePort)-basePort, int64(header.Len))
+		sentAt, sender := Instant(header.Sec)*time.Second+Instant(header.Nsec), int(sourcePort)-basePort
+		c.addDatagram(getSlot(sentAt), sender, int64(header.Len))
+		c.updateBoundaryOffset(sentAt, sender)
 		atomic.StoreUint32(&header.Status, unix.TP_STATUS_KERNEL)
 		c.ringOffset = (c.ringOffset + captureFrameBytes) % len(c.ring)
 	}
@@ -95,6 +98,17 @@ func (c *capture) addDatagram(slot Slot, sender int, sizeBytes int64) {
 		c.traffic[slot] = map[int]Traffic{}
 	}
 	c.traffic[slot][sender] = addTraffic(c.traffic[slot][sender], Traffic{Datagrams: 1, Bytes: sizeBytes})
+}
+
+func (c *capture) updateBoundaryOffset(sentAt Instant, sender int) {
+	slot := getSlot(sentAt + slotLength/2)
+	if c.boundaryOffsets[slot] == nil {
+		c.boundaryOffsets[slot] = map[int]time.Duration{}
+	}
+	offset := sentAt - slot.getStart()
+	if nearest, found := c.boundaryOffsets[slot][sender]; !found || offset.Abs() < nearest.Abs() {
+		c.boundaryOffsets[slot][sender] = offset
+	}
 }
 
 // closeSocket also fails if the ring has overflowed.
@@ -112,7 +126,7 @@ func (c *cluster) recordTraffic(ctx context.Context, source *capture) {
 		source.readFrames()
 	}
 	source.readFrames()
-	c.record.Traffic = source.traffic
+	c.record.Traffic, c.record.BoundaryOffsets = source.traffic, source.boundaryOffsets
 	if err := source.closeSocket(); err != nil {
 		c.addError("%v", err)
 	}

@@ -18,7 +18,7 @@ func TestCaptureSeparatesDatagramsBySenderAndExactlyAtTheSlotBoundary(t *testing
 	senders := []uint16{3, 3, 3, 4, 4}
 	source := &capture{
 		ring: make([]byte, len(sendTimes)*captureFrameBytes), ringOffset: captureFrameBytes,
-		traffic: map[Slot]map[int]Traffic{},
+		traffic: map[Slot]map[int]Traffic{}, boundaryOffsets: map[Slot]map[int]time.Duration{},
 	}
 	for index, sentAt := range sendTimes {
 		frame := source.ring[index*captureFrameBytes:]
@@ -33,5 +33,9 @@ func TestCaptureSeparatesDatagramsBySenderAndExactlyAtTheSlotBoundary(t *testing
 	expected := map[Slot]map[int]Traffic{slot - 1: {3: {2, 200}}, slot: {3: {1, 100}, 4: {1, 100}}, slot + 1: {4: {1, 100}}}
 	if !reflect.DeepEqual(source.traffic, expected) {
 		t.Errorf("traffic=%v, expected %v", source.traffic, expected)
+	}
+	expectedOffsets := map[Slot]map[int]time.Duration{slot: {3: 0, 4: 1}, slot + 1: {4: 0}}
+	if !reflect.DeepEqual(source.boundaryOffsets, expectedOffsets) {
+		t.Errorf("boundaryOffsets=%v, expected %v", source.boundaryOffsets, expectedOffsets)
 	}
 }

@@ -27,6 +27,10 @@ type standingProposal struct {
 
 func (r *request) isStanding() bool { return r.Modbus || r.SlotCount > 1 }
 
+func (r *request) isUnconfirmedOneSlot() bool {
+	return r.Unconfirmed && !r.Withdrawal && !r.isStanding()
+}
+
 func (r *request) getOutcome() Outcome {
 	return Outcome{Decided: true, SetpointKilowatts: r.SetpointKilowatts, Proposer: r.process.Controller}
 }
@@ -74,8 +78,13 @@ func (c *checker) checkProposals(requests []*request) map[Slot][]standingProposa
 		first, last, lastCertain := sent.getStandingRange()
 		certainLimit, possibleLimit := c.getLastUncommandedSlots(sent)
 		last, lastCertain = min(last, possibleLimit), min(lastCertain, certainLimit)
+		firstCertain := first + sent.uncertainty
+		if sent.isUnconfirmedOneSlot() {
+			// Its reply waits for the decision, so the time of the request gives the tighter bound.
+			firstCertain = min(firstCertain, c.getLastEntrySlot(sent.process, sent.Proposal))
+		}
 		for slot := first; slot <= min(last, newestOutcome); slot++ {
-			standing[slot] = append(standing[slot], standingProposal{sent, slot >= first+sent.uncertainty && slot <= lastCertain})
+			standing[slot] = append(standing[slot], standingProposal{sent, slot >= firstCertain && slot <= lastCertain})
 		}
 	}
 	for _, process := range c.Processes {
@@ -154,17 +163,25 @@ func (c *checker) checkOneSlotReply(sent *request) {
 	}
 }
 
+// getLastEntrySlot returns the latest slot that an unconfirmed proposal can have entered at a process without a fault.
+// The reply does not name the slot, and the request can have arrived after the cut-off.
+func (c *checker) getLastEntrySlot(process *Process, proposal Proposal) Slot {
+	// A write can wait this long in case its client has closed the connection.
+	const closeWaitTime = 20 * time.Millisecond
+	lastSlot := getSlot(proposal.Sent+closeWaitTime+roundLagLimit+c.HostLag[getSlot(proposal.Sent)]) + c.getStrides(interval{proposal.Sent, proposal.Received}).last
+	if c.hasSlowLink(process, proposal.Sent) {
+		lastSlot++
+	}
+	return lastSlot
+}
+
 // mayLackEffect reports whether a command that ends the requests of process, or the lack of confirming sites, can have kept proposal from the output.
 func (c *checker) mayLackEffect(process *Process, proposal Proposal) bool {
 	isEnded := slices.ContainsFunc(c.Commands, func(command Command) bool {
 		period := command.getPeriod()
 		return command.endsRequestsOf(process.Controller) && period.first <= getSlot(proposal.Received)+1 && proposal.FirstSlot <= period.last
 	})
-	// The reply does not name the slot, and the request can have arrived after the cut-off.
-	lastSlot := getSlot(proposal.Sent+roundLagLimit+c.HostLag[getSlot(proposal.Sent)]) + c.getStrides(interval{proposal.Sent, proposal.Received}).last
-	if c.hasSlowLink(process, proposal.Sent) {
-		lastSlot++
-	}
+	lastSlot := c.getLastEntrySlot(process, proposal)
 	for slot := proposal.FirstSlot; slot <= lastSlot && !proposal.Modbus && proposal.SlotCount == 1; slot++ {
 		if outcome := c.outcomes[slot]; c.getConfirmationCount(slot) > 1 && (!outcome.Decided || outcome.SetpointKilowatts < proposal.SetpointKilowatts) {
 			return true

@@ -62,21 +62,36 @@ func (c *checker) checkStrides(requests []*request, standing map[Slot][]standing
 		}
 		// The acknowledgements of the next instance carry the counts. counts-kernel compares their values.
 		// An instance that a later one has overtaken has no output, and gets its mark from that one.
-		_, isAcknowledged := c.outputs[slot-slot%stride+stride]
-		// A send that spans a slot boundary leaves its controller uncounted for at most two instances. Under a stride, any phase can meet a boundary.
+		instance := slot - slot%stride
+		_, isAcknowledged := c.outputs[instance+stride]
+		// A send that spans a slot boundary leaves its controller uncounted for the instances on both sides. The evidence of one
+		// is not conclusive, so the number of such controllers and instances is limited too.
 		hasSpanningSends := len(uncounted[slot]) > 0 && len(uncounted[slot]) <= 1+c.ControllerCount/100 && !slices.ContainsFunc(uncounted[slot], func(controller int) bool {
-			return slices.Contains(uncounted[slot-stride], controller) && slices.Contains(uncounted[slot+stride], controller)
+			return !c.maySendAcrossBoundary(controller, slotRange{instance, instance + stride}) ||
+				slices.Contains(uncounted[slot-stride], controller) && slices.Contains(uncounted[slot+stride], controller)
 		})
 		if isAcknowledged && !c.verify(strideCountsCheck, hasCompleteCounts[slot] || hasSpanningSends) {
-			c.addFinding(strideCountsCheck, slot, "no controller has complete counts at stride_slots=%d", stride)
+			c.addFinding(strideCountsCheck, slot, "no controller has complete counts at stride_slots=%d; uncounted=%v", stride, uncounted[slot])
 		}
 	}
 	for _, sent := range requests {
 		// Only these replies name a first slot.
 		if sent.isConfirmed() && !sent.Modbus && !sent.Withdrawal {
 			c.checkStrideProposal(sent, standing[sent.FirstSlot])
+		} else if sent.isUnconfirmedOneSlot() {
+			c.checkUnconfirmedStrideProposal(sent)
 		}
 	}
+}
+
+// maySendAcrossBoundary reports whether the kernel sent a datagram of controller within the host lag of the start of one of slots.
+func (c *checker) maySendAcrossBoundary(controller int, slots slotRange) bool {
+	for slot := slots.first; slot <= slots.last; slot++ {
+		if offset, found := c.BoundaryOffsets[slot][controller]; found && offset.Abs() <= max(c.HostLag[slot-1], c.HostLag[slot]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *checker) checkStrideProposal(sent *request, standing []standingProposal) {
@@ -92,12 +107,33 @@ func (c *checker) checkStrideProposal(sent *request, standing []standingProposal
 	if !isCertain || c.getConfirmationCount(slot) > 1 {
 		return
 	}
-	// A later slot can be due first if the action delay falls.
-	isApplied, delays := c.appliedAt[slot] != 0, c.getActionDelays(slot)
-	if !c.verify(strideProposalCheck, c.outputs[slot] >= sent.SetpointKilowatts && (isApplied || delays.first < delays.last)) {
+	if !c.verify(strideProposalCheck, c.hasEffect(slot, sent.SetpointKilowatts)) {
 		c.addFinding(strideProposalCheck, slot, "controller %d named it as first_slot of %d kW; output=%d kW, applied=%t",
-			controller, sent.SetpointKilowatts, c.outputs[slot], isApplied)
+			controller, sent.SetpointKilowatts, c.outputs[slot], c.appliedAt[slot] != 0)
 	}
+}
+
+// checkUnconfirmedStrideProposal covers the proposals for one slot that get status 504, as each lost one does. That reply names no slot.
+func (c *checker) checkUnconfirmedStrideProposal(sent *request) {
+	lastSlot, stride := c.getLastEntrySlot(sent.process, sent.Proposal), c.getStableStride(sent.FirstSlot)
+	lastUncommandedSlot, _ := c.getLastUncommandedSlots(sent)
+	if stride <= 1 || c.getStableStride(lastSlot) != stride || c.getConfirmationCount(lastSlot) > 1 || lastSlot > min(lastUncommandedSlot, getSlot(sent.process.Killed)) {
+		return
+	}
+	hasEffect := false
+	for slot := sent.FirstSlot; slot <= lastSlot; slot++ {
+		hasEffect = hasEffect || slot%stride == 0 && c.hasEffect(slot, sent.SetpointKilowatts)
+	}
+	if !c.verify(strideProposalCheck, hasEffect) {
+		c.addFinding(strideProposalCheck, sent.FirstSlot, "controller %d answered %d kW with status 504, and no instance up to slot %d was applied with that value",
+			sent.process.Controller, sent.SetpointKilowatts, lastSlot)
+	}
+}
+
+// hasEffect reports whether slot has an output of at least kilowatts, and is applied. A later slot can be due first if the action delay falls.
+func (c *checker) hasEffect(slot Slot, kilowatts int64) bool {
+	delays := c.getActionDelays(slot)
+	return c.outputs[slot] >= kilowatts && (c.appliedAt[slot] != 0 || delays.first < delays.last)
 }
 
 // checkStrideEnd checks that the stride falls to the minimum that the declared links need.

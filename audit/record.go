@@ -21,7 +21,7 @@ type Slot int64
 const (
 	slotLength     = 250 * time.Millisecond
 	knowledgeDepth = 2
-	recordVersion  = 7
+	recordVersion  = 8
 	never          = Instant(math.MaxInt64 / 2) // Halved so that adding a duration cannot overflow.
 	noProcess      = -1
 )
@@ -59,6 +59,8 @@ type Record struct {
 	ExcludedLists [][]int
 	// Traffic has the datagrams that the kernel sent, by slot and by the controller that owns the source port.
 	Traffic map[Slot]map[int]Traffic
+	// BoundaryOffsets has, by slot and by sender, the time from the slot's start to the nearest datagram that the kernel sent within half a slot of it.
+	BoundaryOffsets map[Slot]map[int]time.Duration
 	// Coordinators has the holders of that role in each slot, as one controller reported them.
 	Coordinators map[Slot][]int
 	// HostLag is the longest timer delay that the audit itself had in each slot.
