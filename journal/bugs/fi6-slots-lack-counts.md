@@ -37,6 +37,13 @@
 An acknowledgement has room for the counts of four slots, and states only those back to the last multiple of four. Stating all four whenever an earlier slot was late and lacks its total
 left 100 slots without counts instead of 135, in 24 simulated outages of 2 s on 21 sites. It was not kept: a longer outage needs a further message that names its slots.
 
+## An instance whose last slot is silent
+
+- **Found by** a model review, with the audit's `stride-counts` on 15 to 25 real processes. After each of 7 repairs of the links, 3 to 5 instances of the remaining stride had no counts.
+- **Cause,** traced in the simulator: each instance then ends within its first slots, so nobody sends in its last one. `takeTotals` takes 0 datagrams in the slot before the anchor for a statement without counts, and drops the totals of all four slots.
+- **Tried:** without that condition, the test's slots have their counts, and two audits of 15 and 25 real processes pass, with 1,012 slots under a stride. The condition before it already rejects a statement that counts nobody.
+- **Test:** `TestKnownIssueInstanceWithASilentLastSlotLacksCounts`, an expected failure.
+
 ## A corrected clock
 
 A controller whose clock had stepped back by over 32 s stayed uncounted for 32 s, although it had cleared the counters of those slots. It now counts from the next slot

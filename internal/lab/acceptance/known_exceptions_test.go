@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -24,6 +25,31 @@ func TestKnownIssueLateSlotLacksCompleteCounts(t *testing.T) {
 	result.checkNoOpenSlot()
 	testutil.RequireEqual(t, "slot 30 has complete counts", result.hasCompleteCounts(30), true)
 	testutil.ExpectFailure(t, "T5", "slot 9 has complete counts", result.hasCompleteCounts(9), false, true)
+}
+
+// After the repair, each instance of the remaining stride ends within its first slot, so nobody sends in its last one.
+func TestKnownIssueInstanceWithASilentLastSlotLacksCounts(t *testing.T) {
+	t.Parallel()
+	const firstSlot, endSlot = 152, 160
+	result := runSimulationWithEvents(t, parseScenario(t, `controllers: 15
+max_faults: 3
+slots: 200
+seed: 2
+link: {loss_percent: 0}
+link_overrides: [{target: {all: true}, delay_ms: 5, jitter_ms: 0}]
+faults: [{at_slot: 10, action: link_change, target: {all: true}, link: {delay_ms: 250}, duration_ms: 30000}]`), sim.Options{})
+	result.checkNoOpenSlot()
+	decidedCount, countedCount := 0, 0
+	for slot := model.Slot(firstSlot); slot < endSlot; slot++ {
+		if result.slots[slot].State == report.StateDecided {
+			decidedCount++
+		}
+		if result.hasCompleteCounts(slot) {
+			countedCount++
+		}
+	}
+	testutil.RequireEqual(t, "decided slots under a stride of 4", decidedCount, (endSlot-firstSlot)/4)
+	testutil.ExpectFailure(t, "FI6", "slots with complete counts", countedCount, 0, endSlot-firstSlot)
 }
 
 func TestControllerIsCountedAfterALargeCorrectionOfItsClock(t *testing.T) {
