@@ -24,7 +24,7 @@ Run 2 must shed once marks resume, because its master has had a successful reply
 
 The design adds one case that could be told apart. If a site's offer of 0 kW is decided, and the site fails before the census, its bound stays until `release --absent`.
 1fb2fd03 restored that load, because the decision named the source. An offer now names no source, and nothing but a census lowers a bound.
-`TestUnconfirmedLoweringOfAnAbsentSiteNeedsAnAbsentRelease` has that cost.
+[OU4](bugs/ou4-lowering-restores-nothing.md) has since removed most of that cost, and `TestLoweringOfASiteWithoutDecisionsNeedsAnAbsentRelease` has one case that remains.
 
 ## N105: a rise at the start of an outage
 

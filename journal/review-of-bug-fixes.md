@@ -97,4 +97,6 @@ Of about 1,170 simulated runs of `campaign --feeders`, the stricter feeder check
   It allows 0 kW for a breaker that opened just before the loss of a disk, which hides [N917](bugs/n915-totals-omit-a-site-that-restarts-empty.md).
 - Above 25% loss, one disarmed controller lets any slot keep the previous output. The checker then requires neither a rise nor a fall, only an applied slot in every 10 s.
 - The scenario of N621 reaches its trigger with only one of its three seeds, and does not assert it.
-- Not reviewed: the audit's [new allowances](bugs/ci5-audit-checks-at-large-sizes.md).
+- The specification gives the later protection to every positive write beyond four holders, also at a site that has a bound already. docs/policy.md lets only first holds wait.
+
+The audit's [new allowances](bugs/ci5-audit-checks-at-large-sizes.md) have their verdicts in the [next review](review-of-recovery-fixes.md#changed-tests-and-checks).

@@ -46,7 +46,7 @@ and so rejects one that a later ballot proposes again. With that allowed, 23 mil
 | The [resolved objections](review-of-bug-fixes.md#objections-that-were-resolved), the cost of a configuration in the simulator, the null counts, and all other changed tests | Stricter, or as strict |
 | The audit's `valid-in-time`, `command-reply`, `counts-present`, and its waits between steps | Looser, each for a documented cause. The first two have tests of their boundaries. CI's clusters of 15 get no search time |
 | The audit's search time | Looser by up to 39 s. That figure is derived, and no run has needed it |
-| The audit's `stride-counts` | Too loose: it requires no evidence of a send at a boundary, so a site may be uncounted in two of every three instances. Not tightened, for lack of a measured rate |
+| The audit's `stride-counts` | Too loose: it requires no evidence of a send at a boundary, so a site may be uncounted in two of every three instances. It is [tightened now](#the-audits-checks-of-strides-and-lost-proposals) |
 
 ## A rise that a suspended slot keeps
 
@@ -81,7 +81,56 @@ That is harmless here, because 402 was marked. Whether an outdated census can al
 | `TestLossyCertifierDoesNotDegradeTheQuorum` | The same scenario, seeds and assertions, with a shared function |
 | alerts_test.yaml, metrics_test.go, resent_writes_test.go, and the other changed test files up to 2ef804f4 | Only additions. Each narrowed alert has a case in which it must still fire |
 
+## Each changed check since 55b1d67d, by file
+
+A further model, which wrote none of these changes, compared each file's whole difference with both reviews. Verdicts are by reading, unless a row names a run.
+
+| File | Change | Is the replacement as strict? |
+|---|---|---|
+| specification/holds.go | No exemption beyond 16 inheriting sites; no rounded bound for an idle site or source; `recent` without rounding; `highestPossibleOneSlot` | Stricter. The last now forbids what the old rule required, that an ended standing setpoint stays (OU5). After a renaming of sources, a restarted site has the old allowance |
+| | `mayPaceWrites`, `awaitsDecision` | No, as [the first review](review-of-bug-fixes.md#objections-that-stand) says. Both follow a documented wait, and the first is wider than that |
+| known_mismatch_test.go | Deleted | Yes. The same scenario, 20 seeds and 5 s must now pass between sites with an output, and the rest is an expected failure. Those seeds run without the recovery check, which the old test applied until its first mismatch |
+| falls_test.go | The case "crash" is a test of its own | Stricter: the fall is due 2 slots after the lowering, instead of 6 after a `release --absent`. The other case has only a new name |
+| known_exceptions_test.go | The corrected clock; the seeds of S20 | Yes. The first requires the correct result. The second required one failure in 60 seeds, and now one from seed 160 on, and none in the first 20 |
+| chain.pml, spec/README.md | A promise can pass on a proposal | Stricter. No property has changed, and `passed_round` = 0 gives every former execution. A run gave the eight stated counts of states, and the new variant fails. The two large sizes were not run |
+| audit/check_output_recovery.go | `output-kept` accepts an adopted output | It rejects all that it did, except a newer slot that another process has applied. It also covers a predecessor's adopted output. It does not check that an adopted fall was current |
+| | `isDamped` | No. It exempts up to 20 s, with the figures of docs/protocol/leases.md, and only after an injected slow link |
+| audit/checker_test.go | A lost proposal needs 504 | Stricter for the reply. But that reply hid lost proposals from two other checks; [see below](#the-audits-checks-of-strides-and-lost-proposals) |
+| audit/README.md | | It matches the checks, and now states the six slots of `counts-present`. `stride-end` is stricter |
+| repro/run | It repeats the unexpected results | Yes: the same classification and exit status |
+| pruned_slots_read_pending.py, full_disk_never_prunes.py | The set-up | Yes: the same triggers and results, and each passed a run. The first no longer requires a decided 5,000 kW, so its slot can be a refused one, which pruning treats alike |
+| one_slot_proposal_survives_release.py | It accepts 504, and takes the slot from the clock | Yes for the output, and it passed a run. It no longer shows that the site took the proposal for that slot, because 504 has no `first_slot` |
+| check/feeder_window_changes.go | `closesBreaker`, `sumPendingKilowatts` | Stricter |
+| | `isSurplusLasting` | No. It allows a trim after 12 s at any surplus, where the product needs 16 s and 5%. The remaining load must still cover the output |
+| | The limit of a rotation step; light loads; `lastKilowatts`; `outageAt` | No. Each widens a bound for a documented rule. `lastKilowatts` does so for every metered feeder, not only for one that was closing |
+| check/feeder_fleet.go | `isUnreachable`, `localClosingAt`, `mayBeEstimated` | The first is looser. It needs a silent gateway, or the controller's own report that it can lack inhibits, so a needless report excuses that site until the simulated operator's repair. The other two only serve the new checks |
+| | A new table dates all feeders as changed | No: they are unsettled for the reports' delay. A table changes only at 0 kW, so that affects an event that follows at once |
+
+## The audit's checks of strides and lost proposals
+
+The reviewer of the previous section made these changes. `TestAllowancesNeedTheirCause` has their boundaries, and six of its new cases fail with the earlier checks.
+
+| Check | What passed | Now |
+|---|---|---|
+| `stride-counts` | An uncounted site, without any cause | The packet capture must have a datagram of that site within the host lag of a boundary of that instance's slots. The earlier limits stay |
+| `stride-proposal` | Any lost proposal for one slot: it examined only those with 200, which a lost one no longer gets | After 504, an instance that it can have entered must be applied with that value |
+| `highest` | With a confirmation count of k, the k-1 highest proposals for one slot get 504, and so did not count. A lower setpoint only gave more of them 504 | Such a proposal counts if its time of sending fixes its slot |
+| `proposal-accepted` | A false alarm, once in 1,908 comparisons: it omitted the 20 ms for which a write can wait for its connection's close | That wait is added, which is looser |
+
+The capture cannot show that a process was stalled inside a send. In three runs, a site had a datagram within 5 ms of such a boundary in 21% of its instances, at a median host lag of 3 to 4 ms.
+So about one needless omission in five still passes on a host as busy, and the limits on the number of sites and instances stay.
+
+| Real processes, on two cores | Result |
+|---|---|
+| `stride`, four runs of 15 to 25 controllers | `stride-counts` fails in 104 of 1,798 slots, as it does with the earlier rule. That is [a bug of the product](bugs/fi6-slots-lack-counts.md#an-instance-whose-last-slot-is-silent) |
+| The same with the fix that was tried for it, 15 and 25 controllers | All checks pass, with 1,012 slots |
+| `single-kills` and `rotate-key`, 20 controllers, a confirmation count of 3 | All checks pass. Without the 20 ms, `highest` and `proposal-accepted` each failed once |
+
+No checked slot of these runs had an uncounted site, so only synthetic records reach that allowance. One proposal got 504 under a stable stride, and passed.
+
 ## Limits
+
+A [later review](review-of-stated-limits.md) has the other limits that the docs state.
 
 | Limit | Do two runs cover all of it? |
 |---|---|

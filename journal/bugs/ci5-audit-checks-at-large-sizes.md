@@ -11,12 +11,12 @@
 | `valid-in-time` | It had no allowance for the damping of a flapping site | Exempt only after five exclusions in 8 s on an injected slow link |
 | `command-reply` | A command expires after 4 s, which undeclared 250 ms links can exceed | One 409 after that time is accepted on such a link, and the command is repeated |
 | `counts-present` | A crash can lose counts until the end of the round four slots later | The slot needs six slots without a fault, instead of four |
-| `stride-counts` | A send that spans a slot boundary leaves its site uncounted | One site and 1% of all may be, each for two instances. Three in a row were [N916](n916-spanning-send-invalidates-earlier-counts.md) |
+| `stride-counts` | A send that spans a slot boundary leaves its site uncounted | One site and 1% of all may be, each for two instances, and only [with such a send](../review-of-recovery-fixes.md#the-audits-checks-of-strides-and-lost-proposals). Three in a row were [N916](n916-spanning-send-invalidates-earlier-counts.md) |
 
 ## What is left
 
 Two runs of 100 real processes on three busy cores had 8 and 3 of the steps, among them `stride` and the restarts of all.
 
-- `stride-counts` failed in 72 of 313 slots before these corrections, and in 12 of 292 after them and the fix of N916. Those three instances came at the end of the stride, and were not traced.
+- `stride-counts` failed in 72 of 313 slots before these corrections, and in 12 of 292 after them and the fix of N916. Those three instances came at the end of the stride, and were not traced. Smaller clusters show that symptom [because of a silent slot](fi6-slots-lack-counts.md#an-instance-whose-last-slot-is-silent).
 - Six slots failed other timing checks, each at a host lag of 19 to 128 ms.
 - Neither run reached the allowances of `quorum-decides`, `valid-in-time` or `command-reply`, so only synthetic records test those.

@@ -9,3 +9,6 @@
 | N887 | A site with a new disk advised installing its replaced key | The text ignored the key file's proof of succession | With that proof, it says to keep the file, and names both remedies | security/new_disk_advises_replaced_key |
 
 For N886, putting the file's table into force by itself would let any site's file change the cluster without an operator.
+
+**Cost (derived):** no message, sync or format changes. For N885, the output journal no longer reveals a truncation that has lost only the slots of unarmed outputs.
+For N886, a controller reports a cluster file of a later epoch only once it has been live, and an operator must apply that file. N887 changes only a text.

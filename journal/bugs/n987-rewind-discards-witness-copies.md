@@ -6,4 +6,5 @@
 - **Option:** the current slot as the version would differ between witnesses, and one that starts late would outrank the site's newer reports.
 - **Limit:** a witness that was down for the whole time of the wrong clocks can have an older copy with a higher version.
   Before its first decision, a witness still does not give a rewound copy to a site with an empty disk.
+- **Cost (derived):** a few divisions for each stored copy at a start, and no message or format. A kept copy counts as shed or stranded until its site reports, even if a crew has closed the breakers meanwhile.
 - **Tests:** `TestRewoundWitnessKeepsItsCopyUntilTheNextReportOfTheSite`; repro/rewind/rewind_discards_witness_copies.py.
