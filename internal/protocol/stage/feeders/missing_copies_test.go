@@ -79,3 +79,19 @@ func TestRewoundWitnessKeepsItsCopyUntilTheNextReportOfTheSite(t *testing.T) {
 	f.runSlot(1)
 	testutil.RequireEqual(t, "stranded kW after the next report", f.GetCopies().Copies[0].StrandedKilowatts, 5000)
 }
+
+// N1011: the first rosters after the full stop of an upgrade list a site that has failed before it.
+func TestUpgradedWitnessStrandsTheFeederOfASiteThatHasNotReported(t *testing.T) {
+	for hasReported, expected := range map[bool]int64{false: 8000, true: 0} {
+		f := newFixture(witnesses[0])
+		f.RestoreCopies(feeders.StoredCopies{IsUpgrade: true})
+		f.runSlot(1)
+		if hasReported {
+			f.HandleWitness(feederSite, &wire.Witness{Site: feederSite, Version: uint64(f.Slot) * 256})
+		}
+		f.runSlot(0)
+		f.members = f.NewRoster(f.Slot-1, 2, roster.Roster{Unlisted: roster.Set{feederSite}})
+		f.runAnsweredSlots(20, 0)
+		testutil.RequireEqual(t, "stranded kW", f.getLastReport().StrandedKilowatts, expected)
+	}
+}

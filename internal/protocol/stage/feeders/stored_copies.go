@@ -88,16 +88,16 @@ func (w *witness) restoreCopies(decision allocation.Decision, syncEnd model.Slot
 	}
 }
 
-// estimateUpgradedCopies strands the feeders of an unlisted site in the first window after an upgrade, because they can be open.
-// The next updateStoredCopies clears IsUpgrade.
+// estimateUpgradedCopies strands the feeders of a site in the first window after an upgrade, because they can be open. It waits
+// until the site is unlisted, because the first rosters also list one that has failed. The next updateStoredCopies clears IsUpgrade.
 func (w *witness) estimateUpgradedCopies(fleet *allocation.Fleet) {
-	if !w.stored.IsUpgrade {
-		return
-	}
 	for _, r := range w.replicas {
-		if r.site != w.ctx.ID && !w.members.Lists(r.site) {
+		if w.stored.IsUpgrade && r.site != w.ctx.ID {
 			nominalKilowatts, _ := fleet.CompareWindows(r.site, allocation.Window{}, w.decision.Window)
-			r.mergeAdditions(nominalKilowatts * w.decision.GetLoadPercent() / 100)
+			r.upgradeKilowatts = nominalKilowatts * w.decision.GetLoadPercent() / 100
+		}
+		if r.version <= emptyVersion && !w.members.Lists(r.site) {
+			r.mergeAdditions(r.upgradeKilowatts)
 		}
 	}
 }
