@@ -14,7 +14,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 // maxAuditedInhibits bounds inhibitRecord.audited. Beyond it, repetitions are audited again.
@@ -148,7 +147,7 @@ func (n *Node) detectInheritance() {
 		case !hasGap || len(n.listOwnFeeders()) == 0:
 			record.InheritanceEpoch, record.IsInheritancePending = epoch, true
 		// A gap is recorded while its end is recent. An older one can consist of compared epochs that the start has not loaded.
-		case current.Record.Epoch-epoch < storage.MinRecentEpochs/2:
+		case current.Record.Epoch-epoch < model.MinRecentEpochs/2:
 			record.GapStartEpoch, record.GapEndEpoch = min(cmp.Or(record.GapStartEpoch, epoch), previous.Record.Epoch), max(record.GapEndEpoch, epoch)
 			comparedEpoch = min(comparedEpoch, record.GapStartEpoch)
 		}

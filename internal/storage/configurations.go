@@ -54,10 +54,7 @@ const (
 	NewestEpoch
 )
 
-// MinRecentEpochs is how many epochs RecentEpochs selects even beyond the retention.
-const MinRecentEpochs = 32
-
-// recentEpochFilter takes records in descending order of epoch. It selects the newest MinRecentEpochs, those that were in force
+// recentEpochFilter takes records in descending order of epoch. It selects the newest model.MinRecentEpochs, those that were in force
 // within the retention before the newest one began, and the last epoch of the committee from which each of those has taken over.
 type recentEpochFilter struct {
 	committedCount int
@@ -80,7 +77,7 @@ func (f *recentEpochFilter) observeRecord(encoded []byte) {
 		start := configuration.StartSlot - model.Slot(configuration.Cluster.RetentionSlots)
 		f.retentionStart = min(start, cmp.Or(f.retentionStart, start))
 	}
-	f.isComplete = f.committedCount >= MinRecentEpochs && configuration.StartSlot <= f.retentionStart
+	f.isComplete = f.committedCount >= model.MinRecentEpochs && configuration.StartSlot <= f.retentionStart
 	f.handoverEpochs = append(f.handoverEpochs, uint32(configuration.Term))
 }
 

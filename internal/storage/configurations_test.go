@@ -245,7 +245,7 @@ func TestRaisingTheRetentionOfAnOpenStoreReopensNoSlot(t *testing.T) {
 
 func TestOpenReadsOnlyTheEpochsThatAControllerNeeds(t *testing.T) {
 	const epochCount, handoverEpoch = 100, 7
-	for slotsPerEpoch, expectedFirst := range map[model.Slot]uint32{model.DefaultRetentionSlots: epochCount - storage.MinRecentEpochs + 1, model.DefaultRetentionSlots / 50: 49} {
+	for slotsPerEpoch, expectedFirst := range map[model.Slot]uint32{model.DefaultRetentionSlots: epochCount - model.MinRecentEpochs + 1, model.DefaultRetentionSlots / 50: 49} {
 		disk := memfs.New()
 		store, _ := openStore(t, disk)
 		var expected, actual []uint32

@@ -12,6 +12,8 @@ const (
 	MaxConfigurationBytes = 4 << 20
 	// MaxAuthorBytes bounds Configuration.Author.
 	MaxAuthorBytes = 256
+	// MinRecentEpochs is how many epochs a start loads even beyond the retention, and so can pass to its peers.
+	MinRecentEpochs = 32
 )
 
 // ConfigurationHash identifies a configuration. It is never 0.
