@@ -1,12 +1,14 @@
 package feeders_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -78,4 +80,34 @@ func TestConfirmationCoversTheStampOfTheAcceptors(t *testing.T) {
 	f.answerStamps(witnesses, 1, 77)
 	testutil.RequireEqual(t, "command", f.runCommandSlots(), model.FeederCommandClose)
 	testutil.RequireEqual(t, "lost digest", f.GetInhibitStamps().TakeLostDigest(), 0)
+}
+
+// BR1: the committee changes, and an acceptor replaces its disk, while the site is down.
+func TestHolderPassesTheStampOfAnUnlistedSiteToTheAcceptors(t *testing.T) {
+	for name, test := range map[string]struct {
+		holder   model.NodeID
+		digest   uint32
+		expected []model.NodeID
+	}{
+		"witness":         {witnesses[0], 77, []model.NodeID{5, 6, 7, 8, 9, 9}},
+		"former acceptor": {4, 77, []model.NodeID{5, 6, 7, 8, 9, 9}},
+		"acceptor":        {5, 77, nil},
+		"no inhibit":      {witnesses[0], 0, nil},
+	} {
+		f := newAcceptorFixture(test.holder)
+		f.runSlot(0)
+		f.HandleWitness(feederSite, &wire.Witness{Site: feederSite, IsInhibitStamp: true, Version: 1, InhibitDigest: test.digest})
+		cluster := f.Decisions.Topology.Cluster
+		cluster.Committee = []model.NodeID{5, 6, 7, 8, 9}
+		f.Decisions.Topology = overlay.NewTopology(cluster)
+		f.AdoptTopology()
+		var receivers []model.NodeID
+		for _, unlisted := range []roster.Set{nil, {feederSite}, {feederSite, 9}, {feederSite}} {
+			f.members = f.NewRoster(f.Slot-1, 1, roster.Roster{Unlisted: unlisted})
+			f.stampReceivers = nil
+			f.runAnsweredSlots(20, 0)
+			receivers = append(receivers, slices.DeleteFunc(f.stampReceivers, func(id model.NodeID) bool { return !slices.Contains(cluster.Committee, id) })...)
+		}
+		testutil.RequireEqual(t, name+": receivers", receivers, test.expected)
+	}
 }

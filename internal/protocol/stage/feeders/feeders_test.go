@@ -27,6 +27,8 @@ type fixture struct {
 	// dropsStamps keeps runSlot from answering the requests with an inhibit stamp.
 	dropsStamps bool
 	isDisarmed  bool
+	// stampReceivers holds the receiver of each request with an inhibit stamp that runSlot has answered.
+	stampReceivers []model.NodeID
 }
 
 func newTopology(size int) *overlay.Topology {
@@ -70,6 +72,7 @@ func (f *fixture) runDecision(decision allocation.Decision) componenttest.Sent[*
 		if !message.IsInhibitStamp {
 			reports.To, reports.Messages = append(reports.To, sent.To[index]), append(reports.Messages, message)
 		} else if !f.dropsStamps {
+			f.stampReceivers = append(f.stampReceivers, sent.To[index])
 			f.answerStamp(sent.To[index], message.Version, message.InhibitDigest)
 		}
 	}

@@ -24,6 +24,8 @@ type stampPeer struct {
 type stampReplica struct {
 	model.InhibitStamp
 	peers []stampPeer
+	// acceptors holds the other members of the committee that are not in peers.
+	acceptors []stampPeer
 }
 
 // recordCopy takes a message from p, whose stamp can equal the controller's.
@@ -35,9 +37,8 @@ func (p *stampPeer) recordCopy(isEqual, isReply bool) {
 // setStamp schedules an exchange with each peer.
 func (s *InhibitStamps) setStamp(r *stampReplica, stamp model.InhibitStamp) {
 	r.InhibitStamp, s.ctx.Effects.HasNewInhibitStamps = stamp, true
-	if resetStampPeers(r.peers); r == s.own {
-		resetStampPeers(s.acceptors)
-	}
+	resetStampPeers(r.peers)
+	resetStampPeers(r.acceptors)
 }
 
 func resetStampPeers(peers []stampPeer) {
@@ -156,7 +157,7 @@ func (s *InhibitStamps) isListed(id model.NodeID) bool {
 
 // awaitsAnswer reports whether a listed witness, or unless isKnown an acceptor, has not answered, and its first request has not timed out.
 func (s *InhibitStamps) awaitsAnswer() bool {
-	return slices.ContainsFunc(s.own.peers, s.isAwaited) || !s.isKnown && slices.ContainsFunc(s.acceptors, s.isAwaited)
+	return slices.ContainsFunc(s.own.peers, s.isAwaited) || !s.isKnown && slices.ContainsFunc(s.own.acceptors, s.isAwaited)
 }
 
 func (s *InhibitStamps) isAwaited(p stampPeer) bool {
@@ -185,6 +186,7 @@ func (s *InhibitStamps) getReplica(site model.NodeID) *stampReplica {
 	}
 	r := &stampReplica{InhibitStamp: model.InhibitStamp{Site: site}}
 	s.assignPeers(r)
+	s.assignReplicaAcceptors(r)
 	s.replicas = append(s.replicas, r)
 	return r
 }
@@ -235,7 +237,7 @@ func (s *InhibitStamps) observeDecision() {
 		return
 	}
 	s.hasDecision, s.querySlot = true, s.ctx.Slot+model.Slot(s.ctx.ID/queryingSitesPerSlot)
-	for _, peers := range [][]stampPeer{s.own.peers, s.acceptors} {
+	for _, peers := range [][]stampPeer{s.own.peers, s.own.acceptors} {
 		for index, p := range peers {
 			if !p.hasAnswered {
 				peers[index].peer = peer{id: p.id}
@@ -283,6 +285,11 @@ func (s *InhibitStamps) startSlot() {
 			if (p.id == r.Site || (r.Revision > 0 || s.mayLackStamps) && !s.isListed(r.Site)) && s.sendRequest(r, &r.peers[index].peer) {
 				return
 			}
+		}
+	}
+	for _, r := range s.replicas[1:] {
+		if s.passStampToAcceptor(r) {
+			return
 		}
 	}
 }
@@ -336,8 +343,8 @@ func (s *InhibitStamps) handleCopy(from model.NodeID, message *wire.Witness) {
 	} else if stamp.Revision > s.deferredStamp.Revision {
 		s.deferredStamp = stamp
 	}
-	if r == s.own && sender == nil {
-		sender = findStampPeer(s.acceptors, from)
+	if sender == nil {
+		sender = findStampPeer(r.acceptors, from)
 	}
 	if sender != nil {
 		sender.recordCopy(stamp == r.InhibitStamp, message.IsReply)
