@@ -103,11 +103,43 @@ func TestHolderPassesTheStampOfAnUnlistedSiteToTheAcceptors(t *testing.T) {
 		f.AdoptTopology()
 		var receivers []model.NodeID
 		for _, unlisted := range []roster.Set{nil, {feederSite}, {feederSite, 9}, {feederSite}} {
-			f.members = f.NewRoster(f.Slot-1, 1, roster.Roster{Unlisted: unlisted})
-			f.stampReceivers = nil
-			f.runAnsweredSlots(20, 0)
-			receivers = append(receivers, slices.DeleteFunc(f.stampReceivers, func(id model.NodeID) bool { return !slices.Contains(cluster.Committee, id) })...)
+			receivers = append(receivers, f.listAskedAcceptors(unlisted...)...)
 		}
 		testutil.RequireEqual(t, name+": receivers", receivers, test.expected)
+	}
+}
+
+// listAskedAcceptors runs slots whose roster lacks unlisted, and returns the acceptors that get a request with a stamp in them.
+func (f *fixture) listAskedAcceptors(unlisted ...model.NodeID) []model.NodeID {
+	f.members, f.stampReceivers = f.NewRoster(f.Slot-1, 1, roster.Roster{Unlisted: unlisted}), nil
+	f.runAnsweredSlots(20, 0)
+	return slices.DeleteFunc(f.stampReceivers, func(id model.NodeID) bool { return !f.Decisions.Topology.IsAcceptor(id) })
+}
+
+func TestSiteWithANewDirectoryAsksEachAcceptor(t *testing.T) {
+	f := newAcceptorFixture(feederSite)
+	f.GetInhibitStamps().Restore(nil, false)
+	testutil.RequireEqual(t, "receivers", f.listAskedAcceptors(), f.listOtherAcceptors())
+}
+
+func TestAcceptorGetsTheStampAfterItsReturnAndAfterTheEndOfAnInhibit(t *testing.T) {
+	f := newAcceptorFixture(feederSite)
+	testutil.RequireEqual(t, "receivers without an inhibit", len(f.listAskedAcceptors()), 0)
+	f.SetInhibits(model.FeederInhibits{Digest: 77})
+	testutil.RequireEqual(t, "receivers of the inhibit", f.listAskedAcceptors(), f.listOtherAcceptors())
+	f.listAskedAcceptors(4)
+	testutil.RequireEqual(t, "receivers after a return", f.listAskedAcceptors(), []model.NodeID{4})
+	f.SetInhibits(model.FeederInhibits{})
+	testutil.RequireEqual(t, "receivers of its end", f.listAskedAcceptors(), f.listOtherAcceptors())
+}
+
+func TestInhibitIsNotReplicatedWithoutHalfOfTheWitnesses(t *testing.T) {
+	f := newAcceptorFixture(feederSite)
+	f.runCommandSlots()
+	f.SetInhibits(model.FeederInhibits{Digest: 77})
+	f.answerStamps(f.listOtherAcceptors(), 1, 77)
+	for index, expected := range []bool{false, true} {
+		f.answerStamp(witnesses[index], 1, 77)
+		testutil.RequireEqual(t, "is replicated", f.GetInhibitStamps().IsReplicated(), expected)
 	}
 }
