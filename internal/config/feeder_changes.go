@@ -82,12 +82,23 @@ func MayInheritFeeders(site model.NodeID, previous, next *Config) bool {
 	if !previous.Cluster.IsMember(site) || len(removed) == 0 {
 		return false
 	}
+	return len(previous.listSiteFeeders(site)) == 0 || hasNewFeeder(site, previous, next, removed)
+}
+
+// MayInheritInGap is MayInheritFeeders for a site that lacks the epochs between previous and next, and has feeders in next.
+// Each site that was removed in those epochs can also have got its rows in them.
+func MayInheritInGap(site model.NodeID, previous, next *Config) bool {
+	return previous.Cluster.IsMember(site) && len(next.Cluster.Removed) > len(previous.Cluster.Removed) && hasNewFeeder(site, previous, next, nil)
+}
+
+// hasNewFeeder reports whether site has more feeders in next, or one with a new name that is in removed or has a new point too.
+func hasNewFeeder(site model.NodeID, previous, next *Config, removed []namedFeeder) bool {
 	oldFeeders, newFeeders := previous.listSiteFeeders(site), next.listSiteFeeders(site)
 	isInherited := func(feeder namedFeeder) bool {
 		hasPoint := func(other namedFeeder) bool { return other.Point == feeder.Point }
 		return !hasFeederName(oldFeeders, feeder.name) && (hasFeederName(removed, feeder.name) || !slices.ContainsFunc(oldFeeders, hasPoint))
 	}
-	return len(oldFeeders) == 0 || len(newFeeders) > len(oldFeeders) || slices.ContainsFunc(newFeeders, isInherited)
+	return len(newFeeders) > len(oldFeeders) || slices.ContainsFunc(newFeeders, isInherited)
 }
 
 // FeederHistory holds configurations of one cluster, in any order and possibly with gaps.

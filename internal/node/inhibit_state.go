@@ -46,7 +46,7 @@ type inhibitState struct {
 	InheritanceEpoch     uint32               `json:"inheritance_epoch,omitempty"`
 	IsInheritancePending bool                 `json:"inheritance_pending,omitempty"`
 	Stamps               []model.InhibitStamp `json:"stamps,omitempty"`
-	// GapEndEpoch is set if config.MayInheritFeeders has held only across missing epochs after GapStartEpoch.
+	// GapEndEpoch is set if config.MayInheritFeeders or config.MayInheritInGap has held only across missing epochs after GapStartEpoch.
 	// The whole site is inhibited until all epochs of that range have been compared, or an operator confirms.
 	GapStartEpoch uint32 `json:"gap_start_epoch,omitempty"`
 	GapEndEpoch   uint32 `json:"gap_end_epoch,omitempty"`

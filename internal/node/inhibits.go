@@ -140,12 +140,13 @@ func (n *Node) detectInheritance() {
 		if !hasGap && previous.Record.Epoch == comparedEpoch {
 			comparedEpoch = epoch
 		}
-		if epoch <= max(previous.Record.Epoch, record.InheritanceEpoch) || !config.MayInheritFeeders(n.options.ID, previous.Content, next.Content) {
+		if epoch <= max(previous.Record.Epoch, record.InheritanceEpoch) {
 			continue
 		}
-		switch {
-		case !hasGap || len(n.listOwnFeeders()) == 0:
+		switch mayInherit := config.MayInheritFeeders(n.options.ID, previous.Content, next.Content); {
+		case mayInherit && (!hasGap || len(n.listOwnFeeders()) == 0):
 			record.InheritanceEpoch, record.IsInheritancePending = epoch, true
+		case !hasGap || !mayInherit && !config.MayInheritInGap(n.options.ID, previous.Content, next.Content):
 		// A gap is recorded while its end is recent. An older one can consist of compared epochs that the start has not loaded.
 		case current.Record.Epoch-epoch < model.MinRecentEpochs/2:
 			record.GapStartEpoch, record.GapEndEpoch = min(cmp.Or(record.GapStartEpoch, epoch), previous.Record.Epoch), max(record.GapEndEpoch, epoch)
