@@ -17,6 +17,8 @@ type StoredCopies struct {
 	Copies []storedCopy `json:"copies,omitempty"`
 	// IsUpgrade is set for the directory of a release that has stored no copies.
 	IsUpgrade bool `json:"-"`
+	// RewindSlot is that of the cluster's last rewind, or 0. Only RestoreCopies takes it.
+	RewindSlot model.Slot `json:"-"`
 }
 
 // storedBasis describes a decision that has counted the off load of the copies. Any
@@ -39,19 +41,18 @@ type storedCopy struct {
 	ReleaseSlot         model.Slot     `json:"release_slot,omitempty"`
 }
 
-// followsSlot is true for a current slot only after a rewind. The site's next reports then have lower versions.
-func (c *storedCopy) followsSlot(slot model.Slot) bool {
-	return max(model.Slot(c.Version/versionsPerSlot), c.ReleaseSlot) > slot
-}
-
-// rewindToSlot lowers a version that follows slot below those of the site's next reports. The division
+// rewindToSlot lowers a version that follows the current slot below those of the site's next reports. The division
 // gives the same result at every witness, and keeps the order of the copies of different slots.
-func (c *storedCopy) rewindToSlot(slot model.Slot) {
+func (c *storedCopy) rewindToSlot(slot, rewindSlot model.Slot) {
+	// The rewind has moved the site's last output to rewindSlot, so the next slot follows exactly its earlier openings.
+	if c.ReleaseSlot > slot {
+		isMissed := model.Slot(c.Version/versionsPerSlot) < c.ReleaseSlot
+		if c.ReleaseSlot = 0; isMissed {
+			c.ReleaseSlot = rewindSlot + 1
+		}
+	}
 	for model.Slot(c.Version/versionsPerSlot) > max(slot, 0) {
 		c.Version = max(c.Version/versionsPerSlot, emptyVersion+1)
-	}
-	if c.ReleaseSlot > slot {
-		c.ReleaseSlot = 0
 	}
 }
 
@@ -76,7 +77,7 @@ func (f *Feeders) GetCopies() StoredCopies { return f.witness.stored }
 // restoreCopies precedes the first assignReplicas. The off load is stranded unless decision has the stored basis.
 func (w *witness) restoreCopies(decision allocation.Decision, syncEnd model.Slot) {
 	for _, stored := range w.stored.Copies {
-		stored.rewindToSlot(decision.Slot)
+		stored.rewindToSlot(decision.Slot, w.stored.RewindSlot)
 		r := &replica{site: stored.Site, witnesses: stored.Witnesses, version: stored.Version, offPoints: stored.OffPoints, releaseSlot: stored.ReleaseSlot, syncEnd: syncEnd}
 		if r.report = stored.getReport(); w.stored.Basis != newStoredBasis(decision) {
 			r.report = r.report.ConvertToAbsent(0)
