@@ -38,7 +38,7 @@ func (e *Engine) GetStoredSuccessor() *model.Configuration {
 }
 
 // ListConfigurations returns the committed configurations that the controller holds, in ascending order of epoch.
-// A controller that was absent fetches the missing ones in the background, back to the start of the retention.
+// A controller that was absent fetches the missing ones in the background, at least back to the start of the retention.
 func (e *Engine) ListConfigurations() (configurations []*model.Configuration) {
 	for _, item := range e.catalog.ListCommitted() {
 		configurations = append(configurations, item.Configuration)

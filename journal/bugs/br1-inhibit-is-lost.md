@@ -58,7 +58,16 @@ A confirmed inhibit is on the disks of a majority of the committee, counting the
 **Cost (derived):** one exchange with each acceptor for each change at a site with inhibits, and at each start with inhibits or a new directory. An inhibit gets 504, although it is in force,
 while most acceptors are unreachable. The first command of a new directory waits for one more round trip, and a slot for each 64 IDs: up to 4 s with 1,000 sites.
 
-**Limit:** an acceptor that joins, or replaces its disk, while the site is down gets the stamp only when the site returns. An inhibit is lost with every disk that has its stamp:
-that run equals one without the inhibit.
+**Limit:** an inhibit is lost with every disk that has its stamp: that run equals one without the inhibit.
 
-**Tests:** acceptor_stamps_test.go; repro/feeders/lost_disks_of_all_witnesses_end_inhibit.py.
+**Tests:** acceptor_stamps_test.go; repro/feeders/lost_disks_of_all_witnesses_end_inhibit.py. Of 12 mutations of the fixes in this file, 4 passed the unit tests of their package:
+no query, no stamp after an acceptor's return, none at the end of an inhibit, and a reply without witnesses. Each now fails a test.
+
+## The committee changes while the site is down
+
+- **Found by** a model review of that fix. On real processes, the breaker opened after the loss of the four disks.
+- **Cause:** only the site sent its stamp to the acceptors, and it asks only the current ones.
+- **Fix:** while the site is unlisted, its witnesses and the former acceptors send a stamp with inhibits to each acceptor, again after that has been unlisted.
+- **Option:** if the acceptors passed it on too, each absent site would cost the square of the committee's size.
+- **Cost (derived):** one exchange of each such holder with each acceptor, for each absent site with inhibits, and at most one request of a holder in each slot.
+- **Tests:** `TestHolderPassesTheStampOfAnUnlistedSiteToTheAcceptors`; repro/feeders/committee_change_in_absence_ends_inhibit.py.

@@ -67,7 +67,22 @@ A model tester of the second fix found these on real processes. The first three 
 - **Limit:** a moved feeder that gets a new name, and replaces another feeder in the same change, has the tables of a renaming.
 - **Tests:** `TestFeederThatCanComeFromAnEarlierRemovalIsInhibited`, `TestLateMoveFromARemovedSiteInhibitsOnlyTheNewFeeder`, repro/feeders/later_move_loses_inhibit.py.
 
+## N1041: the removed site got its rows within the skipped epochs
+
+- **Found by** a model tester of the fix for N1002, on real processes. A member returned after the retention, and its inherited breaker opened in 2 of 2 runs.
+- **Cause:** across a gap, the comparison needed the removed rows in the epoch before it.
+- **Fix:** any removal within a gap counts, if the member has a new feeder.
+- **Cost:** the provisional inhibit also follows the removal of a site without feeders, and applies to a new disk whose cluster file has no table yet.
+- **Test:** the cases of N1041 in `TestFeederThatCanComeFromAnEarlierRemovalIsInhibited`.
+
+## N931 beyond the retention
+
+- **Cause:** catch-up stopped at the retention, although each peer loads the newest 32 epochs. The needless inhibit then lasted until a confirmation.
+- **Fix:** in a cluster with feeders and a removed site, catch-up fetches those 32. With a retention of 1,024 slots and an absence of 275 s, a real site stayed inhibited before, and not after (one run each).
+- **Test:** `TestRecentEpochsOfAnyAgeAreFetchedAfterARemovalWithFeeders`.
+
 ## What remains of N931
 
 A site that has skipped an unrelated new feeder and a removal is inhibited until it has the epochs between (`TestKnownIssueUnrelatedFeederInhibitsASiteUntilCatchUp`).
 Until then it holds the same two epochs as in a run in which the feeder has moved, where a command would open an inhibited breaker.
+If a skipped epoch is beyond both the retention and the newest 32, the site needs the confirmation. Its peers have that epoch only on their disks, and serve none from there.

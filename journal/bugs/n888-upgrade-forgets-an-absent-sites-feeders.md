@@ -6,14 +6,24 @@
 - **Cost (derived):** feeders that such a site has never opened are stranded too, until it returns.
 - **Test:** repro/upgrade/upgrade_forgets_absent_sites_open_feeder.py.
 
+## N1011: the site has failed before the stop
+
+- **Found by** a model tester of this fix, who killed the site 3 to 30 s before the stop. Its 5 MW were in no total in 4 of 4 real runs.
+- **Cause:** the estimate ran only at the first decision, whose roster lists each site that is not in maintenance.
+- **Fix:** the witness keeps the estimate, and applies it if the site is unlisted before it has sent a report.
+- **Option:** applying it at once would give it to each running site as its own last report.
+- **Cost (derived):** the window's feeders of a site that starts late are stranded until it runs.
+- **Tests:** `TestUpgradedWitnessStrandsTheFeederOfASiteThatHasNotReported`; repro/upgrade/upgrade_forgets_failed_sites_open_feeder.py.
+
 ## What remains
 
-Others still shed that load again (repro/upgrade/upgrade_replaces_absent_sites_open_feeder.py, an expected failure). Counting the estimate as off was rejected by argument:
-in one run the site has opened its feeder, and in another it has skipped it, while another feeder had that much more load until its own site lost its disk or stopped too.
-The stored expected load is equal, and less than the order would be off. Subtracting the other sites' reports from that load could tell the runs apart while only one site is absent. That has not been tried.
+Others still shed that load again (repro/upgrade/upgrade_replaces_absent_sites_open_feeder.py, an expected failure).
+
+**Failed attempt:** the witness counted the estimate as off and unverified. That script then passed 2 of 2 real runs. But where the absent site had skipped its feeder for an inhibit,
+the fleet stated 15 MW while 10 MW were off, and an order of 14 MW opened nothing more, in 2 of 2. Without the attempt, both runs covered that order.
+
+Subtracting the other sites' reports from the stored expected load could tell those runs apart while only one site is absent, and no other report has changed in the stop.
+A witness sees those reports only in a complete sum, which needs its own statement, and the coordinator has then grown the window. So the coordinator would have to
+attribute the difference to the absent site. That needs a field in the state, and so a change of the wire format.
 
 Load that was stranded before the upgrade is in no window, so the remaining disks equal those of a run without it. Only the count of sites with an unknown load shows it.
-The same holds for the load of a site that stops together with the others, and stays down: the first decisions still list it.
-
-**N1011:** a model tester of this fix killed the site 3 to 30 s before the stop. Its 5 MW were in no total in 4 of 4 real runs, so the estimate works only for a site in maintenance.
-By reading, it runs only at the first decision, whose roster still lists a site that has failed.
