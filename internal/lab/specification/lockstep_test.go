@@ -340,6 +340,8 @@ func (l *lockstep) deliverCertificate(anchor model.Slot) {
 		isWithheld := l.defect != nothingIsWithheld && state.IsWithheld(due.anchor.Cluster, &site.output, evidence)
 		if site.output.Kilowatts != kilowatts && !isWithheld {
 			site.output = model.Actuation{Slot: anchor, Kilowatts: kilowatts, ChangedAt: l.getNextSlot().GetStart()}
+		} else if !isWithheld {
+			site.output.Slot = anchor
 		}
 		if site.output.Kilowatts == kilowatts {
 			due.seen.RaisesOutput = isRise && (due.seen.RaisesOutput || due.seen.ActionDelay == 0)

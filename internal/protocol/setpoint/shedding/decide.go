@@ -46,6 +46,10 @@ type Evidence struct {
 	AnchorValue model.Value
 	Census      Census
 	Excluded    []model.NodeID
+	// AnchorActionDelay is Statement.ActionDelay of Census.
+	AnchorActionDelay model.Slot
+	// Output is the last output that the coordinator has stated as a site.
+	Output model.Actuation
 	// HasLaterSetpoint is set if a slot after Anchor has a setpoint.
 	HasLaterSetpoint bool
 	// TotalSkippedSlots is ClockStep.TotalSlots as the coordinator has measured it, or 0. It misses the steps before its start.
@@ -130,7 +134,10 @@ func (s *State) advanceTo(slot model.Slot) {
 		s.order = Order{}
 	}
 	if slot >= s.lastCommand.issued+receiptLifetimeSlots {
-		s.lastCommand, s.commandSlot = command{}, 0
+		// checkRise needs commandSlot until the suspension ends.
+		if s.lastCommand = (command{receipt: s.lastCommand.receipt}); !s.IsSuspended() || !s.policy.IsOrderAdditive {
+			s.lastCommand, s.commandSlot = command{}, 0
+		}
 	}
 	if s.orderCensus.slot <= slot-MaxCensusAge {
 		s.orderCensus = orderCensus{}

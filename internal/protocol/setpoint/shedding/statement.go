@@ -24,6 +24,8 @@ type Statement struct {
 	// Output is the site's last output. IsOutputStored is set if this process has applied no slot.
 	Output         model.Actuation
 	IsOutputStored bool
+	// ActionDelay is that of the anchor.
+	ActionDelay model.Slot
 	// Stored is read only if the anchor awaits the disks.
 	Stored StoredHolds
 }
@@ -39,7 +41,8 @@ func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Cens
 		disks:              anchor.newDiskCensus(cluster, statement),
 	}
 	if output := anchor.policy.Output; anchor.IsSuspended() && output > anchor.setpoint.Kilowatts || anchor.IsBelowDemand() && output > 0 {
-		census.isOutputShown = statement.Output.Kilowatts == output
+		mayBeEarlierEvent := !anchor.IsBelowDemand() && statement.Output.Slot < anchor.getFirstRecentSlot(statement.ActionDelay)
+		census.isOutputShown = statement.Output.Kilowatts == output && !mayBeEarlierEvent
 		census.isRiseWithheld = statement.IsOutputStored && statement.Output.Kilowatts < output && anchor.IsBelowDemand()
 	}
 	if highest := statement.Highest; highest.Kilowatts > 0 && (!anchor.isStanding || !anchor.setpoint.Exceeds(highest.GetProposal())) {

@@ -34,20 +34,40 @@ func (s *State) checkRise(cluster *model.Cluster, evidence *Evidence) (isPending
 		return true
 	}
 	check.deadline = cmp.Or(check.deadline, s.slot+GetPartialReleaseSlots(evidence.ActionDelay))
-	// A site applies a marked slot only up to this age.
-	maxMarkAge := evidence.ActionDelay + ArmedSlots + model.MaxStrideSlots
+	maxMarkAge, highestOutput := getMaxMarkAge(evidence.ActionDelay), census.highestOutput
+	// The census omits old outputs. It has the last one that was applied if any site, such as this coordinator, has a recent one.
+	recentSlot := s.getFirstRecentSlot(evidence.AnchorActionDelay)
+	hasRecentOutput := evidence.Output.Slot >= recentSlot
+	if hasRecentOutput {
+		highestOutput = max(highestOutput, evidence.Output.Kilowatts)
+	}
 	mayApplyEarlierSlot := check.first == 0 || s.slot-maxMarkAge <= evidence.Anchor && evidence.Anchor < check.first
-	if mayApplyEarlierSlot || census.highestOutput >= s.policy.Output || s.slot >= check.deadline {
+	if mayApplyEarlierSlot || highestOutput >= s.policy.Output || s.slot >= check.deadline {
 		return false
 	}
 	// Until the marks of the slots before check.first are too old, a site can apply one of them after its statement.
 	isFinal := evidence.Anchor > check.first+maxMarkAge
-	if !isFinal || !census.IsPresent() || slices.ContainsFunc(evidence.Excluded, cluster.IsMember) {
+	if !isFinal || !hasRecentOutput || !census.IsPresent() || slices.ContainsFunc(evidence.Excluded, cluster.IsMember) {
 		s.riseCheck = check
 		return true
 	}
-	s.policy.Output, s.policy.Latch = census.highestOutput, min(s.policy.Latch, census.highestOutput)
+	// The latch excludes an additive order. After a recent command the unapplied rise can be that of the order, and not of the latch.
+	if s.policy.IsOrderAdditive && s.commandSlot < recentSlot {
+		s.policy.Latch -= min(s.policy.Latch, s.policy.Output-highestOutput)
+	}
+	s.policy.Output, s.policy.Latch = highestOutput, min(s.policy.Latch, highestOutput)
 	return false
+}
+
+// getMaxMarkAge returns the age up to which a site applies a marked slot.
+func getMaxMarkAge(actionDelay model.Slot) model.Slot {
+	return actionDelay + ArmedSlots + model.MaxStrideSlots
+}
+
+// getFirstRecentSlot returns a lower bound of the last slot that was marked before the suspension. The output
+// of an earlier slot is no evidence of a rise, because its site can have missed a fall that the others have applied.
+func (s *State) getFirstRecentSlot(actionDelay model.Slot) model.Slot {
+	return s.policy.SuspendedSince - getMaxMarkAge(actionDelay)
 }
 
 // getHighestOutput returns Census.highestOutput for the site of statement.
@@ -58,6 +78,8 @@ func (s *State) getHighestOutput(statement *Statement) uint32 {
 	case statement.IsOutputStored:
 		// The previous process can have applied the rise without storing it.
 		return s.policy.Output
+	case statement.Output.Slot < s.getFirstRecentSlot(statement.ActionDelay):
+		return 0
 	default:
 		return statement.Output.Kilowatts
 	}

@@ -39,6 +39,8 @@ type censuses struct {
 	// newestWithCensus is the newest certificate whose census is present.
 	newestWithCensus   Certificate
 	newestStatedAnchor model.Slot
+	// statedOutput is the output of the last statement.
+	statedOutput model.Actuation
 	// lastLoweringSlot is the newest slot for which the site has offered a lowering.
 	lastLoweringSlot model.Slot
 	// statedPendingAnchor is the newest stated anchor with a pending partial release, and statedPendingSlot is that release.
@@ -75,6 +77,7 @@ func (r *Registry) GetCensus(anchor Anchor, output model.Actuation) shedding.Cen
 	}
 	stated := r.buildStatement(anchor.Cluster, anchor.Slot)
 	stated.IsUncounted, stated.AwaitsCensus, stated.Output = r.hasMissedCommand(state), r.isAwaitingCensus(anchor.Slot), output
+	stated.ActionDelay, r.statedOutput = roster.ParseID(anchor.Value.Roster).ActionDelay, output
 	stated.IsOutputStored = r.config.HasAppliedSlot != nil && !r.config.HasAppliedSlot()
 	// No timer may count from when the site first showed output, if an earlier slot can still interrupt that.
 	if r.mayApplyOtherOutput(output, anchor) {
@@ -197,7 +200,7 @@ func (r *Registry) findCertificate(anchor *Anchor) *Certificate {
 // they propose the same value. After the action delay has fallen, an anchor is due as soon as a later slot is.
 // The caller sets ActionDelay and MarkedSlot.
 func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
-	evidence, dueSlot := &shedding.Evidence{TotalSkippedSlots: r.measureSkippedSlots()}, shedding.Forever
+	evidence, dueSlot := &shedding.Evidence{TotalSkippedSlots: r.measureSkippedSlots(), Output: r.statedOutput}, shedding.Forever
 	for earlier := slot - 1; earlier > slot-keptRounds; earlier-- {
 		anchor := r.config.FindAnchor(earlier)
 		if anchor.Roster != nil {
@@ -209,6 +212,7 @@ func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
 		if certificate := r.findCertificate(&anchor); certificate != nil && dueSlot <= slot {
 			evidence.Anchor, evidence.AnchorValue, evidence.Census = earlier, anchor.Value, certificate.Census
 			evidence.Excluded = anchor.Roster.Unlisted.Toggle(certificate.Toggles)
+			evidence.AnchorActionDelay = roster.ParseID(anchor.Value.Roster).ActionDelay
 			break
 		}
 		evidence.HasLaterSetpoint = evidence.HasLaterSetpoint || anchor.Value.Present

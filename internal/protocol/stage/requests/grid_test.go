@@ -196,8 +196,11 @@ func (g *grid) applyOutputs() {
 	marked := g.findMarked()
 	for index := range g.controllers {
 		c, kilowatts := &g.controllers[index], marked.Value.Output.Kilowatts
-		if !c.isDown && c.output.Kilowatts != kilowatts && g.mayApplyOutput(marked, c.output.Kilowatts) {
-			c.output = model.Actuation{Slot: marked.Slot, Kilowatts: kilowatts, ChangedAt: g.slot.GetStart()}
+		if c.isDown || !g.mayApplyOutput(marked, c.output.Kilowatts) {
+			continue
+		}
+		if c.output.Slot = marked.Slot; c.output.Kilowatts != kilowatts {
+			c.output.Kilowatts, c.output.ChangedAt = kilowatts, g.slot.GetStart()
 		}
 	}
 }

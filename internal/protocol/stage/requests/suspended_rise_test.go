@@ -103,3 +103,75 @@ func TestEndedRiseIsWithdrawnIfAllSitesArePresent(t *testing.T) {
 		t.Errorf("output=%d kW, expected 0", kilowatts)
 	}
 }
+
+// runOutageWithEndedRise lets site 1 ask for 800 kW in the first slot of an outage, and then for 0 kW.
+func (g *grid) runOutageWithEndedRise() {
+	g.isDisarmed = true
+	g.writeRegister(1, 800)
+	g.suspendOutput()
+	g.writeRegister(1, 0)
+	g.runSlots(20)
+}
+
+// N1020, N1021: site 4 has missed the end of an earlier event, and still shows its output.
+func TestOutputOfAnEarlierEventIsNoEvidenceOfARise(t *testing.T) {
+	for _, policy := range []model.Policy{{}, {MinHold: time.Hour}, {RestoresOnlyOnRelease: true}} {
+		for _, earlierKilowatts := range []uint32{300, 800, 900} {
+			g := newGrid(t, 5, policy)
+			g.actionDelay = 3
+			g.runSlots(20)
+			staleOutput := model.Actuation{Slot: g.slot - 20, Kilowatts: earlierKilowatts}
+			g.runOutageWithEndedRise()
+			g.controllers[4].output, g.isDisarmed = staleOutput, false
+			if outputs := g.listShownOutputs(0, 40); slices.Max(outputs) != 0 || g.controllers[4].output.Kilowatts != 0 {
+				t.Errorf("policy=%+v earlierKilowatts=%d: outputs=%v and %d kW at site 4, expected 0 kW", policy, earlierKilowatts, outputs, g.controllers[4].output.Kilowatts)
+			}
+		}
+	}
+}
+
+// After two outages in a row, no site has applied a recent slot. The latched output must not fall to 0 kW.
+func TestLatchIsKeptIfNoSiteHasARecentOutput(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{MinHold: time.Hour})
+	g.actionDelay = 3
+	g.writeRegister(1, 100)
+	g.runSlots(20)
+	oldOutput := g.controllers[0].output
+	g.runSlots(20)
+	g.runOutageWithEndedRise()
+	for index := range g.controllers {
+		g.controllers[index].output = oldOutput
+	}
+	g.isDisarmed = false
+	if outputs := g.listShownOutputs(0, 40); slices.Min(outputs) < 100 || g.getOutput() < 100 {
+		t.Errorf("outputs=%v, expected at least 100 kW", outputs)
+	}
+}
+
+// N1022: the latch excludes an additive order, but a site's output includes it. A request of 100 kW is latched before the outage.
+func TestWithdrawnRiseCountsAnAdditiveOrderOnce(t *testing.T) {
+	for _, isOrderApplied := range []bool{true, false} {
+		g := newGrid(t, 5, model.Policy{MinHold: time.Hour, IsOrderAdditive: true})
+		g.actionDelay = 3
+		g.writeRegister(1, 100)
+		g.runSlots(20)
+		if g.submitCommand(0, model.Command{Kind: model.CommandOrder, Kilowatts: 50}); isOrderApplied {
+			g.runSlots(20)
+		}
+		g.runOutageWithEndedRise()
+		g.runSlots(40)
+		g.isDisarmed = false
+		if outputs := g.listShownOutputs(0, 40); slices.Max(outputs) != 150 || outputs[len(outputs)-1] != 150 {
+			t.Errorf("isOrderApplied=%t: outputs=%v, expected 150 kW as the highest and the last", isOrderApplied, outputs)
+		}
+	}
+}
+
+// listShownOutputs runs slotCount slots, and returns the output of controller id in each.
+func (g *grid) listShownOutputs(id model.NodeID, slotCount int) (outputs []uint32) {
+	for range slotCount {
+		g.runSlots(1)
+		outputs = append(outputs, g.controllers[id].output.Kilowatts)
+	}
+	return outputs
+}
