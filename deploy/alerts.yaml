@@ -42,10 +42,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: More controllers are unlisted than max_faults. Slots can be late or refused.
+      # A cluster that runs on orders, or on occasional writes, refuses nearly all slots. 1,200 slots are five minutes.
       - alert: GridpactNoProposals
         expr: >
           sum by (job) (increase(gridpact_events_total{type="refused"}[2m])) > 0
           and sum by (job) (increase(gridpact_events_total{type="decided"}[2m])) == 0
+          and max by (job) (increase(gridpact_events_total{type="decided"}[1d])) > 1200
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -53,6 +53,13 @@ tests:
             exp_annotations: {summary: "Every slot is refused, because proposals of too few sites reach the coordinators. gridpact status shows what keeps the output."}
   - interval: 1m
     input_series:
+      - {series: 'gridpact_events_total{job="gridpact",instance="a",type="decided"}', values: 0x10 8x39}
+      - {series: 'gridpact_events_total{job="gridpact",instance="a",type="refused"}', values: 0+240x50}
+    alert_rule_test:
+      - {alertname: GridpactNoProposals, eval_time: 5m}
+      - {alertname: GridpactNoProposals, eval_time: 50m}
+  - interval: 1m
+    input_series:
       - {series: 'gridpact_decision_latency_seconds_bucket{job="gridpact",instance="a",le="0.15"}', values: 0+240x20 5039+239x29}
       - {series: 'gridpact_decision_latency_seconds_count{job="gridpact",instance="a"}', values: 0+240x50}
     alert_rule_test:

@@ -57,8 +57,12 @@ func runSearch(t *testing.T, modelFile, macros, optimizationFlag string) searchR
 		spinArguments = append(spinArguments, "-D"+macro)
 	}
 	runProgram("spin", append(spinArguments, "-a", modelFile)...)
+	memoryLimitMegabytes := "4096"
+	if *runLargeSizes {
+		memoryLimitMegabytes = "32768"
+	}
 	// Each model is one process, so partial order reduction has nothing to remove.
-	runProgram("gcc", optimizationFlag, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=4096", "-o", "pan", "pan.c")
+	runProgram("gcc", optimizationFlag, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM="+memoryLimitMegabytes, "-o", "pan", "pan.c")
 	output := runProgram("./pan", "-m1000000", "-w22", "-n")
 
 	states, errorCount := statesPattern.FindStringSubmatch(output), errorCountPattern.FindStringSubmatch(output)

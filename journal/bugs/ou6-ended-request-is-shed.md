@@ -29,7 +29,7 @@
 - **Rejected:** letting each site decide from the slot's own certificate. Two certificates of one slot can count different sites, so one site would apply a rise that the coordinators withdraw.
 - **Cost:** if no site shows the rise, the cluster is armed only after that census, or the wait. A new request below the rise waits too.
 - **Limit:** an absent or restarted site can have applied the rise ([proof](../limits-of-holds.md#n105-a-rise-at-the-start-of-an-outage)), so it is then kept.
-  So is one whose end is not decided before the first slot that the repair marks.
+  [N1020 to N1024](n1020-withdrawal-of-a-rise.md) are later finds in this rule.
 - **Tests:** `TestPolicyKeepsASuspendedRiseOnlyIfASiteCanHaveAppliedIt`, `repro/holds/ended_request_of_early_outage_is_latched.py`.
 
 ### Failed attempts for absent and restarted sites

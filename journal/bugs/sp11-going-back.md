@@ -5,6 +5,9 @@ Found by a model tester who followed the changelog on real processes. The earlie
 | Symptom | Cause | Fix |
 |---|---|---|
 | A rise just before the stop was undone | The output was noted while the cluster still decided | It is read from the acceptors' directories after the stop |
+| N1060: an ended event was shed again | The steps took the highest last output, also of an acceptor that had been down since | They take the output of the newest slot |
+| N1061: under `order_mode: add`, held load was shed twice | The order that carries the output was added to the renewed holds | The new cluster has the mode `max` until that order ends. No sequence of commands hands over a standing additive order without a dip or a double, so none may stand |
+| N1066: commands got 503, and proposal caps and other keys were lost | The steps omitted `resume`, and those keys | They name them. The conversion of the feeder table also doubles the quotes in a plain name |
 | A site in maintenance returned to service, with a lower share | The steps omitted maintenance | It is repeated after an order of the output that the site had kept, which gives it the same share. 1fb2fd03 loses that share, so there the site's equipment stays disconnected until the work ends |
 | The earlier binary refused the usual flags | They were newer | The steps list them, and what is lost with each |
 | Breakers stayed open without a controller | The steps omitted feeder tables | A cluster with feeders goes back only with all breakers closed, and its inhibits are repeated |

@@ -6,10 +6,11 @@ from harness.cluster import Cluster
 from harness.script import OLD_BINARY
 
 
-def read_highest_output_kw(cluster: Cluster) -> int:
-    """Step 2: return the highest of the last outputs that the stopped acceptors have stored."""
+def read_newest_output_kw(cluster: Cluster) -> int:
+    """Step 2: return the output of the newest slot with one that the stopped acceptors have stored."""
     exports = (cluster.cli.run_with_data_directory(i, 'slots', '--format', 'csv').stdout for i in cluster.committee)
-    return max([int(row['output_kw']) for row in csv.DictReader(export.splitlines()) if row['output_kw']][-1] for export in exports)
+    rows = (row for export in exports for row in csv.DictReader(export.splitlines()) if row['output_kw'])
+    return int(max(rows, key=lambda row: int(row['slot']))['output_kw'])
 
 
 def start_earlier_cluster(cluster: Cluster, init_flags: Sequence[object], in_maintenance: Collection[int] = ()) -> Cluster:
@@ -17,8 +18,8 @@ def start_earlier_cluster(cluster: Cluster, init_flags: Sequence[object], in_mai
     kept_outputs_kw = {i: cluster.http.get_output_kw(i) for i in in_maintenance}
     cluster.stop_nodes(cluster.committee)
     cluster.stop_nodes()
-    noted_kw = read_highest_output_kw(cluster)
-    earlier = Cluster(len(cluster.ids), 1, init_flags, OLD_BINARY)
+    noted_kw = read_newest_output_kw(cluster)
+    earlier = Cluster(len(cluster.ids), 1, [*init_flags, '--order-mode', 'max'], OLD_BINARY)
     earlier.start_nodes(earlier.ids, flags=['--modbus-listen='])
     earlier.http.wait_until(lambda: all(earlier.http.get_status(i).get('armed') for i in earlier.ids))
     for i, kept_kw in kept_outputs_kw.items():

@@ -18,18 +18,24 @@ type riseCheck struct {
 }
 
 // isOutputKeptByPolicy reports whether only the restoration policy would keep the output after the suspension.
-func (s *State) isOutputKeptByPolicy(settings *model.Policy) bool {
-	isLatched := (settings.MinHold > 0 || s.NeedsCommand()) && s.policy.Latch > s.getDemand()
-	return s.getTotalDemand() < uint64(s.policy.Output) && (isLatched || settings.RestoreStepKilowatts > 0)
+// Without a mark, no census can lower the floor, so its holds can have ended.
+func (s *State) isOutputKeptByPolicy(settings *model.Policy, hasMark bool) bool {
+	known := *s
+	if !hasMark {
+		known.floor = 0
+	}
+	isLatched := (settings.MinHold > 0 || s.NeedsCommand()) && s.policy.Latch > known.getDemand()
+	return known.getTotalDemand() < uint64(s.policy.Output) && (isLatched || settings.RestoreStepKilowatts > 0)
 }
 
 // checkRise precedes policy.Advance, and reports whether the state must stay suspended.
 func (s *State) checkRise(cluster *model.Cluster, evidence *Evidence) (isPending bool) {
 	check, census := s.riseCheck, &evidence.Census
-	if s.riseCheck = (riseCheck{}); !s.IsSuspended() || s.IsUnverified() || !s.isOutputKeptByPolicy(&cluster.Policy) {
+	hasMark := evidence.MarkedSlot != 0
+	if s.riseCheck = (riseCheck{}); hasMark && !s.IsSuspended() || s.IsUnverified() || !s.isOutputKeptByPolicy(&cluster.Policy, hasMark) {
 		return false
 	}
-	if evidence.MarkedSlot == 0 {
+	if !hasMark {
 		s.riseCheck = riseCheck{cmp.Or(check.first, s.slot), check.deadline}
 		return true
 	}

@@ -102,11 +102,12 @@ func TestMinHoldStartsWhenTheRiseIsApplied(t *testing.T) {
 	testutil.RequireEqual(t, "applied outputs", g.listAppliedOutputs(0, 6), []uint32{400, 400, 400, 400, 0, 0})
 }
 
-// N146: no coordinator can know that nobody has applied the rise.
+// N146: one site has applied the rise, whose mark no coordinator has.
 func TestRiseJustBeforeAStallKeepsItsSteps(t *testing.T) {
 	g := newGridWithZeroProposer(t, model.Policy{RestoreStepKilowatts: 100, RestoreInterval: time.Second})
 	g.proposeLoad(1, 400, 1)
 	g.runSlots(1)
+	g.controllers[2].output = model.Actuation{Slot: g.base.Slot, Kilowatts: 400, ChangedAt: g.slot.GetStart()}
 	g.slot += 1000
 	testutil.RequireEqual(t, "outputs", slices.Compact(g.listAppliedOutputs(400, 40)), []uint32{400, 300, 200, 100, 0})
 }

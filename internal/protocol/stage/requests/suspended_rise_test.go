@@ -175,3 +175,37 @@ func (g *grid) listShownOutputs(id model.NodeID, slotCount int) (outputs []uint3
 	}
 	return outputs
 }
+
+// N1023: no decision of the outage has the end of the request.
+func TestRiseIsWithdrawnIfOnlyACensusShowsItsEnd(t *testing.T) {
+	for _, slotCount := range []int64{12, 1000} {
+		g := newGrid(t, 5, model.Policy{MinHold: time.Hour})
+		g.actionDelay = 3
+		g.runSlots(20)
+		g.isDisarmed = true
+		g.proposeLoad(1, 800, slotCount)
+		g.runSlots(20)
+		g.requireOutput(1, 800)
+		g.isDisarmed = false
+		expectedKilowatts := map[int64]uint32{12: 0, 1000: 800}[slotCount]
+		if outputs := g.listShownOutputs(0, 40); slices.Max(outputs) != expectedKilowatts || outputs[g.actionDelay] != expectedKilowatts {
+			t.Errorf("slotCount=%d: outputs=%v, expected at most %d kW, and that at index %d", slotCount, outputs, expectedKilowatts, g.actionDelay)
+		}
+	}
+}
+
+// N1023: the request ends while there is no quorum, and the first slot after the repair is marked.
+func TestRiseIsWithdrawnIfTheSuspensionHasOneSlotWithoutAMark(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{MinHold: time.Hour})
+	g.runSlots(20)
+	g.isDisarmed = true
+	g.proposeLoad(1, 800, 12)
+	g.requireOutput(2, 800)
+	for range 20 {
+		g.runSlot(false)
+	}
+	g.isDisarmed = false
+	if outputs := g.listShownOutputs(0, 40); slices.Max(outputs) != 0 {
+		t.Errorf("outputs=%v, expected 0 kW", outputs)
+	}
+}

@@ -1,0 +1,38 @@
+package requests_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// runWithdrawnRiseDuringSteps returns the last output of a release's steps from 700 kW, during which an outage has a rise that nobody applies.
+// Before that, site 1 asks for appliedKilowatts for a moment.
+func runWithdrawnRiseDuringSteps(t *testing.T, appliedKilowatts uint32) uint32 {
+	g := newGrid(t, 5, model.Policy{RestoresOnlyOnRelease: true, RestoreStepKilowatts: 100, RestoreInterval: 5 * time.Second})
+	g.writeRegister(1, 700)
+	g.runSlots(10)
+	g.writeRegister(1, 0)
+	g.submitCommand(0, releaseCommand)
+	g.runSlots(10)
+	g.writeRegister(1, appliedKilowatts)
+	g.runSlots(4)
+	g.writeRegister(1, 0)
+	g.runSlots(4)
+	g.runOutageWithEndedRise()
+	g.isDisarmed = false
+	outputs := g.listShownOutputs(0, 300)
+	testutil.RequireEqual(t, "highest output kW", slices.Max(outputs), max(appliedKilowatts, 600))
+	return outputs[len(outputs)-1]
+}
+
+func TestWithdrawnRiseKeepsTheLatchOfAnAppliedOne(t *testing.T) {
+	testutil.RequireEqual(t, "last output kW", runWithdrawnRiseDuringSteps(t, 650), 650)
+}
+
+func TestKnownIssueWithdrawnRiseCancelsARelease(t *testing.T) {
+	testutil.ExpectFailure(t, "N1024", "last output kW", runWithdrawnRiseDuringSteps(t, 0), 600, 0)
+}
