@@ -13,8 +13,8 @@ from harness.scenarios.going_back import connect_equipment, start_earlier_cluste
 from harness.script import IS_CONTROL, report_result
 
 RELAY_SITE, HOLD_KW = 4, 40000
-INIT_FLAGS = ['--zones', 7, '--sheddable-kw', 20000, '--order-mode', 'max' if IS_CONTROL else 'add', '--min-hold', '2m']
-cluster = Cluster(7, 1, INIT_FLAGS)
+INIT_FLAGS = ['--zones', 7, '--sheddable-kw', 20000, '--min-hold', '2m']
+cluster = Cluster(7, 1, [*INIT_FLAGS, '--order-mode', 'max' if IS_CONTROL else 'add'])
 cluster.start_and_wait_for_output(0)
 cluster.modbus.write_confirmed_proposal(RELAY_SITE, HOLD_KW)
 cluster.wait_for_output(HOLD_KW)

@@ -19,7 +19,7 @@ def start_earlier_cluster(cluster: Cluster, init_flags: Sequence[object], in_mai
     cluster.stop_nodes(cluster.committee)
     cluster.stop_nodes()
     noted_kw = read_newest_output_kw(cluster)
-    earlier = Cluster(len(cluster.ids), 1, [*init_flags, '--order-mode', 'max'], OLD_BINARY)
+    earlier = Cluster(len(cluster.ids), 1, init_flags, OLD_BINARY)
     earlier.start_nodes(earlier.ids, flags=['--modbus-listen='])
     earlier.http.wait_until(lambda: all(earlier.http.get_status(i).get('armed') for i in earlier.ids))
     for i, kept_kw in kept_outputs_kw.items():
