@@ -27,3 +27,7 @@ A witness sees those reports only in a complete sum, which needs its own stateme
 attribute the difference to the absent site. That needs a field in the state, and so a change of the wire format.
 
 Load that was stranded before the upgrade is in no window, so the remaining disks equal those of a run without it. Only the count of sites with an unknown load shows it.
+
+**N1063:** a model tester found that a site which merely starts late has the same effect, without any fault (repro/upgrade/upgrade_replaces_late_sites_open_feeder.py, an expected failure; 5 of 5 real runs).
+No further breaker opened in 6 of 6 runs in which the other controllers started first, and then the whole committee at once. That order avoids the bug, and is no fix.
+A witness could state an unknown load until the site reports. That was rejected by argument: the fleet would meanwhile have no totals, and correct no shortfall.
