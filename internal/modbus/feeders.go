@@ -125,6 +125,7 @@ func decodeReading(entry []byte) (reading model.FeederReading, err error) {
 			reading.Kilowatts, breaker, model.MaxMeasuredKilowatts)
 	}
 	reading.Breaker = model.BreakerPosition(breaker)
+	reading.IsBreakerWithdrawn = reading.Breaker == model.BreakerUnknown
 	return reading, nil
 }
 

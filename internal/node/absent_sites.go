@@ -25,7 +25,7 @@ func (n *Node) trackAbsentSites(ctx context.Context) (stop func()) {
 		}
 		// An observer runs under the mutex.
 		if record, found := n.engine.GetRecentRecord(event.Slot); found {
-			query := lastcontact.Query{Slot: event.Slot, Sites: record.Excluded, ActionDelay: n.engine.GetActionDelay()}
+			query := lastcontact.Query{Slot: event.Slot, Sites: record.Excluded, PlannedSites: n.engine.ListPlannedAbsences(), ActionDelay: n.engine.GetActionDelay()}
 			n.absentSites.ObserveOutputs(query, n.GetConfiguration(), n.engine.GetRecentRecord)
 			n.absentSites.ObserveApplied(ctx, query)
 		}

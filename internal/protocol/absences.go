@@ -42,6 +42,12 @@ func (e *Engine) MarkMaintenanceUnknown() { e.absence.IsMaintenanceUnknown = tru
 // GetMaintenanceState returns Status.Maintenance.
 func (e *Engine) GetMaintenanceState() model.MaintenanceState { return e.absence.GetMaintenanceState() }
 
+// ListPlannedAbsences returns the controllers that the newest roster has in maintenance or shut down.
+func (e *Engine) ListPlannedAbsences() roster.Set {
+	members, _ := e.decisions.GetNewestRoster()
+	return members.ListAbsent(roster.PlannedAbsences)
+}
+
 // BeginShutdown fences the controller, and has the roster unlist it. The driver keeps running the engine until CanStop.
 func (e *Engine) BeginShutdown(now model.Instant, effects *Effects) {
 	defer e.beginCall(now, effects).endCall()

@@ -31,7 +31,7 @@ type slotRun struct {
 }
 
 // findSite searches a history that begins at slot 1. The site has half of the load until slot 99, and then a quarter.
-func findSite(runs []slotRun) []model.AbsentSite {
+func findSite(runs []slotRun, plannedSites ...model.NodeID) []model.AbsentSite {
 	configuration := &backend.Configuration{}
 	for index, loads := range [][]uint32{{1000, 1000}, {3000, 1000}} {
 		configuration.Epochs = append(configuration.Epochs, &backend.Configuration{
@@ -40,7 +40,7 @@ func findSite(runs []slotRun) []model.AbsentSite {
 		})
 	}
 	var records []model.SlotRecord
-	query := Query{Sites: []model.NodeID{site}, ActionDelay: 1}
+	query := Query{Sites: []model.NodeID{site}, PlannedSites: plannedSites, ActionDelay: 1}
 	for _, run := range runs {
 		for range run.slotCount {
 			query.Slot++
@@ -210,5 +210,13 @@ func TestMassOutageTakesOneSearchAfterADelayOrARead(t *testing.T) {
 			testutil.RequireEqual(t, "search count", len(queries), 1)
 			testutil.RequireEqual(t, "query", <-queries, last)
 		})
+	}
+}
+
+// N1062.
+func TestSiteThatRequestsAnAbsenceCanLackARiseThatItHasMarked(t *testing.T) {
+	for markedCount, expectedKilowatts := range map[int]uint32{5: 0, 10: 300} {
+		found := findSite([]slotRun{{included, 20, 0}, {included, markedCount, 600}, {excluded, 9, 600}}, site)
+		testutil.RequireEqual(t, "bounds in kW", []uint32{found[0].MinKilowatts, found[0].MaxKilowatts}, []uint32{expectedKilowatts, 300})
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 )
@@ -114,6 +115,8 @@ type Query struct {
 	// The marks of the applied Slot count out Sites.
 	Slot  model.Slot
 	Sites []model.NodeID
+	// PlannedSites have requested their absence. It can include other sites than Sites.
+	PlannedSites roster.Set
 	// ActionDelay is that of the cluster, in slots.
 	ActionDelay int
 }
@@ -124,6 +127,15 @@ const minSettlingMarks = 3
 // getSettlingSlots returns for how many slots a site takes part in the marks before it has applied the first. A mark proves
 // only that the site holds the decision. It applies that one action delay later, or two after a lost verdict.
 func (q Query) getSettlingSlots() int { return 2*q.ActionDelay + 2 }
+
+// getLookbackSlots returns how many of the last slots that include id can all be unapplied there. A
+// site is fenced from its request for an absence, but takes part in the marks until a roster unlists it.
+func (q Query) getLookbackSlots(id model.NodeID) int {
+	if q.PlannedSites.Contains(id) {
+		return q.getSettlingSlots() + timeconst.AbsenceRequestSlots
+	}
+	return q.getSettlingSlots()
+}
 
 // isLongGap reports whether a site can return and leave again between two slots that this controller has applied.
 func (q Query) isLongGap(earlier, later model.Slot) bool {
@@ -158,7 +170,7 @@ func FindSites(query Query, configuration *backend.Configuration, records iter.S
 				}
 				search.addAppliedSlot(configuration, &record, isIncluded)
 				isAnyIncluded = isAnyIncluded || isIncluded
-				isSettled := search.includedCount >= minSettlingMarks && int(search.lastIncluded-record.Slot)+1 >= query.getSettlingSlots()
+				isSettled := search.includedCount >= minSettlingMarks && int(search.lastIncluded-record.Slot)+1 >= query.getLookbackSlots(id)
 				if isSettled {
 					found = append(found, search.buildResult(id, &visited, tables))
 				}

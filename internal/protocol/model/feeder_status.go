@@ -38,6 +38,8 @@ type FeederReading struct {
 	// IsLoadWithdrawn states that the meter has no value. A reading without either flag keeps the last load.
 	IsLoadWithdrawn bool
 	Breaker         BreakerPosition
+	// IsBreakerWithdrawn states that the position is unknown. A reading without this flag or Breaker keeps the last position.
+	IsBreakerWithdrawn bool
 }
 
 // FeederStatus is the state of one feeder at its own site.

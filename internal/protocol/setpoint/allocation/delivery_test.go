@@ -169,3 +169,26 @@ func TestOpenPositionBehindADelayedClosedOneIsStranded(t *testing.T) {
 		}
 	}
 }
+
+// N1042. The open position after an unread command can be that of a trip.
+func TestFeederThatIsOpenAfterAnUnreadCommandIsSkippedAtItsNextSelection(t *testing.T) {
+	for name, isWithdrawn := range map[string]bool{"withdrawn": true, "ended by a fall": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newUnreadSiteFixture(t)
+			if isWithdrawn {
+				f.now += maxReportPeriod
+				f.requireSlot(inside, commandNone, Report{})
+			}
+			f.requireSlot(outside, commandClose, Report{})
+			f.readCommand()
+			f.sendReading(0, model.BreakerOpen)
+			f.requireSlot(outside, commandClose, Report{StrandedKilowatts: 7000})
+			f.now += model.DefaultBreakerTimeout
+			f.sendReading(0, model.BreakerOpen)
+			f.requireSlot(inside, commandNone, Report{StrandedKilowatts: 7000})
+			f.sendReading(7000, model.BreakerClosed)
+			f.requireSlot(outside, commandClose, Report{})
+			f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+		})
+	}
+}

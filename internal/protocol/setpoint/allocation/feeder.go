@@ -108,6 +108,8 @@ func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReadin
 		}
 		f.reading.Breaker, f.breakerExpiry = reading.Breaker, now+ReadingTimeout
 		f.recordPosition(now, reading.Breaker == model.BreakerOpen)
+	} else if reading.IsBreakerWithdrawn {
+		f.breakerExpiry = min(f.breakerExpiry, now)
 	}
 	switch {
 	case reading.IsLoadWithdrawn:
@@ -174,6 +176,8 @@ func (f *siteFeeder) recordPosition(now time.Duration, isOpen bool) {
 		// Only a command of this process has left a latch.
 		f.mayBeOpen = f.latchedKilowatts > 0 && !f.hasLostCommand && f.rank != exemptRank
 		f.hasLostCommand, f.isOpenAtWitness = !f.mayBeOpen, !f.mayBeOpen
+		// Protection can have opened it instead, so no selection may count it as shed before it has closed.
+		f.closingDeadline = -1
 	}
 	f.mayBeOpenUnreported, f.isUnrecorded = false, f.isUnrecorded && isOpen
 	if f.mayOpenLate && isOpen {
