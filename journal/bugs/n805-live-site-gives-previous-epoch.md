@@ -9,6 +9,13 @@
 - **Tests:** `TestConfirmedSlotPrecedesAnEpochThatALiveControllerHasMissed`, `TestControllerThatLacksTheEpochInForceOmitsThatOfUnappliedSlots`.
 - **Cost:** a late or fetched slot lacks its epoch until the next timely decision arrives.
 
+## A second cause: late slots at the start of an epoch
+
+- **Found by** a simulation with 30% loss that compares every controller's confirmed slot with the start of the next epoch. It failed in 6 of 60 runs on links of 100 ms, by up to six slots, and in none of 60 on 5 ms.
+- **Cause:** the confirmed slot advanced over all skipped slots. That is right for those that a stride refuses. But a late slot is skipped too, and can be the first of an epoch.
+- **Fix:** it advances only over implied slots. Then none of 160 runs failed. The report on real processes has no trace, so it is not known which cause it had.
+- **Test:** `TestNoControllerGivesASlotThePreviousEpochUnderLoss`.
+
 ## N961: a site that was being added gave slots epoch 1
 
 - **Found by** a model tester of the fix above, on real processes, without any fault.
