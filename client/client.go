@@ -32,6 +32,7 @@ const (
 const ControllerHeader = "Gridpact-Controller"
 
 // InstanceHeader is the reply header that identifies a controller's process. A reply without it can be a proxy's.
+// In a write with RequestIDHeader, it names the only process that may execute it. Any other replies with status 412.
 const InstanceHeader = "Gridpact-Instance"
 
 // ConnectionHeader is the reply header with the result of FormatConnection for the connection on which the controller has
@@ -242,7 +243,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 		header.Set(ControllerHeader, c.options.ControllerIdentity)
 	}
 	previousInstance, _ := c.lastInstance.Load().(string)
-	response, err := c.httpClient.Do(request)
+	response, isResent, err := c.sendToInstance(request, previousInstance)
 	if err != nil {
 		return nil, err
 	}
@@ -265,10 +266,31 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	case isUnavailable && instance == "":
 		return nil, fmt.Errorf("%w, %w", replyError, errProxyReply)
 	case !isUnavailable && response.StatusCode != http.StatusConflict:
-	case previousInstance != "" && instance != previousInstance:
+	case isResent || previousInstance != "" && instance != previousInstance:
 		return nil, fmt.Errorf("%w, %w", replyError, errOtherInstance)
 	case previousInstance == "" && serverConnection != "" && serverConnection != connection.Load():
 		return nil, fmt.Errorf("%w, %w", replyError, errIndirectReply)
 	}
 	return nil, replyError
+}
+
+// sendToInstance restricts a write to the process instance, so that a refusal by that process covers each copy that a proxy sends.
+// If another process answers, it resends the write without the restriction.
+func (c *Client) sendToInstance(request *http.Request, instance string) (response *http.Response, isResent bool, err error) {
+	if instance != "" && request.Header.Get(RequestIDHeader) != "" {
+		restricted := request.Clone(request.Context())
+		restricted.Header.Set(InstanceHeader, instance)
+		if response, err = c.httpClient.Do(restricted); err != nil || response.StatusCode != http.StatusPreconditionFailed {
+			return response, false, err
+		}
+		// Reading the body keeps the connection, whose handshakes would otherwise count toward the command's expiry.
+		_, _ = io.Copy(io.Discard, io.LimitReader(response.Body, maxErrorBytes))
+		_ = response.Body.Close()
+		if request.Body, err = request.GetBody(); err != nil {
+			return nil, false, err
+		}
+		isResent = true
+	}
+	response, err = c.httpClient.Do(request)
+	return response, isResent, err
 }

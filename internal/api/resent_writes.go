@@ -37,6 +37,11 @@ func reportResentWrites(next http.HandlerFunc) http.HandlerFunc {
 			next(writer, request)
 			return
 		}
+		if instance := request.Header.Get(client.InstanceHeader); instance != "" && instance != instanceID {
+			// The client takes a refusal by that process as final.
+			jsonreply.WriteError(writer, jsonreply.NewError(http.StatusPreconditionFailed, "%s=%.40q names another process, expected %s", client.InstanceHeader, instance, instanceID))
+			return
+		}
 		id, isRefused := writeID(sha256.Sum256([]byte(getToken(request).Name+" "+requestID))), false
 		copies.addCopy(id)
 		defer func() { copies.finishCopy(id, isRefused) }()

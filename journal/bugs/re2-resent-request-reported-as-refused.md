@@ -34,8 +34,21 @@ Through nginx, a proposal shed 60,000 kW and was reported as refused with 503, i
 
 **Fix:** the reply to a request with an ID has `Gridpact-Connection`, the two addresses of the connection at the controller. A client without an earlier reply trusts 409 and 503 only if these are those of its own connection, which no proxy can have resent.
 A read before the write would also separate the runs. It was not chosen, because it delays each proposal of the CLI by a round trip, and a balancer can send the read and the copy to B, and the original to A.
-By reading, that balancer still misleads a client that has had an earlier reply from B. That needs a request that names its process, so that A refuses it, which was not attempted.
 
 **Cost:** behind a proxy, a tunnel or an address translation, a 409 or 503 for a client's first request counts as unknown. It keeps its reason.
 
 **Tests:** that script, and `TestRefusalOfFirstWriteIsFinalOnlyOnDirectConnection`.
+
+## A later request behind a balancer
+
+The same review found that a balancer can send a client's read and the resent copy of its write to B, and the original to A. The client trusted B's refusal, because B had sent its previous reply.
+
+**Fix:** the write names that process in `Gridpact-Instance`, and any other process replies with 412 without executing it. So B's refusal covers every copy.
+After a 412, the Go client and the fleet page resend the write with the same ID and without the name, and take a 409 or 503 as an unknown outcome.
+
+**Not chosen:** trusting refusals only on a direct connection, which makes each refusal behind any proxy unknown, and which a page cannot check.
+Failing on 412, which would refuse every command behind a balancer that alternates controllers.
+
+**Cost,** derived: one more round trip for a write that reaches another process than the previous request, as after a restart. A controller of an earlier release ignores the name.
+
+**Tests:** `TestWriteActsOnlyAtTheProcessWhoseRefusalIsFinal`, in which the original got 200 without the fix, and `TestWriteAfterReplyOfAnotherProcessActsButItsRefusalIsNotFinal`.

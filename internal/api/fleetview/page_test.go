@@ -11,10 +11,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
@@ -160,6 +162,33 @@ func TestPageTellsARefusalFromAnUnknownOutcome(t *testing.T) {
 		page.WaitForText("#command-result", expected)
 	}
 	page.RequireNoOverflow()
+}
+
+// RE2: each read comes from another process than the one that receives the write.
+func TestPageRestrictsAWriteToTheProcessOfThePreviousReply(t *testing.T) {
+	controller := newStormBackend()
+	target, err := neturl.Parse(startServer(t, controller, ""))
+	testutil.RequireNoError(t, err)
+	var restrictedCount atomic.Int32
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if response.Request.Method == http.MethodGet {
+			response.Header.Set(client.InstanceHeader, "other")
+		} else if response.StatusCode == http.StatusPreconditionFailed {
+			restrictedCount.Add(1)
+		}
+		return nil
+	}
+	balancer := httptest.NewServer(proxy)
+	t.Cleanup(balancer.Close)
+	page := openFleetPage(t, balancer.URL+"/")
+	for cause, expected := range map[error]string{nil: "decided in slot", model.ErrUndeliverable: "the outcome is unknown, and"} {
+		controller.UpdateState(func(state *backendtest.State) { state.RequestError = cause })
+		page.clickElement("#release")
+		page.clickElement("#confirm")
+		page.WaitForText("#command-result", expected)
+	}
+	testutil.RequireEqual(t, "replies with status 412", restrictedCount.Load(), 2)
 }
 
 func TestPageOffersNoCommandToAReader(t *testing.T) {

@@ -40,6 +40,26 @@ async function requestJSON(path, options = {}, timeoutMs = requestTimeoutMs) {
 }
 
 /**
+ * Restricts a write to the process of the previous reply, so that a refusal by that process covers each copy that a proxy sends.
+ * If another process answers, it resends the write without the restriction.
+ * @param {string} path
+ * @param {RequestInit & {headers: Record<string, string>}} options with the header Gridpact-Request-Id
+ * @param {number} timeoutMs
+ */
+async function sendWrite(path, options, timeoutMs) {
+  try {
+    return await requestJSON(path, { ...options, headers: { ...options.headers, "Gridpact-Instance": lastInstance ?? "" } }, timeoutMs);
+  } catch (error) {
+    if (!(error instanceof ReplyError) || error.status !== 412) {
+      throw error;
+    }
+  }
+  return requestJSON(path, options, timeoutMs).catch((error) => {
+    throw error instanceof ReplyError ? new ReplyError(error.message, error.status, false) : error;
+  });
+}
+
+/**
  * @typedef {object} PolledPage
  * @property {() => string} getSnapshotPath
  * @property {(snapshot: any) => void} renderSnapshot

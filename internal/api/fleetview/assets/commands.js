@@ -36,7 +36,7 @@ async function sendCommand({ label, method, path, body }, stepNote) {
       "Gridpact-Request-Id": crypto.getRandomValues(new Uint32Array(4)).join("-"),
     };
     isSent = true;
-    const reply = await requestJSON(path, { method, headers, body }, commandTimeoutMs);
+    const reply = await sendWrite(path, { method, headers, body }, commandTimeoutMs);
     const delay = reply.not_armed_reason ? ` This controller is not armed, so its output has not followed: ${reply.not_armed_reason}` : "";
     showResult(delay || stepNote ? "warning" : "good", `${prefix} decided in slot ${reply.slot}.${delay} ${stepNote}`.trim());
   } catch (error) {
