@@ -144,6 +144,66 @@ func TestCopiesHearAddedSitesWhateverTermsThoseHold(t *testing.T) {
 	}
 }
 
+// countStartsThatMissALoneSite backs up a cluster of size sites whose committee is backupCommittee, replaces that, and grows the cluster to grownSize sites
+// with a budget of 24. Only the last site keeps running, without the backups' term. It returns how many of 48 starts of backupCommittee decide without that site's epoch.
+func countStartsThatMissALoneSite(t *testing.T, size, grownSize int, backupCommittee []model.NodeID) (missedCount int) {
+	const startCount = 48
+	loneID := model.NodeID(grownSize - 1)
+	c := startBudgetCluster(t, size, 24)
+	replaceCommittee := func(committee []model.NodeID) {
+		author, err := c.submitChange(0, func(cluster *model.Cluster) { cluster.Committee = committee })
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, c.awaitResult(author, time.Minute))
+		c.requireConvergence(time.Minute)
+	}
+	if !slices.Equal(c.getNewest().Cluster.Committee, backupCommittee) {
+		replaceCommittee(backupCommittee)
+	}
+	backupEpoch, restoreDisks := c.getNewest().Epoch, c.backUpDisks(backupCommittee...)
+	replaceCommittee(c.listPlainMembers()[:len(backupCommittee)])
+	for len(c.members) < grownSize {
+		c.applyChange(0, addMembers(min(grownSize-len(c.members), len(c.members)/3)))
+		c.requireConvergence(time.Minute)
+	}
+	c.executeCommand(0, model.Command{Kind: model.CommandOrder, Kilowatts: shedKilowatts})
+	c.waitForOutputs(shedKilowatts)
+	c.onEvent = nil
+	c.stopMembers(c.listRunning()...)
+	// The retention deletes the configurations of the backups.
+	c.members[loneID].configurations = c.members[loneID].configurations[backupEpoch:]
+	c.startMembers(loneID)
+	c.runFor(3 * time.Second)
+	for range startCount {
+		restoreDisks()
+		restoreDisks = c.backUpDisks(backupCommittee...)
+		startSlot := model.GetSlot(launchTime + c.elapsed)
+		c.startFromCopies(backupCommittee...)
+		c.runFor(15 * time.Second)
+		if status := c.getStatus(backupCommittee[0]); status.Epoch == backupEpoch && status.NewestDecidedSlot > startSlot {
+			missedCount++
+		} else {
+			testutil.RequireEqual(t, "epoch after a start that has heard the lone site", status.Epoch, c.getNewest().Epoch)
+		}
+		c.stopMembers(backupCommittee...)
+		c.runFor(3 * model.SlotDuration)
+	}
+	return missedCount
+}
+
+// N895: a sweep of all members takes the lone site longer than the restored acceptors listen.
+func TestCopiesOfASmallClusterHearALoneSiteOfAMuchLargerOne(t *testing.T) {
+	t.Parallel()
+	testutil.RequireEqual(t, "starts that miss the lone site", countStartsThatMissALoneSite(t, 10, 140, listIDs(0, 5)), 0)
+}
+
+// The restored acceptors are outside the smallest prefix of the IDs, and the budget allows one announcement to a prefix per slot.
+func TestKnownIssueCopiesMissALoneSiteOnASmallBudget(t *testing.T) {
+	t.Parallel()
+	missedCount := countStartsThatMissALoneSite(t, 21, 279, listIDs(16, 21))
+	t.Logf("missedCount=%d", missedCount)
+	testutil.ExpectFailure(t, "N895", "restored acceptors decide while a site with newer data runs", missedCount > 0, true, false)
+}
+
 // One sweep of the members takes more slots than the read needs to ask the acceptors maxResumeSweeps times.
 func TestResumeAsksEveryMemberOnASmallBudget(t *testing.T) {
 	t.Parallel()

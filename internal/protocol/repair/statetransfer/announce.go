@@ -30,6 +30,8 @@ type announcementState struct {
 	silentSlotCount int
 	// extraTurn counts the announcements to members that getExtraCount has added.
 	extraTurn model.Slot
+	// prefixTurn counts the announcements of announceToPrefixes.
+	prefixTurn int
 	// dueTerms is the queue of the terms whose committee is due for an announcement. It holds no term twice.
 	dueTerms []model.TermID
 	// committeeTurns counts the announcements to the committee of each term.
@@ -55,6 +57,29 @@ func (t *Transfer) announceCluster() {
 	for range extraCount {
 		t.announceToMember(state.extraTurn, budget.Recovery)
 		state.extraTurn++
+	}
+	if extraCount > 0 && state.silentSlotCount > 2*announcementPeriodSlots {
+		t.announceToPrefixes()
+	}
+}
+
+// announceToPrefixes sweeps the lowest 16, 64, 256, ... IDs, up to half of all. The members of an earlier epoch are such
+// a prefix, and a sweep of a much larger cluster can outlast their listening time. It sends at most one datagram per
+// prefix and slot, because all members do so at the end of an outage in which each was isolated.
+func (t *Transfer) announceToPrefixes() {
+	const minPrefixSize = 16
+	cluster, state, prefixCount := t.log.Terms.GetCurrent().Cluster, &t.announcements, 0
+	for minPrefixSize<<(2*prefixCount) <= cluster.GetSize()/2 {
+		prefixCount++
+	}
+	for range min(prefixCount, t.ctx.Governor.GetRemaining(budget.Recovery)/2) {
+		prefixSize := minPrefixSize << (2 * (state.prefixTurn % prefixCount))
+		// An odd stride visits each ID. This one is near the golden section, which spreads the turns of consecutive IDs evenly.
+		stride := prefixSize*5/8 | 1
+		receiver := model.NodeID((int(t.ctx.ID) + state.prefixTurn/prefixCount*stride) % prefixSize)
+		if state.prefixTurn++; cluster.IsMember(receiver) || isBeforeAllMembers(cluster, receiver) {
+			t.sendAnnouncement(receiver, budget.Recovery, 0)
+		}
 	}
 }
 
@@ -83,10 +108,15 @@ func (t *Transfer) announceToMember(turn model.Slot, class budget.Class) {
 	if cluster.IsMember(receiver) && (!members.Lists(receiver) || t.schedule.IsStalled()) {
 		origin, _ := t.schedule.Decisions.History.GetOldestSlot()
 		t.sendAnnouncement(receiver, class, origin)
-	} else if lowest := findLowestMember(cluster); receiver < lowest && lowest >= model.MinControllers {
-		// These removed sites can be all members of an earlier epoch, whose configuration has nobody else to ask.
+	} else if isBeforeAllMembers(cluster, receiver) {
 		t.sendAnnouncement(receiver, class, 0)
 	}
+}
+
+// isBeforeAllMembers reports whether id is among removed sites that can be all members of an earlier epoch, whose configuration has nobody else to ask.
+func isBeforeAllMembers(cluster *model.Cluster, id model.NodeID) bool {
+	lowest := findLowestMember(cluster)
+	return id < lowest && lowest >= model.MinControllers
 }
 
 // announceToCommittees includes each earlier committee, because a backup of its term makes that the one that listens.
