@@ -98,6 +98,25 @@ func TestKillWithAnUnwrittenChangeCountsAsAReboot(t *testing.T) {
 	}
 }
 
+// The disk stores the flag, refuses the change and the removal of the file "boot", and works again at the next start.
+func TestKnownIssueKillAfterAnUnrecordedChangeRestoresThePreviousOutput(t *testing.T) {
+	disk, store := createStore(t)
+	store.CheckBoot("a")
+	bufferOutput(store, 1, 500, true)
+	store.BufferChanging(getTime(2), true)
+	record := model.SlotRecord{Slot: model.GetSlot(getTime(3)), Decision: model.Decision{HasOutput: true, OutputKilowatts: 80_000}}
+	testutil.RequireNoError(t, errors.Join(store.WriteRecords([]model.SlotRecord{record}), store.SyncOutputs()))
+	failWritesFrom(disk, 0)
+	bufferOutput(store, 3, 80_000, true)
+	testutil.RequireEqual(t, "the write of the change has failed", errors.Is(store.FlushRecords(), errCrash), true)
+	store.InvalidateBootID("a")
+	disk.KillProcess()
+	disk.SetHook(nil)
+	store, recovered := openStore(t, disk)
+	testutil.RequireEqual(t, "stored kilowatts", recovered.LastOutput.Kilowatts, 500)
+	testutil.ExpectFailure(t, "N741", "the previous output is outdated", store.CheckBoot("a"), false, true)
+}
+
 func TestKillWithAnUnwrittenFlagOutdatesTheOutput(t *testing.T) {
 	disk, store := createStore(t)
 	store.CheckBoot("a")
