@@ -1,5 +1,7 @@
 # N571: a stall prolongs the output mismatch after a mass restart
 
+SP4 is the same bug.
+
 - **Scenario:** `narrow-quorum-behind-one-trunk`: 93 controllers, t = 27, and all but one zone on undeclared links of 64 kbit/s.
 - **Symptom:** `output_mismatch_ms.longest` reaches 44 s. The checker reports nothing, because it compares only valid outputs.
 - **Fix:** a disarmed controller [adopts a peer's newer output](../output-adoption.md). A model's review of the design proposed that.

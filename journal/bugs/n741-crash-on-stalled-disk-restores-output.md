@@ -19,4 +19,24 @@ signalled the goroutine, and a kill could overtake the removal. It now also wait
 
 No system call shows that another has reached the kernel before it returns. If the disk refuses the removal and all writes until the kill, or the host does not let
 the removal begin within those 20 ms, the disk has stored nothing of the change. It equals that of a run that is killed before the change, so this is the [limit of D9](d9-power-cut-restores-output.md#the-limit).
-Only an output that waits for a stalled disk would avoid it.
+
+The disk can have the flag and the decision, and still lack the change. Two runs then leave the same files and the same boot ID:
+
+1. The site is killed between the decision and the action time. Its equipment has seen 500 kW.
+2. The site applies 80,000 kW, its disk refuses the entry and the removal, and it is killed. The disk works again at the next start.
+
+A start that shows 500 kW in the first shows it in the second. So it must show no output in both, which was tried in two forms. Each passed the test below.
+The figures are the longest mismatch at the equipment in the simulated `narrow-quorum-behind-one-trunk`, on seeds 1 to 20.
+
+| After a kill, the output is outdated | Runs over 5 s | Longest |
+|---|--:|--:|
+| Only without `boot`, as now | 2 | 13 s |
+| Also if the journal has the flag | 5 | 27 s |
+| Also if a vote or a record has a later slot with another output | 5 | 27 s |
+
+Neither is committed. Run 1 needs no fault of the disk, and a site without an output [adopts none that was due before its start](../output-adoption.md#a-controller-without-an-output).
+So both make [N571](n571-stall-prolongs-output-mismatch.md) more frequent, and leave the disk that lacks the flag too.
+
+A marker in memory that outlives the process, as in a file under `/run`, would separate the runs without a wait. It was not tried: it is a new store, which each unit and container would have to keep across restarts.
+
+`TestKnownIssueKillAfterAnUnrecordedChangeRestoresThePreviousOutput` is run 2, an expected failure.

@@ -13,6 +13,19 @@ Found by a model tester who followed the changelog on real processes. The earlie
 | Breakers stayed open without a controller | The steps omitted feeder tables | A cluster with feeders goes back only with all breakers closed, and its inhibits are repeated |
 
 **Tests:** `going_back_*` in repro/upgrade, which follow the steps through `harness/scenarios/going_back.py`. `going_back_during_event_moves_breakers` is the expected failure: it ignores the rule to wait,
-and the new cluster replaces the open feeder by another. Inhibiting all closed feeders during the start was not tried.
+and the new cluster replaces the open feeder by another.
 
 **Cost:** no way back during an event with feeders. A new cluster cannot know which open breakers it has shed, so it would close some, and replace the others.
+
+## Attempt: inhibit the closed feeders during the start
+
+The script inhibited every closed feeder in the new cluster of 55b1d67d before it connected the equipment, and ended those inhibits 5 s afterwards. It then watched for 36 s. All runs had real processes and 7 sites.
+
+| `nominal_kw` of the open feeders in the new table | Runs | With a moved breaker |
+|---|--:|--:|
+| As saved, and equal to or above the true load | 4 | 0 |
+| As saved: 6,000 kW for a true 8,000 kW | 1 | 1. A second feeder opened, and 16,000 kW were off for an order of 8,000 kW |
+| The true load before the opening. Six runs had 28 feeders with random loads and priorities | 10 | 0 |
+
+So the steps work only with the load that each open feeder had. `gridpact feeders` shows 0 kW for it, and the new cluster cannot measure it.
+The script took it from its model of the equipment, which an operator may lack. The rule to wait for the end of the event therefore stays. Rotation, stranded feeders and sites in maintenance were not tried.
