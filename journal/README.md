@@ -186,6 +186,7 @@ These are model-labelled.
 - [Review of what the speed work replaced](review-of-speed-work.md)
 - [Review of the tests that the fixes after 55b1d67d replaced](review-of-bug-fixes.md)
 - [Review of the recovery fixes, their tests and their limits](review-of-recovery-fixes.md)
+- [Review of the limits that the docs state since 55b1d67d](review-of-stated-limits.md)
 
 ## Bugs
 
