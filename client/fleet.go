@@ -91,8 +91,6 @@ type Fleet struct {
 	NeedsCommand bool `json:"needs_command,omitzero"`
 	Restoring    bool `json:"restoring,omitzero"`
 	FleetTotals
-	// IsLiveCountUncertain is set while the roster accepts no further report of a fenced site, so that one can read as SiteLive.
-	IsLiveCountUncertain bool `json:"live_count_uncertain,omitzero"`
 	// Feeders is nil without a feeder table.
 	Feeders *FleetFeederState `json:"feeders,omitzero"`
 	// Zones and Sites are nil unless a FleetQuery requests them. Sites is ascending by ID.

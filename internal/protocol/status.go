@@ -50,7 +50,6 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 	}
 	status.ActionTime, status.Feeders = members.GetName().GetActionTime(), e.GetFeederTotals()
 	status.Fenced = members.ListAbsent(roster.DefectClock | roster.DefectNoLease)
-	status.IsFencedIncomplete = members.IsAtDefectLimit(e.GetConfiguration().Cluster.CountMembers())
 	status.Counters.ThrottledDatagrams += e.ctx.Governor.GetRefusedCount()
 	status.Counters.ConflictingDecisions = e.decisions.ConflictCount
 	if !status.Live {

@@ -147,11 +147,3 @@ func TestPageGivesTheRangeOfASiteThatHasMissedChanges(t *testing.T) {
 	page.setField("name-filter", "016")
 	page.WaitForText("#sites", "0.5 to 2.0 MW\t0 to 1.5 MW\t0 to 0.7 MW", "unknown\t2.0 MW\t0.4 MW\t0 MW\tslots since its last known contact are missing")
 }
-
-func TestPageStatesThatFurtherFencedSitesReadAsLive(t *testing.T) {
-	controller := newStormBackend()
-	controller.UpdateState(func(state *backendtest.State) { state.Status.IsFencedIncomplete = true })
-	page := openFleetPage(t, startServer(t, controller, ""))
-	page.WaitForText("#notices", "A further fenced site reads as live.")
-	page.WaitForText("#figures", "Live sites\nat most ")
-}

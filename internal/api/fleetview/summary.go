@@ -106,12 +106,8 @@ func newSiteFigure(fleet *client.Fleet) webpage.Figure {
 	if counts[client.SiteUnknown] > 0 {
 		return webpage.Figure{Label: "Live sites", Value: "unknown", Note: "of " + webpage.FormatNumber(siteCount)}
 	}
-	liveCount := webpage.FormatNumber(counts[client.SiteLive])
-	if fleet.IsLiveCountUncertain {
-		liveCount = "at most " + liveCount
-	}
 	return webpage.Figure{
-		Label: "Live sites", Value: liveCount,
+		Label: "Live sites", Value: webpage.FormatNumber(counts[client.SiteLive]),
 		Note: "of " + webpage.FormatNumber(siteCount) + "; " + strings.Join([]string{
 			webpage.FormatNumber(counts[client.SiteDown]) + " down or cut off",
 			webpage.FormatNumber(counts[client.SiteFenced]) + " fenced",
@@ -141,8 +137,6 @@ func ListNotices(fleet *client.Fleet) (notices []webpage.Notice) {
 		webpage.FormatCount(fleet.UnknownShareCount, "absent or returning site")))
 	addWarning(fleet.LaterDeviation != client.LaterDeviation{}, "Missed changes.",
 		"The ranges include the outputs since each absent site's last contact, which a peer can have passed to it.")
-	addWarning(fleet.IsLiveCountUncertain, "Live sites unverified.",
-		"A third of the sites have reported a problem, and the cluster records no more. A further fenced site reads as live.")
 	addWarning(fleet.UncertainShareCount > 0, "Uncertain.", fmt.Sprintf(
 		"The last share of %s is known only as a range. Short counts the lower bound, and Stranded the upper one.",
 		webpage.FormatCount(fleet.UncertainShareCount, "absent site")))

@@ -114,8 +114,6 @@ type Status struct {
 	InMaintenance []NodeID
 	// Fenced is the ascending set of the controllers that have reported a clock which fences them, or that they get no lease.
 	Fenced []NodeID
-	// IsFencedIncomplete is set while the roster accepts no such report from a further controller.
-	IsFencedIncomplete bool
 	// Maintenance is the state of this controller.
 	Maintenance MaintenanceState
 	// Coordinators are those of rounds 1 and 2 of Slot. The previous slot's roster chooses them.

@@ -135,9 +135,9 @@ func (r *Roster) GetRequest(id model.NodeID, measured Condition, memberCount int
 	if measured.Slowdown = measured.Slowdown.removeCovered(r.Network); measured.Slowdown.Serialization == 0 && int(measured.Slowdown.Delay) <= int(r.Network.Delay)+toleratedDelay {
 		measured.Slowdown.Delay = 0
 	}
-	// Most defects only keep roles away. Once a third of the controllers have one, the rest must share the roles anyway. CheckAbsence needs the others.
-	if measured.Defects != 0 && current == (Condition{}) && r.IsAtDefectLimit(memberCount) {
-		measured.Defects &= PlannedAbsences | DefectFailedDisk
+	// Most defects only keep roles away. Once a third of the controllers have one, the rest must share the roles anyway. CheckAbsence and the status need the others.
+	if measured.Defects != 0 && current == (Condition{}) && r.Conditions.countDefects() >= max(memberCount/3, 1) {
+		measured.Defects &= PlannedAbsences | DefectFailedDisk | DefectClock | DefectNoLease
 	}
 	// The votes of this round can lower Network. The rounds would then be too short for a slow acceptor to ever get an entry.
 	// So it also asks for a delay that Network covers. A draft drops that request unless it lowers Network.
@@ -150,11 +150,6 @@ func (r *Roster) GetRequest(id model.NodeID, measured Condition, memberCount int
 		measured.Slowdown.Serialization = serialization
 	}
 	return measured, isNeeded
-}
-
-// IsAtDefectLimit reports whether a controller without an entry may request only planned absences and DefectFailedDisk.
-func (r *Roster) IsAtDefectLimit(memberCount int) bool {
-	return r.Conditions.countDefects() >= max(memberCount/3, 1)
 }
 
 func (e Entries) countDefects() (count int) {

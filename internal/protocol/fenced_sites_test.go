@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
+// FI1.
 func TestStatusNamesFencedSitesBeyondAThird(t *testing.T) {
 	const fencedCount = feederSiteCount/3 + 1
 	c := startFeederCluster(t, model.Policy{})
@@ -16,5 +17,5 @@ func TestStatusNamesFencedSitesBeyondAThird(t *testing.T) {
 		c.runEquipment(10 * time.Second)
 		testutil.RequireEqual(t, "is live after a clock step", c.getStatus(id).Live, false)
 	}
-	testutil.ExpectFailure(t, "FI1", "number of fenced sites", len(c.getStatus(0).Fenced), fencedCount-1, fencedCount)
+	testutil.RequireEqual(t, "number of fenced sites", len(c.getStatus(0).Fenced), fencedCount)
 }
