@@ -121,6 +121,9 @@ Declaring 15 ms is no remedy for the comparison: `plan` then simulates that jitt
 No input tells `plan` how late a host will be, so it also gives `late_bytes_per_month` from a run with 10 ms of undeclared jitter (`TestQuietDayHasHigherBytesForLateDatagrams`).
 That run has a quarter of the quiet day's slots, and 10 s for the discovery of the links. The script still compares with the lower figure, and remains an expected failure.
 
+No single prediction can be right. Two runs of one cluster file, on an idle host and on three shared cores, give `plan` the same input, and take different bytes.
+Nor can a site omit the repairs: at its timeout, a late datagram and a lost one are equal, and a later timeout delays the repair of every real loss.
+
 ## What did not pay
 
 | Option | Gain | Cost |
