@@ -1,0 +1,52 @@
+package feeders_test
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// newUnreadCommandFixture returns a site that has just commanded its feeder to open. Its gateway has read the previous command.
+func newUnreadCommandFixture(t *testing.T) *fixture {
+	f := newFixture(feederSite)
+	f.TrackCommandReads()
+	f.runAnsweredSlots(3, 0)
+	f.RecordCommandReads(f.Instant.Monotonic, []model.FeederCommandRead{{Command: model.FeederCommandClose}})
+	f.runSlot(1)
+	testutil.RequireEqual(t, "first command", f.ListStatuses(f.Now)[0].Command, model.FeederCommandOpen)
+	return f
+}
+
+func (f *fixture) runUndecidedSlots(slotCount int) model.FeederCommand {
+	for range slotCount {
+		f.SetTime((f.Slot + 1).GetStart())
+		f.FollowOutput(f.Now, 0, false)
+		f.StartSlot()
+	}
+	return f.ListStatuses(f.Now)[0].Command
+}
+
+// N1045.
+func TestSiteWithoutDecisionsWithdrawsAnOpenThatIsUnreadFor10Seconds(t *testing.T) {
+	f := newUnreadCommandFixture(t)
+	testutil.RequireEqual(t, "command after 9 s", f.runUndecidedSlots(35), model.FeederCommandOpen)
+	testutil.RequireEqual(t, "command after 11 s", f.runUndecidedSlots(8), model.FeederCommandNone)
+	testutil.RequireEqual(t, "stored feeder count", len(*f.Effects.OpenFeeders), 0)
+}
+
+func TestSiteWithoutDecisionsKeepsAnOpenThatWasRead(t *testing.T) {
+	f := newUnreadCommandFixture(t)
+	f.RecordCommandReads(f.Instant.Monotonic, []model.FeederCommandRead{{Command: model.FeederCommandOpen}})
+	testutil.RequireEqual(t, "command after 30 s", f.runUndecidedSlots(120), model.FeederCommandOpen)
+}
+
+func TestUnlistedSiteWithdrawsAnUnreadOpenAfterARelease(t *testing.T) {
+	f := newUnreadCommandFixture(t)
+	f.members = f.NewRoster(f.Slot-1, 2, roster.Roster{Unlisted: roster.Set{feederSite}})
+	f.runAnsweredSlots(8, 1)
+	testutil.RequireEqual(t, "command during the shortfall", f.ListStatuses(f.Now)[0].Command, model.FeederCommandOpen)
+	f.runSlot(0)
+	testutil.RequireEqual(t, "command after the release", f.ListStatuses(f.Now)[0].Command, model.FeederCommandNone)
+}
