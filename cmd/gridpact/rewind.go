@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/migration"
+	"github.com/mistral-grid/gridpact/internal/node"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/clock"
 	"github.com/mistral-grid/gridpact/internal/storage"
@@ -98,7 +99,11 @@ func newRewindApplyCommand() *cobra.Command {
 			}
 			return nil
 		}
-		report, err := storage.Rewind(fs, *dataDirectory, identity, keys.ListRewindSlots(), model.GetSlot(timeutil.GetUnixTime()), *isTimeConfirmed, markAuditEntries)
+		rewindWitnessCopies := func(report *storage.RewindReport) error {
+			return node.RewindWitnessCopies(fs, *dataDirectory, report.FirstSlot)
+		}
+		report, err := storage.Rewind(fs, *dataDirectory, identity, keys.ListRewindSlots(), model.GetSlot(timeutil.GetUnixTime()), *isTimeConfirmed,
+			markAuditEntries, rewindWitnessCopies)
 		switch {
 		case errors.Is(err, storage.ErrLocked):
 			return fmt.Errorf("%w; stop the controller first", err)

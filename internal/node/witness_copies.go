@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"sync/atomic"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/feeders"
+	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 // The loss of the stored copies only sheds a dead site's load again, so no error of their file stops anything.
@@ -27,6 +29,18 @@ func (n *Node) loadWitnessCopies(isUpgrade bool) {
 		return
 	}
 	n.engine.RestoreWitnessCopies(stored)
+}
+
+// RewindWitnessCopies is the extra step of storage.Rewind for the copies in directory.
+func RewindWitnessCopies(fs storage.FS, directory string, rewindSlot model.Slot) error {
+	return storage.RewriteWitnessCopies(fs, directory, func(encoded []byte) []byte {
+		var stored feeders.StoredCopies
+		if json.Unmarshal(encoded, &stored) == nil {
+			stored.RewindCopies(rewindSlot)
+			encoded, _ = json.Marshal(stored) // Its types cannot fail.
+		}
+		return encoded
+	})
 }
 
 // followWitnessCopies follows each engine call. It does not block.

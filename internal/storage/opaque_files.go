@@ -36,6 +36,16 @@ func (s *Store) SaveWitnessCopies(copies []byte) error {
 // LoadWitnessCopies returns nil if no copies were saved.
 func (s *Store) LoadWitnessCopies() ([]byte, error) { return s.loadOpaqueFile(witnessCopiesFileName) }
 
+// RewriteWitnessCopies passes what LoadWitnessCopies would return to convert, and stores the result. It is an extra
+// step of Rewind, which holds the lock of directory. It skips a missing or unreadable file, as a controller does.
+func RewriteWitnessCopies(fs FS, directory string, convert func([]byte) []byte) error {
+	d := &dataDirectory{fs: fs, path: directory}
+	if payload := d.readOptionalFile(witnessCopiesFileName); payload != nil {
+		return d.writeCheckedFile(witnessCopiesFileName, convert(payload))
+	}
+	return nil
+}
+
 func (s *Store) loadOpaqueFile(name string) ([]byte, error) {
 	contents, err := ReadFile(s.directory.fs, filepath.Join(s.directory.path, name))
 	if errors.Is(err, os.ErrNotExist) {

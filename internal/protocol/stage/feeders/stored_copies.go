@@ -41,6 +41,14 @@ type storedCopy struct {
 	ReleaseSlot         model.Slot     `json:"release_slot,omitempty"`
 }
 
+// RewindCopies moves the copies that follow rewindSlot. A process that starts once their slots have passed could not recognize them.
+// A repeated call changes nothing.
+func (s *StoredCopies) RewindCopies(rewindSlot model.Slot) {
+	for index := range s.Copies {
+		s.Copies[index].rewindToSlot(rewindSlot, rewindSlot)
+	}
+}
+
 // rewindToSlot lowers a version that follows the current slot below those of the site's next reports. The division
 // gives the same result at every witness, and keeps the order of the copies of different slots.
 func (c *storedCopy) rewindToSlot(slot, rewindSlot model.Slot) {
