@@ -175,6 +175,17 @@ func (t *Topology) HasQuorumInZoneOf(id model.NodeID) bool {
 	return localCount >= t.Quorums.Majority
 }
 
+// HasBareQuorum reports whether members unlists so many acceptors that each quorum needs all the listed ones.
+func (t *Topology) HasBareQuorum(members *roster.Roster) bool {
+	listedCount := 0
+	for _, acceptor := range t.Committee {
+		if members.Lists(acceptor) {
+			listedCount++
+		}
+	}
+	return listedCount < len(t.Committee) && listedCount <= t.Quorums.Majority
+}
+
 // getCached returns the item of cache that matches, or builds it and drops the least recently built one.
 func getCached[T any](cache *[]*T, capacity int, matches func(*T) bool, build func() *T) *T {
 	for _, item := range slices.Backward(*cache) {

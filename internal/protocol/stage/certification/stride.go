@@ -47,7 +47,9 @@ func (c *Certifier) getMinStride(anchor model.Slot, draft *roster.Roster) model.
 func (c *Certifier) chooseStride(round *certifierSlot, base, draft *roster.Roster) model.Stride {
 	current, scheduled := base.GetName().Stride, getScheduledSample(round.anchor.GetSlot(), &round.layout.Timing)
 	samples := c.listInstanceSamples(round.layout, current)
-	measured := overload.ChooseStride(current, scheduled, samples, c.schedule.Overload.IsProbeDue())
+	// With a bare quorum, each late or lost vote delays its instance, and only headroom drains the resulting backlog.
+	isProbeDue := c.schedule.Overload.IsProbeDue() && !c.schedule.Topology.HasBareQuorum(draft)
+	measured := overload.ChooseStride(current, scheduled, samples, isProbeDue)
 	if c.schedule.Host.IsSaturated() {
 		measured = max(measured, overload.GetMinStrideOnSaturatedHost(current, scheduled, samples, c.schedule.GetHostDelay()))
 	}

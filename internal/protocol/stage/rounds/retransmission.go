@@ -15,8 +15,7 @@ func (c *Coordinator) needsRetransmission(slot model.Slot) bool {
 	if !timing.AlwaysGathers || timing.Core.HasTightBudget() || timing.Core.HasTightRate() || len(topology.Committee) > maxDirectReceivers {
 		return false
 	}
-	listedCount := len(c.listListedAcceptors(slot))
-	return listedCount < len(topology.Committee) && listedCount <= topology.Quorums.Majority
+	return topology.HasBareQuorum(c.schedule.GetRoles(slot).Source.Roster)
 }
 
 func (c *Coordinator) listListedAcceptors(slot model.Slot) []model.NodeID {
