@@ -12,6 +12,7 @@
   On real processes of a busy host, one run each: 3 of 240 and 0 of 340 slots lacked counts. Those 3 are not traced.
 - **Not chosen:** voting on the flag. Coordinators derive it from their own marks, so round 1 would fail whenever they differ.
 - **What is left:** a slot that its successor overtakes gets no counts. Keeping its total with `rounds` 0 was tried and undone, because that figure is false ([N47](n47-complete-counts-differ-in-rounds.md)).
+  `TestKnownIssueOvertakenSlotLacksCounts` shows it.
 
 ## Totals that missed one group's verdict
 
@@ -42,7 +43,9 @@ left 100 slots without counts instead of 135, in 24 simulated outages of 2 s on 
 - **Found by** a model review, with the audit's `stride-counts` on 15 to 25 real processes. After each of 7 repairs of the links, 3 to 5 instances of the remaining stride had no counts.
 - **Cause,** traced in the simulator: each instance then ends within its first slots, so nobody sends in its last one. `takeTotals` takes 0 datagrams in the slot before the anchor for a statement without counts, and drops the totals of all four slots.
 - **Tried:** without that condition, the test's slots have their counts, and two audits of 15 and 25 real processes pass, with 1,012 slots under a stride. The condition before it already rejects a statement that counts nobody.
-- **Test:** `TestKnownIssueInstanceWithASilentLastSlotLacksCounts`, an expected failure.
+- **Fix:** the condition now holds only for a statement without earlier slots. The audits were not repeated with this form.
+- **Cost:** the verdicts carry those totals.
+- **Test:** `TestInstanceWithASilentLastSlotHasCounts`.
 
 ## A corrected clock
 

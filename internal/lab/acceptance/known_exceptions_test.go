@@ -28,7 +28,7 @@ func TestKnownIssueLateSlotLacksCompleteCounts(t *testing.T) {
 }
 
 // After the repair, each instance of the remaining stride ends within its first slot, so nobody sends in its last one.
-func TestKnownIssueInstanceWithASilentLastSlotLacksCounts(t *testing.T) {
+func TestInstanceWithASilentLastSlotHasCounts(t *testing.T) {
 	t.Parallel()
 	const firstSlot, endSlot = 152, 160
 	result := runSimulationWithEvents(t, parseScenario(t, `controllers: 15
@@ -49,7 +49,7 @@ faults: [{at_slot: 10, action: link_change, target: {all: true}, link: {delay_ms
 		}
 	}
 	testutil.RequireEqual(t, "decided slots under a stride of 4", decidedCount, (endSlot-firstSlot)/4)
-	testutil.ExpectFailure(t, "FI6", "slots with complete counts", countedCount, 0, endSlot-firstSlot)
+	testutil.RequireEqual(t, "slots with complete counts", countedCount, endSlot-firstSlot)
 }
 
 func TestControllerIsCountedAfterALargeCorrectionOfItsClock(t *testing.T) {

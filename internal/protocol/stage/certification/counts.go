@@ -90,7 +90,7 @@ func (c *Certifier) takeTotals(round *certifierSlot, statement *knowledge.Statem
 	}
 	slot, uncounted := round.anchor.GetSlot(), round.listOccupants(positions)
 	countedSize := c.schedule.Topology.GetTopologyOf(round.anchor.Roster).Cluster.CountMembers() - len(uncounted)
-	if countedSize <= round.publishedSize || statement.Counts.Datagrams == 0 {
+	if countedSize <= round.publishedSize || statement.Counts.Datagrams == 0 && statement.EarlierSlotCount == 0 {
 		return nil
 	}
 	round.publishedSize = countedSize
