@@ -1,28 +1,69 @@
 package acceptance_test
 
-import "testing"
+import (
+	"testing"
 
-// If the stride returns to 1, about one seed in three lapses in the checked 40 s (AV5).
-func TestBareQuorumStaysArmedOnBusyHosts(t *testing.T) {
-	t.Parallel()
-	// The recovery check ends with a new request, after its checks of the outputs. N1091 delays that request in about one seed in 40.
-	const seedCount, lateRequestFailure = 20, "a new request was not shed"
+	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+const bareQuorumCrashSlot, bareQuorumAuditSlot = 10, 160
+
+// runBareQuorumOnBusyHosts kills t acceptors, and returns the failure of the run. The recovery check starts at bareQuorumAuditSlot.
+// returnSlot is the first slot after the crash from which a controller stays armed for 4 s.
+func runBareQuorumOnBusyHosts(t *testing.T, seed int64) (returnSlot int, err error) {
+	t.Helper()
 	source := parseScenario(t, `controllers: 31
 max_faults: 15
-slots: 320
+slots: %d
+seed: %d
 proposals: {pattern: single, slot_count: 8}
 link_overrides: [{target: {all: true}, rate_kbit_s: 128}]
-faults: [{at_slot: 10, action: kill, target: {role: acceptor, count: 15}}]
-simulator: {host_delay_ms: 100, recovery_slots: 160}`)
-	lateRequestCount := 0
-	for source.Seed = 1; source.Seed <= seedCount; source.Seed++ {
-		if failure := findScenarioFailure(t, source, lateRequestFailure); failure == lateRequestFailure {
-			lateRequestCount++
-		} else if failure != "" {
-			t.Error(failure)
+faults: [{at_slot: %d, action: kill, target: {role: acceptor, count: 15}}]
+simulator: {host_delay_ms: 100, recovery_slots: %[4]d}`, 2*bareQuorumAuditSlot, seed, bareQuorumCrashSlot, bareQuorumAuditSlot)
+	const armedSlotCount = 16
+	lastDisarmedSlots := map[model.NodeID]int{}
+	summary, err := sim.Run(t.Context(), source, sim.Options{OnStatus: func(at sim.Time, status model.Status) {
+		switch {
+		case at.IsWarmUp || at.SlotIndex < bareQuorumCrashSlot || returnSlot > 0:
+		case !status.Output.Armed:
+			lastDisarmedSlots[status.ID] = at.SlotIndex
+		case lastDisarmedSlots[status.ID] > 0 && at.SlotIndex >= lastDisarmedSlots[status.ID]+armedSlotCount:
+			returnSlot = lastDisarmedSlots[status.ID] + 1
+		}
+	}})
+	if summary == nil || summary.ViolationCount > 0 || returnSlot == 0 {
+		t.Fatalf("seed=%d returnSlot=%d summary=%+v, expected a return to service without a violation: %v", seed, returnSlot, summary, err)
+	}
+	return returnSlot, err
+}
+
+// If the stride returns to 1, about one seed in three lapses in the checked 40 s.
+func TestBareQuorumStaysArmedOnBusyHosts(t *testing.T) {
+	t.Parallel()
+	const seedCount, minCheckedCount = 20, 18
+	checkedCount := 0
+	for seed := int64(1); seed <= seedCount; seed++ {
+		// A later return is the known issue below.
+		if returnSlot, err := runBareQuorumOnBusyHosts(t, seed); returnSlot < bareQuorumAuditSlot {
+			checkedCount++
+			testutil.RequireNoError(t, err)
 		}
 	}
-	if lateRequestCount > seedCount/5 {
-		t.Errorf("lateRequestCount=%d, expected at most %d", lateRequestCount, seedCount/5)
+	if checkedCount < minCheckedCount {
+		t.Errorf("checkedCount=%d, expected at least %d", checkedCount, minCheckedCount)
 	}
+}
+
+func TestKnownIssueBareQuorumReturnsLateOnBusyHosts(t *testing.T) {
+	t.Parallel()
+	// The search ends at the first late return.
+	const maxSeedCount, limitSlots = 200, 80
+	isLate := false
+	for seed := int64(1); seed <= maxSeedCount && !isLate; seed++ {
+		returnSlot, _ := runBareQuorumOnBusyHosts(t, seed) // Only the time of the return matters here.
+		isLate = returnSlot > bareQuorumCrashSlot+limitSlots
+	}
+	testutil.ExpectFailure(t, "AV5", "service returns after over 20 s", isLate, true, false)
 }

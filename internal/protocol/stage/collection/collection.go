@@ -155,7 +155,7 @@ func (c *Collection) sendBackup(slot model.Slot, state *slotState) {
 // HandleOffer takes an offer to a relay or a head, for an active slot.
 func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 	entry, state := c.decisions.Load(offer.Slot), c.slots.Get(offer.Slot)
-	// A standing request that has missed the decision still goes up to its head, which offers it for the next slot.
+	// A standing request that has missed the decision still goes up to its head, which offers it for the next instance.
 	if _, isOverdue := offer.Content.GetOverdue(c.requests.GetObserved()); entry.IsDecided && !isOverdue {
 		return
 	}
@@ -259,11 +259,12 @@ func (c *Collection) OfferToNewCoordinators(slot model.Slot) {
 }
 
 // offerOverdue gives the coordinators of slot the standing requests that this controller collected as a head
-// for the slot before, and that exceed the floor. So a request whose offers are always late acts one slot later.
+// for the previous instance, and that exceed the floor. So a request whose offers are always late acts one instance later.
 func (c *Collection) offerOverdue(slot model.Slot) {
-	previous := c.slots.Find(slot - 1)
+	previousSlot := c.decisions.GetPreviousInstance(slot)
+	previous := c.slots.Find(previousSlot)
 	// While that slot is open, it will probably reflect an offer that was sent on schedule.
-	if previous == nil || !c.decisions.Load(slot-1).IsDecided && previous.head.finalCount == 1 && !previous.head.isDirty {
+	if previous == nil || !c.decisions.Load(previousSlot).IsDecided && previous.head.finalCount == 1 && !previous.head.isDirty {
 		return
 	}
 	if overdue, hasRequests := previous.head.content.GetOverdue(c.requests.GetObserved()); hasRequests {
