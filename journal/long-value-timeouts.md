@@ -49,6 +49,8 @@ The standard error is about one percentage point for a difference of the means, 
 The backlog stays open as N996. The worst run still has only 65% valid outputs, and the test still depends on its seeds. With 145 bytes in `getLongCycle`, four failing seeds were unchanged.
 The cost, derived, is that the delay above doubles for such values, within the same limit of 500 ms. **Test:** `TestFirstRoundAllowsForTwoInstancesOfALongState`.
 
+`TestKnownIssueLongValuesUnderAStrideStartABacklog` is the expected failure of N996. It searches for a seed with a third round, a later decision after 1.5 s, and under 90% valid outputs.
+
 ## Two faults of the collection on 64 kbit/s
 
 With 30 sites that all write, 8 of 18 runs had a slot with a third round. Backup offers made collectors send again after their complete offers.

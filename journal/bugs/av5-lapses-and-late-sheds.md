@@ -1,9 +1,32 @@
-# AV5: outputs lapse with t dead on busy hosts (open)
+# AV5: outputs lapse with t dead on busy hosts (partly fixed)
 
-Both parts were found by model developers in the simulator, and all figures are simulated.
+All parts were found by model developers in the simulator, and all figures are simulated. The scenario kills 15 of 31 acceptors on an undeclared 128 kbit/s, with `host_delay_ms: 100`.
 
-- **Lapses:** with 15 of 31 acceptors dead, 128 kbit/s and `host_delay_ms: 100`, 2 of 30 seeds are disarmed at the end of the run, after 55 s. Each decision needs every survivor.
-  [CI3](ci3-slow-return-after-t-crashes.md) has the cause and the attempts; no further fix was tried. The expected failure is `TestKnownIssueBareQuorumLapsesOnBusyHosts`.
-- **A request that is shed late after mass restarts on narrow links,** in about 2% of the runs, did not repeat. The report names no scenario, but its rate and symptom are those of
-  [N821](n821-dead-relays-among-slow-links.md), which is fixed. That scenario passed with 32 of 32 seeds. A restart of all 31 controllers on undeclared 64 kbit/s passed with 90 of 90.
-  At a rate of 2%, so many passes have a probability of 9%.
+## Lapses after the return to service (fixed)
+
+- **Symptom:** long after the crash, all survivors were disarmed for seconds. [CI3](ci3-slow-return-after-t-crashes.md) has the earlier causes.
+- **Cause:** in all six inspected runs, the stride had returned to 1 before the lapse, as an attempt without headroom. Each decision needs every survivor,
+  so one late vote delayed its instance, and nothing drained the backlog before it became a stall.
+- **Fix:** no such attempt is made while the draft lists a bare quorum. The stride still falls if that leaves 125 ms of headroom, or once an acceptor returns.
+- **Cost:** such a cluster refuses every second slot until then: 102 of 240 slots instead of 64. The median action time stayed at about 2.1 s.
+- **Test:** `TestBareQuorumStaysArmedOnBusyHosts`. It checks the last 40 s of each run that has returned to service by then.
+
+| Rule | Invalid or disarmed in the last 3 s, of 150 runs | [A late request](n1091-late-request-under-a-stride.md) |
+|---|--:|--:|
+| None | 13 | 3 |
+| No attempt with a bare quorum on a saturated host | 7 | 2 |
+| **No attempt with a bare quorum** | 0 | 2 |
+
+In the last 40 s of longer runs, the recovery check failed in 20 of 60 runs before. With this fix and that of N1091 it fails in 1 of 100, which is the next part.
+
+## A late return to service (open)
+
+The first 4 s of armed outputs begin over 20 s after the crash in 16 of 60 runs, and after 40 s at worst. Before the fix, it was 12 of 60, and 34 s; that difference is not significant.
+In the run of 40 s, most slots of the first 30 s were left to recovery. That is not traced, and the attempts are those of CI3.
+`TestKnownIssueBareQuorumReturnsLateOnBusyHosts` is the expected failure.
+
+## A request that is shed late after mass restarts on narrow links
+
+This was reported for about 2% of the runs, and did not repeat. The report names no scenario, but its rate and symptom are those of
+[N821](n821-dead-relays-among-slow-links.md), which is fixed. That scenario passed with 32 of 32 seeds. A restart of all 31 controllers on undeclared 64 kbit/s passed with 90 of 90.
+At a rate of 2%, so many passes have a probability of 9%.

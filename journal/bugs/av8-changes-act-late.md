@@ -27,3 +27,17 @@ One of three runs of `growth/shed-20ms` (seed 74003) went from 422 to 1,000 ms b
 That is the rule of [S20](s20-outputs-invalid-after-the-faults.md): three lapses in 96 slots add two slots to the action delay, for up to 256 s. The lapses of the first run were not traced.
 
 **Not fixed:** without that rule, large clusters on mixed links have invalid outputs for good. An earlier retry would make them lapse again each time.
+
+## Attempts
+
+None is kept: each trades the late changes for invalid outputs, or delays all changes. The rows of N625 have 5 seeds each, and its second scenario repeats a pause every 6 s.
+
+| ID | Rule | Action time | Valid outputs |
+|---|---|---|--:|
+| N625 | None | Median 1,000 ms | 97.9%; 99.0% with repeated pauses |
+| N625 | The added slots may fall every 4 s | Median 500 ms | 97.9%; 96.9% |
+| N625 | Six lapses add them, not three | Median 345 ms | 97.4%; 95.9% |
+| AV8 | None | 1,000 ms in 3 of 5 runs | 71.8% |
+| AV8 | Six lapses add them | 1,000 ms in 1 of 5 runs | 67.0% |
+| N584 | None | 198 ms, and 250 ms once in 10 runs | 100% |
+| N584 | The action time is 25 ms later | 223 ms for every change of those runs | 100% |

@@ -25,6 +25,7 @@ A head on a busy host now polls its relays, without a direct answer.
 
 **What is left:** three seeds decide slot 51 after 150 ms. In the traced one, the output is unchanged, so the decision has no copies; the value still has 83 bytes, and a pull ends at 158 ms.
 Copies would add about 1,000 datagrams to such a slot, and were not tried. The fourth seed misses slot 24, and is not traced.
+`TestKnownIssueRiseOnBusyHostsMissesTheDeadlineWithOtherSeeds` is the expected failure.
 
 ## Collectors and senders disagree after a stall (open)
 

@@ -50,6 +50,9 @@ If the output changes in every slot, that fails the lab's recovery check: 1 of 1
 Campaign seeds 14000296, 32000406 and 51000213 show the same cost, and no differing outputs or early marks. A build without the wait for both times passes all three.
 The first two have no step fault: the time source removes the error of a fast or slow oscillator, which is a step against the monotonic clock.
 
+So does seed 1200118 with `--max-controllers 16`, which is `restart-during-a-wrong-clock-step` in testdata/known. A site on links of 100 ms restarts while its clock is 58 ms ahead, and the clock is then corrected.
+Its output is invalid for about 48 ms before each change, which shrinks by 1 ms in 10 s. That fails with 12 of 12 seeds, and with 0 of 6 without the restart and the full disk.
+
 **Tried and dropped:** a new frame every 2 s while a former reading remains. The scenarios of 32000406 and 51000213 still failed with 11 and 15 of 21 seeds, the same ones.
 Their frames reach about 90 and 32 ms to each side, and the steps were 52 and 27 ms. So a link of 10 ms can be too slow to prove a correction.
 

@@ -57,6 +57,9 @@ On 500 new runs, 71 failed before and 24 after, and the valid time rose from 96.
 - In an earlier trace of 6003227, one coordinator got the previous decision 65 ms before the others, and the acceptors stopped waiting for a match.
   Of the other listed runs, 5004440 is a backlog on 64 kbit/s, and 5016372 is traced below. Seven of the 15 had passed before these changes only because the draws had moved. None of 600 new campaign runs of up to 70 controllers failed.
 
+Campaign run 1201371 (`--max-controllers 16`) is the first case, and `restarts-beside-maintenance` in testdata/known. On 128 kbit/s, three of five sites enter maintenance, and the other two restart.
+Those two still hold the roles, but may not propose yet. Four slots in a row so took four rounds and 500 ms each, one after the other, and the next was overtaken and left to recovery. It fails with 23 of 40 seeds.
+
 ### Under a stride
 
 `planFirstReport` waits only while the slot before is running, and under a stride that slot runs no instance. So an acceptor can promise round 1 just before the previous instance's decision, and then refuses the prepared ballot.
