@@ -9,3 +9,8 @@
 - **Cost:** a checkpoint sync at each rise of any bound, and one in 32 s for a renewed hold. A timed hold can last up to 96 s longer after a resume.
 - **What remains:** a site without its disk, or an absent one, can have confirmed a hold that no survivor saw. The survivors are equal with and without it, so its bound stays until its sources write, or until `release --absent`.
 - **Tests:** `TestResumeKeepsTheOwnerAndTheExpiryOfEachHold`, `TestResumeFromAnOlderStateKeepsALaterHold`; `repro/commands/lowering_after_resume_restores_nothing.py`.
+
+## N1026: the same after a start from backups
+
+A model tester of the core showed on real processes that an absent, idle site also gets that bound if restored acceptors continue from another site's checkpoint without `resume`.
+The two runs under "What remains" cover it: that checkpoint can precede a confirmed hold too. The documents had named only `resume`, and now name both.
