@@ -12,6 +12,9 @@ and needs a request in the first slots of an outage that ends before the repair.
 
 - **Wrong guess:** that omitting old outputs is safe by itself. After two outages in a row no site has a recent one, and the output would fall to 0 kW under a minimum hold.
   So a coordinator withdraws a rise only if its own output is recent.
+- **Two mistakes in the fix of N1022,** which a second model tester showed on real processes. A stall had already cleared the slot of the last command, so the rise of an order
+  was subtracted from the latch, and that order was never shed (N1100). The state now keeps that slot for 39 slots and through a suspension. And the maximum can limit the output's rise, but not the latch's (N1101),
+  so the latch is also at most the highest output less the order. `withdrawn_rise_test.go` has both.
 - **Rejected:** stating the slot of each output, so that the census has the newest one. That is exact, but changes the wire format.
 - **Cost:** under a restoration policy, a rise that stands but is not offered waits for the first census after the repair. If no site has a recent output, the rise is kept. Both are derived.
 - **What remains, as OU6:** the output of a site that missed a fall within those L+8 slots still counts. After any command in that time or in the outage,

@@ -60,6 +60,8 @@ func (s *State) checkRise(cluster *model.Cluster, evidence *Evidence) (isPending
 	// The latch excludes an additive order. After a recent command the unapplied rise can be that of the order, and not of the latch.
 	if s.policy.IsOrderAdditive && s.commandSlot < recentSlot {
 		s.policy.Latch -= min(s.policy.Latch, s.policy.Output-highestOutput)
+		// The maximum can have limited the rise of the output, but not that of the latch.
+		s.policy.Latch = min(s.policy.Latch, highestOutput-min(highestOutput, s.order.Kilowatts))
 	}
 	s.policy.Output, s.policy.Latch = highestOutput, min(s.policy.Latch, highestOutput)
 	return false

@@ -36,3 +36,32 @@ func TestWithdrawnRiseKeepsTheLatchOfAnAppliedOne(t *testing.T) {
 func TestKnownIssueWithdrawnRiseCancelsARelease(t *testing.T) {
 	testutil.ExpectFailure(t, "N1024", "last output kW", runWithdrawnRiseDuringSteps(t, 0), 600, 0)
 }
+
+// N1100: the order is decided, and no further slot for longer than its receipt lasts.
+func TestUnappliedAdditiveOrderOutlastsAStall(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{MinHold: time.Hour, IsOrderAdditive: true})
+	g.writeRegister(1, 100)
+	g.runSlots(20)
+	g.writeRegister(1, 0)
+	g.runSlots(20)
+	g.isDisarmed = true
+	g.submitCommand(0, model.Command{Kind: model.CommandOrder, Kilowatts: 50})
+	g.runSlots(2)
+	for range 60 {
+		g.runSlot(false)
+	}
+	g.isDisarmed = false
+	outputs := g.listShownOutputs(0, 40)
+	testutil.RequireEqual(t, "outputs", slices.Compact(outputs), []uint32{100, 150})
+}
+
+// N1101: the latch has risen by more than the output.
+func TestWithdrawnRiseToTheMaximumCountsAnAdditiveOrderOnce(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{MinHold: time.Hour, IsOrderAdditive: true})
+	g.cluster.MaxSetpointKilowatts = 800
+	g.submitCommand(0, model.Command{Kind: model.CommandOrder, Kilowatts: 50})
+	g.runSlots(60)
+	g.runOutageWithEndedRise()
+	g.isDisarmed = false
+	testutil.RequireEqual(t, "outputs", slices.Compact(g.listShownOutputs(0, 40)), []uint32{50})
+}
