@@ -127,5 +127,12 @@ func listChanges(previous, group []point, state fieldbus.State) (objects []asdu.
 		}
 		objects = append(objects, current.newObject(newTimestamp(changedAt, state)))
 	}
+	// A master keeps the last command of a feeder that has left the table.
+	for _, removed := range previous {
+		if removed.isCommand && findPoint(group, removed.address) < 0 {
+			removed.command, removed.quality = model.FeederCommandNone, asdu.QualityInvalid|asdu.QualitySubstituted
+			objects = append(objects, removed.newObject(newTimestamp(state.At, state)))
+		}
+	}
 	return objects
 }

@@ -148,7 +148,8 @@ func (n *Node) updateSockets(now model.Instant) {
 	if n.options.HasFixedListenAddress || !own[0].IsValid() {
 		return
 	}
-	if pending := getAddress(n.epochs.pending, n.options.ID); pending.IsValid() {
+	// A fenced controller can miss a repetition of an abandoned change.
+	if pending := getAddress(n.epochs.pending, n.options.ID); pending.IsValid() && (!n.epochs.pending.Record.IsAbandoned || !n.siteKeys.isLive) {
 		own = append(own, pending)
 	}
 	if previous := book.previousOwn; previous.address.IsValid() && now.Monotonic < previous.expiry {
