@@ -12,6 +12,6 @@ Found by model testers of the feeders and the operator's tools, on real processe
 `offline_change_abandons_open_feeder`, `offline_feeder_change_restores_load`, `rename_during_event_ends_recorded_outage` and `site_is_removed_during_event`.
 
 **Cost (derived):** the load that a removed site has shed is shed again, because its reports are no longer trusted. `config apply` warns of that.
-The only site with feeders that are not exempt still cannot be removed during an event.
+The only site with feeders that are not exempt still cannot be removed during an event (`TestKnownIssueOnlySiteWithFeedersCannotBeRemovedDuringAnEvent`).
 
 Translating the window to the smaller table was rejected. Every path that carries a state into a later epoch, such as `resume`, would need both tables.

@@ -18,3 +18,7 @@ with each witness at the first removal.
 
 - **Match the site's or the feeders' names in earlier epochs.** Names can change, and a new controller fetches only the epochs within the retention.
 - **Let the former witnesses pass the stamp on.** They can be down, and the new site does not know whom to await.
+
+## What remains
+
+The site is inhibited even if the removed one had no inhibit. repro/feeders/added_site_is_inhibited_after_removal.py is the expected failure.

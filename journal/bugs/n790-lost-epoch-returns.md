@@ -27,3 +27,5 @@ If a sealed acceptor returns just as all others restart, before any successor wa
 
 The confirmed slots cannot decide that dispute: decisions name only the number, so they confirm the lost epoch too.
 **Cost,** derived: with a large committee, a site with a lost epoch of the same number names the remedy later.
+
+`TestKnownIssueSiteWithALostEpochStaysFenced` is the expected failure for the site that waits for an empty directory.

@@ -9,7 +9,7 @@ Found by model testers of the feeders and of the operator's tools, on real proce
 
 The reply to a release then still omitted a removed site's load, because the epoch in force does not name its witnesses. The controller now takes them from the last epoch with that member, and asks one. That gives the list its figures too.
 
-**Limit:** a controller that lacks that epoch has the load only in the fleet's total.
+**Limit:** a controller that lacks that epoch has the load only in the fleet's total (`TestKnownIssueRemovedSiteHasNoLoadWithoutItsEpoch`).
 
 **Cost (derived):** while load is stranded and a removed site's witness has no copy, the list waits for the timeout of its query, and the reply to a release for 1 s.
 

@@ -7,3 +7,4 @@
 - **Option:** carrying all former points and the exemptions' epochs in each configuration would need no refusal, but another format.
 - **Cost:** once a cluster has over 32 epochs, restarted controllers drop those beyond the retention, and then always require the points of new feeders.
 - **Tests:** `TestTableOfTheSamePathEndsNoExemptionOfAMissingEpoch` and `TestNewFeederNeedsItsPointIfEarlierChangesAreUnknown`. The tester's script waits for the retention, 5 minutes, and is not in the repository.
+- **Expected failure** for that cost: `TestKnownIssueTableWithoutPointsIsRefusedWithoutEarlierEpochs`.

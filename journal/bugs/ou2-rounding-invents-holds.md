@@ -66,3 +66,6 @@ An epoch could make the table too long in two ways, and all sites then got a bou
 
 `TestIdleSitesThatFailInAMassRaiseKeepNoLoadShed` (1,000 sites), `TestRestartedSitesInheritNoSourceOfAnotherSite`, `TestOutputFallsToTheBoundsOfManyRestartedSites`, and in `repro/holds`:
 `idle_site_gets_bound_in_mass_raise.py`, `rounding_gives_restarted_site_unused_source.py`, `many_restarted_sites_prevent_fall.py`. The specification no longer exempts any of the three.
+
+`TestKnownIssuePacedFirstWriteIsLostWithItsSite` is the expected failure for the waiting writes (simulated, 400 sites). The site's failure alone lost nothing there:
+the collector offered the raise again, and the site got a bound three slots later, rounded from 500 to the others' 900 kW. The write is lost if that offer is lost too.

@@ -6,7 +6,7 @@
   A site inherits that step only as far as its own checkpoint has a bound, or whole if it has none of this format.
 - **Wrong guess:** that the recovered bounds suffice if the output is equal. `TestResumeFromARunningSiteKeepsAHoldThatItHasMissed` showed that the only survivor can have missed a lower hold.
 - **Rejected:** the site's own checkpoint alone. An old disk could then lose a hold that the recovered state has.
-- **Cost:** a checkpoint sync at each rise of any bound, and one in 32 s for a renewed hold. A timed hold can last up to 96 s longer after a resume.
+- **Cost:** a checkpoint sync at each rise of any bound, and one in 32 s for a renewed hold. A timed hold can last up to 96 s longer after a resume (`TestKnownIssueTimedHoldOutlastsItsExpiryAfterAResume`).
 - **What remains:** a site without its disk, or an absent one, can have confirmed a hold that no survivor saw. The survivors are equal with and without it, so its bound stays until its sources write, or until `release --absent`.
 - **Tests:** `TestResumeKeepsTheOwnerAndTheExpiryOfEachHold`, `TestResumeFromAnOlderStateKeepsALaterHold`; `repro/commands/lowering_after_resume_restores_nothing.py`.
 

@@ -29,4 +29,5 @@ The origin now keeps the newest time of any other connection too. The same test 
 ## What remains
 
 An order or a release on HTTP without the header has the slot of its arrival, because a write that the network has delayed, on a connection that its client keeps open, looks like a new one.
-By reading, one case remains on IEC 104. The network delays a command, a newer one is in flight when the controller stops receiving decisions, and the delayed one arrives before the controller has caught up or counts as stalled.
+One case remains on IEC 104. The network delays a command, a newer one is in flight when the controller stops receiving decisions, and the delayed one arrives before the controller has caught up or counts as stalled.
+`TestKnownIssueDelayedCommandUndoesOneThatItsSiteHasMissed` shows that (simulated), with an order that is decided two slots after its own slot.

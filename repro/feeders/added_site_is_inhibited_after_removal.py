@@ -1,0 +1,46 @@
+#!/usr/bin/python3
+# Expected failure: N734
+"""A site that never had an inhibit is removed, and a site with a feeder is added. The operator then orders 7 MW.
+
+Expected: the added site's feeder, which has the first priority, opens. --control omits the removal and the addition.
+"""
+import pathlib
+import re
+
+from harness.grid import Feeder, Grid
+from harness.script import IS_CONTROL, report_result
+from harness.settings import API_PORT
+from harness.timing import poll_until, start_thread, wait_until
+
+OLD_ID, NEW_ID = 7, 8
+feeder = Feeder(OLD_ID, 8000, 1)
+grid = Grid(8, 1, [feeder] + [Feeder(site, 8000, 2) for site in range(7)])
+cluster = grid.cluster
+grid.start_cluster()
+if not IS_CONTROL:
+    original = cluster.cli.show_configuration(0)
+    cluster.kill_nodes([OLD_ID])
+    cluster.cli.apply_edit(0, lambda text: re.sub(rf'(?m)^(.*\bid: {OLD_ID},.*|  {OLD_ID};.*)\n', '', text))
+    cluster.http.wait_for_stage(0, 'stable')
+    text = re.sub(r'(?m)^epoch: .*', 'epoch: 2', original).replace(f'id: {OLD_ID},', f'id: {NEW_ID},').replace(f'  {OLD_ID};', f'  {NEW_ID};')
+    public_key = cluster.cli.run_with_id(NEW_ID, 'key', 'generate').stdout.strip()
+    text = re.sub(rf'(id: {NEW_ID},.*public_key: )\w+', lambda match: match[1] + public_key, text)
+    path = cluster.write_file('added.yaml', text.replace(f':{API_PORT + OLD_ID}', f':{API_PORT + NEW_ID}'))
+    cluster.cli.run_with_address(0, 'config', 'apply', path, '--base-epoch', 2)
+    pathlib.Path(cluster.config_path).write_text(cluster.cli.show_configuration(0))
+    grid.silent_sites.add(OLD_ID)
+    grid.feeders[0] = feeder = Feeder(NEW_ID, 8000, 1, load_kw=8000)
+    start_thread(grid.run_gateway, NEW_ID)
+    cluster.start_nodes([NEW_ID])
+    cluster.wait_for_output(0)
+
+
+def is_inhibited() -> bool:
+    return 'can have the breakers of a removed site' in cluster.read_log(feeder.site)
+
+
+poll_until(is_inhibited, 15)
+grid.send_order(7000)
+wait_until(grid.list_open_feeders)
+assert feeder.opening_count or is_inhibited(), 'the feeder was skipped without an inhibit'
+report_result(not feeder.opening_count, f'expected an opening of the feeder, got opening_count={feeder.opening_count}')
