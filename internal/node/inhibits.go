@@ -71,15 +71,9 @@ func (n *Node) loadInhibits(mayLackInhibits, isUpgrade bool) {
 	if stamps.Restore(record.Stamps, !record.IsUnverified); isUpgrade {
 		stamps.MarkUnstamped()
 	}
-	switch start := n.options.Start.Content; {
-	case len(start.Cluster.Removed) == 0:
-	case isUpgrade:
+	// A new directory compares all epochs that it fetches. The stamp does not show whether the site has run in them.
+	if isUpgrade && len(n.options.Start.Content.Cluster.Removed) > 0 {
 		record.InheritanceEpoch = n.engine.GetConfiguration().Epoch
-	case encoded == nil && !n.engine.GetConfiguration().IsCommitted:
-		// The witnesses' stamp has the result of the earlier epochs. A site without feeders has no witnesses, so it compares them again.
-		if first, end := start.Cluster.Policy.Feeders.FindSite(n.options.ID); first < end {
-			record.InheritanceEpoch = start.Epoch
-		}
 	}
 }
 

@@ -16,7 +16,6 @@
   It now covers a member that keeps its own feeders and gets a new one, and `config apply` warns of it. That replaces both parts of the first fix.
 - **Option:** inhibiting at any new feeder after any removal would stop a site years later, for an unrelated change.
 - **Cost:** a feeder that is really new in that change needs the confirmation too. A member that replaces its disk with a cluster file from before that change needs it again.
-- **Limit:** a moved feeder is a new one, like one that moves between two members, at a member that starts with an empty disk on a later epoch, if it was down during the change.
 - **Test:** `TestMemberThatTakesOverFeedersOfARemovedSiteIsInhibited`.
 
 ## N931 to N933: needless inhibits; N935: a missing one
@@ -27,14 +26,14 @@ A model tester of the second fix found these on real processes. The first three 
 |---|---|---|---|
 | N931 | A site skips a new feeder and a later, unrelated removal | It compared the first epoch with the last | Across a gap, only a name of the removed rows counts. The comparison is repeated when catch-up fills the gap |
 | N932 | The first table after a removal renames feeders, or omits a site | Any other name or point, and any loss of all rows, counted | A feeder with a known name or point is not new, unless it has a name of the removed rows, or the count rises. The warning has the number of sites |
-| N933 | A restart follows a new disk | Only the restart compared the epochs that catch-up had fetched | A new directory skips the epochs up to that of its cluster file. The witnesses' stamp has their result |
+| N933 | A restart follows a new disk | Only the restart compared the epochs that catch-up had fetched | Undone for N1102 |
 | N935 | A member without feeders gets a new disk after the removal, and then the feeder. Its inhibited breaker opened | The same, and such a member has no stamp | It compares the earlier epochs as they arrive, as far as they are within the retention |
 
 **Option:** inhibiting across a gap until it is filled. An epoch beyond the retention never arrives.
 
 **Limit:** a moved feeder that gets a new name and the point of another feeder equals a renamed one. A feeder that is really added by the first table after a removal still inhibits its site.
 
-**Tests:** `TestOnlyANewFeederCanBeThatOfARemovedSite`, `TestNewDiskWithTheCurrentFileRepeatsNoConfirmedInheritance`, repro/feeders/spare_member_with_new_disk_loses_inhibit.py.
+**Tests:** `TestOnlyANewFeederCanBeThatOfARemovedSite`, repro/feeders/spare_member_with_new_disk_loses_inhibit.py.
 
 ## N1001, N1002: a site judged skipped epochs before it had fetched them
 
@@ -80,6 +79,16 @@ A model tester of the second fix found these on real processes. The first three 
 - **Cause:** catch-up stopped at the retention, although each peer loads the newest 32 epochs. The needless inhibit then lasted until a confirmation.
 - **Fix:** in a cluster with feeders and a removed site, catch-up fetches those 32. With a retention of 1,024 slots and an absence of 275 s, a real site stayed inhibited before, and not after (one run each).
 - **Test:** `TestRecentEpochsOfAnyAgeAreFetchedAfterARemovalWithFeeders`.
+
+## N1102: the member was down during the move, and returned with a new disk
+
+- **Found by** a model tester of the fix for the late move, on real processes. The inhibited breaker opened in 5 of 5 runs.
+- **Cause:** the fix of N933 skipped the epochs up to the cluster file's, because the witnesses' stamp had their result. That is false if the site never ran in them.
+- **Fix:** that fix is undone, so a new directory compares all epochs that it fetches. An opened breaker is worse than a needless inhibit.
+- **Cost:** N933 is open again. A site that has taken over feeders needs the confirmation once more after each new disk (`TestKnownIssueNewDiskRepeatsAConfirmedInheritance`, which had required the opposite).
+- **Rejected:** skipping the epochs if the stamp has had a revision. An unrelated, earlier inhibit gives it one too. An epoch in the stamp would be exact, and changes the wire format.
+- **What remains, by reading:** the site has no such inhibit before catch-up has fetched the epoch before the move, or if that is beyond both the retention and the newest 32.
+- **Test:** `repro/feeders/absent_member_with_new_disk_loses_inhibit.py`.
 
 ## What remains of N931
 
