@@ -11,11 +11,17 @@ import (
 )
 
 // N1064: after a restart of the cluster, a roster can list a failed site again.
-func TestRelistingStrandsACopyOnlyIfAnOffFeederIsOutsideTheWindow(t *testing.T) {
+func TestRelistingStrandsACopyOnlyIfTheSiteCanHaveClosedAFeeder(t *testing.T) {
+	off, stranded := []int64{8000, 0}, []int64{0, 8000}
 	for name, test := range map[string]struct {
-		absentOffset int
-		expected     []int64
-	}{"inside": {0, []int64{8000, 0}}, "outside": {1, []int64{0, 8000}}} {
+		absentOffset, absentSlotCount, listedSlotCount int
+		expected                                       []int64
+	}{
+		"inside the window":                     {0, 20, 1, off},
+		"outside the window":                    {1, 20, 1, stranded},
+		"outside, briefly after the start":      {1, 1, 1, off},
+		"outside, for 3 s from after the start": {1, 1, 12, stranded},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(witnesses[0])
 			f.runSlot(1)
@@ -23,17 +29,19 @@ func TestRelistingStrandsACopyOnlyIfAnOffFeederIsOutsideTheWindow(t *testing.T) 
 				Site: feederSite, Version: uint64(f.Slot-1) * 256, Report: allocation.Report{OffKilowatts: 8000}, OffPoints: model.PointSet{0, 100},
 			})
 			decision := allocation.Decision{OutputKilowatts: 8000, State: allocation.State{Window: allocation.Window{Count: 1}, ExpectedKilowatts: 8000}}
-			runRosterSlot := func(unlisted roster.Set) []int64 {
+			runRosterSlots := func(slotCount int, unlisted roster.Set) []int64 {
 				f.members = f.NewRoster(f.Slot-1, 2, roster.Roster{Unlisted: unlisted})
-				f.runDecision(decision)
+				for range slotCount {
+					f.runDecision(decision)
+				}
 				stored := f.GetCopies().Copies[0]
 				return []int64{stored.OffKilowatts, stored.StrandedKilowatts}
 			}
-			runRosterSlot(roster.Set{feederSite})
+			runRosterSlots(1, roster.Set{feederSite})
 			decision.Offset = test.absentOffset
-			testutil.RequireEqual(t, "off and stranded kW during the absence", runRosterSlot(roster.Set{feederSite}), []int64{8000, 0})
-			runRosterSlot(nil)
-			testutil.RequireEqual(t, "off and stranded kW after the relisting", runRosterSlot(roster.Set{feederSite}), test.expected)
+			testutil.RequireEqual(t, "off and stranded kW during the absence", runRosterSlots(test.absentSlotCount, roster.Set{feederSite}), off)
+			runRosterSlots(test.listedSlotCount, nil)
+			testutil.RequireEqual(t, "off and stranded kW after the relisting", runRosterSlots(20, roster.Set{feederSite}), test.expected)
 		})
 	}
 }
