@@ -32,7 +32,7 @@ groups:
         annotations:
           summary: "Slots are refused, because the links, disks or hosts cannot carry four a second. gridpact status gives the reason."
       - alert: GridpactNoDecisions
-        expr: min by (job) (gridpact_slot - gridpact_newest_decided_slot) > 8
+        expr: min by (job) (gridpact_slot - gridpact_newest_decided_slot) > 8 unless max by (job) (gridpact_output_valid) == 1
         labels: {severity: critical}
         annotations:
           summary: No controller has decided a slot for 2 s. Outputs are held and invalid.

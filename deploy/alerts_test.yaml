@@ -31,6 +31,13 @@ tests:
             exp_annotations: {summary: "No controller has decided a slot for 2 s. Outputs are held and invalid."}
   - interval: 1m
     input_series:
+      - {series: 'gridpact_slot{job="gridpact",instance="a"}', values: 11+240x50}
+      - {series: 'gridpact_newest_decided_slot{job="gridpact",instance="a"}', values: 0+240x50}
+      - {series: 'gridpact_output_valid{job="gridpact",instance="a"}', values: 1x50}
+    alert_rule_test:
+      - {alertname: GridpactNoDecisions, eval_time: 20m}
+  - interval: 1m
+    input_series:
       - {series: 'gridpact_unlisted_controllers{job="gridpact",instance="a"}', values: 30x20 31x29}
       - {series: 'gridpact_max_faults{job="gridpact",instance="a"}', values: 30x50}
     alert_rule_test:
