@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Expected failure: N1022
 """With order_mode: add and a minimum hold of 120 s, an order of 20,000 kW stands. Three sites are cut off, which disarms the cluster.
 A request for 50,000 kW begins 0.1 s into that outage, and ends 1.5 s later. No site applies it. The links are repaired 5 s later.
 

@@ -129,16 +129,12 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 
 // advanceTo makes s the state of a later, refused slot.
 func (s *State) advanceTo(slot model.Slot) {
-	// checkRise needs commandSlot if the command is recent in a suspension, which can begin with this slot.
-	keepsReceipt := s.policy.IsOrderAdditive && (s.IsSuspended() || s.slot-s.commandSlot <= MaxCensusAge)
 	s.slot, s.setpoint, s.isStanding = slot, model.Proposal{}, false
 	if s.order.Last < slot {
 		s.order = Order{}
 	}
 	if slot >= s.lastCommand.issued+receiptLifetimeSlots {
-		if s.lastCommand = (command{receipt: s.lastCommand.receipt}); !keepsReceipt {
-			s.lastCommand, s.commandSlot = command{}, 0
-		}
+		s.lastCommand, s.commandSlot = command{}, 0
 	}
 	if s.orderCensus.slot <= slot-MaxCensusAge {
 		s.orderCensus = orderCensus{}

@@ -42,8 +42,7 @@ func (s *State) checkRise(cluster *model.Cluster, evidence *Evidence) (isPending
 	check.deadline = cmp.Or(check.deadline, s.slot+GetPartialReleaseSlots(evidence.ActionDelay))
 	maxMarkAge, highestOutput := getMaxMarkAge(evidence.ActionDelay), census.highestOutput
 	// The census omits old outputs. It has the last one that was applied if any site, such as this coordinator, has a recent one.
-	recentSlot := s.getFirstRecentSlot(evidence.AnchorActionDelay)
-	hasRecentOutput := evidence.Output.Slot >= recentSlot
+	hasRecentOutput := evidence.Output.Slot >= s.getFirstRecentSlot(evidence.AnchorActionDelay)
 	if hasRecentOutput {
 		highestOutput = max(highestOutput, evidence.Output.Kilowatts)
 	}
@@ -56,12 +55,6 @@ func (s *State) checkRise(cluster *model.Cluster, evidence *Evidence) (isPending
 	if !isFinal || !hasRecentOutput || !census.IsPresent() || slices.ContainsFunc(evidence.Excluded, cluster.IsMember) {
 		s.riseCheck = check
 		return true
-	}
-	// The latch excludes an additive order. After a recent command the unapplied rise can be that of the order, and not of the latch.
-	if s.policy.IsOrderAdditive && s.commandSlot < recentSlot {
-		s.policy.Latch -= min(s.policy.Latch, s.policy.Output-highestOutput)
-		// The maximum can have limited the rise of the output, but not that of the latch.
-		s.policy.Latch = min(s.policy.Latch, highestOutput-min(highestOutput, s.order.Kilowatts))
 	}
 	s.policy.Output, s.policy.Latch = highestOutput, min(s.policy.Latch, highestOutput)
 	return false

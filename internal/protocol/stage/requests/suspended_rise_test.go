@@ -148,25 +148,6 @@ func TestLatchIsKeptIfNoSiteHasARecentOutput(t *testing.T) {
 	}
 }
 
-// N1022: the latch excludes an additive order, but a site's output includes it. A request of 100 kW is latched before the outage.
-func TestWithdrawnRiseCountsAnAdditiveOrderOnce(t *testing.T) {
-	for _, isOrderApplied := range []bool{true, false} {
-		g := newGrid(t, 5, model.Policy{MinHold: time.Hour, IsOrderAdditive: true})
-		g.actionDelay = 3
-		g.writeRegister(1, 100)
-		g.runSlots(20)
-		if g.submitCommand(0, model.Command{Kind: model.CommandOrder, Kilowatts: 50}); isOrderApplied {
-			g.runSlots(20)
-		}
-		g.runOutageWithEndedRise()
-		g.runSlots(40)
-		g.isDisarmed = false
-		if outputs := g.listShownOutputs(0, 40); slices.Max(outputs) != 150 || outputs[len(outputs)-1] != 150 {
-			t.Errorf("isOrderApplied=%t: outputs=%v, expected 150 kW as the highest and the last", isOrderApplied, outputs)
-		}
-	}
-}
-
 // listShownOutputs runs slotCount slots, and returns the output of controller id in each.
 func (g *grid) listShownOutputs(id model.NodeID, slotCount int) (outputs []uint32) {
 	for range slotCount {

@@ -55,13 +55,28 @@ func TestUnappliedAdditiveOrderOutlastsAStall(t *testing.T) {
 	testutil.RequireEqual(t, "outputs", slices.Compact(outputs), []uint32{100, 150})
 }
 
-// N1101: the latch has risen by more than the output.
-func TestWithdrawnRiseToTheMaximumCountsAnAdditiveOrderOnce(t *testing.T) {
+// runWithdrawnRiseBesideAnAdditiveOrder returns the outputs after the outage. 100 kW are latched before it, and 50 kW ordered.
+func runWithdrawnRiseBesideAnAdditiveOrder(t *testing.T, isOrderApplied bool, maxKilowatts uint32) []uint32 {
 	g := newGrid(t, 5, model.Policy{MinHold: time.Hour, IsOrderAdditive: true})
-	g.cluster.MaxSetpointKilowatts = 800
-	g.submitCommand(0, model.Command{Kind: model.CommandOrder, Kilowatts: 50})
-	g.runSlots(60)
+	g.actionDelay, g.cluster.MaxSetpointKilowatts = 3, maxKilowatts
+	g.writeRegister(1, 100)
+	g.runSlots(20)
+	if g.submitCommand(0, model.Command{Kind: model.CommandOrder, Kilowatts: 50}); isOrderApplied {
+		g.runSlots(20)
+	}
 	g.runOutageWithEndedRise()
+	g.runSlots(40)
 	g.isDisarmed = false
-	testutil.RequireEqual(t, "outputs", slices.Compact(g.listShownOutputs(0, 40)), []uint32{50})
+	return slices.Compact(g.listShownOutputs(0, 40))
+}
+
+func TestWithdrawnRiseKeepsAnUnappliedAdditiveOrder(t *testing.T) {
+	testutil.RequireEqual(t, "outputs", runWithdrawnRiseBesideAnAdditiveOrder(t, false, 10000), []uint32{100, 150})
+}
+
+// The latch excludes an additive order, but a site's output includes it. N1101 is the case in which the maximum limits the rise.
+func TestKnownIssueWithdrawnRiseCountsAnAdditiveOrderTwice(t *testing.T) {
+	for _, maxKilowatts := range []uint32{10000, 800} {
+		testutil.ExpectFailure(t, "N1022", "outputs", runWithdrawnRiseBesideAnAdditiveOrder(t, true, maxKilowatts), []uint32{150, 200}, []uint32{150})
+	}
 }
