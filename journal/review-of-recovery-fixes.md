@@ -139,11 +139,11 @@ A [later review](review-of-stated-limits.md) has the other limits that the docs 
 | SP2, AV1, N776, and the costs of N812 and N849 | Yes |
 | RE2 | They cover the controller. A [client's first request](bugs/re2-resent-request-reported-as-refused.md#the-first-request-of-a-client) is fixed. So is a [later one behind a balancer](bugs/re2-resent-request-reported-as-refused.md#a-later-request-behind-a-balancer) |
 | N741 | Only if the disk has stored nothing since the decision. If it has the change's flag, a start could show no output, as after a reboot. That was rejected for its cost. It is a known issue |
-| FI1, beyond a third of the sites | No. The fenced site knows its state, and `live_count_uncertain` is a warning. It is a known issue, with an attempt and an expected failure |
-| BR4, until catch-up has the slot | No. The site knows that it lacks slots. They do cover a pruned slot. It is a known issue, with an attempt and an expected failure |
-| N845, a later move | None are given. It is a known issue |
+| FI1, beyond a third of the sites | No. The fenced site knows its state, and `live_count_uncertain` was a warning. It is [fixed](bugs/fi1-last-share-and-fenced-sites.md) |
+| BR4, until catch-up has the slot | No. The site knows that it lacks slots. They do cover a pruned slot. It is [fixed](bugs/br4-useless-feeder-counts-as-shed.md), except in a restart of the cluster |
+| N845, a later move | None are given. It is [fixed](bugs/n845-member-inherits-feeder-without-inhibit.md) |
 | N874, a controller without the removed site's epoch | None are given. The fleet's total has that load, and by reading so has the reply to a release since N983. The list of feeders still cannot name the site's load |
 | N895, a lone site of a much larger cluster | No. The runs are equal only for the present listening time; a longer one separates them. It is [fixed in part](bugs/n895-copies-miss-an-added-site.md#a-lone-site-of-a-much-larger-cluster), and a known issue |
-| BR1 | Yes, if every disk with the stamp is lost. Not if only former acceptors still have it, which is a known issue, without a test |
-| N888 | Yes for load that was stranded before the upgrade. Not for the second shedding while only one site is absent, which has an expected failure, or for a failed site's load (N1011). Both are known issues |
-| N983, N984 | No. A reply that waits for the totals would be exact, and `stranded_incomplete` is a warning. It is a known issue, without a test |
+| BR1 | Yes, if every disk with the stamp is lost. Not if only former acceptors still have it, which is [fixed](bugs/br1-inhibit-is-lost.md) |
+| N888 | Yes for load that was stranded before the upgrade. Not for the second shedding while only one site is absent, which has an expected failure, or for a failed site's load (N1011), which is fixed |
+| N983, N984 | No. A reply that waits for the totals would be exact, and `stranded_incomplete` is a warning. The reply [now has a range](bugs/n981-stranded-load-in-replies.md) |

@@ -9,8 +9,9 @@ import time
 
 from harness import firewall
 from harness.cluster import Cluster
+from harness.scenarios.ended_rise import run_outage_with_ended_request
 from harness.script import IS_CONTROL, get_option, report_result
-from harness.timing import sleep_until_offset, start_thread
+from harness.timing import start_thread
 
 STAGE_KW, IS_CUT = 50000, get_option('cut', 0)
 first_event_kw = 49000 if IS_CONTROL else STAGE_KW
@@ -30,13 +31,7 @@ time.sleep(3)
 
 traces = []
 tracer = start_thread(lambda: traces.extend(cluster.modbus.trace_output(observer, 13)))
-sleep_until_offset(100)
-firewall.isolate_nodes(cut_sites)
-time.sleep(0.1)
-print('reply to the request:', cluster.modbus.write_proposal(writer, STAGE_KW))
-time.sleep(1.5)
-print('reply to its end:', cluster.modbus.write_proposal(writer, 0))
-time.sleep(5)
+run_outage_with_ended_request(cluster, cut_sites, writer, STAGE_KW)
 assert cluster.modbus.read_output(observer)[:3] == (0, 0, 0), 'expected a disarmed output of 0 kW'
 if IS_CUT:
     firewall.clear_rules()

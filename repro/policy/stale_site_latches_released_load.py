@@ -10,8 +10,8 @@ import time
 
 from harness import firewall
 from harness.cluster import Cluster
+from harness.scenarios.ended_rise import run_outage_with_ended_request
 from harness.script import IS_CONTROL, get_option, report_result
-from harness.timing import sleep_until_offset
 
 REQUEST_KW, FIRST_EVENT_KW = 50000, get_option('first_kw', 30000)
 cluster = Cluster(9, 1, ['--restore-only-on-release'] if get_option('on_release', 0) else ['--min-hold', '120s'])
@@ -33,13 +33,7 @@ if IS_CONTROL:
     firewall.isolate_nodes([stale_site])
 time.sleep(3)
 
-sleep_until_offset(100)
-firewall.isolate_nodes(cut_sites)
-time.sleep(0.1)
-print('reply to the request:', cluster.modbus.write_proposal(writer, REQUEST_KW))
-time.sleep(1.5)
-print('reply to its end:', cluster.modbus.write_proposal(writer, 0))
-time.sleep(5)
+run_outage_with_ended_request(cluster, cut_sites, writer, REQUEST_KW)
 outputs_kw = [cluster.modbus.read_output(i).kilowatts for i in cluster.list_others([stale_site])]
 assert not any(outputs_kw), f'expected that no site has applied the request, got {outputs_kw}'
 firewall.clear_rules()

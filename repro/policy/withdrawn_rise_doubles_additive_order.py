@@ -9,8 +9,8 @@ import time
 
 from harness import firewall
 from harness.cluster import Cluster
+from harness.scenarios.ended_rise import run_outage_with_ended_request
 from harness.script import IS_CONTROL, get_option, report_result
-from harness.timing import sleep_until_offset
 
 ORDER_KW, REQUEST_KW = 20000, 50000
 policy_flags = ['--restore-only-on-release'] if get_option('on_release', 0) else ['--min-hold', '120s']
@@ -24,13 +24,7 @@ cluster.modbus.write_confirmed_proposal(writer, 0)
 cluster.wait_for_output(ORDER_KW)
 time.sleep(3)
 
-sleep_until_offset(100)
-firewall.isolate_nodes(cut_sites)
-time.sleep(0.1)
-print('reply to the request:', cluster.modbus.write_proposal(writer, REQUEST_KW))
-time.sleep(1.5)
-print('reply to its end:', cluster.modbus.write_proposal(writer, 0))
-time.sleep(5)
+run_outage_with_ended_request(cluster, cut_sites, writer, REQUEST_KW)
 outputs_kw = {cluster.modbus.read_output(i).kilowatts for i in cluster.ids}
 assert outputs_kw == {ORDER_KW}, f'expected that no site has applied the request, got {outputs_kw}'
 firewall.clear_rules()
