@@ -12,3 +12,19 @@
 Closing only after one witness has answered fails if another one reports. An unlisted site's whole report would revive an earlier event's off load.
 
 **No fix:** a dead site's breaker stays open, or a crew closes it. No running controller gets a message in either run. That load still counts, because otherwise each crash would shed twice.
+
+## What remains
+
+A site that fails while one feeder is to close has all its feeders stranded, and replaced. `TestKnownIssueSiteThatFailsDuringAFallIsReplacedEntirely` is the expected failure.
+
+One attempt stranded only the load of the feeders that had left the window, at the highest load factor of the copy, and everything after a missed slot.
+Simulated, with 12 sites and an order that falls to 12 feeders of 8 MW:
+
+| Case | Now | Attempt |
+|---|---|---|
+| The site stays down | 14 open, 16 MW stranded | 13 open, 8 MW stranded |
+| It returns with its disk | 13 open | 12 open |
+| It returns with an empty disk | 13 open, and 104 MW stated as shed or stranded | 13 open, but 100 MW stated |
+
+The Go tests of the feeders passed, but the last row is a wrong figure, so the change was not kept. The copy still names both points, and the site divides the remaining off load between them.
+Dropping the point would hide that its breaker can be open. A fix needs a copy that marks each point as off or stranded, on the wire and on the disk.
