@@ -13,4 +13,13 @@ the gateway has missed the `close` give the site the same readings.
 **Cost:** none known.
 
 Ending the wait at any read of the `close` was rejected. The reader can be a display, or a gateway that reads the `open` before it has moved the breaker, and both would shed twice.
-So a gateway that also reads the `open`, and then fails, still takes 14 s: until its report is due, it equals those.
+So a gateway that also reads the `open`, and then fails, still waits: until its report is due, it equals those.
+
+## The wait ran from the `close`
+
+A [model-labelled review](../review-of-stated-limits.md#an-open-follows-a-short-close) found that the wait assumed a report at the end of the breaker's travel, although the last one can be 10 s older.
+It now also ends 10 s and one breaker timeout after the feeder's last reading (`TestFeederIsReplacedOnceTheCyclicReportIsOverdue`). A process without any reading keeps the longer wait.
+
+My first version subtracted the report's age from the deadline. A second `close` then shortened the wait below the cyclic period, which `TestRepeatedMissedCloseLeavesTheLoadPending` showed.
+
+**Cost (derived):** a gateway that misses both commands, and reports less often than the documented 10 s, gets its feeder replaced earlier.

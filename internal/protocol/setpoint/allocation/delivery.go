@@ -49,7 +49,11 @@ func (f *siteFeeder) getPendingEnd() time.Duration {
 	if f.lastReadCommand == model.FeederCommandClose {
 		return f.confirmationDeadline
 	}
-	return max(f.confirmationDeadline, f.cyclicReportDeadline)
+	deadline := f.cyclicReportDeadline
+	if f.lastReportTime != 0 {
+		deadline = min(deadline, f.lastReportTime+f.reportTimeout)
+	}
+	return max(f.confirmationDeadline, deadline)
 }
 
 // withdrawUnreadCommands skips each feeder whose command to open has timed out unread, once other feeders cover

@@ -47,6 +47,8 @@ type siteFeeder struct {
 	// cyclicReportDeadline extends confirmationDeadline until the next valid position. A gateway can
 	// miss a command to close that ends before travelEnd, and then has no change of position to report.
 	cyclicReportDeadline time.Duration
+	// lastReportTime is that of the last reading, or 0 if this process has had none. The next one is overdue reportTimeout later.
+	lastReportTime, reportTimeout time.Duration
 	// isIdle is set if the last reading shows that opening the feeder would gain nothing. It outlasts a restart.
 	isIdle bool
 
@@ -98,6 +100,7 @@ type siteFeeder struct {
 }
 
 func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReading) {
+	f.lastReportTime = now
 	wasPositionOutdated := f.isPositionOutdated
 	if reading.Breaker != model.BreakerUnknown {
 		if f.reading.Breaker == model.BreakerOpen && reading.Breaker == model.BreakerClosed {
@@ -325,7 +328,8 @@ func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration, tracksReads 
 	if f.cancelClosingDeadline(now); now >= f.travelEnd {
 		f.cyclicReportDeadline = 0
 	} else if f.isConfirmedOpen {
-		f.cyclicReportDeadline = f.travelEnd + maxReportPeriod + breakerTimeout
+		f.reportTimeout = maxReportPeriod + breakerTimeout
+		f.cyclicReportDeadline = f.travelEnd + f.reportTimeout
 	}
 	f.isConfirmedOpen = !f.isPositionOutdated && (f.getReading(now).Breaker == model.BreakerOpen || f.isHeldOpen())
 	f.isOpenUnread = tracksReads && !f.isConfirmedOpen && (!f.mayBeOpen || f.isOpenUnread)

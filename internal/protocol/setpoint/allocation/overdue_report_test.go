@@ -1,0 +1,25 @@
+package allocation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// N766: the gateway reads a command to close and one to open, and then fails.
+func TestFeederIsReplacedOnceTheCyclicReportIsOverdue(t *testing.T) {
+	for _, reportAge := range []time.Duration{0, 4 * time.Second, 9 * time.Second} {
+		f := newSheddingSiteFixture(t)
+		f.sendReading(0, model.BreakerOpen)
+		overdueTime := f.now + maxReportPeriod + model.DefaultBreakerTimeout
+		f.now += reportAge
+		f.requireSlot(outside, commandClose, Report{StrandedKilowatts: 7000})
+		f.readCommand()
+		f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+		f.readCommand()
+		f.now = overdueTime - model.SlotDuration
+		f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+		f.requireSlot(inside, commandOpen, Report{StrandedKilowatts: 7000})
+	}
+}
