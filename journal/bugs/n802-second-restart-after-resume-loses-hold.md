@@ -7,4 +7,4 @@
 - **Wrong guess:** that only a recovery makes such a step. So does a site that has missed a release. Without the flag, its restart kept the load shed although its master wrote 0 kW,
   as a model tester of this fix showed (repro/holds/restart_after_missed_release_keeps_ended_hold.py).
 - **Test:** repro/resume/second_restart_after_resume_loses_hold.py. The tester's version also required the fall to 30,000 kW before the site's master writes again, which this fix does not give.
-- **Cost:** such a site keeps the whole held load until its sources write, or until `release --absent`, like one without its disk.
+- **Cost:** such a site keeps the whole held load until its sources write, or until `release --absent`, like one without its disk. [N1025](n1025-restart-after-resume-keeps-timed-hold.md) limits that to a site whose hold the recovered state lacks.

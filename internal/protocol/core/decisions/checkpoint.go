@@ -22,6 +22,7 @@ type checkpointTracker struct {
 	isWritten   bool
 	summary     shedding.Summary
 	commandSlot model.Slot
+	written     model.Checkpoint
 	// burstRefilledSlot is the slot from which all of checkpointSyncBurst is available.
 	burstRefilledSlot model.Slot
 }
@@ -57,7 +58,10 @@ func (w *Writer) updateCheckpoint(entry *Entry) {
 	}
 	last.isWritten, last.summary, last.commandSlot = true, summary, commandSlot
 	record, value := entry.Record, entry.Value
-	value.Output = state.EncodeCheckpoint()
+	// The history gets the last checkpoint only once the caller has applied the effects.
+	stored := w.History.GetCheckpoint()
+	value.Output = state.EncodeCheckpoint(w.ctx.ID, stored, cmp.Or(last.written, stored))
+	last.written = model.Checkpoint{Slot: slot, Value: value}
 	record.CheckpointValue, record.NeedsCheckpointSync = &value, needsSync || last.takeSync(slot)
 	w.ctx.Effects.Records = append(w.ctx.Effects.Records, record)
 }

@@ -37,3 +37,5 @@ func TestDecisionWithoutARosterIsIgnored(t *testing.T) {
 		t.Error("the table has learned a value with roster.UnknownID")
 	}
 }
+
+func (emptyHistory) GetCheckpoint() model.Checkpoint { return model.Checkpoint{} }

@@ -1,6 +1,8 @@
 package shedding
 
 import (
+	"slices"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 )
@@ -16,11 +18,16 @@ type StoredBound struct {
 	numberingVersion uint64
 }
 
-// EncodeCheckpoint returns the output state for a checkpoint of s. Data format 6 wrote none for a hold up to the floor,
-// and lacks the mark that this sets.
-func (s *State) EncodeCheckpoint() model.OutputState {
+// EncodeCheckpoint returns the output state for the checkpoint of s at site. Data format 6 wrote none for a hold up to the floor,
+// and lacks the mark that this sets. replaced has each checkpoint that the result can replace. If s names all holds
+// that those show, the site's next process does not need the unnamed step, and the result omits hasRecoveredSteps.
+func (s *State) EncodeCheckpoint(site model.NodeID, replaced ...model.Checkpoint) model.OutputState {
 	marked := *s
 	marked.isCheckpoint = true
+	marked.hasRecoveredSteps = s.hasRecoveredSteps && (len(replaced) == 0 || slices.ContainsFunc(replaced, func(checkpoint model.Checkpoint) bool {
+		stored := ReadStoredBound(checkpoint, site)
+		return !stored.isKnown || !s.GetBound(site).MapSteps(s.roundExpiry).Covers(s.GetInheritableBound(site, &stored).RemoveExpired(s.slot))
+	}))
 	return marked.encode()
 }
 

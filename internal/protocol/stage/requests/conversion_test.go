@@ -110,7 +110,7 @@ func TestResumeKeepsAHoldAboveTheFloor(t *testing.T) {
 // resumeWithCheckpoints resumes from recovered. Each site but those of emptySites has a checkpoint of the newest state.
 func (g *grid) resumeWithCheckpoints(recovered shedding.Base, emptySites ...model.NodeID) {
 	newest, startSlot := shedding.DecodeState(g.base.Slot, g.base.Value), g.slot
-	checkpoint := model.Checkpoint{Slot: g.base.Slot, Value: model.Value{Proposal: g.base.Value.Proposal, Output: newest.EncodeCheckpoint()}}
+	checkpoint := model.Checkpoint{Slot: g.base.Slot, Value: model.Value{Proposal: g.base.Value.Proposal, Output: newest.EncodeCheckpoint(0)}}
 	g.base.Value = model.Value{Output: shedding.RecoverState(recovered, g.base.Slot, g.getOutput())}
 	for id := range model.NodeID(len(g.controllers)) {
 		config := requests.Config{
