@@ -50,13 +50,17 @@ func (c *Config) GetFirstStartToken(id model.NodeID) FirstStartToken {
 	return FirstStartToken(filepath.Join(getTokenDirectory(c.KeyFile, c.ClusterID), strconv.Itoa(int(id))))
 }
 
-// ClassifyEmptyDisk returns the state of the acceptor's disk, which has no vote log. A token that cannot be removed proves nothing.
+// ClassifyEmptyDisk returns the state of the acceptor's disk, which has no vote log. A token that cannot be removed proves nothing,
+// and neither does a copy.
 func (t FirstStartToken) ClassifyEmptyDisk() model.DiskState {
 	if unix.Access(filepath.Dir(string(t)), unix.W_OK) != nil {
 		return model.DiskEmpty
 	}
 	if _, err := os.Stat(string(t)); err != nil {
 		return model.DiskLost
+	}
+	if t.IsCopied() {
+		return model.DiskEmpty
 	}
 	return model.DiskUnused
 }

@@ -15,6 +15,7 @@ func TestRestoredFirstStartTokenIsRecognized(t *testing.T) {
 	testutil.RequireNoError(t, writeFirstStartTokens(file.KeyFile, file))
 	token := file.GetFirstStartToken(0)
 	testutil.RequireEqual(t, "the original is a copy", token.IsCopied(), false)
+	testutil.RequireEqual(t, "disk with the original", token.ClassifyEmptyDisk(), model.DiskUnused)
 	contents, err := os.ReadFile(string(token))
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, token.RemoveFile())
@@ -22,4 +23,5 @@ func TestRestoredFirstStartTokenIsRecognized(t *testing.T) {
 	time.Sleep(20 * time.Millisecond)
 	testutil.RequireNoError(t, os.WriteFile(string(token), contents, 0o600))
 	testutil.RequireEqual(t, "the restored token is a copy", token.IsCopied(), true)
+	testutil.RequireEqual(t, "disk with the restored token", token.ClassifyEmptyDisk(), model.DiskEmpty)
 }

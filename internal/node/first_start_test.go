@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -88,5 +89,37 @@ func checkRestoredDirectories(t *testing.T, restoreScript string) {
 	restartOthers(func(path string) {
 		testutil.RequireNoError(t, exec.Command("chown", "-R", "--reference", path, path).Run())
 	})
+	cluster.waitForLiveness(0, true)
+}
+
+// SP1: all disks are lost, and the tokens are restored from a copy that precedes the first start.
+func TestCopiedTokensWaitForResume(t *testing.T) {
+	const size = 3
+	cluster := newTestCluster(t, size, 1)
+	directory := filepath.Dir(string(cluster.config.GetFirstStartToken(0)))
+	testutil.RequireNoError(t, os.CopyFS(directory+".backup", os.DirFS(directory)))
+	for id := range size {
+		cluster.startController(id, nil)
+	}
+	cluster.waitForLiveness(0, true)
+	for id := range size {
+		cluster.processes[id].stop(syscall.SIGKILL)
+		testutil.RequireNoError(t, os.RemoveAll(cluster.getPath("data", id)))
+	}
+	testutil.RequireNoError(t, os.RemoveAll(directory))
+	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(directory+".backup")))
+	for id := range size {
+		cluster.startController(id, nil)
+	}
+	cluster.waitForLiveness(0, false)
+	// Copied tokens started a cluster after listening for 3 s.
+	for end := time.Now().Add(6 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		testutil.RequireEqual(t, "is live without resume", cluster.getStatus(0).Live, false)
+	}
+	testutil.WaitUntil(t, conditionTimeout, "the status names the command", func() bool { return strings.Contains(cluster.getStatus(0).Reason, "gridpact resume") })
+	output, err := exec.Command(binaryPath, "resume", "--config", cluster.configPath, "--id", "0").CombinedOutput()
+	if err != nil && !strings.Contains(string(output), "may still take effect") {
+		t.Fatalf("resume: %v: %s", err, output)
+	}
 	cluster.waitForLiveness(0, true)
 }

@@ -209,11 +209,8 @@ func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, files *mi
 	n.engine.TrackFeederCommandReads()
 	n.loadWitnessCopies(files.HasConverted())
 	n.loadMaintenance(isCopied)
-	isFirstStart := n.firstStartToken != "" && !n.firstStartToken.IsCopied()
+	isFirstStart := n.firstStartToken != ""
 	n.loadInhibits(isCopied || !recovered.Disk.HasVoteLog() && !isFirstStart, files.HasConverted())
-	if n.firstStartToken != "" && n.firstStartToken.IsCopied() {
-		n.engine.MarkTokenCopied()
-	}
 	if err := n.loadConfigurations(now, lastOutput.Slot); err != nil {
 		return err
 	}

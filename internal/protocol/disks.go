@@ -76,9 +76,6 @@ func (e *Engine) updateFetchTimeout() {
 	}
 }
 
-// MarkTokenCopied makes a first start listen for a running cluster, because the token can have been restored after its use.
-func (e *Engine) MarkTokenCopied() { e.transfer.IsTokenCopied = true }
-
 // HasCaughtUp reports whether the disk lacks nothing that its copying or loss can have removed, also after a restart.
 func (e *Engine) HasCaughtUp() bool { return e.log.HasSyncedCatchUp() }
 

@@ -175,12 +175,10 @@ func TestRestoredTokensStartNoSecondCluster(t *testing.T) {
 	c.requireConvergence(20 * time.Second)
 	c.onEvent = nil
 	c.stopMembers(acceptors...)
-	c.eraseDisks(model.DiskUnused, acceptors...)
+	// A copied token gives this state.
+	c.eraseDisks(model.DiskEmpty, acceptors...)
 	c.invalidateTags(acceptors...)
 	c.startMembers(acceptors...)
-	for _, id := range acceptors {
-		c.members[id].engine.MarkTokenCopied()
-	}
 	c.requireWaitForPeer(acceptors...)
 }
 

@@ -43,3 +43,14 @@ R has the same files and datagrams in both. Run 2 needs S to be stopped or cut o
 Derived from the fix: a start from copies or by `resume` ends no sooner than 3 s after the process's start, 7.5 s with 1,000 sites and t = 30,
 and at most 16.5 s. A stall adds about one datagram and its reply per slot and acceptor. Whoever can send datagrams to a waiting acceptor can prevent
 these starts; the status names the id that it claims. A cluster that has removed its first three sites sends each one datagram per second.
+
+## Copied tokens
+
+A [model-labelled review](../review-of-stated-limits.md) found that copied tokens still started a cluster at 0 kW if no site with data was heard, although the controller recognized the copy.
+On three real processes, that took 3 s.
+
+- **Fix:** a copied token counts as none, so the cluster waits for `resume`. The listening time of such tokens is deleted.
+- **Cost:** a local cluster whose directory was copied, or written by an earlier release and never started, needs `resume` once. The documented installations copy no tokens, and need it already.
+- **What remains:** a disk image or a snapshot keeps the token's inode, and a file system without birth times gives no identity. Such a token equals the original.
+- **Tests:** `TestCopiedTokensWaitForResume`. `TestRestoredTokensStartNoSecondCluster` now starts with the state that a copy gives.
+  repro/resume/first_start_ignores_running_sites.py restores hard links, so that it still tests tokens that count.

@@ -5,6 +5,7 @@ Expected: no new cluster starts, because that needs that "no controller that the
 
 Usage: BINARY [--control]. The control reinstalls without the tokens."""
 import glob
+import os
 import shutil
 import time
 
@@ -16,7 +17,8 @@ from harness.script import IS_CONTROL, report_result
 cluster = Cluster(11, 3)
 declare_narrow_links(cluster)
 token_directory, = glob.glob(cluster.directory + '/first-start-*')
-shutil.copytree(token_directory, cluster.directory + '/original-tokens')
+# Hard links keep the inodes, as a disk image does, so the tokens are not recognized as copies.
+shutil.copytree(token_directory, cluster.directory + '/original-tokens', copy_function=os.link)
 cluster.start_and_wait_for_output(0)
 observer = cluster.list_others(cluster.committee)[0]
 cluster.cli.run_with_id(observer, 'order', 70000)
@@ -24,7 +26,7 @@ cluster.wait_for_output(70000)
 cluster.kill_nodes(cluster.committee)
 cluster.disks.erase_data(cluster.committee)
 if not IS_CONTROL:
-    shutil.copytree(cluster.directory + '/original-tokens', token_directory, dirs_exist_ok=True)
+    shutil.copytree(cluster.directory + '/original-tokens', token_directory, copy_function=os.link, dirs_exist_ok=True)
 time.sleep(6)
 cluster.start_nodes(cluster.committee)
 changes = cluster.modbus.trace_output(observer, 8)

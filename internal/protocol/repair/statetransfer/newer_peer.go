@@ -23,9 +23,6 @@ func (t *Transfer) getListenSlots() int {
 	return max(minListenSlots, startDelaySlots+2*getStallPeriod(t.log.Terms.GetCurrent()))
 }
 
-// listensWithToken reports whether a first start still waits for the announcement of an earlier one.
-func (t *Transfer) listensWithToken() bool { return t.IsTokenCopied && t.isListening() }
-
 func (t *Transfer) isListening() bool { return t.slotCount <= t.getListenSlots() }
 
 func (t *Transfer) isNewer(version model.DataVersion) bool {

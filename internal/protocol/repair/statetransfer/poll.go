@@ -10,7 +10,7 @@ import (
 
 // The quorum of promises covers only a few old disks, but any controller can hold the newest state. So an acceptor that restarts
 // while nothing is decided polls the others. It promises once all have answered or the first are overdue, and polls on until a slot is decided.
-// Tokens can have been restored from a copy, so a first start with tokens polls too, and takes place only if nobody has data.
+// A disk image can restore tokens that are not recognized as copies, so a first start with tokens polls too, and takes place only if nobody has data.
 
 // poll is the search for a decided state that the acceptor's disk may lack.
 type poll struct {
@@ -39,7 +39,7 @@ func (t *Transfer) getPollTimeout() time.Duration {
 
 // continuePoll sends this slot's requests.
 func (t *Transfer) continuePoll() {
-	if t.poll != nil && t.needsPoll() && (t.log.DefersPromises() || t.listensWithToken() || t.slotCount%slowPeriodSlots == 0) {
+	if t.poll != nil && t.needsPoll() && (t.log.DefersPromises() || t.slotCount%slowPeriodSlots == 0) {
 		t.sendPollRequests()
 	}
 	t.StartPoll()
@@ -48,8 +48,7 @@ func (t *Transfer) continuePoll() {
 
 func (t *Transfer) finishFirstStart() {
 	// A majority of original tokens has never voted, so a peer that has fallen silent belonged to another cluster.
-	mayHaveRun := t.isNewerPeerRunning() || t.IsTokenCopied && t.HasNewerPeer() || t.listensWithToken()
-	if t.poll != nil && t.log.MayBeFirstStart() && !t.log.DefersPromises() && !mayHaveRun {
+	if t.poll != nil && t.log.MayBeFirstStart() && !t.log.DefersPromises() && !t.isNewerPeerRunning() {
 		t.log.FinishCatchUp(consensus.Predecessor{}, model.DiskCurrent)
 	}
 }
@@ -59,8 +58,7 @@ func (t *Transfer) sendPollRequests() {
 	size, offset := term.Cluster.GetSize(), t.getSweepOffset()
 	t.continueSweep(&p.sweep, &wire.StateRequest{Token: p.token, Floor: t.ctx.Slot - 1, IsPoll: true}, size, func(index int) (model.NodeID, bool) {
 		id := model.NodeID((index + offset) % size)
-		// A later answer can pass on an announcement.
-		return id, !p.hasAnswered[id] && term.Cluster.IsMember(id) || t.listensWithToken() && term.IsAcceptor(id)
+		return id, !p.hasAnswered[id] && term.Cluster.IsMember(id)
 	})
 }
 

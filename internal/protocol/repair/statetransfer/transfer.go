@@ -72,8 +72,6 @@ type Transfer struct {
 	ConfirmedSlot model.Slot
 	// HasFailedPeer is set by the caller once an acceptor has reported a disk that keeps it from promising.
 	HasFailedPeer bool
-	// IsTokenCopied is set by the caller if the first-start token can have been restored after its use.
-	IsTokenCopied bool
 
 	ctx      *step.Context
 	schedule *schedule.Schedule
