@@ -8,4 +8,5 @@
   Comparing with the checkpoint from the process's start would lose a hold that it has confirmed before a later `resume`.
 - **What remains:** if the recovered state lacks a hold that the site's disk shows, a restart before the census still keeps the whole load, as N802 describes.
 - **Cost (derived):** two more decodings for each checkpoint, until a census has counted every site after a `resume`.
-- **Tests:** `TestRestartsAfterAResumeMakeNoTimedHoldPermanent` (4 of its 6 cases failed before; the others have no restart), and `TestRestartsAfterAResumeKeepAHoldThatTheRecoveredStateLacks`.
+- **Tests:** `TestRestartsAfterAResumeMakeNoTimedHoldPermanent` (4 of its 6 cases failed before; the others have no restart), and `TestRestartsAfterAResumeKeepAHoldThatTheRecoveredStateLacks`,
+  which fails if the flag is always omitted. The tester's script passes on real processes; it takes 130 s, and is not in the repository.
