@@ -9,3 +9,10 @@ Found by a model tester of the feeders, on real processes. `55b1d67d` has both.
 
 - **Cost (derived):** a feeder that an unacknowledged command has really opened is replaced at its next selection too. An open feeder without a meter is unverified from the first position 0 on.
 - **Tests:** `TestFeederThatIsOpenAfterAnUnreadCommandIsSkippedAtItsNextSelection`, withdrawn_position_test.go, `TestPositionZeroWithdrawsTheLastPosition`. The tester's five cases pass on real processes.
+
+## N1140: a regression from the fix of N1043
+
+- **Found by** a model tester of that fix, on real processes. A gateway wrote position 0 while a breaker travelled, and the open feeder's meter read 10 kW. An order of 10 MW during the closing took 20 MW off, in 4 of 4 runs.
+- **Cause:** without a position, an unrestored feeder kept its latch only at a load of exactly 0. So the meter's offset became its pre-trip load.
+- **Fix:** it keeps the latch at any load within the offset of 2%. That also covers a feeder that never has a position.
+- **Tests:** `TestOrderDuringAClosingKeepsTheLatchDespiteAMeterOffset`, repro/feeders/order_during_closing_latches_meter_offset.py.

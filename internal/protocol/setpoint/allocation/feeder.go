@@ -294,10 +294,10 @@ func (f *siteFeeder) enterWindow(now time.Duration, state State) {
 		// Its load was off before this event. The latch remains, as stranded load.
 		f.selection = selectionSkipped
 		return
-	case f.mayBeOpen && reading.Breaker != model.BreakerClosed && reading.Kilowatts == 0:
+	case f.mayBeOpen && reading.Breaker != model.BreakerClosed && f.isMeterOffset(reading.Kilowatts):
 		// The feeder has not been restored since its last entry, so that latch still applies.
 	case f.mayBeOpen && reading.Breaker == model.BreakerOpen:
-		// The same holds if the meter of an open feeder lags or has an offset.
+		// The same holds if the meter of an open feeder lags.
 	case reading.Breaker == model.BreakerOpen:
 		// Protection or an operator has opened it, so shedding it would gain nothing.
 		f.latchedKilowatts = 0

@@ -29,3 +29,13 @@ func TestLoadShowsAClosingAfterThePositionIsWithdrawn(t *testing.T) {
 	f.withdrawPosition(7000)
 	testutil.RequireEqual(t, "off kW", f.ComputeReport(f.now).OffKilowatts, 0)
 }
+
+// N1140.
+func TestOrderDuringAClosingKeepsTheLatchDespiteAMeterOffset(t *testing.T) {
+	for _, offsetKilowatts := range []int32{0, 10, -10} {
+		f := newSheddingSiteFixture(t)
+		f.requireSlot(outside, commandClose, Report{StrandedKilowatts: 7000})
+		f.withdrawPosition(offsetKilowatts)
+		f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	}
+}
