@@ -105,7 +105,7 @@ func hasNewFeeder(site model.NodeID, previous, next *Config, removed []namedFeed
 type FeederHistory []*Config
 
 // CheckLateMove reports whether the change from previous to next can give the member site a feeder of one of removedSites, whose rows
-// are only in h: the site gets more feeders, or the name of such a row for the first time. MayInheritFeeders covers a site that has never had any.
+// are only in h: the site gets more feeders, or the name of such a row for the first time.
 // isUnknown is set instead of isPossible if the site gets more feeders, and h has no configuration in which a removed site is a member.
 func (h FeederHistory) CheckLateMove(site model.NodeID, previous, next *Config, removedSites []model.NodeID) (isPossible, isUnknown bool) {
 	if len(removedSites) == 0 {
@@ -122,9 +122,10 @@ func (h FeederHistory) CheckLateMove(site model.NodeID, previous, next *Config, 
 			ownFeeders = append(ownFeeders, earlier.listSiteFeeders(site)...)
 		}
 	}
-	if newFeeders = slices.DeleteFunc(newFeeders, isOwn); len(ownFeeders) == 0 {
-		return false, false
+	if len(ownFeeders) == 0 {
+		return h.mayFirstFeedersBeMoved(site, next, removedSites), false
 	}
+	newFeeders = slices.DeleteFunc(newFeeders, isOwn)
 	for _, id := range removedSites {
 		wasMember := false
 		for _, earlier := range h {
@@ -137,6 +138,22 @@ func (h FeederHistory) CheckLateMove(site model.NodeID, previous, next *Config, 
 		isUnknown = isUnknown || hasGrown && !wasMember
 	}
 	return false, isUnknown
+}
+
+// mayFirstFeedersBeMoved reports whether one of removedSites has had rows, and has been a member together with site, which gets its
+// first feeders in next. It is false if MayInheritFeeders holds for an earlier change, because that inhibits the whole site.
+func (h FeederHistory) mayFirstFeedersBeMoved(site model.NodeID, next *Config, removedSites []model.NodeID) bool {
+	for _, earlier := range h {
+		if slices.ContainsFunc(h, func(later *Config) bool {
+			return later.Epoch == earlier.Epoch+1 && later.Epoch < next.Epoch && MayInheritFeeders(site, earlier, later)
+		}) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(removedSites, func(id model.NodeID) bool {
+		return slices.ContainsFunc(h, func(earlier *Config) bool { return len(earlier.listSiteFeeders(id)) > 0 }) &&
+			slices.ContainsFunc(h, func(earlier *Config) bool { return earlier.Cluster.IsMember(id) && earlier.Cluster.IsMember(site) })
+	})
 }
 
 func hasFeederName(feeders []namedFeeder, name string) bool {

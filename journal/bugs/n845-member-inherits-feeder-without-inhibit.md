@@ -90,6 +90,15 @@ A model tester of the second fix found these on real processes. The first three 
 - **What remains, by reading:** the site has no such inhibit before catch-up has fetched the epoch before the move, or if that is beyond both the retention and the newest 32.
 - **Test:** `repro/feeders/absent_member_with_new_disk_loses_inhibit.py`.
 
+## N1103: a member without feeders, and rows that were dropped before the removal
+
+- **Found by** a model tester of the fix for the late move, on real processes. The inhibited breaker opened in 3 of 3 runs.
+- **Cause:** the search for a late move left such a member to the first comparison, which needs the rows in the epoch before the removal.
+- **Fix:** its first feeders start inhibited if a held epoch has rows of a removed site, both sites were members together, and the first comparison has not applied.
+- **Cost:** really new first feeders of such a member need `gridpact inhibit off --feeder` too.
+- **What remains, by reading:** the member must still hold an epoch with those rows. Assuming them otherwise would inhibit a whole cluster at its first table.
+- **Tests:** the cases of N1103 in `TestFeederThatCanComeFromAnEarlierRemovalIsInhibited`, repro/feeders/spare_member_takes_dropped_row.py.
+
 ## What remains of N931
 
 A site that has skipped an unrelated new feeder and a removal is inhibited until it has the epochs between (`TestKnownIssueUnrelatedFeederInhibitsASiteUntilCatchUp`).
