@@ -265,7 +265,9 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	case method == http.MethodGet:
 	case isUnavailable && instance == "":
 		return nil, fmt.Errorf("%w, %w", replyError, errProxyReply)
-	case !isUnavailable && response.StatusCode != http.StatusConflict:
+	case !isUnavailable && response.StatusCode >= http.StatusInternalServerError:
+	case instance == "" && !isResent && response.StatusCode != http.StatusConflict:
+		// A proxy has refused the request, or a controller has refused its token.
 	case isResent || previousInstance != "" && instance != previousInstance:
 		return nil, fmt.Errorf("%w, %w", replyError, errOtherInstance)
 	case previousInstance == "" && serverConnection != "" && serverConnection != connection.Load():

@@ -111,6 +111,8 @@ func TestOnlyTheControllersOwnRefusalIsADefiniteFailure(t *testing.T) {
 		{500, "", "", true}, {502, "<html>", "", true}, {502, controllerBody, "", true}, {503, "upstream reset", "", true},
 		{503, `{"message": "reset"}`, "", true}, {504, controllerBody, "a", true},
 		{503, controllerBody, "", true}, {503, controllerBody, "b", true}, {409, controllerBody, "b", true},
+		// N1120.
+		{404, controllerBody, "a", false}, {404, controllerBody, "b", true}, {400, controllerBody, "b", true}, {403, controllerBody, "b", true},
 	} {
 		newHandler := func(statusCode int, body, instance string) http.HandlerFunc {
 			return func(writer http.ResponseWriter, _ *http.Request) {

@@ -52,3 +52,17 @@ Failing on 412, which would refuse every command behind a balancer that alternat
 **Cost,** derived: one more round trip for a write that reaches another process than the previous request, as after a restart. A controller of an earlier release ignores the name.
 
 **Tests:** `TestWriteActsOnlyAtTheProcessWhoseRefusalIsFinal`, in which the original got 200 without the fix, and `TestWriteAfterReplyOfAnotherProcessActsButItsRefusalIsNotFinal`.
+
+## N1120: a refusal with another status
+
+A model tester of the clients sent `gridpact inhibit off --feeder` through nginx. The site executed it, the connection was reset, and the backup controller replied with 404. The CLI reported that as final in 3 of 3 runs on real processes.
+
+**Cause:** the clients checked the origin only of 409 and 503. A 400, 403 or 404 can also depend on the controller.
+
+**Fix:** the Go client checks each 4xx reply that names a process, or follows a 412. The fleet page checks each but 401.
+
+**Cost:** an invalid write also counts as unknown if it is the first request through a proxy, or follows a restart. It keeps its status and reason.
+
+**What remains, by reading:** a reply that precedes the authentication, such as 401, names no process, so the Go client takes it as final. It is wrong only if the backup refuses a token or a host name that the first controller accepts.
+
+**Tests:** the cases of N1120 in `TestOnlyTheControllersOwnRefusalIsADefiniteFailure`, and repro/commands/resent_inhibit_reported_as_not_found.py.

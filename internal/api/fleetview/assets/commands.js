@@ -41,7 +41,7 @@ async function sendCommand({ label, method, path, body }, stepNote) {
     showResult(delay || stepNote ? "warning" : "good", `${prefix} decided in slot ${reply.slot}.${delay} ${stepNote}`.trim());
   } catch (error) {
     // A proxy can have sent the reply, or have resent the request to another controller.
-    const isRefused = !isSent || error instanceof ReplyError && ([409, 503].includes(error.status) ? error.isFromKnownProcess : error.status < 500);
+    const isRefused = !isSent || error instanceof ReplyError && (error.status === 401 || error.isFromKnownProcess && (error.status < 500 || error.status === 503));
     const outcome = isRefused ? "failed, and nothing has changed" : "the outcome is unknown, and it may still take effect";
     showResult("alarm", `${prefix} ${outcome}. Cause: ${/** @type {Error} */ (error).message}`);
   }
