@@ -2,7 +2,7 @@
 
 All parts were found by model developers in the simulator, and all figures are simulated. The scenario kills 15 of 31 acceptors on an undeclared 128 kbit/s, with `host_delay_ms: 100`.
 
-## Lapses after the return to service (fixed)
+## Lapses after the return to service (partly fixed)
 
 - **Symptom:** long after the crash, all survivors were disarmed for seconds. [CI3](ci3-slow-return-after-t-crashes.md) has the earlier causes.
 - **Cause:** in all six inspected runs, the stride had returned to 1 before the lapse, as an attempt without headroom. Each decision needs every survivor,
@@ -18,6 +18,9 @@ All parts were found by model developers in the simulator, and all figures are s
 | **No attempt with a bare quorum** | 0 | 2 |
 
 In the last 40 s of longer runs, the recovery check failed in 20 of 60 runs before. With this fix and that of N1091 it fails in 1 of 100, which is the next part.
+
+**Still open:** a model-labelled review checked the slots between the return and those 40 s. In 2 of 120 runs, all 16 survivors were disarmed again after 4 s or more of service:
+for 2.75 s with seed 82, and for 4 s and 2.5 s with seed 94. The cause is not traced. `TestKnownIssueBareQuorumIsDisarmedAgainAfterItsReturn` is the expected failure.
 
 ## A late return to service (open)
 
