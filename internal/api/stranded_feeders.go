@@ -29,7 +29,7 @@ func (s *service) fetchStrandedLoad(ctx context.Context, balance *client.Balance
 	precedesRise := max(totals.OutputKilowatts, outputKilowatts) < previousKilowatts && totals.Slot < previous.Slot
 	hasUpperBound := totals.UnknownSiteCount == 0 && !precedesRise && !fleetview.IsMeasurementOutdated(int64(totals.Slot), int64(status.Slot))
 	// The load that a fall strands at absent sites is at first shed in the totals, and then closing.
-	isFalling := totals.OutputKilowatts > outputKilowatts || totals.ClosingKilowatts > 0
+	isFalling := max(totals.OutputKilowatts, previousKilowatts) > outputKilowatts || totals.ClosingKilowatts > 0
 	if isFalling || outputKilowatts == 0 {
 		// The totals do not show how much of the absent sites' load they have as stranded, so a sum could count it twice.
 		balance.StrandedKilowatts = max(balance.StrandedKilowatts, s.fetchAbsentFeederLoad(ctx, status, outputKilowatts))

@@ -80,3 +80,16 @@ func TestReleaseDirectlyAfterARiseStatesNoUpperBound(t *testing.T) {
 	balance := cmp.Or(result.Balance, &client.Balance{})
 	testutil.RequireEqual(t, "stranded_incomplete and possibly_stranded_kw", []any{balance.IsStrandedLoadIncomplete, balance.PossiblyStrandedKilowatts}, []any{true, int64(0)})
 }
+
+// N1141: a fall removes no pending feeder from the window, so the totals have the new output and no closing load.
+func TestFallDuringAnOpeningBoundsTheStrandedLoad(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.backend.UpdateState(func(state *backendtest.State) {
+		state.Status.Output.Kilowatts = 20
+		state.Status.Feeders = model.FeederTotals{FeederCount: 2, Slot: currentSlot, PendingKilowatts: 20}
+	})
+	result, err := f.client.ReleaseHolds(t.Context())
+	testutil.RequireNoError(t, err)
+	balance := cmp.Or(result.Balance, &client.Balance{})
+	testutil.RequireEqual(t, "stranded_incomplete and possibly_stranded_kw", []any{balance.IsStrandedLoadIncomplete, balance.PossiblyStrandedKilowatts}, []any{true, int64(20)})
+}

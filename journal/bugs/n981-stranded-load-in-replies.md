@@ -20,3 +20,11 @@ Totals that are outdated, lack a site or precede a rise give no upper bound. The
 **Cost:** the reply to a healthy release or lower order has the flag too, and the CLI prints `NOT FINAL`. With absent sites, the reply to an order during a fall waits up to 1 s for their witnesses.
 
 **Tests:** `TestCommandReplyHasKnownStrandedLoad`, `TestReleaseDirectlyAfterARiseStatesNoUpperBound`.
+
+## N1141: a fall while the breakers open
+
+- **Found by** a model tester of that fix, on real processes. An order of 10 MW followed one of 20 MW within the breakers' travel. Its reply had no balance, and 8 MW became stranded.
+- **Cause:** a fall removes no pending feeder from the window, so the totals had the new output and no closing load. Only those two showed a fall.
+- **Fix:** a fall from the output before the command counts too. The upper bound then includes all pending load.
+- **What remains, by reading:** a repetition of the lower order within the same travel is no fall, so its reply has no such bound.
+- **Test:** `TestFallDuringAnOpeningBoundsTheStrandedLoad`. The tester's script gets a bound at delays of 0, 300 and 600 ms.
