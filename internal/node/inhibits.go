@@ -71,9 +71,15 @@ func (n *Node) loadInhibits(mayLackInhibits, isUpgrade bool) {
 	if stamps.Restore(record.Stamps, !record.IsUnverified); isUpgrade {
 		stamps.MarkUnstamped()
 	}
-	// A new directory compares all epochs that it fetches. The stamp does not show whether the site has run in them.
-	if isUpgrade && len(n.options.Start.Content.Cluster.Removed) > 0 {
+	// A new directory lacks all earlier epochs, and must compare them. The stamp does not show whether the site has run in them.
+	switch start := n.options.Start.Content; {
+	case len(start.Cluster.Removed) == 0:
+	case isUpgrade:
 		record.InheritanceEpoch = n.engine.GetConfiguration().Epoch
+	case encoded == nil && !n.engine.GetConfiguration().IsCommitted && start.Epoch > 1:
+		if first, end := start.Cluster.Policy.Feeders.FindSite(n.options.ID); first < end {
+			record.GapStartEpoch, record.GapEndEpoch = 1, start.Epoch
+		}
 	}
 }
 

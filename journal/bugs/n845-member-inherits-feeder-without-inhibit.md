@@ -87,8 +87,10 @@ A model tester of the second fix found these on real processes. The first three 
 - **Fix:** that fix is undone, so a new directory compares all epochs that it fetches. An opened breaker is worse than a needless inhibit.
 - **Cost:** N933 is open again. A site that has taken over feeders needs the confirmation once more after each new disk (`TestKnownIssueNewDiskRepeatsAConfirmedInheritance`, which had required the opposite).
 - **Rejected:** skipping the epochs if the stamp has had a revision. An unrelated, earlier inhibit gives it one too. An epoch in the stamp would be exact, and changes the wire format.
-- **What remains, by reading:** the site has no such inhibit before catch-up has fetched the epoch before the move, or if that is beyond both the retention and the newest 32.
-- **Test:** `repro/feeders/absent_member_with_new_disk_loses_inhibit.py`.
+- **N1105:** the same tester showed that the breaker still opened during an order, before catch-up had those epochs. After any removal, a new directory with feeders now starts with all earlier epochs as a gap.
+  So it is inhibited until it has them, or until a confirmation if the first one is beyond both the retention and the newest 32.
+- **N1106, open with N933:** each feeder that was added after a removal is inhibited again too, which only `gridpact feeders` shows. An order of all load left 8 of 64 MW on.
+- **Tests:** `absent_member_with_new_disk_loses_inhibit.py` and `new_disk_opens_breaker_before_catch_up.py` in repro/feeders. The script of N734 now reads the reason from the status, because the log has only the first one.
 
 ## N1103: a member without feeders, and rows that were dropped before the removal
 

@@ -36,7 +36,7 @@ if not IS_CONTROL:
 
 
 def is_inhibited() -> bool:
-    return 'can have the breakers of a removed site' in cluster.read_log(feeder.site)
+    return 'can have the breakers of a removed site' in str(cluster.http.get_status(feeder.site).get('host'))
 
 
 poll_until(is_inhibited, 15)
