@@ -141,13 +141,18 @@ func (r *Registry) wasCounted(anchor model.Slot) bool {
 	if stated.anchor != anchor || !stated.isCounted || certificate == nil {
 		return false
 	}
+	isIncluded := decided.Roster.Lists(r.config.ID) != certificate.Toggles.Contains(r.config.ID)
+	// A lowering also lowers the bound of an excluded site, but the floor follows only in a later slot.
+	if !isIncluded && r.observed.IsFloorAboveBounds() {
+		return false
+	}
 	// The coordinators can have used another certifier's certificate, which counts the site out.
 	id, counted := r.config.ID, r.observed.GetCountedBound(r.config.ID)
 	if certificate.Census.HasCorrection(id) || r.hasPendingCorrection(anchor) {
 		holds := r.buildStatement(r.observedCluster, anchor).Holds
 		return holds.LimitSteps(bounds.MaxSteps).Covers(counted)
 	}
-	return decided.Roster.Lists(id) != certificate.Toggles.Contains(id) && certificate.Census.LimitsBound(id, counted)
+	return isIncluded && certificate.Census.LimitsBound(id, counted)
 }
 
 // hasPendingCorrection reports whether an earlier correction of the site was due after anchor. That can have undone

@@ -167,3 +167,32 @@ func TestDecidedLoweringAmongManyHoldersOutlastsItsController(t *testing.T) {
 		t.Errorf("output=%d kW, expected 100", kilowatts)
 	}
 }
+
+// N1082: site 1 raises and lowers its hold while it receives nothing, and then states it for anchors whose certificates exclude the site.
+func TestExcludedSiteConfirmsALoweringOnlyAfterTheFloorFalls(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	g.actionDelay = 4
+	g.runSlots(20)
+	site := &g.controllers[1]
+	site.isDeaf = true
+	g.writeRegister(1, 800)
+	g.requireOutput(8, 800)
+	g.writeRegister(1, 300)
+	g.requireOutput(8, 800)
+	site.isDeaf = false
+	for slot := g.slot - g.actionDelay; slot < g.slot; slot++ {
+		site.ObserveValue(g.anchors[slot])
+		site.GetCensus(g.anchors[slot], site.output)
+		g.deliverCertificate(slot, []model.NodeID{1}, 1)
+	}
+	for range g.actionDelay {
+		g.requireOutput(1, 800)
+		if progress, kilowatts := g.describeWrite(1, relay), g.getBoundKilowatts(1); progress == "confirmed" || kilowatts != 300 {
+			t.Fatalf("slot=%d: progress=%s and bound=%d kW at an output of 800 kW, expected no confirmation and 300 kW", g.slot-1, progress, kilowatts)
+		}
+	}
+	g.requireOutput(1, 300)
+	if progress := g.describeWrite(1, relay); progress != "confirmed" {
+		t.Errorf("progress=%s at an output of 300 kW, expected confirmed", progress)
+	}
+}
