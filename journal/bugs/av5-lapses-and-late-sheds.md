@@ -7,7 +7,7 @@ All parts were found by model developers in the simulator, and all figures are s
 - **Symptom:** long after the crash, all survivors were disarmed for seconds. [CI3](ci3-slow-return-after-t-crashes.md) has the earlier causes.
 - **Cause:** in all six inspected runs, the stride had returned to 1 before the lapse, as an attempt without headroom. Each decision needs every survivor,
   so one late vote delayed its instance, and nothing drained the backlog before it became a stall.
-- **Fix:** no such attempt is made while the draft lists a bare quorum. The stride still falls if that leaves 125 ms of headroom, or once an acceptor returns.
+- **Fix:** no such attempt is made while the draft lists a bare quorum, and the certifier's host delay is 20 ms or more. The stride still falls if that leaves 125 ms of headroom, or once an acceptor returns.
 - **Cost:** such a cluster refuses every second slot until then: 102 of 240 slots instead of 64. The median action time stayed at about 2.1 s.
 - **Test:** `TestBareQuorumStaysArmedOnBusyHosts`. It checks the last 40 s of each run that has returned to service by then.
 
@@ -18,6 +18,9 @@ All parts were found by model developers in the simulator, and all figures are s
 | **No attempt with a bare quorum** | 0 | 2 |
 
 In the last 40 s of longer runs, the recovery check failed in 20 of 60 runs before. With this fix and that of N1091 it fails in 1 of 100, which is the next part.
+
+**N1124:** the fix at first applied on idle hosts too. A model tester showed on real processes that one overload then left a stride on healthy links of 40 ms, for as long as an acceptor was in maintenance.
+With the condition on the host delay, that stride ends after 15 s, and the recovery check still fails in 1 of 100 simulated runs. The test is `TestStrideEndsWithABareQuorumOnIdleHosts`.
 
 **Still open:** a model-labelled review checked the slots between the return and those 40 s. In 2 of 120 runs, all 16 survivors were disarmed again after 4 s or more of service:
 for 2.75 s with seed 82, and for 4 s and 2.5 s with seed 94. The cause is not traced. `TestKnownIssueBareQuorumIsDisarmedAgainAfterItsReturn` is the expected failure.

@@ -88,3 +88,24 @@ func TestKnownIssueBareQuorumIsDisarmedAgainAfterItsReturn(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "AV5", "all survivors are disarmed for 1 s or more after 4 s of service", isDisarmedAgain, true, false)
 }
+
+// N1124: the instances fit into one slot, but leave less than 125 ms.
+func TestStrideEndsWithABareQuorumOnIdleHosts(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, `controllers: 3
+max_faults: 1
+slots: 320
+link: {delay_ms: 40}
+proposals: {pattern: single, slot_count: 8}
+faults:
+  - {at_slot: 10, action: kill, target: {ids: [2]}}
+  - {at_slot: 40, action: link_change, target: {all: true}, duration_ms: 10000, link: {delay_ms: 250}}`)
+	var highestStride, lastStride model.Stride
+	_, err := sim.Run(t.Context(), source, sim.Options{OnStatus: func(_ sim.Time, status model.Status) {
+		highestStride, lastStride = max(highestStride, status.Stride), status.Stride
+	}})
+	testutil.RequireNoError(t, err)
+	if highestStride == model.Stride1 || lastStride != model.Stride1 {
+		t.Errorf("highestStride=%d lastStride=%d, expected a stride that ends", highestStride, lastStride)
+	}
+}

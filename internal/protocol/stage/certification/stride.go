@@ -1,11 +1,16 @@
 package certification
 
 import (
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overload"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
+
+// minBusyHostDelay is the host delay from which a bare quorum needs headroom.
+const minBusyHostDelay = 20 * time.Millisecond
 
 // listInstanceSamples returns what this controller has observed of the recent instances under stride, newest first.
 func (c *Certifier) listInstanceSamples(layout *overlay.Layout, stride model.Stride) (samples []overload.InstanceSample) {
@@ -47,8 +52,9 @@ func (c *Certifier) getMinStride(anchor model.Slot, draft *roster.Roster) model.
 func (c *Certifier) chooseStride(round *certifierSlot, base, draft *roster.Roster) model.Stride {
 	current, scheduled := base.GetName().Stride, getScheduledSample(round.anchor.GetSlot(), &round.layout.Timing)
 	samples := c.listInstanceSamples(round.layout, current)
-	// With a bare quorum, each late or lost vote delays its instance, and only headroom drains the resulting backlog.
-	isProbeDue := c.schedule.Overload.IsProbeDue() && !c.schedule.Topology.HasBareQuorum(draft)
+	// With a bare quorum, each late vote of a busy host delays its instance, and only headroom drains the resulting backlog.
+	needsHeadroom := c.schedule.Topology.HasBareQuorum(draft) && c.schedule.GetHostDelay() >= minBusyHostDelay
+	isProbeDue := c.schedule.Overload.IsProbeDue() && !needsHeadroom
 	measured := overload.ChooseStride(current, scheduled, samples, isProbeDue)
 	if c.schedule.Host.IsSaturated() {
 		measured = max(measured, overload.GetMinStrideOnSaturatedHost(current, scheduled, samples, c.schedule.GetHostDelay()))
