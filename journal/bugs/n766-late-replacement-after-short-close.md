@@ -23,3 +23,10 @@ It now also ends 10 s and one breaker timeout after the feeder's last reading (`
 My first version subtracted the report's age from the deadline. A second `close` then shortened the wait below the cyclic period, which `TestRepeatedMissedCloseLeavesTheLoadPending` showed.
 
 **Cost (derived):** a gateway that misses both commands, and reports less often than the documented 10 s, gets its feeder replaced earlier.
+
+## N1161: a second short `close` did not renew the wait
+
+- **Found by** a model tester of the feeders, on real processes. Two unread dips of a request, 7 s apart, left 80 MW off for 40 MW in 3 of 3 runs. `55b1d67d` does not have it.
+- **Cause:** only a confirmed open breaker started the wait, and the first dip had ended the confirmation. The cyclic report just after the second dip was ignored as outdated, and the first wait ended before the next one.
+- **Fix:** each further short `close` renews the wait. The feeder's last reading still bounds it, so a failed gateway delays no replacement. A process without any reading does not renew it.
+- **Test:** `TestSecondMissedCloseRenewsTheWaitForTheCyclicReport`. The tester's script passed in 1 run.

@@ -327,7 +327,8 @@ func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration, tracksReads 
 	}
 	if f.cancelClosingDeadline(now); now >= f.travelEnd {
 		f.cyclicReportDeadline = 0
-	} else if f.isConfirmedOpen {
+	} else if f.isConfirmedOpen || f.cyclicReportDeadline != 0 && f.lastReportTime != 0 {
+		// A repeated close renews the deadline only if lastReportTime bounds it in getPendingEnd.
 		f.reportTimeout = maxReportPeriod + breakerTimeout
 		f.cyclicReportDeadline = f.travelEnd + f.reportTimeout
 	}

@@ -23,3 +23,18 @@ func TestFeederIsReplacedOnceTheCyclicReportIsOverdue(t *testing.T) {
 		f.requireSlot(inside, commandOpen, Report{StrandedKilowatts: 7000})
 	}
 }
+
+// N1161: the gateway misses two commands to close, and its cyclic report follows the second within the breaker timeout.
+func TestSecondMissedCloseRenewsTheWaitForTheCyclicReport(t *testing.T) {
+	f := newSheddingSiteFixture(t)
+	f.sendReading(0, model.BreakerOpen)
+	for _, delay := range []time.Duration{time.Second, 7 * time.Second} {
+		f.now += delay
+		f.requireSlot(outside, commandClose, Report{StrandedKilowatts: 7000})
+		f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	}
+	f.sendReading(0, model.BreakerOpen)
+	f.now += maxReportPeriod + model.DefaultBreakerTimeout - model.SlotDuration
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	f.requireSlot(inside, commandOpen, Report{StrandedKilowatts: 7000})
+}
