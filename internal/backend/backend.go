@@ -22,6 +22,7 @@ const WriteTimeout = replytimeout.MinConfirmation
 
 // Confirmation delivers one result of a proposal or withdrawal that is in force, and need not be read. The result is
 // nil once the write or a later one of its source is protected, and on HTTP also confirmed: see model.WriteProgress.
+// A hold that was in force in a slot also needs a decision that covers its value.
 // If its timeout passes or the controller stops first, it wraps ErrOutcomeUnknown: a crash can then lose the write.
 type Confirmation <-chan error
 

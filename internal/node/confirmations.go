@@ -23,6 +23,8 @@ type unconfirmedWrite struct {
 	result   chan error
 }
 
+var errReplacedBeforeCoverage = errors.New("a later write of the source has replaced the proposal, and no decision that covers its value has arrived")
+
 // faultFreeConfirmationTimeout covers a confirmation on ordinary links.
 const faultFreeConfirmationTimeout = 800 * time.Millisecond
 
@@ -89,7 +91,12 @@ func (n *Node) resolveWrite(now model.Instant, write unconfirmedWrite) (isResolv
 		isFinal, slotError = n.engine.CheckOneSlotProposal(write.first, write.request.Kilowatts)
 		hasMissedSlot = isFinal && slotError != nil
 	}
-	switch isCompleted := write.id <= completedID; {
+	// A later write of a lower value raises completedID without protecting the value of this one.
+	isCompleted := write.id <= completedID
+	if isUncovered, isReplaced := n.engine.CheckWriteCoverage(source, write.id); isCompleted && isUncovered {
+		slotError, hasMissedSlot = errReplacedBeforeCoverage, isReplaced
+	}
+	switch {
 	case isCompleted && slotError == nil:
 		write.result <- nil
 	case hasMissedSlot || !isCompleted && write.id <= progress.DiscardedID || now.Monotonic >= write.deadline || n.isStopped:

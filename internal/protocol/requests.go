@@ -117,5 +117,10 @@ func (e *Engine) GetWriteProgress(source model.Source) model.WriteProgress {
 	return e.requests.GetWriteProgress(source)
 }
 
+// CheckWriteCoverage is requests.Registry.CheckWriteCoverage.
+func (e *Engine) CheckWriteCoverage(source model.Source, writeID uint64) (isUncovered, isReplaced bool) {
+	return e.requests.CheckWriteCoverage(source, writeID)
+}
+
 // ExplainWrite says what the newest write of source waits for.
 func (e *Engine) ExplainWrite(source model.Source) string { return e.requests.ExplainWrite(source) }

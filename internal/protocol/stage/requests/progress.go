@@ -21,6 +21,17 @@ func (r *Registry) GetWriteProgress(client model.Source) model.WriteProgress {
 	return model.WriteProgress{}
 }
 
+// CheckWriteCoverage reports whether no decision has covered the value of the hold that client wrote as writeID, and whether
+// the observed slot follows the last slot of that write. Both are false for a write that was replaced before its first slot.
+func (r *Registry) CheckWriteCoverage(client model.Source, writeID uint64) (isUncovered, isReplaced bool) {
+	if writer := r.findSource(client.GetDeclaredName()); writer != nil {
+		if index := slices.IndexFunc(writer.writes, func(w write) bool { return w.id == writeID }); index >= 0 {
+			return writer.writes[index].awaitsCoverage, writer.isReplaced(index, r.observed.GetSlot())
+		}
+	}
+	return false, false
+}
+
 // ReportConfirmations calls report for each source whose model.WriteProgress.ConfirmedID has risen since the last call.
 func (r *Registry) ReportConfirmations(report func(name string, confirmedID uint64)) {
 	for index := range r.sources {
@@ -37,10 +48,13 @@ func (r *Registry) updateProgress() {
 		writer := &r.sources[sourceIndex]
 		for index := range writer.writes {
 			w := &writer.writes[index]
-			if isReplaced := index+1 < len(writer.writes) && writer.writes[index+1].first <= r.observed.GetSlot(); isReplaced && !writer.isOpen(w) {
+			if writer.isReplaced(index, r.observed.GetSlot()) && !writer.isOpen(w) {
 				continue
 			}
-			if w.isCovered = r.isCovered(writer, w); writer.isOpen(w) {
+			if w.isCovered = r.isCovered(writer, w); w.isCovered {
+				writer.recordCoverage(index)
+			}
+			if writer.isOpen(w) {
 				r.advanceWrite(writer, index)
 			}
 		}

@@ -28,6 +28,9 @@ type write struct {
 	isRenewal bool
 	// isCovered means that the site's bound covers the hold in the observed state, and that only a command can change that.
 	isCovered bool
+	// awaitsCoverage means that the write was accepted as a hold, and that isCovered has not yet been true
+	// for it or for a later write of at least its value. It affects only the reply.
+	awaitsCoverage bool
 }
 
 // getHold returns the value and the expiry that the write holds in slot, for any source.
@@ -98,12 +101,26 @@ func (s *source) endWrites(isEnded func(*write) bool, isConfirmed bool) {
 			continue
 		}
 		hasEndedHold = hasEndedHold || w.kilowatts > 0
-		if *w = (write{id: w.id, first: w.first, earliest: w.earliest}); isConfirmed && w.id <= s.progress.ProtectedID {
+		if *w = (write{id: w.id, first: w.first, earliest: w.earliest, awaitsCoverage: w.awaitsCoverage}); isConfirmed && w.id <= s.progress.ProtectedID {
 			s.progress.ConfirmedID = max(s.progress.ConfirmedID, w.id)
 		} else {
 			s.progress.DiscardedID = max(s.progress.DiscardedID, w.id)
 		}
 	}
+}
+
+// recordCoverage clears awaitsCoverage of the write at index, and of the earlier writes of at most its value.
+func (s *source) recordCoverage(index int) {
+	for earlierIndex := range index + 1 {
+		if earlier := &s.writes[earlierIndex]; earlier.kilowatts <= s.writes[index].kilowatts {
+			earlier.awaitsCoverage = false
+		}
+	}
+}
+
+// isReplaced reports whether a later write than that at index is in force in slot.
+func (s *source) isReplaced(index int, slot model.Slot) bool {
+	return index+1 < len(s.writes) && s.writes[index+1].first <= slot
 }
 
 // isOpen reports whether the outcome of w is yet to come.
@@ -192,6 +209,7 @@ func (r *Registry) acceptWrite(client model.Source, next write) error {
 		next.isRenewal = previous.kilowatts == next.kilowatts
 		next.isCovered = previous.isCovered && previous.getHold(next.first).Covers(hold)
 	}
+	next.awaitsCoverage = hold.Kilowatts > 0 && !next.isCovered
 	writer.writes, writer.progress.NewestID = append(writer.writes, next), next.id
 	// An ambiguous client may not be the owner of the source's inherited hold. See recognizeOwners.
 	if writer.recentHolds = writer.recentHolds.Join(hold); !client.IsAmbiguous {
