@@ -111,7 +111,8 @@ func (s *State) applyLowerings(stated *lowerings, isArmed bool) {
 			if holds == (bounds.Bound{}) {
 				return own
 			}
-			return own.Intersect(holds)
+			// A step of bounds.UnnamedSource can be the hold of any source.
+			return own.Join(nameUnnamedStep(own)).Intersect(holds)
 		})
 	}
 	s.base, s.raiseLists = lowerTable(s.base), slices.Clone(s.raiseLists)
