@@ -111,7 +111,7 @@ func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReadin
 		}
 		f.reading.Breaker, f.breakerExpiry = reading.Breaker, now+ReadingTimeout
 		f.recordPosition(now, reading.Breaker == model.BreakerOpen)
-	} else if reading.IsBreakerWithdrawn {
+	} else if reading.IsBreakerWithdrawn && !f.isUnchangedDuringClosing(now, reading) {
 		f.breakerExpiry = min(f.breakerExpiry, now)
 	}
 	switch {
@@ -131,6 +131,14 @@ func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReadin
 		}
 	}
 	f.updateIdle(now)
+}
+
+// isUnchangedDuringClosing reports whether the breaker can be travelling from its open position, and reading repeats the open feeder's
+// load. If that is above maxOffsetPercent, inferPosition would take it for a closed breaker, so the open position stays in force.
+func (f *siteFeeder) isUnchangedDuringClosing(now time.Duration, reading model.FeederReading) bool {
+	last := f.getReading(now)
+	return f.isPositionOutdated && now < f.travelEnd && last.Breaker == model.BreakerOpen && last.HasKilowatts && reading.HasKilowatts &&
+		!f.isMeterOffset(reading.Kilowatts) && f.isMeterOffset(reading.Kilowatts-last.Kilowatts)
 }
 
 // inferPosition is for a feeder without a position that a command can have opened. A load in

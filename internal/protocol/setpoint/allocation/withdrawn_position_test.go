@@ -39,3 +39,30 @@ func TestOrderDuringAClosingKeepsTheLatchDespiteAMeterOffset(t *testing.T) {
 		f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
 	}
 }
+
+// largeOffsetKilowatts is above maxOffsetPercent of the fixture's feeder.
+const largeOffsetKilowatts = 300
+
+func newClosingFixtureWithLargeOffset(t *testing.T) *siteFixture {
+	f := newSheddingSiteFixture(t)
+	f.sendReading(largeOffsetKilowatts, model.BreakerOpen)
+	f.requireSlot(outside, commandClose, Report{StrandedKilowatts: 7000})
+	return f
+}
+
+// N1142.
+func TestOnlyAChangedLoadReplacesTheLatchDuringAClosing(t *testing.T) {
+	for kilowatts, expectedKilowatts := range map[int32]int64{largeOffsetKilowatts: 7000, largeOffsetKilowatts + 20: 7000, 6000: 6000} {
+		f := newClosingFixtureWithLargeOffset(t)
+		f.withdrawPosition(kilowatts)
+		f.requireSlot(inside, commandOpen, Report{PendingKilowatts: expectedKilowatts})
+	}
+}
+
+func TestKnownIssueLaggingMeterWithALargeOffsetReplacesTheLatch(t *testing.T) {
+	f := newClosingFixtureWithLargeOffset(t)
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	f.sendReading(largeOffsetKilowatts, model.BreakerClosed)
+	f.sendReading(largeOffsetKilowatts, model.BreakerOpen)
+	testutil.ExpectFailure(t, "N1142", "off kW", f.ComputeReport(f.now).OffKilowatts, largeOffsetKilowatts, 7000)
+}
