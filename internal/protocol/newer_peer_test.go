@@ -170,16 +170,18 @@ func TestRemovedFirstSitesStartNoSecondClusterFromCopies(t *testing.T) {
 }
 
 func TestRestoredTokensStartNoSecondCluster(t *testing.T) {
-	c, acceptors := watchChanges(startZoneCluster(t, 5, 1)), listIDs(0, 5)
-	c.applyChange(0, addMembers(1))
-	c.requireConvergence(20 * time.Second)
-	c.onEvent = nil
-	c.stopMembers(acceptors...)
-	// A copied token gives this state.
-	c.eraseDisks(model.DiskEmpty, acceptors...)
-	c.invalidateTags(acceptors...)
-	c.startMembers(acceptors...)
-	c.requireWaitForPeer(acceptors...)
+	// A copied token gives DiskEmpty, and one from a disk image DiskUnused.
+	for _, disk := range []model.DiskState{model.DiskEmpty, model.DiskUnused} {
+		c, acceptors := watchChanges(startZoneCluster(t, 5, 1)), listIDs(0, 5)
+		c.applyChange(0, addMembers(1))
+		c.requireConvergence(20 * time.Second)
+		c.onEvent = nil
+		c.stopMembers(acceptors...)
+		c.eraseDisks(disk, acceptors...)
+		c.invalidateTags(acceptors...)
+		c.startMembers(acceptors...)
+		c.requireWaitForPeer(acceptors...)
+	}
 }
 
 func TestResumeWithoutDataNeedsOneOfTheFirstMembers(t *testing.T) {

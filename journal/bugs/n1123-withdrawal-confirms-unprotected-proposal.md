@@ -10,3 +10,8 @@
 - **Cost:** such a reply waits for its own slot's decision. Under a stride, a new value that is lowered before the next instance gets an unknown outcome.
 - **Tests:** `TestReplacedHoldIsCoveredOnlyByADecisionOfAtLeastItsValue`, `repro/holds/withdrawal_confirms_unprotected_proposal.py` and
   `pipelined_replacements_are_confirmed.py`.
+
+## N1201: a write that is repeated within its slot
+
+Two model testers showed on real processes that the first of two equal writes in one slot got 200 after the withdrawal, and the second 504. The first is deleted, so no coverage was found for it.
+It now has the coverage of the next write, at no cost. The test is `TestWriteWithoutASlotHasTheCoverageOfItsReplacement`.

@@ -30,3 +30,11 @@ My first version subtracted the report's age from the deadline. A second `close`
 - **Cause:** only a confirmed open breaker started the wait, and the first dip had ended the confirmation. The cyclic report just after the second dip was ignored as outdated, and the first wait ended before the next one.
 - **Fix:** each further short `close` renews the wait. The feeder's last reading still bounds it, so a failed gateway delays no replacement. A process without any reading does not renew it.
 - **Test:** `TestSecondMissedCloseRenewsTheWaitForTheCyclicReport`. The tester's script passed in 1 run.
+
+## N1203: a dip before the first open position
+
+- **Found by** a model tester of that fix, on real processes. One dip while the breakers opened left 80 MW off for 40 MW in 7 of 7 runs. `55b1d67d` does not have it.
+- **Cause:** the first open position followed the `close` within the breaker timeout, and was ignored. The feeder had never been confirmed, so no wait had started.
+- **Fix:** ignoring a position starts the wait for the cyclic report.
+- **Cost:** if that breaker then fails and its gateway falls silent, it is replaced 10 s later.
+- **Test:** `TestDiscardedPositionStartsTheWaitForTheCyclicReport`. The tester's script passed once with slow breakers, and once with slow polls.

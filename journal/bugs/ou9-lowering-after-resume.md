@@ -14,3 +14,4 @@
 
 A model tester of the core showed on real processes that an absent, idle site also gets that bound if restored acceptors continue from another site's checkpoint without `resume`.
 The two runs under "What remains" cover it: that checkpoint can precede a confirmed hold too. The documents had named only `resume`, and now name both.
+The first wording also promised that a site then inherits its disk's holds after any start from backups. Two model testers refuted that (N1162, N1200): acceptors that continue from their own backups lose them, which is SP2.

@@ -175,6 +175,8 @@ func (f *siteFeeder) replacesLatch(now time.Duration, reading model.FeederReadin
 
 func (f *siteFeeder) recordPosition(now time.Duration, isOpen bool) {
 	if f.isPositionOutdated && isOpen && now < f.travelEnd && f.command == model.FeederCommandOpen {
+		// If that position is current, the next one is the cyclic report.
+		f.cyclicReportDeadline = f.travelEnd + f.reportTimeout
 		return
 	}
 	wasUnconfirmed := !f.isConfirmedOpen && (f.mayBeOpen && !f.isOpenUnread || f.isOpenSent)
@@ -333,11 +335,11 @@ func (f *siteFeeder) commandOpen(now, breakerTimeout time.Duration, tracksReads 
 	if f.wasCommandedOpen = true; f.isRestored || f.command == model.FeederCommandOpen {
 		return
 	}
+	f.reportTimeout = maxReportPeriod + breakerTimeout
 	if f.cancelClosingDeadline(now); now >= f.travelEnd {
 		f.cyclicReportDeadline = 0
 	} else if f.isConfirmedOpen || f.cyclicReportDeadline != 0 && f.lastReportTime != 0 {
 		// A repeated close renews the deadline only if lastReportTime bounds it in getPendingEnd.
-		f.reportTimeout = maxReportPeriod + breakerTimeout
 		f.cyclicReportDeadline = f.travelEnd + f.reportTimeout
 	}
 	f.isConfirmedOpen = !f.isPositionOutdated && (f.getReading(now).Breaker == model.BreakerOpen || f.isHeldOpen())

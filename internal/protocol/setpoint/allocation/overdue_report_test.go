@@ -38,3 +38,16 @@ func TestSecondMissedCloseRenewsTheWaitForTheCyclicReport(t *testing.T) {
 	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
 	f.requireSlot(inside, commandOpen, Report{StrandedKilowatts: 7000})
 }
+
+// N1203: the first open position follows a short close, and can therefore be outdated.
+func TestDiscardedPositionStartsTheWaitForTheCyclicReport(t *testing.T) {
+	f := newRunningSiteFixture(t)
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	f.readCommand()
+	f.requireSlot(outside, commandClose, Report{})
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	f.sendReading(0, model.BreakerOpen)
+	f.now += maxReportPeriod + model.DefaultBreakerTimeout - model.SlotDuration
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	f.requireSlot(inside, commandOpen, Report{StrandedKilowatts: 7000})
+}

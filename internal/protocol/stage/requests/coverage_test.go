@@ -7,6 +7,22 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
+// N1201: the second write replaces the first before its slot, and is lost.
+func TestWriteWithoutASlotHasTheCoverageOfItsReplacement(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	site := &g.controllers[1]
+	site.losesOffers = true
+	g.proposeLoad(1, 900, 1000)
+	writeID := site.GetWriteProgress(operator).NewestID
+	g.proposeLoad(1, 900, 1000)
+	g.runSlots(1)
+	site.losesOffers = false
+	g.proposeLoad(1, 0, 1000)
+	g.runSlots(4)
+	isUncovered, isReplaced := site.CheckWriteCoverage(operator, writeID)
+	testutil.RequireEqual(t, "isUncovered and isReplaced", []bool{isUncovered, isReplaced}, []bool{true, true})
+}
+
 // N1123.
 func TestReplacedHoldIsCoveredOnlyByADecisionOfAtLeastItsValue(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -22,10 +22,10 @@ func (r *Registry) GetWriteProgress(client model.Source) model.WriteProgress {
 }
 
 // CheckWriteCoverage reports whether no decision has covered the value of the hold that client wrote as writeID, and whether
-// the observed slot follows the last slot of that write. Both are false for a write that was replaced before its first slot.
+// the observed slot follows the last slot of that write. A write that was replaced before its first slot has the results of the next one.
 func (r *Registry) CheckWriteCoverage(client model.Source, writeID uint64) (isUncovered, isReplaced bool) {
 	if writer := r.findSource(client.GetDeclaredName()); writer != nil {
-		if index := slices.IndexFunc(writer.writes, func(w write) bool { return w.id == writeID }); index >= 0 {
+		if index := slices.IndexFunc(writer.writes, func(w write) bool { return w.id >= writeID }); index >= 0 {
 			return writer.writes[index].awaitsCoverage, writer.isReplaced(index, r.observed.GetSlot())
 		}
 	}
