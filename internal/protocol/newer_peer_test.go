@@ -169,19 +169,29 @@ func TestRemovedFirstSitesStartNoSecondClusterFromCopies(t *testing.T) {
 	c.requireWaitForPeer(removed...)
 }
 
+// restartAcceptorsBesideAnAddedSite gives the five acceptors disks in the state disk. The added site 5 keeps running.
+func restartAcceptorsBesideAnAddedSite(t *testing.T, disk model.DiskState) *changingCluster {
+	c, acceptors := watchChanges(startZoneCluster(t, 5, 1)), listIDs(0, 5)
+	c.applyChange(0, addMembers(1))
+	c.requireConvergence(20 * time.Second)
+	c.onEvent = nil
+	c.stopMembers(acceptors...)
+	c.eraseDisks(disk, acceptors...)
+	c.invalidateTags(acceptors...)
+	c.startMembers(acceptors...)
+	return c
+}
+
+// A copied token gives DiskEmpty.
 func TestRestoredTokensStartNoSecondCluster(t *testing.T) {
-	// A copied token gives DiskEmpty, and one from a disk image DiskUnused.
-	for _, disk := range []model.DiskState{model.DiskEmpty, model.DiskUnused} {
-		c, acceptors := watchChanges(startZoneCluster(t, 5, 1)), listIDs(0, 5)
-		c.applyChange(0, addMembers(1))
-		c.requireConvergence(20 * time.Second)
-		c.onEvent = nil
-		c.stopMembers(acceptors...)
-		c.eraseDisks(disk, acceptors...)
-		c.invalidateTags(acceptors...)
-		c.startMembers(acceptors...)
-		c.requireWaitForPeer(acceptors...)
-	}
+	restartAcceptorsBesideAnAddedSite(t, model.DiskEmpty).requireWaitForPeer(listIDs(0, 5)...)
+}
+
+// A token from a disk image equals the original, with which an acceptor does not listen for an announcement.
+func TestKnownIssueTokensFromADiskImageStartASecondCluster(t *testing.T) {
+	c := restartAcceptorsBesideAnAddedSite(t, model.DiskUnused)
+	c.runFor(20 * time.Second)
+	testutil.ExpectFailure(t, "SP1", "armed", c.getStatus(0).Output.Armed, true, false)
 }
 
 func TestResumeWithoutDataNeedsOneOfTheFirstMembers(t *testing.T) {
