@@ -52,6 +52,7 @@ On three real processes, that took 3 s.
 - **Fix:** a copied token counts as none, so the cluster waits for `resume`. The listening time of such tokens is deleted.
 - **Cost:** a local cluster whose directory was copied, or written by an earlier release and never started, needs `resume` once. The documented installations copy no tokens, and need it already.
 - **What remains:** a disk image or a snapshot keeps the token's inode, and a file system without birth times gives no identity. Such a token equals the original.
-  Its acceptors do not listen, so they can start beside a running added site (`TestKnownIssueTokensFromADiskImageStartASecondCluster`, simulated). Listening at every first start would cover that, at 3 s or more for each. It is untried.
+  Its acceptors do not listen, so they can start beside a running added site (`TestKnownIssueTokensFromADiskImageStartASecondCluster`, simulated). 
+  **Attempt:** listening at every first start made that test pass, at 3 s or more for each start. Six other tests of `internal/protocol` then failed, and their causes are not traced, so it is not in the code.
 - **Tests:** `TestCopiedTokensWaitForResume`. `TestRestoredTokensStartNoSecondCluster` now starts with the state that a copy gives.
   repro/resume/first_start_ignores_running_sites.py restores hard links, so that it still tests tokens that count.
