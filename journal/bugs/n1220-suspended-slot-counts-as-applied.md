@@ -5,7 +5,7 @@ Open. The report is false: no output falls. All figures are simulated.
 - **Found by** the fault campaign, seed 4601239. `5d674567` and `55b1d67d` fail alike.
 - **Symptom:** promise 2, slot 82: "too little load is shed: the output is 0 kW, expected at least 250000 kW".
 - **Trace:** two of three acceptors lose power, the second before slot 71 is decided. The value of that slot has a release, and an output of 0 kW.
-  The sources write again during the outage. Slot 82 continues that value, and is [suspended](../docs/protocol/actuation.md#suspension): its output stays at 0 kW,
+  The sources write again during the outage. Slot 82 continues that value, and is [suspended](../../docs/protocol/actuation.md#suspension): its output stays at 0 kW,
   below the demand of 250,000 kW. Sites withhold such a state (`IsWithheld`). All keep 250,000 kW, and the next slot that they apply is 83, with 250,000 kW.
 - **Cause:** a pending request for the maintenance of all sites takes effect as the outage ends. While no site is in service, `observeAbsences` takes a slot's mark
   for its application. `getOutputRange` then requires of slot 82 what it requires of an applied suspended slot: no fall below both the shown output and the demand.
