@@ -60,6 +60,10 @@ On 500 new runs, 71 failed before and 24 after, and the valid time rose from 96.
 Campaign run 1201371 (`--max-controllers 16`) is the first case, and `restarts-beside-maintenance` in testdata/known. On 128 kbit/s, three of five sites enter maintenance, and the other two restart.
 Those two still hold the roles, but may not propose yet. Four slots in a row so took four rounds and 500 ms each, one after the other, and the next was overtaken and left to recovery. It fails with 23 of 40 seeds.
 
+Campaign run 4601317 is another stall that outlasts its restarts, on fast links, and `5d674567` fails it too. One of seven sites is paused while `coordinator_chain` kills coordinators, so more than t are down.
+Once all run again, three acceptors send their promises to other coordinators than the remaining four. Those four are a bare quorum, and an uninformed acceptor makes a coordinator require a further promise.
+Nobody proposes for 1.5 s more, and slot 56 is decided in round 9. With only those two faults, 2 of 100 other seeds fail, which is too few for a scenario in testdata/known.
+
 ### Under a stride
 
 `planFirstReport` waits only while the slot before is running, and under a stride that slot runs no instance. So an acceptor can promise round 1 just before the previous instance's decision, and then refuses the prepared ballot.
