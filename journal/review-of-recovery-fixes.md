@@ -147,3 +147,19 @@ A [later review](review-of-stated-limits.md) has the other limits that the docs 
 | BR1 | Yes, if every disk with the stamp is lost. Not if only former acceptors still have it, which is [fixed](bugs/br1-inhibit-is-lost.md) |
 | N888 | Yes for load that was stranded before the upgrade. Not for the second shedding while only one site is absent, which has an expected failure, or for a failed site's load (N1011), which is fixed |
 | N983, N984 | No. A reply that waits for the totals would be exact, and `stranded_incomplete` is a warning. The reply [now has a range](bugs/n981-stranded-load-in-replies.md) |
+
+## The last changes of tests
+
+Each verdict is by a model tester that did not write the change.
+
+| Test | Verdict |
+|---|---|
+| The lockstep models record the slot of an unchanged output; `going_back.py`; the memory limit of Spin's large sizes | As strict |
+| `TestRiseJustBeforeAStallKeepsItsSteps` | A narrower premise, which N1023 justifies. Three mutations of the guards each fail a test |
+| The audit's `stride-counts`, `stride-proposal` and `highest` | Stricter |
+| The audit's `proposal-accepted` | Looser by the 20 ms that the product waits before it closes a connection |
+| The test of N933 | Looser: it is an expected failure again, in exchange for N1102 |
+| `TestBareQuorumStaysArmedOnBusyHosts` | It hides no case of the old test. It omits up to 2 of 20 runs that return late, and the slots before its check; both have expected failures |
+| The tests of BR4, FI1 and N983; the deleted test of `live_count_uncertain` | As strict or stricter. That field is gone |
+| `TestRestoredTokensStartNoSecondCluster` | It no longer uses a token, because a copy now counts as none. Tokens from a disk image have an expected failure |
+| The scripts of N734 and of the first start; the tests of N1022 after its fix was undone | As strict, except that N1101's case without an earlier latch is gone |

@@ -1,4 +1,4 @@
-# N1222: without any fault, loss or delay, expected at most the budget
+# N1223: without any fault, loss or delay, expected at most the budget
 name: inhibit-stamps-exceed-the-acceptors-budget
 controllers: 120
 max_faults: 3

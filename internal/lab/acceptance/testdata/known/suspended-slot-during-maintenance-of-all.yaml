@@ -1,5 +1,5 @@
 # N1220: too little load is shed: the output is 0 kW
-# A false report of the checker: no controller applies the slot. See journal/n1220-suspended-slot-counts-as-applied.md.
+# A false report of the checker: no controller applies the slot. See journal/bugs/n1220-suspended-slot-counts-as-applied.md.
 name: suspended-slot-during-maintenance-of-all
 controllers: 4
 max_faults: 1

@@ -1,4 +1,4 @@
-# N1222: simultaneous inhibits exceed the acceptors' budgets
+# N1223: simultaneous inhibits exceed the acceptors' budgets
 
 Open. All runs are simulated.
 
