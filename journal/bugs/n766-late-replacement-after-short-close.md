@@ -38,3 +38,17 @@ My first version subtracted the report's age from the deadline. A second `close`
 - **Fix:** ignoring a position starts the wait for the cyclic report.
 - **Cost:** if that breaker then fails and its gateway falls silent, it is replaced 10 s later.
 - **Test:** `TestDiscardedPositionStartsTheWaitForTheCyclicReport`. The tester's script passed once with slow breakers, and once with slow polls.
+
+## N1232: a breaker closes and opens again
+
+- **Found by** a model tester of the fix of N1203, on real processes. One dip left 80 MW off for 40 MW in 4 of 4 runs. `55b1d67d` has it too.
+- **Cause:** the breaker timeout ran from the second `open`, while the breaker was still closing.
+- **Fix:** the first closed position after that `close` restarts the timeout.
+- **Cost:** a breaker that then fails to open is replaced up to one timeout later.
+- **Test:** `TestClosedPositionAfterAShortCloseRestartsTheBreakerTimeout`. The tester's script passed with travels of 2.5 and 0.85 s. No tester has tried to break this fix.
+
+## N1230 and N1231 are open
+
+The same tester showed that the ignored position of N1203 leaves the load pending until the cyclic report. The fleet view then shows it as not shed (3 of 3 runs), and others replace it if the site fails (4 of 4).
+`55b1d67d` counted that position at once. **Not attempted:** doing so again would count load as shed whose gateway executes the `close` next, and then fails.
+The last command that was read could separate some of these runs. `TestKnownIssueBreakerThatOpensDuringADipIsNotOff` is the expected failure.

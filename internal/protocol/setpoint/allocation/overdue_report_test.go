@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // N766: the gateway reads a command to close and one to open, and then fails.
@@ -50,4 +51,30 @@ func TestDiscardedPositionStartsTheWaitForTheCyclicReport(t *testing.T) {
 	f.now += maxReportPeriod + model.DefaultBreakerTimeout - model.SlotDuration
 	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
 	f.requireSlot(inside, commandOpen, Report{StrandedKilowatts: 7000})
+}
+
+// N1232: the breaker completes its closing before it opens again.
+func TestClosedPositionAfterAShortCloseRestartsTheBreakerTimeout(t *testing.T) {
+	f := newSheddingSiteFixture(t)
+	f.requireSlot(outside, commandClose, Report{StrandedKilowatts: 7000})
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	f.readCommand()
+	f.now += model.SlotDuration
+	f.sendReading(7000, model.BreakerClosed)
+	timeoutEnd := f.now + model.DefaultBreakerTimeout
+	f.now = timeoutEnd - model.SlotDuration
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	f.sendReading(7000, model.BreakerClosed)
+	f.requireSlot(inside, commandOpen, Report{})
+}
+
+// N1230 has the same cause, because others replace the pending load of a site that fails.
+func TestKnownIssueBreakerThatOpensDuringADipIsNotOff(t *testing.T) {
+	f := newRunningSiteFixture(t)
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	f.readCommand()
+	f.requireSlot(outside, commandClose, Report{})
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	f.sendReading(0, model.BreakerOpen)
+	testutil.ExpectFailure(t, "N1231", "off kW 5 s later", f.ComputeReport(f.now+5*time.Second).OffKilowatts, 0, 7000)
 }
