@@ -171,6 +171,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Failures of the round bound in the campaign](round-bound-failures.md)
 - [Why `blackout` returns late on real processes](blackout-on-one-host.md)
 - [The longest host delay since bdbd3e2](host-delay-since-bdbd3e2.md)
+- [The audit on 1,000 processes](audit-on-1000-processes.md)
 - [Where a slot's time goes](where-the-time-goes.md)
 - [What the feeder fixes cost](costs-of-the-feeder-fixes.md)
 
