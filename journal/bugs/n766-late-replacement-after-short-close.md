@@ -45,7 +45,8 @@ My first version subtracted the report's age from the deadline. A second `close`
 - **Cause:** the breaker timeout ran from the second `open`, while the breaker was still closing.
 - **Fix:** the first closed position after that `close` restarts the timeout.
 - **Cost:** a breaker that then fails to open is replaced up to one timeout later.
-- **Test:** `TestClosedPositionAfterAShortCloseRestartsTheBreakerTimeout`. The tester's script passed with travels of 2.5 and 0.85 s. No tester has tried to break this fix.
+- **Test:** `TestClosedPositionAfterAShortCloseRestartsTheBreakerTimeout`. The tester's script passed with travels of 2.5 and 0.85 s.
+- **N1240:** that fix at first applied to a stuck breaker too, so repeated dips kept it from being replaced, as a further model tester showed. It now needs a breaker that was open (`TestClosedPositionOfAStuckBreakerRestartsNoTimeout`).
 
 ## N1230 and N1231 are open
 

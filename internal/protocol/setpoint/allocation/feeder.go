@@ -179,8 +179,8 @@ func (f *siteFeeder) recordPosition(now time.Duration, isOpen bool) {
 		f.cyclicReportDeadline = f.travelEnd + f.reportTimeout
 		return
 	}
-	if f.isPositionOutdated && !isOpen && now < f.confirmationDeadline && f.command == model.FeederCommandOpen {
-		// The breaker has completed the earlier closing, so its opening starts only now.
+	if f.cyclicReportDeadline != 0 && !isOpen && now < f.confirmationDeadline && f.command == model.FeederCommandOpen {
+		// The breaker was open, and has completed the earlier closing, so its opening starts only now.
 		f.confirmationDeadline = now + f.reportTimeout - maxReportPeriod
 	}
 	wasUnconfirmed := !f.isConfirmedOpen && (f.mayBeOpen && !f.isOpenUnread || f.isOpenSent)

@@ -78,3 +78,18 @@ func TestKnownIssueBreakerThatOpensDuringADipIsNotOff(t *testing.T) {
 	f.sendReading(0, model.BreakerOpen)
 	testutil.ExpectFailure(t, "N1231", "off kW 5 s later", f.ComputeReport(f.now+5*time.Second).OffKilowatts, 0, 7000)
 }
+
+// N1240: the breaker has never opened, so its closed position completes no closing.
+func TestClosedPositionOfAStuckBreakerRestartsNoTimeout(t *testing.T) {
+	f := newRunningSiteFixture(t)
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	f.readCommand()
+	f.requireSlot(outside, commandClose, Report{})
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	f.readCommand()
+	timeoutEnd := f.now + model.DefaultBreakerTimeout
+	f.now += 2 * model.SlotDuration
+	f.sendReading(7000, model.BreakerClosed)
+	f.now = timeoutEnd
+	f.requireSlot(inside, commandOpen, Report{})
+}
