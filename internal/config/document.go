@@ -17,7 +17,8 @@ import (
 // Version 3 added epoch, initial_controller_count, protocol_version and removed controllers, which an edited file of version 2 may use too.
 // Version 4 added public_key, command_sites, sources, feeders, order_mode, absent_hold_timeout_ms, pause_allowance_ms,
 // rotation_period_ms and breaker_timeout_ms.
-const clusterFileVersion = 4
+// Version 5 added action_wait_ms, and the column id of feeders.
+const clusterFileVersion = 5
 
 // document is the YAML form of Config. A pointer marks a key without a fixed default.
 type document struct {
@@ -30,6 +31,7 @@ type document struct {
 	Depth                  int                     `yaml:"depth"`
 	MaxExcluded            *int                    `yaml:"max_excluded"`
 	PauseAllowanceMs       float64                 `yaml:"pause_allowance_ms"`
+	ActionWaitMs           float64                 `yaml:"action_wait_ms"`
 	MaxSetpointKilowatts   *uint32                 `yaml:"max_setpoint_kw"`
 	RetentionSlots         int64                   `yaml:"retention_slots"`
 	KeyFile                string                  `yaml:"key_file"`
@@ -101,6 +103,7 @@ func newDocument(config *Config) document {
 		MaxFaults:              cluster.MaxFaults,
 		Depth:                  cluster.Depth,
 		MaxExcluded:            &cluster.MaxExcluded,
+		ActionWaitMs:           timeutil.ConvertToMilliseconds(cluster.ActionWait),
 		MaxSetpointKilowatts:   &cluster.MaxSetpointKilowatts,
 		RetentionSlots:         cluster.RetentionSlots,
 		KeyFile:                config.KeyFile,
@@ -284,6 +287,7 @@ func (d *document) buildConfig() (*Config, error) {
 		return nil, err
 	}
 	cluster.SetPauseAllowance(pauseAllowance)
+	cluster.ActionWait = ConvertToDuration(d.ActionWaitMs)
 	if err := config.parseFeederBlock(d.Feeders); err != nil {
 		return nil, err
 	}

@@ -43,6 +43,7 @@ func TestEachChangeIsEncodedAndListed(t *testing.T) {
 		"cluster_id: example -> other":                  func(c *Config) { c.ClusterID = "other" },
 		"max_faults: 1 -> 2":                            func(c *Config) { c.Cluster.MaxFaults++ },
 		"depth: 2 -> 3":                                 func(c *Config) { c.Cluster.Depth++ },
+		"action_wait_ms: 0 -> 300":                      func(c *Config) { c.Cluster.ActionWait = 300 * time.Millisecond },
 		"pause_allowance_ms: 300 -> 50":                 func(c *Config) { c.Cluster.SetPauseAllowance(50 * time.Millisecond) },
 		"max_excluded: 2 -> 1":                          func(c *Config) { c.Cluster.MaxExcluded-- },
 		"max_setpoint_kw: 56000 -> 56001":               func(c *Config) { c.Cluster.MaxSetpointKilowatts++ },

@@ -66,6 +66,9 @@ func ComputeClusterDigest(cluster *model.Cluster) uint32 {
 	if cluster.PauseAllowance != 0 {
 		appendNumbers(int64(cluster.PauseAllowance))
 	}
+	if cluster.ActionWait != 0 {
+		appendNumbers(-int64(cluster.ActionWait))
+	}
 	if len(policy.Feeders) > 0 {
 		appendNumbers(int64(policy.RotationPeriod), int64(policy.GetBreakerTimeout()))
 	}

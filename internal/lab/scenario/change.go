@@ -27,6 +27,7 @@ type Change struct {
 	MaxFaults            *int           `yaml:"max_faults,omitempty"`
 	MaxExcluded          *int           `yaml:"max_excluded,omitempty"`
 	PauseAllowanceMs     *float64       `yaml:"pause_allowance_ms,omitempty"`
+	ActionWaitMs         *float64       `yaml:"action_wait_ms,omitempty"`
 	Zones                *int           `yaml:"zones,omitempty"`
 	Depth                *int           `yaml:"depth,omitempty"`
 	MaxSetpointKilowatts *int           `yaml:"max_setpoint_kw,omitempty"`

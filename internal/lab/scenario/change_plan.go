@@ -128,6 +128,9 @@ func (e *fileEditor) applyChange(base *model.Cluster, change *Change) error {
 	e.editPolicy(base, change)
 	e.editFeeders(base, change)
 	setPauseAllowance(cluster, change.PauseAllowanceMs)
+	if change.ActionWaitMs != nil {
+		cluster.ActionWait = ConvertMilliseconds(*change.ActionWaitMs)
+	}
 	if err := cmp.Or(validatePauseAllowance(change.PauseAllowanceMs), cluster.Validate()); err != nil {
 		return err
 	}

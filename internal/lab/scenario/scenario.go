@@ -25,6 +25,7 @@ type Scenario struct {
 	Depth       int  `yaml:"depth"`
 	// PauseAllowanceMs is nil for the default of the cluster file.
 	PauseAllowanceMs *float64 `yaml:"pause_allowance_ms,omitempty"`
+	ActionWaitMs     float64  `yaml:"action_wait_ms,omitempty"`
 	// Slots is the number of measured slots. They are numbered from 0.
 	Slots              int            `yaml:"slots" required:"true"`
 	Seed               int64          `yaml:"seed"`
@@ -118,6 +119,7 @@ func (s *Scenario) configureCluster() (model.Cluster, [][]model.NodeID) {
 	cluster.Link, cluster.TrunkKbitPerSecond = s.getBaseProfile().Link, s.TrunkKbitPerSecond
 	cluster.MaxExcluded = *cmp.Or(s.MaxExcluded, new(model.NewCluster(s.countInitialMembers(), s.MaxFaults, 1).MaxExcluded))
 	setPauseAllowance(&cluster, s.PauseAllowanceMs)
+	cluster.ActionWait = ConvertMilliseconds(s.ActionWaitMs)
 	targets := s.declareLinks(&cluster)
 	s.configureFeeders(&cluster)
 	return cluster, targets

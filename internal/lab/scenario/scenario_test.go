@@ -51,6 +51,7 @@ func TestErrorsNameTheField(t *testing.T) {
 	for extraKeys, expected := range map[string]string{
 		"sloots: 3":                   `line 4: unknown key "sloots"`,
 		"slots: 3":                    "line 4: slots is repeated",
+		"action_wait_ms: 301":         "action_wait_ms=301, expected 0 to 300",
 		"pause_allowance_ms: 0":       "pause_allowance_ms=0, expected 1 to 300",
 		"depth: 9":                    "depth=9, expected 1 to 8",
 		"depth: 1.5":                  `depth="1.5", expected an integer`,

@@ -83,6 +83,8 @@ type Cluster struct {
 	Removed []NodeID `json:",omitempty"`
 	// PauseAllowance is 0 for DefaultPauseAllowance; see GetPauseAllowance.
 	PauseAllowance time.Duration `json:",omitempty"`
+	// ActionWait is how long a change of the output waits for a silent controller beyond its deadline.
+	ActionWait time.Duration `json:",omitempty"`
 	// CommandSites holds the members that may give operator commands, or is empty if all may.
 	// A configuration record stores it in the attachment, under the same key.
 	CommandSites []NodeID `json:"-"`

@@ -25,3 +25,8 @@ func (c *Cluster) SetPauseAllowance(allowance time.Duration) {
 func ValidatePauseAllowance(allowance time.Duration) error {
 	return checkDuration("pause_allowance_ms", allowance, time.Millisecond, DefaultPauseAllowance)
 }
+
+// ValidateActionWait returns an error that names the configuration key if wait is out of range.
+func ValidateActionWait(wait time.Duration) error {
+	return checkDuration("action_wait_ms", wait, 0, DefaultPauseAllowance)
+}

@@ -59,6 +59,7 @@ func (c *Cluster) Validate() error {
 		checkRange("depth", c.Depth, 1, MaxDepth),
 		checkRange("max_excluded", c.MaxExcluded, 0, memberCount-1),
 		ValidatePauseAllowance(c.GetPauseAllowance()),
+		ValidateActionWait(c.ActionWait),
 		checkRange("max_setpoint_kw", c.MaxSetpointKilowatts, 1, MaxKilowatts),
 		checkRange("retention_slots", c.RetentionSlots, MinRetentionSlots, 1<<32),
 	); err != nil {
