@@ -114,7 +114,9 @@ type SlotRecord struct {
 	CheckpointValue *Value
 	// NeedsCheckpointSync asks for a sync of CheckpointValue at once, instead of with the next periodic one.
 	NeedsCheckpointSync bool
-	KnownDepth          uint8
+	// KnownDepth counts only the marks that name the controllers that they count out; see GetMarkedDepth.
+	KnownDepth uint8
+	ActionMark ActionMark
 	// Excluded lists, in ascending order, the controllers that this
 	// controller's marks of the slot counted out. It is immutable.
 	Excluded []NodeID
@@ -127,6 +129,22 @@ type SlotRecord struct {
 	// Counts is the exact total of all controllers but the Uncounted, which are ascending and immutable.
 	Counts    Counts
 	Uncounted []NodeID
+}
+
+// ActionMark is a mark of depth 1 that names no controller. It does not show that any given controller has answered.
+type ActionMark struct {
+	IsPresent bool
+	// MissingCount is the number of members whose acknowledgements its issuer lacked, without those that are in
+	// transition.
+	MissingCount uint16
+}
+
+// GetMarkedDepth returns the depth to which any mark has made the slot known.
+func (r *SlotRecord) GetMarkedDepth() uint8 {
+	if r.ActionMark.IsPresent {
+		return max(r.KnownDepth, 1)
+	}
+	return r.KnownDepth
 }
 
 // Checkpoint is a decided value that a controller stores, because its output alone lacks the order, the blocks and the epoch. The zero value is "none".

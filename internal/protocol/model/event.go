@@ -13,7 +13,7 @@ const (
 	// came from a peer's history). Decision.Present is false for a refusal.
 	// Excluded is whom the slot's roster does not list, or empty if that roster is not known yet.
 	EventDecided
-	// EventKnown: Slot is marked to Depth, counting out Excluded. Each depth has its own event.
+	// EventKnown: Slot is marked to Depth, counting out Excluded. Each depth has its own event, also after EventActionMark.
 	EventKnown
 	// EventApplied: the output became Decision.OutputKilowatts, from Slot, whose Window selects the feeders.
 	EventApplied
@@ -54,6 +54,9 @@ const (
 	EventFeederCommand
 	// EventFeederPage: FeederPage has arrived.
 	EventFeederPage
+	// EventActionMark: an action certificate has marked Slot to depth 1. It names no controller, and lacks MissingCount
+	// acknowledgements. Slot is applied from DueAt. The event is omitted after EventKnown, and at most one is emitted.
+	EventActionMark
 )
 
 // Event reports a change of the controller's state. At and Until are monotonic times.
@@ -62,8 +65,10 @@ type Event struct {
 	Depth uint8
 	Hops  uint8
 	Peer  NodeID
+	// MissingCount is ActionMark.MissingCount.
+	MissingCount uint16
 	// Epoch is that whose members Excluded refers to: of the value for EventDecided, where it is 0 for a decision from a history,
-	// of the certificate's anchor for EventKnown, and of the applied slot for EventApplied.
+	// of the certificate's anchor for EventKnown, and of Slot for EventActionMark and EventApplied.
 	Epoch uint32
 	At    time.Duration
 	Until time.Duration

@@ -5,7 +5,7 @@
 //	| 1 byte             | 2      | 2 or 6    | ...  | 1 + ...        | 10  |
 //	+--------------------+--------+-----------+------+----------------+-----+
 //
-// A first kind above 31 is 0 in the first byte, and precedes its body like the further ones.
+// The first byte holds the version modulo 8. A first kind above 31 is 0 there, and precedes its body like the further ones.
 //
 // A datagram holds one message or more. A receiver ignores all from the first
 // further message of a kind that it does not know, so later versions can append messages.
@@ -29,13 +29,14 @@ import (
 
 const (
 	// Version is the wire format's version. It also covers shedding.Decide and the quorum sizes.
-	Version = 7
+	Version = 8
 	// MaxDatagramBytes is the largest UDP payload. It fits an MTU of 1,500 bytes.
 	MaxDatagramBytes = 1400
 	// MinDatagramBytes is the size of a datagram without its body.
 	MinDatagramBytes = timestampOffset + shortTimestampBytes + TagSizeBytes
 
 	kindBits            = 5
+	headerVersion       = Version % (1 << (8 - kindBits))
 	timestampOffset     = 3
 	shortTimestampBytes = 2
 	fullTimestampBytes  = 6
@@ -98,7 +99,7 @@ func (e *Endpoint) SealWithReference(receiver model.NodeID, unixTime time.Durati
 	if firstKind >= 1<<kindBits {
 		headerKind = 0
 	}
-	buffer := append(e.buildPrefix(receiver, timestamp, firstKind), Version<<kindBits|byte(headerKind))
+	buffer := append(e.buildPrefix(receiver, timestamp, firstKind), headerVersion<<kindBits|byte(headerKind))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(e.id))
 	if firstKind.hasFullTimestamp() {
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(timestamp>>16))
@@ -146,7 +147,7 @@ type envelope struct {
 
 // parseEnvelope completes a short timestamp to the one nearest to nowMilliseconds.
 func parseEnvelope(datagram []byte, nowMilliseconds int64, clusterSize int) (envelope, error) {
-	if len(datagram) < MinDatagramBytes || len(datagram) > MaxDatagramBytes || datagram[0]>>kindBits != Version {
+	if len(datagram) < MinDatagramBytes || len(datagram) > MaxDatagramBytes || datagram[0]>>kindBits != headerVersion {
 		return envelope{}, ErrMalformed
 	}
 	tagOffset := len(datagram) - TagSizeBytes
