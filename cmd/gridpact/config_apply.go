@@ -85,7 +85,7 @@ func (o *applyOptions) loadFile(command *cobra.Command, history []config.Change,
 		cli.SetIfGiven(command, "proposal-cap-kw", &o.inventory.ProposalCap, &o.proposalCap)
 		return config.LoadUpdatedInventory(path, current, o.inventory)
 	}
-	for _, name := range []string{"encoding", "decimal-mark", "strict-csv", "base-port", "sheddable-kw", "proposal-cap-kw"} {
+	for _, name := range []string{"encoding", "decimal-mark", "strict-csv", "ignore-column", "base-port", "sheddable-kw", "proposal-cap-kw"} {
 		if command.Flags().Changed(name) {
 			return nil, nil, fmt.Errorf("--%s is for an inventory, but %s is a cluster file", name, path)
 		}

@@ -62,6 +62,7 @@ func addInventoryFormatFlags(command *cobra.Command, format *csvtable.Format) {
 	flags := command.Flags()
 	flags.StringVar(&format.Encoding, "encoding", "utf-8", "character encoding of the inventory, such as windows-1252")
 	flags.BoolVar(&format.IsStrict, "strict-csv", false, "every unquoted comma separates fields: resolves numbers such as 12,500")
+	flags.StringArrayVar(&format.IgnoredColumns, "ignore-column", nil, "header of a CSV column not to read; repeat it for each")
 	flags.StringVar((*string)(&format.DecimalMark), "decimal-mark", "", `"." or ",": resolves numbers such as 1.500 in the inventory`)
 }
 

@@ -55,6 +55,11 @@ type Config struct {
 	Controllers            []Controller
 	// FeederNames has the indexes of Cluster.Policy.Feeders.
 	FeederNames []string
+	// feederLabels is nil, or has the same indexes. It holds the label of each ID that is not a default one, and else "".
+	feederLabels []string
+	// lacksFeederID is nil, or has the same indexes. It marks the rows of an edited file that state no ID, which
+	// BuildSuccessor takes from the table in force.
+	lacksFeederID []bool
 	// LinkClasses names links other than Cluster.Link. A link without a name gets one when it is written.
 	LinkClasses []LinkClass
 	// OpenCommittee is nil unless Cluster.Committee is a default that the file does not state.

@@ -22,12 +22,14 @@ type attachment struct {
 	Addresses    []netip.AddrPort
 	PublicKeys   []byte         `json:",omitempty"`
 	CommandSites []model.NodeID `json:",omitempty"`
+	FeederLabels []string       `json:",omitempty"`
 	FeederNames  []string       `json:",omitempty"`
 }
 
 // Encode returns the part of a valid configuration on which all controllers agree. Equivalent cluster files give equal results.
 func Encode(config *Config) model.ConfigurationContent {
 	encoded := attachment{ClusterID: config.ClusterID, CommandSites: config.Cluster.CommandSites, FeederNames: config.FeederNames}
+	encoded.FeederLabels = config.feederLabels
 	encoded.PublicKeys = encodePublicKeys(config.Controllers)
 	encoded.LinkClasses, _ = config.indexLinks()
 	encoded.Names, encoded.ZoneNames = config.ListNames()
@@ -71,11 +73,12 @@ func DecodeWithBase(configuration, base *model.Configuration, baseContent *Confi
 	for id, zone := range zones {
 		config.Controllers[id] = Controller{Name: decoded.Names[id], Address: decoded.Addresses[id], Zone: decoded.ZoneNames[zone]}
 	}
+	config.feederLabels = decoded.FeederLabels
 	err := decodePublicKeys(decoded.PublicKeys, config.Controllers)
 	if sharesNames {
 		config.FeederNames = baseContent.FeederNames
-		return config, err
+		return config, cmp.Or(err, config.validateFeederLabels())
 	}
 	config.FeederNames = decoded.FeederNames
-	return config, cmp.Or(err, config.validateFeederNames())
+	return config, cmp.Or(err, config.validateFeederNames(), config.validateFeederLabels())
 }

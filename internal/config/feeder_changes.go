@@ -163,7 +163,7 @@ func hasFeederName(feeders []namedFeeder, name string) bool {
 func (c *Config) listSiteFeeders(site model.NodeID) (feeders []namedFeeder) {
 	start, end := c.Cluster.Policy.Feeders.FindSite(site)
 	for index := start; index < end; index++ {
-		feeders = append(feeders, namedFeeder{c.Cluster.Policy.Feeders[index], c.FeederNames[index]})
+		feeders = append(feeders, c.getFeeder(index))
 	}
 	return feeders
 }

@@ -14,7 +14,7 @@ func newInheritanceConfig(siteNames ...[]string) *Config {
 	for site, names := range siteNames {
 		for point, name := range names {
 			if name != "" {
-				feeders = append(feeders, namedFeeder{model.Feeder{Site: model.NodeID(site), Point: uint8(point)}, name})
+				feeders = append(feeders, namedFeeder{Feeder: model.Feeder{Site: model.NodeID(site), Point: uint8(point)}, name: name})
 			}
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	feederColumnNominal
 	feederColumnPriority
 	feederColumnPoint
+	feederColumnID
+	feederColumnProtected
 )
 
 var feederColumns = []csvtable.Column{
@@ -35,8 +37,10 @@ var feederColumns = []csvtable.Column{
 		Name: "nominal_kw", Aliases: []string{"nominal", "nominal load", "nominal power", "load"},
 		Units: csvtable.PowerUnits, HasThousands: true,
 	},
-	feederColumnPriority: {Name: "priority", Aliases: []string{"priority class", "shed priority"}, IsData: isPriority},
-	feederColumnPoint:    {Name: "point", Optional: true},
+	feederColumnPriority:  {Name: "priority", Aliases: []string{"priority class", "shed priority"}, IsData: isPriority},
+	feederColumnPoint:     {Name: "point", Optional: true},
+	feederColumnID:        {Name: "id", Optional: true},
+	feederColumnProtected: {Name: "protected", Aliases: []string{"do not shed", "never shed"}, Optional: true},
 }
 
 type feederRow struct {
@@ -44,6 +48,8 @@ type feederRow struct {
 	foldedName string
 	line       int
 	hasPoint   bool
+	// statedLabel is the field of the column id.
+	statedLabel string
 }
 
 // feederReader is the state of reading one feeder table for the sites of config.
@@ -53,6 +59,8 @@ type feederReader struct {
 	findSite   func(text string) (model.NodeID, error)
 	rowsBySite [][]feederRow
 	rowCount   int
+	// linesByID holds the line of each stated ID.
+	linesByID map[model.FeederID]int
 	// formerPoints is the result of findFormerPoints.
 	formerPoints map[model.NodeID]map[string]uint8
 	// mayLackFormerPoints is set if a change that formerPoints omits can have removed a feeder.
@@ -147,14 +155,13 @@ func newSiteFinder(config *Config) func(name string) (model.NodeID, error) {
 
 func (r *feederReader) readTable(content []byte, format csvtable.Format) (csvtable.Skipped, error) {
 	r.rowsBySite = make([][]feederRow, len(r.config.Controllers))
+	r.linesByID = map[model.FeederID]int{}
 	skipped, failures := csvtable.ReadAll(content, format, feederColumns, r.addRow)
 	for index, err := range failures {
 		failures[index] = addFormatRemedy(err)
 	}
-	isExemption := func(header string) bool { return strings.Contains(strings.ToLower(header), exemptKeyword) }
-	if index := slices.IndexFunc(skipped.Columns, isExemption); index >= 0 {
-		failures = append(failures, fmt.Errorf("column %.40q would be ignored, and its feeders shed: delete it, "+
-			"and give those feeders the priority %s", skipped.Columns[index], exemptKeyword))
+	if err := checkSkippedColumns(skipped.Columns); err != nil {
+		failures = append(failures, err)
 	}
 	if len(failures) > 0 {
 		return skipped, errors.Join(failures...)
@@ -162,17 +169,36 @@ func (r *feederReader) readTable(content []byte, format csvtable.Format) (csvtab
 	if r.rowCount == 0 {
 		return skipped, errors.New("the table has no feeders, expected at least 1")
 	}
-	feeders := make([]namedFeeder, 0, r.rowCount)
 	for site, rows := range r.rowsBySite {
 		if err := r.assignPoints(model.NodeID(site), rows); err != nil {
 			return skipped, err
 		}
-		for _, row := range rows {
-			feeders = append(feeders, row.namedFeeder)
+	}
+	r.storeRows()
+	return skipped, nil
+}
+
+// storeRows replaces the table of r.config. A row without an ID gets the one that it has in a new cluster.
+func (r *feederReader) storeRows() {
+	rows := slices.Concat(r.rowsBySite...)
+	slices.SortFunc(rows, func(a, b feederRow) int { return model.CompareFeeders(a.Feeder, b.Feeder) })
+	statedIDs := make(map[model.FeederID]bool, len(r.linesByID))
+	for id := range r.linesByID {
+		statedIDs[id] = true
+	}
+	feeders, lacksID := make([]namedFeeder, len(rows)), make([]bool, len(rows))
+	for index, row := range rows {
+		feeders[index], lacksID[index] = row.namedFeeder, row.statedLabel == ""
+		if lacksID[index] {
+			feeders[index].setLabel(findUnusedLabel(row.Feeder, statedIDs))
+		} else {
+			feeders[index].setLabel(row.statedLabel)
 		}
 	}
 	r.config.setFeeders(feeders)
-	return skipped, nil
+	if slices.Contains(lacksID, true) {
+		r.config.lacksFeederID = lacksID
+	}
 }
 
 func (r *feederReader) addRow(row csvtable.Row) error {
@@ -192,6 +218,14 @@ func (r *feederReader) addRow(row csvtable.Row) error {
 		if earlier.hasPoint && parsed.hasPoint && earlier.Point == parsed.Point {
 			return row.WrapError(feederColumnPoint, fmt.Errorf("duplicates line %d", earlier.line))
 		}
+	}
+	if parsed.statedLabel != "" {
+		id := model.ComputeFeederID(parsed.statedLabel)
+		if line, found := r.linesByID[id]; found {
+			return row.WrapError(feederColumnID, fmt.Errorf("duplicates line %d, expected an id that is unique "+
+				"among all sites; --ignore-column id gives each feeder a default one", line))
+		}
+		r.linesByID[id] = row.Line
 	}
 	r.rowsBySite[parsed.Site] = append(rows, parsed)
 	r.rowCount++
@@ -230,6 +264,10 @@ func (r *feederReader) parseRow(row csvtable.Row) (parsed feederRow, failure err
 		point, err = row.ParseInteger(feederColumnPoint, 0, model.MaxFeedersPerSite-1)
 		addError(err)
 	}
+	parsed.statedLabel = norm.NFC.String(row.Fields[feederColumnID])
+	if parsed.statedLabel != "" {
+		addError(validateLabel("id", parsed.statedLabel))
+	}
 	parsed.name = name
 	parsed.Feeder = model.Feeder{Site: site, Point: uint8(point), Priority: priority, NominalKilowatts: uint32(kilowatts)}
 	return parsed, failure
@@ -240,8 +278,13 @@ func isPriority(text string) bool {
 	return err == nil || strings.EqualFold(text, exemptKeyword)
 }
 
+// parsePriority gives a protected feeder the priority exempt, whatever its own field says.
 func parsePriority(row csvtable.Row) (uint8, error) {
-	if strings.EqualFold(row.Fields[feederColumnPriority], exemptKeyword) {
+	isProtected, err := parseProtection(row)
+	if err != nil {
+		return 0, err
+	}
+	if isProtected || strings.EqualFold(row.Fields[feederColumnPriority], exemptKeyword) {
 		return model.PriorityExempt, nil
 	}
 	priority, err := row.ParseInteger(feederColumnPriority, 1, model.MaxFeederPriority)

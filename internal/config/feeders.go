@@ -16,6 +16,16 @@ const exemptKeyword = "exempt"
 type namedFeeder struct {
 	model.Feeder
 	name string
+	// label is the entry of Config.feederLabels.
+	label string
+}
+
+func (c *Config) getFeeder(index int) namedFeeder {
+	feeder := namedFeeder{Feeder: c.Cluster.Policy.Feeders[index], name: c.FeederNames[index]}
+	if c.feederLabels != nil {
+		feeder.label = c.feederLabels[index]
+	}
+	return feeder
 }
 
 // listFeeders omits those of removed sites.
@@ -23,7 +33,7 @@ func (c *Config) listFeeders() []namedFeeder {
 	feeders := make([]namedFeeder, 0, len(c.Cluster.Policy.Feeders))
 	for index, feeder := range c.Cluster.Policy.Feeders {
 		if c.Cluster.IsMember(feeder.Site) {
-			feeders = append(feeders, namedFeeder{feeder, c.FeederNames[index]})
+			feeders = append(feeders, c.getFeeder(index))
 		}
 	}
 	return feeders
@@ -33,18 +43,23 @@ func (c *Config) listFeeders() []namedFeeder {
 func (c *Config) setFeeders(feeders []namedFeeder) {
 	slices.SortFunc(feeders, func(a, b namedFeeder) int { return model.CompareFeeders(a.Feeder, b.Feeder) })
 	policy := &c.Cluster.Policy
-	policy.Feeders, c.FeederNames = nil, nil
+	policy.Feeders, c.FeederNames, c.feederLabels, c.lacksFeederID = nil, nil, nil, nil
+	hasLabels := slices.ContainsFunc(feeders, func(feeder namedFeeder) bool { return feeder.label != "" })
 	for _, feeder := range feeders {
 		policy.Feeders, c.FeederNames = append(policy.Feeders, feeder.Feeder), append(c.FeederNames, feeder.name)
+		if hasLabels {
+			c.feederLabels = append(c.feederLabels, feeder.label)
+		}
 	}
 }
 
 // inheritFeeders keeps the whole table of current if c changes no member's feeder. A window then selects the same
 // feeders after the removal of a site, so that needs no output of 0 kW. Any other change drops the removed sites' rows.
 func (c *Config) inheritFeeders(current *Config) {
-	feeders, isRemoved := c.listFeeders(), func(feeder namedFeeder) bool { return !c.Cluster.IsMember(feeder.Site) }
+	feeders, isRemoved := c.resolveFeederIDs(current), func(feeder namedFeeder) bool { return !c.Cluster.IsMember(feeder.Site) }
 	if c.Cluster.GetMemberFeeders().SumSheddableKilowatts() > 0 && slices.Equal(feeders, slices.DeleteFunc(current.listFeeders(), isRemoved)) {
 		c.Cluster.Policy.Feeders, c.FeederNames = current.Cluster.Policy.Feeders, current.FeederNames
+		c.feederLabels, c.lacksFeederID = current.feederLabels, nil
 	} else {
 		c.setFeeders(feeders)
 	}
@@ -52,7 +67,8 @@ func (c *Config) inheritFeeders(current *Config) {
 
 // HasSameFeeders reports whether c and other have equal feeder tables, names included.
 func (c *Config) HasSameFeeders(other *Config) bool {
-	return slices.Equal(c.Cluster.Policy.Feeders, other.Cluster.Policy.Feeders) && slices.Equal(c.FeederNames, other.FeederNames)
+	return slices.Equal(c.Cluster.Policy.Feeders, other.Cluster.Policy.Feeders) && slices.Equal(c.FeederNames, other.FeederNames) &&
+		slices.Equal(c.feederLabels, other.feederLabels)
 }
 
 // hasSameMemberFeeders is HasSameFeeders without the rows of removed sites.
@@ -63,7 +79,7 @@ func (c *Config) hasSameMemberFeeders(other *Config) bool {
 // copyWithoutFeeders returns a shallow copy of c that has no feeder table.
 func (c *Config) copyWithoutFeeders() *Config {
 	copied := *c
-	copied.Cluster.Policy.Feeders, copied.FeederNames = nil, nil
+	copied.setFeeders(nil)
 	return &copied
 }
 
@@ -96,11 +112,11 @@ func (c *Config) formatFeederBlock() string {
 	writer := csv.NewWriter(&text)
 	writer.Comma = ';'
 	// A write to a strings.Builder cannot fail.
-	_ = writer.Write([]string{"site", "point", "feeder", "nominal_kw", "priority"})
+	_ = writer.Write([]string{"site", "point", "feeder", "nominal_kw", "priority", "id"})
 	for _, feeder := range c.listFeeders() {
 		_ = writer.Write([]string{
 			strconv.Itoa(int(feeder.Site)), strconv.Itoa(int(feeder.Point)), feeder.name,
-			strconv.Itoa(int(feeder.NominalKilowatts)), formatPriority(feeder.Priority),
+			strconv.Itoa(int(feeder.NominalKilowatts)), formatPriority(feeder.Priority), feeder.getLabel(),
 		})
 	}
 	writer.Flush()
@@ -112,38 +128,38 @@ func diffFeeders(before, after *Config) (changes []Change) {
 	if before.hasSameMemberFeeders(after) {
 		return nil
 	}
-	type feederKey struct {
-		site model.NodeID
-		name string
-	}
-	formatFeeder := func(feeder *model.Feeder) string {
+	formatFeeder := func(feeder *namedFeeder) string {
 		if feeder == nil {
 			return ""
 		}
-		return fmt.Sprintf("{point: %d, nominal_kw: %d, priority: %s}",
+		fields := fmt.Sprintf("point: %d, nominal_kw: %d, priority: %s",
 			feeder.Point, feeder.NominalKilowatts, formatPriority(feeder.Priority))
+		if feeder.CustomID != 0 {
+			fields += fmt.Sprintf(", id: %q", feeder.getLabel())
+		}
+		return "{" + fields + "}"
 	}
-	addChange := func(owner *Config, key feederKey, old, updated *model.Feeder) {
+	addChange := func(owner *Config, key feederKey, old, updated *namedFeeder) {
 		changes = append(changes, Change{
 			Key: fmt.Sprintf(feederKeyFormat, key.site, key.name), Site: owner.Controllers[key.site].Name,
 			Old: formatFeeder(old), New: formatFeeder(updated),
 		})
 	}
-	unmatched := make(map[feederKey]*model.Feeder, len(before.FeederNames))
+	unmatched := make(map[feederKey]*namedFeeder, len(before.FeederNames))
 	oldFeeders := before.listFeeders()
 	for _, feeder := range oldFeeders {
-		unmatched[feederKey{feeder.Site, feeder.name}] = &feeder.Feeder
+		unmatched[feederKey{site: feeder.Site, name: feeder.name}] = &feeder
 	}
 	for _, feeder := range after.listFeeders() {
-		key := feederKey{feeder.Site, feeder.name}
-		if old := unmatched[key]; old == nil || *old != feeder.Feeder {
-			addChange(after, key, old, &feeder.Feeder)
+		key := feederKey{site: feeder.Site, name: feeder.name}
+		if old := unmatched[key]; old == nil || *old != feeder {
+			addChange(after, key, old, &feeder)
 		}
 		delete(unmatched, key)
 	}
 	for _, feeder := range oldFeeders {
-		if key := (feederKey{feeder.Site, feeder.name}); unmatched[key] != nil {
-			addChange(before, key, &feeder.Feeder, nil)
+		if key := (feederKey{site: feeder.Site, name: feeder.name}); unmatched[key] != nil {
+			addChange(before, key, &feeder, nil)
 		}
 	}
 	return changes

@@ -140,6 +140,8 @@ func (c *Config) MatchesEpoch(epoch *Config) bool {
 	if slices.Equal(c.Controllers, epoch.Controllers) && c.HasSameFeeders(epoch) && reflect.DeepEqual(c.copyParameters(), epoch.copyParameters()) {
 		return true
 	}
+	c = new(*c)
+	c.setFeeders(c.resolveFeederIDs(epoch))
 	members := c.Cluster.ListMembers()
 	return slices.Equal(members, epoch.Cluster.ListMembers()) &&
 		!slices.ContainsFunc(members, func(id model.NodeID) bool { return c.Controllers[id] != epoch.Controllers[id] }) &&

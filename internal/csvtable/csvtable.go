@@ -58,6 +58,8 @@ type Format struct {
 	DecimalMark numeral.DecimalMark
 	// IsStrict states that every unquoted comma separates two fields, as in a file that a program has written.
 	IsStrict bool
+	// IgnoredColumns holds headers that are neither read nor listed in Skipped.
+	IgnoredColumns []string
 }
 
 // Skipped lists what a file holds besides the requested data.
@@ -120,7 +122,7 @@ func readTable(content []byte, format Format, columns []Column, visit func(Row) 
 		return Skipped{}, err
 	}
 	unified := unifyLineEndings(text.String())
-	header, body, err := findHeader(unified, columns)
+	header, body, err := findHeader(unified, columns, format.IgnoredColumns)
 	if err == nil {
 		err = header.checkTitleLines(unified[:len(unified)-len(body)])
 	}
@@ -180,7 +182,7 @@ func (h *header) readRows(body string, visit func(Row) error, handleError errorH
 
 // isTotal examines the first field that is not empty.
 func isTotal(record []string) bool {
-	return slices.Contains([]string{"total", "totals", "grandtotal", "subtotal", "sum"}, normalizeName(cmp.Or(record...)))
+	return slices.Contains([]string{"total", "totals", "grandtotal", "subtotal", "sum"}, NormalizeName(cmp.Or(record...)))
 }
 
 // unifyLineEndings copies text only if it has a carriage return.

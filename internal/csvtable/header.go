@@ -15,13 +15,14 @@ const (
 )
 
 type header struct {
-	line       int
-	separator  rune
-	statedMark numeral.DecimalMark
-	isStrict   bool
-	fieldCount int
-	names      []string
-	columns    []Column
+	line           int
+	separator      rune
+	statedMark     numeral.DecimalMark
+	isStrict       bool
+	fieldCount     int
+	names          []string
+	columns        []Column
+	ignoredColumns []string
 	// indexes holds the field index of each column, or -1.
 	indexes []int
 	// factors holds the factor of each column's unit, or 0 while the unit is unknown.
@@ -30,7 +31,7 @@ type header struct {
 }
 
 // findHeader returns the first line that names every required column, and the text after it.
-func findHeader(text string, columns []Column) (*header, string, error) {
+func findHeader(text string, columns []Column, ignoredColumns []string) (*header, string, error) {
 	var fewestMissing []string
 	for line := 1; line <= maxHeaderLine; line++ {
 		var candidate string
@@ -42,6 +43,7 @@ func findHeader(text string, columns []Column) (*header, string, error) {
 			// A title line need not be valid CSV; it then names no column.
 			record, _ := newRecordReader(strings.NewReader(candidate), separator).Read()
 			result := &header{line: line, separator: separator, fieldCount: len(record), names: trimRecord(record), columns: columns}
+			result.ignoredColumns = ignoredColumns
 			missing, err := result.matchColumns()
 			if len(missing) == 0 {
 				return result, text, err
@@ -58,19 +60,21 @@ func findHeader(text string, columns []Column) (*header, string, error) {
 func (c *Column) listSpellings() []map[string]float64 {
 	aliases := map[string]float64{}
 	for _, alias := range c.Aliases {
-		aliases[normalizeName(alias)] = 0
+		aliases[NormalizeName(alias)] = 0
 		for unit, factor := range c.Units {
-			aliases[normalizeName(alias)+unit] = factor
+			aliases[NormalizeName(alias)+unit] = factor
 		}
 	}
-	return []map[string]float64{{normalizeName(c.Name): 1}, aliases}
+	return []map[string]float64{{NormalizeName(c.Name): 1}, aliases}
 }
 
 // matchColumns sets indexes and factors. It returns the missing required columns, and an error for a repeated column.
 func (h *header) matchColumns() (missing []string, err error) {
 	names := make([]string, len(h.names))
 	for index, name := range h.names {
-		names[index] = normalizeName(name)
+		if !h.isIgnored(name) {
+			names[index] = NormalizeName(name)
+		}
 	}
 	for _, column := range h.columns {
 		index, factor := -1, 0.0
@@ -93,17 +97,21 @@ func (h *header) matchColumns() (missing []string, err error) {
 	return missing, err
 }
 
+func (h *header) isIgnored(name string) bool {
+	return slices.ContainsFunc(h.ignoredColumns, func(other string) bool { return NormalizeName(other) == NormalizeName(name) })
+}
+
 func (h *header) listOtherColumns() (names []string) {
 	for index, name := range h.names {
-		if name != "" && !slices.Contains(h.indexes, index) {
+		if name != "" && !h.isIgnored(name) && !slices.Contains(h.indexes, index) {
 			names = append(names, name)
 		}
 	}
 	return names
 }
 
-// normalizeName makes "Setpoint (kW)" equal to "setpoint_kw", and "Loss %" to "loss_percent".
-func normalizeName(name string) string {
+// NormalizeName makes "Setpoint (kW)" equal to "setpoint_kw", and "Loss %" to "loss_percent".
+func NormalizeName(name string) string {
 	return strings.Map(func(character rune) rune {
 		if unicode.IsLetter(character) || unicode.IsDigit(character) {
 			return unicode.ToLower(character)

@@ -65,7 +65,7 @@ func (r Row) splitUnit(column int) (text string, factor float64, err error) {
 	}
 	end := strings.LastIndexAny(text, "0123456789") + 1
 	if end > 0 && end < len(text) {
-		if factor := units[normalizeName(text[end:])]; factor != 0 {
+		if factor := units[NormalizeName(text[end:])]; factor != 0 {
 			return text[:end], factor, nil
 		}
 		if strings.ContainsFunc(text[end:], unicode.IsLetter) {

@@ -21,7 +21,7 @@ var placeholders = []string{"", "unit", "units", "na", "none", "text", "name", "
 // holdsUnits reports whether each field is a unit, a placeholder or in brackets. A data row always has a field that is not.
 func (r Row) holdsUnits() bool {
 	for column, text := range r.Fields {
-		name, isBracketed := normalizeName(text), strings.IndexAny(text, "([") == 0 && !strings.ContainsAny(text, "0123456789")
+		name, isBracketed := NormalizeName(text), strings.IndexAny(text, "([") == 0 && !strings.ContainsAny(text, "0123456789")
 		if r.header.columns[column].Units[name] == 0 && !slices.Contains(placeholders, name) && !isBracketed {
 			return false
 		}
@@ -32,7 +32,7 @@ func (r Row) holdsUnits() bool {
 // setUnits applies a row of units.
 func (h *header) setUnits(fields []string) error {
 	for index, column := range h.columns {
-		name := normalizeName(fields[index])
+		name := NormalizeName(fields[index])
 		if column.Units == nil || slices.Contains(placeholders, name) {
 			continue
 		}

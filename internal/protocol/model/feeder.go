@@ -1,6 +1,7 @@
 package model
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base64"
 	"encoding/binary"
@@ -33,6 +34,8 @@ type Feeder struct {
 	// Priority 1 is shed first.
 	Priority         uint8
 	NominalKilowatts uint32
+	// CustomID is 0 if the feeder has the default ID of its site and point. Use GetID and SetID.
+	CustomID FeederID
 }
 
 // CompareFeeders orders by site, and then by point.
@@ -95,37 +98,61 @@ func (c *Cluster) validateFeeders() error {
 	}
 	rotationPeriod := cmp.Or(c.Policy.RotationPeriod, MinRotationPeriod)
 	return cmp.Or(
+		table.validateIDs(),
 		checkDuration("policy.rotation_period_ms", rotationPeriod, MinRotationPeriod, MaxPolicyDuration),
 		checkDuration("policy.breaker_timeout_ms", c.Policy.GetBreakerTimeout(), SlotDuration, time.Minute),
 	)
 }
 
-const encodedFeederBytes = 7
+const (
+	encodedFeederBytes   = 7
+	encodedFeederIDBytes = 8
+	// customIDsPrefix is not valid base64, so it cannot begin a table without custom IDs.
+	customIDsPrefix = "ids:"
+)
 
 // MarshalText returns the form in a stored configuration: base64 of one big-endian entry for each feeder.
+// If any feeder has a custom ID, the text begins with customIDsPrefix, and each entry has the last field.
 //
-//	site (2 bytes) | point (1) | priority (1) | nominal kW (3)
+//	site (2 bytes) | point (1) | priority (1) | nominal kW (3) | custom ID (8)
 func (t FeederTable) MarshalText() ([]byte, error) {
+	var text []byte
+	hasCustomIDs := t.hasCustomIDs()
+	if hasCustomIDs {
+		text = []byte(customIDsPrefix)
+	}
 	entries := make([]byte, 0, len(t)*encodedFeederBytes)
 	for _, feeder := range t {
 		entries = append(binary.BigEndian.AppendUint16(entries, uint16(feeder.Site)), feeder.Point)
 		entries = binary.BigEndian.AppendUint32(entries, uint32(feeder.Priority)<<24|feeder.NominalKilowatts)
+		if hasCustomIDs {
+			entries = binary.BigEndian.AppendUint64(entries, uint64(feeder.CustomID))
+		}
 	}
-	return base64.StdEncoding.AppendEncode(nil, entries), nil
+	return base64.StdEncoding.AppendEncode(text, entries), nil
 }
 
 // UnmarshalText is the inverse of MarshalText. Cluster.Validate checks the values.
 func (t *FeederTable) UnmarshalText(text []byte) error {
-	entries, err := base64.StdEncoding.AppendDecode(nil, text)
-	if err != nil || len(entries)%encodedFeederBytes != 0 {
-		return fmt.Errorf("feeder table=%.40q, expected base64 of %d-byte entries", text, encodedFeederBytes)
+	entryBytes := encodedFeederBytes
+	encoded, hasCustomIDs := bytes.CutPrefix(text, []byte(customIDsPrefix))
+	if hasCustomIDs {
+		entryBytes += encodedFeederIDBytes
+	}
+	entries, err := base64.StdEncoding.AppendDecode(nil, encoded)
+	if err != nil || len(entries)%entryBytes != 0 {
+		return fmt.Errorf("feeder table=%.40q, expected base64 of %d-byte entries", text, entryBytes)
 	}
 	*t = nil
-	for entry := range slices.Chunk(entries, encodedFeederBytes) {
-		*t = append(*t, Feeder{
+	for entry := range slices.Chunk(entries, entryBytes) {
+		feeder := Feeder{
 			Site: NodeID(binary.BigEndian.Uint16(entry)), Point: entry[2], Priority: entry[3],
 			NominalKilowatts: binary.BigEndian.Uint32(entry[3:]) & (1<<24 - 1),
-		})
+		}
+		if hasCustomIDs {
+			feeder.CustomID = FeederID(binary.BigEndian.Uint64(entry[encodedFeederBytes:]))
+		}
+		*t = append(*t, feeder)
 	}
 	return nil
 }
