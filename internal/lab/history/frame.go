@@ -17,7 +17,7 @@ import (
 // The header and the trailer are JSON. A block is compressed with Zstandard.
 const (
 	magic         = "GPHISTORY"
-	formatVersion = 6
+	formatVersion = 7
 
 	frameHeader  = 'H'
 	frameBlock   = 'B'

@@ -35,6 +35,8 @@ type Header struct {
 	ClockDriftPPM float64 `json:"clock_drift_ppm,omitempty"`
 	// HasSlowLinks is true if some link is slower than declared. Its datagrams are late for the schedule.
 	HasSlowLinks bool `json:"has_slow_links"`
+	// HasHostStalls is set if the run records KindHostStall: on real hosts, or with simulated host delays.
+	HasHostStalls bool `json:"has_host_stalls,omitempty"`
 	// ClockTolerance bounds the error between the times of two controllers'
 	// records. It is 0 on one host.
 	ClockTolerance time.Duration `json:"clock_tolerance_ns"`

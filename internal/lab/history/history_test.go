@@ -134,7 +134,7 @@ func TestUnusableFilesAreExplained(t *testing.T) {
 	newer[len(magic)]++
 	for expected, content := range map[string][]byte{
 		"not a gridpact history":       []byte("slot,state,setpoint_kw\n"),
-		"version=7, expected 6 to 6":   newer,
+		"version=8, expected 7 to 7":   newer,
 		"data follows the trailer":     append(slices.Clone(file), 0),
 		"controller=5, expected":       encodeHistory(t, newTestHeader(), listDecisions(1, testSize, 0), Resources{}),
 		"links.indexes[4]=1, expected": encodeHistory(t, &Header{Cluster: newTestHeader().Cluster, Links: &LinkClasses{Profiles: make([]linkmodel.Profile, 1), Indexes: []int{0, 0, 0, 0, 1}}}, nil, Resources{}),

@@ -18,6 +18,7 @@ var kindNames = [kindCount]string{
 	KindProposalRefused: "proposal_refused", KindCommandSucceeded: "command_succeeded", KindRequestConfirmed: "request_confirmed",
 	KindConfigurationRequested: "configuration_requested", KindConfigurationCommitted: "configuration_committed", KindConfigurationChanged: "configuration_changed",
 	KindRequestProtected: "request_protected", KindFeederCommand: "feeder_command", KindFeederState: "feeder_state",
+	KindHostStall: "host_stall",
 }
 
 var faultNames = [FaultLimit]string{

@@ -12,6 +12,9 @@ import (
 // Resolution is the precision with which times are stored and checked.
 const Resolution = time.Microsecond
 
+// MinStallDuration is the host delay from which a controller counts as disturbed by its host.
+const MinStallDuration = 20 * time.Millisecond
+
 // Kind selects the fields of a Record. The values are part of the file format.
 type Kind uint8
 
@@ -68,7 +71,7 @@ const (
 	KindCommandRequested
 	// KindLinkChanged: the controller's real link has the limits Link from At on.
 	KindLinkChanged
-	// KindProposalRefused: the controller could not deliver a client's proposal for Slot.
+	// KindProposalRefused: the controller could not deliver a client's proposal for Slot; see NewRefusalRecord.
 	KindProposalRefused
 	// KindCommandSucceeded: the controller told its client that the decision of Slot reflects a command; see NewCommandSuccessRecord.
 	KindCommandSucceeded
@@ -88,6 +91,8 @@ const (
 	// KindFeederState: from At on, Feeder is the state of the equipment. Formats before 6 lack it. Until is model.Never
 	// while the controller cannot act on the site's feeders, because its gateway is silent or it lacks its inhibits.
 	KindFeederState
+	// KindHostStall: the host delays the controller; see NewHostStallRecord. Formats before 7 lack it.
+	KindHostStall
 
 	kindCount
 )
@@ -145,7 +150,7 @@ type Traffic struct {
 	// queue or the budget. Datagrams to a dead controller do not count.
 	LostDatagrams uint32 `json:"lost_datagrams"`
 	// HostDelay is the longest delay that a real host added: a late timer or
-	// datagram, or an fsync. It is 0 in the simulator.
+	// datagram, or an fsync. The simulator has only the delays that its scenario models.
 	HostDelay time.Duration `json:"host_delay_ns"`
 	// QueueDelay is the longest time that a datagram spent in the egress or in the ingress. Formats 2 and 3 lack it.
 	QueueDelay time.Duration `json:"queue_delay_ns"`
@@ -265,6 +270,19 @@ func NewProposalRecord(request *model.ProposalRequest, firstSlot, lastSlot model
 		record.Until = model.Never
 	}
 	return record
+}
+
+// NewRefusalRecord returns a KindProposalRefused record without At and Controller. The client's request stands for
+// slotCount slots, unless it writes again. Formats before 7 lack kilowatts and slotCount.
+func NewRefusalRecord(slot model.Slot, kilowatts uint32, slotCount int64) Record {
+	proposal := model.Proposal{Kilowatts: kilowatts, Present: true}
+	return Record{Kind: KindProposalRefused, Slot: slot, SlotCount: slotCount, Decision: model.Decision{Proposal: proposal}}
+}
+
+// NewHostStallRecord returns the KindHostStall record, without At, of a delay of at least MinStallDuration.
+// The simulator records each stall at its start. A real host records only the first of each slot, at its end.
+func NewHostStallRecord(controller model.NodeID, end, delay time.Duration) Record {
+	return Record{Kind: KindHostStall, Controller: controller, Until: end, Traffic: Traffic{HostDelay: delay}}
 }
 
 // NewCommandRecord returns the KindCommandRequested record of a command, without At and Controller.

@@ -46,6 +46,11 @@ func (r *recorder) getTraffic(slot model.Slot) *history.Traffic {
 
 func (r *recorder) observeHostDelay(now model.Instant, delay time.Duration) {
 	traffic := r.getTraffic(model.GetSlot(now.Wall))
+	if delay >= history.MinStallDuration && traffic.HostDelay < history.MinStallDuration {
+		stall := history.NewHostStallRecord(r.id, now.Wall, delay)
+		stall.At = now.Wall
+		r.batch = append(r.batch, stall)
+	}
 	traffic.HostDelay = max(traffic.HostDelay, delay)
 }
 

@@ -174,7 +174,7 @@ func (p *proposer) submitRequest(ctx context.Context, slot model.Slot, proposal 
 	confirmed, err := member.api.SetProposal(ctx, int64(proposal.Kilowatts), p.settings.GetSlotCount())
 	if err != nil {
 		if reply, isReply := errors.AsType[*client.Error](err); isReply && reply.StatusCode == http.StatusServiceUnavailable {
-			member.addRecord(history.Record{Kind: history.KindProposalRefused, Slot: slot})
+			member.addRecord(history.NewRefusalRecord(slot, proposal.Kilowatts, p.settings.GetRefusedSlotCount()))
 			p.countRequest(&p.refusedCount, slot, proposal)
 		}
 		return

@@ -118,6 +118,7 @@ func (o *Options) openRecorder(source *scenario.Scenario, cluster *localCluster)
 	header := history.Header{
 		Name: source.Name, Seed: source.Seed, Cluster: cluster.cluster, SlotCount: int64(source.Slots),
 		Links: history.NewLinkClasses(source.ListLinkProfiles()), HasSlowLinks: source.HasSlowLinks() || o.hasHosts(),
+		HasHostStalls: true,
 	}
 	for _, change := range cluster.changes {
 		header.Changes = append(header.Changes, change.Cluster)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/webpage"
 )
 
@@ -35,7 +36,7 @@ func (r *SlotResult) getCause() webpage.Cause {
 	if r.LostDatagrams > 0 {
 		details = append(details, webpage.FormatCount(r.LostDatagrams, "datagram")+" lost")
 	}
-	if r.host.maxDelay >= notableHostDelay {
+	if r.host.maxDelay >= history.MinStallDuration {
 		details = append(details, "the host ran up to "+webpage.FormatDuration(r.host.maxDelay)+" late")
 	}
 	cause.Detail = strings.Join(details, "; ")

@@ -33,8 +33,10 @@ type controller struct {
 	restartedAt                 time.Duration
 	awaitsDecision, awaitsLease bool
 
-	// appliedSlot is the newest slot that any of its processes has applied.
-	appliedSlot   model.Slot
+	// decidedSlot and appliedSlot are the newest slots that any of its processes has decided and applied.
+	decidedSlot, appliedSlot model.Slot
+	// stalledUntil is the end of its last host stall.
+	stalledUntil  time.Duration
 	budgetPerSlot uint32
 
 	proposalSlot      model.Slot
@@ -49,6 +51,7 @@ func (m *meter) updateController(record *history.Record) {
 	controller := &m.controllers[record.Controller]
 	switch record.Kind {
 	case history.KindDecided:
+		controller.decidedSlot = max(controller.decidedSlot, record.Slot)
 		if record.Slot >= model.GetSlot(record.At)-1 {
 			controller.endWait(&controller.awaitsDecision, &m.recovery.RestartToDecision, record.At)
 		}

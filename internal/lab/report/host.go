@@ -6,9 +6,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// notableHostDelay is the host delay from which a controller's host counts as late in a slot.
-const notableHostDelay = 20 * time.Millisecond
-
 // HostDelay summarizes the longest delay that the host added to each healthy controller in each slot.
 type HostDelay struct {
 	Mean Milliseconds `json:"mean"`

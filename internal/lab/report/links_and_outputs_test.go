@@ -105,7 +105,7 @@ func TestLinkClassesHaveTheirOwnResultsAndBudgets(t *testing.T) {
 // Each fixture is a simulation by the last release that wrote its format: 7 controllers, one of which restarts.
 // From format 3 on they also have standing requests and a release. In format 5, the output rises during an outage.
 func TestOldHistoryFormatsGiveTheirOriginalResults(t *testing.T) {
-	for format, unverifiableCount := range map[string]int64{"format2": 0, "format3": 0, "format4": 0, "format5": 1} {
+	for format, unverifiableCount := range map[string]int64{"format2": 0, "format3": 0, "format4": 0, "format5": 1, "format6": 0} {
 		t.Run(format, func(t *testing.T) { compareWithOriginalResults(t, "testdata/"+format, unverifiableCount) })
 	}
 }

@@ -59,6 +59,12 @@ type meter struct {
 
 	// waitingRecords holds the records of slots that have not ended, by slot modulo its length.
 	waitingRecords [maxLeadSlots][]history.Record
+	// waitingUninformed holds openSlot.uninformed for the same slots.
+	waitingUninformed [maxLeadSlots]*bitset.BitSet
+	// newestAppliedSlot is the newest slot that any controller has applied.
+	newestAppliedSlot model.Slot
+	// disturbed holds the controllers that have had a host stall in the present slot before they applied it.
+	disturbed *bitset.BitSet
 	// open holds consecutive ended slots, and rows the final results before them.
 	open []*openSlot
 	rows []SlotResult
@@ -71,6 +77,7 @@ func newMeter(header *history.Header, onSlot func(SlotResult)) *meter {
 	created := &meter{header: header, links: header.GetLinkClasses(), onSlot: onSlot, controllers: make([]controller, size), outputs: newOutputMeter(size)}
 	created.epochs, created.changes = check.NewEpochTable(header), slices.Repeat([]Change{{InForceMs: never}}, len(header.Changes))
 	created.shed.requests = make([][]standingRequest, size)
+	created.disturbed = bitset.New(uint(size))
 	created.faults.targets = make([]faultTarget, size)
 	for id := range model.NodeID(size) {
 		created.controllers[id].budgetPerSlot = uint32(created.links.GetProfile(id).BudgetPerSlot)
@@ -115,6 +122,8 @@ func (m *meter) addRecord(record *history.Record) {
 		}
 	case history.KindConfigurationRequested, history.KindConfigurationCommitted, history.KindConfigurationChanged:
 		m.addConfigurationRecord(record)
+	case history.KindHostStall:
+		m.addStall(record)
 	case history.KindMeasurementStarted:
 		m.firstSlot = record.Slot
 	case history.KindProposed, history.KindProposalRefused, history.KindDecided, history.KindKnown, history.KindApplied, history.KindCounts, history.KindTraffic, history.KindStealTime:
@@ -126,17 +135,6 @@ func (m *meter) addRecord(record *history.Record) {
 		}
 	default:
 	}
-}
-
-// addAction credits an applied slot to the earlier ones that the controller skipped.
-func (m *meter) addAction(record *history.Record) {
-	controller := &m.controllers[record.Controller]
-	for index := len(m.open) - 1; index >= 0 && m.open[index].result.Slot > controller.appliedSlot; index-- {
-		if slot := m.open[index]; slot.result.Slot < record.Slot {
-			slot.addArrival(record, &slot.action)
-		}
-	}
-	controller.appliedSlot = max(controller.appliedSlot, record.Slot)
 }
 
 func (m *meter) findOpenSlot(slot model.Slot) *openSlot {
@@ -156,6 +154,7 @@ func (m *meter) advanceTime(now time.Duration) {
 		// The first record, or a jump of the host clock, after which the open slots are not consecutive.
 		m.closeSlots(0)
 		m.presentSlot, m.waitingRecords = target, [maxLeadSlots][]history.Record{}
+		clear(m.waitingUninformed[:])
 	}
 	for m.presentSlot < target {
 		m.endSlot()
@@ -164,7 +163,7 @@ func (m *meter) advanceTime(now time.Duration) {
 			m.onSlot(slot.getResult())
 		}
 		if slot := m.findOpenSlot(m.presentSlot - minOpenSlots); slot != nil {
-			slot.closeCounts()
+			slot.closeDetails()
 		}
 		m.closeSlots(maxOpenSlots)
 	}
@@ -199,6 +198,10 @@ func (m *meter) endSlot() {
 		slot.result.ValidMs, slot.result.MismatchMs = convertDuration(validTime), convertDuration(mismatchTime)
 		slot.result.sampledKilowatts, slot.result.faultCounts = m.outputSample.kilowatts, peakCounts
 		slot.result.followsCommand = m.presentSlot <= m.commandSlot+1
+		slot.uninformed = m.waitingUninformed[m.presentSlot%maxLeadSlots]
+		if m.header.HasHostStalls {
+			slot.undisturbed = newUndisturbedProgress(healthy.Difference(m.disturbed), m.outputs.validTimes)
+		}
 		m.open = append(m.open, slot)
 		for index := range *waiting {
 			m.addSlotRecord(slot, &(*waiting)[index])
@@ -209,6 +212,7 @@ func (m *meter) endSlot() {
 	}
 	clear(m.outputs.validTimes)
 	*waiting, m.repairAt = (*waiting)[:0], 0
+	m.waitingUninformed[m.presentSlot%maxLeadSlots], m.disturbed = nil, m.listStalledControllers(m.presentSlot+1)
 }
 
 // closeSlots turns the oldest slots into rows: those that are final, and as many as exceed limit.
@@ -245,7 +249,7 @@ func (m *meter) addSlotRecord(slot *openSlot, record *history.Record) {
 		}
 		slot.addDecision(record)
 	case history.KindApplied:
-		slot.addArrival(record, &slot.action)
+		slot.addAction(record)
 		// A certificate can name a later boundary, although it arrived within the slot.
 		if record.At <= (record.Slot+1).GetStart()+check.TimingError+m.header.ClockTolerance {
 			slot.unapplied.Clear(uint(record.Controller))

@@ -33,7 +33,11 @@ type openSlot struct {
 	levels  []levelProgress
 	// action follows the healthy controllers until they have applied this slot or a later one.
 	action levelProgress
-	links  *history.LinkClasses
+	// uninformed holds the controllers that lacked the decision at the first application. It is nil before that.
+	uninformed *bitset.BitSet
+	// undisturbed is nil in a run without host delays, and once the slot's details are closed.
+	undisturbed *undisturbedProgress
+	links       *history.LinkClasses
 	// counts is nil once no total can arrive any more.
 	counts *countMeter
 	// timelyMarkCount counts the healthy controllers that held depth 1 by the slot's end.
@@ -63,11 +67,18 @@ func (s *openSlot) getClass(id model.NodeID) *classProgress {
 	return &s.result.classes[s.links.Indexes[id]]
 }
 
-// closeCounts frees the sums of each controller.
-func (s *openSlot) closeCounts() {
+// closeDetails frees the values of each controller, and keeps what they have yielded so far.
+func (s *openSlot) closeDetails() {
+	s.setDetails(&s.result)
+	s.counts, s.undisturbed = nil, nil
+}
+
+func (s *openSlot) setDetails(result *SlotResult) {
 	if s.counts != nil {
-		s.counts.setResult(&s.result)
-		s.counts = nil
+		s.counts.setResult(result)
+	}
+	if s.undisturbed != nil {
+		result.undisturbed = s.undisturbed.getSample(result.Decision.Present, s.uninformed)
 	}
 }
 
@@ -92,15 +103,27 @@ func (s *openSlot) addProposal(record *history.Record, isStanding bool) {
 }
 
 // addArrival returns false unless the controller is healthy and lacked the level.
-func (s *openSlot) addArrival(record *history.Record, progress *levelProgress) bool {
-	if !progress.waiting.Test(uint(record.Controller)) {
+func (p *levelProgress) addArrival(id model.NodeID, latency time.Duration) bool {
+	if !p.waiting.Test(uint(id)) {
 		return false
 	}
-	progress.waiting.Clear(uint(record.Controller))
-	if latency := record.At - s.result.Slot.GetStart(); !progress.hasArrival || latency >= progress.latency {
-		progress.latency, progress.lastController, progress.hasArrival = latency, record.Controller, true
+	p.waiting.Clear(uint(id))
+	if !p.hasArrival || latency >= p.latency {
+		p.latency, p.lastController, p.hasArrival = latency, id, true
 	}
 	return true
+}
+
+func (s *openSlot) addArrival(record *history.Record, progress *levelProgress) bool {
+	return progress.addArrival(record.Controller, record.At-s.result.Slot.GetStart())
+}
+
+// addAction takes the application of this slot or a later one.
+func (s *openSlot) addAction(record *history.Record) {
+	s.addArrival(record, &s.action)
+	if s.undisturbed != nil {
+		s.undisturbed.addAction(record.Controller, record.At-s.result.Slot.GetStart())
+	}
 }
 
 func (s *openSlot) addDecision(record *history.Record) {
@@ -117,6 +140,9 @@ func (s *openSlot) addDecision(record *history.Record) {
 	}
 	if record.At <= record.Slot.GetStart()+model.DecisionDeadline {
 		s.overdue.Clear(uint(record.Controller))
+		if s.undisturbed != nil {
+			s.undisturbed.timely.Set(uint(record.Controller))
+		}
 	}
 	if s.addArrival(record, &s.levels[0]) {
 		class := s.getClass(record.Controller)
@@ -148,7 +174,7 @@ func (s *openSlot) addTraffic(record *history.Record, budgetPerSlot uint32) {
 	if s.healthy.Test(uint(record.Controller)) {
 		result.host.addDelay(traffic.HostDelay)
 	}
-	if traffic.HostDelay >= notableHostDelay {
+	if traffic.HostDelay >= history.MinStallDuration {
 		s.overdue.Clear(uint(record.Controller))
 	}
 	load := int64(max(traffic.SentDatagrams, traffic.IngressDatagrams))
@@ -167,6 +193,9 @@ func (s *openSlot) stopWaitingForController(id model.NodeID) {
 	}
 	s.survivors.Clear(uint(id))
 	s.action.waiting.Clear(uint(id))
+	if s.undisturbed != nil {
+		s.undisturbed.action.waiting.Clear(uint(id))
+	}
 	for _, level := range s.levels {
 		level.waiting.Clear(uint(id))
 	}
@@ -187,9 +216,8 @@ func isBelow(decision, proposal model.Proposal) bool {
 
 func (s *openSlot) getResult() SlotResult {
 	result := s.result
-	if s.counts != nil {
-		s.counts.setResult(&result)
-	}
+	s.setDetails(&result)
+	result.isUninformed = s.uninformed != nil && s.healthy.IntersectionCardinality(s.uninformed) > 0
 	result.ActionMs, result.hasActionSample = s.action.getLatency(), s.action.hasSample() || result.HealthyCount == 0
 	result.DecisionMs, result.LastController = s.levels[0].getLatency(), s.levels[0].lastController
 	if undecidedID, exists := s.levels[0].waiting.NextSet(0); exists {

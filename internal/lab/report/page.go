@@ -34,10 +34,10 @@ func (m *meter) newPage(summary *Summary, rows []SlotResult) *htmlreport.Report 
 		Content: webpage.Content{
 			Title: summary.Name, Subtitle: summary.describeRun(), Timeline: timeline, Figures: listPageFigures(summary, rows, &timeline),
 			Notices: []webpage.Notice{{Level: levelsByVerdict[summary.Verdict], Title: headline + ".", Text: strings.ToUpper(evidence[:1]) + evidence[1:] + "."}},
-			Tables: append([]webpage.Table{
+			Tables: slices.Concat([]webpage.Table{
 				newMissTable(&timeline), newSlowSlotTable(rows), newRecoveryTable(summary, m.faults.episodes, rows), newFaultTable(m.faults.episodes, m.firstSlot, rows),
 				problems, newLinkTable(summary.LinkClasses, rows),
-			}, listChangeTables(summary.Changes)...),
+			}, listUndisturbedTables(summary), listChangeTables(summary.Changes)),
 		},
 	}
 }
@@ -57,6 +57,10 @@ func listPageFigures(summary *Summary, rows []SlotResult, timeline *webpage.Time
 	if summary.RequestRises == 0 {
 		shedding.Value, shedding.Note = "no rise of a proposal", "orders are not timed here"
 	}
+	action := newLatencyFigure("Outputs changed, p99.9", summary.ActionMs, summary.OutputChanges, "change")
+	if summary.OutputChanges > 0 {
+		action.Note += fmt.Sprintf("; %s began before a healthy controller had the decision", webpage.FormatNumber(summary.UninformedChanges))
+	}
 	return []webpage.Figure{
 		onTime,
 		{
@@ -65,7 +69,7 @@ func listPageFigures(summary *Summary, rows []SlotResult, timeline *webpage.Time
 		},
 		newLongestMissRunFigure(summary, timeline),
 		shedding,
-		newLatencyFigure("Outputs changed, p99.9", summary.ActionMs, summary.OutputChanges, "change"),
+		action,
 		{
 			Label: "Known to depth " + formatDepths(timeline), Value: webpage.FormatFraction(summary.KnownFraction),
 			Note: webpage.FormatFraction(summary.AppliedFraction) + " applied at the slot's end",

@@ -12,7 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
-// standingRequest is a controller's accepted request, which stands from firstSlot until before endSlot.
+// standingRequest is a client's request, accepted or refused, which stands from firstSlot until before endSlot.
 type standingRequest struct {
 	kilowatts          uint32
 	firstSlot, endSlot model.Slot
@@ -27,6 +27,8 @@ type requestRise struct {
 	waiting *bitset.BitSet
 	// latency is that of the last one to apply it, and interruptedWait the longest wait that a fault has ended.
 	latency, interruptedWait Milliseconds
+	// isUndisturbed is set if the rise leaves out each controller that has a host stall while it waits.
+	isUndisturbed bool
 }
 
 // shedMeter measures shed_ms. It takes the requests from the clients' records, so that a request counts although the engine never offers it.
@@ -36,8 +38,9 @@ type shedMeter struct {
 	// confirmedKilowatts is the confirmed request of the previous slot.
 	confirmedKilowatts uint32
 	rises              []*requestRise
-	samples            []Milliseconds
-	newestImpliedSlot  model.Slot
+	// samples holds the results of the rises, and undisturbedSamples those of the ones with isUndisturbed.
+	samples, undisturbedSamples []Milliseconds
+	newestImpliedSlot           model.Slot
 }
 
 // getRequestSlot returns the slot from which a KindRequested record counts. Under a stride, that includes the wait for the next instance.
@@ -56,11 +59,21 @@ func (m *shedMeter) stopWaitingForControllers(ids []model.NodeID) {
 	}
 }
 
+func (m *shedMeter) addStall(id model.NodeID) {
+	for _, rise := range m.rises {
+		// The wait of an unserved controller has ended with the request.
+		if rise.isUndisturbed && rise.endSlot == 0 {
+			rise.waiting.Clear(uint(id))
+		}
+	}
+}
+
 func (m *shedMeter) addRecord(record *history.Record) {
 	id := record.Controller
 	switch {
 	// The KindProposed records show the requests of a second source.
-	case record.Kind == history.KindRequested && record.SourceIndex == 0:
+	case record.Kind == history.KindRequested && record.SourceIndex == 0,
+		record.Kind == history.KindProposalRefused && record.SlotCount > 1:
 		m.requests[id] = append(m.requests[id], standingRequest{record.Decision.Kilowatts, m.getRequestSlot(record), record.Slot + model.Slot(record.SlotCount)})
 	case record.Kind == history.KindDecided && record.Decision.IsImplied():
 		m.newestImpliedSlot = max(m.newestImpliedSlot, record.Slot)
@@ -107,7 +120,7 @@ func (r *requestRise) getSample() Milliseconds {
 }
 
 // endSlot reports whether the confirmed request has risen in the slot. records holds the slot's KindProposed
-// records, which are the only ones of a workload of one-slot proposals.
+// records, which are the only ones of a workload of one-slot proposals, and its KindProposalRefused records.
 func (m *shedMeter) endSlot(slot model.Slot, epoch *check.Epoch, healthy *bitset.BitSet, records []history.Record) (hasRisen bool) {
 	levels := make([]uint32, len(m.requests))
 	for id, requests := range m.requests {
@@ -119,7 +132,9 @@ func (m *shedMeter) endSlot(slot model.Slot, epoch *check.Epoch, healthy *bitset
 		}
 	}
 	for index := range records {
-		if record := &records[index]; record.Kind == history.KindProposed && healthy.Test(uint(record.Controller)) {
+		record := &records[index]
+		isRequest := record.Kind == history.KindProposed || record.Kind == history.KindProposalRefused
+		if isRequest && healthy.Test(uint(record.Controller)) {
 			levels[record.Controller] = max(levels[record.Controller], record.Decision.Kilowatts)
 		}
 	}
@@ -148,7 +163,13 @@ func (m *shedMeter) closeRises(isFinal func(*requestRise) bool) {
 		if !isFinal(rise) {
 			return false
 		}
-		m.samples = append(m.samples, rise.getSample())
+		sample := rise.getSample()
+		if !rise.isUndisturbed {
+			m.samples = append(m.samples, sample)
+		} else if sample > 0 {
+			// With a sample of 0, every controller has stalled.
+			m.undisturbedSamples = append(m.undisturbedSamples, sample)
+		}
 		return true
 	})
 }
@@ -159,14 +180,25 @@ func (m *meter) measureShedding(healthy *bitset.BitSet, records []history.Record
 	if !shed.endSlot(m.presentSlot, epoch, healthy, records) || !m.header.IsMeasured(m.firstSlot, m.presentSlot) || shed.confirmedKilowatts <= m.getDecidedOutput() {
 		return
 	}
-	rise := &requestRise{kilowatts: shed.confirmedKilowatts, slot: m.presentSlot, waiting: healthy.Clone()}
+	shed.startRise(m.presentSlot, healthy.Clone(), records)
+	if m.header.HasHostStalls {
+		rise := shed.startRise(m.presentSlot, healthy.Difference(m.disturbed), records)
+		rise.isUndisturbed = true
+		// A controller can have stalled after it applied this slot with a lower output.
+		rise.waiting.InPlaceDifference(m.listStalledControllers(m.presentSlot))
+	}
+}
+
+// startRise takes the records of slot, and owns waiting.
+func (m *shedMeter) startRise(slot model.Slot, waiting *bitset.BitSet, records []history.Record) *requestRise {
+	rise := &requestRise{kilowatts: m.confirmedKilowatts, slot: slot, waiting: waiting}
 	for index := range records {
-		// A controller whose clock is ahead applies a slot before its end.
 		if records[index].Kind == history.KindApplied {
 			rise.addRecord(&records[index])
 		}
 	}
-	shed.rises = append(shed.rises, rise)
+	m.rises = append(m.rises, rise)
+	return rise
 }
 
 // getDecidedOutput returns the output of the newest slot that has ended and has one.

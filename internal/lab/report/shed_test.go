@@ -21,6 +21,13 @@ func TestShedTimeFollowsTheClientsRequests(t *testing.T) {
 		request.Controller, request.At = id, getTime(targetIndex, -100*ms)
 		r.Add(request)
 	}
+	addRefusals := func(r *run, count int, slotCount int64) {
+		for index := targetIndex; index < targetIndex+count; index++ {
+			refusal := history.NewRefusalRecord(historytest.FirstSlot+model.Slot(index), unservedKilowatts, slotCount)
+			refusal.Controller, refusal.At = subjectID, getTime(index, -100*ms)
+			r.Add(refusal)
+		}
+	}
 	for _, test := range []struct {
 		name        string
 		alter       func(*run)
@@ -41,6 +48,9 @@ func TestShedTimeFollowsTheClientsRequests(t *testing.T) {
 			r.AddFault(history.FaultPause, 0, getTime(targetIndex+8, 0), model.Never)
 		}, 500},
 		{"cut short by the run's end", func(r *run) { addRequest(r, subjectID, unservedKilowatts, 100) }, never},
+		{"refused in each slot", func(r *run) { addRefusals(r, 6, 1) }, 1500},
+		{"refused once, and not repeated", func(r *run) { addRefusals(r, 1, 6) }, 1500},
+		{"refused until the run's end", func(r *run) { addRefusals(r, 1, 100) }, never},
 		{"unhealthy requester", func(r *run) {
 			addRequest(r, subjectID, unservedKilowatts, 100)
 			r.AddFault(history.FaultIsolate, subjectID, getTime(targetIndex, 0), model.Never)
@@ -68,7 +78,7 @@ func TestSummaryHasTheKeysThatScriptsUse(t *testing.T) {
 		t.Fatalf("summary.json=%s error=%v, expected a JSON object", &encoded, err)
 	}
 	for key := range strings.FieldsSeq(`slots violations slots_without_proposal on_time_fraction longest_miss_run decision_ms known_ms known_fraction
-		applied_fraction action_ms shed_ms link_classes counted_fraction counted_survivors_fraction valid_fraction output_mismatch_ms highest_fraction
+		applied_fraction uninformed_changes action_ms shed_ms link_classes counted_fraction counted_survivors_fraction valid_fraction output_mismatch_ms highest_fraction
 		healthy_excluded_slots rounds_max hops_max datagrams_per_slot bytes_per_slot calls_per_slot busiest_link_datagrams udp_datagrams_total
 		cpu_cores memory_mb_per_controller`) {
 		if _, exists := decoded[key]; !exists {

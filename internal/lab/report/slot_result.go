@@ -46,7 +46,10 @@ type SlotResult struct {
 	BusiestLinkDatagrams                           int64
 	BusiestController                              model.NodeID
 
-	host hostSample
+	host        hostSample
+	undisturbed undisturbedSample
+	// isUninformed is set if a healthy controller lacked the decision when the first controller applied it.
+	isUninformed bool
 	// sampledKilowatts is that of the slot's outputSample, and faultCounts holds the peaks during the slot.
 	sampledKilowatts *int64
 	faultCounts      faultCounts

@@ -42,12 +42,16 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 		summary.HealthyExcludedSlots += countFlag(row.HealthyExcluded)
 		summary.OverBudgetSlots += countFlag(row.OverBudget)
 		summary.OutputChanges += countFlag(row.ChangesOutput)
+		summary.UninformedChanges += countFlag(row.ChangesOutput && row.isUninformed)
 		summary.RoundsMax, summary.HopsMax = max(summary.RoundsMax, row.Rounds), max(summary.HopsMax, row.Hops)
 		summary.BusiestLinkDatagrams = max(summary.BusiestLinkDatagrams, row.BusiestLinkDatagrams)
 	}
 	if !m.header.Simulated {
 		summary.HostDelayMs, summary.StealCores = summarizeHostDelay(rows), summarizeStealTime(rows)
 		summary.UndelayedLateSlots = new(countUndelayedLateSlots(rows))
+	}
+	if m.header.HasHostStalls {
+		summary.Undisturbed = summarizeUndisturbed(rows, m.shed.undisturbedSamples)
 	}
 	summary.setFractions(rows)
 	return summary

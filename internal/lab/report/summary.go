@@ -63,6 +63,7 @@ type Summary struct {
 	KnownMs                  map[string]Percentiles `json:"known_ms"`
 	ActionMs                 Percentiles            `json:"action_ms"`
 	OutputChanges            int64                  `json:"output_changes"`
+	UninformedChanges        int64                  `json:"uninformed_changes"`
 	ShedMs                   Percentiles            `json:"shed_ms"`
 	RequestRises             int64                  `json:"request_rises"`
 	KnownFraction            float64                `json:"known_fraction"`
@@ -89,6 +90,8 @@ type Summary struct {
 	Feeders                  *FeederSummary         `json:"feeders,omitempty"`
 	UnexpectedExits          int64                  `json:"unexpected_exits"`
 	ClockToleranceMs         Milliseconds           `json:"clock_tolerance_ms"`
+	// Undisturbed is nil for a run without host delays.
+	Undisturbed *Undisturbed `json:"undisturbed,omitempty"`
 	history.Resources
 	// The following are nil for a simulation. StealCores is also nil if no launcher could read it.
 	HostDelayMs        *HostDelay  `json:"host_delay_ms,omitempty"`

@@ -51,7 +51,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 	}
 	addLine("slots", "%s known, %s applied, %s highest; %d dips, %d with a healthy controller counted out",
 		webpage.FormatFraction(s.KnownFraction), webpage.FormatFraction(s.AppliedFraction), webpage.FormatFraction(s.HighestFraction), s.SetpointDips, s.HealthyExcludedSlots)
-	addLine("action", "%v; %d changes", s.ActionMs, s.OutputChanges)
+	addLine("action", "%v; %d changes, %d uninformed", s.ActionMs, s.OutputChanges, s.UninformedChanges)
 	if s.RequestRises > 0 {
 		addLine("shed", "%v; %d rises", s.ShedMs, s.RequestRises)
 	}
@@ -65,6 +65,11 @@ func (s *Summary) WriteText(output io.Writer) error {
 			feeders.Openings, feeders.Closings, feeders.LongestOutageMs, feeders.StrandedKilowatts)
 	}
 	addLine("outputs", "%s valid; differed for %v, longest %v", webpage.FormatFraction(s.ValidFraction), s.OutputMismatchMs.Total, s.OutputMismatchMs.Longest)
+	if s.Undisturbed != nil {
+		for _, line := range s.Undisturbed.listTextLines(s.OutputChanges, s.RequestRises) {
+			addLine("undisturbed", "%s", line)
+		}
+	}
 	addLine("per slot", "%.0f datagrams (max %d), %.1f kB, %.0f calls, of which %.0f offers; busiest link %d datagrams, %d slots over budget",
 		s.DatagramsPerSlot.Mean, s.DatagramsPerSlot.Max, s.BytesPerSlot.Mean/1000, s.CallsPerSlot.Mean, s.OffersPerSlot.Mean, s.BusiestLinkDatagrams, s.OverBudgetSlots)
 	addLine("counts", "%s exact over all healthy controllers, %s over the survivors", webpage.FormatFraction(s.CountedFraction), webpage.FormatFraction(s.CountedSurvivorsFraction))

@@ -26,7 +26,7 @@ func Load(path string) (*Scenario, error) {
 }
 
 // Parse validates the content of a scenario file. path gives the default name,
-// and the directory against which proposals.path and feeders.path are resolved.
+// and the directory against which the paths in the file are resolved.
 func Parse(content []byte, path string) (*Scenario, error) {
 	scenario := New(0, 0, 0)
 	scenario.Name = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
@@ -41,6 +41,11 @@ func Parse(content []byte, path string) (*Scenario, error) {
 	if proposals := &scenario.Proposals; proposals.Pattern == PatternFile {
 		if err := proposals.readFile(resolvePath(path, proposals.Path), scenario.Controllers); err != nil {
 			return nil, fmt.Errorf("proposals.path: %w", err)
+		}
+	}
+	if trace := scenario.Simulator.HostTrace; trace != nil {
+		if err := trace.readFile(resolvePath(path, trace.Path)); err != nil {
+			return nil, fmt.Errorf("simulator.host_trace.path: %w", err)
 		}
 	}
 	if feeders := scenario.Feeders; feeders != nil && feeders.Path != "" {

@@ -116,6 +116,15 @@ func (p *Proposals) validate(controllerCount int) error {
 // stands at the controller, and withdraws it in a gap. Otherwise it submits each one.
 func (p *Proposals) IsStanding() bool { return p.Pattern == PatternStages }
 
+// GetRefusedSlotCount returns for how many slots a refused proposal stands unserved.
+// The client of a standing pattern repeats it in the next slot.
+func (p *Proposals) GetRefusedSlotCount() int64 {
+	if p.IsStanding() {
+		return 1
+	}
+	return p.GetSlotCount()
+}
+
 // GetSlotCount returns the number of slots for which each submitted proposal stands.
 func (p *Proposals) GetSlotCount() int64 {
 	if p.IsStanding() {

@@ -19,7 +19,7 @@ func (s *Scenario) Validate() error {
 		checkRange("the length of link_overrides", len(s.LinkOverrides), 0, model.MaxControllers),
 		checkRange("slots", s.Slots, 1, MaxSlots),
 		checkRange("simulator.clock_offset_ms", s.Simulator.ClockOffsetMs, 0, 1000),
-		checkRange("simulator.host_delay_ms", s.Simulator.HostDelayMs, 0, 100),
+		s.Simulator.validateHostDelays(),
 		s.Simulator.validateProcessors(),
 		checkRange("simulator.fsync_ms", s.Simulator.FsyncMs, 0, 1000),
 		checkRange("simulator.recovery_slots", s.Simulator.RecoverySlots, 0, s.Slots),

@@ -84,7 +84,7 @@ func (s *shard) submitProposal(host *controller, sourceIndex uint8, kilowatts ui
 			s.recordWrite(host, sourceIndex, history.NewProposalRecord(&request, first, last))
 		}
 	} else if errors.Is(err, model.ErrUndeliverable) {
-		s.recordRequest(host, history.Record{Kind: history.KindProposalRefused, Slot: model.GetSlot(s.now) + 1})
+		s.recordRequest(host, history.NewRefusalRecord(model.GetSlot(s.now)+1, kilowatts, settings.GetRefusedSlotCount()))
 	} else if cluster := &host.process.engine.GetConfiguration().Cluster; cluster.IsMember(host.id) && kilowatts <= cluster.GetProposalCap(host.id) &&
 		(!errors.Is(err, model.ErrRefused) || !s.scenario.BlocksSite(host.id)) {
 		s.failRun("controller=%d refused the proposal %+v: %v", host.id, request, err)

@@ -49,6 +49,7 @@ type process struct {
 	repeatedWakeCount int
 	// scheduledAt is the end of the last scheduling delay.
 	scheduledAt   time.Duration
+	stall         plannedStall
 	exitTime      *time.Duration
 	isPaused      bool
 	socketQueue   []packet

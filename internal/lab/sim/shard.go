@@ -54,7 +54,7 @@ func (s *shard) runEvents(end time.Duration) {
 		next = s.queue.pop()
 		s.now, s.usages = next.at, s.usages[:0]
 		target := &s.controllers[next.controller]
-		if s.scenario.Simulator.HostDelayMs > 0 && s.delayEvent(target, next) {
+		if s.scenario.Simulator.HasHostDelays() && s.delayEvent(target, next) {
 			continue
 		}
 		switch next.kind {

@@ -121,6 +121,7 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 	header := history.Header{
 		Name: source.Name, Seed: source.Seed, Cluster: cluster, Changes: files[1:], SlotCount: int64(source.Slots), Simulated: true, HasSlowLinks: source.HasSlowLinks(),
 		Links: history.NewLinkClasses(profiles), ClockOffset: scenario.ConvertMilliseconds(source.Simulator.ClockOffsetMs),
+		HasHostStalls: source.Simulator.HasHostDelays(),
 	}
 	for _, fault := range source.Faults {
 		header.ClockDriftPPM = max(header.ClockDriftPPM, math.Abs(fault.DriftPPM))

@@ -14,6 +14,7 @@ var releasedLayouts = map[byte]history.Layout{
 	3: {FieldCount: 28, KindCount: history.KindProposalRefused + 1, MigrateRecord: migrateFormat3Record},
 	4: {FieldCount: 37, KindCount: history.KindConfigurationChanged + 1},
 	5: {FieldCount: 37, KindCount: history.KindRequestConfirmed + 1},
+	6: {FieldCount: 47, KindCount: history.KindFeederState + 1},
 }
 
 // NewReader is history.NewReader for the current format and every released one.
