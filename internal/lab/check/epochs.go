@@ -126,12 +126,17 @@ func (c *Checker) getDepthLimit(mark *history.Record, file *model.Cluster) int {
 	return file.Depth
 }
 
-// exceedsMaxExcluded does not count the controllers in transition: those whose removal was requested, and added ones that had not been live before the marked slot.
+// isInTransition reports whether the removal of a controller was requested, or it was added and had not been live before slot.
+func (c *Checker) isInTransition(id model.NodeID, slot model.Slot) bool {
+	isJoining := !c.header.Cluster.IsMember(id) && slot.GetStart() < c.controllers[id].firstLeaseAt
+	return isJoining || c.epochs.IsRemovalRequested(id)
+}
+
+// exceedsMaxExcluded does not count the controllers in transition.
 func (c *Checker) exceedsMaxExcluded(mark *history.Record, maxExcluded int) bool {
 	excludedCount := len(mark.Excluded)
 	for index := 0; index < len(mark.Excluded) && excludedCount > maxExcluded; index++ {
-		id := mark.Excluded[index]
-		if isJoining := !c.header.Cluster.IsMember(id) && mark.Slot.GetStart() < c.controllers[id].firstLeaseAt; isJoining || c.epochs.IsRemovalRequested(id) {
+		if c.isInTransition(mark.Excluded[index], mark.Slot) {
 			excludedCount--
 		}
 	}

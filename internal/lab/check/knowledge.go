@@ -85,19 +85,24 @@ func (c *Checker) checkMark(mark *history.Record) {
 		return
 	}
 	required := &state.levels[mark.Depth-1]
-	if mark.At == c.now {
-		c.result.Coverage.Marks++
-		c.checkLiveHolders(mark, required)
-		c.checkRemovedLeases(mark)
-	} else {
-		c.result.Coverage.Unverifiable++
-	}
+	c.checkLeasesAtMark(mark, required)
 	if !required.isChecked || required.checkedEpoch != mark.Epoch || !slices.Equal(required.checkedExcluded, mark.Excluded) {
 		required.isChecked, required.checkedEpoch, required.checkedExcluded = true, mark.Epoch, mark.Excluded
 		c.checkIncludedHolders(mark, required)
 		c.observeMark(state, mark)
 	}
 	c.addLevel(mark, int(mark.Depth))
+}
+
+// checkLeasesAtMark compares a mark with the leases, which are known only for the present instant.
+func (c *Checker) checkLeasesAtMark(mark *history.Record, required *levelHolders) {
+	if mark.At != c.now {
+		c.result.Coverage.Unverifiable++
+		return
+	}
+	c.result.Coverage.Marks++
+	c.checkLiveHolders(mark, required)
+	c.checkRemovedLeases(mark)
 }
 
 // isLiveAtMark reports whether a controller's lease covers the mark's instant, beyond what the clocks leave uncertain.
@@ -148,7 +153,7 @@ func (c *Checker) reportMissingLevel(mark *history.Record, id model.NodeID, isRe
 		"controller %d marked depth %d at %s, but controller %d, %s, lacked level %d",
 		mark.Controller, mark.Depth, formatOffset(mark.At, slot), id, condition, requiredLevel)
 	c.addPendingViolation(id, mark.At, violation, func(event *history.Record) bool {
-		hasLevel := event.Kind == history.KindDecided && requiredLevel == 0 || event.Kind == history.KindKnown && event.Depth >= requiredLevel
+		hasLevel := event.Kind == history.KindDecided && requiredLevel == 0 || event.GetMarkedDepth() >= max(1, int(requiredLevel))
 		return hasLevel && event.Slot == slot || isRefutedByFencing && event.Kind == history.KindFenced
 	})
 }

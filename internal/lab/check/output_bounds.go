@@ -61,10 +61,13 @@ func (c *Checker) observeRecord(record *history.Record) {
 	}
 }
 
+// getMarkDelay counts the boundaries from the start of the marked slot until the mark.
+func getMarkDelay(mark *history.Record) int { return max(1, int(model.GetSlot(mark.At)-mark.Slot)+1) }
+
 // observeMark ignores the exclusions of a mark that the certificate of a newer slot has granted. That slot's own mark has the same exclusions.
 func (c *Checker) observeMark(state *slotState, mark *history.Record) {
 	if seen := &state.observation; seen.MarkDelay == 0 {
-		seen.MarkDelay = max(1, int(model.GetSlot(mark.At)-mark.Slot)+1)
+		seen.MarkDelay = getMarkDelay(mark)
 	}
 	if mark.Depth > 1 || mark.Slot < c.newestMarkedSlot {
 		return

@@ -45,6 +45,8 @@ func (v Violation) String() string {
 type Coverage struct {
 	Decisions int64 `json:"decisions"`
 	Marks     int64 `json:"marks"`
+	// ActionMarks are those of Marks that name no controller.
+	ActionMarks int64 `json:"action_marks"`
 	// RoundBoundSlots met the conditions of the round bound.
 	RoundBoundSlots int64 `json:"round_bound_slots"`
 	// ExactCountSlots had an in-band total, and the link records of all its counted controllers.

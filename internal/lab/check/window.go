@@ -40,6 +40,9 @@ type slotState struct {
 	// If hasOwnMark, alwaysExcluded holds the controllers that each mark by the slot's own certificate counts out.
 	hasOwnMark     bool
 	alwaysExcluded []model.NodeID
+	// lowestMissingCount and actionInstant are the lowest of the slot's action marks. They are nil and 0 without one.
+	lowestMissingCount *uint16
+	actionInstant      time.Duration
 	// feederWindow is the first that a controller applied for the slot, or nil.
 	feederWindow *model.FeederWindow
 }
@@ -104,6 +107,7 @@ func (c *Checker) startSlot(state *slotState) {
 		state.hasDisturbance = state.hasDisturbance || start < controller.disturbedUntil
 		state.hasClockFault = state.hasClockFault || start < controller.clock.faultUntil
 	}
+	c.expireMissingCountClaims(start - pendingViolationTimeout)
 	c.findListedAtStart(state)
 	if c.fleet != nil {
 		c.checkFeederSlot(state.slot)

@@ -28,7 +28,7 @@ const (
 	columnFirstField
 	columnCount = columnFirstField + fieldCount
 
-	fieldCount   = 47
+	fieldCount   = 48
 	excludedBit  = 1 << fieldCount
 	contextCount = int(kindCount) + model.MaxDepth + 1
 
@@ -72,7 +72,7 @@ func getFields(r *Record) fields {
 		int64(r.Epoch), int64(r.ClusterDigest), int64(r.ConfigurationHash), int64(r.ClockDriftPPM), int64(r.Traffic.QueueDelay / Resolution),
 		int64(r.SourceIndex), int64(r.Window.Offset), int64(r.Window.Count), int64(r.Feeder.Point), int64(r.Feeder.Command),
 		convertFlag(r.Feeder.IsOpen), convertFlag(r.Feeder.IsInhibited), convertFlag(r.Feeder.IsMetered),
-		int64(r.Feeder.Kilowatts), int64(r.Feeder.MeteredKilowatts),
+		int64(r.Feeder.Kilowatts), int64(r.Feeder.MeteredKilowatts), int64(r.MissingCount),
 	}
 }
 
@@ -102,6 +102,7 @@ func setFields(r *Record, f *fields) {
 		Point: uint8(f[40]), Command: model.FeederCommand(f[41]), IsOpen: f[42] != 0, IsInhibited: f[43] != 0,
 		IsMetered: f[44] != 0, Kilowatts: int32(f[45]), MeteredKilowatts: int32(f[46]),
 	}
+	r.MissingCount = uint16(f[47])
 }
 
 // predictor holds the values from which a record's differences count.

@@ -77,6 +77,7 @@ func drawRecord(t *rapid.T) Record {
 	record.Link = LinkLimits{BudgetPerSlot: rapid.Uint32().Draw(t, "budget"), RoundTrip: times.Draw(t, "round trip")}
 	record.Epoch, record.ClusterDigest = rapid.Uint32().Draw(t, "epoch"), rapid.Uint32().Draw(t, "digest")
 	record.ConfigurationHash, record.ClockDriftPPM = model.ConfigurationHash(rapid.Uint64().Draw(t, "hash")), rapid.Uint32().Draw(t, "drift")
+	record.MissingCount = rapid.Uint16().Draw(t, "missing count")
 	if record.Kind == KindKnown {
 		record.Depth = rapid.Uint8Range(1, model.MaxDepth).Draw(t, "depth")
 	}

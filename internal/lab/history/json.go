@@ -18,7 +18,7 @@ var kindNames = [kindCount]string{
 	KindProposalRefused: "proposal_refused", KindCommandSucceeded: "command_succeeded", KindRequestConfirmed: "request_confirmed",
 	KindConfigurationRequested: "configuration_requested", KindConfigurationCommitted: "configuration_committed", KindConfigurationChanged: "configuration_changed",
 	KindRequestProtected: "request_protected", KindFeederCommand: "feeder_command", KindFeederState: "feeder_state",
-	KindHostStall: "host_stall",
+	KindHostStall: "host_stall", KindActionMark: "action_mark",
 }
 
 var faultNames = [FaultLimit]string{
@@ -78,6 +78,7 @@ type recordJSON struct {
 	StealTime  int64          `json:"steal_time_us,omitzero"`
 
 	Feeder            *Feeder                 `json:"feeder,omitzero"`
+	MissingCount      *uint16                 `json:"missing_count,omitzero"`
 	WindowOffset      int                     `json:"window_offset,omitzero"`
 	WindowCount       int                     `json:"window_count,omitzero"`
 	SourceIndex       uint8                   `json:"source_index,omitzero"`
@@ -98,6 +99,9 @@ func (r *Record) EncodeJSON() ([]byte, error) {
 	}
 	if r.Kind == KindFeederCommand || r.Kind == KindFeederState {
 		encoded.Feeder = &r.Feeder
+	}
+	if r.Kind == KindActionMark {
+		encoded.MissingCount = &r.MissingCount
 	}
 	if r.Until != model.Never {
 		encoded.Until = r.Until.Microseconds()

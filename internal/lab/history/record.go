@@ -93,6 +93,9 @@ const (
 	KindFeederState
 	// KindHostStall: the host delays the controller; see NewHostStallRecord. Formats before 7 lack it.
 	KindHostStall
+	// KindActionMark is the engine event: Slot has depth 1, by a certificate that names no controller and lacks
+	// MissingCount acknowledgements. Until is the instant from which it is applied. Formats before 7 lack it.
+	KindActionMark
 
 	kindCount
 )
@@ -101,7 +104,7 @@ const (
 // controller's engine events must reach a recorder in the order of emission.
 func (k Kind) IsEngineEvent() bool {
 	return k >= KindProposed && k <= KindCounts || k >= KindOutputChanged && k <= KindCommandDone ||
-		k == KindConfigurationCommitted || k == KindConfigurationChanged || k == KindFeederCommand
+		k == KindConfigurationCommitted || k == KindConfigurationChanged || k == KindFeederCommand || k == KindActionMark
 }
 
 // Fault classifies an executed fault. The values are part of the file format.
@@ -191,6 +194,8 @@ type Record struct {
 	Window model.FeederWindow
 	// SourceIndex tells the sources of a controller's requests apart. It is 0 before format 6.
 	SourceIndex uint8
+	// MissingCount is that of KindActionMark.
+	MissingCount uint16
 	// Epoch is that of the event; see model.Event. It is 0 if that is unknown, and before format 4.
 	Epoch, ClusterDigest uint32
 	ConfigurationHash    model.ConfigurationHash
@@ -211,6 +216,7 @@ var kindsByEvent = [...]Kind{
 	model.EventConflict:      KindConflict,
 	model.EventCommandDone:   KindCommandDone,
 	model.EventFeederCommand: KindFeederCommand,
+	model.EventActionMark:    KindActionMark,
 
 	model.EventConfigurationChanged: KindConfigurationChanged,
 	model.EventConfigurationStored:  KindConfigurationCommitted,
@@ -234,6 +240,8 @@ func ConvertEvent(controller model.NodeID, event *model.Event, trueNow model.Ins
 	case KindDecided, KindApplied:
 		// Until is the agreed due time, which no clock fault shifts. Formats before 6 lack it.
 		record.Until, record.Window = event.DueAt, event.Window
+	case KindActionMark:
+		record.Depth, record.Until, record.MissingCount = 0, event.DueAt, event.MissingCount
 	case KindFeederCommand:
 		change := event.Feeder
 		record.Feeder = Feeder{Point: change.Point, Command: change.Command, Kilowatts: int32(change.Kilowatts)}
@@ -253,6 +261,18 @@ func ConvertEvent(controller model.NodeID, event *model.Event, trueNow model.Ins
 	default:
 	}
 	return record, true
+}
+
+// GetMarkedDepth returns the depth of a mark of either kind, and 0 for any other record.
+func (r *Record) GetMarkedDepth() int {
+	switch r.Kind {
+	case KindKnown:
+		return int(r.Depth)
+	case KindActionMark:
+		return 1
+	default:
+		return 0
+	}
 }
 
 // SetOutput sets the fields of KindOutputChanged and KindOutputRead.

@@ -126,7 +126,8 @@ func (m *meter) addRecord(record *history.Record) {
 		m.addStall(record)
 	case history.KindMeasurementStarted:
 		m.firstSlot = record.Slot
-	case history.KindProposed, history.KindProposalRefused, history.KindDecided, history.KindKnown, history.KindApplied, history.KindCounts, history.KindTraffic, history.KindStealTime:
+	case history.KindProposed, history.KindProposalRefused, history.KindDecided, history.KindKnown, history.KindActionMark,
+		history.KindApplied, history.KindCounts, history.KindTraffic, history.KindStealTime:
 		if slot := m.findOpenSlot(record.Slot); slot != nil {
 			m.addSlotRecord(slot, record)
 		} else if record.Slot >= m.presentSlot && record.Slot < m.presentSlot+maxLeadSlots {
@@ -241,6 +242,8 @@ func (m *meter) addSlotRecord(slot *openSlot, record *history.Record) {
 			}
 		}
 		slot.lastExcluded = record.Excluded
+		slot.addMark(record)
+	case history.KindActionMark:
 		slot.addMark(record)
 	case history.KindDecided:
 		if result := &slot.result; result.State == StatePending && record.Decision.Round > roundsWithoutCrash {

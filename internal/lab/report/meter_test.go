@@ -154,6 +154,14 @@ func TestLateAndMissingMarks(t *testing.T) {
 	testutil.RequireEqual(t, "known_ms.2.max", summary.KnownMs["2"].Max, never)
 }
 
+func TestActionMarkIsDepth1AndCountsNobodyOut(t *testing.T) {
+	summary := measureAlteredRun(t, func(r *run) { r.ReplaceWithActionMarks(targetIndex, 1) })
+	testutil.RequireEqual(t, "known_ms.1.max", summary.KnownMs["1"].Max, Milliseconds(170.04))
+	testutil.RequireEqual(t, "known_ms.2.max", summary.KnownMs["2"].Max, Milliseconds(420.04))
+	testutil.RequireEqual(t, "applied_fraction", summary.AppliedFraction, 1.0)
+	testutil.RequireEqual(t, "healthy_excluded_slots", summary.HealthyExcludedSlots, int64(0))
+}
+
 func TestAppliedRequiresTheSlotsOwnBoundary(t *testing.T) {
 	for _, test := range []struct {
 		delay, clockTolerance time.Duration

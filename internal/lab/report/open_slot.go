@@ -152,7 +152,7 @@ func (s *openSlot) addDecision(record *history.Record) {
 }
 
 func (s *openSlot) addMark(record *history.Record) {
-	for level := 1; level <= int(record.Depth) && level < len(s.levels); level++ {
+	for level := 1; level <= record.GetMarkedDepth() && level < len(s.levels); level++ {
 		if s.addArrival(record, &s.levels[level]) && level == 1 && record.At <= (record.Slot+1).GetStart() {
 			s.timelyMarkCount++
 		}

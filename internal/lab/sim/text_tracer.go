@@ -54,6 +54,8 @@ func describeEvent(event *model.Event) string {
 		return fmt.Sprintf("decided slot=%d %+v hops=%d", event.Slot, event.Decision, event.Hops)
 	case model.EventKnown:
 		return fmt.Sprintf("known slot=%d depth=%d excluded=%v", event.Slot, event.Depth, event.Excluded)
+	case model.EventActionMark:
+		return fmt.Sprintf("action mark slot=%d missing=%d instant=%v", event.Slot, event.MissingCount, event.DueAt-event.Slot.GetStart())
 	case model.EventApplied:
 		return fmt.Sprintf("applied slot=%d kw=%d", event.Slot, event.Decision.OutputKilowatts)
 	case model.EventOutputCurrent:

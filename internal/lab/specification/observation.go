@@ -38,6 +38,8 @@ type Observation struct {
 	IsDecided bool
 	// These count the boundaries from the slot's start until it was first decided, marked and applied. 0 means never.
 	DecisionDelay, MarkDelay, ActionDelay int
+	// ActionMarkDelay is MarkDelay for the marks that name no controller. They let the output change, but carry no census.
+	ActionMarkDelay int
 	// DueAt is the agreed time from which the slot may be applied, or 0 if the history does not show it.
 	DueAt time.Duration
 	// Advance is how long before the boundary of ActionDelay the slot was first applied.
@@ -71,6 +73,11 @@ func NewObservation(slot model.Slot, size uint) Observation {
 }
 
 func (o *Observation) isApplied() bool { return o.ActionDelay > 0 && o.Decision.HasOutput }
+
+// getFirstMarkDelay returns the delay of the first mark of either kind, or 0.
+func (o *Observation) getFirstMarkDelay() int {
+	return cmp.Or(min(o.MarkDelay, o.ActionMarkDelay), o.MarkDelay, o.ActionMarkDelay)
+}
 
 func (o *Observation) isConfirmingSite(id int) bool {
 	return o.Decision.Present && o.Proposals[id].Present && o.Proposals[id].Kilowatts >= o.Decision.Kilowatts
@@ -151,8 +158,9 @@ func (p *progress) observeProgress(seen *Observation, cluster *model.Cluster) {
 	if p.markedRun > 0 && !isImplied {
 		p.lastTimelySlot = seen.Slot
 	}
-	if p.markSlots[seen.Slot%maxResponseSlots] = 0; hasMark {
-		p.markSlots[seen.Slot%maxResponseSlots] = seen.Slot + model.Slot(seen.MarkDelay)
+	p.markSlots[seen.Slot%maxResponseSlots] = 0
+	if markDelay := seen.getFirstMarkDelay(); markDelay != 0 && seen.Decision.HasOutput {
+		p.markSlots[seen.Slot%maxResponseSlots] = seen.Slot + model.Slot(markDelay)
 	}
 
 	p.faultFreeRun = extendRun(p.faultFreeRun, seen.IsFaultFree)

@@ -138,6 +138,14 @@ func (r *Run) SetTime(isSelected Filter, at time.Duration) {
 	r.Edit(isSelected, func(record *history.Record) { record.At = at })
 }
 
+// ReplaceWithActionMarks turns the slot's marks of depth 1 into action marks for the slot's end.
+func (r *Run) ReplaceWithActionMarks(slotIndex int, missingCount uint16) {
+	r.Edit(MatchMarks(1, slotIndex), func(record *history.Record) {
+		record.Kind, record.Depth, record.Excluded = history.KindActionMark, 0, nil
+		record.MissingCount, record.Until = missingCount, GetTime(slotIndex+1, 0)
+	})
+}
+
 // AddFault records a fault from start to end, which can be model.Never. It changes no other record.
 func (r *Run) AddFault(fault history.Fault, id model.NodeID, start, end time.Duration) {
 	r.Add(history.Record{Kind: history.KindFaultStarted, Fault: fault, Controller: id, At: start, Until: end})
