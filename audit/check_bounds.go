@@ -151,7 +151,7 @@ func (c *checker) createObservation(slot Slot, proposals []standingProposal) spe
 		seen.ActionDelay = int(getSlot(c.appliedAt[slot]+eventTimeTolerance+advance) - slot)
 		seen.Advance = min(advance, max(0, (slot+Slot(seen.ActionDelay)).getStart()-c.appliedAt[slot]))
 	}
-	if marks := c.marks[markKey{slot, 1}]; marks != nil {
+	if marks := c.marks[markKey{slot, 1}]; marks != nil && len(marks.earliest) > 0 {
 		// A later mark, as after a restart, can have the exclusions of a much newer slot.
 		excluded := slices.MinFunc(slices.Sorted(maps.Keys(marks.earliest)), func(a, b int) int { return cmp.Compare(marks.earliest[a].at, marks.earliest[b].at) })
 		seen.MarkDelay = max(1, int(getSlot(marks.earliest[excluded].at)-slot)+1)

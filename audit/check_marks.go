@@ -16,33 +16,44 @@ type mark struct {
 
 // markSet has the marks of one slot and depth.
 type markSet struct {
-	// instants has the time of each known event, in ascending order.
+	// instants has the time of each known or certified event, in ascending order.
 	instants []Instant
 	// earliest has the first mark with each excluded list. Knowledge only grows, so it implies the later ones.
 	earliest map[int]mark
+	// earliestUnnamed has the first action mark with each missing count.
+	earliestUnnamed map[int]mark
 }
 
 func (c *checker) groupMarks() map[markKey]*markSet {
 	sets := map[markKey]*markSet{}
-	addMark := func(key markKey, excluded int, added mark) *markSet {
+	getSet := func(key markKey) *markSet {
 		if sets[key] == nil {
-			sets[key] = &markSet{earliest: map[int]mark{}}
-		}
-		if previous, found := sets[key].earliest[excluded]; !found || added.at < previous.at {
-			sets[key].earliest[excluded] = added
+			sets[key] = &markSet{earliest: map[int]mark{}, earliestUnnamed: map[int]mark{}}
 		}
 		return sets[key]
 	}
 	for _, process := range c.Processes {
 		for _, event := range process.Events {
+			if event.Type != eventKnown && event.Type != eventCertified {
+				continue
+			}
+			set, made := getSet(markKey{event.Slot, event.Depth}), mark{event.At, process.Controller}
+			set.instants = append(set.instants, event.At)
 			if event.Type == eventKnown {
-				set := addMark(markKey{event.Slot, event.Depth}, event.Excluded, mark{event.At, process.Controller})
-				set.instants = append(set.instants, event.At)
+				keepEarliestMark(set.earliest, event.Excluded, made)
+			} else {
+				keepEarliestMark(set.earliestUnnamed, event.MissingCount, made)
 			}
 		}
 		for _, read := range process.Reads {
-			if read.Depth > 0 {
-				addMark(markKey{read.Slot, min(read.Depth, knowledgeDepth)}, read.Excluded, mark{read.Received, process.Controller})
+			if read.Depth == 0 {
+				continue
+			}
+			set, made := getSet(markKey{read.Slot, min(read.Depth, knowledgeDepth)}), mark{read.Received, process.Controller}
+			if read.MissingCount == nil {
+				keepEarliestMark(set.earliest, read.Excluded, made)
+			} else {
+				keepEarliestMark(set.earliestUnnamed, *read.MissingCount, made)
 			}
 		}
 	}
@@ -50,6 +61,12 @@ func (c *checker) groupMarks() map[markKey]*markSet {
 		slices.Sort(set.instants)
 	}
 	return sets
+}
+
+func keepEarliestMark(marks map[int]mark, key int, added mark) {
+	if previous, found := marks[key]; !found || added.at < previous.at {
+		marks[key] = added
+	}
 }
 
 // checkMarks checks promise 4 against both the excluded lists and the controllers' own live and fenced events.
@@ -62,6 +79,9 @@ func (c *checker) checkMarks() {
 		for excluded, earliest := range set.earliest {
 			c.checkIncluded(key, earliest, c.ExcludedLists[excluded])
 			c.checkExcluded(key, earliest, c.ExcludedLists[excluded], set.instants)
+		}
+		for missingCount, earliest := range set.earliestUnnamed {
+			c.checkMissingCount(key, earliest, missingCount)
 		}
 		for index, intervals := range liveIntervals {
 			c.checkLiveProcess(key, set.instants, index, intervals)
@@ -81,6 +101,27 @@ func (c *checker) checkIncluded(key markKey, made mark, excluded []int) {
 			c.addFinding(markIncludedCheck, key.slot, "controller %d marked depth %d at %s without excluding controller %d, which reported level %d later by %s",
 				made.controller, key.depth, formatTime(made.at), controller, key.depth-1, formatDuration(reported-made.at))
 		}
+	}
+}
+
+// checkMissingCount checks that an action mark counts every member that lacked the decision, and at most max_excluded.
+func (c *checker) checkMissingCount(key markKey, made mark, missingCount int) {
+	if !c.verify(maxExcludedCheck, missingCount <= c.getMaxExcluded()) {
+		c.addFinding(maxExcludedCheck, key.slot, "controller %d marked it with %d controllers missing, expected at most %d",
+			made.controller, missingCount, c.getMaxExcluded())
+	}
+	var uninformed []int
+	period := interval{key.slot.getStart() - recoveryLimit, made.at}
+	for controller := range c.ControllerCount {
+		// A site that joins or leaves is not counted.
+		isCounted := c.getEpoch(key.slot).isMember(controller) && !c.isAbsent(controller, period, absenceJoining, absenceRemoval)
+		if isCounted && c.getFirstReport(controller, key.slot, 0) > made.at && !c.mayHaveLostEvent(controller, key.slot, made.at) {
+			uninformed = append(uninformed, controller)
+		}
+	}
+	if !c.verify(markIncludedCheck, len(uninformed) <= missingCount) {
+		c.addFinding(markIncludedCheck, key.slot, "controller %d marked it at %s with %d controllers missing, but %v lacked the decision",
+			made.controller, formatTime(made.at), missingCount, uninformed)
 	}
 }
 

@@ -132,7 +132,7 @@ func (c *checker) indexProcesses() {
 			c.levels[index][slot] = times
 		}
 		for _, event := range process.Events {
-			if event.Type == eventOutcome || event.Type == eventKnown {
+			if event.Type == eventOutcome || event.Type == eventKnown || event.Type == eventCertified {
 				addLevel(event.Slot, event.Depth, event.At)
 			}
 		}

@@ -76,6 +76,9 @@ var badRecords = []badRecord{
 		process := r.Processes[1]
 		process.Events, process.Killed, process.Exited = process.Events[:5], getTestInstant(-6000), getTestInstant(-6000)
 	}},
+	{"action mark omits a missing controller", markIncludedCheck, func(r *Record) { addActionMark(r, 0) }},
+	{"action mark before a live controller decides", markLiveCheck, func(r *Record) { addActionMark(r, 1) }},
+	{"action mark beyond max_excluded", maxExcludedCheck, func(r *Record) { addActionMark(r, r.ControllerCount) }},
 	{"excluded controller is live", markLiveCheck, func(r *Record) {
 		forEachProcess(func(p *Process) { getTestEvent(p, eventKnown, 1).Excluded = 1 })(r)
 		getTestEvent(r.Processes[1], eventOutcome, 0).At = getTestInstant(41)
@@ -279,4 +282,10 @@ func TestHostLagAffectsOnlyTimingChecks(t *testing.T) {
 	if actual := checkRecord(record).getExitStatus(); actual != exitFailed {
 		t.Errorf("two setpoints during host lag: exit status=%d, expected %d", actual, exitFailed)
 	}
+}
+
+// addActionMark marks testSlot before any controller has decided it.
+func addActionMark(r *Record, missingCount int) {
+	event := Event{Type: eventCertified, At: getTestInstant(1), Slot: testSlot, Depth: 1, MissingCount: missingCount}
+	r.Processes[0].Events = append(r.Processes[0].Events, event)
 }

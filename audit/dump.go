@@ -22,10 +22,11 @@ func formatSlot(record *Record, slot Slot) string {
 				continue
 			}
 			description := map[EventType]string{
-				eventOutcome: fmt.Sprintf("outcome round=%d %+v", event.Round, event.Outcome),
-				eventKnown:   fmt.Sprintf("known depth=%d excluded=%v", event.Depth, record.ExcludedLists[event.Excluded]),
-				eventApplied: fmt.Sprintf("applied %d kW", event.Outcome.SetpointKilowatts),
-				eventLive:    "live", eventFenced: "fenced",
+				eventOutcome:   fmt.Sprintf("outcome round=%d %+v", event.Round, event.Outcome),
+				eventKnown:     fmt.Sprintf("known depth=%d excluded=%v", event.Depth, record.ExcludedLists[event.Excluded]),
+				eventCertified: fmt.Sprintf("certified missing=%d", event.MissingCount),
+				eventApplied:   fmt.Sprintf("applied %d kW", event.Outcome.SetpointKilowatts),
+				eventLive:      "live", eventFenced: "fenced",
 			}[event.Type]
 			lines = append(lines, fmt.Sprintf("%s controller %d %s\n", formatTime(event.At), process.Controller, description))
 		}

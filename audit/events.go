@@ -13,7 +13,7 @@ import (
 const recentEventCount = 8
 
 var eventTypes = map[string]EventType{
-	"decided": eventOutcome, "refused": eventOutcome, "known": eventKnown,
+	"decided": eventOutcome, "refused": eventOutcome, "known": eventKnown, "certified": eventCertified,
 	"applied": eventApplied, "live": eventLive, "fenced": eventFenced,
 }
 
@@ -68,13 +68,17 @@ func (c *cluster) readEvents(target *node, stream *bufio.Reader) {
 		var reply eventReply
 		err = json.Unmarshal(data, &reply)
 		eventType, isExpected := eventTypes[reply.Type]
-		if err != nil || !isExpected || reply.Depth < 0 || reply.Depth > knowledgeDepth {
+		if err != nil || !isExpected || (eventType == eventCertified) != (reply.MissingCount != nil) ||
+			reply.Depth < 0 || reply.Depth > knowledgeDepth {
 			c.addError("controller %d sent an unexpected event: %s", target.Controller, data)
 			continue
 		}
 		event := Event{
 			Type: eventType, Slot: reply.Slot, Outcome: reply.getOutcome(reply.Type),
 			Round: reply.Round, Depth: reply.Depth, Excluded: c.internExcluded(reply.Excluded),
+		}
+		if eventType == eventCertified {
+			event.Depth, event.MissingCount = 1, *reply.MissingCount
 		}
 		target.mutex.Lock()
 		event.At = convertToHostTime(target.clockSettings, Instant(reply.Time.UnixNano()), getNow())

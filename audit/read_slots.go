@@ -9,11 +9,12 @@ import (
 
 // outcomeReply has the fields that events and slots share.
 type outcomeReply struct {
-	Slot     Slot
-	Setpoint *int64 `json:"setpoint_kw"`
-	Proposer int
-	Round    int
-	Excluded json.RawMessage
+	Slot         Slot
+	Setpoint     *int64 `json:"setpoint_kw"`
+	Proposer     int
+	Round        int
+	Excluded     json.RawMessage
+	MissingCount *int `json:"missing_count"`
 }
 
 func (r outcomeReply) getOutcome(state string) Outcome {
@@ -41,7 +42,7 @@ func (c *cluster) convertSlot(reply slotReply, sent, received Instant) Read {
 	read := Read{
 		Sent: sent, Received: received, Slot: reply.Slot, Outcome: reply.getOutcome(reply.State), HasSetpoint: reply.Setpoint != nil,
 		IsApplied: reply.AppliedAt != nil, Depth: reply.Depth, Excluded: c.internExcluded(reply.Excluded), Counts: reply.Counts.Counts,
-		Uncounted: c.internExcluded(reply.Counts.Uncounted), Epoch: reply.Epoch,
+		Uncounted: c.internExcluded(reply.Counts.Uncounted), Epoch: reply.Epoch, MissingCount: reply.MissingCount,
 	}
 	if reply.Output != nil {
 		read.HasOutput, read.OutputKilowatts = true, *reply.Output

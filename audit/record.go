@@ -133,6 +133,7 @@ const (
 	eventApplied
 	eventLive
 	eventFenced
+	eventCertified
 )
 
 // Event is a server-sent event. Excluded indexes Record.ExcludedLists.
@@ -142,6 +143,8 @@ type Event struct {
 	Slot                   Slot
 	Outcome                Outcome
 	Round, Depth, Excluded int
+	// MissingCount belongs to eventCertified, which has depth 1.
+	MissingCount int
 }
 
 // Source is the request that a Status answers.
@@ -202,8 +205,10 @@ type Read struct {
 	HasOutput                     bool
 	OutputKilowatts               int64
 	Depth, Excluded, Uncounted    int
-	Epoch                         int
-	Counts                        Counts
+	// MissingCount is nil unless the only mark of the slot names nobody.
+	MissingCount *int
+	Epoch        int
+	Counts       Counts
 }
 
 // Proposal is a PUT or DELETE of /v1/proposal, or a Modbus write. A process gets one at a time, and none after an unanswered one.

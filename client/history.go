@@ -75,6 +75,8 @@ const (
 	ColumnHops
 	ColumnComplete
 	ColumnUncounted
+	// ColumnMissingCount is Slot.MissingCount plus 1, or 0 without one.
+	ColumnMissingCount
 	columnCount
 )
 
@@ -184,6 +186,9 @@ func (h *History) expandRow(row *HistoryRow, slot *Slot) {
 	slot.Epoch = epoch.Number
 	slot.State, slot.Round, slot.KnownDepth, slot.Excluded = StateRefused, int(row[ColumnRound]), int(row[ColumnKnownDepth]), h.Lists[row[ColumnExcluded]]
 	slot.DecidedAt, slot.AppliedAt = convertOptionalTime(row[ColumnDecidedAt]), convertOptionalTime(row[ColumnAppliedAt])
+	if row[ColumnMissingCount] > 0 {
+		slot.MissingCount = new(int(row[ColumnMissingCount] - 1))
+	}
 	if row[ColumnDatagrams] >= 0 {
 		slot.Counts = Counts{
 			Datagrams: row[ColumnDatagrams], Bytes: row[ColumnBytes], Calls: row[ColumnCalls], Rounds: int(row[ColumnRounds]), Hops: int(row[ColumnHops]),

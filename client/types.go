@@ -86,6 +86,9 @@ type Slot struct {
 	KnownDepth int `json:"known_depth"`
 	// Excluded lists the controllers that the marks counted out. It is never nil.
 	Excluded []int `json:"excluded"`
+	// MissingCount is set while only an action certificate has marked the slot. That many controllers had not
+	// answered, and Excluded does not name them.
+	MissingCount *int `json:"missing_count,omitzero"`
 	// DecidedAt is when this controller learned the outcome, or nil if that is unknown.
 	DecidedAt *time.Time `json:"decided_at"`
 	// AppliedAt is nil if the slot never became this controller's output.
@@ -153,7 +156,9 @@ const (
 	EventDecided EventType = "decided"
 	// EventRefused: Slot, Round, LatencyMilliseconds.
 	EventRefused EventType = "refused"
-	// EventKnown: Slot, Depth, Excluded, LatencyMilliseconds. Each depth has its own event.
+	// EventCertified: Slot, MissingCount, LatencyMilliseconds. An action certificate, which names nobody, has marked the slot to depth 1.
+	EventCertified EventType = "certified"
+	// EventKnown: Slot, Depth, Excluded, LatencyMilliseconds. Each depth has its own event, also after EventCertified.
 	EventKnown EventType = "known"
 	// EventApplied: Slot, SetpointKilowatts (the output that equipment follows), LatencyMilliseconds, and in shadow mode IntendedKilowatts.
 	EventApplied EventType = "applied"
@@ -169,7 +174,7 @@ const (
 
 // ListEventTypes returns the types of a controller's own events, which EventGap is not.
 func ListEventTypes() []EventType {
-	return []EventType{EventDecided, EventRefused, EventKnown, EventApplied, EventFenced, EventLive, EventOutput}
+	return []EventType{EventDecided, EventRefused, EventCertified, EventKnown, EventApplied, EventFenced, EventLive, EventOutput}
 }
 
 // Event is one server-sent event.
@@ -188,6 +193,7 @@ type Event struct {
 	Round             *int      `json:"round,omitzero"`
 	Depth             int       `json:"depth,omitzero"`
 	Excluded          []int     `json:"excluded,omitzero"`
+	MissingCount      *int      `json:"missing_count,omitzero"`
 	// LatencyMilliseconds is Time minus the start of Slot.
 	LatencyMilliseconds float64 `json:"latency_ms,omitzero"`
 	Reason              string  `json:"reason,omitzero"`

@@ -27,10 +27,10 @@ var slotWritersByFormat = map[string]func(io.Writer, slotSequence) error{"table"
 var (
 	siteOutputColumns = []string{"site_state", "site_output_kw", "site_armed", "site_valid", "site_shadow", "site_time_unverified"}
 	// New columns go last, because scripts select columns by index.
-	slotRecordColumns = append([]string{
+	slotRecordColumns = slices.Concat([]string{
 		"slot", "start_time", "state", "setpoint_kw", "proposer", "proposer_name", "round", "known_depth", "excluded",
 		"applied_at", "datagrams", "bytes", "calls", "rounds", "hops", "complete", "uncounted", "output_kw", "decided_at",
-	}, siteOutputColumns...)
+	}, siteOutputColumns, []string{"missing_count"})
 )
 
 func formatInteger(value int64) string { return strconv.FormatInt(value, 10) }
@@ -94,7 +94,7 @@ func (f *slotFormatter) formatSlot(slot *client.Slot) []string {
 		}
 	}
 	cells = append(cells, strconv.FormatBool(counts.Complete), f.uncounted.formatList(counts.Uncounted), formatOptionalInteger(slot.OutputKilowatts), formatOptionalTime(slot.DecidedAt))
-	f.cells = f.appendSiteOutput(cells, slot.SiteOutput)
+	f.cells = append(f.appendSiteOutput(cells, slot.SiteOutput), formatOptionalInteger(slot.MissingCount))
 	return f.cells
 }
 

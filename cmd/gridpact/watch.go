@@ -80,6 +80,7 @@ func formatEvent(event client.Event) string {
 		{" intended_kw=", formatOptionalValue(event.IntendedKilowatts)},
 		{" armed=", formatOptionalValue(event.Armed)},
 		{" proposer=", formatOptionalValue(event.Proposer)},
+		{" missing=", formatOptionalValue(event.MissingCount)},
 		{" round=", formatOptionalValue(event.Round)},
 		{" ", event.Reason},
 	} {

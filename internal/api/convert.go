@@ -19,7 +19,7 @@ func convertRecord(current *backend.Configuration, record model.SlotRecord) clie
 		Epoch:      int64(epoch),
 		State:      client.StateRefused,
 		Round:      int(record.Round),
-		KnownDepth: int(record.KnownDepth),
+		KnownDepth: int(record.GetMarkedDepth()),
 		Excluded:   convertIDs(record.Excluded),
 		DecidedAt:  convertOptionalTime(record.DecidedAt),
 		AppliedAt:  convertOptionalTime(record.AppliedAt),
@@ -27,6 +27,9 @@ func convertRecord(current *backend.Configuration, record model.SlotRecord) clie
 			Datagrams: int64(counts.Datagrams), Bytes: int64(counts.Bytes), Calls: int64(counts.Calls),
 			Rounds: int(counts.Rounds), Hops: int(counts.Hops), Complete: counts.Complete, Uncounted: convertIDs(record.Uncounted),
 		},
+	}
+	if record.HasOnlyActionMark() {
+		slot.MissingCount = new(int(record.ActionMark.MissingCount))
 	}
 	if record.HasOutput {
 		slot.OutputKilowatts = new(int64(record.OutputKilowatts))
@@ -47,6 +50,8 @@ func getEventType(event *model.Event) client.EventType {
 			return client.EventDecided
 		}
 		return client.EventRefused
+	case model.EventActionMark:
+		return client.EventCertified
 	case model.EventKnown:
 		return client.EventKnown
 	case model.EventApplied:
@@ -83,6 +88,8 @@ func convertEvent(configuration *backend.Configuration, id string, event *model.
 		fallthrough
 	case client.EventRefused:
 		reply.Round = new(int(event.Decision.Round))
+	case client.EventCertified:
+		reply.MissingCount = new(int(event.MissingCount))
 	case client.EventKnown:
 		reply.Depth, reply.Excluded = int(event.Depth), convertIDs(event.Excluded)
 	case client.EventApplied:

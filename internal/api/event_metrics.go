@@ -7,8 +7,13 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// actionMarkWindowSlots exceeds the number of slots by which a named mark can follow an action mark.
+const actionMarkWindowSlots = 64
+
 // eventMetrics are the metrics that eventRing.addEvent updates.
 type eventMetrics struct {
+	// actionMarkedSlots holds the recent slots whose depth 1 latency an action mark has set.
+	actionMarkedSlots                [actionMarkWindowSlots]model.Slot
 	collectors                       []prometheus.Collector
 	eventCounts                      map[client.EventType]prometheus.Counter
 	decisionLatency, depthOneLatency prometheus.Histogram
@@ -43,7 +48,10 @@ func (m *eventMetrics) observeEvent(event *model.Event) {
 	switch {
 	case isTimedDecision(event):
 		m.decisionLatency.Observe(latency)
-	case event.Kind == model.EventKnown && event.Depth == 1:
+	case event.Kind == model.EventActionMark:
+		m.actionMarkedSlots[event.Slot%actionMarkWindowSlots] = event.Slot
+		m.depthOneLatency.Observe(latency)
+	case event.Kind == model.EventKnown && event.Depth == 1 && m.actionMarkedSlots[event.Slot%actionMarkWindowSlots] != event.Slot:
 		m.depthOneLatency.Observe(latency)
 	}
 }

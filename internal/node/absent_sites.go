@@ -19,16 +19,24 @@ const (
 
 // trackAbsentSites follows the applied slots until stop, which also waits for the searches that ctx ends.
 func (n *Node) trackAbsentSites(ctx context.Context) (stop func()) {
+	var lastSlot model.Slot
 	stopObserving := n.hub.ObserveEvents(func(event *model.Event) {
-		if event.Kind != model.EventApplied {
+		// After an action certificate, the mark that names the absent sites follows the application.
+		if event.Kind != model.EventApplied && (event.Kind != model.EventKnown || event.Slot <= lastSlot) {
 			return
 		}
 		// An observer runs under the mutex.
-		if record, found := n.engine.GetRecentRecord(event.Slot); found {
-			query := lastcontact.Query{Slot: event.Slot, Sites: record.Excluded, PlannedSites: n.engine.ListPlannedAbsences(), ActionDelay: n.engine.GetActionDelay()}
-			n.absentSites.ObserveOutputs(query, n.GetConfiguration(), n.engine.GetRecentRecord)
-			n.absentSites.ObserveApplied(ctx, query)
+		record, found := n.engine.GetRecentRecord(event.Slot)
+		if !found || record.AppliedAt == 0 || record.HasOnlyActionMark() {
+			return
 		}
+		lastSlot = event.Slot
+		query := lastcontact.Query{
+			Slot: event.Slot, Sites: record.Excluded,
+			PlannedSites: n.engine.ListPlannedAbsences(), ActionDelay: n.engine.GetActionDelay(),
+		}
+		n.absentSites.ObserveOutputs(query, n.GetConfiguration(), n.engine.GetRecentRecord)
+		n.absentSites.ObserveApplied(ctx, query)
 	})
 	return func() {
 		stopObserving()

@@ -65,7 +65,9 @@ func (o *slotOutputs) addMarks(slot *client.Slot) {
 	if slot.AppliedAt == nil || slot.OutputKilowatts == nil {
 		return
 	}
-	if o.hasMarks = true; len(slot.Excluded) > len(o.countedOut) {
+	// An action certificate does not show which sites took part.
+	o.hasMarks = o.hasMarks || slot.MissingCount == nil
+	if len(slot.Excluded) > len(o.countedOut) {
 		o.countedOut = slot.Excluded
 	}
 	o.addApplication(slot.AppliedAt.UnixMicro(), *slot.OutputKilowatts)

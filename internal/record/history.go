@@ -56,7 +56,7 @@ func convertRecord(record *model.SlotRecord) client.HistoryRow {
 	counts := record.Counts
 	row := client.HistoryRow{
 		client.ColumnSlot: int64(record.Slot), client.ColumnSetpointKilowatts: absent, client.ColumnProposer: absent, client.ColumnOutputKilowatts: absent,
-		client.ColumnRound: int64(record.Round), client.ColumnKnownDepth: int64(record.KnownDepth),
+		client.ColumnRound: int64(record.Round), client.ColumnKnownDepth: int64(record.GetMarkedDepth()),
 		client.ColumnDecidedAt: convertOptionalTime(record.DecidedAt), client.ColumnAppliedAt: convertOptionalTime(record.AppliedAt),
 		client.ColumnDatagrams: absent, client.ColumnBytes: absent, client.ColumnCalls: absent, client.ColumnRounds: absent, client.ColumnHops: absent,
 	}
@@ -69,6 +69,9 @@ func convertRecord(record *model.SlotRecord) client.HistoryRow {
 	}
 	if record.HasOutput {
 		row[client.ColumnOutputKilowatts] = int64(record.OutputKilowatts)
+	}
+	if record.HasOnlyActionMark() {
+		row[client.ColumnMissingCount] = int64(record.ActionMark.MissingCount) + 1
 	}
 	if counts.Complete {
 		row[client.ColumnComplete] = 1

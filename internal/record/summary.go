@@ -33,7 +33,7 @@ type SlotSummary struct {
 	DownCount, ArmedCount, UnknownCount, SiteCount int
 	// DisarmedCount counts the sites that ran and were not armed, late or not.
 	DisarmedCount int
-	// ExcludedCount is the length of the longest excluded list.
+	// ExcludedCount is the most controllers that the marks of one site have counted out.
 	ExcludedCount int
 }
 
@@ -122,6 +122,9 @@ func (s *SlotSummary) addOutcome(slot *client.Slot) {
 	s.HasConflict = s.HasConflict || s.State != slot.State || areBothSetAndDifferent(s.SetpointKilowatts, slot.SetpointKilowatts) ||
 		areBothSetAndDifferent(s.Proposer, slot.Proposer) || areBothSetAndDifferent(s.OutputKilowatts, slot.OutputKilowatts)
 	s.ExcludedCount = max(s.ExcludedCount, len(slot.Excluded))
+	if slot.MissingCount != nil {
+		s.ExcludedCount = max(s.ExcludedCount, *slot.MissingCount)
+	}
 }
 
 // clonePointer keeps a summary from retaining the page into which value points.

@@ -17,8 +17,10 @@ import (
 //	9 round (1) | 10 proposer (2) | 12 checksum (4)
 //	details: 16 applied at (8) | 24 datagrams (4) | 28 bytes (4) | 32 calls (4) | 36 rounds (1) | 37 hops (1)
 //	38 list size (2) | 40 list offset (4) | 44 list checksum (4) | 48 output (4)
-//	52 known depth << 4, has decided at << 2, has output << 1, complete (1)
+//	52 known depth << 4, has action mark << 3, has decided at << 2, has output << 1, complete (1)
 //	53 decided at minus the slot's start, signed (7) | 60 checksum (4)
+//
+// With an action mark, that time has only 5 bytes, and is followed by: 58 missing count (2).
 const (
 	cellSizeBytes     = 64
 	decisionSizeBytes = 16
@@ -52,7 +54,13 @@ func decodeDecision(cell []byte, slot model.Slot) (model.Decision, bool) {
 	}, true
 }
 
-// encodeDetails stores a DecidedAt that is more than 417 days from the slot as unknown.
+// truncateLatency returns latency as the details store it: in 7 bytes, or in 5 beside an action mark.
+func truncateLatency(latency time.Duration, hasActionMark bool) time.Duration {
+	unusedBitCount := 8 + 16*encodeBool(hasActionMark)
+	return latency << unusedBitCount >> unusedBitCount
+}
+
+// encodeDetails stores a DecidedAt that is more than 417 days from the slot as unknown. With an action mark, the limit is 9 minutes.
 func encodeDetails(cell []byte, record *model.SlotRecord, list listReference) {
 	byteOrder.PutUint64(cell[16:], uint64(record.AppliedAt))
 	byteOrder.PutUint32(cell[24:], record.Counts.Datagrams)
@@ -65,8 +73,12 @@ func encodeDetails(cell []byte, record *model.SlotRecord, list listReference) {
 	byteOrder.PutUint32(cell[48:], record.OutputKilowatts)
 	latency := record.DecidedAt - record.Slot.GetStart()
 	byteOrder.PutUint64(cell[52:], uint64(latency<<8))
-	hasDecidedAt := record.DecidedAt != 0 && latency<<8>>8 == latency
-	cell[52] = record.KnownDepth<<4 | encodeBool(hasDecidedAt)<<2 | encodeBool(record.HasOutput)<<1 | encodeBool(record.Counts.Complete)
+	hasDecidedAt := record.DecidedAt != 0 && truncateLatency(latency, record.ActionMark.IsPresent) == latency
+	cell[52] = record.KnownDepth<<4 | encodeBool(record.ActionMark.IsPresent)<<3 |
+		encodeBool(hasDecidedAt)<<2 | encodeBool(record.HasOutput)<<1 | encodeBool(record.Counts.Complete)
+	if record.ActionMark.IsPresent {
+		byteOrder.PutUint16(cell[58:], record.ActionMark.MissingCount)
+	}
 	putChecksum(cell[decisionSizeBytes:cellSizeBytes], ^uint32(record.Slot))
 }
 
@@ -80,8 +92,12 @@ func decodeDetails(cell []byte, record *model.SlotRecord) (listReference, bool) 
 	if cell[52]&2 != 0 && !record.HasOutput {
 		record.HasOutput, record.OutputKilowatts = true, byteOrder.Uint32(cell[48:])
 	}
+	if cell[52]&8 != 0 {
+		record.ActionMark = model.ActionMark{IsPresent: true, MissingCount: byteOrder.Uint16(cell[58:])}
+	}
 	if cell[52]&4 != 0 {
-		record.DecidedAt = record.Slot.GetStart() + time.Duration(byteOrder.Uint64(cell[52:]))>>8
+		latency := time.Duration(byteOrder.Uint64(cell[52:]) >> 8)
+		record.DecidedAt = record.Slot.GetStart() + truncateLatency(latency, record.ActionMark.IsPresent)
 	}
 	return listReference{size: uint32(byteOrder.Uint16(cell[38:])), offset: byteOrder.Uint32(cell[40:]), checksum: byteOrder.Uint32(cell[44:])}, true
 }

@@ -91,7 +91,7 @@ func (s *Store) AdvanceToLastApplied(output model.Actuation) model.Actuation {
 	}
 	for record := range s.ListRecords(max(output.Slot+1, s.endSlot-knowledge.WindowSlots), noSlot-1) {
 		if record.AppliedAt != 0 && record.OutputKilowatts == output.Kilowatts {
-			output.Slot, output.KnownDepth = record.Slot, record.KnownDepth
+			output.Slot, output.KnownDepth = record.Slot, record.GetMarkedDepth()
 		}
 	}
 	return output

@@ -75,7 +75,7 @@ func (j *outputJournal) loadNewestEntry() (isLast bool, err error) {
 func (h *history) findAppliedOutput(first, last model.Slot) (output model.Actuation) {
 	for record := range h.ListRecords(first, last) {
 		if record.AppliedAt != 0 && record.HasOutput {
-			output = model.Actuation{Slot: record.Slot, Kilowatts: record.OutputKilowatts, KnownDepth: record.KnownDepth}
+			output = model.Actuation{Slot: record.Slot, Kilowatts: record.OutputKilowatts, KnownDepth: record.GetMarkedDepth()}
 		}
 	}
 	return output

@@ -147,6 +147,9 @@ func (r *SlotRecord) GetMarkedDepth() uint8 {
 	return r.KnownDepth
 }
 
+// HasOnlyActionMark reports whether the slot is marked, but Excluded does not name the missing controllers yet.
+func (r *SlotRecord) HasOnlyActionMark() bool { return r.ActionMark.IsPresent && r.KnownDepth == 0 }
+
 // Checkpoint is a decided value that a controller stores, because its output alone lacks the order, the blocks and the epoch. The zero value is "none".
 type Checkpoint struct {
 	// Ballot is 0 unless a rewind has moved the checkpoint to Slot. It then keeps the order of the original slots, like that of a moved vote.
