@@ -29,7 +29,8 @@ A row without an ID continues the feeder with its site and name, or else with it
 must not swap two inhibits. A new feeder never gets an ID of the table in force, so it gets a suffix if its point was vacated in the same change.
 
 The first plan omitted the column from cluster files while all IDs are default ones. That is wrong: `config apply` resolves the IDs and sends a rendered
-file, which the controller resolves again. A stated default ID would have read as absent, and been replaced by the ID of the row's name. So rendered files state every ID.
+file, which the controller resolves again. A stated default ID would have read as absent, and been replaced by the ID of the row's name. The second plan stated every ID in every file. An existing test
+then failed that adds a feeder by copying a row of the cluster file, as users' scripts can. So only the file that `config apply` sends always has the column.
 
 ## Unknown columns
 
@@ -41,4 +42,5 @@ A spreadsheet's column "Protected" was ignored with a warning, so protected feed
 | Refuse every unknown column | Safe, but breaks tables with a column of notes |
 | **Read `protected`; accept a short list of descriptive headers with a warning; refuse the rest unless `--ignore-column` names them** | Chosen. A header that nobody anticipated fails safe |
 
+A model tester then found that a column with values under an empty header, as merged cells leave it, was still ignored. It now counts as unknown.
 A column of notes can still say "never shed" in words. The warning names it.

@@ -170,7 +170,7 @@ func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Clie
 	if err := checkBaseEpoch(ctx, controller, int64(baseEpoch), int64(max(current.Epoch, 1)), request.Source, changes); err != nil {
 		return request, report, fmt.Errorf("%s %w", path, err)
 	}
-	content, err := config.FormatClusterFile(next)
+	content, err := config.FormatSuccessor(next)
 	if err != nil {
 		return request, report, newUsageError(err)
 	}

@@ -101,6 +101,14 @@ func FormatClusterFile(config *Config) ([]byte, error) {
 	return content, nil
 }
 
+// FormatSuccessor is FormatClusterFile for a result of BuildSuccessor that a controller will pass to it again.
+// It states every feeder's ID, so that the second call keeps them.
+func FormatSuccessor(next *Config) ([]byte, error) {
+	stated := *next
+	stated.statesDefaultFeederIDs = true
+	return FormatClusterFile(&stated)
+}
+
 // RenderClusterFile returns a valid configuration as a cluster file of the newest version. Paths are written as they are.
 func RenderClusterFile(config *Config) ([]byte, error) {
 	parameters := newDocument(config)

@@ -60,6 +60,8 @@ type Config struct {
 	// lacksFeederID is nil, or has the same indexes. It marks the rows of an edited file that state no ID, which
 	// BuildSuccessor takes from the table in force.
 	lacksFeederID []bool
+	// statesDefaultFeederIDs makes the cluster file have the column id even if all IDs are default ones.
+	statesDefaultFeederIDs bool
 	// LinkClasses names links other than Cluster.Link. A link without a name gets one when it is written.
 	LinkClasses []LinkClass
 	// OpenCommittee is nil unless Cluster.Committee is a default that the file does not state.

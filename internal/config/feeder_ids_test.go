@@ -19,7 +19,7 @@ func applyFeederText(t *testing.T, current *Config, content string) *Config {
 	next, err := BuildSuccessor(current, edited)
 	testutil.RequireNoError(t, err)
 	requireFeederRoundTrip(t, next)
-	file, err := FormatClusterFile(next)
+	file, err := FormatSuccessor(next)
 	testutil.RequireNoError(t, err)
 	received, err := ParseEdited(file)
 	testutil.RequireNoError(t, err)
@@ -100,4 +100,10 @@ func TestDefaultLabelGivesItsID(t *testing.T) {
 		id := model.GetDefaultFeederID(model.NodeID(site), uint8(point))
 		testutil.RequireEqual(t, "id", model.ComputeFeederID(id.FormatDefaultLabel()), id)
 	}
+}
+
+func TestRenamedFeederWithItsIDKeepsItsPoint(t *testing.T) {
+	next := applyFeederText(t, newFeederConfig(t), identifiedHeader+"controller-1,Clinic,1,1,,s1p1\ncontroller-1,Mill Road,1,1\n")
+	testutil.RequireEqual(t, "names by point", next.FeederNames, []string{"Mill Road", "Clinic"})
+	testutil.RequireEqual(t, "point of Clinic", next.Cluster.Policy.Feeders[1].Point, 1)
 }

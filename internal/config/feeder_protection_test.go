@@ -31,3 +31,11 @@ func TestUnknownFeederColumnMustBeIgnoredExplicitly(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "first warning", warnings[0], `ignored the columns ["Notes"]`)
 }
+
+func TestFeederColumnWithoutAHeaderIsRefused(t *testing.T) {
+	path := writeTemporaryFile(t, ",,,,Protected\nsite,feeder,nominal_kw,priority,\ncontroller-1,Hospital,10,1,yes\n")
+	_, _, err := LoadFeeders(path, newLoopbackConfig(t, 7), csvtable.Format{})
+	requireErrorText(t, err, `the columns ["column 5"] are unknown`)
+	_, _, err = LoadFeeders(path, newLoopbackConfig(t, 7), csvtable.Format{IgnoredColumns: []string{"column 5"}})
+	testutil.RequireNoError(t, err)
+}

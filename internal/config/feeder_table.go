@@ -299,7 +299,11 @@ func parsePriority(row csvtable.Row) (uint8, error) {
 func (r *feederReader) assignPoints(site model.NodeID, rows []feederRow) error {
 	table, nextPoint, removedIndex := r.config.Cluster.Policy.Feeders, 0, -1
 	var linesByPoint [model.MaxFeedersPerSite]int
-	for _, row := range rows {
+	statedIDs := make([]model.FeederID, len(rows))
+	for index, row := range rows {
+		if row.statedLabel != "" {
+			statedIDs[index] = model.ComputeFeederID(row.statedLabel)
+		}
 		if row.hasPoint {
 			linesByPoint[row.Point], nextPoint = row.line, max(nextPoint, int(row.Point)+1)
 		}
@@ -307,7 +311,10 @@ func (r *feederReader) assignPoints(site model.NodeID, rows []feederRow) error {
 	for index, end := table.FindSite(site); index < end; index++ {
 		point, foldedName := table[index].Point, foldLabel(r.config.FeederNames[index])
 		nextPoint = max(nextPoint, int(point)+1)
-		rowIndex := slices.IndexFunc(rows, func(row feederRow) bool { return row.foldedName == foldedName })
+		rowIndex := slices.Index(statedIDs, table[index].GetID())
+		if rowIndex < 0 {
+			rowIndex = slices.IndexFunc(rows, func(row feederRow) bool { return row.foldedName == foldedName })
+		}
 		if rowIndex < 0 && linesByPoint[point] == 0 {
 			removedIndex = index
 		}

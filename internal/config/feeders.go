@@ -111,13 +111,18 @@ func (c *Config) formatFeederBlock() string {
 	var text strings.Builder
 	writer := csv.NewWriter(&text)
 	writer.Comma = ';'
+	feeders, header := c.listFeeders(), []string{"site", "point", "feeder", "nominal_kw", "priority"}
+	if c.statesDefaultFeederIDs || slices.ContainsFunc(feeders, func(feeder namedFeeder) bool { return feeder.CustomID != 0 }) {
+		header = append(header, "id")
+	}
 	// A write to a strings.Builder cannot fail.
-	_ = writer.Write([]string{"site", "point", "feeder", "nominal_kw", "priority", "id"})
-	for _, feeder := range c.listFeeders() {
-		_ = writer.Write([]string{
+	_ = writer.Write(header)
+	for _, feeder := range feeders {
+		fields := []string{
 			strconv.Itoa(int(feeder.Site)), strconv.Itoa(int(feeder.Point)), feeder.name,
 			strconv.Itoa(int(feeder.NominalKilowatts)), formatPriority(feeder.Priority), feeder.getLabel(),
-		})
+		}
+		_ = writer.Write(fields[:len(header)])
 	}
 	writer.Flush()
 	return text.String()

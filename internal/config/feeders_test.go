@@ -16,8 +16,8 @@ const (
 	feederHeader   = "site,feeder,nominal_kw,priority\n"
 	exampleFeeders = feederHeader +
 		"controller-1,Mill Road,7400,2\ncontroller-0,F1,3000,1\ncontroller-1,Hospital,1200,exempt\n"
-	exampleFeederBlock = "site;point;feeder;nominal_kw;priority;id\n" +
-		"0;0;F1;3000;1;s0p0\n1;0;Mill Road;7400;2;s1p0\n1;1;Hospital;1200;exempt;s1p1\n"
+	exampleFeederBlock = "site;point;feeder;nominal_kw;priority\n" +
+		"0;0;F1;3000;1\n1;0;Mill Road;7400;2\n1;1;Hospital;1200;exempt\n"
 )
 
 func loadFeederText(t testing.TB, config *Config, content string) (*Config, error) {

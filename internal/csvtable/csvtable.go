@@ -165,6 +165,7 @@ func (h *header) readRows(body string, visit func(Row) error, handleError errorH
 		default:
 			if err = visit(row); err == nil {
 				splits.observeRow(records, row, record, fieldCount)
+				h.observeUnnamedFields(record)
 			} else if isTotal(record) && len(totalLines) < maxTotalCount {
 				totalLines, err = append(totalLines, row.Line), nil
 			} else if len(record) == 1 && len(h.names) > 1 {

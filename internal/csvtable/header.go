@@ -23,6 +23,8 @@ type header struct {
 	names          []string
 	columns        []Column
 	ignoredColumns []string
+	// unnamedIndexes holds the field index of each column that has values but no header.
+	unnamedIndexes []int
 	// indexes holds the field index of each column, or -1.
 	indexes []int
 	// factors holds the factor of each column's unit, or 0 while the unit is unknown.
@@ -101,7 +103,22 @@ func (h *header) isIgnored(name string) bool {
 	return slices.ContainsFunc(h.ignoredColumns, func(other string) bool { return NormalizeName(other) == NormalizeName(name) })
 }
 
+// observeUnnamedFields records the columns without a header in which the trimmed record has a value.
+func (h *header) observeUnnamedFields(record []string) {
+	for index, field := range record {
+		if field != "" && (index >= len(h.names) || h.names[index] == "") && !slices.Contains(h.unnamedIndexes, index) {
+			h.unnamedIndexes = append(h.unnamedIndexes, index)
+		}
+	}
+}
+
+// listOtherColumns calls a column with values but no header "column N", counting from 1.
 func (h *header) listOtherColumns() (names []string) {
+	for _, index := range h.unnamedIndexes {
+		if name := fmt.Sprintf("column %d", index+1); !h.isIgnored(name) {
+			names = append(names, name)
+		}
+	}
 	for index, name := range h.names {
 		if name != "" && !h.isIgnored(name) && !slices.Contains(h.indexes, index) {
 			names = append(names, name)
