@@ -46,7 +46,7 @@ func TestHistoryReply(t *testing.T) {
 	})
 	f.assertJSON(f.sendRequest(http.MethodGet, "/v1/history?from=7199999999&to=7200000000", ""), `{
 		"controller": {"id": 1, "name": "B"}, "first_slot": 7199999999, "last_slot": 7200000000,
-		"rows": [[7199999999, 7, 2, 7, 2, 0, 1, 1799999999840000, -1, -1, -1, -1, -1, -1, 0, 0]], "lists": [[], [3]], "proposer_names": {"2": "C"},
+		"rows": [[7199999999, 7, 2, 7, 2, 0, 1, 1799999999840000, -1, -1, -1, -1, -1, -1, 0, 0, 0]], "lists": [[], [3]], "proposer_names": {"2": "C"},
 		"epochs": [{"first_slot": 7199999999, "epoch": 1}],
 		"outputs": [{"from_us": 1799999999750000, "until_us": 1799999999850000, "state": "running", "applied_slot": 9, "output_kw": 6, "armed": true, "valid": false}]}`)
 
