@@ -126,6 +126,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [What a controller checks about its host](host-checks.md)
 - [Storage](storage.md)
 - [The history's write buffer](write-buffer.md)
+- [The syncs that a change costs](syncs-per-change.md)
 - [Data directory format 2](data-format-2.md)
 - [Converting released data outside the engine](migration.md)
 - [Files that are deleted under a running controller](lost-files.md)

@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"log/slog"
+	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,82 +12,111 @@ import (
 	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
-// markingInterval bounds the votes and falls that a backup can lack, if its restore in place after a crash is not
-// recognized. Each marking costs two syncs of metadata.
-const markingInterval = 10 * time.Second
+// markingUrgency says how soon a marking is due. Each one costs a rename and two syncs of metadata.
+type markingUrgency uint8
+
+const (
+	markNever markingUrgency = iota
+	// markPeriodically is within markingInterval, and markSoon within promptMarkingInterval.
+	markPeriodically
+	markSoon
+	markAtOnce
+)
+
+const (
+	// markingInterval bounds what a backup can lack, if its restore in place after a crash is not recognized.
+	markingInterval = 10 * time.Second
+	// promptMarkingInterval divides markingInterval, so that a higher urgency never postpones a marking.
+	promptMarkingInterval = time.Second
+)
 
 // directoryMarker calls storage.MarkOriginalDirectory in its own goroutine, so that no vote waits for it.
 type directoryMarker struct {
-	directory string
-	logger    *slog.Logger
-	// A signal on urgent ends the markingInterval.
-	requested, urgent chan struct{}
-	syncedHorizon     atomic.Int64
-	hasFailed         bool
-	// hasChange and hasUrgentChange are set until the controller has caught up. Node.mutex guards them.
-	hasChange, hasUrgentChange bool
+	fs            storage.FS
+	directory     string
+	id            model.NodeID
+	logger        *slog.Logger
+	syncedHorizon atomic.Int64
+	hasFailed     bool
+	// recorded is the highest urgency of the changes that wait for the catch-up. Node.mutex guards it.
+	recorded markingUrgency
+
+	// mutex guards requested, the urgency for which timer is set.
+	mutex     sync.Mutex
+	requested markingUrgency
+	timer     *time.Timer
 }
 
-func newDirectoryMarker(directory string, logger *slog.Logger) *directoryMarker {
-	return &directoryMarker{directory: directory, logger: logger, requested: make(chan struct{}, 1), urgent: make(chan struct{}, 1)}
+func newDirectoryMarker(fs storage.FS, directory string, id model.NodeID, logger *slog.Logger) *directoryMarker {
+	return &directoryMarker{fs: fs, directory: directory, id: id, logger: logger, timer: time.NewTimer(math.MaxInt64)}
 }
 
 // recordAppend follows each synced append to the vote log, which shows that the acceptor has caught up. It does no I/O.
 func (m *directoryMarker) recordAppend(horizon model.Slot) {
 	previous := m.syncedHorizon.Load()
 	m.syncedHorizon.Store(max(previous, int64(horizon)))
-	m.requestMarking(previous == 0)
+	if previous == 0 {
+		m.requestMarking(markAtOnce)
+	} else {
+		m.requestMarking(markPeriodically)
+	}
 }
 
+// hasVoteLog reports whether this process has appended to the vote log.
+func (m *directoryMarker) hasVoteLog() bool { return m.syncedHorizon.Load() != 0 }
+
 // recordChange takes a new checkpoint or output, which an earlier backup lacks.
-func (m *directoryMarker) recordChange(isUrgent bool) {
-	m.hasChange, m.hasUrgentChange = true, m.hasUrgentChange || isUrgent
-}
+func (m *directoryMarker) recordChange(urgency markingUrgency) { m.recorded = max(m.recorded, urgency) }
 
 // markChanges requests the marking for the recorded changes. The controller must have caught up, because a marking
 // erases the evidence of a copy.
 func (m *directoryMarker) markChanges() {
-	if m.hasChange {
-		m.requestMarking(m.hasUrgentChange)
-		m.hasChange, m.hasUrgentChange = false, false
+	m.requestMarking(m.recorded)
+	m.recorded = markNever
+}
+
+func (m *directoryMarker) requestMarking(urgency markingUrgency) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if urgency <= m.requested {
+		return
+	}
+	m.requested = urgency
+	switch urgency {
+	case markPeriodically:
+		m.timer.Reset(getPeriodicDelay(m.id, markingInterval))
+	case markSoon:
+		m.timer.Reset(getPeriodicDelay(m.id, promptMarkingInterval))
+	default:
+		m.timer.Reset(0)
 	}
 }
 
-func (m *directoryMarker) requestMarking(isUrgent bool) {
-	if isUrgent {
-		sendSignal(m.urgent)
-	} else {
-		sendSignal(m.requested)
-	}
+// takeRequest reports whether a marking is requested, and clears that.
+func (m *directoryMarker) takeRequest() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isRequested := m.requested != markNever
+	m.requested = markNever
+	return isRequested
 }
 
-// runMarkings serves an urgent request at once, and the others once per markingInterval and when ctx is done.
+// runMarkings serves a request when it is due, or when ctx is done.
 func (m *directoryMarker) runMarkings(ctx context.Context) {
-	// requested is nil during an interval.
-	requested := m.requested
-	interval := time.NewTimer(markingInterval)
-	defer interval.Stop()
-	for {
+	for isDone := false; !isDone; {
 		select {
 		case <-ctx.Done():
-			if len(m.requested)+len(m.urgent) > 0 {
-				m.markDirectory()
-			}
-			return
-		case <-interval.C:
-			requested = m.requested
-			continue
-		case <-requested:
-		case <-m.urgent:
+			isDone = true
+		case <-m.timer.C:
 		}
-		m.markDirectory()
-		requested = nil
-		interval.Reset(markingInterval)
+		if m.takeRequest() {
+			m.markDirectory()
+		}
 	}
 }
 
 func (m *directoryMarker) markDirectory() {
-	err := storage.MarkOriginalDirectory(m.directory, model.Slot(m.syncedHorizon.Load()))
+	err := storage.MarkOriginalDirectory(m.fs, m.directory, model.Slot(m.syncedHorizon.Load()))
 	if err != nil && !m.hasFailed {
 		m.logger.Warn("the data directory may not be distinguished from a restored copy", "error", err)
 	}

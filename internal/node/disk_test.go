@@ -23,7 +23,7 @@ import (
 
 const memoryDirectory = "/data"
 
-// memoryController is controller 2 of a test cluster. It runs in the test's process, on an in-memory disk.
+// memoryController is a controller of a test cluster, by default controller 2. It runs in the test's process, on an in-memory disk.
 type memoryController struct {
 	*node.Node
 	t     *testing.T
@@ -55,11 +55,19 @@ func newDiskTest(t *testing.T) (*testCluster, *memfs.FS) {
 
 func (c *testCluster) startMemoryController(disk *memfs.FS, backgroundWrites bool, editHost ...func(*node.Host)) *memoryController {
 	c.t.Helper()
+	controller := c.runMemoryController(2, disk, backgroundWrites, editHost...)
+	controller.waitForStatus("is live and votes", func(status model.Status) bool { return status.Live && status.VotingProblem == "" })
+	return controller
+}
+
+// runMemoryController starts controller id, and does not wait until it is live.
+func (c *testCluster) runMemoryController(id int, disk *memfs.FS, backgroundWrites bool, editHost ...func(*node.Host)) *memoryController {
+	c.t.Helper()
 	var host node.Host
 	var err error
 	// A process that a parallel test has forked keeps the previous controller's socket bound until its exec.
 	testutil.WaitUntil(c.t, conditionTimeout, "the address is free", func() bool {
-		host, err = node.OpenHost(node.HostOptions{Address: c.config.Controllers[2].Address})
+		host, err = node.OpenHost(node.HostOptions{Address: c.config.Controllers[id].Address})
 		return !errors.Is(err, syscall.EADDRINUSE)
 	})
 	testutil.RequireNoError(c.t, err)
@@ -69,8 +77,8 @@ func (c *testCluster) startMemoryController(disk *memfs.FS, backgroundWrites boo
 		edit(&host)
 	}
 	opened, err := node.Open(node.Options{
-		SiteKeyFile: c.getSiteKeyPath(2),
-		Config:      c.config, ID: 2, DataDirectory: memoryDirectory, Host: host, Logger: slog.New(slog.DiscardHandler),
+		SiteKeyFile: c.getSiteKeyPath(id),
+		Config:      c.config, ID: model.NodeID(id), DataDirectory: memoryDirectory, Host: host, Logger: slog.New(slog.DiscardHandler),
 		InlineWrites: !backgroundWrites,
 	})
 	testutil.RequireNoError(c.t, err)
@@ -84,7 +92,6 @@ func (c *testCluster) startMemoryController(disk *memfs.FS, backgroundWrites boo
 		return <-result
 	})}
 	c.t.Cleanup(func() { _ = controller.stopRun() })
-	controller.waitForStatus("is live and votes", func(status model.Status) bool { return status.Live && status.VotingProblem == "" })
 	return controller
 }
 

@@ -79,14 +79,16 @@ func sendSignal(channel chan<- struct{}) {
 // storeRecords buffers the records of output, and flushes them if they include a new decision or an applied slot, or
 // if hasNewKilowatts: after a crash, an older output would make equipment restore load.
 // Marks and counts wait for the next decision or sync, which halves the flushes.
-func (n *Node) storeRecords(output *protocol.Effects, hasNewKilowatts bool) error {
+func (n *Node) storeRecords(now model.Instant, output *protocol.Effects, hasNewKilowatts bool) error {
 	err := n.store.BufferRecords(output.Records)
-	needsSync := slices.ContainsFunc(output.Records, func(record model.SlotRecord) bool { return record.NeedsCheckpointSync })
-	if needsSync {
-		sendSignal(n.outputSyncRequested)
+	change := model.ChangeNone
+	for index := range output.Records {
+		change = max(change, output.Records[index].CheckpointChange)
 	}
-	if hasNewKilowatts || slices.ContainsFunc(output.Records, func(record model.SlotRecord) bool { return record.CheckpointValue != nil }) {
-		n.marker.recordChange(needsSync)
+	if change != model.ChangeNone {
+		n.scheduleCheckpointSync(now, change)
+	} else if hasNewKilowatts {
+		n.marker.recordChange(markPeriodically)
 	}
 	if !hasNewKilowatts && !slices.ContainsFunc(output.Events, func(event model.Event) bool {
 		return event.Kind == model.EventDecided || event.Kind == model.EventApplied

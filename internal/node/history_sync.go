@@ -18,20 +18,24 @@ const (
 	syncsPerFullSync = 6
 )
 
-// getHistorySyncOffset returns when a controller syncs within historySyncInterval.
+// getSyncOffset returns when a controller syncs within interval, which must be a multiple of a slot.
 // A sync can block the next history write and delay vote syncs, so it
 // starts in the part of a slot that has neither. IDs spread the load on a shared disk.
-func getHistorySyncOffset(id model.NodeID) time.Duration {
+func getSyncOffset(id model.NodeID, interval time.Duration) time.Duration {
 	const windowStart, step, stepCount = 125 * time.Millisecond, time.Millisecond, 50
-	const slotCount = historySyncInterval / model.SlotDuration
+	const historySlotCount = historySyncInterval / model.SlotDuration
 	index := time.Duration(id)
-	return index%slotCount*model.SlotDuration + windowStart + index/slotCount%stepCount*step
+	return index*model.SlotDuration%interval + windowStart + index/historySlotCount%stepCount*step
 }
 
-// getBackgroundDelay returns the time until the next run of periodic work, which starts
-// at the same offset in a slot as the syncs. interval must be a multiple of a slot.
-func (n *Node) getBackgroundDelay(interval time.Duration) time.Duration {
-	return interval - (timeutil.GetUnixTime()-getHistorySyncOffset(n.options.ID))%interval
+// getHistorySyncOffset returns when a controller syncs within historySyncInterval.
+func getHistorySyncOffset(id model.NodeID) time.Duration {
+	return getSyncOffset(id, historySyncInterval)
+}
+
+// getPeriodicDelay returns the time until the next getSyncOffset.
+func getPeriodicDelay(id model.NodeID, interval time.Duration) time.Duration {
+	return interval - (timeutil.GetUnixTime()-getSyncOffset(id, interval))%interval
 }
 
 func (n *Node) runHistorySyncs(ctx context.Context) {
@@ -40,7 +44,7 @@ func (n *Node) runHistorySyncs(ctx context.Context) {
 	var overflowError error
 	// The first check opens the handles from which lost files are restored. The next one reports any loss again.
 	_ = n.store.CheckFiles()
-	for count := int(n.options.ID); timeutil.SleepUnlessDone(ctx, n.getBackgroundDelay(historySyncInterval)); count++ {
+	for count := int(n.options.ID); timeutil.SleepUnlessDone(ctx, getPeriodicDelay(n.options.ID, historySyncInterval)); count++ {
 		n.journalHeartbeat()
 		sync := n.store.SyncOutputs
 		if count%syncsPerFullSync == 0 {

@@ -164,7 +164,7 @@ func (n *Node) applyOutput(now model.Instant) {
 		n.queueConfigurations(output)
 	}
 	if hasNewKilowatts := n.journalOutputs(now, output.Events); hasNewKilowatts || len(output.Records) > 0 {
-		diskError = errors.Join(diskError, n.storeRecords(output, hasNewKilowatts))
+		diskError = errors.Join(diskError, n.storeRecords(now, output, hasNewKilowatts))
 	}
 	host.Observer.EndEffects(now, output)
 	n.resolveWrites(now)

@@ -65,6 +65,7 @@ type Node struct {
 	logger                               *slog.Logger
 	log                                  *logLimits
 	reloadRequested, outputSyncRequested chan struct{}
+	checkpointSyncRequested              chan struct{}
 	// bootInvalidations gets a request if a change of the output is only in memory.
 	bootInvalidations *flushHandoff
 	// These wake the goroutines that sync pendingVotes and pendingConfigurations.
@@ -122,6 +123,7 @@ type Node struct {
 	// eventTimeCorrection converts the wall times of the events that are being published to the protocol time.
 	eventTimeCorrection time.Duration
 	outputChanges       OutputChanges
+	checkpointBurst     changeBurst
 	// loopReached, unless nil, is closed at the end of the event loop's next iteration.
 	loopReached chan struct{}
 }
@@ -141,10 +143,11 @@ func Open(options Options) (*Node, error) {
 		options: options, files: hostio.FS{FS: options.Host.FS}, logger: options.Logger, log: newLogLimits(), votesQueued: make(chan struct{}, 1), flushes: newFlushHandoff(),
 		reloadRequested: make(chan struct{}, 1), configurationsQueued: make(chan struct{}, 1),
 		outputSyncRequested: make(chan struct{}, 1), bootInvalidations: newFlushHandoff(),
-		keyring: sitekey.NewKeyring(clusterConfig.ClusterID, options.ID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
+		checkpointSyncRequested: make(chan struct{}, 1),
+		keyring:                 sitekey.NewKeyring(clusterConfig.ClusterID, options.ID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
 	}
 	n.setKeys(keys)
-	n.marker = newDirectoryMarker(options.DataDirectory, n.logger)
+	n.marker = newDirectoryMarker(options.Host.FS, options.DataDirectory, options.ID, n.logger)
 	n.absentSites = lastcontact.NewTracker(n.findAbsentSites)
 	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID, Committee: storage.NewCommittee(&clusterConfig.Cluster), RewindSlot: keys.GetRewindSlot()}
 	identity.IsFileOfLaterEpoch = clusterConfig.Epoch > 1

@@ -28,7 +28,7 @@ func (n *Node) runReloads(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(n.getBackgroundDelay(config.KeyReloadInterval)):
+		case <-time.After(getPeriodicDelay(n.options.ID, config.KeyReloadInterval)):
 		case <-n.reloadRequested:
 			isRequested, loggedError = true, ""
 			n.readNeighborTable()

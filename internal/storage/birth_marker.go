@@ -122,14 +122,14 @@ func createBirthMarker(path string) error {
 		mismatch := birthMarker{inodeIdentity: bytes.Repeat([]byte{0xff}, inodeIdentitySizeBytes)}
 		return ReplaceFile(OSFS{}, filepath.Join(directory, BirthMarkerName), mismatch.encodeFile())
 	default:
-		return MarkOriginalDirectory(directory, 0)
+		return MarkOriginalDirectory(OSFS{}, directory, 0)
 	}
 }
 
 // MarkOriginalDirectory durably makes IsCopiedDirectory false for directory, and true for its copies and after the
 // restore of an earlier backup. The vote log must have synced syncedHorizon.
-func MarkOriginalDirectory(directory string, syncedHorizon model.Slot) error {
-	return replaceFileFunc(OSFS{}, filepath.Join(directory, BirthMarkerName), func(temporaryPath string) []byte {
+func MarkOriginalDirectory(fs FS, directory string, syncedHorizon model.Slot) error {
+	return replaceFileFunc(fs, filepath.Join(directory, BirthMarkerName), func(temporaryPath string) []byte {
 		return birthMarker{ReadInodeIdentity(temporaryPath), syncedHorizon}.encodeFile()
 	})
 }

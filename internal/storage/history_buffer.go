@@ -50,7 +50,7 @@ func (h *history) bufferRecords(records []model.SlotRecord) error {
 func (h *history) bufferRecord(record model.SlotRecord) error {
 	if record.CheckpointValue != nil {
 		h.checkpoint = model.Checkpoint{Slot: record.Slot, Value: *record.CheckpointValue}
-		record.CheckpointValue, record.NeedsCheckpointSync = nil, false
+		record.CheckpointValue, record.CheckpointChange = nil, model.ChangeNone
 	}
 	previous, isBuffered := h.buffer[record.Slot]
 	switch {

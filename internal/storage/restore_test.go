@@ -18,7 +18,7 @@ func openMarkedStore(t *testing.T) (store *storage.Store, directory string) {
 	directory = filepath.Join(t.TempDir(), "data")
 	store = openStoreOnDisk(t, directory)
 	testutil.RequireNoError(t, store.AppendVotes(1, nil))
-	testutil.RequireNoError(t, storage.MarkOriginalDirectory(directory, 1))
+	testutil.RequireNoError(t, storage.MarkOriginalDirectory(storage.OSFS{}, directory, 1))
 	return store, directory
 }
 
@@ -52,14 +52,14 @@ func TestRestoreOverTheExistingFilesIsRecognizedUntilTheDirectoryIsMarked(t *tes
 			// rsync compares whole seconds.
 			time.Sleep(1100 * time.Millisecond)
 			testutil.RequireNoError(t, store.AppendVotes(2, nil))
-			testutil.RequireNoError(t, storage.MarkOriginalDirectory(directory, 2))
+			testutil.RequireNoError(t, storage.MarkOriginalDirectory(storage.OSFS{}, directory, 2))
 			testutil.RequireNoError(t, store.Close())
 			testutil.RequireEqual(t, "is a copy before the restore", storage.IsCopiedDirectory(directory), false)
 			runBesideDirectory(t, directory, script)
 			testutil.RequireEqual(t, "is a copy after the restore", storage.IsCopiedDirectory(directory), true)
 			testutil.RequireNoError(t, openStoreOnDisk(t, directory).Close())
 			testutil.RequireEqual(t, "is a copy after a restart", storage.IsCopiedDirectory(directory), true)
-			testutil.RequireNoError(t, storage.MarkOriginalDirectory(directory, 1))
+			testutil.RequireNoError(t, storage.MarkOriginalDirectory(storage.OSFS{}, directory, 1))
 			testutil.RequireEqual(t, "is a copy after marking", storage.IsCopiedDirectory(directory), false)
 		})
 	}
@@ -79,7 +79,7 @@ func TestRestoredDirectoryWithoutAMarkerIsRecognizedByItsTimes(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, store.Close())
 	testutil.RequireEqual(t, "is a copy after the migration", storage.IsCopiedDirectory(directory), true)
-	testutil.RequireNoError(t, storage.MarkOriginalDirectory(directory, 1))
+	testutil.RequireNoError(t, storage.MarkOriginalDirectory(storage.OSFS{}, directory, 1))
 	testutil.RequireEqual(t, "is a copy after marking", storage.IsCopiedDirectory(directory), false)
 }
 
@@ -118,7 +118,7 @@ func TestRewindPreservesWhetherADirectoryIsACopy(t *testing.T) {
 		store, directory := openMarkedStore(t)
 		runBesideDirectory(t, directory, "cp -a data backup; sleep 0.02")
 		testutil.RequireNoError(t, store.AppendVotes(1000, nil))
-		testutil.RequireNoError(t, storage.MarkOriginalDirectory(directory, 1000))
+		testutil.RequireNoError(t, storage.MarkOriginalDirectory(storage.OSFS{}, directory, 1000))
 		testutil.RequireNoError(t, store.Close())
 		runBesideDirectory(t, directory, script)
 		identity := storage.Identity{ClusterID: "stamps", RewindSlot: 500}

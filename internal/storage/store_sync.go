@@ -57,6 +57,17 @@ func (s *Store) SyncHistory() error {
 // the transitions, the open feeders and an empty vote log durable. It syncs nothing if there are no new ones.
 func (s *Store) SyncOutputs() error { return s.flushAndSync(s.syncJournal) }
 
+// SyncCheckpoint makes only the checkpoint durable, with one sync. It syncs nothing if there is no new one.
+func (s *Store) SyncCheckpoint() error {
+	s.flushCheckpoint()
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	if s.syncFailure != nil || !s.isWritable.Load() {
+		return cmp.Or(s.syncFailure, s.prepareFailure)
+	}
+	return s.syncCheckpoint()
+}
+
 func (s *Store) flushAndSync(sync func() error) error {
 	flushErr := s.FlushRecords()
 	s.syncMutex.Lock()

@@ -14,7 +14,7 @@
 
 - **Result:** the report did not repeat. The run with 297 ms lost 1.9 cores to other tenants of its host, and the other five of that pair at most 0.3.
   So a host without spare capacity probably explains the report too. No run had a violation.
-- **Wrong guess:** that the replacement of `birth` and the checkpoint's sync at each rise ([SP3](sp3-unrecognized-backups.md), [SP10](sp10-resume-loses-rise.md)) caused it. Their cost is within the spread of the runs.
+- **Wrong guess:** that the replacement of `birth` and the checkpoint's sync at each rise ([SP3](sp3-unrecognized-backups.md), [SP10](sp10-resume-loses-rise.md)) caused it. Their cost is within the spread of the runs. But the data was in memory: on a real disk [they did](../syncs-per-change.md) make most slots late.
 - **What is left:** two runs of the last row had one slot in round 3, without steal time. That is not traced. Simulated, neither build has a late slot in 18 runs of 200 slots. Nor did six later real runs of 400 or 480 slots, with the seed 6403.
   The fixes since 55b1d67d cost about 5 ms and a tenth more CPU time in this storm, so a crowded host reaches its limit sooner. They stay, because each prevents a lost order or a wrong output.
 - **Test:** repro/scale/storm_misses_deadline.py repeats the method, as an intermittent expected failure. It needs an idle host, so CI omits it.

@@ -58,5 +58,5 @@ func (c *controller) replaceDisk(disk scenario.Disk) error {
 		return err
 	}
 	// With a valid marker, the copy cannot be recognized, like a snapshot of the file system.
-	return storage.MarkOriginalDirectory(directory, 0)
+	return storage.MarkOriginalDirectory(storage.OSFS{}, directory, 0)
 }

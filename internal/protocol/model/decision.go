@@ -105,6 +105,20 @@ type Counts struct {
 	Complete bool
 }
 
+// CheckpointChange classifies a new checkpoint by what its loss would undo. A higher value is more important.
+type CheckpointChange uint8
+
+const (
+	// ChangeNone belongs to a record without a checkpoint.
+	ChangeNone CheckpointChange = iota
+	// ChangeTransient is a fall, or a rise that the next setpoint can end.
+	ChangeTransient
+	// ChangeHold is a rise that outlasts its slot, because a hold or the restoration policy keeps it.
+	ChangeHold
+	// ChangeCommand is a command, a change of the epoch or of the membership, or the first checkpoint of a process.
+	ChangeCommand
+)
+
 // SlotRecord is what one controller knows about a decided or refused slot.
 // A later record for the slot replaces it; Decision never changes.
 type SlotRecord struct {
@@ -112,8 +126,8 @@ type SlotRecord struct {
 	Decision
 	// CheckpointValue, unless it is nil, becomes the checkpoint of the history. No read returns it.
 	CheckpointValue *Value
-	// NeedsCheckpointSync asks for a sync of CheckpointValue at once, instead of with the next periodic one.
-	NeedsCheckpointSync bool
+	// CheckpointChange says how CheckpointValue differs from the previous checkpoint.
+	CheckpointChange CheckpointChange
 	// KnownDepth counts only the marks that name the controllers that they count out; see GetMarkedDepth.
 	KnownDepth uint8
 	ActionMark ActionMark

@@ -7,15 +7,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
 // A resume continues from the newest checkpoint, so every change of what it keeps writes one. A write survives a kill.
-// Syncs wear the disk, so after a burst only rises, commands and changes of the membership get one at once.
-const (
-	checkpointSyncBurst       = 4
-	checkpointSyncRefillSlots = 20
-)
+// The host decides by its model.CheckpointChange when to sync it.
 
 // checkpointTracker describes the last checkpoint that this process has written.
 type checkpointTracker struct {
@@ -23,24 +20,13 @@ type checkpointTracker struct {
 	summary     shedding.Summary
 	commandSlot model.Slot
 	written     model.Checkpoint
-	// burstRefilledSlot is the slot from which all of checkpointSyncBurst is available.
-	burstRefilledSlot model.Slot
 }
 
-// takeSync reports whether the burst has a sync left in slot, and uses it.
-func (c *checkpointTracker) takeSync(slot model.Slot) bool {
-	if c.burstRefilledSlot-slot > (checkpointSyncBurst-1)*checkpointSyncRefillSlots {
-		return false
-	}
-	c.burstRefilledSlot = max(c.burstRefilledSlot, slot) + checkpointSyncRefillSlots
-	return true
-}
-
-// hasRisen reports whether a resume from previous instead of next could restore load.
-func hasRisen(previous, next *shedding.Summary) bool {
-	return next.OutputKilowatts > previous.OutputKilowatts || next.LatchKilowatts > previous.LatchKilowatts ||
-		next.FloorKilowatts > previous.FloorKilowatts || next.RetainedKilowatts > previous.RetainedKilowatts ||
-		!previous.CoversHolds(next)
+// hasLastingRise reports whether a resume from previous instead of next could restore load that a hold or policy keeps.
+func hasLastingRise(previous, next *shedding.Summary, cluster *model.Cluster) bool {
+	hasOutputRisen := next.OutputKilowatts > previous.OutputKilowatts || next.LatchKilowatts > previous.LatchKilowatts
+	return next.FloorKilowatts > previous.FloorKilowatts || !previous.CoversHolds(next) ||
+		hasOutputRisen && (next.NeedsCommand || shares.HasRestorationPolicy(cluster))
 }
 
 // updateCheckpoint stores the value of entry, unless the last checkpoint gives a resume the same result.
@@ -51,10 +37,17 @@ func (w *Writer) updateCheckpoint(entry *Entry) {
 	}
 	state := w.States.DecodeState(slot, entry.Value)
 	summary, commandSlot := state.GetSummary(), state.GetLastCommandSlot()
-	needsSync := !last.isWritten || commandSlot > last.commandSlot || hasRisen(&last.summary, &summary) ||
-		entry.Value.Epoch != previous.Value.Epoch || !hasSameTransitions(entry.Value.Roster, previous.Value.Roster)
-	if !needsSync && reflect.DeepEqual(&summary, &last.summary) {
+	var change model.CheckpointChange
+	switch {
+	case !last.isWritten || commandSlot > last.commandSlot || entry.Value.Epoch != previous.Value.Epoch ||
+		!hasSameTransitions(entry.Value.Roster, previous.Value.Roster):
+		change = model.ChangeCommand
+	case reflect.DeepEqual(&summary, &last.summary):
 		return
+	case hasLastingRise(&last.summary, &summary, &w.Topology.Cluster):
+		change = model.ChangeHold
+	default:
+		change = model.ChangeTransient
 	}
 	last.isWritten, last.summary, last.commandSlot = true, summary, commandSlot
 	record, value := entry.Record, entry.Value
@@ -62,7 +55,7 @@ func (w *Writer) updateCheckpoint(entry *Entry) {
 	stored := w.History.GetCheckpoint()
 	value.Output = state.EncodeCheckpoint(w.ctx.ID, stored, cmp.Or(last.written, stored))
 	last.written = model.Checkpoint{Slot: slot, Value: value}
-	record.CheckpointValue, record.NeedsCheckpointSync = &value, needsSync || last.takeSync(slot)
+	record.CheckpointValue, record.CheckpointChange = &value, change
 	w.ctx.Effects.Records = append(w.ctx.Effects.Records, record)
 }
 
