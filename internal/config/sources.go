@@ -15,7 +15,7 @@ const (
 )
 
 // defaultSources holds the sources of a controller that declares none.
-var defaultSources = new(model.Cluster).GetSourceNames()
+var defaultSources = new(model.Cluster).GetDeclaredSourceNames()
 
 // ParseOrderMode returns model.Policy.IsOrderAdditive. An empty mode is OrderModeMax.
 func ParseOrderMode(mode string) (isAdditive bool, err error) {
@@ -34,8 +34,8 @@ func formatOrderMode(isAdditive bool) string {
 
 // ListSiteSources returns the source names that controller id declares. The result is never nil.
 func ListSiteSources(cluster *model.Cluster, id model.NodeID) []string {
-	return slices.DeleteFunc(slices.Clone(cluster.GetSourceNames()), func(name string) bool {
-		return cluster.GetSiteSources(id)&cluster.FindSource(name) == 0
+	return slices.DeleteFunc(slices.Clone(cluster.GetDeclaredSourceNames()), func(name string) bool {
+		return cluster.GetDeclaredSiteSources(id)&cluster.FindSource(name) == 0
 	})
 }
 
@@ -61,7 +61,7 @@ func SetSiteSources(cluster *model.Cluster, getNames func(model.NodeID) []string
 	sets, isUniform := make([]model.SourceSet, len(namesByID)), true
 	for _, id := range cluster.ListMembers() {
 		sets[id] = findSources(cluster, namesByID[id])
-		isUniform = isUniform && sets[id] == findSources(cluster, cluster.GetSourceNames())
+		isUniform = isUniform && sets[id] == findSources(cluster, cluster.GetDeclaredSourceNames())
 	}
 	if !isUniform {
 		policy.SiteSources = sets

@@ -25,7 +25,7 @@ type Map struct {
 	mutex sync.Mutex
 	rules []rule
 	// interfaces is indexed by model.Interface.
-	interfaces [model.InterfaceLab]defaultSource
+	interfaces [model.InterfaceUnknown]defaultSource
 }
 
 // defaultSource is the source with the name of an interface, as far as no rule assigns it.
@@ -52,7 +52,7 @@ func (m *Map) AddRule(protocol model.Interface, text string) error {
 			model.InterfaceLab)
 	}
 	// Each server orders only the writes of its own connections.
-	for other := range model.InterfaceLab {
+	for other := range model.InterfaceUnknown {
 		if other != protocol && (name == other.String() || m.findClients(other, name) != nil) {
 			return fmt.Errorf("name=%q belongs to --%v-source, expected a source on one interface", name, other)
 		}

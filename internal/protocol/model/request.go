@@ -14,18 +14,20 @@ const (
 	InterfaceModbus
 	InterfaceIEC104
 	InterfaceLab
-	// InterfaceUnknown is that of a Hold of which only the site's bound is known. It is never encoded.
+	InterfaceDNP3
+	// InterfaceUnknown is that of a Hold of which only the site's bound is known. It is never encoded, so a new
+	// interface goes before it.
 	InterfaceUnknown
 )
 
 func (i Interface) String() string {
-	return [...]string{"http", "modbus", "iec104", "lab", "unknown"}[i]
+	return [...]string{"http", "modbus", "iec104", "lab", "dnp3", "unknown"}[i]
 }
 
 // Source identifies a client of one controller. Clients with the same GetDeclaredName share one proposal.
 type Source struct {
 	Interface Interface
-	// Name is the token's name for HTTP, and the master's IP address for Modbus and IEC 104.
+	// Name is the token's name for HTTP, and otherwise the master's IP address or common name.
 	Name string
 	// DeclaredName is one of Cluster.GetSourceNames. If it is empty, the name of Interface applies.
 	DeclaredName string

@@ -32,7 +32,10 @@ const (
 
 var (
 	defaultSourceNames = []string{InterfaceHTTP.String(), InterfaceModbus.String(), InterfaceIEC104.String()}
-	sourceNamePattern  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,31}$`)
+	// impliedSourceName is a source of each site that has all of defaultSourceNames. As a fourth default name, it would
+	// change the masks and the hash of the configurations that earlier releases have stored.
+	impliedSourceName = InterfaceDNP3.String()
+	sourceNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,31}$`)
 )
 
 // GetDeclaredName returns the source name under which the client writes.
@@ -43,39 +46,64 @@ func IsDeclarableSource(name string) bool {
 	return sourceNamePattern.MatchString(name) && name != InterfaceLab.String()
 }
 
-// GetSourceNames returns the cluster-wide source names. The caller must not modify the result.
-func (c *Cluster) GetSourceNames() []string {
+// GetDeclaredSourceNames returns the source names of the cluster file. The caller must not modify the result.
+func (c *Cluster) GetDeclaredSourceNames() []string {
 	if len(c.Policy.SourceNames) == 0 {
 		return defaultSourceNames
 	}
 	return c.Policy.SourceNames
 }
 
-// FindSource returns the set that contains only name, or 0 if the cluster has no such source.
-func (c *Cluster) FindSource(name string) SourceSet {
-	if name == InterfaceLab.String() || strings.HasSuffix(name, LoopbackSourceSuffix) {
-		return labSource
+// GetSourceNames returns the declared source names, followed by impliedSourceName unless it is declared or exceeds
+// MaxSourceCount. The caller must not modify the result.
+func (c *Cluster) GetSourceNames() []string {
+	names := c.GetDeclaredSourceNames()
+	if c.FindSource(impliedSourceName) <= c.getDeclaredSources() {
+		return names
 	}
-	if index := slices.Index(c.GetSourceNames(), name); index >= 0 {
-		return 2 << index
-	}
-	return 0
+	return append(slices.Clip(names), impliedSourceName)
 }
 
-func (c *Cluster) getNamedSources() SourceSet { return 2<<len(c.GetSourceNames()) - 1 }
+// FindSource returns the set that contains only name, or 0 if the cluster has no such source.
+func (c *Cluster) FindSource(name string) SourceSet {
+	names := c.GetDeclaredSourceNames()
+	switch index := slices.Index(names, name); {
+	case name == InterfaceLab.String() || strings.HasSuffix(name, LoopbackSourceSuffix):
+		return labSource
+	case index >= 0:
+		return 2 << index
+	case name == impliedSourceName && len(names) < MaxSourceCount:
+		return 2 << len(names)
+	default:
+		return 0
+	}
+}
 
-// GetSiteSources returns the sources that may write at controller id. It is empty unless id is a member.
-func (c *Cluster) GetSiteSources(id NodeID) SourceSet {
+func (c *Cluster) getDeclaredSources() SourceSet { return 2<<len(c.GetDeclaredSourceNames()) - 1 }
+
+// GetDeclaredSiteSources is GetSiteSources without the implied source.
+func (c *Cluster) GetDeclaredSiteSources(id NodeID) SourceSet {
 	switch declared := c.Policy.SiteSources; {
 	case !c.IsMember(id):
 		return 0
 	case len(declared) == 0:
-		return c.getNamedSources()
+		return c.getDeclaredSources()
 	case declared[id] == 0:
 		return 0
 	default:
 		return declared[id] | labSource
 	}
+}
+
+// GetSiteSources returns the sources that may write at controller id. It is empty unless id is a member.
+func (c *Cluster) GetSiteSources(id NodeID) SourceSet {
+	sources := c.GetDeclaredSiteSources(id)
+	for _, name := range defaultSourceNames {
+		if sources&c.FindSource(name) == 0 {
+			return sources
+		}
+	}
+	return sources | c.FindSource(impliedSourceName)
 }
 
 func (c *Cluster) validateSources() error {
@@ -92,8 +120,9 @@ func (c *Cluster) validateSources() error {
 		}
 	}
 	for id, declared := range c.Policy.SiteSources {
-		if declared&^c.getNamedSources() != 0 {
-			return fmt.Errorf("controllers[%d].sources has mask=%#x, expected only the names %q", id, declared, c.GetSourceNames())
+		if declared&^c.getDeclaredSources() != 0 {
+			return fmt.Errorf("controllers[%d].sources has mask=%#x, expected only the names %q",
+				id, declared, c.GetDeclaredSourceNames())
 		}
 	}
 	return c.checkPerControllerLength("sources", len(c.Policy.SiteSources))

@@ -7,7 +7,9 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 //	census   flags varint, [limit], [request...], [corrections], [uncounted sites], [inherited request...], [omitted kW],
 //	         [age of shownSince, plus 1], [highest output], [disks]
 //	disks    varint(shown kW * 8 + has limits * 4 + has requests * 2 + is incomplete), [request...], [permanent kW, timed kW, [lifetime]]
-//	request  varint(site * 16 + is standing * 8 + has successor * 4 + interface), kW, lifetime
+//	request  varint(interface / 4 * 2^18 + site * 16 + is standing * 8 + has successor * 4 + interface % 4), kW, lifetime
+//
+// The interface is split, so that the first four cost no further byte. The varint has at most 3 bytes for 32 of them.
 const (
 	censusHasRequests = 1 << iota
 	censusHasLimit
@@ -25,10 +27,11 @@ const (
 	censusHasOmitted
 	censusHasHighestOutput
 
-	interfaceMask       = 3
-	requestHasSuccessor = 4
-	requestIsStanding   = 8
-	requestSiteShift    = 4
+	lowInterfaceCount         = 4
+	requestHasSuccessor       = 4
+	requestIsStanding         = 8
+	requestSiteShift          = 4
+	requestHighInterfaceShift = 18
 )
 
 func (c *Census) getFlags() uint64 {
@@ -87,8 +90,9 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 
 func appendCensusRequests(buffer []byte, requests ranking, anchor model.Slot) []byte {
 	for index, request := range requests {
-		flags := uint64(request.Interface) | packBit(index+1 < len(requests), requestHasSuccessor) |
-			packBit(request.IsStanding, requestIsStanding)
+		flags := uint64(request.Interface%lowInterfaceCount) | packBit(index+1 < len(requests), requestHasSuccessor) |
+			packBit(request.IsStanding, requestIsStanding) |
+			uint64(request.Interface/lowInterfaceCount)<<requestHighInterfaceShift
 		buffer = appendVarint(buffer, uint64(request.Site)<<requestSiteShift|flags)
 		buffer = appendLifetime(appendVarint(buffer, request.Kilowatts), anchor, request.Last)
 	}
@@ -98,8 +102,12 @@ func appendCensusRequests(buffer []byte, requests ranking, anchor model.Slot) []
 // readCensusRequests reads 1 to limit requests.
 func (r *fieldReader) readCensusRequests(limit int) (requests ranking) {
 	for hasNext := true; hasNext; {
-		packed := r.readVarint(uint64(r.clusterSize)<<requestSiteShift - 1)
-		request := Request{Site: model.NodeID(packed >> requestSiteShift), Interface: model.Interface(packed & interfaceMask)}
+		packed := r.readVarint(1<<21 - 1)
+		request := Request{
+			Site:      model.NodeID(packed % (1 << requestHighInterfaceShift) >> requestSiteShift),
+			Interface: model.Interface(packed>>requestHighInterfaceShift*lowInterfaceCount + packed%lowInterfaceCount),
+		}
+		r.requireTrue(int(request.Site) < r.clusterSize && request.Interface < model.InterfaceUnknown)
 		request.Kilowatts, request.Last, request.IsStanding = r.readKilowatts(), r.readLifetime(), packed&requestIsStanding != 0
 		requests, hasNext = append(requests, request), packed&requestHasSuccessor != 0
 		r.requireTrue(len(requests) <= limit)

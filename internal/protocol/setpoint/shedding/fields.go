@@ -150,7 +150,7 @@ func (r *fieldReader) readString(limit int) (text string) {
 }
 
 func (r *fieldReader) readInterface() model.Interface {
-	return model.Interface(r.readVarint(uint64(model.InterfaceLab)))
+	return model.Interface(r.readVarint(uint64(model.InterfaceUnknown - 1)))
 }
 
 // readAge returns the earlier slot, which is less than limit slots old.

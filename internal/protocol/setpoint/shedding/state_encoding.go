@@ -350,7 +350,7 @@ func readOrder(r *fieldReader, s *State) {
 	if s.order = (Order{Kilowatts: r.readKilowatts(), Last: r.readSlot(), Origin: r.readController()}); s.order.Last == 0 {
 		s.order.Last = Forever
 	}
-	packed := r.readVarint(uint64(model.InterfaceLab)<<1 | 1)
+	packed := r.readVarint(uint64(model.InterfaceUnknown-1)<<1 | 1)
 	s.order.Interface, s.order.HasOrigin = model.Interface(packed>>1), packed&1 != 0
 }
 
