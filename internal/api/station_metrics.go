@@ -21,6 +21,8 @@ func (s metricSink) addStations(server *service) {
 	for _, health := range (*listHealth)() {
 		name := health.Interface.String()
 		s.addFlag("fieldbus_listening", "1 once the server has bound its address.", health.IsListening, prometheus.Labels{"interface": name})
+		s.addMetric("fieldbus_rejected_frames_total", "Malformed or unsupported frames and requests of masters.",
+			prometheus.CounterValue, float64(health.RejectedFrameCount), prometheus.Labels{"interface": name})
 		if health.CertificateExpiry.IsZero() {
 			continue
 		}

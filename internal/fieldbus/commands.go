@@ -12,11 +12,11 @@ import (
 // commandOrderKey orders the operator commands of all masters like the writes of one source.
 const commandOrderKey = "commands"
 
-// StartCommand submits the operator's command that write carries, unless it may precede the last one. The result
+// startCommand submits the operator's command that write carries, unless it may precede the last one. The result
 // is the error of backend.Backend.ExecuteCommand. The controller stops offering the command when ctx ends.
-func (s *Station) StartCommand(ctx context.Context, write inbound.Write, command model.Command) (backend.Confirmation, error) {
+func (s *Station) startCommand(ctx context.Context, write inbound.Write, command model.Command) (backend.Confirmation, error) {
 	status, err := s.controller.GetStatus(ctx)
-	if err := cmp.Or(s.CheckCommand(write.Connection, command), err); err != nil {
+	if err := cmp.Or(s.checkCommand(write.Connection, command), err); err != nil {
 		return nil, err
 	}
 	command.Source = s.getClient(write.Connection)

@@ -17,7 +17,7 @@ const (
 	// A master that exceeds its share draws on the listener's reserve. That covers the positions of
 	// model.MaxFeedersPerSite breakers, which must not miss the breaker timeout because other masters are connected.
 	reserveBytes, reserveBytesPerSecond = 8192, 1000
-	// readBurstBytes exceeds the longest frame of both protocols.
+	// readBurstBytes exceeds the longest frame of each protocol.
 	readBurstBytes = 512
 	// minReadCostBytes is charged for a shorter read, because a system call costs CPU time at any length.
 	minReadCostBytes = 12
@@ -32,6 +32,8 @@ type Connection struct {
 	readLimiter, reserve *rate.Limiter
 	// hasInput is set once a read has returned data.
 	hasInput bool
+	// probedAt is when WaitForAbandonment last probed the master.
+	probedAt time.Time
 }
 
 func newConnection(accepted *inbound.Conn, listener *inbound.Listener, reserve *rate.Limiter) *Connection {
@@ -52,4 +54,16 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	return byteCount, err
+}
+
+// WaitForAbandonment follows the read of a command. It returns when a close by the master that preceded the call has
+// arrived. sendProbe sends any frame, which the host of a master that has closed answers with a reset, even if its FIN
+// is lost. The goroutine that reads must call it, so that the wait delays no report.
+func (c *Connection) WaitForAbandonment(sendProbe func()) {
+	if time.Since(c.probedAt) < inbound.MinRetransmissionTimeout || (inbound.Write{Connection: c.Conn}).IsCurrent() {
+		c.WaitForPendingClose()
+		return
+	}
+	c.ProbeClient(sendProbe)
+	c.probedAt = time.Now()
 }

@@ -34,7 +34,7 @@ func (s *Station) RecordReadings(ctx context.Context, write inbound.Write, first
 	if site == nil {
 		return errNoFeeders
 	}
-	if err := s.CheckGateway(write.Connection); err != nil {
+	if err := s.checkGateway(write.Connection); err != nil {
 		return err
 	}
 	// The guard keeps a retransmission on a master's former connection from replacing a newer reading.
@@ -51,18 +51,16 @@ func (s *Station) RecordReadings(ctx context.Context, write inbound.Write, first
 	})
 }
 
-// StartInhibit is StartCommand for an inhibit.
-func (s *Station) StartInhibit(ctx context.Context, write inbound.Write, inhibit backend.Inhibit) (backend.Confirmation, error) {
+// startInhibit is startCommand for an inhibit.
+func (s *Station) startInhibit(ctx context.Context, write inbound.Write, inhibit backend.Inhibit) (backend.Confirmation, error) {
 	site := s.controller.GetFeederBackend()
 	if site == nil {
 		return nil, errNoFeeders
 	}
-	if err := s.CheckOperator(write.Connection); err != nil {
+	if err := s.checkOperator(write.Connection); err != nil {
 		return nil, err
 	}
-	if inhibit.Connection = write.Connection; inhibit.SentAfter.IsZero() {
-		inhibit.SentAfter = write.EstimateEarliestSendTime()
-	}
+	inhibit.Connection, inhibit.SentAfter = write.Connection, write.EstimateEarliestSendTime()
 	var confirmation backend.Confirmation
 	// The inhibits of different feeders need no order.
 	err := s.runOrdered(fmt.Sprint("inhibit ", inhibit.IsForSite, inhibit.Point), write, func() (err error) {

@@ -10,25 +10,22 @@ import (
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
-// ErrDenied refuses a write that the settings do not permit its master. It wraps model.ErrRefused.
-var ErrDenied = fmt.Errorf("%w: permission denied", model.ErrRefused)
-
 var (
 	errNoOperator = fmt.Errorf("%w: only an operator may order, release or inhibit", ErrDenied)
 	errNoGateway  = fmt.Errorf("%w: only a gateway may report a feeder's load or position", ErrDenied)
 )
 
-// CheckOperator returns an error that wraps ErrDenied unless master may order, release and inhibit.
-func (s *Station) CheckOperator(master *inbound.Conn) error {
+// checkOperator returns an error that wraps ErrDenied unless master may order, release and inhibit.
+func (s *Station) checkOperator(master *inbound.Conn) error {
 	if s.Operators.ContainsClient(master.ClientName) {
 		return nil
 	}
 	return fmt.Errorf("%w; to permit it, add %s to --%v-operators", errNoOperator, master.ClientName, s.protocol)
 }
 
-// CheckGateway returns an error that wraps ErrDenied unless master may report loads and positions.
+// checkGateway returns an error that wraps ErrDenied unless master may report loads and positions.
 // A false report can keep a feeder from being shed, so a master that is merely allowed to connect may not.
-func (s *Station) CheckGateway(master *inbound.Conn) error {
+func (s *Station) checkGateway(master *inbound.Conn) error {
 	isGateway := s.Gateways.ContainsClient(master.ClientName)
 	if s.Gateways == nil {
 		configuration := s.controller.GetConfiguration()
@@ -41,20 +38,19 @@ func (s *Station) CheckGateway(master *inbound.Conn) error {
 	return fmt.Errorf("%w; to permit it, add %s to --%v-gateways", errNoGateway, master.ClientName, s.protocol)
 }
 
-// CheckCommand returns an error if the settings or the configuration in force forbid master the command.
-func (s *Station) CheckCommand(master *inbound.Conn, command model.Command) error {
-	if err := s.CheckOperator(master); err != nil {
+// checkCommand returns an error if the settings or the configuration in force forbid master the command.
+func (s *Station) checkCommand(master *inbound.Conn, command model.Command) error {
+	if err := s.checkOperator(master); err != nil {
 		return err
 	}
 	configuration := s.controller.GetConfiguration()
 	if limit := configuration.Cluster.MaxSetpointKilowatts; command.Kilowatts > limit {
-		return fmt.Errorf("%w: order=%d kW, expected at most max_setpoint_kw=%d", model.ErrRefused, command.Kilowatts, limit)
+		return fmt.Errorf("%w: order=%d kW, expected at most max_setpoint_kw=%d", ErrOutOfRange, command.Kilowatts, limit)
 	}
 	return configuration.Content.CheckCommandSite(configuration.ID)
 }
 
-// LogRefusal logs a refused write as a security event, because neither protocol can send the cause to the master.
-// Each kind has its own rate limit, so that a master's cyclic writes hide no denied command.
+// LogRefusal logs a refused write as a security event, because no protocol can send the cause to the master.
 func (s *Station) LogRefusal(master *inbound.Conn, cause error) {
 	warning := s.refusalWarning
 	switch {
@@ -66,10 +62,10 @@ func (s *Station) LogRefusal(master *inbound.Conn, cause error) {
 	warning.Log("master", master.ClientName, "error", cause)
 }
 
-// RecordCommandRefusal is LogRefusal for a command that has not reached the controller.
+// recordCommandRefusal is LogRefusal for a command that has not reached the controller.
 // Only an operator's command is audited, so that no other master can displace audit entries.
-func (s *Station) RecordCommandRefusal(master *inbound.Conn, command model.Command, cause error) {
-	if err := s.CheckOperator(master); err != nil {
+func (s *Station) recordCommandRefusal(master *inbound.Conn, command model.Command, cause error) {
+	if err := s.checkOperator(master); err != nil {
 		s.LogRefusal(master, err)
 		return
 	}

@@ -1,6 +1,7 @@
 package fieldbus
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -25,6 +26,9 @@ type State struct {
 	HasHold, HasOrder, IsRestoring bool
 	// HasBound is set while the bound of an absent or restarted site keeps load shed.
 	HasBound bool
+	// ProposalKilowatts is the last value that was accepted from any master, if HasProposal.
+	ProposalKilowatts, OrderKilowatts uint32
+	HasProposal                       bool
 	backend.FeederList
 }
 
@@ -42,6 +46,7 @@ func (s *Station) ReadState(ctx context.Context) (State, error) {
 	cluster, id := &configuration.Cluster, configuration.ID
 	output := configuration.NewOutput(status.Output, status.ReadAt)
 	countedOutLoad := backend.SumSheddableLoad(cluster, s.countedOut.Load().([]model.NodeID)...)
+	proposal := s.GetLastProposal()
 	return State{
 		Output: output, CurrentSlot: status.Slot, Live: status.Live,
 		HasOutput: output.Slot != 0, ClockVerified: status.ClockVerified,
@@ -49,6 +54,8 @@ func (s *Station) ReadState(ctx context.Context) (State, error) {
 		ProposalCapKilowatts: cluster.GetProposalCap(id), IsBlocked: slices.Contains(status.Shedding.Blocked, id),
 		HasHold: len(status.Shedding.Holds) > 0, HasOrder: status.Shedding.HasOrder, IsRestoring: status.Shedding.IsRestoring,
 		HasBound: len(status.Shedding.Bounds) > 0, FeederList: feeders,
+		ProposalKilowatts: *cmp.Or(proposal, new(uint32)), HasProposal: proposal != nil,
+		OrderKilowatts: status.Shedding.Order.Kilowatts,
 	}, nil
 }
 

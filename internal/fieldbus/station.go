@@ -1,5 +1,6 @@
-// Package fieldbus holds what the Modbus and IEC 104 servers share: the listener with its
-// allow list and limits, the state that masters read, and the rules for their proposals.
+// Package fieldbus is the station behind the Modbus, IEC 104 and DNP3 servers: the listener with its allow list and
+// limits, the tables of points and controls, the event buffer, and the rules for selections and writes.
+// The servers only translate between it and their protocols.
 package fieldbus
 
 import (
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,28 +41,33 @@ type Options struct {
 	Roles
 	// ProposalLifetime is how long a proposal stands after each write, rounded up to whole slots.
 	ProposalLifetime time.Duration
-	// ResponseTimeout is the longest delay of a Modbus response.
+	// ResponseTimeout is the longest delay of a Modbus or DNP3 response.
 	ResponseTimeout time.Duration
-	// TLS applies to IEC 104.
-	TLS    TLSOptions
-	Logger *slog.Logger
+	// RequiresSelect, EventGroups and TLS do not apply to Modbus.
+	// RequiresSelect refuses a proposal that no selection precedes.
+	RequiresSelect bool
+	// EventGroups holds the redundancy groups of the masters that get every event.
+	EventGroups []sourcemap.Clients
+	TLS         TLSOptions
+	Logger      *slog.Logger
 }
 
 // Station is a controller as the masters of one protocol see it. It is safe for concurrent use.
 type Station struct {
 	Roles
-	Listener *Listener
+	*warnings
+	RequiresSelect bool
+	Listener       *Listener
 	// Logger adds the protocol's name to each entry.
 	Logger *slog.Logger
 
-	controller                                      backend.Backend
-	protocol                                        model.Interface
-	proposalSlotCount                               int64
-	refusalWarning, operatorWarning, gatewayWarning *inbound.Warning
-	commandCount                                    atomic.Int64
-	writeGuard                                      inbound.WriteGuard
-	lastProposal                                    atomic.Pointer[uint32]
-	goroutines                                      sync.WaitGroup
+	controller        backend.Backend
+	protocol          model.Interface
+	proposalSlotCount int64
+	commandCount      atomic.Int64
+	writeGuard        inbound.WriteGuard
+	lastProposal      atomic.Pointer[uint32]
+	goroutines        sync.WaitGroup
 	// authenticator is nil without TLS.
 	authenticator *authenticator
 	// countedOut holds the immutable []model.NodeID of the newest depth 1 mark.
@@ -78,11 +85,9 @@ func OpenStation(protocol model.Interface, options Options, controller backend.B
 	options.Logger = options.Logger.With("interface", protocol.String())
 	securityLogger := securitylog.NewLogger(options.Logger, securitylog.RefusedCredential)
 	s := &Station{
-		Roles: options.Roles, Logger: options.Logger, controller: controller, protocol: protocol,
+		Roles: options.Roles, warnings: newWarnings(options.Logger), RequiresSelect: options.RequiresSelect,
+		Logger: options.Logger, controller: controller, protocol: protocol,
 		proposalSlotCount: int64((options.ProposalLifetime + model.SlotDuration - 1) / model.SlotDuration),
-		refusalWarning:    inbound.NewWarning(securitylog.NewLogger(options.Logger, securitylog.RefusedWrite), "refused a master's proposal or command"),
-		operatorWarning:   inbound.NewWarning(securityLogger, "denied a master's command"),
-		gatewayWarning:    inbound.NewWarning(securityLogger, "denied a master's report on a feeder"),
 	}
 	var err error
 	if options.TLS.isEnabled() {
@@ -95,6 +100,7 @@ func OpenStation(protocol model.Interface, options Options, controller backend.B
 	if err := cmp.Or(
 		err, options.CheckMasters(flagPrefix+"-source", controller.GetSourceMap().ListClients(protocol)),
 		options.CheckMasters(flagPrefix+"-operators", options.Operators), options.CheckMasters(flagPrefix+"-gateways", options.Gateways),
+		options.CheckMasters(flagPrefix+"-event-group", slices.Concat(options.EventGroups...)),
 	); err != nil {
 		return nil, err
 	}
@@ -124,7 +130,7 @@ func (s *Station) ServeConnections(serve func(context.Context, *Connection)) {
 				closeConnection := func() { _ = connection.Close() }
 				defer closeConnection()
 				defer context.AfterFunc(s.Listener.ctx, closeConnection)()
-				if s.authenticator == nil || s.authenticator.secureConnection(connection) {
+				if s.authenticator == nil || s.authenticator.secureConnection(connection, s.warnings) {
 					serve(connection.GetContext(), connection)
 				}
 			})
@@ -153,6 +159,7 @@ func (s *Station) ReloadCredentials() {
 // GetHealth returns the state of the listener and of the TLS files.
 func (s *Station) GetHealth() backend.StationHealth {
 	health := backend.StationHealth{Interface: s.protocol, IsListening: s.Listener.isBound()}
+	health.RejectedFrameCount = s.rejectedFrameCount.Load()
 	if s.authenticator != nil {
 		current := s.authenticator.current.Load()
 		health.CertificateExpiry, health.AuthorityExpiry = current.certificate.NotAfter, current.authorityExpiry
@@ -186,14 +193,14 @@ func (s *Station) newRequest(master *inbound.Conn, kilowatts uint32) model.Propo
 	}
 }
 
-// CheckProposal returns an error that wraps model.ErrRefused if kilowatts exceeds this controller's cap, and records it in the audit log.
-func (s *Station) CheckProposal(master *inbound.Conn, kilowatts uint32) error {
+// checkProposal returns an error that wraps model.ErrRefused if kilowatts exceeds this controller's cap, and records it in the audit log.
+func (s *Station) checkProposal(master *inbound.Conn, kilowatts uint32) error {
 	configuration := s.controller.GetConfiguration()
 	capKilowatts := configuration.Cluster.GetProposalCap(configuration.ID)
 	if kilowatts <= capKilowatts {
 		return nil
 	}
-	err := fmt.Errorf("%w: proposal=%d kW, expected at most this controller's cap of %d kW", model.ErrRefused, kilowatts, capKilowatts)
+	err := fmt.Errorf("%w: proposal=%d kW, expected at most this controller's cap of %d kW", ErrOutOfRange, kilowatts, capKilowatts)
 	s.controller.GetAuditLog().RecordProposal(timeutil.GetUnixTime(), s.newRequest(master, kilowatts), 0, err)
 	return err
 }
@@ -201,7 +208,7 @@ func (s *Station) CheckProposal(master *inbound.Conn, kilowatts uint32) error {
 // SetProposal replaces the proposal of the master that sent write, unless write is superseded.
 // The errors are those of backend.Backend and inbound.WriteGuard.
 func (s *Station) SetProposal(ctx context.Context, write inbound.Write, kilowatts uint32) (confirmation backend.Confirmation, err error) {
-	if err := s.CheckProposal(write.Connection, kilowatts); err != nil {
+	if err := s.checkProposal(write.Connection, kilowatts); err != nil {
 		return nil, err
 	}
 	write.Proposal = s.newRequest(write.Connection, kilowatts)

@@ -4,7 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
 	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,7 +65,7 @@ func (c *credentials) newTLSConfig() *tls.Config {
 }
 
 // secureConnection runs the handshake, and replaces Stream and ClientName. It logs a failure.
-func (a *authenticator) secureConnection(connection *Connection) (isAuthenticated bool) {
+func (a *authenticator) secureConnection(connection *Connection, warnings *warnings) (isAuthenticated bool) {
 	ctx, cancel := context.WithTimeout(connection.GetContext(), handshakeTimeout)
 	defer cancel()
 	stream := tls.Server(connection, a.current.Load().newTLSConfig())
@@ -73,7 +77,7 @@ func (a *authenticator) secureConnection(connection *Connection) (isAuthenticate
 		return false
 	}
 	chain := stream.ConnectionState().PeerCertificates
-	connection.Stream, connection.ClientName = stream, chain[0].Subject.CommonName
+	connection.Stream, connection.ClientName = tlsStream{stream, connection.Conn, warnings}, chain[0].Subject.CommonName
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.chains[connection] = chain
@@ -84,6 +88,25 @@ func (a *authenticator) secureConnection(connection *Connection) (isAuthenticate
 	})
 	// A reload can have replaced the credentials during the handshake.
 	return a.verifyConnection(connection)
+}
+
+// tlsStream logs the errors of the TLS layer, which a server would take for a closed connection.
+type tlsStream struct {
+	*tls.Conn
+	master   *inbound.Conn
+	warnings *warnings
+}
+
+func (s tlsStream) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Conn.Read(buffer)
+	// Package tls reports an alert as a net.OpError too, but with another Op.
+	socketError, isSocketError := errors.AsType[*net.OpError](err)
+	isClosed := isSocketError && socketError.Op == "read" ||
+		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, net.ErrClosed)
+	if err != nil && !isClosed {
+		s.warnings.LogDisconnection(s.master, fmt.Errorf("%w; a master must reconnect instead of renegotiating TLS", err))
+	}
+	return byteCount, err
 }
 
 // runVerifications closes each connection whose certificate expires, until ctx ends.

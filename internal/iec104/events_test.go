@@ -7,6 +7,7 @@ import (
 	"github.com/otfabric/go-iec104/apci"
 
 	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
+	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/fieldbus/fieldbustest"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -41,24 +42,23 @@ func TestEventStaysBufferedUntilAMasterOfItsGroupAcknowledgesIt(t *testing.T) {
 
 func TestOverflowIsReportedBeforeTheNewestEvents(t *testing.T) {
 	f := newSessionFixture(t)
-	buffer := newEventBuffer(f.session.station, []sourcemap.Clients{{"scada"}})
-	f.session.reporter.events, f.connection.sendLimit = buffer.openCursor("scada"), math.MaxInt
-	for index := range uint32(maxEventCount + 1) {
+	buffer := fieldbus.NewEventBuffer(f.session.station, []sourcemap.Clients{{"scada"}})
+	f.session.reporter.events, f.connection.sendLimit = buffer.OpenCursor("scada"), math.MaxInt
+	for index := range uint32(fieldbus.MaxEventCount + 1) {
 		f.controller.SetOutput(fieldbustest.NewOutput(5 * index))
-		testutil.RequireNoError(t, buffer.recordChanges(t.Context()))
+		testutil.RequireNoError(t, buffer.RecordChanges(t.Context()))
 	}
 	_, err := f.session.reporter.flushChanges(t.Context())
 	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "message count", len(f.connection.messages), maxEventCount+1)
+	testutil.RequireEqual(t, "message count", len(f.connection.messages), fieldbus.MaxEventCount+1)
 	testutil.RequireEqual(t, "first messages", summarizeMessages(f.connection.messages[:2]),
 		"3 1200=true 1200=false; 3 1000=5 1001=1 1002=5 1003=1")
 }
 
 func TestOutputThatIsReplacedBeforeTheNextReadIsAnEvent(t *testing.T) {
 	f := newSessionFixture(t)
-	buffer := newEventBuffer(f.session.station, []sourcemap.Clients{{"scada"}})
-	defer buffer.queue.observeController(f.controller)()
-	f.session.reporter.events = buffer.openCursor("scada")
+	buffer := fieldbus.NewEventBuffer(f.session.station, []sourcemap.Clients{{"scada"}})
+	f.session.reporter.events = buffer.OpenCursor("scada")
 	testutil.RequireEqual(t, "first events", summarizeMessages(f.sendAllChanges()), initialEvents)
 	for _, kilowatts := range []uint32{500, 0, 120_000} {
 		f.controller.SetOutput(fieldbustest.NewOutput(kilowatts))

@@ -58,8 +58,8 @@ func TestInvalidFeederReadingChangesNothing(t *testing.T) {
 	f, site := newFeederFixture(t)
 	before, _ := site.ListFeeders(t.Context())
 	for _, object := range []asdu.InformationObject{
-		asdu.SetpointFloat{IOA: 6000, Value: float32(math.NaN())}, asdu.SetpointFloat{IOA: 6000, Value: -3e7},
-		asdu.DoubleCommand{IOA: 7000}, asdu.DoubleCommand{IOA: 7000, Value: asdu.DoubleOn, Time: asdu.At(time.Now().Add(-time.Minute))},
+		asdu.SetpointFloat{IOA: 6000, Value: float32(math.Inf(1))}, asdu.SetpointFloat{IOA: 6000, Value: -3e7},
+		asdu.DoubleCommand{IOA: 7000, Value: asdu.DoubleOn, Time: asdu.At(time.Now().Add(-time.Minute))},
 	} {
 		f.requireReplies(newActivation(object), refused)
 	}
@@ -68,6 +68,19 @@ func TestInvalidFeederReadingChangesNothing(t *testing.T) {
 	f.requireReplies(newActivation(asdu.SetpointFloat{IOA: 7000, Value: 1}), "47 negative")
 	after, _ := site.ListFeeders(t.Context())
 	testutil.RequireEqual(t, "feeders", after, before)
+}
+
+func TestNaNAndAnIndeterminatePositionWithdrawTheLastValues(t *testing.T) {
+	f, site := newFeederFixture(t)
+	for _, position := range []asdu.DoubleState{0, 3} {
+		f.requireReplies(newActivation(asdu.SetpointFloat{IOA: 6000, Value: 7400}), executed)
+		f.requireReplies(newActivation(asdu.DoubleCommand{IOA: 7000, Value: asdu.DoubleOn}), executed)
+		f.requireReplies(newActivation(asdu.SetpointFloat{IOA: 6000, Value: float32(math.NaN())}), executed)
+		f.requireReplies(newActivation(asdu.DoubleCommand{IOA: 7000, Value: position}), executed)
+		list, _ := site.ListFeeders(t.Context())
+		testutil.RequireEqual(t, "has load", list.Feeders[0].Reading.HasKilowatts, false)
+		testutil.RequireEqual(t, "position", list.Feeders[0].Reading.Breaker, model.BreakerUnknown)
+	}
 }
 
 func TestInhibitNeedsAnOperatorAndASelection(t *testing.T) {
@@ -113,7 +126,7 @@ func TestSentCommandCountsAsRead(t *testing.T) {
 	site.ApplyWindow(0, 0)
 	connection := startTransfer(t, server, "127.0.0.1")
 	requireFrames(t, connection, "68 0d 0000 0000 66 01 0500 0100 b90b00", "68 0e 0000 0200 03 01 0500 0100 b90b00 02")
-	testutil.WaitUntil(t, idleReadPeriod/2, "the acknowledgement of the frame", func() bool { return len(site.ListCommandReads()) > 0 })
+	testutil.WaitUntil(t, 2*time.Second, "the acknowledgement of the frame", func() bool { return len(site.ListCommandReads()) > 0 })
 	testutil.RequireEqual(t, "reads", site.ListCommandReads(), []model.FeederCommandRead{{Point: 1, Command: model.FeederCommandClose}})
 }
 
@@ -122,46 +135,7 @@ func TestMasterWithoutChangesCountsAsPolling(t *testing.T) {
 	site := controller.SetExampleFeeders()
 	site.ApplyWindow(0, 0)
 	startTransfer(t, server, "127.0.0.1")
-	testutil.WaitUntil(t, 10*idleReadPeriod, "a read of point 1", func() bool {
+	testutil.WaitUntil(t, 40*time.Second, "a read of point 1", func() bool {
 		return slices.Contains(site.ListCommandReads(), model.FeederCommandRead{Point: 1, Command: model.FeederCommandClose})
 	})
-}
-
-type fakeSendProgress struct{ writtenCount, acknowledgedCount uint64 }
-
-func (p *fakeSendProgress) GetWrittenByteCount() uint64 { return p.writtenCount }
-
-func (p *fakeSendProgress) GetSendProgress() (uint64, bool) {
-	return p.acknowledgedCount, p.acknowledgedCount == p.writtenCount
-}
-
-func TestOpenCountsAsReadOnceTheMastersHostHasIt(t *testing.T) {
-	var socket fakeSendProgress
-	var recorded []model.FeederCommandRead
-	reads := &commandReads{socket: &socket, recordReads: func(added []model.FeederCommandRead) { recorded = append(recorded, added...) }}
-	sent := []model.FeederCommandRead{{Command: model.FeederCommandOpen}, {Command: model.FeederCommandNone}}
-	for index := range sent {
-		reads.sendReads(sent[index:index+1], func() error {
-			socket.writtenCount += 20
-			return nil
-		})
-	}
-	testutil.RequireEqual(t, "reads before an acknowledgement", recorded, []model.FeederCommandRead{{Command: model.FeederCommandOpen, IsUnacknowledged: true}})
-	recorded = nil
-	for _, acknowledgedCount := range []uint64{19, 20, 40} {
-		socket.acknowledgedCount = acknowledgedCount
-		reads.recordDeliveredReads()
-		testutil.RequireEqual(t, "reads are the acknowledged ones", slices.Equal(recorded, sent[:acknowledgedCount/20]), true)
-	}
-}
-
-func TestCloseCountsAsReadOnceTheMastersHostHasIt(t *testing.T) {
-	socket, readCount := fakeSendProgress{writtenCount: 20}, 0
-	reads := &commandReads{socket: &socket, recordReads: func(added []model.FeederCommandRead) { readCount += len(added) }}
-	reads.sendReads([]model.FeederCommandRead{{Command: model.FeederCommandClose}}, func() error { return nil })
-	for expectedCount, acknowledgedCount := range []uint64{19, 20} {
-		socket.acknowledgedCount = acknowledgedCount
-		reads.recordDeliveredReads()
-		testutil.RequireEqual(t, "read count", readCount, expectedCount)
-	}
 }

@@ -79,10 +79,7 @@ type link struct {
 	sendSequence, receiveSequence, acknowledgedSequence uint16
 	// unacknowledged holds the sent I frames that the master has not acknowledged, oldest first.
 	unacknowledged []sentFrame
-	// reads, unless nil, gets the commands of the feeders in each message.
-	reads *commandReads
-	// undelivered can be nil.
-	undelivered *undeliveredCommands
+	commands       fieldbus.CommandTracker
 	// provenSendTime is when the newest frame was sent that the master has provably received. Its further requests are newer.
 	provenSendTime time.Time
 	// startCount is the number of times that the master has started data transfer.
@@ -101,20 +98,14 @@ func openLink(ctx context.Context, connection *fieldbus.Connection, parameters a
 
 func (l *link) readFrames(ctx context.Context) {
 	reader := bufio.NewReaderSize(l.connection.Stream, 2*apci.MaxFrameLength)
-	var probedAt time.Time
 	for {
 		frame, err := apci.ReadFrame(reader)
 		if errors.Is(err, apci.ErrInvalidStart) || errors.Is(err, apci.ErrInvalidLength) || errors.Is(err, apci.ErrInvalidControl) {
 			err = fmt.Errorf("%w: %w", errProtocol, err)
 		}
 		received := receivedFrame{Frame: frame, receivedAt: l.connection.GetReceiveTime(), err: err}
-		// On this goroutine, the waits delay no report.
-		isCommand := len(frame.ASDU) >= asduHeaderBytes && requestTypes[asdu.TypeID(frame.ASDU[0])].isControl
-		if isCommand && time.Since(probedAt) >= inbound.MinRetransmissionTimeout && !(inbound.Write{Connection: l.connection.Conn}).IsCurrent() {
-			l.connection.ProbeClient(func() { l.requestProbe(ctx) })
-			probedAt = time.Now()
-		} else if isCommand {
-			l.connection.WaitForPendingClose()
+		if len(frame.ASDU) >= asduHeaderBytes && requestTypes[asdu.TypeID(frame.ASDU[0])].needsProbe {
+			l.connection.WaitForAbandonment(func() { l.requestProbe(ctx) })
 		}
 		select {
 		case l.frames <- received:
@@ -127,7 +118,7 @@ func (l *link) readFrames(ctx context.Context) {
 	}
 }
 
-// requestProbe returns once the link has sent TESTFR act. The host of a master that has closed answers that with a reset, even if its FIN is lost.
+// requestProbe returns once the link has sent TESTFR act.
 // Any data would do, but TESTFR con spares the wait for a delayed TCP acknowledgement. The link does not require it.
 func (l *link) requestProbe(ctx context.Context) {
 	probeSent := make(chan struct{})
@@ -189,17 +180,10 @@ func (l *link) sendMessage(message *asdu.ASDU) error {
 	}
 	// The master can act on the frame before writeFrame returns, so a later time would prove too much.
 	sentAt := time.Now()
-	if frame := apci.NewI(l.sendSequence, l.acknowledgedSequence, encoded); l.reads == nil {
-		l.writeFrame(frame)
-	} else {
-		l.reads.sendReads(listCommandReads(message), func() error {
-			l.writeFrame(frame)
-			return l.err
-		})
-	}
-	if l.undelivered != nil {
-		l.undelivered.observeMessage(message)
-	}
+	l.recordFailure(l.commands.SendCommands(listCommands(message), func() error {
+		l.writeFrame(apci.NewI(l.sendSequence, l.acknowledgedSequence, encoded))
+		return l.err
+	}))
 	l.sendSequence, l.unacknowledged = apci.SeqNext(l.sendSequence), append(l.unacknowledged, sentFrame{sentAt: sentAt})
 	return l.err
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -113,5 +114,22 @@ func TestHealthChecksOfTheTLSPortHideNoRefusedCertificate(t *testing.T) {
 	server.Close()
 	if strings.Count(log.String(), "refused_credential") != 1 || !strings.Contains(log.String(), "laptop") {
 		t.Errorf("log=%s, expected only the refusal of the certificate", &log)
+	}
+}
+
+func TestTLSRenegotiationIsLogged(t *testing.T) {
+	testutil.RequireProbeSuccess(t, "openssl", "version")
+	log := signalingLog{keyword: "renegotiating", found: make(chan struct{}, 1)}
+	options, _ := newTLSOptions(t)
+	options.Logger, options.TLS.Masters = slog.New(slog.NewTextHandler(&log, nil)), []string{"station"}
+	server, _ := startServer(t, options)
+	master := exec.CommandContext(t.Context(), "openssl", "s_client", "-tls1_2", "-connect", server.GetAddress().String(),
+		"-cert", options.TLS.CertificateFile, "-key", options.TLS.KeyFile)
+	master.Stdin = strings.NewReader("R\n")
+	output, _ := master.CombinedOutput() // The refusal makes it fail.
+	select {
+	case <-log.found:
+	case <-time.After(10 * time.Second):
+		t.Errorf("no log entry names the renegotiation; openssl printed %s", output)
 	}
 }

@@ -3,7 +3,7 @@ package iec104
 import (
 	"sync"
 
-	"github.com/otfabric/go-iec104/asdu"
+	"github.com/mistral-grid/gridpact/internal/fieldbus"
 )
 
 // reportHistory holds the value of each point that a station's connections have last given to any master. The redundant
@@ -12,26 +12,26 @@ import (
 type reportHistory struct {
 	mutex   sync.Mutex
 	version uint64
-	reports map[asdu.IOA]versionedValue
+	reports map[fieldbus.PointID]versionedValue
 }
 
 type versionedValue struct {
-	pointValue
+	fieldbus.Value
 	// version is that of the history when the value last differed from its predecessor.
 	version uint64
 }
 
 // recordPoints takes points that a master has, or is about to get.
-func (h *reportHistory) recordPoints(points []point) {
+func (h *reportHistory) recordPoints(points []fieldbus.Point) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.reports == nil {
-		h.reports = map[asdu.IOA]versionedValue{}
+		h.reports = map[fieldbus.PointID]versionedValue{}
 	}
 	for _, current := range points {
-		if last, found := h.reports[current.address]; !found || last.pointValue != current.pointValue {
+		if last, found := h.reports[current.PointID]; !found || last.Value != current.Value {
 			h.version++
-			h.reports[current.address] = versionedValue{current.pointValue, h.version}
+			h.reports[current.PointID] = versionedValue{current.Value, h.version}
 		}
 	}
 }
@@ -42,14 +42,14 @@ func (h *reportHistory) getVersion() uint64 {
 	return h.version
 }
 
-// markOverwritten sets isOverwritten in each point of groups that was reported with another value after version.
-func (h *reportHistory) markOverwritten(groups *pointGroups, version uint64) {
+// markOverwritten sets IsOverwritten in each point of pages that was reported with another value after version.
+func (h *reportHistory) markOverwritten(pages fieldbus.Pages, version uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for _, group := range groups {
-		for index := range group {
-			if h.reports[group[index].address].version > version {
-				group[index].isOverwritten = true
+	for _, page := range pages {
+		for index := range page {
+			if h.reports[page[index].PointID].version > version {
+				page[index].IsOverwritten = true
 			}
 		}
 	}

@@ -13,9 +13,7 @@ import (
 	"github.com/otfabric/go-iec104/apci"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
-	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
-	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -27,10 +25,6 @@ type Options struct {
 	fieldbus.Options
 	// CommonAddress is the station's address, from 1 to 65,534.
 	CommonAddress uint16
-	// RequiresSelect refuses an execute command that no select command precedes.
-	RequiresSelect bool
-	// EventGroups holds the redundancy groups of the masters that get buffered events.
-	EventGroups []sourcemap.Clients
 	// Link holds the windows k and w, and the timeouts t1 to t3.
 	Link apci.Params
 }
@@ -49,41 +43,29 @@ func Start(options Options, controller backend.Backend) (*fieldbus.Station, erro
 	if err := options.Link.Validate(); err != nil {
 		return nil, fmt.Errorf("--iec104-k, -w, -t1, -t2 or -t3: %w", err)
 	}
-	if err := options.CheckMasters("--iec104-event-group", slices.Concat(options.EventGroups...)); err != nil {
-		return nil, err
-	}
 	station, err := fieldbus.OpenStation(model.InterfaceIEC104, options.Options, controller)
 	if err != nil {
 		return nil, err
 	}
-	disconnectWarning := inbound.NewWarning(station.Logger, "disconnected a master after a timeout or a protocol error")
-	rejectionWarning := inbound.NewWarning(station.Logger, "rejected a master's malformed or unsupported request")
-	resetWarning := inbound.NewWarning(station.Logger, "reset a master's connection, because TCP was retransmitting a feeder's outdated command")
-	events, history := newEventBuffer(station, options.EventGroups), &reportHistory{}
+	var events *fieldbus.EventBuffer
 	if len(options.EventGroups) > 0 {
-		stopObserving := events.queue.observeController(controller)
-		station.StartTask(func(ctx context.Context) {
-			defer stopObserving()
-			events.runRecorder(ctx, backend.WatchChanges(ctx, controller))
-		})
+		events = fieldbus.NewEventBuffer(station, options.EventGroups)
+		station.StartTask(events.RunRecorder)
 	}
+	history := &reportHistory{}
 	station.ServeConnections(func(ctx context.Context, connection *fieldbus.Connection) {
 		masterLink := openLink(ctx, connection, options.Link)
 		changes := backend.WatchChanges(ctx, controller)
-		current := newSession(ctx, masterLink, station, options, rejectionWarning, history)
-		// A master with buffered events asks for old values, and operates no equipment.
-		if current.reporter.events = events.openCursor(connection.ClientName); current.reporter.events == nil {
-			masterLink.undelivered = &undeliveredCommands{socket: connection.Conn}
-			go masterLink.undelivered.runChecks(ctx, station, resetWarning)
+		current := newSession(ctx, masterLink, station, options, history)
+		hasEventGroup := slices.Concat(options.EventGroups...).ContainsClient(connection.ClientName)
+		if hasEventGroup {
+			current.reporter.events = events.OpenCursor(connection.ClientName)
 		}
-		if current.reporter.events == nil || station.CheckGateway(connection.Conn) == nil {
-			masterLink.reads = &commandReads{socket: connection.Conn, recordReads: station.RecordCommandReads, idleReadTime: time.Now()}
-			go masterLink.reads.runChecks(ctx)
-			defer masterLink.reads.recordDeliveredReads()
-		}
+		masterLink.commands = station.TrackCommands(connection, hasEventGroup)
+		defer masterLink.commands.Close()
 		serveSession(ctx, masterLink, current, changes)
 		if errors.Is(masterLink.err, errProtocol) {
-			disconnectWarning.Log("connection", connection.RemoteAddr().String(), "error", masterLink.err, "dropped_request_count", len(masterLink.requests))
+			station.LogDisconnection(connection.Conn, masterLink.err, "dropped_request_count", len(masterLink.requests))
 		}
 	})
 	return station, nil
@@ -115,8 +97,8 @@ func serveSession(ctx context.Context, masterLink *link, current *session, chang
 				// A master keeps the last reported quality for as long as its connection lasts.
 				masterLink.recordFailure(err)
 			}
-			if !isReportDue && err == nil && masterLink.reads != nil {
-				masterLink.reads.recordIdleReads(ctx, current.station)
+			if !isReportDue && err == nil {
+				masterLink.commands.RecordIdleReads(ctx)
 			}
 		}
 		var nextResult backend.Confirmation

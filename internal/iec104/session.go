@@ -24,22 +24,23 @@ type requestType struct {
 	causes []asdu.Cause
 	// acceptsGlobalAddress is set for the types that the standard allows to be broadcast.
 	acceptsGlobalAddress bool
-	// isControl is set for the types that control the process. They need one of objectAddresses, and the others
-	// the address 0, except a read command.
-	isControl       bool
-	objectAddresses []asdu.IOA
-	handle          func(*session, context.Context, *asdu.ASDU)
+	// isControl is set for the types that control the process. The others need the address 0, except a read command.
+	isControl bool
+	// needsProbe is set for the controls that can change the output. A breaker's position must not wait.
+	needsProbe bool
+	handle     func(*session, context.Context, *asdu.ASDU)
 }
 
 var (
 	activationCauses = []asdu.Cause{asdu.CauseActivation}
 	commandCauses    = []asdu.Cause{asdu.CauseActivation, asdu.CauseDeactivation}
 
-	setpointType = newControlType(proposalAddress, orderAddress)
-	switchType   = newControlType(releaseAddress, releaseAbsentAddress)
+	commandType  = requestType{causes: commandCauses, isControl: true, needsProbe: true, handle: (*session).handleControl}
+	positionType = requestType{causes: commandCauses, isControl: true, handle: (*session).handleControl}
 
 	requestTypes = map[asdu.TypeID]requestType{
-		asdu.C_SE_NC_1: setpointType, asdu.C_SE_TC_1: setpointType, asdu.C_SC_NA_1: switchType, asdu.C_SC_TA_1: switchType,
+		asdu.C_SE_NC_1: commandType, asdu.C_SE_TC_1: commandType, asdu.C_SC_NA_1: commandType, asdu.C_SC_TA_1: commandType,
+		asdu.C_DC_NA_1: positionType, asdu.C_DC_TA_1: positionType,
 		asdu.C_IC_NA_1: {causes: commandCauses, acceptsGlobalAddress: true, handle: (*session).handleInterrogation},
 		asdu.C_RD_NA_1: {causes: []asdu.Cause{asdu.CauseRequest}, handle: (*session).handleRead},
 		asdu.C_CS_NA_1: {causes: activationCauses, acceptsGlobalAddress: true, handle: (*session).refuseClockSynchronization},
@@ -47,22 +48,13 @@ var (
 	}
 )
 
-func newControlType(addresses ...asdu.IOA) requestType {
-	return requestType{causes: commandCauses, isControl: true, objectAddresses: addresses, handle: (*session).handleControl}
-}
-
-func (t requestType) hasObject(address asdu.IOA) bool {
-	return slices.Contains(t.objectAddresses, address) || !t.isControl && address == 0
-}
-
 // session answers the requests of one connection. It is not safe for concurrent use.
 type session struct {
-	connection       masterConnection
-	station          *fieldbus.Station
-	commonAddress    asdu.CommonAddr
-	reporter         *reporter
-	selector         selector
-	rejectionWarning *inbound.Warning
+	connection    masterConnection
+	station       *fieldbus.Station
+	commonAddress asdu.CommonAddr
+	reporter      *reporter
+	selector      fieldbus.Selector[fieldbus.Operation]
 	// arrival is that of the request which is being handled.
 	arrival inbound.Write
 	// pendingCommands holds the unanswered commands, oldest first. The input rate and backend.WriteTimeout bound it.
@@ -70,12 +62,12 @@ type session struct {
 }
 
 func newSession(
-	ctx context.Context, connection masterConnection, station *fieldbus.Station, options Options, rejectionWarning *inbound.Warning, history *reportHistory,
+	ctx context.Context, connection masterConnection, station *fieldbus.Station, options Options, history *reportHistory,
 ) *session {
 	commonAddress := asdu.CommonAddr(options.CommonAddress)
 	return &session{
-		connection: connection, station: station, commonAddress: commonAddress, rejectionWarning: rejectionWarning,
-		reporter: newReporter(ctx, connection, station, commonAddress, history), selector: selector{isSelectRequired: options.RequiresSelect},
+		connection: connection, station: station, commonAddress: commonAddress,
+		reporter: newReporter(ctx, connection, station, commonAddress, history),
 	}
 }
 
@@ -84,7 +76,7 @@ func newSession(
 func (s *session) handleStart(ctx context.Context, socket *inbound.Conn) {
 	s.reporter.resumeReports()
 	if hasSent, _ := s.reporter.sendChanges(ctx); !hasSent && s.station.NeedsProofOfOrder(socket) {
-		isOutput := func(candidate point) bool { return candidate.address == outputAddress }
+		isOutput := func(id fieldbus.PointID) bool { return id == fieldbus.OutputPoint }
 		_, _ = s.reporter.sendPoints(ctx, &asdu.ASDU{}, asdu.CauseBackground, isOutput)
 	}
 }
@@ -92,14 +84,14 @@ func (s *session) handleStart(ctx context.Context, socket *inbound.Conn) {
 func (s *session) handleRequest(ctx context.Context, received receivedRequest) {
 	s.arrival = received.arrival
 	if received.isFirstAfterStart {
-		s.selector.cancelSelection(time.Now())
+		s.selector.EndSelection(time.Now())
 	}
 	request, err := asdu.Decode(received.encoded, asdu.IEC104)
 	if err != nil {
 		s.rejectMalformedRequest(received.encoded, err)
 		return
 	}
-	kind, isKnown := s.findRequestType(ctx, request)
+	kind, isKnown := requestTypes[request.Type]
 	if kind.acceptsGlobalAddress && request.CommonAddr == globalAddress {
 		request.CommonAddr = s.commonAddress // The standard requires the station's own address in the replies.
 	}
@@ -110,7 +102,7 @@ func (s *session) handleRequest(ctx context.Context, received receivedRequest) {
 		s.rejectRequest(request, asdu.CauseUnknownType)
 	case !slices.Contains(kind.causes, request.Cause) || request.Negative:
 		s.rejectRequest(request, asdu.CauseUnknownCause)
-	case len(request.Objects) != 1, request.Type != asdu.C_RD_NA_1 && !kind.hasObject(request.First().Address()):
+	case len(request.Objects) != 1, !kind.isControl && request.Type != asdu.C_RD_NA_1 && request.First().Address() != 0:
 		s.rejectRequest(request, asdu.CauseUnknownIOA)
 	default:
 		kind.handle(s, ctx, request)
@@ -132,7 +124,7 @@ func (s *session) rejectRequest(request *asdu.ASDU, cause asdu.Cause, attributes
 	if object := request.First(); object != nil {
 		attributes = append(attributes, "object", object.Address())
 	}
-	s.rejectionWarning.Log(append([]any{"master", s.arrival.Connection.ClientName, "request", request, "reply", cause}, attributes...)...)
+	s.station.LogRejection(s.arrival.Connection, append([]any{"request", request, "reply", cause}, attributes...)...)
 	// IEC 60870-5-101 reserves these types for process information in the control direction.
 	if request.Type >= asdu.C_SC_NA_1 && request.Type < asdu.M_EI_NA_1 {
 		s.station.LogRefusal(s.arrival.Connection, fmt.Errorf("request=%v: %v", request, cause))
@@ -157,13 +149,14 @@ func (s *session) handleInterrogation(ctx context.Context, request *asdu.ASDU) {
 	isAccepted := request.Cause == asdu.CauseActivation && interrogation.Qualifier == asdu.QOIStation
 	s.sendConfirmation(request, isAccepted)
 	if isAccepted {
-		_, err := s.reporter.sendPoints(ctx, request, asdu.CauseInterrogatedStation, func(point) bool { return true })
+		_, err := s.reporter.sendPoints(ctx, request, asdu.CauseInterrogatedStation, func(fieldbus.PointID) bool { return true })
 		s.sendReply(request.Reply(asdu.CauseActivationTerm, err != nil))
 	}
 }
 
 func (s *session) handleRead(ctx context.Context, request *asdu.ASDU) {
-	pointCount, err := s.reporter.sendPoints(ctx, request, asdu.CauseRequest, func(candidate point) bool { return candidate.address == request.First().Address() })
+	isRequested := func(id fieldbus.PointID) bool { return getAddress(id) == request.First().Address() }
+	pointCount, err := s.reporter.sendPoints(ctx, request, asdu.CauseRequest, isRequested)
 	if err == nil && pointCount == 0 {
 		s.rejectRequest(request, asdu.CauseUnknownIOA)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/otfabric/go-iec104/asdu"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/fieldbus"
 )
 
 var errNotSelected = errors.New("deactivation of an object that is not selected")
@@ -21,45 +22,53 @@ type pendingCommand struct {
 }
 
 func (s *session) handleControl(ctx context.Context, request *asdu.ASDU) {
-	now, result := time.Now(), backend.NewConfirmation(nil)
-	parsed, err := parseControl(request, now)
-	if parsed.isReading {
-		s.handleReading(ctx, request, parsed, err)
+	id, rejection := s.findControl(ctx, request)
+	if rejection != 0 {
+		s.rejectRequest(request, rejection)
 		return
 	}
+	// Readings have a selector of their own, so that cyclic ones do not end the selection of a command.
+	selector := &s.selector
+	if id.IsReading() {
+		selector = &fieldbus.Selector[fieldbus.Operation]{}
+	}
+	now, result := time.Now(), backend.NewConfirmation(nil)
+	parsed, err := parseControl(request, id, now)
 	switch {
 	case request.Cause == asdu.CauseDeactivation:
-		if err = nil; !s.selector.cancelSelection(now) || s.selector.selected.address != parsed.address {
+		err = nil
+		if selected, wasInForce := selector.EndSelection(now); !wasInForce || selected.ControlID != id {
 			err = errNotSelected
 		}
 	case err == nil && parsed.isSelect:
-		s.selector.selectOperation(parsed.operation, now)
-		s.expirePendingCommands()
-		err = s.checkOperation(parsed.operation)
+		selector.StartSelection(parsed.Operation, now)
+		if !id.IsReading() {
+			s.expirePendingCommands()
+		}
+		err = s.station.CheckOperation(s.arrival.Connection, parsed.Operation)
 	case err == nil:
-		result, err = s.executeControl(ctx, parsed, now)
+		result, err = s.executeControl(ctx, parsed, selector.ConsumeSelection(parsed.Operation, now))
 	}
 	if err != nil {
-		s.selector.cancelSelection(now)
-		s.recordRefusal(parsed.operation, err)
+		selector.EndSelection(now)
+		s.station.RecordRefusal(s.arrival.Connection, parsed.Operation, err)
 		result = backend.NewConfirmation(err)
 	}
 	s.pendingCommands = append(s.pendingCommands, pendingCommand{request, parsed.isSelect, result})
 }
 
-func (s *session) executeControl(ctx context.Context, parsed control, now time.Time) (backend.Confirmation, error) {
-	if err := s.selector.consumeSelection(parsed.operation, now); err != nil {
-		return nil, err
+// executeControl takes the result of ConsumeSelection. A direct command looks like one whose selection has expired.
+func (s *session) executeControl(ctx context.Context, parsed control, selectionError error) (backend.Confirmation, error) {
+	if selectionError != nil && !errors.Is(selectionError, fieldbus.ErrSelectionDiffers) {
+		selectionError = s.station.CheckUnselected(parsed.ControlID)
 	}
-	s.arrival.TimeTag = parsed.timeTag.Time
-	if command, isOperatorCommand := parsed.getOperatorCommand(); isOperatorCommand {
-		return s.station.StartCommand(ctx, s.arrival, command)
+	if selectionError != nil {
+		return nil, selectionError
 	}
-	if inhibit, isInhibit := parsed.getInhibit(); isInhibit {
-		inhibit.SentAfter = s.arrival.GetEarliestSendTime()
-		return s.station.StartInhibit(ctx, s.arrival, inhibit)
+	if !parsed.IsReading() {
+		s.arrival.TimeTag = parsed.timeTag.Time
 	}
-	return s.station.SetProposal(ctx, s.arrival, parsed.kilowatts)
+	return s.station.StartOperation(ctx, s.arrival, parsed.Operation)
 }
 
 // expirePendingCommands ends the waits for confirmations, because a master executes its next setpoint only after the reply to the select.
@@ -83,7 +92,7 @@ func (s *session) getNextResult() backend.Confirmation {
 func (s *session) answerCommand(result error) {
 	request, isSelect := s.pendingCommands[0].request, s.pendingCommands[0].isSelect
 	s.pendingCommands = s.pendingCommands[1:]
-	if errors.Is(result, backend.ErrOutcomeUnknown) || errors.Is(result, backend.ErrOrderNotApplied) {
+	if fieldbus.ClassifyResult(result) == fieldbus.OutcomeUnknown {
 		// A positive confirmation would end the master's repeats, and a negative one would say that nothing changed.
 		s.sendReply(request.Reply(asdu.CauseActivationTerm, true))
 		return

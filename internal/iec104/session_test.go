@@ -19,6 +19,15 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
+// Information object addresses, from docs/iec104.md.
+const (
+	outputAddress        = 1000
+	proposalAddress      = 2000
+	orderAddress         = 2001
+	releaseAddress       = 2100
+	releaseAbsentAddress = 2101
+)
+
 // Summaries of the replies to a command. See summarizeMessages.
 const (
 	confirmed = "7"
@@ -64,7 +73,7 @@ func newSessionFixture(t *testing.T) sessionFixture {
 	station, err := fieldbus.OpenStation(model.InterfaceIEC104, fieldbustest.NewOptions(), f.controller)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(station.Close)
-	f.session = newSession(t.Context(), f.connection, station, NewOptions(), inbound.NewWarning(station.Logger, "rejected"), &reportHistory{})
+	f.session = newSession(t.Context(), f.connection, station, NewOptions(), &reportHistory{})
 	f.socket = fieldbustest.AcceptFrom(t, "127.0.0.7", station)
 	return f
 }
@@ -168,7 +177,7 @@ func TestSelectBeforeExecute(t *testing.T) {
 	deactivation := newSelect(300).Reply(asdu.CauseDeactivation, false)
 	f.requireReplies(newSelect(100), confirmed)
 	f.requireReplies(newExecute(101), refused)
-	f.session.selector.isSelectRequired = true
+	f.session.station.RequiresSelect = true
 	f.requireReplies(newExecute(100), refused)
 	f.requireReplies(newSelect(200), confirmed)
 	f.requireReplies(newExecute(200), executed)
@@ -177,7 +186,7 @@ func TestSelectBeforeExecute(t *testing.T) {
 	f.requireReplies(deactivation, "9")
 	f.requireReplies(deactivation, "9 negative")
 	f.requireReplies(newExecute(300), refused)
-	f.session.selector.selectOperation(operation{address: proposalAddress, kilowatts: 400}, time.Now().Add(-selectTimeout))
+	f.session.selector.StartSelection(fieldbus.Operation{Kilowatts: 400}, time.Now().Add(-fieldbus.SelectTimeout))
 	f.requireReplies(newExecute(400), refused)
 	f.requireProposals(200)
 }

@@ -1,13 +1,14 @@
 package modbus
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -15,7 +16,7 @@ import (
 //
 //	input    1000+P       command: 0 none, 1 open, 2 close
 //	holding  1000+3P      measured kW (2 registers, signed; 0x80000000 for none)
-//	holding  1000+3P+2    breaker: 0 unknown, 1 open, 2 closed
+//	holding  1000+3P+2    breaker: 1 open, 2 closed, 0 or 3 unknown
 //	holding  1999         inhibit of the site: 0 or 1
 //	holding  2000+P       inhibit of the feeder: 0 or 1
 const (
@@ -23,7 +24,6 @@ const (
 	siteInhibitAddress   = 1999
 	inhibitBaseAddress   = 2000
 	readingRegisterCount = 3
-	noMeasurement        = math.MinInt32
 )
 
 // handleFeederRequest returns nil unless request addresses the registers of feeders.
@@ -72,7 +72,7 @@ func encodeFeederHoldingRegisters(list backend.FeederList) []byte {
 	registers := make([]byte, 2*feederBaseAddress, 2*(inhibitBaseAddress+model.MaxFeedersPerSite))
 	for _, reading := range readings {
 		if !reading.HasKilowatts {
-			reading.Kilowatts = noMeasurement
+			reading.Kilowatts = fieldbus.NoMeasurement
 		}
 		registers = binary.BigEndian.AppendUint32(registers, uint32(reading.Kilowatts))
 		registers = binary.BigEndian.AppendUint16(registers, uint16(reading.Breaker))
@@ -86,60 +86,90 @@ func (m *registerMap) writeFeederRegisters(ctx context.Context, request []byte, 
 	case err != nil:
 		return m.refuseWrite(request, exceptionIllegalValue, err)
 	case address >= siteInhibitAddress:
-		return m.writeInhibit(ctx, request, list, address, values)
+		return m.writeInhibits(ctx, request, list, address, values)
 	}
+	return m.writeReadings(ctx, request, list, address, values)
+}
+
+// writeReadings refuses invalid values only if every feeder has one, as with the wrong word order.
+// Otherwise one faulty meter or contact would hide the reports on all other feeders.
+func (m *registerMap) writeReadings(
+	ctx context.Context, request []byte, list backend.FeederList, address int, values []byte,
+) deferredResponse {
 	offset := address - feederBaseAddress
 	if offset%readingRegisterCount != 0 || len(values)%(2*readingRegisterCount) != 0 {
 		return m.refuseWrite(request, exceptionIllegalAddress,
 			fmt.Errorf("address=%d and register count=%d, expected 1000+3*point and a multiple of 3", address, len(values)/2))
 	}
+	firstPoint, validCount := offset/readingRegisterCount, 0
 	var readings []model.FeederReading
+	var valueError error
 	for entry := range slices.Chunk(values, 2*readingRegisterCount) {
 		// A gateway's block can include the point of a removed feeder.
-		if !list.HasPoint(offset/readingRegisterCount + len(readings)) {
+		point := firstPoint + len(readings)
+		if !list.HasPoint(point) {
 			readings = append(readings, model.FeederReading{})
 			continue
 		}
-		reading, err := decodeReading(entry)
-		if err != nil {
-			return m.refuseWrite(request, exceptionIllegalValue, err)
+		reading, err := decodeReading(point, entry)
+		if err == nil {
+			validCount++
 		}
-		readings = append(readings, reading)
+		readings, valueError = append(readings, reading), cmp.Or(valueError, err)
 	}
-	if !slices.ContainsFunc(readings, func(reading model.FeederReading) bool { return reading != model.FeederReading{} }) {
-		return m.refuseWrite(request, exceptionIllegalAddress, fmt.Errorf("address=%d, expected a block with the point of a feeder", address))
-	}
-	write := m.newWrite()
-	err = m.station.RecordReadings(ctx, write, offset/readingRegisterCount, readings...)
-	return m.answerWrite(ctx, request, write, backend.NewConfirmation(nil), err)
-}
-
-func decodeReading(entry []byte) (reading model.FeederReading, err error) {
-	if kilowatts := int32(binary.BigEndian.Uint32(entry)); kilowatts != noMeasurement {
-		reading.Kilowatts, reading.HasKilowatts = kilowatts, true
-	}
-	reading.IsLoadWithdrawn = !reading.HasKilowatts
-	breaker := binary.BigEndian.Uint16(entry[4:])
-	if breaker > uint16(model.BreakerClosed) || max(reading.Kilowatts, -reading.Kilowatts) > model.MaxMeasuredKilowatts {
-		return reading, fmt.Errorf("measured=%d kW and breaker=%d, expected at most ±%d kW, high word first, and 0 to 2",
-			reading.Kilowatts, breaker, model.MaxMeasuredKilowatts)
-	}
-	reading.Breaker = model.BreakerPosition(breaker)
-	reading.IsBreakerWithdrawn = reading.Breaker == model.BreakerUnknown
-	return reading, nil
-}
-
-func (m *registerMap) writeInhibit(ctx context.Context, request []byte, list backend.FeederList, address int, values []byte) deferredResponse {
-	point, value := address-inhibitBaseAddress, binary.BigEndian.Uint16(values)
-	inhibit := backend.Inhibit{IsForSite: address == siteInhibitAddress, Point: uint8(max(point, 0)), IsOn: value == 1}
 	switch {
-	case len(values) != 2 || !inhibit.IsForSite && !list.HasPoint(point):
+	case validCount == 0 && valueError != nil:
+		return m.refuseWrite(request, exceptionIllegalValue, valueError)
+	case validCount == 0:
 		return m.refuseWrite(request, exceptionIllegalAddress,
-			fmt.Errorf("address=%d and register count=%d, expected the inhibit of the site or of one feeder", address, len(values)/2))
-	case value > 1:
-		return m.refuseWrite(request, exceptionIllegalValue, fmt.Errorf("inhibit=%d, expected 0 or 1", value))
+			fmt.Errorf("address=%d, expected a block with the point of a feeder", address))
 	}
 	write := m.newWrite()
-	confirmation, err := m.station.StartInhibit(ctx, write, inhibit)
-	return m.answerWrite(ctx, request, write, confirmation, err)
+	err := m.station.RecordReadings(ctx, write, firstPoint, readings...)
+	if err == nil && valueError != nil {
+		m.station.LogInvalidReading(m.connection, valueError)
+	}
+	return m.answerWrite(ctx, request, write, err)
+}
+
+func decodeReading(point int, entry []byte) (model.FeederReading, error) {
+	kilowatts := fieldbus.ConvertMeasurement(int32(binary.BigEndian.Uint32(entry)))
+	return fieldbus.NewReading(point, kilowatts, float64(binary.BigEndian.Uint16(entry[4:])))
+}
+
+// writeInhibits sets inhibits before it ends any, so that a feeder whose inhibit replaces the site's gets no command in
+// between. It stops at the first refusal.
+func (m *registerMap) writeInhibits(
+	ctx context.Context, request []byte, list backend.FeederList, address int, values []byte,
+) deferredResponse {
+	var starts, ends []fieldbus.Operation
+	for offset := range len(values) / 2 {
+		id := fieldbus.ControlID{Target: fieldbus.TargetFeederInhibit, Index: address + offset - inhibitBaseAddress}
+		if address+offset == siteInhibitAddress {
+			id = fieldbus.ControlID{Target: fieldbus.TargetSiteInhibit}
+		}
+		switch operation, err := fieldbus.NewOperation(id, float64(binary.BigEndian.Uint16(values[2*offset:]))); {
+		case !fieldbus.HasControl(list, id):
+		case err != nil:
+			return m.refuseWrite(request, exceptionIllegalValue, err)
+		case operation.IsOn:
+			starts = append(starts, operation)
+		default:
+			ends = append(ends, operation)
+		}
+	}
+	if len(starts)+len(ends) == 0 {
+		return m.refuseWrite(request, exceptionIllegalAddress,
+			fmt.Errorf("address=%d, expected a block with the inhibit of the site or of a feeder", address))
+	}
+	write := m.newWrite()
+	var confirmations []backend.Confirmation
+	for _, operation := range slices.Concat(starts, ends) {
+		confirmation, err := m.station.StartOperation(ctx, write, operation)
+		if err != nil {
+			return m.answerWrite(ctx, request, write, err)
+		}
+		confirmations = append(confirmations, confirmation)
+	}
+	return m.answerWrite(ctx, request, write, nil, confirmations...)
 }

@@ -53,9 +53,9 @@ func TestInvalidFeederWriteChangesNothing(t *testing.T) {
 	connection := dialServer(t, server)
 	for request, response := range map[string]string{
 		"10 03e8 0002 04 00000001": "90 02", "10 03e9 0003 06 00000001 0002": "90 02", "06 03ea 0001": "86 02",
-		"10 03ee 0006 0c 00000001 0002 00000001 0002": "90 02", "10 03e8 0006 0c 00000001 0002 00000001 0003": "90 03",
+		"10 03ee 0006 0c 00000001 0002 00000001 0002": "90 02", "10 03e8 0006 0c 00000001 0004 1ce80000 0002": "90 03",
 		"10 03e8 0003 06 1ce80000 0002": "90 03", "10 03e8 0003 06 00": "90 03", "06 07cf 00": "86 03",
-		"06 07d0 0002": "86 03", "06 07d2 0001": "86 02", "06 08d0 0001": "86 02", "10 07d0 0002 04 0001 0001": "90 02",
+		"06 07d0 0002": "86 03", "06 07d2 0001": "86 02", "06 08d0 0001": "86 02", "10 07d0 0002 04 0001 0002": "90 03",
 		"04 04e1 0002": "84 02",
 	} {
 		assertResponse(t, connection, request, response)
@@ -69,6 +69,27 @@ func TestBlockOfReadingsMayIncludeAPointWithoutAFeeder(t *testing.T) {
 	connection := dialServer(t, server)
 	assertResponse(t, connection, "10 03eb 0006 0c 00000001 0002 00000001 0002", "10 03eb 0006")
 	assertResponse(t, connection, "03 03eb 0006", "03 0c 00000001 0002 80000000 0000")
+}
+
+func TestFaultyValueOfOneFeederWithdrawsOnlyThatValue(t *testing.T) {
+	server, _ := startFeederServer(t)
+	connection := dialServer(t, server)
+	for report, stored := range map[string]string{
+		"00001ce8 0003": "00001ce8 0000", "00001ce8 ffff": "00001ce8 0000", "7fffffff 0001": "80000000 0001",
+	} {
+		assertResponse(t, connection, "10 03e8 0006 0c 00000001 0002 00000001 0002", "10 03e8 0006")
+		assertResponse(t, connection, "10 03e8 0006 0c "+report+" 00000fa0 0002", "10 03e8 0006")
+		assertResponse(t, connection, "03 03e8 0006", "03 0c "+stored+" 00000fa0 0002")
+	}
+}
+
+func TestOneWriteSetsAndEndsSeveralInhibits(t *testing.T) {
+	server, _ := startFeederServer(t)
+	connection := dialServer(t, server)
+	assertResponse(t, connection, "10 07cf 0004 08 0001 0000 0001 0007", "10 07cf 0004")
+	assertResponse(t, connection, "03 07cf 0004", "03 08 0001 0000 0001 0000")
+	assertResponse(t, connection, "10 07cf 0003 06 0000 0001 0000", "10 07cf 0003")
+	assertResponse(t, connection, "03 07cf 0003", "03 06 0000 0001 0000")
 }
 
 func TestOnlyAnOperatorInhibits(t *testing.T) {

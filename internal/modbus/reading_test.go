@@ -10,7 +10,7 @@ import (
 // N1043.
 func TestPositionZeroWithdrawsTheLastPosition(t *testing.T) {
 	for _, position := range []model.BreakerPosition{model.BreakerUnknown, model.BreakerOpen, model.BreakerClosed} {
-		reading, err := decodeReading([]byte{0, 0, 0, 9, 0, byte(position)})
+		reading, err := decodeReading(0, []byte{0, 0, 0, 9, 0, byte(position)})
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "IsBreakerWithdrawn", reading.IsBreakerWithdrawn, position == model.BreakerUnknown)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/inbound"
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 const (
@@ -30,10 +29,23 @@ const (
 	// exceptionNoResponse is "gateway target device failed to respond". Unlike exception 5, it is a final response.
 	exceptionNoResponse = 11
 
-	maxReadRegisters = 125
+	maxReadRegisters   = 125
+	inputRegisterCount = 32
 	// noValue is above every permitted setpoint.
 	noValue = math.MaxUint32
 )
+
+// The input registers of the points of fieldbus.BlockLoads and fieldbus.BlockFlags, by index.
+var (
+	loadAddresses = []int{0, 12, 22, 24, 26, 28, 30}
+	flagAddresses = []int{2, 11, 10, 14, 15, 16, 17, 18, 19, 20, 21}
+)
+
+// exceptionCodes tells the master whether repeating a refused write can succeed. Any other outcome is a server failure.
+var exceptionCodes = map[fieldbus.Outcome]byte{
+	fieldbus.OutcomeBusy: exceptionServerBusy, fieldbus.OutcomeDenied: exceptionIllegalFunction,
+	fieldbus.OutcomeOutOfRange: exceptionIllegalValue, fieldbus.OutcomeRefused: exceptionIllegalValue,
+}
 
 // otherWriteFunctions write coils, file records and masks, or combine a write with a read.
 var otherWriteFunctions = []byte{5, 15, 21, 22, 23}
@@ -86,7 +98,7 @@ func (m *registerMap) refuseWrite(request []byte, code byte, cause error) deferr
 }
 
 func (m *registerMap) refuseRead(request []byte, code byte, cause error) []byte {
-	m.readWarning.Log("master", m.connection.ClientName, "error", cause)
+	m.station.LogRejection(m.connection, "error", cause)
 	return encodeException(request[0], code)
 }
 
@@ -100,16 +112,15 @@ func encodeInputRegisters(state fieldbus.State) []byte {
 	if state.HasOutput {
 		ageSlots = uint32(min(max(state.CurrentSlot-state.Slot, 0), noValue))
 	}
-	registers := binary.BigEndian.AppendUint32(nil, state.EquipmentKilowatts)
-	registers = appendFlags(registers, state.Valid)
-	registers = binary.BigEndian.AppendUint16(registers, uint16(state.KnownDepth))
-	registers = binary.BigEndian.AppendUint64(registers, uint64(state.Slot))
-	registers = binary.BigEndian.AppendUint32(registers, ageSlots)
-	registers = appendFlags(registers, state.Live, state.Armed)
-	registers = binary.BigEndian.AppendUint32(registers, state.ShareKilowatts)
-	registers = appendFlags(registers, state.HasOutput, state.HasShare, state.IsShadow, state.HasHold, state.HasOrder, state.IsRestoring, state.IsBlocked, state.HasBound)
-	for _, kilowatts := range []uint32{state.Kilowatts, state.IntendedShareKilowatts, state.SheddableKilowatts, state.ProposalCapKilowatts, state.CountedOutKilowatts} {
-		registers = binary.BigEndian.AppendUint32(registers, kilowatts)
+	registers, points := make([]byte, 2*inputRegisterCount), state.ListPoints()
+	binary.BigEndian.PutUint16(registers[2*3:], uint16(state.KnownDepth))
+	binary.BigEndian.PutUint64(registers[2*4:], uint64(state.Slot))
+	binary.BigEndian.PutUint32(registers[2*8:], ageSlots)
+	for _, load := range points.ListBlock(fieldbus.BlockLoads) {
+		binary.BigEndian.PutUint32(registers[2*loadAddresses[load.Index]:], load.Number)
+	}
+	for _, flag := range points.ListBlock(fieldbus.BlockFlags) {
+		binary.BigEndian.PutUint16(registers[2*flagAddresses[flag.Index]:], uint16(flag.Number))
 	}
 	return registers
 }
@@ -171,7 +182,7 @@ func (m *registerMap) writeProposal(ctx context.Context, request []byte) deferre
 	}
 	write := m.newWrite()
 	confirmation, err := m.station.SetProposal(ctx, write, binary.BigEndian.Uint32(values))
-	return m.answerWrite(ctx, request, write, confirmation, err)
+	return m.answerWrite(ctx, request, write, err, confirmation)
 }
 
 func (m *registerMap) newWrite() inbound.Write {
@@ -181,18 +192,21 @@ func (m *registerMap) newWrite() inbound.Write {
 	}}
 }
 
-// answerWrite responds to a write that the station has refused with err, or else has started with confirmation.
+// answerWrite responds to a write that the station has refused with err, or else has started with confirmations.
 func (m *registerMap) answerWrite(
-	ctx context.Context, request []byte, write inbound.Write, confirmation backend.Confirmation, err error,
+	ctx context.Context, request []byte, write inbound.Write, err error, confirmations ...backend.Confirmation,
 ) deferredResponse {
 	if err != nil {
 		m.mayBeAbandoned = errors.Is(err, inbound.ErrOrderUnknown)
-		return m.refuseWrite(request, getExceptionCode(err), err)
+		code := cmp.Or(exceptionCodes[fieldbus.ClassifyResult(err)], exceptionServerFailure)
+		return m.refuseWrite(request, code, err)
 	}
 	return func() []byte {
-		if err := m.waitForProtection(ctx, confirmation, write.ReceivedAt); err != nil {
-			m.timeoutWarning.Log("master", m.connection.ClientName, "error", err)
-			return encodeException(request[0], exceptionNoResponse)
+		for _, confirmation := range confirmations {
+			if err := m.waitForProtection(ctx, confirmation, write.ReceivedAt); err != nil {
+				m.timeoutWarning.Log("master", m.connection.ClientName, "error", err)
+				return encodeException(request[0], exceptionNoResponse)
+			}
 		}
 		return request[:5]
 	}
@@ -210,20 +224,6 @@ func (s *server) waitForProtection(ctx context.Context, confirmation backend.Con
 		return fmt.Errorf("no decision covers it within --modbus-response-timeout=%v", s.responseTimeout)
 	case <-ctx.Done():
 		return ctx.Err()
-	}
-}
-
-// getExceptionCode tells the master whether repeating a refused proposal can succeed.
-func getExceptionCode(err error) byte {
-	switch {
-	case errors.Is(err, inbound.ErrOrderUnknown), errors.Is(err, model.ErrUndeliverable):
-		return exceptionServerBusy
-	case errors.Is(err, fieldbus.ErrDenied):
-		return exceptionIllegalFunction
-	case errors.Is(err, model.ErrRefused):
-		return exceptionIllegalValue
-	default:
-		return exceptionServerFailure
 	}
 }
 

@@ -31,15 +31,12 @@ const DefaultResponseTimeout = 400 * time.Millisecond
 type server struct {
 	station         *fieldbus.Station
 	responseTimeout time.Duration
-	// Each has its own rate limit, so that a master that polls a wrong address hides no refused write.
-	framingWarning, readWarning, timeoutWarning *inbound.Warning
+	timeoutWarning  *inbound.Warning
 }
 
 func newServer(station *fieldbus.Station, responseTimeout time.Duration) *server {
 	return &server{
 		station: station, responseTimeout: responseTimeout,
-		framingWarning: inbound.NewWarning(station.Logger, "disconnected a master after a malformed or incomplete frame"),
-		readWarning:    inbound.NewWarning(station.Logger, "rejected a master's malformed or unsupported request"),
 		timeoutWarning: inbound.NewWarning(station.Logger, "answered a write with exception 11, because it is not protected yet"),
 	}
 }
@@ -85,7 +82,7 @@ func (s *server) runRequests(ctx context.Context, connection *fieldbus.Connectio
 		_ = connection.SetReadDeadline(time.Now().Add(requestTimeout))
 		header, request, err := readFrame(reader)
 		if err != nil {
-			s.framingWarning.Log("master", connection.ClientName, "error", err)
+			s.station.LogDisconnection(connection.Conn, fmt.Errorf("malformed or incomplete frame: %w", err))
 			return
 		}
 		buildResponse := registers.handleRequest(ctx, request)

@@ -1,14 +1,11 @@
-package iec104
+package fieldbus
 
 import (
 	"context"
 	"slices"
 	"sync"
 
-	"github.com/otfabric/go-iec104/asdu"
-
 	"github.com/mistral-grid/gridpact/internal/backend"
-	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
@@ -23,17 +20,17 @@ type undeliveredCommands struct {
 }
 
 type sentCommand struct {
-	asdu.DoublePoint
+	model.FeederCommandRead
 	// endByteCount is the number of bytes that the connection has written up to the end of the command's frame.
 	endByteCount uint64
 }
 
-// observeMessage must directly follow the write of message.
-func (u *undeliveredCommands) observeMessage(message *asdu.ASDU) {
+// observeCommands must directly follow the write of commands.
+func (u *undeliveredCommands) observeCommands(commands []model.FeederCommandRead) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	for _, object := range message.Objects {
-		if command, isCommand := object.(asdu.DoublePoint); isCommand && command.Value != asdu.DoubleIntermediate {
+	for _, command := range commands {
+		if command.Command != model.FeederCommandNone {
 			u.commands = append(u.commands, sentCommand{command, u.socket.GetWrittenByteCount()})
 		}
 	}
@@ -55,7 +52,7 @@ func (u *undeliveredCommands) listRetransmitted() []sentCommand {
 }
 
 // runChecks resets the connection once TCP retransmits a command that is no longer in force. It returns when ctx ends.
-func (u *undeliveredCommands) runChecks(ctx context.Context, station *fieldbus.Station, warning *inbound.Warning) {
+func (u *undeliveredCommands) runChecks(ctx context.Context, station *Station) {
 	for timeutil.SleepUnlessDone(ctx, model.SlotDuration) {
 		commands := u.listRetransmitted()
 		if len(commands) == 0 {
@@ -63,15 +60,14 @@ func (u *undeliveredCommands) runChecks(ctx context.Context, station *fieldbus.S
 		}
 		list, _ := station.ListFeeders(ctx) // An error means that the controller is stopping, which withdraws all commands.
 		if index := slices.IndexFunc(commands, func(command sentCommand) bool { return !command.isInForce(list) }); index >= 0 {
-			warning.Log("master", u.socket.ClientName, "object", commands[index].IOA)
+			station.resetWarning.Log("master", u.socket.ClientName, "point", commands[index].Point)
 			u.socket.ResetConnection()
 		}
 	}
 }
 
 func (c sentCommand) isInForce(list backend.FeederList) bool {
-	_, point := splitAddress(c.IOA)
 	return slices.ContainsFunc(list.Feeders, func(feeder backend.Feeder) bool {
-		return int(feeder.Point) == point && asdu.DoubleState(feeder.Command) == c.Value
+		return feeder.Point == c.Point && feeder.Command == c.Command
 	})
 }

@@ -1,4 +1,4 @@
-package iec104
+package fieldbus
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
@@ -50,16 +49,18 @@ func listUnacknowledgedOpens(reads []model.FeederCommandRead) (opens []model.Fee
 	return opens
 }
 
-// sendReads calls writeFrame, whose frame has reads.
-func (c *commandReads) sendReads(reads []model.FeederCommandRead, writeFrame func() error) {
+// sendReads returns the result of writeFrame, whose frame has reads.
+func (c *commandReads) sendReads(reads []model.FeederCommandRead, writeFrame func() error) error {
 	if opens := listUnacknowledgedOpens(reads); len(opens) > 0 {
 		c.recordReads(opens)
 	}
-	if writeFrame() == nil && len(reads) > 0 {
+	err := writeFrame()
+	if err == nil && len(reads) > 0 {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.pending = append(c.pending, pendingReads{reads, c.socket.GetWrittenByteCount()})
 	}
+	return err
 }
 
 // recordDeliveredReads passes on the pending commands that the master's host has acknowledged.
@@ -84,7 +85,7 @@ func (c *commandReads) runChecks(ctx context.Context) {
 
 // recordIdleReads follows a report that has found no change to send. A master gets only changes, so this stands for a poll.
 // It omits the commands to open, which can be newer than that report.
-func (c *commandReads) recordIdleReads(ctx context.Context, station *fieldbus.Station) {
+func (c *commandReads) recordIdleReads(ctx context.Context, station *Station) {
 	if time.Since(c.idleReadTime) < idleReadPeriod {
 		return
 	}

@@ -1,4 +1,4 @@
-package iec104
+package fieldbus
 
 import (
 	"slices"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
-	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -27,7 +26,7 @@ func (c stateChange) getSubject() int {
 	return int(c.feeder.Point)
 }
 
-func (c stateChange) applyTo(state *fieldbus.State) {
+func (c stateChange) applyTo(state *State) {
 	if c.output != nil {
 		state.Output, state.HasOutput = *c.output, c.output.Slot != 0
 	} else if index := slices.IndexFunc(state.Feeders, func(feeder backend.Feeder) bool { return feeder.Point == c.feeder.Point }); index >= 0 {
