@@ -92,7 +92,7 @@ func TestRestartsAfterAResumeKeepAHoldThatTheRecoveredStateLacks(t *testing.T) {
 // withdrawAllSources writes 0 kW through each interface of the sites ids.
 func (c *cluster) withdrawAllSources(ids ...model.NodeID) {
 	for _, id := range ids {
-		for _, name := range []model.Interface{model.InterfaceHTTP, model.InterfaceModbus, model.InterfaceIEC104} {
+		for _, name := range []model.Interface{model.InterfaceHTTP, model.InterfaceModbus, model.InterfaceIEC104, model.InterfaceDNP3} {
 			_, err := c.setProposal(id, model.ProposalRequest{Source: model.Source{Interface: name}, SlotCount: 8})
 			testutil.RequireNoError(c.t, err)
 		}

@@ -19,6 +19,9 @@ func (g *grid) restartFromSummary(summary shedding.Summary) {
 
 func (g *grid) withdrawAllSources(id model.NodeID) {
 	for _, name := range g.cluster.GetSourceNames() {
+		if g.cluster.GetSiteSources(id)&g.cluster.FindSource(name) == 0 {
+			continue
+		}
 		g.requireNoError(g.controllers[id].WithdrawProposal(model.Source{DeclaredName: name}, g.slot))
 	}
 }
@@ -63,7 +66,7 @@ func TestExplanationOmitsAnUnlimitedBoundAndTheImplicitSource(t *testing.T) {
 	})
 	g.proposeLoad(0, 0, 100)
 	g.runSlots(10)
-	g.requireExplanation(0, "keeps its bound from before its restart until these sources write: modbus, iec104. ")
+	g.requireExplanation(0, "keeps its bound from before its restart until these sources write: modbus, iec104, dnp3. ")
 	g.withdrawAllSources(0)
 	g.requireExplanation(0, "keeps its bound from before its restart, because an unmapped client")
 }
