@@ -71,10 +71,17 @@ func (n *Node) receiveDatagrams() (now model.Instant, drained bool) {
 			n.deliverDatagram(n.readClock(), &packets[index])
 		}
 		if now = n.readClock(); !hasMore && now.Monotonic-readStart < pauseThreshold {
+			n.drainedAt = readStart
 			return now, true
 		}
 	}
 	return now, false
+}
+
+// getSocketWait returns how long packet has waited in the socket. Its timestamp is a wall time, which a step of the
+// clock falsifies, so the monotonic time drainedAt, after which it has arrived, bounds the result.
+func getSocketWait(now model.Instant, packet *hostio.Packet, drainedAt time.Duration) time.Duration {
+	return max(0, min(now.Wall-packet.ReceivedAt, now.Monotonic-drainedAt))
 }
 
 func (n *Node) deliverDatagram(now model.Instant, packet *hostio.Packet) {
@@ -87,7 +94,7 @@ func (n *Node) deliverDatagram(now model.Instant, packet *hostio.Packet) {
 		n.handleKeyProof(packet.Payload)
 		return
 	}
-	sender, isAuthentic := n.engine.HandleDatagram(now, packet.Payload, max(0, now.Wall-packet.ReceivedAt), &n.output)
+	sender, isAuthentic := n.engine.HandleDatagram(now, packet.Payload, getSocketWait(now, packet, n.drainedAt), &n.output)
 	if n.observeKeyUse(now, sender, isAuthentic); isAuthentic {
 		n.observeSource(now, sender, packet.From)
 	}

@@ -124,6 +124,8 @@ type Node struct {
 	eventTimeCorrection time.Duration
 	outputChanges       OutputChanges
 	checkpointBurst     changeBurst
+	// drainedAt is the monotonic time before the last read that has emptied the socket.
+	drainedAt time.Duration
 	// loopReached, unless nil, is closed at the end of the event loop's next iteration.
 	loopReached chan struct{}
 }

@@ -50,20 +50,23 @@ func TestShippedChronySettingsLimitTheFrequencyCorrection(t *testing.T) {
 	}
 }
 
-// Wants starts the unit that waits, and After orders it. Requires would keep a controller down while its time servers are.
+// Wants starts the unit that delays time-sync.target. Requires would keep a controller down while its time servers are,
+// and After would delay each restart by its timeout.
 func TestShippedUnitWaitsForTheClockButStartsWithoutIt(t *testing.T) {
 	file, err := os.Open("../../../deploy/gridpact.service")
 	testutil.RequireNoError(t, err)
 	defer file.Close()
 	options, err := unit.DeserializeOptions(file)
 	testutil.RequireNoError(t, err)
-	var dependencies []string
-	for _, option := range options {
-		if option.Section == "Unit" && slices.Contains(strings.Fields(option.Value), "chrony-wait.service") {
-			dependencies = append(dependencies, option.Name)
+	for name, expected := range map[string]string{"chrony-wait.service": "Wants", "time-sync.target": "Wants After"} {
+		var dependencies []string
+		for _, option := range options {
+			if option.Section == "Unit" && slices.Contains(strings.Fields(option.Value), name) {
+				dependencies = append(dependencies, option.Name)
+			}
 		}
+		testutil.RequireEqual(t, "dependencies on "+name, strings.Join(dependencies, " "), expected)
 	}
-	testutil.RequireEqual(t, "dependencies on chrony-wait.service", strings.Join(dependencies, " "), "Wants After")
 }
 
 func TestShippedNeighborLimitsSufficeForTheLargestCluster(t *testing.T) {

@@ -46,7 +46,7 @@ func (Kernel) ReadNeighborTable(peers []netip.Addr) (table NeighborTable, err er
 }
 
 func countOnLinkHosts(peers []netip.Addr) (int, error) {
-	addresses, err := net.InterfaceAddrs()
+	addresses, err := listBroadcastAddresses()
 	if err != nil {
 		return 0, err
 	}
@@ -63,6 +63,25 @@ func countOnLinkHosts(peers []netip.Addr) (int, error) {
 		}
 	}
 	return len(onLink), nil
+}
+
+// listBroadcastAddresses returns the addresses of the interfaces that resolve neighbors. A layer 3 tunnel does not.
+func listBroadcastAddresses() (addresses []net.Addr, err error) {
+	devices, err := net.Interfaces()
+	if err != nil {
+		return nil, err
+	}
+	for _, device := range devices {
+		if device.Flags&net.FlagBroadcast == 0 {
+			continue
+		}
+		deviceAddresses, err := device.Addrs()
+		if err != nil {
+			return nil, err
+		}
+		addresses = append(addresses, deviceAddresses...)
+	}
+	return addresses, nil
 }
 
 // readNeighborLimits uses netlink, because /proc has the limits only in the host's network namespace, although they apply to all.

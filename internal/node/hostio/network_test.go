@@ -186,3 +186,8 @@ func TestTransportKeepsItsSenderWhileItsAddressCannotBeBound(t *testing.T) {
 		return len(packets) > 0
 	})
 }
+
+func TestReceiveTimeIsRightAfter2038(t *testing.T) {
+	expected := time.Duration(time.Date(2040, 1, 1, 0, 0, 0, 5000, time.UTC).UnixNano())
+	testutil.RequireEqual(t, "Unix time", convertTimestamp(unix.NsecToTimeval(int64(expected))), expected)
+}

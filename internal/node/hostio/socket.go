@@ -47,6 +47,11 @@ type receiveBuffer struct {
 type Socket struct {
 	descriptor int
 	address    netip.AddrPort
+	// dropCount is the kernel's count at the last GetUnreadCount, which has returned unreadCount.
+	dropCount   uint32
+	unreadCount uint64
+	// hasBacklog is set if a read since then has found the receive buffer at least half full.
+	hasBacklog bool
 	headers    [BatchSize]messageHeader
 	packets    [BatchSize]Packet
 	buffers    [BatchSize]receiveBuffer
@@ -128,12 +133,18 @@ func (s *Socket) ReceiveBatch() []Packet {
 	if errno != 0 {
 		return nil
 	}
+	s.hasBacklog = s.hasBacklog || count == BatchSize && isHalfFull(s.readMemoryInfo())
 	for index := range int(count) {
 		buffer := &s.buffers[index]
-		s.packets[index] = Packet{buffer.from.decodeAddress(), buffer.payload[:s.headers[index].length], time.Duration(buffer.control.timestamp.Nano())}
+		s.packets[index] = Packet{buffer.from.decodeAddress(), buffer.payload[:s.headers[index].length], convertTimestamp(buffer.control.timestamp)}
 		s.resetHeader(index)
 	}
 	return s.packets[:count]
+}
+
+// convertTimestamp reads the seconds as unsigned, because a 32-bit kernel's would be negative from 2038.
+func convertTimestamp(timestamp unix.Timeval) time.Duration {
+	return time.Duration(uint(timestamp.Sec))*time.Second + time.Duration(timestamp.Usec)*time.Microsecond
 }
 
 // Send gives one datagram to the kernel. It fails instead of waiting for buffer space.
@@ -179,13 +190,27 @@ func (s *Socket) discardErrors() (hasDiscarded bool) {
 	return hasDiscarded
 }
 
-// GetUnreadCount returns the number of datagrams that the kernel has dropped on receipt.
+// GetUnreadCount returns the number of datagrams that did not fit the receive buffer. The kernel's count also includes
+// those with a bad checksum, so it adds only the drops of a period in which the buffer has filled.
 func (s *Socket) GetUnreadCount() uint64 {
-	var values [unix.SK_MEMINFO_VARS]uint32
+	memory := s.readMemoryInfo()
+	if s.hasBacklog || isHalfFull(memory) {
+		s.unreadCount += uint64(memory[unix.SK_MEMINFO_DROPS] - s.dropCount)
+	}
+	s.dropCount, s.hasBacklog = memory[unix.SK_MEMINFO_DROPS], false
+	return s.unreadCount
+}
+
+func isHalfFull(memory [unix.SK_MEMINFO_VARS]uint32) bool {
+	return memory[unix.SK_MEMINFO_RMEM_ALLOC] >= memory[unix.SK_MEMINFO_RCVBUF]/2
+}
+
+// readMemoryInfo returns zeros on a kernel without SO_MEMINFO.
+func (s *Socket) readMemoryInfo() (values [unix.SK_MEMINFO_VARS]uint32) {
 	length := uint32(unsafe.Sizeof(values))
-	// A kernel without SO_MEMINFO leaves the count at 0.
-	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&length)), 0)
-	return uint64(values[unix.SK_MEMINFO_DROPS])
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&length)), 0)
+	return values
 }
 
 // Close releases the socket.
