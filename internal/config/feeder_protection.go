@@ -14,6 +14,7 @@ import (
 var descriptiveColumns = []string{
 	"note", "notes", "comment", "comments", "remark", "remarks", "description", "customers", "customercount",
 	"voltage", "voltagekv", "kv", "region", "area", "zone", "district", "address", "latitude", "longitude",
+	"loadkw", "loadmw", "peakkw", "peakmw", "peakload", "peakloadkw", "peakloadmw",
 }
 
 // checkSkippedColumns refuses the unread columns of a feeder table that are not descriptive.
