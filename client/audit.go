@@ -66,7 +66,7 @@ type AuditEntry struct {
 	Time     time.Time `json:"time"`
 	// IsRewound is set if a later rewind has set aside the slot of Time. The entry is then from before that rewind, at an unknown time.
 	IsRewound bool `json:"rewound,omitzero"`
-	// Interface is "http", "modbus" or "iec104". Source is the token's name or the master's address.
+	// Interface is "http", "modbus", "iec104" or "dnp3". Source is the token's name or the master's address.
 	Interface string       `json:"interface"`
 	Source    string       `json:"source"`
 	Action    AuditAction  `json:"action"`

@@ -38,7 +38,7 @@ type FeederReading struct {
 // Feeder is one breaker of a site, with the load behind it.
 type Feeder struct {
 	Name string `json:"name"`
-	// Point determines the feeder's Modbus and IEC 104 addresses.
+	// Point determines the feeder's Modbus, IEC 104 and DNP3 addresses.
 	Point            int   `json:"point"`
 	NominalKilowatts int64 `json:"nominal_kw"`
 	// Priority is nil for an exempt feeder. 1 is shed first.

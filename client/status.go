@@ -49,7 +49,7 @@ type Hold struct {
 	Owner *Site `json:"owner"`
 	// IsOwnerAbsent is true if Owner is down or cut off, so that its source cannot end the hold.
 	IsOwnerAbsent bool `json:"owner_absent,omitzero"`
-	// Interface is "http", "modbus", "iec104" or "lab", or "unknown" for a site's Bound. It is empty if Owner is nil.
+	// Interface is "http", "modbus", "iec104", "dnp3" or "lab", or "unknown" for a site's Bound. It is empty if Owner is nil.
 	Interface string `json:"interface,omitempty"`
 	// LastSlot is nil for a hold that lasts until it is lowered or released.
 	LastSlot *int64 `json:"last_slot"`

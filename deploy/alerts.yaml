@@ -196,6 +196,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A certificate in --iec104-tls-{{ $labels.file }} of {{ $labels.instance }} expires within 14 days. Masters then cannot connect."
+      - alert: GridpactCertificateExpiring
+        expr: gridpact_dnp3_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: critical, interface: dnp3}
+        annotations:
+          summary: "A certificate in --dnp3-tls-{{ $labels.file }} of {{ $labels.instance }} expires within 14 days. Masters then cannot connect."
       - alert: GridpactFieldbusNotListening
         expr: gridpact_fieldbus_listening == 0
         for: 2m
@@ -203,7 +208,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot bind the address in --{{ $labels.interface }}-listen. Its log has the cause."
       - alert: GridpactReloadFailed
-        expr: gridpact_api_reload_failed == 1 or gridpact_iec104_reload_failed == 1
+        expr: gridpact_api_reload_failed == 1 or gridpact_iec104_reload_failed == 1 or gridpact_dnp3_reload_failed == 1
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -236,6 +236,22 @@ tests:
             exp_annotations: {summary: "a cannot bind the address in --modbus-listen. Its log has the cause."}
   - interval: 1m
     input_series:
+      - {series: 'gridpact_dnp3_reload_failed{job="gridpact",instance="a"}', values: 1x50}
+      - {series: 'gridpact_dnp3_certificate_expiry_timestamp_seconds{job="gridpact",instance="a",file="cert"}', values: 1211400x50}
+    alert_rule_test:
+      - {alertname: GridpactCertificateExpiring, eval_time: 20m}
+      - alertname: GridpactReloadFailed
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact, instance: a}
+            exp_annotations: {summary: "a has an unusable certificate, CRL or token file, and would not start again."}
+      - alertname: GridpactCertificateExpiring
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact, instance: a, interface: dnp3, file: cert}
+            exp_annotations: {summary: "A certificate in --dnp3-tls-cert of a expires within 14 days. Masters then cannot connect."}
+  - interval: 1m
+    input_series:
       - {series: 'gridpact_host_problem{job="gridpact",instance="a",kind="clock_rate"}', values: 0x20 1x29}
     alert_rule_test:
       - {alertname: GridpactHostProblem, eval_time: 20m}

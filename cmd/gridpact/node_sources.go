@@ -16,6 +16,7 @@ func addSourceFlags(flags *pflag.FlagSet, sources *sourcemap.Map) {
 		model.InterfaceHTTP:   "a token's name, or local without a token file",
 		model.InterfaceModbus: "an IP address or a prefix",
 		model.InterfaceIEC104: "an IP address or a prefix, or with TLS a common name",
+		model.InterfaceDNP3:   "an IP address or a prefix, or with TLS a common name",
 	} {
 		usage := "give clients a source of this site, as `NAME=CLIENT[,CLIENT]`; repeatable. A client is " + client
 		flags.Func(fmt.Sprint(protocol, "-source"), usage, func(text string) error { return sources.AddRule(protocol, text) })

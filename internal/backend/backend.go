@@ -1,4 +1,4 @@
-// Package backend defines the controller as the HTTP, Modbus and IEC 104 servers see it.
+// Package backend defines the controller as the HTTP, Modbus, IEC 104 and DNP3 servers see it.
 package backend
 
 import (

@@ -25,7 +25,11 @@ func (s *Station) TrackCommands(connection *Connection, hasEventGroup bool) Comm
 		go tracker.undelivered.runChecks(connection.GetContext(), s)
 	}
 	if !hasEventGroup || s.checkGateway(connection.Conn) == nil {
-		tracker.reads = &commandReads{socket: connection.Conn, recordReads: s.RecordCommandReads, idleReadTime: time.Now()}
+		tracker.reads = &commandReads{
+			socket:       connection.Conn,
+			recordReads:  s.RecordCommandReads,
+			idleReadTime: time.Now(),
+		}
 		go tracker.reads.runChecks(connection.GetContext())
 	}
 	return tracker

@@ -117,7 +117,12 @@ func (s State) ListControls() (controls []Control) {
 		reading := feeder.Reading
 		addControl(TargetFeederInhibit, feeder.Point, float64(newFlag(feeder.IsInhibited, 0).Number), true)
 		addControl(TargetFeederLoad, feeder.Point, float64(reading.Kilowatts), reading.HasKilowatts)
-		addControl(TargetFeederPosition, feeder.Point, float64(reading.Breaker), reading.Breaker != model.BreakerUnknown)
+		addControl(
+			TargetFeederPosition,
+			feeder.Point,
+			float64(reading.Breaker),
+			reading.Breaker != model.BreakerUnknown,
+		)
 	}
 	return controls
 }
@@ -159,7 +164,8 @@ func NewOperation(id ControlID, value float64) (operation Operation, err error) 
 	var expected string
 	switch id.Target.GetLayout().Type {
 	case ControlSetpoint:
-		isValid, expected = value == 0 || value >= 1 && value <= math.MaxUint32, "0, or from 1 kW to the limit of its point"
+		isValid, expected = value == 0 ||
+			value >= 1 && value <= math.MaxUint32, "0, or from 1 kW to the limit of its point"
 		operation.Kilowatts = uint32(math.Round(value))
 	case ControlTrigger:
 		isValid, expected, operation.IsOn = value == 1, "1 (ON)", true
@@ -169,7 +175,8 @@ func NewOperation(id ControlID, value float64) (operation Operation, err error) 
 		isValid = math.IsNaN(value) || math.Abs(math.Round(value)) <= model.MaxMeasuredKilowatts
 		expected, operation.Reading = measurementRange, newLoadReading(value)
 	case ControlPosition:
-		isValid, expected = value == 0 || value == 1 || value == 2 || value == 3, "1 (open), 2 (closed), or 0 or 3 (unknown)"
+		isValid, expected = value == 0 || value == 1 || value == 2 ||
+			value == 3, "1 (open), 2 (closed), or 0 or 3 (unknown)"
 		operation.Reading = newPositionReading(value)
 	}
 	if !isValid {

@@ -73,7 +73,10 @@ func (c *EventCursor) ReadEvents(blocks BlockSet, limit int) Snapshot {
 	}
 	for _, change := range c.newestChanges {
 		if len(snapshot.Events) < limit && c.isDue(change.GetReceipt(), blocks) {
-			snapshot.Events = append(snapshot.Events, Event{EventChanges, []Change{change}, change.Timestamp, change.GetReceipt()})
+			snapshot.Events = append(
+				snapshot.Events,
+				Event{EventChanges, []Change{change}, change.Timestamp, change.GetReceipt()},
+			)
 		}
 	}
 	return snapshot

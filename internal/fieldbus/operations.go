@@ -10,7 +10,8 @@ import (
 )
 
 var commandKinds = map[Target]model.CommandKind{
-	TargetOrder: model.CommandOrder, TargetRelease: model.CommandRelease, TargetReleaseAbsent: model.CommandReleaseAbsent,
+	TargetOrder: model.CommandOrder, TargetRelease: model.CommandRelease,
+	TargetReleaseAbsent: model.CommandReleaseAbsent,
 }
 
 // getCommand returns false for a proposal, an inhibit or a reading.

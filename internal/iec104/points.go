@@ -71,7 +71,10 @@ func listCommands(message *asdu.ASDU) (commands []model.FeederCommandRead) {
 	for _, object := range message.Objects {
 		if command, isCommand := object.(asdu.DoublePoint); isCommand {
 			point := int(command.IOA) - fieldbus.BlockFeederCommands.GetLayout().IEC104Address
-			commands = append(commands, model.FeederCommandRead{Point: uint8(point), Command: model.FeederCommand(command.Value)})
+			commands = append(
+				commands,
+				model.FeederCommandRead{Point: uint8(point), Command: model.FeederCommand(command.Value)},
+			)
 		}
 	}
 	return commands

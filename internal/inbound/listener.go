@@ -1,4 +1,4 @@
-// Package inbound holds what the HTTP, Modbus and IEC 104 servers share below their protocols: a TCP listener
+// Package inbound holds what the HTTP and fieldbus servers share below their protocols: a TCP listener
 // that evicts at its limits, the check that a client's write is not superseded, and rate-limited warnings.
 package inbound
 

@@ -14,7 +14,7 @@ from harness.http_client import HTTPClient
 from harness.installation import Installation
 from harness.modbus import ModbusMaster
 from harness.script import BINARY
-from harness.settings import API_PORT, IEC104_PORT, MODBUS_OUTPUTS, MODBUS_PORT, ClientSettings
+from harness.settings import API_PORT, DNP3_PORT, IEC104_PORT, MODBUS_OUTPUTS, MODBUS_PORT, ClientSettings
 from harness.timing import poll_until
 from harness.wall_clock import WallClock, start_process
 
@@ -61,6 +61,8 @@ class Cluster(Installation):
                 command += ['--modbus-listen', f'127.0.0.1:{MODBUS_PORT + i}']
             if self.clients.has_iec104:
                 command += ['--iec104-listen', f'127.0.0.1:{IEC104_PORT + i}']
+            if self.clients.has_dnp3:
+                command += ['--dnp3-listen', f'127.0.0.1:{DNP3_PORT + i}']
             command += [*self.node_flags, *flags]
             with open(self.get_log_path(i), 'a') as log:
                 self.processes[i] = start_process(command, clock_offset_s, stdout=log, stderr=log)

@@ -3,13 +3,14 @@ import dataclasses
 from typing import Literal
 
 # Controller i listens on each of these plus i. Its UDP port has the number of its API port.
-API_PORT, MODBUS_PORT, IEC104_PORT = 14000, 17000, 20000
+API_PORT, MODBUS_PORT, IEC104_PORT, DNP3_PORT = 14000, 17000, 20000, 23000
 
 
 @dataclasses.dataclass(frozen=True)
 class ClientSettings:
     has_modbus: bool = True
     has_iec104: bool = False
+    has_dnp3: bool = False
     # The interface that Cluster.has_output, count_valid and wait_for_output read.
     output_interface: Literal['modbus', '/v1/output', '/v1/status'] = 'modbus'
     # The defaults of HTTPClient.send_request and HTTPClient.get_json.

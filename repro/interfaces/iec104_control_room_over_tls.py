@@ -5,8 +5,8 @@ primary's proposal, and releases; a master that is no operator is refused. The c
 import datetime
 import os
 import ssl
-import subprocess
 
+from harness.certificates import issue_certificates
 from harness.cluster import Cluster
 from harness.example import import_example_module
 from harness.script import IS_CONTROL, report_result, require_equal
@@ -19,11 +19,6 @@ cluster = Cluster(5, 1, clients=ALL_PROTOCOLS)
 os.chdir(cluster.directory)
 
 
-def issue_certificate(name: str, *flags: str) -> None:
-    subprocess.run(['openssl', 'req', '-x509', '-newkey', 'rsa:2048', '-nodes', '-subj', f'/CN={name}',
-                    '-keyout', f'{name}.key', '-out', f'{name}.crt', *flags], check=True, capture_output=True)
-
-
 def connect_master(name: str, version: ssl.TLSVersion = ssl.TLSVersion.TLSv1_2) -> iec104_master.Master:
     context = ssl.create_default_context(cafile='ca.crt')
     context.maximum_version = version
@@ -31,10 +26,7 @@ def connect_master(name: str, version: ssl.TLSVersion = ssl.TLSVersion.TLSv1_2) 
     return iec104_master.Master('127.0.0.1', IEC104_PORT + SITE, 10, tls_context=context)
 
 
-issue_certificate('ca')
-for name in ('station', 'primary', 'standby', 'display'):
-    issue_certificate(name, '-CA', 'ca.crt', '-CAkey', 'ca.key', '-addext', 'subjectAltName=IP:127.0.0.1',
-                      '-addext', 'basicConstraints=CA:FALSE')
+issue_certificates('station', 'primary', 'standby', 'display')
 cluster.start_nodes(cluster.list_others([SITE]))
 cluster.start_nodes([SITE], flags=[
     '--iec104-tls-cert=station.crt', '--iec104-tls-key=station.key', '--iec104-tls-ca=ca.crt',

@@ -1,4 +1,4 @@
-// Package fieldbustest holds the fixtures that the tests of the Modbus and IEC 104 servers share.
+// Package fieldbustest holds the fixtures that the tests of the Modbus, IEC 104 and DNP3 servers share.
 package fieldbustest
 
 import (

@@ -28,6 +28,7 @@ type Policy struct {
 	// after which the cluster applies CommandReleaseAbsent by itself.
 	AbsentHoldTimeout time.Duration `json:",omitempty"`
 	// SourceNames holds the cluster-wide source names. If it is empty, they are http, modbus and iec104.
+	// Cluster.GetSourceNames adds dnp3.
 	SourceNames []string `json:",omitempty"`
 	// SiteSources holds the sources that each controller declares. If it is empty, each declares all.
 	SiteSources []SourceSet `json:",omitempty"`
