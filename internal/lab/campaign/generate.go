@@ -66,6 +66,7 @@ func generateScenario(seed int64, maxControllers int, killsPermanently bool) *sc
 	addZoneDelay(generated)
 	restoreCapacity(generated)
 	addFeeders(generated)
+	addNoise(generated)
 	return generated
 }
 

@@ -38,6 +38,7 @@ func generateHolderScenario(seed int64, maxControllers int) *scenario.Scenario {
 	generator.addLastingAbsence()
 	addHoldSettings(generated)
 	addZoneDelay(generated)
+	addNoise(generated)
 	return generated
 }
 

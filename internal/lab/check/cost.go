@@ -182,3 +182,14 @@ func (s *slotState) getHighestCountedRound(total *reportedTotal) (highest uint8)
 	}
 	return highest
 }
+
+// addHostStall gives a stall to each slot that it overlaps. A traffic record shows it in only one of them.
+func (c *Checker) addHostStall(stall *history.Record) {
+	delay := stall.Traffic.HostDelay
+	firstSlot := max(model.GetSlot(stall.Until-delay), c.presentSlot-windowSlots)
+	for slot := firstSlot; slot <= min(model.GetSlot(stall.Until), c.presentSlot+windowSlots); slot++ {
+		if state := c.getOrCreateSlot(slot); state != nil {
+			state.cost.hostDelay = max(state.cost.hostDelay, delay)
+		}
+	}
+}

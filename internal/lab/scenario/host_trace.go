@@ -13,7 +13,7 @@ import (
 
 const (
 	maxHostTraceBytes = 64 << 20
-	maxTraceDelayMs   = 60_000
+	maxHostDelayMs    = 60_000
 	// minMedianDelayMs replaces a median that the file has rounded to 0.
 	minMedianDelayMs = 0.5
 	// tailScale makes the longest of 100 delays about 2.7 times their 90th percentile, as on the measured hosts.
@@ -46,8 +46,8 @@ func (t *HostTrace) readFile(path string) error {
 	_, err := csvtable.ReadFile(path, maxHostTraceBytes, csvtable.Format{}, hostTraceColumns, func(row csvtable.Row) error {
 		slot, slotError := row.ParseInteger(0, 0, MaxSlots)
 		host, hostError := row.ParseInteger(1, 0, model.MaxControllers-1)
-		medianMs, medianError := row.ParseNumber(2, 0, maxTraceDelayMs)
-		p90Ms, p90Error := row.ParseNumber(3, medianMs, maxTraceDelayMs)
+		medianMs, medianError := row.ParseNumber(2, 0, maxHostDelayMs)
+		p90Ms, p90Error := row.ParseNumber(3, medianMs, maxHostDelayMs)
 		if err := cmp.Or(slotError, hostError, medianError, p90Error); err != nil {
 			return err
 		}
@@ -65,9 +65,9 @@ func (t *HostTrace) readFile(path string) error {
 	return err
 }
 
-// DrawDelay returns the longest delay of controller id, of controllerCount, in the measured slot slotIndex.
+// drawDelay returns the longest delay of controller id, of controllerCount, in the measured slot slotIndex.
 // It is 0 if the file has no row for that slot and host.
-func (t *HostTrace) DrawDelay(random *rand.Rand, slotIndex int, id model.NodeID, controllerCount int) time.Duration {
+func (t *HostTrace) drawDelay(random *rand.Rand, slotIndex int, id model.NodeID, controllerCount int) time.Duration {
 	quantiles, exists := t.quantiles[hostSlot{t.FirstSlot + slotIndex, int(id) * t.hostCount / controllerCount}]
 	if !exists || slotIndex < 0 {
 		return 0
@@ -84,17 +84,4 @@ func (t *HostTrace) DrawDelay(random *rand.Rand, slotIndex int, id model.NodeID,
 	default:
 		return ConvertMilliseconds(p90Ms * (1 + tailScale*random.ExpFloat64()))
 	}
-}
-
-// HasHostDelays reports whether the simulated hosts wake their processes late.
-func (s *Simulator) HasHostDelays() bool { return s.HostDelayMs > 0 || s.HostTrace != nil }
-
-func (s *Simulator) validateHostDelays() error {
-	if s.HostTrace == nil {
-		return checkRange("simulator.host_delay_ms", s.HostDelayMs, 0, 100)
-	}
-	if s.HostDelayMs != 0 {
-		return fmt.Errorf("simulator.host_delay_ms=%g, expected none beside simulator.host_trace", s.HostDelayMs)
-	}
-	return checkRange("simulator.host_trace.first_slot", s.HostTrace.FirstSlot, 0, MaxSlots)
 }

@@ -27,6 +27,7 @@ const (
 	streamEquipment
 	StreamCampaignFeeders
 	StreamCampaignEquipment
+	StreamCampaignNoise
 )
 
 // NewRandom returns a generator that depends only on the seed, the stream and the indexes.

@@ -53,6 +53,8 @@ type Simulator struct {
 	HostDelayMs float64 `yaml:"host_delay_ms,omitempty"`
 	// HostTrace, if not nil, replays measured scheduling delays instead.
 	HostTrace *HostTrace `yaml:"host_trace,omitempty"`
+	// HostStalls, if not nil, draws random stalls instead.
+	HostStalls *HostStalls `yaml:"host_stalls,omitempty"`
 	// CPUFactor multiplies the CPU times of a server core. With 0, the controllers take no CPU time.
 	CPUFactor float64 `yaml:"cpu_factor,omitempty"`
 	// ControllersPerCore is how many controllers share a core. 0 means 1.

@@ -38,14 +38,14 @@ func (s *shard) drawWakeDelay(host *controller) (delay time.Duration, isDelayed 
 	}
 	stall, slot := &host.process.stall, model.GetSlot(s.now)
 	if stall.slot != slot {
-		duration := settings.HostTrace.DrawDelay(s.random, int(slot-s.firstSlot), host.id, len(s.controllers))
+		duration := s.scenario.DrawStall(s.random, int(slot-s.firstSlot), host.id)
 		*stall = plannedStall{slot: slot, startAt: slot.GetStart() + s.drawDuration(maxStallOffset), duration: duration}
 	}
 	switch {
 	case s.now >= stall.startAt:
 		stall.startAt = model.Never
 		return stall.duration, true
-	case settings.HostTrace.DelaysEveryWake:
+	case settings.HostTrace != nil && settings.HostTrace.DelaysEveryWake:
 		return s.drawDuration(stall.duration), true
 	default:
 		return 0, true
