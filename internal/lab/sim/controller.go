@@ -42,7 +42,8 @@ type controller struct {
 
 // process is one run of a controller, from a start to a kill.
 type process struct {
-	engine *protocol.Engine
+	engine    *protocol.Engine
+	startedAt time.Duration
 	// wakeAt is the true time of the earliest queued eventWake that is still valid.
 	wakeAt time.Duration
 	// repeatedWakeCount counts the timer calls in a row that left the timer due.
@@ -129,7 +130,7 @@ func (s *shard) startProcess(host *controller) {
 	host.trafficSlot = host.clock.getLinkSlot(s.now)
 	s.addRecord(history.Record{Kind: history.KindStarted, Controller: host.id, Fault: host.disk.startFault})
 	engine := protocol.NewEngine(config, host.clock.getInstant(s.now))
-	host.process = &process{engine: engine, wakeAt: model.Never, exitTime: new(model.Never), writer: writer}
+	host.process = &process{engine: engine, startedAt: s.now, wakeAt: model.Never, exitTime: new(model.Never), writer: writer}
 	s.connectSubstation(host)
 	host.disk.startFault = 0
 	s.auditStart(host, config.LastOutput)

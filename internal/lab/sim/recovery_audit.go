@@ -23,6 +23,8 @@ type recoveryAudit struct {
 	reported map[model.Slot]model.Proposal
 	// marked has the bit index*controllers+id, with index counted from the first recovery slot.
 	marked bitset.BitSet
+	// extraSettleSlots is the time at which the permanently killed controllers were restarted, or 0.
+	extraSettleSlots int
 }
 
 func (s *simulation) getFirstRecoveryIndex() int {
@@ -64,15 +66,20 @@ func (s *simulation) isRecovered(settleSlots int) bool {
 	if !s.service.hasPassed && settleSlots%historyReadPeriodSlots != 0 {
 		return false
 	}
-	gap := s.findRecoveryGap()
-	if gap != "" && settleSlots >= maxRecoverySettleSlots {
+	gap, isUnreadable := s.findRecoveryGap()
+	switch {
+	case gap == "" || settleSlots < maxRecoverySettleSlots+s.recovery.extraSettleSlots:
+	case isUnreadable && s.restartDeadControllers():
+		s.recovery.extraSettleSlots = settleSlots
+	default:
 		s.mainShard.failRun("no recovery: %s", gap)
 	}
 	return gap == "" && s.service.hasPassed
 }
 
 // findRecoveryGap describes the first missing mark or decision, or returns "".
-func (s *simulation) findRecoveryGap() string {
+// isUnreadable is true if only decisions are missing for which isUnreadableWithoutDead holds.
+func (s *simulation) findRecoveryGap() (gap string, isUnreadable bool) {
 	firstIndex, members := s.getFirstRecoveryIndex(), s.listAuditedMembers()
 	for index := s.getOldestAuditedIndex(); index < s.scenario.Slots; index++ {
 		slot := s.firstSlot + model.Slot(index)
@@ -80,15 +87,21 @@ func (s *simulation) findRecoveryGap() string {
 		for _, id := range members {
 			running := s.controllers[id].process
 			if running == nil {
-				return fmt.Sprintf("controller=%d is not running", id)
+				return fmt.Sprintf("controller=%d is not running", id), false
 			}
 			if index >= firstIndex && !s.recovery.marked.Test(uint((index-firstIndex)*len(s.controllers)+int(id))) {
-				return fmt.Sprintf("controller=%d has not marked slot %d (%d) to depth=%d", id, index, slot, s.getFinalCluster().Depth)
+				return fmt.Sprintf("controller=%d has not marked slot %d (%d) to depth=%d", id, index, slot, s.getFinalCluster().Depth), false
 			}
-			if stored, isStored := running.writer.store.GetDecision(slot); isReported && (!isStored || stored.Proposal != expected) {
-				return fmt.Sprintf("controller=%d has stored=%t %+v for slot %d (%d), expected the reported decision %+v", id, isStored, stored.Proposal, index, slot, expected)
+			stored, isStored := running.writer.store.GetDecision(slot)
+			if !isReported || isStored && stored.Proposal == expected {
+				continue
 			}
+			gap = fmt.Sprintf("controller=%d has stored=%t %+v for slot %d (%d), expected the reported decision %+v", id, isStored, stored.Proposal, index, slot, expected)
+			if !s.isUnreadableWithoutDead(slot) {
+				return gap, false
+			}
+			break
 		}
 	}
-	return ""
+	return gap, gap != ""
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 )
 
 // voteMemorySlots is how long the audit remembers a vote, at least.
@@ -15,7 +16,7 @@ type voteKey struct {
 
 // voteAudit remembers what each acceptor accepted, independently of its disk.
 type voteAudit struct {
-	current, previous map[voteKey]model.Value
+	current, previous map[voteKey]model.Vote
 }
 
 // add returns the earlier value and false if the vote contradicts an earlier one.
@@ -29,10 +30,24 @@ func (a *voteAudit) add(acceptor model.NodeID, vote model.Vote) (model.Value, bo
 		earlier, isKnown = a.previous[key]
 	}
 	if a.current == nil {
-		a.current = map[voteKey]model.Value{}
+		a.current = map[voteKey]model.Vote{}
 	}
-	a.current[key] = vote.Value
-	return earlier, !isKnown || earlier == vote.Value
+	vote.IsAdopted = vote.IsAdopted && (!isKnown || earlier.IsAdopted)
+	a.current[key] = vote
+	return earlier.Value, !isKnown || earlier.Value == vote.Value
+}
+
+// hasVotedInRound reports whether acceptor has cast a vote of its own for proposal, in the ballot of a round.
+func (a *voteAudit) hasVotedInRound(acceptor model.NodeID, slot model.Slot, proposal model.Proposal) bool {
+	for _, votes := range []map[voteKey]model.Vote{a.current, a.previous} {
+		for key, vote := range votes {
+			isOwnVote := key.acceptor == acceptor && key.slot == slot && !vote.IsAdopted
+			if isOwnVote && consensus.IsRoundBallot(key.ballot) && vote.Value.Proposal == proposal {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (a *voteAudit) expireVotes(slot model.Slot) {
