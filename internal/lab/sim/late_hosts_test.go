@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -32,4 +33,20 @@ func TestSaturatedCoresAreNotTakenForSlowLinks(t *testing.T) {
 		}
 	}})
 	testutil.RequireEqual(t, "slow links", slow, nil)
+}
+
+func TestStalledControllersStayHealthyButAreDisturbed(t *testing.T) {
+	const stallPercent = 10
+	source := parseScenario(t, "simulator: {host_stalls: {percent: 10, max_ms: 400}}")
+	source.Slots = 80
+	summary := runWithoutViolation(t, source, Options{OnSlot: func(slot report.SlotResult) {
+		testutil.RequireEqual(t, "healthy controllers", slot.HealthyCount, source.Controllers)
+	}})
+	undisturbed := summary.Undisturbed
+	if disturbedPercent := 100 * (1 - undisturbed.ControllerFraction); disturbedPercent < stallPercent/2 || disturbedPercent > 3*stallPercent {
+		t.Errorf("%.1f%% were disturbed, expected about the %d%% that stall in a slot", disturbedPercent, stallPercent)
+	}
+	if summary.OnTimeFraction > 0.9 || undisturbed.OnTimeFraction < 0.95 {
+		t.Errorf("on_time_fraction=%v, and %v if undisturbed, expected at most 0.9 and at least 0.95", summary.OnTimeFraction, undisturbed.OnTimeFraction)
+	}
 }
