@@ -135,6 +135,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 
 - [Simulator speed and the fault campaign](simulator.md)
 - [The history and the checker](checker.md)
+- [Noisy hosts in the lab, and marks that name nobody](noisy-hosts-in-the-lab.md)
 - [Checking outputs](output-checks.md)
 - [One specification of the output](output-specification.md)
 - [Model checking](model-checking.md)
@@ -175,6 +176,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [The longest host delay since bdbd3e2](host-delay-since-bdbd3e2.md)
 - [The audit on 1,000 processes](audit-on-1000-processes.md)
 - [Where a slot's time goes](where-the-time-goes.md)
+- [Where the time goes on separate machines](separate-machines.md)
 - [What the feeder fixes cost](costs-of-the-feeder-fixes.md)
 
 ## Reviews
