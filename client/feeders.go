@@ -19,6 +19,21 @@ const (
 	FeederCommandNone FeederCommand = "none"
 )
 
+// FeederState is the state of a feeder at its site.
+type FeederState string
+
+// Feeder states. docs/feeders.md describes them.
+const (
+	FeederClosed      FeederState = "closed"
+	FeederSkipped     FeederState = "skipped"
+	FeederOpening     FeederState = "opening"
+	FeederUnconfirmed FeederState = "unconfirmed"
+	FeederOff         FeederState = "off"
+	FeederUnverified  FeederState = "unverified"
+	FeederClosing     FeederState = "closing"
+	FeederStranded    FeederState = "stranded"
+)
+
 // BreakerPosition is a breaker's reported state.
 type BreakerPosition string
 
@@ -43,6 +58,7 @@ type Feeder struct {
 	NominalKilowatts int64 `json:"nominal_kw"`
 	// Priority is nil for an exempt feeder. 1 is shed first.
 	Priority    *int          `json:"priority"`
+	State       FeederState   `json:"state"`
 	Command     FeederCommand `json:"command"`
 	IsInhibited bool          `json:"inhibited"`
 	// FeederReading omits stale values.

@@ -90,7 +90,7 @@ func convertFeederList(list backend.FeederList) client.FeederList {
 	for _, feeder := range list.Feeders {
 		converted := client.Feeder{
 			Name: feeder.Name, Point: int(feeder.Point), NominalKilowatts: int64(feeder.NominalKilowatts),
-			Command: feederCommandNames[feeder.Command], IsInhibited: feeder.IsInhibited,
+			State: client.FeederState(feeder.State.String()), Command: feederCommandNames[feeder.Command], IsInhibited: feeder.IsInhibited,
 		}
 		if feeder.Priority != model.PriorityExempt {
 			converted.Priority = new(int(feeder.Priority))

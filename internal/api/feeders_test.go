@@ -52,11 +52,11 @@ func TestFeederReadingsDetermineTheCommands(t *testing.T) {
 	testutil.RequireNoError(t, f.client.SendFeederReading(t.Context(), "Mill Road", client.FeederReading{Breaker: "open"}))
 	testutil.RequireEqual(t, "off kW", site.ApplyWindow(0, 2).OffKilowatts, 7400)
 	f.assertJSON(f.sendRequest(http.MethodGet, "/v1/feeders", ""), `{"inhibited": false, "feeders": [
-		{"name": "Mill Road", "point": 0, "nominal_kw": 8000, "priority": 1, "command": "open", "inhibited": false,
+		{"name": "Mill Road", "point": 0, "nominal_kw": 8000, "priority": 1, "state": "off", "command": "open", "inhibited": false,
 			"measured_kw": 7400, "breaker": "open"},
-		{"name": "T1/F2 50%", "point": 1, "nominal_kw": 5000, "priority": 2, "command": "close", "inhibited": false,
+		{"name": "T1/F2 50%", "point": 1, "nominal_kw": 5000, "priority": 2, "state": "skipped", "command": "close", "inhibited": false,
 			"measured_kw": -300},
-		{"name": "Hospital", "point": 21, "nominal_kw": 1200, "priority": null, "command": "none", "inhibited": false}]}`)
+		{"name": "Hospital", "point": 21, "nominal_kw": 1200, "priority": null, "state": "closed", "command": "none", "inhibited": false}]}`)
 	site.ApplyWindow(allocation.ReadingTimeout, 2)
 	list := f.requireFeederCommands("open", "close", "none")
 	testutil.RequireEqual(t, "stale reading", list.Feeders[0].FeederReading, client.FeederReading{})

@@ -31,10 +31,12 @@ func (c *feederCluster) observeReturn(observer model.NodeID) (summary returnSumm
 }
 
 // stopSitesAcrossEvents stops returningSite and its witnesses from one event into the next, and returns them.
+// Their gateways fail too, so no position shows that their feeders are still open.
 func (c *feederCluster) stopSitesAcrossEvents() []model.NodeID {
 	c.orderFeeders(missedEventShedCount)
 	absent := append(c.members[0].engine.GetFleet().ListWitnesses(returningSite), returningSite)
 	c.stopMembers(absent...)
+	c.silentSites = absent
 	c.orderFeeders(0)
 	c.orderFeeders(missedEventShedCount)
 	c.runEquipment(time.Minute)
@@ -67,19 +69,16 @@ func (c *feederCluster) dropBatches() {
 	})
 }
 
-func TestSiteCountsAsUnknownWhileItsCatchUpIsStalled(t *testing.T) {
+func TestFeederOfAnEarlierEventIsStrandedWithoutCatchUp(t *testing.T) {
 	c := startFeederCluster(t, model.Policy{})
 	absent := c.stopSitesAcrossEvents()
 	observer := c.listRunning()[0]
 	c.dropBatches()
 	c.startMembers(absent...)
-	testutil.RequireEqual(t, "highest shed kW without an unknown site", c.observeReturn(observer).maxShedKilowatts <= missedEventShedCount*feederKilowatts, true)
+	testutil.RequireEqual(t, "highest shed kW", c.observeReturn(observer).maxShedKilowatts, missedEventShedCount*feederKilowatts)
 	status := c.getStatus(observer)
 	testutil.RequireEqual(t, "totals are current", status.Slot-status.Feeders.Slot <= 8, true)
-	testutil.RequireEqual(t, "unknown sites", status.Feeders.UnknownSiteCount, 1)
-	c.loseMessages(func(_, _ model.NodeID, _ wire.Message) bool { return false })
-	c.runEquipment(20 * time.Second)
-	testutil.RequireEqual(t, "unknown sites after catch-up", c.getStatus(observer).Feeders.UnknownSiteCount, 0)
+	c.requireTotals(missedEventShedCount, int64(len(absent)))
 }
 
 func TestSiteWithALiveWitnessReportsBeforeCatchUp(t *testing.T) {

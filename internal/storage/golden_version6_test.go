@@ -31,7 +31,7 @@ func requireVersion6Contents(t *testing.T, disk *memfs.FS) (writeFailure error) 
 		recovered.LastOutput.Kilowatts, summary.Order.Kilowatts, min(state.GetBound(1).Kilowatts, 5000), uint32(min(state.GetAllocation().Count, 1)),
 	}, []uint32{7000, 7000, 5000, 1})
 	testutil.RequireEqual(t, "blocks", summary.Blocked, []model.NodeID{4})
-	testutil.RequireEqual(t, "open feeders", recovered.OpenFeeders, []model.OpenFeeder{{Kilowatts: 8000, IsMetered: true, IsConfirmed: true}})
+	testutil.RequireEqual(t, "open feeders", recovered.OpenFeeders, []model.OpenFeeder{{Kilowatts: 8000, IsMetered: true, Kind: model.StoredOff}})
 	inhibits, err := store.LoadInhibits()
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "has the inhibit", strings.Contains(string(inhibits), `"point":1,"inhibited":true`), true)

@@ -33,7 +33,7 @@ func createPopulatedStore(t *testing.T) (store *storage.Store, directory string)
 	return store, directory
 }
 
-var openFeeders = []model.OpenFeeder{{Point: 1, Kilowatts: 7400, IsMetered: true}, {Point: 249, IsConfirmed: true}}
+var openFeeders = []model.OpenFeeder{{Point: 1, Kilowatts: 7400, IsMetered: true}, {Point: 249, Kind: model.StoredOff, OrderSlot: 7_000_000_000}}
 
 func requireFileLoss(t *testing.T, err error, path string) {
 	t.Helper()

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """A relay's request dips from 40,000 kW to 0 kW for one slot, between two polls of the gateways. They poll every second,
-with --breaker-timeout 2s, and report each change at once and everything every 10 s. No gateway reads `close`, so no breaker moves.
+with --breaker-timeout 2s, and report each change at once and everything every 10 s. Each breaker completes its closing.
 
-Expected: the open feeders still cover the output, and no other one opens. --control omits the dip.
+Expected: the same feeders open again within 5 s, and no other one opens. --control omits the dip.
 """
 import time
 
@@ -30,6 +30,7 @@ with grid.lock:
         cluster.wait_for_output(REQUEST_KW)
     print(f'poll_period_s={time.time() - start_s:.2f}')
 samples_kw = grid.sample_off_kw(35)
-assert all(feeder.opening_count <= 1 for feeder in grid.feeders), 'opening_count > 1, expected that no gateway reads `close`'
+short_s = sum(kilowatts < REQUEST_KW for kilowatts in samples_kw) * 0.05
 excess_s = sum(kilowatts > REQUEST_KW for kilowatts in samples_kw) * 0.05
-report_result(max(samples_kw) > REQUEST_KW, f'expected {REQUEST_KW} kW off, got up to {max(samples_kw)} kW for {excess_s:.0f} s; {grid.format_state()}')
+report_result(max(samples_kw) > REQUEST_KW or short_s > 5,
+              f'expected {REQUEST_KW} kW off, got up to {max(samples_kw)} kW for {excess_s:.0f} s, and less for {short_s:.1f} s; {grid.format_state()}')

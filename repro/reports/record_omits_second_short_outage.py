@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""Two orders of 1 s follow each other after 1 s. The gateway's link delays each report by 3 s, within the breaker timeout.
+"""Two orders end 1 s after their `open`. The second starts 1 s after the `close` of the first.
+The gateway's link delays each report by 3 s, within the breaker timeout.
 The breaker opens for both, and the second time it fails to close.
 
 Expected (R5): the event report has two outages, and the feeder as still off. --control delays the reports by 0.1 s.
@@ -9,7 +10,7 @@ import time
 
 from harness.grid import Feeder, Grid
 from harness.script import IS_CONTROL, report_result
-from harness.timing import get_slot, start_thread
+from harness.timing import get_slot, start_thread, wait_until
 
 ORDER_KW, SITE, DELAY_S = 8000, 2, 0.1 if IS_CONTROL else 3
 feeder = Feeder(SITE, ORDER_KW, 1)
@@ -46,9 +47,9 @@ start_thread(deliver_reports)
 time.sleep(4)
 first_slot = get_slot()
 for kilowatts in (ORDER_KW, 0, ORDER_KW, 0):
-    start_s = time.time()
     grid.send_order(kilowatts)
-    time.sleep(max(start_s + 1 - time.time(), 0))
+    wait_until(lambda: feeder.command == ('open' if kilowatts else 'close'))
+    time.sleep(1)
 time.sleep(15)
 assert feeder.opening_count == 2 and feeder.is_open, f'feeder={feeder}, expected two openings'
 print(grid.format_state())

@@ -9,7 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/webpage"
 )
 
-var feederColumns = []string{"Feeder", "Point", "Priority", "Nominal kW", "Measured kW", "Command", "Breaker", "Inhibit"}
+var feederColumns = []string{"Feeder", "Point", "Priority", "Nominal kW", "Measured kW", "Command", "Breaker", "Inhibit", "State"}
 
 // NewFeederTable has a row for each feeder of one site.
 func NewFeederTable(list *client.FeederList) webpage.Table {
@@ -28,8 +28,10 @@ func listFeederRows(namePrefix string, list *client.FeederList) (rows []webpage.
 		row := webpage.Row{Cells: []string{
 			namePrefix + feeder.Name, fmt.Sprint(feeder.Point), priority, fmt.Sprint(feeder.NominalKilowatts), measured,
 			string(feeder.Command), cmp.Or(string(feeder.Breaker), "unknown"), formatInhibit(list.IsInhibited, feeder.IsInhibited),
+			string(feeder.State),
 		}}
-		if isOpen := feeder.Breaker == client.BreakerOpen; isOpen != (feeder.Command == client.FeederCommandOpen) {
+		isOpen := feeder.Breaker == client.BreakerOpen
+		if isOpen != (feeder.Command == client.FeederCommandOpen) || feeder.State == client.FeederUnconfirmed {
 			row.Level = webpage.LevelAlarm
 		} else if isOpen || list.IsInhibited || feeder.IsInhibited {
 			row.Level = webpage.LevelWarning

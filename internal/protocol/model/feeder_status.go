@@ -42,9 +42,38 @@ type FeederReading struct {
 	IsBreakerWithdrawn bool
 }
 
+// FeederState is the state of a feeder at its site. docs/feeders.md has the transitions.
+type FeederState uint8
+
+// Feeder states.
+const (
+	// FeederClosed is not selected, or is about to open.
+	FeederClosed FeederState = iota
+	// FeederSkipped is selected, but stays closed.
+	FeederSkipped
+	// FeederOpening has the command to open, within the breaker timeout.
+	FeederOpening
+	// FeederUnconfirmed has the command to open, and is not open in time.
+	FeederUnconfirmed
+	// FeederOff is open for the order.
+	FeederOff
+	// FeederUnverified is FeederOff without a current report.
+	FeederUnverified
+	// FeederClosing has the command to close, within the breaker timeout.
+	FeederClosing
+	// FeederStranded is or can be open, but not for the order.
+	FeederStranded
+)
+
+// String returns the name of s in the API.
+func (s FeederState) String() string {
+	return [...]string{"closed", "skipped", "opening", "unconfirmed", "off", "unverified", "closing", "stranded"}[s]
+}
+
 // FeederStatus is the state of one feeder at its own site.
 type FeederStatus struct {
 	Feeder
+	State   FeederState
 	Command FeederCommand
 	// Reading omits stale values.
 	Reading FeederReading
@@ -86,24 +115,32 @@ type FeederCommandRead struct {
 	IsUnacknowledged bool
 }
 
-// OpenFeeder is a feeder that its site has commanded to open, and whose breaker has not reported closed after that
-// command ended. The site stores it, because no reading shows who has opened a breaker, or its load before.
-// An entry with HasLostCommand or IsIdle is for another feeder, and has no further fields.
+// StoredKind is what an OpenFeeder says about its breaker. The values are part of the disk format.
+type StoredKind uint8
+
+// Stored kinds.
+const (
+	// StoredCommanded has had a command to open, and none to close, but does not count as off.
+	StoredCommanded StoredKind = iota
+	// StoredOff has reported open for the order of OpenFeeder.OrderSlot.
+	StoredOff
+	// StoredLeftOpen has not reported closed since its command to open has ended.
+	StoredLeftOpen
+	// StoredUnknown can have been opened by a process whose stored feeders are lost.
+	StoredUnknown
+	// StoredIdle exports, has no load, or was opened by someone else.
+	StoredIdle
+)
+
+// OpenFeeder is what a site stores of a feeder, because no reading shows who has opened a breaker, or its load before.
 type OpenFeeder struct {
 	Point uint8
-	// Kilowatts is the pre-trip load. It is an estimate unless IsMetered.
+	Kind  StoredKind
+	// Kilowatts is the pre-trip load. It is an estimate unless IsMetered, and 0 for StoredUnknown and StoredIdle.
 	Kilowatts uint32
 	IsMetered bool
-	// IsConfirmed is set if the breaker has reported open, and has no command to close.
-	IsConfirmed bool
-	// IsLeftOpen is set if the breaker has stayed open after the end of its event.
-	IsLeftOpen bool
-	// FollowsRelease is set if that event has ended, and the breaker has not reported closed since.
-	FollowsRelease bool
-	// HasLostCommand is set if a process whose stored feeders are lost can have opened the breaker.
-	HasLostCommand bool
-	// IsIdle is set if the feeder exports, has no load, or was opened by someone else.
-	IsIdle bool
+	// OrderSlot is the start slot of the order, for StoredOff.
+	OrderSlot Slot
 }
 
 // FeederWindow is an allocation.Window.

@@ -29,6 +29,7 @@ func (c *coder) codeFeederStatus(status *model.FeederStatus) {
 	reading := &status.Reading
 	c.codeByte(&status.Point)
 	c.codeFlags(&status.IsInhibited, &reading.HasKilowatts)
+	codeUnsigned(c, &status.State, uint64(model.FeederStranded))
 	codeUnsigned(c, &status.Command, uint64(model.FeederCommandClose))
 	codeUnsigned(c, &reading.Breaker, uint64(model.BreakerClosed))
 	codeMapped(c, &reading.Kilowatts, encodeZigzag(int64(reading.Kilowatts)), 2*model.MaxMeasuredKilowatts,

@@ -94,11 +94,6 @@ func (c *CatchUp) IsRecoveringBefore(end model.Slot) bool {
 	return c.slotCount < c.recoveryActiveUntil && len(c.gaps) > 0 && c.gaps[0].First < end
 }
 
-// MayLackSlots reports whether a slot from first to last can still have to be fetched. A pruned slot cannot.
-func (c *CatchUp) MayLackSlots(first, last model.Slot) bool {
-	return c.trackedThrough < last || slices.ContainsFunc(c.gaps, func(g Gap) bool { return g.First <= last && g.Last >= first })
-}
-
 // trackEndedSlots adds the slots that ended without a decision to the gaps.
 func (c *CatchUp) trackEndedSlots() {
 	// After a step back or a rise of the retention, the gaps lack slots that had counted as tracked or expired.

@@ -1,6 +1,7 @@
 package allocation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -8,72 +9,102 @@ import (
 
 // A command that no client has read moves no breaker. The converse does not hold, because a client can be a display.
 
-// delivery is what the clients have read of a feeder's commands.
-type delivery struct {
-	lastReadCommand model.FeederCommand
-	lastReadTime    time.Duration
-	// isOpenUnread is set while siteFeeder.mayBeOpen holds only for a command that no client has read.
-	isOpenUnread bool
+// maxSelectionAge is the time after the last applied slot from which its selection can be outdated.
+const maxSelectionAge = (model.MaxStrideSlots + 1) * model.SlotDuration
+
+// delivery is how far a command to open has got.
+type delivery uint8
+
+const (
+	deliveryNone delivery = iota
+	// deliverySent can have reached the gateway without an acknowledgement.
+	deliverySent
+	deliveryRead
+)
+
+// commandReads is what the clients have read of a feeder's commands.
+type commandReads struct {
+	// delivery is that of the last command to open.
+	delivery     delivery
+	lastReadTime time.Duration
 	// isUnreachable is set from the withdrawal of an unread command until the next read, or the end of the event.
 	isUnreachable bool
 }
 
 // TrackCommandReads states that RecordCommandRead gets each command that equipment can follow.
 // Without this call, each command counts as delivered at once.
-func (s *Site) TrackCommandReads() { s.tracksReads = true }
+func (s *Site) TrackCommandReads() { s.rules.tracksReads = true }
 
 // RecordCommandRead ignores a point without a feeder. The command can have changed since the client has read it.
 func (s *Site) RecordCommandRead(now time.Duration, read model.FeederCommandRead) {
-	if feeder, err := s.findFeeder(read.Point); err == nil && read.IsUnacknowledged {
-		feeder.isOpenSent = true
-	} else if err == nil {
-		isOpen := read.Command == model.FeederCommandOpen
-		feeder.delivery = delivery{lastReadCommand: read.Command, lastReadTime: now, isOpenUnread: feeder.isOpenUnread && !isOpen}
-		if feeder.mayBeOpen = feeder.mayBeOpen || isOpen; read.Command == model.FeederCommandClose {
-			feeder.closingDeadline = min(feeder.closingDeadline, now+s.breakerTimeout)
-		}
+	feeder, err := s.findFeeder(read.Point)
+	if err != nil {
+		return
+	}
+	feeder.advanceTime(now)
+	if read.IsUnacknowledged {
+		feeder.recordDelivery(now, deliverySent)
+		return
+	}
+	feeder.reads.lastReadTime, feeder.reads.isUnreachable = now, false
+	switch {
+	case read.Command == model.FeederCommandOpen:
+		feeder.recordDelivery(now, deliveryRead)
+	case read.Command == model.FeederCommandClose && feeder.opener == openerOrder &&
+		(feeder.state == model.FeederClosing || feeder.state == model.FeederStranded):
+		feeder.opener = openerEnded
 	}
 }
 
-// computeClosingDeadline includes up to maxReportPeriod for a client to read the command to close. RecordCommandRead ends that wait.
-func (s *Site) computeClosingDeadline(now time.Duration, feeder *siteFeeder) time.Duration {
-	if feeder.lastReadCommand == model.FeederCommandOpen && s.isControllable(feeder) {
-		return now + maxReportPeriod + s.breakerTimeout
+// recordDelivery takes the progress of a command to open. Its first read restarts the breaker timeout.
+func (f *siteFeeder) recordDelivery(now time.Duration, progress delivery) {
+	if progress == deliveryRead && f.reads.delivery != deliveryRead && f.command == model.FeederCommandOpen {
+		f.deadline = now + f.rules.breakerTimeout
 	}
-	return now + s.breakerTimeout
+	if f.isIdleState() && f.reads.delivery == deliveryNone {
+		f.opener, f.lateOpeningEnd = openerEnded, model.Never
+		f.handleEvent(now, eventLateDelivery)
+	}
+	f.reads.delivery = max(f.reads.delivery, progress)
 }
 
-// getPendingEnd returns the time from which other feeders replace an unconfirmed one. It
-// awaits no cyclic report if the last command that was read is the one to close.
-func (f *siteFeeder) getPendingEnd() time.Duration {
-	if f.lastReadCommand == model.FeederCommandClose {
-		return f.confirmationDeadline
-	}
-	deadline := f.cyclicReportDeadline
-	if f.lastReportTime != 0 {
-		deadline = min(deadline, f.lastReportTime+f.reportTimeout)
-	}
-	return max(f.confirmationDeadline, deadline)
+func (f *siteFeeder) isGatewaySilent(now time.Duration) bool {
+	return now >= max(f.reads.lastReadTime, f.rules.startTime)+maxReportPeriod
 }
 
-// withdrawUnreadCommands skips each feeder whose command to open has timed out unread, once other feeders cover
-// outputKilowatts or its gateway is silent. It then counts toward no limit, and the gateway's return opens nothing.
+// withdrawUnreadCommands ends each command to open that has timed out unread, once other feeders cover outputKilowatts or
+// its gateway is silent. The feeder then counts toward no limit, and the gateway's return opens nothing.
+// Until then the command stays, so that a gateway that polls too rarely still sheds in the order of the priorities.
 func (s *Site) withdrawUnreadCommands(now time.Duration, outputKilowatts uint32) {
-	isSilent := func(f *siteFeeder) bool { return now >= max(f.lastReadTime, s.startTime)+maxReportPeriod }
 	isCovered, hasSilentGateway := s.certificate.OffKilowatts >= int64(outputKilowatts), false
 	for index := range s.feeders {
 		f := &s.feeders[index]
-		if f.isOpenUnread && f.command == model.FeederCommandOpen && now >= f.confirmationDeadline && (isCovered || isSilent(f)) {
-			f.command, f.selection, f.wasCommandedOpen = model.FeederCommandNone, selectionSkipped, false
-			f.mayBeOpen, f.isOpenUnread, f.isUnreachable = false, false, true
-			// The command can have arrived, although its acknowledgement has not.
-			f.mayBeOpenUnreported = true
-			hasSilentGateway = hasSilentGateway || isSilent(f)
+		if f.state == model.FeederUnconfirmed && f.reads.delivery != deliveryRead && (isCovered || f.isGatewaySilent(now)) {
+			f.handleEvent(now, eventOpenWithdrawn)
+			f.reads.isUnreachable = true
+			hasSilentGateway = hasSilentGateway || f.isGatewaySilent(now)
 		}
 	}
 	for index := range s.feeders {
 		// The other feeders of a silent gateway would each delay the shedding by a breaker timeout.
 		f := &s.feeders[index]
-		f.isUnreachable = outputKilowatts > 0 && (f.isUnreachable || hasSilentGateway && isSilent(f) && !f.mayBeOpen)
+		isUnreachable := f.reads.isUnreachable || hasSilentGateway && f.isGatewaySilent(now) && f.isIdleState()
+		f.reads.isUnreachable = outputKilowatts > 0 && isUnreachable
 	}
+}
+
+// ExpireUnreadCommands is for a site that applies no slots, because it is paused, cut off, unlisted or disarmed. Its order
+// can have ended, so it withdraws each command to open that no client has read. outputKilowatts is that of its newest
+// decision. The result reports whether ReportChanges has a change.
+func (s *Site) ExpireUnreadCommands(now time.Duration, outputKilowatts uint32) bool {
+	if now >= s.appliedAt+maxSelectionAge {
+		s.advanceTime(now)
+		s.withdrawUnreadCommands(now, outputKilowatts)
+		for index := range s.feeders {
+			if f := &s.feeders[index]; f.reads.delivery == deliveryNone {
+				f.handleEvent(now, eventOpenOutdated)
+			}
+		}
+	}
+	return slices.ContainsFunc(s.feeders, func(f siteFeeder) bool { return f.command != f.reportedCommand })
 }

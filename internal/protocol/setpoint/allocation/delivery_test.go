@@ -117,28 +117,19 @@ func TestWithdrawnFeederWithoutAPositionIsStrandedIfItsNextLoadIsZero(t *testing
 	}
 }
 
-func TestFeederIsLeftOpenOnlyOnceItsCloseIsReadOrOverdue(t *testing.T) {
-	for name, test := range map[string]struct {
-		isCloseRead bool
-		delay       time.Duration
-		command     model.FeederCommand
-		report      Report
-	}{
-		"unread":  {false, 2 * model.DefaultBreakerTimeout, commandOpen, Report{PendingKilowatts: 7000}},
-		"read":    {true, 2 * model.DefaultBreakerTimeout, commandNone, Report{StrandedKilowatts: 7000}},
-		"overdue": {false, maxReportPeriod + model.DefaultBreakerTimeout, commandNone, Report{StrandedKilowatts: 7000}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newSheddingSiteFixture(t)
-			f.TrackCommandReads()
+// N856: the gateway polls less often than the breaker timeout.
+func TestSelectedFeederIsOffAgainOnlyIfNoClientHasReadItsClose(t *testing.T) {
+	for isCloseRead, expected := range map[bool]model.FeederState{false: model.FeederOff, true: model.FeederStranded} {
+		f := newSheddingSiteFixture(t)
+		f.TrackCommandReads()
+		f.requireSlot(released, commandClose, Report{StrandedKilowatts: 7000})
+		if isCloseRead {
 			f.readCommand()
-			f.requireSlot(released, commandClose, Report{StrandedKilowatts: 7000})
-			if test.isCloseRead {
-				f.readCommand()
-			}
-			f.now += test.delay
-			f.requireSlot(inside, test.command, test.report)
-		})
+		}
+		f.now += 2 * model.DefaultBreakerTimeout
+		f.requireSlot(nextOrder, commandNone, Report{StrandedKilowatts: 7000})
+		f.sendReading(0, model.BreakerOpen)
+		f.requireState(expected)
 	}
 }
 
@@ -155,7 +146,7 @@ func TestUnacknowledgedOpenIsStrandedUntilTheNextPosition(t *testing.T) {
 
 func TestOpenPositionBehindADelayedClosedOneIsStranded(t *testing.T) {
 	for _, isAcknowledged := range []bool{true, false} {
-		for delay, expected := range map[time.Duration]int64{0: 7000, backlogTimeout: 0} {
+		for delay, expected := range map[time.Duration]int64{0: 7000, minLateOpeningTime: 0} {
 			f := newUnreadSiteFixture(t)
 			f.RecordCommandRead(f.now, model.FeederCommandRead{Command: commandOpen, IsUnacknowledged: !isAcknowledged})
 			if f.now += maxReportPeriod; isAcknowledged {

@@ -36,6 +36,8 @@ func TestOrderDuringAClosingKeepsTheLatchDespiteAMeterOffset(t *testing.T) {
 		f := newSheddingSiteFixture(t)
 		f.requireSlot(outside, commandClose, Report{StrandedKilowatts: 7000})
 		f.withdrawPosition(offsetKilowatts)
+		f.requireSlot(inside, commandClose, Report{PendingKilowatts: 7000})
+		f.sendReading(offsetKilowatts, model.BreakerClosed)
 		f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
 	}
 }
@@ -55,14 +57,29 @@ func TestOnlyAChangedLoadReplacesTheLatchDuringAClosing(t *testing.T) {
 	for kilowatts, expectedKilowatts := range map[int32]int64{largeOffsetKilowatts: 7000, largeOffsetKilowatts + 20: 7000, 6000: 6000} {
 		f := newClosingFixtureWithLargeOffset(t)
 		f.withdrawPosition(kilowatts)
+		f.sendReading(kilowatts, model.BreakerClosed)
 		f.requireSlot(inside, commandOpen, Report{PendingKilowatts: expectedKilowatts})
 	}
 }
 
-func TestKnownIssueLaggingMeterWithALargeOffsetReplacesTheLatch(t *testing.T) {
+func TestLargeOffsetThatPrecedesTheOpenPositionIsNoLoad(t *testing.T) {
+	f := newRunningSiteFixture(t)
+	f.applySlot(inside)
+	f.now += model.DefaultBreakerTimeout
+	for range 2 {
+		f.sendReading(largeOffsetKilowatts, model.BreakerUnknown)
+		testutil.RequireNoError(t, f.RecordReading(f.now, 0, model.FeederReading{Breaker: model.BreakerOpen}))
+		f.requireSlot(inside, commandOpen, Report{OffKilowatts: 7000})
+		f.restartSite()
+	}
+}
+
+// N1142.
+func TestLaggingMeterWithALargeOffsetKeepsThePreTripLoad(t *testing.T) {
 	f := newClosingFixtureWithLargeOffset(t)
-	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+	f.requireSlot(inside, commandClose, Report{PendingKilowatts: 7000})
 	f.sendReading(largeOffsetKilowatts, model.BreakerClosed)
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
 	f.sendReading(largeOffsetKilowatts, model.BreakerOpen)
-	testutil.ExpectFailure(t, "N1142", "off kW", f.ComputeReport(f.now).OffKilowatts, largeOffsetKilowatts, 7000)
+	f.requireSlot(inside, commandOpen, Report{OffKilowatts: 7000})
 }

@@ -1,111 +1,125 @@
 package allocation
 
-import "github.com/mistral-grid/gridpact/internal/protocol/model"
+import (
+	"time"
 
-// This file holds what a site learns from its witnesses about the time of its absence.
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
 
-// SetStoredSlot takes the slot of the previous process's last output, at which the arguments of NewSite were open.
-func (s *Site) SetStoredSlot(slot model.Slot) {
-	for index := range s.feeders {
-		s.feeders[index].openSlot = slot
-	}
-}
+// This file holds what a site learns from its witnesses about the records that it has lost.
 
 // ListOffPoints returns the feeders behind Report.OffKilowatts.
 func (s *Site) ListOffPoints() (points model.PointSet) {
 	for index := range s.feeders {
-		if f := &s.feeders[index]; f.lastWindowSlot == s.plannedSlot && f.selection == selectionShed && f.isHeldOpen() {
+		if f := &s.feeders[index]; f.selection.isSelected && f.isOffState() {
 			nominal := max(int64(f.NominalKilowatts), 1)
-			points.AddPoint(f.Point, uint8(min((100*f.latchedKilowatts+nominal/2)/nominal, maxLoadPercent)))
+			points.AddPoint(f.Point, uint8(min((100*f.preTrip.kilowatts+nominal/2)/nominal, maxLoadPercent)))
 		}
 	}
 	return points
 }
 
-// RecordMissedRelease takes a slot with an output of 0 that the site has not applied. The
-// feeders that have been open since before it are left open, so they count for no later event.
-func (s *Site) RecordMissedRelease(slot model.Slot) {
-	if slot <= s.releaseSlot {
-		return
-	}
-	s.releaseSlot = slot
-	for index := range s.feeders {
-		if f := &s.feeders[index]; f.mayBeOpen && f.openSlot < slot {
-			f.closingDeadline = -1
-			f.skipIfLeftOpen(0)
-		}
-	}
-}
-
-// RestoreFromWitness takes a witness's copy of the last report of an earlier process. Those of offPoints that the
-// site has lost count like stored ones, and share the off load in the ratio of their loads there.
-// releaseSlot is the newest missed release that the witness knows of, or 0.
-func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet, releaseSlot model.Slot) {
+// RestoreFromWitness takes a witness's copy of the last report of an earlier process. Those of offPoints that the site has
+// lost count like stored ones of the order that started in orderSlot, and share the off load in the ratio of their loads there.
+func (s *Site) RestoreFromWitness(report Report, offPoints model.PointSet, orderSlot model.Slot) {
 	getKilowatts := func(f *siteFeeder) int64 {
 		return (int64(f.NominalKilowatts)*int64(offPoints.GetLoadPercent(f.Point)) + 99) / 100
 	}
 	var sumKilowatts, roundingKilowatts int64
 	for index := range s.feeders {
 		if f := &s.feeders[index]; getKilowatts(f) > 0 {
-			f.markUnrecordedOpening()
-			sumKilowatts, roundingKilowatts = sumKilowatts+getKilowatts(f), roundingKilowatts+int64(f.NominalKilowatts)/200
-			s.mayHaveOpenExempt = s.mayHaveOpenExempt || f.rank == exemptRank
+			sumKilowatts += getKilowatts(f)
+			roundingKilowatts += int64(f.NominalKilowatts) / 200
 		}
 	}
 	hasUnnamedLoad := report.OffKilowatts+report.StrandedKilowatts > sumKilowatts+roundingKilowatts
-	s.mayHaveOpenExempt = s.mayHaveOpenExempt || hasUnnamedLoad
+	unexplainedKilowatts := report.sumOpenKilowatts()
 	for index := range s.feeders {
 		f := &s.feeders[index]
-		if hasUnnamedLoad && f.hasLostCommand && f.reading.Breaker == model.BreakerUnknown {
-			f.mayBeOpenUnreported = true
+		isNamed := offPoints.GetLoadPercent(f.Point) > 0
+		switch {
+		case f.rank == exemptRank && s.isStoreLost && f.mayLackRecord() && (isNamed || hasUnnamedLoad):
+			// It gets no command on a guess.
+			f.opener, f.lateOpeningEnd = openerWitnessed, model.Never
+		case f.rank == exemptRank || !isNamed || !f.mayLackRecord():
+		case !s.isStoreLost && (!f.hasUnknownOpener() || f.state != model.FeederStranded):
+			// The site's own record can be newer than the copy.
+		case report.OffKilowatts > 0 && f.command == model.FeederCommandNone:
+			f.restoreFromWitness(model.FeederUnverified, openerOrder, report.OffKilowatts*getKilowatts(f)/sumKilowatts)
+			f.orderSlot = orderSlot
+		default:
+			f.restoreFromWitness(model.FeederStranded, openerEnded, getKilowatts(f))
 		}
-		if !f.hasLostCommand || offPoints.GetLoadPercent(f.Point) == 0 || f.rank == exemptRank {
-			continue
+		if f.mayBeShed() {
+			unexplainedKilowatts -= f.preTrip.kilowatts
 		}
-		// After a missed release, off load is in the report of a witness that has missed it too.
-		if f.isOpenAtWitness = true; min(report.OffKilowatts, sumKilowatts) == 0 || releaseSlot < s.releaseSlot {
-			continue
-		}
-		f.latchedKilowatts = min(report.OffKilowatts*getKilowatts(f)/sumKilowatts, int64(f.NominalKilowatts)*maxLoadPercent/100)
-		f.mayBeOpen, f.isConfirmedOpen, f.isRestored = true, true, f.reading.Breaker != model.BreakerOpen
-		f.selection, f.hasLostCommand, f.isIdle, f.isLatchMetered = selectionNone, false, false, true
 	}
-	s.recordUnexplainedLoad(report.sumOpenKilowatts(), roundingKilowatts)
+	if unexplainedKilowatts > roundingKilowatts {
+		// A copy with more load than the stored feeders can be newer than their record, and so than a stored idle feeder.
+		s.recordUnexplainedLoad(unexplainedKilowatts, report.sumOpenKilowatts() > s.storedKilowatts+roundingKilowatts)
+	}
+}
+
+func (f *siteFeeder) mayLackRecord() bool {
+	return !f.mayBeShed() && f.sensor.position != model.BreakerClosed
+}
+
+// restoreFromWitness replaces the state like restoreFeeder, and repeats an open position that has arrived before the copy.
+func (f *siteFeeder) restoreFromWitness(state model.FeederState, by opener, kilowatts int64) {
+	f.state, f.opener, f.lateOpeningEnd, f.preTrip = state, by, model.Never, load{f.clampLoad(kilowatts), true}
+	f.reads.delivery = deliveryRead
+	if f.sensor.position == model.BreakerOpen {
+		f.handleEvent(f.sensor.positionTime, eventOpenReported)
+	}
+	f.assertInvariants()
+}
+
+// recordUnexplainedLoad marks the feeders that can have the kilowatts of a witness's copy that no record explains.
+func (s *Site) recordUnexplainedLoad(kilowatts int64, isRecordOutdated bool) {
+	for index := range s.feeders {
+		f := &s.feeders[index]
+		isRecordLost := s.isStoreLost || f.hasUnknownOpener() || isRecordOutdated && f.sensor.isIdle
+		if isRecordLost && f.rank != exemptRank && f.mayLackRecord() {
+			f.opener, f.lateOpeningEnd = openerWitnessed, model.Never
+			kilowatts -= f.strandWitnessedLoad()
+		}
+	}
+	s.unexplainedKilowatts = max(s.unexplainedKilowatts, kilowatts)
+}
+
+// strandWitnessedLoad attributes an open breaker with openerWitnessed to shedding, and returns the load that this explains.
+func (f *siteFeeder) strandWitnessedLoad() int64 {
+	if f.opener != openerWitnessed || f.state != model.FeederStranded || f.rank == exemptRank {
+		return 0
+	}
+	f.opener, f.preTrip = openerEnded, load{int64(f.NominalKilowatts), true}
+	return f.preTrip.kilowatts
 }
 
 // HasUnknownLoad reports whether a feeder has neither a position nor a stored state.
 func (s *Site) HasUnknownLoad() bool {
 	for index := range s.feeders {
-		if f := &s.feeders[index]; f.hasLostCommand && f.reading.Breaker == model.BreakerUnknown {
+		if f := &s.feeders[index]; s.isStoreLost && f.hasUnknownOpener() && f.isIdleState() {
 			return true
 		}
 	}
 	return false
 }
 
-// recordUnexplainedLoad takes the load of a witness's copy, which is exact to roundingKilowatts. Only the feeders
-// whose records are lost can have the part that the others do not explain.
-func (s *Site) recordUnexplainedLoad(kilowatts, roundingKilowatts int64) {
-	// A copy with more load than the stored feeders can be newer than their record, and so than a stored isIdle.
-	isRecordOutdated := kilowatts > s.storedKilowatts+roundingKilowatts
-	for index := range s.feeders {
-		if f := &s.feeders[index]; f.mayBeOpen || f.mayOpenLate {
-			kilowatts -= f.latchedKilowatts
-		}
-	}
-	if kilowatts <= roundingKilowatts {
-		return
-	}
-	s.unexplainedKilowatts = max(s.unexplainedKilowatts, kilowatts)
+// sumUnrecordedLoad returns the stranded load of the feeders whose records are lost. An open one counts with its nominal
+// load, except between events if it is inhibited, because no command to close would end that. The others
+// count as far as they can have Site.unexplainedKilowatts.
+func (s *Site) sumUnrecordedLoad(now time.Duration) int64 {
+	var openKilowatts, maxUnreportedKilowatts int64
 	for index := range s.feeders {
 		f := &s.feeders[index]
-		f.isUnrecorded = f.isUnrecorded || isRecordOutdated && f.isIdle && f.reading.Breaker != model.BreakerClosed
-		if (f.isUnrecorded || s.hasLostCommand(f)) && !f.mayBeOpen {
-			f.markUnrecordedOpening()
-			f.isOpenAtWitness = f.isOpenAtWitness || f.reading.Breaker == model.BreakerOpen
-			isUnreported := f.reading.Breaker == model.BreakerUnknown
-			f.mayExplainWitness = !isUnreported || f.isMeterOffset(f.reading.Kilowatts)
-			f.mayBeOpenUnreported = f.mayBeOpenUnreported || isUnreported && f.isUnrecorded && !s.isStoreLost
+		switch {
+		case !f.hasUnknownOpener():
+		case f.sensor.isOpen(now) && (s.isStoreLost || !f.isBlocked || s.rules.allocation.hasWindow()):
+			openKilowatts += int64(f.NominalKilowatts)
+		case f.opener == openerWitnessed && f.rank != exemptRank && (!f.selection.isSelected || !f.canOpen(now)):
+			maxUnreportedKilowatts += int64(f.NominalKilowatts) * maxLoadPercent / 100
 		}
 	}
+	return openKilowatts + max(min(s.unexplainedKilowatts, maxUnreportedKilowatts), 0)
 }

@@ -62,17 +62,6 @@ func TestOpenExemptFeederIsStrandedOnlyIfAWitnessCanMeanIt(t *testing.T) {
 	}
 }
 
-func TestOnlyAWitnessThatKnowsOfAMissedReleaseRestoresOffLoad(t *testing.T) {
-	for releaseSlot, isRestored := range map[model.Slot]bool{0: false, 50: true} {
-		site := NewSite(0)
-		site.MarkStoreLost()
-		site.AdoptOrder(NewMeritOrder(model.FeederTable{{Priority: 1, NominalKilowatts: 8000}}), model.DefaultBreakerTimeout)
-		site.RecordMissedRelease(50)
-		site.RestoreFromWitness(Report{OffKilowatts: 8000}, model.PointSet{0, 100}, releaseSlot)
-		testutil.RequireEqual(t, "is restored", site.AppendOpenFeeders(nil)[0].IsConfirmed, isRestored)
-	}
-}
-
 func TestFirstPositionAfterALostDiskCanExplainAWitnessesStrandedLoad(t *testing.T) {
 	for _, strandedKilowatts := range []int64{0, 8000} {
 		site := NewSite(0)
@@ -126,7 +115,7 @@ func newSiteFixtureAfterDiskLoss(t *testing.T) *siteFixture {
 
 // N917
 func TestOpeningWithinTheBreakerTimeoutAfterADiskLossIsStranded(t *testing.T) {
-	for delay, expected := range map[time.Duration]Report{0: {StrandedKilowatts: 8000}, model.DefaultBreakerTimeout: {}} {
+	for delay, expected := range map[time.Duration]Report{0: {StrandedKilowatts: 8000}, minLateOpeningTime: {}} {
 		f := newSiteFixtureAfterDiskLoss(t)
 		f.sendReading(7000, model.BreakerClosed)
 		f.requireSlot(outside, commandNone, Report{})
@@ -170,7 +159,7 @@ func TestOpeningAfterTheBreakerTimeoutOfAnEarlierProcessIsNotShed(t *testing.T) 
 func TestFeederThatAnOldDiskHasAsIdleCanExplainAWitnessesLoad(t *testing.T) {
 	for witnessKilowatts, expected := range map[int64]Report{0: {}, 7000: {StrandedKilowatts: 8000}} {
 		f := newSiteFixture(t)
-		f.Site = newSiteWithOrder(f.order, 0, model.OpenFeeder{IsIdle: true})
+		f.Site = newSiteWithOrder(f.order, 0, model.OpenFeeder{Kind: model.StoredIdle})
 		f.RestoreFromWitness(Report{StrandedKilowatts: witnessKilowatts}, nil, 0)
 		f.sendReading(0, model.BreakerOpen)
 		for range 2 {

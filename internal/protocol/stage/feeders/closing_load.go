@@ -36,6 +36,10 @@ func (c *closingLoad) updateLoad(decision allocation.Decision, report allocation
 	if decision.Count < c.window.Count || decision.Offset != c.window.Offset {
 		// Pending load at the previous sum has been confirmed or has left too, so only the total of the two is comparable.
 		kilowatts := c.report.OffKilowatts + c.report.PendingKilowatts - report.OffKilowatts - report.PendingKilowatts
+		if c.report.PendingKilowatts > 0 {
+			// A breaker completes its opening before it closes.
+			closingSlots *= 2
+		}
 		c.removals = append(c.removals, windowRemoval{decision.Slot + closingSlots, max(kilowatts, 0)})
 	}
 	c.window, c.report, c.baseKilowatts = decision.Window, report, min(c.baseKilowatts, report.StrandedKilowatts)

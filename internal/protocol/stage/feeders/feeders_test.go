@@ -20,6 +20,7 @@ const feederSite = 0
 var witnesses = []model.NodeID{20, 11, 30}
 
 type fixture struct {
+	orderSlot model.Slot
 	*componenttest.Fixture
 	*feeders.Feeders
 	members *roster.Roster
@@ -43,7 +44,7 @@ func newFixture(id model.NodeID, unlisted ...model.NodeID) *fixture {
 
 func newTopologyFixture(topology *overlay.Topology, id model.NodeID, unlisted ...model.NodeID) *fixture {
 	f := &fixture{Fixture: componenttest.New(topology, id)}
-	f.Feeders = feeders.New(f.Context, f.Decisions.Table, completeHistory{}, feeders.Stored{})
+	f.Feeders = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{})
 	f.members = f.NewRoster(f.Slot-1, 1, roster.Roster{Unlisted: unlisted})
 	return f
 }
@@ -52,6 +53,12 @@ func newTopologyFixture(topology *overlay.Topology, id model.NodeID, unlisted ..
 func (f *fixture) runSlot(feederCount int) componenttest.Sent[*wire.Witness] {
 	decision := allocation.Decision{Slot: f.Slot, OutputKilowatts: uint32(feederCount) * 8000}
 	decision.Count, decision.ExpectedKilowatts, decision.LoadPercent = feederCount, decision.OutputKilowatts, 100
+	if feederCount == 0 {
+		f.orderSlot = 0
+	} else if f.orderSlot == 0 {
+		f.orderSlot = f.Slot
+	}
+	decision.StartSlot = f.orderSlot
 	return f.runDecision(decision)
 }
 
@@ -191,13 +198,13 @@ func TestWitnessPassesOnTheAdditionsAfterItsCopy(t *testing.T) {
 	testutil.RequireEqual(t, "stranded kW", componenttest.TakeSent[*wire.FeederPage](restarted.Fixture).Messages[0].StrandedKilowatts, 8000)
 }
 
-func TestFeederOfADisarmedSiteIsStrandedInTheNextEvent(t *testing.T) {
+func TestFeederOfADisarmedSiteIsStrandedInTheNextEventWithoutACurrentPosition(t *testing.T) {
 	f := newFixture(feederSite)
 	f.runAnsweredSlots(3, 0)
 	f.runAnsweredSlots(3, 1)
 	testutil.RequireNoError(t, f.RecordReading(f.Instant.Monotonic, 0, model.FeederReading{Breaker: model.BreakerOpen}))
 	f.isDisarmed = true
-	f.runAnsweredSlots(20, 1)
+	f.runAnsweredSlots(40, 1)
 	f.runAnsweredSlots(2, 0)
 	f.runAnsweredSlots(2, 1)
 	report := f.GetReport(f.Decisions.FindDecided(f.Slot - 1))
@@ -213,7 +220,7 @@ func TestWitnessesCopyIsReadAgainstTheTableInForce(t *testing.T) {
 		current := f.Decisions.Topology
 		cluster.Policy.Feeders[0] = outdated
 		f.Decisions.Topology = overlay.NewTopology(cluster)
-		f.Feeders = feeders.New(f.Context, f.Decisions.Table, completeHistory{}, feeders.Stored{Disk: model.DiskEmpty})
+		f.Feeders = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{Disk: model.DiskEmpty})
 		f.HandleWitness(witnesses[0], &wire.Witness{
 			Site: feederSite, IsInhibitStamp: true, IsReply: true, Report: allocation.Report{OffKilowatts: 8000}, OffPoints: model.PointSet{0, 100},
 		})
@@ -223,8 +230,3 @@ func TestWitnessesCopyIsReadAgainstTheTableInForce(t *testing.T) {
 		testutil.RequireEqual(t, name+": off kW", f.GetReport(f.Decisions.FindDecided(f.Slot-1)).OffKilowatts, 8000)
 	}
 }
-
-// completeHistory implements feeders.History without gaps.
-type completeHistory struct{}
-
-func (completeHistory) MayLackSlots(_, _ model.Slot) bool { return false }

@@ -18,7 +18,7 @@ func (f *fixture) getLastReport() allocation.Report {
 
 func TestSiteWithAnEmptyDiskStatesNoLoadBeforeItsWitnessesAnswer(t *testing.T) {
 	f := newFixture(feederSite)
-	f.Feeders, f.dropsStamps = feeders.New(f.Context, f.Decisions.Table, completeHistory{}, feeders.Stored{Disk: model.DiskEmpty}), true
+	f.Feeders, f.dropsStamps = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{Disk: model.DiskEmpty}), true
 	f.GetInhibitStamps().Restore(nil, false)
 	sentCount := len(f.runSlot(1).Messages)
 	testutil.RequireEqual(t, "IsUnknown before the timeout", f.getLastReport().IsUnknown, true)

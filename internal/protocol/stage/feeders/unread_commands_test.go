@@ -29,10 +29,10 @@ func (f *fixture) runUndecidedSlots(slotCount int) model.FeederCommand {
 }
 
 // N1045.
-func TestSiteWithoutDecisionsWithdrawsAnOpenThatIsUnreadFor10Seconds(t *testing.T) {
+func TestSiteWithoutDecisionsWithdrawsAnUnreadOpen(t *testing.T) {
 	f := newUnreadCommandFixture(t)
-	testutil.RequireEqual(t, "command after 9 s", f.runUndecidedSlots(35), model.FeederCommandOpen)
-	testutil.RequireEqual(t, "command after 11 s", f.runUndecidedSlots(8), model.FeederCommandNone)
+	testutil.RequireEqual(t, "command after 0.75 s", f.runUndecidedSlots(3), model.FeederCommandOpen)
+	testutil.RequireEqual(t, "command after 1.5 s", f.runUndecidedSlots(3), model.FeederCommandNone)
 	testutil.RequireEqual(t, "stored feeder count", len(*f.Effects.OpenFeeders), 0)
 }
 
@@ -42,11 +42,9 @@ func TestSiteWithoutDecisionsKeepsAnOpenThatWasRead(t *testing.T) {
 	testutil.RequireEqual(t, "command after 30 s", f.runUndecidedSlots(120), model.FeederCommandOpen)
 }
 
-func TestUnlistedSiteWithdrawsAnUnreadOpenAfterARelease(t *testing.T) {
+func TestUnlistedSiteWithdrawsAnUnreadOpen(t *testing.T) {
 	f := newUnreadCommandFixture(t)
 	f.members = f.NewRoster(f.Slot-1, 2, roster.Roster{Unlisted: roster.Set{feederSite}})
 	f.runAnsweredSlots(8, 1)
-	testutil.RequireEqual(t, "command during the shortfall", f.ListStatuses(f.Now)[0].Command, model.FeederCommandOpen)
-	f.runSlot(0)
-	testutil.RequireEqual(t, "command after the release", f.ListStatuses(f.Now)[0].Command, model.FeederCommandNone)
+	testutil.RequireEqual(t, "command", f.ListStatuses(f.Now)[0].Command, model.FeederCommandNone)
 }
