@@ -53,7 +53,7 @@ func TestMalformedInputIsDroppedAndCounted(t *testing.T) {
 	replaceByte := func(content []byte, index int, value byte) []byte {
 		return slices.Replace(slices.Clone(content), index, index+1, value)
 	}
-	valid := encode(0xc4, 10, 1, proposal)
+	valid, firstSegment := encode(0xc4, 10, 1, proposal), encode(0xc4, 10, 1, []byte{0x40, 0xc9})
 	for name, input := range map[string][]byte{
 		"text":                []byte("GET / HTTP/1.1\r\n\r\n"),
 		"header CRC":          replaceByte(valid, 8, ^valid[8]),
@@ -67,7 +67,7 @@ func TestMalformedInputIsDroppedAndCounted(t *testing.T) {
 		"FCV":                 encode(0xd4, 10, 1, proposal),
 		"no data":             encode(0xc4, 10, 1, nil),
 		"segment without FIR": encode(0xc4, 10, 1, replaceByte(proposal, 0, 0x80)),
-		"lost segment":        append(encode(0xc4, 10, 1, []byte{0x40, 0xc9}), encode(0xc4, 10, 1, replaceByte(proposal[1:], 0, 0x82))...),
+		"lost segment":        append(firstSegment, encode(0xc4, 10, 1, replaceByte(proposal[1:], 0, 0x82))...),
 		"long fragment":       master.encodeFragment(0xc9, "05"+string(bytes.Repeat([]byte("00"), maxFragmentBytes))),
 		"request without FIN": encode(0xc4, 10, 1, replaceByte(proposal, 1, 0x89)),
 		"request with UNS":    encode(0xc4, 10, 1, replaceByte(proposal, 1, 0xd9)),

@@ -96,8 +96,9 @@ type object struct {
 	index int
 	value float64
 	flags byte
-	// commands has the feeder's command that a master learns from the object, if any.
-	commands []model.FeederCommandRead
+	// hasCommand is set if a master learns a feeder's command from the object.
+	hasCommand bool
+	command    model.FeederCommandRead
 	// hasSuccessor is set for the first of two objects that must be in one fragment.
 	hasSuccessor bool
 }
@@ -119,7 +120,8 @@ func (e encoding) appendObject(buffer []byte, sent object, timestamp fieldbus.Ti
 	}
 	if e.hasTime {
 		const timeBytes = 6
-		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(timestamp.UnixTime.Milliseconds()))[:len(buffer)+timeBytes]
+		milliseconds := uint64(timestamp.UnixTime.Milliseconds())
+		buffer = binary.LittleEndian.AppendUint64(buffer, milliseconds)[:len(buffer)+timeBytes]
 	}
 	return buffer
 }
@@ -138,36 +140,39 @@ func convertQuality(quality fieldbus.Quality) byte {
 
 func isAnalog(block fieldbus.Block) bool { return block.GetLayout().Type == fieldbus.PointLoad }
 
-// convertPoint returns one object, or for a feeder's command the binary inputs "open" and "close".
+// appendPoint appends one object, or for a feeder's command the binary inputs "open" and "close".
 // Double-bit inputs would exceed level 2.
-func convertPoint(point fieldbus.Point) []object {
+func appendPoint(objects []object, point fieldbus.Point) []object {
 	layout, flags := point.Block.GetLayout(), convertQuality(point.Quality)
 	if layout.Type != fieldbus.PointCommand {
-		return []object{{index: layout.DNP3Index + point.Index, value: float64(point.Number), flags: flags}}
+		return append(objects, object{index: layout.DNP3Index + point.Index, value: float64(point.Number), flags: flags})
 	}
-	index := layout.DNP3Index + 2*point.Index
-	objects := []object{{index: index, flags: flags, hasSuccessor: true}, {index: index + 1, flags: flags}}
-	commands := []model.FeederCommandRead{{Point: uint8(point.Index), Command: model.FeederCommand(point.Number)}}
-	switch commands[0].Command {
+	command := model.FeederCommandRead{Point: uint8(point.Index), Command: model.FeederCommand(point.Number)}
+	opening := object{index: layout.DNP3Index + 2*point.Index, flags: flags, command: command, hasSuccessor: true}
+	closing := object{index: opening.index + 1, flags: flags, command: command}
+	switch command.Command {
 	case model.FeederCommandOpen:
-		objects[0].value, objects[0].commands = 1, commands
+		opening.value, opening.hasCommand = 1, true
 	case model.FeederCommandClose:
-		objects[1].value, objects[1].commands = 1, commands
+		closing.value, closing.hasCommand = 1, true
 	default:
-		objects[0].commands = commands
+		opening.hasCommand = true
 	}
-	return objects
+	return append(objects, opening, closing)
 }
 
 // listStaticObjects returns the points of a static group, ascending by index.
 func listStaticObjects(group byte, snapshot fieldbus.Snapshot) (objects []object) {
+	if group != groupAnalogInput {
+		objects = make([]object, 0, 3*len(snapshot.State.Feeders)+16)
+	}
 	if group == groupBinaryOutputStatus || group == groupAnalogOutputStatus {
-		objects = listOutputStatuses(group == groupAnalogOutputStatus, snapshot.State)
+		objects = appendOutputStatuses(objects, group == groupAnalogOutputStatus, snapshot.State)
 	}
 	for block := range fieldbus.BlockCount {
 		if group == groupAnalogInput && isAnalog(block) || group == groupBinaryInput && !isAnalog(block) {
-			for _, point := range snapshot.Points.ListBlock(block) {
-				objects = append(objects, convertPoint(point)...)
+			for point := range snapshot.Points.ListBlock(block) {
+				objects = appendPoint(objects, point)
 			}
 		}
 	}
@@ -181,7 +186,7 @@ func hasOutput(controlType fieldbus.ControlType, isAnalogOutput bool) bool {
 	return isNumber == isAnalogOutput || controlType == fieldbus.ControlPosition
 }
 
-func listOutputStatuses(isAnalogOutput bool, state fieldbus.State) (objects []object) {
+func appendOutputStatuses(objects []object, isAnalogOutput bool, state fieldbus.State) []object {
 	for _, control := range state.ListControls() {
 		layout := control.Target.GetLayout()
 		status := object{index: layout.DNP3Index + control.Index, value: control.Value, flags: flagOnline}

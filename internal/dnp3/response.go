@@ -49,13 +49,19 @@ func (r *response) addStaticObject(layout encoding, added object) {
 		r.startHeader(layout.objectType, qualifierRange16, added.index, added.index)
 	}
 	r.setLastNumber(added.index)
-	r.objects = layout.appendObject(r.objects, added, fieldbus.Timestamp{})
-	r.commands = append(r.commands, added.commands...)
+	r.addValue(layout, added, fieldbus.Timestamp{})
+}
+
+func (r *response) addValue(layout encoding, added object, timestamp fieldbus.Timestamp) {
+	r.objects = layout.appendObject(r.objects, added, timestamp)
+	if added.hasCommand {
+		r.commands = append(r.commands, added.command)
+	}
 }
 
 // addChange returns the number of objects that it has added.
 func (r *response) addChange(layout encoding, change fieldbus.Change) (objectCount int) {
-	objects := convertPoint(change.Point)
+	objects := appendPoint(nil, change.Point)
 	// The input that is off goes first, so that a master never has both "open" and "close".
 	if len(objects) == 2 && objects[0].value != 0 {
 		objects[0], objects[1] = objects[1], objects[0]
@@ -66,8 +72,7 @@ func (r *response) addChange(layout encoding, change fieldbus.Change) (objectCou
 		}
 		r.setLastNumber(r.getLastNumber() + 1)
 		r.objects = binary.LittleEndian.AppendUint16(r.objects, uint16(added.index))
-		r.objects = layout.appendObject(r.objects, added, change.Timestamp)
-		r.commands = append(r.commands, added.commands...)
+		r.addValue(layout, added, change.Timestamp)
 	}
 	r.receipts = append(r.receipts, change.GetReceipt())
 	return len(objects)

@@ -99,7 +99,8 @@ type Control struct {
 }
 
 // ListControls returns the controls that exist in s. Those of one target ascend by index.
-func (s State) ListControls() (controls []Control) {
+func (s State) ListControls() []Control {
+	controls := make([]Control, 0, int(TargetCount)+3*len(s.Feeders))
 	addControl := func(target Target, index uint8, value float64, hasValue bool) {
 		if !hasValue {
 			value = math.NaN()

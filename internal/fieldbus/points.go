@@ -1,6 +1,7 @@
 package fieldbus
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -119,12 +120,23 @@ func newPages() Pages { return make(Pages, firstPageIndexes[BlockCount]) }
 
 func (p Pages) addPoint(point Point) {
 	pageIndex := firstPageIndexes[point.Block] + point.Index/pageSize
+	if p[pageIndex] == nil {
+		p[pageIndex] = make([]Point, 0, pageSize)
+	}
 	p[pageIndex] = append(p[pageIndex], point)
 }
 
 // ListBlock returns the points of block, ascending by index.
-func (p Pages) ListBlock(block Block) []Point {
-	return slices.Concat(p[firstPageIndexes[block]:firstPageIndexes[block+1]]...)
+func (p Pages) ListBlock(block Block) iter.Seq[Point] {
+	return func(yield func(Point) bool) {
+		for _, page := range p[firstPageIndexes[block]:firstPageIndexes[block+1]] {
+			for _, point := range page {
+				if !yield(point) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func newFlag(isSet bool, quality Quality) Value {
@@ -204,6 +216,9 @@ type Change struct {
 
 // ListChanges returns the points of page, which belongs to s, that differ from previous or are absent from it.
 func (s State) ListChanges(previous, page []Point) (changes []Change) {
+	if slices.Equal(previous, page) {
+		return nil
+	}
 	now := Timestamp{s.At, s.ClockVerified}
 	for _, current := range page {
 		change := Change{Point: current, Timestamp: now}

@@ -116,10 +116,10 @@ func encodeInputRegisters(state fieldbus.State) []byte {
 	binary.BigEndian.PutUint16(registers[2*3:], uint16(state.KnownDepth))
 	binary.BigEndian.PutUint64(registers[2*4:], uint64(state.Slot))
 	binary.BigEndian.PutUint32(registers[2*8:], ageSlots)
-	for _, load := range points.ListBlock(fieldbus.BlockLoads) {
+	for load := range points.ListBlock(fieldbus.BlockLoads) {
 		binary.BigEndian.PutUint32(registers[2*loadAddresses[load.Index]:], load.Number)
 	}
-	for _, flag := range points.ListBlock(fieldbus.BlockFlags) {
+	for flag := range points.ListBlock(fieldbus.BlockFlags) {
 		binary.BigEndian.PutUint16(registers[2*flagAddresses[flag.Index]:], uint16(flag.Number))
 	}
 	return registers
