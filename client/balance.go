@@ -32,6 +32,10 @@ type FeederDetails struct {
 	UnverifiedKilowatts int64 `json:"unverified_kw,omitzero"`
 	// ClosingKilowatts is the part of the stranded load whose command to close is younger than about one breaker timeout.
 	ClosingKilowatts int64 `json:"closing_kw,omitzero"`
+	// FailedCount is the number of selected feeders whose breakers have not opened in time, or carry their load although they report open.
+	FailedCount int `json:"failed_count,omitzero"`
+	// InoperableSiteCount is the number of live sites that would move no breaker. A test order names them.
+	InoperableSiteCount int `json:"inoperable_site_count,omitzero"`
 	// IsRotationBlocked means that unconfirmed breakers keep the rotation from opening another one.
 	IsRotationBlocked bool `json:"rotation_blocked,omitzero"`
 }

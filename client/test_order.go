@@ -22,6 +22,29 @@ type TestOrderResult struct {
 	// load at the sites that have answered, inhibited or not. Both are nil without a feeder table.
 	FeederCount        *int   `json:"feeder_count"`
 	EstimatedKilowatts *int64 `json:"estimated_kw"`
+	// InoperableCount is the number of sites that have answered, but would move no breaker. It is nil without
+	// a feeder table, and if the reports of the slot are incomplete. Inoperable has up to eight of those sites.
+	InoperableCount *int             `json:"inoperable_count"`
+	Inoperable      []InoperableSite `json:"inoperable,omitempty"`
+}
+
+// InoperableReason is why a site would move no breaker.
+type InoperableReason string
+
+// Inoperable reasons.
+const (
+	InoperableInhibited InoperableReason = "inhibited"
+	// InoperableNoGateway means that no client has read the site's commands for 10 s, or for a longer breaker timeout.
+	InoperableNoGateway InoperableReason = "no_gateway"
+	// InoperableWaiting means that the site has yet to learn its inhibits or its open feeders from its peers.
+	InoperableWaiting  InoperableReason = "waiting"
+	InoperableDisarmed InoperableReason = "disarmed"
+)
+
+// InoperableSite is a site that would move no breaker.
+type InoperableSite struct {
+	Site
+	Reason InoperableReason `json:"reason"`
 }
 
 // RunTestOrder sends a test order of kilowatts to every site, and reports which have answered. It sheds and restores nothing.

@@ -112,6 +112,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Breakers with {{ $value | humanize }}W of the shed load have no current report."
+      - alert: GridpactSitesInoperable
+        expr: max by (job) (gridpact_feeders_inoperable_sites and gridpact_live == 1) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} live sites would move no breaker. gridpact order 1 --test names them."
+      - alert: GridpactBreakersFailed
+        expr: max by (job) (gridpact_feeders_failed and gridpact_live == 1) > 0
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} selected breakers have not opened. gridpact fleet --feeders shows them as unconfirmed."
       - alert: GridpactRotationBlocked
         expr: max by (job) (gridpact_feeders_rotation_blocked and gridpact_live == 1) > 0
         for: 1m

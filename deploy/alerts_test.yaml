@@ -412,6 +412,8 @@ tests:
       - {series: 'gridpact_feeders_shortfall_watts{job="gridpact",instance="a"}', values: 0x20 8000000x29}
       - {series: 'gridpact_feeders_stranded_watts{job="gridpact",instance="a"}', values: 0x20 8000000x29}
       - {series: 'gridpact_feeders_unverified_watts{job="gridpact",instance="a"}', values: 0x20 8000000x29}
+      - {series: 'gridpact_feeders_inoperable_sites{job="gridpact",instance="a"}', values: 0x20 3x29}
+      - {series: 'gridpact_feeders_failed{job="gridpact",instance="a"}', values: 0x20 2x29}
       - {series: 'gridpact_feeders_rotation_blocked{job="gridpact",instance="a"}', values: 0x20 1x29}
       - {series: 'gridpact_feeders_load_implausible{job="gridpact",instance="a"}', values: 0x20 1x29}
       - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x90}
@@ -437,6 +439,20 @@ tests:
           - exp_labels: {severity: warning, job: gridpact}
             exp_annotations:
               summary: "Breakers with 8MW of the shed load have no current report."
+      - {alertname: GridpactSitesInoperable, eval_time: 21m}
+      - alertname: GridpactSitesInoperable
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations:
+              summary: "3 live sites would move no breaker. gridpact order 1 --test names them."
+      - {alertname: GridpactBreakersFailed, eval_time: 21m}
+      - alertname: GridpactBreakersFailed
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations:
+              summary: "2 selected breakers have not opened. gridpact fleet --feeders shows them as unconfirmed."
       - {alertname: GridpactRotationBlocked, eval_time: 21m}
       - alertname: GridpactRotationBlocked
         eval_time: 27m

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,11 +87,34 @@ func runTestOrder(command *cobra.Command, controller *client.Client, kilowatts i
 	for _, site := range result.Fenced {
 		lines = append(lines, "Wrong clock: controller "+formatSite(site))
 	}
-	err = printReply(command, printsJSON, result, strings.Join(lines, "\n"))
-	if failedCount := len(result.Unanswered) + len(result.Fenced); err == nil && failedCount > 0 {
-		return fmt.Errorf("%d of %d sites would not follow an order", failedCount, result.SiteCount)
+	for _, site := range result.Inoperable {
+		lines = append(lines, fmt.Sprintf("No commands: controller %s: %s", formatSite(site.Site), inoperableCauses[site.Reason]))
 	}
-	return err
+	if count := result.InoperableCount; count != nil && *count > len(result.Inoperable) {
+		lines = append(lines, fmt.Sprintf("No commands: %d further sites", *count-len(result.Inoperable)))
+	}
+	return cmp.Or(printReply(command, printsJSON, result, strings.Join(lines, "\n")), checkTestOrder(&result))
+}
+
+var inoperableCauses = map[client.InoperableReason]string{
+	client.InoperableInhibited: "all of its feeders are inhibited",
+	client.InoperableNoGateway: "no gateway reads its commands",
+	client.InoperableWaiting:   "it waits for its peers; its status names the cause",
+	client.InoperableDisarmed:  "it is not armed",
+}
+
+// checkTestOrder returns an error unless result shows that every site would follow an order.
+func checkTestOrder(result *client.TestOrderResult) error {
+	switch failedCount := len(result.Unanswered) + len(result.Fenced); {
+	case failedCount > 0:
+		return fmt.Errorf("%d of %d sites would not follow an order", failedCount, result.SiteCount)
+	case result.FeederCount == nil:
+	case result.InoperableCount == nil:
+		return errors.New("the sites' feeder reports are incomplete, so the test has not checked their commands; repeat it")
+	case *result.InoperableCount > 0:
+		return fmt.Errorf("%d of %d sites would move no breaker", *result.InoperableCount, result.SiteCount)
+	}
+	return nil
 }
 
 func newBlockCommand() *cobra.Command {

@@ -37,6 +37,7 @@ func convertFeederTotals(totals *model.FeederTotals, outputKilowatts uint32) (lo
 func convertFeederDetails(totals *model.FeederTotals) client.FeederDetails {
 	return client.FeederDetails{
 		UnverifiedKilowatts: totals.UnverifiedKilowatts, ClosingKilowatts: totals.ClosingKilowatts, IsRotationBlocked: totals.IsRotationBlocked,
+		FailedCount: totals.FailedCount, InoperableSiteCount: int(totals.Inoperable.Count),
 	}
 }
 
@@ -51,6 +52,8 @@ func (s metricSink) addFeederTotals(totals *model.FeederTotals, currentSlot mode
 	s.addPower("feeders_closing_watts", "Part of the stranded load whose breakers are closing.", &totals.ClosingKilowatts)
 	s.addPower("feeders_available_watts", "Load of the feeders that can be shed, or are.", load.AvailableKilowatts)
 	s.addPower("feeders_unverified_watts", "Part of the shed load whose breakers have stopped reporting.", &totals.UnverifiedKilowatts)
+	s.addGauge("feeders_failed", "Selected feeders whose breakers have not opened.", float64(totals.FailedCount))
+	s.addGauge("feeders_inoperable_sites", "Live sites that would move no breaker.", float64(totals.Inoperable.Count))
 	s.addFlag("feeders_rotation_blocked", "1 while unconfirmed breakers keep the rotation from opening another.", totals.IsRotationBlocked, nil)
 	s.addFlag("feeders_at_limit", "1 while a shortfall can open no further feeder.", totals.IsWindowAtLimit, nil)
 	s.addFlag("feeders_load_implausible", "1 while the measured load is outside 40 to 150% of the nominal load.",

@@ -84,6 +84,14 @@ func ListBalanceNotices(balance *client.Balance) (notices []webpage.Notice) {
 
 // ListFeederWarnings returns the warnings for details. formatLoad takes kW.
 func ListFeederWarnings(details client.FeederDetails, formatLoad func(int64) string) (notices []webpage.Notice) {
+	if details.InoperableSiteCount > 0 {
+		notices = append(notices, webpage.Notice{Level: webpage.LevelWarning, Title: "No commands.", Text: fmt.Sprintf(
+			"%s would move no breaker. A test order names them, and the causes.", webpage.FormatCount(details.InoperableSiteCount, "live site"))})
+	}
+	if details.FailedCount > 0 {
+		notices = append(notices, webpage.Notice{Level: webpage.LevelWarning, Title: "Failed to open.", Text: fmt.Sprintf(
+			"%s did not open on command. gridpact fleet --feeders shows them as unconfirmed.", webpage.FormatCount(details.FailedCount, "breaker"))})
+	}
 	if details.UnverifiedKilowatts > 0 {
 		notices = append(notices, webpage.Notice{Level: webpage.LevelWarning, Title: "Unverified.", Text: fmt.Sprintf(
 			"Breakers with %s of the shed load have no current report, and may have been closed. Check their gateways.", formatLoad(details.UnverifiedKilowatts))})

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/equipment"
@@ -90,9 +91,13 @@ func isEntryUndisturbed(site *feederSite, feeder *feederState) bool {
 // checkSettledCommands finds the commands that a present site has omitted.
 func (c *Checker) checkSettledCommands() {
 	horizon, newest := c.getReportHorizon(), &c.fleet.newest
+	// A slot in which a listed site fails has no complete sum, and only such a sum lets a returned site close above 0 kW.
+	hasRecentOutage := slices.ContainsFunc(c.fleet.sites, func(site feederSite) bool {
+		return site.presentAt >= horizon && site.absentAt >= horizon
+	})
 	for id := range model.NodeID(len(c.fleet.sites)) {
 		site := &c.fleet.sites[id]
-		if site.absentAt < horizon && (c.fleet.windowChangedAt < horizon || newest.Window.Count == 0) {
+		if site.absentAt < horizon && (c.fleet.windowChangedAt < horizon && !hasRecentOutage || newest.Window.Count == 0) {
 			site.settledAt = c.now
 		}
 		for index := range site.feeders {

@@ -163,6 +163,8 @@ type FeederTotals struct {
 	UnverifiedKilowatts int64
 	// ClosingKilowatts is the part of StrandedKilowatts that has just left the window, so that its breakers can still be moving.
 	ClosingKilowatts int64
+	// FailedCount is an alarm: the number of selected feeders in FeederUnconfirmed.
+	FailedCount int
 	// IsRotationBlocked is an alarm: the output is covered, but unconfirmed feeders keep the rotation from opening another one.
 	IsRotationBlocked bool
 	// UnknownSiteCount is the number of absent sites whose loads are missing from these, because no witness has them,
@@ -175,8 +177,10 @@ type FeederTotals struct {
 
 	// AvailableSlot is the newest such slot with a survey, or 0. The remaining fields describe it.
 	AvailableSlot Slot
-	// AvailableKilowatts is the load of the listed sites' feeders that are neither exempt nor inhibited, shed or not.
+	// AvailableKilowatts is the load of the listed sites' feeders that an order can open, or has opened.
 	AvailableKilowatts int64
+	// Inoperable is an alarm: the listed sites that would move no breaker.
+	Inoperable InoperableSites
 	// IsLoadFactorClamped is an alarm: the meters or the nominal loads are implausible.
 	IsLoadFactorClamped bool
 }

@@ -72,6 +72,11 @@ func (f *siteFeeder) isGatewaySilent(now time.Duration) bool {
 	return now >= max(f.reads.lastReadTime, f.rules.startTime)+maxReportPeriod
 }
 
+// lacksGateway allows for a poll period that is longer than maxReportPeriod, but within the breaker timeout.
+func (f *siteFeeder) lacksGateway(now time.Duration) bool {
+	return f.rules.tracksReads && f.isGatewaySilent(now) && now >= f.reads.lastReadTime+f.rules.breakerTimeout
+}
+
 // withdrawUnreadCommands ends each command to open that has timed out unread, once other feeders cover outputKilowatts or
 // its gateway is silent. The feeder then counts toward no limit, and the gateway's return opens nothing.
 // Until then the command stays, so that a gateway that polls too rarely still sheds in the order of the priorities.

@@ -124,6 +124,7 @@ func TestOpenPositionWithTheWholeLoadIsNotOff(t *testing.T) {
 	testutil.RequireNoError(t, f.RecordReading(f.now, 0, model.FeederReading{Breaker: model.BreakerOpen}))
 	f.requireSlot(inside, commandOpen, Report{})
 	f.requireState(model.FeederUnconfirmed)
+	testutil.RequireEqual(t, "failed feeders", f.report.FailedCount, 1)
 	f.sendReading(largeOffsetKilowatts, model.BreakerUnknown)
 	f.requireSlot(inside, commandOpen, Report{OffKilowatts: 7000})
 }

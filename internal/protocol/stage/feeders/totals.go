@@ -51,10 +51,12 @@ func (f *Feeders) updateTotals(anchor model.Slot) {
 	totals.Slot, totals.WindowCount, totals.OutputKilowatts = anchor, f.fleet.CountMemberFeeders(decision.Window), decision.OutputKilowatts
 	totals.WindowOffset, totals.ShedKilowatts = decision.Offset, sum.OffKilowatts
 	totals.PendingKilowatts, totals.StrandedKilowatts = sum.PendingKilowatts, sum.StrandedKilowatts
+	totals.FailedCount = int(sum.FailedCount)
 	totals.LoadPercent, totals.IsWindowAtLimit = int(decision.GetLoadPercent()), decision.IsAtLimit()
 	totals.UnknownSiteCount = int(sum.UnwitnessedCount) + f.countSitesWithoutWitness(f.decisions.GetDecidedRoster(anchor))
 	if decision.IsSurvey() {
 		totals.AvailableSlot, totals.AvailableKilowatts = anchor, sum.EstimateAvailableKilowatts()
+		totals.Inoperable = sum.Inoperable
 		_, totals.IsLoadFactorClamped = sum.GetLoadPercent()
 	}
 }
