@@ -8,6 +8,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
+	"github.com/mistral-grid/gridpact/internal/node/lastcontact"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -17,6 +18,9 @@ func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Sourc
 	previous := model.MaintenanceOff
 	if n.maintenanceMutex.TryLock() {
 		defer n.maintenanceMutex.Unlock()
+		if isOn {
+			n.waitForConstantOutput(ctx)
+		}
 		if previous, err = n.checkMaintenance(isOn); err == nil {
 			if isOn && previous == model.MaintenanceOff {
 				n.maintenanceRequester.Store(&source)
@@ -45,6 +49,26 @@ func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Sourc
 		}
 	}
 	return err
+}
+
+// waitForConstantOutput delays the start of a maintenance after a change of the output. The peers could otherwise not tell
+// which share the site keeps, and would show a shortfall throughout. The wait ends even if the output goes on changing.
+func (n *Node) waitForConstantOutput(ctx context.Context) {
+	lookbackSlots := model.Slot(lastcontact.GetPlannedLookbackSlots(n.getActionDelay()))
+	n.waitForEngine(ctx, lookbackSlots.GetStart(), func(now model.Instant) bool {
+		// The peers know the load of feeders from the site's reports.
+		if n.engine.GetMaintenanceState() != model.MaintenanceOff || n.engine.GetFleet() != nil {
+			return true
+		}
+		output := n.engine.GetOutput(now)
+		for slot := output.Slot; slot > output.Slot-lookbackSlots; slot-- {
+			record, isKnown := n.engine.GetRecentRecord(slot)
+			if isKnown && record.HasOutput && record.OutputKilowatts != output.Kilowatts {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 func (n *Node) checkMaintenance(isOn bool) (state model.MaintenanceState, err error) {

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Twelve metered spokes reach the three core sites, but not each other, and so not all of their witnesses. Each has one feeder.
+"""Twenty metered spokes reach the five core sites, but not each other, and so not all of their witnesses. Each has one feeder.
 Expected (G1): `order --test` and the available load agree with what a real order of all load opens. --control omits the firewall."""
 import json
 import tempfile
@@ -11,11 +11,11 @@ from harness.script import IS_CONTROL, report_result
 from harness.settings import API_PORT
 from harness.timing import poll_until
 
-FEEDER_KW, CORE_COUNT, SIZE = 2000, 3, 15
+FEEDER_KW, CORE_COUNT, SIZE = 2000, 5, 25
 spokes = range(CORE_COUNT, SIZE)
 with tempfile.NamedTemporaryFile('w', suffix='.csv') as inventory:
-    inventory.write('name,address,acceptor,metered\n')
-    inventory.writelines(f'controller-{i},127.0.0.1:{API_PORT + i},{"yes" if i < CORE_COUNT else "no"},{"yes" if i in spokes else "no"}\n'
+    inventory.write('name,zone,address,acceptor,metered\n')
+    inventory.writelines(f'controller-{i},zone-{i % CORE_COUNT},127.0.0.1:{API_PORT + i},{"yes" if i < CORE_COUNT else "no"},{"yes" if i in spokes else "no"}\n'
                          for i in range(SIZE))
     inventory.flush()
     grid = Grid(SIZE, 1, [Feeder(site, FEEDER_KW) for site in spokes], ['--inventory', inventory.name])

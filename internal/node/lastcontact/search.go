@@ -132,9 +132,14 @@ func (q Query) getSettlingSlots() int { return 2*q.ActionDelay + 2 }
 // site is fenced from its request for an absence, but takes part in the marks until a roster unlists it.
 func (q Query) getLookbackSlots(id model.NodeID) int {
 	if q.PlannedSites.Contains(id) {
-		return q.getSettlingSlots() + timeconst.AbsenceRequestSlots
+		return GetPlannedLookbackSlots(q.ActionDelay)
 	}
 	return q.getSettlingSlots()
+}
+
+// GetPlannedLookbackSlots returns for how many slots the output must be constant before a planned absence, so that FindSites knows the site's exact share.
+func GetPlannedLookbackSlots(actionDelay int) int {
+	return Query{ActionDelay: actionDelay}.getSettlingSlots() + timeconst.AbsenceRequestSlots
 }
 
 // isLongGap reports whether a site can return and leave again between two slots that this controller has applied.
