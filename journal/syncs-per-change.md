@@ -32,17 +32,43 @@ The engine classifies each checkpoint as a command, a lasting rise or a transien
 [one table](../docs/storage.md#syncs-after-a-change) that turns this into syncs. An isolated change of any kind is stored at once, so a real event costs what it did.
 The checkpoint is synced alone. A site's ID selects the instant of each marking that is not urgent, as it does for the periodic syncs.
 
+## Wear
+
+Per day, by the method of [the manual](../docs/storage.md#wear), with the default mount options. One run each.
+
+| Controller | Output | f25f110d | Now |
+|---|---|---|---|
+| Leaf | Steady | 289 MB, 38,000 flushes | 283 MB, 37,000 |
+| Leaf | A hold rises or falls every second | 5,295 MB, 404,000 | 1,359 MB, 171,000 |
+| Acceptor | Steady | 2,963 MB, 549,000 | 3,091 MB, 586,000 |
+| Acceptor | A hold rises or falls every second | 6,970 MB, 799,000 | 6,284 MB, 767,000 |
+
+The manual had stated 346 MB for the second row, from a measurement that preceded both fixes.
+
 ## What cannot be saved
 
 A restore in place writes back the contents and modification times of all files. What differs afterwards is only an inode or a name that was created after the
 backup, and a backup can directly precede any change. So recognizing the loss of a change takes an operation on metadata for that change.
 Acceptors therefore still replace `birth` at each higher hold, at most once per slot. The cluster continues from their disks.
 
+## A wrong output, and its fix
+
+The first version let a site outside the committee mark only every 10 s while the output kept changing. A model tester restored such a site in place after a power cut,
+and it showed the lower output of its backup in 8 of 12 restarts. f25f110d showed none.
+
+| Option | Verdict |
+|---|---|
+| Mark at once whenever the journal's flag is set, so that a backup is either recognized or flagged | The flag counts only after a reboot. And all sites of a shared disk would mark between a decision and its action |
+| A flag in `birth` that the markings lag | Only after a reboot too, and every power cut in a burst would lose the output |
+| **Check the journal's own times after a crash** | Chosen. It needs no write, and also covers falls, which f25f110d missed |
+
+The test of SP3 had not restored in place at all: the harness keeps a hard link to `birth`, and `cp -a` replaces a file that has two. It now removes the link first.
+
+The times are too weak as evidence against a vote log, as above. But a false alarm here only hides an output until the next slot.
+
 ## What is given up
 
-Both cases need at least five changes without a pause of 5 s.
-
-- A site outside the committee that crashes within 10 s of a backup, and is restored from it in place, shows that backup's output, invalid, until it reaches a peer. That was already so after a fall.
-- `resume` after a power cut can miss a rise of the last 5 s that neither a hold nor the restoration policy keeps. In a cluster of 20 or more sites, some sync in each slot.
+After five changes without a pause of 5 s, `resume` after a power cut can miss a rise of the last 5 s that neither a hold nor the restoration policy keeps.
+Its request was for one slot, and has ended by then. In a cluster of 20 or more sites, some sync in each slot.
 
 `TestOutputThatKeepsRisingCostsAtMostOneSyncPerRise` counts the syncs and renames of a leaf and an acceptor.

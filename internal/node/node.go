@@ -168,7 +168,9 @@ func Open(options Options) (*Node, error) {
 	if isCopied && recovered.Disk.HasVoteLog() {
 		recovered.Disk = model.DiskCopied
 	}
-	if slot := recovered.LastOutput.Slot; isCopied || slot != 0 && storage.MayLackEpochOf(slot, recovered.Configurations, store.GetCheckpoint().Value.Epoch.GetEpoch()) {
+	slot := recovered.LastOutput.Slot
+	lacksEpoch := slot != 0 && storage.MayLackEpochOf(slot, recovered.Configurations, store.GetCheckpoint().Value.Epoch.GetEpoch())
+	if isCopied || lacksEpoch || store.MayHaveRestoredOutput() {
 		store.OutdateOutput()
 	}
 	n.store = store

@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -88,16 +87,10 @@ func isUnmarkedCopy(source *ConversionSource) bool {
 // hasCopiedVoteFile recognizes a copy that has preserved the modification times: a vote file was then modified before
 // it was created.
 func hasCopiedVoteFile(directory string) bool {
-	convertTime := func(value unix.StatxTimestamp) time.Time { return time.Unix(value.Sec, int64(value.Nsec)) }
 	for _, name := range append(voteFileNames[:], emptyLogFileName) {
-		const mask = unix.STATX_BTIME | unix.STATX_MTIME | unix.STATX_CTIME
-		var status unix.Statx_t
-		if unix.Statx(unix.AT_FDCWD, filepath.Join(directory, name), 0, mask, &status) != nil || status.Mask&mask != mask {
-			continue
-		}
 		// A write after a backward clock step also puts the change time before the birth time.
-		createdAt := convertTime(status.Btime)
-		if convertTime(status.Mtime).Before(createdAt) && !convertTime(status.Ctime).Before(createdAt) {
+		times, hasTimes := readFileTimes(filepath.Join(directory, name))
+		if hasTimes && times.modifiedAt.Before(times.createdAt) && !times.changedAt.Before(times.createdAt) {
 			return true
 		}
 	}

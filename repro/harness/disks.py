@@ -54,6 +54,13 @@ class Disks:
             if is_snapshot:
                 run_program('ln', '-f', f'{directory}.birth', f'{directory}/birth')
 
+    def restore_data_in_place(self, ids: Iterable[int]) -> None:
+        """Copy the backup over the existing files, which keep their inodes."""
+        for directory in map(self.installation.get_data_directory, ids):
+            # cp replaces a file that has a second link.
+            os.remove(f'{directory}.birth')
+            run_program('cp', '-a', f'{directory}.copy/.', directory)
+
     def get_image_path(self, i: int) -> str:
         return f'{self.installation.directory}/image{i}'
 
