@@ -1,4 +1,4 @@
-# N1222: the checker drops the claim of an open feeder after a restart (open)
+# N1222: the checker drops the claim of an open feeder after a restart
 
 - **Found by:** the fault campaign with `--feeders`, seed 4800611, simulated.
 - **Symptom:** promise 6 was reported broken in two slots: a window closed a breaker "although only 425878 kW stay disconnected
@@ -15,5 +15,6 @@
 - **Attempt:** in `checkFeederRecord`, set `claimedAt` when a breaker opens under a command to open. The first run then has the same history
   and no violation, the scenario below fails on 0 of 21 seeds, and the tests of `internal/lab/check` pass. It is not applied, because it
   makes the checker accept runs that it rejects now. It needs a review, and a test that a trip after the end of a claim is still detected.
-- **Test:** `internal/lab/acceptance/testdata/known/opening-follows-an-earlier-closing.yaml`, an expected failure on 18 of 21 seeds.
-  None fails if the second order follows the closings (slot 26), or if the sites restart after the trimming (12 s down).
+- **Fix:** the rule is deleted. `checkClosings` in `internal/lab/feederaudit` replaces it: the equipment knows who has opened a breaker, so nothing is inferred from claims.
+- **Test:** `internal/lab/acceptance/testdata/campaign/opening-follows-an-earlier-closing.yaml`, which had failed on 18 of 21 seeds.
+  None failed if the second order follows the closings (slot 26), or if the sites restart after the trimming (12 s down).

@@ -199,3 +199,13 @@ func TestOpeningWithALostRecordIsInTheTotals(t *testing.T) {
 		t.Errorf("totals=%+v, expected the shed and stranded load to cover %d kW", totals, offKilowatts)
 	}
 }
+
+func TestOrderOutlastsTheLossOfAQuarterOfTheSites(t *testing.T) {
+	t.Parallel()
+	source := loadScenario(t, "feeders/quarter-lost")
+	testutil.RequireEqual(t, "thousands of feeders", (len(source.GetCluster().Policy.Feeders)+500)/1000, 30)
+	step := runSimulation(t, source, sim.Options{}).requireFeederSteps(1)[0]
+	if 1000*step.MinErrorKilowatts < -2*step.OutputKilowatts || 100*step.MaxErrorKilowatts > 2*step.OutputKilowatts {
+		t.Errorf("step=%+v, expected errors of -0.2 to +2%% of the output", step)
+	}
+}

@@ -3,15 +3,18 @@ package campaign
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/lab/equipment"
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 )
 
 const (
 	maxFeederClusterSize = 16
 	// generalPercent of the feeder runs have the workload, the links and the faults of the general campaign.
-	generalPercent = 30
+	generalPercent = 15
+	// exactPercent of them have exact instruments and immediate gateways, so that the history's checker applies all its rules.
+	exactPercent = 30
 )
 
 // generateFeederScenario derives a small cluster with feeders and faults of their equipment from the seed.
@@ -22,77 +25,59 @@ func generateFeederScenario(seed int64, maxControllers int) *scenario.Scenario {
 	if generated.Feeders == nil {
 		addFeederTable(random, generated)
 	}
-	var eventSlots []int
 	if generated.Feeders != nil && random.IntN(100) < generalPercent {
-		eventSlots = []int{random.IntN(lastFaultSlot), random.IntN(lastFaultSlot)}
+		for range random.IntN(6) {
+			target := &scenario.Target{Random: new(drawChoice(random, 1, drawBetween(random, 1, (generated.Controllers+1)/2)))}
+			generated.Faults = append(generated.Faults, drawEquipmentFault(random, target, random.IntN(lastFaultSlot)))
+		}
 	} else {
-		generated, eventSlots = generateOrderedEvents(random, seed, maxControllers)
+		generated = generateStormDay(random, seed, maxControllers)
 	}
 	generated.Name = fmt.Sprintf("feeders-%d", seed)
-	generated.Feeders.DriftPercent = drawChoice(random, 0, 0, 3, 20.0)
-	generated.Feeders.LightPriority = drawChoice(random, 0, 0, 0, 1, 2)
-	for range random.IntN(6) {
-		generated.Faults = append(generated.Faults, drawEquipmentFault(random, generated.Controllers, drawSlotNear(random, eventSlots)))
+	generated.Feeders.DriftPercent = drawChoice(random, 0, 0, 0, 3, 20.0)
+	generated.Feeders.LightPriority = drawChoice(random, 0, 0, 0, 0, 0, 0, 1, 2)
+	if random.IntN(100) >= exactPercent {
+		drawInstruments(random, generated.Feeders)
 	}
 	return generated
 }
 
-// generateOrderedEvents sheds by orders alone, so that the output is constant for long, and aims the faults
-// at the time at which the orders act. It also returns the slots of the orders.
-func generateOrderedEvents(random *rand.Rand, seed int64, maxControllers int) (*scenario.Scenario, []int) {
-	size := drawBetween(random, 3, maxControllers)
-	generated := scenario.New(size, drawBetween(random, 1, min((size-1)/2, 3)), SlotsPerRun)
-	generated.Seed, generated.Zones, generated.Simulator.RecoverySlots = seed, drawBetween(random, 1, min(size, 4)), recoverySlots
-	maxKilowatts := generated.Proposals.MaxKilowatts
-	addFeederTable(random, generated)
-	generated.Feeders.RotationPeriodMs = drawChoice(random, 0, 0, 10_000, 60_000.0)
-	generated.Proposals.Pattern, generated.Proposals.MaxKilowatts = scenario.PatternSingle, 0
-	if random.IntN(5) == 0 {
-		generated.Changes = []scenario.Change{{AtSlot: random.IntN(lastFaultSlot), ShufflesPriorities: true}}
-		generated.Slots += slotsPerChange
-	}
-	eventSlots := []int{drawBetween(random, 8, 40)}
-	for range random.IntN(6) {
-		last := eventSlots[len(eventSlots)-1]
-		eventSlots = append(eventSlots, min(last+drawChoice(random, drawBetween(random, 1, 12), drawBetween(random, 12, 120)), lastFaultSlot))
-	}
-	eventSlots = slices.Compact(eventSlots)
-	for index, slot := range eventSlots {
-		order := scenario.Fault{AtSlot: slot, Action: scenario.ActionOrder, Target: &scenario.Target{Random: new(1)}}
-		if order.SetpointKilowatts = new(drawBetween(random, maxKilowatts/50, maxKilowatts)); index > 0 && random.IntN(4) == 0 {
-			order.Action, order.SetpointKilowatts = scenario.ActionRelease, nil
-		} else if len(generated.Changes) > 0 {
-			// The table can change only at an output of 0.
-			order.SlotCount = faultSlots - slot
-		}
-		generated.Faults = append(generated.Faults, order)
-	}
-	generator := newFaultGenerator(random, generated)
-	for range random.IntN(7) {
-		generator.addFault(drawChoice(random, scenario.ActionKill, scenario.ActionKill, scenario.ActionKill, scenario.ActionIsolate, scenario.ActionIsolate,
-			scenario.ActionPartition, scenario.ActionPause, scenario.ActionPowerLoss, scenario.ActionDiskFull, scenario.ActionMaintenance, scenario.ActionClockStep),
-			drawSlotNear(random, eventSlots))
-	}
-	return generated, eventSlots
-}
-
-// drawSlotNear favours the action time of one of eventSlots, and the travel of its breakers.
-func drawSlotNear(random *rand.Rand, eventSlots []int) int {
-	offset := drawChoice(random, drawBetween(random, 0, 3), drawBetween(random, 0, 8), drawBetween(random, -24, 40))
-	return min(max(drawChoice(random, eventSlots...)+offset, 0), lastFaultSlot)
+// drawInstruments gives each flaw to none, some or all of the feeders. Most
+// runs meet the breaker timeout, because only they show whether working equipment is replaced.
+func drawInstruments(random *rand.Rand, feeders *scenario.Feeders) {
+	feeders.Gateway = drawChoice(random, equipment.ListGatewayKinds()...)
+	feeders.MeterLagMs = drawChoice(random, 0, 0, 300, 3000.0)
+	feeders.MeterOffsetPercent = drawChoice(random, 0, 2, 2, 6.0)
+	feeders.MissingPositionPercent = drawChoice(random, 0, 0, 0, 30, 100.0)
+	feeders.IntermediatePositionPercent = drawChoice(random, 0, 100.0)
+	feeders.FalseOpenPercent = drawChoice(random, 0, 0, 0, 0, 0, 15.0)
+	feeders.FalseClosedPercent = drawChoice(random, 0, 0, 0, 0, 0, 15.0)
+	feeders.SlowPercent = drawChoice(random, 0, 0, 0, 0, 20.0)
+	timeoutMs := drawChoice(random, 1000, 1000, 2000, 4000.0)
+	feeders.BreakerTimeoutMs = timeoutMs
+	// The shares of the travel, the poll period and the report's delay, in percent of the timeout.
+	shares := drawChoice(random, [3]float64{75, 10, 0}, [3]float64{50, 20, 10}, [3]float64{10, 40, 10}, [3]float64{10, 80, 0},
+		[3]float64{30, 10, 45}, [3]float64{100, 100, 50})
+	feeders.BreakerMs, feeders.PollMs, feeders.ReportDelayMs = timeoutMs*shares[0]/100, timeoutMs*shares[1]/100, timeoutMs*shares[2]/100
 }
 
 // drawEquipmentFault returns a fault that is short, long or permanent. None keeps the controllers from recovering.
-func drawEquipmentFault(random *rand.Rand, controllerCount, slot int) scenario.Fault {
+func drawEquipmentFault(random *rand.Rand, target *scenario.Target, slot int) scenario.Fault {
 	fault := scenario.Fault{
-		AtSlot: slot, OffsetMs: scenario.Drawable[float64]{Random: true},
-		Action:     drawChoice(random, scenario.ActionTrip, scenario.ActionStuckBreaker, scenario.ActionSilentGateway, scenario.ActionInhibit),
-		Target:     &scenario.Target{Random: new(drawChoice(random, 1, drawBetween(random, 1, (controllerCount+1)/2)))},
+		AtSlot: slot, OffsetMs: scenario.Drawable[float64]{Random: true}, Target: target,
+		Action: drawChoice(random, scenario.ActionTrip, scenario.ActionStuckBreaker, scenario.ActionSilentGateway,
+			scenario.ActionSilentGateway, scenario.ActionInhibit, scenario.ActionInhibit, scenario.ActionLocalClose),
+		Point:      drawChoice(random, nil, new(random.IntN(2))),
 		DurationMs: drawChoice(random, nil, new(float64(drawBetween(random, 100, 4000))), new(float64(drawBetween(random, 4000, 40_000)))),
 	}
-	if fault.Action != scenario.ActionSilentGateway {
-		fault.Point = drawChoice(random, nil, new(random.IntN(2)))
+	switch fault.Action {
+	case scenario.ActionSilentGateway:
+		fault.Point, fault.Direction = nil, drawChoice(random, "", "", linkmodel.DirectionIn, linkmodel.DirectionOut)
+	case scenario.ActionInhibit:
+		fault.ClosesBreakers = random.IntN(2) == 0
+	case scenario.ActionLocalClose:
+		fault.DurationMs = nil
+	default:
 	}
-	fault.ClosesBreakers = fault.Action == scenario.ActionInhibit && random.IntN(2) == 0
 	return fault
 }

@@ -25,7 +25,6 @@ func (c *Checker) checkFeederCommand(record *history.Record) {
 	switch feeder.command, feeder.changedAt = command, record.At; {
 	case command == model.FeederCommandOpen:
 		feeder.openedSlot, feeder.claimedKilowatts, feeder.hasOpenCommand = record.Slot, int64(record.Feeder.Kilowatts), true
-		feeder.claimedAt = record.At
 	case command == model.FeederCommandClose:
 		feeder.closeCommandAt = record.At
 	case c.fleet.sites[id].isUnreachable:
@@ -51,9 +50,9 @@ func (c *Checker) describeCommandProblem(record *history.Record, feeder *feederS
 		c.result.Coverage.Unverifiable++
 	case command == model.FeederCommandOpen:
 		return c.describeOpeningProblem(site, feeder, int64(record.Feeder.Kilowatts))
-	case feeder.classSize == 0 && !feeder.hasOpenCommand:
+	case feeder.ClassSize == 0 && !feeder.hasOpenCommand:
 		return "of an exempt feeder that it has never opened"
-	case feeder.isInWindow(site.window):
+	case feeder.IsInWindow(site.window):
 		return fmt.Sprintf("to close inside the window %+v", site.window)
 	}
 	return ""
@@ -62,7 +61,7 @@ func (c *Checker) describeCommandProblem(record *history.Record, feeder *feederS
 func (c *Checker) describeOpeningProblem(site *feederSite, feeder *feederState, claimedKilowatts int64) string {
 	meteredKilowatts := min(int64(feeder.equipment.MeteredKilowatts), feeder.getMaxKilowatts())
 	switch {
-	case !feeder.isInWindow(site.window):
+	case !feeder.IsInWindow(site.window):
 		return fmt.Sprintf("to open outside the window %+v", site.window)
 	case feeder.localClosingAt != 0 && site.isUnreachable:
 		// The controller cannot know that a crew has closed the breaker.
@@ -73,7 +72,7 @@ func (c *Checker) describeOpeningProblem(site *feederSite, feeder *feederState, 
 	case !isEntryUndisturbed(site, feeder):
 	case feeder.equipment.IsMetered && claimedKilowatts != meteredKilowatts:
 		return fmt.Sprintf("to open for %d kW, but the meter gives %d kW", claimedKilowatts, meteredKilowatts)
-	case feeder.isInWindow(site.previousWindow) && feeder.entrySlot >= c.fleet.gapEndSlot:
+	case feeder.IsInWindow(site.previousWindow) && feeder.entrySlot >= c.fleet.gapEndSlot:
 		return "to open later than it applied the window"
 	}
 	return ""
@@ -117,13 +116,13 @@ func describeOmittedCommand(site *feederSite, feeder *feederState, window model.
 	mayBeOpen := feeder.hasOpenCommand && (feeder.equipment.IsOpen || feeder.closeCommandAt+equipment.ReadingInterval >= horizon)
 	hasLoad := !feeder.equipment.IsMetered || feeder.equipment.MeteredKilowatts > 0
 	switch {
-	case feeder.classSize == 0 && mayBeOpen && !feeder.equipment.IsInhibited && feeder.command == model.FeederCommandClose:
+	case feeder.ClassSize == 0 && mayBeOpen && !feeder.equipment.IsInhibited && feeder.command == model.FeederCommandClose:
 		// A stranded feeder that becomes exempt keeps that command until it has reported closed.
-	case feeder.equipment.IsInhibited || feeder.classSize == 0:
+	case feeder.equipment.IsInhibited || feeder.ClassSize == 0:
 		if feeder.command != model.FeederCommandNone {
 			return "keeps a command, despite an inhibit or an exemption, for"
 		}
-	case !feeder.isInWindow(window):
+	case !feeder.IsInWindow(window):
 		// A returning site closes no breaker until the replacements for its load have opened.
 		if feeder.command != model.FeederCommandClose && site.settledAt > site.absentAt {
 			return "does not close, outside the window,"

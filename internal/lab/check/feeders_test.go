@@ -8,6 +8,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/history/historytest"
+	"github.com/mistral-grid/gridpact/internal/lab/meritorder"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -38,7 +39,7 @@ func newFeederRun(steps map[int]windowStep) *run {
 		}
 	}
 	var step windowStep
-	positions, commands := computeClassPositions(*table), make([]model.FeederCommand, len(*table))
+	positions, commands := meritorder.ComputePositions(*table), make([]model.FeederCommand, len(*table))
 	for index := -historytest.MarginSlots; index < feederRunSlots+historytest.MarginSlots; index++ {
 		if next, found := steps[index]; found {
 			step = next
@@ -48,7 +49,7 @@ func newFeederRun(steps map[int]windowStep) *run {
 			applied.Decision.OutputKilowatts, applied.Window = step.outputKilowatts, window
 		})
 		for row, feeder := range *table {
-			command, isOpen := model.FeederCommandClose, positions[row].isInWindow(window)
+			command, isOpen := model.FeederCommandClose, positions[row].IsInWindow(window)
 			if isOpen {
 				command = model.FeederCommandOpen
 			}
@@ -179,15 +180,7 @@ func TestWindowChangesNeedTheirCause(t *testing.T) {
 		"removal without a fall":   {windowStep{riseKilowatts, 1, 2}, nil, "has shrunk without a fall"},
 		"excessive removal":        {windowStep{20_001, 1, 2}, nil, "has shrunk to at most 20000 kW"},
 		"removal beside a failure": {windowStep{10_001, 0, 2}, failFirstBreaker, "has shrunk to at most 10000 kW"},
-		"removal for a late breaker": {windowStep{20_000, 1, 2}, func(r *run) {
-			r.Edit(func(state *record) bool {
-				return state.Kind == history.KindFeederState && state.Feeder.IsOpen && !matchFirstFeederStates(state)
-			}, func(state *record) { state.At = getTime(laterIndex+4, 0) })
-			for id := range model.NodeID(controllerCount) {
-				addFeederState(r, laterIndex-1, id, history.Feeder{Point: 0, IsOpen: id == 0})
-			}
-		}, "only 0 kW stay disconnected"},
-		"shift": {windowStep{riseKilowatts, 1, 3}, enableRotation, "both adds and removes"},
+		"shift":                    {windowStep{riseKilowatts, 1, 3}, enableRotation, "both adds and removes"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newFeederRun(map[int]windowStep{riseIndex: {riseKilowatts, 0, 3}, laterIndex: test.next})
@@ -196,30 +189,5 @@ func TestWindowChangesNeedTheirCause(t *testing.T) {
 			}
 			requireFeederViolation(t, r, test.evidence)
 		})
-	}
-}
-
-// An unmetered export trips after an event in which it had a claim. A fall then removes the first feeder of the next event.
-func TestClaimOfAnEarlierEventIsNoDisconnectedLoad(t *testing.T) {
-	r := newFeederRun(map[int]windowStep{5: {riseKilowatts, 0, 3}, 15: {}, riseIndex: {20_000, 0, 2}, laterIndex - 1: {riseKilowatts, 0, 3}, laterIndex: {20_000, 1, 2}})
-	r.Remove(func(candidate *record) bool {
-		return candidate.Controller == 2 && candidate.At > getTime(riseIndex, 0) && (candidate.Kind == history.KindFeederState || candidate.Kind == history.KindFeederCommand)
-	})
-	r.Add(record{Kind: history.KindFeederState, Controller: 2, At: getTime(riseIndex+1, 0), Feeder: history.Feeder{IsOpen: true, Kilowatts: -5000}})
-	requireFeederViolation(t, r, "only 10000 kW stay disconnected")
-}
-
-// The last of three breakers gets a close and an open command, and closes just before a fall removes the first.
-func TestClosingAfterTheBreakerTimeoutCountsAsOff(t *testing.T) {
-	for commandIndex, evidence := range map[int]string{laterIndex - 8: "", laterIndex - 3: "only 10000 kW stay disconnected"} {
-		r := newFeederRun(map[int]windowStep{
-			riseIndex: {riseKilowatts, 0, 3}, commandIndex: {20_000, 0, 2}, commandIndex + 1: {riseKilowatts, 0, 3}, laterIndex: {20_000, 1, 2},
-		})
-		r.Remove(func(state *record) bool {
-			return state.Kind == history.KindFeederState && state.Controller == 2 && state.At > getTime(commandIndex, 0)
-		})
-		addFeederState(r, laterIndex, 2, history.Feeder{})
-		addFeederState(r, laterIndex+4, 2, history.Feeder{IsOpen: true})
-		requireFeederViolation(t, r, evidence)
 	}
 }

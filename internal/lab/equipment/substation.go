@@ -1,17 +1,15 @@
-// Package equipment models what a controller's feeder commands act on: loads, meters and breakers.
-// The model is deterministic, and reads no clock.
+// Package equipment models what a controller's feeder commands act on: loads, breakers, their instruments
+// and the gateway. The model is deterministic, and reads no clock.
 package equipment
 
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
-
-// ReadingInterval is the period of the cyclic readings. A feeder also reports each change.
-const ReadingInterval = 10 * time.Second
 
 // The bounds of uniform relative deviations.
 const (
@@ -27,62 +25,9 @@ const (
 	exportRatio = -1.0 / 3
 	// lightLoadRatio scales the loads of Parameters.LightPriority.
 	lightLoadRatio = 0.1
+	// slowBreakerFactor scales the operations of Parameters.SlowPercent.
+	slowBreakerFactor = 4
 )
-
-// Parameters describes the equipment of all sites. The zero value has nominal loads and no faults.
-type Parameters struct {
-	// LoadPercent is the mean load, relative to the nominal load. 0 means 100.
-	LoadPercent float64 `yaml:"load_percent,omitempty"`
-	// FailedPercent of the breakers do not open.
-	FailedPercent    float64 `yaml:"failed_percent,omitempty"`
-	ExportingPercent float64 `yaml:"exporting_percent,omitempty"`
-	// UnmeteredPercent of the feeders report only their breaker's position.
-	UnmeteredPercent float64 `yaml:"unmetered_percent,omitempty"`
-	// An operation of a breaker takes a third to all of BreakerMs. 0 means 750.
-	BreakerMs float64 `yaml:"breaker_ms,omitempty"`
-	// DriftPercent bounds the change of a connected load from one cyclic reading to the next.
-	DriftPercent float64 `yaml:"drift_percent,omitempty"`
-	// LightPriority, unless 0, is a priority of the initial table whose feeders have a tenth of their load.
-	LightPriority int `yaml:"light_priority,omitempty"`
-}
-
-// Faults are the temporary faults of one breaker.
-type Faults struct {
-	// IsTripped holds the breaker open, whatever the commands are.
-	IsTripped bool
-	// IsStuck defers every operation that has not started.
-	IsStuck bool
-}
-
-// Feeder is the state of one breaker, its load and its meter. Only a Substation changes it.
-type Feeder struct {
-	model.Feeder
-	// LoadKilowatts is the power that flows while the breaker is closed, and MeteredKilowatts what the meter then shows.
-	LoadKilowatts, MeteredKilowatts int32
-	IsMetered, IsOpen, HasFailed    bool
-	Faults
-	// IsOpenedByTrip is set from an opening by protection until the next closing.
-	IsOpenedByTrip bool
-	// MovedAt is the time of the last change of IsOpen, or 0.
-	MovedAt time.Duration
-
-	isOpenRequested bool
-	// operationEnd is the time at which the operation in progress inverts IsOpen, or model.Never.
-	operationEnd time.Duration
-	// isRedrawPending defers a redraw, so that a load is constant while it is disconnected.
-	isRedrawPending bool
-}
-
-// GetReading returns what the feeder reports to its controller.
-func (f *Feeder) GetReading() model.FeederReading {
-	reading := model.FeederReading{HasKilowatts: f.IsMetered, Breaker: model.BreakerClosed}
-	if f.IsOpen {
-		reading.Breaker = model.BreakerOpen
-	} else if f.IsMetered {
-		reading.Kilowatts = f.MeteredKilowatts
-	}
-	return reading
-}
 
 // Substation is the equipment of one site. It keeps working while its controller is down.
 type Substation struct {
@@ -99,12 +44,36 @@ func NewSubstation(table model.FeederTable, site model.NodeID, parameters Parame
 	substation := &Substation{parameters: parameters, random: random}
 	start, end := table.FindSite(site)
 	for _, feeder := range table[start:end] {
-		substation.Feeders = append(substation.Feeders, Feeder{
-			Feeder: feeder, IsMetered: !drawFlag(random, parameters.UnmeteredPercent), operationEnd: model.Never,
-		})
+		substation.Feeders = append(substation.Feeders, parameters.drawFeeder(random, feeder))
 	}
 	substation.RedrawFeeders()
 	return substation
+}
+
+// FindFeeder returns nil for a point without a feeder.
+func (s *Substation) FindFeeder(point uint8) *Feeder {
+	index := slices.IndexFunc(s.Feeders, func(feeder Feeder) bool { return feeder.Point == point })
+	if index < 0 {
+		return nil
+	}
+	return &s.Feeders[index]
+}
+
+// ReplaceFeeders wires the substation as rows describe it. A point that remains keeps its equipment.
+// Any other gets a closed breaker.
+func (s *Substation) ReplaceFeeders(rows model.FeederTable) {
+	var feeders []Feeder
+	for _, row := range rows {
+		feeder := s.FindFeeder(row.Point)
+		if feeder == nil {
+			feeder = new(s.parameters.drawFeeder(s.random, row))
+			feeder.isRedrawPending = true
+			s.completeRedraw(feeder)
+		}
+		feeder.Feeder = row
+		feeders = append(feeders, *feeder)
+	}
+	s.Feeders = feeders
 }
 
 // RedrawFeeders draws new loads, meter errors, exporting feeders and failed breakers, so that the next event
@@ -122,7 +91,7 @@ func (s *Substation) drawFactor(deviation float64) float64 {
 }
 
 func (s *Substation) completeRedraw(feeder *Feeder) {
-	if !feeder.isRedrawPending || feeder.IsOpen || feeder.operationEnd != model.Never {
+	if !feeder.isRedrawPending || feeder.IsOpen || feeder.IsMoving() {
 		return
 	}
 	load := float64(feeder.NominalKilowatts) * s.loadFactor * s.drawFactor(feederLoadDeviation)
@@ -140,9 +109,9 @@ func (s *Substation) setLoad(feeder *Feeder, kilowatts float64) {
 	feeder.LoadKilowatts, feeder.MeteredKilowatts = int32(kilowatts), int32(kilowatts*s.drawFactor(meterDeviation))
 }
 
-// DriftLoad applies Parameters.DriftPercent to a feeder whose breaker is closed and at rest, and reports whether it has.
+// DriftLoad applies Parameters.DriftPercent if the breaker of feeder is closed and at rest, and reports whether it has.
 func (s *Substation) DriftLoad(feeder *Feeder) bool {
-	if s.parameters.DriftPercent == 0 || feeder.IsOpen || feeder.operationEnd != model.Never {
+	if s.parameters.DriftPercent == 0 || feeder.IsOpen || feeder.IsMoving() {
 		return false
 	}
 	s.setLoad(feeder, float64(feeder.LoadKilowatts)*s.drawFactor(s.parameters.DriftPercent/100))
@@ -151,9 +120,15 @@ func (s *Substation) DriftLoad(feeder *Feeder) bool {
 
 // SetFaults replaces the faults of feeder. A trip opens its breaker at once, and ends any operation.
 func (s *Substation) SetFaults(now time.Duration, feeder *Feeder, faults Faults) {
-	if feeder.Faults = faults; faults.IsTripped {
-		if feeder.operationEnd = model.Never; !feeder.IsOpen {
-			feeder.IsOpen, feeder.IsOpenedByTrip, feeder.MovedAt = true, true, now
+	if feeder.IsTripped && !faults.IsTripped && !feeder.IsOpenRequested {
+		feeder.isCrewClosing = true
+	}
+	feeder.Faults = faults
+	if faults.IsTripped {
+		feeder.operationEnd = 0
+		if !feeder.IsOpen {
+			feeder.moveBreaker(now)
+			feeder.IsOpenedByTrip = true
 		}
 	}
 	s.startOperation(now, feeder)
@@ -162,18 +137,24 @@ func (s *Substation) SetFaults(now time.Duration, feeder *Feeder, faults Faults)
 // ExecuteCommand starts the operation that command needs, after any in progress.
 // It ignores model.FeederCommandNone, and a point without a feeder.
 func (s *Substation) ExecuteCommand(now time.Duration, point uint8, command model.FeederCommand) {
-	for index := range s.Feeders {
-		if feeder := &s.Feeders[index]; feeder.Point == point && command != model.FeederCommandNone {
-			feeder.isOpenRequested = command == model.FeederCommandOpen && (feeder.IsOpen || !feeder.HasFailed)
-			s.startOperation(now, feeder)
-		}
+	feeder := s.FindFeeder(point)
+	if feeder != nil && command != model.FeederCommandNone {
+		feeder.IsOpenRequested = command == model.FeederCommandOpen && (feeder.IsOpen || !feeder.HasFailed)
+		s.startOperation(now, feeder)
+	}
+}
+
+// CloseLocally is a crew's closing of an open breaker. The next command to open that is executed reverts it.
+func (s *Substation) CloseLocally(now time.Duration, feeder *Feeder) {
+	if feeder.IsOpen {
+		feeder.IsOpenRequested, feeder.isCrewClosing = false, true
+		s.startOperation(now, feeder)
 	}
 }
 
 func (s *Substation) startOperation(now time.Duration, feeder *Feeder) {
-	if feeder.operationEnd == model.Never && feeder.IsOpen != feeder.isOpenRequested && feeder.Faults == (Faults{}) {
-		milliseconds := cmp.Or(s.parameters.BreakerMs, defaultBreakerMs) * (1 + 2*s.random.Float64()) / 3
-		feeder.operationEnd = now + time.Duration(milliseconds*float64(time.Millisecond))
+	if !feeder.IsMoving() && feeder.IsOpen != feeder.IsOpenRequested && feeder.Faults == (Faults{}) {
+		feeder.operationEnd = now + max(time.Duration(float64(feeder.maxTravelTime)*(1+2*s.random.Float64())/3), 1)
 	}
 }
 
@@ -181,7 +162,9 @@ func (s *Substation) startOperation(now time.Duration, feeder *Feeder) {
 func (s *Substation) GetNextOperationEnd() time.Duration {
 	end := model.Never
 	for index := range s.Feeders {
-		end = min(end, s.Feeders[index].operationEnd)
+		if s.Feeders[index].IsMoving() {
+			end = min(end, s.Feeders[index].operationEnd)
+		}
 	}
 	return end
 }
@@ -189,9 +172,9 @@ func (s *Substation) GetNextOperationEnd() time.Duration {
 // CompleteOperation moves one breaker whose operation has ended by now, and returns its feeder, or else nil.
 func (s *Substation) CompleteOperation(now time.Duration) *Feeder {
 	for index := range s.Feeders {
-		if feeder, end := &s.Feeders[index], s.Feeders[index].operationEnd; end <= now {
-			feeder.IsOpen, feeder.operationEnd = !feeder.IsOpen, model.Never
-			feeder.IsOpenedByTrip, feeder.MovedAt = false, end
+		feeder, end := &s.Feeders[index], s.Feeders[index].operationEnd
+		if feeder.IsMoving() && end <= now {
+			feeder.moveBreaker(end)
 			s.startOperation(end, feeder)
 			s.completeRedraw(feeder)
 			return feeder

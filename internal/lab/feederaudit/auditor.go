@@ -1,112 +1,170 @@
-// Package feederaudit compares the output and the fleet's totals with what the simulated equipment has done.
-// It knows no window and no merit order, so it shares no rule with the product.
+// Package feederaudit judges the invariants of feeder shedding by what the simulated equipment has done.
+// It takes the outputs, the windows, the commands and the totals as claims, and shares no code with the product.
 package feederaudit
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/lab/equipment"
+	"github.com/mistral-grid/gridpact/internal/lab/meritorder"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// Sample is the state of all sites at one time.
-type Sample struct {
-	At     time.Duration
-	Policy *model.Policy
-	// HasOutput is set if any controller has a valid output. OutputKilowatts and ActionDelay are then that controller's.
-	HasOutput       bool
-	OutputKilowatts int64
-	ActionDelay     time.Duration
-	// Totals are the newest that any controller reports.
-	Totals model.FeederTotals
-	// Sites has the indexes of the IDs. Feeders has the same order in all samples.
-	Sites   []Site
-	Feeders []Feeder
-}
-
-// Site is the state of a controller and its gateway.
-type Site struct {
-	// IsRunning is set while the controller answers its gateway, and IsPresent while it is live and armed too.
-	IsRunning, IsPresent, IsGatewaySilent bool
-	// DiskLossAt is the last start with a disk that can lack the site's last record of its feeders, or 0.
-	DiskLossAt time.Duration
-}
-
-// Feeder is the equipment, with the priority of the table in force.
-type Feeder struct {
-	equipment.Feeder
-	Command     model.FeederCommand
-	IsInhibited bool
-}
+// coverageTime is the time in which an order must be covered, with the default breaker timeout and action delay.
+const coverageTime = 6 * time.Second
 
 // Auditor checks one sample for each slot. The zero value is ready.
 type Auditor struct {
-	// sample is the newest one, without Sites and Feeders.
-	sample  Sample
-	sites   []siteState
-	feeders []feederState
+	// CountsAbsentSites requires the totals to count the off load of every absent site. See mayLoseAbsentLoad.
+	CountsAbsentSites bool
+
+	// sample is the newest one, without Applied and Sites.
+	sample Sample
+	sites  []siteState
+	// feeders has the indexes of the table in force.
+	feeders []*feederState
+	// applied is the newest applied slot, which the sample at appliedAt has brought.
+	applied   AppliedSlot
+	appliedAt time.Duration
+	// outputSince is when the output last changed, windowSince the same for the window,
+	// and gapAt when the cluster can last have decided a slot that no site has applied.
+	outputSince, windowSince, gapAt time.Duration
+	// uncheckedTotals holds the totals whose slots have not been applied yet.
+	uncheckedTotals []model.FeederTotals
+	// minLoadPercent and maxLoadPercent bound the load factors so far.
+	minLoadPercent, maxLoadPercent int64
+	// The window has moved within cursorPriority since cursorSince.
+	cursorPriority uint8
+	cursorSince    time.Duration
+	// secondAbsenceAt is the last time with several absent sites, and lastDiskLossAt the highest SiteStatus.DiskLossAt.
+	secondAbsenceAt, lastDiskLossAt time.Duration
+
 	// disturbedAt is the last change of the output, the policy, a site's state, an inhibit or a fault of a breaker.
 	disturbedAt time.Duration
-	// idleAt is the last time at which the output had been 0 for a reporting delay, and activeAt the last at which it was not 0.
-	idleAt, activeAt time.Duration
+	// surprisedAt is the last selection of a feeder that does not give its estimated load in time.
+	surprisedAt time.Duration
+	// idleAt is the last time at which the output had been 0 for a reporting delay.
+	idleAt time.Duration
 	// openingAt is the last new command to open, and closingAt the last closing of a breaker.
 	openingAt, closingAt time.Duration
 	// Each of these is the last time at which its condition did not hold.
 	noShortfallAt, noSurplusAt, noInversionAt, noWaitingAt time.Duration
-	checkedTotalsSlot                                      model.Slot
+}
+
+// rules lists the checks, the most serious first. Each describes a problem, or returns "".
+var rules = []func(*Auditor) string{
+	(*Auditor).checkInhibits, (*Auditor).checkOpenings, (*Auditor).checkCountedLoad, (*Auditor).checkClosings,
+	(*Auditor).checkCoverage, (*Auditor).checkRestoration, (*Auditor).checkTurns,
+	(*Auditor).checkLockouts, (*Auditor).checkPendingLoad, (*Auditor).checkReplacedLoad, (*Auditor).checkHiddenLoad,
+	(*Auditor).checkSurplus, (*Auditor).checkPriorities, (*Auditor).checkRotation, (*Auditor).checkHunting,
 }
 
 // CheckSample describes the first problem that sample shows, or returns "".
 func (a *Auditor) CheckSample(sample *Sample) string {
 	a.recordSample(sample)
-	return cmp.Or(a.checkTotals(), a.checkCoverage(), a.checkSurplus(), a.checkPriorities(), a.checkRotation(), a.checkHunting())
+	for _, checkRule := range rules {
+		problem := checkRule(a)
+		if problem != "" {
+			return problem
+		}
+	}
+	return ""
 }
 
 func (a *Auditor) recordSample(sample *Sample) {
-	if a.sites == nil {
-		a.sites, a.feeders = make([]siteState, len(sample.Sites)), make([]feederState, len(sample.Feeders))
-	}
 	previous, now := a.sample, sample.At
-	if a.sample = *sample; !sample.HasOutput {
-		a.sample.OutputKilowatts, a.sample.ActionDelay = previous.OutputKilowatts, previous.ActionDelay
+	if a.sites == nil {
+		a.sites, a.minLoadPercent, a.maxLoadPercent = make([]siteState, len(sample.Sites)), 100, 100
 	}
-	a.sample.Sites, a.sample.Feeders = nil, nil
-	if !sample.HasOutput || sample.OutputKilowatts != previous.OutputKilowatts || sample.Policy != previous.Policy && !hasSameSettings(sample.Policy, previous.Policy) {
-		a.disturbedAt = now
+	a.sample = *sample
+	a.sample.Applied, a.sample.Sites = nil, nil
+	if !sample.HasOutput {
+		a.sample.ActionDelay, a.disturbedAt, a.gapAt = previous.ActionDelay, now, now
 	}
-	if sample.HasOutput && sample.OutputKilowatts > 0 || !sample.HasOutput && previous.OutputKilowatts > 0 {
-		a.activeAt = now
-	} else if sample.HasOutput && now > a.activeAt+a.getReportingDelay() {
+	if sample.Policy != previous.Policy {
+		a.adoptPolicy(previous.Policy)
+	}
+	a.recordTotals(previous.Totals.Slot)
+	for _, applied := range sample.Applied {
+		a.recordAppliedSlot(applied)
+	}
+	if a.applied.OutputKilowatts == 0 && sample.HasOutput && now > a.outputSince+a.getReportingDelay() {
 		a.idleAt = now
 	}
-	for id, site := range sample.Sites {
-		state := &a.sites[id]
-		if site != state.Site {
-			a.disturbedAt = now
+	a.recordSites(sample.Sites)
+	row := 0
+	for id := range sample.Sites {
+		for index := range sample.Sites[id].Feeders {
+			a.recordFeeder(a.feeders[row], &sample.Sites[id].Feeders[index])
+			row++
 		}
-		state.recordSite(now, site)
 	}
-	for index := range sample.Feeders {
-		a.recordFeeder(&a.feeders[index], &sample.Feeders[index])
+}
+
+// adoptPolicy takes the previous policy, which can be nil. A point that remains keeps its state.
+func (a *Auditor) adoptPolicy(previous *model.Policy) {
+	policy := a.sample.Policy
+	hasSameTable := previous != nil && slices.Equal(policy.Feeders, previous.Feeders)
+	if !hasSameTable || hasRestorationPolicy(policy) != hasRestorationPolicy(previous) ||
+		policy.RotationPeriod != previous.RotationPeriod || policy.BreakerTimeout != previous.BreakerTimeout {
+		a.disturbedAt = a.sample.At
 	}
+	if hasSameTable {
+		return
+	}
+	earlier := a.feeders
+	a.feeders = nil
+	for row, position := range meritorder.ComputePositions(policy.Feeders) {
+		feeder := policy.Feeders[row]
+		state := &feederState{site: &a.sites[feeder.Site]}
+		index, isKept := slices.BinarySearchFunc(earlier, feeder, func(f *feederState, target model.Feeder) int {
+			return model.CompareFeeders(f.Feeder.Feeder.Feeder, target)
+		})
+		if isKept {
+			state = earlier[index]
+		}
+		state.position = position
+		a.feeders = append(a.feeders, state)
+	}
+}
+
+func (a *Auditor) recordAppliedSlot(applied AppliedSlot) {
+	previous, now := a.applied, a.sample.At
+	a.applied, a.appliedAt = applied, now
+	if applied.OutputKilowatts != previous.OutputKilowatts {
+		a.outputSince, a.disturbedAt = now, now
+	}
+	if applied.Window != previous.Window {
+		a.windowSince = now
+	}
+	// Steady slots are applied only in strides.
+	if applied.Slot > previous.Slot+model.MaxStrideSlots {
+		a.gapAt = now
+	}
+	for _, f := range a.feeders {
+		a.recordSelection(f, previous.OutputKilowatts)
+	}
+	a.recordCursor()
 }
 
 func hasRestorationPolicy(policy *model.Policy) bool {
 	return policy.MinHold != 0 || policy.RestoreStepKilowatts != 0 || policy.RestoresOnlyOnRelease
 }
 
-// hasSameSettings takes a previous policy that can be nil. recordFeeder compares the priorities.
-func hasSameSettings(policy, previous *model.Policy) bool {
-	return previous != nil && hasRestorationPolicy(policy) == hasRestorationPolicy(previous) && policy.RotationPeriod == previous.RotationPeriod
-}
+func (a *Auditor) getBreakerTimeout() time.Duration { return a.sample.Policy.GetBreakerTimeout() }
 
-// getReportingDelay bounds the time from a change at a present site until the totals have it.
+// getReportingDelay bounds the time from a report to a present site until the totals have it.
 func (a *Auditor) getReportingDelay() time.Duration { return time.Second + 2*a.sample.ActionDelay }
 
-// getReactionTime bounds the time from a disturbance until the cluster has commanded a correction.
+// getCommandDelay bounds the time by which a command follows its selection.
+// That includes an earlier operation, whose timeout restarts when its command is read.
+func (a *Auditor) getCommandDelay() time.Duration {
+	return 2*a.getBreakerTimeout() + a.getReportingDelay()
+}
+
+// getReactionTime is coverageTime, with the breaker timeout and the action delay in force.
 func (a *Auditor) getReactionTime() time.Duration {
-	return 6*time.Second + 2*a.sample.Policy.GetBreakerTimeout() + 2*a.getReportingDelay()
+	return coverageTime + 3*max(a.getBreakerTimeout()-time.Second, 0) + 4*max(a.sample.ActionDelay-model.SlotDuration, 0)
 }
 
 // measureDuration returns for how long a condition has held, since the last disturbance and progressAt.

@@ -14,8 +14,8 @@ const (
 
 // findLastOpened returns a feeder with the last priority among those that a present site holds open, or nil.
 func (a *Auditor) findLastOpened() (last *feederState) {
-	for index := range a.feeders {
-		if f := &a.feeders[index]; f.IsOpen && f.isCommandedOpen() && f.isOperable(a.sample.At) && (last == nil || f.Priority > last.Priority) {
+	for _, f := range a.feeders {
+		if f.IsOpen && f.isCommandedOpen() && a.isOperable(f) && (last == nil || f.Priority > last.Priority) {
 			last = f
 		}
 	}
@@ -24,8 +24,8 @@ func (a *Auditor) findLastOpened() (last *feederState) {
 
 // findWaiting returns a feeder with the first priority among the spare ones that nothing can have skipped, or nil.
 func (a *Auditor) findWaiting() (first *feederState) {
-	for index := range a.feeders {
-		if f := &a.feeders[index]; a.isSpare(f) && a.isUnskipped(f) && (first == nil || f.Priority < first.Priority) {
+	for _, f := range a.feeders {
+		if a.isSpare(f) && a.isUnskipped(f) && (first == nil || f.Priority < first.Priority) {
 			first = f
 		}
 	}
@@ -37,8 +37,8 @@ func (a *Auditor) checkPriorities() string {
 	opened, waiting := a.findLastOpened(), a.findWaiting()
 	isInverted := opened != nil && waiting != nil && waiting.Priority < opened.Priority
 	if duration := a.measureDuration(isInverted, &a.noInversionAt, 0); duration > a.getReactionTime() {
-		return fmt.Sprintf("a feeder of priority %d has been open for %v while one of priority %d is spare; they are point %d of site %d and point %d of site %d",
-			opened.Priority, duration, waiting.Priority, opened.Point, opened.Site, waiting.Point, waiting.Site)
+		return fmt.Sprintf("a feeder of priority %d has been open for %v while one of priority %d is spare; they are %v and %v",
+			opened.Priority, duration, waiting.Priority, opened, waiting)
 	}
 	return ""
 }
@@ -46,9 +46,9 @@ func (a *Auditor) checkPriorities() string {
 // checkRotation requires operations while a feeder of the priority that is partly shed waits for its turn.
 func (a *Auditor) checkRotation() string {
 	period, opened, waiting := a.sample.Policy.RotationPeriod, a.findLastOpened(), a.findWaiting()
-	isDue := period > 0 && opened != nil && waiting != nil && waiting.Priority == opened.Priority && !a.mayBeAtLimit(max(a.sample.OutputKilowatts, a.sample.Totals.ShedKilowatts))
+	isDue := period > 0 && opened != nil && waiting != nil && waiting.Priority == opened.Priority && !a.mayBeAtLimit(max(a.applied.OutputKilowatts, a.sample.Totals.ShedKilowatts))
 	if duration := a.measureDuration(isDue, &a.noWaitingAt, max(a.openingAt, a.closingAt)); duration > rotationTimeoutPeriods*period+a.getReactionTime() {
-		return fmt.Sprintf("the rotation has moved no breaker for %v, with a period of %v; point %d of site %d waits", duration, period, waiting.Point, waiting.Site)
+		return fmt.Sprintf("the rotation has moved no breaker for %v, with a period of %v; %v waits", duration, period, waiting)
 	}
 	return ""
 }
@@ -59,10 +59,10 @@ func (a *Auditor) checkHunting() string {
 	if a.sample.Policy.RotationPeriod > 0 {
 		maxCount += int(duration / minRotationStep)
 	}
-	for index := range a.feeders {
-		if f := &a.feeders[index]; f.openingCount > maxCount && f.countedSince == a.disturbedAt {
-			return fmt.Sprintf("a breaker has been told to open %d times in %v without a disturbance, expected at most %d; it is point %d of site %d",
-				f.openingCount, duration, maxCount, f.Point, f.Site)
+	for _, f := range a.feeders {
+		if f.openingCount > maxCount && f.countedSince == a.disturbedAt {
+			return fmt.Sprintf("a breaker has been told to open %d times in %v without a disturbance, expected at most %d; it is %v",
+				f.openingCount, duration, maxCount, f)
 		}
 	}
 	return ""

@@ -1,162 +1,206 @@
 package feederaudit
 
 import (
+	"fmt"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/lab/equipment"
+	"github.com/mistral-grid/gridpact/internal/lab/meritorder"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-const (
-	// A feeder without a known load counts with minLoadPercent to maxLoadPercent of its nominal one. No load counts with more.
-	minLoadPercent, maxLoadPercent = 40, 150
-	// meterErrorPercent bounds the error of a meter, with its rounding.
-	meterErrorPercent = 3
-	// A load up to offsetPercent of the nominal one can pass for none.
-	offsetPercent = 3
-	// meterLagTime is the time after a closing for which such a load can count as unknown: 3 s, and then until the cyclic reading.
-	meterLagTime = 3*time.Second + equipment.ReadingInterval
-)
+// A field whose name ends in At is the last time at which its condition held, or 0.
 
 type siteState struct {
-	Site
-	// silentAt is the last time at which the site was absent or its gateway silent.
-	silentAt time.Duration
-	// staleAt is the last time at which the controller ran, and could lack a reading.
-	staleAt time.Duration
+	SiteStatus
+	absentAt, outageAt time.Duration
+	// leftAt is the start of the last absence that followed a reporting delay of presence.
+	leftAt time.Duration
+	// inhibitsRepairedAt is the last end of LacksInhibits.
+	inhibitsRepairedAt time.Duration
+	// deselectedAt is when one of the site's feeders has left the window.
+	deselectedAt time.Duration
 }
 
-func (s *siteState) recordSite(now time.Duration, site Site) {
-	if site.IsGatewaySilent || site.IsRunning && !s.IsRunning {
-		s.staleAt = now
+func (a *Auditor) recordSites(sites []Site) {
+	absentCount := 0
+	for id := range sites {
+		site := &a.sites[id]
+		a.recordSite(site, sites[id].SiteStatus)
+		a.lastDiskLossAt = max(a.lastDiskLossAt, site.DiskLossAt)
+		if !a.isSettled(site, a.sample.At) {
+			absentCount++
+		}
 	}
-	if s.Site = site; site.IsGatewaySilent || !site.IsPresent {
-		s.silentAt = now
+	if absentCount > 1 {
+		a.secondAbsenceAt = a.sample.At
 	}
+}
+
+func (a *Auditor) recordSite(site *siteState, status SiteStatus) {
+	now := a.sample.At
+	if status != site.SiteStatus {
+		a.disturbedAt = now
+	}
+	isAbsent := !status.IsPresent || status.StartedAt != site.StartedAt
+	if isAbsent && a.isSettled(site, now) {
+		site.leftAt = now
+	}
+	if isAbsent {
+		site.absentAt = now
+	}
+	if status.HasGatewayOutage {
+		site.outageAt = now
+	}
+	if site.LacksInhibits && !status.LacksInhibits && status.StartedAt == site.StartedAt {
+		site.inhibitsRepairedAt = now
+	}
+	site.SiteStatus = status
+}
+
+// isSettled reports whether site has been present from a reporting delay before since.
+func (a *Auditor) isSettled(site *siteState, since time.Duration) bool {
+	return site.absentAt+a.getReportingDelay() < since
 }
 
 type feederState struct {
 	Feeder
-	site *siteState
-	// minKilowatts and maxKilowatts bound the load with which a truthful report counts the feeder.
-	minKilowatts, maxKilowatts int64
-	// restlessAt is the last time at which the load changed, or the controller could have kept an earlier one.
-	restlessAt time.Duration
-	// offAt is the last time at which a report could count the feeder as off. openCommandAt is the last with that command.
-	offAt, openCommandAt time.Duration
-	// newOpenCommandAt is the last time at which the closed breaker got that command.
-	newOpenCommandAt time.Duration
-	// isClosingUnreported is set from a closing that no command has caused, at a silent site or gateway, until it has been reported.
-	isClosingUnreported bool
-	// isOpeningUnreported is the same for an opening.
-	isOpeningUnreported bool
-	// isOpeningLate is set if the breaker has exceeded the breaker timeout, and opened after its command ended. That looks like a trip.
-	isOpeningLate bool
-	// isTripReported is set once the controller knows that protection has opened a breaker that it had not selected.
-	isTripReported bool
-	// closedLocallyAt is the last closing without the command to close, or the last inhibit that prevented an opening.
-	closedLocallyAt time.Duration
-	// unusableAt is the last time at which the feeder could have been skipped.
+	// previous is that of the preceding sample.
+	previous Feeder
+	site     *siteState
+	position meritorder.Position
+	selection
+	loadBounds
+	counting
+	turns
+
+	// openCommandAt is for the controller's command, and openReadAt for the gateway's.
+	openCommandAt, openReadAt time.Duration
+	// firstReadAt is when the gateway has first got the present command, to within a slot.
+	firstReadAt time.Duration
+	// closeCommandSince is the start of the last command to close.
+	closeCommandSince time.Duration
+	// slowAt is for equipment that can exceed the breaker timeout.
+	slowAt time.Duration
+	// inoperableAt is for a breaker that the cluster may not command, or that gets or follows no command.
+	inoperableAt time.Duration
+	// unusableAt is for a feeder that its site may skip.
 	unusableAt time.Duration
+	// overruledAt is when a crew has closed the breaker, or an inhibit has prevented its opening.
+	overruledAt time.Duration
 	// openingCount counts the commands to open since countedSince.
 	openingCount int
 	countedSince time.Duration
 }
 
-func (f *feederState) scaleNominal(percent int64) int64 {
-	return int64(f.NominalKilowatts) * percent / 100
+// selection follows a feeder's part in the applied windows.
+type selection struct {
+	isSelected bool
+	// The feeder has last entered the window with entrySlot, at enteredAt.
+	entrySlot             model.Slot
+	enteredAt, selectedAt time.Duration
+	// minOutputKilowatts is the lowest output from the last slot that has selected the feeder on.
+	minOutputKilowatts int64
 }
 
-func (f *feederState) isCommandedOpen() bool { return f.Command == model.FeederCommandOpen }
+func (f *feederState) String() string { return fmt.Sprintf("point %d of site %d", f.Point, f.Site) }
+
+func (f *Feeder) isCommandedOpen() bool { return f.Command == model.FeederCommandOpen }
+
+func (f *feederState) hasMoved() bool { return f.MovedAt != f.previous.MovedAt }
+
+func (a *Auditor) recordSelection(f *feederState, previousOutputKilowatts int64) {
+	now, wasSelected := a.sample.At, f.isSelected
+	f.isSelected = f.position.IsInWindow(a.applied.Window)
+	switch {
+	case f.isSelected && !wasSelected:
+		f.entrySlot, f.enteredAt = a.applied.Slot, now
+	case wasSelected && !f.isSelected:
+		f.site.deselectedAt, f.minOutputKilowatts = now, previousOutputKilowatts
+		f.heldSince = 0
+	}
+	if f.isSelected || wasSelected {
+		f.selectedAt = now
+	}
+	f.minOutputKilowatts = min(f.minOutputKilowatts, a.applied.OutputKilowatts)
+}
 
 func (a *Auditor) recordFeeder(f *feederState, next *Feeder) {
-	previous, now := f.Feeder, a.sample.At
-	f.Feeder, f.site = *next, &a.sites[next.Site]
-	if next.IsInhibited != previous.IsInhibited || next.Faults != previous.Faults || next.Priority != previous.Priority {
+	now := a.sample.At
+	f.previous, f.Feeder = f.Feeder, *next
+	if f.MayBeInhibited != f.previous.MayBeInhibited || f.Faults != f.previous.Faults || f.hasMoved() && f.IsClosedByCrew {
 		a.disturbedAt = now
 	}
+	if f.isSelected {
+		f.selectedAt = now
+	}
+	a.recordCommand(f)
+	if f.ResponseTime > a.getBreakerTimeout() {
+		f.slowAt = now
+	}
+	if f.hasMoved() && !f.IsOpen {
+		a.closingAt = now
+	}
+	if f.hasMoved() && f.IsClosedByCrew || f.MayBeInhibited && f.previous.isCommandedOpen() && !f.IsOpen {
+		f.overruledAt = now
+	}
+	a.recordCounting(f)
+	a.recordLoad(f)
+	a.recordUsability(f)
+	a.recordTurn(f)
+}
+
+func (a *Auditor) recordCommand(f *feederState) {
+	now := a.sample.At
 	if f.countedSince != a.disturbedAt {
 		f.openingCount, f.countedSince = 0, a.disturbedAt
 	}
-	if f.isCommandedOpen() {
-		if f.openCommandAt = now; previous.Command != model.FeederCommandOpen {
-			if a.openingAt = now; !previous.IsOpen {
-				f.newOpenCommandAt = now
-			}
+	switch f.Command {
+	case model.FeederCommandOpen:
+		f.openCommandAt = now
+		if f.CommandAt != f.previous.CommandAt {
+			a.openingAt = now
 			f.openingCount++
 		}
+	case model.FeederCommandClose:
+		f.closeCommandSince = f.CommandAt
+	case model.FeederCommandNone:
 	}
-	a.recordPosition(f, &previous)
-	a.recordLoad(f, &previous)
-	isLeftOpen := f.IsOpen && (a.sample.OutputKilowatts == 0 || f.isOpeningLate)
-	if !f.isOperable(now) || !f.hasLoad() || f.HasFailed || f.IsOpenedByTrip || isLeftOpen {
+	if f.firstReadAt < f.CommandAt || f.site.outageAt+model.SlotDuration >= f.firstReadAt {
+		f.firstReadAt = f.CommandedAt
+	}
+	if f.ReadCommand == model.FeederCommandOpen {
+		f.openReadAt = now
+	}
+}
+
+func (a *Auditor) recordUsability(f *feederState) {
+	now := a.sample.At
+	if !f.site.IsPresent || f.site.HasGatewayOutage || f.MayBeInhibited || f.IsTripped || f.IsStuck {
+		f.inoperableAt = now
+	}
+	isLeftOpen := f.IsOpen && a.applied.OutputKilowatts == 0
+	if f.inoperableAt == now || f.Priority == model.PriorityExempt || !f.hasLoad() || f.HasFailed ||
+		f.IsOpenedByTrip || isLeftOpen || !f.IsObservable() {
 		f.unusableAt = now
 	}
-}
-
-func (a *Auditor) recordPosition(f *feederState, previous *Feeder) {
-	now, delay := a.sample.At, a.getReportingDelay()
-	hasMoved, isSilent := f.MovedAt != previous.MovedAt, f.site.silentAt+delay >= now
-	if hasMoved && !f.IsOpen {
-		if a.closingAt, f.offAt = now, now; f.Command != model.FeederCommandClose && (f.IsInhibited || f.Command == model.FeederCommandOpen) {
-			f.closedLocallyAt = now
-		}
-	}
-	if hasMoved {
-		f.isOpeningLate = f.IsOpen && !f.isCommandedOpen() && a.exceedsBreakerTimeout(f)
-	}
-	if f.IsInhibited && previous.Command == model.FeederCommandOpen && !f.IsOpen {
-		f.closedLocallyAt = now
-	}
-	isRecent := now <= f.MovedAt+delay
-	f.isClosingUnreported = !f.IsOpen && isSilent && (f.isClosingUnreported || isRecent && f.closedLocallyAt >= f.MovedAt)
-	f.isOpeningUnreported = f.IsOpen && isSilent && (f.isOpeningUnreported || isRecent)
-	wasSelected := f.openCommandAt+delay+a.sample.Policy.GetBreakerTimeout() >= f.MovedAt
-	f.isTripReported = f.IsOpenedByTrip && !f.site.IsGatewaySilent && (f.isTripReported && !hasMoved || !isSilent && !isRecent && !wasSelected)
-	if f.IsOpen && !f.isTripReported || f.isClosingUnreported {
-		f.offAt = now
+	isLight := 2*int64(f.LoadKilowatts) < f.scaleNominal(int64(a.sample.Totals.LoadPercent))
+	isNew := f.enteredAt == now || f.isCommandedOpen() && f.CommandAt != f.previous.CommandAt
+	if isNew && (isLight || max(f.unusableAt, f.slowAt)+a.getCommandDelay() >= now) {
+		a.surprisedAt = now
 	}
 }
 
-// exceedsBreakerTimeout takes an open feeder. Its command can be up to a slot older than the sample that first had it.
-func (a *Auditor) exceedsBreakerTimeout(f *feederState) bool {
-	return f.MovedAt > f.newOpenCommandAt-model.SlotDuration+a.sample.Policy.GetBreakerTimeout()
+// isOperable reports whether the cluster may open and close the breaker, and whether that follows.
+func (a *Auditor) isOperable(f *feederState) bool {
+	return f.inoperableAt != a.sample.At && f.Priority != model.PriorityExempt
 }
-
-// recordLoad widens the bounds at each change of the load. It narrows them once the controller must have the reading.
-func (a *Auditor) recordLoad(f *feederState, previous *Feeder) {
-	now, load := a.sample.At, max(int64(f.LoadKilowatts), 0)
-	low := min(load*(100-meterErrorPercent)/100, f.scaleNominal(maxLoadPercent))
-	high := load*(100+meterErrorPercent)/100 + 1
-	// A site without a reading estimates the load, and so does one that has lost its disk, for its open feeders.
-	isLoadLost := f.IsOpen && f.site.DiskLossAt > f.newOpenCommandAt
-	mayPassForLag := !f.IsOpen && now < f.MovedAt+meterLagTime && max(load, -int64(f.LoadKilowatts)) <= f.scaleNominal(offsetPercent)
-	lacksReading := f.site.silentAt == now && (f.offAt != now || f.IsOpenedByTrip) || isLoadLost || mayPassForLag
-	if !f.IsMetered || lacksReading {
-		low, high = min(low, f.scaleNominal(minLoadPercent)), max(high, f.scaleNominal(maxLoadPercent))
-	}
-	if f.LoadKilowatts != previous.LoadKilowatts || f.offAt == now || f.isCommandedOpen() || lacksReading {
-		f.restlessAt = now
-	}
-	if previous.NominalKilowatts == 0 || now > f.restlessAt+2*a.getReportingDelay() {
-		f.minKilowatts, f.maxKilowatts = low, high
-	}
-	f.minKilowatts, f.maxKilowatts = min(f.minKilowatts, low), max(f.maxKilowatts, high)
-}
-
-// isOperable reports whether the cluster may command the breaker, and whether that gets the command.
-func (f *feederState) isOperable(now time.Duration) bool {
-	return f.site.silentAt != now && !f.IsInhibited && !f.IsTripped && !f.IsStuck && f.Priority != model.PriorityExempt
-}
-
-func (f *feederState) hasLoad() bool { return int64(f.LoadKilowatts) > f.scaleNominal(offsetPercent) }
 
 // isSpare reports whether a command to open f would shed more load. A breaker that a crew has closed stays so for the event.
 func (a *Auditor) isSpare(f *feederState) bool {
-	return f.unusableAt != a.sample.At && !f.IsOpen && !f.isCommandedOpen() && f.closedLocallyAt <= a.idleAt
+	return f.unusableAt != a.sample.At && !f.IsOpen && !f.isCommandedOpen() && f.overruledAt <= a.idleAt
 }
 
-// isUnskipped reports whether f has been usable throughout the event.
+// isUnskipped reports whether f has been usable, and within the breaker timeout, throughout the event.
 func (a *Auditor) isUnskipped(f *feederState) bool {
-	return f.unusableAt+2*model.SlotDuration < a.idleAt
+	return max(f.unusableAt, f.slowAt)+2*model.SlotDuration < a.idleAt
 }

@@ -36,7 +36,8 @@ type Change struct {
 	// Policy replaces all keys of the policy.
 	Policy *Policy `yaml:"policy,omitempty"`
 	// ShufflesPriorities permutes the priorities of the feeders, which changes the merit order but no equipment.
-	ShufflesPriorities bool `yaml:"shuffle_priorities,omitempty"`
+	ShufflesPriorities bool          `yaml:"shuffle_priorities,omitempty"`
+	Feeders            *FeederChange `yaml:"feeders,flow,omitempty"`
 }
 
 // ProposalCap is the highest proposal that each target may make.
@@ -76,6 +77,8 @@ func (c *Change) validate(scenario *Scenario) error {
 	switch {
 	case c.IsRival && (c.AddedCount != 0 || c.Removed != nil):
 		return errors.New("rival=true allows neither add nor remove, because the competing change could not undo them")
+	case c.Feeders != nil && (c.IsRival || scenario.Feeders == nil):
+		return errors.New("feeders requires the scenario's key feeders, and excludes rival=true")
 	case c.StartSlot != nil && c.AddedCount == 0:
 		return fmt.Errorf("start_slot=%d applies only with add", *c.StartSlot)
 	}
@@ -88,6 +91,7 @@ func (c *Change) validate(scenario *Scenario) error {
 		checkOptionalRange("max_setpoint_kw", c.MaxSetpointKilowatts, 1, model.DefaultMaxSetpointKilowatts),
 		addPrefix("remove: ", c.Removed.validateFixed(scenario)),
 		addPrefix("replace_acceptors: ", c.ReplacedAcceptors.validateFixed(scenario)),
+		addPrefix("feeders.", cmp.Or(c.Feeders, &FeederChange{}).validate()),
 		addPrefix("policy.", cmp.Or(c.Policy, &Policy{}).validate()),
 	)
 	for index, limit := range c.ProposalCaps {

@@ -109,6 +109,8 @@ type fileEditor struct {
 	random *rand.Rand
 	// unstarted lists the added controllers that have not run by the time of the change.
 	unstarted []model.NodeID
+	// usedFeeders has the site and the point of each row of all earlier tables.
+	usedFeeders model.FeederTable
 }
 
 func (e *fileEditor) applyChange(base *model.Cluster, change *Change) error {

@@ -50,8 +50,14 @@ const (
 	// ActionTrip and ActionStuckBreaker give one breaker of each target, or all, the equipment.Faults of that name.
 	ActionTrip         Action = "trip"
 	ActionStuckBreaker Action = "stuck_breaker"
-	// ActionSilentGateway keeps each target's equipment from reading commands and from reporting.
+	// ActionSilentGateway keeps each target's equipment from getting commands (in), from reporting (out), or both.
 	ActionSilentGateway Action = "silent_gateway"
+	// ActionLocalClose makes a crew close one open breaker of each target, or all, without an inhibit.
+	ActionLocalClose Action = "local_close"
+	// ActionBackup copies each target's disk. Its next restart with disk: old uses that copy.
+	ActionBackup Action = "backup"
+	// ActionResume is the operator's command "resume".
+	ActionResume Action = "resume"
 )
 
 // Actions that send an operator's command to each target, in both real runs and the simulator.
@@ -66,7 +72,7 @@ const (
 
 var commandKinds = map[Action]model.CommandKind{
 	ActionRelease: model.CommandRelease, ActionOrder: model.CommandOrder, ActionBlock: model.CommandBlock, ActionUnblock: model.CommandUnblock,
-	ActionReleaseAbsent: model.CommandReleaseAbsent,
+	ActionReleaseAbsent: model.CommandReleaseAbsent, ActionResume: model.CommandResume,
 }
 
 // Disk is the disk with which a killed controller restarts. The zero value means DiskKeep.
@@ -113,8 +119,11 @@ func (a Action) IsCommand() bool { return commandKinds[a] != 0 }
 
 // RequiresFeeders reports whether the action concerns the feeders of its targets.
 func (a Action) RequiresFeeders() bool {
-	return a == ActionInhibit || a == ActionTrip || a == ActionStuckBreaker || a == ActionSilentGateway
+	return slices.Contains([]Action{ActionInhibit, ActionTrip, ActionStuckBreaker, ActionSilentGateway, ActionLocalClose}, a)
 }
+
+// CoversPoint reports whether a fault of the equipment hits the feeder at point.
+func (f *Fault) CoversPoint(point uint8) bool { return f.Point == nil || *f.Point == int(point) }
 
 // GetCommand returns the command of a fault whose action IsCommand, without its source and slot.
 func (f *Fault) GetCommand() model.Command {
@@ -143,7 +152,10 @@ var actionRules = map[Action]struct {
 	ActionInhibit:          {[]string{"target"}, []string{"point", "close_breakers"}, true},
 	ActionTrip:             {[]string{"target"}, []string{"point"}, true},
 	ActionStuckBreaker:     {[]string{"target"}, []string{"point"}, true},
-	ActionSilentGateway:    {[]string{"target"}, nil, true},
+	ActionSilentGateway:    {[]string{"target"}, []string{"direction"}, true},
+	ActionLocalClose:       {[]string{"target"}, []string{"point"}, true},
+	ActionBackup:           {[]string{"target"}, nil, true},
+	ActionResume:           {[]string{"target"}, nil, true},
 	ActionPause:            {[]string{"target"}, nil, false},
 	ActionIsolate:          {[]string{"target"}, []string{"direction"}, false},
 	ActionPartition:        {[]string{"target"}, []string{"direction"}, false},
@@ -186,7 +198,7 @@ func (f *Fault) validate(scenario *Scenario) error {
 		return fmt.Errorf("disk=%q, expected keep, empty or old", f.Disk)
 	case !slices.Contains([]linkmodel.Direction{"", linkmodel.DirectionBoth, linkmodel.DirectionIn, linkmodel.DirectionOut}, f.Direction):
 		return fmt.Errorf("direction=%q, expected both, in or out", f.Direction)
-	case f.Action.IsCommand() && f.DurationMs != nil:
+	case (f.Action.IsCommand() || f.Action == ActionLocalClose || f.Action == ActionBackup) && f.DurationMs != nil:
 		return fmt.Errorf("duration_ms does not apply to action=%s", f.Action)
 	case f.Action.RequiresFeeders() && scenario.Feeders == nil:
 		return fmt.Errorf("action=%s requires the key feeders", f.Action)

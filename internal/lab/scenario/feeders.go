@@ -3,6 +3,7 @@ package scenario
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/config"
@@ -24,6 +25,8 @@ type Feeders struct {
 	// These are the settings of model.Policy.
 	RotationPeriodMs float64 `yaml:"rotation_period_ms,omitempty"`
 	BreakerTimeoutMs float64 `yaml:"breaker_timeout_ms,omitempty"`
+	// CountsAbsentSites is feederaudit.Auditor.CountsAbsentSites.
+	CountsAbsentSites bool `yaml:"require_absent_load,omitempty"`
 
 	equipment.Parameters `yaml:",inline"`
 
@@ -48,6 +51,9 @@ func (f *Feeders) validate(scenario *Scenario) error {
 	if f.Path != "" && (f.Sites != nil || cmp.Or(f.MaxPerSite, f.MinKilowatts, f.MaxKilowatts) != 0) {
 		return errors.New("path excludes sites, max_per_site, min_kw and max_kw, which describe a generated table")
 	}
+	if f.Gateway != "" && !slices.Contains(equipment.ListGatewayKinds(), f.Gateway) {
+		return fmt.Errorf("gateway=%q, expected one of %v", f.Gateway, equipment.ListGatewayKinds())
+	}
 	shape := f.getTableShape()
 	return cmp.Or(
 		addPrefix("sites: ", f.Sites.validateFixed(scenario)),
@@ -63,6 +69,15 @@ func (f *Feeders) validate(scenario *Scenario) error {
 		checkRange("rotation_period_ms", f.RotationPeriodMs, 0, maxFaultMilliseconds),
 		checkRange("breaker_timeout_ms", f.BreakerTimeoutMs, 0, maxFaultMilliseconds),
 		checkRange("breaker_ms", f.BreakerMs, 0, 60_000),
+		checkRange("slow_percent", f.SlowPercent, 0, 100),
+		checkRange("meter_lag_ms", f.MeterLagMs, 0, 60_000),
+		checkRange("meter_offset_percent", f.MeterOffsetPercent, 0, 100),
+		checkRange("false_open_percent", f.FalseOpenPercent, 0, 100),
+		checkRange("false_closed_percent", f.FalseClosedPercent, 0, 100),
+		checkRange("missing_position_percent", f.MissingPositionPercent, 0, 100),
+		checkRange("intermediate_position_percent", f.IntermediatePositionPercent, 0, 100),
+		checkRange("poll_ms", f.PollMs, 0, 60_000),
+		checkRange("report_delay_ms", f.ReportDelayMs, 0, 60_000),
 	)
 }
 
@@ -105,16 +120,4 @@ func (s *Scenario) getFeederTable(cluster model.Cluster) model.FeederTable {
 func (s *Scenario) NewSubstation(table model.FeederTable, id model.NodeID) *equipment.Substation {
 	parameters := cmp.Or(s.Feeders, &Feeders{}).Parameters
 	return equipment.NewSubstation(table, id, parameters, s.NewRandom(streamEquipment, int(id)))
-}
-
-// editFeeders keeps the settings of base, and the feeders of the remaining members.
-func (e *fileEditor) editFeeders(base *model.Cluster, change *Change) {
-	isRemoved := func(feeder model.Feeder) bool { return !e.cluster.IsMember(feeder.Site) }
-	policy, table := &e.cluster.Policy, slices.DeleteFunc(slices.Clone(base.Policy.Feeders), isRemoved)
-	policy.RotationPeriod, policy.BreakerTimeout = base.Policy.RotationPeriod, base.Policy.BreakerTimeout
-	if policy.Feeders = table; change.ShufflesPriorities {
-		e.random.Shuffle(len(table), func(a, b int) {
-			table[a].Priority, table[b].Priority = table[b].Priority, table[a].Priority
-		})
-	}
 }

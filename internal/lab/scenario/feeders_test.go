@@ -50,15 +50,17 @@ func TestChangesKeepTheFeedersOfTheMembers(t *testing.T) {
 changes:
   - {at_slot: 1, add: 2, policy: {min_hold_s: 1}}
   - {at_slot: 2, shuffle_priorities: true}
-  - {at_slot: 3, remove: {ids: [4]}}`).ListClusterFiles()
+  - {at_slot: 3, remove: {ids: [4]}}
+  - {at_slot: 4, shuffle_priorities: true}`).ListClusterFiles()
 	testutil.RequireEqual(t, "table after a policy change", files[1].Policy.Feeders, files[0].Policy.Feeders)
 	testutil.RequireEqual(t, "rotation period", files[1].Policy.RotationPeriod, time.Minute)
 	if slices.Equal(files[2].Policy.Feeders, files[1].Policy.Feeders) {
 		t.Error("shuffle_priorities left the table unchanged")
 	}
+	testutil.RequireEqual(t, "table after the removal", files[3].Policy.Feeders, files[2].Policy.Feeders)
 	var sites []model.NodeID
-	for _, feeder := range files[3].Policy.Feeders {
+	for _, feeder := range files[4].Policy.Feeders {
 		sites = append(sites, feeder.Site)
 	}
-	testutil.RequireEqual(t, "sites after the removal", slices.Compact(sites), []model.NodeID{3, 9})
+	testutil.RequireEqual(t, "sites in the next table", slices.Compact(sites), []model.NodeID{3, 9})
 }

@@ -35,6 +35,8 @@ type controller struct {
 	// processor is nil if CPU time is free. isRunnable is true while the controller is in its run queue.
 	processor  *processor
 	isRunnable bool
+	// resumedSlot is the last slot in which the controller has accepted "resume", or 0.
+	resumedSlot model.Slot
 	// isStartPending is true while a queued eventLaunch is to start the process.
 	isStartPending bool
 	id             model.NodeID
@@ -67,9 +69,10 @@ type process struct {
 	shutdown *shutdown
 	// isInEvent is set while a site with feeders has applied an output above 0.
 	isInEvent bool
-	// commands holds the command for each feeder that has had one, by point.
-	commands map[uint8]model.FeederCommand
-	inhibits inhibitStore
+	// commands holds the command for each feeder that has had one, by point, and commandTimes its start.
+	commands     map[uint8]model.FeederCommand
+	commandTimes map[uint8]time.Duration
+	inhibits     inhibitStore
 }
 
 // addController creates a host, whose process starts within the first slot unless a change adds it.
@@ -82,8 +85,7 @@ func (s *shard) addController(id model.NodeID) {
 		disk:  disk{files: memfs.New(), hasToken: s.topology.IsAcceptor(id)},
 	}
 	s.controllers[id].link.Zones = s.trunks.zones
-	s.controllers[id].substation.Substation = s.scenario.NewSubstation(s.cluster.Policy.Feeders, id)
-	s.publishAllFeeders(&s.controllers[id])
+	s.addSubstation(&s.controllers[id])
 	if s.cluster.IsMember(id) {
 		s.scheduleLaunch(&s.controllers[id])
 	}

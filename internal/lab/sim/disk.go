@@ -24,7 +24,9 @@ const (
 type disk struct {
 	files *memfs.FS
 	// oldFiles is the copy with which disk: old restarts.
-	oldFiles              *memfs.FS
+	oldFiles *memfs.FS
+	// backupFiles, unless nil, replaces oldFiles in the next such restart.
+	backupFiles           *memfs.FS
 	extraSyncTime         time.Duration
 	isFull, isSyncFailing bool
 	hadBitFlips           bool
@@ -73,7 +75,9 @@ func (d *disk) applyFaults() {
 
 func (d *disk) replaceFiles(choice scenario.Disk) {
 	d.startFault = max(d.startFault, faults.GetStartFault(choice))
-	if choice == scenario.DiskOld && d.oldFiles != nil {
+	if choice == scenario.DiskOld && d.backupFiles != nil {
+		d.files, d.backupFiles = d.backupFiles, nil
+	} else if choice == scenario.DiskOld && d.oldFiles != nil {
 		d.files = d.oldFiles.Clone()
 	} else if choice != scenario.DiskKeep {
 		d.files = memfs.New()

@@ -85,6 +85,10 @@ func (s *shard) beginFault(host *controller, step *faults.Step) {
 		host.process.isPaused = true
 	case action.IsCommand():
 		s.sendCommand(host, step.Fault.GetCommand())
+	case action == scenario.ActionBackup:
+		host.disk.backupFiles = host.disk.files.Clone()
+	case action == scenario.ActionLocalClose:
+		s.closeLocally(host, step.Fault)
 	case action == scenario.ActionBitFlip:
 		for range max(1, step.Fault.Count) {
 			host.disk.files.FlipBit(s.random)

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/feederaudit"
@@ -11,62 +13,95 @@ import (
 type feederAudit struct {
 	auditor feederaudit.Auditor
 	sample  feederaudit.Sample
+	// appliedSlot is the newest slot of any sample, and cluster was in force when it was applied.
+	appliedSlot model.Slot
+	cluster     *model.Cluster
 }
 
-// auditFeeders compares the output and the fleet's totals with the equipment. It runs once in each slot, between windows.
+// auditFeeders compares the outputs, the commands and the totals with the equipment. It also rewires the
+// substations when a new table is in force. It runs once in each slot, between windows.
 func (s *simulation) auditFeeders() {
 	if len(s.cluster.Policy.Feeders) == 0 {
 		return
 	}
-	sample := &s.feeders.sample
-	*sample = feederaudit.Sample{At: s.mainShard.now, Policy: sample.Policy, Feeders: sample.Feeders[:0], Sites: sample.Sites[:0]}
-	if sample.Policy == nil {
-		sample.Policy = &s.cluster.Policy
+	audit, sample := &s.feeders, &s.feeders.sample
+	if audit.cluster == nil {
+		audit.cluster, audit.auditor.CountsAbsentSites = &s.cluster, s.scenario.Feeders.CountsAbsentSites
+		sample.Sites = make([]feederaudit.Site, len(s.controllers))
 	}
+	previous := audit.cluster
+	*sample = feederaudit.Sample{At: s.mainShard.now, Sites: sample.Sites, Applied: s.collectAppliedSlots()}
+	sample.Policy = &audit.cluster.Policy
+	hasNewTable := audit.cluster != previous && !slices.Equal(sample.Policy.Feeders, previous.Policy.Feeders)
 	for id := range s.controllers {
-		sample.Sites = append(sample.Sites, s.sampleController(&s.controllers[id], sample))
+		host := &s.controllers[id]
+		if hasNewTable {
+			host.shard.rewireSubstation(host, sample.Policy.Feeders)
+		}
+		audit.sampleController(host)
+		host.sampleFeeders(&sample.Sites[id])
 	}
-	for id := range s.controllers {
-		s.controllers[id].sampleFeeders(sample)
-	}
-	if problem := s.feeders.auditor.CheckSample(sample); problem != "" {
+	problem := audit.auditor.CheckSample(sample)
+	if problem != "" {
 		s.mainShard.failRun("feeders: %s", problem)
 	}
 }
 
-// sampleController also gives sample the controller's output and totals, if they are the best so far.
-func (s *simulation) sampleController(host *controller, sample *feederaudit.Sample) feederaudit.Site {
-	site := feederaudit.Site{IsGatewaySilent: host.substation.isGatewaySilent, DiskLossAt: host.substation.diskLossAt}
-	if !host.canAnswer() {
-		return site
+// collectAppliedSlots returns the new slots that any controller has applied, in ascending order.
+func (s *simulation) collectAppliedSlots() (slots []feederaudit.AppliedSlot) {
+	audit, previousSlot := &s.feeders, s.feeders.appliedSlot
+	for id := range s.controllers {
+		site := &s.controllers[id].substation
+		for _, applied := range site.appliedSlots {
+			if applied.Slot > previousSlot && !slices.Contains(slots, applied) {
+				slots = append(slots, applied)
+			}
+			if applied.Slot > audit.appliedSlot {
+				audit.appliedSlot, audit.cluster = applied.Slot, site.appliedCluster
+			}
+		}
+		site.appliedSlots = site.appliedSlots[:0]
 	}
-	site.IsRunning = true
-	engine, implied := host.process.engine, &host.process.impliedStatus
-	if totals := engine.GetFeederTotals(); totals.Slot > sample.Totals.Slot {
-		sample.Totals = totals
-	}
-	site.IsPresent = implied.reported.Armed && host.clock.getInstant(sample.At).Monotonic < implied.liveUntil
-	if site.IsPresent && implied.reported.Valid && !sample.HasOutput {
-		sample.HasOutput, sample.OutputKilowatts = true, int64(implied.outputKilowatts)
-		sample.Policy = &engine.GetConfiguration().Cluster.Policy
-		sample.ActionDelay = model.SlotDuration * time.Duration(engine.GetStatus(host.clock.getInstant(sample.At)).ActionDelay)
-	}
-	return site
+	slices.SortFunc(slots, func(a, b feederaudit.AppliedSlot) int { return cmp.Compare(a.Slot, b.Slot) })
+	return slots
 }
 
-func (c *controller) sampleFeeders(sample *feederaudit.Sample) {
-	table := sample.Policy.Feeders
-	row, end := table.FindSite(c.id)
-	for _, state := range c.substation.Feeders {
-		feeder := feederaudit.Feeder{Feeder: state, IsInhibited: c.substation.operator.isInhibited(state.Point) || c.substation.operator.isRepairDue}
-		// A change of the table keeps the rows of a site, or deletes all of them.
-		if feeder.Priority = model.PriorityExempt; row < end {
-			feeder.Priority = table[row].Priority
-			row++
+// sampleController also gives the sample the controller's action delay and totals, if they are the best so far.
+func (a *feederAudit) sampleController(host *controller) {
+	sample, site := &a.sample, &host.substation
+	status := &sample.Sites[host.id].SiteStatus
+	*status = feederaudit.SiteStatus{
+		IsRunning: host.canAnswer(), IsRemoved: !a.cluster.IsMember(host.id), HasGatewayOutage: site.hasOutage(),
+		StartedAt: site.startedAt, DiskLossAt: site.diskLossAt, LacksInhibits: site.operator.isRepairDue,
+	}
+	sample.ResumedAt = max(sample.ResumedAt, host.resumedSlot.GetStart())
+	if !host.canAnswer() {
+		return
+	}
+	engine, implied, now := host.process.engine, &host.process.impliedStatus, host.clock.getInstant(sample.At)
+	totals := engine.GetFeederTotals()
+	if totals.Slot > sample.Totals.Slot {
+		sample.Totals = totals
+	}
+	status.IsPresent = implied.reported.Armed && now.Monotonic < implied.liveUntil && !status.IsRemoved
+	if status.IsPresent && implied.reported.Valid && !sample.HasOutput {
+		sample.HasOutput, sample.ActionDelay = true, model.SlotDuration*time.Duration(engine.GetStatus(now).ActionDelay)
+	}
+}
+
+func (c *controller) sampleFeeders(sampled *feederaudit.Site) {
+	site := &c.substation
+	sampled.Feeders = sampled.Feeders[:0]
+	for index := range site.Feeders {
+		state := &site.Feeders[index]
+		feeder := feederaudit.Feeder{
+			Feeder: *state, ResponseTime: site.GetResponseTime(state),
+			MayBeInhibited:     site.operator.isInhibited(state.Point) || site.operator.isRepairDue,
+			InhibitConfirmedAt: site.operator.getConfirmationTime(state.Point),
 		}
 		if c.process != nil {
-			feeder.Command = c.process.commands[state.Point]
+			feeder.Command, feeder.CommandAt = c.process.commands[state.Point], c.process.commandTimes[state.Point]
 		}
-		sample.Feeders = append(sample.Feeders, feeder)
+		sampled.Feeders = append(sampled.Feeders, feeder)
 	}
 }

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/equipment"
+	"github.com/mistral-grid/gridpact/internal/lab/feederaudit"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/feeders"
@@ -14,23 +16,57 @@ import (
 
 // substation connects a site's equipment, its gateway and its crew to the controller.
 type substation struct {
-	*equipment.Substation
-	// readingsDueAt is the time of the next cyclic readings. It is 0 while the process lacks a change.
-	readingsDueAt time.Duration
+	*equipment.Gateway
+	// wakeAt is the time of the earliest queued eventGateway that is still valid.
+	wakeAt time.Duration
 	// faults holds the active faults whose action requires feeders.
-	faults []*scenario.Fault
-	// hasUnreadCommands is set from a command to a silent gateway until the next poll.
-	isGatewaySilent, hasUnreadCommands bool
-	operator                           inhibitOperator
-	// diskLossAt is the last start of a process that can lack what the site had stored about its feeders, or 0.
-	diskLossAt time.Duration
+	faults   []*scenario.Fault
+	operator inhibitOperator
+	// startedAt is the start of the last process. diskLossAt is that of
+	// the last one that can lack what the site had stored about its feeders, or 0.
+	startedAt, diskLossAt time.Duration
+	// appliedSlots holds what the controller has applied since the last audit, and appliedCluster was in force at the last of them.
+	appliedSlots   []feederaudit.AppliedSlot
+	appliedCluster *model.Cluster
 }
 
 // listFaults returns the active faults with action that cover point.
 func (s *substation) listFaults(action scenario.Action, point uint8) []*scenario.Fault {
 	return slices.DeleteFunc(slices.Clone(s.faults), func(fault *scenario.Fault) bool {
-		return fault.Action != action || fault.Point != nil && *fault.Point != int(point)
+		return fault.Action != action || !fault.CoversPoint(point)
 	})
+}
+
+func (s *substation) hasOutage() bool { return s.Outage != equipment.Outage{} }
+
+// gatewayPort is the equipment.Controller of a host. It calls the engine as the node's interfaces do.
+type gatewayPort struct{ host *controller }
+
+func (p gatewayPort) CanAnswer() bool { return p.host.canAnswer() }
+
+func (p gatewayPort) getInstant() model.Instant { return p.host.clock.getInstant(p.host.shard.now) }
+
+func (p gatewayPort) ReadCommand(point uint8, isAcknowledged bool) model.FeederCommand {
+	running := p.host.process
+	read := model.FeederCommandRead{Point: point, Command: running.commands[point], IsUnacknowledged: !isAcknowledged}
+	if isAcknowledged || read.Command == model.FeederCommandOpen {
+		running.engine.RecordFeederCommandReads(p.getInstant(), []model.FeederCommandRead{read})
+	}
+	return read.Command
+}
+
+func (p gatewayPort) WriteReading(point uint8, reading model.FeederReading) bool {
+	return p.host.process.engine.RecordFeederReading(p.getInstant(), point, reading) == nil
+}
+
+func (p gatewayPort) RecordFeeder(feeder *equipment.Feeder) {
+	p.host.shard.recordFeeder(p.host, feeder)
+}
+
+func (s *shard) addSubstation(host *controller) {
+	gateway := equipment.NewGateway(s.scenario.NewSubstation(s.cluster.Policy.Feeders, host.id), gatewayPort{host})
+	host.substation = substation{Gateway: gateway, wakeAt: model.Never}
+	s.publishAllFeeders(host)
 }
 
 // connectSubstation directly follows the creation of an engine, as in the node.
@@ -39,10 +75,12 @@ func (s *shard) connectSubstation(host *controller) {
 		return
 	}
 	site, running := &host.substation, host.process
-	if site.readingsDueAt = 0; host.disk.startFault != 0 || host.disk.hadBitFlips || host.disk.mayLackOpenFeeders {
+	site.HandleControllerStart()
+	site.startedAt = s.now
+	if host.disk.startFault != 0 || host.disk.hadBitFlips || host.disk.mayLackOpenFeeders {
 		site.diskLossAt, host.disk.mayLackOpenFeeders = s.now, false
 	}
-	running.commands = map[uint8]model.FeederCommand{}
+	running.commands, running.commandTimes = map[uint8]model.FeederCommand{}, map[uint8]time.Duration{}
 	running.engine.TrackFeederCommandReads()
 	var copies feeders.StoredCopies
 	if encoded, err := running.writer.store.LoadWitnessCopies(); err == nil && json.Unmarshal(encoded, &copies) == nil {
@@ -62,130 +100,116 @@ func (s *shard) saveWitnessCopies(host *controller) {
 // applyEquipmentFaults follows a change of substation.faults.
 func (s *shard) applyEquipmentFaults(host *controller) {
 	site := &host.substation
-	previousEnd, wasSilent := site.GetNextOperationEnd(), site.isGatewaySilent
-	site.isGatewaySilent = len(site.listFaults(scenario.ActionSilentGateway, 0)) > 0
+	var outage equipment.Outage
+	for _, fault := range site.listFaults(scenario.ActionSilentGateway, 0) {
+		outage.LosesCommands = outage.LosesCommands || fault.Direction != linkmodel.DirectionOut
+		outage.LosesReports = outage.LosesReports || fault.Direction != linkmodel.DirectionIn
+	}
+	hasOutageChanged := outage != site.Outage
+	site.SetOutage(outage)
 	for index := range site.Feeders {
 		feeder := &site.Feeders[index]
 		faults := equipment.Faults{
 			IsTripped: len(site.listFaults(scenario.ActionTrip, feeder.Point)) > 0,
 			IsStuck:   len(site.listFaults(scenario.ActionStuckBreaker, feeder.Point)) > 0,
 		}
-		if faults != feeder.Faults || site.isGatewaySilent != wasSilent {
+		if faults != feeder.Faults || hasOutageChanged {
 			site.SetFaults(s.now, feeder, faults)
-			s.publishFeeder(host, feeder)
+			s.recordFeeder(host, feeder)
 		}
 	}
-	s.scheduleOperationEnd(host, previousEnd)
+	s.scheduleGatewayWake(host)
 }
 
-// recordFeeder adds the state of the equipment to the history.
+func (s *shard) closeLocally(host *controller, fault *scenario.Fault) {
+	site := &host.substation
+	for index := range site.Feeders {
+		if fault.CoversPoint(site.Feeders[index].Point) {
+			site.CloseLocally(s.now, &site.Feeders[index])
+		}
+	}
+	s.scheduleGatewayWake(host)
+}
+
+// rewireSubstation gives the site its rows of table. The crew closes each breaker that it takes out.
+func (s *shard) rewireSubstation(host *controller, table model.FeederTable) {
+	site, previous := &host.substation, host.substation.Feeders
+	start, end := table.FindSite(host.id)
+	site.ReplaceFeeders(table[start:end])
+	for _, feeder := range previous {
+		if site.FindFeeder(feeder.Point) == nil {
+			feeder.IsOpen = false
+			s.recordFeeder(host, &feeder)
+		}
+	}
+	s.applyEquipmentFaults(host)
+	s.publishAllFeeders(host)
+}
+
+// recordFeeder adds the state of the equipment to the history. Its Until
+// is model.Never while the history does not determine what the controller knows of that.
 func (s *shard) recordFeeder(host *controller, feeder *equipment.Feeder) {
+	site := &host.substation
 	record := history.Record{Kind: history.KindFeederState, Controller: host.id, Feeder: history.Feeder{
-		Point: feeder.Point, IsOpen: feeder.IsOpen, IsInhibited: host.substation.operator.isInhibited(feeder.Point),
+		Point: feeder.Point, IsOpen: feeder.IsDisconnected(), IsInhibited: site.operator.isInhibited(feeder.Point),
 		IsMetered: feeder.IsMetered, Kilowatts: feeder.LoadKilowatts, MeteredKilowatts: feeder.MeteredKilowatts,
 	}}
-	if host.substation.isGatewaySilent || host.substation.operator.isRepairDue {
+	if !s.hasExactEquipment || site.hasOutage() || site.operator.isRepairDue {
 		record.Until = model.Never
 	}
 	s.addRecord(record)
 }
 
-// publishFeeder records a change of the equipment, and reports it to the controller.
-func (s *shard) publishFeeder(host *controller, feeder *equipment.Feeder) {
-	s.recordFeeder(host, feeder)
-	s.sendReading(host, feeder)
-}
-
+// publishAllFeeders records the equipment, and lets the gateway report its changes.
 func (s *shard) publishAllFeeders(host *controller) {
 	for index := range host.substation.Feeders {
-		s.publishFeeder(host, &host.substation.Feeders[index])
+		s.recordFeeder(host, &host.substation.Feeders[index])
 	}
+	s.scheduleGatewayWake(host)
 }
 
-// sendReading schedules a retry if the gateway is silent, the process does not answer, or its configuration lacks the feeder.
-func (s *shard) sendReading(host *controller, feeder *equipment.Feeder) {
-	if host.substation.isGatewaySilent || !host.canAnswer() ||
-		host.process.engine.RecordFeederReading(host.clock.getInstant(s.now), feeder.Point, feeder.GetReading()) != nil {
-		host.substation.readingsDueAt = 0
-	}
-}
-
-// updateSubstation does the periodic work of the equipment and the crew, while the process answers.
+// updateSubstation does the periodic work of the equipment and the operator, while the process answers.
 func (s *shard) updateSubstation(host *controller) {
-	site := &host.substation
-	if len(s.cluster.Policy.Feeders) == 0 || !host.canAnswer() {
-		return
+	if len(s.cluster.Policy.Feeders) > 0 && host.canAnswer() {
+		host.substation.Update(s.now)
+		s.scheduleGatewayWake(host)
+		s.updateInhibits(host)
 	}
-	if !site.isGatewaySilent {
-		s.pollGateway(host)
-	}
-	s.updateInhibits(host)
-}
-
-// pollGateway sends the cyclic readings if they are due, and reads all commands.
-func (s *shard) pollGateway(host *controller) {
-	site := &host.substation
-	isReadingDue := s.now >= site.readingsDueAt
-	if isReadingDue {
-		site.readingsDueAt = s.now + equipment.ReadingInterval
-	}
-	for index := range site.Feeders {
-		feeder := &site.Feeders[index]
-		if isReadingDue {
-			if site.DriftLoad(feeder) {
-				s.recordFeeder(host, feeder)
-			}
-			s.sendReading(host, feeder)
-		}
-		if command := s.readCommand(host, feeder.Point); site.hasUnreadCommands {
-			s.operateBreaker(host, feeder.Point, command)
-		}
-	}
-	site.hasUnreadCommands = false
-}
-
-// readCommand tells the engine of the read, as the node's interfaces do.
-func (s *shard) readCommand(host *controller, point uint8) model.FeederCommand {
-	command := host.process.commands[point]
-	host.process.engine.RecordFeederCommandReads(host.clock.getInstant(s.now), []model.FeederCommandRead{{Point: point, Command: command}})
-	return command
 }
 
 // notifySubstation takes every engine event.
 func (s *shard) notifySubstation(host *controller, published *model.Event) {
+	running := host.process
 	switch {
 	case published.Kind == model.EventFeederCommand:
 		point := published.Feeder.Point
-		if host.process.commands[point] = published.Feeder.Command; host.substation.isGatewaySilent {
-			host.substation.hasUnreadCommands = true
-		} else {
-			s.operateBreaker(host, point, s.readCommand(host, point))
-		}
-	case published.Kind == model.EventApplied && len(host.substation.Feeders) > 0:
-		isInEvent := published.Decision.OutputKilowatts > 0
-		if host.process.isInEvent && !isInEvent {
+		running.commands[point], running.commandTimes[point] = published.Feeder.Command, s.now
+		host.substation.HandleCommand(s.now, point)
+		s.scheduleGatewayWake(host)
+	case published.Kind == model.EventApplied && len(s.cluster.Policy.Feeders) > 0:
+		output := int64(published.Decision.OutputKilowatts)
+		host.substation.appliedCluster = &running.engine.GetConfiguration().Cluster
+		host.substation.appliedSlots = append(host.substation.appliedSlots,
+			feederaudit.AppliedSlot{Slot: published.Slot, OutputKilowatts: output, Window: published.Window})
+		if running.isInEvent && output == 0 && len(host.substation.Feeders) > 0 {
 			s.queue.push(event{at: s.now, kind: eventRedraw, controller: host.id})
 		}
-		host.process.isInEvent = isInEvent
+		running.isInEvent = output > 0
 	}
 }
 
-func (s *shard) operateBreaker(host *controller, point uint8, command model.FeederCommand) {
-	previousEnd := host.substation.GetNextOperationEnd()
-	host.substation.ExecuteCommand(s.now, point, command)
-	s.scheduleOperationEnd(host, previousEnd)
-}
-
-func (s *shard) scheduleOperationEnd(host *controller, previousEnd time.Duration) {
-	if end := host.substation.GetNextOperationEnd(); end != previousEnd && end != model.Never {
-		s.queue.push(event{at: end, kind: eventOperationEnd, controller: host.id})
+func (s *shard) scheduleGatewayWake(host *controller) {
+	wakeAt := host.substation.GetNextWake(s.now)
+	if wakeAt < host.substation.wakeAt {
+		host.substation.wakeAt = wakeAt
+		s.queue.push(event{at: wakeAt, kind: eventGateway, controller: host.id})
 	}
 }
 
-func (s *shard) completeOperations(host *controller) {
-	site, previousEnd := &host.substation, host.substation.GetNextOperationEnd()
-	for feeder := site.CompleteOperation(s.now); feeder != nil; feeder = site.CompleteOperation(s.now) {
-		s.publishFeeder(host, feeder)
+func (s *shard) handleGatewayWake(host *controller) {
+	if host.substation.wakeAt <= s.now {
+		host.substation.wakeAt = model.Never
+		host.substation.Update(s.now)
+		s.scheduleGatewayWake(host)
 	}
-	s.scheduleOperationEnd(host, previousEnd)
 }

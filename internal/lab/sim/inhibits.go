@@ -38,6 +38,7 @@ type inhibitOperator struct {
 	// sent is the last command, and earlier the inhibits that the operator relies on until isConfirmed.
 	sent, earlier model.FeederInhibits
 	isConfirmed   bool
+	confirmedAt   time.Duration
 	// receiver is the process that has accepted sent, or nil if that has ended.
 	receiver *process
 	// isRepairDue is set, until repairAt, while the controller reports that it can lack inhibits.
@@ -52,6 +53,14 @@ func coversPoint(inhibits model.FeederInhibits, point uint8) bool {
 // isInhibited reports whether the operator may rely on an inhibit of point. A restart can end an unconfirmed one.
 func (o *inhibitOperator) isInhibited(point uint8) bool {
 	return coversPoint(o.sent, point) && (o.isConfirmed || o.receiver != nil || coversPoint(o.earlier, point))
+}
+
+// getConfirmationTime returns when the inhibit of point was confirmed, or 0.
+func (o *inhibitOperator) getConfirmationTime(point uint8) time.Duration {
+	if o.isConfirmed && coversPoint(o.sent, point) {
+		return o.confirmedAt
+	}
+	return 0
 }
 
 // loadInhibits inhibits the whole site if the file is unreadable.
@@ -139,13 +148,14 @@ func (s *shard) updateInhibits(host *controller) {
 	if len(site.Feeders) == 0 {
 		return
 	}
-	if operator.receiver == running && running.inhibits.isSaved && stamps.IsReplicated() {
-		operator.isConfirmed = true
+	if operator.receiver == running && running.inhibits.isSaved && stamps.IsReplicated() && !operator.isConfirmed {
+		operator.isConfirmed, operator.confirmedAt = true, s.now
 	}
 	for _, feeder := range site.Feeders {
 		closesBreakers := func(fault *scenario.Fault) bool { return fault.ClosesBreakers }
 		if feeder.IsOpen && operator.isInhibited(feeder.Point) && slices.ContainsFunc(site.listFaults(scenario.ActionInhibit, feeder.Point), closesBreakers) {
-			s.operateBreaker(host, feeder.Point, model.FeederCommandClose)
+			site.CloseLocally(s.now, site.FindFeeder(feeder.Point))
+			s.scheduleGatewayWake(host)
 		}
 	}
 	requested, confirmsLoss := site.getRequestedInhibits(), operator.isRepairDue && s.now >= operator.repairAt

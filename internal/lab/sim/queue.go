@@ -24,8 +24,8 @@ const (
 	eventTick
 	// eventDispatch: the controller is first in the run queue of its core.
 	eventDispatch
-	// eventOperationEnd: a breaker of the site may have finished an operation.
-	eventOperationEnd
+	// eventGateway: the site's equipment or its gateway may have work.
+	eventGateway
 	// eventRedraw: the site's output has returned to 0, so its loads and equipment faults are drawn again.
 	eventRedraw
 )

@@ -80,8 +80,8 @@ func (s *shard) runEvents(end time.Duration) {
 			s.handleTick(target)
 		case eventDispatch:
 			s.handleDispatch(target)
-		case eventOperationEnd:
-			s.completeOperations(target)
+		case eventGateway:
+			s.handleGatewayWake(target)
 		case eventRedraw:
 			target.substation.RedrawFeeders()
 			s.publishAllFeeders(target)

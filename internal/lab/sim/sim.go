@@ -81,6 +81,8 @@ type simulation struct {
 	recovery       recoveryAudit
 	service        serviceAudit
 	feeders        feederAudit
+	// hasExactEquipment is scenario.Scenario.HasExactEquipment.
+	hasExactEquipment bool
 
 	recorder       *report.Recorder
 	recording      sync.WaitGroup
@@ -142,6 +144,7 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 		service:        serviceAudit{outputs: make([]outputAvailability, source.Controllers)},
 		flushedRecords: make([][]history.Record, shardCount),
 	}
+	s.hasExactEquipment = source.HasExactEquipment()
 	for _, change := range source.PlanChanges() {
 		s.operators = append(s.operators, changeOperator{PlannedChange: change})
 	}

@@ -1,4 +1,4 @@
-# N1222: which closes a breaker, although only
+# The checker took a breaker without a meter that had reopened for a trip, after its site's restart (N1222).
 name: opening-follows-an-earlier-closing
 controllers: 9
 max_faults: 3

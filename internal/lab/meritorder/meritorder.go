@@ -1,4 +1,5 @@
-package check
+// Package meritorder is the lab's own implementation of the order in which a window selects feeders.
+package meritorder
 
 import (
 	"cmp"
@@ -10,23 +11,24 @@ import (
 // siteHashMultiplier is the multiplier of the hash that staggers the sites within a priority class.
 const siteHashMultiplier = 2654435769
 
-// classPosition locates a feeder in the merit order. It is the zero value for an exempt feeder.
-type classPosition struct {
-	// classStart is the number of feeders with an earlier priority.
-	classStart, classSize, indexInClass int
+// Position locates a feeder in the merit order. It is the zero value for an exempt feeder.
+type Position struct {
+	// ClassStart is the number of feeders with an earlier priority.
+	ClassStart, ClassSize int
+	indexInClass          int
 }
 
-// isInWindow reports whether window selects the feeder.
-func (p classPosition) isInWindow(window model.FeederWindow) bool {
-	if p.classSize == 0 {
+// IsInWindow reports whether window selects the feeder.
+func (p Position) IsInWindow(window model.FeederWindow) bool {
+	if p.ClassSize == 0 {
 		return false
 	}
-	distance := (p.indexInClass + p.classSize - window.Offset%p.classSize) % p.classSize
-	return p.classStart+distance < window.Count
+	distance := (p.indexInClass + p.ClassSize - window.Offset%p.ClassSize) % p.ClassSize
+	return p.ClassStart+distance < window.Count
 }
 
-// computeClassPositions is a reference implementation of the merit order. The result has the indexes of table.
-func computeClassPositions(table model.FeederTable) []classPosition {
+// ComputePositions returns a position for each row of table.
+func ComputePositions(table model.FeederTable) []Position {
 	type classMember struct {
 		tableIndex int
 		sortKey    uint64
@@ -45,11 +47,11 @@ func computeClassPositions(table model.FeederTable) []classPosition {
 		sortKey := (earlierCount<<32 + uint64(uint32(feeder.Site)*siteHashMultiplier)) / totalCount
 		classes[feeder.Priority] = append(classes[feeder.Priority], classMember{index, sortKey})
 	}
-	positions, classStart := make([]classPosition, len(table)), 0
+	positions, classStart := make([]Position, len(table)), 0
 	for _, class := range classes[model.PriorityExempt+1:] {
 		slices.SortStableFunc(class, func(a, b classMember) int { return cmp.Compare(a.sortKey, b.sortKey) })
 		for index, member := range class {
-			positions[member.tableIndex] = classPosition{classStart, len(class), index}
+			positions[member.tableIndex] = Position{classStart, len(class), index}
 		}
 		classStart += len(class)
 	}

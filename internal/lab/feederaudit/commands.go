@@ -1,0 +1,55 @@
+package feederaudit
+
+import (
+	"fmt"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// checkInhibits requires that a confirmed inhibit blocks all commands, until an operator ends it.
+func (a *Auditor) checkInhibits() string {
+	for _, f := range a.feeders {
+		if f.InhibitConfirmedAt != 0 && (f.Command != model.FeederCommandNone || f.CommandedAt > f.InhibitConfirmedAt) {
+			return fmt.Sprintf("a feeder has a command under a confirmed inhibit; it is %v", f)
+		}
+	}
+	return ""
+}
+
+// checkLockouts requires a cause for each loss of inhibits that a site reports, because it then commands no breaker.
+func (a *Auditor) checkLockouts() string {
+	for id := range a.sites {
+		site := &a.sites[id]
+		// A restart can undo a confirmation that was not stored yet.
+		isRepeated := site.inhibitsRepairedAt != 0 && site.StartedAt > site.inhibitsRepairedAt
+		if site.LacksInhibits && !isRepeated && max(site.DiskLossAt, a.sample.ResumedAt) <= site.inhibitsRepairedAt {
+			return fmt.Sprintf("a site reports lost inhibits without a new cause; it is site %d", id)
+		}
+	}
+	return ""
+}
+
+// checkOpenings requires that a gateway starts only the opening of a selected feeder.
+func (a *Auditor) checkOpenings() string {
+	for _, f := range a.feeders {
+		isStarted := f.IsOpenRequested && !f.previous.IsOpenRequested
+		if isStarted && !f.isSelected && f.selectedAt+a.getCommandDelay() < f.ReadAt {
+			return fmt.Sprintf("a gateway has got the command to open a feeder that is not selected; it is %v", f)
+		}
+	}
+	return ""
+}
+
+// checkRestoration requires the command to close for each operable breaker that shedding has opened, once the output is 0.
+func (a *Auditor) checkRestoration() string {
+	if a.applied.OutputKilowatts > 0 {
+		return ""
+	}
+	for _, f := range a.feeders {
+		duration := a.appliedAt - max(a.outputSince, a.gapAt, f.inoperableAt)
+		if f.IsOpenRequested && duration > a.getReactionTime() {
+			return fmt.Sprintf("a breaker is held open at an output of 0 kW; it is %v, which has been operable for %v", f, duration)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,79 @@
+package feederaudit
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/equipment"
+)
+
+const (
+	// No load counts with more than maxLoadPercent of the nominal one. The load factor is at least minLoadPercent.
+	minLoadPercent, maxLoadPercent = 40, 150
+	// A load up to offsetPercent of the nominal one can pass for none.
+	offsetPercent = 3
+	// readingTimeout is the age from which a report counts as none.
+	readingTimeout = 30 * time.Second
+	// meterLagTime is the time after a closing for which a meter's reading can be outdated.
+	meterLagTime = 3 * time.Second
+)
+
+// loadBounds holds the loads with which a truthful report can count a feeder.
+type loadBounds struct {
+	// minMetered and maxMetered bound the readings, in kW, that the controller can have latched.
+	minMetered, maxMetered int64
+	// mayBeEstimated is set if it can have lacked a reading instead.
+	mayBeEstimated bool
+	// engagedAt is the last time at which the controller could have kept an earlier load.
+	engagedAt time.Duration
+}
+
+func (f *feederState) scaleNominal(percent int64) int64 {
+	return int64(f.NominalKilowatts) * percent / 100
+}
+
+func (f *feederState) hasLoad() bool { return int64(f.LoadKilowatts) > f.scaleNominal(offsetPercent) }
+
+// recordLoad widens the bounds while the controller can use an earlier load, and narrows them once it must have the reading.
+func (a *Auditor) recordLoad(f *feederState) {
+	now, metered := a.sample.At, int64(f.MeteredKilowatts)
+	mayPassForLag := !f.hasLoad() && now < f.MovedAt+meterLagTime+equipment.ReadingInterval
+	hasReading := f.LoadReportedAt > f.MovedAt && now < f.LoadReportedAt+readingTimeout-a.getReportingDelay() && !mayPassForLag
+	if !hasReading || f.ReportedKilowatts != f.MeteredKilowatts || f.IsOpen || f.isSelected || f.isCommandedOpen() ||
+		f.countableAt == now || now < f.MovedAt+meterLagTime {
+		f.engagedAt = now
+	}
+	if f.previous.NominalKilowatts == 0 || now > f.engagedAt+a.getCommandDelay() {
+		f.minMetered, f.maxMetered, f.mayBeEstimated = metered, metered, false
+	}
+	f.minMetered, f.maxMetered = min(f.minMetered, metered), max(f.maxMetered, metered)
+	// A command to open fixes the load, and only a lost disk loses it.
+	isLatched := f.isCommandedOpen() && f.previous.isCommandedOpen() || f.IsOpen && !f.IsOpenedByTrip
+	if !f.IsMetered || !hasReading && !isLatched || f.site.DiskLossAt+a.getCommandDelay() > now {
+		f.mayBeEstimated = true
+	}
+}
+
+// getMinKilowatts returns the lowest load with which a truthful report counts f.
+func (a *Auditor) getMinKilowatts(f *feederState) int64 {
+	kilowatts := min(max(f.minMetered, 0), f.scaleNominal(maxLoadPercent))
+	switch {
+	case !f.IsMetered:
+		return f.scaleNominal(a.minLoadPercent)
+	case f.mayBeEstimated:
+		// A copy of the load has a resolution of 1% of the nominal one.
+		return max(min(kilowatts-f.scaleNominal(1)-1, f.scaleNominal(a.minLoadPercent)), 0)
+	}
+	return kilowatts
+}
+
+// getMaxKilowatts returns the highest load with which a truthful report counts f.
+func (a *Auditor) getMaxKilowatts(f *feederState) int64 {
+	kilowatts := max(f.maxMetered, 0)
+	switch {
+	case !f.IsMetered:
+		return f.scaleNominal(a.maxLoadPercent) + 1
+	case f.mayBeEstimated:
+		return max(kilowatts+f.scaleNominal(1), f.scaleNominal(a.maxLoadPercent)) + 1
+	}
+	return kilowatts
+}
