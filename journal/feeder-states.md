@@ -50,6 +50,19 @@ An unread `open` stayed for 10 s at a site without decisions (N1045). After a pa
 It is now withdrawn after 1.25 s without an applied slot, which is one slot more than the longest stride. A breaker that is still within its timeout returns
 to `closed` instead of `skipped`, so a stall of the whole cluster does not change who is shed.
 
+## Sites that move no breaker
+
+Spokes behind a firewall could not reach their witnesses, and so gave no command. A test order still reported that all had answered, and the fleet view showed their load (G1).
+On 25 real processes, f25f110d passed the test with 40 MW available, and then opened 10 MW. The test now fails, counts 15 sites, and shows 10 MW.
+
+A query to each site would take over a minute at 2,500 sites, and fails behind the same firewall. A condition in the roster would name every site, but 2,300 of them do not fit.
+So a survey sums a count and the eight lowest IDs, which costs nothing while all is well, and the slot of a test order is a survey.
+
+A site without a gateway counts too, although the manual had said that a test order does not test equipment. The operator's question is whether load would be shed.
+
+A site that entered maintenance within 2.5 s of a change left a false shortfall of its share (G12). That was no state of a feeder: peers cannot tell which of its last slots the site has applied.
+Stating that slot would need a field in the roster. The command instead waits until the output has been constant for that long, or for at most as long.
+
 ## Evidence
 
 - transition_test.go drives the real `Site` for 600 seeded histories of 155 s against a true breaker, with link failures, restarts, absences, inhibits, trips,
@@ -62,6 +75,8 @@ to `closed` instead of `skipped`, so a stall of the whole cluster does not chang
 - The first run of about 140 fault scripts on real processes failed three. One was a bug: a withdrawn command hid a feeder whose record was lost. Two assumed that a command can be interrupted.
   The second run showed that the fix for the meter's lag dropped a first measurement far below the estimate. The lag is now judged only against a measured load.
 - The campaign with faulty meters found two more in 400 runs. Both took a meter's offset of 3 to 6% for a load, when it arrived before the open position.
+- scenarios/feeders/calm.yaml, 1,000 simulated sites and 120 slots: changes act after 198 ms and settle within 750 ms, before and after. A slot has 151.2 kB instead of 151.0.
+  The later build has other changes too.
 
 ## Limits
 

@@ -36,6 +36,9 @@ func (n *Node) RecordReading(_ context.Context, point uint8, reading model.Feede
 			if kilowatts, isMetered := n.engine.GetMeteredFeederLatch(point); isMetered && kilowatts > 0 {
 				n.auditLog.CorrectFeederLoad(name, kilowatts)
 			}
+			if n.engine.IsFeederPositionContradicted(point) {
+				reading.Breaker = model.BreakerClosed
+			}
 			n.auditLog.RecordBreakerPosition(n.engine.GetProtocolTime(now), name, reading.Breaker)
 		}
 	})

@@ -21,6 +21,11 @@ func (e *Engine) GetMeteredFeederLatch(point uint8) (kilowatts int64, isMetered 
 	return e.feeders.GetMeteredLatch(point)
 }
 
+// IsFeederPositionContradicted reports whether the breaker at point carries its load, although it reports open.
+func (e *Engine) IsFeederPositionContradicted(point uint8) bool {
+	return e.feeders.IsPositionContradicted(point)
+}
+
 // TrackFeederCommandReads is for a driver whose equipment gets no command that RecordFeederCommandReads does not get.
 func (e *Engine) TrackFeederCommandReads() { e.feeders.TrackCommandReads() }
 
