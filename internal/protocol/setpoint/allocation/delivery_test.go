@@ -144,6 +144,16 @@ func TestUnacknowledgedOpenIsStrandedUntilTheNextPosition(t *testing.T) {
 	f.requireSlot(released, commandClose, Report{})
 }
 
+func TestUnacknowledgedOpenThatMovedNoBreakerIsRetried(t *testing.T) {
+	f := newUnreadSiteFixture(t)
+	f.RecordCommandRead(f.now, model.FeederCommandRead{Command: commandOpen, IsUnacknowledged: true})
+	f.now += maxReportPeriod
+	f.applySlot(inside)
+	f.readCommand()
+	f.sendReading(7000, model.BreakerClosed)
+	f.requireSlot(full, commandOpen, Report{PendingKilowatts: 7000})
+}
+
 func TestOpenPositionBehindADelayedClosedOneIsStranded(t *testing.T) {
 	for _, isAcknowledged := range []bool{true, false} {
 		for delay, expected := range map[time.Duration]int64{0: 7000, minLateOpeningTime: 0} {

@@ -158,7 +158,7 @@ func (f *siteFeeder) enterStranded(now time.Duration) {
 		f.command = model.FeederCommandNone
 		if f.reads.delivery == deliverySent {
 			// The gateway's link is failing, so its last position is outdated, and the next one can be that of a trip.
-			f.opener = openerEnded
+			f.opener, f.hasHadTurn = openerEnded, false
 			f.sensor.withdrawPosition(now)
 		}
 	}

@@ -67,8 +67,6 @@ func (r meterReference) contradictsOpening(kilowatts int64) bool {
 // a measured load after a command an open one. Without a pre-trip load, no opening could be seen.
 func (r meterReference) inferPosition(kilowatts int64) model.BreakerPosition {
 	switch {
-	case r.followsCommand && r.mayBeLargeOffset(kilowatts):
-		return model.BreakerUnknown
 	case !r.isOffset(kilowatts):
 		return model.BreakerClosed
 	case !r.followsCommand || !r.preTrip.isMetered:
@@ -105,6 +103,8 @@ type sensor struct {
 
 // recordReading stores the values that reading has.
 func (s *sensor) recordReading(now time.Duration, reading model.FeederReading, reference meterReference) observation {
+	// Equipment that has sent a load, and never a position, must have no large offset.
+	mayReportPosition := s.reading.Breaker != model.BreakerUnknown || !s.reading.HasKilowatts
 	s.recordBreaker(now, reading, reference)
 	result := observation{position: reading.Breaker, hasNewLoad: s.recordLoad(now, reading, reference)}
 	kilowatts := int64(reading.Kilowatts)
@@ -122,7 +122,8 @@ func (s *sensor) recordReading(now time.Duration, reading model.FeederReading, r
 		}
 	case model.BreakerUnknown:
 		s.isContradicted = false
-		if result.hasNewLoad {
+		isAmbiguous := mayReportPosition && reference.followsCommand && reference.mayBeLargeOffset(kilowatts)
+		if result.hasNewLoad && !isAmbiguous {
 			result.position = reference.inferPosition(kilowatts)
 		}
 	case model.BreakerClosed:

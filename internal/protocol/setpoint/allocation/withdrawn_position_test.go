@@ -74,6 +74,17 @@ func TestLargeOffsetThatPrecedesTheOpenPositionIsNoLoad(t *testing.T) {
 	}
 }
 
+func TestLightLoadShowsTheClosingOfAFeederThatNeverHasAPosition(t *testing.T) {
+	f := newSiteFixture(t)
+	f.applySlot(released)
+	f.sendReading(7000, model.BreakerUnknown)
+	f.applySlot(inside)
+	f.sendReading(0, model.BreakerUnknown)
+	f.applySlot(released)
+	f.sendReading(largeOffsetKilowatts, model.BreakerUnknown)
+	f.requireState(model.FeederClosed)
+}
+
 // N1142.
 func TestLaggingMeterWithALargeOffsetKeepsThePreTripLoad(t *testing.T) {
 	f := newClosingFixtureWithLargeOffset(t)
