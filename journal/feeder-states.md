@@ -76,6 +76,8 @@ Stating that slot would need a field in the roster. The command instead waits un
   The second run showed that the fix for the meter's lag dropped a first measurement far below the estimate. The lag is now judged only against a measured load.
 - The campaign with faulty meters found two more in 400 runs. Both took a meter's offset of 3 to 6% for a load, when it arrived before the open position.
   The first fix ignored such a load everywhere, which left a lightly loaded feeder without a position stranded (1 of 600 runs). In another run, a command that was sent and withdrawn was never retried.
+  A third took a meter that still lagged behind the opening for a closed breaker, when the gateway withdrew the position during the closing.
+  Four of these five are in the interpretation of readings, and none is in the transition function.
 - scenarios/feeders/calm.yaml, 1,000 simulated sites and 120 slots: changes act after 198 ms and settle within 750 ms, before and after. A slot has 151.2 kB instead of 151.0.
   The later build has other changes too.
 

@@ -19,7 +19,7 @@ const (
 	contradictionDelay = maxReportPeriod
 	// A load within maxOffsetPercent of the nominal load is the reading of an open feeder.
 	maxOffsetPercent = 2
-	// One within maxLargeOffsetPercent can be, if it is also far below the pre-trip load.
+	// One within maxLargeOffsetPercent can be, if it contradicts no opening.
 	maxLargeOffsetPercent = 10
 	// After a closing, so can any below maxLaggingPercent of a measured pre-trip load.
 	maxLaggingPercent = 25
@@ -47,15 +47,15 @@ func (r meterReference) isOffset(kilowatts int64) bool {
 
 // mayBeLagging reports whether kilowatts can be the reading of the open feeder.
 func (r meterReference) mayBeLagging(kilowatts int64) bool {
-	isFarBelowPreTrip := r.preTrip.isMetered && kilowatts > 0 && 100*kilowatts < maxLaggingPercent*r.preTrip.kilowatts
-	return r.isOffset(kilowatts) || isFarBelowPreTrip
+	isFarBelowPreTrip := 100*kilowatts < maxLaggingPercent*r.preTrip.kilowatts || r.mayBeLargeOffset(kilowatts)
+	return r.isOffset(kilowatts) || r.preTrip.isMetered && kilowatts > 0 && isFarBelowPreTrip
 }
 
 // mayBeLargeOffset reports whether kilowatts can be a light load as well as the reading of the open feeder.
 func (r meterReference) mayBeLargeOffset(kilowatts int64) bool {
 	magnitude := max(kilowatts, -kilowatts)
 	return !r.isOffset(kilowatts) && 100*magnitude <= maxLargeOffsetPercent*r.nominalKilowatts &&
-		100*magnitude < maxLaggingPercent*r.preTrip.kilowatts
+		100*magnitude <= contradictionPercent*r.preTrip.kilowatts
 }
 
 func (r meterReference) contradictsOpening(kilowatts int64) bool {
@@ -92,6 +92,8 @@ type sensor struct {
 	// movedAt is the time of the last report that the breaker has opened, or has closed after that.
 	movedAt  time.Duration
 	hasMoved bool
+	// hasMeterFallen is set once the meter has followed the last opening.
+	hasMeterFallen bool
 	// isContradicted is set while the meter shows the load of a breaker that reports open.
 	isContradicted bool
 	// position is the last one that recordReading has returned, at positionTime.
@@ -108,6 +110,9 @@ func (s *sensor) recordReading(now time.Duration, reading model.FeederReading, r
 	s.recordBreaker(now, reading, reference)
 	result := observation{position: reading.Breaker, hasNewLoad: s.recordLoad(now, reading, reference)}
 	kilowatts := int64(reading.Kilowatts)
+	if result.hasNewLoad && !reference.contradictsOpening(kilowatts) {
+		s.hasMeterFallen = true
+	}
 	switch s.getReading(now).Breaker {
 	case model.BreakerOpen:
 		if result.hasNewLoad {
@@ -123,7 +128,9 @@ func (s *sensor) recordReading(now time.Duration, reading model.FeederReading, r
 	case model.BreakerUnknown:
 		s.isContradicted = false
 		isAmbiguous := mayReportPosition && reference.followsCommand && reference.mayBeLargeOffset(kilowatts)
-		if result.hasNewLoad && !isAmbiguous {
+		// A gateway can withdraw the position for a closing while the meter still lags behind the opening.
+		isOutdated := s.reading.Breaker == model.BreakerOpen && !s.hasMeterFallen && now < s.movedAt+contradictionDelay
+		if result.hasNewLoad && !isAmbiguous && !isOutdated {
 			result.position = reference.inferPosition(kilowatts)
 		}
 	case model.BreakerClosed:
@@ -147,6 +154,7 @@ func (s *sensor) recordBreaker(now time.Duration, reading model.FeederReading, r
 	// The first position after a restart can be that of a closing too.
 	if wasOpen != isOpen || s.reading.Breaker == model.BreakerUnknown && reference.followsCommand && !s.reading.HasKilowatts {
 		s.movedAt, s.hasMoved = now, true
+		s.hasMeterFallen = isOpen && s.reading.HasKilowatts && !reference.contradictsOpening(int64(s.reading.Kilowatts))
 	}
 	// The load of an open feeder says nothing about the closed one, but the new load can precede the position.
 	isLoadRecent := s.loadExpiry-ReadingTimeout >= now-meterLag

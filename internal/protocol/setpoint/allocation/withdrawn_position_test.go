@@ -85,6 +85,19 @@ func TestLightLoadShowsTheClosingOfAFeederThatNeverHasAPosition(t *testing.T) {
 	f.requireState(model.FeederClosed)
 }
 
+func TestLoadThatLagsBehindTheOpeningShowsNoClosing(t *testing.T) {
+	f := newRunningSiteFixture(t)
+	f.applySlot(inside)
+	f.sendReading(7000, model.BreakerOpen)
+	f.applySlot(released)
+	for _, kilowatts := range []int32{7000, 10} {
+		f.withdrawPosition(kilowatts)
+		f.requireState(model.FeederClosing)
+	}
+	f.sendReading(10, model.BreakerClosed)
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 7000})
+}
+
 // N1142.
 func TestLaggingMeterWithALargeOffsetKeepsThePreTripLoad(t *testing.T) {
 	f := newClosingFixtureWithLargeOffset(t)
