@@ -71,7 +71,8 @@ So a plain storm does not test that wait. It matters when the action time falls,
 ## The campaign
 
 A quarter of the runs each get `action_wait_ms`, random stalls of up to 2 s, and up to three series of constant outages. They are drawn from their own stream, so each seed keeps its other faults.
-The checker books a stall in every slot that it overlaps, and excuses nothing after its end.
+The checker books a stall in every slot that it overlaps. At first it excused nothing after the end. Seed 8300481 then broke the limit on cost, with 555 datagrams against 544, in the slot after a stall of 1 s:
+the process worked off its backlog. A process cannot tell such a stall from a pause, so one of 250 ms or more now gets a pause's 2 s to settle.
 
 ### A decision that only the dead had
 

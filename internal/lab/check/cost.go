@@ -184,11 +184,21 @@ func (s *slotState) getHighestCountedRound(total *reportedTotal) (highest uint8)
 }
 
 // addHostStall gives a stall to each slot that it overlaps. A traffic record shows it in only one of them.
+// A stall of a whole slot leaves the same backlog as a pause, and gets the same settlingTime.
 func (c *Checker) addHostStall(stall *history.Record) {
 	delay := stall.Traffic.HostDelay
+	isPause, lastSlot := delay >= model.SlotDuration, model.GetSlot(stall.Until)
+	if isPause {
+		lastSlot = model.GetSlot(stall.Until + settlingTime)
+	}
 	firstSlot := max(model.GetSlot(stall.Until-delay), c.presentSlot-windowSlots)
-	for slot := firstSlot; slot <= min(model.GetSlot(stall.Until), c.presentSlot+windowSlots); slot++ {
-		if state := c.getOrCreateSlot(slot); state != nil {
+	for slot := firstSlot; slot <= min(lastSlot, c.presentSlot+windowSlots); slot++ {
+		state := c.getOrCreateSlot(slot)
+		switch {
+		case state == nil:
+		case isPause:
+			state.hasDisturbance = true
+		default:
 			state.cost.hostDelay = max(state.cost.hostDelay, delay)
 		}
 	}
