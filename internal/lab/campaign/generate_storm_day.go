@@ -13,6 +13,8 @@ const (
 	tableChangeSlots = 48
 	// resumePeriodSlots is how often the operator tries "resume".
 	resumePeriodSlots = 12
+	// restartPeriodSlots is the period of repeated restarts.
+	restartPeriodSlots = 28
 )
 
 // stormDay sheds by orders alone, so that the output is constant for long. It aims most
@@ -160,6 +162,8 @@ func (d *stormDay) drawSlot() int {
 	return min(max(drawChoice(random, d.eventSlots...)+offset, 0), lastFaultSlot)
 }
 
+func (d *stormDay) getVictim() *scenario.Target { return &scenario.Target{IDs: []int{d.victim}} }
+
 // drawSites returns the victim, alone or with others, or other sites.
 func (d *stormDay) drawSites() *scenario.Target {
 	ids := d.drawSubset(d.random.Perm(d.scenario.Controllers)).IDs
@@ -195,7 +199,7 @@ func (d *stormDay) addInhibit() {
 
 // addRestart restarts the victim with its disk, without its last writes, with a backup, or with an empty disk.
 func (d *stormDay) addRestart() {
-	random, victim := d.random, &scenario.Target{IDs: []int{d.victim}}
+	random, victim := d.random, d.getVictim()
 	restart := scenario.Fault{AtSlot: d.drawSlot(), Action: scenario.ActionKill, Target: victim}
 	switch random.IntN(4) {
 	case 0:
@@ -207,6 +211,12 @@ func (d *stormDay) addRestart() {
 		d.scenario.Faults = append(d.scenario.Faults, scenario.Fault{AtSlot: random.IntN(restart.AtSlot + 1), Action: scenario.ActionBackup, Target: victim})
 	default:
 		restart.Disk = scenario.DiskEmpty
+	}
+	if random.IntN(3) == 0 {
+		// The victim keeps failing, and so meets many states of its feeders.
+		restart.EverySlots, restart.UntilSlot = new(drawBetween(random, 8, restartPeriodSlots)), new(lastFaultSlot)
+		d.addTimedFault(restart, int(d.drawMagnitude(20, 1500)))
+		return
 	}
 	endSlot := d.addTimedFault(restart, int(d.drawMagnitude(20, drawChoice(random, 500, 30_000.0))))
 	if random.IntN(3) == 0 {
@@ -227,7 +237,7 @@ func (d *stormDay) addLongAbsence() {
 
 // addGatewayOutage lets the victim's gateway miss an order. Its controller can be cut off, or restart, meanwhile.
 func (d *stormDay) addGatewayOutage() {
-	random, victim, slot := d.random, &scenario.Target{IDs: []int{d.victim}}, drawChoice(d.random, d.orderSlots...)
+	random, victim, slot := d.random, d.getVictim(), drawChoice(d.random, d.orderSlots...)
 	outage := scenario.Fault{AtSlot: max(slot-random.IntN(8), 0), Action: scenario.ActionSilentGateway, Target: victim}
 	d.addTimedFault(outage, drawBetween(random, 2000, 30_000))
 	second := scenario.Fault{AtSlot: min(slot+drawBetween(random, 1, 6), lastFaultSlot), Target: victim}
@@ -256,21 +266,24 @@ func (d *stormDay) addMissedEvent() {
 func (d *stormDay) addMissedChange() {
 	random, slot := d.random, drawChoice(d.random, d.scenario.Changes...).AtSlot
 	d.addTimedFault(scenario.Fault{
-		AtSlot: max(slot-random.IntN(12), 0), Action: scenario.ActionKill, Target: &scenario.Target{IDs: []int{d.victim}},
+		AtSlot: max(slot-random.IntN(12), 0), Action: scenario.ActionKill, Target: d.getVictim(),
 		Disk: drawChoice(random, scenario.DiskKeep, scenario.DiskOld, scenario.DiskEmpty),
 	}, drawBetween(random, 10_000, 60_000))
 }
 
-// addFullRestart stops all sites, and starts each after its own delay. The victim can have failed before, and return much later.
+// addFullRestart stops all sites up to five times, and starts each after its own delay. The victim can be down throughout.
 func (d *stormDay) addFullRestart() {
 	random, slot := d.random, min(d.drawSlot()+d.random.IntN(100), lastFaultSlot)
-	action, spreadMs := drawChoice(random, scenario.ActionKill, scenario.ActionPowerLoss, scenario.ActionShutdown), drawChoice(random, 100, 6000)
+	action := drawChoice(random, scenario.ActionKill, scenario.ActionKill, scenario.ActionPowerLoss, scenario.ActionShutdown)
+	spreadMs, untilSlot := drawChoice(random, 100, 400, 400, 6000), min(slot+drawChoice(random, 0, 4*restartPeriodSlots), lastFaultSlot)
 	for id := range d.scenario.Controllers {
-		d.addTimedFault(scenario.Fault{AtSlot: slot, Action: action, Target: &scenario.Target{IDs: []int{id}}}, 1000+random.IntN(spreadMs))
+		d.addTimedFault(scenario.Fault{
+			AtSlot: slot, EverySlots: new(restartPeriodSlots), UntilSlot: &untilSlot, Action: action, Target: &scenario.Target{IDs: []int{id}},
+		}, 1000+random.IntN(spreadMs))
 	}
-	if random.IntN(2) == 0 {
-		absence := scenario.Fault{AtSlot: max(slot-random.IntN(60), 0), Action: scenario.ActionKill, Target: &scenario.Target{IDs: []int{d.victim}}}
-		d.addTimedFault(absence, drawBetween(random, 20_000, 40_000))
+	if random.IntN(3) > 0 {
+		absence := scenario.Fault{AtSlot: max(slot-random.IntN(60), 0), Action: scenario.ActionKill, Target: d.getVictim()}
+		d.addTimedFault(absence, drawBetween(random, 20_000, 60_000))
 	}
 }
 
