@@ -38,6 +38,7 @@ type Auditor struct {
 	cursorSince    time.Duration
 	// secondAbsenceAt is the last time with several absent sites, and lastDiskLossAt the highest SiteStatus.DiskLossAt.
 	secondAbsenceAt, lastDiskLossAt time.Duration
+	diskLossCount                   int
 
 	// disturbedAt is the last change of the output, the policy, a site's state, an inhibit or a fault of a breaker.
 	disturbedAt time.Duration

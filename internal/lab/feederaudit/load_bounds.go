@@ -58,22 +58,26 @@ func (a *Auditor) getMinKilowatts(f *feederState) int64 {
 	kilowatts := min(max(f.minMetered, 0), f.scaleNominal(maxLoadPercent))
 	switch {
 	case !f.IsMetered:
-		return f.scaleNominal(a.minLoadPercent)
+		kilowatts = f.scaleNominal(a.minLoadPercent)
 	case f.mayBeEstimated:
-		// A copy of the load has a resolution of 1% of the nominal one.
-		return max(min(kilowatts-f.scaleNominal(1)-1, f.scaleNominal(a.minLoadPercent)), 0)
+		kilowatts = min(kilowatts, f.scaleNominal(a.minLoadPercent))
+	default:
+		return kilowatts
 	}
-	return kilowatts
+	return max(kilowatts-f.getRoundingKilowatts(), 0)
 }
+
+// getRoundingKilowatts returns the resolution of a load that a site has restored from a peer's copy.
+func (f *feederState) getRoundingKilowatts() int64 { return f.scaleNominal(1) + 1 }
 
 // getMaxKilowatts returns the highest load with which a truthful report counts f.
 func (a *Auditor) getMaxKilowatts(f *feederState) int64 {
 	kilowatts := max(f.maxMetered, 0)
 	switch {
 	case !f.IsMetered:
-		return f.scaleNominal(a.maxLoadPercent) + 1
+		return f.scaleNominal(a.maxLoadPercent) + f.getRoundingKilowatts()
 	case f.mayBeEstimated:
-		return max(kilowatts+f.scaleNominal(1), f.scaleNominal(a.maxLoadPercent)) + 1
+		return max(kilowatts, f.scaleNominal(a.maxLoadPercent)) + f.getRoundingKilowatts()
 	}
 	return kilowatts
 }

@@ -25,8 +25,11 @@ func (a *Auditor) recordSites(sites []Site) {
 	absentCount := 0
 	for id := range sites {
 		site := &a.sites[id]
+		if sites[id].DiskLossAt != site.DiskLossAt {
+			a.lastDiskLossAt = sites[id].DiskLossAt
+			a.diskLossCount++
+		}
 		a.recordSite(site, sites[id].SiteStatus)
-		a.lastDiskLossAt = max(a.lastDiskLossAt, site.DiskLossAt)
 		if !a.isSettled(site, a.sample.At) {
 			absentCount++
 		}

@@ -126,20 +126,12 @@ func (a *Auditor) checkReplacedLoad() string {
 }
 
 // isRecordLost reports whether the loss of a disk leaves no evidence that shedding has opened f. A breaker
-// that does not follow a command to close then looks like a trip, and one without a report like a closed one.
-func (a *Auditor) isRecordLost(f *feederState) bool {
+// that does not follow a command to close then looks like a trip, and one without a report before since like a closed one.
+func (a *Auditor) isRecordLost(f *feederState, since time.Duration) bool {
 	lossAt := f.site.DiskLossAt
-	isUnreported := f.site.outageAt >= lossAt || f.PositionReportedAt == 0 && a.countLostDisks() > 1
+	// After a single loss, the site's witnesses still have the record.
+	isUnreported := f.site.outageAt >= lossAt || a.diskLossCount > 1 && (f.PositionReportedAt == 0 || f.PositionReportedAt >= since)
 	return f.MovedAt < lossAt && (f.closeCommandSince > lossAt || isUnreported)
-}
-
-func (a *Auditor) countLostDisks() (count int) {
-	for id := range a.sites {
-		if a.sites[id].DiskLossAt != 0 {
-			count++
-		}
-	}
-	return count
 }
 
 // checkHiddenLoad requires that all load that shedding has disconnected counts as shed, pending or stranded.
@@ -153,7 +145,7 @@ func (a *Auditor) checkHiddenLoad() string {
 			switch {
 			case isSilent && totals.UnknownSiteCount > 0:
 			case !f.IsDisconnected() || f.IsOpenedByTrip || f.isOpeningLate || f.MovedAt >= since || !f.IsObservable():
-			case f.IsMoving() || a.isRecordLost(f):
+			case f.IsMoving() || a.isRecordLost(f, since):
 			case f.site.IsRemoved && totals.OutputKilowatts == 0:
 				// The totals can be those of a new table, which lacks the site.
 			case f.isPositionKnown && f.knownSince <= totals.Slot.GetStart():
