@@ -42,14 +42,16 @@ func (a *Auditor) recordCounting(f *feederState) {
 	f.wasKnownOff = f.previous.IsDisconnected() && f.isPositionKnown && f.wasCountableOpen
 	if f.hasMoved() {
 		f.isPositionKnown, f.isTripKnown = false, false
-		f.isLeftOpen = f.isLeftOpen && !f.IsOpen
+		f.isLeftOpen = f.isLeftOpen && f.previous.IsOpen && !f.IsOpen
 		f.isOpeningLate = f.IsOpen && !f.isCommandedOpen() && f.slowAt+a.getCommandDelay() >= now
 	}
 	reportedAt := f.PositionReportedAt
 	if !f.isPositionKnown && reportedAt != 0 && now > max(reportedAt, f.site.absentAt)+a.getReportingDelay() {
 		f.isPositionKnown, f.knownSince = true, now
 	}
-	if reportedAt == 0 || f.site.HasGatewayOutage || f.Contact == equipment.ContactMissing {
+	// An old disk can have the record of an earlier opening.
+	mayHaveOldRecord := f.openCommandAt != 0 && f.site.DiskLossAt > f.openCommandAt
+	if reportedAt == 0 || f.site.HasGatewayOutage || f.Contact == equipment.ContactMissing || mayHaveOldRecord {
 		f.isTripKnown = false
 	} else if f.IsOpenedByTrip && !f.isCommandedOpen() && f.openReadAt+a.getCommandDelay() < f.MovedAt {
 		f.isTripKnown = true
@@ -57,7 +59,8 @@ func (a *Auditor) recordCounting(f *feederState) {
 	// A running site can pass a breaker that its gateway still holds open to the next order.
 	isPassedOn := f.isSelected && f.IsOpenRequested && f.site.IsRunning
 	f.isLeftOpen = f.isLeftOpen && !isPassedOn || a.hasOutlastedOrder(f)
-	if f.IsOpen {
+	// A breaker can open and close between two samples.
+	if f.IsOpen || f.hasMoved() && !f.previous.IsOpen {
 		f.wasCountableOpen = !f.isLeftOpen && !f.isTripKnown && !a.isFalsePositionKnown(f)
 	}
 	if f.wasCountableOpen && (f.IsOpen || f.hasMoved() || a.isClosingUnreported(f)) {

@@ -38,7 +38,8 @@ func (a *Auditor) recordLoad(f *feederState) {
 	now, metered := a.sample.At, int64(f.MeteredKilowatts)
 	mayPassForLag := !f.hasLoad() && now < f.MovedAt+meterLagTime+equipment.ReadingInterval
 	hasReading := f.LoadReportedAt > f.MovedAt && now < f.LoadReportedAt+readingTimeout-a.getReportingDelay() && !mayPassForLag
-	if !hasReading || f.ReportedKilowatts != f.MeteredKilowatts || f.IsOpen || f.isSelected || f.isCommandedOpen() ||
+	hasChanged := f.ReportedKilowatts != f.MeteredKilowatts || f.MeteredKilowatts != f.previous.MeteredKilowatts
+	if !hasReading || hasChanged || f.IsOpen || f.isSelected || f.isCommandedOpen() ||
 		f.countableAt == now || now < f.MovedAt+meterLagTime {
 		f.engagedAt = now
 	}

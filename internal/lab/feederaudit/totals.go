@@ -146,8 +146,8 @@ func (a *Auditor) checkHiddenLoad() string {
 			case isSilent && totals.UnknownSiteCount > 0:
 			case !f.IsDisconnected() || f.IsOpenedByTrip || f.isOpeningLate || f.MovedAt >= since || !f.IsObservable():
 			case f.IsMoving() || a.isRecordLost(f, since):
-			case f.site.IsRemoved && totals.OutputKilowatts == 0:
-				// The totals can be those of a new table, which lacks the site.
+			case f.site.IsRemoved && (totals.OutputKilowatts == 0 || a.diskLossCount > 0):
+				// The totals can be those of a new table, and count no removed site as unknown.
 			case f.isPositionKnown && f.knownSince <= totals.Slot.GetStart():
 				offKilowatts += a.getMinKilowatts(f)
 			case max(f.slowAt, f.site.StartedAt)+a.getCommandDelay() < f.MovedAt && f.closeCommandSince < f.openCommandAt:
