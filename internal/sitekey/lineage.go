@@ -25,9 +25,9 @@ const (
 	// maxLinkCount keeps a lineage within one datagram.
 	maxLinkCount     = 12
 	signatureContext = "gridpact key successor "
-	// A proof is a datagram outside the wire format, whose versions are above 0. Its tag is under the cluster key alone.
+	// A proof is a datagram outside the wire format. Its tag is under the cluster key alone.
 	//
-	//	0 zero (1) | 1 sender (2) | 3 lineage | tag (10)
+	//	0 wire.ForeignFirstByte (1) | 1 sender (2) | 3 lineage | tag (10)
 	proofHeaderSizeBytes = 3
 )
 
@@ -124,7 +124,7 @@ func (k PublicKey) verifySuccessor(next PublicKey, signature []byte) bool {
 // IsProof reports whether datagram has the layout of a result of BuildProof.
 func IsProof(datagram []byte) bool {
 	tagOffset := len(datagram) - wire.TagSizeBytes
-	return tagOffset > proofHeaderSizeBytes && datagram[0] == 0 && lineage(datagram[proofHeaderSizeBytes:tagOffset]).isWellFormed()
+	return tagOffset > proofHeaderSizeBytes && datagram[0] == wire.ForeignFirstByte && lineage(datagram[proofHeaderSizeBytes:tagOffset]).isWellFormed()
 }
 
 // BuildProof returns the datagram which shows that the site's key has replaced the one in its configuration.
@@ -135,7 +135,7 @@ func (k *Keyring) BuildProof() []byte {
 	if len(proven) < linkSizeBytes {
 		return nil
 	}
-	proof := append(binary.BigEndian.AppendUint16([]byte{0}, uint16(k.id)), proven...)
+	proof := append(binary.BigEndian.AppendUint16([]byte{wire.ForeignFirstByte}, uint16(k.id)), proven...)
 	tag := k.getAuthenticator(k.id, pairSecret{}).Sign(k.id, proof)
 	return append(proof, tag[:]...)
 }

@@ -34,6 +34,8 @@ const (
 	MaxDatagramBytes = 1400
 	// MinDatagramBytes is the size of a datagram without its body.
 	MinDatagramBytes = timestampOffset + shortTimestampBytes + TagSizeBytes
+	// ForeignFirstByte begins no datagram of this version or a neighboring one, so another format can share the socket.
+	ForeignFirstByte = (Version + 4) % (1 << (8 - kindBits)) << kindBits
 
 	kindBits            = 5
 	headerVersion       = Version % (1 << (8 - kindBits))
