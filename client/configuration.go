@@ -77,6 +77,8 @@ type ConfigurationRequest struct {
 	// Source is recorded with the change. It has at most MaxSourceBytes.
 	Source   string `json:"source,omitempty"`
 	IsDryRun bool   `json:"dry_run,omitzero"`
+	// DropsInhibits lets the change remove feeders that are inhibited, or can be.
+	DropsInhibits bool `json:"drop_inhibits,omitzero"`
 }
 
 // MaxSourceBytes bounds ConfigurationRequest.Source.

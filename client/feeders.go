@@ -69,6 +69,8 @@ type Feeder struct {
 type FeederList struct {
 	// IsInhibited is the inhibit of the whole site.
 	IsInhibited bool `json:"inhibited"`
+	// Problem says why the site withholds commands that no operator has inhibited, and names the remedy.
+	Problem string `json:"problem,omitempty"`
 	// Feeders is ascending by point.
 	Feeders []Feeder `json:"feeders"`
 }
@@ -97,7 +99,7 @@ func (c *Client) SetSiteInhibit(ctx context.Context, isInhibited bool) error {
 	return c.setInhibit(ctx, "/v1/inhibit", isInhibited)
 }
 
-// ConfirmLostInhibits ends the site's inhibit, and states that the inhibits that it has lost with its disk are not needed.
+// ConfirmLostInhibits states that the inhibits that the site can have lost are set again, or not needed. It ends no other.
 func (c *Client) ConfirmLostInhibits(ctx context.Context) error {
 	return c.setInhibit(ctx, "/v1/inhibit/lost", false)
 }

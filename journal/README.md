@@ -46,6 +46,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Changes of a share without a change of the output](shares-and-the-policy.md)
 - [Which client owns a source name](source-names.md)
 - [Shedding whole feeders](feeders.md)
+- [The register of inhibits](inhibit-register.md)
 - [Permanent feeder IDs, and unknown columns](feeder-ids.md)
 - [Checking and recording feeders](feeder-lab.md)
 

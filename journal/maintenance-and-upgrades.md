@@ -84,4 +84,4 @@ No build has a second protocol version yet. `TestProtocolVersionRisesOnlyAfterAR
 | How a roster maps to the roles, the tree or the lease margin | The same, with a higher `overlay.scheduleVersion` in those epochs | The same. Under another schedule's roster, a controller takes no lease and no role whose safety rests on it |
 | The datagram's envelope | A higher `wire.Version` | A build drops the versions that it does not read, so it must read the old one, and send that until the protocol version rises |
 | A message of a new kind, appended to a datagram | Nothing | The older build ignores the datagram from that message on |
-| A [data directory](../docs/storage.md#format-version-7), the [cluster file](../docs/configuration.md#version-1) or `history.bin` | A higher format version, and a reader for the old one | The older build refuses the new format |
+| A [data directory](../docs/storage.md#format-version-8), the [cluster file](../docs/configuration.md#version-1) or `history.bin` | A higher format version, and a reader for the old one | The older build refuses the new format |

@@ -26,6 +26,7 @@ const maxUndecidedSlots = 40
 
 type applyOptions struct {
 	isDryRun, isFeederTable         bool
+	dropsInhibits                   bool
 	baseEpoch                       uint32
 	inventory                       config.InventoryOptions
 	sheddableKilowatts, proposalCap uint32
@@ -51,6 +52,7 @@ func newConfigApplyCommand() *cobra.Command {
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and show the change without making it")
 	flags.Uint32Var(&options.baseEpoch, "base-epoch", 0, "newest epoch whose changes FILE may undo (default: the one from which it stems)")
 	flags.BoolVar(&options.isFeederTable, "feeders", false, "FILE is a feeder table")
+	flags.BoolVar(&options.dropsInhibits, "drop-inhibits", false, "let the change remove feeders that are inhibited, or can be")
 	addInventoryFormatFlags(command, &options.inventory.Format)
 	flags.IntVar(&options.inventory.DefaultPort, "base-port", 0, "inventory: port of a new site without one (default: that of the first controller)")
 	flags.Uint32Var(&options.sheddableKilowatts, "sheddable-kw", 0, "inventory: sheddable load of a new site without one")
@@ -157,7 +159,7 @@ func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Clie
 	if err != nil {
 		return request, report, newUsageError(fmt.Errorf("%s: %w", path, err))
 	}
-	request.Source, request.IsDryRun = describeSource(path), true
+	request.Source, request.IsDryRun, request.DropsInhibits = describeSource(path), true, o.dropsInhibits
 	baseEpoch := max(edited.Epoch, 1)
 	cli.SetIfGiven(command, "base-epoch", &baseEpoch, max(o.baseEpoch, 1))
 	changes := config.Diff(current, next)

@@ -25,7 +25,7 @@ func newFeedersCommand() *cobra.Command {
 }
 
 func formatFeeders(list client.FeederList) string {
-	return strings.TrimSpace(formatPageTable(fleetview.NewFeederTable(&list)))
+	return strings.TrimSpace(formatPageTable(fleetview.NewFeederTable(&list)) + list.Problem)
 }
 
 func newInhibitCommand() *cobra.Command {
@@ -39,7 +39,7 @@ func newInhibitCommand() *cobra.Command {
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 	}
 	feederName := command.Flags().String("feeder", "", "`NAME` of one feeder (default: the whole site)")
-	confirmsLoss := command.Flags().Bool("confirm-lost", false, "with off: the inhibits that the site has lost with its disk are set again, or not needed")
+	confirmsLoss := command.Flags().Bool("confirm-lost", false, "with off: the inhibits that the site can have lost are set again, or not needed; it ends no other")
 	command.MarkFlagsMutuallyExclusive("feeder", "confirm-lost")
 	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) (err error) {
 		ctx, isOn := command.Context(), command.Flags().Arg(0) == "on"

@@ -31,7 +31,7 @@ func checkAddressChanges(current, next *config.Config, unlisted []model.NodeID) 
 }
 
 // listConsequences describes what the change from current to next does to the output and the history of a cluster with status.
-func listConsequences(current, next *config.Config, history config.FeederHistory, status *model.Status) []string {
+func listConsequences(current, next *config.Config, status *model.Status) []string {
 	warnings, before, after := []string{}, &current.Cluster, &next.Cluster
 	addWarning := func(applies bool, format string, arguments ...any) {
 		if applies {
@@ -71,23 +71,6 @@ func listConsequences(current, next *config.Config, history config.FeederHistory
 	addWarning(loadBefore == int64(after.MaxSetpointKilowatts) && loadAfter != loadBefore, "max_setpoint_kw stays %d, although the sheddable loads now sum to %d kW", loadBefore, loadAfter)
 	removesFeeders := slices.ContainsFunc(before.Policy.Feeders, func(f model.Feeder) bool { return before.IsMember(f.Site) && !after.IsMember(f.Site) })
 	addWarning(removesFeeders, "the open breakers of the removed sites stay open until they are closed locally, and other feeders replace them")
-	addsFeederSite := slices.ContainsFunc(after.Policy.Feeders, func(f model.Feeder) bool { return after.IsMember(f.Site) && !before.IsMember(f.Site) })
-	const inheritanceWarning = "because they can have the breakers of a removed site: " +
-		"at each, set the inhibits that it needs, and run `gridpact inhibit off --confirm-lost`"
-	addWarning(addsFeederSite && len(after.Removed) > 0, "the added sites start inhibited, "+inheritanceWarning)
-	if inheriting := slices.DeleteFunc(after.ListMembers(), func(id model.NodeID) bool {
-		start, end := after.Policy.Feeders.FindSite(id)
-		return start == end || !config.MayInheritFeeders(id, current, next)
-	}); len(inheriting) > 0 {
-		addWarning(true, "the members that get new feeders (%d in all, such as %s) are inhibited, "+inheritanceWarning, len(inheriting), next.Controllers[inheriting[0]].Name)
-	}
-	if growing := slices.DeleteFunc(after.ListMembers(), func(id model.NodeID) bool {
-		isPossible, isUnknown := history.CheckLateMove(id, current, next, after.Removed)
-		return !isPossible && !isUnknown || config.MayInheritFeeders(id, current, next)
-	}); len(growing) > 0 {
-		addWarning(true, "the new feeders of members (%d in all, such as %s) start inhibited, because they can be those of a removed site: "+
-			"for each that needs no inhibit, run `gridpact inhibit off --feeder NAME` at its site", len(growing), next.Controllers[growing[0]].Name)
-	}
 	addedLoad := backend.SumSheddableLoad(after, slices.DeleteFunc(after.ListMembers(), before.IsMember)...)
 	addWarning(addedLoad > 0, "the added sites have %d of the %d sheddable kW; nobody sheds their share until they run, so start them first", addedLoad, loadAfter)
 	addWarning(after.RetentionSlots < before.RetentionSlots, "every controller deletes the slots beyond retention_slots=%d", after.RetentionSlots)

@@ -116,6 +116,6 @@ func TestRemovedControllerExportsNoState(t *testing.T) {
 func TestAddedLoadIsWarnedAbout(t *testing.T) {
 	current, next := &config.Config{Cluster: model.NewCluster(3, 1, 1), Controllers: make([]config.Controller, 3)}, &config.Config{Cluster: model.NewCluster(4, 1, 1), Controllers: make([]config.Controller, 4)}
 	next.Cluster.Policy.SheddableKilowatts = []uint32{10, 10, 10, 70}
-	testutil.RequireEqual(t, "warnings", listConsequences(current, next, nil, &model.Status{}),
+	testutil.RequireEqual(t, "warnings", listConsequences(current, next, &model.Status{}),
 		[]string{"the added sites have 70 of the 100 sheddable kW; nobody sheds their share until they run, so start them first"})
 }

@@ -86,7 +86,7 @@ func listFeeders(request feederRequest) (any, error) {
 }
 
 func convertFeederList(list backend.FeederList) client.FeederList {
-	reply := client.FeederList{IsInhibited: list.IsSiteInhibited}
+	reply := client.FeederList{IsInhibited: list.IsSiteInhibited, Problem: list.Problem}
 	for _, feeder := range list.Feeders {
 		converted := client.Feeder{
 			Name: feeder.Name, Point: int(feeder.Point), NominalKilowatts: int64(feeder.NominalKilowatts),

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -20,6 +19,8 @@ type Feeder struct {
 // FeederList is the state of a site's feeders at one instant.
 type FeederList struct {
 	IsSiteInhibited bool
+	// Problem is the reason of model.HostProblemInhibits, or empty.
+	Problem string
 	// Feeders is ascending by point.
 	Feeders []Feeder
 }
@@ -54,14 +55,6 @@ func (c *Configuration) ListFeeders(site model.NodeID, statuses []model.FeederSt
 	return feeders
 }
 
-// GetFeederHistory returns the contents of c.Epochs.
-func (c *Configuration) GetFeederHistory() (history config.FeederHistory) {
-	for _, held := range c.Epochs {
-		history = append(history, held.Content)
-	}
-	return history
-}
-
 // RemoteSite is the result of the queries for one site. Page has all of its feeders, and is nil without an answer.
 type RemoteSite struct {
 	ID   model.NodeID
@@ -73,7 +66,7 @@ type Inhibit struct {
 	IsForSite bool
 	Point     uint8
 	IsOn      bool
-	// ConfirmsLoss, at the end of the site's inhibit, is an operator's statement that no lost inhibit is needed.
+	// ConfirmsLoss is that of model.InhibitChange.
 	ConfirmsLoss bool
 	// SentAfter precedes the sending of the request, or is zero if the protocol cannot tell. It ends no inhibit that was set since.
 	SentAfter time.Time
@@ -91,6 +84,6 @@ type FeederBackend interface {
 	// RecordCommandReads must get each command that a server passes to equipment, because an unread one is withdrawn.
 	RecordCommandReads(reads []model.FeederCommandRead)
 	// StartInhibit puts inhibit into force, and does not block. The confirmation is nil once the change is audited and
-	// would survive a restart, and an inhibit also the loss of the disk. Otherwise it wraps ErrOutcomeUnknown.
+	// would survive a restart and the loss of the disk. Otherwise it wraps ErrOutcomeUnknown.
 	StartInhibit(ctx context.Context, inhibit Inhibit, source model.Source) (Confirmation, error)
 }

@@ -19,7 +19,7 @@ import (
 // stagedSuffix marks the durable copy of a converted file that has yet to replace the released one.
 const stagedSuffix = ".upgrade"
 
-// compatibleVersion is the earliest one whose files, except the identity file, are valid in storage.FormatVersion.
+// compatibleVersion is the earliest one whose files, except the identity file and the inhibits, are valid in storage.FormatVersion.
 const compatibleVersion = 6
 
 // FS presents each data directory that it lists in the current format. It converts a released one in memory, and
@@ -34,7 +34,8 @@ type FS struct {
 	unstored sync.Map
 	// mutex is held across a conversion, and across storing one.
 	mutex sync.Mutex
-	// storedHolds and hasConverted require mutex.
+	// storedHolds, inhibits and hasConverted require mutex.
+	inhibits     []byte
 	storedHolds  shedding.StoredHolds
 	hasConverted bool
 }
@@ -54,7 +55,7 @@ func (f *FS) GetStoredHolds() shedding.StoredHolds {
 	return f.storedHolds
 }
 
-// HasConverted reports whether f has listed a directory of an earlier release.
+// HasConverted reports whether f has listed a directory of a release whose witnesses have stored no copies.
 func (f *FS) HasConverted() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -86,7 +87,10 @@ func (f *FS) ListDirectory(path string) ([]string, error) {
 // loadFiles converts a released directory, or reads the staged files of a conversion that was committed but interrupted.
 func (f *FS) loadFiles(path string, names []string) (convertedFiles, error) {
 	source, err := storage.ReadConversionSource(f.FS, path)
-	f.hasConverted = f.hasConverted || err == nil && 0 < source.Version && source.Version < storage.FormatVersion
+	f.hasConverted = f.hasConverted || err == nil && 0 < source.Version && source.Version <= compatibleVersion
+	if err == nil && source.Version != 0 && !f.isReadOnly {
+		f.inhibits = convertInhibits(source)
+	}
 	switch {
 	case err != nil || source.Version == 0:
 		return nil, err

@@ -23,13 +23,16 @@ func (n *Node) buildConfiguration(change *model.ConfigurationChange) (item *cata
 }
 
 // CheckConfiguration implements backend.Backend.
-func (n *Node) CheckConfiguration(_ context.Context, change *model.ConfigurationChange) error {
+func (n *Node) CheckConfiguration(ctx context.Context, change *model.ConfigurationChange) error {
 	item, err := n.buildConfiguration(change)
 	if err != nil {
 		return err
 	}
 	stopError := n.callEngine(func(model.Instant) { err = n.engine.CheckConfiguration(item) })
-	return cmp.Or(stopError, err)
+	if err := cmp.Or(stopError, err); err != nil {
+		return err
+	}
+	return n.checkDroppedInhibits(ctx, change)
 }
 
 // ApplyConfiguration implements backend.Backend.

@@ -177,5 +177,4 @@ func (n *Node) publishConfiguration(now model.Instant) {
 	n.adoptRetention(&published)
 	n.updateAddresses(now)
 	n.updateSiteKeys(now)
-	n.updateInhibits(now)
 }

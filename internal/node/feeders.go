@@ -20,9 +20,9 @@ func (n *Node) GetFeederBackend() backend.FeederBackend {
 func (n *Node) ListFeeders(context.Context) (list backend.FeederList, err error) {
 	err = n.callEngine(func(now model.Instant) {
 		n.engine.ObserveClock(now, &n.output)
-		// The configuration and the inhibits follow an epoch that this call has started.
+		// The configuration follows an epoch that this call has started.
 		n.applyOutput(now)
-		list.IsSiteInhibited = n.inhibits.getFeederInhibits().IsSiteInhibited
+		list.IsSiteInhibited, list.Problem = n.engine.GetInhibits().IsSiteInhibited, n.describeInhibitProblem()
 		list.Feeders = n.GetConfiguration().ListFeeders(n.options.ID, n.engine.ListFeeders(now))
 	})
 	return list, err

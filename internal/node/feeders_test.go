@@ -80,19 +80,19 @@ func TestInhibitSurvivesARestartANewNameAndANewPoint(t *testing.T) {
 	cluster.waitForFeederCommands(0, client.FeederCommandClose, client.FeederCommandClose)
 }
 
-func TestUnreadableInhibitsInhibitTheSite(t *testing.T) {
+func TestUnreadableInhibitsAreReadFromTheRegister(t *testing.T) {
 	cluster := newRunningCluster(t, 3, 1)
 	cluster.applyFeederTable(2, feederRows)
-	testutil.RequireNoError(t, os.WriteFile(filepath.Join(cluster.getPath("data", 0), "inhibits"), make([]byte, 64), 0o600))
-	cluster.restartControllers(0)
+	runProgram(t, 0, cluster.listClientArguments(0, "inhibit", "on", "--feeder", "First"))
+	cluster.processes[0].stop(syscall.SIGTERM)
+	for _, name := range []string{"inhibits", "inhibit-register"} {
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(cluster.getPath("data", 0), name), make([]byte, 64), 0o600))
+	}
+	cluster.startController(0, nil)
 	cluster.waitForLiveness(0, true)
-	cluster.waitForLog(0, "stored inhibits are unreadable")
-	testutil.RequireEqual(t, "site inhibit", cluster.listFeeders(0).IsInhibited, true)
+	cluster.waitForLog(0, "cannot read the stored inhibits")
 	runProgram(t, 0, cluster.listClientArguments(2, "order", "2000"))
-	cluster.waitForFeederCommands(1, client.FeederCommandOpen)
-	cluster.waitForFeederCommands(0, client.FeederCommandNone, client.FeederCommandNone)
-	runProgram(t, 0, cluster.listClientArguments(0, "inhibit", "off"))
-	cluster.waitForLog(0, "host problem ended")
+	cluster.waitForFeederCommands(0, client.FeederCommandNone, client.FeederCommandOpen)
 }
 
 func TestFleetShowsTheFeedersOfLiveAndDeadSites(t *testing.T) {

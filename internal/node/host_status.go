@@ -63,7 +63,6 @@ func (n *Node) checkHost(now model.Instant) {
 		reason := "a key file is unusable. The loaded keys stay in use; correct the file before the next start: " + err.Error()
 		host.problems = append(host.problems, model.HostProblem{Kind: model.HostProblemKeyReload, Reason: reason})
 	}
-	n.retryInhibitSave()
 	host.problems = n.appendInhibitProblem(n.appendFileLoss(host.problems, now))
 	if n.updateSockets(now); n.addresses.listenError != nil {
 		reason := n.addresses.listenError.Error() + ". Give the host that address, or correct it with `gridpact config apply` at another controller"

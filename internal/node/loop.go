@@ -144,7 +144,7 @@ func (n *Node) callEngine(call func(now model.Instant)) error {
 func (n *Node) applyOutput(now model.Instant) {
 	output, host := &n.output, &n.options.Host
 	n.stalls.observeActivity(now.Monotonic, n.engine.GetNextSlotStart())
-	n.followInhibitStamps(now)
+	n.queueFileWrites(output.Files)
 	n.followWitnessCopies()
 	n.followMaintenance(now)
 	n.endRefusedMaintenance(now)

@@ -109,6 +109,7 @@ type Node struct {
 	host                  hostState
 	usage                 usageState
 	inhibits              inhibitRecord
+	engineFiles           [model.FileCount]engineFile
 	witnessCopies         witnessCopySaves
 	// isMaintenanceUnknown is set from a start outside maintenance, and isLeavingMaintenance from its end, until the controller is armed.
 	isMaintenanceUnknown, isLeavingMaintenance bool
@@ -209,15 +210,13 @@ func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, files *mi
 	n.engine = protocol.NewEngine(protocol.Config{
 		ID: id, Topology: topology, Attachment: n.options.Start.getAttachment(), Configurations: recovered.Configurations, Authenticator: n.keyring, History: &engineHistory{Store: n.store},
 		Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, LastOutput: lastOutput, Seed: rand.Uint64(),
-		OpenFeeders:   recovered.OpenFeeders,
+		OpenFeeders: recovered.OpenFeeders, Files: n.loadEngineFiles(files), IsCopied: isCopied,
 		RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, IsInMaintenance: n.store.WasInMaintenance(),
 		StoredHolds: files.GetStoredHolds(), IsOwnKeyChange: config.IsOwnKeyChange,
 	}, now)
 	n.engine.TrackFeederCommandReads()
 	n.loadWitnessCopies(files.HasConverted())
 	n.loadMaintenance(isCopied)
-	isFirstStart := n.firstStartToken != ""
-	n.loadInhibits(isCopied || !recovered.Disk.HasVoteLog() && !isFirstStart, files.HasConverted())
 	if err := n.loadConfigurations(now, lastOutput.Slot); err != nil {
 		return err
 	}

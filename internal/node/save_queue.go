@@ -8,6 +8,8 @@ import (
 // saveTimeout is how long a reply waits for the disk.
 const saveTimeout = 4 * time.Second
 
+var errDiskStalled = fmt.Errorf("the disk has stalled for %s", saveTimeout)
+
 // saveQueue runs the saves of one file in order, also after their callers have timed out. The zero value is empty.
 type saveQueue struct {
 	// lastSaveDone is closed when the last queued save has ended.
@@ -33,6 +35,6 @@ func waitForSave(result <-chan error) error {
 	case err := <-result:
 		return err
 	case <-time.After(saveTimeout):
-		return fmt.Errorf("the disk has stalled for %s", saveTimeout)
+		return errDiskStalled
 	}
 }

@@ -45,7 +45,7 @@ type member struct {
 	skipsOriginCheck bool
 	// losesConfigurations makes each write of a configuration fail.
 	losesConfigurations bool
-	// isDiskStalled withholds the confirmation of unconfirmedSync.
+	// isDiskStalled withholds the confirmation of unconfirmedSync, and of each model.FileWrite.
 	isDiskStalled bool
 }
 
@@ -88,11 +88,16 @@ func (c *cluster) startMembers(ids ...model.NodeID) {
 			recovered.Disk = model.DiskCopied
 		}
 		started.store, started.inbox, started.unconfirmedSync = store, nil, 0
+		var files [model.FileCount][]byte
+		for file := range model.FileCount {
+			files[file], err = store.LoadFile(file)
+			testutil.RequireNoError(c.t, err)
+		}
 		started.engine = protocol.NewEngine(protocol.Config{
 			ID: id, Topology: started.topology, Authenticator: c.keyring, History: store, Configurations: started.configurations, Seed: c.seed + uint64(c.elapsed),
 			Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, LastOutput: recovered.LastOutput,
 			RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, MaxProtocolVersion: started.maxProtocolVersion,
-			OpenFeeders:    recovered.OpenFeeders,
+			OpenFeeders: recovered.OpenFeeders, Files: files, IsCopied: started.isDiskCopied,
 			IsOwnKeyChange: func(_, _ *model.Configuration) bool { return c.members[id].skipsOriginCheck },
 		}, c.getInstant(id))
 	}
@@ -145,8 +150,18 @@ func (c *cluster) storeConfigurations(id model.NodeID) {
 	}
 }
 
+func (c *cluster) storeFiles(id model.NodeID) {
+	owner := &c.members[id]
+	for index := 0; index < len(c.output.Files) && !owner.isDiskStalled; index++ {
+		write := c.output.Files[index]
+		testutil.RequireNoError(c.t, owner.store.SaveFile(write.File, write.Contents))
+		owner.engine.HandleFileSync(c.getInstant(id), write.File, write.Version, &c.output)
+	}
+}
+
 func (c *cluster) applyOutput(id model.NodeID) {
 	c.storeConfigurations(id)
+	c.storeFiles(id)
 	for index := 0; index < len(c.output.Events) && c.onEvent != nil; index++ {
 		c.onEvent(id, &c.output.Events[index])
 	}

@@ -124,6 +124,7 @@ func (e *Engine) adoptConfigurations() {
 		e.schedule.AdoptTopology()
 		e.feeders.AdoptTopology()
 	}
+	e.inhibits.AdoptConfiguration()
 	e.adoptTerms()
 	e.requests.AdoptConfiguration(&current.Cluster)
 }
@@ -149,6 +150,8 @@ func (e *Engine) getReadiness(anchor *decisions.Entry) knowledge.Readiness {
 	if state.Stage == model.StagePreparing && isUnusable || state.Stage == model.StageStarting && e.isRecoveringEarlierTerm() {
 		readiness.HasUnready = true
 	}
+	isUnready, hasRefusal := e.inhibits.GetReadiness(state)
+	readiness.HasUnready, readiness.HasRefusal = readiness.HasUnready || isUnready, readiness.HasRefusal || hasRefusal
 	return readiness
 }
 

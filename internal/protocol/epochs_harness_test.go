@@ -24,6 +24,8 @@ type changingCluster struct {
 	changeCount int
 	// minKilowatts is what every valid output must have.
 	minKilowatts uint32
+	// dropsInhibits is that of each further change.
+	dropsInhibits bool
 }
 
 // startChangingCluster returns 12 live controllers with max_faults=2, of which controller 0 proposes 0 kW.
@@ -130,6 +132,7 @@ func (c *changingCluster) submitChange(origin model.NodeID, edit func(*model.Clu
 	change := &model.ConfigurationChange{BaseEpoch: current.Epoch, ConfigurationContent: current.ConfigurationContent}
 	c.changeCount++
 	change.Author, change.Attachment = fmt.Sprint("operator ", c.changeCount), drawInput(uint64(c.changeCount), 2000)
+	change.DropsInhibits = c.dropsInhibits
 	edit(&change.Cluster)
 	_, err := c.members[origin].engine.SubmitConfiguration(c.getInstant(origin), change, &c.output)
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/register"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/stage/feeders"
 )
@@ -33,15 +34,6 @@ func (e *Engine) TrackFeederCommandReads() { e.feeders.TrackCommandReads() }
 func (e *Engine) RecordFeederCommandReads(now model.Instant, reads []model.FeederCommandRead) {
 	e.feeders.RecordCommandReads(now.Monotonic, reads)
 }
-
-// SetFeederInhibits replaces all inhibits of the site. They outlast changes of the configuration.
-func (e *Engine) SetFeederInhibits(now model.Instant, inhibits model.FeederInhibits, effects *Effects) {
-	defer e.beginCall(now, effects).endCall()
-	e.feeders.SetInhibits(inhibits)
-}
-
-// GetInhibitStamps returns the component by which a driver that stores inhibits detects their loss.
-func (e *Engine) GetInhibitStamps() *feeders.InhibitStamps { return e.feeders.GetInhibitStamps() }
 
 // RestoreWitnessCopies takes the last stored result of GetWitnessCopies, directly after NewEngine.
 func (e *Engine) RestoreWitnessCopies(stored feeders.StoredCopies) { e.feeders.RestoreCopies(stored) }
@@ -82,4 +74,8 @@ func (c coordinatorEvidence) GetEvidence(slot model.Slot) *shedding.Evidence {
 	evidence.FeederReports = c.engine.feeders.GetCertificate(evidence.Anchor)
 	evidence.OutputSinceSlot = c.engine.feeders.GetOutputSinceSlot()
 	return evidence
+}
+
+func (c coordinatorEvidence) ListRegisterDrafts(slot model.Slot) []register.Draft {
+	return c.engine.inhibits.ListDrafts(slot)
 }

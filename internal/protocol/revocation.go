@@ -57,6 +57,8 @@ func (e *Engine) acceptsMessage(sender model.NodeID, message wire.Message) bool 
 		return !m.IsReply
 	case *wire.RecoverReply, *wire.Batch, *wire.Pruned:
 		return e.recovery.IsReadingFrom(sender)
+	case *wire.RegisterChunk:
+		return e.inhibits.IsFetchingFrom(sender)
 	case *wire.StateReply:
 		return e.transfer.IsReadingHandoverFrom(sender)
 	default:

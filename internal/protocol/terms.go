@@ -54,7 +54,7 @@ func (e *Engine) handleRejected(received *wire.Received) {
 // isFormerAcceptorDuty reports whether a removed controller still sends bundle. The open slots of its committee need its answers, and so its floor and the current term.
 func (e *Engine) isFormerAcceptorDuty(bundle *step.Bundle) bool {
 	switch message := bundle.GetMessages()[0].(type) {
-	case *wire.StateReply, *wire.RecoverReply, *wire.Batch:
+	case *wire.StateReply, *wire.RecoverReply, *wire.Batch, *wire.RegisterChunk:
 		// After the loss of its disk, the controller may not know that it was an acceptor.
 		return true
 	case *wire.OutputExchange:

@@ -16,6 +16,7 @@ const (
 	IdentityFileName    = identityFileName
 	CheckpointFileName  = checkpointFileName
 	TransitionsFileName = transitionsFileName
+	InhibitsFileName    = inhibitsFileName
 )
 
 // PaddingEntry is the contents of each unused entry of a vote file.
@@ -60,6 +61,9 @@ func (s *ConversionSource) OpenReader() (*Reader, error) { return newReader(s.di
 func (s *ConversionSource) ReadConfigurations() ([]model.ConfigurationRecord, error) {
 	return s.directory.readConfigurations(AllEpochs)
 }
+
+// HasFile reports whether the directory lists name.
+func (s *ConversionSource) HasFile(name string) bool { return slices.Contains(s.directory.names, name) }
 
 // ReadCheckedFile returns the payload of a file with two checked copies, or nil if it is missing or unreadable.
 func (s *ConversionSource) ReadCheckedFile(name string) []byte {

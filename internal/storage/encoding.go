@@ -10,7 +10,7 @@ import (
 
 const (
 	// FormatVersion covers every file of a data directory. Package migration converts each earlier one.
-	FormatVersion = 7
+	FormatVersion = 8
 	// layoutVersion is stored in history cells and checked files. It is the format version in which their layouts last changed.
 	layoutVersion = 2
 )

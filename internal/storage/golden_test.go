@@ -116,7 +116,7 @@ func TestVersion1DirectoryOpensWholeWithoutRewritingItsHistory(t *testing.T) {
 	migrated := readAllFiles(t, disk)
 	testutil.RequireEqual(t, "segment is unchanged", migrated[baseSegmentName] == original[baseSegmentName], true)
 	// Format version 1 refuses any other version in either copy.
-	testutil.RequireEqual(t, "versions", []byte{migrated["identity"][8], migrated["identity"][512+8]}, []byte{7, 7})
+	testutil.RequireEqual(t, "versions", []byte{migrated["identity"][8], migrated["identity"][512+8]}, []byte{8, 8})
 
 	records := append(makeVersion1Records(), makeRecords(baseSlot+40, 30)...)
 	for index := range records[20:50] {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/migration"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/register"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
@@ -22,7 +23,8 @@ var version6Identity = storage.Identity{ClusterID: "B4NKTFIDSR5F3FVIRAPAIDSRUT"}
 
 func requireVersion6Contents(t *testing.T, disk *memfs.FS) (writeFailure error) {
 	t.Helper()
-	store, recovered, err := storage.Open(migration.NewFS(disk, nil), dataDirectory, version6Identity, shortRetention)
+	files := migration.NewFS(disk, nil)
+	store, recovered, err := storage.Open(files, dataDirectory, version6Identity, shortRetention)
 	testutil.RequireNoError(t, errors.Join(err, recovered.Corruption))
 	checkpoint := store.GetCheckpoint()
 	state := shedding.DecodeState(checkpoint.Slot, checkpoint.Value)
@@ -32,9 +34,11 @@ func requireVersion6Contents(t *testing.T, disk *memfs.FS) (writeFailure error) 
 	}, []uint32{7000, 7000, 5000, 1})
 	testutil.RequireEqual(t, "blocks", summary.Blocked, []model.NodeID{4})
 	testutil.RequireEqual(t, "open feeders", recovered.OpenFeeders, []model.OpenFeeder{{Kilowatts: 8000, IsMetered: true, Kind: model.StoredOff}})
-	inhibits, err := store.LoadInhibits()
+	inhibits, err := register.ParseFile(files.GetInhibits())
 	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "has the inhibit", strings.Contains(string(inhibits), `"point":1,"inhibited":true`), true)
+	testutil.RequireEqual(t, "inhibits of the site and of points 0 and 1", []register.State{
+		inhibits.Site.State, inhibits.Feeders[model.GetDefaultFeederID(0, 0)].State, inhibits.Feeders[model.GetDefaultFeederID(0, 1)].State,
+	}, []register.State{register.Clear, register.Clear, register.Inhibited})
 	return recovered.WriteFailure
 }
 
@@ -50,7 +54,7 @@ func TestVersion6DirectoryOpensWholeEvenOnAFullDisk(t *testing.T) {
 			return converted[name] == contents || strings.HasPrefix(name, "votes")
 		})
 		testutil.RequireEqual(t, "changed files", slices.Sorted(maps.Keys(original)), []string{"identity"})
-		testutil.RequireEqual(t, "versions", []byte{converted["identity"][8], converted["identity"][512+8]}, []byte{7, 7})
+		testutil.RequireEqual(t, "versions", []byte{converted["identity"][8], converted["identity"][512+8]}, []byte{8, 8})
 	}
 }
 

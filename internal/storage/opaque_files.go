@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // Nothing else in the directory depends on these files, so their damage does not fail Open.
 const (
 	usageFileName         = "usage"
 	inhibitsFileName      = "inhibits"
+	registerFileName      = "inhibit-register"
 	witnessCopiesFileName = "witness-copies"
 )
 
@@ -20,13 +23,17 @@ func (s *Store) SaveUsage(usage []byte) error { return s.replaceCheckedFile(usag
 // LoadUsage returns nil if no usage was saved.
 func (s *Store) LoadUsage() ([]byte, error) { return s.loadOpaqueFile(usageFileName) }
 
-// SaveInhibits durably and atomically replaces what LoadInhibits returns.
-func (s *Store) SaveInhibits(inhibits []byte) error {
-	return s.replaceCheckedFile(inhibitsFileName, inhibits)
+var engineFileNames = [model.FileCount]string{model.FileInhibits: inhibitsFileName, model.FileRegister: registerFileName}
+
+// SaveFile durably and atomically replaces what LoadFile returns.
+func (s *Store) SaveFile(file model.File, contents []byte) error {
+	return s.replaceCheckedFile(engineFileNames[file], contents)
 }
 
-// LoadInhibits returns nil if no inhibits were saved.
-func (s *Store) LoadInhibits() ([]byte, error) { return s.loadOpaqueFile(inhibitsFileName) }
+// LoadFile returns nil if file was never saved.
+func (s *Store) LoadFile(file model.File) ([]byte, error) {
+	return s.loadOpaqueFile(engineFileNames[file])
+}
 
 // SaveWitnessCopies durably and atomically replaces what LoadWitnessCopies returns.
 func (s *Store) SaveWitnessCopies(copies []byte) error {

@@ -7,7 +7,7 @@ Found by model testers of the feeders, the field interfaces and the operator's t
 | Pipelined Modbus writes; a delayed HTTP request | The write guard ordered only the start of a goroutine, and HTTP had none | `StartInhibit` changes the state inside the guard, for all three interfaces |
 | A table is rolled back; a start on an older epoch | The conversion kept only the rows of the table in force | An inhibited entry stays stored when its row is gone |
 | A new name, and swapped points | Any match by point counted as the same feeder | An inhibit whose name is gone also covers the next new names |
-| A new or restored disk | A missing file meant "none" | The witnesses store a [stamp](../../docs/protocol/feeders.md#lost-inhibits), which the site checks after each start |
+| A new or restored disk | A missing file meant "none" | The witnesses store a [stamp](../../docs/protocol/inhibits.md), which the site checks after each start |
 | A new disk in maintenance | The same | The site keeps the roster's maintenance, unless the file `left-maintenance` shows that an operator has ended it |
 | Cyclic writes (SE6) | Each was saved and audited | An unchanged state is not saved, and a source's repetition is not audited |
 

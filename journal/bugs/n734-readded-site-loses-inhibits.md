@@ -4,7 +4,7 @@ Found by a model tester of the fix of [BR1](br1-inhibit-is-lost.md), on real pro
 
 **Cause:** stamps are keyed by ID. The site had a new one, and its witnesses' "no stamp" meant "no inhibits".
 
-**Fix:** after a removal, "no stamp" means unknown. A site with a new directory that [can follow a removed one](../../docs/protocol/feeders.md#lost-inhibits)
+**Fix:** after a removal, "no stamp" means unknown. A site with a new directory that [can follow a removed one](../../docs/protocol/inhibits.md)
 inhibits itself until `inhibit off --confirm-lost`. The other sites then have a stamp even without inhibits.
 
 A witness with a new disk now also asks the other witnesses of an unlisted site. Before, successive disk replacements could lose every copy of its stamp.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A crew inhibits a feeder. One change removes its site, and gives the feeder to a member that has had none so far.
+"""A crew inhibits a feeder. One change removes its site, and gives the feeder, by its id, to a member that has had none so far.
 That member crashes after it has stored the new configuration, and before it has stored its inhibits. To get that
 state, it is killed before the change, and gets the new configuration file of a peer. The operator then orders 7 MW.
 
@@ -15,14 +15,14 @@ from harness.script import IS_CONTROL, report_result
 from harness.timing import start_thread, wait_until
 
 OLD_ID, SPARE_ID, PEER_ID = 7, 6, 5
-feeder = Feeder(OLD_ID, 8000, 1)
+feeder = Feeder(OLD_ID, 8000, 1, label='moved')
 grid = Grid(8, 1, [feeder] + [Feeder(site, 8000, 2) for site in range(SPARE_ID)])
 cluster = grid.cluster
 grid.start_cluster()
 grid.set_inhibit(feeder)
 cluster.kill_nodes([OLD_ID, SPARE_ID])
 grid.silent_sites.add(OLD_ID)
-grid.feeders[0] = feeder = Feeder(SPARE_ID, 8000, 1, load_kw=8000)
+grid.feeders[0] = feeder = Feeder(SPARE_ID, 8000, 1, load_kw=8000, label='moved')
 cluster.cli.apply_edit(0, lambda text: re.sub(rf'(?m)^.*\bid: {OLD_ID},.*\n', '', text).replace(f'  {OLD_ID};', f'  {SPARE_ID};'))
 cluster.http.wait_for_stage(0, 'stable')
 time.sleep(2)

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A crew inhibits a feeder, whose site is then removed. A member's host fails, and a table gives it that feeder. An order of all load follows.
+"""A crew inhibits a feeder, whose site is then removed. A member's host fails, and a table gives it that feeder by its id. An order of all load follows.
 The member returns during that order, with an empty disk and the present cluster file. --table_count=N applies N unrelated tables after the move.
 
 Expected (docs/feeders.md): the inherited breaker stays closed. --control keeps the first cluster file. --delay_ms=N delays the member's links.
@@ -14,7 +14,7 @@ from harness.timing import start_thread, wait_until
 
 OLD_ID, NEW_ID = 7, 6
 network = Network()
-feeder = Feeder(OLD_ID, 8000, 1)
+feeder = Feeder(OLD_ID, 8000, 1, label='moved')
 grid = Grid(8, 1, [feeder] + [Feeder(site, 8000, 2) for site in range(OLD_ID)])
 cluster = grid.cluster
 
@@ -33,9 +33,6 @@ grid.silent_sites.add(OLD_ID)
 cluster.cli.apply_edit(0, lambda text: re.sub(rf'(?m)^(.*\bid: {OLD_ID},.*|  {OLD_ID};.*)\n', '', text))
 cluster.http.wait_for_stage(0, 'stable')
 grid.feeders.remove(feeder)
-if get_option('late', 1):
-    grid.feeders[0].priority = 3
-    apply_table()
 cluster.kill_nodes([NEW_ID])
 cluster.disks.erase_data([NEW_ID])
 time.sleep(2)

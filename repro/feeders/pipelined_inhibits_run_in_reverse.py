@@ -14,7 +14,7 @@ from harness.timing import wait_until
 WRITE_SINGLE_REGISTER, INHIBIT_ADDRESS, SITE = 6, 2000, 4
 feeder = Feeder(SITE, 8000, 1)
 grid = Grid(5, 1, [feeder] + [Feeder(site, 8000, 2) for site in range(4)])
-grid.cluster.node_flags = ['--modbus-operators', '127.0.0.1']
+grid.cluster.node_flags = ['--modbus-operators', '127.0.0.1', '--modbus-response-timeout', '2s']
 grid.start_cluster()
 connection = grid.cluster.modbus.open_connection(SITE)
 responses = connection.makefile('rb')

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Upgrades from: 55b1d67d
+# Upgrades from: 55b1d67d f25f110d
 """A cluster with a feeder table is upgraded by a full stop, during an order of 24 MW and a hold of 16 MW. One feeder and one site are
 inhibited, and a third site is in maintenance. Afterwards, the site with the inhibited feeder gets a new disk.
 

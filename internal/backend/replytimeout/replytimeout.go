@@ -26,6 +26,9 @@ func GetConfirmation(actionDelay int) time.Duration {
 	return max(MinConfirmation, convertSlots(2*actionDelay+6))
 }
 
+// GetInhibit returns the timeout of a change of an inhibit. It covers a second attempt through another acceptor.
+func GetInhibit(actionDelay int) time.Duration { return GetConfirmation(actionDelay) + time.Second }
+
 // GetDecision returns the timeout for the decision of a command. It covers the command's lifetime, the decision of
 // its last slot, and the slots for which a partial release waits for its census.
 func GetDecision(kind model.CommandKind, actionDelay int) time.Duration {

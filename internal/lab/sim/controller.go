@@ -72,7 +72,6 @@ type process struct {
 	// commands holds the command for each feeder that has had one, by point, and commandTimes its start.
 	commands     map[uint8]model.FeederCommand
 	commandTimes map[uint8]time.Duration
-	inhibits     inhibitStore
 }
 
 // addController creates a host, whose process starts within the first slot unless a change adds it.
@@ -174,7 +173,7 @@ func (s *shard) resumeProcess(host *controller) {
 // applyOutput performs the effects of the engine call that has just returned. It can kill the process.
 func (s *shard) applyOutput(host *controller) {
 	output, running := &s.output, host.process
-	s.followInhibitStamps(host)
+	s.queueFileWrites(host)
 	s.saveWitnessCopies(host)
 	if host.processor != nil {
 		s.chargeEffects(host)

@@ -56,6 +56,7 @@ type diskWriter struct {
 	syncDoneAt       time.Duration
 	configurations   configurationWriter
 	outputs          outputWriter
+	files            [model.FileCount]fileWriter
 	// isSyncSlow is set while a sync runs that a slow_disk fault has prolonged.
 	isSyncSlow bool
 	// expiredFaultCount counts the slow_disk faults whose effect lasts until that sync ends.
@@ -102,6 +103,10 @@ func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter
 	}
 	config.Seal, config.RecoveryState, config.Configurations = recovered.Seal, recovered.RecoveryState, recovered.Configurations
 	config.Transitions, config.OpenFeeders = recovered.Transitions, recovered.OpenFeeders
+	for file := range model.FileCount {
+		// An unreadable file counts as missing, as in the node.
+		config.Files[file], _ = store.LoadFile(file)
+	}
 	config.LastOutput.IsOutdated = store.CheckBoot(strconv.Itoa(host.disk.rebootCount))
 	store.BufferStart(host.clock.getInstant(s.now).Wall)
 	s.endDiskFaults(host, &host.disk.persistentFaultCount)
@@ -202,6 +207,7 @@ func (s *shard) startSync(host *controller) {
 // finishSync confirms the running syncs that are complete, if the process runs.
 func (s *shard) finishSync(host *controller) {
 	s.finishConfigurationSync(host)
+	s.finishFileWrites(host)
 	if host.process == nil || host.process.isPaused {
 		return
 	}

@@ -86,7 +86,7 @@ func (s *shard) connectSubstation(host *controller) {
 	if encoded, err := running.writer.store.LoadWitnessCopies(); err == nil && json.Unmarshal(encoded, &copies) == nil {
 		running.engine.RestoreWitnessCopies(copies)
 	}
-	s.loadInhibits(host)
+	s.disconnectOperator(host)
 }
 
 // saveWitnessCopies ignores errors, as the node does.

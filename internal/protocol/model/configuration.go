@@ -28,6 +28,8 @@ type ConfigurationContent struct {
 	Attachment []byte
 	// Author says who has made the change. It is empty in epoch 1.
 	Author string
+	// DropsInhibits lets the change remove feeders that are inhibited, or can be.
+	DropsInhibits bool
 }
 
 // CutFeederNames returns the attachment before and after the key of the feeders' names, which are its last field.

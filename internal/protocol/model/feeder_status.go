@@ -1,9 +1,6 @@
 package model
 
-import (
-	"math"
-	"slices"
-)
+import "slices"
 
 // FeederCommand is what a controller asks of a breaker. The values are those of an IEC 104 double point.
 type FeederCommand uint8
@@ -85,9 +82,8 @@ type FeederStatus struct {
 type FeederInhibits struct {
 	IsSiteInhibited bool
 	// Points can include points that the current configuration lacks.
-	Points []uint8
-	// Digest identifies the inhibits across changes of the table. It is 0 if there are none, or nothing stores them.
-	Digest uint32
+	Points    []uint8
+	Knowledge InhibitKnowledge
 }
 
 // SetPoint returns i with the inhibit of point set or cleared. It does not modify i.Points.
@@ -183,21 +179,4 @@ type FeederTotals struct {
 	Inoperable InoperableSites
 	// IsLoadFactorClamped is an alarm: the meters or the nominal loads are implausible.
 	IsLoadFactorClamped bool
-}
-
-// Values of FeederInhibits.Digest for unknown inhibits.
-const (
-	// RemovedSiteDigest is for those of a removed site.
-	RemovedSiteDigest = math.MaxUint32
-	// UnstampedDigest is for those of a site that has last run a release without stamps.
-	UnstampedDigest = math.MaxUint32 - 1
-)
-
-// InhibitStamp identifies the inhibits that Site had at one time. The site's witnesses store the newest one.
-type InhibitStamp struct {
-	Site NodeID `json:"site"`
-	// Revision rises with each change of Digest.
-	Revision uint32 `json:"revision"`
-	// Digest is FeederInhibits.Digest.
-	Digest uint32 `json:"digest"`
 }

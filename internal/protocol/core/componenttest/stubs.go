@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/register"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
@@ -60,6 +61,9 @@ func (*Stubs) ObserveConfigurationID(model.NodeID, wire.ConfigurationID) bool { 
 
 // GetEvidence implements rounds.EvidenceSource.
 func (*Stubs) GetEvidence(model.Slot) *shedding.Evidence { return &shedding.Evidence{} }
+
+// ListRegisterDrafts implements rounds.EvidenceSource.
+func (*Stubs) ListRegisterDrafts(model.Slot) []register.Draft { return nil }
 
 // SelectOfferCluster implements collection.Epochs and rounds.Epochs.
 func (*Stubs) SelectOfferCluster(current *model.Cluster) *model.Cluster { return current }

@@ -45,6 +45,7 @@ type document struct {
 	TermFirstSlot model.Slot              `json:",omitempty"`
 	Predecessor   model.ConfigurationHash `json:",omitempty"`
 	BaseHash      model.ConfigurationHash `json:",omitempty"`
+	DropsInhibits bool                    `json:",omitempty"`
 }
 
 func computeHash(body []byte) model.ConfigurationHash {
@@ -57,7 +58,7 @@ func encodeBody(configuration *model.Configuration) []byte {
 	encoded := document{
 		Epoch: configuration.Epoch, ProtocolVersion: configuration.ProtocolVersion, Origin: configuration.Origin, Author: configuration.Author,
 		Cluster: configuration.Cluster, Term: configuration.Term, TermFirstSlot: configuration.TermFirstSlot,
-		Predecessor: configuration.Predecessor, BaseHash: configuration.BaseHash,
+		Predecessor: configuration.Predecessor, BaseHash: configuration.BaseHash, DropsInhibits: configuration.DropsInhibits,
 	}
 	// Equal cluster files must have equal hashes, and JSON tells an empty list from nil.
 	policy := &encoded.Cluster.Policy
@@ -103,8 +104,11 @@ func ParseRecord(record []byte) (*model.Configuration, error) {
 	}
 	return &model.Configuration{
 		Epoch: decoded.Epoch, Hash: computeHash(body), Origin: decoded.Origin, Term: decoded.Term, TermFirstSlot: decoded.TermFirstSlot,
-		ConfigurationContent: model.ConfigurationContent{Cluster: decoded.Cluster, ProtocolVersion: decoded.ProtocolVersion, Attachment: attachment, Author: decoded.Author},
-		IsCommitted:          record[1] == stateCommitted, IsAbandoned: record[1] == stateAbandoned,
+		ConfigurationContent: model.ConfigurationContent{
+			Cluster: decoded.Cluster, ProtocolVersion: decoded.ProtocolVersion, Attachment: attachment, Author: decoded.Author,
+			DropsInhibits: decoded.DropsInhibits,
+		},
+		IsCommitted: record[1] == stateCommitted, IsAbandoned: record[1] == stateAbandoned,
 		StartSlot: model.Slot(binary.BigEndian.Uint64(record[2:])), Predecessor: decoded.Predecessor, BaseHash: decoded.BaseHash,
 	}, nil
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
-	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/distribution"
 )
 
@@ -45,15 +44,9 @@ func (t *Tracker) GetNeed(isStalled bool) distribution.Need {
 }
 
 // findMissingEpoch returns the newest earlier epoch within the retention that the catalog lacks, or 0, and the hash of its successor.
-// After a removal, a cluster with feeders needs the recent epochs of any age, because they show whether a feeder can have moved.
 func (t *Tracker) findMissingEpoch() (uint32, model.ConfigurationHash) {
-	cluster := &t.Catalog.GetCurrent().Cluster
-	retentionStart := t.ctx.Slot - model.Slot(cluster.RetentionSlots)
-	needsPredecessor := func(later *catalog.Item) bool {
-		return later.StartSlot > retentionStart ||
-			len(cluster.Policy.Feeders) > 0 && len(cluster.Removed) > 0 && t.getCommittedEpoch()-later.Epoch+1 < model.MinRecentEpochs
-	}
-	for later := t.Catalog.GetNewestCommitted(); later != nil && later.Epoch > 1 && needsPredecessor(later); {
+	retentionStart := t.ctx.Slot - model.Slot(t.Catalog.GetCurrent().Cluster.RetentionSlots)
+	for later := t.Catalog.GetNewestCommitted(); later != nil && later.Epoch > 1 && later.StartSlot > retentionStart; {
 		earlier := t.Catalog.FindCommitted(later.Epoch - 1)
 		if earlier == nil {
 			return later.Epoch - 1, later.Hash

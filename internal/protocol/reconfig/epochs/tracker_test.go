@@ -68,37 +68,3 @@ func TestJoiningControllerConfirmsNoSlotForItsClusterFile(t *testing.T) {
 		testutil.RequireEqual(t, "ConfirmedSlot", tracker.GetStatus().ConfirmedSlot, test.expectedSlot)
 	}
 }
-
-// N931: a site stayed inhibited, because it did not fetch the skipped epochs beyond the retention.
-func TestRecentEpochsOfAnyAgeAreFetchedAfterARemovalWithFeeders(t *testing.T) {
-	const newestEpoch = 40
-	feeders := model.FeederTable{{Priority: 1, NominalKilowatts: 8000}}
-	for name, test := range map[string]struct {
-		feeders       model.FeederTable
-		removed       []model.NodeID
-		expectedCount int
-	}{
-		"feeders and a removal": {feeders, []model.NodeID{7}, model.MinRecentEpochs}, "no feeders": {nil, []model.NodeID{7}, 1}, "no removal": {feeders, nil, 1},
-	} {
-		cluster := model.NewCluster(8, 1, 2)
-		cluster.Committee, cluster.Policy.Feeders, cluster.Removed = []model.NodeID{0, 1, 2, 3, 4}, test.feeders, test.removed
-		testutil.RequireNoError(t, cluster.Validate())
-		topology := overlay.NewTopology(cluster)
-		ctx := componenttest.New(topology, 0).Context
-		startSlot := ctx.Slot
-		ctx.Slot += model.Slot(cluster.RetentionSlots) + 100
-		buildItem := func(epoch uint32) *catalog.Item {
-			configuration := *catalog.NewSharedFile(topology).Configuration
-			configuration.Epoch = epoch
-			return catalog.NewItem(configuration).BuildCommitted(startSlot + model.Slot(epoch))
-		}
-		stored := []model.ConfigurationRecord{{Epoch: newestEpoch, Encoded: buildItem(newestEpoch).Record}}
-		tracker := NewTracker(ctx, catalog.New(0, topology, nil, stored), model.ProtocolVersion)
-		for range newestEpoch {
-			if epoch := tracker.GetNeed(false).Key.Epoch; epoch != 0 {
-				tracker.AddItem(buildItem(epoch))
-			}
-		}
-		testutil.RequireEqual(t, name+": epoch count", len(tracker.Catalog.ListCommitted()), test.expectedCount)
-	}
-}

@@ -23,6 +23,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/terms"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/register"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
 const timerRequests step.TimerKind = 0
@@ -348,10 +350,7 @@ func (t *Transfer) finishIfComplete() {
 		if r.hasData {
 			t.log.DistrustToken()
 		}
-		// Later states can be lost. An applied output in a later slot makes the coordinators cover any hold in them.
-		if newest := &r.newest; newest.Value.Output.Present && newest.Applied.Slot == 0 {
-			newest.Applied = consensus.AppliedOutput{Slot: newest.Slot + 1, Kilowatts: newest.Value.Output.Kilowatts}
-		}
+		markLaterStatesLost(&r.newest)
 		// The rounds of the newest stored slot can outlast that slot.
 		t.log.RaiseFloor(t.GetNewestStateSlot())
 		t.log.FinishCatchUp(r.newest, model.DiskCurrent)
@@ -361,6 +360,11 @@ func (t *Transfer) finishIfComplete() {
 	case r.tally.NeedsCopies(term.Quorums) && (t.isListening() || t.HasNewerPeer() || !hasAskedOthers):
 		return
 	case !t.isResuming && r.request.Floor != 0 && r.tally.CoversEveryMajority(term.Quorums):
+		// Copies can precede a confirmed inhibit.
+		copied := shedding.DecodeState(r.newest.Slot, r.newest.Value)
+		if r.tally.NeedsCopies(term.Quorums) && copied.GetRegister().Kind != register.KindAbsent {
+			markLaterStatesLost(&r.newest)
+		}
 		// With a vote log, the acceptor would also count for a read of the previous committee.
 		newest, isHandedOver := t.log.ApplyHandover(max(t.ctx.Slot, term.FirstSlot), r.newest)
 		switch {
@@ -377,6 +381,14 @@ func (t *Transfer) finishIfComplete() {
 		return
 	}
 	t.read = nil
+}
+
+// markLaterStatesLost states an applied output in a later slot than newest. The coordinators then cover any hold in
+// the lost states, and reset the register of inhibits.
+func markLaterStatesLost(newest *consensus.Predecessor) {
+	if newest.Value.Output.Present && newest.Applied.Slot == 0 {
+		newest.Applied = consensus.AppliedOutput{Slot: newest.Slot + 1, Kilowatts: newest.Value.Output.Kilowatts}
+	}
 }
 
 // SubmitResume passes an operator's resume command to the acceptors.

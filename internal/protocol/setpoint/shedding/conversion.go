@@ -6,6 +6,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/policy"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/register"
 )
 
 // Summary is the part of a state that an upgrade or a resume keeps.
@@ -197,7 +198,7 @@ func DetachState(slot model.Slot, value model.Value, target model.Slot) model.Ou
 	s.raiseLists, s.unblocked, s.lastCommand, s.commandSlot, s.testSlot = nil, nil, command{}, 0, 0
 	s.releaseSlot, s.pendingSlot, s.idleSince, s.countedAnchor, s.hasCensus = 0, 0, 0, target, false
 	s.floorKeptThrough, s.orderCensus, s.retractionSlot = 0, orderCensus{}, 0
-	s.riseCheck = riseCheck{}
+	s.riseCheck, s.register = riseCheck{}, register.Reference{}
 	s.rewoundSlots += slot - target
 	s.advanceTo(target)
 	return s.encode()

@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/policy"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/register"
 )
 
 // Base is the newest earlier slot whose value has an output state. The zero value is "none ever".
@@ -60,6 +61,8 @@ type Evidence struct {
 	FeederReports allocation.Certificate
 	// OutputSinceSlot is that of allocation.Input.
 	OutputSinceSlot model.Slot
+	// RegisterDrafts are those that were offered for the slot to decide, in the order of preference.
+	RegisterDrafts []register.Draft
 }
 
 // Decide returns the setpoint of slot, which is absent for a refused slot, and the output state,
@@ -124,6 +127,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.advancePolicy(cluster, evidence, commandKind)
 	s.runPartialReleaseTimers(cluster, &offer, evidence)
 	s.selectFeeders(cluster, previousAllocation, evidence)
+	s.selectRegister(&base, evidence)
 	return s.setpoint, s.encode()
 }
 

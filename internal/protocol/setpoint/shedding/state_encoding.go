@@ -8,10 +8,11 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/policy"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/register"
 )
 
 // model.OutputState.Encoded is empty, or a varint with one flag for each of stateFields, followed by the fields whose
-// flags are set, and by the result of allocation.AppendState.
+// flags are set, and by the results of register.AppendReference and allocation.AppendState.
 // A field that lasts has absolute slots. It therefore keeps its bytes from slot to slot, and package
 // wire sends only the bytes that differ from an earlier state.
 
@@ -146,7 +147,8 @@ func (s *State) encode() model.OutputState {
 		}
 	}
 	output := model.OutputState{Present: true, Kilowatts: s.policy.Output}
-	if body = allocation.AppendState(body, s.GetAllocation()); flags != 0 || len(body) > 0 {
+	body = allocation.AppendState(register.AppendReference(body, s.register), s.GetAllocation())
+	if flags != 0 || len(body) > 0 {
 		output.Encoded = string(append(appendVarint(nil, flags), body...))
 	}
 	if len(output.Encoded) > model.MaxOutputStateBytes && len(s.owners) > 0 {

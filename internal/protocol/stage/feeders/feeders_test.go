@@ -25,11 +25,9 @@ type fixture struct {
 	*feeders.Feeders
 	members *roster.Roster
 	epoch   model.EpochState
-	// dropsStamps keeps runSlot from answering the requests with an inhibit stamp.
-	dropsStamps bool
-	isDisarmed  bool
-	// stampReceivers holds the receiver of each request with an inhibit stamp that runSlot has answered.
-	stampReceivers []model.NodeID
+	// dropsOwnCopyRequests keeps runSlot from answering the site's requests for its own report.
+	dropsOwnCopyRequests bool
+	isDisarmed           bool
 }
 
 func newTopology(size int) *overlay.Topology {
@@ -76,18 +74,13 @@ func (f *fixture) runDecision(decision allocation.Decision) componenttest.Sent[*
 	f.StartSlot()
 	sent, reports := componenttest.TakeSent[*wire.Witness](f.Fixture), componenttest.Sent[*wire.Witness]{}
 	for index, message := range sent.Messages {
-		if !message.IsInhibitStamp {
+		if !message.IsOwnCopy {
 			reports.To, reports.Messages = append(reports.To, sent.To[index]), append(reports.Messages, message)
-		} else if !f.dropsStamps {
-			f.stampReceivers = append(f.stampReceivers, sent.To[index])
-			f.answerStamp(sent.To[index], message.Version, message.InhibitDigest)
+		} else if !f.dropsOwnCopyRequests {
+			f.HandleWitness(sent.To[index], &wire.Witness{Site: feederSite, IsOwnCopy: true, IsReply: true})
 		}
 	}
 	return reports
-}
-
-func (f *fixture) answerStamp(from model.NodeID, revision uint64, digest uint32) {
-	f.HandleWitness(from, &wire.Witness{Site: feederSite, Version: revision, InhibitDigest: digest, IsInhibitStamp: true, IsReply: true})
 }
 
 // runAnsweredSlots returns the receivers of each slot's requests, which all answer.
@@ -222,7 +215,7 @@ func TestWitnessesCopyIsReadAgainstTheTableInForce(t *testing.T) {
 		f.Decisions.Topology = overlay.NewTopology(cluster)
 		f.Feeders = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{Disk: model.DiskEmpty})
 		f.HandleWitness(witnesses[0], &wire.Witness{
-			Site: feederSite, IsInhibitStamp: true, IsReply: true, Report: allocation.Report{OffKilowatts: 8000}, OffPoints: model.PointSet{0, 100},
+			Site: feederSite, IsOwnCopy: true, IsReply: true, Report: allocation.Report{OffKilowatts: 8000}, OffPoints: model.PointSet{0, 100},
 		})
 		f.Decisions.Topology = current
 		f.AdoptTopology()

@@ -18,8 +18,7 @@ func (f *fixture) getLastReport() allocation.Report {
 
 func TestSiteWithAnEmptyDiskStatesNoLoadBeforeItsWitnessesAnswer(t *testing.T) {
 	f := newFixture(feederSite)
-	f.Feeders, f.dropsStamps = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{Disk: model.DiskEmpty}), true
-	f.GetInhibitStamps().Restore(nil, false)
+	f.Feeders, f.dropsOwnCopyRequests = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{Disk: model.DiskEmpty}), true
 	sentCount := len(f.runSlot(1).Messages)
 	testutil.RequireEqual(t, "IsUnknown before the timeout", f.getLastReport().IsUnknown, true)
 	for range 10 {
@@ -31,7 +30,7 @@ func TestSiteWithAnEmptyDiskStatesNoLoadBeforeItsWitnessesAnswer(t *testing.T) {
 
 	for _, id := range witnesses {
 		f.HandleWitness(id, &wire.Witness{
-			Site: feederSite, IsInhibitStamp: true, IsReply: true, Report: allocation.Report{OffKilowatts: 8000}, OffPoints: model.PointSet{0, 100},
+			Site: feederSite, IsOwnCopy: true, IsReply: true, Report: allocation.Report{OffKilowatts: 8000}, OffPoints: model.PointSet{0, 100},
 		})
 	}
 	testutil.RequireEqual(t, "first receiver of the report", f.runSlot(1).To, witnesses[:1])
@@ -110,7 +109,7 @@ func TestRewoundWitnessReportsAMissedReleaseAfterTheRewindSlot(t *testing.T) {
 	stored.RewindSlot = f.Slot - 10
 	f.RestoreCopies(stored)
 	for _, phase := range []string{"before the first decision", "after it"} {
-		f.HandleWitness(feederSite, &wire.Witness{Site: feederSite, IsInhibitStamp: true})
+		f.HandleWitness(feederSite, &wire.Witness{Site: feederSite, IsOwnCopy: true})
 		testutil.RequireEqual(t, "ReleaseSlot "+phase, componenttest.TakeSent[*wire.Witness](f.Fixture).Messages[0].ReleaseSlot, stored.RewindSlot+1)
 		f.runSlot(1)
 	}

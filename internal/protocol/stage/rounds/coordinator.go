@@ -16,6 +16,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/terms"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/register"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
@@ -74,6 +75,8 @@ type Coordinator struct {
 // EvidenceSource tells what the certificates show about the standing requests, for the value of a slot.
 type EvidenceSource interface {
 	GetEvidence(model.Slot) *shedding.Evidence
+	// ListRegisterDrafts returns shedding.Evidence.RegisterDrafts for the value of a slot.
+	ListRegisterDrafts(model.Slot) []register.Draft
 }
 
 // Epochs is the part of epochs.Transitions that a Coordinator uses.

@@ -259,7 +259,7 @@ func (c *Coordinator) collectEvidence(slot model.Slot, round int, rosterID, base
 		if members := c.decisions.FindRoster(rosterID); members != nil {
 			unlisted = members.Unlisted
 		}
-		evidence.FeederOrder = topology.Fleet.ExcludeSites(unlisted)
+		evidence.FeederOrder, evidence.RegisterDrafts = topology.Fleet.ExcludeSites(unlisted), c.evidence.ListRegisterDrafts(slot)
 		if members := c.decisions.FindRoster(baseRosterID); members != nil {
 			evidence.FeederOrder.PreviousUnlisted = members.Unlisted
 		} else if baseRosterID != rosterID {

@@ -1,5 +1,5 @@
-# N1223: without any fault, loss or delay, expected at most the budget
-name: inhibit-stamps-exceed-the-acceptors-budget
+# N1223: the inhibits of all sites exceeded the budget of the acceptors.
+name: all-sites-inhibit-at-once
 controllers: 120
 max_faults: 3
 zones: 6
