@@ -22,8 +22,8 @@ func TestRewindLowersWitnessCopiesWhoseSlotsHavePassed(t *testing.T) {
 	directory, identity := cluster.getPath("data", 0), storage.Identity{ClusterID: cluster.config.ClusterID}
 	store, _, err := storage.Open(storage.OSFS{}, directory, identity, model.DefaultRetentionSlots)
 	testutil.RequireNoError(t, err)
-	const copiesFormat = `{"copies":[{"site":1,"version":%d,"stranded_kw":8000,"release_slot":%d},{"site":2,"version":%d,"stranded_kw":5000}]}`
-	testutil.RequireNoError(t, store.SaveWitnessCopies(fmt.Appendf(nil, copiesFormat, (rewindSlot+40)*256, rewindSlot+50, (rewindSlot-1)*256)))
+	const copiesFormat = `{"copies":[{"site":1,"version":%d,"stranded_kw":8000},{"site":2,"version":%d,"stranded_kw":5000}]}`
+	testutil.RequireNoError(t, store.SaveWitnessCopies(fmt.Appendf(nil, copiesFormat, (rewindSlot+40)*256, (rewindSlot-1)*256)))
 	testutil.RequireNoError(t, store.Close())
 
 	keys, err := os.ReadFile(cluster.config.KeyFile)
@@ -39,6 +39,6 @@ func TestRewindLowersWitnessCopiesWhoseSlotsHavePassed(t *testing.T) {
 	testutil.RequireNoError(t, store.Close())
 	var actual, expected feeders.StoredCopies
 	testutil.RequireNoError(t, json.Unmarshal(encoded, &actual))
-	testutil.RequireNoError(t, json.Unmarshal(fmt.Appendf(nil, copiesFormat, rewindSlot+40, rewindSlot+1, (rewindSlot-1)*256), &expected))
+	testutil.RequireNoError(t, json.Unmarshal(fmt.Appendf(nil, copiesFormat, rewindSlot+40, (rewindSlot-1)*256), &expected))
 	testutil.RequireEqual(t, "copies", actual, expected)
 }

@@ -19,7 +19,7 @@ type witnessCopySaves struct {
 
 // loadWitnessCopies follows NewEngine.
 func (n *Node) loadWitnessCopies(isUpgrade bool) {
-	stored := feeders.StoredCopies{IsUpgrade: isUpgrade, RewindSlot: n.keys.GetRewindSlot()}
+	stored := feeders.StoredCopies{IsUpgrade: isUpgrade}
 	encoded, err := n.store.LoadWitnessCopies()
 	if err == nil && encoded != nil {
 		err = json.Unmarshal(encoded, &stored)

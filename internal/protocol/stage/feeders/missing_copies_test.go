@@ -3,7 +3,6 @@ package feeders_test
 import (
 	"testing"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/core/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
@@ -66,7 +65,7 @@ func TestRewoundWitnessKeepsItsCopyUntilTheNextReportOfTheSite(t *testing.T) {
 	previous.runSlot(1)
 	futureSlot := previous.Slot + 14400
 	previous.HandleWitness(feederSite, &wire.Witness{
-		Site: feederSite, Version: uint64(futureSlot) * 256, ReleaseSlot: futureSlot, Report: allocation.Report{StrandedKilowatts: 8000},
+		Site: feederSite, Version: uint64(futureSlot) * 256, Report: allocation.Report{StrandedKilowatts: 8000},
 	})
 	previous.runSlot(1)
 	f := newFixture(witnesses[0])
@@ -74,7 +73,7 @@ func TestRewoundWitnessKeepsItsCopyUntilTheNextReportOfTheSite(t *testing.T) {
 	f.runSlot(1)
 	copies := f.GetCopies().Copies
 	testutil.RequireEqual(t, "copy count", len(copies), 1)
-	testutil.RequireEqual(t, "stranded kW and ReleaseSlot", []int64{copies[0].StrandedKilowatts, int64(copies[0].ReleaseSlot)}, []int64{8000, 0})
+	testutil.RequireEqual(t, "stranded kW", copies[0].StrandedKilowatts, 8000)
 	f.HandleWitness(feederSite, &wire.Witness{Site: feederSite, Version: uint64(f.Slot) * 256, Report: allocation.Report{StrandedKilowatts: 5000}})
 	f.runSlot(1)
 	testutil.RequireEqual(t, "stranded kW after the next report", f.GetCopies().Copies[0].StrandedKilowatts, 5000)
@@ -93,24 +92,5 @@ func TestUpgradedWitnessStrandsTheFeederOfASiteThatHasNotReported(t *testing.T) 
 		f.members = f.NewRoster(f.Slot-1, 2, roster.Roster{Unlisted: roster.Set{feederSite}})
 		f.runAnsweredSlots(20, 0)
 		testutil.RequireEqual(t, "stranded kW", f.getLastReport().StrandedKilowatts, expected)
-	}
-}
-
-// N1040: the site has missed a release under the wrong clocks.
-func TestRewoundWitnessReportsAMissedReleaseAfterTheRewindSlot(t *testing.T) {
-	previous := newFixture(witnesses[0])
-	previous.runSlot(1)
-	futureSlot := previous.Slot + 14400
-	previous.HandleWitness(feederSite, &wire.Witness{
-		Site: feederSite, Version: uint64(futureSlot) * 256, ReleaseSlot: futureSlot + 8, Report: allocation.Report{StrandedKilowatts: 8000},
-	})
-	previous.runSlot(1)
-	f, stored := newFixture(witnesses[0]), previous.GetCopies()
-	stored.RewindSlot = f.Slot - 10
-	f.RestoreCopies(stored)
-	for _, phase := range []string{"before the first decision", "after it"} {
-		f.HandleWitness(feederSite, &wire.Witness{Site: feederSite, IsOwnCopy: true})
-		testutil.RequireEqual(t, "ReleaseSlot "+phase, componenttest.TakeSent[*wire.Witness](f.Fixture).Messages[0].ReleaseSlot, stored.RewindSlot+1)
-		f.runSlot(1)
 	}
 }

@@ -17,8 +17,6 @@ type StoredCopies struct {
 	Copies []storedCopy `json:"copies,omitempty"`
 	// IsUpgrade is set for the directory of a release that has stored no copies.
 	IsUpgrade bool `json:"-"`
-	// RewindSlot is that of the cluster's last rewind, or 0. Only RestoreCopies takes it.
-	RewindSlot model.Slot `json:"-"`
 }
 
 // storedBasis describes a decision that has counted the off load of the copies. Any
@@ -38,27 +36,19 @@ type storedCopy struct {
 	StrandedKilowatts   int64          `json:"stranded_kw"`
 	AddedKilowatts      int64          `json:"added_kw"`
 	OffPoints           model.PointSet `json:"off_points,omitempty"`
-	ReleaseSlot         model.Slot     `json:"release_slot,omitempty"`
 }
 
 // RewindCopies moves the copies that follow rewindSlot. A process that starts once their slots have passed could not recognize them.
 // A repeated call changes nothing.
 func (s *StoredCopies) RewindCopies(rewindSlot model.Slot) {
 	for index := range s.Copies {
-		s.Copies[index].rewindToSlot(rewindSlot, rewindSlot)
+		s.Copies[index].rewindToSlot(rewindSlot)
 	}
 }
 
 // rewindToSlot lowers a version that follows the current slot below those of the site's next reports. The division
 // gives the same result at every witness, and keeps the order of the copies of different slots.
-func (c *storedCopy) rewindToSlot(slot, rewindSlot model.Slot) {
-	// The rewind has moved the site's last output to rewindSlot, so the next slot follows exactly its earlier openings.
-	if c.ReleaseSlot > slot {
-		isMissed := model.Slot(c.Version/versionsPerSlot) < c.ReleaseSlot
-		if c.ReleaseSlot = 0; isMissed {
-			c.ReleaseSlot = rewindSlot + 1
-		}
-	}
+func (c *storedCopy) rewindToSlot(slot model.Slot) {
 	for model.Slot(c.Version/versionsPerSlot) > max(slot, 0) {
 		c.Version = max(c.Version/versionsPerSlot, emptyVersion+1)
 	}
@@ -85,8 +75,8 @@ func (f *Feeders) GetCopies() StoredCopies { return f.witness.stored }
 // restoreCopies precedes the first assignReplicas. The off load is stranded unless decision has the stored basis.
 func (w *witness) restoreCopies(decision allocation.Decision, syncEnd model.Slot) {
 	for _, stored := range w.stored.Copies {
-		stored.rewindToSlot(decision.Slot, w.stored.RewindSlot)
-		r := &replica{site: stored.Site, witnesses: stored.Witnesses, version: stored.Version, offPoints: stored.OffPoints, releaseSlot: stored.ReleaseSlot, syncEnd: syncEnd}
+		stored.rewindToSlot(decision.Slot)
+		r := &replica{site: stored.Site, witnesses: stored.Witnesses, version: stored.Version, offPoints: stored.OffPoints, syncEnd: syncEnd}
 		if r.report = stored.getReport(); w.stored.Basis != newStoredBasis(decision) {
 			r.report = r.report.ConvertToAbsent(0)
 		}
@@ -130,7 +120,7 @@ func (w *witness) updateStoredCopies() {
 		message := r.newMessage()
 		report := message.Report.ConvertToAbsent(w.decision.OutputKilowatts)
 		next.Copies = append(next.Copies, storedCopy{
-			Site: r.site, Witnesses: r.witnesses, Version: r.version, OffPoints: message.OffPoints, AddedKilowatts: message.AddedKilowatts, ReleaseSlot: r.releaseSlot,
+			Site: r.site, Witnesses: r.witnesses, Version: r.version, OffPoints: message.OffPoints, AddedKilowatts: message.AddedKilowatts,
 			OffKilowatts: report.OffKilowatts, UnverifiedKilowatts: report.UnverifiedKilowatts, StrandedKilowatts: report.StrandedKilowatts,
 		})
 		if report.OffKilowatts > 0 {
