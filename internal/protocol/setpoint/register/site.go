@@ -169,7 +169,7 @@ func (s *Site) adoptEpoch(previousRows model.FeederTable) {
 		s.file.forgetClearFeeders()
 	}
 	mustRead := hasSkippedEpoch || hasNewFeeder || len(rows) == 0
-	if hasLostFeeder || s.hasRead && mustRead {
+	if hasLostFeeder || len(rows) == 0 || s.hasRead && mustRead {
 		s.voidedSequence = s.sequence
 	}
 	if mustRead {
