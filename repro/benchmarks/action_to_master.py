@@ -1,10 +1,11 @@
-"""Measure the time from a change of the output at a site until a master of each protocol has decoded it.
+"""Measure the time from the action time until a master of each protocol has decoded the new output.
 
     sudo PYTHONPATH=repro python3 repro/benchmarks/action_to_master.py BINARY --change_count=400 --poller_count=8 --feeder_count=250
 
 The output rises in every slot. Each master is a process on the same host. The DNP3 master gets unsolicited responses,
 the IEC 104 master spontaneous reports, and the Modbus master polls every 2 ms. poller_count further DNP3 masters each
-wait poll_interval_ms (50) between integrity polls. The start of each interval is the slot's applied_at.
+wait poll_interval_ms (50) between integrity polls. The action time is the slot's applied_at, so it includes a late timer.
+All masters connect to site 0. The decisions of a site without masters show which late slots have other causes.
 """
 import dataclasses
 import datetime
@@ -17,6 +18,7 @@ from collections.abc import Callable, Iterator
 
 from harness.cluster import Cluster
 from harness.dnp3 import CLASS_0, EVENT_CLASSES, READ, DNP3Master, decode_points
+from harness.http_client import JSONObject
 from harness.iec104 import IEC104Master
 from harness.modbus import ModbusMaster, exchange_pdu
 from harness.script import get_option
@@ -73,6 +75,11 @@ def format_distribution(durations_ms: list[float]) -> str:
     return f'count={len(durations_ms)} p50_ms={percentiles[49]:.2f} p99_ms={percentiles[98]:.2f} max_ms={max(durations_ms):.2f}'
 
 
+def format_decisions(records: list[JSONObject]) -> str:
+    times_ms = [(convert_time_s(record['decided_at']) - record['slot'] / 4) * 1000 for record in records if record['state'] == 'decided']
+    return f'{format_distribution(times_ms)} late_slot_count={len(records) - sum(time_ms <= DEADLINE_MS for time_ms in times_ms)}'
+
+
 def start_cluster(feeder_count: int) -> Cluster:
     with tempfile.NamedTemporaryFile('w', suffix='.csv') as table:
         table.write(f'site,feeder,nominal_kw,priority\ncontroller-{PROPOSER},shed,1000,1\n')
@@ -101,15 +108,11 @@ def main() -> None:
     records = cluster.http.list_slots(SITE, slots[0] + 1, slots[-1] + 1)
     applied = [record for record in reversed(records) if record['applied_at']]
     applied_times_s = {record['output_kw']: convert_time_s(record['applied_at']) for record in applied if record['output_kw']}
-    action_time_s = cluster.http.get_metric(SITE, 'gridpact_action_time_seconds')
-    print('action time to applied_at:', format_distribution(
-        [(convert_time_s(record['applied_at']) - record['slot'] / 4 - action_time_s) * 1000 for record in applied]))
     for name, times_s in arrival_times_s.items():
-        print(f'applied_at to {name}:', format_distribution(
+        print(f'action time to {name}:', format_distribution(
             [(times_s[kilowatts] - applied_s) * 1000 for kilowatts, applied_s in applied_times_s.items()]))
-    decision_times_ms = [(convert_time_s(record['decided_at']) - record['slot'] / 4) * 1000 for record in records if record['state'] == 'decided']
-    late_count = len(records) - sum(time_ms <= DEADLINE_MS for time_ms in decision_times_ms)
-    print('decisions:', format_distribution(decision_times_ms), f'late_slot_count={late_count}')
+    for i in (SITE, cluster.ids[-1]):
+        print(f'decisions at site {i}:', format_decisions(cluster.http.list_slots(i, slots[0] + 1, slots[-1] + 1)))
 
 
 if __name__ == '__main__':
