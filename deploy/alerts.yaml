@@ -219,6 +219,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot bind the address in --{{ $labels.interface }}-listen. Its log has the cause."
+      - alert: GridpactGooseNotSending
+        expr: gridpact_goose_sending == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot send on --goose-interface, so its relays get no commands. Its log has the cause."
       - alert: GridpactReloadFailed
         expr: gridpact_api_reload_failed == 1 or gridpact_iec104_reload_failed == 1 or gridpact_dnp3_reload_failed == 1
         for: 1m

@@ -192,8 +192,15 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'gridpact_tls_certificate_expiry_timestamp_seconds{job="gridpact",instance="a"}', values: 1211400x50}
+      - {series: 'gridpact_goose_sending{job="gridpact",instance="a"}', values: 1x20 0x29}
     alert_rule_test:
       - {alertname: GridpactCertificateExpiring, eval_time: 20m}
+      - {alertname: GridpactGooseNotSending, eval_time: 20m}
+      - alertname: GridpactGooseNotSending
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact, instance: a}
+            exp_annotations: {summary: "a cannot send on --goose-interface, so its relays get no commands. Its log has the cause."}
       - alertname: GridpactCertificateExpiring
         eval_time: 50m
         exp_alerts:
@@ -238,8 +245,15 @@ tests:
     input_series:
       - {series: 'gridpact_dnp3_reload_failed{job="gridpact",instance="a"}', values: 1x50}
       - {series: 'gridpact_dnp3_certificate_expiry_timestamp_seconds{job="gridpact",instance="a",file="cert"}', values: 1211400x50}
+      - {series: 'gridpact_goose_sending{job="gridpact",instance="a"}', values: 1x20 0x29}
     alert_rule_test:
       - {alertname: GridpactCertificateExpiring, eval_time: 20m}
+      - {alertname: GridpactGooseNotSending, eval_time: 20m}
+      - alertname: GridpactGooseNotSending
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact, instance: a}
+            exp_annotations: {summary: "a cannot send on --goose-interface, so its relays get no commands. Its log has the cause."}
       - alertname: GridpactReloadFailed
         eval_time: 50m
         exp_alerts:

@@ -3,6 +3,6 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-real_time_pattern='/(cmd/gridpact|internal/(api|dnp3|fieldbus|iec104|inbound|modbus|node))(/|$)'
+real_time_pattern='/(cmd/gridpact|internal/(api|dnp3|fieldbus|goose|iec104|inbound|modbus|node))(/|$)'
 go list ./... | grep -E "$real_time_pattern" | xargs go test
 go list ./... | grep -Ev "$real_time_pattern" | xargs go test -timeout 60m

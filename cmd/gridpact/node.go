@@ -18,6 +18,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/sourcemap"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/goose"
 	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/labhost"
 	"github.com/mistral-grid/gridpact/internal/node"
@@ -197,6 +198,15 @@ func (o *nodeOptions) runController(signalContext context.Context, logOutput io.
 	}
 	defer fieldbusServers.closeServers()
 	apiServer.ExportStationHealth(fieldbusServers.listHealth)
+	if o.fieldbus.gooseInterface != "" {
+		source := goose.Controller{Backend: served, WaitForLoop: controller.WaitForLoop}
+		publisher, err := goose.Start(o.fieldbus.gooseInterface, o.fieldbus.goose, source, options.Logger)
+		if err != nil {
+			return newUsageError(err)
+		}
+		defer publisher.Close()
+		apiServer.ExportPublisherHealth(publisher.IsSending)
+	}
 	options.Logger.Info("started", "version", getVersion(), "api", apiServer.GetAddress().String(), "data_directory", o.dataDirectory)
 	logUndeclaredSources(controller, options.Logger)
 	go serveReloads(ctx, reloadSignals, controller, apiServer, fieldbusServers, options.Logger)

@@ -9,15 +9,19 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/dnp3"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
+	"github.com/mistral-grid/gridpact/internal/goose"
 	"github.com/mistral-grid/gridpact/internal/iec104"
 	"github.com/mistral-grid/gridpact/internal/modbus"
 )
 
-// fieldbusOptions holds the flags of the Modbus, IEC 104 and DNP3 servers.
+// fieldbusOptions holds the flags of the Modbus, IEC 104 and DNP3 servers, and of the GOOSE publisher.
 type fieldbusOptions struct {
 	modbus fieldbus.Options
 	iec104 iec104.Options
 	dnp3   dnp3.Options
+	// gooseInterface is empty unless the controller publishes.
+	gooseInterface string
+	goose          goose.Options
 }
 
 func (o *fieldbusOptions) addFlags(flags *pflag.FlagSet) {
@@ -36,6 +40,8 @@ func (o *fieldbusOptions) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&link.T2, "iec104-t2", link.T2, "longest delay of an acknowledgement to the master; below t1")
 	flags.DurationVar(&link.T3, "iec104-t3", link.T3, "idle time before a test frame; 0 sends none")
 	addDNP3Flags(flags, &o.dnp3)
+	flags.StringVar(&o.gooseInterface, "goose-interface", "", "publish IEC 61850 GOOSE on this network `INTERFACE` (default: off)")
+	addGOOSEFlags(flags, &o.goose)
 }
 
 func addDNP3Flags(flags *pflag.FlagSet, options *dnp3.Options) {

@@ -32,6 +32,8 @@ type service struct {
 
 	// listStationHealth is nil until the stations have started.
 	listStationHealth atomic.Pointer[func() []backend.StationHealth]
+	// isPublisherSending is nil without a GOOSE publisher.
+	isPublisherSending atomic.Pointer[func() bool]
 
 	// These count the replies with status 401, and those with status 403 for a role.
 	unauthenticatedCount, forbiddenCount atomic.Uint64

@@ -13,7 +13,15 @@ func (s *Server) ExportStationHealth(listHealth func() []backend.StationHealth) 
 	s.service.listStationHealth.Store(&listHealth)
 }
 
+// ExportPublisherHealth adds the state of the GOOSE publisher to the metrics of each scrape.
+func (s *Server) ExportPublisherHealth(isSending func() bool) {
+	s.service.isPublisherSending.Store(&isSending)
+}
+
 func (s metricSink) addStations(server *service) {
+	if isSending := server.isPublisherSending.Load(); isSending != nil {
+		s.addFlag("goose_sending", "1 if the last GOOSE frame has left without an error.", (*isSending)(), nil)
+	}
 	listHealth := server.listStationHealth.Load()
 	if listHealth == nil {
 		return

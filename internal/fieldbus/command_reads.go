@@ -40,7 +40,8 @@ type pendingReads struct {
 
 func isOpenRead(read model.FeederCommandRead) bool { return read.Command == model.FeederCommandOpen }
 
-func listUnacknowledgedOpens(reads []model.FeederCommandRead) (opens []model.FeederCommandRead) {
+// ListUnacknowledgedOpens returns what to record before reads are sent.
+func ListUnacknowledgedOpens(reads []model.FeederCommandRead) (opens []model.FeederCommandRead) {
 	for _, read := range reads {
 		if read.IsUnacknowledged = true; isOpenRead(read) {
 			opens = append(opens, read)
@@ -51,7 +52,7 @@ func listUnacknowledgedOpens(reads []model.FeederCommandRead) (opens []model.Fee
 
 // sendReads returns the result of writeFrame, whose frame has reads.
 func (c *commandReads) sendReads(reads []model.FeederCommandRead, writeFrame func() error) error {
-	if opens := listUnacknowledgedOpens(reads); len(opens) > 0 {
+	if opens := ListUnacknowledgedOpens(reads); len(opens) > 0 {
 		c.recordReads(opens)
 	}
 	err := writeFrame()

@@ -13,15 +13,24 @@ var errNoFeeders = fmt.Errorf("%w: this site has no feeders", model.ErrRefused)
 
 // ListFeeders returns an empty list for a site without feeders.
 func (s *Station) ListFeeders(ctx context.Context) (backend.FeederList, error) {
-	if site := s.controller.GetFeederBackend(); site != nil {
+	return listFeeders(ctx, s.controller)
+}
+
+func listFeeders(ctx context.Context, controller backend.Backend) (backend.FeederList, error) {
+	if site := controller.GetFeederBackend(); site != nil {
 		return site.ListFeeders(ctx)
 	}
 	return backend.FeederList{}, nil
 }
 
-// RecordCommandReads is backend.FeederBackend.RecordCommandReads.
+// RecordCommandReads is the function of that name for the station's controller.
 func (s *Station) RecordCommandReads(reads []model.FeederCommandRead) {
-	if site := s.controller.GetFeederBackend(); site != nil && len(reads) > 0 {
+	RecordCommandReads(s.controller, reads)
+}
+
+// RecordCommandReads is backend.FeederBackend.RecordCommandReads for any site.
+func RecordCommandReads(controller backend.Backend, reads []model.FeederCommandRead) {
+	if site := controller.GetFeederBackend(); site != nil && len(reads) > 0 {
 		site.RecordCommandReads(reads)
 	}
 }

@@ -91,6 +91,9 @@ type Value struct {
 	Quality Quality
 }
 
+// absentValue is that of a point that does not exist. For a feeder, it is no command.
+var absentValue = Value{0, QualityInvalid | QualityMissing}
+
 // Point is one monitored value.
 type Point struct {
 	PointID
@@ -118,8 +121,22 @@ var firstPageIndexes = func() (indexes [BlockCount + 1]int) {
 
 func newPages() Pages { return make(Pages, firstPageIndexes[BlockCount]) }
 
+func (id PointID) getPageIndex() int { return firstPageIndexes[id.Block] + id.Index/pageSize }
+
+// HasPoint takes an index within the size of its block.
+func (p Pages) HasPoint(id PointID) bool { return FindPoint(p[id.getPageIndex()], id) >= 0 }
+
+// GetValue returns absentValue unless HasPoint.
+func (p Pages) GetValue(id PointID) Value {
+	page := p[id.getPageIndex()]
+	if index := FindPoint(page, id); index >= 0 {
+		return page[index].Value
+	}
+	return absentValue
+}
+
 func (p Pages) addPoint(point Point) {
-	pageIndex := firstPageIndexes[point.Block] + point.Index/pageSize
+	pageIndex := point.getPageIndex()
 	if p[pageIndex] == nil {
 		p[pageIndex] = make([]Point, 0, pageSize)
 	}
@@ -235,7 +252,7 @@ func (s State) ListChanges(previous, page []Point) (changes []Change) {
 	// A master keeps the last command of a feeder that has left the table.
 	for _, removed := range previous {
 		if removed.Block == BlockFeederCommands && FindPoint(page, removed.PointID) < 0 {
-			removed.Value = Value{uint32(model.FeederCommandNone), QualityInvalid | QualityMissing}
+			removed.Value = absentValue
 			changes = append(changes, Change{Point: removed, Timestamp: now})
 		}
 	}

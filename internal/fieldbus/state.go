@@ -1,7 +1,6 @@
 package fieldbus
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -32,29 +31,37 @@ type State struct {
 	backend.FeederList
 }
 
-// ReadState returns an error only if the controller is stopping.
+// ReadState is ReadControllerState with the values that the station has observed.
 func (s *Station) ReadState(ctx context.Context) (State, error) {
-	status, err := s.controller.GetStatus(ctx)
+	state, err := ReadControllerState(ctx, s.controller)
+	countedOutLoad := backend.SumSheddableLoad(&s.controller.GetConfiguration().Cluster, s.countedOut.Load().([]model.NodeID)...)
+	state.CountedOutKilowatts = uint32(min(countedOutLoad, math.MaxUint32))
+	if proposal := s.GetLastProposal(); proposal != nil {
+		state.ProposalKilowatts, state.HasProposal = *proposal, true
+	}
+	return state, err
+}
+
+// ReadControllerState returns an error only if the controller is stopping. It omits the counted-out load and the proposal.
+func ReadControllerState(ctx context.Context, controller backend.Backend) (State, error) {
+	status, err := controller.GetStatus(ctx)
 	if err != nil {
 		return State{}, err
 	}
-	feeders, err := s.ListFeeders(ctx)
+	feeders, err := listFeeders(ctx, controller)
 	if err != nil {
 		return State{}, err
 	}
-	configuration := s.controller.GetConfiguration()
+	configuration := controller.GetConfiguration()
 	cluster, id := &configuration.Cluster, configuration.ID
 	output := configuration.NewOutput(status.Output, status.ReadAt)
-	countedOutLoad := backend.SumSheddableLoad(cluster, s.countedOut.Load().([]model.NodeID)...)
-	proposal := s.GetLastProposal()
 	return State{
 		Output: output, CurrentSlot: status.Slot, Live: status.Live,
 		HasOutput: output.Slot != 0, ClockVerified: status.ClockVerified,
-		SheddableKilowatts: uint32(backend.SumSheddableLoad(cluster, id)), CountedOutKilowatts: uint32(min(countedOutLoad, math.MaxUint32)),
+		SheddableKilowatts:   uint32(backend.SumSheddableLoad(cluster, id)),
 		ProposalCapKilowatts: cluster.GetProposalCap(id), IsBlocked: slices.Contains(status.Shedding.Blocked, id),
 		HasHold: len(status.Shedding.Holds) > 0, HasOrder: status.Shedding.HasOrder, IsRestoring: status.Shedding.IsRestoring,
 		HasBound: len(status.Shedding.Bounds) > 0, FeederList: feeders,
-		ProposalKilowatts: *cmp.Or(proposal, new(uint32)), HasProposal: proposal != nil,
 		OrderKilowatts: status.Shedding.Order.Kilowatts,
 	}, nil
 }

@@ -3,8 +3,8 @@
     sudo PYTHONPATH=repro python3 repro/benchmarks/action_to_master.py BINARY --change_count=400 --poller_count=8 --feeder_count=250
 
 The output rises in every slot. Each master is a process on the same host. The DNP3 master gets unsolicited responses,
-the IEC 104 master spontaneous reports, and the Modbus master polls every 2 ms. poller_count further DNP3 masters each
-wait poll_interval_ms (50) between integrity polls. The action time is the slot's applied_at, so it includes a late timer.
+the IEC 104 master spontaneous reports, and the Modbus master polls every 2 ms. A GOOSE subscriber listens on a veth pair.
+poller_count further DNP3 masters each wait poll_interval_ms (50) between integrity polls. The action time is the slot's applied_at, so it includes a late timer.
 All masters connect to site 0. The decisions of a site without masters show which late slots have other causes.
 """
 import dataclasses
@@ -16,6 +16,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 
+from harness import goose
 from harness.cluster import Cluster
 from harness.dnp3 import CLASS_0, EVENT_CLASSES, READ, DNP3Master, decode_points
 from harness.http_client import JSONObject
@@ -40,6 +41,12 @@ def follow_iec104() -> Iterator[int]:
     while True:
         master.receive_frame(60)
         yield round(master.points.get(1000, (0, 0))[0])
+
+
+def follow_goose() -> Iterator[int]:
+    subscriber = goose.Subscriber()
+    while True:
+        yield subscriber.receive_output_kw()
 
 
 def follow_modbus() -> Iterator[int]:
@@ -86,14 +93,17 @@ def start_cluster(feeder_count: int) -> Cluster:
         table.writelines(f'controller-{SITE},feeder-{point},1000,exempt\n' for point in range(feeder_count))
         table.flush()
         cluster = Cluster(5, 1, ['--feeders', table.name] if feeder_count else [], clients=dataclasses.replace(ALL_PROTOCOLS, has_dnp3=True))
-    cluster.start_and_wait_for_output(0)
+    goose.create_bus()
+    cluster.start_nodes([SITE], flags=['--goose-interface', goose.PUBLISHER_INTERFACE])
+    cluster.start_nodes(cluster.list_others([SITE]))
+    cluster.wait_for_output(0)
     return cluster
 
 
 def main() -> None:
     change_count, cluster = get_option('change_count', 400), start_cluster(get_option('feeder_count', 0))
     pollers = [multiprocessing.Process(target=run_integrity_polls, args=[1 + index], daemon=True) for index in range(get_option('poller_count', 0))]
-    followers = {'dnp3': follow_dnp3, 'iec104': follow_iec104, 'modbus': follow_modbus}
+    followers = {'dnp3': follow_dnp3, 'iec104': follow_iec104, 'modbus': follow_modbus, 'goose': follow_goose}
     results: dict[str, multiprocessing.Queue[dict[int, float]]] = {name: multiprocessing.Queue() for name in followers}
     for process in pollers + [multiprocessing.Process(target=record_arrivals, args=[follow, change_count, results[name]], daemon=True)
                               for name, follow in followers.items()]:

@@ -5,15 +5,14 @@ dnp3-master has the GPL, so it runs only as a separate program. .ci/run installs
 import csv
 import json
 import os
-import signal
 import subprocess
 import tempfile
 import urllib.request
 
+from harness.capture import Capture
 from harness.cluster import Cluster
 from harness.script import run_program
 from harness.settings import DNP3_PORT
-from harness.timing import poll_until
 
 MASTER_BINARY = os.path.join(run_program('go', 'env', 'GOPATH').strip(), 'bin', 'dnp3-master')
 MASTER_HTTP_PORT = 26000
@@ -55,28 +54,16 @@ class PollingMaster:
         return [value for index, value in enumerate(values) if index == 0 or value != values[index - 1]]
 
 
-class Capture:
+class DNP3Capture(Capture):
     """Records the DNP3 connections of a cluster."""
 
     def __init__(self, cluster: Cluster) -> None:
-        self.path, self.ports = f'{cluster.directory}/dnp3.pcap', f'{DNP3_PORT}-{DNP3_PORT + len(cluster.ids) - 1}'
-        with open(self.path, 'wb') as file:
-            self.process = subprocess.Popen(['tcpdump', '-i', 'lo', '--immediate-mode', '-s', '4096', '-B', '32768', '-U', '-w', '-',
-                                             f'tcp portrange {self.ports}'], stdout=file, stderr=subprocess.DEVNULL)
-        cluster.cleanup.callback(self.process.kill)
-        assert poll_until(lambda: os.path.getsize(self.path) > 0, 20), 'tcpdump has not started'
-
-    def list_fields(self, display_filter: str, field: str) -> list[str]:
-        """End the capture, and return field for each packet that matches display_filter."""
-        self.process.send_signal(signal.SIGINT)
-        self.process.wait()
-        return run_program('tshark', '-r', self.path, '-d', f'tcp.port=={self.ports},dnp3', '-Y', display_filter,
-                           '-T', 'fields', '-e', field).splitlines()
+        ports = f'{DNP3_PORT}-{DNP3_PORT + len(cluster.ids) - 1}'
+        super().__init__(cluster, 'lo', f'tcp portrange {ports}', ['-d', f'tcp.port=={ports},dnp3'])
 
     def list_errors(self) -> list[str]:
         """Return the payload of each packet that is no DNP3, or in which tshark finds an error."""
         return self.list_fields(
             'tcp.len > 0 && !tcp.analysis.retransmission && !dnp3 || dnp3 && (_ws.malformed || _ws.expert.severity == error'
             ' || dnp3.hdr.CRC.incorrect || dnp3.data_chunk.CRC.incorrect || dnp3.al.unknown_data_chunk || dnp3.al.fragment.error'
-            ' || dnp3.unknown_object || dnp3.invalid_length || dnp3.num_items_neg || dnp3.num_items_invalid)',
-            'tcp.payload')
+            ' || dnp3.unknown_object || dnp3.invalid_length || dnp3.num_items_neg || dnp3.num_items_invalid)', 'tcp.payload')

@@ -7,7 +7,7 @@ import tempfile
 
 from harness.cluster import Cluster
 from harness.dnp3 import CLASS_0, EVENT_CLASSES, READ, DNP3Master
-from harness.dnp3_peers import Capture, PollingMaster, operate_control
+from harness.dnp3_peers import DNP3Capture, PollingMaster, operate_control
 from harness.script import IS_CONTROL, report_result, require_equal
 from harness.settings import MODBUS_OUTPUTS
 from harness.timing import Predicate, poll_until
@@ -51,7 +51,7 @@ with tempfile.NamedTemporaryFile('w', suffix='.csv') as table:
     table.flush()
     cluster = Cluster(5, 1, ['--feeders', table.name, '--breaker-timeout', '10s'], clients=dataclasses.replace(MODBUS_OUTPUTS, has_dnp3=True))
 cluster.node_flags = ['--dnp3-operators', '127.0.0.1']
-capture = Capture(cluster)
+capture = DNP3Capture(cluster)
 cluster.start_nodes([CONTROL_ROOM], flags=['--dnp3-event-group', '127.0.0.1'])
 cluster.start_nodes(cluster.list_others([CONTROL_ROOM]))
 cluster.wait_for_output(0)

@@ -77,3 +77,16 @@ func TestShippedNeighborLimitsSufficeForTheLargestCluster(t *testing.T) {
 		testutil.RequireEqual(t, version+" problem", explainNeighborLimits(table, version == "ipv6"), "")
 	}
 }
+
+func TestOnlyTheDropInForGOOSEPermitsPacketSockets(t *testing.T) {
+	for name, expectedCount := range map[string]int{"gridpact.service": 0, "goose.conf": 3} {
+		content, err := os.ReadFile("../../../deploy/" + name)
+		testutil.RequireNoError(t, err)
+		options, err := unit.DeserializeOptions(strings.NewReader(string(content)))
+		testutil.RequireNoError(t, err)
+		isOther := func(option *unit.UnitOption) bool {
+			return !strings.Contains(option.Value, "CAP_NET_RAW") && !strings.Contains(option.Value, "AF_PACKET")
+		}
+		testutil.RequireEqual(t, "settings in "+name, len(slices.DeleteFunc(options, isOther)), expectedCount)
+	}
+}
