@@ -153,6 +153,18 @@ func TestFirstMeasurementReplacesAMuchHigherEstimate(t *testing.T) {
 	f.requireSlot(inside, commandOpen, Report{OffKilowatts: 1000})
 }
 
+func TestRestartRepeatsNoOpenForAFeederThatExports(t *testing.T) {
+	f := newSiteFixture(t)
+	f.applySlot(released)
+	f.applySlot(inside)
+	f.sendReading(-3000, model.BreakerClosed)
+	f.sendReading(0, model.BreakerOpen)
+	f.restartSite()
+	f.sendReading(0, model.BreakerOpen)
+	f.requireSlot(inside, commandNone, Report{})
+	f.requireSlot(released, commandClose, Report{})
+}
+
 func TestFeederWithoutReportsIsCommandedInEachEvent(t *testing.T) {
 	f := newSiteFixture(t)
 	for range 3 {

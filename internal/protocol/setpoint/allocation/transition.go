@@ -159,8 +159,13 @@ func getNextState(state model.FeederState, input event, c conditions) model.Feed
 // getCommand returns the command of a controllable feeder in an applied slot that selects it or not.
 func (f *siteFeeder) getCommand(isSelected bool) model.FeederCommand {
 	switch f.state {
-	case model.FeederOpening, model.FeederUnconfirmed, model.FeederOff:
+	case model.FeederOpening, model.FeederUnconfirmed:
 		return model.FeederCommandOpen
+	case model.FeederOff:
+		// After a restart or an inhibit, a feeder that has turned out to export gets no new command to open.
+		if f.preTrip.kilowatts > 0 {
+			return model.FeederCommandOpen
+		}
 	case model.FeederClosing:
 		return model.FeederCommandClose
 	case model.FeederClosed, model.FeederStranded:
