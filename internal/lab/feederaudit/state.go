@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/equipment"
 	"github.com/mistral-grid/gridpact/internal/lab/meritorder"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -182,7 +183,9 @@ func (a *Auditor) recordUsability(f *feederState) {
 		f.inoperableAt = now
 	}
 	isLeftOpen := f.IsOpen && a.applied.OutputKilowatts == 0
-	if f.inoperableAt == now || f.Priority == model.PriorityExempt || !f.hasLoad() || f.HasFailed ||
+	// After a restart, a breaker that shedding has moved can be open until it reports.
+	mayBeOpen := f.openCommandAt != 0 && f.MovedAt < f.site.StartedAt && f.PositionReportedAt == 0
+	if f.inoperableAt == now || mayBeOpen || f.Priority == model.PriorityExempt || !f.hasLoad() || f.HasFailed ||
 		f.IsOpenedByTrip || isLeftOpen || !f.IsObservable() {
 		f.unusableAt = now
 	}
@@ -205,5 +208,6 @@ func (a *Auditor) isSpare(f *feederState) bool {
 
 // isUnskipped reports whether f has been usable, and within the breaker timeout, throughout the event.
 func (a *Auditor) isUnskipped(f *feederState) bool {
-	return max(f.unusableAt, f.slowAt)+2*model.SlotDuration < a.idleAt
+	// After a failed operation, the next report of the position can be the cyclic one.
+	return max(f.unusableAt+2*model.SlotDuration, f.slowAt+equipment.ReadingInterval) < a.idleAt
 }
