@@ -29,6 +29,8 @@ type Auditor struct {
 	// outputSince is when the output last changed, windowSince the same for the window,
 	// and gapAt when the cluster can last have decided a slot that no site has applied.
 	outputSince, windowSince, gapAt time.Duration
+	// tableSince is the last change of the table.
+	tableSince time.Duration
 	// uncheckedTotals holds the totals whose slots have not been applied yet.
 	uncheckedTotals []model.FeederTotals
 	// minLoadPercent and maxLoadPercent bound the load factors so far.
@@ -114,7 +116,7 @@ func (a *Auditor) adoptPolicy(previous *model.Policy) {
 		return
 	}
 	earlier := a.feeders
-	a.feeders = nil
+	a.feeders, a.tableSince = nil, a.sample.At
 	for row, position := range meritorder.ComputePositions(policy.Feeders) {
 		feeder := policy.Feeders[row]
 		state := &feederState{site: &a.sites[feeder.Site]}

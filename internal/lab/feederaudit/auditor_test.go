@@ -199,6 +199,8 @@ func TestLostInhibitsNeedACause(t *testing.T) {
 		f.runFor(time.Second)
 	}
 	runCases(t, map[string]auditCase{
+		"lost disk":              {func(f *fixture) { f.getSite(2).DiskLossAt = f.At; reportLoss(f) }, problem},
+		"no read":                {func(f *fixture) { f.getSite(2).AwaitsInhibits = true }, "has not read its inhibits"},
 		"no cause":               {reportLoss, problem},
 		"resume":                 {func(f *fixture) { f.ResumedAt = f.At; reportLoss(f) }, ""},
 		"after the confirmation": {func(f *fixture) { f.ResumedAt = f.At; reportLoss(f); reportLoss(f) }, problem},

@@ -16,14 +16,18 @@ func (a *Auditor) checkInhibits() string {
 	return ""
 }
 
-// checkLockouts requires a cause for each loss of inhibits that a site reports, because it then commands no breaker.
+// checkLockouts requires that a site reads its inhibits in time, and loses them only by "resume". It commands no breaker meanwhile.
 func (a *Auditor) checkLockouts() string {
 	for id := range a.sites {
 		site := &a.sites[id]
-		// A restart can undo a confirmation that was not stored yet.
-		isRepeated := site.inhibitsRepairedAt != 0 && site.StartedAt > site.inhibitsRepairedAt
-		if site.LacksInhibits && !isRepeated && max(site.DiskLossAt, a.sample.ResumedAt) <= site.inhibitsRepairedAt {
+		// A restart can undo a confirmation that was not stored yet, and a new table can bring other feeders.
+		isRepeated := max(site.StartedAt, a.tableSince, a.sample.ResumedAt) <= site.inhibitsRepairedAt
+		if site.LacksInhibits && (a.sample.ResumedAt == 0 || isRepeated) {
 			return fmt.Sprintf("a site reports lost inhibits without a new cause; it is site %d", id)
+		}
+		duration := a.sample.At - max(a.disturbedAt, site.absentAt)
+		if site.AwaitsInhibits && duration > a.getReactionTime() {
+			return fmt.Sprintf("a site has not read its inhibits; it is site %d, which has been undisturbed for %v", id, duration)
 		}
 	}
 	return ""

@@ -44,7 +44,8 @@ type SiteStatus struct {
 	// IsRunning is set while the controller answers its gateway, and IsPresent while it is a live and armed member too.
 	IsRunning, IsPresent, IsRemoved, HasGatewayOutage bool
 	// LacksInhibits is set while the controller asks the operator to confirm a loss of its inhibits.
-	LacksInhibits bool
+	// AwaitsInhibits is set while it has not read them from the cluster.
+	LacksInhibits, AwaitsInhibits bool
 	// StartedAt is the start of the last process. DiskLossAt is the last start
 	// with a disk that can lack the site's last record of its feeders, or 0.
 	StartedAt, DiskLossAt time.Duration

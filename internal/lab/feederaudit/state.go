@@ -55,7 +55,7 @@ func (a *Auditor) recordSite(site *siteState, status SiteStatus) {
 	if status.HasGatewayOutage {
 		site.outageAt = now
 	}
-	if site.LacksInhibits && !status.LacksInhibits && status.StartedAt == site.StartedAt {
+	if site.LacksInhibits && !status.LacksInhibits && !status.AwaitsInhibits {
 		site.inhibitsRepairedAt = now
 	}
 	site.SiteStatus = status

@@ -32,7 +32,7 @@ func (s *shard) submitQueuedCommands(host *controller) {
 				operators.submitted = map[uint64]history.Record{}
 			}
 			if command.Kind == model.CommandResume {
-				host.resumedSlot = model.GetSlot(s.now)
+				s.resumedSlot = model.GetSlot(s.now)
 			}
 			s.recordRequest(host, history.NewCommandRecord(&command))
 			operators.submitted[commandID] = s.records[len(s.records)-1]

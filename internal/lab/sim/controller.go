@@ -35,8 +35,6 @@ type controller struct {
 	// processor is nil if CPU time is free. isRunnable is true while the controller is in its run queue.
 	processor  *processor
 	isRunnable bool
-	// resumedSlot is the last slot in which the controller has accepted "resume", or 0.
-	resumedSlot model.Slot
 	// isStartPending is true while a queued eventLaunch is to start the process.
 	isStartPending bool
 	id             model.NodeID

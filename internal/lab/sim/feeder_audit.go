@@ -25,14 +25,17 @@ func (s *simulation) auditFeeders() {
 		return
 	}
 	audit, sample := &s.feeders, &s.feeders.sample
-	if audit.cluster == nil {
-		audit.cluster, audit.auditor.CountsAbsentSites = &s.cluster, s.scenario.Feeders.CountsAbsentSites
+	if sample.Sites == nil {
+		audit.auditor.CountsAbsentSites = s.scenario.Feeders.CountsAbsentSites
 		sample.Sites = make([]feederaudit.Site, len(s.controllers))
 	}
 	previous := audit.cluster
 	*sample = feederaudit.Sample{At: s.mainShard.now, Sites: sample.Sites, Applied: s.collectAppliedSlots()}
-	sample.Policy = &audit.cluster.Policy
+	sample.Policy, sample.ResumedAt = &audit.cluster.Policy, s.resumedSlot.GetStart()
 	hasNewTable := audit.cluster != previous && !slices.Equal(sample.Policy.Feeders, previous.Policy.Feeders)
+	if hasNewTable {
+		s.moveInhibits(sample.Policy.Feeders)
+	}
 	for id := range s.controllers {
 		host := &s.controllers[id]
 		if hasNewTable {
@@ -69,12 +72,12 @@ func (s *simulation) collectAppliedSlots() (slots []feederaudit.AppliedSlot) {
 // sampleController also gives the sample the controller's action delay and totals, if they are the best so far.
 func (a *feederAudit) sampleController(host *controller) {
 	sample, site := &a.sample, &host.substation
-	status := &sample.Sites[host.id].SiteStatus
+	status, knowledge := &sample.Sites[host.id].SiteStatus, site.inhibits.reported.Knowledge
 	*status = feederaudit.SiteStatus{
 		IsRunning: host.canAnswer(), IsRemoved: !a.cluster.IsMember(host.id), HasGatewayOutage: site.hasOutage(),
-		StartedAt: site.startedAt, DiskLossAt: site.diskLossAt, LacksInhibits: site.operator.isRepairDue,
+		StartedAt: site.startedAt, DiskLossAt: site.diskLossAt,
+		LacksInhibits: knowledge == model.InhibitsLost, AwaitsInhibits: knowledge == model.InhibitsUnread,
 	}
-	sample.ResumedAt = max(sample.ResumedAt, host.resumedSlot.GetStart())
 	if !host.canAnswer() {
 		return
 	}
@@ -90,14 +93,14 @@ func (a *feederAudit) sampleController(host *controller) {
 }
 
 func (c *controller) sampleFeeders(sampled *feederaudit.Site) {
-	site := &c.substation
+	site, operator := &c.substation, &c.shard.inhibitOperator
 	sampled.Feeders = sampled.Feeders[:0]
 	for index := range site.Feeders {
 		state := &site.Feeders[index]
 		feeder := feederaudit.Feeder{
 			Feeder: *state, ResponseTime: site.GetResponseTime(state),
-			MayBeInhibited:     site.operator.isInhibited(state.Point) || site.operator.isRepairDue,
-			InhibitConfirmedAt: site.operator.getConfirmationTime(state.Point),
+			MayBeInhibited:     operator.mayBeInhibited(state.Feeder) || site.inhibits.reported.Knowledge != model.InhibitsKnown,
+			InhibitConfirmedAt: operator.getConfirmationTime(state.Feeder),
 		}
 		if c.process != nil {
 			feeder.Command, feeder.CommandAt = c.process.commands[state.Point], c.process.commandTimes[state.Point]

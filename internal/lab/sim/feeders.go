@@ -21,7 +21,7 @@ type substation struct {
 	wakeAt time.Duration
 	// faults holds the active faults whose action requires feeders.
 	faults   []*scenario.Fault
-	operator inhibitOperator
+	inhibits siteInhibits
 	// startedAt is the start of the last process. diskLossAt is that of
 	// the last one that can lack what the site had stored about its feeders, or 0.
 	startedAt, diskLossAt time.Duration
@@ -76,7 +76,7 @@ func (s *shard) connectSubstation(host *controller) {
 	}
 	site, running := &host.substation, host.process
 	site.HandleControllerStart()
-	site.startedAt = s.now
+	site.startedAt, site.inhibits.reported = s.now, model.FeederInhibits{Knowledge: model.InhibitsUnread}
 	if host.disk.startFault != 0 || host.disk.hadBitFlips || host.disk.mayLackOpenFeeders {
 		site.diskLossAt, host.disk.mayLackOpenFeeders = s.now, false
 	}
@@ -86,7 +86,6 @@ func (s *shard) connectSubstation(host *controller) {
 	if encoded, err := running.writer.store.LoadWitnessCopies(); err == nil && json.Unmarshal(encoded, &copies) == nil {
 		running.engine.RestoreWitnessCopies(copies)
 	}
-	s.disconnectOperator(host)
 }
 
 // saveWitnessCopies ignores errors, as the node does.
@@ -151,10 +150,10 @@ func (s *shard) rewireSubstation(host *controller, table model.FeederTable) {
 func (s *shard) recordFeeder(host *controller, feeder *equipment.Feeder) {
 	site := &host.substation
 	record := history.Record{Kind: history.KindFeederState, Controller: host.id, Feeder: history.Feeder{
-		Point: feeder.Point, IsOpen: feeder.IsDisconnected(), IsInhibited: site.operator.isInhibited(feeder.Point),
+		Point: feeder.Point, IsOpen: feeder.IsDisconnected(), IsInhibited: slices.Contains(site.inhibits.inForce, feeder.Point),
 		IsMetered: feeder.IsMetered, Kilowatts: feeder.LoadKilowatts, MeteredKilowatts: feeder.MeteredKilowatts,
 	}}
-	if !s.hasExactEquipment || site.hasOutage() || site.operator.isRepairDue {
+	if !s.hasExactEquipment || site.hasOutage() || site.inhibits.isUncertain {
 		record.Until = model.Never
 	}
 	s.addRecord(record)
@@ -168,12 +167,11 @@ func (s *shard) publishAllFeeders(host *controller) {
 	s.scheduleGatewayWake(host)
 }
 
-// updateSubstation does the periodic work of the equipment and the operator, while the process answers.
+// updateSubstation does the periodic work of the equipment, while the process answers.
 func (s *shard) updateSubstation(host *controller) {
 	if len(s.cluster.Policy.Feeders) > 0 && host.canAnswer() {
 		host.substation.Update(s.now)
 		s.scheduleGatewayWake(host)
-		s.updateInhibits(host)
 	}
 }
 

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -8,134 +10,229 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// inhibitRepairDelay is the time until the operator sets lost inhibits again, and confirms them.
-const inhibitRepairDelay = 8 * time.Second
+// inhibitRepairDelay is the time until the operator sets lost inhibits again, and confirms the loss of all others.
+const inhibitRepairDelay = 2 * time.Second
 
-// inhibitOperator holds what the operator of a site has set, whatever its controller has stored.
-type inhibitOperator struct {
-	// sent is the last command, and earlier the inhibits that the operator relies on while isUnconfirmed.
-	sent, earlier model.FeederInhibits
-	isUnconfirmed bool
-	confirmedAt   time.Duration
-	// receiver is the process that has put the inhibits of sent into force, or nil if that has ended.
+// inhibitTarget is the feeder with id, wherever it is, or else the whole site.
+type inhibitTarget struct {
+	id   model.FeederID
+	site model.NodeID
+}
+
+func compareTargets(a, b inhibitTarget) int {
+	return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.site, b.site))
+}
+
+// inhibit is one that can be in force, because the operator has not had the confirmation of its end.
+type inhibit struct {
+	// formerSites lists the sites from which the feeder has inherited it, by a move.
+	formerSites []model.NodeID
+	// confirmedAt, unless 0, is the time of the confirmation. That covered confirmedIDs, if the target is a site.
+	confirmedAt  time.Duration
+	confirmedIDs []model.FeederID
+	// mustRepeat is set from the report of a loss until the next confirmation.
+	mustRepeat bool
+	// receiver, unless nil, is the process that has accepted the command isOn, and has not confirmed ticket yet.
 	receiver *process
-	// ticket is that of the last part of sent. It is zero if receiver has refused a part.
-	ticket model.InhibitTicket
-	// isRepairDue is set, until repairAt, while the controller reports that it can lack inhibits.
-	isRepairDue bool
-	repairAt    time.Duration
+	isOn     bool
+	ticket   model.InhibitTicket
 }
 
-func coversPoint(inhibits model.FeederInhibits, point uint8) bool {
-	return inhibits.IsSiteInhibited || slices.Contains(inhibits.Points, point)
+// inhibitOperator sets the inhibits of the active faults, and ends the others. It repeats a command until that is
+// confirmed, and afterwards only if a site reports a loss. It acts once in each slot, between windows.
+type inhibitOperator struct {
+	inhibits map[inhibitTarget]*inhibit
+	// targets holds what each fault has hit at each site when it first applied.
+	targets map[siteFault]inhibitTarget
+	// rows indexes the table in force.
+	rows map[model.FeederID]model.Feeder
+	// mayDropInhibits is set once a change with DropsInhibits has been submitted for the table in force.
+	mayDropInhibits bool
 }
 
-func hasAnyInhibit(inhibits model.FeederInhibits) bool {
-	return inhibits.IsSiteInhibited || len(inhibits.Points) > 0
+type siteFault struct {
+	site  model.NodeID
+	fault *scenario.Fault
 }
 
-// isInhibited reports whether the operator may rely on an inhibit of point. A restart can end an unconfirmed one.
-func (o *inhibitOperator) isInhibited(point uint8) bool {
-	return coversPoint(o.sent, point) && (!o.isUnconfirmed || o.receiver != nil || coversPoint(o.earlier, point))
+func newInhibitOperator(table model.FeederTable) inhibitOperator {
+	return inhibitOperator{inhibits: map[inhibitTarget]*inhibit{}, targets: map[siteFault]inhibitTarget{}, rows: indexRows(table)}
 }
 
-// getConfirmationTime returns when the inhibit of point was confirmed, or 0.
-func (o *inhibitOperator) getConfirmationTime(point uint8) time.Duration {
-	if !o.isUnconfirmed && coversPoint(o.sent, point) {
-		return o.confirmedAt
+func indexRows(table model.FeederTable) map[model.FeederID]model.Feeder {
+	rows := make(map[model.FeederID]model.Feeder, len(table))
+	for _, row := range table {
+		rows[row.GetID()] = row
+	}
+	return rows
+}
+
+func (o *inhibitOperator) addInhibit(target inhibitTarget) *inhibit {
+	if o.inhibits[target] == nil {
+		o.inhibits[target] = &inhibit{}
+	}
+	return o.inhibits[target]
+}
+
+// needsDropOfInhibits reports whether table lacks a feeder that can be inhibited.
+func (s *simulation) needsDropOfInhibits(table model.FeederTable) bool {
+	operator, rows := &s.inhibitOperator, indexRows(table)
+	for id, row := range operator.rows {
+		_, isKept := rows[id]
+		hasInhibit := operator.inhibits[inhibitTarget{id: id}] != nil || operator.inhibits[inhibitTarget{site: row.Site}] != nil
+		if !isKept && (hasInhibit || s.resumedSlot != 0) {
+			return true
+		}
+	}
+	return false
+}
+
+// moveInhibits follows a new table. A feeder that leaves an inhibited site gets an inhibit of its own.
+func (s *simulation) moveInhibits(table model.FeederTable) {
+	operator := &s.inhibitOperator
+	previousRows := operator.rows
+	operator.rows = indexRows(table)
+	for _, id := range slices.Sorted(maps.Keys(previousRows)) {
+		previous, target := previousRows[id], inhibitTarget{id: id}
+		row, isKept := operator.rows[id]
+		confirmedAt := operator.getConfirmationTime(previous)
+		switch {
+		case !isKept && confirmedAt != 0 && !operator.mayDropInhibits:
+			s.mainShard.failRun("feeders: a table has dropped a feeder under a confirmed inhibit; it is point %d of site %d", previous.Point, previous.Site)
+		case !isKept:
+			delete(operator.inhibits, target)
+		case row.Site != previous.Site && operator.inhibits[inhibitTarget{site: previous.Site}] != nil:
+			inherited := operator.addInhibit(target)
+			inherited.formerSites, inherited.confirmedAt = append(inherited.formerSites, previous.Site), confirmedAt
+		}
+	}
+	operator.mayDropInhibits = false
+}
+
+// getConfirmationTime returns when an inhibit that still applies to row was confirmed, or 0.
+func (o *inhibitOperator) getConfirmationTime(row model.Feeder) time.Duration {
+	own, site := o.inhibits[inhibitTarget{id: row.GetID()}], o.inhibits[inhibitTarget{site: row.Site}]
+	switch {
+	case own != nil && own.confirmedAt != 0:
+		return own.confirmedAt
+	case site != nil && slices.Contains(site.confirmedIDs, row.GetID()):
+		return site.confirmedAt
 	}
 	return 0
 }
 
-// disconnectOperator follows the start of a new process.
-func (s *shard) disconnectOperator(host *controller) {
-	operator := &host.substation.operator
-	operator.receiver = nil
-	if operator.isUnconfirmed {
-		s.recordAllFeeders(host)
-	}
-}
-
-func (s *shard) recordAllFeeders(host *controller) {
-	for index := range host.substation.Feeders {
-		s.recordFeeder(host, &host.substation.Feeders[index])
-	}
-}
-
-// getRequestedInhibits returns the inhibits of the active faults.
-func (s *substation) getRequestedInhibits() (requested model.FeederInhibits) {
-	for _, fault := range s.faults {
-		switch {
-		case fault.Action != scenario.ActionInhibit:
-		case fault.Point == nil:
-			requested.IsSiteInhibited = true
-		default:
-			requested.Points = append(requested.Points, uint8(*fault.Point))
-		}
-	}
-	return requested
-}
-
-// updateInhibits acts as the operator and the crew. The operator repeats a command until it is confirmed.
-// The crew closes a breaker only under an inhibit, and no inhibit changes until that operation has ended.
-func (s *shard) updateInhibits(host *controller) {
-	site, running := &host.substation, host.process
-	if len(site.Feeders) == 0 {
+// operateInhibits also lets the crews close the breakers under the inhibits that ask for that.
+func (s *simulation) operateInhibits() {
+	if len(s.cluster.Policy.Feeders) == 0 {
 		return
 	}
-	operator, outcome := &site.operator, model.InhibitVoided
-	if operator.receiver == running {
-		outcome = running.engine.GetInhibitOutcome(operator.ticket)
-	}
-	if operator.isUnconfirmed && outcome == model.InhibitConfirmed {
-		operator.isUnconfirmed, operator.confirmedAt = false, s.now
-	}
-	if isLost := running.engine.GetInhibits().Knowledge == model.InhibitsLost; isLost != operator.isRepairDue {
-		operator.isRepairDue, operator.repairAt = isLost, s.now+inhibitRepairDelay
-		s.recordAllFeeders(host)
-	}
-	for _, feeder := range site.Feeders {
-		closesBreakers := func(fault *scenario.Fault) bool { return fault.ClosesBreakers }
-		if feeder.IsOpen && operator.isInhibited(feeder.Point) && slices.ContainsFunc(site.listFaults(scenario.ActionInhibit, feeder.Point), closesBreakers) {
-			site.CloseLocally(s.now, site.FindFeeder(feeder.Point))
-			s.scheduleGatewayWake(host)
+	operator, required := &s.inhibitOperator, map[inhibitTarget]bool{}
+	for id := range s.controllers {
+		host := &s.controllers[id]
+		for _, fault := range host.substation.faults {
+			target, isFound := operator.resolveFault(host, fault)
+			if isFound {
+				required[target] = true
+				operator.addInhibit(target)
+			}
 		}
+		host.shard.updateCrew(host)
+		host.shard.followInhibitStatus(host)
 	}
-	requested := site.getRequestedInhibits()
-	if hasAnyInhibit(operator.sent) && site.GetNextOperationEnd() != model.Never {
-		requested = operator.sent
+	for _, target := range slices.SortedFunc(maps.Keys(operator.inhibits), compareTargets) {
+		isInherited := slices.ContainsFunc(operator.inhibits[target].formerSites, func(site model.NodeID) bool {
+			return required[inhibitTarget{site: site}]
+		})
+		s.operateInhibit(target, required[target] || isInherited)
 	}
-	hasChanged := requested.IsSiteInhibited != operator.sent.IsSiteInhibited || !slices.Equal(requested.Points, operator.sent.Points)
-	if hasChanged || operator.isUnconfirmed && outcome == model.InhibitVoided || operator.isRepairDue && s.now >= operator.repairAt {
-		s.sendInhibits(host, requested)
+	for id := range s.controllers {
+		host := &s.controllers[id]
+		host.shard.confirmLoss(host)
+		host.shard.publishInhibits(host)
 	}
 }
 
-// sendInhibits states the inhibit of each feeder and of the site. It sets inhibits before it ends others.
-func (s *shard) sendInhibits(host *controller, requested model.FeederInhibits) {
-	site, running := &host.substation, host.process
-	operator, earlier := &site.operator, model.FeederInhibits{}
-	var changes []model.InhibitChange
-	for _, feeder := range site.Feeders {
-		if coversPoint(operator.sent, feeder.Point) && (!operator.isUnconfirmed || coversPoint(operator.earlier, feeder.Point)) {
-			earlier.Points = append(earlier.Points, feeder.Point)
+// resolveFault reports false unless fault is an inhibit whose feeders exist.
+func (o *inhibitOperator) resolveFault(host *controller, fault *scenario.Fault) (target inhibitTarget, isFound bool) {
+	if fault.Action != scenario.ActionInhibit {
+		return target, false
+	}
+	if fault.Point == nil {
+		return inhibitTarget{site: host.id}, len(host.substation.Feeders) > 0
+	}
+	key, feeder := siteFault{host.id, fault}, host.substation.FindFeeder(uint8(*fault.Point))
+	if o.targets[key].id == 0 && feeder != nil {
+		o.targets[key] = inhibitTarget{id: feeder.GetID()}
+	}
+	_, isFound = o.rows[o.targets[key].id]
+	return o.targets[key], isFound
+}
+
+// operateInhibit takes the outcome of the last command for target, and sends the next one if that is due.
+func (s *simulation) operateInhibit(target inhibitTarget, isRequired bool) {
+	operator := &s.inhibitOperator
+	state, host, change := operator.inhibits[target], &s.controllers[target.site], model.InhibitChange{IsForSite: true, IsOn: isRequired}
+	if target.id != 0 {
+		row := operator.rows[target.id]
+		host, change.IsForSite, change.Point = &s.controllers[row.Site], false, row.Point
+	}
+	if state.receiver != host.process {
+		state.receiver = nil
+	}
+	if !s.canOperateSite(host) {
+		return
+	}
+	if state.receiver != nil && state.isOn == isRequired {
+		s.followOutcome(host, target)
+		return
+	}
+	isDone := isRequired && state.confirmedAt != 0 && !state.mustRepeat
+	// No inhibit ends while the crew closes a breaker.
+	isCrewWorking := !isRequired && host.substation.GetNextOperationEnd() != model.Never && state.confirmedAt != 0
+	if isDone || isCrewWorking {
+		return
+	}
+	if !isRequired {
+		state.confirmedAt, state.confirmedIDs, state.receiver = 0, nil, nil
+		host.shard.publishInhibits(host)
+	}
+	ticket, err := host.shard.sendInhibit(host, change)
+	if err == nil {
+		state.receiver, state.isOn, state.ticket = host.process, isRequired, ticket
+	}
+}
+
+// canOperateSite reports whether host answers, and has the rows in force. The operator's command names a feeder by its row.
+func (s *simulation) canOperateSite(host *controller) bool {
+	if !host.canAnswer() {
+		return false
+	}
+	own, inForce := host.process.engine.GetConfiguration().Cluster.Policy.Feeders, s.feeders.cluster.Policy.Feeders
+	ownStart, ownEnd := own.FindSite(host.id)
+	start, end := inForce.FindSite(host.id)
+	return slices.Equal(own[ownStart:ownEnd], inForce[start:end])
+}
+
+func (s *simulation) followOutcome(host *controller, target inhibitTarget) {
+	state := s.inhibitOperator.inhibits[target]
+	outcome := host.process.engine.GetInhibitOutcome(state.ticket)
+	if outcome == model.InhibitVoided || outcome == model.InhibitConfirmed {
+		state.receiver = nil
+	}
+	switch {
+	case outcome != model.InhibitConfirmed:
+	case state.isOn:
+		state.confirmedAt, state.mustRepeat = cmp.Or(state.confirmedAt, s.mainShard.now), false
+		for index := 0; target.id == 0 && index < len(host.substation.Feeders); index++ {
+			state.confirmedIDs = append(state.confirmedIDs, host.substation.Feeders[index].GetID())
 		}
-		changes = append(changes, model.InhibitChange{Point: feeder.Point, IsOn: slices.Contains(requested.Points, feeder.Point)})
+	default:
+		delete(s.inhibitOperator.inhibits, target)
 	}
-	changes = append(changes, model.InhibitChange{IsForSite: true, IsOn: requested.IsSiteInhibited})
-	operator.sent, operator.earlier, operator.isUnconfirmed, operator.receiver = requested, earlier, true, running
-	s.publishAllFeeders(host)
-	isRefused := false
-	for _, isOn := range []bool{true, false} {
-		for _, change := range changes {
-			if change.IsOn == isOn {
-				ticket, err := running.engine.SetInhibit(host.clock.getInstant(s.now), change, &s.output)
-				operator.ticket, isRefused = ticket, isRefused || err != nil
-			}
-		}
-	}
-	if isRefused {
-		operator.ticket = model.InhibitTicket{}
-	}
+}
+
+func (s *shard) sendInhibit(host *controller, change model.InhibitChange) (model.InhibitTicket, error) {
+	ticket, err := host.process.engine.SetInhibit(host.clock.getInstant(s.now), change, &s.output)
 	s.applyOutput(host)
+	return ticket, err
 }

@@ -49,6 +49,7 @@ func (s *simulation) runPhases(ctx context.Context) error {
 		s.scheduleStatusSamples()
 		s.traceStatuses()
 		s.applyChanges(index)
+		s.operateInhibits()
 		for _, shard := range s.shards {
 			shard.votes.expireVotes(slot)
 		}

@@ -80,11 +80,9 @@ func (s *simulation) isRecovered(settleSlots int) bool {
 // findRecoveryGap describes the first missing mark or decision, or returns "".
 // isUnreadable is true if only decisions are missing for which isUnreadableWithoutDead holds.
 func (s *simulation) findRecoveryGap() (gap string, isUnreadable bool) {
-	firstIndex, members, oldestIndex := s.getFirstRecoveryIndex(), s.listAuditedMembers(), s.getOldestAuditedIndex()
-	for id := range s.controllers {
-		// "resume" gives up the decisions that no running controller has.
-		oldestIndex = int(max(model.Slot(oldestIndex), s.controllers[id].resumedSlot-s.firstSlot))
-	}
+	firstIndex, members := s.getFirstRecoveryIndex(), s.listAuditedMembers()
+	// "resume" gives up the decisions that no running controller has.
+	oldestIndex := int(max(model.Slot(s.getOldestAuditedIndex()), s.resumedSlot-s.firstSlot))
 	for index := oldestIndex; index < s.scenario.Slots; index++ {
 		slot := s.firstSlot + model.Slot(index)
 		expected, isReported := s.recovery.reported[slot]

@@ -74,13 +74,16 @@ type simulation struct {
 	trunks     trunks
 
 	phases
-	proposals      *scenario.ProposalSource
-	proposalBuffer []model.Proposal
-	schedule       *faults.Schedule
-	chains         []faults.Step
-	recovery       recoveryAudit
-	service        serviceAudit
-	feeders        feederAudit
+	proposals       *scenario.ProposalSource
+	proposalBuffer  []model.Proposal
+	schedule        *faults.Schedule
+	chains          []faults.Step
+	recovery        recoveryAudit
+	service         serviceAudit
+	feeders         feederAudit
+	inhibitOperator inhibitOperator
+	// resumedSlot is the last slot in which a controller has accepted "resume", or 0. It changes only between windows.
+	resumedSlot model.Slot
 	// hasExactEquipment is scenario.Scenario.HasExactEquipment.
 	hasExactEquipment bool
 
@@ -144,7 +147,8 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 		service:        serviceAudit{outputs: make([]outputAvailability, source.Controllers)},
 		flushedRecords: make([][]history.Record, shardCount),
 	}
-	s.hasExactEquipment = source.HasExactEquipment()
+	s.hasExactEquipment, s.inhibitOperator = source.HasExactEquipment(), newInhibitOperator(cluster.Policy.Feeders)
+	s.feeders.cluster = &s.cluster
 	for _, change := range source.PlanChanges() {
 		s.operators = append(s.operators, changeOperator{PlannedChange: change})
 	}
