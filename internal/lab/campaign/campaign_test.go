@@ -102,7 +102,7 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 		changingCount += min(1, len(generated.Changes))
 		largestSize = max(largestSize, generated.Controllers)
 		for _, fault := range generateFeederScenario(seed, DefaultMaxControllers).Faults {
-			if fault.Action.RequiresFeeders() || fault.Action == scenario.ActionBackup || fault.Action == scenario.ActionResume {
+			if fault.Action.RequiresFeeders() || fault.Action.CopiesDisk() || fault.Action == scenario.ActionResume {
 				seenActions[fault.Action] = true
 			}
 		}

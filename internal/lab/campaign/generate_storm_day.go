@@ -208,7 +208,8 @@ func (d *stormDay) addRestart() {
 		d.addTimedFault(scenario.Fault{AtSlot: max(restart.AtSlot-4, 0), Action: scenario.ActionSlowDisk, Target: victim, FsyncMs: 3000}, 1500)
 	case 2:
 		restart.Disk = scenario.DiskOld
-		d.scenario.Faults = append(d.scenario.Faults, scenario.Fault{AtSlot: random.IntN(restart.AtSlot + 1), Action: scenario.ActionBackup, Target: victim})
+		action := drawChoice(random, scenario.ActionBackup, scenario.ActionSnapshot)
+		d.scenario.Faults = append(d.scenario.Faults, scenario.Fault{AtSlot: random.IntN(restart.AtSlot + 1), Action: action, Target: victim})
 	default:
 		restart.Disk = scenario.DiskEmpty
 	}
@@ -307,6 +308,12 @@ func (d *stormDay) addQuorumLoss() {
 		isHostFault := !fault.Action.IsCommand() && !fault.Action.RequiresFeeders()
 		return isHostFault && (len(fault.Target.IDs) == 0 || slices.Contains(fault.Target.IDs, kept.IDs[0]))
 	})
+	for index := range d.scenario.Faults {
+		// "resume" beside an old disk that its controller does not recognize can lose an inhibit; see docs/feeders.md.
+		if d.scenario.Faults[index].Action == scenario.ActionSnapshot {
+			d.scenario.Faults[index].Action = scenario.ActionBackup
+		}
+	}
 	endSlot := d.addTimedFault(scenario.Fault{AtSlot: slot, Action: scenario.ActionKill, Target: lost, Disk: scenario.DiskEmpty}, drawBetween(random, 100, 5000))
 	d.scenario.Faults = append(d.scenario.Faults, scenario.Fault{
 		AtSlot: endSlot + resumePeriodSlots, EverySlots: new(resumePeriodSlots), Action: scenario.ActionResume, Target: kept,

@@ -114,7 +114,7 @@ func TestChainTargetsRestart(t *testing.T) {
 
 func TestEveryActionHasAHistoryFault(t *testing.T) {
 	for _, action := range scenario.ListActions() {
-		isOperatorAction := action.IsCommand() || action.RequiresFeeders() || action == scenario.ActionBackup
+		isOperatorAction := action.IsCommand() || action.RequiresFeeders() || action.CopiesDisk()
 		if step := (Step{Fault: &scenario.Fault{Action: action}}); step.GetHistoryFault() == 0 && !isOperatorAction {
 			t.Errorf("action=%s has no history fault", action)
 		}

@@ -54,8 +54,10 @@ const (
 	ActionSilentGateway Action = "silent_gateway"
 	// ActionLocalClose makes a crew close one open breaker of each target, or all, without an inhibit.
 	ActionLocalClose Action = "local_close"
-	// ActionBackup copies each target's disk. Its next restart with disk: old uses that copy.
-	ActionBackup Action = "backup"
+	// ActionBackup and ActionSnapshot copy each target's disk. Its next restart with
+	// disk: old uses that copy. A controller recognizes a restored backup, but not a snapshot.
+	ActionBackup   Action = "backup"
+	ActionSnapshot Action = "snapshot"
 	// ActionResume is the operator's command "resume".
 	ActionResume Action = "resume"
 )
@@ -117,6 +119,9 @@ type Fault struct {
 // IsCommand reports whether the action sends an operator's command.
 func (a Action) IsCommand() bool { return commandKinds[a] != 0 }
 
+// CopiesDisk reports whether the action only copies the disks of its targets.
+func (a Action) CopiesDisk() bool { return a == ActionBackup || a == ActionSnapshot }
+
 // RequiresFeeders reports whether the action concerns the feeders of its targets.
 func (a Action) RequiresFeeders() bool {
 	return slices.Contains([]Action{ActionInhibit, ActionTrip, ActionStuckBreaker, ActionSilentGateway, ActionLocalClose}, a)
@@ -155,6 +160,7 @@ var actionRules = map[Action]struct {
 	ActionSilentGateway:    {[]string{"target"}, []string{"direction"}, true},
 	ActionLocalClose:       {[]string{"target"}, []string{"point"}, true},
 	ActionBackup:           {[]string{"target"}, nil, true},
+	ActionSnapshot:         {[]string{"target"}, nil, true},
 	ActionResume:           {[]string{"target"}, nil, true},
 	ActionPause:            {[]string{"target"}, nil, false},
 	ActionIsolate:          {[]string{"target"}, []string{"direction"}, false},
@@ -198,7 +204,7 @@ func (f *Fault) validate(scenario *Scenario) error {
 		return fmt.Errorf("disk=%q, expected keep, empty or old", f.Disk)
 	case !slices.Contains([]linkmodel.Direction{"", linkmodel.DirectionBoth, linkmodel.DirectionIn, linkmodel.DirectionOut}, f.Direction):
 		return fmt.Errorf("direction=%q, expected both, in or out", f.Direction)
-	case (f.Action.IsCommand() || f.Action == ActionLocalClose || f.Action == ActionBackup) && f.DurationMs != nil:
+	case (f.Action.IsCommand() || f.Action == ActionLocalClose || f.Action.CopiesDisk()) && f.DurationMs != nil:
 		return fmt.Errorf("duration_ms does not apply to action=%s", f.Action)
 	case f.Action.RequiresFeeders() && scenario.Feeders == nil:
 		return fmt.Errorf("action=%s requires the key feeders", f.Action)

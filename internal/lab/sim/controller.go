@@ -79,7 +79,7 @@ func (s *shard) addController(id model.NodeID) {
 		id: id, shard: s, processor: s.assignProcessor(),
 		clock: newClock(s.now, s.drawDuration(time.Hour), s.drawDuration(offsetRange)-offsetRange/2),
 		link:  linkmodel.NewAccessLink(id, s.profiles, s.random.Uint64()),
-		disk:  disk{files: memfs.New(), hasToken: s.topology.IsAcceptor(id)},
+		disk:  disk{diskImage: diskImage{files: memfs.New()}, hasToken: s.topology.IsAcceptor(id)},
 	}
 	s.controllers[id].link.Zones = s.trunks.zones
 	s.addSubstation(&s.controllers[id])

@@ -20,13 +20,20 @@ const (
 	historySyncPeriodSlots = 4
 )
 
+// diskImage is the contents of a disk.
+type diskImage struct {
+	files *memfs.FS
+	// isKnownCopy stands for storage.IsCopiedDirectory.
+	isKnownCopy bool
+}
+
+func (i diskImage) copyImage() diskImage { return diskImage{i.files.Clone(), i.isKnownCopy} }
+
 // disk is a host's disk with its faults.
 type disk struct {
-	files *memfs.FS
-	// oldFiles is the copy with which disk: old restarts.
-	oldFiles *memfs.FS
-	// backupFiles, unless nil, replaces oldFiles in the next such restart.
-	backupFiles           *memfs.FS
+	diskImage
+	// disk: old restarts with backupImage once, if that has files, and else with oldImage.
+	oldImage, backupImage diskImage
 	extraSyncTime         time.Duration
 	isFull, isSyncFailing bool
 	hadBitFlips           bool
@@ -76,12 +83,13 @@ func (d *disk) applyFaults() {
 
 func (d *disk) replaceFiles(choice scenario.Disk) {
 	d.startFault = max(d.startFault, faults.GetStartFault(choice))
-	if choice == scenario.DiskOld && d.backupFiles != nil {
-		d.files, d.backupFiles = d.backupFiles, nil
-	} else if choice == scenario.DiskOld && d.oldFiles != nil {
-		d.files = d.oldFiles.Clone()
-	} else if choice != scenario.DiskKeep {
-		d.files = memfs.New()
+	switch {
+	case choice == scenario.DiskOld && d.backupImage.files != nil:
+		d.diskImage, d.backupImage = d.backupImage, diskImage{}
+	case choice == scenario.DiskOld && d.oldImage.files != nil:
+		d.diskImage = d.oldImage.copyImage()
+	case choice != scenario.DiskKeep:
+		d.diskImage = diskImage{files: memfs.New()}
 	}
 	d.applyFaults()
 }
@@ -101,13 +109,17 @@ func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter
 	if config.Disk = recovered.Disk; host.disk.hasToken {
 		config.Disk = model.DiskUnused
 	}
+	config.IsCopied = host.disk.isKnownCopy
+	if config.IsCopied && recovered.Disk.HasVoteLog() {
+		config.Disk = model.DiskCopied
+	}
 	config.Seal, config.RecoveryState, config.Configurations = recovered.Seal, recovered.RecoveryState, recovered.Configurations
 	config.Transitions, config.OpenFeeders = recovered.Transitions, recovered.OpenFeeders
 	for file := range model.FileCount {
 		// An unreadable file counts as missing, as in the node.
 		config.Files[file], _ = store.LoadFile(file)
 	}
-	config.LastOutput.IsOutdated = store.CheckBoot(strconv.Itoa(host.disk.rebootCount))
+	config.LastOutput.IsOutdated = store.CheckBoot(strconv.Itoa(host.disk.rebootCount)) || config.IsCopied
 	store.BufferStart(host.clock.getInstant(s.now).Wall)
 	s.endDiskFaults(host, &host.disk.persistentFaultCount)
 	return diskWriter{store: store, outputs: outputWriter{journaledAt: host.clock.getInstant(s.now), changes: node.NewOutputChanges(config.LastOutput)}, unreportedFailure: recovered.WriteFailure}, nil
@@ -151,6 +163,7 @@ func (s *shard) recoverDisk(host *controller) {
 
 func (s *shard) syncHistory(host *controller) {
 	s.recoverDisk(host)
+	host.disk.isKnownCopy = host.disk.isKnownCopy && !host.process.engine.HasCaughtUp()
 	if (model.GetSlot(s.now)+model.Slot(host.id))%historySyncPeriodSlots != 0 {
 		return
 	}

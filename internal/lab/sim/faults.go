@@ -52,7 +52,7 @@ func (s *simulation) executeStep(step faults.Step) {
 	case step.Fault.Disk == scenario.DiskOld && step.Phase == faults.PhasePrepare:
 		for id := range s.controllers {
 			if host := &s.controllers[id]; host.process != nil {
-				host.disk.oldFiles = host.disk.files.Clone()
+				host.disk.oldImage = host.disk.copyImage()
 			}
 		}
 	}
@@ -85,8 +85,9 @@ func (s *shard) beginFault(host *controller, step *faults.Step) {
 		host.process.isPaused = true
 	case action.IsCommand():
 		s.sendCommand(host, step.Fault.GetCommand())
-	case action == scenario.ActionBackup:
-		host.disk.backupFiles = host.disk.files.Clone()
+	case action.CopiesDisk():
+		host.disk.backupImage = host.disk.copyImage()
+		host.disk.backupImage.isKnownCopy = host.disk.isKnownCopy || action == scenario.ActionBackup
 	case action == scenario.ActionLocalClose:
 		s.closeLocally(host, step.Fault)
 	case action == scenario.ActionBitFlip:
