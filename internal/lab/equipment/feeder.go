@@ -51,8 +51,8 @@ type Feeder struct {
 	IsOpenRequested bool
 	// IsOpenedByTrip and IsClosedByCrew are set if no command has caused the last change of IsOpen.
 	IsOpenedByTrip, IsClosedByCrew bool
-	// MovedAt is the time of the last change of IsOpen, or 0.
-	MovedAt time.Duration
+	// MovedAt is the time of the last change of IsOpen, and CrewClosedAt that of the last with IsClosedByCrew, or 0.
+	MovedAt, CrewClosedAt time.Duration
 	Exchange
 
 	maxTravelTime, meterLag time.Duration
@@ -113,6 +113,9 @@ func (f *Feeder) isOffset(kilowatts int32) bool {
 func (f *Feeder) moveBreaker(at time.Duration) {
 	f.IsOpen, f.MovedAt, f.operationEnd = !f.IsOpen, at, 0
 	f.IsOpenedByTrip, f.IsClosedByCrew, f.isCrewClosing = false, f.isCrewClosing && !f.IsOpen, false
+	if f.IsClosedByCrew {
+		f.CrewClosedAt = at
+	}
 	f.PositionReportedAt = 0
 	f.updateMeter(at)
 }

@@ -128,6 +128,7 @@ func (f *fixture) inhibitFeeder(rank int) {
 func (f *fixture) closeLocally() {
 	f.inhibitFeeder(0)
 	f.moveBreaker(0)
+	f.feeders[0].CrewClosedAt = f.At
 	f.feeders[0].IsClosedByCrew, f.feeders[0].IsOpenRequested, f.shedErrorKilowatts = true, false, feederKilowatts
 }
 

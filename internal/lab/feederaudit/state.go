@@ -131,7 +131,8 @@ func (a *Auditor) recordSelection(f *feederState, previousOutputKilowatts int64)
 func (a *Auditor) recordFeeder(f *feederState, next *Feeder) {
 	now := a.sample.At
 	f.previous, f.Feeder = f.Feeder, *next
-	if f.MayBeInhibited != f.previous.MayBeInhibited || f.Faults != f.previous.Faults || f.hasMoved() && f.IsClosedByCrew {
+	hasCrewClosed := f.CrewClosedAt != f.previous.CrewClosedAt
+	if f.MayBeInhibited != f.previous.MayBeInhibited || f.Faults != f.previous.Faults || hasCrewClosed {
 		a.disturbedAt = now
 	}
 	if f.isSelected {
@@ -144,7 +145,7 @@ func (a *Auditor) recordFeeder(f *feederState, next *Feeder) {
 	if f.hasMoved() && !f.IsOpen {
 		a.closingAt = now
 	}
-	if f.hasMoved() && f.IsClosedByCrew || f.MayBeInhibited && f.previous.isCommandedOpen() && !f.IsOpen {
+	if hasCrewClosed || f.MayBeInhibited && f.previous.isCommandedOpen() && !f.IsOpen {
 		f.overruledAt = now
 	}
 	a.recordCounting(f)
