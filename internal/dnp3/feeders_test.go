@@ -37,7 +37,6 @@ func TestFeederReadingsDetermineTheCommands(t *testing.T) {
 	master.requireResponse(readReadings, "g40v1 1000=7400 1001=-300 3000=1 3001=0/03")
 	master.requireStatuses(functionDirectOperate, encodeAnalog(1001, math.MinInt32)+encodeAnalog(3000, 3), "0 0")
 	master.requireResponse(readReadings, "g40v1 1000=7400 1001=0/03 3000=0/03 3001=0/03")
-	site.ApplyWindow(0, 0)
 	f.requireProposals()
 }
 

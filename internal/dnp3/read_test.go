@@ -177,10 +177,10 @@ func TestLargestSiteGetsEachPointOnceAndNoOldCommand(t *testing.T) {
 
 	master.sendRequest("01 280006 010201 e803 e903")
 	master.readFragment()
-	site.ApplyWindow(0, 0)
+	f.startMaster("127.0.0.1").selectAndOperate(encodeBinary(2000, codeLatchOn), "0")
 	master.sendConfirmation()
-	if last := summarizeFragment(t, master.readFragment()); !strings.HasSuffix(last, "g1v2 1000=0 1001=1") {
-		t.Errorf("last fragment=%s, expected the command to close", last)
+	if last := summarizeFragment(t, master.readFragment()); !strings.HasSuffix(last, "g1v2 1000=0 1001=0") {
+		t.Errorf("last fragment=%s, expected no command after the inhibit", last)
 	}
 }
 
