@@ -99,7 +99,8 @@ func (c *Client) SetSiteInhibit(ctx context.Context, isInhibited bool) error {
 	return c.setInhibit(ctx, "/v1/inhibit", isInhibited)
 }
 
-// ConfirmLostInhibits states that the inhibits that the site can have lost are set again, or not needed. It ends no other.
+// ConfirmLostInhibits states that the inhibits that the site can have lost are set again, or not needed.
+// It ends no other.
 func (c *Client) ConfirmLostInhibits(ctx context.Context) error {
 	return c.setInhibit(ctx, "/v1/inhibit/lost", false)
 }

@@ -52,7 +52,8 @@ func newConfigApplyCommand() *cobra.Command {
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and show the change without making it")
 	flags.Uint32Var(&options.baseEpoch, "base-epoch", 0, "newest epoch whose changes FILE may undo (default: the one from which it stems)")
 	flags.BoolVar(&options.isFeederTable, "feeders", false, "FILE is a feeder table")
-	flags.BoolVar(&options.dropsInhibits, "drop-inhibits", false, "let the change remove feeders that are inhibited, or can be")
+	flags.BoolVar(&options.dropsInhibits, "drop-inhibits", false,
+		"let the change remove feeders that are inhibited, or can be")
 	addInventoryFormatFlags(command, &options.inventory.Format)
 	flags.IntVar(&options.inventory.DefaultPort, "base-port", 0, "inventory: port of a new site without one (default: that of the first controller)")
 	flags.Uint32Var(&options.sheddableKilowatts, "sheddable-kw", 0, "inventory: sheddable load of a new site without one")

@@ -39,7 +39,8 @@ func newInhibitCommand() *cobra.Command {
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 	}
 	feederName := command.Flags().String("feeder", "", "`NAME` of one feeder (default: the whole site)")
-	confirmsLoss := command.Flags().Bool("confirm-lost", false, "with off: the inhibits that the site can have lost are set again, or not needed; it ends no other")
+	confirmsLoss := command.Flags().Bool("confirm-lost", false,
+		"with off: the inhibits that the site can have lost are set again, or not needed; it ends no other")
 	command.MarkFlagsMutuallyExclusive("feeder", "confirm-lost")
 	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) (err error) {
 		ctx, isOn := command.Context(), command.Flags().Arg(0) == "on"

@@ -60,7 +60,8 @@ func parseConfigurationRequest(request *http.Request) (body client.Configuration
 	case request.URL.RawQuery != "":
 		return body, nil, fmt.Errorf("query=%.80q, expected none", request.URL.RawQuery)
 	case err != nil:
-		return body, nil, fmt.Errorf("expected one JSON object with cluster_file, and optionally source, dry_run and drop_inhibits: %w", err)
+		return body, nil, fmt.Errorf(
+			"expected one JSON object with cluster_file, and optionally source, dry_run and drop_inhibits: %w", err)
 	case len(body.Source) > client.MaxSourceBytes || strings.ContainsFunc(body.Source, unicode.IsControl):
 		return body, nil, fmt.Errorf("source=%.80q, expected at most %d bytes without control characters", body.Source, client.MaxSourceBytes)
 	}
@@ -71,7 +72,9 @@ func parseConfigurationRequest(request *http.Request) (body client.Configuration
 }
 
 // checkChange returns the change that edited asks for, and the result of a dry run.
-func (s *service) checkChange(ctx context.Context, edited *config.Config, dropsInhibits bool) (change *model.ConfigurationChange, result client.ConfigurationResult, err error) {
+func (s *service) checkChange(
+	ctx context.Context, edited *config.Config, dropsInhibits bool,
+) (change *model.ConfigurationChange, result client.ConfigurationResult, err error) {
 	current := s.backend.GetConfiguration()
 	if !current.Record.IsCommitted {
 		return nil, result, errUnconfirmed
@@ -92,7 +95,8 @@ func (s *service) checkChange(ctx context.Context, edited *config.Config, dropsI
 	}
 	change = &model.ConfigurationChange{BaseEpoch: current.Record.Epoch, ConfigurationContent: config.Encode(next)}
 	change.DropsInhibits = dropsInhibits
-	result.Number, result.Changes, result.Warnings = int64(change.BaseEpoch), config.Diff(current.Content, next), listConsequences(current.Content, next, &status)
+	result.Number, result.Changes = int64(change.BaseEpoch), config.Diff(current.Content, next)
+	result.Warnings = listConsequences(current.Content, next, &status)
 	if err := current.Content.CheckChangeSite(current.ID, next); err != nil {
 		return nil, result, err
 	}

@@ -19,7 +19,8 @@ import (
 // stagedSuffix marks the durable copy of a converted file that has yet to replace the released one.
 const stagedSuffix = ".upgrade"
 
-// compatibleVersion is the earliest one whose files, except the identity file and the inhibits, are valid in storage.FormatVersion.
+// compatibleVersion is the earliest one whose files, except the identity file and the inhibits,
+// are valid in storage.FormatVersion.
 const compatibleVersion = 6
 
 // FS presents each data directory that it lists in the current format. It converts a released one in memory, and

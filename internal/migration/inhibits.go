@@ -31,7 +31,8 @@ type releasedFeeder struct {
 // lastStampedVersion is the last format whose file `inhibits` has JSON.
 const lastStampedVersion = 7
 
-// GetInhibits returns the contents for model.FileInhibits, if the last directory that f has listed has those of a release.
+// GetInhibits returns the contents for model.FileInhibits,
+// if the last directory that f has listed has those of a release.
 // Otherwise it returns nil. The engine stores them, so a conversion needs no free space.
 func (f *FS) GetInhibits() []byte {
 	f.mutex.Lock()
@@ -77,8 +78,11 @@ func findNewestConfiguration(source *storage.ConversionSource) *model.Configurat
 func (r *releasedInhibits) convertToFile(rows model.FeederTable) register.File {
 	// A crash can separate the write of a table from that of the inhibits.
 	isOfOtherTable := slices.ContainsFunc(r.Feeders, func(feeder releasedFeeder) bool { return feeder.IsInhibited }) &&
-		!slices.EqualFunc(r.Feeders, rows, func(feeder releasedFeeder, row model.Feeder) bool { return feeder.Point == row.Point })
-	isComplete := r.LostDigest == 0 && r.GapEndEpoch == 0 && !r.IsUnverified && !r.IsInheritancePending && !isOfOtherTable
+		!slices.EqualFunc(r.Feeders, rows, func(feeder releasedFeeder, row model.Feeder) bool {
+			return feeder.Point == row.Point
+		})
+	isComplete := r.LostDigest == 0 && r.GapEndEpoch == 0 && !r.IsUnverified && !r.IsInheritancePending &&
+		!isOfOtherTable
 	// Every write to the register follows slot 1.
 	inhibited := register.Entry{State: register.Inhibited, Slot: 1}
 	file := register.File{Feeders: map[model.FeederID]register.Entry{}}

@@ -28,6 +28,7 @@ func TestReleasedInhibitsAreClearOnlyIfTheSiteHadLostNone(t *testing.T) {
 		testutil.RequireNoError(t, json.Unmarshal([]byte(released), &parsed))
 		file := parsed.convertToFile(rows)
 		states := register.NewSite(0, file.Encode(), false).GetStates(rows)
-		testutil.RequireEqual(t, released, [3]register.State{states.Site, states.GetFeeder(0), states.GetFeeder(1)}, expected)
+		testutil.RequireEqual(t, released, [3]register.State{states.Site, states.GetFeeder(0), states.GetFeeder(1)},
+			expected)
 	}
 }

@@ -86,7 +86,8 @@ func TestUnreadableInhibitsAreReadFromTheRegister(t *testing.T) {
 	runProgram(t, 0, cluster.listClientArguments(0, "inhibit", "on", "--feeder", "First"))
 	cluster.processes[0].stop(syscall.SIGTERM)
 	for _, name := range []string{"inhibits", "inhibit-register"} {
-		testutil.RequireNoError(t, os.WriteFile(filepath.Join(cluster.getPath("data", 0), name), make([]byte, 64), 0o600))
+		path := filepath.Join(cluster.getPath("data", 0), name)
+		testutil.RequireNoError(t, os.WriteFile(path, make([]byte, 64), 0o600))
 	}
 	cluster.startController(0, nil)
 	cluster.waitForLiveness(0, true)

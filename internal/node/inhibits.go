@@ -14,7 +14,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/register"
 )
 
-// The engine holds the inhibits. This file passes the operators' commands to it, waits for their outcomes, and audits them.
+// The engine holds the inhibits. This file passes the operators' commands to it, waits for their outcomes,
+// and audits them.
 
 const (
 	// maxAuditedInhibits bounds inhibitRecord.audited. Beyond it, repetitions are audited again.
@@ -24,8 +25,9 @@ const (
 )
 
 const (
-	reasonInhibitsLost = "the site or some of its feeders count as inhibited, because their inhibits can be lost: the cluster's register " +
-		"was reset by a resume, a restore, a rewind or an upgrade, and this data directory does not have them either. " +
+	reasonInhibitsLost = "the site or some of its feeders count as inhibited, because their inhibits can be lost: " +
+		"the cluster's register was reset by a resume, a restore, a rewind or an upgrade, " +
+		"and this data directory does not have them either. " +
 		"Inhibit the feeders again, and then run `gridpact inhibit off --confirm-lost`"
 	reasonInhibitsUnread = "the site commands no breaker, because no acceptor has told it its inhibits yet. " +
 		"Check that it reaches the acceptors, and that their disks work"
@@ -73,7 +75,8 @@ func (n *Node) StartInhibit(ctx context.Context, change backend.Inhibit, source 
 		}
 		var ticket model.InhibitTicket
 		previous := n.engine.GetInhibits()
-		command := model.InhibitChange{IsForSite: change.IsForSite, Point: change.Point, IsOn: change.IsOn, ConfirmsLoss: change.ConfirmsLoss}
+		command := model.InhibitChange{IsForSite: change.IsForSite, Point: change.Point, IsOn: change.IsOn,
+			ConfirmsLoss: change.ConfirmsLoss}
 		if ticket, err = n.engine.SetInhibit(now, command, &n.output); err != nil {
 			return
 		}
@@ -81,13 +84,16 @@ func (n *Node) StartInhibit(ctx context.Context, change backend.Inhibit, source 
 		if !change.IsForSite {
 			key.feederName = n.findFeederName(change.Point)
 		}
-		confirmation = n.confirmInhibit(ctx, ticket, key, change.IsOn, !reflect.DeepEqual(n.engine.GetInhibits(), previous))
+		hasChanged := !reflect.DeepEqual(n.engine.GetInhibits(), previous)
+		confirmation = n.confirmInhibit(ctx, ticket, key, change.IsOn, hasChanged)
 	})
 	return confirmation, cmp.Or(stopError, err)
 }
 
 // confirmInhibit requires the mutex, which gives the audit entries the order of the changes.
-func (n *Node) confirmInhibit(ctx context.Context, ticket model.InhibitTicket, key inhibitAuditKey, isOn, hasChanged bool) backend.Confirmation {
+func (n *Node) confirmInhibit(
+	ctx context.Context, ticket model.InhibitTicket, key inhibitAuditKey, isOn, hasChanged bool,
+) backend.Confirmation {
 	outcome, confirmation := make(chan error, 1), make(chan error, 1)
 	audited := n.inhibits.audits.queueSave(func() error {
 		err := <-outcome
@@ -114,10 +120,12 @@ func (n *Node) waitForInhibit(ctx context.Context, ticket model.InhibitTicket) e
 	case model.InhibitConfirmed:
 		return nil
 	case model.InhibitUnstored:
-		return fmt.Errorf("%w: the change is in force, but the disk has not stored it, so a restart can revert it; repeat the command: %w",
+		return fmt.Errorf("%w: the change is in force, but the disk has not stored it, "+
+			"so a restart can revert it; repeat the command: %w",
 			backend.ErrOutcomeUnknown, cmp.Or(saveError, errDiskStalled))
 	case model.InhibitVoided:
-		return fmt.Errorf("%w: the site's feeders have changed meanwhile; repeat the command", backend.ErrOutcomeUnknown)
+		return fmt.Errorf("%w: the site's feeders have changed meanwhile; repeat the command",
+			backend.ErrOutcomeUnknown)
 	default:
 		return fmt.Errorf("%w: the change is in force and stored, but the cluster has not decided it yet, "+
 			"so a restart or the loss of this disk can revert it; repeat the command", backend.ErrOutcomeUnknown)
@@ -138,15 +146,18 @@ func (n *Node) checkDroppedInhibits(ctx context.Context, change *model.Configura
 		return isKnown
 	})
 	if !isKnown {
-		return fmt.Errorf("%w: the change removes feeders, and no acceptor has sent their inhibits in time", model.ErrUndeliverable)
+		return fmt.Errorf("%w: the change removes feeders, and no acceptor has sent their inhibits in time",
+			model.ErrUndeliverable)
 	}
 	if len(protected) == 0 {
 		return nil
 	}
 	index, _ := slices.BinarySearchFunc(current.Cluster.Policy.Feeders, protected[0], model.CompareFeeders)
-	return fmt.Errorf("%w: the change removes feeders that are inhibited or can be (%d in all, such as %q of site %s, with the id %s). "+
-		"To move or rename a feeder with its inhibit, keep its id. Otherwise end the inhibit first, or add --drop-inhibits",
-		model.ErrRefused, len(protected), current.Content.FeederNames[index], current.GetName(protected[0].Site), current.Content.GetFeederLabel(index))
+	return fmt.Errorf("%w: the change removes feeders that are inhibited or can be "+
+		"(%d in all, such as %q of site %s, with the id %s). To move or rename a feeder with its inhibit, "+
+		"keep its id. Otherwise end the inhibit first, or add --drop-inhibits",
+		model.ErrRefused, len(protected), current.Content.FeederNames[index], current.GetName(protected[0].Site),
+		current.Content.GetFeederLabel(index))
 }
 
 // auditInhibit omits a source's repetition that has changed nothing, because a cyclic write would displace other commands.

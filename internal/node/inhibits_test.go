@@ -20,12 +20,15 @@ func TestInhibitedFeederKeepsItsIDOrNeedsDropInhibits(t *testing.T) {
 	testutil.RequireEqual(t, "inhibit after the rename", cluster.listFeeders(0).Feeders[0].IsInhibited, true)
 
 	path := filepath.Join(cluster.directory, "replaced.csv")
-	rows := "site,feeder,nominal_kw,priority,point\n" + strings.Replace(feederRows, "First,3000,1,0", "Other,3000,1,2", 1)
+	rows := "site,feeder,nominal_kw,priority,point\n" +
+		strings.Replace(feederRows, "First,3000,1,0", "Other,3000,1,2", 1)
 	testutil.RequireNoError(t, os.WriteFile(path, []byte(rows), 0o600))
 	for id := range 4 {
-		runProgram(t, 1, cluster.listClientArguments(id, "config", "apply", "--feeders", path, "--base-epoch", "3"), `"Renamed" of site controller-0`, "--drop-inhibits")
+		runProgram(t, 1, cluster.listClientArguments(id, "config", "apply", "--feeders", path, "--base-epoch", "3"),
+			`"Renamed" of site controller-0`, "--drop-inhibits")
 	}
-	runProgram(t, 0, cluster.listClientArguments(3, "config", "apply", "--feeders", path, "--base-epoch", "3", "--drop-inhibits"))
+	runProgram(t, 0, cluster.listClientArguments(3, "config", "apply", "--feeders", path, "--base-epoch", "3",
+		"--drop-inhibits"))
 	cluster.waitForFeederCommands(0, client.FeederCommandClose, client.FeederCommandClose)
 }
 
@@ -95,7 +98,8 @@ func TestMemberThatTakesOverFeedersOfARemovedSiteInheritsOnlyTheirInhibits(t *te
 	for range 2 {
 		cluster.startController(3, nil)
 		cluster.waitForLiveness(3, true)
-		cluster.waitForFeederCommands(3, client.FeederCommandClose, client.FeederCommandNone, client.FeederCommandClose, client.FeederCommandClose)
+		cluster.waitForFeederCommands(3, client.FeederCommandClose, client.FeederCommandNone,
+			client.FeederCommandClose, client.FeederCommandClose)
 		cluster.replaceDisk(3)
 	}
 }

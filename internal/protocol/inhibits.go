@@ -8,7 +8,9 @@ import (
 
 // SetInhibit puts an operator's command into force, and returns the argument for GetInhibitOutcome.
 // An error wraps model.ErrRefused or model.ErrUndeliverable.
-func (e *Engine) SetInhibit(now model.Instant, change model.InhibitChange, effects *Effects) (model.InhibitTicket, error) {
+func (e *Engine) SetInhibit(
+	now model.Instant, change model.InhibitChange, effects *Effects,
+) (model.InhibitTicket, error) {
 	defer e.beginCall(now, effects).endCall()
 	return e.inhibits.ApplyChange(change)
 }
@@ -21,12 +23,15 @@ func (e *Engine) GetInhibitOutcome(ticket model.InhibitTicket) model.InhibitOutc
 // GetInhibits returns the site's inhibits in force.
 func (e *Engine) GetInhibits() model.FeederInhibits { return e.inhibits.GetInhibits() }
 
-// IsInhibitReadOverdue reports whether the site gets decisions, but commands no breaker because no acceptor answers its read.
+// IsInhibitReadOverdue reports whether the site gets decisions,
+// but commands no breaker because no acceptor answers its read.
 func (e *Engine) IsInhibitReadOverdue() bool { return e.inhibits.IsReadOverdue() }
 
 // ListProtectedFeeders returns those of feeders, which are rows of the table in force, that are inhibited or can be.
 // If isKnown is false, the engine fetches the register, and the caller asks again.
-func (e *Engine) ListProtectedFeeders(now model.Instant, feeders model.FeederTable, effects *Effects) (protected model.FeederTable, isKnown bool) {
+func (e *Engine) ListProtectedFeeders(
+	now model.Instant, feeders model.FeederTable, effects *Effects,
+) (protected model.FeederTable, isKnown bool) {
 	defer e.beginCall(now, effects).endCall()
 	return e.inhibits.ListProtectedRows(feeders)
 }

@@ -28,7 +28,9 @@ func (c *feederCluster) setInhibit(id model.NodeID, change model.InhibitChange) 
 func (c *feederCluster) confirmInhibit(id model.NodeID, change model.InhibitChange, timeout time.Duration) {
 	c.t.Helper()
 	ticket := c.setInhibit(id, change)
-	c.runUntil("a confirmation", timeout, func() bool { return c.members[id].engine.GetInhibitOutcome(ticket) == model.InhibitConfirmed })
+	c.runUntil("a confirmation", timeout, func() bool {
+		return c.members[id].engine.GetInhibitOutcome(ticket) == model.InhibitConfirmed
+	})
 }
 
 // requireInhibits waits until id has read the register.
@@ -66,7 +68,8 @@ func TestInhibitIsConfirmedWithinTheNextSlotAndOutlastsTheDisk(t *testing.T) {
 	c.requireInhibits(site, onlyFirst)
 	c.requireInhibits(acceptor, onlyFirst)
 	testutil.RequireEqual(t, "rise", c.orderFeeders(6), [2]int{0, 6})
-	testutil.RequireEqual(t, "openings of the first feeders", c.breakers[site][0].openingCount+c.breakers[acceptor][0].openingCount, 0)
+	testutil.RequireEqual(t, "openings of the first feeders",
+		c.breakers[site][0].openingCount+c.breakers[acceptor][0].openingCount, 0)
 }
 
 func TestInhibitIsConfirmedAfterTheCrashOfAnyTwoAcceptors(t *testing.T) {
@@ -120,7 +123,8 @@ func TestSitesWithNewDisksCommandWithoutTheirWitnesses(t *testing.T) {
 	loseMessagesOfType[*wire.Witness](c, isAnySender)
 	c.replaceDisks(c.listPlainMembers()[:2]...)
 	c.runEquipment(6 * time.Second)
-	testutil.RequireEqual(t, "rise", c.orderFeeders(feederSiteCount * feedersPerSite)[1], feederSiteCount*feedersPerSite)
+	testutil.RequireEqual(t, "rise", c.orderFeeders(feederSiteCount * feedersPerSite)[1],
+		feederSiteCount*feedersPerSite)
 }
 
 func TestSiteWithoutAnAnswerCommandsNothingAndSaysSo(t *testing.T) {
@@ -147,7 +151,9 @@ func TestNewAcceptorsFetchTheRegisterFromRemovedOnes(t *testing.T) {
 	c := startFeederCluster(t, model.Policy{})
 	site, former := c.listPlainMembers()[0], c.getNewest().Cluster.Committee
 	c.confirmInhibit(site, firstInhibit, time.Second)
-	loseMessagesOfType[*wire.RegisterChunk](c, func(from model.NodeID) bool { return !slices.Contains(former[:2], from) })
+	loseMessagesOfType[*wire.RegisterChunk](c, func(from model.NodeID) bool {
+		return !slices.Contains(former[:2], from)
+	})
 	c.applyChange(site, func(next *model.Cluster) {
 		removeMembers(former[:2]...)(next)
 		next.Committee = nil
@@ -250,7 +256,9 @@ func TestAcceptorsRefuseATableThatDropsAnInhibitedFeeder(t *testing.T) {
 	c.confirmInhibit(site, firstInhibit, time.Second)
 	original := c.getNewest().Cluster.Policy.Feeders
 	index, _ := original.FindSite(site)
-	dropFeeder := func(next *model.Cluster) { next.Policy.Feeders = slices.Delete(slices.Clone(original), index, index+1) }
+	dropFeeder := func(next *model.Cluster) {
+		next.Policy.Feeders = slices.Delete(slices.Clone(original), index, index+1)
+	}
 	c.runUntil("the register at the origin", 2*time.Second, func() bool {
 		protected, isKnown := c.members[origin].engine.ListProtectedFeeders(c.getInstant(origin), original, &c.output)
 		c.applyOutput(origin)

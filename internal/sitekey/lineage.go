@@ -124,7 +124,8 @@ func (k PublicKey) verifySuccessor(next PublicKey, signature []byte) bool {
 // IsProof reports whether datagram has the layout of a result of BuildProof.
 func IsProof(datagram []byte) bool {
 	tagOffset := len(datagram) - wire.TagSizeBytes
-	return tagOffset > proofHeaderSizeBytes && datagram[0] == wire.ForeignFirstByte && lineage(datagram[proofHeaderSizeBytes:tagOffset]).isWellFormed()
+	return tagOffset > proofHeaderSizeBytes && datagram[0] == wire.ForeignFirstByte &&
+		lineage(datagram[proofHeaderSizeBytes:tagOffset]).isWellFormed()
 }
 
 // BuildProof returns the datagram which shows that the site's key has replaced the one in its configuration.

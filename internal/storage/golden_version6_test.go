@@ -37,7 +37,8 @@ func requireVersion6Contents(t *testing.T, disk *memfs.FS) (writeFailure error) 
 	inhibits, err := register.ParseFile(files.GetInhibits())
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "inhibits of the site and of points 0 and 1", []register.State{
-		inhibits.Site.State, inhibits.Feeders[model.GetDefaultFeederID(0, 0)].State, inhibits.Feeders[model.GetDefaultFeederID(0, 1)].State,
+		inhibits.Site.State, inhibits.Feeders[model.GetDefaultFeederID(0, 0)].State,
+		inhibits.Feeders[model.GetDefaultFeederID(0, 1)].State,
 	}, []register.State{register.Clear, register.Clear, register.Inhibited})
 	return recovered.WriteFailure
 }
@@ -54,7 +55,8 @@ func TestVersion6DirectoryOpensWholeEvenOnAFullDisk(t *testing.T) {
 			return converted[name] == contents || strings.HasPrefix(name, "votes")
 		})
 		testutil.RequireEqual(t, "changed files", slices.Sorted(maps.Keys(original)), []string{"identity"})
-		testutil.RequireEqual(t, "versions", []byte{converted["identity"][8], converted["identity"][512+8]}, []byte{8, 8})
+		testutil.RequireEqual(t, "versions", []byte{converted["identity"][8], converted["identity"][512+8]},
+			[]byte{8, 8})
 	}
 }
 

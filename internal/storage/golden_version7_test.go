@@ -18,14 +18,16 @@ var version7Identity = storage.Identity{ClusterID: "SIPMDJPTXL3SSAW3E2AQNTX43R"}
 func TestVersion7InhibitsAreConvertedUntilTheEngineHasStoredThem(t *testing.T) {
 	disk := loadGoldenDisk(t, "v7")
 	expected := register.File{Epoch: 1, Feeders: map[model.FeederID]register.Entry{
-		model.GetDefaultFeederID(0, 0): {}, model.GetDefaultFeederID(0, 1): {State: register.Inhibited, Slot: 1}, model.GetDefaultFeederID(0, 2): {},
+		model.GetDefaultFeederID(0, 0): {}, model.GetDefaultFeederID(0, 1): {State: register.Inhibited, Slot: 1},
+		model.GetDefaultFeederID(0, 2): {},
 	}}
 	for _, start := range []string{"first", "second", "third"} {
 		files := migration.NewFS(disk, nil)
 		store, recovered, err := storage.Open(files, dataDirectory, version7Identity, shortRetention)
 		testutil.RequireNoError(t, errors.Join(err, recovered.Corruption, recovered.WriteFailure))
 		testutil.RequireEqual(t, "output kW", recovered.LastOutput.Kilowatts, 7000)
-		testutil.RequireEqual(t, "open feeders", recovered.OpenFeeders, []model.OpenFeeder{{Kilowatts: 8000, IsMetered: true, Kind: model.StoredOff}})
+		testutil.RequireEqual(t, "open feeders", recovered.OpenFeeders,
+			[]model.OpenFeeder{{Kilowatts: 8000, IsMetered: true, Kind: model.StoredOff}})
 		inhibits := files.GetInhibits()
 		switch start {
 		case "second":

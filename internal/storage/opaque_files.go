@@ -23,7 +23,9 @@ func (s *Store) SaveUsage(usage []byte) error { return s.replaceCheckedFile(usag
 // LoadUsage returns nil if no usage was saved.
 func (s *Store) LoadUsage() ([]byte, error) { return s.loadOpaqueFile(usageFileName) }
 
-var engineFileNames = [model.FileCount]string{model.FileInhibits: inhibitsFileName, model.FileRegister: registerFileName}
+var engineFileNames = [model.FileCount]string{
+	model.FileInhibits: inhibitsFileName, model.FileRegister: registerFileName,
+}
 
 // SaveFile durably and atomically replaces what LoadFile returns.
 func (s *Store) SaveFile(file model.File, contents []byte) error {

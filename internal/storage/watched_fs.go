@@ -51,7 +51,8 @@ type watchedFile struct {
 func isRestorable(name string) bool {
 	switch name {
 	case identityFileName, committeeFileName, checkpointFileName, transitionsFileName, emptyLogFileName,
-		maintenanceFileName, inhibitsFileName, registerFileName, openFeedersFileName, overflowFileName, syncedSlotsFileName:
+		maintenanceFileName, inhibitsFileName, registerFileName, openFeedersFileName, overflowFileName,
+		syncedSlotsFileName:
 		return true
 	}
 	_, isConfiguration := parseConfigurationName(name)

@@ -8,17 +8,19 @@ const (
 	InhibitsKnown InhibitKnowledge = iota
 	// InhibitsUnread keeps the site from giving any command, until it has read the cluster's register.
 	InhibitsUnread
-	// InhibitsLost treats the site or some feeders as inhibited until an operator confirms them, because neither the site's
-	// file nor the register has their states.
+	// InhibitsLost treats the site or some feeders as inhibited until an operator confirms them, because neither the
+	// site's file nor the register has their states.
 	InhibitsLost
 )
 
-// InhibitChange is an operator's command. It sets or ends the inhibit of the whole site, or else of the feeder at Point.
+// InhibitChange is an operator's command. It sets or ends the inhibit of the whole site,
+// or else of the feeder at Point.
 type InhibitChange struct {
 	IsForSite bool
 	Point     uint8
 	IsOn      bool
-	// ConfirmsLoss, in place of the end of the site's inhibit, is the operator's statement that no lost inhibit is needed.
+	// ConfirmsLoss, in place of the end of the site's inhibit,
+	// is the operator's statement that no lost inhibit is needed.
 	// It ends no known one.
 	ConfirmsLoss bool
 }

@@ -56,8 +56,8 @@ type Effects struct {
 	Transitions *model.Transitions
 	// OpenFeeders, unless nil, replaces the stored list in the same way.
 	OpenFeeders *[]model.OpenFeeder
-	// The caller stores each of Files in the background, in order, and passes its version to HandleFileSync. It may skip
-	// all but the last write of a file. The engine repeats a write that is not confirmed.
+	// The caller stores each of Files in the background, in order, and passes its version to HandleFileSync. It may
+	// skip all but the last write of a file. The engine repeats a write that is not confirmed.
 	Files []model.FileWrite
 	// HasNewWitnessCopies is set if the result of feeders.Feeders.GetCopies has changed.
 	HasNewWitnessCopies bool

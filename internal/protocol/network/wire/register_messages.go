@@ -49,7 +49,8 @@ func (m *RegisterWrites) code(c *coder) {
 	codeList(c, &m.Writes, MaxRegisterWrites, c.codeRegisterWrite)
 }
 
-// RegisterUpdate asks an acceptor to store the result of Update, which has Hash, and to pass the request on to Delegates.
+// RegisterUpdate asks an acceptor to store the result of Update, which has Hash,
+// and to pass the request on to Delegates.
 type RegisterUpdate struct {
 	Update    register.Update
 	Hash      uint64
@@ -99,8 +100,8 @@ func (m *RegisterFetch) code(c *coder) {
 	codeUnsigned(c, &m.Offset, register.MaxSnapshotBytes)
 }
 
-// RegisterChunk answers a RegisterFetch with Update, or else with Data of a snapshot of Size bytes. Both are empty if the
-// sender has neither.
+// RegisterChunk answers a RegisterFetch with Update, or else with Data of a snapshot of Size bytes.
+// Both are empty if the sender has neither.
 type RegisterChunk struct {
 	Target       register.Reference
 	Update       *register.Update

@@ -58,7 +58,8 @@ func encodeBody(configuration *model.Configuration) []byte {
 	encoded := document{
 		Epoch: configuration.Epoch, ProtocolVersion: configuration.ProtocolVersion, Origin: configuration.Origin, Author: configuration.Author,
 		Cluster: configuration.Cluster, Term: configuration.Term, TermFirstSlot: configuration.TermFirstSlot,
-		Predecessor: configuration.Predecessor, BaseHash: configuration.BaseHash, DropsInhibits: configuration.DropsInhibits,
+		Predecessor: configuration.Predecessor, BaseHash: configuration.BaseHash,
+		DropsInhibits: configuration.DropsInhibits,
 	}
 	// Equal cluster files must have equal hashes, and JSON tells an empty list from nil.
 	policy := &encoded.Cluster.Policy
@@ -105,7 +106,8 @@ func ParseRecord(record []byte) (*model.Configuration, error) {
 	return &model.Configuration{
 		Epoch: decoded.Epoch, Hash: computeHash(body), Origin: decoded.Origin, Term: decoded.Term, TermFirstSlot: decoded.TermFirstSlot,
 		ConfigurationContent: model.ConfigurationContent{
-			Cluster: decoded.Cluster, ProtocolVersion: decoded.ProtocolVersion, Attachment: attachment, Author: decoded.Author,
+			Cluster: decoded.Cluster, ProtocolVersion: decoded.ProtocolVersion, Attachment: attachment,
+			Author:        decoded.Author,
 			DropsInhibits: decoded.DropsInhibits,
 		},
 		IsCommitted: record[1] == stateCommitted, IsAbandoned: record[1] == stateAbandoned,

@@ -208,7 +208,8 @@ func (s *Submitter) UpdateResult() {
 		s.reportResult(fmt.Errorf("%w: not all members have confirmed protocol_version=%d; upgrade those whose status or metrics show a lower max_protocol_version", model.ErrRefused, running.item.ProtocolVersion))
 	case running.announcedSlot != 0 && slot < running.announcedSlot+preparationSlots:
 		s.reportResult(fmt.Errorf("%w: the change was abandoned, because no more than max_faults controllers stored its configuration; "+
-			"their disks may be full or failed, or this controller was unreachable. A new inhibit of a feeder that it removes has the same effect", model.ErrCommandExpired))
+			"their disks may be full or failed, or this controller was unreachable. "+
+			"A new inhibit of a feeder that it removes has the same effect", model.ErrCommandExpired))
 	case running.announcedSlot != 0:
 		s.reportResult(fmt.Errorf("%w: the change was abandoned, because not all running controllers were ready for it within %v plus the time of its download; "+
 			"a link may lose its chunks, a build may be too old, or a site may lack the private key of its new public_key",

@@ -153,7 +153,8 @@ func (f *File) Encode() []byte {
 	encoded = appendVarints(encoded, uint64(len(f.Feeders)))
 	for _, id := range slices.Sorted(maps.Keys(f.Feeders)) {
 		entry := f.Feeders[id]
-		encoded = appendVarints(binary.BigEndian.AppendUint64(encoded, uint64(id)), uint64(entry.State), uint64(entry.Slot))
+		encoded = appendVarints(binary.BigEndian.AppendUint64(encoded, uint64(id)), uint64(entry.State),
+			uint64(entry.Slot))
 	}
 	return encoded
 }

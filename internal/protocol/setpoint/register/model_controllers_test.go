@@ -51,7 +51,8 @@ func (w *world) restartSite() {
 	}
 	// The restart guard lets the process observe only slots after its start.
 	w.decideSlot(nil)
-	*s = site{id: s.id, disk: disk, backups: append(s.backups, s.disk), Site: register.NewSite(s.id, disk, isCopied), isRunning: true}
+	*s = site{id: s.id, disk: disk, backups: append(s.backups, s.disk), Site: register.NewSite(s.id, disk, isCopied),
+		isRunning: true}
 	if isCopied {
 		// The directory counts as a copy until then.
 		s.syncFile()
@@ -66,7 +67,8 @@ func (w *world) observeAtSite(s *site) {
 	}
 	s.observed, s.observedEpoch = w.decided, w.decided.epoch.GetEpoch()
 	s.ObserveDecision(register.Observation{
-		Slot: w.decided.slot, Epoch: s.observedEpoch, Reference: w.decided.reference, Rows: register.SelectSiteRows(w.decided.table.Rows, s.id),
+		Slot: w.decided.slot, Epoch: s.observedEpoch, Reference: w.decided.reference,
+		Rows: register.SelectSiteRows(w.decided.table.Rows, s.id),
 	})
 }
 
@@ -100,7 +102,8 @@ func (w *world) applyCommand(s *site) {
 	}
 	for _, other := range w.sites {
 		other.commands = slices.DeleteFunc(other.commands, func(earlier command) bool {
-			return earlier.IsForSite && c.IsForSite && other == s || !earlier.IsForSite && !c.IsForSite && earlier.feeder == c.feeder
+			return earlier.IsForSite && c.IsForSite && other == s ||
+				!earlier.IsForSite && !c.IsForSite && earlier.feeder == c.feeder
 		})
 	}
 	s.commands = append(s.commands, c)
@@ -173,7 +176,8 @@ func (w *world) restartNode() {
 		w.lossCount, w.lastLossSlot = w.lossCount+1, w.decided.slot
 		w.counts.diskLosses++
 	}
-	*n = node{disk: disk, backups: append(n.backups, n.disk), Replica: register.NewReplica(disk), isRunning: w.random.IntN(4) > 0}
+	*n = node{disk: disk, backups: append(n.backups, n.disk), Replica: register.NewReplica(disk),
+		isRunning: w.random.IntN(4) > 0}
 	n.syncedVersion = n.GetFileVersion()
 }
 
@@ -233,7 +237,8 @@ func (w *world) runKeeper(n *node) {
 	if view == nil {
 		return
 	}
-	if d := n.draft; d == nil || d.Base != view.reference || d.Epoch != view.epoch || d.Version+register.DraftLifetimeSlots <= view.slot {
+	if d := n.draft; d == nil || d.Base != view.reference || d.Epoch != view.epoch ||
+		d.Version+register.DraftLifetimeSlots <= view.slot {
 		n.draft = w.startDraft(n, view)
 	}
 	for _, id := range view.committee {
@@ -261,7 +266,8 @@ func (w *world) startDraft(n *node, view *decision) *keeperDraft {
 		return nil
 	}
 	next := n.AddDraft(update, w.findTable).GetReference()
-	return &keeperDraft{Draft: register.Draft{Base: view.reference, Next: next, Version: update.Version, Epoch: view.epoch}, update: update}
+	draft := register.Draft{Base: view.reference, Next: next, Version: update.Version, Epoch: view.epoch}
+	return &keeperDraft{Draft: draft, update: update}
 }
 
 func (w *world) storeDraft(id int, d *keeperDraft) {

@@ -38,7 +38,8 @@ func TestRandomHistoriesKeepEveryConfirmedInhibit(t *testing.T) {
 		}
 	}
 	t.Logf("%+v", total)
-	if min(total.confirmations, total.checkedEnds, total.commands, total.diskLosses, total.committeeChanges, total.moves, total.resets) == 0 {
+	if min(total.confirmations, total.checkedEnds, total.commands, total.diskLosses, total.committeeChanges,
+		total.moves, total.resets) == 0 {
 		t.Errorf("counts=%+v, expected each above 0", total)
 	}
 }

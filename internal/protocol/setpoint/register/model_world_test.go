@@ -44,7 +44,8 @@ type world struct {
 	// messages are delivered in any order, and delayedMessages much later or never.
 	messages, delayedMessages []func()
 
-	// isProtected holds for a feeder, and isSiteProtected for a site, from the confirmation of an inhibit to a command to end it.
+	// isProtected holds for a feeder, and isSiteProtected for a site,
+	// from the confirmation of an inhibit to a command to end it.
 	isProtected     [feederCount]bool
 	isSiteProtected [siteCount]bool
 	// isEnded holds from the confirmation of the end of a feeder's inhibit to the next command to set it.
@@ -64,7 +65,8 @@ type world struct {
 }
 
 func newWorld(seed uint64, weakened weakening, total *counts) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), weakened: weakened, counts: total, isFaulty: true, checksEnds: true}
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), weakened: weakened, counts: total, isFaulty: true,
+		checksEnds: true}
 	w.allowsResets, w.faultPercent, w.delayPercent = w.random.IntN(2) == 0, 5+w.random.IntN(30), w.random.IntN(30)
 	w.restartOdds, w.syncPercent = 2<<w.random.IntN(7), 1<<w.random.IntN(7)
 	for _, fault := range []func(){w.restartSite, w.restartNode, w.changeCommittee, w.moveFeeder, w.resetRegister} {
@@ -168,7 +170,8 @@ func (w *world) resetRegister() {
 	}
 	next := *w.decided
 	next.slot++
-	next.reference = register.SelectReference(next.slot, register.Predecessor{HadNoFeeders: w.weakened == resetsToClear}, nil)
+	next.reference = register.SelectReference(next.slot,
+		register.Predecessor{HadNoFeeders: w.weakened == resetsToClear}, nil)
 	w.decided, w.hasReset, w.checksEnds = &next, true, false
 	w.counts.resets++
 }
@@ -270,7 +273,8 @@ func (w *world) isConverged() bool {
 	for _, s := range w.sites {
 		rows := register.SelectSiteRows(w.decided.table.Rows, s.id)
 		states := s.GetStates(rows)
-		isUnknown := len(rows) > 0 && (states.Site == register.Unknown || slices.Contains(states.Feeders, register.Unknown))
+		isUnknown := len(rows) > 0 &&
+			(states.Site == register.Unknown || slices.Contains(states.Feeders, register.Unknown))
 		if !w.hasLease(s) || s.NeedsAnswer() || len(s.commands) > 0 || isUnknown && !w.hasReset {
 			return false
 		}

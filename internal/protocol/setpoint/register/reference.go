@@ -1,7 +1,9 @@
 // Package register holds the rules of the register of inhibits: one snapshot of the inhibits of all sites, which the
-// acceptors store, and whose hash each slot decides. The package has no timers and sends nothing; package inhibits does.
+// acceptors store, and whose hash each slot decides. The package has no timers and sends nothing;
+// package inhibits does.
 //
-// It keeps one invariant: once an inhibit is confirmed, no site commands that feeder until an operator ends the inhibit.
+// It keeps one invariant: once an inhibit is confirmed,
+// no site commands that feeder until an operator ends the inhibit.
 //
 //   - A site confirms an inhibit only after its own file and a decided snapshot have it (site.go).
 //   - A slot decides only a snapshot that derives from the previous one, and that a majority has synced (reference.go).
@@ -74,7 +76,8 @@ func AppendReference(buffer []byte, r Reference) []byte {
 	return buffer
 }
 
-// CutReference returns the reference with which encoded begins, and the other bytes. Without one, the kind is KindAbsent.
+// CutReference returns the reference with which encoded begins, and the other bytes. Without one,
+// the kind is KindAbsent.
 func CutReference(encoded []byte) (r Reference, rest []byte) {
 	if len(encoded) == 0 {
 		return Reference{}, encoded
@@ -83,14 +86,15 @@ func CutReference(encoded []byte) (r Reference, rest []byte) {
 	case kind == KindInitial:
 		return Reference{Kind: kind}, encoded[1:]
 	case kind > KindInitial && kind <= KindMixed && len(encoded) >= MaxReferenceBytes:
-		r = Reference{Kind: kind, ResetTag: binary.BigEndian.Uint16(encoded[1:]), Hash: binary.BigEndian.Uint64(encoded[3:])}
+		r.Kind, r.ResetTag, r.Hash = kind, binary.BigEndian.Uint16(encoded[1:]), binary.BigEndian.Uint64(encoded[3:])
 		return r, encoded[MaxReferenceBytes:]
 	default:
 		return Reference{}, encoded
 	}
 }
 
-// Draft is the keeper's request to decide Next. A majority of the acceptors of Epoch have synced it, unless it is a reset.
+// Draft is the keeper's request to decide Next. A majority of the acceptors of Epoch have synced it,
+// unless it is a reset.
 type Draft struct {
 	Base, Next Reference
 	// Version is the first slot that can decide Next.
@@ -107,7 +111,8 @@ type Predecessor struct {
 	HadNoFeeders bool
 }
 
-// SelectReference returns the reference of slot, in a cluster with a feeder table. It takes the first valid one of drafts.
+// SelectReference returns the reference of slot, in a cluster with a feeder table.
+// It takes the first valid one of drafts.
 func SelectReference(slot model.Slot, base Predecessor, drafts []Draft) Reference {
 	switch {
 	case base.Reference.Kind == KindAbsent && base.HadNoFeeders:

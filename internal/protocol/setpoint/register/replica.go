@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	// logLength is how many decided snapshots stay in memory, so that a download can end while further ones are decided.
+	// logLength is how many decided snapshots stay in memory,
+	// so that a download can end while further ones are decided.
 	logLength = 32
 	// maxLeadSlots exceeds the age of any decision that a controller observes. A later version precedes a rewind.
 	maxLeadSlots = 1024
@@ -24,7 +25,8 @@ type heldSnapshot struct {
 
 // Replica holds an acceptor's snapshots. Its caller stores EncodeFile after each change of GetFileVersion.
 type Replica struct {
-	// held has every snapshot that is or can become the decided one. log has the newest decided ones, in ascending order.
+	// held has every snapshot that is or can become the decided one. log has the newest decided ones,
+	// in ascending order.
 	held, log   []heldSnapshot
 	fileVersion uint64
 	// decided is the reference of decidedSlot, the newest observed one.
@@ -92,7 +94,8 @@ func (r *Replica) ObserveDecision(slot model.Slot, reference Reference) {
 	r.markDecided(reference)
 }
 
-// markDecided drops the snapshots that no slot can decide after the decided one with reference, if the replica has that.
+// markDecided drops the snapshots that no slot can decide after the decided one with reference,
+// if the replica has that.
 // The file keeps them until its next change.
 func (r *Replica) markDecided(reference Reference) {
 	version := model.Slot(reference.Hash)
@@ -138,7 +141,8 @@ func (r *Replica) AddDecided(snapshot *Snapshot) {
 	r.markDecided(r.decided)
 }
 
-// GetFetchBase returns the newest snapshot that is known to be decided, or else the oldest that an earlier process has held.
+// GetFetchBase returns the newest snapshot that is known to be decided,
+// or else the oldest that an earlier process has held.
 func (r *Replica) GetFetchBase() Reference {
 	switch {
 	case len(r.log) > 0:

@@ -78,7 +78,8 @@ type Site struct {
 	file        File
 	fileVersion uint64
 	observed    Observation
-	// hasRead is set once file includes every confirmed inhibit. Until then, only an answer from minAnswerSlot on counts.
+	// hasRead is set once file includes every confirmed inhibit. Until then,
+	// only an answer from minAnswerSlot on counts.
 	hasRead       bool
 	minAnswerSlot model.Slot
 
@@ -90,7 +91,8 @@ type Site struct {
 	lastWriteSlot model.Slot
 }
 
-// NewSite takes the stored result of EncodeFile, or nil. isCopied is set if that is known to be a copy, such as a backup.
+// NewSite takes the stored result of EncodeFile, or nil. isCopied is set if that is known to be a copy,
+// such as a backup.
 func NewSite(id model.NodeID, stored []byte, isCopied bool) *Site {
 	// A missing or unreadable file has only Unknown states.
 	file, err := ParseFile(stored)
@@ -120,10 +122,13 @@ func (s *Site) HasRead(epoch uint32) bool { return s.hasRead && s.observed.Epoch
 
 // GetStates returns those of the site with rows.
 func (s *Site) GetStates(rows model.FeederTable) States {
-	return newStates(s.file.Site.State, rows, func(row model.Feeder) State { return s.file.getFeeder(row.GetID()).State })
+	return newStates(s.file.Site.State, rows, func(row model.Feeder) State {
+		return s.file.getFeeder(row.GetID()).State
+	})
 }
 
-// ObserveDecision takes the timely slots in ascending order. No earlier process of the site may have observed any of them.
+// ObserveDecision takes the timely slots in ascending order.
+// No earlier process of the site may have observed any of them.
 func (s *Site) ObserveDecision(next Observation) {
 	previous := s.observed
 	s.observed = next
@@ -153,7 +158,8 @@ func (s *Site) hasInhibit() bool {
 	return states.Site == Inhibited || slices.Contains(states.Feeders, Inhibited)
 }
 
-// adoptEpoch keeps the states of the feeders that have stayed with the site. previousRows are those of the last observation.
+// adoptEpoch keeps the states of the feeders that have stayed with the site.
+// previousRows are those of the last observation.
 func (s *Site) adoptEpoch(previousRows model.FeederTable) {
 	epoch, rows := s.observed.Epoch, s.observed.Rows
 	containsID := func(rows model.FeederTable, id model.FeederID) bool {
@@ -162,7 +168,9 @@ func (s *Site) adoptEpoch(previousRows model.FeederTable) {
 	entryCount := len(s.file.Feeders)
 	maps.DeleteFunc(s.file.Feeders, func(id model.FeederID, _ Entry) bool { return !containsID(rows, id) })
 	hasLostFeeder := len(s.file.Feeders) < entryCount
-	hasNewFeeder := slices.ContainsFunc(rows, func(row model.Feeder) bool { return !containsID(previousRows, row.GetID()) })
+	hasNewFeeder := slices.ContainsFunc(rows, func(row model.Feeder) bool {
+		return !containsID(previousRows, row.GetID())
+	})
 	// In the epochs between, a feeder can have moved to another site, got an inhibit there, and returned.
 	hasSkippedEpoch := epoch != s.file.Epoch && epoch != s.file.Epoch+1
 	if hasSkippedEpoch {
@@ -248,7 +256,8 @@ func (s *Site) ApplyChange(epoch uint32, change Change) (model.InhibitTicket, er
 	default:
 		s.file.Feeders[change.ID] = s.updateEntry(epoch, s.file.getFeeder(change.ID), change.IsOn)
 	}
-	// The first command needs a write even if it changes nothing, because a write of an earlier process can be under way.
+	// The first command needs a write even if it changes nothing,
+	// because a write of an earlier process can be under way.
 	if !slices.Equal(previous, s.file.Encode()) || s.sequence == s.voidedSequence {
 		s.sequence++
 		s.fileVersion++
@@ -324,7 +333,8 @@ func (s *Site) NewRequest() Request {
 	if len(s.sent) > 0 {
 		last = s.sent[len(s.sent)-1]
 	}
-	isOutdated := last.sequence != s.sequence || last.epoch != request.Epoch || last.Slot+maxWriteAgeSlots <= s.observed.Slot
+	isOutdated := last.sequence != s.sequence || last.epoch != request.Epoch ||
+		last.Slot+maxWriteAgeSlots <= s.observed.Slot
 	if isOutdated && s.observed.Slot > s.lastWriteSlot {
 		write := Write{Site: s.id, Slot: s.observed.Slot, States: s.GetStates(s.observed.Rows)}
 		last, s.lastWriteSlot = sentWrite{write, request.Epoch, s.sequence}, write.Slot

@@ -37,7 +37,8 @@ func TestConfirmationOfALossKeepsTheInhibitsThatWereSetAgain(t *testing.T) {
 		_, err := site.ApplyChange(1, change)
 		testutil.RequireNoError(t, err)
 	}
-	testutil.RequireEqual(t, "states", site.GetStates(twoRows), register.States{Site: register.Inhibited, Feeders: []register.State{register.Inhibited}})
+	testutil.RequireEqual(t, "states", site.GetStates(twoRows),
+		register.States{Site: register.Inhibited, Feeders: []register.State{register.Inhibited}})
 }
 
 func TestSiteEndsNoInhibitBeforeItsRead(t *testing.T) {

@@ -52,8 +52,9 @@ func TestRegisterIsResetOnlyIfLaterStatesCanBeLost(t *testing.T) {
 		base     Base
 		expected register.Reference
 	}{
-		"first start":     {Base{}, register.Reference{Kind: register.KindInitial}},
-		"first table":     {Base{Slot: slot, Value: withoutRegister, HasOtherEpoch: true, Cluster: new(model.NewCluster(3, 1, 1))}, register.Reference{Kind: register.KindInitial}},
+		"first start": {Base{}, register.Reference{Kind: register.KindInitial}},
+		"first table": {Base{Slot: slot, Value: withoutRegister, HasOtherEpoch: true,
+			Cluster: new(model.NewCluster(3, 1, 1))}, register.Reference{Kind: register.KindInitial}},
 		"next slot":       {Base{Slot: slot, Value: value}, decided},
 		"earlier release": {Base{Slot: slot, Value: withoutRegister}, register.NewReset(slot + 1)},
 		"resume":          {Base{Slot: slot, Value: model.Value{Output: recovered}}, register.NewReset(slot + 1)},

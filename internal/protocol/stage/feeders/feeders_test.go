@@ -215,7 +215,8 @@ func TestWitnessesCopyIsReadAgainstTheTableInForce(t *testing.T) {
 		f.Decisions.Topology = overlay.NewTopology(cluster)
 		f.Feeders = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{Disk: model.DiskEmpty})
 		f.HandleWitness(witnesses[0], &wire.Witness{
-			Site: feederSite, IsOwnCopy: true, IsReply: true, Report: allocation.Report{OffKilowatts: 8000}, OffPoints: model.PointSet{0, 100},
+			Site: feederSite, IsOwnCopy: true, IsReply: true, Report: allocation.Report{OffKilowatts: 8000},
+			OffPoints: model.PointSet{0, 100},
 		})
 		f.Decisions.Topology = current
 		f.AdoptTopology()

@@ -17,7 +17,8 @@ func (f *fixture) getLastReport() allocation.Report {
 
 func TestSiteWithAnEmptyDiskStatesNoLoadBeforeItsWitnessesAnswer(t *testing.T) {
 	f := newFixture(feederSite)
-	f.Feeders, f.dropsOwnCopyRequests = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{Disk: model.DiskEmpty}), true
+	f.Feeders = feeders.New(f.Context, f.Decisions.Table, feeders.Stored{Disk: model.DiskEmpty})
+	f.dropsOwnCopyRequests = true
 	sentCount := len(f.runSlot(1).Messages)
 	testutil.RequireEqual(t, "IsUnknown before the timeout", f.getLastReport().IsUnknown, true)
 	for range 10 {
@@ -29,7 +30,8 @@ func TestSiteWithAnEmptyDiskStatesNoLoadBeforeItsWitnessesAnswer(t *testing.T) {
 
 	for _, id := range witnesses {
 		f.HandleWitness(id, &wire.Witness{
-			Site: feederSite, IsOwnCopy: true, IsReply: true, Report: allocation.Report{OffKilowatts: 8000}, OffPoints: model.PointSet{0, 100},
+			Site: feederSite, IsOwnCopy: true, IsReply: true, Report: allocation.Report{OffKilowatts: 8000},
+			OffPoints: model.PointSet{0, 100},
 		})
 	}
 	testutil.RequireEqual(t, "first receiver of the report", f.runSlot(1).To, witnesses[:1])

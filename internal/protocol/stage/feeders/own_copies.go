@@ -82,7 +82,8 @@ func (f *Feeders) requestOwnCopies() {
 	f.advanceOwnCopies()
 }
 
-// startWaiting repeats the unanswered requests at the first decision, because a witness can have been unreachable before.
+// startWaiting repeats the unanswered requests at the first decision,
+// because a witness can have been unreachable before.
 func (f *Feeders) startWaiting() {
 	if f.own.phase != phaseStarting {
 		return
@@ -134,8 +135,10 @@ func (f *Feeders) advanceOwnCopies() {
 	}
 }
 
-// markMissingCopies marks the report of a site that has lost its disk, and whose load only a witness that has not answered can know.
-// It is unknown until the first request has timed out, so that no other site sheds that load again. The site then counts as unknown.
+// markMissingCopies marks the report of a site that has lost its disk,
+// and whose load only a witness that has not answered can know.
+// It is unknown until the first request has timed out, so that no other site sheds that load again.
+// The site then counts as unknown.
 func (f *Feeders) markMissingCopies(report *allocation.Report) {
 	if f.own.phase == phaseDone || !f.site.HasUnknownLoad() {
 		return

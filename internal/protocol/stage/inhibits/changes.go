@@ -9,9 +9,10 @@ import (
 
 // This file holds what the register requires of a change of the configuration:
 //
-//   - A table drops no feeder that is inhibited or unknown, unless the change says so. The feeder could return under another ID.
-//   - A change ends only once the acceptors hold the snapshot, converted to the new table. The operator then switches the
-//     former acceptors off.
+//   - A table drops no feeder that is inhibited or unknown, unless the change says so.
+//     The feeder could return under another ID.
+//   - A change ends only once the acceptors hold the snapshot, converted to the new table. The operator then switches
+//     the former acceptors off.
 
 // maxDelaySlots bounds the time by which one acceptor without the snapshot delays a stage of a change.
 const maxDelaySlots = 240
@@ -33,12 +34,14 @@ func (i *Inhibits) listGuardedRows() (rows model.FeederTable, isKnown bool) {
 		return nil, pending != nil
 	}
 	if i.dropped.hash != pending.Hash {
-		i.dropped = droppedRows{pending.Hash, register.ListDroppedRows(i.getCurrentTable().Rows, pending.Cluster.Policy.Feeders)}
+		rows := register.ListDroppedRows(i.getCurrentTable().Rows, pending.Cluster.Policy.Feeders)
+		i.dropped = droppedRows{pending.Hash, rows}
 	}
 	return i.dropped.rows, true
 }
 
-// isWithheld reports whether write must wait for the end of the change in preparation, which the acceptors have checked without it.
+// isWithheld reports whether write must wait for the end of the change in preparation,
+// which the acceptors have checked without it.
 func (i *Inhibits) isWithheld(write register.Write) bool {
 	rows, isKnown := i.listGuardedRows()
 	return !isKnown || write.ProtectsAny(i.getCurrentTable(), rows)
@@ -46,7 +49,8 @@ func (i *Inhibits) isWithheld(write register.Write) bool {
 
 // GetReadiness returns an acceptor's statement on the stage of the change that the newest decision names.
 func (i *Inhibits) GetReadiness(state model.EpochState) (isUnready, hasRefusal bool) {
-	if state.Stage == model.StageStable || !i.isAcceptor() || len(i.configurations.GetConfiguration().Cluster.Policy.Feeders) == 0 {
+	if state.Stage == model.StageStable || !i.isAcceptor() ||
+		len(i.configurations.GetConfiguration().Cluster.Policy.Feeders) == 0 {
 		return false, false
 	}
 	snapshot := i.findReadable()
@@ -73,5 +77,6 @@ func (i *Inhibits) ListProtectedRows(rows model.FeederTable) (protected model.Fe
 	if snapshot == nil {
 		return nil, false
 	}
-	return slices.DeleteFunc(slices.Clone(rows), func(row model.Feeder) bool { return !snapshot.IsProtected(row) }), true
+	isUnprotected := func(row model.Feeder) bool { return !snapshot.IsProtected(row) }
+	return slices.DeleteFunc(slices.Clone(rows), isUnprotected), true
 }

@@ -15,7 +15,8 @@ import (
 const (
 	// fetchesPerSlot bounds the requests of a download, and with minChunkBytes its share of the link.
 	fetchesPerSlot, minChunkBytes = 4, 64
-	// searchSlots is how long a keeper asks for a snapshot that a majority lacks, before it gives up on the silent acceptors.
+	// searchSlots is how long a keeper asks for a snapshot that a majority lacks,
+	// before it gives up on the silent acceptors.
 	searchSlots = 80
 	// inspectionSlots is for how long a controller outside the committee keeps the snapshot after ListProtectedRows.
 	inspectionSlots = 40
@@ -23,12 +24,14 @@ const (
 
 // fetcher is the state of a download.
 type fetcher struct {
-	// target is a decided reference, and data the start of its encoding. A download without data follows the newest decision.
+	// target is a decided reference, and data the start of its encoding.
+	// A download without data follows the newest decision.
 	target register.Reference
 	data   []byte
 	// needsWholeSnapshot is set after an update that the controller could not apply.
 	needsWholeSnapshot bool
-	// sourceIndex selects the receiver of the requests. It advances if that lacks target, or is silent until timeoutSlot.
+	// sourceIndex selects the receiver of the requests. It advances if that lacks target,
+	// or is silent until timeoutSlot.
 	sourceIndex int
 	timeoutSlot model.Slot
 	// requestCount counts the requests in requestSlot.
@@ -52,7 +55,8 @@ func (i *Inhibits) lacksSnapshot() bool {
 // listSources returns the other listed acceptors. While a change of the committee ends, it includes the former ones.
 func (i *Inhibits) listSources() []model.NodeID {
 	sources, _ := i.listAcceptors()
-	if epochs := i.configurations.ListConfigurations(); i.decided.epoch.Stage == model.StageStarting && len(epochs) > 1 {
+	epochs := i.configurations.ListConfigurations()
+	if i.decided.epoch.Stage == model.StageStarting && len(epochs) > 1 {
 		former := copyToSet(epochs[len(epochs)-2].Cluster.Committee)
 		sources = append(sources, former.Subtract(copyToSet(i.schedule.Topology.Committee))...)
 	}
@@ -72,8 +76,10 @@ func (i *Inhibits) isSnapshotLost() bool {
 		return false
 	}
 	acceptorCount := len(f.nonHolders.Intersect(copyToSet(i.schedule.Topology.Committee))) + 1
-	hasAskedAll := f.nonHolders.Includes(copyToSet(i.listSources())) && len(f.nonHolders)+1 >= len(i.schedule.Topology.Committee)
-	return acceptorCount >= i.schedule.Topology.Quorums.Majority && (hasAskedAll || i.ctx.Slot >= f.searchSlot+searchSlots)
+	hasAskedAll := f.nonHolders.Includes(copyToSet(i.listSources())) &&
+		len(f.nonHolders)+1 >= len(i.schedule.Topology.Committee)
+	return acceptorCount >= i.schedule.Topology.Quorums.Majority &&
+		(hasAskedAll || i.ctx.Slot >= f.searchSlot+searchSlots)
 }
 
 // continueFetch sends the next request, unless one is under way.

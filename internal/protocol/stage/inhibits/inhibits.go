@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	// timerBackground is due once in each slot with pending work, at a time at which the slot's own messages have passed.
+	// timerBackground is due once in each slot with pending work,
+	// at a time at which the slot's own messages have passed.
 	timerBackground step.TimerKind = iota
 	// timerCommands is due commandWindow after an operator's command.
 	timerCommands
@@ -32,7 +33,8 @@ const fileRetrySlots = 8
 type Configurations interface {
 	// GetConfiguration returns the one in force.
 	GetConfiguration() *model.Configuration
-	// GetPendingConfiguration returns the one that is being prepared, or nil if there is none or the controller lacks it.
+	// GetPendingConfiguration returns the one that is being prepared,
+	// or nil if there is none or the controller lacks it.
 	GetPendingConfiguration() *model.Configuration
 	// ListConfigurations returns the committed ones in ascending order.
 	ListConfigurations() []*model.Configuration
@@ -83,18 +85,22 @@ type Inhibits struct {
 
 // New returns the component. publish gets the inhibits in force at once, and after each change.
 func New(
-	ctx *step.Context, slots *schedule.Schedule, configurations Configurations, stored Stored, publish func(model.FeederInhibits),
+	ctx *step.Context, slots *schedule.Schedule, configurations Configurations, stored Stored,
+	publish func(model.FeederInhibits),
 ) *Inhibits {
 	i := &Inhibits{
 		ctx: ctx, schedule: slots, configurations: configurations,
-		client:  siteClient{site: register.NewSite(ctx.ID, stored.Files[model.FileInhibits], stored.IsCopied), publish: publish},
+		client: siteClient{
+			site: register.NewSite(ctx.ID, stored.Files[model.FileInhibits], stored.IsCopied), publish: publish,
+		},
 		replica: register.NewReplica(stored.Files[model.FileRegister]),
 	}
 	i.AdoptConfiguration()
 	return i
 }
 
-// ObserveDecision takes a decided slot whose roster is known. isAfterStart is set if no earlier process can have seen it.
+// ObserveDecision takes a decided slot whose roster is known.
+// isAfterStart is set if no earlier process can have seen it.
 func (i *Inhibits) ObserveDecision(entry *decisions.Entry, isAfterStart bool) {
 	slot, value, current := entry.GetSlot(), &entry.Value, i.configurations.GetConfiguration()
 	if !entry.IsTimely || !value.Output.Present || slot <= i.decided.slot || value.Epoch.GetEpoch() != current.Epoch {
@@ -232,7 +238,8 @@ func (i *Inhibits) findTable(digest uint64) *register.Table {
 	return nil
 }
 
-// findDecided returns the snapshot of the newest decision, or nil if the controller lacks that or a decision of its epoch.
+// findDecided returns the snapshot of the newest decision,
+// or nil if the controller lacks that or a decision of its epoch.
 func (i *Inhibits) findDecided() *register.Snapshot {
 	if i.decided.slot == 0 || i.decided.epoch.GetEpoch() != i.configurations.GetConfiguration().Epoch {
 		return nil

@@ -52,7 +52,10 @@ func (i *Inhibits) startDraft() bool {
 	if i.findDecided() == nil || len(writes) == 0 && !i.needsKeeper() {
 		return false
 	}
-	update := &register.Update{Base: draft.Base, Version: draft.Version, TableDigest: i.getCurrentTable().Digest, Writes: i.selectBatch(writes)}
+	update := &register.Update{
+		Base: draft.Base, Version: draft.Version, TableDigest: i.getCurrentTable().Digest,
+		Writes: i.selectBatch(writes),
+	}
 	next := i.replica.AddDraft(update, i.findTable)
 	if next == nil {
 		return false
@@ -69,12 +72,16 @@ func (i *Inhibits) spreadUpdate() {
 	receivers := i.listAcceptorsFromKeeper()
 	if k.retrySlot != 0 {
 		i.ctx.Random.Shuffle(len(receivers), func(a, b int) { receivers[a], receivers[b] = receivers[b], receivers[a] })
-		// The roster can omit acceptors that run, and a majority can need them. They come last, so they relay for no listed one.
+		// The roster can omit acceptors that run, and a majority can need them. They come last,
+		// so they relay for no listed one.
 		receivers = append(receivers, copyToSet(i.schedule.Topology.Committee).Subtract(copyToSet(receivers))...)
 	}
-	receivers = slices.DeleteFunc(receivers, func(id model.NodeID) bool { return id == i.ctx.ID || k.holders.Contains(id) })
+	receivers = slices.DeleteFunc(receivers, func(id model.NodeID) bool {
+		return id == i.ctx.ID || k.holders.Contains(id)
+	})
 	k.retrySlot = i.ctx.Slot + 1 + i.schedule.Decisions.GetActionDelay()
-	i.relayUpdate(i.ctx.ID, &wire.RegisterUpdate{Update: *k.update, Hash: k.draft.Next.Hash, Delegates: receivers}, k.draft.Next)
+	i.relayUpdate(i.ctx.ID, &wire.RegisterUpdate{Update: *k.update, Hash: k.draft.Next.Hash, Delegates: receivers},
+		k.draft.Next)
 }
 
 // recordHolders takes the acceptors that have synced the snapshot with hash.
@@ -97,7 +104,8 @@ func (i *Inhibits) offerDraft() {
 		return
 	}
 	k.offeredSlot = slot
-	i.ctx.SendToAll(i.schedule.GetRoles(slot).Coordinators, budget.Current, &wire.RegisterDraft{Slot: slot, Draft: k.draft})
+	i.ctx.SendToAll(i.schedule.GetRoles(slot).Coordinators, budget.Current,
+		&wire.RegisterDraft{Slot: slot, Draft: k.draft})
 }
 
 func (i *Inhibits) continueDraft() {
@@ -113,7 +121,8 @@ func (i *Inhibits) continueDraft() {
 // dropOutdatedDraft drops a draft that is decided, or that no later slot can take.
 func (i *Inhibits) dropOutdatedDraft() {
 	draft := &i.keeper.draft
-	if draft.Base != i.decided.reference || draft.Epoch != i.decided.epoch || draft.Version+register.DraftLifetimeSlots <= i.ctx.Slot {
+	if draft.Base != i.decided.reference || draft.Epoch != i.decided.epoch ||
+		draft.Version+register.DraftLifetimeSlots <= i.ctx.Slot {
 		i.keeper = keeper{}
 	}
 }

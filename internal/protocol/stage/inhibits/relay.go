@@ -29,7 +29,8 @@ func (i *Inhibits) handleUpdate(from model.NodeID, message *wire.RegisterUpdate)
 		return
 	}
 	var own register.Reference
-	if next := i.replica.AddDraft(&message.Update, i.findTable); next != nil && next.GetReference().Hash == message.Hash {
+	next := i.replica.AddDraft(&message.Update, i.findTable)
+	if next != nil && next.GetReference().Hash == message.Hash {
 		own = next.GetReference()
 	}
 	i.relayUpdate(from, message, own)

@@ -18,9 +18,11 @@ const (
 	requestLifetimeSlots = 32
 	// writeFanIn is the number of acceptors that pass their writes to one parent. Each does so at most twice in a slot.
 	writeFanIn = 8
-	// keeperRotationSlots is how long one acceptor is the keeper, so that one that reaches too few others delays no write for good.
+	// keeperRotationSlots is how long one acceptor is the keeper,
+	// so that one that reaches too few others delays no write for good.
 	keeperRotationSlots = 128
-	// maxBatchBytes bounds the writes of one message. batchRateDivisor limits them to that part of the link's bytes per slot.
+	// maxBatchBytes bounds the writes of one message.
+	// batchRateDivisor limits them to that part of the link's bytes per slot.
 	maxBatchBytes, batchRateDivisor = 900, 32
 )
 
@@ -107,7 +109,8 @@ func (i *Inhibits) handleWrites(epoch uint32, writes ...register.Write) {
 func (i *Inhibits) passWrites() bool {
 	s, snapshot := &i.server, i.findDecided()
 	s.writes = slices.DeleteFunc(s.writes, func(write register.Write) bool {
-		isOutdated := s.writeEpoch != i.configurations.GetConfiguration().Epoch || write.Slot+register.DraftLifetimeSlots < i.ctx.Slot
+		isOutdated := s.writeEpoch != i.configurations.GetConfiguration().Epoch ||
+			write.Slot+register.DraftLifetimeSlots < i.ctx.Slot
 		return isOutdated || snapshot != nil && !snapshot.AcceptsWrite(write)
 	})
 	if len(s.writes) == 0 && !i.needsKeeper() {
@@ -120,7 +123,8 @@ func (i *Inhibits) passWrites() bool {
 	}
 	batch := i.selectBatch(s.writes)
 	// An unlisted acceptor has the index -1, and sends to the keeper.
-	if len(batch) == 0 || !i.ctx.Send(tree[(index-1)/writeFanIn], budget.Recovery, &wire.RegisterWrites{Epoch: s.writeEpoch, Writes: batch}) {
+	message := &wire.RegisterWrites{Epoch: s.writeEpoch, Writes: batch}
+	if len(batch) == 0 || !i.ctx.Send(tree[(index-1)/writeFanIn], budget.Recovery, message) {
 		return false
 	}
 	s.writes = s.writes[len(batch):]
@@ -134,10 +138,12 @@ func (i *Inhibits) listAcceptorsFromKeeper() []model.NodeID {
 	return slices.Concat(acceptors[keeperIndex:preferredCount], acceptors[:keeperIndex], acceptors[preferredCount:])
 }
 
-// getBatchBytes returns the length of a background message that does not delay the slot's own on this controller's link.
+// getBatchBytes returns the length of a background message that does not delay the slot's own on this controller's
+// link.
 func (i *Inhibits) getBatchBytes() int {
 	path := i.schedule.GetOwnPath()
-	return min(int(model.SlotDuration/batchRateDivisor*maxBatchBytes/cmp.Or(path.GetSerializationTime(maxBatchBytes), 1)), maxBatchBytes)
+	maxBatchTime := cmp.Or(path.GetSerializationTime(maxBatchBytes), 1)
+	return min(int(model.SlotDuration/batchRateDivisor*maxBatchBytes/maxBatchTime), maxBatchBytes)
 }
 
 // selectBatch returns a copy of the first writes that fit one message, and of at least one.

@@ -36,7 +36,8 @@ type siteClient struct {
 
 	publish   func(model.FeederInhibits)
 	published model.FeederInhibits
-	// hasEverRead is set once the process can have given commands. unreadSince is the first slot of the present read, or 0.
+	// hasEverRead is set once the process can have given commands. unreadSince is the first slot of the present read,
+	// or 0.
 	hasEverRead bool
 	unreadSince model.Slot
 
@@ -74,7 +75,8 @@ func (c *siteClient) publishInhibits() {
 	inhibits.IsSiteInhibited = len(c.rows) > 0 && isWithheld(states.Site)
 	for index, row := range c.rows {
 		// Under an inhibit of the site, the operator must see which feeders have their own.
-		if state := states.GetFeeder(index); state == register.Inhibited || isWithheld(state) && !inhibits.IsSiteInhibited {
+		state := states.GetFeeder(index)
+		if state == register.Inhibited || isWithheld(state) && !inhibits.IsSiteInhibited {
 			inhibits.Points = append(inhibits.Points, row.Point)
 		}
 	}
@@ -96,7 +98,9 @@ func (c *siteClient) publishInhibits() {
 
 func (i *Inhibits) observeAtSite() {
 	c := &i.client
-	c.site.ObserveDecision(register.Observation{Slot: i.decided.slot, Epoch: c.epoch, Reference: i.decided.reference, Rows: c.rows})
+	c.site.ObserveDecision(register.Observation{
+		Slot: i.decided.slot, Epoch: c.epoch, Reference: i.decided.reference, Rows: c.rows,
+	})
 	if len(c.rows) == 0 || c.published.Knowledge != model.InhibitsUnread && !c.site.NeedsAnswer() {
 		return
 	}
@@ -111,9 +115,12 @@ func (i *Inhibits) observeAtSite() {
 func (i *Inhibits) ApplyChange(change model.InhibitChange) (model.InhibitTicket, error) {
 	c := &i.client
 	resolved := register.Change{IsForSite: change.IsForSite, IsOn: change.IsOn, ConfirmsLoss: change.ConfirmsLoss}
-	index := slices.IndexFunc(c.rows, func(row model.Feeder) bool { return change.IsForSite || row.Point == change.Point })
+	index := slices.IndexFunc(c.rows, func(row model.Feeder) bool {
+		return change.IsForSite || row.Point == change.Point
+	})
 	if index < 0 {
-		return model.InhibitTicket{}, fmt.Errorf("%w: point=%d, expected that of a feeder of this site", model.ErrRefused, change.Point)
+		return model.InhibitTicket{}, fmt.Errorf("%w: point=%d, expected that of a feeder of this site",
+			model.ErrRefused, change.Point)
 	}
 	resolved.ID = c.rows[index].GetID()
 	ticket, err := c.site.ApplyChange(c.epoch, resolved)
