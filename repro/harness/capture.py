@@ -1,5 +1,6 @@
 """A packet capture that tshark decodes."""
 import os
+import pathlib
 import signal
 import subprocess
 from collections.abc import Sequence
@@ -19,6 +20,10 @@ class Capture:
                                              capture_filter], stdout=file, stderr=subprocess.DEVNULL)
         cluster.cleanup.callback(self.process.kill)
         wait_until(lambda: os.path.getsize(self.path) > 0)
+
+    def wait_for_bytes(self, content: bytes) -> None:
+        """Return once the file has content. tcpdump discards the packets that it has not read when it ends."""
+        wait_until(lambda: content in pathlib.Path(self.path).read_bytes())
 
     def list_fields(self, display_filter: str, *fields: str) -> list[str]:
         """Return a line for each packet that matches display_filter. Tabs separate the fields, and commas the values of one."""

@@ -15,6 +15,7 @@ from harness.timing import Predicate, poll_until
 GATEWAY_SITE, CONTROL_ROOM, LARGE_SITE = 0, 1, 2
 PROPOSAL, ORDER, RELEASE, LOAD_BASE, INHIBIT_BASE, POSITION_BASE = 0, 1, 0, 1000, 2000, 3000
 OTHER_VARIATIONS = bytes.fromhex('020107 02 200207 01 200307 01 200407 01 200507 01 200707 01 1e0206 1e0506 280106 280206 280306')
+LAST_READ = bytes.fromhex('1e0101 0600 0600')
 
 
 def require_soon(description: str, predicate: Predicate) -> None:
@@ -93,7 +94,10 @@ require_soon('the gateway has the inhibit', lambda: gateway.read_points('Binary'
 entries = cluster.http.get_json(CONTROL_ROOM, '/v1/audit?commands=true')['entries']
 require_equal('audited commands', [(entry['interface'], entry['action']) for entry in entries if entry['outcome'] == 'decided'],
               [('dnp3', 'order'), ('dnp3', 'release')])
-DNP3Master(LARGE_SITE).run_request(READ, OTHER_VARIATIONS + EVENT_CLASSES + CLASS_0)
+reader = DNP3Master(LARGE_SITE)
+reader.run_request(READ, OTHER_VARIATIONS + EVENT_CLASSES + CLASS_0)
+reader.run_request(READ, LAST_READ)
+capture.wait_for_bytes(LAST_READ)
 objects = {int(text, 16) for line in capture.list_fields('dnp3.al.func >= 129', 'dnp3.al.obj') for text in line.split(',') if text}
 expected_objects = {0x0102, 0x0201, 0x0202, 0x0A02, 0x0C01, 0x1E01, 0x1E02, 0x1E05, 0x2001, 0x2002, 0x2003, 0x2004, 0x2005, 0x2007,
                     0x2801, 0x2802, 0x2803, 0x2903}
