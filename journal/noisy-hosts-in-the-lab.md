@@ -74,6 +74,14 @@ A quarter of the runs each get `action_wait_ms`, random stalls of up to 2 s, and
 The checker books a stall in every slot that it overlaps. At first it excused nothing after the end. Seed 8300481 then broke the limit on cost, with 555 datagrams against 544, in the slot after a stall of 1 s:
 the process worked off its backlog. A process cannot tell such a stall from a pause, so one of 250 ms or more now gets a pause's 2 s to settle.
 
+### Removed acceptors that announced an outage
+
+Seed 8300327 broke the limit on cost with every seed, also at f25f110d. It needed no noise: 35 removed acceptors kept running, and each sent 16 announcements in every slot, which were all answered.
+A removed acceptor gets no decisions, and members announce themselves only to members. So it behaved like the lone survivor of an outage, for the 2 minutes for which it kept its duties.
+
+Muting removed sites would be simpler, but one of them can be the only site with the newest epoch. Instead, a reply that shows a recent decision in the sender's own configuration now ends the extra announcements.
+A removed acceptor of 100 sites then sends 1.6 datagrams per slot instead of 19.7, and that run takes 230 datagrams per slot instead of 1,320.
+
 ### A decision that only the dead had
 
 With `--permanent-kills`, seed 7700113 failed at f25f110d: no running controller stored slot 47, which controller 6 had reported.

@@ -56,6 +56,7 @@ func (e *Engine) observeUnreadPeer(from model.NodeID, message wire.Message, isAu
 
 // observeNewerData takes what a probe reply states about the data of its sender and of a third controller.
 func (e *Engine) observeNewerData(from model.NodeID, reply *wire.ProbeReply) {
+	e.transfer.ObserveConfirmation(reply.Configuration, reply.ConfirmedSlot)
 	// The sender can be the only holder of its epoch.
 	if e.transfer.HasNewerPeer() && reply.Token == 0 && reply.Configuration.Epoch > e.epochs.GetKnownEpoch() {
 		e.epochs.ObserveConfigurationID(reply.Configuration)

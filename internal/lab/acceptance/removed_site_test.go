@@ -1,10 +1,12 @@
 package acceptance_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 )
 
 func TestRemovedSiteFollowsOnlyTheFallsOfTheOutput(t *testing.T) {
@@ -21,5 +23,23 @@ func TestRemovedSiteFollowsOnlyTheFallsOfTheOutput(t *testing.T) {
 				})
 			}
 		})
+	}
+}
+
+// A removed acceptor gets no decisions. It must not take that for an outage, and announce itself to all members in each slot.
+func TestRemovedAcceptorsThatKeepRunningSendLittle(t *testing.T) {
+	t.Parallel()
+	const firstSlot, slotCount, maxDatagramsPerSlot = 60, 100, 6
+	removedIDs := membership.GetCommittee(new(parseScenario(t, mediumCluster+"slots: 1").GetCluster()))
+	datagramCount := 0
+	runSimulation(t, parseScenario(t, mediumCluster+`slots: %d
+changes: [{at_slot: 4, remove: {role: acceptor, count: %d}}]`, slotCount, len(removedIDs)), sim.Options{OnDatagram: func(datagram sim.TracedDatagram) {
+		sentAt := datagram.SentAt
+		if !sentAt.IsWarmUp && sentAt.SlotIndex >= firstSlot && sentAt.SlotIndex < slotCount && slices.Contains(removedIDs, datagram.From) {
+			datagramCount++
+		}
+	}})
+	if mean := float64(datagramCount) / float64(len(removedIDs)*(slotCount-firstSlot)); mean > maxDatagramsPerSlot {
+		t.Errorf("a removed acceptor sent %.1f datagrams per slot, expected at most %d", mean, maxDatagramsPerSlot)
 	}
 }

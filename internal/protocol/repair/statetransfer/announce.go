@@ -26,7 +26,8 @@ func getStallPeriod(term *terms.Term) int {
 
 // announcementState schedules a controller's own announcements.
 type announcementState struct {
-	// silentSlotCount counts the slots of this stall since a peer has announced the controller's configuration.
+	// silentSlotCount counts the slots of this stall since a peer has announced the controller's configuration,
+	// or has confirmed that it is in force.
 	silentSlotCount int
 	// extraTurn counts the announcements to members that getExtraCount has added.
 	extraTurn model.Slot
@@ -94,6 +95,15 @@ func (t *Transfer) getExtraCount() int {
 	}
 	size := t.log.Terms.GetCurrent().Cluster.GetSize()
 	return min(1<<(2*exponent), t.ctx.Governor.GetRemaining(budget.Recovery)/2, (size+announcementPeriodSlots-1)/announcementPeriodSlots)
+}
+
+// ObserveConfirmation takes a peer's statement that configuration was in force in confirmedSlot. If slots are being
+// decided in the controller's own configuration, their members announce it, and need no substitute. A removed
+// acceptor learns that only in this way, because it receives neither decisions nor the members' announcements.
+func (t *Transfer) ObserveConfirmation(configuration wire.ConfigurationID, confirmedSlot model.Slot) {
+	if configuration == t.Configuration && confirmedSlot >= t.ctx.Slot-t.schedule.GetStaleAge() {
+		t.announcements.silentSlotCount = 0
+	}
 }
 
 // announceToMember sends to the member that has turn, if that can lack the controller's data.
