@@ -99,8 +99,6 @@ func (s *script) fillValue(value reflect.Value) {
 		for _, id := range readSet[model.NodeID](s) {
 			*target = append(*target, roster.Entry{ID: id, Condition: roster.Condition{Slowdown: s.readSlowdown(), Defects: roster.Defects(s.readInt(16))}})
 		}
-	case *[model.MaxStrideSlots - 1]model.Counts:
-		s.fillValue(value.Index(s.readInt(len(target))))
 	case *roster.Slowdown:
 		*target = s.readSlowdown()
 	case *string:
@@ -138,6 +136,8 @@ func (s *script) fillOther(value reflect.Value) {
 		for index := range length {
 			s.fillValue(value.Index(index))
 		}
+	case kind == reflect.Array && value.Type().Elem().Kind() == reflect.Struct:
+		s.fillValue(value.Index(s.readInt(value.Len())))
 	case kind == reflect.Array:
 		for index := range s.readInt(value.Len()) {
 			value.Index(index).SetUint(uint64(index+len(s.input)) % (model.MaxDepth + 1))

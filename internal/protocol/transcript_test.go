@@ -20,7 +20,7 @@ import (
 const transcriptSlot = 38
 
 var (
-	zeroFieldPattern = regexp.MustCompile(`\w+:(0|0s|false|<nil>|\[\]|\{\}|)( |(\}))`)
+	zeroFieldPattern = regexp.MustCompile(`\w+:(0|0s|false|<nil>|\[[{} ]*\]|\{\}|)( |(\}))`)
 	levelsPattern    = regexp.MustCompile(`Levels:\[(\d \d \d)[ \d]*\]`)
 	slotPattern      = regexp.MustCompile(`\b\d{10}\b`)
 	rosterPattern    = regexp.MustCompile(`(Roster|ID|Base):\d{12,}`)
