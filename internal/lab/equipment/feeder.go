@@ -116,6 +116,9 @@ func (f *Feeder) moveBreaker(at time.Duration) {
 	if f.IsClosedByCrew {
 		f.CrewClosedAt = at
 	}
+	if !f.IsOpen {
+		f.LoadReportedAt = 0
+	}
 	f.PositionReportedAt = 0
 	f.updateMeter(at)
 }

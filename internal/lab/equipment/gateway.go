@@ -56,7 +56,7 @@ type Exchange struct {
 	CommandedAt time.Duration
 	// PositionReportedAt is when the running controller first got a report that shows the position since Feeder.MovedAt.
 	PositionReportedAt time.Duration
-	// LoadReportedAt is when it last got the load of the connected feeder, which was ReportedKilowatts.
+	// LoadReportedAt is when it last got the load since the last closing, which was ReportedKilowatts.
 	LoadReportedAt    time.Duration
 	ReportedKilowatts int32
 }
@@ -272,7 +272,7 @@ func (g *Gateway) deliverReports(now time.Duration) {
 		if delivered.showsPosition && delivered.movedAt == feeder.MovedAt && feeder.PositionReportedAt == 0 {
 			feeder.PositionReportedAt = now
 		}
-		if delivered.showsLoad {
+		if delivered.showsLoad && (feeder.IsOpen || delivered.movedAt == feeder.MovedAt) {
 			feeder.LoadReportedAt, feeder.ReportedKilowatts = now, delivered.reading.Kilowatts
 		}
 	}

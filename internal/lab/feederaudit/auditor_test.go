@@ -203,8 +203,8 @@ func TestLostInhibitsNeedACause(t *testing.T) {
 		"lost disk":              {func(f *fixture) { f.getSite(2).DiskLossAt = f.At; reportLoss(f) }, problem},
 		"no read":                {func(f *fixture) { f.getSite(2).AwaitsInhibits = true }, "has not read its inhibits"},
 		"no cause":               {reportLoss, problem},
-		"resume":                 {func(f *fixture) { f.ResumedAt = f.At; reportLoss(f) }, ""},
-		"after the confirmation": {func(f *fixture) { f.ResumedAt = f.At; reportLoss(f); reportLoss(f) }, problem},
+		"resume":                 {func(f *fixture) { f.ResetAt = f.At; reportLoss(f) }, ""},
+		"after the confirmation": {func(f *fixture) { f.ResetAt = f.At; reportLoss(f); reportLoss(f) }, problem},
 	})
 }
 

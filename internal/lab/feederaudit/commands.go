@@ -16,13 +16,13 @@ func (a *Auditor) checkInhibits() string {
 	return ""
 }
 
-// checkLockouts requires that a site reads its inhibits in time, and loses them only by "resume". It commands no breaker meanwhile.
+// checkLockouts requires that a site reads its inhibits in time, and loses them only by a reset. It commands no breaker meanwhile.
 func (a *Auditor) checkLockouts() string {
 	for id := range a.sites {
 		site := &a.sites[id]
 		// A restart can undo a confirmation that was not stored yet, and a new table can bring other feeders.
-		isRepeated := max(site.StartedAt, a.tableSince, a.sample.ResumedAt) <= site.inhibitsRepairedAt
-		if site.LacksInhibits && (a.sample.ResumedAt == 0 || isRepeated) {
+		isRepeated := max(site.StartedAt, a.tableSince, a.sample.ResetAt) <= site.inhibitsRepairedAt
+		if site.LacksInhibits && (a.sample.ResetAt == 0 || isRepeated) {
 			return fmt.Sprintf("a site reports lost inhibits without a new cause; it is site %d", id)
 		}
 		duration := a.sample.At - max(a.disturbedAt, site.absentAt)

@@ -63,7 +63,8 @@ func (a *Auditor) recordCounting(f *feederState) {
 	if f.IsOpen || f.hasMoved() && !f.previous.IsOpen {
 		f.wasCountableOpen = !f.isLeftOpen && !f.isTripKnown && !a.isFalsePositionKnown(f)
 	}
-	if f.wasCountableOpen && (f.IsOpen || f.hasMoved() || a.isClosingUnreported(f)) {
+	isRecordUnchecked := mayHaveOldRecord && (reportedAt == 0 || now <= max(reportedAt, f.site.absentAt)+a.getReportingDelay())
+	if isRecordUnchecked && !f.IsOpen || f.wasCountableOpen && (f.IsOpen || f.hasMoved() || a.isClosingUnreported(f)) {
 		f.countableAt = now
 	}
 	if !f.IsOpen && f.MovedAt != 0 && !f.isPositionKnown {

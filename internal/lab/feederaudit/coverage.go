@@ -78,7 +78,7 @@ func (a *Auditor) mayBeAtLimit(baseKilowatts int64) bool {
 }
 
 // getLimitShare bounds what f adds to the load at which the cluster stops. A confirmed load counts at most
-// twice, unless the meters of the whole fleet are low. A command that no gateway has read counts nothing.
+// twice, unless the meters of the whole fleet are low. A command that was withdrawn unread counts nothing.
 func (a *Auditor) getLimitShare(f *feederState) int64 {
 	estimate := f.scaleNominal(a.maxLoadPercent) + 1
 	switch {
@@ -86,7 +86,7 @@ func (a *Auditor) getLimitShare(f *feederState) int64 {
 		return 0
 	case f.IsOpen && f.isPositionKnown && f.isCommandedOpen() && a.sample.Totals.LoadPercent > minLoadPercent:
 		return min(2*a.getMaxKilowatts(f), estimate)
-	case f.IsOpen, f.openReadAt > a.idleAt:
+	case f.IsOpen, f.isCommandedOpen(), f.openReadAt > a.idleAt:
 		return estimate
 	}
 	return 0

@@ -19,8 +19,8 @@ type Sample struct {
 	Applied []AppliedSlot
 	// Totals are the newest that any controller reports.
 	Totals model.FeederTotals
-	// ResumedAt is the last time at which a controller has accepted "resume", or 0.
-	ResumedAt time.Duration
+	// ResetAt is the last event that can make the cluster reset its register of inhibits, or 0.
+	ResetAt time.Duration
 	// Sites has the indexes of the IDs.
 	Sites []Site
 }

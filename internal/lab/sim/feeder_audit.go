@@ -31,7 +31,7 @@ func (s *simulation) auditFeeders() {
 	}
 	previous := audit.cluster
 	*sample = feederaudit.Sample{At: s.mainShard.now, Sites: sample.Sites, Applied: s.collectAppliedSlots()}
-	sample.Policy, sample.ResumedAt = &audit.cluster.Policy, s.resumedSlot.GetStart()
+	sample.Policy, sample.ResetAt = &audit.cluster.Policy, s.inhibitOperator.resetAt
 	hasNewTable := audit.cluster != previous && !slices.Equal(sample.Policy.Feeders, previous.Policy.Feeders)
 	if hasNewTable {
 		s.moveInhibits(sample.Policy.Feeders)

@@ -29,7 +29,7 @@ func (o *inhibitOperator) mayBeInhibited(row model.Feeder) bool {
 	return o.findInhibits(row) != [2]*inhibit{}
 }
 
-// followInhibitStatus makes the operator repeat a site's inhibits after their loss. After "resume", a
+// followInhibitStatus makes the operator repeat a site's inhibits after their loss. After a reset, a
 // site's file can also revive an inhibit whose end only the lost register had. The operator ends that again.
 func (s *shard) followInhibitStatus(host *controller) {
 	operator, status := &s.inhibitOperator, &host.substation.inhibits
@@ -45,7 +45,7 @@ func (s *shard) followInhibitStatus(host *controller) {
 	if isNewLoss {
 		status.lostAt = s.now
 	}
-	mayBeRevived := reported.Knowledge == model.InhibitsKnown && s.resumedSlot != 0 && s.canOperateSite(host)
+	mayBeRevived := reported.Knowledge == model.InhibitsKnown && operator.resetAt != 0 && s.canOperateSite(host)
 	if mayBeRevived && reported.IsSiteInhibited {
 		operator.addInhibit(inhibitTarget{site: host.id})
 	}

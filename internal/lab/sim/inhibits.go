@@ -46,6 +46,8 @@ type inhibitOperator struct {
 	targets map[siteFault]inhibitTarget
 	// rows indexes the table in force.
 	rows map[model.FeederID]model.Feeder
+	// resetAt is the last "resume", or the last loss of a disk once several sites have had one, or 0. Either can reset the register.
+	resetAt time.Duration
 	// mayDropInhibits is set once a change with DropsInhibits has been submitted for the table in force.
 	mayDropInhibits bool
 }
@@ -80,7 +82,7 @@ func (s *simulation) needsDropOfInhibits(table model.FeederTable) bool {
 	for id, row := range operator.rows {
 		_, isKept := rows[id]
 		hasInhibit := operator.inhibits[inhibitTarget{id: id}] != nil || operator.inhibits[inhibitTarget{site: row.Site}] != nil
-		if !isKept && (hasInhibit || s.resumedSlot != 0) {
+		if !isKept && (hasInhibit || operator.resetAt != 0) {
 			return true
 		}
 	}
@@ -127,6 +129,7 @@ func (s *simulation) operateInhibits() {
 		return
 	}
 	operator, required := &s.inhibitOperator, map[inhibitTarget]bool{}
+	operator.resetAt = s.getResetTime()
 	for id := range s.controllers {
 		host := &s.controllers[id]
 		for _, fault := range host.substation.faults {
@@ -150,6 +153,22 @@ func (s *simulation) operateInhibits() {
 		host.shard.confirmLoss(host)
 		host.shard.publishInhibits(host)
 	}
+}
+
+func (s *simulation) getResetTime() time.Duration {
+	var lossAt time.Duration
+	lossCount := 0
+	for id := range s.controllers {
+		at := s.controllers[id].substation.diskLossAt
+		if at != 0 {
+			lossAt = max(lossAt, at)
+			lossCount++
+		}
+	}
+	if lossCount < 2 {
+		lossAt = 0
+	}
+	return max(lossAt, s.resumedSlot.GetStart())
 }
 
 // resolveFault reports false unless fault is an inhibit whose feeders exist.
