@@ -70,7 +70,7 @@ func (a *Auditor) recordCounting(f *feederState) {
 	if !f.IsOpen && f.MovedAt != 0 && !f.isPositionKnown {
 		f.closingReportedAt = max(f.closingReportedAt, reportedAt)
 	}
-	if f.selectedAt == now && a.mayBePending(f) {
+	if (f.selectedAt == now || f.isCommandedOpen()) && a.mayBePending(f) {
 		f.pendingAt = now
 	}
 	a.recordObligations(f)
@@ -135,7 +135,7 @@ func (a *Auditor) mayLoseAbsentLoad(site *siteState) bool {
 	return a.lastDiskLossAt >= since || a.secondAbsenceAt >= since && a.windowSince >= since
 }
 
-// mayBePending reports whether the selected feeder f can still be waiting for its command, or for the timeout of that.
+// mayBePending reports whether f can still be waiting for its command, or for the timeout of that.
 func (a *Auditor) mayBePending(f *feederState) bool {
 	now := a.sample.At
 	if !f.isCommandedOpen() {

@@ -150,6 +150,8 @@ func (a *Auditor) checkHiddenLoad() string {
 				// The totals can be those of a new table, and count no removed site as unknown.
 			case f.isPositionKnown && f.knownSince <= totals.Slot.GetStart():
 				offKilowatts += a.getMinKilowatts(f)
+			case f.site.IsRunning && !a.isSettled(f.site, totals.Slot.GetStart()):
+				// The site reports for itself again, and has had no report of the opening yet.
 			case max(f.slowAt, f.site.StartedAt)+a.getCommandDelay() < f.MovedAt && f.closeCommandSince < f.openCommandAt:
 				// The cluster knows the command, and estimates the load.
 				offKilowatts += min(a.getMinKilowatts(f), f.scaleNominal(minLoadPercent))
