@@ -96,6 +96,13 @@ func TestRequestMayArriveByteByByteAndInSeveralSegments(t *testing.T) {
 	master.requireFragment("g30v1 0=120000")
 }
 
+func TestSequenceNumberWrapsOnlyBetweenSentFragments(t *testing.T) {
+	for next, expected := range map[byte][2]byte{62: {0x7e, 0xbf}, 63: {0x40, 0x81}} {
+		segments := (&segmenter{next}).splitFragment(make([]byte, 2*(maxFrameDataBytes-1)))
+		testutil.RequireEqual(t, "segment headers", [2]byte{segments[0][0], segments[1][0]}, expected)
+	}
+}
+
 func TestConnectionEndsWhenTheControllerStops(t *testing.T) {
 	f := startFixture(t, newTestOptions())
 	master := f.startMaster("127.0.0.1")

@@ -20,8 +20,14 @@ const (
 // segmenter splits fragments. The zero value is ready.
 type segmenter struct{ nextSequence byte }
 
+// splitFragment lets the sequence number wrap only between fragments. A first segment may have any number, and
+// Wireshark 4.0 cannot reassemble a fragment that continues from 63 to 0.
 func (s *segmenter) splitFragment(fragment []byte) (segments [][]byte) {
-	for part := range slices.Chunk(fragment, maxFrameDataBytes-1) {
+	const maxPartBytes = maxFrameDataBytes - 1
+	if int(s.nextSequence)+(len(fragment)-1)/maxPartBytes > segmentSequenceMask {
+		s.nextSequence = 0
+	}
+	for part := range slices.Chunk(fragment, maxPartBytes) {
 		segments = append(segments, append([]byte{s.nextSequence}, part...))
 		s.nextSequence = (s.nextSequence + 1) & segmentSequenceMask
 	}

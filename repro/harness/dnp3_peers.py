@@ -66,4 +66,5 @@ class DNP3Capture(Capture):
         return self.list_fields(
             'tcp.len > 0 && !tcp.analysis.retransmission && !dnp3 || dnp3 && (_ws.malformed || _ws.expert.severity == error'
             ' || dnp3.hdr.CRC.incorrect || dnp3.data_chunk.CRC.incorrect || dnp3.al.unknown_data_chunk || dnp3.al.fragment.error'
+            ' || dnp3.tr.fin == 1 && !dnp3.al.func'
             ' || dnp3.unknown_object || dnp3.invalid_length || dnp3.num_items_neg || dnp3.num_items_invalid)', 'tcp.payload')

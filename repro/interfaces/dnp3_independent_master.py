@@ -15,7 +15,7 @@ from harness.timing import Predicate, poll_until
 GATEWAY_SITE, CONTROL_ROOM, LARGE_SITE = 0, 1, 2
 PROPOSAL, ORDER, RELEASE, LOAD_BASE, INHIBIT_BASE, POSITION_BASE = 0, 1, 0, 1000, 2000, 3000
 OTHER_VARIATIONS = bytes.fromhex('020107 02 200207 01 200307 01 200407 01 200507 01 200707 01 1e0206 1e0506 280106 280206 280306')
-LAST_READ = bytes.fromhex('1e0101 0600 0600')
+LAST_READ = bytes.fromhex('3c0406 3c0406')
 
 
 def require_soon(description: str, predicate: Predicate) -> None:
@@ -77,7 +77,7 @@ require_commands('close', 'close')
 report_closed_feeders()
 require_shed(0)
 require_equal('events of the gateway', gateway.list_output_events_kw(), [0, 70000, 120000, 0])
-require_equal('the gateway has got unsolicited responses', int(gateway.get_json('/status')[0]['unsolicited']) > 3, True)
+require_soon('the gateway counts unsolicited responses', lambda: int(gateway.get_json('/status')[0]['unsolicited']) > 3)
 
 late_master = PollingMaster(cluster, CONTROL_ROOM)
 require_soon('a master of a group gets the earlier events', lambda: late_master.read_points('Analog'))
