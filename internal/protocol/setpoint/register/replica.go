@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -95,8 +96,7 @@ func (r *Replica) ObserveDecision(slot model.Slot, reference Reference) {
 }
 
 // markDecided drops the snapshots that no slot can decide after the decided one with reference,
-// if the replica has that.
-// The file keeps them until its next change.
+// if the replica has that. The file keeps them until its next change.
 func (r *Replica) markDecided(reference Reference) {
 	version := model.Slot(reference.Hash)
 	if reference.IsStored() {
@@ -107,6 +107,10 @@ func (r *Replica) markDecided(reference Reference) {
 		version = held.snapshot.version
 		if findHeld(r.log, reference) == nil {
 			r.log = append(r.log[max(0, len(r.log)+1-logLength):], *held)
+			// A delayed chunk can bring an older snapshot, which must not become the base of the next fetch.
+			slices.SortFunc(r.log, func(a, b heldSnapshot) int {
+				return cmp.Compare(a.snapshot.version, b.snapshot.version)
+			})
 		}
 	}
 	r.held = slices.DeleteFunc(r.held, func(held heldSnapshot) bool {
