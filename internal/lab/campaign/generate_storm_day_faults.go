@@ -138,7 +138,8 @@ func (d *stormDay) addDiskReplacement() {
 			lost.IDs = append(lost.IDs, id)
 		}
 	}
-	d.victim = drawChoice(random, lost.IDs...)
+	origin := int(d.scenario.PlanChanges()[0].Origin)
+	d.victim = drawChoice(random, slices.DeleteFunc(slices.Clone(lost.IDs), func(id int) bool { return id == origin })...)
 	d.addInhibit()
 	for range random.IntN(3) {
 		d.addEquipmentFault()

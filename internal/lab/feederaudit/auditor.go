@@ -141,7 +141,8 @@ func (a *Auditor) recordAppliedSlot(applied AppliedSlot) {
 		a.windowSince = now
 	}
 	// Steady slots are applied only in strides.
-	if applied.Slot > previous.Slot+model.MaxStrideSlots {
+	omitsRelease := previous.OutputKilowatts > 0 && previous.Slot < a.sample.ReleaseSlot && a.sample.ReleaseSlot < applied.Slot
+	if applied.Slot > previous.Slot+model.MaxStrideSlots || omitsRelease {
 		a.gapAt = now
 	}
 	for _, f := range a.feeders {

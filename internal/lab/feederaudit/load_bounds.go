@@ -11,6 +11,8 @@ const (
 	minLoadPercent, maxLoadPercent = 40, 150
 	// A load up to offsetPercent of the nominal one can pass for none.
 	offsetPercent = 3
+	// After a closing, so can one below maxLaggingPercent of the earlier load.
+	maxLaggingPercent = 25
 	// readingTimeout is the age from which a report counts as none.
 	readingTimeout = 30 * time.Second
 	// meterLagTime is the time after a closing for which a meter's reading can be outdated.
@@ -36,7 +38,8 @@ func (f *feederState) hasLoad() bool { return int64(f.LoadKilowatts) > f.scaleNo
 // recordLoad widens the bounds while the controller can use an earlier load, and narrows them once it must have the reading.
 func (a *Auditor) recordLoad(f *feederState) {
 	now, metered := a.sample.At, int64(f.MeteredKilowatts)
-	mayPassForLag := !f.hasLoad() && now < f.MovedAt+meterLagTime+equipment.ReadingInterval
+	isLow := !f.hasLoad() || 100*metered < maxLaggingPercent*f.maxMetered
+	mayPassForLag := isLow && now < f.MovedAt+meterLagTime+equipment.ReadingInterval
 	hasReading := f.LoadReportedAt > f.MovedAt && now < f.LoadReportedAt+readingTimeout-a.getReportingDelay() && !mayPassForLag
 	hasChanged := f.ReportedKilowatts != f.MeteredKilowatts || f.MeteredKilowatts != f.previous.MeteredKilowatts
 	if !hasReading || hasChanged || f.IsOpen || f.isSelected || f.isCommandedOpen() ||

@@ -17,6 +17,8 @@ type Sample struct {
 	ActionDelay time.Duration
 	// Applied holds the slots that have been applied since the previous sample, in ascending order.
 	Applied []AppliedSlot
+	// ReleaseSlot is the newest slot that has been decided with an output of 0.
+	ReleaseSlot model.Slot
 	// Totals are the newest that any controller reports.
 	Totals model.FeederTotals
 	// ResetAt is the last event that can make the cluster reset its register of inhibits, or 0.

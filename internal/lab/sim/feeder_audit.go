@@ -78,6 +78,7 @@ func (a *feederAudit) sampleController(host *controller) {
 		StartedAt: site.startedAt, DiskLossAt: site.diskLossAt,
 		LacksInhibits: knowledge == model.InhibitsLost, AwaitsInhibits: knowledge == model.InhibitsUnread,
 	}
+	sample.ReleaseSlot = max(sample.ReleaseSlot, site.releaseSlot)
 	if !host.canAnswer() {
 		return
 	}

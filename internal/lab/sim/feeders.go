@@ -25,6 +25,8 @@ type substation struct {
 	// startedAt is the start of the last process. diskLossAt is that of
 	// the last one that can lack what the site had stored about its feeders, or 0.
 	startedAt, diskLossAt time.Duration
+	// releaseSlot is the newest slot that the controller has decided with an output of 0.
+	releaseSlot model.Slot
 	// appliedSlots holds what the controller has applied since the last audit, and appliedCluster was in force at the last of them.
 	appliedSlots   []feederaudit.AppliedSlot
 	appliedCluster *model.Cluster
@@ -184,6 +186,8 @@ func (s *shard) notifySubstation(host *controller, published *model.Event) {
 		running.commands[point], running.commandTimes[point] = published.Feeder.Command, s.now
 		host.substation.HandleCommand(s.now, point)
 		s.scheduleGatewayWake(host)
+	case published.Kind == model.EventDecided && published.Decision.HasOutput && published.Decision.OutputKilowatts == 0:
+		host.substation.releaseSlot = max(host.substation.releaseSlot, published.Slot)
 	case published.Kind == model.EventApplied && len(s.cluster.Policy.Feeders) > 0:
 		output := int64(published.Decision.OutputKilowatts)
 		host.substation.appliedCluster = &running.engine.GetConfiguration().Cluster
