@@ -13,7 +13,8 @@ const (
 	maxFeederClusterSize = 16
 	// generalPercent of the feeder runs have the workload, the links and the faults of the general campaign.
 	generalPercent = 15
-	// exactPercent of them have exact instruments and immediate gateways, so that the history's checker applies all its rules.
+	// exactPercent of them have exact instruments and immediate gateways, so that the history's checker applies all its
+	// rules.
 	exactPercent = 30
 )
 
@@ -27,7 +28,9 @@ func generateFeederScenario(seed int64, maxControllers int) *scenario.Scenario {
 	}
 	if generated.Feeders != nil && random.IntN(100) < generalPercent {
 		for range random.IntN(6) {
-			target := &scenario.Target{Random: new(drawChoice(random, 1, drawBetween(random, 1, (generated.Controllers+1)/2)))}
+			target := &scenario.Target{
+				Random: new(drawChoice(random, 1, drawBetween(random, 1, (generated.Controllers+1)/2))),
+			}
 			generated.Faults = append(generated.Faults, drawEquipmentFault(random, target, random.IntN(lastFaultSlot)))
 		}
 	} else {
@@ -56,19 +59,23 @@ func drawInstruments(random *rand.Rand, feeders *scenario.Feeders) {
 	timeoutMs := drawChoice(random, 1000, 1000, 2000, 4000.0)
 	feeders.BreakerTimeoutMs = timeoutMs
 	// The shares of the travel, the poll period and the report's delay, in percent of the timeout.
-	shares := drawChoice(random, [3]float64{75, 10, 0}, [3]float64{50, 20, 10}, [3]float64{10, 40, 10}, [3]float64{10, 80, 0},
-		[3]float64{30, 10, 45}, [3]float64{100, 100, 50})
-	feeders.BreakerMs, feeders.PollMs, feeders.ReportDelayMs = timeoutMs*shares[0]/100, timeoutMs*shares[1]/100, timeoutMs*shares[2]/100
+	shares := drawChoice(random, [3]float64{75, 10, 0}, [3]float64{50, 20, 10}, [3]float64{10, 40, 10},
+		[3]float64{10, 80, 0}, [3]float64{30, 10, 45}, [3]float64{100, 100, 50})
+	feeders.BreakerMs, feeders.PollMs = timeoutMs*shares[0]/100, timeoutMs*shares[1]/100
+	feeders.ReportDelayMs = timeoutMs * shares[2] / 100
 }
 
 // drawEquipmentFault returns a fault that is short, long or permanent. None keeps the controllers from recovering.
 func drawEquipmentFault(random *rand.Rand, target *scenario.Target, slot int) scenario.Fault {
 	fault := scenario.Fault{
-		AtSlot: slot, OffsetMs: scenario.Drawable[float64]{Random: true}, Target: target,
+		AtSlot:   slot,
+		OffsetMs: scenario.Drawable[float64]{Random: true},
+		Target:   target,
 		Action: drawChoice(random, scenario.ActionTrip, scenario.ActionStuckBreaker, scenario.ActionSilentGateway,
 			scenario.ActionSilentGateway, scenario.ActionInhibit, scenario.ActionInhibit, scenario.ActionLocalClose),
-		Point:      drawChoice(random, nil, new(random.IntN(2))),
-		DurationMs: drawChoice(random, nil, new(float64(drawBetween(random, 100, 4000))), new(float64(drawBetween(random, 4000, 40_000)))),
+		Point: drawChoice(random, nil, new(random.IntN(2))),
+		DurationMs: drawChoice(random, nil, new(float64(drawBetween(random, 100, 4000))),
+			new(float64(drawBetween(random, 4000, 40_000)))),
 	}
 	switch fault.Action {
 	case scenario.ActionSilentGateway:

@@ -31,7 +31,8 @@ func generateStormDay(random *rand.Rand, seed int64, maxControllers int) *scenar
 	size := drawBetween(random, 3, min(drawChoice(random, 5, 8, 12), maxControllers))
 	generated := scenario.New(size, drawChoice(random, 1, drawBetween(random, 1, (size-1)/2)), SlotsPerRun)
 	replacesCommittee := size >= minReplacementSize && generated.MaxFaults == 1 && random.IntN(2) == 0
-	generated.Seed, generated.Zones, generated.Simulator.RecoverySlots = seed, drawBetween(random, 1, min(size, 4)), recoverySlots
+	generated.Seed, generated.Simulator.RecoverySlots = seed, recoverySlots
+	generated.Zones = drawBetween(random, 1, min(size, 4))
 	maxKilowatts := generated.Proposals.MaxKilowatts
 	generated.Feeders = drawFeeders(random, size, maxKilowatts)
 	generated.Feeders.RotationPeriodMs = drawChoice(random, 0, 0, 0, 10_000, 60_000.0)
@@ -42,7 +43,9 @@ func generateStormDay(random *rand.Rand, seed int64, maxControllers int) *scenar
 		proposals.Pattern, proposals.PerSlot, proposals.StageCount, proposals.MeanHoldSlots = scenario.PatternStages, 1, 2, 200
 	}
 	if replacesCommittee {
-		generated.Changes = []scenario.Change{{AtSlot: drawBetween(random, 24, 100), ReplacedAcceptors: &scenario.Target{All: true}}}
+		generated.Changes = []scenario.Change{
+			{AtSlot: drawBetween(random, 24, 100), ReplacedAcceptors: &scenario.Target{All: true}},
+		}
 		generated.Slots += slotsPerChange
 	} else {
 		for range drawChoice(random, 0, 0, 0, 1, 1, 2) {
@@ -93,12 +96,16 @@ func addOperatorChange(random *rand.Rand, generated *scenario.Scenario) {
 			candidate.ReplacedAcceptors = &scenario.Target{All: true}
 		case 2:
 			candidate.Feeders = &scenario.FeederChange{
-				RotationPeriodMs: drawChoice(random, nil, new(0.0), new(10_000.0)), BreakerTimeoutMs: drawChoice(random, nil, new(4000.0)),
+				RotationPeriodMs: drawChoice(random, nil, new(0.0), new(10_000.0)),
+				BreakerTimeoutMs: drawChoice(random, nil, new(4000.0)),
 			}
 		case 3:
 			candidate.ShufflesPriorities = true
 		default:
-			candidate.Feeders = &scenario.FeederChange{AddedCount: drawCount(), RemovedCount: drawCount(), MovedCount: drawCount(), RenamedCount: drawCount()}
+			candidate.Feeders = &scenario.FeederChange{
+				AddedCount: drawCount(), RemovedCount: drawCount(), MovedCount: drawCount(),
+				RenamedCount: drawCount(),
+			}
 		}
 		generated.Changes = append(slices.Clip(earlier), candidate)
 		if areChangesFeasible(generated) {
@@ -179,5 +186,7 @@ func (d *stormDay) getVictim() *scenario.Target { return &scenario.Target{IDs: [
 func (d *stormDay) drawSites() *scenario.Target {
 	ids := d.drawSubset(d.random.Perm(d.scenario.Controllers)).IDs
 	withVictim := slices.Compact(slices.Sorted(slices.Values(append(ids[1:], d.victim))))
-	return &scenario.Target{IDs: drawChoice(d.random, []int{d.victim}, []int{d.victim}, []int{d.victim}, withVictim, ids[:(len(ids)+1)/2])}
+	return &scenario.Target{
+		IDs: drawChoice(d.random, []int{d.victim}, []int{d.victim}, []int{d.victim}, withVictim, ids[:(len(ids)+1)/2]),
+	}
 }

@@ -18,9 +18,12 @@ func (d *stormDay) addTimedFault(fault scenario.Fault, durationMs int) (endSlot 
 }
 
 func (d *stormDay) addHostFault() {
-	d.addFault(drawChoice(d.random, scenario.ActionKill, scenario.ActionKill, scenario.ActionIsolate, scenario.ActionIsolate,
-		scenario.ActionPartition, scenario.ActionPause, scenario.ActionPowerLoss, scenario.ActionDiskFull, scenario.ActionMaintenance,
-		scenario.ActionClockStep), d.drawSlot())
+	d.addFault(
+		drawChoice(d.random, scenario.ActionKill, scenario.ActionKill, scenario.ActionIsolate, scenario.ActionIsolate,
+			scenario.ActionPartition, scenario.ActionPause, scenario.ActionPowerLoss, scenario.ActionDiskFull,
+			scenario.ActionMaintenance, scenario.ActionClockStep),
+		d.drawSlot(),
+	)
 }
 
 func (d *stormDay) addEquipmentFault() {
@@ -30,7 +33,8 @@ func (d *stormDay) addEquipmentFault() {
 // addInhibit inhibits the victim early, and for long, so that the other faults hit a confirmed inhibit.
 func (d *stormDay) addInhibit() {
 	d.scenario.Faults = append(d.scenario.Faults, scenario.Fault{
-		AtSlot: d.random.IntN(16), Action: scenario.ActionInhibit, Target: d.drawSites(), Point: drawChoice(d.random, nil, new(0), new(0)),
+		AtSlot: d.random.IntN(16), Action: scenario.ActionInhibit, Target: d.drawSites(),
+		Point:      drawChoice(d.random, nil, new(0), new(0)),
 		DurationMs: drawChoice(d.random, nil, nil, new(float64(drawBetween(d.random, 2000, 40_000)))),
 	})
 }
@@ -43,16 +47,23 @@ func (d *stormDay) addRestart() {
 	case 0:
 	case 1:
 		restart.Action = scenario.ActionPowerLoss
-		d.addTimedFault(scenario.Fault{AtSlot: max(restart.AtSlot-4, 0), Action: scenario.ActionSlowDisk, Target: victim, FsyncMs: 3000}, 1500)
+		d.addTimedFault(
+			scenario.Fault{
+				AtSlot: max(restart.AtSlot-4, 0), Action: scenario.ActionSlowDisk, Target: victim, FsyncMs: 3000,
+			},
+			1500,
+		)
 	case 2:
 		restart.Disk = scenario.DiskOld
 		action := drawChoice(random, scenario.ActionBackup, scenario.ActionSnapshot)
-		d.scenario.Faults = append(d.scenario.Faults, scenario.Fault{AtSlot: random.IntN(restart.AtSlot + 1), Action: action, Target: victim})
+		d.scenario.Faults = append(d.scenario.Faults,
+			scenario.Fault{AtSlot: random.IntN(restart.AtSlot + 1), Action: action, Target: victim})
 	default:
 		restart.Disk = scenario.DiskEmpty
 	}
 	if random.IntN(3) == 0 {
-		d.scenario.Faults = append(d.scenario.Faults, drawEquipmentFault(random, victim, max(restart.AtSlot-random.IntN(4), 0)))
+		d.scenario.Faults = append(d.scenario.Faults,
+			drawEquipmentFault(random, victim, max(restart.AtSlot-random.IntN(4), 0)))
 	}
 	if random.IntN(3) == 0 {
 		// The victim keeps failing, and so meets many states of its feeders.
@@ -63,18 +74,24 @@ func (d *stormDay) addRestart() {
 	endSlot := d.addTimedFault(restart, int(d.drawMagnitude(20, drawChoice(random, 500, 30_000.0))))
 	if random.IntN(3) == 0 {
 		// The victim starts while peers that know its state are away.
-		others := d.drawSubset(slices.DeleteFunc(random.Perm(d.scenario.Controllers), func(id int) bool { return id == d.victim }))
-		outage := scenario.Fault{AtSlot: min(max(endSlot-random.IntN(8), 0), lastFaultSlot), Action: scenario.ActionIsolate, Target: others}
+		others := d.drawSubset(
+			slices.DeleteFunc(random.Perm(d.scenario.Controllers), func(id int) bool { return id == d.victim }))
+		outage := scenario.Fault{
+			AtSlot: min(max(endSlot-random.IntN(8), 0), lastFaultSlot), Action: scenario.ActionIsolate,
+			Target: others,
+		}
 		d.addTimedFault(outage, int(d.drawMagnitude(300, 15_000)))
 	}
 }
 
 // addLongAbsence lets sites miss whole events and changes.
 func (d *stormDay) addLongAbsence() {
-	action := drawChoice(d.random, scenario.ActionKill, scenario.ActionKill, scenario.ActionIsolate, scenario.ActionPause)
+	action := drawChoice(d.random, scenario.ActionKill, scenario.ActionKill, scenario.ActionIsolate,
+		scenario.ActionPause)
 	target := d.drawSites()
 	target.IDs = target.IDs[:min(len(target.IDs), max(d.scenario.MaxFaults, d.random.IntN(5)))]
-	d.addTimedFault(scenario.Fault{AtSlot: d.drawSlot(), Action: action, Target: target}, drawBetween(d.random, 5000, 50_000))
+	d.addTimedFault(scenario.Fault{AtSlot: d.drawSlot(), Action: action, Target: target},
+		drawBetween(d.random, 5000, 50_000))
 }
 
 // addGatewayOutage lets the victim's gateway miss an order. Its controller can be cut off, or restart, meanwhile.
@@ -83,7 +100,8 @@ func (d *stormDay) addGatewayOutage() {
 	outage := scenario.Fault{AtSlot: max(slot-random.IntN(8), 0), Action: scenario.ActionSilentGateway, Target: victim}
 	d.addTimedFault(outage, drawBetween(random, 2000, 30_000))
 	second := scenario.Fault{AtSlot: min(slot+drawBetween(random, 1, 6), lastFaultSlot), Target: victim}
-	second.Action = drawChoice(random, scenario.ActionIsolate, scenario.ActionKill, scenario.ActionPause, scenario.ActionTrip)
+	second.Action = drawChoice(random, scenario.ActionIsolate, scenario.ActionKill, scenario.ActionPause,
+		scenario.ActionTrip)
 	d.addTimedFault(second, drawBetween(random, 500, 40_000))
 	if random.IntN(2) == 0 {
 		d.addOrder(slot+drawBetween(random, 4, 40), 0)
@@ -100,7 +118,9 @@ func (d *stormDay) addMissedEvent() {
 		target.IDs = append(target.IDs, (d.victim+index)%d.scenario.Controllers)
 	}
 	slot := max(drawChoice(random, d.releaseSlots...)-drawBetween(random, 1, 12), 0)
-	absence := scenario.Fault{AtSlot: slot, Action: drawChoice(random, scenario.ActionKill, scenario.ActionIsolate), Target: target}
+	absence := scenario.Fault{
+		AtSlot: slot, Action: drawChoice(random, scenario.ActionKill, scenario.ActionIsolate), Target: target,
+	}
 	d.addTimedFault(absence, drawBetween(random, 5000, 25_000))
 }
 
@@ -113,18 +133,24 @@ func (d *stormDay) addMissedChange() {
 	}, drawBetween(random, 10_000, 60_000))
 }
 
-// addFullRestart stops all sites up to five times, and starts each after its own delay. The victim can be down throughout.
+// addFullRestart stops all sites up to five times, and starts each after its own delay. The victim can be down
+// throughout.
 func (d *stormDay) addFullRestart() {
 	random, slot := d.random, min(d.drawSlot()+d.random.IntN(100), lastFaultSlot)
-	action := drawChoice(random, scenario.ActionKill, scenario.ActionKill, scenario.ActionPowerLoss, scenario.ActionShutdown)
-	spreadMs, untilSlot := drawChoice(random, 100, 400, 400, 6000), min(slot+drawChoice(random, 0, 4*restartPeriodSlots), lastFaultSlot)
+	action := drawChoice(random, scenario.ActionKill, scenario.ActionKill, scenario.ActionPowerLoss,
+		scenario.ActionShutdown)
+	spreadMs := drawChoice(random, 100, 400, 400, 6000)
+	untilSlot := min(slot+drawChoice(random, 0, 4*restartPeriodSlots), lastFaultSlot)
 	for id := range d.scenario.Controllers {
 		d.addTimedFault(scenario.Fault{
-			AtSlot: slot, EverySlots: new(restartPeriodSlots), UntilSlot: &untilSlot, Action: action, Target: &scenario.Target{IDs: []int{id}},
+			AtSlot: slot, EverySlots: new(restartPeriodSlots), UntilSlot: &untilSlot, Action: action,
+			Target: &scenario.Target{IDs: []int{id}},
 		}, 1000+random.IntN(spreadMs))
 	}
 	if random.IntN(3) > 0 {
-		absence := scenario.Fault{AtSlot: max(slot-random.IntN(60), 0), Action: scenario.ActionKill, Target: d.getVictim()}
+		absence := scenario.Fault{
+			AtSlot: max(slot-random.IntN(60), 0), Action: scenario.ActionKill, Target: d.getVictim(),
+		}
 		d.addTimedFault(absence, drawBetween(random, 20_000, 60_000))
 	}
 }
@@ -139,20 +165,26 @@ func (d *stormDay) addDiskReplacement() {
 		}
 	}
 	origin := int(d.scenario.PlanChanges()[0].Origin)
-	d.victim = drawChoice(random, slices.DeleteFunc(slices.Clone(lost.IDs), func(id int) bool { return id == origin })...)
+	candidates := slices.DeleteFunc(slices.Clone(lost.IDs), func(id int) bool { return id == origin })
+	d.victim = drawChoice(random, candidates...)
 	d.addInhibit()
 	for range random.IntN(3) {
 		d.addEquipmentFault()
 	}
 	lossSlot := changeSlot + changeSpanSlots + random.IntN(16)
 	if random.IntN(3) > 0 {
-		absence := scenario.Fault{AtSlot: changeSlot - random.IntN(8), Action: scenario.ActionKill, Target: d.getVictim()}
+		absence := scenario.Fault{
+			AtSlot: changeSlot - random.IntN(8), Action: scenario.ActionKill, Target: d.getVictim(),
+		}
 		d.addTimedFault(absence, (lossSlot+8-absence.AtSlot)*slotMs)
 	}
-	d.addTimedFault(scenario.Fault{AtSlot: lossSlot, Action: scenario.ActionKill, Target: lost, Disk: scenario.DiskEmpty}, drawBetween(random, 100, 3000))
+	d.addTimedFault(
+		scenario.Fault{AtSlot: lossSlot, Action: scenario.ActionKill, Target: lost, Disk: scenario.DiskEmpty},
+		drawBetween(random, 100, 3000))
 }
 
-// addQuorumLoss empties the disks of most sites, so that the cluster usually waits for "resume". The operator uses a site that keeps its data.
+// addQuorumLoss empties the disks of most sites, so that the cluster usually waits for "resume". The operator uses a
+// site that keeps its data.
 func (d *stormDay) addQuorumLoss() {
 	random, slot := d.random, min(d.drawSlot()+d.random.IntN(100), lastFaultSlot-tableChangeSlots)
 	isKeepable := func(id int) bool {
@@ -178,8 +210,11 @@ func (d *stormDay) addQuorumLoss() {
 			d.scenario.Faults[index].Action = scenario.ActionBackup
 		}
 	}
-	endSlot := d.addTimedFault(scenario.Fault{AtSlot: slot, Action: scenario.ActionKill, Target: lost, Disk: scenario.DiskEmpty}, drawBetween(random, 100, 5000))
+	endSlot := d.addTimedFault(
+		scenario.Fault{AtSlot: slot, Action: scenario.ActionKill, Target: lost, Disk: scenario.DiskEmpty},
+		drawBetween(random, 100, 5000))
 	d.scenario.Faults = append(d.scenario.Faults, scenario.Fault{
-		AtSlot: endSlot + resumePeriodSlots, EverySlots: new(resumePeriodSlots), Action: scenario.ActionResume, Target: kept,
+		AtSlot: endSlot + resumePeriodSlots, EverySlots: new(resumePeriodSlots), Action: scenario.ActionResume,
+		Target: kept,
 	})
 }

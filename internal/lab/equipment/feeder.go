@@ -41,7 +41,8 @@ type Faults struct {
 // Feeder is the state of one breaker, its load and its instruments. Only a Substation and its Gateway change it.
 type Feeder struct {
 	model.Feeder
-	// LoadKilowatts flows while the feeder is connected. The meter then shows MeteredKilowatts, and else OffsetKilowatts.
+	// LoadKilowatts flows while the feeder is connected. The meter then shows MeteredKilowatts, and else
+	// OffsetKilowatts.
 	LoadKilowatts, MeteredKilowatts, OffsetKilowatts int32
 	// IsOpen is the position of the mechanism; see IsDisconnected.
 	IsMetered, IsOpen, HasFailed bool
@@ -103,7 +104,8 @@ func (f *Feeder) IsObservable() bool {
 		return f.Contact != ContactFalseOpen && f.Contact != ContactFalseClosed && !isContradicted
 	}
 	// The controller must have seen the load, to see its loss.
-	return f.IsMetered && f.isOffset(f.OffsetKilowatts) && !f.isOffset(f.MeteredKilowatts) && (!f.IsOpen || f.LoadReportedAt != 0)
+	return f.IsMetered && f.isOffset(f.OffsetKilowatts) && !f.isOffset(f.MeteredKilowatts) &&
+		(!f.IsOpen || f.LoadReportedAt != 0)
 }
 
 func (f *Feeder) isOffset(kilowatts int32) bool {

@@ -54,7 +54,8 @@ type Exchange struct {
 	ReadAt      time.Duration
 	// CommandedAt is the last time at which it got any command but model.FeederCommandNone.
 	CommandedAt time.Duration
-	// PositionReportedAt is when the running controller first got a report that shows the position since Feeder.MovedAt.
+	// PositionReportedAt is when the running controller first got a report that shows the position since
+	// Feeder.MovedAt.
 	PositionReportedAt time.Duration
 	// LoadReportedAt is when it last got the load since the last closing, which was ReportedKilowatts.
 	LoadReportedAt    time.Duration
@@ -107,7 +108,8 @@ func NewGateway(substation *Substation, controller Controller) *Gateway {
 // GetResponseTime bounds the time from a command until the report of the operation, or returns model.Never.
 func (g *Gateway) GetResponseTime(feeder *Feeder) time.Duration {
 	lacksLoad := feeder.Contact == ContactMissing && feeder.LoadReportedAt == 0
-	if !feeder.IsObservable() || lacksLoad || feeder.HasFailed || feeder.Faults != (Faults{}) || g.Outage != (Outage{}) {
+	if !feeder.IsObservable() || lacksLoad || feeder.HasFailed || feeder.Faults != (Faults{}) ||
+		g.Outage != (Outage{}) {
 		return model.Never
 	}
 	responseTime := g.pollPeriod + feeder.maxTravelTime + g.reportDelay
@@ -253,7 +255,8 @@ func (g *Gateway) queueReport(now time.Duration, feeder *Feeder, reading model.F
 	})
 }
 
-// deliverReports keeps the reports of a GatewayEvent during an outage. Any other that fails makes a complete report due.
+// deliverReports keeps the reports of a GatewayEvent during an outage. Any other that fails makes a complete report
+// due.
 func (g *Gateway) deliverReports(now time.Duration) {
 	if g.kind == GatewayEvent && g.LosesReports {
 		return

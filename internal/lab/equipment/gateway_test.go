@@ -91,7 +91,8 @@ func TestInstrumentsShowAnOpening(t *testing.T) {
 
 func TestEachGatewayMeetsItsResponseTime(t *testing.T) {
 	for _, kind := range ListGatewayKinds() {
-		f := newGatewayFixture(Parameters{Gateway: kind, PollMs: 900, ReportDelayMs: 400, MeterLagMs: 700, MissingPositionPercent: 100})
+		f := newGatewayFixture(
+			Parameters{Gateway: kind, PollMs: 900, ReportDelayMs: 400, MeterLagMs: 700, MissingPositionPercent: 100})
 		for step := range 40 {
 			commandAt, responseTime := f.now, f.gateway.GetResponseTime(f.feeder)
 			f.setCommand([...]model.FeederCommand{model.FeederCommandOpen, model.FeederCommandClose}[step%2])
@@ -133,6 +134,7 @@ func TestOnlyAPollRevertsALocalClosing(t *testing.T) {
 		f.runFor(2 * time.Second)
 		f.gateway.CloseLocally(f.now, f.feeder)
 		f.runFor(3 * time.Second)
-		testutil.RequireEqual(t, "open, and closed by the crew", []bool{f.feeder.IsOpen, f.feeder.IsClosedByCrew}, []bool{isOpen, !isOpen})
+		testutil.RequireEqual(t, "open, and closed by the crew", []bool{f.feeder.IsOpen, f.feeder.IsClosedByCrew},
+			[]bool{isOpen, !isOpen})
 	}
 }

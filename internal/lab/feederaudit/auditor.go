@@ -141,7 +141,8 @@ func (a *Auditor) recordAppliedSlot(applied AppliedSlot) {
 		a.windowSince = now
 	}
 	// Steady slots are applied only in strides.
-	omitsRelease := previous.OutputKilowatts > 0 && previous.Slot < a.sample.ReleaseSlot && a.sample.ReleaseSlot < applied.Slot
+	omitsRelease := previous.OutputKilowatts > 0 && previous.Slot < a.sample.ReleaseSlot &&
+		a.sample.ReleaseSlot < applied.Slot
 	if applied.Slot > previous.Slot+model.MaxStrideSlots || omitsRelease {
 		a.gapAt = now
 	}
@@ -168,7 +169,8 @@ func (a *Auditor) getCommandDelay() time.Duration {
 
 // getReactionTime is coverageTime, with the breaker timeout and the action delay in force.
 func (a *Auditor) getReactionTime() time.Duration {
-	return coverageTime + 3*max(a.getBreakerTimeout()-time.Second, 0) + 4*max(a.sample.ActionDelay-model.SlotDuration, 0)
+	extraTimeout := max(a.getBreakerTimeout()-time.Second, 0)
+	return coverageTime + 3*extraTimeout + 4*max(a.sample.ActionDelay-model.SlotDuration, 0)
 }
 
 // measureDuration returns for how long a condition has held, since the last disturbance and progressAt.

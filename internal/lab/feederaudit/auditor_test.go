@@ -32,13 +32,19 @@ type fixture struct {
 
 // newFixture returns a fleet that has shed the first two feeders for an output of 20 MW.
 func newFixture() *fixture {
-	f := &fixture{Sample: Sample{At: time.Hour, Policy: &model.Policy{}, HasOutput: true, ActionDelay: model.SlotDuration}}
+	f := &fixture{
+		Sample: Sample{At: time.Hour, Policy: &model.Policy{}, HasOutput: true, ActionDelay: model.SlotDuration},
+	}
 	for id := range model.NodeID(len(f.feeders)) {
-		f.Policy.Feeders = append(f.Policy.Feeders, model.Feeder{Site: id, Priority: 1 + uint8(id/4), NominalKilowatts: feederKilowatts})
+		f.Policy.Feeders = append(f.Policy.Feeders,
+			model.Feeder{Site: id, Priority: 1 + uint8(id/4), NominalKilowatts: feederKilowatts})
 	}
 	for row, position := range meritorder.ComputePositions(f.Policy.Feeders) {
 		feeder := Feeder{Command: commandClose, Feeder: equipment.Feeder{
-			Feeder: f.Policy.Feeders[row], IsMetered: true, LoadKilowatts: feederKilowatts, MeteredKilowatts: feederKilowatts,
+			Feeder:           f.Policy.Feeders[row],
+			IsMetered:        true,
+			LoadKilowatts:    feederKilowatts,
+			MeteredKilowatts: feederKilowatts,
 		}}
 		f.Sites = append(f.Sites, Site{SiteStatus: SiteStatus{IsPresent: true}, Feeders: []Feeder{feeder}})
 		rank := 0
@@ -79,7 +85,8 @@ func (f *fixture) commandBreaker(rank int, command model.FeederCommand) {
 	if command != model.FeederCommandNone {
 		feeder.CommandedAt, feeder.IsOpenRequested = f.At, command == commandOpen
 	}
-	if command != model.FeederCommandNone && !feeder.IsStuck && !feeder.IsTripped && feeder.IsOpen != feeder.IsOpenRequested {
+	if command != model.FeederCommandNone && !feeder.IsStuck && !feeder.IsTripped &&
+		feeder.IsOpen != feeder.IsOpenRequested {
 		f.moveBreaker(rank)
 	}
 }
@@ -132,7 +139,8 @@ func (f *fixture) closeLocally() {
 	f.feeders[0].IsClosedByCrew, f.feeders[0].IsOpenRequested, f.shedErrorKilowatts = true, false, feederKilowatts
 }
 
-// strandFeeder ends the order while the first breaker stays open, and repeats it. The totals go on counting that breaker.
+// strandFeeder ends the order while the first breaker stays open, and repeats it. The totals go on counting that
+// breaker.
 func (f *fixture) strandFeeder() {
 	f.shedFeeders(0, 0, 0)
 	f.shedErrorKilowatts, f.Totals.StrandedKilowatts = -feederKilowatts, feederKilowatts
@@ -200,8 +208,11 @@ func TestLostInhibitsNeedACause(t *testing.T) {
 		f.runFor(time.Second)
 	}
 	runCases(t, map[string]auditCase{
-		"lost disk":              {func(f *fixture) { f.getSite(2).DiskLossAt = f.At; reportLoss(f) }, problem},
-		"no read":                {func(f *fixture) { f.getSite(2).AwaitsInhibits = true }, "has not read its inhibits"},
+		"lost disk": {func(f *fixture) { f.getSite(2).DiskLossAt = f.At; reportLoss(f) }, problem},
+		"no read": {
+			func(f *fixture) { f.getSite(2).AwaitsInhibits = true },
+			"has not read its inhibits",
+		},
 		"no cause":               {reportLoss, problem},
 		"resume":                 {func(f *fixture) { f.ResetAt = f.At; reportLoss(f) }, ""},
 		"after the confirmation": {func(f *fixture) { f.ResetAt = f.At; reportLoss(f); reportLoss(f) }, problem},
@@ -228,10 +239,19 @@ func TestOnlySelectedFeedersOpen(t *testing.T) {
 func TestCountedLoadIsOff(t *testing.T) {
 	const problem = "kW as shed, but at most"
 	runCases(t, map[string]auditCase{
-		"overstated total":                  {func(f *fixture) { f.shedErrorKilowatts = 1 }, "20001 kW as shed, but at most 20000"},
-		"local closing":                     {(*fixture).closeLocally, problem},
-		"local closing at a silent gateway": {func(f *fixture) { f.getSite(0).HasGatewayOutage = true; f.closeLocally() }, ""},
-		"local closing at an absent site":   {func(f *fixture) { f.getSite(0).IsPresent = false; f.closeLocally() }, ""},
+		"overstated total": {
+			func(f *fixture) { f.shedErrorKilowatts = 1 },
+			"20001 kW as shed, but at most 20000",
+		},
+		"local closing": {(*fixture).closeLocally, problem},
+		"local closing at a silent gateway": {
+			func(f *fixture) { f.getSite(0).HasGatewayOutage = true; f.closeLocally() },
+			"",
+		},
+		"local closing at an absent site": {
+			func(f *fixture) { f.getSite(0).IsPresent = false; f.closeLocally() },
+			"",
+		},
 		"commanded closing at an absent site": {func(f *fixture) {
 			f.getSite(0).IsPresent, f.shedErrorKilowatts = false, feederKilowatts
 			f.commandBreaker(0, commandClose)
@@ -248,8 +268,14 @@ func TestCountedLoadIsOff(t *testing.T) {
 			f.feeders[2].Contact, f.feeders[2].IsMetered = equipment.ContactFalseOpen, false
 			f.shedFeeders(3*feederKilowatts, 0, 3)
 		}, ""},
-		"stuck breaker of an earlier order": {func(f *fixture) { f.feeders[0].IsStuck = true; f.strandFeeder() }, problem},
-		"absent site of an earlier order":   {func(f *fixture) { f.getSite(0).IsPresent = false; f.runFor(3 * time.Second); f.strandFeeder() }, problem},
+		"stuck breaker of an earlier order": {
+			func(f *fixture) { f.feeders[0].IsStuck = true; f.strandFeeder() },
+			problem,
+		},
+		"absent site of an earlier order": {
+			func(f *fixture) { f.getSite(0).IsPresent = false; f.runFor(3 * time.Second); f.strandFeeder() },
+			problem,
+		},
 	})
 }
 
@@ -287,7 +313,10 @@ func TestOrderIsCovered(t *testing.T) {
 			f.runFor(5 * time.Second)
 			f.shedFeeders(2*feederKilowatts, 1, 2)
 		}, "a closing leaves at most 10000 kW off"},
-		"excessive closing": {func(f *fixture) { f.shedFeeders(feederKilowatts+1, 1, 1) }, "a closing leaves at most 10000 kW off"},
+		"excessive closing": {
+			func(f *fixture) { f.shedFeeders(feederKilowatts+1, 1, 1) },
+			"a closing leaves at most 10000 kW off",
+		},
 	})
 }
 
@@ -309,9 +338,15 @@ func TestBreakersCloseAfterAllOrders(t *testing.T) {
 
 func TestFeedersTakeTurns(t *testing.T) {
 	runCases(t, map[string]auditCase{
-		"rotation":         {func(f *fixture) { f.rotateFeeders(func(step int) int { return step }) }, ""},
-		"omitted feeder":   {func(f *fixture) { f.rotateFeeders(func(step int) int { return step % 2 }) }, "2 turns, and another of its priority only 0"},
-		"stalled rotation": {func(f *fixture) { f.rotateFeeders(func(int) int { return 0 }) }, "the rotation has moved no breaker"},
+		"rotation": {func(f *fixture) { f.rotateFeeders(func(step int) int { return step }) }, ""},
+		"omitted feeder": {
+			func(f *fixture) { f.rotateFeeders(func(step int) int { return step % 2 }) },
+			"2 turns, and another of its priority only 0",
+		},
+		"stalled rotation": {
+			func(f *fixture) { f.rotateFeeders(func(int) int { return 0 }) },
+			"the rotation has moved no breaker",
+		},
 	})
 }
 
@@ -323,15 +358,21 @@ func TestOffLoadIsNotReplaced(t *testing.T) {
 		f.strandLoad()
 	}
 	runCases(t, map[string]auditCase{
-		"present site": {(*fixture).strandLoad, "10000 kW as shed or pending, but working breakers open at least 20000"},
-		"absent site":  {func(f *fixture) { f.getSite(0).IsPresent = false; f.strandLoad() }, absentProblem},
+		"present site": {
+			(*fixture).strandLoad,
+			"10000 kW as shed or pending, but working breakers open at least 20000",
+		},
+		"absent site": {func(f *fixture) { f.getSite(0).IsPresent = false; f.strandLoad() }, absentProblem},
 		"lost disk": {func(f *fixture) {
 			f.getSite(0).DiskLossAt = f.At
 			f.commandBreaker(0, model.FeederCommandNone)
 			f.strandLoad()
 		}, ""},
-		"known issue":        {failWithoutWitness, ""},
-		"known issue, fixed": {func(f *fixture) { f.auditor.CountsAbsentSites = true; failWithoutWitness(f) }, absentProblem},
+		"known issue": {failWithoutWitness, ""},
+		"known issue, fixed": {
+			func(f *fixture) { f.auditor.CountsAbsentSites = true; failWithoutWitness(f) },
+			absentProblem,
+		},
 	})
 }
 
@@ -347,7 +388,10 @@ func TestOffLoadIsInTheTotals(t *testing.T) {
 
 func TestSelectionIsEconomical(t *testing.T) {
 	runCases(t, map[string]auditCase{
-		"surplus":               {func(f *fixture) { f.shedFeeders(2*feederKilowatts, 0, 4) }, "held off for an output of 20000 kW"},
+		"surplus": {
+			func(f *fixture) { f.shedFeeders(2*feederKilowatts, 0, 4) },
+			"held off for an output of 20000 kW",
+		},
 		"surplus of one feeder": {func(f *fixture) { f.shedFeeders(2*feederKilowatts, 0, 3) }, ""},
 		"surplus under a restoration policy": {func(f *fixture) {
 			f.setPolicy(func(policy *model.Policy) { policy.RestoresOnlyOnRelease = true })
@@ -358,7 +402,10 @@ func TestSelectionIsEconomical(t *testing.T) {
 			f.commandBreaker(2, commandOpen)
 			f.commandBreaker(4, commandOpen)
 		}, "priority 2 has been open"},
-		"priority beside an inhibit": {func(f *fixture) { f.inhibitFeeder(3); f.shedFeeders(4*feederKilowatts, 0, 5) }, ""},
+		"priority beside an inhibit": {
+			func(f *fixture) { f.inhibitFeeder(3); f.shedFeeders(4*feederKilowatts, 0, 5) },
+			"",
+		},
 		"hunting": {func(f *fixture) {
 			f.feeders[3].HasFailed = true
 			for range 3 {

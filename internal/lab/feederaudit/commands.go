@@ -16,7 +16,8 @@ func (a *Auditor) checkInhibits() string {
 	return ""
 }
 
-// checkLockouts requires that a site reads its inhibits in time, and loses them only by a reset. It commands no breaker meanwhile.
+// checkLockouts requires that a site reads its inhibits in time, and loses them only by a reset. It commands no breaker
+// meanwhile.
 func (a *Auditor) checkLockouts() string {
 	for id := range a.sites {
 		site := &a.sites[id]
@@ -27,7 +28,8 @@ func (a *Auditor) checkLockouts() string {
 		}
 		duration := a.sample.At - max(a.disturbedAt, site.absentAt)
 		if site.AwaitsInhibits && duration > a.getReactionTime() {
-			return fmt.Sprintf("a site has not read its inhibits; it is site %d, which has been undisturbed for %v", id, duration)
+			return fmt.Sprintf("a site has not read its inhibits; it is site %d, which has been undisturbed for %v", id,
+				duration)
 		}
 	}
 	return ""
@@ -44,7 +46,8 @@ func (a *Auditor) checkOpenings() string {
 	return ""
 }
 
-// checkRestoration requires the command to close for each operable breaker that shedding has opened, once the output is 0.
+// checkRestoration requires the command to close for each operable breaker that shedding has opened, once the output is
+// 0.
 func (a *Auditor) checkRestoration() string {
 	if a.applied.OutputKilowatts > 0 {
 		return ""
@@ -54,7 +57,8 @@ func (a *Auditor) checkRestoration() string {
 		// Without its record, a site cannot tell a feeder that became exempt from one that is normally open.
 		isUnknownExempt := f.Priority == model.PriorityExempt && f.site.DiskLossAt > f.openCommandAt
 		if f.IsOpenRequested && duration > a.getReactionTime() && !isUnknownExempt {
-			return fmt.Sprintf("a breaker is held open at an output of 0 kW; it is %v, which has been operable for %v", f, duration)
+			return fmt.Sprintf("a breaker is held open at an output of 0 kW; it is %v, which has been operable for %v",
+				f, duration)
 		}
 	}
 	return ""

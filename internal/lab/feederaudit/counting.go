@@ -17,7 +17,8 @@ type counting struct {
 	knownSince      time.Duration
 	// isTripKnown is set while the controller knows that no command has opened the breaker.
 	isTripKnown bool
-	// isLeftOpen is set from the end of an order that has not closed the breaker, until the breaker next opens or is passed on.
+	// isLeftOpen is set from the end of an order that has not closed the breaker, until the breaker next opens or is
+	// passed on.
 	isLeftOpen bool
 	// isOpeningLate is set if the breaker has opened after its timeout and its command. That looks like a trip.
 	isOpeningLate bool
@@ -63,7 +64,8 @@ func (a *Auditor) recordCounting(f *feederState) {
 	if f.IsOpen || f.hasMoved() && !f.previous.IsOpen {
 		f.wasCountableOpen = !f.isLeftOpen && !f.isTripKnown && !a.isFalsePositionKnown(f)
 	}
-	isRecordUnchecked := mayHaveOldRecord && (reportedAt == 0 || now <= max(reportedAt, f.site.absentAt)+a.getReportingDelay())
+	isRecordUnchecked := mayHaveOldRecord &&
+		(reportedAt == 0 || now <= max(reportedAt, f.site.absentAt)+a.getReportingDelay())
 	if isRecordUnchecked && !f.IsOpen || f.wasCountableOpen && (f.IsOpen || f.hasMoved() || a.isClosingUnreported(f)) {
 		f.countableAt = now
 	}
@@ -92,7 +94,8 @@ func (a *Auditor) isFalsePositionKnown(f *feederState) bool {
 		f.LoadReportedAt > since+falsePositionTime+equipment.ReadingInterval
 }
 
-// isClosingUnreported takes a closed feeder. The cluster must foresee a closing that it has commanded, unless that is late.
+// isClosingUnreported takes a closed feeder. The cluster must foresee a closing that it has commanded, unless that is
+// late.
 func (a *Auditor) isClosingUnreported(f *feederState) bool {
 	isLate := f.slowAt >= f.closeCommandSince && f.Command != model.FeederCommandClose && f.IsObservable()
 	isHidden := !f.IsObservable() && f.Contact != equipment.ContactFalseClosed && f.Command != model.FeederCommandClose
@@ -105,7 +108,8 @@ func (a *Auditor) recordObligations(f *feederState) {
 	isInTime := max(f.slowAt, f.inoperableAt, f.overruledAt)+a.getCommandDelay() < f.CommandAt
 	isReportedOff := f.IsOpen && f.PositionReportedAt != 0 && f.MovedAt > f.CommandAt && !f.IsOpenedByTrip &&
 		f.overruledAt < f.CommandAt-a.getCommandDelay() && f.site.outageAt < f.PositionReportedAt
-	isWorking := f.isSelected && f.isCommandedOpen() && f.site.IsPresent && !f.isLeftOpenNow() && (isInTime || isReportedOff)
+	isWorking := f.isSelected && f.isCommandedOpen() && f.site.IsPresent && (!f.isLeftOpen || !f.IsOpen) &&
+		(isInTime || isReportedOff)
 	if !isWorking {
 		f.workingSince = 0
 	} else if f.workingSince == 0 {
@@ -122,10 +126,9 @@ func (a *Auditor) recordObligations(f *feederState) {
 	}
 }
 
-func (f *feederState) isLeftOpenNow() bool { return f.isLeftOpen && f.IsOpen }
-
 // mayLoseAbsentLoad reports whether a known issue lets the totals strand the off load of an absent site now. One of its
-// feeders has left the window around its failure or return, or its witnesses can have missed a change or lost their disks.
+// feeders has left the window around its failure or return, or its witnesses can have missed a change or lost their
+// disks.
 func (a *Auditor) mayLoseAbsentLoad(site *siteState) bool {
 	since := a.sample.At - a.getCommandDelay()
 	isLeavingOrReturning := site.IsPresent || site.leftAt >= since

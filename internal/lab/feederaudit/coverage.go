@@ -39,10 +39,12 @@ func (a *Auditor) checkCoverage() string {
 	if duration <= timeout {
 		return ""
 	}
-	return fmt.Sprintf("at most %d kW are off for an output of %d kW; that has lasted %v, and %v is spare", offKilowatts, output, duration, spare)
+	return fmt.Sprintf("at most %d kW are off for an output of %d kW; that has lasted %v, and %v is spare",
+		offKilowatts, output, duration, spare)
 }
 
-// checkClosings requires that the load that stays off covers the output, when a breaker that counted for it is told to close.
+// checkClosings requires that the load that stays off covers the output, when a breaker that counted for it is told to
+// close.
 func (a *Auditor) checkClosings() string {
 	for _, f := range a.feeders {
 		isNew := f.Command == model.FeederCommandClose && f.previous.isCommandedOpen()
@@ -61,13 +63,15 @@ func (a *Auditor) checkClosings() string {
 		// A returning site waits for the replacements of its feeders only while the window can grow.
 		isExcused := !a.isSettled(f.site, f.selectedAt) && a.mayBeAtLimit(f.minOutputKilowatts)
 		if offKilowatts < f.minOutputKilowatts && !isExcused {
-			return fmt.Sprintf("a closing leaves at most %d kW off for an output of %d kW; it is that of %v", offKilowatts, f.minOutputKilowatts, f)
+			return fmt.Sprintf("a closing leaves at most %d kW off for an output of %d kW; it is that of %v",
+				offKilowatts, f.minOutputKilowatts, f)
 		}
 	}
 	return ""
 }
 
-// mayBeAtLimit reports whether the cluster may refuse to open further breakers, because too few have confirmed their opening.
+// mayBeAtLimit reports whether the cluster may refuse to open further breakers, because too few have confirmed their
+// opening.
 // baseKilowatts is the load that the limit refers to.
 func (a *Auditor) mayBeAtLimit(baseKilowatts int64) bool {
 	var selectedKilowatts int64
@@ -110,6 +114,7 @@ func (a *Auditor) checkSurplus() string {
 	if duration <= a.getReactionTime()+surplusTime {
 		return ""
 	}
-	return fmt.Sprintf("at least %d kW are held off for an output of %d kW, expected at most %d kW; no breaker has closed for %v",
+	return fmt.Sprintf(
+		"at least %d kW are held off for an output of %d kW, expected at most %d kW; no breaker has closed for %v",
 		heldKilowatts, output, bound, duration)
 }

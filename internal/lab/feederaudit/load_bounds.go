@@ -35,12 +35,14 @@ func (f *feederState) scaleNominal(percent int64) int64 {
 
 func (f *feederState) hasLoad() bool { return int64(f.LoadKilowatts) > f.scaleNominal(offsetPercent) }
 
-// recordLoad widens the bounds while the controller can use an earlier load, and narrows them once it must have the reading.
+// recordLoad widens the bounds while the controller can use an earlier load, and narrows them once it must have the
+// reading.
 func (a *Auditor) recordLoad(f *feederState) {
 	now, metered := a.sample.At, int64(f.MeteredKilowatts)
 	isLow := !f.hasLoad() || 100*metered < maxLaggingPercent*f.maxMetered
 	mayPassForLag := isLow && now < f.MovedAt+meterLagTime+equipment.ReadingInterval
-	hasReading := f.LoadReportedAt > f.MovedAt && now < f.LoadReportedAt+readingTimeout-a.getReportingDelay() && !mayPassForLag
+	hasReading := f.LoadReportedAt > f.MovedAt && now < f.LoadReportedAt+readingTimeout-a.getReportingDelay() &&
+		!mayPassForLag
 	hasChanged := f.ReportedKilowatts != f.MeteredKilowatts || f.MeteredKilowatts != f.previous.MeteredKilowatts
 	if !hasReading || hasChanged || f.IsOpen || f.isSelected || f.isCommandedOpen() ||
 		f.countableAt == now || now < f.MovedAt+meterLagTime {

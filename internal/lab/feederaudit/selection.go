@@ -36,8 +36,10 @@ func (a *Auditor) findWaiting() (first *feederState) {
 func (a *Auditor) checkPriorities() string {
 	opened, waiting := a.findLastOpened(), a.findWaiting()
 	isInverted := opened != nil && waiting != nil && waiting.Priority < opened.Priority
-	if duration := a.measureDuration(isInverted, &a.noInversionAt, 0); duration > a.getReactionTime() {
-		return fmt.Sprintf("a feeder of priority %d has been open for %v while one of priority %d is spare; they are %v and %v",
+	duration := a.measureDuration(isInverted, &a.noInversionAt, 0)
+	if duration > a.getReactionTime() {
+		return fmt.Sprintf(
+			"a feeder of priority %d has been open for %v while one of priority %d is spare; they are %v and %v",
 			opened.Priority, duration, waiting.Priority, opened, waiting)
 	}
 	return ""
@@ -46,14 +48,18 @@ func (a *Auditor) checkPriorities() string {
 // checkRotation requires operations while a feeder of the priority that is partly shed waits for its turn.
 func (a *Auditor) checkRotation() string {
 	period, opened, waiting := a.sample.Policy.RotationPeriod, a.findLastOpened(), a.findWaiting()
-	isDue := period > 0 && opened != nil && waiting != nil && waiting.Priority == opened.Priority && !a.mayBeAtLimit(max(a.applied.OutputKilowatts, a.sample.Totals.ShedKilowatts))
-	if duration := a.measureDuration(isDue, &a.noWaitingAt, max(a.openingAt, a.closingAt)); duration > rotationTimeoutPeriods*period+a.getReactionTime() {
-		return fmt.Sprintf("the rotation has moved no breaker for %v, with a period of %v; %v waits", duration, period, waiting)
+	isDue := period > 0 && opened != nil && waiting != nil && waiting.Priority == opened.Priority &&
+		!a.mayBeAtLimit(max(a.applied.OutputKilowatts, a.sample.Totals.ShedKilowatts))
+	duration := a.measureDuration(isDue, &a.noWaitingAt, max(a.openingAt, a.closingAt))
+	if duration > rotationTimeoutPeriods*period+a.getReactionTime() {
+		return fmt.Sprintf("the rotation has moved no breaker for %v, with a period of %v; %v waits", duration, period,
+			waiting)
 	}
 	return ""
 }
 
-// checkHunting allows each breaker one command to open after a disturbance, one for its correction, and one for each rotation step.
+// checkHunting allows each breaker one command to open after a disturbance, one for its correction, and one for each
+// rotation step.
 func (a *Auditor) checkHunting() string {
 	duration, maxCount := a.sample.At-a.disturbedAt, 2
 	if a.sample.Policy.RotationPeriod > 0 {
@@ -61,7 +67,8 @@ func (a *Auditor) checkHunting() string {
 	}
 	for _, f := range a.feeders {
 		if f.openingCount > maxCount && f.countedSince == a.disturbedAt {
-			return fmt.Sprintf("a breaker has been told to open %d times in %v without a disturbance, expected at most %d; it is %v",
+			return fmt.Sprintf(
+				"a breaker has been told to open %d times in %v without a disturbance, expected at most %d; it is %v",
 				f.openingCount, duration, maxCount, f)
 		}
 	}

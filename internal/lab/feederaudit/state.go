@@ -202,7 +202,8 @@ func (a *Auditor) isOperable(f *feederState) bool {
 	return f.inoperableAt != a.sample.At && f.Priority != model.PriorityExempt
 }
 
-// isSpare reports whether a command to open f would shed more load. A breaker that a crew has closed stays so for the event.
+// isSpare reports whether a command to open f would shed more load. A breaker that a crew has closed stays so for the
+// event.
 func (a *Auditor) isSpare(f *feederState) bool {
 	return f.unusableAt != a.sample.At && !f.IsOpen && !f.isCommandedOpen() && f.overruledAt <= a.idleAt
 }

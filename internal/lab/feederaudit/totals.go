@@ -58,7 +58,8 @@ func (a *Auditor) knowsWindow(totals *model.FeederTotals) bool {
 			count++
 		}
 	}
-	return count == totals.WindowCount && totals.WindowOffset == a.applied.Window.Offset && a.gapAt < totals.Slot.GetStart()
+	return count == totals.WindowCount && totals.WindowOffset == a.applied.Window.Offset &&
+		a.gapAt < totals.Slot.GetStart()
 }
 
 // checkCountedLoad requires that the shed load is at most the load that is truly off for the present order.
@@ -74,11 +75,13 @@ func (a *Auditor) checkCountedLoad() string {
 		if totals.ShedKilowatts <= offKilowatts {
 			return ""
 		}
-		return fmt.Sprintf("the totals have %d kW as shed, but at most %d kW are off for this order", totals.ShedKilowatts, offKilowatts)
+		return fmt.Sprintf("the totals have %d kW as shed, but at most %d kW are off for this order",
+			totals.ShedKilowatts, offKilowatts)
 	})
 }
 
-// checkPendingLoad requires that a feeder that is not off counts as pending only until its breaker timeout. That delays its replacement.
+// checkPendingLoad requires that a feeder that is not off counts as pending only until its breaker timeout. That delays
+// its replacement.
 func (a *Auditor) checkPendingLoad() string {
 	return a.checkTotals(func(totals *model.FeederTotals) string {
 		var kilowatts int64
@@ -92,11 +95,14 @@ func (a *Auditor) checkPendingLoad() string {
 		if sum <= kilowatts || !a.knowsWindow(totals) {
 			return ""
 		}
-		return fmt.Sprintf("the totals have %d kW as shed or pending, but at most %d kW are off or within their timeout", sum, kilowatts)
+		return fmt.Sprintf(
+			"the totals have %d kW as shed or pending, but at most %d kW are off or within their timeout", sum,
+			kilowatts)
 	})
 }
 
-// checkReplacedLoad requires that selected feeders with working equipment count as shed or pending. Others would replace them.
+// checkReplacedLoad requires that selected feeders with working equipment count as shed or pending. Others would
+// replace them.
 func (a *Auditor) checkReplacedLoad() string {
 	return a.checkTotals(func(totals *model.FeederTotals) string {
 		if !a.knowsWindow(totals) {
@@ -116,9 +122,11 @@ func (a *Auditor) checkReplacedLoad() string {
 		}
 		switch sum := totals.ShedKilowatts + totals.PendingKilowatts; {
 		case sum < presentKilowatts:
-			return fmt.Sprintf("the totals have %d kW as shed or pending, but working breakers open at least %d kW", sum, presentKilowatts)
+			return fmt.Sprintf("the totals have %d kW as shed or pending, but working breakers open at least %d kW",
+				sum, presentKilowatts)
 		case sum < presentKilowatts+absentKilowatts:
-			return fmt.Sprintf("the totals omit load that an absent site has shed; they have %d kW as shed or pending, expected at least %d kW",
+			return fmt.Sprintf(
+				"the totals omit load that an absent site has shed; they have %d kW as shed or pending, expected at least %d kW",
 				sum, presentKilowatts+absentKilowatts)
 		}
 		return ""
@@ -126,11 +134,13 @@ func (a *Auditor) checkReplacedLoad() string {
 }
 
 // isRecordLost reports whether the loss of a disk leaves no evidence that shedding has opened f. A breaker
-// that does not follow a command to close then looks like a trip, and one without a report before since like a closed one.
+// that does not follow a command to close then looks like a trip, and one without a report before since like a closed
+// one.
 func (a *Auditor) isRecordLost(f *feederState, since time.Duration) bool {
 	lossAt := f.site.DiskLossAt
 	// After a single loss, the site's witnesses still have the record.
-	isUnreported := f.site.outageAt >= lossAt || a.diskLossCount > 1 && (f.PositionReportedAt == 0 || f.PositionReportedAt >= since)
+	isUnreported := f.site.outageAt >= lossAt ||
+		a.diskLossCount > 1 && (f.PositionReportedAt == 0 || f.PositionReportedAt >= since)
 	return f.MovedAt < lossAt && (f.closeCommandSince > lossAt || isUnreported)
 }
 
@@ -161,6 +171,7 @@ func (a *Auditor) checkHiddenLoad() string {
 		if sum >= offKilowatts {
 			return ""
 		}
-		return fmt.Sprintf("the totals have %d kW as shed, pending or stranded, but at least %d kW are off", sum, offKilowatts)
+		return fmt.Sprintf("the totals have %d kW as shed, pending or stranded, but at least %d kW are off", sum,
+			offKilowatts)
 	})
 }

@@ -40,13 +40,15 @@ func (s *Scenario) HasExactEquipment() bool {
 	editsRows := func(change Change) bool { return change.Feeders.EditsRows() }
 	closesLocally := func(fault Fault) bool { return fault.Action == ActionLocalClose }
 	return s.Feeders == nil ||
-		s.Feeders.IsExact() && !slices.ContainsFunc(s.Changes, editsRows) && !slices.ContainsFunc(s.Faults, closesLocally)
+		s.Feeders.IsExact() && !slices.ContainsFunc(s.Changes, editsRows) &&
+			!slices.ContainsFunc(s.Faults, closesLocally)
 }
 
 // editFeeders keeps the rows of removed sites until the next edit of the table, as "config apply" does.
 func (e *fileEditor) editFeeders(base *model.Cluster, change *Change) {
 	policy, edit := &e.cluster.Policy, cmp.Or(change.Feeders, &FeederChange{})
-	policy.Feeders, policy.RotationPeriod, policy.BreakerTimeout = base.Policy.Feeders, base.Policy.RotationPeriod, base.Policy.BreakerTimeout
+	policy.Feeders = base.Policy.Feeders
+	policy.RotationPeriod, policy.BreakerTimeout = base.Policy.RotationPeriod, base.Policy.BreakerTimeout
 	if edit.RotationPeriodMs != nil {
 		policy.RotationPeriod = ConvertMilliseconds(*edit.RotationPeriodMs)
 	}
@@ -74,7 +76,8 @@ func (e *fileEditor) isAtRemovedSite(feeder model.Feeder) bool {
 	return !e.cluster.IsMember(feeder.Site)
 }
 
-// editRows edits each row at most once, so it makes fewer edits if too few remain. A new feeder resembles an existing one.
+// editRows edits each row at most once, so it makes fewer edits if too few remain. A new feeder resembles an existing
+// one.
 func (e *fileEditor) editRows(table model.FeederTable, edit *FeederChange) model.FeederTable {
 	e.random.Shuffle(len(table), func(a, b int) { table[a], table[b] = table[b], table[a] })
 	table = slices.Concat(

@@ -39,5 +39,6 @@ func TestFeederChangesKeepIDs(t *testing.T) {
 	testutil.RequireEqual(t, "table after the removal of a site", files[2].Policy.Feeders, files[1].Policy.Feeders)
 	start, end := files[2].Policy.Feeders.FindSite(6)
 	edits = countEdits(3)
-	testutil.RequireEqual(t, "moved and removed rows of that site", []int{edits.moved, edits.removed}, []int{1, end - start - 1})
+	testutil.RequireEqual(t, "moved and removed rows of that site", []int{edits.moved, edits.removed},
+		[]int{1, end - start - 1})
 }

@@ -99,8 +99,10 @@ func (c *controller) sampleFeeders(sampled *feederaudit.Site) {
 	for index := range site.Feeders {
 		state := &site.Feeders[index]
 		feeder := feederaudit.Feeder{
-			Feeder: *state, ResponseTime: site.GetResponseTime(state),
-			MayBeInhibited:     operator.mayBeInhibited(state.Feeder) || site.inhibits.reported.Knowledge != model.InhibitsKnown,
+			Feeder:       *state,
+			ResponseTime: site.GetResponseTime(state),
+			MayBeInhibited: operator.mayBeInhibited(state.Feeder) ||
+				site.inhibits.reported.Knowledge != model.InhibitsKnown,
 			InhibitConfirmedAt: operator.getConfirmationTime(state.Feeder),
 		}
 		if c.process != nil {

@@ -27,7 +27,8 @@ type substation struct {
 	startedAt, diskLossAt time.Duration
 	// releaseSlot is the newest slot that the controller has decided with an output of 0.
 	releaseSlot model.Slot
-	// appliedSlots holds what the controller has applied since the last audit, and appliedCluster was in force at the last of them.
+	// appliedSlots holds what the controller has applied since the last audit, and appliedCluster was in force at the
+	// last of them.
 	appliedSlots   []feederaudit.AppliedSlot
 	appliedCluster *model.Cluster
 }
@@ -152,8 +153,12 @@ func (s *shard) rewireSubstation(host *controller, table model.FeederTable) {
 func (s *shard) recordFeeder(host *controller, feeder *equipment.Feeder) {
 	site := &host.substation
 	record := history.Record{Kind: history.KindFeederState, Controller: host.id, Feeder: history.Feeder{
-		Point: feeder.Point, IsOpen: feeder.IsDisconnected(), IsInhibited: slices.Contains(site.inhibits.inForce, feeder.Point),
-		IsMetered: feeder.IsMetered, Kilowatts: feeder.LoadKilowatts, MeteredKilowatts: feeder.MeteredKilowatts,
+		Point:            feeder.Point,
+		IsOpen:           feeder.IsDisconnected(),
+		IsInhibited:      slices.Contains(site.inhibits.inForce, feeder.Point),
+		IsMetered:        feeder.IsMetered,
+		Kilowatts:        feeder.LoadKilowatts,
+		MeteredKilowatts: feeder.MeteredKilowatts,
 	}}
 	if !s.hasExactEquipment || site.hasOutage() || site.inhibits.isUncertain {
 		record.Until = model.Never

@@ -62,7 +62,8 @@ func (s *shard) followInhibitStatus(host *controller) {
 	}
 }
 
-// confirmLoss waits until the inhibits of the feeders are confirmed again. That command ends the site's inhibit, so it waits for that too.
+// confirmLoss waits until the inhibits of the feeders are confirmed again. That command ends the site's inhibit, so it
+// waits for that too.
 func (s *shard) confirmLoss(host *controller) {
 	operator, status := &s.inhibitOperator, &host.substation.inhibits
 	isDue := status.reported.Knowledge == model.InhibitsLost && s.now >= status.lostAt+inhibitRepairDelay
@@ -85,7 +86,8 @@ func (s *shard) publishInhibits(host *controller) {
 	var inForce []uint8
 	isUncertain := status.reported.Knowledge != model.InhibitsKnown
 	for index := 0; len(operator.inhibits) > 0 && index < len(host.substation.Feeders); index++ {
-		row, states := host.substation.Feeders[index].Feeder, operator.findInhibits(host.substation.Feeders[index].Feeder)
+		row := host.substation.Feeders[index].Feeder
+		states := operator.findInhibits(row)
 		isAccepted := slices.ContainsFunc(states[:], func(state *inhibit) bool {
 			return state != nil && state.receiver != nil && state.receiver == host.process && state.isOn
 		})
@@ -105,7 +107,8 @@ func (s *shard) publishInhibits(host *controller) {
 func (s *shard) updateCrew(host *controller) {
 	site := &host.substation
 	for _, point := range site.inhibits.inForce {
-		feeder, closesBreakers := site.FindFeeder(point), func(fault *scenario.Fault) bool { return fault.ClosesBreakers }
+		feeder := site.FindFeeder(point)
+		closesBreakers := func(fault *scenario.Fault) bool { return fault.ClosesBreakers }
 		if feeder != nil && slices.ContainsFunc(site.listFaults(scenario.ActionInhibit, point), closesBreakers) {
 			site.CloseLocally(s.now, feeder)
 			s.scheduleGatewayWake(host)

@@ -46,7 +46,8 @@ type inhibitOperator struct {
 	targets map[siteFault]inhibitTarget
 	// rows indexes the table in force.
 	rows map[model.FeederID]model.Feeder
-	// resetAt is the last "resume", or the last loss of a disk once several sites have had one, or 0. Either can reset the register.
+	// resetAt is the last "resume", or the last loss of a disk once several sites have had one, or 0. Either can reset
+	// the register.
 	resetAt time.Duration
 	// mayDropInhibits is set once a change with DropsInhibits has been submitted for the table in force.
 	mayDropInhibits bool
@@ -58,7 +59,9 @@ type siteFault struct {
 }
 
 func newInhibitOperator(table model.FeederTable) inhibitOperator {
-	return inhibitOperator{inhibits: map[inhibitTarget]*inhibit{}, targets: map[siteFault]inhibitTarget{}, rows: indexRows(table)}
+	return inhibitOperator{
+		inhibits: map[inhibitTarget]*inhibit{}, targets: map[siteFault]inhibitTarget{}, rows: indexRows(table),
+	}
 }
 
 func indexRows(table model.FeederTable) map[model.FeederID]model.Feeder {
@@ -81,7 +84,8 @@ func (s *simulation) needsDropOfInhibits(table model.FeederTable) bool {
 	operator, rows := &s.inhibitOperator, indexRows(table)
 	for id, row := range operator.rows {
 		_, isKept := rows[id]
-		hasInhibit := operator.inhibits[inhibitTarget{id: id}] != nil || operator.inhibits[inhibitTarget{site: row.Site}] != nil
+		hasInhibit := operator.inhibits[inhibitTarget{id: id}] != nil ||
+			operator.inhibits[inhibitTarget{site: row.Site}] != nil
 		if !isKept && (hasInhibit || operator.resetAt != 0) {
 			return true
 		}
@@ -100,7 +104,9 @@ func (s *simulation) moveInhibits(table model.FeederTable) {
 		confirmedAt := operator.getConfirmationTime(previous)
 		switch {
 		case !isKept && confirmedAt != 0 && !operator.mayDropInhibits:
-			s.mainShard.failRun("feeders: a table has dropped a feeder under a confirmed inhibit; it is point %d of site %d", previous.Point, previous.Site)
+			s.mainShard.failRun(
+				"feeders: a table has dropped a feeder under a confirmed inhibit; it is point %d of site %d",
+				previous.Point, previous.Site)
 		case !isKept:
 			delete(operator.inhibits, target)
 		case row.Site != previous.Site && operator.inhibits[inhibitTarget{site: previous.Site}] != nil:
@@ -190,7 +196,8 @@ func (o *inhibitOperator) resolveFault(host *controller, fault *scenario.Fault) 
 // operateInhibit takes the outcome of the last command for target, and sends the next one if that is due.
 func (s *simulation) operateInhibit(target inhibitTarget, isRequired bool) {
 	operator := &s.inhibitOperator
-	state, host, change := operator.inhibits[target], &s.controllers[target.site], model.InhibitChange{IsForSite: true, IsOn: isRequired}
+	state, host := operator.inhibits[target], &s.controllers[target.site]
+	change := model.InhibitChange{IsForSite: true, IsOn: isRequired}
 	if target.id != 0 {
 		row := operator.rows[target.id]
 		host, change.IsForSite, change.Point = &s.controllers[row.Site], false, row.Point
@@ -221,7 +228,8 @@ func (s *simulation) operateInhibit(target inhibitTarget, isRequired bool) {
 	}
 }
 
-// canOperateSite reports whether host answers, and has the rows in force. The operator's command names a feeder by its row.
+// canOperateSite reports whether host answers, and has the rows in force. The operator's command names a feeder by its
+// row.
 func (s *simulation) canOperateSite(host *controller) bool {
 	if !host.canAnswer() {
 		return false
