@@ -177,13 +177,14 @@ func (s *simulation) getResetTime() time.Duration {
 	return max(lossAt, s.resumedSlot.GetStart())
 }
 
-// resolveFault reports false unless fault is an inhibit whose feeders exist.
+// resolveFault reports false unless fault is an inhibit whose feeders exist, or have moved away under it.
 func (o *inhibitOperator) resolveFault(host *controller, fault *scenario.Fault) (target inhibitTarget, isFound bool) {
 	if fault.Action != scenario.ActionInhibit {
 		return target, false
 	}
 	if fault.Point == nil {
-		return inhibitTarget{site: host.id}, len(host.substation.Feeders) > 0
+		target = inhibitTarget{site: host.id}
+		return target, len(host.substation.Feeders) > 0 || o.inhibits[target] != nil
 	}
 	key, feeder := siteFault{host.id, fault}, host.substation.FindFeeder(uint8(*fault.Point))
 	if o.targets[key].id == 0 && feeder != nil {
