@@ -66,6 +66,28 @@ Single runs of the storm on 1,000 processes and 32 cores, unless stated. Two run
 | One thread that blocks in one system call | Not built. A raw call keeps its P, so the monitor thread polls; any other call wakes that thread. It [was measured](event-loop.md) at three times the cost |
 | `sendmmsg` | Not built. The time is in the UDP stack, and not in the call |
 
+## A third profile
+
+After [the syncs were reduced](syncs-per-change.md), the aim was to halve a leaf's 1.2 ms per changing slot. **Nothing was gained.** A storm of 250 processes on ext4, from 22 to 34 s after the start:
+
+| Part | Share |
+|---|--:|
+| The engine, with 6% for the key agreement of pairs that meet for the first time | 34% |
+| The scheduler and `epoll_pwait` | 13% |
+| The two flushes of a slot, and the monitor thread that they wake | 10% |
+| Sockets and the link model | 11% |
+| Garbage collection | 5% |
+| Syncs | 2% |
+
+No caller has over 0.4% for its allocations. Five clusters of 100 processes then ran at the same time on four busy cores, three times, for 200 slots:
+
+| Variant | ms per controller and slot |
+|---|---|
+| Unchanged, two copies | 1.10, 0.97, 1.01; 1.08, 0.91, 0.97 |
+| `GOGC=off`, the limit of any saving in collections | 1.09, 0.96, 0.97 |
+| No shrinking of stacks | 1.09, 0.89, 0.97 |
+| Profile-guided optimization, with the merged profiles of 250 processes | 1.21, 1.08, 1.08. Wrong guess: that it would help cold caches. It also adds 2 minutes of CPU time to a first build |
+
 ## What is left
 
 Fewer datagrams per site. After that: decoding an unchanged table of holds (4% in `national`), a faster X25519, and each slot's roles (1.5%).

@@ -32,6 +32,32 @@ The engine classifies each checkpoint as a command, a lasting rise or a transien
 [one table](../docs/storage.md#syncs-after-a-change) that turns this into syncs. An isolated change of any kind is stored at once, so a real event costs what it did.
 The checkpoint is synced alone. A site's ID selects the instant of each marking that is not urgent, as it does for the periodic syncs.
 
+## Results
+
+1,000 real processes on a virtual machine with 32 cores, with the data on ext4. The builds alternated, with the seeds 7311 to 7313.
+Other tenants took up to 12 cores during some runs.
+
+| The storm, 480 slots | f25f110d | 0e8e1d1a |
+|---|---|---|
+| Slots on time | 9.4%, 8.6%, 10.6% | 99.8%, **90.8%**, 99.6% |
+| Median decision, ms | 218, 231, 223 | 100, 105, 102 |
+| Cores | 15.5, 15.7, 12.6 | 5.1, 6.7, 5.6 |
+| Mean steal time, cores | 0.16, 1.47, 2.06 | 0.01, 1.29, 0.20 |
+| `gridpact up` directly afterwards: slots that miss | 84 of 131, in one run | 0 of 131, **4 of 130**, 0 of 127 |
+
+On another such machine, 160 slots took 5.82 cores at 55b1d67d, with 2 misses, and 5.56 with the first version of this change, with none.
+
+**Holds that rise in every slot still overload a shared disk.** The storm with four new holds of eight slots in each slot, for 100 to 120 slots:
+
+| Build and disk | On time | Cores | Steal time |
+|---|--:|--:|--:|
+| f25f110d, ext4 | 0% | 14.3 | 0.41 |
+| Now, ext4, two runs | 83%, 55% | 9.0, 9.6 | 0.01, 1.20 |
+| Now, tmpfs | 100% | 5.2 | 0.02 |
+
+That is 4,000 syncs per second on one device. Sites could take turns, but then the only survivor of a power cut could lack a confirmed hold.
+A real site has its own disk, so it keeps its one sync.
+
 ## Wear
 
 Per day, by the method of [the manual](../docs/storage.md#wear), with the default mount options. One run each.
