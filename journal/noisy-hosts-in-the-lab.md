@@ -74,6 +74,11 @@ A quarter of the runs each get `action_wait_ms`, random stalls of up to 2 s, and
 The checker books a stall in every slot that it overlaps. At first it excused nothing after the end. Seed 8300481 then broke the limit on cost, with 555 datagrams against 544, in the slot after a stall of 1 s:
 the process worked off its backlog. A process cannot tell such a stall from a pause, so one of 250 ms or more now gets a pause's 2 s to settle.
 
+### A false split
+
+Seed 8500445 showed two valid outputs that differed for 0.6 ms. Both controllers changed at one boundary, by clocks that were 0.6 ms apart, which promise 1 allows.
+The checker knew only a slot's due time and the next boundary. This slot was due 255 ms before the boundary of its action delay, and acted only there, because the action time had just fallen.
+
 ### Removed acceptors that announced an outage
 
 Seed 8300327 broke the limit on cost with every seed, also at f25f110d. It needed no noise: 35 removed acceptors kept running, and each sent 16 announcements in every slot, which were all answered.

@@ -80,3 +80,16 @@ func TestOutputStaysInvalidUntilALateInstant(t *testing.T) {
 		t.Errorf("violations=%v, expected two valid outputs that differ", violations)
 	}
 }
+
+// After a fall of the action time, a slot that is due 255 ms before its boundary is applied only at that boundary.
+func TestValidOutputsChangeWithinClockErrorsOfTheBoundaryOfTheActionDelay(t *testing.T) {
+	for dueOffset, expectedCount := range map[time.Duration]int64{245 * ms: 0, 244 * ms: 1} {
+		result := checkAlteredRun(func(r *run) {
+			r.Edit(matchRecords(history.KindDecided, targetIndex), func(record *record) { record.Until = getTime(targetIndex, dueOffset) })
+			for _, kind := range []history.Kind{history.KindApplied, history.KindOutputCurrent} {
+				r.SetTime(matchRecords(kind, targetIndex+1, 2), getTime(targetIndex+2, -ms))
+			}
+		})
+		testutil.RequireEqual(t, "violations if due at "+dueOffset.String(), result.ViolationCount, expectedCount)
+	}
+}

@@ -11,6 +11,9 @@ import (
 // dueTimeRetention exceeds a slot plus the largest clock error.
 const dueTimeRetention = 2 * time.Second
 
+// maxAdvance is how long before the boundary of its action delay a slot can be due.
+const maxAdvance = 255 * time.Millisecond
+
 // validSpan is a time within one slot in which each read of a controller's output returns one value, flagged valid.
 type validSpan struct {
 	start, end time.Duration
@@ -71,7 +74,8 @@ func (c *Checker) observeDueTime(state *slotState, record *history.Record) {
 	case seen.DueAt == 0:
 		seen.DueAt = record.Until
 		c.dueTimes = slices.DeleteFunc(c.dueTimes, func(dueAt time.Duration) bool { return dueAt < c.now+c.committee.step-dueTimeRetention })
-		c.dueTimes = append(c.dueTimes, seen.DueAt, model.GetSlot(seen.DueAt+model.SlotDuration-1).GetStart())
+		c.dueTimes = append(c.dueTimes, seen.DueAt, model.GetSlot(seen.DueAt+model.SlotDuration-1).GetStart(),
+			model.GetSlot(seen.DueAt+maxAdvance).GetStart())
 		slices.Sort(c.dueTimes)
 		c.dueTimes = slices.Compact(c.dueTimes)
 	default:
