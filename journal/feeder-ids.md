@@ -27,6 +27,8 @@ Two of 100,000 labels collide with a probability of 5 in 10^10 (derived), and va
 
 A row without an ID continues the feeder with its site and name, or else with its site and point. The name comes first, because swapping two points
 must not swap two inhibits. A new feeder never gets an ID of the table in force, so it gets a suffix if its point was vacated in the same change.
+A model tester moved an inhibited feeder without its ID, and gave its point to a new feeder. That read as a rename, so the inhibit stayed with the point.
+A point is therefore not matched if its feeder's name is new at another site. The ID then leaves the table, which is refused only while it is inhibited.
 
 The first plan omitted the column from cluster files while all IDs are default ones. That is wrong: `config apply` resolves the IDs and sends a rendered
 file, which the controller resolves again. A stated default ID would have read as absent, and been replaced by the ID of the row's name. The second plan stated every ID in every file. An existing test

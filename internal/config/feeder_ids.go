@@ -51,10 +51,10 @@ func (c *Config) resolveFeederIDs(current *Config) []namedFeeder {
 			addFeeder(feeder, feeder.getLabel())
 		}
 	}
-	for _, getKey := range []func(namedFeeder) feederKey{getNameKey, getPointKey} {
+	continueFeeders := func(getKey func(namedFeeder) feederKey, excludedNames map[string]bool) {
 		labelsByKey := map[feederKey]string{}
 		for _, feeder := range current.listFeeders() {
-			if !usedIDs[feeder.GetID()] {
+			if !usedIDs[feeder.GetID()] && !excludedNames[foldLabel(feeder.name)] {
 				labelsByKey[getKey(feeder)] = feeder.getLabel()
 			}
 		}
@@ -68,6 +68,14 @@ func (c *Config) resolveFeederIDs(current *Config) []namedFeeder {
 		}
 		unresolved = unmatched
 	}
+	continueFeeders(getNameKey, nil)
+	// A feeder whose name is new at another site can have moved there, so its point must not keep its inhibit.
+	// Its ID then leaves the table, and the change is refused if the feeder is inhibited.
+	newNames := map[string]bool{}
+	for _, feeder := range unresolved {
+		newNames[foldLabel(feeder.name)] = true
+	}
+	continueFeeders(getPointKey, newNames)
 	// A new feeder must not take over the ID, and with it the inhibit, of one that this change drops.
 	for _, feeder := range current.Cluster.Policy.Feeders {
 		usedIDs[feeder.GetID()] = true

@@ -51,6 +51,10 @@ func TestFeederKeepsItsID(t *testing.T) {
 			"controller-2,Mill Road,1,1,,S1P0\ncontroller-1,Airport,1,1,0\n",
 			map[string]string{"Mill Road": "s1p0", "Airport": "s1p0-2"},
 		},
+		"moved without its id, and its point reused": {
+			"controller-2,Mill Road,1,1,0\ncontroller-1,Airport,1,1,0\n",
+			map[string]string{"Mill Road": "s2p0", "Airport": "s1p0-2"},
+		},
 		"new point, and the old one reused": {
 			"controller-1,Mill Road,1,1,7\ncontroller-1,Airport,1,1,0\n",
 			map[string]string{"Mill Road": "s1p0", "Airport": "s1p0-2"},
