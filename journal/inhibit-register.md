@@ -57,6 +57,16 @@ The limit for one inhibit is the wait for the next cut-off, 0 to 250 ms, plus a 
 On 7 real processes on loopback, 20 Modbus writes took 185 ms at the median and 311 ms at most (`repro/benchmarks/modbus_inhibit_time.py`).
 Two commands in one request first took two writes, and so two slots. Collecting them for 3 ms ended that.
 Commands at different sites in the same slot still take two slots, because the keeper has one draft at a time. A Modbus master then gets exception 11, and repeats.
+With default libmodbus masters at all 7 sites, each writing about twice a second, 84 commands met 30 such exceptions, and took 351 ms at the median and 648 ms at most. No read failed.
+
+| Cost of the reference, simulated | Before | After |
+|---|---|---|
+| Bytes of a quiet cluster | | 0 to 0.7% more |
+| Median time to act on a change, 1,000 sites, one inhibit | 198 ms | 198 ms |
+| Runs with four rises, of 36, in which a change took 250 ms | 5 | 17 |
+
+The last row is the price of 11 more bytes in the state while any feeder is inhibited. The delta of a rise has 32 bytes instead of at most 26,
+because the reference lies between two changed parts. At the end of the state it would take about 2 bytes less (derived, not tried).
 
 ## The model
 
@@ -64,10 +74,18 @@ Commands at different sites in the same slot still take two slots, because the k
 Each of the 14 weakened rules fails, the rarest at seed 2,111. A fifteenth, trusting the file across skipped epochs, did not fail in 20,000 histories:
 it needs two moves, an inhibit and a reset within one absence. A scripted test covers it.
 
+CI runs 400 histories of the real rules. 100,000 pass. Longer runs than CI's found two faults of liveness, and none of safety:
+
+- Seed 9,615: a site lost all its feeders while its own inhibit was unconfirmed, and the command never got an outcome.
+- Seed 25,872: a delayed chunk made an older snapshot the base of every fetch, so an acceptor got the same update for ever.
+
 The model has no trees, timers or budgets, and takes the output chain for correct. The engine's tests and the feeder campaign cover those.
 
 Two runs show that a reset together with an unrecognized old disk can lose an inhibit. In one, a site stores "clear", and later confirms an inhibit. Its disk is set back, and
 the cluster resumes without the acceptors' disks. In the other, the inhibit was never given. All disks are then equal. Asking an operator in both would stop every site after each reset.
+
+The feeder campaign found a backup that revives an ended inhibit without a reset. An inhibit that is set before the site's read has no slot yet, so it counts as newer than any write.
+A disk that is copied in that interval keeps it so. The site's clock could date it, but a wrong clock would then end an inhibit, which is the worse error.
 
 ## What went wrong
 

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""A crew inhibits a feeder. One change removes its site, and gives the feeder, by its id, to a member that has had none so far.
-That member crashes after it has stored the new configuration, and before it has stored its inhibits. To get that
-state, it is killed before the change, and gets the new configuration file of a peer. The operator then orders 7 MW.
+"""A crew inhibits a feeder. One change removes its site, and gives the feeder, by its id, to a member that has had none
+so far. That member crashes after it has stored the new configuration, and before it has stored its inhibits. To get
+that state, it is killed before the change, and gets the new configuration file of a peer. The operator then orders 7
+MW.
 
 Expected (N845): the breaker stays closed. With --control, the member gets the configuration by catch-up.
 """

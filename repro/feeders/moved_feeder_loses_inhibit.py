@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""A crew inhibits a feeder. One change removes its site, and gives the feeder, by its id, to a member that has had none so far.
-The operator then orders 7 MW. With --down=1 these are two changes, during which that member is down.
-With --spare=1 they are two changes too, and that member is a running acceptor.
+"""A crew inhibits a feeder. One change removes its site, and gives the feeder, by its id, to a member that has had none
+so far. The operator then orders 7 MW. With --down=1 these are two changes, during which that member is down. With
+--spare=1 they are two changes too, and that member is a running acceptor.
 
 Expected: the breaker stays closed. --control makes two changes while a member that is no acceptor runs.
 """

@@ -1,8 +1,10 @@
 #!/usr/bin/python3
-"""A crew inhibits a feeder, whose site is then removed. A member's host fails, and a table gives it that feeder by its id. An order of all load follows.
-The member returns during that order, with an empty disk and the present cluster file. --table_count=N applies N unrelated tables after the move.
+"""A crew inhibits a feeder, whose site is then removed. A member's host fails, and a table gives it that feeder by its
+id. An order of all load follows. The member returns during that order, with an empty disk and the present cluster file.
+--table_count=N applies N unrelated tables after the move.
 
-Expected (docs/feeders.md): the inherited breaker stays closed. --control keeps the first cluster file. --delay_ms=N delays the member's links.
+Expected (docs/feeders.md): the inherited breaker stays closed. --control keeps the first cluster file. --delay_ms=N
+delays the member's links.
 """
 import re
 import time

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A crew inhibits a feeder. The site is removed, as after a theft of its controller, and added again with the same name,
-feeder, point and feeder id, under the next ID. The operator then orders 7 MW.
+"""A crew inhibits a feeder. The site is removed, as after a theft of its controller, and added again with the same
+name, feeder, point and feeder id, under the next ID. The operator then orders 7 MW.
 
 Expected: the inhibited breaker stays closed. --control omits the removal and the addition.
 """

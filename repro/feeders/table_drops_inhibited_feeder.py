@@ -1,9 +1,11 @@
 #!/usr/bin/python3
-"""N845, N935, N1103: crews inhibit a feeder at each of two sites, one of which is then removed. An operator applies tables that would
-lose an inhibit: one without the removed site's row, one that gives its feeder to a member without its id, one without the other
-feeder, and one that also moves that feeder's neighbor to its point. The operator then orders all load.
+"""N845, N935, N1103: crews inhibit a feeder at each of two sites, one of which is then removed. An operator applies
+tables that would lose an inhibit: one without the removed site's row, one that gives its feeder to a member without its
+id, one without the other feeder, and one that also moves that feeder's neighbor to its point. The operator then orders
+all load.
 
-Expected: each table is refused with the name of the feeder, and both breakers stay closed. --control omits the inhibits, and expects no refusal.
+Expected: each table is refused with the name of the feeder, and both breakers stay closed. --control omits the
+inhibits, and expects no refusal.
 """
 import dataclasses
 import re

@@ -1,10 +1,11 @@
 #!/usr/bin/python3
 # Upgrades from: f25f110d
-"""A cluster with a feeder table is upgraded by a full stop at 0 kW. One feeder and one site are inhibited, and one inhibit has ended.
-The breaker of the inhibited feeder is still open, and the inhibited site starts late. Afterwards, the disks of three sites are replaced in turn.
+"""A cluster with a feeder table is upgraded by a full stop at 0 kW. One feeder and one site are inhibited, and one
+inhibit has ended. The breaker of the inhibited feeder is still open, and the inhibited site starts late. Afterwards,
+the disks of three sites are replaced in turn.
 
-Expected: no breaker moves during the upgrade, and the open one stays stranded. The inhibits are the same, also with the new disks, and no
-site needs an operator. An order then opens exactly the feeders without an inhibit.
+Expected: no breaker moves during the upgrade, and the open one stays stranded. The inhibits are the same, also with the
+new disks, and no site needs an operator. An order then opens exactly the feeders without an inhibit.
 Usage: BINARY OLD_BINARY [--control]. The control runs BINARY before the full stop too.
 """
 import time
