@@ -79,11 +79,13 @@ func (c *Checker) checkValidity(record *history.Record, entry *outcomeEntry) {
 	}
 }
 
-// checkReadBack requires that each reported decision of a measured slot was read back.
+// checkReadBack requires that each reported decision of a measured slot was read back,
+// unless a later "resume" has given it up.
 func (c *Checker) checkReadBack() {
 	for _, key := range c.outcomes.chunkOrder {
 		for index, entry := range c.outcomes.chunks[key] {
-			if slot := key*chunkSlots + model.Slot(index); entry.isReported && !entry.isReadBack && c.isMeasured(slot) {
+			slot := key*chunkSlots + model.Slot(index)
+			if entry.isReported && !entry.isReadBack && c.isMeasured(slot) && slot >= c.resumedSlot {
 				c.addViolation(newViolation(PromiseValidity, slot, listIDs(entry.reporter),
 					"controller %d reported %s, but the final read-back found the slot nowhere", entry.reporter, formatProposal(entry.decision)))
 			}

@@ -43,6 +43,9 @@ func (c *Checker) observeRecord(record *history.Record) {
 		c.specified.AddReply(record)
 	case history.KindCommandRequested:
 		c.specified.AddCommand(record, c.getClockError(id, record.At)-c.committee.step)
+		if record.Command == model.CommandResume {
+			c.resumedSlot = model.GetSlot(record.At)
+		}
 	case history.KindCommandSucceeded:
 		c.specified.AddCommandSuccess(record)
 	case history.KindDecided:

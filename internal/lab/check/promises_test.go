@@ -67,6 +67,11 @@ func TestValidityAndDurability(t *testing.T) {
 			addReadBack(r)
 			r.Remove(matchRecords(history.KindReadBack, targetIndex))
 		}, "found the slot nowhere"},
+		{"read-back lacks a slot before a resume", func(r *run) {
+			addReadBack(r)
+			r.Remove(matchRecords(history.KindReadBack, targetIndex))
+			r.Add(record{Kind: history.KindCommandRequested, Command: model.CommandResume, At: getTime(targetIndex+1, 0)})
+		}, ""},
 	})
 }
 

@@ -20,7 +20,8 @@ type counting struct {
 	// isLeftOpen is set from the end of an order that has not closed the breaker, until the breaker next opens or is
 	// passed on.
 	isLeftOpen bool
-	// isOpeningLate is set if the breaker has opened after its timeout and its command. That looks like a trip.
+	// isOpeningLate is set if the breaker has opened after its command, and after its timeout
+	// or a closing that was still in progress. That looks like a trip.
 	isOpeningLate bool
 	// wasKnownOff is set if the previous sample had the feeder as countable, disconnected and reported.
 	wasKnownOff bool
@@ -44,7 +45,8 @@ func (a *Auditor) recordCounting(f *feederState) {
 	if f.hasMoved() {
 		f.isPositionKnown, f.isTripKnown = false, false
 		f.isLeftOpen = f.isLeftOpen && f.previous.IsOpen && !f.IsOpen
-		f.isOpeningLate = f.IsOpen && !f.isCommandedOpen() && f.slowAt+a.getCommandDelay() >= now
+		followsClosing := f.previous.MovedAt > f.openCommandAt
+		f.isOpeningLate = f.IsOpen && !f.isCommandedOpen() && (followsClosing || f.slowAt+a.getCommandDelay() >= now)
 	}
 	reportedAt := f.PositionReportedAt
 	if !f.isPositionKnown && reportedAt != 0 && now > max(reportedAt, f.site.absentAt)+a.getReportingDelay() {
