@@ -54,6 +54,14 @@ Simulated on the reference link, from the command to the confirmation. The comma
 No slot was late or over budget in any of them. These runs precede the 3 ms for which a site now collects commands.
 The limit for one inhibit is the wait for the next cut-off, 0 to 250 ms, plus a decision and a replication of about 130 ms together.
 
+At first an operator's write always left at once. The campaign then sent 142 requests in one slot to each of 3 acceptors, with a budget of 96.
+Sites now take turns if the committee is that small. The change is in force meanwhile, so only the confirmation waits:
+
+| 1,000 sites | One inhibit, median and slowest of 13 | 500 at once, slowest |
+|---|---|---|
+| 5 acceptors | 394 and 892 ms | 2,889 ms |
+| 3 acceptors | 893 and 1,392 ms | 1,892 ms |
+
 On 7 real processes on loopback, 20 Modbus writes took 185 ms at the median and 311 ms at most (`repro/benchmarks/modbus_inhibit_time.py`).
 Two commands in one request first took two writes, and so two slots. Collecting them for 3 ms ended that.
 Commands at different sites in the same slot still take two slots, because the keeper has one draft at a time. A Modbus master then gets exception 11, and repeats.

@@ -20,7 +20,8 @@ const (
 	// The timeout doubles after each attemptsPerDoubling attempts, up to maxTimeoutDoublings times.
 	attemptsPerDoubling, maxTimeoutDoublings = 4, 2
 	// requestBudgetDivisor limits the requests and the answers at an acceptor to that part of its budget.
-	requestBudgetDivisor = 4
+	// operatorBudgetDivisor does so for the first write after an operator's command, which is more urgent.
+	requestBudgetDivisor, operatorBudgetDivisor = 4, 2
 	// overdueReadSlots, plus the action delay and the request period, is the normal duration of a read.
 	overdueReadSlots = 8
 	// commandWindow lets the commands of one request share a write. A second write would take a further slot.
@@ -44,7 +45,7 @@ type siteClient struct {
 	// attemptCount counts the requests since the last answer. retrySlot is the first slot for the next one.
 	attemptCount int
 	retrySlot    model.Slot
-	// isOperatorWaiting lets the next write leave at once, instead of in the site's turn.
+	// isOperatorWaiting lets the next write leave in the operators' turn, which is usually every slot.
 	isOperatorWaiting bool
 }
 
@@ -61,7 +62,8 @@ func (i *Inhibits) GetInhibits() model.FeederInhibits { return i.client.publishe
 // IsReadOverdue reports whether the site gets decisions, but has given no command for longer than a read takes.
 func (i *Inhibits) IsReadOverdue() bool {
 	since := i.client.unreadSince
-	return since != 0 && i.ctx.Slot > since+overdueReadSlots+i.schedule.Decisions.GetActionDelay()+i.getRequestPeriod()
+	normalSlots := overdueReadSlots + i.schedule.Decisions.GetActionDelay() + i.getRequestPeriod(requestBudgetDivisor)
+	return since != 0 && i.ctx.Slot > since+normalSlots
 }
 
 func (c *siteClient) publishInhibits() {
@@ -146,20 +148,27 @@ func (i *Inhibits) GetOutcome(ticket model.InhibitTicket) model.InhibitOutcome {
 }
 
 func (i *Inhibits) sendOperatorWrite() {
-	if c := &i.client; c.isOperatorWaiting && c.site.HasUnsentChange() {
+	if c := &i.client; c.isOperatorWaiting && c.site.HasUnsentChange() && i.isOwnTurn(operatorBudgetDivisor) {
 		c.isOperatorWaiting = false
 		i.sendRequest()
 	}
 }
 
 // getRequestPeriod returns the number of slots over which the sites spread their requests, because all of them can need
-// an answer at once: after a restart of the cluster, or a reset.
-func (i *Inhibits) getRequestPeriod() model.Slot {
+// an answer at once: after a restart of the cluster, a reset, or a command to all sites.
+func (i *Inhibits) getRequestPeriod(budgetDivisor int) model.Slot {
 	topology, requestsPerSlot := i.schedule.Topology, 0
 	for _, id := range topology.Committee {
-		requestsPerSlot += topology.Cluster.GetLink(id).GetCapacity() / requestBudgetDivisor
+		requestsPerSlot += topology.Cluster.GetLink(id).GetCapacity() / budgetDivisor
 	}
 	return model.Slot(1 + topology.Cluster.GetSize()/max(requestsPerSlot, 1))
+}
+
+// isOwnTurn reports whether the present slot is the site's in that period.
+func (i *Inhibits) isOwnTurn(budgetDivisor int) bool {
+	// Consecutive IDs ask different acceptors, so they share a turn.
+	turn := model.Slot(int(i.ctx.ID) / len(i.schedule.Topology.Committee))
+	return (i.ctx.Slot+turn)%i.getRequestPeriod(budgetDivisor) == 0
 }
 
 func (i *Inhibits) sendDueRequest() {
@@ -167,9 +176,7 @@ func (i *Inhibits) sendDueRequest() {
 	if !c.site.NeedsAnswer() || i.schedule.IsStalled() {
 		return
 	}
-	// Consecutive IDs ask different acceptors, so they share a turn.
-	turn := model.Slot(int(i.ctx.ID) / len(i.schedule.Topology.Committee))
-	if i.ctx.Slot >= c.retrySlot && (i.ctx.Slot+turn)%i.getRequestPeriod() == 0 {
+	if i.ctx.Slot >= c.retrySlot && i.isOwnTurn(requestBudgetDivisor) {
 		i.sendRequest()
 	}
 }
