@@ -66,7 +66,7 @@ Variants of the engine, on 40 simulated sites, of which one is cut off every 7 s
 | The deadline is 40% earlier, and the leases are ignored | 30 |
 
 Ignoring the leases alone broke nothing there, which was a surprise. With a constant action time, a silent site's lease ended 84 ms into the slot, and the deadline came at about 110 ms.
-So a plain storm does not test that wait. It matters when the action time falls, which the campaign and the Spin models cover.
+So a plain storm need not test that wait. On a later build, the same variant failed 14 of 100 campaign runs, and broke promise 4 in 1,586 cases on 20 sites with an outage in every slot and a changing link delay.
 
 ## The campaign
 
