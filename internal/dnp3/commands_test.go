@@ -272,7 +272,7 @@ func FuzzRequests(f *testing.F) {
 			mayChange = mayChange || len(request) >= requestHeaderBytes && isOperateFunction(request[1])
 			arrival := inbound.Write{Connection: socket, ReceivedAt: time.Now()}
 			current.handleInput(t.Context(), linkInput{masterAddress: 1, fragment: request, arrival: arrival})
-			current.sendUnsolicited(t.Context())
+			current.sendUnsolicited()
 		}
 		if after, _ := site.ListFeeders(t.Context()); !mayChange {
 			testutil.RequireEqual(t, "feeders", after, before)

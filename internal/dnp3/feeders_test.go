@@ -1,6 +1,7 @@
 package dnp3
 
 import (
+	"io"
 	"math"
 	"slices"
 	"testing"
@@ -101,10 +102,23 @@ func TestOnlyTheInputThatIsOnDeliversACommand(t *testing.T) {
 	})
 }
 
-func TestMasterThatAwaitsUnsolicitedCommandsCountsAsPolling(t *testing.T) {
+func TestMasterThatAwaitsUnsolicitedCommandsCountsAsPollingWhileItAnswers(t *testing.T) {
 	t.Parallel()
 	f, site := startFeederFixture(t)
-	f.startUnsolicited()
-	testutil.WaitUntil(t, fieldbustest.Timeout, "a second read of each command",
-		func() bool { return len(site.ListCommandReads()) >= 6 })
+	master := f.startUnsolicited()
+	// The first three reads are those of the initial events.
+	for len(site.ListCommandReads()) < 6 {
+		received, err := readFrame(master.reader)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "control", received.control, linkIsPrimary|linkRequestStatus)
+		master.writeFrame(linkStatus, nil)
+	}
+}
+
+func TestHungMasterCountsAsNoPollAndIsDisconnected(t *testing.T) {
+	t.Parallel()
+	f, site := startFeederFixture(t)
+	_, err := io.Copy(io.Discard, f.startUnsolicited())
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "read count", len(site.ListCommandReads()), 3)
 }

@@ -12,17 +12,13 @@ import (
 	"github.com/mistral-grid/gridpact/internal/inbound"
 )
 
-const (
-	// writeTimeout ends the connection of a master that does not read.
-	writeTimeout = 15 * time.Second
-	// keepAliveInterval is the idle time before a request for the link status.
-	keepAliveInterval = 20 * time.Second
-)
+// writeTimeout ends the connection of a master that does not read.
+const writeTimeout = 15 * time.Second
 
 // linkInput is what a link passes to its session.
 type linkInput struct {
 	masterAddress int
-	// fragment is nil if the input only announces masterAddress.
+	// fragment is nil for a frame that completes none.
 	fragment []byte
 	arrival  inbound.Write
 	// isPipelined is set if further bytes arrived with the fragment, which the master sent without its response.
@@ -46,8 +42,8 @@ type link struct {
 	// masterAddress is AnyMaster until the first frame, unless the options state it.
 	masterAddress int
 	segmenter     segmenter
-	// activeAt is the time of the last received frame, or of the last probe.
-	activeAt, probedAt   time.Time
+	// receivedAt is the time of the last frame, or else of the connection's start.
+	receivedAt, probedAt time.Time
 	unansweredProbeCount int
 	// provenSendTime is when the newest probe was sent that the master has answered. Its further requests are newer.
 	provenSendTime time.Time
@@ -57,7 +53,7 @@ type link struct {
 func (l *link) readInputs(ctx context.Context, inputs chan<- linkInput) {
 	defer close(inputs)
 	reader := bufio.NewReaderSize(l.connection.Stream, 2*maxEncodedFrameBytes)
-	for isAnnounced := false; ; {
+	for {
 		received, err := readFrame(reader)
 		if err != nil && !errors.Is(err, errMalformedFrame) {
 			return
@@ -70,10 +66,7 @@ func (l *link) readInputs(ctx context.Context, inputs chan<- linkInput) {
 			l.station.LogRejection(l.connection.Conn, "error", err)
 			continue
 		}
-		if input.fragment == nil && isAnnounced {
-			continue
-		}
-		isAnnounced, input.isPipelined = true, reader.Buffered() > 0
+		input.isPipelined = reader.Buffered() > 0
 		if len(input.fragment) >= requestHeaderBytes && isOperateFunction(input.fragment[1]) {
 			l.connection.WaitForAbandonment(l.sendProbe)
 		}
@@ -98,7 +91,7 @@ func (l *link) handleFrame(received frame) (input linkInput, err error) {
 		return input, fmt.Errorf("source=%d, expected %d from --dnp3-master-address or the first frame",
 			source, l.masterAddress)
 	}
-	l.masterAddress, l.activeAt = int(received.source), time.Now()
+	l.masterAddress, l.receivedAt = int(received.source), time.Now()
 	hasNewData := false
 	if received.control&linkIsPrimary == 0 {
 		l.handleSecondary(received.control & linkFunctionMask)
@@ -160,19 +153,21 @@ func (l *link) handlePrimary(received frame) (hasNewData bool, err error) {
 func (l *link) sendProbe() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.activeAt, l.probedAt = time.Now(), time.Now()
+	l.probedAt = time.Now()
 	l.unansweredProbeCount++
 	_ = l.writeFrames(linkIsPrimary|linkRequestStatus, nil)
 }
 
-// sendKeepAlive probes an idle master. It needs no answer: a failed host shows in the missing TCP acknowledgement.
-func (l *link) sendKeepAlive() {
+// sendKeepAlive probes a master that has been idle for interval, and returns the time since its last frame.
+func (l *link) sendKeepAlive(interval time.Duration) (idleDuration time.Duration) {
 	l.mutex.Lock()
-	isDue := l.masterAddress != AnyMaster && time.Since(l.activeAt) >= keepAliveInterval
+	idleDuration = time.Since(l.receivedAt)
+	isDue := l.masterAddress != AnyMaster && min(idleDuration, time.Since(l.probedAt)) >= interval
 	l.mutex.Unlock()
 	if isDue {
 		l.sendProbe()
 	}
+	return idleDuration
 }
 
 // sendFragment needs the master's address.

@@ -101,7 +101,7 @@ func openServer(options Options, controller backend.Backend) (*server, error) {
 // does.
 func (s *server) serveConnection(ctx context.Context, connection *fieldbus.Connection) {
 	masterLink := &link{
-		station: s.station, connection: connection, activeAt: time.Now(),
+		station: s.station, connection: connection, receivedAt: time.Now(),
 		address: uint16(s.options.LinkAddress), masterAddress: s.options.MasterAddress,
 	}
 	current := s.newSession(connection.Conn, masterLink.sendFragment)
@@ -115,10 +115,10 @@ func (s *server) serveConnection(ctx context.Context, connection *fieldbus.Conne
 		if !time.Now().Before(nextReadTime) {
 			nextReadTime = time.Now().Add(model.SlotDuration)
 			current.recordFailure(s.events.RecordChanges(ctx))
-			masterLink.sendKeepAlive()
+			current.checkIdleDuration(masterLink.sendKeepAlive(current.getKeepAliveInterval()))
 		}
 		current.handleTimeouts(ctx)
-		current.sendUnsolicited(ctx)
+		current.sendUnsolicited()
 		timer.Reset(time.Until(current.getNextDeadline(nextReadTime)))
 		select {
 		case input, isOpen := <-inputs:

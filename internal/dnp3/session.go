@@ -76,6 +76,8 @@ func (s *session) recordProof(sentAt time.Time) {
 
 func (s *session) handleInput(ctx context.Context, input linkInput) {
 	s.setMasterAddress(input.masterAddress)
+	// A master that waits for unsolicited commands shows only by its frames that it still runs.
+	s.recordIdleReads(ctx, s.association.unsolicitedBlocks)
 	switch request := input.fragment; {
 	case request == nil:
 	case len(request) < requestHeaderBytes || request[0]&fragmentIsComplete != fragmentIsComplete,

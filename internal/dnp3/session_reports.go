@@ -66,7 +66,8 @@ func (s *session) continueRead(ctx context.Context, control byte, errors indicat
 	if s.err != nil {
 		return
 	}
-	reply := s.buildResponse(ctx, &s.remainingRead)
+	s.recordIdleReads(ctx, s.remainingRead.getEventBlocks())
+	reply := s.buildResponse(&s.remainingRead)
 	reply.errors |= errors
 	if s.remainingRead.isComplete() {
 		control |= fragmentIsFinal
@@ -78,12 +79,7 @@ func (s *session) continueRead(ctx context.Context, control byte, errors indicat
 	}
 }
 
-// buildResponse counts a query that finds no change of a feeder's command as a read of the commands.
-func (s *session) buildResponse(ctx context.Context, plan *readPlan) response {
-	const commandBlocks = 1 << fieldbus.BlockFeederCommands
-	if plan.getEventBlocks()&commandBlocks != 0 && len(s.cursor.ReadEvents(commandBlocks, 1).Events) == 0 {
-		s.commands.RecordIdleReads(ctx)
-	}
+func (s *session) buildResponse(plan *readPlan) response {
 	built, err := plan.buildResponse(s.cursor, s.options.AnalogEventVariation)
 	built.errors = s.recordRejection(functionRead, err)
 	return built
@@ -121,7 +117,7 @@ func (s *session) switchUnsolicited(objects []byte, isEnabled bool) error {
 //
 // A master that has not enabled a class gets the null response only if the options state its address. Otherwise nothing
 // shows that it expects unsolicited responses.
-func (s *session) sendUnsolicited(ctx context.Context) {
+func (s *session) sendUnsolicited() {
 	blocks := s.association.unsolicitedBlocks
 	if s.err != nil || s.solicited != nil || s.unsolicited != nil ||
 		blocks == 0 && s.options.MasterAddress == AnyMaster {
@@ -129,7 +125,7 @@ func (s *session) sendUnsolicited(ctx context.Context) {
 	}
 	var report response
 	if s.association.isNullResponseConfirmed {
-		report = s.buildResponse(ctx, &readPlan{events: []eventQuery{{blocks: blocks, remainingCount: indexCount}}})
+		report = s.buildResponse(&readPlan{events: []eventQuery{{blocks: blocks, remainingCount: indexCount}}})
 		if len(report.receipts) == 0 {
 			return
 		}

@@ -2,6 +2,7 @@ package goose
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 
@@ -28,6 +29,10 @@ func openPacketSocket(interfaceName string) (*packetSocket, error) {
 
 // sendFrame passes the interface's address to encodeFrame.
 func (s *packetSocket) sendFrame(encodeFrame func(source net.HardwareAddr) []byte) error {
+	if err := s.checkCarrier(); err != nil {
+		s.device = nil
+		return err
+	}
 	if s.device == nil {
 		device, err := net.InterfaceByName(s.interfaceName)
 		if err != nil {
@@ -43,6 +48,18 @@ func (s *packetSocket) sendFrame(encodeFrame func(source net.HardwareAddr) []byt
 	err := unix.Sendto(s.descriptor, encodeFrame(s.device.HardwareAddr), 0, target)
 	if err != nil {
 		s.device = nil
+	}
+	return err
+}
+
+// checkCarrier is needed because the kernel accepts frames for an interface without a carrier, and discards them.
+func (s *packetSocket) checkCarrier() error {
+	request, err := unix.NewIfreq(s.interfaceName)
+	if err == nil {
+		err = unix.IoctlIfreq(s.descriptor, unix.SIOCGIFFLAGS, request)
+	}
+	if err == nil && request.Uint16()&unix.IFF_RUNNING == 0 {
+		return errors.New("the interface is down or has no carrier")
 	}
 	return err
 }

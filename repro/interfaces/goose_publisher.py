@@ -54,8 +54,8 @@ cluster.signal_nodes([SITE], signal.SIGCONT)
 while subscriber.receive_output_kw() != 0:
     pass
 time.sleep(1.5)
-run_program('ip', 'link', 'set', goose.PUBLISHER_INTERFACE, 'down')
-require_equal('stops sending', poll_until(lambda: cluster.http.get_metric(SITE, 'gridpact_goose_sending') == 0, 5), True)
+run_program('ip', 'link', 'set', goose.SUBSCRIBER_INTERFACE, 'down')
+require_equal('stops sending without a carrier', poll_until(lambda: cluster.http.get_metric(SITE, 'gridpact_goose_sending') == 0, 5), True)
 
 require_equal('frames with an error', capture.list_fields('!goose || _ws.malformed || _ws.expert', 'frame.number', '_ws.expert.message'), [])
 expected_identifiers = set()
