@@ -11,8 +11,8 @@ const (
 	minLoadPercent, maxLoadPercent = 40, 150
 	// A load up to offsetPercent of the nominal one can pass for none.
 	offsetPercent = 3
-	// After a closing, so can one below maxLaggingPercent of the earlier load.
-	maxLaggingPercent = 25
+	// After a closing, so can one up to maxLaggingOffsetPercent of it, or below maxLaggingPercent of the earlier load.
+	maxLaggingOffsetPercent, maxLaggingPercent = 10, 25
 	// readingTimeout is the age from which a report counts as none.
 	readingTimeout = 30 * time.Second
 	// meterLagTime is the time after a closing for which a meter's reading can be outdated.
@@ -39,7 +39,7 @@ func (f *feederState) hasLoad() bool { return int64(f.LoadKilowatts) > f.scaleNo
 // reading.
 func (a *Auditor) recordLoad(f *feederState) {
 	now, metered := a.sample.At, int64(f.MeteredKilowatts)
-	isLow := !f.hasLoad() || 100*metered < maxLaggingPercent*f.maxMetered
+	isLow := metered <= f.scaleNominal(maxLaggingOffsetPercent) || 100*metered < maxLaggingPercent*f.maxMetered
 	mayPassForLag := isLow && now < f.MovedAt+meterLagTime+equipment.ReadingInterval
 	hasReading := f.LoadReportedAt > f.MovedAt && now < f.LoadReportedAt+readingTimeout-a.getReportingDelay() &&
 		!mayPassForLag
