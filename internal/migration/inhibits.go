@@ -59,7 +59,9 @@ func convertInhibits(source *storage.ConversionSource) []byte {
 		released = releasedInhibits{IsUnverified: true}
 	}
 	file := released.convertToFile(rows)
-	file.Epoch = configuration.Epoch
+	// A released table has no IDs, so the next one can have given a point, and its default ID, to another feeder.
+	// register.Site trusts the Clear states in file.Epoch and the one after it, which must be the site's own.
+	file.Epoch = configuration.Epoch - 1
 	return file.Encode()
 }
 

@@ -17,7 +17,8 @@ var version7Identity = storage.Identity{ClusterID: "SIPMDJPTXL3SSAW3E2AQNTX43R"}
 
 func TestVersion7InhibitsAreConvertedUntilTheEngineHasStoredThem(t *testing.T) {
 	disk := loadGoldenDisk(t, "v7")
-	expected := register.File{Epoch: 1, Feeders: map[model.FeederID]register.Entry{
+	// The directory has epoch 1, and Epoch precedes that, so the Clear states hold in no later epoch.
+	expected := register.File{Epoch: 0, Feeders: map[model.FeederID]register.Entry{
 		model.GetDefaultFeederID(0, 0): {}, model.GetDefaultFeederID(0, 1): {State: register.Inhibited, Slot: 1},
 		model.GetDefaultFeederID(0, 2): {},
 	}}
