@@ -67,8 +67,6 @@ func (c *Checker) describeOpeningProblem(site *feederSite, feeder *feederState, 
 		// The controller cannot know that a crew has closed the breaker.
 	case !feeder.equipment.IsOpen && feeder.openedSlot >= max(feeder.entrySlot, c.fleet.gapEndSlot):
 		return "to open a second time for one entry into the window"
-	case claimedKilowatts == 0 && feeder.equipment.IsOpen:
-		// The command is repeated after a restart, and a reading during the opening has shown an export.
 	case claimedKilowatts <= 0 || claimedKilowatts > feeder.getMaxKilowatts():
 		return fmt.Sprintf("to open for %d kW, expected 1 to %d", claimedKilowatts, feeder.getMaxKilowatts())
 	case !isEntryUndisturbed(site, feeder):
