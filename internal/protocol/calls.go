@@ -182,6 +182,7 @@ func (e *Engine) beginBackloggedCall(now model.Instant, hasBacklog bool, effects
 func (e *Engine) observeTime(now model.Instant) {
 	ctx := &e.ctx
 	previous, elapsed, wasLive := ctx.Now, now.Monotonic-ctx.Instant.Monotonic, e.lease.IsLiveAt(ctx.Instant)
+	e.isOutputDirty = e.isOutputDirty || e.lease.IsOutlastedAt(ctx.Instant) != e.lease.IsOutlastedAt(now)
 	ctx.Instant, ctx.Now = now, e.clock.GetProtocolTime(now)
 	e.clock.UpdateLeaseFrame()
 	slot, step := model.GetSlot(ctx.Now), (ctx.Now - previous - elapsed).Abs()

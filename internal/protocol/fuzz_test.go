@@ -21,7 +21,7 @@ var messagePrototypes = []any{
 	wire.Offer{}, wire.Propose{}, wire.Report{}, wire.Horizon{}, wire.Decide{}, wire.Pull{}, wire.Ack{}, wire.Verdict{}, wire.Roster{},
 	wire.Draft{}, wire.Probe{}, wire.ProbeReply{}, wire.Echo{}, wire.Fetch{}, wire.Batch{}, wire.Recover{}, wire.RecoverReply{},
 	wire.StateRequest{}, wire.StateReply{}, wire.Adopt{}, wire.Resume{}, wire.Pruned{}, wire.ChunkRequest{}, wire.Chunk{},
-	wire.Timeout{}, wire.Reference{}, wire.PairVote{}, wire.Succession{}, wire.Postponement{},
+	wire.Timeout{}, wire.Reference{}, wire.PairVote{}, wire.Succession{},
 	wire.Witness{}, wire.FeederQuery{}, wire.FeederPage{}, wire.Delegation{}, wire.ActionCertificate{},
 }
 

@@ -12,6 +12,7 @@ import (
 
 func (e *Engine) getStanding(now model.Instant) actuation.Standing {
 	standing := actuation.Standing{IsLive: e.lease.IsLiveAt(now), LeaseEnd: e.lease.GetEnd(), LeaseSlot: e.lease.GetSlot(), NewestAnchor: e.decisions.GetArmingOrigin(e.marker.NewestAnchor), Now: e.clock.GetProtocolTime(now)}
+	standing.OutlastsLease = e.lease.IsOutlastedAt(now)
 	standing.IsSlotAhead = standing.Now < e.ctx.Slot.GetStart()-timeconst.SkewAllowance
 	standing.IsInMaintenance, standing.HasBacklog = e.absence.RequestsMaintenance(), e.hasBacklog
 	standing.Lag, standing.Lead = e.clock.GetStepUncertainty(now)
@@ -29,7 +30,7 @@ func (e *Engine) GetOutput(now model.Instant) model.Actuation {
 	// A small step back across a boundary leaves the slot as it is.
 	output := e.actuation.Read(max(e.ctx.Slot, model.GetSlot(standing.Now)), standing)
 	// No step of the wall clock extends the monotonic time.
-	if until := e.actuation.GetValidUntil(now.Monotonic, standing); output.Valid && now.Monotonic < until {
+	if until := e.actuation.GetValidUntil(standing); output.Valid && now.Monotonic < until {
 		output.ValidUntil = (now.Wall + until - now.Monotonic).Round(time.Microsecond)
 	} else {
 		output.Valid = false

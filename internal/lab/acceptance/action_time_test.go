@@ -43,28 +43,22 @@ func TestOutputsChangeAtTheScheduledActionTime(t *testing.T) {
 			if actionTime%model.SlotDuration == 0 {
 				t.Fatalf("action time=%v, expected one between two boundaries", actionTime)
 			}
-			// One controller gets each verdict only by a repair.
+			// One controller gets each action certificate only by a repair.
 			runSimulation(t, source, sim.Options{DropDatagram: func(datagram sim.TracedDatagram) bool {
 				if pull, isPull := findMessage[*wire.Pull](&datagram); isPull && datagram.From == learnerID {
 					requestedSlots[pull.Slot] = true
 				}
-				verdict, isVerdict := findMessage[*wire.Verdict](&datagram)
-				return isVerdict && datagram.To == learnerID && verdict.Certificate.ActsEarly && !verdict.ToHead && !requestedSlots[verdict.Slot]
+				action, isAction := findMessage[*wire.ActionCertificate](&datagram)
+				return isAction && datagram.To == learnerID && !requestedSlots[action.Slot]
 			}}).checkRise(actionTime)
 		})
 	}
 }
 
-func TestChangeThatMissesItsDueTimeActsAtTheBoundaryAndStaysValid(t *testing.T) {
-	t.Parallel()
-	fault := fmt.Sprintf("faults: [{at_slot: 8, offset_ms: 20, action: pause, target: {ids: [%d]}, duration_ms: 280}]", learnerID)
-	runSimulation(t, parseStepScenario(t, 16, fault), sim.Options{}).checkRise(2 * model.SlotDuration)
-}
-
 // The rise misses its due time, and the fall does not.
 func TestEarlyActionShortensNoMinimumHold(t *testing.T) {
 	t.Parallel()
-	keys := "policy: {min_hold_s: 2}\nfaults: [{at_slot: 8, offset_ms: 10, action: pause, target: {ids: [%d]}, duration_ms: 130}]"
+	keys := "action_wait_ms: 300\npolicy: {min_hold_s: 2}\nfaults: [{at_slot: 8, offset_ms: 10, action: pause, target: {ids: [%d]}, duration_ms: 180}]"
 	result := runSimulationWithEvents(t, parseStepScenario(t, 3, fmt.Sprintf(keys, learnerID)), sim.Options{})
 	var changeTimes []time.Duration
 	for _, traced := range result.events {
@@ -73,8 +67,8 @@ func TestEarlyActionShortensNoMinimumHold(t *testing.T) {
 			changeTimes = append(changeTimes, getElapsed(traced.Time).Round(time.Millisecond))
 		}
 	}
-	if len(changeTimes) != 2 || changeTimes[0]%model.SlotDuration != 0 || changeTimes[1]%model.SlotDuration == 0 {
-		t.Fatalf("changes at %v, expected a rise at a boundary and a fall between two", changeTimes)
+	if len(changeTimes) != 2 || changeTimes[0]%model.SlotDuration <= changeTimes[1]%model.SlotDuration {
+		t.Fatalf("changes at %v, expected a rise that is later within its slot than the fall", changeTimes)
 	}
 	if held := changeTimes[1] - changeTimes[0]; held < 2*time.Second || held > 2*time.Second+model.SlotDuration {
 		t.Errorf("the output was held for %v, expected min_hold_s=2, and at most one slot more", held)
@@ -83,7 +77,7 @@ func TestEarlyActionShortensNoMinimumHold(t *testing.T) {
 
 func TestThousandSitesShedWithinTheirTargets(t *testing.T) {
 	t.Parallel()
-	for name, limitMs := range map[string]time.Duration{"shed-5ms": 200, "shed-10ms": 275, "shed-20ms": 425} {
+	for name, limitMs := range map[string]time.Duration{"shed-5ms": 175, "shed-10ms": 250, "shed-20ms": 385} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source := loadScenario(t, "growth/"+name)

@@ -24,8 +24,8 @@ func TestCalmScenarioStaysWithinItsCost(t *testing.T) {
 	t.Parallel()
 	result := runSimulation(t, loadScenario(t, "calm"), sim.Options{})
 	result.checkFaultFree()
-	if result.DatagramsPerSlot.Mean > 4700 || result.BytesPerSlot.Mean > 320_000 {
-		t.Errorf("datagrams=%+v bytes=%+v, expected means of at most 4,700 and 320 kB", result.DatagramsPerSlot, result.BytesPerSlot)
+	if result.DatagramsPerSlot.Mean > 4800 || result.BytesPerSlot.Mean > 320_000 {
+		t.Errorf("datagrams=%+v bytes=%+v, expected means of at most 4,800 and 320 kB", result.DatagramsPerSlot, result.BytesPerSlot)
 	}
 	gossipBound := float64((result.source.Depth + 1) * (result.Controllers - 2))
 	if calls := result.GossipCallsPerSlot; calls.Mean == 0 || calls.Mean > gossipBound || result.CallsPerSlot.Mean > 3750 {

@@ -36,7 +36,7 @@ proposals: {pattern: single}
 faults:
   - {at_slot: 0, action: link_change, target: {all: true}, link: {delay_ms: 60}}
   - {at_slot: 60, action: isolate, target: {ids: [8]}, direction: out}`), sim.Options{DropDatagram: func(datagram sim.TracedDatagram) bool {
-		return datagram.SentAt.SlotIndex >= 100 && strings.HasPrefix(wire.Describe(datagram.Payload, datagram.SentAt.Slot.GetStart()), "Verdict")
+		return datagram.SentAt.SlotIndex >= 100 && (hasMessage[*wire.Verdict](&datagram) || hasMessage[*wire.ActionCertificate](&datagram))
 	}, OnStatus: func(at sim.Time, status model.Status) {
 		for reason := range counts {
 			if at.IsWarmUp || at.SlotIndex < 60 || !strings.Contains(status.Reason, reason) {

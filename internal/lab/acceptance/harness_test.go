@@ -5,6 +5,7 @@ package acceptance_test
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -171,4 +172,15 @@ func (r *runResult) checkRestartRecovery(id model.NodeID, restartedAt time.Durat
 	r.t.Helper()
 	r.checkEventWithin("a current decision", model.EventDecided, id, restartedAt, restartToDecisionLimit)
 	r.checkEventWithin("live", model.EventLive, id, restartedAt, restartToLiveLimit)
+}
+
+// checkNoDisarming requires that every output but those of exemptIDs stays armed.
+func (r *runResult) checkNoDisarming(exemptIDs ...model.NodeID) {
+	r.t.Helper()
+	for _, traced := range r.events {
+		if traced.Event.Kind == model.EventOutputChanged && !traced.Event.Output.Armed && !slices.Contains(exemptIDs, traced.Controller) {
+			r.t.Errorf("%v: controller=%d is disarmed", traced.Time, traced.Controller)
+			return
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -35,8 +36,7 @@ func TestKnownIssueChangeWithFeedersMissesTheActionTime(t *testing.T) {
 	testutil.ExpectFailure(t, "N584", "a change waits for the slot boundary", hasLateRun(t, source, 40, 245), true, false)
 }
 
-// The pauses end within 10 s, and the action delay stays raised for the other 30. Some runs of growth/shed-20ms show the same without faults.
-func TestKnownIssueFewLapsesOnLongLinksDelayLaterChangesToOneSecond(t *testing.T) {
+func TestFewPausesOnLongLinksDelayNoChange(t *testing.T) {
 	t.Parallel()
 	result := runSimulation(t, parseScenario(t, `controllers: 100
 max_faults: 6
@@ -45,5 +45,5 @@ slots: 160
 link: {delay_ms: 20}
 proposals: {pattern: zipf, per_slot: 5, min_kw: 0, max_kw: 700000}
 faults: [{at_slot: 8, every_slots: 10, until_slot: 40, action: pause, target: {random: 1}, duration_ms: 600}]`), sim.Options{})
-	testutil.ExpectFailure(t, "N625", "the median change acts after 1 s", result.ActionMs.P50 > 995, true, false)
+	result.checkLatency("slowest action", result.ActionMs.Max, 2*model.SlotDuration)
 }

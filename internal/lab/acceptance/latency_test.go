@@ -14,7 +14,7 @@ func TestStormsMeetTheirLatencyAndDatagramLimits(t *testing.T) {
 		latency       float64
 		datagramCount float64
 		slotCount     int
-	}{"storm-5ms": {90, 6000, 96}, "storm-16ms": {150, 7500, 32}, "storm-20ms-fibre": {150, 7500, 32}} {
+	}{"storm-5ms": {90, 7200, 96}, "storm-16ms": {150, 8500, 32}, "storm-20ms-fibre": {150, 9000, 32}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source := loadScenario(t, "growth/"+name)

@@ -52,7 +52,9 @@ link: {loss_percent: 0, delay_ms: %d}
 %s`, slotCount, delayMs, writeProposals(t, "", rows...)), sim.Options{
 				DropDatagram: func(datagram sim.TracedDatagram) bool {
 					verdict, isVerdict := findMessage[*wire.Verdict](&datagram)
-					return isVerdict && !datagram.SentAt.IsWarmUp && datagram.To == learnerID && !verdict.ToHead && verdict.Slot%5 < 2
+					action, isAction := findMessage[*wire.ActionCertificate](&datagram)
+					isLost := isVerdict && !verdict.ToHead && verdict.Slot%5 < 2 || isAction && action.Slot%5 < 2
+					return isLost && !datagram.SentAt.IsWarmUp && datagram.To == learnerID
 				},
 			})
 			invalidCount := 0

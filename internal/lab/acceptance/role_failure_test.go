@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 )
 
@@ -19,7 +20,8 @@ const (
 )
 
 // runWithRoleFailure kills the controllers that listTargets chooses for the absolute roleFailureSlot, at each of offsetsMs.
-// It requires that every slot is decided within limit, and that no other controller is fenced.
+// It requires that every slot is decided within limit, and that no other controller is disarmed.
+// None is fenced either, unless limit exceeds the time in which a lease must be renewed.
 func runWithRoleFailure(t *testing.T, limit time.Duration, offsetsMs []int, listTargets func(*overlay.Topology, model.Slot) []model.NodeID) {
 	const header = largeCluster + withoutLoss + "slots: 16\n"
 	calm := runSimulation(t, parseScenario(t, header), sim.Options{})
@@ -30,7 +32,10 @@ func runWithRoleFailure(t *testing.T, limit time.Duration, offsetsMs []int, list
 			result := runSimulationWithEvents(t, parseScenario(t, header+"faults: [{at_slot: %d, offset_ms: %d, action: %s, target: {ids: %s}}]",
 				roleFailureSlot, offsetMs, scenario.ActionKill, formatIDs(targets)), sim.Options{})
 			result.checkLatency("decision_ms.max", result.DecisionMs.Max, limit)
-			result.checkNoFence(targets...)
+			result.checkNoDisarming(targets...)
+			if limit <= timeconst.MinLeaseEnd {
+				result.checkNoFence(targets...)
+			}
 			result.checkMarked(0, len(result.slots))
 		})
 	}
@@ -47,7 +52,7 @@ func TestTwoDeadCoordinatorsOfOneRoundMeetTheLimit(t *testing.T) {
 	}
 }
 
-func TestDeathOfAllTopLevelRolesFencesNobodyElse(t *testing.T) {
+func TestDeathOfAllTopLevelRolesDisarmsNobodyElse(t *testing.T) {
 	t.Parallel()
 	runWithRoleFailure(t, model.SlotDuration, []int{0, 25, 50, 100, 200}, func(topology *overlay.Topology, slot model.Slot) []model.NodeID {
 		layout := topology.GetLayout(slot, topology.Initial)

@@ -26,8 +26,9 @@ type costLimit struct{ perController, perPair int }
 
 var (
 	meanCostLimit = costLimit{perController: 7, perPair: 4}
-	// timelySlotCostLimit holds if no datagram of the slot or the previous one was lost or late, so that nothing needs repair.
-	timelySlotCostLimit = costLimit{perController: 10, perPair: 8}
+	// timelySlotCostLimit holds if no datagram of the slot or the previous one was lost or late, so that only a
+	// certificate that is issued after its deadline is pulled.
+	timelySlotCostLimit = costLimit{perController: 12, perPair: 8}
 	// slotCostLimit adds a repair by every controller, and two repeated rounds.
 	slotCostLimit = costLimit{perController: 20, perPair: 8}
 )

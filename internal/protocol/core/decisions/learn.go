@@ -102,7 +102,7 @@ func (w *Writer) recordDecision(entry *Entry, decision model.Decision) {
 		record.DecidedAt = w.ctx.Now
 	}
 	entry.IsDecided, record.Decision, w.NewestDecided = true, decision, max(w.NewestDecided, record.Slot)
-	w.depths[uint64(record.Slot)%windowSlots] = entry.Level + 1
+	w.updateDepth(entry)
 	if record.Counts.Datagrams > 0 && record.Counts.Rounds == 0 {
 		w.reportCounts(record)
 	}
@@ -119,17 +119,18 @@ func (w *Writer) recordDecision(entry *Entry, decision model.Decision) {
 
 // Mark records that the slots of a certificate are known to its levels, counting out excluded, and may be applied from actAt.
 func (w *Writer) Mark(certificate *wire.Certificate, excluded roster.Set, actAt time.Duration) {
-	w.adoptCertifiedReference(w.Load(certificate.Anchor), excluded)
-	epoch := w.Load(certificate.Anchor).Value.Epoch.GetEpoch()
+	anchor := w.Load(certificate.Anchor)
+	w.adoptCertifiedReference(anchor, excluded)
+	anchor.Lateness, anchor.HasLateness = certificate.Lateness.GetDuration()
+	epoch := anchor.Value.Epoch.GetEpoch()
 	for age := len(certificate.Levels) - 1; age >= 0; age-- {
 		slot, depth := certificate.Anchor-model.Slot(age), min(certificate.Levels[age], uint8(w.Topology.Cluster.Depth))
 		// Only the newest slots can get an earlier boundary from a verdict that arrives out of order.
-		if depth == 0 || age > roster.MaxShortActionDelay/4 && depth < w.depths[uint64(slot)%windowSlots] {
+		if depth == 0 || age > roster.MaxShortActionDelay/4 && depth < w.depths[uint64(slot)%windowSlots] && (depth > 1 || w.Load(slot).Level > 0) {
 			continue
 		}
 		if entry := w.FindDecided(slot); entry != nil {
 			w.markEntry(entry, depth, epoch, excluded, actAt)
-			entry.ActsEarly = entry.ActsEarly || age == 0 && certificate.ActsEarly
 		}
 	}
 }
@@ -142,7 +143,7 @@ func (w *Writer) markEntry(entry *Entry, depth uint8, epoch uint32, excluded ros
 		entry.Level++
 		w.ctx.Emit(model.Event{Kind: model.EventKnown, Slot: entry.GetSlot(), Depth: entry.Level, Epoch: epoch, Excluded: excluded})
 	}
-	w.depths[uint64(entry.GetSlot())%windowSlots] = entry.Level + 1
+	w.updateDepth(entry)
 	if record := &entry.Record; depth > record.KnownDepth {
 		if record.KnownDepth > 0 {
 			record.ExcludedLater = excluded.Subtract(record.Excluded).Union(record.ExcludedLater)
@@ -150,6 +151,15 @@ func (w *Writer) markEntry(entry *Entry, depth uint8, epoch uint32, excluded ros
 		record.KnownDepth, record.Excluded = depth, roster.Set(record.Excluded).Union(excluded)
 		w.markDirty(entry)
 	}
+}
+
+// updateDepth stores what the acknowledgements state of a decided entry: one more than the depth of its marks.
+func (w *Writer) updateDepth(entry *Entry) {
+	depth := entry.Level
+	if entry.IsMarked() {
+		depth = max(depth, 1)
+	}
+	w.depths[uint64(entry.GetSlot())%windowSlots] = depth + 1
 }
 
 // AllowActionWhenDue lets a slot that is marked be applied from its due slot on.

@@ -55,17 +55,25 @@ func (t *Table) FindArmingMark(slot model.Slot) (markedSlot, dueSlot model.Slot)
 	return 0, slot
 }
 
+// IsMarked reports whether this run has marked the entry, by either kind of certificate. It is false for a nil entry.
+func (e *Entry) IsMarked() bool { return e != nil && (e.Level > 0 || e.ActionAt != 0) }
+
 // isMarkedWithOutput is false for a nil entry.
 func (e *Entry) isMarkedWithOutput() bool {
-	return e != nil && e.Level > 0 && e.Record.HasOutput && e.HasValue()
+	return e.IsMarked() && e.Record.HasOutput && e.HasValue()
 }
 
-// GetApplyTime returns the time from which a marked entry is applied: its due time, or else the boundary by which it and its verdict are due.
+// GetApplyTime returns the earliest time from which a mark lets the entry be applied. For a named mark, that is the boundary by which the entry and its verdict are due.
 func (e *Entry) GetApplyTime() time.Duration {
-	if e.ActsEarly {
-		return e.GetDueTime()
+	boundary := max(e.ActAt, e.GetDueBoundary())
+	switch {
+	case e.ActionAt == 0:
+		return boundary
+	case e.Level == 0:
+		return e.ActionAt
+	default:
+		return min(e.ActionAt, boundary)
 	}
-	return max(e.ActAt, e.GetDueBoundary())
 }
 
 // GetApplySlot returns the first slot that starts at or after GetApplyTime.

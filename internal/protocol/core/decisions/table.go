@@ -38,16 +38,19 @@ type Entry struct {
 	IsDerived bool
 	// SkippedCount is how many slots directly before this one can never be timely.
 	SkippedCount model.Slot
-	// Level is the depth marked by this run. Record.KnownDepth includes earlier runs.
+	// Level is the depth to which named marks of this run have made the slot known. Record.KnownDepth includes earlier runs.
 	Level uint8
 	// Hops is the longest causal chain of the slot's datagrams seen before the decision.
 	Hops uint8
 	// StateBytes is how many bytes the output state of Value took in a typical message.
 	StateBytes int
-	// ActAt is the boundary from which the marks let the slot be applied.
+	// ActAt is the boundary from which the named marks let the slot be applied.
 	ActAt time.Duration
-	// ActsEarly is set if the slot's own certificate lets it be applied at its due time, and IsPostponed if no certificate does.
-	ActsEarly, IsPostponed bool
+	// ActionAt is the time from which an action certificate lets the slot be applied, or 0 without one.
+	ActionAt time.Duration
+	// Lateness is what the slot's own named certificate states, if HasLateness.
+	Lateness    time.Duration
+	HasLateness bool
 
 	// isDirty is set while the history lacks a change of Record.
 	isDirty bool
@@ -151,6 +154,15 @@ func (t *Table) FindDecided(slot model.Slot) *Entry {
 func (t *Table) IsSkipped(slot model.Slot) bool {
 	entry := &t.entries[uint64(slot)%windowSlots]
 	return entry.GetSlot() == slot && (entry.isSkipped || entry.Record.IsImplied())
+}
+
+// GetPreviousUnskipped returns the last slot before slot that is not skipped.
+func (t *Table) GetPreviousUnskipped(slot model.Slot) model.Slot {
+	previous := slot - 1
+	for t.IsSkipped(previous) {
+		previous--
+	}
+	return previous
 }
 
 // Load returns the entry of a slot in the window, and reads it from the history on first use.

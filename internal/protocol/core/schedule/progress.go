@@ -32,7 +32,7 @@ func (s *Schedule) CanCertify() bool {
 // HasRecentMark reports whether any recent slot is marked.
 func (s *Schedule) HasRecentMark() bool {
 	for slot := s.ctx.Slot; slot >= s.ctx.Slot-s.GetStaleAge()-timeconst.ReactionSlots; slot-- {
-		if entry := s.Decisions.FindDecided(slot); entry != nil && entry.Level > 0 {
+		if s.Decisions.FindDecided(slot).IsMarked() {
 			return true
 		}
 	}

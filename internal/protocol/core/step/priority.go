@@ -16,7 +16,7 @@ const (
 	PriorityOffer Priority = iota
 	// PriorityClock is for clock probes, because each wait widens the measured interval.
 	PriorityClock
-	// PriorityRepair is for the pulls of a verdict or a roster, and for waiting acknowledgements that cover their sender. Behind
+	// PriorityRepair is for the pulls of a certificate or a roster, and for waiting acknowledgements that cover their sender. Behind
 	// its broadcasts and polls on a saturated link they would expire, and the sender's own output would differ, or its lease would end.
 	PriorityRepair
 	// PriorityDecision is for the rounds and the decision, for which the next instance waits.
@@ -36,7 +36,7 @@ func getPriority(class budget.Class, message wire.Message) Priority {
 		return PriorityOffer
 	case *wire.Probe, *wire.ProbeReply:
 		return PriorityClock
-	case *wire.Ack, *wire.Verdict, *wire.Postponement, *wire.Timeout, *wire.Pull, *wire.Delegation:
+	case *wire.Ack, *wire.Verdict, *wire.ActionCertificate, *wire.Timeout, *wire.Pull, *wire.Delegation:
 		return PriorityKnowledge
 	}
 	if class <= budget.Old {
@@ -105,7 +105,7 @@ func supersedes(newer, older wire.Message) bool {
 	case *wire.Ack:
 		last, isSameKind := older.(*wire.Ack)
 		return isSameKind && last.Anchor == next.Anchor && last.ForSubtree == next.ForSubtree && last.Leaves == next.Leaves &&
-			last.ForGroup == next.ForGroup && last.Group == next.Group && last.IsBypass == next.IsBypass
+			last.ForGroup == next.ForGroup && last.Group == next.Group && last.IsBypass == next.IsBypass && last.ForIssuer == next.ForIssuer
 	case *wire.Verdict:
 		last, isSameKind := older.(*wire.Verdict)
 		return isSameKind && last.Slot == next.Slot && !last.ToHead && !next.ToHead &&

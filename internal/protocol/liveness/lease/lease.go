@@ -15,6 +15,7 @@ import (
 const (
 	timerStart step.TimerKind = iota
 	timerEnd
+	timerArmedEnd
 )
 
 // maxStartSlots covers the time from a listing to the first lease, without the lookback.
@@ -40,7 +41,11 @@ type Lease struct {
 	// monotonicEnd is when the lease ends. No step of the wall clock can extend it.
 	monotonicEnd time.Duration
 	grantingSlot model.Slot
-	isSuspended  bool
+	advance      time.Duration
+	// armedEnd is the monotonic time until which the output can be armed: the end of the last lease under
+	// which the controller was live, plus the advance of its granting slot.
+	armedEnd    time.Duration
+	isSuspended bool
 	// wasLive and reportedEnd are what the last events said.
 	wasLive     bool
 	reportedEnd time.Duration
@@ -58,6 +63,12 @@ func (l *Lease) IsLiveAt(now model.Instant) bool {
 	return l.wasLive && now.Monotonic < l.monotonicEnd && l.clock.IsVerifiedAt(now)
 }
 
+// IsOutlastedAt reports whether the lease has ended, but the output can still be armed at now. That holds until about the
+// next boundary, so that a late decision only makes the output invalid, and equipment does not fall back to local control.
+func (l *Lease) IsOutlastedAt(now model.Instant) bool {
+	return now.Monotonic >= l.monotonicEnd && now.Monotonic < l.armedEnd && l.clock.IsVerifiedAt(now)
+}
+
 // GetEnd returns the monotonic time at which the lease ends.
 func (l *Lease) GetEnd() time.Duration { return l.monotonicEnd }
 
@@ -67,7 +78,7 @@ func (l *Lease) GetSlot() model.Slot { return l.grantingSlot }
 // SetSuspended ends the lease at once and prevents its renewal, or allows that again.
 func (l *Lease) SetSuspended(isSuspended bool) {
 	if l.isSuspended = isSuspended; isSuspended {
-		l.monotonicEnd = min(l.monotonicEnd, l.ctx.Instant.Monotonic)
+		l.monotonicEnd, l.armedEnd = min(l.monotonicEnd, l.ctx.Instant.Monotonic), min(l.armedEnd, l.ctx.Instant.Monotonic)
 	}
 	l.Renew()
 }
@@ -102,7 +113,7 @@ func (l *Lease) findListing(slot model.Slot) *decisions.Entry {
 
 // findPreviousListing is findListing for the last slot before slot that is not skipped.
 func (l *Lease) findPreviousListing(slot model.Slot) *decisions.Entry {
-	return l.findListing(getPreviousSlot(l.decisions, slot))
+	return l.findListing(l.decisions.GetPreviousUnskipped(slot))
 }
 
 // Renew takes the lease from the newest slot that grants one.
@@ -127,10 +138,10 @@ func (l *Lease) Renew() {
 		}
 		start := model.Never
 		for first := granting; first != nil && start > l.ctx.Instant.Monotonic; first = l.findPreviousListing(first.GetSlot()) {
-			start = min(start, frame.GetLatestAt(getLookbackEnd(first)+model.SlotDuration+timeconst.SkewAllowance))
+			start = min(start, frame.GetLatestAt(first.GetLookbackEnd()+model.SlotDuration+timeconst.SkewAllowance))
 		}
 		if start <= l.ctx.Instant.Monotonic {
-			l.monotonicEnd, l.grantingSlot = end, slot
+			l.monotonicEnd, l.grantingSlot, l.advance = end, slot, granting.GetAdvance()
 			return
 		}
 		l.SetTimer(timerStart, 0, l.ctx.ConvertToProtocolTime(start))
@@ -151,7 +162,8 @@ func (l *Lease) Update() {
 		l.reportedEnd = 0
 	}
 	if l.wasLive = isLive; isLive && l.reportedEnd != l.monotonicEnd {
-		l.reportedEnd = l.monotonicEnd
+		l.reportedEnd, l.armedEnd = l.monotonicEnd, l.monotonicEnd+l.advance
+		l.SetTimer(timerArmedEnd, 0, l.ctx.ConvertToProtocolTime(l.armedEnd))
 		l.ctx.Emit(model.Event{Kind: model.EventLease, Slot: l.ctx.Slot, Until: l.monotonicEnd})
 		l.SetTimer(timerEnd, 0, l.ctx.ConvertToProtocolTime(l.monotonicEnd))
 	}

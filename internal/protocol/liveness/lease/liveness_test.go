@@ -95,3 +95,19 @@ func TestCertificateWaitsTheWholeLookbackAfterAnotherSchedule(t *testing.T) {
 		t.Errorf("last lease end=%v after the slot's start, expected one slot", end-slot.GetStart())
 	}
 }
+
+func TestOnlyALeaseThatWasLiveIsOutlastedByTheAdvance(t *testing.T) {
+	const advance = 70 * time.Millisecond
+	for _, isVerified := range []bool{true, false} {
+		f := newFixture(0)
+		f.isVerified = isVerified
+		f.DecideWithActionTime(slot+1, 100, model.SlotDuration-advance)
+		f.Renew()
+		f.isVerified = true
+		for offset, expected := range map[time.Duration]bool{-1: false, 0: isVerified, advance - 1: isVerified, advance: false} {
+			if actual := f.IsOutlastedAt(model.Instant{Monotonic: f.GetEnd() + offset}); actual != expected {
+				t.Errorf("was live=%t: outlasted=%t at %v from the end of the lease, expected %t", isVerified, actual, offset, expected)
+			}
+		}
+	}
+}

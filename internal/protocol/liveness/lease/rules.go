@@ -10,6 +10,9 @@
 // A timeout certificate also counts out controllers that a and a+1 list. By the same two rules for u = a, such a controller is live
 // only with a run that includes a. It holds every decision of its run, so the certificate states depth 1 of a, and nothing else.
 //
+// An action certificate names no controller, so it is a timeout certificate for all of them: its NotBefore covers every lease from a slot
+// before a. That includes the leases of those that have acknowledged, because each can have stated the end of its lease as valid_until.
+//
 // Both a and u are timely, so a run need not include the skipped slots, which never are.
 //
 // A run starts after the controller's own start, so no certificate holds an acknowledgement of an earlier process either.
@@ -42,23 +45,29 @@ func GetVerdictExpiry(anchor, carrier *decisions.Entry) time.Duration {
 	return max(GetExpiry(anchor), (carrier.GetDueSlot() + 1).GetStart())
 }
 
-// getLookbackEnd returns a time by which the leases from all slots before entry have ended. Their certificates expire one slot later.
-func getLookbackEnd(entry *decisions.Entry) time.Duration {
-	return (entry.GetSlot() + roster.ParseID(entry.Value.Roster).Lookback).GetStart()
-}
-
-// getLeaseEnd returns when the leases from a slot end: so late that the verdict of the next slot can just count their holders out.
+// getLeaseEnd returns when the leases from a slot end: so late that the next slot can just act without their holders, if it has the same action time.
 func getLeaseEnd(slots *decisions.Table, entry *decisions.Entry) time.Duration {
-	return entry.GetDueBoundary() + model.SlotDuration - slots.Topology.GetTree(entry.GetSlot(), entry.Roster).Timing.GetLeaseMargin()
+	return entry.GetDueTime() + model.SlotDuration - slots.Topology.GetTree(entry.GetSlot(), entry.Roster).Timing.GetLeaseMargin()
 }
 
-// getPreviousSlot returns the last slot before slot that is not skipped.
-func getPreviousSlot(slots *decisions.Table, slot model.Slot) model.Slot {
-	previous := slot - 1
-	for slots.IsSkipped(previous) {
-		previous--
+// GetEarlierLeaseEnd returns a time by which the leases from all slots before anchor have ended. It is not before the slot's start.
+// After a fall of the action time, the lease from an older slot can outlast that from the previous one.
+// actAt is the earliest instant that an action certificate of anchor may name: every frame then proves end,
+// and no controller's decisions.Table.GetEarliestApplyTime is later.
+func GetEarlierLeaseEnd(slots *decisions.Table, anchor *decisions.Entry) (end, actAt time.Duration) {
+	end, actAt = anchor.GetSlot().GetStart(), anchor.GetDueTime()
+	for later := anchor; later.GetLookbackEnd() > end; {
+		earlier := slots.FindDecided(slots.GetPreviousUnskipped(later.GetSlot()))
+		if earlier == nil || earlier.Roster == nil || !slots.MatchesSchedule(earlier.Roster) {
+			end = later.GetLookbackEnd()
+			break
+		}
+		if earlier.GetDueTime()+model.SlotDuration >= anchor.GetDueBoundary() {
+			actAt = anchor.GetDueBoundary()
+		}
+		end, later = max(end, getLeaseEnd(slots, earlier)), earlier
 	}
-	return previous
+	return end, max(actAt, end+slots.Topology.GetTree(anchor.GetSlot(), anchor.Roster).Timing.Uncertainty)
 }
 
 // GetLastLeaseEnd returns a time by which the leases have ended that slots before entry granted to the
@@ -69,10 +78,10 @@ func GetLastLeaseEnd(slots *decisions.Table, entry *decisions.Entry, excluded ro
 	if entry.Value.Epoch.Stage == model.StageStarting {
 		excluded = excluded.Union(slots.Topology.GetTopologyOf(entry.Roster).Cluster.Removed)
 	}
-	for later := entry; len(excluded) > 0 && getLookbackEnd(later) > entry.GetSlot().GetStart(); {
+	for later := entry; len(excluded) > 0 && later.GetLookbackEnd() > entry.GetSlot().GetStart(); {
 		earlier := slots.FindDecided(later.GetSlot() - 1)
 		if earlier == nil || earlier.Roster == nil || !slots.MatchesSchedule(earlier.Roster) {
-			return max(end, getLookbackEnd(later))
+			return max(end, later.GetLookbackEnd())
 		}
 		cluster := &slots.Topology.GetTopologyOf(earlier.Roster).Cluster
 		if slices.ContainsFunc(excluded, func(id model.NodeID) bool { return earlier.Roster.Lists(id) && cluster.IsMember(id) }) {

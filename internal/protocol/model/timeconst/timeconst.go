@@ -34,6 +34,9 @@ const (
 	// DecisionGoal is the latency below which a slot that changes the output spends no datagrams to be faster.
 	// The rest of model.DecisionDeadline is reserved for a slot in which every site offers, and for slow hosts.
 	DecisionGoal = 85 * time.Millisecond
+	// MinLeaseEnd is the least offset into the next slot until which a lease lasts. It is that of 1,000 sites on the reference link.
+	// A small cluster could act sooner, but the stalls of its hosts are no shorter, and would fence it.
+	MinLeaseEnd = 136 * time.Millisecond
 	// DatagramPrice is the latency that a layout must save to justify one more datagram per controller and slot.
 	DatagramPrice = 5 * time.Millisecond
 	// MeteredPenalty is the delay that a metered link counts as having in addition when roles are assigned.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 const (
@@ -37,12 +38,9 @@ type CertificationTiming struct {
 	VerdictSpread, VerdictTail time.Duration
 	// CertificateHop is the time from a certifier's send until the last head has the certificate.
 	CertificateHop time.Duration
-	// ActionTime is the time that decision, acknowledgement, certificate and its repair need on the slowest link.
-	ActionTime time.Duration
-	// ActionDelay is L: ActionTime, rounded up to whole slots. Both also leave time to renew the leases.
+	// ActionDelay is L: the whole slots that decision, acknowledgement, verdict and its repair need on the slowest link.
+	// It also leaves time to renew the leases.
 	ActionDelay model.Slot
-	// earlyVerdictTail is the VerdictTail before ActionTime, which has no spare attempts.
-	earlyVerdictTail time.Duration
 	// expiryLead is how long before a slot is due the upper bound of a wide clock interval can pass the expiry of its certificate.
 	expiryLead time.Duration
 }
@@ -106,13 +104,13 @@ func (b *builder) deriveActionDelay() {
 		position, uncertainty := b.Positions[index], b.getPathAt(index).getUncertainty(b.lastVoter)
 		// A verdict is larger than a decision.
 		arrival := position.Arrival*9/8 + b.getPathAt(index).SerializationDelay/2
-		timing.VerdictSpread, timing.VerdictTail = max(timing.VerdictSpread, arrival), max(timing.VerdictTail, arrival+timing.getVerdictRepairTime(position))
+		timing.VerdictSpread, timing.VerdictTail = max(timing.VerdictSpread, arrival), max(timing.VerdictTail, arrival+getRepairTime(timing.VerdictAttempts, position))
 		// On a long link, requests that leave before the verdict exists bring copies one hop after the peers have it.
 		if position.AckCopies > 0 {
 			minTail = max(minTail, arrival, timing.Spread*9/8+position.Hop*5/4+timeconst.HostAllowance)
 			longRoundTrip, longLinkLossPercent = max(longRoundTrip, 2*position.Hop), longLinkLossPercent+b.getPathAt(index).LossPercent
 		} else {
-			minTail = max(minTail, arrival+timing.getVerdictRepairTime(position))
+			minTail = max(minTail, arrival+getRepairTime(timing.VerdictAttempts, position))
 		}
 		timing.Uncertainty = max(timing.Uncertainty, uncertainty)
 		timing.probeAllowance = max(timing.probeAllowance, getProbeAllowance(b.getPathAt(index), b.lastVoter))
@@ -125,8 +123,10 @@ func (b *builder) deriveActionDelay() {
 	timing.expiryLead = expiryLead
 	timing.CertificateHop = timing.Hop + b.core.getBurst(len(b.Heads)-1)*9/8 + timeconst.SkewAllowance
 	maxOverlap := max(0, timing.VerdictTail-minTail)
+	actionTail := timing.VerdictTail
 	// A verdict has no fixed phase within the slot, so it waits for half of another broadcast on average.
-	timing.VerdictTail += timing.CertificateHop + timing.getHostJitter() + timing.getQueueAllowance()/2
+	waitTime := timing.getHostJitter() + timing.getQueueAllowance()/2
+	timing.VerdictTail += timing.CertificateHop + waitTime
 	// The certifiers poll the relays whose acknowledgements are lost, or whose head is dead.
 	polls := time.Duration(2*timing.RepairAttempts) * timing.RoundTrip
 	verdictTime := timing.getVerdictTime(timing.AckTimeout + polls)
@@ -137,7 +137,14 @@ func (b *builder) deriveActionDelay() {
 	if timing.Announce+timing.Spread > model.SlotDuration {
 		timeoutTime = verdictTime
 	}
-	b.setActionTime(max(max(directTime, timeoutTime)-maxOverlap, leaseTime+timing.GetLeaseMargin()), directTime)
+	leaseTime += timing.GetLeaseMargin()
+	timing.ActionDelay = min(countSlots(max(max(directTime, timeoutTime)-maxOverlap, leaseTime)), roster.MaxActionDelay)
+	// Where direct answers repair a loss, the few controllers that it affects need not delay an action certificate.
+	ackEnd := verdictTime - timing.VerdictTail
+	if b.getDirectVerdictTime() != model.Never {
+		ackEnd = timing.Announce + timing.getQueueAllowance() + timing.AckTime
+	}
+	b.deriveActionTime(ackEnd, timing.VerdictSpread+expiryLead+waitTime, actionTail+waitTime, leaseTime)
 	// The repair overlaps the broadcast only as far as that saves a slot, or leaves time to poll a long link: one burst of loss takes all copies of its acknowledgement.
 	if longLinkLossPercent <= maxUnrepairedLossPercent {
 		verdictTime += longRoundTrip
@@ -173,12 +180,12 @@ func (t *Timing) getQueueAllowance() time.Duration {
 
 // GetVerdictRepair returns how long before a slot is due the occupant of position asks its peers for the verdict.
 func (t *Timing) GetVerdictRepair(position *Position) time.Duration {
-	return t.getVerdictRepairTime(position) + t.expiryLead
+	return getRepairTime(t.VerdictAttempts, position) + t.expiryLead
 }
 
-// getVerdictRepairTime returns the duration of the scheduled attempts of that repair.
-func (t *Timing) getVerdictRepairTime(position *Position) time.Duration {
-	return time.Duration(t.VerdictAttempts)*2*position.Hop + position.Hop/4 + timeconst.HostAllowance
+// getRepairTime returns the duration of attemptCount attempts of a repair by the occupant of position.
+func getRepairTime(attemptCount int, position *Position) time.Duration {
+	return time.Duration(attemptCount)*2*position.Hop + position.Hop/4 + timeconst.HostAllowance
 }
 
 // GetVerdictOverdueTime returns a hop after the last arrival of a slot's first verdict at position, if none is lost.

@@ -244,7 +244,7 @@ func (r *Roles) ListDuties(layout *Layout, next *Roles) (duties []model.Duty) {
 		addDuty(layout.GetOccupant(index), model.RoleRelay, getSendEnd(index))
 	}
 	for _, id := range next.GetCertifiers() {
-		addDuty(id, model.RoleRelay, timing.GetEarlyVerdictEnd(timing.ActionTime))
+		addDuty(id, model.RoleRelay, timing.ActionDeadline)
 	}
 	return duties
 }

@@ -51,6 +51,7 @@ type Timing struct {
 	// SecondRound is the offset at which round 2 starts, and Round the length of each later window.
 	SecondRound, Round time.Duration
 	CertificationTiming
+	ActionTiming
 	// Uncertainty bounds the distance of any controller's clock frame from the committee's time.
 	Uncertainty time.Duration
 	// probeAllowance is the highest getProbeAllowance of any controller.
@@ -145,7 +146,7 @@ func (t *Timing) GetRequiredStride() model.Stride {
 	return model.GetShortestStride(max(t.Cycle-2*timeconst.MaxJitterMargin, t.narrowRoundTime))
 }
 
-// GetLeaseMargin returns how long before a boundary a lease ends, so that every controller can be sure of that by the boundary.
+// GetLeaseMargin returns how long before the next slot's action time a lease ends, so that every controller can be sure of that by then.
 func (t *Timing) GetLeaseMargin() time.Duration {
 	return t.Uncertainty + t.probeAllowance + timeconst.ClockTolerance
 }

@@ -20,8 +20,8 @@ const (
 	RotationSlots = 1024
 	// defaultStride is how far the coordinators advance in each slot: beyond those of a slot's first nine rounds.
 	defaultStride = 37
-	// scheduleVersion must rise with any change in how a roster maps to the tree, the roles or the lease margin. The digest samples only one roster.
-	scheduleVersion = 8
+	// scheduleVersion must rise with any change in how a roster maps to the tree, the roles or the end of a lease. The digest samples only one roster.
+	scheduleVersion = 9
 
 	cachedShapes, cachedTrees, cachedLayouts, cachedRoles, cachedTopologies = 3, 6, 8, 16, 2
 )

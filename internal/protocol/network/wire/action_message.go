@@ -33,3 +33,22 @@ func (m *ActionCertificate) code(c *coder) {
 	c.codeMilliseconds(&m.ActAt)
 	codeUnsigned(c, &m.MissingCount, model.MaxControllers)
 }
+
+// Lateness is how much later than scheduled the last acknowledgement of a round has arrived, in units of 4 ms.
+type Lateness uint8
+
+const (
+	latenessUnit = 4 * time.Millisecond
+	// LatenessUnknown is the highest value that takes one byte.
+	LatenessUnknown Lateness = 127
+)
+
+// NewLateness rounds lateness down, and limits it to what one byte states.
+func NewLateness(lateness time.Duration) Lateness {
+	return Lateness(min(max(0, lateness/latenessUnit), time.Duration(LatenessUnknown-1)))
+}
+
+// GetDuration returns false for LatenessUnknown.
+func (l Lateness) GetDuration() (time.Duration, bool) {
+	return time.Duration(l) * latenessUnit, l != LatenessUnknown
+}

@@ -181,6 +181,7 @@ const (
 	ItemDecision Item = iota
 	ItemVerdict
 	ItemRoster
+	ItemAction
 	ItemCount
 )
 

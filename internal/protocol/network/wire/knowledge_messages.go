@@ -21,6 +21,8 @@ type Ack struct {
 	Group                int
 	// IsBypass is set if the sender passes over its parent, because that has not sent the decision.
 	IsBypass bool
+	// ForIssuer is set if the statement holds only Missing, which is all that an action certificate needs.
+	ForIssuer bool
 	// Leaves, unless it is empty, makes it the statement of those positions.
 	Leaves LeafRange
 	knowledge.Statement
@@ -33,12 +35,16 @@ func (m *Ack) code(c *coder) {
 	hasSyncedHolders, hasLeaves := len(m.Readiness.SyncedHolders) > 0, m.Leaves != LeafRange{}
 	c.codeFlags(&m.ForSubtree, &m.ForGroup, &hasEarlierCounts, &hasMissing, &hasCensus, &hasUncounted, &hasVotes, &hasRequests, &hasReturning, &m.IsBypass,
 		&m.Readiness.HasUnready, &hasSyncedHolders, &m.Readiness.HasOutdatedBuild, &hasFeeders, &hasLeaves,
-		&m.Readiness.HasRefusal, &m.Readiness.HasRecentChunk)
+		&m.Readiness.HasRefusal, &m.Readiness.HasRecentChunk, &m.ForIssuer)
 	c.codeSlot(&m.Anchor)
 	if m.ForGroup {
 		codeUnsigned(c, &m.Group, MaxIndex)
 	}
 	codeOptional(hasLeaves, &m.Leaves, c.codeLeafRange)
+	if m.ForIssuer {
+		codeOptional(hasMissing, &m.Missing, c.codeOffsets)
+		return
+	}
 	c.codeLevels(&m.Levels)
 	if hasEarlierCounts {
 		codeUnsigned(c, &m.EarlierSlotCount, uint64(len(m.EarlierCounts)))
@@ -84,14 +90,12 @@ type Certificate struct {
 	Census shedding.Census
 	// Feeders is the sum of the same controllers' reports.
 	Feeders allocation.Report
-	// ActsEarly lets Anchor be applied at its due time, and not only from the boundary after that. Only the verdict of Anchor has it.
-	ActsEarly bool
+	// Lateness is that of the anchor's round. The spare time follows it.
+	Lateness Lateness
 }
 
-// Supersedes reports whether c has a newer anchor than other, or acts earlier.
-func (c *Certificate) Supersedes(other *Certificate) bool {
-	return c.Anchor > other.Anchor || c.Anchor == other.Anchor && c.ActsEarly && !other.ActsEarly
-}
+// Supersedes reports whether c has a newer anchor than other.
+func (c *Certificate) Supersedes(other *Certificate) bool { return c.Anchor > other.Anchor }
 
 // Verdict is the one broadcast that follows the decision of Slot: the newest certificate,
 // or that there is none. Its marks take effect on the output at the boundary by which Slot is due.
@@ -115,9 +119,9 @@ func (m *Verdict) code(c *coder) {
 	hasImpliedSlots := isPrevious && impliedCount > 0
 	hasToggles, hasNotBefore, hasCensus := len(certificate.Toggles) > 0, certificate.NotBefore > 0, certificate.Census.IsPresent()
 	hasUsualTotals, hasFeeders := m.hasUsualTotals(), certificate.Feeders != allocation.Report{}
+	hasLateness := certificate.Lateness != 0
 	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotals, &m.FollowsCertificate, &hasCensus, &m.IsUrgent, &m.FollowsLateCertificate,
-		&hasImpliedSlots, &certificate.ActsEarly, &hasFeeders)
-	c.require(isOwn || !certificate.ActsEarly)
+		&hasImpliedSlots, &hasFeeders, &hasLateness)
 	c.codeSlot(&m.Slot)
 	codeDefault(c, !hasImpliedSlots, &impliedCount, 0, func(count *model.Slot) { codeUnsigned(c, count, model.MaxStrideSlots-1) })
 	if c.isDecoding && isOwn {
@@ -134,6 +138,9 @@ func (m *Verdict) code(c *coder) {
 		c.codeCensus(&certificate.Census, certificate.Anchor)
 	}
 	codeOptional(hasFeeders, &certificate.Feeders, c.codeFeederReport)
+	if hasLateness {
+		codeUnsigned(c, &certificate.Lateness, uint64(LatenessUnknown))
+	}
 	c.codeTotals(m, hasUsualTotals)
 }
 

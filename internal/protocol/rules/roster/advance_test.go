@@ -15,7 +15,7 @@ func TestIDHoldsEveryAdvanceOrAShorterOne(t *testing.T) {
 	withStride.Stride = model.Stride4
 	initial := NewInitial(1<<32-1, Slowdown{Delay: 100}, 2, 3).AddCommitteeRoles().GetName()
 	for name, step := range map[Name]time.Duration{
-		plain: time.Millisecond, withTransitions: coarseAdvanceStep, withStride: model.SlotDuration, initial: model.SlotDuration,
+		plain: time.Millisecond, withTransitions: coarseAdvanceStep, withStride: time.Second, initial: time.Second,
 	} {
 		for ; name.Advance <= MaxAdvance; name.Advance += time.Millisecond {
 			expected := name

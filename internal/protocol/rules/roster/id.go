@@ -25,8 +25,8 @@ const (
 	MaxActionDelay = 31
 	// MaxShortActionDelay is their bound under model.Stride1.
 	MaxShortActionDelay = 15
-	// MaxAdvance bounds Name.Advance.
-	MaxAdvance = model.SlotDuration - time.Millisecond
+	// MaxAdvance bounds Name.Advance. It is what 8 bits can state.
+	MaxAdvance = 255 * time.Millisecond
 	// Like longStrideFlag, these high bits count only with strideFlag.
 	longDelayShift, longLookbackShift = 60, 59
 	// An initial name states a delay up to maxExactDelay exactly, and a longer one in steps of coarseDelayStep.

@@ -206,7 +206,7 @@ func TestInvalidationRevokesTheClaimOfACurrentOutput(t *testing.T) {
 	f.SetTime(f.Now + 10*time.Millisecond)
 	f.standing.IsLive = false
 	f.readOutput(f.Slot)
-	if events := f.TakeEvents(model.EventOutputCurrent); len(events) != 1 || events[0].Until != f.Instant.Monotonic || f.subject.GetValidUntil(f.Instant.Monotonic, f.standing) != f.Instant.Monotonic {
+	if events := f.TakeEvents(model.EventOutputCurrent); len(events) != 1 || events[0].Until != f.Instant.Monotonic || f.subject.GetValidUntil(f.standing) != f.Instant.Monotonic {
 		t.Errorf("events=%+v, expected a claim that ends at %v", events, f.Instant.Monotonic)
 	}
 }
@@ -247,7 +247,7 @@ func TestEachChangeOfTheValueOrAFlagIsReported(t *testing.T) {
 		f.TakeEvents(0)
 		if output, events := f.readOutput(during), f.TakeEvents(model.EventOutputChanged); len(events) != 1 || events[0].Output != output {
 			t.Errorf("slot+%d: events=%+v, expected one with %+v", during-slot, events, output)
-		} else if expected := f.subject.GetValidUntil(f.Instant.Monotonic, f.standing); output.Valid && events[0].Until != expected {
+		} else if expected := f.subject.GetValidUntil(f.standing); output.Valid && events[0].Until != expected {
 			t.Errorf("slot+%d: the event is valid until %v, expected %v", during-slot, events[0].Until, expected)
 		}
 	}

@@ -37,7 +37,7 @@ func TestOutputIsValidOnlyByBothTimesOfAnUnprovenStep(t *testing.T) {
 		if output := f.readOutput(f.Slot); output.Kilowatts != test.expected || output.Valid != test.isValid {
 			t.Errorf("%+v: output=%+v", test, output)
 		}
-		if remaining := f.subject.GetValidUntil(f.Instant.Monotonic, f.standing) - f.Instant.Monotonic; test.isValid && test.expected != test.nextKilowatts && remaining != ms {
+		if remaining := f.subject.GetValidUntil(f.standing) - f.Instant.Monotonic; test.isValid && test.expected != test.nextKilowatts && remaining != ms {
 			t.Errorf("%+v: valid for another %v, expected 1ms", test, remaining)
 		}
 	}

@@ -1,5 +1,5 @@
-// Package broadcast passes each slot's decision and verdict down the relay tree.
-// One rule repairs both: a controller that lacks one when it is overdue asks two peers.
+// Package broadcast passes each slot's decision, action certificate and verdict down the relay tree.
+// One rule repairs them all: a controller that lacks one when it is overdue asks two peers.
 package broadcast
 
 import (
@@ -17,10 +17,7 @@ import (
 )
 
 // The timers of the repairs have the kinds of their items.
-const (
-	timerVerdictDeadline = step.TimerKind(wire.ItemCount) + iota
-	timerBoundaryRepair
-)
+const timerVerdictDeadline = step.TimerKind(wire.ItemCount)
 
 type slotState struct {
 	// isHead is set once the controller has sent the decision to group.
@@ -37,8 +34,7 @@ type slotState struct {
 	verdict, issued *wire.Verdict
 	candidate       wire.Verdict
 	repairs         [wire.ItemCount]repair
-	// postponingCertifiers has one bit for each certifier that has sent its postponement to this head.
-	postponingCertifiers uint8
+	actionState
 }
 
 // Lease tells the monotonic time at which the controller's lease ends.
@@ -78,7 +74,6 @@ func (b *Broadcast) ExpectChange() { b.expectedChangeSlot = b.ctx.Slot }
 
 // StartSlot schedules the repair of the new slot's decision.
 func (b *Broadcast) StartSlot() {
-	b.subscribeBeforeDuty()
 	slot := b.ctx.Slot
 	if b.slots.Retain(b.schedule.IsActive); b.schedule.IsStalled() || b.decisions.Load(slot).HasValue() {
 		return
@@ -87,7 +82,13 @@ func (b *Broadcast) StartSlot() {
 	dueAt := slot.GetStart() + layout.Timing.GetPullOffset(layout.GetPosition(b.ctx.ID))
 	mayBeSteady := b.decisions.HasSteadyOutput(slot, b.decisions.GetPredecessor(slot).Value.Output.Kilowatts)
 	if layout.Timing.RelaysSteadyDecision && mayBeSteady {
-		dueAt += layout.Timing.Hop + 2*timeconst.SkewAllowance
+		dueAt += layout.Timing.Hop
+		// The margin for the verdict in its datagrams must not cost a lease that the repair could renew.
+		margin := 2 * timeconst.SkewAllowance
+		if leaseEnd := b.getLeaseEnd(); leaseEnd > dueAt {
+			margin = min(margin, max(0, leaseEnd-2*layout.GetPosition(b.ctx.ID).Hop-dueAt))
+		}
+		dueAt += margin
 	}
 	// Round 1 can wait for offers until CollectLimit without any fault, and tight budgets have no room for a pull by every controller.
 	if layout.Timing.Core.HasTightBudget() {
@@ -116,8 +117,7 @@ func (b *Broadcast) StartSlot() {
 func (b *Broadcast) HandleTimer(timer step.Timer) {
 	switch {
 	case !b.schedule.IsActive(timer.Slot):
-	case timer.Kind == timerBoundaryRepair:
-		b.restartVerdictRepair(timer.Slot)
+	case wire.Item(timer.Kind) == wire.ItemAction && !b.needsAction(timer.Slot):
 	case timer.Kind == timerVerdictDeadline:
 		b.issueVerdict(timer.Slot, b.slots.Get(timer.Slot))
 	case wire.Item(timer.Kind) == wire.ItemVerdict && b.hasUnreceivedCertificate(timer.Slot):
@@ -292,6 +292,7 @@ func (b *Broadcast) Forward(from model.NodeID, entry *decisions.Entry) {
 	}
 	b.serveSubscribers(slot, wire.ItemDecision)
 	b.scheduleRosterRepair(entry, layout)
+	b.awaitAction(entry, layout, state)
 	if b.awaitVerdict(entry, layout, state); b.GetOrigin(state.sender, slot) == OriginPull {
 		b.advanceVerdictRepairs(slot, &layout.Timing)
 	}

@@ -193,11 +193,43 @@ func TestSubscribersAreServedOnArrivalAndBounded(t *testing.T) {
 func TestMissingVerdictIsPulledInTimeForTheBoundary(t *testing.T) {
 	for _, hasVerdict := range []bool{false, true} {
 		f := newFixture(componenttest.FindLeaf)
-		if f.Forward(0, f.Decide(slot, 200)); hasVerdict {
+		for earlier := slot - 5; earlier < slot; earlier++ {
+			f.Decide(earlier, 100)
+		}
+		if f.Forward(0, f.Decide(slot, 100)); hasVerdict {
 			f.HandleVerdict(0, newVerdict(0))
 		}
 		if pulls := f.takePulls((slot+1).GetStart()-f.layout.Timing.RoundTrip, wire.ItemVerdict); len(pulls.To) == 0 != hasVerdict {
 			t.Errorf("hasVerdict=%t: pulls to %v", hasVerdict, pulls.To)
+		}
+	}
+}
+
+func TestMissingActionCertificateIsPulledInTimeForTheDueTime(t *testing.T) {
+	for _, hasCertificate := range []bool{false, true} {
+		f := newFixture(componenttest.FindLeaf)
+		entry := f.Decide(slot, 200)
+		f.Forward(0, entry)
+		if hasCertificate {
+			f.HandleAction(0, &wire.ActionCertificate{Slot: slot})
+		}
+		if pulls := f.takePulls(entry.GetDueTime()-f.layout.Timing.RoundTrip, wire.ItemAction); len(pulls.To) == 0 != hasCertificate {
+			t.Errorf("hasCertificate=%t: pulls to %v", hasCertificate, pulls.To)
+		}
+	}
+}
+
+func TestRelayForwardsOnlyAnActionCertificateThatActsEarlier(t *testing.T) {
+	f := newFixture(componenttest.FindRelay)
+	f.Forward(0, f.Decide(slot, 200))
+	componenttest.TakeSent[wire.Message](f.Fixture)
+	for _, step := range []struct {
+		actAtMs   time.Duration
+		isAdopted bool
+	}{{300, true}, {320, false}, {300, false}, {280, true}} {
+		isAdopted := f.HandleAction(0, &wire.ActionCertificate{Slot: slot, ActAt: step.actAtMs * time.Millisecond})
+		if sent := componenttest.TakeSent[*wire.ActionCertificate](f.Fixture); isAdopted != step.isAdopted || len(sent.To) > 0 != isAdopted {
+			t.Errorf("%+v: adopted=%t, and sent to %v", step, isAdopted, sent.To)
 		}
 	}
 }

@@ -243,13 +243,14 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 		return
 	}
 	scheduledAttempts, policy := layout.Timing.RepairAttempts, b.schedule.Backoff
+	isCertificate := item == wire.ItemVerdict || item == wire.ItemAction
 	if item == wire.ItemVerdict {
 		scheduledAttempts = layout.Timing.VerdictAttempts
 	}
 	isNarrow := b.schedule.GetOwnPath().IsNarrow()
 	// The duties under an outdated roster can keep the link busy for good.
 	endsBacklog := item == wire.ItemRoster && state.attemptCount == 0 && slot%timeconst.StaleSlots == 0 && b.schedule.FindRoundSource(slot) == nil
-	if item == wire.ItemVerdict && (state.attemptCount < scheduledAttempts || b.ctx.Slot < getDueSlot(slot, layout)) {
+	if isCertificate && state.attemptCount < scheduledAttempts || item == wire.ItemVerdict && b.ctx.Slot < getDueSlot(slot, layout) {
 		// Any delay of these attempts would make the outputs differ.
 		policy = overload.Backoff{}
 	} else if backlog := b.schedule.GetLinkBacklog(); backlog > 0 && !endsBacklog && (isNarrow || state.attemptCount > 0 || policy.GetLevel() > 0) {
@@ -262,14 +263,14 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 		subscriptionCount = 1
 	}
 	// The schedule can rely on copies of the verdict for a long link.
-	if state.attemptCount == 0 && item == wire.ItemVerdict && layout.GetPosition(b.ctx.ID).AckCopies > 0 {
+	if state.attemptCount == 0 && isCertificate && layout.GetPosition(b.ctx.ID).AckCopies > 0 {
 		subscriptionCount = peersPerAttempt
 	}
-	if item == wire.ItemVerdict && state.attemptCount == 0 && b.isVerdictRetryTooLate(slot, &layout.Timing) {
+	if isCertificate && state.attemptCount == 0 && b.isVerdictRetryTooLate(slot, &layout.Timing) {
 		peerCount *= 2
 	}
 	// The answers to earlier pulls can have made this item late.
-	if isNarrow && (b.wasRepaired(slot-1) || b.wasRepaired(slot)) {
+	if isNarrow && (b.wasRepaired(slot-1) || b.wasRepaired(slot)) || item == wire.ItemAction && b.isActionProbablyLate(slot, layout) {
 		peerCount = 1
 	}
 	var peers []model.NodeID
@@ -277,7 +278,7 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	case state.attemptCount > 0:
 		// Each request from another controller shows that the item is late there too, and replaces one that does not subscribe.
 		peers = b.choosePeers(layout, max(subscriptionCount, peerCount-state.requestCount), state.peers)
-		if item == wire.ItemVerdict {
+		if isCertificate {
 			b.preferLivePeer(peers, state.peers)
 		}
 	case item == wire.ItemRoster && b.slots.Get(slot).sender == b.ctx.ID:
@@ -308,12 +309,15 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 		}
 		retryAt = b.ctx.Now + policy.GetDelay(roundTrip, retryCount)
 		// If nothing shows that the slot is late, the own link can be down. One attempt then comes as late as can still renew the lease.
-		if lastChance := b.getLeaseEnd() - roundTrip; item != wire.ItemVerdict && state.requestCount == 0 && policy.GetLevel() == 0 && lastChance > b.ctx.Now {
+		if lastChance := b.getLeaseEnd() - roundTrip; !isCertificate && state.requestCount == 0 && policy.GetLevel() == 0 && lastChance > b.ctx.Now {
 			retryAt = min(retryAt, lastChance)
 		}
 	}
-	if item == wire.ItemVerdict {
+	switch item {
+	case wire.ItemVerdict:
 		retryAt = min(retryAt, b.getLatestVerdictRetry(slot, layout, state.answerDueAt))
+	case wire.ItemAction:
+		retryAt = b.getActionRetry(slot, layout, retryAt)
 	}
 	if retryAt != model.Never {
 		b.SetTimer(step.TimerKind(item), slot, retryAt)
@@ -383,7 +387,10 @@ func (b *Broadcast) serveSubscribers(slot model.Slot, item wire.Item) {
 // SendItem replies with an item of an active slot, and reports false if the controller lacks it.
 func (b *Broadcast) SendItem(to model.NodeID, slot model.Slot, item wire.Item) bool {
 	entry, verdict, class := b.decisions.Load(slot), b.slots.Get(slot).verdict, b.schedule.GetClass(b.ctx.Slot)
+	action := b.slots.Get(slot).action
 	switch {
+	case item == wire.ItemAction && action != nil:
+		b.replyWithAction(to, action)
 	case item == wire.ItemDecision && entry.HasValue() && !entry.IsDerived:
 		if members := b.describeRoster(entry); members != nil {
 			b.ctx.Reply(to, class, members)
@@ -397,6 +404,9 @@ func (b *Broadcast) SendItem(to model.NodeID, slot model.Slot, item wire.Item) b
 		b.ctx.Reply(to, class, b.describeRoster(entry))
 	default:
 		return false
+	}
+	if action != nil && (item == wire.ItemDecision || item == wire.ItemVerdict) {
+		b.replyWithAction(to, action)
 	}
 	return true
 }

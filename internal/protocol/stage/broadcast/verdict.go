@@ -39,9 +39,9 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 	if state.verdict == nil && b.ctx.Slot <= entry.GetDueSlot() {
 		position := b.getMeasuredPosition(layout)
 		dueAt := min(timing.GetVerdictOverdueTime(entry.GetDueBoundary(), &position), entry.GetDueBoundary()-timing.GetVerdictRepair(&position))
-		if b.decisions.MayActEarly(entry) && !entry.IsPostponed && dueAt > b.ctx.Now+timing.Spread {
-			b.SetTimer(timerBoundaryRepair, slot, dueAt)
-			dueAt = min(dueAt, timing.GetEarlyRepairTime(entry.GetDueTime(), &position))
+		// The output does not wait for the verdict of a slot with an action certificate.
+		if b.decisions.GetActionNeed(entry) == decisions.NeedsActionForChange {
+			dueAt = timing.GetVerdictOverdueTime(entry.GetDueBoundary(), &position) + timeconst.MaxTotalsDelay + 2*position.Hop
 		}
 		b.scheduleRepair(slot, wire.ItemVerdict, max(dueAt, b.ctx.Now+timing.Spread))
 	}
@@ -83,7 +83,7 @@ func (b *Broadcast) getLatestVerdictRetry(slot model.Slot, layout *overlay.Layou
 		return model.Never
 	case b.ctx.Slot < entry.GetDueSlot():
 		return max(answerDueAt, entry.GetDueBoundary()-layout.Timing.GetVerdictRepair(&position))
-	case entry.Level == 0 && !entry.IsSteady:
+	case !entry.IsMarked() && !entry.IsSteady:
 		return max(answerDueAt, b.ctx.Now+model.SlotDuration/2)
 	default:
 		return model.Never
@@ -123,19 +123,12 @@ func (b *Broadcast) getAnchor(slot model.Slot) model.Slot {
 }
 
 // getVerdictDeadline returns until when the head of entry waits for a certificate that supersedes its candidate.
-// The certifiers can disagree on whether there is time to act early, and all heads must choose alike.
 func (b *Broadcast) getVerdictDeadline(entry *decisions.Entry, state *slotState) time.Duration {
-	timing, certificate := &b.schedule.GetLayout(entry.GetSlot()).Timing, &state.candidate.Certificate
-	switch {
-	case state.candidate.IsUrgent || certificate.ActsEarly:
-		return b.ctx.Now
-	case certificate.Anchor != entry.GetSlot():
-		return timing.GetVerdictEnd(entry.GetDueBoundary()) + timing.CertificateHop
-	case b.decisions.MayActEarly(entry):
-		return timing.GetEarlyVerdictEnd(entry.GetDueTime()) + timing.CertificateHop
-	default:
+	if state.candidate.IsUrgent || state.candidate.Certificate.Anchor == entry.GetSlot() {
 		return b.ctx.Now
 	}
+	timing := &b.schedule.GetLayout(entry.GetSlot()).Timing
+	return timing.GetVerdictEnd(entry.GetDueBoundary()) + timing.CertificateHop
 }
 
 // hasUnreceivedCertificate reports whether the controller lacks a verdict of slot, but has issued that slot's certificate
@@ -225,6 +218,7 @@ func (b *Broadcast) issueVerdict(slot model.Slot, state *slotState) {
 	verdict.FollowsLateCertificate = previousAnchor != 0 && previousAnchor < previousSlot && previous != nil && !previous.IsSteady
 	LimitTotals(layout, verdict)
 	state.issued = verdict
+	b.protectAction(layout, verdict)
 	b.sendToChildren(layout, layout.Heads[state.group%len(layout.Heads)], verdict, isSecond)
 }
 
@@ -249,7 +243,6 @@ func listChildren(layout *overlay.Layout, sender int) (children []model.NodeID) 
 // sendToChildren forwards a verdict from the position sender. A head sends a second verdict twice.
 func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *wire.Verdict, isSecond bool) {
 	children, class := listChildren(layout, sender), b.schedule.GetClass(verdict.Slot)
-	b.addPostponement(verdict.Slot, children)
 	b.ctx.SendToAll(children, class, verdict)
 	for index := 0; isSecond && layout.Positions[sender].IsHead() && index < len(children); index++ {
 		b.ctx.SendCopies(children[index], class, verdict, 1)

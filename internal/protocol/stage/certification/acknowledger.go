@@ -11,7 +11,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
-	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
@@ -98,6 +97,8 @@ type acknowledgerSlot struct {
 	// answered are the controllers whose polls were answered at answeredAt, or within a hop of it.
 	answered   []model.NodeID
 	answeredAt time.Duration
+	// subscribers are the certifiers that have polled this relay while its subtree was incomplete.
+	subscribers []model.NodeID
 }
 
 // Acknowledger is a controller's part in the acknowledgement rounds, as a leaf, a relay or a head.
@@ -286,6 +287,7 @@ func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *decisions.Entry) {
 	ack := &wire.Ack{Anchor: entry.GetSlot(), IsBypass: state.hasBypassed}
 	if relay := state.collectors[roleRelay]; relay != nil {
 		ack.ForSubtree, ack.Statement = true, a.mergeStatements(relay.tally)
+		a.subscribeCertifier(entry, to, ack)
 	} else {
 		ack.Statement = a.buildOwnStatement(entry)
 	}
@@ -297,23 +299,6 @@ func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *decisions.Entry) {
 			a.ctx.Send(parent, a.schedule.GetClass(slot), ack)
 		}
 	}
-}
-
-// getRange returns the positions [first, end) that an acknowledgement is about.
-func getRange(layout *overlay.Layout, from model.NodeID, ack *wire.Ack) (first, end int) {
-	switch first = layout.GetIndex(from); {
-	case isLeafRange(layout, ack.Leaves):
-		return ack.Leaves.GetBounds()
-	case ack.Leaves != wire.LeafRange{}, ack.ForGroup && ack.Group >= len(layout.Heads):
-		return -1, 0
-	case ack.ForGroup:
-		first = layout.Heads[ack.Group]
-	case !layout.HasPosition(from):
-		return -1, 0
-	case !ack.ForSubtree:
-		return first, first + 1
-	}
-	return first, layout.Positions[first].End
 }
 
 // HandleAck takes an acknowledgement for an active anchor. It is from a child, or from a grandchild that bypasses its parent.
@@ -329,7 +314,7 @@ func (a *Acknowledger) HandleAck(from model.NodeID, ack *wire.Ack) {
 		return
 	}
 	entry, layout := a.decisions.Load(ack.Anchor), a.schedule.GetLayout(ack.Anchor)
-	first, end := getRange(layout, from, ack)
+	first, end := getScope(from, ack).getRange(layout)
 	if first >= 0 && ack.Leaves.Count == 0 && layout.Positions[first].IsLeaf() {
 		a.handleLeafAck(entry, first, ack)
 	}
@@ -370,7 +355,8 @@ func (a *Acknowledger) advanceCollector(entry *decisions.Entry, role int, source
 		if source.isComplete {
 			interval /= 4
 		}
-		a.SetTimer(getAckTimer(role), slot, max(source.startedAt+layout.Positions[source.position].AckTimeout, a.ctx.Now+layout.Timing.Hop/2, source.lastAckAt+interval<<min(source.ackCount, 2)))
+		reportAt := max(source.startedAt+layout.Positions[source.position].AckTimeout, a.ctx.Now+layout.Timing.Hop/2, source.lastAckAt+interval<<min(source.ackCount, 2))
+		a.SetTimer(getAckTimer(role), slot, a.limitReportTime(entry, layout, source, reportAt))
 	}
 }
 
@@ -386,9 +372,13 @@ func (a *Acknowledger) sendMerged(entry *decisions.Entry, source *collector) {
 	position := layout.Positions[source.position]
 	ack := &wire.Ack{Anchor: slot, ForSubtree: !position.IsHead(), ForGroup: position.IsHead(), Statement: a.mergeStatements(source.tally)}
 	source.lastAckAt = a.ctx.Now
+	if ack.ForSubtree {
+		a.reportToSubscribers(entry, ack)
+	}
 	switch source.ackCount++; {
 	case position.IsHead():
 		ack.Group = position.Group
+		a.reportToHeads(entry, layout, source, ack)
 		a.ctx.SendToAll(a.schedule.GetRoles(slot+1).GetCertifiers(), class, ack)
 	case source.ackCount == 1:
 		parent := a.schedule.GetOccupant(slot, layout, position.Parent)

@@ -205,7 +205,7 @@ func TestHeadCountsAGrandchildOnceWithOrWithoutItsRelay(t *testing.T) {
 	for index, ack := range []*wire.Ack{newAck(), subtree} {
 		f.HandleAck([]model.NodeID{grandchild, relay}[index], ack)
 		f.RunUntil(f.Now+model.SlotDuration/2, f)
-		merged := slices.DeleteFunc(f.takeAcks().Messages, func(ack *wire.Ack) bool { return !ack.ForGroup })
+		merged := slices.DeleteFunc(f.takeAcks().Messages, func(ack *wire.Ack) bool { return !ack.ForGroup || ack.ForIssuer })
 		if len(merged) == 0 || merged[0].Counts != ack.Counts {
 			t.Errorf("index=%d: acknowledgements=%+v, expected that of a group with counts=%+v", index, merged, ack.Counts)
 		}

@@ -53,6 +53,10 @@ func (a *Acknowledger) scheduleBypass(ack *wire.Ack) {
 	// The parent's datagram can be a hop behind a copy, and behind a pull if the parent had to pull too.
 	bypassAt := a.ctx.Now + layout.GetLastHop(a.ctx.ID) + layout.Timing.Hop
 	switch {
+	case state.group < 0 && a.awaitsAction(a.decisions.Load(ack.Anchor)):
+		// The deadline of a change leaves time only until the parent's datagram is overdue.
+		position := layout.GetPosition(a.ctx.ID)
+		bypassAt = min(bypassAt, max(a.ctx.Now+position.Hop/2, ack.Anchor.GetStart()+layout.Timing.Announce+position.Arrival))
 	case state.origin != broadcast.OriginPush && isSteady:
 		// All leaves of a group pull a steady decision that the head has not sent, because their relays get no copies.
 		bypassAt = max(bypassAt, (ack.Anchor + 1).GetStart())

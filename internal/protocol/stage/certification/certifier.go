@@ -27,22 +27,17 @@ const (
 	timerCertify
 	timerFinalTotal
 	timerRepeatDraft
-	timerPostpone
 )
 
 // certifierSlot is the root of one acknowledgement round. The three certifiers work independently.
 type certifierSlot struct {
-	// anchor is nil until the round has started here. Until then early holds the acknowledgements.
-	anchor *decisions.Entry
-	early  []receivedAck
-	layout *overlay.Layout
-	index  int
-	tally  *knowledge.Tally
+	ackRound
+	// early holds the acknowledgements until the round is open.
+	early []receivedAck
+	index int
 	// announcedAt estimates when the heads announced the decision, plus the delay that a large roster adds.
 	announcedAt  time.Duration
 	hasCertified bool
-	// mayActEarly is set while the certifier can still choose between an early certificate and a postponement.
-	mayActEarly bool
 	// isVerdictIssued is set if the heads have issued the anchor's verdict with an earlier certificate.
 	isVerdictIssued bool
 	// pauseAllowance is that of the anchor's epoch.
@@ -54,6 +49,8 @@ type certifierSlot struct {
 	// lateAckCount counts the acknowledgements that covered a position after the end of the anchor's verdict, the last of them at lastLateAckAt.
 	lateAckCount  int
 	lastLateAckAt time.Duration
+	// lastAckAt is when an acknowledgement has last covered a position.
+	lastAckAt time.Duration
 	// publishedSize is how many controllers the totals count that this certifier has offered.
 	publishedSize int
 	polling
@@ -122,8 +119,6 @@ func (c *Certifier) HandleTimer(timer step.Timer) {
 		c.expireTimeouts(round)
 	case timerCertify:
 		c.tryCertify(round)
-	case timerPostpone:
-		c.postponeAction(round)
 	case timerFinalTotal:
 		c.publishFinalTotal(round)
 	}
@@ -163,7 +158,7 @@ func (c *Certifier) openRound(anchor *decisions.Entry) {
 	}
 	round, layout := c.slots.Get(slot), c.schedule.GetLayout(slot)
 	timing := &layout.Timing
-	round.anchor, round.layout, round.index, round.tally = anchor, layout, index, knowledge.NewTally(0, len(layout.Positions))
+	round.ackRound, round.index = newAckRound(anchor, layout), index
 	round.pauseAllowance = c.schedule.Topology.GetTopologyOf(anchor.Roster).Cluster.GetPauseAllowance()
 	round.announcedAt = max(c.ctx.Now-layout.GetPosition(c.ctx.ID).Arrival, slot.GetStart()+timing.Announce) + broadcast.GetExtraDelay(c.schedule, anchor)
 	// A decision that a repair brought must not delay the polls.
@@ -175,7 +170,6 @@ func (c *Certifier) openRound(anchor *decisions.Entry) {
 	round.pendingAckCount, round.polls = 2*len(layout.Heads), map[int]poll{}
 	c.SetTimer(timerPoll, slot, round.announcedAt+timing.AckTimeout)
 	c.SetTimer(timerFinalTotal, slot, timing.GetVerdictEnd(anchor.GetDueBoundary()+model.SlotDuration))
-	c.schedulePostponement(round)
 	c.scheduleDraft(round, round.announcedAt+timing.AckTimeout)
 	for _, early := range round.early {
 		c.HandleAck(early.from, early.ack)
@@ -196,11 +190,12 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 		c.joinSkippedRound(ack.Anchor, round)
 		return
 	}
-	first, end := getRange(round.layout, from, ack)
+	first, end := getScope(from, ack).getRange(round.layout)
 	if round.recordDelegatedPolls(from, ack.Leaves); ack.ForGroup || round.polls[first].count > 0 {
 		round.pendingAckCount = max(0, round.pendingAckCount-1)
 	}
 	if round.tally.Add(first, end, &ack.Statement) {
+		round.lastAckAt = c.ctx.Now
 		// The children of a crashed relay answer late because they are polled late, and not because their links are slow.
 		isPromptAnswer := !ack.ForGroup && round.polls[first].count > 0 && !round.hasParentReported(first) && c.ctx.Now <= round.getAnswerTime(first)+round.layout.Timing.Hop/2
 		if c.ctx.Now > round.layout.Timing.GetVerdictEnd(round.anchor.GetDueBoundary()) && !isPromptAnswer {
@@ -242,31 +237,6 @@ func (r *certifierSlot) isSlow() bool { return r.lateAckCount > maxLostLeaves }
 // expectsSlowRound reports whether the next round will be late too. After several pauses, unlike on slow links, it will not.
 func (c *Certifier) expectsSlowRound(round *certifierSlot, statement *knowledge.Statement) bool {
 	return round.isSlow() && (len(statement.Requests) > 0 || round.lateAckCount > c.schedule.Topology.Cluster.MaxFaults/2)
-}
-
-// listMissing returns the controllers that have not acknowledged.
-func (r *certifierSlot) listMissing() roster.Set { return r.listOccupants(r.tally.ListMissing()) }
-
-// countMissing returns the length of listMissing.
-func (r *certifierSlot) countMissing() int {
-	count := r.tally.CountMissing()
-	for _, head := range r.layout.Heads {
-		if !r.tally.Covers(head) {
-			count--
-		}
-	}
-	return count
-}
-
-// listOccupants returns the controllers at positions, which can include heads.
-func (r *certifierSlot) listOccupants(positions []int) roster.Set {
-	var ids []model.NodeID
-	for _, index := range positions {
-		if !r.layout.Positions[index].IsHead() {
-			ids = append(ids, r.layout.GetOccupant(index))
-		}
-	}
-	return roster.NewSet(ids)
 }
 
 // getNextInstance returns the instance after the anchor. If the anchor is timely, no slot in between can be.
@@ -322,6 +292,7 @@ func (c *Certifier) buildCertificate(round *certifierSlot, statement *knowledge.
 	anchor, missing := round.anchor, round.listMissing()
 	certificate := wire.Certificate{Anchor: anchor.GetSlot(), Levels: statement.Levels, Toggles: anchor.Roster.Unlisted.Toggle(missing)}
 	certificate.Census, certificate.Feeders = c.certifyCensus(anchor, statement.Census, missing), statement.Feeders
+	certificate.Lateness = round.measureLateness()
 	notBefore, limit := lease.GetLastLeaseEnd(c.decisions, anchor, missing), target.dueAt-round.layout.Timing.Uncertainty
 	if listed := slices.DeleteFunc(slices.Clone(missing), anchor.Roster.Unlisted.Contains); len(listed) > 0 {
 		next := c.findNextEntry(round)
@@ -332,7 +303,7 @@ func (c *Certifier) buildCertificate(round *certifierSlot, statement *knowledge.
 			certificate.Levels = knowledge.Levels{1}
 		}
 	}
-	certificate.NotBefore = (notBefore - anchor.GetSlot().GetStart() + time.Millisecond - 1).Truncate(time.Millisecond)
+	certificate.NotBefore = getOffsetRoundedUp(anchor.GetSlot(), notBefore)
 	return certificate, notBefore <= limit
 }
 
@@ -350,12 +321,7 @@ func (r *certifierSlot) assertCertificate(certificate *wire.Certificate, slot mo
 // isOvertaken reports whether anchor is from an outage, and a later slot is marked already. The certificate
 // of anchor would act before that slot, and the controllers that have just returned could not use it in time.
 func (c *Certifier) isOvertaken(anchor *decisions.Entry) bool {
-	for slot := anchor.GetSlot() + 1; slot <= c.ctx.Slot; slot++ {
-		if later := c.decisions.FindDecided(slot); later != nil && later.Level > 0 {
-			return c.hasTooManyAbsent(anchor)
-		}
-	}
-	return false
+	return isLaterSlotMarked(c.ctx, c.decisions, anchor.GetSlot()) && c.hasTooManyAbsent(anchor)
 }
 
 // tryCertify offers the certificate to the heads once the round waits for no controller.
@@ -398,7 +364,6 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 		verdict.Totals = c.takeTotals(round, &statement)
 	}
 	broadcast.LimitTotals(round.layout, verdict)
-	verdict.Certificate.ActsEarly = c.chooseEarlyAction(round, verdict)
 	c.ctx.SendToAll(c.schedule.GetRoles(slot).Heads, c.schedule.GetClass(slot), verdict)
 	if verdict.IsUrgent {
 		c.ctx.SendToAll(c.schedule.GetRoles(slot+1).GetCertifiers(), c.schedule.GetClass(slot), verdict)

@@ -35,6 +35,10 @@ func newCertifier(unlisted []model.NodeID, change func(*wire.Decide)) *certifier
 func newCertifierWithRoster(content roster.Roster, actionDelay model.Slot, change func(*wire.Decide)) *certifierFixture {
 	topology := componenttest.NewTopology()
 	members := componenttest.New(topology, 0).NewRoster(slot-5, actionDelay, content)
+	if name, timing := members.GetName(), &topology.GetTree(slot, members).Timing; actionDelay == timing.ActionDelay {
+		name.Advance = timing.GetAdvance()
+		members.ID = name.GetID()
+	}
 	f := &certifierFixture{Fixture: componenttest.New(topology, topology.GetRoles(slot+1, members).GetCertifiers()[0]), layout: topology.GetLayout(slot, members)}
 	f.log = f.NewLog()
 	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log, f.Stubs.CertifyCensus, f.Stubs.ConcludeRound)
@@ -127,7 +131,7 @@ func TestNextRosterLetsTheNextVerdictCountOutAfterTheLastLease(t *testing.T) {
 	if certificates := f.takeCertificates(f.getPauseEnd(silent)); len(certificates) > 0 {
 		t.Fatalf("certificate=%+v, expected none while the controller may only be paused", certificates[0])
 	}
-	certificates, leaseEnd := f.takeCertificates(f.layout.Timing.GetVerdictEnd((slot + 2).GetStart())), 2*model.SlotDuration-f.layout.Timing.GetLeaseMargin()
+	certificates, leaseEnd := f.takeCertificates(f.layout.Timing.GetVerdictEnd((slot + 2).GetStart())), model.SlotDuration+f.layout.Timing.ActionTime-f.layout.Timing.GetLeaseMargin()
 	if len(certificates) == 0 || certificates[0].Slot != slot+1 || !slices.Equal(certificates[0].Certificate.Toggles, roster.Set{silent}) || certificates[0].Certificate.NotBefore < leaseEnd ||
 		certificates[0].Certificate.Levels != groupLevels {
 		t.Errorf("certificates=%+v, expected one for the next verdict, without controller=%d, from %v", certificates, silent, leaseEnd)

@@ -20,9 +20,7 @@ const minLateMarkCount, congestionSlots = 12, 6 * timeconst.ConditionPeriod
 const (
 	// minTrailingLateMarkCount late marks since the last one on time show that the action delay is still too short. A crash causes one under any delay.
 	minTrailingLateMarkCount = 2
-	// minLapseCount separate runs of late marks within congestionSlots, without a crash, show a schedule that lacks a margin.
-	minLapseCount = 3
-	// marginPeriodSlots is how often the cluster tries to do without that margin. The lapses that restore it take under 1% of the time.
+	// marginPeriodSlots is how often the cluster tries to do without timeconst.MinAddedDelay. The late marks that restore it take under 1% of the time.
 	marginPeriodSlots = 1024
 	// From minLossyCount links that lose more than declared, leases get the second slot that declared loss gives them.
 	minLossyCount, lossyActionDelay = 3, 2
@@ -39,7 +37,7 @@ func (c *Certifier) isMarkLate(slot model.Slot) bool {
 	if entry == nil || !c.isMarkDue(entry) {
 		return c.decisions.IsSkipped(slot) && c.decisions.IsInstance(slot)
 	}
-	return (entry.Level == 0 || entry.ActAt > entry.GetDueBoundary()) && !c.hasTooManyAbsent(entry)
+	return (!entry.IsMarked() || entry.GetApplyTime() > entry.GetDueBoundary()) && !c.hasTooManyAbsent(entry)
 }
 
 // hasTooManyAbsent reports whether the roster of entry unlists more than max_excluded, so that no action delay helps.
@@ -65,16 +63,16 @@ func (c *Certifier) countTrailingLateMarks() (count int) {
 	for slot := c.ctx.Slot; slot > c.ctx.Slot-congestionSlots; slot-- {
 		if entry := c.decisions.FindDecided(slot); c.isMarkLate(slot) {
 			count++
-		} else if entry != nil && entry.Level > 0 && c.isMarkDue(entry) {
+		} else if entry.IsMarked() && c.isMarkDue(entry) {
 			break
 		}
 	}
 	return count
 }
 
-// countLapses returns how many runs of late marks within congestionSlots have ended without a new controller counted out.
-// lateCount is the length of those runs, and of one that has not ended. crashCount is the number of the other runs that took one slot.
-func (c *Certifier) countLapses() (lapseCount, lateCount, crashCount int) {
+// classifyLateMarks returns in lateCount the length of the runs of late marks within congestionSlots that have not ended, or
+// have ended without a new controller counted out. crashCount is the number of the other runs that took one slot.
+func (c *Certifier) classifyLateMarks() (lateCount, crashCount int) {
 	var lastOnTime *decisions.Entry
 	runLength := 0
 	for slot := c.ctx.Slot - congestionSlots; slot <= c.ctx.Slot; slot++ {
@@ -83,14 +81,14 @@ func (c *Certifier) countLapses() (lapseCount, lateCount, crashCount int) {
 		} else if entry != nil && entry.Level > 0 && entry.Roster != nil {
 			// The mark of the slot before the run can count the crashed controller out already, but its roster lists it.
 			if runLength > 0 && lastOnTime != nil && lastOnTime.Roster.Unlisted.Includes(entry.Record.Excluded) {
-				lapseCount, lateCount = lapseCount+1, lateCount+runLength
+				lateCount += runLength
 			} else if runLength == 1 {
 				crashCount++
 			}
 			lastOnTime, runLength = entry, 0
 		}
 	}
-	return lapseCount, lateCount + runLength, crashCount
+	return lateCount + runLength, crashCount
 }
 
 // areDecisionsLate reports whether half of the slots in the period up to the anchor were decided too late for their verdicts under timing.
@@ -124,10 +122,11 @@ func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.
 	canBuildBacklog := timing.HasTightBudget || timing.Announce+timing.Spread > model.DecisionDeadline
 	mayFall := addedDelay > timeconst.MinAddedDelay || anchor%marginPeriodSlots <= timeconst.ConditionPeriod
 	lag := model.GetSlot(max(0, round.announcedAt-anchor.GetStart()-round.layout.Timing.Announce))
-	var lapseCount, lateCount, crashCount int
+	var lateCount, crashCount int
 	if c.countLateMarks(delay+timeconst.ReactionSlots) > 0 {
 		// Queues count controllers out too, so longer runs are no evidence of crashes.
-		if lapseCount, lateCount, crashCount = c.countLapses(); timing.HasTightBudget || lag > 0 {
+		lateCount, crashCount = c.classifyLateMarks()
+		if timing.HasTightBudget || lag > 0 {
 			lateCount = c.countLateMarks(congestionSlots) - crashCount
 		}
 	}
@@ -135,7 +134,7 @@ func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.
 	switch {
 	case isCongested && c.countTrailingLateMarks() >= minTrailingLateMarkCount:
 		addedDelay = max(addedDelay+max(0, round.anchor.Roster.GetName().ActionDelay+1-delay), timeconst.MinAddedDelay)
-	case isCongested || lapseCount >= minLapseCount:
+	case isCongested:
 		addedDelay = max(addedDelay, timeconst.MinAddedDelay)
 	case addedDelay < timeconst.MinAddedDelay:
 		addedDelay = 0

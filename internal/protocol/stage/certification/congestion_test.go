@@ -21,32 +21,6 @@ func (f *certifierFixture) takeNextRoster() *roster.Roster {
 	return f.layout.Roster
 }
 
-func TestRepeatedLapsesWithoutACrashRaiseTheActionDelay(t *testing.T) {
-	const markedCount = 60
-	for _, test := range []struct {
-		delay              uint16
-		lapseCount         model.Slot
-		hasCrashes         bool
-		expectedAddedDelay model.Slot
-	}{{10, 2, false, 0}, {10, 3, false, 2}, {10, 3, true, 0}, {0, 3, false, 0}} {
-		f := newSlowCertifier(200, roster.Slowdown{Delay: test.delay}, markedCount)
-		var excluded roster.Set
-		for age := model.Slot(markedCount); age > 0; age-- {
-			actSlot := slot - age + f.layout.Timing.ActionDelay
-			if age%10 == 4 && age/10 < test.lapseCount {
-				if actSlot++; test.hasCrashes {
-					excluded = excluded.Union(roster.Set{model.NodeID(age)})
-				}
-			}
-			f.Decisions.Mark(&wire.Certificate{Anchor: slot - age, Levels: knowledge.Levels{1}}, excluded, actSlot.GetStart())
-		}
-		f.acknowledgeGroups(0)
-		if added := f.takeNextRoster().GetName().ActionDelay - f.layout.Timing.ActionDelay; added != test.expectedAddedDelay {
-			t.Errorf("%+v: the action delay rose by %d", test, added)
-		}
-	}
-}
-
 func TestLinksThatLoseMoreThanDeclaredLengthenTheLeases(t *testing.T) {
 	for lossyCount, expected := range map[model.NodeID]model.Slot{2: 1, 3: 2} {
 		f, ack := newSlowCertifier(200, roster.Slowdown{}, 1), newAck()

@@ -119,21 +119,6 @@ func (c *Certifier) listSilent(round *certifierSlot, base *roster.Roster, missin
 	return requests
 }
 
-// chooseActionDelay returns the action delay of draft. It is one slot longer than scheduled from a round
-// that misses a quarter of the controllers until one that misses at most max_faults, because discovery takes several slots.
-func (c *Certifier) chooseActionDelay(round *certifierSlot, base, draft *roster.Roster) model.Slot {
-	scheduled := c.schedule.Topology.GetTree(round.anchor.GetSlot(), draft).Timing.ActionDelay
-	// A controller that has timed out keeps its roles, and so delays the slots, until it is unlisted.
-	missingCount := len(slices.DeleteFunc(round.listMissing(), round.anchor.Roster.Unlisted.Contains))
-	cluster, timing := &c.schedule.Topology.Cluster, &round.layout.Timing
-	// On long links a draft precedes the answers to the polls, which can cover a whole group.
-	arePollsOver := c.ctx.Now >= round.anchor.GetSlot().GetStart()+timing.Announce+timing.AckTimeout+timing.RoundTrip+timing.Hop
-	if arePollsOver && missingCount > cluster.MaxFaults && (missingCount > cluster.CountMembers()/4 || base.GetName().ActionDelay > scheduled) {
-		scheduled = roster.LimitActionDelay(scheduled+1, scheduled)
-	}
-	return max(scheduled, c.getCongestedDelay(round, base, draft))
-}
-
 // awaitsLongLeases reports whether a lease of the previous epoch can outlast both the draft's target and
 // roster.MaxShortActionDelay. Without the first decision of the starting epoch, it presumes the longest lease.
 func (c *Certifier) awaitsLongLeases(round *certifierSlot) bool {
@@ -170,12 +155,11 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	if round.nextEpoch = round.anchor.Value.Epoch; round.nextEpoch.Stage != model.StageStable && !c.awaitsLongLeases(round) {
 		round.nextEpoch = c.concludeRound(round.anchor, round.target, round.tally.Merge().Readiness, cluster.CountMembers()-round.countMissing(), base, draft)
 	}
-	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.chooseActionDelay(round, base, draft)}
-	name.SetStride(c.chooseStride(round, base, draft), c.schedule.Topology.GetTree(slot, draft).Timing.ActionDelay)
+	name := roster.Name{Anchor: slot, Author: round.index}
 	name.SetTransitions(draft.ListAbsent(roster.DefectInTransition), draft.ListAbsent(roster.DefectMaintenance)...)
+	c.setActionTime(&name, round, base, draft)
 	// The next instance is a whole stride after the last one that has decided base.
 	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback()-(baseName.Stride.CountSlots()-1))
-	name.Advance = c.chooseAdvance(name, base, draft)
 	draft.ID, round.draft, round.baseID = name.GetID(), draft, base.ID
 	hasSameTiming := draft.GetName().GetActionTime() == baseName.GetActionTime() && name.Lookback == baseName.Lookback && name.Stride == baseName.Stride
 	if !draft.HasSameContent(base) || round.nextEpoch != round.anchor.Value.Epoch || !hasSameTiming || baseName.IsInitial() || slot-baseName.Anchor > maxRosterAge || round.competingMissing > draft.CountMissing() {

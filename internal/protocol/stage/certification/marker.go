@@ -15,16 +15,23 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
-const timerNotBefore step.TimerKind = 0
+// Each timer awaits the NotBefore of a certificate.
+const (
+	timerVerdict step.TimerKind = iota
+	timerAction
+)
 
 type markerSlot struct {
 	// pending is a verdict whose certificate was not used yet.
 	pending *wire.Verdict
+	// pendingAction is an action certificate that was not used yet.
+	pendingAction *wire.ActionCertificate
 }
 
 // MarkRecorder is the part of decisions.Writer that takes what a verdict shows.
 type MarkRecorder interface {
 	Mark(certificate *wire.Certificate, excluded roster.Set, actAt time.Duration)
+	MarkAction(certificate *wire.ActionCertificate)
 	AllowActionWhenDue(slot model.Slot)
 	RecordTotal(total *wire.Total)
 }
@@ -68,12 +75,53 @@ func (m *Marker) StartSlot() {
 }
 
 // HandleTimer runs a timer that is due.
-func (m *Marker) HandleTimer(timer step.Timer) { m.UsePending(timer.Slot) }
+func (m *Marker) HandleTimer(timer step.Timer) {
+	m.UsePendingAction(timer.Slot)
+	m.UsePending(timer.Slot)
+}
 
 // HandleVerdict takes the verdict of an active slot.
 func (m *Marker) HandleVerdict(verdict *wire.Verdict) {
 	m.slots.Get(verdict.Slot).pending = verdict
 	m.UsePending(verdict.Slot)
+}
+
+// HandleAction takes the earliest action certificate of an active slot so far.
+func (m *Marker) HandleAction(certificate *wire.ActionCertificate) {
+	m.slots.Get(certificate.Slot).pendingAction = certificate
+	m.UsePendingAction(certificate.Slot)
+}
+
+// UsePendingAction marks slot by its action certificate, once the controller holds the
+// decision, and every lease from an earlier slot is certain to have ended.
+func (m *Marker) UsePendingAction(slot model.Slot) {
+	state, entry := m.slots.Find(slot), m.decisions.FindDecided(slot)
+	if state == nil || state.pendingAction == nil || entry == nil || !entry.HasValue() || !m.CanMark() {
+		return
+	}
+	certificate := state.pendingAction
+	if m.deferUntil(slot.GetStart()+certificate.NotBefore, timerAction, slot) {
+		return
+	}
+	state.pendingAction = nil
+	if m.isBefore(lease.GetExpiry(entry)) {
+		m.recorder.MarkAction(certificate)
+		m.NewestAnchor = max(m.NewestAnchor, slot)
+	}
+}
+
+// deferUntil reports whether the committee's time can be before notBefore, and then sets a timer for when it cannot.
+func (m *Marker) deferUntil(notBefore time.Duration, kind step.TimerKind, slot model.Slot) (isDeferred bool) {
+	isDeferred = m.frame.GetBounds(m.ctx.Instant.Monotonic).Low < notBefore
+	if isDeferred {
+		m.SetTimer(kind, slot, m.ctx.ConvertToProtocolTime(m.frame.GetLatestAt(notBefore)))
+	}
+	return isDeferred
+}
+
+// isBefore reports whether the committee's time is certain to be before expiry.
+func (m *Marker) isBefore(expiry time.Duration) bool {
+	return m.frame.GetBounds(m.ctx.Instant.Monotonic).High < expiry
 }
 
 // RecordTotals stores the totals of verdict.
@@ -83,9 +131,10 @@ func (m *Marker) RecordTotals(verdict *wire.Verdict) {
 	}
 }
 
-// UseAllPending is UsePending for every active slot. A restarted controller receives verdicts before its first frame.
+// UseAllPending is UsePendingAction and UsePending for every active slot. A restarted controller receives verdicts before its first frame.
 func (m *Marker) UseAllPending() {
 	for slot := m.ctx.Slot - m.schedule.GetTiming().ActiveSlots; slot <= m.ctx.Slot; slot++ {
+		m.UsePendingAction(slot)
 		m.UsePending(slot)
 	}
 }
@@ -98,18 +147,16 @@ func (m *Marker) UsePending(slot model.Slot) {
 		return
 	}
 	m.RecordTotals(state.pending)
-	certificate, monotonic := &state.pending.Certificate, m.ctx.Instant.Monotonic
+	certificate := &state.pending.Certificate
 	entry, anchor := m.decisions.FindDecided(slot), m.decisions.FindDecided(certificate.Anchor)
 	if entry == nil || !entry.HasValue() || anchor == nil || anchor.Roster == nil || !m.CanMark() {
 		return
 	}
-	bounds := m.frame.GetBounds(monotonic)
-	if notBefore := certificate.Anchor.GetStart() + certificate.NotBefore; bounds.Low < notBefore {
-		m.SetTimer(timerNotBefore, slot, m.ctx.ConvertToProtocolTime(m.frame.GetLatestAt(notBefore)))
+	if m.deferUntil(certificate.Anchor.GetStart()+certificate.NotBefore, timerVerdict, slot) {
 		return
 	}
 	followsCertificate := state.pending.FollowsCertificate
-	if state.pending = nil; bounds.High >= lease.GetVerdictExpiry(anchor, entry) {
+	if state.pending = nil; !m.isBefore(lease.GetVerdictExpiry(anchor, entry)) {
 		return
 	}
 	m.recorder.Mark(certificate, anchor.Roster.Unlisted.Toggle(certificate.Toggles), entry.GetDueBoundary())

@@ -115,3 +115,39 @@ func TestFrameCanMarkIfItFitsACertificatesValidity(t *testing.T) {
 		}
 	}
 }
+
+func TestActionCertificateIsUsedOnlyWhileTheWholeFrameIsWithinItsValidity(t *testing.T) {
+	const notBefore, uncertainty, margin = 200 * time.Millisecond, 30 * time.Millisecond, time.Millisecond
+	for _, test := range []struct {
+		arrival, readAt time.Duration
+		isMarked        bool
+	}{
+		{0, notBefore + uncertainty - margin, false}, {0, notBefore + uncertainty + margin, true},
+		{3*model.SlotDuration - uncertainty - margin, time.Second, true}, {3*model.SlotDuration - uncertainty + margin, time.Second, false},
+	} {
+		f, marker := newMarker()
+		f.Frame.Low, f.Frame.High = f.Frame.Low-uncertainty, f.Frame.High+uncertainty
+		entry := f.Decide(slot, 100)
+		f.SetTime(slot.GetStart() + test.arrival)
+		marker.HandleAction(&wire.ActionCertificate{Slot: slot, NotBefore: notBefore})
+		f.RunUntil(slot.GetStart()+test.readAt, marker)
+		if entry.IsMarked() != test.isMarked {
+			t.Errorf("%+v: marked=%t", test, entry.IsMarked())
+		}
+	}
+}
+
+func TestActionMarkNamesNobodyAndPrecedesTheNamedMark(t *testing.T) {
+	f, marker := newMarker()
+	entry := f.Decide(slot, 100)
+	f.SetTime(f.Now + time.Millisecond)
+	marker.HandleAction(&wire.ActionCertificate{Slot: slot, MissingCount: 2})
+	if record := entry.Record; record.KnownDepth != 0 || record.ActionMark != (model.ActionMark{IsPresent: true, MissingCount: 2}) ||
+		len(f.TakeEvents(model.EventKnown)) > 0 || f.Decisions.GetLevels(slot)[0] != 2 {
+		t.Errorf("record=%+v, expected only an action mark with 2 missing, which the acknowledgements state", record)
+	}
+	marker.HandleVerdict(newVerdict(0, 5, 9))
+	if events := f.TakeEvents(model.EventKnown); len(events) != 1 || !slices.Equal(entry.Record.Excluded, []model.NodeID{5, 9}) {
+		t.Errorf("events=%+v record=%+v, expected one named mark without controllers 5 and 9", events, entry.Record)
+	}
+}

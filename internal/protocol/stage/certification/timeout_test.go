@@ -29,7 +29,7 @@ func TestTimeoutCertificateFollowsThePauseAndStatesOnlyDepth1OfItsAnchor(t *test
 	if certificates := f.takeCertificates(f.getPauseEnd(silent)); len(certificates) > 0 {
 		t.Fatalf("certificate=%+v, expected none while the controller may only be paused", certificates[0])
 	}
-	certificates, leaseEnd := f.takeCertificates(f.layout.Timing.GetVerdictEnd((slot + 2).GetStart())), model.SlotDuration-f.layout.Timing.GetLeaseMargin()
+	certificates, leaseEnd := f.takeCertificates(f.layout.Timing.GetVerdictEnd((slot + 2).GetStart())), f.layout.Timing.ActionTime-f.layout.Timing.GetLeaseMargin()
 	if len(certificates) == 0 {
 		t.Fatal("no certificate by the end of the next verdict")
 	}
@@ -176,11 +176,11 @@ func TestCertifierThatHearsNobodyReportsNoTimeout(t *testing.T) {
 	}
 }
 
-func TestRoundThatMissesAQuarterOfTheControllersDraftsALongerActionDelay(t *testing.T) {
+func TestRoundThatMissesAQuarterOfTheControllersChangesNoRoster(t *testing.T) {
 	f := newCertifier(nil, nil)
 	f.acknowledgeGroups(len(f.layout.Heads) / 2)
-	if draft := f.takeDraft(); draft == nil || draft.GetName().ActionDelay != 2 || len(draft.Unlisted) > 0 {
-		t.Errorf("draft=%+v, expected an action delay of 2, with every controller listed", draft)
+	if draft := f.takeDraft(); draft != nil {
+		t.Errorf("draft=%+v, expected the same action time, with every controller listed", draft)
 	}
 }
 
