@@ -35,16 +35,19 @@ func (s *State) getDeferredHolds() bounds.Table {
 	if s.deferral.holds.IsEmpty() {
 		return bounds.Table{}
 	}
-	// A hold that was offered without a raise can belong to whichever source a lowering or a census names.
-	holds := s.deferral.holds.MapBounds(func(hold bounds.Bound) bounds.Bound {
-		return hold.MapSteps(func(step bounds.Step) bounds.Step {
-			if step.Sources&bounds.UnnamedSource != 0 {
-				step.Sources |= model.AllSources
-			}
-			return step
-		})
-	})
+	holds := s.deferral.holds.MapBounds(widenUnnamedSteps)
 	return holds.RemoveExpired(s.slot).Combine(s.getAllBounds(), bounds.Bound.Intersect)
+}
+
+// widenUnnamedSteps gives all sources to each step of bounds.UnnamedSource. A hold that was offered
+// without a raise can belong to whichever source a lowering or a census names.
+func widenUnnamedSteps(bound bounds.Bound) bounds.Bound {
+	return bound.MapSteps(func(step bounds.Step) bounds.Step {
+		if step.Sources&bounds.UnnamedSource != 0 {
+			step.Sources |= model.AllSources
+		}
+		return step
+	})
 }
 
 // addDeferredHolds records the exact raises of offer, and the holds with which it raises the floor, as far as they fit.

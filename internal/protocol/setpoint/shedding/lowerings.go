@@ -111,8 +111,7 @@ func (s *State) applyLowerings(stated *lowerings, isArmed bool) {
 			if holds == (bounds.Bound{}) {
 				return own
 			}
-			// A step of bounds.UnnamedSource can be the hold of any source.
-			return own.Join(nameUnnamedStep(own)).Intersect(holds)
+			return widenUnnamedSteps(own).Intersect(holds)
 		})
 	}
 	s.base, s.raiseLists = lowerTable(s.base), slices.Clone(s.raiseLists)
