@@ -1,6 +1,6 @@
-# AV8, N584, N625: some changes act late (open)
+# AV8, N584, N625: some changes act late
 
-Found by model developers in simulated benchmarks. All figures are simulated, with 1,000 controllers unless stated. Each ID has an expected failure in `known_shed_times_test.go`.
+Found by model developers in simulated benchmarks. All figures are simulated, with 1,000 controllers unless stated. [Acting at a deadline](../action-deadline.md) has since ended all three; `shed_times_test.go` has their tests. The rest of this entry describes f25f110d.
 
 ## AV8: later than at 1fb2fd03
 

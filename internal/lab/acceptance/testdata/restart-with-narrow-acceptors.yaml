@@ -3,7 +3,7 @@ controllers: 785
 max_faults: 10
 zones: 15
 depth: 5
-slots: 130
+slots: 160
 seed: 2
 link: {rate_kbit_s: 1000, delay_ms: 10, jitter_ms: 2, duplicate_percent: 2, budget_per_slot: 128}
 link_overrides:

@@ -224,10 +224,10 @@ func TestRelayForwardsOnlyAnActionCertificateThatActsEarlier(t *testing.T) {
 	f.Forward(0, f.Decide(slot, 200))
 	componenttest.TakeSent[wire.Message](f.Fixture)
 	for _, step := range []struct {
-		actAtMs   time.Duration
+		actAt     time.Duration
 		isAdopted bool
 	}{{300, true}, {320, false}, {300, false}, {280, true}} {
-		isAdopted := f.HandleAction(0, &wire.ActionCertificate{Slot: slot, ActAt: step.actAtMs * time.Millisecond})
+		isAdopted := f.HandleAction(0, &wire.ActionCertificate{Slot: slot, ActAt: step.actAt * time.Millisecond})
 		if sent := componenttest.TakeSent[*wire.ActionCertificate](f.Fixture); isAdopted != step.isAdopted || len(sent.To) > 0 != isAdopted {
 			t.Errorf("%+v: adopted=%t, and sent to %v", step, isAdopted, sent.To)
 		}

@@ -33,6 +33,12 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 			b.issueVerdict(slot, state)
 		}
 	}
+	// An outdated roster has made a sender take this controller for a head. No certifier offers those totals again.
+	if !state.isHead && len(state.candidate.Totals) > 0 && b.knowsPosition(slot) {
+		redirected := &wire.Verdict{Slot: slot, ToHead: true, Totals: state.candidate.Totals}
+		b.ctx.SendToAll(b.schedule.GetRoles(slot).Heads, b.schedule.GetClass(slot), redirected)
+		state.candidate.Totals = nil
+	}
 	if entry.Roster != nil {
 		b.resumeRepairs(layout)
 	}
