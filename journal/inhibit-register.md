@@ -70,10 +70,10 @@ With default libmodbus masters at all 7 sites, each writing about twice a second
 | Cost of the reference, simulated | Before | After |
 |---|---|---|
 | Bytes of a quiet cluster | | 0 to 0.7% more |
-| Median time to act on a change, 1,000 sites, one inhibit | 198 ms | 198 ms |
+| Median time to act on a change, 1,000 sites, after one inhibit | 198 ms | 198 ms |
 | Runs with four rises, of 36, in which a change took 250 ms | 5 | 17 |
 
-The last row is the price of 11 more bytes in the state while any feeder is inhibited. The delta of a rise has 32 bytes instead of at most 26,
+The last row is the price of 11 more bytes in the state, from the first write or reset on, so also after an upgrade. The delta of a rise has 32 bytes instead of at most 26,
 because the reference lies between two changed parts. At the end of the state it would take about 2 bytes less (derived, not tried).
 
 ## The model
@@ -101,6 +101,8 @@ A disk that is copied in that interval keeps it so. The site's clock could date 
   proof of a replaced key, and the node dropped it if its length fitted too. The draft had that length. The simulator has no such proofs. They now begin with a byte that no neighboring version uses.
 - **Four of 40 campaign runs stalled or were late.** `roster.NewSet` sorts its argument, which was the committee of the shared configuration. Its order is part of each datagram's tag, so
   controllers that decoded the configuration later took the others for forgers. The first guesses, a split among the coordinators and a broken delta, were wrong.
+- **The register first forgot a site without rows,** and the model assumed so too. A model tester moved the only feeder of an inhibited site, replaced its disk, and gave it a new feeder, which got commands.
+  Only `clear` sites are forgotten now.
 - **Converting `inhibits` with the other files failed on a full disk,** where an upgrade must work. The converter now only passes the result to the engine, which stores it.
   A crash in the first milliseconds, at a site that never had that file, leaves the site `unknown`.
 

@@ -156,8 +156,10 @@ func (w *world) moveFeeder() {
 	w.isProtected[feeder] = w.isProtected[feeder] || w.isSiteProtected[owners[feeder]]
 	previousOwner := owners[feeder]
 	owners[feeder] = 1 - previousOwner
-	// The register keeps nothing of a site without feeders.
-	w.isSiteProtected[previousOwner] = w.isSiteProtected[previousOwner] && slices.Contains(owners[:], previousOwner)
+	// A reset drops the state of a site without feeders, which then has only its own file.
+	if w.allowsResets && !slices.Contains(owners[:], previousOwner) {
+		w.isSiteProtected[previousOwner] = false
+	}
 	w.decideSlot(func(next *decision) { w.assignOwners(next, owners) })
 	w.isChanging, w.checksEnds = true, false
 	w.counts.moves++

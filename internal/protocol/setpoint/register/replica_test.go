@@ -23,3 +23,20 @@ func TestDelayedSnapshotDoesNotBecomeTheFetchBase(t *testing.T) {
 	replica.AddDecided(older)
 	testutil.RequireEqual(t, "base", replica.GetFetchBase(), newer.GetReference())
 }
+
+// Random histories rarely take all feeders from an inhibited site, erase its disk, and give it a feeder again.
+func TestSiteWithoutRowsKeepsItsInhibit(t *testing.T) {
+	withRows, withoutRows := register.NewTable(twoRows), register.NewTable(model.FeederTable{{Site: 1}})
+	tables := map[uint64]*register.Table{withRows.Digest: withRows, withoutRows.Digest: withoutRows}
+	replica, base := register.NewReplica(nil), register.Reference{Kind: register.KindInitial}
+	write := register.Write{Slot: 99, States: register.States{Site: register.Inhibited}}
+	for _, update := range []register.Update{
+		{Version: 100, TableDigest: withRows.Digest, Writes: []register.Write{write}},
+		{Version: 101, TableDigest: withoutRows.Digest},
+		{Version: 102, TableDigest: withRows.Digest},
+	} {
+		update.Base = base
+		base = replica.AddDraft(&update, func(digest uint64) *register.Table { return tables[digest] }).GetReference()
+	}
+	testutil.RequireEqual(t, "state", replica.FindStored(base).ReadSite(withRows, 0).States.Site, register.Inhibited)
+}

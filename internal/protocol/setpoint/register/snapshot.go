@@ -221,11 +221,11 @@ func (s *Snapshot) applyUpdate(update *Update, table *Table, findTable TableFind
 	return next
 }
 
-// convertStates replaces the states of s with those that base has under the table previous. It drops the sites and the
-// feeders that table lacks. A new feeder has the default of its site.
+// convertStates replaces the states of s with those that base has under the table previous. It drops the feeders that
+// table lacks, and the Clear sites without rows. A new feeder has the default of its site.
 func (s *Snapshot) convertStates(base *Snapshot, previous, table *Table) {
-	maps.DeleteFunc(s.sites, func(site model.NodeID, _ siteRecord) bool {
-		return len(SelectSiteRows(table.Rows, site)) == 0
+	maps.DeleteFunc(s.sites, func(site model.NodeID, record siteRecord) bool {
+		return record.state == Clear && len(SelectSiteRows(table.Rows, site)) == 0
 	})
 	clear(s.feeders)
 	previousRows := make(map[model.FeederID]model.Feeder, len(previous.Rows))
