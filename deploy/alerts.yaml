@@ -14,7 +14,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Half or more of the controllers cannot apply a new setpoint. gridpact status gives the reason."
+          summary: "Half or more of the controllers cannot apply a new setpoint. gridpact status gives the reason. If too many sites are missing, gridpact config mass-loss continue acts without them."
       - alert: GridpactConflictingDecision
         expr: max by (job) (max_over_time(gridpact_conflicting_decisions_total[1d])) > 0
         labels: {severity: critical}

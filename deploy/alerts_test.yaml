@@ -168,7 +168,7 @@ tests:
         eval_time: 50m
         exp_alerts:
           - exp_labels: {severity: critical, job: gridpact}
-            exp_annotations: {summary: "Half or more of the controllers cannot apply a new setpoint. gridpact status gives the reason."}
+            exp_annotations: {summary: "Half or more of the controllers cannot apply a new setpoint. gridpact status gives the reason. If too many sites are missing, gridpact config mass-loss continue acts without them."}
   - interval: 1m
     input_series:
       - {series: 'gridpact_conflicting_decisions_total{job="gridpact",instance="a"}', values: 0x20 1x2 0x26}

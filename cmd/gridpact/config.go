@@ -23,7 +23,7 @@ func newConfigCommand() *cobra.Command {
 		Use: "config", Short: "Show or change the configuration of a running cluster", Args: cobra.NoArgs, RunE: cli.RequireSubcommand,
 		Example: "  gridpact config show > edited.yaml\n  gridpact config apply edited.yaml --dry-run\n  gridpact config apply edited.yaml",
 	}
-	command.AddCommand(newConfigShowCommand(), newConfigApplyCommand(), newConfigLogCommand(), newConfigOfflineCommand())
+	command.AddCommand(newConfigShowCommand(), newConfigApplyCommand(), newConfigLogCommand(), newConfigOfflineCommand(), newConfigMassLossCommand())
 	return command
 }
 

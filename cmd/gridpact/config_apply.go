@@ -32,6 +32,13 @@ type applyOptions struct {
 	sheddableKilowatts, proposalCap uint32
 }
 
+// configurationEdit produces the configuration that the operator requests.
+type configurationEdit struct {
+	// name begins error messages, and source is recorded with the epoch.
+	name, source string
+	build        func(current *config.Config) (edited *config.Config, warnings []string, err error)
+}
+
 // applyReport is the JSON output of config apply.
 type applyReport struct {
 	client.ConfigurationResult
@@ -62,7 +69,13 @@ func newConfigApplyCommand() *cobra.Command {
 		command.MarkFlagsMutuallyExclusive("feeders", name)
 	}
 	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
-		return options.applyFile(command, controller, printsJSON)
+		path := command.Flags().Arg(0)
+		return options.applyEdit(command, controller, printsJSON, configurationEdit{
+			name: path, source: describeSource(path),
+			build: func(current *config.Config) (*config.Config, []string, error) {
+				return options.loadEditedFile(command, controller, path, current)
+			},
+		})
 	})
 }
 
@@ -129,18 +142,13 @@ func listUnlisted(ctx context.Context, controller *client.Client) (ids []model.N
 	return ids, err
 }
 
-// checkFile returns the request for the file at path, and the report of its dry run.
-func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Client, path string) (request client.ConfigurationRequest, report applyReport, err error) {
-	ctx := command.Context()
-	current, err := fetchConfiguration(ctx, controller)
-	if err != nil {
-		return request, report, err
-	}
+// loadEditedFile is loadFile with the history that a feeder table needs.
+func (o *applyOptions) loadEditedFile(command *cobra.Command, controller *client.Client, path string, current *config.Config) (*config.Config, []string, error) {
 	var history []config.Change
 	if o.isFeederTable {
-		epochs, err := controller.ListEpochs(ctx, 1)
+		epochs, err := controller.ListEpochs(command.Context(), 1)
 		if err != nil {
-			return request, report, fmt.Errorf("cannot list the earlier points of the feeders: %w", err)
+			return nil, nil, fmt.Errorf("cannot list the earlier points of the feeders: %w", err)
 		}
 		for _, epoch := range epochs {
 			if history = append(history, epoch.Changes...); epoch.Changes == nil {
@@ -150,7 +158,21 @@ func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Clie
 	}
 	edited, warnings, err := o.loadFile(command, history, path, current)
 	if err != nil {
-		return request, report, newUsageError(err)
+		return nil, nil, newUsageError(err)
+	}
+	return edited, warnings, nil
+}
+
+// checkEdit returns the request for edit, and the report of its dry run.
+func (o *applyOptions) checkEdit(command *cobra.Command, controller *client.Client, edit configurationEdit) (request client.ConfigurationRequest, report applyReport, err error) {
+	ctx := command.Context()
+	current, err := fetchConfiguration(ctx, controller)
+	if err != nil {
+		return request, report, err
+	}
+	edited, warnings, err := edit.build(current)
+	if err != nil {
+		return request, report, err
 	}
 	unlisted, err := listUnlisted(ctx, controller)
 	if err != nil {
@@ -158,9 +180,9 @@ func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Clie
 	}
 	next, err := config.BuildSuccessor(current, edited, unlisted...)
 	if err != nil {
-		return request, report, newUsageError(fmt.Errorf("%s: %w", path, err))
+		return request, report, newUsageError(fmt.Errorf("%s: %w", edit.name, err))
 	}
-	request.Source, request.IsDryRun, request.DropsInhibits = describeSource(path), true, o.dropsInhibits
+	request.Source, request.IsDryRun, request.DropsInhibits = edit.source, true, o.dropsInhibits
 	baseEpoch := max(edited.Epoch, 1)
 	cli.SetIfGiven(command, "base-epoch", &baseEpoch, max(o.baseEpoch, 1))
 	changes := config.Diff(current, next)
@@ -171,7 +193,7 @@ func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Clie
 		}
 	}
 	if err := checkBaseEpoch(ctx, controller, int64(baseEpoch), int64(max(current.Epoch, 1)), request.Source, changes); err != nil {
-		return request, report, fmt.Errorf("%s %w", path, err)
+		return request, report, fmt.Errorf("%s %w", edit.name, err)
 	}
 	content, err := config.FormatSuccessor(next)
 	if err != nil {
@@ -187,8 +209,8 @@ func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Clie
 	return request, report, nil
 }
 
-func (o *applyOptions) applyFile(command *cobra.Command, controller *client.Client, printsJSON bool) error {
-	request, report, err := o.checkFile(command, controller, command.Flags().Arg(0))
+func (o *applyOptions) applyEdit(command *cobra.Command, controller *client.Client, printsJSON bool, edit configurationEdit) error {
+	request, report, err := o.checkEdit(command, controller, edit)
 	if err != nil {
 		return err
 	}

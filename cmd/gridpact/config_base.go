@@ -16,18 +16,23 @@ import (
 	"github.com/mistral-grid/gridpact/internal/config"
 )
 
-// describeSource returns USER@HOST:PATH. A digest stands for the end of one that is too long.
+// describeSource returns USER@HOST:PATH.
 func describeSource(path string) string {
+	if absolute, err := filepath.Abs(path); err == nil {
+		path = absolute
+	}
+	return formatSource(path)
+}
+
+// formatSource returns USER@HOST:origin. A digest stands for the end of one that is too long.
+func formatSource(origin string) string {
 	userName := strconv.Itoa(os.Getuid())
 	if account, err := user.Current(); err == nil {
 		userName = account.Username
 	}
 	// Without either, the source is less specific.
 	hostName, _ := os.Hostname()
-	if absolute, err := filepath.Abs(path); err == nil {
-		path = absolute
-	}
-	source := escapeForTerminal(userName + "@" + hostName + ":" + path)
+	source := escapeForTerminal(userName + "@" + hostName + ":" + origin)
 	if len(source) <= client.MaxSourceBytes {
 		return source
 	}

@@ -21,6 +21,7 @@ type initOptions struct {
 	directory, inventoryPath, feedersPath                  string
 	inventoryFormat                                        csvtable.Format
 	controllerCount, maxFaults, zoneCount, depth, basePort int
+	massLoss                                               string
 	pauseAllowance                                         pauseAllowanceFlag
 	link                                                   cli.LinkFlags
 	trunkKbitPerSecond                                     float64
@@ -48,6 +49,8 @@ func newInitCommand() *cobra.Command {
 	flags.IntVar(&options.zoneCount, "zones", 1, "number of zones, as contiguous id ranges")
 	flags.IntVar(&options.depth, "depth", 2, "knowledge depth, 1 to 8")
 	options.pauseAllowance.registerFlag(command)
+	flags.StringVar(&options.massLoss, "mass-loss", massLossHold,
+		"while more than 2t and 6% of the sites are missing: hold the outputs, or continue while they are under half")
 	flags.IntVar(&options.basePort, "base-port", config.DefaultBasePort, "port of controller 0; with --inventory, the port of addresses without one")
 	options.link.RegisterFlags(command)
 	cli.AddTrunkFlag(command, &options.trunkKbitPerSecond)
@@ -138,6 +141,9 @@ func (o *initOptions) buildConfig(command *cobra.Command) (clusterConfig *config
 	if err := o.pauseAllowance.overrideCluster(command, cluster); err != nil {
 		return nil, nil, err
 	}
+	if cluster.MaxExcluded, err = selectMaxExcluded(cluster, o.massLoss); err != nil {
+		return nil, nil, err
+	}
 	if err := clusterConfig.Validate(); err != nil {
 		return nil, nil, err
 	}
@@ -198,8 +204,8 @@ func (o *initOptions) writeDirectory(command *cobra.Command) error {
 	printWarnings(command, warnings)
 	cluster := &clusterConfig.Cluster
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s (%d controllers), %s and a private key for each site in keys/.\nAcceptors: %d. Zones: %d. Highest setpoint: %d kW.\n"+
-		"Start controller 0 with: gridpact node --config %[1]s --id 0 --data-dir %[7]s\n",
+		"%[8]sStart controller 0 with: gridpact node --config %[1]s --id 0 --data-dir %[7]s\n",
 		path, cluster.GetSize(), filepath.Join(o.directory, config.KeyFileName),
-		len(cluster.Committee), slices.Max(cluster.Zones)+1, cluster.MaxSetpointKilowatts, filepath.Join(o.directory, "data", "0"))
+		len(cluster.Committee), slices.Max(cluster.Zones)+1, cluster.MaxSetpointKilowatts, filepath.Join(o.directory, "data", "0"), describeMassLoss(cluster))
 	return err
 }

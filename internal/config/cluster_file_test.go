@@ -238,3 +238,16 @@ func BenchmarkLoadThousandControllers(b *testing.B) {
 		})
 	}
 }
+
+func TestFileOfAnEarlierVersionKeepsItsDefaultOfMaxExcluded(t *testing.T) {
+	config, err := NewLoopback(model.NewCluster(200, 2, 1), DefaultBasePort)
+	testutil.RequireNoError(t, err)
+	content, err := FormatClusterFile(config)
+	testutil.RequireNoError(t, err)
+	withoutKey := strings.Replace(string(content), "max_excluded: 12\n", "", 1)
+	for version, expected := range map[string]int{"\nversion: 4": 4, "\nversion: 5": 12} {
+		parsed, err := ParseEdited([]byte(strings.Replace(withoutKey, "\nversion: 5", version, 1)))
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, version, parsed.Cluster.MaxExcluded, expected)
+	}
+}

@@ -17,7 +17,7 @@ import (
 // Version 3 added epoch, initial_controller_count, protocol_version and removed controllers, which an edited file of version 2 may use too.
 // Version 4 added public_key, command_sites, sources, feeders, order_mode, absent_hold_timeout_ms, pause_allowance_ms,
 // rotation_period_ms and breaker_timeout_ms.
-// Version 5 added action_wait_ms, and the column id of feeders.
+// Version 5 added action_wait_ms and the column id of feeders, and raised the default of max_excluded.
 const clusterFileVersion = 5
 
 // document is the YAML form of Config. A pointer marks a key without a fixed default.
@@ -294,6 +294,10 @@ func (d *document) buildConfig() (*Config, error) {
 	defaultMaxSetpoint, err := GetDefaultMaxSetpoint(&cluster.Policy)
 	if err != nil {
 		return nil, err
+	}
+	// A file must keep describing the epoch that an earlier release has stored for it.
+	if d.Version < 5 {
+		cluster.MaxExcluded = min(cluster.MaxExcluded, 2*d.MaxFaults)
 	}
 	cluster.MaxExcluded, cluster.MaxSetpointKilowatts = getValueOr(d.MaxExcluded, cluster.MaxExcluded), getValueOr(d.MaxSetpointKilowatts, defaultMaxSetpoint)
 	config.ClusterID, config.KeyFile, cluster.CommandSites = d.ClusterID, d.KeyFile, d.CommandSites

@@ -90,8 +90,14 @@ func (e *Engine) explainDisarming() string {
 		return e.explainStepBack(e.ctx.Slot)
 	}
 	members, _ := e.decisions.GetNewestRoster()
-	if limit := e.schedule.Topology.Cluster.MaxExcluded; len(members.OmitInTransition(members.Unlisted)) > limit {
-		return fmt.Sprintf("no setpoint can be applied: %d controllers are down, cut off or configured differently, and max_excluded is %d", len(members.Unlisted), limit)
+	cluster, missingCount := &e.schedule.Topology.Cluster, len(members.OmitInTransition(members.Unlisted))
+	if missingCount > cluster.MaxExcluded {
+		reason := fmt.Sprintf("no setpoint can be applied: %d controllers are down, cut off or configured differently, and max_excluded is %d",
+			len(members.Unlisted), cluster.MaxExcluded)
+		if missingCount <= model.GetLargestMinority(cluster.CountMembers()) {
+			reason += ". To act without them, although they keep their old outputs, run `" + model.MassLossCommand + "`"
+		}
+		return reason
 	}
 	if e.requests.GetObserved().IsUnverified() {
 		return "a rise from before the upgrade was never applied, and its request can have ended. Start every controller, " +

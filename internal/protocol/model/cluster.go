@@ -113,7 +113,7 @@ func NewCluster(controllerCount, maxFaults, zoneCount int) Cluster {
 		Zones:                zones,
 		MaxFaults:            maxFaults,
 		Depth:                2,
-		MaxExcluded:          min(2*maxFaults, (controllerCount-1)/2),
+		MaxExcluded:          GetDefaultMaxExcluded(controllerCount, maxFaults),
 		MaxSetpointKilowatts: DefaultMaxSetpointKilowatts,
 		RetentionSlots:       DefaultRetentionSlots,
 		Link:                 GetReferenceLink(),

@@ -28,10 +28,11 @@ func (t *Transfer) checkSilentMembers() error {
 	}
 	const remedy = "If this site is new, add it with `gridpact config apply` at a member. Otherwise start or reconnect the others"
 	cluster := t.read.term.Cluster
-	// A cluster that has lost all disks could apply no setpoint without those.
-	if silentCount := cluster.CountMembers() - len(t.read.hasAnswered); silentCount > cluster.MaxExcluded {
-		return fmt.Errorf("no reachable controller has data, and %d have not answered, expected at most max_excluded=%d. %s",
-			silentCount, cluster.MaxExcluded, remedy)
+	// A choice to act through a mass loss must not make a second cluster easier to start.
+	maxSilentCount := min(cluster.MaxExcluded, 2*cluster.MaxFaults)
+	if silentCount := cluster.CountMembers() - len(t.read.hasAnswered); silentCount > maxSilentCount {
+		return fmt.Errorf("no reachable controller has data, and %d have not answered, expected at most %d, "+
+			"the lower of max_excluded and twice max_faults. %s", silentCount, maxSilentCount, remedy)
 	}
 	// New sites have the highest IDs, so a member up to lastID belongs to every cluster that the file can extend.
 	lastID := max(findLowestMember(cluster), model.MinControllers-1)
