@@ -14,7 +14,7 @@ type pauseAllowanceFlag struct{ allowance time.Duration }
 
 func (f *pauseAllowanceFlag) registerFlag(command *cobra.Command) {
 	command.Flags().DurationVar(&f.allowance, pauseAllowanceFlagName, model.DefaultPauseAllowance,
-		"how long marks wait for a silent controller, 1ms to 300ms")
+		"how long a mark waits before it names a silent controller as absent, 1ms to 300ms")
 }
 
 // overrideCluster sets the pause allowance of cluster if the command line has the flag.

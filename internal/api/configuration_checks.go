@@ -75,7 +75,9 @@ func listConsequences(current, next *config.Config, status *model.Status) []stri
 	addWarning(addedLoad > 0, "the added sites have %d of the %d sheddable kW; nobody sheds their share until they run, so start them first", addedLoad, loadAfter)
 	addWarning(after.RetentionSlots < before.RetentionSlots, "every controller deletes the slots beyond retention_slots=%d", after.RetentionSlots)
 	addWarning(after.GetPauseAllowance() < before.GetPauseAllowance(),
-		"the others can then act without a site that pauses for more than %v", after.GetPauseAllowance())
+		"a site that pauses for more than %v is then named as absent", after.GetPauseAllowance())
+	addWarning(after.ActionWait < before.ActionWait,
+		"the others can then act without a site that pauses for more than %v", after.ActionWait)
 	addWarning(after.MaxExcluded < after.MaxFaults && before.MaxExcluded >= before.MaxFaults,
 		"max_excluded=%d is below max_faults=%d: no output changes while more than %[1]d controllers are down", after.MaxExcluded, after.MaxFaults)
 	addWarning(slices.ContainsFunc(before.Committee, func(id model.NodeID) bool { return !after.IsMember(id) }),

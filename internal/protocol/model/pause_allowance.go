@@ -8,7 +8,7 @@ import (
 // DefaultPauseAllowance is also the maximum: a controller that pauses for longer loses its lease.
 const DefaultPauseAllowance = 300 * time.Millisecond
 
-// GetPauseAllowance returns how long marks wait for a silent controller.
+// GetPauseAllowance returns how long named marks wait for a silent controller.
 func (c *Cluster) GetPauseAllowance() time.Duration {
 	return cmp.Or(c.PauseAllowance, DefaultPauseAllowance)
 }
