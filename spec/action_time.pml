@@ -7,11 +7,14 @@
  * falls by any amount. Slot 0 is applied everywhere at the start. Any other slots can be skipped, as under a stride.
  * The subject learns decisions in any order, with the value or only as a record, which has no action time.
  * Its clock is behind the peer's by up to CLOCK_OFFSET, and steps freely within that range. A clock that is ahead only
- * shortens the validity. Leases last whole slots in the committee's time, which leases.pml establishes.
+ * shortens the validity. A lease ends one slot after its own slot is due, less a margin, in the committee's time.
  *
- * A certificate of an anchor travels in the verdict of a carrier: the anchor or a later slot. It shows that the
+ * A named certificate of an anchor travels in the verdict of a carrier: the anchor or a later slot. It shows that the
  * subject holds a slot up to the anchor, or it counts the subject out and waits for its earlier leases.
- * It acts at the first boundary by which the carrier is due or, in the anchor's verdict, early: at the due time itself.
+ * It acts at the first boundary by which the carrier is due.
+ * An action certificate shows nothing about the subject. It acts at any instant from its slot's due time on, once the
+ * leases from all earlier slots have ended. If the action time has fallen so far that an earlier slot is due within one
+ * slot of the boundary, it acts no sooner than that boundary, and a subject that knows both slots stays valid until then.
  *
  * Parameters: SLOTS, SLOT_TICKS, MAX_ACTION_TICKS and CLOCK_OFFSET. Each BROKEN_ macro removes one rule.
  */
@@ -33,37 +36,21 @@ byte applied_slot;
 
 /* One valid read, and one certificate, which lets the peer apply marked_slot from apply_at. */
 byte read_slot, valid_until, marked_slot, apply_at;
-byte postponed; /* mask of the slots whose postponement the subject had at the read */
-bool has_early_certificate;
 
 /* Step arguments. They are 0 between steps. */
 byte slot, anchor, carrier, offset;
-bool acts_early;
-hidden byte other_slot, until, not_before, is_allowed;
+hidden byte other_slot, earlier_slot, until, not_before, is_deferred;
 
 #define START(slot) ((slot) * SLOT_TICKS)
 #define DUE(slot) (START(slot) + action_time[slot])
 #define ROUND_UP(time) (((time) + SLOT_TICKS - 1) / SLOT_TICKS * SLOT_TICKS)
 #define IS_TIMELY(slot) (!HAS(skipped, slot) && START(slot) <= now)
-#define LEASE_END(slot) (ROUND_UP(DUE(slot)) + SLOT_TICKS - MARGIN)
-#define ADVANCED_LEASE_END(slot) (DUE(slot) + SLOT_TICKS - MARGIN)
+#define LEASE_END(slot) (DUE(slot) + SLOT_TICKS - MARGIN)
 
-/* lease.GetValidityLimit */
-#if defined(BROKEN_VALID_UNTIL_LEASE_END)
+#ifdef BROKEN_VALID_WHILE_ARMED
+#define VALIDITY_LIMIT(slot) (ROUND_UP(DUE(slot)) + SLOT_TICKS - MARGIN)
+#else
 #define VALIDITY_LIMIT(slot) LEASE_END(slot)
-#elif defined(BROKEN_VALID_BEYOND_VERDICT_TAIL)
-#define VALIDITY_LIMIT(slot) MIN(LEASE_END(slot), MAX(ADVANCED_LEASE_END(slot), now + VERDICT_TAIL + 1))
-#else
-#define VALIDITY_LIMIT(slot) MIN(LEASE_END(slot), MAX(ADVANCED_LEASE_END(slot), now + VERDICT_TAIL))
-#endif
-
-#define ACT_TIME (acts_early -> DUE(carrier) : ROUND_UP(DUE(carrier)))
-
-/* A postponement from all certifiers excludes an early certificate. */
-#ifdef BROKEN_POSTPONED_BY_SOME_CERTIFIERS
-#define IS_EXCLUDED false
-#else
-#define IS_EXCLUDED (has_early_certificate && HAS(postponed, marked_slot))
 #endif
 
 #if defined(BROKEN_VALID_UNTIL_DUE_SLOT)
@@ -71,8 +58,11 @@ hidden byte other_slot, until, not_before, is_allowed;
 #elif defined(BROKEN_ACTION_TIME_OF_APPLIED_SLOT)
 #define VALUE_DUE(slot) (START(slot) + action_time[applied_slot])
 #else
-#define VALUE_DUE(slot) (HAS(postponed, slot) -> ROUND_UP(DUE(slot)) : DUE(slot))
+#define VALUE_DUE(slot) (is_deferred -> ROUND_UP(DUE(slot)) : DUE(slot))
 #endif
+
+/* decisions.Table.GetEarliestApplyTime */
+#define DEFERS(earlier, slot) (!HAS(skipped, earlier) && DUE(earlier) + SLOT_TICKS >= ROUND_UP(DUE(slot)))
 
 #ifdef BROKEN_VALID_ACROSS_BOUNDARY
 #define NEXT_BOUNDARY 200
@@ -81,26 +71,36 @@ hidden byte other_slot, until, not_before, is_allowed;
 #endif
 
 #if defined(BROKEN_APPLIED_WHEN_CARRIER_IS_DUE)
-#define APPLY_TIME ACT_TIME
-#elif defined(BROKEN_EARLY_ACTION_BY_ANY_CERTIFICATE)
-#define APPLY_TIME MAX(DUE(slot), ACT_TIME)
+#define NAMED_APPLY_TIME ROUND_UP(DUE(carrier))
+#elif defined(BROKEN_NAMED_MARK_BETWEEN_BOUNDARIES)
+#define NAMED_APPLY_TIME MAX(DUE(slot), DUE(carrier))
 #else
-#define APPLY_TIME (has_early_certificate -> DUE(slot) : MAX(ROUND_UP(DUE(slot)), ROUND_UP(DUE(carrier))))
+#define NAMED_APPLY_TIME MAX(ROUND_UP(DUE(slot)), ROUND_UP(DUE(carrier)))
 #endif
 
-/* lease.CanActEarly. A holder of such a lease can have been read before it had the anchor's action time. */
-#if defined(BROKEN_ACTION_WITHIN_EARLIER_LEASE)
-#define IS_LEASE_AWAITED(other_slot) false
+/* lease.GetEarlierLeaseEnd. A holder that has acknowledged can have been read before it had the slot's action time. */
+#if defined(BROKEN_COMPLETE_ROUND_AWAITS_NO_LEASE)
+#define IS_LEASE_AWAITED(other_slot) (knowledge[slot] != VALUE && !HAS(skipped, other_slot))
 #elif defined(BROKEN_ONLY_PREVIOUS_LEASE_CHECKED)
-#define IS_LEASE_AWAITED(other_slot) ((other_slot) == anchor - 1 && !HAS(skipped, other_slot))
+#define IS_LEASE_AWAITED(other_slot) ((other_slot) == slot - 1 && !HAS(skipped, other_slot))
 #else
 #define IS_LEASE_AWAITED(other_slot) (!HAS(skipped, other_slot))
+#endif
+
+#ifdef BROKEN_ACTION_BEFORE_DUE_TIME
+#define EARLIEST_ACTION(slot) START(slot)
+#else
+#define EARLIEST_ACTION(slot) DUE(slot)
 #endif
 
 /* A read under the lease from slot. */
 inline read_output() {
 	until = MIN(VALIDITY_LIMIT(slot), NEXT_BOUNDARY + offset);
 	for (other_slot : applied_slot + 1 .. SLOTS - 1) {
+		is_deferred = false;
+		for (earlier_slot : 0 .. other_slot - 1) {
+			is_deferred = is_deferred || knowledge[earlier_slot] == VALUE && DEFERS(earlier_slot, other_slot)
+		}
 		if
 		:: !HAS(skipped, other_slot) && knowledge[other_slot] == UNKNOWN && other_slot <= slot -> until = 0
 		:: knowledge[other_slot] != UNKNOWN && HAS(outputs, other_slot) != HAS(outputs, applied_slot) ->
@@ -108,30 +108,36 @@ inline read_output() {
 		:: else
 		fi
 	}
-	/* Only the postponements on which valid_until rests are kept. */
-	for (other_slot : 0 .. SLOTS - 1) {
-		if
-		:: other_slot > applied_slot && knowledge[other_slot] == VALUE && until > MAX(now, DUE(other_slot) + offset)
-		:: else -> CLEAR_BIT(postponed, other_slot)
-		fi
-	}
 	valid_until = (until > now -> until : 0);
 	read_slot = (until > now -> applied_slot : 0)
 }
 
-inline issue_certificate() {
-	is_allowed = true;
+inline issue_named_certificate() {
 	not_before = 0;
-	for (other_slot : 0 .. anchor - 1) {
-		is_allowed = is_allowed && (!acts_early || !IS_LEASE_AWAITED(other_slot) || ADVANCED_LEASE_END(other_slot) <= DUE(carrier));
+	for (other_slot : 0 .. slot - 1) {
 		if
-		:: knowledge[slot] == UNKNOWN && other_slot < slot && HAS(listed, other_slot) -> not_before = MAX(not_before, LEASE_END(other_slot))
+		:: knowledge[slot] == UNKNOWN && HAS(listed, other_slot) -> not_before = MAX(not_before, LEASE_END(other_slot))
 		:: else
 		fi
 	}
-	marked_slot = (is_allowed -> slot : 0);
-	has_early_certificate = is_allowed && acts_early && slot == anchor;
-	apply_at = (is_allowed -> MAX(APPLY_TIME, not_before) : 0)
+	marked_slot = slot;
+	apply_at = MAX(NAMED_APPLY_TIME, not_before)
+}
+
+/* The earliest instant is the least safe one. */
+inline issue_action_certificate() {
+	not_before = now;
+	for (other_slot : 0 .. slot - 1) {
+		if
+		:: IS_LEASE_AWAITED(other_slot) -> not_before = MAX(not_before, LEASE_END(other_slot));
+#ifndef BROKEN_ISSUER_IGNORES_DEFERRAL
+			not_before = MAX(not_before, (DEFERS(other_slot, slot) -> ROUND_UP(DUE(slot)) : 0))
+#endif
+		:: else
+		fi
+	}
+	marked_slot = slot;
+	apply_at = MAX(EARLIEST_ACTION(slot), not_before)
 }
 
 /* The subject keeps its last output, and takes no lease from a slot that has started. */
@@ -173,21 +179,21 @@ end:
 		:: valid_until == 0 && slot > applied_slot && knowledge[slot] == VALUE && DUE(slot) <= now -> applied_slot = slot
 		:: valid_until == 0 && knowledge[slot] == VALUE && HAS(listed, slot) ->
 			if :: now >= CLOCK_OFFSET -> offset = CLOCK_OFFSET :: skip fi;
-			select(postponed : 0 .. BIT(SLOTS) - 1);
 			skip;
 			d_step { read_output() }
 		:: marked_slot == 0 && slot > 0 && IS_TIMELY(slot) ->
 			select(anchor : slot .. SLOTS - 1);
 			select(carrier : anchor .. SLOTS - 1);
-			if :: acts_early = carrier == anchor :: skip fi;
 			if
-			:: IS_TIMELY(anchor) && !HAS(skipped, carrier) && now + VERDICT_TAIL <= ACT_TIME -> d_step { issue_certificate() }
+			:: IS_TIMELY(anchor) && !HAS(skipped, carrier) && now + VERDICT_TAIL <= ROUND_UP(DUE(carrier)) ->
+				d_step { issue_named_certificate() }
 			:: else
 			fi
+		:: marked_slot == 0 && slot > 0 && IS_TIMELY(slot) -> d_step { issue_action_certificate() }
 		:: skip
 		fi;
-		assert(IS_EXCLUDED || marked_slot <= read_slot || HAS(outputs, marked_slot) == HAS(outputs, read_slot) || apply_at + CLOCK_OFFSET >= valid_until);
-		slot = 0; anchor = 0; carrier = 0; offset = 0; acts_early = false
+		assert(marked_slot <= read_slot || HAS(outputs, marked_slot) == HAS(outputs, read_slot) || apply_at + CLOCK_OFFSET >= valid_until);
+		slot = 0; anchor = 0; carrier = 0; offset = 0
 	}
 	od
 }

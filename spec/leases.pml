@@ -4,9 +4,11 @@
  *
  * Every certificate states that each live controller holds the anchor's decision. A full one also states one other
  * level of any slot. A timeout certificate counts out a holder that may be listed, and states nothing else.
+ * An action certificate names nobody, so it counts out every holder, and states nothing else either.
  * The holder has the decisions of the run of slots from which it takes its lease, and need not have any other.
  *
- * Each slot's roster lists the holder or not, and has any action delay up to MAX_DELAY. Its lookback is
+ * Each slot's roster lists the holder or not, and has any action delay up to MAX_DELAY. The slot is due at that boundary,
+ * or ADVANCE ticks before it. Its leases end one slot later, less a margin. Its lookback is
  * the least that rounds.selectRoster permits; a larger one only removes behaviors. One slot may be late,
  * and the next may then skip it as a base. chain.pml establishes that no slot skips a timely one.
  * Messages take any time. The other rules are those of the packages lease and certification.
@@ -14,7 +16,7 @@
  * now is the committee's time, in ticks. A controller's frame gives it bounds Low <= now <= High, each
  * up to its own uncertainty away. Every test is monotonic in a bound, so it takes the least safe reading.
  *
- * Parameters: SLOTS, MAX_DELAY, RESTARTS and TIMEOUTS (0 or 1), and FRAME_SKEW: by how many ticks the committee's clocks
+ * Parameters: SLOTS, MAX_DELAY, ADVANCE, RESTARTS and TIMEOUTS (0 or 1), and FRAME_SKEW: by how many ticks the committee's clocks
  * can have moved between the holder's frame and the user's. Each BROKEN_ macro removes one rule.
  */
 #include "bits.h"
@@ -25,6 +27,10 @@
 
 #ifndef TIMEOUTS
 #define TIMEOUTS 1
+#endif
+
+#ifndef ADVANCE
+#define ADVANCE 0
 #endif
 
 #define SLOT_TICKS 4
@@ -40,6 +46,7 @@
 #endif
 
 byte listed; /* mask of the slots whose rosters list the holder */
+byte advanced; /* mask of the slots that are due before their boundary */
 byte delay[SLOTS], lookback[SLOTS];
 byte late_slot, anchor, now;
 
@@ -80,8 +87,16 @@ hidden byte first, granting;
 
 /* Slower links have both a longer action delay and a wider margin. */
 #define MARGIN(slot) delay[slot]
-#define LEASE_END(slot, margin) (START((slot) + delay[slot] + 1) - (margin))
+#define DUE(slot) (START((slot) + delay[slot]) - (HAS(advanced, slot) -> ADVANCE : 0))
+#define LEASE_END(slot, margin) (DUE(slot) + SLOT_TICKS - (margin))
 #define LOOKBACK_END(slot) START((slot) + lookback[slot])
+
+/* Without the lease rule in the schedule digest, a holder could run a release whose leases ignore the advance. */
+#ifdef BROKEN_HOLDER_WITH_LONGER_LEASES
+#define HOLDER_LEASE_END(slot) (START((slot) + delay[slot] + 1) - MARGIN(slot))
+#else
+#define HOLDER_LEASE_END(slot) LEASE_END(slot, MARGIN(slot))
+#endif
 
 #ifdef BROKEN_MARGIN_OF_LATER_ROSTER
 #define ASSUMED_LEASE_END(later) LEASE_END((later) - 1, MARGIN(later))
@@ -197,6 +212,10 @@ inline decide_rosters() {
 		select(base : 1 .. MAX_DELAY);
 		delay[slot] = base;
 		if
+		:: ADVANCE > 0 -> SET_BIT(advanced, slot)
+		:: skip
+		fi;
+		if
 		:: slot == 0 || (slot == 1 && late_slot == 0) -> lookback[slot] = delay[slot]
 		:: slot >= 1 -> base = slot - 1; lookback[slot] = MAX(delay[slot], MIN_LOOKBACK - GAP)
 		:: slot >= 2 && late_slot == slot - 1 -> base = slot - 2; lookback[slot] = MAX(delay[slot], MIN_LOOKBACK - GAP)
@@ -236,7 +255,7 @@ inline assert_fenced() {
 		:: first > 0 && !(first <= granting && IS_SKIPPED(first - 1)) && HAS(listed, granting) && MAY_GRANT(granting) && !BREAKS_RUN(first - 1) ->
 			first--;
 			assert(!HAS(listed, first) || LACKS_DECISION(first) || LACKS_DECISION(granting) || HOLDER_LOW < LEASE_START(first) + SKEW_ALLOWANCE ||
-				HOLDER_HIGH >= LEASE_END(granting, MARGIN(granting)) - SKEW_ALLOWANCE)
+				HOLDER_HIGH >= HOLDER_LEASE_END(granting) - SKEW_ALLOWANCE)
 		:: else -> break
 		od
 	}
@@ -253,6 +272,49 @@ inline issue_timeout_certificate() {
 #ifndef BROKEN_TIMEOUT_STATES_ALL_LEVELS
 	lacks_anchor = true
 #endif
+}
+
+/* lease.GetEarlierLeaseEnd. The issuer can lack any earlier roster, and passes over a skipped slot. */
+inline compute_earlier_lease_end() {
+	slot = anchor;
+	not_before = START(anchor);
+	do
+	:: slot > 0 && LOOKBACK_END(slot) > not_before ->
+		if
+		:: if
+			:: slot--
+			:: slot > 1 && slot - 1 == late_slot -> slot = slot - 2
+			fi;
+			not_before = MAX(not_before, LEASE_END(slot, MARGIN(slot)));
+#ifdef BROKEN_ACTION_AWAITS_ONLY_PREVIOUS_LEASE
+			break
+#endif
+		::
+#ifndef BROKEN_ACTION_SKIPS_UNKNOWN_ROSTER
+			not_before = LOOKBACK_END(slot);
+#endif
+			break
+		fi
+	:: else -> break
+	od
+}
+
+/* An issuer can be late by any time, and any holder can be among the missing. */
+inline use_action_certificate() {
+#ifdef BROKEN_ACTION_AT_DUE_TIME
+	not_before = DUE(anchor);
+#else
+	compute_earlier_lease_end();
+#endif
+	lacks_anchor = true;
+	if
+#ifdef BROKEN_ACTION_WITHOUT_EXPIRY
+	:: USER_LOW >= not_before && !has_level -> d_step { assert_fenced() }
+#else
+	:: USER_LOW >= not_before && USER_HIGH < ANCHOR_EXPIRY && !has_level -> d_step { assert_fenced() }
+#endif
+	:: else
+	fi
 }
 
 inline use_certificate() {
@@ -279,6 +341,7 @@ end:
 		:: RESTARTS && IS_DECIDED(anchor) -> has_level = true; has_acknowledged = true
 		:: RESTARTS && !has_restarted -> has_level = false; has_restarted = true; first_slot = FIRST_SLOT
 		:: MAY_CERTIFY -> use_certificate()
+		:: MAY_CERTIFY -> use_action_certificate()
 		fi;
 		slot = 0; not_before = 0; lacks_anchor = false
 	}

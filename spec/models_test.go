@@ -85,6 +85,10 @@ func listModelSizes() []modelSize {
 			"BROKEN_ONLY_PREVIOUS_LEASE_AWAITED", "BROKEN_UNKNOWN_ROSTER_SKIPPED", "BROKEN_NO_SKEW_ALLOWANCE",
 			"BROKEN_TIMEOUT_STATES_ALL_LEVELS", "BROKEN_TIMEOUT_BEFORE_LEASE_END", "BROKEN_GAP_IN_DECISIONS", "BROKEN_EXPIRY_BY_LATE_SLOT", "BROKEN_LATE_VERDICT_EXPIRY",
 		}},
+		{name: "leases_4_slots_advance", file: leases, parameters: "SLOTS=4 MAX_DELAY=3 ADVANCE=3 RESTARTS=0", variants: []string{
+			"BROKEN_ACTION_AT_DUE_TIME", "BROKEN_ACTION_AWAITS_ONLY_PREVIOUS_LEASE", "BROKEN_ACTION_SKIPS_UNKNOWN_ROSTER",
+			"BROKEN_ACTION_WITHOUT_EXPIRY", "BROKEN_HOLDER_WITH_LONGER_LEASES",
+		}},
 		{name: "leases_3_slots_restart", file: leases, parameters: "SLOTS=3 MAX_DELAY=3 RESTARTS=1", variants: []string{
 			"BROKEN_LISTINGS_FROM_BEFORE_START", "BROKEN_START_SLOT_WITHOUT_VOTE_LEAD", "BROKEN_EARLY_DECISION",
 		}},
@@ -100,6 +104,7 @@ func listModelSizes() []modelSize {
 			"BROKEN_TERM_STARTS_IN_ANY_SLOT",
 		}},
 		{name: "stride_4_old_disks", file: "stride.pml", parameters: "ACCEPTORS=3 SLOTS=3 MAX_STRIDE=4 TERM_SLOT=1 RESTARTS=1", large: true},
+		{name: "leases_3_slots_advance_restart", file: leases, parameters: "SLOTS=3 MAX_DELAY=3 ADVANCE=3 RESTARTS=1", large: true},
 		{name: "leases_5_slots", file: leases, parameters: "SLOTS=5 MAX_DELAY=3 RESTARTS=0", large: true},
 		{name: "leases_4_slots_restart", file: leases, parameters: "SLOTS=4 MAX_DELAY=3 RESTARTS=1", large: true},
 
