@@ -75,6 +75,7 @@ With default libmodbus masters at all 7 sites, each writing about twice a second
 
 The last row is the price of 11 more bytes in the state, from the first write or reset on, so also after an upgrade. The delta of a rise has 32 bytes instead of at most 26,
 because the reference lies between two changed parts. At the end of the state it would take about 2 bytes less (derived, not tried).
+Those runs precede the [action certificates](../docs/protocol/action-delay.md). With them, each of 144 changes took 174 ms, both with and without an inhibit.
 
 ## The model
 
