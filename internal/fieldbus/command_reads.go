@@ -2,7 +2,6 @@ package fieldbus
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -85,7 +84,7 @@ func (c *commandReads) runChecks(ctx context.Context) {
 }
 
 // recordIdleReads follows a report that has found no change to send. A master gets only changes, so this stands for a poll.
-// It omits the commands to open, which can be newer than that report.
+// A command to open can be newer than that report, so it is recorded as none, which shows the gateway but no delivery.
 func (c *commandReads) recordIdleReads(ctx context.Context, station *Station) {
 	if time.Since(c.idleReadTime) < idleReadPeriod {
 		return
@@ -93,7 +92,13 @@ func (c *commandReads) recordIdleReads(ctx context.Context, station *Station) {
 	c.recordDeliveredReads()
 	if _, isComplete := c.socket.GetSendProgress(); isComplete {
 		list, _ := station.ListFeeders(ctx) // An error means that the controller is stopping, which withdraws all commands.
-		c.recordReads(slices.DeleteFunc(list.ListCommands(0, model.MaxFeedersPerSite), isOpenRead))
+		reads := list.ListCommands(0, model.MaxFeedersPerSite)
+		for index, read := range reads {
+			if isOpenRead(read) {
+				reads[index].Command = model.FeederCommandNone
+			}
+		}
+		c.recordReads(reads)
 		c.idleReadTime = time.Now()
 	}
 }

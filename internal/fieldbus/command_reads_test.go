@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -45,4 +46,15 @@ func TestCloseCountsAsReadOnceTheMastersHostHasIt(t *testing.T) {
 		reads.recordDeliveredReads()
 		testutil.RequireEqual(t, "read count", readCount, expectedCount)
 	}
+}
+
+func TestIdleMasterCountsAsAGatewayOfAnOpenFeederButDeliversNothing(t *testing.T) {
+	controller := backendtest.NewBackend()
+	site := controller.SetFeeders(model.FeederTable{{Priority: 1, NominalKilowatts: 8000}}, []string{"Quarry"})
+	site.ApplyWindow(0, 1)
+	list, _ := site.ListFeeders(t.Context())
+	testutil.RequireEqual(t, "command", list.Feeders[0].Command, model.FeederCommandOpen)
+	reads := &commandReads{socket: &fakeSendProgress{}, recordReads: site.RecordCommandReads}
+	reads.recordIdleReads(t.Context(), &Station{controller: controller})
+	testutil.RequireEqual(t, "reads", site.ListCommandReads(), []model.FeederCommandRead{{Command: model.FeederCommandNone}})
 }
