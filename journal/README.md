@@ -110,6 +110,9 @@ the code of its time, so its figures, package names and rules can be outdated. T
   Modbus exception 5.
 - [Modbus and IEC 104 on one station](field-interfaces.md)
 - [Operation from SCADA](scada-operation.md)
+- [One station for all field protocols](one-station.md)
+- [The DNP3 outstation](dnp3.md)
+- [The GOOSE publisher](goose.md)
 - [The grid model of the closed-loop example](closed-loop-example.md)
 
 ### Pages and reports
