@@ -57,3 +57,8 @@ The storm's calmest 150 slots had 96% on time. In its worst, the slowest control
 
 So controllers mostly wait, and the tail of a few becomes the time of all. That calls for another way to coordinate, not for less work.
 The delays of each machine are in `scenarios/harsh/host-delays-*.csv`, where host H ran the controllers 100H to 100H+99. The simulator [replays them](noisy-hosts-in-the-lab.md).
+
+## With action certificates
+
+The question: do the [fewer syncs](syncs-per-change.md) and the [action deadline](action-deadline.md) end the long waits on machines whose noise is real, not replayed?
+One host cannot answer it, because its stalls hit all controllers at once.
