@@ -4,6 +4,9 @@ package client
 // Its sums are 0 if the configuration lists no sheddable load. With a feeder table, it has only Feeders and the
 // StrandedKilowatts of Fleet.
 type Balance struct {
+	// UnnamedSiteCount is how many sites had not answered when the output changed, and are not yet named as absent.
+	// The other figures still count them as live.
+	UnnamedSiteCount int `json:"unnamed_site_count,omitzero"`
 	// ShortfallKilowatts is the part of the output that exceeds the total sheddable load.
 	ShortfallKilowatts int64 `json:"shortfall_kw"`
 	Deviation

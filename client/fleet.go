@@ -76,8 +76,11 @@ type FleetSite struct {
 
 // Fleet is the reply of GET /v1/fleet: the whole cluster as one controller knows it.
 type Fleet struct {
-	Controller Site  `json:"controller"`
-	Slot       int64 `json:"slot"`
+	// UnnamedSiteCount is how many sites had not answered when the output changed, and are not yet named as absent.
+	// The other figures still count them as live.
+	UnnamedSiteCount int   `json:"unnamed_site_count,omitzero"`
+	Controller       Site  `json:"controller"`
+	Slot             int64 `json:"slot"`
 	// NotArmedReason is set if the controller is not armed, so that it knows no current figure.
 	NotArmedReason string `json:"not_armed_reason,omitempty"`
 	// Valid and Shadow are those of the controller's Output.

@@ -15,6 +15,7 @@ func computeBalance(configuration *backend.Configuration, status *model.Status, 
 	table, outputKilowatts := shares.NewTable(cluster), shares.GetEquipmentKilowatts(cluster, outputKilowatts)
 	balance := client.Balance{
 		ShortfallKilowatts: int64(shares.GetShortfall(cluster, outputKilowatts)), Sites: []client.AbsentSite{},
+		UnnamedSiteCount: status.UnnamedSiteCount,
 	}
 	if status.Feeders.FeederCount > 0 {
 		balance.StrandedKilowatts = status.Feeders.StrandedKilowatts

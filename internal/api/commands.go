@@ -111,7 +111,8 @@ func (s *service) executeCommand(request *http.Request, command model.Command) (
 		if status.Feeders.FeederCount > 0 {
 			s.fetchStrandedLoad(ctx, &balance, &previous, &status, kilowatts)
 		}
-		if balance.ShortfallKilowatts > 0 || balance.StrandedKilowatts > 0 || balance.IsStrandedLoadIncomplete || len(balance.Sites) > 0 {
+		if balance.ShortfallKilowatts > 0 || balance.StrandedKilowatts > 0 || balance.IsStrandedLoadIncomplete ||
+			len(balance.Sites)+balance.UnnamedSiteCount > 0 {
 			result.Balance = &balance
 		}
 	}

@@ -97,6 +97,7 @@ func (b *fleetBuilder) buildHeader() client.Fleet {
 		fleet.NotArmedReason = cmp.Or(status.Reason, "no slot has been applied since the start")
 		return fleet
 	}
+	fleet.UnnamedSiteCount = status.UnnamedSiteCount
 	fleet.NeedsCommand, fleet.Restoring = status.Shedding.NeedsCommand, status.Shedding.IsRestoring
 	if fleet.OutputKilowatts = new(int64(b.outputKilowatts)); status.Shedding.HasOrder {
 		fleet.OrderKilowatts = new(int64(status.Shedding.Order.Kilowatts))

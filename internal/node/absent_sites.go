@@ -19,10 +19,9 @@ const (
 
 // trackAbsentSites follows the applied slots until stop, which also waits for the searches that ctx ends.
 func (n *Node) trackAbsentSites(ctx context.Context) (stop func()) {
-	var lastSlot model.Slot
 	stopObserving := n.hub.ObserveEvents(func(event *model.Event) {
 		// After an action certificate, the mark that names the absent sites follows the application.
-		if event.Kind != model.EventApplied && (event.Kind != model.EventKnown || event.Slot <= lastSlot) {
+		if event.Kind != model.EventApplied && (event.Kind != model.EventKnown || event.Slot <= n.namedRecord.Slot) {
 			return
 		}
 		// An observer runs under the mutex.
@@ -30,7 +29,7 @@ func (n *Node) trackAbsentSites(ctx context.Context) (stop func()) {
 		if !found || record.AppliedAt == 0 || record.HasOnlyActionMark() {
 			return
 		}
-		lastSlot = event.Slot
+		n.namedRecord = record
 		query := lastcontact.Query{
 			Slot: event.Slot, Sites: record.Excluded,
 			PlannedSites: n.engine.ListPlannedAbsences(), ActionDelay: n.engine.GetActionDelay(),
@@ -42,6 +41,16 @@ func (n *Node) trackAbsentSites(ctx context.Context) (stop func()) {
 		stopObserving()
 		n.absentSites.WaitForSearches()
 	}
+}
+
+// countUnnamedSites returns how many sites the action mark of appliedSlot lacks beyond those that earlier marks have named.
+// It requires the mutex.
+func (n *Node) countUnnamedSites(appliedSlot model.Slot) int {
+	record, _ := n.engine.GetRecentRecord(appliedSlot)
+	if !record.HasOnlyActionMark() {
+		return 0
+	}
+	return max(0, int(record.ActionMark.MissingCount)-len(n.namedRecord.Excluded))
 }
 
 func (n *Node) findAbsentSites(ctx context.Context, query lastcontact.Query) []model.AbsentSite {

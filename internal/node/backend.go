@@ -37,6 +37,7 @@ func (n *Node) GetStatus(context.Context) (status model.Status, err error) {
 		status.ReadAt = now.Wall
 		status.Counters.ConflictingDecisions += n.storedConflictCount.Load()
 		status.AbsentSites = n.absentSites.ListSites()
+		status.UnnamedSiteCount = n.countUnnamedSites(status.Output.Slot)
 		n.addHostStatus(now, &status)
 	})
 	return status, err

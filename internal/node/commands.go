@@ -113,14 +113,16 @@ func (n *Node) waitForOrder(ctx context.Context, kilowatts uint32, slot model.Sl
 	// A slot that leaves the output as it is can be skipped, so the output before it counts too.
 	var highestKilowatts uint32
 	requiredKilowatts, hasOutput := kilowatts, true
-	isApplied := n.waitForEffect(ctx, func(now model.Instant) bool {
+	isApplied := false
+	n.waitForEffect(ctx, func(now model.Instant) bool {
 		output := n.engine.GetOutput(now)
-		highestKilowatts = max(highestKilowatts, output.Kilowatts)
+		highestKilowatts, isApplied = max(highestKilowatts, output.Kilowatts), output.Slot >= slot
 		// Holds alone can exceed an additive order, so the output must reach that of a slot with the order.
 		if output.Slot >= slot && kilowatts > 0 && n.engine.GetConfiguration().Cluster.Policy.IsOrderAdditive {
 			requiredKilowatts, hasOutput = n.engine.FindOrderOutput(kilowatts, slot, output.Slot)
 		}
-		return output.Slot >= slot
+		// The reply says which sites may not shed their shares, so it awaits the mark that names them.
+		return isApplied && (n.namedRecord.Slot >= slot || n.countUnnamedSites(output.Slot) == 0)
 	})
 	switch {
 	case !isApplied:

@@ -86,7 +86,9 @@ type Node struct {
 	hub                 backend.Hub
 	auditLog            *auditlog.Log
 	absentSites         *lastcontact.Tracker
-	configuration       atomic.Pointer[backend.Configuration]
+	// namedRecord is the newest applied slot whose marks name the absent sites. The mutex guards it.
+	namedRecord   model.SlotRecord
+	configuration atomic.Pointer[backend.Configuration]
 	// maintenanceMutex is held during SetMaintenance.
 	maintenanceMutex sync.Mutex
 	maintenanceSaves saveQueue

@@ -26,6 +26,9 @@ if not IS_CONTROL and 'cluster_file' in kinds:
     refusal = cluster.cli.run_with_address(0, 'config', 'apply', cluster.config_path, check=False)
     assert '--base-epoch 1' in refusal.text, f'expected the advice --base-epoch 1, got {refusal.text}'
     cluster.cli.run_with_address(0, 'config', 'apply', cluster.config_path, '--base-epoch', 1)
+# After a restore of all directories, no feeder gets commands until an operator has confirmed its inhibits.
+for site in [] if IS_CONTROL else cluster.ids:
+    cluster.cli.run_with_address(site, 'inhibit', 'off', '--confirm-lost')
 grid.send_order(4000)
 wait_until(grid.sum_off_kw)
 report_result(hospital.is_open, f'expected a closed breaker, got is_open={hospital.is_open} with host problems {kinds}')

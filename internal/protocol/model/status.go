@@ -123,4 +123,6 @@ type Status struct {
 	// Host and the ascending AbsentSites are zero in the engine's status. The driver sets them.
 	Host        HostStatus
 	AbsentSites []AbsentSite
+	// UnnamedSiteCount is how many further sites had not answered when the output was applied. The driver sets it too.
+	UnnamedSiteCount int
 }
