@@ -10,7 +10,7 @@ The rules of allocation had been tested only slot by slot, without an engine, a 
 | Bound the sums by the true breakers and the commanded loads | Chosen. A feeder that has changed recently counts with 0 to 150% of its nominal load, so an error of one feeder shows only in a settled state |
 
 3,150 campaign runs of up to 24 sites, all forced to have feeders, found no bug in allocation; the last 1,250 ran with the final checker. A model tester found several on real processes at the same time.
-The equipment has no trips by protection, no drifting load and no silent gateway, and the campaign never changes the table. Those are the next things to add.
+The equipment has no trips by protection, no drifting load and no silent gateway, and the campaign never changes the table. [They were added later](feeder-campaign.md).
 
 These rules of the first checker were wrong:
 
