@@ -54,7 +54,10 @@ func (a *Auditor) recordCounting(f *feederState) {
 	}
 	// An old disk can have the record of an earlier opening.
 	mayHaveOldRecord := f.openCommandAt != 0 && f.site.DiskLossAt > f.openCommandAt
-	if reportedAt == 0 || f.site.HasGatewayOutage || f.Contact == equipment.ContactMissing || mayHaveOldRecord {
+	// No record states whether the last command to open was read.
+	hasOpenRecord := f.closeCommandSince < f.openCommandAt && f.site.StartedAt > f.openCommandAt
+	if reportedAt == 0 || f.site.HasGatewayOutage || f.Contact == equipment.ContactMissing ||
+		mayHaveOldRecord || hasOpenRecord {
 		f.isTripKnown = false
 	} else if f.IsOpenedByTrip && !f.isCommandedOpen() && f.openReadAt+a.getCommandDelay() < f.MovedAt {
 		f.isTripKnown = true
