@@ -207,4 +207,4 @@ These are model-labelled.
 [bugs/](bugs) has a file for each traced bug, with its cause and the attempts to fix it. A file's name starts with the
 bug's ID in lower case, if it has one. Many concern the mechanisms that no longer exist, above all replica groups and
 the dropping of unapplied rises. A title that says "open" or "partly fixed" gives the state at that time: only the
-[known issues](../README.md#known-issues) are open today.
+[known issues](../docs/known-issues.md) are open today.

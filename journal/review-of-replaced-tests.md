@@ -240,7 +240,7 @@ Two of 1,400 campaign runs with `--max-controllers 12` failed. Both fail with th
 
 | Change | Verdict |
 |---|---|
-| CI runs the audit with `--omit-round-checks` | CI had no audit, so it gains checks, and the report names the omitted ones. **Nothing shows that those eight are wrong,** so [T6](../README.md#known-issues) stays open |
+| CI runs the audit with `--omit-round-checks` | CI had no audit, so it gains checks, and the report names the omitted ones. **Nothing shows that those eight are wrong,** so [T6](../docs/known-issues.md) stays open |
 | Six scripts look for decided slots in their set-up | The docs allow a refusal on a late host, and the final checks are the same. Three were run on bdbd3e2, and show their bugs. They no longer notice needless refusals, which is how N155 was found |
 | CI keeps the scripts' data on a tmpfs | Power cuts and full disks use their own file systems. CI loses the accidental slow disks that exposed S16 |
 | N149's scenario became a regression test, failed, and was split | The regular test allows `max_faults` disarmed outputs. The unchanged check is an expected failure, as at f14e052 |

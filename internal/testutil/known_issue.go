@@ -11,7 +11,7 @@ func ExpectFailure[T any](t testing.TB, bugID, name string, actual, faulty, corr
 	t.Helper()
 	switch {
 	case reflect.DeepEqual(actual, correct):
-		t.Fatalf("known issue %s no longer shows: %s=%+v; make this a regular test, and remove the issue from README.md", bugID, name, actual)
+		t.Fatalf("known issue %s no longer shows: %s=%+v; make this a regular test, and remove the issue from docs/known-issues.md", bugID, name, actual)
 	case reflect.DeepEqual(actual, faulty):
 		t.Logf("expected failure, known issue %s: %s=%+v, expected %+v", bugID, name, actual, correct)
 	default:
