@@ -92,7 +92,7 @@ func (f *siteFeeder) strandWitnessedLoad() int64 {
 	if f.opener != openerWitnessed || f.state != model.FeederStranded || f.rank == exemptRank {
 		return 0
 	}
-	f.opener, f.preTrip = openerEnded, load{int64(f.NominalKilowatts), true}
+	f.opener, f.preTrip = openerEnded, load{kilowatts: int64(f.NominalKilowatts)}
 	return f.preTrip.kilowatts
 }
 

@@ -141,6 +141,17 @@ func TestOpenPositionBeforeTheWitnessCopyStaysStrandedAfterACommandToClose(t *te
 	f.requireSlot(released, commandClose, Report{})
 }
 
+// The nominal load of a stranded feeder is no measurement, so a much lower reading is no lag of the meter.
+func TestLightFeederThatClosesAfterADiskLossCountsWithItsMeasuredLoad(t *testing.T) {
+	f := newSiteFixtureAfterDiskLoss(t)
+	f.sendReading(0, model.BreakerOpen)
+	f.RestoreFromWitness(Report{StrandedKilowatts: 1000}, nil, 0)
+	f.requireSlot(released, commandClose, Report{StrandedKilowatts: 8000})
+	f.sendReading(1000, model.BreakerClosed)
+	f.requireSlot(released, commandClose, Report{})
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 1000})
+}
+
 // N918
 func TestOpeningAfterTheBreakerTimeoutOfAnEarlierProcessIsNotShed(t *testing.T) {
 	f := newSiteFixture(t)
