@@ -50,7 +50,9 @@ func (s *shard) submitChange(origin *controller, operator *changeOperator, file 
 	change := &model.ConfigurationChange{BaseEpoch: engine.GetConfiguration().Epoch, ConfigurationContent: engine.GetConfiguration().ConfigurationContent}
 	change.Cluster, change.Attachment = *file, s.options.ChangeAttachment
 	change.DropsInhibits = s.needsDropOfInhibits(file.Policy.Feeders)
-	s.inhibitOperator.mayDropInhibits = s.inhibitOperator.mayDropInhibits || change.DropsInhibits
+	if change.DropsInhibits {
+		s.inhibitOperator.droppingTables = append(s.inhibitOperator.droppingTables, file.Policy.Feeders)
+	}
 	if operator.commandID, operator.lastError = engine.SubmitConfiguration(origin.clock.getInstant(s.now), change, &s.output); operator.lastError == nil {
 		operator.waitingAt = origin.process
 	}

@@ -49,8 +49,8 @@ type inhibitOperator struct {
 	// resetAt is the last "resume", or the last loss of a disk once several sites have had one, or 0. Either can reset
 	// the register.
 	resetAt time.Duration
-	// mayDropInhibits is set once a change with DropsInhibits has been submitted for the table in force.
-	mayDropInhibits bool
+	// droppingTables holds the table of each submitted change with DropsInhibits.
+	droppingTables []model.FeederTable
 }
 
 type siteFault struct {
@@ -98,12 +98,15 @@ func (s *simulation) moveInhibits(table model.FeederTable) {
 	operator := &s.inhibitOperator
 	previousRows := operator.rows
 	operator.rows = indexRows(table)
+	mayDropInhibits := slices.ContainsFunc(operator.droppingTables, func(other model.FeederTable) bool {
+		return slices.Equal(other, table)
+	})
 	for _, id := range slices.Sorted(maps.Keys(previousRows)) {
 		previous, target := previousRows[id], inhibitTarget{id: id}
 		row, isKept := operator.rows[id]
 		confirmedAt := operator.getConfirmationTime(previous)
 		switch {
-		case !isKept && confirmedAt != 0 && !operator.mayDropInhibits:
+		case !isKept && confirmedAt != 0 && !mayDropInhibits:
 			s.mainShard.failRun(
 				"feeders: a table has dropped a feeder under a confirmed inhibit; it is point %d of site %d",
 				previous.Point, previous.Site)
@@ -114,7 +117,6 @@ func (s *simulation) moveInhibits(table model.FeederTable) {
 			inherited.formerSites, inherited.confirmedAt = append(inherited.formerSites, previous.Site), confirmedAt
 		}
 	}
-	operator.mayDropInhibits = false
 }
 
 // getConfirmationTime returns when an inhibit that still applies to row was confirmed, or 0.

@@ -61,7 +61,11 @@ func TestTableDropsAConfirmedInhibitOnlyOnRequest(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		operator, table := &running.inhibitOperator, running.cluster.Policy.Feeders
 		operator.addInhibit(inhibitTarget{id: table[0].GetID()}).confirmedAt = running.mainShard.now
-		operator.mayDropInhibits = mayDropInhibits
+		if mayDropInhibits {
+			operator.droppingTables = []model.FeederTable{table[1:]}
+		}
+		// An earlier change can come into force after the request.
+		running.moveInhibits(table)
 		running.moveInhibits(table[1:])
 		failure := running.mainShard.failure
 		hasFailed := failure != nil && strings.Contains(failure.Error(), "under a confirmed inhibit")
