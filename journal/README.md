@@ -185,6 +185,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [The audit on 1,000 processes](audit-on-1000-processes.md)
 - [Where a slot's time goes](where-the-time-goes.md)
 - [Where the time goes on separate machines](separate-machines.md)
+- [Benchmarks of earlier commits](earlier-benchmarks.md)
 - [A feeder's eight states](feeder-states.md)
 - [What the feeder fixes cost](costs-of-the-feeder-fixes.md)
 
