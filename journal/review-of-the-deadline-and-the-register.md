@@ -30,7 +30,7 @@ The feeder audit cannot see this, because each outage restarts its timeout for c
 
 | Change | Method | Result |
 |---|---|---|
-| Action certificates | Read the lease, issuer, marker, broadcast and actuation code against `leases.pml` and `action_time.pml`, and each use of a mark outside the lab. 600 runs of the holders' campaign, and 1,600 with feeders | No live controller without a marked slot, no two valid outputs, no change before a `valid_until`, and no action beyond `max_excluded`. Test orders, last contacts and absent sites use only named marks |
+| Action certificates | Read the lease, issuer, marker, broadcast and actuation code against `leases.pml` and `action_time.pml`, and each use of a mark outside the lab. 600 runs of the holders' campaign, 2,100 with feeders, and 227 in which the output changes in every slot, under cuts, pauses, clock steps, slower links and a new epoch | No live controller without a marked slot, no two valid outputs, no change before a `valid_until`, and no action beyond `max_excluded`. Test orders, last contacts and absent sites use only named marks |
 | The register | Read its rules, its stage, the resets and the converter | Findings 1, 5 and 6 |
 | Feeder states | Read the transitions, the sensor and the stored states, and the same feeder runs | Finding 2. No command under an inhibit |
 | Fewer syncs | Read the classification and the burst | Each hold, command and epoch is still synced at once |
@@ -40,16 +40,20 @@ The feeder audit cannot see this, because each outage restarts its timeout for c
 The models have the code's rules for `NotBefore`, the expiry, the lookback and the deferral after a fall of the action time. They omit
 `max_excluded`, the depths above 1 that build on an action mark, the arming after the lease, and suspension. Those rest on the campaign's checker, and on reading.
 
+Four more feeder runs failed, and were not traced. Seed 91593 breaks promise 3 with 5 controllers and old disks, also without action certificates.
+Seed 98130 hides open load from the totals. Seeds 91022 and 91098 had wrong totals with an early build, and pass with later builds, whose draws differ.
+
 ## Limits that remain
 
-The first four were measured or follow from a test. The others are from reading.
+The first three were measured or follow from a test. The others are from reading.
 
-- With a new outage in each slot, 25 sites had no complete sum for 14 s. A returned site closes no breaker above 0 kW meanwhile, and the checker now excuses that.
+- With a new outage in each slot, 25 sites had no complete sum for 14 s. A returned site closes no breaker above 0 kW meanwhile, and the checker now excuses that. It is now the known issue FT1, with an expected failure.
 - A decision that is on time can be later than the lease, which ends 136 ms into the slot. All outputs are then invalid for a moment, but armed.
 - After `resume`, writes through HTTP, Modbus and IEC 104 no longer end the bound of a site without its disk, even if it has no DNP3 master. That takes `release --absent`.
 - The audit accepts a reset of the register after any two lost disks, also where far more are tolerated. So it would miss a needless reset in those runs.
 - A rise for one slot stays the output while the next slots are refused. So the rise that `resume` can now miss has not always ended.
 - If no surviving disk has a slot, `resume` looks like a first start, and the register begins as all `clear`.
+- A witness's off load is divided among a site's feeders after a disk loss, and each share still counts as measured, as in finding 2.
 - The converter compares the points of f25f110d's inhibits with the table, but not the names. A crash between the writes of the two files, directly before the upgrade, can pair them wrongly.
 - Without IDs, a table that both renames and swaps two feeders of a site moves the inhibit to the other breaker. f25f110d inhibited both.
 
@@ -66,7 +70,7 @@ The first four were measured or follow from a test. The others are from reading.
 | `TestRoundThatMissesAQuarter...`, and two tests of lease ends | Mechanism gone | Spare time never follows a crash |
 | Postponements, early verdicts, the adaptive advance, repeated lapses | Mechanism gone | |
 | `TestChangeThatMissesItsDueTime...` | Mechanism gone | Its promise is gone too: a late change now makes the outputs invalid until it acts |
-| Action times in `actuation`, `broadcast` and `acceptance`; lost certificates; the minimum hold | As strict | They use or drop the action certificate. The limits of the shed times fell by 23 to 40 ms |
+| Action times in `actuation`, `broadcast` and `acceptance`; lost certificates; the minimum hold | As strict | They use or drop the action certificate. The limits of the shed times fell by 25 to 40 ms |
 | AV8, N584 and N625 as regular tests | As strict | 20 other seeds: at most 538 ms for AV8, and 174 ms for N584 |
 | S6, 160 slots instead of 130 | **Looser** | The run is longer. Its author measured the same mean with both builds |
 | Action marks in the checker, the specification and the audit | As strict | Each is checked against the leases and its count |
