@@ -75,7 +75,17 @@ type FeederList struct {
 	Feeders []Feeder `json:"feeders"`
 }
 
-// ListFeeders returns the feeders of the controller's own site.
+// DisplayHeader, with any value, marks a GET /v1/feeders whose client operates no breaker, so it delivers no command.
+// It is no query parameter, because earlier releases refuse unknown ones.
+const DisplayHeader = "Gridpact-Display"
+
+// ViewFeeders is ListFeeders for a display.
+func (c *Client) ViewFeeders(ctx context.Context) (FeederList, error) {
+	header := http.Header{DisplayHeader: {"true"}}
+	return requestJSONWithHeader[FeederList](ctx, c, http.MethodGet, "/v1/feeders", nil, header)
+}
+
+// ListFeeders returns the feeders of the controller's own site to a gateway. Their commands then count as delivered.
 func (c *Client) ListFeeders(ctx context.Context) (FeederList, error) {
 	return requestJSON[FeederList](ctx, c, http.MethodGet, "/v1/feeders", nil)
 }

@@ -16,7 +16,7 @@ func newFeedersCommand() *cobra.Command {
 		Use: "feeders", Short: "Print the command, load and breaker position of a site's feeders", Args: cobra.NoArgs,
 	}
 	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
-		list, err := controller.ListFeeders(command.Context())
+		list, err := controller.ViewFeeders(command.Context())
 		if err != nil {
 			return err
 		}
@@ -59,7 +59,7 @@ func newInhibitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		list, err := controller.ListFeeders(ctx)
+		list, err := controller.ViewFeeders(ctx)
 		if err != nil {
 			return fmt.Errorf("the inhibit is stored, but the feeders cannot be listed: %w", err)
 		}

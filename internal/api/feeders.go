@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"net"
 	"net/http"
 
 	"github.com/mistral-grid/gridpact/client"
@@ -35,6 +36,14 @@ type feederRequest struct {
 	list backend.FeederList
 	// feeder is nil if the path names none.
 	feeder *backend.Feeder
+}
+
+// getClient identifies the client by its token and its host, because a site need not have tokens.
+func (r feederRequest) getClient() model.Source {
+	source := getSource(r.Request)
+	host, _, _ := net.SplitHostPort(r.RemoteAddr) // An address without a port leaves only the token's name.
+	source.Name += "@" + host
+	return source
 }
 
 func (s *service) addFeederRoutes(mux *http.ServeMux, readLane *admission.Lane) {
@@ -81,7 +90,9 @@ func (s *service) newFeederHandler(handle func(feederRequest) (any, error)) http
 }
 
 func listFeeders(request feederRequest) (any, error) {
-	request.site.RecordCommandReads(request.list.ListCommands(0, model.MaxFeedersPerSite))
+	if request.Header.Get(client.DisplayHeader) == "" {
+		request.site.RecordCommandReads(request.getClient(), request.list.ListCommands(0, model.MaxFeedersPerSite))
+	}
 	return convertFeederList(request.list), nil
 }
 
@@ -123,7 +134,7 @@ func (s *service) recordFeederReading(request feederRequest) (any, error) {
 	}
 	// A request whose client has given up can be older than the last reading.
 	if err = s.checkWriter(request.Request); err == nil {
-		err = request.site.RecordReading(request.Context(), request.feeder.Point, reading)
+		err = request.site.RecordReading(request.Context(), request.getClient(), request.feeder.Point, reading)
 	}
 	return struct{}{}, convertRequestError(err)
 }

@@ -150,3 +150,12 @@ func TestOnlyTheListOfFeedersCountsAsARead(t *testing.T) {
 	f.requireFeederCommands("none", "none", "none")
 	testutil.RequireEqual(t, "reads", site.ListCommandReads(), []model.FeederCommandRead{{Point: 0}, {Point: 1}, {Point: 21}})
 }
+
+func TestListOfFeedersForADisplayCountsAsNoRead(t *testing.T) {
+	f := startFixture(t, newOptions())
+	site := f.backend.SetExampleFeeders()
+	list, err := f.client.ViewFeeders(t.Context())
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "feeder count", len(list.Feeders), 3)
+	testutil.RequireEqual(t, "read count", len(site.ListCommandReads()), 0)
+}

@@ -80,9 +80,10 @@ type FeederBackend interface {
 	// ListFeeders omits the readings that are stale at the time of the call.
 	ListFeeders(ctx context.Context) (FeederList, error)
 	// RecordReading stores the values that reading has. The caller has checked them against model.MaxMeasuredKilowatts.
-	RecordReading(ctx context.Context, point uint8, reading model.FeederReading) error
+	RecordReading(ctx context.Context, client model.Source, point uint8, reading model.FeederReading) error
 	// RecordCommandReads must get each command that a server passes to equipment, because an unread one is withdrawn.
-	RecordCommandReads(reads []model.FeederCommandRead)
+	// client identifies the reader as in RecordReading, and is zero for a publisher.
+	RecordCommandReads(client model.Source, reads []model.FeederCommandRead)
 	// StartInhibit puts inhibit into force, and does not block. The confirmation is nil once the change is audited and
 	// would survive a restart and the loss of the disk. Otherwise it wraps ErrOutcomeUnknown.
 	StartInhibit(ctx context.Context, inhibit Inhibit, source model.Source) (Confirmation, error)

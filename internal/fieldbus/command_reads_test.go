@@ -54,7 +54,8 @@ func TestIdleMasterCountsAsAGatewayOfAnOpenFeederButDeliversNothing(t *testing.T
 	site.ApplyWindow(0, 1)
 	list, _ := site.ListFeeders(t.Context())
 	testutil.RequireEqual(t, "command", list.Feeders[0].Command, model.FeederCommandOpen)
-	reads := &commandReads{socket: &fakeSendProgress{}, recordReads: site.RecordCommandReads}
+	recordReads := func(reads []model.FeederCommandRead) { site.RecordCommandReads(model.Source{}, reads) }
+	reads := &commandReads{socket: &fakeSendProgress{}, recordReads: recordReads}
 	reads.recordIdleReads(t.Context(), &Station{controller: controller})
 	testutil.RequireEqual(t, "reads", site.ListCommandReads(), []model.FeederCommandRead{{Command: model.FeederCommandNone}})
 }

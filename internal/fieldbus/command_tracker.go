@@ -27,7 +27,7 @@ func (s *Station) TrackCommands(connection *Connection, hasEventGroup bool) Comm
 	if !hasEventGroup || s.checkGateway(connection.Conn) == nil {
 		tracker.reads = &commandReads{
 			socket:       connection.Conn,
-			recordReads:  s.RecordCommandReads,
+			recordReads:  func(reads []model.FeederCommandRead) { s.RecordCommandReads(connection.Conn, reads) },
 			idleReadTime: time.Now(),
 		}
 		go tracker.reads.runChecks(connection.GetContext())

@@ -24,14 +24,14 @@ func listFeeders(ctx context.Context, controller backend.Backend) (backend.Feede
 }
 
 // RecordCommandReads is the function of that name for the station's controller.
-func (s *Station) RecordCommandReads(reads []model.FeederCommandRead) {
-	RecordCommandReads(s.controller, reads)
+func (s *Station) RecordCommandReads(master *inbound.Conn, reads []model.FeederCommandRead) {
+	RecordCommandReads(s.controller, s.getClient(master), reads)
 }
 
 // RecordCommandReads is backend.FeederBackend.RecordCommandReads for any site.
-func RecordCommandReads(controller backend.Backend, reads []model.FeederCommandRead) {
+func RecordCommandReads(controller backend.Backend, client model.Source, reads []model.FeederCommandRead) {
 	if site := controller.GetFeederBackend(); site != nil && len(reads) > 0 {
-		site.RecordCommandReads(reads)
+		site.RecordCommandReads(client, reads)
 	}
 }
 
@@ -52,7 +52,8 @@ func (s *Station) RecordReadings(ctx context.Context, write inbound.Write, first
 			if reading == (model.FeederReading{}) {
 				continue
 			}
-			if err := site.RecordReading(ctx, uint8(firstPoint+index), reading); err != nil {
+			err := site.RecordReading(ctx, s.getClient(write.Connection), uint8(firstPoint+index), reading)
+			if err != nil {
 				return err
 			}
 		}

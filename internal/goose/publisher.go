@@ -185,7 +185,7 @@ func (p *Publisher) updateBlock(index int, state fieldbus.State, points fieldbus
 func (p *Publisher) sendBlock(index int) {
 	block := &p.blocks[index]
 	if !block.isSent {
-		fieldbus.RecordCommandReads(p.controller, fieldbus.ListUnacknowledgedOpens(block.commands))
+		fieldbus.RecordCommandReads(p.controller, model.Source{}, fieldbus.ListUnacknowledgedOpens(block.commands))
 	}
 	err := p.sendFrame(func(source net.HardwareAddr) []byte {
 		return p.encodeFrame(source, &dataSets[index], block.message)
@@ -197,5 +197,5 @@ func (p *Publisher) sendBlock(index int) {
 		return
 	}
 	block.isSent, block.sequenceNumber = true, incrementNumber(block.sequenceNumber)
-	fieldbus.RecordCommandReads(p.controller, block.commands)
+	fieldbus.RecordCommandReads(p.controller, model.Source{}, block.commands)
 }

@@ -58,7 +58,7 @@ func (m *registerMap) readFeederCommands(ctx context.Context, request []byte) []
 	response := m.readRegisters(request, registers)
 	if response[0] == functionReadInput {
 		address, count := decodeRegisterRange(request)
-		m.station.RecordCommandReads(list.ListCommands(address-feederBaseAddress, count))
+		m.station.RecordCommandReads(m.connection, list.ListCommands(address-feederBaseAddress, count))
 	}
 	return response
 }

@@ -29,9 +29,14 @@ func (n *Node) ListFeeders(context.Context) (list backend.FeederList, err error)
 }
 
 // RecordReading implements backend.FeederBackend.
-func (n *Node) RecordReading(_ context.Context, point uint8, reading model.FeederReading) (err error) {
+func (n *Node) RecordReading(
+	_ context.Context, client model.Source, point uint8, reading model.FeederReading,
+) (err error) {
 	stopError := n.callEngine(func(now model.Instant) {
 		err = n.engine.RecordFeederReading(now, point, reading)
+		if err == nil {
+			n.gateways.recordReporter(client)
+		}
 		if name := n.findFeederName(point); err == nil && name != "" {
 			if kilowatts, isMetered := n.engine.GetMeteredFeederLatch(point); isMetered && kilowatts > 0 {
 				n.auditLog.CorrectFeederLoad(name, kilowatts)
@@ -46,7 +51,9 @@ func (n *Node) RecordReading(_ context.Context, point uint8, reading model.Feede
 }
 
 // RecordCommandReads implements backend.FeederBackend.
-func (n *Node) RecordCommandReads(reads []model.FeederCommandRead) {
+func (n *Node) RecordCommandReads(client model.Source, reads []model.FeederCommandRead) {
 	// A stopping controller withdraws no command.
-	_ = n.callEngine(func(now model.Instant) { n.engine.RecordFeederCommandReads(now, reads) })
+	_ = n.callEngine(func(now model.Instant) {
+		n.engine.RecordFeederCommandReads(now, n.gateways.filterReads(client, reads))
+	})
 }

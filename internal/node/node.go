@@ -111,6 +111,7 @@ type Node struct {
 	host                  hostState
 	usage                 usageState
 	inhibits              inhibitRecord
+	gateways              feederGateways
 	engineFiles           [model.FileCount]engineFile
 	witnessCopies         witnessCopySaves
 	// isMaintenanceUnknown is set from a start outside maintenance, and isLeavingMaintenance from its end, until the controller is armed.

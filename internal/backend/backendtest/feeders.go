@@ -76,7 +76,9 @@ func (f *Feeders) ListFeeders(context.Context) (list backend.FeederList, err err
 }
 
 // RecordReading implements backend.FeederBackend.
-func (f *Feeders) RecordReading(_ context.Context, point uint8, reading model.FeederReading) (err error) {
+func (f *Feeders) RecordReading(
+	_ context.Context, _ model.Source, point uint8, reading model.FeederReading,
+) (err error) {
 	f.owner.UpdateState(func(state *State) {
 		if err = state.Error; err == nil {
 			err = f.site.RecordReading(f.now, point, reading)
@@ -86,7 +88,7 @@ func (f *Feeders) RecordReading(_ context.Context, point uint8, reading model.Fe
 }
 
 // RecordCommandReads implements backend.FeederBackend.
-func (f *Feeders) RecordCommandReads(reads []model.FeederCommandRead) {
+func (f *Feeders) RecordCommandReads(_ model.Source, reads []model.FeederCommandRead) {
 	f.owner.UpdateState(func(*State) { f.commandReads = append(f.commandReads, reads...) })
 }
 
