@@ -265,7 +265,8 @@ func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReadin
 	case model.BreakerOpen:
 		f.handleEvent(now, eventOpenReported)
 	case model.BreakerClosed:
-		wasOff := f.isOffState()
+		// After a restart, a load without a position can be that of a meter that lags behind the opening.
+		wasOff := f.isOffState() && reading.Breaker == model.BreakerClosed
 		f.handleEvent(now, eventClosedReported)
 		isUndelivered := f.opener == openerEnded && f.reads.delivery == deliveryNone
 		if f.isIdleState() && (wasOpen || wasOff || isUndelivered) {

@@ -45,7 +45,10 @@ func (f *siteFeeder) updatePreTripLoad(reportedPosition model.BreakerPosition) {
 	case model.FeederOpening, model.FeederUnconfirmed:
 		// While the breaker travels, a falling load can precede the open position.
 		isTravelling := f.state == model.FeederOpening && f.reads.delivery != deliveryNone
-		isBeforeOpening = hasLoad && !isTravelling || !f.preTrip.isMetered && (hasLoad || reportedPosition == model.BreakerClosed)
+		// The breaker can have been open at the command, so that the meter has shown only its offset.
+		mayBeOffset := f.getMeterReference().isOffset(f.preTrip.kilowatts)
+		isBeforeOpening = hasLoad && (!isTravelling || mayBeOffset) ||
+			!f.preTrip.isMetered && (hasLoad || reportedPosition == model.BreakerClosed)
 	case model.FeederClosed, model.FeederSkipped:
 		isBeforeOpening = hasLoad && f.opener.isShedding()
 	default:
