@@ -72,7 +72,9 @@ A revert also moves the random draws, and can so expose another bug. Two such fa
 | A lagging offset became the load of a feeder that had just closed, so 640 MW counted as 10 | Yes |
 | A feeder whose `open` had been withdrawn was never retried | Yes |
 | A feeder that had opened unnoticed was selected with its offset as its load | Yes |
-| The first rows for absent sites counted more than was off after an outage, and lost load in two other cases | Yes |
+| The first rows for absent sites counted more than was off after an outage, and lost load in two other cases | On their branch, which has not landed |
+| A restart counts a travelling breaker as shed | No: [FL1](bugs/fl1-restart-while-a-breaker-reopens.md) |
+| A lagging offset becomes the load after a trip or a restart | No: [FL2](bugs/fl2-offset-after-a-closing.md) |
 | An old disk revives an inhibit that was set before its site had read the register | No: G7 |
 
 No run had a command under a confirmed inhibit with the register, apart from its stated limit: an unrecognized old disk together with `resume`. The campaign does not draw that.
