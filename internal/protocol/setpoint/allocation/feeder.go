@@ -71,6 +71,8 @@ type siteFeeder struct {
 	lastWindowSlot model.Slot
 	// hasHadTurn is set from a command to open until the deselection, so that a breaker that a crew closes stays closed.
 	hasHadTurn bool
+	// hasFailedToOpen is set from the timeout of an opening until the breaker reports open, or the next opening.
+	hasFailedToOpen bool
 	// retrySlot is the slot since which the feeder has been available in a full window, or 0.
 	retrySlot model.Slot
 
@@ -96,6 +98,7 @@ func (f *siteFeeder) handleEvent(now time.Duration, input event) {
 	case model.FeederOpening:
 		f.enterOpening(now)
 	case model.FeederUnconfirmed:
+		f.hasFailedToOpen = input == eventTimeout
 		if input == eventClosedReported {
 			// The command stands, so the gateway can open the breaker again.
 			f.deadline = now + f.rules.breakerTimeout
@@ -116,7 +119,7 @@ func (f *siteFeeder) handleEvent(now time.Duration, input event) {
 }
 
 func (f *siteFeeder) enterOpening(now time.Duration) {
-	f.preTrip = f.getSheddableLoad(now)
+	f.preTrip, f.hasFailedToOpen = f.getSheddableLoad(now), false
 	switch {
 	case !f.rules.tracksReads:
 		f.reads.delivery = deliveryRead
@@ -263,11 +266,16 @@ func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReadin
 	observed := f.sensor.recordReading(now, reading, f.getMeterReference())
 	switch observed.position {
 	case model.BreakerOpen:
+		f.hasFailedToOpen = false
 		f.handleEvent(now, eventOpenReported)
 	case model.BreakerClosed:
 		// After a restart, a load without a position can be that of a meter that lags behind the opening.
 		wasOff := f.isOffState() && reading.Breaker == model.BreakerClosed
 		f.handleEvent(now, eventClosedReported)
+		if f.isIdleState() && f.hasFailedToOpen {
+			// No crew has closed this breaker, so it can be retried after the inhibit that has ended its command.
+			f.hasHadTurn = false
+		}
 		isUndelivered := f.opener == openerEnded && f.reads.delivery == deliveryNone
 		if f.isIdleState() && (wasOpen || wasOff || isUndelivered) {
 			f.opener, f.lateOpeningEnd = openerOther, now
