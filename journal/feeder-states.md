@@ -63,6 +63,21 @@ A site without a gateway counts too, although the manual had said that a test or
 A site that entered maintenance within 2.5 s of a change left a false shortfall of its share (G12). That was no state of a feeder: peers cannot tell which of its last slots the site has applied.
 Stating that slot would need a field in the roster. The command instead waits until the output has been constant for that long, or for at most as long.
 
+## Displays and retries
+
+One `gridpact feeders` at a site whose gateway was down counted as the delivery of a `close`. The feeder stayed stranded in the next order, and its replacement off too.
+
+| Option | Result |
+|---|---|
+| Only clients that report count as readers | Rejected by reading: equipment that only reads, or whose reports another client sends, would have no gateway and shed nothing |
+| The CLI marks its reads with a header | Built. Earlier releases refuse unknown query parameters. It does not cover other displays |
+| Once a client has read and reported, a `close` counts only for clients that report | Built too. A wrong guess shows a stuck breaker as shed in the next order, but withdraws no `open` |
+
+An unmarked display still hides a failed gateway and delivers an `open`. It also delivers a `close` if the gateway has been down since the controller's start, or shares its host, interface and token.
+
+A breaker that failed to open and was then inhibited had used its turn, like one that a crew has closed, and was not retried in that order.
+It now regains the turn at a closed report, unless it has reported open since its command. An opening and a local closing that both go unreported look the same.
+
 ## Evidence
 
 - transition_test.go drives the real `Site` for 600 seeded histories of 155 s against a true breaker, with link failures, restarts, absences, inhibits, trips,
