@@ -134,6 +134,16 @@ var badRecords = []badRecord{
 		status.Source, status.ValidUntil, status.OutputSlot, status.SetpointKilowatts = sourceModbus, 0, testSlot-2, int64(testSlot-2)
 	}},
 	{"wrong current slot", statusFieldsCheck, func(r *Record) { getTestStatus(r.Processes[1]).Slot-- }},
+	{"valid while not live", statusFieldsCheck, func(r *Record) {
+		status := getTestStatus(r.Processes[1])
+		status.Live, status.HasReason = false, true
+	}},
+	{"armed without a recent lease", statusFieldsCheck, func(r *Record) {
+		process := r.Processes[1]
+		process.Events = slices.DeleteFunc(process.Events, func(event Event) bool { return event.Type == eventLive })
+		status := getTestStatus(process)
+		status.Live, status.HasReason, status.Valid, status.ValidUntil = false, true, false, 0
+	}},
 	{"live with a reason", statusFieldsCheck, func(r *Record) { getTestStatus(r.Processes[1]).HasReason = true }},
 	{"invalid with valid_until", statusFieldsCheck, func(r *Record) { getTestStatus(r.Processes[1]).Valid = false }},
 	{"unhealthy while live", statusEventsCheck, func(r *Record) {

@@ -131,6 +131,9 @@ func ListNotices(fleet *client.Fleet) (notices []webpage.Notice) {
 		}
 	}
 	addWarning(!fleet.Valid, "The output is invalid.", "A newer slot that is due may change it.")
+	addWarning(fleet.UnnamedSiteCount > 0, "Not confirmed.", fmt.Sprintf(
+		"The output has just changed without an answer from %s, which these figures still count as live.",
+		webpage.FormatCount(fleet.UnnamedSiteCount, "site")))
 	addWarning(fleet.Shadow, "Shadow mode.", "Equipment sees 0 MW, whatever is ordered.")
 	addWarning(fleet.UnknownShareCount > 0, "Incomplete.", fmt.Sprintf(
 		"The shed load of %s is unknown here, so more load can be shed or stranded than shown.",
