@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
@@ -59,8 +60,8 @@ func (t *Table) MayChangeOutput(slot model.Slot) bool {
 		!entry.HasValue() || !previous.HasValue() || entry.Value.Epoch.GetEpoch() != previous.Value.Epoch.GetEpoch()
 }
 
-// GetActionNeed returns why entry gets an action certificate. Under a stride the links have no room for
-// one, and a suspended state is applied only with the census that the named certificate carries.
+// GetActionNeed returns why entry gets an action certificate. Under a stride or congestion the links have
+// no room for one, and a suspended state is applied only with the census that the named certificate carries.
 func (t *Table) GetActionNeed(entry *Entry) ActionNeed {
 	if entry.IsSteady || !entry.Record.HasOutput || !entry.HasValue() || roster.ParseID(entry.Value.Roster).Stride != model.Stride1 {
 		return NeedsNoAction
@@ -74,10 +75,17 @@ func (t *Table) GetActionNeed(entry *Entry) ActionNeed {
 	default:
 		return NeedsNoAction
 	}
-	if state := t.States.DecodeState(entry.GetSlot(), entry.Value); state.IsSuspended() {
+	if state := t.States.DecodeState(entry.GetSlot(), entry.Value); state.IsSuspended() || t.isCongested(entry) {
 		return NeedsNoAction
 	}
 	return need
+}
+
+// isCongested reports whether congestion has raised the action delay of entry above what its links need.
+func (t *Table) isCongested(entry *Entry) bool {
+	name := roster.ParseID(entry.Value.Roster)
+	return name.Advance == 0 && entry.Roster != nil &&
+		name.ActionDelay >= t.Topology.GetTree(entry.GetSlot(), entry.Roster).Timing.ActionDelay+timeconst.MinAddedDelay
 }
 
 // hasUnappliedChange reports whether slot can change the output, or follows such a slot that is due and has no mark.
