@@ -18,3 +18,48 @@ That is 131 to 143 on the reference link, and 304 on links of 20 ms (derived).
 
 A model checker refuted four simpler rules, which are now broken variants in `spec/leases.pml`: acting at the due time after a fall of A, awaiting only
 the previous slot's lease, not waiting after a complete round, and a holder with the earlier lease rule. The last is why the schedule's version has risen.
+
+## What each change gains
+
+A prototype measured the changes one at a time, with A at 198 on the reference link.
+
+| Change | Slowest action |
+|---|---|
+| Only a pause allowance of 1 ms, without a deadline | `storm-emergency` 250, but `zone` 500, `national` 750 and `noisy` 1,000 |
+| Shorter leases and the action certificate | `storm-emergency`: the median falls from 250 to 198, and the slowest stays 500 |
+| Reports in time for the deadline | `storm-emergency` 198, `zone` 255 |
+| Heads certify | With all certifiers paused, 447 becomes 199 |
+| A polled relay reports again | With a head that dies within the slot, 448 becomes 220 |
+| The small limit of missing controllers lapses | After a scattered mass loss, 1,267 becomes 676 |
+
+| Step towards the limit | A at 5 ms | A at 20 ms |
+|---|--:|--:|
+| No time for a lost acknowledgement | 184 | 407 |
+| Heads certify first, which saves a hop | 188 | 397 |
+| A copy of the certificate replaces its repair | 186 | 374 |
+| All three | 174 | 374 |
+| Also less slack in the lease | 160 | 310 |
+
+The first two are built. Copies are sent only when many controllers are missing, because they cost a datagram per site and change.
+The lease keeps its slack, because a shorter one fenced sites without any fault.
+
+**A late certificate names its instant.** Acting on arrival left 96 sites per change over 5 ms late in `zone`, and a named instant left 5. Unless the earliest
+instant wins, the issuers disagree, and 283 are late.
+
+## What failed
+
+- A grid of 50 ms for late instants put the storm's slowest action just past 250. It is 20 ms.
+- Heads that issued before the deadline kept the action certificate from sharing datagrams with the named one.
+- Repairing both certificates as eagerly cost about 550 datagrams per slot in the storm. The named one is now pulled later in the slot of a change.
+- Shifting the instant and the pulls by the length of the value made `shed-5ms` act at 181, with outputs that differed for 480 ms in all.
+- Shifting the pulls after a late decision made outputs differ by 68 ms on narrow links.
+- A lease margin of 4 ms made controllers with wide clock frames mark late.
+- Sending the certificate to everyone who had pulled the decision exceeded the datagram limit of a slot.
+- A derived from the links alone is shorter in small clusters, and one repaired decision then fenced a site. So A is at least 174, which is up to 40 ms slower there than before.
+- Action certificates under congestion gained nothing in `trunk-collapse`, where the queues already delay everything. Restoring the deleted rules that raise L on late marks was worse still:
+  27 violations of promise 2 in 16 seeds.
+
+## What it costs
+
+A site whose host is stalled no longer holds the others back, so it acts after them. In the prototype's replay of the ten machines that happened in 96% of the changes,
+against 16% before. `action_wait_ms: 300` restores the wait.

@@ -192,7 +192,7 @@ func (i *Issuer) tryIssue(round *issuerSlot) {
 func (r *issuerSlot) chooseInstant(now time.Duration, isTreeBroken bool) time.Duration {
 	anchor, timing := r.anchor, &r.layout.Timing
 	start, dueAt := anchor.GetSlot().GetStart(), anchor.GetDueTime()
-	earliest := now + timing.ActionSpread + timing.GetSpareTime(dueAt-start)/2
+	earliest := now + timing.ActionSpread + timing.GetSpareTime(dueAt-start)/3
 	if r.isCertifier && timing.HeadsCertify {
 		earliest += timing.Hop
 	}
