@@ -19,6 +19,34 @@ That is 131 to 143 on the reference link, and 304 on links of 20 ms (derived).
 A model checker refuted four simpler rules, which are now broken variants in `spec/leases.pml`: acting at the due time after a fall of A, awaiting only
 the previous slot's lease, not waiting after a complete round, and a holder with the earlier lease rule. The last is why the schedule's version has risen.
 
+## Results
+
+Each row is one run of 1,000 sites unless the scenario has another size, at f25f110d and with this mechanism. Actions are the median and the slowest.
+
+| Scenario | Action before | Action after | Valid, % | Outputs differ, in all | Datagrams per slot |
+|---|---|---|---|---|---|
+| `shed-5ms` | 198, 250 | 174, 174 | 100 → 100 | 3 → 3 | 2,149 → 2,197 |
+| `shed-10ms` | 270, 500 | 245, 245 | 100 → 100 | | |
+| `shed-20ms` | 422, 422 | 382, 382 | 100 → 100 | | |
+| `storm-5ms` | 250, 500 | 174, 234 | 72 → 99.7 | | 5,753 → about 6,950 |
+| `storm-emergency` | 250, 500 | 174, 234 | 93 → 99.86 | 14 → 100 | |
+| `national` | 442, 1,000 | 406, 406 | 97.2 → 99.99 | | |
+| `noisy` | 1,000, 1,063 | 531, 740 | 99.7 → 99.99 | 197 → 585 | 5,353 → 5,496 |
+| `pauses` | 250, 750 | 174, 234 | 74.8 → 99.8 | 18 → 24 | 6,124 → 7,121 |
+| `quarter-loss` | 198, 750 | 174, 554 | 98.4 → 98.6 | 1 → 1 | 2,466 → 2,609 |
+| `metro-core` | 876, 1,000 | 814, 943 | 99.97 → 99.96 | 42 → 244 | 6,160 → 6,432 |
+| `zone` | 250, 500 | 194, 234 | 97.5 → 99.1 | 1 → 43 | 2,477 → 2,707 |
+| `zone-lte` | 500, 750 | 427, 429 | 95.9 → 99.6 | 1 → 39 | 2,752 → 2,849 |
+| `hurricane` | 500, 814 | 194, 614 | 95.7 → 97.0 | 90 → 8 | 2,322 → 2,558 |
+| `combined` | 1,000, 1,753 | 607, 940 | 92.5 → 94.2 | 3 → 417 | 4,029 → 4,450 |
+| `outage` | 198, 500 | 174, 254 | 99.2 → 99.6 | 6 → 26 | 3,329 → 3,937 |
+| `restore` | 198, 500 | 174, 254 | 99.3 → 99.7 | 16 → 36 | 4,363 → 5,974 |
+| `rise` | 250, 250 | 194, 199 | 100 → 99.3 | 1 → 26 | 2,424 → 2,737 |
+| `reroute` | 251, 251 | 214, 214 | 100 → 99.8 | 1 → 0 | 2,563 → 2,589 |
+
+With seed 77, the three `shed` scenarios and `national` act at the same times; `national` is then 99.8% valid.
+So changes come sooner everywhere, but under faults the outputs differ for longer, and a change costs more datagrams.
+
 ## What each change gains
 
 A prototype measured the changes one at a time, with A at 198 on the reference link.
@@ -56,10 +84,12 @@ instant wins, the issuers disagree, and 283 are late.
 - A lease margin of 4 ms made controllers with wide clock frames mark late.
 - Sending the certificate to everyone who had pulled the decision exceeded the datagram limit of a slot.
 - A derived from the links alone is shorter in small clusters, and one repaired decision then fenced a site. So A is at least 174, which is up to 40 ms slower there than before.
-- Action certificates under congestion gained nothing in `trunk-collapse`, where the queues already delay everything. Restoring the deleted rules that raise L on late marks was worse still:
-  27 violations of promise 2 in 16 seeds.
+- With action certificates under congestion, `trunk-collapse` had 21 violations of promise 2 in 12 seeds, against 13 at f25f110d. Without them it has 11 in 16 seeds, against 17.
+  Restoring the deleted rules that raise L on late marks gave 27 in 16 instead. These counts vary widely between seeds.
 
 ## What it costs
 
 A site whose host is stalled no longer holds the others back, so it acts after them. In the prototype's replay of the ten machines that happened in 96% of the changes,
 against 16% before. `action_wait_ms: 300` restores the wait.
+
+A shorter lease leaves less time for a late decision, which [AV10](bugs/av10-expiry-fences-sites.md) shows without any fault.

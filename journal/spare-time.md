@@ -39,7 +39,7 @@ In one run of the replay, of 250 slots, with the deadline capped at the last iss
 | A quarter | 97.7% | 10.2 |
 | None | 98.3% | 10.8 |
 
-A third is kept. The cap changed neither figure, and is not built. Copies of the certificate under spare time cost 2,000 datagrams per slot and gained nothing.
+A third is kept, which gives 96.1% and 10.1. The cap changed neither figure, and is not built. Copies of the certificate under spare time cost 2,000 datagrams per slot and gained nothing.
 
 ## Congestion stays a second input
 

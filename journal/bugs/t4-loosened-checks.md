@@ -29,6 +29,10 @@ A wrong guess: those scenarios were 400 at first, and 46 failed even the loose c
 **A link may be sent twice its budget during a backlog,** because catching up is not paced. We made this strict too, and went back: no campaign run failed, but one of the 342 did,
 and so did 2 of 24 seeds of a case of `TestTightNetworksReturnToServiceAfterAnOutage`. All had a budget of 32. `TestKnownIssueBacklogExceedsTheIngressBudget` runs the strict check. Pacing was not attempted here.
 
+**A fast site is sent more than its budget just after many of the few fast sites fail.** The bypasses reach a site that also collects votes.
+`TestOutputsStayEqualWhenScarceFastSitesAreCutOff` expects 163 datagrams against 160, of which about ten concern the action certificate.
+At f25f110d, 4 of 11 seeds exceeded the budget, with at most 168. With action certificates 5 do, with at most 209.
+
 ## Kept, because the strict check is wrong
 
 | Exemption | Failures without it | Reason |
