@@ -54,6 +54,7 @@ The first three were measured or follow from a test. The others are from reading
 - A rise for one slot stays the output while the next slots are refused. So the rise that `resume` can now miss has not always ended.
 - If no surviving disk has a slot, `resume` looks like a first start, and the register begins as all `clear`.
 - A witness's off load is divided among a site's feeders after a disk loss, and each share still counts as measured, as in finding 2.
+- The audit requires an advance below 250 ms, but a roster can state 255. That would be a false alarm.
 - The converter compares the points of f25f110d's inhibits with the table, but not the names. A crash between the writes of the two files, directly before the upgrade, can pair them wrongly.
 - Without IDs, a table that both renames and swaps two feeders of a site moves the inhibit to the other breaker. f25f110d inhibited both.
 
@@ -67,6 +68,8 @@ The first three were measured or follow from a test. The others are from reading
 | Datagram limits of the three storms, and of `calm` | **Looser** | 6,000, 7,500, 7,500 and 4,700 became 7,200, 8,500, 9,000 and 4,800. A change has a second broadcast. This is a cost, and the storm misses its target of 6,500 |
 | The checker's `timelySlotCostLimit` | **Looser** | 12 datagrams per controller instead of 10, in every timely slot, although only changes need them |
 | `TestBlackoutRecoversAfterEachRepair` | **Looser** | One slot exceeds a budget, as an expected failure of T4. Its author found 0 of 8 other seeds with either build |
+| `TestOutputsStayEqualWhenScarceFastSitesAreCutOff` | **Looser** | 163 datagrams on a link of 160 are an expected failure of T4. On 14 new seeds, f25f110d exceeds that budget twice, with up to 212, and this build four times, with up to 178 |
+| The audit's `status-fields` | **Looser** | An armed output needs a lease within the last 250 ms, not a present one. A valid output still needs both, and two new records must fail |
 | `TestRoundThatMissesAQuarter...`, and two tests of lease ends | Mechanism gone | Spare time never follows a crash |
 | Postponements, early verdicts, the adaptive advance, repeated lapses | Mechanism gone | |
 | `TestChangeThatMissesItsDueTime...` | Mechanism gone | Its promise is gone too: a late change now makes the outputs invalid until it acts |
@@ -81,6 +84,7 @@ The first three were measured or follow from a test. The others are from reading
 | `checkSettledCommands` | **Looser, and not by the design** | It excuses the first limit above, after any other site's outage |
 | `meterOffsetPercent`, `mayPassForLag` | **Looser** | After a closing, the exact load is not required below 10% of the nominal load or 25% of the previous one, instead of 2%. The site discards such readings |
 | `sumPendingKilowatts` | Narrower | It is skipped while any site is unreachable or inexact, not only one in the window |
+| The feeder audit's `isTripKnown` | Narrower | A trip may count as shed after a restart that follows `open`. The rule is new since f25f110d |
 | `open` for 0 kW | Undone | Finding 4 |
 | `check/feeder_equipment.go` and its three tests | Narrower | `checkClosings` requires 100% instead of 90%, but only in the simulator |
 | `TestAuditorComparesWithTheEquipment` | Stricter, and **looser** in `checkHiddenLoad` | It has more rules, and exact loads. It now excuses feeders whose record is lost, and those that move or cannot be observed |
