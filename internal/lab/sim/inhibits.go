@@ -116,6 +116,11 @@ func (s *simulation) moveInhibits(table model.FeederTable) {
 			inherited := operator.addInhibit(target)
 			inherited.formerSites, inherited.confirmedAt = append(inherited.formerSites, previous.Site), confirmedAt
 		}
+		// The new site can have reported its loss before this move.
+		state := operator.inhibits[target]
+		if state != nil && s.controllers[row.Site].substation.inhibits.reported.Knowledge == model.InhibitsLost {
+			state.mustRepeat = true
+		}
 	}
 }
 
