@@ -77,7 +77,9 @@ A revert also moves the random draws, and can so expose another bug. Two such fa
 | A lagging offset becomes the load after a trip or a restart | No: [FL2](bugs/fl2-offset-after-a-closing.md) |
 | An old disk revives an inhibit that was set before its site had read the register | No: G7 |
 
-No run had a command under a confirmed inhibit with the register, apart from its stated limit: an unrecognized old disk together with `resume`. The campaign does not draw that.
+**The goal of 5,000 runs without a violation is not met:** 9 failed at `6239a2c1`. [FL3](bugs/fl3-open-campaign-failures.md) lists them.
+
+None of those runs had a command under a confirmed inhibit with the register, apart from its stated limit: an unrecognized old disk together with `resume`. The campaign does not draw that.
 
 ## Wrong rules
 
