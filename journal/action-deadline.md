@@ -35,6 +35,11 @@ Each row is one run of 1,000 sites unless the scenario has another size, at f25f
 | `pauses` | 250, 750 | 174, 234 | 74.8 → 99.8 | 18 → 24 | 6,124 → 7,121 |
 | `quarter-loss` | 198, 750 | 174, 554 | 98.4 → 98.6 | 1 → 1 | 2,466 → 2,609 |
 | `metro-core` | 876, 1,000 | 814, 943 | 99.97 → 99.96 | 42 → 244 | 6,160 → 6,432 |
+| `narrow` | 573, 1,500 | 557, 703 | 99.9 → 100 | 42 → 231 | 3,993 → 4,044 |
+| `tiered` | 250, 750 | 219, 336 | 71 → 100 | 273 → 395 | 3,742 → 4,688 |
+| `cellular` | 1,000, 1,056 | 437, 512 | 96.1 → 100 | 350 → 429 | 4,457 → 5,296 |
+| `trunks` | 250, 1,000 | 185, 776 | 70 → 99.9 | 179 → 320 | 3,878 → 5,147 |
+| `tunnels` | 750, 1,000 | 262, 505 | 89.5 → 99.7 | 421 → 2,545 | 6,806 → 7,258 |
 | `zone` | 250, 500 | 194, 234 | 97.5 → 99.1 | 1 → 43 | 2,477 → 2,707 |
 | `zone-lte` | 500, 750 | 427, 429 | 95.9 → 99.6 | 1 → 39 | 2,752 → 2,849 |
 | `hurricane` | 500, 814 | 194, 614 | 95.7 → 97.0 | 90 → 8 | 2,322 → 2,558 |
@@ -46,6 +51,9 @@ Each row is one run of 1,000 sites unless the scenario has another size, at f25f
 
 With seed 77, the three `shed` scenarios and `national` act at the same times; `national` is then 99.8% valid.
 So changes come sooner everywhere, but under faults the outputs differ for longer, and a change costs more datagrams.
+Some link is over its budget in 7 slots of `tunnels`, 3 of `metro-core` and 2 of `tiered`, against none before.
+
+**`trunk-collapse-1000` is worse:** 54 violations in seeds 1 to 8, against 25, and 66% valid against 75%. Nearly all are sheds that take over 10 s. The cause is not traced.
 
 ## What each change gains
 
