@@ -54,7 +54,6 @@ The first three were measured or follow from a test. The others are from reading
 - A rise for one slot stays the output while the next slots are refused. So the rise that `resume` can now miss has not always ended.
 - If no surviving disk has a slot, `resume` looks like a first start, and the register begins as all `clear`.
 - A witness's off load is divided among a site's feeders after a disk loss, and each share still counts as measured, as in finding 2.
-- The audit requires an advance below 250 ms, but a roster can state 255. That would be a false alarm.
 - The converter compares the points of f25f110d's inhibits with the table, but not the names. A crash between the writes of the two files, directly before the upgrade, can pair them wrongly.
 - Without IDs, a table that both renames and swaps two feeders of a site moves the inhibit to the other breaker. f25f110d inhibited both.
 
@@ -85,6 +84,8 @@ The first three were measured or follow from a test. The others are from reading
 | `meterOffsetPercent`, `mayPassForLag` | **Looser** | After a closing, the exact load is not required below 10% of the nominal load or 25% of the previous one, instead of 2%. The site discards such readings |
 | `sumPendingKilowatts` | Narrower | It is skipped while any site is unreachable or inexact, not only one in the window |
 | The feeder audit's `isTripKnown` | Narrower | A trip may count as shed after a restart that follows `open`. The rule is new since f25f110d |
+| The audit's bound on the advance | **Looser** | 255 ms instead of under 250, as a roster can state |
+| The lab's operator repeats a moved inhibit before it confirms a loss | As strict | The manual requires that of an operator |
 | `open` for 0 kW | Undone | Finding 4 |
 | `check/feeder_equipment.go` and its three tests | Narrower | `checkClosings` requires 100% instead of 90%, but only in the simulator |
 | `TestAuditorComparesWithTheEquipment` | Stricter, and **looser** in `checkHiddenLoad` | It has more rules, and exact loads. It now excuses feeders whose record is lost, and those that move or cannot be observed |
@@ -110,3 +111,4 @@ The first three were measured or follow from a test. The others are from reading
 | Format versions, transcripts, the removed site's rows in a scenario | As strict | Mechanical |
 
 All deleted test functions and scripts were compared with this list. The only unlisted ones are renamed, moved, or covered by a row above.
+The tests that the rows for absent sites replace still need a review before those are merged.
