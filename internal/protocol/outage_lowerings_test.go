@@ -12,7 +12,8 @@ func TestRequestsOfManySitesThatEndedWhileDisarmedShedNothingAfterARestart(t *te
 	t.Parallel()
 	c := watchChanges(startClusterWithPolicy(t, 130, model.Policy{}))
 	c.onEvent = nil
-	absent, holders := c.listPlainMembers()[:6], c.listPlainMembers()[6:]
+	// The default of max_excluded is 7.
+	absent, holders := c.listPlainMembers()[:8], c.listPlainMembers()[8:]
 	c.stopMembers(absent...)
 	c.runFor(4 * time.Second)
 	c.writeRegisters(700, holders...)
