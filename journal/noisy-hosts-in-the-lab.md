@@ -104,3 +104,32 @@ The five cannot tell the runs apart. This is the [known limit](bugs/d4-reported-
 | **Restart the dead in exactly that case, and then require the slot everywhere** | Chosen. The simulator decides the case from its own record of the votes. It also tests the rest of the promise: nothing is lost |
 
 With that, seed 7700113 passes, and `TestReportedSlotClosesOnceItsReporterReturns` builds the case on purpose.
+
+### What remains
+
+These campaigns ran on new seeds, after action certificates were complete.
+
+| Runs | First seed | Clusters | Failed |
+|--:|--:|---|--:|
+| 1,369 | 9100000 | Up to 100 controllers | 2 |
+| 3,000 | 9300000 | Up to 60 | 10 |
+| 560 | 9200000 | Up to 1,000; interrupted, so it has fewer large ones than its share | 2 |
+| 300 | 9400000 | `--holders` | 0 |
+| 300 | 9500000 | `--permanent-kills`, up to 40 | 1 |
+
+None broke promise 1 or 4. "Failing seeds" compares the reduced scenario, without stalls and `action_wait_ms`, on the new build and on f25f110d.
+
+| Seed | Failure | Failing seeds, new and old | Status |
+|---|---|---|---|
+| 9300750 | Without any fault, each site is fenced for 20 ms in the slot after a request expires. A refusal then waits for late offers, and outlasts the shorter lease | 6,885 fences in 1,500 slots; 0 | New, and a known issue. `valid_fraction` hides it, because those slots have no proposal |
+| 9200555 | Promise 2: the output stays too high while four of nine sites keep returning with old disks | 2 of 61; 2 of 61 | CF5 |
+| 9301365, 9301630, 9500125 | Promise 3 | 19 of 20, 6 of 6 and 3 of 6; the same | Not traced. They resemble T1 |
+| 9101020, 9301717 | Promise 5, on budgets of 16 and 32 | 7 of 12 and 6 of 6; the same | T2 |
+| 9302268 | Too much load stays off | 2 of 6; 4 of 6 | CF1 |
+| 9302351 | A selected feeder gets no command | 3 of 6; 5 of 6 | CF2 |
+| 9302141, 9200106 | Too little load is off | | Both pass on a later build. The cause was not traced here |
+| 9301291 | A clock stays unverified | 2 of 6; 0 of 6 | CF3. It may be new |
+| 9300219, 9301511 | Queued changes are not in force in time | The first fails on both | CF4 |
+| 9100742 | At 1% loss, a site gets a decision over 200 ms late, and is disarmed for 46 ms | Once in 6,000 slots on both | The lease works as designed |
+
+The campaign also found that one lost decision in a steady slot fenced a site, 25 times in 40,000 slots of sites. That was fixed before action certificates landed.
