@@ -80,8 +80,9 @@ func TestOutputThatKeepsRisingCostsAtMostOneSyncPerRise(t *testing.T) {
 			for slices.Contains(topology.Committee, model.NodeID(leafID)) {
 				leafID++
 			}
-			// These rises use up the burst of isolated changes.
-			raiseOutput(controllers[proposerID], controllers[leafID], slotCount, 10)
+			// These rises use up the burst of isolated changes. They also outlast the first periodic sync, which
+			// creates an acceptor's preallocated files.
+			raiseOutput(controllers[proposerID], controllers[leafID], slotCount, 26)
 			start := time.Now()
 			getLeafCounts, getAcceptorCounts := countSyncs(disks[leafID]), countSyncs(disks[acceptorID])
 			raiseOutput(controllers[proposerID], controllers[leafID], slotCount, 40)
