@@ -62,3 +62,62 @@ The delays of each machine are in `scenarios/harsh/host-delays-*.csv`, where hos
 
 The question: do the [fewer syncs](syncs-per-change.md) and the [action deadline](action-deadline.md) end the long waits on machines whose noise is real, not replayed?
 One host cannot answer it, because its stalls hit all controllers at once.
+
+**In the storm they mostly do. In `national` they gain nothing.** The runs used `7630f6f1`, the same machine size and the same method.
+Each run of f25f110d came directly after the first new one, with its seed. No run had a violation.
+
+| Run | Phase | Limit | First | Half | 90% | Last | Long tail | Half of the machines | 90% of them |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `storm`, 3,000 slots | Decided | 79 | 67 (86) | 88 (111) | 93 (138) | 109 (273) | 15 (145) | 95 (137) | 101 (194) |
+| | Marked | 131 | 163 (458) | 180 (478) | 186 (485) | 205 (585) | 10 (204) | 188 (489) | 195 (548) |
+| | Marked with names | | 204 (648) | 224 (665) | 259 (673) | 386 (822) | 69 (317) | 269 (674) | 290 (774) |
+| | Applied | 131 | 214 (651) | 214 (651) | 214 (651) | 214 (651) | 0 (89) | 214 (651) | 214 (651) |
+| `national`, 280 slots | Decided | 105 | 133 (418) | 171 (456) | 196 (495) | 274 (725) | 78 (427) | 201 (549) | 225 (616) |
+| | Marked | Not derived | 836 (4,094) | 870 (4,127) | 890 (4,147) | 1,247 (4,264) | 208 (1,098) | 927 (4,153) | 1,200 (4,164) |
+| | Applied | | 1,250 (1,750) | 1,250 (1,750) | 1,250 (1,750) | 1,313 (2,194) | 0 (694) | 1,250 (1,750) | 1,250 (1,750) |
+
+| Until 90% have decided, the mean controller | `storm` | `national` |
+|---|--:|--:|
+| Computes | 0.8 ms | 2.0 ms |
+| Waits for a core | 2.1 ms | 9.3 ms |
+| Has a thread waiting for the disk | 0.1 ms | 0.3 ms |
+| Sends, at most | 3.8 ms | 3.7 ms |
+| Waits for datagrams | 93 ms | 181 ms |
+
+| `storm` | f25f110d, 480 slots | New, 480 slots | New, 3,000 slots |
+|---|--:|--:|--:|
+| Seed | 99711 | 99711 | 99712 |
+| Steal time of each slot's worst machine, mean, in cores | 2.4 | 4.0 | 2.3 |
+| Slots on time | 73% | 68% | 88% |
+| The same at undisturbed sites | | 99.76% | 99.94% |
+| Action, median and slowest | 500 and 1,307 ms | 372 and 1,057 ms | 214 and 914 ms |
+| The same at undisturbed sites | | 366 and 651 ms | 214 and 801 ms |
+| Time to shed, median and slowest | 250 and 807 ms | 352 and 713 ms | 214 and 957 ms |
+| Valid outputs | 43% | 93.6% | 95.7% |
+| Outputs differ | 5.3 of 120 s | 9.8 of 120 s | 22 of 750 s |
+| The same at undisturbed sites, per change | | 7.0 ms | 4.7 ms |
+| Changes that a healthy site lacked; an undisturbed one | 0 | 2; 0 | 6; 1 |
+| Datagrams per slot; slots over a budget | 5,513; 4 | 8,686; 41 | 8,645; 98 |
+| Cores | 8.6 | 10.1 | 9.5 |
+
+| `national` | f25f110d | New | New |
+|---|--:|--:|--:|
+| Seed | 99713 | 99713 | 99714 |
+| Steal time of each slot's worst machine, mean, in cores | 4.3 | 4.5 | 4.4 |
+| Slots on time | 0% | 0% | 0% |
+| Time to shed, median and slowest | 1,250 and 1,822 ms | 1,310 and 2,194 ms | 1,294 and 1,834 ms |
+| The same at undisturbed sites | | 1,250 and 2,000 ms | 1,250 and 1,500 ms |
+| Valid outputs | 99.6% | 99.9% | 99.7% |
+| Datagrams per slot; cores | 18,269; 25.4 | 17,599; 29.2 | 19,053; 29.7 |
+
+These machines were calmer than those of the first runs, so only the columns of one table can be compared.
+
+**Why the last ones were last.** In 292 of the storm's 368 late slots, the last controller's own host was at least 20 ms late. In 68 it waited for others, and in 8 it had lost a datagram.
+In 2,214 of 2,999 changes, the last one acted within 5 ms of 90% of the controllers. So the tail of a change is now mostly the instant that its certificate names.
+
+**What stands in the way.** These causes are inferred from the tables, and not traced.
+
+- **`national` acts at 1,250 ms, which is an action delay of five slots.** Spare time cannot raise it that far. The rule for congestion can, and applies to links that cannot decide within 150 ms.
+  It probably takes the late marks of noisy hosts for congestion. A slowdown in the roster would have the same effect. The replay of the earlier delays does not show this, so the replay is kinder than the machines.
+- **The storm's slowest actions exceed the 500 ms that undisturbed sites should have.** One machine runs 100 controllers, and `max_excluded` is 60, so a stall of one machine delays the certificate. The replayed storm has a limit of 200.
+- **Datagrams rose by 57%,** which is far more than in the simulator. Most controllers probably pull a late certificate.
