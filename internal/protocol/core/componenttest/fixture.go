@@ -48,6 +48,13 @@ type Fixture struct {
 // NewTopology returns that of 200 controllers on the reference link, with max_faults=6. It has relays below the heads.
 func NewTopology() *overlay.Topology { return overlay.NewTopology(model.NewCluster(200, 6, 5)) }
 
+// NewTrunkTopology returns that of 300 controllers on the reference link, in six zones with narrow trunks of 1 Mbit/s.
+func NewTrunkTopology() *overlay.Topology {
+	cluster := model.NewCluster(300, 30, 6)
+	cluster.TrunkKbitPerSecond = 1000
+	return overlay.NewTopology(cluster)
+}
+
 // New returns controller id at the start of Slot, without any decision.
 func New(topology *overlay.Topology, id model.NodeID) *Fixture {
 	ctx := &step.Context{

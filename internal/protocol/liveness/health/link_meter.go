@@ -50,6 +50,7 @@ type LinkMeter struct {
 	// delay takes the samples of all peers, and remoteDelay those of other zones. Either raises the slowdown. Unless isSlowInZone, only remoteDelay lowers it, because the paths within a zone stay fast when its trunk is slow.
 	delay, remoteDelay delayEstimator
 	rate               rateEstimator
+	trunkFilter        trunkFilter
 	peers              map[model.NodeID]peerRecord
 	// egressFreeAt is the monotonic time at which the link will have transmitted all that was sent.
 	egressFreeAt time.Duration
@@ -286,6 +287,9 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 		m.observeRoundTrip(0)
 	}
 	if isQueued && mean > sample.ownLimit {
+		return
+	}
+	if topology.CrossesNarrowTrunk(m.ctx.ID, received.Sender) && !m.trunkFilter.admitSample(&sample) {
 		return
 	}
 	m.observeDelay(&sample)

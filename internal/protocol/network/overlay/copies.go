@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -82,7 +83,7 @@ func (b *builder) canMeetDeadline() bool {
 // hasRoomForCopies reports whether the budgets and the trunks carry maxCopies for every controller.
 // A longer queue on a trunk would look like a slower link to its whole zone.
 func (b *builder) hasRoomForCopies() bool {
-	return !b.core.HasTightBudget() && (1+maxCopies)*time.Duration(b.maxZoneSize)*b.core.trunkDelay <= timeconst.MinTotalLateness/2
+	return !b.core.HasTightBudget() && !b.HasNarrowTrunks()
 }
 
 // planCopies returns how many copies of the decision the position at index gets from other groups, and from which urgency on.
@@ -100,6 +101,10 @@ func (b *builder) planCopies(index int) (count int, urgency Urgency) {
 		count = 1
 	}
 	repairEnd := timing.getRepairEnd(position)
+	// The schedule does not allow for the queues of a narrow trunk, and the copies do not cross it.
+	if b.HasNarrowTrunks() {
+		repairEnd += timing.Hop
+	}
 	savesDeadline := repairEnd > model.DecisionDeadline && (position.IsSlow || b.canMeetDeadline())
 	savesTime := repairEnd > max(timeconst.DecisionGoal, timing.Announce+timing.lastArrival) && !position.IsSlow &&
 		b.isLossFrequent(path) && b.hasRoomForCopies() && (b.canMeetDeadline() || b.core.getBurst(timing.serializations) <= timing.RoundTrip)
@@ -242,10 +247,40 @@ func (b *builder) getReceiverLimit(index int, isReceiverSlow bool) int {
 	return min(path.getDecisionLimit(), path.Budget*13/16-3*len(position.Children))
 }
 
-// assignCopies gives each request to the sender whose copy arrives first, within half of its budget. It goes before or after the sender's present receivers.
+// assignCopies is assignEarliestCopies, within each zone if the trunks are narrow. Only a relay or a slow leaf
+// for which its zone has no sender then gets a copy across a trunk.
 func (b *builder) assignCopies(requests []copyRequest, senders []int, goesFirst bool) {
+	if b.HasNarrowTrunks() {
+		requests = slices.DeleteFunc(b.assignZoneCopies(requests, senders, goesFirst), func(request copyRequest) bool {
+			return b.Positions[request.receiver].IsLeaf() && !b.Positions[request.receiver].IsSlow
+		})
+	}
+	b.assignEarliestCopies(requests, senders, goesFirst)
+}
+
+// assignZoneCopies is assignEarliestCopies for each zone. The heads send none, because their occupants rotate through the zones.
+func (b *builder) assignZoneCopies(requests []copyRequest, senders []int, goesFirst bool) (unassigned []copyRequest) {
+	requestsByZone, sendersByZone := map[int][]copyRequest{}, map[int][]int{}
+	for _, request := range requests {
+		zone := b.Cluster.Zones[b.occupants[request.receiver]]
+		requestsByZone[zone] = append(requestsByZone[zone], request)
+	}
+	for _, index := range senders {
+		if zone := b.Cluster.Zones[b.occupants[index]]; !b.Positions[index].IsHead() {
+			sendersByZone[zone] = append(sendersByZone[zone], index)
+		}
+	}
+	for _, zone := range slices.Sorted(maps.Keys(requestsByZone)) {
+		unassigned = append(unassigned, b.assignEarliestCopies(requestsByZone[zone], sendersByZone[zone], goesFirst)...)
+	}
+	return unassigned
+}
+
+// assignEarliestCopies gives each request to the sender whose copy arrives first, within half of its budget. It goes before
+// or after the sender's present receivers. The result holds the requests that no sender can take.
+func (b *builder) assignEarliestCopies(requests []copyRequest, senders []int, goesFirst bool) (unassigned []copyRequest) {
 	if len(requests) == 0 {
-		return
+		return nil
 	}
 	queues, ranks := make([]senderQueue, len(b.Heads)), make([]int, len(b.Positions))
 	isFull := func(index int) bool {
@@ -275,6 +310,9 @@ func (b *builder) assignCopies(requests []copyRequest, senders []int, goesFirst 
 				b.Positions[request.receiver].lastCopySender = index
 			}
 			queues[best].advanceFirst(arrival+b.getPathAt(index).getCopyGap(), isFull(index))
+		} else {
+			unassigned = append(unassigned, request)
 		}
 	}
+	return unassigned
 }

@@ -42,7 +42,6 @@ type Topology struct {
 	isAcceptor   []bool
 	nonAcceptors []model.NodeID
 	stride       int
-	maxZoneSize  int
 	shapes       []*builder
 	trees        []*Tree
 	rosterTrees  []*rosterTree
@@ -53,6 +52,7 @@ type Topology struct {
 	// hash is the argument of DeriveTopology, or 0. derived caches the results of that method.
 	hash    model.ConfigurationHash
 	derived []*Topology
+	zoneIndex
 	hooks
 	isPrefetching bool
 }
@@ -125,11 +125,7 @@ func buildTopology(configuration *model.Configuration, stride int, fleet *alloca
 		t.isAcceptor[id] = true
 	}
 	t.nonAcceptors = t.listNonAcceptors()
-	zoneSizes := map[int]int{}
-	for _, id := range cluster.ListMembers() {
-		zoneSizes[cluster.Zones[id]]++
-		t.maxZoneSize = max(t.maxZoneSize, zoneSizes[cluster.Zones[id]])
-	}
+	t.indexZones()
 	sample := newLayout(t.buildCompleteTree(1, roster.Roster{}, false).Tree, &roster.Roster{})
 	delay, digest := sample.Timing.ActionDelay, t.computeDigest(sample)
 	// No roster may belong to two epochs, even if their schedules are equal.

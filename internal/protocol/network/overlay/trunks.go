@@ -4,10 +4,51 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 // peakDatagramsPerMember is what the relays and the rotating roles exchange with one controller in a slot of an emergency, repairs included.
 const peakDatagramsPerMember = 8
+
+// zoneIndex is the part of a Topology that concerns the zones.
+type zoneIndex struct {
+	// membersByZone is nil unless the trunks are narrow.
+	membersByZone map[int][]model.NodeID
+	// trunkDelay is the transmission time of a typical datagram on a narrow trunk, or 0.
+	trunkDelay time.Duration
+}
+
+// indexZones sets t.zoneIndex.
+func (t *Topology) indexZones() {
+	if t.Cluster.TrunkKbitPerSecond == 0 {
+		return
+	}
+	index, maxZoneSize := zoneIndex{membersByZone: map[int][]model.NodeID{}}, 0
+	for _, id := range t.Cluster.ListMembers() {
+		zone := t.Cluster.Zones[id]
+		index.membersByZone[zone] = append(index.membersByZone[zone], id)
+		index.trunkDelay = max(index.trunkDelay, t.GetPath(id, roster.Slowdown{}).trunkDelay)
+		maxZoneSize = max(maxZoneSize, len(index.membersByZone[zone]))
+	}
+	if len(index.membersByZone) > 1 && (1+maxCopies)*time.Duration(maxZoneSize)*index.trunkDelay > timeconst.MinTotalLateness/2 {
+		t.zoneIndex = index
+	}
+}
+
+// HasNarrowTrunks reports whether a decision and maxCopies for each member of a zone would queue on its trunk for so long
+// that the queue looked like a slower link.
+func (t *Topology) HasNarrowTrunks() bool { return t.membersByZone != nil }
+
+// CrossesNarrowTrunk reports whether the datagrams between two members pass a narrow trunk.
+func (t *Topology) CrossesNarrowTrunk(first, second model.NodeID) bool {
+	return t.HasNarrowTrunks() && !t.Cluster.AreInSameZone(first, second)
+}
+
+// ListTrunkMembers returns the members that share a narrow trunk with id, id included, or nil without HasNarrowTrunks.
+func (t *Topology) ListTrunkMembers(id model.NodeID) []model.NodeID {
+	return t.membersByZone[t.Cluster.Zones[id]]
+}
 
 // getTrunkCost returns the cost below which a link counts as no better. The roles go to the best links, and if all of those were in one
 // zone, its trunk would carry the traffic of the whole cluster. So further links count as equal until no zone has more of them than its trunk can serve.

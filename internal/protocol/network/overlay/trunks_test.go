@@ -73,3 +73,23 @@ func TestFewGoodLinksThatServeManyNarrowOnesHaveATightBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiesDoNotCrossNarrowTrunks(t *testing.T) {
+	for size, zoneCount := range map[int]int{300: 6, 1000: 20} {
+		cluster := model.NewCluster(size, 30, zoneCount)
+		cluster.TrunkKbitPerSecond = 1000
+		topology := overlay.NewTopology(cluster)
+		layout := topology.GetLayout(slot, topology.Initial)
+		if receiverCount := len(countCopies(layout, overlay.UrgencySteady)); receiverCount != size {
+			t.Errorf("size=%d: %d controllers get copies in a steady slot, expected all", size, receiverCount)
+		}
+		for sender, position := range layout.Positions {
+			for _, index := range position.Receivers {
+				isLocal := !position.IsHead() && cluster.AreInSameZone(layout.GetOccupant(sender), layout.GetOccupant(index))
+				if layout.Positions[index].Parent != sender && !isLocal {
+					t.Fatalf("size=%d: the copy from position=%d to position=%d crosses a trunk", size, sender, index)
+				}
+			}
+		}
+	}
+}

@@ -26,7 +26,12 @@ type fixture struct {
 // newFixture returns the controller that choose names, at the start of slot, with the previous decision.
 func newFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
 	topology := componenttest.NewTopology()
-	f := &fixture{Fixture: componenttest.New(topology, choose(topology)), layout: componenttest.GetLayout(topology)}
+	return newFixtureIn(topology, choose(topology))
+}
+
+// newFixtureIn is newFixture for the controller id of topology.
+func newFixtureIn(topology *overlay.Topology, id model.NodeID) *fixture {
+	f := &fixture{Fixture: componenttest.New(topology, id), layout: componenttest.GetLayout(topology)}
 	f.Broadcast = broadcast.New(f.Context, f.Schedule, f.Stubs)
 	f.Decide(slot-1, 100)
 	f.StartSlot()

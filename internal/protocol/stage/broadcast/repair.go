@@ -155,7 +155,11 @@ func (b *Broadcast) finishRepair(from model.NodeID, slot model.Slot, item wire.I
 // It avoids those of asked, because a small cluster can have only one such leaf.
 func (b *Broadcast) choosePeers(layout *overlay.Layout, count int, asked []model.NodeID) (peers []model.NodeID) {
 	cluster := &b.schedule.Topology.Cluster
-	for range count {
+	for rank := range count {
+		if peer, isFound := b.chooseZonePeer(layout, rank, slices.Concat(asked, peers)); isFound {
+			peers = append(peers, peer)
+			continue
+		}
 		peers = append(peers, b.schedule.ChooseRepairPeer(func(peer model.NodeID) bool {
 			position := layout.GetPosition(peer)
 			return !slices.Contains(asked, peer) && position.IsLeaf() && position.Group != layout.GetPosition(b.ctx.ID).Group && !slices.ContainsFunc(peers, func(chosen model.NodeID) bool {
