@@ -31,11 +31,14 @@ func (s *Schedule) HasTightBudget() bool {
 	return s.timing.HasTightBudget || s.IsStalledOnNarrowLinks()
 }
 
-// IsStalledOnNarrowLinks reports whether a stall omits the low rate of this controller, or of a quarter of
+// IsStalledOnNarrowLinks reports whether a stall omits the low rate of the trunks, of this controller, or of a quarter of
 // the committee, from the timing. Acceptors on fast links must hold back too, or their promises make the others' votes late.
 func (s *Schedule) IsStalledOnNarrowLinks() bool {
 	if !s.IsStalled() {
 		return false
+	}
+	if s.Topology.DoGathersOverloadTrunks() {
+		return true
 	}
 	narrowCount := 0
 	for _, id := range s.Topology.Committee {

@@ -176,6 +176,10 @@ func (s *Synchronizer) getProbeInterval() time.Duration {
 		}
 		stretched = max(stretched, model.SlotDuration/time.Duration(probesPerSlot))
 	}
+	// In a stall, all acceptors can be reading. A queue on a trunk would widen their frames, so that they would read again.
+	if s.schedule.IsStalled() || s.LastRoundTrip > s.getRoundTrip() {
+		stretched = max(stretched, s.schedule.Topology.GetTrunkProbeInterval(s.ctx.ID))
+	}
 	return max(interval, min(stretched, timeconst.ProbeTimeout/time.Duration(2*len(s.term.Committee))))
 }
 

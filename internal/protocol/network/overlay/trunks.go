@@ -50,6 +50,27 @@ func (t *Topology) ListTrunkMembers(id model.NodeID) []model.NodeID {
 	return t.membersByZone[t.Cluster.Zones[id]]
 }
 
+// GetTrunkProbeInterval returns the time between the probes of the acceptor id at which the probes and replies of all
+// acceptors of its zone take half of a narrow trunk. It is 0 without HasNarrowTrunks.
+func (t *Topology) GetTrunkProbeInterval(id model.NodeID) (interval time.Duration) {
+	// A probe and a reply are as long as three typical datagrams.
+	const datagramsPerExchange = 3
+	for _, member := range t.ListTrunkMembers(id) {
+		if t.isAcceptor[member] {
+			interval += 2 * datagramsPerExchange * t.trunkDelay
+		}
+	}
+	return interval
+}
+
+// DoGathersOverloadTrunks reports whether a narrow trunk is too slow for the reports of maxConcurrentGathers to one coordinator each.
+func (t *Topology) DoGathersOverloadTrunks() bool {
+	// A report holds a vote, and is as long as two typical datagrams.
+	const datagramsPerReport = 2
+	reportCount := maxConcurrentGathers * len(t.Committee)
+	return t.HasNarrowTrunks() && time.Duration(reportCount*datagramsPerReport)*t.trunkDelay > model.SlotDuration
+}
+
 // getTrunkCost returns the cost below which a link counts as no better. The roles go to the best links, and if all of those were in one
 // zone, its trunk would carry the traffic of the whole cluster. So further links count as equal until no zone has more of them than its trunk can serve.
 func (b *builder) getTrunkCost() time.Duration {

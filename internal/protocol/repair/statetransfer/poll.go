@@ -32,9 +32,17 @@ func (t *Transfer) StartPoll() {
 	}
 }
 
-// getPollTimeout allows for the requests of two slots.
+// getPollTimeout allows for the requests that the own link can send in two slots. A narrow trunk spreads them over more.
 func (t *Transfer) getPollTimeout() time.Duration {
-	return (t.ctx.Slot + 1).GetStart() - t.ctx.Now + 2*t.schedule.GetTiming().RoundTrip
+	lastSlot := t.ctx.Slot + model.Slot((2*t.getSweepLimit()-1)/t.getPollLimit())
+	return lastSlot.GetStart() - t.ctx.Now + 2*t.schedule.GetTiming().RoundTrip
+}
+
+// getPollLimit returns the most requests of a poll in one slot. After a power failure all acceptors poll,
+// while their clock probes take half of a narrow trunk. The polls take a quarter.
+func (t *Transfer) getPollLimit() int {
+	interval := 2 * t.schedule.Topology.GetTrunkProbeInterval(t.ctx.ID)
+	return max(1, min(t.getSweepLimit(), int(model.SlotDuration/max(1, interval))))
 }
 
 // continuePoll sends this slot's requests.
@@ -56,7 +64,8 @@ func (t *Transfer) finishFirstStart() {
 func (t *Transfer) sendPollRequests() {
 	p, term := t.poll, t.log.Terms.GetCurrent()
 	size, offset := term.Cluster.GetSize(), t.getSweepOffset()
-	t.continueSweep(&p.sweep, &wire.StateRequest{Token: p.token, Floor: t.ctx.Slot - 1, IsPoll: true}, size, func(index int) (model.NodeID, bool) {
+	request := &wire.StateRequest{Token: p.token, Floor: t.ctx.Slot - 1, IsPoll: true}
+	t.continueSweepWithin(t.getPollLimit(), &p.sweep, request, size, func(index int) (model.NodeID, bool) {
 		id := model.NodeID((index + offset) % size)
 		return id, !p.hasAnswered[id] && term.Cluster.IsMember(id)
 	})

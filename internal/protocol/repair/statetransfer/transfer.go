@@ -209,9 +209,20 @@ func (t *Transfer) getSweepOffset() int {
 	return max(slices.Index(term.Committee, t.ctx.ID), 0) * term.Cluster.GetSize() / len(term.Committee)
 }
 
-// continueSweep sends message to the next receivers that need it, with at most an eighth of the slot's budget.
-func (t *Transfer) continueSweep(s *sweep, message wire.Message, receiverCount int, getReceiver func(index int) (id model.NodeID, isNeeded bool)) {
-	for remaining := t.schedule.GetOwnPath().Budget / 8; s.cursor < receiverCount; s.cursor++ {
+// getSweepLimit returns an eighth of the slot's budget.
+func (t *Transfer) getSweepLimit() int { return t.schedule.GetOwnPath().Budget / 8 }
+
+// continueSweep sends message to the next receivers that need it, within getSweepLimit.
+func (t *Transfer) continueSweep(s *sweep, message wire.Message, receiverCount int, getReceiver receiverGetter) {
+	t.continueSweepWithin(t.getSweepLimit(), s, message, receiverCount, getReceiver)
+}
+
+// receiverGetter returns the receiver of a sweep with index, and whether it needs the message.
+type receiverGetter func(index int) (id model.NodeID, isNeeded bool)
+
+// continueSweepWithin is continueSweep with at most limit datagrams.
+func (t *Transfer) continueSweepWithin(limit int, s *sweep, message wire.Message, receiverCount int, getReceiver receiverGetter) {
+	for remaining := limit; s.cursor < receiverCount; s.cursor++ {
 		if id, isNeeded := getReceiver(s.cursor); isNeeded {
 			if remaining--; remaining < 0 || !t.ctx.Send(id, budget.Recovery, message) {
 				return
