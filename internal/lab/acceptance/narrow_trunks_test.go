@@ -23,3 +23,16 @@ func TestNarrowTrunksCarryAStartAndAnEmergency(t *testing.T) {
 		}
 	}
 }
+
+func TestCrashesDoNotCongestNarrowTrunks(t *testing.T) {
+	t.Parallel()
+	source := loadScenario(t, "harsh/trunk-crashes")
+	source.Slots = 64
+	for _, source.Seed = range []int64{1, 2, 3} {
+		result := runSimulation(t, source, sim.Options{})
+		result.checkLatency("slowest shed_ms", result.ShedMs.Max, 750*time.Millisecond)
+		if result.StrideRefusedSlots > 0 {
+			t.Errorf("seed=%d: stride_refused_slots=%d, expected 0", source.Seed, result.StrideRefusedSlots)
+		}
+	}
+}

@@ -69,7 +69,12 @@ func (b *builder) chooseCandidateForCore(order []model.NodeID, coreSize int) can
 	grown, collectorCount := best.forest, b.countDirectCollectors(len(order), coreSize)
 	for headCount := baseCount; headCount <= max(baseCount, maxCount); headCount += max(1, headCount/3) {
 		if headCount > baseCount {
-			grown = b.growFlattestForest(order, headCount, grown.depth)
+			// Behind narrow trunks, more heads can have fewer children in all.
+			wider := b.growFlattestForest(order, headCount, grown.depth)
+			if wider.duration == model.Never {
+				continue
+			}
+			grown = wider
 		}
 		for _, count := range []int{0, collectorCount} {
 			if other := b.evaluateCandidate(grown, count); other.cost < best.cost {

@@ -50,7 +50,7 @@ func (b *builder) growForest(order []model.NodeID, headCount, maxDepth int) (gro
 		}
 		return &senders[len(senders)-1]
 	}
-	headFanOutLimit := b.getHeadFanOutLimit()
+	headFanOutLimit := min(b.getHeadFanOutLimit(), b.getTrunkFanOutLimit(headCount))
 	// Each head of a flat forest also sends the copies for its neighbors, so their groups must be equal.
 	if maxDepth == 1 && headCount > maxBaseHeadCount {
 		headFanOutLimit = min(headFanOutLimit, (len(order)+headCount-1)/headCount)

@@ -33,7 +33,11 @@ func newLayout(tree *Tree, members *roster.Roster) *Layout {
 // replaceUnlistedSenders tries to swap each unlisted controller that would send decisions with an idle spare that
 // sends none. Leaves send copies, so their receivers would otherwise lack a path for as long as it is down.
 func (l *Layout) replaceUnlistedSenders() {
-	const maxAttempts = 8
+	maxAttempts := 8
+	if l.trunkZones != nil {
+		// Only the spares of the sender's zone qualify, because its receivers are there.
+		maxAttempts = l.idleSpareCount
+	}
 	for _, id := range l.Roster.Unlisted {
 		index := l.GetIndex(id)
 		if !l.HasPosition(id) || len(l.Positions[index].Receivers) == 0 {
@@ -42,7 +46,8 @@ func (l *Layout) replaceUnlistedSenders() {
 		for attempt := range min(maxAttempts, l.idleSpareCount) {
 			spare := l.spares[(index+attempt*l.idleSpareCount/maxAttempts)%l.idleSpareCount]
 			leaf, hasBudget := l.positions[spare], l.budgets[spare] >= l.Positions[index].countSends()
-			if len(l.Positions[leaf].Receivers) == 0 && hasBudget && l.IsFit(l.Roster, spare) {
+			isLocal := l.trunkZones == nil || l.trunkZones[spare] == l.trunkZones[id]
+			if len(l.Positions[leaf].Receivers) == 0 && hasBudget && isLocal && l.IsFit(l.Roster, spare) {
 				l.occupants[index], l.occupants[leaf], l.positions[spare], l.positions[id] = spare, id, uint16(index), leaf
 				break
 			}

@@ -22,6 +22,8 @@ const (
 	defaultStride = 37
 	// scheduleVersion must rise with any change in how a roster maps to the tree, the roles or the end of a lease. The digest samples only one roster.
 	scheduleVersion = 9
+	// narrowTrunkScheduleVersion replaces it where the tree follows the zones.
+	narrowTrunkScheduleVersion = scheduleVersion + 1000
 
 	cachedShapes, cachedTrees, cachedLayouts, cachedRoles, cachedTopologies = 3, 6, 8, 16, 2
 )
@@ -149,7 +151,11 @@ func (t *Topology) computeDigest(layout *Layout) uint32 {
 		roles := t.buildRoles(RotationSlots+slot, layout)
 		ids = slices.Concat(ids, roles.Coordinators, roles.certifiers)
 	}
-	return crc32.ChecksumIEEE(fmt.Append(nil, scheduleVersion, RotationSlots, t.stride, int64(layout.Timing.GetLeaseMargin()), ids))
+	version := scheduleVersion
+	if t.HasNarrowTrunks() {
+		version = narrowTrunkScheduleVersion
+	}
+	return crc32.ChecksumIEEE(fmt.Append(nil, version, RotationSlots, t.stride, int64(layout.Timing.GetLeaseMargin()), ids))
 }
 
 // GetMinStride returns the stride that the declared links need.

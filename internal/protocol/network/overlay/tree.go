@@ -92,6 +92,8 @@ type Tree struct {
 	idleSpareCount int
 	// budgets is indexed by controller.
 	budgets []int
+	// trunkZones holds the zone of each controller if the trunks are narrow, and is nil otherwise.
+	trunkZones []int
 	// fitSlowLinks holds the controllers that keep their roles despite a slowdown.
 	fitSlowLinks roster.Set
 	// toleratedDefects cost no role either.
@@ -126,6 +128,9 @@ func (t *Topology) buildShape(rotation int, links roster.Roster) *builder {
 	for id := range b.paths {
 		b.paths[id] = t.GetPath(model.NodeID(id), links.Network)
 		b.budgets[id] = b.paths[id].Budget
+	}
+	if t.HasNarrowTrunks() {
+		b.trunkZones = t.Cluster.Zones
 	}
 	b.applySlowdowns()
 	b.trunkCost = b.getTrunkCost()
@@ -251,6 +256,7 @@ func (t *Tree) indexPositions(occupants []model.NodeID) []uint16 {
 // replaceRelays swaps each relay that is not fit with a spare. Each relay has its own
 // sequence of spares, so rosters that differ in one controller give nearly the same tree.
 func (t *Tree) replaceRelays(occupants []model.NodeID, positions []uint16, members *roster.Roster) {
+	t.swapRelaysWithinZones(occupants, positions, members)
 	t.swapRelays(occupants, positions, func(id model.NodeID) bool { return t.IsFit(members, id) })
 	// Without a fit spare, a slow one must do. An unlisted relay forwards no offer, and both paths of a site can have one.
 	t.swapRelays(occupants, positions, members.Lists)

@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -71,6 +73,30 @@ func (t *Topology) DoGathersOverloadTrunks() bool {
 	return t.HasNarrowTrunks() && time.Duration(reportCount*datagramsPerReport)*t.trunkDelay > model.SlotDuration
 }
 
+// GetTrunkPollLimit returns how many polls of one certifier take an eighth of a narrow trunk in a slot, or math.MaxInt without HasNarrowTrunks.
+func (t *Topology) GetTrunkPollLimit() int {
+	if !t.HasNarrowTrunks() {
+		return math.MaxInt
+	}
+	// A poll holds the decision, and is as long as three typical datagrams.
+	const datagramsPerPoll = 3
+	return max(1, int(model.SlotDuration/8/(datagramsPerPoll*t.trunkDelay)))
+}
+
+// getTrunkFanOutLimit returns the children of each of headCount heads whose decisions queue on a narrow trunk for about
+// timeconst.HostAllowance, or math.MaxInt if none applies. The heads rotate through the zones, so each child is behind a trunk.
+func (b *builder) getTrunkFanOutLimit(headCount int) int {
+	// With fewer entries into a zone, the bursts of their relays take longer than the queue that they save.
+	const minEntriesPerZone = 4
+	// Slower links need the early sends of the heads.
+	isSlower := func(id model.NodeID) bool { return b.paths[id].getCost() > b.core.getCost() }
+	if !b.HasNarrowTrunks() || slices.ContainsFunc(b.Cluster.ListMembers(), isSlower) {
+		return math.MaxInt
+	}
+	entriesPerZone := max(minEntriesPerZone, int(timeconst.HostAllowance/b.zoneIndex.trunkDelay))
+	return max(2, (entriesPerZone*len(b.membersByZone)+headCount-1)/headCount)
+}
+
 // getTrunkCost returns the cost below which a link counts as no better. The roles go to the best links, and if all of those were in one
 // zone, its trunk would carry the traffic of the whole cluster. So further links count as equal until no zone has more of them than its trunk can serve.
 func (b *builder) getTrunkCost() time.Duration {
@@ -125,4 +151,22 @@ func (b *builder) sumCoreBudgets(ids []model.NodeID) (sum int) {
 		sum += min(budget, int(model.SlotDuration/max(1, b.core.trunkDelay)))
 	}
 	return sum
+}
+
+// swapRelaysWithinZones replaces each relay that is not fit with an idle spare behind the same narrow trunk, as far as there is one.
+// All datagrams to and from the children of any other spare would cross two trunks.
+func (t *Tree) swapRelaysWithinZones(occupants []model.NodeID, positions []uint16, members *roster.Roster) {
+	if t.trunkZones == nil {
+		return
+	}
+	for rank, index := range t.relays {
+		relay, datagramCount := occupants[index], t.Positions[index].countSends()
+		for step := 0; step < t.idleSpareCount && !t.IsFit(members, occupants[index]); step++ {
+			spare := t.spares[(rank*3+step)%t.idleSpareCount]
+			leaf, isLocal := positions[spare], t.trunkZones[spare] == t.trunkZones[relay]
+			if isLocal && t.Positions[leaf].IsLeaf() && t.budgets[spare] >= datagramCount && t.IsFit(members, spare) {
+				occupants[index], occupants[leaf], positions[spare], positions[relay] = spare, relay, uint16(index), leaf
+			}
+		}
+	}
 }

@@ -93,3 +93,40 @@ func TestCopiesDoNotCrossNarrowTrunks(t *testing.T) {
 		}
 	}
 }
+
+// countTrunkCrossings returns how many datagrams of a decision go to listed controllers from a head or from another zone.
+func countTrunkCrossings(topology *overlay.Topology, layout *overlay.Layout) (count int) {
+	for sender, position := range layout.Positions {
+		for _, index := range position.Receivers {
+			receiver := layout.GetOccupant(index)
+			if layout.Roster.Lists(receiver) && (position.IsHead() || !topology.Cluster.AreInSameZone(layout.GetOccupant(sender), receiver)) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestDecisionEntersAZoneAFewTimesAlsoAfterRelaysFail(t *testing.T) {
+	const zoneCount, maxCrossingCount = 6, 6 * 6
+	cluster := model.NewCluster(300, 30, zoneCount)
+	cluster.TrunkKbitPerSecond = 1000
+	topology := overlay.NewTopology(cluster)
+	initial := topology.GetLayout(slot, topology.Initial)
+	members := &roster.Roster{ID: roster.Name{Anchor: slot, ActionDelay: 2, Lookback: 2}.GetID(), Digest: topology.Initial.Digest}
+	for _, id := range cluster.ListMembers() {
+		if !initial.GetPosition(id).IsLeaf() && len(members.Unlisted) < 12 {
+			members.Unlisted = append(members.Unlisted, id)
+		}
+	}
+	for _, layout := range []*overlay.Layout{initial, topology.GetLayout(slot, members)} {
+		if count := countTrunkCrossings(topology, layout); count > maxCrossingCount {
+			t.Errorf("unlisted=%v: %d datagrams cross a trunk, expected at most %d", layout.Roster.Unlisted, count, maxCrossingCount)
+		}
+		for _, id := range layout.Roster.Unlisted {
+			if !layout.GetPosition(id).IsLeaf() {
+				t.Errorf("id=%d is unlisted and relays, expected a leaf", id)
+			}
+		}
+	}
+}

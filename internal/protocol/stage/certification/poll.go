@@ -175,6 +175,7 @@ func (c *Certifier) countAffordableRequests(round *certifierSlot, awaited []int)
 		spareBudget := max(c.schedule.GetSpareBudget(c.ctx.ID)-timing.Core.Budget/8, timing.Core.Budget/5)
 		remaining = min(remaining, spareBudget-c.requestCount)
 	}
+	remaining = min(remaining, c.schedule.Topology.GetTrunkPollLimit()-c.requestCount)
 	// The backoff of an outage on fast links shows no queue. Running controllers behind dead relays would time out unpolled.
 	followsOutage := round.anchor.Roster.GetName().HasCommitteeRoles() && !timing.HasTightBudget && c.schedule.GetMeasuredSlowdown() == roster.Slowdown{}
 	if remaining = max(0, remaining); !followsOutage {
