@@ -67,6 +67,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [The action time in milliseconds](action-time.md). No longer present: early verdicts, postponements and the adaptive advance.
 - [Acting at a deadline](action-deadline.md)
 - [Spare time before the action](spare-time.md)
+- [Narrow trunks](trunks.md)
 - [A paced send queue with priorities](send-queue.md)
 - [Outputs that differed for 32 s in a mostly cellular grid](metro-core.md)
 - [CPU time in the simulator](cpu-model.md)

@@ -53,7 +53,7 @@ With seed 77, the three `shed` scenarios and `national` act at the same times; `
 So changes come sooner everywhere, but under faults the outputs differ for longer, and a change costs more datagrams.
 Some link is over its budget in 7 slots of `tunnels`, 3 of `metro-core` and 2 of `tiered`, against none before.
 
-**`trunk-collapse-1000` is worse:** 54 violations in seeds 1 to 8, against 25, and 66% valid against 75%. Nearly all are sheds that take over 10 s. The cause is not traced.
+**`trunk-collapse-1000` is worse:** 54 violations in seeds 1 to 8, against 25, and 66% valid against 75%. Nearly all are sheds that take over 10 s. [Narrow trunks](trunks.md) traces and ends that collapse.
 
 ## What each change gains
 

@@ -11,10 +11,12 @@ import (
 
 func TestKnownIssueLongValuesUnderAStrideStartABacklog(t *testing.T) {
 	t.Parallel()
-	// About one seed in 20 fails, and the search ends at the first.
-	const firstSeed, lastSeed, minValidFraction, strideMs = 11, 200, 0.9, 500
+	// About one seed in 80 fails, and the search ends at the first.
+	const firstSeed, lastSeed, minValidFraction, strideMs = 61, 300, 0.9, 500
 	source, err := scenario.Load("testdata/long-values-under-a-stride.yaml")
 	testutil.RequireNoError(t, err)
+	// With the scenario's narrow trunks, repairs stay within the zones, and none of 110 seeds had such a backlog.
+	source.TrunkKbitPerSecond = 3600
 	hasBacklog := false
 	for source.Seed = firstSeed; source.Seed <= lastSeed && !hasBacklog; source.Seed++ {
 		result := runSimulation(t, source, sim.Options{})

@@ -1,0 +1,101 @@
+# Narrow trunks
+
+All figures are simulated, and times are in milliseconds. `trunk-collapse` has 300 sites in 6 zones, and `trunk-collapse-1000` has 1,000 in 20.
+The 50 sites of a zone share 1 Mbit/s. [The reference](../docs/protocol/trunks.md) has the rules.
+
+## The cause
+
+The simulator's datagrams were counted by slot, message and trunk.
+
+1. **Copies.** At 1,000 sites a repair would miss 150 ms, so each site got two copies in every slot, and that rule ignored the trunks.
+   1,913 of the 2,000 copies crossed one, beside 235 edges of the tree.
+2. **Queues became delays.** With seed 2, 127 sites had a recorded delay before the first measured slot, and 248 after seven more. Each change sent a roster to everyone.
+3. **Pulls.** A late slot then made every site ask other zones: up to 4,900 pulls in a slot. The trunks were offered 90 to 160% of their rate, and queued for up to 1.7 s.
+4. **The start.** At 300 sites the collapse preceded the first request. The 67 acceptors' clock probes and polls took 125 to 137% of the trunks. The queue widened the
+   clock frames, so the acceptors read again. The cluster took a stride, which leaves two more slots of action delay for up to 256 s.
+5. **Crashes.** A spare came from any zone, so the datagrams of a replaced relay's children crossed two trunks: 190 decisions per slot instead of 30, with four entries per zone.
+   The certifiers added 300 to 575 polls per slot.
+
+## Did action certificates make it worse?
+
+They do not start the collapse: f25f110d collapsed within 35 slots in each of four seeds, and the traced run had no action mark at all. `trunk-collapse-1000`, seeds 1 to 8:
+
+| Build | Violations by seed | Sum | Valid |
+|---|---|--:|--:|
+| f25f110d, [as measured before](action-deadline.md) | | 25 | 75% |
+| With action certificates, just before this work | 6, 1, 10, 3, 9, 4, 0, 41 | 74 | 66% |
+| The same, but the action time is the whole action delay, so leases are long | 3, 7, 8, 4, 5, 5, 2, 0 | 34 | 73% |
+| The same as the second, but without `OutputExchange` | 11, 2, 9, 2, 4, 3, 12, 0 | 43 | 69% |
+
+The sum depends on whether one run stays collapsed: without seed 8 it is 33 against 34. So eight seeds do not establish more violations.
+The shorter lease probably explains the lower validity, but single runs range from 51 to 88%.
+
+## What each change gains
+
+Alone, in `trunk-collapse-1000` with 60 slots and seeds 1 to 3:
+
+| Change | On time | Valid | Slowest shed |
+|---|---|---|---|
+| None | 2 to 7% | 39 to 80% | 4,750 to never |
+| Copies within the zone | 100% | 100% | 428 to 475 |
+| Pulls within the zone | 0 to 30% | 54 to 70% | 7,250 to 8,000 |
+| A delay across a trunk must last 2 s | 15 to 70% | 35 to 95% | 664 to never |
+
+In `trunk-collapse`, which had no copies for leaves, each row adds to those above it:
+
+| Change | Seeds | On time | Runs that shed within 750 |
+|---|--:|---|--:|
+| Those three, and probes paced by the trunk | 5 | 93 to 96% | 0 |
+| One gather in four slots of a stall | 6 | 86 to 95% | 5 |
+| Copies if a repair would end within a hop of 150 | 6 | 97.5 to 100% | 5 |
+| Polls of restarted acceptors paced by the trunk | 20 | 100% | 20 |
+
+Before the last row, none of six runs shed within 750 without the pacing of the probes, and two with pacing only after a late reply.
+Before the second row, leaving out the local pulls cost up to 5 points on time, and leaving out the meter's rule up to 17.
+
+In `trunk-crashes`, with 120 slots and seeds 1 to 7. Without the three changes, three runs of 160 slots shed in 2,250 to 26,000.
+
+| Change | Runs with a median shed of 1,000 | Slowest shed |
+|---|--:|--:|
+| Spares from the relay's zone | 3 | 3,500 |
+| Also a certifier's polls within a quarter of a trunk | 3 | 2,000 |
+| Within an eighth instead | 1 | 2,000 |
+| Spares, and four entries per zone | 1 | 3,750 |
+| **Spares, an eighth, and four entries** | 0 | 563 |
+
+## Results
+
+| Scenario | Runs | Violations | On time | Valid | Median and slowest shed |
+|---|--:|--:|---|---|---|
+| `trunk-collapse` | 12 | 0 | 100% | 100% | 261, 261 |
+| `trunk-collapse-1000` | 3 | 0 | 100% | 100% | 265, 265 |
+| `trunk-crashes` | 10 | 0 | 97.5 to 99.4% | 99.7% or more | 261, 761 |
+| `bad-day-wired`, seed 1, only the first 100 slots | 1 | 0 | 88 → 100% | 99.8 → 100% | 398, 5,164 → 300, 300 |
+| `trunk-collapse` at 700 kbit/s | 5 | 0 | 71 to 83% | 100% | 329, 471 |
+| `trunk-collapse` at 500 kbit/s | 5 | 1 | 0 to 19% | 100%, but 62% in one | 1,250 to 1,500, 2,250; in that one 4,250, 14,500 |
+
+Only seeds 1 and 2 of the first three rows had been used to choose the rules.
+
+## What failed
+
+- **Two entries per zone.** At 1,000 sites the relays' bursts made the median decision take 150 instead of 101, and 48% of the slots were on time. Three entries took 115, and four 108.
+- A limit on the entries of every cluster raised the action delay where a tenth of the links have 64 kbit/s. Those need the heads' early sends, so the limit applies only to equal links.
+- Pacing the probes alone moved the start into more late slots, and gave four of five runs at 1,000 sites a stride.
+
+## What it costs
+
+- Behind a narrow trunk, an undeclared delay between zones is recorded up to 2 s later.
+- A mass start, and the end of a stall, can take longer: the first decision came in slot 8 instead of 4 at 1,000 sites, before the polls were paced, which adds more.
+- `trunk-collapse` now has copies in every slot: about 1,470 datagrams instead of 1,080 without them. `trunk-collapse-1000` has about 4,360.
+- With four entries, the median decision at 1,000 sites takes about 110 instead of 102.
+
+## What remains
+
+- At 500 kbit/s for 50 sites the trunks can still collapse (G8). That run is not traced.
+- A decision enters a zone four times or more, not once or twice. On unequal links the entries have no limit. Relays below relays, and zones of unequal size, are not aligned with the zones.
+- Votes, bypasses, delegated polls, catch-up and `OutputExchange` ignore the zones. Repairs are not limited by CPU time.
+- A queue that lasts for over 2 s is still recorded as a delay. A trunk that the cluster file does not declare gets none of these rules.
+- `gridpact plan` does not predict the load of a trunk.
+- The limits on the polls have no unit tests; only the acceptance tests cover them.
+- The expected failure of N996 now runs with wide trunks, because none of 110 seeds showed it with narrow ones.
+- Only 44 campaign runs with narrow trunks were made, of up to 120 sites, and no run of real processes. One shed too much load. Its scenario fails in five of ten seeds before and after this work.
