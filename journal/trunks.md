@@ -86,7 +86,7 @@ Only seeds 1 and 2 of the first three rows had been used to choose the rules.
 
 - Behind a narrow trunk, an undeclared delay between zones is recorded up to 2 s later.
 - A mass start, and the end of a stall, can take longer: the first decision came in slot 8 instead of 4 at 1,000 sites, before the polls were paced, which adds more.
-- `trunk-collapse` now has copies in every slot: about 1,470 datagrams instead of 1,080 without them. `trunk-collapse-1000` has about 4,360.
+- `trunk-collapse` now has copies in every slot: about 1,675 datagrams instead of 1,080, and 1,470 with four entries. `trunk-collapse-1000` has about 4,360.
 - With four entries, the median decision at 1,000 sites takes about 110 instead of 102.
 
 ## What remains
@@ -98,4 +98,4 @@ Only seeds 1 and 2 of the first three rows had been used to choose the rules.
 - `gridpact plan` does not predict the load of a trunk.
 - The limits on the polls have no unit tests; only the acceptance tests cover them.
 - The expected failure of N996 now runs with wide trunks, because none of 110 seeds showed it with narrow ones.
-- Only 44 campaign runs with narrow trunks were made, of up to 120 sites, and no run of real processes. One shed too much load. Its scenario fails in five of ten seeds before and after this work.
+- Only 51 campaign runs with narrow trunks were made, with a stricter limit on the entries, of up to 120 sites, and no run of real processes. One shed too much load. Its scenario fails in five of ten seeds before and after this work.

@@ -93,7 +93,7 @@ func (b *builder) getTrunkFanOutLimit(headCount int) int {
 	if !b.HasNarrowTrunks() || slices.ContainsFunc(b.Cluster.ListMembers(), isSlower) {
 		return math.MaxInt
 	}
-	entriesPerZone := max(minEntriesPerZone, int(timeconst.HostAllowance/b.zoneIndex.trunkDelay))
+	entriesPerZone := max(minEntriesPerZone, int(timeconst.HostAllowance/b.trunkDelay))
 	return max(2, (entriesPerZone*len(b.membersByZone)+headCount-1)/headCount)
 }
 
