@@ -116,6 +116,10 @@ func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.
 		}
 		return 0
 	}
+	// Marks on such links are late because of hosts or outages, for which there is spare time.
+	if c.schedule.Topology.GetTopologyOf(draft).HasAmpleRates(draft, timing) {
+		return 0
+	}
 	impliedCount := base.GetName().Stride.CountSlots() - 1
 	// A change of the links moves the scheduled part.
 	addedDelay := delay - c.schedule.Topology.GetTree(anchor, base).Timing.ActionDelay - impliedCount

@@ -95,3 +95,43 @@ func TestActionDelayStopsRisingOnceMarksAreOnTime(t *testing.T) {
 		}
 	}
 }
+
+func TestLateMarksRaiseTheActionDelayOnlyIfTheRatesPermitQueues(t *testing.T) {
+	const unmarkedCount = 40
+	for name, test := range map[string]struct {
+		slowdown           roster.Slowdown
+		trunkKbitPerSecond float64
+		isRaised           bool
+	}{
+		"long links":               {slowdown: roster.Slowdown{Delay: 25}},
+		"long links, fast trunks":  {slowdown: roster.Slowdown{Delay: 25}, trunkKbitPerSecond: 100_000},
+		"long links, slow trunks":  {slowdown: roster.Slowdown{Delay: 25}, trunkKbitPerSecond: 1000, isRaised: true},
+		"long links at 300 kbit/s": {slowdown: roster.Slowdown{Delay: 25, Serialization: 10}, isRaised: true},
+	} {
+		cluster := model.NewCluster(200, 6, 5)
+		cluster.TrunkKbitPerSecond = test.trunkKbitPerSecond
+		topology := overlay.NewTopology(cluster)
+		timing := &topology.GetTree(slot, &roster.Roster{Network: test.slowdown}).Timing
+		if decisionTime := timing.Announce + timing.Spread; timing.HasTightBudget || decisionTime <= model.DecisionDeadline {
+			t.Fatalf("%s: HasTightBudget=%t, decisionTime=%v, expected ample budgets and a missed deadline", name, timing.HasTightBudget, decisionTime)
+		}
+		f := newCertifierWithActionDelay(topology, test.slowdown, timing.ActionDelay, unmarkedCount)
+		f.acknowledgeGroups(0)
+		if actual := f.takeNextRoster().GetName().ActionDelay; actual > timing.ActionDelay != test.isRaised {
+			t.Errorf("%s: actionDelay=%d, scheduled=%d, expected isRaised=%t", name, actual, timing.ActionDelay, test.isRaised)
+		}
+	}
+}
+
+func TestActionDelayOfAStrideEndsWithItOnAmpleRates(t *testing.T) {
+	topology, slowdown := overlay.NewTopology(model.NewCluster(200, 6, 5)), roster.Slowdown{Delay: 15}
+	scheduledDelay := topology.GetTree(slot, &roster.Roster{Network: slowdown}).Timing.ActionDelay
+	if scheduledDelay < 2 {
+		t.Fatalf("scheduledDelay=%d, expected at least 2", scheduledDelay)
+	}
+	f := newCertifierWithActionDelay(topology, slowdown, scheduledDelay+roster.GetStrideDelay(model.Stride2), 1)
+	f.acknowledgeGroups(0)
+	if actual := f.takeNextRoster().GetName().ActionDelay; actual != scheduledDelay {
+		t.Errorf("actionDelay=%d, expected %d", actual, scheduledDelay)
+	}
+}
