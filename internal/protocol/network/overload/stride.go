@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 )
 
 const (
@@ -30,6 +31,17 @@ type InstanceSample struct {
 	// Latency is the time from the start of Slot until the decision.
 	Latency              time.Duration
 	IsTimely, IsMarkLate bool
+	// DeadlineExtension is what the propagation delay of long links adds to model.DecisionDeadline.
+	DeadlineExtension time.Duration
+}
+
+// GetDeadlineExtension returns InstanceSample.DeadlineExtension for links with ample rates. It leaves the hosts the
+// reserve that they have on short links. It is 0 if the scheduled instances leave less than minHeadroom of a slot.
+func GetDeadlineExtension(scheduled InstanceSample) time.Duration {
+	if scheduled.CycleTime+minHeadroom > model.SlotDuration {
+		return 0
+	}
+	return max(0, scheduled.Latency-timeconst.DecisionGoal)
 }
 
 // getCycleTime returns the 75th percentile of scheduledCycle and the cycle times of samples.
@@ -61,7 +73,9 @@ func (s InstanceSample) hasOverrun(period, scheduledLatency, cycleTime time.Dura
 }
 
 // meetsDeadline reports whether the instance was decided as a network without overload decides it.
-func (s InstanceSample) meetsDeadline() bool { return s.Latency <= model.DecisionDeadline }
+func (s InstanceSample) meetsDeadline() bool {
+	return s.Latency <= model.DecisionDeadline+s.DeadlineExtension
+}
 
 // ChooseStride returns the stride that a certifier proposes after current. scheduled describes the slot that it has
 // certified, as the schedule expects it. samples holds the instances under current within SampleWindowSlots, newest first.

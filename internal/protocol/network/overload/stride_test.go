@@ -69,3 +69,14 @@ func TestStrideFallsOnlyAsFarAsTheLatenciesAllowIfRound1DecidedNoInstance(t *tes
 		}
 	}
 }
+
+func TestInstanceWithinTheExtendedDeadlinePreventsAStride(t *testing.T) {
+	for cycleTime, expected := range map[time.Duration]model.Stride{100 * ms: model.Stride1, 200 * ms: model.Stride2} {
+		scheduled := InstanceSample{Slot: 100, Latency: 185 * ms, CycleTime: cycleTime}
+		samples := repeatSample(InstanceSample{Latency: 900 * ms}, recentSampleCount, scheduled.Slot, model.Stride1)
+		samples[3].Latency, samples[3].DeadlineExtension = 240*ms, GetDeadlineExtension(scheduled)
+		if actual := ChooseStride(model.Stride1, scheduled, samples, false); actual != expected {
+			t.Errorf("cycleTime=%v: stride=%v, expected %v", cycleTime, actual, expected)
+		}
+	}
+}

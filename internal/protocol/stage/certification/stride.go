@@ -15,6 +15,10 @@ const minBusyHostDelay = 20 * time.Millisecond
 // listInstanceSamples returns what this controller has observed of the recent instances under stride, newest first.
 func (c *Certifier) listInstanceSamples(layout *overlay.Layout, stride model.Stride) (samples []overload.InstanceSample) {
 	timing, newest := &layout.Timing, c.decisions.NewestDecided
+	var extension time.Duration
+	if timing.ActionDelay > 1 && c.schedule.Topology.GetTopologyOf(layout.Roster).HasAmpleRates(layout.Roster, timing) {
+		extension = overload.GetDeadlineExtension(getScheduledSample(newest, timing))
+	}
 	for slot := stride.RoundDown(newest); slot > newest-overload.SampleWindowSlots; slot -= stride.CountSlots() {
 		entry, previous := c.decisions.FindDecided(slot), c.decisions.FindDecided(slot-stride.CountSlots())
 		if entry == nil || !entry.HasValue() {
@@ -25,7 +29,7 @@ func (c *Certifier) listInstanceSamples(layout *overlay.Layout, stride model.Str
 		}
 		sample := overload.InstanceSample{
 			Slot: slot, Latency: entry.Record.DecidedAt - slot.GetStart(),
-			IsTimely: entry.IsTimely, IsMarkLate: c.isMarkLate(slot),
+			IsTimely: entry.IsTimely, IsMarkLate: c.isMarkLate(slot), DeadlineExtension: extension,
 		}
 		if previous != nil && previous.HasValue() && entry.Record.Round <= 2 {
 			// In a backlog, the lateness includes the wait for the previous instance.
