@@ -119,5 +119,6 @@ In 2,214 of 2,999 changes, the last one acted within 5 ms of 90% of the controll
 
 - **`national` acts at 1,250 ms, which is an action delay of five slots.** Spare time cannot raise it that far. The rule for congestion can, and applies to links that cannot decide within 150 ms.
   It probably takes the late marks of noisy hosts for congestion. A slowdown in the roster would have the same effect. The replay of the earlier delays does not show this, so the replay is kinder than the machines.
+  [Noisy hosts on long links](noisy-long-links.md) has since reproduced it, and the datagrams below.
 - **The storm's slowest actions exceed the 500 ms that undisturbed sites should have.** One machine runs 100 controllers, and `max_excluded` is 60, so a stall of one machine delays the certificate. The replayed storm has a limit of 200.
 - **Datagrams rose by 57%,** which is far more than in the simulator. Most controllers probably pull a late certificate.

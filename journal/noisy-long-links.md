@@ -1,0 +1,101 @@
+# Noisy hosts on long links
+
+All figures are simulated, in milliseconds from the slot's start, unless they are called real. A is the action time, and L the action delay.
+Times to shed are the median and the slowest at undisturbed sites.
+
+## The problem
+
+On [25 real machines](separate-machines.md#with-action-certificates), `national` shed after 1,250, as f25f110d had. The replay of such hosts acts after 531, which includes all of the [spare time](spare-time.md).
+The real runs kept no rosters, so the causes come from simulations that show the same times.
+
+## The scenarios
+
+| Name | Definition | Shed before | L before |
+|---|---|---|---|
+| Replay | `scenarios/harsh/national-replay.yaml` with 500 sites: t = 10, `max_excluded: 100`, 10 sites in each wave of 50, and 10 requests per slot. Each link has 1.3 more delay than declared | 525, 528 | 3 |
+| Every wake-up | The same with `delays_every_wake` | 1,000, 2,000 | 5, then 4 |
+| The same, 2,500 sites | | 1,001, 2,250 | 5, then 4 |
+| Jitter | Replay, with 10 more jitter than declared | 1,250, 1,250 | 5 |
+| The same, 2,500 sites | | 1,250, 1,500 | 5 |
+| Stalls | `noisyLongLinks` of `TestHostStallsOnLongLinksAddOnlySpareTime`: 100 sites, 30 apart, each stalled for up to 300 in 40% of the slots | A median of 1,000 or more in 9 of 20 seeds | Up to 5 |
+
+The undeclared links are these `link_overrides`, after the declared ones:
+
+```yaml
+  - {target: {every: 1}, delay_ms: 21.3, jitter_ms: 12}
+  - {target: {every: 5, offset: 1}, delay_ms: 31.3, jitter_ms: 25}
+  - {target: {every: 5, offset: 3}, delay_ms: 31.3, jitter_ms: 25}
+```
+
+## The causes
+
+A trace of each draft's inputs showed three.
+
+1. **Late marks counted as congestion.** `national` decides in 144 as scheduled. A small slowdown in the roster takes that past 150, from where the rule for congestion applied.
+   Twelve late marks in 96 slots then added two slots for up to 256 s, and ended the action certificates. The real runs agree: they had action marks in about 8 and 11 slots, for 34 changes.
+2. **A stride left two slots behind.** A stride of 2 adds three slots, of which the rule for congestion took two for its own. They outlasted the stride by up to 256 s, even if the links decide within 150.
+3. **A stride began too easily, and ended late.** One instance within 150 prevents a stride, and eight end it. On long links few instances or none can be that fast.
+
+## The decision
+
+Propagation delay needs no capacity, so it is no reason to expect queues. Links with [ample rates](../docs/protocol/action-delay.md#spare-time) get no slots for congestion.
+For their stride, an instance is on time within 65 of its schedule, which is the reserve of short links. All other links keep their rules.
+
+| Variant | Every wake-up | Jitter | Jitter, 2,500 sites | Stalls, of 20 seeds: a median of 1,000 or more; a stride |
+|---|---|---|---|---|
+| Before | 1,000, 2,000 | 1,250, 1,250 | 1,250, 1,500 | 9; 8 |
+| No slots for congestion | 532, 2,000 | 627, 757 | 745, 751 | 0; 9 |
+| **That, and the stride's longer deadline** | 533, 2,000 | 627, 757 | 745, 754 | 0; 2 |
+
+With jitter, the links themselves need 620 to 627. The first four seeds of the stalls are the test's, and seeds 9 to 20 were first run after the change.
+
+**Cost.** A site whose host stalls is waited for less, as on short links. With 2,500 sites and jitter, a healthy site lacked 11 changes instead of 5, and an undisturbed one none.
+A bottleneck that nobody declares, and that shows only as delay, no longer adds slots either. The roster records its delay, and the stride still applies. The simulator has no such bottleneck.
+
+`trunk-collapse`, and the first 60 slots of `narrow`, `tiered` and `trunks`, give identical rows. Of these, `trunk-collapse`, `narrow` and `trunks` lack ample rates, and `tiered` needs only one slot, so neither change applies to them.
+
+## What failed
+
+| Option | Result |
+|---|---|
+| Slots for congestion only under tight budgets | The same gains. But `trunk-collapse` has no tight budget, and ran with added slots nearly throughout, so trunks count too |
+| No stride on a saturated host | Every wake-up: the slowest decision takes 4,808 instead of 1,811, and the stride comes all the same |
+| That rule with a threshold relative to the schedule | No run changed |
+
+## What remains
+
+**No real run has checked this.** The next one should keep each slot's roster.
+
+**Stalls can be recorded as slow links.** The real storm acted at 305, 430, 463 and 651 in many slots each, although spare time ends at 299. `national` acted at 1,000 to 1,500 without a stride, and at 1,500 under one.
+That fits a scheduled L of 2 to 4. Its first decisions took 133, against 174 with the jitter above, so single links are more probable than a slowdown of all.
+The simulator gives each datagram its true time of arrival. A virtual machine whose processor is stolen cannot, and the meter then takes the stall for link delay.
+An experiment set `socketWait` to 0 in the simulator's `delayEvent`, after the first change above:
+
+| Timestamps that are late | Hosts | Links with a slowdown, median | A: median, 90%, longest |
+|---|---|--:|---|
+| Half, at random | One stall per slot | 0 | 525, 525, 525 |
+| Half, at random | Every wake-up | 0 | 525, 759, 787 |
+| The same, if a delay must last four slots | Every wake-up | 0 | 525, 525, 525 |
+| All | One stall per slot | 2 | 564, 641, 1,124 |
+| All | Every wake-up | 11 | 857, 1,750, 2,000, with a stride |
+
+So a few such entries lengthen everyone's action time. Four slots of evidence would also delay the discovery of every slow link by 1 s, and are not built.
+To require them only on a saturated host changed nothing. The next steps are a key for late timestamps in the simulator, and then that rule or one that uses the lateness of the own timers.
+
+**A stall of about a second still causes a stride,** as in the row for every wake-up. It then refuses 19 slots instead of 24.
+
+**A small slowdown is expensive.** 1.3 more delay and 4 more jitter are recorded as 8, which raises A from 400 to 585.
+
+## The storm's datagrams
+
+The real storm sent 8,650 datagrams per slot, against 6,950 simulated. The excess is in the slots whose action certificate is late:
+
+| Real slots that acted at | Count | Datagrams, median |
+|--:|--:|--:|
+| 174, on time | 710 | 6,210 |
+| 194 | 102 | 11,035 |
+| 214 | 136 | 10,824 |
+
+The simulator shows the same after one slot of host delays. A slot that acted at 174 had 6,315 datagrams, of which 1,032 began with an action certificate.
+One that acted at 194 had 15,043, with 2,099 pulls and 7,399 certificates. Nobody can tell a late certificate from a lost one, so each site asks two peers.
+Both answer, beside the tree, and they also pass on each certificate that acts earlier. Nothing was changed. One peer for the first pull, and no answer to a site's own parent or child, are untried.
