@@ -98,3 +98,21 @@ After five changes without a pause of 5 s, `resume` after a power cut can miss a
 Its request was for one slot, and has ended by then. In a cluster of 20 or more sites, some sync in each slot.
 
 `TestOutputThatKeepsRisingCostsAtMostOneSyncPerRise` counts the syncs and renames of a leaf and an acceptor.
+
+## With action certificates
+
+The storm on 1,000 processes of one 32-core machine, with the data on ext4. The runs of 480 slots alternated, with the seeds 86421 to 86423. No run had a violation.
+
+| | f25f110d, 480 slots | 8e107f50, 480 slots | 8e107f50, 3,000 slots, seed 86424 |
+|---|---|---|---|
+| Slots on time | 10.4, 11.7, 12.1% | 100, 99.6, 100% | 99.43% |
+| Median decision, ms | 224, 214, 226 | 96, 96, 96 | 96 |
+| Median action, ms | 1,023, 1,000, 1,000 | 174, 174, 174 | 174 |
+| Slowest action, ms | 3,250, 1,272, 1,324 | 288, 1,008, 1,250 | 1,260 |
+| Valid outputs | 81.9, 94.5, 93.1% | 99.8, 99.7, 99.1% | 99.46% |
+| Cores | 14.9, 15.8, 16.2 | 6.9, 6.8, 6.8 | 6.7 |
+| Mean steal time, cores | 0.75, 0.01, 0.10 | 0.02, 0.01, 0.01 | 0.02 |
+| Missed slots of `gridpact up`, of about 100 | 66, 66, 79 | 7, 6, 6 | 4 |
+
+The targets of 99.9%, 5.7 cores and no miss in `up` are not met, and the causes are not traced. In the last run, `up` refused its 2nd, 4th, 6th and 8th slots and no later one,
+which looks like a stride at the start. `0e8e1d1a` missed none in two of three runs.
