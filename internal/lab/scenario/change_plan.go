@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/hubs"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 )
 
@@ -127,6 +128,7 @@ func (e *fileEditor) applyChange(base *model.Cluster, change *Change) error {
 		cluster.MaxExcluded = model.NewCluster(cluster.CountMembers(), cluster.MaxFaults, 1).MaxExcluded
 	}
 	e.editLinks(base, change)
+	cluster.Cells = hubs.AssignCells(cluster)
 	e.editPolicy(base, change)
 	e.editFeeders(base, change)
 	setPauseAllowance(cluster, change.PauseAllowanceMs)

@@ -20,6 +20,7 @@ type Link struct {
 	BudgetPerSlot     *int     `yaml:"budget_per_slot,omitempty"`
 	OverheadBytes     *int     `yaml:"overhead_bytes,omitempty"`
 	IsMetered         *bool    `yaml:"metered,omitempty"`
+	IsEdge            *bool    `yaml:"edge,omitempty"`
 	BurstMs           *float64 `yaml:"burst_ms,omitempty"`
 	ZoneDelayMs       *float64 `yaml:"zone_delay_ms,omitempty"`
 }
@@ -107,6 +108,7 @@ func (l *Link) UpdateProfile(profile *linkmodel.Profile) {
 	profile.BudgetPerSlot = *cmp.Or(l.BudgetPerSlot, &profile.BudgetPerSlot)
 	profile.OverheadBytes = *cmp.Or(l.OverheadBytes, &profile.OverheadBytes)
 	profile.IsMetered = *cmp.Or(l.IsMetered, &profile.IsMetered)
+	profile.IsEdge = *cmp.Or(l.IsEdge, &profile.IsEdge)
 	if l.BurstMs != nil {
 		profile.Burst = ConvertMilliseconds(*l.BurstMs)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/hubs"
 )
 
 // MaxSlots is the largest number of measured slots.
@@ -110,6 +111,7 @@ func (s *Scenario) ListZones() []int {
 func (s *Scenario) omitAddedControllers(cluster model.Cluster) model.Cluster {
 	size := s.countInitialMembers()
 	cluster.Zones, cluster.Links = cluster.Zones[:size], cluster.Links[:min(size, len(cluster.Links))]
+	cluster.Cells = hubs.AssignCells(&cluster)
 	return cluster
 }
 

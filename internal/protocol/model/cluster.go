@@ -34,6 +34,8 @@ type Link struct {
 	OverheadBytes int
 	// IsMetered means that, in a slot that changes nothing, the link's bytes count for more than DecisionDeadline.
 	IsMetered bool `json:",omitempty"`
+	// IsEdge means that the site reaches only core sites, opens its flows itself, and needs no fixed address.
+	IsEdge bool `json:",omitempty"`
 }
 
 // GetReferenceLink returns the default link.
@@ -85,6 +87,8 @@ type Cluster struct {
 	PauseAllowance time.Duration `json:",omitempty"`
 	// ActionWait is how long a change of the output waits for a silent controller beyond its deadline.
 	ActionWait time.Duration `json:",omitempty"`
+	// Cells holds each member with an edge link exactly once. hubs.AssignCells computes it.
+	Cells []Cell `json:",omitempty"`
 	// CommandSites holds the members that may give operator commands, or is empty if all may.
 	// A configuration record stores it in the attachment, under the same key.
 	CommandSites []NodeID `json:"-"`

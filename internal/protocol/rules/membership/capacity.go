@@ -18,7 +18,7 @@ const (
 )
 
 func canCarryAcceptor(link model.Link) bool {
-	return link.GetCapacity() >= minAcceptorBudget && link.RateKbitPerSecond >= minAcceptorRateKbitPerSecond
+	return !link.IsEdge && link.GetCapacity() >= minAcceptorBudget && link.RateKbitPerSecond >= minAcceptorRateKbitPerSecond
 }
 
 // CheckCapacity returns an error if the declared links of a valid cluster cannot carry its acceptors or its coordinators.
@@ -32,7 +32,7 @@ func CheckCapacity(cluster *model.Cluster) error {
 		if canCarryAcceptor(link) {
 			acceptorCount++
 		}
-		if link.GetCapacity() >= coordinatorBudget {
+		if !link.IsEdge && link.GetCapacity() >= coordinatorBudget {
 			coordinatorCount++
 		}
 	}
@@ -40,7 +40,7 @@ func CheckCapacity(cluster *model.Cluster) error {
 		return fmt.Errorf("max_faults=%d needs %d acceptors with rate_kbit_s of at least %d and budget_per_slot of at least %d, but %d controllers have such a link"+capacityNote,
 			cluster.MaxFaults, quorums.CommitteeSize, minAcceptorRateKbitPerSecond, minAcceptorBudget, acceptorCount)
 	}
-	if required := min(size, minCoordinatorCount); coordinatorCount < required {
+	if required := min(cluster.CountCoreSites(), minCoordinatorCount); coordinatorCount < required {
 		return fmt.Errorf("max_faults=%d needs %d controllers with budget_per_slot of at least %d to coordinate, but %d have such a link"+capacityNote,
 			cluster.MaxFaults, required, coordinatorBudget, coordinatorCount)
 	}
