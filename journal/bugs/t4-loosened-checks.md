@@ -30,7 +30,7 @@ A wrong guess: those scenarios were 400 at first, and 46 failed even the loose c
 and so did 2 of 24 seeds of a case of `TestTightNetworksReturnToServiceAfterAnOutage`. All had a budget of 32. `TestKnownIssueBacklogExceedsTheIngressBudget` runs the strict check. Pacing was not attempted here.
 
 **A fast site is sent more than its budget just after many of the few fast sites fail.** The bypasses reach a site that also collects votes.
-`TestOutputsStayEqualWhenScarceFastSitesAreCutOff` expects 163 datagrams against 160, of which about ten concern the action certificate.
+`TestKnownIssueBypassesExceedTheBudgetOfAFastSite` searches the seeds for such a slot. One had 163 datagrams against 160, of which about ten concerned the action certificate.
 At f25f110d, 4 of 11 seeds exceeded the budget, with at most 168. With action certificates 5 do, with at most 209.
 
 ## Kept, because the strict check is wrong

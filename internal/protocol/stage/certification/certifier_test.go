@@ -33,7 +33,10 @@ func newCertifier(unlisted []model.NodeID, change func(*wire.Decide)) *certifier
 }
 
 func newCertifierWithRoster(content roster.Roster, actionDelay model.Slot, change func(*wire.Decide)) *certifierFixture {
-	topology := componenttest.NewTopology()
+	return newCertifierInTopology(componenttest.NewTopology(), content, actionDelay, change)
+}
+
+func newCertifierInTopology(topology *overlay.Topology, content roster.Roster, actionDelay model.Slot, change func(*wire.Decide)) *certifierFixture {
 	members := componenttest.New(topology, 0).NewRoster(slot-5, actionDelay, content)
 	if name, timing := members.GetName(), &topology.GetTree(slot, members).Timing; actionDelay == timing.ActionDelay {
 		name.Advance = timing.GetAdvance()
