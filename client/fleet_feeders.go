@@ -12,7 +12,7 @@ type FeederSource string
 // Feeder sources.
 const (
 	FeederSourceSite FeederSource = "site"
-	// FeederSourceWitness is a peer that holds the last shed and stranded loads of an absent site.
+	// FeederSourceWitness is an acceptor that has the shed and stranded loads of an absent site.
 	FeederSourceWitness FeederSource = "witness"
 	FeederSourceNone    FeederSource = "none"
 )

@@ -48,6 +48,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Which client owns a source name](source-names.md)
 - [Shedding whole feeders](feeders.md)
 - [The register of inhibits](inhibit-register.md)
+- [Rows for absent sites](absent-site-rows.md)
 - [Permanent feeder IDs, and unknown columns](feeder-ids.md)
 - [Checking and recording feeders](feeder-lab.md)
 - [A feeder campaign that sees what testers see](feeder-campaign.md)

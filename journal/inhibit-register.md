@@ -109,6 +109,7 @@ A disk that is copied in that interval keeps it so. The site's clock could date 
 
 ## For the rows of absent sites
 
+They have [since been built](absent-site-rows.md).
 A snapshot ends with its lists, so a later layout version can append one. An update would carry the rows beside the writes, and the keeper, the relays and the fetch need no change.
 The keeper must then also draft without a write (`needsKeeper`), and `KindClear` must go on describing only the inhibits.
 Sites send to acceptors in one place, `sendRequest`, which is where a hub would relay.

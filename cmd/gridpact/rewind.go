@@ -12,7 +12,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/migration"
-	"github.com/mistral-grid/gridpact/internal/node"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/clock"
 	"github.com/mistral-grid/gridpact/internal/storage"
@@ -99,11 +98,8 @@ func newRewindApplyCommand() *cobra.Command {
 			}
 			return nil
 		}
-		rewindWitnessCopies := func(report *storage.RewindReport) error {
-			return node.RewindWitnessCopies(fs, *dataDirectory, report.FirstSlot)
-		}
 		report, err := storage.Rewind(fs, *dataDirectory, identity, keys.ListRewindSlots(), model.GetSlot(timeutil.GetUnixTime()), *isTimeConfirmed,
-			markAuditEntries, rewindWitnessCopies)
+			markAuditEntries)
 		switch {
 		case errors.Is(err, storage.ErrLocked):
 			return fmt.Errorf("%w; stop the controller first", err)

@@ -86,7 +86,7 @@ func (s *service) selectFeederSites(request *http.Request, table model.FeederTab
 	return sites, err
 }
 
-// listRemovedSites returns those that match query. Their last witnesses add their load to the totals until the table changes.
+// listRemovedSites returns those that match query. Their rows add their load to the totals until the table changes.
 func listRemovedSites(configuration *backend.Configuration, query client.FleetQuery) (sites []client.FleetSite) {
 	for _, id := range configuration.Cluster.Removed {
 		site := client.FleetSite{
@@ -130,7 +130,7 @@ func convertRemoteSite(configuration *backend.Configuration, site client.FleetSi
 	if page == nil {
 		return client.SiteFeeders{FleetSite: site, Source: client.FeederSourceNone}
 	}
-	if site.ShedKilowatts, site.StrandedKilowatts = &page.ShedKilowatts, &page.StrandedKilowatts; page.IsFromWitness {
+	if site.ShedKilowatts, site.StrandedKilowatts = &page.ShedKilowatts, &page.StrandedKilowatts; page.IsFromRow {
 		return client.SiteFeeders{FleetSite: site, Source: client.FeederSourceWitness}
 	}
 	site.AvailableKilowatts = &page.AvailableKilowatts

@@ -16,7 +16,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 )
 
-// absentLoadTimeout bounds the delay that the witnesses' answers add to the reply to a command.
+// absentLoadTimeout bounds the delay that the keeper's answers add to the reply to a command.
 const absentLoadTimeout = time.Second
 
 // fetchStrandedLoad sets the range of the load that stays off after a command that leads to outputKilowatts.
@@ -43,11 +43,11 @@ func (s *service) fetchStrandedLoad(ctx context.Context, balance *client.Balance
 }
 
 // fetchAbsentFeederLoad returns the stranded load of the unlisted, the fenced and the removed sites at outputKilowatts,
-// as far as their witnesses answer in time.
+// as far as they or the keeper answer in time.
 func (s *service) fetchAbsentFeederLoad(ctx context.Context, status *model.Status, outputKilowatts uint32) (kilowatts int64) {
 	configuration := s.backend.GetConfiguration()
 	absent := roster.Set(status.Unlisted).Union(status.Fenced)
-	// The totals always have a removed site's load as stranded. Without any, its witnesses can lack a copy, and give no answer.
+	// The totals always have a removed site's load as stranded. Without any, the keeper can give no answer.
 	if status.Feeders.StrandedKilowatts > 0 {
 		absent = absent.Union(configuration.Cluster.Removed)
 	}
@@ -115,7 +115,7 @@ func getFeederStatuses(page *model.FeederPage) []model.FeederStatus {
 	return page.Feeders
 }
 
-// mayHaveOpenFeeder takes a nil page for a site without an answer. A witness's page has no positions.
+// mayHaveOpenFeeder takes a nil page for a site without an answer. The page of a row has no positions.
 func mayHaveOpenFeeder(page *model.FeederPage, feeders []backend.Feeder, isSelected func(model.Feeder) bool) bool {
 	return (page == nil || page.ShedKilowatts+page.StrandedKilowatts > 0) && slices.ContainsFunc(feeders, func(feeder backend.Feeder) bool {
 		return isSelected(feeder.Feeder) && feeder.Reading.Breaker != model.BreakerClosed

@@ -24,19 +24,19 @@ func TestCommandReplyHasKnownStrandedLoad(t *testing.T) {
 		possibleKilowatts int64
 		isIncomplete      bool
 	}{
-		"lower order":                  {2, closing, false, nil, 0, 12, true},
-		"lower order, absent site":     {2, closing, true, &model.FeederPage{ShedKilowatts: 2, StrandedKilowatts: 8}, 8, 4, true},
-		"higher order, no answer":      {20, mixed, true, nil, 3, 0, false},
-		"release":                      {0, shed, false, nil, 0, 9, true},
-		"release, no open feeder":      {0, model.FeederTotals{}, false, nil, 0, 0, false},
-		"release, live site":           {0, mixed, false, nil, 3, 9, true},
-		"release, absent site":         {0, shed, true, &model.FeederPage{ShedKilowatts: 8}, 8, 1, true},
-		"release, no answer":           {0, shed, true, nil, 0, 9, true},
-		"release, unknown overlap":     {0, mixed, true, &model.FeederPage{StrandedKilowatts: 8}, 8, 4, true},
-		"release, only absent load":    {0, mixed, true, &model.FeederPage{StrandedKilowatts: 12}, 12, 0, false},
-		"second release, no answer":    {0, model.FeederTotals{StrandedKilowatts: 8}, true, nil, 8, 0, false},
-		"release, outdated totals":     {0, model.FeederTotals{Slot: 1}, false, nil, 0, 0, true},
-		"release, site has no witness": {0, model.FeederTotals{UnknownSiteCount: 1}, true, nil, 0, 0, true},
+		"lower order":                        {2, closing, false, nil, 0, 12, true},
+		"lower order, absent site":           {2, closing, true, &model.FeederPage{ShedKilowatts: 2, StrandedKilowatts: 8}, 8, 4, true},
+		"higher order, no answer":            {20, mixed, true, nil, 3, 0, false},
+		"release":                            {0, shed, false, nil, 0, 9, true},
+		"release, no open feeder":            {0, model.FeederTotals{}, false, nil, 0, 0, false},
+		"release, live site":                 {0, mixed, false, nil, 3, 9, true},
+		"release, absent site":               {0, shed, true, &model.FeederPage{ShedKilowatts: 8}, 8, 1, true},
+		"release, no answer":                 {0, shed, true, nil, 0, 9, true},
+		"release, unknown overlap":           {0, mixed, true, &model.FeederPage{StrandedKilowatts: 8}, 8, 4, true},
+		"release, only absent load":          {0, mixed, true, &model.FeederPage{StrandedKilowatts: 12}, 12, 0, false},
+		"second release, no answer":          {0, model.FeederTotals{StrandedKilowatts: 8}, true, nil, 8, 0, false},
+		"release, outdated totals":           {0, model.FeederTotals{Slot: 1}, false, nil, 0, 0, true},
+		"release, load of a site is unknown": {0, model.FeederTotals{UnknownSiteCount: 1}, true, nil, 0, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, newOptions())

@@ -35,10 +35,9 @@ type FS struct {
 	unstored sync.Map
 	// mutex is held across a conversion, and across storing one.
 	mutex sync.Mutex
-	// storedHolds, inhibits and hasConverted require mutex.
-	inhibits     []byte
-	storedHolds  shedding.StoredHolds
-	hasConverted bool
+	// storedHolds and inhibits require mutex.
+	inhibits    []byte
+	storedHolds shedding.StoredHolds
 }
 
 // NewFS returns the FS for one user that locks a directory before it lists it. committee is that of the cluster file,
@@ -54,13 +53,6 @@ func (f *FS) GetStoredHolds() shedding.StoredHolds {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.storedHolds
-}
-
-// HasConverted reports whether f has listed a directory of a release whose witnesses have stored no copies.
-func (f *FS) HasConverted() bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.hasConverted
 }
 
 func (f *FS) getUnstoredFiles(directory string) convertedFiles {
@@ -88,7 +80,6 @@ func (f *FS) ListDirectory(path string) ([]string, error) {
 // loadFiles converts a released directory, or reads the staged files of a conversion that was committed but interrupted.
 func (f *FS) loadFiles(path string, names []string) (convertedFiles, error) {
 	source, err := storage.ReadConversionSource(f.FS, path)
-	f.hasConverted = f.hasConverted || err == nil && 0 < source.Version && source.Version <= compatibleVersion
 	if err == nil && source.Version != 0 && !f.isReadOnly {
 		f.inhibits = convertInhibits(source)
 	}

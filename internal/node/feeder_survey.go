@@ -8,7 +8,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 )
 
 const (
@@ -74,35 +73,16 @@ func (s *feederSurvey) sendNextQuery(now time.Duration, send func(model.FeederQu
 	return !slices.ContainsFunc(s.queries, func(q *siteQuery) bool { return !q.isDone(now) })
 }
 
-// findLastWitnesses returns the witnesses of each removed one of sites, in the newest held epoch that has it as a member.
-func findLastWitnesses(current *backend.Configuration, sites []model.NodeID) map[model.NodeID][]model.NodeID {
-	witnesses, removed := map[model.NodeID][]model.NodeID{}, slices.DeleteFunc(slices.Clone(sites), current.Cluster.IsMember)
-	for _, epoch := range slices.Backward(current.Epochs) {
-		if !slices.ContainsFunc(removed, epoch.Cluster.IsMember) {
-			continue
-		}
-		fleet := allocation.NewFleet(&epoch.Cluster)
-		for _, site := range removed {
-			if fleet != nil && fleet.IsMember(site) {
-				witnesses[site] = fleet.ListWitnesses(site)
-			}
-		}
-		removed = slices.DeleteFunc(removed, epoch.Cluster.IsMember)
-	}
-	return witnesses
-}
-
 // FetchFeeders implements backend.Backend.
 func (n *Node) FetchFeeders(ctx context.Context, epoch uint32, sites []model.NodeID) (results []backend.RemoteSite, err error) {
 	survey, start := feederSurvey{epoch: epoch, remainingSites: sites}, time.Now()
-	lastWitnesses := findLastWitnesses(n.GetConfiguration(), sites)
 	defer n.hub.ObserveEvents(survey.observeEvent)()
 	n.waitForEngine(ctx, surveyTimeout, func(now model.Instant) bool {
 		if len(survey.queries) > 0 && time.Since(start) > surveyStartTimeout {
 			survey.remainingSites = nil
 		}
 		return survey.sendNextQuery(now.Monotonic, func(query model.FeederQuery) bool {
-			return n.engine.SendFeederQuery(now, query, lastWitnesses[query.Site], &n.output)
+			return n.engine.SendFeederQuery(now, query, &n.output)
 		})
 	})
 	err = n.callEngine(func(model.Instant) {

@@ -112,7 +112,7 @@ func TestFleetShowsTheFeedersOfLiveAndDeadSites(t *testing.T) {
 	for _, site := range sites {
 		testutil.RequireEqual(t, "feeders", site.FeederList, new(cluster.listFeeders(site.ID)))
 	}
-	// A site sends its report to one witness in each slot.
+	// The load of a site is known once a certificate has it.
 	cluster.waitForOutcome(2, getCurrentSlot()+4)
 	cluster.processes[0].stop(syscall.SIGKILL)
 	runProgram(t, 0, cluster.listClientArguments(2, "release"))

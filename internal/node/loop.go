@@ -145,7 +145,6 @@ func (n *Node) applyOutput(now model.Instant) {
 	output, host := &n.output, &n.options.Host
 	n.stalls.observeActivity(now.Monotonic, n.engine.GetNextSlotStart())
 	n.queueFileWrites(output.Files)
-	n.followWitnessCopies()
 	n.followMaintenance(now)
 	n.endRefusedMaintenance(now)
 	if n.followConfigurations(now, output.Events); n.failure != nil {

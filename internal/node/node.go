@@ -113,7 +113,6 @@ type Node struct {
 	inhibits              inhibitRecord
 	gateways              feederGateways
 	engineFiles           [model.FileCount]engineFile
-	witnessCopies         witnessCopySaves
 	// isMaintenanceUnknown is set from a start outside maintenance, and isLeavingMaintenance from its end, until the controller is armed.
 	isMaintenanceUnknown, isLeavingMaintenance bool
 	// maintenanceRequester is the client of a request for maintenance that no roster has admitted yet, or nil.
@@ -218,7 +217,6 @@ func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, files *mi
 		StoredHolds: files.GetStoredHolds(), IsOwnKeyChange: config.IsOwnKeyChange,
 	}, now)
 	n.engine.TrackFeederCommandReads()
-	n.loadWitnessCopies(files.HasConverted())
 	n.loadMaintenance(isCopied)
 	if err := n.loadConfigurations(now, lastOutput.Slot); err != nil {
 		return err

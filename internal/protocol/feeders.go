@@ -7,7 +7,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/register"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
-	"github.com/mistral-grid/gridpact/internal/protocol/stage/feeders"
 )
 
 // This file holds the driver's calls for the feeders, and connects them to the other components.
@@ -35,22 +34,15 @@ func (e *Engine) RecordFeederCommandReads(now model.Instant, reads []model.Feede
 	e.feeders.RecordCommandReads(now.Monotonic, reads)
 }
 
-// RestoreWitnessCopies takes the last stored result of GetWitnessCopies, directly after NewEngine.
-func (e *Engine) RestoreWitnessCopies(stored feeders.StoredCopies) { e.feeders.RestoreCopies(stored) }
-
-// GetWitnessCopies returns what to store after Effects.HasNewWitnessCopies. It is immutable.
-func (e *Engine) GetWitnessCopies() feeders.StoredCopies { return e.feeders.GetCopies() }
-
 // ListFeeders returns the site's feeders in the order of their points. The caller first calls ObserveClock.
 func (e *Engine) ListFeeders(now model.Instant) []model.FeederStatus {
 	return e.feeders.ListStatuses(now.Monotonic)
 }
 
 // SendFeederQuery reports false if the budget has no room for query. An EventFeederPage carries the reply.
-// lastWitnesses is only for a removed site, whose witnesses the epoch in force does not name.
-func (e *Engine) SendFeederQuery(now model.Instant, query model.FeederQuery, lastWitnesses []model.NodeID, effects *Effects) bool {
+func (e *Engine) SendFeederQuery(now model.Instant, query model.FeederQuery, effects *Effects) bool {
 	defer e.beginCall(now, effects).endCall()
-	return e.feeders.SendQuery(query, lastWitnesses)
+	return e.feeders.SendQuery(query)
 }
 
 // GetFeederTotals returns Status.Feeders.
@@ -71,7 +63,7 @@ type coordinatorEvidence struct{ engine *Engine }
 
 func (c coordinatorEvidence) GetEvidence(slot model.Slot) *shedding.Evidence {
 	evidence := c.engine.requests.GetEvidence(slot)
-	evidence.FeederReports = c.engine.feeders.GetCertificate(evidence.Anchor)
+	evidence.FeederReports = c.engine.feeders.SelectCertificate(evidence.Anchor)
 	evidence.OutputSinceSlot = c.engine.feeders.GetOutputSinceSlot()
 	return evidence
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
-	"github.com/mistral-grid/gridpact/internal/protocol/stage/feeders"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -14,7 +13,6 @@ const returningSite, missedEventShedCount = 8, 12
 
 // returnSummary describes the totals during 10 s after the return of a site.
 type returnSummary struct {
-	// maxShedKilowatts omits the totals that count a site as unknown.
 	maxShedKilowatts int64
 	maxAgeSlots      model.Slot
 }
@@ -23,18 +21,17 @@ func (c *feederCluster) observeReturn(observer model.NodeID) (summary returnSumm
 	for range 40 {
 		c.runEquipment(model.SlotDuration)
 		status := c.getStatus(observer)
-		if summary.maxAgeSlots = max(summary.maxAgeSlots, status.Slot-status.Feeders.Slot); status.Feeders.UnknownSiteCount == 0 {
-			summary.maxShedKilowatts = max(summary.maxShedKilowatts, status.Feeders.ShedKilowatts)
-		}
+		summary.maxAgeSlots = max(summary.maxAgeSlots, status.Slot-status.Feeders.Slot)
+		summary.maxShedKilowatts = max(summary.maxShedKilowatts, status.Feeders.ShedKilowatts)
 	}
 	return summary
 }
 
-// stopSitesAcrossEvents stops returningSite and its witnesses from one event into the next, and returns them.
+// stopSitesAcrossEvents stops returningSite and three other sites from one event into the next, and returns them.
 // Their gateways fail too, so no position shows that their feeders are still open.
 func (c *feederCluster) stopSitesAcrossEvents() []model.NodeID {
 	c.orderFeeders(missedEventShedCount)
-	absent := append(c.members[0].engine.GetFleet().ListWitnesses(returningSite), returningSite)
+	absent := []model.NodeID{2, 0, 5, returningSite}
 	c.stopMembers(absent...)
 	c.silentSites = absent
 	c.orderFeeders(0)
@@ -45,13 +42,13 @@ func (c *feederCluster) stopSitesAcrossEvents() []model.NodeID {
 
 // BR4. The other sites have shed the whole order, so any further shed load is that of the earlier event.
 func TestFeederOfAnEarlierEventIsNotShedBeforeCatchUp(t *testing.T) {
-	for name, witnessLead := range map[string]time.Duration{"common return": 0, "witnesses return first": 5 * time.Second} {
+	for name, othersLead := range map[string]time.Duration{"common return": 0, "others return first": 5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			c := startFeederCluster(t, model.Policy{})
 			absent := c.stopSitesAcrossEvents()
 			observer := c.listRunning()[0]
 			c.startMembers(absent[:len(absent)-1]...)
-			c.runEquipment(witnessLead)
+			c.runEquipment(othersLead)
 			c.startMembers(returningSite)
 			for range 40 {
 				c.runEquipment(model.SlotDuration)
@@ -81,7 +78,7 @@ func TestFeederOfAnEarlierEventIsStrandedWithoutCatchUp(t *testing.T) {
 	c.requireTotals(missedEventShedCount, int64(len(absent)))
 }
 
-func TestSiteWithALiveWitnessReportsBeforeCatchUp(t *testing.T) {
+func TestReturningSiteReportsBeforeCatchUp(t *testing.T) {
 	for name, isRestarted := range map[string]bool{"restart": true, "partition": false} {
 		t.Run(name, func(t *testing.T) {
 			c := startFeederCluster(t, model.Policy{})
@@ -101,38 +98,28 @@ func TestSiteWithALiveWitnessReportsBeforeCatchUp(t *testing.T) {
 	}
 }
 
-// restartWithWitnessCopies stops the running members for a minute, and then starts all members with storedCopies.
-func (c *feederCluster) restartWithWitnessCopies(storedCopies map[model.NodeID]feeders.StoredCopies) {
+// restartAllMembers stops the running members for a minute, and then starts all members.
+func (c *feederCluster) restartAllMembers() {
 	c.stopMembers(c.listRunning()...)
 	c.runEquipment(time.Minute)
 	for id := range model.NodeID(feederSiteCount) {
 		c.startMembers(id)
-		c.members[id].engine.RestoreWitnessCopies(storedCopies[id])
-	}
-}
-
-func (c *feederCluster) collectWitnessCopies(storedCopies map[model.NodeID]feeders.StoredCopies) {
-	for _, id := range c.listRunning() {
-		storedCopies[id] = c.members[id].engine.GetWitnessCopies()
 	}
 }
 
 func TestFeederOfAnEarlierEventIsNotShedAfterAClusterRestart(t *testing.T) {
-	c, storedCopies := startFeederCluster(t, model.Policy{}), map[model.NodeID]feeders.StoredCopies{}
+	c := startFeederCluster(t, model.Policy{})
 	c.orderFeeders(missedEventShedCount)
-	c.collectWitnessCopies(storedCopies)
 	c.stopSitesAcrossEvents()
-	c.collectWitnessCopies(storedCopies)
-	c.restartWithWitnessCopies(storedCopies)
+	c.restartAllMembers()
 	testutil.RequireEqual(t, "highest shed kW", c.observeReturn(0).maxShedKilowatts, missedEventShedCount*feederKilowatts)
 	c.requireTotals(missedEventShedCount, 4)
 }
 
 func TestClusterRestartInOneEventDoesNotAwaitCatchUp(t *testing.T) {
-	c, storedCopies := startFeederCluster(t, model.Policy{}), map[model.NodeID]feeders.StoredCopies{}
+	c := startFeederCluster(t, model.Policy{})
 	c.orderFeeders(missedEventShedCount)
-	c.collectWitnessCopies(storedCopies)
-	c.restartWithWitnessCopies(storedCopies)
+	c.restartAllMembers()
 	c.runEquipment(time.Second)
 	c.requireTotals(missedEventShedCount, 0)
 }

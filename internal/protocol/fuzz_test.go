@@ -22,7 +22,7 @@ var messagePrototypes = []any{
 	wire.Draft{}, wire.Probe{}, wire.ProbeReply{}, wire.Echo{}, wire.Fetch{}, wire.Batch{}, wire.Recover{}, wire.RecoverReply{},
 	wire.StateRequest{}, wire.StateReply{}, wire.Adopt{}, wire.Resume{}, wire.Pruned{}, wire.ChunkRequest{}, wire.Chunk{},
 	wire.Timeout{}, wire.Reference{}, wire.PairVote{}, wire.Succession{},
-	wire.Witness{}, wire.FeederQuery{}, wire.FeederPage{}, wire.Delegation{}, wire.ActionCertificate{},
+	wire.OwnRow{}, wire.FeederQuery{}, wire.FeederPage{}, wire.Delegation{}, wire.ActionCertificate{},
 }
 
 // script turns bytes into actions on a cluster. Past its end, it reads zeros.

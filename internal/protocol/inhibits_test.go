@@ -118,9 +118,8 @@ func TestRestoredBackupRevivesNoEndedInhibit(t *testing.T) {
 }
 
 // G1
-func TestSitesWithNewDisksCommandWithoutTheirWitnesses(t *testing.T) {
+func TestSitesWithNewDisksCommandAtOnce(t *testing.T) {
 	c := startFeederCluster(t, model.Policy{})
-	loseMessagesOfType[*wire.Witness](c, isAnySender)
 	c.replaceDisks(c.listPlainMembers()[:2]...)
 	c.runEquipment(6 * time.Second)
 	testutil.RequireEqual(t, "rise", c.orderFeeders(feederSiteCount * feedersPerSite)[1],

@@ -11,10 +11,9 @@ import (
 
 // Nothing else in the directory depends on these files, so their damage does not fail Open.
 const (
-	usageFileName         = "usage"
-	inhibitsFileName      = "inhibits"
-	registerFileName      = "inhibit-register"
-	witnessCopiesFileName = "witness-copies"
+	usageFileName    = "usage"
+	inhibitsFileName = "inhibits"
+	registerFileName = "inhibit-register"
 )
 
 // SaveUsage durably and atomically replaces what LoadUsage returns.
@@ -35,24 +34,6 @@ func (s *Store) SaveFile(file model.File, contents []byte) error {
 // LoadFile returns nil if file was never saved.
 func (s *Store) LoadFile(file model.File) ([]byte, error) {
 	return s.loadOpaqueFile(engineFileNames[file])
-}
-
-// SaveWitnessCopies durably and atomically replaces what LoadWitnessCopies returns.
-func (s *Store) SaveWitnessCopies(copies []byte) error {
-	return s.replaceCheckedFile(witnessCopiesFileName, copies)
-}
-
-// LoadWitnessCopies returns nil if no copies were saved.
-func (s *Store) LoadWitnessCopies() ([]byte, error) { return s.loadOpaqueFile(witnessCopiesFileName) }
-
-// RewriteWitnessCopies passes what LoadWitnessCopies would return to convert, and stores the result. It is an extra
-// step of Rewind, which holds the lock of directory. It skips a missing or unreadable file, as a controller does.
-func RewriteWitnessCopies(fs FS, directory string, convert func([]byte) []byte) error {
-	d := &dataDirectory{fs: fs, path: directory}
-	if payload := d.readOptionalFile(witnessCopiesFileName); payload != nil {
-		return d.writeCheckedFile(witnessCopiesFileName, convert(payload))
-	}
-	return nil
 }
 
 func (s *Store) loadOpaqueFile(name string) ([]byte, error) {

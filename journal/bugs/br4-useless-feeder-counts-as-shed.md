@@ -57,6 +57,6 @@ After that time it reports the load, and the totals count it as an unknown site 
 
 **Cost:** one exchange with each witness after a return in an event. The first totals after a restart of the cluster come one slot later. Without a confirmation, corrections wait up to 2.75 s on the reference link; rises do not.
 
-**Limit (by reading):** a witness confirms by its [basis](../../docs/protocol/feeders.md#witnesses), or before its first decision by its stored copy. So in a restart of the cluster, a witness that has missed the release and starts last can confirm wrongly. Catch-up then corrects that, as before.
+**Limit (by reading):** a witness confirms by its basis, or before its first decision by its stored copy. So in a restart of the cluster, a witness that has missed the release and starts last can confirm wrongly. Catch-up then corrects that, as before.
 
 **Tests:** internal/protocol/feeders_missed_slots_test.go.

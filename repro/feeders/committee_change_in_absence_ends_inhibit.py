@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""BR1: a crew inhibits a feeder, and its site fails. The whole committee is replaced meanwhile. The site, all three of
-its witnesses and then each former acceptor lose their disks, and 7 MW are ordered.
+"""BR1: a crew inhibits a feeder, and its site fails. The whole committee is replaced meanwhile. The site, three
+peers and then each former acceptor lose their disks, and 7 MW are ordered.
 
 Expected: the inhibited breaker stays closed, and the site needs no operator. --control keeps the committee and its
 disks.

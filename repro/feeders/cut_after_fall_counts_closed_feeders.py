@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """The order falls from 60 to 20 MW. One site loses its link in the slot of the fall, after it has acknowledged that slot.
-It applies the slot at the action time, and closes its feeders. Its witnesses still have its previous report.
+It applies the slot at the action time, and closes its feeders. No certificate has those closings.
 
 Expected: at least 20 MW stay off, and the fleet view's shed_kw is at most what is off.
 --control cuts the link 2 s after the fall.

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A site loses its link in the slot of a rise to 8 MW, after it has acknowledged that slot. It applies the slot, and opens
-its feeder. Its witnesses keep running, and still have its report from before the rise. The operator then releases.
+its feeder. No certificate has that opening. The operator then releases.
 
 Expected: the feeder, which stays open, is in stranded_kw, or its site is in unknown_share_count.
 --control cuts the link 2 s after the rise.

@@ -2,7 +2,8 @@
 """A site fails with its disk while one of its feeders is shed. The order is released, and the operator makes that
 feeder exempt. The site then returns with an empty disk, and its gateway reports the breaker as open.
 
-Expected: the exempt feeder gets no command on a guess, and counts as stranded. --control keeps the disk, and expects it to close.
+Expected: the exempt feeder gets no command on a guess, and its site shows it in the state `stranded`. Nothing tells it from
+one that is normally open, so it is in no total. --control keeps the disk, and expects it to close.
 """
 import time
 
@@ -31,6 +32,6 @@ cluster.cli.run_with_address(0, 'config', 'apply', '--feeders', cluster.write_fi
 cluster.start_nodes([SITE], config_path=cluster.write_file('current.yaml', cluster.cli.show_configuration(0)))
 cluster.wait_for_output(0)
 is_closed = poll_until(lambda: not breaker.is_open, 15)
-stranded_kw = cluster.http.get_json(0, '/v1/fleet')['stranded_kw']
-report_result(not is_closed if IS_CONTROL else (breaker.command, stranded_kw) != ('none', 5000),
-              f'expected 5000 kW stranded without a command, got is_open={breaker.is_open}, command={breaker.command} and stranded_kw={stranded_kw}')
+state = cluster.http.get_json(SITE, '/v1/feeders')['feeders'][0]['state']
+report_result(not is_closed if IS_CONTROL else (breaker.command, state) != ('none', 'stranded'),
+              f'expected the state stranded without a command, got is_open={breaker.is_open}, command={breaker.command} and state={state}')

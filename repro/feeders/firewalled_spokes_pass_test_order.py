@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Twenty metered spokes reach the five core sites, but not each other, and so not all of their witnesses. Each has one feeder.
+"""Twenty metered spokes reach the five core sites, but not each other. Each has one feeder.
 Expected (G1): `order --test` and the available load agree with what a real order of all load opens. --control omits the firewall."""
 import json
 import tempfile

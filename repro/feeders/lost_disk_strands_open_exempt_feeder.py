@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A site has an exempt feeder that is normally open. It sheds another feeder, and loses its disk. The event ends.
 
-Expected: no load is stranded, because the witnesses name only the other feeder. --control keeps the disk.
+Expected: no load is stranded. --control keeps the disk.
 """
 import time
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A site is down at the end of an event, and returns in the next one. It sheds 16 MW there, and then loses its disk.
 
-Expected: its witnesses tell it which feeders it has shed, so they count in shed_kw. With --control, it returns between the events.
+Expected: they count in shed_kw until the loss, and then in stranded_kw. With --control, it returns between the events.
 """
 import time
 
@@ -36,4 +36,5 @@ time.sleep(2)
 cluster.disks.erase_data([SITE])
 cluster.start_nodes([SITE])
 time.sleep(8)
-report_result(grid.get_fleet()['shed_kw'] != ORDER_KW, f'expected shed_kw={ORDER_KW}, got {grid.format_state()}')
+fleet = grid.get_fleet()
+report_result((fleet['shed_kw'], fleet['stranded_kw']) != (40_000, 16_000), f'expected shed_kw=40000 and stranded_kw=16000, got {grid.format_state()}')

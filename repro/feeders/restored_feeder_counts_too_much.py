@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A site sheds two feeders with a nominal load of 6 MW, whose true loads are 9 and 1 MW, and loses its disk. Its witnesses
-restore both. A crew then inhibits the larger one, and closes it.
+"""A site sheds two feeders with a nominal load of 6 MW, whose true loads are 9 and 1 MW, and loses its disk.
+A crew then inhibits the larger one, and closes it.
 
 Expected: others replace its 9 MW, and shed_kw is not above the true load. --control keeps the disk.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N888
 # Upgrades from: 55b1d67d
 """A site with an open feeder is switched off in maintenance, and the cluster is upgraded by the steps of CHANGELOG.md.
 Expected: no further breaker opens. --control runs BINARY before the full stop too."""

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N888
 # Upgrades from: 55b1d67d
 """N1063: each site has an open feeder. The cluster is upgraded, and its controllers start 4 s apart, the committee first.
 

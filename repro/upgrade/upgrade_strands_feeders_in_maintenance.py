@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N1202
 # Upgrades from: 55b1d67d
 """A site with feeders enters maintenance at 0 kW, and keeps running with its gateway. The others shed an order of 40,000 kW.
 The operator upgrades as CHANGELOG.md says, and releases the order. The breakers of that site never open.

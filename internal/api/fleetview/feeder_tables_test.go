@@ -11,7 +11,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/webpage/browsertest"
 )
 
-// newFeederBackend gives each site of newStormBackend 10 feeders, of which one is open. Sites 150 to 159 have a witness.
+// newFeederBackend gives each site of newStormBackend 10 feeders, of which one is open. Sites 150 to 159 have a row.
 func newFeederBackend() *backendtest.Backend {
 	controller, pages := newStormBackend(), map[model.NodeID]*model.FeederPage{}
 	controller.UpdateConfiguration(func(configuration *backend.Configuration) {
@@ -28,7 +28,7 @@ func newFeederBackend() *backendtest.Backend {
 		if id < 150 || id >= 400 {
 			pages[id] = &model.FeederPage{ShedKilowatts: 2000, AvailableKilowatts: 20_000, Feeders: []model.FeederStatus{open}}
 		} else if id < 160 {
-			pages[id] = &model.FeederPage{IsFromWitness: true, StrandedKilowatts: 3000}
+			pages[id] = &model.FeederPage{IsFromRow: true, StrandedKilowatts: 3000}
 		}
 	}
 	controller.UpdateState(func(state *backendtest.State) {

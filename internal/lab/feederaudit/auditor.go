@@ -15,7 +15,7 @@ const coverageTime = 6 * time.Second
 
 // Auditor checks one sample for each slot. The zero value is ready.
 type Auditor struct {
-	// CountsAbsentSites requires the totals to count the off load of every absent site. See mayLoseAbsentLoad.
+	// CountsAbsentSites requires the totals to count the off load of absent sites even if they show some as unknown.
 	CountsAbsentSites bool
 
 	// sample is the newest one, without Applied and Sites.
@@ -38,9 +38,8 @@ type Auditor struct {
 	// The window has moved within cursorPriority since cursorSince.
 	cursorPriority uint8
 	cursorSince    time.Duration
-	// secondAbsenceAt is the last time with several absent sites, and lastDiskLossAt the highest SiteStatus.DiskLossAt.
-	secondAbsenceAt, lastDiskLossAt time.Duration
-	diskLossCount                   int
+	// diskLossCount counts the changes of each SiteStatus.DiskLossAt.
+	diskLossCount int
 
 	// disturbedAt is the last change of the output, the policy, a site's state, an inhibit or a fault of a breaker.
 	disturbedAt time.Duration

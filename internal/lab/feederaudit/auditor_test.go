@@ -352,7 +352,7 @@ func TestFeedersTakeTurns(t *testing.T) {
 
 func TestOffLoadIsNotReplaced(t *testing.T) {
 	const absentProblem = "omit load that an absent site has shed"
-	failWithoutWitness := func(f *fixture) {
+	failAsUnknown := func(f *fixture) {
 		f.getSite(1).IsPresent = false
 		f.Totals.UnknownSiteCount = 1
 		f.strandLoad()
@@ -368,9 +368,9 @@ func TestOffLoadIsNotReplaced(t *testing.T) {
 			f.commandBreaker(0, model.FeederCommandNone)
 			f.strandLoad()
 		}, ""},
-		"known issue": {failWithoutWitness, ""},
-		"known issue, fixed": {
-			func(f *fixture) { f.auditor.CountsAbsentSites = true; failWithoutWitness(f) },
+		"unknown site": {failAsUnknown, ""},
+		"unknown site, required": {
+			func(f *fixture) { f.auditor.CountsAbsentSites = true; failAsUnknown(f) },
 			absentProblem,
 		},
 	})

@@ -123,24 +123,10 @@ func (a *Auditor) recordObligations(f *feederState) {
 	switch {
 	case !f.IsOpen || !f.IsOpenRequested || f.hasMoved() || f.site.IsRemoved || f.site.DiskLossAt > f.heldSince && f.heldSince != 0:
 		f.heldSince = 0
-	case !a.CountsAbsentSites && !a.isSettled(f.site, now) && a.mayLoseAbsentLoad(f.site):
-		f.heldSince = 0
 	case f.heldSince == 0 && isWorking && f.isPositionKnown && a.isSettled(f.site, f.workingSince) &&
 		now > f.workingSince+a.getReportingDelay():
 		f.heldSince = now
 	}
-}
-
-// mayLoseAbsentLoad reports whether a known issue lets the totals strand the off load of an absent site now. One of its
-// feeders has left the window around its failure or return, or its witnesses can have missed a change or lost their
-// disks.
-func (a *Auditor) mayLoseAbsentLoad(site *siteState) bool {
-	since := a.sample.At - a.getCommandDelay()
-	isLeavingOrReturning := site.IsPresent || site.leftAt >= since
-	if isLeavingOrReturning && site.deselectedAt >= site.leftAt-a.getCommandDelay() {
-		return true
-	}
-	return a.lastDiskLossAt >= since || a.secondAbsenceAt >= since && a.windowSince >= since
 }
 
 // mayBePending reports whether f can still be waiting for its command, or for the timeout of that.

@@ -18,25 +18,15 @@ type siteState struct {
 	leftAt time.Duration
 	// inhibitsRepairedAt is the last end of LacksInhibits.
 	inhibitsRepairedAt time.Duration
-	// deselectedAt is when one of the site's feeders has left the window.
-	deselectedAt time.Duration
 }
 
 func (a *Auditor) recordSites(sites []Site) {
-	absentCount := 0
 	for id := range sites {
 		site := &a.sites[id]
 		if sites[id].DiskLossAt != site.DiskLossAt {
-			a.lastDiskLossAt = sites[id].DiskLossAt
 			a.diskLossCount++
 		}
 		a.recordSite(site, sites[id].SiteStatus)
-		if !a.isSettled(site, a.sample.At) {
-			absentCount++
-		}
-	}
-	if absentCount > 1 {
-		a.secondAbsenceAt = a.sample.At
 	}
 }
 
@@ -119,7 +109,7 @@ func (a *Auditor) recordSelection(f *feederState, previousOutputKilowatts int64)
 	case f.isSelected && !wasSelected:
 		f.entrySlot, f.enteredAt = a.applied.Slot, now
 	case wasSelected && !f.isSelected:
-		f.site.deselectedAt, f.minOutputKilowatts = now, previousOutputKilowatts
+		f.minOutputKilowatts = previousOutputKilowatts
 		f.heldSince = 0
 	}
 	if f.isSelected || wasSelected {

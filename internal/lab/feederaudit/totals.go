@@ -63,12 +63,11 @@ func (a *Auditor) knowsWindow(totals *model.FeederTotals) bool {
 }
 
 // checkCountedLoad requires that the shed load is at most the load that is truly off for the present order.
-// Totals with an unknown site can include load of an earlier order.
 func (a *Auditor) checkCountedLoad() string {
 	return a.checkTotals(func(totals *model.FeederTotals) string {
 		var offKilowatts int64
 		for _, f := range a.feeders {
-			if f.countableAt >= a.getOldestReportTime(totals, f.site) || totals.UnknownSiteCount > 0 && f.IsOpen {
+			if f.countableAt >= a.getOldestReportTime(totals, f.site) {
 				offKilowatts += a.getMaxKilowatts(f)
 			}
 		}
@@ -87,7 +86,7 @@ func (a *Auditor) checkPendingLoad() string {
 		var kilowatts int64
 		for _, f := range a.feeders {
 			since := a.getOldestReportTime(totals, f.site)
-			if f.countableAt >= since || f.pendingAt >= since || totals.UnknownSiteCount > 0 && f.IsOpen {
+			if f.countableAt >= since || f.pendingAt >= since {
 				kilowatts += a.getMaxKilowatts(f)
 			}
 		}
@@ -113,6 +112,9 @@ func (a *Auditor) checkReplacedLoad() string {
 			since, isSettled := a.getOldestReportTime(totals, f.site), a.isSettled(f.site, totals.Slot.GetStart())
 			isHeld := f.heldSince != 0 && f.heldSince <= since
 			switch {
+			case !f.isSelected && a.CountsAbsentSites && !isSettled && f.selectedAt >= f.site.leftAt-a.getCommandDelay():
+				// The site can have closed the feeder, whose load the totals know only as part of a sum.
+				absentKilowatts -= f.scaleNominal(maxLoadPercent) + 1 - a.getMinKilowatts(f)
 			case !f.isSelected || f.entrySlot > totals.Slot:
 			case isSettled && (isHeld || f.workingSince != 0 && f.workingSince <= since):
 				presentKilowatts += a.getMinKilowatts(f)
@@ -136,11 +138,12 @@ func (a *Auditor) checkReplacedLoad() string {
 // isRecordLost reports whether the loss of a disk leaves no evidence that shedding has opened f. A breaker
 // that does not follow a command to close then looks like a trip, and one without a report before since like a closed
 // one.
-func (a *Auditor) isRecordLost(f *feederState, since time.Duration) bool {
+func (a *Auditor) isRecordLost(totals *model.FeederTotals, f *feederState, since time.Duration) bool {
 	lossAt := f.site.DiskLossAt
-	// After a single loss, the site's witnesses still have the record.
+	// The totals must show such a site as unknown, which they cannot do for an old disk that looks current.
+	isExcused := a.diskLossCount > 1 || totals.UnknownSiteCount > 0
 	isUnreported := f.site.outageAt >= lossAt ||
-		a.diskLossCount > 1 && (f.PositionReportedAt == 0 || f.PositionReportedAt >= since)
+		isExcused && (f.PositionReportedAt == 0 || f.PositionReportedAt >= since)
 	return f.MovedAt < lossAt && (f.closeCommandSince > lossAt || isUnreported)
 }
 
@@ -155,7 +158,7 @@ func (a *Auditor) checkHiddenLoad() string {
 			switch {
 			case isSilent && totals.UnknownSiteCount > 0:
 			case !f.IsDisconnected() || f.IsOpenedByTrip || f.isOpeningLate || f.MovedAt >= since || !f.IsObservable():
-			case f.IsMoving() || a.isRecordLost(f, since):
+			case f.IsMoving() || a.isRecordLost(totals, f, since):
 			case f.site.IsRemoved && (totals.OutputKilowatts == 0 || a.diskLossCount > 0):
 				// The totals can be those of a new table, and count no removed site as unknown.
 			case f.isPositionKnown && f.knownSince <= totals.Slot.GetStart():

@@ -172,7 +172,6 @@ func (s *shard) resumeProcess(host *controller) {
 func (s *shard) applyOutput(host *controller) {
 	output, running := &s.output, host.process
 	s.queueFileWrites(host)
-	s.saveWitnessCopies(host)
 	if host.processor != nil {
 		s.chargeEffects(host)
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/stage/feeders"
 )
 
 // substation connects a site's equipment, its gateway and its crew to the controller.
@@ -85,18 +83,6 @@ func (s *shard) connectSubstation(host *controller) {
 	}
 	running.commands, running.commandTimes = map[uint8]model.FeederCommand{}, map[uint8]time.Duration{}
 	running.engine.TrackFeederCommandReads()
-	var copies feeders.StoredCopies
-	if encoded, err := running.writer.store.LoadWitnessCopies(); err == nil && json.Unmarshal(encoded, &copies) == nil {
-		running.engine.RestoreWitnessCopies(copies)
-	}
-}
-
-// saveWitnessCopies ignores errors, as the node does.
-func (s *shard) saveWitnessCopies(host *controller) {
-	if s.output.HasNewWitnessCopies {
-		encoded, _ := json.Marshal(host.process.engine.GetWitnessCopies())
-		_ = host.process.writer.store.SaveWitnessCopies(encoded)
-	}
 }
 
 // applyEquipmentFaults follows a change of substation.faults.

@@ -156,22 +156,3 @@ func (t *FeederTable) UnmarshalText(text []byte) error {
 	}
 	return nil
 }
-
-// PointSet holds two bytes for each feeder: its point, and its load in percent of the nominal one, which is at least 1.
-type PointSet []byte
-
-// MaxPointSetBytes bounds the length of a PointSet.
-const MaxPointSetBytes = 2 * MaxFeedersPerSite
-
-// GetLoadPercent returns 0 if point is not in s.
-func (s PointSet) GetLoadPercent(point uint8) uint8 {
-	for index := 0; index+1 < len(s); index += 2 {
-		if s[index] == point {
-			return s[index+1]
-		}
-	}
-	return 0
-}
-
-// AddPoint adds point, which s must lack.
-func (s *PointSet) AddPoint(point, loadPercent uint8) { *s = append(*s, point, max(loadPercent, 1)) }

@@ -15,8 +15,8 @@ type FeederPage struct {
 	QueryID uint32
 	// Epoch is that of the sender's feeder table.
 	Epoch uint32
-	// IsFromWitness is set if the site is absent. Such a page has only the shed and stranded loads of its last report.
-	IsFromWitness                                        bool
+	// IsFromRow is set if the site is absent. Such a page has only its share of the shed and stranded loads of its row.
+	IsFromRow                                            bool
 	ShedKilowatts, StrandedKilowatts, AvailableKilowatts int64
 	IsSiteInhibited                                      bool
 	// Feeders is ascending by point. Of each embedded Feeder, only Point is transmitted.

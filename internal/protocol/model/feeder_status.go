@@ -163,8 +163,8 @@ type FeederTotals struct {
 	FailedCount int
 	// IsRotationBlocked is an alarm: the output is covered, but unconfirmed feeders keep the rotation from opening another one.
 	IsRotationBlocked bool
-	// UnknownSiteCount is the number of absent sites whose loads are missing from these, because no witness has them,
-	// and of returned ones whose shed load can be that of an earlier event.
+	// UnknownSiteCount is the number of sites that can have further open feeders: absent ones, and those with a lost
+	// disk.
 	UnknownSiteCount int
 	// LoadPercent is the ratio of measured to nominal load by which windows are estimated.
 	LoadPercent int

@@ -59,8 +59,6 @@ type Effects struct {
 	// The caller stores each of Files in the background, in order, and passes its version to HandleFileSync. It may
 	// skip all but the last write of a file. The engine repeats a write that is not confirmed.
 	Files []model.FileWrite
-	// HasNewWitnessCopies is set if the result of feeders.Feeders.GetCopies has changed.
-	HasNewWitnessCopies bool
 	// EmptyVoteLog, unless 0, is the model.RecoveryState.LostThrough of a vote log without votes. The caller creates that in the background.
 	EmptyVoteLog model.Slot
 }

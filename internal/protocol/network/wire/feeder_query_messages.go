@@ -2,7 +2,7 @@ package wire
 
 import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
-// FeederQuery is sent to the site that it names, or to a witness of an absent one.
+// FeederQuery is sent to the site that it names, or to the keeper for an absent one.
 type FeederQuery model.FeederQuery
 
 func (m *FeederQuery) code(c *coder) {
@@ -15,7 +15,7 @@ func (m *FeederQuery) code(c *coder) {
 type FeederPage model.FeederPage
 
 func (m *FeederPage) code(c *coder) {
-	c.codeFlags(&m.IsFromWitness, &m.IsSiteInhibited)
+	c.codeFlags(&m.IsFromRow, &m.IsSiteInhibited)
 	c.codeUint32(&m.QueryID)
 	c.codeUint32(&m.Epoch)
 	for _, load := range []*int64{&m.ShedKilowatts, &m.StrandedKilowatts, &m.AvailableKilowatts} {

@@ -143,6 +143,23 @@ func (c *coder) codeRegisterUpdate(update *register.Update) {
 	c.codeSlot(&update.Version)
 	codeUnsigned(c, &update.TableDigest, math.MaxUint64)
 	codeList(c, &update.Writes, MaxRegisterWrites, c.codeRegisterWrite)
+	codeList(c, &update.Rows.Deleted, MaxRegisterWrites, func(key *model.AbsentRowKey) {
+		c.codeNode(&key.Site)
+		codeUnsigned(c, &key.OrderSlot, math.MaxInt64)
+	})
+	codeList(c, &update.Rows.Written, MaxRegisterWrites, c.codeAbsentRow)
+}
+
+func (c *coder) codeAbsentRow(row *model.AbsentRow) {
+	c.codeFlags(&row.IsIncomplete)
+	codeUnsigned(c, &row.OrderSlot, math.MaxInt64)
+	c.codeMembers(&row.Sites)
+	c.require(len(row.Sites) > 0)
+	codeUnsigned(c, &row.Window.Offset, math.MaxInt32)
+	codeUnsigned(c, &row.Window.Count, math.MaxInt32)
+	for _, load := range []*int64{&row.OffKilowatts, &row.UnverifiedKilowatts, &row.StrandedKilowatts} {
+		codeUnsigned(c, load, register.MaxRowKilowatts)
+	}
 }
 
 func (c *coder) codeRegisterWrite(write *register.Write) {

@@ -121,9 +121,9 @@ func TestUnverifiedLoadNeitherTrimsNorGrowsTheWindow(t *testing.T) {
 	previous := Decision{Slot: 1, OutputKilowatts: 48_000, State: State{Window: Window{Count: 6}}}
 	input := Input{Slot: 2, OutputKilowatts: 32_000, Order: NewMeritOrder(newUniformTable(3)).ExcludeSites(nil)}
 	for unverifiedKilowatts, expectedCount := range map[int64]int{0: 5, 24_000: 6} {
-		report := Report{OffKilowatts: 48_000, UnverifiedKilowatts: unverifiedKilowatts}
+		load := AbsentLoad{OffKilowatts: 48_000, UnverifiedKilowatts: unverifiedKilowatts}
 		input.Certificate = Certificate{Slot: 1, IsComplete: true}
-		input.Certificate.AddReport(report.ConvertToAbsent(previous.OutputKilowatts))
+		input.Certificate.AddReport(Report{Absent: load}.IncludeAbsentLoad())
 		testutil.RequireEqual(t, "feeder count", Decide(previous, input).Count, expectedCount)
 	}
 }

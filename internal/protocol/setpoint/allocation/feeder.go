@@ -18,8 +18,6 @@ const (
 	// openerUnknown can be an earlier process whose record is lost. A breaker
 	// that stays open for a breaker timeout after the command to close has another opener.
 	openerUnknown
-	// openerWitnessed is openerUnknown at a site of which a witness knows more open load than its records explain.
-	openerWitnessed
 	// openerOrder is the site's command to open, while no client has read a later command to close.
 	openerOrder
 	// openerEnded is a command to open that has ended. The breaker is stuck or late, or has tripped since.
@@ -33,6 +31,8 @@ type feederRules struct {
 	breakerTimeout time.Duration
 	// tracksReads is set by Site.TrackCommandReads.
 	tracksReads bool
+	// isStoreLost is set by Site.MarkStoreLost, and by a stored feeder with an unknown opener.
+	isStoreLost bool
 	// startTime is the time of the first planned slot, and allocation the state of the newest one.
 	startTime  time.Duration
 	allocation State
@@ -123,7 +123,7 @@ func (f *siteFeeder) enterOpening(now time.Duration) {
 	switch {
 	case !f.rules.tracksReads:
 		f.reads.delivery = deliveryRead
-	case f.state == model.FeederStranded, f.opener == openerWitnessed && f.hasUnknownOpener():
+	case f.state == model.FeederStranded, f.rules.isStoreLost && f.hasUnknownOpener():
 		// The breaker can be open from an earlier command, so a withdrawal must leave it stranded.
 		f.reads.delivery = deliverySent
 	default:
@@ -242,7 +242,9 @@ func (f *siteFeeder) applySelection(now time.Duration, isSelected bool) {
 		// An inhibited feeder stays open for a reason of the operator's, so it counts for no later order.
 		f.opener = openerEnded
 	}
-	if f.opener == openerUnknown && f.command == model.FeederCommandClose {
+	// After the loss of a disk, only a command that a gateway can read ends the doubt.
+	isReadable := !f.rules.isStoreLost || !f.lacksGateway(now)
+	if f.opener == openerUnknown && f.command == model.FeederCommandClose && isReadable {
 		f.lateOpeningEnd = min(f.lateOpeningEnd, now+f.rules.breakerTimeout)
 	}
 	f.assertInvariants()

@@ -1,7 +1,6 @@
 package allocation
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -11,12 +10,10 @@ import (
 // Fleet is what every controller derives from a configuration with a feeder table. It is immutable.
 type Fleet struct {
 	*MeritOrder
+	// fullTable has the indexes of MeritOrder.table, and also the nominal loads of removed sites.
+	fullTable model.FeederTable
 	tableHash [sha256.Size]byte
-	// ring holds the members in the order of their zones, and ringIndexes the index of each member in it, or -1.
-	ring        []model.NodeID
-	ringIndexes []int
-	// witnessDistances holds the distances in ring from a site to its witnesses.
-	witnessDistances []int
+	removed   model.NodeSet
 }
 
 // NewFleet returns nil if cluster, which must be valid, has no feeder table.
@@ -27,21 +24,10 @@ func NewFleet(cluster *model.Cluster) *Fleet {
 	}
 	// MarshalText never fails.
 	text, _ := table.MarshalText()
-	f := &Fleet{
-		MeritOrder: NewMeritOrder(cluster.GetMemberFeeders()), tableHash: sha256.Sum256(text),
-		ring: cluster.ListMembers(), ringIndexes: slices.Repeat([]int{-1}, cluster.GetSize()),
+	return &Fleet{
+		MeritOrder: NewMeritOrder(cluster.GetMemberFeeders()), fullTable: table, tableHash: sha256.Sum256(text),
+		removed: model.NewNodeSet(slices.Clone(cluster.Removed)),
 	}
-	slices.SortStableFunc(f.ring, func(a, b model.NodeID) int { return cmp.Compare(cluster.Zones[a], cluster.Zones[b]) })
-	size, zoneSizes, maxZoneSize := len(f.ring), map[int]int{}, 0
-	for index, id := range f.ring {
-		zoneSizes[cluster.Zones[id]]++
-		f.ringIndexes[id], maxZoneSize = index, max(maxZoneSize, zoneSizes[cluster.Zones[id]])
-	}
-	// Every distance from maxZoneSize to size-maxZoneSize leads to another zone. The distances have no common
-	// divisor with size, so that the failure of the same site in each zone leaves a witness.
-	shortest := max(1, size/4, min(maxZoneSize, size/2-2))
-	f.witnessDistances = slices.Compact([]int{size / 2, shortest + 1, size - shortest})
-	return f
 }
 
 // HasSameTable reports whether a window selects the same feeders in f and other. It is false if either is nil.
@@ -49,44 +35,56 @@ func (f *Fleet) HasSameTable(other *Fleet) bool {
 	return f != nil && other != nil && f.tableHash == other.tableHash
 }
 
-// HasFeeders reports whether site is a member with a row in the table.
+// HasFeeders reports whether the table has a feeder of site, which can be a removed one.
 func (f *Fleet) HasFeeders(site model.NodeID) bool {
 	start, end := f.table.FindSite(site)
-	return start < end && f.ringIndexes[site] >= 0
+	return start < end
 }
 
-// IsMember takes any id.
-func (f *Fleet) IsMember(id model.NodeID) bool {
-	return int(id) < len(f.ringIndexes) && f.ringIndexes[id] >= 0
+// IsRemoved takes any id.
+func (f *Fleet) IsRemoved(id model.NodeID) bool { return f.removed.Contains(id) }
+
+// ListAbsentSites returns the sites with feeders that are in unlisted, or have been removed.
+func (f *Fleet) ListAbsentSites(unlisted model.NodeSet) model.NodeSet {
+	return slices.DeleteFunc(slices.Clone(unlisted.Union(f.removed)), func(id model.NodeID) bool {
+		return !f.HasFeeders(id)
+	})
 }
 
-// HasRemovedFeeders reports whether site has been removed, and the table still has its rows.
-func (f *Fleet) HasRemovedFeeders(site model.NodeID) bool {
-	start, end := f.table.FindSite(site)
-	return start < end && f.ringIndexes[site] < 0
-}
+func (o *MeritOrder) getFullWindow() Window { return Window{Count: o.CountFeeders()} }
 
-// ListWitnesses returns the up to three members that store the report of the member site, or nil if it has no feeders.
-// While site is unlisted, the first listed one reports for it.
-func (f *Fleet) ListWitnesses(site model.NodeID) (witnesses []model.NodeID) {
-	if !f.HasFeeders(site) {
-		return nil
+// sumSelectedKilowatts returns the nominal load of the feeders of sites that each of windows selects.
+func (f *Fleet) sumSelectedKilowatts(sites model.NodeSet, windows ...Window) (kilowatts int64) {
+	var selections []rankSet
+	for _, window := range windows {
+		selections = append(selections, f.resolveWindow(window))
 	}
-	for _, distance := range f.witnessDistances {
-		witnesses = append(witnesses, f.ring[(f.ringIndexes[site]+distance)%len(f.ring)])
-	}
-	return witnesses
-}
-
-// ListWitnessedSites returns the sites whose ListWitnesses includes witness.
-func (f *Fleet) ListWitnessedSites(witness model.NodeID) (sites []model.NodeID) {
-	if !f.IsMember(witness) {
-		return nil
-	}
-	for _, distance := range f.witnessDistances {
-		if site := f.ring[(f.ringIndexes[witness]+len(f.ring)-distance)%len(f.ring)]; f.HasFeeders(site) {
-			sites = append(sites, site)
+	for _, site := range sites {
+		for index, end := f.table.FindSite(site); index < end; index++ {
+			if !slices.ContainsFunc(selections, func(s rankSet) bool { return !s.containsRank(f.ranks[index]) }) {
+				kilowatts += int64(f.fullTable[index].NominalKilowatts)
+			}
 		}
 	}
-	return sites
+	return kilowatts
+}
+
+// GetMaxOffKilowatts returns the highest off load that sites can report for window.
+func (f *Fleet) GetMaxOffKilowatts(sites model.NodeSet, window Window) int64 {
+	return f.sumSelectedKilowatts(sites, window) * maxLoadPercent / 100
+}
+
+// sumRemovedKilowatts returns the highest off load of the feeders of sites that the first of windows selects,
+// and a later one does not.
+func (f *Fleet) sumRemovedKilowatts(sites model.NodeSet, windows []Window) int64 {
+	nominal := f.sumSelectedKilowatts(sites, windows[0]) - f.sumSelectedKilowatts(sites, windows...)
+	return (nominal*maxLoadPercent + 99) / 100
+}
+
+// listSites returns those with feeders.
+func (f *Fleet) listSites() (sites model.NodeSet) {
+	for _, feeder := range f.table {
+		sites = append(sites, feeder.Site)
+	}
+	return slices.Compact(sites)
 }

@@ -35,7 +35,7 @@ func restoreFeeder(rules *feederRules, stored model.OpenFeeder) siteFeeder {
 }
 
 // getRecord returns false for a feeder that needs no entry.
-func (f *siteFeeder) getRecord(isStoreLost bool) (model.OpenFeeder, bool) {
+func (f *siteFeeder) getRecord() (model.OpenFeeder, bool) {
 	record := model.OpenFeeder{Point: f.Point}
 	switch {
 	case f.mayBeShed(), f.opener.isShedding() && f.reads.delivery != deliveryNone:
@@ -45,7 +45,7 @@ func (f *siteFeeder) getRecord(isStoreLost bool) (model.OpenFeeder, bool) {
 		} else if f.opener == openerEnded || f.command == model.FeederCommandClose {
 			record.Kind = model.StoredLeftOpen
 		}
-	case f.hasUnknownOpener() && (isStoreLost || f.opener == openerWitnessed):
+	case f.hasUnknownOpener() && (f.rules.isStoreLost || f.state == model.FeederStranded):
 		record.Kind = model.StoredUnknown
 	case f.sensor.isIdle && f.rank != exemptRank && (f.state != model.FeederStranded || f.opener == openerOther):
 		record.Kind = model.StoredIdle
@@ -57,16 +57,24 @@ func (f *siteFeeder) getRecord(isStoreLost bool) (model.OpenFeeder, bool) {
 
 // hasUnknownOpener reports whether a process whose record is lost can have left the breaker open.
 func (f *siteFeeder) hasUnknownOpener() bool {
-	return (f.opener == openerUnknown || f.opener == openerWitnessed) && f.sensor.position != model.BreakerClosed
+	return f.opener == openerUnknown && f.sensor.position != model.BreakerClosed
 }
 
-// MarkStoreLost lets each breaker that reports open count as stranded, until it closes or gets a command.
-func (s *Site) MarkStoreLost() { s.isStoreLost = true }
+// MarkStoreLost directly follows NewSite if its records can be missing or outdated.
+// Each breaker whose first position is open then counts as stranded, until it closes.
+func (s *Site) MarkStoreLost() {
+	s.rules.isStoreLost = true
+	for index := range s.feeders {
+		if f := &s.feeders[index]; f.sensor.isIdle {
+			f.opener = openerUnknown
+		}
+	}
+}
 
 // AppendOpenFeeders appends what NewSite needs after a restart.
 func (s *Site) AppendOpenFeeders(open []model.OpenFeeder) []model.OpenFeeder {
 	for index := range s.feeders {
-		record, isNeeded := s.feeders[index].getRecord(s.isStoreLost)
+		record, isNeeded := s.feeders[index].getRecord()
 		if isNeeded {
 			open = append(open, record)
 		}

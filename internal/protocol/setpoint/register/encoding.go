@@ -14,7 +14,7 @@ const (
 	// layoutVersion is the first byte of a snapshot, and of each file. A field without a size is a varint.
 	layoutVersion = 1
 	// MaxSnapshotBytes bounds the encoding of a snapshot.
-	MaxSnapshotBytes = 64 + 16*model.MaxControllers + 9*model.MaxFeeders
+	MaxSnapshotBytes = 64 + (16+rowHeaderBytes)*model.MaxControllers + 9*model.MaxFeeders
 )
 
 var errMalformed = errors.New("register of inhibits: expected the encoding of layout version 1")
@@ -69,7 +69,7 @@ func appendVarints(buffer []byte, values ...uint64) []byte {
 
 // sealContents sets the encoding and the reference of s. A later layout version can append further lists.
 //
-//	snapshot  layout version | version | reset slot | table digest (8) | count | site... | count | feeder...
+//	snapshot  layout version | version | reset slot | table digest (8) | count | site... | count | feeder... | rows
 //	site      distance from the previous site's ID | state | 0 without a write, or 1 + version - write slot
 //	feeder    ID (8) | state
 func (s *Snapshot) sealContents() {
@@ -88,6 +88,7 @@ func (s *Snapshot) sealContents() {
 	for _, id := range slices.Sorted(maps.Keys(s.feeders)) {
 		encoded = appendVarints(binary.BigEndian.AppendUint64(encoded, uint64(id)), uint64(s.feeders[id]))
 	}
+	encoded = appendRows(encoded, s.absentRows)
 	s.encoded = string(encoded)
 	s.reference = Reference{Kind: KindMixed, ResetTag: uint16(s.resetSlot), Hash: computeHash(encoded)}
 	if isAllClear {
@@ -113,6 +114,7 @@ func ParseSnapshot(encoded []byte) (*Snapshot, error) {
 		id := model.FeederID(r.readUint64())
 		s.feeders[id] = r.readState()
 	}
+	s.absentRows = r.readRows()
 	s.sealContents()
 	if !r.isComplete() || s.encoded != string(encoded) {
 		return nil, errMalformed

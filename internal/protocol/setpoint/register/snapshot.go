@@ -106,6 +106,8 @@ type Snapshot struct {
 	sites              map[model.NodeID]siteRecord
 	// feeders has an entry for each feeder whose state is not the default of its site.
 	feeders map[model.FeederID]State
+	// absentRows is in the order of model.CompareAbsentRows.
+	absentRows []model.AbsentRow
 
 	reference Reference
 	encoded   string
@@ -185,13 +187,14 @@ func (s *Snapshot) AcceptsWrite(write Write) bool {
 	return write.Slot >= s.resetSlot && write.Slot > s.sites[write.Site].writeSlot
 }
 
-// Update derives a snapshot from Base: it converts that to the table with TableDigest, and then applies Writes.
-// The sites must have made those in the epoch of that table.
+// Update derives a snapshot from Base: it converts that to the table with TableDigest, and then applies Writes and
+// Rows. The sites must have made those in the epoch of that table.
 type Update struct {
 	Base        Reference
 	Version     model.Slot
 	TableDigest uint64
 	Writes      []Write
+	Rows        RowChanges
 }
 
 // applyUpdate returns the successor of s under table, or nil if the conversion needs a table that findTable lacks.
@@ -199,6 +202,7 @@ func (s *Snapshot) applyUpdate(update *Update, table *Table, findTable TableFind
 	next := &Snapshot{
 		version: update.Version, resetSlot: s.resetSlot, tableDigest: table.Digest,
 		sites: maps.Clone(s.sites), feeders: maps.Clone(s.feeders),
+		absentRows: applyRowChanges(s.absentRows, update.Rows),
 	}
 	if !s.AppliesTo(table) {
 		previous := findTable(s.tableDigest)

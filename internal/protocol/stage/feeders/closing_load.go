@@ -17,7 +17,7 @@ type windowRemoval struct {
 }
 
 // closingLoad derives model.FeederTotals.ClosingKilowatts from consecutive sums. A site reports a feeder as
-// stranded from the slot that removes it, because its witnesses need that if the site fails before the breaker has closed.
+// stranded from the slot that removes it, because the site can fail before the breaker has closed.
 type closingLoad struct {
 	// window and report are those of the previous sum.
 	window   allocation.Window

@@ -11,15 +11,18 @@ import (
 // runSurvey decides a slot without a load factor, which is a survey, and returns the site's report.
 func (f *fixture) runSurvey() allocation.Report {
 	f.runDecision(allocation.Decision{})
-	return f.GetReport(f.Decisions.FindDecided(f.Slot - 1))
+	report := f.GetReport(f.Decisions.FindDecided(f.Slot - 1))
+	// No certificate has ended the statement of the site's start.
+	report.Change = allocation.SiteChange{}
+	return report
 }
 
 func TestDisarmedSiteIsInoperable(t *testing.T) {
 	f := newFixture(feederSite)
-	f.runAnsweredSlots(3, 0)
+	f.runSlots(3, 0)
 	testutil.RequireEqual(t, "report of an armed site", f.runSurvey(), allocation.Report{UnmeteredKilowatts: 8000})
 	f.isDisarmed = true
-	f.runAnsweredSlots(12, 0)
+	f.runSlots(12, 0)
 	expected := allocation.Report{Inoperable: model.NewInoperableSites(feederSite, model.InoperableDisarmed)}
 	testutil.RequireEqual(t, "report", f.runSurvey(), expected)
 }

@@ -15,10 +15,10 @@ func TestNewBreakerTimeoutAppliesWithoutANewTable(t *testing.T) {
 		next := *f.Decisions.Topology
 		next.Cluster.Policy.BreakerTimeout, f.Decisions.Topology = timeout, &next
 		f.AdoptTopology()
-		f.runAnsweredSlots(3, 0)
-		f.runAnsweredSlots(1, 1)
+		f.runSlots(3, 0)
+		f.runSlots(1, 1)
 		testutil.RequireNoError(t, f.RecordReading(f.Instant.Monotonic, 0, model.FeederReading{Breaker: model.BreakerClosed}))
-		f.runAnsweredSlots(12, 1)
+		f.runSlots(12, 1)
 		testutil.RequireEqual(t, "pending kW with timeout="+timeout.String(), f.getLastReport().PendingKilowatts, expectedKilowatts)
 	}
 }

@@ -1,8 +1,7 @@
 package feeders
 
 import (
-	"slices"
-
+	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
@@ -17,31 +16,71 @@ type certifiedSum struct {
 
 // ObserveCertificate takes the certificate of a verdict.
 func (f *Feeders) ObserveCertificate(certificate *wire.Certificate) {
-	if anchor := certificate.Anchor; f.fleet != nil && anchor != 0 && !f.GetCertificate(anchor).IsComplete {
-		*f.certificates.Get(anchor) = certifiedSum{certificate.Feeders, certificate.Toggles}
-		f.updateTotals(anchor)
+	anchor := certificate.Anchor
+	if f.fleet == nil || anchor == 0 || f.findCompleteSum(anchor) != nil {
+		return
 	}
+	*f.certificates.Get(anchor) = certifiedSum{certificate.Feeders, certificate.Toggles}
+	// The keeper's part is valid also in a sum that lacks other sites.
+	earlierAnchor := anchor - model.Slot(certificate.Feeders.CompletedAgeSlots)
+	earlier := f.findCompleteSum(earlierAnchor)
+	if earlierAnchor < anchor && earlier != nil && earlier.IsProvisional {
+		earlier.Absent, earlier.IsProvisional = certificate.Feeders.Absent, false
+		f.observeSum(earlierAnchor)
+	}
+	f.observeSum(anchor)
 }
 
-// GetCertificate returns the zero value unless the controller has a complete sum for anchor.
-func (f *Feeders) GetCertificate(anchor model.Slot) allocation.Certificate {
+// SelectCertificate returns the one for the decision that follows anchor: that of anchor, or the one that it completes.
+func (f *Feeders) SelectCertificate(anchor model.Slot) allocation.Certificate {
+	certificate, sum := f.GetCertificate(anchor), f.certificates.Find(anchor)
+	if certificate.IsComplete || sum == nil {
+		return certificate
+	}
+	return f.GetCertificate(anchor - model.Slot(sum.report.CompletedAgeSlots))
+}
+
+// findCompleteSum returns nil unless the controller has a sum for anchor that includes each listed site.
+func (f *Feeders) findCompleteSum(anchor model.Slot) *allocation.Report {
 	sum, members := f.certificates.Find(anchor), f.decisions.GetDecidedRoster(anchor)
 	// Nobody reports for a site that is counted out although it is listed.
 	if sum == nil || sum.report.IsUnknown || members == nil || !members.Unlisted.Includes(sum.toggles) {
-		return allocation.Certificate{}
+		return nil
 	}
-	return allocation.Certificate{Slot: anchor, IsComplete: true, Unlisted: members.Unlisted, Report: sum.report}
+	return &sum.report
 }
 
-func (f *Feeders) updateTotals(anchor model.Slot) {
-	sum, totals := f.GetCertificate(anchor), &f.totals
-	if !sum.IsComplete || anchor < totals.Slot {
+// GetCertificate returns the zero value unless the controller has a complete sum for anchor, with the absent sites'
+// load.
+func (f *Feeders) GetCertificate(anchor model.Slot) allocation.Certificate {
+	sum := f.findCompleteSum(anchor)
+	if sum == nil || sum.IsProvisional {
+		return allocation.Certificate{}
+	}
+	unlisted := f.decisions.GetDecidedRoster(anchor).Unlisted
+	return allocation.Certificate{Slot: anchor, IsComplete: true, Unlisted: unlisted, Report: sum.IncludeAbsentLoad()}
+}
+
+// observeSum follows the arrival of the certificate of anchor, and that of its decision.
+func (f *Feeders) observeSum(anchor model.Slot) {
+	sum, entry := f.findCompleteSum(anchor), f.decisions.FindDecided(anchor)
+	if sum == nil {
 		return
 	}
-	decision, isUsable := f.decodeAllocation(f.decisions.FindDecided(anchor))
+	decision, isUsable := f.decodeAllocation(entry)
 	if !isUsable || decision.RiseCount > 0 {
 		return
 	}
+	f.updateLedger(entry, decision, *sum)
+	if !sum.IsProvisional && anchor >= f.totals.Slot {
+		f.changes.ObserveCompletion(anchor, f.listAbsentSites(entry))
+		f.updateTotals(entry, decision)
+	}
+}
+
+func (f *Feeders) updateTotals(entry *decisions.Entry, decision allocation.Decision) {
+	anchor := decision.Slot
+	sum, totals := f.GetCertificate(anchor), &f.totals
 	f.site.RecordCertificate(sum)
 	policy := &f.decisions.Topology.Cluster.Policy
 	closingSlots := model.GetSlot(policy.GetBreakerTimeout()) + f.decisions.GetActionDelay() + closingMarginSlots
@@ -53,25 +92,15 @@ func (f *Feeders) updateTotals(anchor model.Slot) {
 	totals.PendingKilowatts, totals.StrandedKilowatts = sum.PendingKilowatts, sum.StrandedKilowatts
 	totals.FailedCount = int(sum.FailedCount)
 	totals.LoadPercent, totals.IsWindowAtLimit = int(decision.GetLoadPercent()), decision.IsAtLimit()
-	totals.UnknownSiteCount = int(sum.UnwitnessedCount) + f.countSitesWithoutWitness(f.decisions.GetDecidedRoster(anchor))
+	totals.UnknownSiteCount = int(sum.IncompleteCount)
+	if absent := f.listAbsentSites(entry); len(absent) > 0 && !entry.Roster.Lists(f.selectKeeper(entry)) {
+		totals.UnknownSiteCount += len(absent)
+	}
 	if decision.IsSurvey() {
 		totals.AvailableSlot, totals.AvailableKilowatts = anchor, sum.EstimateAvailableKilowatts()
 		totals.Inoperable = sum.Inoperable
 		_, totals.IsLoadFactorClamped = sum.GetLoadPercent()
 	}
-}
-
-// countSitesWithoutWitness returns how many sites with feeders members does not list, together with all their witnesses.
-func (f *Feeders) countSitesWithoutWitness(members *roster.Roster) int {
-	if members != f.countedRoster {
-		f.countedRoster, f.withoutWitnessCount = members, 0
-		for _, site := range members.Unlisted {
-			if witnesses := f.fleet.ListWitnesses(site); len(witnesses) > 0 && !slices.ContainsFunc(witnesses, members.Lists) {
-				f.withoutWitnessCount++
-			}
-		}
-	}
-	return f.withoutWitnessCount
 }
 
 // GetTotals returns what the newest complete sums show.

@@ -12,7 +12,7 @@ import (
 func newUnreadCommandFixture(t *testing.T) *fixture {
 	f := newFixture(feederSite)
 	f.TrackCommandReads()
-	f.runAnsweredSlots(3, 0)
+	f.runSlots(3, 0)
 	f.RecordCommandReads(f.Instant.Monotonic, []model.FeederCommandRead{{Command: model.FeederCommandClose}})
 	f.runSlot(1)
 	testutil.RequireEqual(t, "first command", f.ListStatuses(f.Now)[0].Command, model.FeederCommandOpen)
@@ -45,6 +45,6 @@ func TestSiteWithoutDecisionsKeepsAnOpenThatWasRead(t *testing.T) {
 func TestUnlistedSiteWithdrawsAnUnreadOpen(t *testing.T) {
 	f := newUnreadCommandFixture(t)
 	f.members = f.NewRoster(f.Slot-1, 2, roster.Roster{Unlisted: roster.Set{feederSite}})
-	f.runAnsweredSlots(8, 1)
+	f.runSlots(8, 1)
 	testutil.RequireEqual(t, "command", f.ListStatuses(f.Now)[0].Command, model.FeederCommandNone)
 }

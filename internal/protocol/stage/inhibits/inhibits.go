@@ -72,13 +72,14 @@ type Inhibits struct {
 	// tables caches the results of getTable.
 	tables map[model.ConfigurationHash]*register.Table
 
-	client  siteClient
-	replica *register.Replica
-	server  requestServer
-	keeper  keeper
-	relay   relay
-	fetcher fetcher
-	dropped droppedRows
+	client   siteClient
+	replica  *register.Replica
+	server   requestServer
+	keeper   keeper
+	listRows RowSource
+	relay    relay
+	fetcher  fetcher
+	dropped  droppedRows
 	// drafts holds those that keepers have offered to this coordinator.
 	drafts step.SlotStates[[]register.Draft]
 }
@@ -86,10 +87,10 @@ type Inhibits struct {
 // New returns the component. publish gets the inhibits in force at once, and after each change.
 func New(
 	ctx *step.Context, slots *schedule.Schedule, configurations Configurations, stored Stored,
-	publish func(model.FeederInhibits),
+	publish func(model.FeederInhibits), listRows RowSource,
 ) *Inhibits {
 	i := &Inhibits{
-		ctx: ctx, schedule: slots, configurations: configurations,
+		ctx: ctx, schedule: slots, configurations: configurations, listRows: listRows,
 		client: siteClient{
 			site: register.NewSite(ctx.ID, stored.Files[model.FileInhibits], stored.IsCopied), publish: publish,
 		},
@@ -261,8 +262,13 @@ func copyToSet(ids []model.NodeID) roster.Set { return roster.NewSet(slices.Clon
 // listAcceptors returns the listed ones. The first preferredCount have no defect and no slow link, unless all have.
 func (i *Inhibits) listAcceptors() (acceptors []model.NodeID, preferredCount int) {
 	members, _ := i.schedule.Decisions.GetNewestRoster()
+	return sortAcceptors(i.schedule.Topology.Committee, members)
+}
+
+// sortAcceptors is listAcceptors for any roster.
+func sortAcceptors(committee []model.NodeID, members *roster.Roster) (acceptors []model.NodeID, preferredCount int) {
 	var others []model.NodeID
-	for _, id := range i.schedule.Topology.Committee {
+	for _, id := range committee {
 		if members.IsPreferred(id) {
 			acceptors = append(acceptors, id)
 		} else if members.Lists(id) {
@@ -275,6 +281,6 @@ func (i *Inhibits) listAcceptors() (acceptors []model.NodeID, preferredCount int
 	case len(others) > 0:
 		return others, len(others)
 	default:
-		return slices.Clone(i.schedule.Topology.Committee), len(i.schedule.Topology.Committee)
+		return slices.Clone(committee), len(committee)
 	}
 }

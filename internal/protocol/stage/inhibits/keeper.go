@@ -31,7 +31,7 @@ func (k *keeper) hasDraft() bool { return k.draft.Version != 0 }
 
 // needsKeeper reports whether the decided snapshot needs a successor even without a write.
 func (i *Inhibits) needsKeeper() bool {
-	return i.findDecided() != nil && i.findReadable() == nil || i.isSnapshotLost()
+	return i.findDecided() != nil && i.findReadable() == nil || i.isSnapshotLost() || !i.selectRowChanges(0).IsEmpty()
 }
 
 // startDraft reports whether it has started one.
@@ -55,6 +55,15 @@ func (i *Inhibits) startDraft() bool {
 	update := &register.Update{
 		Base: draft.Base, Version: draft.Version, TableDigest: i.getCurrentTable().Digest,
 		Writes: i.selectBatch(writes),
+	}
+	remainingBytes := i.getBatchBytes()
+	for _, write := range update.Writes {
+		remainingBytes -= wire.EstimateWriteBytes(write)
+	}
+	// An operator waits for a write, so the rows take only the remaining room.
+	update.Rows = i.selectRowChanges(remainingBytes)
+	if len(update.Writes) > 0 && update.Rows.EstimateBytes() > remainingBytes {
+		update.Rows = register.RowChanges{}
 	}
 	next := i.replica.AddDraft(update, i.findTable)
 	if next == nil {

@@ -134,7 +134,7 @@ func (i *Inhibits) passWrites() bool {
 // listAcceptorsFromKeeper returns the listed acceptors: the keeper, the other preferred ones, and the rest.
 func (i *Inhibits) listAcceptorsFromKeeper() []model.NodeID {
 	acceptors, preferredCount := i.listAcceptors()
-	keeperIndex := int(i.ctx.Slot/keeperRotationSlots) % preferredCount
+	keeperIndex := getKeeperIndex(i.ctx.Slot, preferredCount)
 	return slices.Concat(acceptors[keeperIndex:preferredCount], acceptors[:keeperIndex], acceptors[preferredCount:])
 }
 

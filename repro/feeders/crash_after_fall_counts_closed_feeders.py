@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Datagrams from one site to its first witness are lost, and all other paths work. The order falls from 60 to 20 MW, and
-that site closes its feeders. Its other two witnesses get the report. The site crashes 5 s later, the path is repaired, and
+"""Datagrams from one site to one peer are lost, and all other paths work. The order falls from 60 to 20 MW, and
+that site closes its feeders. The site crashes 5 s later, the path is repaired, and
 the order rises to 40 MW.
 
 Expected: at least 40 MW are off, and the fleet view's shed_kw is at most what is off. --control omits the loss.
@@ -13,7 +13,7 @@ from harness.script import IS_CONTROL, report_result
 from harness.timing import wait_until
 
 SIZE, SITE, ORDER_KW = 15, 7, 40_000
-FIRST_WITNESS = (SITE + SIZE // 2) % SIZE
+PEER = (SITE + SIZE // 2) % SIZE
 feeders = [Feeder(site, 2000, 1) for site in range(5) for _ in range(4)] + [Feeder(SITE, 2000, 2) for _ in range(10)]
 grid = Grid(SIZE, 1, feeders + [Feeder(site, 2000, 3) for site in range(5) for _ in range(4)])
 grid.start_cluster()
@@ -21,7 +21,7 @@ grid.send_order(60_000)
 wait_until(lambda: grid.get_fleet()['shed_kw'] == 60_000)
 time.sleep(3)
 if not IS_CONTROL:
-    firewall.drop_datagrams([SITE], [FIRST_WITNESS])
+    firewall.drop_datagrams([SITE], [PEER])
 grid.send_order(20_000)
 wait_until(lambda: not any(feeder.is_open for feeder in grid.list_site_feeders(SITE)), 5)
 time.sleep(5)

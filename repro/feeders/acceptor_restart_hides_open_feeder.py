@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A site loses its link in the slot of a rise to 8 MW, and opens its feeder. The operator releases. Then one of
-its three witnesses restarts.
+"""A site loses its link in the slot of a rise to 8 MW, and opens its feeder. The operator releases. Then each
+acceptor restarts in turn.
 
 Expected: the feeder, which stays open, is in stranded_kw, or its site is in unknown_share_count. --control omits the restart.
 """
@@ -11,7 +11,7 @@ from harness.grid import Feeder, Grid
 from harness.script import IS_CONTROL, report_result
 from harness.timing import start_thread, wait_until
 
-ORDER_KW, CUT_SITE, FIRST_WITNESS = 8000, 6, 2
+ORDER_KW, CUT_SITE = 8000, 6
 feeder = Feeder(CUT_SITE, ORDER_KW, 1)
 grid = Grid(7, 2, [feeder] + [Feeder(site, ORDER_KW, 2) for site in range(5)])
 firewall.create_table()
@@ -24,9 +24,10 @@ wait_until(lambda: feeder.is_open, 3)
 time.sleep(3)
 grid.send_release()
 wait_until(lambda: grid.get_fleet()['stranded_kw'] == grid.sum_off_kw() == ORDER_KW)
-if not IS_CONTROL:
-    grid.cluster.stop_nodes([FIRST_WITNESS])
-    grid.cluster.start_nodes([FIRST_WITNESS])
+for acceptor in [] if IS_CONTROL else [i for i in grid.cluster.committee if i != CUT_SITE]:
+    grid.cluster.stop_nodes([acceptor])
+    grid.cluster.start_nodes([acceptor])
+    time.sleep(3)
 time.sleep(10)
 fleet, off_kw = grid.get_fleet(), grid.sum_off_kw()
 report_result(fleet['stranded_kw'] < off_kw and not fleet['unknown_share_count'],

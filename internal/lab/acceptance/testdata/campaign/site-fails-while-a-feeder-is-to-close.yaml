@@ -1,4 +1,4 @@
-# BR3: the totals omit load that an absent site has shed
+# BR3: all load of a site was shed again if it failed while one of its feeders was to close.
 name: site-fails-while-a-feeder-is-to-close
 controllers: 7
 max_faults: 2

@@ -1,5 +1,5 @@
-# BR3: the totals omit load that an absent site has shed
-name: site-fails-with-its-witnesses
+# BR3: the load of a site was shed again if the three peers with its report failed too.
+name: half-of-the-sites-fail-together
 controllers: 15
 max_faults: 7
 slots: 80
