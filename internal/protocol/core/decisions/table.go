@@ -24,24 +24,13 @@ const (
 
 // Entry is what the controller knows about one slot. Only the Writer changes it.
 type Entry struct {
-	Record    model.SlotRecord
-	IsDecided bool
+	Record model.SlotRecord
 	// Value has the Roster roster.UnknownID if the decision came from a history.
 	Value model.Value
 	// Roster is nil until the list that Value names is known.
 	Roster *roster.Roster
-	// IsTimely states that every later slot derives from Value. IsSteady states that nobody waits for the slot's certificate.
-	IsTimely, IsSteady bool
-	// ImpliesSlots states that no slot before the next instance of Value's stride gets a vote. Every timely decision has it.
-	ImpliesSlots bool
-	// IsDerived is set if CloseImpliedSlot has derived Value. No round has decided it, so no message carries it.
-	IsDerived bool
 	// SkippedCount is how many slots directly before this one can never be timely.
 	SkippedCount model.Slot
-	// Level is the depth to which named marks of this run have made the slot known. Record.KnownDepth includes earlier runs.
-	Level uint8
-	// Hops is the longest causal chain of the slot's datagrams seen before the decision.
-	Hops uint8
 	// StateBytes is how many bytes the output state of Value took in a typical message.
 	StateBytes int
 	// ActAt is the boundary from which the named marks let the slot be applied.
@@ -49,9 +38,20 @@ type Entry struct {
 	// ActionAt is the time from which an action certificate lets the slot be applied, or 0 without one.
 	ActionAt time.Duration
 	// Lateness is what the slot's own named certificate states, if HasLateness.
-	Lateness    time.Duration
-	HasLateness bool
+	Lateness time.Duration
 
+	// The fields of one byte are adjacent, so that they need no padding.
+	HasLateness, IsDecided bool
+	// IsTimely states that every later slot derives from Value. IsSteady states that nobody waits for the slot's certificate.
+	IsTimely, IsSteady bool
+	// ImpliesSlots states that no slot before the next instance of Value's stride gets a vote. Every timely decision has it.
+	ImpliesSlots bool
+	// IsDerived is set if CloseImpliedSlot has derived Value. No round has decided it, so no message carries it.
+	IsDerived bool
+	// Level is the depth to which named marks of this run have made the slot known. Record.KnownDepth includes earlier runs.
+	Level uint8
+	// Hops is the longest causal chain of the slot's datagrams seen before the decision.
+	Hops uint8
 	// isDirty is set while the history lacks a change of Record.
 	isDirty bool
 	// isSkipped is set if the SkippedCount of a later slot includes this one.
