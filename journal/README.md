@@ -69,6 +69,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Acting at a deadline](action-deadline.md)
 - [Spare time before the action](spare-time.md)
 - [Narrow trunks](trunks.md)
+- [Cells](cells.md)
 - [Noisy hosts on long links](noisy-long-links.md)
 - [A paced send queue with priorities](send-queue.md)
 - [Outputs that differed for 32 s in a mostly cellular grid](metro-core.md)

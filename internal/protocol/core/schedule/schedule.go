@@ -54,6 +54,8 @@ type Schedule struct {
 	// termTopology is nil, or belongs to the newest term, which begins with termFirstSlot.
 	termTopology  *overlay.Topology
 	termFirstSlot model.Slot
+	// hubSearchStep counts the results of chooseHub in the current stall.
+	hubSearchStep int
 }
 
 // New returns the schedule under the initial roster.
@@ -252,6 +254,9 @@ func (s *Schedule) IsBusyRoot(id model.NodeID) bool {
 
 // ChoosePeer returns a random peer on a good link, preferably a healthy and idle one for which isSuitable holds.
 func (s *Schedule) ChoosePeer(isSuitable func(model.NodeID) bool) model.NodeID {
+	if s.IsEdge() {
+		return s.chooseHub()
+	}
 	// Under the initial roster, all idle peers can be new members that lack the decided roster too, and would only ask each other.
 	if entry := s.Decisions.FindDecided(s.ctx.Slot - s.GetStaleAge()); entry != nil && entry.HasValue() && s.FindRoundSource(s.ctx.Slot+1) == nil && s.ctx.Random.IntN(2) == 0 {
 		// The newest known roster is outdated, so it must not exclude any acceptor.

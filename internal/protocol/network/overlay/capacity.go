@@ -73,8 +73,8 @@ func (t *Topology) chooseMinStride(tree *Tree) model.Stride {
 	if timing.Announce+timing.Spread <= model.DecisionDeadline {
 		return model.Stride1
 	}
-	// The links that take the roles exchange the datagrams of all members.
-	peakDatagrams := peakDatagramsPerMember * t.Cluster.CountMembers()
+	// The links that take the roles exchange the datagrams of all core sites.
+	peakDatagrams := peakDatagramsPerMember * t.coreSiteCount
 	ringTime := model.SlotDuration * time.Duration(peakDatagrams) / time.Duration(max(1, timing.RingBudget))
 	return min(model.GetShortestStride(max(t.getCycle(tree), ringTime)), getMaxUsableStride(timing))
 }

@@ -90,9 +90,18 @@ func (b *builder) getLastTimeout() time.Duration {
 // GetLastAckOffset returns how long after the announcement a running occupant has sent its acknowledgement.
 func (p *Position) GetLastAckOffset() time.Duration { return p.Arrival + max(p.AckTimeout, p.Hop) }
 
+// GetPollRoundTrip returns the time from a certifier's poll of position until the answer. A hub forwards the poll of an edge site.
+func (t *Timing) GetPollRoundTrip(position *Position) time.Duration {
+	if position.IsEdge {
+		return 2*position.Hop + t.Hop
+	}
+	return 2 * position.Hop
+}
+
 // CanAnswerDirectly reports whether the parent of child may ask it to answer a poll to the certifiers too.
+// Edge sites are too many for the certifiers' budgets.
 func (t *Timing) CanAnswerDirectly(child *Position) bool {
-	return t.HasDirectAnswers && !child.IsNarrow
+	return t.HasDirectAnswers && !child.IsNarrow && !child.IsEdge
 }
 
 // HasRelayAckCopies reports whether relays send their acknowledgements twice, because a direct answer is a hop late.

@@ -142,7 +142,7 @@ func (b *builder) countBackupOffers() *backupCounts {
 	}
 	counts := &backupCounts{make([]uint16, len(b.Positions)), make([]uint16, len(b.Collectors))}
 	for index := range b.Positions {
-		if b.Positions[index].IsHead() {
+		if b.Positions[index].IsHead() || b.Positions[index].IsEdge {
 			continue
 		}
 		if _, backup := b.GetOfferReceivers(index); backup.IsCollector {

@@ -109,7 +109,7 @@ func (b *builder) planCopies(index int) (count int, urgency Urgency) {
 	savesTime := repairEnd > max(timeconst.DecisionGoal, timing.Announce+timing.lastArrival) && !position.IsSlow &&
 		b.isLossFrequent(path) && b.hasRoomForCopies() && (b.canMeetDeadline() || b.core.getBurst(timing.serializations) <= timing.RoundTrip)
 	// The whole subtree of a relay pulls after one loss. One of those attempts may fail, so it needs time for a second.
-	isCriticalRelay := !position.IsLeaf() && (position.IsLossy || repairEnd+2*position.Hop > model.DecisionDeadline)
+	isCriticalRelay := !position.IsLeaf() && (position.IsLossy || position.IsHub || repairEnd+2*position.Hop > model.DecisionDeadline)
 	switch {
 	case savesDeadline && !path.IsMetered:
 		return count, UrgencySteady
@@ -174,13 +174,18 @@ func (b *builder) addCopies() {
 	for index := range b.Positions {
 		position := b.Positions[index]
 		copyCount := b.applyCopyPlan(index)
+		// An edge site gets its copy from its standby hub, which depends on the roster.
+		if position.IsEdge {
+			continue
+		}
 		if !position.IsHead() {
 			depths[index] = depths[position.Parent] + 1
 		}
-		if !position.IsLeaf() {
+		if !position.IsLeaf() && !position.IsHub {
 			relaysByDepth[depths[index]] = append(relaysByDepth[depths[index]], index)
 		}
-		if !position.IsSlow && (!b.getPathAt(index).IsMetered || b.core.IsMetered) {
+		isHub := !position.IsHead() && b.IsConfiguredHub(b.occupants[index])
+		if !position.IsSlow && !isHub && (!b.getPathAt(index).IsMetered || b.core.IsMetered) {
 			senders = append(senders, index)
 		}
 		if copyCount == 0 {

@@ -126,7 +126,8 @@ func (b *builder) getHeadDatagrams() int { return b.getMinFanOut() + 2*Certifier
 func (b *builder) countDirectCollectors(memberCount, coreSize int) int {
 	sourceCount := (b.core.Budget*7/8 - leafLoad - occasionalLoad) / childOfferLoad
 	count := max(consensus.CoordinatorsPerRound, (memberCount+sourceCount-1)/sourceCount)
-	if b.hasSmallCore || count > b.getRootLimit(coreSize) {
+	// An edge site reaches no collector.
+	if b.hasSmallCore || len(b.cells) > 0 || count > b.getRootLimit(coreSize) {
 		return 0
 	}
 	return count

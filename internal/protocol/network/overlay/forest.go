@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -13,12 +14,22 @@ const maxFanOut = 48
 
 // sender is a position while the tree grows.
 type sender struct {
-	id       model.NodeID
+	id model.NodeID
+	// cell is nil unless the sender is its hub. The edge sites are not among its children.
+	cell     *model.Cell
 	children []*sender
 	// firstArrival is when its first send arrives, and gap is the time between its sends.
 	firstArrival, gap time.Duration
 	// fanOutLimit bounds its children, and sendLimit its children and copies together.
 	fanOutLimit, sendLimit, depth int
+}
+
+// getNextArrival returns the key of s in a senderQueue.
+func (s *sender) getNextArrival() time.Duration {
+	if len(s.children) == 0 {
+		return s.firstArrival + timeconst.RelayPenalty
+	}
+	return s.firstArrival + time.Duration(len(s.children))*s.gap
 }
 
 // forest is a candidate for the tree.
@@ -32,9 +43,11 @@ type forest struct {
 
 // growForest builds the fastest broadcast forest in the postal model (Bar-Noy and Kipnis), within the budgets and maxDepth: each
 // controller in order goes to the informed position whose next send arrives first. If they do not fit, the duration is model.Never.
+// The hubs relay only to their cells, so they count as leaves. They go first, as far as that leaves positions for relays.
 func (b *builder) growForest(order []model.NodeID, headCount, maxDepth int) (grown forest) {
 	queue := make(senderQueue, 0, len(order)+headCount)
 	senders := make([]sender, 0, len(order)+headCount)
+	vacancyCount := 0
 	addSender := func(id model.NodeID, path Path, arrival time.Duration, depth, fanOutLimit int) *sender {
 		latency := max(path.GetLatency(b.core)-path.Jitter/2, timeconst.MinHop/3)
 		if maxDepth > 1 {
@@ -45,7 +58,8 @@ func (b *builder) growForest(order []model.NodeID, headCount, maxDepth int) (gro
 			id: id, firstArrival: arrival + latency, gap: path.SerializationDelay,
 			fanOutLimit: fanOutLimit, sendLimit: path.getDecisionLimit(), depth: depth,
 		})
-		if grown.depth, grown.duration = max(grown.depth, depth), max(grown.duration, arrival); depth < maxDepth {
+		if grown.depth, grown.duration = max(grown.depth, depth), max(grown.duration, arrival); depth < maxDepth && fanOutLimit > 0 {
+			vacancyCount += fanOutLimit
 			queue.addSender(arrival+latency+timeconst.RelayPenalty, len(senders)-1)
 		}
 		return &senders[len(senders)-1]
@@ -55,11 +69,29 @@ func (b *builder) growForest(order []model.NodeID, headCount, maxDepth int) (gro
 	if maxDepth == 1 && headCount > maxBaseHeadCount {
 		headFanOutLimit = min(headFanOutLimit, (len(order)+headCount-1)/headCount)
 	}
+	cells, others := b.cells, b.listNonHubs(order)
+	headFanOutLimit = max(headFanOutLimit, b.getMinHeadFanOut(others, headCount))
 	// An acceptor votes to the heads one after another.
 	for group := range headCount {
 		grown.heads = append(grown.heads, addSender(0, b.core, b.core.getBurst(group), 0, headFanOutLimit))
 	}
-	for _, id := range order {
+	addHub := func(parent *sender, arrival time.Duration) {
+		hub := addSender(cells[0].Hubs[0], b.paths[cells[0].Hubs[0]], arrival, parent.depth+1, 0)
+		hub.cell, cells, parent.children = &cells[0], cells[1:], append(parent.children, hub)
+	}
+	// The heads share the first hubs equally, because a head's crash delays all its cells.
+	minVacancyCount := max(1, headCount*headFanOutLimit/4)
+	if directCount := min(len(cells), headCount*(headFanOutLimit*3/4)); directCount > 0 {
+		queue, vacancyCount = queue[:0], vacancyCount-directCount
+		for rank := range directCount {
+			head := grown.heads[rank%headCount]
+			addHub(head, head.firstArrival+time.Duration(len(head.children))*head.gap)
+		}
+		for group, head := range grown.heads {
+			queue.addSender(head.getNextArrival(), group)
+		}
+	}
+	for len(cells)+len(others) > 0 {
 		if len(queue) == 0 {
 			return forest{duration: model.Never}
 		}
@@ -68,11 +100,42 @@ func (b *builder) growForest(order []model.NodeID, headCount, maxDepth int) (gro
 			arrival -= timeconst.RelayPenalty
 		}
 		queue.advanceFirst(arrival+parent.gap, len(parent.children)+1 >= parent.fanOutLimit)
+		vacancyCount--
+		if len(others) == 0 || len(cells) > 0 && vacancyCount >= minVacancyCount {
+			addHub(parent, arrival)
+			continue
+		}
+		id := others[0]
 		parent.children = append(parent.children, addSender(id, b.paths[id], arrival, parent.depth+1, b.getRelayFanOutLimit(id)))
+		others = others[1:]
 	}
 	grown.duration += time.Duration(grown.depth) * b.core.GetLatency(b.core)
 	grown.senders = senders
 	return grown
+}
+
+// listNonHubs returns order without the first hubs. The other configured hubs come last, so that they become leaves.
+func (b *builder) listNonHubs(order []model.NodeID) []model.NodeID {
+	if len(b.cells) == 0 {
+		return order
+	}
+	isFirstHub := make([]bool, len(b.paths))
+	for _, cell := range b.cells {
+		isFirstHub[cell.Hubs[0]] = true
+	}
+	standbys := slices.DeleteFunc(slices.Clone(order), func(id model.NodeID) bool {
+		return !b.isConfiguredHub[id] || isFirstHub[id]
+	})
+	return append(slices.DeleteFunc(slices.Clone(order), b.IsConfiguredHub), standbys...)
+}
+
+// getMinHeadFanOut returns the fan-out that headCount heads need to reach all hubs, if only others can relay to those.
+func (b *builder) getMinHeadFanOut(others []model.NodeID, headCount int) int {
+	hubCount := len(b.cells)
+	for index := 0; index < len(others) && hubCount > 0; index++ {
+		hubCount -= min(b.getRelayFanOutLimit(others[index]), maxFanOut) - 1
+	}
+	return (hubCount + headCount - 1) / headCount
 }
 
 // getSendEnd returns when the senders of the forest can have delivered sendCount datagrams, or limit if that is earlier.
@@ -91,8 +154,9 @@ func (f *forest) getSendEnd(sendCount int, limit time.Duration) time.Duration {
 
 // numberPositions sets the positions and the relays to those of best, which has grown from order.
 func (b *builder) numberPositions(best forest, order []model.NodeID) {
-	positionCount := len(order) + len(best.heads)
+	positionCount := b.Cluster.CountMembers() + len(best.heads)
 	b.Positions, b.occupants = allocatePositions(positionCount), make([]model.NodeID, 0, positionCount)
+	b.hubPositions = make([]int, len(b.cells))
 	for group, head := range best.heads {
 		b.Heads = append(b.Heads, b.appendPosition(head, NoParent, group))
 	}
@@ -112,6 +176,20 @@ func (b *builder) appendPosition(source *sender, parent, group int) int {
 	for rank, child := range source.children {
 		children[rank] = b.appendPosition(child, index, group)
 	}
-	*b.Positions[index] = Position{Parent: parent, End: len(b.occupants), Group: group, Children: children}
+	if source.cell != nil {
+		children = b.appendEdges(source.cell, index, group)
+	}
+	*b.Positions[index] = Position{Parent: parent, End: len(b.occupants), Group: group, Children: children, IsHub: source.cell != nil}
 	return index
+}
+
+// appendEdges numbers the edge sites of cell, which has the position parent, and returns their indexes.
+func (b *builder) appendEdges(cell *model.Cell, parent, group int) (children []int) {
+	b.hubPositions[b.GetCellIndex(cell.Edges[0])] = parent
+	for _, id := range cell.Edges {
+		index := len(b.occupants)
+		b.occupants, children = append(b.occupants, id), append(children, index)
+		*b.Positions[index] = Position{Parent: parent, End: index + 1, Group: group, IsEdge: true}
+	}
+	return children
 }

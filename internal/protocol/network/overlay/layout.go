@@ -15,6 +15,8 @@ type Layout struct {
 
 	occupants []model.NodeID
 	positions []uint16
+	// standbyHubs is indexed by cell.
+	standbyHubs []model.NodeID
 	// roleLoads caches Topology.listRoleLoads, which visits every position of a tree without relays.
 	roleLoads []int
 }
@@ -25,6 +27,8 @@ func (t *Topology) buildLayout(rotation int, members *roster.Roster) *Layout {
 
 func newLayout(tree *Tree, members *roster.Roster) *Layout {
 	layout := &Layout{Tree: tree, Roster: members, occupants: slices.Clone(tree.occupants), positions: tree.indexPositions(tree.occupants)}
+	tree.replaceHubs(layout.occupants, layout.positions, members)
+	layout.chooseStandbyHubs()
 	layout.replaceUnlistedSenders()
 	tree.replaceRelays(layout.occupants, layout.positions, members)
 	return layout
@@ -40,7 +44,7 @@ func (l *Layout) replaceUnlistedSenders() {
 	}
 	for _, id := range l.Roster.Unlisted {
 		index := l.GetIndex(id)
-		if !l.HasPosition(id) || len(l.Positions[index].Receivers) == 0 {
+		if !l.HasPosition(id) || len(l.Positions[index].Receivers) == 0 || l.Positions[index].IsHub {
 			continue
 		}
 		for attempt := range min(maxAttempts, l.idleSpareCount) {

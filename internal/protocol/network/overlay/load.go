@@ -99,6 +99,8 @@ func (t *Topology) getUnassignedBudget(source *Layout, id model.NodeID) int {
 	if t.isAcceptor[id] {
 		load += t.PreparedSetSize
 	}
+	// Each edge site can send its standby hub a backup offer.
+	load += source.CountStandbyEdges(id)
 	return source.budgets[id] - load
 }
 

@@ -51,20 +51,26 @@ func (l *Layout) GetOfferPosition(id model.NodeID) Position {
 }
 
 // GetOfferReceivers returns where the position at index, which is not a head, sends its offer and its backup offer.
-// The two paths share no relay and no collector.
+// The two paths share no relay and no collector. An edge site sends its backup offer to its standby hub instead, and that
+// sends the merged ones to the backup receiver of the cell's position.
 func (t *Tree) GetOfferReceivers(index int) (primary, backup OfferReceiver) {
 	if count := t.directCollectorCount; count > 0 {
 		// The backup offers of one collector's sources are spread over all other collectors.
 		return OfferReceiver{index % count, true}, OfferReceiver{(index + 1 + index/count%(count-1)) % count, true}
 	}
 	other := (index + len(t.Positions)/2) % len(t.Positions)
-	if group := t.Positions[index].Group; t.Positions[other].Group == group {
+	if group := t.Positions[index].Group; t.Positions[other].Group == group || t.isHubBelowHead(index) {
 		other = t.Heads[(group+1)%len(t.Heads)]
 	}
 	if t.Positions[other].IsLeaf() {
 		other = t.Positions[other].Parent
 	}
 	return t.getOfferReceiverAt(t.Positions[index].Parent), t.getOfferReceiverAt(other)
+}
+
+// isHubBelowHead reports whether the position at index is that of a cell, and offers directly to a collector.
+func (t *Tree) isHubBelowHead(index int) bool {
+	return t.Positions[index].IsHub && t.Positions[t.Positions[index].Parent].IsHead()
 }
 
 func (t *Tree) getOfferReceiverAt(index int) OfferReceiver {

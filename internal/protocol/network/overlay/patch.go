@@ -93,7 +93,7 @@ func newPatchBase(b *builder) *patchBase {
 		for _, receiver := range position.Receivers {
 			base.hasCopies[receiver] = base.hasCopies[receiver] || b.Positions[receiver].Parent != index
 		}
-		if !position.IsLeaf() {
+		if !position.IsLeaf() && !position.IsHub {
 			depth := b.getDepth(index)
 			base.relaysByDepth[depth] = append(base.relaysByDepth[depth], index)
 		}
@@ -103,7 +103,7 @@ func newPatchBase(b *builder) *patchBase {
 
 func (b *builder) findEarlyLeaves() map[Path][]int {
 	leavesByPath := map[Path][]int{}
-	leaves := slices.DeleteFunc(slices.Clone(b.listStale()), func(index int) bool { return !b.Positions[index].IsLeaf() })
+	leaves := slices.DeleteFunc(slices.Clone(b.listStale()), func(index int) bool { return !b.Positions[index].IsLeaf() || b.Positions[index].IsEdge })
 	for _, index := range sortByDuration(leaves, func(index int) time.Duration { return b.Positions[index].Arrival }) {
 		if early := leavesByPath[b.getPathAt(index)]; len(early) <= len(b.Positions)/membersPerPatchedLink {
 			leavesByPath[b.getPathAt(index)] = append(early, index)
@@ -244,15 +244,20 @@ func (b *builder) markChangedPositions() (leaves []int) {
 	if b.links.Network != b.base.links.Network {
 		changed = append(changed, b.relays...)
 	}
+	b.replaceHubs(b.occupants, positions, &b.links)
 	b.replaceRelays(b.occupants, positions, &b.links)
+	var edges []int
 	var ids []model.NodeID
 	for _, entry := range b.links.Conditions {
 		former, index := int(b.base.positions[entry.ID]), int(positions[entry.ID])
-		if changed = append(append(changed, former, index), b.Positions[former].Children...); b.Positions[index].IsLeaf() {
+		changed = append(append(changed, former, index), b.Positions[former].Children...)
+		if b.Positions[index].IsEdge {
+			edges = append(edges, index)
+		} else if b.Positions[index].IsLeaf() {
 			ids = append(ids, entry.ID)
 		}
 	}
-	leaves = b.moveToEarlyLeaves(ids, positions)
+	leaves = append(b.moveToEarlyLeaves(ids, positions), edges...)
 	b.markStale(append(changed, leaves...))
 	return leaves
 }
@@ -278,7 +283,7 @@ func (b *builder) moveToEarlyLeaves(ids []model.NodeID, positions []uint16) (lea
 func (b *builder) addLeafCopies(leaves []int) {
 	requestsByDepth := map[int][]copyRequest{}
 	for _, index := range leaves {
-		if count := b.applyCopyPlan(index); !b.base.hasCopies[index] {
+		if count := b.applyCopyPlan(index); !b.base.hasCopies[index] && !b.Positions[index].IsEdge {
 			depth, request := b.getDepth(index)-1, copyRequest{index, new(uint64(1) << b.Positions[index].Group)}
 			requestsByDepth[depth] = append(requestsByDepth[depth], slices.Repeat([]copyRequest{request}, count)...)
 		}

@@ -48,10 +48,10 @@ func (b *builder) rotateEqualLinks(ids []model.NodeID) (order []model.NodeID) {
 	return order
 }
 
-// listNonAcceptors returns the controllers outside the committee, with neighbors in different zones.
+// listNonAcceptors returns the core sites outside the committee, with neighbors in different zones.
 func (t *Topology) listNonAcceptors() (ids []model.NodeID) {
 	for id, isAcceptor := range t.isAcceptor {
-		if !isAcceptor && t.Cluster.IsMember(model.NodeID(id)) {
+		if !isAcceptor && t.Cluster.IsCoreSite(model.NodeID(id)) {
 			ids = append(ids, model.NodeID(id))
 		}
 	}
@@ -65,7 +65,7 @@ func (t *Topology) scatterIDs(ids []model.NodeID) []model.NodeID {
 	return membership.InterleaveZones(ids, t.Cluster.Zones)
 }
 
-// rankControllers orders the controllers by their fitness to relay. Among equal links, acceptors come last.
+// rankControllers orders the core sites by their fitness to relay. Among equal links, acceptors come last.
 func (b *builder) rankControllers() []model.NodeID {
 	return sortByDuration(append(b.rotateEqualLinks(b.nonAcceptors), b.rotateEqualLinks(b.Committee)...), b.getCost)
 }
@@ -104,7 +104,7 @@ func (b *builder) countUnmeteredCore(capable []model.NodeID) int {
 	for ; count < len(capable) && !b.paths[capable[count]].IsMetered; count++ {
 		budget += b.paths[capable[count]].Budget
 	}
-	if budget < peakDatagramsPerMember*b.Cluster.CountMembers() {
+	if budget < peakDatagramsPerMember*b.coreSiteCount {
 		return len(capable)
 	}
 	return count
@@ -130,7 +130,7 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 	b.core = b.paths[capable[0]]
 	nonAcceptorCount := 0
 	for _, id := range capable {
-		if b.core = b.core.getWorst(b.paths[id]); !b.isAcceptor[id] {
+		if b.core = b.core.getWorst(b.paths[id]); !b.isAcceptor[id] && !b.IsConfiguredHub(id) {
 			nonAcceptorCount++
 		}
 	}
@@ -161,7 +161,7 @@ func (b *builder) chooseRing(order, capable []model.NodeID) {
 		}
 	}
 	isAny := func(model.NodeID) bool { return true }
-	take(&b.ring, capable, func(id model.NodeID) bool { return isLeaf(id) && !b.isAcceptor[id] })
+	take(&b.ring, capable, func(id model.NodeID) bool { return isLeaf(id) && !b.isAcceptor[id] && !b.IsConfiguredHub(id) })
 	minSize := b.Cluster.MaxFaults + minCoreCount/2
 	if len(b.ring) < max(minIdleRingSize, minSize) {
 		take(&b.ring, capable, isLeaf)
@@ -202,7 +202,7 @@ func (b *builder) placeLeaves() {
 		for rank, child := range position.Children {
 			sendTimes[child] = sendTimes[index] + path.getBurst(rank) + path.GetLatency(b.core)
 		}
-		if position.IsLeaf() {
+		if position.IsLeaf() && !position.IsEdge {
 			leaves, ids, maxCost = append(leaves, index), append(ids, b.occupants[index]), max(maxCost, path.getCost())
 		}
 	}

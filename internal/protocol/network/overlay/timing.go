@@ -92,7 +92,7 @@ func (b *builder) deriveTiming(addCopies func()) {
 	b.deriveAcknowledgement()
 	b.deriveActionDelay()
 	// Without time to spare, the pulls of one late slot make the ring drop the votes of the next.
-	timing.HasTightBudget = timing.HasTightBudget || timing.ActionDelay > 1 && timing.RingBudget < peakDatagramsPerMember*b.Cluster.CountMembers()
+	timing.HasTightBudget = timing.HasTightBudget || timing.ActionDelay > 1 && timing.RingBudget < peakDatagramsPerMember*b.coreSiteCount
 	timing.ActiveSlots = min(48, countSlots(time.Duration(b.Cluster.MaxFaults/2+6)*timing.Round)+timing.ActionDelay+2)
 }
 

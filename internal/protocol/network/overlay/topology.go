@@ -55,6 +55,7 @@ type Topology struct {
 	hash    model.ConfigurationHash
 	derived []*Topology
 	zoneIndex
+	cellPlan
 	hooks
 	isPrefetching bool
 }
@@ -126,7 +127,9 @@ func buildTopology(configuration *model.Configuration, stride int, fleet *alloca
 	for _, id := range t.Committee {
 		t.isAcceptor[id] = true
 	}
+	t.indexCells()
 	t.nonAcceptors = t.listNonAcceptors()
+	t.rankFallbacks()
 	t.indexZones()
 	sample := newLayout(t.buildCompleteTree(1, roster.Roster{}, false).Tree, &roster.Roster{})
 	delay, digest := sample.Timing.ActionDelay, t.computeDigest(sample)

@@ -49,6 +49,8 @@ type Position struct {
 	pullFloor time.Duration
 	// AckCopies is how often the occupant repeats its acknowledgement, because a poll would take too long.
 	AckCopies int
+	// IsHub is set for the position of a cell, whose children are its edge sites. IsEdge is set for those.
+	IsHub, IsEdge bool
 }
 
 // IsHead reports whether the position is at the top.
@@ -99,12 +101,17 @@ type Tree struct {
 	// toleratedDefects cost no role either.
 	toleratedDefects roster.Defects
 	votePlan
+	*cellPlan
+	// hubPositions holds the position of each cell.
+	hubPositions []int
 }
 
 // builder holds the state of one call of buildTree.
 type builder struct {
 	*Topology
 	*Tree
+	// cellPlan is that of both.
+	*cellPlan
 	// paths is indexed by controller. core is the worst path of the ring, and voter the worst that a quorum needs.
 	paths []Path
 	// lastVoter is the worst that a quorum needs with t acceptors down.
@@ -124,7 +131,8 @@ type builder struct {
 
 // buildShape returns a builder that has the positions and the ring for links, and no schedule yet.
 func (t *Topology) buildShape(rotation int, links roster.Roster) *builder {
-	b := &builder{Topology: t, Tree: &Tree{rotation: rotation, links: links, budgets: make([]int, t.Cluster.GetSize())}, paths: make([]Path, t.Cluster.GetSize())}
+	tree := &Tree{rotation: rotation, links: links, budgets: make([]int, t.Cluster.GetSize()), cellPlan: &t.cellPlan}
+	b := &builder{Topology: t, Tree: tree, cellPlan: tree.cellPlan, paths: make([]Path, t.Cluster.GetSize())}
 	for id := range b.paths {
 		b.paths[id] = t.GetPath(model.NodeID(id), links.Network)
 		b.budgets[id] = b.paths[id].Budget
@@ -180,7 +188,9 @@ func (t *Topology) buildCompleteTree(rotation int, links roster.Roster, hasSlowD
 	b.links, b.hasSlowDisks, b.Positions, b.occupants = links, hasSlowDisks, copyStructure(b.Positions), slices.Clone(b.occupants)
 	b.applySlowdowns()
 	b.findToleratedConditions()
-	b.replaceRelays(b.occupants, b.indexPositions(b.occupants), &links)
+	positions := b.indexPositions(b.occupants)
+	b.replaceHubs(b.occupants, positions, &links)
+	b.replaceRelays(b.occupants, positions, &links)
 	b.placeLeaves()
 	if b.links.Unlisted = unlisted; len(unlisted) > 0 {
 		b.replaceRing()
@@ -198,7 +208,10 @@ func (t *Topology) buildCompleteTree(rotation int, links roster.Roster, hasSlowD
 func copyStructure(positions []*Position) []*Position {
 	copies := allocatePositions(len(positions))
 	for index, source := range positions {
-		*copies[index] = Position{Parent: source.Parent, End: source.End, Group: source.Group, Children: source.Children}
+		*copies[index] = Position{
+			Parent: source.Parent, End: source.End, Group: source.Group, Children: source.Children,
+			IsHub: source.IsHub, IsEdge: source.IsEdge,
+		}
 	}
 	return copies
 }
@@ -253,7 +266,7 @@ func (t *Tree) indexPositions(occupants []model.NodeID) []uint16 {
 	return positions
 }
 
-// replaceRelays swaps each relay that is not fit with a spare. Each relay has its own
+// replaceRelays swaps each relay that is neither fit nor a hub with a spare. Each relay has its own
 // sequence of spares, so rosters that differ in one controller give nearly the same tree.
 func (t *Tree) replaceRelays(occupants []model.NodeID, positions []uint16, members *roster.Roster) {
 	t.swapRelaysWithinZones(occupants, positions, members)
@@ -268,7 +281,7 @@ func (t *Tree) swapRelays(occupants []model.NodeID, positions []uint16, isAvaila
 		relay, position := occupants[index], t.Positions[index]
 		// The first pass skips the spares whose budget is too small for the position.
 		datagramCount := position.countSends()
-		for attempt := 0; attempt < 2*len(t.spares) && !isAvailable(occupants[index]); attempt++ {
+		for attempt := 0; attempt < 2*len(t.spares) && !position.IsHub && !isAvailable(occupants[index]); attempt++ {
 			step := attempt % len(t.spares)
 			spare := t.spares[step]
 			if step < t.idleSpareCount {

@@ -104,7 +104,7 @@ func (b *builder) getTrunkCost() time.Duration {
 		return 0
 	}
 	getCost := func(id model.NodeID) time.Duration { return b.paths[id].getCost() }
-	members := sortByDuration(b.Cluster.ListMembers(), getCost)
+	members := sortByDuration(slices.DeleteFunc(b.Cluster.ListMembers(), b.IsEdge), getCost)
 	var trunkCost time.Duration
 	for rank, id := range members[:len(members)-1] {
 		if nextCost := getCost(members[rank+1]); nextCost > getCost(id) && rank+1 >= min(minCoreCount, len(members)/4) {
@@ -161,7 +161,7 @@ func (t *Tree) swapRelaysWithinZones(occupants []model.NodeID, positions []uint1
 	}
 	for rank, index := range t.relays {
 		relay, datagramCount := occupants[index], t.Positions[index].countSends()
-		for step := 0; step < t.idleSpareCount && !t.IsFit(members, occupants[index]); step++ {
+		for step := 0; step < t.idleSpareCount && !t.Positions[index].IsHub && !t.IsFit(members, occupants[index]); step++ {
 			spare := t.spares[(rank*3+step)%t.idleSpareCount]
 			leaf, isLocal := positions[spare], t.trunkZones[spare] == t.trunkZones[relay]
 			if isLocal && t.Positions[leaf].IsLeaf() && t.budgets[spare] >= datagramCount && t.IsFit(members, spare) {

@@ -15,7 +15,7 @@ func (r LeafRange) GetBounds() (first, end int) { return int(r.First), int(r.Fir
 
 func (c *coder) codeLeafRange(leaves *LeafRange) {
 	codeUnsigned(c, &leaves.First, uint64(c.clusterSize+MaxIndex))
-	codeUnsigned(c, &leaves.Count, MaxIndex)
+	codeUnsigned(c, &leaves.Count, uint64(max(c.clusterSize, MaxIndex)))
 }
 
 // Delegation asks the receiver to poll Leaves, in the layout of Anchor, and to send their answers as one Ack.

@@ -24,6 +24,7 @@ func (d *Distributor) chooseEstablishedPeer() model.NodeID {
 func (d *Distributor) choosePeer() model.NodeID {
 	running, topology := &d.download, d.schedule.Topology
 	switch turn := running.failureCount % 4; {
+	case d.schedule.IsEdge() && turn != 3:
 	case running.Announcement.Hash != 0 && d.ctx.Random.IntN(topology.Cluster.CountMembers()) < 2:
 		// The origin can be the only holder. If all ask at once, two of them ask it.
 		return running.Announcement.Origin
@@ -56,7 +57,7 @@ func (d *Distributor) isLocal(first, second model.NodeID) bool {
 	return cluster.TrunkKbitPerSecond == 0 || cluster.AreInSameZone(first, second)
 }
 
-// rankServers returns the listed controllers of slot: the idle ones on good links, the others on good links, and the rest.
+// rankServers returns the listed core sites of slot: the idle ones on good links, the others on good links, and the rest.
 func (d *Distributor) rankServers(slot model.Slot) []model.NodeID {
 	layout := d.schedule.GetLayout(slot)
 	topology := d.schedule.Topology.GetTopologyOf(layout.Roster)
@@ -71,7 +72,7 @@ func (d *Distributor) rankServers(slot model.Slot) []model.NodeID {
 			busy, isRanked[id] = append(busy, id), true
 		}
 	}
-	return slices.Concat(idle, busy, slices.DeleteFunc(topology.Cluster.ListMembers(), func(id model.NodeID) bool { return isRanked[id] || !layout.Roster.Lists(id) }))
+	return slices.Concat(idle, busy, slices.DeleteFunc(topology.Cluster.ListMembers(), func(id model.NodeID) bool { return isRanked[id] || topology.IsEdge(id) || !layout.Roster.Lists(id) }))
 }
 
 // getFetchDelay returns how many slots after an announcement the controller of rank, among count, begins its download.
@@ -83,10 +84,25 @@ func getFetchDelay(rank, count int) model.Slot {
 
 // findParent returns the controller's parent and depth in the tree of an announcement, and its result of getFetchDelay. The depth is 0 if it has no position there, or has missed the start.
 // The origin has one child, because its link can be slow. Below that is a heap of the first controller behind each trunk, and below each of those a heap of the others there.
+// An edge site is a child of one of its hubs.
 func (d *Distributor) findParent(announcement model.EpochState) (parent model.NodeID, depth int, delay model.Slot) {
 	if d.schedule.Decisions.GetDecidedRoster(announcement.Since) == nil || d.ctx.Slot-announcement.Since > d.schedule.GetStaleAge() {
 		return 0, 0, 0
 	}
+	layout := d.schedule.GetLayout(announcement.Since)
+	if !layout.IsEdge(d.ctx.ID) {
+		return d.findCoreParent(announcement, d.ctx.ID)
+	}
+	// The hubs share the edge sites of a cell, which begin one after another.
+	active, standby := layout.GetHubs(d.ctx.ID)
+	rank := layout.GetIndex(d.ctx.ID) - layout.GetIndex(active)
+	parent = []model.NodeID{active, standby}[rank%2]
+	_, depth, delay = d.findCoreParent(announcement, parent)
+	return parent, depth + 1, delay + model.Slot(rank*maxFetchDelaySlots/layout.GetMaxCellSize())
+}
+
+// findCoreParent is findParent for the core site own.
+func (d *Distributor) findCoreParent(announcement model.EpochState, own model.NodeID) (parent model.NodeID, depth int, delay model.Slot) {
 	var gateways, local []model.NodeID
 	ranked := d.rankServers(announcement.Since)
 	for _, id := range ranked {
@@ -96,15 +112,15 @@ func (d *Distributor) findParent(announcement model.EpochState) (parent model.No
 		if !slices.ContainsFunc(gateways, func(gateway model.NodeID) bool { return d.isLocal(gateway, id) }) {
 			gateways = append(gateways, id)
 		}
-		if d.isLocal(d.ctx.ID, id) {
+		if d.isLocal(own, id) {
 			local = append(local, id)
 		}
 	}
-	localRank := slices.Index(local, d.ctx.ID)
+	localRank := slices.Index(local, own)
 	if localRank < 0 {
 		return 0, 0, 0
 	}
-	delay = getFetchDelay(slices.Index(ranked, d.ctx.ID), len(ranked))
+	delay = getFetchDelay(slices.Index(ranked, own), len(ranked))
 	gatewayRank := slices.Index(gateways, local[0])
 	switch depth = 1 + getHeapDepth(gatewayRank) + getHeapDepth(localRank); {
 	case localRank > 0:

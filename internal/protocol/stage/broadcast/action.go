@@ -65,6 +65,7 @@ func (b *Broadcast) HandleAction(from model.NodeID, received *wire.ActionCertifi
 	b.finishRepair(from, slot, wire.ItemAction)
 	if b.knowsPosition(slot) {
 		b.sendAction(layout, layout.GetIndex(b.ctx.ID), certificate)
+		b.ctx.SendToAll(b.listStandbyEdges(layout), b.schedule.GetClass(slot), certificate)
 	}
 	b.serveSubscribers(slot, wire.ItemAction)
 	return true
@@ -140,5 +141,5 @@ func (b *Broadcast) protectAction(layout *overlay.Layout, verdict *wire.Verdict)
 // replyWithAction subscribes the receiver to an earlier certificate too.
 func (b *Broadcast) replyWithAction(to model.NodeID, certificate *wire.ActionCertificate) {
 	b.ctx.Reply(to, b.schedule.GetClass(b.ctx.Slot), certificate)
-	b.slots.Get(certificate.Slot).repairs[wire.ItemAction].addSubscriber(to)
+	b.addSubscriber(certificate.Slot, wire.ItemAction, to)
 }

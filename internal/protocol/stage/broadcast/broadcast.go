@@ -75,7 +75,12 @@ func (b *Broadcast) ExpectChange() { b.expectedChangeSlot = b.ctx.Slot }
 // StartSlot schedules the repair of the new slot's decision.
 func (b *Broadcast) StartSlot() {
 	slot := b.ctx.Slot
-	if b.slots.Retain(b.schedule.IsActive); b.schedule.IsStalled() || b.decisions.Load(slot).HasValue() {
+	b.slots.Retain(b.schedule.IsActive)
+	if b.schedule.IsStalled() {
+		b.searchHub()
+		return
+	}
+	if b.decisions.Load(slot).HasValue() {
 		return
 	}
 	layout := b.schedule.GetLayout(slot)
@@ -322,7 +327,7 @@ func (b *Broadcast) forwardToChildren(entry *decisions.Entry, layout *overlay.La
 		}
 		receivers = slices.Concat(fedCoordinators, b.listReceivers(entry, layout, layout.Heads[state.group]))
 	}
-	receivers = append(receivers, b.listReceivers(entry, layout, layout.GetIndex(b.ctx.ID))...)
+	receivers = slices.Concat(receivers, b.listReceivers(entry, layout, layout.GetIndex(b.ctx.ID)), b.listStandbyReceivers(entry, layout))
 	state.wasTimely, state.receivers = entry.IsTimely, receivers
 	short, long := b.classifyRoster(entry, layout)
 	// Behind the schedule, the next proposals wait for the roster, which must not queue behind the tree.

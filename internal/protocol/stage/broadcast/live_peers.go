@@ -19,6 +19,9 @@ type livePeer struct {
 }
 
 func (b *Broadcast) observeLivePeer(id model.NodeID) {
+	if b.schedule.Topology.IsEdge(id) {
+		return
+	}
 	b.livePeers = slices.DeleteFunc(b.livePeers, func(peer livePeer) bool { return peer.id == id })
 	b.livePeers = slices.Insert(b.livePeers[:min(len(b.livePeers), maxLivePeers-1)], 0, livePeer{id, b.ctx.Slot})
 }

@@ -279,6 +279,8 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	}
 	var peers []model.NodeID
 	switch {
+	case b.schedule.IsEdge() && (item != wire.ItemRoster || b.knowsPosition(slot)):
+		peers = b.chooseHubPeers(peerCount, state.peers)
 	case state.attemptCount > 0:
 		// Each request from another controller shows that the item is late there too, and replaces one that does not subscribe.
 		peers = b.choosePeers(layout, max(subscriptionCount, peerCount-state.requestCount), state.peers)
@@ -354,26 +356,19 @@ func (b *Broadcast) AnswerLateReport(from model.NodeID, report *wire.Report) {
 // serveSubscriber sends an item now, or once it arrives. A subscription to the decision includes
 // its roster and its verdict, which the subscriber's parent would probably not deliver either.
 func (b *Broadcast) serveSubscriber(id model.NodeID, slot model.Slot, item wire.Item) {
-	state := b.slots.Get(slot)
 	if !b.SendItem(id, slot, item) {
-		state.repairs[item].addSubscriber(id)
+		b.addSubscriber(slot, item, id)
 	} else if item == wire.ItemDecision && b.schedule.Backoff.GetLevel() == 0 {
-		if state.repairs[wire.ItemVerdict].addSubscriber(id); b.decisions.Load(slot).Roster == nil {
-			state.repairs[wire.ItemRoster].addSubscriber(id)
+		if b.addSubscriber(slot, wire.ItemVerdict, id); b.decisions.Load(slot).Roster == nil {
+			b.addSubscriber(slot, wire.ItemRoster, id)
 		}
-	}
-}
-
-func (r *repair) addSubscriber(id model.NodeID) {
-	if len(r.subscribers) < maxSubscribers && !slices.Contains(r.subscribers, id) {
-		r.subscribers = append(r.subscribers, id)
 	}
 }
 
 // replyWithVerdict subscribes the receiver to a second verdict too, which its parent would probably not deliver either.
 func (b *Broadcast) replyWithVerdict(to model.NodeID, verdict *wire.Verdict) {
 	b.ctx.Reply(to, b.schedule.GetClass(b.ctx.Slot), verdict)
-	b.slots.Get(verdict.Slot).repairs[wire.ItemVerdict].addSubscriber(to)
+	b.addSubscriber(verdict.Slot, wire.ItemVerdict, to)
 }
 
 func (b *Broadcast) serveSubscribers(slot model.Slot, item wire.Item) {

@@ -69,10 +69,18 @@ func (b *Broadcast) listRosterReceivers(layout *overlay.Layout, state *slotState
 	addRange := func(ids []model.NodeID, first, count int) {
 		receivers = append(receivers, ids[min(first, len(ids)):min(first+count, len(ids))]...)
 	}
+	if layout.IsEdge(b.ctx.ID) {
+		return nil
+	}
 	if state.isHead {
 		addRange(listChildrenByFitness(layout, layout.Heads[state.group]), 0, fanOut)
 	}
-	addRange(listChildrenByFitness(layout, layout.GetIndex(b.ctx.ID)), 0, fanOut)
+	if children := listChildrenByFitness(layout, layout.GetIndex(b.ctx.ID)); layout.GetPosition(b.ctx.ID).IsHub {
+		// Edge sites cannot reach their siblings.
+		receivers = append(receivers, children...)
+	} else {
+		addRange(children, 0, fanOut)
+	}
 	siblings := listChildrenByFitness(layout, layout.GetPosition(b.ctx.ID).Parent)
 	addRange(siblings, fanOut+2*slices.Index(siblings, b.ctx.ID), 2)
 	return receivers

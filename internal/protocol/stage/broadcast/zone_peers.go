@@ -23,7 +23,7 @@ func (b *Broadcast) chooseZonePeer(layout *overlay.Layout, rank int, excluded []
 	roles, start := b.schedule.GetRoles(b.ctx.Slot), b.ctx.Random.IntN(len(members))
 	for step := range members {
 		id := members[(start+step)%len(members)]
-		if id == b.ctx.ID || !layout.HasPosition(id) || !layout.IsFit(layout.Roster, id) || slices.Contains(excluded, id) ||
+		if id == b.ctx.ID || !layout.HasPosition(id) || layout.IsEdge(id) || !layout.IsFit(layout.Roster, id) || slices.Contains(excluded, id) ||
 			!b.schedule.Topology.GetPath(id, layout.Roster.Network).CanServe(b.schedule.GetOwnPath()) {
 			continue
 		}

@@ -308,7 +308,7 @@ func (a *Acknowledger) HandleAck(from model.NodeID, ack *wire.Ack) {
 	}
 	state := a.slots.Get(ack.Anchor)
 	if !state.hasStarted {
-		if len(state.early) < maxEarlyAcks {
+		if len(state.early) < a.getMaxEarlyAcks() {
 			state.early = append(state.early, receivedAck{from, ack})
 		}
 		return

@@ -36,6 +36,8 @@ type aggregator struct {
 	hasUnreportedAcks  bool
 	// hasBypass is set once an acknowledgement has stated that the parent did not send the decision.
 	hasBypass bool
+	// isDelegated is set once the aggregator of a cell has polled for a certifier.
+	isDelegated bool
 }
 
 // getAggregatorLimit returns the largest range that the occupant of position can merge.
@@ -86,8 +88,14 @@ func (a *Acknowledger) startAggregator(slot model.Slot, leaves wire.LeafRange, r
 func (a *Acknowledger) HandleDelegation(from model.NodeID, delegation *wire.Delegation) {
 	slot := delegation.Anchor
 	layout, leafCount := a.schedule.GetLayout(slot), a.delegatedLeafCount+int(delegation.Leaves.Count)
-	if !a.slots.Get(slot).hasStarted || !isLeafRange(layout, delegation.Leaves) ||
-		!a.decisions.MatchesSchedule(layout.Roster) || leafCount > a.ctx.Governor.GetBudget()/aggregatorBudgetDivisor {
+	if !a.slots.Get(slot).hasStarted || !isLeafRange(layout, delegation.Leaves) || !a.decisions.MatchesSchedule(layout.Roster) {
+		return
+	}
+	if layout.Positions[delegation.Leaves.First].IsEdge {
+		a.handleCellDelegation(from, a.decisions.Load(slot), delegation.Leaves)
+		return
+	}
+	if leafCount > a.ctx.Governor.GetBudget()/aggregatorBudgetDivisor {
 		return
 	}
 	started := a.startAggregator(slot, delegation.Leaves, []model.NodeID{from})

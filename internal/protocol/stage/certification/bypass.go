@@ -25,6 +25,8 @@ type bypassing struct {
 	deferredAck *wire.Ack
 	siblingAcks []positionAck
 	hasBypassed bool
+	// edgeBypasses holds the bypasses of each cell that has no aggregator yet.
+	edgeBypasses map[wire.LeafRange][]positionAck
 }
 
 // positionAck is the acknowledgement of the leaf at index.
@@ -132,6 +134,10 @@ func (a *Acknowledger) bypassAsLeaf(entry *decisions.Entry) {
 	if state.deferredAck = nil; bypass == nil || !a.decisions.MatchesSchedule(entry.Roster) {
 		return
 	}
+	if layout.Positions[index].IsEdge {
+		a.bypassAsEdge(bypass)
+		return
+	}
 	leaves, aggregatorIndex := findSiblingRange(layout, index)
 	if aggregatorIndex != index {
 		a.ctx.Send(layout.GetOccupant(aggregatorIndex), a.schedule.GetClass(slot), bypass)
@@ -148,7 +154,9 @@ func (a *Acknowledger) bypassAsLeaf(entry *decisions.Entry) {
 // controller's own. It is dropped if the parent sends the decision, because that then forwards the original.
 func (a *Acknowledger) handleLeafAck(entry *decisions.Entry, index int, ack *wire.Ack) {
 	state := a.slots.Get(ack.Anchor)
-	if ack.IsBypass && a.HasTimer(timerBypass, ack.Anchor) && len(state.siblingAcks) < maxEarlyAcks {
+	if ack.IsBypass && a.schedule.GetLayout(ack.Anchor).Positions[index].IsEdge {
+		a.handleEdgeBypass(entry, index, ack)
+	} else if ack.IsBypass && a.HasTimer(timerBypass, ack.Anchor) && len(state.siblingAcks) < maxEarlyAcks {
 		state.siblingAcks = append(state.siblingAcks, positionAck{index, ack})
 	}
 	if len(state.aggregators) > 0 {

@@ -55,7 +55,7 @@ func (c *Certifier) chooseAggregator(round *certifierSlot) int {
 		index := c.ctx.Random.IntN(len(layout.Positions))
 		id, position := layout.GetOccupant(index), layout.Positions[index]
 		limit := getAggregatorLimit(position)
-		if position.IsLeaf() && limit > bestLimit && round.tally.Covers(index) && id != c.ctx.ID &&
+		if position.IsLeaf() && !position.IsEdge && limit > bestLimit && round.tally.Covers(index) && id != c.ctx.ID &&
 			layout.Roster.IsPreferred(id) && !c.hasRole(id) &&
 			!slices.ContainsFunc(round.delegations, func(sent delegation) bool { return sent.id == id }) {
 			best, bestLimit = index, limit
@@ -81,7 +81,7 @@ func (c *Certifier) mayDelegate(round *certifierSlot) bool {
 func (c *Certifier) delegatePolls(round *certifierSlot, due []int, limit int) (sentCount int) {
 	slot, layout := round.anchor.GetSlot(), round.layout
 	orphans := slices.DeleteFunc(slices.Clone(due), func(index int) bool {
-		return round.polls[index].count > 0 || round.hasParentReported(index)
+		return round.polls[index].count > 0 || round.hasParentReported(index) || layout.Positions[index].IsEdge
 	})
 	for len(orphans) > 0 && sentCount < limit {
 		first, end := orphans[0], orphans[0]+1

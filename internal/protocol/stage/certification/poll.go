@@ -20,6 +20,8 @@ type polling struct {
 	// polls is indexed by position.
 	polls       map[int]poll
 	delegations []delegation
+	// unreachableCells holds the positions of the cells of which neither hub answers.
+	unreachableCells []int
 	// failedCollectors are the positions that had not reported when a child's answer to a poll covered the
 	// child. Such a position can have received the acknowledgements of its other children too, and crashed.
 	failedCollectors []int
@@ -62,7 +64,7 @@ func (r *certifierSlot) getBypassReserve() int {
 // getAnswerTime returns when the answer to the first poll of a position is overdue, or model.Never.
 func (r *certifierSlot) getAnswerTime(index int) time.Duration {
 	if sent := r.polls[index]; sent.count > 0 {
-		return sent.firstAt + 2*r.layout.Positions[index].Hop
+		return sent.firstAt + r.layout.Timing.GetPollRoundTrip(r.layout.Positions[index])
 	}
 	return model.Never
 }
@@ -82,13 +84,15 @@ func hasRoomForPolls(position *overlay.Position) bool {
 // getPollTime returns the earliest time of the next poll of a missing position, or model.Never.
 func (c *Certifier) getPollTime(round *certifierSlot, index int) time.Duration {
 	position, sent := round.layout.Positions[index], round.polls[index]
-	roundTrip, verdictEnd := 2*position.Hop, round.layout.Timing.GetVerdictEnd(round.anchor.GetDueBoundary())
+	roundTrip, verdictEnd := round.layout.Timing.GetPollRoundTrip(position), round.layout.Timing.GetVerdictEnd(round.anchor.GetDueBoundary())
 	// On a small link the certifiers take turns, because one certificate suffices.
 	var turnDelay time.Duration
 	if !hasRoomForPolls(position) {
 		turnDelay = time.Duration(round.index) * roundTrip
 	}
 	switch {
+	case position.IsEdge && slices.Contains(round.unreachableCells, position.Parent):
+		return model.Never
 	case sent.count == 0 && !round.hasParentReported(index):
 		// The report of a head is due only now.
 		pollAt := round.announcedAt + round.layout.Timing.AckTimeout + round.layout.Timing.Hop
@@ -203,6 +207,15 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 	}
 	isEarly := func(index int) bool { return c.getPollTime(round, index) > c.ctx.Now }
 	due, remaining := slices.DeleteFunc(slices.Clone(awaited), isEarly), c.countAffordableRequests(round, awaited)
+	if slices.ContainsFunc(due, round.isOrphanedEdge) {
+		reportCount := reportsPerDelegation * c.delegateCells(round, due, max(1, remaining/(reportsPerDelegation+1)))
+		round.pendingAckCount, c.requestCount = round.pendingAckCount+reportCount, c.requestCount+reportCount
+		// Only a standby hub makes the first poll of an orphaned edge site.
+		due = slices.DeleteFunc(due, func(index int) bool {
+			return isEarly(index) || round.isOrphanedEdge(index) && round.polls[index].count == 0
+		})
+		remaining = max(0, remaining-reportCount)
+	}
 	// The other half is a margin for the bypasses of a further round, which the controller can certify too.
 	if len(due) > remaining/2 && c.mayDelegate(round) {
 		reportCount := reportsPerDelegation * c.delegatePolls(round, due, (remaining+1)/(reportsPerDelegation+1))

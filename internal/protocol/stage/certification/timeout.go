@@ -44,6 +44,9 @@ func (r *certifierSlot) hasBypassPath(index int) bool {
 	parentIndex := r.layout.Positions[index].Parent
 	parent := r.layout.Positions[parentIndex]
 	switch {
+	case parent.IsHub:
+		// The aggregator of a cell ignores as many bypasses as loss explains.
+		return false
 	case r.mayHaveLostAcks(parentIndex) || !parent.IsHead() && !r.hasParentReported(parentIndex):
 		return false
 	case r.layout.Positions[index].IsLeaf():

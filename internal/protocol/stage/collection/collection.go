@@ -24,12 +24,15 @@ const (
 	timerHead
 	timerReoffer
 	timerBackup
+	timerStandby
 )
 
 type slotState struct {
 	// layout is nil until the cut-off has passed on this controller's clock.
 	layout      *overlay.Layout
 	relay, head merger
+	// standby merges the backup offers of edge sites.
+	standby merger
 	// backup is the controller's own backup offer until it is sent.
 	backup *wire.Offer
 	// group is the index under which the controller collects as a head, or -1.
@@ -114,6 +117,8 @@ func (c *Collection) HandleTimer(timer step.Timer) {
 		c.sendBackup(timer.Slot, state)
 	case timerRelay:
 		c.forwardAsRelay(timer.Slot, state)
+	case timerStandby:
+		c.forwardAsStandby(timer.Slot, state)
 	case timerHead:
 		c.forwardAsHead(timer.Slot, state)
 	case timerReoffer:
@@ -133,6 +138,7 @@ func (c *Collection) passCutOff(slot model.Slot) {
 	}
 	state.relay.isDirty = state.relay.content.Merge(&own, c.epochs.SelectOfferCluster(&c.schedule.Topology.Cluster)) || state.relay.isDirty || c.IsLeaving && state.layout.Roster.Lists(c.ctx.ID)
 	c.forwardAsRelay(slot, state)
+	c.forwardAsStandby(slot, state)
 	if needsBackup {
 		state.backup = &wire.Offer{Slot: slot, Hops: 1, Content: own}
 		if delay := state.layout.Timing.BackupDelay; delay > 0 {
@@ -148,6 +154,10 @@ func (c *Collection) passCutOff(slot model.Slot) {
 
 func (c *Collection) sendBackup(slot model.Slot, state *slotState) {
 	_, receiver := state.layout.GetOfferReceivers(state.layout.GetIndex(c.ctx.ID))
+	if state.layout.IsEdge(c.ctx.ID) {
+		_, standby := state.layout.GetHubs(c.ctx.ID)
+		receiver = overlay.OfferReceiver{Index: state.layout.GetIndex(standby)}
+	}
 	c.sendUp(slot, state.layout, receiver, state.backup)
 	state.backup = nil
 }
@@ -162,6 +172,8 @@ func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 	target, forward := &state.relay, c.forwardAsRelay
 	if offer.Target == wire.ToHead {
 		target, forward = &state.head, c.forwardAsHead
+	} else if c.isStandbyFor(from, offer.Slot) {
+		target, forward = &state.standby, c.forwardAsStandby
 	}
 	if state.group >= 0 && state.layout != nil && offer.Target == wire.ToHead && target.skipBackup(state.layout, offer, c.ctx.Now-offer.Slot.GetStart()) {
 		forward(offer.Slot, state)
