@@ -14,7 +14,8 @@ type Output struct {
 	model.Actuation
 	// At is the Unix time of the read or of the change.
 	At time.Duration
-	// EquipmentKilowatts is the output that equipment sees, and ShareKilowatts this site's part of it. Both are 0 if IsShadow.
+	// EquipmentKilowatts is the grid-wide output that equipment sees, and ShareKilowatts this site's part of that
+	// and of the levels of its groups. Both are 0 if IsShadow.
 	EquipmentKilowatts, ShareKilowatts uint32
 	// IntendedShareKilowatts is the share of the decided output. It differs from ShareKilowatts only in shadow mode.
 	IntendedShareKilowatts uint32
@@ -28,7 +29,7 @@ func (c *Configuration) NewOutput(actuation model.Actuation, at time.Duration) O
 	cluster := &c.GetOutputConfiguration(actuation).Cluster
 	output := Output{Actuation: actuation, At: at, IsShadow: cluster.Policy.IsShadow}
 	output.EquipmentKilowatts = shares.GetEquipmentKilowatts(cluster, actuation.Kilowatts)
-	output.IntendedShareKilowatts, output.HasShare = shares.GetShare(cluster, c.ID, actuation.Kilowatts)
+	output.IntendedShareKilowatts, output.HasShare = shares.GetSiteShare(cluster, c.ID, actuation.GetOutput())
 	output.ShareKilowatts = shares.GetEquipmentKilowatts(cluster, output.IntendedShareKilowatts)
 	return output
 }

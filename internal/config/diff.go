@@ -76,7 +76,8 @@ func formatValue(value reflect.Value) string {
 	case reflect.Struct:
 		var entries []string
 		for field, fieldValue := range value.Fields() {
-			if text := formatValue(fieldValue); text != "" && fieldValue.Kind() != reflect.Bool {
+			isOmitted := fieldValue.Kind() == reflect.Bool || fieldValue.Kind() == reflect.Slice && fieldValue.Len() == 0
+			if text := formatValue(fieldValue); text != "" && !isOmitted {
 				entries = append(entries, getKey(field)+": "+text)
 			}
 		}

@@ -17,33 +17,34 @@ import (
 // Version 3 added epoch, initial_controller_count, protocol_version and removed controllers, which an edited file of version 2 may use too.
 // Version 4 added public_key, command_sites, sources, feeders, order_mode, absent_hold_timeout_ms, pause_allowance_ms,
 // rotation_period_ms and breaker_timeout_ms.
-// Version 5 added action_wait_ms and the column id of feeders, and raised the default of max_excluded.
+// Version 5 added groups, action_wait_ms and the column id of feeders, and raised the default of max_excluded.
 const clusterFileVersion = 5
 
 // document is the YAML form of Config. A pointer marks a key without a fixed default.
 type document struct {
-	Version                int                     `yaml:"version" required:"true"`
-	ClusterID              string                  `yaml:"cluster_id" required:"true"`
-	Epoch                  uint32                  `yaml:"epoch,omitempty"`
-	InitialControllerCount uint16                  `yaml:"initial_controller_count,omitempty"`
-	ProtocolVersion        int                     `yaml:"protocol_version"`
-	MaxFaults              int                     `yaml:"max_faults" required:"true"`
-	Depth                  int                     `yaml:"depth"`
-	MaxExcluded            *int                    `yaml:"max_excluded"`
-	PauseAllowanceMs       float64                 `yaml:"pause_allowance_ms"`
-	ActionWaitMs           float64                 `yaml:"action_wait_ms"`
-	MaxSetpointKilowatts   *uint32                 `yaml:"max_setpoint_kw"`
-	RetentionSlots         int64                   `yaml:"retention_slots"`
-	KeyFile                string                  `yaml:"key_file"`
-	API                    apiDocument             `yaml:"api"`
-	Policy                 policyDocument          `yaml:"policy"`
-	Link                   linkDocument            `yaml:"link"`
-	LinkClasses            map[string]linkDocument `yaml:"link_classes,omitempty"`
-	TrunkKbitPerSecond     float64                 `yaml:"trunk_kbit_s"`
-	Committee              []model.NodeID          `yaml:"committee,flow"`
-	CommandSites           []model.NodeID          `yaml:"command_sites,flow,omitempty"`
-	Controllers            []controllerDocument    `yaml:"controllers" required:"true"`
-	Feeders                string                  `yaml:"feeders,omitempty"`
+	Version                int                      `yaml:"version" required:"true"`
+	ClusterID              string                   `yaml:"cluster_id" required:"true"`
+	Epoch                  uint32                   `yaml:"epoch,omitempty"`
+	InitialControllerCount uint16                   `yaml:"initial_controller_count,omitempty"`
+	ProtocolVersion        int                      `yaml:"protocol_version"`
+	MaxFaults              int                      `yaml:"max_faults" required:"true"`
+	Depth                  int                      `yaml:"depth"`
+	MaxExcluded            *int                     `yaml:"max_excluded"`
+	PauseAllowanceMs       float64                  `yaml:"pause_allowance_ms"`
+	ActionWaitMs           float64                  `yaml:"action_wait_ms"`
+	MaxSetpointKilowatts   *uint32                  `yaml:"max_setpoint_kw"`
+	RetentionSlots         int64                    `yaml:"retention_slots"`
+	KeyFile                string                   `yaml:"key_file"`
+	API                    apiDocument              `yaml:"api"`
+	Policy                 policyDocument           `yaml:"policy"`
+	Link                   linkDocument             `yaml:"link"`
+	LinkClasses            map[string]linkDocument  `yaml:"link_classes,omitempty"`
+	TrunkKbitPerSecond     float64                  `yaml:"trunk_kbit_s"`
+	Committee              []model.NodeID           `yaml:"committee,flow"`
+	CommandSites           []model.NodeID           `yaml:"command_sites,flow,omitempty"`
+	Groups                 map[string]groupDocument `yaml:"groups,omitempty"`
+	Controllers            []controllerDocument     `yaml:"controllers" required:"true"`
+	Feeders                string                   `yaml:"feeders,omitempty"`
 
 	// The keys of removed switches are accepted without effect.
 	IgnoredCoordinatorCount int  `yaml:"first_round_coordinators,omitempty"`
@@ -80,6 +81,7 @@ type controllerDocument struct {
 	SheddableKilowatts *uint32   `yaml:"sheddable_kw,omitempty"`
 	ProposalCap        *uint32   `yaml:"proposal_cap_kw,omitempty"`
 	Sources            *[]string `yaml:"sources,flow,omitempty"`
+	Groups             []string  `yaml:"groups,flow,omitempty"`
 	IsRemoved          bool      `yaml:"removed,omitempty"`
 }
 
@@ -119,6 +121,7 @@ func newDocument(config *Config) document {
 		TrunkKbitPerSecond: cluster.TrunkKbitPerSecond,
 		Committee:          membership.GetCommittee(cluster),
 		CommandSites:       config.Cluster.CommandSites,
+		Groups:             newGroupDocuments(cluster),
 		Feeders:            config.formatFeederBlock(),
 	}
 	result.PauseAllowanceMs = timeutil.ConvertToMilliseconds(cluster.GetPauseAllowance())
@@ -127,6 +130,7 @@ func newDocument(config *Config) document {
 		result.LinkClasses[class.Name] = newLinkDocument(class.Link)
 	}
 	result.Controllers = slices.Grow(result.Controllers, len(config.Controllers))
+	siteGroups := ListSiteGroups(cluster)
 	for id, controller := range config.Controllers {
 		entry := controllerDocument{ID: id, Name: controller.Name, Address: controller.Address.String(), Zone: controller.Zone}
 		entry.PublicKey = controller.PublicKey.String()
@@ -148,6 +152,7 @@ func newDocument(config *Config) document {
 		if sources := ListSiteSources(cluster, model.NodeID(id)); !slices.Equal(sources, defaultSources) {
 			entry.Sources = &sources
 		}
+		entry.Groups = siteGroups[id]
 		result.Controllers = append(result.Controllers, entry)
 	}
 	return result
@@ -280,6 +285,9 @@ func (d *document) buildConfig() (*Config, error) {
 	}
 	err = SetSiteSources(cluster, func(id model.NodeID) []string { return getValueOr(d.Controllers[id].Sources, nil) })
 	if err != nil {
+		return nil, err
+	}
+	if err := d.setGroups(cluster); err != nil {
 		return nil, err
 	}
 	pauseAllowance := ConvertToDuration(d.PauseAllowanceMs)

@@ -84,6 +84,9 @@ func (i *inventory) buildConfig() (*Config, error) {
 	config := New(i.listControllers(), i.MaxFaults)
 	config.LinkClasses, config.Cluster.Link = classes, i.Link
 	i.setLoads(&config.Cluster.Policy)
+	if err := i.setGroups(&config.Cluster, &model.Cluster{}); err != nil {
+		return nil, err
+	}
 	return config, cmp.Or(i.setLinks(&config.Cluster, classes), i.setCommittee(&config.Cluster))
 }
 

@@ -36,6 +36,7 @@ const (
 	columnSheddable
 	columnProposalCap
 	columnPublicKey
+	columnGroups
 )
 
 var (
@@ -47,6 +48,7 @@ var (
 		columnAddress:     {Name: "address", IsData: isAddress, Aliases: []string{"ip", "ip address", "ip addr", "ipv4", "ipv4 address", "ipv6", "ipv6 address", "host"}},
 		columnZone:        {Name: "zone", Aliases: []string{"zone name", "region", "region name", "area", "district"}},
 		columnPublicKey:   {Name: "public_key", Optional: true},
+		columnGroups:      {Name: "groups", Optional: true, Aliases: []string{"load group", "load groups"}},
 		columnPort:        {Name: "port", Optional: true, Aliases: []string{"udp port"}},
 		columnID:          {Name: "id", Optional: true, Aliases: []string{"controller id"}},
 		columnAcceptor:    {Name: "acceptor", Optional: true, Aliases: []string{"is acceptor", "committee"}},
@@ -74,6 +76,7 @@ type inventoryRow struct {
 	linkClass                       string
 	link                            linkDocument
 	sheddableKilowatts, proposalCap *uint32
+	groups                          []string
 	hasDefaultPort                  bool
 	// isRemoved marks the row that stands for a site which an updated inventory does not list.
 	isRemoved bool
@@ -152,9 +155,11 @@ func parseInventoryRow(row csvtable.Row, defaultPort int) (inventoryRow, error) 
 		sheddableKilowatts: parser.parseKilowatts(columnSheddable), proposalCap: parser.parseKilowatts(columnProposalCap),
 	}
 	parsed.PublicKey = parser.parsePublicKey(columnPublicKey)
+	groups, groupError := parseGroupCell(row.Fields[columnGroups])
+	parsed.groups = groups
 	_, hostError := netip.ParseAddr(row.Fields[columnAddress])
 	parsed.hasDefaultPort = hostError == nil && row.Fields[columnPort] == ""
-	return parsed, cmp.Or(parser.failure, addressError)
+	return parsed, cmp.Or(parser.failure, addressError, groupError)
 }
 
 func isAddress(text string) bool {

@@ -52,7 +52,7 @@ func (i *inventory) buildUpdate(current *Config) (*Config, error) {
 		}
 		return ListSiteSources(&current.Cluster, id)
 	})
-	if err := cmp.Or(err, i.setLinks(cluster, classes)); err != nil {
+	if err := cmp.Or(err, i.setLinks(cluster, classes), i.setGroups(cluster, &current.Cluster)); err != nil {
 		return nil, err
 	}
 	edited.OpenCommittee = extractOpenCommittee(cluster)

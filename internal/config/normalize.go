@@ -31,14 +31,14 @@ func (c *Config) Normalize() *Config {
 	return &normalized
 }
 
-// BuildMemberCluster returns the cluster without its removed controllers, and so with other IDs. It omits the feeders and the command sites.
+// BuildMemberCluster returns the cluster without its removed controllers, and so with other IDs. It omits the feeders, the groups and the command sites.
 func (c *Config) BuildMemberCluster() model.Cluster {
 	cluster, members := c.Cluster, c.Cluster.ListMembers()
 	_, cluster.Zones = indexZones(selectMembers(c.Controllers, members))
 	cluster.Removed, cluster.Committee, cluster.Links = nil, nil, selectMembers(cluster.Links, members)
 	cluster.Policy.SheddableKilowatts, cluster.Policy.ProposalCaps = selectMembers(cluster.Policy.SheddableKilowatts, members), selectMembers(cluster.Policy.ProposalCaps, members)
 	cluster.Policy.SiteSources = selectMembers(cluster.Policy.SiteSources, members)
-	cluster.Policy.Feeders, cluster.CommandSites = nil, nil
+	cluster.Policy.Feeders, cluster.Policy.Groups, cluster.CommandSites = nil, nil, nil
 	for _, id := range c.Cluster.Committee {
 		cluster.Committee = append(cluster.Committee, model.NodeID(slices.Index(members, id)))
 	}

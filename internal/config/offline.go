@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -34,6 +35,8 @@ func BuildOfflineSuccessor(stored *model.Configuration, edited *Config, earlierP
 		err = errors.New("only `gridpact config apply` can change the members, committee, max_faults or protocol_version")
 	case !current.HasSameFeeders(next):
 		err = errors.New("only `gridpact config apply` can change the feeder table, because breakers can be open; keep feeders as it is")
+	case !reflect.DeepEqual(before.Policy.Groups, after.Policy.Groups):
+		err = errors.New("only `gridpact config apply` can change the groups, because they can have orders; keep groups as it is")
 	case (shares.HasRestorationPolicy(before) || mayAwaitRelease) && after.Policy.IsOrderAdditive && !before.Policy.IsOrderAdditive:
 		err = errors.New("under or after a restoration policy, an offline change must not set order_mode: add, " +
 			"because that can restore load when a standing order ends; use `gridpact config apply`")

@@ -19,7 +19,7 @@ func BuildSuccessor(current, edited *Config, absent ...model.NodeID) (*Config, e
 	if edited.ClusterID != current.ClusterID {
 		return nil, fmt.Errorf("cluster_id=%q, expected %q: the file belongs to another cluster", edited.ClusterID, current.ClusterID)
 	}
-	if err := checkIDs(current, edited); err != nil {
+	if err := cmp.Or(checkIDs(current, edited), checkGroupIDs(&current.Cluster, &edited.Cluster)); err != nil {
 		return nil, err
 	}
 	next := *edited

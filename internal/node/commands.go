@@ -21,10 +21,12 @@ func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot 
 	// The other commands must work while the cluster is disarmed, to end what it would otherwise apply later.
 	isOrder, isTest := command.Kind == model.CommandOrder, command.Kind == model.CommandTest
 	// Only a controller that reports the wait can resume, and that need not be a command site.
-	if command.Kind != model.CommandResume {
+	// The engine checks a raise against the sites of its group.
+	if command.Kind != model.CommandResume && command.Kind != model.CommandGroupRaise {
 		err = n.GetConfiguration().Content.CheckCommandSite(n.options.ID)
 	}
-	if err == nil && (isOrder || isTest) &&
+	shedsGroupsNow := n.shedsGroupsNow(&command)
+	if err == nil && (isOrder || isTest || shedsGroupsNow) &&
 		!n.waitForOutput(ctx, replytimeout.Arming, func(output backend.Output) bool { return output.Armed }) {
 		status, _ := n.GetStatus(ctx)
 		err = fmt.Errorf("%w: it is not armed, so the order would shed nothing now: %s", model.ErrUndeliverable, status.Reason)
@@ -52,6 +54,8 @@ func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot 
 	var orderError error
 	if decidedSlot := slot; err == nil && isTest {
 		orderError = n.waitForTestMark(ctx, decidedSlot)
+	} else if err == nil && command.Kind.IsForGroups() {
+		audited.DecidedSlot, orderError = decidedSlot, n.waitForLevels(ctx, decidedSlot, shedsGroupsNow)
 	} else if err == nil && command.Kind != model.CommandResume {
 		if isOrder {
 			orderWait.Go(func() { orderError = n.waitForOrder(ctx, command.Kilowatts, decidedSlot) })

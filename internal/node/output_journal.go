@@ -33,7 +33,7 @@ func (n *Node) journalOutputs(now model.Instant, events []model.Event) (hasNewKi
 		sendSignal(n.flushes.requested)
 	}
 	// Another epoch can have another share, or shadow mode.
-	hasNewKilowatts = output.Kilowatts != n.journaledOutput.Kilowatts || output.Epoch != n.journaledOutput.Epoch && output.Epoch > 1
+	hasNewKilowatts = output.GetOutput() != n.journaledOutput.GetOutput() || output.Epoch != n.journaledOutput.Epoch && output.Epoch > 1
 	n.journaledOutput = output
 	n.journalEpochStorage(now.Wall)
 	return hasNewKilowatts
@@ -68,7 +68,7 @@ func (n *Node) journalHeartbeat() {
 // journalStart records the start of the process with lastOutput, and returns the output that the engine continues.
 func (n *Node) journalStart(lastOutput model.Actuation) model.Actuation {
 	if lastOutput.IsOutdated = n.store.CheckBoot(n.options.Host.BootID); lastOutput.IsOutdated {
-		n.logger.Warn("showing no output until a slot is applied: the data directory is a copy, was changed by another program after a crash, or lacks the output's configuration, power failed during a change of the output, the disk takes no write, or the end of the output journal is corrupt",
+		n.logger.Warn("showing no output until a slot is applied: a load group had a level, the data directory is a copy, was changed by another program after a crash, or lacks the output's configuration, power failed during a change of the output, the disk takes no write, or the end of the output journal is corrupt",
 			"data_directory", n.options.DataDirectory, "stored_kw", lastOutput.Kilowatts)
 	}
 	n.outputChanges = NewOutputChanges(lastOutput)

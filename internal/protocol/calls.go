@@ -135,6 +135,9 @@ func (e *Engine) SubmitCommand(now model.Instant, command model.Command, effects
 	if err := e.checkDeliverable(); err != nil {
 		return 0, err
 	}
+	if err := e.checkGroupPresence(&command); err != nil {
+		return 0, err
+	}
 	id, err := e.requests.SubmitCommand(command, e.ctx.Slot)
 	if err == nil && (command.Kind == model.CommandRelease || command.Kind == model.CommandReleaseAbsent || command.Kind == model.CommandOrder) {
 		// A site that has passed a cut-off accepts proposals for the slot after it, which a release or an order in that slot would spare.

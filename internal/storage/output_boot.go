@@ -9,6 +9,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
 // bootFileName holds the kernel's boot ID at the last start. It is never synced, because a power loss changes that ID anyway.
@@ -71,16 +72,20 @@ func (j *outputJournal) writeBootID() {
 // hasTraceOfChange reports whether a process that did not stop cleanly has stored a later slot with another output.
 // The journal's flag for that change can be lost: an acceptor syncs its vote before the decision that sets the flag.
 func (s *Store) hasTraceOfChange(votes []model.Vote) bool {
-	isChange := func(slot model.Slot, hasOutput bool, kilowatts uint32) bool {
-		return s.newest.state == model.RunStateCrashed && hasOutput && slot > s.newest.output.Slot && kilowatts != s.newest.output.Kilowatts
+	isChange := func(slot model.Slot, hasOutput bool, output model.Output) bool {
+		return s.newest.state == model.RunStateCrashed && hasOutput && slot > s.newest.output.Slot && output != s.newest.output.GetOutput()
 	}
 	for record := range s.ListRecords(s.endSlot-model.Slot(maxEntryGap/model.SlotDuration), noSlot-1) {
-		if isChange(record.Slot, record.HasOutput, record.OutputKilowatts) {
+		if isChange(record.Slot, record.HasOutput, model.Output{Kilowatts: record.OutputKilowatts}) {
 			return true
 		}
 	}
 	values := append(slices.Clip(votes), model.Vote{Slot: s.checkpoint.Slot, Value: s.checkpoint.Value})
-	return slices.ContainsFunc(values, func(v model.Vote) bool { return isChange(v.Slot, v.Value.Output.Present, v.Value.Output.Kilowatts) })
+	return slices.ContainsFunc(values, func(v model.Vote) bool {
+		// A stored output that can be shown has no levels of groups.
+		state := shedding.DecodeState(v.Slot, v.Value)
+		return isChange(v.Slot, v.Value.Output.Present, state.GetOutput())
+	})
 }
 
 // AdvanceToLastApplied returns the journaled output with the slot and the depth of its last application. The journal has only those of its last change.

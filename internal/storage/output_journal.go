@@ -181,7 +181,9 @@ func (j *outputJournal) BufferHeartbeat(now time.Duration) {
 }
 
 func (j *outputJournal) bufferEntry(entry outputEntry) {
-	entry.isShadow, entry.isChanging, entry.isSuperseded = j.isShadow, j.isChanging, j.isSuperseded
+	entry.isShadow, entry.isChanging = j.isShadow, j.isChanging
+	// An entry has no room for the levels of groups, and without them the next process would show too low a share.
+	entry.isSuperseded = j.isSuperseded || entry.output.Levels != ""
 	j.newest = entry
 	if len(j.unsynced) >= maxUnsyncedEntries {
 		j.hasOverflowed = true

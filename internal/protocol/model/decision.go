@@ -32,8 +32,8 @@ type Value struct {
 	Epoch  EpochState
 }
 
-// MaxOutputStateBytes bounds OutputState.Encoded.
-const MaxOutputStateBytes = 1024
+// MaxOutputStateBytes bounds OutputState.Encoded, so that each message with a value fits a datagram.
+const MaxOutputStateBytes = 1240
 
 // OutputState is what a slot leaves behind: the load to shed, and the holds and
 // orders behind it. The zero value is "this slot does not change the output".

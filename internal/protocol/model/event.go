@@ -76,7 +76,9 @@ type Event struct {
 	DueAt    time.Duration
 	Slot     Slot
 	Decision Decision
-	Counts   Counts
+	// Levels completes the output of Decision, for EventApplied, and for EventDecided unless that comes from a history.
+	Levels GroupLevels
+	Counts Counts
 	// Excluded is ascending and immutable. Events share it.
 	Excluded  []NodeID
 	Reason    string

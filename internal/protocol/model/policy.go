@@ -34,6 +34,8 @@ type Policy struct {
 	SiteSources []SourceSet `json:",omitempty"`
 	// Feeders is empty in a cluster that sheds by shares.
 	Feeders FeederTable `json:",omitempty"`
+	// Groups holds the load groups, ascending by ID.
+	Groups []Group `json:",omitempty"`
 	// RotationPeriod, unless it is 0, is the time after which other feeders of the same priority replace a shed one.
 	RotationPeriod time.Duration `json:",omitempty"`
 	// BreakerTimeout is 0 for DefaultBreakerTimeout; see GetBreakerTimeout.

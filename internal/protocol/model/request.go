@@ -56,7 +56,7 @@ type CommandKind uint8
 
 // Command kinds, with the fields that each uses.
 const (
-	// CommandRelease ends every hold, standing proposal and order, on all controllers.
+	// CommandRelease ends every hold, standing proposal and grid-wide order, on all controllers.
 	CommandRelease CommandKind = iota + 1
 	// CommandOrder sets the output to Kilowatts for SlotCount slots, or until a release if SlotCount is 0.
 	// It replaces the previous order. A higher setpoint or hold still raises the output.
@@ -70,7 +70,16 @@ const (
 	CommandReleaseAbsent
 	// CommandTest takes the path of an order of Kilowatts to every site, and has no effect on the output or on other commands.
 	CommandTest
+	// CommandGroupOrder adds an order of Group.Amount to each of Group.Groups. It must not be below their levels.
+	CommandGroupOrder
+	// CommandGroupRaise is for equipment at Group.RaiseSites: the level is at least Group.Amount until a release.
+	CommandGroupRaise
+	// CommandGroupRelease lowers each of Group.Groups to at most Group.Amount. CommandRelease leaves the groups.
+	CommandGroupRelease
 )
+
+// IsForGroups reports whether the command uses Command.Group. It is then ordered only against those of its groups.
+func (k CommandKind) IsForGroups() bool { return CommandGroupOrder <= k && k <= CommandGroupRelease }
 
 // CommandLifetimeSlots is the number of slots, from Command.Slot on, in which a command can be applied: 4 s.
 const CommandLifetimeSlots = 16
@@ -87,7 +96,8 @@ type Command struct {
 	Slot Slot
 	// SentAfterSlot is 0, or the earliest slot in which the client can have sent a command whose Slot is only that of its arrival.
 	// The command fails if another one has that slot or a later one. Unlike Slot, it can be older than a command's lifetime.
-	SentAfterSlot Slot `json:",omitempty"`
+	SentAfterSlot Slot         `json:",omitempty"`
+	Group         GroupRequest `json:",omitzero"`
 }
 
 // Errors that a refused proposal or a failed command wraps. Such a command was not applied, and never will be.

@@ -25,6 +25,8 @@ type Duty struct {
 type Actuation struct {
 	Slot      Slot
 	Kilowatts uint32
+	// Levels are those of the load groups. Kilowatts does not include them.
+	Levels GroupLevels `json:",omitempty"`
 	// Epoch is that of Slot. Its configuration gives the shares and the shadow mode. It is 0 for the output from before the start.
 	Epoch uint32
 	// KnownDepth is the depth to which Slot is marked.

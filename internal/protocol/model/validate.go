@@ -141,6 +141,7 @@ func (c *Cluster) validatePolicy() error {
 		checkDuration("policy.absent_hold_timeout_ms", policy.AbsentHoldTimeout, 0, MaxPolicyDuration),
 		c.validateSources(),
 		c.validateFeeders(),
+		c.validateGroups(),
 	); err != nil {
 		return err
 	}

@@ -56,8 +56,8 @@ func (e *Entry) GetLookbackEnd() time.Duration {
 func (t *Table) MayChangeOutput(slot model.Slot) bool {
 	entry, previous := t.FindDecided(slot), t.FindDecided(slot-1)
 	return entry == nil || previous == nil || !entry.Record.HasOutput || !previous.Record.HasOutput ||
-		entry.Record.OutputKilowatts != previous.Record.OutputKilowatts ||
-		!entry.HasValue() || !previous.HasValue() || entry.Value.Epoch.GetEpoch() != previous.Value.Epoch.GetEpoch()
+		!entry.HasValue() || !previous.HasValue() || entry.GetOutput() != previous.GetOutput() ||
+		entry.Value.Epoch.GetEpoch() != previous.Value.Epoch.GetEpoch()
 }
 
 // GetActionNeed returns why entry gets an action certificate. Under a stride or congestion the links have

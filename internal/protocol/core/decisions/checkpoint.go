@@ -3,6 +3,7 @@ package decisions
 import (
 	"cmp"
 	"reflect"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
@@ -41,6 +42,8 @@ func (w *Writer) updateCheckpoint(entry *Entry) {
 	switch {
 	case !last.isWritten || commandSlot > last.commandSlot || entry.Value.Epoch != previous.Value.Epoch ||
 		!hasSameTransitions(entry.Value.Roster, previous.Value.Roster):
+		change = model.ChangeCommand
+	case !slices.Equal(summary.GroupOrders, last.summary.GroupOrders):
 		change = model.ChangeCommand
 	case reflect.DeepEqual(&summary, &last.summary):
 		return

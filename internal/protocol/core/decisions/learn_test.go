@@ -176,7 +176,7 @@ func TestOutputIsSteadyOnlyAfterAnUnbrokenMarkedRunOfItsValue(t *testing.T) {
 		if test.isMarked {
 			f.Decisions.Mark(&wire.Certificate{Anchor: slot - 3, Levels: knowledge.Levels{1}}, nil, (slot - 2).GetStart())
 		}
-		if f.Decisions.HasSteadyOutput(slot, 5) != test.isSteady {
+		if f.Decisions.HasSteadyOutput(slot, model.Output{Kilowatts: 5}) != test.isSteady {
 			t.Errorf("%+v: isSteady=%t", test, !test.isSteady)
 		}
 	}

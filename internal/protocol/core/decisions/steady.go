@@ -56,15 +56,15 @@ func (t *Table) isMarkOverdue(slot model.Slot) bool {
 	return true
 }
 
-// HasSteadyOutput reports whether the slots before slot have long had the output kilowatts, and are being marked.
-func (t *Table) HasSteadyOutput(slot model.Slot, kilowatts uint32) bool {
+// HasSteadyOutput reports whether the slots before slot have long had output, and are being marked.
+func (t *Table) HasSteadyOutput(slot model.Slot, output model.Output) bool {
 	// The certificates of steady slots do not wait for the action delay. If one is missing at this age, that of slot still keeps the outputs armed.
 	const maxUnmarkedAge = 4
 	// Depth 2 of a slot shows that every controller has marked it, so the outputs before it no longer matter.
 	oldest, isMarkedByAll := slot-2-t.GetActionDelay(), false
 	for earlier := slot - 1; earlier >= oldest; earlier-- {
 		entry := t.FindDecided(earlier)
-		if entry == nil || !entry.Record.HasOutput || entry.Record.OutputKilowatts != kilowatts && !isMarkedByAll {
+		if entry == nil || !entry.Record.HasOutput || !t.HasOutput(entry, output) && !isMarkedByAll {
 			return false
 		}
 		isMarkedByAll = isMarkedByAll || entry.Level > 1

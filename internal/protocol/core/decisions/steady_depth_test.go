@@ -3,6 +3,7 @@ package decisions_test
 import (
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
 )
@@ -14,7 +15,7 @@ func TestOutputIsSteadyOnceItsChangeHasDepthTwo(t *testing.T) {
 		f.Decide(slot-2, 5)
 		f.Decide(slot-1, 5)
 		f.Decisions.Mark(&wire.Certificate{Anchor: slot - 1, Levels: levels}, nil, slot.GetStart())
-		if isSteady := f.Decisions.HasSteadyOutput(slot, 5); isSteady != expected {
+		if isSteady := f.Decisions.HasSteadyOutput(slot, model.Output{Kilowatts: 5}); isSteady != expected {
 			t.Errorf("depth=%d: isSteady=%t, expected %t", levels[1], isSteady, expected)
 		}
 	}

@@ -21,7 +21,8 @@ func (c *coder) codeIDRange(ids *IDRange) {
 
 // FitMessage returns messages that replace message in slot, each of which fits a datagram. One set of controllers always
 // fits, as a bitmap, but two need not. A Roster is split into parts. A Verdict loses its totals, and an Ack
-// some requests and returning controllers, whose origins repeat them. The result is nil if that does not suffice.
+// some requests and returning controllers, whose origins repeat them, as an Offer does its commands for groups.
+// The result is nil if that does not suffice.
 func FitMessage(slot model.Slot, message Message) []Message {
 	if MeasureBody(slot, message) <= maxBodyBytes {
 		return []Message{message}
@@ -33,6 +34,10 @@ func FitMessage(slot model.Slot, message Message) []Message {
 	case *Verdict:
 		if shorter := *typed; len(typed.Totals) > 0 {
 			shorter.Totals = nil
+			return FitMessage(slot, &shorter)
+		}
+	case *Offer:
+		if shorter := *typed; shorter.Content.HalveGroupCommands() {
 			return FitMessage(slot, &shorter)
 		}
 	case *Ack:

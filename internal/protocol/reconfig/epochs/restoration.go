@@ -51,6 +51,9 @@ func checkRestoration(current, next *model.Cluster, base consensus.Predecessor) 
 	if shares.GetEquipmentKilowatts(current, base.Value.Output.Kilowatts) > 0 && changesFeeders(current, next) {
 		return errFeedersInUse
 	}
+	if err := checkOrderedGroups(current, next, base); err != nil {
+		return err
+	}
 	if !isRestorationRestricted(current, base) {
 		return nil
 	}
@@ -65,6 +68,9 @@ func checkRestoration(current, next *model.Cluster, base consensus.Predecessor) 
 func checkTermRestoration(current, next *model.Cluster, base consensus.Predecessor) error {
 	if changesFeeders(current, next) {
 		return errFeedersWithCommittee
+	}
+	if !current.KeepsGroupsIn(next) {
+		return errGroupsWithCommittee
 	}
 	if isRestorationRestricted(current, base) && isOrderMadeAdditive(current, next) {
 		return errAdditiveOrder

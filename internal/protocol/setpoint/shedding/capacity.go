@@ -14,6 +14,8 @@ import (
 const (
 	// maxBoundsBytes bounds the encoding of all tables of a state together.
 	maxBoundsBytes = 624
+	// groupReserveBytes is the part of model.MaxOutputStateBytes that only the groups use.
+	groupReserveBytes = 215
 	// maxHoldersBytes bounds the fully rounded join of the base and the raise lists.
 	maxHoldersBytes = 400
 	// floorReserveBytes is by how much the raises of the sites in Offer.getFloorHolders can exceed a limit.
@@ -21,6 +23,15 @@ const (
 	// maxOfferedValueBytes is what values can add to the sets of sites in the raises that a relay passes on.
 	maxOfferedValueBytes = 96
 )
+
+// getBoundsLimit returns maxBoundsBytes, less what the groups take beyond their reserve. So the number of orders that
+// fit does not depend on the holds.
+func (s *State) getBoundsLimit() int {
+	if s.groups.IsEmpty() {
+		return maxBoundsBytes
+	}
+	return maxBoundsBytes - max(0, len(writeGroups(nil, s))-groupReserveBytes)
+}
 
 // selectFittingSites returns table if isFitting holds for it. Otherwise it returns the bounds of the sites in required, and of
 // a range of other sites that fits. That range begins at another site in each slot, so that continuous writes starve no site.
@@ -52,7 +63,7 @@ func keepTable(table bounds.Table) bounds.Table { return table }
 // fitsWhenRounded reports whether rounding can bring s within the limits, less marginBytes.
 func (s *State) fitsWhenRounded(cluster *model.Cluster, marginBytes int) bool {
 	round := func(table bounds.Table) bounds.Table { return roundFully(cluster, table) }
-	return s.measureTables(keepTable) <= maxTableBytes || s.measureTables(round) <= maxBoundsBytes-marginBytes &&
+	return s.measureTables(keepTable) <= maxTableBytes || s.measureTables(round) <= s.getBoundsLimit()-marginBytes &&
 		measureTable(round(s.getAllBounds()), s.slot) <= maxHoldersBytes+floorReserveBytes-marginBytes
 }
 
@@ -83,7 +94,7 @@ func (s *State) splitsRun(site model.NodeID) bool {
 	return site > 0 && s.base.GetBound(site-1) == bound && s.base.GetBound(site+1) == bound
 }
 
-// fitBounds follows roundBounds, and brings the tables within maxBoundsBytes. previous is s before the slot's census and offer,
+// fitBounds follows roundBounds, and brings the tables within getBoundsLimit. previous is s before the slot's census and offer,
 // and before a new epoch has cleared the bounds of any site.
 func (s *State) fitBounds(cluster *model.Cluster, previous *State) {
 	if !s.fitsWhenRounded(cluster, 0) {
@@ -94,22 +105,23 @@ func (s *State) fitBounds(cluster *model.Cluster, previous *State) {
 		s.base = roundFully(cluster, s.base)
 		s.coverAllSitesIfTooLong()
 	}
-	if s.measureTables(keepTable) <= maxBoundsBytes {
+	if s.measureTables(keepTable) <= s.getBoundsLimit() {
 		return
 	}
 	s.raiseLists = slices.Clone(s.raiseLists)
 	for index := range s.raiseLists {
 		s.raiseLists[index].table = roundFully(cluster, s.raiseLists[index].table)
 	}
-	if s.measureTables(keepTable) > maxBoundsBytes {
+	if s.measureTables(keepTable) > s.getBoundsLimit() {
 		s.base = roundFully(cluster, s.base)
 	}
 }
 
 // coverAllSitesIfTooLong treats all holds as unknown, as a resume does, if the base is still too long.
-// It guards against an overlong state, on which Decide panics. No known input needs it.
+// It guards against an overlong state, on which Decide panics. That takes hundreds of scattered
+// holders, and then more orders of groups than fit their reserve.
 func (s *State) coverAllSitesIfTooLong() {
-	if s.measureTables(keepTable) > maxBoundsBytes {
+	if s.measureTables(keepTable) > s.getBoundsLimit() {
 		var joined bounds.Bound
 		for _, group := range s.base.ListGroups() {
 			joined = joined.Join(group.Bound).LimitSteps(2)

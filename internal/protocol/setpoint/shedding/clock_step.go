@@ -41,7 +41,8 @@ func (s *State) applyClockStep(slot, measuredTotalSlots model.Slot) {
 	}
 }
 
-// moveExpiries applies moveSlot to the end of the order and of each bound, and to the start of each timer.
+// moveExpiries applies moveSlot to the end of the order and of each bound, to the start of each timer,
+// and to the groups' schedule.
 func (s *State) moveExpiries(moveSlot func(model.Slot) model.Slot) {
 	s.mapTables(func(table bounds.Table) bounds.Table {
 		return table.MapBounds(func(bound bounds.Bound) bounds.Bound { return bound.MoveExpiries(moveSlot) })
@@ -49,6 +50,7 @@ func (s *State) moveExpiries(moveSlot func(model.Slot) model.Slot) {
 	for _, moved := range []*model.Slot{&s.order.Last, &s.policy.HoldTimer.Start, &s.policy.StepTimer.Start, &s.idleSince} {
 		*moved = moveSlot(*moved)
 	}
+	s.groups.MoveSchedule(moveSlot)
 }
 
 func writeClockStep(buffer []byte, s *State) []byte {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/groups"
 )
 
 const (
@@ -43,6 +44,7 @@ type CommandQueue struct {
 	entries []queuedCommand
 	// test is the pending test order, or nil.
 	test    *queuedCommand
+	groups  groups.Queue
 	lastID  uint64
 	history commandHistory
 	// firstSlot is that of this process's first offer after a decision, or 0. Before a decision, its clock can be wrong
@@ -52,6 +54,9 @@ type CommandQueue struct {
 
 // Submit queues a command that controller origin takes during slot, and returns the ID of its result.
 func (q *CommandQueue) Submit(cluster *model.Cluster, observed *State, origin model.NodeID, slot model.Slot, request model.Command) (id uint64, err error) {
+	if request.Kind.IsForGroups() {
+		return q.submitGroupCommand(observed.getGroupView(cluster), origin, slot, request)
+	}
 	next, err := convertCommand(cluster, origin, slot, request)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", model.ErrRefused, err)
@@ -109,6 +114,7 @@ func convertCommand(cluster *model.Cluster, origin model.NodeID, slot model.Slot
 // Cancel stops offering the command id. An offer that was already sent can still be applied.
 // The entry stays, so that no other command of this controller gets the same receipt.
 func (q *CommandQueue) Cancel(id uint64) {
+	q.groups.Cancel(id)
 	for index := range q.entries {
 		q.entries[index].isCanceled = q.entries[index].isCanceled || q.entries[index].id == id
 	}
@@ -121,12 +127,13 @@ func (q *CommandQueue) DeferCommand(id uint64, through model.Slot) {
 	}
 }
 
-// AddOldest adds to offer, the offer for slot, the oldest command that observed does not rule out.
+// AddOldest adds to offer, the offer for slot, the oldest command that observed does not rule out, and those for groups.
 func (q *CommandQueue) AddOldest(cluster *model.Cluster, observed *State, slot model.Slot, offer *Offer) {
 	if observed.slot == 0 {
 		return
 	}
 	q.firstSlot = cmp.Or(q.firstSlot, slot)
+	offer.groupCommands = q.groups.TakeCommands(observed.getGroupView(cluster), slot)
 	q.addTest(cluster, observed, slot, offer)
 	for index := range q.entries {
 		entry := &q.entries[index]
@@ -174,5 +181,5 @@ func (q *CommandQueue) CollectResults(cluster *model.Cluster, observed *State) (
 		}
 	}
 	q.entries = pending
-	return append(results, q.collectTestResult(cluster, observed)...)
+	return slices.Concat(results, q.collectTestResult(cluster, observed), q.collectGroupResults(cluster, observed))
 }

@@ -34,6 +34,8 @@ type Summary struct {
 	// RewoundSlots is State.GetRewoundSlots.
 	RewoundSlots model.Slot
 	Verification Verification
+	// GroupOrders is groups.State.GetOrders. RecoverState keeps them, and no converted format has any.
+	GroupOrders []model.GroupOrder
 	// deferral is the zero value unless hasDeferral, which is State.hasDeferral.
 	deferral    deferral
 	hasDeferral bool
@@ -54,6 +56,7 @@ func (s *State) GetSummary() Summary {
 		FloorCount: s.floorCount, NeedsCommand: s.NeedsCommand(), IsShadow: s.isShadow, IsOrderAdditive: s.policy.IsOrderAdditive,
 		Order: s.order, Blocked: s.blocked, RewoundSlots: s.rewoundSlots, ImplicitSources: s.GetUsedSources() &^ model.DeclarableSources,
 		EarlierFloors: s.earlierFloors, OmitsHoldsAboveFloor: s.omitsHoldsAboveFloor, Verification: s.verification,
+		GroupOrders:          s.groups.GetOrders(),
 		areHoldsCheckpointed: s.unknownSources&model.DeclarableSources == 0,
 		HasUnknownHolds:      true, Bounds: s.getAllBounds().MapBounds(func(bound bounds.Bound) bounds.Bound {
 			return bound.MapSteps(s.roundExpiry)
@@ -157,7 +160,7 @@ func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputStat
 	s := newConvertedState(slot, &summary)
 	s.releaseSlot, s.isReleasePartial, s.unblocked = previous.releaseSlot, previous.isReleasePartial, previous.unblocked
 	s.lastCommand, s.commandSlot, s.numberingVersion = previous.lastCommand, previous.commandSlot, previous.numberingVersion
-	s.feeders = previous.feeders.Recover(s.GetAllocation().OutputKilowatts)
+	s.feeders, s.groups = previous.feeders.Recover(s.GetAllocation().OutputKilowatts), previous.groups
 	s.advanceTo(slot)
 	return s.encode()
 }
@@ -199,6 +202,7 @@ func DetachState(slot model.Slot, value model.Value, target model.Slot) model.Ou
 	s.releaseSlot, s.pendingSlot, s.idleSince, s.countedAnchor, s.hasCensus = 0, 0, 0, target, false
 	s.floorKeptThrough, s.orderCensus, s.retractionSlot = 0, orderCensus{}, 0
 	s.riseCheck, s.register = riseCheck{}, register.Reference{}
+	s.groups.ForgetCommands()
 	s.rewoundSlots += slot - target
 	s.advanceTo(target)
 	return s.encode()

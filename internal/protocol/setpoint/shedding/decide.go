@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/allocation"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/groups"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/policy"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/register"
 )
@@ -86,6 +87,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	offer.raises.setTable(offer.raises.table.RemoveSites(withoutHolds))
 	offer.removeRequests(func(r Request) bool { return r.IsStanding && withoutHolds.GetBound(r.Site) != bounds.Bound{} })
 	commandKind := s.applyOldestCommand(cluster, offer.commands, evidence.MarkedSlot)
+	s.advanceGroups(cluster, &offer, evidence.MarkedSlot)
 	if s.releaseSlot == slot {
 		offer.removePositiveRequests()
 	}
@@ -159,7 +161,7 @@ func (s *State) adoptConfiguration(cluster *model.Cluster, base *Base, unlisted 
 	// Equipment has seen 0 kW, and the requests and orders so far were tests.
 	if s.isShadow && !cluster.Policy.IsShadow {
 		s.endAllRequests()
-		s.policy = policy.State{}
+		s.policy, s.groups = policy.State{}, groups.State{}
 	}
 	s.isShadow = cluster.Policy.IsShadow
 	s.policy.SetOrderMode(cluster.Policy.IsOrderAdditive, s.order.Kilowatts)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/bounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/groups"
 )
 
 // maxCommandsPerOffer exceeds the one command that a slot applies, because the oldest can be one that was just applied.
@@ -55,6 +56,8 @@ type Offer struct {
 	lowerings lowerings
 	commands  []command
 	owners    []owner
+	// groupCommands belongs to groups.go.
+	groupCommands groups.Commands
 	// awaitsCensus is set if a site has lowered a hold.
 	awaitsCensus bool
 	// hasRetraction belongs to retraction.go.
@@ -107,7 +110,7 @@ func (o *Offer) HasSetpoint(cluster *model.Cluster) bool {
 }
 
 // HasCommand reports whether the offer has a command.
-func (o *Offer) HasCommand() bool { return len(o.commands) > 0 }
+func (o *Offer) HasCommand() bool { return len(o.commands)+len(o.groupCommands) > 0 }
 
 // GetHighest returns the highest proposal.
 func (o *Offer) GetHighest() model.Proposal {
@@ -146,6 +149,7 @@ func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 	hasChanged = o.raises.merge(other.raises) || hasChanged
 	hasChanged = o.lowerings.merge(other.lowerings) || hasChanged
 	hasChanged = o.mergeOwners(other.owners) || hasChanged
+	hasChanged = o.groupCommands.Merge(other.groupCommands) || hasChanged
 	return o.mergeCommands(other.commands) || hasChanged
 }
 

@@ -10,7 +10,7 @@ import (
 // An offer is encoded relative to its slot, with the fields of fields.go:
 //
 //	offer    header varint, [count], request..., [count, hold...], [spare mask], [raises], [lowerings],
-//	         [count, overdue hold...], [count, command...], [rounded kW], [owners]
+//	         [count, overdue hold...], [count, command...], [rounded kW], [owners], [commands for groups]
 //	header   bits 1-0: the number of candidates, or offerHasCount; above them a flag for each optional part
 //	request  varint(site * 4 + kind), then the fields that the kind names. The holds omit those that are candidates.
 //	raises   varint(common sources * 4 + has version * 2 + has age), [age of the checked slot], [numbering version], table
@@ -31,6 +31,7 @@ const (
 	offerHasRetraction    = 1 << 11
 	offerHasOwners        = 1 << 12
 	offerRaisesAllHolders = 1 << 13
+	offerHasGroupCommands = 1 << 14
 )
 
 // Kinds of requests.
@@ -54,7 +55,8 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 	holds := removeFunc(o.holds, func(r Request) bool { return slices.Contains(o.candidates, r) })
 	buffer = appendVarint(buffer, uint64(min(len(o.candidates), offerHasCount))|packBit(o.spareMask != 0, offerHasSpares)|
 		packBit(!o.raises.table.IsEmpty(), offerHasRaises)|packBit(o.awaitsCensus, offerAwaitsCensus)|packBit(len(holds) > 0, offerHasHolds)|
-		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(o.HasCommand(), offerHasCommands)|
+		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(len(o.commands) > 0, offerHasCommands)|
+		packBit(len(o.groupCommands) > 0, offerHasGroupCommands)|
 		packBit(!o.lowerings.table.IsEmpty(), offerHasLowerings)|packBit(o.RequestsAckRound, offerRequestsAckRound)|
 		packBit(o.raises.roundedKilowatts > 0, offerHasRoundedRaises)|packBit(o.hasRetraction, offerHasRetraction)|
 		packBit(len(o.owners) > 0, offerHasOwners)|packBit(o.raises.includesAllHolders, offerRaisesAllHolders))
@@ -89,7 +91,11 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 	if o.raises.roundedKilowatts > 0 {
 		buffer = appendVarint(buffer, o.raises.roundedKilowatts)
 	}
-	return appendOwners(buffer, o.owners)
+	buffer = appendOwners(buffer, o.owners)
+	if len(o.groupCommands) > 0 {
+		buffer = o.groupCommands.Append(buffer, slot)
+	}
+	return buffer
 }
 
 func appendRequest(buffer []byte, slot model.Slot, r Request) []byte {
@@ -124,7 +130,7 @@ func appendCommand(buffer []byte, c command) []byte {
 // ok is false for malformed input. The offer does not alias buffer.
 func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: slot, clusterSize: clusterSize}
-	header := reader.readVarint(2*offerRaisesAllHolders - 1)
+	header := reader.readVarint(2*offerHasGroupCommands - 1)
 	offer.RequestsAckRound, offer.hasRetraction = header&offerRequestsAckRound != 0, header&offerHasRetraction != 0
 	candidateCount := int(header & offerCountMask)
 	if candidateCount == offerHasCount {
@@ -156,6 +162,9 @@ func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, r
 	}
 	if header&offerHasOwners != 0 {
 		offer.owners = reader.readOwners(maxOwnersPerOffer)
+	}
+	if header&offerHasGroupCommands != 0 {
+		offer.groupCommands = reader.readGroupCommands()
 	}
 	if reader.hasFailed {
 		return Offer{}, nil, false

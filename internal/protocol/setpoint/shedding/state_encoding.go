@@ -111,6 +111,7 @@ var stateFields = [...]stateField{
 	newSlotField(func(s *State) *model.Slot { return &s.riseCheck.first }),
 	newSlotField(func(s *State) *model.Slot { return &s.riseCheck.deadline }),
 	newFlagField(func(s *State) *bool { return &s.hasRecoveredSteps }),
+	{func(s *State) bool { return !s.groups.IsEmpty() }, writeGroups, readGroups},
 }
 
 func (s *State) hasBounds() bool { return !s.base.IsEmpty() || len(s.raiseLists) > 0 }

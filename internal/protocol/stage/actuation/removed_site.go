@@ -16,7 +16,9 @@ func (e *Exchange) isRemoved() bool {
 }
 
 // mayKeepLoadShed is true without an output too, because equipment then keeps the last one that it has read.
-func (a *Actuation) mayKeepLoadShed() bool { return a.output.Kilowatts > 0 || a.output.Slot == 0 }
+func (a *Actuation) mayKeepLoadShed() bool {
+	return a.output.GetOutput() != model.Output{} || a.output.Slot == 0
+}
 
 // findLastMembership returns the newest held epoch that has the controller, or nil.
 func (e *Exchange) findLastMembership() (last *catalog.Item) {
@@ -35,7 +37,8 @@ func (e *Exchange) findConfigurationAfterRemoval(peer *wire.PeerOutput) *model.C
 	if !current.IsCommitted || peer.Configuration.Epoch < current.Epoch || !a.mayKeepLoadShed() || !a.canAdopt(peer, current.Configuration) || !a.isStillCurrent(peer) {
 		return nil
 	}
-	adopted, restoresLoad := current, peer.Kilowatts < a.output.Kilowatts
+	shown := a.output.GetOutput()
+	adopted, restoresLoad := current, peer.GetOutput().HasLowerPart(shown) && !shown.HasLowerPart(peer.GetOutput())
 	if last := e.findLastMembership(); a.output.Slot == 0 {
 		// The equipment's load, the last share and the last policy are unknown. Only 0 kW is no rise, and bypasses no policy.
 		restoresLoad = peer.Kilowatts == 0

@@ -85,7 +85,8 @@ func (b *Broadcast) StartSlot() {
 	}
 	layout := b.schedule.GetLayout(slot)
 	dueAt := slot.GetStart() + layout.Timing.GetPullOffset(layout.GetPosition(b.ctx.ID))
-	mayBeSteady := b.decisions.HasSteadyOutput(slot, b.decisions.GetPredecessor(slot).Value.Output.Kilowatts)
+	predecessor := b.decisions.GetPredecessor(slot)
+	mayBeSteady := b.decisions.HasSteadyOutput(slot, b.decisions.DecodeOutput(predecessor.Slot, &predecessor.Value))
 	if layout.Timing.RelaysSteadyDecision && mayBeSteady {
 		dueAt += layout.Timing.Hop
 		// The margin for the verdict in its datagrams must not cost a lease that the repair could renew.
@@ -199,7 +200,8 @@ func (b *Broadcast) getUrgency(entry *decisions.Entry) overlay.Urgency {
 	switch {
 	case entry.IsSteady:
 		return overlay.UrgencySteady
-	case previous != nil && previous.Record.OutputKilowatts == entry.Record.OutputKilowatts:
+	case previous != nil && previous.Record.OutputKilowatts == entry.Record.OutputKilowatts &&
+		previous.GetOutput().Levels == entry.GetOutput().Levels:
 		return overlay.UrgencyUnchanged
 	default:
 		return overlay.UrgencyChanged

@@ -420,7 +420,7 @@ func (c *Coordinator) isSteady(slot model.Slot, value model.Value) bool {
 	if members == nil || members.GetName().Stride > model.Stride1 || !c.schedule.GetTiming().AllowsSteadySlots {
 		return false
 	}
-	return value.Output.Present && members == c.decisions.GetDecidedRoster(slot-1) && c.decisions.HasSteadyOutput(slot, value.Output.Kilowatts)
+	return value.Output.Present && members == c.decisions.GetDecidedRoster(slot-1) && c.decisions.HasSteadyOutput(slot, state.GetOutput())
 }
 
 // passOnRoster gives a roster that the previous slot did not have to those who announce the decision.
