@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/node/sources"
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
@@ -29,7 +31,8 @@ type timedAddress struct {
 
 // addressBook says where datagrams go, and where the controller listens. Node.mutex guards it.
 type addressBook struct {
-	// configured is indexed by ID. It has the zero address for a removed controller whose address a member has taken over.
+	// configured is indexed by ID. It has the zero address for a removed controller whose address a member has taken over,
+	// and for every edge site but this one.
 	configured []netip.AddrPort
 	// redirects lets a controller that has missed the change of its own address receive the replies from which it learns it.
 	// It also holds the peers that a missed epoch has added.
@@ -73,7 +76,7 @@ func (b *addressBook) observeClaimedSource(now time.Duration, sender model.NodeI
 // getDestinations returns the address of datagram, and that of a copy. Each can be zero. A term query also goes to a
 // claimed source, or else to a former address, because it is how a controller with another configuration, and so another address, learns of this one.
 func (b *addressBook) getDestinations(now time.Duration, datagram *protocol.Datagram) (address, copyAddress netip.AddrPort) {
-	address = b.getDestination(now, datagram.To)
+	address = cmp.Or(datagram.Address, b.getDestination(now, datagram.To))
 	claimed, former := b.claimedSources[datagram.To], b.former[datagram.To]
 	switch hasClaim := now < claimed.expiry && claimed.address != address; {
 	case !hasClaim && len(former) == 0 || !wire.IsTermQuery(datagram.Payload):
@@ -89,10 +92,14 @@ func (b *addressBook) getDestinations(now time.Duration, datagram *protocol.Data
 }
 
 // listAddresses returns the addresses of the first configuration, followed by those of the IDs that only the later ones have.
-func listAddresses(configurations ...*config.Config) []netip.AddrPort {
+// The address of an edge site says only where it listens, so it has none unless it is own.
+func listAddresses(own model.NodeID, configurations ...*config.Config) []netip.AddrPort {
 	addresses := make([]netip.AddrPort, 0, len(configurations[0].Controllers))
 	for _, configuration := range configurations {
 		for _, controller := range configuration.Controllers[min(len(addresses), len(configuration.Controllers)):] {
+			if id := model.NodeID(len(addresses)); id != own && configuration.Cluster.IsEdge(id) {
+				controller.Address = netip.AddrPort{}
+			}
 			addresses = append(addresses, controller.Address)
 		}
 	}
@@ -120,7 +127,7 @@ func (n *Node) listPeerConfigurations() []*config.Config {
 func (n *Node) updateAddresses(now model.Instant) {
 	book := &n.addresses
 	own := book.getConfigured(n.options.ID)
-	if book.configured = listAddresses(n.listPeerConfigurations()...); own != book.getConfigured(n.options.ID) {
+	if book.configured = listAddresses(n.options.ID, n.listPeerConfigurations()...); own != book.getConfigured(n.options.ID) {
 		book.previousOwn = timedAddress{own, now.Monotonic + AddressOverlap}
 	}
 	book.former = listFormerAddresses(book.configured, n.epochs.committed)
@@ -133,6 +140,9 @@ func listFormerAddresses(configured []netip.AddrPort, epochs []*backend.Configur
 	for _, epoch := range epochs {
 		for index, controller := range epoch.Content.Controllers[:min(len(configured), len(epoch.Content.Controllers))] {
 			id, address := model.NodeID(index), controller.Address
+			if epoch.Cluster.IsEdge(id) {
+				continue
+			}
 			if address != configured[id] && !slices.Contains(former[id], address) && !slices.Contains(configured, address) {
 				former[id] = append(former[id], address)
 			}
@@ -168,13 +178,22 @@ func getAddress(configuration *backend.Configuration, id model.NodeID) netip.Add
 
 // observeSource takes the source address of an authentic datagram. If sender has a configured address, only one that an epoch has given to it can redirect its datagrams.
 // Any can while the controller lacks such an epoch.
-func (n *Node) observeSource(now model.Instant, sender model.NodeID, source netip.AddrPort) {
+func (n *Node) observeSource(now model.Instant, receipt *protocol.Receipt, source netip.AddrPort) {
+	sender, datagram := receipt.Sender, sources.Datagram{Source: source, SentAt: receipt.SentAt}
+	if n.epochs.current.Cluster.IsEdge(sender) {
+		// The engine keeps the address. It can change at any time, so only concurrent sources show a duplicate.
+		if receipt.IsFresh {
+			n.sources.ObserveDatagram(now.Monotonic, sender, cmp.Or(receipt.PreviousSource, source), datagram)
+		}
+		return
+	}
 	configured := n.addresses.getConfigured(sender)
 	if !configured.IsValid() {
 		n.addresses.redirects[sender] = timedAddress{source, now.Monotonic + redirectTimeout}
 		return
 	}
-	n.sources.ObserveDatagram(now.Monotonic, sender, configured, source)
+	datagram.IsClockCheck = receipt.HasFullTimestamp
+	n.sources.ObserveDatagram(now.Monotonic, sender, configured, datagram)
 	hasSource := func(held *backend.Configuration) bool { return getAddress(held, sender) == source }
 	if source == configured {
 		delete(n.addresses.redirects, sender)

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"net/netip"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol"
@@ -32,8 +34,8 @@ func (n *Node) resetKeyProof() {
 	n.siteKeys.proof = keyProofState{isNeeded: n.keyring.BuildProof() != nil, dueAt: map[model.NodeID]time.Duration{}}
 }
 
-// sendKeyProof sends the proof to peer if that is due.
-func (n *Node) sendKeyProof(now model.Instant, peer model.NodeID) {
+// sendKeyProof sends the proof to peer if that is due. edgeAddress is used if peer has no configured one.
+func (n *Node) sendKeyProof(now model.Instant, peer model.NodeID, edgeAddress netip.AddrPort) {
 	state := &n.siteKeys.proof
 	if !state.isNeeded || now.Monotonic < state.dueAt[peer] {
 		return
@@ -41,7 +43,7 @@ func (n *Node) sendKeyProof(now model.Instant, peer model.NodeID) {
 	if slot := model.GetSlot(now.Wall); slot != state.slot {
 		state.slot, state.sentCount = slot, 0
 	}
-	address := n.addresses.getConfigured(peer)
+	address := cmp.Or(n.addresses.getConfigured(peer), edgeAddress)
 	if state.sentCount == maxProofsInSlot || !address.IsValid() {
 		return
 	}
@@ -59,7 +61,7 @@ func (n *Node) observeKeyUse(now model.Instant, peer model.NodeID, isAuthentic b
 		if state.dueAt[peer] == model.Never {
 			delete(state.dueAt, peer)
 		}
-		n.sendKeyProof(now, peer)
+		n.sendKeyProof(now, peer, n.addresses.claimedSources[peer].address)
 	}
 }
 

@@ -94,11 +94,14 @@ func (n *Node) deliverDatagram(now model.Instant, packet *hostio.Packet) {
 		n.handleKeyProof(packet.Payload)
 		return
 	}
-	sender, isAuthentic := n.engine.HandleDatagram(now, packet.Payload, getSocketWait(now, packet, n.drainedAt), &n.output)
-	if n.observeKeyUse(now, sender, isAuthentic); isAuthentic {
-		n.observeSource(now, sender, packet.From)
+	receipt := n.engine.HandleDatagram(now, protocol.Packet{
+		Payload: packet.Payload, Source: packet.From, SocketWait: getSocketWait(now, packet, n.drainedAt),
+	}, &n.output)
+	n.addresses.observeClaimedSource(now.Monotonic, receipt.Sender, packet.From)
+	n.observeKeyUse(now, receipt.Sender, receipt.IsAuthentic)
+	if receipt.IsAuthentic {
+		n.observeSource(now, &receipt, packet.From)
 	}
-	n.addresses.observeClaimedSource(now.Monotonic, sender, packet.From)
 	n.applyOutput(now)
 }
 
@@ -190,7 +193,7 @@ func (n *Node) applyOutput(now model.Instant) {
 func (n *Node) sendDatagram(datagram *protocol.Datagram) {
 	time.Sleep(n.engine.GetSendDelay(n.readClock().Monotonic))
 	now := n.readClock()
-	n.sendKeyProof(now, datagram.To)
+	n.sendKeyProof(now, datagram.To, datagram.Address)
 	n.engine.BeginSend(now.Monotonic, datagram)
 	address, copyAddress := n.addresses.getDestinations(now.Monotonic, datagram)
 	if n.transmitDatagram(now, address, datagram) {

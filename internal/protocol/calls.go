@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/liveness/health"
@@ -14,19 +15,60 @@ import (
 // undeliveredSlots is for how many slots in a row a controller is unlisted before it refuses proposals.
 const undeliveredSlots = 4
 
-// HandleDatagram processes one UDP payload, and does not retain it. It returns the sender of an authentic, fresh datagram.
-// socketWait is how long before now the datagram arrived at the host.
-func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait time.Duration, effects *Effects) (sender model.NodeID, isAuthentic bool) {
-	defer e.beginBackloggedCall(now, socketWait >= model.SlotDuration, effects).endCall()
-	received, isAuthentic := e.transport.Receive(&e.ctx, payload, e.clock.GetFrame().IsCurrent(now))
-	if e.ctx.ReceivedAt = e.ctx.Now; isAuthentic && !e.isRevoked(received.Sender) {
-		e.linkMeter.ObserveDatagram(&received, len(payload), socketWait)
-		e.clock.ObserveDatagram(received.SentAt, socketWait)
-	} else {
-		e.linkMeter.ObserveRejected(socketWait)
-		e.handleRejected(&received)
-		e.observeUnreadPeer(received.Sender, received.Unverified, false)
+// Packet is a datagram that has arrived.
+type Packet struct {
+	Payload []byte
+	Source  netip.AddrPort
+	// SocketWait is how long before the call it arrived at the host.
+	SocketWait time.Duration
+}
+
+// Receipt describes a Packet. Unless IsAuthentic, the other fields are only what it claims.
+type Receipt struct {
+	Sender model.NodeID
+	// IsAuthentic is set if the tag is valid, and the replay filter has passed the datagram.
+	IsAuthentic bool
+	// SentAt, IsFresh and HasFullTimestamp are those of wire.Received.
+	SentAt                    time.Duration
+	IsFresh, HasFullTimestamp bool
+	// PreviousSource is zero unless the datagram has moved the address of an edge site.
+	PreviousSource netip.AddrPort
+}
+
+// HandleDatagram processes packet, and does not retain its payload.
+func (e *Engine) HandleDatagram(now model.Instant, packet Packet, effects *Effects) Receipt {
+	defer e.beginBackloggedCall(now, packet.SocketWait >= model.SlotDuration, effects).endCall()
+	received, isAuthentic := e.transport.Receive(&e.ctx, packet.Payload, e.clock.GetFrame().IsCurrent(now))
+	e.ctx.ReceivedAt = e.ctx.Now
+	receipt := Receipt{
+		Sender: received.Sender, IsAuthentic: isAuthentic,
+		SentAt: received.SentAt, IsFresh: received.IsFresh, HasFullTimestamp: received.HasFullTimestamp,
 	}
+	if isAuthentic {
+		receipt.PreviousSource = e.observeSource(&received, packet.Source)
+	}
+	if isAuthentic && !e.isRevoked(received.Sender) {
+		e.linkMeter.ObserveDatagram(&received, len(packet.Payload), packet.SocketWait)
+		e.clock.ObserveDatagram(received.SentAt, packet.SocketWait)
+	} else {
+		e.linkMeter.ObserveRejected(packet.SocketWait)
+		e.handleUnreadable(&received)
+	}
+	if forward := received.FindForward(); forward == nil {
+		e.dispatchReceived(&received)
+	} else if !e.isRevoked(received.Sender) {
+		e.handleForward(forward)
+	}
+	return receipt
+}
+
+// handleUnreadable takes a datagram that is not authentic, or whose sender is revoked.
+func (e *Engine) handleUnreadable(received *wire.Received) {
+	e.handleRejected(received)
+	e.observeUnreadPeer(received.Sender, received.Unverified, false)
+}
+
+func (e *Engine) dispatchReceived(received *wire.Received) {
 	for _, message := range received.Messages {
 		if e.observeUnreadPeer(received.Sender, message, true); !e.acceptsMessage(received.Sender, message) || !e.checkStatedEpoch(received.Sender, message) {
 			continue
@@ -40,7 +82,6 @@ func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait ti
 		}
 		e.dispatchMessage(received.Sender, message)
 	}
-	return received.Sender, isAuthentic
 }
 
 // HandleTimer runs the timers that are due. It may be called at any time. After a pause, the caller hands over the queued datagrams first.

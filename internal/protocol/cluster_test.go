@@ -192,7 +192,7 @@ func (c *cluster) applyOutput(id model.NodeID) {
 }
 
 func (c *cluster) deliverDatagram(id model.NodeID, payload []byte) {
-	c.members[id].engine.HandleDatagram(c.getInstant(id), payload, 0, &c.output)
+	c.members[id].engine.HandleDatagram(c.getInstant(id), protocol.Packet{Payload: payload}, &c.output)
 	c.applyOutput(id)
 }
 

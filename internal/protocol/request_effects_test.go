@@ -64,7 +64,8 @@ func TestBacklogOfAStallAppliesNoOrderThatHasEnded(t *testing.T) {
 			}
 		}
 		for index, payload := range backlog {
-			engine.HandleDatagram(c.getInstant(id), payload, stallDuration*time.Duration(len(backlog)-index)/time.Duration(len(backlog)), &c.output)
+			socketWait := stallDuration * time.Duration(len(backlog)-index) / time.Duration(len(backlog))
+			engine.HandleDatagram(c.getInstant(id), protocol.Packet{Payload: payload, SocketWait: socketWait}, &c.output)
 			c.applyOutput(id)
 		}
 		c.runFor(4 * time.Second)

@@ -54,7 +54,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 	status.Counters.ThrottledDatagrams += e.ctx.Governor.GetRefusedCount()
 	status.Counters.ConflictingDecisions = e.decisions.ConflictCount
 	if !status.Live {
-		status.Reason = e.explainFence(now)
+		status.Reason = e.explainFence(now) + e.explainUnreachableHubs()
 	} else if !status.Output.Armed {
 		status.Reason = e.explainDisarming()
 	}

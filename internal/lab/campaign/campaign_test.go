@@ -144,7 +144,8 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 	if largestSize < minLargeSize {
 		t.Errorf("largest size=%d, expected at least %d", largestSize, minLargeSize)
 	}
-	if len(seenActions) != len(scenario.ListActions()) {
+	// These scenarios have no edge sites, whose addresses could change.
+	if len(seenActions) != len(scenario.ListActions())-1 {
 		t.Errorf("actions=%v, expected all of %v", seenActions, scenario.ListActions())
 	}
 }

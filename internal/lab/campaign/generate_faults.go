@@ -62,7 +62,7 @@ func generateFaults(random *rand.Rand, generated *scenario.Scenario, killsPerman
 	// Each run uses a random subset of the actions, so that rare combinations are dense in some runs.
 	actions := slices.DeleteFunc(scenario.ListActions(), func(action scenario.Action) bool {
 		return action == scenario.ActionReleaseAbsent || action.RequiresFeeders() ||
-			action.CopiesDisk() || action == scenario.ActionResume
+			action.CopiesDisk() || action == scenario.ActionResume || action == scenario.ActionAddressChange
 	})
 	actions = append(actions, scenario.ActionKill, scenario.ActionKill, scenario.ActionPartition, scenario.ActionPause)
 	random.Shuffle(len(actions), func(a, b int) { actions[a], actions[b] = actions[b], actions[a] })

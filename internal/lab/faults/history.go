@@ -49,7 +49,7 @@ func GetStartFault(disk scenario.Disk) history.Fault {
 }
 
 // GetHistoryFault returns the class under which a history records the fault, or 0 for a tolerated drift,
-// a command or an inhibit.
+// an address change, a command or an inhibit.
 func (s *Step) GetHistoryFault() history.Fault {
 	fault := s.Fault
 	if ppm := math.Abs(fault.DriftPPM); fault.Action == scenario.ActionClockDrift && fault.DurationMs != nil &&

@@ -115,7 +115,9 @@ func TestChainTargetsRestart(t *testing.T) {
 func TestEveryActionHasAHistoryFault(t *testing.T) {
 	for _, action := range scenario.ListActions() {
 		isOperatorAction := action.IsCommand() || action.RequiresFeeders() || action.CopiesDisk()
-		if step := (Step{Fault: &scenario.Fault{Action: action}}); step.GetHistoryFault() == 0 && !isOperatorAction {
+		// The target of an address change stays healthy, so every promise applies to it.
+		isExempt := isOperatorAction || action == scenario.ActionAddressChange
+		if step := (Step{Fault: &scenario.Fault{Action: action}}); step.GetHistoryFault() == 0 && !isExempt {
 			t.Errorf("action=%s has no history fault", action)
 		}
 	}

@@ -56,6 +56,8 @@ func (s *Step) GetImpairment() (linkmodel.Impairment, bool) {
 		impairment.Cut = true
 	case scenario.ActionPartition:
 		impairment.Cut, impairment.Group = true, s.Targets
+	case scenario.ActionAddressChange:
+		impairment.ChangesAddress = true
 	case scenario.ActionLossBurst:
 		impairment.LossPercent = fault.LossPercent
 	case scenario.ActionReorder:

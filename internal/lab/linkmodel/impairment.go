@@ -30,6 +30,8 @@ type Impairment struct {
 	// ReorderPercent of the sent datagrams get a uniform extra delay of up to ReorderDelay.
 	ReorderPercent float64
 	ReorderDelay   time.Duration
+	// ChangesAddress ends all mappings of an edge link once, as a new address or another uplink does.
+	ChangesAddress bool `json:",omitempty"`
 }
 
 type activeImpairment struct {
@@ -39,6 +41,10 @@ type activeImpairment struct {
 
 // AddImpairment starts an impairment, replacing any with the same id.
 func (l *AccessLink) AddImpairment(id int, impairment Impairment) {
+	if impairment.ChangesAddress {
+		clear(l.translator.mappings)
+		return
+	}
 	l.RemoveImpairment(id)
 	l.impairments = append(l.impairments, activeImpairment{id, impairment})
 }

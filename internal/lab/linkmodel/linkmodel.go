@@ -45,10 +45,12 @@ const (
 	FateQueueFull
 	FateCut
 	FateLost
+	// FateFiltered is a drop by the firewall or NAT device of an edge link.
+	FateFiltered
 )
 
 func (f Fate) String() string {
-	return [...]string{"forwarded", "over budget", "queue full", "cut", "lost"}[f]
+	return [...]string{"forwarded", "over budget", "queue full", "cut", "lost", "filtered"}[f]
 }
 
 // Transmission is the result of Send.
@@ -60,6 +62,8 @@ type Transmission struct {
 	// reach the receiver's ingress. CopyCount is 0 unless Fate is FateForwarded.
 	Arrivals  [2]time.Duration
 	CopyCount int
+	// SourcePort is the external port of a datagram from an edge link, and else 0.
+	SourcePort uint16
 }
 
 // AccessLink is both directions of one controller's link. It is not safe for concurrent use.
@@ -73,6 +77,7 @@ type AccessLink struct {
 	getProfile      func(model.NodeID) *Profile
 	random          *rand.Rand
 	impairments     []activeImpairment
+	translator      translator
 }
 
 // NewAccessLink returns the link of controller id. profiles is indexed by
@@ -95,6 +100,9 @@ func (l *AccessLink) SetProfile(id model.NodeID, profile Profile) { *l.getProfil
 func (l *AccessLink) Send(now time.Duration, slot model.Slot, to model.NodeID, payloadBytes int) Transmission {
 	own, peer := l.getProfile(l.id), l.getProfile(to)
 	departure, fate := l.egress.enqueue(&own.Link, now, slot, payloadBytes)
+	if fate == FateForwarded && own.IsEdge && peer.IsEdge && to != l.id {
+		fate = FateFiltered
+	}
 	if fate == FateForwarded {
 		fate = l.applyDrops(DirectionOut, to)
 	}
@@ -104,6 +112,9 @@ func (l *AccessLink) Send(now time.Duration, slot model.Slot, to model.NodeID, p
 	transmission := Transmission{Fate: fate, Departure: departure}
 	if fate != FateForwarded {
 		return transmission
+	}
+	if own.IsEdge {
+		transmission.SourcePort = l.translator.openMapping(now, to)
 	}
 	transmission.CopyCount = 1
 	if l.drawPercent(max(own.DuplicatePercent, peer.DuplicatePercent)) {
@@ -123,6 +134,9 @@ func (l *AccessLink) Send(now time.Duration, slot model.Slot, to model.NodeID, p
 // Deliveries are in the order of the calls.
 func (l *AccessLink) Receive(now time.Duration, slot model.Slot, from model.NodeID, payloadBytes int) (time.Duration, Fate) {
 	fate := l.applyDrops(DirectionIn, from)
+	if fate == FateForwarded && l.getProfile(l.id).IsEdge && l.translator.findPort(now, from) == 0 {
+		fate = FateFiltered
+	}
 	if fate == FateForwarded && l.isInOutage(now) {
 		fate = FateLost
 	}

@@ -24,6 +24,8 @@ const (
 	ActionCoordinatorChain Action = "coordinator_chain"
 	// ActionLinkChange overwrites keys of each target's real link. The configuration stays.
 	ActionLinkChange Action = "link_change"
+	// ActionAddressChange gives each target with an edge link a new external address. The target stays healthy.
+	ActionAddressChange Action = "address_change"
 	// ActionShutdown sends SIGTERM. The restart follows the duration, or the exit if that is later.
 	ActionShutdown Action = "shutdown"
 )
@@ -179,6 +181,7 @@ var actionRules = map[Action]struct {
 	ActionWrongKey:         {[]string{"target"}, nil, true},
 	ActionWrongConfig:      {[]string{"target"}, nil, true},
 	ActionLinkChange:       {[]string{"target", "link"}, nil, false},
+	ActionAddressChange:    {[]string{"target"}, nil, false},
 	ActionRelease:          {[]string{"target"}, nil, false},
 	ActionReleaseAbsent:    {[]string{"target"}, nil, false},
 	ActionOrder:            {[]string{"target", "setpoint_kw"}, []string{"slot_count"}, false},
@@ -206,6 +209,8 @@ func (f *Fault) validate(scenario *Scenario) error {
 		return fmt.Errorf("direction=%q, expected both, in or out", f.Direction)
 	case (f.Action.IsCommand() || f.Action == ActionLocalClose || f.Action.CopiesDisk()) && f.DurationMs != nil:
 		return fmt.Errorf("duration_ms does not apply to action=%s", f.Action)
+	case f.Action == ActionAddressChange && f.DurationMs != nil:
+		return fmt.Errorf("duration_ms does not apply to action=%s: add a second change for the return", f.Action)
 	case f.Action.RequiresFeeders() && scenario.Feeders == nil:
 		return fmt.Errorf("action=%s requires the key feeders", f.Action)
 	case f.UntilSlot != nil && f.EverySlots == nil:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
@@ -24,7 +25,12 @@ type packet struct {
 	// delay is the time between the two trunks.
 	delay    time.Duration
 	from, to model.NodeID
+	// sourcePort and targetPort are the external ports of an edge link, or 0.
+	sourcePort, targetPort uint16
 }
+
+// simulatedHost is the IP address of every source. The engine identifies a sender by its key.
+var simulatedHost = netip.AddrFrom4([4]byte{192, 0, 2, 1})
 
 // arrival is a packet on its way to the receiver's shard.
 type arrival struct {
@@ -80,6 +86,7 @@ func (s *shard) sendDatagrams(sender *controller, datagrams []protocol.Datagram,
 		}
 		transmission := sender.link.Send(sentAt, datagram.Slot, datagram.To, len(datagram.Payload))
 		sent := packet{payload: datagram.Payload, senderExit: senderExit, sentAt: sentAt, departure: transmission.Departure, from: sender.id, to: datagram.To}
+		sent.sourcePort, sent.targetPort = transmission.SourcePort, datagram.Address.Port()
 		if s.options.DropDatagram != nil && s.options.DropDatagram(s.describePacket(s.now, &sent, "")) {
 			transmission = linkmodel.Transmission{Fate: linkmodel.FateLost}
 		}
@@ -105,6 +112,10 @@ func (s *shard) handleArrival(receiver *controller, index uint32) {
 		fate = FateSenderDead
 	case receiver.process == nil:
 		fate = FateReceiverDead
+	case !receiver.link.AdmitsPort(s.now, arrived.from, arrived.targetPort):
+		s.advanceTraffic(receiver)
+		receiver.traffic.LostDatagrams++
+		fate = Fate(linkmodel.FateFiltered.String())
 	default:
 		slot := s.advanceTraffic(receiver)
 		receiver.traffic.IngressDatagrams++
@@ -143,7 +154,9 @@ func (s *shard) handleDelivery(receiver *controller, index uint32) {
 
 func (s *shard) deliverPacket(receiver *controller, delivered *packet) {
 	s.tracePacket(delivered, FateDelivered)
-	receiver.process.engine.HandleDatagram(receiver.clock.getInstant(s.now), delivered.payload, delivered.socketWait, &s.output)
+	receiver.process.engine.HandleDatagram(receiver.clock.getInstant(s.now), protocol.Packet{
+		Payload: delivered.payload, Source: netip.AddrPortFrom(simulatedHost, delivered.sourcePort), SocketWait: delivered.socketWait,
+	}, &s.output)
 	s.applyOutput(receiver)
 }
 

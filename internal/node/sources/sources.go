@@ -3,7 +3,9 @@
 //
 // A source other than the configured address is no evidence, because NAT and
 // multihomed hosts cause that. Nor is a change of source, which a new NAT mapping
-// or a failover causes. The evidence is two sources that keep alternating.
+// or a failover causes. The evidence is two sources that keep alternating, and
+// that send at the same time. A router that changes between two uplinks uses one at a time.
+// A second process gets no replies, so a distant peer sees only its clock checks, which count at any interval.
 package sources
 
 import (
@@ -25,6 +27,9 @@ const (
 	// at least minReturnSpan. Reordering during a failover causes returns only for a shorter time.
 	minReturnCount = 3
 	minReturnSpan  = time.Second
+	// maxOverlapGap is the longest time between two datagrams from one source for which a datagram of the other
+	// between them shows that both are in use.
+	maxOverlapGap = 2 * time.Second
 	// evidenceTimeout is how long returns count. It spans two clock checks, which can be all that a peer sends here.
 	evidenceTimeout = 2 * time.Minute
 )
@@ -35,13 +40,27 @@ type Duplicate struct {
 	Primary, Secondary netip.AddrPort
 }
 
+// Datagram describes an authentic datagram.
+type Datagram struct {
+	Source netip.AddrPort
+	// SentAt is its timestamp.
+	SentAt time.Duration
+	// IsClockCheck is set for a datagram that a process sends without having received any.
+	IsClockCheck bool
+}
+
 // peer is a controller that has used a source other than its configured address. Times are monotonic.
 type peer struct {
 	Duplicate
 	primaryHeardAt, secondaryHeardAt time.Duration
 	isLastFromPrimary                bool
-	returnCount                      int
-	firstReturnAt, lastReturnAt      time.Duration
+	// newestSentAt is the newest timestamp from either source.
+	newestSentAt time.Duration
+	// hasOverlap is set if the sources have overlapped since the last return.
+	// isSecondaryActive is set once the secondary source has sent more than clock checks.
+	hasOverlap, isSecondaryActive bool
+	returnCount                   int
+	firstReturnAt, lastReturnAt   time.Duration
 }
 
 // Tracker follows the sources of all peers. The zero value is ready. It is not safe for concurrent use.
@@ -57,12 +76,13 @@ func (t *Tracker) BlockDatagram(now time.Duration, source netip.AddrPort) bool {
 	if sender == nil || !sender.isDuplicate(now) || now-sender.primaryHeardAt >= aliveTimeout || now-sender.secondaryHeardAt >= blockTimeout {
 		return false
 	}
-	sender.secondaryHeardAt, sender.isLastFromPrimary = now, false
+	sender.observeSecondary(now)
 	return true
 }
 
 // ObserveDatagram records the source of an authentic, fresh datagram from controller id.
-func (t *Tracker) ObserveDatagram(now time.Duration, id model.NodeID, configured, source netip.AddrPort) {
+func (t *Tracker) ObserveDatagram(now time.Duration, id model.NodeID, configured netip.AddrPort, datagram Datagram) {
+	source := datagram.Source
 	if previous := t.peersBySecondary[source]; previous != nil && previous.ID != id {
 		t.removePeer(previous)
 	}
@@ -76,8 +96,14 @@ func (t *Tracker) ObserveDatagram(now time.Duration, id model.NodeID, configured
 		t.removePeer(sender)
 		sender = t.addPeer(sender.chooseSources(now, configured, source))
 	}
+	// The last datagrams on a slower uplink arrive after the first ones on a faster one.
+	if age := sender.newestSentAt - datagram.SentAt; age >= 0 && age < maxOverlapGap {
+		return
+	}
+	sender.newestSentAt = datagram.SentAt
 	if source == sender.Secondary {
-		sender.secondaryHeardAt, sender.isLastFromPrimary = now, false
+		sender.isSecondaryActive = sender.isSecondaryActive || !datagram.IsClockCheck
+		sender.observeSecondary(now)
 	} else {
 		sender.observePrimary(now)
 	}
@@ -99,15 +125,22 @@ func (p *peer) isDuplicate(now time.Duration) bool {
 	return p.returnCount >= minReturnCount && p.lastReturnAt-p.firstReturnAt >= minReturnSpan && now-p.lastReturnAt < evidenceTimeout
 }
 
+func (p *peer) observeSecondary(now time.Duration) {
+	p.hasOverlap = p.hasOverlap || p.isLastFromPrimary && now-p.secondaryHeardAt < maxOverlapGap
+	p.secondaryHeardAt, p.isLastFromPrimary = now, false
+}
+
 func (p *peer) observePrimary(now time.Duration) {
 	if now-p.lastReturnAt >= evidenceTimeout {
 		p.returnCount = 0
 	}
-	if !p.isLastFromPrimary {
+	// The first return counts in any case, because the primary source was not followed before it.
+	isEvidence := p.hasOverlap || now-p.primaryHeardAt < maxOverlapGap || !p.isSecondaryActive || p.primaryHeardAt == 0
+	if !p.isLastFromPrimary && isEvidence {
 		if p.returnCount == 0 {
 			p.firstReturnAt = now
 		}
-		p.returnCount, p.lastReturnAt = p.returnCount+1, now
+		p.returnCount, p.lastReturnAt, p.hasOverlap = p.returnCount+1, now, false
 	}
 	p.primaryHeardAt, p.isLastFromPrimary = now, true
 }

@@ -14,7 +14,8 @@ func getAddress(letter rune) netip.AddrPort {
 	return netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(letter))
 }
 
-// replayTrace sends one datagram of controller 1 per interval, except at a dot. It returns the trace with each blocked datagram in lower case.
+// replayTrace sends one datagram of controller 1 per interval, except at a dot. Sparse ones are clock checks.
+// It returns the trace with each blocked datagram in lower case.
 func replayTrace(tracker *Tracker, trace string, interval time.Duration) (result string, end time.Duration) {
 	now := time.Hour
 	for _, letter := range trace {
@@ -22,7 +23,7 @@ func replayTrace(tracker *Tracker, trace string, interval time.Duration) (result
 		if letter != '.' && tracker.BlockDatagram(now, getAddress(letter)) {
 			letter += 'a' - 'A'
 		} else if letter != '.' {
-			tracker.ObserveDatagram(now, 1, getAddress('A'), getAddress(letter))
+			tracker.ObserveDatagram(now, 1, getAddress('A'), Datagram{getAddress(letter), now, interval > 10*time.Second})
 		}
 		result += string(letter)
 	}
@@ -41,6 +42,7 @@ func TestOnlyAlternatingSourcesAreDuplicates(t *testing.T) {
 		"changing NAT mappings":       {slot, "BBCCDDEEFFGG", ""},
 		"failover and return":         {slot, "AABBBBBBAAAAAAAABBBBAA", ""},
 		"reordering in a failover":    {time.Millisecond, "AABABABABA", ""},
+		"uplink changes every 3 s":    {slot, strings.Repeat("AAAAAAAAAAAABBBBBBBBBBBB", 8), ""},
 		"duplicate":                   {slot, "ABABABAbAbA", "AB"},
 		"duplicate that came first":   {slot, "BBBBABABAbA", "AB"},
 		"duplicate behind NAT":        {slot, "BBCBCBCBcB", "BC"},
@@ -67,7 +69,23 @@ func TestOnlyAlternatingSourcesAreDuplicates(t *testing.T) {
 func TestAddressThatPassesToAnotherControllerIsNotBlocked(t *testing.T) {
 	var tracker Tracker
 	_, now := replayTrace(&tracker, "BABABAAAAAAAAAAAAAAA", time.Second)
-	tracker.ObserveDatagram(now, 2, getAddress('Z'), getAddress('B'))
-	tracker.ObserveDatagram(now, 1, getAddress('A'), getAddress('A'))
+	tracker.ObserveDatagram(now, 2, getAddress('Z'), Datagram{Source: getAddress('B'), SentAt: now})
+	tracker.ObserveDatagram(now, 1, getAddress('A'), Datagram{Source: getAddress('A'), SentAt: now})
 	testutil.RequireEqual(t, "blocked", tracker.BlockDatagram(now, getAddress('B')), false)
+}
+
+func TestReorderingInRepeatedFailoversIsNoDuplicate(t *testing.T) {
+	var tracker Tracker
+	now := time.Hour
+	observe := func(letter rune, delay time.Duration) {
+		now += 100 * time.Millisecond
+		tracker.ObserveDatagram(now, 1, getAddress('A'), Datagram{Source: getAddress(letter), SentAt: now - delay})
+	}
+	for range 8 {
+		for _, letter := range strings.Repeat("A", 30) + strings.Repeat("B", 30) + "A" {
+			observe(letter, 0)
+		}
+		observe('B', 150*time.Millisecond)
+	}
+	testutil.RequireEqual(t, "duplicates", len(tracker.ListDuplicates(now)), 0)
 }

@@ -1,6 +1,7 @@
 package step
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -9,6 +10,8 @@ import (
 // Datagram is one authenticated UDP payload. The receiver of an Effects owns Payload.
 type Datagram struct {
 	To model.NodeID
+	// Address is where the datagram goes if To is an edge site with a flow. Otherwise it is zero, and the driver chooses.
+	Address netip.AddrPort
 	// Slot is the slot whose budget and counts include the datagram.
 	Slot    model.Slot
 	Payload []byte

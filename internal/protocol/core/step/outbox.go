@@ -50,6 +50,14 @@ func (b *Bundle) AppendEcho(echo *wire.Echo) {
 	b.length++
 }
 
+// Wrap returns a bundle for hub that takes the place of b, with forward as its only message.
+func (b *Bundle) Wrap(hub model.NodeID, forward *wire.Forward) Bundle {
+	wrapper := *b
+	wrapper.To, wrapper.length = hub, 0
+	wrapper.appendMessage(b.classes[0], forward)
+	return wrapper
+}
+
 // canAppend keeps a slot's messages apart from waiting background ones, which can be long.
 func (b *Bundle) canAppend(class budget.Class) bool {
 	isSameKind := (class <= budget.Old) == (b.classes[0] <= budget.Old)

@@ -39,6 +39,13 @@ type Transport struct {
 	nextRelease time.Duration
 	// sendDelay is by how much the host has delayed the datagrams of the last Flush so far.
 	sendDelay time.Duration
+
+	directory Directory
+	// flows is indexed by edge site. An edge site has contacts instead, with at most one entry per core site.
+	flows    map[model.NodeID]flow
+	contacts map[model.NodeID]Contact
+	// flowsExpiredAt is the monotonic time at which ExpireFlows last had an effect.
+	flowsExpiredAt time.Duration
 }
 
 // Config holds what a Transport needs to start.
@@ -52,6 +59,8 @@ type Config struct {
 	GetTagContext func(model.Slot) uint64
 	// References, unless it is nil, enables deltas against earlier slots.
 	References References
+	// Directory can be nil without edge sites.
+	Directory Directory
 }
 
 // New returns the transport of one controller.
@@ -64,18 +73,26 @@ func New(config Config) *Transport {
 	return &Transport{
 		endpoint: endpoint, references: config.References,
 		rejectedAt: map[model.NodeID]time.Duration{}, nextRelease: model.Never,
+		directory: config.Directory, flows: map[model.NodeID]flow{}, contacts: map[model.NodeID]Contact{},
 	}
 }
 
 // Receive authenticates and decodes a datagram. Most tags cover bits of the receiver's clock, so
 // a failure counts against the peer's key only if isTimeKnown, or if the tag does not depend on the clock.
 func (t *Transport) Receive(ctx *step.Context, payload []byte, isTimeKnown bool) (received wire.Received, isAuthentic bool) {
-	received, err := t.endpoint.Open(model.Instant{Wall: ctx.Now, Monotonic: ctx.Instant.Monotonic}, payload)
+	received, isAuthentic = t.openDatagram(ctx, payload, isTimeKnown)
 	t.counters.ReceivedBytes += uint64(len(payload) + model.HeaderOverheadBytes)
-	switch {
-	case err == nil:
+	if isAuthentic {
 		t.counters.ReceivedDatagrams++
 		ctx.Governor.CountReceived()
+	}
+	return received, isAuthentic
+}
+
+func (t *Transport) openDatagram(ctx *step.Context, payload []byte, isTimeKnown bool) (wire.Received, bool) {
+	received, err := t.endpoint.Open(model.Instant{Wall: ctx.Now, Monotonic: ctx.Instant.Monotonic}, payload)
+	switch {
+	case err == nil:
 		if len(t.rejectedAt) > 0 {
 			delete(t.rejectedAt, received.Sender)
 		}
@@ -100,23 +117,36 @@ type Meter interface {
 	GetEgressTimes() (queueTime, serializationTime time.Duration)
 }
 
+func (t *Transport) sealBundle(ctx *step.Context, bundle *step.Bundle) []byte {
+	sentAt := ctx.Now + bundle.QueueTime + time.Duration(bundle.CopyIndex)*time.Millisecond
+	return t.endpoint.SealWithReference(bundle.To, sentAt, t.selectReference(bundle), bundle.GetMessages()...)
+}
+
 // sendBundle seals the bundle at index of the outbox into the effects. It splits one that exceeds a datagram.
 func (t *Transport) sendBundle(ctx *step.Context, meter Meter, index int) {
-	bundle := &ctx.Outbox[index]
+	bundle, fitsDatagram := &ctx.Outbox[index], true
+	path := t.selectRoute(ctx, bundle)
+	if path.nextHop != bundle.To {
+		wrapper, fitsForward := t.wrapBundle(ctx, bundle, path.nextHop)
+		bundle, fitsDatagram = &wrapper, fitsForward
+	}
 	meter.Stamp(bundle)
-	sentAt := ctx.Now + bundle.QueueTime + time.Duration(bundle.CopyIndex)*time.Millisecond
-	payload := t.endpoint.SealWithReference(bundle.To, sentAt, t.selectReference(bundle), bundle.GetMessages()...)
-	if len(payload) > wire.MaxDatagramBytes {
+	payload := t.sealBundle(ctx, bundle)
+	if !fitsDatagram || len(payload) > wire.GetMaxBytes(bundle.GetMessages()[0]) {
 		if !ctx.SplitBundle(index) {
 			t.counters.ThrottledDatagrams++
 		}
 		return
 	}
+	if t.isEdge(ctx.ID) {
+		t.contacts[bundle.To] = Contact{ctx.Instant.Monotonic, t.contacts[bundle.To].HeardAt}
+	}
 	meter.ObserveSent(len(payload))
 	t.counters.SentDatagrams++
 	t.counters.SentBytes += uint64(len(payload) + model.HeaderOverheadBytes)
 	datagram := step.Datagram{
-		To: bundle.To, Slot: ctx.Slot, Payload: payload, IsReply: bundle.IsReply, QueueTime: bundle.QueueTime,
+		To: bundle.To, Address: path.address, Slot: ctx.Slot, Payload: payload,
+		IsReply: bundle.IsReply, QueueTime: bundle.QueueTime,
 	}
 	t.countDatagram(&datagram, 1)
 	ctx.Effects.Datagrams = append(ctx.Effects.Datagrams, datagram)

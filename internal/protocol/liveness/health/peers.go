@@ -22,6 +22,7 @@ const (
 	ProblemConfiguration  = "it has another configuration for the same epoch"
 	ProblemClock          = "its clock disagrees with the acceptors' clocks"
 	ProblemFlapping       = "it leaves and rejoins the roster too often, and is kept out for 20 s"
+	ProblemUnreachableHub = "it is a hub of this edge site, and answers no keepalive: it is down, or a firewall blocks the path"
 	problemAbsent         = "it does not acknowledge in time: it is down, or cut off in one or both directions"
 )
 

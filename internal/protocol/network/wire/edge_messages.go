@@ -2,6 +2,18 @@ package wire
 
 import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
+// MaxForwardBytes is the largest UDP payload of a datagram with a Forward. Beyond the inner datagram, it has an envelope,
+// the kind, the receiver, the length and an Echo.
+const MaxForwardBytes = MaxDatagramBytes + MinDatagramBytes + 1 + 2 + 2 + 3
+
+// GetMaxBytes returns the largest UDP payload of a datagram that begins with first.
+func GetMaxBytes(first Message) int {
+	if _, isForward := first.(*Forward); isForward {
+		return MaxForwardBytes
+	}
+	return MaxDatagramBytes
+}
+
 // Forward carries a sealed datagram to an edge site, which accepts datagrams only on the flows that it has opened.
 // The sender passes it to a hub of that site, and the hub passes it on. The inner datagram keeps its end-to-end tag,
 // so the hub can neither alter it nor forge one.
@@ -21,6 +33,17 @@ func (m *Forward) code(c *coder) {
 type Keepalive struct {
 	// RequestsReply asks the hub to answer with a Keepalive, which shows that the path works in both directions.
 	RequestsReply bool
+	// ReportsNewAddress tells an edge site that the hub has seen its address change.
+	ReportsNewAddress bool
 }
 
-func (m *Keepalive) code(c *coder) { c.codeFlags(&m.RequestsReply) }
+func (m *Keepalive) code(c *coder) { c.codeFlags(&m.RequestsReply, &m.ReportsNewAddress) }
+
+// FindForward returns the first message if that is a Forward, which shares its datagram only with an Echo.
+func (r *Received) FindForward() *Forward {
+	if len(r.Messages) == 0 {
+		return nil
+	}
+	forward, _ := r.Messages[0].(*Forward)
+	return forward
+}

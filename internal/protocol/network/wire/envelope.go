@@ -30,7 +30,7 @@ import (
 const (
 	// Version is the wire format's version. It also covers shedding.Decide and the quorum sizes.
 	Version = 8
-	// MaxDatagramBytes is the largest UDP payload. It fits an MTU of 1,500 bytes.
+	// MaxDatagramBytes is the largest UDP payload, but for MaxForwardBytes. Both fit an MTU of 1,500 bytes.
 	MaxDatagramBytes = 1400
 	// MinDatagramBytes is the size of a datagram without its body.
 	MinDatagramBytes = timestampOffset + shortTimestampBytes + TagSizeBytes
@@ -149,7 +149,7 @@ type envelope struct {
 
 // parseEnvelope completes a short timestamp to the one nearest to nowMilliseconds.
 func parseEnvelope(datagram []byte, nowMilliseconds int64, clusterSize int) (envelope, error) {
-	if len(datagram) < MinDatagramBytes || len(datagram) > MaxDatagramBytes || datagram[0]>>kindBits != headerVersion {
+	if len(datagram) < MinDatagramBytes || len(datagram) > MaxForwardBytes || datagram[0]>>kindBits != headerVersion {
 		return envelope{}, ErrMalformed
 	}
 	tagOffset := len(datagram) - TagSizeBytes
@@ -174,7 +174,7 @@ func parseEnvelope(datagram []byte, nowMilliseconds int64, clusterSize int) (env
 	if parsed.kind == 0 && len(parsed.body) > 0 && parsed.body[0] >= 1<<kindBits {
 		parsed.kind, parsed.body = kind(parsed.body[0]), parsed.body[1:]
 	}
-	if !parsed.kind.isKnown() {
+	if !parsed.kind.isKnown() || len(datagram) > MaxDatagramBytes && parsed.kind != kindForward {
 		return envelope{}, ErrMalformed
 	}
 	return parsed, nil
@@ -210,6 +210,9 @@ type Received struct {
 	SentAt time.Duration
 	// HasFullTimestamp is set if the tag does not depend on the receiver's clock.
 	HasFullTimestamp bool
+	// IsFresh is set if SentAt is within Freshness of the receiver's clock, and after its start.
+	// Only a datagram with a full timestamp is accepted without that.
+	IsFresh bool
 	// HasInvalidTag is set with ErrForged.
 	HasInvalidTag bool
 	// Unverified is nil, or with ErrForged the first message, if that is a Probe or a StateRequest.
@@ -231,7 +234,8 @@ func (e *Endpoint) Open(now model.Instant, datagram []byte) (Received, error) {
 		received.HasInvalidTag, received.Unverified = true, e.decodeUnverified(&parsed)
 		return received, ErrForged
 	}
-	if !received.HasFullTimestamp && !e.replays.isFresh(now.Monotonic, now.Wall-received.SentAt) || !e.replays.insert(now.Monotonic, parsed.tag) {
+	received.IsFresh = e.replays.isFresh(now.Monotonic, now.Wall-received.SentAt)
+	if !received.HasFullTimestamp && !received.IsFresh || !e.replays.insert(now.Monotonic, parsed.tag) {
 		return received, ErrReplayed
 	}
 	e.messages, err = e.coder.decodeBody(e.messages[:0], &parsed, e.clusterSize, e.FindValue)

@@ -100,11 +100,11 @@ func TestKeyRotationKeepsAdjacentStagesCompatible(t *testing.T) {
 
 func TestDatagramIsAcceptedAtMostOnce(t *testing.T) {
 	// The first arrival varies against both the timestamp and the filter's rotation.
-	for first := -freshness + time.Millisecond; first < freshness; first += 333 * time.Millisecond {
-		for uptime := 2 * freshness; uptime < 6*freshness; uptime += 777 * time.Millisecond {
+	for first := -Freshness + time.Millisecond; first < Freshness; first += 333 * time.Millisecond {
+		for uptime := 2 * Freshness; uptime < 6*Freshness; uptime += 777 * time.Millisecond {
 			endpoint, peer, datagram := NewEndpoint(receiverID, testClusterSize, testKeyring, testNow.Monotonic-uptime, 0), newEndpoint(senderID), sealPull(testKeyring)
 			acceptedCount := 0
-			for elapsed := -uptime; elapsed < 5*freshness; elapsed += 250 * time.Millisecond {
+			for elapsed := -uptime; elapsed < 5*Freshness; elapsed += 250 * time.Millisecond {
 				checkOpen(t, "other traffic", endpoint, getLater(elapsed), peer.Seal(receiverID, getLater(elapsed).Wall, &Horizon{}), nil)
 				if elapsed < first {
 					continue
@@ -122,7 +122,7 @@ func TestDatagramIsAcceptedAtMostOnce(t *testing.T) {
 
 func TestStaleDatagramsAreRefused(t *testing.T) {
 	for age, expected := range map[time.Duration]error{
-		freshness - time.Millisecond: nil, freshness: ErrReplayed, -freshness + time.Millisecond: nil, -freshness: ErrReplayed,
+		Freshness - time.Millisecond: nil, Freshness: ErrReplayed, -Freshness + time.Millisecond: nil, -Freshness: ErrReplayed,
 		// The short timestamp repeats, but the tag covers the whole one.
 		65_536 * time.Millisecond: ErrForged,
 	} {

@@ -39,7 +39,7 @@ func FuzzAuthenticBodiesEncodeBackToTheSameMessage(f *testing.F) {
 			t.Fatal("the description is empty")
 		}
 		first, err := newEndpointWith(receiverID, acceptAll{}).Open(testNow, datagram)
-		if err != nil || (first.SentAt-testNow.Wall).Abs() > freshness {
+		if err != nil || (first.SentAt-testNow.Wall).Abs() > Freshness {
 			return
 		}
 		second, err := newEndpoint(receiverID).Open(testNow, newEndpoint(first.Sender).Seal(receiverID, first.SentAt, first.Messages...))

@@ -5,11 +5,11 @@ import (
 	"time"
 )
 
-// freshness is the largest accepted distance between a timestamp and the receiver's clock.
-const freshness = 2 * time.Second
+// Freshness is the largest accepted distance between a timestamp and the receiver's clock.
+const Freshness = 2 * time.Second
 
 // replayFilter refuses a datagram that is stale, or whose tag it has seen. It
-// remembers a tag for at least 2*freshness, after which the datagram is stale.
+// remembers a tag for at least 2*Freshness, after which the datagram is stale.
 // Only authentic tags are stored, so the senders' budgets bound its size.
 type replayFilter struct {
 	// notBefore is the monotonic time before which an earlier run may have received a datagram.
@@ -23,12 +23,12 @@ func newReplayFilter(notBefore time.Duration) replayFilter {
 }
 
 func (f *replayFilter) isFresh(monotonic, age time.Duration) bool {
-	return age.Abs() < freshness && monotonic-age >= f.notBefore
+	return age.Abs() < Freshness && monotonic-age >= f.notBefore
 }
 
 // insert reports whether tag is new.
 func (f *replayFilter) insert(monotonic time.Duration, tag Tag) bool {
-	if monotonic-f.rotatedAt >= 2*freshness {
+	if monotonic-f.rotatedAt >= 2*Freshness {
 		clear(f.previous)
 		f.current, f.previous, f.rotatedAt = f.previous, f.current, monotonic
 	}
