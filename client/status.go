@@ -93,6 +93,7 @@ type Link struct {
 	BudgetPerSlot      int     `json:"budget_per_slot"`
 	OverheadBytes      int     `json:"overhead_bytes"`
 	IsMetered          bool    `json:"metered,omitempty"`
+	IsEdge             bool    `json:"edge,omitempty"`
 }
 
 // MeasuredLink holds what a controller has measured. A value is nil before its first measurement.

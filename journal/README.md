@@ -70,6 +70,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Spare time before the action](spare-time.md)
 - [Narrow trunks](trunks.md)
 - [Cells](cells.md)
+- [Reaching edge sites](edge-transport.md)
 - [Noisy hosts on long links](noisy-long-links.md)
 - [A paced send queue with priorities](send-queue.md)
 - [Outputs that differed for 32 s in a mostly cellular grid](metro-core.md)

@@ -136,6 +136,9 @@ func (f *clientFlags) applyClusterFile() (_ *tls.Config, err error) {
 	if address.Addr().IsUnspecified() {
 		address = netip.AddrPortFrom(clusterConfig.Controllers[id].Address.Addr(), address.Port())
 	}
+	if address.Addr().IsUnspecified() {
+		return nil, fmt.Errorf("--id=%d is an edge site without an address, and api.listen_host is unspecified: use --address", id)
+	}
 	f.tokenFile = cmp.Or(f.tokenFile, clusterConfig.API.TokenFile)
 	if clusterConfig.API.TLSCertificateFile == "" {
 		f.address = "http://" + address.String()

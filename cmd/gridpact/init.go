@@ -15,6 +15,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/plan"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/hubs"
 )
 
 type initOptions struct {
@@ -161,6 +162,9 @@ func (o *initOptions) buildConfig(command *cobra.Command) (clusterConfig *config
 	if err := clusterConfig.Validate(); err != nil {
 		return nil, nil, err
 	}
+	if err := hubs.CheckCapacity(cluster); err != nil {
+		return nil, nil, err
+	}
 	if err := overlay.CheckCapacity(cluster); err != nil {
 		return nil, nil, fmt.Errorf("the links cannot carry a committee: %w", err)
 	}
@@ -171,6 +175,7 @@ func (o *initOptions) buildConfig(command *cobra.Command) (clusterConfig *config
 	if o.inventoryPath != "" || o.zoneCount > 1 {
 		warnings = append(warnings, clusterConfig.ListZoneWarnings()...)
 	}
+	warnings = append(warnings, clusterConfig.ListHubWarnings()...)
 	return clusterConfig.Normalize(), append(warnings, clusterConfig.ListAddressWarnings()...), nil
 }
 
@@ -206,6 +211,6 @@ func (o *initOptions) writeDirectory(command *cobra.Command) error {
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s (%d controllers), %s and a private key for each site in keys/.\nAcceptors: %d. Zones: %d. Highest setpoint: %d kW.\n"+
 		"%[8]sStart controller 0 with: gridpact node --config %[1]s --id 0 --data-dir %[7]s\n",
 		path, cluster.GetSize(), filepath.Join(o.directory, config.KeyFileName),
-		len(cluster.Committee), slices.Max(cluster.Zones)+1, cluster.MaxSetpointKilowatts, filepath.Join(o.directory, "data", "0"), describeMassLoss(cluster))
+		len(cluster.Committee), slices.Max(cluster.Zones)+1, cluster.MaxSetpointKilowatts, filepath.Join(o.directory, "data", "0"), describeMassLoss(cluster)+describeCells(cluster, path))
 	return err
 }

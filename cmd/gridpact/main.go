@@ -35,6 +35,7 @@ func listCommands() []*cobra.Command {
 		newSimCommand(),
 		newCampaignCommand(),
 		newPlanCommand(),
+		newFirewallCommand(),
 		newICDCommand(),
 		newVersionCommand(),
 	}

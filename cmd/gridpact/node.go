@@ -115,10 +115,10 @@ func (o *nodeOptions) buildOptions(lab *labcontrol.Server, logOutput io.Writer) 
 
 // openHost binds the controller's address in start or, failing that, in the cluster file: a host that has moved no longer has the stored one.
 func (o *nodeOptions) openHost(start, file *config.Config) (node.Host, error) {
-	options := node.HostOptions{Address: start.Controllers[o.id].Address, ListenAddress: o.listenAddress, DSCP: o.dscp}
+	options := node.HostOptions{Address: start.GetListenAddress(model.NodeID(o.id)), ListenAddress: o.listenAddress, DSCP: o.dscp}
 	host, err := node.OpenHost(options)
 	if errors.Is(err, syscall.EADDRNOTAVAIL) && file.Cluster.IsMember(model.NodeID(o.id)) {
-		options.Address = file.Controllers[o.id].Address
+		options.Address = file.GetListenAddress(model.NodeID(o.id))
 		if moved, fileError := node.OpenHost(options); fileError == nil {
 			return moved, nil
 		}

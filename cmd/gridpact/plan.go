@@ -14,6 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/plan"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/hubs"
 )
 
 type planFlags struct {
@@ -82,6 +83,9 @@ func (f *planFlags) buildCluster(command *cobra.Command) (model.Cluster, error) 
 	for _, class := range loaded.LinkClasses {
 		f.options.LinkNames[class.Link] = class.Name
 	}
+	for _, id := range loaded.Cluster.ListMembers() {
+		f.options.Sites = append(f.options.Sites, plan.Site{ID: id, Name: loaded.Controllers[id].Name})
+	}
 	return f.overrideCluster(command, loaded.BuildMemberCluster())
 }
 
@@ -112,5 +116,6 @@ func (f *planFlags) overrideCluster(command *cobra.Command, cluster model.Cluste
 		}
 	}
 	cluster.Link = defaultLink
+	cluster.Cells = hubs.AssignCells(&cluster)
 	return cluster, nil
 }

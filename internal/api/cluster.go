@@ -96,7 +96,7 @@ func (s *service) listDuties(configuration *backend.Configuration, status model.
 		duties = append(duties, model.Duty{ID: id, Role: model.RoleCoordinator})
 	}
 	for _, duty := range s.topology.ListDuties(status.Slot, status.Unlisted, status.Weak) {
-		if duty.Role != model.RoleCoordinator {
+		if duty.Role == model.RoleAcceptor || duty.Role == model.RoleRelay {
 			duties = append(duties, duty)
 		}
 	}

@@ -19,7 +19,9 @@ func checkAddressChanges(current, next *config.Config, unlisted []model.NodeID) 
 		case !next.Cluster.IsMember(id):
 		case slices.Contains(unlisted, id):
 			downCount++
-		case current.Controllers[id].Address != next.Controllers[id].Address:
+		case next.Cluster.IsEdge(id):
+			// Its peers learn its address from its datagrams.
+		case current.Controllers[id].Address != next.Controllers[id].Address || current.Cluster.IsEdge(id):
 			movedCount++
 		}
 	}

@@ -29,6 +29,7 @@ var LoopbackHost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 type Controller struct {
 	Name string
 	// Address is the UDP address. The API listens on the TCP port of the same number.
+	// Nobody sends to that of an edge site, whose IP address can be unspecified.
 	Address netip.AddrPort
 	Zone    string
 	// PublicKey is zero for a site that only the cluster key authenticates.
@@ -66,6 +67,8 @@ type Config struct {
 	LinkClasses []LinkClass
 	// OpenCommittee is nil unless Cluster.Committee is a default that the file does not state.
 	OpenCommittee *OpenCommittee
+	// openCells is nil unless Cluster.Cells has entries that the file does not state.
+	openCells *openCells
 	// KeyFile and API are settings of one host, and no part of an epoch.
 	KeyFile string
 	API     API
@@ -160,7 +163,7 @@ func (c *Config) Validate() error {
 	if (c.API.TLSCertificateFile == "") != (c.API.TLSKeyFile == "") {
 		return fmt.Errorf("api.tls_certificate_file=%q and api.tls_key_file=%q, expected both or neither", c.API.TLSCertificateFile, c.API.TLSKeyFile)
 	}
-	return validateControllers(c.Controllers, c.Cluster.ListMembers(), func(id model.NodeID) string { return fmt.Sprintf("controllers[%d]", id) })
+	return validateControllers(c.Controllers, c.Cluster.ListMembers(), c.Cluster.IsEdge, func(id model.NodeID) string { return fmt.Sprintf("controllers[%d]", id) })
 }
 
 // ListNames returns the controller names by ID, and the zone names by zone index.

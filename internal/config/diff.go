@@ -19,7 +19,7 @@ type Change = client.ConfigurationChange
 // CommitteeKey is the Key of a Change that adds or removes one acceptor.
 const CommitteeKey = "committee"
 
-// Diff lists the changes from one valid configuration to another: parameters, controllers, feeders, and then
+// Diff lists the changes from one valid configuration to another: parameters, controllers, hubs, feeders, and then
 // acceptors. It ignores what is no part of an epoch, and the order of the committee.
 func Diff(before, after *Config) []Change {
 	old, updated := newDocument(before.copyWithoutFeeders()), newDocument(after.copyWithoutFeeders())
@@ -27,7 +27,7 @@ func Diff(before, after *Config) []Change {
 	leaving, joining := subtractIDs(old.Committee, updated.Committee), subtractIDs(updated.Committee, old.Committee)
 	for _, parameters := range []*document{&old, &updated} {
 		parameters.Epoch, parameters.InitialControllerCount, parameters.KeyFile, parameters.API = 0, 0, "", apiDocument{}
-		parameters.Controllers, parameters.Committee = nil, nil
+		parameters.Controllers, parameters.Committee, parameters.Cells = nil, nil, nil
 	}
 	changes := appendChanges([]Change{}, "", reflect.ValueOf(old), reflect.ValueOf(updated))
 	for id := range max(len(before.Controllers), len(after.Controllers)) {
@@ -40,7 +40,7 @@ func Diff(before, after *Config) []Change {
 			changes = append(changes, change)
 		}
 	}
-	changes = append(changes, diffFeeders(before, after)...)
+	changes = append(append(changes, diffHubs(before, after)...), diffFeeders(before, after)...)
 	for _, id := range leaving {
 		changes = append(changes, Change{Key: CommitteeKey, Site: before.Controllers[id].Name, Old: fmt.Sprint(id)})
 	}

@@ -17,7 +17,7 @@ import (
 // Version 3 added epoch, initial_controller_count, protocol_version and removed controllers, which an edited file of version 2 may use too.
 // Version 4 added public_key, command_sites, sources, feeders, order_mode, absent_hold_timeout_ms, pause_allowance_ms,
 // rotation_period_ms and breaker_timeout_ms.
-// Version 5 added groups, action_wait_ms and the column id of feeders, and raised the default of max_excluded.
+// Version 5 added groups, edge, cells, action_wait_ms and the column id of feeders, and raised the default of max_excluded.
 const clusterFileVersion = 5
 
 // document is the YAML form of Config. A pointer marks a key without a fixed default.
@@ -43,6 +43,7 @@ type document struct {
 	Committee              []model.NodeID           `yaml:"committee,flow"`
 	CommandSites           []model.NodeID           `yaml:"command_sites,flow,omitempty"`
 	Groups                 map[string]groupDocument `yaml:"groups,omitempty"`
+	Cells                  []cellDocument           `yaml:"cells,omitempty"`
 	Controllers            []controllerDocument     `yaml:"controllers" required:"true"`
 	Feeders                string                   `yaml:"feeders,omitempty"`
 
@@ -74,7 +75,7 @@ type policyDocument struct {
 type controllerDocument struct {
 	ID                 int       `yaml:"id"`
 	Name               string    `yaml:"name" required:"true"`
-	Address            string    `yaml:"address" required:"true"`
+	Address            string    `yaml:"address"`
 	PublicKey          string    `yaml:"public_key,omitempty"`
 	Zone               string    `yaml:"zone" required:"true"`
 	LinkClass          string    `yaml:"link,omitempty"`
@@ -122,6 +123,7 @@ func newDocument(config *Config) document {
 		Committee:          membership.GetCommittee(cluster),
 		CommandSites:       config.Cluster.CommandSites,
 		Groups:             newGroupDocuments(cluster),
+		Cells:              newCellDocuments(cluster.Cells),
 		Feeders:            config.formatFeederBlock(),
 	}
 	result.PauseAllowanceMs = timeutil.ConvertToMilliseconds(cluster.GetPauseAllowance())
@@ -199,7 +201,7 @@ func (d *document) buildControllers() (controllers []Controller, removed []model
 		address, err := parseAddress(entry.Address)
 		if entry.IsRemoved {
 			removed = append(removed, model.NodeID(index))
-		} else if err != nil {
+		} else if err != nil && entry.Address != "" {
 			return nil, nil, fmt.Errorf("controllers[%d]: %w", index, err)
 		}
 		publicKey, err := sitekey.ParsePublicKey(entry.PublicKey)
@@ -316,6 +318,10 @@ func (d *document) buildConfig() (*Config, error) {
 	if err := d.setLinks(config); err != nil {
 		return nil, err
 	}
+	if err := completeAddresses(config); err != nil {
+		return nil, err
+	}
+	d.setCells(config)
 	config.OpenCommittee = extractOpenCommittee(cluster)
 	if err := config.Validate(); err != nil {
 		return nil, err

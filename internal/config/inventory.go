@@ -2,15 +2,19 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/mistral-grid/gridpact/internal/csvtable"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/hubs"
 )
 
 const maxInventoryBytes = 16 << 20
+
+var errEmptyAddress = errors.New(`address="", expected an IP address, or yes in the column edge`)
 
 // SiteDefaults holds the values of a controller that has none of its own. A nil field stands for none.
 type SiteDefaults struct {
@@ -32,6 +36,8 @@ type inventory struct {
 	InventoryOptions
 	rows     []inventoryRow
 	warnings []string
+	// knownEdges holds the folded names of the edge sites in force. They remain such if no row describes its link.
+	knownEdges map[string]bool
 }
 
 // LoadInventory reads a CSV file with a row for each controller; see docs/configuration.md. It returns a configuration that the
@@ -68,6 +74,15 @@ func (i *inventory) addRow(row csvtable.Row) error {
 	if err != nil {
 		return err
 	}
+	// A row of totals is skipped only if it is refused here. The link classes are not known yet.
+	mayBeEdge := getValueOr(parsed.link.IsEdge, i.Link.IsEdge) || parsed.linkClass != "" || i.isKnownEdge(&parsed)
+	switch {
+	case parsed.Address.IsValid():
+	case !mayBeEdge:
+		return errEmptyAddress
+	case parsed.Zone == "":
+		return validateLabel("zone", parsed.Zone)
+	}
 	if len(i.rows) == model.MaxControllers {
 		return fmt.Errorf("expected at most %d controllers", model.MaxControllers)
 	}
@@ -78,7 +93,7 @@ func (i *inventory) addRow(row csvtable.Row) error {
 func (i *inventory) buildConfig() (*Config, error) {
 	i.mergeZones(nil)
 	classes, err := i.listLinkClasses(nil)
-	if err := cmp.Or(err, i.sortByID(), i.validateRows()); err != nil {
+	if err := cmp.Or(err, i.sortByID(), i.validateRows(classes)); err != nil {
 		return nil, err
 	}
 	config := New(i.listControllers(), i.MaxFaults)
@@ -87,7 +102,11 @@ func (i *inventory) buildConfig() (*Config, error) {
 	if err := i.setGroups(&config.Cluster, &model.Cluster{}); err != nil {
 		return nil, err
 	}
-	return config, cmp.Or(i.setLinks(&config.Cluster, classes), i.setCommittee(&config.Cluster))
+	if err := cmp.Or(i.setLinks(&config.Cluster, classes), i.setCommittee(&config.Cluster)); err != nil {
+		return nil, err
+	}
+	config.Cluster.Cells = hubs.AssignCells(&config.Cluster)
+	return config, nil
 }
 
 func (i *inventory) listControllers() (controllers []Controller) {
@@ -97,9 +116,35 @@ func (i *inventory) listControllers() (controllers []Controller) {
 	return controllers
 }
 
-func (i *inventory) validateRows() error {
+func (i *inventory) isKnownEdge(row *inventoryRow) bool {
+	return len(i.knownEdges) > 0 && i.knownEdges[foldLabel(row.Name)]
+}
+
+// hasLinks reports whether any row describes its link.
+func (i *inventory) hasLinks() bool {
+	return slices.ContainsFunc(i.rows, func(row inventoryRow) bool { return row.linkClass != "" || row.link != linkDocument{} })
+}
+
+// validateRows also gives each edge site without an address the default one.
+func (i *inventory) validateRows(classes []LinkClass) error {
+	baseLinks, hasLinks, stated := i.indexBaseLinks(classes), i.hasLinks(), i.listControllers()
+	isEdge := func(index model.NodeID) bool {
+		row := &i.rows[index]
+		return row.link.applyTo(baseLinks[row.linkClass]).IsEdge || !hasLinks && i.isKnownEdge(row)
+	}
+	for index := range i.rows {
+		switch row := &i.rows[index]; {
+		case row.Address.IsValid():
+		case isEdge(model.NodeID(index)):
+			row.Address = completeEdgeAddress(row.Address.Port(), stated)
+		default:
+			return fmt.Errorf("line %d: %w", row.line, errEmptyAddress)
+		}
+	}
 	all := model.NewCluster(len(i.rows), 0, 1)
-	return validateControllers(i.listControllers(), all.ListMembers(), func(index model.NodeID) string { return fmt.Sprint("line ", i.rows[index].line) })
+	return validateControllers(i.listControllers(), all.ListMembers(), isEdge, func(index model.NodeID) string {
+		return fmt.Sprint("line ", i.rows[index].line)
+	})
 }
 
 // mergeZones gives zones with nearly equal names the spelling in knownNames, or else that of the first row.
@@ -170,11 +215,17 @@ func (i *inventory) sortByID() error {
 	return nil
 }
 
-func (i *inventory) setLinks(cluster *model.Cluster, classes []LinkClass) error {
+// indexBaseLinks returns the link of each class by its name, and the default link under "".
+func (i *inventory) indexBaseLinks(classes []LinkClass) map[string]model.Link {
 	baseLinks := map[string]model.Link{"": i.Link}
 	for _, class := range classes {
 		baseLinks[class.Name] = class.Link
 	}
+	return baseLinks
+}
+
+func (i *inventory) setLinks(cluster *model.Cluster, classes []LinkClass) error {
+	baseLinks := i.indexBaseLinks(classes)
 	for _, row := range i.rows {
 		link := row.link.applyTo(baseLinks[row.linkClass])
 		if err := link.Validate(); err != nil {

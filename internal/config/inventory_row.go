@@ -33,6 +33,7 @@ const (
 	columnBudget
 	columnOverhead
 	columnMetered
+	columnEdge
 	columnSheddable
 	columnProposalCap
 	columnPublicKey
@@ -60,6 +61,7 @@ var (
 		columnBudget:      {Name: "budget_per_slot", Optional: true},
 		columnOverhead:    {Name: "overhead_bytes", Optional: true, Aliases: []string{"overhead"}, Units: csvtable.Units{"bytes": 1, "b": 1}},
 		columnMetered:     {Name: "metered", Optional: true, Aliases: []string{"metered link", "is metered"}},
+		columnEdge:        {Name: "edge", Optional: true, Aliases: []string{"edge site", "is edge", "behind nat"}},
 		columnSheddable:   {Name: "sheddable_kw", Optional: true, Aliases: []string{"sheddable", "sheddable load"}, Units: csvtable.PowerUnits, HasThousands: true},
 		columnProposalCap: {Name: "proposal_cap_kw", Optional: true, Aliases: []string{"proposal cap"}, Units: csvtable.PowerUnits, HasThousands: true},
 	}
@@ -150,7 +152,7 @@ func parseInventoryRow(row csvtable.Row, defaultPort int) (inventoryRow, error) 
 		link: linkDocument{
 			parser.parseNumber(columnRate), parser.parseNumber(columnDelay), parser.parseNumber(columnJitter), parser.parseNumber(columnLoss),
 			parser.parseInteger(columnBudget, model.MinBudgetPerSlot, math.MaxInt32), parser.parseInteger(columnOverhead, 0, model.MaxOverheadBytes),
-			parser.parseBoolean(columnMetered),
+			parser.parseBoolean(columnMetered), parser.parseBoolean(columnEdge),
 		},
 		sheddableKilowatts: parser.parseKilowatts(columnSheddable), proposalCap: parser.parseKilowatts(columnProposalCap),
 	}
@@ -158,17 +160,21 @@ func parseInventoryRow(row csvtable.Row, defaultPort int) (inventoryRow, error) 
 	groups, groupError := parseGroupCell(row.Fields[columnGroups])
 	parsed.groups = groups
 	_, hostError := netip.ParseAddr(row.Fields[columnAddress])
-	parsed.hasDefaultPort = hostError == nil && row.Fields[columnPort] == ""
+	parsed.hasDefaultPort = (hostError == nil || row.Fields[columnAddress] == "") && row.Fields[columnPort] == ""
 	return parsed, cmp.Or(parser.failure, addressError, groupError)
 }
 
 func isAddress(text string) bool {
 	_, err := parseInventoryAddress(text, nil, DefaultBasePort)
-	return err == nil
+	return err == nil && text != ""
 }
 
 // parseInventoryAddress gives an address without a port the one of the port column, or else defaultPort.
+// Without text, the result has only that port.
 func parseInventoryAddress(text string, port *int, defaultPort int) (netip.AddrPort, error) {
+	if text == "" {
+		return netip.AddrPortFrom(netip.Addr{}, uint16(getValueOr(port, defaultPort))), nil
+	}
 	if _, err := netip.ParseAddr(text); err == nil {
 		text = net.JoinHostPort(text, strconv.Itoa(getValueOr(port, defaultPort)))
 	}

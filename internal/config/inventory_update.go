@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/hubs"
 )
 
 // LoadUpdatedInventory reads the inventory of a cluster whose configuration is current, for BuildSuccessor. A site keeps
@@ -15,7 +16,12 @@ import (
 func LoadUpdatedInventory(path string, current *Config, options InventoryOptions) (edited *Config, warnings []string, err error) {
 	options.Link = current.Cluster.Link
 	options.DefaultPort = cmp.Or(options.DefaultPort, int(current.Controllers[current.Cluster.ListMembers()[0]].Address.Port()))
-	source := &inventory{InventoryOptions: options}
+	source := &inventory{InventoryOptions: options, knownEdges: map[string]bool{}}
+	for _, cell := range current.Cluster.Cells {
+		for _, id := range cell.Edges {
+			source.knownEdges[foldLabel(current.Controllers[id].Name)] = true
+		}
+	}
 	if err := source.readRows(path); err != nil {
 		return nil, nil, err
 	}
@@ -29,7 +35,7 @@ func (i *inventory) buildUpdate(current *Config) (*Config, error) {
 	zoneNames, _ := indexZones(current.Controllers)
 	i.mergeZones(zoneNames)
 	classes, err := i.listLinkClasses(current.LinkClasses)
-	if err := cmp.Or(err, i.validateRows(), i.sortByName(current)); err != nil {
+	if err := cmp.Or(err, i.validateRows(classes), i.sortByName(current)); err != nil {
 		return nil, err
 	}
 	i.inheritValues(current)
@@ -55,6 +61,7 @@ func (i *inventory) buildUpdate(current *Config) (*Config, error) {
 	if err := cmp.Or(err, i.setLinks(cluster, classes), i.setGroups(cluster, &current.Cluster)); err != nil {
 		return nil, err
 	}
+	cluster.Cells = hubs.AssignCells(cluster)
 	edited.OpenCommittee = extractOpenCommittee(cluster)
 	return &edited, nil
 }
@@ -122,7 +129,7 @@ func (i *inventory) checkRemovals(current *Config) error {
 // hasAddressOf compares the ports only if the row states one, and another member shares the IP address of id.
 func (r *inventoryRow) hasAddressOf(current *Config, id model.NodeID) bool {
 	hasSameHost := func(member model.NodeID) bool { return current.Controllers[member].Address.Addr() == r.Address.Addr() }
-	return hasSameHost(id) && (r.hasDefaultPort || r.Address == current.Controllers[id].Address ||
+	return hasSameHost(id) && !r.Address.Addr().IsUnspecified() && (r.hasDefaultPort || r.Address == current.Controllers[id].Address ||
 		!slices.ContainsFunc(current.Cluster.ListMembers(), func(other model.NodeID) bool { return other != id && hasSameHost(other) }))
 }
 
@@ -132,7 +139,7 @@ func IsSameName(first, second string) bool { return foldLabel(first) == foldLabe
 // inheritValues fills the empty cells of known sites from current, and those of new sites from the defaults.
 // In an inventory that describes any link, an empty cell stands for the default link, as at init.
 func (i *inventory) inheritValues(current *Config) {
-	hasLinks := slices.ContainsFunc(i.rows, func(row inventoryRow) bool { return row.linkClass != "" || row.link != linkDocument{} })
+	hasLinks := i.hasLinks()
 	policy, defaults := &current.Cluster.Policy, i.SiteDefaults
 	i.SheddableKilowatts, i.ProposalCap = nil, nil
 	for id := range i.rows {

@@ -48,6 +48,9 @@ func (c *Config) indexLinks() (classes []LinkClass, numbers []int) {
 			name := names[link]
 			if name == "" {
 				name = fmt.Sprintf("%.0fk_%.0fms", link.RateKbitPerSecond, timeutil.ConvertToMilliseconds(link.Delay))
+				if link.IsEdge {
+					name += "_edge"
+				}
 				for suffix, prefix := len(classes)+1, name; isUsed[name]; suffix++ {
 					name = fmt.Sprint(prefix, "_", suffix)
 				}
@@ -77,12 +80,13 @@ type linkDocument struct {
 	BudgetPerSlot      *int     `yaml:"budget_per_slot"`
 	OverheadBytes      *int     `yaml:"overhead_bytes"`
 	IsMetered          *bool    `yaml:"metered"`
+	IsEdge             *bool    `yaml:"edge"`
 }
 
 func newLinkDocument(link model.Link) linkDocument {
 	return linkDocument{
 		&link.RateKbitPerSecond, new(timeutil.ConvertToMilliseconds(link.Delay)), new(timeutil.ConvertToMilliseconds(link.Jitter)),
-		&link.LossPercent, &link.BudgetPerSlot, &link.OverheadBytes, &link.IsMetered,
+		&link.LossPercent, &link.BudgetPerSlot, &link.OverheadBytes, &link.IsMetered, &link.IsEdge,
 	}
 }
 
@@ -102,5 +106,6 @@ func (d linkDocument) applyTo(base model.Link) model.Link {
 		BudgetPerSlot:     getValueOr(d.BudgetPerSlot, base.BudgetPerSlot),
 		OverheadBytes:     getValueOr(d.OverheadBytes, base.OverheadBytes),
 		IsMetered:         getValueOr(d.IsMetered, base.IsMetered),
+		IsEdge:            getValueOr(d.IsEdge, base.IsEdge),
 	}
 }

@@ -39,6 +39,7 @@ func (c *Config) BuildMemberCluster() model.Cluster {
 	cluster.Policy.SheddableKilowatts, cluster.Policy.ProposalCaps = selectMembers(cluster.Policy.SheddableKilowatts, members), selectMembers(cluster.Policy.ProposalCaps, members)
 	cluster.Policy.SiteSources = selectMembers(cluster.Policy.SiteSources, members)
 	cluster.Policy.Feeders, cluster.Policy.Groups, cluster.CommandSites = nil, nil, nil
+	cluster.Cells = renumberCells(cluster.Cells, members)
 	for _, id := range c.Cluster.Committee {
 		cluster.Committee = append(cluster.Committee, model.NodeID(slices.Index(members, id)))
 	}

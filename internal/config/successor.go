@@ -35,6 +35,7 @@ func BuildSuccessor(current, edited *Config, absent ...model.NodeID) (*Config, e
 		}
 		next.Cluster.Committee = nil
 	}
+	next.inheritCells(current)
 	if err := next.Validate(); err != nil {
 		return nil, err
 	}
@@ -104,10 +105,10 @@ type OpenCommittee struct {
 	Problem string
 }
 
-// extractOpenCommittee empties a committee that has the wrong size or a removed controller, and describes it. It returns nil for any other.
+// extractOpenCommittee empties a committee that has the wrong size, a removed controller or an edge site, and describes it. It returns nil for any other.
 func extractOpenCommittee(cluster *model.Cluster) *OpenCommittee {
 	stated, expectedSize := cluster.Committee, model.GetCommitteeSize(cluster.CountMembers(), cluster.MaxFaults)
-	open := &OpenCommittee{StatedMembers: slices.DeleteFunc(slices.Clone(stated), func(id model.NodeID) bool { return !cluster.IsMember(id) })}
+	open := &OpenCommittee{StatedMembers: slices.DeleteFunc(slices.Clone(stated), func(id model.NodeID) bool { return !cluster.IsCoreSite(id) })}
 	if len(stated) == expectedSize && len(open.StatedMembers) == expectedSize {
 		return nil
 	}
@@ -121,7 +122,7 @@ func extractOpenCommittee(cluster *model.Cluster) *OpenCommittee {
 // isUnedited reports whether the stated acceptors can stem from an earlier size of the committee of current, and so ask for no particular replacement.
 func (o *OpenCommittee) isUnedited(current, next *model.Cluster) bool {
 	isTooLarge := len(o.StatedMembers) > model.GetCommitteeSize(next.CountMembers(), next.MaxFaults)
-	return len(subtractIDs(o.StatedMembers, current.Committee)) == 0 || isTooLarge && !slices.ContainsFunc(subtractIDs(current.Committee, o.StatedMembers), next.IsMember)
+	return len(subtractIDs(o.StatedMembers, current.Committee)) == 0 || isTooLarge && !slices.ContainsFunc(subtractIDs(current.Committee, o.StatedMembers), next.IsCoreSite)
 }
 
 // IsJoining reports whether the file shows that controller id joins an existing cluster, so that an empty disk is no evidence of a first start.
@@ -146,7 +147,10 @@ func (c *Config) MatchesEpoch(epoch *Config) bool {
 	return slices.Equal(members, epoch.Cluster.ListMembers()) &&
 		!slices.ContainsFunc(members, func(id model.NodeID) bool { return c.Controllers[id] != epoch.Controllers[id] }) &&
 		c.hasSameMemberFeeders(epoch) &&
-		!slices.ContainsFunc(Diff(epoch, c), func(change Change) bool { return change.Key != CommitteeKey || c.OpenCommittee == nil })
+		!slices.ContainsFunc(Diff(epoch, c), func(change Change) bool {
+			isOpen := change.Key == CommitteeKey && c.OpenCommittee != nil || change.Key == HubsKey && c.openCells != nil
+			return !isOpen
+		})
 }
 
 // copyParameters returns c without its controllers and feeders, and without the fields that Diff ignores.

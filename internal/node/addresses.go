@@ -96,11 +96,12 @@ func (b *addressBook) getDestinations(now time.Duration, datagram *protocol.Data
 func listAddresses(own model.NodeID, configurations ...*config.Config) []netip.AddrPort {
 	addresses := make([]netip.AddrPort, 0, len(configurations[0].Controllers))
 	for _, configuration := range configurations {
-		for _, controller := range configuration.Controllers[min(len(addresses), len(configuration.Controllers)):] {
-			if id := model.NodeID(len(addresses)); id != own && configuration.Cluster.IsEdge(id) {
-				controller.Address = netip.AddrPort{}
+		for id := model.NodeID(len(addresses)); int(id) < len(configuration.Controllers); id++ {
+			var address netip.AddrPort
+			if id == own || !configuration.Cluster.IsEdge(id) {
+				address = configuration.GetListenAddress(id)
 			}
-			addresses = append(addresses, controller.Address)
+			addresses = append(addresses, address)
 		}
 	}
 	for _, id := range configurations[0].Cluster.Removed {
@@ -173,7 +174,7 @@ func getAddress(configuration *backend.Configuration, id model.NodeID) netip.Add
 	if configuration == nil || int(id) >= len(configuration.Content.Controllers) {
 		return netip.AddrPort{}
 	}
-	return configuration.Content.Controllers[id].Address
+	return configuration.Content.GetListenAddress(id)
 }
 
 // observeSource takes the source address of an authentic datagram. If sender has a configured address, only one that an epoch has given to it can redirect its datagrams.

@@ -17,6 +17,7 @@ const (
 	FindingBeyondProtocol FindingCode = "beyond_protocol"
 	FindingTooFewSlots    FindingCode = "too_few_slots"
 	FindingBudgetTooSmall FindingCode = "budget_too_small"
+	FindingHubOverloaded  FindingCode = "hub_overloaded"
 	FindingStride         FindingCode = "stride"
 	FindingLateDepth1     FindingCode = "late_depth_1"
 	FindingBrokenPromise  FindingCode = "broken_promise"

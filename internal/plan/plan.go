@@ -26,12 +26,13 @@ type Link struct {
 	BudgetPerSlot     int     `json:"budget_per_slot"`
 	OverheadBytes     int     `json:"overhead_bytes"`
 	IsMetered         bool    `json:"metered,omitempty"`
+	IsEdge            bool    `json:"edge,omitempty"`
 }
 
 func convertLink(link model.Link) Link {
 	return Link{
 		link.RateKbitPerSecond, timeutil.ConvertToMilliseconds(link.Delay), timeutil.ConvertToMilliseconds(link.Jitter),
-		link.LossPercent, link.BudgetPerSlot, link.OverheadBytes, link.IsMetered,
+		link.LossPercent, link.BudgetPerSlot, link.OverheadBytes, link.IsMetered, link.IsEdge,
 	}
 }
 
@@ -49,6 +50,8 @@ type Plan struct {
 	Input    Input         `json:"input"`
 	Bounds   bounds.Counts `json:"lower_bounds"`
 	Roofline Roofline      `json:"roofline"`
+	// Hubs is in the order of spare capacity.
+	Hubs []Hub `json:"hubs,omitempty"`
 	// The predictions are nil if the cluster cannot run; Findings then says why.
 	Quiet *Prediction `json:"quiet"`
 	Calm  *Prediction `json:"calm"`
@@ -66,6 +69,8 @@ type Options struct {
 	Seed      int64
 	// LinkNames labels the link classes. It can be nil.
 	LinkNames map[model.Link]string
+	// Sites is nil, or labels the controllers.
+	Sites []Site
 }
 
 // Predict returns the plan of a cluster. It is deterministic. A cluster that is valid
@@ -78,9 +83,13 @@ func Predict(ctx context.Context, cluster model.Cluster, options Options) (*Plan
 		Input:    Input{cluster.GetSize(), cluster.MaxFaults, cluster.Depth, convertLink(cluster.Link), cluster.TrunkKbitPerSecond},
 		Bounds:   bounds.GetCounts(cluster.GetSize(), cluster.MaxFaults, cluster.Depth),
 		Roofline: GetRoofline(&cluster),
+		Hubs:     listHubs(&cluster, options.Sites),
 		Findings: []Finding{},
 	}
 	isWithinRoofline := plan.checkRoofline()
+	if !plan.checkHubs() {
+		return plan, nil
+	}
 	if err := overlay.CheckCapacity(&cluster); err != nil {
 		plan.addFinding(FindingBudgetTooSmall, "The links cannot carry the committee: %v.", err)
 		return plan, nil

@@ -18,6 +18,9 @@ func (l Link) String() string {
 	if l.IsMetered {
 		text += ", metered"
 	}
+	if l.IsEdge {
+		text += ", edge"
+	}
 	return text
 }
 
@@ -33,6 +36,7 @@ func (p *Plan) FormatText() string {
 	var text strings.Builder
 	table := textTable{tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)}
 	p.printBounds(table)
+	p.printHubs(table)
 	if p.Storm != nil {
 		p.printPredictions(table)
 	}

@@ -20,11 +20,11 @@ func (d edgeDirectory) IsEdge(id model.NodeID) bool {
 }
 
 func (d edgeDirectory) GetHubs(edge model.NodeID) (active, standby model.NodeID, hasHubs bool) {
-	cell := d.engine.schedule.Topology.Cluster.FindCell(edge)
-	if cell == nil {
+	if !d.engine.schedule.Topology.IsEdge(edge) {
 		return 0, 0, false
 	}
-	return cell.Hubs[0], cell.Hubs[1], true
+	active, standby = d.engine.schedule.GetHubs(edge)
+	return active, standby, true
 }
 
 // observeSource takes the source of an authentic datagram, and returns Receipt.PreviousSource.

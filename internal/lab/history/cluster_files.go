@@ -87,6 +87,9 @@ func ComputeClusterDigest(cluster *model.Cluster) uint32 {
 		if link.IsMetered {
 			appendNumbers(-1)
 		}
+		if link.IsEdge {
+			appendNumbers(-2)
+		}
 		previousByZone[zone] = int64(id) + 1
 	}
 	return crc32.ChecksumIEEE(content)

@@ -18,6 +18,7 @@ type LinkClass struct {
 	BudgetPerSlot     int     `json:"budget_per_slot"`
 	OverheadBytes     int     `json:"overhead_bytes"`
 	IsMetered         bool    `json:"metered,omitempty"`
+	IsEdge            bool    `json:"edge,omitempty"`
 	BurstMs           float64 `json:"burst_ms"`
 	ZoneDelayMs       float64 `json:"zone_delay_ms,omitempty"`
 
@@ -51,7 +52,7 @@ func summarizeLinkClasses(rows []SlotResult, links *history.LinkClasses) []LinkC
 		classes[index] = LinkClass{
 			RateKbitPerSecond: profile.RateKbitPerSecond, DelayMs: timeutil.ConvertToMilliseconds(profile.Delay), JitterMs: timeutil.ConvertToMilliseconds(profile.Jitter),
 			LossPercent: profile.LossPercent, DuplicatePercent: profile.DuplicatePercent, BudgetPerSlot: profile.BudgetPerSlot,
-			OverheadBytes: profile.OverheadBytes, IsMetered: profile.IsMetered,
+			OverheadBytes: profile.OverheadBytes, IsMetered: profile.IsMetered, IsEdge: profile.IsEdge,
 			BurstMs: timeutil.ConvertToMilliseconds(profile.Burst), ZoneDelayMs: timeutil.ConvertToMilliseconds(profile.ZoneDelay),
 		}
 	}

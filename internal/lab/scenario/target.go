@@ -11,6 +11,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 )
 
+// changingRoles holds the roles whose holders depend on the slot.
+var changingRoles = []model.Role{model.RoleCoordinator, model.RoleRelay, model.RoleHub}
+
 // Target selects controllers. Exactly one of Random, IDs, Zone, Role, Every and All is set.
 type Target struct {
 	Random *int           `yaml:"random,omitempty"`
@@ -90,7 +93,7 @@ func (t *Target) validateFixed(scenario *Scenario) error {
 	switch {
 	case t == nil:
 		return nil
-	case t.Role == model.RoleCoordinator || t.Role == model.RoleRelay:
+	case slices.Contains(changingRoles, t.Role):
 		return fmt.Errorf("target.role=%s changes in every slot, but this target is resolved before the run: expected acceptor", t.Role)
 	}
 	return t.validate(scenario)
@@ -110,8 +113,8 @@ func (t *Target) validate(scenario *Scenario) error {
 		return errors.New("target.offset applies only with every")
 	case t.Count != nil && t.Zone == nil && t.Role == "":
 		return errors.New("target.count applies only with zone or role")
-	case t.Role != "" && !slices.Contains([]model.Role{model.RoleCoordinator, model.RoleAcceptor, model.RoleRelay}, t.Role):
-		return fmt.Errorf("target.role=%q, expected coordinator, acceptor or relay", t.Role)
+	case t.Role != "" && t.Role != model.RoleAcceptor && !slices.Contains(changingRoles, t.Role):
+		return fmt.Errorf("target.role=%q, expected coordinator, acceptor, relay or hub", t.Role)
 	case t.Role != "" && t.Count == nil:
 		return errors.New("target.count is required with role")
 	}

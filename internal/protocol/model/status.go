@@ -10,6 +10,8 @@ const (
 	RoleCoordinator Role = "coordinator"
 	RoleAcceptor    Role = "acceptor"
 	RoleRelay       Role = "relay"
+	// RoleHub is the relay of a cell. Only a Duty has it, beside RoleRelay.
+	RoleHub Role = "hub"
 )
 
 // Duty is one controller's role in a slot.

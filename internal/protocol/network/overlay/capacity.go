@@ -1,10 +1,12 @@
 package overlay
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/hubs"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
@@ -21,7 +23,7 @@ func CheckCapacity(cluster *model.Cluster) error {
 // CheckCapacityChange is CheckCapacity for next, but accepts an overload that is no worse than that of current.
 // An earlier release can have created such a cluster, and its policy and members must remain changeable.
 func CheckCapacityChange(current, next *model.Cluster) error {
-	if err := membership.CheckCapacity(next); err != nil {
+	if err := cmp.Or(membership.CheckCapacity(next), hubs.CheckCapacity(next)); err != nil {
 		return err
 	}
 	after := measureOverload(next)

@@ -243,6 +243,9 @@ func (r *Roles) ListDuties(layout *Layout, next *Roles) (duties []model.Duty) {
 	for _, index := range layout.relays {
 		addDuty(layout.GetOccupant(index), model.RoleRelay, getSendEnd(index))
 	}
+	for _, index := range layout.hubPositions {
+		addDuty(layout.GetOccupant(index), model.RoleHub, getSendEnd(index))
+	}
 	for _, id := range next.GetCertifiers() {
 		addDuty(id, model.RoleRelay, timing.ActionDeadline)
 	}

@@ -34,7 +34,7 @@ func AssignCells(cluster *model.Cluster) []model.Cell {
 		}
 	}
 	maxCellCount := cluster.GetMaxCellCount()
-	if len(edges) == 0 || len(coreSites) < model.MinCellHubs || maxCellCount < 1 {
+	if len(edges) == 0 || len(coreSites) < model.MinCellHubs || maxCellCount < 1 || cluster.MaxFaults < 0 {
 		return nil
 	}
 	// The committee is known only if the core can hold it.
@@ -89,7 +89,7 @@ func (a *assignment) copyCells() {
 		for _, id := range edges {
 			a.isAssigned[id] = true
 		}
-		hubs := slices.Clone(previous.Hubs)
+		hubs := slices.Concat(previous.Hubs, slices.Repeat([]model.NodeID{vacantHub}, max(0, model.MinCellHubs-len(previous.Hubs))))
 		for rank, id := range hubs {
 			if !a.cluster.IsCoreSite(id) {
 				hubs[rank] = vacantHub
@@ -97,10 +97,7 @@ func (a *assignment) copyCells() {
 				a.isAssigned[id] = true
 			}
 		}
-		if len(hubs) > len(a.coreSites) {
-			hubs = hubs[:len(a.coreSites)]
-		}
-		a.cells = append(a.cells, model.Cell{Hubs: hubs, Edges: edges})
+		a.cells = append(a.cells, model.Cell{Hubs: hubs[:min(len(hubs), len(a.coreSites))], Edges: edges})
 	}
 	a.updateLoads()
 }
