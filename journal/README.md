@@ -41,6 +41,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Bounds that name their sources](sources-in-bounds.md)
 - [Deltas of the output state, and rounded bounds](state-deltas.md)
 - [What no design of holds can tell apart](limits-of-holds.md)
+- [A lowering just before a new epoch](lowering-before-an-epoch.md)
 - [A restarted site and a raise of all sites](inherited-rounding.md)
 - [A policy that never undoes a decided output](restoration-policy.md)
 - [What a suspension withholds, and when it ends](suspension.md)

@@ -25,6 +25,7 @@ func (c *Checker) checkFeederCommand(record *history.Record) {
 	switch feeder.command, feeder.changedAt = command, record.At; {
 	case command == model.FeederCommandOpen:
 		feeder.openedSlot, feeder.claimedKilowatts, feeder.hasOpenCommand = record.Slot, int64(record.Feeder.Kilowatts), true
+		feeder.openCommandAt, feeder.mayBeRetried = record.At, false
 	case command == model.FeederCommandClose:
 		feeder.closeCommandAt = record.At
 	case c.fleet.sites[id].isUnreachable:
@@ -65,7 +66,7 @@ func (c *Checker) describeOpeningProblem(site *feederSite, feeder *feederState, 
 		return fmt.Sprintf("to open outside the window %+v", site.window)
 	case feeder.localClosingAt != 0 && site.isUnreachable:
 		// The controller cannot know that a crew has closed the breaker.
-	case !feeder.equipment.IsOpen && feeder.openedSlot >= max(feeder.entrySlot, c.fleet.gapEndSlot):
+	case !feeder.equipment.IsOpen && !feeder.mayBeRetried && feeder.openedSlot >= max(feeder.entrySlot, c.fleet.gapEndSlot):
 		return "to open a second time for one entry into the window"
 	case claimedKilowatts <= 0 || claimedKilowatts > feeder.getMaxKilowatts():
 		return fmt.Sprintf("to open for %d kW, expected 1 to %d", claimedKilowatts, feeder.getMaxKilowatts())

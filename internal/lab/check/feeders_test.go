@@ -191,3 +191,29 @@ func TestWindowChangesNeedTheirCause(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyABreakerThatHasFailedToOpenMayBeRetriedAfterAnInhibit(t *testing.T) {
+	const evidence = "a second time for one entry"
+	for _, test := range []struct {
+		name         string
+		inhibitIndex int
+		opensLate    bool
+		isAllowed    bool
+	}{
+		{"after the breaker timeout", riseIndex + 6, false, true},
+		{"within the breaker timeout", riseIndex + 4, false, false},
+		{"closed by a crew", riseIndex + 6, true, false},
+	} {
+		r := newFeederRun(map[int]windowStep{riseIndex: {riseKilowatts, 0, 3}})
+		failFirstBreaker(r)
+		addFeederState(r, test.inhibitIndex, 0, history.Feeder{IsInhibited: true})
+		addFeederCommand(r, test.inhibitIndex, 0, 0, model.FeederCommandNone)
+		addFeederState(r, test.inhibitIndex+2, 0, history.Feeder{IsInhibited: true, IsOpen: test.opensLate})
+		addFeederState(r, test.inhibitIndex+3, 0, history.Feeder{})
+		addFeederCommand(r, test.inhibitIndex+4, 0, 0, model.FeederCommandOpen)
+		violations := checkRecords(&r.Header, r.GetSorted()).Violations
+		if slices.ContainsFunc(violations, func(v Violation) bool { return strings.Contains(v.Evidence, evidence) }) == test.isAllowed {
+			t.Errorf("%s: violations=%v, expected isAllowed=%t for the second command", test.name, violations, test.isAllowed)
+		}
+	}
+}

@@ -196,3 +196,29 @@ func TestExcludedSiteConfirmsALoweringOnlyAfterTheFloorFalls(t *testing.T) {
 		t.Errorf("progress=%s at an output of 300 kW, expected confirmed", progress)
 	}
 }
+
+// Site 0 lowers its hold just before a new epoch, which discards the censuses that would lower the other sites' rounded bounds.
+func TestLoweringBeforeANewEpochIsConfirmedOnlyAfterTheFloorFalls(t *testing.T) {
+	const siteCount, actionDelay = 48, 5
+	for epochDelay := range 2 * actionDelay {
+		g := newGrid(t, siteCount, model.Policy{})
+		g.actionDelay = actionDelay
+		for id := range model.NodeID(siteCount) {
+			g.writeRegister(id, 800-10*uint32(id))
+		}
+		g.requireOutput(actionDelay+2, 800)
+		g.writeRegister(0, 0)
+		for slotIndex := 0; g.getOutput() == 800; slotIndex++ {
+			if g.describeWrite(0, relay) == "confirmed" || slotIndex > 6*actionDelay {
+				t.Fatalf("epochDelay=%d slotIndex=%d: progress=%s at an output of 800 kW", epochDelay, slotIndex, g.describeWrite(0, relay))
+			}
+			if slotIndex == epochDelay {
+				g.changeCluster(func(*model.Cluster) {})
+			}
+			g.runSlots(1)
+		}
+		if g.runSlots(3 * actionDelay); g.describeWrite(0, relay) != "confirmed" {
+			t.Errorf("epochDelay=%d: progress=%s after the fall, expected confirmed", epochDelay, g.describeWrite(0, relay))
+		}
+	}
+}

@@ -106,6 +106,10 @@ func (r *Registry) isLoweringDecided(writer *source, w *write) bool {
 	if state.HasRaiseAbove(holds.Kilowatts, w.first) {
 		return false
 	}
+	// A new epoch discards the censuses that are not due yet. Only a later one lowers the bounds that were rounded up to the replaced hold.
+	if !wasApplied && anchor > state.GetSlot()-shedding.MaxCensusAge && state.GetFloor() > holds.Kilowatts {
+		return false
+	}
 	if r.observedCluster != nil && holds.Covers(r.getSourceBound(writer)) && !state.IsFloorAboveBounds() {
 		return true
 	}
