@@ -50,6 +50,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Shedding whole feeders](feeders.md)
 - [The register of inhibits](inhibit-register.md)
 - [Rows for absent sites](absent-site-rows.md)
+- [Wrong loads of feeders](wrong-feeder-loads.md)
 - [Permanent feeder IDs, and unknown columns](feeder-ids.md)
 - [Checking and recording feeders](feeder-lab.md)
 - [A feeder campaign that sees what testers see](feeder-campaign.md)

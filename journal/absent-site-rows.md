@@ -86,20 +86,10 @@ Each of the sites' four statements is needed: without the drop, 267 of 300 histo
 
 ## Open
 
-On the last build, 3 of 1,000 feeder campaign runs failed (`gridpact campaign --feeders --seed N --slots 400` generates one). Earlier builds gave the last three rows.
+The campaign's failures at that time were [not those of the rows](wrong-feeder-loads.md).
 
-| Seed | Failure | Cause |
-|---|---|---|
-| 11054 | 40 MW too much counts as shed | Not traced. No row exists; it begins when a site without its record rejoins |
-| 11129 | A meter's offset of 4% is a pre-trip load | It looks like FL2 |
-| 11701 | A command under a confirmed inhibit | Not traced. The parent fails too |
-| 8038 | Open feeders are in no total, and no site is unknown | An old disk that looks current, before its gateway reports. The witnesses had that load |
-| 7510 | The checker expects the window to grow | A crew has closed a breaker at a dead site, which nobody can know |
-| 72944 | A feeder has two turns more than another | Not traced. Its site restarts repeatedly |
-
-- `TestEngineMemoryIsBoundedUnderArbitraryMessages` peaks at 153,656 bytes, of 153,600. A larger `allocation.Report` adds about 2 kB; the parent peaks at 140,216 with other draws.
 - The audit accepts a missing load whenever a site is shown as unknown, unless `require_absent_load` is set. The campaign does not set it.
-- The age of the totals under constant outages has no test.
+- The totals can still stand still under an outage in each slot (FT1).
 - Rises while the register holds rows, and the bad day's scenarios with feeders, have not been measured.
 
 ## Not tried

@@ -73,11 +73,11 @@ A revert also moves the random draws, and can so expose another bug. Two such fa
 | A feeder whose `open` had been withdrawn was never retried | Yes |
 | A feeder that had opened unnoticed was selected with its offset as its load | Yes |
 | The first rows for absent sites counted more than was off after an outage, and lost load in two other cases | On their branch, which has not landed |
-| A restart counts a travelling breaker as shed | No: [FL1](bugs/fl1-restart-while-a-breaker-reopens.md) |
-| A lagging offset becomes the load after a trip or a restart | No: [FL2](bugs/fl2-offset-after-a-closing.md) |
+| A restart counts a travelling breaker as shed | [Later](wrong-feeder-loads.md), as FL1 |
+| A lagging offset becomes the load after a trip or a restart | [Later](wrong-feeder-loads.md), as FL2 |
 | An old disk revives an inhibit that was set before its site had read the register | No: G7 |
 
-**The goal of 5,000 runs without a violation is not met:** 9 failed at `6239a2c1`. [FL3](bugs/fl3-open-campaign-failures.md) lists them.
+**The goal of 5,000 runs without a violation was not met at `6239a2c1`:** 9 failed. [A later entry](wrong-feeder-loads.md) has their causes.
 
 None of those runs had a command under a confirmed inhibit with the register, apart from its stated limit: an unrecognized old disk together with `resume`. The campaign does not draw that.
 

@@ -49,4 +49,4 @@ tshark 4.0 decodes every frame in CI, and its identifiers are compared with the 
 The drop-in has not run under systemd. The fault script runs the controller with `CAP_NET_RAW` as its only capability, and without any.
 
 [Benchmarks](../docs/benchmarks.md#field-protocols) has the times from the action time to the first frame. The p99 of 2 ms holds with 16 feeders, and is missed
-with 250 feeders and eight polling DNP3 masters. The [DNP3 entry](dnp3.md#speed) names the suspected cause.
+with 250 feeders and eight polling DNP3 masters. The [DNP3 entry](dnp3.md#speed) has what was ruled out.

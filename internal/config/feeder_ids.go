@@ -31,7 +31,8 @@ func (c *Config) validateFeederLabels() error {
 }
 
 // resolveFeederIDs returns the members' feeders of c. Each row without a stated ID continues the feeder of current that has
-// its site and name, or else its site and point, unless another row continues that feeder. Any other gets an unused ID.
+// its site and name, or else its site and point, unless another row continues that feeder or the site has several new
+// names. Any other gets an unused ID.
 func (c *Config) resolveFeederIDs(current *Config) []namedFeeder {
 	if c.lacksFeederID == nil {
 		return c.listFeeders()
@@ -51,10 +52,10 @@ func (c *Config) resolveFeederIDs(current *Config) []namedFeeder {
 			addFeeder(feeder, feeder.getLabel())
 		}
 	}
-	continueFeeders := func(getKey func(namedFeeder) feederKey, excludedNames map[string]bool) {
+	continueFeeders := func(getKey func(namedFeeder) feederKey, isExcluded func(namedFeeder) bool) {
 		labelsByKey := map[feederKey]string{}
 		for _, feeder := range current.listFeeders() {
-			if !usedIDs[feeder.GetID()] && !excludedNames[foldLabel(feeder.name)] {
+			if !usedIDs[feeder.GetID()] && !isExcluded(feeder) {
 				labelsByKey[getKey(feeder)] = feeder.getLabel()
 			}
 		}
@@ -68,14 +69,18 @@ func (c *Config) resolveFeederIDs(current *Config) []namedFeeder {
 		}
 		unresolved = unmatched
 	}
-	continueFeeders(getNameKey, nil)
+	continueFeeders(getNameKey, func(namedFeeder) bool { return false })
 	// A feeder whose name is new at another site can have moved there, so its point must not keep its inhibit.
-	// Its ID then leaves the table, and the change is refused if the feeder is inhibited.
-	newNames := map[string]bool{}
+	// Among several new names of one site, a feeder can be any. In both cases its ID leaves the table, and the change is
+	// refused if the feeder is inhibited.
+	newNames, newNameCounts := map[string]bool{}, map[model.NodeID]int{}
 	for _, feeder := range unresolved {
 		newNames[foldLabel(feeder.name)] = true
+		newNameCounts[feeder.Site]++
 	}
-	continueFeeders(getPointKey, newNames)
+	continueFeeders(getPointKey, func(feeder namedFeeder) bool {
+		return newNames[foldLabel(feeder.name)] || newNameCounts[feeder.Site] > 1
+	})
 	// A new feeder must not take over the ID, and with it the inhibit, of one that this change drops.
 	for _, feeder := range current.Cluster.Policy.Feeders {
 		usedIDs[feeder.GetID()] = true

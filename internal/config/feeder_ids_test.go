@@ -47,6 +47,10 @@ func TestFeederKeepsItsID(t *testing.T) {
 			map[string]string{"Mill Road": "s1p0", "Hospital": "s1p1"},
 		},
 		"renamed": {"controller-1,Mill Lane,1,1,0\n", map[string]string{"Mill Lane": "s1p0"}},
+		"both renamed, so they can be swapped": {
+			"controller-1,Mill Lane,1,1,1\ncontroller-1,Clinic,1,1,0\n",
+			map[string]string{"Mill Lane": "s1p1-2", "Clinic": "s1p0-2"},
+		},
 		"moved, and its point reused": {
 			"controller-2,Mill Road,1,1,,S1P0\ncontroller-1,Airport,1,1,0\n",
 			map[string]string{"Mill Road": "s1p0", "Airport": "s1p0-2"},

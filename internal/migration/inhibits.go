@@ -3,6 +3,7 @@ package migration
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
@@ -24,8 +25,9 @@ type releasedInhibits struct {
 }
 
 type releasedFeeder struct {
-	Point       uint8 `json:"point"`
-	IsInhibited bool  `json:"inhibited"`
+	Name        string `json:"name"`
+	Point       uint8  `json:"point"`
+	IsInhibited bool   `json:"inhibited"`
 }
 
 // lastStampedVersion is the last format whose file `inhibits` has JSON.
@@ -50,15 +52,18 @@ func convertInhibits(source *storage.ConversionSource) []byte {
 	if configuration == nil {
 		return nil
 	}
-	rows := register.SelectSiteRows(configuration.Cluster.Policy.Feeders, source.ControllerID)
-	if len(rows) == 0 {
+	table := configuration.Cluster.Policy.Feeders
+	start, end := table.FindSite(source.ControllerID)
+	var attachment struct{ FeederNames []string }
+	err := json.Unmarshal(configuration.Attachment, &attachment)
+	if start == end || err != nil || len(attachment.FeederNames) != len(table) {
 		return nil
 	}
 	var released releasedInhibits
 	if source.HasFile(storage.InhibitsFileName) && json.Unmarshal(payload, &released) != nil {
 		released = releasedInhibits{IsUnverified: true}
 	}
-	file := released.convertToFile(rows)
+	file := released.convertToFile(table[start:end], attachment.FeederNames[start:end])
 	// A released table has no IDs, so the next one can have given a point, and its default ID, to another feeder.
 	// register.Site trusts the Clear states in file.Epoch and the one after it, which must be the site's own.
 	file.Epoch = configuration.Epoch - 1
@@ -77,12 +82,14 @@ func findNewestConfiguration(source *storage.ConversionSource) *model.Configurat
 	return nil
 }
 
-func (r *releasedInhibits) convertToFile(rows model.FeederTable) register.File {
+// convertToFile takes the site's rows, and their names.
+func (r *releasedInhibits) convertToFile(rows model.FeederTable, names []string) register.File {
 	// A crash can separate the write of a table from that of the inhibits.
-	isOfOtherTable := slices.ContainsFunc(r.Feeders, func(feeder releasedFeeder) bool { return feeder.IsInhibited }) &&
-		!slices.EqualFunc(r.Feeders, rows, func(feeder releasedFeeder, row model.Feeder) bool {
-			return feeder.Point == row.Point
-		})
+	isOfOtherTable := len(r.Feeders) != len(rows)
+	for index := 0; !isOfOtherTable && index < len(rows); index++ {
+		isOfOtherTable = r.Feeders[index].Point != rows[index].Point || !strings.EqualFold(r.Feeders[index].Name, names[index])
+	}
+	isOfOtherTable = isOfOtherTable && slices.ContainsFunc(r.Feeders, func(f releasedFeeder) bool { return f.IsInhibited })
 	isComplete := r.LostDigest == 0 && r.GapEndEpoch == 0 && !r.IsUnverified && !r.IsInheritancePending &&
 		!isOfOtherTable
 	// Every write to the register follows slot 1.
@@ -94,7 +101,7 @@ func (r *releasedInhibits) convertToFile(rows model.FeederTable) register.File {
 		file.Site.State = register.Unknown
 	}
 	for _, row := range rows {
-		if slices.Contains(r.Feeders, releasedFeeder{Point: row.Point, IsInhibited: true}) {
+		if slices.ContainsFunc(r.Feeders, func(f releasedFeeder) bool { return f.IsInhibited && f.Point == row.Point }) {
 			file.Feeders[row.GetID()] = inhibited
 		} else if isComplete {
 			file.Feeders[row.GetID()] = register.Entry{State: register.Clear}

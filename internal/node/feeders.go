@@ -18,13 +18,18 @@ func (n *Node) GetFeederBackend() backend.FeederBackend {
 
 // ListFeeders implements backend.FeederBackend.
 func (n *Node) ListFeeders(context.Context) (list backend.FeederList, err error) {
+	var configuration *backend.Configuration
+	var statuses []model.FeederStatus
 	err = n.callEngine(func(now model.Instant) {
 		n.engine.ObserveClock(now, &n.output)
 		// The configuration follows an epoch that this call has started.
 		n.applyOutput(now)
 		list.IsSiteInhibited, list.Problem = n.engine.GetInhibits().IsSiteInhibited, n.describeInhibitProblem()
-		list.Feeders = n.GetConfiguration().ListFeeders(n.options.ID, n.engine.ListFeeders(now))
+		configuration, statuses = n.GetConfiguration(), n.engine.ListFeeders(now)
 	})
+	if err == nil {
+		list.Feeders = configuration.ListFeeders(n.options.ID, statuses)
+	}
 	return list, err
 }
 

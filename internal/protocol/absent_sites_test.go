@@ -205,3 +205,56 @@ func TestCrewsClosingAtAnUnlistedSiteIsReplaced(t *testing.T) {
 	c.requireOpenThroughout(40*time.Second, 12)
 	c.requireTotals(12, 0)
 }
+
+// removeShedSite opens one feeder at each site, and then removes a site that keeps running. It returns that site and
+// another one.
+func (c *feederCluster) removeShedSite() (site, other model.NodeID) {
+	site = c.listPlainMembers()[0]
+	other = (site + 1) % feederSiteCount
+	c.orderFeeders(feederSiteCount)
+	testutil.RequireEqual(c.t, "is the site's breaker open", c.breakers[site][0].isOpen, true)
+	c.applyChange(other, func(cluster *model.Cluster) { cluster.Removed = []model.NodeID{site} })
+	c.runEquipment(5 * time.Second)
+	testutil.RequireEqual(c.t, "is the site removed", c.getStatus(site).Configuration.IsRemoved, true)
+	return site, other
+}
+
+// BR6, OU8
+func TestRemovedSiteClosesItsBreakersAtTheRelease(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare           func(*feederCluster, model.NodeID)
+		expectedOpenCount int
+	}{
+		"running":   {func(*feederCluster, model.NodeID) {}, 0},
+		"inhibited": {func(c *feederCluster, site model.NodeID) { c.setInhibit(site, firstInhibit) }, 1},
+		// The new process cannot read the register, and its disk can lack an inhibit.
+		"restarted": {func(c *feederCluster, site model.NodeID) { c.stopMembers(site); c.startMembers(site) }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startFeederCluster(t, model.Policy{})
+			site, other := c.removeShedSite()
+			test.prepare(c, site)
+			c.runEquipment(2 * time.Second)
+			testutil.RequireEqual(t, "is open before the release", c.breakers[site][0].isOpen, true)
+			testutil.RequireNoError(t, c.submitCommand(other, model.Command{Kind: model.CommandRelease}))
+			c.runEquipment(6 * time.Second)
+			testutil.RequireEqual(t, "output kW of the removed site", c.getStatus(site).Output.Kilowatts, 0)
+			testutil.RequireEqual(t, "open breakers", c.countOpenBreakers(), test.expectedOpenCount)
+			testutil.RequireEqual(t, "last command", c.breakers[site][0].command, model.FeederCommandNone)
+		})
+	}
+}
+
+func TestLoadOfASiteThatFailsJustBeforeTheReleaseIsStranded(t *testing.T) {
+	for _, delay := range []time.Duration{0, model.SlotDuration, 2 * model.SlotDuration} {
+		t.Run(delay.String(), func(t *testing.T) {
+			c := startFeederCluster(t, model.Policy{})
+			site := c.listPlainMembers()[0]
+			c.orderFeeders(feederSiteCount)
+			c.stopMembers(site)
+			c.runEquipment(delay)
+			c.orderFeeders(0)
+			c.requireTotals(0, 1)
+		})
+	}
+}

@@ -20,7 +20,7 @@ const (
 		"Start the missing controllers. If they cannot be started, or all are running, `gridpact resume` continues from the newest output that the running ones hold"
 	reasonFirstStart = "the first start is waiting: no reachable controller has data, and too few acceptors run with a first-start token. " +
 		"If the cluster is new, `gridpact resume` starts it. " +
-		"If it has run before, first start or reconnect the controllers that have its data, or it would start again from 0 kW"
+		"If it has run before, first start or reconnect the controllers that have its data, or it would start again from 0 kW, and without any inhibit of a feeder"
 	reasonCatchingUp = "the disk was empty, corrupt or restored from a copy at the start, and this acceptor counts for no quorum until it has caught up from the others"
 )
 

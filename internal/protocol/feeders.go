@@ -54,7 +54,7 @@ func (e *Engine) GetFleet() *allocation.Fleet { return e.decisions.Topology.Flee
 // updateOutput applies what is due at the protocol time since, to the output and to the breakers.
 func (e *Engine) updateOutput(since time.Duration) {
 	output := e.actuation.Update(since, e.getStanding(e.ctx.Instant))
-	e.feeders.SetRemoved(e.epochs.IsRemoved())
+	e.feeders.FollowRemoval(e.epochs.IsRemoved(), output.Slot, output.Kilowatts)
 	e.feeders.FollowOutput(since, output.Slot, output.Armed)
 }
 

@@ -11,28 +11,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-// removeShedSite opens one feeder at each site, and then removes a site that keeps running. It returns that site and
-// another one.
-func (c *feederCluster) removeShedSite() (site, other model.NodeID) {
-	site = c.listPlainMembers()[0]
-	other = (site + 1) % feederSiteCount
-	c.orderFeeders(feederSiteCount)
-	testutil.RequireEqual(c.t, "is the site's breaker open", c.breakers[site][0].isOpen, true)
-	c.applyChange(other, func(cluster *model.Cluster) { cluster.Removed = []model.NodeID{site} })
-	c.runEquipment(5 * time.Second)
-	testutil.RequireEqual(c.t, "is the site removed", c.getStatus(site).Configuration.IsRemoved, true)
-	return site, other
-}
-
-func TestKnownIssueRemovedSiteClosesNoBreaker(t *testing.T) {
-	c := startFeederCluster(t, model.Policy{})
-	site, other := c.removeShedSite()
-	testutil.RequireNoError(t, c.submitCommand(other, model.Command{Kind: model.CommandRelease}))
-	c.runEquipment(20 * time.Second)
-	testutil.RequireEqual(t, "output kW of the removed site", c.getStatus(site).Output.Kilowatts, 0)
-	testutil.ExpectFailure(t, "BR6, OU8", "open breakers", c.countOpenBreakers(), 1, 0)
-}
-
 func TestKnownIssueOnlySiteWithFeedersCannotBeRemovedDuringAnEvent(t *testing.T) {
 	t.Parallel()
 	const site = feederSiteCount - 1

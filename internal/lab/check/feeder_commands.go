@@ -43,6 +43,7 @@ func (c *Checker) describeCommandProblem(record *history.Record, feeder *feederS
 	case command == model.FeederCommandNone:
 	case feeder.equipment.IsInhibited:
 		return "under an inhibit"
+	case command == model.FeederCommandClose && feeder.hasOpenCommand && c.isRemovedAndReleased(record.Controller):
 	case site.appliedSlot == 0 || site.appliedSlot != record.Slot:
 		return "for another slot than its applied one"
 	case !c.controllers[record.Controller].output.IsArmed:
@@ -57,6 +58,11 @@ func (c *Checker) describeCommandProblem(record *history.Record, feeder *feederS
 		return fmt.Sprintf("to close inside the window %+v", site.window)
 	}
 	return ""
+}
+
+// isRemovedAndReleased reports whether id gets no more windows, and has an output of 0.
+func (c *Checker) isRemovedAndReleased(id model.NodeID) bool {
+	return c.epochs.IsRemovalRequested(id) && c.controllers[id].output.Kilowatts == 0
 }
 
 func (c *Checker) describeOpeningProblem(site *feederSite, feeder *feederState, claimedKilowatts int64) string {

@@ -29,6 +29,8 @@ type Auditor struct {
 	// outputSince is when the output last changed, windowSince the same for the window,
 	// and gapAt when the cluster can last have decided a slot that no site has applied.
 	outputSince, windowSince, gapAt time.Duration
+	// awaitsRelease is set from a load that only a release may restore until the next fall. It outlasts that policy.
+	awaitsRelease bool
 	// tableSince is the last change of the table.
 	tableSince time.Duration
 	// uncheckedTotals holds the totals whose slots have not been applied yet.
@@ -136,6 +138,8 @@ func (a *Auditor) recordAppliedSlot(applied AppliedSlot) {
 	if applied.OutputKilowatts != previous.OutputKilowatts {
 		a.outputSince, a.disturbedAt = now, now
 	}
+	a.awaitsRelease = a.awaitsRelease && applied.OutputKilowatts >= previous.OutputKilowatts ||
+		a.sample.Policy.RestoresOnlyOnRelease && applied.OutputKilowatts > 0
 	if applied.Window != previous.Window {
 		a.windowSince = now
 	}
@@ -147,6 +151,10 @@ func (a *Auditor) recordAppliedSlot(applied AppliedSlot) {
 	}
 	for _, f := range a.feeders {
 		a.recordSelection(f, previous.OutputKilowatts)
+		if omitsRelease {
+			// A breaker counts for the new order only with a recent report.
+			f.heldSince = 0
+		}
 	}
 	a.recordCursor()
 }

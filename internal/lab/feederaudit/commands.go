@@ -55,7 +55,9 @@ func (a *Auditor) checkRestoration() string {
 	for _, f := range a.feeders {
 		duration := a.appliedAt - max(a.outputSince, a.gapAt, f.inoperableAt)
 		// Without its record or a position, a site cannot tell a feeder that became exempt from one that is normally open.
-		isUnknownExempt := f.Priority == model.PriorityExempt && (f.site.DiskLossAt > f.openCommandAt || !f.IsObservable())
+		// Nor can it tell a late opening from a trip.
+		isUnknownExempt := f.Priority == model.PriorityExempt &&
+			(f.site.DiskLossAt > f.openCommandAt || !f.IsObservable() || f.isOpeningLate)
 		if f.IsOpenRequested && duration > a.getReactionTime() && !isUnknownExempt {
 			return fmt.Sprintf("a breaker is held open at an output of 0 kW; it is %v, which has been operable for %v",
 				f, duration)

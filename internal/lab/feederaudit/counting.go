@@ -55,15 +55,18 @@ func (a *Auditor) recordCounting(f *feederState) {
 	// An old disk can have the record of an earlier opening.
 	mayHaveOldRecord := f.openCommandAt != 0 && f.site.DiskLossAt > f.openCommandAt
 	// No record states whether the last command to open was read.
-	hasOpenRecord := f.closeCommandSince < f.openCommandAt && f.site.StartedAt > f.openCommandAt
+	isLastCommandUnread := f.CommandedAt < f.openCommandAt
+	hasOpenRecord := (f.closeCommandSince < f.openCommandAt || isLastCommandUnread) && f.site.StartedAt > f.openCommandAt
 	if reportedAt == 0 || f.site.HasGatewayOutage || f.Contact == equipment.ContactMissing ||
 		mayHaveOldRecord || hasOpenRecord {
 		f.isTripKnown = false
 	} else if f.IsOpenedByTrip && !f.isCommandedOpen() && f.openReadAt+a.getCommandDelay() < f.MovedAt {
 		f.isTripKnown = true
 	}
-	// A running site can pass a breaker that its gateway still holds open to the next order.
-	isPassedOn := f.isSelected && f.IsOpenRequested && f.site.IsRunning
+	// A running site can pass a breaker that its gateway still holds open to the next order. A record states that
+	// of a tripped breaker too, if no gateway has read the command, or if it is on an old disk that looks current.
+	mayBeRecordedAsHeld := mayHaveOldRecord && f.site.IsDiskLossHidden || hasOpenRecord && isLastCommandUnread
+	isPassedOn := f.isSelected && f.site.IsRunning && (f.IsOpenRequested || mayBeRecordedAsHeld)
 	f.isLeftOpen = f.isLeftOpen && !isPassedOn || a.hasOutlastedOrder(f)
 	// A breaker can open and close between two samples.
 	if f.IsOpen || f.hasMoved() && !f.previous.IsOpen {

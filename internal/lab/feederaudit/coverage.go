@@ -109,7 +109,7 @@ func (a *Auditor) checkSurplus() string {
 		}
 	}
 	bound := output + max(output*toleratedSurplusPercent/100, largestKilowatts*maxLoadPercent/100)
-	isExcessive := output > 0 && heldKilowatts > bound && !hasRestorationPolicy(a.sample.Policy)
+	isExcessive := output > 0 && heldKilowatts > bound && !hasRestorationPolicy(a.sample.Policy) && !a.awaitsRelease
 	duration := a.measureDuration(isExcessive, &a.noSurplusAt, max(a.closingAt, a.windowSince))
 	if duration <= a.getReactionTime()+surplusTime {
 		return ""

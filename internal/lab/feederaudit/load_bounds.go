@@ -52,6 +52,10 @@ func (a *Auditor) recordLoad(f *feederState) {
 		f.minMetered, f.maxMetered, f.mayBeEstimated = metered, metered, false
 	}
 	f.minMetered, f.maxMetered = min(f.minMetered, metered), max(f.maxMetered, metered)
+	// A process that has started after the closing cannot tell the lagging meter from a light load.
+	if !f.IsOpen && f.MovedAt != 0 && f.MovedAt < f.site.StartedAt && f.site.StartedAt < f.MovedAt+meterLagTime && !hasReading {
+		f.minMetered = min(f.minMetered, int64(f.OffsetKilowatts))
+	}
 	// A command to open fixes the load, and only a lost disk loses it.
 	isLatched := f.isCommandedOpen() && f.previous.isCommandedOpen() || f.IsOpen && !f.IsOpenedByTrip
 	if !f.IsMetered || !hasReading && !isLatched || f.site.DiskLossAt+a.getCommandDelay() > now {

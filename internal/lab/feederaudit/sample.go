@@ -51,6 +51,8 @@ type SiteStatus struct {
 	// StartedAt is the start of the last process. DiskLossAt is the last start
 	// with a disk that can lack the site's last record of its feeders, or 0.
 	StartedAt, DiskLossAt time.Duration
+	// IsDiskLossHidden is set if that disk has looked current, like the snapshot of a virtual machine.
+	IsDiskLossHidden bool
 }
 
 // Feeder is the equipment, with what its controller and its operator have done.

@@ -141,10 +141,12 @@ func (a *Auditor) checkReplacedLoad() string {
 func (a *Auditor) isRecordLost(totals *model.FeederTotals, f *feederState, since time.Duration) bool {
 	lossAt := f.site.DiskLossAt
 	// The totals must show such a site as unknown, which they cannot do for an old disk that looks current.
-	isExcused := a.diskLossCount > 1 || totals.UnknownSiteCount > 0
+	isExcused := f.site.IsDiskLossHidden || totals.UnknownSiteCount > 0
 	isUnreported := f.site.outageAt >= lossAt ||
 		isExcused && (f.PositionReportedAt == 0 || f.PositionReportedAt >= since)
-	return f.MovedAt < lossAt && (f.closeCommandSince > lossAt || isUnreported)
+	// Without any sign of the loss, an open breaker under an inhibit looks like the crew's work.
+	isCrewsWork := f.site.IsDiskLossHidden && f.MayBeInhibited
+	return f.MovedAt < lossAt && (f.closeCommandSince > lossAt || isUnreported || isCrewsWork)
 }
 
 // checkHiddenLoad requires that all load that shedding has disconnected counts as shed, pending or stranded.

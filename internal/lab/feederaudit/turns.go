@@ -2,6 +2,7 @@ package feederaudit
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -11,6 +12,8 @@ type turns struct {
 	turnCount int
 	// countedEntrySlot is the entrySlot of the last turn.
 	countedEntrySlot model.Slot
+	// turnAt and previousTurnAt are the starts of the last two turns.
+	turnAt, previousTurnAt time.Duration
 }
 
 // recordCursor follows each applied slot. A priority has a cursor while it is the last one in the window.
@@ -30,12 +33,13 @@ func (a *Auditor) recordCursor() {
 // recordTurn also counts an entry that has ended before its command was due.
 func (a *Auditor) recordTurn(f *feederState) {
 	if a.cursorSince == a.sample.At {
+		// A feeder that is selected at the start of the cursor is having its first turn.
 		f.turns = turns{}
-		return
 	}
 	hasLeftEarly := !f.isSelected && f.selectedAt == a.sample.At && a.sample.At < f.enteredAt+a.getCommandDelay()
 	if f.countedEntrySlot != f.entrySlot && (f.isSelected && f.IsOpenRequested || hasLeftEarly) {
 		f.turnCount, f.countedEntrySlot = f.turnCount+1, f.entrySlot
+		f.turnAt, f.previousTurnAt = f.enteredAt, f.turnAt
 	}
 }
 
@@ -57,6 +61,10 @@ func (a *Auditor) checkTurns() string {
 		}
 	}
 	if fewest == nil || most.turnCount < fewest.turnCount+2 {
+		return ""
+	}
+	// A feeder that a slot selects again before its deselection is applied stays open for several turns.
+	if fewest.turnCount > 0 && fewest.selectedAt >= most.previousTurnAt {
 		return ""
 	}
 	return fmt.Sprintf("a feeder has had %d turns, and another of its priority only %d; they are %v and %v",

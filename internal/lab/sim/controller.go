@@ -130,7 +130,7 @@ func (s *shard) startProcess(host *controller) {
 	s.addRecord(history.Record{Kind: history.KindStarted, Controller: host.id, Fault: host.disk.startFault})
 	engine := protocol.NewEngine(config, host.clock.getInstant(s.now))
 	host.process = &process{engine: engine, startedAt: s.now, wakeAt: model.Never, exitTime: new(model.Never), writer: writer}
-	s.connectSubstation(host)
+	s.connectSubstation(host, config.Disk)
 	host.disk.startFault = 0
 	s.auditStart(host, config.LastOutput)
 }

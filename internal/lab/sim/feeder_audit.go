@@ -75,7 +75,7 @@ func (a *feederAudit) sampleController(host *controller) {
 	status, knowledge := &sample.Sites[host.id].SiteStatus, site.inhibits.reported.Knowledge
 	*status = feederaudit.SiteStatus{
 		IsRunning: host.canAnswer(), IsRemoved: !a.cluster.IsMember(host.id), HasGatewayOutage: site.hasOutage(),
-		StartedAt: site.startedAt, DiskLossAt: site.diskLossAt,
+		StartedAt: site.startedAt, DiskLossAt: site.diskLossAt, IsDiskLossHidden: site.isDiskLossHidden,
 		LacksInhibits: knowledge == model.InhibitsLost, AwaitsInhibits: knowledge == model.InhibitsUnread,
 	}
 	sample.ReleaseSlot = max(sample.ReleaseSlot, site.releaseSlot)

@@ -23,6 +23,7 @@ type substation struct {
 	// startedAt is the start of the last process. diskLossAt is that of
 	// the last one that can lack what the site had stored about its feeders, or 0.
 	startedAt, diskLossAt time.Duration
+	isDiskLossHidden      bool
 	// releaseSlot is the newest slot that the controller has decided with an output of 0.
 	releaseSlot model.Slot
 	// appliedSlots holds what the controller has applied since the last audit, and appliedCluster was in force at the
@@ -71,7 +72,7 @@ func (s *shard) addSubstation(host *controller) {
 }
 
 // connectSubstation directly follows the creation of an engine, as in the node.
-func (s *shard) connectSubstation(host *controller) {
+func (s *shard) connectSubstation(host *controller, disk model.DiskState) {
 	if len(s.cluster.Policy.Feeders) == 0 {
 		return
 	}
@@ -80,6 +81,7 @@ func (s *shard) connectSubstation(host *controller) {
 	site.startedAt, site.inhibits.reported = s.now, model.FeederInhibits{Knowledge: model.InhibitsUnread}
 	if host.disk.startFault != 0 || host.disk.hadBitFlips || host.disk.mayLackOpenFeeders {
 		site.diskLossAt, host.disk.mayLackOpenFeeders = s.now, false
+		site.isDiskLossHidden = disk == model.DiskUnconfirmed || disk == model.DiskUnused
 	}
 	running.commands, running.commandTimes = map[uint8]model.FeederCommand{}, map[uint8]time.Duration{}
 	running.engine.TrackFeederCommandReads()

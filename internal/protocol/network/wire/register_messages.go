@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"math"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -35,7 +36,7 @@ func (m *InhibitAnswer) code(c *coder) {
 	c.codeEpoch(&m.Epoch)
 	c.codeSlot(&m.Slot)
 	codeOptional(hasWriteSlot, &m.WriteSlot, c.codeSlot)
-	c.codeInhibitStates(&m.States)
+	c.codeInhibitStates(&m.States, &m.Tag)
 }
 
 // RegisterWrites passes the writes that sites have made in Epoch toward the keeper.
@@ -165,19 +166,32 @@ func (c *coder) codeAbsentRow(row *model.AbsentRow) {
 func (c *coder) codeRegisterWrite(write *register.Write) {
 	c.codeNode(&write.Site)
 	c.codeSlot(&write.Slot)
-	c.codeInhibitStates(&write.States)
+	c.codeInhibitStates(&write.States, &write.Tag)
 }
 
 // EstimateWriteBytes bounds the length of write in a message, if its slot is recent.
 func EstimateWriteBytes(write register.Write) int {
-	return 6 + (len(write.States.Feeders)+statesPerByte-1)/statesPerByte
+	byteCount := 6 + (len(write.States.Feeders)+statesPerByte-1)/statesPerByte
+	if write.Tag != 0 {
+		byteCount += binary.MaxVarintLen32
+	}
+	return byteCount
 }
 
-// codeInhibitStates codes varint(feeder count * 4 + state of the site), and then two bits for each feeder.
-func (c *coder) codeInhibitStates(states *register.States) {
-	header := len(states.Feeders)<<2 | int(states.Site)
-	codeUnsigned(c, &header, model.MaxFeedersPerSite<<2|3)
-	packed := make([]byte, (header>>2+statesPerByte-1)/statesPerByte)
+// codeInhibitStates codes varint(feeder count * 8 + tagFlag + state of the site), any tag, and then two bits for each
+// feeder.
+func (c *coder) codeInhibitStates(states *register.States, tag *uint32) {
+	const tagFlag = 4
+	header := len(states.Feeders)<<3 | int(states.Site)
+	if *tag != 0 {
+		header |= tagFlag
+	}
+	codeUnsigned(c, &header, model.MaxFeedersPerSite<<3|7)
+	if header&tagFlag != 0 {
+		codeUnsigned(c, tag, math.MaxUint32)
+		c.require(*tag != 0)
+	}
+	packed := make([]byte, (header>>3+statesPerByte-1)/statesPerByte)
 	for index, state := range states.Feeders {
 		packed[index/statesPerByte] |= byte(state) << (index % statesPerByte * 2)
 	}
@@ -188,7 +202,7 @@ func (c *coder) codeInhibitStates(states *register.States) {
 	}
 	states.Site = register.State(header & 3)
 	c.require(states.Site <= register.Unknown)
-	for index := range header >> 2 {
+	for index := range header >> 3 {
 		state := register.State(encoded[index/statesPerByte] >> (index % statesPerByte * 2) & 3)
 		c.require(state <= register.Unknown)
 		states.Feeders = append(states.Feeders, state)

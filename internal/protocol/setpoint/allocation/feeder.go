@@ -220,6 +220,10 @@ func (f *siteFeeder) planSelection(now time.Duration, planned selection, isInOrd
 	if isInOrder && f.isOffState() && f.orderSlot != planned.orderSlot {
 		f.handleEvent(now, eventOrderReplaced)
 		f.orderSlot = planned.orderSlot
+		if f.rules.isStoreLost && f.state == model.FeederStranded {
+			// The record can be from a backup. The breaker can have closed since, and have tripped.
+			f.opener = openerEnded
+		}
 	}
 	if planned.isSelected && (isReplaced || !f.canOpen(now)) {
 		f.hasHadTurn = f.hasHadTurn || f.state == model.FeederStranded && f.canOpen(now)
@@ -265,6 +269,7 @@ func (f *siteFeeder) setBlocked(now time.Duration, isBlocked bool) {
 // recordReading passes the position that reading shows to the state machine.
 func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReading) {
 	wasOpen := f.sensor.position == model.BreakerOpen
+	wasPending := f.selection.isSelected && f.state == model.FeederStranded && f.canOpen(now)
 	observed := f.sensor.recordReading(now, reading, f.getMeterReference())
 	switch observed.position {
 	case model.BreakerOpen:
@@ -274,6 +279,10 @@ func (f *siteFeeder) recordReading(now time.Duration, reading model.FeederReadin
 		// After a restart, a load without a position can be that of a meter that lags behind the opening.
 		wasOff := f.isOffState() && reading.Breaker == model.BreakerClosed
 		f.handleEvent(now, eventClosedReported)
+		if wasPending {
+			// The site has reported the load as pending, so no other feeder replaces it.
+			f.handleEvent(now, eventRetried)
+		}
 		if f.isIdleState() && f.hasFailedToOpen {
 			// No crew has closed this breaker, so it can be retried after the inhibit that has ended its command.
 			f.hasHadTurn = false

@@ -35,18 +35,18 @@ func (f *siteFeeder) getSheddableLoad(now time.Duration) load {
 
 // updatePreTripLoad follows a reading with a new load, and with the position reportedPosition.
 func (f *siteFeeder) updatePreTripLoad(reportedPosition model.BreakerPosition) {
-	kilowatts := int64(f.sensor.reading.Kilowatts)
+	kilowatts, reference := int64(f.sensor.reading.Kilowatts), f.getMeterReference()
 	// A gateway that sends the position separately can send the open feeder's reading first.
-	mayPrecedePosition := reportedPosition == model.BreakerUnknown && f.sensor.reading.Breaker != model.BreakerUnknown &&
-		f.reads.delivery != deliveryNone && f.getMeterReference().mayBeLargeOffset(kilowatts)
-	hasLoad := !f.getMeterReference().isOffset(kilowatts) && !mayPrecedePosition
+	mayPrecedePosition := reportedPosition == model.BreakerUnknown && f.reads.delivery != deliveryNone &&
+		reference.isWithinLargeOffset(kilowatts) && (f.preTrip.isMetered || f.sensor.reading.Breaker != model.BreakerUnknown)
+	hasLoad := !reference.isOffset(kilowatts) && !mayPrecedePosition
 	var isBeforeOpening bool
 	switch f.state {
 	case model.FeederOpening, model.FeederUnconfirmed:
 		// While the breaker travels, a falling load can precede the open position.
 		isTravelling := f.state == model.FeederOpening && f.reads.delivery != deliveryNone
 		// The breaker can have been open at the command, so that the meter has shown only its offset.
-		mayBeOffset := f.getMeterReference().isOffset(f.preTrip.kilowatts)
+		mayBeOffset := reference.isWithinLargeOffset(f.preTrip.kilowatts) && kilowatts > f.preTrip.kilowatts
 		isBeforeOpening = hasLoad && (!isTravelling || mayBeOffset) ||
 			!f.preTrip.isMetered && (hasLoad || reportedPosition == model.BreakerClosed)
 	case model.FeederClosed, model.FeederSkipped:

@@ -109,3 +109,12 @@ func TestLightFeederThatClosesAfterADiskLossCountsWithItsMeasuredLoad(t *testing
 	f.requireSlot(released, commandClose, Report{})
 	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 1000})
 }
+
+func TestFeederThatABackupHasAsOffForAnEarlierOrderIsNotShed(t *testing.T) {
+	f := newSiteFixture(t)
+	f.Site = newSiteWithOrder(f.order, 0, model.OpenFeeder{Kind: model.StoredOff, Kilowatts: 7000, OrderSlot: 5})
+	f.MarkStoreLost()
+	f.requireSlot(inside, commandNone, Report{StrandedKilowatts: 7000})
+	f.sendReading(0, model.BreakerOpen)
+	f.requireSlot(inside, commandNone, Report{StrandedKilowatts: 7000})
+}

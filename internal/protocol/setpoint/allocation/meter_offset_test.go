@@ -29,3 +29,35 @@ func TestLaggingLoadAfterARestartHidesNoOpenFeeder(t *testing.T) {
 	f.sendReading(0, model.BreakerOpen)
 	testutil.RequireEqual(t, "stranded kW", f.ComputeReport(f.now).StrandedKilowatts, 7000)
 }
+
+// FL2
+func TestUnchangedLowLoadAfterAClosingIsNoPreTripLoad(t *testing.T) {
+	const offset, estimate = 480, 8000
+	for name, test := range map[string]struct {
+		beforeClosing     model.FeederReading
+		expectedKilowatts int64
+	}{
+		"tripped":    {model.FeederReading{Kilowatts: offset, HasKilowatts: true, Breaker: model.BreakerOpen}, estimate},
+		"travelling": {model.FeederReading{Kilowatts: offset, HasKilowatts: true, IsBreakerWithdrawn: true}, estimate},
+		"light load": {model.FeederReading{HasKilowatts: true, Breaker: model.BreakerOpen}, offset},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSiteFixture(t)
+			f.requireSlot(released, commandClose, Report{})
+			f.now += ReturnDelay
+			testutil.RequireNoError(t, f.RecordReading(f.now, 0, test.beforeClosing))
+			f.sendReading(offset, model.BreakerClosed)
+			f.requireSlot(inside, commandOpen, Report{PendingKilowatts: test.expectedKilowatts})
+		})
+	}
+}
+
+func TestOffsetThatPrecedesALateOpenPositionKeepsALightPreTripLoad(t *testing.T) {
+	f := newRunningSiteFixture(t)
+	f.sendReading(240, model.BreakerClosed)
+	f.requireSlot(inside, commandOpen, Report{PendingKilowatts: 240})
+	f.now += model.DefaultBreakerTimeout
+	f.recordLoad(480)
+	f.sendReading(480, model.BreakerOpen)
+	f.requireSlot(inside, commandOpen, Report{OffKilowatts: 240})
+}

@@ -38,8 +38,8 @@ func (l *AbsentLedger) listWindows(decision Decision, sites model.NodeSet) []Win
 }
 
 // computeLostLoad returns a lower bound of the off load that the baseline has, and neither the rows nor the listed
-// sites.
-func (l *AbsentLedger) computeLostLoad(input *LedgerInput, lost lostRows) int64 {
+// sites. estimatedKilowatts is that load if no site has omitted a drop.
+func (l *AbsentLedger) computeLostLoad(input *LedgerInput, lost lostRows) (minKilowatts, estimatedKilowatts int64) {
 	base, change := &l.baseline, input.Report.Change
 	ageSlots, netDropKilowatts := int64(input.Decision.Slot-base.decision.Slot), change.DropKilowatts
 	rowKilowatts := sumRows(l.rows, base.decision.State).OffKilowatts
@@ -49,6 +49,9 @@ func (l *AbsentLedger) computeLostLoad(input *LedgerInput, lost lostRows) int64 
 	if hasAllRows && change.MaxBaseAgeSlots <= ageSlots && change.MinBaseAgeSlots >= ageSlots {
 		netDropKilowatts -= change.GainKilowatts
 	}
+	differenceKilowatts := base.report.OffKilowatts + base.report.Absent.OffKilowatts - rowKilowatts -
+		input.Report.OffKilowatts - lost.returnedKilowatts
+	estimatedKilowatts = max(differenceKilowatts-netDropKilowatts, 0)
 	// A site with a later certificate than the baseline omits its drop before that.
 	if change.MinBaseAgeSlots < ageSlots || ageSlots > dropMemorySlots {
 		listed := input.Fleet.listSites().Subtract(input.Absent)
@@ -57,9 +60,7 @@ func (l *AbsentLedger) computeLostLoad(input *LedgerInput, lost lostRows) int64 
 			netDropKilowatts = max(change.DropKilowatts, removedKilowatts)
 		}
 	}
-	kilowatts := base.report.OffKilowatts + base.report.Absent.OffKilowatts -
-		rowKilowatts - input.Report.OffKilowatts - netDropKilowatts
-	return max(kilowatts, 0)
+	return max(differenceKilowatts-netDropKilowatts, 0), estimatedKilowatts
 }
 
 // computeMissingRow returns the row of the sites that have left since the baseline, or none without such sites.
@@ -69,10 +70,12 @@ func (l *AbsentLedger) computeMissingRow(input *LedgerInput, missing model.NodeS
 	}
 	fleet, base, windows := input.Fleet, &l.baseline, l.listWindows(input.Decision, missing)
 	maxKilowatts := fleet.GetMaxOffKilowatts(missing, windows[0]) + lost.offKilowatts
+	minKilowatts, estimatedKilowatts := l.computeLostLoad(input, lost)
+	offKilowatts := min(minKilowatts, maxKilowatts)
 	row := model.AbsentRow{
 		OrderSlot: base.decision.StartSlot, Sites: missing, Window: model.FeederWindow(windows[0]),
-		OffKilowatts:      min(max(l.computeLostLoad(input, lost)-lost.returnedKilowatts, 0), maxKilowatts),
-		StrandedKilowatts: lost.strandedKilowatts,
+		OffKilowatts:      offKilowatts,
+		StrandedKilowatts: lost.strandedKilowatts + min(estimatedKilowatts, maxKilowatts) - offKilowatts,
 	}
 	if lost.isSet {
 		row.Window = model.FeederWindow(fleet.getFullWindow())

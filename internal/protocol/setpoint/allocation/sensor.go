@@ -54,8 +54,12 @@ func (r meterReference) mayBeLagging(kilowatts int64) bool {
 // mayBeLargeOffset reports whether kilowatts can be a light load as well as the reading of the open feeder.
 func (r meterReference) mayBeLargeOffset(kilowatts int64) bool {
 	magnitude := max(kilowatts, -kilowatts)
-	return !r.isOffset(kilowatts) && 100*magnitude <= maxLargeOffsetPercent*r.nominalKilowatts &&
+	return !r.isOffset(kilowatts) && r.isWithinLargeOffset(kilowatts) &&
 		100*magnitude <= contradictionPercent*r.preTrip.kilowatts
+}
+
+func (r meterReference) isWithinLargeOffset(kilowatts int64) bool {
+	return 100*max(kilowatts, -kilowatts) <= maxLargeOffsetPercent*r.nominalKilowatts
 }
 
 func (r meterReference) contradictsOpening(kilowatts int64) bool {
@@ -94,6 +98,10 @@ type sensor struct {
 	hasMoved bool
 	// hasMeterFallen is set once the meter has followed the last opening.
 	hasMeterFallen bool
+	// openLoad is the reading that preceded the last closing, if it can be the meter's offset.
+	openLoad load
+	// hasTravelled is set if the equipment has withdrawn a position before it has reported any.
+	hasTravelled bool
 	// isContradicted is set while the meter shows the load of a breaker that reports open.
 	isContradicted bool
 	// position is the last one that recordReading has returned, at positionTime.
@@ -147,21 +155,35 @@ func (s *sensor) recordBreaker(now time.Duration, reading model.FeederReading, r
 	if reading.Breaker == model.BreakerUnknown {
 		if reading.IsBreakerWithdrawn {
 			s.withdrawPosition(now)
+			s.hasTravelled = s.reading.Breaker == model.BreakerUnknown
 		}
 		return
 	}
 	wasOpen, isOpen := s.reading.Breaker == model.BreakerOpen, reading.Breaker == model.BreakerOpen
 	// The first position after a restart can be that of a closing too.
-	if wasOpen != isOpen || s.reading.Breaker == model.BreakerUnknown && reference.followsCommand && !s.reading.HasKilowatts {
-		s.movedAt, s.hasMoved = now, true
-		s.hasMeterFallen = isOpen && s.reading.HasKilowatts && !reference.contradictsOpening(int64(s.reading.Kilowatts))
+	isFirstAfterMovement := s.reading.Breaker == model.BreakerUnknown && (reference.followsCommand || s.hasTravelled)
+	s.reading.Breaker, s.breakerExpiry = reading.Breaker, now+ReadingTimeout
+	if wasOpen == isOpen && !isFirstAfterMovement {
+		return
 	}
+	kilowatts := int64(s.reading.Kilowatts)
+	s.movedAt, s.hasMoved = now, true
+	s.hasMeterFallen = isOpen && s.reading.HasKilowatts && !reference.contradictsOpening(kilowatts)
+	if isOpen {
+		return
+	}
+	s.openLoad = load{kilowatts, s.reading.HasKilowatts && reference.isWithinLargeOffset(kilowatts)}
 	// The load of an open feeder says nothing about the closed one, but the new load can precede the position.
 	isLoadRecent := s.loadExpiry-ReadingTimeout >= now-meterLag
-	if wasOpen && !isOpen && (!isLoadRecent || reference.mayBeLagging(int64(s.reading.Kilowatts))) {
-		s.loadExpiry = now
+	if wasOpen && !isLoadRecent || s.isLagging(now, kilowatts, reference) {
+		s.loadExpiry = min(s.loadExpiry, now)
 	}
-	s.reading.Breaker, s.breakerExpiry = reading.Breaker, now+ReadingTimeout
+}
+
+// isLagging reports whether kilowatts can be the reading of the open feeder, although its breaker has closed.
+func (s *sensor) isLagging(now time.Duration, kilowatts int64, reference meterReference) bool {
+	isUnchanged := s.openLoad.isMetered && reference.isOffset(kilowatts-s.openLoad.kilowatts)
+	return s.hasClosedWithin(now, meterLag) && (isUnchanged || reference.mayBeLagging(kilowatts))
 }
 
 // recordLoad reports whether reading has a load that is not the lag of the meter.
@@ -169,8 +191,7 @@ func (s *sensor) recordLoad(now time.Duration, reading model.FeederReading, refe
 	if reading.IsLoadWithdrawn {
 		s.loadExpiry = now
 	}
-	isLagging := s.hasClosedWithin(now, meterLag) && reference.mayBeLagging(int64(reading.Kilowatts))
-	if !reading.HasKilowatts || isLagging {
+	if !reading.HasKilowatts || s.isLagging(now, int64(reading.Kilowatts), reference) {
 		return false
 	}
 	s.reading.Kilowatts, s.reading.HasKilowatts, s.loadExpiry = reading.Kilowatts, true, now+ReadingTimeout
@@ -207,6 +228,11 @@ func (s *sensor) getReading(now time.Duration) model.FeederReading {
 
 func (s *sensor) hasClosedWithin(now, duration time.Duration) bool {
 	return s.hasMoved && s.reading.Breaker == model.BreakerClosed && now < s.movedAt+duration
+}
+
+// lacksLoadSinceClosing reports whether the last accepted load has ended with the last closing, or before it.
+func (s *sensor) lacksLoadSinceClosing() bool {
+	return s.hasMoved && s.reading.Breaker == model.BreakerClosed && s.loadExpiry <= s.movedAt
 }
 
 // isOpen and isClosed require a reported position that is not stale.

@@ -40,6 +40,8 @@ func (f *siteFeeder) getRecord() (model.OpenFeeder, bool) {
 	switch {
 	case f.mayBeShed(), f.opener.isShedding() && f.reads.delivery != deliveryNone:
 		record.Kilowatts, record.IsMetered = uint32(f.preTrip.kilowatts), f.preTrip.isMetered
+		// The next process must not infer an opening from a meter that still shows the previous one.
+		record.IsMetered = record.IsMetered && !f.sensor.lacksLoadSinceClosing()
 		if f.isOffState() {
 			record.Kind, record.OrderSlot = model.StoredOff, f.orderSlot
 		} else if f.opener == openerEnded || f.command == model.FeederCommandClose {

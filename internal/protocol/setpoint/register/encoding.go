@@ -14,7 +14,7 @@ const (
 	// layoutVersion is the first byte of a snapshot, and of each file. A field without a size is a varint.
 	layoutVersion = 1
 	// MaxSnapshotBytes bounds the encoding of a snapshot.
-	MaxSnapshotBytes = 64 + (16+rowHeaderBytes)*model.MaxControllers + 9*model.MaxFeeders
+	MaxSnapshotBytes = 64 + (21+rowHeaderBytes)*model.MaxControllers + 9*model.MaxFeeders
 )
 
 var errMalformed = errors.New("register of inhibits: expected the encoding of layout version 1")
@@ -70,7 +70,7 @@ func appendVarints(buffer []byte, values ...uint64) []byte {
 // sealContents sets the encoding and the reference of s. A later layout version can append further lists.
 //
 //	snapshot  layout version | version | reset slot | table digest (8) | count | site... | count | feeder... | rows
-//	site      distance from the previous site's ID | state | 0 without a write, or 1 + version - write slot
+//	site      distance from the previous site's ID | state | 0 without a write, or 1 + version - write slot | tag
 //	feeder    ID (8) | state
 func (s *Snapshot) sealContents() {
 	encoded := appendVarints(nil, layoutVersion, uint64(s.version), uint64(s.resetSlot))
@@ -81,7 +81,7 @@ func (s *Snapshot) sealContents() {
 		if record.writeSlot != 0 {
 			writeAge = 1 + s.version - record.writeSlot
 		}
-		encoded = appendVarints(encoded, uint64(site-previousSite), uint64(record.state), uint64(writeAge))
+		encoded = appendVarints(encoded, uint64(site-previousSite), uint64(record.state), uint64(writeAge), uint64(record.tag))
 		isAllClear, previousSite = isAllClear && record.state == Clear, site
 	}
 	encoded = appendVarints(encoded, uint64(len(s.feeders)))
@@ -108,6 +108,7 @@ func ParseSnapshot(encoded []byte) (*Snapshot, error) {
 		if writeAge := model.Slot(r.readVarint(uint64(s.version))); writeAge != 0 {
 			record.writeSlot = 1 + s.version - writeAge
 		}
+		record.tag = uint32(r.readVarint(math.MaxUint32))
 		s.sites[site] = record
 	}
 	for range r.readCount() {
@@ -148,11 +149,11 @@ func parseReplicaFile(encoded []byte) (snapshots []*Snapshot) {
 
 // Encode returns the contents of a site's file.
 //
-//	file   layout version | epoch | entry of the site | count | (ID (8) | entry)...
+//	file   layout version | epoch | entry of the site | tag | count | (ID (8) | entry)...
 //	entry  state | slot
 func (f *File) Encode() []byte {
 	encoded := appendVarints(nil, layoutVersion, uint64(f.Epoch), uint64(f.Site.State), uint64(f.Site.Slot))
-	encoded = appendVarints(encoded, uint64(len(f.Feeders)))
+	encoded = appendVarints(encoded, uint64(f.Tag), uint64(len(f.Feeders)))
 	for _, id := range slices.Sorted(maps.Keys(f.Feeders)) {
 		entry := f.Feeders[id]
 		encoded = appendVarints(binary.BigEndian.AppendUint64(encoded, uint64(id)), uint64(entry.State),
@@ -166,6 +167,7 @@ func ParseFile(encoded []byte) (File, error) {
 	r := newReader(encoded)
 	file := File{Epoch: uint32(r.readVarint(math.MaxUint32)), Feeders: map[model.FeederID]Entry{}}
 	file.Site = Entry{State: r.readState(), Slot: r.readSlot()}
+	file.Tag = uint32(r.readVarint(math.MaxUint32))
 	for range r.readCount() {
 		id := model.FeederID(r.readUint64())
 		file.Feeders[id] = Entry{State: r.readState(), Slot: r.readSlot()}

@@ -76,6 +76,7 @@ func (w *world) observeAtSite(s *site) {
 func (w *world) applyCommand(s *site) {
 	c := command{feeder: w.random.IntN(feederCount)}
 	c.Change = register.Change{ID: feederIDs[c.feeder], IsForSite: w.random.IntN(5) == 0, IsOn: w.random.IntN(5) < 3}
+	c.Tag = w.random.Uint32()
 	c.ConfirmsLoss = c.IsForSite && !c.IsOn && w.random.IntN(2) == 0
 	if !s.isRunning || s.observed == nil || s.observed.owners[c.feeder] != s.id {
 		return
@@ -94,7 +95,10 @@ func (w *world) applyCommand(s *site) {
 		}
 		return
 	case c.IsOn:
-		w.isEnded[c.feeder], w.checksEnds = w.isEnded[c.feeder] && c.IsForSite, w.checksEnds && hadRead
+		w.isEnded[c.feeder] = w.isEnded[c.feeder] && c.IsForSite
+		// The register has only the last tag of a site.
+		w.checksEnds = w.checksEnds && (hadRead || !w.hasTag[s.id])
+		w.hasTag[s.id] = w.hasTag[s.id] || !hadRead
 	case c.IsForSite:
 		w.isSiteProtected[s.id] = false
 	default:

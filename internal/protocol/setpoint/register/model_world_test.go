@@ -49,9 +49,11 @@ type world struct {
 	isProtected     [feederCount]bool
 	isSiteProtected [siteCount]bool
 	// isEnded holds from the confirmation of the end of a feeder's inhibit to the next command to set it.
-	// A backup can revive that inhibit after a reset or a move, or if it was set before a read. That clears checksEnds.
+	// A backup can revive that inhibit after a reset or a move, or if the site has twice set one before a read.
+	// That clears checksEnds.
 	isEnded    [feederCount]bool
 	checksEnds bool
+	hasTag     [siteCount]bool
 
 	isFaulty, allowsResets, isChanging bool
 	hasReset                           bool

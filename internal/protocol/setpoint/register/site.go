@@ -33,7 +33,10 @@ type Entry struct {
 type File struct {
 	// Epoch is the last one in which the site is known to have had all of Feeders.
 	Epoch uint32
-	Site  Entry
+	// Tag identifies the last inhibit that was set before a read, or is 0. No slot orders that among the site's writes,
+	// so each later write has the tag. A register with it has had every inhibit of this file with unwrittenSlot.
+	Tag  uint32
+	Site Entry
 	// Feeders lacks those that are Unknown.
 	Feeders map[model.FeederID]Entry
 }
@@ -54,6 +57,8 @@ type Change struct {
 	IsForSite          bool
 	ID                 model.FeederID
 	IsOn, ConfirmsLoss bool
+	// Tag is a random number other than 0. It becomes File.Tag if the site has not read the register.
+	Tag uint32
 }
 
 // Observation is what a site takes from a timely decision.
@@ -210,6 +215,9 @@ func (s *Site) mergeAnswer(answer Answer) {
 	merge := func(stored Entry, registered State) Entry {
 		// The register has not had this inhibit, or has lost it.
 		isNewer := stored.State == Inhibited && stored.Slot > answer.WriteSlot
+		if stored.Slot == unwrittenSlot && answer.Tag != 0 && answer.Tag == s.file.Tag {
+			isNewer = false
+		}
 		merged := Entry{State: registered}
 		if isNewer || registered == Unknown {
 			merged.State = stored.State
@@ -248,6 +256,9 @@ func (s *Site) ApplyChange(epoch uint32, change Change) (model.InhibitTicket, er
 		return model.InhibitTicket{}, errUnknown
 	}
 	previous := s.file.Encode()
+	if !s.HasRead(epoch) {
+		s.file.Tag = change.Tag
+	}
 	switch {
 	case change.ConfirmsLoss && !change.IsOn:
 		s.clearUnknownStates()
@@ -336,7 +347,7 @@ func (s *Site) NewRequest() Request {
 	isOutdated := last.sequence != s.sequence || last.epoch != request.Epoch ||
 		last.Slot+maxWriteAgeSlots <= s.observed.Slot
 	if isOutdated && s.observed.Slot > s.lastWriteSlot {
-		write := Write{Site: s.id, Slot: s.observed.Slot, States: s.GetStates(s.observed.Rows)}
+		write := Write{Site: s.id, Slot: s.observed.Slot, States: s.GetStates(s.observed.Rows), Tag: s.file.Tag}
 		last, s.lastWriteSlot = sentWrite{write, request.Epoch, s.sequence}, write.Slot
 		// The confirmation of a later write covers a dropped one.
 		s.sent = append(s.sent[max(0, len(s.sent)+1-maxWriteAgeSlots):], last)

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
@@ -52,6 +53,8 @@ type Write struct {
 	Site   model.NodeID
 	Slot   model.Slot
 	States States
+	// Tag is File.Tag. 0 keeps that of the site's previous write.
+	Tag uint32
 }
 
 // Table is a feeder table, with a digest of what the register depends on.
@@ -88,6 +91,7 @@ type TableFinder func(digest uint64) *Table
 type siteRecord struct {
 	state     State
 	writeSlot model.Slot
+	tag       uint32
 }
 
 // getFeederDefault returns the state of the site's feeders that have no entry.
@@ -173,13 +177,15 @@ type Answer struct {
 	// WriteSlot is that of the site's last write since the last reset, or 0.
 	WriteSlot model.Slot
 	States    States
+	// Tag is the last Write.Tag of the site.
+	Tag uint32
 }
 
 // ReadSite returns the Answer for site, without Slot and Epoch. s must apply to table.
 func (s *Snapshot) ReadSite(table *Table, site model.NodeID) Answer {
 	record := s.sites[site]
 	states := newStates(record.state, SelectSiteRows(table.Rows, site), s.getFeederState)
-	return Answer{WriteSlot: record.writeSlot, States: states}
+	return Answer{WriteSlot: record.writeSlot, States: states, Tag: record.tag}
 }
 
 // AcceptsWrite reports whether write follows the last reset, and the last write of its site.
@@ -216,7 +222,7 @@ func (s *Snapshot) applyUpdate(update *Update, table *Table, findTable TableFind
 		if len(rows) == 0 || !next.AcceptsWrite(write) {
 			continue
 		}
-		next.sites[write.Site] = siteRecord{state: write.States.Site, writeSlot: write.Slot}
+		next.sites[write.Site] = siteRecord{write.States.Site, write.Slot, cmp.Or(write.Tag, next.sites[write.Site].tag)}
 		for index, row := range rows {
 			next.setFeederState(row, write.States.GetFeeder(index))
 		}

@@ -2,6 +2,7 @@ package inhibits
 
 import (
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -125,6 +126,9 @@ func (i *Inhibits) ApplyChange(change model.InhibitChange) (model.InhibitTicket,
 			model.ErrRefused, change.Point)
 	}
 	resolved.ID = c.rows[index].GetID()
+	if !c.site.HasRead(c.epoch) {
+		resolved.Tag = 1 + i.ctx.Random.Uint32N(math.MaxUint32)
+	}
 	ticket, err := c.site.ApplyChange(c.epoch, resolved)
 	if err != nil {
 		return ticket, err

@@ -1,4 +1,4 @@
-# G7: a breaker is held open at an output of 0 kW
+# G7: an old disk revived an ended inhibit, which had been set before the read of the register.
 name: old-disk-revives-an-ended-inhibit
 controllers: 5
 max_faults: 1

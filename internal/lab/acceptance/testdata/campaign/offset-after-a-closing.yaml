@@ -1,4 +1,4 @@
-# FL2: kW as shed, pending or stranded, but at least
+# FL2: the offset of a lagging meter became the pre-trip load of a feeder that had tripped.
 name: offset-after-a-closing
 controllers: 5
 max_faults: 2

@@ -1,4 +1,4 @@
-# FL1: kW as shed, but at most
+# FL1: a restarted site inferred an opening from a meter that still showed the previous one.
 name: restart-while-a-breaker-reopens
 controllers: 5
 max_faults: 2

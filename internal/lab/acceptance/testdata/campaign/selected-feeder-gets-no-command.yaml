@@ -1,4 +1,4 @@
-# CF2: does not open, inside the window
+# CF2: a closed position between the plan and the action of a slot made a pending feeder skip its turn.
 name: campaign-9302351
 controllers: 9
 max_faults: 3

@@ -1,4 +1,4 @@
-# CF1: no breaker has closed for
+# CF1: the audit expected closings, although the load still waited for a release after the end of that policy.
 name: campaign-9302268
 controllers: 8
 max_faults: 0
