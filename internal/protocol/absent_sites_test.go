@@ -258,3 +258,20 @@ func TestLoadOfASiteThatFailsJustBeforeTheReleaseIsStranded(t *testing.T) {
 		})
 	}
 }
+
+func TestLossOfADiskOutlastsARestartBeforeTheFirstReport(t *testing.T) {
+	for _, slotCount := range []time.Duration{1, 2, 3, 4} {
+		uptime := slotCount * model.SlotDuration
+		t.Run(uptime.String(), func(t *testing.T) {
+			c := startFeederCluster(t, model.Policy{})
+			site := c.stopShedSite()
+			c.eraseDisks(model.DiskEmpty, site)
+			c.startMembers(site)
+			c.runFor(uptime)
+			c.stopMembers(site)
+			c.startMembers(site)
+			c.runFor(3 * time.Second)
+			testutil.RequireEqual(t, "unknown sites", c.countUnknownSites(), 1)
+		})
+	}
+}

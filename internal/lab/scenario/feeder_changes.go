@@ -60,7 +60,8 @@ func (e *fileEditor) editFeeders(base *model.Cluster, change *Change) {
 	}
 	table := slices.Clone(base.Policy.Feeders)
 	e.usedFeeders = slices.Concat(e.usedFeeders, table)
-	if edit.EditsRows() {
+	// An earlier change can have removed every row.
+	if edit.EditsRows() && len(table) > 0 {
 		table = e.editRows(table, edit)
 	}
 	table = slices.DeleteFunc(table, e.isAtRemovedSite)
