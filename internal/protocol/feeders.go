@@ -64,7 +64,6 @@ type coordinatorEvidence struct{ engine *Engine }
 func (c coordinatorEvidence) GetEvidence(slot model.Slot) *shedding.Evidence {
 	evidence := c.engine.requests.GetEvidence(slot)
 	evidence.FeederReports = c.engine.feeders.SelectCertificate(evidence.Anchor)
-	evidence.PartialFeederReports = c.engine.feeders.GetPartialCertificate(evidence.Anchor)
 	evidence.OutputSinceSlot = c.engine.feeders.GetOutputSinceSlot()
 	return evidence
 }

@@ -74,20 +74,6 @@ func (f *Fleet) GetMaxOffKilowatts(sites model.NodeSet, window Window) int64 {
 	return f.sumSelectedKilowatts(sites, window) * maxLoadPercent / 100
 }
 
-// NewPartialCertificate takes the sum of decision that lacks the listed sites silent. The keeper's rows in that sum count
-// only if hasKeeper is set. Any site without a figure can have its highest load off.
-func (f *Fleet) NewPartialCertificate(
-	decision Decision, sum Report, absent, silent model.NodeSet, hasKeeper bool,
-) PartialCertificate {
-	absentKilowatts := sum.Absent.OffKilowatts
-	if sum.IsProvisional || !hasKeeper {
-		// A row can have feeders that have left the window since.
-		absentKilowatts = f.GetMaxOffKilowatts(absent, f.getFullWindow())
-	}
-	silentKilowatts := f.GetMaxOffKilowatts(silent, decision.Window)
-	return PartialCertificate{decision.Slot, sum.OffKilowatts + sum.PendingKilowatts + absentKilowatts + silentKilowatts}
-}
-
 // sumRemovedKilowatts returns the highest off load of the feeders of sites that the first of windows selects,
 // and a later one does not.
 func (f *Fleet) sumRemovedKilowatts(sites model.NodeSet, windows []Window) int64 {

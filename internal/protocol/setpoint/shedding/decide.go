@@ -58,9 +58,8 @@ type Evidence struct {
 	TotalSkippedSlots model.Slot
 
 	// FeederOrder is that of the slot's epoch and roster, or nil without a feeder table. FeederReports belongs to Anchor.
-	FeederOrder          *allocation.ListedOrder
-	FeederReports        allocation.Certificate
-	PartialFeederReports allocation.PartialCertificate
+	FeederOrder   *allocation.ListedOrder
+	FeederReports allocation.Certificate
 	// OutputSinceSlot is that of allocation.Input.
 	OutputSinceSlot model.Slot
 	// RegisterDrafts are those that were offered for the slot to decide, in the order of preference.

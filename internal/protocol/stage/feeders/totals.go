@@ -40,21 +40,6 @@ func (f *Feeders) SelectCertificate(anchor model.Slot) allocation.Certificate {
 	return f.GetCertificate(anchor - model.Slot(sum.report.CompletedAgeSlots))
 }
 
-// GetPartialCertificate returns the zero value unless the controller has a sum for anchor that counts out listed sites.
-func (f *Feeders) GetPartialCertificate(anchor model.Slot) allocation.PartialCertificate {
-	sum, entry := f.certificates.Find(anchor), f.decisions.FindDecided(anchor)
-	if sum == nil || sum.report.IsUnknown || f.findCompleteSum(anchor) != nil {
-		return allocation.PartialCertificate{}
-	}
-	decision, isUsable := f.decodeAllocation(entry)
-	if !isUsable {
-		return allocation.PartialCertificate{}
-	}
-	silent := sum.toggles.Subtract(entry.Roster.Unlisted)
-	hasKeeper := !silent.Contains(f.selectKeeper(entry))
-	return f.findFleet(entry).NewPartialCertificate(decision, sum.report, f.listAbsentSites(entry), silent, hasKeeper)
-}
-
 // findCompleteSum returns nil unless the controller has a sum for anchor that includes each listed site.
 func (f *Feeders) findCompleteSum(anchor model.Slot) *allocation.Report {
 	sum, members := f.certificates.Find(anchor), f.decisions.GetDecidedRoster(anchor)
