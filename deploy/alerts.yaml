@@ -118,6 +118,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} live sites would move no breaker. gridpact order 1 --test names them."
+      - alert: GridpactFeederTotalsStale
+        expr: min by (job) (gridpact_feeders_age_seconds and gridpact_live == 1) > 10
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: "No slot has had the reports of all listed sites for over 10 s, so failed breakers are not replaced."
       - alert: GridpactBreakersFailed
         expr: max by (job) (gridpact_feeders_failed and gridpact_live == 1) > 0
         for: 10s

@@ -427,6 +427,7 @@ tests:
       - {series: 'gridpact_feeders_stranded_watts{job="gridpact",instance="a"}', values: 0x20 8000000x29}
       - {series: 'gridpact_feeders_unverified_watts{job="gridpact",instance="a"}', values: 0x20 8000000x29}
       - {series: 'gridpact_feeders_inoperable_sites{job="gridpact",instance="a"}', values: 0x20 3x29}
+      - {series: 'gridpact_feeders_age_seconds{job="gridpact",instance="a"}', values: 0x20 30x29}
       - {series: 'gridpact_feeders_failed{job="gridpact",instance="a"}', values: 0x20 2x29}
       - {series: 'gridpact_feeders_rotation_blocked{job="gridpact",instance="a"}', values: 0x20 1x29}
       - {series: 'gridpact_feeders_load_implausible{job="gridpact",instance="a"}', values: 0x20 1x29}
@@ -460,6 +461,13 @@ tests:
           - exp_labels: {severity: warning, job: gridpact}
             exp_annotations:
               summary: "3 live sites would move no breaker. gridpact order 1 --test names them."
+      - {alertname: GridpactFeederTotalsStale, eval_time: 19m}
+      - alertname: GridpactFeederTotalsStale
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations:
+              summary: "No slot has had the reports of all listed sites for over 10 s, so failed breakers are not replaced."
       - {alertname: GridpactBreakersFailed, eval_time: 21m}
       - alertname: GridpactBreakersFailed
         eval_time: 27m

@@ -92,7 +92,24 @@ The campaign's failures at that time were [not those of the rows](wrong-feeder-l
 - The totals can still stand still under an outage in each slot (FT1).
 - Rises while the register holds rows, and the bad day's scenarios with feeders, have not been measured.
 
-## Not tried
+## Sums that lack listed sites
 
-A certificate that lacks listed sites still names them, so it could be a baseline too. That would keep the load of sites that fail during a rise, and give totals in every slot.
-Such a site can be merely late, and goes on moving its breakers, so each of those would need the rules of a return.
+A timeout certificate has the sum of the sites that have answered, and arrives in most slots of constant outages (FT1). Two uses were considered.
+
+**As a baseline of the rows.** That would give totals in each slot, and keep more of the load of sites that fail during a rise (BR3). It was not built:
+
+- Two heads can certify one slot with different silent sites. The keeper's rows would then complete another head's sum, and count a site twice. The completion would have to name its version.
+- Such a certificate arrives after the next acknowledgement. The sites' gains then refer to an older one, and are ignored. Each return would cost the row of the next failure that load,
+  whereas a failure and a return between two complete sums now cancel exactly.
+
+**As an upper bound,** with 150% of nominal for each site without a figure. A shortfall below that bound is certain, so the window can grow. This was built, and reverted
+("Grow the window from sums that lack listed sites"). Simulated, with 30% failed breakers, an order of 1.5 GW at 1,000 sites, and 3 new outages of 2 s in each slot:
+
+| Seed | First growth by over 5%, in slots after the order: without, with | Error after 50 slots: without | With |
+|---|---|---|---|
+| 1 | 22, 11 | −118 MW | −220 MW |
+| 2 | 10, 10 | +18 MW | +18 MW |
+| 3 | 25, 9 | −126 MW | −52 MW |
+
+With 25 and 200 sites, the bound was too loose to matter: 9 runs ended with the same windows. Each growth makes the rare complete sums stale, because those must describe the present window.
+The next thing to try is a complete sum of an earlier, smaller window, plus the estimate of the feeders that were added since.

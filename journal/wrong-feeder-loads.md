@@ -3,7 +3,7 @@
 ## Problem
 
 The [feeder campaign](feeder-campaign.md) failed in 9 of 5,000 simulated runs, and most of those were not traced. Each failure was replayed with one line
-for each change of a breaker, its meter, its state at the site, and the audit's view of it. That took minutes for each, and showed six bugs of the product.
+for each change of a breaker, its meter, its state at the site, and the audit's view of it. That took minutes for each, and showed seven bugs of the product.
 
 ## Bugs of the product
 
@@ -13,6 +13,7 @@ for each change of a breaker, its meter, its state at the site, and the audit's 
 | FL3 | 103547, 8038 | The reverse. The offset of a light feeder exceeds its load, came before the open position, and replaced the pre-trip load | After the command's delivery, a load within 10% of nominal counts only with a closed position | |
 | FL1 | 72835 | A restarted site took a meter that still showed the previous opening for a new one | The record has the load as an estimate until the meter has followed the closing. No opening is inferred from an estimate | No inference after a withdrawn position: equipment without contacts can send that too |
 | FL3 | 11054 | A backup had a feeder as off. It had closed and tripped since, and counted for the next order | On a recognized backup, another order ends the command | |
+| | 221325 | A site with a new disk restarted before its first reading or applied slot. It had a vote log by then, but no record of the loss | It stores its feeders at once | |
 | CF2 | 9302351 | A stranded feeder with a closed position was reported as pending. Its next report, between the plan and the action of the slot, made it `skipped` | A pending feeder stays so | |
 | G7 | | An inhibit that was set before the site's read had no slot, so it always counted as newer than the register | A random tag in the file, which the site's writes bring into the register | The slot of the site's clock: a clock that is behind would lose an inhibit at a second restart. The restart floor: a site that is cut off with an empty disk has none |
 
@@ -39,6 +40,6 @@ The audit demanded what no controller can know. Each row names the run that the 
 | `resume` without any data | The inhibits are known to be lost | The first start. The status now says that it starts without inhibits |
 
 Three were plain errors. The audit did not count the turn of a feeder that was selected when the cursor began (72944), or that stayed open for two turns.
-It forgot a release that no site had applied (210111). And it expected closings while the load still waited for a release, after the end of that policy (CF1).
+It forgot a release that no site had applied (210111, 221747). And it expected closings while the load still waited for a release, after the end of that policy (CF1).
 
 Seeds 101861, 102402, 102616 and 103119 of FL3 passed once the rows for absent sites had changed the draws. Their causes were not traced.

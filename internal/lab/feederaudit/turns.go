@@ -35,6 +35,9 @@ func (a *Auditor) recordTurn(f *feederState) {
 	if a.cursorSince == a.sample.At {
 		// A feeder that is selected at the start of the cursor is having its first turn.
 		f.turns = turns{}
+		if !f.isSelected {
+			return
+		}
 	}
 	hasLeftEarly := !f.isSelected && f.selectedAt == a.sample.At && a.sample.At < f.enteredAt+a.getCommandDelay()
 	if f.countedEntrySlot != f.entrySlot && (f.isSelected && f.IsOpenRequested || hasLeftEarly) {
