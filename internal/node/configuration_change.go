@@ -19,6 +19,7 @@ func (n *Node) buildConfiguration(change *model.ConfigurationChange) (item *cata
 	if err := cmp.Or(stopError, err); err != nil {
 		return nil, err
 	}
+	defer n.options.Parallelism.addBackgroundThread()()
 	return builder.BuildItem(change.ConfigurationContent)
 }
 
@@ -40,13 +41,17 @@ func (n *Node) ApplyConfiguration(ctx context.Context, change *model.Configurati
 	audited := auditlog.Command{Command: model.Command{Source: source}, Epoch: change.BaseEpoch + 1}
 	var pending backend.PendingCommand
 	item, err := n.buildConfiguration(change)
+	var decoded *decodedConfiguration
+	if err == nil {
+		decoded = n.decodeInBackground(item.Configuration)
+	}
 	stopError := n.callEngine(func(now model.Instant) {
 		var commandID uint64
 		if err == nil {
 			commandID, err = n.engine.SubmitBuiltConfiguration(now, item, &n.output)
 		}
 		if err == nil {
-			pending = n.hub.TrackCommand(commandID)
+			pending, n.epochs.submitted = n.hub.TrackCommand(commandID), decoded
 		}
 		n.auditLog.RecordSubmission(n.engine.GetProtocolTime(now), audited, err)
 	})

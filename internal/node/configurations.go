@@ -23,6 +23,8 @@ type epochState struct {
 	stored *model.Configuration
 	// matchesFile is filled when a configuration is decoded, because the first slot of its epoch has no time for the comparison.
 	matchesFile map[model.ConfigurationHash]bool
+	// fetched and submitted are the last configurations that were decoded outside the event loop, until an event names them.
+	fetched, submitted *decodedConfiguration
 	// fileEpoch is the newest committed epoch that matches the cluster file, or 0.
 	fileEpoch uint32
 	// fileProblem describes an edit of the cluster file that is not in force, or is empty.
@@ -87,22 +89,15 @@ func (n *Node) addConfiguration(record *model.Configuration) (view *backend.Conf
 		}
 	}
 	if view == nil {
-		base := n.options.Start
-		if held := state.current; held != nil {
-			base = StartConfig{held.Content, held.Record}
-		} else if count := len(state.committed); count > 0 && (base.record == nil || base.record.Hash != record.Hash) {
-			base = StartConfig{state.committed[count-1].Content, state.committed[count-1].Record}
+		decoded := state.takeDecoded(record)
+		if decoded == nil {
+			decoded = n.getDecoder(record).decodeConfiguration(record)
 		}
-		content, err := base.decodeRecord(record)
-		if err != nil {
-			return nil, err
+		if decoded.err != nil {
+			return nil, decoded.err
 		}
-		view = backend.NewDecodedConfiguration(n.options.ID, record, content)
-		view.ShareControllers(n.options.Config)
-		if state.current != nil {
-			view.ShareControllers(state.current.Content)
-		}
-		state.matchesFile[record.Hash] = n.options.Config.MatchesEpoch(view.Content)
+		view, state.matchesFile[record.Hash] = new(*decoded.view), decoded.matchesFile
+		view.Record = record
 	}
 	index, isListed := slices.BinarySearchFunc(state.committed, record.Epoch, func(held *backend.Configuration, epoch uint32) int { return cmp.Compare(held.Record.Epoch, epoch) })
 	if record.IsCommitted && !isListed {

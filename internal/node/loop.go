@@ -158,6 +158,9 @@ func (n *Node) applyOutput(now model.Instant) {
 	for index := range output.Datagrams {
 		n.sendDatagram(&output.Datagrams[index])
 	}
+	for _, task := range output.Tasks {
+		go n.runTask(task)
+	}
 	var diskError error
 	if output.SyncSequence != 0 {
 		diskError = n.queueVotes(output)

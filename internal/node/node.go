@@ -200,7 +200,6 @@ func Open(options Options) (*Node, error) {
 func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, files *migration.FS) error {
 	id, start := n.options.ID, n.options.Start.Content
 	topology := overlay.NewTopology(start.Cluster)
-	topology.SetBackgroundRunner(n.runInBackground)
 	if recovered.Disk == model.DiskEmpty && topology.IsAcceptor(id) {
 		recovered.Disk = n.classifyEmptyDisk(start)
 	}
@@ -214,7 +213,7 @@ func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, files *mi
 		Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, LastOutput: lastOutput, Seed: rand.Uint64(),
 		OpenFeeders: recovered.OpenFeeders, Files: n.loadEngineFiles(files), IsCopied: isCopied,
 		RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, IsInMaintenance: n.store.WasInMaintenance(),
-		StoredHolds: files.GetStoredHolds(), IsOwnKeyChange: config.IsOwnKeyChange,
+		StoredHolds: files.GetStoredHolds(), IsOwnKeyChange: n.isOwnKeyChange,
 	}, now)
 	n.engine.TrackFeederCommandReads()
 	n.loadMaintenance(isCopied)
@@ -227,16 +226,6 @@ func (n *Node) startEngine(recovered storage.Recovered, isCopied bool, files *mi
 	}
 	n.store.BufferShadowMode(now.Wall, n.GetConfiguration().GetOutputConfiguration(lastOutput).Cluster.Policy.IsShadow)
 	return nil
-}
-
-// runInBackground implements overlay.BackgroundRunner.
-func (n *Node) runInBackground(work, finish func()) {
-	go func() {
-		work()
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		finish()
-	}()
 }
 
 // classifyEmptyDisk returns the state of an acceptor without a vote log that starts on the configuration start.

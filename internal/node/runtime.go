@@ -24,12 +24,17 @@ const (
 // delaying the event loop. But while it is idle, the runtime wakes a thread for each hand-over
 // between goroutines, and polls throughout each sync. See journal/discovery-on-real-hosts.md.
 type ParallelismLimiter struct {
-	readCPUTime    func() time.Duration
-	setMaxProcs    func(int) int
-	busyProcCount  int
-	sampledAt      time.Duration
-	sampledCPUTime time.Duration
-	busyUntil      time.Duration
+	readCPUTime   func() time.Duration
+	setMaxProcs   func(int) int
+	busyProcCount int
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// backgroundCount is the number of running computations that have called addBackgroundThread.
+	backgroundCount int
+	sampledAt       time.Duration
+	sampledCPUTime  time.Duration
+	busyUntil       time.Duration
 }
 
 // LimitParallelism sets one P. It returns nil, and changes nothing, if the environment sets GOMAXPROCS.
@@ -49,7 +54,12 @@ func readCPUTime() time.Duration {
 
 // updateLimit samples the CPU time, at most once a second. now is a monotonic time. l can be nil.
 func (l *ParallelismLimiter) updateLimit(now time.Duration) {
-	if l == nil || now-l.sampledAt < time.Second {
+	if l == nil {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if now-l.sampledAt < time.Second {
 		return
 	}
 	// The first sample holds the cost of the start.
@@ -57,11 +67,31 @@ func (l *ParallelismLimiter) updateLimit(now time.Duration) {
 	if l.sampledAt != 0 && float64(cpuTime-l.sampledCPUTime) > busyCPUFraction*float64(now-l.sampledAt) {
 		l.busyUntil = now + busyHoldTime
 	}
-	if l.sampledAt, l.sampledCPUTime = now, cpuTime; now < l.busyUntil {
-		l.setMaxProcs(l.busyProcCount)
-	} else {
-		l.setMaxProcs(1)
+	l.sampledAt, l.sampledCPUTime = now, cpuTime
+	l.applyLimit()
+}
+
+func (l *ParallelismLimiter) applyLimit() {
+	procCount := 1
+	if l.sampledAt < l.busyUntil {
+		procCount = l.busyProcCount
 	}
+	l.setMaxProcs(max(procCount, 1+l.backgroundCount))
+}
+
+// addBackgroundThread adds a P for a long computation, until the caller calls the result. l can be nil. It does so on a
+// single core too: the runtime preempts a goroutine after 10 to 20 ms, and the kernel a thread almost at once.
+func (l *ParallelismLimiter) addBackgroundThread() (removeThread func()) {
+	changeCount := func(difference int) {
+		if l != nil {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.backgroundCount += difference
+			l.applyLimit()
+		}
+	}
+	changeCount(1)
+	return func() { changeCount(-1) }
 }
 
 // endDeferral undoes DeferCollections.

@@ -3,6 +3,8 @@ package node
 import (
 	"testing"
 	"time"
+
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func TestOnlyABusyProcessHasASecondP(t *testing.T) {
@@ -28,4 +30,9 @@ func TestOnlyABusyProcessHasASecondP(t *testing.T) {
 			t.Errorf("%s: GOMAXPROCS=%d, expected %d", step.name, procCount, step.expectedCount)
 		}
 	}
+	removeThread := limiter.addBackgroundThread()
+	limiter.updateLimit(now + time.Second)
+	testutil.RequireEqual(t, "GOMAXPROCS during a computation", procCount, 2)
+	removeThread()
+	testutil.RequireEqual(t, "GOMAXPROCS after it", procCount, 1)
 }

@@ -106,6 +106,12 @@ func (e *Engine) HandleSync(now model.Instant, sequence uint64, effects *Effects
 	e.log.HandleSync(sequence)
 }
 
+// HandleTask applies the result of one of Effects.Tasks, whose Run has returned.
+func (e *Engine) HandleTask(now model.Instant, task Task, effects *Effects) {
+	defer e.beginCall(now, effects).endCall()
+	task.Finish()
+}
+
 // HandleDiskFailure stops voting until HandleDiskRecovery.
 func (e *Engine) HandleDiskFailure(now model.Instant, cause error, effects *Effects) {
 	defer e.beginCall(now, effects).endCall()

@@ -39,6 +39,9 @@ type member struct {
 	clockStep      time.Duration
 	inbox          [][]byte
 	// unconfirmedSync is confirmed in the next step.
+	// deferredTasks holds the tasks for which defersTask, which can be nil, has reported true.
+	defersTask         func(protocol.Task) bool
+	deferredTasks      []protocol.Task
 	unconfirmedSync    uint64
 	maxProtocolVersion int
 	// skipsOriginCheck makes every change pass as one of the origin's own key.
@@ -159,9 +162,25 @@ func (c *cluster) storeFiles(id model.NodeID) {
 	}
 }
 
+// runTasks runs the tasks of the last call, and those that they start, in no time.
+func (c *cluster) runTasks(id model.NodeID) {
+	for len(c.output.Tasks) > 0 {
+		task := c.output.Tasks[0]
+		c.output.Tasks = c.output.Tasks[1:]
+		if owner := &c.members[id]; owner.defersTask != nil && owner.defersTask(task) {
+			owner.deferredTasks = append(owner.deferredTasks, task)
+			continue
+		}
+		task.Run()
+		c.members[id].engine.HandleTask(c.getInstant(id), task, &c.output)
+	}
+}
+
 func (c *cluster) applyOutput(id model.NodeID) {
+	c.runTasks(id)
 	c.storeConfigurations(id)
 	c.storeFiles(id)
+	c.runTasks(id)
 	for index := 0; index < len(c.output.Events) && c.onEvent != nil; index++ {
 		c.onEvent(id, &c.output.Events[index])
 	}

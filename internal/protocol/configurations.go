@@ -135,18 +135,14 @@ func (e *Engine) handleConfigurationChange() {
 	e.adoptConfigurations()
 	e.resolveRecentRosters(e.ctx.ID)
 	e.distributor.UpdateNeed()
-	// Building a tree takes milliseconds, which the first slot of the epoch cannot spare.
-	if next := e.catalog.GetPending(); e.epochs.GetPending() != nil && e.epochs.CanRunUnder(next) {
-		members, _ := e.decisions.GetNewestRoster()
-		e.catalog.GetFileTopology().PrefetchTopology(next.Configuration, e.ctx.Slot, &e.schedule.Topology.Cluster, members)
-	}
+	e.epochs.PreparePending()
 }
 
 func (e *Engine) getReadiness(anchor *decisions.Entry) knowledge.Readiness {
 	readiness := e.epochs.GetReadiness(anchor.Value.Epoch)
 	state := anchor.Value.Epoch
 	readiness.HasRecentChunk = epochs.ExtendsPreparation(state, anchor.GetSlot(), e.distributor.Progress)
-	isUnusable := state.Hash == e.unusableConfiguration || e.catalog.GetFileTopology().IsDeriving(state.Hash)
+	isUnusable := state.Hash == e.unusableConfiguration
 	if state.Stage == model.StagePreparing && isUnusable || state.Stage == model.StageStarting && e.isRecoveringEarlierTerm() {
 		readiness.HasUnready = true
 	}

@@ -61,8 +61,8 @@ type process struct {
 	operators     operatorClients
 	// cachedKeys identifies the items that the engine would hold if it did not share its topology.
 	cachedKeys [overlay.ItemKindCount][]uint64
-	// backgroundWork is the time that the prefetches still need on the reference core.
-	backgroundWork time.Duration
+	// tasks holds the engine's unfinished tasks, of which the first runs.
+	tasks []runningTask
 	// shutdown is nil before SIGTERM.
 	shutdown *shutdown
 	// isInEvent is set while a site with feeders has applied an output above 0.
@@ -165,6 +165,7 @@ func (s *shard) resumeProcess(host *controller) {
 	}
 	s.finishSync(host)
 	s.submitQueuedCommands(host)
+	s.continueTasks(host)
 	s.scheduleWake(host)
 }
 
@@ -175,6 +176,7 @@ func (s *shard) applyOutput(host *controller) {
 	if host.processor != nil {
 		s.chargeEffects(host)
 	}
+	s.queueTasks(host)
 	s.writeRecords(host)
 	for index := range output.Events {
 		s.publishEvent(host, &output.Events[index])
@@ -194,6 +196,7 @@ func (s *shard) applyOutput(host *controller) {
 		s.replyToWrites(host)
 		s.reportDiskFailure(host)
 	}
+	s.continueTasks(host)
 	s.scheduleWake(host)
 }
 

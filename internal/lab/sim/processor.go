@@ -18,12 +18,11 @@ const (
 	// writeCost is charged for an engine call that stores records or votes.
 	writeCost = 25 * time.Microsecond
 	eventCost = 300 * time.Nanosecond
-	// configurationCost is charged per controller of the cluster, to decode and store the next configuration.
-	configurationCost = 7 * time.Microsecond
+	// adoptionCost is charged per controller of the cluster for each record of a configuration: the node copies it, and
+	// lists the addresses and the keys.
+	adoptionCost = 60 * time.Nanosecond
 	// timeSlice is how long a process with further input keeps a core that others wait for.
 	timeSlice = 3 * time.Millisecond
-	// goroutineSlice is how long background work runs until the Go runtime preempts it.
-	goroutineSlice = 10 * time.Millisecond
 )
 
 // buildCosts holds the time to build an item, per controller of the cluster.
@@ -84,18 +83,12 @@ func (s *shard) chargeEffects(host *controller) {
 	if len(s.output.Records) > 0 || s.output.SyncSequence != 0 {
 		cost += writeCost
 	}
-	for index := range s.output.Events {
-		if event := &s.output.Events[index]; event.Kind == model.EventConfigurationStored && !event.Configuration.IsCommitted {
-			cost += configurationCost * time.Duration(len(s.controllers))
-		}
-	}
+	cost += adoptionCost * time.Duration(len(s.output.Configurations)*len(s.controllers))
 	for _, usage := range s.usages {
 		if keys := &host.process.cachedKeys[usage.Kind]; !slices.Contains(*keys, usage.Key) {
 			*keys = append((*keys)[max(0, len(*keys)+1-usage.Kind.GetCacheCapacity()):], usage.Key)
-			if buildTime := buildCosts[usage.Kind] * time.Duration(len(s.controllers)); usage.IsPrefetch {
-				host.process.backgroundWork += buildTime
-			} else {
-				cost += buildTime
+			if !usage.IsPrefetch {
+				cost += buildCosts[usage.Kind] * time.Duration(len(s.controllers))
 			}
 		}
 	}
@@ -127,17 +120,15 @@ func (s *shard) handleDispatch(host *controller) {
 	core := host.processor
 	switch {
 	case s.now < core.busyUntil:
-	case core.sliceEnd == 0:
+	case core.sliceEnd == 0 && s.hasInput(host):
 		core.sliceEnd = s.chargeCPUTime(host, wakeCost) + timeSlice
 	case s.now >= core.sliceEnd && len(core.runQueue) > 1 && s.hasInput(host):
 		s.handleNextInput(host)
 		core.runQueue, core.sliceEnd = append(core.runQueue[1:], host.id), 0
 	case s.hasInput(host):
 		s.handleNextInput(host)
-	case host.canAnswer() && host.process.backgroundWork > 0:
-		part := min(host.process.backgroundWork, time.Duration(float64(goroutineSlice)/s.scenario.Simulator.CPUFactor))
-		host.process.backgroundWork -= part
-		s.chargeCPUTime(host, part)
+	case host.canAnswer() && len(host.process.tasks) > 0:
+		s.runTaskSlice(host)
 		core.runQueue, core.sliceEnd = append(core.runQueue[1:], host.id), 0
 	default:
 		core.runQueue, core.sliceEnd, host.isRunnable = core.runQueue[1:], 0, false

@@ -53,6 +53,8 @@ type Effects struct {
 	Records []model.SlotRecord
 	Events  []model.Event
 	Turns   []Turn
+	// The caller runs each of Tasks in the background, and then passes it to HandleTask.
+	Tasks []Task
 	// PrunedEnd, unless 0, is a peer's History.GetPrunedEnd. The caller raises that of its history to it.
 	PrunedEnd model.Slot
 	// Transitions, unless nil, replaces the stored one. It is synced in the background.

@@ -55,6 +55,9 @@ type Peers struct {
 	// absent and conditions are what events have reported.
 	absent     roster.Set
 	conditions roster.Entries
+	// prefetchedRotation is the last rotation whose tree was prefetched, for the topology with prefetchedHash.
+	prefetchedRotation model.Slot
+	prefetchedHash     uint32
 }
 
 // NewPeers returns a list without problems.
@@ -113,12 +116,7 @@ func (p *Peers) HandleTimer(step.Timer) {
 		p.Report(id, ProblemAuthentication)
 	}
 	newest, newestSlot := p.decisions.GetNewestRoster()
-	// Building a tree takes milliseconds, which the first slot of a rotation cannot spare.
-	leadSlots := max(timeconst.RotationLeadSlots, p.schedule.Topology.Cluster.GetSize()/timeconst.MaxTreeBuildsPerSlot)
-	next := p.ctx.Slot + 2*timeconst.ReactionSlots + model.Slot(int(p.ctx.ID)%leadSlots)
-	if next/overlay.RotationSlots > p.ctx.Slot/overlay.RotationSlots {
-		p.schedule.Topology.PrefetchTree(next, newest)
-	}
+	p.prefetchTree(newest)
 	earlier := p.decisions.GetDecidedRoster(newestSlot - timeconst.ReactionSlots)
 	if earlier == nil {
 		return
@@ -195,4 +193,18 @@ func (p *Peers) listAgreed() (problems []model.PeerProblem) {
 		}
 	}
 	return problems
+}
+
+// prefetchTree builds the tree of the next rotation once. That takes milliseconds, which its first slot cannot spare.
+func (p *Peers) prefetchTree(newest *roster.Roster) {
+	topology := p.schedule.Topology.GetTopologyOf(newest)
+	leadSlots := max(timeconst.RotationLeadSlots, topology.Cluster.GetSize()/timeconst.MaxTreeBuildsPerSlot)
+	next := p.ctx.Slot + 2*timeconst.ReactionSlots + model.Slot(int(p.ctx.ID)%leadSlots)
+	rotation, hash := next/overlay.RotationSlots, topology.GetShortHash()
+	if rotation == p.ctx.Slot/overlay.RotationSlots || rotation == p.prefetchedRotation && hash == p.prefetchedHash {
+		return
+	}
+	p.prefetchedRotation, p.prefetchedHash = rotation, hash
+	prefetch := topology.PrefetchTree(next, newest)
+	p.ctx.StartTask(step.TaskTree, prefetch.Build, prefetch.Finish)
 }

@@ -12,20 +12,18 @@ func TestPrefetchBuildsTheNextRotationOnceAndConcurrently(t *testing.T) {
 	const nextSlot = 6 * RotationSlots
 	topology := NewTopology(newTieredCluster(minPatchedMembers))
 	var workers sync.WaitGroup
-	var finishes []func()
-	topology.SetBackgroundRunner(func(work, finish func()) {
-		workers.Go(work)
-		finishes = append(finishes, finish)
-	})
+	first, second := topology.PrefetchTree(nextSlot, topology.Initial), topology.PrefetchTree(nextSlot, topology.Initial)
+	workers.Go(first.Build)
+	workers.Go(second.Build)
 	for slot := model.Slot(nextSlot - 40); slot < nextSlot; slot++ {
-		topology.PrefetchTree(nextSlot, topology.Initial)
 		topology.GetRoles(slot, topology.Initial)
 	}
 	workers.Wait()
-	testutil.RequireEqual(t, "background jobs", len(finishes), 1)
-	testutil.RequireEqual(t, "trees before the job's end", len(topology.trees), 1)
+	testutil.RequireEqual(t, "trees before Finish", len(topology.trees), 1)
 
-	finishes[0]()
+	first.Finish()
+	second.Finish()
+	testutil.RequireEqual(t, "trees after Finish", len(topology.trees), 2)
 	prefetched := topology.trees[1]
 	if topology.GetTree(nextSlot, topology.Initial) != prefetched {
 		t.Error("GetTree built the prefetched tree again")
@@ -34,19 +32,21 @@ func TestPrefetchBuildsTheNextRotationOnceAndConcurrently(t *testing.T) {
 	testutil.RequireEqual(t, "tree", prefetched, other.GetTree(nextSlot, other.Initial))
 }
 
-func TestPrefetchDerivesATopologyOnceAndReportsThatItRuns(t *testing.T) {
+func TestPrefetchDerivesATopologyOnce(t *testing.T) {
 	topology := NewTopology(model.NewCluster(100, 5, 4))
 	next := &model.Configuration{Epoch: 2, Hash: 7, ConfigurationContent: model.ConfigurationContent{Cluster: model.NewCluster(120, 5, 4)}}
-	var jobs []func()
-	topology.SetBackgroundRunner(func(work, finish func()) { jobs = append(jobs, func() { work(); finish() }) })
-	prefetchNext := func() { topology.PrefetchTopology(next, 6*RotationSlots, &topology.Cluster, topology.Initial) }
-	prefetchNext()
-	prefetchNext()
-	testutil.RequireEqual(t, "is deriving before the job's end", topology.IsDeriving(next.Hash), true)
-	jobs[0]()
-	prefetchNext()
-	testutil.RequireEqual(t, "background jobs", len(jobs), 1)
-	testutil.RequireEqual(t, "is deriving after the job's end", topology.IsDeriving(next.Hash), false)
+	prefetchNext := func() Prefetch {
+		return topology.PrefetchTopology(next, 6*RotationSlots, &topology.Cluster, *topology.Initial)
+	}
+	first, second := prefetchNext(), prefetchNext()
+	first.Build()
+	testutil.RequireEqual(t, "topologies before Finish", len(topology.derived), 0)
+	first.Finish()
+	for _, prefetch := range []Prefetch{second, prefetchNext()} {
+		testutil.RequireEqual(t, "allocations of a repeated Build", testing.AllocsPerRun(1, prefetch.Build), 0)
+		prefetch.Finish()
+	}
+	testutil.RequireEqual(t, "topologies after Finish", len(topology.derived), 1)
 
 	derived := topology.DeriveTopology(next)
 	testutil.RequireEqual(t, "cached trees", len(derived.trees), 1)

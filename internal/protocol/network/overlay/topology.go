@@ -56,8 +56,8 @@ type Topology struct {
 	derived []*Topology
 	zoneIndex
 	cellPlan
-	hooks
-	isPrefetching bool
+	observeUsage UsageObserver
+	prefetches   map[prefetchKey]Prefetch
 }
 
 // NewTopology requires a validated cluster.
@@ -76,7 +76,7 @@ func (t *Topology) DeriveTopology(configuration *model.Configuration) *Topology 
 		func(derived *Topology) bool { return derived.hash == configuration.Hash },
 		func() *Topology {
 			derived := buildTopology(configuration, t.stride, t.findFleet(&configuration.Cluster))
-			derived.hooks = t.hooks
+			derived.observeUsage = t.observeUsage
 			return derived
 		})
 }
@@ -120,6 +120,7 @@ func buildTopology(configuration *model.Configuration, stride int, fleet *alloca
 	t := &Topology{
 		Cluster: cluster, Committee: membership.GetCommittee(&cluster), Quorums: consensus.NewQuorums(cluster.CountMembers(), cluster.MaxFaults),
 		isAcceptor: make([]bool, cluster.GetSize()), stride: stride, hash: configuration.Hash, Term: configuration.Term,
+		prefetches: map[prefetchKey]Prefetch{},
 	}
 	if t.PreparedSetSize, t.Fleet = t.Quorums.GetPreparedSetSize(), fleet; fleet == nil {
 		t.Fleet = allocation.NewFleet(&cluster)

@@ -32,7 +32,7 @@ type UsageObserver func(Usage)
 type Usage struct {
 	Kind ItemKind
 	Key  uint64
-	// IsPrefetch is set in PrefetchTree.
+	// IsPrefetch is set if a Prefetch has built the item.
 	IsPrefetch bool
 }
 
@@ -82,5 +82,11 @@ func (t *Topology) reportLayout(layout *Layout) {
 	if t.observeUsage != nil {
 		t.reportTree(t.getRosterTree(layout.rotation, layout.Roster).keys, false)
 		t.observeUsage(Usage{ItemLayout, uint64(layout.Roster.ID) + uint64(layout.rotation)<<32, false})
+	}
+}
+
+func (t *Topology) reportPrefetch(rotation int, members *roster.Roster) {
+	if t.observeUsage != nil {
+		t.reportTree(t.getRosterTree(rotation, members).keys, true)
 	}
 }

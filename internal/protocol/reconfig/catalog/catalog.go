@@ -96,20 +96,20 @@ func NewWithFile(id model.NodeID, fileTopology *overlay.Topology, file *Item, st
 	for _, record := range stored {
 		if file.firstEpoch != nil && bytes.Equal(record.Encoded, file.firstEpoch.Record) {
 			c.AddItem(file.firstEpoch)
-		} else if item, err := c.ParseItem(record.Encoded); err == nil {
+		} else if item, err := ParseItem(record.Encoded, c.GetCurrent()); err == nil {
 			c.AddItem(item)
 		}
 	}
 	return c
 }
 
-// ParseItem is ParseRecord. The result shares the feeder table of the current configuration if that is equal.
-func (c *Catalog) ParseItem(record []byte) (*Item, error) {
+// ParseItem is ParseRecord. The result shares the feeder table of similar if that is equal.
+func ParseItem(record []byte, similar *Item) (*Item, error) {
 	configuration, err := ParseRecord(record)
 	if err != nil {
 		return nil, err
 	}
-	if held := c.GetCurrent().Cluster.Policy.Feeders; len(held) > 0 && slices.Equal(held, configuration.Cluster.Policy.Feeders) {
+	if held := similar.Cluster.Policy.Feeders; len(held) > 0 && slices.Equal(held, configuration.Cluster.Policy.Feeders) {
 		configuration.Cluster.Policy.Feeders = held
 	}
 	return &Item{Configuration: configuration, Record: record}, nil

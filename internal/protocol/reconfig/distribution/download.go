@@ -40,15 +40,25 @@ type Need struct {
 // Receiver is the owner of the catalog.
 type Receiver interface {
 	GetNeed(isStalled bool) Need
-	AddItem(item *catalog.Item)
+	// AddFetchedItem calls finish once it has added or refused item, which can take further tasks.
+	AddFetchedItem(item *catalog.Item, finish func())
 }
+
+type downloadStage uint8
+
+const (
+	stageFetching downloadStage = iota
+	// In stageDecoding, a task reads the complete payload. The download sends no request, and ignores a new need.
+	stageDecoding
+	stageComplete
+)
 
 type download struct {
 	Need
 	// received is nil before the first chunk.
-	received   *payload
-	isComplete bool
-	source     model.NodeID
+	received *payload
+	stage    downloadStage
+	source   model.NodeID
 	// failureCount counts the timeouts since the last chunk. The next one expires at the start of retrySlot.
 	failureCount int
 	retrySlot    model.Slot
@@ -94,6 +104,9 @@ func New(ctx *step.Context, slotSchedule *schedule.Schedule, items *catalog.Cata
 func (d *Distributor) StartSlot() {
 	d.startServing()
 	running := &d.download
+	if running.stage == stageDecoding {
+		return
+	}
 	// The second condition holds after the time has gone back.
 	if d.UpdateNeed(); running.Key.Epoch == 0 || d.HasTimer(timerRequest, 0) || d.ctx.Slot < running.retrySlot && d.ctx.Slot > running.retrySlot-2*timeoutSlots<<maxDoublings {
 		return
@@ -107,6 +120,9 @@ func (d *Distributor) StartSlot() {
 
 // UpdateNeed starts or drops a download if the receiver's need has changed.
 func (d *Distributor) UpdateNeed() {
+	if d.download.stage == stageDecoding {
+		return
+	}
 	need := d.receiver.GetNeed(d.schedule.IsStalled())
 	// Only the preparation has time for a delay.
 	endsDelay := need.Announcement != d.download.Announcement && d.ctx.Slot < d.download.delayEndSlot
@@ -132,7 +148,7 @@ func (d *Distributor) UpdateNeed() {
 	}
 	switch {
 	case depth > 0:
-	case previous.isComplete && need.Key.Epoch < previous.Key.Epoch:
+	case previous.stage == stageComplete && need.Key.Epoch < previous.Key.Epoch:
 		// The peer that had one epoch probably has the earlier ones. Most idle peers can be new sites that lack them too.
 		parent = previous.lastSender
 	default:
@@ -144,6 +160,9 @@ func (d *Distributor) UpdateNeed() {
 
 // ObserveHolder takes a peer that is known to be ahead. A download that has no chunk yet, or has lost its source, asks it at once.
 func (d *Distributor) ObserveHolder(holder model.NodeID) {
+	if d.download.stage == stageDecoding {
+		return
+	}
 	if d.UpdateNeed(); d.download.Key.Epoch != 0 && (d.download.received == nil || d.download.failureCount > 1) {
 		d.download = download{Need: d.download.Need, received: d.download.received, source: holder}
 		d.SetTimer(timerRequest, 0, d.ctx.Now)
@@ -195,7 +214,7 @@ func (d *Distributor) HandleChunk(from model.NodeID, chunk *wire.Chunk) {
 	running := &d.download
 	// A removed controller gets the epoch that has removed it instead of a later one.
 	isSubstitute := running.Key.Hash == 0 && chunk.Key.Hash == 0 && chunk.Key.Epoch < running.Key.Epoch && chunk.Key.Epoch > d.catalog.GetCurrent().Epoch
-	if running.Key.Epoch == 0 || chunk.Key != running.Key && !isSubstitute {
+	if running.Key.Epoch == 0 || running.stage == stageDecoding || chunk.Key != running.Key && !isSubstitute {
 		return
 	}
 	if chunk.Offset == 0 && (running.received == nil || from == running.source && chunk.Checksum != running.received.checksum) {
@@ -219,17 +238,37 @@ func (d *Distributor) HandleChunk(from model.NodeID, chunk *wire.Chunk) {
 	} else if isNew || from == running.source && chunk.Offset == running.requestedOffset {
 		d.continueWithSource(from, len(chunk.Data))
 	}
-	if len(received.data) < received.size {
-		return
+	if len(received.data) >= received.size {
+		d.startDecoding(received)
 	}
-	// An unreadable payload is fetched again from another peer.
-	if item, err := received.decompressItem(d.catalog); err == nil {
-		d.cachePayload(received)
-		d.receiver.AddItem(item)
-		running.isComplete = true
-	}
-	running.received, running.parallelSources = nil, nil
+}
+
+// startDecoding passes the configuration in a complete payload to the receiver. Peers get its chunks meanwhile.
+func (d *Distributor) startDecoding(received *payload) {
+	d.download.stage = stageDecoding
 	d.CancelTimer(timerRequest, 0)
+	base, current := d.catalog.FindByHash(received.base), d.catalog.GetCurrent()
+	var item *catalog.Item
+	decodeItem := func() *model.Configuration {
+		var err error
+		if item, err = received.decompressItem(base, current); err != nil {
+			return nil
+		}
+		return item.Configuration
+	}
+	d.ctx.Effects.Tasks = append(d.ctx.Effects.Tasks, step.Task{Kind: step.TaskDecode, Run: decodeItem, Finish: func() {
+		if item == nil {
+			// An unreadable payload is fetched again from another peer.
+			d.endDecoding(stageFetching)
+			return
+		}
+		d.cachePayload(received)
+		d.receiver.AddFetchedItem(item, func() { d.endDecoding(stageComplete) })
+	}})
+}
+
+func (d *Distributor) endDecoding(next downloadStage) {
+	d.download.stage, d.download.received, d.download.parallelSources = next, nil, nil
 	d.UpdateNeed()
 }
 

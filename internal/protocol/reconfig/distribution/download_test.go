@@ -30,7 +30,21 @@ func (c *testController) GetNeed(bool) Need {
 	return Need{Key: wire.ConfigurationKey{Epoch: 2}, Base: max(c.base, 1), IsUrgent: true}
 }
 
-func (c *testController) AddItem(item *catalog.Item) { c.items.AddItem(item) }
+func (c *testController) AddFetchedItem(item *catalog.Item, finish func()) {
+	c.items.AddItem(item)
+	finish()
+}
+
+// runUntil also runs the tasks, which take no time.
+func (c *testController) runUntil(now time.Duration) {
+	c.fixture.RunUntil(now, c.distributor)
+	tasks := c.fixture.Effects.Tasks
+	c.fixture.Effects.Tasks = nil
+	for _, task := range tasks {
+		task.Run()
+		task.Finish()
+	}
+}
 
 // countJoinSlots returns after how many slots the last of 19 new sites among 1,019 holds a configuration of about 10 kB.
 func countJoinSlots(isDown func(model.NodeID) bool) model.Slot {
@@ -47,7 +61,7 @@ func countJoinSlots(isDown func(model.NodeID) bool) model.Slot {
 		if controllers[id] == nil {
 			c := &testController{fixture: componenttest.New(topology, id), items: catalog.New(id, topology, nil, nil)}
 			if c.fixture.SetTime(now); id < holderCount {
-				c.AddItem(item)
+				c.items.AddItem(item)
 			}
 			controllers[id], c.distributor = c, New(c.fixture.Context, c.fixture.Schedule, c.items, c)
 		}
@@ -62,7 +76,7 @@ func countJoinSlots(isDown func(model.NodeID) bool) model.Slot {
 			if c == nil {
 				continue
 			}
-			c.fixture.RunUntil(now, c.distributor)
+			c.runUntil(now)
 			sent := componenttest.TakeSent[wire.Message](c.fixture)
 			for index, to := range sent.To {
 				switch message := sent.Messages[index].(type) {
@@ -104,7 +118,7 @@ func TestReturningSiteFetchesALargeDifferenceFromSeveralPeers(t *testing.T) {
 	for id := range model.NodeID(size) {
 		c := &testController{fixture: componenttest.New(topology, id), items: catalog.New(id, topology, nil, nil), base: file.Hash}
 		if id != size-1 {
-			c.AddItem(item)
+			c.items.AddItem(item)
 		}
 		controllers[id], c.distributor = c, New(c.fixture.Context, c.fixture.Schedule, c.items, c)
 	}
@@ -115,7 +129,7 @@ func TestReturningSiteFetchesALargeDifferenceFromSeveralPeers(t *testing.T) {
 			t.Fatalf("received %d bytes in %d slots, expected %d", len(receiver.distributor.download.received.data), maxSlotCount, payloadBytes)
 		}
 		for _, c := range controllers {
-			c.fixture.RunUntil(now, c.distributor)
+			c.runUntil(now)
 			sent := componenttest.TakeSent[wire.Message](c.fixture)
 			for index, to := range sent.To {
 				if c == receiver && !slices.Contains(askedPeers, to) {

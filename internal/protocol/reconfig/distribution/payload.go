@@ -88,13 +88,13 @@ func (p *payload) decompressRecord(base *catalog.Item) ([]byte, error) {
 	return restoreFeeders(transposed)
 }
 
-// decompressItem returns the configuration in a complete payload.
-func (p *payload) decompressItem(items *catalog.Catalog) (*catalog.Item, error) {
-	record, err := p.decompressRecord(items.FindByHash(p.base))
+// decompressItem returns the configuration in a complete payload. base can be nil.
+func (p *payload) decompressItem(base, current *catalog.Item) (*catalog.Item, error) {
+	record, err := p.decompressRecord(base)
 	if err != nil {
 		return nil, err
 	}
-	item, err := items.ParseItem(record)
+	item, err := catalog.ParseItem(record, current)
 	if err != nil {
 		return nil, err
 	}

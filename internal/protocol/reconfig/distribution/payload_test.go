@@ -36,14 +36,14 @@ func TestPayloadIsAboutAsLargeAsTheDifference(t *testing.T) {
 	key := wire.ConfigurationKey{Epoch: 2, Hash: next.Hash}
 	for maxBytes, base := range map[int]*catalog.Item{2 * wire.MaxChunkBytes: items.GetCurrent(), len(next.Record) / 2: nil} {
 		compressed := compressItem(key, next.BuildCommitted(5), base)
-		item, err := compressed.decompressItem(items)
+		item, err := compressed.decompressItem(base, items.GetCurrent())
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "record", item.Record, next.Record)
 		if t.Logf("%d of %d bytes", compressed.size, len(next.Record)); compressed.size > maxBytes {
 			t.Errorf("size=%d, expected at most %d", compressed.size, maxBytes)
 		}
 		compressed.key.Hash++
-		if _, err := compressed.decompressItem(items); err == nil {
+		if _, err := compressed.decompressItem(base, items.GetCurrent()); err == nil {
 			t.Error("a configuration with another hash than the requested one was accepted")
 		}
 	}
@@ -60,7 +60,7 @@ func BenchmarkDecompressItem(b *testing.B) {
 	items, next := newGrid()
 	compressed := compressItem(wire.ConfigurationKey{Epoch: 2, Hash: next.Hash}, next, items.GetCurrent())
 	for b.Loop() {
-		if _, err := compressed.decompressItem(items); err != nil {
+		if _, err := compressed.decompressItem(items.GetCurrent(), items.GetCurrent()); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -74,7 +74,7 @@ func FuzzDecompressItem(f *testing.F) {
 	f.Add(compressItem(key, &catalog.Item{Record: slices.Concat(item.Record, make([]byte, model.MaxConfigurationBytes))}, nil).data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		received := &payload{key: key, base: item.Hash, data: data}
-		if decoded, err := received.decompressItem(items); err == nil && (decoded.Epoch != key.Epoch || !decoded.IsCommitted || len(decoded.Record) > model.MaxConfigurationBytes) {
+		if decoded, err := received.decompressItem(item, item); err == nil && (decoded.Epoch != key.Epoch || !decoded.IsCommitted || len(decoded.Record) > model.MaxConfigurationBytes) {
 			t.Errorf("configuration=%+v has %d bytes, expected a committed one of key=%+v within the size limit", decoded.Configuration, len(decoded.Record), key)
 		}
 	})

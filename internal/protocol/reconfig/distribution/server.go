@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
@@ -37,6 +38,8 @@ type server struct {
 	waiters []waiter
 	// payloads holds those that were last built or received.
 	payloads []*payload
+	// isEncoding is set while a task builds a payload.
+	isEncoding bool
 	// usedLinkTime is that of this slot's chunks. They leave from windowStart on, which is 0 until it is drawn.
 	usedLinkTime, windowStart time.Duration
 }
@@ -87,7 +90,8 @@ func (d *Distributor) HandleRequest(from model.NodeID, request *wire.ChunkReques
 	}
 }
 
-// findPayload returns what answers request, or nil. It can be incomplete.
+// findPayload returns what answers request, or nil. It can be incomplete. If the controller holds the
+// configuration, a later call finds it.
 func (d *Distributor) findPayload(request wire.ChunkRequest) *payload {
 	base := d.catalog.FindByHash(request.Base)
 	if base == nil {
@@ -97,14 +101,27 @@ func (d *Distributor) findPayload(request wire.ChunkRequest) *payload {
 		return d.payloads[index]
 	}
 	if item := d.findItem(request.Key); item != nil {
-		built := compressItem(request.Key, item, base)
-		d.cachePayload(built)
-		return built
+		d.startEncoding(request.Key, item, base)
+		return nil
 	}
 	if d.download.received.canAnswer(&request) {
 		return d.download.received
 	}
 	return nil
+}
+
+// startEncoding builds one payload at a time, so that requests cannot occupy more than one core. base can be nil.
+func (d *Distributor) startEncoding(key wire.ConfigurationKey, item, base *catalog.Item) {
+	if d.isEncoding {
+		return
+	}
+	d.isEncoding = true
+	var built *payload
+	d.ctx.StartTask(step.TaskEncode, func() { built = compressItem(key, item, base) }, func() {
+		d.isEncoding = false
+		d.cachePayload(built)
+		d.scheduleServing()
+	})
 }
 
 // getLinkTime returns for how long a chunk of dataBytes to or from peer occupies the link of id, or its share of a trunk between them.

@@ -3,6 +3,7 @@ package epochs
 import (
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
@@ -51,4 +52,47 @@ func (t *Tracker) GetStartTopology() *overlay.Topology {
 	cluster := current.Cluster
 	cluster.Removed = slices.DeleteFunc(slices.Clone(cluster.Removed), func(id model.NodeID) bool { return id == t.ctx.ID })
 	return overlay.NewTopology(cluster)
+}
+
+// PreparePending builds the topology of the pending configuration in a task, because the first slot of its epoch has
+// no time for that. The controller is not ready for the change meanwhile.
+func (t *Tracker) PreparePending() {
+	next := t.Catalog.GetPending()
+	if t.GetPending() == nil || t.preparing == next.Hash || !t.lacksTopology(next) {
+		return
+	}
+	t.preparing = next.Hash
+	t.startTopologyTask(next, func() {
+		if t.preparing == next.Hash {
+			t.preparing = 0
+		}
+		t.FindTopologyOf(t.Catalog.FindByHash(next.Hash))
+	})
+}
+
+// AddFetchedItem implements distribution.Receiver. A missed epoch comes into force at once, so its topology comes first.
+func (t *Tracker) AddFetchedItem(item *catalog.Item, finish func()) {
+	addItem := func() {
+		t.AddItem(item)
+		finish()
+	}
+	if item.IsCommitted && item.Epoch > t.getCommittedEpoch() && t.lacksTopology(item) {
+		t.startTopologyTask(item, addItem)
+	} else {
+		addItem()
+	}
+}
+
+func (t *Tracker) lacksTopology(item *catalog.Item) bool {
+	return t.CanRunUnder(item) && t.topologies[item.Hash] == nil
+}
+
+func (t *Tracker) startTopologyTask(item *catalog.Item, finish func()) {
+	file := t.Catalog.GetFileTopology()
+	members, _ := t.GetNewestRoster()
+	prefetch := file.PrefetchTopology(item.Configuration, t.ctx.Slot, &file.GetTopologyOf(members).Cluster, *members)
+	t.ctx.StartTask(step.TaskTopology, prefetch.Build, func() {
+		prefetch.Finish()
+		finish()
+	})
 }

@@ -39,6 +39,8 @@ type Tracker struct {
 	NeedsPreviousTerm bool
 	// IsOwnKeyChange is that of protocol.Config.
 	IsOwnKeyChange func(current, next *model.Configuration) bool
+	// GetNewestRoster is set by the caller. It returns the roster for which a new topology gets its first tree.
+	GetNewestRoster func() (*roster.Roster, model.Slot)
 
 	ctx *step.Context
 	// newest is the state of newestSlot, the newest timely slot.
@@ -60,6 +62,8 @@ type Tracker struct {
 	// successor is the last configuration that is known to be chosen as the first of a term.
 	successor  model.Successor
 	topologies map[model.ConfigurationHash]*overlay.Topology
+	// preparing is the pending configuration whose topology a task builds, or 0.
+	preparing model.ConfigurationHash
 	// writtenAt is the monotonic time of the last write.
 	writtenSequence, syncedSequence uint64
 	writtenAt                       time.Duration
@@ -272,8 +276,9 @@ func (t *Tracker) GetReadiness(state model.EpochState) knowledge.Readiness {
 	if item == nil || item.IsAbandoned || state.Stage == model.StageStarting && !item.IsCommitted {
 		return knowledge.Readiness{HasUnready: true}
 	}
+	isPreparing := state.Stage == model.StagePreparing && t.preparing == state.Hash
 	if isSynced {
-		return knowledge.Readiness{SyncedHolders: roster.Set{t.ctx.ID}}
+		return knowledge.Readiness{SyncedHolders: roster.Set{t.ctx.ID}, HasUnready: isPreparing}
 	}
-	return knowledge.Readiness{HasUnready: t.ctx.Instant.Monotonic < t.writtenAt+syncTimeout}
+	return knowledge.Readiness{HasUnready: isPreparing || t.ctx.Instant.Monotonic < t.writtenAt+syncTimeout}
 }
