@@ -94,6 +94,7 @@ type Link struct {
 	OverheadBytes      int     `json:"overhead_bytes"`
 	IsMetered          bool    `json:"metered,omitempty"`
 	IsEdge             bool    `json:"edge,omitempty"`
+	CPUFactor          float64 `json:"cpu_factor,omitempty"`
 }
 
 // MeasuredLink holds what a controller has measured. A value is nil before its first measurement.

@@ -187,7 +187,7 @@ func convertLinkStatus(link model.LinkStatus) client.LinkStatus {
 func convertLink(link model.Link) client.Link {
 	return client.Link{
 		RateKbitPerSecond: link.RateKbitPerSecond, LossPercent: link.LossPercent, BudgetPerSlot: link.BudgetPerSlot,
-		OverheadBytes: link.OverheadBytes, IsMetered: link.IsMetered, IsEdge: link.IsEdge,
+		OverheadBytes: link.OverheadBytes, IsMetered: link.IsMetered, IsEdge: link.IsEdge, CPUFactor: link.CPUFactor,
 		DelayMilliseconds: convertToTruncatedMilliseconds(link.Delay), JitterMilliseconds: convertToTruncatedMilliseconds(link.Jitter),
 	}
 }

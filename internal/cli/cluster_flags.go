@@ -29,6 +29,7 @@ func (f *ClusterFlags) BuildScenario(command *cobra.Command) (*scenario.Scenario
 	source.Link = scenario.Link{
 		RateKbitPerSecond: &link.rateKbitPerSecond, DelayMs: &link.delayMs, JitterMs: &link.jitterMs, LossPercent: &link.lossPercent,
 		BudgetPerSlot: &link.budgetPerSlot, OverheadBytes: &link.overheadBytes, IsMetered: &link.isMetered,
+		CPUFactor: &link.cpuFactor,
 	}
 	return source, source.Validate()
 }

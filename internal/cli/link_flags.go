@@ -10,9 +10,9 @@ import (
 
 // LinkFlags describe a link. The defaults are the reference link.
 type LinkFlags struct {
-	rateKbitPerSecond, delayMs, jitterMs, lossPercent float64
-	budgetPerSlot, overheadBytes                      int
-	isMetered                                         bool
+	rateKbitPerSecond, delayMs, jitterMs, lossPercent, cpuFactor float64
+	budgetPerSlot, overheadBytes                                 int
+	isMetered                                                    bool
 }
 
 // RegisterFlags adds the flags to command.
@@ -25,6 +25,7 @@ func (f *LinkFlags) RegisterFlags(command *cobra.Command) {
 	flags.IntVar(&f.budgetPerSlot, "budget-per-slot", link.BudgetPerSlot, "datagrams per slot in each direction of a link")
 	flags.IntVar(&f.overheadBytes, "overhead-bytes", link.OverheadBytes, "framing and tunnel bytes of each datagram, beyond the IP and UDP headers")
 	flags.BoolVar(&f.isMetered, "metered", false, "the link is billed by volume, so slots that change nothing save its bytes")
+	flags.Float64Var(&f.cpuFactor, "cpu-factor", 0, "how many times slower than a server core the site's processor is")
 }
 
 // SetIfGiven sets *target to value if the command line has the flag flagName.
@@ -43,6 +44,7 @@ func (f *LinkFlags) OverrideLink(command *cobra.Command, link model.Link) model.
 	SetIfGiven(command, "budget-per-slot", &link.BudgetPerSlot, f.budgetPerSlot)
 	SetIfGiven(command, "overhead-bytes", &link.OverheadBytes, f.overheadBytes)
 	SetIfGiven(command, "metered", &link.IsMetered, f.isMetered)
+	SetIfGiven(command, "cpu-factor", &link.CPUFactor, f.cpuFactor)
 	return link
 }
 

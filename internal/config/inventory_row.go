@@ -34,6 +34,7 @@ const (
 	columnOverhead
 	columnMetered
 	columnEdge
+	columnCPUFactor
 	columnSheddable
 	columnProposalCap
 	columnPublicKey
@@ -62,6 +63,7 @@ var (
 		columnOverhead:    {Name: "overhead_bytes", Optional: true, Aliases: []string{"overhead"}, Units: csvtable.Units{"bytes": 1, "b": 1}},
 		columnMetered:     {Name: "metered", Optional: true, Aliases: []string{"metered link", "is metered"}},
 		columnEdge:        {Name: "edge", Optional: true, Aliases: []string{"edge site", "is edge", "behind nat"}},
+		columnCPUFactor:   {Name: "cpu_factor", Optional: true},
 		columnSheddable:   {Name: "sheddable_kw", Optional: true, Aliases: []string{"sheddable", "sheddable load"}, Units: csvtable.PowerUnits, HasThousands: true},
 		columnProposalCap: {Name: "proposal_cap_kw", Optional: true, Aliases: []string{"proposal cap"}, Units: csvtable.PowerUnits, HasThousands: true},
 	}
@@ -152,7 +154,7 @@ func parseInventoryRow(row csvtable.Row, defaultPort int) (inventoryRow, error) 
 		link: linkDocument{
 			parser.parseNumber(columnRate), parser.parseNumber(columnDelay), parser.parseNumber(columnJitter), parser.parseNumber(columnLoss),
 			parser.parseInteger(columnBudget, model.MinBudgetPerSlot, math.MaxInt32), parser.parseInteger(columnOverhead, 0, model.MaxOverheadBytes),
-			parser.parseBoolean(columnMetered), parser.parseBoolean(columnEdge),
+			parser.parseBoolean(columnMetered), parser.parseBoolean(columnEdge), parser.parseNumber(columnCPUFactor),
 		},
 		sheddableKilowatts: parser.parseKilowatts(columnSheddable), proposalCap: parser.parseKilowatts(columnProposalCap),
 	}

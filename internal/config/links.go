@@ -81,12 +81,13 @@ type linkDocument struct {
 	OverheadBytes      *int     `yaml:"overhead_bytes"`
 	IsMetered          *bool    `yaml:"metered"`
 	IsEdge             *bool    `yaml:"edge"`
+	CPUFactor          *float64 `yaml:"cpu_factor"`
 }
 
 func newLinkDocument(link model.Link) linkDocument {
 	return linkDocument{
 		&link.RateKbitPerSecond, new(timeutil.ConvertToMilliseconds(link.Delay)), new(timeutil.ConvertToMilliseconds(link.Jitter)),
-		&link.LossPercent, &link.BudgetPerSlot, &link.OverheadBytes, &link.IsMetered, &link.IsEdge,
+		&link.LossPercent, &link.BudgetPerSlot, &link.OverheadBytes, &link.IsMetered, &link.IsEdge, &link.CPUFactor,
 	}
 }
 
@@ -107,5 +108,6 @@ func (d linkDocument) applyTo(base model.Link) model.Link {
 		OverheadBytes:     getValueOr(d.OverheadBytes, base.OverheadBytes),
 		IsMetered:         getValueOr(d.IsMetered, base.IsMetered),
 		IsEdge:            getValueOr(d.IsEdge, base.IsEdge),
+		CPUFactor:         getValueOr(d.CPUFactor, base.CPUFactor),
 	}
 }

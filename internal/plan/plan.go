@@ -27,12 +27,13 @@ type Link struct {
 	OverheadBytes     int     `json:"overhead_bytes"`
 	IsMetered         bool    `json:"metered,omitempty"`
 	IsEdge            bool    `json:"edge,omitempty"`
+	CPUFactor         float64 `json:"cpu_factor,omitempty"`
 }
 
 func convertLink(link model.Link) Link {
 	return Link{
 		link.RateKbitPerSecond, timeutil.ConvertToMilliseconds(link.Delay), timeutil.ConvertToMilliseconds(link.Jitter),
-		link.LossPercent, link.BudgetPerSlot, link.OverheadBytes, link.IsMetered, link.IsEdge,
+		link.LossPercent, link.BudgetPerSlot, link.OverheadBytes, link.IsMetered, link.IsEdge, link.CPUFactor,
 	}
 }
 

@@ -82,7 +82,10 @@ func listLinkClasses(summary *report.Summary, meter *trafficMeter, names map[mod
 		links[convertLink(link)] = link
 	}
 	for _, measured := range summary.LinkClasses {
-		keys := Link{measured.RateKbitPerSecond, measured.DelayMs, measured.JitterMs, measured.LossPercent, measured.BudgetPerSlot, measured.OverheadBytes, measured.IsMetered, measured.IsEdge}
+		keys := Link{
+			measured.RateKbitPerSecond, measured.DelayMs, measured.JitterMs, measured.LossPercent, measured.BudgetPerSlot,
+			measured.OverheadBytes, measured.IsMetered, measured.IsEdge, measured.CPUFactor,
+		}
 		traffic := meter.byLink[links[keys]].getTraffic(meter.slotCount)
 		classes = append(classes, LinkClass{
 			Name: names[links[keys]], Link: keys, ControllerCount: measured.Controllers, OnTimeFraction: measured.OnTimeFraction, ValidFraction: measured.ValidFraction,

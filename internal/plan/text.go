@@ -21,6 +21,9 @@ func (l Link) String() string {
 	if l.IsEdge {
 		text += ", edge"
 	}
+	if l.CPUFactor > 0 {
+		text += fmt.Sprintf(", CPU factor %g", l.CPUFactor)
+	}
 	return text
 }
 

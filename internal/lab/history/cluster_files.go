@@ -90,6 +90,9 @@ func ComputeClusterDigest(cluster *model.Cluster) uint32 {
 		if link.IsEdge {
 			appendNumbers(-2)
 		}
+		if link.CPUFactor != 0 {
+			appendNumbers(-3, convertToThousandths(link.CPUFactor))
+		}
 		previousByZone[zone] = int64(id) + 1
 	}
 	return crc32.ChecksumIEEE(content)

@@ -19,6 +19,7 @@ type LinkClass struct {
 	OverheadBytes     int     `json:"overhead_bytes"`
 	IsMetered         bool    `json:"metered,omitempty"`
 	IsEdge            bool    `json:"edge,omitempty"`
+	CPUFactor         float64 `json:"cpu_factor,omitempty"`
 	BurstMs           float64 `json:"burst_ms"`
 	ZoneDelayMs       float64 `json:"zone_delay_ms,omitempty"`
 
@@ -52,7 +53,7 @@ func summarizeLinkClasses(rows []SlotResult, links *history.LinkClasses) []LinkC
 		classes[index] = LinkClass{
 			RateKbitPerSecond: profile.RateKbitPerSecond, DelayMs: timeutil.ConvertToMilliseconds(profile.Delay), JitterMs: timeutil.ConvertToMilliseconds(profile.Jitter),
 			LossPercent: profile.LossPercent, DuplicatePercent: profile.DuplicatePercent, BudgetPerSlot: profile.BudgetPerSlot,
-			OverheadBytes: profile.OverheadBytes, IsMetered: profile.IsMetered, IsEdge: profile.IsEdge,
+			OverheadBytes: profile.OverheadBytes, IsMetered: profile.IsMetered, IsEdge: profile.IsEdge, CPUFactor: profile.CPUFactor,
 			BurstMs: timeutil.ConvertToMilliseconds(profile.Burst), ZoneDelayMs: timeutil.ConvertToMilliseconds(profile.ZoneDelay),
 		}
 	}

@@ -20,6 +20,7 @@ type Link struct {
 	BudgetPerSlot     *int     `yaml:"budget_per_slot,omitempty"`
 	OverheadBytes     *int     `yaml:"overhead_bytes,omitempty"`
 	IsMetered         *bool    `yaml:"metered,omitempty"`
+	CPUFactor         *float64 `yaml:"cpu_factor,omitempty"`
 	IsEdge            *bool    `yaml:"edge,omitempty"`
 	BurstMs           *float64 `yaml:"burst_ms,omitempty"`
 	ZoneDelayMs       *float64 `yaml:"zone_delay_ms,omitempty"`
@@ -32,6 +33,9 @@ type LinkOverride struct {
 	IsDeclared bool `yaml:"declared,omitempty"`
 	Link       `yaml:",inline"`
 }
+
+// maxCPUFactor is the slowest processor that the simulator offers.
+const maxCPUFactor = 1000
 
 // DiscoveryTime is the time that the controllers get to discover undeclared overrides.
 const DiscoveryTime = 10 * time.Second
@@ -94,8 +98,20 @@ func (s *Scenario) selectOverrideTargets(index int, cluster *model.Cluster) []mo
 	return s.LinkOverrides[index].Target.selectFixed(random, cluster.Zones, &initial, func(model.NodeID) bool { return false })
 }
 
+// GetCPUFactor returns the factor of the simulated processor of a site with profile, or 0 if its CPU time is free.
+func (s *Scenario) GetCPUFactor(profile *linkmodel.Profile) float64 {
+	if profile.CPUFactor != s.getBaseProfile().CPUFactor || s.Link.CPUFactor != nil {
+		return profile.CPUFactor
+	}
+	return s.Simulator.CPUFactor
+}
+
+// getBaseProfile declares simulator.cpu_factor, unless that describes a test host whose cores are shared.
 func (s *Scenario) getBaseProfile() linkmodel.Profile {
 	profile := linkmodel.Profile{Link: model.GetReferenceLink()}
+	if s.Simulator.ControllersPerCore <= 1 {
+		profile.CPUFactor = min(s.Simulator.CPUFactor, model.MaxCPUFactor)
+	}
 	s.Link.UpdateProfile(&profile)
 	return profile
 }
@@ -108,6 +124,7 @@ func (l *Link) UpdateProfile(profile *linkmodel.Profile) {
 	profile.BudgetPerSlot = *cmp.Or(l.BudgetPerSlot, &profile.BudgetPerSlot)
 	profile.OverheadBytes = *cmp.Or(l.OverheadBytes, &profile.OverheadBytes)
 	profile.IsMetered = *cmp.Or(l.IsMetered, &profile.IsMetered)
+	profile.CPUFactor = *cmp.Or(l.CPUFactor, &profile.CPUFactor)
 	profile.IsEdge = *cmp.Or(l.IsEdge, &profile.IsEdge)
 	if l.BurstMs != nil {
 		profile.Burst = ConvertMilliseconds(*l.BurstMs)
@@ -133,6 +150,7 @@ func (l *Link) validate() error {
 		checkOptionalRange("duplicate_percent", l.DuplicatePercent, 0, 100),
 		checkOptionalRange("budget_per_slot", l.BudgetPerSlot, 1, 1e6),
 		checkOptionalRange("overhead_bytes", l.OverheadBytes, 0, model.MaxOverheadBytes),
+		checkOptionalRange("cpu_factor", l.CPUFactor, 0, maxCPUFactor),
 		checkOptionalRange("burst_ms", l.BurstMs, 0, 60_000),
 		checkOptionalRange("zone_delay_ms", l.ZoneDelayMs, 0, 10_000),
 	)
@@ -149,7 +167,8 @@ func (s *Scenario) HasSlowLinks() bool {
 		return slices.ContainsFunc(cluster.ListMembers(), func(id model.NodeID) bool {
 			profile, declared := &profiles[id], cluster.GetLink(id)
 			return profile.RateKbitPerSecond < declared.RateKbitPerSecond || profile.Delay > declared.Delay || profile.Jitter > declared.Jitter ||
-				profile.OverheadBytes > declared.OverheadBytes || profile.BudgetPerSlot < declared.BudgetPerSlot || profile.ZoneDelay > 0
+				profile.OverheadBytes > declared.OverheadBytes || profile.BudgetPerSlot < declared.BudgetPerSlot || profile.ZoneDelay > 0 ||
+				profile.CPUFactor > declared.CPUFactor
 		})
 	})
 }

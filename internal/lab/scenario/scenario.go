@@ -56,7 +56,7 @@ type Simulator struct {
 	HostTrace *HostTrace `yaml:"host_trace,omitempty"`
 	// HostStalls, if not nil, draws random stalls instead.
 	HostStalls *HostStalls `yaml:"host_stalls,omitempty"`
-	// CPUFactor multiplies the CPU times of a server core. With 0, the controllers take no CPU time.
+	// CPUFactor multiplies the CPU times of a server core. It is the default of Link.CPUFactor.
 	CPUFactor float64 `yaml:"cpu_factor,omitempty"`
 	// ControllersPerCore is how many controllers share a core. 0 means 1.
 	ControllersPerCore int `yaml:"controllers_per_core,omitempty"`

@@ -93,6 +93,6 @@ func (s *Simulator) validateProcessors() error {
 	if s.ControllersPerCore > 1 && s.CPUFactor == 0 {
 		return fmt.Errorf("simulator.controllers_per_core=%d has no effect, expected simulator.cpu_factor above 0", s.ControllersPerCore)
 	}
-	return cmp.Or(checkRange("simulator.cpu_factor", s.CPUFactor, 0, 1000),
+	return cmp.Or(checkRange("simulator.cpu_factor", s.CPUFactor, 0, maxCPUFactor),
 		checkRange("simulator.controllers_per_core", s.ControllersPerCore, 0, 1000))
 }

@@ -35,6 +35,7 @@ type controller struct {
 	// processor is nil if CPU time is free. isRunnable is true while the controller is in its run queue.
 	processor  *processor
 	isRunnable bool
+	cpuFactor  float64
 	// isStartPending is true while a queued eventLaunch is to start the process.
 	isStartPending bool
 	id             model.NodeID
@@ -76,11 +77,12 @@ type process struct {
 func (s *shard) addController(id model.NodeID) {
 	offsetRange := scenario.ConvertMilliseconds(s.scenario.Simulator.ClockOffsetMs)
 	s.controllers[id] = controller{
-		id: id, shard: s, processor: s.assignProcessor(),
+		id: id, shard: s,
 		clock: newClock(s.now, s.drawDuration(time.Hour), s.drawDuration(offsetRange)-offsetRange/2),
 		link:  linkmodel.NewAccessLink(id, s.profiles, s.random.Uint64()),
 		disk:  disk{diskImage: diskImage{files: memfs.New()}, hasToken: s.topology.IsAcceptor(id)},
 	}
+	s.assignProcessor(&s.controllers[id])
 	s.controllers[id].link.Zones = s.trunks.zones
 	s.addSubstation(&s.controllers[id])
 	if s.cluster.IsMember(id) {

@@ -69,7 +69,7 @@ func (s *shard) sendDatagrams(sender *controller, datagrams []protocol.Datagram,
 	}
 	slot := s.advanceTraffic(sender)
 	for _, datagram := range datagrams {
-		sentAt := s.chargeCPUTime(sender, sendCost)
+		sentAt := s.chargeCPUTime(sender, model.SendCPUTime)
 		if sentAt > s.now {
 			sender.process.engine.BeginSend(sender.clock.getInstant(sentAt).Monotonic, &datagram)
 		}

@@ -4,17 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 )
 
-// CPU times on the reference core, for which simulator.cpu_factor is 1. journal/cpu-model.md has the calibration.
+// Further CPU times on the reference core of model.WakeCPUTime. journal/gateway-cpus.md has their calibration.
 const (
-	// wakeCost covers the kernel's and the runtime's work to resume a blocked process, and its cold caches.
-	wakeCost    = 60 * time.Microsecond
-	timerCost   = 25 * time.Microsecond
-	receiveCost = 25 * time.Microsecond
-	sendCost    = 20 * time.Microsecond
+	timerCost = 25 * time.Microsecond
 	// writeCost is charged for an engine call that stores records or votes.
 	writeCost = 25 * time.Microsecond
 	eventCost = 300 * time.Nanosecond
@@ -41,23 +38,23 @@ type processor struct {
 	sliceEnd time.Duration
 }
 
-// assignProcessor returns the core of the shard's next controller, or nil if CPU time is free.
-func (s *shard) assignProcessor() *processor {
-	settings := &s.scenario.Simulator
-	if settings.CPUFactor == 0 {
-		return nil
+// assignProcessor gives host, the shard's next controller, its core, unless its CPU time is free.
+func (s *shard) assignProcessor(host *controller) {
+	if host.cpuFactor = s.scenario.GetCPUFactor(&s.profiles[host.id]); host.cpuFactor == 0 {
+		return
 	}
-	if s.assignedCount%max(settings.ControllersPerCore, 1) == 0 {
+	if s.assignedCount%max(s.scenario.Simulator.ControllersPerCore, 1) == 0 {
 		s.processors = append(s.processors, new(processor))
 	}
 	s.assignedCount++
-	return s.processors[len(s.processors)-1]
+	host.processor = s.processors[len(s.processors)-1]
 }
 
 // newTopology returns a topology whose items the shard charges to the controllers that use them.
 func (s *shard) newTopology(cluster model.Cluster) *overlay.Topology {
 	topology := overlay.NewTopology(cluster)
-	if s.scenario.Simulator.CPUFactor > 0 {
+	hasCPUTime := func(profile linkmodel.Profile) bool { return s.scenario.GetCPUFactor(&profile) > 0 }
+	if slices.ContainsFunc(s.profiles, hasCPUTime) {
 		topology.SetUsageObserver(func(usage overlay.Usage) { s.usages = append(s.usages, usage) })
 	}
 	return topology
@@ -69,7 +66,7 @@ func (s *shard) chargeCPUTime(host *controller, referenceTime time.Duration) tim
 	if core == nil {
 		return s.now
 	}
-	duration := time.Duration(float64(referenceTime) * s.scenario.Simulator.CPUFactor)
+	duration := time.Duration(float64(referenceTime) * host.cpuFactor)
 	if index := model.GetSlot(s.now) - s.firstSlot; index >= 0 && index < model.Slot(s.scenario.Slots) {
 		core.busyTime += duration
 	}
@@ -121,7 +118,7 @@ func (s *shard) handleDispatch(host *controller) {
 	switch {
 	case s.now < core.busyUntil:
 	case core.sliceEnd == 0 && s.hasInput(host):
-		core.sliceEnd = s.chargeCPUTime(host, wakeCost) + timeSlice
+		core.sliceEnd = s.chargeCPUTime(host, model.WakeCPUTime) + timeSlice
 	case s.now >= core.sliceEnd && len(core.runQueue) > 1 && s.hasInput(host):
 		s.handleNextInput(host)
 		core.runQueue, core.sliceEnd = append(core.runQueue[1:], host.id), 0
@@ -156,7 +153,7 @@ func (s *shard) handleNextInput(host *controller) {
 	queued := running.socketQueue[0]
 	running.socketQueue, queued.socketWait = running.socketQueue[1:], s.now-queued.queuedAt
 	s.observeHostDelay(host, queued.socketWait)
-	s.chargeCPUTime(host, receiveCost)
+	s.chargeCPUTime(host, model.ReceiveCPUTime)
 	s.deliverPacket(host, &queued)
 }
 

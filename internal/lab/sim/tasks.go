@@ -49,7 +49,7 @@ func (s *shard) runTaskSlice(host *controller) {
 		s.finishTask(host)
 		return
 	}
-	part := min(task.remainingTime, time.Duration(float64(taskSlice)/s.scenario.Simulator.CPUFactor))
+	part := min(task.remainingTime, time.Duration(float64(taskSlice)/host.cpuFactor))
 	task.remainingTime -= part
 	s.chargeCPUTime(host, part)
 }

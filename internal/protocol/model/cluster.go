@@ -34,6 +34,8 @@ type Link struct {
 	OverheadBytes int
 	// IsMetered means that, in a slot that changes nothing, the link's bytes count for more than DecisionDeadline.
 	IsMetered bool `json:",omitempty"`
+	// CPUFactor is how many times as long as the reference core the site's processor takes. With 0, it takes no time.
+	CPUFactor float64 `json:",omitempty"`
 	// IsEdge means that the site reaches only core sites, opens its flows itself, and needs no fixed address.
 	IsEdge bool `json:",omitempty"`
 }
@@ -57,9 +59,9 @@ func GetCapacity(budgetPerSlot int, serializationDelay time.Duration) int {
 	return int(min(int64(budgetPerSlot), int64(SlotDuration*4/5/max(1, serializationDelay))))
 }
 
-// GetCapacity returns the link's budget, or what its rate carries if that is less.
+// GetCapacity returns the link's budget, or what its rate or the site's processor carries if that is less.
 func (l Link) GetCapacity() int {
-	return GetCapacity(l.BudgetPerSlot, l.GetSerializationTime(TypicalPayloadBytes))
+	return GetCapacity(l.getCPUCapacity(), l.GetSerializationTime(TypicalPayloadBytes))
 }
 
 // Cluster holds the parameters on which all controllers must agree.

@@ -45,6 +45,7 @@ func (l Link) Validate() error {
 		checkRange("loss_percent", l.LossPercent, 0, 100),
 		checkRange("budget_per_slot", l.BudgetPerSlot, MinBudgetPerSlot, 1e6),
 		checkRange("overhead_bytes", l.OverheadBytes, 0, MaxOverheadBytes),
+		checkRange("cpu_factor", l.CPUFactor, 0, MaxCPUFactor),
 	)
 }
 

@@ -19,7 +19,7 @@ const (
 
 // Path is one end of a datagram's way, as the schedule assumes it.
 type Path struct {
-	// SerializationDelay is the transmission time of a typical datagram: g in the LogP model.
+	// SerializationDelay is the transmission time of a typical datagram, or its CPU time if that is longer: g in the LogP model.
 	SerializationDelay time.Duration
 	Delay, Jitter      time.Duration
 	LossPercent        float64
@@ -31,6 +31,8 @@ type Path struct {
 	trunkDelay time.Duration
 	// queueDelay is how long a datagram waits behind those of the controller's other roles.
 	queueDelay time.Duration
+	// handlingDelay is the CPU time from the arrival of a datagram to the first send that it causes.
+	handlingDelay time.Duration
 }
 
 // GetPath returns the declared link of id, made slower by slowdown.
@@ -38,9 +40,10 @@ func (t *Topology) GetPath(id model.NodeID, slowdown roster.Slowdown) Path {
 	link := t.Cluster.GetLink(id)
 	path := Path{
 		SerializationDelay: link.GetSerializationTime(model.TypicalPayloadBytes) + time.Duration(slowdown.Serialization)*roster.SerializationUnit,
-		Delay:              link.Delay + time.Duration(slowdown.Delay)*roster.DelayUnit, Jitter: link.Jitter, LossPercent: link.LossPercent, Budget: link.BudgetPerSlot,
-		IsMetered: link.IsMetered,
+		Delay:              link.Delay + time.Duration(slowdown.Delay)*roster.DelayUnit, Jitter: link.Jitter, LossPercent: link.LossPercent, Budget: link.GetCapacity(),
+		IsMetered: link.IsMetered, handlingDelay: link.GetCPUTime(model.WakeCPUTime + model.ReceiveCPUTime + model.SendCPUTime),
 	}
+	path.SerializationDelay = max(path.SerializationDelay, link.GetCPUTime(model.ReceiveCPUTime))
 	if rate := t.Cluster.TrunkKbitPerSecond; rate > 0 {
 		path.trunkDelay = model.Link{RateKbitPerSecond: rate, OverheadBytes: link.OverheadBytes}.GetSerializationTime(model.TypicalPayloadBytes)
 		// The zone's other controllers use the trunk too.
@@ -91,7 +94,8 @@ func (p Path) GetLatency(other Path) time.Duration {
 
 // GetOverhead returns the part of a datagram's latency that is not propagation delay.
 func (p Path) GetOverhead(other Path, payloadBytes int) time.Duration {
-	return p.GetSerializationTime(payloadBytes) + other.GetSerializationTime(payloadBytes) + 3*p.trunkDelay + timeconst.HandlingAllowance
+	handlingDelay := max(timeconst.HandlingAllowance, p.handlingDelay, other.handlingDelay)
+	return p.GetSerializationTime(payloadBytes) + other.GetSerializationTime(payloadBytes) + 3*p.trunkDelay + handlingDelay
 }
 
 // GetHop is GetLatency for use in a timeout.
@@ -108,7 +112,7 @@ func (p Path) getCost() time.Duration {
 	if p.HasTightBudget() {
 		spacing = max(spacing, model.SlotDuration/time.Duration(p.Budget)-model.SlotDuration/ampleBudget)
 	}
-	return p.Delay + p.Jitter + 8*spacing + time.Duration(p.LossPercent*float64(4*time.Millisecond)) + p.getMeteredPenalty()
+	return p.Delay + p.Jitter + p.handlingDelay + 8*spacing + time.Duration(p.LossPercent*float64(4*time.Millisecond)) + p.getMeteredPenalty()
 }
 
 func (p Path) getMeteredPenalty() time.Duration {
@@ -122,7 +126,7 @@ func (p Path) getWorst(other Path) Path {
 	return Path{
 		max(p.SerializationDelay, other.SerializationDelay), max(p.Delay, other.Delay), max(p.Jitter, other.Jitter),
 		max(p.LossPercent, other.LossPercent), min(p.Budget, other.Budget), p.IsMetered || other.IsMetered,
-		max(p.trunkDelay, other.trunkDelay), max(p.queueDelay, other.queueDelay),
+		max(p.trunkDelay, other.trunkDelay), max(p.queueDelay, other.queueDelay), max(p.handlingDelay, other.handlingDelay),
 	}
 }
 
