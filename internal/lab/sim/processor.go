@@ -17,7 +17,7 @@ const (
 	eventCost = 300 * time.Nanosecond
 	// adoptionCost is charged per controller of the cluster for each record of a configuration: the node copies it, and
 	// lists the addresses and the keys.
-	adoptionCost = 60 * time.Nanosecond
+	adoptionCost = 150 * time.Nanosecond
 	// timeSlice is how long a process with further input keeps a core that others wait for.
 	timeSlice = 3 * time.Millisecond
 )
@@ -80,7 +80,12 @@ func (s *shard) chargeEffects(host *controller) {
 	if len(s.output.Records) > 0 || s.output.SyncSequence != 0 {
 		cost += writeCost
 	}
-	cost += adoptionCost * time.Duration(len(s.output.Configurations)*len(s.controllers))
+	for _, record := range s.output.Configurations {
+		// Epoch 1 is part of the start, which the model omits.
+		if record.Epoch > 1 {
+			cost += adoptionCost * time.Duration(len(s.controllers))
+		}
+	}
 	for _, usage := range s.usages {
 		if keys := &host.process.cachedKeys[usage.Kind]; !slices.Contains(*keys, usage.Key) {
 			*keys = append((*keys)[max(0, len(*keys)+1-usage.Kind.GetCacheCapacity()):], usage.Key)
@@ -117,14 +122,14 @@ func (s *shard) handleDispatch(host *controller) {
 	core := host.processor
 	switch {
 	case s.now < core.busyUntil:
-	case core.sliceEnd == 0 && s.hasInput(host):
+	case core.sliceEnd == 0 && (s.hasInput(host) || !host.hasTask()):
 		core.sliceEnd = s.chargeCPUTime(host, model.WakeCPUTime) + timeSlice
 	case s.now >= core.sliceEnd && len(core.runQueue) > 1 && s.hasInput(host):
 		s.handleNextInput(host)
 		core.runQueue, core.sliceEnd = append(core.runQueue[1:], host.id), 0
 	case s.hasInput(host):
 		s.handleNextInput(host)
-	case host.canAnswer() && len(host.process.tasks) > 0:
+	case host.hasTask():
 		s.runTaskSlice(host)
 		core.runQueue, core.sliceEnd = append(core.runQueue[1:], host.id), 0
 	default:

@@ -10,8 +10,8 @@ import (
 // taskCosts holds the time of a task on the reference core, per controller of the cluster. That of step.TaskDecode
 // includes the node's decoding of the attachment. BenchmarkStep in internal/node measures them.
 var taskCosts = [step.TaskKindCount]time.Duration{
-	step.TaskEncode: 1000 * time.Nanosecond, step.TaskDecode: 7 * time.Microsecond,
-	step.TaskTopology: 4700 * time.Nanosecond, step.TaskTree: 2350 * time.Nanosecond,
+	step.TaskEncode: 1000 * time.Nanosecond, step.TaskDecode: 3000 * time.Nanosecond,
+	step.TaskTopology: 6000 * time.Nanosecond, step.TaskTree: 2700 * time.Nanosecond,
 }
 
 // taskSlice is how long the kernel lets a task's thread run before the event loop's thread preempts it.
@@ -22,6 +22,8 @@ type runningTask struct {
 	// remainingTime is the time that it still needs on the reference core.
 	remainingTime time.Duration
 }
+
+func (c *controller) hasTask() bool { return c.canAnswer() && len(c.process.tasks) > 0 }
 
 // queueTasks takes the tasks of the last engine call.
 func (s *shard) queueTasks(host *controller) {
@@ -34,7 +36,7 @@ func (s *shard) queueTasks(host *controller) {
 // continueTasks passes the tasks of host to its core. If CPU time is free, they end at once.
 func (s *shard) continueTasks(host *controller) {
 	switch {
-	case !host.canAnswer() || len(host.process.tasks) == 0:
+	case !host.hasTask():
 	case host.processor == nil:
 		s.finishTask(host)
 	default:
