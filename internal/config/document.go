@@ -17,7 +17,8 @@ import (
 // Version 3 added epoch, initial_controller_count, protocol_version and removed controllers, which an edited file of version 2 may use too.
 // Version 4 added public_key, command_sites, sources, feeders, order_mode, absent_hold_timeout_ms, pause_allowance_ms,
 // rotation_period_ms and breaker_timeout_ms.
-// Version 5 added groups, edge, cells, action_wait_ms and the column id of feeders, and raised the default of max_excluded.
+// Version 5 added groups, edge, cells, cpu_factor, action_wait_ms and the column id of feeders, and raised the default
+// of max_excluded.
 const clusterFileVersion = 5
 
 // document is the YAML form of Config. A pointer marks a key without a fixed default.

@@ -114,8 +114,10 @@ func serveDemo(ctx context.Context, backend *demoBackend, listener net.Listener,
 		return err
 	}
 	defer startTasks(ctx, cluster.submitDemoProposals, backend.roster.followRoster, backend.observer.observeControllers)()
-	// A few slots of proposals make the outputs valid before the first printed slot.
-	firstSlot := model.GetSlot(timeutil.GetUnixTime()) + 4
+	if !waitForFullRate(ctx, backend.observer) {
+		return context.Cause(ctx)
+	}
+	firstSlot := model.GetSlot(timeutil.GetUnixTime()) + 1
 	cluster.controllers[0].addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: firstSlot})
 	// Until the recorder and the observer have seen the start, the page would report an outage.
 	if !sleepUntil(ctx, firstSlot.GetStart()) {
@@ -131,4 +133,23 @@ func serveDemo(ctx context.Context, backend *demoBackend, listener net.Listener,
 	backend.terminal.printInstructions()
 	<-ctx.Done()
 	return context.Cause(ctx)
+}
+
+// waitForFullRate returns once a few slots in a row have had proposals and no stride, so that the outputs are valid.
+// The start of 1,000 processes saturates a host, which raises the stride for some seconds after all are live. It reports
+// false if ctx has ended.
+func waitForFullRate(ctx context.Context, observer *statusObserver) bool {
+	// A machine that needs longer is too slow for the cluster, and the printed slots must show that.
+	const requiredSlotCount, maxSlotCount = 3, 60
+	fullRateCount := 0
+	for slotCount := 0; slotCount < maxSlotCount && fullRateCount < requiredSlotCount; slotCount++ {
+		if !sleepUntil(ctx, (model.GetSlot(timeutil.GetUnixTime()) + 1).GetStart()) {
+			return false
+		}
+		fullRateCount++
+		if observer.getReference().StrideSlots > 1 {
+			fullRateCount = 0
+		}
+	}
+	return true
 }
