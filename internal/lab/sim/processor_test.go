@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,4 +60,30 @@ func TestEachControllerIsChargedOnceForASharedTree(t *testing.T) {
 	testutil.RequireEqual(t, "second use", chargeTree(0, slowed), 0)
 	testutil.RequireEqual(t, "another tree of the shape", chargeTree(0, &roster.Roster{}), treeCost)
 	testutil.RequireEqual(t, "another controller", chargeTree(1, slowed), buildCosts[overlay.ItemShape]+treeCost)
+}
+
+func TestGenerousLinkGetsNoMoreWorkThanItsProcessorCanDo(t *testing.T) {
+	source := parseScenario(t, `link: {rate_kbit_s: 100000, budget_per_slot: 1024, cpu_factor: 20}
+proposals: {pattern: emergency, per_slot: 20, trend: rising, gap_slots: 2, active_slots: 20, repeat_slots: 4, slot_count: 40}`)
+	source.Controllers, source.MaxFaults, source.Slots = 500, 10, 16
+	summary := runWithoutViolation(t, source, Options{})
+	if summary.OnTimeFraction < 1 || summary.ShedMs.Max > 250 || summary.ValidFraction < 0.999 {
+		t.Errorf("on time=%v shed=%v valid=%v, expected 1, at most 250 ms and at least 0.999",
+			summary.OnTimeFraction, summary.ShedMs.Max, summary.ValidFraction)
+	}
+}
+
+func TestOnlyAnUndeclaredSlowProcessorCanGetRoles(t *testing.T) {
+	for isDeclared, expectsRelay := range map[bool]bool{true: false, false: true} {
+		source := parseScenario(t, fmt.Sprintf("link_overrides: [{target: {every: 3}, declared: %v, cpu_factor: 40}]", isDeclared))
+		source.Controllers, source.Slots = 150, 8
+		hasSlowRelay := false
+		summary := runWithoutViolation(t, source, Options{OnStatus: func(_ Time, status model.Status) {
+			hasSlowRelay = hasSlowRelay || status.ID%3 == 0 && slices.Contains(status.Roles, model.RoleRelay)
+		}})
+		if hasSlowRelay != expectsRelay || summary.CPUCores == 0 {
+			t.Errorf("declared=%v: slow relay=%v cpu_cores=%v, expected %v and above 0",
+				isDeclared, hasSlowRelay, summary.CPUCores, expectsRelay)
+		}
+	}
 }

@@ -33,6 +33,8 @@ type Path struct {
 	queueDelay time.Duration
 	// handlingDelay is the CPU time from the arrival of a datagram to the first send that it causes.
 	handlingDelay time.Duration
+	// cpuSpacing is the part of SerializationDelay by which the processor is slower than the link.
+	cpuSpacing time.Duration
 }
 
 // GetPath returns the declared link of id, made slower by slowdown.
@@ -43,12 +45,13 @@ func (t *Topology) GetPath(id model.NodeID, slowdown roster.Slowdown) Path {
 		Delay:              link.Delay + time.Duration(slowdown.Delay)*roster.DelayUnit, Jitter: link.Jitter, LossPercent: link.LossPercent, Budget: link.GetCapacity(),
 		IsMetered: link.IsMetered, handlingDelay: link.GetCPUTime(model.WakeCPUTime + model.ReceiveCPUTime + model.SendCPUTime),
 	}
-	path.SerializationDelay = max(path.SerializationDelay, link.GetCPUTime(model.ReceiveCPUTime))
 	if rate := t.Cluster.TrunkKbitPerSecond; rate > 0 {
 		path.trunkDelay = model.Link{RateKbitPerSecond: rate, OverheadBytes: link.OverheadBytes}.GetSerializationTime(model.TypicalPayloadBytes)
 		// The zone's other controllers use the trunk too.
 		path.SerializationDelay = max(path.SerializationDelay, 2*path.trunkDelay)
 	}
+	path.cpuSpacing = max(0, link.GetCPUTime(model.ReceiveCPUTime)-path.SerializationDelay)
+	path.SerializationDelay += path.cpuSpacing
 	// About three quarters of the controllers are leaves. If too few of them are idle, each has several roles at once.
 	// The allowances of the timeouts cover a short queue.
 	if len(t.nonAcceptors)*3/4 < minIdleRingSize {
@@ -89,14 +92,17 @@ func (t *Topology) GetScheduledLink(id model.NodeID, slowdown roster.Slowdown) m
 
 // GetLatency returns the longest time from a send to its handling at other. Of two unequal links, only the faster has further roles.
 func (p Path) GetLatency(other Path) time.Duration {
-	return max(p.Delay, other.Delay) + max(p.Jitter, other.Jitter) + p.GetOverhead(other, model.TypicalPayloadBytes) + min(p.queueDelay, other.queueDelay)
+	transmissionTime := p.getLinkSpacing() + other.getLinkSpacing() + 3*p.trunkDelay
+	hostDelay := max(timeconst.HandlingAllowance, p.handlingDelay, other.handlingDelay) + min(p.queueDelay, other.queueDelay)
+	return max(p.Delay, other.Delay) + max(p.Jitter, other.Jitter) + transmissionTime + hostDelay
 }
 
-// GetOverhead returns the part of a datagram's latency that is not propagation delay.
+// GetOverhead returns the part of the time from a datagram's timestamp to its arrival that is not propagation delay.
 func (p Path) GetOverhead(other Path, payloadBytes int) time.Duration {
-	handlingDelay := max(timeconst.HandlingAllowance, p.handlingDelay, other.handlingDelay)
-	return p.GetSerializationTime(payloadBytes) + other.GetSerializationTime(payloadBytes) + 3*p.trunkDelay + handlingDelay
+	return p.getTransmissionTime(payloadBytes) + other.getTransmissionTime(payloadBytes) + 3*p.trunkDelay + timeconst.HandlingAllowance
 }
+
+func (p Path) getLinkSpacing() time.Duration { return p.SerializationDelay - p.cpuSpacing }
 
 // GetHop is GetLatency for use in a timeout.
 func (p Path) GetHop(other Path) time.Duration { return max(timeconst.MinHop, p.GetLatency(other)) }
@@ -127,12 +133,17 @@ func (p Path) getWorst(other Path) Path {
 		max(p.SerializationDelay, other.SerializationDelay), max(p.Delay, other.Delay), max(p.Jitter, other.Jitter),
 		max(p.LossPercent, other.LossPercent), min(p.Budget, other.Budget), p.IsMetered || other.IsMetered,
 		max(p.trunkDelay, other.trunkDelay), max(p.queueDelay, other.queueDelay), max(p.handlingDelay, other.handlingDelay),
+		max(p.SerializationDelay, other.SerializationDelay) - max(p.getLinkSpacing(), other.getLinkSpacing()),
 	}
 }
 
-// GetSerializationTime returns the transmission time of a UDP payload. It errs high for one that is larger than typical.
+// GetSerializationTime is SerializationDelay for any UDP payload. It errs high for one that is larger than typical.
 func (p Path) GetSerializationTime(payloadBytes int) time.Duration {
-	return p.SerializationDelay * time.Duration(payloadBytes+model.HeaderOverheadBytes) / (model.TypicalPayloadBytes + model.HeaderOverheadBytes)
+	return p.getTransmissionTime(payloadBytes) + p.cpuSpacing
+}
+
+func (p Path) getTransmissionTime(payloadBytes int) time.Duration {
+	return p.getLinkSpacing() * time.Duration(payloadBytes+model.HeaderOverheadBytes) / (model.TypicalPayloadBytes + model.HeaderOverheadBytes)
 }
 
 // getBurst returns the time that count datagrams occupy the link.
