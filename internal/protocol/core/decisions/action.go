@@ -68,7 +68,7 @@ func (t *Table) GetActionNeed(entry *Entry) ActionNeed {
 	}
 	var need ActionNeed
 	switch {
-	case t.hasUnappliedChange(entry.GetSlot()):
+	case t.HasUnappliedChange(entry.GetSlot()):
 		need = NeedsActionForChange
 	case t.isNamedMarkOverdue(entry):
 		need = NeedsActionForArming
@@ -88,8 +88,8 @@ func (t *Table) isCongested(entry *Entry) bool {
 		name.ActionDelay >= t.Topology.GetTree(entry.GetSlot(), entry.Roster).Timing.ActionDelay+timeconst.MinAddedDelay
 }
 
-// hasUnappliedChange reports whether slot can change the output, or follows such a slot that is due and has no mark.
-func (t *Table) hasUnappliedChange(slot model.Slot) bool {
+// HasUnappliedChange reports whether slot can change the output, or follows such a slot that is due and has no mark.
+func (t *Table) HasUnappliedChange(slot model.Slot) bool {
 	if t.MayChangeOutput(slot) {
 		return true
 	}

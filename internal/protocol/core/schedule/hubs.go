@@ -27,8 +27,11 @@ func (s *Schedule) GetHubs(edge model.NodeID) (active, standby model.NodeID) {
 }
 
 // ListHubCandidates returns the peers for the repairs of this edge site, in order: its standby hub, its active hub, and
-// the first further candidates that are listed.
+// the first further candidates that are listed. It returns nil at a core site.
 func (s *Schedule) ListHubCandidates() []model.NodeID {
+	if !s.IsEdge() {
+		return nil
+	}
 	active, standby := s.GetHubs(s.ctx.ID)
 	candidates := []model.NodeID{standby, active}
 	for id := range s.Topology.WalkHubCandidates(s.Topology.GetCellIndex(s.ctx.ID)) {

@@ -65,7 +65,7 @@ func (b *Broadcast) HandleAction(from model.NodeID, received *wire.ActionCertifi
 	b.finishRepair(from, slot, wire.ItemAction)
 	if b.knowsPosition(slot) {
 		b.sendAction(layout, layout.GetIndex(b.ctx.ID), certificate)
-		b.ctx.SendToAll(b.listStandbyEdges(layout), b.schedule.GetClass(slot), certificate)
+		b.ctx.SendToAll(b.listStandbyEdges(slot, layout), b.schedule.GetClass(slot), certificate)
 	}
 	b.serveSubscribers(slot, wire.ItemAction)
 	return true

@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -27,24 +28,34 @@ func (b *Broadcast) listStandbyReceivers(entry *decisions.Entry, layout *overlay
 	return ids
 }
 
-// listStandbyEdges returns the listed edge sites of which the controller is the standby hub.
-func (b *Broadcast) listStandbyEdges(layout *overlay.Layout) (ids []model.NodeID) {
+// listStandbyEdges returns the edge sites to which the controller sends a copy of a certificate of slot, as their standby hub.
+// Only a change of the output is worth that.
+func (b *Broadcast) listStandbyEdges(slot model.Slot, layout *overlay.Layout) (ids []model.NodeID) {
+	if b.schedule.Topology.GetMaxCellSize() == 0 || !b.decisions.HasUnappliedChange(slot) {
+		return nil
+	}
 	for _, hubIndex := range layout.ListStandbyPositions(b.ctx.ID) {
 		ids = append(ids, listChildren(layout, hubIndex)...)
 	}
 	return slices.DeleteFunc(ids, layout.Roster.Unlisted.Contains)
 }
 
-// chooseHubPeers returns up to count peers for the next attempt of an edge site, which has already asked the peers in asked.
-// The first attempt asks its hubs. If the candidate that answered its last pull is neither, that one comes first.
-func (b *Broadcast) chooseHubPeers(count int, asked []model.NodeID) (peers []model.NodeID) {
+// chooseHubPeers returns the peers for an edge site's next attempt to get an item of slot. A core site would
+// ask peerCount. The first attempt asks the hubs. If the candidate that answered the last pull is neither, that one comes first.
+func (b *Broadcast) chooseHubPeers(slot model.Slot, item wire.Item, peerCount int) (peers []model.NodeID) {
 	const hubCount = 2
-	candidates := b.schedule.ListHubCandidates()
-	if rank := slices.Index(candidates, b.repairingPeer); rank >= hubCount && b.ctx.Slot <= b.repairedSlot+b.schedule.GetStaleAge() {
+	layout, askedCount := b.schedule.GetLayout(slot), len(b.slots.Get(slot).repairs[item].peers)
+	candidates, isRecent := b.schedule.ListHubCandidates(), b.ctx.Slot <= b.repairedSlot+b.schedule.GetStaleAge()
+	if rank := slices.Index(candidates, b.repairingPeer); rank >= hubCount && isRecent {
 		candidates = slices.Insert(slices.Delete(candidates, rank, rank+1), 0, b.repairingPeer)
 	}
-	for step := range min(count, peersPerAttempt) {
-		peers = append(peers, candidates[(len(asked)+step)%len(candidates)])
+	peerCount = min(peerCount, peersPerAttempt)
+	// The active hub can have crashed, and on a long link a second attempt would not renew the lease.
+	if item == wire.ItemDecision && askedCount == 0 && peerCount == peersPerAttempt && layout.GetPosition(b.ctx.ID).IsSlow {
+		peerCount++
+	}
+	for step := range min(peerCount, len(candidates)) {
+		peers = append(peers, candidates[(askedCount+step)%len(candidates)])
 	}
 	return peers
 }
@@ -67,4 +78,25 @@ func (b *Broadcast) addSubscriber(slot model.Slot, item wire.Item, id model.Node
 	if len(state.subscribers) < limit && !slices.Contains(state.subscribers, id) {
 		state.subscribers = append(state.subscribers, id)
 	}
+}
+
+// isVerdictDeferrable reports whether the controller is an edge site whose output does not wait for the verdict of entry.
+// It then pulls that only once it is overdue. On a long link, the usual repair starts before the heads stop waiting for
+// a timeout. They wait for none in a steady slot.
+func (b *Broadcast) isVerdictDeferrable(entry *decisions.Entry) bool {
+	return b.schedule.IsEdge() && !entry.IsSteady && !b.decisions.HasUnappliedChange(entry.GetSlot())
+}
+
+// getReorderingWait returns how long after a certificate the decision can arrive that the same hub has sent before it.
+func (b *Broadcast) getReorderingWait(slot model.Slot) time.Duration {
+	if !b.schedule.IsEdge() || slot < b.ctx.Slot {
+		return 0
+	}
+	return b.schedule.GetOwnPath().Jitter
+}
+
+// isNeededForArming reports whether a certificate that has missed the verdict of a steady slot is worth a second one.
+// Among many edge sites, most rounds wait for a timeout. Without their certificates, the outputs would be disarmed.
+func (b *Broadcast) isNeededForArming(certificate *wire.Certificate) bool {
+	return b.schedule.Topology.GetMaxCellSize() > 0 && !b.decisions.Load(certificate.Anchor).IsMarked()
 }

@@ -92,7 +92,7 @@ func (b *Broadcast) scheduleRepair(slot model.Slot, item wire.Item, dueAt time.D
 func (b *Broadcast) RequestDecision(slot model.Slot) {
 	if b.schedule.IsActive(slot) && !b.decisions.Load(slot).HasValue() {
 		b.scheduleRepair(slot, wire.ItemDecision, b.ctx.Now)
-		b.SetTimer(step.TimerKind(wire.ItemDecision), slot, b.ctx.Now)
+		b.SetTimer(step.TimerKind(wire.ItemDecision), slot, b.ctx.Now+b.getReorderingWait(slot))
 	}
 }
 
@@ -280,7 +280,7 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	var peers []model.NodeID
 	switch {
 	case b.schedule.IsEdge() && (item != wire.ItemRoster || b.knowsPosition(slot)):
-		peers = b.chooseHubPeers(peerCount, state.peers)
+		peers = b.chooseHubPeers(slot, item, peerCount)
 	case state.attemptCount > 0:
 		// Each request from another controller shows that the item is late there too, and replaces one that does not subscribe.
 		peers = b.choosePeers(layout, max(subscriptionCount, peerCount-state.requestCount), state.peers)

@@ -17,7 +17,7 @@ func (b *Broadcast) copySecondVerdict(layout *overlay.Layout, verdict *wire.Verd
 	if layout.IsEdge(b.ctx.ID) {
 		return
 	}
-	b.ctx.SendToAll(b.listStandbyEdges(layout), b.schedule.GetClass(verdict.Slot), verdict)
+	b.ctx.SendToAll(b.listStandbyEdges(verdict.Certificate.Anchor, layout), b.schedule.GetClass(verdict.Slot), verdict)
 	index := layout.GetIndex(b.ctx.ID)
 	first := layout.Heads[layout.Positions[index].Group] + 1
 	size := layout.Positions[first-1].End - first

@@ -48,6 +48,8 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 		// The output does not wait for the verdict of a slot with an action certificate.
 		if b.decisions.GetActionNeed(entry) == decisions.NeedsActionForChange {
 			dueAt = timing.GetVerdictOverdueTime(entry.GetDueBoundary(), &position) + timeconst.MaxTotalsDelay + 2*position.Hop
+		} else if b.isVerdictDeferrable(entry) {
+			dueAt = timing.GetVerdictOverdueTime(entry.GetDueBoundary(), &position)
 		}
 		b.scheduleRepair(slot, wire.ItemVerdict, max(dueAt, b.ctx.Now+timing.Spread))
 	}
@@ -201,7 +203,7 @@ func (b *Broadcast) adoptCertificate(offered *wire.Verdict, state *slotState) {
 	deadline := b.getVerdictDeadline(entry, state)
 	if state.issued == nil && !entry.IsSteady && deadline > b.ctx.Now {
 		b.SetTimer(timerVerdictDeadline, slot, deadline)
-	} else if state.issued == nil || !entry.IsSteady || candidate.Certificate.Anchor == slot {
+	} else if state.issued == nil || !entry.IsSteady || candidate.Certificate.Anchor == slot || b.isNeededForArming(&candidate.Certificate) {
 		b.issueVerdict(slot, state)
 	}
 }

@@ -205,7 +205,7 @@ func (a *Acknowledger) sendFirstAcks(entry *decisions.Entry) {
 	if position := layout.Positions[index]; position.IsLeaf() || !matchesSchedule {
 		parent, class := a.schedule.GetOccupant(slot, layout, position.Parent), a.schedule.GetClass(slot)
 		a.ctx.Reply(parent, a.schedule.GetEssentialClass(slot), own)
-		if !entry.IsSteady || !a.schedule.GetOwnPath().IsMetered {
+		if a.needsAckCopies(entry) {
 			a.ctx.SendCopies(parent, class, own, position.AckCopies)
 		}
 		a.scheduleBypass(own)
@@ -216,6 +216,19 @@ func (a *Acknowledger) sendFirstAcks(entry *decisions.Entry) {
 		a.HandleAck(early.from, early.ack)
 	}
 	state.early = nil
+}
+
+// needsAckCopies reports whether the round of entry is worth Position.AckCopies. A metered link omits them in
+// a steady slot, and that of an edge site unless the output changes.
+func (a *Acknowledger) needsAckCopies(entry *decisions.Entry) bool {
+	switch {
+	case !a.schedule.GetOwnPath().IsMetered:
+		return true
+	case a.schedule.IsEdge():
+		return a.decisions.HasUnappliedChange(entry.GetSlot())
+	default:
+		return !entry.IsSteady
+	}
 }
 
 func (a *Acknowledger) startCollector(entry *decisions.Entry, role, index int, own *knowledge.Statement) {

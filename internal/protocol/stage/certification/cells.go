@@ -24,11 +24,14 @@ func (a *Acknowledger) getMaxEarlyAcks() int {
 	return maxEarlyAcks + 2*a.schedule.Topology.GetMaxCellSize()
 }
 
-// bypassAsEdge sends bypass to the core site from which the decision has come first, which therefore runs.
+// bypassAsEdge sends bypass to the first candidate of the cell that has sent the decision, and therefore runs.
 func (a *Acknowledger) bypassAsEdge(bypass *wire.Ack) {
 	senders := a.slots.Get(bypass.Anchor).senders
-	if len(senders) > 0 {
-		a.ctx.Send(senders[0], a.schedule.GetClass(bypass.Anchor), bypass)
+	for _, id := range a.schedule.ListHubCandidates() {
+		if slices.Contains(senders, id) {
+			a.ctx.Send(id, a.schedule.GetClass(bypass.Anchor), bypass)
+			return
+		}
 	}
 }
 
@@ -81,7 +84,8 @@ func (a *Acknowledger) handleEdgeBypass(entry *decisions.Entry, index int, ack *
 	if _, standby := layout.GetHubs(layout.GetOccupant(index)); standby != a.ctx.ID {
 		receivers = a.schedule.GetRoles(slot + 1).GetCertifiers()
 	}
-	a.startCellAggregator(entry, leaves, receivers)
+	// The poll after the first report finds the bypasses that were lost, or went to another candidate.
+	a.startCellAggregator(entry, leaves, receivers).remainingPollCount = 1
 }
 
 // handleCellDelegation reports a cell to certifier. All certifiers share one aggregator, because the

@@ -49,7 +49,7 @@ type certifierSlot struct {
 	// lateAckCount counts the acknowledgements that covered a position after the end of the anchor's verdict, the last of them at lastLateAckAt.
 	lateAckCount  int
 	lastLateAckAt time.Duration
-	// lastAckAt is when an acknowledgement has last covered a position.
+	// lastAckAt is when an acknowledgement has last covered a position, of those for which isLatenessSample held.
 	lastAckAt time.Duration
 	// publishedSize is how many controllers the totals count that this certifier has offered.
 	publishedSize int
@@ -194,8 +194,11 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 	if round.recordDelegatedPolls(from, ack.Leaves); ack.ForGroup || round.polls[first].count > 0 {
 		round.pendingAckCount = max(0, round.pendingAckCount-1)
 	}
+	isLatenessSample := round.isLatenessSample(first, end, ack.Missing)
 	if round.tally.Add(first, end, &ack.Statement) {
-		round.lastAckAt = c.ctx.Now
+		if isLatenessSample {
+			round.lastAckAt = c.ctx.Now
+		}
 		// The children of a crashed relay answer late because they are polled late, and not because their links are slow.
 		isPromptAnswer := !ack.ForGroup && round.polls[first].count > 0 && !round.hasParentReported(first) && c.ctx.Now <= round.getAnswerTime(first)+round.layout.Timing.Hop/2
 		if c.ctx.Now > round.layout.Timing.GetVerdictEnd(round.anchor.GetDueBoundary()) && !isPromptAnswer {

@@ -39,6 +39,25 @@ func (r *certifierSlot) measureLateness() wire.Lateness {
 	return wire.NewLateness(r.lastAckAt - r.anchor.GetSlot().GetStart() - timing.GetLastAckTime())
 }
 
+// isLatenessSample reports whether a statement about the positions [first, end), without the offsets in missing, can
+// show late hosts. One that adds only a few edge sites cannot: among many, each round has some with a loss or an outage.
+func (r *certifierSlot) isLatenessSample(first, end int, missing []uint16) bool {
+	if r.layout.GetMaxCellSize() == 0 {
+		return true
+	}
+	edgeCount := 0
+	for index := max(0, first); index < end; index++ {
+		if _, isMissing := slices.BinarySearch(missing, uint16(index-first)); isMissing || r.tally.Covers(index) {
+			continue
+		}
+		edgeCount++
+		if !r.layout.Positions[index].IsEdge || edgeCount > maxLostLeaves {
+			return true
+		}
+	}
+	return false
+}
+
 // chooseSpareTime returns the spare time that the recent rounds call for.
 func (c *Certifier) chooseSpareTime() time.Duration {
 	// Rounds without a sample count as on time.
