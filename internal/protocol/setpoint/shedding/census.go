@@ -156,8 +156,6 @@ func (s *State) applyCensus(cluster *model.Cluster, anchor model.Slot, census *C
 	})
 	hasChanged = len(census.requests) > 0 && s.recordActivity() || hasChanged
 	hasChanged = s.applyStoredHolds(cluster, &census.disks, excluded) || hasChanged
-	// The census also serves the holds whose offers were lost. The bounds limit the floor afterwards.
-	s.raiseFloor(cluster, s.selectStandingHolds(anchor, census))
 	if hasChanged || census.isAwaited || s.floor != previous.floor || !s.base.Equal(previous.base) || len(s.unblocked) != len(previous.unblocked) {
 		s.countedAnchor, s.hasCensus = anchor, true
 		return true

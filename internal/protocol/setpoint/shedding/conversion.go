@@ -200,7 +200,7 @@ func DetachState(slot model.Slot, value model.Value, target model.Slot) model.Ou
 	s.base, s.policy.SuspendedSince, s.clockStep = s.getAllBounds(), moveSlot(s.policy.SuspendedSince), ClockStep{}
 	s.raiseLists, s.unblocked, s.lastCommand, s.commandSlot, s.testSlot = nil, nil, command{}, 0, 0
 	s.releaseSlot, s.pendingSlot, s.idleSince, s.countedAnchor, s.hasCensus = 0, 0, 0, target, false
-	s.floorKeptThrough, s.orderCensus, s.retractionSlot = 0, orderCensus{}, 0
+	s.floorKeptThrough, s.orderCensus = 0, orderCensus{}
 	s.riseCheck, s.register = riseCheck{}, register.Reference{}
 	s.groups.ForgetCommands()
 	s.rewoundSlots += slot - target

@@ -92,9 +92,6 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 		offer.removePositiveRequests()
 	}
 
-	if offer.hasRetraction {
-		s.retractionSlot = slot
-	}
 	previous := s
 	hasCensus := evidence.Census.IsPresent() && evidence.Anchor > s.countedAnchor
 	ended := bounds.NewMask(s.blocked...)

@@ -60,8 +60,6 @@ type Offer struct {
 	groupCommands groups.Commands
 	// awaitsCensus is set if a site has lowered a hold.
 	awaitsCensus bool
-	// hasRetraction belongs to retraction.go.
-	hasRetraction bool
 	// RequestsAckRound keeps the slot from being steady. Unlike awaitsCensus, it has no effect on the value.
 	RequestsAckRound bool
 	// spareMask has the bits of the lowest buckets of sites from which a standing request was merged.
@@ -96,9 +94,9 @@ func (o *Offer) AddRaise(site model.NodeID, hold bounds.Bound, checkedSlot model
 // RequestCensus keeps the slot from being steady, so that its census is applied without delay.
 func (o *Offer) RequestCensus() { o.awaitsCensus = true }
 
-// HasWrite reports whether the offer has a raise, a lowering, a retraction or an owner, or requests a census.
+// HasWrite reports whether the offer has a raise, a lowering or an owner, or requests a census.
 func (o *Offer) HasWrite() bool {
-	return o.awaitsCensus || o.hasRetraction || len(o.owners) > 0 || !o.raises.table.IsEmpty() || !o.lowerings.table.IsEmpty()
+	return o.awaitsCensus || len(o.owners) > 0 || !o.raises.table.IsEmpty() || !o.lowerings.table.IsEmpty()
 }
 
 // IsEmpty reports whether the offer has no proposal for its slot, no write and no command.
@@ -134,8 +132,7 @@ func (o *Offer) CanRaiseSetpoint(earlier *Offer) bool {
 // It is commutative, associative and idempotent, so coordinators that get the same offers in any order propose the same value.
 func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 	limit := cluster.GetConfirmationCount()
-	hasChanged = other.awaitsCensus && !o.awaitsCensus || other.RequestsAckRound && !o.RequestsAckRound || other.hasRetraction && !o.hasRetraction
-	o.hasRetraction = o.hasRetraction || other.hasRetraction
+	hasChanged = other.awaitsCensus && !o.awaitsCensus || other.RequestsAckRound && !o.RequestsAckRound
 	o.RequestsAckRound = o.RequestsAckRound || other.RequestsAckRound
 	o.awaitsCensus = o.awaitsCensus || other.awaitsCensus
 	o.mergeSpares(cluster, other.spareMask)

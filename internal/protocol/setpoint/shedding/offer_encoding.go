@@ -28,10 +28,9 @@ const (
 	offerHasLowerings     = 1 << 8
 	offerRequestsAckRound = 1 << 9
 	offerHasRoundedRaises = 1 << 10
-	offerHasRetraction    = 1 << 11
+	offerHasGroupCommands = 1 << 11
 	offerHasOwners        = 1 << 12
 	offerRaisesAllHolders = 1 << 13
-	offerHasGroupCommands = 1 << 14
 )
 
 // Kinds of requests.
@@ -58,7 +57,7 @@ func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(len(o.commands) > 0, offerHasCommands)|
 		packBit(len(o.groupCommands) > 0, offerHasGroupCommands)|
 		packBit(!o.lowerings.table.IsEmpty(), offerHasLowerings)|packBit(o.RequestsAckRound, offerRequestsAckRound)|
-		packBit(o.raises.roundedKilowatts > 0, offerHasRoundedRaises)|packBit(o.hasRetraction, offerHasRetraction)|
+		packBit(o.raises.roundedKilowatts > 0, offerHasRoundedRaises)|
 		packBit(len(o.owners) > 0, offerHasOwners)|packBit(o.raises.includesAllHolders, offerRaisesAllHolders))
 	if len(o.candidates) >= offerHasCount {
 		buffer = appendVarint(buffer, len(o.candidates))
@@ -130,8 +129,8 @@ func appendCommand(buffer []byte, c command) []byte {
 // ok is false for malformed input. The offer does not alias buffer.
 func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: slot, clusterSize: clusterSize}
-	header := reader.readVarint(2*offerHasGroupCommands - 1)
-	offer.RequestsAckRound, offer.hasRetraction = header&offerRequestsAckRound != 0, header&offerHasRetraction != 0
+	header := reader.readVarint(2*offerRaisesAllHolders - 1)
+	offer.RequestsAckRound = header&offerRequestsAckRound != 0
 	candidateCount := int(header & offerCountMask)
 	if candidateCount == offerHasCount {
 		candidateCount = reader.readCount(model.MaxConfirmationCount)

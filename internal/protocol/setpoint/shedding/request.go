@@ -23,7 +23,7 @@ type Request struct {
 	// to that slot has ended the request. So the offer of a site that has missed a release does not count.
 	IsStanding  bool
 	CheckedSlot model.Slot
-	// Last and Interface are set in a census. There, IsStanding means that the site still offers the hold, and has accepted no lower write.
+	// Last and Interface are set in a census. There, IsStanding means that the site still offers the hold.
 	Last      model.Slot
 	Interface model.Interface
 }

@@ -102,7 +102,8 @@ var stateFields = [...]stateField{
 	{func(s *State) bool { return s.orderCensus.slot != 0 }, writeOrderCensus, readOrderCensus},
 	{func(s *State) bool { return s.floorKeptThrough > s.slot }, writeFloorKeptThrough, readFloorKeptThrough},
 	{func(s *State) bool { return s.completedPendingSlot != 0 }, writeCompletedPendingSlot, readCompletedPendingSlot},
-	{func(s *State) bool { return s.retractionSlot > s.countedAnchor }, writeRetractionSlot, readRetractionSlot},
+	// Data format 7 has stored the slot of a retraction here, which has no effect any more.
+	{func(*State) bool { return false }, nil, func(r *fieldReader, _ *State) { r.readByte() }},
 	newFlagField(func(s *State) *bool { return &s.hasStoredHolds }),
 	newKilowattsField(func(s *State) *uint32 { return &s.verification.deferredKilowatts }, func(*State) uint32 { return 0 }),
 	newFlagField(func(s *State) *bool { return &s.isCheckpoint }),
@@ -305,14 +306,6 @@ func writeCompletedPendingSlot(buffer []byte, s *State) []byte {
 
 func readCompletedPendingSlot(r *fieldReader, s *State) {
 	s.completedPendingSlot = s.releaseSlot - model.Slot(r.readVarint(uint64(s.releaseSlot)))
-}
-
-func writeRetractionSlot(buffer []byte, s *State) []byte {
-	return append(buffer, packRecentSlot(s.retractionSlot))
-}
-
-func readRetractionSlot(r *fieldReader, s *State) {
-	s.retractionSlot = r.unpackRecentSlot(r.readByte())
 }
 
 func writeFloorCount(buffer []byte, s *State) []byte { return appendVarint(buffer, s.floorCount) }

@@ -56,7 +56,7 @@ func NewCensus(cluster *model.Cluster, anchor *State, statement *Statement) Cens
 		census.inherited = ranking{{Site: statement.Site, Kilowatts: holds.Kilowatts, Last: Forever}}
 	}
 	correction, isUseful := anchor.selectCorrection(cluster, statement.Site, holds, statement.IsRenewed)
-	// A raise that waits is still offered, and only the highest holds need the census to serve them.
+	// A raise that waits is still offered, and only the highest holds need the census to give them a bound.
 	isPaced := mayPaceRaises(cluster) && statement.Highest.IsStanding && len(census.requests) == 0 && !anchor.GetBound(statement.Site).Covers(holds)
 	if isUseful && !isPaced && (!statement.IsUncounted || statement.Inherited.Kilowatts > 0) {
 		census.corrections = newCorrection(statement.Site, correction)

@@ -83,8 +83,6 @@ func (r *Registry) GetCensus(anchor Anchor, output model.Actuation) shedding.Cen
 	if r.mayApplyOtherOutput(output, anchor) {
 		stated.Output.ChangedAt = 0
 	}
-	// A configuration that the site lacks can have removed the source.
-	stated.Highest.IsStanding = stated.Highest.IsStanding && anchor.Cluster != nil
 	if !stated.IsUncounted && !r.canReleaseInheritance(state) {
 		inherited, isKnown := r.getInheritedBound(anchor.Cluster, anchor.Slot)
 		stated.IsUncounted, stated.Inherited = !isKnown || inherited.Kilowatts > 0, inherited
@@ -115,23 +113,11 @@ func (r *Registry) buildStatement(cluster *model.Cluster, slot model.Slot) shedd
 		stated.Holds, stated.HasStandingRequest = stated.Holds.Join(hold), true
 		if cmp.Or(cmp.Compare(w.kilowatts, stated.Highest.Kilowatts), cmp.Compare(w.last, stated.Highest.Last)) > 0 {
 			stated.Highest = shedding.Request{Site: r.config.ID, Kilowatts: w.kilowatts, Last: w.last, Interface: w.sourceInterface}
-			// The census applies an action delay after slot, and must not raise the floor to a value that has been lowered since.
-			stated.Highest.IsStanding = slot <= w.offeredThrough && r.sources[index].getNewestHold().Kilowatts >= w.kilowatts
+			stated.Highest.IsStanding = slot <= w.offeredThrough
 			stated.IsRenewed = w.isRenewal
 		}
 	}
 	return stated
-}
-
-// needsRetraction reports whether a census of the site can still raise the floor to a hold that has ended by slot.
-func (r *Registry) needsRetraction(slot model.Slot) bool {
-	kilowatts := r.buildStatement(r.observedCluster, slot).Holds.Kilowatts
-	for index := range r.statements {
-		if stated := &r.statements[index]; r.observed.CanCensusRaiseFloor(stated.anchor, &stated.census, kilowatts) {
-			return true
-		}
-	}
-	return false
 }
 
 // wasCounted reports whether the observed state reflects the site's statement for anchor, as far as rounding allows.

@@ -8,17 +8,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-// runSlotWithLateWrite runs one slot, and calls submitWrite between its cut-off and its acknowledgements.
-func (g *grid) runSlotWithLateWrite(submitWrite func()) {
-	g.applyOutputs()
-	g.collectOffers()
-	learners := g.listLearners()
-	anchor := g.decideValue(learners[0])
-	g.slot++
-	submitWrite()
-	g.certifyAnchor(anchor, learners)
-}
-
 // getHighestOutput runs slotCount slots.
 func (g *grid) getHighestOutput(slotCount int) (kilowatts uint32) {
 	for range slotCount {
@@ -37,16 +26,10 @@ func newGridWithLostOffers(t *testing.T) *grid {
 	return g
 }
 
-func TestCensusRaisesTheOutputOnlyForARequestThatStillStands(t *testing.T) {
+func TestLostOffersOfAReplacedRequestNeverRaiseTheOutput(t *testing.T) {
 	for _, nextKilowatts := range []uint32{0, 300, 900} {
-		t.Run(fmt.Sprintf("%d kW before the acknowledgement", nextKilowatts), func(t *testing.T) {
-			g := newGridWithLostOffers(t)
-			g.proposeLoad(1, 900, 1000)
-			g.runSlotWithLateWrite(func() { g.proposeLoad(1, nextKilowatts, 1000) })
-			testutil.RequireEqual(t, "highest output kW", g.getHighestOutput(12), nextKilowatts)
-		})
 		for deliveredIndex := range 4 {
-			t.Run(fmt.Sprintf("%d kW after it, and only offer %d arrives", nextKilowatts, deliveredIndex), func(t *testing.T) {
+			t.Run(fmt.Sprintf("then %d kW, and only offer %d arrives", nextKilowatts, deliveredIndex), func(t *testing.T) {
 				g := newGridWithLostOffers(t)
 				g.proposeLoad(1, 900, 1000)
 				g.runSlots(1)
@@ -62,19 +45,26 @@ func TestCensusRaisesTheOutputOnlyForARequestThatStillStands(t *testing.T) {
 	}
 }
 
+func TestWithdrawnRequestIsNotShedEvenIfEveryOfferIsLost(t *testing.T) {
+	g := newGridWithLostOffers(t)
+	g.proposeLoad(1, 900, 1000)
+	g.runSlots(2)
+	g.proposeLoad(1, 0, 1000)
+	g.requireOutput(12, 0)
+}
+
+func TestRequestStaysUnconfirmedUntilAnOfferArrives(t *testing.T) {
+	g := newGridWithLostOffers(t)
+	g.writeRegister(1, 900)
+	g.requireOutput(12, 0)
+	testutil.RequireEqual(t, "write while its offers are lost", g.describeWrite(1, relay), "open")
+	g.controllers[1].losesOffers = false
+	g.requireOutput(12, 900)
+	testutil.RequireEqual(t, "write after an offer", g.describeWrite(1, relay), "confirmed")
+}
+
 func TestCensusDoesNotRaiseTheOutputForAnExpiredRequest(t *testing.T) {
 	g := newGridWithLostOffers(t)
 	g.proposeLoad(1, 900, 2)
 	g.requireOutput(12, 0)
-}
-
-func TestRetractionDelaysTheCensusOfAnotherSiteOnlyOnce(t *testing.T) {
-	g := newGridWithLostOffers(t)
-	g.controllers[2].losesOffers = true
-	g.proposeLoad(1, 900, 1000)
-	g.proposeLoad(2, 500, 1000)
-	g.runSlots(1)
-	g.proposeLoad(1, 0, 1000)
-	g.controllers[1].losesOffers = false
-	testutil.RequireEqual(t, "highest output kW", g.getHighestOutput(3*int(g.actionDelay)), 500)
 }

@@ -50,16 +50,6 @@ func TestFloorFallsAlthoughEveryRoundLacksAnotherListedSite(t *testing.T) {
 	testutil.RequireEqual(t, "output", g.getOutput(), 0)
 }
 
-func TestCensusRaisesTheFloorIfAllOffersAreLost(t *testing.T) {
-	g := newGrid(t, 5, model.Policy{ConfirmationCount: 2})
-	for id := range model.NodeID(2) {
-		g.controllers[id].losesOffers = true
-		g.writeRegister(id, 500+uint32(id))
-	}
-	g.requireOutput(1, 0)
-	g.requireOutput(20, 500)
-}
-
 func TestStatusHasAHoldWithoutAnOwnerUntilACensusArrives(t *testing.T) {
 	g := newGrid(t, 5, model.Policy{})
 	g.proposeLoad(1, 500, 100)

@@ -12,13 +12,15 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-func TestRestartedSiteEndsAHoldThatOnlyACensusHasDelivered(t *testing.T) {
+func TestRestartedSiteEndsAHoldThatACensusHasDeliveredBeforeItsOffer(t *testing.T) {
 	g := newGrid(t, 5, model.Policy{})
 	g.proposeLoad(2, 100, shedding.MaxStandingSlots)
 	g.controllers[1].losesOffers = true
 	g.writeRegister(1, 800)
 	g.runSlots(4)
+	g.controllers[1].losesOffers = false
 	g.requireOutput(2, 800)
+	g.controllers[1].losesOffers = true
 	g.restartController(1)
 	g.requireOutput(10, 800)
 	g.writeRegister(1, 0)

@@ -24,9 +24,6 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 	if age := slot - r.observed.GetSlot(); age > 0 && age <= maxStateAge {
 		r.addLowering(&offer, slot)
 	}
-	if r.needsRetraction(slot) {
-		offer.AddRetraction()
-	}
 	submission := Submission{Proposal: offer.GetHighest(), Offer: offer}
 	if submission.Proposal == standing.GetProposal() && slot-r.observed.GetSlot() <= maxStateAge {
 		isSuppressed := r.observed.Suppresses(r.config.Cluster, slot, standing)

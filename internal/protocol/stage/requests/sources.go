@@ -77,12 +77,6 @@ func (s *source) findWrite(slot model.Slot) *write {
 	return nil
 }
 
-// getNewestHold returns the hold of the newest write, which need not be in force yet. The source must have a write.
-func (s *source) getNewestHold() bounds.Bound {
-	newest := &s.writes[len(s.writes)-1]
-	return newest.getHold(newest.first)
-}
-
 // deleteOldWrites deletes the writes that were replaced by slot.
 func (s *source) deleteOldWrites(slot model.Slot) {
 	for len(s.writes) > 1 && s.writes[1].first <= slot {

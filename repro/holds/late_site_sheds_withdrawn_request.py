@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N1122 (intermittent)
 """All links have an undeclared 130 ms, so the cluster has a stride. One site's datagrams take 500 ms more.
 It proposes, and withdraws 1.5 s later, before anything is shed.
 
