@@ -110,8 +110,11 @@ func (b *builder) planCopies(index int) (count int, urgency Urgency) {
 		b.isLossFrequent(path) && b.hasRoomForCopies() && (b.canMeetDeadline() || b.core.getBurst(timing.serializations) <= timing.RoundTrip)
 	// The whole subtree of a relay pulls after one loss. One of those attempts may fail, so it needs time for a second.
 	isCriticalRelay := !position.IsLeaf() && (position.IsLossy || position.IsHub || repairEnd+2*position.Hop > model.DecisionDeadline)
+	// Below a relay of relays, so many pull that an attempt often fails. While requests stand, even a steady decision is long.
+	lacksSecondAttempt := b.hasRelayChild(position) && b.isLossFrequent(path) && b.canMeetDeadline() &&
+		repairEnd+b.getLongSpreadDelay()+2*position.Hop > model.DecisionDeadline
 	switch {
-	case savesDeadline && !path.IsMetered:
+	case (savesDeadline || lacksSecondAttempt) && !path.IsMetered:
 		return count, UrgencySteady
 	case isCriticalRelay && savesTime:
 		return count, UrgencyUnchanged
@@ -122,6 +125,10 @@ func (b *builder) planCopies(index int) (count int, urgency Urgency) {
 	default:
 		return 0, UrgencyChanged
 	}
+}
+
+func (b *builder) hasRelayChild(position *Position) bool {
+	return slices.ContainsFunc(position.Children, func(child int) bool { return !b.Positions[child].IsLeaf() })
 }
 
 // hasRoomForAckCopies reports whether maxCopies further acknowledgements from each slow child of the position

@@ -102,3 +102,18 @@ func TestFewUnmeteredLinksTakeAllRolesIfTheirBudgetsSuffice(t *testing.T) {
 		}
 	}
 }
+
+func TestRelaysOfRelaysGetACopyOfSteadySlotsInALargeCluster(t *testing.T) {
+	link := model.GetReferenceLink()
+	topology := newMixedTopology(10000, link, link, 1)
+	layout := topology.GetLayout(slot, topology.Initial)
+	steady := countCopies(layout, overlay.UrgencySteady)
+	if len(steady) == 0 || layout.Timing.RelaysSteadyDecision {
+		t.Fatalf("%d controllers get copies, RelaysSteadyDecision=%t; expected some, and false", len(steady), layout.Timing.RelaysSteadyDecision)
+	}
+	for id := range steady {
+		if layout.GetPosition(id).IsLeaf() {
+			t.Errorf("leaf %d gets a copy of a steady slot, expected only relays to", id)
+		}
+	}
+}

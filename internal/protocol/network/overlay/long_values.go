@@ -1,6 +1,10 @@
 package overlay
 
-import "time"
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
 
 // Timing assumes datagrams of model.TypicalPayloadBytes. While many sites write, the output
 // state makes each proposal, vote and decision several times as long.
@@ -21,4 +25,9 @@ func (t *Timing) GetRoundDelay(acceptorCount, extraBytes int) time.Duration {
 // getExtraTime returns how much longer datagramCount datagrams occupy the link if each has extraBytes more.
 func (p Path) getExtraTime(datagramCount, extraBytes int) time.Duration {
 	return p.GetSerializationTime(datagramCount*extraBytes) - p.GetSerializationTime(0)
+}
+
+// getLongSpreadDelay returns how much later a broadcast ends while the standing requests keep changing.
+func (b *builder) getLongSpreadDelay() time.Duration {
+	return b.Timing.GetSpreadDelay(b.getLongPayloadBytes() - model.TypicalPayloadBytes)
 }

@@ -107,7 +107,9 @@ func (b *builder) deriveRounds() {
 	pull := timing.Announce + timing.Spread
 	// The verdict in a steady slot's datagrams and the later pull take up to two further hops.
 	steadyRepairEnd := pull + timing.Hop + min(2*timing.Hop, 4*timeconst.SkewAllowance) + timing.RoundTrip
-	timing.RelaysSteadyDecision = steadyRepairEnd <= model.DecisionDeadline || pull > model.DecisionDeadline && steadyRepairEnd <= model.SlotDuration
+	// While requests stand, the decision is long, and its repair must still meet the deadline.
+	longRepairEnd := steadyRepairEnd + b.getLongSpreadDelay()
+	timing.RelaysSteadyDecision = longRepairEnd <= model.DecisionDeadline || pull > model.DecisionDeadline && steadyRepairEnd <= model.SlotDuration
 	// Under a tight budget pulls are late, so the polls of a slot that is not steady are the faster repair.
 	needsPolls := b.core.HasTightRate() || b.core.HasTightBudget() && !b.core.IsMetered
 	timing.AllowsSteadySlots = !timing.AlwaysGathers && (!needsPolls || steadyRepairEnd <= model.DecisionDeadline)

@@ -103,11 +103,8 @@ func (b *Broadcast) StartSlot() {
 	// A long value lengthens the votes as much as the broadcast, and the next one is probably as long.
 	if previous := b.decisions.FindDecided(b.decisions.NewestDecided); previous != nil && previous.Value.Output.Encoded != "" {
 		extraDelay := GetExtraDelay(b.schedule, previous)
-		lastTimelyAt := slot.GetStart() + model.DecisionDeadline - 2*layout.GetPosition(b.ctx.ID).Hop
-		// The deltas of a steady slot are about half as long, because their reference is newer.
-		if dueAt += 2 * extraDelay; mayBeSteady && dueAt-extraDelay <= lastTimelyAt {
-			dueAt = min(dueAt, lastTimelyAt)
-		}
+		// The margin of a second extraDelay must not make the repair miss the deadline.
+		dueAt = b.limitPullDelay(slot, dueAt+extraDelay, extraDelay)
 	}
 	// If the output changes, copies cover a loss. A missing decision is then late, as on busy hosts, and
 	// pulls by all controllers would delay it further. So they wait for as long as two attempts still meet the deadline.
@@ -210,11 +207,12 @@ func (b *Broadcast) getUrgency(entry *decisions.Entry) overlay.Urgency {
 
 // listReceivers returns who gets the decision of entry from the position sender: its children, and the copies for the slot's urgency.
 func (b *Broadcast) listReceivers(entry *decisions.Entry, layout *overlay.Layout, sender int) (ids []model.NodeID) {
+	urgency := b.getUrgency(entry)
 	// On a host that lacks CPU time, a second copy delays more decisions than it repairs.
-	urgency, isHostLate := b.getUrgency(entry), b.schedule.GetHostDelay() > timeconst.HostAllowance/2
+	omitsOptionalCopy := urgency == overlay.UrgencySteady || b.schedule.GetHostDelay() > timeconst.HostAllowance/2
 	for _, index := range layout.Positions[sender].Receivers {
 		id, position := layout.GetOccupant(index), layout.Positions[index]
-		needsCopy := urgency >= position.CopyUrgency && (!isHostLate || !position.IsOptionalCopy(sender))
+		needsCopy := urgency >= position.CopyUrgency && (!omitsOptionalCopy || !position.IsOptionalCopy(sender))
 		if position.Parent == sender || needsCopy && layout.Roster.Lists(id) {
 			ids = append(ids, id)
 		}

@@ -80,7 +80,12 @@ func (b *Broadcast) scheduleRepair(slot model.Slot, item wire.Item, dueAt time.D
 		state.dueAt = dueAt
 		// A later repair of the verdict would make the outputs differ.
 		if item == wire.ItemDecision {
-			measuredDelay := b.lateness.getDelay(b.schedule.GetTiming().Hop, b.schedule.GetLayout(slot).GetPosition(b.ctx.ID).IsLossy)
+			hop := b.schedule.GetTiming().Hop
+			measuredDelay := b.lateness.getDelay(hop, b.schedule.GetLayout(slot).GetPosition(b.ctx.ID).IsLossy)
+			// Lateness of less than a hop varies with the size of the value, and does not show that this decision is late.
+			if measuredDelay < 2*hop {
+				measuredDelay = b.limitPullDelay(slot, dueAt, measuredDelay) - dueAt
+			}
 			dueAt += max(measuredDelay, b.schedule.GetDecisionSizeDelay())
 		}
 		b.SetTimer(step.TimerKind(item), slot, dueAt)
