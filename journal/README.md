@@ -23,6 +23,8 @@ the code of its time, so its figures, package names and rules can be outdated. T
 ### Knowledge, leases and clocks
 
 - [The default for a mass loss](mass-loss.md)
+- [One slow site](one-slow-site.md)
+- [Repairs within the deadline at 10,000 sites](steady-repair-deadline.md)
 - [The gossip schedule](gossip-schedule.md)
 - [What "live" means](liveness.md). No longer present: suspects.
 - [Acting without waiting for the roster](timeout-certificate.md)

@@ -1,13 +1,13 @@
 # N1122: a late retraction is lost, so a withdrawn request is shed
 
-Open.
+Fixed: [only an offer raises the floor](../one-slow-site.md#only-an-offer-raises-the-floor), and retractions are deleted.
 
 - **Found by:** a model tester, on real processes.
 - **Symptom:** all links have an undeclared 130 ms (stride 2), and one site's datagrams take 500 ms more. It proposes, and withdraws after 1.5 s.
   The output first rises 9 to 12 slots after the withdrawal, in 8 of 8 trials. With 300 ms more, it does not.
 - **Cause, by reading:** the site's offers miss each decision, so a census raises the floor. The [retraction](ou6-ended-request-is-shed.md) travels only in offers.
   A head carries late holds and raises to the next instance, but no retraction, and nothing that arrives after that instance's cut-off.
-- **Tests (expected failures):** `TestKnownIssueHeadDropsALateRetraction`, `repro/holds/late_retraction_sheds_withdrawn_request.py`.
+- **Tests:** `TestWithdrawnRequestIsNotShedEvenIfEveryOfferIsLost`, `repro/holds/late_site_sheds_withdrawn_request.py`.
 
 ## Failed attempts
 

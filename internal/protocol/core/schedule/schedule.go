@@ -105,6 +105,11 @@ func (s *Schedule) IsActive(slot model.Slot) bool {
 	return slot <= s.ctx.Slot+1 && slot >= max(s.oldestActive, s.ctx.Slot-s.getActiveSlots())
 }
 
+// IsCollecting reports whether offers travel for slot. A leaf on a long link offers before the slot is active, and its offer can be faster than scheduled.
+func (s *Schedule) IsCollecting(slot model.Slot) bool {
+	return s.IsActive(slot) || s.ctx.Slot < slot && slot <= s.ctx.Slot+timeconst.MaxLeadSlots+1
+}
+
 // getActiveSlots returns the age up to which a slot is active. A controller without recent decisions can have missed
 // the roster of a far slower schedule. It would otherwise drop all decisions of that schedule, and so never learn it.
 func (s *Schedule) getActiveSlots() model.Slot {

@@ -44,8 +44,10 @@ const (
 	MeteredPenalty = 40 * time.Millisecond
 	// MaxLeadFreeCollect is how long the collection may take to spare slow leaves a cut-off of their own.
 	MaxLeadFreeCollect = 38 * time.Millisecond
-	// MaxCutOffLead keeps the cut-off of a slow leaf within the slot before.
-	MaxCutOffLead = model.SlotDuration * 9 / 10
+	// MaxLeadSlots is how many slots before its own an offer can leave. It covers the longest link that a roster can state.
+	MaxLeadSlots = 3
+	// MaxCutOffLead keeps the cut-off of a slow leaf within those slots.
+	MaxCutOffLead = MaxLeadSlots*model.SlotDuration - model.SlotDuration/10
 	// RelayPenalty is what a new relay must gain over a further child of an existing one. Each relay costs a copy and a role.
 	RelayPenalty = time.Millisecond
 	// MaxBackupDelay is how much later a slot may be decided so that backup offers queue behind the first offers.

@@ -104,14 +104,19 @@ func (b *builder) deriveActionDelay() {
 		position, uncertainty := b.Positions[index], b.getPathAt(index).getUncertainty(b.lastVoter)
 		// A verdict is larger than a decision.
 		arrival := position.Arrival*9/8 + b.getPathAt(index).SerializationDelay/2
-		timing.VerdictSpread, timing.VerdictTail = max(timing.VerdictSpread, arrival), max(timing.VerdictTail, arrival+getRepairTime(timing.VerdictAttempts, position))
+		repairEnd := arrival + getRepairTime(timing.VerdictAttempts, position)
 		// On a long link, requests that leave before the verdict exists bring copies one hop after the peers have it.
-		if position.AckCopies > 0 {
-			minTail = max(minTail, arrival, timing.Spread*9/8+position.Hop*5/4+timeconst.HostAllowance)
+		copyEnd := max(arrival, timing.Spread*9/8+position.Hop+getHopMargin(position)+timeconst.HostAllowance)
+		switch {
+		case position.reliesOnCopies():
+			repairEnd, minTail = copyEnd, max(minTail, copyEnd)
+		case position.AckCopies > 0:
+			minTail = max(minTail, copyEnd)
 			longRoundTrip, longLinkLossPercent = max(longRoundTrip, 2*position.Hop), longLinkLossPercent+b.getPathAt(index).LossPercent
-		} else {
-			minTail = max(minTail, arrival+getRepairTime(timing.VerdictAttempts, position))
+		default:
+			minTail = max(minTail, repairEnd)
 		}
+		timing.VerdictSpread, timing.VerdictTail = max(timing.VerdictSpread, arrival), max(timing.VerdictTail, repairEnd)
 		timing.Uncertainty = max(timing.Uncertainty, uncertainty)
 		timing.probeAllowance = max(timing.probeAllowance, getProbeAllowance(b.getPathAt(index), b.lastVoter))
 		timing.SlowestHop = max(timing.SlowestHop, position.Hop)
@@ -181,6 +186,20 @@ func (t *Timing) getQueueAllowance() time.Duration {
 // GetVerdictRepair returns how long before a slot is due the occupant of position asks its peers for the verdict.
 func (t *Timing) GetVerdictRepair(position *Position) time.Duration {
 	return getRepairTime(t.VerdictAttempts, position) + t.expiryLead
+}
+
+// reliesOnCopies reports whether the schedule reserves no repair for the occupant of p. Its round trip would cost every
+// controller more than a slot, and without outages its link practically never loses all copies. See journal/one-slow-site.md.
+func (p *Position) reliesOnCopies() bool {
+	return p.AckCopies == maxCopies && !p.CanHaveOutages && 2*p.Hop > model.SlotDuration
+}
+
+// getHopMargin returns how much later than its Hop a copy can reach the occupant of position.
+func getHopMargin(position *Position) time.Duration {
+	if position.reliesOnCopies() {
+		return timeconst.MaxJitterMargin
+	}
+	return position.Hop / 4
 }
 
 // getRepairTime returns the duration of attemptCount attempts of a repair by the occupant of position.

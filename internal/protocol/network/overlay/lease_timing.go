@@ -22,6 +22,8 @@ func (b *builder) getLeaseRenewalOffset(index int) time.Duration {
 	extraBytes := longBytes - model.TypicalPayloadBytes
 	sizeDelay := timing.GetAnnounceDelay(extraBytes) + timing.GetSpreadDelay(extraBytes)
 	switch {
+	case position.reliesOnCopies() && !position.IsNarrow:
+		return timing.GetPullOffset(position) + sizeDelay + timing.OfferTimeout
 	case !position.IsSlow && position.CanHaveOutages:
 		return repairEnd + sizeDelay + timing.OfferTimeout + toleratedOutage
 	case position.IsNarrow:

@@ -76,7 +76,7 @@ func New(ctx *step.Context, slotSchedule *schedule.Schedule, registry *requests.
 // StartSlot passes the cut-off of the new slot, and schedules the next one if it is early.
 func (c *Collection) StartSlot() {
 	slot := c.ctx.Slot
-	c.slots.Retain(c.schedule.IsActive)
+	c.slots.Retain(c.schedule.IsCollecting)
 	c.passCutOff(slot)
 	c.updateOfferDeadline()
 	c.ScheduleCutOff()
@@ -100,19 +100,23 @@ func (c *Collection) updateOfferDeadline() {
 // ScheduleCutOff sets the timer of the next cut-off, if that is early. It is called again once the current slot's roster, which fixes it, has arrived.
 func (c *Collection) ScheduleCutOff() {
 	slot := c.ctx.Slot
-	if lead := c.schedule.GetLayout(slot).GetPosition(c.ctx.ID).Lead; lead > 0 {
-		c.SetTimer(timerCutOff, slot+1, (slot+1).GetStart()-lead)
+	lead := c.schedule.GetLayout(slot).GetPosition(c.ctx.ID).Lead
+	// After a rise of the lead, several cut-offs are due.
+	for next := c.getFirstSlot(); next.GetStart()-lead < (slot + 1).GetStart(); next++ {
+		c.SetTimer(timerCutOff, next, next.GetStart()-lead)
 	}
 }
 
 // HandleTimer runs a timer that is due.
 func (c *Collection) HandleTimer(timer step.Timer) {
-	if !c.schedule.IsActive(timer.Slot) {
+	if !c.schedule.IsCollecting(timer.Slot) {
 		return
 	}
 	switch state := c.slots.Get(timer.Slot); timer.Kind {
 	case timerCutOff:
-		c.passCutOff(timer.Slot)
+		for slot := c.getFirstSlot(); slot <= timer.Slot; slot++ {
+			c.passCutOff(slot)
+		}
 	case timerBackup:
 		c.sendBackup(timer.Slot, state)
 	case timerRelay:
@@ -133,7 +137,7 @@ func (c *Collection) passCutOff(slot model.Slot) {
 	}
 	state.layout, state.group = c.schedule.GetLayout(slot-1), -1
 	own, needsBackup := c.takeOffer(slot)
-	if !c.schedule.RunsRounds(slot) {
+	if !c.schedule.RunsRounds(slot) && !c.isEarlyInstance(slot) {
 		return
 	}
 	state.relay.isDirty = state.relay.content.Merge(&own, c.epochs.SelectOfferCluster(&c.schedule.Topology.Cluster)) || state.relay.isDirty || c.IsLeaving && state.layout.Roster.Lists(c.ctx.ID)
@@ -152,6 +156,11 @@ func (c *Collection) passCutOff(slot model.Slot) {
 	c.offerOverdue(slot)
 }
 
+// isEarlyInstance reports whether slot will run an instance, and is too far ahead to be active.
+func (c *Collection) isEarlyInstance(slot model.Slot) bool {
+	return slot > c.ctx.Slot+1 && c.decisions.IsInstance(slot)
+}
+
 func (c *Collection) sendBackup(slot model.Slot, state *slotState) {
 	_, receiver := state.layout.GetOfferReceivers(state.layout.GetIndex(c.ctx.ID))
 	if state.layout.IsEdge(c.ctx.ID) {
@@ -162,7 +171,7 @@ func (c *Collection) sendBackup(slot model.Slot, state *slotState) {
 	state.backup = nil
 }
 
-// HandleOffer takes an offer to a relay or a head, for an active slot.
+// HandleOffer takes an offer to a relay or a head, for a slot that is collecting.
 func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 	entry, state := c.decisions.Load(offer.Slot), c.slots.Get(offer.Slot)
 	// A standing request that has missed the decision still goes up to its head, which offers it for the next instance.

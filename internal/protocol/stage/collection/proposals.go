@@ -4,12 +4,14 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
 // getFirstSlot returns the slot of the next cut-off.
 func (c *Collection) getFirstSlot() model.Slot {
-	if c.offeredSlot == c.ctx.Slot+1 {
+	// An offeredSlot that is further ahead predates a step of the clock.
+	if c.ctx.Slot < c.offeredSlot && c.offeredSlot <= c.ctx.Slot+timeconst.MaxLeadSlots {
 		return c.offeredSlot + 1
 	}
 	return c.ctx.Slot + 1
