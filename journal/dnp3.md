@@ -80,6 +80,7 @@ An integrity poll of 250 feeders first took 717 µs and allocated 427 KB. Sizing
 [Benchmarks](../docs/benchmarks.md#field-protocols) has the times from the action time to a master. With 250 feeders and eight polling masters, one of three runs missed the p99 of 5 ms.
 The first suspect was that each poll reads all feeders under the engine's mutex. `BenchmarkPollOfAllFeeders` gives 10 µs for that, and gave 22 µs for recording the reads; a binary search made it 6 µs.
 The names are now joined outside the mutex. At 160 polls per second the feeders hold it for 0.3% of the time, so a published snapshot was not built. The cause of the tail is still open.
+On four cores of a host with a load average of 150, one run each gave a p99 of 6.2 ms with 250 feeders and eight polling masters, and 5.5 ms with 16 feeders and none.
 
 On a host with a load average of 160 to 250, the p99 was 4.6 to 9.0 ms, with and without polling masters. There 3 of 1,600 slots with polling masters were late, by at most 10 ms, and none of 800 without.
 None of the three fell into the run with polls at the input limit, or into the one with its data in memory. Their cause was not traced.

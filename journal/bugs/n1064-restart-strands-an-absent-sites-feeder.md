@@ -9,4 +9,5 @@
   With a fall of the output during the absence, 3 of 4 runs still failed with that rule alone, and 0 of 5 with both.
 - **Cost (derived):** a site that has kept running and missed its unlisting can close a feeder sooner. If it does so in those 3 s, no witness gets its report, and it fails again, that load still counts as shed.
   The first roster after a start already had that risk. No message or format.
-- **Test:** `TestRelistingStrandsACopyOnlyIfTheSiteCanHaveClosedAFeeder`.
+- **Since then,** [rows](../absent-site-rows.md) have replaced the witnesses, and with them this rule.
+- **Tests:** `TestRowsOutlastARestartOfTheCluster`; `repro/feeders/full_restart_sheds_dead_sites_load_twice.py`.
