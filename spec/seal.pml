@@ -8,7 +8,7 @@
  * A restarted acceptor's floor covers its earlier vote in S, which horizon.pml establishes. A lost disk has no seal record.
  * The horizon read takes the fewest replies that the engine accepts, and one read runs at a time.
  *
- * Parameters: ACCEPTORS, MAX_FAULTS, BALLOTS, RESTARTS, LOST_DISKS. Each BROKEN_ macro removes one rule.
+ * Parameters: ACCEPTORS, MAX_FAULTS, BALLOTS, RESTARTS, LOST_DISKS, and optionally LACKS_ACCEPTORS. Each BROKEN_ macro removes one rule.
  */
 
 /* Fields of an acceptor. */
@@ -58,7 +58,10 @@ byte acceptor, ballot, requested_seal, vote_count;
 
 #define OWN(field) FIELD(acceptor, field)
 
-#if defined(BROKEN_MAJORITY_OF_SEALS)
+/* A leader that finds more than MAX_FAULTS acceptors down does without the margin for more than OLD_DISK_LIMIT lost disks. */
+#if defined(BROKEN_PLAIN_MAJORITY)
+#define PHASE_QUORUM QUORUM
+#elif defined(LACKS_ACCEPTORS) || defined(BROKEN_MAJORITY_OF_SEALS)
 #define PHASE_QUORUM (QUORUM + MIN(restarted_count[ballot], OLD_DISK_LIMIT))
 #elif defined(BROKEN_RESTARTED_REPLY_COUNTS)
 #define PHASE_QUORUM (ACCEPTORS - MAX_FAULTS)

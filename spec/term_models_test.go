@@ -14,7 +14,7 @@ func formatHandover(acceptors, oldSlots, lostDisks int) string {
 }
 
 func listTermModelSizes() []modelSize {
-	const seal, handover = "seal.pml", "handover.pml"
+	const seal, handover, lacksAcceptors = "seal.pml", "handover.pml", " LACKS_ACCEPTORS=1"
 	return []modelSize{
 		{name: "seal_3_acceptors_rivals", file: seal, parameters: formatSeal(3, 1, 2, 1, 1), variants: []string{
 			"BROKEN_SUCCESSOR_PROMISE_IGNORED", "BROKEN_ACCEPTED_SUCCESSOR_IGNORED", "BROKEN_RESTARTED_REPLY_COUNTS",
@@ -23,6 +23,10 @@ func listTermModelSizes() []modelSize {
 			"BROKEN_SEAL_BELOW_VOTE", "BROKEN_SEAL_BELOW_FLOOR", "BROKEN_START_BEFORE_A_SEAL", "BROKEN_READ_WITHOUT_SEALS", "BROKEN_NO_SEAL_PHASE", "BROKEN_SEAL_NOT_SYNCED",
 		}, goals: []string{"GOAL_CHOSEN_AFTER_LOST_DISK"}},
 		{name: "seal_3_acceptors_with_slack", file: seal, parameters: formatSeal(3, 0, 1, 2, 2), variants: []string{"BROKEN_MAJORITY_OF_SEALS"}},
+		{name: "seal_3_acceptors_majority_rivals", file: seal, parameters: formatSeal(3, 0, 2, 1, 1) + lacksAcceptors,
+			variants: []string{"BROKEN_PLAIN_MAJORITY"}},
+		{name: "seal_5_acceptors_majority", file: seal, parameters: formatSeal(5, 1, 1, 1, 1) + lacksAcceptors},
+		{name: "seal_5_acceptors_majority_slack_2", file: seal, parameters: formatSeal(5, 0, 1, 2, 2) + lacksAcceptors, large: true},
 		{name: "seal_5_acceptors", file: seal, parameters: formatSeal(5, 2, 1, 1, 1)},
 		{name: "seal_5_acceptors_with_slack", file: seal, parameters: formatSeal(5, 1, 1, 2, 2), large: true},
 

@@ -208,9 +208,11 @@ func (o *initOptions) writeDirectory(command *cobra.Command) error {
 	}
 	printWarnings(command, warnings)
 	cluster := &clusterConfig.Cluster
+	losses := plan.GetCommittee(cluster, clusterConfig.ListMemberZoneNames()).DescribeLosses() + "\n" +
+		describeMassLoss(cluster)
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s (%d controllers), %s and a private key for each site in keys/.\nAcceptors: %d. Zones: %d. Highest setpoint: %d kW.\n"+
 		"%[8]sStart controller 0 with: gridpact node --config %[1]s --id 0 --data-dir %[7]s\n",
 		path, cluster.GetSize(), filepath.Join(o.directory, config.KeyFileName),
-		len(cluster.Committee), slices.Max(cluster.Zones)+1, cluster.MaxSetpointKilowatts, filepath.Join(o.directory, "data", "0"), describeMassLoss(cluster)+describeCells(cluster, path))
+		len(cluster.Committee), slices.Max(cluster.Zones)+1, cluster.MaxSetpointKilowatts, filepath.Join(o.directory, "data", "0"), losses+describeCells(cluster, path))
 	return err
 }

@@ -79,6 +79,9 @@ func (f *planFlags) buildCluster(command *cobra.Command) (model.Cluster, error) 
 	if slices.Max(loaded.Cluster.Zones) > 0 {
 		printWarnings(command, loaded.ListZoneWarnings())
 	}
+	if !command.Flags().Changed("controllers") {
+		f.options.ZoneNames = loaded.ListMemberZoneNames()
+	}
 	f.options.LinkNames = map[model.Link]string{}
 	for _, class := range loaded.LinkClasses {
 		f.options.LinkNames[class.Link] = class.Name

@@ -46,6 +46,12 @@ func (c *Config) BuildMemberCluster() model.Cluster {
 	return cluster
 }
 
+// ListMemberZoneNames returns the names of the zones of BuildMemberCluster, by zone index.
+func (c *Config) ListMemberZoneNames() []string {
+	names, _ := indexZones(selectMembers(c.Controllers, c.Cluster.ListMembers()))
+	return names
+}
+
 // selectMembers takes a list that is empty or indexed by ID.
 func selectMembers[Element any](list []Element, members []model.NodeID) (selected []Element) {
 	for _, id := range members[:min(len(members), len(list))] {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 )
 
 // foldLabel maps names that differ only in case, accents, spaces, hyphens or similar marks to one key.
@@ -54,6 +55,10 @@ func (c *Config) ListZoneWarnings() (warnings []string) {
 	if largest := slices.Max(sizes); oversizedCount > 0 {
 		warnings = append(warnings, fmt.Sprintf("%d of %d zones have more than max_faults=%d controllers, and %q has %d: the loss of such a zone is beyond the guarantees",
 			oversizedCount, len(names), c.Cluster.MaxFaults, names[slices.Index(sizes, largest)], largest))
+	}
+	if zones := membership.ListStoppingZones(&c.Cluster); len(zones) == 1 {
+		warnings = append(warnings, fmt.Sprintf("zone %q has a majority of the acceptors, so its loss stops all decisions: "+
+			"place the committee in at least three zones", c.Controllers[slices.Index(c.Cluster.Zones, zones[0])].Zone))
 	}
 	return warnings
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -15,6 +16,14 @@ func TestFoldLabelJoinsOnlySpellingsOfOneName(t *testing.T) {
 	} {
 		testutil.RequireEqual(t, fmt.Sprint(pair), foldLabel(pair[0]) == foldLabel(pair[1]), expected)
 	}
+}
+
+func TestZoneWithMostAcceptorsCausesAWarning(t *testing.T) {
+	config := newLoopbackConfig(t, 9)
+	config.Cluster.MaxFaults, config.Cluster.Committee = 1, []model.NodeID{0, 3, 6, 7, 8}
+	testutil.RequireEqual(t, "last warning", config.ListZoneWarnings()[1],
+		`zone "`+config.Controllers[8].Zone+`" has a majority of the acceptors, so its loss stops all decisions: `+
+			"place the committee in at least three zones")
 }
 
 func TestWarningsNameTheZoneOrAddress(t *testing.T) {

@@ -48,9 +48,10 @@ type Input struct {
 
 // Plan holds the bounds and the predictions for one cluster.
 type Plan struct {
-	Input    Input         `json:"input"`
-	Bounds   bounds.Counts `json:"lower_bounds"`
-	Roofline Roofline      `json:"roofline"`
+	Input     Input         `json:"input"`
+	Bounds    bounds.Counts `json:"lower_bounds"`
+	Roofline  Roofline      `json:"roofline"`
+	Committee Committee     `json:"committee"`
 	// Hubs is in the order of spare capacity.
 	Hubs []Hub `json:"hubs,omitempty"`
 	// The predictions are nil if the cluster cannot run; Findings then says why.
@@ -70,6 +71,8 @@ type Options struct {
 	Seed      int64
 	// LinkNames labels the link classes. It can be nil.
 	LinkNames map[model.Link]string
+	// ZoneNames is that of GetCommittee.
+	ZoneNames []string
 	// Sites is nil, or labels the controllers.
 	Sites []Site
 }
@@ -81,11 +84,12 @@ func Predict(ctx context.Context, cluster model.Cluster, options Options) (*Plan
 		return nil, err
 	}
 	plan := &Plan{
-		Input:    Input{cluster.GetSize(), cluster.MaxFaults, cluster.Depth, convertLink(cluster.Link), cluster.TrunkKbitPerSecond},
-		Bounds:   bounds.GetCounts(cluster.GetSize(), cluster.MaxFaults, cluster.Depth),
-		Roofline: GetRoofline(&cluster),
-		Hubs:     listHubs(&cluster, options.Sites),
-		Findings: []Finding{},
+		Input:     Input{cluster.GetSize(), cluster.MaxFaults, cluster.Depth, convertLink(cluster.Link), cluster.TrunkKbitPerSecond},
+		Bounds:    bounds.GetCounts(cluster.GetSize(), cluster.MaxFaults, cluster.Depth),
+		Roofline:  GetRoofline(&cluster),
+		Hubs:      listHubs(&cluster, options.Sites),
+		Committee: GetCommittee(&cluster, options.ZoneNames),
+		Findings:  []Finding{},
 	}
 	isWithinRoofline := plan.checkRoofline()
 	if !plan.checkHubs() {

@@ -61,6 +61,7 @@ func (p *Plan) printBounds(table textTable) {
 	if input.TrunkKbitPerSecond > 0 {
 		table.printLine("Zone trunks: %.12g kbit/s", input.TrunkKbitPerSecond)
 	}
+	table.printLine("%s", p.Committee.DescribeLosses())
 	table.printLine("\nLower bounds")
 	table.printLine("  One-way rounds\t%d without a crash; worst case %d, or %d if messages can be late", counts.FaultFreeSteps, counts.SynchronousSteps, counts.IndulgentSteps)
 	table.printLine("  Messages\t%d for the decision", counts.DecisionDatagrams)

@@ -473,3 +473,22 @@ func TestChangeOfTheCommitteeEndsOnlyAfterRecoveryHasClosedItsSlots(t *testing.T
 	c.stopMembers(removed...)
 	c.requireAllSlotsClosed()
 }
+func TestBareMajorityChangesTheCommittee(t *testing.T) {
+	t.Parallel()
+	// Three of the seven acceptors are down, and max_faults is 2. The first committee replaces only a running one.
+	for name, firstReplacedSeat := range map[string]int{"dead acceptors stay": 6, "all are replaced": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startTermCluster(t)
+			committee, plainMembers := c.getNewest().Cluster.Committee, c.listPlainMembers()
+			c.stopMembers(committee[:3]...)
+			c.runChecked(3 * time.Second)
+			c.applyChange(c.holder, func(next *model.Cluster) {
+				next.Committee = slices.Concat(committee[:firstReplacedSeat], plainMembers)[:len(committee)]
+			})
+			c.requireConvergence(8 * time.Second)
+			c.startStopped()
+			c.requireConvergence(8 * time.Second)
+		})
+	}
+}

@@ -44,6 +44,8 @@ type Layout struct {
 	KindCount  Kind
 	// MigrateRecord, unless it is nil, derives the fields that the format lacks.
 	MigrateRecord func(*Record)
+	// MigrateHeader, unless it is nil, does the same for a valid header.
+	MigrateHeader func(*Header)
 }
 
 var currentLayout = Layout{FieldCount: fieldCount, KindCount: kindCount}

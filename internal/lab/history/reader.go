@@ -70,7 +70,13 @@ func (r *Reader) readHeader(earlierLayouts map[byte]Layout) error {
 		return wrapCorruption(err)
 	}
 	r.Header.HasEarlierPolicyRules = r.Header.HasEarlierPolicyRules || start[len(magic)] < 6
-	return wrapCorruption(r.Header.Validate())
+	if err := r.Header.Validate(); err != nil {
+		return wrapCorruption(err)
+	}
+	if layout.MigrateHeader != nil {
+		layout.MigrateHeader(&r.Header)
+	}
+	return nil
 }
 
 // ReadRecord decodes the next record, which is valid. It returns io.EOF after the last one of an intact history.

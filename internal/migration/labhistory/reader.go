@@ -11,10 +11,11 @@ import (
 
 var releasedLayouts = map[byte]history.Layout{
 	2: {FieldCount: 20, KindCount: history.KindStealTime + 1, MigrateRecord: migrateFormat2Record},
-	3: {FieldCount: 28, KindCount: history.KindProposalRefused + 1, MigrateRecord: migrateFormat3Record},
-	4: {FieldCount: 37, KindCount: history.KindConfigurationChanged + 1},
-	5: {FieldCount: 37, KindCount: history.KindRequestConfirmed + 1},
-	6: {FieldCount: 47, KindCount: history.KindFeederState + 1},
+	3: {FieldCount: 28, KindCount: history.KindProposalRefused + 1, MigrateRecord: migrateFormat3Record,
+		MigrateHeader: migrateCommittee},
+	4: {FieldCount: 37, KindCount: history.KindConfigurationChanged + 1, MigrateHeader: migrateCommittee},
+	5: {FieldCount: 37, KindCount: history.KindRequestConfirmed + 1, MigrateHeader: migrateCommittee},
+	6: {FieldCount: 47, KindCount: history.KindFeederState + 1, MigrateHeader: migrateCommittee},
 }
 
 // NewReader is history.NewReader for the current format and every released one.

@@ -103,7 +103,7 @@ func (s *Submitter) CheckItem(item *catalog.Item) error {
 	err := cmp.Or(s.tracker.checkVersion(&item.ConfigurationContent, members), s.checkPresentState(item), checkShares(current, &item.Cluster, members))
 	err = cmp.Or(err, checkFeederNames(&s.tracker.Catalog.GetCurrent().ConfigurationContent, &item.ConfigurationContent, s.getNewestState()))
 	if item.BeginsTerm() {
-		err = cmp.Or(err, checkAcceptors("present", current, current, members), checkAcceptors("new", &item.Cluster, current, members))
+		err = cmp.Or(err, checkAcceptors(current, &item.Cluster, members))
 		err = cmp.Or(err, checkTermRestoration(current, &item.Cluster, s.getNewestState()))
 	}
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/succession"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/terms"
 )
 
@@ -97,17 +98,24 @@ func (t *Transitions) selectScheduledEpoch(previous *model.Cluster, draft *wire.
 	return Selection{State: state, Topology: next, Cluster: getTransitionCluster(previous, &next.Cluster), IsDraftUsable: draft.NextEpoch == state}
 }
 
-// checkAcceptors returns an error if more than max_faults acceptors of cluster cannot confirm a change of the committee under the roster members of current,
-// or if a new one has never run.
-func checkAcceptors(name string, cluster, current *model.Cluster, members *roster.Roster) error {
-	absent := slices.DeleteFunc(slices.Sorted(slices.Values(cluster.Committee)), func(id model.NodeID) bool { return current.IsMember(id) && members.Lists(id) })
-	if len(absent) > cluster.MaxFaults {
-		return fmt.Errorf("acceptors %v of the %s committee are down or no members yet, expected at most its max_faults=%d: "+
-			"start those that are down, and add new sites in an earlier change, even if they already run", absent, name, cluster.MaxFaults)
+// checkAcceptors returns an error if too few acceptors of current or of next can confirm a change of the committee
+// under the roster members of current, or if a new one has never run.
+func checkAcceptors(current, next *model.Cluster, members *roster.Roster) error {
+	isReady := func(id model.NodeID) bool { return current.IsMember(id) && members.Lists(id) }
+	listAbsent := func(cluster *model.Cluster) []model.NodeID {
+		return slices.DeleteFunc(slices.Sorted(slices.Values(cluster.Committee)), isReady)
+	}
+	if !succession.CanHandOver(current, isReady) {
+		return fmt.Errorf("acceptors %v of the present committee are down, expected fewer than half of its %d: start them",
+			listAbsent(current), len(current.Committee))
+	}
+	if !succession.CanTakeOver(current, next, isReady) {
+		return fmt.Errorf("acceptors %v of the new committee are down or no members yet, expected at most its max_faults=%d: "+
+			"start those that are down, and add new sites in an earlier change, even if they already run", listAbsent(next), next.MaxFaults)
 	}
 	// A site that has never run has no vote log. As an acceptor it would count as a lost disk, beside max_faults real ones.
 	neverListed := slices.DeleteFunc(members.ListAbsent(roster.DefectInTransition), func(id model.NodeID) bool {
-		return !slices.Contains(cluster.Committee, id) || slices.Contains(current.Committee, id)
+		return !slices.Contains(next.Committee, id) || slices.Contains(current.Committee, id)
 	})
 	if len(neverListed) > 0 {
 		return fmt.Errorf("the sites %v would become acceptors, and have not run since they were added: "+
@@ -118,7 +126,8 @@ func checkAcceptors(name string, cluster, current *model.Cluster, members *roste
 
 // describeFailedCheck returns the result of a change from current to next that too few acceptors have confirmed.
 func describeFailedCheck(current, next *model.Cluster) error {
-	cause := "more than max_faults acceptors of the present or the new committee were down, or had no working disk or no verified clock"
+	cause := "most acceptors of the present committee, or more than max_faults acceptors of the new one, " +
+		"were down, or had no working disk or no verified clock"
 	if added := slices.DeleteFunc(slices.Sorted(slices.Values(next.Committee)), current.IsMember); len(added) > 0 {
 		cause = fmt.Sprintf("not all of the new sites %v, which become acceptors, were running: start them with the new cluster file, and repeat the change. If they were running, %s", added, cause)
 	}

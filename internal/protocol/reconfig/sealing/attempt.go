@@ -50,19 +50,24 @@ func (a *attempt) hasAnswered(id model.NodeID) bool {
 	return a.isReady[id] || a.leader != nil && a.leader.HasReplied(id)
 }
 
-// isCommitteeReady reports whether all but maxFaults acceptors of committee are members of current that have answered the check.
-// Every site that the change adds must have answered too. Without a vote log it would count as a lost disk, in addition to maxFaults real ones.
-func (a *attempt) isCommitteeReady(current *model.Cluster, committee []model.NodeID, maxFaults int) bool {
-	unreadyCount := 0
-	for _, id := range committee {
-		switch isMember, hasAnswered := current.IsMember(id), a.hasAnswered(id); {
-		case !isMember && !hasAnswered:
+// hasPassedCheck reports whether enough acceptors of current and of the next committee have answered the check.
+// Every site that the change adds must have answered. Without a vote log it would count as a lost disk, in addition to
+// max_faults real ones. It also counts as not ready, because it lacks the candidate.
+func (a *attempt) hasPassedCheck(current *model.Cluster) bool {
+	for _, id := range a.next.Committee {
+		if !current.IsMember(id) && !a.hasAnswered(id) {
 			return false
-		case !isMember || !hasAnswered:
-			unreadyCount++
 		}
 	}
-	return unreadyCount <= maxFaults
+	isReady := func(id model.NodeID) bool { return current.IsMember(id) && a.hasAnswered(id) }
+	return succession.CanHandOver(current, isReady) && succession.CanTakeOver(current, a.next, isReady)
+}
+
+// mayLackAcceptors reports whether more than max_faults acceptors can be unable to reply. A stall freezes the roster.
+func (s *Sealing) mayLackAcceptors() bool {
+	members, _ := s.schedule.Decisions.GetNewestRoster()
+	term := s.log.Terms.GetNewest()
+	return s.schedule.IsStalled() || len(slices.DeleteFunc(slices.Clone(term.Committee), members.CanVote)) > term.Quorums.MaxFaults
 }
 
 // getSweepSlots returns the slots in which a leader asks the committee once and gets the answers.
@@ -197,7 +202,7 @@ func (s *Sealing) handleAnswer(from model.NodeID, answer *wire.Succession) {
 	case a.hasAnswered(from):
 	case answer.Step == wire.StepChecked && a.next != nil && answer.Request == a.message.Request:
 		a.isReady[from], a.sweepCount = true, 0
-		if current := &s.tracker.Catalog.GetCurrent().Cluster; a.isCommitteeReady(current, term.Committee, term.Quorums.MaxFaults) && a.isCommitteeReady(current, a.next.Committee, a.next.MaxFaults) {
+		if a.hasPassedCheck(&s.tracker.Catalog.GetCurrent().Cluster) {
 			s.attempt, s.checkedState = nil, a.state
 			s.requestNextStage()
 		}
@@ -205,7 +210,8 @@ func (s *Sealing) handleAnswer(from model.NodeID, answer *wire.Succession) {
 	case answer.Reply.Seal.Promised > answer.Reply.Ballot:
 		s.attempt, s.highestBallot = nil, max(s.highestBallot, answer.Reply.Seal.Promised)
 	default:
-		if a.sweepCount, a.leader.IsQuorumWaived = 0, s.log.IsQuorumWaived(); a.leader.HandleReply(from, &answer.Reply, s.getEarliestStart()) {
+		a.sweepCount, a.leader.IsQuorumWaived, a.leader.MayLackAcceptors = 0, s.log.IsQuorumWaived(), s.mayLackAcceptors()
+		if a.leader.HandleReply(from, &answer.Reply, s.getEarliestStart()) {
 			s.startPhase()
 		}
 	}

@@ -44,13 +44,18 @@ func (r *Roster) CheckAbsence(id model.NodeID, absence Defects, cluster *model.C
 	return nil
 }
 
+// CanVote reports whether id is listed, and has not reported a failed disk.
+func (r *Roster) CanVote(id model.NodeID) bool {
+	return r.Lists(id) && r.Conditions.Find(id).Defects&DefectFailedDisk == 0
+}
+
 // CheckCommittee returns an error if committee needs id. That can also be an unlisted controller, which votes while it runs.
 // Only maintenance is limited to maxFaults acceptors, because a refusal does not prevent a shutdown.
 func (r *Roster) CheckCommittee(id model.NodeID, absence Defects, committee []model.NodeID, maxFaults int) error {
 	hasDisk := func(acceptor model.NodeID) bool { return r.Conditions.Find(acceptor).Defects&DefectFailedDisk == 0 }
 	others := slices.DeleteFunc(slices.Clone(committee), func(acceptor model.NodeID) bool { return acceptor == id })
 	unlisted := slices.DeleteFunc(slices.Clone(others), r.Lists)
-	unavailable := slices.DeleteFunc(slices.Clone(others), func(acceptor model.NodeID) bool { return r.Lists(acceptor) && hasDisk(acceptor) })
+	unavailable := slices.DeleteFunc(slices.Clone(others), r.CanVote)
 	switch remainingCount, majority := len(others)-len(unavailable), len(committee)/2+1; {
 	case !slices.Contains(committee, id):
 	case remainingCount < majority && hasDisk(id):

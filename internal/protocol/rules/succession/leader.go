@@ -17,6 +17,9 @@ func GetNextBallot(highest model.Ballot, randomBits uint64) model.Ballot {
 type Leader struct {
 	// IsQuorumWaived makes a majority suffice, after an operator's resume command.
 	IsQuorumWaived bool
+	// MayLackAcceptors is set while more than MaxFaults acceptors can be down. Any value of it is safe while no more
+	// disks are lost than Quorums.GetOldDiskLimit.
+	MayLackAcceptors bool
 
 	request         Request
 	quorums         consensus.Quorums
@@ -37,13 +40,15 @@ func (l *Leader) GetRequest() Request { return l.request }
 // HasReplied reports whether acceptor has answered the current phase.
 func (l *Leader) HasReplied(acceptor model.NodeID) bool { return l.hasReplied[acceptor] }
 
-// hasQuorum requires all but MaxFaults acceptors, so that the seals outlast lost disks. Without slack, a restarted replier requires one more.
+// hasQuorum requires a majority, and one more reply for each restarted replier whose disk may be lost. While all but
+// MaxFaults acceptors can reply, it waits for those, so that the seals outlast further lost disks.
 func (l *Leader) hasQuorum() bool {
 	q := l.quorums
 	if l.IsQuorumWaived {
 		return len(l.hasReplied) >= q.Majority
 	}
-	return len(l.hasReplied) >= max(q.GetHorizonQuorum(), q.Majority+min(l.restartedCount, q.GetOldDiskLimit()))
+	return len(l.hasReplied) >= q.Majority+min(l.restartedCount, q.GetOldDiskLimit()) &&
+		(l.MayLackAcceptors || len(l.hasReplied) >= q.GetHorizonQuorum())
 }
 
 // HandleReply counts a committee member's reply, and reports whether that ends the phase.

@@ -67,6 +67,8 @@ func (s *search) startLeader() {
 	candidate := model.Successor{Epoch: 2, Hash: model.ConfigurationHash(1 + len(s.leaders)), StartSlot: model.Slot(1 + s.random.IntN(searchSlots))}
 	leader := succession.NewLeader(s.quorums, succession.GetNextBallot(0, s.random.Uint64()), candidate)
 	leader.IsQuorumWaived = s.defect == majorityOfSeals
+	// A majority suffices only within the limit of the guarantees. Sizes with more lost disks check the margin beyond it.
+	leader.MayLackAcceptors = s.searchSize.lostDiskCount <= s.quorums.GetOldDiskLimit() && s.quorums.GetSlack() > 0
 	s.leaders, s.requests = append(s.leaders, leader), append(s.requests, leader.GetRequest())
 }
 
@@ -180,7 +182,7 @@ func runSearch(size searchSize, injected defect, seedCount uint64) (chosenCount 
 
 func TestOneSuccessorIsChosenAndEndsTheTerm(t *testing.T) {
 	const seedCount = 10_000
-	for _, size := range []searchSize{{3, 1, 1}, {5, 2, 1}, {5, 1, 2}, {7, 2, 2}} {
+	for _, size := range []searchSize{{3, 1, 1}, {5, 2, 1}, {5, 1, 2}, {7, 2, 2}, {3, 0, 1}, {5, 1, 1}, {7, 1, 2}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
 			if chosenCount, err := runSearch(size, noDefect, seedCount); err != nil || chosenCount < seedCount/20 {
