@@ -45,6 +45,9 @@ type Epoch struct {
 	Author string `json:"author,omitempty"`
 	Source string `json:"source,omitempty"`
 	Origin *Site  `json:"origin,omitzero"`
+	// EditedEpoch is 0 unless the cluster has made this epoch by itself, to replace acceptors. It is then the newest
+	// epoch that an operator has made.
+	EditedEpoch int64 `json:"edited_epoch,omitzero"`
 	// Changes is the difference from the previous epoch. It is nil if the controller does not hold that.
 	Changes []ConfigurationChange `json:"changes"`
 }
@@ -113,6 +116,25 @@ type ConfigurationStatus struct {
 	// IsRemoved is true once the controller is no member.
 	IsRemoved   bool             `json:"removed"`
 	ClusterFile ClusterFileState `json:"cluster_file"`
+}
+
+// CommitteeStatus describes the acceptors in force.
+type CommitteeStatus struct {
+	AcceptorCount int `json:"acceptors"`
+	// Absent lists the acceptors that the newest roster does not list. Decisions stop once they are a majority.
+	Absent []int `json:"absent"`
+	// Substitutions lists the seats that the cluster has given to other sites.
+	Substitutions []Substitution `json:"substitutions"`
+	// TimeoutMilliseconds is acceptor_timeout_ms. With 0, the cluster replaces no acceptor.
+	TimeoutMilliseconds int64 `json:"acceptor_timeout_ms"`
+	// IsReplacing is true while the cluster changes its substitutes.
+	IsReplacing bool `json:"replacing"`
+}
+
+// Substitution states that Substitute holds the seat of Acceptor, which has been absent.
+type Substitution struct {
+	Acceptor   Site `json:"acceptor"`
+	Substitute Site `json:"substitute"`
 }
 
 // GetConfiguration returns the configuration of epoch, or the one in force if epoch is 0.

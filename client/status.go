@@ -139,6 +139,7 @@ type Status struct {
 	// Epoch numbers the configuration in force, from 1.
 	Epoch         int64               `json:"epoch"`
 	Configuration ConfigurationStatus `json:"configuration"`
+	Committee     CommitteeStatus     `json:"committee"`
 	Version       Version             `json:"version"`
 	Maintenance   MaintenanceState    `json:"maintenance"`
 	Live          bool                `json:"live"`

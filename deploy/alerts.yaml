@@ -25,6 +25,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Two processes send with one controller id. gridpact status gives their addresses."
+      - alert: GridpactCommitteeEroded
+        expr: max by (job) (gridpact_absent_acceptors / gridpact_acceptors and gridpact_live == 1) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the acceptors are absent. Decisions stop above 50%."
       - alert: GridpactStride
         expr: max by (job) (gridpact_stride_slots) > 1
         for: 1m

@@ -563,3 +563,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: gridpact, instance: b}
             exp_annotations: {summary: "b does not answer scrapes."}
+  # Two of five acceptors are absent from minute 10 on.
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x20}
+      - {series: 'gridpact_acceptors{job="gridpact",instance="a"}', values: 5x20}
+      - {series: 'gridpact_absent_acceptors{job="gridpact",instance="a"}', values: 1x9 2x10}
+    alert_rule_test:
+      - {alertname: GridpactCommitteeEroded, eval_time: 14m}
+      - alertname: GridpactCommitteeEroded
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations: {summary: "40% of the acceptors are absent. Decisions stop above 50%."}

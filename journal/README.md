@@ -103,6 +103,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 
 - [Configuration epochs](configuration-epochs.md). No longer present: replica groups.
 - [Changing the committee](committee-change.md)
+- [The survival of the committee](committee-survival.md)
 - [Configuration changes on real controllers](configuration-commands.md)
 - [Cluster file version 2](cluster-file-2.md)
 - [Reading users' files](input-readers.md)

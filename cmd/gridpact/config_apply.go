@@ -151,7 +151,7 @@ func (o *applyOptions) loadEditedFile(command *cobra.Command, controller *client
 			return nil, nil, fmt.Errorf("cannot list the earlier points of the feeders: %w", err)
 		}
 		for _, epoch := range epochs {
-			if history = append(history, epoch.Changes...); epoch.Changes == nil {
+			if history = append(history, epoch.Changes...); epoch.Changes == nil && epoch.EditedEpoch != 1 {
 				history = append(history, config.UnknownChanges)
 			}
 		}
@@ -185,7 +185,7 @@ func (o *applyOptions) checkEdit(command *cobra.Command, controller *client.Clie
 	request.Source, request.IsDryRun, request.DropsInhibits = edit.source, true, o.dropsInhibits
 	baseEpoch := max(edited.Epoch, 1)
 	cli.SetIfGiven(command, "base-epoch", &baseEpoch, max(o.baseEpoch, 1))
-	changes := config.Diff(current, next)
+	changes := config.DiffEdits(current, next)
 	if edited.OpenCommittee != nil {
 		changes = slices.DeleteFunc(changes, func(change config.Change) bool { return change.Key == config.CommitteeKey })
 		if len(edited.OpenCommittee.StatedMembers) > 0 {
@@ -252,7 +252,7 @@ func (o *applyOptions) applyEdit(command *cobra.Command, controller *client.Clie
 	return err
 }
 
-// waitForEpoch waits while controller has a change in progress. It returns the successor of the epoch in dryRun if that has the same changes.
+// waitForEpoch waits while controller has a change in progress. It returns the next epoch after that of dryRun that an operator has made, if that has the same changes.
 func waitForEpoch(ctx context.Context, controller *client.Client, dryRun client.Epoch) (epoch client.Epoch, isInForce bool) {
 	for {
 		status, err := controller.GetStatus(ctx)
@@ -261,7 +261,10 @@ func waitForEpoch(ctx context.Context, controller *client.Client, dryRun client.
 			return epoch, false
 		case status.Epoch > dryRun.Number:
 			next, err := controller.GetConfiguration(ctx, dryRun.Number+1)
-			return next.Epoch, err == nil && slices.Equal(next.Changes, dryRun.Changes)
+			if err != nil || next.EditedEpoch == 0 {
+				return next.Epoch, err == nil && slices.Equal(next.Changes, dryRun.Changes)
+			}
+			dryRun.Number++
 		case status.Configuration.Stage == model.StageStable.GetName() || status.Slot-status.NewestDecidedSlot > maxUndecidedSlots ||
 			!timeutil.SleepUnlessDone(ctx, model.SlotDuration):
 			return epoch, false

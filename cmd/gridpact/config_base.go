@@ -61,6 +61,7 @@ func checkBaseEpoch(ctx context.Context, controller *client.Client, baseEpoch, c
 
 // describeUndoneChanges returns "" if changes undo nothing in epochs, which are those after baseEpoch.
 func describeUndoneChanges(baseEpoch int64, epochs []client.Epoch, source string, changes []client.ConfigurationChange) string {
+	fileEpoch := baseEpoch
 	// A file that was applied before stems from the epoch that it made, whatever its epoch key says. But an old copy can
 	// have replaced it, so it ends no exemption.
 	for _, epoch := range epochs {
@@ -74,6 +75,10 @@ func describeUndoneChanges(baseEpoch int64, epochs []client.Epoch, source string
 	}
 	var lines []string
 	for _, epoch := range epochs {
+		// An automatic epoch changes only substitutes, and so do all since its EditedEpoch.
+		if epoch.EditedEpoch != 0 && (epoch.Changes != nil || epoch.EditedEpoch <= fileEpoch) {
+			continue
+		}
 		isUndone := isReversal
 		if epoch.Number <= baseEpoch {
 			isUndone = config.EndsExemption

@@ -40,6 +40,7 @@ func formatStatus(status client.Status) string {
 	text.addProgress(status)
 	text.addLink(status.Link)
 	text.addUsage(status.Usage)
+	text.addCommittee(status.Committee)
 	text.addPeers(status)
 	return strings.Join(text.lines, "\n")
 }
@@ -82,6 +83,25 @@ func (t *statusText) addConfiguration(state client.ConfigurationStatus) {
 	// An edited file is a host problem.
 	if state.ClusterFile == client.ClusterFileOutdated {
 		t.addLine("File", "the cluster file is of an earlier epoch; the stored configuration is in force")
+	}
+}
+
+// addCommittee adds nothing while all declared acceptors run.
+func (t *statusText) addCommittee(committee client.CommitteeStatus) {
+	if len(committee.Absent) > 0 {
+		remedy := "acceptor_timeout_ms is 0, so only `gridpact config apply` replaces them"
+		if committee.TimeoutMilliseconds != 0 {
+			timeout := time.Duration(committee.TimeoutMilliseconds) * time.Millisecond
+			remedy = fmt.Sprintf("spare sites take their seats within %v, unless too many sites are missing", timeout)
+		}
+		t.addLine("Committee", "%d of %d acceptors are absent (%s), and %d would stop the decisions; %s", len(committee.Absent),
+			committee.AcceptorCount, formatIDList(committee.Absent), committee.AcceptorCount/2+1, remedy)
+	}
+	if committee.IsReplacing {
+		t.addLine("Replacing", "the cluster is changing its substitutes")
+	}
+	for _, entry := range committee.Substitutions {
+		t.addLine("Substitute", "%s holds the seat of %s", formatSite(entry.Substitute), formatSite(entry.Acceptor))
 	}
 }
 

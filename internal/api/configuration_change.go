@@ -36,7 +36,7 @@ func (s *service) prepareBody(writer http.ResponseWriter, request *http.Request)
 	}
 	deadline, controller := time.Now().Add(configurationReadTimeout), http.NewResponseController(writer)
 	// Without support for deadlines, there are none to extend.
-	_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline.Add(client.ConfigurationTimeout+writeTimeout))
+	_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline.Add(replacementTimeout+client.ConfigurationTimeout+writeTimeout))
 	return maxConfigurationBodyBytes
 }
 
@@ -79,7 +79,8 @@ func (s *service) checkChange(
 	if !current.Record.IsCommitted {
 		return nil, result, errUnconfirmed
 	}
-	if base := max(edited.Epoch, 1); base != current.Record.Epoch {
+	// An automatic change alters nothing that a cluster file can undo.
+	if base := max(edited.Epoch, 1); base > current.Record.Epoch || base < current.Record.GetEditedEpoch() {
 		return nil, result, fmt.Errorf("%w: cluster_file has epoch=%d, expected %d, which is in force", model.ErrCommandSuperseded, base, current.Record.Epoch)
 	}
 	status, err := s.backend.GetStatus(ctx)
@@ -108,6 +109,25 @@ func (s *service) applyConfiguration(request *http.Request) (client.Configuratio
 	if err != nil {
 		return client.ConfigurationResult{}, jsonreply.NewError(http.StatusBadRequest, "%v", err)
 	}
+	ctx, cancel := context.WithTimeout(request.Context(), replacementTimeout)
+	defer cancel()
+	for {
+		baseEpoch := s.backend.GetConfiguration().Record.Epoch
+		result, err := s.attemptChange(request, body, edited)
+		if !errors.Is(err, model.ErrCommandSuperseded) {
+			return result, convertRequestError(err)
+		}
+		admission.LeaveLane(request)
+		admission.PinConnection(request)
+		if !s.waitForReplacement(ctx, baseEpoch) {
+			return result, convertRequestError(err)
+		}
+	}
+}
+
+func (s *service) attemptChange(
+	request *http.Request, body client.ConfigurationRequest, edited *config.Config,
+) (client.ConfigurationResult, error) {
 	// A change that is submitted proceeds without its client.
 	ctx, source := context.WithoutCancel(request.Context()), getSource(request)
 	change, result, err := s.checkChange(ctx, edited, body.DropsInhibits)
@@ -124,13 +144,13 @@ func (s *service) applyConfiguration(request *http.Request) (client.Configuratio
 		s.backend.GetAuditLog().RecordSubmission(timeutil.GetUnixTime(), refused, err)
 	}
 	if err != nil || !isSubmitted {
-		return result, convertRequestError(err)
+		return result, err
 	}
 	admission.LeaveLane(request)
 	admission.PinConnection(request)
 	change.Author = record.FormatAuthor(source.Name, body.Source)
 	if err := s.backend.ApplyConfiguration(ctx, change, source); err != nil {
-		return result, convertRequestError(err)
+		return result, err
 	}
 	current := s.backend.GetConfiguration()
 	result.Epoch, result.IsApplied = record.NewEpoch(current, current.FindEpoch(change.BaseEpoch+1)), true

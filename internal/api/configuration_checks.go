@@ -80,6 +80,8 @@ func listConsequences(current, next *config.Config, status *model.Status) []stri
 		"a site that pauses for more than %v is then named as absent", after.GetPauseAllowance())
 	addWarning(after.ActionWait < before.ActionWait,
 		"the others can then act without a site that pauses for more than %v", after.ActionWait)
+	addWarning(len(before.Substitutions) > 0 && after.AcceptorTimeout == 0,
+		"%d substitutes give their seats back, also to acceptors that are still down", len(before.Substitutions))
 	addWarning(after.MaxExcluded < after.MaxFaults && before.MaxExcluded >= before.MaxFaults,
 		"max_excluded=%d is below max_faults=%d: no output changes while more than %[1]d controllers are down", after.MaxExcluded, after.MaxFaults)
 	addWarning(slices.ContainsFunc(before.Committee, func(id model.NodeID) bool { return !after.IsMember(id) }),

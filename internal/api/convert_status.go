@@ -59,6 +59,7 @@ func (s *service) convertStatus(status model.Status) client.Status {
 			Stage: status.Configuration.Stage.GetName(), IsFetching: status.Configuration.IsFetching, IsRemoved: status.Configuration.IsRemoved, ClusterFile: configuration.FileState,
 		},
 	}
+	reply.Committee = convertCommittee(configuration, &status)
 	reply.Balance.Feeders = computeFeederBalance(configuration, &status)
 	for _, role := range status.Roles {
 		reply.Roles = append(reply.Roles, string(role))

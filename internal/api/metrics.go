@@ -46,6 +46,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	configuration := c.backend.GetConfiguration()
 	sink.addState(status)
+	sink.addCommittee(&configuration.Cluster, &status)
 	sink.addVersion(c.getVersion(&status))
 	sink.addOutput(configuration, status)
 	sink.addShedding(status.Shedding)

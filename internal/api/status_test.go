@@ -27,6 +27,7 @@ func TestStatusDuringEmergency(t *testing.T) {
 		f.assertJSON(f.sendRequest("GET", "/v1/status", ""), `{
 			"id": 1, "name": "B", "slot": 7200000000, "epoch": 1, "live": true, "armed": true, "reason": "", "voting_problem": "", "roles": ["relay"],
 			"configuration": {"stage": "stable", "fetching": false, "removed": false, "cluster_file": "current"},
+			"committee": {"acceptors": 0, "absent": [], "substitutions": [], "acceptor_timeout_ms": 3600000, "replacing": false},
 			"output": {"slot": 7199999998, `+equipmentFields+`, "intended_kw": 700, "intended_share_kw": 140, "known_depth": 1,
 				"valid": true, "valid_until": "2027-01-15T08:00:00.25Z", "age_ms": 500, "changed_at": "2027-01-15T07:59:50Z"},
 			"setpoint": {"setpoint_kw": 100, "proposer": {"id": 2, "name": "C"}},

@@ -74,6 +74,8 @@ func TestVersion1OpensWithItsCommittee(t *testing.T) {
 	expected.Zones, expected.Depth, expected.Link.RateKbitPerSecond = []int{0, 1, 1, 2, 0, 1, 3, 1, 2, 1, 0, 1, 1, 2, 1}, 3, 48
 	// The release that wrote the file computes this committee from it.
 	expected.Committee = []model.NodeID{0, 1, 3, 6, 4, 2, 8, 10, 5}
+	// An upgrade must not begin to move the acceptors.
+	expected.AcceptorTimeout = 0
 	if !reflect.DeepEqual(config.Cluster, expected) {
 		t.Errorf("cluster=%+v, expected %+v", config.Cluster, expected)
 	}
@@ -82,7 +84,7 @@ func TestVersion1OpensWithItsCommittee(t *testing.T) {
 func TestVersion2SetsLinksCommitteeAndPolicy(t *testing.T) {
 	expected := model.NewCluster(6, 1, 1)
 	expected.Zones, expected.Committee = []int{0, 0, 1, 2, 3, 1}, []model.NodeID{0, 2, 1, 3, 5}
-	expected.MaxSetpointKilowatts, expected.TrunkKbitPerSecond = 56_000, 10_000
+	expected.MaxSetpointKilowatts, expected.TrunkKbitPerSecond, expected.AcceptorTimeout = 56_000, 10_000, 0
 	expected.Link.RateKbitPerSecond, expected.Link.OverheadBytes = 2048, 56
 	expected.Links = slices.Repeat([]model.Link{expected.Link}, 6)
 	channel, lte := &expected.Links[4], &expected.Links[5]
@@ -152,7 +154,7 @@ func TestOmittedKeysGetDefaults(t *testing.T) {
 	config, err := parseClusterFile([]byte("\ufeff" + strings.ReplaceAll(minimalClusterFile, "\n", "\r\n")))
 	testutil.RequireNoError(t, err)
 	expected := model.NewCluster(3, 1, 1)
-	expected.Zones, expected.Committee = []int{0, 1, 0}, []model.NodeID{0, 1, 2}
+	expected.Zones, expected.Committee, expected.AcceptorTimeout = []int{0, 1, 0}, []model.NodeID{0, 1, 2}, 0
 	if !reflect.DeepEqual(config.Cluster, expected) || config.GetAPIAddress(2).String() != "127.0.0.1:12000" {
 		t.Fatalf("config=%+v, expected cluster %+v and a loopback API", config, expected)
 	}

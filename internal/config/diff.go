@@ -19,15 +19,15 @@ type Change = client.ConfigurationChange
 // CommitteeKey is the Key of a Change that adds or removes one acceptor.
 const CommitteeKey = "committee"
 
-// Diff lists the changes from one valid configuration to another: parameters, controllers, hubs, feeders, and then
-// acceptors. It ignores what is no part of an epoch, and the order of the committee.
+// Diff lists the changes from one valid configuration to another: parameters, controllers, hubs, feeders, declared
+// acceptors and then substitutes. It ignores what is no part of an epoch, and the order of the committee.
 func Diff(before, after *Config) []Change {
 	old, updated := newDocument(before.copyWithoutFeeders()), newDocument(after.copyWithoutFeeders())
 	oldEntries, updatedEntries := old.indexMembers(), updated.indexMembers()
 	leaving, joining := subtractIDs(old.Committee, updated.Committee), subtractIDs(updated.Committee, old.Committee)
 	for _, parameters := range []*document{&old, &updated} {
 		parameters.Epoch, parameters.InitialControllerCount, parameters.KeyFile, parameters.API = 0, 0, "", apiDocument{}
-		parameters.Controllers, parameters.Committee, parameters.Cells = nil, nil, nil
+		parameters.Controllers, parameters.Committee, parameters.Substitutes, parameters.Cells = nil, nil, nil, nil
 	}
 	changes := appendChanges([]Change{}, "", reflect.ValueOf(old), reflect.ValueOf(updated))
 	for id := range max(len(before.Controllers), len(after.Controllers)) {
@@ -47,7 +47,7 @@ func Diff(before, after *Config) []Change {
 	for _, id := range joining {
 		changes = append(changes, Change{Key: CommitteeKey, Site: after.Controllers[id].Name, New: fmt.Sprint(id)})
 	}
-	return changes
+	return append(changes, diffSubstitutes(before, after)...)
 }
 
 // indexMembers returns the entries that are not removed, by ID.

@@ -17,8 +17,8 @@ import (
 // Version 3 added epoch, initial_controller_count, protocol_version and removed controllers, which an edited file of version 2 may use too.
 // Version 4 added public_key, command_sites, sources, feeders, order_mode, absent_hold_timeout_ms, pause_allowance_ms,
 // rotation_period_ms and breaker_timeout_ms.
-// Version 5 added groups, edge, cells, cpu_factor, action_wait_ms and the column id of feeders, and raised the default
-// of max_excluded.
+// Version 5 added groups, edge, cells, cpu_factor, acceptor_timeout_ms, substitutes, action_wait_ms and the column id
+// of feeders, and raised the default of max_excluded.
 const clusterFileVersion = 5
 
 // document is the YAML form of Config. A pointer marks a key without a fixed default.
@@ -42,6 +42,8 @@ type document struct {
 	LinkClasses            map[string]linkDocument  `yaml:"link_classes,omitempty"`
 	TrunkKbitPerSecond     float64                  `yaml:"trunk_kbit_s"`
 	Committee              []model.NodeID           `yaml:"committee,flow"`
+	AcceptorTimeoutMs      *float64                 `yaml:"acceptor_timeout_ms"`
+	Substitutes            []substitutionDocument   `yaml:"substitutes,flow,omitempty"`
 	CommandSites           []model.NodeID           `yaml:"command_sites,flow,omitempty"`
 	Groups                 map[string]groupDocument `yaml:"groups,omitempty"`
 	Cells                  []cellDocument           `yaml:"cells,omitempty"`
@@ -121,12 +123,12 @@ func newDocument(config *Config) document {
 		Link:               newLinkDocument(cluster.Link),
 		LinkClasses:        map[string]linkDocument{},
 		TrunkKbitPerSecond: cluster.TrunkKbitPerSecond,
-		Committee:          membership.GetCommittee(cluster),
 		CommandSites:       config.Cluster.CommandSites,
 		Groups:             newGroupDocuments(cluster),
 		Cells:              newCellDocuments(cluster.Cells),
 		Feeders:            config.formatFeederBlock(),
 	}
+	result.setCommittee(cluster)
 	result.PauseAllowanceMs = timeutil.ConvertToMilliseconds(cluster.GetPauseAllowance())
 	classes, classNumbers := config.indexLinks()
 	for _, class := range classes {
@@ -308,7 +310,10 @@ func (d *document) buildConfig() (*Config, error) {
 	}
 	// A file must keep describing the epoch that an earlier release has stored for it.
 	if d.Version < 5 {
-		cluster.MaxExcluded = min(cluster.MaxExcluded, 2*d.MaxFaults)
+		cluster.MaxExcluded, cluster.AcceptorTimeout = min(cluster.MaxExcluded, 2*d.MaxFaults), 0
+	}
+	if d.AcceptorTimeoutMs != nil {
+		cluster.AcceptorTimeout = ConvertToDuration(*d.AcceptorTimeoutMs)
 	}
 	cluster.MaxExcluded, cluster.MaxSetpointKilowatts = getValueOr(d.MaxExcluded, cluster.MaxExcluded), getValueOr(d.MaxSetpointKilowatts, defaultMaxSetpoint)
 	config.ClusterID, config.KeyFile, cluster.CommandSites = d.ClusterID, d.KeyFile, d.CommandSites
@@ -331,6 +336,9 @@ func (d *document) buildConfig() (*Config, error) {
 		return nil, err
 	} else if err != nil {
 		config.OpenCommittee.Problem = err.Error()
+	}
+	if config.OpenCommittee == nil {
+		membership.SetSubstitutions(cluster, d.listSubstitutions())
 	}
 	return config.Normalize(), nil
 }

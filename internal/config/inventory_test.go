@@ -59,7 +59,8 @@ Epsom;10.5.0.2:13000;South;Y;lte;;30;25;1,5%;;4;
 	testutil.RequireEqual(t, "warnings", fmt.Sprint(warnings), "[line 6: sheddable_kw is empty; this and any other such site sheds nothing]")
 	slices.Sort(expected.Cluster.Committee)
 	for _, change := range Diff(expected, actual) {
-		if !slices.Contains([]string{"cluster_id", "max_setpoint_kw", "trunk_kbit_s"}, change.Key) && !strings.HasPrefix(change.Key, "policy.") {
+		if !slices.Contains([]string{"cluster_id", "max_setpoint_kw", "trunk_kbit_s", "acceptor_timeout_ms"}, change.Key) &&
+			!strings.HasPrefix(change.Key, "policy.") {
 			t.Errorf("unexpected difference from %s: %v", examplePath, change)
 		}
 	}

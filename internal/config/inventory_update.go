@@ -42,7 +42,7 @@ func (i *inventory) buildUpdate(current *Config) (*Config, error) {
 	edited := *current
 	cluster := &edited.Cluster
 	edited.Epoch, edited.Controllers, edited.LinkClasses = 0, i.listControllers(), classes
-	cluster.Links, cluster.Committee, cluster.Removed = nil, nil, nil
+	cluster.Links, cluster.Committee, cluster.Substitutions, cluster.Removed = nil, nil, nil, nil
 	_, cluster.Zones = indexZones(edited.Controllers)
 	for id, row := range i.rows {
 		if row.isRemoved {

@@ -14,7 +14,7 @@ import (
 
 // BuildSuccessor completes edited as the configuration that follows current: each controller that it
 // omits is removed, and a committee that it leaves open keeps as many acceptors as possible.
-// Vacancies go to the members in absent last.
+// Vacancies go to the members in absent last. The substitutes of current stay, whichever edited states.
 func BuildSuccessor(current, edited *Config, absent ...model.NodeID) (*Config, error) {
 	if edited.ClusterID != current.ClusterID {
 		return nil, fmt.Errorf("cluster_id=%q, expected %q: the file belongs to another cluster", edited.ClusterID, current.ClusterID)
@@ -24,6 +24,7 @@ func BuildSuccessor(current, edited *Config, absent ...model.NodeID) (*Config, e
 	}
 	next := *edited
 	next.Epoch, next.InitialControllerCount, next.OpenCommittee = current.Epoch, 0, nil
+	next.Cluster.DropSubstitutions()
 	next.copyRemoved(current)
 	next.inheritFeeders(current)
 	if err := next.inheritPublicKeys(current); err != nil {
@@ -39,7 +40,7 @@ func BuildSuccessor(current, edited *Config, absent ...model.NodeID) (*Config, e
 	if err := next.Validate(); err != nil {
 		return nil, err
 	}
-	next.Cluster.Committee = membership.UpdateCommittee(&current.Cluster, &next.Cluster, absent...)
+	membership.UpdateCommittee(&current.Cluster, &next.Cluster, absent...)
 	return next.Normalize(), nil
 }
 
@@ -122,7 +123,9 @@ func extractOpenCommittee(cluster *model.Cluster) *OpenCommittee {
 // isUnedited reports whether the stated acceptors can stem from an earlier size of the committee of current, and so ask for no particular replacement.
 func (o *OpenCommittee) isUnedited(current, next *model.Cluster) bool {
 	isTooLarge := len(o.StatedMembers) > model.GetCommitteeSize(next.CountMembers(), next.MaxFaults)
-	return len(subtractIDs(o.StatedMembers, current.Committee)) == 0 || isTooLarge && !slices.ContainsFunc(subtractIDs(current.Committee, o.StatedMembers), next.IsCoreSite)
+	declared := current.GetDeclaredCommittee()
+	return len(subtractIDs(o.StatedMembers, declared)) == 0 ||
+		isTooLarge && !slices.ContainsFunc(subtractIDs(declared, o.StatedMembers), next.IsCoreSite)
 }
 
 // IsJoining reports whether the file shows that controller id joins an existing cluster, so that an empty disk is no evidence of a first start.
@@ -147,7 +150,7 @@ func (c *Config) MatchesEpoch(epoch *Config) bool {
 	return slices.Equal(members, epoch.Cluster.ListMembers()) &&
 		!slices.ContainsFunc(members, func(id model.NodeID) bool { return c.Controllers[id] != epoch.Controllers[id] }) &&
 		c.hasSameMemberFeeders(epoch) &&
-		!slices.ContainsFunc(Diff(epoch, c), func(change Change) bool {
+		!slices.ContainsFunc(DiffEdits(epoch, c), func(change Change) bool {
 			isOpen := change.Key == CommitteeKey && c.OpenCommittee != nil || change.Key == HubsKey && c.openCells != nil
 			return !isOpen
 		})
@@ -156,6 +159,7 @@ func (c *Config) MatchesEpoch(epoch *Config) bool {
 // copyParameters returns c without its controllers and feeders, and without the fields that Diff ignores.
 func (c *Config) copyParameters() Config {
 	copied := *c.copyWithoutFeeders()
+	copied.Cluster.DropSubstitutions()
 	copied.Controllers, copied.Epoch, copied.InitialControllerCount, copied.KeyFile, copied.API = nil, 0, 0, "", API{}
 	return copied
 }

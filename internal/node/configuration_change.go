@@ -39,6 +39,7 @@ func (n *Node) CheckConfiguration(ctx context.Context, change *model.Configurati
 // ApplyConfiguration implements backend.Backend.
 func (n *Node) ApplyConfiguration(ctx context.Context, change *model.ConfigurationChange, source model.Source) (err error) {
 	audited := auditlog.Command{Command: model.Command{Source: source}, Epoch: change.BaseEpoch + 1}
+	audited.IsReplacement = change.IsReplacement()
 	var pending backend.PendingCommand
 	item, err := n.buildConfiguration(change)
 	var decoded *decodedConfiguration

@@ -164,7 +164,7 @@ func (n *Node) publishConfiguration(now model.Instant) {
 	case state.fileEpoch != 0 || file.Epoch < epoch && published.FindEpoch(max(file.Epoch, 1)) == nil:
 		published.FileState = client.ClusterFileOutdated
 	default:
-		changes := config.Diff(published.Content, file)
+		changes := config.DiffEdits(published.Content, file)
 		published.FileState, state.fileProblem = client.ClusterFileEdited, fmt.Sprintf("the cluster file has edits that are not in force, because the stored epoch %d takes precedence "+
 			"(difference 1 of %d: %s). Run `gridpact config apply` with the file, or restart with the output of `gridpact config show`", epoch, len(changes), changes[0])
 	}

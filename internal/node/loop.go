@@ -172,6 +172,9 @@ func (n *Node) applyOutput(now model.Instant) {
 		n.store.BufferEmptyVoteLog(output.EmptyVoteLog)
 		sendSignal(n.outputSyncRequested)
 	}
+	if output.Replacement != nil {
+		n.queueReplacement(output.Replacement)
+	}
 	if output.ConfigurationSequence != 0 {
 		n.queueConfigurations(output)
 	}

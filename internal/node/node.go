@@ -129,6 +129,8 @@ type Node struct {
 	checkpointBurst     changeBurst
 	// drainedAt is the monotonic time before the last read that has emptied the socket.
 	drainedAt time.Duration
+	// replacementRequests has no buffer.
+	replacementRequests chan *model.ReplacementRequest
 	// loopReached, unless nil, is closed at the end of the event loop's next iteration.
 	loopReached chan struct{}
 }
@@ -149,6 +151,7 @@ func Open(options Options) (*Node, error) {
 		reloadRequested: make(chan struct{}, 1), configurationsQueued: make(chan struct{}, 1),
 		outputSyncRequested: make(chan struct{}, 1), bootInvalidations: newFlushHandoff(),
 		checkpointSyncRequested: make(chan struct{}, 1),
+		replacementRequests:     make(chan *model.ReplacementRequest),
 		keyring:                 sitekey.NewKeyring(clusterConfig.ClusterID, options.ID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
 	}
 	n.setKeys(keys)
@@ -249,6 +252,8 @@ func (n *Node) Run(ctx context.Context) error {
 	for _, work := range []func(context.Context){n.runVoteSyncs, n.runConfigurationSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runOutputSyncs, n.runBootInvalidations, n.runReloads, n.runAuditLog} {
 		workers.Go(func() { work(ctx) })
 	}
+	// It is no worker, because it can wait for the outcome of a change for minutes. It touches no file after the stop.
+	go n.runReplacements(ctx)
 	context.AfterFunc(ctx, n.stopLoop)
 	err := n.options.Host.Transport.Run(n.handleWake)
 	cancel()

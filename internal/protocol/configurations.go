@@ -22,6 +22,7 @@ func (e *Engine) GetConfiguration() *model.Configuration { return e.catalog.GetC
 
 func (e *Engine) getConfigurationStatus() model.ConfigurationStatus {
 	status := e.epochs.GetStatus()
+	status.IsReplacing = e.submitter.IsReplacing()
 	// A slot that a stride refuses has the epoch of the decision before it. Any other skipped slot can begin an epoch.
 	for status.ConfirmedSlot != 0 {
 		if next := e.decisions.FindDecided(status.ConfirmedSlot + 1); next == nil || !next.Record.IsImplied() {

@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/replacement"
 )
 
 // This file connects a change of the committee to the other components.
@@ -42,6 +43,26 @@ func (e *Engine) adoptTerms() {
 	if newest := cmp.Or(e.catalog.GetScheduled(), e.catalog.GetCurrent()); newest.Term != 0 {
 		e.schedule.AdoptTerm(e.epochs.FindTopologyOf(newest), newest.GetTermFirstSlot())
 	}
+}
+
+// monitorAcceptors asks the driver to replace dead acceptors. It runs once per slot.
+func (e *Engine) monitorAcceptors() {
+	current := e.catalog.GetCurrent()
+	if current.Cluster.AcceptorTimeout == 0 || !e.schedule.Topology.IsAcceptor(e.ctx.ID) {
+		e.monitor = nil
+		return
+	}
+	if e.monitor == nil {
+		e.monitor = replacement.NewMonitor(e.ctx.ID)
+	}
+	if !current.IsCommitted || e.schedule.IsStalled() {
+		return
+	}
+	members, _ := e.decisions.GetNewestRoster()
+	view := replacement.View{
+		Slot: e.ctx.Slot, Current: current.Configuration, Stage: e.epochs.GetTimelyState().Stage, Members: members,
+	}
+	e.ctx.Effects.Replacement = e.monitor.ObserveSlot(view)
 }
 
 // handleRejected finds out whether a datagram has failed its tag because one of the two controllers has missed a change of the committee.

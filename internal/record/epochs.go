@@ -27,7 +27,7 @@ func FormatAuthor(tokenName, source string) string {
 // NewEpoch describes held, which is one of current.Epochs.
 func NewEpoch(current, held *backend.Configuration) client.Epoch {
 	stored := held.Record
-	epoch := client.Epoch{Number: int64(stored.Epoch)}
+	epoch := client.Epoch{Number: int64(stored.Epoch), EditedEpoch: int64(stored.EditedEpoch)}
 	if stored.Epoch == 1 {
 		return epoch
 	}

@@ -34,6 +34,8 @@ def parse_value(text: str) -> Any:
     text = text.strip()
     if text.startswith('{'):
         return {key: parse_value(value) for key, value in re.findall(r"(\w+): ('[^']*'|[^,}]*)", text)}
+    if text.startswith('[{'):
+        return [parse_value(entry) for entry in re.findall(r'{[^}]*}', text)]
     try:
         return json.loads(text)
     except ValueError:

@@ -144,6 +144,8 @@ type Command struct {
 	TargetName  string
 	// Epoch, unless 0, makes this the change of the configuration to that epoch. Only Source is set then.
 	Epoch uint32
+	// IsReplacement marks a change that the controller has made by itself, to replace acceptors.
+	IsReplacement bool
 }
 
 // RecordSubmission records that the controller accepted command at the Unix time at, or refused it with err.
@@ -170,6 +172,9 @@ func (c Command) newEntry(at time.Duration, err error) client.AuditEntry {
 	entry := newEntry(at, c.Source, actionsByCommandKind[c.Kind], err)
 	if c.Epoch != 0 {
 		entry.Action, entry.Epoch = client.AuditConfigure, int64(c.Epoch)
+		if c.IsReplacement {
+			entry.Interface = "automatic"
+		}
 		return entry
 	}
 	switch c.Kind {

@@ -37,3 +37,41 @@ func TestWholeCommitteeIsReplacedInTheStorm(t *testing.T) {
 	result.checkOnTime(0, source.Slots)
 	result.checkWithinBudget()
 }
+
+// erodingCluster has 15 acceptors, and requests that keep changing the output.
+const erodingCluster = `controllers: 60
+max_faults: 6
+max_excluded: 29
+zones: 6
+proposals: {pattern: stages, per_slot: 20, stage_count: 4, mean_hold_slots: 5}
+`
+
+func TestDeadAcceptorsAreReplacedBeforeTheNextWave(t *testing.T) {
+	t.Parallel()
+	// The first wave leaves a bare majority, and the second one kills a majority of the first committee.
+	source := parseScenario(t, erodingCluster+`slots: 200
+faults:
+  - {at_slot: 10, action: kill, target: {role: acceptor, count: 7}}
+  - {at_slot: 150, action: kill, target: {role: acceptor, count: 6}}`)
+	result := runSimulationWithStatuses(t, source, sim.Options{})
+	if len(result.ReplacementSlots) != 1 {
+		t.Fatalf("replacement slots=%v, expected one", result.ReplacementSlots)
+	}
+	result.checkStatuses(40, 149, "a valid output", func(status *model.Status) bool { return status.Output.Valid })
+	result.checkOnTime(170, source.Slots)
+}
+
+func TestAcceptorsGetTheirSeatsBackAfterAPartition(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, erodingCluster+`slots: 280
+acceptor_timeout_ms: 10000
+faults: [{at_slot: 10, action: isolate, target: {zone: 0}, duration_ms: 30000}]`)
+	result := runSimulationWithStatuses(t, source, sim.Options{})
+	if len(result.ReplacementSlots) != 2 {
+		t.Fatalf("replacement slots=%v, expected a replacement and a return", result.ReplacementSlots)
+	}
+	result.checkStatuses(146, source.Slots, "a valid output", func(status *model.Status) bool { return status.Output.Valid })
+	result.checkStatuses(source.Slots-1, source.Slots, "no substitute", func(status *model.Status) bool {
+		return len(status.Configuration.Current.Cluster.Substitutions) == 0
+	})
+}

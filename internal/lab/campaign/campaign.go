@@ -91,13 +91,19 @@ func (o *Options) GetSeedRange() (firstSeed, runCount int64) {
 // Run executes a campaign. After cancellation it returns the runs that completed, and the context's error.
 func Run(ctx context.Context, options Options) (Result, error) {
 	if options.TargetsHolders {
-		return runScenarios(ctx, options, generateHolderScenario)
+		return runScenarios(ctx, options, addAcceptorTimeouts(generateHolderScenario))
 	}
 	if options.TargetsFeeders {
-		return runScenarios(ctx, options, generateFeederScenario)
+		return runScenarios(ctx, options, addAcceptorTimeouts(generateFeederScenario))
 	}
-	return runScenarios(ctx, options, func(seed int64, maxControllers int) *scenario.Scenario {
+	generateMixed := addAcceptorTimeouts(func(seed int64, maxControllers int) *scenario.Scenario {
 		return generateScenario(seed, maxControllers, options.KillsPermanently)
+	})
+	return runScenarios(ctx, options, func(seed int64, maxControllers int) *scenario.Scenario {
+		if isErosionSeed(seed, maxControllers) {
+			return generateErosionScenario(seed, maxControllers)
+		}
+		return generateMixed(seed, maxControllers)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
 )
 
 // Epoch is a committed configuration. Its parameters are those that the operator has asked for, not those that a controller states.
@@ -18,6 +19,8 @@ type Epoch struct {
 	Members   *bitset.BitSet
 	// FileIndex is the index in history.Header.ListClusterFiles.
 	FileIndex int
+	// IsReplacement is set if the epoch keeps the cluster file of its predecessor, and only changes the substitutes.
+	IsReplacement bool
 	// hash is 0 until a controller has reported the epoch.
 	hash model.ConfigurationHash
 }
@@ -38,12 +41,17 @@ func NewEpochTable(header *history.Header) *EpochTable {
 	for _, file := range table.files {
 		table.digests = append(table.digests, history.ComputeClusterDigest(file))
 	}
-	table.appendEpoch(0, 0)
+	table.appendEpoch(0, 0, nil)
 	return table
 }
 
-func (t *EpochTable) appendEpoch(fileIndex int, startSlot model.Slot) {
+// appendEpoch takes an empty committee for that of the file.
+func (t *EpochTable) appendEpoch(fileIndex int, startSlot model.Slot, committee []model.NodeID) {
 	file := t.files[fileIndex]
+	if len(committee) > 0 {
+		file = new(*file)
+		file.Committee, file.Substitutions = committee, nil
+	}
 	t.epochs = append(t.epochs, &Epoch{Cluster: file, Number: uint32(len(t.epochs) + 1), StartSlot: startSlot, Members: t.buildMemberSet(file), FileIndex: fileIndex})
 }
 
@@ -70,6 +78,11 @@ func (t *EpochTable) ApplyRecord(record *history.Record) (promise Promise, probl
 	case t.FindByNumber(record.Epoch) != nil:
 	case record.Epoch != newest.Number+1 || record.Slot <= newest.StartSlot:
 		return PromiseAgreement, fmt.Sprintf("which does not follow epoch %d from slot %d", newest.Number, newest.StartSlot)
+	case len(record.Excluded) > 0 && !admitsCommittee(t.files[fileIndex], record.Excluded):
+		return PromiseValidity, "whose substitutes its cluster file does not permit"
+	case fileIndex == newest.FileIndex && t.changesCommittee(newest, record.Excluded):
+		t.appendEpoch(fileIndex, record.Slot, record.Excluded)
+		t.getNewest().IsReplacement = true
 	case !t.isRequested[fileIndex]:
 		return PromiseValidity, "which no operator has requested"
 	case slices.ContainsFunc(t.epochs, func(earlier *Epoch) bool { return earlier.FileIndex == fileIndex }):
@@ -77,7 +90,7 @@ func (t *EpochTable) ApplyRecord(record *history.Record) (promise Promise, probl
 	case t.files[fileIndex].GetSize() < newest.GetSize() || slices.ContainsFunc(newest.Removed, t.files[fileIndex].IsMember):
 		return PromiseValidity, "which drops an id or reuses a removed one"
 	default:
-		t.appendEpoch(fileIndex, record.Slot)
+		t.appendEpoch(fileIndex, record.Slot, record.Excluded)
 	}
 	known := t.FindByNumber(record.Epoch)
 	if known.FileIndex != fileIndex || known.StartSlot != record.Slot || known.hash != 0 && known.hash != record.ConfigurationHash {
@@ -85,6 +98,21 @@ func (t *EpochTable) ApplyRecord(record *history.Record) (promise Promise, probl
 	}
 	known.hash = record.ConfigurationHash
 	return 0, ""
+}
+
+// admitsCommittee reports whether substitutes can turn the committee of file into committee.
+func admitsCommittee(file *model.Cluster, committee []model.NodeID) bool {
+	substituted := *file
+	substituted.Committee, substituted.Substitutions = committee, nil
+	return file.AcceptorTimeout != 0 && substituted.Validate() == nil
+}
+
+// changesCommittee reports whether epoch has other acceptors than committee or, if that is empty, than its cluster file.
+func (t *EpochTable) changesCommittee(epoch *Epoch, committee []model.NodeID) bool {
+	if len(committee) == 0 {
+		committee = membership.GetCommittee(t.files[epoch.FileIndex])
+	}
+	return !membership.HaveSameMembers(membership.GetCommittee(epoch.Cluster), committee)
 }
 
 func (t *EpochTable) getNewest() *Epoch { return t.epochs[len(t.epochs)-1] }

@@ -47,6 +47,7 @@ func (h *Header) GetMaxDepth() (depth int) {
 
 // ComputeClusterDigest returns the number by which records name a cluster file. It is the same for all
 // spellings of one configuration, such as another numbering of the zones, or a default that is written out.
+// It omits the substitutes, which belong to no file.
 func ComputeClusterDigest(cluster *model.Cluster) uint32 {
 	var content []byte
 	appendNumbers := func(numbers ...int64) {
@@ -75,7 +76,12 @@ func ComputeClusterDigest(cluster *model.Cluster) uint32 {
 	for _, feeder := range policy.Feeders {
 		appendNumbers(int64(feeder.Site), int64(feeder.Point), int64(feeder.Priority), int64(feeder.NominalKilowatts))
 	}
-	for _, id := range slices.Sorted(slices.Values(membership.GetCommittee(cluster))) {
+	if cluster.AcceptorTimeout != 0 {
+		appendNumbers(-1, int64(cluster.AcceptorTimeout))
+	}
+	declared := *cluster
+	declared.DropSubstitutions()
+	for _, id := range slices.Sorted(slices.Values(membership.GetCommittee(&declared))) {
 		appendNumbers(int64(id))
 	}
 	// A zone is identified by the distance to its previous member.

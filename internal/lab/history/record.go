@@ -3,6 +3,7 @@
 package history
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -78,6 +79,7 @@ const (
 	// KindConfigurationRequested: an operator is about to apply the cluster file ClusterDigest at the controller.
 	KindConfigurationRequested
 	// KindConfigurationCommitted: the controller has learned that Epoch begins with Slot, and has ConfigurationHash and the cluster file ClusterDigest.
+	// Excluded is empty, or the committee if that has substitutes.
 	KindConfigurationCommitted
 	// KindConfigurationChanged adds to KindConfigurationCommitted that the epoch is now in force at the controller.
 	KindConfigurationChanged
@@ -258,6 +260,9 @@ func ConvertEvent(controller model.NodeID, event *model.Event, trueNow model.Ins
 		}
 		record.Epoch, record.Slot, record.ConfigurationHash = configuration.Epoch, configuration.StartSlot, configuration.Hash
 		record.ClusterDigest = getClusterDigest(configuration)
+		if len(configuration.Cluster.Substitutions) > 0 {
+			record.Excluded = slices.Sorted(slices.Values(configuration.Cluster.Committee))
+		}
 	default:
 	}
 	return record, true

@@ -33,7 +33,8 @@ func (f *epochFollower) Add(records ...history.Record) {
 	for index := range f.pending {
 		record := &f.pending[index]
 		if namesClusterFile(record) {
-			record.ClusterDigest = getEpochDigest(record.ClusterDigest, record.Epoch)
+			// The epoch's file has its substitutes.
+			record.ClusterDigest, record.Excluded = getEpochDigest(record.ClusterDigest, record.Epoch), nil
 		}
 		// The recorder knows no added controller.
 		localCount, _ := slices.BinarySearch(record.Excluded, model.NodeID(len(f.cluster.controllers)))

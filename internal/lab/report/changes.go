@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/check"
@@ -43,7 +44,14 @@ func (c *Change) String() string {
 // addConfigurationRecord leaves a contradictory record to the checker.
 func (m *meter) addConfigurationRecord(record *history.Record) {
 	fileIndex := m.epochs.FindFileIndex(record.ClusterDigest)
-	if _, problem := m.epochs.ApplyRecord(record); problem != "" || fileIndex == 0 {
+	if _, problem := m.epochs.ApplyRecord(record); problem != "" {
+		return
+	}
+	if epoch := m.epochs.FindByNumber(record.Epoch); epoch != nil && epoch.IsReplacement {
+		m.addReplacement(record)
+		return
+	}
+	if fileIndex == 0 {
 		return
 	}
 	change := &m.changes[fileIndex-1]
@@ -56,6 +64,16 @@ func (m *meter) addConfigurationRecord(record *history.Record) {
 	change.Epoch, change.StartSlot = record.Epoch, int64(record.Slot-m.firstSlot)
 	// A removed controller need only know of its removal.
 	if record.Kind == history.KindConfigurationChanged || !m.epochs.FindByNumber(record.Epoch).IsMember(record.Controller) {
+		m.addAdoption(record)
+	}
+}
+
+// addReplacement takes a record of an automatic change of the committee.
+func (m *meter) addReplacement(record *history.Record) {
+	if slot := int64(record.Slot - m.firstSlot); !slices.Contains(m.replacementSlots, slot) {
+		m.replacementSlots = append(m.replacementSlots, slot)
+	}
+	if record.Kind == history.KindConfigurationChanged {
 		m.addAdoption(record)
 	}
 }

@@ -40,6 +40,8 @@ type meter struct {
 	// epoch is that of the newest slot that has ended.
 	epoch   *check.Epoch
 	changes []Change
+	// replacementSlots is Summary.ReplacementSlots.
+	replacementSlots []int64
 
 	controllers  []controller
 	outputs      outputMeter

@@ -32,6 +32,7 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 	summary.OutputMismatchMs.LongestWithOutput = convertDuration(m.outputs.present.longestMismatch)
 	summary.OutputMismatchMs.LongestAtEquipment = convertDuration(m.outputs.equipment.longestMismatch)
 	summary.Changes = append(summary.Changes, m.changes...)
+	summary.ReplacementSlots = append(summary.ReplacementSlots, m.replacementSlots...)
 	summary.Recovery.measureRepairs(rows)
 	summary.Feeders = m.summarizeFeeders()
 	for index := range rows {

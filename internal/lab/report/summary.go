@@ -87,9 +87,11 @@ type Summary struct {
 	LinkClasses              []LinkClass            `json:"link_classes"`
 	Recovery                 Recovery               `json:"recovery"`
 	Changes                  []Change               `json:"changes,omitempty"`
-	Feeders                  *FeederSummary         `json:"feeders,omitempty"`
-	UnexpectedExits          int64                  `json:"unexpected_exits"`
-	ClockToleranceMs         Milliseconds           `json:"clock_tolerance_ms"`
+	// ReplacementSlots holds the start slot of each automatic change of the committee, from the first measured slot.
+	ReplacementSlots []int64        `json:"replacement_slots,omitempty"`
+	Feeders          *FeederSummary `json:"feeders,omitempty"`
+	UnexpectedExits  int64          `json:"unexpected_exits"`
+	ClockToleranceMs Milliseconds   `json:"clock_tolerance_ms"`
 	// Undisturbed is nil for a run without host delays.
 	Undisturbed *Undisturbed `json:"undisturbed,omitempty"`
 	history.Resources

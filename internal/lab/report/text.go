@@ -84,6 +84,9 @@ func (s *Summary) WriteText(output io.Writer) error {
 			recovery.Restarts, formatLongestWait(recovery.RestartToDecision, recovery.RestartsWithoutDecision),
 			formatLongestWait(recovery.RestartToLive, recovery.RestartsWithoutLease), formatLongestWait(recovery.RepairToService, recovery.RepairsWithoutService))
 	}
+	if len(s.ReplacementSlots) > 0 {
+		addLine("committee", "substitutes changed in the slots %v", s.ReplacementSlots)
+	}
 	for index := range s.Changes {
 		addLine(fmt.Sprint("change ", index), "%v", &s.Changes[index])
 	}

@@ -187,5 +187,6 @@ func (e *fileEditor) selectCommittee(base *model.Cluster, replaced []model.NodeI
 	replaced = slices.DeleteFunc(replaced, func(id model.NodeID) bool { return !slices.Contains(base.Committee, id) })
 	replaced = replaced[:min(len(replaced), memberCount-model.GetCommitteeSize(memberCount, candidates.MaxFaults))]
 	candidates.Removed = slices.Sorted(slices.Values(slices.Concat(candidates.Removed, replaced)))
-	e.cluster.Committee = membership.UpdateCommittee(base, &candidates, e.unstarted...)
+	membership.UpdateCommittee(base, &candidates, e.unstarted...)
+	e.cluster.Committee = candidates.Committee
 }

@@ -28,6 +28,7 @@ const (
 	StreamCampaignFeeders
 	StreamCampaignEquipment
 	StreamCampaignNoise
+	StreamCampaignCommittee
 )
 
 // NewRandom returns a generator that depends only on the seed, the stream and the indexes.

@@ -27,6 +27,8 @@ type Scenario struct {
 	// PauseAllowanceMs is nil for the default of the cluster file.
 	PauseAllowanceMs *float64 `yaml:"pause_allowance_ms,omitempty"`
 	ActionWaitMs     float64  `yaml:"action_wait_ms,omitempty"`
+	// AcceptorTimeoutMs is nil for the default of the cluster file.
+	AcceptorTimeoutMs *float64 `yaml:"acceptor_timeout_ms,omitempty"`
 	// Slots is the number of measured slots. They are numbered from 0.
 	Slots              int            `yaml:"slots" required:"true"`
 	Seed               int64          `yaml:"seed"`
@@ -126,6 +128,9 @@ func (s *Scenario) configureCluster() (model.Cluster, [][]model.NodeID) {
 	cluster.MaxExcluded = *cmp.Or(s.MaxExcluded, new(model.NewCluster(s.countInitialMembers(), s.MaxFaults, 1).MaxExcluded))
 	setPauseAllowance(&cluster, s.PauseAllowanceMs)
 	cluster.ActionWait = ConvertMilliseconds(s.ActionWaitMs)
+	if s.AcceptorTimeoutMs != nil {
+		cluster.AcceptorTimeout = ConvertMilliseconds(*s.AcceptorTimeoutMs)
+	}
 	targets := s.declareLinks(&cluster)
 	s.configureFeeders(&cluster)
 	return cluster, targets

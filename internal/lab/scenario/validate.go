@@ -15,6 +15,7 @@ func (s *Scenario) Validate() error {
 		checkRange("max_faults", s.MaxFaults, 0, (s.Controllers-1)/2),
 		validatePauseAllowance(s.PauseAllowanceMs),
 		model.ValidateActionWait(ConvertMilliseconds(s.ActionWaitMs)),
+		model.ValidateAcceptorTimeout(ConvertMilliseconds(*cmp.Or(s.AcceptorTimeoutMs, new(0.0)))),
 		checkRange("zones", s.Zones, 1, s.Controllers),
 		checkRange("the length of link_overrides", len(s.LinkOverrides), 0, model.MaxControllers),
 		checkRange("slots", s.Slots, 1, MaxSlots),

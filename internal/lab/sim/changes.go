@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/replacement"
 )
 
 // changeOperator applies one change until it is in force, or has lost against a rival.
@@ -36,6 +37,11 @@ func (s *simulation) findFileIndex(host *controller) int {
 
 // applyChanges runs once in each slot, between windows.
 func (s *simulation) applyChanges(slotIndex int) {
+	for id := range s.controllers {
+		if host := &s.controllers[id]; host.canAnswer() && host.process.replacementRequest != nil {
+			host.shard.submitReplacement(host)
+		}
+	}
 	for index := range s.operators {
 		operator := &s.operators[index]
 		origin := &s.controllers[operator.Origin]
@@ -45,10 +51,20 @@ func (s *simulation) applyChanges(slotIndex int) {
 	}
 }
 
+// submitReplacement does what a node does in the background. The engine asks again after a refusal.
+func (s *shard) submitReplacement(origin *controller) {
+	change := replacement.BuildChange(origin.process.replacementRequest)
+	origin.process.replacementRequest = nil
+	if change != nil {
+		_, _ = origin.process.engine.SubmitConfiguration(origin.clock.getInstant(s.now), change, &s.output)
+		s.applyOutput(origin)
+	}
+}
+
 func (s *shard) submitChange(origin *controller, operator *changeOperator, file *model.Cluster) {
 	engine := origin.process.engine
 	change := &model.ConfigurationChange{BaseEpoch: engine.GetConfiguration().Epoch, ConfigurationContent: engine.GetConfiguration().ConfigurationContent}
-	change.Cluster, change.Attachment = *file, s.options.ChangeAttachment
+	change.Cluster, change.Attachment, change.Author, change.EditedEpoch = *file, s.options.ChangeAttachment, "", 0
 	change.DropsInhibits = s.needsDropOfInhibits(file.Policy.Feeders)
 	if change.DropsInhibits {
 		s.inhibitOperator.droppingTables = append(s.inhibitOperator.droppingTables, file.Policy.Feeders)
@@ -75,6 +91,14 @@ func (s *simulation) getFinalCluster() *model.Cluster {
 	return &s.files[s.scenario.GetFinalFileIndex()]
 }
 
+// isReplacementInProgress reports whether the change in progress can be an automatic one, which begins at any time.
+func isReplacementInProgress(status *model.ConfigurationStatus) bool {
+	if status.Stage == model.StageStarting {
+		return status.Current.IsReplacement()
+	}
+	return status.IsReplacing || status.Stage == model.StagePreparing && status.Pending == nil
+}
+
 // auditChanges requires that the last change is in force at every member, and that every removed controller that runs says so.
 func (s *simulation) auditChanges() {
 	for id := 0; id < len(s.controllers) && len(s.operators) > 0; id++ {
@@ -89,7 +113,7 @@ func (s *simulation) auditChanges() {
 		case nextIndex >= 0:
 			s.mainShard.failRun("no recovery: change %d is not in force; controller=%d has epoch=%d stage=%s reason=%q, and the last result at origin=%d is: %v",
 				nextIndex, id, status.Epoch, status.Configuration.Stage.GetName(), status.Reason, s.operators[nextIndex].Origin, s.operators[nextIndex].lastError)
-		case isRemoved || fileIndex < 0 || status.Configuration.Stage != model.StageStable:
+		case isRemoved || fileIndex < 0 || status.Configuration.Stage != model.StageStable && !isReplacementInProgress(&status.Configuration):
 			s.mainShard.failRun("no recovery: controller=%d has not completed the last change; it has epoch=%d stage=%s reason=%q", id, status.Epoch, status.Configuration.Stage.GetName(), status.Reason)
 		}
 	}

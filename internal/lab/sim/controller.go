@@ -64,6 +64,8 @@ type process struct {
 	cachedKeys [overlay.ItemKindCount][]uint64
 	// tasks holds the engine's unfinished tasks, of which the first runs.
 	tasks []runningTask
+	// replacementRequest is the last Effects.Replacement, until the next slot submits it.
+	replacementRequest *model.ReplacementRequest
 	// shutdown is nil before SIGTERM.
 	shutdown *shutdown
 	// isInEvent is set while a site with feeders has applied an output above 0.
@@ -186,6 +188,9 @@ func (s *shard) applyOutput(host *controller) {
 	if output.SyncSequence != 0 {
 		s.auditVotes(host, output.Votes)
 		s.requestSync(host)
+	}
+	if output.Replacement != nil {
+		running.replacementRequest = output.Replacement
 	}
 	if output.ConfigurationSequence != 0 {
 		s.queueConfigurations(host)

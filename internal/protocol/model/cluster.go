@@ -80,7 +80,7 @@ type Cluster struct {
 	Links []Link
 	// TrunkKbitPerSecond is the rate of the queues out of and into each zone, or 0 without trunks.
 	TrunkKbitPerSecond float64
-	// Committee holds the acceptors. If it is empty, membership.GetCommittee chooses them.
+	// Committee holds the acceptors in force, substitutes included. If it is empty, membership.GetCommittee chooses them.
 	Committee []NodeID
 	Policy    Policy
 	// Removed holds the ascending IDs of former members. They keep their entries in the lists by controller.
@@ -91,6 +91,10 @@ type Cluster struct {
 	ActionWait time.Duration `json:",omitempty"`
 	// Cells holds each member with an edge link exactly once. hubs.AssignCells computes it.
 	Cells []Cell `json:",omitempty"`
+	// AcceptorTimeout is how long an acceptor is absent until a substitute takes its seat, or 0 if none ever does.
+	AcceptorTimeout time.Duration `json:",omitempty"`
+	// Substitutions is ascending by acceptor.
+	Substitutions []Substitution `json:",omitempty"`
 	// CommandSites holds the members that may give operator commands, or is empty if all may.
 	// A configuration record stores it in the attachment, under the same key.
 	CommandSites []NodeID `json:"-"`
@@ -123,6 +127,7 @@ func NewCluster(controllerCount, maxFaults, zoneCount int) Cluster {
 		MaxSetpointKilowatts: DefaultMaxSetpointKilowatts,
 		RetentionSlots:       DefaultRetentionSlots,
 		Link:                 GetReferenceLink(),
+		AcceptorTimeout:      DefaultAcceptorTimeout,
 	}
 }
 

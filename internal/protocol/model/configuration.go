@@ -30,7 +30,12 @@ type ConfigurationContent struct {
 	Author string
 	// DropsInhibits lets the change remove feeders that are inhibited, or can be.
 	DropsInhibits bool
+	// EditedEpoch is 0 in an operator's change. In an automatic one, it is the newest epoch that an operator has made.
+	EditedEpoch uint32
 }
+
+// IsReplacement reports whether the cluster has made the change by itself. Only Cluster.Substitutions then differ.
+func (c *ConfigurationContent) IsReplacement() bool { return c.EditedEpoch != 0 }
 
 // CutFeederNames returns the attachment before and after the key of the feeders' names, which are its last field.
 func (c *ConfigurationContent) CutFeederNames() (head, names []byte) {
@@ -69,6 +74,9 @@ type Configuration struct {
 	// StartSlot is the first slot of a committed epoch. It is 0 for epoch 1.
 	StartSlot Slot
 }
+
+// GetEditedEpoch returns the newest epoch, up to that of c, that an operator has made.
+func (c *Configuration) GetEditedEpoch() uint32 { return cmp.Or(c.EditedEpoch, c.Epoch) }
 
 // HasOtherBase reports whether c states that its previous epoch has another hash than hash.
 func (c *Configuration) HasOtherBase(hash ConfigurationHash) bool {
@@ -134,6 +142,8 @@ type ConfigurationStatus struct {
 	ConfirmedSlot Slot
 	// IsFetching is set while the controller knows that it lacks the configuration in force, or the pending one.
 	IsFetching bool
+	// IsReplacing is set while an automatic change is known to be in progress, until it is in force.
+	IsReplacing bool
 	// IsRemoved is set once Current has removed this controller. Its output stays invalid, and only a former acceptor still answers.
 	IsRemoved bool
 	// MaxProtocolVersion is the newest protocol version that the controller implements.

@@ -69,7 +69,7 @@ func (c *Cluster) Validate() error {
 	return cmp.Or(
 		checkRange("lowest zone index", slices.Min(c.Zones), 0, size-1),
 		checkRange("highest zone index", slices.Max(c.Zones), 0, size-1),
-		c.validateLinks(), c.validateCommittee(), c.validateCells(), c.validatePolicy(),
+		c.validateLinks(), c.validateCommittee(), c.validateSubstitutions(), c.validateCells(), c.validatePolicy(),
 	)
 }
 

@@ -66,6 +66,8 @@ type Effects struct {
 	Files []model.FileWrite
 	// EmptyVoteLog, unless 0, is the model.RecoveryState.LostThrough of a vote log without votes. The caller creates that in the background.
 	EmptyVoteLog model.Slot
+	// Replacement, unless nil, asks the caller to submit the result of replacement.BuildChange. It may be dropped.
+	Replacement *model.ReplacementRequest
 }
 
 // Reset empties the output and keeps its buffers.

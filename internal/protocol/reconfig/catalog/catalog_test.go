@@ -15,7 +15,8 @@ import (
 // newFullItem returns a configuration in which no field has its zero value.
 func newFullItem(epoch uint32, author string) *Item {
 	cluster := model.NewCluster(6, 1, 2)
-	cluster.Link.OverheadBytes = 14
+	// A record of an earlier release replaces no acceptor.
+	cluster.Link.OverheadBytes, cluster.AcceptorTimeout = 14, 0
 	cluster.Links, cluster.Committee, cluster.Removed = slices.Repeat([]model.Link{cluster.Link}, 6), []model.NodeID{0, 3, 1, 4, 2}, []model.NodeID{5}
 	cluster.Links[2].RateKbitPerSecond, cluster.TrunkKbitPerSecond = 384.5, 10_000
 	cluster.Policy = model.Policy{

@@ -46,6 +46,7 @@ type document struct {
 	Predecessor   model.ConfigurationHash `json:",omitempty"`
 	BaseHash      model.ConfigurationHash `json:",omitempty"`
 	DropsInhibits bool                    `json:",omitempty"`
+	EditedEpoch   uint32                  `json:",omitempty"`
 }
 
 func computeHash(body []byte) model.ConfigurationHash {
@@ -59,7 +60,7 @@ func encodeBody(configuration *model.Configuration) []byte {
 		Epoch: configuration.Epoch, ProtocolVersion: configuration.ProtocolVersion, Origin: configuration.Origin, Author: configuration.Author,
 		Cluster: configuration.Cluster, Term: configuration.Term, TermFirstSlot: configuration.TermFirstSlot,
 		Predecessor: configuration.Predecessor, BaseHash: configuration.BaseHash,
-		DropsInhibits: configuration.DropsInhibits,
+		DropsInhibits: configuration.DropsInhibits, EditedEpoch: configuration.EditedEpoch,
 	}
 	// Equal cluster files must have equal hashes, and JSON tells an empty list from nil.
 	policy := &encoded.Cluster.Policy
@@ -109,6 +110,7 @@ func ParseRecord(record []byte) (*model.Configuration, error) {
 			Cluster: decoded.Cluster, ProtocolVersion: decoded.ProtocolVersion, Attachment: attachment,
 			Author:        decoded.Author,
 			DropsInhibits: decoded.DropsInhibits,
+			EditedEpoch:   decoded.EditedEpoch,
 		},
 		IsCommitted: record[1] == stateCommitted, IsAbandoned: record[1] == stateAbandoned,
 		StartSlot: model.Slot(binary.BigEndian.Uint64(record[2:])), Predecessor: decoded.Predecessor, BaseHash: decoded.BaseHash,

@@ -11,8 +11,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
-// completeSuccessor sets the committee of next, or returns why a running cluster cannot change from current to next.
-func completeSuccessor(current, next *model.Cluster) error {
+// completeSuccessor sets the committee of content, or returns why a running cluster cannot change from current to content.
+func completeSuccessor(current *model.Cluster, content *model.ConfigurationContent) error {
+	next := &content.Cluster
 	switch index := slices.IndexFunc(current.Removed, next.IsMember); {
 	case next.GetSize() < current.GetSize():
 		return fmt.Errorf("the configuration has %d ids, expected at least the %d in force: a removed controller keeps its id", next.GetSize(), current.GetSize())
@@ -22,7 +23,9 @@ func completeSuccessor(current, next *model.Cluster) error {
 	if err := next.Validate(); err != nil {
 		return err
 	}
-	next.Committee = membership.UpdateCommittee(current, next)
+	if !content.IsReplacement() {
+		membership.UpdateCommittee(current, next)
+	}
 	return overlay.CheckCapacityChange(current, next)
 }
 
@@ -59,7 +62,7 @@ func buildSuccessor(current *model.Configuration, content model.ConfigurationCon
 	if len(content.Author) > model.MaxAuthorBytes {
 		return nil, fmt.Errorf("author has %d bytes, expected at most %d", len(content.Author), model.MaxAuthorBytes)
 	}
-	if err := completeSuccessor(&current.Cluster, &content.Cluster); err != nil {
+	if err := completeSuccessor(&current.Cluster, &content); err != nil {
 		return nil, err
 	}
 	next := model.Configuration{Epoch: current.Epoch + 1, ConfigurationContent: content, Origin: origin, Term: model.TermID(current.Epoch), BaseHash: current.Hash}

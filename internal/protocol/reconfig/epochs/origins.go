@@ -4,6 +4,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/replacement"
 )
 
 // This file enforces Cluster.CommandSites. The coordinators authenticate the origin of a change, and each controller
@@ -23,6 +24,8 @@ func (t *Tracker) isForbidden(item *catalog.Item) bool {
 		return false
 	case item.Origin != state.Origin:
 		return true
+	case item.IsReplacement():
+		return !replacement.IsPermitted(current.Configuration, item.Configuration)
 	default:
 		return !current.Cluster.IsCommandSite(item.Origin) && (t.IsOwnKeyChange == nil || !t.IsOwnKeyChange(current.Configuration, item.Configuration))
 	}

@@ -71,6 +71,12 @@ func (s *Submitter) CheckBase(baseEpoch uint32) error {
 	}
 }
 
+// IsReplacing returns model.ConfigurationStatus.IsReplacing.
+func (s *Submitter) IsReplacing() bool {
+	pending := s.tracker.GetPending()
+	return s.running != nil && s.running.item.IsReplacement() || pending != nil && pending.IsReplacement()
+}
+
 // Builder holds the immutable state from which a change derives, so it can be used concurrently with the engine.
 type Builder struct {
 	current *model.Configuration

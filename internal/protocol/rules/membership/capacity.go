@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
@@ -44,7 +45,7 @@ func CheckCapacity(cluster *model.Cluster) error {
 		return fmt.Errorf("max_faults=%d needs %d controllers with budget_per_slot of at least %d to coordinate, but %d have such a link"+capacityNote,
 			cluster.MaxFaults, required, coordinatorBudget, coordinatorCount)
 	}
-	for _, id := range GetCommittee(cluster) {
+	for _, id := range slices.Concat(GetCommittee(cluster), cluster.GetDeclaredCommittee()) {
 		if link := cluster.GetLink(id); !canCarryAcceptor(link) {
 			return fmt.Errorf("acceptor id=%d has rate_kbit_s=%.12g and budget_per_slot=%d, expected at least %d and %d"+capacityNote,
 				id, link.RateKbitPerSecond, link.BudgetPerSlot, minAcceptorRateKbitPerSecond, minAcceptorBudget)

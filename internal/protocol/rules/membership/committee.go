@@ -58,6 +58,7 @@ type preference int
 const (
 	preferenceRunningAcceptor preference = iota
 	preferenceAbsentAcceptor
+	preferenceSubstitute
 	preferenceRunning
 	preferenceAbsent
 	preferenceAdded

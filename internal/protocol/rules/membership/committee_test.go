@@ -72,7 +72,8 @@ func TestVacanciesGoToRunningSitesWhateverTheirLinks(t *testing.T) {
 	for maxFaults, expectedCount := range map[int]int{35: 10, 20: 0} {
 		next := *previous
 		next.MaxFaults, next.Committee = maxFaults, nil
-		selectedAbsent := slices.DeleteFunc(UpdateCommittee(previous, &next, absent...), func(id model.NodeID) bool {
+		UpdateCommittee(previous, &next, absent...)
+		selectedAbsent := slices.DeleteFunc(next.Committee, func(id model.NodeID) bool {
 			return !slices.Contains(absent, id)
 		})
 		if len(selectedAbsent) != expectedCount {

@@ -1,0 +1,1 @@
+# The survival of the committee
