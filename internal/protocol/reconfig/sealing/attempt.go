@@ -71,9 +71,11 @@ func (s *Sealing) mayLackAcceptors() bool {
 }
 
 // getSweepSlots returns the slots in which a leader asks the committee once and gets the answers.
+// On slow links, the action delay is several times what one exchange takes.
 func (s *Sealing) getSweepSlots() model.Slot {
 	timing := s.schedule.GetTiming()
-	return timing.ActionDelay + model.Slot(5*len(s.log.Terms.GetNewest().Committee)/timing.Core.Budget)
+	exchangeSlots := min(timing.ActionDelay, 1+model.GetSlot(2*timing.RoundTrip+timing.SyncTime))
+	return exchangeSlots + model.Slot(5*len(s.log.Terms.GetNewest().Committee)/timing.Core.Budget)
 }
 
 func (s *Sealing) getEarliestStart() model.Slot {

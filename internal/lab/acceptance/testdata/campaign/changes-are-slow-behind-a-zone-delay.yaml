@@ -1,4 +1,4 @@
-# CF4: is not in force
+# CF4: each seal began four action delays later than necessary, so the queued changes were not in force in time.
 name: campaign-9300219
 controllers: 27
 max_faults: 6
