@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 const (
@@ -114,6 +115,11 @@ func (c *cluster) writeClusterFile(slowLinks []*impairment) error {
 		"--confirmation-count", strconv.Itoa(c.options.confirmationCount)).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("gridpact init: %w: %s", err, output)
+	}
+	// The steps aim their faults at the acceptors of the recorded epochs, so only a step may change the committee.
+	defaultTimeout := fmt.Sprint("acceptor_timeout_ms: ", model.DefaultAcceptorTimeout.Milliseconds())
+	if err := editFile(c.getConfigPath(), c.getConfigPath(), defaultTimeout, "acceptor_timeout_ms: 0"); err != nil {
+		return err
 	}
 	const line = "delay_ms: %d\n"
 	return editFile(c.getConfigPath(), c.getConfigPath(), fmt.Sprintf(line, defaultDelayMilliseconds), fmt.Sprintf(line, c.options.declaredDelayMilliseconds))

@@ -252,7 +252,8 @@ func (o *applyOptions) applyEdit(command *cobra.Command, controller *client.Clie
 	return err
 }
 
-// waitForEpoch waits while controller has a change in progress. It returns the next epoch after that of dryRun that an operator has made, if that has the same changes.
+// waitForEpoch waits while controller has a change in progress. It returns the next epoch after that of dryRun that an
+// operator has made, if that has the same changes.
 func waitForEpoch(ctx context.Context, controller *client.Client, dryRun client.Epoch) (epoch client.Epoch, isInForce bool) {
 	for {
 		status, err := controller.GetStatus(ctx)

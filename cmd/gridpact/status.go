@@ -92,10 +92,11 @@ func (t *statusText) addCommittee(committee client.CommitteeStatus) {
 		remedy := "acceptor_timeout_ms is 0, so only `gridpact config apply` replaces them"
 		if committee.TimeoutMilliseconds != 0 {
 			timeout := time.Duration(committee.TimeoutMilliseconds) * time.Millisecond
-			remedy = fmt.Sprintf("spare sites take their seats within %v, unless too many sites are missing", timeout)
+			remedy = fmt.Sprintf("any spare sites take their seats within %v, unless too many are missing", timeout)
 		}
-		t.addLine("Committee", "%d of %d acceptors are absent (%s), and %d would stop the decisions; %s", len(committee.Absent),
-			committee.AcceptorCount, formatIDList(committee.Absent), committee.AcceptorCount/2+1, remedy)
+		t.addLine("Committee", "%d of %d acceptors are absent (%s), and %d would stop the decisions; %s",
+			len(committee.Absent), committee.AcceptorCount,
+			formatIDList(committee.Absent), committee.AcceptorCount/2+1, remedy)
 	}
 	if committee.IsReplacing {
 		t.addLine("Replacing", "the cluster is changing its substitutes")

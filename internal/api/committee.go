@@ -34,7 +34,10 @@ func convertCommittee(configuration *backend.Configuration, status *model.Status
 	}
 	for _, entry := range cluster.Substitutions {
 		committee.Substitutions = append(committee.Substitutions, client.Substitution{
-			Acceptor: convertSite(configuration, entry.Acceptor), Substitute: convertSite(configuration, entry.Substitute),
+			Acceptor: convertSite(
+				configuration,
+				entry.Acceptor,
+			), Substitute: convertSite(configuration, entry.Substitute),
 		})
 	}
 	return committee

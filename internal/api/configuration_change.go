@@ -36,7 +36,8 @@ func (s *service) prepareBody(writer http.ResponseWriter, request *http.Request)
 	}
 	deadline, controller := time.Now().Add(configurationReadTimeout), http.NewResponseController(writer)
 	// Without support for deadlines, there are none to extend.
-	_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline.Add(replacementTimeout+client.ConfigurationTimeout+writeTimeout))
+	_ = controller.SetReadDeadline(deadline)
+	_ = controller.SetWriteDeadline(deadline.Add(replacementTimeout + client.ConfigurationTimeout + writeTimeout))
 	return maxConfigurationBodyBytes
 }
 

@@ -42,7 +42,7 @@ type document struct {
 	LinkClasses            map[string]linkDocument  `yaml:"link_classes,omitempty"`
 	TrunkKbitPerSecond     float64                  `yaml:"trunk_kbit_s"`
 	Committee              []model.NodeID           `yaml:"committee,flow"`
-	AcceptorTimeoutMs      *float64                 `yaml:"acceptor_timeout_ms"`
+	AcceptorTimeoutMs      *int64                   `yaml:"acceptor_timeout_ms"`
 	Substitutes            []substitutionDocument   `yaml:"substitutes,flow,omitempty"`
 	CommandSites           []model.NodeID           `yaml:"command_sites,flow,omitempty"`
 	Groups                 map[string]groupDocument `yaml:"groups,omitempty"`
@@ -313,7 +313,7 @@ func (d *document) buildConfig() (*Config, error) {
 		cluster.MaxExcluded, cluster.AcceptorTimeout = min(cluster.MaxExcluded, 2*d.MaxFaults), 0
 	}
 	if d.AcceptorTimeoutMs != nil {
-		cluster.AcceptorTimeout = ConvertToDuration(*d.AcceptorTimeoutMs)
+		cluster.AcceptorTimeout = ConvertToDuration(float64(*d.AcceptorTimeoutMs))
 	}
 	cluster.MaxExcluded, cluster.MaxSetpointKilowatts = getValueOr(d.MaxExcluded, cluster.MaxExcluded), getValueOr(d.MaxSetpointKilowatts, defaultMaxSetpoint)
 	config.ClusterID, config.KeyFile, cluster.CommandSites = d.ClusterID, d.KeyFile, d.CommandSites

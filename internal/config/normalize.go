@@ -35,7 +35,8 @@ func (c *Config) Normalize() *Config {
 func (c *Config) BuildMemberCluster() model.Cluster {
 	cluster, members := c.Cluster, c.Cluster.ListMembers()
 	_, cluster.Zones = indexZones(selectMembers(c.Controllers, members))
-	cluster.Removed, cluster.Committee, cluster.Substitutions, cluster.Links = nil, nil, nil, selectMembers(cluster.Links, members)
+	cluster.Removed, cluster.Committee, cluster.Substitutions = nil, nil, nil
+	cluster.Links = selectMembers(cluster.Links, members)
 	cluster.Policy.SheddableKilowatts, cluster.Policy.ProposalCaps = selectMembers(cluster.Policy.SheddableKilowatts, members), selectMembers(cluster.Policy.ProposalCaps, members)
 	cluster.Policy.SiteSources = selectMembers(cluster.Policy.SiteSources, members)
 	cluster.Policy.Feeders, cluster.Policy.Groups, cluster.CommandSites = nil, nil, nil

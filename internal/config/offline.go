@@ -32,7 +32,8 @@ func BuildOfflineSuccessor(stored *model.Configuration, edited *Config, earlierP
 		err = fmt.Errorf("it equals the stored epoch %d", stored.Epoch)
 	case !slices.Equal(before.ListMembers(), after.ListMembers()) || before.GetSize() != after.GetSize() || !slices.Equal(before.Committee, after.Committee) ||
 		before.MaxFaults != after.MaxFaults || current.ProtocolVersion != next.ProtocolVersion:
-		err = errors.New("only `gridpact config apply` can change the members, committee, substitutes, max_faults or protocol_version")
+		err = errors.New("only `gridpact config apply` can change the members, committee, substitutes, " +
+			"max_faults or protocol_version")
 	case !current.HasSameFeeders(next):
 		err = errors.New("only `gridpact config apply` can change the feeder table, because breakers can be open; keep feeders as it is")
 	case !reflect.DeepEqual(before.Policy.Groups, after.Policy.Groups):

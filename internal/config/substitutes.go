@@ -7,7 +7,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/membership"
-	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // In a cluster file, committee is the declared one. The key substitutes belongs to the cluster: it tells a controller
@@ -17,7 +16,7 @@ import (
 const SubstitutesKey = "substitutes"
 
 type substitutionDocument struct {
-	Acceptor   model.NodeID `yaml:"acceptor" required:"true"`
+	Acceptor   model.NodeID `yaml:"acceptor"   required:"true"`
 	Substitute model.NodeID `yaml:"substitute" required:"true"`
 }
 
@@ -25,7 +24,7 @@ func (d *document) setCommittee(cluster *model.Cluster) {
 	declared := *cluster
 	declared.DropSubstitutions()
 	d.Committee = membership.GetCommittee(&declared)
-	d.AcceptorTimeoutMs = new(timeutil.ConvertToMilliseconds(cluster.AcceptorTimeout))
+	d.AcceptorTimeoutMs = new(cluster.AcceptorTimeout.Milliseconds())
 	for _, entry := range cluster.Substitutions {
 		d.Substitutes = append(d.Substitutes, substitutionDocument(entry))
 	}

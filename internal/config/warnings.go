@@ -57,8 +57,9 @@ func (c *Config) ListZoneWarnings() (warnings []string) {
 			oversizedCount, len(names), c.Cluster.MaxFaults, names[slices.Index(sizes, largest)], largest))
 	}
 	if zones := membership.ListStoppingZones(&c.Cluster); len(zones) == 1 {
-		warnings = append(warnings, fmt.Sprintf("zone %q has a majority of the acceptors, so its loss stops all decisions: "+
-			"place the committee in at least three zones", c.Controllers[slices.Index(c.Cluster.Zones, zones[0])].Zone))
+		warnings = append(warnings, fmt.Sprintf("zone %q has a majority of the acceptors, "+
+			"so its loss stops all decisions: place the committee in at least three zones",
+			c.Controllers[slices.Index(c.Cluster.Zones, zones[0])].Zone))
 	}
 	return warnings
 }

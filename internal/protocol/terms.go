@@ -97,8 +97,8 @@ func (e *Engine) explainTermChange() string {
 	const remedy = ". Start the missing ones. If they cannot be started, `gridpact resume` at this controller continues without them"
 	switch term := e.log.Terms.GetNewest(); {
 	case e.log.IsSealed(e.ctx.Slot):
-		return fmt.Sprintf("the committee is being changed, and at least %d of its %d present acceptors must answer to complete that, "+
-			"or up to %d if some have restarted%s",
+		return fmt.Sprintf("the committee is being changed, and at least %d of its %d present acceptors "+
+			"must answer to complete that, or up to %d if some have restarted%s",
 			term.Quorums.Majority, len(term.Committee), term.Quorums.Majority+term.Quorums.GetOldDiskLimit(), remedy)
 	case e.log.IsAcceptor() && !e.log.IsTermSynced(e.ctx.Slot):
 		return "the committee has changed, and this controller does not vote until its disk has stored the new configuration. Check that the disk has free space"

@@ -44,11 +44,15 @@ if not IS_CONTROL:
     require(poll_until(lambda: len(list_substitutes()) == 4, 60), 'four substitutes within 60 s')
 cluster.http.wait_for_stage(COMMAND_ID, 'stable')
 document, substitutes = cluster.cli.show_document(COMMAND_ID), list_substitutes()
-require(document['depth'] == 3 and document['committee'] == cluster.committee, f'the edit and the declared committee in {document}')
-require('No change' in cluster.cli.run_with_address(COMMAND_ID, 'config', 'apply', path).text, 'that the file is still in force')
+require(document['depth'] == 3 and document['committee'] == cluster.committee,
+        f'the edit and the declared committee in {document}')
+require('No change' in cluster.cli.run_with_address(COMMAND_ID, 'config', 'apply', path).text,
+        'that the file is still in force')
 require('holds the seat of' in cluster.cli.run_with_address(COMMAND_ID, 'status').text, 'the substitutes in the status')
-require('acceptor-replacement' in cluster.cli.run_with_address(COMMAND_ID, 'config', 'log').text, 'the replacement in the log')
-require(cluster.http.get_metric(COMMAND_ID, 'gridpact_substitute_acceptors') == len(substitutes), 'the substitutes in the metric')
+require('acceptor-replacement' in cluster.cli.run_with_address(COMMAND_ID, 'config', 'log').text,
+        'the replacement in the log')
+require(cluster.http.get_metric(COMMAND_ID, 'gridpact_substitute_acceptors') == len(substitutes),
+        'the substitutes in the metric')
 require(any('interface=automatic' in cluster.read_log(i) for i in cluster.ids), 'an audit entry at the origin')
 
 survivors = list(cluster.processes)

@@ -19,7 +19,8 @@ const (
 // scenarioGenerator derives a run from its seed.
 type scenarioGenerator = func(seed int64, maxControllers int) *scenario.Scenario
 
-// addAcceptorTimeouts gives some runs of generate so short a timeout that their faults replace acceptors, and return them.
+// addAcceptorTimeouts gives some runs of generate so short a timeout that their faults replace acceptors, and return
+// them.
 func addAcceptorTimeouts(generate scenarioGenerator) scenarioGenerator {
 	return func(seed int64, maxControllers int) *scenario.Scenario {
 		generated := generate(seed, maxControllers)
@@ -40,11 +41,16 @@ func isErosionSeed(seed int64, maxControllers int) bool {
 func generateErosionScenario(seed int64, maxControllers int) *scenario.Scenario {
 	lastWaveSlot := (waveCount - 1) * wavePeriodSlots
 	generated := scenario.New(0, 0, lastWaveSlot+wavePeriodSlots+repairSlots+recoverySlots)
-	generated.Name, generated.Seed, generated.Simulator.RecoverySlots = fmt.Sprintf("campaign-%d", seed), seed, recoverySlots
+	generated.Name, generated.Seed, generated.Simulator.RecoverySlots = fmt.Sprintf(
+		"campaign-%d",
+		seed,
+	), seed, recoverySlots
 	random := generated.NewRandom(scenario.StreamCampaignCommittee, 2)
 	maxFaults := drawBetween(random, 2, min(6, max(2, (maxControllers/3-3)/2)))
 	size := min(maxControllers, 3*model.GetCommitteeSize(maxControllers, maxFaults)+random.IntN(20))
-	generated.Controllers, generated.MaxFaults, generated.MaxExcluded = size, maxFaults, new(model.GetLargestMinority(size))
+	generated.Controllers, generated.MaxFaults, generated.MaxExcluded = size, maxFaults, new(
+		model.GetLargestMinority(size),
+	)
 	generated.Zones = drawChoice(random, 1, drawBetween(random, 5, 12))
 	generateEmergency(random, generated)
 	generated.Policy.ConfirmationCount = 0
@@ -55,7 +61,12 @@ func generateErosionScenario(seed int64, maxControllers int) *scenario.Scenario 
 	}
 	for wave := range waveCount {
 		count := drawBetween(random, maxFaults/2+1, maxFaults)
-		addFault(scenario.ActionKill, wave*wavePeriodSlots+random.IntN(8), scenario.Target{Role: model.RoleAcceptor, Count: &count}, nil)
+		addFault(
+			scenario.ActionKill,
+			wave*wavePeriodSlots+random.IntN(8),
+			scenario.Target{Role: model.RoleAcceptor, Count: &count},
+			nil,
+		)
 	}
 	// No wave follows these, so they may delay a replacement for any time.
 	drawLateSlot := func() int { return lastWaveSlot + random.IntN(wavePeriodSlots-24) }
@@ -64,7 +75,12 @@ func generateErosionScenario(seed int64, maxControllers int) *scenario.Scenario 
 		addFault(scenario.ActionIsolate, drawLateSlot(), target, new(float64(drawBetween(random, 250, 6000))))
 	}
 	if random.IntN(3) == 0 {
-		addFault(scenario.ActionKill, drawLateSlot(), scenario.Target{All: true}, new(float64(drawBetween(random, 250, 6000))))
+		addFault(
+			scenario.ActionKill,
+			drawLateSlot(),
+			scenario.Target{All: true},
+			new(float64(drawBetween(random, 250, 6000))),
+		)
 	}
 	if random.IntN(2) == 0 {
 		// A site that the waves have killed could apply no change, and the last one is the last to become an acceptor.

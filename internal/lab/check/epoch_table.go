@@ -107,7 +107,8 @@ func admitsCommittee(file *model.Cluster, committee []model.NodeID) bool {
 	return file.AcceptorTimeout != 0 && substituted.Validate() == nil
 }
 
-// changesCommittee reports whether epoch has other acceptors than committee or, if that is empty, than its cluster file.
+// changesCommittee reports whether epoch has other acceptors than committee or, if that is empty, than its cluster
+// file.
 func (t *EpochTable) changesCommittee(epoch *Epoch, committee []model.NodeID) bool {
 	if len(committee) == 0 {
 		committee = membership.GetCommittee(t.files[epoch.FileIndex])

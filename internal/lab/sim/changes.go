@@ -113,7 +113,8 @@ func (s *simulation) auditChanges() {
 		case nextIndex >= 0:
 			s.mainShard.failRun("no recovery: change %d is not in force; controller=%d has epoch=%d stage=%s reason=%q, and the last result at origin=%d is: %v",
 				nextIndex, id, status.Epoch, status.Configuration.Stage.GetName(), status.Reason, s.operators[nextIndex].Origin, s.operators[nextIndex].lastError)
-		case isRemoved || fileIndex < 0 || status.Configuration.Stage != model.StageStable && !isReplacementInProgress(&status.Configuration):
+		case isRemoved || fileIndex < 0 ||
+			status.Configuration.Stage != model.StageStable && !isReplacementInProgress(&status.Configuration):
 			s.mainShard.failRun("no recovery: controller=%d has not completed the last change; it has epoch=%d stage=%s reason=%q", id, status.Epoch, status.Configuration.Stage.GetName(), status.Reason)
 		}
 	}

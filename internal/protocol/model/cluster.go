@@ -80,7 +80,8 @@ type Cluster struct {
 	Links []Link
 	// TrunkKbitPerSecond is the rate of the queues out of and into each zone, or 0 without trunks.
 	TrunkKbitPerSecond float64
-	// Committee holds the acceptors in force, substitutes included. If it is empty, membership.GetCommittee chooses them.
+	// Committee holds the acceptors in force, substitutes included. If it is empty, membership.GetCommittee chooses
+	// them.
 	Committee []NodeID
 	Policy    Policy
 	// Removed holds the ascending IDs of former members. They keep their entries in the lists by controller.

@@ -11,7 +11,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
-// completeSuccessor sets the committee of content, or returns why a running cluster cannot change from current to content.
+// completeSuccessor sets the committee of content, or returns why a running cluster cannot change from current to
+// content.
 func completeSuccessor(current *model.Cluster, content *model.ConfigurationContent) error {
 	next := &content.Cluster
 	switch index := slices.IndexFunc(current.Removed, next.IsMember); {

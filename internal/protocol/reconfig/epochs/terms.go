@@ -106,12 +106,13 @@ func checkAcceptors(current, next *model.Cluster, members *roster.Roster) error 
 		return slices.DeleteFunc(slices.Sorted(slices.Values(cluster.Committee)), isReady)
 	}
 	if !succession.CanHandOver(current, isReady) {
-		return fmt.Errorf("acceptors %v of the present committee are down, expected fewer than half of its %d: start them",
-			listAbsent(current), len(current.Committee))
+		return fmt.Errorf("acceptors %v of the present committee are down, "+
+			"expected fewer than half of its %d: start them", listAbsent(current), len(current.Committee))
 	}
 	if !succession.CanTakeOver(current, next, isReady) {
-		return fmt.Errorf("acceptors %v of the new committee are down or no members yet, expected at most its max_faults=%d: "+
-			"start those that are down, and add new sites in an earlier change, even if they already run", listAbsent(next), next.MaxFaults)
+		return fmt.Errorf("acceptors %v of the new committee are down or no members yet, "+
+			"expected at most its max_faults=%d: start those that are down, "+
+			"and add new sites in an earlier change, even if they already run", listAbsent(next), next.MaxFaults)
 	}
 	// A site that has never run has no vote log. As an acceptor it would count as a lost disk, beside max_faults real ones.
 	neverListed := slices.DeleteFunc(members.ListAbsent(roster.DefectInTransition), func(id model.NodeID) bool {

@@ -34,8 +34,8 @@ type View struct {
 // Monitor belongs to one acceptor. Its times are those of clock.
 type Monitor struct {
 	id model.NodeID
-	// clock advances only in slots in which the cluster decides and may act. So neither an outage nor a step of the wall
-	// clock makes an absence look long.
+	// clock advances only in slots in which the cluster decides and may act. So neither an outage nor a step of the
+	// wall clock makes an absence look long.
 	clock time.Duration
 	// members is the last roster, and absent holds the controllers that cannot vote by it.
 	members *roster.Roster
@@ -62,7 +62,8 @@ func (m *Monitor) ObserveSlot(view View) *model.ReplacementRequest {
 	cluster := &view.Current.Cluster
 	m.observeRoster(view.Members, cluster)
 	m.observeStage(view)
-	// The missing sites can be the other side of a partition. They would have to fetch the change before the outputs follow again.
+	// The missing sites can be the other side of a partition. They would have to fetch the change before the outputs
+	// follow again.
 	missingCount := len(view.Members.OmitInTransition(view.Members.Unlisted))
 	if missingCount > min(cluster.MaxExcluded, model.GetLargestMinority(cluster.CountMembers())) {
 		return nil
@@ -109,7 +110,8 @@ func (m *Monitor) observeStage(view View) {
 	m.stage = view.Stage
 }
 
-// takeTurn reports true once in each turn of this acceptor. One that has restarted finds nothing due, so another follows.
+// takeTurn reports true once in each turn of this acceptor. One that has restarted finds nothing due, so another
+// follows.
 func (m *Monitor) takeTurn(view View) bool {
 	turn := view.Slot / turnSlots
 	if turn == m.lastTurn {

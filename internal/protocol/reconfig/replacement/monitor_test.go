@@ -11,7 +11,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-// fixture has 40 controllers and the acceptors 0 to 10. Acceptor 10 runs the monitor, and each request succeeds at once.
+// fixture has 40 controllers and the acceptors 0 to 10. Acceptor 10 runs the monitor, and each request succeeds at
+// once.
 type fixture struct {
 	monitor *Monitor
 	view    View
@@ -31,7 +32,10 @@ func (f *fixture) runSlots(duration time.Duration, members roster.Roster) (chang
 		f.view.Slot++
 		if request := f.monitor.ObserveSlot(f.view); request != nil {
 			if change := BuildChange(request); change != nil {
-				f.view.Current = &model.Configuration{Epoch: change.BaseEpoch + 1, ConfigurationContent: change.ConfigurationContent}
+				f.view.Current = &model.Configuration{
+					Epoch:                change.BaseEpoch + 1,
+					ConfigurationContent: change.ConfigurationContent,
+				}
 				changeCount++
 			}
 		}
@@ -67,13 +71,28 @@ func TestGroupsThatFailInTurnAreEachReplacedOnce(t *testing.T) {
 		changeCount += f.runSlots(time.Minute, unlist(0, 1, 2, 11)) + f.runSlots(time.Minute, unlist(3, 4, 5))
 	}
 	testutil.RequireEqual(t, "changes", changeCount, 2)
-	testutil.RequireEqual(t, "seat of the unreliable site", slices.Contains(f.view.Current.Cluster.Committee, 11), false)
+	testutil.RequireEqual(
+		t,
+		"seat of the unreliable site",
+		slices.Contains(f.view.Current.Cluster.Committee, 11),
+		false,
+	)
 }
 
 func TestMassLossAndMaintenanceAreNotUrgent(t *testing.T) {
 	f := newFixture()
-	testutil.RequireEqual(t, "changes beyond max_excluded", f.runSlots(2*time.Hour, unlist(0, 1, 2, 3, 30, 31, 32, 33, 34)), 0)
-	testutil.RequireEqual(t, "changes as the sites return", f.runSlots(urgentTimeout-time.Second, unlist(0, 1, 2, 3)), 0)
+	testutil.RequireEqual(
+		t,
+		"changes beyond max_excluded",
+		f.runSlots(2*time.Hour, unlist(0, 1, 2, 3, 30, 31, 32, 33, 34)),
+		0,
+	)
+	testutil.RequireEqual(
+		t,
+		"changes as the sites return",
+		f.runSlots(urgentTimeout-time.Second, unlist(0, 1, 2, 3)),
+		0,
+	)
 	var planned roster.Roster
 	planned.RestoreTransitions(model.Transitions{InMaintenance: []model.NodeID{0, 1, 2, 3}})
 	testutil.RequireEqual(t, "changes in maintenance", f.runSlots(time.Hour/2, planned), 0)

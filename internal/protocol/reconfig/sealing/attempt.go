@@ -67,7 +67,8 @@ func (a *attempt) hasPassedCheck(current *model.Cluster) bool {
 func (s *Sealing) mayLackAcceptors() bool {
 	members, _ := s.schedule.Decisions.GetNewestRoster()
 	term := s.log.Terms.GetNewest()
-	return s.schedule.IsStalled() || len(slices.DeleteFunc(slices.Clone(term.Committee), members.CanVote)) > term.Quorums.MaxFaults
+	unavailable := slices.DeleteFunc(slices.Clone(term.Committee), members.CanVote)
+	return s.schedule.IsStalled() || len(unavailable) > term.Quorums.MaxFaults
 }
 
 // getSweepSlots returns the slots in which a leader asks the committee once and gets the answers.
@@ -212,7 +213,8 @@ func (s *Sealing) handleAnswer(from model.NodeID, answer *wire.Succession) {
 	case answer.Reply.Seal.Promised > answer.Reply.Ballot:
 		s.attempt, s.highestBallot = nil, max(s.highestBallot, answer.Reply.Seal.Promised)
 	default:
-		a.sweepCount, a.leader.IsQuorumWaived, a.leader.MayLackAcceptors = 0, s.log.IsQuorumWaived(), s.mayLackAcceptors()
+		a.sweepCount = 0
+		a.leader.IsQuorumWaived, a.leader.MayLackAcceptors = s.log.IsQuorumWaived(), s.mayLackAcceptors()
 		if a.leader.HandleReply(from, &answer.Reply, s.getEarliestStart()) {
 			s.startPhase()
 		}

@@ -6,9 +6,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// UpdateCommittee sets the committee of next, an operator's valid successor of previous. If next names none, the declared
-// acceptors of previous stay as far as they can, and a vacancy goes to a controller that runs, whatever its link.
-// The substitutes are those of previous, as far as they still apply. absent lists the members that are known not to run.
+// UpdateCommittee sets the committee of next, an operator's valid successor of previous. If next names none, the
+// declared acceptors of previous stay as far as they can, and a vacancy goes to a controller that runs, whatever its
+// link. The substitutes are those of previous, as far as they still apply. absent lists the members that are known not
+// to run.
 func UpdateCommittee(previous, next *model.Cluster, absent ...model.NodeID) {
 	if len(next.Committee) == 0 {
 		declared := previous.GetDeclaredCommittee()

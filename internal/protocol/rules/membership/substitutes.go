@@ -8,11 +8,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// A substitute holds the seat of a dead acceptor until that has returned. The declared committee never changes by itself,
-// so the operator's cluster file stays true, and the spread returns with the sites.
+// A substitute holds the seat of a dead acceptor until that has returned. The declared committee never changes by
+// itself, so the operator's cluster file stays true, and the spread returns with the sites.
 
-// SetSubstitutions replaces those of cluster, whose other fields must be valid. It omits each of substitutions that does
-// not apply: its acceptor is not declared, its substitute is declared or cannot be an acceptor, or the cluster replaces none.
+// SetSubstitutions replaces those of cluster, whose other fields must be valid. It omits each of substitutions that
+// does not apply: its acceptor is not declared, its substitute is declared or cannot be an acceptor, or the cluster
+// replaces none.
 func SetSubstitutions(cluster *model.Cluster, substitutions []model.Substitution) {
 	cluster.DropSubstitutions()
 	declared := slices.Clone(cluster.Committee)
@@ -20,14 +21,19 @@ func SetSubstitutions(cluster *model.Cluster, substitutions []model.Substitution
 		seat := slices.Index(declared, entry.Acceptor)
 		isEligible := cluster.IsMember(entry.Substitute) && GetVoteTime(cluster, entry.Substitute) != model.Never
 		isIdle := !slices.Contains(declared, entry.Substitute) && !slices.Contains(cluster.Committee, entry.Substitute)
-		if cluster.AcceptorTimeout != 0 && isEligible && isIdle && seat >= 0 && cluster.Committee[seat] == entry.Acceptor {
+		if cluster.AcceptorTimeout != 0 && isEligible && isIdle && seat >= 0 &&
+			cluster.Committee[seat] == entry.Acceptor {
 			cluster.Committee[seat], cluster.Substitutions = entry.Substitute, append(cluster.Substitutions, entry)
 		}
 	}
-	slices.SortFunc(cluster.Substitutions, func(a, b model.Substitution) int { return cmp.Compare(a.Acceptor, b.Acceptor) })
+	slices.SortFunc(
+		cluster.Substitutions,
+		func(a, b model.Substitution) int { return cmp.Compare(a.Acceptor, b.Acceptor) },
+	)
 }
 
-// PlanSubstitutions returns the cluster that answers request. It equals that of request.Base if nothing can be improved.
+// PlanSubstitutions returns the cluster that answers request. It equals that of request.Base if nothing can be
+// improved.
 func PlanSubstitutions(request *model.ReplacementRequest) model.Cluster {
 	plan := newSeatPlan(request, func(entry model.Substitution) bool {
 		return slices.Contains(request.Returned, entry.Acceptor) || slices.Contains(request.Dead, entry.Substitute)
@@ -42,7 +48,10 @@ func PlanSubstitutions(request *model.ReplacementRequest) model.Cluster {
 	}
 	var substitutions []model.Substitution
 	for _, acceptor := range slices.Sorted(maps.Keys(plan.substitutes)) {
-		substitutions = append(substitutions, model.Substitution{Acceptor: acceptor, Substitute: plan.substitutes[acceptor]})
+		substitutions = append(
+			substitutions,
+			model.Substitution{Acceptor: acceptor, Substitute: plan.substitutes[acceptor]},
+		)
 	}
 	cluster := request.Base.Cluster
 	SetSubstitutions(&cluster, substitutions)
@@ -58,10 +67,15 @@ type seatPlan struct {
 	vacancies []model.NodeID
 }
 
-// newSeatPlan ends the substitutions for which mayEnd holds and whose acceptors are available, and then fills the vacancies.
+// newSeatPlan ends the substitutions for which mayEnd holds and whose acceptors are available, and then fills the
+// vacancies.
 func newSeatPlan(request *model.ReplacementRequest, mayEnd func(model.Substitution) bool) *seatPlan {
 	cluster := &request.Base.Cluster
-	p := &seatPlan{cluster: cluster, declared: cluster.GetDeclaredCommittee(), substitutes: map[model.NodeID]model.NodeID{}}
+	p := &seatPlan{
+		cluster:     cluster,
+		declared:    cluster.GetDeclaredCommittee(),
+		substitutes: map[model.NodeID]model.NodeID{},
+	}
 	for _, entry := range cluster.Substitutions {
 		if !mayEnd(entry) || containsID(request.Unavailable, entry.Acceptor) {
 			p.substitutes[entry.Acceptor] = entry.Substitute

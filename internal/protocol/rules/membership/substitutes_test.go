@@ -17,7 +17,10 @@ func buildCluster(size, maxFaults, zoneCount int) model.Cluster {
 // planForAbsent answers a request in which all of absent have timed out.
 func planForAbsent(cluster model.Cluster, absent []model.NodeID, returned ...model.NodeID) model.Cluster {
 	base := &model.Configuration{ConfigurationContent: model.ConfigurationContent{Cluster: cluster}}
-	dead := slices.DeleteFunc(slices.Clone(cluster.Committee), func(id model.NodeID) bool { return !slices.Contains(absent, id) })
+	dead := slices.DeleteFunc(
+		slices.Clone(cluster.Committee),
+		func(id model.NodeID) bool { return !slices.Contains(absent, id) },
+	)
 	return PlanSubstitutions(&model.ReplacementRequest{Base: base, Dead: dead, Returned: returned, Unavailable: absent})
 }
 
@@ -27,7 +30,10 @@ func TestSubstitutesLeaveNoZoneWithAMajority(t *testing.T) {
 	if counts := CountByZone(&planned, planned.Committee); !slices.Equal(counts, []int{7, 30, 30}) {
 		t.Fatalf("acceptors by zone=%v, expected [7 30 30]", counts)
 	}
-	if restored := planForAbsent(planned, nil, cluster.Committee...); !slices.Equal(restored.Committee, cluster.Committee) {
+	if restored := planForAbsent(planned, nil, cluster.Committee...); !slices.Equal(
+		restored.Committee,
+		cluster.Committee,
+	) {
 		t.Fatalf("committee=%v after the return, expected %v", restored.Committee, cluster.Committee)
 	}
 }
@@ -55,7 +61,13 @@ func TestRandomLossesKeepTheDeclaredCommitteeAndTheZoneLimit(t *testing.T) {
 			previous := cluster.Committee
 			cluster = planForAbsent(cluster, absent, declared[:random.IntN(len(declared))]...)
 			if err := cluster.Validate(); err != nil || !slices.Equal(cluster.GetDeclaredCommittee(), declared) {
-				t.Fatalf("seed=%d: declared=%v error=%v, expected %v", seed, cluster.GetDeclaredCommittee(), err, declared)
+				t.Fatalf(
+					"seed=%d: declared=%v error=%v, expected %v",
+					seed,
+					cluster.GetDeclaredCommittee(),
+					err,
+					declared,
+				)
 			}
 			for zone, count := range CountByZone(&cluster, cluster.Committee) {
 				if limit := max(declaredCounts[zone], getZoneLimit(&cluster)); count > limit {
@@ -89,7 +101,8 @@ func TestOperatorChangeKeepsTheSubstitutesThatStillApply(t *testing.T) {
 		next := buildCluster(9, 1, 1)
 		test.edit(&next)
 		UpdateCommittee(&previous, &next, 0, 1)
-		if err := next.Validate(); err != nil || !slices.Equal(next.Committee, test.expected) || len(next.Substitutions) != test.substitutionCount {
+		if err := next.Validate(); err != nil || !slices.Equal(next.Committee, test.expected) ||
+			len(next.Substitutions) != test.substitutionCount {
 			t.Errorf("%s: committee=%v substitutions=%v error=%v, expected %v with %d substitutes",
 				name, next.Committee, next.Substitutions, err, test.expected, test.substitutionCount)
 		}

@@ -22,5 +22,6 @@ func CanHandOver(current *model.Cluster, isReady func(model.NodeID) bool) bool {
 func CanTakeOver(current, next *model.Cluster, isReady func(model.NodeID) bool) bool {
 	unready := listUnready(next, isReady)
 	isJoining := func(id model.NodeID) bool { return !slices.Contains(current.Committee, id) }
-	return len(unready) <= next.MaxFaults || len(unready) <= len(next.Committee)/2 && !slices.ContainsFunc(unready, isJoining)
+	return len(unready) <= next.MaxFaults ||
+		len(unready) <= len(next.Committee)/2 && !slices.ContainsFunc(unready, isJoining)
 }

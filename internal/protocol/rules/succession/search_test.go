@@ -56,6 +56,8 @@ type search struct {
 	replies    []pendingReply
 	voteCounts [searchSlots + 1]int
 	chosen     model.Successor
+	// mayLackAcceptors is set within the guarantees' limit on lost disks. The other sizes check the margin beyond it.
+	mayLackAcceptors bool
 }
 
 // drawRecent prefers the end of a list of length.
@@ -67,8 +69,7 @@ func (s *search) startLeader() {
 	candidate := model.Successor{Epoch: 2, Hash: model.ConfigurationHash(1 + len(s.leaders)), StartSlot: model.Slot(1 + s.random.IntN(searchSlots))}
 	leader := succession.NewLeader(s.quorums, succession.GetNextBallot(0, s.random.Uint64()), candidate)
 	leader.IsQuorumWaived = s.defect == majorityOfSeals
-	// A majority suffices only within the limit of the guarantees. Sizes with more lost disks check the margin beyond it.
-	leader.MayLackAcceptors = s.searchSize.lostDiskCount <= s.quorums.GetOldDiskLimit() && s.quorums.GetSlack() > 0
+	leader.MayLackAcceptors = s.mayLackAcceptors
 	s.leaders, s.requests = append(s.leaders, leader), append(s.requests, leader.GetRequest())
 }
 
@@ -159,6 +160,7 @@ func runSearch(size searchSize, injected defect, seedCount uint64) (chosenCount 
 	for seed := range seedCount {
 		s := search{searchSize: size, defect: injected, random: rand.New(rand.NewPCG(seed, 0)), acceptors: make([]searchedAcceptor, size.acceptorCount),
 			quorums: consensus.Quorums{CommitteeSize: size.acceptorCount, Majority: size.acceptorCount/2 + 1, MaxFaults: size.maxFaults}}
+		s.mayLackAcceptors = size.lostDiskCount <= s.quorums.GetSlack()
 		for index := range s.acceptors {
 			s.acceptors[index].storedSeals = []model.Seal{{}}
 		}
