@@ -38,8 +38,9 @@ func newCampaignCommand() *cobra.Command {
 	flags.IntVar(&options.MaxFailures, "max-failures", 10, "stop after this many failed runs")
 	flags.BoolVar(&options.KillsPermanently, "permanent-kills", false, "keep up to max_faults controllers down to the end of each run, and change no configuration")
 	flags.BoolVar(&options.TargetsHolders, "holders", false, "aim the faults at one site with a hold and three peers, around its writes")
+	flags.BoolVar(&options.TargetsGroups, "groups", false, "give every run a small cluster with load groups, and commands for them")
 	flags.BoolVar(&options.TargetsFeeders, "feeders", false, "give every run a small cluster with feeders, and faults of their equipment")
-	command.MarkFlagsMutuallyExclusive("permanent-kills", "holders", "feeders")
+	command.MarkFlagsMutuallyExclusive("permanent-kills", "holders", "feeders", "groups")
 	flags.IntVar(&options.MaxShrunkPerKind, "max-shrunk", 10, "reduce this many failed runs of each kind to the faults that they need")
 	flags.StringVar(&outputDirectory, "out", "campaign-failures", "`directory` for the scenario file of each failed run")
 	return command
@@ -71,6 +72,11 @@ func runCampaign(command *cobra.Command, options campaign.Options, outputDirecto
 	_ = progress.Clear()
 	printLine("%d runs from seed %d in %v: %d slots, %d decisions, %d marks and %d outputs (%d exactly, %d held) checked, %d failed runs", result.RunCount, firstSeed,
 		time.Since(start).Round(100*time.Millisecond), result.SlotCount, result.DecisionCount, result.MarkCount, result.OutputSlotCount, result.ExactOutputSlotCount, result.HeldSlotCount, len(result.Failures))
+	if coverage := &result.GroupCoverage; options.TargetsGroups {
+		printLine("groups: %d confirmed, %d refused and %d unanswered commands, %d changes, %d levels (%d exactly, %d in handovers) checked",
+			coverage.ConfirmedCommands, coverage.RefusedCommands, coverage.UnknownCommands, coverage.LevelChanges,
+			coverage.LevelCount, coverage.ExactLevelCount, coverage.Handovers)
+	}
 	for _, kind := range slices.Sorted(maps.Keys(result.FailureCounts)) {
 		printLine("%6d failed: %s", result.FailureCounts[kind], kind)
 	}

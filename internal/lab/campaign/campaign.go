@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/mistral-grid/gridpact/internal/lab/check"
+	"github.com/mistral-grid/gridpact/internal/lab/groupaudit"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -38,6 +39,8 @@ type Options struct {
 	TargetsHolders bool
 	// TargetsFeeders runs small clusters that all have feeders, with faults of the equipment.
 	TargetsFeeders bool
+	// TargetsGroups runs small clusters that all have load groups, with orders, raises, releases and changes of the groups.
+	TargetsGroups bool
 	// OnRun, if set, is called after each run, by one goroutine at a time. failure is nil for a run that passed.
 	OnRun func(failure *Failure)
 }
@@ -54,6 +57,8 @@ type Result struct {
 	RunCount, SlotCount int64
 	// DecisionCount and MarkCount are the records that the checker verified, and the other counts are those of check.Coverage.
 	DecisionCount, MarkCount, OutputSlotCount, ExactOutputSlotCount, HeldSlotCount int64
+	// GroupCoverage is zero unless Options.TargetsGroups is set.
+	GroupCoverage groupaudit.Coverage
 	// FailureCounts holds the number of failures of each kind; see Failure.GetKind.
 	FailureCounts map[string]int
 	// Failures is in ascending order of seed.
@@ -92,6 +97,9 @@ func (o *Options) GetSeedRange() (firstSeed, runCount int64) {
 func Run(ctx context.Context, options Options) (Result, error) {
 	if options.TargetsHolders {
 		return runScenarios(ctx, options, addAcceptorTimeouts(generateHolderScenario))
+	}
+	if options.TargetsGroups {
+		return runScenarios(ctx, options, generateGroupScenario)
 	}
 	if options.TargetsFeeders {
 		return runScenarios(ctx, options, addAcceptorTimeouts(generateFeederScenario))
@@ -158,13 +166,16 @@ func runScenarios(ctx context.Context, options Options, generateScenario func(se
 
 type runResult struct {
 	// cause is empty for a run that passed.
-	cause     string
-	slotCount int64
-	coverage  check.Coverage
+	cause         string
+	slotCount     int64
+	coverage      check.Coverage
+	groupCoverage groupaudit.Coverage
 }
 
 func runScenario(ctx context.Context, source *scenario.Scenario) (result runResult) {
-	summary, err := sim.Run(ctx, source, sim.Options{IsSequential: true})
+	summary, err := sim.Run(ctx, source, sim.Options{
+		IsSequential: true, OnGroupCoverage: func(coverage groupaudit.Coverage) { result.groupCoverage = coverage },
+	})
 	if err != nil {
 		result.cause = err.Error()
 	}
@@ -191,6 +202,7 @@ func runCandidate(ctx context.Context, candidate *scenario.Scenario) string {
 
 func (r *Result) addRun(run runResult, failure *Failure) {
 	r.RunCount++
+	r.GroupCoverage.Add(run.groupCoverage)
 	r.SlotCount += run.slotCount
 	r.DecisionCount += run.coverage.Decisions
 	r.MarkCount += run.coverage.Marks

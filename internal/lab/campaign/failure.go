@@ -47,7 +47,7 @@ func (f *Failure) GetKind() string {
 }
 
 // shrinkFailure removes each fault and each undeclared override, the last changes, the trunks, the
-// policy, the feeders, the host stalls and action_wait_ms, if findCause still returns the same kind of failure without it.
+// policy, the feeders, the commands for groups, the host stalls and action_wait_ms, if findCause still returns the same kind of failure without it.
 func shrinkFailure(failure Failure, findCause func(*scenario.Scenario) string) *Failure {
 	tryRemoval := func(remove func(*scenario.Scenario)) {
 		smaller := *failure.Scenario
@@ -83,6 +83,11 @@ func shrinkFailure(failure Failure, findCause func(*scenario.Scenario) string) *
 	tryRemoval(func(smaller *scenario.Scenario) { smaller.TrunkKbitPerSecond = 0 })
 	tryRemoval(func(smaller *scenario.Scenario) { smaller.Policy = scenario.Policy{} })
 	tryRemoval(func(smaller *scenario.Scenario) { smaller.Feeders = nil })
+	tryRemoval(func(smaller *scenario.Scenario) {
+		if smaller.Groups != nil {
+			smaller.Groups = &scenario.Groups{SiteKilowatts: smaller.Groups.SiteKilowatts, Declared: smaller.Groups.Declared}
+		}
+	})
 	tryRemoval(func(smaller *scenario.Scenario) { smaller.Simulator.HostStalls = nil })
 	tryRemoval(func(smaller *scenario.Scenario) { smaller.ActionWaitMs = 0 })
 	return &failure

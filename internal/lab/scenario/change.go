@@ -38,6 +38,8 @@ type Change struct {
 	// ShufflesPriorities permutes the priorities of the feeders, which changes the merit order but no equipment.
 	ShufflesPriorities bool          `yaml:"shuffle_priorities,omitempty"`
 	Feeders            *FeederChange `yaml:"feeders,flow,omitempty"`
+	// Groups replaces all declarations of load groups.
+	Groups []Group `yaml:"groups,omitempty"`
 }
 
 // ProposalCap is the highest proposal that each target may make.
@@ -92,6 +94,7 @@ func (c *Change) validate(scenario *Scenario) error {
 		addPrefix("remove: ", c.Removed.validateFixed(scenario)),
 		addPrefix("replace_acceptors: ", c.ReplacedAcceptors.validateFixed(scenario)),
 		addPrefix("feeders.", cmp.Or(c.Feeders, &FeederChange{}).validate()),
+		addPrefix("groups", validateGroupList(c.Groups, scenario)),
 		addPrefix("policy.", cmp.Or(c.Policy, &Policy{}).validate()),
 	)
 	for index, limit := range c.ProposalCaps {

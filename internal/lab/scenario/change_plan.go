@@ -60,6 +60,7 @@ func (s *Scenario) planChanges() (planned []PlannedChange, err error) {
 	}
 	complete, _ := s.configureCluster()
 	editors := []fileEditor{{cluster: s.omitAddedControllers(complete), hasMaxExcluded: s.MaxExcluded != nil, zones: complete.Zones, links: complete.Links}}
+	editors[0].scenario, editors[0].groups = s, s.Groups.getDeclared()
 	editors[0].cluster.Committee = membership.GetCommittee(&editors[0].cluster)
 	// newestIndex is the file of the newest change that is no rival, and baseIndex the file that it edits.
 	baseIndex, newestIndex := 0, 0
@@ -112,6 +113,9 @@ type fileEditor struct {
 	unstarted []model.NodeID
 	// usedFeeders has the site and the point of each row of all earlier tables.
 	usedFeeders model.FeederTable
+	// groups has the declarations in force, which scenario resolves.
+	groups   []Group
+	scenario *Scenario
 }
 
 func (e *fileEditor) applyChange(base *model.Cluster, change *Change) error {
@@ -131,6 +135,10 @@ func (e *fileEditor) applyChange(base *model.Cluster, change *Change) error {
 	cluster.Cells = hubs.AssignCells(cluster)
 	e.editPolicy(base, change)
 	e.editFeeders(base, change)
+	if change.Groups != nil {
+		e.groups = change.Groups
+	}
+	e.scenario.configureGroups(cluster, e.groups)
 	setPauseAllowance(cluster, change.PauseAllowanceMs)
 	if change.ActionWaitMs != nil {
 		cluster.ActionWait = ConvertMilliseconds(*change.ActionWaitMs)

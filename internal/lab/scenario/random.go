@@ -29,6 +29,8 @@ const (
 	StreamCampaignEquipment
 	StreamCampaignNoise
 	StreamCampaignCommittee
+	streamGroups
+	StreamCampaignGroups
 )
 
 // NewRandom returns a generator that depends only on the seed, the stream and the indexes.

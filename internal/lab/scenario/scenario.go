@@ -37,6 +37,7 @@ type Scenario struct {
 	TrunkKbitPerSecond float64        `yaml:"trunk_kbit_s,omitempty"`
 	Policy             Policy         `yaml:"policy,flow,omitempty"`
 	Feeders            *Feeders       `yaml:"feeders,flow,omitempty"`
+	Groups             *Groups        `yaml:"groups,omitempty"`
 	Proposals          Proposals      `yaml:"proposals,flow"`
 	Faults             []Fault        `yaml:"faults,omitempty"`
 	Changes            []Change       `yaml:"changes,omitempty"`
@@ -114,6 +115,7 @@ func (s *Scenario) omitAddedControllers(cluster model.Cluster) model.Cluster {
 	size := s.countInitialMembers()
 	cluster.Zones, cluster.Links = cluster.Zones[:size], cluster.Links[:min(size, len(cluster.Links))]
 	cluster.Cells = hubs.AssignCells(&cluster)
+	s.configureGroups(&cluster, s.Groups.getDeclared())
 	return cluster
 }
 

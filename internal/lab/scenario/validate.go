@@ -31,6 +31,7 @@ func (s *Scenario) Validate() error {
 		return err
 	}
 	err := cmp.Or(addPrefix("proposals.", s.Proposals.validate(s.Controllers)), addPrefix("feeders.", s.Feeders.validate(s)))
+	err = cmp.Or(err, addPrefix("groups.", s.Groups.validate(s)))
 	if s.TrunkKbitPerSecond != 0 {
 		err = cmp.Or(err, checkRange("trunk_kbit_s", s.TrunkKbitPerSecond, 1, 1e8))
 	}
@@ -49,10 +50,13 @@ func (s *Scenario) Validate() error {
 	return err
 }
 
-// ValidateForRealRun rejects the feeders and fault actions that only the simulator has.
+// ValidateForRealRun rejects the feeders, groups and fault actions that only the simulator has.
 func (s *Scenario) ValidateForRealRun() error {
 	if s.Feeders != nil {
 		return errors.New("the key feeders exists only in the simulator: use `gridpact sim`")
+	}
+	if s.Groups != nil {
+		return errors.New("the key groups exists only in the simulator: use `gridpact sim`")
 	}
 	for index, fault := range s.Faults {
 		if actionRules[fault.Action].isSimulatorOnly {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"github.com/mistral-grid/gridpact/internal/lab/groupaudit"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -11,6 +12,8 @@ type operatorClients struct {
 	queued []model.Command
 	// submitted holds the KindCommandRequested records by the engine's command ID.
 	submitted map[uint64]history.Record
+	// groupCommands holds the commands for groups in the same way. The history does not record them.
+	groupCommands map[uint64]*groupaudit.Command
 }
 
 // sendCommand stamps the command with the controller's slot, as a client does. It does not repeat one that the controller refuses.
@@ -44,7 +47,7 @@ func (s *shard) submitQueuedCommands(host *controller) {
 // replyToOperator takes every engine event.
 func (s *shard) replyToOperator(host *controller, published *model.Event) {
 	isResult := published.Kind == model.EventCommandDone || published.Kind == model.EventCommandFailed
-	if isResult && !s.replyToChangeOperator(host, published) && published.CommandError == nil {
+	if isResult && !replyToGroupOperator(host, published) && !s.replyToChangeOperator(host, published) && published.CommandError == nil {
 		request := host.process.operators.submitted[published.CommandID]
 		delete(host.process.operators.submitted, published.CommandID)
 		s.addRecord(history.NewCommandSuccessRecord(&request, published.Slot))

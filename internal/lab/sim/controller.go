@@ -32,6 +32,7 @@ type controller struct {
 	disk          disk
 	maintenance   maintenance
 	substation    substation
+	groups        groupLog
 	// processor is nil if CPU time is free. isRunnable is true while the controller is in its run queue.
 	processor  *processor
 	isRunnable bool
@@ -136,6 +137,7 @@ func (s *shard) startProcess(host *controller) {
 	host.process = &process{engine: engine, startedAt: s.now, wakeAt: model.Never, exitTime: new(model.Never), writer: writer}
 	s.connectSubstation(host, config.Disk)
 	host.disk.startFault = 0
+	s.auditGroupStart(host, config.LastOutput)
 	s.auditStart(host, config.LastOutput)
 }
 
@@ -212,6 +214,7 @@ func (s *shard) publishEvent(host *controller, published *model.Event) {
 	s.traceEvent(host, published)
 	s.replyToOperator(host, published)
 	s.notifySubstation(host, published)
+	s.logGroupEvent(host, published)
 	now := model.Instant{Wall: s.now, Monotonic: host.clock.getInstant(s.now).Monotonic}
 	if record, isRecorded := history.ConvertEvent(host.id, published, now); isRecorded {
 		if host.clock.drift != 0 && published.Until != 0 {

@@ -49,6 +49,7 @@ func (s *simulation) runPhases(ctx context.Context) error {
 		s.scheduleStatusSamples()
 		s.traceStatuses()
 		s.applyChanges(index)
+		s.sendGroupCommands(index)
 		s.operateInhibits()
 		for _, shard := range s.shards {
 			shard.votes.expireVotes(slot)
@@ -58,6 +59,7 @@ func (s *simulation) runPhases(ctx context.Context) error {
 		s.flushRecords(s.mainShard.now)
 		s.auditService(index)
 		s.auditFeeders()
+		s.auditGroups()
 		if settleSlots := index + 1 - s.scenario.Slots; settleSlots >= minSettleSlots && s.isSettled(settleSlots) {
 			if s.readBackSlots(s.scenario.Slots); s.readBackCount == s.scenario.Slots {
 				s.mainShard.addRecord(history.Record{Kind: history.KindReadBackDone})

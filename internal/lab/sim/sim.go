@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
+	"github.com/mistral-grid/gridpact/internal/lab/groupaudit"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/lab/report"
@@ -35,6 +36,8 @@ type Options struct {
 	OnEvent func(TracedEvent)
 	// OnStatus receives the status of each running controller, once in each slot.
 	OnStatus func(Time, model.Status)
+	// OnGroupCoverage receives what the audit of a scenario with groups has verified, at the end of the run.
+	OnGroupCoverage func(groupaudit.Coverage)
 	// DropDatagram is asked at each send, and makes the network lose the datagram by returning true.
 	DropDatagram func(TracedDatagram) bool
 	// GetExtraDelay returns a delay of at least 0 for one direction of a path. The checker does not know it, and goroutines call it concurrently.
@@ -81,6 +84,7 @@ type simulation struct {
 	recovery        recoveryAudit
 	service         serviceAudit
 	feeders         feederAudit
+	groups          groupAudit
 	inhibitOperator inhibitOperator
 	// resumedSlot is the last slot in which a controller has accepted "resume", or 0. It changes only between windows.
 	resumedSlot model.Slot
@@ -111,6 +115,7 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (summa
 	}
 	defer s.startWorkers()()
 	failure := cmp.Or(s.runPhases(ctx), s.finishWindow())
+	failure = cmp.Or(s.finishGroupAudit(), failure)
 	s.flushRecords(s.mainShard.now)
 	s.recording.Wait()
 	summary, err = s.recorder.Close(history.Resources{CPUCores: s.getCPUCores()})

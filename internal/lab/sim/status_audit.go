@@ -55,7 +55,7 @@ func (c *impliedStatus) matchesStatus(status *model.Status, monotonic time.Durat
 
 // hasReportedOutput reports whether an EventOutputChanged has stated the value and the flags of output.
 func (c *impliedStatus) hasReportedOutput(output *model.Actuation) bool {
-	return c.hasReported && c.reported.Kilowatts == output.Kilowatts && c.reported.Armed == output.Armed && c.reported.Valid == output.Valid
+	return c.hasReported && c.reported.GetOutput() == output.GetOutput() && c.reported.Armed == output.Armed && c.reported.Valid == output.Valid
 }
 
 // auditStart requires that a new process shows the output from its disk, invalid.
@@ -93,6 +93,7 @@ func (s *shard) auditStatus(host *controller) {
 	status, read := host.process.engine.GetStatus(now), history.Record{Kind: history.KindOutputRead, Controller: host.id}
 	read.SetOutput(&status.Output)
 	s.addRecord(read)
+	s.logGroupRead(host)
 	// A flag that lapses during a pause, or early after a clock fault, is reported afterwards with its true time.
 	if !host.process.isPaused && now.Monotonic >= implied.upperBoundUntil && !implied.hasReportedOutput(&status.Output) {
 		s.failRun("controller=%d: status has output=%+v, but the last reported change was to %+v", host.id, status.Output, implied.reported)

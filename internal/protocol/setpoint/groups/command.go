@@ -43,10 +43,10 @@ func (c *Command) splitSlots(slots issueSlots) (similar, conflicting model.Slot)
 	return slots.raised, slots.released
 }
 
-// compareCommands is a total order with the oldest command first. Among those of one slot the releases are last, so
-// that they lose a conflict.
+// compareCommands is a total order with the oldest command first. Among those of one slot the releases count as
+// older, so that they lose a conflict.
 func compareCommands(a, b Command) int {
-	return cmp.Or(cmp.Compare(a.issued, b.issued), cmp.Compare(a.kind, b.kind), cmp.Compare(a.origin, b.origin),
+	return cmp.Or(cmp.Compare(a.issued, b.issued), cmp.Compare(b.kind, a.kind), cmp.Compare(a.origin, b.origin),
 		slices.Compare(a.groups[:], b.groups[:]), cmp.Compare(a.amount.Unit, b.amount.Unit),
 		cmp.Compare(a.amount.Value, b.amount.Value), cmp.Compare(a.startSlot, b.startSlot),
 		cmp.Compare(a.endSlot, b.endSlot), cmp.Compare(packBit(a.endsSchedule, 1), packBit(b.endsSchedule, 1)))

@@ -37,11 +37,12 @@ func (t target) newOrder(c *Command) model.GroupOrder {
 	return order
 }
 
-// isCovered reports whether cover keeps the level at or above order throughout its period.
+// isCovered reports whether cover keeps the level at or above order throughout its period. Both must start together,
+// because a release can lower a started order and leave the schedule.
 func (t target) isCovered(order, cover model.GroupOrder) bool {
 	isAsHigh := t.getKilowatts(cover.Amount) >= t.getKilowatts(order.Amount) &&
 		(cover.Amount.Unit == model.UnitAll || order.Amount.Unit != model.UnitAll)
-	return cover.Group == order.Group && isAsHigh && cover.StartSlot <= order.StartSlot && getEnd(cover) >= getEnd(order)
+	return cover.Group == order.Group && isAsHigh && cover.StartSlot == order.StartSlot && getEnd(cover) >= getEnd(order)
 }
 
 // checkOrder refuses an operator's order that asks for a lower level or an earlier end than standing gives.
@@ -88,7 +89,11 @@ func (t target) isLowered(order model.GroupOrder, c *Command) bool {
 	if order.Group != t.ID || !order.HasStarted() {
 		return order.Group == t.ID && c.endsSchedule
 	}
-	return c.amount.Value == 0 && c.amount.Unit != model.UnitAll || order.Amount.Value > t.getKilowatts(c.amount)
+	if c.amount.Unit == model.UnitAll {
+		return order.Amount.Value > t.loadKilowatts
+	}
+	// An order of all must not follow a later load beyond the amount of the release.
+	return c.amount.Value == 0 || order.Amount.Unit == model.UnitAll || order.Amount.Value > t.getKilowatts(c.amount)
 }
 
 // lowerOrders applies the release c to one group. It modifies s.orders in place, and leaves them unsorted.

@@ -41,10 +41,8 @@ type queuedCommand struct {
 	Command
 	id         uint64
 	isCanceled bool
-	// firstOffered and lastOffered are the first and the last slot for which the command was offered, or 0.
-	firstOffered, lastOffered model.Slot
-	// hasUnobservedOffer is set once the controller has missed a state that can have applied the command.
-	hasUnobservedOffer bool
+	// lastOffered is the last slot for which the command was offered, or 0.
+	lastOffered model.Slot
 }
 
 // isNoOperation is true for a raise to 0 kW, as a relay writes when it resets. It must not supersede a release.
@@ -177,7 +175,7 @@ func (q *Queue) TakeCommands(view *View, slot model.Slot) (commands Commands) {
 	for index := range q.entries {
 		entry := &q.entries[index]
 		if !entry.isCanceled && !entry.isNoOperation() && entry.issued <= slot && view.checkCommand(slot, &entry.Command) == nil {
-			entry.firstOffered, entry.lastOffered = cmp.Or(entry.firstOffered, slot), slot
+			entry.lastOffered = slot
 			commands.Merge(Commands{entry.Command})
 		}
 	}
@@ -185,14 +183,11 @@ func (q *Queue) TakeCommands(view *View, slot model.Slot) (commands Commands) {
 }
 
 // CollectResults takes the views in ascending order, and returns the outcomes that view establishes. A command that
-// a missed slot can have applied, and whose effect can have ended since, is dropped without a result.
+// can have been applied, and whose effect has ended since, is dropped without a result.
 func (q *Queue) CollectResults(view *View) (results []Result) {
-	previousSlot, pending := q.observedSlot, q.entries[:0]
+	pending := q.entries[:0]
 	q.observeState(view)
 	for _, entry := range q.entries {
-		if max(previousSlot+1, entry.firstOffered) <= min(view.Slot-1, entry.lastOffered) {
-			entry.hasUnobservedOffer = true
-		}
 		if entry.isNoOperation() || view.State.reflectsCommand(view.Cluster, view.Slot, &entry.Command) {
 			results = append(results, Result{ID: entry.id, Slot: view.Slot})
 			continue
@@ -200,7 +195,7 @@ func (q *Queue) CollectResults(view *View) (results []Result) {
 		switch err := view.checkCommand(view.Slot+1, &entry.Command); {
 		case err == nil || view.Slot < entry.lastOffered:
 			pending = append(pending, entry)
-		case !entry.hasUnobservedOffer || view.excludesApplication(&entry.Command):
+		case entry.lastOffered == 0 || view.excludesApplication(&entry.Command):
 			results = append(results, Result{entry.id, err, view.Slot})
 		}
 	}

@@ -31,6 +31,14 @@ type State struct {
 	recent       recentCommands
 }
 
+// NewReleasedState returns the state in which slot has released every group. It refuses the orders issued up to slot.
+func NewReleasedState(cluster *model.Cluster, slot model.Slot) State {
+	if len(cluster.Policy.Groups) == 0 {
+		return State{}
+	}
+	return State{recent: recentCommands{overflow: issueSlots{released: slot}}}
+}
+
 // getEnd returns the first slot after order, as a comparable value.
 func getEnd(order model.GroupOrder) model.Slot { return cmp.Or(order.EndSlot, math.MaxInt64) }
 
@@ -101,7 +109,8 @@ func Advance(s State, cluster *model.Cluster, input *Input) State {
 	})
 	s.recent = s.recent.removeExpired(input.Slot)
 	hasStart := s.startOrders(cluster, input.Slot)
-	for _, command := range input.Commands {
+	// The newest command is first, so that no slot applies one and then undoes a part of it. Its origin would miss that.
+	for _, command := range slices.Backward(input.Commands) {
 		// A raise lasts until a release, so one that is decided during an outage would be shed long after its cause.
 		if command.kind == model.CommandGroupRaise && input.MarkedSlot == 0 {
 			continue

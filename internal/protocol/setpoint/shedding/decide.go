@@ -158,7 +158,7 @@ func (s *State) adoptConfiguration(cluster *model.Cluster, base *Base, unlisted 
 	// Equipment has seen 0 kW, and the requests and orders so far were tests.
 	if s.isShadow && !cluster.Policy.IsShadow {
 		s.endAllRequests()
-		s.policy, s.groups = policy.State{}, groups.State{}
+		s.policy, s.groups = policy.State{}, groups.NewReleasedState(cluster, s.slot)
 	}
 	s.isShadow = cluster.Policy.IsShadow
 	s.policy.SetOrderMode(cluster.Policy.IsOrderAdditive, s.order.Kilowatts)
