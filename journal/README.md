@@ -49,6 +49,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [What a suspension withholds, and when it ends](suspension.md)
 - [Changes of a share without a change of the output](shares-and-the-policy.md)
 - [Which client owns a source name](source-names.md)
+- [Load groups](load-groups.md)
 - [Shedding whole feeders](feeders.md)
 - [The register of inhibits](inhibit-register.md)
 - [Rows for absent sites](absent-site-rows.md)

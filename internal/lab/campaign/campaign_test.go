@@ -49,6 +49,19 @@ func TestHolderCampaign(t *testing.T) {
 	}
 }
 
+func TestGroupCampaign(t *testing.T) {
+	const runCount = 30
+	result, err := Run(t.Context(), Options{
+		FirstSeed: 1, SlotCount: runCount * SlotsPerRun, WorkerCount: min(4, runtime.GOMAXPROCS(0)), MaxControllers: DefaultMaxControllers, MaxFailures: 3, TargetsGroups: true,
+	})
+	for _, failure := range result.Failures {
+		t.Errorf("seed=%d: %s", failure.Scenario.Seed, failure.Cause)
+	}
+	if coverage := result.GroupCoverage; err != nil || coverage.Handovers == 0 || coverage.ExactLevelCount <= coverage.LevelCount/2 {
+		t.Errorf("error=%v, coverage=%+v, expected handovers, and equal limits for most levels", err, coverage)
+	}
+}
+
 func TestFeederCampaign(t *testing.T) {
 	const runCount = 40
 	result, err := Run(t.Context(), Options{

@@ -28,13 +28,6 @@ type Command struct {
 
 func (c *Command) isRelease() bool { return c.kind == model.CommandGroupRelease }
 
-func (c *Command) getIssueSlots() issueSlots {
-	if c.isRelease() {
-		return issueSlots{released: c.issued}
-	}
-	return issueSlots{raised: c.issued}
-}
-
 // splitSlots returns the slot of the commands that act like c, and that of those that conflict with c.
 func (c *Command) splitSlots(slots issueSlots) (similar, conflicting model.Slot) {
 	if c.isRelease() {

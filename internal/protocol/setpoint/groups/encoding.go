@@ -2,45 +2,54 @@ package groups
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // A state and the commands of an offer are encoded relative to their slot:
 //
-//	state    header, record count (1 byte each), [handover slot], [overflow], order..., record...
+//	state    header, separate record count (1 byte each), [handover slot], [overflow], order..., separate record...
 //	header   order count * 4 + has overflow * 2 + has handover
-//	order    group (1 byte), terms
-//	record   group (1 byte), raised and released (recent slots); overflow has only the latter two
+//	overflow raised, released (recent slots)
+//	order    group (1 byte), terms, [the group's record of orders and raises (recent slot)]
+//	record   group, is release * 128 + the low 7 bits of the issued slot (1 byte each)
 //	commands count (1 byte), command...
 //	command  issued (recent slot), origin (varint), group count (1 byte), ascending groups (1 byte each), terms
-//	terms    kind * 32 + ends schedule * 16 + has end * 8 + has start * 4 + unit (1 byte), value (varint), [start], [end]
+//	terms    flags (1 byte), value (varint), [start], [end]
 //
-// The kind is 0 in a state, and else counts from model.CommandGroupOrder. A start, an end and the handover slot have
-// their low 24 bits, and a recent slot its low 7 bits plus 128, or 0 for none. So no byte changes from slot to slot.
+// A start, an end and the handover slot have their low 24 bits, and a recent slot its low 7 bits plus 128, or 0 for none.
+// So no byte changes from slot to slot. Each new byte delays the decision at every hop, so an order omits the fields
+// that equal those of the previous one.
 const (
 	headerHasHandover = 1
 	headerHasOverflow = 2
 	headerCountShift  = 2
 
-	termsUnitMask     = 3
-	termsHasStart     = 4
-	termsHasEnd       = 8
+	termsUnitMask = 3
+	termsHasStart = 4
+	termsHasEnd   = 8
+	// These flags are for a command. Its kind counts from model.CommandGroupOrder.
 	termsEndsSchedule = 16
 	termsKindShift    = 5
+	// These flags are for an order.
+	termsRepeatsValue  = 16
+	termsRepeatsPeriod = 32
+	termsHasNewRecord  = 64
 
 	scheduleSlotBytes = 3
 	scheduleSlotMask  = 1<<(8*scheduleSlotBytes) - 1
 	// maxScheduleAge is the age at which a past start or end saturates. No rule distinguishes older ones.
-	maxScheduleAge = 2 * maxHandoverSlots
-	recentSlotMask = 127
+	maxScheduleAge  = 2 * maxHandoverSlots
+	recentSlotMask  = 127
+	recordIsRelease = 128
 
-	maxUntimedOrderBytes = 6
-	recordBytes          = 3
+	maxUntimedOrderBytes = 7
+	recordBytes          = 2
 )
 
 // MaxStateBytes bounds the result of State.Append.
-const MaxStateBytes = 2 + scheduleSlotBytes + 2 + maxRecords*recordBytes +
+const MaxStateBytes = 2 + scheduleSlotBytes + 2 + maxSeparateRecords*recordBytes +
 	model.MaxGroupOrders*maxUntimedOrderBytes + model.MaxTimedGroupOrders*2*scheduleSlotBytes
 
 func packBit(isSet bool, bit byte) byte {
@@ -64,27 +73,44 @@ func packRecentSlot(value model.Slot) byte {
 	return packBit(value != 0, byte(value)|^byte(recentSlotMask))
 }
 
-func appendTerms(buffer []byte, slot model.Slot, flags byte, order model.GroupOrder) []byte {
-	flags |= byte(order.Amount.Unit) | packBit(order.StartSlot != 0, termsHasStart) | packBit(order.EndSlot != 0, termsHasEnd)
-	buffer = binary.AppendUvarint(append(buffer, flags), uint64(order.Amount.Value))
+// appendTerms omits the fields that repeats names by termsRepeatsValue and termsRepeatsPeriod.
+func appendTerms(buffer []byte, slot model.Slot, flags, repeats byte, order model.GroupOrder) []byte {
+	if repeats&termsRepeatsPeriod != 0 {
+		order.StartSlot, order.EndSlot = 0, 0
+	}
+	flags |= packBit(order.StartSlot != 0, termsHasStart) | packBit(order.EndSlot != 0, termsHasEnd)
+	buffer = append(buffer, flags|repeats|byte(order.Amount.Unit))
+	if repeats&termsRepeatsValue == 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(order.Amount.Value))
+	}
 	return appendScheduleSlot(appendScheduleSlot(buffer, slot, order.StartSlot), slot, order.EndSlot)
 }
 
 // Append encodes s as the state of slot, which can be later than the slot of Advance.
-func (s *State) Append(buffer []byte, slot model.Slot) []byte {
-	recent := s.recent.removeExpired(slot)
-	hasOverflow := recent.overflow != issueSlots{}
-	header := packBit(hasOverflow, headerHasOverflow) | packBit(s.handoverSlot != 0, headerHasHandover)
-	buffer = append(buffer, byte(len(s.orders))<<headerCountShift|header, byte(len(recent.records)))
+func (s State) Append(buffer []byte, slot model.Slot) []byte {
+	s.recent = s.recent.removeExpired(slot)
+	separate, overflow := s.listSeparateRecords(), s.recent.overflow
+	header := packBit(overflow != issueSlots{}, headerHasOverflow) | packBit(s.handoverSlot != 0, headerHasHandover)
+	buffer = append(buffer, byte(len(s.orders))<<headerCountShift|header, byte(len(separate)))
 	buffer = appendScheduleSlot(buffer, slot, s.handoverSlot)
-	if hasOverflow {
-		buffer = append(buffer, packRecentSlot(recent.overflow.raised), packRecentSlot(recent.overflow.released))
+	if header&headerHasOverflow != 0 {
+		buffer = append(buffer, packRecentSlot(overflow.raised), packRecentSlot(overflow.released))
 	}
+	var previous model.GroupOrder
+	var previousIssued model.Slot
 	for _, order := range s.orders {
-		buffer = appendTerms(append(buffer, byte(order.Group)), slot, 0, order)
+		issued := s.recent.getIssued(order.Group, false)
+		repeats := packBit(order.Amount.Value == previous.Amount.Value, termsRepeatsValue) |
+			packBit(order.StartSlot == previous.StartSlot && order.EndSlot == previous.EndSlot, termsRepeatsPeriod)
+		flags := packBit(issued != previousIssued, termsHasNewRecord)
+		buffer = appendTerms(append(buffer, byte(order.Group)), slot, flags, repeats, order)
+		if issued != previousIssued {
+			buffer = append(buffer, packRecentSlot(issued))
+		}
+		previous, previousIssued = order, issued
 	}
-	for _, entry := range recent.records {
-		buffer = append(buffer, byte(entry.group), packRecentSlot(entry.raised), packRecentSlot(entry.released))
+	for _, entry := range separate {
+		buffer = append(buffer, byte(entry.group), packBit(entry.isRelease, recordIsRelease)|byte(entry.issued&recentSlotMask))
 	}
 	return buffer
 }
@@ -100,7 +126,7 @@ func (c Commands) Append(buffer []byte, slot model.Slot) []byte {
 		}
 		flags := byte(command.kind-model.CommandGroupOrder)<<termsKindShift | packBit(command.endsSchedule, termsEndsSchedule)
 		order := model.GroupOrder{Amount: command.amount, StartSlot: command.startSlot, EndSlot: command.endSlot}
-		buffer = appendTerms(buffer, slot, flags, order)
+		buffer = appendTerms(buffer, slot, flags, 0, order)
 	}
 	return buffer
 }
@@ -154,56 +180,73 @@ func (r *reader) readScheduleSlot(isPresent bool) model.Slot {
 	return value
 }
 
+// unpackRecentSlot returns a slot that is less than limit slots old.
+func (r *reader) unpackRecentSlot(packed byte, limit model.Slot) model.Slot {
+	age := (r.slot - model.Slot(packed)) & recentSlotMask
+	r.requireTrue(age < min(limit, r.slot))
+	return r.slot - age
+}
+
 // readRecentSlot returns 0, or a slot that is less than limit slots old.
 func (r *reader) readRecentSlot(limit model.Slot) model.Slot {
 	packed := r.readByte()
 	if packed == 0 {
 		return 0
 	}
-	age := (r.slot - model.Slot(packed)) & recentSlotMask
-	r.requireTrue(packed > recentSlotMask && age < min(limit, r.slot))
-	return r.slot - age
+	return r.unpackRecentSlot(packed, limit)
 }
 
-func (r *reader) readIssueSlots() issueSlots {
-	slots := issueSlots{r.readRecentSlot(recordLifetimeSlots), r.readRecentSlot(recordLifetimeSlots)}
-	r.requireTrue(slots != issueSlots{})
-	return slots
-}
-
-func (r *reader) readTerms() (order model.GroupOrder, flags byte) {
-	flags = r.readByte()
-	order.Amount = model.Amount{Unit: model.AmountUnit(flags & termsUnitMask), Value: uint32(r.readVarint(model.MaxGroupKilowatts))}
-	order.StartSlot, order.EndSlot = r.readScheduleSlot(flags&termsHasStart != 0), r.readScheduleSlot(flags&termsHasEnd != 0)
+// readTerms follows the byte flags. It keeps the fields of order that repeats names.
+func (r *reader) readTerms(order *model.GroupOrder, flags, repeats byte) {
+	order.Amount.Unit = model.AmountUnit(flags & termsUnitMask)
+	if repeats&termsRepeatsValue == 0 {
+		order.Amount.Value = uint32(r.readVarint(model.MaxGroupKilowatts))
+	}
+	if repeats&termsRepeatsPeriod == 0 {
+		order.StartSlot = r.readScheduleSlot(flags&termsHasStart != 0)
+		order.EndSlot = r.readScheduleSlot(flags&termsHasEnd != 0)
+	}
 	r.requireTrue(order.Amount.Unit <= model.UnitAll)
 	r.requireTrue(order.Amount.Unit != model.UnitBasisPoints || order.Amount.Value <= 100*model.BasisPointsPerPercent)
-	return order, flags
+}
+
+// readOrders appends count orders to state, with their records.
+func (r *reader) readOrders(state *State, count int) {
+	var order model.GroupOrder
+	var issued model.Slot
+	for state.orders = slices.Grow(state.orders, count); len(state.orders) < count && !r.hasFailed; {
+		previousGroup := order.Group
+		order.Group = r.readGroup(previousGroup)
+		flags := r.readByte()
+		r.readTerms(&order, flags, flags)
+		r.requireTrue(flags < 2*termsHasNewRecord && (!order.HasStarted() || order.Amount.Unit != model.UnitBasisPoints))
+		if flags&termsHasNewRecord != 0 {
+			issued = r.readRecentSlot(recordLifetimeSlots)
+		}
+		if issued != 0 && order.Group != previousGroup {
+			state.recent.records = append(state.recent.records, record{group: order.Group, issued: issued})
+		}
+		state.orders = append(state.orders, order)
+	}
 }
 
 // ParseState decodes the state of slot at the start of buffer, and returns the bytes after it.
 // ok is false for malformed input.
 func ParseState(buffer []byte, slot model.Slot) (state State, rest []byte, ok bool) {
 	r := reader{buffer: buffer, slot: slot}
-	header, recordCount := r.readByte(), int(r.readByte())
-	r.requireTrue(recordCount <= maxRecords)
+	header, separateCount := r.readByte(), int(r.readByte())
+	r.requireTrue(separateCount <= maxSeparateRecords)
 	state.handoverSlot = r.readScheduleSlot(header&headerHasHandover != 0)
 	if header&headerHasOverflow != 0 {
-		state.recent.overflow = r.readIssueSlots()
+		state.recent.overflow = issueSlots{r.readRecentSlot(recordLifetimeSlots), r.readRecentSlot(recordLifetimeSlots)}
 	}
-	var group model.GroupID
-	if count := int(header >> headerCountShift); count > 0 {
-		state.orders = make([]model.GroupOrder, count)
-	}
-	for index := range state.orders {
-		group = r.readGroup(group)
-		order, flags := r.readTerms()
-		r.requireTrue(flags < termsEndsSchedule && (!order.HasStarted() || order.Amount.Unit != model.UnitBasisPoints))
-		order.Group = group
-		state.orders[index] = order
-	}
-	for group = 0; len(state.recent.records) < recordCount && !r.hasFailed; {
-		group = r.readGroup(group + 1)
-		state.recent.records = append(state.recent.records, record{group, r.readIssueSlots()})
+	r.readOrders(&state, int(header>>headerCountShift))
+	for ; separateCount > 0 && !r.hasFailed; separateCount-- {
+		group, packed := r.readGroup(0), r.readByte()
+		entry := record{group, packed&recordIsRelease != 0, r.unpackRecentSlot(packed, recordLifetimeSlots)}
+		index, isFound := slices.BinarySearchFunc(state.recent.records, entry, compareRecords)
+		r.requireTrue(!isFound)
+		state.recent.records = slices.Insert(state.recent.records, index, entry)
 	}
 	if r.hasFailed || state.checkCapacity() != nil {
 		return State{}, nil, false
@@ -233,7 +276,9 @@ func (r *reader) readCommand(clusterSize int) (c Command) {
 		group = r.readGroup(group + 1)
 		c.groups.Add(group)
 	}
-	order, flags := r.readTerms()
+	var order model.GroupOrder
+	flags := r.readByte()
+	r.readTerms(&order, flags, 0)
 	c.kind, c.endsSchedule = model.CommandGroupOrder+model.CommandKind(flags>>termsKindShift), flags&termsEndsSchedule != 0
 	c.amount, c.startSlot, c.endSlot = order.Amount, order.StartSlot, order.EndSlot
 	r.requireTrue(c.issued != 0 && group != 0 && c.kind.IsForGroups())

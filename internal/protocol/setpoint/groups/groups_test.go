@@ -278,8 +278,8 @@ func TestFullScheduleLeavesRoomForRaisesAndReleases(t *testing.T) {
 
 func TestDelayedCommandUndoesNoNewerOne(t *testing.T) {
 	order, release := newOrder(100, north), newRelease(0, north)
-	others := newOrder(1)
-	for id := range model.GroupID(2 * maxRecords) {
+	others := newRelease(0)
+	for id := range model.GroupID(2 * maxSeparateRecords) {
 		others.Group.Groups.Add(10 + id)
 	}
 	for _, pair := range [][2]model.Command{{order, release}, {release, order}, {newCommand(model.CommandGroupRaise, 100, north), release}} {
@@ -324,6 +324,17 @@ func TestRepeatedOrderKeepsItsEnd(t *testing.T) {
 	testutil.RequireEqual(t, "orders", f.view.State.GetOrders(), expected)
 }
 
+func TestRepeatedRaisesOfManyGroupsRefuseNoReleaseOfAnother(t *testing.T) {
+	f, raise := newFixture(t), newCommand(model.CommandGroupRaise, 100)
+	for id := range model.GroupID(2 * maxSeparateRecords) {
+		raise.Group.Groups.Add(10 + id)
+	}
+	f.requireSuccess(newOrder(100, north), raise, raise, raise, raise)
+	delayed := newRelease(0, north)
+	delayed.Slot = f.view.Slot - 3
+	f.requireSuccess(delayed)
+}
+
 func TestRaiseToZeroSupersedesNoRelease(t *testing.T) {
 	f := newFixture(t)
 	f.requireSuccess(newOrder(100, north))
@@ -365,15 +376,16 @@ func TestMergeIsIndependentOfTheSequence(t *testing.T) {
 }
 
 func newLargestState() (s State) {
-	s.handoverSlot, s.recent.overflow = startSlot, issueSlots{startSlot, startSlot}
+	s.handoverSlot, s.recent.overflow = startSlot, issueSlots{startSlot - 9, startSlot - 9}
 	for id := model.GroupID(1); id <= model.MaxGroupOrders; id++ {
-		order := model.GroupOrder{Group: id, Amount: model.Amount{Value: model.MaxGroupKilowatts}}
+		order := model.GroupOrder{Group: id, Amount: model.Amount{Value: model.MaxGroupKilowatts - uint32(id)}}
 		if id <= model.MaxTimedGroupOrders {
-			order.StartSlot, order.EndSlot = startSlot+1, startSlot+model.MaxScheduleSlots
+			order.StartSlot, order.EndSlot = startSlot+model.Slot(id), startSlot+model.MaxScheduleSlots
 		}
 		s.orders = append(s.orders, order)
-		if id <= maxRecords {
-			s.recent.records = append(s.recent.records, record{id, s.recent.overflow})
+		s.recent.records = append(s.recent.records, record{id, false, startSlot - model.Slot(id%2)})
+		if id <= maxSeparateRecords {
+			s.recent.records = append(s.recent.records, record{id, true, startSlot})
 		}
 	}
 	return s
@@ -398,7 +410,7 @@ func TestOrdersThatEndedLongAgoStayEnded(t *testing.T) {
 }
 
 func FuzzParseState(f *testing.F) {
-	f.Add(new(newLargestState()).Append(nil, startSlot))
+	f.Add(newLargestState().Append(nil, startSlot))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		state, _, ok := ParseState(encoded, startSlot)
 		if !ok {

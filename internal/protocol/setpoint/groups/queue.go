@@ -223,6 +223,6 @@ func (q *Queue) observeState(view *View) {
 		if q.history == nil {
 			q.history = map[model.GroupID]issueSlots{}
 		}
-		q.history[entry.group] = q.history[entry.group].join(entry.issueSlots)
+		q.history[entry.group] = q.history[entry.group].join(entry.getIssueSlots())
 	}
 }

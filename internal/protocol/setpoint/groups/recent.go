@@ -10,8 +10,8 @@ import (
 const (
 	// recordLifetimeSlots exceeds the lifetime of a command, so that its origin can see the record of a last attempt.
 	recordLifetimeSlots = model.CommandLifetimeSlots + 8
-	// maxRecords bounds recentCommands.records.
-	maxRecords = 16
+	// maxSeparateRecords bounds the records that are not encoded with an order.
+	maxSeparateRecords = 16
 )
 
 // issueSlots has the newest Command.issued of the applied orders and raises, and that of the releases. 0 is "none".
@@ -21,74 +21,100 @@ func (s issueSlots) join(other issueSlots) issueSlots {
 	return issueSlots{max(s.raised, other.raised), max(s.released, other.released)}
 }
 
-func (s issueSlots) removeExpired(slot model.Slot) issueSlots {
-	for _, issued := range []*model.Slot{&s.raised, &s.released} {
-		// A slot that is still ahead precedes a backward step of the clocks.
-		if slot >= *issued+recordLifetimeSlots || *issued > slot {
-			*issued = 0
-		}
-	}
-	return s
+// isExpired is also true for a slot that is still ahead, because that precedes a backward step of the clocks.
+func isExpired(issued, slot model.Slot) bool {
+	return slot >= issued+recordLifetimeSlots || issued > slot
 }
 
-// record holds the issueSlots of one group.
+// record has the newest Command.issued of one group's releases, or else that of its orders and raises.
 type record struct {
-	group model.GroupID
-	issueSlots
+	group     model.GroupID
+	isRelease bool
+	issued    model.Slot
+}
+
+func compareRecords(a, b record) int {
+	return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(packBit(a.isRelease, 1), packBit(b.isRelease, 1)))
+}
+
+func (r record) getIssueSlots() issueSlots {
+	if r.isRelease {
+		return issueSlots{released: r.issued}
+	}
+	return issueSlots{raised: r.issued}
 }
 
 // recentCommands orders the releases against the orders and raises, for as long as an older command can arrive.
 type recentCommands struct {
-	// records is ascending by group.
+	// records is in the order of compareRecords.
 	records []record
-	// overflow joins the records that have exceeded maxRecords, and applies to every group without one. That can
+	// overflow joins the records that have exceeded maxSeparateRecords, and applies to every group. That can
 	// refuse a delayed command that conflicts with none, but never admits one that does.
 	overflow issueSlots
 }
 
 func (r *recentCommands) isEmpty() bool { return len(r.records) == 0 && r.overflow == issueSlots{} }
 
-func (r *recentCommands) findRecord(group model.GroupID) (index int, isFound bool) {
-	return slices.BinarySearchFunc(r.records, group, func(entry record, group model.GroupID) int {
-		return cmp.Compare(entry.group, group)
-	})
+// getIssued returns record.issued, or 0 without a record.
+func (r *recentCommands) getIssued(group model.GroupID, isRelease bool) model.Slot {
+	index, isFound := slices.BinarySearchFunc(r.records, record{group: group, isRelease: isRelease}, compareRecords)
+	if !isFound {
+		return 0
+	}
+	return r.records[index].issued
 }
 
 // getSlots returns upper bounds of the issueSlots of group.
 func (r *recentCommands) getSlots(group model.GroupID) issueSlots {
-	if index, isFound := r.findRecord(group); isFound {
-		return r.records[index].issueSlots
-	}
-	return r.overflow
+	return r.overflow.join(issueSlots{r.getIssued(group, false), r.getIssued(group, true)})
 }
 
 // addCommand returns r after command has been applied.
 func (r recentCommands) addCommand(command *Command) recentCommands {
 	r.records = slices.Clone(r.records)
 	for group := range command.groups.ListIDs() {
-		index, isFound := r.findRecord(group)
-		if !isFound {
-			r.records = slices.Insert(r.records, index, record{group, r.overflow})
+		added := record{group, command.isRelease(), command.issued}
+		if index, isFound := slices.BinarySearchFunc(r.records, added, compareRecords); isFound {
+			r.records[index].issued = max(r.records[index].issued, added.issued)
+		} else {
+			r.records = slices.Insert(r.records, index, added)
 		}
-		r.records[index].issueSlots = r.records[index].join(command.getIssueSlots())
-	}
-	for len(r.records) > maxRecords {
-		oldest := slices.MinFunc(r.records, func(a, b record) int {
-			return cmp.Compare(max(a.raised, a.released), max(b.raised, b.released))
-		})
-		r.overflow = r.overflow.join(oldest.issueSlots)
-		r.records = slices.DeleteFunc(r.records, func(entry record) bool { return entry == oldest })
 	}
 	return r
 }
 
+// removeExpired returns a copy of r that shares no memory with it.
 func (r recentCommands) removeExpired(slot model.Slot) (remaining recentCommands) {
-	remaining.overflow = r.overflow.removeExpired(slot)
+	if !isExpired(r.overflow.raised, slot) {
+		remaining.overflow.raised = r.overflow.raised
+	}
+	if !isExpired(r.overflow.released, slot) {
+		remaining.overflow.released = r.overflow.released
+	}
 	for _, entry := range r.records {
-		entry.issueSlots = entry.removeExpired(slot)
-		if entry.issueSlots != (issueSlots{}) {
+		if !isExpired(entry.issued, slot) {
 			remaining.records = append(remaining.records, entry)
 		}
 	}
 	return remaining
+}
+
+// listSeparateRecords omits the records of the orders and raises of groups that have an order. So relays that
+// keep repeating their raises never fill the overflow, which would refuse the releases of other groups.
+func (s *State) listSeparateRecords() []record {
+	return slices.DeleteFunc(slices.Clone(s.recent.records), func(entry record) bool {
+		return !entry.isRelease && len(s.ListOrders(entry.group)) > 0
+	})
+}
+
+// limitRecords moves the oldest separate records into the overflow. It modifies s.recent.records in place.
+func (s *State) limitRecords() {
+	separate := s.listSeparateRecords()
+	slices.SortStableFunc(separate, func(a, b record) int { return cmp.Compare(a.issued, b.issued) })
+	for _, entry := range separate[:max(0, len(separate)-maxSeparateRecords)] {
+		s.recent.overflow = s.recent.overflow.join(entry.getIssueSlots())
+	}
+	s.recent.records = slices.DeleteFunc(s.recent.records, func(entry record) bool {
+		return s.recent.overflow.join(entry.getIssueSlots()) == s.recent.overflow
+	})
 }

@@ -120,6 +120,7 @@ func Advance(s State, cluster *model.Cluster, input *Input) State {
 		}
 	}
 	s.endOrders(input, hasStart)
+	s.limitRecords()
 	return s
 }
 

@@ -25,17 +25,20 @@ func addLargestOrders(t *testing.T, cluster *model.Cluster, base *Base, offer *O
 	t.Helper()
 	var queue CommandQueue
 	observed := DecodeState(base.Slot, base.Value)
-	scheduled := model.GroupRequest{Amount: model.Amount{Value: model.MaxGroupKilowatts}, StartSlot: base.Slot + 1000, EndSlot: base.Slot + 2000}
-	standing := model.GroupRequest{Amount: scheduled.Amount}
+	// Neighbouring orders differ in each field, so that the encoding omits none.
+	var requests [4]model.GroupRequest
 	for id := model.GroupID(1); id <= model.MaxGroupOrders; id++ {
+		request := &requests[2+id%2]
 		if id <= model.MaxTimedGroupOrders {
-			scheduled.Groups.Add(id)
-		} else {
-			standing.Groups.Add(id)
+			request = &requests[id%2]
+			request.StartSlot, request.EndSlot = base.Slot+1000, base.Slot+2000+model.Slot(id%2)
 		}
+		request.Amount.Value = model.MaxGroupKilowatts - uint32(id%2)
+		request.Groups.Add(id)
 	}
-	for _, request := range []model.GroupRequest{scheduled, standing} {
-		_, err := queue.Submit(cluster, &observed, 0, base.Slot, model.Command{Kind: model.CommandGroupOrder, Group: request})
+	for index, request := range requests {
+		command := model.Command{Kind: model.CommandGroupOrder, Group: request, Slot: base.Slot - model.Slot(index)}
+		_, err := queue.Submit(cluster, &observed, 0, base.Slot, command)
 		testutil.RequireNoError(t, err)
 	}
 	var own Offer
@@ -123,7 +126,7 @@ func TestScheduleOutlastsAReleaseAResumeARewindAndAClockStep(t *testing.T) {
 		for slot, expected := range map[model.Slot]uint32{test.expectedStart - 1: 0, test.expectedStart: model.MaxGroupKilowatts} {
 			state := DecodeState(slot, decide(test.base, slot, Offer{}, 0).Value)
 			levels := state.GetOutput().Levels
-			testutil.RequireEqual(t, name+": scheduled level", levels.GetKilowatts(1), expected)
+			testutil.RequireEqual(t, name+": scheduled level", levels.GetKilowatts(2), expected)
 			testutil.RequireEqual(t, name+": standing level", levels.GetKilowatts(model.MaxGroupOrders), model.MaxGroupKilowatts)
 		}
 	}
