@@ -165,7 +165,11 @@ func (a *Auditor) checkLevels(applied *appliedSlot, coverage *Coverage) {
 			}
 			problem := "a confirmed order is lost"
 			if slot >= end {
-				if required == 0 || order.Group.StartSlot >= end-1 || !a.hasHandover(end) {
+				// An order that ends just after the next block has started can have replaced this one.
+				mayBeReplaced := slices.ContainsFunc(view.orders, func(other *Command) bool {
+					return end < other.getEnd() && other.getEnd() <= slot
+				})
+				if required == 0 || mayBeReplaced || order.Group.StartSlot >= end-1 || !a.hasHandover(end) {
 					continue
 				}
 				problem = "the load dips between two blocks"
