@@ -168,6 +168,39 @@ func TestEdgeSitesFindAnotherHub(t *testing.T) {
 	}
 }
 
+// TestEdgeSitesWorkWithoutAPathToTheirActiveHub blocks that path for longer than the hub keeps a flow.
+func TestEdgeSitesWorkWithoutAPathToTheirActiveHub(t *testing.T) {
+	t.Parallel()
+	const cluster = "controllers: 16\nmax_faults: 1\nzones: 2\nlink_overrides: [{target: {every: 2}, " + fibreLink + "}]\n"
+	for name, test := range map[string]struct {
+		settings         string
+		blockedCount     int
+		isDownlinkIntact bool
+	}{
+		"whole cell":          {wiredEdge + changingWorkload, model.MaxControllers, false},
+		"whole cell, steady":  {lteEdge + steadyWorkload, model.MaxControllers, false},
+		"whole cell's uplink": {wiredEdge + changingWorkload, model.MaxControllers, true},
+		"one site":            {wiredEdge + changingWorkload, 1, false},
+		"one site, steady":    {lteEdge + steadyWorkload, 1, false},
+		"one site's uplink":   {lteEdge + changingWorkload, 1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := parseScenario(t, "%s%sslots: 240\n", cluster, test.settings)
+			cell := source.GetCluster().Cells[0]
+			blocked := cell.Edges[:min(test.blockedCount, len(cell.Edges))]
+			result := runSimulationWithEvents(t, source, sim.Options{DropDatagram: func(datagram sim.TracedDatagram) bool {
+				isUplink := datagram.To == cell.Hubs[0] && slices.Contains(blocked, datagram.From)
+				isDownlink := datagram.From == cell.Hubs[0] && slices.Contains(blocked, datagram.To)
+				return !datagram.SentAt.IsWarmUp && (isUplink || isDownlink && !test.isDownlinkIntact)
+			}})
+			result.checkNoEdgeFence()
+			result.checkNoDisarming()
+			result.checkMarked(0, source.Slots)
+		})
+	}
+}
+
 func TestQuietEdgeSiteOnLTEUsesFewBytes(t *testing.T) {
 	t.Parallel()
 	outages := "faults: [{at_slot: 4, every_slots: 1, offset_ms: random, action: isolate, target: {random: 1}, duration_ms: 1000}]\n"

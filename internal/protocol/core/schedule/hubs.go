@@ -67,3 +67,16 @@ func (s *Schedule) chooseHub() model.NodeID {
 	}
 	panic("schedule: WalkHubCandidates has ended early, expected every core site")
 }
+
+// ObserveDecisionSender takes the sender of each decision that arrives.
+func (s *Schedule) ObserveDecisionSender(id model.NodeID) {
+	if !s.IsEdge() {
+		return
+	}
+	if active, _ := s.GetHubs(s.ctx.ID); id == active {
+		s.activeHubSlot = s.ctx.Slot
+	}
+}
+
+// IsActiveHubSilent reports whether this is an edge site whose active hub has delivered no decision since the previous slot began.
+func (s *Schedule) IsActiveHubSilent() bool { return s.IsEdge() && s.activeHubSlot < s.ctx.Slot-1 }

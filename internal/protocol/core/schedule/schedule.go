@@ -56,6 +56,8 @@ type Schedule struct {
 	termFirstSlot model.Slot
 	// hubSearchStep counts the results of chooseHub in the current stall.
 	hubSearchStep int
+	// activeHubSlot is the last slot in which a decision has come from the active hub.
+	activeHubSlot model.Slot
 }
 
 // New returns the schedule under the initial roster.

@@ -38,6 +38,8 @@ type flow struct {
 	// at any age, so that a site with a wrong clock gets an answer. A replayed one redirects only its own answer.
 	requestSource netip.AddrPort
 	requestedAt   time.Duration
+	// prefersStandby alternates the hubs that forward, so that a copy or a retry avoids a failed hub or path.
+	prefersStandby bool
 }
 
 // route is the next hop of a datagram. address is zero unless nextHop is an edge site with a flow.
@@ -123,12 +125,19 @@ func (t *Transport) selectRoute(ctx *step.Context, bundle *step.Bundle) route {
 		return direct
 	}
 	active, standby, hasHubs := t.directory.GetHubs(to)
-	switch isHub := ctx.ID == active || ctx.ID == standby; {
-	case !hasHubs, isHub && direct.address.IsValid():
+	switch {
+	case !hasHubs, ctx.ID == standby && direct.address.IsValid():
 		return direct
-	case ctx.ID == active, !isHub && bundle.CopyIndex%2 == 1:
+	case ctx.ID == active:
+		// If the path is blocked, forwarded decisions would keep the edge site from turning to its standby.
+		return direct
+	case ctx.ID != standby && entry.prefersStandby:
+		entry.prefersStandby = false
+		t.flows[to] = entry
 		return route{nextHop: standby}
 	default:
+		entry.prefersStandby = true
+		t.flows[to] = entry
 		return route{nextHop: active}
 	}
 }

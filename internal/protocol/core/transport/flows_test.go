@@ -103,7 +103,7 @@ func TestDatagramWithoutAFlowGoesThroughAHub(t *testing.T) {
 		"old flow":              {coreSite, activeHub, 3 * time.Second},
 		"hub":                   {standbyHub, edgeSite, timeconst.FlowTimeout - time.Second},
 		"standby after timeout": {standbyHub, activeHub, timeconst.FlowTimeout},
-		"active after timeout":  {activeHub, standbyHub, timeconst.FlowTimeout},
+		"active after timeout":  {activeHub, edgeSite, timeconst.FlowTimeout},
 	} {
 		sender := newSite(test.sender)
 		sender.receiveDatagram(newSite(edgeSite).sendHorizon(test.sender), fibreAddress)

@@ -111,6 +111,8 @@ func (m *LossMeter) observeMarkedSlot(entry *decisions.Entry) bool {
 	}
 	// Some steady slots have no acknowledgement round.
 	hasRound := slices.ContainsFunc(position.Children, func(child int) bool { return slices.Contains(m.slots.Get(anchor).senders, layout.GetOccupant(child)) })
+	// A hub can be cut off from its whole cell, and should then give way to the standby hub.
+	hasRound = hasRound || position.IsHub && !entry.SkipsAckRound()
 	for _, child := range position.Children {
 		if id := layout.GetOccupant(child); hasRound && m.wasSilent(entry, id) {
 			m.silences = append(m.silences, silence{id, anchor, false})

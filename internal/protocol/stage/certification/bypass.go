@@ -25,8 +25,6 @@ type bypassing struct {
 	deferredAck *wire.Ack
 	siblingAcks []positionAck
 	hasBypassed bool
-	// edgeBypasses holds the bypasses of each cell that has no aggregator yet.
-	edgeBypasses map[wire.LeafRange][]positionAck
 }
 
 // positionAck is the acknowledgement of the leaf at index.
@@ -155,7 +153,7 @@ func (a *Acknowledger) bypassAsLeaf(entry *decisions.Entry) {
 func (a *Acknowledger) handleLeafAck(entry *decisions.Entry, index int, ack *wire.Ack) {
 	state := a.slots.Get(ack.Anchor)
 	if ack.IsBypass && a.schedule.GetLayout(ack.Anchor).Positions[index].IsEdge {
-		a.handleEdgeBypass(entry, index, ack)
+		a.prepareCellAggregator(entry, index)
 	} else if ack.IsBypass && a.HasTimer(timerBypass, ack.Anchor) && len(state.siblingAcks) < maxEarlyAcks {
 		state.siblingAcks = append(state.siblingAcks, positionAck{index, ack})
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 // Edge sites cannot reach each other, so the aggregator of a cell is a core site: the one that has sent them the decision
-// instead of the active hub, or the standby hub for a certifier. It reports only if the active hub seems to have failed,
-// because the sums of overlapping statements cannot be added.
+// instead of the active hub, or the standby hub for a certifier. It reports only the edge sites that have
+// bypassed the active hub or were polled, because the sums of overlapping statements cannot be added.
 
 // getCellRange returns the positions of the cell that has the edge site at index.
 func getCellRange(layout *overlay.Layout, index int) wire.LeafRange {
@@ -44,48 +44,27 @@ func (s *acknowledgerSlot) findCellAggregator(leaves wire.LeafRange) *aggregator
 	return s.aggregators[index]
 }
 
-// startCellAggregator is startAggregator for a cell. It takes the bypasses that have arrived so far.
-func (a *Acknowledger) startCellAggregator(entry *decisions.Entry, leaves wire.LeafRange, receivers []model.NodeID) *aggregator {
-	state := a.slots.Get(entry.GetSlot())
-	started := a.startAggregator(entry.GetSlot(), leaves, receivers)
-	for _, received := range state.edgeBypasses[leaves] {
-		a.aggregateAck(entry, received.index, received.ack)
-	}
-	delete(state.edgeBypasses, leaves)
-	return started
-}
-
-// handleEdgeBypass keeps the bypass of the edge site at index, whose cell has no aggregator yet. It starts
-// one once more edge sites have bypassed the active hub than loss explains, or all that the round awaits.
-func (a *Acknowledger) handleEdgeBypass(entry *decisions.Entry, index int, ack *wire.Ack) {
-	slot, state, layout := ack.Anchor, a.slots.Get(ack.Anchor), a.schedule.GetLayout(ack.Anchor)
+// prepareCellAggregator precedes the merge of a bypass of the edge site at index. The first bypass of a cell starts its aggregator.
+// Once there are more than loss explains, that also polls for those that were lost, or went to another candidate.
+func (a *Acknowledger) prepareCellAggregator(entry *decisions.Entry, index int) {
+	slot, layout := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot())
 	leaves, hub := getCellRange(layout, index), layout.Positions[layout.Positions[index].Parent]
-	isRepeated := slices.ContainsFunc(state.edgeBypasses[leaves], func(held positionAck) bool { return held.index == index })
 	// The active hub merges the cell as a relay.
-	isMergedElsewhere := layout.GetPosition(a.ctx.ID) == hub || state.findCellAggregator(leaves) != nil
-	if isRepeated || isMergedElsewhere || !a.decisions.MatchesSchedule(entry.Roster) {
+	if layout.GetPosition(a.ctx.ID) == hub || !a.decisions.MatchesSchedule(entry.Roster) {
 		return
 	}
-	if state.edgeBypasses == nil {
-		state.edgeBypasses = map[wire.LeafRange][]positionAck{}
-	}
-	state.edgeBypasses[leaves] = append(state.edgeBypasses[leaves], positionAck{index, ack})
-	awaitedCount := 0
-	for _, child := range hub.Children {
-		if a.isAwaited(entry, layout.GetOccupant(child)) {
-			awaitedCount++
+	source := a.slots.Get(slot).findCellAggregator(leaves)
+	if source == nil {
+		receivers := []model.NodeID{a.schedule.GetOccupant(slot, layout, hub.Parent)}
+		// If the standby hub has failed too, so can the hub's parent, and no certifier would know whom to ask.
+		if _, standby := layout.GetHubs(layout.GetOccupant(index)); standby != a.ctx.ID {
+			receivers = a.schedule.GetRoles(slot + 1).GetCertifiers()
 		}
+		source = a.startAggregator(slot, leaves, receivers)
 	}
-	if len(state.edgeBypasses[leaves]) < min(maxLostLeaves+1, awaitedCount) {
-		return
+	if !source.isDelegated && int(leaves.Count)-source.tally.CountMissing() == maxLostLeaves {
+		source.remainingPollCount = 1
 	}
-	receivers := []model.NodeID{a.schedule.GetOccupant(slot, layout, hub.Parent)}
-	// If the standby hub has failed too, so can the hub's parent, and no certifier would know whom to ask.
-	if _, standby := layout.GetHubs(layout.GetOccupant(index)); standby != a.ctx.ID {
-		receivers = a.schedule.GetRoles(slot + 1).GetCertifiers()
-	}
-	// The poll after the first report finds the bypasses that were lost, or went to another candidate.
-	a.startCellAggregator(entry, leaves, receivers).remainingPollCount = 1
 }
 
 // handleCellDelegation reports a cell to certifier. All certifiers share one aggregator, because the
@@ -94,7 +73,7 @@ func (a *Acknowledger) handleCellDelegation(certifier model.NodeID, entry *decis
 	slot, layout := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot())
 	source := a.slots.Get(slot).findCellAggregator(leaves)
 	if source == nil {
-		source = a.startCellAggregator(entry, leaves, nil)
+		source = a.startAggregator(slot, leaves, nil)
 	}
 	if !slices.Contains(source.receivers, certifier) {
 		source.receivers = append(slices.Clip(source.receivers), certifier)

@@ -45,7 +45,7 @@ func (r *certifierSlot) hasBypassPath(index int) bool {
 	parent := r.layout.Positions[parentIndex]
 	switch {
 	case parent.IsHub:
-		// The aggregator of a cell ignores as many bypasses as loss explains.
+		// The certifier cannot tell which candidate of the cell would have received it.
 		return false
 	case r.mayHaveLostAcks(parentIndex) || !parent.IsHead() && !r.hasParentReported(parentIndex):
 		return false

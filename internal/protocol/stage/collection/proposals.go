@@ -81,5 +81,5 @@ func (c *Collection) takeOffer(slot model.Slot) (offer shedding.Offer, needsBack
 	winner := c.decisions.GetPredecessor(slot).Value.Proposal
 	isRunnerUp := submission.IsRedundant || winner.Present && winner.Proposer != c.ctx.ID &&
 		(proposal.Kilowatts < winner.Kilowatts && proposal != previous || proposal.Kilowatts == winner.Kilowatts && c.schedule.Topology.Cluster.GetConfirmationCount() == 1)
-	return offer, offer.HasCommand() || proposal.Present && (!previous.Present || !isRunnerUp)
+	return offer, offer.HasCommand() || proposal.Present && (!previous.Present || !isRunnerUp || c.schedule.IsActiveHubSilent())
 }
