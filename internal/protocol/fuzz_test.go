@@ -252,8 +252,11 @@ func measureBytes(value reflect.Value, visited map[uintptr]bool, slotStates *[]r
 func TestEngineMemoryIsBoundedUnderArbitraryMessages(t *testing.T) {
 	const (
 		slotCount, messagesPerSlot = 3000, clusterBudget
-		// An engine takes about 130 kB beside the states of its active slots. A leak of 1 byte per message exceeds the limit.
-		limitBytes = 150 << 10
+		// An engine takes about 115 kB beside its topology and the states of its active slots. A leak of 1 byte in
+		// 5 messages exceeds the limit.
+		limitBytes = 128 << 10
+		// The topology takes 19 kB, and up to 43 kB while it caches the trees of injected rosters.
+		maxTopologyBytes = 48 << 10
 		// An injected roster of slow links raises the number of active slots for a while.
 		maxActiveSlots, maxStateBytes = 64, 2 << 10
 	)
@@ -266,7 +269,12 @@ func TestEngineMemoryIsBoundedUnderArbitraryMessages(t *testing.T) {
 		if actions.runFor(model.SlotDuration); slot%250 == 249 {
 			var slotStates []reflect.Value
 			visited := map[uintptr]bool{}
-			sizes = append(sizes, measureBytes(reflect.ValueOf(actions.members[0].engine), visited, &slotStates))
+			engine := reflect.ValueOf(actions.members[0].engine)
+			topology := engine.Elem().FieldByName("catalog").Elem().FieldByName("fileTopology")
+			if size := measureBytes(topology, visited, &slotStates); size > maxTopologyBytes {
+				t.Errorf("slot=%d: the topology has %d bytes, expected at most %d", slot, size, maxTopologyBytes)
+			}
+			sizes = append(sizes, measureBytes(engine, visited, &slotStates))
 			for _, states := range slotStates {
 				if size := measureBytes(states, visited, nil); states.Len() > maxActiveSlots || size > states.Len()*maxStateBytes {
 					t.Errorf("slot=%d: %v has %d states in %d bytes, expected at most %d of %d bytes each", slot, states.Type(), states.Len(), size, maxActiveSlots, maxStateBytes)
