@@ -40,7 +40,8 @@ func newCampaignCommand() *cobra.Command {
 	flags.BoolVar(&options.TargetsHolders, "holders", false, "aim the faults at one site with a hold and three peers, around its writes")
 	flags.BoolVar(&options.TargetsGroups, "groups", false, "give every run a small cluster with load groups, and commands for them")
 	flags.BoolVar(&options.TargetsFeeders, "feeders", false, "give every run a small cluster with feeders, and faults of their equipment")
-	command.MarkFlagsMutuallyExclusive("permanent-kills", "holders", "feeders", "groups")
+	flags.BoolVar(&options.TargetsEdges, "edges", false, "give every run edge sites behind NAT, and faults of their hubs and addresses")
+	command.MarkFlagsMutuallyExclusive("permanent-kills", "holders", "feeders", "groups", "edges")
 	flags.IntVar(&options.MaxShrunkPerKind, "max-shrunk", 10, "reduce this many failed runs of each kind to the faults that they need")
 	flags.StringVar(&outputDirectory, "out", "campaign-failures", "`directory` for the scenario file of each failed run")
 	return command

@@ -41,6 +41,8 @@ type Options struct {
 	TargetsFeeders bool
 	// TargetsGroups runs small clusters that all have load groups, with orders, raises, releases and changes of the groups.
 	TargetsGroups bool
+	// TargetsEdges runs clusters that all have edge sites, with faults of their hubs and addresses.
+	TargetsEdges bool
 	// OnRun, if set, is called after each run, by one goroutine at a time. failure is nil for a run that passed.
 	OnRun func(failure *Failure)
 }
@@ -100,6 +102,9 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	}
 	if options.TargetsGroups {
 		return runScenarios(ctx, options, generateGroupScenario)
+	}
+	if options.TargetsEdges {
+		return runScenarios(ctx, options, addAcceptorTimeouts(generateEdgeScenario))
 	}
 	if options.TargetsFeeders {
 		return runScenarios(ctx, options, addAcceptorTimeouts(generateFeederScenario))

@@ -119,6 +119,15 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 				seenActions[fault.Action] = true
 			}
 		}
+		withEdges := generateEdgeScenario(seed, DefaultMaxControllers)
+		if err := withEdges.Validate(); err != nil || len(withEdges.GetCluster().Cells) == 0 {
+			t.Fatalf("seed=%d: error=%v, expected a valid scenario with cells", seed, err)
+		}
+		for _, fault := range withEdges.Faults {
+			if fault.Action == scenario.ActionAddressChange {
+				seenActions[fault.Action] = true
+			}
+		}
 		damagedDisks, badClocks := map[int]bool{}, map[int]bool{}
 		for _, fault := range generated.Faults {
 			seenActions[fault.Action] = true
@@ -157,8 +166,7 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 	if largestSize < minLargeSize {
 		t.Errorf("largest size=%d, expected at least %d", largestSize, minLargeSize)
 	}
-	// These scenarios have no edge sites, whose addresses could change.
-	if len(seenActions) != len(scenario.ListActions())-1 {
+	if len(seenActions) != len(scenario.ListActions()) {
 		t.Errorf("actions=%v, expected all of %v", seenActions, scenario.ListActions())
 	}
 }

@@ -1,0 +1,59 @@
+package acceptance_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
+	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// edgeCluster has 10 core sites, and 40 edge sites with the link keys of its argument.
+const edgeCluster = `
+controllers: 50
+max_faults: 2
+zones: 2
+link: {edge: true, loss_percent: 0, %s}
+link_overrides:
+  - {target: {every: 5}, declared: true, edge: false, metered: false, rate_kbit_s: 10000, delay_ms: 3, jitter_ms: 1, budget_per_slot: 512}
+`
+
+const cellularKeys = "rate_kbit_s: 2000, delay_ms: 30, jitter_ms: 15, budget_per_slot: 64, metered: true"
+
+func TestAddressChangeFencesNoEdgeSite(t *testing.T) {
+	t.Parallel()
+	for _, linkKeys := range []string{"delay_ms: 5", cellularKeys} {
+		for _, proposals := range []string{"{pattern: single}", "{pattern: stages, per_slot: 5, stage_count: 3, mean_hold_slots: 30}"} {
+			result := runSimulationWithEvents(t, parseScenario(t, edgeCluster+`
+slots: 200
+proposals: %s
+faults: [{at_slot: 10, every_slots: 12, offset_ms: random, action: address_change, target: {random: 10}}]
+`, linkKeys, proposals), sim.Options{})
+			result.checkWithinBudget()
+			for _, traced := range result.events {
+				if traced.Event.Kind == model.EventFenced {
+					t.Fatalf("%v: controller=%d is fenced: %s", traced.Time, traced.Controller, traced.Event.Reason)
+				}
+			}
+			result.checkLatency("longest output mismatch", result.OutputMismatchMs.Longest, 5*time.Millisecond)
+		}
+	}
+}
+
+func TestQuietEdgeSitesKeepTheirFlowsAndTheCountsExact(t *testing.T) {
+	t.Parallel()
+	filteredCount := 0
+	result := runSimulation(t, parseScenario(t, edgeCluster+`
+slots: 400
+proposals: {pattern: stages, per_slot: 5, stage_count: 3, mean_hold_slots: 200}
+`, cellularKeys), sim.Options{IsSequential: true, OnDatagram: func(datagram sim.TracedDatagram) {
+		if datagram.Fate == sim.Fate(linkmodel.FateFiltered.String()) {
+			filteredCount++
+		}
+	}})
+	if filteredCount > 0 || result.CountedFraction != 1 || result.ValidFraction != 1 {
+		t.Errorf("filtered_count=%d counted_fraction=%v valid_fraction=%v, expected 0, 1 and 1",
+			filteredCount, result.CountedFraction, result.ValidFraction)
+	}
+}
