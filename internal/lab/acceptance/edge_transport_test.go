@@ -57,3 +57,23 @@ proposals: {pattern: stages, per_slot: 5, stage_count: 3, mean_hold_slots: 200}
 			filteredCount, result.CountedFraction, result.ValidFraction)
 	}
 }
+
+// The added site binds the roster of epoch 1 to its cluster file, and must not derive the first roster of epoch 2 from that.
+func TestAddedEdgeSiteGetsTheRosterOfItsFirstEpoch(t *testing.T) {
+	t.Parallel()
+	result := runSimulationWithEvents(t, parseScenario(t, `
+controllers: 14
+max_faults: 1
+max_excluded: 6
+slots: 130
+seed: 39
+link: {edge: true, loss_percent: 0.5, %s}
+link_overrides:
+  - {target: {ids: [0, 2, 4, 7, 9]}, declared: true, edge: false, metered: false,
+     rate_kbit_s: 10000, delay_ms: 3, jitter_ms: 1, loss_percent: 0.1, budget_per_slot: 1024}
+proposals: {pattern: zipf, per_slot: 6}
+changes: [{at_slot: 41, add: 1}]
+simulator: {clock_offset_ms: 4, recovery_slots: 12}
+`, cellularKeys), sim.Options{})
+	result.checkEventWithin("live", model.EventLive, 13, model.Slot(41).GetStart(), 10*time.Second)
+}

@@ -65,7 +65,12 @@ func hasFinalCapacity(generated *scenario.Scenario) bool {
 		links = append(links, schedule.GetLinkProfile(id).Link)
 	}
 	return !slices.ContainsFunc(generated.ListClusterFiles(), func(file model.Cluster) bool {
-		file.Links, file.Committee = links[:file.GetSize()], nil
+		realLinks := slices.Clone(links[:file.GetSize()])
+		// A site can be declared as an edge site before it is behind NAT.
+		for id := range realLinks {
+			realLinks[id].IsEdge = file.IsEdge(model.NodeID(id))
+		}
+		file.Links, file.Committee = realLinks, nil
 		return !hasCapacity(file)
 	})
 }

@@ -72,7 +72,8 @@ func (w *Writer) LearnRoster(message *wire.Roster) bool {
 		return true
 	}
 	next := w.FindTopologyByHash(message.Conversion)
-	if next == nil || base.Topology == nil {
+	// A joining controller can have bound base to its cluster file, whose members are not those of the previous epoch.
+	if next == nil || base.Topology == nil || !w.MatchesSchedule(base) {
 		return false
 	}
 	members := next.ConvertRoster(&next.GetTopologyOf(base).Cluster, base).ApplyDelta(message.ID, message.Delta)

@@ -273,6 +273,10 @@ func Describe(datagram []byte, unixTime time.Duration) string {
 	}
 	var texts []string
 	for _, message := range messages {
+		if forward, isForward := message.(*Forward); isForward {
+			texts = append(texts, fmt.Sprintf("Forward to %d of (%s)", forward.To, Describe([]byte(forward.Datagram), unixTime)))
+			continue
+		}
 		texts = append(texts, fmt.Sprintf("%T%+v", message, message)[len("*wire."):])
 	}
 	return strings.Join(texts, " + ")

@@ -11,6 +11,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overload"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
 )
 
@@ -200,6 +201,9 @@ func (b *Broadcast) sendPull(peer model.NodeID, slot model.Slot, item wire.Item,
 	if item == wire.ItemRoster {
 		base, _ := b.decisions.GetNewestRoster()
 		pull.Roster, pull.Base, class = b.decisions.Load(slot).Value.Roster, base.ID, b.schedule.GetEssentialClass(b.ctx.Slot)
+		if !b.decisions.MatchesSchedule(base) {
+			pull.Base = roster.UnknownID
+		}
 	}
 	state.peers = append(state.peers, peer)
 	b.ctx.Send(peer, class, pull)
