@@ -20,9 +20,9 @@ first_hubs = [int(hub) for hub in re.findall(r'hubs: \[(\d+)', grid.cluster.read
 problems = []
 
 
-def change_addresses():
-    for i in grid.nat_ids:
-        grid.change_address(i)
+def apply_at_nat_sites(action):
+    for i in [] if IS_CONTROL else grid.nat_ids:
+        action(i)
 
 
 def restart_hub():
@@ -46,15 +46,16 @@ def check_step(name, inject_fault, kilowatts):
 grid.start_cluster()
 time.sleep(2)
 initial_fence_counts, all_kw = grid.count_fences(), FEEDER_KW * len(grid.feeders)
-check_step('address change', change_addresses, all_kw)
-check_step('fibre cut', lambda: grid.set_fibre(grid.nat_ids, is_up=False), 0)
+check_step('address change', lambda: apply_at_nat_sites(grid.change_address), all_kw)
+check_step('fibre cut', lambda: apply_at_nat_sites(grid.cut_fibre), 0)
+apply_at_nat_sites(grid.repair_fibre)
 check_step('hub crash', lambda: grid.cluster.kill_nodes(first_hubs[:1]), all_kw // 2 // FEEDER_KW * FEEDER_KW)
-check_step('fibre return', lambda: grid.set_fibre(grid.nat_ids, is_up=True), all_kw)
+check_step('fibre return', lambda: apply_at_nat_sites(grid.return_to_fibre), all_kw)
 check_step('hub return', restart_hub, 0)
 # Every flow that carries no keepalives expires.
 time.sleep(32)
 check_step('hub crash after an idle time', lambda: grid.cluster.kill_nodes(first_hubs[-1:]), all_kw)
-check_step('second address change', change_addresses, 0)
+check_step('second address change', lambda: apply_at_nat_sites(grid.change_address), 0)
 
 fenced_ids = [i for i, count in grid.count_fences().items() if count > initial_fence_counts[i] and i != first_hubs[0]]
 reporting_ids = [i for i in grid.cluster.ids if 'duplicate_id' in grid.cluster.read_log(i)]

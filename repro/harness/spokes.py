@@ -168,13 +168,19 @@ class SpokeGrid(Grid):
         write_settings(self.routers[i], {'ipv4/conf/fibre/promote_secondaries': 1})
         run_ip(self.routers[i], f'address add {new}/24 dev fibre', f'address del {old}/24 dev fibre')
 
-    def set_fibre(self, ids: Collection[int], is_up: bool) -> None:
-        """Set the carrier of the fibre uplinks. Without it, a router uses its cellular uplink."""
-        for i in ids:
-            neighbor_commands = list_neighbor_commands(f'fibre{i}', format_address(FIBRE, i, self.fibre_hosts[i]))
-            gateway_commands = list_neighbor_commands('fibre', format_address(FIBRE, i, 1))
-            run_ip(BACKBONE, f'link set fibre{i} {"up" if is_up else "down"}', *neighbor_commands * is_up)
-            run_ip(self.routers[i], *gateway_commands)
+    def cut_fibre(self, i: int) -> None:
+        """Drop the carrier of the fibre uplink of NAT site i. Its router then uses the cellular one."""
+        run_ip(BACKBONE, f'link set fibre{i} down')
+
+    def repair_fibre(self, i: int) -> None:
+        """Restore the carrier without the route. The kernel can take a second until the link carries packets."""
+        gateway = format_address(FIBRE, i, 1)
+        run_ip(self.routers[i], f'route del default via {gateway}', *list_neighbor_commands('fibre', gateway))
+        run_ip(BACKBONE, f'link set fibre{i} up',
+               *list_neighbor_commands(f'fibre{i}', format_address(FIBRE, i, self.fibre_hosts[i])))
+
+    def return_to_fibre(self, i: int) -> None:
+        run_ip(self.routers[i], f'route add default via {format_address(FIBRE, i, 1)} metric {FIBRE}')
 
     def start_sites(self, ids: Collection[int]) -> None:
         for i in ids:
