@@ -61,6 +61,10 @@ func (e *Engine) handleForward(forward *wire.Forward) {
 func (e *Engine) keepFlowsOpen() {
 	e.transport.ExpireFlows(&e.ctx)
 	e.keepalives.StartSlot(e.schedule.IsStalled())
+	// The decisions of a hub that a firewall blocks are no loss of the link.
+	if e.keepalives.IsActiveHubSilent() {
+		e.lossMeter.DiscardSilences()
+	}
 	for _, hub := range e.keepalives.ListUnreachableHubs() {
 		e.peers.Report(hub, health.ProblemUnreachableHub)
 	}

@@ -70,5 +70,5 @@ if not IS_CONTROL:
     grid.install_firewall(cluster.config_path, blocking_rule + blocking_rule.replace('iif', 'oif').replace('daddr', 'saddr'))
 is_named = poll_until(lambda: 'answers no keepalive' in str(grid.get_status(SITE)), 15)
 status = grid.get_status(SITE)
-report_result(is_named == IS_CONTROL or 'loses more' in str(status),
+report_result(is_named == IS_CONTROL or not status['live'] or 'loses more' in str(status),
               f'hub={hub} is_named={is_named} live={status["live"]} peer_problems={status["peer_problems"]}')

@@ -1,6 +1,9 @@
 package acceptance_test
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,11 +34,7 @@ proposals: %s
 faults: [{at_slot: 10, every_slots: 12, offset_ms: random, action: address_change, target: {random: 10}}]
 `, linkKeys, proposals), sim.Options{})
 			result.checkWithinBudget()
-			for _, traced := range result.events {
-				if traced.Event.Kind == model.EventFenced {
-					t.Fatalf("%v: controller=%d is fenced: %s", traced.Time, traced.Controller, traced.Event.Reason)
-				}
-			}
+			result.checkNoFence()
 			result.checkLatency("longest output mismatch", result.OutputMismatchMs.Longest, 5*time.Millisecond)
 		}
 	}
@@ -76,4 +75,39 @@ changes: [{at_slot: 41, add: 1}]
 simulator: {clock_offset_ms: 4, recovery_slots: 12}
 `, cellularKeys), sim.Options{})
 	result.checkEventWithin("live", model.EventLive, 13, model.Slot(41).GetStart(), 10*time.Second)
+}
+
+// A router that changes its uplink drops the datagram with which it notices that.
+func TestAcknowledgementLostInAnAddressChangeFencesNoEdgeSite(t *testing.T) {
+	t.Parallel()
+	var faults strings.Builder
+	for index := range 32 {
+		slot, edge := 8+5*index, 5*(index/4)+1+index%4
+		fmt.Fprintf(&faults, "  - {at_slot: %d, action: isolate, direction: out, duration_ms: 60, target: {ids: [%d]}}\n", slot, edge)
+		fmt.Fprintf(&faults, "  - {at_slot: %d, offset_ms: 59, action: address_change, target: {ids: [%d]}}\n", slot, edge)
+	}
+	runSimulationWithEvents(t, parseScenario(t, edgeCluster+`
+slots: 180
+proposals: {pattern: stages, per_slot: 5, stage_count: 3, mean_hold_slots: 200}
+faults:
+%s`, "delay_ms: 5", &faults), sim.Options{}).checkNoFence()
+}
+
+func TestEdgeSitesOutlastABlockedPathToTheirActiveHub(t *testing.T) {
+	t.Parallel()
+	for _, blockedCount := range []int{1, 2, 20} {
+		for _, proposals := range []string{"{pattern: single}", "{pattern: stages, per_slot: 5, stage_count: 3, mean_hold_slots: 60}"} {
+			t.Run(fmt.Sprint(blockedCount, proposals), func(t *testing.T) {
+				source := parseScenario(t, edgeCluster+"slots: 200\nproposals: %s", "delay_ms: 5", proposals)
+				cell := source.GetCluster().Cells[0]
+				isBlocked := func(hub, edge model.NodeID) bool {
+					return hub == cell.Hubs[0] && slices.Contains(cell.Edges[:blockedCount], edge)
+				}
+				runSimulationWithEvents(t, source, sim.Options{DropDatagram: func(datagram sim.TracedDatagram) bool {
+					return !datagram.SentAt.IsWarmUp && datagram.SentAt.SlotIndex >= 10 &&
+						(isBlocked(datagram.From, datagram.To) || isBlocked(datagram.To, datagram.From))
+				}}).checkNoFence()
+			})
+		}
+	}
 }

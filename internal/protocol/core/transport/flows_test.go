@@ -112,6 +112,12 @@ func TestDatagramWithoutAFlowGoesThroughAHub(t *testing.T) {
 	}
 }
 
+func TestRetryTakesTheOtherHub(t *testing.T) {
+	sender := newSite(coreSite)
+	nextHops := []model.NodeID{sender.sendHorizon(edgeSite).To, sender.sendHorizon(edgeSite).To}
+	testutil.RequireEqual(t, "next hops", nextHops, []model.NodeID{activeHub, standbyHub})
+}
+
 func TestForwardedDatagramKeepsItsTagAndIsCountedOnEachLink(t *testing.T) {
 	sender, hub, edge := newSite(otherEdge), newSite(activeHub), newSite(edgeSite)
 	hub.receiveDatagram(edge.sendMessage(activeHub, &wire.Keepalive{}), fibreAddress)

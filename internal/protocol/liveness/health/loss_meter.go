@@ -60,6 +60,9 @@ func (m *LossMeter) ObserveSender(from model.NodeID, anchor model.Slot) {
 	}
 }
 
+// DiscardSilences forgets the recent missing datagrams that have not counted yet, because they have another cause.
+func (m *LossMeter) DiscardSilences() { m.silences = nil }
+
 // StartSlot updates the result.
 func (m *LossMeter) StartSlot() {
 	threshold := max(minLossyScore, 3*model.SlotsPerAllowedMiss*max(m.schedule.GetOwnPath().LossPercent, m.schedule.GetTiming().Core.LossPercent)/100)

@@ -143,6 +143,10 @@ func (p *Peers) listObserved(monotonic, maxAge time.Duration) (problems []model.
 	}
 	for id, entry := range p.observed {
 		age := monotonic - entry.seenAt
+		// That problem is reported in every slot while it lasts.
+		if entry.reason == ProblemUnreachableHub && age > 2*model.SlotDuration {
+			continue
+		}
 		if age < maxAge && entry.reason != ProblemAuthentication || age < timeconst.DampingSlots*model.SlotDuration && entry.reason == ProblemFlapping {
 			problems = append(problems, model.PeerProblem{ID: id, Reason: entry.reason})
 		}

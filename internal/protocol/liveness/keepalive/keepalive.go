@@ -139,11 +139,16 @@ func (s *Sender) ReportNewAddress(edge model.NodeID) {
 	s.ctx.Reply(edge, budget.Reply, &wire.Keepalive{ReportsNewAddress: true})
 }
 
-// ObserveForwarded takes the sender of a forwarded datagram. A hub sends one only if it lacks the flow.
+// ObserveForwarded takes the sender of a forwarded datagram. The standby sends one only if it lacks the flow.
 func (s *Sender) ObserveForwarded(from model.NodeID) {
 	if index := s.findHub(from); index >= 0 {
 		s.sendUrgently(&s.hubs[index])
 	}
+}
+
+// IsActiveHubSilent reports whether the active hub has missed several slots, which no random loss explains.
+func (s *Sender) IsActiveHubSilent() bool {
+	return len(s.hubs) > 0 && s.ctx.Instant.Monotonic-s.links.GetContact(s.hubs[0].id).HeardAt >= retryInterval/2
 }
 
 // ListUnreachableHubs returns the hubs that have not answered the last requests.

@@ -63,6 +63,8 @@ func (c *Certifier) canUnlistBeforeTimeout(round *certifierSlot, index int) bool
 	// A lease that outlasts an outage of such a link would gain nothing if the polls within that outage ended it.
 	position := round.layout.Positions[index]
 	mayHaveLostPolls := isLossy && timing.ActionDelay > 1 || position.CanHaveOutages && !position.IsSlow
+	// After a change of its address, no poll reaches an edge site until it pulls the next decision. It has no role to lose.
+	mayHaveLostPolls = mayHaveLostPolls || position.IsEdge
 	// A pause that spans two rounds with later targets would unlist a controller twice in a row, and no round would wait for it.
 	return areCrashesLikely && !mayBeLate && !mayHaveLostPolls && round.target == round.getNextInstance()
 }
