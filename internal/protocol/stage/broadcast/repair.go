@@ -11,8 +11,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overload"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
-	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 const (
