@@ -17,7 +17,12 @@ func (b *builder) hasRoomForDirectAnswers() bool {
 	ackCount, relayCounts := 2*len(b.Heads), make([]int, len(b.Positions))
 	for index := range b.Positions {
 		if position := b.Positions[index]; !position.IsHead() && !position.IsLeaf() {
-			ackCount++
+			// Edge sites give no direct answers.
+			if !position.IsHub {
+				ackCount++
+			} else if b.Timing.Hop <= certificateMargin {
+				continue
+			}
 			if relayCounts[position.Parent]++; relayCounts[position.Parent] > b.Positions[position.Parent].Capacity/8 {
 				return false
 			}

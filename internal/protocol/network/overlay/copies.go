@@ -113,8 +113,11 @@ func (b *builder) planCopies(index int) (count int, urgency Urgency) {
 	// Below a relay of relays, so many pull that an attempt often fails. While requests stand, even a steady decision is long.
 	lacksSecondAttempt := b.hasRelayChild(position) && b.isLossFrequent(path) && b.canMeetDeadline() &&
 		repairEnd+b.getLongSpreadDelay()+2*position.Hop > model.DecisionDeadline
+	// With cells, every slot has several losses. The pull of a steady or a long decision is later than scheduled.
+	lacksMargin := len(b.cells) > 0 && b.isLossFrequent(path) && b.canMeetDeadline() &&
+		repairEnd+b.getLongSpreadDelay()+timing.Hop > model.DecisionDeadline
 	switch {
-	case (savesDeadline || lacksSecondAttempt) && !path.IsMetered:
+	case (savesDeadline || lacksSecondAttempt || lacksMargin) && !path.IsMetered:
 		return count, UrgencySteady
 	case isCriticalRelay && savesTime:
 		return count, UrgencyUnchanged

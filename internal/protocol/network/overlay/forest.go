@@ -70,10 +70,14 @@ func (b *builder) growForest(order []model.NodeID, headCount, maxDepth int) (gro
 		headFanOutLimit = min(headFanOutLimit, (len(order)+headCount-1)/headCount)
 	}
 	cells, others := b.cells, b.listNonHubs(order)
-	headFanOutLimit = max(headFanOutLimit, b.getMinHeadFanOut(others, headCount))
 	// An acceptor votes to the heads one after another.
 	for group := range headCount {
 		grown.heads = append(grown.heads, addSender(0, b.core, b.core.getBurst(group), 0, headFanOutLimit))
+	}
+	headFanOutLimit = max(grown.heads[0].fanOutLimit, b.getMinHeadFanOut(others, headCount))
+	for _, head := range grown.heads {
+		vacancyCount += headFanOutLimit - head.fanOutLimit
+		head.fanOutLimit = headFanOutLimit
 	}
 	addHub := func(parent *sender, arrival time.Duration) {
 		hub := addSender(cells[0].Hubs[0], b.paths[cells[0].Hubs[0]], arrival, parent.depth+1, 0)

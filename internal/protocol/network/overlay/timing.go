@@ -186,5 +186,7 @@ func (t *Tree) GetRosterAllowance() time.Duration {
 
 // GetSpreadDelay returns how much later a broadcast ends if each of its datagrams has extraBytes more.
 func (t *Timing) GetSpreadDelay(extraBytes int) time.Duration {
-	return t.Core.getBurst(t.serializations) * time.Duration(extraBytes) / (model.TypicalPayloadBytes + model.HeaderOverheadBytes)
+	// The CPU time of a datagram does not depend on its size.
+	burst := time.Duration(t.serializations) * t.Core.getLinkSpacing()
+	return burst * time.Duration(extraBytes) / (model.TypicalPayloadBytes + model.HeaderOverheadBytes)
 }
