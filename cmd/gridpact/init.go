@@ -138,6 +138,7 @@ func (o *initOptions) buildConfig(command *cobra.Command) (clusterConfig *config
 	}
 	cluster := &clusterConfig.Cluster
 	o.policy.SheddableKilowatts, o.policy.ProposalCaps = cluster.Policy.SheddableKilowatts, cluster.Policy.ProposalCaps
+	o.policy.Groups = cluster.Policy.Groups
 	cluster.Depth, cluster.TrunkKbitPerSecond, cluster.Policy = o.depth, o.trunkKbitPerSecond, o.policy
 	if err := o.pauseAllowance.overrideCluster(command, cluster); err != nil {
 		return nil, nil, err

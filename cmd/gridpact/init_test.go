@@ -74,3 +74,13 @@ func TestInitRefusesWithoutWriting(t *testing.T) {
 		}
 	}
 }
+
+func TestInitWritesTheGroupsOfAnInventory(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "sites.csv")
+	rows := "name,address,zone,groups\nAston,10.0.0.1,North,A;B\nBexley,10.0.0.2,South,B\nCorby,10.0.0.3,East,\n"
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(rows), 0o600))
+	loaded := initializeCluster(t, "--max-faults 1 --sheddable-kw 500 --inventory "+path)
+	testutil.RequireEqual(t, "groups", loaded.Cluster.Policy.Groups, []model.Group{
+		{ID: 1, Name: "A", Sites: []model.NodeID{0}}, {ID: 2, Name: "B", Sites: []model.NodeID{0, 1}},
+	})
+}

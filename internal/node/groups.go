@@ -41,7 +41,8 @@ func (n *Node) waitForLevels(ctx context.Context, slot model.Slot, shedsNow bool
 		return isShown || !shedsNow && !n.engine.GetOutput(now).Armed
 	})
 	if shedsNow && !isShown {
-		return fmt.Errorf("%w: slot %d takes effect when the cluster is armed again, unless the order ends or is released first",
+		return fmt.Errorf("%w: slot %d takes effect when the cluster is armed again, "+
+			"unless the order ends or is released first",
 			backend.ErrOrderNotApplied, slot)
 	}
 	return nil

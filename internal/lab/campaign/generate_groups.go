@@ -31,7 +31,8 @@ func generateGroupScenario(seed int64, maxControllers int) *scenario.Scenario {
 	removeFeeders(generated)
 	g := groupGenerator{random: generated.NewRandom(scenario.StreamCampaignGroups), scenario: generated}
 	g.relays = g.drawSites(3).IDs
-	generated.Groups = &scenario.Groups{SiteKilowatts: []int{drawBetween(g.random, 1, 50) * 1000, 7001, 123_000}, Declared: g.drawGroups()}
+	loads := []int{drawBetween(g.random, 1, 50) * 1000, 7001, 123_000}
+	generated.Groups = &scenario.Groups{SiteKilowatts: loads, Declared: g.drawGroups()}
 	g.addChanges()
 	for range drawBetween(g.random, 1, 3) {
 		g.addRota()
@@ -51,7 +52,9 @@ func generateGroupScenario(seed int64, maxControllers int) *scenario.Scenario {
 
 func removeFeeders(generated *scenario.Scenario) {
 	generated.Feeders = nil
-	generated.Faults = slices.DeleteFunc(generated.Faults, func(fault scenario.Fault) bool { return fault.Action.RequiresFeeders() })
+	generated.Faults = slices.DeleteFunc(generated.Faults, func(fault scenario.Fault) bool {
+		return fault.Action.RequiresFeeders()
+	})
 	for index := range generated.Changes {
 		generated.Changes[index].Feeders, generated.Changes[index].ShufflesPriorities = nil, false
 	}
@@ -64,7 +67,8 @@ func (g *groupGenerator) drawSites(limit int) *scenario.Target {
 
 // drawGroups returns nested areas, blocks that overlap them and each other, and a scheme. The spare group is last.
 func (g *groupGenerator) drawGroups() (groups []scenario.Group) {
-	for index, name := range []string{"North", "North/Pocket", "North/Pocket/Mill", "South", "A", "B", "C", "uvls", spareGroupName} {
+	names := []string{"North", "North/Pocket", "North/Pocket/Mill", "South", "A", "B", "C", "uvls", spareGroupName}
+	for index, name := range names {
 		groups = append(groups, scenario.Group{
 			ID: 25*index + 1, Name: name, Sites: g.drawSites(1 + g.scenario.Controllers/2),
 			RaiseSites: &scenario.Target{IDs: g.relays}, MaxKilowatts: drawChoice(g.random, 0, 6000, 100_000),
@@ -107,7 +111,8 @@ func (g *groupGenerator) addChanges() {
 }
 
 func clearRestorationPolicy(policy *scenario.Policy) {
-	policy.MinHoldSeconds, policy.RestoresOnlyOnRelease, policy.RestoreStepKilowatts, policy.RestoreIntervalSeconds = 0, false, 0, 0
+	policy.MinHoldSeconds, policy.RestoresOnlyOnRelease = 0, false
+	policy.RestoreStepKilowatts, policy.RestoreIntervalSeconds = 0, 0
 }
 
 // drawNames never returns the spare group.
@@ -127,7 +132,8 @@ func (g *groupGenerator) addRota() {
 		slotCount := drawBetween(g.random, 6, 50)
 		g.scenario.Groups.Commands = append(g.scenario.Groups.Commands, scenario.GroupCommand{
 			AtSlot: slot, Action: scenario.GroupOrder, Origin: g.random.IntN(g.scenario.Controllers),
-			Groups: []string{drawChoice(g.random, "A", "B", "C", spareGroupName)}, IsAll: true, FromSlot: new(start), SlotCount: slotCount,
+			Groups: []string{drawChoice(g.random, "A", "B", "C", spareGroupName)},
+			IsAll:  true, FromSlot: new(start), SlotCount: slotCount,
 		})
 		start += slotCount
 	}
@@ -138,7 +144,8 @@ func (g *groupGenerator) addCommand(slot int, names []string) *scenario.GroupCom
 	random := g.random
 	command := scenario.GroupCommand{
 		AtSlot: slot, Origin: random.IntN(g.scenario.Controllers), Groups: names, IsForced: random.IntN(2) == 0,
-		Action:     drawChoice(random, scenario.GroupOrder, scenario.GroupOrder, scenario.GroupRaise, scenario.GroupRelease, scenario.GroupRelease),
+		Action: drawChoice(random, scenario.GroupOrder, scenario.GroupOrder, scenario.GroupRaise,
+			scenario.GroupRelease, scenario.GroupRelease),
 		DelaySlots: drawChoice(random, 0, 0, 0, random.IntN(4), random.IntN(20)),
 	}
 	switch random.IntN(4) {

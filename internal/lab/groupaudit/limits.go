@@ -120,7 +120,8 @@ func (a *Auditor) getLatestEnd(order *Command, slot model.Slot) model.Slot {
 	}
 	if slices.ContainsFunc(a.Commands, func(other *Command) bool {
 		start := other.Group.StartSlot
-		return other.Outcome != OutcomeRefused && start != 0 && start <= slot && other.getEnd()+a.MaxShiftSlots > order.getEnd()
+		return other.Outcome != OutcomeRefused && start != 0 && start <= slot &&
+			other.getEnd()+a.MaxShiftSlots > order.getEnd()
 	}) {
 		return end + maxHandoverSlots
 	}

@@ -26,7 +26,8 @@ func (a *Auditor) checkShares(applied *appliedSlot) {
 			shed, isOrdered[site] = shed+siteShares[site], true
 		}
 		if required := min(level, sumLoad(cluster, group)); shed < required {
-			a.reportProblem("a group sheds too little; slot=%d, group %s sheds %d kW, expected %d", applied.Slot, group.Name, shed, required)
+			a.reportProblem("a group sheds too little; slot=%d, group %s sheds %d kW, expected %d",
+				applied.Slot, group.Name, shed, required)
 		}
 	}
 	var total uint64
@@ -39,7 +40,9 @@ func (a *Auditor) checkShares(applied *appliedSlot) {
 	}
 	// Unless some site has no load left, the orders add up exactly.
 	expected := uint64(output.Kilowatts) + sumNestedLevels(cluster, output.Levels, "")
-	isExhausted := slices.ContainsFunc(cluster.ListMembers(), func(id model.NodeID) bool { return siteShares[id] == loads[id] })
+	isExhausted := slices.ContainsFunc(cluster.ListMembers(), func(id model.NodeID) bool {
+		return siteShares[id] == loads[id]
+	})
 	if total > expected || total < expected && !isExhausted && !hasLevelAboveLoad(cluster, output.Levels) {
 		a.reportProblem("the shares do not add up; slot=%d has %d kW, expected %d", applied.Slot, total, expected)
 	}

@@ -144,7 +144,8 @@ func (s *Scenario) BuildGroupCommand(c *GroupCommand, firstSlot model.Slot) mode
 	case c.IsAll:
 		request.Amount.Unit = model.UnitAll
 	case c.Percent != 0:
-		request.Amount = model.Amount{Unit: model.UnitBasisPoints, Value: uint32(math.Round(c.Percent * model.BasisPointsPerPercent))}
+		request.Amount.Unit = model.UnitBasisPoints
+		request.Amount.Value = uint32(math.Round(c.Percent * model.BasisPointsPerPercent))
 	default:
 		request.Amount.Value = uint32(c.Kilowatts)
 	}

@@ -54,7 +54,8 @@ func (s *simulation) sendGroupCommands(slotIndex int) {
 func (s *shard) sendGroupCommand(host *controller, stated *scenario.GroupCommand) {
 	running, now := host.process, host.clock.getInstant(s.now)
 	command := &groupaudit.Command{Command: s.scenario.BuildGroupCommand(stated, s.firstSlot), Origin: host.id}
-	command.Source, command.Slot = labSource, model.GetSlot(running.engine.GetProtocolTime(now))-model.Slot(stated.DelaySlots)
+	command.Source = labSource
+	command.Slot = model.GetSlot(running.engine.GetProtocolTime(now)) - model.Slot(stated.DelaySlots)
 	s.groups.auditor.Commands = append(s.groups.auditor.Commands, command)
 	if commandID, err := running.engine.SubmitCommand(now, command.Command, &s.output); err != nil {
 		command.Outcome = groupaudit.OutcomeRefused
@@ -88,8 +89,9 @@ func (s *shard) logGroupEvent(host *controller, published *model.Event) {
 	}
 	if published.Kind == model.EventApplied {
 		host.groups.applications = append(host.groups.applications, groupApplication{groupaudit.Observation{
-			Controller: host.id, Slot: published.Slot, Output: model.Output{Kilowatts: published.Decision.OutputKilowatts, Levels: published.Levels},
-			At: max(s.now, host.process.engine.GetProtocolTime(host.clock.getInstant(s.now))),
+			Controller: host.id, Slot: published.Slot,
+			Output: model.Output{Kilowatts: published.Decision.OutputKilowatts, Levels: published.Levels},
+			At:     max(s.now, host.process.engine.GetProtocolTime(host.clock.getInstant(s.now))),
 		}, published.Epoch})
 	}
 	if published.Kind == model.EventOutputChanged && published.Output.Slot != 0 {
@@ -114,7 +116,8 @@ func (s *shard) logGroupRead(host *controller) {
 func (s *shard) auditGroupStart(host *controller, stored model.Actuation) {
 	isShown := stored.Slot != 0 && !stored.IsOutdated
 	if isShown && host.groups.shownLevels != "" && !s.canRestoreOlderDisk() {
-		s.failRun("groups: a restart restores load; controller=%d shows the output of slot=%d without its levels", host.id, stored.Slot)
+		s.failRun("groups: a restart restores load; controller=%d shows the output of slot=%d without its levels",
+			host.id, stored.Slot)
 	}
 }
 

@@ -70,7 +70,8 @@ func (c *Cluster) FindGroup(name string) *Group {
 	return &c.Policy.Groups[index]
 }
 
-// ResolveGroups returns the set of the named groups. The error for an unknown name wraps ErrRefused and ErrUnknownGroup.
+// ResolveGroups returns the set of the named groups.
+// The error for an unknown name wraps ErrRefused and ErrUnknownGroup.
 func (c *Cluster) ResolveGroups(names ...string) (set GroupSet, err error) {
 	for _, name := range names {
 		group := c.FindGroup(name)

@@ -13,8 +13,8 @@ import (
 
 // Orders belong to a group's ID, so they outlast a change of its name, its parent and its sites.
 
-var errGroupsWithCommittee = errors.New("a change of the committee or max_faults must not also remove or rename a group, " +
-	"because it cannot be abandoned if the group is ordered meanwhile")
+var errGroupsWithCommittee = errors.New("a change of the committee or max_faults must not also " +
+	"remove or rename a group, because it cannot be abandoned if the group is ordered meanwhile")
 
 // checkOrderedGroups returns an error if next, as the successor of current after the state base, would end an order
 // of a group, pass it to other customers, or restore its load against the restoration policy.

@@ -129,7 +129,9 @@ func (s *State) checkSequence(cluster *model.Cluster, slot model.Slot, c *Comman
 }
 
 // applyCommand returns s after slot has applied c, or the reason for which it cannot.
-func (s State) applyCommand(cluster *model.Cluster, slot model.Slot, blocked []model.NodeID, c *Command) (State, error) {
+func (s State) applyCommand(
+	cluster *model.Cluster, slot model.Slot, blocked []model.NodeID, c *Command,
+) (State, error) {
 	if err := c.checkConfiguration(cluster, blocked); err != nil {
 		return State{}, err
 	}

@@ -18,9 +18,9 @@ import (
 //	command  issued (recent slot), origin (varint), group count (1 byte), ascending groups (1 byte each), terms
 //	terms    flags (1 byte), value (varint), [start], [end]
 //
-// A start, an end and the handover slot have their low 24 bits, and a recent slot its low 7 bits plus 128, or 0 for none.
-// So no byte changes from slot to slot. Each new byte delays the decision at every hop, so an order omits the fields
-// that equal those of the previous one.
+// A start, an end and the handover slot have their low 24 bits, and a recent slot its low 7 bits plus 128,
+// or 0 for none. So no byte changes from slot to slot. Each new byte delays the decision at every hop, so an order
+// omits the fields that equal those of the previous one.
 const (
 	headerHasHandover = 1
 	headerHasOverflow = 2
@@ -110,7 +110,8 @@ func (s State) Append(buffer []byte, slot model.Slot) []byte {
 		previous, previousIssued = order, issued
 	}
 	for _, entry := range separate {
-		buffer = append(buffer, byte(entry.group), packBit(entry.isRelease, recordIsRelease)|byte(entry.issued&recentSlotMask))
+		packed := packBit(entry.isRelease, recordIsRelease) | byte(entry.issued&recentSlotMask)
+		buffer = append(buffer, byte(entry.group), packed)
 	}
 	return buffer
 }

@@ -77,7 +77,9 @@ func (q *Queue) Submit(view *View, origin model.NodeID, slot model.Slot, request
 			return err
 		}
 	}
-	q.entries = slices.DeleteFunc(q.entries, func(entry queuedCommand) bool { return slot >= entry.issued+recordLifetimeSlots })
+	q.entries = slices.DeleteFunc(q.entries, func(entry queuedCommand) bool {
+		return slot >= entry.issued+recordLifetimeSlots
+	})
 	if len(q.entries) >= maxPendingCommands {
 		return fmt.Errorf("%w: %d commands for groups are pending on controller %d, which is the limit",
 			model.ErrRefused, len(q.entries), origin)
@@ -174,7 +176,8 @@ func (q *Queue) Cancel(id uint64) {
 func (q *Queue) TakeCommands(view *View, slot model.Slot) (commands Commands) {
 	for index := range q.entries {
 		entry := &q.entries[index]
-		if !entry.isCanceled && !entry.isNoOperation() && entry.issued <= slot && view.checkCommand(slot, &entry.Command) == nil {
+		isActive := !entry.isCanceled && !entry.isNoOperation() && entry.issued <= slot
+		if isActive && view.checkCommand(slot, &entry.Command) == nil {
 			entry.lastOffered = slot
 			commands.Merge(Commands{entry.Command})
 		}

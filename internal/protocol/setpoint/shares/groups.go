@@ -84,7 +84,9 @@ func sortGroups(cluster *model.Cluster, levels model.GroupLevels) (groups []*mod
 }
 
 // addShares divides kilowatts among sites, adds the result to d.SiteKilowatts, and returns it by index in sites.
-func (d *Division) addShares(loads []uint32, sites []model.NodeID, kilowatts uint32) (added []uint32, shortfall uint32) {
+func (d *Division) addShares(
+	loads []uint32, sites []model.NodeID, kilowatts uint32,
+) (added []uint32, shortfall uint32) {
 	added = make([]uint32, len(sites))
 	getRemainingLoad := func(site model.NodeID) uint32 { return loads[site] - d.SiteKilowatts[site] }
 	divide := func(getWeight func(model.NodeID) uint32) {
@@ -109,7 +111,8 @@ func (d *Division) addShares(loads []uint32, sites []model.NodeID, kilowatts uin
 	return added, kilowatts
 }
 
-// DescribeGroups returns the status of each group of cluster, without Orders. absent holds the ascending unlisted sites.
+// DescribeGroups returns the status of each group of cluster, without Orders.
+// absent holds the ascending unlisted sites.
 func DescribeGroups(cluster *model.Cluster, output model.Output, absent []model.NodeID) []model.GroupStatus {
 	isAbsent := func(site model.NodeID) bool {
 		_, isFound := slices.BinarySearch(absent, site)

@@ -52,7 +52,9 @@ func (s *State) getGroupView(cluster *model.Cluster) *groups.View {
 }
 
 // submitGroupCommand is Submit for a request whose kind is for groups.
-func (q *CommandQueue) submitGroupCommand(view *groups.View, origin model.NodeID, slot model.Slot, request model.Command) (uint64, error) {
+func (q *CommandQueue) submitGroupCommand(
+	view *groups.View, origin model.NodeID, slot model.Slot, request model.Command,
+) (uint64, error) {
 	request.Slot = cmp.Or(request.Slot, slot)
 	if request.Slot > slot+maxCommandLead {
 		return 0, fmt.Errorf("%w: slot=%d, expected at most the current slot, %d", model.ErrRefused, request.Slot, slot)
