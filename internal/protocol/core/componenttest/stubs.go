@@ -23,6 +23,9 @@ type Stubs struct {
 	LinkIdleAt, LeaseEnd time.Duration
 	FrameOffset          time.Duration
 	IsReadingWide        bool
+	// ConfirmedSlot and HasLaterEpoch are the results of GetConfirmedSlot and IsAheadOfDecisions.
+	ConfirmedSlot model.Slot
+	HasLaterEpoch bool
 	// HasConcludedRound is set by ConcludeRound.
 	HasConcludedRound bool
 
@@ -54,7 +57,10 @@ func (s *Stubs) HasWideReading() bool { return s.IsReadingWide }
 func (*Stubs) GetConfigurationID() wire.ConfigurationID { return wire.ConfigurationID{} }
 
 // GetConfirmedSlot implements clocksync.Configurations.
-func (*Stubs) GetConfirmedSlot() model.Slot { return 0 }
+func (s *Stubs) GetConfirmedSlot() model.Slot { return s.ConfirmedSlot }
+
+// IsAheadOfDecisions implements clocksync.Configurations.
+func (s *Stubs) IsAheadOfDecisions() bool { return s.HasLaterEpoch }
 
 // ObserveConfigurationID implements clocksync.Configurations.
 func (*Stubs) ObserveConfigurationID(model.NodeID, wire.ConfigurationID) bool { return true }

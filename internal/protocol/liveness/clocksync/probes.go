@@ -65,7 +65,7 @@ func (s *Synchronizer) sendReply(to model.NodeID, reply *wire.ProbeReply) {
 	reply.Disk, reply.IsWaitingForDisks = s.log.GetDiskStatus(), s.IsWaitingForDisks()
 	reply.Configuration, reply.Term = s.configurations.GetConfigurationID(), s.term.ID
 	// Otherwise the decisions show the receiver which epoch is in force.
-	if reply.Token == 0 || s.schedule.IsStalled() {
+	if reply.Token == 0 || s.schedule.IsStalled() || s.configurations.IsAheadOfDecisions() {
 		reply.ConfirmedSlot = s.configurations.GetConfirmedSlot()
 	}
 	s.ctx.Reply(to, budget.Reply, reply)

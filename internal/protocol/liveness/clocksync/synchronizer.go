@@ -86,6 +86,8 @@ type Configurations interface {
 	GetConfigurationID() wire.ConfigurationID
 	// GetConfirmedSlot returns the newest slot in which that configuration is known to have been in force, or 0.
 	GetConfirmedSlot() model.Slot
+	// IsAheadOfDecisions reports whether that configuration is of a later epoch than the newest timely slot.
+	IsAheadOfDecisions() bool
 	// ObserveConfigurationID reports false if the reply of acceptor from must not count.
 	ObserveConfigurationID(from model.NodeID, stated wire.ConfigurationID) bool
 }

@@ -75,7 +75,8 @@ type ProbeReply struct {
 	// IsWaitingForDisks states that nothing is decided, and that too few of the acceptors that the sender reaches have current disks.
 	IsWaitingForDisks bool
 	Configuration     ConfigurationID
-	// ConfirmedSlot is the newest slot in which Configuration is known to have been in force. It is 0 in a clock reading while slots are decided.
+	// ConfirmedSlot is the newest slot in which Configuration is known to have been in force. It is 0 in a clock reading
+	// while the decisions name that epoch.
 	ConfirmedSlot model.Slot
 	// Term is the sender's current one, and Seal its seal in that term.
 	Term model.TermID

@@ -102,6 +102,10 @@ func (t *Tracker) getHeldConfirmation() (held confirmation) {
 // GetConfirmedSlot returns the newest slot in which the result of GetConfigurationID is known to have been in force, or 0.
 func (t *Tracker) GetConfirmedSlot() model.Slot { return t.findConfirmedSlot(t.GetConfigurationID()) }
 
+// IsAheadOfDecisions reports whether GetConfigurationID names a later epoch than the newest timely slot. That epoch can
+// be lost, which a peer can tell only from its confirmed slot.
+func (t *Tracker) IsAheadOfDecisions() bool { return t.GetConfigurationID().Epoch > t.newest.GetEpoch() }
+
 func (t *Tracker) findConfirmedSlot(id wire.ConfigurationID) model.Slot {
 	switch id {
 	case t.getCommittedID():
