@@ -43,6 +43,19 @@ In `committee-loss`, the second zone takes half of all coordinators, heads and r
 | All roles on all links | 59 and 45% |
 | Only coordinators and heads on all links | 27 and 39% |
 
+A trace of the first loss showed a cause that could be removed. 425 sites pulled the decision at 83 ms, and all but three had it by 150 ms. Those had subscribed at dead peers,
+and their second attempt waited until 166 ms, because other sites' pulls suggested a slow collection. That attempt now comes at the last moment that meets the deadline.
+
+| Late slots of 160 | Seeds 1 to 5 | Seeds 6 to 8 |
+|---|---|---|
+| Before | 4, 5, 2, 4, 5 | Not run |
+| With the earlier attempt | 3, 3, 1, 4, 4 | 1, 1, 3 |
+
+The mean datagrams of `storm`, `storm-emergency`, `hurricane` and `trunk-collapse` changed by under 1% with a draft of it, on one seed each. The target is 3, so two of eight seeds miss it by one slot.
+With two fibre zones left, one of them has three of the five coordinators in every slot. So each of the three or four slots until the new roster loses its first round with a probability of a half, and is then late.
+
+If all three fibre zones fail at once, decisions go on, at a median of 206 ms. The slowest shed then takes 7 s (one seed).
+
 ## Any majority
 
 The seal needed all but t replies. `seal.pml` showed why: a majority fails with two lost disks and a slack of 1. But the guarantees promise only K lost disks, which is the slack. Within that, a majority and one more reply

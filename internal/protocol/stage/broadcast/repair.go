@@ -231,6 +231,19 @@ func (b *Broadcast) ObserveProposal(from model.NodeID, propose *wire.Propose) {
 	}
 }
 
+// findTimelyRetry returns the last time at which the second attempt for a decision meets model.DecisionDeadline. It
+// returns model.Never for any other attempt, and if the first one leaves no such time. After the loss of many
+// relays, the subscription of the first attempt can be at a dead peer, while nearly all others have the decision.
+func (b *Broadcast) findTimelyRetry(slot model.Slot, item wire.Item) time.Duration {
+	state, path := &b.slots.Get(slot).repairs[item], b.schedule.GetOwnPath()
+	deadline := slot.GetStart() + model.DecisionDeadline
+	retryAt := deadline - 2*path.GetHop(path)
+	if item != wire.ItemDecision || state.attemptCount != 1 || state.answerDueAt > retryAt || b.ctx.Now >= deadline {
+		return model.Never
+	}
+	return retryAt
+}
+
 // pullItem makes one attempt to get an item, and schedules the next. One peer of the first attempt is asked to send the item later. So is
 // one of each attempt after the intervals have begun to double, in case that peer has failed.
 func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
@@ -251,7 +264,9 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 		return
 	}
 	// Others lack the decision too, so round 1 may have waited for offers. The first attempt has subscribed.
-	if limit := state.dueAt + layout.Timing.CollectLimit - layout.Timing.Collect; item == wire.ItemDecision && state.attemptCount > 0 && state.requestCount > 0 && b.ctx.Now < limit {
+	timelyRetryAt := b.findTimelyRetry(slot, item)
+	limit := min(state.dueAt+layout.Timing.CollectLimit-layout.Timing.Collect, timelyRetryAt)
+	if item == wire.ItemDecision && state.attemptCount > 0 && state.requestCount > 0 && b.ctx.Now < limit {
 		b.SetTimer(step.TimerKind(item), slot, limit)
 		return
 	}
@@ -290,6 +305,8 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	switch {
 	case b.schedule.IsEdge() && (item != wire.ItemRoster || b.knowsPosition(slot)):
 		peers = b.chooseHubPeers(slot, item, peerCount)
+	case timelyRetryAt != model.Never:
+		peers = b.choosePeers(layout, peerCount, state.peers)
 	case state.attemptCount > 0:
 		// Each request from another controller shows that the item is late there too, and replaces one that does not subscribe.
 		peers = b.choosePeers(layout, max(subscriptionCount, peerCount-state.requestCount), state.peers)

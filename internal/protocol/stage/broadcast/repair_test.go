@@ -15,8 +15,8 @@ import (
 )
 
 func TestRetriesDoubleTheirIntervalAndAskFewerPeersIfOthersLackTheDecision(t *testing.T) {
-	// Index i is the count of pulls i round trips after the first attempt.
-	for requestCount, expected := range map[int][]int{0: {2, 2, 0, 2, 0, 0, 0, 2}, 2: {2, 0, 0, 0, 0, 1, 0, 0}} {
+	// Index i is the count of pulls i round trips after the first attempt. Index 3 is the last that meets the deadline.
+	for requestCount, expected := range map[int][]int{0: {2, 2, 0, 2, 0, 0, 0, 2}, 2: {2, 0, 0, 2, 0, 1, 0, 0}} {
 		f := newFixture(componenttest.FindLeaf)
 		for range requestCount {
 			f.HandlePull(199, &wire.Pull{Slot: slot})
