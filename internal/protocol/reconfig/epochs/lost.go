@@ -104,7 +104,9 @@ func (t *Tracker) GetConfirmedSlot() model.Slot { return t.findConfirmedSlot(t.G
 
 // IsAheadOfDecisions reports whether GetConfigurationID names a later epoch than the newest timely slot. That epoch can
 // be lost, which a peer can tell only from its confirmed slot.
-func (t *Tracker) IsAheadOfDecisions() bool { return t.GetConfigurationID().Epoch > t.newest.GetEpoch() }
+func (t *Tracker) IsAheadOfDecisions() bool {
+	return t.GetConfigurationID().Epoch > t.newest.GetEpoch()
+}
 
 func (t *Tracker) findConfirmedSlot(id wire.ConfigurationID) model.Slot {
 	switch id {
