@@ -83,9 +83,23 @@ func (p *Peers) emitProblem(peer model.NodeID, reason string) {
 
 // StartSlot keeps the log entries, which every controller writes, out of the decision's part of the slot.
 func (p *Peers) StartSlot() {
-	if (p.ctx.Slot+model.Slot(p.ctx.ID))%timeconst.ReactionSlots == 0 {
-		p.SetTimer(timerReport, 0, p.schedule.DrawQuietTime())
+	if (p.ctx.Slot+model.Slot(p.ctx.ID))%timeconst.ReactionSlots != 0 {
+		return
 	}
+	if at := p.schedule.DrawQuietTime(); p.hasWork() {
+		p.SetTimer(timerReport, 0, at)
+	}
+}
+
+// hasWork reports whether HandleTimer has anything to do. An idle wake-up takes a tenth of a steady slot's CPU time.
+func (p *Peers) hasWork() bool {
+	newest, _ := p.decisions.GetNewestRoster()
+	return !slices.Equal(newest.Unlisted, p.absent) || !slices.Equal(newest.Conditions, p.conditions) ||
+		len(p.listRecentlyRejected()) > 0 || p.findPrefetchSlot(newest) != 0
+}
+
+func (p *Peers) listRecentlyRejected() []model.NodeID {
+	return p.listRejected(p.ctx.Instant.Monotonic - timeconst.ReactionSlots*model.SlotDuration)
 }
 
 // describeCondition says which crew a controller needs.
@@ -112,7 +126,7 @@ func isAbsencePlanned(members *roster.Roster, id model.NodeID) bool {
 
 // HandleTimer emits one event when a controller fails authentication, becomes absent, or reports a condition.
 func (p *Peers) HandleTimer(step.Timer) {
-	for _, id := range roster.NewSet(p.listRejected(p.ctx.Instant.Monotonic - timeconst.ReactionSlots*model.SlotDuration)) {
+	for _, id := range roster.NewSet(p.listRecentlyRejected()) {
 		p.Report(id, ProblemAuthentication)
 	}
 	newest, newestSlot := p.decisions.GetNewestRoster()
@@ -199,16 +213,25 @@ func (p *Peers) listAgreed() (problems []model.PeerProblem) {
 	return problems
 }
 
-// prefetchTree builds the tree of the next rotation once. That takes milliseconds, which its first slot cannot spare.
-func (p *Peers) prefetchTree(newest *roster.Roster) {
+// findPrefetchSlot returns a slot of the next rotation if it is time to build its tree, and else 0.
+func (p *Peers) findPrefetchSlot(newest *roster.Roster) model.Slot {
 	topology := p.schedule.Topology.GetTopologyOf(newest)
 	leadSlots := max(timeconst.RotationLeadSlots, topology.Cluster.GetSize()/timeconst.MaxTreeBuildsPerSlot)
 	next := p.ctx.Slot + 2*timeconst.ReactionSlots + model.Slot(int(p.ctx.ID)%leadSlots)
-	rotation, hash := next/overlay.RotationSlots, topology.GetShortHash()
-	if rotation == p.ctx.Slot/overlay.RotationSlots || rotation == p.prefetchedRotation && hash == p.prefetchedHash {
-		return
+	rotation := next / overlay.RotationSlots
+	isPrefetched := rotation == p.prefetchedRotation && topology.GetShortHash() == p.prefetchedHash
+	if rotation == p.ctx.Slot/overlay.RotationSlots || isPrefetched {
+		return 0
 	}
-	p.prefetchedRotation, p.prefetchedHash = rotation, hash
-	prefetch := topology.PrefetchTree(next, newest)
-	p.ctx.StartTask(step.TaskTree, prefetch.Build, prefetch.Finish)
+	return next
+}
+
+// prefetchTree builds the tree of the next rotation once. That takes milliseconds, which its first slot cannot spare.
+func (p *Peers) prefetchTree(newest *roster.Roster) {
+	if slot := p.findPrefetchSlot(newest); slot != 0 {
+		topology := p.schedule.Topology.GetTopologyOf(newest)
+		p.prefetchedRotation, p.prefetchedHash = slot/overlay.RotationSlots, topology.GetShortHash()
+		prefetch := topology.PrefetchTree(slot, newest)
+		p.ctx.StartTask(step.TaskTree, prefetch.Build, prefetch.Finish)
+	}
 }

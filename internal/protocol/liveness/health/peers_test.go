@@ -1,6 +1,7 @@
 package health_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/core/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/liveness/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
@@ -69,5 +71,26 @@ func TestAbsencePrecedesAProblemThatIsNoLongerSeen(t *testing.T) {
 				t.Errorf("age=%v: reason=%q, expected %q, after the absence=%t", age, reason, cause, expectedIsAbsent[index])
 			}
 		}
+	}
+}
+
+func BenchmarkListProblems(b *testing.B) {
+	for _, size := range []int{2500, 10_000} {
+		f := componenttest.New(overlay.NewTopology(model.NewCluster(size, 30, 20)), 0)
+		peers := health.NewPeers(f.Context, f.Schedule, func(time.Duration) []model.NodeID { return nil })
+		var members roster.Roster
+		for id := model.NodeID(1); int(id) < size-1; id += 3 {
+			members.Unlisted = append(members.Unlisted, id)
+			if id%16 == 0 {
+				slow := roster.Condition{Slowdown: roster.Slowdown{Delay: 20}}
+				members.Conditions = append(members.Conditions, roster.Entry{ID: id + 1, Condition: slow})
+			}
+		}
+		f.Learn(componenttest.NewDecide(f.Slot, 100, f.NewRoster(slot-1, 1, members)))
+		b.Run(fmt.Sprint("a third of ", size, " absent"), func(b *testing.B) {
+			for b.Loop() {
+				peers.ListProblems(f.Instant.Monotonic)
+			}
+		})
 	}
 }

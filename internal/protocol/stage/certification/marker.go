@@ -100,7 +100,12 @@ func (m *Marker) UsePendingAction(slot model.Slot) {
 		return
 	}
 	certificate := state.pendingAction
-	if m.deferUntil(slot.GetStart()+certificate.NotBefore, timerAction, slot) {
+	// After a named mark, the certificate only sets the instant, which is not before the due time. A wait that ends
+	// by then would change nothing, and cost a wake-up.
+	notBefore := slot.GetStart() + certificate.NotBefore
+	if entry.Level > 0 && m.ctx.ConvertToProtocolTime(m.frame.GetLatestAt(notBefore)) <= entry.GetDueTime() {
+		m.CancelTimer(timerAction, slot)
+	} else if m.deferUntil(notBefore, timerAction, slot) {
 		return
 	}
 	state.pendingAction = nil
@@ -165,4 +170,5 @@ func (m *Marker) UsePending(slot model.Slot) {
 		m.recorder.AllowActionWhenDue(previous.GetSlot())
 	}
 	m.NewestAnchor = max(m.NewestAnchor, certificate.Anchor)
+	m.UsePendingAction(slot)
 }
