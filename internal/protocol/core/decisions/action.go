@@ -63,7 +63,7 @@ func (t *Table) MayChangeOutput(slot model.Slot) bool {
 // GetActionNeed returns why entry gets an action certificate. Under a stride or congestion the links have
 // no room for one, and a suspended state is applied only with the census that the named certificate carries.
 func (t *Table) GetActionNeed(entry *Entry) ActionNeed {
-	if entry.IsSteady || !entry.Record.HasOutput || !entry.HasValue() || roster.ParseID(entry.Value.Roster).Stride != model.Stride1 {
+	if entry.IsSteady || !entry.Record.HasOutput || !entry.HasValue() || roster.ParseStride(entry.Value.Roster) != model.Stride1 {
 		return NeedsNoAction
 	}
 	var need ActionNeed

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rules/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
@@ -27,7 +28,7 @@ func (t *Table) FindNewestMarked(now time.Duration, appliedSlot model.Slot) *Ent
 
 // GetArmedSlots is shedding.ArmedSlots plus the implied slots of the newest roster, which have no certificate of their own.
 func (t *Table) GetArmedSlots() model.Slot {
-	return shedding.ArmedSlots + t.newest.GetName().Stride.CountSlots() - 1
+	return shedding.ArmedSlots + roster.ParseStride(t.newest.ID).CountSlots() - 1
 }
 
 // IsMarkRecent reports whether the mark of entry can keep a controller armed during slot.

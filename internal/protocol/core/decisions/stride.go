@@ -15,13 +15,13 @@ func GetInstanceAfter(slot model.Slot, value *model.Value) model.Slot {
 	if !value.Output.Present {
 		return slot + 1
 	}
-	return roster.ParseID(value.Roster).Stride.RoundUp(slot + 1)
+	return roster.ParseStride(value.Roster).RoundUp(slot + 1)
 }
 
 // GetStride returns the stride of the newest known output state before slot.
 func (t *Table) GetStride(slot model.Slot) model.Stride {
 	if id := t.GetPredecessor(slot).Value.Roster; id != roster.UnknownID {
-		return roster.ParseID(id).Stride
+		return roster.ParseStride(id)
 	}
 	return t.Topology.GetMinStride()
 }

@@ -74,7 +74,7 @@ func (e *Entry) GetDueTime() time.Duration {
 
 // GetDueSlot returns the first later slot at whose start the entry is due.
 func (e *Entry) GetDueSlot() model.Slot {
-	return e.GetSlot() + max(1, roster.ParseID(e.Value.Roster).ActionDelay)
+	return e.GetSlot() + max(1, roster.ParseActionDelay(e.Value.Roster))
 }
 
 // GetNextHops returns the Hops of a message that the controller sends now.

@@ -109,13 +109,23 @@ func ParseActionDelay(id model.RosterID) model.Slot {
 	return model.Slot(id >> 4 & 15)
 }
 
+// ParseStride is ParseID(id).Stride at a fraction of the cost.
+func ParseStride(id model.RosterID) model.Stride {
+	switch {
+	case id&strideFlag == 0:
+		return model.Stride1
+	case id&longStrideFlag == 0:
+		return model.Stride2
+	default:
+		return model.Stride4
+	}
+}
+
 // ParseID is the inverse of Name.GetID.
 func ParseID(id model.RosterID) Name {
 	name := Name{HasTransitions: id&transitionsFlag != 0, Author: int(id >> 8 & 3), ActionDelay: ParseActionDelay(id), Lookback: model.Slot(id & 15)}
 	if id&strideFlag != 0 {
-		if name.Stride = model.Stride2; id&longStrideFlag != 0 {
-			name.Stride = model.Stride4
-		}
+		name.Stride = ParseStride(id)
 		name.Lookback |= model.Slot(id>>longLookbackShift&1) << 4
 	}
 	name.Advance = time.Duration(uint8(id>>advanceShift)) * time.Millisecond
