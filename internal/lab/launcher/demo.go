@@ -135,19 +135,19 @@ func serveDemo(ctx context.Context, backend *demoBackend, listener net.Listener,
 	return context.Cause(ctx)
 }
 
-// waitForFullRate returns once a few slots in a row have had proposals and no stride, so that the outputs are valid.
-// The start of 1,000 processes saturates a host, which raises the stride for some seconds after all are live. It reports
-// false if ctx has ended.
+// waitForFullRate returns once a few slots in a row have had proposals, and the least stride and action delay. The start
+// of 1,000 processes saturates a host, which raises both for some seconds after all are live. The first changes of the
+// output then make all controllers sync on the one disk. It reports false if ctx has ended.
 func waitForFullRate(ctx context.Context, observer *statusObserver) bool {
 	// A machine that needs longer is too slow for the cluster, and the printed slots must show that.
-	const requiredSlotCount, maxSlotCount = 3, 60
+	const requiredSlotCount, maxSlotCount = 6, 60
 	fullRateCount := 0
 	for slotCount := 0; slotCount < maxSlotCount && fullRateCount < requiredSlotCount; slotCount++ {
 		if !sleepUntil(ctx, (model.GetSlot(timeutil.GetUnixTime()) + 1).GetStart()) {
 			return false
 		}
 		fullRateCount++
-		if observer.getReference().StrideSlots > 1 {
+		if status := observer.getReference(); status.StrideSlots > 1 || status.ActionDelaySlots > 1 {
 			fullRateCount = 0
 		}
 	}
