@@ -91,3 +91,20 @@ func TestRunRefusesTrunkOfZoneOnTwoHosts(t *testing.T) {
 		"--key-file", "unused", "--data-dir", t.TempDir(), "--start-at", time.Now().Add(time.Hour).Format(time.RFC3339),
 	).requireExitStatus(2).waitForOutput("zone 1 is on hosts 0 and 1")
 }
+
+func TestRunEmulatesEdgeLinksAndAddressChanges(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	startLauncher(t, "run", "--out", directory, writeLinkScenario(t,
+		"link: {loss_percent: 0}",
+		"link_overrides: [{target: {ids: [7, 8]}, declared: true, edge: true}]",
+		"faults: [{at_slot: 4, every_slots: 4, until_slot: 20, action: address_change, target: {ids: [8]}}]",
+	)).requireExitStatus(0)
+	lostCounts := map[model.NodeID]int{}
+	for _, record := range selectRecords(readRunHistory(t, directory), history.KindTraffic) {
+		lostCounts[record.Controller] += int(record.Traffic.LostDatagrams)
+	}
+	if lostCounts[8] == 0 {
+		t.Errorf("lost datagrams=%v, expected some at controller 8, whose mappings have ended", lostCounts)
+	}
+}

@@ -3,10 +3,10 @@ package campaign
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/rules/hubs"
 )
 
 // generateEdgeScenario derives a cluster with edge sites. It has the usual faults, and also ones that hit hubs and addresses.
@@ -68,15 +68,8 @@ func addEdgeChange(random *rand.Rand, generated *scenario.Scenario, coreSite *sc
 
 // isEdgeClusterAccepted reports whether `init` and `config apply` accept each cluster file.
 func isEdgeClusterAccepted(generated *scenario.Scenario) bool {
-	if generated.Validate() != nil {
-		return false
-	}
-	for _, file := range generated.ListClusterFiles() {
-		if !hasCapacity(file) || hubs.CheckCapacity(&file) != nil {
-			return false
-		}
-	}
-	return true
+	isRefused := func(file model.Cluster) bool { return !hasCapacity(file) }
+	return generated.Validate() == nil && !slices.ContainsFunc(generated.ListClusterFiles(), isRefused)
 }
 
 // addHubFaults adds address changes, and faults of active hubs. A series of those also hits the hubs that take over.

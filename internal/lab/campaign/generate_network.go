@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/hubs"
 )
 
 // minTrunkKbitPerSite is about three times what a controller sends in a slot without faults.
@@ -51,7 +52,9 @@ func undeclareRefusedLinks(generated *scenario.Scenario) {
 }
 
 // hasCapacity reports whether `init` accepts the cluster's links.
-func hasCapacity(cluster model.Cluster) bool { return overlay.CheckCapacity(&cluster) == nil }
+func hasCapacity(cluster model.Cluster) bool {
+	return hubs.CheckCapacity(&cluster) == nil && overlay.CheckCapacity(&cluster) == nil
+}
 
 // hasFinalCapacity reports whether `init` accepts each cluster file with the real links as they are after the last fault.
 // No permanent link change may have a target that depends on the course of the run.

@@ -52,6 +52,8 @@ func (c *controller) beginFault(step *faults.Step, duration time.Duration) {
 		c.suspendForKill(duration)
 	case action == scenario.ActionPause:
 		c.pauseProcess(duration)
+	case action == scenario.ActionAddressChange:
+		c.applyCommand(convertLabCommand(step))
 	case action == scenario.ActionLinkChange:
 		c.recordFaultStart(history.Record{Fault: step.GetHistoryFault()}, duration)
 	default:
