@@ -44,7 +44,10 @@ func loadFirewallRules(path string, networkTexts []string) (*firewall.Rules, err
 	for _, text := range networkTexts {
 		network, err := netip.ParsePrefix(text)
 		if err != nil {
-			return nil, fmt.Errorf("--edge-network=%.64q, expected an address and a prefix length, such as 100.64.0.0/10", text)
+			return nil, fmt.Errorf(
+				"--edge-network=%.64q, expected an address and a prefix length, such as 100.64.0.0/10",
+				text,
+			)
 		}
 		networks = append(networks, network)
 	}

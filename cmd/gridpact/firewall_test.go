@@ -26,14 +26,23 @@ func writeEdgeInventory(t *testing.T, coreBudget int) string {
 
 func initializeEdgeCluster(t *testing.T) (configPath string) {
 	directory := t.TempDir()
-	runCommand(t, "init --max-faults 1 --dir "+directory+" --inventory "+writeEdgeInventory(t, 512), 0, "Edge sites: 60. Cells: 3.")
+	runCommand(
+		t,
+		"init --max-faults 1 --dir "+directory+" --inventory "+writeEdgeInventory(t, 512),
+		0,
+		"Edge sites: 60. Cells: 3.",
+	)
 	return filepath.Join(directory, "cluster.yaml")
 }
 
 func TestFirewallAdmitsOnlyTheCoreAndTheEdgeNetworks(t *testing.T) {
 	command := "firewall --config " + initializeEdgeCluster(t)
 	runCommand(t, command, 0, "edge sites in 0.0.0.0/0", "10.0.0.6      12000     core 5", "at least 30 s")
-	rules := runCommand(t, command+" --nftables --edge-network 100.64.1.7/24 --edge-network 100.64.0.0/10,10.0.0.4/30", 0)
+	rules := runCommand(
+		t,
+		command+" --nftables --edge-network 100.64.1.7/24 --edge-network 100.64.0.0/10,10.0.0.4/30",
+		0,
+	)
 	testutil.RequireEqual(t, "sources", strings.Contains(strings.Join(strings.Fields(rules), " "),
 		"elements = { 100.64.0.0/10, 10.0.0.4/30, 10.0.0.1, 10.0.0.2, 10.0.0.3 }"), true)
 	runCommand(t, command+" --edge-network 100.64.0.0", exitUsage, "expected an address and a prefix length")
@@ -41,7 +50,12 @@ func TestFirewallAdmitsOnlyTheCoreAndTheEdgeNetworks(t *testing.T) {
 }
 
 func TestHubThatCannotCarryItsEdgeSitesIsRefused(t *testing.T) {
-	runCommand(t, "init --max-faults 1 --dir "+t.TempDir()+" --inventory "+writeEdgeInventory(t, 128), exitUsage, "but its link carries 128")
+	runCommand(
+		t,
+		"init --max-faults 1 --dir "+t.TempDir()+" --inventory "+writeEdgeInventory(t, 128),
+		exitUsage,
+		"but its link carries 128",
+	)
 	path := initializeEdgeCluster(t)
 	runCommand(t, "plan --slots 48 --config "+path, 0, "core 0", "200 of 512", "is within reach")
 	content, err := os.ReadFile(path)

@@ -33,7 +33,10 @@ type openCells struct{ stated []model.Cell }
 func (d *document) setCells(config *Config) {
 	cluster := &config.Cluster
 	for _, cell := range d.Cells {
-		cluster.Cells = append(cluster.Cells, model.Cell{Hubs: cell.Hubs, Edges: slices.Sorted(slices.Values(cell.Edges))})
+		cluster.Cells = append(
+			cluster.Cells,
+			model.Cell{Hubs: cell.Hubs, Edges: slices.Sorted(slices.Values(cell.Edges))},
+		)
 	}
 	stated := cluster.Cells
 	cluster.Cells = hubs.AssignCells(cluster)
@@ -89,7 +92,10 @@ func diffHubs(before, after *Config) (changes []Change) {
 	old, updated := formatHubs(&before.Cluster), formatHubs(&after.Cluster)
 	for _, id := range after.Cluster.ListMembers() {
 		if old[id] != updated[id] {
-			changes = append(changes, Change{Key: HubsKey, Site: after.Controllers[id].Name, Old: old[id], New: updated[id]})
+			changes = append(
+				changes,
+				Change{Key: HubsKey, Site: after.Controllers[id].Name, Old: old[id], New: updated[id]},
+			)
 		}
 	}
 	return changes
@@ -151,7 +157,7 @@ func renumberCells(cells []model.Cell, members []model.NodeID) (renumbered []mod
 	return renumbered
 }
 
-// ListHubWarnings describes the cells of a valid configuration that the loss of one zone would leave without their hubs.
+// ListHubWarnings describes the cells of a valid configuration whose hubs are all in one of several zones.
 func (c *Config) ListHubWarnings() (warnings []string) {
 	for index, cell := range c.Cluster.Cells {
 		isInOtherZone := func(hub model.NodeID) bool { return !c.Cluster.AreInSameZone(hub, cell.Hubs[0]) }

@@ -90,7 +90,12 @@ func TestChangeMovesOnlyTheEdgeSitesThatItMust(t *testing.T) {
 			fmt.Fprintf(&actual, "%s %s %s;", change.Site, change.Old, change.New)
 		}
 		testutil.RequireEqual(t, fmt.Sprint(replacements), actual.String(), expected)
-		testutil.RequireEqual(t, "an edge site is an acceptor", slices.ContainsFunc(next.Cluster.Committee, next.Cluster.IsEdge), false)
+		testutil.RequireEqual(
+			t,
+			"an edge site is an acceptor",
+			slices.ContainsFunc(next.Cluster.Committee, next.Cluster.IsEdge),
+			false,
+		)
 		testutil.RequireEqual(t, "the file matches its epoch", edited.MatchesEpoch(next), true)
 	}
 }

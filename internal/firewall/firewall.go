@@ -61,8 +61,12 @@ func (r *Rules) FormatTable() string {
 	}
 	if r.edgeCount > 0 {
 		fmt.Fprintln(table, "UDP replies\tthe core addresses and ports\tedge sites, on their own flows")
-		fmt.Fprintf(table, "\nKeep an idle UDP flow for at least %.0f s. The %d edge sites need no inbound rule, and none to each other.\n",
-			timeconst.MinMappingTimeout.Seconds(), r.edgeCount)
+		fmt.Fprintf(
+			table,
+			"\nKeep an idle UDP flow for at least %.0f s. The %d edge sites need no inbound rule, and none to each other.\n",
+			timeconst.MinMappingTimeout.Seconds(),
+			r.edgeCount,
+		)
 	}
 	fmt.Fprintln(table, "\nCore address\tUDP port\tSite")
 	for _, site := range r.coreSites {
@@ -73,7 +77,12 @@ func (r *Rules) FormatTable() string {
 }
 
 func formatSet(name, declaration string, elements []string) string {
-	return fmt.Sprintf("set %s {\n\t%s\n\telements = {\n\t\t%s\n\t}\n}\n", name, declaration, strings.Join(elements, ",\n\t\t"))
+	return fmt.Sprintf(
+		"set %s {\n\t%s\n\telements = {\n\t\t%s\n\t}\n}\n",
+		name,
+		declaration,
+		strings.Join(elements, ",\n\t\t"),
+	)
 }
 
 // FormatNftables returns sets and a chain for inclusion in a table. It is no table of its own, because a packet that
@@ -90,7 +99,10 @@ func (r *Rules) FormatNftables() string {
 	for _, site := range r.coreSites {
 		host := site.Address.Addr()
 		sockets = append(sockets, fmt.Sprintf("%s . %d", host, site.Address.Port()))
-		isCovered := slices.ContainsFunc(r.edgeNetworks, func(network netip.Prefix) bool { return network.Contains(host) })
+		isCovered := slices.ContainsFunc(
+			r.edgeNetworks,
+			func(network netip.Prefix) bool { return network.Contains(host) },
+		)
 		if !isCovered && !slices.Contains(sources, host.String()) {
 			sources = append(sources, host.String())
 		}

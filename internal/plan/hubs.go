@@ -51,8 +51,9 @@ func (p *Plan) checkHubs() bool {
 		return true
 	}
 	hub := p.Hubs[0]
-	p.addFinding(FindingHubOverloaded, "Hub %d cannot carry its %d edge sites: they need %d datagrams per slot, and its link "+
-		"carries %d. Declare faster links for the hubs, or add core sites.", hub.ID, hub.EdgeCount, hub.NeededDatagrams, hub.CapacityDatagrams)
+	p.addFinding(FindingHubOverloaded, "Hub %d cannot carry its %d edge sites: they need %d datagrams per slot, "+
+		"and its link carries %d. Declare faster links for the hubs, or add core sites.",
+		hub.ID, hub.EdgeCount, hub.NeededDatagrams, hub.CapacityDatagrams)
 	return false
 }
 
@@ -63,7 +64,8 @@ func (p *Plan) printHubs(table textTable) {
 	}
 	table.printLine("\nHubs\tCells\tEdge sites\tDatagrams per slot")
 	for _, hub := range p.Hubs[:min(len(p.Hubs), maxHubCount)] {
-		table.printLine("  %d %s\t%d\t%d\t%d of %d", hub.ID, hub.Name, hub.CellCount, hub.EdgeCount, hub.NeededDatagrams, hub.CapacityDatagrams)
+		table.printLine("  %d %s\t%d\t%d\t%d of %d",
+			hub.ID, hub.Name, hub.CellCount, hub.EdgeCount, hub.NeededDatagrams, hub.CapacityDatagrams)
 	}
 	if len(p.Hubs) > maxHubCount {
 		table.printLine("  %d hubs with more spare capacity are left out; --json lists them.", len(p.Hubs)-maxHubCount)

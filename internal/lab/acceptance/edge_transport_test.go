@@ -57,7 +57,8 @@ proposals: {pattern: stages, per_slot: 5, stage_count: 3, mean_hold_slots: 200}
 	}
 }
 
-// The added site binds the roster of epoch 1 to its cluster file, and must not derive the first roster of epoch 2 from that.
+// The added site binds the roster of epoch 1 to its cluster file, and must not derive the first roster of epoch 2 from
+// that.
 func TestAddedEdgeSiteGetsTheRosterOfItsFirstEpoch(t *testing.T) {
 	t.Parallel()
 	result := runSimulationWithEvents(t, parseScenario(t, `
@@ -83,8 +84,18 @@ func TestAcknowledgementLostInAnAddressChangeFencesNoEdgeSite(t *testing.T) {
 	var faults strings.Builder
 	for index := range 32 {
 		slot, edge := 8+5*index, 5*(index/4)+1+index%4
-		fmt.Fprintf(&faults, "  - {at_slot: %d, action: isolate, direction: out, duration_ms: 60, target: {ids: [%d]}}\n", slot, edge)
-		fmt.Fprintf(&faults, "  - {at_slot: %d, offset_ms: 59, action: address_change, target: {ids: [%d]}}\n", slot, edge)
+		fmt.Fprintf(
+			&faults,
+			"  - {at_slot: %d, action: isolate, direction: out, duration_ms: 60, target: {ids: [%d]}}\n",
+			slot,
+			edge,
+		)
+		fmt.Fprintf(
+			&faults,
+			"  - {at_slot: %d, offset_ms: 59, action: address_change, target: {ids: [%d]}}\n",
+			slot,
+			edge,
+		)
 	}
 	runSimulationWithEvents(t, parseScenario(t, edgeCluster+`
 slots: 180

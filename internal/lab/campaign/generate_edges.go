@@ -9,7 +9,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// generateEdgeScenario derives a cluster with edge sites. It has the usual faults, and also ones that hit hubs and addresses.
+// generateEdgeScenario derives a cluster with edge sites. It has the usual faults, and also ones that hit hubs and
+// addresses.
 func generateEdgeScenario(seed int64, maxControllers int) *scenario.Scenario {
 	random := (&scenario.Scenario{Seed: seed}).NewRandom(scenario.StreamCampaign)
 	generated := drawEdgeCluster(random, seed, maxControllers)
@@ -35,12 +36,29 @@ func drawEdgeCluster(random *rand.Rand, seed int64, maxControllers int) *scenari
 	size := drawBetween(random, minSize, max(minSize, min(maxControllers, drawChoice(random, 16, 16, 40, 40, 150))))
 	coreCount := drawBetween(random, 5, max(5, size*drawChoice(random, 20, 60)/100))
 	generated := scenario.New(size, drawBetween(random, 1, (coreCount-3)/2), SlotsPerRun)
-	generated.Name, generated.Seed, generated.Zones = fmt.Sprintf("campaign-edge-%d", seed), seed, drawBetween(random, 1, 8)
+	generated.Name, generated.Seed, generated.Zones = fmt.Sprintf(
+		"campaign-edge-%d",
+		seed,
+	), seed, drawBetween(
+		random,
+		1,
+		8,
+	)
 	generated.MaxExcluded = drawChoice(random, nil, new(model.GetLargestMinority(size)))
-	generated.Simulator = scenario.Simulator{ClockOffsetMs: drawChoice(random, 0, 1, 4.0), FsyncMs: 1, RecoverySlots: recoverySlots}
+	generated.Simulator = scenario.Simulator{
+		ClockOffsetMs: drawChoice(random, 0, 1, 4.0),
+		FsyncMs:       1,
+		RecoverySlots: recoverySlots,
+	}
 	generated.Link = drawChoice(random, drawOrdinaryLink(random), scenario.Link{
-		RateKbitPerSecond: new(2000.0), DelayMs: new(30.0), JitterMs: new(15.0), LossPercent: new(0.5), BudgetPerSlot: new(64),
-		IsMetered: new(random.IntN(2) == 0),
+		RateKbitPerSecond: new(
+			2000.0,
+		),
+		DelayMs:       new(30.0),
+		JitterMs:      new(15.0),
+		LossPercent:   new(0.5),
+		BudgetPerSlot: new(64),
+		IsMetered:     new(random.IntN(2) == 0),
 	})
 	generated.Link.IsEdge = new(true)
 	core := scenario.LinkOverride{IsDeclared: true, Link: scenario.Link{
@@ -86,7 +104,11 @@ func addHubFaults(random *rand.Rand, generated *scenario.Scenario) {
 			fault.DurationMs = new(float64(drawChoice(random, 300, drawBetween(random, 1, maxDurationMs))))
 		}
 		if random.IntN(2) == 0 {
-			fault.EverySlots, fault.UntilSlot = new(drawBetween(random, 1, 24)), new(min(slot+random.IntN(40), lastFaultSlot))
+			fault.EverySlots, fault.UntilSlot = new(
+				drawBetween(random, 1, 24),
+			), new(
+				min(slot+random.IntN(40), lastFaultSlot),
+			)
 		}
 		generated.Faults = append(generated.Faults, fault)
 	}

@@ -34,8 +34,8 @@ type flow struct {
 	// address is the source of the fresh datagram with the newest timestamp, newestSentAt, which arrived at heardAt.
 	address               netip.AddrPort
 	newestSentAt, heardAt time.Duration
-	// requestSource is that of the last datagram with a full timestamp, which arrived at requestedAt. Those are accepted
-	// at any age, so that a site with a wrong clock gets an answer. A replayed one redirects only its own answer.
+	// requestSource is that of the last datagram with a full timestamp, which arrived at requestedAt. Those are
+	// accepted at any age, so that a site with a wrong clock gets an answer. A replay redirects only its own answer.
 	requestSource netip.AddrPort
 	requestedAt   time.Duration
 	// prefersStandby alternates the hubs that forward, so that a copy or a retry avoids a failed hub or path.
@@ -55,7 +55,11 @@ func (t *Transport) GetContact(peer model.NodeID) Contact { return t.contacts[pe
 
 // ObserveSource takes an authentic datagram that has come directly from source. If that moves the address of an open
 // flow, it returns the previous address, and else the zero address.
-func (t *Transport) ObserveSource(ctx *step.Context, received *wire.Received, source netip.AddrPort) (previous netip.AddrPort) {
+func (t *Transport) ObserveSource(
+	ctx *step.Context,
+	received *wire.Received,
+	source netip.AddrPort,
+) (previous netip.AddrPort) {
 	now, sender := ctx.Instant.Monotonic, received.Sender
 	if t.isEdge(ctx.ID) {
 		t.contacts[sender] = Contact{t.contacts[sender].SentAt, now}
@@ -116,7 +120,7 @@ func (t *Transport) selectRoute(ctx *step.Context, bundle *step.Bundle) route {
 			return route{to, entry.requestSource}
 		}
 	case *wire.Probe:
-		// A term query answers a datagram that was not authentic. Without a flow, the driver sends it to that one's source.
+		// A term query answers a datagram that was not authentic. Without a flow, the driver uses that one's source.
 		if message.IsTermQuery && !t.isEdge(ctx.ID) {
 			return direct
 		}

@@ -91,7 +91,12 @@ func TestEdgeWithAWrongClockGetsItsProbeReply(t *testing.T) {
 	acceptor, edge := newSite(coreSite), newSite(edgeSite)
 	advanceTime(time.Hour, edge)
 	acceptor.receiveDatagram(edge.sendMessage(coreSite, &wire.Probe{Token: 1}), cellularAddress)
-	testutil.RequireEqual(t, "address", acceptor.sendMessage(edgeSite, &wire.ProbeReply{Token: 1}).Address, cellularAddress)
+	testutil.RequireEqual(
+		t,
+		"address",
+		acceptor.sendMessage(edgeSite, &wire.ProbeReply{Token: 1}).Address,
+		cellularAddress,
+	)
 }
 
 func TestDatagramWithoutAFlowGoesThroughAHub(t *testing.T) {
@@ -139,7 +144,12 @@ func TestForwardedDatagramKeepsItsTagAndIsCountedOnEachLink(t *testing.T) {
 	testutil.RequireEqual(t, "repeated by the hub", isAuthentic, false)
 
 	testutil.RequireEqual(t, "received datagrams", edge.transport.GetCounters().ReceivedDatagrams, 1)
-	testutil.RequireEqual(t, "sent bytes", int(sender.transport.GetCounters().SentBytes), len(firstHop.Payload)+model.HeaderOverheadBytes)
+	testutil.RequireEqual(
+		t,
+		"sent bytes",
+		int(sender.transport.GetCounters().SentBytes),
+		len(firstHop.Payload)+model.HeaderOverheadBytes,
+	)
 }
 
 func TestLargestDatagramFitsAForward(t *testing.T) {

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// retryInterval separates the requests to a hub that does not answer. It is also the silence after which the active hub,
-	// which sends in every slot, is asked for a reply.
+	// retryInterval separates the requests to a hub that does not answer. It is also the silence after which the
+	// active hub, which sends in every slot, is asked for a reply.
 	retryInterval = 2 * time.Second
-	// standbySilence is that silence for the standby. A shorter one would cost a metered link a reply to each keepalive.
+	// standbySilence is that silence for the standby. With a shorter one, each keepalive would cost a reply.
 	standbySilence = 3 * timeconst.KeepaliveInterval
 	// maxUnansweredCount is the number of requests in a row after which a hub counts as unreachable.
 	maxUnansweredCount = 3
@@ -56,7 +56,7 @@ func (s *Sender) findHub(id model.NodeID) int {
 	return slices.IndexFunc(s.hubs, func(hub hubState) bool { return hub.id == id })
 }
 
-// UpdateHubs follows the directory. It opens the flow to a new hub at once, which can have restarted since the last use.
+// UpdateHubs follows the directory. It sends to a new hub at once, which can have restarted since its last use.
 func (s *Sender) UpdateHubs() {
 	if !s.directory.IsEdge(s.ctx.ID) {
 		s.hubs = nil

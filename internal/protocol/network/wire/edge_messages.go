@@ -2,8 +2,8 @@ package wire
 
 import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
-// MaxForwardBytes is the largest UDP payload of a datagram with a Forward. Beyond the inner datagram, it has an envelope,
-// the kind, the receiver, the length and an Echo.
+// MaxForwardBytes is the largest UDP payload of a datagram with a Forward. Beyond the inner datagram, it has an
+// envelope, the kind, the receiver, the length and an Echo.
 const MaxForwardBytes = MaxDatagramBytes + MinDatagramBytes + 1 + 2 + 2 + 3
 
 // GetMaxBytes returns the largest UDP payload of a datagram that begins with first.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// preferredCellSize is exceeded only if the core has too few sites for more cells. A gateway's CPU carries that many.
+	// preferredCellSize is what a gateway's CPU carries. It is exceeded only if the core is too small for more cells.
 	preferredCellSize = 64
 	// maxFastLatency is the largest delay plus jitter of a link that counts as fast.
 	maxFastLatency = 15 * time.Millisecond
@@ -76,6 +76,8 @@ type assignment struct {
 // vacantHub is no controller's ID.
 const vacantHub = model.NodeID(model.MaxControllers)
 
+func listVacantHubs(count int) []model.NodeID { return slices.Repeat([]model.NodeID{vacantHub}, count) }
+
 // copyCells copies the valid entries of cluster.Cells.
 func (a *assignment) copyCells() {
 	a.isAssigned = make([]bool, a.cluster.GetSize())
@@ -89,7 +91,7 @@ func (a *assignment) copyCells() {
 		for _, id := range edges {
 			a.isAssigned[id] = true
 		}
-		hubs := slices.Concat(previous.Hubs, slices.Repeat([]model.NodeID{vacantHub}, max(0, model.MinCellHubs-len(previous.Hubs))))
+		hubs := append(slices.Clone(previous.Hubs), listVacantHubs(max(0, model.MinCellHubs-len(previous.Hubs)))...)
 		for rank, id := range hubs {
 			if !a.cluster.IsCoreSite(id) {
 				hubs[rank] = vacantHub
@@ -165,7 +167,8 @@ func (a *assignment) fillCells(edges []model.NodeID) (unassigned []model.NodeID)
 func (a *assignment) findLeastLoadedCell() (best int) {
 	for index := range a.cells {
 		cell, bestCell := &a.cells[index], &a.cells[best]
-		if cmp.Or(convertToInt(a.hasRoom(bestCell))-convertToInt(a.hasRoom(cell)), len(cell.Edges)-len(bestCell.Edges)) < 0 {
+		roomOrder := convertToInt(a.hasRoom(bestCell)) - convertToInt(a.hasRoom(cell))
+		if cmp.Or(roomOrder, len(cell.Edges)-len(bestCell.Edges)) < 0 {
 			best = index
 		}
 	}
@@ -193,7 +196,7 @@ func splitEvenly(edges []model.NodeID, partCount int) (cells []model.Cell) {
 	for index := range partCount {
 		part := edges[index*len(edges)/partCount : (index+1)*len(edges)/partCount]
 		cells = append(cells, model.Cell{
-			Hubs: slices.Repeat([]model.NodeID{vacantHub}, model.MinCellHubs), Edges: slices.Sorted(slices.Values(part)),
+			Hubs: listVacantHubs(model.MinCellHubs), Edges: slices.Sorted(slices.Values(part)),
 		})
 	}
 	return cells
@@ -242,7 +245,10 @@ func (a *assignment) addHubs() {
 func (a *assignment) selectHub(cell *model.Cell, isFirst bool) model.NodeID {
 	zones, edgeCount := a.cluster.Zones, len(cell.Edges)
 	getPenalties := func(id model.NodeID) [9]int {
-		sharesZone := slices.ContainsFunc(cell.Hubs, func(hub model.NodeID) bool { return a.cluster.AreInSameZone(hub, id) })
+		sharesZone := slices.ContainsFunc(
+			cell.Hubs,
+			func(hub model.NodeID) bool { return a.cluster.AreInSameZone(hub, id) },
+		)
 		return [...]int{
 			convertToInt(isFirst && a.isAssigned[id])*2 + convertToInt(slices.Contains(cell.Hubs, id)),
 			a.getOverload(id, a.loads[id].addCell(edgeCount)),

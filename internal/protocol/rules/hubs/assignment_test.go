@@ -79,7 +79,8 @@ func TestChangesMoveNoOtherEdgeAndKeepRemainingHubs(t *testing.T) {
 		case action == 1 && cluster.IsMember(id):
 			cluster.Removed = slices.Sorted(slices.Values(append(slices.Clone(cluster.Removed), id)))
 		default:
-			cluster.Zones, cluster.Links = append(cluster.Zones, cluster.Zones[id]), append(cluster.Links, cluster.Links[id])
+			cluster.Zones = append(cluster.Zones, cluster.Zones[id])
+			cluster.Links = append(cluster.Links, cluster.Links[id])
 		}
 		cluster.Cells = AssignCells(&cluster)
 		requireValid(t, &cluster)

@@ -24,7 +24,7 @@ func (l Load) addCell(edgeCount int) Load {
 	return Load{l.CellCount + 1, l.EdgeCount + edgeCount, max(l.LargestCellSize, edgeCount)}
 }
 
-// GetDatagrams returns the budget per slot that the hub needs. It serves one cell at a time, which can be any of its own.
+// GetDatagrams returns the budget per slot that the hub needs. It serves one of its cells at a time.
 func (l Load) GetDatagrams() int {
 	if l.CellCount == 0 {
 		return 0
