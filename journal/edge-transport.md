@@ -29,6 +29,23 @@ The table is in the engine and not in the node, so that the simulator runs the s
 An edge site cannot see that its NAT address has changed. Its pull repairs both hubs, but an acknowledgement only the active one, and the standby's copies then go nowhere for up to 12 s.
 A keepalive after each pull would cost bytes on every loss. So the hub that sees the change says so, and the site tells the other one.
 
+## What the tests found
+
+| Test | Failure | Cause and fix |
+|---|---|---|
+| 200 real processes, 80 of them behind the kernel's NAT | 6 and then 1 site fenced when the fibre returned | Linux drops the datagram with which masquerading notices another interface, and the mapping with it. If that is the acknowledgement of a steady slot, no poll arrives, and the draft unlisted the site 30 ms before its next pull. The simulator had missed it, because its address change lost nothing. With such a loss, 22 of 90 changes fenced a site in the worst of 8 runs. Now a draft waits for an edge site's timeout: 0 in 12 runs, that one included, and 0 on the real processes. Our first guess, the delay of the kernel's carrier detection, was at most part of it |
+| One path to the active hub blocked | Served by the standby for 24 s, and then fenced | Once its flow had expired, the active hub forwarded through the standby, which we had meant for a restarted hub. The site took the hub for reachable, and answered on the blocked path. The active hub no longer forwards; a pull restores its flow anyway |
+| The same | The status blamed loss for some seconds | The loss meter was faster than three unanswered keepalives. It now discards its evidence once the active hub has been silent for 1 s |
+| The campaign, 2 of its first 70 runs | An added edge site stayed fenced for good, and reported wrong counts | It had bound a roster to its own cluster file, and converted the next epoch's first roster from that. The code is not particular to edge sites, but we saw it only there |
+
+## Costs
+
+Simulated: 80 metered LTE edge sites and 20 core sites, 1,200 quiet slots, one seed. An edge site takes 82 bytes per slot, of which keepalives are 1.0 and forwarded datagrams 0.5.
+Keepalives are few because acknowledgements and pulls count as such.
+
+Real: 60 processes with emulated links, 95 address changes and 5 crashes of hubs in 200 slots. The counts were exact over the survivors in every slot, no link exceeded its budget,
+and outputs differed for at most 2.3 ms. `repro/edge/shedding_behind_nat.py --size=200` passed with no fence, in one run after the fixes above.
+
 ## Duplicate IDs
 
 The old evidence was three returns from a second source to the first within two minutes. A router that changes its uplink every 3 s gives exactly that.
@@ -39,7 +56,7 @@ The study proposed to exempt edge sites altogether. A cloned gateway image is a 
 
 ## Assignment
 
-The study allowed 8 datagrams per slot for each edge site at each of its hubs. Seven core sites for 193 edge sites would then need budgets of 664. A hub serves one cell at a time,
+The study allowed 8 datagrams per slot for each edge site at each of its hubs. Seven core sites for 193 edge sites in five cells would then need budgets of 664. A hub serves one cell at a time,
 so its other cells count 3 each, and 469 suffice. These are allowances, not measurements.
 
 The cells are stated in the cluster file, because a derived assignment would change with the build, and move running sites on every edit.

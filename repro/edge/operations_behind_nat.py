@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""An operator works at sites behind NAT: inhibits, the fleet's feeders, a new key, an empty disk and changes of the sites.
+"""An operator works at sites behind NAT: inhibits, the fleet's feeders, a new key, an empty disk and conversions.
 
 Expected: each step works as at a core site, and the status names a hub that a firewall blocks, instead of blaming loss.
 --control does not block the hub.
@@ -67,7 +67,8 @@ apply_edit('it becomes a core site', lambda text: re.sub(rf'({{id: {hub},.*link:
 hub = get_hubs(SITE)[0]
 if not IS_CONTROL:
     blocking_rule = f'iifname fibre{SITE} ip daddr {format_address(CORE, hub, 2)} drop;'
-    grid.install_firewall(cluster.config_path, blocking_rule + blocking_rule.replace('iif', 'oif').replace('daddr', 'saddr'))
+    reverse_rule = blocking_rule.replace('iif', 'oif').replace('daddr', 'saddr')
+    grid.install_firewall(cluster.config_path, blocking_rule + reverse_rule)
 is_named = poll_until(lambda: 'answers no keepalive' in str(grid.get_status(SITE)), 15)
 status = grid.get_status(SITE)
 report_result(is_named == IS_CONTROL or not status['live'] or 'loses more' in str(status),

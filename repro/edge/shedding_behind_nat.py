@@ -2,8 +2,8 @@
 """Edge sites shed and restore feeders behind firewalls, 40% of all sites behind NAT with random ports.
 
 During the orders, all NAT addresses change, the fibre uplinks fail and return, and hubs crash.
-Expected: each order opens exactly its load, each release closes all, and no running site is fenced or reports a duplicate ID.
---size=N sets the number of sites. --control omits the faults.
+Expected: each order opens exactly its load, each release closes all, and no running site is fenced or reports a
+duplicate ID. --size=N sets the number of sites. --control omits the faults.
 """
 import re
 import time
