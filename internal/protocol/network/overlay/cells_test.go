@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,7 +12,7 @@ import (
 )
 
 // buildCellTopology makes every coreInterval-th controller a core site with coreBudget, and the others edge sites.
-func buildCellTopology(t *testing.T, size, coreInterval, coreBudget int) *Topology {
+func buildCellTopology(t testing.TB, size, coreInterval, coreBudget int) *Topology {
 	t.Helper()
 	cluster := model.NewCluster(size, 2, 4)
 	for id := range size {
@@ -115,5 +116,31 @@ func TestHeadsShareTheCellsEqually(t *testing.T) {
 	}
 	if slices.Max(cellCounts) > slices.Min(cellCounts)+1 {
 		t.Errorf("cells per head=%v, expected a difference of at most 1", cellCounts)
+	}
+}
+
+// BenchmarkCells times what an edge site builds in a cluster with 1,000 core sites, as the edge sites become more.
+func BenchmarkCells(b *testing.B) {
+	for _, coreInterval := range []int{2, 10} {
+		size := 1000 * coreInterval
+		topology := buildCellTopology(b, size, coreInterval, 512)
+		slowLinks := roster.Roster{Conditions: drawCellRoster(rand.New(rand.NewPCG(1, 2)), size, 3).Conditions}
+		manySlowLinks := roster.Roster{Conditions: drawCellRoster(rand.New(rand.NewPCG(1, 2)), size, size*6/100).Conditions}
+		members := drawCellRoster(rand.New(rand.NewPCG(3, 4)), size, 0)
+		for _, step := range []struct {
+			name  string
+			build func()
+		}{
+			{"shape", func() { topology.buildShape(1, roster.Roster{}) }},
+			{"many slow links", func() { topology.buildTree(0, manySlowLinks, false) }},
+			{"few slow links", func() { topology.buildTree(0, slowLinks, false) }},
+			{"layout", func() { topology.buildLayout(0, members) }},
+		} {
+			b.Run(fmt.Sprintf("%d/%s", size, step.name), func(b *testing.B) {
+				for b.Loop() {
+					step.build()
+				}
+			})
+		}
 	}
 }
