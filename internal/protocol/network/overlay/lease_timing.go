@@ -28,6 +28,10 @@ func (b *builder) getLeaseRenewalOffset(index int) time.Duration {
 		return repairEnd + sizeDelay + timing.OfferTimeout + toleratedOutage
 	case position.IsNarrow:
 		return repairEnd + sizeDelay + timeconst.QueuedDatagrams*path.GetSerializationTime(longBytes)
+	case position.IsEdge && position.IsSlow && position.CopyUrgency > UrgencySteady:
+		// After the crash of its hub, the whole cell pulls a steady decision, which can be a hop later.
+		// Some of so many sites have the widest frame, of which deriveActionTime allows for only half.
+		return repairEnd + timing.Hop + path.getUncertainty(b.lastVoter)/2
 	default:
 		return repairEnd
 	}

@@ -58,7 +58,7 @@ func (b *Broadcast) HandleAction(from model.NodeID, received *wire.ActionCertifi
 	certificate, layout := new(*received), b.schedule.GetLayout(slot)
 	certificate.ToHead, state.action = false, certificate
 	b.issueAction(slot, state)
-	if from == b.ctx.ID && state.isHead && layout.Timing.HeadsCertify && b.isLate(certificate) {
+	if from == b.ctx.ID && state.isHead && layout.Timing.HeadsCertify && (b.isLate(certificate) || b.hasAwaitedCell(slot, layout)) {
 		// Another head can lack an acknowledgement for longer, and would then name a later instant.
 		b.ctx.SendToAll(b.schedule.GetRoles(slot).Heads, b.schedule.GetClass(slot), received)
 	}

@@ -100,3 +100,9 @@ func (b *Broadcast) getReorderingWait(slot model.Slot) time.Duration {
 func (b *Broadcast) isNeededForArming(certificate *wire.Certificate) bool {
 	return b.schedule.Topology.GetMaxCellSize() > 0 && !b.decisions.Load(certificate.Anchor).IsMarked()
 }
+
+// hasAwaitedCell reports whether a head that issues the action certificate of slot now can have waited for the report of
+// a cell, which alone can exceed max_excluded. The other heads have then not had that report.
+func (b *Broadcast) hasAwaitedCell(slot model.Slot, layout *overlay.Layout) bool {
+	return layout.GetMaxCellSize() > 0 && b.ctx.Now > slot.GetStart()+layout.Timing.ActionDeadline+layout.Timing.Hop
+}
