@@ -75,10 +75,7 @@ func (t *Topology) chooseMinStride(tree *Tree) model.Stride {
 	if timing.Announce+timing.Spread <= model.DecisionDeadline {
 		return model.Stride1
 	}
-	// The links that take the roles exchange the datagrams of all core sites.
-	peakDatagrams := peakDatagramsPerMember * t.coreSiteCount
-	ringTime := model.SlotDuration * time.Duration(peakDatagrams) / time.Duration(max(1, timing.RingBudget))
-	return min(model.GetShortestStride(max(t.getCycle(tree), ringTime)), getMaxUsableStride(timing))
+	return min(model.GetShortestStride(max(t.getCycle(tree), timing.ringTime)), getMaxUsableStride(timing))
 }
 
 // measureGatherOverload returns the most by which a gather exceeds the budget of a coordinator that is an acceptor too.

@@ -18,8 +18,8 @@ type sender struct {
 	// cell is nil unless the sender is its hub. The edge sites are not among its children.
 	cell     *model.Cell
 	children []*sender
-	// firstArrival is when its first send arrives, and gap is the time between its sends.
-	firstArrival, gap time.Duration
+	// arrival is when it has the decision, firstArrival when its first send arrives, and gap the time between its sends.
+	arrival, firstArrival, gap time.Duration
 	// fanOutLimit bounds its children, and sendLimit its children and copies together.
 	fanOutLimit, sendLimit, depth int
 }
@@ -41,30 +41,44 @@ type forest struct {
 	duration time.Duration
 }
 
+// newSender returns the position of id, which has path and gets the decision at arrival.
+func (b *builder) newSender(id model.NodeID, path Path, arrival time.Duration, depth, fanOutLimit int) sender {
+	latency := max(path.GetLatency(b.core)-path.Jitter/2, timeconst.MinHop/3)
+	latency += max(0, path.getMeteredPenalty()-b.core.getMeteredPenalty())
+	return sender{
+		id: id, arrival: arrival, firstArrival: arrival + latency, gap: path.SerializationDelay,
+		fanOutLimit: fanOutLimit, sendLimit: path.getDecisionLimit(), depth: depth,
+	}
+}
+
+// addSender requires spare capacity in f.senders, so that the earlier results stay valid.
+func (f *forest) addSender(added sender) *sender {
+	f.senders, f.depth, f.duration = append(f.senders, added), max(f.depth, added.depth), max(f.duration, added.arrival)
+	return &f.senders[len(f.senders)-1]
+}
+
 // growForest builds the fastest broadcast forest in the postal model (Bar-Noy and Kipnis), within the budgets and maxDepth: each
 // controller in order goes to the informed position whose next send arrives first. If they do not fit, the duration is model.Never.
 // The hubs relay only to their cells, so they count as leaves. They go first, as far as that leaves positions for relays.
 func (b *builder) growForest(order []model.NodeID, headCount, maxDepth int) (grown forest) {
+	if b.followsZones() {
+		return b.growZoneForest(order, headCount, maxDepth)
+	}
 	queue := make(senderQueue, 0, len(order)+headCount)
-	senders := make([]sender, 0, len(order)+headCount)
+	grown.senders = make([]sender, 0, len(order)+headCount)
 	vacancyCount := 0
 	addSender := func(id model.NodeID, path Path, arrival time.Duration, depth, fanOutLimit int) *sender {
-		latency := max(path.GetLatency(b.core)-path.Jitter/2, timeconst.MinHop/3)
 		if maxDepth > 1 {
 			fanOutLimit = min(fanOutLimit, maxFanOut)
 		}
-		latency += max(0, path.getMeteredPenalty()-b.core.getMeteredPenalty())
-		senders = append(senders, sender{
-			id: id, firstArrival: arrival + latency, gap: path.SerializationDelay,
-			fanOutLimit: fanOutLimit, sendLimit: path.getDecisionLimit(), depth: depth,
-		})
-		if grown.depth, grown.duration = max(grown.depth, depth), max(grown.duration, arrival); depth < maxDepth && fanOutLimit > 0 {
+		added := grown.addSender(b.newSender(id, path, arrival, depth, fanOutLimit))
+		if depth < maxDepth && fanOutLimit > 0 {
 			vacancyCount += fanOutLimit
-			queue.addSender(arrival+latency+timeconst.RelayPenalty, len(senders)-1)
+			queue.addSender(added.getNextArrival(), len(grown.senders)-1)
 		}
-		return &senders[len(senders)-1]
+		return added
 	}
-	headFanOutLimit := min(b.getHeadFanOutLimit(), b.getTrunkFanOutLimit(headCount))
+	headFanOutLimit := b.getHeadFanOutLimit()
 	// Each head of a flat forest also sends the copies for its neighbors, so their groups must be equal.
 	if maxDepth == 1 && headCount > maxBaseHeadCount {
 		headFanOutLimit = min(headFanOutLimit, (len(order)+headCount-1)/headCount)
@@ -99,7 +113,7 @@ func (b *builder) growForest(order []model.NodeID, headCount, maxDepth int) (gro
 		if len(queue) == 0 {
 			return forest{duration: model.Never}
 		}
-		parent, arrival := &senders[queue[0].getIndex()], queue[0].getDuration()
+		parent, arrival := &grown.senders[queue[0].getIndex()], queue[0].getDuration()
 		if len(parent.children) == 0 {
 			arrival -= timeconst.RelayPenalty
 		}
@@ -114,7 +128,6 @@ func (b *builder) growForest(order []model.NodeID, headCount, maxDepth int) (gro
 		others = others[1:]
 	}
 	grown.duration += time.Duration(grown.depth) * b.core.GetLatency(b.core)
-	grown.senders = senders
 	return grown
 }
 

@@ -195,7 +195,7 @@ func (b *builder) replaceRing() {
 
 // placeLeaves gives the earliest sends to the slowest leaves. Among equal links, a leaf goes to a relay of its own zone.
 func (b *builder) placeLeaves() {
-	leaves, ids, maxCost := make([]int, 0, len(b.Positions)), make([]model.NodeID, 0, len(b.Positions)), time.Duration(0)
+	leaves, maxCost := make([]int, 0, len(b.Positions)), time.Duration(0)
 	sendTimes := make([]time.Duration, len(b.Positions))
 	for index := range b.Positions {
 		position, path := b.Positions[index], b.getPathAt(index)
@@ -203,15 +203,21 @@ func (b *builder) placeLeaves() {
 			sendTimes[child] = sendTimes[index] + path.getBurst(rank) + path.GetLatency(b.core)
 		}
 		if position.IsLeaf() && !position.IsEdge {
-			leaves, ids, maxCost = append(leaves, index), append(ids, b.occupants[index]), max(maxCost, path.getCost())
+			leaves, maxCost = append(leaves, index), max(maxCost, path.getCost())
 		}
 	}
-	leaves = sortByDuration(leaves, func(index int) time.Duration { return sendTimes[index] })
-	ids = sortByDuration(ids, func(id model.NodeID) time.Duration { return maxCost - b.getCost(id) })
-	for len(ids) > 0 {
-		count := b.countEqualLinks(ids)
-		b.assignByZone(leaves[:count], ids[:count])
-		leaves, ids = leaves[count:], ids[count:]
+	for _, set := range b.listLeafSets(leaves) {
+		ids := make([]model.NodeID, len(set))
+		for rank, index := range set {
+			ids[rank] = b.occupants[index]
+		}
+		set = sortByDuration(set, func(index int) time.Duration { return sendTimes[index] })
+		ids = sortByDuration(ids, func(id model.NodeID) time.Duration { return maxCost - b.getCost(id) })
+		for len(ids) > 0 {
+			count := b.countEqualLinks(ids)
+			b.assignByZone(set[:count], ids[:count])
+			set, ids = set[count:], ids[count:]
+		}
 	}
 }
 

@@ -39,6 +39,8 @@ type Timing struct {
 	HasTightBudget bool
 	// RingBudget is the sum of the budgets of those links, as far as their trunks carry it.
 	RingBudget int
+	// ringTime is for how long a slot of an emergency occupies those links, or their trunks.
+	ringTime time.Duration
 	// AllowsSteadySlots is unset on links near their capacity, whose overload control needs every slot's acknowledgements.
 	AllowsSteadySlots bool
 	// RelaysSteadyDecision makes the acceptors of a steady slot report to three heads only, which inform the others. That
@@ -91,8 +93,9 @@ func (b *builder) deriveTiming(addCopies func()) {
 	b.deriveRounds()
 	b.deriveAcknowledgement()
 	b.deriveActionDelay()
+	timing.ringTime = model.SlotDuration * time.Duration(b.countRingDatagrams()) / time.Duration(max(1, timing.RingBudget))
 	// Without time to spare, the pulls of one late slot make the ring drop the votes of the next.
-	timing.HasTightBudget = timing.HasTightBudget || timing.ActionDelay > 1 && timing.RingBudget < peakDatagramsPerMember*b.coreSiteCount
+	timing.HasTightBudget = timing.HasTightBudget || timing.ActionDelay > 1 && timing.ringTime > model.SlotDuration
 	timing.ActiveSlots = min(48, countSlots(time.Duration(b.Cluster.MaxFaults/2+6)*timing.Round)+timing.ActionDelay+2)
 }
 

@@ -23,7 +23,7 @@ const (
 	// scheduleVersion must rise with any change in how a roster maps to the tree, the roles or the end of a lease. The digest samples only one roster.
 	scheduleVersion = 9
 	// narrowTrunkScheduleVersion replaces it where the tree follows the zones.
-	narrowTrunkScheduleVersion = scheduleVersion + 1000
+	narrowTrunkScheduleVersion = scheduleVersion + 2000
 
 	cachedShapes, cachedTrees, cachedLayouts, cachedRoles, cachedTopologies = 3, 6, 8, 16, 2
 )

@@ -52,11 +52,18 @@ func (t *Topology) ListTrunkMembers(id model.NodeID) []model.NodeID {
 	return t.membersByZone[t.Cluster.Zones[id]]
 }
 
+// datagramsPerExchange is how many typical datagrams are as long as a probe and its reply.
+const datagramsPerExchange = 3
+
+// GetTrunkProbeTime returns for how long probeCount probes between random zones occupy each narrow trunk, with their replies.
+// It is 0 without HasNarrowTrunks.
+func (t *Topology) GetTrunkProbeTime(probeCount int) time.Duration {
+	return time.Duration(datagramsPerExchange*probeCount) * t.trunkDelay / time.Duration(max(1, len(t.membersByZone)))
+}
+
 // GetTrunkProbeInterval returns the time between the probes of the acceptor id at which the probes and replies of all
 // acceptors of its zone take half of a narrow trunk. It is 0 without HasNarrowTrunks.
 func (t *Topology) GetTrunkProbeInterval(id model.NodeID) (interval time.Duration) {
-	// A probe and a reply are as long as three typical datagrams.
-	const datagramsPerExchange = 3
 	for _, member := range t.ListTrunkMembers(id) {
 		if t.isAcceptor[member] {
 			interval += 2 * datagramsPerExchange * t.trunkDelay
@@ -81,20 +88,6 @@ func (t *Topology) GetTrunkPollLimit() int {
 	// A poll holds the decision, and is as long as three typical datagrams.
 	const datagramsPerPoll = 3
 	return max(1, int(model.SlotDuration/8/(datagramsPerPoll*t.trunkDelay)))
-}
-
-// getTrunkFanOutLimit returns the children of each of headCount heads whose decisions queue on a narrow trunk for about
-// timeconst.HostAllowance, or math.MaxInt if none applies. The heads rotate through the zones, so each child is behind a trunk.
-func (b *builder) getTrunkFanOutLimit(headCount int) int {
-	// With fewer entries into a zone, the bursts of their relays take longer than the queue that they save.
-	const minEntriesPerZone = 4
-	// Slower links need the early sends of the heads.
-	isSlower := func(id model.NodeID) bool { return b.paths[id].getCost() > b.core.getCost() }
-	if !b.HasNarrowTrunks() || slices.ContainsFunc(b.Cluster.ListMembers(), isSlower) {
-		return math.MaxInt
-	}
-	entriesPerZone := max(minEntriesPerZone, int(timeconst.HostAllowance/b.trunkDelay))
-	return max(2, (entriesPerZone*len(b.membersByZone)+headCount-1)/headCount)
 }
 
 // getTrunkCost returns the cost below which a link counts as no better. The roles go to the best links, and if all of those were in one
