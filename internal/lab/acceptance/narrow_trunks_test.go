@@ -36,3 +36,14 @@ func TestCrashesDoNotCongestNarrowTrunks(t *testing.T) {
 		}
 	}
 }
+
+// 50 sites share 500 kbit/s. The start takes a stride on some seeds, and its action delay.
+func TestTrunksWithTenKilobitsPerSiteDoNotCollapse(t *testing.T) {
+	t.Parallel()
+	source := loadScenario(t, "harsh/trunk-collapse")
+	source.Slots, source.TrunkKbitPerSecond = 48, 500
+	for _, source.Seed = range []int64{1, 2, 3, 4} {
+		result := runSimulation(t, source, sim.Options{})
+		result.checkLatency("slowest shed_ms", result.ShedMs.Max, 3*time.Second)
+	}
+}

@@ -115,9 +115,18 @@ func (s *Synchronizer) observeRoundTrip(roundTrip time.Duration) {
 
 // isOwnTurn holds in one of at least minPeriod slots. If all controllers probe in their turns, that takes an eighth of the committee's budget.
 func (s *Synchronizer) isOwnTurn(minPeriod model.Slot) bool {
-	committeeSize := len(s.term.Committee)
-	period := 1 + model.GetSlot(4*s.getServiceTime(s.schedule.Topology.Cluster.CountMembers()+committeeSize*committeeSize/2))
+	period := 1 + model.GetSlot(4*s.getServiceTime(s.countRenewalProbes()))
 	return (s.ctx.Slot+model.Slot(s.tokenSalt>>32))%max(period, minPeriod) == 0
+}
+
+// isRenewalTurn is isOwnTurn for a renewal that can wait. A faster roster makes all controllers renew, which then takes at most half of a narrow trunk.
+func (s *Synchronizer) isRenewalTurn() bool {
+	return s.isOwnTurn(1 + model.GetSlot(2*s.schedule.Topology.GetTrunkProbeTime(s.countRenewalProbes())))
+}
+
+// countRenewalProbes returns the probes by which all controllers renew their frames.
+func (s *Synchronizer) countRenewalProbes() int {
+	return s.schedule.Topology.Cluster.CountMembers() + len(s.term.Committee)*len(s.term.Committee)/2
 }
 
 // StartSlot schedules the probes that are due.
@@ -239,13 +248,13 @@ func (s *Synchronizer) isRenewalDue() bool {
 	}
 	// An acceptor's frame can verify its own clock, and yet be too wide for its dependents.
 	if _, targetBound := s.getAgreedBounds(); elapsed >= wideFrameRetryDelay && !s.frame.Verifies(now, targetBound) {
-		return s.isOwnTurn(1)
+		return s.isRenewalTurn()
 	}
 	// The next attempt comes halfway to the end of the verification at the latest, and only then once the backoff is at its limit.
 	isHalfway := elapsed >= s.frame.GetVerifiedUntil(now, s.bound)-now.Monotonic
 	// A frame from a link that has recovered since is wider than the schedule allows for, so it ends every lease too early.
 	isTooWide := !s.frame.Verifies(now, s.agreedBound)
-	return isHalfway || (delay < timeconst.MaxRetryDelay || isTooWide || s.isTermOutdated(&s.frame)) && elapsed >= delay && s.isOwnTurn(1) && !s.schedule.IsBusyRoot(s.ctx.ID)
+	return isHalfway || (delay < timeconst.MaxRetryDelay || isTooWide || s.isTermOutdated(&s.frame)) && elapsed >= delay && s.isRenewalTurn() && !s.schedule.IsBusyRoot(s.ctx.ID)
 }
 
 // finishAttempt records an attempt that has ended with a frame. The probes of a search overlap, and their late

@@ -176,11 +176,14 @@ func (s *Synchronizer) getProbeInterval() time.Duration {
 		}
 		stretched = max(stretched, model.SlotDuration/time.Duration(probesPerSlot))
 	}
+	memberCount := time.Duration(len(s.term.Committee))
+	interval = max(interval, min(stretched, timeconst.ProbeTimeout/2/memberCount))
 	// In a stall, all acceptors can be reading. A queue on a trunk would widen their frames, so that they would read again.
 	if s.schedule.IsStalled() || s.LastRoundTrip > s.getRoundTrip() {
-		stretched = max(stretched, s.schedule.Topology.GetTrunkProbeInterval(s.ctx.ID))
+		maxReadTime := timeconst.ProbeTimeout - timeconst.MaxProbeDelay
+		return max(interval, min(s.schedule.Topology.GetTrunkProbeInterval(s.ctx.ID), maxReadTime/memberCount))
 	}
-	return max(interval, min(stretched, timeconst.ProbeTimeout/time.Duration(2*len(s.term.Committee))))
+	return interval
 }
 
 // probeCommittee sends the next probe to a member that has not answered since getReadStart.

@@ -41,14 +41,31 @@ func (s *Synchronizer) chooseAcceptor() (id model.NodeID) {
 		s.ctx.Random.Shuffle(len(s.targets), func(a, b int) { s.targets[a], s.targets[b] = s.targets[b], s.targets[a] })
 	}
 	members, _ := s.decisions.GetNewestRoster()
+	staysInZone := s.canStayInZone()
 	// If all are skipped, the last iteration advances by one.
 	for range len(s.targets) + 1 {
 		s.targetIndex = (s.targetIndex + 1) % len(s.targets)
-		if id = s.targets[s.targetIndex]; members.IsPreferred(id) && !s.schedule.IsBusyRoot(id) || s.unansweredCount > len(s.targets) {
+		id = s.targets[s.targetIndex]
+		isNear := !staysInZone || !s.schedule.Topology.CrossesNarrowTrunk(s.ctx.ID, id)
+		if isNear && members.IsPreferred(id) && !s.schedule.IsBusyRoot(id) || s.unansweredCount > len(s.targets) {
 			break
 		}
 	}
 	return id
+}
+
+// canStayInZone reports whether a dependent behind a narrow trunk asks only acceptors of its zone. These must be at least half of
+// the zone's share of the committee. It asks all again once as many attempts as there are local acceptors have failed.
+func (s *Synchronizer) canStayInZone() bool {
+	topology := s.schedule.Topology
+	members, localCount := topology.ListTrunkMembers(s.ctx.ID), 0
+	for _, id := range members {
+		if s.term.IsAcceptor(id) {
+			localCount++
+		}
+	}
+	hasShare := 2*localCount*topology.Cluster.CountMembers() >= len(members)*len(s.term.Committee)
+	return !s.isAcceptor && hasShare && s.unansweredCount+s.retryCount <= localCount && localCount > 0
 }
 
 // createToken encodes the send time, so that a reply proves a round trip within this run.

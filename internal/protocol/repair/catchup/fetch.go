@@ -134,6 +134,10 @@ func (c *CatchUp) fetchNextWindow(g *Gap) bool {
 		} else if g.attempts >= timeconst.FetchAttemptsPerStep && c.schedule.Topology.IsAcceptor(c.ctx.ID) && c.schedule.HasRecentMark() {
 			peer = c.chooseAnyListedPeer(peer)
 		}
+		// An acceptor starts the recovery of a gap that its peers lack, so it must ask all zones.
+		if !c.schedule.Topology.IsAcceptor(c.ctx.ID) {
+			peer = c.schedule.LimitTrunkRequest(peer)
+		}
 		if g.attempts == 0 && !c.decisions.IsInWindow(run.last) {
 			run.first = c.findOldestNearbyMissing(run)
 		}

@@ -20,17 +20,11 @@ func (b *Broadcast) chooseZonePeer(layout *overlay.Layout, rank int, excluded []
 	if len(members) == 0 || rank == 0 && (!own.IsLeaf() || b.ctx.Random.IntN(len(members)) < remoteLeavesPerZone) {
 		return 0, false
 	}
-	roles, start := b.schedule.GetRoles(b.ctx.Slot), b.ctx.Random.IntN(len(members))
-	for step := range members {
-		id := members[(start+step)%len(members)]
-		if id == b.ctx.ID || !layout.HasPosition(id) || layout.IsEdge(id) || !layout.IsFit(layout.Roster, id) || slices.Contains(excluded, id) ||
-			!b.schedule.Topology.GetPath(id, layout.Roster.Network).CanServe(b.schedule.GetOwnPath()) {
-			continue
-		}
-		peer, isFound = id, true
-		if position := layout.GetPosition(id); position.IsLeaf() && position.Group != own.Group && !roles.HasRootDuty(id) {
-			break
-		}
-	}
-	return peer, isFound
+	roles := b.schedule.GetRoles(b.ctx.Slot)
+	return b.schedule.ChooseZonePeer(
+		func(id model.NodeID) bool { return !slices.Contains(excluded, id) },
+		func(id model.NodeID) bool {
+			position := layout.GetPosition(id)
+			return position.IsLeaf() && position.Group != own.Group && !roles.HasRootDuty(id)
+		})
 }
