@@ -222,6 +222,9 @@ func (e *Engine) beginCall(now model.Instant, effects *Effects) *Engine {
 
 // beginBackloggedCall sets actuation.Standing.HasBacklog until the next call.
 func (e *Engine) beginBackloggedCall(now model.Instant, hasBacklog bool, effects *Effects) *Engine {
+	if e.ctx.Slot != 0 {
+		e.linkMeter.ObserveWake(now.Monotonic - e.GetNextWake())
+	}
 	e.isOutputDirty = e.isOutputDirty || e.hasBacklog && !hasBacklog
 	e.ctx.Effects, e.hasBacklog = effects, hasBacklog
 	e.observeTime(now)

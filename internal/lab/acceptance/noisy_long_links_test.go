@@ -38,3 +38,18 @@ func TestHostStallsOnLongLinksAddOnlySpareTime(t *testing.T) {
 		})
 	}
 }
+
+func TestStallsWithLateTimestampsAreNotRecordedAsSlowLinks(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, noisyLongLinks, 1)
+	source.Simulator.LateTimestampPercent = 100
+	weakSlotCount := 0
+	runSimulation(t, source, sim.Options{OnStatus: func(at sim.Time, status model.Status) {
+		if status.ID == 0 && len(status.Weak) > 0 {
+			weakSlotCount++
+		}
+	}})
+	if weakSlotCount > 0 {
+		t.Errorf("a slow link is recorded in %d slots, expected none", weakSlotCount)
+	}
+}

@@ -45,6 +45,9 @@ func (s *Simulator) HasHostDelays() bool {
 }
 
 func (s *Simulator) validateHostDelays() error {
+	if err := checkRange("simulator.late_timestamp_percent", s.LateTimestampPercent, 0, 100); err != nil {
+		return err
+	}
 	switch trace, stalls := s.HostTrace, s.HostStalls; {
 	case trace != nil && stalls != nil, s.HostDelayMs != 0 && (trace != nil || stalls != nil):
 		return errors.New("simulator has several of host_delay_ms, host_trace and host_stalls, expected at most one")

@@ -59,6 +59,9 @@ type Simulator struct {
 	HostTrace *HostTrace `yaml:"host_trace,omitempty"`
 	// HostStalls, if not nil, draws random stalls instead.
 	HostStalls *HostStalls `yaml:"host_stalls,omitempty"`
+	// LateTimestampPercent is the share of the datagrams that a host delay holds whose time of arrival is as late,
+	// as on a virtual machine whose processor is stolen.
+	LateTimestampPercent float64 `yaml:"late_timestamp_percent,omitempty"`
 	// CPUFactor multiplies the CPU times of a server core. It is the default of Link.CPUFactor.
 	CPUFactor float64 `yaml:"cpu_factor,omitempty"`
 	// ControllersPerCore is how many controllers share a core. 0 means 1.

@@ -81,7 +81,7 @@ func (s *shard) delayEvent(host *controller, next event) bool {
 		// The timer follows the queued datagrams.
 		next.at++
 		running.wakeAt = next.at
-	} else {
+	} else if percent := s.scenario.Simulator.LateTimestampPercent; percent == 0 || 100*s.random.Float64() >= percent {
 		s.packets.packets[next.reference].socketWait = next.at - s.now
 	}
 	s.queue.push(next)

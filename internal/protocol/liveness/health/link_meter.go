@@ -51,6 +51,7 @@ type LinkMeter struct {
 	delay, remoteDelay delayEstimator
 	rate               rateEstimator
 	trunkFilter        trunkFilter
+	stalls             stallHistory
 	peers              map[model.NodeID]peerRecord
 	// egressFreeAt is the monotonic time at which the link will have transmitted all that was sent.
 	egressFreeAt time.Duration
@@ -131,6 +132,7 @@ func (m *LinkMeter) StartSlot() {
 	m.hostDelay += (min(m.ctx.Now-m.ctx.Slot.GetStart(), 2*m.hostDelay+2*timeconst.SkewAllowance) - m.hostDelay) / timeconst.ReactionSlots
 	m.schedule.SetHostDelay(max(m.hostDelay, m.peakHostWait))
 	m.peakHostWait /= 2
+	m.stalls.startSlot()
 	m.overloadDetector = overloadDetector{wasOverloaded: m.IsOverloaded()}
 	m.separatesZones = m.needsSeparateZones()
 	maps.DeleteFunc(m.peers, func(_ model.NodeID, peer peerRecord) bool {
@@ -142,7 +144,7 @@ func (m *LinkMeter) StartSlot() {
 		next := roster.Slowdown{Delay: m.quantizeDelay(mean - 2*m.hostDelay), Serialization: m.measured.Serialization}
 		// Only a steady run shows a delay that no queue explains.
 		next.Delay = min(next.Delay, max(m.measured.Delay, uint16(timeconst.MaxQueueDelay/roster.DelayUnit)))
-		if isComplete && (next.Exceeds(m.measured) || (estimator == &m.remoteDelay || m.isSlowInZone) && m.measured.Exceeds(next)) {
+		if isComplete && (next.Exceeds(m.measured) && !m.stalls.areFrequent() || (estimator == &m.remoteDelay || m.isSlowInZone) && m.measured.Exceeds(next)) {
 			m.setSlowdown(next)
 		}
 	}
@@ -151,7 +153,7 @@ func (m *LinkMeter) StartSlot() {
 	case m.schedule.Backoff.GetLevel() > 0 || m.schedule.IsStalled():
 	case members.Conditions.Find(m.ctx.ID).Slowdown.Serialization > 0 && m.isRateCheckDue():
 		m.SetTimer(timerRateCheck, 0, m.schedule.DrawQuietTime())
-	case !members.Lists(m.ctx.ID) || m.needsRemoteSample() && m.schedule.HasRecentMark():
+	case (!members.Lists(m.ctx.ID) || m.needsRemoteSample() && m.schedule.HasRecentMark()) && m.schedule.MayCrossTrunk():
 		m.SetTimer(timerDelayCheck, 0, m.schedule.DrawQuietTime())
 	}
 }
@@ -267,7 +269,7 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 		peer: received.Sender, delay: mean + getAsymmetryMargin(min((delay-mean).Abs(), m.clock.GetFrameOffset().Abs()), mean-declared), arrivedAt: arrivedAt,
 		declaredLimit: declared + wire.TimestampUnit, ownLimit: own.Delay + own.Jitter, pathLimit: max(own.Delay, sender.Delay) + max(own.Jitter, sender.Jitter),
 		hostDelay:   max(m.hostDelay, m.peakHostWait),
-		minRunSlots: model.Slot(topology.Cluster.CountMembers() / membersPerEvidenceSlot),
+		minRunSlots: max(model.Slot(topology.Cluster.CountMembers()/membersPerEvidenceSlot), m.stalls.getMinRunSlots()),
 	}
 	// A slowdown of the whole network explains nothing, or a controller that had once retracted it would never measure it again.
 	if agreed := topology.GetPath(m.ctx.ID, m.agreed); sample.pathLimit <= agreed.Delay+agreed.Jitter {
