@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/core/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/core/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/liveness/lease"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
@@ -142,4 +143,36 @@ func (b *Broadcast) protectAction(layout *overlay.Layout, verdict *wire.Verdict)
 func (b *Broadcast) replyWithAction(to model.NodeID, certificate *wire.ActionCertificate) {
 	b.ctx.Reply(to, b.schedule.GetClass(b.ctx.Slot), certificate)
 	b.addSubscriber(certificate.Slot, wire.ItemAction, to)
+}
+
+// An outage takes a certificate and the attempts of its repair alike. On links that can have outages, the next decision
+// therefore repeats the certificate, and any later item ends the wait for the next attempt. See journal/outages-and-the-action.md.
+
+// repeatAction adds the certificate of the slot before slot to the datagram for id, which has the decision of slot.
+func (b *Broadcast) repeatAction(id model.NodeID, slot model.Slot) {
+	previous, layout := b.slots.Find(slot-1), b.schedule.GetLayout(slot)
+	if previous == nil || previous.action == nil || b.ctx.Now > slot.GetStart()+previous.action.ActAt {
+		return
+	}
+	if position := layout.GetPosition(id); position.CanHaveOutages && !position.IsNarrow &&
+		b.schedule.GetOccupant(slot, layout, position.Parent) == b.ctx.ID {
+		b.ctx.Send(id, b.schedule.GetClass(slot), previous.action)
+	}
+}
+
+// resumeActionRepairs follows an item that shows that the link is up, and that the certificates up to newest are overdue.
+func (b *Broadcast) resumeActionRepairs(newest model.Slot, layout *overlay.Layout) {
+	if position := layout.GetPosition(b.ctx.ID); !position.CanHaveOutages || position.IsNarrow {
+		return
+	}
+	for slot := newest; slot >= newest-layout.Timing.ActionDelay && b.schedule.IsActive(slot); slot-- {
+		// A request from another controller shows that the certificate is late there too.
+		state := b.slots.Find(slot)
+		if state == nil || !b.HasTimer(step.TimerKind(wire.ItemAction), slot) || state.repairs[wire.ItemAction].requestCount > 0 {
+			continue
+		}
+		if entry := b.decisions.Load(slot); b.ctx.Now >= max(state.repairs[wire.ItemAction].answerDueAt, b.getLastChance(entry, layout)) {
+			b.SetTimer(step.TimerKind(wire.ItemAction), slot, b.ctx.Now)
+		}
+	}
 }

@@ -173,6 +173,7 @@ func (b *Broadcast) sendDecision(entry *decisions.Entry, members *wire.Roster, r
 			b.ctx.Send(id, class, members)
 		}
 		b.ctx.Send(id, class, decide)
+		b.repeatAction(id, entry.GetSlot())
 	}
 }
 
@@ -284,6 +285,7 @@ func (b *Broadcast) Forward(from model.NodeID, entry *decisions.Entry) {
 	if !state.hasForwarded {
 		state.sender = from
 		b.resumeWaitingPulls()
+		b.resumeActionRepairs(slot-1, layout)
 		if b.finishRepair(from, slot, wire.ItemDecision); b.GetOrigin(from, slot) != OriginPush {
 			b.pullEarlierDecisions(from, slot)
 		}

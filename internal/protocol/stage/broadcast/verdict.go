@@ -269,6 +269,7 @@ func (b *Broadcast) HandleVerdict(from model.NodeID, verdict *wire.Verdict) (isN
 	// A certificate follows its anchor's roster, so a roster that is still missing was lost.
 	b.RequestRoster(verdict.Certificate.Anchor)
 	layout := b.schedule.GetLayout(slot)
+	b.resumeActionRepairs(slot, layout)
 	// Nothing else reveals the loss of a second verdict. It can also be a hop behind on another path.
 	previous := b.decisions.GetPreviousInstance(slot)
 	if anchor := b.getAnchor(previous); b.schedule.IsActive(previous) && (verdict.FollowsCertificate && anchor < previous || verdict.FollowsLateCertificate && anchor == 0) {
