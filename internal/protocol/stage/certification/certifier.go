@@ -194,7 +194,7 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 	if round.recordDelegatedPolls(from, ack.Leaves); ack.ForGroup || round.polls[first].count > 0 {
 		round.pendingAckCount = max(0, round.pendingAckCount-1)
 	}
-	isLatenessSample := round.isLatenessSample(first, end, ack.Missing)
+	isLatenessSample := c.isLatenessSample(round, first, end, ack.Missing)
 	if round.tally.Add(first, end, &ack.Statement) {
 		if isLatenessSample {
 			round.lastAckAt = c.ctx.Now

@@ -111,6 +111,22 @@ func TestAnswerToAPollCompletesTheCertificate(t *testing.T) {
 	}
 }
 
+func TestControllerThatReturnsUnlistedAddsNoLateness(t *testing.T) {
+	measureLateness := func(unlisted []model.NodeID) wire.Lateness {
+		f, returning, crashed := newCertifier(unlisted, nil), findLeafID(), model.NodeID(199)
+		f.acknowledgeGroups(0, returning, crashed)
+		f.RunUntil(slot.GetStart()+f.layout.Timing.GetLastAckTime()+100*time.Millisecond, f)
+		f.HandleAck(returning, newAck())
+		f.RunUntil((slot+1).GetStart()+f.layout.Timing.Announce, f)
+		f.StartRound(f.Learn(componenttest.NewDecide(slot+1, 200, f.layout.Roster)))
+		return f.takeCertificates((slot + 2).GetStart())[0].Certificate.Lateness
+	}
+	listed, unlisted := measureLateness(nil), measureLateness([]model.NodeID{findLeafID()})
+	if listed != wire.NewLateness(100*time.Millisecond) || unlisted != wire.NewLateness(0) {
+		t.Errorf("lateness=%v if listed and %v if unlisted, expected 100 ms and 0", listed, unlisted)
+	}
+}
+
 func TestUnlistedControllersAreCountedOutUpToMaxExcluded(t *testing.T) {
 	limit := componenttest.NewTopology().Cluster.MaxExcluded
 	for count, isCertified := range map[int]bool{1: true, limit: true, limit + 1: false} {

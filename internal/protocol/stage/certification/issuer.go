@@ -34,7 +34,7 @@ const (
 	phaseClosed issuePhase = iota
 	// phaseAwaitsAll lasts until the deadline.
 	phaseAwaitsAll
-	// phaseAwaitsMost lasts for massSilenceWait.
+	// phaseAwaitsMost lasts until massSilenceWait after the scheduled deadline.
 	phaseAwaitsMost
 	// phaseAwaitsMinimum enforces only max_excluded.
 	phaseAwaitsMinimum
@@ -84,7 +84,9 @@ func (i *Issuer) HandleTimer(timer step.Timer) {
 	}
 	round.phase++
 	if round.phase == phaseAwaitsMost {
-		i.SetTimer(timerNextPhase, timer.Slot, timer.At+massSilenceWait)
+		// An outage that has delayed the decision began before it, so that delay counts toward half of the wait.
+		scheduledAt := timer.Slot.GetStart() + round.layout.Timing.ActionDeadline + i.getCluster(round).ActionWait
+		i.SetTimer(timerNextPhase, timer.Slot, max(scheduledAt+massSilenceWait, timer.At+massSilenceWait/2))
 	}
 	i.tryIssue(round)
 }

@@ -41,17 +41,15 @@ func (r *certifierSlot) measureLateness() wire.Lateness {
 
 // isLatenessSample reports whether a statement about the positions [first, end), without the offsets in missing, can
 // show late hosts. One that adds only a few edge sites cannot: among many, each round has some with a loss or an outage.
-func (r *certifierSlot) isLatenessSample(first, end int, missing []uint16) bool {
-	if r.layout.GetMaxCellSize() == 0 {
-		return true
-	}
+// Nor can a controller that returns after its timeout, because no spare time would have covered its outage.
+func (c *Certifier) isLatenessSample(round *certifierSlot, first, end int, missing []uint16) bool {
 	edgeCount := 0
-	for index := max(0, first); index < end; index++ {
-		if _, isMissing := slices.BinarySearch(missing, uint16(index-first)); isMissing || r.tally.Covers(index) {
+	for index := max(0, first); index < min(end, len(round.layout.Positions)); index++ {
+		if _, isMissing := slices.BinarySearch(missing, uint16(index-first)); isMissing || round.tally.Covers(index) || !c.isAwaited(round, index) {
 			continue
 		}
 		edgeCount++
-		if !r.layout.Positions[index].IsEdge || edgeCount > maxLostLeaves {
+		if !round.layout.Positions[index].IsEdge || edgeCount > maxLostLeaves {
 			return true
 		}
 	}
