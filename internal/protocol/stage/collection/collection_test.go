@@ -79,6 +79,25 @@ func TestLeafSendsASecondCopyUnlessItIsARunnerUp(t *testing.T) {
 	}
 }
 
+func TestProposalThatADecisionHasMissedAlsoGoesStraightToACollector(t *testing.T) {
+	f := newFixture(componenttest.FindLeaf)
+	// Another controller wins each slot with 500 kW.
+	for _, test := range []struct {
+		kilowatts uint32
+		target    wire.OfferTarget
+	}{{100, wire.ToRelay}, {100, wire.ToRelay}, {600, wire.ToRelay}, {600, wire.ToHead}} {
+		f.submitProposal(t, test.kilowatts)
+		sent := f.takeOffers((f.Slot + 1).GetStart())
+		if len(sent.To) != 2 || sent.Messages[0].Target != wire.ToRelay || sent.Messages[1].Target != test.target {
+			t.Fatalf("%+v: offers=%+v", test, sent.Messages)
+		}
+		if test.target == wire.ToHead && !slices.Contains(f.Schedule.GetRoles(f.Slot-1).Collectors, sent.To[1]) {
+			t.Errorf("%+v: the second offer goes to %d, expected a collector", test, sent.To[1])
+		}
+		f.Decide(f.Slot, 500)
+	}
+}
+
 func TestRelayForwardsTheHighestOnceItsSubtreeIsComplete(t *testing.T) {
 	f := newFixture(componenttest.FindRelay)
 	children := componenttest.ListOccupants(f.Topology, f.layout.GetPosition(f.ID).Children...)

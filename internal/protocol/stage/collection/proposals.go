@@ -61,6 +61,14 @@ func (c *Collection) HasNewProposal(slot model.Slot) bool {
 	return c.offeredSlot == slot && c.isProposalNew
 }
 
+// wasProposalLost reports whether the controller repeats a proposal for slot that exceeds the setpoint of the previous instance.
+// If that has a setpoint at all, few controllers do.
+func (c *Collection) wasProposalLost(slot model.Slot) bool {
+	previous := c.decisions.FindDecided(c.decisions.GetPreviousInstance(slot))
+	return c.offeredSlot == slot && !c.isProposalNew && previous != nil && previous.Value.Present &&
+		c.lastProposal.Kilowatts > previous.Value.Kilowatts
+}
+
 // takeOffer passes the cut-off of slot. It returns the controller's own offer, and whether that needs a second path.
 // One that does not comes from a controller that proposed in the last slot too, and either is one of many below the
 // last setpoint, has changed to less than that, or ties with it. That is the bulk of a busy slot, and it seldom matters.
