@@ -12,16 +12,17 @@ type FindingCode string
 
 // Finding codes. At most one of the first four applies.
 const (
-	FindingBeyondFloor    FindingCode = "beyond_floor"
-	FindingBeyondRoofline FindingCode = "beyond_roofline"
-	FindingBeyondProtocol FindingCode = "beyond_protocol"
-	FindingTooFewSlots    FindingCode = "too_few_slots"
-	FindingBudgetTooSmall FindingCode = "budget_too_small"
-	FindingHubOverloaded  FindingCode = "hub_overloaded"
-	FindingStride         FindingCode = "stride"
-	FindingLateDepth1     FindingCode = "late_depth_1"
-	FindingBrokenPromise  FindingCode = "broken_promise"
-	FindingNeverLive      FindingCode = "never_live"
+	FindingBeyondFloor     FindingCode = "beyond_floor"
+	FindingBeyondRoofline  FindingCode = "beyond_roofline"
+	FindingBeyondProtocol  FindingCode = "beyond_protocol"
+	FindingTooFewSlots     FindingCode = "too_few_slots"
+	FindingBudgetTooSmall  FindingCode = "budget_too_small"
+	FindingHubOverloaded   FindingCode = "hub_overloaded"
+	FindingTrunkOverloaded FindingCode = "trunk_overloaded"
+	FindingStride          FindingCode = "stride"
+	FindingLateDepth1      FindingCode = "late_depth_1"
+	FindingBrokenPromise   FindingCode = "broken_promise"
+	FindingNeverLive       FindingCode = "never_live"
 )
 
 // Finding is one reason, with its figures.
@@ -62,6 +63,7 @@ func (p *Plan) checkPredictions(isWithinRoofline bool) {
 	if count := p.Quiet.OverBudgetSlots + p.Calm.OverBudgetSlots + p.Storm.OverBudgetSlots; count > 0 {
 		p.addFinding(FindingBudgetTooSmall, "A link exceeded its budget_per_slot in %d simulated slots. Raise the budget, or lower max_faults.", count)
 	}
+	p.checkTrunks()
 	if slotCount := max(p.Quiet.StrideSlots, p.Calm.StrideSlots, p.Storm.StrideSlots); slotCount > 1 {
 		p.addFinding(FindingStride, "These links need a stride: only 1 slot in %d decides a setpoint, and the others are refused.", slotCount)
 	}

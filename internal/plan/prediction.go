@@ -48,6 +48,8 @@ type Prediction struct {
 	BusiestLinkDatagrams int64             `json:"busiest_link_datagrams"`
 	OverBudgetSlots      int64             `json:"over_budget_slots"`
 	Violations           []check.Violation `json:"violations"`
+	// Trunk is nil without trunks.
+	Trunk *TrunkLoad `json:"trunk,omitempty"`
 	Traffic
 	// LinkClasses has one entry per distinct link, the slowest decision first.
 	LinkClasses []LinkClass `json:"link_classes"`
@@ -102,7 +104,12 @@ func predictScenario(ctx context.Context, source *scenario.Scenario, linkNames m
 	cluster := source.GetCluster()
 	meter := newTrafficMeter(&cluster, source.Slots)
 	actionTime, actionDelay, stride := time.Duration(0), 0, model.Stride1
-	summary, err := sim.Run(ctx, source, sim.Options{OnDatagram: meter.addDatagram, OnStatus: func(at sim.Time, status model.Status) {
+	trunks := newTrunkMeter(&cluster, source.Slots)
+	addDatagram := func(datagram sim.TracedDatagram) {
+		meter.addDatagram(datagram)
+		trunks.addDatagram(datagram)
+	}
+	summary, err := sim.Run(ctx, source, sim.Options{OnDatagram: addDatagram, OnStatus: func(at sim.Time, status model.Status) {
 		if meter.addStatus(at, status); !at.IsWarmUp {
 			actionTime = max(actionTime, status.ActionTime)
 			actionDelay, stride = max(actionDelay, status.ActionDelay), max(stride, status.Stride)
@@ -122,6 +129,7 @@ func predictScenario(ctx context.Context, source *scenario.Scenario, linkNames m
 		BusiestLinkDatagrams: summary.BusiestLinkDatagrams, OverBudgetSlots: summary.OverBudgetSlots,
 		OutputChangeCount: summary.OutputChanges, ActionDelaySlots: actionDelay, StrideSlots: int(stride.CountSlots()), Violations: summary.Violations,
 		ActionTimeMs: actionTime.Milliseconds(), Traffic: meter.total.getTraffic(source.Slots), LinkClasses: listLinkClasses(summary, meter, linkNames),
+		Trunk: trunks.getLoad(),
 	}
 	if summary.OutputChanges > 0 {
 		prediction.ActionP50Ms, prediction.ActionP99Ms = summary.ActionMs.P50, summary.ActionMs.P99

@@ -93,6 +93,7 @@ func (p *Plan) printPredictions(table textTable) {
 	p.printRow(table, "  Outputs valid", func(run *Prediction) any { return fmt.Sprintf("%.1f%%", 100*run.ValidFraction) })
 	p.printRow(table, "  Datagrams per slot", func(run *Prediction) any { return fmt.Sprintf("%.0f", run.DatagramsPerSlot) })
 	p.printRow(table, "  kB per slot", func(run *Prediction) any { return fmt.Sprintf("%.1f", run.BytesPerSlot/1e3) })
+	p.printTrunks(table)
 	if p.Calm.SlotCount < model.SlotsPerAllowedMiss {
 		table.printLine("  The p99.9 of fewer than %d slots is their maximum. --slots simulates more.", model.SlotsPerAllowedMiss)
 	}
