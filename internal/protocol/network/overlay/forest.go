@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -62,7 +63,10 @@ func (f *forest) addSender(added sender) *sender {
 // The hubs relay only to their cells, so they count as leaves. They go first, as far as that leaves positions for relays.
 func (b *builder) growForest(order []model.NodeID, headCount, maxDepth int) (grown forest) {
 	if b.followsZones() {
-		return b.growZoneForest(order, headCount, maxDepth)
+		// With small budgets, a zone can lack relays at any depth.
+		if grown = b.growZoneForest(order, headCount, maxDepth); grown.duration != model.Never || maxDepth != math.MaxInt {
+			return grown
+		}
 	}
 	queue := make(senderQueue, 0, len(order)+headCount)
 	grown.senders = make([]sender, 0, len(order)+headCount)

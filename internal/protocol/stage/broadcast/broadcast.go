@@ -52,6 +52,7 @@ type Broadcast struct {
 	lease     Lease
 	slots     step.SlotStates[slotState]
 	lateness  latenessEstimator
+	arrivals  arrivalHistory
 	// repairingPeer answered the last successful pull, in repairedSlot.
 	repairingPeer model.NodeID
 	repairedSlot  model.Slot

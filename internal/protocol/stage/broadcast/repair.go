@@ -87,7 +87,7 @@ func (b *Broadcast) scheduleRepair(slot model.Slot, item wire.Item, dueAt time.D
 			if measuredDelay < 2*hop {
 				measuredDelay = b.limitPullDelay(slot, dueAt, measuredDelay) - dueAt
 			}
-			dueAt += max(measuredDelay, b.schedule.GetDecisionSizeDelay())
+			dueAt = min(dueAt+max(measuredDelay, b.schedule.GetDecisionSizeDelay()), b.getMeasuredPullTime(slot))
 		}
 		b.SetTimer(step.TimerKind(item), slot, dueAt)
 	}
@@ -150,6 +150,9 @@ func (b *Broadcast) finishRepair(from model.NodeID, slot model.Slot, item wire.I
 		b.observeLivePeer(from)
 	}
 	if item == wire.ItemDecision {
+		if b.GetOrigin(from, slot) != OriginPull && !b.decisions.Load(slot).IsSteady {
+			b.arrivals.addSample(b.ctx.Now - slot.GetStart())
+		}
 		b.slots.Get(slot).wasDecidedLate = lateness > 0 || state.attemptCount > 0 && b.ctx.Now > state.answerDueAt
 		b.lateness.addSample(min(lateness, (2 + b.schedule.GetAddedDelay()).GetStart()))
 	}
