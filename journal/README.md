@@ -74,6 +74,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Acting at a deadline](action-deadline.md)
 - [Spare time before the action](spare-time.md)
 - [Narrow trunks](trunks.md)
+- [Outages around an action](outages-and-the-action.md)
 - [Cells](cells.md)
 - [Reaching edge sites](edge-transport.md)
 - [Noisy hosts on long links](noisy-long-links.md)

@@ -80,9 +80,15 @@ An experiment set `socketWait` to 0 in the simulator's `delayEvent`, after the f
 | All | Every wake-up | 11 | 857, 1,750, 2,000, with a stride |
 
 So a few such entries lengthen everyone's action time. Four slots of evidence would also delay the discovery of every slow link by 1 s, and are not built.
-To require them only on a saturated host changed nothing. The next steps are a key for late timestamps in the simulator, and then that rule or one that uses the lateness of the own timers.
+To require them only on a saturated host changed nothing.
+
+The simulator now has `late_timestamp_percent`, and the meter uses the lateness of its own timers: after three stalls in 64 slots, a delay must last 2 s.
+In two replays with late timestamps, up to 11 and 42 links had been recorded as slow, and A had reached 1,200. Now none is, A stays at 460, and the median
+shed of the first takes 600 instead of 790. The shorter lease costs the stalled sites validity: 96% instead of 99% over all sites, in the second.
+A host's first two stalls can still be recorded, for about 4 s.
 
 **A stall of about a second still causes a stride,** as in the row for every wake-up. It then refuses 19 slots instead of 24.
+One stall of 1 to 1.2 s on otherwise quiet hosts caused none, in four seeds.
 
 **A small slowdown is expensive.** 1.3 more delay and 4 more jitter are recorded as 8, which raises A from 400 to 585.
 
@@ -98,4 +104,5 @@ The real storm sent 8,650 datagrams per slot, against 6,950 simulated. The exces
 
 The simulator shows the same after one slot of host delays. A slot that acted at 174 had 6,315 datagrams, of which 1,032 began with an action certificate.
 One that acted at 194 had 15,043, with 2,099 pulls and 7,399 certificates. Nobody can tell a late certificate from a lost one, so each site asks two peers.
-Both answer, beside the tree, and they also pass on each certificate that acts earlier. Nothing was changed. One peer for the first pull, and no answer to a site's own parent or child, are untried.
+Both answer, beside the tree, and they also pass on each certificate that acts earlier. Nothing was changed. One peer for the first pull would save about 3% of the replay's 12,100 datagrams per slot, by an estimate from its trace.
+To pass on no earlier certificate would save more, but lengthen the mismatch, which takes 7.4 of the 10 ms allowed per change.

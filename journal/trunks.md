@@ -89,13 +89,53 @@ Only seeds 1 and 2 of the first three rows had been used to choose the rules.
 - `trunk-collapse` now has copies in every slot: about 1,675 datagrams instead of 1,080, and 1,470 with four entries. `trunk-collapse-1000` has about 4,360.
 - With four entries, the median decision at 1,000 sites takes about 110 instead of 102.
 
+## Subtrees per zone
+
+On unequal links the entries had no limit, and relays below relays ignored the zones. A decision of `bad-day` crossed the trunks about 900 times, or 36 times per zone.
+Each zone now has its own subtrees. In the first 100 slots of `bad-day`, before the CPU factor was declared, that alone gave:
+
+| | Before | After |
+|---|--:|--:|
+| Wired sites' slots on time | 87% | 98% |
+| Entries of a decision per zone | 36 | 4 |
+| Peak load of a trunk | 97% | 20% |
+| Action time | 361 | 347 |
+| Mismatch | 244 | 104 |
+
+**Two entries per zone were tried again, and lose.** The action time rises from 347 to 367 in `bad-day`, from 188 to 245 in `trunks`, and from 266 to 326 in `trunk-collapse-1000`.
+An entry's burst grows with its children, and decisions are only a tenth of a trunk's bytes. Proposals and votes are most of the rest, and must cross.
+
+## The collapse at 500 kbit/s
+
+The probes of the start took 110 to 135% of the trunks. The queue was recorded as a delay of the network, which raised the action delay to 15 slots.
+Catch-up, checks of the delay and `OutputExchange` then kept the trunks full, and each faster roster made all sites probe again.
+
+| Build | Runs | Collapsed | Median and slowest shed |
+|---|--:|--:|---|
+| Before | 5 | 1 | 1,250 to 1,500; 14,500 |
+| Subtrees per zone | 7 | 0 | 1,250 to 1,500 |
+| Also, only datagrams that cross a trunk count toward a stride | 4 | 1 | |
+| **Also, background requests and probes take a share of the trunk** | 10 | 0 | 425 or 1,000; 1,500 |
+
+## The first pull
+
+With a declared CPU factor, the schedule of `bad-day-wired` expects a decision so late that its first pull came at 144 to 188. Decisions arrive at 88 to 110.
+So each lost datagram missed the deadline, and 86% of the slots were on time. The pull now follows the measured arrivals. Two full runs have 99 and 100% on time.
+
+## Limits
+
+| Scenario | What bounds it |
+|---|---|
+| 500 kbit/s for 50 sites | 67 acceptors exchange about 270 proposals and reports per slot, most across two trunks. With those queues the schedule's action time is 425, so 150 cannot be met in every slot |
+| `bad-day` | An LTE site is 30 to 45 from any other. Its offer, the decision, its acknowledgement and the certificate take four such hops, beside the wired rounds. The action time is 408, plus up to 125 of spare time for the bursts of loss |
+| `bad-day-wired` | A site behind an outage of 900 misses four slots by itself. Each of the three waves takes heads and relays, whose subtrees need a repair |
+| `quarter-loss` | See [outages around an action](outages-and-the-action.md) |
+
 ## What remains
 
-- At 500 kbit/s for 50 sites the trunks can still collapse (G8). That run is not traced.
-- A decision enters a zone four times or more, not once or twice. On unequal links the entries have no limit. Relays below relays, and zones of unequal size, are not aligned with the zones.
-- Votes, bypasses, delegated polls, catch-up and `OutputExchange` ignore the zones. Repairs are not limited by CPU time.
+- A decision enters a zone four or five times, by choice. Clusters with cells keep the tree of those.
+- At 500 kbit/s for 50 sites, about half of the starts take a stride, and its action delay for up to 256 s (G8).
+- The copies of a second verdict cross the trunks: up to 2,900 in a slot of `bad-day-wired`, or 22% of a trunk.
 - A queue that lasts for over 2 s is still recorded as a delay. A trunk that the cluster file does not declare gets none of these rules.
-- `gridpact plan` does not predict the load of a trunk.
-- The limits on the polls have no unit tests; only the acceptance tests cover them.
-- The expected failure of N996 now runs with wide trunks, because none of 110 seeds showed it with narrow ones.
-- Only 51 campaign runs with narrow trunks were made, with a stricter limit on the entries, of up to 120 sites, and no run of real processes. One shed too much load. Its scenario fails in five of ten seeds before and after this work.
+- The expected failure of N996 runs with wide trunks, because none of 110 seeds showed it with narrow ones.
+- No real processes have run behind narrow trunks.

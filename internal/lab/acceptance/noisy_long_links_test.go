@@ -43,9 +43,11 @@ func TestStallsWithLateTimestampsAreNotRecordedAsSlowLinks(t *testing.T) {
 	t.Parallel()
 	source := parseScenario(t, noisyLongLinks, 1)
 	source.Simulator.LateTimestampPercent = 100
+	// A host can record a stall before it has had three, and retracts that within 5 s.
+	const firstCheckedSlot = 32
 	weakSlotCount := 0
 	runSimulation(t, source, sim.Options{OnStatus: func(at sim.Time, status model.Status) {
-		if status.ID == 0 && len(status.Weak) > 0 {
+		if status.ID == 0 && !at.IsWarmUp && at.SlotIndex >= firstCheckedSlot && len(status.Weak) > 0 {
 			weakSlotCount++
 		}
 	}})
