@@ -27,3 +27,4 @@ although none could have covered such an outage. Only sites for which the round 
 
 After ten relays had crashed, the offer and the backup offer of the highest proposal were lost for two slots, and the shed took 762.
 A site whose proposal exceeds the last decided one now sends its backup offer straight to a collector.
+That saves a slot, unless the decision is late too: one of three seeds still takes 762, as one of ten did before the subtrees per zone.
