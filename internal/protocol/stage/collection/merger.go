@@ -124,7 +124,12 @@ func (m *merger) getNextOffer(layout *overlay.Layout, position *overlay.Position
 	if m.finalCount > 0 && (next != stageComplete || m.sentStage == stageComplete) {
 		// Nobody waits for a raise, so only further offers delay it. The interval doubles, so that a position sends few and yet drops none.
 		// The raise that completes the subtree is exempt, because no child can add to it.
-		return next, max(min(min(m.lastOfferAt, receivedAt)+idleTime, position.OfferLimit), m.sentAt+timeconst.SkewAllowance*(1<<(m.finalCount-1)-1))
+		earliest := m.sentAt + timeconst.SkewAllowance*(1<<(m.finalCount-1)-1)
+		// Clock offsets make some of a cell's many offers late. The collector waits only that long, so no interval may extend beyond it.
+		if skewEnd := position.OfferDeadline + timeconst.SkewAllowance; position.IsHub && m.sentAt < skewEnd {
+			earliest = min(earliest, skewEnd)
+		}
+		return next, max(min(min(m.lastOfferAt, receivedAt)+idleTime, position.OfferLimit), earliest)
 	}
 	if next == stageComplete {
 		return next, now
