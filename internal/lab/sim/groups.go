@@ -20,7 +20,7 @@ const (
 type groupLog struct {
 	applications []groupApplication
 	validReads   []groupaudit.Observation
-	// shownLevels are those of the last output that any process of the host has shown.
+	// shownLevels are those of the last output that any process of the host has shown, unless its disk was slow.
 	shownLevels model.GroupLevels
 }
 
@@ -96,6 +96,10 @@ func (s *shard) logGroupEvent(host *controller, published *model.Event) {
 	}
 	if published.Kind == model.EventOutputChanged && published.Output.Slot != 0 {
 		host.groups.shownLevels = published.Output.Levels
+		// A slow disk loses the journal's entry in a kill. The node then invalidates its boot ID, which is not simulated.
+		if host.disk.extraSyncTime > 0 {
+			host.groups.shownLevels = ""
+		}
 	}
 }
 

@@ -193,6 +193,14 @@ func TestEndedBlockStaysUntilTheNextOneIsMarked(t *testing.T) {
 	}
 }
 
+func TestHandoverDoesNotProlongTheNextBlock(t *testing.T) {
+	const change = startSlot + 20
+	f := newFixture(t)
+	f.requireSuccess(newScheduledOrder(10, north, change-10, 10), newScheduledOrder(20, south, change, 2))
+	f.runUntil(change + 2)
+	f.requireLevels(levels{north: 10})
+}
+
 func TestReleaseEndsTheScheduleOnlyIfItIsComplete(t *testing.T) {
 	keeping := newRelease(0, north)
 	keeping.Group.KeepsSchedule = true

@@ -26,7 +26,7 @@ const (
 type State struct {
 	// orders is in the order of compareOrders. No order covers another one when it is added.
 	orders []model.GroupOrder
-	// handoverSlot has started one order and ended another, or is 0. Until it is cleared, ended orders stay.
+	// handoverSlot has started one order and ended another, or is 0. Until it is cleared, the latter stays.
 	handoverSlot model.Slot
 	recent       recentCommands
 }
@@ -154,18 +154,18 @@ func startOrder(order model.GroupOrder, loadKilowatts uint32) model.GroupOrder {
 // endOrders removes the orders that have ended. If a scheduled order starts in the same slot, they stay until its
 // load is off, so that the total does not dip. It modifies s.orders in place.
 func (s *State) endOrders(input *Input, hasStart bool) {
-	isOverdue := func(order model.GroupOrder) bool { return getEnd(order) <= input.Slot-maxHandoverSlots }
-	hasEnded := func(order model.GroupOrder) bool { return getEnd(order) <= input.Slot }
-	s.orders = slices.DeleteFunc(s.orders, isOverdue)
 	if hasStart {
 		s.handoverSlot = input.Slot
 	}
-	if input.MarkedSlot >= s.handoverSlot+overlapSlots || !slices.ContainsFunc(s.orders, hasEnded) {
+	isAwaitingSuccessor := func(order model.GroupOrder) bool {
+		return getEnd(order) <= s.handoverSlot && input.Slot < order.EndSlot+maxHandoverSlots
+	}
+	if input.MarkedSlot >= s.handoverSlot+overlapSlots || !slices.ContainsFunc(s.orders, isAwaitingSuccessor) {
 		s.handoverSlot = 0
 	}
-	if s.handoverSlot == 0 {
-		s.orders = slices.DeleteFunc(s.orders, hasEnded)
-	}
+	s.orders = slices.DeleteFunc(s.orders, func(order model.GroupOrder) bool {
+		return getEnd(order) <= input.Slot && !isAwaitingSuccessor(order)
+	})
 }
 
 // MoveSchedule applies moveSlot, which keeps 0 and the sequence of slots, to the start and the end of each order.
